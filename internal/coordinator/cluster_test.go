@@ -114,6 +114,8 @@ func (f *fakePartitions) Progress(partition topology.PartitionID, request waterm
 	return f.get(partition).tracker.Progress(request, watermark.MonotonicNow())
 }
 
+func (f *fakePartitions) GetRefusalLog() *watermark.RefusalLog { return new(watermark.RefusalLog) }
+
 func (f *fakePartitions) ListLagging(partition topology.PartitionID, request watermark.Request, limit int) []watermark.LaggingProducer {
 	return f.get(partition).tracker.ListLagging(request, limit)
 }

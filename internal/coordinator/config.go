@@ -23,6 +23,8 @@ type Partitions interface {
 	EncodeEpochBarrier(version topology.ClusterVersion, epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte
 	// Progress returns the report of the local replica's Tracker, or the zero value.
 	Progress(partition topology.PartitionID, request watermark.Request) watermark.Progress
+	// GetRefusalLog returns the node's log of the writes that it could not take.
+	GetRefusalLog() *watermark.RefusalLog
 	// ListLagging returns up to limit lagging producers of the local replica, with their labels.
 	ListLagging(partition topology.PartitionID, request watermark.Request, limit int) []watermark.LaggingProducer
 	// Usage measures the local replica. It is called every few seconds for each partition led here.

@@ -14,6 +14,7 @@ import (
 
 	"panedb/internal/ingest/batch"
 	"panedb/internal/sliceutil"
+	"panedb/internal/watermark"
 )
 
 // The values of Content-Encoding.
@@ -47,6 +48,7 @@ func (r *request) readBody(writer http.ResponseWriter, httpRequest *http.Request
 	if httpRequest.ContentLength <= limit {
 		*destination, err = r.receiveBody(writer, (*destination)[:0], httpRequest, limit+1)
 	}
+	r.receivedAt = watermark.MonotonicNow()
 	switch {
 	case r.batch.Err() != nil:
 		return r.batch.Err()
@@ -54,6 +56,7 @@ func (r *request) readBody(writer http.ResponseWriter, httpRequest *http.Request
 		return batch.ErrRequestTooLarge.Errorf("the request body is larger than %s, which is %d bytes", FlagMaxRequestBytes, limit)
 	case err != nil:
 		// The data may be valid, so the sender must not drop it.
+		r.hasIncompleteBody = true
 		return ErrUnavailable.Errorf("the request body was not received: %w", err)
 	case encoding == encodingIdentity:
 		return nil

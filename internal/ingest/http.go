@@ -16,6 +16,7 @@ import (
 	"panedb/internal/ingest/otlp"
 	"panedb/internal/ingest/remotewrite"
 	"panedb/internal/ingest/textformat"
+	"panedb/internal/watermark"
 )
 
 // The paths of the write endpoints.
@@ -154,7 +155,9 @@ func (s *Service) serveWrite(writer http.ResponseWriter, httpRequest *http.Reque
 		return outcome
 	}
 	defer request.release()
+	startedAt := watermark.MonotonicNow()
 	outcome.err = request.decodeAndSave(writer, httpRequest, selected)
+	request.reportOutcome(httpRequest, startedAt, outcome.err)
 	outcome.savedFloats, outcome.savedHistograms, outcome.refusals = request.savedFloats, request.savedHistograms, request.batch.Refusals
 	outcome.deduplicatedCount = request.deduplicatedCount
 	return outcome

@@ -43,6 +43,9 @@ type request struct {
 	isEvictable  bool
 	evictedBytes int // length of the buffer before evictBuffer
 
+	receivedAt        int64 // monotonic time at which the body had arrived
+	hasIncompleteBody bool
+
 	// keyMutex serializes attachKeys and evictBuffer, which the concurrent attempts of a round call.
 	keyMutex sync.Mutex
 
@@ -68,6 +71,7 @@ func (s *Service) startRequest() (*request, error) {
 	r := requestPool.Get().(*request)
 	r.service, r.cluster, r.reservation = s, cluster, reservation{memory: &s.memory}
 	r.flags, r.savedFloats, r.savedHistograms, r.deduplicatedCount = 0, 0, 0, 0
+	r.hasIncompleteBody = false
 	r.batch.Reset(cluster, s.config.Now().UnixMilli(), &r.reservation)
 	return r, nil
 }

@@ -31,6 +31,9 @@ func EncodeEpochBarrier(version topology.ClusterVersion, epoch topology.Epoch, r
 	encoder.Varint(retentionCutoff)
 	request.Watermark = epoch.Watermark
 	request.Encode(encoder)
+	if kind == kindBarrier2 {
+		encoder.Varint(request.FaultEnd)
+	}
 	return encoder.Bytes
 }
 
@@ -43,7 +46,11 @@ func decodeBarrier(decoder *wire.Decoder, kind byte) barrier {
 	if kind == kindOldBarrier {
 		return barrier{kind: kind, number: decoder.Uvarint(), request: newDefaultRequest(decoder.Varint()), retentionCutoff: decoder.Varint()}
 	}
-	return barrier{kind: kind, number: decoder.Uvarint(), retentionCutoff: decoder.Varint(), request: watermark.DecodeRequest(decoder)}
+	decoded := barrier{kind: kind, number: decoder.Uvarint(), retentionCutoff: decoder.Varint(), request: watermark.DecodeRequest(decoder)}
+	if kind == kindBarrier2 && len(decoder.Rest()) > 0 {
+		decoded.request.FaultEnd = decoder.Varint()
+	}
+	return decoded
 }
 
 func (r *Replica) applyBarrier(applied barrier) {

@@ -17,7 +17,7 @@ import (
 //
 //	command    = version:byte kind:byte (write | oldBarrier | metadata | barrier | pairWrite | deletion | barrier2 | conditional)
 //	barrier    = epochNumber retentionCutoff:varint request       see watermark.Request
-//	barrier2   = barrier                                   later fields follow, and are read if bytes remain
+//	barrier2   = barrier [faultEnd:varint]                 see watermark.Request
 //	oldBarrier = epochNumber watermark:varint retentionCutoff:varint
 //	metadata   = count (family type help unit)*            each a length and bytes
 //	write      = flags:byte keys sampleCount values timestamps references histograms

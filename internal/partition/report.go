@@ -78,6 +78,9 @@ func (s *Set) Progress(partition topology.PartitionID, request watermark.Request
 	return watermark.Progress{}
 }
 
+// GetRefusalLog returns the node's log of the writes that it could not take.
+func (s *Set) GetRefusalLog() *watermark.RefusalLog { return &s.refusals }
+
 // ListLagging returns up to limit lagging producers of a partition, the furthest
 // behind first. It returns none while the replica cannot be read.
 func (s *Set) ListLagging(partition topology.PartitionID, request watermark.Request, limit int) []watermark.LaggingProducer {

@@ -29,6 +29,7 @@ import (
 	"panedb/internal/replica"
 	"panedb/internal/store"
 	"panedb/internal/topology"
+	"panedb/internal/watermark"
 )
 
 // The errors of this package. All of them may be retried on another replica.
@@ -56,6 +57,7 @@ type Set struct {
 	onCorruption  atomic.Pointer[func(replica.GroupID, error)]
 	activeCounts  nodeSeriesCounts
 	producerCount atomic.Int64
+	refusals      watermark.RefusalLog
 
 	mutex    sync.RWMutex
 	replicas map[topology.PartitionID]*Replica

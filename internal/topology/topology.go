@@ -51,6 +51,18 @@ type Published struct {
 	LaggingProducers int
 	// Lateness is the epoch's lateness window in milliseconds. 0 stands for MaxLateness.
 	Lateness int64 `json:",omitempty"`
+	// Fault is set from ClusterVersion2 on, until 100 s after its End.
+	Fault Fault `json:",omitzero"`
+}
+
+// Fault describes a run of faults: times at which the cluster may have been unable to take some
+// sender's samples. They are outages of partitions, new coordinators, nodes that become
+// unreachable, and writes that are refused with 503 or slow.
+type Fault struct {
+	Watermark int64 // when the first began
+	End       int64 // the cluster clock at the last, in Unix milliseconds
+	// OutageEnd is End for outages and new coordinators alone, or 0 if the run has none.
+	OutageEnd int64
 }
 
 // GetLateness returns the epoch's lateness window in milliseconds.

@@ -13,10 +13,16 @@ import (
 // costs a timeout and never a sample.
 const maxUnsettledScrapes = 256
 
+// minBacklogScrapes is the number of consecutive late scrapes that chance does not explain.
+const minBacklogScrapes = 8
+
+// maxLongGapWriteCount doubles a share of 1 ms to over any timeout.
+const maxLongGapWriteCount = 17
+
 // scrape counts the saved samples of one producer within sameScrapeSpan of timestamp.
 type scrape struct {
 	timestamp    int64
-	heardAt      int64  // serving time of the last write
+	heardAt      int64  // serving time of the last write; in producer.settled, also of the last one into a long gap
 	awaitedSince int64  // serving time at which the timeout of a gap that ends with this scrape starts
 	samples      uint32 // stale markers included
 	staleMarkers uint32
@@ -51,6 +57,9 @@ func (p *producer) extendBacklog(clock, delay int64) {
 
 // retireNewest is called before a newer scrape replaces p.newest.
 func (p *producer) retireNewest() {
+	if count := len(p.unsettled); count == maxUnsettledScrapes {
+		p.newest.awaitedSince = p.unsettled[count-1].awaitedSince // It replaces that scrape, and ends its gap.
+	}
 	if p.hasGap() {
 		p.insertUnsettled(len(p.unsettled), p.newest)
 	} else {
@@ -74,12 +83,10 @@ func (p *producer) addToOlderScrape(write Write, servingTime int64) {
 	index, _ := slices.BinarySearchFunc(p.unsettled, write.Timestamp-sameScrapeSpan+1,
 		func(s scrape, timestamp int64) int { return cmp.Compare(s.timestamp, timestamp) })
 	if index < len(p.unsettled) && p.unsettled[index].timestamp < write.Timestamp+sameScrapeSpan {
-		// The parts of a scrape that arrive together count once.
-		if servingTime-p.unsettled[index].heardAt > batchDeadline {
-			p.extendGapTimeouts(write.Timestamp, servingTime)
-		}
+		p.extendGapTimeouts(write, servingTime)
 		p.unsettled[index].add(write, servingTime)
 	} else {
+		p.extendGapTimeouts(write, servingTime)
 		start, next := p.settled.timestamp, p.newest
 		if index > 0 {
 			start = p.unsettled[index-1].timestamp
@@ -91,23 +98,71 @@ func (p *producer) addToOlderScrape(write Write, servingTime int64) {
 		inserted := scrape{timestamp: write.Timestamp, awaitedSince: next.awaitedSince}
 		inserted.add(write, servingTime)
 		p.insertUnsettled(index, inserted)
-		p.extendGapTimeouts(write.Timestamp, servingTime)
 	}
 	p.settleScrapes(servingTime)
 }
 
-// extendGapTimeouts is called for a write to an older scrape at timestamp. Each scrape of a backlog
-// gives every gap one more period, up to its whole timeout. A backlog that arrives as fast as it was
-// produced thus keeps them open in any order, and a producer's few ordinary late scrapes do not.
-func (p *producer) extendGapTimeouts(timestamp, servingTime int64) {
-	if timestamp > p.backlogEnd {
+// extendGapTimeouts is called before a write is added to a scrape of a backlog. It restores part of
+// the timeout of every gap, by the write's share of one period:
+//
+//   - Ordinary late scrapes leave no long gap, so each consecutive write into one doubles the share.
+//     That covers a backlog of any rate that arrives newest first or series by series.
+//   - Otherwise only what exceeds half the clock's rate counts, twice. That covers any order at the
+//     clock's rate, and leaves out most ordinary late scrapes.
+func (p *producer) extendGapTimeouts(write Write, servingTime int64) {
+	if write.Timestamp > p.backlogEnd {
 		return
 	}
-	extendTimeout := func(s *scrape) { s.awaitedSince = min(s.awaitedSince+p.getPeriod(), servingTime) }
-	for index := range p.unsettled {
-		extendTimeout(&p.unsettled[index])
+	scrapeSize := int64(max(p.settled.samples-p.settled.staleMarkers, write.Samples))
+	credit := (p.getPeriod()*int64(write.Samples) + scrapeSize - 1) / scrapeSize
+	if p.isInLongGap(write.Timestamp) {
+		p.longGapWriteCount = min(p.longGapWriteCount+1, maxLongGapWriteCount)
+		credit <<= p.longGapWriteCount
+		p.heardAt, p.settled.heardAt, p.creditedAt = min(p.heardAt+credit, servingTime), servingTime, servingTime
+	} else {
+		p.longGapWriteCount = 0
+		uncredited := min(servingTime-cmp.Or(p.creditedAt, servingTime), 2*p.getPeriod())
+		p.creditedAt = servingTime - max(uncredited-2*credit, 0)
+		credit = max(2*credit-uncredited, 0)
 	}
-	extendTimeout(&p.newest)
+	p.updateScrapes(func(s *scrape) { s.awaitedSince = min(s.awaitedSince+credit, servingTime) })
+}
+
+// isInLongGap reports whether timestamp is in a gap of over minBacklogScrapes. That includes the
+// scrapes that are incomplete, and those that have filled it newest first.
+func (p *producer) isInLongGap(timestamp int64) bool {
+	start, end, filledCount := p.settled.timestamp, p.newest.timestamp, int64(0)
+	for index, s := range p.unsettled {
+		if s.samples < p.settled.samples-p.settled.staleMarkers {
+			continue
+		}
+		if s.timestamp < timestamp+sameScrapeSpan {
+			start = s.timestamp
+			continue
+		}
+		end = s.timestamp
+		for later := p.unsettled[index:]; len(later) > 1 && later[0].heardAt > later[1].heardAt; later = later[1:] {
+			filledCount++
+		}
+		break
+	}
+	return end-start > (minBacklogScrapes-filledCount)*p.getPeriod()
+}
+
+// restartGapTimeouts is called for a fault at faultTime. No fault keeps a gap open for over
+// maxFaultHold after the backlog last made progress.
+func (p *producer) restartGapTimeouts(faultTime int64) {
+	p.creditedAt = 0
+	p.updateScrapes(func(s *scrape) {
+		s.awaitedSince = max(s.awaitedSince, min(faultTime, max(s.heardAt, p.settled.heardAt)+maxFaultHold-maxHoldTimeout-p.getPeriod()))
+	})
+}
+
+func (p *producer) updateScrapes(update func(*scrape)) {
+	for index := range p.unsettled {
+		update(&p.unsettled[index])
+	}
+	update(&p.newest)
 }
 
 // settleScrapes moves p.settled over contiguous scrapes, and over gaps that have timed out.

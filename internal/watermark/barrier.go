@@ -28,16 +28,12 @@ type epochRecord struct {
 	behind                  []BehindProducer
 }
 
-// outageHold keeps the samples after floor acceptable until the serving time endsAt. It does not
-// rely on finding gaps, which a series or producer that began during the outage does not leave.
-type outageHold struct{ floor, endsAt int64 }
-
 // ApplyBarrier ends the epoch with the given number. request is that of the round that appended the
 // barrier, with the epoch's watermark.
 func (t *Tracker) ApplyBarrier(number uint64, request Request) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.advanceServingTime(request)
+	t.trackFaults(request)
 	if request.Watermark != t.watermark {
 		t.expireProducers(request)
 	}
@@ -67,65 +63,19 @@ func (t *Tracker) ListBehind(epochNumber uint64) (behind []BehindProducer, isRec
 	return nil, false
 }
 
-func (t *Tracker) advanceServingTime(request Request) {
-	elapsed := max(request.Clock-t.clock, 0)
-	served := min(elapsed, request.ServingFor)
-	if elapsed > maxBarrierGap {
-		served = 0
-	}
-	t.servingTime += served
-	switch {
-	case served < elapsed && request.LiveWatermark != 0:
-		t.recordOutage(request, elapsed-served)
-	case elapsed > 0:
-		t.outageLength = 0
-	}
-	t.outageHolds = slices.DeleteFunc(t.outageHolds, func(hold outageHold) bool { return hold.endsAt <= t.servingTime })
-}
-
-// recordOutage gives each producer that was sending the whole silenceTimeout to return. It does so
-// once per silence, so that repeated outages do not keep a dead producer expected.
-func (t *Tracker) recordOutage(request Request, length int64) {
-	t.outageLength += length
-	floor, lastWatermark := int64(Unbounded), cmp.Or(t.watermark, request.LiveWatermark)
-	for index := range t.producers {
-		p := &t.producers[index]
-		if !p.isExpected() || p.getSilence(t.servingTime) >= silenceTimeout {
-			continue
-		}
-		p.extendBacklog(request.Clock, t.outageLength)
-		if p.isInterrupted {
-			continue
-		}
-		p.isInterrupted, p.heardAt = true, max(p.heardAt-length, t.servingTime-p.getPeriod())
-		completeTime := p.getCompleteTime()
-		if completeTime >= lastWatermark-catchUpAge {
-			floor = min(floor, completeTime, lastWatermark)
-		}
-		if completeTime >= lastWatermark-outageDetectionLag || p.recoveryEnd != 0 {
-			p.recoveryEnd = t.servingTime + max(t.outageLength, laggingWindow)
-		}
-	}
-	if floor == Unbounded {
-		return
-	}
-	added := outageHold{floor: floor, endsAt: t.servingTime + maxHoldTimeout}
-	if last := len(t.outageHolds) - 1; last >= 0 && t.outageHolds[last].endsAt == added.endsAt {
-		t.outageHolds[last].floor = min(t.outageHolds[last].floor, floor)
-	} else {
-		t.outageHolds = append(t.outageHolds, added)
-	}
-}
-
 // updateProducers returns the producers that are behind the watermark of request.
 func (t *Tracker) updateProducers(request Request) (behind []BehindProducer) {
 	for index := range t.producers {
 		p := &t.producers[index]
+		p.dropFutureScrape(request.Clock)
 		p.recordStep(t.servingTime)
 		if request.LiveWatermark == 0 {
 			p.settleHistory(request.Watermark, t.servingTime)
 		} else if p.isPeriodic() && p.isLagging(request.Watermark) {
 			p.extendBacklog(request.Clock, request.Clock-p.getDueTime())
+		}
+		if p.isInterrupted && p.hasBacklog() && p.lastHeard < p.backlogEnd {
+			p.backlogEnd = request.Clock // Its sender's backoff delays the scrapes after the fault too.
 		}
 		p.settleScrapes(t.servingTime)
 		if !p.hasBacklog() || t.servingTime >= p.recoveryEnd {
@@ -148,7 +98,7 @@ func (t *Tracker) expireProducers(request Request) {
 	t.silent.expire(request.Clock)
 	for index := len(t.producers) - 1; index >= 0; index-- {
 		p := &t.producers[index]
-		isSending := !p.isSignedOff() && p.getSilence(t.servingTime) < maxHoldTimeout
+		isSending := !p.isSignedOff() && p.mayReturn(t.servingTime)
 		if p.newest.timestamp >= request.Watermark-laggingWindow || (isSending && (p.isTracked(request) || p.recoveryEnd != 0)) {
 			continue
 		}

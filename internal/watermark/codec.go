@@ -30,8 +30,8 @@ func (t *Tracker) Encode(encoder *wire.Encoder) {
 	defer t.mutex.Unlock()
 	encoder.Byte(trackerVersion)
 	encodeVarints(encoder, t.clock, t.watermark, t.servingTime, t.outageLength)
-	encoder.Count(len(t.outageHolds))
-	for _, hold := range t.outageHolds {
+	encoder.Count(len(t.faultHolds))
+	for _, hold := range t.faultHolds {
 		encodeVarints(encoder, hold.floor, hold.endsAt)
 	}
 	encoder.Count(len(t.producers))
@@ -65,7 +65,7 @@ func (t *Tracker) Decode(decoder *wire.Decoder) {
 	}
 	t.clock, t.watermark, t.servingTime, t.outageLength = decoder.Varint(), decoder.Varint(), decoder.Varint(), decoder.Varint()
 	for range decoder.Count() {
-		t.outageHolds = append(t.outageHolds, outageHold{floor: decoder.Varint(), endsAt: decoder.Varint()})
+		t.faultHolds = append(t.faultHolds, faultHold{floor: decoder.Varint(), endsAt: decoder.Varint()})
 	}
 	t.decodeProducers(decoder, func(decoder *wire.Decoder) producer { return decodeProducer(decoder, version) })
 	for range decoder.Count() {
@@ -149,7 +149,7 @@ func encodeVarints[T int32 | int64](encoder *wire.Encoder, values ...T) {
 	}
 }
 
-// Encode appends the request as five varints. The enclosing message has the version.
+// Encode appends the request, without FaultEnd, as five varints. The enclosing message has the version.
 func (r Request) Encode(encoder *wire.Encoder) {
 	encodeVarints(encoder, r.Clock, r.Watermark, r.LiveWatermark, r.Lateness, r.ServingFor)
 }

@@ -13,6 +13,9 @@
 //   - serving time: the cluster clock without its outages. It is derived from the barriers, so it is
 //     equal on all replicas of a partition and survives restarts.
 //
+// A fault is any time in which panedb may have been unable to take a sender's samples; see fault.go.
+// An outage is a fault in which a partition takes no writes.
+//
 // docs/epochs.md states the rules.
 package watermark
 
@@ -39,6 +42,8 @@ const (
 	// steadyMaxDrift for steadyAfter: it is sending live data, whatever the offset of its clock.
 	steadyAfter    = 30_000
 	steadyMaxDrift = 8_000
+	// constantDelayAfter is the steady time after which a producer's delay is not taken for a backlog.
+	constantDelayAfter = 3 * steadyAfter
 	// silenceTimeout is the serving time after which overdue samples are no longer expected. It
 	// exceeds the longest default backoff of a sender, vmagent's 60 s.
 	silenceTimeout = 90_000
@@ -46,6 +51,9 @@ const (
 	// maximum allows for nodes that become ready after the last partition takes writes.
 	minHoldTimeout = 20_000
 	maxHoldTimeout = silenceTimeout + 10_000
+	// maxFaultHold is the serving time for which repeated faults protect a missing sample. It is
+	// within the lateness window, so a dead producer delays the watermark by at most the outages.
+	maxFaultHold = 540_000
 	// maxBarrierGap is the time without a barrier that counts as an outage of a partition. It exceeds
 	// the coordinator's longest wait for owners; Request.ServingFor reveals shorter outages.
 	maxBarrierGap = 30_000

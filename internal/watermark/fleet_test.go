@@ -47,6 +47,10 @@ type fleet struct {
 	trackers [4]Tracker
 	machine  *Machine
 	isDown   [4]bool
+	// isOverloaded refuses the writes of queueSenders to a partition that still commits barriers.
+	isOverloaded [4]bool
+	queueSenders []*queueSender
+	refusals     RefusalLog
 	// hidesOutage makes the leader of a partition that is down report it as serving.
 	hidesOutage bool
 	// clockError is the cluster clock minus the true time.
@@ -102,6 +106,9 @@ func (f *fleet) run(duration int64) {
 		for _, s := range f.senders {
 			f.send(s)
 		}
+		for _, s := range f.queueSenders {
+			f.sendQueue(s)
+		}
 		f.inFlight = slices.DeleteFunc(f.inFlight, func(delayed delayedWrite) bool {
 			return delayed.arrival <= f.clock && f.save(delayed.write)
 		})
@@ -120,6 +127,11 @@ func (f *fleet) runUntil(timeout int64, condition func() bool) int64 {
 
 // stopCluster passes time with no round, then restarts from checkpoints with a new coordinator.
 func (f *fleet) stopCluster(duration int64) {
+	for _, s := range f.queueSenders {
+		for s.retryAt = max(s.retryAt, f.clock); s.retryAt < f.clock+duration; {
+			s.retryAt += s.backoff
+		}
+	}
 	f.clock += duration
 	for i := range f.trackers {
 		f.trackers[i].Decode(encodeTracker(&f.trackers[i]))
@@ -174,7 +186,7 @@ func (f *fleet) runRound() {
 		}
 	}
 	f.maxAge = max(f.maxAge, f.getAge())
-	state := f.machine.Observe(Observation{Now: f.getNow(), Clock: request.Clock, Progress: f.progress, Serving: f.hidesOutage || f.isDown == [4]bool{}})
+	state := f.machine.Observe(Observation{Now: f.getNow(), Clock: request.Clock, Progress: f.progress, Refusals: f.refusals.Summarize(request, f.getNow()), Serving: f.hidesOutage || f.isDown == [4]bool{}})
 	if state.Watermark < request.Watermark || state.Watermark > request.Clock || state.Watermark%paneWidth != 0 {
 		panic("the watermark decreased, passed the clock or left the pane grid")
 	}

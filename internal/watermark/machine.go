@@ -21,6 +21,9 @@ type Observation struct {
 	Clock    int64    // the Clock of the Request
 	Progress Progress // merged over the partitions that answered
 	Serving  bool     // every partition answered through its leader
+	Refusals Refusals // merged over the nodes
+	// HasLostMember is set if a node has become unreachable since the previous Observation.
+	HasLostMember bool
 }
 
 const (
@@ -38,8 +41,11 @@ type Machine struct {
 	state  State
 
 	isCatchingUp bool
-	newest       int64 // newest sample timestamp observed
-	holdAge      int64 // the clock minus the lowest hold, at backlogAt
+	faults       faultWindow
+	// servingHold is the lowest hold when every partition last reported.
+	servingHold int64
+	newest      int64 // newest sample timestamp observed
+	holdAge     int64 // the clock minus the lowest hold, at backlogAt
 
 	// offset is the highest watermark minus the monotonic time at which it was reached, so the
 	// monotonic time plus offset is a lower bound of the true time that no wall clock affects.
@@ -50,18 +56,24 @@ type Machine struct {
 	// Monotonic times.
 	observedAt   int64
 	servingSince int64
-	emptyAt      int64 // when no partition last had a sample
-	newestAt     int64 // when newest last increased
-	backlogAt    int64 // when a backlog last deserved protection; see trackBacklog
+	// partitionsServingSince is servingSince without the outages that only refusals reveal.
+	partitionsServingSince int64
+	// sampledAt is when newest last increased by a write, not by the return of a partition.
+	sampledAt int64
+	emptyAt   int64 // when no partition last had a sample
+	newestAt  int64 // when newest last increased
+	backlogAt int64 // when a backlog last deserved protection; see trackBacklog
 }
 
 // NewMachine returns a Machine that continues from state at monotonic time now.
 func NewMachine(config Config, state State, now int64) *Machine {
-	return &Machine{
+	m := &Machine{
 		config: config, state: state, offset: state.Watermark - now, maxClockLead: maxUnconfirmedDowntime,
 		observedAt: now, servingSince: now, emptyAt: now, newestAt: now, backlogAt: now,
-		isCatchingUp: state.LiveWatermark != state.Watermark,
+		partitionsServingSince: now, sampledAt: neverHeard, servingHold: state.Watermark,
 	}
+	m.recordFault(now)
+	return m
 }
 
 // SetLateness changes the width of the lateness window, in milliseconds.
@@ -73,24 +85,35 @@ func (m *Machine) State() State { return m.state }
 // NewRequest returns the Request for a round that starts at monotonic time now.
 func (m *Machine) NewRequest(now, clock int64) Request {
 	if now-m.observedAt > maxRoundGap {
-		m.servingSince = now
+		m.servingSince, m.partitionsServingSince = now, now
+		m.recordFault(now)
 	}
-	return Request{
+	request := Request{
 		Clock: clock, Watermark: m.state.Watermark, LiveWatermark: m.state.LiveWatermark,
 		Lateness: m.config.Lateness, ServingFor: now - m.servingSince,
 	}
+	if fault, isOpen := m.GetFault(now); isOpen {
+		request.FaultEnd = clock - fault.Age
+	}
+	return request
 }
 
 // Observe advances the watermark as far as the observation allows and returns the new state.
 func (m *Machine) Observe(observation Observation) State {
 	now, clock, progress := observation.Now, observation.Clock, &observation.Progress
 	m.observedAt = now
-	observation.Serving = observation.Serving && !progress.isStalled
-	if !observation.Serving {
-		m.servingSince = now
+	if !progress.hasSamples {
+		progress.hold = Unbounded
 	}
+	if observation.Serving && !progress.isStalled {
+		m.servingHold = progress.hold
+	}
+	observation.Serving = m.trackFaults(observation)
 	if progress.hasSamples && progress.newest > m.newest {
 		m.newest, m.newestAt = progress.newest, now
+		if now-m.servingSince > batchDeadline {
+			m.sampledAt = now
+		}
 	}
 	if !progress.hasSamples {
 		m.emptyAt = now
@@ -102,15 +125,18 @@ func (m *Machine) Observe(observation Observation) State {
 	target, median := getFleetTarget(progress, clock)
 	m.trackBacklog(observation, median)
 	backlogLimit := m.getBacklogLimit(observation, median)
-	m.isCatchingUp = m.isCatchingUp || !m.isCurrent(clock)
+	m.isCatchingUp = m.isCatchingUp || m.isDelayedByFault(observation) || !m.isCurrent(clock)
 	if m.isCatchingUp {
 		target = min(target, backlogLimit)
 	}
 	target = min(target, m.getHistoryLimit(now, clock), m.getOutageLimit(observation), m.getClockJumpLimit(now, clock))
+	if oldest := observation.Refusals.Oldest; oldest != 0 {
+		target = min(target, oldest+m.config.Lateness)
+	}
 	m.state.Watermark = max(m.state.Watermark, floorTo(target, m.config.PaneWidth))
 	m.offset = max(m.offset, m.state.Watermark-now)
 
-	// Holds apply only during a catch-up, so it lasts while a backlog is about to need one.
+	// Holds apply during faults and catch-ups, so a catch-up lasts while a backlog is about to need one.
 	isBacklogSafe := backlogLimit >= clock+m.config.Lateness/2 || (m.state.LiveWatermark == 0 && backlogLimit >= clock)
 	if observation.Serving && m.isCurrent(clock) && isBacklogSafe {
 		m.isCatchingUp = false
@@ -133,12 +159,12 @@ func getFleetTarget(progress *Progress, clock int64) (target, median int64) {
 	return min(progress.getFrontierAtRank(excludedCount+(activeCount-excludedCount)/1000), clock), median
 }
 
-// trackBacklog renews the protection of backlogs while the fleet as a whole is behind, or the
-// slowest sender gains on the clock. One that never will must not hold a live cluster for good.
+// trackBacklog renews the protection of backlogs that a fault has delayed, while the fleet as a whole is behind,
+// and while the slowest sender gains on the clock. One that never will must not hold a live cluster for good.
 func (m *Machine) trackBacklog(observation Observation, median int64) {
 	holdAge := observation.Clock - min(observation.Progress.hold, observation.Clock)
-	isGaining := holdAge < m.holdAge-catchUpAge
-	if isGaining || !m.isCatchingUp || median < observation.Clock-catchUpAge || observation.Now-m.servingSince < maxHoldTimeout {
+	isGaining := holdAge < m.holdAge-batchDeadline
+	if isGaining || !m.isCatchingUp || median < observation.Clock-catchUpAge || m.isDelayedByFault(observation) {
 		m.backlogAt, m.holdAge = observation.Now, holdAge
 	}
 }
@@ -172,10 +198,15 @@ func (m *Machine) getHistoryLimit(now, clock int64) int64 {
 
 // getClockJumpLimit keeps the watermark from following a clock that has jumped ahead, until a sample
 // confirms the new time: a watermark in the future is permanent, and makes every sample too late.
-// Meanwhile the watermark covers the newest sample and moves with the monotonic clock.
+// Meanwhile the watermark covers the newest sample and moves with the monotonic clock. Samples that
+// keep arriving with older timestamps contradict even a jump that a downtime could explain.
 func (m *Machine) getClockJumpLimit(now, clock int64) int64 {
 	confirmed := max(now+m.offset, m.newest+m.config.PaneWidth-1)
-	if m.state.LiveWatermark == 0 || clock <= confirmed+m.maxClockLead {
+	maxLead := m.maxClockLead
+	if now-m.sampledAt < m.config.Lateness {
+		maxLead = maxUnconfirmedJump
+	}
+	if m.state.LiveWatermark == 0 || clock <= confirmed+maxLead {
 		return Unbounded
 	}
 	return confirmed
@@ -189,6 +220,6 @@ func (m *Machine) getOutageLimit(observation Observation) int64 {
 	case !m.isCurrent(observation.Clock) || len(observation.Progress.buckets) == 0:
 		return m.state.Watermark
 	default:
-		return m.state.LiveWatermark + m.config.Lateness/2
+		return min(m.state.LiveWatermark+m.config.Lateness/2, m.servingHold)
 	}
 }

@@ -228,7 +228,8 @@ func TestOrdinaryGapsDoNotProlongAnOutage(t *testing.T) {
 	}
 }
 
-func TestRepeatedShortOutagesDoNotHoldTheWatermark(t *testing.T) {
+// A dead producer looks like one whose every retry meets an outage, but only the outages are added to its time.
+func TestRepeatedShortOutagesHoldTheWatermarkOnlyForTheirLength(t *testing.T) {
 	t.Parallel()
 	f := newLiveFleet(20)
 	f.senders[0].end = f.clock
@@ -236,7 +237,9 @@ func TestRepeatedShortOutagesDoNotHoldTheWatermark(t *testing.T) {
 		f.stopCluster(3 * second)
 		f.run(30 * second)
 	}
-	require.LessOrEqual(t, f.maxAge, 30*second)
+	require.LessOrEqual(t, f.maxAge, 30*second+20*(3*second+2*second), "20 outages per lateness window; each ends with a barrier, up to 2 s after the restart")
+	f.run(maxHoldTimeout - 25*second)
+	require.LessOrEqual(t, f.getAge(), 30*second)
 }
 
 func TestSenderThatNeverCatchesUpIsAbandoned(t *testing.T) {
@@ -245,7 +248,10 @@ func TestSenderThatNeverCatchesUpIsAbandoned(t *testing.T) {
 	f.stopCluster(20 * minute)
 	f.senders[0].speed = 0.6
 	f.run(roundTime)
-	require.InDelta(t, lateness+maxHoldTimeout, f.runUntil(hour, func() bool { return f.getAge() < 30*second }), float64(5*second))
+	outageEnd := f.clock
+	f.runUntil(hour, func() bool { return f.senders[0].next > outageEnd+20*second })
+	require.Empty(t, f.refusedIDs, "the outage has delayed these samples")
+	require.InDelta(t, lateness, f.runUntil(hour, func() bool { return f.getAge() < 30*second }), float64(20*second))
 	f.run(minute)
 	require.Equal(t, map[uint64]bool{0: true}, f.refusedIDs)
 }
@@ -336,7 +342,8 @@ func TestSampleImportedAfterARestartBecomesVisible(t *testing.T) {
 	f.stopCluster(24 * hour)
 	timestamp := f.clock
 	f.save(Write{Producer: 1, Timestamp: timestamp, Samples: 1})
-	require.Equal(t, 5*second, f.runUntil(hour, func() bool { return f.getWatermark() >= timestamp }))
+	// The first producer may have had an interval of hours, so its sender gets the time to return.
+	require.InDelta(t, maxHoldTimeout+2*second, f.runUntil(hour, func() bool { return f.getWatermark() >= timestamp }), float64(second))
 }
 
 func TestWatermarkIgnoresAClockJumpThatNoSampleConfirms(t *testing.T) {

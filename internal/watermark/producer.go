@@ -12,7 +12,7 @@ const (
 	// expected to continue. Before that it may be a one-off push, which lags only for oneOffLagSpan.
 	periodicArrivalCount = 3
 	oneOffLagSpan        = 15_000
-	// A silent producer, or any after an outage, counts as sending again once it has delivered
+	// A silent producer, or any after a fault, counts as sending again once it has delivered
 	// 1/resumptionFactor of its silence. One late scrape of a producer that has ended is then no backlog.
 	resumptionFactor = 10
 )
@@ -41,7 +41,7 @@ type producer struct {
 	earlierSamples  [3]uint32 // in the scrapes before it; not in checkpoints
 	lastEntry       uint32    // the call of Observe that last started a scrape
 	arrivalCount    uint8     // of such calls, up to periodicArrivalCount
-	isInterrupted   bool      // an outage has begun since the last write
+	isInterrupted   bool      // a recent fault may have refused its writes
 	isRefused       bool      // the last write was too late
 
 	lastHeard int64 // cluster clock
@@ -55,17 +55,27 @@ type producer struct {
 	steppedAt  int64 // serving time
 	steps      [8]int32
 
+	// Not in checkpoints.
+	hasArrivedLate    bool  // the newest scrape was not after the watermark
+	longGapWriteCount uint8 // see extendGapTimeouts
+	creditedAt        int64 // serving time, or 0 until the first write after a fault; see extendGapTimeouts
+
 	// Event times.
+	// droppedFuture is the last timestamp that dropFutureScrape dropped, and droppedAfter the scrape before it.
+	droppedFuture, droppedAfter int64
+	// trailing, if not 0, is the position of a sender far behind another one with the same producer.
+	trailing      int64
 	previous      int64 // timestamp of the scrape before newest
 	anchor        int64 // the scrape from which drift is measured
 	low, priorLow int64 // oldest timestamps saved in the current and the prior window
 
 	// Monotonic times.
-	scrapeArrival int64 // first write of the newest scrape
-	lastArrival   int64
-	anchorArrival int64
-	lowArrival    int64 // start of the current window of low
-	arrivalGap    int32 // between the first writes of the last two scrapes
+	scrapeArrival   int64 // first write of the newest scrape
+	lastArrival     int64
+	anchorArrival   int64
+	lowArrival      int64 // start of the current window of low
+	trailingArrival int64
+	arrivalGap      int32 // between the first writes of the last two scrapes
 }
 
 // newProducer returns a producer whose first scrape, at write.Timestamp, is still empty.
@@ -89,6 +99,9 @@ func (p *producer) observe(write Write, entry uint32, now, servingTime int64) {
 	timestamp := write.Timestamp
 	if timestamp >= p.newest.timestamp+sameScrapeSpan {
 		p.startScrape(write, entry, now, servingTime)
+		if p.isInterrupted && p.isInLongGap(timestamp) {
+			p.extendGapTimeouts(write, servingTime) // The first series of a backlog that arrives series by series.
+		}
 	}
 	if timestamp > p.newest.timestamp-sameScrapeSpan {
 		p.newest.add(write, servingTime)
@@ -109,17 +122,50 @@ func (p *producer) observe(write Write, entry uint32, now, servingTime int64) {
 	p.lastArrival = now
 }
 
+// trackTrailingSender follows the slowest of several senders of history, until it reaches the newest scrape.
+func (p *producer) trackTrailingSender(timestamp, watermark, now int64) {
+	isTracked := p.trailing != 0 && now-p.trailingArrival < maxHoldTimeout
+	isFarBehind := timestamp > watermark && timestamp < p.newest.timestamp-2*laggingWindow
+	switch {
+	case isTracked && timestamp > p.trailing+maxInterval: // from another sender
+	case isTracked && timestamp >= p.newest.timestamp:
+		p.trailing = 0
+	case isFarBehind || isTracked && timestamp > p.trailing:
+		p.trailing, p.trailingArrival = timestamp, now
+	}
+}
+
+func isFuture(timestamp, clock int64) bool { return timestamp > clock+maxBarrierGap }
+
+// dropFutureScrape forgets scrapes ahead of the clock, which would hide the producer's lag. Two in a
+// row show that its clock has changed, so the second stays.
+func (p *producer) dropFutureScrape(clock int64) {
+	if !isFuture(p.newest.timestamp, clock) || isFuture(p.settled.timestamp, clock) {
+		return
+	}
+	kept := append([]scrape{p.settled}, p.unsettled...)
+	kept = slices.DeleteFunc(kept, func(s scrape) bool { return isFuture(s.timestamp, clock) })
+	current := kept[len(kept)-1]
+	if current.timestamp == p.droppedAfter && p.newest.timestamp >= p.droppedFuture+sameScrapeSpan {
+		return
+	}
+	p.droppedFuture, p.droppedAfter = p.newest.timestamp, current.timestamp
+	p.newest, p.unsettled = current, kept[1:max(len(kept)-1, 1)]
+	p.steppedTo, p.longestGap = min(p.steppedTo, current.timestamp), 0
+}
+
 // recordHeard ends or shortens the silence for a write at timestamp.
-func (p *producer) recordHeard(timestamp, servingTime int64, followsOutage bool) {
+func (p *producer) recordHeard(timestamp, servingTime int64, followsFault bool) {
 	switch {
 	case timestamp <= p.settled.timestamp-sameScrapeSpan:
 		return // A late sample of a settled span does not show that the producer goes on.
-	case p.getSilence(servingTime) >= maxHoldTimeout || followsOutage:
+	case p.getSilence(servingTime) >= maxHoldTimeout && p.isInterrupted:
+		p.heardAt = servingTime // Repeated faults have kept it away.
+	case p.getSilence(servingTime) >= maxHoldTimeout || followsFault:
 		p.heardAt = min(p.heardAt+max(resumptionFactor*(timestamp-p.newest.timestamp), p.getPeriod()), servingTime)
 	default:
 		p.heardAt = servingTime
 	}
-	p.isInterrupted = false
 }
 
 func (p *producer) startScrape(write Write, entry uint32, now, servingTime int64) {
@@ -216,6 +262,15 @@ func (p *producer) isSteady(now int64) bool {
 	return p.scrapeArrival-p.anchorArrival >= steadyAfter && now-p.scrapeArrival <= p.getPeriod()+steadyMaxDrift
 }
 
+func (p *producer) hasConstantDelay(now int64) bool {
+	return p.isSteady(now) && p.scrapeArrival-p.anchorArrival >= constantDelayAfter
+}
+
+// mayReturn reports whether the producer's sender may still be waiting to retry.
+func (p *producer) mayReturn(servingTime int64) bool {
+	return p.getSilence(servingTime) < maxHoldTimeout || (p.isInterrupted && servingTime-max(p.heardAt, p.newest.heardAt) < maxFaultHold)
+}
+
 func (p *producer) isLagging(watermark int64) bool {
 	lag := watermark - p.getDueTime()
 	return lag >= 0 && p.isExpected() && (p.isPeriodic() || lag < oneOffLagSpan)
@@ -247,29 +302,32 @@ func (p *producer) isOverdue(now int64) bool {
 	return now-p.scrapeArrival >= min(p.getPeriod(), 2*int64(p.arrivalGap))+overdueAfter
 }
 
-// getHold returns the highest watermark that protects the producer's backlog, or Unbounded if it
-// is not sending one.
+// getHold returns the highest watermark that accepts every sample that the producer may be about
+// to send, or Unbounded if there is none.
 func (p *producer) getHold(request Request, now, servingTime int64) int64 {
-	mayRetry := p.hasBacklog() && p.getSilence(servingTime) < maxHoldTimeout
-	if mayRetry && p.hasGap() {
+	mayRetry := (p.hasBacklog() || p.isInterrupted) && p.mayReturn(servingTime)
+	if mayRetry && p.hasBacklog() && p.hasGap() {
 		return request.getRefusalLimit(p.settled.timestamp)
-	}
-	if p.isSteady(now) {
-		return Unbounded
 	}
 	// Several senders can share one producer, so the watermark stays below the oldest recent write.
 	// A write that is already late, or that no watermark can refuse, is not part of a backlog.
-	silence := now - p.lastArrival
-	if low := min(p.low, p.priorLow); silence < lowWindow && low > request.Watermark && low < request.Clock-request.Lateness {
-		return low - 1
+	isSteady, silence, hold := p.isSteady(now), now-p.lastArrival, int64(Unbounded)
+	if low := min(p.low, p.priorLow); !isSteady && silence < lowWindow && low > request.Watermark && low < request.Clock-request.Lateness {
+		hold = low - 1
+	} else if p.trailing != 0 && now-p.trailingArrival < maxHoldTimeout && request.LiveWatermark == 0 {
+		hold = request.getRefusalLimit(p.trailing)
 	}
-	isSending := silence < min(max(minHoldTimeout, 2*int64(p.arrivalGap)), maxHoldTimeout)
-	if request.LiveWatermark != 0 {
-		// mayRetry covers longer pauses. Log replay renews the arrival times, but not lastHeard.
-		isSending = max(now-p.scrapeArrival, request.Clock-p.lastHeard) < minHoldTimeout
+	var isSending bool
+	if request.LiveWatermark == 0 {
+		// A steady producer has a slow clock, which must not keep a new cluster in the past.
+		isSending = !isSteady && (silence < min(max(minHoldTimeout, 2*int64(p.arrivalGap)), maxHoldTimeout) ||
+			(p.isPeriodic() && servingTime-p.newest.heardAt < maxHoldTimeout))
+	} else {
+		// Log replay renews the arrival times, but not lastHeard.
+		isSending = max(now-p.scrapeArrival, request.Clock-p.lastHeard) < minHoldTimeout || (p.isPeriodic() && p.mayReturn(servingTime))
 	}
-	if p.isSignedOff() || !isSending && !mayRetry {
-		return Unbounded
+	if !p.isSignedOff() && (isSending || mayRetry) {
+		hold = min(hold, request.getRefusalLimit(p.newest.timestamp))
 	}
-	return request.getRefusalLimit(p.newest.timestamp)
+	return hold
 }

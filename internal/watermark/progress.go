@@ -13,6 +13,8 @@ type Request struct {
 	LiveWatermark int64 // see State
 	Lateness      int64 // width of the lateness window
 	ServingFor    int64 // time for which every partition has been able to take writes
+	// FaultEnd is the clock at the last fault, or 0 if there is no recent one or the cluster version is 1.
+	FaultEnd int64
 }
 
 // getRefusalLimit returns the highest watermark that accepts the samples after timestamp, with a
@@ -129,6 +131,11 @@ func (p *Progress) addProducer(added *producer, request Request, now, servingTim
 			p.Lagging++
 		}
 		if frontier := min(added.getFrontier(now), request.Clock); isActive(added, frontier, request, now) {
+			// Such a producer has no backlog to finish, so the watermark would follow its delay for good.
+			isLive := request.LiveWatermark != 0 || frontier >= request.Clock-request.Lateness/2
+			if isLive && (added.hasArrivedLate || added.hasConstantDelay(now)) {
+				frontier = max(frontier, request.Clock-maxMedianLag)
+			}
 			p.addBucket(bucket{key: getBucketKey(frontier - request.Watermark), minimum: frontier, count: 1})
 			if !added.isSteady(now) {
 				backlog = frontier

@@ -49,7 +49,7 @@ type trackerState struct {
 	clock, watermark int64
 	servingTime      int64
 	outageLength     int64 // of the outage in progress, or 0
-	outageHolds      []outageHold
+	faultHolds       []faultHold
 	epochs           []epochRecord
 }
 
@@ -75,8 +75,25 @@ func (t *Tracker) Observe(now int64, writes []Write) {
 		if write.IsRefused {
 			continue
 		}
-		p.recordHeard(write.Timestamp, t.servingTime, len(t.outageHolds) > 0)
-		p.observe(write, t.entryCount, now, t.servingTime)
+		t.observeSaved(p, write, now)
+	}
+}
+
+func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
+	if !p.isPeriodic() && isFuture(p.settled.timestamp, t.clock+maxBarrierGap) && max(write.Timestamp-t.clock, t.clock-write.Timestamp) < maxBarrierGap {
+		*p = newProducer(write, now, t.servingTime) // Its first timestamp was an outlier.
+		p.lastHeard, p.lastEntry = t.clock, t.entryCount
+	}
+	isNewScrape := p.newest.samples == 0 || write.Timestamp >= p.newest.timestamp+sameScrapeSpan
+	hasRestarted := isNewScrape && p.isSignedOff() && !p.hasGap() && len(t.faultHolds) == 0
+	p.recordHeard(write.Timestamp, t.servingTime, len(t.faultHolds) > 0)
+	p.observe(write, t.entryCount, now, t.servingTime)
+	p.trackTrailingSender(write.Timestamp, t.watermark, now)
+	if hasRestarted {
+		p.settled = scrape{timestamp: write.Timestamp} // No scrape is missing since it signed off.
+	}
+	if isNewScrape {
+		p.hasArrivedLate = write.Timestamp <= t.watermark
 	}
 }
 
@@ -152,10 +169,8 @@ func (t *Tracker) Progress(request Request, now int64) Progress {
 			progress.addProducer(p, request, now, t.servingTime)
 		}
 	}
-	if progress.hasSamples {
-		for _, hold := range t.outageHolds {
-			progress.hold = min(progress.hold, request.getRefusalLimit(hold.floor))
-		}
+	for _, hold := range t.faultHolds {
+		progress.includeBounds(0, Unbounded, request.getRefusalLimit(hold.floor))
 	}
 	return progress
 }

@@ -11,6 +11,7 @@
 package epoch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -228,8 +229,22 @@ func (d *Driver) stepEpoch(now int64) {
 		if d.hasCounts {
 			published.Producers, published.LaggingProducers = d.producerCount, d.laggingCount
 		}
+		published.Fault = d.getFault(now)
 		d.propose(metadata.Command{Publish: &published})
 	}
+}
+
+// getFault continues the run of faults of the previous epoch, which may be another coordinator's.
+func (d *Driver) getFault(now int64) topology.Fault {
+	fault, isOpen := d.machine.GetFault(now)
+	if !isOpen || d.catalog.GetClusterVersion() < topology.ClusterVersion2 {
+		return topology.Fault{}
+	}
+	published := topology.Fault{Watermark: cmp.Or(d.published.Fault.Watermark, fault.Watermark), End: d.getClock(now) - fault.Age}
+	if fault.HasOutage {
+		published.OutageEnd = d.getClock(now) - fault.OutageAge
+	}
+	return published
 }
 
 // getPublishDeadline returns when the opened epoch is published even if owners have not reached it.

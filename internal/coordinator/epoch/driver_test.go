@@ -9,6 +9,7 @@ import (
 
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/topology"
+	"panedb/internal/watermark"
 )
 
 const testClock = 1_800_000_000_000
@@ -25,6 +26,7 @@ type scenario struct {
 	isSilent, failsBarriers, leadsNothing  [4]bool
 	advanceTimes, advanceEnds, cpuPercents [4]int64
 	retentions, latenesses, sizeCutoffs    [4]int64
+	refusals                               [4]watermark.Refusals
 	clockError                             int64 // of every node
 }
 
@@ -104,7 +106,7 @@ func (s *scenario) stepAgent(id int) (hasEffects bool) {
 		report.ClusterID, report.Node, report.Clock, report.CatalogVersion = "test", topology.NodeID(id), testClock+s.now+s.clockError, s.state.Catalog.Version
 		report.Groups = []GroupReport{{Group: id, IsLeader: true, Serving: true, Barrier: agent.GetBarrier(id)}}
 		report.Retention, report.Lateness, report.CPUPercent = s.retentions[id], s.latenesses[id], s.cpuPercents[id]
-		report.SizeCutoff = s.sizeCutoffs[id]
+		report.SizeCutoff, report.Refusals = s.sizeCutoffs[id], s.refusals[id]
 		if s.leadsNothing[id] {
 			report.Groups = nil
 		}

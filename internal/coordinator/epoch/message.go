@@ -7,7 +7,28 @@ import (
 	"panedb/internal/wire"
 )
 
-const messageVersion = 4
+const (
+	messageVersion = 4
+	// faultMessageVersion is that of a message that ends with its fault fields. They are zero, and
+	// so left out, before topology.ClusterVersion2.
+	faultMessageVersion = 5
+)
+
+func newMessageEncoder(buffer []byte, hasFaultFields bool) *wire.Encoder {
+	if hasFaultFields {
+		return &wire.Encoder{Bytes: append(buffer, faultMessageVersion)}
+	}
+	return &wire.Encoder{Bytes: append(buffer, messageVersion)}
+}
+
+func newMessageDecoder(name string, data []byte) (decoder *wire.Decoder, hasFaultFields bool) {
+	if len(data) > 0 && data[0] == faultMessageVersion {
+		return wire.NewDecoder(data[1:]), true
+	}
+	decoder = wire.NewDecoder(data)
+	decoder.Version(name, messageVersion)
+	return decoder, false
+}
 
 // Directive is the coordinator's message to one node in one round. It states the goal, not a step,
 // so directives may be lost, repeated or reordered. Its epochs are committed in the metadata log,
@@ -17,8 +38,8 @@ const messageVersion = 4
 //	| version | cluster, address, node, term, round, time  | Request | Opened, Advance,         |
 //	| 1 byte  |                                            |         | Published                |
 //	+---------+--------------------------------------------+---------+--------------------------+
-//	| CatalogVersion | Delta (blob) | count | group, successor ...                              |
-//	+----------------+--------------+-------+---------------------------------------------------+
+//	| CatalogVersion | Delta (blob) | count | group, successor ...  | Request.FaultEnd, unless 0 |
+//	+----------------+--------------+-------+-----------------------+---------------------------+
 type Directive struct {
 	ClusterID          string
 	CoordinatorAddress string
@@ -51,6 +72,8 @@ type Transfer struct {
 //	| version | cluster, node, round, sequence, clock, catalog,     | Progress | count | groups |
 //	| 1 byte  | advanced, Condition, rate, cutoff, settings, times  |          |                |
 //	+---------+-----------------------------------------------------+----------+----------------+
+//
+// Refusals follow, unless they are zero.
 type Report struct {
 	ClusterID string
 	Node      topology.NodeID
@@ -74,6 +97,8 @@ type Report struct {
 	Retention, Lateness int64
 	// Progress covers the partitions in Groups that are Serving.
 	Progress watermark.Progress
+	// Refusals is set from topology.ClusterVersion2 on.
+	Refusals watermark.Refusals
 	// Groups lists the groups that the node leads, and those in which it waits for other nodes.
 	Groups []GroupReport
 }
@@ -108,7 +133,7 @@ type GroupReport struct {
 
 // Encode appends the directive to buffer.
 func (d *Directive) Encode(buffer []byte) []byte {
-	encoder := &wire.Encoder{Bytes: append(buffer, messageVersion)}
+	encoder := newMessageEncoder(buffer, d.Request.FaultEnd != 0)
 	encoder.Text(d.ClusterID)
 	encoder.Text(d.CoordinatorAddress)
 	encodeUnsigned(encoder, uint64(d.To), d.Term, d.Round)
@@ -126,13 +151,15 @@ func (d *Directive) Encode(buffer []byte) []byte {
 	for _, transfer := range d.Transfers {
 		encodeUnsigned(encoder, uint64(transfer.Group), uint64(transfer.Successor))
 	}
+	if d.Request.FaultEnd != 0 {
+		encoder.Varint(d.Request.FaultEnd)
+	}
 	return encoder.Bytes
 }
 
 // DecodeDirective reads a directive. Its Delta aliases data.
 func DecodeDirective(data []byte) (Directive, error) {
-	decoder := wire.NewDecoder(data)
-	decoder.Version("directive", messageVersion)
+	decoder, hasFaultEnd := newMessageDecoder("directive", data)
 	d := Directive{
 		ClusterID: decoder.Text(), CoordinatorAddress: decoder.Text(),
 		To: topology.NodeID(decoder.Uvarint()), Term: decoder.Uvarint(), Round: decoder.Uvarint(),
@@ -146,12 +173,16 @@ func DecodeDirective(data []byte) (Directive, error) {
 	for range decoder.Count() {
 		d.Transfers = append(d.Transfers, Transfer{Group: int(uint32(decoder.Uvarint())), Successor: topology.NodeID(decoder.Uvarint())})
 	}
+	if hasFaultEnd {
+		d.Request.FaultEnd = decoder.Varint()
+	}
 	return d, decoder.Finish()
 }
 
 // Encode appends the report to buffer.
 func (r *Report) Encode(buffer []byte) []byte {
-	encoder := &wire.Encoder{Bytes: append(buffer, messageVersion)}
+	hasRefusals := r.Refusals != watermark.Refusals{}
+	encoder := newMessageEncoder(buffer, hasRefusals)
 	encoder.Text(r.ClusterID)
 	encodeUnsigned(encoder, uint64(r.Node), r.Term, r.Round, r.Sequence)
 	encoder.Varint(r.Clock)
@@ -176,13 +207,17 @@ func (r *Report) Encode(buffer []byte) []byte {
 		encoder.Varint(group.Series)
 		encoder.Varint(group.DiskBytes)
 	}
+	if hasRefusals {
+		encoder.Bool(r.Refusals.IsRecent)
+		encoder.Varint(r.Refusals.Oldest)
+		encoder.Varint(r.Refusals.Duration)
+	}
 	return encoder.Bytes
 }
 
 // DecodeReport reads a report.
 func DecodeReport(data []byte) (Report, error) {
-	decoder := wire.NewDecoder(data)
-	decoder.Version("report", messageVersion)
+	decoder, hasRefusals := newMessageDecoder("report", data)
 	r := Report{
 		ClusterID: decoder.Text(), Node: topology.NodeID(decoder.Uvarint()),
 		Term: decoder.Uvarint(), Round: decoder.Uvarint(), Sequence: decoder.Uvarint(),
@@ -202,20 +237,35 @@ func DecodeReport(data []byte) (Report, error) {
 			Behind: decodeNodes(decoder), WaitingFor: decodeNodes(decoder), Series: decoder.Varint(), DiskBytes: decoder.Varint(),
 		})
 	}
+	if hasRefusals {
+		r.Refusals = watermark.Refusals{IsRecent: decoder.Bool(), Oldest: decoder.Varint(), Duration: decoder.Varint()}
+	}
 	return r, decoder.Finish()
 }
 
 // EncodePublished appends the number, the watermark, the two producer counts and the lateness as varints.
+// If there is a fault, the lateness is complemented, which makes it negative, and the fault follows.
 func EncodePublished(encoder *wire.Encoder, published metadata.Published) {
 	encodeEpoch(encoder, published.Epoch)
 	encoder.Varint(int64(published.Producers))
 	encoder.Varint(int64(published.LaggingProducers))
-	encoder.Varint(published.Lateness)
+	if published.Fault == (topology.Fault{}) {
+		encoder.Varint(published.Lateness)
+		return
+	}
+	encoder.Varint(^published.Lateness)
+	encoder.Varint(published.Fault.Watermark)
+	encoder.Varint(published.Fault.End)
+	encoder.Varint(published.Fault.OutageEnd)
 }
 
 // DecodePublished reads the result of EncodePublished.
 func DecodePublished(decoder *wire.Decoder) metadata.Published {
-	return metadata.Published{Epoch: decodeEpoch(decoder), Producers: int(decoder.Varint()), LaggingProducers: int(decoder.Varint()), Lateness: decoder.Varint()}
+	published := metadata.Published{Epoch: decodeEpoch(decoder), Producers: int(decoder.Varint()), LaggingProducers: int(decoder.Varint()), Lateness: decoder.Varint()}
+	if published.Lateness < 0 {
+		published.Lateness, published.Fault = ^published.Lateness, topology.Fault{Watermark: decoder.Varint(), End: decoder.Varint(), OutageEnd: decoder.Varint()}
+	}
+	return published
 }
 
 func encodeEpoch(encoder *wire.Encoder, epoch topology.Epoch) {

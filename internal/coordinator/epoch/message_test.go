@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,7 +26,9 @@ func TestMessagesRoundTrip(t *testing.T) {
 			CatalogVersion: unsigned(), Delta: rapid.SliceOfN(rapid.Byte(), 1, 9).Draw(t, "delta"), Transfers: []Transfer{{Group: int(node()), Successor: node()}},
 		}
 		directive.Opened.RetentionLag, directive.Opened.Retention, directive.Opened.IsSizeLimited = 0, 0, false // not part of a directive
+		directive.Published.Lateness &= math.MaxInt64
 		report := Report{
+			Refusals:  rapid.Make[watermark.Refusals]().Draw(t, "refusals"),
 			ClusterID: directive.ClusterID, Node: node(), Term: unsigned(), Round: unsigned(), Sequence: unsigned(), Clock: signed(),
 			CatalogVersion: unsigned(), Advanced: unsigned(), RequestRate: signed(), CPUPercent: signed(), SizeCutoff: signed(), Retention: signed(), Lateness: signed(),
 			AdvanceTime: signed(), EchoedTime: signed(),

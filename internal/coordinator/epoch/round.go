@@ -55,6 +55,7 @@ type member struct {
 	clockOffset     int64  // the node's wall clock minus the Driver's monotonic time
 	latency         int64  // moving average of the reply time
 	isSlow          bool
+	wasDead         bool // at the last observation
 	// cpuPercentSum adds up cpuSampleCount reports since the last adjustment of the shed levels.
 	cpuPercentSum, cpuSampleCount int64
 	leadsAfter                    int64      // the end of slowRecoveryTime
@@ -217,6 +218,9 @@ func (d *Driver) sendDirective(to *member, directive Directive, now int64) {
 func (d *Driver) startRound(now int64) {
 	d.round++
 	d.request = d.machine.NewRequest(now, d.getClock(now))
+	if d.catalog.GetClusterVersion() < topology.ClusterVersion2 {
+		d.request.FaultEnd = 0
+	}
 	d.isCollecting, d.isRoundDue, d.nextRoundAt = true, false, now+d.getNextRoundDelay()
 	d.roundStartedAt, d.nextBurstAt, d.announcedVersion, d.deltas = now, now, d.catalog.Version, map[uint64][]byte{}
 	clear(d.awaitedReports)
@@ -332,6 +336,14 @@ func (d *Driver) finishRound(now int64) {
 		if !isServing[group] && d.hasCounts && now-d.observedAt < maxObservationGap && d.isGroupServing(group, now) {
 			return
 		}
+	}
+	for _, member := range d.memberList {
+		if member.hasRecentReport(now) {
+			observation.Refusals.Merge(member.report.Refusals)
+		}
+		isDead := member.isDead(now)
+		observation.HasLostMember = observation.HasLostMember || (isDead && !member.wasDead && member.report.Round != 0)
+		member.wasDead = isDead
 	}
 	observation.Serving = !slices.Contains(isServing[1:], false)
 	d.machine.Observe(observation)

@@ -1,0 +1,150 @@
+package watermark
+
+import (
+	"cmp"
+	"slices"
+)
+
+// faultWindow covers a run of faults and the maxHoldTimeout after the last, in which senders return.
+// A fault is a round in which a partition is not serving, a member becomes unreachable, or a node
+// has refused a write; the start of a coordinator and a gap between its rounds are faults too.
+type faultWindow struct {
+	isOpen          bool
+	watermark       int64 // at the first fault
+	firstAt, lastAt int64 // monotonic times of the first and the last
+}
+
+// recordFault ignores a cluster that has no watermark yet.
+func (m *Machine) recordFault(now int64) {
+	if !m.faults.isOpen {
+		m.faults = faultWindow{isOpen: m.state.Watermark != 0, watermark: m.state.Watermark, firstAt: now}
+	}
+	m.faults.lastAt = now
+}
+
+// Fault describes the current run of faults.
+type Fault struct {
+	Watermark int64 // at its start
+	Age       int64 // of the last fault
+	// OutageAge is the age of the last outage, if HasOutage is set.
+	OutageAge int64
+	HasOutage bool
+}
+
+// GetFault returns false once senders have had maxHoldTimeout to return.
+func (m *Machine) GetFault(now int64) (fault Fault, isOpen bool) {
+	return Fault{Watermark: m.faults.watermark, Age: now - m.faults.lastAt, OutageAge: now - m.servingSince, HasOutage: m.servingSince >= m.faults.firstAt}, m.faults.isOpen
+}
+
+// trackFaults reports whether the round is free of outages. A write that serving partitions have
+// refused for maxHoldTimeout is an outage too, because its sender can deliver nothing.
+func (m *Machine) trackFaults(observation Observation) (isServing bool) {
+	now, refusals := observation.Now, observation.Refusals
+	if isServing = observation.Serving && !observation.Progress.isStalled; !isServing {
+		m.partitionsServingSince = now
+	}
+	if min(refusals.Duration, now-m.partitionsServingSince) >= maxHoldTimeout {
+		isServing = false
+	}
+	if !isServing {
+		m.servingSince = now
+	}
+	switch {
+	case !isServing || refusals.IsRecent || observation.HasLostMember:
+		m.recordFault(now)
+	case now-m.faults.lastAt >= maxHoldTimeout:
+		m.faults.isOpen = false
+	}
+	return isServing
+}
+
+// isDelayedByFault reports whether a sender may still have samples from before the last fault.
+func (m *Machine) isDelayedByFault(observation Observation) bool {
+	faultClock := observation.Clock - (observation.Now - m.faults.lastAt)
+	request := Request{Lateness: m.config.Lateness}
+	return m.faults.isOpen || (m.faults.watermark != 0 && observation.Progress.hold < request.getRefusalLimit(faultClock))
+}
+
+// faultHold keeps the samples after floor acceptable. It does not rely on finding gaps, which a
+// series or producer that began during the fault does not leave. It ends maxHoldTimeout after the
+// last fault, and at the latest at the serving time endsAt, maxFaultHold after its own.
+type faultHold struct{ floor, endsAt int64 }
+
+// trackFaults advances the serving time to a barrier, and records any fault since the previous one.
+func (t *Tracker) trackFaults(request Request) {
+	elapsed := max(request.Clock-t.clock, 0)
+	served := min(elapsed, request.ServingFor)
+	if elapsed > maxBarrierGap {
+		served = 0
+	}
+	t.servingTime += served
+	switch {
+	case request.Watermark == 0 || (t.clock == 0 && request.LiveWatermark == 0):
+	case served < elapsed:
+		t.recordOutage(request, elapsed-served)
+		t.recordFault(request, 0)
+	case request.FaultEnd >= t.clock-sameScrapeSpan:
+		t.outageLength = 0
+		t.recordFault(request, max(request.Clock-request.FaultEnd, 0))
+	case elapsed > 0:
+		t.outageLength = 0
+	}
+	t.expireFaultHolds()
+}
+
+// recordOutage gives the producers that were sending the whole silenceTimeout to return, and
+// attributes their backlogs to the outage.
+func (t *Tracker) recordOutage(request Request, length int64) {
+	if request.LiveWatermark == 0 {
+		return
+	}
+	t.outageLength += length
+	lastWatermark := cmp.Or(t.watermark, request.LiveWatermark)
+	for index := range t.producers {
+		p := &t.producers[index]
+		// An outage moves heardAt, so the time since the last write bounds how often that happens.
+		if !p.isExpected() || p.getSilence(t.servingTime) >= silenceTimeout || t.servingTime-p.newest.heardAt >= p.getPeriod()+silenceTimeout {
+			continue
+		}
+		p.extendBacklog(request.Clock, silenceTimeout)
+		p.heardAt = max(p.heardAt-length, t.servingTime-p.getPeriod())
+		if p.getCompleteTime() >= lastWatermark-outageDetectionLag || p.recoveryEnd != 0 {
+			p.recoveryEnd = t.servingTime + max(t.outageLength, laggingWindow)
+		}
+	}
+}
+
+// recordFault protects every producer that may have tried to send, for a fault that ended age ago.
+func (t *Tracker) recordFault(request Request, age int64) {
+	faultTime := t.servingTime - age
+	for index := range t.producers {
+		p := &t.producers[index]
+		if request.LiveWatermark == 0 {
+			p.isInterrupted = p.isInterrupted || faultTime-p.newest.heardAt < maxHoldTimeout
+		} else if p.isExpected() && p.mayReturn(faultTime) {
+			p.isInterrupted = true
+			p.extendBacklog(max(request.Clock-age, p.backlogEnd), silenceTimeout)
+			p.restartGapTimeouts(faultTime)
+		}
+	}
+	added := faultHold{floor: max(cmp.Or(t.watermark, request.LiveWatermark), t.clock-catchUpAge), endsAt: faultTime + maxFaultHold}
+	if last := len(t.faultHolds) - 1; last >= 0 && t.faultHolds[last].endsAt >= added.endsAt {
+		t.faultHolds[last].floor = min(t.faultHolds[last].floor, added.floor)
+	} else {
+		t.faultHolds = append(t.faultHolds, added)
+	}
+}
+
+func (t *Tracker) expireFaultHolds() {
+	if len(t.faultHolds) == 0 {
+		return
+	}
+	if lastFaultTime := t.faultHolds[len(t.faultHolds)-1].endsAt - maxFaultHold; t.servingTime-lastFaultTime < maxHoldTimeout {
+		t.faultHolds = slices.DeleteFunc(t.faultHolds, func(hold faultHold) bool { return hold.endsAt <= t.servingTime })
+		return
+	}
+	t.faultHolds = nil
+	for index := range t.producers {
+		t.producers[index].isInterrupted = false
+	}
+}

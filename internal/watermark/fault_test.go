@@ -1,0 +1,242 @@
+package watermark
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var backlogSeedCount = flag.Int("seeds", 100, "number of seeds of TestNoFaultCountsAgainstASender")
+
+type deliveryOrder int
+
+const (
+	oldestFirst deliveryOrder = iota
+	newestFirst
+	randomOrder
+	seriesBySeries
+	deliveryOrderCount
+)
+
+const seriesPerScrape = 4
+
+// queueSender models a sender whose queue takes any order. One that is not oldestFirst sends new
+// scrapes at once, and its backlog beside them.
+type queueSender struct {
+	id       uint64
+	interval int64
+	delay    int64 // constant, from a timestamp to its scrape
+	order    deliveryOrder
+	rate     float64 // of the backlog, as a multiple of the clock's
+	backoff  int64
+
+	next    int64 // timestamp of the next scrape
+	queue   []Write
+	credit  float64 // in samples
+	retryAt int64
+}
+
+func (f *fleet) addQueueSender(added queueSender) *queueSender {
+	added.next = f.clock - added.delay + f.random.Int64N(added.interval)
+	f.queueSenders = append(f.queueSenders, &added)
+	return &added
+}
+
+func (f *fleet) sendQueue(s *queueSender) {
+	for ; s.next+s.delay <= f.clock; s.next += s.interval {
+		for series := range uint32(seriesPerScrape) {
+			write := Write{Producer: s.id, Series: series, Timestamp: s.next, Samples: 1}
+			if s.order == oldestFirst || s.next+s.delay < f.clock-roundTime || !f.attemptWrite(s, write) {
+				s.queue = append(s.queue, write)
+			}
+		}
+	}
+	s.credit = min(s.credit, seriesPerScrape) + s.rate*seriesPerScrape*roundTime/float64(s.interval)
+	for ; len(s.queue) > 0 && s.credit >= 1 && f.clock >= s.retryAt; s.credit-- {
+		index := 0
+		switch s.order {
+		case newestFirst:
+			index = len(s.queue) - 1
+		case randomOrder:
+			index = f.random.IntN(len(s.queue))
+		case seriesBySeries:
+			index = slices.Index(s.queue, slices.MinFunc(s.queue, func(a, b Write) int { return cmp.Compare(a.Series, b.Series) }))
+		}
+		if !f.attemptWrite(s, s.queue[index]) {
+			return
+		}
+		s.queue = slices.Delete(s.queue, index, index+1)
+	}
+}
+
+// attemptWrite reports whether the write was answered. An overloaded node does not decode it.
+func (f *fleet) attemptWrite(s *queueSender, write Write) bool {
+	key := RequestKey{ContentLength: int64(s.id)}
+	switch {
+	case f.clock < s.retryAt:
+		return false
+	case f.isOverloaded[s.id%4]:
+		f.refusals.RecordRefusal(key, 0, f.getNow(), f.getNow())
+	case f.save(write):
+		f.refusals.RecordCompletion(key, f.getNow(), f.getNow())
+		return true
+	default:
+		f.refusals.RecordRefusal(key, write.Timestamp, f.getNow(), f.getNow())
+	}
+	s.retryAt = f.clock + s.backoff
+	return false
+}
+
+func (f *fleet) hasDrained() bool {
+	return !slices.ContainsFunc(f.queueSenders, func(s *queueSender) bool { return len(s.queue) > 0 })
+}
+
+// requireRecovery requires that no sample is refused, and that the watermark is current soon after the last backlog.
+func (f *fleet) requireRecovery(t *testing.T) {
+	t.Helper()
+	f.run(roundTime)
+	require.Less(t, f.runUntil(12*hour, f.hasDrained), 12*hour)
+	require.Empty(t, f.refusedIDs)
+	f.run(130 * second)
+	f.maxAge = 0
+	f.run(3 * minute)
+	require.Empty(t, f.refusedIDs)
+	require.LessOrEqual(t, f.maxAge, 30*second)
+}
+
+func pickRandom[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
+
+func (f *fleet) injectRandomFault(t *testing.T) {
+	duration, partition := pickRandom(f.random, 3*second, 20*second, 150*second, 315*second, 12*minute), f.random.IntN(4)
+	kind := pickRandom(f.random, "outage", "partial outage", "partial outage and new coordinator", "overload", "crash loop")
+	t.Logf("at %d s: %s of %d s, partition %d", f.getNow()/second, kind, duration/second, partition)
+	switch kind {
+	case "outage":
+		f.stopCluster(duration)
+	case "crash loop":
+		for end := f.clock + duration; f.clock < end; f.run(9 * second) {
+			f.stopCluster(pickRandom(f.random, 11*second, 31*second))
+		}
+	case "overload":
+		f.isOverloaded[partition] = true
+		f.run(duration)
+	case "partial outage and new coordinator":
+		f.isDown[partition] = true
+		f.stopCluster(second)
+		f.run(duration)
+	default:
+		f.isDown[partition] = true
+		f.run(duration)
+	}
+	f.isDown, f.isOverloaded = [4]bool{}, [4]bool{}
+}
+
+func TestNoFaultCountsAgainstASender(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*backlogSeedCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := newLiveFleet(4)
+			f.random = rand.New(rand.NewPCG(seed, 0))
+			for id := range uint64(4) {
+				s := queueSender{
+					id: 100 + id, interval: pickRandom(f.random, 5*second, 15*second, minute, 6*minute), order: deliveryOrder(f.random.IntN(int(deliveryOrderCount))),
+					delay: pickRandom(f.random, 0, 0, 150*second, 7*minute), backoff: pickRandom(f.random, second, 30*second, minute, 89*second),
+				}
+				s.rate = pickRandom(f.random, 1.05, 2, 100)
+				if s.interval > maxInterval {
+					s.rate, s.delay = 100, 0 // Its backlog is a few samples.
+				}
+				t.Logf("%+v", s)
+				f.addQueueSender(s)
+			}
+			f.run(4 * minute)
+			for range 1 + f.random.IntN(3) {
+				f.injectRandomFault(t)
+				f.run(pickRandom(f.random, 9*second, 56*second, 3*minute))
+			}
+			f.requireRecovery(t)
+		})
+	}
+}
+
+func TestBacklogSlowerThanTheClockIsAccepted(t *testing.T) {
+	t.Parallel()
+	for _, order := range []deliveryOrder{newestFirst, seriesBySeries} {
+		for _, rate := range []float64{0.5, 0.1} {
+			for _, outage := range []int64{3 * minute, 13 * minute, hour} {
+				t.Run(fmt.Sprint(order, rate, outage), func(t *testing.T) {
+					f := newLiveFleet(4)
+					s := f.addQueueSender(queueSender{id: 100, interval: 5 * second, order: order, rate: rate, backoff: second})
+					f.run(minute)
+					f.stopCluster(outage)
+					s.retryAt = f.clock + minute
+					f.requireRecovery(t)
+				})
+			}
+		}
+	}
+}
+
+// An overloaded node takes a sender's writes at a quarter of its rate, and refuses the others.
+func TestSenderThatOverloadKeepsBehindIsNotAbandoned(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(8)
+	s := f.addQueueSender(queueSender{id: 100, interval: 5 * second, rate: 1, backoff: second})
+	for range 180 {
+		f.isOverloaded[0] = true
+		f.run(15 * second)
+		f.isOverloaded[0] = false
+		f.run(5 * second)
+	}
+	s.rate = 10
+	f.requireRecovery(t)
+}
+
+func TestSecondOutageRenewsTheTimeToReturn(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(8)
+	f.stopCluster(11 * minute)
+	f.senders[0].resumeAt = f.clock + 150*second
+	f.run(56 * second)
+	f.stopCluster(5 * second)
+	f.run(3 * minute)
+	require.Empty(t, f.refusedIDs)
+	require.LessOrEqual(t, f.getAge(), 30*second)
+}
+
+func TestSlowerSenderOfHistoryMayPause(t *testing.T) {
+	t.Parallel()
+	for name, interrupt := range map[string]func(*fleet, *sender){
+		"pause":  func(f *fleet, slow *sender) { slow.resumeAt = f.clock + 90*second },
+		"outage": func(f *fleet, slow *sender) { f.stopCluster(5 * minute); slow.resumeAt = f.clock + 90*second },
+		"pause and outages": func(f *fleet, slow *sender) {
+			slow.resumeAt = f.clock + 4*minute
+			for range 3 {
+				f.run(minute)
+				f.stopCluster(second)
+			}
+		},
+	} {
+		for _, sharesProducer := range []bool{false, name == "pause"} {
+			f := newFleet()
+			template := sender{interval: 15 * second, next: startClock - 7*hour, end: startClock - hour, speed: 6000}
+			f.addSenders(1, template)
+			template.speed = 1000
+			slow := f.addSenders(1, template)[0]
+			if sharesProducer {
+				slow.id = 0
+			}
+			f.run(10 * second)
+			interrupt(f, slow)
+			f.runUntil(hour, func() bool { return slow.next > slow.end })
+			require.Empty(t, f.refusedIDs, "%s; shared producer: %v", name, sharesProducer)
+			require.LessOrEqual(t, f.runUntil(hour, func() bool { return f.getWatermark() >= slow.end }), 10*second)
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package watermark
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDelayedMajorityDoesNotKeepTheWatermarkAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(2)
+	f.addSenders(3, sender{interval: 5 * second, next: f.clock, skew: -150 * second, speed: 1000})
+	f.run(minute)
+	f.stopCluster(170 * second)
+	for _, current := range f.senders[:2] {
+		current.resumeAt = f.clock + 8*second
+	}
+	f.run(130 * second)
+	f.resetStatistics()
+	f.run(10 * minute)
+	require.LessOrEqual(t, f.maxAge, 30*second)
+}
+
+func TestDelayedProducerDoesNotHoldTheWatermarkOfAStalledFleet(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(50)
+	f.addSenders(1, sender{interval: 3 * minute, skew: -170 * second, speed: 1000})[0].next = f.clock - 170*second
+	f.run(150 * second)
+	for _, host := range f.senders[:50] {
+		host.end = f.clock
+	}
+	f.run(15 * minute)
+	require.LessOrEqual(t, f.maxAge, 30*second)
+}
+
+func TestRulerThatWritesAtTheWatermarkDoesNotHoldIt(t *testing.T) {
+	t.Parallel()
+	for _, interval := range []int64{30 * second, minute, 3 * minute} {
+		f := newLiveFleet(10)
+		for range 20 {
+			for id := range uint64(20) {
+				f.save(Write{Producer: 100 + id, Timestamp: f.getWatermark(), Samples: 1})
+			}
+			f.run(interval)
+		}
+		require.LessOrEqual(t, f.maxAge, 30*second, "interval of %d s", interval/second)
+	}
+}
+
+func TestProducerThatSignedOffLeavesNoGap(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(8)
+	returning := f.senders[0]
+	returning.resumeAt = f.clock + 590*second
+	f.run(20 * second)
+	f.save(Write{Timestamp: returning.next, Samples: scrapeSize, StaleMarkers: scrapeSize})
+	returning.next = returning.resumeAt
+	f.run(575 * second)
+	f.stopCluster(minute)
+	f.run(20 * second)
+	require.LessOrEqual(t, f.getAge(), 30*second)
+}
+
+func TestFutureTimestampDoesNotHideALag(t *testing.T) {
+	for _, liveTime := range []int64{0, minute} {
+		l := newPartitionLog()
+		l.run(liveTime, l.sendEvery10Seconds)
+		l.write(liveTime+9*minute, 1)
+		l.run(2*minute-liveTime, l.sendEvery10Seconds)
+		require.Empty(t, l.listBehind())
+		l.run(70*second, nil)
+		require.Len(t, l.listBehind(), 1, "after %d s of live scrapes", liveTime/second)
+		require.Equal(t, startClock+130*second-1, l.listBehind()[0].CompleteThrough)
+	}
+}
+
+func TestProducerWhoseClockJumpsAheadDoesNotLag(t *testing.T) {
+	l := newPartitionLog()
+	l.run(minute, l.sendEvery10Seconds)
+	l.run(3*minute, func(offset int64) { l.sendEvery10Seconds(offset + 5*minute) })
+	require.Empty(t, l.listBehind())
+}
+
+func TestProducersContradictAClockThatIsFastAfterARestart(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(10)
+	f.clockError = 8 * hour
+	f.stopCluster(minute)
+	f.run(30 * minute)
+	for _, s := range f.senders {
+		s.resumeAt = f.clock + 2*minute
+	}
+	f.run(5 * minute)
+	require.Empty(t, f.refusedIDs)
+	require.InDelta(t, 0, f.getAge(), float64(30*second))
+}

@@ -1,0 +1,110 @@
+package watermark
+
+import (
+	"cmp"
+	"maps"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// recentRefusalAge exceeds the time between two reports of a node.
+	recentRefusalAge = 2_000
+	// maxRefusedRequests bounds a RefusalLog. Those that it omits still count as faults.
+	maxRefusedRequests = 4096
+)
+
+// Refusals summarizes the writes that got 503, and whose senders may still retry.
+type Refusals struct {
+	// IsRecent is set if a write was refused or slow since about the previous round.
+	IsRecent bool
+	// Oldest is the oldest timestamp in them that was not too late, or 0 if none is known.
+	Oldest int64
+	// Duration is the longest time from the first to the last refusal of one request.
+	Duration int64
+}
+
+// Merge adds the refusals of another node to r.
+func (r *Refusals) Merge(other Refusals) {
+	r.IsRecent, r.Duration = r.IsRecent || other.IsRecent, max(r.Duration, other.Duration)
+	r.Oldest = min(cmp.Or(r.Oldest, other.Oldest), cmp.Or(other.Oldest, r.Oldest))
+}
+
+// RequestKey is equal for the retries of a request, and is known before the body is read.
+type RequestKey struct {
+	ClientHost    string
+	ContentLength int64
+}
+
+type refusedRequest struct {
+	oldest          int64 // see Refusals.Oldest
+	firstAt, lastAt int64 // monotonic times
+}
+
+// RefusalLog records the writes that one node could not take. The zero value is ready for use, and
+// all methods are safe for concurrent use. Times are monotonic.
+type RefusalLog struct {
+	hasRequests  atomic.Bool
+	minTimestamp atomic.Int64
+
+	mutex       sync.Mutex
+	requests    map[RequestKey]refusedRequest
+	recentUntil int64
+}
+
+// GetMinTimestamp returns the oldest timestamp that was not too late at the last Summarize.
+func (l *RefusalLog) GetMinTimestamp() int64 { return l.minTimestamp.Load() }
+
+// RecordRefusal records a 503 at now for an attempt that began at startedAt. oldest is 0 if the
+// request was not decoded.
+func (l *RefusalLog) RecordRefusal(key RequestKey, oldest, startedAt, now int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.recentUntil = now + recentRefusalAge
+	request, isKnown := l.requests[key]
+	if !isKnown {
+		if len(l.requests) >= maxRefusedRequests {
+			return
+		}
+		request.firstAt = startedAt
+	}
+	if l.requests == nil {
+		l.requests = map[RequestKey]refusedRequest{}
+	}
+	request.oldest, request.lastAt = cmp.Or(oldest, request.oldest), now
+	l.requests[key] = request
+	l.hasRequests.Store(true)
+}
+
+// RecordCompletion records a final reply at now, to a request whose body had arrived at receivedAt.
+// A slow one has delayed its sender's queue, as a refusal does.
+func (l *RefusalLog) RecordCompletion(key RequestKey, receivedAt, now int64) {
+	isSlow := now-receivedAt > batchDeadline
+	if !isSlow && !l.hasRequests.Load() {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.requests, key)
+	if isSlow {
+		l.recentUntil = now + recentRefusalAge
+	}
+}
+
+// Summarize returns the node's answer to request. A retry can succeed on another node, so a refused
+// request is also forgotten once it is overdue.
+func (l *RefusalLog) Summarize(request Request, now int64) Refusals {
+	l.minTimestamp.Store(request.Watermark - request.Lateness)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	maps.DeleteFunc(l.requests, func(_ RequestKey, refused refusedRequest) bool { return now-refused.lastAt >= maxHoldTimeout })
+	l.hasRequests.Store(len(l.requests) > 0)
+	summary := Refusals{IsRecent: now < l.recentUntil}
+	for _, refused := range l.requests {
+		// A sender in exponential backoff retries within about twice the time that it has been refused.
+		if duration := refused.lastAt - refused.firstAt; now-refused.lastAt < 2*duration+minHoldTimeout {
+			summary.Merge(Refusals{Oldest: refused.oldest, Duration: duration})
+		}
+	}
+	return summary
+}

@@ -1,0 +1,40 @@
+package watermark
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRefusedRequestIsReportedUntilItCompletesOrIsOverdue(t *testing.T) {
+	var log RefusalLog
+	first, other := RequestKey{ContentLength: 1}, RequestKey{ContentLength: 2}
+	summarize := func(now int64) Refusals { return log.Summarize(Request{}, now) }
+	log.RecordRefusal(first, startClock, 0, 0)
+	require.Equal(t, Refusals{IsRecent: true, Oldest: startClock}, summarize(second))
+	require.Zero(t, summarize(minHoldTimeout), "the retry may have succeeded on another node")
+
+	log.RecordRefusal(first, 0, minute, minute)
+	log.RecordRefusal(other, startClock+second, minute, minute)
+	require.Equal(t, Refusals{Oldest: startClock, Duration: minute}, summarize(minute+10*second))
+	log.RecordCompletion(first, minute+10*second, minute+10*second)
+	require.Equal(t, Refusals{Oldest: startClock + second}, summarize(minute+10*second))
+
+	log.RecordCompletion(other, 2*minute, 2*minute+6*second)
+	require.Equal(t, Refusals{IsRecent: true}, summarize(2*minute+6*second), "a slow write is a fault")
+}
+
+func TestRefusedSampleOfAnUnknownProducerDoesNotBecomeTooLate(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(8)
+	write := Write{Producer: 100, Timestamp: f.getWatermark() - lateness + 10*second, Samples: 1}
+	for backoff := second; backoff < 90*second; backoff *= 2 {
+		f.refusals.RecordRefusal(RequestKey{}, write.Timestamp, f.getNow(), f.getNow())
+		f.run(backoff)
+	}
+	f.save(write)
+	f.refusals.RecordCompletion(RequestKey{}, f.getNow(), f.getNow())
+	require.Empty(t, f.refusedIDs)
+	f.run(2 * minute)
+	require.LessOrEqual(t, f.getAge(), 30*second)
+}
