@@ -30,7 +30,8 @@ const (
 // overlay networks, which commonly expire after 30 s.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 2 * time.Second, Count: 3}
 
-func setUserTimeout(_, _ string, socket syscall.RawConn) error {
+// SetUserTimeout is a net.Dialer.Control that applies userTimeout.
+func SetUserTimeout(_, _ string, socket syscall.RawConn) error {
 	var optionError error
 	err := socket.Control(func(descriptor uintptr) {
 		optionError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
@@ -39,7 +40,7 @@ func setUserTimeout(_, _ string, socket syscall.RawConn) error {
 }
 
 func dialSocket(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout, Control: setUserTimeout, KeepAliveConfig: keepAlive}
+	dialer := net.Dialer{Timeout: connectTimeout, Control: SetUserTimeout, KeepAliveConfig: keepAlive}
 	return dialer.DialContext(ctx, "tcp", address)
 }
 

@@ -112,7 +112,7 @@ type Transport struct {
 // Listen starts a Transport. Until a method has a handler, calls to it fail
 // with ErrUnreachable and messages to it are dropped.
 func Listen(config Config) (*Transport, error) {
-	listenConfig := net.ListenConfig{Control: setUserTimeout, KeepAliveConfig: keepAlive}
+	listenConfig := net.ListenConfig{Control: SetUserTimeout, KeepAliveConfig: keepAlive}
 	listener, err := listenConfig.Listen(context.Background(), "tcp", config.Address)
 	if err != nil {
 		return nil, fmt.Errorf("open the peer listener: %w", err)

@@ -33,6 +33,13 @@ type labelSet = unique.Handle[labels.Labels]
 type alertLabels struct {
 	// source labels a row of the expression. added is the rule's expanded labels and its name.
 	source, added labelSet
+	// sourceHash tells apart the rows that give one alert, in saved state.
+	sourceHash uint64
+}
+
+func newAlertLabels(source labels.Labels, added labelSet) alertLabels {
+	buffer := make([]byte, 0, 1024)
+	return alertLabels{unique.Make(source), added, hashLabels(source, &buffer).Lo}
 }
 
 // load resets builder to the labels of the alert.
@@ -145,9 +152,9 @@ func (r *alertRule) resetState() {
 	r.outbox, r.recentEnds = outbox{cursors: map[string]*laneCursors{}}, map[serieskey.Hash]*change{}
 }
 
-// hashLabels uses *buffer as scratch space.
+// hashLabels uses *buffer as scratch space. Its results are in saved state, and must never change.
 func hashLabels(set labels.Labels, buffer *[]byte) serieskey.Hash {
-	*buffer = set.Bytes(*buffer)
+	*buffer = serieskey.Append((*buffer)[:0], set)
 	return serieskey.Sum(*buffer)
 }
 
@@ -171,8 +178,8 @@ func (o observation) getProducer() producerID {
 
 func (a *alert) setObservation(observed observation, stepTime int64) {
 	if observed.added != (labelSet{}) {
-		source := unique.Make(observed.source)
-		a.alertLabels, a.producer, a.isOrdered = alertLabels{source, observed.added}, observed.getProducer(), a.isOrdered && a.source == source
+		next := newAlertLabels(observed.source, observed.added)
+		a.alertLabels, a.producer, a.isOrdered = next, observed.getProducer(), a.isOrdered && a.source == next.source
 	}
 	a.value, a.histogram, a.seenAt, a.keepFiringSince = observed.value, observed.histogram, stepTime, 0
 }
@@ -242,7 +249,7 @@ func (r *alertRule) replaceRule(definition *rule) {
 // newAlertWithLabels returns an inactive alert with no value.
 func newAlertWithLabels(set labels.Labels) *alert {
 	return &alert{
-		key: hashLabels(set, new([]byte)), alertLabels: alertLabels{unique.Make(set), unique.Make(labels.EmptyLabels())},
+		key: hashLabels(set, new([]byte)), alertLabels: newAlertLabels(set, unique.Make(labels.EmptyLabels())),
 		producer: getProducerKey(set).getID(), value: math.NaN(),
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -16,6 +17,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/util/strutil"
 	"golang.org/x/time/rate"
+
+	"panedb/internal/serieskey"
 )
 
 const (
@@ -65,7 +68,7 @@ type sender struct {
 func (s *Service) newSender(endpoint *url.URL) *sender {
 	created := &sender{service: s, endpoint: endpoint, name: endpoint.Redacted(), logLimiter: rate.Sometimes{Interval: resendInterval}}
 	for i := range created.lanes {
-		created.lanes[i] = lane{sender: created, index: uint64(i), wake: make(chan struct{}, 1), alertLimit: maxRequestAlerts}
+		created.lanes[i] = lane{sender: created, index: uint64(i), wake: make(chan struct{}, 1), alertLimit: maxRequestAlerts, recentStarts: map[serieskey.Hash]time.Time{}}
 	}
 	return created
 }
@@ -198,7 +201,11 @@ func (d *lane) sendRequest(ctx context.Context, batch []notification) (finishedC
 // postAlerts posts the first count alerts of batch. count is 0 if the rule of one of them was retired meanwhile.
 func (d *sender) postAlerts(ctx context.Context, batch []notification, maxAnnotationBytes int) (count, status int, err error) {
 	body, count := d.encodeRequest(ctx, batch, maxAnnotationBytes)
-	d.service.checkFence()
+	states := map[*alertRule]bool{}
+	for i := range count {
+		states[batch[i].state] = true
+	}
+	d.service.checkClaims(ctx, maps.Keys(states))
 	if slices.ContainsFunc(batch[:count], func(sent notification) bool { return sent.state.isRetired.Load() }) {
 		return 0, 0, nil
 	}

@@ -3,6 +3,7 @@ package rules
 import (
 	"context"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -19,14 +20,25 @@ const (
 	// commitTimeout is how long the evaluator waits for a transaction. It continues it at the next epoch.
 	commitTimeout      = 10 * time.Second
 	maxConcurrentLoads = 32
+	// claimCheckTimeout exceeds the time after which the fence retires the rules of a node that is cut off.
+	claimCheckTimeout = 7 * time.Second
+	// The high bits of a version identify the evaluator that has written it, and the low versionCountBits count.
+	versionCountBits = 24
 )
 
 // savedTable is what the evaluator knows about a rule's state in the StateTable.
 type savedTable struct {
-	version uint64
-	diff    recordDiff
+	// claim is the high bits of this evaluator's versions. It is immutable.
+	claim            uint64
+	version          uint64
+	transactionCount uint64
+	diff             recordDiff
 	// pending is the transaction whose outcome is unknown. The rule has no step until it is committed.
 	pending *transaction
+}
+
+func newSavedTable(version uint64) *savedTable {
+	return &savedTable{claim: rand.Uint64()>>versionCountBits | 1, version: version}
 }
 
 // transaction saves a rule's state as it was at one moment.
@@ -50,7 +62,7 @@ func (r *alertRule) hasPendingTransaction() bool { return r.table != nil && r.ta
 // saveRules commits the state of the rules that have changed, and then releases their changes to the
 // senders and their outputs to the writer. No batch of the rules may run. It releases stateMutex meanwhile.
 func (e *evaluator) saveRules(ctx context.Context, states []*alertRule) {
-	lags, hasTable := &lagEncoder{map[*lagReport][]producerID{}}, e.hasStateTable()
+	lags, hasTable := lagEncoder{}, e.hasStateTable()
 	var unsaved []*alertRule
 	for _, state := range states {
 		if !state.isRestored || state.isRetired.Load() {
@@ -60,12 +72,11 @@ func (e *evaluator) saveRules(ctx context.Context, states []*alertRule) {
 		state.mutex.Lock()
 		state.removeWrittenOutputs()
 		if state.table == nil && hasTable && state.evaluatedAt >= state.restoredAt {
-			state.table, state.isUnsaved = &savedTable{}, true // This converts the state of cluster version 1.
+			state.table, state.isUnsaved = newSavedTable(0), true // This converts the state of cluster version 1.
 		}
 		if state.table == nil {
 			e.releaseOutputs(state, state.nextOutputSequence)
 		} else if state.isUnsaved || state.table.pending != nil || state.rule.Until != 0 {
-			lags.addReport(state.lag)
 			unsaved = append(unsaved, state)
 		}
 		state.mutex.Unlock()
@@ -73,6 +84,9 @@ func (e *evaluator) saveRules(ctx context.Context, states []*alertRule) {
 	syncutil.Signal(e.dispatchRequests)
 	if len(unsaved) == 0 {
 		return
+	}
+	for _, state := range unsaved {
+		lags.addReport(state.lag)
 	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
@@ -92,11 +106,12 @@ func (r *alertRule) isFinished() bool {
 }
 
 // beginTransaction returns nil if the table has the present state, and this evaluator has written it.
-func (r *alertRule) beginTransaction(lags *lagEncoder) *transaction {
+func (r *alertRule) beginTransaction(lags lagEncoder) *transaction {
 	r.mutex.Lock()
 	changes := partition.AlertTransaction{RuleID: r.rule.id, BaseVersion: r.table.version}
 	if !r.isFinished() {
-		changes.Version = rand.Uint64() | 1
+		r.table.transactionCount++
+		changes.Version = r.table.claim<<versionCountBits | r.table.transactionCount%(1<<versionCountBits)
 		r.putRecords(&r.table.diff, lags)
 	}
 	begun := &transaction{version: changes.Version, changeSequence: r.outbox.getNextSequence(), outputSequence: r.nextOutputSequence}
@@ -114,7 +129,7 @@ func (r *alertRule) beginTransaction(lags *lagEncoder) *transaction {
 }
 
 // commitRule continues the rule's pending transaction, or begins one. After a conflict, the rule must be restored again.
-func (s *Service) commitRule(ctx context.Context, state *alertRule, lags *lagEncoder, start time.Time) {
+func (s *Service) commitRule(ctx context.Context, state *alertRule, lags lagEncoder, start time.Time) {
 	table := state.table
 	if table.pending == nil {
 		if table.pending = state.beginTransaction(lags); table.pending == nil {
@@ -150,6 +165,29 @@ func (s *Service) failTransaction(state *alertRule, start time.Time, err error) 
 		pending.hasFailed, pending.previousErr = true, state.health.err
 	}
 	s.updateHealth(state.rule, &state.health, start, fmt.Errorf("save the rule's state: %w", err))
+}
+
+// checkClaims retires the rules that another node has taken over. It precedes each request to Alertmanager,
+// because rules move sooner than the fence notices that this node is cut off. If the table does not
+// answer, the fence decides, so that firing alerts outlast an outage of the table's partition.
+func (s *Service) checkClaims(ctx context.Context, states iter.Seq[*alertRule]) {
+	ctx, cancel := context.WithTimeout(ctx, claimCheckTimeout)
+	defer cancel()
+	var checks sync.WaitGroup
+	for state := range states {
+		state.mutex.Lock()
+		table, id, isClaimed := state.table, state.rule.id, state.isClaimed
+		state.mutex.Unlock()
+		if isClaimed {
+			checks.Go(func() {
+				if page, err := s.config.StateTable.ReadPage(ctx, id, afterAllKeys); err == nil && page.Version>>versionCountBits != table.claim {
+					state.isRetired.Store(true)
+				}
+			})
+		}
+	}
+	checks.Wait()
+	s.checkFence()
 }
 
 // loadRules restores the rules that have state in the table. It returns those that have none.
@@ -192,9 +230,9 @@ func (r *alertRule) loadTable(saved partition.AlertPage) error {
 		r.resetState()
 		return fmt.Errorf("read the rule's saved state: %w", err)
 	}
-	r.table, r.isRestored, r.isUnsaved = &savedTable{version: saved.Version}, true, true
+	r.table, r.isRestored, r.isUnsaved = newSavedTable(saved.Version), true, true
 	r.startedAt, r.outbox.releasedSequence = max(r.startedAt, r.rule.Since), r.outbox.firstSequence
-	lags := &lagEncoder{map[*lagReport][]producerID{}}
+	lags := lagEncoder{}
 	lags.addReport(r.lag)
 	r.putRecords(&r.table.diff, lags)
 	// A record that this state would put differently, or not at all, is corrected by the first transaction.

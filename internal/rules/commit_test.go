@@ -362,7 +362,7 @@ func FuzzLoadRecords(f *testing.F) {
 	state.addChange(firing.endAt(startTime))
 	state.addOutput(state.finishStep(startTime, nil), state.newEvaluatedMarker())
 	var diff recordDiff
-	state.putRecords(&diff, &lagEncoder{})
+	state.putRecords(&diff, lagEncoder{})
 	records := diff.finishPass()
 	for index, record := range records {
 		f.Add(uint(index), record.Value)
@@ -384,4 +384,46 @@ func TestDeletionOfMarkersStopsNoRule(t *testing.T) {
 	f.deleteSeries(`{__name__=~".+"}`)
 	node.runLoads(2, 2, 2, 2, 2, 2, 2, 2)
 	require.Equal(t, []string{" from 3", "a from 2"}, node.dispatchChanges())
+}
+
+func TestEvaluatorResendsNothingAfterATakeover(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	first := f.startNode()
+	first.runLoads(0, 2)
+	first.dispatch()
+	second := f.startNode()
+	second.runLoads(1, 0)
+	require.Subset(t, describeSent(second.dispatch()), []string{"a from 0 to 1"})
+	f.advanceClock(resendInterval)
+	require.Empty(t, first.dispatch())
+}
+
+// unreadableTable has lost its quorum.
+type unreadableTable struct{ StateTable }
+
+func (unreadableTable) ReadPage(context.Context, string, string) (partition.AlertPage, error) {
+	return partition.AlertPage{}, ErrStateUnavailable.Errorf("no quorum")
+}
+
+func TestFiringAlertsOutlastAnOutageOfTheTable(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	node := f.startNode()
+	node.runLoads(0, 2)
+	node.config.StateTable = unreadableTable{f}
+	node.dispatch()
+	f.advanceClock(resendInterval)
+	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
+}
+
+func TestLabelsOfAnAlertAreSavedOnce(t *testing.T) {
+	const labelBytes = 10_000
+	f := newFixture(t, formatAlertRule("", "labels: {text: "+strings.Repeat("x", labelBytes)+"}"))
+	node := f.startNode()
+	node.runLoads(0, 2, 0, 2, 0, 2, 0)
+	sizeBytes := 0
+	for _, record := range f.table.ReadPage(node.getRuleSet().rules[0].id, "").Records {
+		sizeBytes += len(record.Value)
+	}
+	require.InDelta(t, labelBytes, sizeBytes, labelBytes/5)
+	require.Len(t, f.restoreNode().dispatch(), 6)
 }

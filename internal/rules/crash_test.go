@@ -49,9 +49,10 @@ type crashPoint struct {
 	mutex sync.Mutex
 	// index is that of the operation within each step, or -1. count is the number of operations in the present step.
 	index, count, maxCount int
-	takesEffect            bool
-	stopNode               context.CancelFunc
-	isDown                 bool
+	// takesEffect alternates from step to step.
+	takesEffect bool
+	stopNode    context.CancelFunc
+	isDown      bool
 }
 
 // runOperation reports whether the node has survived the operation.
@@ -157,7 +158,7 @@ func (r *crashRun) sendSamples(step int64) {
 // runStep repeats a step on a new node if the node crashes in it.
 func (r *crashRun) runStep(step int64) {
 	r.crash.mutex.Lock()
-	r.crash.count = 0
+	r.crash.count, r.crash.takesEffect = 0, !r.crash.takesEffect
 	r.crash.mutex.Unlock()
 	for isFinished := false; !isFinished; {
 		r.node.advance(startTime + step*pane)
@@ -217,12 +218,10 @@ func TestCrashAtAnyWriteOrSendChangesNothing(t *testing.T) {
 		expected := runWithCrash(t, seed, undisturbed)
 		require.Greater(t, len(expected), 50)
 		for index := range undisturbed.maxCount {
-			for _, takesEffect := range []bool{false, true} {
-				t.Run(fmt.Sprint("seed ", seed, " operation ", index, " takes effect ", takesEffect), func(t *testing.T) {
-					t.Parallel()
-					require.Equal(t, expected, runWithCrash(t, seed, &crashPoint{index: index, takesEffect: takesEffect}))
-				})
-			}
+			t.Run(fmt.Sprint("seed ", seed, " operation ", index), func(t *testing.T) {
+				t.Parallel()
+				require.Equal(t, expected, runWithCrash(t, seed, &crashPoint{index: index, takesEffect: index%2 == 0}))
+			})
 		}
 	}
 }

@@ -328,3 +328,36 @@ func listFiringAlerts(count int) []alert {
 	}
 	return alerts
 }
+
+func TestLateStartPrecedesItsEndByTheMinimumFiringTime(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	arrivals := make(chan time.Time, 10)
+	f.getStatus.Store(new(func(body []byte) int {
+		if strings.Contains(string(body), `"High"`) {
+			arrivals <- time.Now()
+		}
+		return http.StatusOK
+	}))
+	node := f.startNode()
+	node.minFiringTime = minFiringTime
+	node.runLoads(0, 2, 0)
+	require.Equal(t, []string{"a from 0", "a from 0 to 1"}, node.dispatchChanges())
+	require.Len(t, arrivals, 2)
+	startedAt := <-arrivals
+	require.GreaterOrEqual(t, (<-arrivals).Sub(startedAt), minFiringTime)
+}
+
+func TestEndedAlertsStayWithinTheBudget(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", `labels: {value: "{{ $value }}"}`))
+	f.memoryLimit = 4 * memoryPerAlert
+	node := f.startNode()
+	for step := range int64(30) {
+		node.runLoads(step, float64(2+step))
+		require.Len(t, node.dispatchChanges(), int(min(step+1, 2)))
+	}
+	for _, state := range *node.alertRules.Load() {
+		require.LessOrEqual(t, state.countEndedAlerts(), int64(16))
+	}
+	f.advanceClock(resendInterval)
+	require.Contains(t, describeSent(node.dispatch()), "a from 28 to 29")
+}

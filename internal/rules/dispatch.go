@@ -55,17 +55,18 @@ func (s *Service) listDispatchedRules() []*alertRule {
 
 // dispatchRound is what one call of dispatchAlerts knows about all rules.
 type dispatchRound struct {
-	senders   map[string]*sender
-	rules     *ruleSet
-	backlog   backlog
-	watermark int64
-	now       time.Time
+	senders              map[string]*sender
+	rules                *ruleSet
+	changes, endedAlerts backlog
+	watermark            int64
+	now                  time.Time
 }
 
 func (s *Service) dispatchAlerts(now time.Time) {
 	s.incomplete.setExternalLabels(s.getExternalLabels())
 	s.updateIncompleteAlert(s.describeIncompleteness(now), now)
-	round := dispatchRound{s.getSenders(), s.getRuleSet(), s.measureChangeBacklog(), s.progress.getWatermark(), now}
+	endedAlerts := measureBacklog(4*s.alertBudget, *s.alertRules.Load(), (*alertRule).countEndedAlerts)
+	round := dispatchRound{s.getSenders(), s.getRuleSet(), s.measureChangeBacklog(), endedAlerts, s.progress.getWatermark(), now}
 	for _, state := range s.listDispatchedRules() {
 		state.dispatch(round)
 	}
@@ -113,8 +114,11 @@ func (r *alertRule) dispatch(round dispatchRound) {
 		r.outbox.releasedSequence = r.outbox.getNextSequence()
 	}
 	changeCount := len(r.outbox.changes)
-	r.outbox.trim(round.senders, round.backlog.isExceededBy(int64(changeCount)), round.now)
+	r.outbox.trim(round.senders, round.changes.isExceededBy(int64(changeCount)), round.now)
 	r.isUnsaved = r.isUnsaved || len(r.outbox.changes) < changeCount
+	if round.endedAlerts.isExceededBy(int64(len(r.recentEnds) + len(r.lastSteps))) {
+		r.removeOlderEndedAlerts()
+	}
 	var resends []serieskey.Hash
 	if r.takeResendTurn(round.now) {
 		r.expireEnds(round)
@@ -123,6 +127,26 @@ func (r *alertRule) dispatch(round dispatchRound) {
 	for _, target := range round.senders {
 		target.enqueue(r, resends)
 	}
+}
+
+// countEndedAlerts counts an alert twice if it is in both recentEnds and lastSteps.
+func (r *alertRule) countEndedAlerts() int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return int64(len(r.recentEnds) + len(r.lastSteps))
+}
+
+// removeOlderEndedAlerts forgets the older half of them. The outbox keeps those that are undelivered. It requires the mutex.
+func (r *alertRule) removeOlderEndedAlerts() {
+	times := slices.Collect(maps.Values(r.lastSteps))
+	for _, ended := range r.recentEnds {
+		times = append(times, ended.resolvedAt)
+	}
+	slices.Sort(times)
+	median := times[(len(times)-1)/2]
+	maps.DeleteFunc(r.lastSteps, func(_ serieskey.Hash, appliedAt int64) bool { return appliedAt <= median })
+	maps.DeleteFunc(r.recentEnds, func(_ serieskey.Hash, ended *change) bool { return ended.resolvedAt <= median })
+	r.isUnsaved = true
 }
 
 // expireEnds requires the mutex. A removed rule has no further steps, and

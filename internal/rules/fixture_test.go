@@ -278,7 +278,7 @@ func (f *fixture) startNodeWith(directory string, patterns ...string) *testNode 
 	f.t.Cleanup(func() { require.NoError(f.t, service.Close()) })
 	config.Summaries, config.Views = service.GetCatalog(), service.GetViews()
 	node := &testNode{Service: service, fixture: f, queries: query.NewEngine(config)}
-	service.engine, service.appender = node.queries, f
+	service.engine, service.appender, service.minFiringTime = node.queries, f, 0
 	service.getClock = func() time.Time { return f.advanceClock(0) }
 	service.tasks.Go(func() { service.runOutputWriter(service.ctx) })
 	service.publishAtStart(f.t.Context())

@@ -2,13 +2,19 @@ package rules
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"panedb/internal/serieskey"
 	"panedb/internal/syncutil"
 )
+
+// minFiringTime separates a start from its end when both are late. Alertmanager notifies a late
+// start at once, but only if the alert has not ended by then.
+const minFiringTime = 500 * time.Millisecond
 
 // resend names alerts of one rule. Their state is read when they are sent, so
 // that it is never older than a change that has overtaken them.
@@ -27,6 +33,8 @@ type lane struct {
 	alertLimit int
 	// prefersResends is set after a failed request of changes, which must not let firing alerts expire.
 	prefersResends bool
+	// recentStarts holds the alerts whose start is in the present request, or was sent within Service.minFiringTime.
+	recentStarts map[serieskey.Hash]time.Time
 	// resendCount is the number of keys in resends and in flight.
 	resendCount atomic.Int64
 
@@ -138,6 +146,8 @@ func (d *lane) requeueResends(unsent []notification) {
 func (d *lane) sendChanges(ctx context.Context) (hasWork bool, err error) {
 	var batch []notification
 	var states []*alertRule
+	expiredAt := time.Now().Add(-d.service.minFiringTime)
+	maps.DeleteFunc(d.recentStarts, func(_ serieskey.Hash, sentAt time.Time) bool { return !sentAt.After(expiredAt) })
 	for len(batch) < d.alertLimit {
 		state := d.takeChangedRule()
 		if state == nil {
@@ -147,10 +157,22 @@ func (d *lane) sendChanges(ctx context.Context) (hasWork bool, err error) {
 		}
 	}
 	finishedCount, err := d.sendRequest(ctx, batch)
+	for i, now := 0, time.Now(); i < finishedCount; i++ {
+		if batch[i].resolvedAt == 0 {
+			d.recentStarts[batch[i].key] = now
+		}
+	}
 	for i := range states {
 		if state := states[(i+1)%len(states)]; state.finishChanges(batch[:finishedCount], d) {
 			d.addChangedRule(state)
+			hasWork = true
 		}
+	}
+	if hasWork && len(batch) == 0 { // Each rule's next change is the end of a recent start.
+		if hasResends, err := d.sendResends(ctx); hasResends {
+			return true, err
+		}
+		syncutil.Sleep(ctx, d.service.minFiringTime/10)
 	}
 	return len(states) > 0, err
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"panedb/internal/serieskey"
 )
 
@@ -130,6 +132,7 @@ func (o *outbox) removeFinished() {
 
 // addChange requires the mutex.
 func (r *alertRule) addChange(changed alert) {
+	changed.series = labels.EmptyLabels()
 	added := change{alert: changed, external: r.external}
 	r.outbox.changes, r.hasUnconfirmedChanges = append(r.outbox.changes, added), true
 	delete(r.recentEnds, added.key)
@@ -144,15 +147,21 @@ func (r *alertRule) countChanges() int64 {
 	return int64(len(r.outbox.changes))
 }
 
-// appendChanges appends the next changes of a lane, until batch has limit elements.
+// appendChanges appends the next changes of a lane, until batch has limit elements or the next is the end of a recent start.
 func (r *alertRule) appendChanges(batch []notification, target *lane, limit int) []notification {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	sequence := r.outbox.getCursors(target.sender)[target.index]
 	for ; sequence < r.outbox.releasedSequence && len(batch) < limit && !r.isRetired.Load(); sequence++ {
-		if next := r.outbox.getChange(sequence); getLaneIndex(next.key) == target.index {
-			batch = append(batch, notification{*next, r, r.rule, sequence})
+		next := r.outbox.getChange(sequence)
+		if getLaneIndex(next.key) != target.index {
+			continue
+		} else if next.resolvedAt == 0 {
+			target.recentStarts[next.key] = time.Time{}
+		} else if _, isRecent := target.recentStarts[next.key]; isRecent {
+			break
 		}
+		batch = append(batch, notification{*next, r, r.rule, sequence})
 	}
 	return batch
 }

@@ -19,18 +19,20 @@ import (
 	"panedb/internal/wire"
 )
 
-// The state of an alert rule is these records of a StateTable. A key is the kind, and an alert's key
-// or a sequence number in 16 big-endian bytes. Times are varints, and other integers uvarints.
+// The state of an alert rule is these records of a StateTable. A key is the kind, and an alert's key, a
+// labels ID or a sequence number in 16 big-endian bytes. Times are varints, and other integers uvarints.
 //
 //	header   = version:byte evaluatedAt appliedAt startedAt external:labels isHistorySlow health firstSequence cursors
 //	health   = finishedAt duration error:text
 //	cursors  = count (sender:text sequence*4)*
 //	lag      = deferredAfter count (producerID:8 completeThrough decidedThrough firstSeen instance:text)*
 //	labels   = source:labels added:labels
-//	alert    = state:byte savedState:byte activeAt firedAt keepFiringSince seenAt appliedAt resolvedAt value:8 histograms
-//	change   = key:16 labels alert external:labels              also the value of a recent end
+//	alert    = sourceHash:8 state:byte savedState:byte activeAt firedAt keepFiringSince seenAt appliedAt resolvedAt value:8 histograms
+//	change   = key:16 alert external:labels                     also the value of a recent end
 //	lastStep = appliedAt
-//	output   = count (key:16 time activeSince:8 previous:byte state:byte hasLabels:byte [labels])* count (labels time value:8)*
+//	output   = count (key:16 sourceHash:8 time activeSince:8 previous:byte state:byte)* count (labels time value:8)*
+//
+// An alert's key and sourceHash give the ID of its labels, which are saved once however many records have them.
 const recordsVersion = 1
 
 // recordKind values are in the table, and never change. A restore needs the records in this order.
@@ -46,6 +48,9 @@ const (
 	recordLastStep
 	recordOutput
 )
+
+// afterAllKeys makes a read return only the version.
+const afterAllKeys = "\xff"
 
 // maxSavedLimits bounds the producerLimits that are saved with each step of a rule.
 const maxSavedLimits = 512
@@ -112,6 +117,17 @@ func (d *recordDiff) putLazyRecord(key recordKey, hash uint64, encode func(*wire
 	}
 }
 
+func getLabelsID(key serieskey.Hash, sourceHash uint64) serieskey.Hash {
+	return serieskey.Hash{Hi: key.Hi, Lo: key.Lo + sourceHash}
+}
+
+func (d *recordDiff) putLabels(key serieskey.Hash, put *alertLabels) {
+	d.putLazyRecord(recordKey{recordLabels, getLabelsID(key, put.sourceHash)}, 0, func(encoder *wire.Encoder) {
+		encoder.Labels(put.source.Value())
+		encoder.Labels(put.added.Value())
+	})
+}
+
 // finishPass returns the changed records, and the deletions of those that the pass has not put.
 func (d *recordDiff) finishPass() (changed []partition.AlertRecord) {
 	for key, fingerprint := range d.fingerprints {
@@ -125,25 +141,30 @@ func (d *recordDiff) finishPass() (changed []partition.AlertRecord) {
 }
 
 // putRecords puts the whole state of the rule. It requires the mutex.
-func (r *alertRule) putRecords(diff *recordDiff, lags *lagEncoder) {
+func (r *alertRule) putRecords(diff *recordDiff, lags lagEncoder) {
 	diff.putRecord(recordKey{kind: recordHeader}, r.encodeHeader)
 	if r.rule.hasProducerLabels {
 		diff.putRecord(recordKey{kind: recordLag}, func(encoder *wire.Encoder) { lags.encodeLag(encoder, r) })
 	}
 	for _, current := range r.ordered {
-		diff.putLazyRecord(recordKey{recordLabels, current.key}, 31*current.source.Value().Hash()+current.added.Value().Hash(), current.encodeLabels)
+		diff.putLabels(current.key, &current.alertLabels)
 		diff.putRecord(recordKey{recordAlert, current.key}, current.encodeState)
 	}
 	for i := range r.outbox.changes {
+		diff.putLabels(r.outbox.changes[i].key, &r.outbox.changes[i].alertLabels)
 		diff.putLazyRecord(newSequenceKey(recordChange, r.outbox.firstSequence+uint64(i)), 0, r.outbox.changes[i].encode)
 	}
 	for key, ended := range r.recentEnds {
-		diff.putLazyRecord(recordKey{recordRecentEnd, key}, uint64(ended.resolvedAt)+ended.external.Value().Hash(), ended.encode)
+		diff.putLabels(key, &ended.alertLabels)
+		diff.putLazyRecord(recordKey{recordRecentEnd, key}, uint64(ended.resolvedAt)+ended.sourceHash+ended.external.Value().Hash(), ended.encode)
 	}
 	for key, appliedAt := range r.lastSteps {
 		diff.putLazyRecord(recordKey{recordLastStep, key}, uint64(appliedAt), func(encoder *wire.Encoder) { encoder.Varint(appliedAt) })
 	}
 	for i := range r.outputs {
+		for j := range r.outputs[i].points {
+			diff.putLabels(r.outputs[i].points[j].key, &r.outputs[i].points[j].alertLabels)
+		}
 		diff.putLazyRecord(newSequenceKey(recordOutput, r.outputs[i].sequence), 0, r.outputs[i].encode)
 	}
 }
@@ -151,36 +172,51 @@ func (r *alertRule) putRecords(diff *recordDiff, lags *lagEncoder) {
 // loadRecords restores the state that putRecords has put. It requires the mutex, and a rule with no state.
 func (r *alertRule) loadRecords(records []partition.AlertRecord) error {
 	r.lag = &lagReport{limits: map[producerID]producerLimits{}}
+	savedLabels := map[serieskey.Hash]alertLabels{}
 	for _, record := range records {
 		key, err := decodeRecordKey(record.Key)
 		if err != nil {
 			return err
 		}
-		decoder := wire.NewDecoder(record.Value)
+		decoder := recordDecoder{wire.NewDecoder(record.Value), savedLabels}
 		if r.loadRecord(key, decoder); decoder.Finish() != nil {
 			return fmt.Errorf("a record of kind %d: %w", key.kind, decoder.Err())
 		}
 	}
 	r.sortAlerts()
-	r.loadPointLabels()
 	return nil
 }
 
-func (r *alertRule) loadRecord(key recordKey, decoder *wire.Decoder) {
+// recordDecoder decodes one record, after all those of labels.
+type recordDecoder struct {
+	*wire.Decoder
+	savedLabels map[serieskey.Hash]alertLabels
+}
+
+// decodeLabelsReference reads a sourceHash.
+func (d recordDecoder) decodeLabelsReference(key serieskey.Hash) alertLabels {
+	sourceHash := d.Uint64()
+	found, isFound := d.savedLabels[getLabelsID(key, sourceHash)]
+	if !isFound {
+		d.Failf("an alert has no labels")
+	}
+	found.sourceHash = sourceHash
+	return found
+}
+
+func (r *alertRule) loadRecord(key recordKey, decoder recordDecoder) {
 	switch key.kind {
 	case recordHeader:
-		r.decodeHeader(decoder)
+		r.decodeHeader(decoder.Decoder)
 	case recordLag:
-		r.decodeLag(decoder)
+		r.decodeLag(decoder.Decoder)
 	case recordLabels:
-		restored := &alert{key: key.id, alertLabels: decodeAlertLabels(decoder)}
-		restored.producer = getProducerKey(restored.source.Value()).getID()
-		r.addAlert(restored)
+		decoder.savedLabels[key.id] = alertLabels{source: unique.Make(decoder.Labels()), added: unique.Make(decoder.Labels())}
 	case recordAlert:
-		if restored := r.active[key.id]; restored != nil {
-			restored.decodeState(decoder)
-		} else {
-			decoder.Failf("the alert has no labels")
+		restored := &alert{key: key.id}
+		if restored.decodeState(decoder); decoder.Err() == nil {
+			restored.producer = getProducerKey(restored.source.Value()).getID()
+			r.addAlert(restored)
 		}
 	case recordChange:
 		r.outbox.changes = append(r.outbox.changes, decodeChange(decoder))
@@ -235,32 +271,42 @@ func (r *alertRule) decodeHeader(decoder *wire.Decoder) {
 }
 
 // lagEncoder sorts the limits of each lagReport once. It must know the report of a rule before it encodes that.
-type lagEncoder struct{ sorted map[*lagReport][]producerID }
+type lagEncoder map[*lagReport][]identifiedLimits
 
-func (e *lagEncoder) addReport(report *lagReport) {
-	if _, found := e.sorted[report]; !found && report != nil {
-		e.sorted[report] = slices.SortedFunc(maps.Keys(report.limits), func(a, b producerID) int {
-			return cmp.Or(cmp.Compare(report.limits[a].decidedThrough, report.limits[b].decidedThrough), cmp.Compare(a, b))
-		})
+type identifiedLimits struct {
+	id producerID
+	producerLimits
+}
+
+func (e lagEncoder) addReport(report *lagReport) {
+	if _, found := e[report]; found || report == nil {
+		return
 	}
+	var sorted []identifiedLimits
+	for id, limits := range report.limits {
+		sorted = append(sorted, identifiedLimits{id, limits})
+	}
+	slices.SortFunc(sorted, func(a, b identifiedLimits) int {
+		return cmp.Or(cmp.Compare(a.decidedThrough, b.decidedThrough), cmp.Compare(a.id, b.id))
+	})
+	e[report] = sorted
 }
 
 // encodeLag appends the limits of the producers with a deferred step of the rule. Beyond the
 // maxSavedLimits that are furthest behind, the next evaluator repeats those steps for all producers.
-func (e *lagEncoder) encodeLag(encoder *wire.Encoder, state *alertRule) {
-	deferred, deferredAfter := e.sorted[state.lag], state.deferredAfter
-	count, _ := slices.BinarySearchFunc(deferred, state.appliedAt, func(id producerID, appliedAt int64) int {
-		return cmp.Compare(state.lag.limits[id].decidedThrough, appliedAt)
+func (e lagEncoder) encodeLag(encoder *wire.Encoder, state *alertRule) {
+	deferred, deferredAfter := e[state.lag], state.deferredAfter
+	count, _ := slices.BinarySearchFunc(deferred, state.appliedAt, func(limits identifiedLimits, appliedAt int64) int {
+		return cmp.Compare(limits.decidedThrough, appliedAt)
 	})
 	if count > maxSavedLimits && !state.rule.waitsForAllProducers() {
-		omittedAfter := max(state.lag.limits[deferred[maxSavedLimits]].decidedThrough, state.startedAt)
+		omittedAfter := max(deferred[maxSavedLimits].decidedThrough, state.startedAt)
 		deferredAfter = min(cmp.Or(deferredAfter, omittedAfter), omittedAfter)
 	}
 	encoder.Varint(deferredAfter)
 	encoder.Count(min(count, maxSavedLimits))
-	for _, id := range deferred[:min(count, maxSavedLimits)] {
-		limits := state.lag.limits[id]
-		encoder.Uint64(uint64(id))
+	for _, limits := range deferred[:min(count, maxSavedLimits)] {
+		encoder.Uint64(uint64(limits.id))
 		encodeTimes(encoder, limits.completeThrough, limits.decidedThrough, limits.firstSeen)
 		encoder.Text(limits.instance)
 	}
@@ -305,16 +351,8 @@ func decodeAlertState(decoder *wire.Decoder) alertState {
 	return state
 }
 
-func (l alertLabels) encodeLabels(encoder *wire.Encoder) {
-	encoder.Labels(l.source.Value())
-	encoder.Labels(l.added.Value())
-}
-
-func decodeAlertLabels(decoder *wire.Decoder) alertLabels {
-	return alertLabels{unique.Make(decoder.Labels()), unique.Make(decoder.Labels())}
-}
-
 func (a *alert) encodeState(encoder *wire.Encoder) {
+	encoder.Uint64(a.sourceHash)
 	encoder.Byte(byte(a.state))
 	encoder.Byte(byte(a.savedState))
 	encodeTimes(encoder, a.activeAt, a.firedAt, a.keepFiringSince, a.seenAt, a.appliedAt, a.resolvedAt)
@@ -322,43 +360,40 @@ func (a *alert) encodeState(encoder *wire.Encoder) {
 	partition.EncodeHistograms(encoder, []*histogram.FloatHistogram{a.histogram})
 }
 
-func (a *alert) decodeState(decoder *wire.Decoder) {
-	a.state, a.savedState = decodeAlertState(decoder), decodeAlertState(decoder)
-	decodeTimes(decoder, &a.activeAt, &a.firedAt, &a.keepFiringSince, &a.seenAt, &a.appliedAt, &a.resolvedAt)
+// decodeState requires the key.
+func (a *alert) decodeState(decoder recordDecoder) {
+	a.alertLabels = decoder.decodeLabelsReference(a.key)
+	a.state, a.savedState = decodeAlertState(decoder.Decoder), decodeAlertState(decoder.Decoder)
+	decodeTimes(decoder.Decoder, &a.activeAt, &a.firedAt, &a.keepFiringSince, &a.seenAt, &a.appliedAt, &a.resolvedAt)
 	a.value = decoder.Float64()
-	if histograms := partition.DecodeHistograms(decoder, 1); histograms != nil {
+	if histograms := partition.DecodeHistograms(decoder.Decoder, 1); histograms != nil {
 		a.histogram = histograms[0]
 	}
 }
 
 func (c *change) encode(encoder *wire.Encoder) {
 	encodeAlertKey(encoder, c.key)
-	c.encodeLabels(encoder)
 	c.encodeState(encoder)
 	encoder.Labels(c.external.Value())
 }
 
-func decodeChange(decoder *wire.Decoder) (decoded change) {
-	decoded.key, decoded.alertLabels = decodeAlertKey(decoder), decodeAlertLabels(decoder)
+func decodeChange(decoder recordDecoder) (decoded change) {
+	decoded.key = decodeAlertKey(decoder.Decoder)
 	decoded.decodeState(decoder)
 	decoded.external = unique.Make(decoder.Labels())
 	return decoded
 }
 
-// encode gives labels only to the point that ends an alert. Outputs are written in order, so
-// the alert of any other point is either active or ends in an output that is still saved.
 func (o *ruleOutput) encode(encoder *wire.Encoder) {
 	encoder.Count(len(o.points))
 	for i := range o.points {
 		point := &o.points[i]
 		encodeAlertKey(encoder, point.key)
+		encoder.Uint64(point.sourceHash)
 		encoder.Varint(point.time)
 		encoder.Float64(point.activeSince)
 		encoder.Byte(byte(point.previous))
 		encoder.Byte(byte(point.state))
-		if encoder.Bool(point.state == stateInactive); point.state == stateInactive {
-			point.encodeLabels(encoder)
-		}
 	}
 	encoder.Count(len(o.markers))
 	for _, marker := range o.markers {
@@ -368,35 +403,16 @@ func (o *ruleOutput) encode(encoder *wire.Encoder) {
 	}
 }
 
-func (r *alertRule) decodeOutput(decoder *wire.Decoder, sequence uint64) ruleOutput {
+func (r *alertRule) decodeOutput(decoder recordDecoder, sequence uint64) ruleOutput {
 	output := ruleOutput{state: r, rule: r.rule, sequence: sequence}
 	for range decoder.Count() {
-		point := statePoint{key: decodeAlertKey(decoder), time: decoder.Varint(), activeSince: decoder.Float64()}
-		point.previous, point.state = decodeAlertState(decoder), decodeAlertState(decoder)
-		if decoder.Bool() {
-			point.alertLabels = decodeAlertLabels(decoder)
-		}
+		point := statePoint{key: decodeAlertKey(decoder.Decoder)}
+		point.alertLabels, point.time, point.activeSince = decoder.decodeLabelsReference(point.key), decoder.Varint(), decoder.Float64()
+		point.previous, point.state = decodeAlertState(decoder.Decoder), decodeAlertState(decoder.Decoder)
 		output.points = append(output.points, point)
 	}
 	for range decoder.Count() {
 		output.markers = append(output.markers, ingest.Sample{Labels: decoder.Labels(), Timestamp: decoder.Varint(), Value: decoder.Float64()})
 	}
 	return output
-}
-
-// loadPointLabels gives each decoded point the labels of its alert.
-func (r *alertRule) loadPointLabels() {
-	ended := map[serieskey.Hash]alertLabels{}
-	for _, output := range slices.Backward(r.outputs) {
-		for i := range slices.Backward(output.points) {
-			point := &output.points[i]
-			if point.alertLabels != (alertLabels{}) {
-				ended[point.key] = point.alertLabels
-			} else if current := r.active[point.key]; current != nil {
-				point.alertLabels = current.alertLabels
-			} else {
-				point.alertLabels = ended[point.key]
-			}
-		}
-	}
 }

@@ -81,7 +81,7 @@ func (r *alertRule) start(firstWatermark int64, previous *savedState, hasTable b
 		r.startedAt = max(r.rule.Since, previous.evaluatedAt)
 	}
 	if hasTable {
-		r.table = &savedTable{}
+		r.table = newSavedTable(0)
 	}
 	r.isRestored, r.isUnsaved, r.evaluatedAt, r.deliveredThrough = true, true, r.startedAt, r.startedAt
 	if previous == nil && (r.rule.Until == 0 || !hasTable) {

@@ -96,18 +96,19 @@ type Config struct {
 
 // Service runs on every node. It is safe for concurrent use.
 type Service struct {
-	config      Config
-	getClock    func() time.Time
-	alertBudget int // the active alerts that fit Config.MemoryLimit
-	engine      Engine
-	appender    Appender
-	externalURL externalURL
-	httpClient  *http.Client
-	metrics     *metrics
-	logLimiter  rate.Sometimes
-	ctx         context.Context
-	stop        context.CancelFunc
-	tasks       sync.WaitGroup
+	config        Config
+	getClock      func() time.Time
+	minFiringTime time.Duration
+	alertBudget   int // the active alerts that fit Config.MemoryLimit
+	engine        Engine
+	appender      Appender
+	externalURL   externalURL
+	httpClient    *http.Client
+	metrics       *metrics
+	logLimiter    rate.Sometimes
+	ctx           context.Context
+	stop          context.CancelFunc
+	tasks         sync.WaitGroup
 
 	// startDefinitions are the rules of this node's files when it started.
 	startDefinitions []Definition
@@ -167,16 +168,14 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = laneCount
 	s := &Service{
 		config: config, externalURL: externalURL{config.ExternalURL, parsedURL}, startDefinitions: definitions,
 		alertBudget: int(config.MemoryLimit / memoryPerAlert),
-		httpClient:  &http.Client{Transport: transport},
+		httpClient:  newAlertmanagerClient(http2PingTimeout),
 		logLimiter:  rate.Sometimes{Interval: 10 * time.Second},
 		incomplete:  newAlertRule(incompleteRule), dispatchRequests: make(chan struct{}, 1),
 		outputQueue: outputQueue{isFilled: make(chan struct{}, 1), hasWritten: make(chan struct{}, 1)},
-		getClock:    time.Now, markerReads: semaphore.NewWeighted(1),
+		getClock:    time.Now, minFiringTime: minFiringTime, markerReads: semaphore.NewWeighted(1),
 		viewCache:      budget.NewCache[viewKey, rulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
 		rewriteCache:   budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
 		digestCache:    budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),

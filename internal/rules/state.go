@@ -41,9 +41,10 @@ const (
 	// appendBatchSize is the number of samples in one write of markers.
 	appendBatchSize     = 20_000
 	maxConcurrentWrites = 4
-	// A write of points has 1/writeMemoryDivisor of Config.MemoryLimit in labels, and a saved output maxOutputBytes.
+	// A write of points has 1/writeMemoryDivisor of Config.MemoryLimit in labels.
 	writeMemoryDivisor = 1024
-	maxOutputBytes     = 1 << 20
+	// maxOutputPoints bounds the record of one output.
+	maxOutputPoints = 20_000
 	// pointBytes approximates the size of a point besides its labels.
 	pointBytes = 64
 	// maxFlushWait is how long the evaluator waits for its queued outputs before it reads saved ones.
@@ -148,17 +149,13 @@ func (r *alertRule) addOutput(points []statePoint, markers ...ingest.Sample) {
 	if len(points)+len(markers) == 0 {
 		return
 	}
-	var parts stateBatch
-	for _, chunk := range (stateBatch{{points: points}}).splitPoints(maxOutputBytes) {
-		parts = append(parts, chunk...)
-	}
-	if len(parts) == 0 {
-		parts = stateBatch{{}}
-	}
-	parts[len(parts)-1].markers = markers
-	for _, part := range parts {
-		part.state, part.rule, part.sequence = r, r.rule, r.nextOutputSequence
-		r.outputs, r.nextOutputSequence = append(r.outputs, part), r.nextOutputSequence+1
+	for isLast := false; !isLast; r.nextOutputSequence++ {
+		count := min(len(points), maxOutputPoints)
+		part := ruleOutput{state: r, rule: r.rule, points: points[:count], sequence: r.nextOutputSequence}
+		if points, isLast = points[count:], count == len(points); isLast {
+			part.markers = markers
+		}
+		r.outputs = append(r.outputs, part)
 	}
 	r.isUnsaved = true
 }

@@ -26,7 +26,7 @@ const (
 	statusMethod  = "rules.status.v1"
 	statusTimeout = 30 * time.Second
 	// A list of alerts takes statusMemoryFactor times the size of its JSON, in which an alert has alertJSONBytes besides its texts.
-	statusMemoryFactor, alertJSONBytes = 4, 160
+	statusMemoryFactor, alertJSONBytes = 3, 160
 	// unknownState is the state of a rule whose alerts could not be read.
 	unknownState = "unknown"
 )
@@ -177,14 +177,15 @@ func (s *Service) collectStatus(ctx context.Context, cluster *topology.Map, ids 
 		calls.Go(func() {
 			request, _ := json.Marshal(statusRequest{nodeIDs, excludeAlerts}) // Strings always marshal.
 			encoded, err := s.config.Transport.Call(ctx, cluster.Nodes[node].PeerAddress, statusMethod, request)
-			if err == nil {
-				err = memory.Grow(statusMemoryFactor * int64(len(encoded)))
-			}
-			if err == nil {
+			if err != nil {
+				err = fmt.Errorf("node %d does not answer: %w", node, err)
+			} else if err = memory.Grow(statusMemoryFactor * int64(len(encoded))); err != nil {
+				err = fmt.Errorf("the alerts of node %d are too large to list; use exclude_alerts=true: %w", node, err)
+			} else {
 				err = json.Unmarshal(encoded, &reply)
 			}
 			for i := 0; err != nil && i < len(nodeIDs); i++ {
-				reply[nodeIDs[i]] = Evaluation{IsStateUnknown: true, LastError: fmt.Sprintf("node %d does not answer: %v", node, err)}
+				reply[nodeIDs[i]] = Evaluation{IsStateUnknown: true, LastError: err.Error()}
 			}
 		})
 	}
