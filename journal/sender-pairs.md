@@ -64,3 +64,7 @@ The saved timestamps cannot tell a longer interval from a shuffle. But a longer 
 | One predicted sample | 0 | 8.9 s under |
 
 The rule decides which samples are saved, and replicas replay from different checkpoints. So the new rule has its own command kind, and the old kind still doubles.
+
+## The election of cluster version 2
+
+The sections above describe the election that older logs replay. Independent tests showed that it could not correct a wrong interval, because it saw only its own output. [Its replacement](bugs/pair-election-learns-from-its-output.md) logs every sender's samples, and [treats stale markers apart](bugs/pair-stale-markers.md).

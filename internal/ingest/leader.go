@@ -182,6 +182,9 @@ type resolution struct {
 // resolveSamples prepares encoder for the samples of a share, or else sets its reply.
 func resolveSamples(encoder *partition.WriteEncoder, local *partition.Replica, share *share) (resolved resolution, isResolved bool) {
 	samples := &share.samples
+	if share.condition.isSet { // Both need topology.ClusterVersion2.
+		samples.Flags |= partition.ObservesAllSenders
+	}
 	resolved.newSeriesIndexes = encoder.FindNewSeries(local, samples)
 	if encoder.AreAllStandby(local, samples) {
 		share.reply = shareReply{kind: replyApplied, result: partition.WriteResult{Deduplicated: len(samples.Hashes)}}

@@ -138,9 +138,8 @@ type AppendOptions struct {
 	BypassSeriesLimits bool
 }
 
-// Append saves samples as a write request would, but keeps replica labels.
-// After an error of kind
-// errid.Invalid the samples that it does not count are saved, and a retry is
+// Append saves samples of a rule, which keep their replica labels, or of an import or a restore.
+// After an error of kind errid.Invalid the samples that it does not count are saved, and a retry is
 // useless. After any other error a retry is safe.
 func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOptions) error {
 	if err := s.announceDeltas(ctx, samples); err != nil {
@@ -160,6 +159,10 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 	}
 	if options.BypassSeriesLimits && request.cluster.ClusterVersion >= topology.ClusterVersion2 {
 		request.flags |= store.BypassSeriesLimits
+	}
+	if (!options.Recorded || options.Imported) && request.cluster.ClusterVersion >= topology.ClusterVersion2 {
+		request.flags |= partition.FromArchive
+		request.batch.SetReplicaLabels(s.config.GetReplicaLabels())
 	}
 	keyBytes := 0
 	for index, sample := range samples {

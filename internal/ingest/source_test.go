@@ -18,6 +18,7 @@ import (
 
 	"panedb/internal/partition"
 	"panedb/internal/serieskey"
+	"panedb/internal/topology"
 )
 
 func requireDeduplicated(t *testing.T, reply *httptest.ResponseRecorder, sampleCount int, expected string) {
@@ -26,8 +27,15 @@ func requireDeduplicated(t *testing.T, reply *httptest.ResponseRecorder, sampleC
 	require.Equal(t, expected, reply.Header().Get(deduplicatedHeader))
 }
 
-func TestStandbySamplesAreCountedAndNotLogged(t *testing.T) {
+func TestStandbySamplesAreCounted(t *testing.T) {
+	for _, version := range []topology.ClusterVersion{1, topology.ClusterVersion2} {
+		t.Run(fmt.Sprint("cluster version ", version), func(t *testing.T) { checkStandbySamples(t, version) })
+	}
+}
+
+func checkStandbySamples(t *testing.T, version topology.ClusterVersion) {
 	runOnEachRoute(t, Limits{}, func(t *testing.T, cluster *testCluster, node *testNode) {
+		cluster.layout.ClusterVersion = version
 		// Enough series that most are read by the decoder's fast loop.
 		sendScrape := func(replica string, offset int64) *httptest.ResponseRecorder {
 			var scrape []prompb.TimeSeries
@@ -59,7 +67,7 @@ func TestStandbySamplesAreCountedAndNotLogged(t *testing.T) {
 			Timeseries: []writev2.TimeSeries{{LabelsRefs: []uint32{1, 2, 3, 4, 5, 6}, Samples: []writev2.Sample{{Timestamp: testNow}}}},
 		})
 		requireDeduplicated(t, sendRequest(node.service.ServeRemoteWrite, snappy.Encode(nil, version2), "Content-Type", remoteWrite2ContentType), 1, "1")
-		require.Equal(t, commandCount, cluster.countCommands())
+		require.Equal(t, version == 1, commandCount == cluster.countCommands(), "standby samples enter the log from version 2 on")
 
 		sendSavedScrape("b", 33_000)
 		requireDeduplicated(t, sendScrape("a", 30_000), 40, "40")
@@ -84,8 +92,20 @@ func TestInterleavedFirstScrapesElectOneSenderForAHistogram(t *testing.T) {
 	}
 	reply := node.writeSeries(newBucket("a", "1", 0), newBucket("b", "2", 1000), newBucket("a", "2", 0), newBucket("b", "1", 1000))
 	requireDeduplicated(t, reply, 4, "2")
-	requireDeduplicated(t, node.writeSeries(newBucket("b", "1", 16_000), newBucket("b", "2", 16_000)), 2, "2")
-	requireDeduplicated(t, node.writeSeries(newBucket("a", "1", 15_000), newBucket("a", "2", 15_000)), 2, "")
+	// Both buckets are handed over to b, which closely follows a.
+	requireDeduplicated(t, node.writeSeries(newBucket("b", "1", 16_000), newBucket("b", "2", 16_000)), 2, "")
+	requireDeduplicated(t, node.writeSeries(newBucket("a", "1", 15_000), newBucket("a", "2", 15_000)), 2, "2")
+	requireDeduplicated(t, node.writeSeries(newBucket("a", "1", 30_000), newBucket("a", "2", 30_000)), 2, "2")
+	requireDeduplicated(t, node.writeSeries(newBucket("b", "1", 31_000), newBucket("b", "2", 31_000)), 2, "")
+}
+
+func TestImportsDropReplicaLabelsAndRulesKeepThem(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 4})
+	for name, options := range map[string]AppendOptions{"imported": {Imported: true}, "newest": {}, "recorded": {Recorded: true}} {
+		samples := []Sample{{Labels: labels.FromStrings("__name__", name, "prometheus_replica", "a"), Timestamp: testNow, Value: 1}}
+		require.NoError(t, cluster.nodes[0].service.Append(t.Context(), samples, options))
+	}
+	require.Equal(t, []string{`{__name__="imported"} @0 1`, `{__name__="newest"} @0 1`, `{__name__="recorded", prometheus_replica="a"} @0 1`}, cluster.readSamples())
 }
 
 func TestExtraLabelsKeepSourcesApart(t *testing.T) {

@@ -84,7 +84,7 @@ func (r *Replica) applyUnlessFailed(index uint64, commands [][]byte, results []a
 func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 	decoder := wire.NewDecoder(commands[0])
 	switch kind := decodeCommandHeader(decoder); kind {
-	case kindWrite, kindPairWrite, kindOldPairWrite:
+	case kindWrite, kindSenderWrite, kindPairWrite, kindOldPairWrite:
 		return r.applyWrites(commands, results)
 	case kindConditional:
 		return r.applyConditional(decoder, commands, results)
@@ -92,6 +92,7 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 		r.applyDeletion(decoder)
 	case kindBarrier, kindBarrier2, kindOldBarrier:
 		if decoded := decodeBarrier(decoder, kind); decoder.Finish() == nil {
+			r.advanceSenders(decoded)
 			r.applyBarrier(decoded)
 		}
 	case kindAlertState:
@@ -117,14 +118,32 @@ func (r *Replica) applyWrites(commands [][]byte, results []any) error {
 	if err := r.decodeWrites(scratch, commands); err != nil {
 		return err
 	}
+	r.saveSamples(scratch)
+	r.saveDueMarkers()
+	start := 0
+	for position, end := range scratch.ends {
+		if result := r.summarizeOutcomes(write, scratch.outcomes[:end], start); result != nil {
+			results[position] = result
+		}
+		start = end
+	}
+	return nil
+}
+
+// saveSamples applies scratch.command, whose references are series IDs, and sets scratch.outcomes.
+func (r *Replica) saveSamples(scratch *applyScratch) {
+	write := &scratch.command
 	scratch.outcomes = sliceutil.Resize(scratch.outcomes, len(write.values))
 	clear(scratch.outcomes)
 	scratch.producers = sliceutil.Resize(scratch.producers, len(write.references))
 	r.store.FindProducers(write.references, scratch.producers)
-	if len(write.senders) > 0 {
+	if write.kind == kindSenderWrite && !r.senders.isEnabled {
+		r.senders.enable(&r.elections)
+	}
+	if len(write.senders) > 0 && !r.senders.isEnabled {
 		r.elections.classifySamples(write, scratch.producers, scratch.outcomes)
 	}
-	r.appendSamples(write, scratch.outcomes)
+	r.appendSamples(write, scratch.producers, scratch.outcomes)
 	hasStaleMarkers := write.mayHaveStaleMarkers()
 	if write.flags&store.Imported == 0 {
 		r.active.observeWrite(write, scratch.outcomes, hasStaleMarkers)
@@ -134,14 +153,6 @@ func (r *Replica) applyWrites(commands [][]byte, results []any) error {
 	if write.flags&store.BypassLateness == 0 {
 		r.observeProgress(scratch, hasStaleMarkers)
 	}
-	start := 0
-	for position, end := range scratch.ends {
-		if result := r.summarizeOutcomes(write, scratch.outcomes[:end], start); result != nil {
-			results[position] = result
-		}
-		start = end
-	}
-	return nil
 }
 
 // decodeWrites concatenates the samples of commands in scratch, and creates their series.
@@ -189,7 +200,7 @@ func (r *Replica) createSeries(scratch *applyScratch, references []uint32, times
 
 // appendSamples appends in the order of the command, so that the first of two
 // samples with one series and timestamp stays. It skips those that are deduplicated.
-func (r *Replica) appendSamples(write *writeCommand, outcomes []store.Outcome) {
+func (r *Replica) appendSamples(write *writeCommand, producers []store.ProducerID, outcomes []store.Outcome) {
 	r.store.PreloadSamples(write.references, write.timestamps)
 	defer r.store.ReleasePreloadedSamples()
 	start := 0
@@ -200,11 +211,35 @@ func (r *Replica) appendSamples(write *writeCommand, outcomes []store.Outcome) {
 		}
 		start = end + 1
 	}
-	for index := range max(len(write.histograms), len(write.senders)) {
-		if outcomes[index] == contested {
-			appendFloats(index)
-			start = index
+	appendBefore := func(index int) {
+		appendFloats(index)
+		start = index
+	}
+	count, importedRunEnd := max(len(write.histograms), len(write.senders)), 0
+	isImport := r.senders.isEnabled && write.flags&FromArchive != 0
+	if isImport {
+		count = len(outcomes)
+	}
+	for index := range count {
+		id := write.references[index]
+		switch {
+		case outcomes[index] == contested:
+			appendBefore(index)
 			if !r.elections.resolveContest(r.store, write, index) {
+				outcomes[index] = deduplicated
+			}
+		case isImport && index == importedRunEnd:
+			var isRedundant bool
+			if importedRunEnd, isRedundant = r.findImportedRun(write, index); isRedundant {
+				appendBefore(index)
+				r.deduplicateImportedRun(id, write.timestamps[index:importedRunEnd], outcomes[index:importedRunEnd])
+			}
+		case !isImport && r.senders.isEnabled && write.getSender(index) != 0 && id != store.NoSeries:
+			hasValue := func(minTime, maxTime int64) bool {
+				appendBefore(index)
+				return r.store.HasValue(id, minTime, maxTime)
+			}
+			if !r.electSample(write, index, producers[index], hasValue) {
 				outcomes[index] = deduplicated
 			}
 		}

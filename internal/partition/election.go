@@ -11,14 +11,8 @@ import (
 	"panedb/internal/wire"
 )
 
-// Redundant senders scrape the same series, and differ only in a replica label. Each
-// series takes the samples of one of them at a time. The election is per series because
-// nothing else shows which senders are redundant: two pairs can share a job, an
-// instance and their replica names. It uses only timestamps, so it follows from the log.
-//
-// A standby that scrapes within takeoverDelay after the elected sender could take over only
-// with its third sample after that sender's last. The series is therefore handed over to it
-// while both are alive, which leaves the roles in which the second sample suffices.
+// This is the election of clusters before topology.ClusterVersion2, and of their logs. Its rules
+// must not change. sender_election.go describes the terms, and replaces it.
 //
 // If the interval becomes longer, the two senders take over from each other in turn. So do
 // shuffled backlogs, so that does not prove a longer interval. After two such takeovers only the
@@ -239,18 +233,22 @@ func (t *electionTable) resolveContest(samples *store.Store, write *writeCommand
 
 // electFirstSender handles a sample of a series that has at most one.
 func (t *electionTable) electFirstSender(series *election, producer store.ProducerID, sender SenderID, timestamp int64) {
-	preferred, hasPreference := t.preferred[producer]
 	if series.sender != 0 {
-		if sender != series.sender && sender == preferred.sender {
+		if sender != series.sender && sender == t.preferred[producer].sender {
 			series.sender, series.mixedEnd = sender, series.newest+takeoverDelay
 		}
 		return
 	}
 	*series = newElection(sender, timestamp)
+	t.suggestSender(producer, sender, timestamp)
+}
+
+// suggestSender makes the sender of a new series the preferred one of its producer, unless that has one.
+func (t *electionTable) suggestSender(producer store.ProducerID, sender SenderID, timestamp int64) {
 	if t.preferred == nil {
 		t.preferred = map[store.ProducerID]preferredSender{}
 	}
-	if !hasPreference {
+	if _, hasPreference := t.preferred[producer]; !hasPreference {
 		t.preferred[producer] = preferredSender{timestamp, sender}
 	}
 }

@@ -32,6 +32,7 @@ const (
 func (r *Replica) listSections() map[sectionID]manifestSection {
 	return map[sectionID]manifestSection{
 		sectionDeletionCount: &r.deletions,
+		sectionSenders:       &r.senders,
 		sectionAlertState:    &r.alerts,
 	}
 }

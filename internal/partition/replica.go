@@ -33,6 +33,7 @@ type Replica struct {
 	producers watermark.Tracker
 	metadata  metadataTable
 	elections electionTable
+	senders   senderTable
 	deletions deletionCounts
 	active    activeSeries
 	alerts    AlertTable

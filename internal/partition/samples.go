@@ -117,7 +117,7 @@ func (e *WriteEncoder) FindNewSeries(replica *Replica, samples *Samples) (indexe
 // AreAllStandby reports whether every sample of the last FindNewSeries is from a standby
 // sender. Such a write would change nothing, so it need not enter the log.
 func (e *WriteEncoder) AreAllStandby(replica *Replica, samples *Samples) bool {
-	return len(samples.Senders) > 0 && replica.elections.areAllStandby(e.ids, samples)
+	return len(samples.Senders) > 0 && samples.Flags&ObservesAllSenders == 0 && replica.elections.areAllStandby(e.ids, samples)
 }
 
 // Encode returns the command for the samples of the last FindNewSeries, which
@@ -132,6 +132,9 @@ func (e *WriteEncoder) Encode(samples *Samples, newSeriesIndexes []int) []byte {
 		e.referToKeys(samples, newSeriesIndexes)
 	}
 	e.buffer = e.command.appendTo(e.buffer[:0])
+	if len(samples.Senders) > 0 && samples.Flags&ObservesAllSenders != 0 {
+		e.buffer[commandHeaderLength-1] = kindSenderWrite // It has the format of kindPairWrite.
+	}
 	e.command = writeCommand{}
 	return e.buffer
 }

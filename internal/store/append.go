@@ -119,16 +119,6 @@ func (s *Store) hasSealedSamples(ids []SeriesID, minTime, maxTime int64) bool {
 	return found || err != nil
 }
 
-// HasSample reports whether a series has a stored sample in [minTime, maxTime], whatever the
-// watermark. Expired and deleted samples do not count. It is a writer method.
-func (s *Store) HasSample(id SeriesID, minTime, maxTime int64) bool {
-	s.refreshWriterView()
-	current := s.writer.view
-	defer s.guardFaults(current).finish(nil)
-	found, err := s.findAnySample(current.selectSources(math.MaxUint64), []SeriesID{id}, max(minTime, s.epochs.getLast().cutoff), maxTime)
-	return s.recordError(err) == nil && found
-}
-
 // findAnySample reports whether inputs hold a sample of ids in the range. It uses the writer's scanner.
 func (s *Store) findAnySample(inputs sources, ids []SeriesID, minTime, maxTime int64) (found bool, err error) {
 	scanner := &s.writer.sealedScanner

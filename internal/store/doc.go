@@ -4,7 +4,8 @@
 //
 // One goroutine at a time calls the writer methods: the CreateSeries and Append
 // methods, PreloadSamples, ReleasePreloadedSamples,
-// DeleteSeries, InvalidateHistory, HasSample, FindLabelValue, ProducerOf,
+// DeleteSeries, InvalidateHistory, HasSample, HasValue, ListTimestamps,
+// FindLabelValue, ProducerOf,
 // FindProducers, SetLateness, SetRetentionCutoff, LowerRetentionCutoff, ApplyBarrier,
 // NeedsCheckpoint, Checkpoint and Close. Every other method is safe for concurrent use and does not
 // block the writer for longer than an index lookup.

@@ -29,12 +29,49 @@ func (s *Store) FindEndedSeries(id SeriesID, minTime, maxTime int64) (timestamps
 	}
 	lastTime := timestamps[len(timestamps)-1]
 	state.reset(inputs, lastTime, lastTime, math.MaxUint64)
-	err = state.scanBatches(ids, func(_ int, stored *scannedSeries) {
-		last := stored.Values[0]
-		if decoded := state.decodeHistograms(stored.histograms); decoded != nil && state.err == nil {
-			last = decoded[0].Sum
-		}
-		isEnded = value.IsStaleNaN(last)
-	})
+	err = state.scanBatches(ids, func(_ int, stored *scannedSeries) { isEnded = stored.isStaleMarker(0) })
 	return timestamps, s.recordError(err) == nil && isEnded
+}
+
+// isStaleMarker describes one sample of a batch of one series.
+func (s *scannedSeries) isStaleMarker(index int) bool {
+	if s.histograms == nil || s.histograms[index] == nil {
+		return value.IsStaleNaN(s.Values[index])
+	}
+	decoded, err := decodeHistogram(s.histograms[index])
+	return err == nil && value.IsStaleNaN(decoded.Sum)
+}
+
+// HasValue is HasSample for the samples that are no stale markers.
+func (s *Store) HasValue(id SeriesID, minTime, maxTime int64) (found bool) {
+	s.scanStoredSamples(id, minTime, maxTime, false, func(stored *scannedSeries) {
+		for index := 0; index < len(stored.Timestamps) && !found; index++ {
+			found = !stored.isStaleMarker(index)
+		}
+	})
+	return found
+}
+
+// ListTimestamps returns those of the samples that HasSample counts. It is a writer method.
+func (s *Store) ListTimestamps(id SeriesID, minTime, maxTime int64) (timestamps []int64) {
+	s.scanStoredSamples(id, minTime, maxTime, true, func(stored *scannedSeries) { timestamps = slices.Clone(stored.Timestamps) })
+	return timestamps
+}
+
+// HasSample reports whether a series has a stored sample in [minTime, maxTime], whatever the
+// watermark. Expired and deleted samples do not count. It is a writer method.
+func (s *Store) HasSample(id SeriesID, minTime, maxTime int64) (found bool) {
+	s.scanStoredSamples(id, minTime, maxTime, true, func(*scannedSeries) { found = true })
+	return found
+}
+
+// scanStoredSamples calls visit if HasSample is true. It leaves an error in Err.
+func (s *Store) scanStoredSamples(id SeriesID, minTime, maxTime int64, skipValues bool, visit func(*scannedSeries)) {
+	s.refreshWriterView()
+	current, scanner := s.writer.view, &s.writer.sealedScanner
+	defer s.guardFaults(current).finish(nil)
+	s.verified.Reset()
+	scanner.reset(current.selectSources(math.MaxUint64), max(minTime, s.epochs.getLast().cutoff), maxTime, math.MaxUint64)
+	scanner.skipValues = skipValues
+	_ = s.recordError(scanner.scanBatches([]SeriesID{id}, func(_ int, stored *scannedSeries) { visit(stored) }))
 }

@@ -1,0 +1,199 @@
+package partition
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// Redundant senders scrape the same series, and differ only in a replica label. Each series takes
+// the values of one of them at a time. The election is per series because nothing else shows which
+// senders are redundant: two pairs can share a job, an instance and their replica names. It reads
+// the timestamps of every sender's samples, saved or not, and so follows from the log.
+//
+//   - A value is dropped only if a saved one is within getMinSpacing, or if the elected sender is
+//     about to deliver one.
+//   - A stale marker ends only its sender. The series ends once every sender has ended or is overdue.
+//
+// A standby that scrapes within takeoverDelay after the elected sender could take over only
+// with its third sample after that sender's last. The series is therefore handed over to it
+// while both are alive, which leaves the roles in which the second sample suffices.
+
+const (
+	// maxSenders of a series are tracked. Another replaces the standby that was heard least recently.
+	maxSenders = 3
+	// noTime precedes every timestamp, and leaves room for arithmetic.
+	noTime = math.MinInt64 / 2
+)
+
+// senderState is what one sender has sent for one series. Its id is 0 if it is unused.
+type senderState struct {
+	id SenderID
+	// gap is the time between its last two values, or 0 if that is unknown.
+	gap                  int32
+	lastTime, markerTime int64 // of its newest value and stale marker, or noTime
+}
+
+func (s *senderState) hasEnded() bool { return s.markerTime > s.lastTime }
+
+func (s *senderState) getNewestTime() int64 { return max(s.lastTime, s.markerTime) }
+
+// seriesSenders is the election of one series. The zero value has no sender.
+type seriesSenders struct {
+	// senders has the elected one first, and the unused ones last.
+	senders [maxSenders]senderState
+	// newest is the timestamp of the newest saved value. foreignNewest bounds those of the standbys.
+	newest, foreignNewest int64
+	scrapeInterval
+	// isHandedOver is set if the elected sender replaced a live one. isEnded is set if a stale marker follows newest.
+	isHandedOver, isEnded bool
+}
+
+// valueLookup reports whether the series has a saved sample in [minTime, maxTime] that is no stale marker.
+type valueLookup func(minTime, maxTime int64) bool
+
+func (e *seriesSenders) listSenders() []senderState {
+	count := 0
+	for count < maxSenders && e.senders[count].id != 0 {
+		count++
+	}
+	return e.senders[:count]
+}
+
+// findSender returns the index of a sender, which it adds if necessary.
+func (e *seriesSenders) findSender(id SenderID) int {
+	known := e.listSenders()
+	if index := slices.IndexFunc(known, func(s senderState) bool { return s.id == id }); index >= 0 {
+		return index
+	}
+	index := len(known)
+	switch index {
+	case 0:
+		e.newest, e.foreignNewest = noTime, noTime
+	case maxSenders:
+		index = 1
+		for other := 2; other < maxSenders; other++ {
+			if known[other].getNewestTime() < known[index].getNewestTime() {
+				index = other
+			}
+		}
+	}
+	e.senders[index], e.repeatCounts[index] = senderState{id: id, lastTime: noTime, markerTime: noTime}, 0
+	return index
+}
+
+func (e *seriesSenders) getInterval() int64 { return cmp.Or(int64(e.interval), assumedInterval) }
+
+// getMinSpacing exceeds half an interval, so that no scrape is saved twice and a small
+// offset between the senders' clocks cannot make a counter decrease. It allows for jitter.
+func (e *seriesSenders) getMinSpacing() int64 { return e.getInterval() * 3 / 4 }
+
+// isOverdueAt reports whether a sender has missed a value before timestamp.
+func (e *seriesSenders) isOverdueAt(sender *senderState, timestamp int64) bool {
+	return timestamp > sender.lastTime+e.getInterval()+takeoverDelay
+}
+
+// electValue reports whether a value of the sender at index is saved. isPreferred is set for the
+// sender that has created the other new series of the producer.
+func (e *seriesSenders) electValue(index int, timestamp int64, isPreferred bool, hasValue valueLookup) (isSaved bool) {
+	e.observeValue(index, timestamp)
+	spacing, elected := e.getMinSpacing(), &e.senders[0]
+	switch {
+	case index == 0:
+	case isPreferred && e.interval == 0:
+		index = e.electSender(index, false)
+	case timestamp <= max(e.newest, elected.lastTime):
+	case e.isOverdueAt(elected, timestamp) || (elected.hasEnded() && timestamp > e.newest+spacing):
+		index = e.electSender(index, false)
+	case e.isHandoverDue(timestamp):
+		index = e.electSender(index, true)
+	default:
+		return false
+	}
+	// A sender's values are never compared with its own, so one without a standby loses none.
+	mayBeDoubled := (index != 0 || timestamp <= e.foreignNewest+spacing) && timestamp <= e.newest+spacing
+	if mayBeDoubled && (timestamp >= e.newest-spacing || hasValue(timestamp-spacing, timestamp+spacing)) {
+		return false
+	}
+	if index != 0 {
+		e.foreignNewest = max(e.foreignNewest, timestamp)
+	}
+	if timestamp > e.newest {
+		e.newest, e.isEnded = timestamp, false
+	}
+	return true
+}
+
+// isHandoverDue reports whether a standby's value at timestamp closely follows the last or the next
+// scrape of the elected sender. With a shorter interval, each sender could follow the other.
+func (e *seriesSenders) isHandoverDue(timestamp int64) bool {
+	interval, delay := int64(e.interval), timestamp-e.senders[0].lastTime
+	if interval <= 2*takeoverDelay || (e.isHandedOver && timestamp <= e.foreignNewest+handoverCooldown) {
+		return false
+	}
+	return delay <= takeoverDelay || delay > interval
+}
+
+// electSender returns the new index of the sender.
+func (e *seriesSenders) electSender(index int, isHandover bool) int {
+	e.senders[0], e.senders[index] = e.senders[index], e.senders[0]
+	e.repeatCounts[0], e.repeatCounts[index] = e.repeatCounts[index], e.repeatCounts[0]
+	e.foreignNewest, e.isHandedOver = e.newest, isHandover
+	return 0
+}
+
+// observeMarker records a stale marker of the sender at index, and reports whether it is saved
+// whatever the other senders send later. Otherwise takeDueMarker decides.
+func (e *seriesSenders) observeMarker(index int, timestamp int64, hasValue valueLookup) (isSaved bool) {
+	sender, isAlone := &e.senders[index], e.senders[1].id == 0
+	if timestamp <= sender.lastTime || timestamp < sender.markerTime {
+		// It arrives out of order, and counts only if the series has paused there.
+		return isAlone || !hasValue(timestamp, timestamp+e.getInterval()+takeoverDelay)
+	}
+	sender.markerTime, e.isEnded = timestamp, e.isEnded || isAlone
+	return isAlone
+}
+
+// findPendingMarker returns the timestamp of the first unsaved marker that follows the values of all senders.
+func (e *seriesSenders) findPendingMarker() (markerTime int64, isPending bool) {
+	senders, lastTime := e.listSenders(), e.newest
+	for index := range senders {
+		lastTime = max(lastTime, senders[index].lastTime)
+	}
+	markerTime = math.MaxInt64
+	for index := range senders {
+		if senders[index].markerTime > lastTime {
+			markerTime = min(markerTime, senders[index].markerTime)
+		}
+	}
+	return markerTime, markerTime != math.MaxInt64 && !e.isEnded
+}
+
+// takeDueMarker returns the timestamp of the marker that the caller must save, if one is pending and
+// every sender has ended or is overdue at now. The last value of an overdue sender holds until
+// just before its next scrape, which may only be late.
+func (e *seriesSenders) takeDueMarker(now int64) (markerTime int64, isDue bool) {
+	if markerTime, isDue = e.findPendingMarker(); !isDue {
+		return 0, false
+	}
+	for _, sender := range e.listSenders() {
+		if sender.hasEnded() {
+			continue
+		}
+		if !e.isOverdueAt(&sender, now) {
+			return 0, false
+		}
+		markerTime = max(markerTime, sender.lastTime+e.getInterval()-e.getInterval()/jitterDivisor)
+	}
+	e.isEnded = true
+	return markerTime, true
+}
+
+// takeMarkerBefore is takeDueMarker before a value at timestamp, which would cancel the marker. A
+// pause of one scrape is left to a sender that may only be late.
+func (e *seriesSenders) takeMarkerBefore(timestamp int64) (markerTime int64, isDue bool) {
+	if markerTime, isPending := e.findPendingMarker(); !isPending || timestamp <= markerTime+e.getInterval()+takeoverDelay {
+		return 0, false
+	}
+	return e.takeDueMarker(timestamp)
+}

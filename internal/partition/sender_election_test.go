@@ -1,0 +1,335 @@
+package partition
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/store"
+)
+
+var staleMarker = math.Float64frombits(value.StaleNaN)
+
+// delivery is one sample of a sender. Its value is the sender, or a stale marker.
+type delivery struct {
+	sender        SenderID
+	offset        int64
+	isMarker      bool
+	arrivalOffset int64
+}
+
+// pairTest sends the samples of one series at a time to a replica.
+type pairTest struct {
+	t         *testing.T
+	directory string
+	local     *Replica
+	// The series has the instance label and the time origin of its number.
+	seriesNumber, watermarkOffset int64
+}
+
+// pairSpan separates the series of a pairTest in time.
+const pairSpan = 48 * 3_600_000
+
+func newPairTest(t *testing.T) *pairTest {
+	directory := t.TempDir()
+	return &pairTest{t: t, directory: directory, local: openTestReplica(t, directory, nil)}
+}
+
+func (p *pairTest) send(flags store.Flags, list ...delivery) {
+	var converted []testSample
+	var senders []SenderID
+	for _, sent := range list {
+		sample := testSample{fmt.Sprint(p.seriesNumber), p.seriesNumber*pairSpan + sent.offset, float64(sent.sender)}
+		if sent.isMarker {
+			sample.value = staleMarker
+		}
+		converted, senders = append(converted, sample), append(senders, sent.sender)
+	}
+	samples := newSamples(flags|ObservesAllSenders, converted...)
+	if slices.Max(senders) != 0 {
+		samples.Senders = senders
+	}
+	var encoder WriteEncoder
+	if result, ok := applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))).(*WriteResult); ok {
+		require.Zero(p.t, result.TooLate.Total+result.Retry.Total+result.Conflict.Total)
+	}
+}
+
+func (p *pairTest) advanceWatermark(offset int64) {
+	p.watermarkOffset = max(p.watermarkOffset, p.seriesNumber*pairSpan+offset)
+	applyBarrier(p.t, p.local, p.local.LastBarrier().Number+1, p.watermarkOffset)
+}
+
+// deliverLive sends list by arrival, while the watermark follows 6 s behind. It calls afterEach, if set, in between.
+func (p *pairTest) deliverLive(list []delivery, afterEach func()) {
+	for _, sent := range slices.SortedStableFunc(slices.Values(list), func(a, b delivery) int { return cmp.Compare(a.arrivalOffset, b.arrivalOffset) }) {
+		p.advanceWatermark((sent.arrivalOffset - takeoverDelay) / 15_000 * 15_000)
+		p.send(0, sent)
+		if afterEach != nil {
+			afterEach()
+		}
+	}
+}
+
+// finishSeries returns the saved samples of the series, and starts the next one.
+func (p *pairTest) finishSeries() (values, markers []delivery) {
+	p.advanceWatermark(pairSpan - 3_600_000)
+	for _, sample := range readSamples(p.t, p.local, p.local.LastBarrier()) {
+		offset := sample.offset - p.seriesNumber*pairSpan
+		switch {
+		case sample.instance != fmt.Sprint(p.seriesNumber):
+		case value.IsStaleNaN(sample.value):
+			markers = append(markers, delivery{offset: offset, isMarker: true})
+		default:
+			values = append(values, delivery{sender: SenderID(sample.value), offset: offset})
+		}
+	}
+	p.seriesNumber++
+	return values, markers
+}
+
+func (p *pairTest) restart() {
+	snapshot, err := p.local.Checkpoint()()
+	require.NoError(p.t, err)
+	require.NoError(p.t, p.local.Close())
+	p.local = openTestReplica(p.t, p.directory, snapshot.Manifest)
+}
+
+// listScrapes returns the scrapes [first, end) of a sender, each of which arrives at once.
+func listScrapes(sender SenderID, interval, phase, first, end int64) (list []delivery) {
+	for scrape := first; scrape < end; scrape++ {
+		list = append(list, delivery{sender: sender, offset: phase + scrape*interval, arrivalOffset: phase + scrape*interval})
+	}
+	return list
+}
+
+func newMarker(sender SenderID, offset int64) []delivery {
+	return []delivery{{sender: sender, offset: offset, isMarker: true, arrivalOffset: offset}}
+}
+
+func listOffsets(list []delivery) (offsets []int64) {
+	for _, sample := range list {
+		offsets = append(offsets, sample.offset)
+	}
+	return offsets
+}
+
+func requireGaps(t *testing.T, values []delivery, minGap, maxGap int64, description ...any) {
+	t.Helper()
+	for index := 1; index < len(values); index++ {
+		if gap := values[index].offset - values[index-1].offset; gap < minGap || gap > maxGap {
+			require.Failf(t, "gap out of range", "%d ms before sample %d, expected %d to %d: %v %v", gap, index, minGap, maxGap, values, description)
+		}
+	}
+}
+
+// generateFaultySenders returns the samples of senders that scrape with jitter and deliver up to 5 s late. One
+// after the other, with time to recover, a sender stops, loses the target, or reloads. At last the target ends.
+func generateFaultySenders(random *rand.Rand, senderCount int, interval, scrapeCount int64) (list []delivery) {
+	faultStarts, faultEnds := make([]int64, senderCount), make([]int64, senderCount)
+	for position, index := range random.Perm(senderCount) {
+		faultStarts[index] = 4 + int64(position)*12 + random.Int64N(3)
+		faultEnds[index] = faultStarts[index] + random.Int64N(6)
+	}
+	for index := range senderCount {
+		sender, phase, fault := SenderID(index+1), random.Int64N(interval), random.IntN(3)
+		var own []delivery
+		for _, scrape := range listScrapes(sender, interval, phase, 0, scrapeCount+1) {
+			number := scrape.offset / interval
+			scrape.offset += random.Int64N(3)
+			switch {
+			case number == faultStarts[index] && fault == 0:
+				own = append(append(own, scrape), newMarker(sender, scrape.offset+1+random.Int64N(interval/2))...)
+			case number == scrapeCount || (number == faultStarts[index] && fault == 1):
+				own = append(own, newMarker(sender, scrape.offset)...)
+			case number < faultStarts[index] || number > faultEnds[index] || fault == 0:
+				own = append(own, scrape)
+			}
+		}
+		var arrivalOffset int64
+		for _, sent := range own {
+			arrivalOffset = max(arrivalOffset, sent.offset+random.Int64N(5_000))
+			sent.arrivalOffset = arrivalOffset
+			list = append(list, sent)
+		}
+	}
+	return list
+}
+
+func TestRedundantSendersWithFaultsGiveOneSeries(t *testing.T) {
+	const scrapeCount = 42
+	for seed := range uint64(400) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		senderCount, interval := 2+int(seed%2), []int64{5_000, 12_000, 13_000, 15_000, 30_000, 60_000, 120_000, 900_000}[random.IntN(8)]
+		list, p := generateFaultySenders(random, senderCount, interval, scrapeCount), newPairTest(t)
+		p.deliverLive(list, nil)
+		values, markers := p.finishSeries()
+		description := fmt.Sprintf("seed %d, interval %d", seed, interval)
+
+		// Until the interval is known, each further sender can add a sample.
+		learned := values
+		if interval > assumedInterval {
+			learned = slices.DeleteFunc(slices.Clone(values), func(sample delivery) bool { return sample.offset < interval })
+		}
+		requireGaps(t, learned, interval*3/4-5, math.MaxInt64, description)
+		requireGaps(t, values, 1, max(2*interval, 30_000)+5, description)
+		require.GreaterOrEqual(t, values[len(values)-1].offset, (scrapeCount-2)*interval, description)
+		if interval < p.local.GetLateness() {
+			require.Len(t, markers, 1, description)
+			require.GreaterOrEqual(t, markers[0].offset, scrapeCount*interval, description)
+		}
+
+		if seed%10 == 0 {
+			restarted := newPairTest(t)
+			restarted.deliverLive(list, func() {
+				if random.IntN(30) == 0 {
+					restarted.restart()
+				}
+			})
+			restartedValues, restartedMarkers := restarted.finishSeries()
+			require.Equal(t, [][]delivery{values, markers}, [][]delivery{restartedValues, restartedMarkers}, description)
+		}
+	}
+}
+
+// It uses an election without a store, so that it can try many orders.
+func TestShuffledBacklogsOfAPairFillEachOthersGaps(t *testing.T) {
+	const scrapeCount = 45
+	for seed := range uint64(30_000) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		interval := []int64{5_000, 10_000, 12_500, 15_000, 60_000}[seed%5]
+		phase := random.Int64N(interval)
+		// Each sender was down for a while.
+		backlog := slices.Concat(listScrapes(1, interval, 0, 0, random.Int64N(11)), listScrapes(1, interval, 0, 21, scrapeCount),
+			listScrapes(2, interval, phase, 0, 30), listScrapes(2, interval, phase, 41, scrapeCount))
+		if seed%7 != 0 {
+			random.Shuffle(len(backlog), func(i, j int) { backlog[i], backlog[j] = backlog[j], backlog[i] })
+		}
+		var election seriesSenders
+		var saved []delivery
+		hasValue := func(minTime, maxTime int64) bool {
+			return slices.ContainsFunc(saved, func(sample delivery) bool { return sample.offset >= minTime && sample.offset <= maxTime })
+		}
+		for _, sent := range append(listScrapes(1, interval, 0, -2, 0), backlog...) {
+			if election.electValue(election.findSender(sent.sender), sent.offset, false, hasValue) {
+				saved = append(saved, sent)
+			}
+		}
+		slices.SortFunc(saved, func(a, b delivery) int { return cmp.Compare(a.offset, b.offset) })
+		requireGaps(t, saved, interval*3/4, 3*interval+takeoverDelay, "seed", seed)
+		require.GreaterOrEqual(t, saved[len(saved)-1].offset, (scrapeCount-3)*interval-takeoverDelay, "seed %d", seed)
+	}
+}
+
+func TestSenderWithoutAStandbyLosesNothing(t *testing.T) {
+	random, p := rand.New(rand.NewPCG(1, 3)), newPairTest(t)
+	offsets, markerCount := random.Perm(100_000)[:500], 0
+	for _, offset := range offsets {
+		isMarker := random.IntN(10) == 0
+		if isMarker {
+			markerCount++
+		}
+		p.send(0, delivery{sender: 1, offset: int64(offset), isMarker: isMarker})
+	}
+	values, markers := p.finishSeries()
+	require.Equal(t, []int{len(offsets) - markerCount, markerCount}, []int{len(values), len(markers)})
+}
+
+func TestBacklogBeforeTheFirstSavedSampleIsSaved(t *testing.T) {
+	p := newPairTest(t)
+	p.send(0, listScrapes(1, 15_000, 1_000, 20, 32)...)
+	p.send(0, listScrapes(2, 15_000, 8_000, 0, 32)...)
+	values, _ := p.finishSeries()
+	require.EqualValues(t, 8_000, values[0].offset)
+	requireGaps(t, values, 15_000, 30_000)
+}
+
+func TestTakeoverAfterTheFirstSample(t *testing.T) {
+	p := newPairTest(t)
+	for phase := int64(0); phase < 15_000; phase += 500 {
+		p.deliverLive(append(listScrapes(1, 15_000, 0, 0, 1), listScrapes(2, 15_000, phase, 0, 6)...), nil)
+		values, _ := p.finishSeries()
+		require.GreaterOrEqual(t, len(values), 5)
+		requireGaps(t, values, 15_000, 30_000)
+	}
+}
+
+func TestMarkerOfAStandbyEndsTheSeriesOnceTheElectedSenderIsOverdue(t *testing.T) {
+	p := newPairTest(t)
+	p.deliverLive(slices.Concat(listScrapes(1, 15_000, 1_000, 0, 10), listScrapes(2, 15_000, 9_000, 0, 9), newMarker(2, 144_000)), nil)
+	p.restart()
+	p.advanceWatermark(150_000)
+	require.Equal(t, 1, p.local.set.SumStats().ActiveSeries)
+	p.advanceWatermark(165_000)
+	require.Zero(t, p.local.set.SumStats().ActiveSeries)
+	_, markers := p.finishSeries()
+	require.Equal(t, []int64{136_000 + 15_000*7/8}, listOffsets(markers))
+}
+
+func TestChangeOfTheIntervalIsLearned(t *testing.T) {
+	p := newPairTest(t)
+	for _, intervals := range [][2]int64{{15_000, 60_000}, {60_000, 15_000}} {
+		const changeTime = 600_000
+		var list []delivery
+		for sender := range int64(2) {
+			before, after := intervals[0], intervals[1]
+			list = slices.Concat(list, listScrapes(SenderID(1+sender), before, sender*before/2, 0, changeTime/before),
+				listScrapes(SenderID(1+sender), after, changeTime+sender*after/2, 0, 40))
+		}
+		p.deliverLive(list, nil)
+		values, _ := p.finishSeries()
+		values = slices.DeleteFunc(values, func(sample delivery) bool { return sample.offset < changeTime+2*intervals[1] })
+		require.GreaterOrEqual(t, len(values), 37)
+		requireGaps(t, values, intervals[1], intervals[1])
+	}
+}
+
+func TestElectionsOfThePreviousReleaseContinue(t *testing.T) {
+	p := newPairTest(t)
+	for scrape := range int64(4) {
+		require.Zero(t, sendFrom(p.local, 1, testSample{"0", scrape * 60_000, 1}))
+	}
+	p.send(0, listScrapes(2, 60_000, 30_000, 0, 4)...)
+	require.Zero(t, sendFrom(p.local, 1, testSample{"0", 240_000, 1}), "a node that does not know the cluster version yet")
+	p.send(0, listScrapes(2, 60_000, 30_000, 4, 6)...)
+	values, _ := p.finishSeries()
+	require.Equal(t, []int64{0, 60_000, 120_000, 180_000, 240_000, 330_000}, listOffsets(values))
+}
+
+func TestImportsDoNotDoubleTheScrapesOfAPair(t *testing.T) {
+	const imported = store.BypassLateness | store.Imported | FromArchive
+	p := newPairTest(t)
+	for _, page := range []int64{2, 0, 1} {
+		p.send(imported, listScrapes(1, 15_000, 0, 20*page, 20*page+20)...)
+	}
+	p.send(imported, listScrapes(2, 15_000, 13_000, 40, 80)...)
+	p.send(imported, listScrapes(2, 15_000, 13_000, 0, 40)...)
+	values, _ := p.finishSeries()
+	require.Len(t, values, 81)
+	requireGaps(t, values, 13_000, 15_000)
+
+	// A restore has no senders.
+	p.send(0, listScrapes(1, 15_000, 0, 10, 30)...)
+	p.send(imported, listScrapes(0, 15_000, 7_000, 0, 30)...)
+	p.send(FromArchive, listScrapes(0, 15_000, 7_000, 28, 29)...)
+	values, _ = p.finishSeries()
+	require.Len(t, values, 29)
+	requireGaps(t, values, 15_000, 30_000)
+
+	// The irregular samples of one sender all stay, as do those of a series without senders.
+	irregular := []delivery{{sender: 1, offset: 0}, {sender: 1, offset: 60_000}, {sender: 1, offset: 60_001}, {sender: 1, offset: 120_000}}
+	p.send(imported, irregular[2:]...)
+	p.send(imported, irregular[:2]...)
+	values, _ = p.finishSeries()
+	require.Equal(t, irregular, values)
+	p.send(imported, listScrapes(0, 15_000, 0, 0, 10)...)
+	p.send(imported, listScrapes(0, 15_000, 1_000, 0, 10)...)
+	values, _ = p.finishSeries()
+	require.Len(t, values, 20)
+}

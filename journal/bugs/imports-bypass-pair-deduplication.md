@@ -1,0 +1,8 @@
+# Imports and restores bypassed the deduplication of pairs
+
+- **Found by:** a model's independent tests, reports/32 and keeping/14.
+- **Showed as:** an import kept the replica label that remote write drops, and a restore into a live cluster saved the other replica's scrapes as well. Both doubled sums.
+- **Cause:** those samples had no sender, and no election saw them.
+- **Fix:** imports and restores drop replica labels. Their pages arrive in any order, so they join no election. If a series has senders, a sample is dropped when one at another timestamp is stored within three quarters of an interval.
+- **Tests:** `TestImportsDoNotDoubleTheScrapesOfAPair`, `TestImportsDropReplicaLabelsAndRulesKeepThem`.
+- **Cost:** one scan per imported run of such a series. Not measured. Samples without a replica label are compared only while the series has an election, which ends a lateness window after its last sample. Two imported replicas can overlap by one sample where one of them ends.
