@@ -69,14 +69,17 @@ func TestListsSayWhatTheyOmitAndSurviveRefreshes(t *testing.T) {
 
 	page.call("Emulation.setDeviceMetricsOverride", object{"width": 420, "height": 3000, "deviceScaleFactor": 1, "mobile": false}, new(any))
 	page.clickLink("placement")
+	// A summary has readers only while it is read. Each new table is checked, and then opened and scrolled.
 	harness.WaitUntil(t, func() error {
 		harness.Query(t, nodeURL, "sum(metric_2)", time.Now().Truncate(15*time.Second).UnixMilli())
-		if page.evaluate(`Boolean(document.querySelector("summary"))`) != "true" {
-			return fmt.Errorf("no summary has readers")
+		if page.evaluate(`{
+			const list = document.querySelector("details"), table = list?.closest(".scrolling"), isNew = table && table !== window.oldTable;
+			const hasSurvived = isNew && list.open && table.scrollLeft === 20;
+			if (isNew) [list.open, table.scrollLeft, window.oldTable] = [true, 20, table];
+			hasSurvived;
+		}`) != "true" {
+			return fmt.Errorf("no list of readers has stayed open and scrolled through a refresh")
 		}
 		return nil
 	})
-	const table = `document.querySelector("summary")?.closest(".scrolling")`
-	page.evaluate(`document.querySelector("summary").click(); window.oldTable = ` + table + `; oldTable.scrollLeft = 20`)
-	page.waitForValue(`oldTable.isConnected + " " + document.querySelector("details")?.open + " " + `+table+`?.scrollLeft`, "false true 20")
 }
