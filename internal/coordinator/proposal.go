@@ -90,12 +90,12 @@ func (s *Service) checkCommand(ctx context.Context, command metadata.Command) er
 		return nil
 	}
 	for id, node := range state.Catalog.Nodes {
-		switch changed := next.Catalog.Nodes[id]; {
-		case changed.State == node.State:
+		switch changed := next.Catalog.Nodes[id]; changed.State {
+		case node.State:
 			err = s.bootstrapper.CheckDuplicate(ctx, node, changed.PeerAddress)
-		case changed.State == metadata.Draining:
+		case metadata.Draining:
 			err = retryCheck(ctx, func() error { return checkDrain(s.getCatalog(), id) })
-		case changed.State == metadata.Lost:
+		case metadata.Lost:
 			err = retryCheck(ctx, func() error { return s.checkRemoval(ctx, id) })
 		}
 		if err != nil {

@@ -46,6 +46,6 @@ func TestNodeThatCannotDialIsNotReady(t *testing.T) {
 	require.NoError(t, err)
 	c.waitUntil(func(t *assert.CollectT) {
 		require.Error(c, node.Ready())
-		assert.ErrorContains(t, node.servingFault.get(), "cannot connect to its peers")
+		assert.ErrorContains(t, node.Ready(), "cannot connect to its peers")
 	})
 }

@@ -73,7 +73,7 @@ func TestRemovedNodeCountsAfterAMemberTakesItsAddress(t *testing.T) {
 	state, err := metadata.NewState(catalog).Apply(metadata.Command{SetState: &metadata.SetState{Node: 3, State: metadata.Lost, Force: true}})
 	require.NoError(t, err)
 	moved := state.Catalog.Nodes[2]
-	moved.PeerAddress = catalog.Nodes[3].PeerAddress
+	moved.PeerAddress, moved.Version = catalog.Nodes[3].PeerAddress, state.Catalog.Version
 	state.Catalog.Nodes[2] = moved
 	require.Equal(t, 3, buildStatus(catalog.WithDelta(state.Catalog.GetDelta(catalog.Version)), 1, Published{}, health).ExpectedCopies)
 }
