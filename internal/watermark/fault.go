@@ -43,10 +43,8 @@ func (m *Machine) trackFaults(observation Observation) (isServing bool) {
 	if isServing = observation.Serving && !observation.Progress.isStalled; !isServing {
 		m.partitionsServingSince = now
 	}
-	if min(refusals.Duration, now-m.partitionsServingSince) >= maxHoldTimeout {
-		isServing = false
-	}
-	if !isServing {
+	m.isBlockingSender = (m.isBlockingSender || refusals.IsRecent) && min(refusals.Duration, now-m.partitionsServingSince) >= maxHoldTimeout
+	if isServing = isServing && !m.isBlockingSender; !isServing {
 		m.servingSince = now
 	}
 	switch {

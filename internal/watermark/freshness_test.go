@@ -94,3 +94,16 @@ func TestProducersContradictAClockThatIsFastAfterARestart(t *testing.T) {
 	require.Empty(t, f.refusedIDs)
 	require.InDelta(t, 0, f.getAge(), float64(30*second))
 }
+
+func TestProducerAtTheEndOfTheWindowHoldsTheWatermarkOnlyBrieflyAfterAFault(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(8)
+	f.addSenders(1, sender{interval: 15 * second, next: f.clock, skew: -590 * second, speed: 1000})
+	f.run(minute)
+	f.stopCluster(20 * second)
+	f.run(2 * minute)
+	f.maxAge = 0
+	f.run(30 * minute)
+	require.Empty(t, f.refusedIDs)
+	require.LessOrEqual(t, f.maxAge, 30*second)
+}

@@ -42,6 +42,8 @@ type Machine struct {
 
 	isCatchingUp bool
 	faults       faultWindow
+	// isBlockingSender is set during an outage that only refusals reveal.
+	isBlockingSender bool
 	// servingHold is the lowest hold when every partition last reported.
 	servingHold int64
 	newest      int64 // newest sample timestamp observed

@@ -326,8 +326,11 @@ func (p *producer) getHold(request Request, now, servingTime int64) int64 {
 		// Log replay renews the arrival times, but not lastHeard.
 		isSending = max(now-p.scrapeArrival, request.Clock-p.lastHeard) < minHoldTimeout || (p.isPeriodic() && p.mayReturn(servingTime))
 	}
-	if !p.isSignedOff() && (isSending || mayRetry) {
-		hold = min(hold, request.getRefusalLimit(p.newest.timestamp))
+	switch {
+	case p.isSignedOff() || (!isSending && !mayRetry):
+		return hold
+	case p.hasConstantDelay(now):
+		return min(hold, p.newest.timestamp+request.Lateness) // It is on schedule, so it needs no margin.
 	}
-	return hold
+	return min(hold, request.getRefusalLimit(p.newest.timestamp))
 }

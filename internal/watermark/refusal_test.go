@@ -38,3 +38,28 @@ func TestRefusedSampleOfAnUnknownProducerDoesNotBecomeTooLate(t *testing.T) {
 	f.run(2 * minute)
 	require.LessOrEqual(t, f.getAge(), 30*second)
 }
+
+// The retry after the outage succeeds on another node, so this one goes on reporting the request.
+func TestRequestThatAnOutageRefusedDoesNotProlongIt(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(8)
+	f.isDown[1] = true
+	for elapsed := int64(0); elapsed <= 12*minute+5*second; elapsed += 5 * second {
+		f.isDown[1] = elapsed < 12*minute
+		f.refusals.RecordRefusal(RequestKey{}, 0, f.getNow(), f.getNow())
+		f.run(5 * second)
+	}
+	f.run(maxHoldTimeout)
+	require.LessOrEqual(t, f.getAge(), 30*second)
+}
+
+func TestOccasionalRefusalsDoNotHoldTheWatermarkForDeadProducers(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(40)
+	for index, s := range f.senders[:30] {
+		s.end = f.clock
+		f.refusals.RecordRefusal(RequestKey{ContentLength: int64(index)}, f.clock, f.getNow(), f.getNow())
+		f.run(minute)
+	}
+	require.LessOrEqual(t, f.maxAge, 30*second)
+}
