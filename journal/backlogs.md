@@ -82,3 +82,7 @@ The checker then took 177.5 s. Wrong guess: that missed scrapes had inflated the
 | 9 minutes, `returning` alone | 8 | 0 |
 
 Those nodes started as e6c0367, and restarted after the outage as 46c8f5a.
+
+## One notion of a fault
+
+The rules above protected a backlog only during a catch-up after a whole outage, and each exception lost samples. Their replacement, and the two rules that it reverses (one extension per silence; one period per scrape), are in [bugs/faults-count-against-senders.md](bugs/faults-count-against-senders.md) and [bugs/slow-backlog-times-out.md](bugs/slow-backlog-times-out.md).

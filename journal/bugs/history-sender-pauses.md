@@ -1,0 +1,10 @@
+# A sender of history lost samples after a pause or a 503
+
+- **Found by:** a model's independent tests, record/08 and known-core/09; a developer's reading, KB15.
+- **Showed as:** `sample-too-late` for the resend after a 503, and for the slower of two senders after a pause of 25 s, or of 5 s if they share a producer.
+- **Cause:** A cluster that had never been current recorded no outages, and waited 20 s for a producer and 2 s for a second sender of one.
+- **Fix:** Faults count in a history load too. A producer with three requests has 100 s of serving time, and so has a sender that trails another of its producer by 20 minutes.
+  - Failed: taking any old sample for such a sender. A probe of the lateness window then held the watermark for good.
+  - **Still open:** a sender that starts over 5 s after the first. Nothing shows that it exists, and any longer wait delays every first answer and fails for a later start. Also one that runs at the clock's rate, which is the trace of a slow clock.
+- **Test:** `TestSlowerSenderOfHistoryMayPause` in internal/watermark; the open part is `TestLateSenderOfHistoryIsRefused` in test/known.
+- **Cost:** A producer that ends within the history without stale markers delays the watermark by 100 s instead of 20 s.
