@@ -23,10 +23,11 @@ var machineConfig = watermark.Config{PaneWidth: topology.PaneWidth, Lateness: to
 
 // simulatedPartition runs a Tracker and a Machine with one round and one barrier each second.
 type simulatedPartition struct {
-	tracker    watermark.Tracker
-	machine    *watermark.Machine
-	now        int64 // since startClock
-	clockError int64
+	tracker      watermark.Tracker
+	machine      *watermark.Machine
+	now          int64 // since startClock
+	clockError   int64
+	lostMemberAt int64
 	// arrivals holds the writes by the time at which their senders have them.
 	arrivals     map[int64][]watermark.Write
 	deliveredTo  int64
@@ -51,6 +52,7 @@ func (p *simulatedPartition) runUntil(end int64) {
 	for ; p.now < end; p.now += second {
 		request := p.machine.NewRequest(p.now, startClock+p.now+p.clockError)
 		observation := watermark.Observation{Now: p.now, Clock: request.Clock, Progress: p.tracker.Progress(request, p.now), Serving: true}
+		observation.HasLostMember = p.now == p.lostMemberAt
 		request.Watermark = p.machine.Observe(observation).Watermark
 		p.tracker.ApplyBarrier(uint64(p.now), request)
 		for ; p.deliveredTo <= p.now; p.deliveredTo += second {
@@ -85,6 +87,17 @@ func TestSlowBacklogInRandomOrderIsRefused(t *testing.T) {
 	p.simulateOutage(minute, 13*minute)
 	p.runUntil(60 * minute)
 	expectBug(t, false, true, p.refusedCount > 0)
+}
+
+// The rest of KB14: the only URL of the second sender is a node that is down for 12 minutes.
+func TestBacklogOfASenderToADeadNodeIsRefused(t *testing.T) {
+	p := newSimulatedPartition()
+	p.addScrapes(1, 0, 15*minute)
+	p.addScrapes(2, 0, minute)
+	p.addScrape(2, minute, 13*minute)
+	p.lostMemberAt = minute
+	p.runUntil(15 * minute)
+	expectBug(t, 0, 1, p.refusedCount)
 }
 
 // The rest of KB18.
