@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"slices"
 
 	"panedb/internal/coordinator/metadata"
@@ -25,7 +26,9 @@ func (s *Service) Ready() error {
 			return err
 		}
 	}
-	switch {
+	switch storageError := s.host.CheckStorage(); {
+	case storageError != nil && !errors.Is(storageError, replica.ErrStorageSlow): // All disks may be slow.
+		return ErrNotReady.Errorf("%v", storageError)
 	case age > maxDirectiveAge:
 		return ErrNotReady.Errorf("%s", s.explainCoordinator())
 	case directive.Published.Number == 0:

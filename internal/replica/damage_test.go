@@ -222,3 +222,61 @@ func TestDamagedFileWithAMatchingHashIsNotCopied(t *testing.T) {
 	c.waitUntil("the receiver reports the file", func() bool { return testutil.ToFloat64(host.metrics.corruptions) > 1 })
 	require.Zero(t, testutil.ToFloat64(c.getHost(2).metrics.snapshotInstalls))
 }
+
+func TestSenderOutOfDescriptorsKeepsItsReplica(t *testing.T) {
+	t.Parallel()
+	var receiverError, senderError atomic.Pointer[error]
+	var senderFailureCount atomic.Int64
+	c := newTestCluster(t, 3, func(config *Config) {
+		config.VerifyFile = func(string) error {
+			if err := receiverError.Load(); config.Node == 3 && err != nil {
+				return *err
+			}
+			if err := senderError.Load(); config.Node != 3 && err != nil {
+				senderFailureCount.Add(1)
+				return *err
+			}
+			return nil
+		}
+	})
+	c.createGroup(testGroup, 1, 2)
+	commands := []string{"a", checkpointCommand}
+	c.propose(testGroup, commands...)
+	c.waitForCheckpoint(testGroup, 1, 2)
+	receiverError.Store(new(errFileChecksum))
+	senderError.Store(new(error(syscall.EMFILE)))
+	c.waitUntil("the sender has checked its files twice", func() bool {
+		if leader := c.findLeader(testGroup); leader != 0 {
+			_, _ = c.getHost(leader).Reconcile(testGroup, []topology.NodeID{1, 2, 3}) // It fails if the leader has changed.
+		}
+		return senderFailureCount.Load() >= 2
+	})
+	receiverError.Store(nil)
+	c.reconcile(testGroup, 1, 2, 3)
+	c.requireCommands(testGroup, commands, 1, 2, 3)
+	require.Zero(t, testutil.ToFloat64(c.getHost(1).metrics.corruptions)+testutil.ToFloat64(c.getHost(2).metrics.corruptions))
+}
+
+func TestReplicasThatAwaitEachOthersRepairKeepTheirLogs(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 2, useSmallLog)
+	c.createGroup(testGroup, 1, 2)
+	c.createGroup(2, 1, 2)
+	c.propose(testGroup, "a")
+	c.requireCommands(testGroup, []string{"a"}, 1, 2)
+	for _, n := range c.nodes {
+		host := n.host.Load()
+		host.update(func() { host.getGroup(testGroup).repair(syscall.EIO, false) })
+	}
+	c.propose(2, append(makeCommands("b", 10, 10_000), checkpointCommand)...)
+	c.waitForCheckpoint(2, 1, 2)
+	for _, n := range c.nodes {
+		host := n.host.Load()
+		var firstKept uint32
+		host.update(func() { firstKept = host.planRetention(host.log.ListSegments()) })
+		require.EqualValues(t, 1, firstKept)
+	}
+	c.stop(1, 2)
+	c.start(1, 2)
+	c.requireCommands(testGroup, []string{"a"}, 1, 2)
+}

@@ -174,7 +174,10 @@ func (g *group) updateEligibility() {
 // state machine that isUnusable stays failed, and any other keeps running.
 func (g *group) repair(cause error, isUnusable bool) {
 	g.host.metrics.corruptions.Inc()
-	if g.touch().Repair() {
+	restartSegment := g.touch().GetRetention().RestartSegment
+	if g.protocol.Repair() {
+		// If the fault is transient and no peer has a copy, a restart must find the log whole.
+		g.pinnedSegment = cmp.Or(g.pinnedSegment, restartSegment)
 		g.logger.Error("The replica is corrupt; it waits for a copy from a peer", "err", cause)
 	} else {
 		g.logger.Error("The replica is corrupt and has no peer to repair it from", "err", cause)

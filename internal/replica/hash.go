@@ -41,10 +41,16 @@ func hasContents(path string, expected fileContents) bool {
 	return verifyFile(path, expected, nil) == nil
 }
 
-// isIntact checks both the disk and the page cache, from which snapshots are sent and queries read.
-func isIntact(path string, expected fileContents) bool {
+// verifyCachedFile checks both the disk and the page cache, from which snapshots are sent and queries read.
+func verifyCachedFile(path string, expected fileContents) error {
 	cached, err := hashFile(path)
-	return err == nil && cached == expected && hasContents(path, expected)
+	if err != nil {
+		return err
+	}
+	if cached != expected {
+		return fmt.Errorf("%s %w", path, errFileChecksum)
+	}
+	return verifyFile(path, expected, nil)
 }
 
 func hashChunks(open func(path string) (*os.File, error), path string, afterChunk func(size int) error) (fileContents, error) {

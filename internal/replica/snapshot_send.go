@@ -134,14 +134,26 @@ func (g *group) sendSnapshot(ctx context.Context, request consensus.SnapshotRequ
 
 	_, err := h.config.Transport.Call(ctx, address, installMethod, header.encode())
 	if errors.Is(err, errSnapshotCorrupt) {
-		for _, file := range outgoing.files {
-			path := filepath.Join(outgoing.directory, file.name)
-			if ctx.Err() == nil && (!isIntact(path, file.fileContents) || h.config.VerifyFile(path) != nil) && g.directory.getDescriptor().generation == header.descriptor.generation {
-				h.ReportCorruption(g.id, fmt.Errorf("%s fails its checksum", path))
-			}
+		if damage := h.findDamage(ctx, outgoing); damage != nil && g.directory.getDescriptor().generation == header.descriptor.generation {
+			h.ReportCorruption(g.id, damage)
 		}
 	}
 	return err
+}
+
+// findDamage returns the first error that proves a file of the snapshot to be damaged, or nil.
+func (h *Host) findDamage(ctx context.Context, outgoing *outgoingSnapshot) error {
+	for i := 0; i < len(outgoing.files) && ctx.Err() == nil; i++ {
+		path := filepath.Join(outgoing.directory, outgoing.files[i].name)
+		err := verifyCachedFile(path, outgoing.files[i].fileContents)
+		if err == nil {
+			err = h.config.VerifyFile(path)
+		}
+		if err != nil && !isTransient(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (h *Host) handleChunkRequest(ctx context.Context, request []byte) ([]byte, error) {
@@ -161,7 +173,9 @@ func (h *Host) handleChunkRequest(ctx context.Context, request []byte) ([]byte, 
 		return nil, err
 	}
 	chunk, err := readChunk(filepath.Join(outgoing.directory, outgoing.files[fileIndex].name), int64(offset), size)
-	if err != nil {
+	if isTransient(err) {
+		return nil, err
+	} else if err != nil {
 		return nil, errSnapshotCorrupt.Errorf("%w", err)
 	}
 	h.metrics.snapshotBytes.WithLabelValues("sent").Add(float64(size))

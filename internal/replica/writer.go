@@ -96,7 +96,7 @@ func (h *Host) writeFrame(frame []wal.Record) {
 // it succeeded. A released segment is no fault: a checkpoint has overtaken the read.
 func (h *Host) loadEntries(id GroupID, load func(read func(consensus.Entry) ([]byte, error)) error) bool {
 	err := load(func(entry consensus.Entry) ([]byte, error) { return h.log.ReadEntry(entry, nil) })
-	if err != nil && !errors.Is(err, wal.ErrReleased) {
+	if err != nil && !errors.Is(err, wal.ErrReleased) && !isTransient(err) {
 		h.ReportCorruption(id, err)
 	}
 	return err == nil

@@ -12,7 +12,7 @@ func TestBacklogWaitsForACheckpointWithinHalfOfTheHeadShare(t *testing.T) {
 	memory := NewMemory(budget.New(2 << 20))
 	s := openTestStore(t, Options{Memory: memory, MinHeadBytes: 1})
 	ids := s.createHost("host", 200)
-	for timestamp := int64(testStartTime); !s.IsTooLargeForBacklog(); timestamp += 1000 {
+	for timestamp := testStartTime; !s.IsTooLargeForBacklog(); timestamp += 1000 {
 		s.appendScrape(timestamp, ids, Saved)
 		require.False(t, memory.exceedsShare(memory.heads, headSharePercent[levelFull]))
 	}
