@@ -42,7 +42,7 @@ func (p *recentPeak) observe(tick, value uint64) uint64 {
 
 // storageState is the recent behavior of the disk and the network. Host.mutex guards it.
 type storageState struct {
-	writeDelay, otherDelay recentPeak
+	writeDelay, anyDelay recentPeak
 	// delay is the argument of consensus.Group.SetDelay.
 	delay uint64
 }
@@ -69,7 +69,9 @@ func (h *Host) tickStorage() {
 	}
 	state := &h.storage
 	writeDelay := state.writeDelay.observe(h.tickCount, h.writer.pendingTicks)
-	delay := max(writeDelay, state.otherDelay.observe(h.tickCount, max(networkDelay, overloadDelay)))
+	delay := max(h.writer.pendingTicks, slices.Max(h.writer.finishedTicks[:]), networkDelay, overloadDelay)
+	// A node that has recovered stays degraded, but only just, so that it can succeed a stalled leader.
+	delay = max(delay, min(state.anyDelay.observe(h.tickCount, delay), consensus.DegradedDelay))
 	if fault != nil || h.isLogFull.Load() {
 		delay = max(delay, consensus.FailedDelay)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/replica/consensus"
 	"panedb/internal/topology"
 )
 
@@ -84,4 +85,30 @@ func TestCatchUpWaitsForCheckpoints(t *testing.T) {
 		c.requireCommands(testGroup, append(commands, "last"), 1)
 		require.LessOrEqual(t, node.peakUnfrozenCount.Load(), int64(4+2+1))
 	}
+}
+
+func TestRecoveredDiskStaysDegradedButAnnouncesNoLongDelay(t *testing.T) {
+	h := &Host{}
+	h.config.setDefaults()
+	h.groups.Store(&map[GroupID]*group{})
+	writeFrame := func(durationTicks int) {
+		h.writer.enqueue(testGroup, consensus.Record{})
+		h.writer.takeFrame(nil)
+		for range durationTicks {
+			h.tickCount++
+			h.tickStorage()
+		}
+	}
+	writeFrame(200)
+	require.EqualValues(t, 200, h.storage.delay)
+	for range 4 {
+		writeFrame(1)
+	}
+	require.EqualValues(t, consensus.DegradedDelay, h.storage.delay)
+	require.ErrorIs(t, h.CheckStorage(), ErrStorageSlow)
+	for range slowHoldTicks + peakBucketTicks {
+		writeFrame(1)
+	}
+	require.EqualValues(t, 1, h.storage.delay)
+	require.NoError(t, h.CheckStorage())
 }

@@ -24,6 +24,8 @@ type logWriter struct {
 	// isWriting is set during the write of a frame, which has lasted for pendingTicks.
 	isWriting    bool
 	pendingTicks uint64
+	// finishedTicks holds the durations of the last writes.
+	finishedTicks [3]uint64
 }
 
 func (w *logWriter) enqueue(id GroupID, record consensus.Record) {
@@ -50,6 +52,10 @@ func (w *logWriter) takeFrame(frame []wal.Record) []wal.Record {
 	remainingCount := copy(w.records, w.records[count:])
 	clear(w.records[remainingCount:])
 	w.records, w.isIdle = w.records[:remainingCount], count == 0
+	if w.isWriting {
+		copy(w.finishedTicks[1:], w.finishedTicks[:])
+		w.finishedTicks[0] = w.pendingTicks
+	}
 	w.isWriting, w.pendingTicks = count > 0, 0
 	return frame
 }

@@ -40,7 +40,7 @@ type degradationState struct {
 
 func (g *Group) isDegraded() bool { return g.degradation.delay >= DegradedDelay }
 
-// SetDelay sets how many ticks the node has recently needed, at worst, to store or send an entry.
+// SetDelay sets how many ticks the node needs to store or send an entry.
 func (g *Group) SetDelay(delay uint64) {
 	if state := &g.degradation; !g.isDegraded() {
 		state.nextTransferTick = g.ticks + activeTicks // Followers that share the cause announce it by then.

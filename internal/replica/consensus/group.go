@@ -194,7 +194,11 @@ func (g *Group) admitRaftMessage(m *pb.Message) bool {
 			g.resetElectionTimer(retryTicks) // a split vote must not cost a second full timeout
 		}
 		return true
-	case pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgPreVoteResp, pb.MsgReadIndexResp:
+	case pb.MsgAppResp:
+		// An index of 0 answers a message of an earlier term, and only announces the sender's term.
+		// Raft would take it for an empty log, and send a snapshot.
+		return m.GetIndex() > 0 || m.GetReject() || m.GetTerm() > g.state.term
+	case pb.MsgHeartbeatResp, pb.MsgPreVoteResp, pb.MsgReadIndexResp:
 		return true
 	default:
 		return false
