@@ -56,6 +56,9 @@ func runBackupOperation(options clientOptions, verb string, run func(api.Client,
 	if err != nil {
 		return err
 	}
+	if manifest.Warning != "" {
+		fmt.Fprintln(os.Stderr, "Warning:", manifest.Warning)
+	}
 	sampleCount, size := manifest.SumFiles()
 	fmt.Printf("%s %s samples (%s) of epoch %d, up to %s, in %s.\n", verb, humanize.Comma(sampleCount), humanize.IBytes(uint64(size)),
 		manifest.Epoch, time.UnixMilli(max(manifest.Watermark, manifest.GetNewestTime())).UTC().Format(time.RFC3339), time.Since(start).Round(100*time.Millisecond))

@@ -194,21 +194,32 @@ func TestPageCannotExceedItsStatedSize(t *testing.T) {
 	require.ErrorIs(t, decodePage(slices.Concat(page, page[1:]), func(Series) error { return nil }), ErrInvalid)
 }
 
+// visitingRules implements only VisitUnstoredPoints.
+type visitingRules struct {
+	Rules
+	visitPoints func(visit func([]summary.Series) error) error
+}
+
+func (r visitingRules) VisitUnstoredPoints(_ context.Context, _ topology.Published, visit func([]summary.Series) error) error {
+	return r.visitPoints(visit)
+}
+
 func TestRecordedPointsAreStreamedWithinTheBudget(t *testing.T) {
 	series := summary.Series{Labels: labels.FromStrings("__name__", "recorded"), Timestamps: make([]int64, 1000), Values: make([]float64, 1000)}
 	serveBatches := func(seriesCounts ...int) (replies [][]byte, err error) {
-		service := Service{config: Config{VisitUnstoredPoints: func(_ context.Context, _ topology.Published, visit func([]summary.Series) error) (err error) {
+		service := Service{config: Config{Rules: visitingRules{visitPoints: func(visit func([]summary.Series) error) (err error) {
 			for ; len(seriesCounts) > 0 && err == nil; seriesCounts = seriesCounts[1:] {
 				err = visit(slices.Repeat([]summary.Series{series}, seriesCounts[0]))
 			}
 			return err
-		}}}
+		}}}}
 		response, memory := httptest.NewRecorder(), budget.New(64<<20).NewAccount("backup", budget.ClassRead).NewReservation()
 		trailer, err := service.serveRecorded(response, httptest.NewRequest(http.MethodGet, "/?epoch=1&watermark=1&lateness=1", nil), memory)
 		require.NoError(t, err)
-		_, err = splitRecorded(response.Body.Bytes())
+		_, _, err = splitRecorded(response.Body.Bytes())
 		require.Error(t, err, "a response without its trailer is incomplete")
-		return splitRecorded(append(response.Body.Bytes(), trailer...))
+		replies, _, err = splitRecorded(append(response.Body.Bytes(), trailer...))
+		return replies, err
 	}
 	replies, err := serveBatches(slices.Repeat([]int{525}, 10)...)
 	require.NoError(t, err)

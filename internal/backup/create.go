@@ -43,7 +43,7 @@ func Create(ctx context.Context, client api.Client, directory string, progress *
 
 	// These points come first: they are computed, which only a recent epoch allows.
 	progress.StartStage("reading the newest points of recording rules", 1)
-	if manifest.Files, err = s.copyRecorded(ctx, epoch); err != nil {
+	if manifest.Files, manifest.Warning, err = s.copyRecorded(ctx, epoch); err != nil {
 		return manifest, err
 	}
 	recentStart := epoch.Watermark - epoch.Lateness - recordedMargin + 1

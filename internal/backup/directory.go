@@ -41,6 +41,8 @@ type Manifest struct {
 	Files []File `json:"files"`
 	// FilesSHA256 is the checksum of Files as compact JSON.
 	FilesSHA256 string `json:"filesSha256"`
+	// Warning is set by Create if it has omitted the points of some recording rules.
+	Warning string `json:"-"`
 }
 
 // File describes the samples of one time slice.

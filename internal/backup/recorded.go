@@ -1,16 +1,25 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"panedb/internal/budget"
+	"panedb/internal/rules"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
+)
+
+const (
+	recordedFileName = "recorded.pages"
+	// omissionPrefix starts the error of a response that is complete but for the names that the error lists.
+	omissionPrefix = "warning: "
 )
 
 // serveRecorded streams the points of recording rules that queries show at an epoch but
@@ -30,6 +39,9 @@ func (s *Service) serveRecorded(w http.ResponseWriter, r *http.Request, memory *
 	var message string
 	if err := s.writeRecorded(r.Context(), w, published, memory); err != nil {
 		message = err.Error()
+		if errors.Is(err, rules.ErrPointsOmitted) {
+			message = omissionPrefix + message
+		}
 	}
 	var trailer wire.Encoder
 	trailer.Blob(nil)
@@ -44,7 +56,7 @@ func (s *Service) writeRecorded(ctx context.Context, w io.Writer, published topo
 		_, err := w.Write(body.Bytes)
 		return err
 	}}
-	err := s.config.VisitUnstoredPoints(ctx, published, func(batch []summary.Series) error {
+	err := s.config.Rules.VisitUnstoredPoints(ctx, published, func(batch []summary.Series) error {
 		const seriesBytes, sampleBytes = 96, 16
 		var size int64
 		for _, series := range batch {
@@ -61,37 +73,38 @@ func (s *Service) writeRecorded(ctx context.Context, w io.Writer, published topo
 		}
 		return nil
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, rules.ErrPointsOmitted) {
 		return err
 	}
-	return pages.flush()
+	return cmp.Or(pages.flush(), err)
 }
 
 // splitRecorded returns the encoded replies of a complete response of serveRecorded.
-func splitRecorded(response []byte) (replies [][]byte, err error) {
+func splitRecorded(response []byte) (replies [][]byte, warning string, err error) {
 	decoder := wire.NewDecoder(response)
 	for reply := decoder.Blob(); len(reply) > 0; reply = decoder.Blob() {
 		replies = append(replies, reply)
 	}
-	if message := decoder.Text(); message != "" {
-		return nil, fmt.Errorf("read the recorded points: %s", message)
+	warning, isOmission := strings.CutPrefix(decoder.Text(), omissionPrefix)
+	if warning != "" && !isOmission {
+		return nil, "", fmt.Errorf("read the recorded points: %s", warning)
 	}
-	return replies, decoder.Finish()
+	return replies, warning, decoder.Finish()
 }
 
 // copyRecorded writes the unstored points of recording rules to at most one file.
-func (s *session) copyRecorded(ctx context.Context, epoch epochInfo) ([]File, error) {
+func (s *session) copyRecorded(ctx context.Context, epoch epochInfo) (files []File, warning string, err error) {
 	parameters := formatIntegers(map[string]int64{"epoch": int64(epoch.Epoch), "watermark": epoch.Watermark, "lateness": epoch.Lateness})
 	var replies [][]byte
-	err := s.retry(ctx, func(ctx context.Context) error {
+	err = s.retry(ctx, func(ctx context.Context) error {
 		response, err := s.client.Send(ctx, http.MethodGet, recordedPath, parameters, nil)
 		if err == nil {
-			replies, err = splitRecorded(response)
+			replies, warning, err = splitRecorded(response)
 		}
 		return err
 	})
 	writer := newFileWriter(s.directory, 0)
-	writer.info.Name = "recorded.pages"
+	writer.info.Name = recordedFileName
 	for ; len(replies) > 0 && err == nil; replies = replies[1:] {
 		var reply exportReply
 		if reply, err = decodeVerifiedReply(replies[0]); err == nil {
@@ -99,5 +112,5 @@ func (s *session) copyRecorded(ctx context.Context, epoch epochInfo) ([]File, er
 		}
 	}
 	files, finishErr := writer.finish()
-	return files, errors.Join(err, finishErr)
+	return files, warning, errors.Join(err, finishErr)
 }

@@ -50,11 +50,12 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 		return manifest, err
 	}
 	newestTime := manifest.GetNewestTime()
-	refusal, err := s.sendRange(ctx, "restoring", manifest.Files, math.MinInt64, newestTime-progressWidth, false)
+	refusal, err := s.sendRange(ctx, "restoring", manifest.Files, restoreOptions{minTime: math.MinInt64, maxTime: newestTime - progressWidth, historyEnd: manifest.Watermark})
 	if err != nil {
 		return manifest, err
 	}
-	newestRefusal, err := s.sendRange(ctx, "restoring the newest samples", manifest.Files, newestTime-progressWidth+1, newestTime, true)
+	newest := restoreOptions{minTime: newestTime - progressWidth + 1, maxTime: newestTime, historyEnd: manifest.Watermark, isProgress: true}
+	newestRefusal, err := s.sendRange(ctx, "restoring the newest samples", manifest.Files, newest)
 	if err != nil {
 		return manifest, err
 	}
@@ -96,18 +97,27 @@ func (s *session) finishRestore(ctx context.Context, manifest Manifest) error {
 	return s.checkRetention(ctx, epoch, min(oldestTime, math.MaxInt64-lead)+lead)
 }
 
-// sendRange restores the samples in [minTime, maxTime]. refusal is one ErrSamplesRefused, or nil.
-func (s *session) sendRange(ctx context.Context, stage string, files []File, minTime, maxTime int64, isProgress bool) (refusal, err error) {
-	files = slices.DeleteFunc(slices.Clone(files), func(file File) bool { return file.NewestTime < minTime || file.MinTime > maxTime })
+// sendRange restores the samples that options select. refusal is one ErrSamplesRefused, or nil.
+func (s *session) sendRange(ctx context.Context, stage string, files []File, options restoreOptions) (refusal, err error) {
+	files = slices.DeleteFunc(slices.Clone(files), func(file File) bool { return file.NewestTime < options.minTime || file.MinTime > options.maxTime })
 	_, size := Manifest{Files: files}.SumFiles()
 	s.progress.StartStage(stage, size)
-	return s.sendPages(ctx, minTime, maxTime, isProgress, func(send func([]byte) error) (err error) {
-		for index := 0; index < len(files) && err == nil; index++ {
-			err = readPages(s.directory, files[index], func(page []byte) error {
-				defer s.progress.Done.Add(4 + int64(len(page)))
-				return send(page)
-			})
+	for _, options.isUnstored = range []bool{true, false} {
+		fileRefusal, err := s.sendPages(ctx, options, func(send func([]byte) error) (err error) {
+			for index := 0; index < len(files) && err == nil; index++ {
+				if (files[index].Name == recordedFileName) != options.isUnstored {
+					continue
+				}
+				err = readPages(s.directory, files[index], func(page []byte) error {
+					defer s.progress.Done.Add(4 + int64(len(page)))
+					return send(page)
+				})
+			}
+			return err
+		})
+		if refusal = cmp.Or(refusal, fileRefusal); err != nil {
+			return refusal, err
 		}
-		return err
-	})
+	}
+	return refusal, nil
 }

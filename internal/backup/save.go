@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"net/url"
 
 	"github.com/prometheus/common/model"
 
@@ -16,14 +17,44 @@ const samplesPerWrite = 32 << 10
 // ErrSamplesRefused reports samples that the cluster refused. The others are saved.
 var ErrSamplesRefused = errid.Define("restore-samples-refused", errid.Invalid)
 
-// restorePage saves the samples of page in [minTime, maxTime], at any age. With
-// isProgress they also count as their producers' progress, which moves the watermark.
-func (s *Service) restorePage(ctx context.Context, page []byte, minTime, maxTime int64, isProgress bool) error {
+// restoreOptions are the parameters of restorePath.
+type restoreOptions struct {
+	// Only the samples in [minTime, maxTime] are saved.
+	minTime, maxTime int64
+	// historyEnd is the time through which the source has evaluated its rules, or 0 if that is not known yet.
+	historyEnd int64
+	// isProgress makes the samples count as their producers' progress, which moves the watermark.
+	isProgress bool
+	// isUnstored marks recorded points that late samples could still change.
+	isUnstored bool
+}
+
+func (o restoreOptions) formatParameters() map[string]int64 {
+	flagValues := map[bool]int64{true: 1}
+	return map[string]int64{"min_time": o.minTime, "max_time": o.maxTime, "history_end": o.historyEnd, "progress": flagValues[o.isProgress], "unstored": flagValues[o.isUnstored]}
+}
+
+func parseRestoreOptions(form url.Values) (options restoreOptions, err error) {
+	var isProgress, isUnstored int64
+	targets := map[string]*int64{"min_time": &options.minTime, "max_time": &options.maxTime, "progress": &isProgress}
+	if form.Has("history_end") { // Earlier releases send neither.
+		targets["history_end"], targets["unstored"] = &options.historyEnd, &isUnstored
+	}
+	err = parseIntegers(form, targets)
+	options.isProgress, options.isUnstored = isProgress != 0, isUnstored != 0
+	return options, err
+}
+
+// restorePage saves the samples of page, at any age.
+func (s *Service) restorePage(ctx context.Context, page []byte, options restoreOptions) error {
+	if err := s.config.Rules.SkipHistory(ctx, options.historyEnd); err != nil {
+		return err
+	}
 	var refusal error
 	pending := make([]ingest.Sample, 0, samplesPerWrite)
 	flush := func() error {
-		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: !isProgress})
-		if isProgress && isRefusal(err) {
+		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: !options.isProgress})
+		if options.isProgress && isRefusal(err) {
 			// The watermark may already be past the lateness window of these samples.
 			err = s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: true})
 		}
@@ -37,8 +68,15 @@ func (s *Service) restorePage(ctx context.Context, page []byte, minTime, maxTime
 		if !isRestorable(decoded) {
 			return nil
 		}
+		isComputed := func(int64) bool { return false }
+		if options.isUnstored { // A stored copy would override the corrections of those points.
+			var err error
+			if isComputed, err = s.config.Rules.NewComputedFilter(ctx, decoded.Labels); err != nil {
+				return err
+			}
+		}
 		for index, timestamp := range decoded.Timestamps {
-			if timestamp < minTime || timestamp > maxTime {
+			if timestamp < options.minTime || timestamp > options.maxTime || isComputed(timestamp) {
 				continue
 			}
 			sample := ingest.Sample{Labels: decoded.Labels, Timestamp: timestamp, Value: decoded.Values[index]}
@@ -63,9 +101,8 @@ func (s *Service) restorePage(ctx context.Context, page []byte, minTime, maxTime
 	return refusal
 }
 
-// isRestorable is false for the metric that holds epoch numbers, which mean nothing in another cluster.
 func isRestorable(series Series) bool {
-	return series.Labels.Get(model.MetricNameLabel) != rules.BoundaryMetric
+	return !rules.IsStateMetric(series.Labels.Get(model.MetricNameLabel))
 }
 
 func isRefusal(err error) bool {

@@ -21,6 +21,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"panedb/internal/api"
 	"panedb/internal/budget"
 	"panedb/internal/coordinator"
@@ -37,7 +39,7 @@ import (
 //	POST extent    epoch
 //	GET  export    partition, epoch (0: the published one), first_id, min_time, max_time; watermark, if before max_time
 //	GET  recorded  epoch, watermark, lateness
-//	POST restore   min_time, max_time, progress (1: moves the watermark); the body is a page
+//	POST restore   min_time, max_time, progress (1: moves the watermark); optionally history_end, unstored; the body is a page
 const (
 	epochPath    = "/api/v1/admin/backup/epoch"
 	extentPath   = "/api/v1/admin/backup/extent"
@@ -58,8 +60,14 @@ type Config struct {
 	Ingest      *ingest.Service
 	// Memory is the node's budget, or nil.
 	Memory *budget.Budget
-	// VisitUnstoredPoints is the method of rules.Service.
-	VisitUnstoredPoints func(context.Context, topology.Published, func([]summary.Series) error) error
+	Rules  Rules
+}
+
+// Rules is implemented by *rules.Service.
+type Rules interface {
+	VisitUnstoredPoints(context.Context, topology.Published, func([]summary.Series) error) error
+	SkipHistory(ctx context.Context, historyEnd int64) error
+	NewComputedFilter(context.Context, labels.Labels) (isComputed func(time int64) bool, err error)
 }
 
 // Service exports and restores pages. No goroutine outlives a request.
@@ -163,8 +171,8 @@ func (s *Service) serveExport(_ http.ResponseWriter, r *http.Request, _ *budget.
 }
 
 func (s *Service) serveRestore(_ http.ResponseWriter, r *http.Request, memory *budget.Reservation) ([]byte, error) {
-	var minTime, maxTime, isProgress int64
-	if err := parseIntegers(r.URL.Query(), map[string]*int64{"min_time": &minTime, "max_time": &maxTime, "progress": &isProgress}); err != nil {
+	options, err := parseRestoreOptions(r.URL.Query())
+	if err != nil {
 		return nil, err
 	}
 	release, err := acquireSlot(r.Context(), s.restoreSlots)
@@ -186,7 +194,7 @@ func (s *Service) serveRestore(_ http.ResponseWriter, r *http.Request, memory *b
 	if err := memory.Grow(2 * int64(getDecompressedSize(page))); err != nil {
 		return nil, err
 	}
-	return nil, s.restorePage(r.Context(), page, minTime, maxTime, isProgress != 0)
+	return nil, s.restorePage(r.Context(), page, options)
 }
 
 // parseIntegers parses required parameters into their targets.

@@ -55,7 +55,7 @@ type UploadResult struct {
 // Upload saves the series that read visits. After ErrSamplesRefused the other samples are saved.
 func (u *Uploader) Upload(ctx context.Context, read func(visit func(Series) error) error) (UploadResult, error) {
 	result := UploadResult{OldestTime: math.MaxInt64, IsComplete: true}
-	refusal, err := u.sendPages(ctx, math.MinInt64, math.MaxInt64, false, func(send func([]byte) error) error {
+	refusal, err := u.sendPages(ctx, restoreOptions{minTime: math.MinInt64, maxTime: math.MaxInt64}, func(send func([]byte) error) error {
 		pages := pageSplitter{emit: func(page exportReply) error { return send(page.page) }}
 		err := read(func(series Series) error {
 			if len(series.Timestamps) == 0 {
@@ -107,14 +107,14 @@ func (u *Uploader) findHeldTime(series Series) (heldTime int64, isNewest bool) {
 // Finish returns when queries show the uploaded samples up to the cluster's clock. It returns
 // ErrSamplesRefused if the sample at oldestTime has expired by then.
 func (u *Uploader) Finish(ctx context.Context, oldestTime int64) error {
-	refusal, err := u.sendPages(ctx, math.MinInt64, math.MaxInt64, true, func(send func([]byte) error) error {
+	newestTime := slices.Max(append(u.newest.Timestamps, 0))
+	refusal, err := u.sendPages(ctx, restoreOptions{minTime: math.MinInt64, maxTime: math.MaxInt64, historyEnd: newestTime, isProgress: true}, func(send func([]byte) error) error {
 		pages := pageSplitter{emit: func(page exportReply) error { return send(page.page) }}
 		return errors.Join(pages.addSeries(u.newest), pages.flush())
 	})
 	if err != nil {
 		return err
 	}
-	newestTime := slices.Max(append(u.newest.Timestamps, 0))
 	if refusal != nil {
 		newestTime = 0 // The refused sample may not have moved the watermark.
 	}
@@ -141,13 +141,10 @@ func (s *session) waitForWatermark(ctx context.Context, newestTime int64) (epoch
 	return epoch, err
 }
 
-// sendPages saves the samples in [minTime, maxTime] of the pages that produce passes to
+// sendPages saves the pages that produce passes to
 // send, several at a time. refusal is one ErrSamplesRefused, or nil.
-func (s *session) sendPages(ctx context.Context, minTime, maxTime int64, isProgress bool, produce func(send func(page []byte) error) error) (refusal, err error) {
-	parameters := map[string]int64{"min_time": minTime, "max_time": maxTime, "progress": 0}
-	if isProgress {
-		parameters["progress"] = 1
-	}
+func (s *session) sendPages(ctx context.Context, options restoreOptions, produce func(send func(page []byte) error) error) (refusal, err error) {
+	parameters := options.formatParameters()
 	var lastRefusal atomic.Pointer[error]
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(clientConcurrency)

@@ -113,10 +113,10 @@ func (n *Node) start(ctx context.Context) error {
 	n.startRules(hangups)
 	n.handleClusterEndpoints()
 	backup.Register(n.server, backup.Config{
-		Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions, Ingest: n.ingest, VisitUnstoredPoints: n.rules.VisitUnstoredPoints,
+		Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions, Ingest: n.ingest, Rules: n.rules,
 		Memory: n.memory,
 	})
-	backfill.RegisterDeletion(n.server, n.coordinator, n.ingest)
+	backfill.RegisterDeletion(n.server, n.coordinator, n.ingest, n.rules)
 	cardinality.Register(n.server, cardinality.Config{Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions})
 	n.server.HandleQueryLog(querylog.NewService(queryLog, n.coordinator, n.transport))
 	n.handleProfiles()

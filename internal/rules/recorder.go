@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
@@ -414,31 +413,4 @@ func (s *Service) saveBoundaries(ctx context.Context, markers []ingest.Sample) {
 		markers[i].Value = float64(published.Number)
 	}
 	_ = s.saveSamples(ctx, markers)
-}
-
-// VisitUnstoredPoints calls visit with the recorded samples that a query at an epoch
-// sees and the store lacks. The calls for one series are in time order.
-func (s *Service) VisitUnstoredPoints(ctx context.Context, published topology.Published, visit func([]summary.Series) error) error {
-	set := s.getRuleSet()
-	for i := 0; published.Watermark != 0 && i < len(set.recordedNames); i++ {
-		selection := summary.Selection{MatcherSets: [][]*labels.Matcher{{newNameMatcher(set.recordedNames[i])}}, MaxTime: published.Watermark}
-		for _, member := range set.recordings[set.recordedNames[i]].rules {
-			boundary, err := s.getBoundary(ctx, published, member)
-			if err != nil {
-				return err
-			}
-			selection.MaxTime = min(selection.MaxTime, boundary)
-		}
-		for selection.MaxTime < published.Watermark {
-			selection.MinTime, selection.MaxTime = selection.MaxTime+1, selection.MaxTime+maxStoreRange
-			points, err := s.readUnstoredPoints(ctx, published, set, selection)
-			if err == nil && len(points) > 0 {
-				err = visit(points)
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -26,29 +27,37 @@ const (
 
 var publishRetryPolicy = retry.Policy{MinDelay: time.Second, MaxDelay: 30 * time.Second}
 
-// installedRuleSet is the decoded form of one version of the document.
+// installedRuleSet is the decoded form of one version of the document and of the startDocument.
 type installedRuleSet struct {
-	encoded []byte
-	set     *ruleSet
+	encoded, encodedStart []byte
+	set                   *ruleSet
+}
+
+func (s *Service) getDocuments() (documents installedRuleSet) {
+	documents.encoded, _ = s.config.Cluster.GetDocument(documentKey)
+	documents.encodedStart, _ = s.config.Cluster.GetDocument(startDocumentKey)
+	return documents
+}
+
+// hasDocuments takes constant time for slices with the same address.
+func (i *installedRuleSet) hasDocuments(other installedRuleSet) bool {
+	return bytes.Equal(i.encoded, other.encoded) && bytes.Equal(i.encodedStart, other.encodedStart)
 }
 
 // getRuleSet returns the cluster's rule set, as far as this node knows it.
 func (s *Service) getRuleSet() *ruleSet {
-	encoded, _ := s.config.Cluster.GetDocument(documentKey)
-	// Slices with the same address compare in constant time.
-	if installed := s.installed.Load(); bytes.Equal(installed.encoded, encoded) {
+	if installed := s.installed.Load(); installed.hasDocuments(s.getDocuments()) {
 		return installed.set
 	}
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
-	encoded, _ = s.config.Cluster.GetDocument(documentKey)
-	previous := s.installed.Load()
-	if bytes.Equal(previous.encoded, encoded) {
+	previous, documents := s.installed.Load(), s.getDocuments()
+	if previous.hasDocuments(documents) {
 		return previous.set
 	}
-	decoded, err := decodeDocument(encoded)
+	decoded, err := decodeDocument(documents.encoded)
 	var set *ruleSet
-	if err == nil {
+	if err = cmp.Or(err, decoded.applyStart(documents.encodedStart)); err == nil {
 		set, err = newRuleSet(decoded)
 	}
 	if err != nil {
@@ -57,7 +66,7 @@ func (s *Service) getRuleSet() *ruleSet {
 	} else {
 		set.version = previous.set.version + 1
 	}
-	s.installed.Store(&installedRuleSet{encoded, set})
+	s.installed.Store(&installedRuleSet{documents.encoded, documents.encodedStart, set})
 	return set
 }
 

@@ -1,0 +1,73 @@
+package keeping
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/localcluster"
+	"panedb/test/harness"
+)
+
+func startWithRules(t *testing.T, rules string, settings map[string]any) *localcluster.Cluster {
+	settings["partitions"], settings["rules"] = 2, []string{harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: ["+rules+"]}]")}
+	return harness.StartCluster(t, 1, settings)
+}
+
+func requireCommand(t *testing.T, cluster *localcluster.Cluster, arguments ...string) string {
+	output, err := runCommand(t, cluster, arguments...)
+	require.NoError(t, err, output)
+	return output
+}
+
+func TestRestoreEvaluatesNoRuleOverItsHistory(t *testing.T) {
+	t.Parallel()
+	source := startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{})
+	target := startWithRules(t, "{record: total, expr: sum by (instance) (load)}", map[string]any{})
+	directory, end := t.TempDir(), time.Now().UnixMilli()/minute*minute-minute
+	harness.Import(t, source.URLs()[0], fmt.Sprintf("load{instance=\"a\"} 1 %d\nload{instance=\"a\"} 1 %d\n", end-2*minute, end))
+	expected := harness.Query(t, source.URLs()[0], "count_over_time(total[1h])", end)
+	requireCommand(t, source, "backup", directory)
+	requireCommand(t, target, "restore", directory)
+	require.Equal(t, expected, harness.Query(t, target.URLs()[0], "count_over_time(total[1h])", end))
+}
+
+func TestRestoreKeepsCorrectedRecordedPoints(t *testing.T) {
+	t.Parallel()
+	cluster := startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{})
+	nodeURL, directory, end := cluster.URLs()[0], t.TempDir(), time.Now().UnixMilli()/minute*minute-minute
+	harness.Import(t, nodeURL, fmt.Sprintf("load{instance=\"a\"} 1 %d\n", end))
+	require.Equal(t, map[string]float64{"{}": 1}, harness.Query(t, nodeURL, "sum(total)", end))
+	requireCommand(t, cluster, "backup", directory)
+	harness.Import(t, nodeURL, fmt.Sprintf("load{instance=\"late\"} 10 %d\n", end))
+	requireCommand(t, cluster, "restore", directory)
+	require.Equal(t, map[string]float64{"{}": 11}, harness.Query(t, nodeURL, "sum(total)", end))
+}
+
+func TestDeletionKeepsTheNewestRecordedPoints(t *testing.T) {
+	t.Parallel()
+	cluster := startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{})
+	nodeURL, end := cluster.URLs()[0], time.Now().UnixMilli()/minute*minute-minute
+	harness.Import(t, nodeURL, fmt.Sprintf("load 1 %d\n", end-minute))
+	require.Equal(t, map[string]float64{"{}": 5}, harness.Query(t, nodeURL, "count_over_time(total[1h])", end))
+	require.NoError(t, newAdminClient(t, cluster).DeleteSeries(t.Context(), []string{"load"}, time.Time{}, time.Time{}))
+	require.Equal(t, map[string]float64{"{}": 5}, harness.Query(t, nodeURL, "count_over_time(total[1h])", end))
+}
+
+func TestBackupWarnsOfARuleOverTheMemoryLimit(t *testing.T) {
+	t.Parallel()
+	source := startWithRules(t, "{record: large, expr: 'quantile_over_time(0.5, load[5m])'}, {record: total, expr: count(small)}", map[string]any{"query-max-memory": "256KiB"})
+	target, directory, end := startSingleNode(t), t.TempDir(), time.Now().UnixMilli()/minute*minute-minute
+	var text strings.Builder
+	for host := range 5000 {
+		fmt.Fprintf(&text, "load{instance=\"%d\"} 1 %d\n", host, end)
+	}
+	harness.Import(t, source.URLs()[0], text.String()+fmt.Sprintf("small 1 %d\n", end))
+	require.Equal(t, map[string]float64{"{}": 1}, harness.Query(t, source.URLs()[0], "sum(total)", end))
+	require.Regexp(t, "Warning: .*large: ", requireCommand(t, source, "backup", directory))
+	requireCommand(t, target, "restore", directory)
+	require.Equal(t, map[string]float64{"{}": 5001}, harness.Query(t, target.URLs()[0], "count(load) + sum(total)", end))
+}
