@@ -73,6 +73,9 @@ func (s *Service) receiveDirective(payload []byte) {
 				return directive.CatalogVersion, directive.CatalogVersion != version
 			})
 			s.announcedEpoch.update(func(number uint64) (uint64, bool) {
+				if directive.Opened.Number > number {
+					s.openedVersion.Store(directive.CatalogVersion)
+				}
 				return directive.Opened.Number, directive.Opened.Number > number
 			})
 			if len(directive.Transfers) > 0 {

@@ -65,9 +65,9 @@ func (s *Service) ReadEpoch(ctx context.Context) (Published, error) {
 }
 
 // isFollowingCoordinator reports whether the node has had current documents, and has received the
-// directives up to an epoch. A removed node can still read epochs, but gets no directive or document.
+// directives and the documents up to an epoch. A removed node can still read epochs, but gets no directive or document.
 func (s *Service) isFollowingCoordinator(published Published) bool {
-	return s.hasCurrentDocuments.Load() && s.announcedEpoch.get() >= published.Number
+	return s.hasCurrentDocuments.Load() && s.announcedEpoch.get() >= published.Number && s.getCatalog().Version >= s.openedVersion.Load()
 }
 
 func (s *Service) readEpochBatched(ctx context.Context) (Published, error) {

@@ -79,6 +79,8 @@ type Service struct {
 	// directive. They are set in that order.
 	announcedVersion variable[uint64]
 	announcedEpoch   variable[uint64]
+	// openedVersion is the catalog version of the first directive that announced announcedEpoch, and is set before that.
+	openedVersion atomic.Uint64
 	// A node starts with old documents, or none. It returns no epoch until they have been current,
 	// because answers depend on the recording rules among them.
 	hasCurrentDocuments atomic.Bool

@@ -13,13 +13,26 @@ import (
 // maxRestartCount is the number of attempts whose epoch the summaries may skip.
 const maxRestartCount = 2
 
+// Synchronizer is an optional interface of Views. With it, one epoch has one version of the views.
+type Synchronizer interface {
+	// WaitForEpoch returns once the newest epoch is later than any that another node can answer by an earlier Version.
+	WaitForEpoch(ctx context.Context) error
+}
+
 // runAtEpoch returns the result of execute at the epoch that consistency selects. After
-// summary.ErrEpochSkipped it starts again at the newest epoch. It sets consistency.mayRestart for each attempt.
+// summary.ErrEpochSkipped, or a change of the views, it starts again at the newest epoch. It sets consistency.mayRestart for each attempt.
 func runAtEpoch[T any](ctx context.Context, e *Engine, consistency *Consistency, execute func(context.Context, topology.Published) (*T, error)) (*T, error) {
 	for restartCount := 0; ; restartCount++ {
 		consistency.mayRestart = consistency.At == nil && restartCount < maxRestartCount
+		version := e.getViewsVersion()
+		if views, canWait := e.config.Views.(Synchronizer); canWait && consistency.At == nil {
+			if err := views.WaitForEpoch(ctx); err != nil {
+				return nil, err
+			}
+		}
 		result, err := tryAtEpoch(ctx, e, *consistency, execute)
-		if !errors.Is(err, summary.ErrEpochSkipped) {
+		hasNewViews := consistency.At == nil && ctx.Err() == nil && e.getViewsVersion() != version
+		if !hasNewViews && !errors.Is(err, summary.ErrEpochSkipped) {
 			return result, err
 		}
 		e.metrics.restarts.Inc()

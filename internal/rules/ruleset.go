@@ -7,10 +7,12 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+	"golang.org/x/sync/semaphore"
 
 	"panedb/internal/compiler"
 	"panedb/internal/rules/rewrite"
@@ -65,11 +67,14 @@ type rule struct {
 	hasProducerLabels bool
 }
 
-// ruleSet is one version of the cluster's rules. It is immutable.
+// ruleSet is one version of the cluster's rules. It is immutable, but for hasEpoch.
 type ruleSet struct {
 	document
 	// version increases with each rule set that this node installs.
 	version uint64
+	// hasEpoch reports that an epoch has been opened and published since then. epochWaits lets one query ask for it.
+	hasEpoch   atomic.Bool
+	epochWaits *semaphore.Weighted
 	// allRules is parallel to document.Rules. rules holds the current ones, in file order.
 	allRules, rules []*rule
 	// alertsByID holds the current and the ended alert rules.
@@ -91,7 +96,7 @@ type recording struct {
 }
 
 func newRuleSet(source document) (*ruleSet, error) {
-	set := &ruleSet{document: source, alertsByID: map[string]*rule{}, recordings: map[string]*recording{}}
+	set := &ruleSet{document: source, epochWaits: semaphore.NewWeighted(1), alertsByID: map[string]*rule{}, recordings: map[string]*recording{}}
 	for index, id := range listIDs(source.Rules) {
 		definition := source.Rules[index]
 		compiled, err := newRule(definition, id, index)

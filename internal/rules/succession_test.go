@@ -1,16 +1,20 @@
 package rules
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/query"
+	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
@@ -197,4 +201,50 @@ func TestOnlyItsSourceRemovesTheLastAlertmanager(t *testing.T) {
 	node.config.Cluster = node.fixture
 	require.NoError(t, node.Reload(t.Context()))
 	require.Empty(t, node.getRuleSet().AlertmanagerURLs)
+}
+
+// reloadingSummaries calls reload during the first read.
+type reloadingSummaries struct {
+	query.Summaries
+	reload func()
+}
+
+func (s reloadingSummaries) Read(ctx context.Context, epoch topology.Epoch, reads []summary.Read, options summary.ReadOptions) []summary.Result {
+	s.reload()
+	return s.Summaries.Read(ctx, epoch, reads, options)
+}
+
+func TestEachEpochHasOneRuleSet(t *testing.T) {
+	node := newFixture(t, `groups: []`).startNode()
+	node.writeSteps(0, 4)
+	counts := map[uint64]int{}
+	requireOneAnswer := func(engine *query.Engine) {
+		result, err := engine.Instant(t.Context(), query.Request{Query: `count({__name__=~"load|first|second"})`})
+		require.NoError(t, err)
+		number, count := result.Coverage.Number, int(result.Matrix.Values[0])
+		require.Equal(t, cmp.Or(counts[number], count), count, "epoch %d", number)
+		counts[number] = count
+	}
+	// This query runs between the reload's own epoch and its commit.
+	node.config.Cluster = observedMember{node.fixture, func() { requireOneAnswer(node.queries) }}
+	node.reloadRules(`groups: [{name: a, rules: [{record: first, expr: load}]}]`)
+	requireOneAnswer(node.queries)
+
+	config := node.NewConfig(0)
+	config.Views, config.Summaries = node.GetViews(), reloadingSummaries{node.GetCatalog(), sync.OnceFunc(func() {
+		node.reloadRules(`groups: [{name: a, rules: [{record: first, expr: load}, {record: second, expr: load}]}]`)
+	})}
+	requireOneAnswer(query.NewEngine(config))
+	require.Equal(t, 3, counts[node.Epoch().Number])
+}
+
+// observedMember calls observe before each PutDocument.
+type observedMember struct {
+	*fixture
+	observe func()
+}
+
+func (m observedMember) PutDocument(ctx context.Context, key string, value []byte) error {
+	m.observe()
+	return m.fixture.PutDocument(ctx, key, value)
 }

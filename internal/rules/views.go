@@ -77,6 +77,26 @@ func (s *Service) GetViews() Views { return Views{s} }
 // Version implements query.Views.
 func (v Views) Version() uint64 { return v.service.getRuleSet().version }
 
+// WaitForEpoch implements query.Synchronizer. An epoch that opens after this node has a rule set
+// opens after its commit, and the coordinator returns that epoch to no node that lacks the set.
+func (v Views) WaitForEpoch(ctx context.Context) error {
+	set := v.service.getRuleSet()
+	if len(set.recordings) == 0 || set.hasEpoch.Load() {
+		return nil
+	}
+	if err := set.epochWaits.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer set.epochWaits.Release(1)
+	if !set.hasEpoch.Load() {
+		if _, err := v.service.config.Cluster.WaitEpoch(ctx, 0); err != nil {
+			return err
+		}
+		set.hasEpoch.Store(true)
+	}
+	return nil
+}
+
 // IsView implements query.Views.
 func (v Views) IsView(matchers []*labels.Matcher) bool {
 	return len(v.service.getRuleSet().findRecordingRules(matchers)) > 0
