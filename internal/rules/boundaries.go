@@ -48,6 +48,8 @@ type recordingMarkers struct {
 	// firstCheckedTimes, checkedTimes and irregularTimes hold the first time, the last time and the greatest value of checkedMetric, by name.
 	firstCheckedTimes, checkedTimes, irregularTimes map[string]int64
 	failedSteps                                     map[string][]int64
+	// liveTimes holds the result of recording.getLiveTime, by name.
+	liveTimes map[string]int64
 }
 
 // getStoredTime returns the time through which an epoch holds the points of a name, or 0.
@@ -61,9 +63,25 @@ func (m *recordingMarkers) getStoredTime(name string, epochNumber uint64) int64 
 	return 0
 }
 
+// getBacklogStart returns the time through which the unstored steps of a name are skipped. Only a history
+// load skips any: queries have returned the other points, however long ago.
+func (m *recordingMarkers) getBacklogStart(name string, published topology.Published) int64 {
+	start := published.GetSettledTime() - maxBacklog
+	if storedAt := m.getStoredTime(name, published.Number); storedAt != 0 && storedAt >= m.liveTimes[name] {
+		return min(start, storedAt)
+	}
+	return start
+}
+
+// getLiveTime returns the least boundary of a name whose unstored steps are not those of a history load.
+func (r *recording) getLiveTime(published topology.Published) int64 {
+	first := slices.MinFunc(r.rules, func(a, b *rule) int { return cmp.Compare(a.LoadedAt, b.LoadedAt) })
+	return max(0, first.getHistoryEnd()-published.GetLateness()-maxStoreRange)
+}
+
 // getCheckedTime returns the time after which every stored sample of a name is a client's, and has no marker.
 func (m *recordingMarkers) getCheckedTime(recorded *recording, published topology.Published) int64 {
-	checkedAt := max(m.checkedTimes[recorded.name], recorded.since-topology.LookbackDelta, published.GetSettledTime()-maxBacklog)
+	checkedAt := max(m.checkedTimes[recorded.name], recorded.since-topology.LookbackDelta, m.getBacklogStart(recorded.name, published))
 	// The first boundary, at since, has no points. Rule sets of version 1 were stored without checkedMetric.
 	if storedAt := m.getStoredTime(recorded.name, math.MaxUint64); storedAt > recorded.since {
 		return max(checkedAt, storedAt)
@@ -112,11 +130,46 @@ func (s *Service) getMarkers(ctx context.Context, published topology.Published) 
 
 func (s *Service) readMarkers(ctx context.Context, published topology.Published) (*recordingMarkers, error) {
 	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{BoundaryMetric, sizeMetric, checkedMetric, failedMetric})
-	stored, err := s.readSeries(withReservedCapacity(ctx), published, published.GetSettledTime()-maxBacklog, names)
-	if err != nil {
-		return nil, err
+	set, selection := s.getRuleSet(), newSelection(published, published.GetSettledTime()-maxBacklog, names)
+	var stored []summary.Series
+	for {
+		older, err := s.config.Summaries.ReadSamples(withReservedCapacity(ctx), published.Epoch, selection)
+		if err != nil {
+			return nil, err
+		}
+		stored = mergeSeries(older, stored)
+		markers := newRecordingMarkers(set, published, stored)
+		keys := markers.listOverdueKeys(set, selection.MinTime)
+		if len(keys) == 0 {
+			s.markers.Store(markers)
+			return markers, nil
+		}
+		selection.MatcherSets = [][]*labels.Matcher{{names, rewrite.NewSetMatcher(labels.MatchRegexp, ruleLabel, keys)}}
+		selection.MinTime, selection.MaxTime = 2*selection.MinTime-published.Watermark, selection.MinTime-1
 	}
-	markers := &recordingMarkers{published.Epoch, map[string]summary.Series{}, map[string]summary.Series{}, map[string]int64{}, map[string]int64{}, map[string]int64{}, map[string][]int64{}}
+}
+
+// listOverdueKeys returns the ruleLabel of the markers of the names whose boundary can be before minTime, as after a long outage.
+func (m *recordingMarkers) listOverdueKeys(set *ruleSet, minTime int64) (keys []string) {
+	for name, recorded := range set.recordings {
+		if len(m.boundaries[name].Timestamps) == 0 && max(recorded.since, m.liveTimes[name]) < minTime {
+			keys = append(keys, name)
+			for _, member := range recorded.rules {
+				keys = append(keys, member.pointsKey)
+			}
+		}
+	}
+	return keys
+}
+
+func newRecordingMarkers(set *ruleSet, published topology.Published, stored []summary.Series) *recordingMarkers {
+	markers := &recordingMarkers{
+		epoch: published.Epoch, boundaries: map[string]summary.Series{}, sizes: map[string]summary.Series{}, failedSteps: map[string][]int64{},
+		firstCheckedTimes: map[string]int64{}, checkedTimes: map[string]int64{}, irregularTimes: map[string]int64{}, liveTimes: map[string]int64{},
+	}
+	for name, recorded := range set.recordings {
+		markers.liveTimes[name] = recorded.getLiveTime(published)
+	}
 	for _, series := range stored {
 		switch key := series.Labels.Get(ruleLabel); series.Labels.Get(model.MetricNameLabel) {
 		case BoundaryMetric:
@@ -132,8 +185,7 @@ func (s *Service) readMarkers(ctx context.Context, published topology.Published)
 			}
 		}
 	}
-	s.markers.Store(markers)
-	return markers, nil
+	return markers
 }
 
 // getBoundary returns the time after which the points of a rule are not stored in an epoch.
@@ -146,7 +198,7 @@ func (s *Service) getBoundary(ctx context.Context, published topology.Published,
 	if boundary == 0 {
 		return s.findStartTime(ctx, published, definition)
 	}
-	return max(boundary, published.GetSettledTime()-maxBacklog), nil
+	return max(boundary, markers.getBacklogStart(definition.Name, published)), nil
 }
 
 type startKey struct {

@@ -48,7 +48,7 @@ func (s scope) getCheckedRange(read timeRange) timeRange {
 func newFailureCheck(member *rule, markers *recordingMarkers, published topology.Published, read timeRange) check {
 	created := check{rule: member, epochNumber: published.Number}
 	if len(member.getRisks()) > 0 {
-		after := max(read.after, markers.getStoredTime(member.Name, published.Number), published.GetSettledTime()-maxBacklog)
+		after := max(read.after, markers.getStoredTime(member.Name, published.Number), markers.getBacklogStart(member.Name, published))
 		created.steps = member.listEvaluatedSteps(after, min(read.through, published.Watermark))
 	}
 	return created

@@ -197,3 +197,20 @@ func TestRuleOverTheStepLimitFailsNoWildcardQuery(t *testing.T) {
 	require.Len(t, node.queryInstant(`{instance="a"}`), 1)
 	require.Contains(t, node.getEvaluation("r").LastError, "query-step-limit")
 }
+
+func TestUnstoredPointsOutlastALongOutage(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}, {record: above, expr: sum(r) * 2}]}]`)
+	node := f.startNode()
+	node.writeSteps(0, 79)
+	const resumeTime = startTime + 5*maxBacklog/2
+	f.Publish(resumeTime)
+	node = f.startNode()
+	for i := 0; node.getStoredTime("above") < resumeTime-3600_000; i++ {
+		require.Less(t, i, 1000, "the recorder does not catch up")
+		if i < 10 || i%50 == 0 {
+			require.Equal(t, []float64{240}, node.queryAt("sum(sum_over_time(r[1h])) + sum(sum_over_time(above[1h]))", startTime+79*pane), "round %d", i)
+		}
+		node.advance(resumeTime)
+	}
+	require.Equal(t, []float64{160}, node.queryAt("sum_over_time(above[1h])", startTime+79*pane))
+}

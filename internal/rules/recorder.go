@@ -36,7 +36,7 @@ const (
 	// maxWritePoints and maxWriteSeries bound one write. It is spread over all partitions, so a smaller one makes tiny log entries.
 	maxWritePoints = 100_000
 	maxWriteSeries = 10_000
-	// maxRefusalAge is the age from which refused points are stored beyond the series limits, since they would vanish at maxBacklog.
+	// maxRefusalAge is the age from which refused points are stored beyond the series limits, so that they do not pile up.
 	maxRefusalAge = maxBacklog / 2
 )
 
@@ -206,7 +206,9 @@ func (s *Service) listStoreRequests(ctx context.Context, published topology.Publ
 			requests = append(requests, request)
 			continue
 		}
-		request.after = max(owned.boundary, published.GetSettledTime()-maxBacklog)
+		if request.after = owned.boundary; request.after < owned.getLiveTime(published) {
+			request.after = max(request.after, published.GetSettledTime()-maxBacklog)
+		}
 		request.through, request.err = s.getFinalTime(ctx, published, owned.recording, request.after)
 		if request.err == nil && request.through <= request.after && owned.getDueTime(published) > request.after {
 			request.err = checkErr

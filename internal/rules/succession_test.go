@@ -130,7 +130,7 @@ func TestReloadsFollowAStepwiseEvaluation(t *testing.T) {
 					}
 				}
 			}
-			require.Greater(t, node.getStoredTime("x"), startTime+30*pane)
+			require.Greater(t, node.getStoredTime("x"), startTime+10*pane)
 		})
 	}
 }
