@@ -154,7 +154,7 @@ func (b *Bootstrapper) retryAttempt(ctx context.Context, purpose string, attempt
 		if _, kind := errid.From(err); kind == errid.Invalid || errors.Is(err, errDuplicateFounder) || errors.Is(err, rpc.ErrOtherArchitecture) {
 			return retry.MarkPermanent(err)
 		}
-		if err != nil && time.Since(b.createdAt) > listeningTimeout {
+		if err != nil && time.Since(b.createdAt) > 2*listeningTimeout {
 			logLimit.Do(func() { b.config.Logger.Warn("waiting to "+purpose, "reason", err) })
 		}
 		return err
