@@ -242,9 +242,14 @@ func (c *testCluster) waitUntil(check func(t *assert.CollectT)) {
 
 func (c *testCluster) waitUntilReady(nodes ...*testNode) {
 	c.Helper()
+	// After a timeout, the last check can overlap the cleanup, which clears testNode.Service.
+	var services []*Service
+	for _, node := range nodes {
+		services = append(services, node.Service)
+	}
 	c.waitUntil(func(t *assert.CollectT) {
-		for _, node := range nodes {
-			assert.NoError(t, node.Ready())
+		for _, service := range services {
+			assert.NoError(t, service.Ready())
 		}
 	})
 }
