@@ -75,6 +75,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"tiles":        {"maintain-all", []string{"tiles-corrupt", "rolling-restart", "tiles-missing", "tiles-old"}, false},
 		"slow-node":    {"maintain-all", []string{"throttle", "restart-all", "none"}, false},
 		"dead-node":    {"auto", []string{"cut-link", "dead-and-restart", "cut-link", "partition"}, true},
+		"slow-disk":    {"auto", []string{"disk-stall", "disk-slow"}, false},
+		"slow-disks":   {"auto", []string{"disk-slow-all", "none"}, true},
+		"firewall":     {"auto", []string{"cut-inbound", "cut-outbound"}, true},
 		"no-fault":     {"auto", slices.Repeat([]string{"none"}, 6), true},
 		"outage":       {"auto", []string{"cut-link", "outage"}, true},
 	}, func(t *testing.T, run scenario) {

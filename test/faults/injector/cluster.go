@@ -32,6 +32,8 @@ type node struct {
 	isMember     atomic.Bool
 	// isStopping tells an exit that the injector caused from a crash.
 	isStopping atomic.Bool
+	// syncDelay is a time.Duration that each fsync waits. delayedSyncCount counts those that did.
+	syncDelay, delayedSyncCount atomic.Int64
 	// exited is nil unless a process was started and not yet stopped.
 	exited chan struct{}
 }
@@ -129,7 +131,11 @@ func (c *cluster) startNodes(nodes ...*node) error {
 		if n.exited != nil {
 			continue
 		}
-		if err := n.Start(); err != nil {
+		start := n.Start
+		if c.config.hasDiskDelays() {
+			start = func() error { return startWithSyncHook(n.Start, n.delaySync) }
+		}
+		if err := start(); err != nil {
 			return err
 		}
 		exited := make(chan struct{})

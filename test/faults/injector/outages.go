@@ -115,6 +115,26 @@ func (i *injector) cutOneLink() error {
 	return nil
 }
 
+func (i *injector) cutInboundConnections() error {
+	return i.cutOneSide("accepts", func(route link) int { return route.target })
+}
+
+func (i *injector) cutOutboundConnections() error {
+	return i.cutOneSide("dials", func(route link) int { return route.dialer })
+}
+
+// cutOneSide holds the connections of which getEnd gives one node, as a firewall does.
+func (i *injector) cutOneSide(verb string, getEnd func(link) int) error {
+	members := i.shuffleMembers()
+	i.recordStep("hold the connections that %v %s", members[0], verb)
+	i.setLinks(func(route link) linkFault {
+		isCut := getEnd(route) == members[0].index
+		return linkFault{isCut, isCut}
+	})
+	i.requireService(members[1:], probeDuration)
+	return nil
+}
+
 // restartBesideDeadNode requires that the cluster serves again, with no operator, when other nodes
 // restart while one is dead.
 func (i *injector) restartBesideDeadNode() error {
