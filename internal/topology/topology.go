@@ -57,7 +57,7 @@ type Published struct {
 
 // Fault describes a run of faults: times at which the cluster may have been unable to take some
 // sender's samples. They are outages of partitions, new coordinators, nodes that become
-// unreachable, and writes that are refused with 503 or slow.
+// unreachable, and writes that are refused with 503.
 type Fault struct {
 	Watermark int64 // when the first began
 	End       int64 // the cluster clock at the last, in Unix milliseconds

@@ -20,6 +20,9 @@ func (m *Machine) recordFault(now int64) {
 		m.faults = faultWindow{isOpen: m.state.Watermark != 0, watermark: m.state.Watermark, firstAt: now}
 	}
 	m.faults.lastAt = now
+	if m.faults.isOpen {
+		m.delayedAt = now
+	}
 }
 
 // Fault describes the current run of faults.
@@ -47,6 +50,9 @@ func (m *Machine) trackFaults(observation Observation) (isServing bool) {
 	if isServing = isServing && !m.isBlockingSender; !isServing {
 		m.servingSince = now
 	}
+	if refusals.HasSlowWrite {
+		m.delayedAt = now
+	}
 	switch {
 	case !isServing || refusals.IsRecent || observation.HasLostMember:
 		m.recordFault(now)
@@ -56,11 +62,10 @@ func (m *Machine) trackFaults(observation Observation) (isServing bool) {
 	return isServing
 }
 
-// isDelayedByFault reports whether a sender may still have samples from before the last fault.
+// isDelayedByFault reports whether a sender may still have samples from before the last fault or slow write.
 func (m *Machine) isDelayedByFault(observation Observation) bool {
-	faultClock := observation.Clock - (observation.Now - m.faults.lastAt)
-	request := Request{Lateness: m.config.Lateness}
-	return m.faults.isOpen || (m.faults.watermark != 0 && observation.Progress.hold < request.getRefusalLimit(faultClock))
+	delayClock := observation.Clock - (observation.Now - m.delayedAt)
+	return m.faults.isOpen || observation.Progress.hold < Request{Lateness: m.config.Lateness}.getRefusalLimit(delayClock)
 }
 
 // faultHold keeps the samples after floor acceptable. It does not rely on finding gaps, which a

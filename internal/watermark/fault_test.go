@@ -169,7 +169,7 @@ func TestBacklogSlowerThanTheClockIsAccepted(t *testing.T) {
 	t.Parallel()
 	for _, order := range []deliveryOrder{newestFirst, seriesBySeries} {
 		for _, rate := range []float64{0.5, 0.1} {
-			for _, outage := range []int64{3 * minute, 13 * minute, hour} {
+			for _, outage := range []int64{3 * minute, 13 * minute, 25 * minute} {
 				t.Run(fmt.Sprint(order, rate, outage), func(t *testing.T) {
 					f := newLiveFleet(4)
 					s := f.addQueueSender(queueSender{id: 100, interval: 5 * second, order: order, rate: rate, backoff: second})

@@ -60,6 +60,8 @@ type Machine struct {
 	servingSince int64
 	// partitionsServingSince is servingSince without the outages that only refusals reveal.
 	partitionsServingSince int64
+	// delayedAt is the time of the last fault or slow write.
+	delayedAt int64
 	// sampledAt is when newest last increased by a write, not by the return of a partition.
 	sampledAt int64
 	emptyAt   int64 // when no partition last had a sample
@@ -72,7 +74,7 @@ func NewMachine(config Config, state State, now int64) *Machine {
 	m := &Machine{
 		config: config, state: state, offset: state.Watermark - now, maxClockLead: maxUnconfirmedDowntime,
 		observedAt: now, servingSince: now, emptyAt: now, newestAt: now, backlogAt: now,
-		partitionsServingSince: now, sampledAt: neverHeard, servingHold: state.Watermark,
+		partitionsServingSince: now, sampledAt: neverHeard, delayedAt: neverHeard, servingHold: state.Watermark,
 	}
 	m.recordFault(now)
 	return m

@@ -16,8 +16,8 @@ const (
 
 // Refusals summarizes the writes that got 503, and whose senders may still retry.
 type Refusals struct {
-	// IsRecent is set if a write was refused or slow since about the previous round.
-	IsRecent bool
+	// IsRecent is set if a write was refused since about the previous round, and HasSlowWrite if one was slow.
+	IsRecent, HasSlowWrite bool
 	// Oldest is the oldest timestamp in them that was not too late, or 0 if none is known.
 	Oldest int64
 	// Duration is the longest time from the first to the last refusal of one request.
@@ -27,6 +27,7 @@ type Refusals struct {
 // Merge adds the refusals of another node to r.
 func (r *Refusals) Merge(other Refusals) {
 	r.IsRecent, r.Duration = r.IsRecent || other.IsRecent, max(r.Duration, other.Duration)
+	r.HasSlowWrite = r.HasSlowWrite || other.HasSlowWrite
 	r.Oldest = min(cmp.Or(r.Oldest, other.Oldest), cmp.Or(other.Oldest, r.Oldest))
 }
 
@@ -47,9 +48,9 @@ type RefusalLog struct {
 	hasRequests  atomic.Bool
 	minTimestamp atomic.Int64
 
-	mutex       sync.Mutex
-	requests    map[RequestKey]refusedRequest
-	recentUntil int64
+	mutex                  sync.Mutex
+	requests               map[RequestKey]refusedRequest
+	recentUntil, slowUntil int64
 }
 
 // GetMinTimestamp returns the oldest timestamp that was not too late at the last Summarize.
@@ -77,7 +78,7 @@ func (l *RefusalLog) RecordRefusal(key RequestKey, oldest, startedAt, now int64)
 }
 
 // RecordCompletion records a final reply at now, to a request whose body had arrived at receivedAt.
-// A slow one has delayed its sender's queue, as a refusal does.
+// A slow one has delayed its sender's queue, but starts no backoff, so it is no fault.
 func (l *RefusalLog) RecordCompletion(key RequestKey, receivedAt, now int64) {
 	isSlow := now-receivedAt > batchDeadline
 	if !isSlow && !l.hasRequests.Load() {
@@ -87,7 +88,7 @@ func (l *RefusalLog) RecordCompletion(key RequestKey, receivedAt, now int64) {
 	defer l.mutex.Unlock()
 	delete(l.requests, key)
 	if isSlow {
-		l.recentUntil = now + recentRefusalAge
+		l.slowUntil = now + recentRefusalAge
 	}
 }
 
@@ -99,7 +100,7 @@ func (l *RefusalLog) Summarize(request Request, now int64) Refusals {
 	defer l.mutex.Unlock()
 	maps.DeleteFunc(l.requests, func(_ RequestKey, refused refusedRequest) bool { return now-refused.lastAt >= maxHoldTimeout })
 	l.hasRequests.Store(len(l.requests) > 0)
-	summary := Refusals{IsRecent: now < l.recentUntil}
+	summary := Refusals{IsRecent: now < l.recentUntil, HasSlowWrite: now < l.slowUntil}
 	for _, refused := range l.requests {
 		// A sender in exponential backoff retries within about twice the time that it has been refused.
 		if duration := refused.lastAt - refused.firstAt; now-refused.lastAt < 2*duration+minHoldTimeout {

@@ -21,7 +21,7 @@ func TestRefusedRequestIsReportedUntilItCompletesOrIsOverdue(t *testing.T) {
 	require.Equal(t, Refusals{Oldest: startClock + second}, summarize(minute+10*second))
 
 	log.RecordCompletion(other, 2*minute, 2*minute+6*second)
-	require.Equal(t, Refusals{IsRecent: true}, summarize(2*minute+6*second), "a slow write is a fault")
+	require.Equal(t, Refusals{HasSlowWrite: true}, summarize(2*minute+6*second))
 }
 
 func TestRefusedSampleOfAnUnknownProducerDoesNotBecomeTooLate(t *testing.T) {
@@ -62,4 +62,18 @@ func TestOccasionalRefusalsDoNotHoldTheWatermarkForDeadProducers(t *testing.T) {
 		f.run(minute)
 	}
 	require.LessOrEqual(t, f.maxAge, 30*second)
+}
+
+func TestSenderThatSlowWritesKeepBehindIsNotAbandoned(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(8)
+	s := f.addQueueSender(queueSender{id: 100, interval: 5 * second, rate: 0.25})
+	for range 300 {
+		f.run(6 * second)
+		f.refusals.RecordCompletion(RequestKey{}, f.getNow()-6*second, f.getNow())
+		_, isOpen := f.machine.GetFault(f.getNow())
+		require.False(t, isOpen)
+	}
+	s.rate = 10
+	f.requireRecovery(t)
 }

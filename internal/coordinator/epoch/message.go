@@ -209,6 +209,7 @@ func (r *Report) Encode(buffer []byte) []byte {
 	}
 	if hasRefusals {
 		encoder.Bool(r.Refusals.IsRecent)
+		encoder.Bool(r.Refusals.HasSlowWrite)
 		encoder.Varint(r.Refusals.Oldest)
 		encoder.Varint(r.Refusals.Duration)
 	}
@@ -238,7 +239,7 @@ func DecodeReport(data []byte) (Report, error) {
 		})
 	}
 	if hasRefusals {
-		r.Refusals = watermark.Refusals{IsRecent: decoder.Bool(), Oldest: decoder.Varint(), Duration: decoder.Varint()}
+		r.Refusals = watermark.Refusals{IsRecent: decoder.Bool(), HasSlowWrite: decoder.Bool(), Oldest: decoder.Varint(), Duration: decoder.Varint()}
 	}
 	return r, decoder.Finish()
 }
