@@ -119,11 +119,11 @@ func (t *Tracker) recordOutage(request Request, length int64) {
 
 // recordFault protects every producer that may have tried to send, for a fault that ended age ago.
 func (t *Tracker) recordFault(request Request, age int64) {
-	faultTime := t.servingTime - age
+	faultTime, historyTimeout := t.servingTime-age, t.getHistoryTimeout(request)
 	for index := range t.producers {
 		p := &t.producers[index]
 		if request.LiveWatermark == 0 {
-			p.isInterrupted = p.isInterrupted || faultTime-p.newest.heardAt < maxHoldTimeout
+			p.isInterrupted = p.isInterrupted || faultTime-p.newest.heardAt < historyTimeout
 		} else if p.isExpected() && p.mayReturn(faultTime) {
 			p.isInterrupted = true
 			p.extendBacklog(max(request.Clock-age, p.backlogEnd), silenceTimeout)

@@ -107,3 +107,10 @@ func TestProducerAtTheEndOfTheWindowHoldsTheWatermarkOnlyBrieflyAfterAFault(t *t
 	require.Empty(t, f.refusedIDs)
 	require.LessOrEqual(t, f.maxAge, 30*second)
 }
+
+func TestProducerThatEndedWithinHistoryDelaysACurrentFleetOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	f := newFleet()
+	f.addSenders(12, sender{interval: 5 * second, next: startClock - hour, speed: 1000})[0].end = startClock - 30*minute
+	require.Less(t, f.runUntil(hour, func() bool { return f.getAge() < 30*second }), 30*second)
+}

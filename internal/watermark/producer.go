@@ -303,8 +303,8 @@ func (p *producer) isOverdue(now int64) bool {
 }
 
 // getHold returns the highest watermark that accepts every sample that the producer may be about
-// to send, or Unbounded if there is none.
-func (p *producer) getHold(request Request, now, servingTime int64) int64 {
+// to send, or Unbounded if there is none. historyTimeout is that of Tracker.getHistoryTimeout.
+func (p *producer) getHold(request Request, now, servingTime, historyTimeout int64) int64 {
 	mayRetry := (p.hasBacklog() || p.isInterrupted) && p.mayReturn(servingTime)
 	if mayRetry && p.hasBacklog() && p.hasGap() {
 		return request.getRefusalLimit(p.settled.timestamp)
@@ -321,7 +321,7 @@ func (p *producer) getHold(request Request, now, servingTime int64) int64 {
 	if request.LiveWatermark == 0 {
 		// A steady producer has a slow clock, which must not keep a new cluster in the past.
 		isSending = !isSteady && (silence < min(max(minHoldTimeout, 2*int64(p.arrivalGap)), maxHoldTimeout) ||
-			(p.isPeriodic() && servingTime-p.newest.heardAt < maxHoldTimeout))
+			(p.isPeriodic() && servingTime-p.newest.heardAt < historyTimeout))
 	} else {
 		// Log replay renews the arrival times, but not lastHeard.
 		isSending = max(now-p.scrapeArrival, request.Clock-p.lastHeard) < minHoldTimeout || (p.isPeriodic() && p.mayReturn(servingTime))

@@ -123,7 +123,7 @@ func (p *Progress) getFrontierAtRank(rank int) int64 {
 	return Unbounded
 }
 
-func (p *Progress) addProducer(added *producer, request Request, now, servingTime int64) {
+func (p *Progress) addProducer(added *producer, request Request, now, servingTime, historyTimeout int64) {
 	backlog := int64(Unbounded)
 	if !added.isSignedOff() {
 		p.Producers++
@@ -142,7 +142,7 @@ func (p *Progress) addProducer(added *producer, request Request, now, servingTim
 			}
 		}
 	}
-	p.includeBounds(added.newest.timestamp, backlog, added.getHold(request, now, servingTime))
+	p.includeBounds(added.newest.timestamp, backlog, added.getHold(request, now, servingTime, historyTimeout))
 }
 
 // isActive reports whether the next pane should wait for the producer. One that is already behind
