@@ -86,13 +86,14 @@ func TestRecordingAcrossFailover(t *testing.T) {
 			return nil
 		})
 	}
-	importSteps(cluster.Nodes[0].URL, 0, 70)
+	// Points are stored every 20 steps of the clock, 40 steps behind the watermark. So step 20 is due by step 81.
+	importSteps(cluster.Nodes[0].URL, 0, 84)
 	waitStored(cluster.Nodes[0].URL, 20)
 	victim, survivor := findNode(t, cluster, waitRule(t, cluster.Nodes[0].URL, "fleet:load:sum").Node), cluster.Nodes[0]
 	if victim.Kill(); victim == survivor {
 		survivor = cluster.Nodes[1]
 	}
-	importSteps(survivor.URL, 70, stepCount)
+	importSteps(survivor.URL, 84, stepCount)
 	waitStored(survivor.URL, 70)
 	last := start + (stepCount-2)*pane
 	harness.Import(t, survivor.URL, fmt.Sprintf("load{instance=\"late\"} 1000 %d\n", last))
