@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 
 	"panedb/internal/operator/vector"
 	"panedb/internal/store"
@@ -14,7 +15,6 @@ import (
 // Dropping the name of one metric is taken to be one-to-one, but it also drops __type__ and __unit__. Series
 // that differ only in those become duplicates, which is an error at the steps at which both have a point.
 // They are rare, so a job that reads any fails with ErrNeedsRawSamples, and the final operators decide.
-// Without the partition label they can be in different partitions, so each with a type or unit counts as one.
 
 var typeAndUnitLabels = []string{model.MetricTypeLabel, model.MetricUnitLabel}
 
@@ -30,7 +30,7 @@ func (c *call) failJobsWithDuplicates() error {
 			typed = append(typed, &c.partitions[i])
 		}
 	}
-	return c.task.Run(c.ctx, len(typed), func(index int) { c.failJobsInPartition(jobs, typed[index]) })
+	return c.task.Run(c.ctx, len(typed), func(index int) { failJobsInPartition(jobs, typed[index]) })
 }
 
 // getDuplicateRange begins earlier than the samples of j, since readers merge the cells of short windows into longer ones.
@@ -40,7 +40,7 @@ func (j *job) getDuplicateRange() timeRange {
 	return samples
 }
 
-func (c *call) failJobsInPartition(jobs []*job, partition *Partition) {
+func failJobsInPartition(jobs []*job, partition *Partition) {
 	type search struct {
 		selector identity
 		samples  timeRange
@@ -51,7 +51,7 @@ func (c *call) failJobsInPartition(jobs []*job, partition *Partition) {
 			key := search{j.leaves[i].shape.id, j.getDuplicateRange()}
 			err, found := outcomes[key]
 			if !found {
-				err = c.checkDuplicates(partition.Reader, j.leaves[i].shape, key.samples)
+				err = checkDuplicates(partition.Reader, j.leaves[i].shape, key.samples)
 				outcomes[key] = err
 			}
 			if err != nil {
@@ -61,36 +61,33 @@ func (c *call) failJobsInPartition(jobs []*job, partition *Partition) {
 	}
 }
 
-func (c *call) checkDuplicates(reader *store.Reader, selector *shape, samples timeRange) error {
+func checkDuplicates(reader *store.Reader, selector *shape, samples timeRange) error {
 	if selector.hasMixedNames { // Its name drop has a mapping, which finds them.
 		return nil
 	}
-	if !c.mayHaveDuplicates(reader, reader.Select(selector.matchers, samples.minTime, samples.maxTime)) {
+	ids, isUniform := reader.Select(selector.matchers, samples.minTime, samples.maxTime), true
+	for _, name := range typeAndUnitLabels {
+		var first uint64
+		visitLabelValues(reader, ids, name, xxh3.HashString, func(position int, hash uint64) {
+			if position == 0 {
+				first = hash
+			}
+			isUniform = isUniform && hash == first
+		})
+	}
+	if isUniform {
 		return nil
 	}
 	ids, err := reader.SelectExact(selector.matchers, samples.minTime, samples.maxTime)
 	hashes := make(map[uint64]bool, len(ids))
 	var buffer []labels.Label
 	for _, id := range ids {
-		buffer = reader.AppendLabels(buffer[:0], id)
-		isUnpinned := vector.GetLabel(buffer, c.config.PartitionLabel) == "" &&
-			slices.ContainsFunc(typeAndUnitLabels, func(name string) bool { return vector.GetLabel(buffer, name) != "" })
-		hash := labels.New(vector.DropName(buffer)...).Hash()
-		if hashes[hash] || isUnpinned {
-			return ErrNeedsRawSamples.Errorf("series of %s may differ only in __type__ or __unit__", selector.name)
+		buffer = vector.DropName(reader.AppendLabels(buffer[:0], id))
+		hash := labels.New(buffer...).Hash()
+		if hashes[hash] {
+			return ErrNeedsRawSamples.Errorf("series of %s differ only in __type__ or __unit__", selector.name)
 		}
 		hashes[hash] = true
 	}
 	return err
-}
-
-// mayHaveDuplicates reads three labels. It is false if all series have one type, one unit and the partition label, or neither a type nor a unit.
-func (c *call) mayHaveDuplicates(reader *store.Reader, ids []store.SeriesID) bool {
-	listValues := func(name string) map[string]bool {
-		values := map[string]bool{}
-		visitLabelValues(reader, ids, name, func(value string) bool { values[value] = true; return true }, func(int, bool) {})
-		return values
-	}
-	types, units := listValues(model.MetricTypeLabel), listValues(model.MetricUnitLabel)
-	return len(types) > 1 || len(units) > 1 || (!types[""] || !units[""]) && listValues(c.config.PartitionLabel)[""]
 }

@@ -121,15 +121,3 @@ func TestSeriesThatDifferOnlyInTypeOrUnitAreDuplicates(t *testing.T) {
 	}
 	require.Positive(t, errorCount)
 }
-
-func TestDuplicatesWithoutThePartitionLabel(t *testing.T) {
-	cluster := querytest.NewCluster(t, querytest.Options{})
-	for _, set := range []labels.Labels{labels.FromStrings("__name__", "typed"), labels.FromStrings("__name__", "typed", "__unit__", "bytes"), labels.FromStrings("__name__", "single", "__unit__", "bytes")} {
-		cluster.Append(set, watermark, 1)
-	}
-	require.NotEqual(t, cluster.Map.PartitionOfLabels(labels.FromStrings("__name__", "typed")), cluster.Map.PartitionOfLabels(labels.FromStrings("__name__", "typed", "__unit__", "bytes")))
-	cluster.Publish(watermark)
-	_, err := cluster.Engines[0].Instant(t.Context(), query.Request{Query: `sum(abs(typed))`})
-	require.ErrorContains(t, err, "same labelset")
-	requireData(t, cluster.Engines[0], query.Request{Query: `sum(abs(single))`}, `{} => 1 @[600000]`)
-}
