@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/tsdb/wlog"
@@ -46,19 +47,17 @@ func readWAL(directory string, blockEnd int64, visit func(backup.Series) error) 
 		return err
 	}
 	defer os.RemoveAll(sandbox)
-	minTime := blockEnd
-	for _, name := range []string{walDirectoryName, wlog.WblDirName} {
-		source, err := filepath.Abs(filepath.Join(directory, name))
-		if err == nil {
-			err = os.Symlink(source, filepath.Join(sandbox, name))
-		}
-		if err != nil {
-			return err
-		}
+	if err := linkEntries(directory, sandbox, func(name string) bool { return name == walDirectoryName || name == wlog.WblDirName }); err != nil {
+		return err
 	}
-	// Out-of-order samples have a log of their own, and can be older than the blocks.
+	minTime := blockEnd
+	// Out-of-order samples have a log of their own, and can be older than the blocks. The newest block
+	// makes the library skip the other samples before its end, which only the blocks' tombstones cover.
 	if _, err := os.Stat(filepath.Join(directory, wlog.WblDirName)); err == nil {
 		minTime = math.MinInt64
+		if err := linkNewestBlock(directory, sandbox, blockEnd); err != nil {
+			return describe(err)
+		}
 	}
 	database, err := tsdb.OpenDBReadOnly(sandbox, "", nil)
 	if err != nil {
@@ -74,4 +73,33 @@ func readWAL(directory string, blockEnd int64, visit func(backup.Series) error) 
 		return err
 	}
 	return readSeries(querier, describe, visit)
+}
+
+// linkEntries creates in target a symbolic link to each selected entry of source.
+func linkEntries(source, target string, isSelected func(name string) bool) error {
+	source, err := filepath.Abs(source)
+	if err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(source)
+	for _, entry := range entries {
+		if isSelected(entry.Name()) {
+			err = errors.Join(err, os.Symlink(filepath.Join(source, entry.Name()), filepath.Join(target, entry.Name())))
+		}
+	}
+	return err
+}
+
+// linkNewestBlock links the files of the block, because the library ignores a link to a directory.
+func linkNewestBlock(directory, sandbox string, blockEnd int64) error {
+	blocks, err := listBlocks(directory)
+	index := slices.IndexFunc(blocks, func(b block) bool { return b.MaxTime == blockEnd })
+	if index < 0 {
+		return err
+	}
+	target := filepath.Join(sandbox, blocks[index].ULID.String())
+	if err := os.Mkdir(target, 0o700); err != nil {
+		return err
+	}
+	return linkEntries(blocks[index].path, target, func(string) bool { return true })
 }

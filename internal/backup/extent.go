@@ -17,7 +17,7 @@ import (
 // The messages of extentMethod, which is called from topology.ClusterVersion2 on:
 //
 //	request = version:byte partition epoch
-//	reply   = version:byte oldestTime newestTime deletionCount
+//	reply   = version:byte oldestTime newestTime retentionCutoff deletionCount
 const (
 	extentMethod  = "backup.extent"
 	extentVersion = 1
@@ -50,6 +50,7 @@ func (s *Service) readExtent(r *http.Request) (any, error) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			total.OldestTime, total.NewestTime = min(total.OldestTime, decoder.Varint()), max(total.NewestTime, decoder.Varint())
+			total.RetentionCutoff = max(total.RetentionCutoff, decoder.Varint())
 			total.DeletionCount += decoder.Uvarint()
 			return decoder.Finish()
 		})
@@ -73,6 +74,7 @@ func (s *Service) handlePeerExtent(ctx context.Context, data []byte) ([]byte, er
 	extent, encoder := reader.GetExtent(), wire.Encoder{Bytes: []byte{extentVersion}}
 	encoder.Varint(extent.OldestTime)
 	encoder.Varint(extent.NewestTime)
+	encoder.Varint(extent.RetentionCutoff)
 	encoder.Uvarint(extent.DeletionCount)
 	return encoder.Bytes, nil
 }
@@ -92,9 +94,9 @@ func (s *session) fetchExtent(ctx context.Context, epoch epochInfo) (extent stor
 // cluster without a watermark accepts samples of any age, and expires them when it gets one.
 func (s *session) checkRetention(ctx context.Context, epoch epochInfo, oldestTime int64) error {
 	extent, isKnown, err := s.fetchExtent(ctx, epoch)
-	if err != nil || !isKnown || extent.OldestTime <= oldestTime {
+	if err != nil || !isKnown || extent.RetentionCutoff <= oldestTime {
 		return err
 	}
 	return ErrSamplesRefused.Errorf("the samples before %s are older than the cluster's retention, and have expired; raise --retention or --retention-size",
-		time.UnixMilli(min(extent.OldestTime, epoch.Watermark)).UTC().Format(time.RFC3339))
+		time.UnixMilli(extent.RetentionCutoff).UTC().Format(time.RFC3339))
 }

@@ -14,9 +14,9 @@ var counterFunctions = []string{"rate", "irate", "increase", "resets"}
 type CounterInput struct {
 	Function string
 	Matchers []*labels.Matcher
-	// The function reads samples from Lookback before FixedTime on or, if that is nil, before the first step.
-	Lookback  int64
-	FixedTime *int64
+	// The function reads the samples from Lookback to Offset before FixedTime or, if that is nil, before each step.
+	Lookback, Offset int64
+	FixedTime        *int64
 }
 
 // listCounterInputs omits selectors that another window function reads first.
@@ -27,6 +27,7 @@ func listCounterInputs(root parser.Expr) (inputs []CounterInput) {
 			return nil
 		}
 		input := CounterInput{Matchers: selector.LabelMatchers, Lookback: selector.OriginalOffset.Milliseconds(), FixedTime: selector.Timestamp}
+		input.Offset = input.Lookback
 		hasWindow := false
 		for _, parent := range slices.Backward(path) {
 			switch parent := parent.(type) {
@@ -34,6 +35,7 @@ func listCounterInputs(root parser.Expr) (inputs []CounterInput) {
 				hasWindow, input.Lookback = true, input.Lookback+parent.Range.Milliseconds()
 			case *parser.SubqueryExpr:
 				if hasWindow = true; input.FixedTime == nil {
+					input.Offset += parent.OriginalOffset.Milliseconds()
 					input.Lookback, input.FixedTime = input.Lookback+parent.Range.Milliseconds()+parent.OriginalOffset.Milliseconds(), parent.Timestamp
 				}
 			case *parser.Call:

@@ -10,41 +10,56 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/errid"
+	"panedb/internal/ingest/batch"
 	"panedb/internal/serieskey"
 	"panedb/internal/topology"
 )
 
-// maxCachedDeltaMarkers bounds the hashes of the marker samples that a node remembers having saved.
+// maxCachedDeltaMarkers bounds the marker samples that a node remembers having saved.
 const maxCachedDeltaMarkers = 1 << 15
 
-// saveDeltaMarkers saves the markers of the rows that hold OTLP deltas; see topology.DeltaMarkerMetric.
-func (r *request) saveDeltaMarkers(ctx context.Context, deltaRows []int) error {
-	unsaved := map[uint64]Sample{}
+// listDeltaMarkers returns the markers that the rows of OTLP deltas lack, by their key in
+// Service.deltaMarkers; see topology.DeltaMarkerMetric.
+func (r *request) listDeltaMarkers(deltaRows []int) map[uint64]Sample {
+	unsaved, labelLimits := map[uint64]Sample{}, r.service.config.Limits.getLabelLimits()
 	for _, index := range deltaRows {
 		row := &r.batch.Rows[index]
-		key, timestamp := r.batch.GetKey(row), topology.GetDeltaMarkerTime(row.Timestamp)
+		key := r.batch.GetKey(row)
 		name, job := serieskey.FindValue(key, model.MetricNameLabel), serieskey.FindValue(key, model.JobLabel)
-		hash := xxh3.HashSeed(name, xxh3.HashSeed(job, uint64(timestamp)))
-		if _, isListed := unsaved[hash]; isListed || r.service.deltaMarkers.Contains(hash) {
+		hash := xxh3.HashSeed(name, xxh3.HashSeed(job, uint64(row.Timestamp/topology.DeltaMarkerInterval)))
+		if listed, isListed := unsaved[hash]; isListed && listed.Timestamp <= row.Timestamp {
 			continue
 		}
-		unsaved[hash] = Sample{Timestamp: timestamp, Value: 1, Labels: labels.FromStrings(
+		if savedTime, isSaved := r.service.deltaMarkers.Get(hash); isSaved && savedTime <= row.Timestamp {
+			continue
+		}
+		if _, err := labelLimits.ValidateKey(key); err != nil {
+			continue
+		}
+		unsaved[hash] = Sample{Timestamp: row.Timestamp, Value: 1, Labels: labels.FromStrings(
 			model.MetricNameLabel, topology.DeltaMarkerMetric, model.InstanceLabel, topology.DeltaMarkerInstance,
 			topology.DeltaMarkerNameLabel, string(name), topology.DeltaMarkerJobLabel, string(job),
 		).WithoutEmpty()}
 	}
-	if len(unsaved) == 0 {
+	return unsaved
+}
+
+// saveDeltaMarkers follows the saving of the deltas. If the series limits have admitted those, they
+// bound the markers too.
+func (r *request) saveDeltaMarkers(ctx context.Context, markers map[uint64]Sample) error {
+	if len(markers) == 0 {
 		return nil
 	}
-	if err := r.service.Append(ctx, slices.Collect(maps.Values(unsaved)), AppendOptions{Recorded: true}); err != nil {
-		// A refusal, such as for a label that is too long, cannot be resolved by resending the deltas.
+	options := AppendOptions{Recorded: true, BypassSeriesLimits: r.batch.Refusals.Counts[batch.TooManySeries] == 0}
+	if err := r.service.Append(ctx, slices.Collect(maps.Values(markers)), options); err != nil {
+		// A refusal, such as for a time beyond retention, cannot be resolved by resending the deltas.
 		if _, kind := errid.From(err); kind == errid.Invalid {
 			return nil
 		}
 		return err
 	}
-	for hash := range unsaved {
-		r.service.deltaMarkers.Add(hash, struct{}{})
+	for hash, marker := range markers {
+		r.service.deltaMarkers.Add(hash, marker.Timestamp)
 	}
 	return nil
 }

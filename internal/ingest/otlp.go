@@ -33,12 +33,12 @@ func (r *request) saveOTLP(ctx context.Context, encoding otlp.Encoding, extraLab
 		if err := r.setExtraLabels(extraLabels); err != nil {
 			return err
 		}
-		if err := r.saveDeltaMarkers(ctx, part.DeltaRows); err != nil {
-			return err
-		}
-		previousCount := r.batch.Refusals.GetTotal()
+		markers, previousCount := r.listDeltaMarkers(part.DeltaRows), r.batch.Refusals.GetTotal()
 		err := r.saveSamples(ctx)
 		refusedCount := r.batch.Refusals.GetTotal() - previousCount
+		if err == nil && refusedCount < len(r.batch.Rows) {
+			err = r.saveDeltaMarkers(ctx, markers)
+		}
 		if err == nil && refusedCount > 0 && len(part.PointRows) < len(r.batch.Rows) {
 			refusedCount, err = r.countRefusedPoints(ctx, part.PointRows)
 		}

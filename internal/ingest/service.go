@@ -93,7 +93,7 @@ type Service struct {
 	deletionCounts knownDeletionCounts
 	metadataCache  metadataCache
 	zstdDecoders   zstdDecoders
-	deltaMarkers   *lru.Cache[uint64, struct{}]
+	deltaMarkers   *lru.Cache[uint64, int64]
 	telemetry      *telemetry
 }
 
@@ -108,7 +108,7 @@ func New(config Config) *Service {
 		config.Now = time.Now
 	}
 	s := &Service{config: config, zstdDecoders: newZstdDecoders(config.Limits)}
-	s.deltaMarkers, _ = lru.New[uint64, struct{}](maxCachedDeltaMarkers) // The size is valid.
+	s.deltaMarkers, _ = lru.New[uint64, int64](maxCachedDeltaMarkers) // The size is valid.
 	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
 	s.seriesQuota = newSeriesQuota(config.Limits, config.Partitions)
 	s.memory = writeMemory{limit: config.Limits.MaxInFlightBytes, account: config.Budget.NewAccount("writes", budget.ClassWrite)}

@@ -84,7 +84,7 @@ func (e *Engine) compileBatchMember(ctx context.Context, published topology.Publ
 	request.isBatched, request.readsAllSteps, request.isOneOff = true, query.readsAllSteps, query.IsOneOff
 	plan, err := e.getPlan(request, e.getLevel(query.Query))
 	if err == nil {
-		err = e.checkDeltas(ctx, plan.Plan, published, query.Steps.Start)
+		err = e.checkDeltas(ctx, plan.Plan, published, query.Steps)
 	}
 	member := &batchMember{evaluation: e.newEvaluation(ctx, request, published), plan: plan.Plan, steps: query.Steps, result: result}
 	result.Err = err

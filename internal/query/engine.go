@@ -100,12 +100,12 @@ type Config struct {
 // Engine answers queries. It is safe for concurrent use. Only StartPrefetching starts
 // goroutines that outlive a call.
 type Engine struct {
-	config       Config
-	plans        *budget.Cache[planKey, preparedPlan]
-	levels       *budget.Cache[string, rememberedLevel]
-	deltaMarkers *budget.Cache[deltaKey, []labels.Labels]
-	metrics      *metrics
-	graph        *graph.Graph
+	config     Config
+	plans      *budget.Cache[planKey, preparedPlan]
+	levels     *budget.Cache[string, rememberedLevel]
+	deltaNames *budget.Cache[topology.Epoch, []string]
+	metrics    *metrics
+	graph      *graph.Graph
 	// fallback evaluates the operators that have no native implementation.
 	fallback *promql.Engine
 	// memory holds the reservations of running evaluations, and ruleMemory those of reserved work.
@@ -127,12 +127,12 @@ func NewEngine(config Config) *Engine {
 		compiler.SetMemoryBudget(config.Budget)
 	}
 	return &Engine{
-		config:       config,
-		plans:        budget.NewCache[planKey, preparedPlan](config.Budget, "query-plans", config.Budget.GetLimit()/planCacheDivisor),
-		levels:       budget.NewCache[string, rememberedLevel](config.Budget, "query-levels", config.Budget.GetLimit()/levelCacheDivisor),
-		deltaMarkers: budget.NewCache[deltaKey, []labels.Labels](config.Budget, "delta-markers", config.Budget.GetLimit()/deltaCacheDivisor),
-		memory:       config.Budget.NewAccount("queries", budget.ClassRead),
-		ruleMemory:   config.Budget.NewAccount("rule-queries", budget.ClassWrite),
+		config:     config,
+		plans:      budget.NewCache[planKey, preparedPlan](config.Budget, "query-plans", config.Budget.GetLimit()/planCacheDivisor),
+		levels:     budget.NewCache[string, rememberedLevel](config.Budget, "query-levels", config.Budget.GetLimit()/levelCacheDivisor),
+		deltaNames: budget.NewCache[topology.Epoch, []string](config.Budget, "delta-names", config.Budget.GetLimit()/deltaCacheDivisor),
+		memory:     config.Budget.NewAccount("queries", budget.ClassRead),
+		ruleMemory: config.Budget.NewAccount("rule-queries", budget.ClassWrite),
 		graph: graph.New(graph.Config{
 			Summaries: config.Summaries, MaxReadBytes: config.Limits.MaxMemoryBytes, Budget: config.Budget, Now: config.Now, Registerer: config.Registerer,
 			Queue: config.Queue, GuessEpoch: func() topology.Epoch { return config.Epochs.GuessEpoch().Epoch },
@@ -269,8 +269,8 @@ func (e *Engine) executeAndTruncate(ctx context.Context, request Request, publis
 func (e *Engine) executeText(ctx context.Context, request Request, published topology.Published, steps matrix.Steps) (*Result, error) {
 	for level := e.getLevel(request.Query); ; e.rememberLevel(request.Query, level) {
 		plan, err := e.getPlan(request, level)
-		if err == nil && steps.Count > 0 {
-			err = e.checkDeltas(ctx, plan.Plan, published, steps.Start)
+		if err == nil {
+			err = e.checkDeltas(ctx, plan.Plan, published, steps)
 		}
 		if err != nil {
 			return nil, err

@@ -6,16 +6,18 @@ import "math"
 type Extent struct {
 	// OldestTime is at most the oldest timestamp, and NewestTime at least the newest.
 	OldestTime, NewestTime int64
+	// RetentionCutoff is the oldest timestamp that has not expired.
+	RetentionCutoff int64
 	// DeletionCount rises with each deletion that may have removed a sample.
 	DeletionCount uint64
 }
 
 // EmptyExtent is that of no samples.
-var EmptyExtent = Extent{OldestTime: math.MaxInt64, NewestTime: math.MinInt64}
+var EmptyExtent = Extent{RetentionCutoff: math.MinInt64, OldestTime: math.MaxInt64, NewestTime: math.MinInt64}
 
 // GetExtent returns the extent of the Reader's samples.
 func (r *Reader) GetExtent() Extent {
-	extent := Extent{OldestTime: r.GetOldestTime(), NewestTime: math.MinInt64}
+	extent := Extent{OldestTime: r.GetOldestTime(), RetentionCutoff: r.RetentionCutoff()}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	extent.NewestTime, extent.DeletionCount = r.view.sealedMaxTime, r.view.deletionCount

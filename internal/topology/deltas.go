@@ -5,7 +5,8 @@ package topology
 //
 //	panedb_otlp_delta{instance="panedb", metric=NAME, metric_job=JOB} 1
 //
-// It has a sample at the start of each DeltaMarkerInterval that has a delta. Stored data depends on these values.
+// Each delta has a marker sample at its own time, or less than DeltaMarkerInterval before it. No
+// marker precedes all deltas, so earlier steps keep their results. Stored data depends on these values.
 const (
 	DeltaMarkerMetric          = "panedb_otlp_delta"
 	DeltaMarkerInstance        = "panedb"
@@ -13,8 +14,3 @@ const (
 	DeltaMarkerJobLabel        = "metric_job"
 	DeltaMarkerInterval  int64 = 300_000
 )
-
-// GetDeltaMarkerTime returns the timestamp of the marker for a delta at timestamp.
-func GetDeltaMarkerTime(timestamp int64) int64 {
-	return timestamp - (timestamp%DeltaMarkerInterval+DeltaMarkerInterval)%DeltaMarkerInterval
-}

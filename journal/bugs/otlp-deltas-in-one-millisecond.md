@@ -6,8 +6,8 @@
 
 **Cause.** Timestamps are milliseconds, so the second looked like a resend.
 
-**Fix.** From cluster version 2, a delta that starts and ends within one millisecond is saved at the next. That needs no state, so it also holds across requests. A further collision within a request is refused as `sample-conflict`. Adding the deltas up was rejected: a resend in other batches would not be equal. **Still open:** equal deltas of different requests that get one millisecond anyway, such as three within it. Telling those from resends needs stored start times.
+**Fix.** Within a request the second delta is refused as `sample-conflict`. A first attempt saved a delta that starts and ends within one millisecond at the next. An independent test (interfaces/05) showed that it then collides with its successor, so that was undone. Adding the deltas up was rejected: a resend in other batches would not be equal. **Still open:** equal deltas of different requests. Telling those from resends needs stored start times.
 
-**Test.** `TestDeltasOfOneMillisecondAreSavedOrRefused`.
+**Test.** `TestSecondDeltaOfOneMillisecondIsRefused`; `TestTwoDeltasOfOneMillisecondCountOnce` is an expected failure.
 
-**Cost.** Such a delta is 1 ms late.
+**Cost.** None.

@@ -11,3 +11,5 @@
 **Test.** `TestDistinctStreamsOfOneRequestGetDistinctSeries`, `TestOnlyCollidingStreamsChangeLabels`.
 
 **Cost.** The affected series change labels once.
+
+**Bugs of the first fix**, found by a model's independent tests. It labelled any two streams of a request, so a batch with exports from before and after a library upgrade doubled a sum (interfaces/02). Streams are now separated only within one export or millisecond (`TestStreamThatSucceedsAnotherContinuesItsSeries`). A gauge and a sum of one name still merged (interfaces/06). An export that is resent across the switch to version 2 counts twice if its series is among the renamed ones (interfaces/11, upgrades/02): that is the price of the renaming, and the changelog has the step that avoids it.

@@ -11,3 +11,5 @@
 **Test.** `TestCommentThatAbsorbsSamplesIsRefused`.
 
 **Cost.** Not measured: one more pass over the body.
+
+The first fix refused every CR in a comment, and so a valid help text (a model's independent test, interfaces/13). Now a sample must follow the CR.

@@ -6,3 +6,5 @@
 - **Fix:** In a partition that has either label, a job that reads such series fails with `ErrNeedsRawSamples`, and the final operators decide step by step. Two such series without the partition label can be in different partitions, and are still summed. The script's other case is no bug: over its own storage, Prometheus 3.16 also gives t - 120 for `timestamp(x @ t offset 2m)`; t comes from a store that ignores the selected range.
 - **Test:** `TestSeriesThatDifferOnlyInTypeOrUnitAreDuplicates` in internal/query.
 - **Cost:** Two lookups of a label name in each index part of each evaluation. Partitions that have these labels also read them at each evaluation. Not measured.
+
+Commit 1119af8 read raw samples for every typed series without the partition label. One such series then made sums over 60,000 others exceed the query memory (a model's independent test, interfaces/12). That was worse than the missing error, so it was undone. `TestSeriesWithoutAnInstanceThatDifferOnlyInTypeAreSummed` is the expected failure.

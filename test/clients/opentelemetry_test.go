@@ -84,15 +84,16 @@ func TestOpenTelemetryDeltasAddUpOverTime(t *testing.T) {
 		require.Equal(t, map[string]float64{"{}": expected}, harness.Query(t, nodeURL, "sum("+expression+")", now), expression)
 	}
 	for expression, isRefused := range map[string]bool{
-		`sum(rate(http_requests_total[5m]))`:                           true,
-		`increase({__name__=~"http_duration.*_bucket"}[5m] offset 1d)`: true,
-		`max_over_time(irate(sum(http_requests_total)[5m:])[1h:5m])`:   true,
-		`rate(http_requests_total{job="other"}[5m])`:                   false,
-		`rate(target_info[5m])`:                                        false,
-		`rate(sum_over_time(http_requests_total[1h])[5m:])`:            false,
-		`rate(http_requests_total[5m] offset -1h)`:                     false,
+		`sum(rate(http_requests_total[5m]))`:                         true,
+		`increase({__name__=~"http_duration.*_bucket"}[1d])`:         true,
+		`max_over_time(irate(sum(http_requests_total)[5m:])[1h:1s])`: true,
+		`rate(http_requests_total{job="other"}[5m])`:                 false,
+		`rate(http_requests_total[5m] offset 10m)`:                   false,
+		`rate(target_info[5m])`:                                      false,
+		`rate(sum_over_time(http_requests_total[1h])[5m:])`:          false,
+		`rate(http_requests_total[5m] offset -1h)`:                   false,
 	} {
-		reply := harness.SendUntilAvailable(t, http.MethodGet, nodeURL+"/api/v1/query?"+url.Values{"query": {expression}}.Encode(), "")
+		reply := harness.SendUntilAvailable(t, http.MethodGet, nodeURL+"/api/v1/query?"+url.Values{"query": {expression}, "min_watermark": {harness.FormatTime(now + 1000)}}.Encode(), "")
 		require.Equal(t, isRefused, strings.Contains(reply.Body, "delta-is-no-counter"), "%s: %s", expression, reply.Body)
 		require.Equal(t, isRefused, reply.Status != http.StatusOK, "%s: %s", expression, reply.Body)
 	}

@@ -45,14 +45,22 @@ func TestOTLPScopesOfDifferentRequestsMerge(t *testing.T) {
 }
 
 // The rest of clients/20.
-func TestThreeDeltasOfOneMillisecondCountAsTwo(t *testing.T) {
+func TestTwoDeltasOfOneMillisecondCountOnce(t *testing.T) {
 	t.Parallel()
 	nodeURL, end := startNode(t), time.Now().Add(-time.Minute).Truncate(time.Second)
-	boundaries := []int64{end.Add(-time.Second).UnixNano(), end.UnixNano(), end.UnixNano() + 100_000, end.UnixNano() + 200_000}
-	for index := range 3 {
-		sendDelta(t, nodeURL, "library", boundaries[index], boundaries[index+1])
-	}
-	expectBug(t, 3, 2, sumOrders(t, nodeURL, end.Add(time.Second)))
+	sendDelta(t, nodeURL, "library", end.Add(-time.Second).UnixNano(), end.UnixNano())
+	sendDelta(t, nodeURL, "library", end.UnixNano(), end.UnixNano()+400_000)
+	expectBug(t, 2, 1, sumOrders(t, nodeURL, end.Add(time.Second)))
+}
+
+// The rest of known-core/12.
+func TestSeriesWithoutAnInstanceThatDifferOnlyInTypeAreSummed(t *testing.T) {
+	t.Parallel()
+	nodeURL, timestamp := harness.StartCluster(t, 1, nil).URLs()[0], time.Now().Add(-time.Minute).UnixMilli()
+	harness.Import(t, nodeURL, fmt.Sprintf("typed{__type__=\"gauge\"} 1 %d\ntyped{__type__=\"counter\"} 1 %[1]d\n", timestamp))
+	harness.Query(t, nodeURL, "vector(1)", timestamp)
+	reply := harness.SendUntilAvailable(t, http.MethodGet, nodeURL+"/api/v1/query?query=sum(max_over_time(typed[1m]))&time="+harness.FormatTime(timestamp), "")
+	expectBug(t, http.StatusUnprocessableEntity, http.StatusOK, reply.Status)
 }
 
 // KB41.

@@ -14,7 +14,7 @@ import (
 // The memory charged for a point and its entries in the tables of streams.go, and estimated
 // for each sample and label.
 const (
-	pointBytes  = 192
+	pointBytes  = 256
 	sampleBytes = 192
 	labelBytes  = 16
 )
@@ -44,7 +44,7 @@ type dataPoint interface {
 type point struct {
 	*instrument
 	data dataPoint
-	// end is the timestamp that the samples get.
+	// end is the timestamp of data, which its translation clears.
 	end pcommon.Timestamp
 	// sizeBytes estimates the memory of the samples.
 	sizeBytes int
@@ -120,7 +120,6 @@ func (r *Request) addPoint(p point) {
 	attributes := p.data.Attributes()
 	if r.isVersion2 {
 		keepOverwrittenAttributes(attributes, p.resource, generatedLabel)
-		p.end = roundShortDeltaUp(&p)
 	}
 	for _, label := range p.resource.replicaLabels {
 		if _, isSet := attributes.Get(label.Name); !isSet {
@@ -169,15 +168,6 @@ func keepOverwrittenAttributes(attributes pcommon.Map, owner *resource, generate
 		attributes.PutStr(exportedName, value.AsString())
 		attributes.Remove(name)
 	}
-}
-
-// roundShortDeltaUp moves a delta that starts and ends within one millisecond to the next. Its
-// predecessor ends in that millisecond, and an equal value there would be taken for a resend.
-func roundShortDeltaUp(p *point) pcommon.Timestamp {
-	if start := p.data.StartTimestamp(); p.isDelta && start < p.end && int64(start)/nanosecondsPerMillisecond == p.getTimestamp() {
-		return p.end + nanosecondsPerMillisecond
-	}
-	return p.end
 }
 
 // moveTo makes target a metric that holds only this point.

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 	"github.com/zeebo/xxh3"
 	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"panedb/internal/ingest/batch"
 )
@@ -40,8 +41,8 @@ func hashScope(scope pcommon.InstrumentationScope) uint64 {
 func (i *instrument) computeHashes() {
 	// The translator refuses the points of a metric that has no name.
 	family, _ := metricNamer.Build(prometheusremotewrite.TranslatorMetricFromOtelMetric(i.metric))
-	i.familyHash = hashTexts(i.resource.hash, family, i.metric.Type().String())
-	i.hash = hashTexts(i.scopeHash, i.metric.Name(), i.metric.Unit(), strconv.FormatBool(i.isDelta))
+	i.familyHash = hashTexts(i.resource.hash, family, strconv.FormatBool(i.metric.Type() == pmetric.MetricTypeHistogram)) // Its series have suffixes.
+	i.hash = hashTexts(i.scopeHash, i.metric.Name(), i.metric.Unit(), i.metric.Type().String(), strconv.FormatBool(i.isDelta))
 }
 
 // computeHashes ignores the order of the attributes, and those that are empty.
@@ -59,18 +60,29 @@ func (p *point) computeHashes() {
 }
 
 // separateStreams handles streams that differ only in what the translation drops, such as their
-// scope. The one with the lowest hash keeps the series, so a stream is never counted under two
-// label sets at once; the others get labels. A series with one stream stays as it is.
+// scope, and that exist side by side: in one export, or in one millisecond. The one with the lowest
+// hash keeps the series, and the others get labels. A stream that succeeds another continues its series.
 func (r *Request) separateStreams() {
-	owners := make(map[uint64]uint64, len(r.points))
+	type occurrence struct {
+		seriesHash uint64
+		export     *resource
+		timestamp  int64
+	}
+	listOccurrences := func(p *point) [2]occurrence {
+		return [2]occurrence{{seriesHash: p.seriesHash, export: p.resource}, {seriesHash: p.seriesHash, timestamp: p.getTimestamp()}}
+	}
+	owners := make(map[occurrence]uint64, 2*len(r.points))
 	for index := range r.points {
 		p := &r.points[index]
-		if owner, isKnown := owners[p.seriesHash]; !isKnown || p.streamHash < owner {
-			owners[p.seriesHash] = p.streamHash
+		for _, key := range listOccurrences(p) {
+			if owner, isKnown := owners[key]; !isKnown || p.streamHash < owner {
+				owners[key] = p.streamHash
+			}
 		}
 	}
 	for index := range r.points {
-		if p := &r.points[index]; owners[p.seriesHash] != p.streamHash {
+		p := &r.points[index]
+		if keys := listOccurrences(p); min(owners[keys[0]], owners[keys[1]]) != p.streamHash {
 			p.data.Attributes().PutStr(scopeNameLabel, p.scope.Name())
 			p.data.Attributes().PutStr(streamHashLabel, strconv.FormatUint(p.streamHash, 16))
 			p.seriesHash += p.streamHash

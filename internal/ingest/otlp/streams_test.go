@@ -116,15 +116,16 @@ func TestSeriesStayAsTheyWereUntilClusterVersion2(t *testing.T) {
 	require.Equal(t, 1, rejectedCount)
 }
 
-func TestDeltasOfOneMillisecondAreSavedOrRefused(t *testing.T) {
-	first, second, third := delta{name: "m", start: 4e9, end: 5e9}, delta{name: "m", start: 5e9, end: 5e9 + 400_000}, delta{name: "m", start: 5e9 + 400_000, end: 5e9 + 600_000}
-	samples, rejectedCount := decodeDeltas(t, second)
-	require.Equal(t, []string{`{__name__="m"} 5001`}, samples)
-	require.Zero(t, rejectedCount)
-
-	samples, rejectedCount = decodeDeltas(t, first, second, first, third)
-	require.Equal(t, []string{`{__name__="m"} 5000`, `{__name__="m"} 5001`, `{__name__="m"} 5000`}, samples, "a resend is no collision")
+func TestSecondDeltaOfOneMillisecondIsRefused(t *testing.T) {
+	first, second := delta{name: "m", start: 4e9, end: 5e9}, delta{name: "m", start: 5e9, end: 5e9 + 400_000}
+	samples, rejectedCount := decodeDeltas(t, first, second, first)
+	require.Equal(t, []string{`{__name__="m"} 5000`, `{__name__="m"} 5000`}, samples, "a resend is no collision")
 	require.Equal(t, 1, rejectedCount)
+}
+
+func TestStreamThatSucceedsAnotherContinuesItsSeries(t *testing.T) {
+	samples, _ := decodeDeltas(t, delta{scope: "old", name: "m", end: 4e9}, delta{scope: "new", name: "m", end: 5e9})
+	require.Equal(t, []string{`{__name__="m"} 4000`, `{__name__="m"} 5000`}, samples)
 }
 
 func TestReplicaLabelOfAResourceIdentifiesTheSender(t *testing.T) {
@@ -148,4 +149,13 @@ func TestReplicaLabelOfAResourceIdentifiesTheSender(t *testing.T) {
 	for _, ids := range senders {
 		require.Len(t, slices.Compact(ids), 3)
 	}
+}
+
+func TestGaugeAndSumOfOneNameGetDistinctSeries(t *testing.T) {
+	const points = `"dataPoints": [{"timeUnixNano": "5000000000", "asInt": "1"}]`
+	output := batchtest.NewBatch([]byte(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [
+		{"name": "m", "gauge": {` + points + `}}, {"name": "m", "sum": {"aggregationTemporality": 2, ` + points + `}}]}]}]}`))
+	_, err := decodeWhole(t, JSON, output)
+	require.NoError(t, err)
+	require.Len(t, slices.Compact(listSamples(output)), 2)
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -35,6 +36,9 @@ var (
 	errJoinedLines         = errors.New("the body is one comment with no line end; curl -d removes line ends, so use --data-binary")
 	errUnescapedNewline    = errors.New(`a quoted string continues on the next line; write a newline as \n`)
 )
+
+// absorbedSample matches a sample after a carriage return. A help text can hold one for other reasons.
+var absorbedSample = regexp.MustCompile(`\r\s*([a-zA-Z_:][\w:]*(\s*\{[^\r]*\}|[ \t])|\{[^\r]*\})[ \t]*[-+]?(\.?\d|NaN|Inf)`)
 
 // DecodePrometheus decodes the text exposition format in output.Buffer.
 func DecodePrometheus(output *batch.Batch) error {
@@ -118,8 +122,7 @@ func (d *decoder) checkComments() error {
 	}
 	offset := 0
 	for line := range bytes.Lines(d.text) {
-		// A help text can have CRLF, of which only LF is escaped.
-		if line[0] == '#' && bytes.Count(line, []byte("\r")) > bytes.Count(line, []byte("\r\\n")) {
+		if line[0] == '#' && bytes.ContainsRune(line, '\r') && absorbedSample.Match(line) {
 			d.offset = offset
 			return d.newSyntaxError(errCarriageReturn)
 		}

@@ -111,5 +111,6 @@ func TestCommentThatAbsorbsSamplesIsRefused(t *testing.T) {
 	require.ErrorContains(t, decode("# HELP a The help.# TYPE a countera 1"), "use --data-binary")
 	require.NoError(t, decode("# HELP a Two\r\\nlines.\na 1"))
 	require.NoError(t, decode("# HELP a The help.\n"))
+	require.NoError(t, decode("a 1\n# HELP b First line.\rSecond line.\nb 1\n"))
 	require.NoError(t, DecodeOpenMetrics(batchtest.NewBatch([]byte("# EOF"))))
 }
