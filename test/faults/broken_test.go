@@ -156,7 +156,7 @@ var brokenBuilds = map[string]brokenBuild{
 		newFleetScenario("none", "none"), history.RuleHealthReported,
 	},
 	"both-replicas-saved": {
-		newReturnEdit("internal/partition/election.go", "classifySample(sender SenderID, timestamp int64) store.Outcome", "store.Saved"),
+		newReturnEdit("internal/partition/sender_table.go", "producer store.ProducerID, hasValue valueLookup) (isSaved bool)", "true"),
 		newFleetScenario(), history.RuleReplicaPair,
 	},
 }
