@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 
 	"panedb/internal/partition"
@@ -73,14 +72,27 @@ func (q *seriesQuota) getGroup(key []byte) partition.SeriesGroup {
 }
 
 // admitProducers refuses those of the samples at indexes whose producers are new, if the node has no room for more.
-func (q *seriesQuota) admitProducers(local *partition.Replica, samples *partition.Samples, indexes []int) admission {
-	if samples.Flags&store.BypassLateness != 0 || q.partitions.CountProducers() < q.maxProducers {
-		return admission{}
+// A group that grows leaves a reserve as in countFreeSeries. The growth of its series bounds that of its producers.
+func (q *seriesQuota) admitProducers(local *partition.Replica, samples *partition.Samples, indexes []int) (refusal admission) {
+	producerCount := q.partitions.CountProducers()
+	freeCount := q.maxProducers - producerCount
+	if samples.Flags&store.BypassLateness != 0 || freeCount > q.maxProducers/reserveDivisor {
+		return refusal
 	}
-	return admission{
-		refusedIndexes: slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return local.HasProducer(samples.Keys[index]) }),
-		explanation:    fmt.Sprintf("--memory-limit allows %d pairs of job and instance", q.maxProducers),
+	for _, index := range indexes {
+		if local.HasProducer(samples.Keys[index]) {
+			continue
+		}
+		growth := min(q.partitions.CountActiveSeries(q.getGroup(samples.Keys[index])).GroupGrowth, producerCount)
+		if freeCount <= 0 || freeCount <= (freeCount+growth)/reserveDivisor {
+			refusal.refusedIndexes = append(refusal.refusedIndexes, index)
+		}
 	}
+	refusal.explanation = fmt.Sprintf("--memory-limit allows %d pairs of job and instance", q.maxProducers)
+	if freeCount > 0 {
+		refusal.explanation += fmt.Sprintf(", and the last %d are reserved for values of %s that have not recently grown", freeCount, q.partitions.GetSeriesLimitLabel())
+	}
+	return refusal
 }
 
 // admitSeries decides on the samples at indexes, whose series are new or have ended.

@@ -103,3 +103,22 @@ func TestNewProducersAreRefusedWhenTheirMemoryIsUsed(t *testing.T) {
 	}
 	require.Zero(t, node.partitions.CountProducers())
 }
+
+func TestGrowingJobLeavesProducersToOtherJobs(t *testing.T) {
+	const maxProducers, batchLength = 200, 5
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{NodeMemoryBytes: maxProducers * seriesPerProducer * seriesBytes}})
+	node := cluster.nodes[0]
+	writeHosts := func(job string, first int) int {
+		var list []prompb.TimeSeries
+		for host := first; host < first+batchLength; host++ {
+			list = append(list, newSeries(0, 1, "__name__", "m", "instance", fmt.Sprint(host), "job", job))
+		}
+		return node.writeSeries(list...).Code
+	}
+	for first := 0; first < maxProducers; first += batchLength {
+		writeHosts("growing", first)
+	}
+	require.Equal(t, maxProducers-maxProducers/reserveDivisor, node.partitions.CountProducers())
+	require.Equal(t, http.StatusBadRequest, writeHosts("growing", maxProducers))
+	require.Equal(t, http.StatusNoContent, writeHosts("other", 0))
+}

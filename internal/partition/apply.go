@@ -232,7 +232,7 @@ func (r *Replica) appendSamples(write *writeCommand, producers []store.ProducerI
 			var isRedundant bool
 			if importedRunEnd, isRedundant = r.findImportedRun(write, index); isRedundant {
 				appendBefore(index)
-				r.deduplicateImportedRun(id, write.timestamps[index:importedRunEnd], outcomes[index:importedRunEnd])
+				r.deduplicateImportedRun(id, write.getSender(index), write.timestamps[index:importedRunEnd], outcomes[index:importedRunEnd])
 			}
 		case !isImport && r.senders.isEnabled && write.getSender(index) != 0 && id != store.NoSeries:
 			hasValue := func(minTime, maxTime int64) bool {

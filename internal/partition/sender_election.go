@@ -151,7 +151,9 @@ func (e *seriesSenders) observeMarker(index int, timestamp int64, hasValue value
 		return isAlone || !hasValue(timestamp, timestamp+e.getInterval()+takeoverDelay)
 	}
 	sender.markerTime, e.isEnded = timestamp, e.isEnded || isAlone
-	return isAlone
+	// In a backlog, it can precede the saved values of another sender, and is then never pending.
+	pauseEnd := timestamp + e.getInterval() + takeoverDelay
+	return isAlone || (e.interval != 0 && e.newest > pauseEnd && !hasValue(timestamp, pauseEnd))
 }
 
 // findPendingMarker returns the timestamp of the first unsaved marker that follows the values of all senders.

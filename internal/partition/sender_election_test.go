@@ -333,3 +333,48 @@ func TestImportsDoNotDoubleTheScrapesOfAPair(t *testing.T) {
 	values, _ = p.finishSeries()
 	require.Len(t, values, 20)
 }
+
+func TestImportsOfOneSenderLoseNothing(t *testing.T) {
+	const imported, pageLength = store.BypassLateness | store.Imported | FromArchive, 20
+	random, p := rand.New(rand.NewPCG(1, 4)), newPairTest(t)
+	for _, jitter := range []int64{1, 15_000} {
+		// A restore has sender 0.
+		for _, sender := range []SenderID{1, 0} {
+			history := listScrapes(sender, 30_000, 0, 0, 50*pageLength)
+			var inOrder, late []delivery
+			for index, scrape := range history {
+				scrape.offset += random.Int64N(jitter)
+				if index%25 == 10 {
+					late = append(late, scrape)
+				} else {
+					inOrder = append(inOrder, scrape)
+				}
+			}
+			live := listScrapes(1, 30_000, 0, 2_000, 2_006)
+			p.deliverLive(live, nil)
+			for page := range slices.Chunk(inOrder, pageLength) {
+				p.send(imported, page...)
+			}
+			p.send(imported, late...)
+			values, _ := p.finishSeries()
+			require.Equal(t, len(history)+len(live), len(values), "jitter %d, sender %d", jitter, sender)
+		}
+	}
+
+	// Without an election, only the stored samples show the interval.
+	p.send(imported, slices.DeleteFunc(listScrapes(1, 15_000, 0, 0, 240), func(scrape delivery) bool { return scrape.offset%300_000 == 150_000 })...)
+	p.send(imported, listScrapes(1, 300_000, 150_000, 0, 12)...)
+	values, _ := p.finishSeries()
+	require.Equal(t, 240, len(values))
+}
+
+func TestMarkerInABacklogIsSavedOnlyWhereTheSeriesPaused(t *testing.T) {
+	p := newPairTest(t)
+	for resumedScrape, expected := range map[int64][]int64{28: {142_000}, 10: nil} {
+		p.deliverLive(append(listScrapes(1, 15_000, 0, 0, 5), listScrapes(2, 15_000, 7_000, 0, 4)...), nil)
+		p.send(0, listScrapes(1, 15_000, 0, resumedScrape, 31)...)
+		p.send(0, slices.Concat(listScrapes(2, 15_000, 7_000, 4, 9), newMarker(2, 142_000), listScrapes(2, 15_000, 7_000, 21, 30))...)
+		_, markers := p.finishSeries()
+		require.Equal(t, expected, listOffsets(markers))
+	}
+}

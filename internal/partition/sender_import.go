@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"slices"
 
 	"panedb/internal/store"
@@ -10,6 +11,9 @@ import (
 // Their pages arrive in any order, so they take no part in an election. Instead, where a series
 // of redundant senders already has samples, the scrapes of another sender are not saved again.
 const FromArchive store.Flags = 1 << 6
+
+// minDoubledCount samples between consecutive stored scrapes show another sender. One can be an irregular scrape.
+const minDoubledCount = 2
 
 // findImportedRun returns the end of the ascending samples of one series and sender from start on,
 // and whether their series is one of redundant senders.
@@ -22,38 +26,53 @@ func (r *Replica) findImportedRun(write *writeCommand, start int) (end int, isRe
 	return end, id != store.NoSeries && (sender != 0 || r.senders.findSeries(id) != nil)
 }
 
-// deduplicateImportedRun sets the outcomes of the samples that are close to a stored one at another
-// timestamp. Every earlier sample of the log must be in the store.
-func (r *Replica) deduplicateImportedRun(id store.SeriesID, timestamps []int64, outcomes []store.Outcome) {
-	var interval int64
-	if len(timestamps) > 1 {
-		gaps := make([]int64, len(timestamps)-1)
-		for index := range gaps {
-			gaps[index] = timestamps[index+1] - timestamps[index]
-		}
-		slices.Sort(gaps)
-		interval = min(gaps[(len(gaps)-1)/2], maxScrapeInterval)
-	}
-	election := r.senders.findSeries(id)
-	isElected := election != nil && election.interval != 0
-	if isElected && (interval == 0 || interval > int64(election.interval)) {
-		interval = int64(election.interval)
-	}
-	spacing := interval * 3 / 4
+// deduplicateImportedRun sets the outcomes of the samples that are close to a stored one of another
+// sender. The store has no senders, so that needs evidence: either the election has recently heard another
+// sender, or most of the close samples lie between two consecutive stored scrapes. The pages of one sender
+// only adjoin each other or fill each other's gaps. Every earlier sample of the log must be in the store.
+func (r *Replica) deduplicateImportedRun(id store.SeriesID, sender SenderID, timestamps []int64, outcomes []store.Outcome) {
 	first, last := timestamps[0], timestamps[len(timestamps)-1]
-	foreign := slices.DeleteFunc(r.store.ListTimestamps(id, first-spacing, last+spacing), func(timestamp int64) bool {
-		_, isOwn := slices.BinarySearch(timestamps, timestamp)
-		return isOwn
-	})
-	// Without an overlap, the samples beside the run can be those of the same sender's other pages.
-	if !isElected && !slices.ContainsFunc(foreign, func(timestamp int64) bool { return timestamp > first && timestamp < last }) {
-		return
+	interval, hasOtherSender := computeMedianGap(timestamps), false
+	if election := r.senders.findSeries(id); election != nil && election.interval != 0 {
+		interval = min(cmp.Or(interval, maxScrapeInterval), int64(election.interval))
+		hasOtherSender = first > r.LastBarrier().Watermark-r.GetLateness() &&
+			slices.ContainsFunc(election.listSenders(), func(other senderState) bool { return other.id != sender })
 	}
+	stored := r.store.ListTimestamps(id, first-2*interval, last+2*interval)
+	interval = min(interval, cmp.Or(computeMedianGap(stored), interval))
+	spacing := interval * 3 / 4
+
+	var closeIndexes []int
+	doubledCount := 0
 	for index, timestamp := range timestamps {
-		if next, _ := slices.BinarySearch(foreign, timestamp-spacing); next < len(foreign) && foreign[next] <= timestamp+spacing {
+		next, isStored := slices.BinarySearch(stored, timestamp)
+		hasPrevious, hasNext := next > 0, next < len(stored)
+		if isStored || ((!hasPrevious || timestamp-stored[next-1] > spacing) && (!hasNext || stored[next]-timestamp > spacing)) {
+			continue
+		}
+		closeIndexes = append(closeIndexes, index)
+		if hasPrevious && hasNext && stored[next]-stored[next-1] < 2*spacing {
+			doubledCount++
+		}
+	}
+	if hasOtherSender || (doubledCount >= minDoubledCount && 2*doubledCount > len(closeIndexes)) {
+		for _, index := range closeIndexes {
 			outcomes[index] = deduplicated
 		}
 	}
+}
+
+// computeMedianGap returns the median gap of ascending timestamps, at most maxScrapeInterval, or 0 if they have no gap.
+func computeMedianGap(timestamps []int64) int64 {
+	if len(timestamps) < 2 {
+		return 0
+	}
+	gaps := make([]int64, len(timestamps)-1)
+	for index := range gaps {
+		gaps[index] = timestamps[index+1] - timestamps[index]
+	}
+	slices.Sort(gaps)
+	return min(gaps[(len(gaps)-1)/2], maxScrapeInterval)
 }
 
 func (w *writeCommand) getSender(index int) SenderID {
