@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/replica"
 	"panedb/internal/topology"
 )
 
@@ -38,6 +39,8 @@ func describeNodeProblem(node NodeStatus, soft epoch.NodeHealth) string {
 		return fmt.Sprintf("node %d is lost, with its %d replicas", node.ID, node.Replicas)
 	case !node.Alive:
 		return fmt.Sprintf("%s is unreachable; restart it, or run `panedb node remove %d`", name, node.ID)
+	case replica.IsTransientDelay(soft.StorageFault):
+		return fmt.Sprintf("%s writes slowly to %s; check the disk: %s", name, node.DataDirectory, soft.StorageFault)
 	case soft.StorageFault != "":
 		freeSpace := "an unknown amount"
 		if node.FreeBytes != nil {

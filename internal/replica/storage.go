@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"panedb/internal/replica/consensus"
@@ -14,6 +15,12 @@ import (
 
 // ErrStorageSlow marks an error of CheckStorage after which the node can still serve.
 var ErrStorageSlow = errors.New("the disk is slow")
+
+// IsTransientDelay reports whether the text of an error of CheckStorage, which is all that a node
+// reports, describes a disk that is slow but still completes its writes.
+func IsTransientDelay(faultText string) bool {
+	return strings.HasPrefix(faultText, ErrStorageSlow.Error())
+}
 
 // Durations in ticks.
 const (
@@ -81,6 +88,9 @@ func (h *Host) tickStorage() {
 			"checkpoints_behind", overloadDelay > 0, "err", fault)
 	}
 	state.delay = delay
+	if fault == nil && h.writer.pendingTicks >= slowHoldTicks {
+		fault = fmt.Errorf("a write of the log of node %d has been pending for over %s: %w", h.config.Node, slowHoldTicks*h.config.TickInterval, ErrStorageSlow)
+	}
 	if fault == nil && writeDelay >= stalledWriteTicks {
 		fault = fmt.Errorf("%w: a recent write of the log of node %d took over %s", ErrStorageSlow, h.config.Node, stalledWriteTicks*h.config.TickInterval)
 	}

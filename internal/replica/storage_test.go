@@ -106,9 +106,12 @@ func TestRecoveredDiskStaysDegradedButAnnouncesNoLongDelay(t *testing.T) {
 	}
 	require.EqualValues(t, consensus.DegradedDelay, h.storage.delay)
 	require.ErrorIs(t, h.CheckStorage(), ErrStorageSlow)
+	require.True(t, IsTransientDelay(h.CheckStorage().Error()))
 	for range slowHoldTicks + peakBucketTicks {
 		writeFrame(1)
 	}
 	require.EqualValues(t, 1, h.storage.delay)
 	require.NoError(t, h.CheckStorage())
+	writeFrame(slowHoldTicks)
+	require.False(t, IsTransientDelay(h.CheckStorage().Error()))
 }

@@ -12,6 +12,7 @@
 package allocation
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -52,6 +53,8 @@ type Node struct {
 	Lost bool
 	// HasStorageFault is set while the node cannot store a further replica.
 	HasStorageFault bool
+	// HasSlowStorage makes the node the last choice for a further replica.
+	HasSlowStorage bool
 	// CanLead is false while the node is slow or its replicas are catching up.
 	CanLead bool
 	// Slow makes the node give up its leaderships.
@@ -166,6 +169,14 @@ func (n *nodeState) isActive() bool { return !n.Lost && !n.Draining }
 // weighLeaderLoad returns the node's leader load plus addedLoad, relative to its share.
 func (n *nodeState) weighLeaderLoad(addedLoad float64) float64 {
 	return (n.leaderLoad + addedLoad) / n.ShedLevel.GetLeaderWeight()
+}
+
+// getDestinationCost orders the nodes of equally used zones as destinations.
+func (n *nodeState) getDestinationCost() float64 {
+	if n.HasSlowStorage {
+		return math.Inf(1)
+	}
+	return n.load
 }
 
 func (n *nodeState) canReceive() bool { return n.isActive() && n.UnreachableFor == 0 }
@@ -307,11 +318,11 @@ func (p *planner) chooseDestination(group int, members []topology.NodeID) *nodeS
 	}
 	for index := range p.nodes {
 		node := p.nodes[(index+offset)%len(p.nodes)]
-		if (best != nil && bestZoneCount == 0 && node.load >= best.load) || !p.canJoin(node, group, members) {
+		if (best != nil && bestZoneCount == 0 && node.getDestinationCost() >= best.getDestinationCost()) || !p.canJoin(node, group, members) {
 			continue
 		}
 		zoneCount := p.countInZone(members, node.Zone)
-		if best == nil || zoneCount < bestZoneCount || (zoneCount == bestZoneCount && node.load < best.load) {
+		if best == nil || zoneCount < bestZoneCount || (zoneCount == bestZoneCount && node.getDestinationCost() < best.getDestinationCost()) {
 			best, bestZoneCount = node, zoneCount
 		}
 	}

@@ -292,3 +292,22 @@ func TestMovesAvoidANodeWithAStorageFault(t *testing.T) {
 	converge(t, cluster)
 	require.False(t, slices.ContainsFunc(cluster.Groups, func(group Group) bool { return slices.Contains(group.Replicas, 5) }))
 }
+
+func TestNodeWithSlowStorageIsTheLastChoice(t *testing.T) {
+	for nodeCount, isDestination := range map[int]bool{4: true, 6: false} {
+		cluster := newCluster(nodeCount, 1, 32)
+		countReplicas := func(id topology.NodeID) (count int) {
+			for _, group := range cluster.Groups {
+				if slices.Contains(group.Replicas, id) {
+					count++
+				}
+			}
+			return count
+		}
+		previousCount := countReplicas(2)
+		cluster.Nodes[0].Draining, cluster.Nodes[1].HasSlowStorage = true, true
+		converge(t, cluster)
+		require.Zero(t, countReplicas(1))
+		require.Equal(t, isDestination, countReplicas(2) > previousCount)
+	}
+}

@@ -54,7 +54,7 @@ func (p *planner) chooseGroupToMove(source, destination *nodeState, tolerance fl
 	for _, index := range source.groups {
 		group := &p.groups[index]
 		gain := group.Load * (gap - group.Load) // half the decrease of the sum of squared loads
-		if group.Load+tolerance >= gap || gain <= bestGain || !p.canJoin(destination, index, withoutNode(group.Desired, source.ID)) {
+		if group.Load+tolerance >= gap || gain <= bestGain || destination.HasSlowStorage || !p.canJoin(destination, index, withoutNode(group.Desired, source.ID)) {
 			continue
 		}
 		keepsZones := source.Zone == destination.Zone || p.countInZone(group.Desired, destination.Zone) < p.countInZone(group.Desired, source.Zone)

@@ -6,6 +6,7 @@ import (
 
 	"panedb/internal/coordinator/allocation"
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/replica"
 	"panedb/internal/topology"
 )
 
@@ -164,7 +165,8 @@ func (d *Driver) describeCluster(now int64) allocation.Cluster {
 			isReady := member.report.Round != 0 && len(member.report.UnreadyGroups) == 0 && member.report.StorageFault == ""
 			described.Slow = member.isSlow && canSpareNode
 			described.CanLead = isReady && !member.isSuspect(now) && (now >= member.leadsAfter || !canSpareNode)
-			described.HasStorageFault = member.report.StorageFault != ""
+			described.HasSlowStorage = replica.IsTransientDelay(member.report.StorageFault)
+			described.HasStorageFault = member.report.StorageFault != "" && !described.HasSlowStorage
 			described.TakesRequests = now < member.takesRequestsUntil
 			if !node.Alive {
 				described.UnreachableFor = time.Duration(member.getSilence(now)) * time.Millisecond
