@@ -182,6 +182,23 @@ func TestCorruptLogWithoutPeersNeedsForce(t *testing.T) {
 	c.requireCommands(testGroup, []string{"a", "c"}, 1)
 }
 
+func TestFormerVoterDoesNotHideALostLog(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 2, nil)
+	c.createGroup(testGroup, 1)
+	c.propose(testGroup, "a", checkpointCommand)
+	c.waitForCheckpoint(testGroup, 1)
+	c.reconcile(testGroup, 2) // The checkpoint of node 2 is that of node 1, and names it as the voter.
+	c.propose(testGroup, "b")
+	c.stop(2)
+	require.NoError(t, os.RemoveAll(filepath.Join(c.getNode(2).directory, "wal")))
+	c.start(2)
+	require.Never(t, func() bool { return c.findLeader(testGroup) != 0 }, time.Second, 10*time.Millisecond)
+	c.waitUntil("the damage is reported", func() bool { return c.getStatus(2, testGroup).IsLogDamaged })
+	require.NoError(t, c.getHost(2).ForceRecover(testGroup, nil, []topology.NodeID{1, 2}))
+	c.propose(testGroup, "c")
+}
+
 func TestCorruptFilesAreRepairedFromPeers(t *testing.T) {
 	t.Parallel()
 	findMiddle := func(data []byte) int { return len(data) / 2 }

@@ -90,3 +90,41 @@ func TestRestartedSourceVotesUntilItsReplacementDoes(t *testing.T) {
 	}, func(*Group) {})
 	require.Empty(t, failures)
 }
+
+func TestLearnerDoesNotHideDamageToTheOnlyVoter(t *testing.T) {
+	failures, _ := simulateSeeds(func(s *simulator) {
+		voter := s.addNode()
+		s.founders = []topology.NodeID{voter.id}
+		s.desired = s.founders
+		s.runClients()
+		s.runUntilAdvanced(s.nodes)
+		s.runFor(10 * time.Second)
+		voter.dropsAppends = true
+		learner := s.addNode()
+		s.desired = []topology.NodeID{voter.id, learner.id}
+		s.runFor(5 * time.Second)
+		group := voter.process.group
+		if len(group.known.Learners) != 1 {
+			panic(fmt.Sprintf("no learner in %+v", group.known))
+		}
+		learnerID := group.known.Learners[0]
+
+		s.requiresConfirmation = true // It keeps the replica silent until the damage is marked.
+		s.start(voter)
+		group = voter.process.group
+		group.state.MarkDamaged()
+		group.ConfirmSoleVoter()
+		s.runFor(5 * time.Second)
+		if status := group.GetStatus(); !status.IsDamaged {
+			panic(fmt.Sprintf("the damage is not reported: %+v", status))
+		}
+		voter.dropsAppends = false
+		group.ForceRecover(nil, s.desired)
+		minIndex := uint64(len(s.applied))
+		s.runUntil(func() string { return s.findDivergence(minIndex) })
+		if group.known.hasMember(learnerID) {
+			panic(fmt.Sprintf("replica %x, which may have applied lost entries, is still a member", learnerID))
+		}
+	}, func(*Group) {})
+	require.Empty(t, failures)
+}

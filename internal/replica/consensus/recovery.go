@@ -198,8 +198,8 @@ func (g *Group) advanceRecovery() {
 		}
 		return
 	}
-	if g.state.isDamaged && len(recovery.reports) == 0 && !recovery.isForced {
-		return // no peer can restore the lost entries
+	if g.state.isDamaged && (len(recovery.reports) == 0 || g.isSoleVoter()) && !recovery.isForced {
+		return // no other voter can restore the lost entries; a learner or a former voter need not have them
 	}
 	if g.needsConfirmation() {
 		return
@@ -209,8 +209,10 @@ func (g *Group) advanceRecovery() {
 		term = max(term, report.Term)
 	}
 	switch {
+	case recovery.isForced && g.mustDropLearners():
+		g.forceMembership(term+forcedTermStep, nil)
 	case recovery.isForced && g.needsForcedMembership():
-		g.forceMembership(term + forcedTermStep)
+		g.forceMembership(term+forcedTermStep, g.listSurvivors(g.known.Members()))
 	case recovery.isForced:
 		g.raiseTerm(term + forcedElectionTermStep)
 	default:
@@ -262,6 +264,12 @@ func (g *Group) needsForcedMembership() bool {
 	return local.Last.Index > 0 && (!hasQuorum || newestVoter.Last.Less(g.getVoteFloor()))
 }
 
+// mustDropLearners reports whether the only voter continues without the end of its own log. Its
+// learners may have applied the lost entries, so they must be copied again.
+func (g *Group) mustDropLearners() bool {
+	return g.state.isDamaged && g.isSoleVoter() && len(g.recovery.lostNodes) == 0 && len(g.known.Learners) > 0 && g.state.lastIndex() > 0
+}
+
 // listSurvivors returns the replicas that are neither local nor lost.
 func (g *Group) listSurvivors(replicas []ReplicaID) []ReplicaID {
 	return slices.DeleteFunc(slices.Clone(replicas), func(id ReplicaID) bool {
@@ -271,12 +279,12 @@ func (g *Group) listSurvivors(replicas []ReplicaID) []ReplicaID {
 
 // forceMembership commits the whole local log, followed by a configuration in
 // which this replica is the only voter, as if a leader of term had sent it.
-func (g *Group) forceMembership(term uint64) {
+func (g *Group) forceMembership(term uint64, learners []ReplicaID) {
 	last := g.state.lastPosition()
 	membership := Membership{
 		Version:  g.known.Version + forcedVersionStep,
 		Voters:   []ReplicaID{g.id()},
-		Learners: g.listSurvivors(g.known.Members()),
+		Learners: learners,
 	}
 	g.config.Logger.Warn("Forcing a new membership", "lost_nodes", g.recovery.lostNodes, "last_index", last.Index)
 	data, _ := proto.Marshal(newConfChange(membership)) // cannot fail
