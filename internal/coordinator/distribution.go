@@ -102,16 +102,21 @@ func (s *Service) pullDelta(catalog *metadata.Catalog, version uint64, failureCo
 
 // fetchDelta installs the changes from catalog to at least version, from the node at address.
 func (s *Service) fetchDelta(ctx context.Context, address string, catalog *metadata.Catalog, version uint64) error {
-	request := deltaRequest{ClusterID: catalog.ClusterID, From: catalog.Version, MinVersion: version}
-	reply, err := s.config.Transport.Call(ctx, address, deltaMethod, metadata.Encode(request))
-	if err != nil {
-		return err
-	}
-	delta, err := metadata.DecodeCompressed[metadata.Delta](reply)
+	delta, err := s.requestDelta(ctx, address, catalog, version)
 	if err == nil {
 		s.installDelta(delta)
 	}
 	return err
+}
+
+// requestDelta is fetchDelta without the installation.
+func (s *Service) requestDelta(ctx context.Context, address string, catalog *metadata.Catalog, version uint64) (metadata.Delta, error) {
+	request := deltaRequest{ClusterID: catalog.ClusterID, From: catalog.Version, MinVersion: version}
+	reply, err := s.config.Transport.Call(ctx, address, deltaMethod, metadata.Encode(request))
+	if err != nil {
+		return metadata.Delta{}, err
+	}
+	return metadata.DecodeCompressed[metadata.Delta](reply)
 }
 
 // chooseDeltaSource returns a live node with a lower ID than node, or 0 for the coordinator.

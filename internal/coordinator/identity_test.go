@@ -10,7 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/coordinator/bootstrap"
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/rpc"
+	"panedb/internal/rpc/rpctest"
 	"panedb/internal/topology"
 )
 
@@ -152,6 +155,51 @@ func TestCopyOfARunningMemberIsRefused(t *testing.T) {
 	moved := original.bootstrapper.Describe()
 	moved.PeerAddress = copied.address
 	require.ErrorContains(t, c.getNode(1).submitCommand(c.ctx, metadata.Command{Join: &moved}), "is a copy of its directory")
+}
+
+func TestOriginalOfAMovedNodeIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	original, successor := c.getNode(3), c.addNode(c.nodes[0].address)
+	c.crash(original)
+	require.NoError(t, os.CopyFS(successor.config.Directory, os.DirFS(original.config.Directory)))
+	c.start(successor)
+	c.waitUntil(func(t *assert.CollectT) {
+		for _, node := range c.listRunning() {
+			assert.Equal(t, successor.address, node.getCatalog().Nodes[3].PeerAddress)
+		}
+	})
+	require.ErrorContains(t, original.start(c.ctx), "is a copy of its directory")
+
+	c.crash(successor)
+	c.start(original)
+	c.waitUntilReady(original)
+}
+
+func TestDiskFromBeforeTheGrowthWaitsForTheCatalogOfItsSeed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	first := c.nodes[0]
+	oldDirectory := c.copyDirectory(first)
+	c.growToThreeNodes()
+	c.writeToAll()
+	c.crash(c.nodes...)
+
+	// The seed answers only probes, as while it opens its log.
+	seed := c.nodes[1]
+	transport, err := rpc.Listen(rpc.Config{Address: seed.address, ClusterKey: rpctest.ClusterKey})
+	require.NoError(t, err)
+	defer transport.Close()
+	_, err = bootstrap.New(bootstrap.Config{Directory: seed.config.Directory, Transport: transport})
+	require.NoError(t, err)
+	first.config.Directory, first.config.Seeds = oldDirectory, []string{seed.address}
+	c.start(first)
+	require.Never(t, first.IsCoordinator, 5*time.Second, 20*time.Millisecond)
+
+	require.NoError(t, transport.Close())
+	c.start(c.nodes[1:]...)
+	c.waitUntilReady(c.nodes...)
+	c.requireEqualReplicas(1)
 }
 
 func TestRemovedNodeReadsNoEpoch(t *testing.T) {

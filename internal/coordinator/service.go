@@ -136,6 +136,10 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.coordinator.set(newCoordinatorLink(s.ctx, ""))
 	s.usage.set(usage{diskBytes: epoch.UnknownSize, freeBytes: epoch.UnknownSize})
 	if s.identity, err = bootstrapper.Establish(ctx); err == nil {
+		s.installCatalog(func(*metadata.Catalog) *metadata.Catalog { return s.identity.Catalog })
+		err = s.checkSuccessor(ctx)
+	}
+	if err == nil {
 		err = s.openHost()
 	}
 	if err != nil {
@@ -176,7 +180,6 @@ func (c Config) withDefaults() Config {
 
 // openHost restarts the node's replicas and, on a founder, creates the founding groups.
 func (s *Service) openHost() (err error) {
-	s.installCatalog(func(*metadata.Catalog) *metadata.Catalog { return s.identity.Catalog })
 	s.host, err = replica.Open(replica.Config{
 		Node: s.identity.Node, ClusterID: s.identity.Founding.ClusterID,
 		Directory: bootstrap.ReplicaDirectory(s.config.Directory), Transport: s.config.Transport,

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"panedb/internal/coordinator/metadata"
@@ -31,8 +32,8 @@ func (s *Service) runSoleVoterCheck() {
 			}
 			isPending = true
 			if status.Group == replica.MetadataGroup && !hasAskedPeers && !s.bootstrapper.IsListening() {
-				s.fetchCatalogFromPeers()
-				hasAskedPeers = true
+				// A peer answers probes before it has opened its log, and serves its catalog only afterwards.
+				hasAskedPeers = s.fetchCatalogFromPeers() || !s.bootstrapper.HasMemberSeed() && len(s.config.Transport.ListCallers()) == 0
 			}
 			directive, age := s.agent.getDirective()
 			if (status.Group == replica.MetadataGroup && hasAskedPeers) || (age <= maxDirectiveAge && s.getCatalog().Version >= directive.CatalogVersion) {
@@ -50,8 +51,10 @@ func (s *Service) runSoleVoterCheck() {
 	}
 }
 
-// fetchCatalogFromPeers installs the newest catalog of the seeds, the callers and the known members that answer.
-func (s *Service) fetchCatalogFromPeers() {
+// fetchCatalogFromPeers installs the newest catalog of the seeds, the callers and the known members that
+// answer, and reports whether any did.
+func (s *Service) fetchCatalogFromPeers() bool {
+	var hasReply atomic.Bool
 	catalog := s.getCatalog()
 	addresses := slices.Concat(s.config.Seeds, s.config.Transport.ListCallers())
 	for id := range catalog.Nodes {
@@ -60,8 +63,11 @@ func (s *Service) fetchCatalogFromPeers() {
 	s.callAddresses(addresses, func(ctx context.Context, address string) {
 		if err := s.fetchDelta(ctx, address, catalog, 0); err != nil {
 			s.logger.Debug("fetching the cluster map failed", "peer", address, "err", err)
+			return
 		}
+		hasReply.Store(true)
 	})
+	return hasReply.Load()
 }
 
 // confirmSoleVoter lets a replica lead, or has it ask the replicas of a newer membership.

@@ -73,6 +73,8 @@ type Bootstrapper struct {
 	sortedPeers []string
 	createdAt   time.Time
 	progress    foundingProgress // Only Establish uses it.
+	// hasMemberSeed is constant once Establish has returned.
+	hasMemberSeed bool
 
 	mutex       sync.Mutex
 	identity    Identity
@@ -80,6 +82,8 @@ type Bootstrapper struct {
 	leasedAt    time.Time
 	// memberReply is the encoded probeReply of a member, or nil. Every other founder asks for it.
 	memberReply []byte
+	// callers is the result of the last listCallers.
+	callers []string
 }
 
 // New loads or creates the identity file and starts answering probes.
@@ -104,7 +108,7 @@ func (b *Bootstrapper) handleProbe(_ context.Context, founderToken []byte) ([]by
 		return b.memberReply, nil
 	}
 	// A node that an existing cluster calls counts towards no new one.
-	if token := string(founderToken); token != "" && len(b.config.Transport.ListCallers()) == 0 && (token == b.leaseHolder || time.Since(b.leasedAt) > leaseDuration) {
+	if token := string(founderToken); token != "" && len(b.listCallers()) == 0 && (token == b.leaseHolder || time.Since(b.leasedAt) > leaseDuration) {
 		b.leaseHolder, b.leasedAt = token, time.Now()
 	}
 	reply.LeaseHolder, reply.Settings = b.leaseHolder, new(b.getSettings())
@@ -189,9 +193,9 @@ func (b *Bootstrapper) createMembership(ctx context.Context, identity Identity) 
 // findCluster makes one attempt. The catalog that it returns includes this node.
 func (b *Bootstrapper) findCluster(ctx context.Context) (founding, catalog *metadata.Catalog, err error) {
 	self, candidates := b.Describe(), b.sortedPeers[:min(len(b.sortedPeers), maxFounderCandidates)]
-	// Only members use shared lanes, so a caller expects a member of its cluster at this address.
-	callers := b.config.Transport.ListCallers()
-	seeds := slices.Concat(b.config.Seeds, callers[:min(len(callers), maxFounderCandidates)])
+	b.mutex.Lock()
+	seeds := slices.Concat(b.config.Seeds, b.listCallers())
+	b.mutex.Unlock()
 	if len(candidates) == 0 && len(seeds) == 0 {
 		if b.IsListening() {
 			return nil, nil, errListening
@@ -203,6 +207,7 @@ func (b *Bootstrapper) findCluster(ctx context.Context) (founding, catalog *meta
 	// The founder is the first candidate that answers. It is recognized by its token, since its entry
 	// can be any name of its address. Only it probes all peers, so founding is linear in their number.
 	replies, err := b.probeAll(ctx, seeds, "")
+	b.removeEmptyCallers(replies)
 	for _, address := range candidates {
 		first, probeError := b.probe(ctx, address, "")
 		if probeError != nil {
@@ -224,6 +229,25 @@ func (b *Bootstrapper) findCluster(ctx context.Context) (founding, catalog *meta
 		return b.joinAny(ctx, replies)
 	}
 	return nil, nil, cmp.Or(err, fmt.Errorf("none of %v is a cluster member yet", slices.Concat(seeds, candidates)))
+}
+
+// listCallers returns up to maxFounderCandidates peers that have dialed a shared lane: the connected
+// ones or, if there is none, the last that were. Only members use those lanes, so a caller expects a
+// member of its cluster at this address, also while it restarts. It requires b.mutex.
+func (b *Bootstrapper) listCallers() []string {
+	if connected := b.config.Transport.ListCallers(); len(connected) > 0 {
+		b.callers = connected[:min(len(connected), maxFounderCandidates)]
+	}
+	return b.callers
+}
+
+// removeEmptyCallers removes the callers that have since replied that they are no members.
+func (b *Bootstrapper) removeEmptyCallers(replies []probeReply) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.callers = slices.DeleteFunc(b.callers, func(address string) bool {
+		return slices.ContainsFunc(replies, func(reply probeReply) bool { return reply.address == address && !isMember(reply) })
+	})
 }
 
 func isMember(reply probeReply) bool { return reply.Founding != nil }

@@ -96,6 +96,45 @@ func TestSingleNodeDirectoryWaitsForItsSeeds(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestLastSurvivorWaitsOnlyForSeedsThatItDoesNotKnow(t *testing.T) {
+	config, lostAddress, newAddress := newConfig(t), rpctest.NewTransport(t).Address(), rpctest.NewTransport(t).Address()
+	identity, err := establish(t, config)
+	require.NoError(t, err)
+	identity.Catalog.Nodes[2] = metadata.Node{ID: 2, State: metadata.Lost, Registration: metadata.Registration{PeerAddress: lostAddress}}
+	for address, expected := range map[string]bool{lostAddress: false, newAddress: true} {
+		config.Seeds = []string{address}
+		bootstrapper, err := New(config)
+		require.NoError(t, err)
+		require.Equal(t, expected, bootstrapper.checkSavedIdentity(t.Context(), identity) != nil)
+	}
+}
+
+func TestEmptyNodeWaitsForACallerThatHasDisconnected(t *testing.T) {
+	config, callerConfig := newConfig(t), newConfig(t)
+	bootstrapper, err := New(config)
+	require.NoError(t, err)
+	caller := callerConfig.Transport
+	caller.ConfigureLane("control", rpc.Lane{IsShared: true})
+	waitForCallerCount := func(expected int) {
+		require.Eventually(t, func() bool { return len(config.Transport.ListCallers()) == expected }, time.Minute, time.Millisecond)
+	}
+	caller.Send(config.Transport.Address(), "control.directive", nil)
+	waitForCallerCount(1)
+	_, _, err = bootstrapper.findCluster(t.Context())
+	require.Error(t, err)
+
+	require.NoError(t, caller.SetClusterID("closes the connection"))
+	waitForCallerCount(0)
+	_, _, err = bootstrapper.findCluster(t.Context())
+	require.ErrorContains(t, err, caller.Address())
+
+	// The caller returns with an empty directory too.
+	_, err = New(callerConfig)
+	require.NoError(t, err)
+	_, err = bootstrapper.Establish(t.Context())
+	require.NoError(t, err)
+}
+
 func TestFirstListedPeerDecidesTheSettings(t *testing.T) {
 	peers := newInitialPeers(t, 3)
 	slices.Reverse(peers[0].config.InitialPeers)

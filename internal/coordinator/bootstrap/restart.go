@@ -13,8 +13,8 @@ import (
 const duplicateProbeTimeout = 2 * time.Second
 
 // checkSavedIdentity fails permanently if the data directory is a copy of a running node's, or
-// holds a single-node cluster other than that of the seeds. A directory that has never had a peer
-// may be older than the cluster's growth, so it fails temporarily until its seeds have answered.
+// holds a single-node cluster other than that of the seeds. A directory that names no other member
+// may be older than the cluster's growth, so it fails temporarily until the seeds that its catalog lacks have answered.
 func (b *Bootstrapper) checkSavedIdentity(ctx context.Context, identity Identity) error {
 	if identity.Catalog.CountMembers() > 1 {
 		return b.CheckDuplicate(ctx, identity.Catalog.Nodes[identity.Node], b.config.Registration.PeerAddress)
@@ -26,17 +26,27 @@ func (b *Bootstrapper) checkSavedIdentity(ctx context.Context, identity Identity
 			return newCopyError(reply.Node)
 		}
 	}
+	hasUnknownSeed := false
+	for index, address := range b.config.Seeds {
+		isFormerMember := slices.ContainsFunc(identity.Catalog.ListNodes(), func(node metadata.Node) bool { return node.PeerAddress == address })
+		hasUnknownSeed = hasUnknownSeed || replies[index].address == "" && !isFormerMember
+	}
 	members := slices.DeleteFunc(replies, func(reply probeReply) bool { return !isMember(reply) || reply.Node.Token == self.Token })
 	switch clusterID := identity.Founding.ClusterID; {
 	case slices.ContainsFunc(members, func(reply probeReply) bool { return reply.Founding.ClusterID == clusterID }):
+		b.hasMemberSeed = true
 	case len(members) > 0:
 		return metadata.ErrMembership.Errorf("%s holds the single-node cluster %s, but --join %s is a member of cluster %s; empty the data directory to join that one, or remove --join",
 			b.config.Directory, clusterID, members[0].address, members[0].Founding.ClusterID)
-	case err != nil && len(identity.Catalog.Nodes) == 1:
-		return fmt.Errorf("the data directory names no other node, but --join does; start that node or, if it has never joined, remove --join: %w", err)
+	case hasUnknownSeed:
+		return fmt.Errorf("the data directory names no other member, but --join does; start that node or, if it is no member, remove --join: %w", err)
 	}
 	return nil
 }
+
+// HasMemberSeed reports whether Establish found a seed that is a member of the cluster, although
+// the saved catalog names no other member.
+func (b *Bootstrapper) HasMemberSeed() bool { return b.hasMemberSeed }
 
 // CheckDuplicate returns an error if a member that is to move to newAddress still runs at its registered address.
 func (b *Bootstrapper) CheckDuplicate(ctx context.Context, member metadata.Node, newAddress string) error {

@@ -1,0 +1,13 @@
+# An old disk forked the cluster despite `--join`
+
+**Found by** a model's independent test, replication/01.
+
+**Symptom.** After all nodes were killed, the first returned with a disk from before the growth while its peers were slow to start. It led alone, and 100 acknowledged samples were lost.
+
+**Cause.** A peer answers probes before it has opened its log, and serves its catalog only afterwards. The sole voter took a failed request for the catalog as an answer. A directory that named removed nodes did not wait for its seeds at all.
+
+**Fix.** While a seed or a caller is known to be a member, the sole voter waits until a peer has sent its catalog. A directory with one member waits for every seed that is not the address of a node in its catalog.
+
+**Test.** `TestDiskFromBeforeTheGrowthWaitsForTheCatalogOfItsSeed`, `TestLastSurvivorWaitsOnlyForSeedsThatItDoesNotKnow`.
+
+**Cost.** The last node of a cluster does not start while `--join` names a removed node by an address other than the advertised one; its log says to remove the flag. By reading, an old disk still forks if every seed is down and has reused the address of a node that this disk lists as removed.
