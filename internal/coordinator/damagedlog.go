@@ -22,7 +22,7 @@ func (s *Service) RecoverDamagedLog(barriers []topology.Epoch, confirm bool) (Re
 		}
 		groups, recovery.Groups = append(groups, status.Group), append(recovery.Groups, status.Group.String())
 		if status.Group == replica.MetadataGroup {
-			recovery.Risks = append(recovery.Risks, "the metadata group loses its changes to the membership, the placement plan and the rules from the damage on; epoch numbers jump ahead")
+			recovery.Risks = append(recovery.Risks, "the metadata group loses its changes to the membership, the placement plan and the rules from the damage on; epoch numbers jump ahead but may repeat after a second recovery, and the watermark may fall")
 		} else {
 			partitions = append(partitions, int(status.Group.Partition()))
 		}
