@@ -25,6 +25,8 @@ func (s *Service) fillReport(report *epoch.Report, request watermark.Request, st
 	}
 	if refusals := s.config.Partitions.GetRefusalLog().Summarize(request, watermark.MonotonicNow()); catalog.GetClusterVersion() >= topology.ClusterVersion2 {
 		report.Refusals = refusals
+	} else {
+		report.Progress.Slow = watermark.SlowProducers{}
 	}
 	s.agent.mutex.Lock()
 	for index := range report.Groups {

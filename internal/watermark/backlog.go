@@ -19,6 +19,9 @@ const minBacklogScrapes = 8
 // maxLongGapWriteCount doubles a share of 1 ms to over any timeout.
 const maxLongGapWriteCount = 17
 
+// maxExporterTimestampAge is how far an exporter's own timestamps, such as cAdvisor's, precede their scrape.
+const maxExporterTimestampAge = 20_000
+
 // scrape counts the saved samples of one producer within sameScrapeSpan of timestamp.
 type scrape struct {
 	timestamp    int64
@@ -82,11 +85,12 @@ func (p *producer) addToOlderScrape(write Write, servingTime int64) {
 	}
 	index, _ := slices.BinarySearchFunc(p.unsettled, write.Timestamp-sameScrapeSpan+1,
 		func(s scrape, timestamp int64) int { return cmp.Compare(s.timestamp, timestamp) })
-	if index < len(p.unsettled) && p.unsettled[index].timestamp < write.Timestamp+sameScrapeSpan {
+	if !p.isPartOfNewestScrape(write, servingTime) {
 		p.extendGapTimeouts(write, servingTime)
+	}
+	if index < len(p.unsettled) && p.unsettled[index].timestamp < write.Timestamp+sameScrapeSpan {
 		p.unsettled[index].add(write, servingTime)
 	} else {
-		p.extendGapTimeouts(write, servingTime)
 		start, next := p.settled.timestamp, p.newest
 		if index > 0 {
 			start = p.unsettled[index-1].timestamp
@@ -100,6 +104,12 @@ func (p *producer) addToOlderScrape(write Write, servingTime int64) {
 		p.insertUnsettled(index, inserted)
 	}
 	p.settleScrapes(servingTime)
+}
+
+// isPartOfNewestScrape reports whether write may come from an exporter that sets its own timestamps.
+// Such writes arrive with every scrape, so they do not show that a backlog is in transit.
+func (p *producer) isPartOfNewestScrape(write Write, servingTime int64) bool {
+	return p.newest.timestamp-write.Timestamp <= maxExporterTimestampAge && servingTime-p.newest.heardAt < batchDeadline
 }
 
 // extendGapTimeouts is called before a write is added to a scrape of a backlog. It restores part of

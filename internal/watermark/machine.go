@@ -40,8 +40,9 @@ type Machine struct {
 	config Config
 	state  State
 
-	isCatchingUp bool
-	faults       faultWindow
+	isCatchingUp  bool
+	faults        faultWindow
+	slowHoldTimer slowHoldTimer
 	// isBlockingSender is set during an outage that only refusals reveal.
 	isBlockingSender bool
 	// servingHold is the lowest hold when every partition last reported.
@@ -127,6 +128,7 @@ func (m *Machine) Observe(observation Observation) State {
 	}
 
 	target, median := getFleetTarget(progress, clock)
+	progress.hold = m.getEffectiveHold(observation, median)
 	m.trackBacklog(observation, median)
 	backlogLimit := m.getBacklogLimit(observation, median)
 	m.isCatchingUp = m.isCatchingUp || m.isDelayedByFault(observation) || !m.isCurrent(clock)

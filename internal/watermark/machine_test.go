@@ -248,10 +248,7 @@ func TestSenderThatNeverCatchesUpIsAbandoned(t *testing.T) {
 	f.stopCluster(20 * minute)
 	f.senders[0].speed = 0.6
 	f.run(roundTime)
-	outageEnd := f.clock
-	f.runUntil(hour, func() bool { return f.senders[0].next > outageEnd+20*second })
-	require.Empty(t, f.refusedIDs, "the outage has delayed these samples")
-	require.InDelta(t, lateness, f.runUntil(hour, func() bool { return f.getAge() < 30*second }), float64(20*second))
+	require.InDelta(t, lateness+maxHoldTimeout, f.runUntil(hour, func() bool { return f.getAge() < 30*second }), float64(5*second))
 	f.run(minute)
 	require.Equal(t, map[uint64]bool{0: true}, f.refusedIDs)
 }

@@ -60,6 +60,8 @@ type producer struct {
 	longGapWriteCount uint8 // see extendGapTimeouts
 	creditedAt        int64 // serving time, or 0 until the first write after a fault; see extendGapTimeouts
 
+	lagTrend lagTrend
+
 	// Event times.
 	// droppedFuture is the last timestamp that dropFutureScrape dropped, and droppedAfter the scrape before it.
 	droppedFuture, droppedAfter int64
@@ -170,6 +172,7 @@ func (p *producer) recordHeard(timestamp, servingTime int64, followsFault bool) 
 
 func (p *producer) startScrape(write Write, entry uint32, now, servingTime int64) {
 	p.retireNewest()
+	p.lagTrend.recordScrape(write.Timestamp, now)
 	p.learnInterval(write.Timestamp-p.newest.timestamp, servingTime-p.newest.heardAt)
 	if drift := (write.Timestamp - p.anchor) - (now - p.anchorArrival); max(drift, -drift) > steadyMaxDrift {
 		p.anchor, p.anchorArrival = write.Timestamp, now

@@ -29,6 +29,8 @@ type Progress struct {
 	Producers int // with a sample in the lateness window, and not signed off
 	Lagging   int // those of Producers that are behind the watermark
 	Silent    int // no longer in Producers, and last heard within a day
+	// Slow is not part of Encode, because cluster version 1 lacks it.
+	Slow SlowProducers
 
 	// isStalled is set if a partition has committed no barrier for maxBarrierGap.
 	isStalled bool
@@ -66,7 +68,7 @@ func (p *Progress) Merge(other Progress) {
 	}
 	p.Producers += other.Producers
 	p.Lagging += other.Lagging
-	p.includeBounds(other.newest, other.backlog, other.hold)
+	p.includeBounds(other.newest, other.backlog, other.hold, other.Slow)
 	for _, b := range other.buckets {
 		p.addBucket(b)
 	}
@@ -83,10 +85,16 @@ func (p *Progress) MergeAt(other Progress, watermark int64) {
 	}
 }
 
-func (p *Progress) includeBounds(newest, backlog, hold int64) {
+func (p *Progress) includeBounds(newest, backlog, hold int64, slow SlowProducers) {
 	if !p.hasSamples {
-		p.hasSamples, p.newest, p.backlog, p.hold = true, newest, backlog, hold
+		p.hasSamples, p.newest, p.backlog, p.hold, p.Slow = true, newest, backlog, hold, slow
 		return
+	}
+	if slow.Count == 0 {
+		slow.OtherHold = hold
+	}
+	if count := p.Slow.Count + slow.Count; count > 0 {
+		p.Slow = SlowProducers{Count: count, OtherHold: min(p.getHoldWithoutSlowProducers(), slow.OtherHold)}
 	}
 	p.newest, p.backlog, p.hold = max(p.newest, newest), min(p.backlog, backlog), min(p.hold, hold)
 }
@@ -142,7 +150,11 @@ func (p *Progress) addProducer(added *producer, request Request, now, servingTim
 			}
 		}
 	}
-	p.includeBounds(added.newest.timestamp, backlog, added.getHold(request, now, servingTime, historyTimeout))
+	var slow SlowProducers
+	if added.isSlow(request) {
+		slow = SlowProducers{Count: 1, OtherHold: Unbounded}
+	}
+	p.includeBounds(added.newest.timestamp, backlog, added.getHold(request, now, servingTime, historyTimeout), slow)
 }
 
 // isActive reports whether the next pane should wait for the producer. One that is already behind

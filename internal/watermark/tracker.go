@@ -171,7 +171,7 @@ func (t *Tracker) Progress(request Request, now int64) Progress {
 		}
 	}
 	for _, hold := range t.faultHolds {
-		progress.includeBounds(0, Unbounded, request.getRefusalLimit(hold.floor))
+		progress.includeBounds(0, Unbounded, request.getRefusalLimit(hold.floor), SlowProducers{})
 	}
 	return progress
 }

@@ -11,4 +11,4 @@
   - Rejected: holding a refused timestamp for a fixed 100 s. Behind a load balancer one 503 of a late sample would stop the watermark that long, so the hold lasts twice the time refused, plus 20 s.
   - **Still open:** a sender whose only URL is a dead node has 100 s, not the node's downtime. It cannot be told from a host that died with the node, for which all alerts would stop after 10 minutes. `TestBacklogOfASenderToADeadNodeIsRefused` in test/known shows it.
 - **Test:** `TestNoFaultCountsAgainstASender` (38 of its 100 seeds fail without the fix; `-seeds 3000` passes), the other tests of `fault_test.go` and `refusal_test.go` in internal/watermark, and `refusal_test.go` in internal/ingest.
-- **Cost:** After any downtime over the lateness window the watermark needs 100 s, even with no known sender. In a crash loop it lags by the downtime of the last 10 minutes. A slow sender holds it until its delayed samples have arrived. While 503s continue, a gap of a producer stays open for 9 minutes. Epoch rounds have version 5, and barriers one more field, from cluster version 2 on. CPU not measured.
+- **Cost:** After any downtime over the lateness window the watermark needs 100 s, even with no known sender. In a crash loop it lags by the downtime of the last 10 minutes. A backlog holds it until it has arrived, unless its sender is [slow](slow-producer-holds-watermark.md). While 503s continue, a gap of a producer stays open for 9 minutes. Epoch rounds have version 5, and barriers one more field, from cluster version 2 on. CPU not measured.

@@ -73,7 +73,7 @@ type Transfer struct {
 //	| 1 byte  | advanced, Condition, rate, cutoff, settings, times  |          |                |
 //	+---------+-----------------------------------------------------+----------+----------------+
 //
-// Refusals follow, unless they are zero.
+// Refusals and Progress.Slow follow, unless both are zero.
 type Report struct {
 	ClusterID string
 	Node      topology.NodeID
@@ -97,7 +97,7 @@ type Report struct {
 	Retention, Lateness int64
 	// Progress covers the partitions in Groups that are Serving.
 	Progress watermark.Progress
-	// Refusals is set from topology.ClusterVersion2 on.
+	// Refusals and Progress.Slow are set from topology.ClusterVersion2 on.
 	Refusals watermark.Refusals
 	// Groups lists the groups that the node leads, and those in which it waits for other nodes.
 	Groups []GroupReport
@@ -181,7 +181,7 @@ func DecodeDirective(data []byte) (Directive, error) {
 
 // Encode appends the report to buffer.
 func (r *Report) Encode(buffer []byte) []byte {
-	hasRefusals := r.Refusals != watermark.Refusals{}
+	hasRefusals := r.Refusals != watermark.Refusals{} || r.Progress.Slow.Count != 0
 	encoder := newMessageEncoder(buffer, hasRefusals)
 	encoder.Text(r.ClusterID)
 	encodeUnsigned(encoder, uint64(r.Node), r.Term, r.Round, r.Sequence)
@@ -212,6 +212,8 @@ func (r *Report) Encode(buffer []byte) []byte {
 		encoder.Bool(r.Refusals.HasSlowWrite)
 		encoder.Varint(r.Refusals.Oldest)
 		encoder.Varint(r.Refusals.Duration)
+		encoder.Varint(int64(r.Progress.Slow.Count))
+		encoder.Varint(r.Progress.Slow.OtherHold)
 	}
 	return encoder.Bytes
 }
@@ -240,6 +242,7 @@ func DecodeReport(data []byte) (Report, error) {
 	}
 	if hasRefusals {
 		r.Refusals = watermark.Refusals{IsRecent: decoder.Bool(), HasSlowWrite: decoder.Bool(), Oldest: decoder.Varint(), Duration: decoder.Varint()}
+		r.Progress.Slow = watermark.SlowProducers{Count: int(decoder.Varint()), OtherHold: decoder.Varint()}
 	}
 	return r, decoder.Finish()
 }

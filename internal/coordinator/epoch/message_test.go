@@ -40,6 +40,9 @@ func TestMessagesRoundTrip(t *testing.T) {
 				MembershipVersion: unsigned(), Behind: []topology.NodeID{node()}, WaitingFor: []topology.NodeID{node()}, Series: signed(), DiskBytes: signed(),
 			}},
 		}
+		if flag() {
+			report.Progress.Slow = watermark.SlowProducers{Count: rapid.IntMin(1).Draw(t, "slow count"), OtherHold: signed()}
+		}
 		checkCodec(t, directive, directive.Encode(nil), DecodeDirective)
 		checkCodec(t, report, report.Encode(nil), DecodeReport)
 	})
