@@ -378,3 +378,38 @@ func TestMarkerInABacklogIsSavedOnlyWhereTheSeriesPaused(t *testing.T) {
 		require.Equal(t, expected, listOffsets(markers))
 	}
 }
+
+func TestLiveSeriesRetainNoOtherElections(t *testing.T) {
+	const seriesCount, liveStep = 3 * electionPageLength, 50
+	random, p := rand.New(rand.NewPCG(1, 5)), newPairTest(t)
+	sendSamples := func(step int, offset int64) {
+		var list []testSample
+		for _, index := range random.Perm(seriesCount) {
+			if index%step == 0 {
+				list = append(list, testSample{fmt.Sprint(index), offset, 1})
+			}
+		}
+		samples := newSamples(ObservesAllSenders, list...)
+		samples.Senders = slices.Repeat([]SenderID{1}, len(list))
+		var encoder WriteEncoder
+		require.Nil(t, applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))))
+	}
+	countElections := func() (count int) {
+		for id := range store.SeriesID(2 * seriesCount) {
+			if p.local.senders.findSeries(id) != nil {
+				count++
+			}
+		}
+		return count
+	}
+	sendSamples(1, 0)
+	p.advanceWatermark(15_000)
+	require.Equal(t, seriesCount, countElections())
+	for offset := int64(60_000); offset <= p.local.GetLateness()+120_000; offset += 60_000 {
+		sendSamples(liveStep, offset)
+		p.advanceWatermark(offset)
+	}
+	require.Equal(t, seriesCount/liveStep+1, countElections())
+	p.restart()
+	require.Equal(t, seriesCount/liveStep+1, countElections())
+}

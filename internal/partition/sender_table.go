@@ -2,7 +2,6 @@ package partition
 
 import (
 	"math"
-	"slices"
 
 	"github.com/prometheus/prometheus/model/value"
 
@@ -16,13 +15,6 @@ const ObservesAllSenders store.Flags = 1 << 7
 
 // unknownIntervalTimeout is how long an election waits for the second scrape of its senders, in milliseconds.
 const unknownIntervalTimeout = 65 * 60_000
-
-type senderPage struct {
-	// newestTime is that of any sender. mayHaveMarker is false only if no marker is pending.
-	newestTime    int64
-	mayHaveMarker bool
-	series        [electionPageLength]seriesSenders
-}
 
 // senderTable holds the elections of a partition from its first kindSenderWrite on. It then
 // replaces the electionTable, apart from its preferred senders. Only apply uses it.
@@ -40,12 +32,10 @@ func (t *senderTable) enable(old *electionTable) {
 	for pageIndex, page := range old.pages {
 		for position := 0; page != nil && position < electionPageLength; position++ {
 			if previous := &page.series[position]; previous.sender != 0 {
-				converted := t.getPage(uint32(pageIndex))
-				series := &converted.series[position]
+				series := t.getPage(uint32(pageIndex)).getOrCreateElection(uint32(position), previous.newest)
 				series.senders[series.findSender(previous.sender)].lastTime = previous.newest
 				series.newest, series.foreignNewest = previous.newest, min(max(previous.mixedEnd, noTime), previous.newest)
 				series.interval, series.isHandedOver = previous.minInterval, previous.isHandedOver
-				converted.newestTime = max(converted.newestTime, previous.newest)
 			}
 		}
 	}
@@ -57,9 +47,7 @@ func (t *senderTable) getPage(index uint32) *senderPage { return getOrCreatePage
 // findSeries returns the election of a series, or nil.
 func (t *senderTable) findSeries(id store.SeriesID) *seriesSenders {
 	if index := int(id / electionPageLength); index < len(t.pages) && t.pages[index] != nil {
-		if series := &t.pages[index].series[id%electionPageLength]; series.senders[0].id != 0 {
-			return series
-		}
+		return t.pages[index].findElection(id % electionPageLength)
 	}
 	return nil
 }
@@ -68,7 +56,7 @@ func (t *senderTable) findSeries(id store.SeriesID) *seriesSenders {
 func (r *Replica) electSample(write *writeCommand, index int, producer store.ProducerID, hasValue valueLookup) (isSaved bool) {
 	id, sender, timestamp := write.references[index], write.senders[index], write.timestamps[index]
 	page := r.senders.getPage(id / electionPageLength)
-	series := &page.series[id%electionPageLength]
+	series := page.getOrCreateElection(id%electionPageLength, timestamp)
 	if series.senders[0].id == 0 {
 		r.elections.suggestSender(producer, sender, timestamp)
 	}
@@ -87,7 +75,7 @@ func (r *Replica) electSample(write *writeCommand, index int, producer store.Pro
 		isSaved = series.electValue(position, timestamp, series.interval == 0 && r.elections.preferred[producer].sender == sender, hasValue)
 	}
 	_, isPending := series.findPendingMarker()
-	page.newestTime, page.mayHaveMarker = max(page.newestTime, timestamp), page.mayHaveMarker || isPending
+	page.mayHaveMarker = page.mayHaveMarker || isPending
 	return isSaved
 }
 
@@ -117,16 +105,16 @@ func (r *Replica) advanceSenders(next barrier) {
 		}
 		if page.mayHaveMarker {
 			page.mayHaveMarker = false
-			for position := range page.series {
-				if markerTime, isDue := page.series[position].takeDueMarker(watermark); isDue {
-					r.senders.addDueMarker(store.SeriesID(pageIndex*electionPageLength+position), markerTime)
+			for position, series := range page.iterateElections() {
+				if markerTime, isDue := series.takeDueMarker(watermark); isDue {
+					r.senders.addDueMarker(store.SeriesID(pageIndex*electionPageLength)+position, markerTime)
 				}
-				_, isPending := page.series[position].findPendingMarker()
+				_, isPending := series.findPendingMarker()
 				page.mayHaveMarker = page.mayHaveMarker || isPending
 			}
 		}
-		isAwaited := func(series seriesSenders) bool { return series.awaitsScrape(watermark) }
-		if page.newestTime < watermark-next.request.Lateness && !slices.ContainsFunc(page.series[:], isAwaited) {
+		page.expireElections(watermark, next.request.Lateness)
+		if len(page.series) == 0 {
 			r.senders.pages[pageIndex] = nil
 		}
 	}
@@ -146,13 +134,17 @@ func (t *senderTable) isEmpty() bool { return !t.isEnabled }
 
 // encode appends the table. Times are varints, and other unmarked fields uvarints.
 //
-//	senders = (pageIndex+1 newestTime run*)* 0
+//	senders = (pageIndex+1 oldestTime run*)* 0
 //	run     = length senderCount sender* [newest foreignNewest interval priorInterval isConfirmed:byte isHandedOver:byte isEnded:byte]
 //	sender  = id:4 gap lastTime markerTime repeatCount:byte
 func (t *senderTable) encode(encoder *wire.Encoder) {
 	encodePages(encoder, t.pages, func(page *senderPage) {
-		encoder.Varint(page.newestTime)
-		for rest := page.series[:]; len(rest) > 0; {
+		encoder.Varint(page.oldestTime)
+		var dense [electionPageLength]seriesSenders
+		for position, series := range page.iterateElections() {
+			dense[position] = *series
+		}
+		for rest := dense[:]; len(rest) > 0; {
 			length := 1
 			for length < len(rest) && rest[length] == rest[0] {
 				length++
@@ -188,17 +180,19 @@ func (e *seriesSenders) encode(encoder *wire.Encoder) {
 func (t *senderTable) decode(decoder *wire.Decoder) {
 	t.isEnabled = true
 	t.pages = decodePages(decoder, electionPageLength, func(page *senderPage) {
-		page.newestTime, page.mayHaveMarker = decoder.Varint(), true
-		for rest := page.series[:]; len(rest) > 0; {
+		oldestTime := decoder.Varint()
+		page.mayHaveMarker = true
+		for position := uint64(0); position < electionPageLength; {
 			length, series := decoder.Uvarint(), decodeSeriesSenders(decoder)
-			if length == 0 || length > uint64(len(rest)) {
-				decoder.Failf("run length %d with %d elections remaining", length, len(rest))
+			if length == 0 || length > electionPageLength-position {
+				decoder.Failf("run length %d with %d elections remaining", length, electionPageLength-position)
 				return
 			}
-			for index := range rest[:length] {
-				rest[index] = series
+			for end := position + length; position < end; position++ {
+				if series.senders[0].id != 0 {
+					*page.getOrCreateElection(uint32(position), oldestTime) = series
+				}
 			}
-			rest = rest[length:]
 		}
 	})
 }

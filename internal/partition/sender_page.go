@@ -1,0 +1,94 @@
+package partition
+
+import (
+	"iter"
+	"math"
+	"math/bits"
+	"slices"
+)
+
+// senderPage holds the elections of electionPageLength series IDs. It is sparse, so that
+// a long-lived series does not retain memory for the expired series around it.
+type senderPage struct {
+	// oldestTime is a lower bound of each election's getNewestTime. mayHaveMarker is false only if no marker is pending.
+	oldestTime    int64
+	mayHaveMarker bool
+	// usedBits has a bit for each position with an election. series holds those, by ascending position.
+	usedBits [electionPageLength / 64]uint64
+	series   []seriesSenders
+}
+
+// findIndex returns the index in series that the election at position has, or would have.
+func (p *senderPage) findIndex(position uint32) (index int, isUsed bool) {
+	for _, word := range p.usedBits[:position/64] {
+		index += bits.OnesCount64(word)
+	}
+	word, bit := p.usedBits[position/64], uint64(1)<<(position%64)
+	return index + bits.OnesCount64(word&(bit-1)), word&bit != 0
+}
+
+// findElection returns the election at position, or nil.
+func (p *senderPage) findElection(position uint32) *seriesSenders {
+	if index, isUsed := p.findIndex(position); isUsed {
+		return &p.series[index]
+	}
+	return nil
+}
+
+// getOrCreateElection returns a pointer that is valid until the page gains or loses an election.
+// A new election must get a sample that is not older than timestamp.
+func (p *senderPage) getOrCreateElection(position uint32, timestamp int64) *seriesSenders {
+	index, isUsed := p.findIndex(position)
+	if !isUsed {
+		if len(p.series) == 0 || timestamp < p.oldestTime {
+			p.oldestTime = timestamp
+		}
+		p.usedBits[position/64] |= 1 << (position % 64)
+		p.series = slices.Insert(p.series, index, seriesSenders{})
+	}
+	return &p.series[index]
+}
+
+// iterateElections yields each election with its position.
+func (p *senderPage) iterateElections() iter.Seq2[uint32, *seriesSenders] {
+	return func(yield func(uint32, *seriesSenders) bool) {
+		index := 0
+		for wordIndex, word := range p.usedBits {
+			for ; word != 0; word &= word - 1 {
+				if !yield(uint32(64*wordIndex+bits.TrailingZeros64(word)), &p.series[index]) {
+					return
+				}
+				index++
+			}
+		}
+	}
+}
+
+// expireElections removes the elections that have no sample in the lateness window of watermark, and await none.
+func (p *senderPage) expireElections(watermark, lateness int64) {
+	if p.oldestTime >= watermark-lateness {
+		return
+	}
+	p.oldestTime = math.MaxInt64
+	keptBits, keptCount := p.usedBits, 0
+	for position, series := range p.iterateElections() {
+		if newestTime := series.getNewestTime(); newestTime >= watermark-lateness || series.awaitsScrape(watermark) {
+			p.oldestTime, p.series[keptCount] = min(p.oldestTime, newestTime), *series
+			keptCount++
+		} else {
+			keptBits[position/64] &^= 1 << (position % 64)
+		}
+	}
+	if keptCount < len(p.series) {
+		p.usedBits, p.series = keptBits, slices.Clone(p.series[:keptCount])
+	}
+}
+
+// getNewestTime returns the timestamp of the newest sample of any sender.
+func (e *seriesSenders) getNewestTime() int64 {
+	newestTime := int64(noTime)
+	for _, sender := range e.listSenders() {
+		newestTime = max(newestTime, sender.getNewestTime())
+	}
+	return newestTime
+}
