@@ -405,6 +405,7 @@ func TestLiveSeriesRetainNoOtherElections(t *testing.T) {
 	sendSamples(1, 0)
 	p.advanceWatermark(15_000)
 	require.Equal(t, seriesCount, countElections())
+	require.Equal(t, electionPageLength, cap(p.local.senders.pages[1].series))
 	for offset := int64(60_000); offset <= p.local.GetLateness()+120_000; offset += 60_000 {
 		sendSamples(liveStep, offset)
 		p.advanceWatermark(offset)

@@ -44,6 +44,10 @@ func (p *senderPage) getOrCreateElection(position uint32, timestamp int64) *seri
 			p.oldestTime = timestamp
 		}
 		p.usedBits[position/64] |= 1 << (position % 64)
+		if count := len(p.series); count == cap(p.series) {
+			// The growth of slices.Insert would exceed electionPageLength.
+			p.series = append(make([]seriesSenders, 0, min(max(2*count, 1), electionPageLength)), p.series...)
+		}
 		p.series = slices.Insert(p.series, index, seriesSenders{})
 	}
 	return &p.series[index]
