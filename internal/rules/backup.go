@@ -37,7 +37,8 @@ func (d *document) applyStart(encoded []byte) error {
 	err := json.Unmarshal(encoded, &start)
 	for i := range d.Rules {
 		if definition := &d.Rules[i]; definition.IsRecording {
-			definition.Since = max(definition.Since, start.RecordingSince)
+			// The imported points end one query offset before the imported samples.
+			definition.Since = max(definition.Since, start.RecordingSince-max(0, definition.QueryOffset.Milliseconds()))
 		} else {
 			definition.Since = max(definition.Since, start.AlertSince-definition.QueryOffset.Milliseconds())
 		}
@@ -47,6 +48,7 @@ func (d *document) applyStart(encoded []byte) error {
 
 // SkipHistory precedes each write of imported samples. In a cluster without a watermark, it starts the alert
 // rules now, and the recording rules after historyEnd or, while that is 0 for unknown, as if they were loaded now.
+// A historyEnd that is ahead of the clock counts as now.
 func (s *Service) SkipHistory(ctx context.Context, historyEnd int64) error {
 	published, err := s.config.Cluster.WaitPublished(ctx, 0)
 	if err != nil || published.Watermark != 0 || s.config.Cluster.Map().ClusterVersion < topology.ClusterVersion2 {
@@ -59,7 +61,7 @@ func (s *Service) SkipHistory(ctx context.Context, historyEnd int64) error {
 		return nil
 	}
 	now := s.getClock().UnixMilli()
-	encoded, _ := json.Marshal(startDocument{cmp.Or(historyEnd, now-initialHistory), now}) // Integers always marshal.
+	encoded, _ := json.Marshal(startDocument{min(cmp.Or(historyEnd, now-initialHistory), now), now}) // Integers always marshal.
 	return s.config.Cluster.PutDocument(ctx, startDocumentKey, encoded)
 }
 

@@ -17,6 +17,7 @@ import (
 
 // An unstored point exists only as its rule's expression. So the points that a deletion can
 // change are stored before it. Late samples no longer correct those, and still correct all others.
+// Steps for which most producers are behind are not stored, because alert rules wait for their correction.
 
 // maxListedDeletions bounds the deleted series of one selector by which the unaffected points are told apart.
 const maxListedDeletions = 100_000
@@ -26,6 +27,8 @@ type deletedInputs struct {
 	rule *rule
 	// steps holds the times of the samples of rule that can change.
 	steps timeRange
+	// completeThrough is the last time at which most producers of each selector of rule are not behind.
+	completeThrough int64
 	// pairs holds each label of any of those series. It is incomplete if isTruncated.
 	pairs       map[labels.Label]bool
 	isTruncated bool
@@ -62,6 +65,10 @@ func (s *Service) keepPointsOfName(ctx context.Context, published topology.Publi
 		if err != nil {
 			return err
 		} else if len(inputs.pairs) > 0 {
+			if inputs.completeThrough, err = s.findCompleteTime(ctx, published, member); err != nil {
+				return err
+			}
+			inputs.steps.through = min(inputs.steps.through, inputs.completeThrough)
 			affected = append(affected, inputs)
 		}
 	}
@@ -75,10 +82,23 @@ func (s *Service) keepPointsOfName(ctx context.Context, published topology.Publi
 				isDeleted := series.Timestamps[0] >= deleted.MinTime && getLastTime(series.Timestamps) <= deleted.MaxTime && matchesAny(deleted.MatcherSets, series.Labels.Get)
 				return isDeleted || !inputs.canChange(series.Labels)
 			})
-			kept = mergeSeries(kept, set.addFinalMarkers(changed, inputs.rule, published))
+			kept = mergeSeries(kept, set.addFinalMarkers(changed, inputs.rule, inputs.completeThrough))
 		}
 		return s.savePoints(ctx, kept, true)
 	})
+}
+
+// findCompleteTime returns deletedInputs.completeThrough for member.
+func (s *Service) findCompleteTime(ctx context.Context, published topology.Published, member *rule) (int64, error) {
+	producers := gate{service: s, sets: map[string]*producerSet{}}
+	if err := producers.update(ctx, published, []*alertRule{{rule: member}}); err != nil {
+		return 0, err
+	}
+	through := published.Watermark
+	for _, limit := range producers.limits {
+		through = min(through, limit.through)
+	}
+	return through, nil
 }
 
 func (s *Service) findDeletedInputs(ctx context.Context, published topology.Published, member *rule, deleted summary.Selection, deletedNames []string) (deletedInputs, error) {
@@ -122,10 +142,10 @@ func (d deletedInputs) canChange(recorded labels.Labels) bool {
 	return restricted != nil && slices.ContainsFunc(parser.ExtractSelectors(restricted), func(matchers []*labels.Matcher) bool { return !slices.ContainsFunc(matchers, excludesAll) })
 }
 
-// addFinalMarkers ends the series just before the rule's next step, which continues those that
+// addFinalMarkers ends the series just before the rule's first step after completeThrough, which continues those that
 // still have inputs. That step finds no previous point, and so writes no stale marker for the others.
-func (s *ruleSet) addFinalMarkers(series []summary.Series, member *rule, published topology.Published) []summary.Series {
-	next := member.recorded.GetNextSampleTime(published.Watermark)
+func (s *ruleSet) addFinalMarkers(series []summary.Series, member *rule, completeThrough int64) []summary.Series {
+	next := member.recorded.GetNextSampleTime(completeThrough)
 	isGapVisible := member.QueryOffset > 0 || slices.ContainsFunc(s.rules, func(reader *rule) bool { return reader.isBefore(member) })
 	for i := 0; !isGapVisible && i < len(series); i++ {
 		last := len(series[i].Timestamps) - 1

@@ -58,3 +58,28 @@ func TestRulesSkipTheHistoryThatStartsACluster(t *testing.T) {
 	node.writeSteps(31, 31)
 	require.Equal(t, []string{"a from 31", "a from 31"}, node.dispatchChanges())
 }
+
+func TestDeletionStoresNoStepThatLacksMostProducers(t *testing.T) {
+	const rules = `
+  - {record: total, expr: 'sum(count_over_time(load{spare=""}[15s])) or 0 * sum(load)'}
+  - {alert: Low, expr: total < 4}`
+	fleet := newSimulatedFleet(t, rules, 4)
+	fleet.Cluster.Append(labels.FromStrings("__name__", "load", "instance", "0", "job", "node", "spare", "yes"), startTime+9*pane, 0)
+	fleet.runPromptly(0, 10)
+	for step := int64(11); step <= 14; step++ {
+		fleet.runStep(step, func(int) int64 { return 10 })
+	}
+	fleet.node.deleteKeepingPoints(`load{spare="yes"}`)
+	fleet.runPromptly(15, 17)
+	for step := int64(9); step <= 17; step++ {
+		require.Equal(t, []float64{4}, fleet.node.queryAt("total", startTime+step*pane), "step %d", step)
+	}
+	require.Empty(t, fleet.sent)
+}
+
+func TestImportedSampleAheadOfTheClockSuspendsNoRecordingRule(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`).startNode()
+	require.NoError(t, node.SkipHistory(t.Context(), startTime+32*pane))
+	node.writeSteps(0, 2)
+	require.Equal(t, map[string]float64{"{}": 1}, node.queryInstant("sum(r)"))
+}

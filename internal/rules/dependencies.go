@@ -23,7 +23,7 @@ type dependencies struct {
 	// inputs holds the rules, of either kind, whose output the rule's own selectors can match.
 	inputs []*rule
 	// isSequential reports that the steps must be evaluated one by one: the rule reads its
-	// own output, or no offset can hide the points of Definition.LaterRules from it.
+	// own output, or no offset can hide the points of Definition.LaterRules from it, or an input has a larger query offset.
 	isSequential bool
 	// sources holds, by their text, the selectors of raw samples in the rule and in the recording rules below it.
 	sources map[string][]*labels.Matcher
@@ -117,7 +117,16 @@ func (r *rule) collectInputs(order *precedence) {
 		}
 	}
 	visit(r)
-	r.isSequential = r.IsRecording && isVisited[r]
+	r.isSequential = r.IsRecording && isVisited[r] || slices.ContainsFunc(r.inputs, func(input *rule) bool { return r.getInputDelay(input) > 0 })
+}
+
+// getInputDelay returns the milliseconds by which the query offset of a recording rule exceeds that of r.
+// A current step of r precedes input's points of that period, so a step that is evaluated later must not read them either.
+func (r *rule) getInputDelay(input *rule) int64 {
+	if !input.IsRecording {
+		return 0
+	}
+	return max(0, (input.QueryOffset - max(0, r.QueryOffset)).Milliseconds())
 }
 
 func (r *rule) selectsOnlyOutput(matchers []*labels.Matcher) bool {

@@ -5,9 +5,11 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 	"unique"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/serieskey"
@@ -150,16 +152,27 @@ func (r *alertRule) removeOlderEndedAlerts() {
 }
 
 // expireEnds requires the mutex. A removed rule has no further steps, and
-// its ends would resolve the alerts of a current rule with its name.
+// its ends would resolve the alerts of a current rule with the same labels.
 func (r *alertRule) expireEnds(round dispatchRound) {
 	eventTime := r.evaluatedAt
 	if r.rule.Until != 0 && len(r.recentEnds) > 0 {
 		eventTime = round.watermark - r.rule.QueryOffset.Milliseconds()
-		if slices.ContainsFunc(round.rules.rules, func(current *rule) bool { return !current.IsRecording && current.Name == r.rule.Name }) {
+		if slices.ContainsFunc(round.rules.rules, r.rule.canShareAlerts) {
 			clear(r.recentEnds)
 		}
 	}
 	maps.DeleteFunc(r.recentEnds, func(_ serieskey.Hash, ended *change) bool { return eventTime-ended.resolvedAt > resolvedResendPeriod })
+}
+
+// canShareAlerts is false if the name or a constant label distinguishes all alerts of r from those of other.
+func (r *rule) canShareAlerts(other *rule) bool {
+	isConstant := func(text string) bool { return text != "" && !strings.Contains(text, "{{") }
+	for name, text := range r.Labels {
+		if otherText := other.Labels[name]; name != model.AlertNameLabel && name != model.MetricNameLabel && isConstant(text) && isConstant(otherText) && text != otherText {
+			return false
+		}
+	}
+	return !other.IsRecording && other.Name == r.Name
 }
 
 // takeResendTurn returns true once in each resendInterval. It requires the mutex.

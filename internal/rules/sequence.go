@@ -107,7 +107,9 @@ func (q *sequence) addStep(ctx context.Context, definition *rule, progress *sequ
 
 // getLastVisibleTime returns the time through which the step sees the points of a rule.
 func (s *sequenceStep) getLastVisibleTime(input *rule) int64 {
-	if s.reader.isBefore(input) {
+	if delay := s.reader.getInputDelay(input); delay > 0 {
+		return s.time - delay
+	} else if s.reader.isBefore(input) {
 		return s.time - 1
 	}
 	return s.time

@@ -62,7 +62,9 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 		} else {
 			ended.ID = ""
 		}
-		if !isKept[member] && ended.Until > max(ended.Since, watermark-endedRuleLifetime) {
+		// An alert rule without a step can have taken over undelivered ends.
+		hasState := ended.Until > ended.Since || !ended.IsRecording && ended.Until != 0
+		if !isKept[member] && hasState && ended.Until > watermark-endedRuleLifetime {
 			d.Rules = append(d.Rules, ended)
 		}
 	}

@@ -1,0 +1,32 @@
+package rules
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCatchUpReadsEachPointOfAQueryOffset(t *testing.T) {
+	f := newFixture(t, `groups:
+- {name: a, query_offset: 1m, rules: [{record: r, expr: load}]}
+- {name: b, rules: [{alert: High, expr: r > 1}, {record: reader, expr: r}]}`)
+	node := f.startNode()
+	node.writeSteps(0, 9)
+	for step, value := range []float64{2, 2, 1} {
+		f.write("load", "a", startTime+int64(10+step)*pane, value)
+		node.advance(startTime + int64(10+step)*pane)
+	}
+	node.advance(startTime + 22*pane)
+	require.Equal(t, []string{"a from 14", "a from 14 to 16"}, node.dispatchChanges())
+	require.Equal(t, []float64{1}, node.queryAt("reader", startTime+10*pane))
+	require.Equal(t, []float64{2}, node.queryAt("reader", startTime+14*pane))
+}
+
+func TestRulesContinueTheRestoredPointsOfAQueryOffset(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, query_offset: 1m, rules: [{record: r, expr: load}]}]`)
+	node := f.startNode()
+	f.clock.Store(startTime + 30*pane)
+	require.NoError(t, node.SkipHistory(t.Context(), startTime+10*pane))
+	node.writeSteps(0, 14)
+	require.Equal(t, map[string]float64{"{}": 4}, node.queryInstant("sum(count_over_time(r[1h]))"))
+}
