@@ -61,10 +61,10 @@ func (s *Service) KeepRecordedPoints(ctx context.Context, matcherSets [][]*label
 func (s *Service) keepPointsOfName(ctx context.Context, published topology.Published, set *ruleSet, recorded *recording, deleted summary.Selection, deletedNames []string) error {
 	var affected []deletedInputs
 	for _, member := range recorded.rules {
-		inputs, err := s.findDeletedInputs(ctx, published, member, deleted, deletedNames)
+		inputs, err := s.findDeletedInputs(ctx, published, set, member, deleted, deletedNames)
 		if err != nil {
 			return err
-		} else if len(inputs.pairs) > 0 {
+		} else if len(inputs.pairs) > 0 || inputs.isTruncated {
 			if inputs.completeThrough, err = s.findCompleteTime(ctx, published, member); err != nil {
 				return err
 			}
@@ -101,15 +101,16 @@ func (s *Service) findCompleteTime(ctx context.Context, published topology.Publi
 	return through, nil
 }
 
-func (s *Service) findDeletedInputs(ctx context.Context, published topology.Published, member *rule, deleted summary.Selection, deletedNames []string) (deletedInputs, error) {
+func (s *Service) findDeletedInputs(ctx context.Context, published topology.Published, set *ruleSet, member *rule, deleted summary.Selection, deletedNames []string) (deletedInputs, error) {
 	maxAge := rewrite.Expand(member.tree, 1, func([]*labels.Matcher) []*rewrite.Rule { return nil }).MaxAge + topology.LookbackDelta
 	// The step after the last that reads a deleted sample has the stale markers.
 	inputs := deletedInputs{rule: member, steps: timeRange{deleted.MinTime - member.lookahead - 1, deleted.MaxTime + maxAge + member.interval}, pairs: map[labels.Label]bool{}}
 	selection := summary.Selection{MaxTime: deleted.MaxTime, Limit: maxListedDeletions}
 	for _, matchers := range member.selectors {
-		if slices.ContainsFunc(deletedNames, func(name string) bool { return canSelectLabel(matchers, model.MetricNameLabel, name) }) {
-			for _, deletion := range deleted.MatcherSets {
-				selection.MatcherSets = append(selection.MatcherSets, slices.Concat(matchers, deletion))
+		hasStoredSeries := slices.ContainsFunc(deletedNames, func(name string) bool { return canSelectLabel(matchers, model.MetricNameLabel, name) })
+		for _, deletion := range deleted.MatcherSets {
+			if combined := slices.Concat(matchers, deletion); hasStoredSeries || len(set.findRecordingRules(combined)) > 0 {
+				selection.MatcherSets = append(selection.MatcherSets, combined)
 			}
 		}
 	}
@@ -122,10 +123,21 @@ func (s *Service) findDeletedInputs(ctx context.Context, published topology.Publ
 		return inputs, err
 	}
 	listed, err := s.config.Summaries.ListSeries(ctx, published.Epoch, selection)
+	if err != nil {
+		return inputs, err
+	}
+	inputs.isTruncated = len(listed) == maxListedDeletions
+	// A new recorded series has no stored point yet.
+	unstored, err := s.readUnstoredPoints(ctx, published, set, selection)
+	if isOverQueryLimit(err) { // The points of member can be within the limit.
+		inputs.isTruncated, err = true, nil
+	}
+	for _, series := range unstored {
+		listed = append(listed, series.Labels)
+	}
 	for _, series := range listed {
 		series.Range(func(label labels.Label) { inputs.pairs[label] = true })
 	}
-	inputs.isTruncated = len(listed) == maxListedDeletions
 	return inputs, err
 }
 

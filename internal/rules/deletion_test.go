@@ -83,3 +83,12 @@ func TestImportedSampleAheadOfTheClockSuspendsNoRecordingRule(t *testing.T) {
 	node.writeSteps(0, 2)
 	require.Equal(t, map[string]float64{"{}": 1}, node.queryInstant("sum(r)"))
 }
+
+func TestDeletionOfAnUnstoredSeriesChangesNoPointOfItsReader(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: max by (instance) (load)}, {record: total, expr: sum(r)}]}]`).startNode()
+	node.write("load", "deleted", startTime, 10)
+	node.writeSteps(0, 8)
+	node.deleteKeepingPoints(`{instance="deleted"}`)
+	node.writeSteps(9, 9)
+	require.Equal(t, []float64{11, 1}, append(node.queryAt("total", startTime+8*pane), node.queryAt("total", startTime+9*pane)...))
+}

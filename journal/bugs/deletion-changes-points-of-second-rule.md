@@ -1,7 +1,8 @@
-# A deletion changes the newest points of a rule over a recorded name (open)
+# A deletion changed the newest points of a rule over a recorded name
 
 - **Found by:** a tester of the fixes, alerting/04.
 - **Showed:** Deleting `{instance="b"}` changed the returned points of `sum(instance:load:max)` from 11 to 1, as on f86673b.
-- **Cause:** `findDeletedInputs` lists stored series only, so it misses a deleted recorded series without a stored point.
-- **Fix:** None tried.
-- **Test:** `test/known/scripts/alerting/04-deletion-changes-points-of-second-rule.py`, an expected failure.
+- **Cause:** `findDeletedInputs` listed stored series only, so it missed a deleted recorded series without a stored point.
+- **Fix:** It also computes the unstored series that the deletion matches.
+- **Test:** `TestDeletionOfAnUnstoredSeriesChangesNoPointOfItsReader`.
+- **Cost:** A deletion evaluates the matching part of each recorded name that another rule reads; not measured.
