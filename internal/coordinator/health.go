@@ -57,7 +57,7 @@ func (s *Service) surveyHealth(ctx context.Context, catalog *metadata.Catalog) e
 		Clock: time.Now().UnixMilli(), Nodes: map[topology.NodeID]epoch.NodeHealth{},
 		Groups: slices.Repeat([]epoch.GroupHealth{{Series: epoch.UnknownSize, DiskBytes: epoch.UnknownSize}}, len(catalog.Groups)),
 	}
-	for id, reply := range inspectNodes[inspection](ctx, s, catalog, nil, inspectMethod, struct{}{}) {
+	for id, reply := range inspectNodes[inspection](ctx, s, catalog, inspectMethod, struct{}{}) {
 		if reply.Node != id {
 			continue
 		}
@@ -91,11 +91,11 @@ func (s *Service) readDriverHealth(ctx context.Context) (health epoch.Health, is
 	return health, false
 }
 
-// inspectNodes calls a method of every member but the skipped ones, and returns the replies that arrive.
-func inspectNodes[Reply any](ctx context.Context, s *Service, catalog *metadata.Catalog, skipped []topology.NodeID, method string, request any) map[topology.NodeID]Reply {
+// inspectNodes calls a method of every member, and returns the replies that arrive.
+func inspectNodes[Reply any](ctx context.Context, s *Service, catalog *metadata.Catalog, method string, request any) map[topology.NodeID]Reply {
 	var members []topology.NodeID
 	for id, node := range catalog.Nodes {
-		if node.State != metadata.Lost && !slices.Contains(skipped, id) {
+		if node.State != metadata.Lost {
 			members = append(members, id)
 		}
 	}
@@ -104,13 +104,17 @@ func inspectNodes[Reply any](ctx context.Context, s *Service, catalog *metadata.
 
 // callNodes calls a method of nodes, and returns the replies that arrive.
 func callNodes[Reply any](ctx context.Context, s *Service, nodes []topology.NodeID, method string, request any) map[topology.NodeID]Reply {
+	return callNodesWithTimeout[Reply](ctx, s, nodes, method, request, inspectionTimeout)
+}
+
+func callNodesWithTimeout[Reply any](ctx context.Context, s *Service, nodes []topology.NodeID, method string, request any, timeout time.Duration) map[topology.NodeID]Reply {
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentCalls)
 	replies := map[topology.NodeID]Reply{}
 	for _, id := range nodes {
 		calls.Go(func() error {
-			if reply, err := inspectNode[Reply](ctx, s, id, method, request); err == nil {
+			if reply, err := callNode[Reply](ctx, s, id, method, request, timeout); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				replies[id] = reply
@@ -124,7 +128,11 @@ func callNodes[Reply any](ctx context.Context, s *Service, nodes []topology.Node
 
 // inspectNode calls a method of one node with a short timeout.
 func inspectNode[Reply any](ctx context.Context, s *Service, node topology.NodeID, method string, request any) (Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	return callNode[Reply](ctx, s, node, method, request, inspectionTimeout)
+}
+
+func callNode[Reply any](ctx context.Context, s *Service, node topology.NodeID, method string, request any, timeout time.Duration) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return decodeReply[Reply](s.config.Transport.Call(ctx, s.resolveAddress(node), method, metadata.Encode(request)))
 }

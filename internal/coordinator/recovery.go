@@ -71,7 +71,8 @@ func (s *Service) ForceRemoveNodes(ctx context.Context, nodes []topology.NodeID,
 	for _, reply := range replies {
 		request.Epoch = mergeEpochs(request.Epoch, reply.Epoch)
 	}
-	confirmed := s.broadcastRecovery(ctx, catalog, request)
+	// The survivors are known to run, and may first have to fetch the catalog, so inspectionTimeout is too short.
+	confirmed := listOwnReplies(callNodesWithTimeout[recoveryReply](ctx, s, request.Surviving, recoverMethod, request, coordinatorTimeout))
 	for id := range replies {
 		if _, found := confirmed[id]; !found {
 			return recovery, ErrNoCoordinator.Errorf("node %d did not confirm the removal; run the command again", id)
@@ -92,7 +93,7 @@ func (s *Service) surveyNodes(ctx context.Context, lost []topology.NodeID) (*met
 	s.waitForAnnouncements(ctx)
 	for {
 		surveyed := s.getCatalog()
-		replies := s.broadcastRecovery(ctx, surveyed, recoveryRequest{Lost: lost})
+		replies := listOwnReplies(inspectNodes[recoveryReply](ctx, s, surveyed, recoverMethod, recoveryRequest{Lost: lost}))
 		var newest recoveryReply
 		for _, reply := range replies {
 			if reply.CatalogVersion > newest.CatalogVersion {
@@ -111,15 +112,6 @@ func (s *Service) surveyNodes(ctx context.Context, lost []topology.NodeID) (*met
 			return catalog, replies, cmp.Or(ctx.Err(), s.checkMember())
 		}
 	}
-}
-
-// broadcastRecovery returns the replies of the nodes that are reachable.
-func (s *Service) broadcastRecovery(ctx context.Context, catalog *metadata.Catalog, request recoveryRequest) map[topology.NodeID]recoveryReply {
-	var skipped []topology.NodeID
-	if request.Confirm {
-		skipped = request.Lost
-	}
-	return listOwnReplies(inspectNodes[recoveryReply](ctx, s, catalog, skipped, recoverMethod, request))
 }
 
 // listOwnReplies drops the replies that came from another node at the same address.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -56,4 +58,20 @@ func TestForcedRemovalKeepsWhatOnlyAnAddedNodeKnows(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestForcedRemovalWaitsForASlowConfirmation(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	slow := c.getNode(2).Service
+	handle(slow, recoverMethod, func(ctx context.Context, request recoveryRequest) (recoveryReply, error) {
+		if request.Confirm && !syncutil.Sleep(ctx, inspectionTimeout+time.Second) {
+			return recoveryReply{}, ctx.Err()
+		}
+		return slow.handleRecovery(ctx, request)
+	})
+	c.crash(c.getNode(3))
+	recovery, err := c.getNode(1).ForceRemoveNodes(c.ctx, []topology.NodeID{3}, true)
+	require.NoError(t, err)
+	require.True(t, recovery.Applied)
 }

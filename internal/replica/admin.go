@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -147,11 +148,16 @@ func (h *Host) DemoteSilentVoters(nodes []topology.NodeID) {
 //
 // surviving lists every running node of the cluster. The replica asks them all
 // first, so that a replica that missed its own removal cannot fork the group.
+// Such a replica can be deleted at any moment, so a missing one is no error.
 func (h *Host) ForceRecover(id GroupID, lost, surviving []topology.NodeID) error {
-	return h.updateReplica(id, func(g *group) error {
+	err := h.updateReplica(id, func(g *group) error {
 		g.touch().ForceRecover(lost, surviving)
 		return nil
 	})
+	if errors.Is(err, ErrNoReplica) {
+		return nil
+	}
+	return err
 }
 
 // ProbeMembership asks other nodes for the group's membership, and returns at
