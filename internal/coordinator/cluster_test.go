@@ -2,10 +2,13 @@ package coordinator
 
 import (
 	"context"
+	"flag"
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/disk"
 	"panedb/internal/replica"
 	"panedb/internal/rpc"
 	"panedb/internal/rpc/rpctest"
@@ -25,7 +29,21 @@ import (
 const (
 	testPartitionCount = 6
 	testTimeout        = 40 * time.Second
+	// maxParallelTests bounds the clusters that run at once. Under -race, one for each core would
+	// need more CPU time than the package gets beside the others, and miss its heartbeats.
+	maxParallelTests = 8
 )
+
+// TestMain disables fsync. A crash of a testNode keeps the page cache, so no test can observe one,
+// and a founding waits for dozens in sequence, each of which takes seconds while other packages link.
+func TestMain(m *testing.M) {
+	disk.DisableSyncForTests()
+	// This only changes the default, since m.Run parses the command line.
+	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), maxParallelTests))); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 // fakeCommand is a barrier or, if Barrier.Number is 0, a write.
 type fakeCommand struct {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"testing"
 	"unsafe"
 )
 
@@ -16,13 +17,29 @@ const (
 	DirectoryMode   = 0o750
 )
 
+// isSyncDisabled is set by DisableSyncForTests.
+var isSyncDisabled bool
+
+// DisableSyncForTests makes this package skip fsync and fdatasync. It is for the TestMain of tests that
+// simulate no power loss, and whose timeouts must not depend on other processes' use of the disk.
+// It has no effect outside a test binary.
+func DisableSyncForTests() { isSyncDisabled = testing.Testing() }
+
+// SyncFile makes a file's contents and metadata durable.
+func SyncFile(file *os.File) error {
+	if isSyncDisabled {
+		return nil
+	}
+	return file.Sync()
+}
+
 // SyncDirectory makes the creations, renames and deletions in a directory durable.
 func SyncDirectory(path string) error {
 	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(SyncFile(directory), directory.Close())
 }
 
 // CreateDirectory durably creates a directory and its missing parents.
@@ -49,7 +66,7 @@ func ReplaceFile(path string, contents []byte, mode fs.FileMode) error {
 		return err
 	}
 	_, err = file.Write(contents)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err = errors.Join(err, SyncFile(file), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	if err := os.Rename(file.Name(), path); err != nil {

@@ -5,4 +5,4 @@ package disk
 import "os"
 
 // SyncData makes a file's contents and size durable.
-func SyncData(file *os.File) error { return file.Sync() }
+func SyncData(file *os.File) error { return SyncFile(file) }

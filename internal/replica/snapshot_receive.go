@@ -194,7 +194,7 @@ func (h *Host) fetchFile(ctx context.Context, header *snapshotHeader, fileIndex 
 	} else if err != nil {
 		return errSnapshotCorrupt.Errorf("file %s of %s: %w", expected.name, header.group, err)
 	}
-	return file.Sync()
+	return disk.SyncFile(file)
 }
 
 func (h *Host) fetchChunk(ctx context.Context, header *snapshotHeader, fileIndex int, offset int64) ([]byte, error) {
