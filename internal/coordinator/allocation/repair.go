@@ -13,6 +13,8 @@ func (p *planner) repairGroup(index int) {
 	if p.isMoving(index) {
 		if slices.ContainsFunc(group.Desired, func(id topology.NodeID) bool { return p.isAbandoned(group, id) }) {
 			p.addMove(index, slices.Clone(group.Replicas))
+			// The next plan repairs the group. Balancing in this one would move a copy instead of adding one.
+			p.needsRepair = p.needsRepair || len(group.Replicas) < p.getReplicaCount(index)
 		} else if leaving := p.findLeavingMember(index); leaving != nil && (leaving.Lost || leaving.UnreachableFor > 0) {
 			p.dropFromMove(index, leaving.ID)
 		}
