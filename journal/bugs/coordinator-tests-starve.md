@@ -8,6 +8,6 @@
 
 **Fix.** These tests skip fsync, which none of them can observe because their crashes keep the page cache, and run at most 8 at a time. Their timeouts and assertions are unchanged. The tests of `internal/replica` and `test/` still sync.
 
-**Test.** The package itself, beside writers that saturate the disk.
+**Test.** The package itself, under `-race` beside other tests.
 
 **Cost.** None in the product, where a founding on such a disk stays slow.
