@@ -93,7 +93,7 @@ func (r *reservation) grow(size int64) error {
 func (r *reservation) release() {
 	r.memory.account.Release(r.sizeBytes)
 	r.memory.usedBytes.Add(-r.sizeBytes)
-	if r.upload != nil && r.upload.Value.(*upload).released != nil {
+	if r.isUploadAborted() {
 		close(r.upload.Value.(*upload).released)
 	}
 	r.sizeBytes, r.upload = 0, nil
@@ -112,6 +112,11 @@ func (r *reservation) finishUpload() {
 	defer r.memory.mutex.Unlock()
 	r.memory.uploads.Remove(r.upload)
 	r.isUploading = false
+}
+
+// isUploadAborted reports whether another write has taken the memory. It must follow finishUpload.
+func (r *reservation) isUploadAborted() bool {
+	return r.upload != nil && r.upload.Value.(*upload).released != nil
 }
 
 // abortSlowUpload fails the oldest upload if it is slow and older than own, which may be

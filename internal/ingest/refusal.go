@@ -14,8 +14,9 @@ const minClientTimeout = 1_000
 // not become too late meanwhile. startedAt is monotonic time.
 func (r *request) reportOutcome(httpRequest *http.Request, startedAt int64, err error) {
 	log, now, receivedAt := r.service.config.Partitions.GetRefusalLog(), watermark.MonotonicNow(), max(r.receivedAt, startedAt)
-	if r.hasIncompleteBody || (now-receivedAt < minClientTimeout && httpRequest.Context().Err() != nil) {
-		return // The failure is the client's.
+	isClientFailure := r.hasIncompleteBody || (now-receivedAt < minClientTimeout && httpRequest.Context().Err() != nil)
+	if isClientFailure && !r.reservation.isUploadAborted() {
+		return
 	}
 	host, _, _ := net.SplitHostPort(httpRequest.RemoteAddr) // An address with no port gives the empty host.
 	key := watermark.RequestKey{ClientHost: host, ContentLength: httpRequest.ContentLength}

@@ -1,7 +1,10 @@
 package ingest
 
 import (
+	"fmt"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -34,4 +37,17 @@ func TestWriteThatIsRefusedBeforeDecodingIsAFault(t *testing.T) {
 	defer otherWrites.release()
 	require.Equal(t, http.StatusServiceUnavailable, node.writeSeries(newSeries(0, 1, "__name__", "m")).Code)
 	require.True(t, summarizeRefusals(node.service, now).IsRecent)
+}
+
+func TestUploadThatTheNodeAbortsIsAFault(t *testing.T) {
+	service := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{MaxInFlightBytes: 4 << 20}}).nodes[0].service
+	server, now := httptest.NewServer(http.HandlerFunc(service.ServeTextImport)), watermark.MonotonicNow()
+	defer server.Close()
+	connection, err := net.Dial("tcp", server.Listener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = fmt.Fprint(connection, "POST / HTTP/1.1\r\nHost: test\r\nContent-Length: 1000\r\n\r\nm")
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return service.memory.interruptOldestUpload(nil) != nil }, waitTimeout, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return summarizeRefusals(service, now).IsRecent }, waitTimeout, time.Millisecond)
 }

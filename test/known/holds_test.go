@@ -1,6 +1,13 @@
 package known
 
-import "testing"
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/watermark"
+)
 
 // One producer of four is 9 minutes behind and sends at half the clock's rate when a node is lost.
 func TestSlowProducerHoldsTheWatermarkAfterAFault(t *testing.T) {
@@ -24,4 +31,61 @@ func TestRepeatedShortOutagesHoldTheWatermarkOfACurrentFleet(t *testing.T) {
 		p.simulateOutage(start, start+3*second)
 	}
 	expectBug(t, true, false, p.isCurrentAt(p.now+30*second))
+}
+
+// A host is down for 4 minutes. After its return there is one momentary fault each minute, such as a 503.
+func TestRecurringFaultsHoldTheWatermarkForARebootedHost(t *testing.T) {
+	p := newSimulatedPartition()
+	p.addScrapes(1, 0, 20*minute)
+	p.addScrapes(2, 0, minute)
+	p.addScrapes(2, 5*minute, 20*minute)
+	for p.lostMemberAt = 5*minute + 20*second; p.lostMemberAt < 12*minute; p.lostMemberAt += minute {
+		p.runUntil(p.lostMemberAt + second)
+	}
+	expectBug(t, true, false, p.isCurrentAt(12*minute))
+}
+
+// One request gets 503 every 5 s, and all other writes succeed.
+func TestOneRefusedRequestStopsTheWatermark(t *testing.T) {
+	p := newSimulatedPartition()
+	p.addScrapes(1, 0, 20*minute)
+	for now := minute; now < 15*minute; now += scrapeInterval {
+		p.runUntil(now)
+		p.refusals = watermark.Refusals{IsRecent: true, Duration: now - minute}
+	}
+	expectBug(t, true, false, p.isCurrentAt(15*minute))
+}
+
+// The second producer sends every 3 minutes, on schedule, with timestamps that are 9 minutes old.
+func TestDelayedProducerWithALongIntervalHoldsTheWatermarkAfterAFault(t *testing.T) {
+	p := newSimulatedPartition()
+	p.addScrapes(1, 0, 30*minute)
+	for index := range int64(13) {
+		scrapedAt := (index - 6) * 3 * minute
+		p.addScrape(2, scrapedAt, max(scrapedAt+9*minute, index*second))
+	}
+	p.lostMemberAt = 150 * second
+	isAlwaysCurrent := true
+	for now := 5 * minute; now < 8*minute; now += second {
+		isAlwaysCurrent = p.isCurrentAt(now) && isAlwaysCurrent
+	}
+	expectBug(t, true, false, isAlwaysCurrent)
+}
+
+// Each scrape of the second producer arrives whole, 45 s late, with timestamps of up to 10 s before it.
+// Its alerts wait for CompleteThrough.
+func TestDeliveredScrapesWithSeveralTimestampsCountAsIncomplete(t *testing.T) {
+	p, random := newSimulatedPartition(), rand.New(rand.NewPCG(1, 1))
+	p.addScrapes(1, 0, 10*minute)
+	for scrapedAt := minute; scrapedAt < 10*minute; scrapedAt += 15 * second {
+		p.addScrape(2, scrapedAt, scrapedAt+45*second)
+		for range 12 {
+			p.addScrape(2, scrapedAt-random.Int64N(10*second), scrapedAt+45*second)
+		}
+	}
+	p.runUntil(8 * minute)
+	behind, _ := p.tracker.ListBehind(uint64(p.now - second))
+	require.Len(t, behind, 1)
+	t.Logf("complete through %d s ago", (startClock+p.now-behind[0].CompleteThrough)/second)
+	expectBug(t, true, false, behind[0].CompleteThrough >= startClock+p.now-(45+15+10)*second)
 }

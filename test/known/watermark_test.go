@@ -28,6 +28,7 @@ type simulatedPartition struct {
 	now          int64 // since startClock
 	clockError   int64
 	lostMemberAt int64
+	refusals     watermark.Refusals
 	// arrivals holds the writes by the time at which their senders have them.
 	arrivals     map[int64][]watermark.Write
 	deliveredTo  int64
@@ -52,7 +53,7 @@ func (p *simulatedPartition) runUntil(end int64) {
 	for ; p.now < end; p.now += second {
 		request := p.machine.NewRequest(p.now, startClock+p.now+p.clockError)
 		observation := watermark.Observation{Now: p.now, Clock: request.Clock, Progress: p.tracker.Progress(request, p.now), Serving: true}
-		observation.HasLostMember = p.now == p.lostMemberAt
+		observation.HasLostMember, observation.Refusals = p.now == p.lostMemberAt, p.refusals
 		request.Watermark = p.machine.Observe(observation).Watermark
 		p.tracker.ApplyBarrier(uint64(p.now), request)
 		for ; p.deliveredTo <= p.now; p.deliveredTo += second {
