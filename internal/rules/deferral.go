@@ -112,7 +112,8 @@ func (d *deferredTasks) addSteps(state *alertRule) bool {
 		d.groups[key] = &deferredGroup{after: state.appliedAt, instances: map[string]bool{}}
 	}
 	group := d.groups[key]
-	group.members, group.needsAllRows = append(group.members, state), group.needsAllRows || state.deferredAfter != 0
+	// A rule's limit applies to the rows of all instances.
+	group.members, group.needsAllRows = append(group.members, state), group.needsAllRows || state.deferredAfter != 0 || state.rule.Limit > 0
 	for _, due := range ranges {
 		group.after, group.through = min(group.after, max(due.after, state.startedAt)), max(group.through, min(due.through, state.appliedAt))
 		group.instances[due.instance] = true

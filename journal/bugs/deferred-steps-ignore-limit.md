@@ -1,7 +1,8 @@
-# Deferred steps ignore a rule's `limit` (open)
+# Deferred steps ignored a rule's `limit`
 
 - **Found by:** a tester of the fixes, alerting/08.
-- **Showed:** With `limit: 3`, ten rows at each step and one host 40 s late, that host's alert fires. On f86673b it does not.
-- **Cause:** `application.applyStep` compares the limit with the rows of the deferred task, which is filtered by instance.
-- **Fix:** None tried. A deferred step of a rule with a limit would have to count all rows.
-- **Test:** `test/known/scripts/alerting/08-deferred-steps-ignore-limit.py`, an expected failure.
+- **Showed:** With `limit: 3`, ten rows at each step and one host 40 s late, that host's alert fired. On f86673b it did not.
+- **Cause:** `application.applyStep` compares the limit with the rows of the deferred task, which was filtered by instance.
+- **Fix:** The deferred steps of a rule with a limit read all rows.
+- **Test:** `TestDeferredStepsCountAllRowsAgainstTheLimit`.
+- **Cost:** While a producer lags, such a rule evaluates each step again in full; not measured.
