@@ -3,9 +3,11 @@ package rules
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -16,6 +18,8 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/matrix"
 	"panedb/internal/rules/rewrite"
+	"panedb/internal/store"
+	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
@@ -31,7 +35,10 @@ const (
 	// A step that is over maxCachedAge milliseconds old scans whole windows. Rules that wait so long advance
 	// to multiples of oldStepAlignment, so that one scan serves many steps and rules.
 	maxCachedAge, oldStepAlignment = 12 * topology.PaneWidth, 8 * topology.PaneWidth
-
+	// A fault that is too short to count as an outage can delay the samples up to faultMargin after it.
+	// A sender's timeout and backoff are over retryPeriod later.
+	faultMargin       = 30 * time.Second
+	retryPeriod       = time.Minute
 	maxReportInterval = 10 * time.Second
 )
 
@@ -44,7 +51,8 @@ type gate struct {
 	// sets and limits are keyed by the text of a selector. limits belongs to lag.
 	sets   map[string]*producerSet
 	limits map[string]sourceLimit
-	faults faultState
+	// faultEnd is the time through which steps may be affected by a fault that this node has seen.
+	faultEnd atomic.Int64
 }
 
 // producerSet holds the sorted hashes of the producers that one selector reads.
@@ -61,11 +69,27 @@ type sourceLimit struct {
 	// behind holds indexes into lagReport.sending, in order.
 	behind        []int32
 	producerCount int
-	// through is the last time at which most producers are not behind.
+	// through is the last time at which neither most producers nor an awaited one are behind.
 	through int64
-	// delayed is like behind, for the producers that a fault has delayed and that the matchers allow.
-	// Their backlog can hold their first series of the selector. Those that hold no further step are left out.
-	delayed []int32
+}
+
+// recordFault records that senders may have been unable to write until now.
+func (g *gate) recordFault() { g.faultEnd.Store(g.service.getClock().Add(faultMargin).UnixMilli()) }
+
+// recordError ignores a query that was slow, refused or at an expired epoch, which has stopped no sender.
+func (g *gate) recordError(err error) {
+	if errors.Is(err, summary.ErrIncomplete) && !errors.Is(err, store.ErrEpochUnavailable) {
+		g.recordFault()
+	}
+}
+
+func (g *gate) isInRetryPeriod() bool {
+	return g.reportedAt.Add(-retryPeriod).UnixMilli() < g.faultEnd.Load()
+}
+
+// mayBeInterrupted reports that the first missing sample of a producer may still be retried after a fault.
+func (g *gate) mayBeInterrupted(producer *sendingProducer) bool {
+	return producer.CompleteThrough < g.faultEnd.Load() && g.isInRetryPeriod()
 }
 
 // needsReport doubles the interval between the reports of one pane, which are large while rules wait.
@@ -73,42 +97,37 @@ func (g *gate) needsReport(published topology.Published) bool {
 	if g.lag == nil || g.lag.epoch.Watermark != published.Watermark {
 		return true
 	}
-	return (len(g.lag.sending) > 0 || g.faults.isRetrying()) && g.lag.epoch.Number != published.Number &&
+	return len(g.lag.sending) > 0 && g.lag.epoch.Number != published.Number &&
 		g.service.getClock().Sub(g.reportedAt) >= min(g.reportedAt.Sub(g.service.publications.getReceiveTime(published.Watermark)), maxReportInterval)
-}
-
-func (g *gate) observeEpoch(published topology.Published) {
-	g.faults.observeEpoch(published, g.service.config.Cluster.Map(), g.service.getClock())
 }
 
 // update reads the progress of the producers of some rules at an epoch.
 func (g *gate) update(ctx context.Context, published topology.Published, states []*alertRule) error {
-	g.observeEpoch(published)
 	if g.needsReport(published) {
 		behind, err := g.service.config.Producers.ListBehind(ctx, published)
 		if err != nil {
 			return err
 		}
 		g.reportedAt = g.service.getClock()
-		if isRecovering(behind) && (g.lag == nil || !g.lag.isRecovering) {
+		wasRecovering := g.lag != nil && g.lag.isRecovering
+		g.lag, g.limits = newLagReport(published.Epoch, behind, g.lag), map[string]sourceLimit{}
+		if g.lag.isRecovering && !wasRecovering {
 			g.recordFault()
 		}
-		g.lag, g.limits = newLagReport(published.Epoch, behind, g.lag, g.faults.getRecentFault(g.reportedAt)), map[string]sourceLimit{}
 		maps.DeleteFunc(g.sets, func(_ string, set *producerSet) bool { return set.expiresAt+staleSetLifetime <= published.Watermark })
 	}
 	if len(g.lag.sending) == 0 {
 		return nil
 	}
-	outdated, selectors := map[string]*task{}, map[string][]*labels.Matcher{}
+	outdated := map[string]*task{}
 	steps := listLookbackSteps(g.lag.sending[0].CompleteThrough-topology.LookbackDelta/2, published.Watermark)
 	for _, state := range states {
 		for source, matchers := range state.rule.sources {
 			if _, isKnown := g.limits[source]; isKnown || outdated[source] != nil {
 				continue
 			} else if set := g.sets[source]; set != nil && g.isConclusive(set, matchers) {
-				g.limits[source] = g.computeLimit(set, matchers)
+				g.limits[source] = g.computeLimit(set)
 			} else {
-				selectors[source] = matchers
 				outdated[source] = &task{text: "count by (job, instance) (" + g.selectUnlisted(source, matchers) + ")", steps: steps, isOneOff: true}
 			}
 		}
@@ -119,7 +138,7 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 			return err
 		}
 		g.sets[source] = g.extendSet(source, evaluated)
-		g.limits[source] = g.computeLimit(g.sets[source], selectors[source])
+		g.limits[source] = g.computeLimit(g.sets[source])
 	}
 	return nil
 }
@@ -203,60 +222,49 @@ func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
 		case set.contains(producer.hash):
 			behindCount++
 		case !set.isOlderThan(producer.FirstSeen), !producer.isSelectable(matchers):
+		case producer.isAwaited || g.mayBeInterrupted(&producer):
+			return set.checkedAt == g.lag.epoch.Watermark
 		default:
 			newCount++
 		}
 	}
 	if set.expiresAt <= g.lag.epoch.Watermark && set.listedAt < g.lag.epoch.Watermark {
-		return !g.lag.followsFault && len(set.hashes) > maxMatcherValues && staleSetDivisor*(behindCount+newCount) <= len(set.hashes)
+		return !g.isInRetryPeriod() && len(set.hashes) > maxMatcherValues && staleSetDivisor*(behindCount+newCount) <= len(set.hashes)
 	}
 	return newCount == 0 || 2*behindCount+newCount <= len(set.hashes) || set.checkedAt == g.lag.epoch.Watermark
 }
 
-func (g *gate) computeLimit(set *producerSet, matchers []*labels.Matcher) sourceLimit {
+func (g *gate) computeLimit(set *producerSet) sourceLimit {
 	limit := sourceLimit{producerCount: len(set.hashes), through: g.lag.epoch.Watermark}
-	var last *sendingProducer
-	for i := range g.lag.sending {
-		producer := &g.lag.sending[i]
-		isRedundant := last != nil && (last.isAwaited || !producer.isAwaited && last.CompleteThrough/1000 == producer.CompleteThrough/1000)
-		if (producer.isAwaited || producer.isInterrupted) && !isRedundant && producer.isSelectable(matchers) {
-			limit.delayed, last = append(limit.delayed, int32(i)), producer
+	for i, producer := range g.lag.sending {
+		if !set.contains(producer.hash) {
+			continue
 		}
-		if 2*len(limit.behind) <= limit.producerCount && set.contains(producer.hash) {
-			if limit.behind = append(limit.behind, int32(i)); 2*len(limit.behind) > limit.producerCount {
-				limit.through = producer.CompleteThrough
-			}
+		limit.behind = append(limit.behind, int32(i))
+		if producer.isAwaited || 2*len(limit.behind) > limit.producerCount {
+			limit.through = min(limit.through, producer.CompleteThrough)
+			break
 		}
 	}
 	return limit
 }
 
 // getLimit returns the last time at which a rule may be evaluated, and the cause if that
-// is before the watermark. It requires an update with that rule, at published.
-func (g *gate) getLimit(state *alertRule, published topology.Published) (through int64, cause string) {
+// is before the watermark. It requires an update with that rule.
+func (g *gate) getLimit(state *alertRule) (through int64, cause string) {
 	through = g.lag.epoch.Watermark
-	if limit, faultCause := g.faults.getLimit(published); limit < through && len(state.rule.sources) > 0 {
-		through, cause = limit, faultCause
-	}
 	for source := range state.rule.sources {
 		limit := g.limits[source]
 		for rank, index := range limit.behind {
-			if producer := &g.lag.sending[index]; producer.CompleteThrough >= through {
+			// A producer that was current at the rule's last step, and fell behind during a fault, holds it alone.
+			producer := &g.lag.sending[index]
+			isInterrupted := state.evaluatedAt <= producer.CompleteThrough && g.mayBeInterrupted(producer)
+			if producer.CompleteThrough >= through {
 				break
-			} else if state.rule.waitsForAllProducers() || producer.CompleteThrough == limit.through {
+			} else if isInterrupted || state.rule.waitsForAllProducers() || producer.CompleteThrough == limit.through {
 				through = producer.CompleteThrough
-				cause = fmt.Sprintf("the rule waits for the samples of %s after %s, from at least %d of its %d producers, such as job=%q, instance=%q",
-					source, formatTime(through), rank+1, limit.producerCount, producer.Job, producer.Instance)
-			}
-		}
-		for _, index := range limit.delayed {
-			// A step that has passed a producer ends the wait for it, so that its late scrapes do not renew that.
-			if producer := &g.lag.sending[index]; producer.CompleteThrough >= through {
-				break
-			} else if producer.isAwaited || state.evaluatedAt <= producer.CompleteThrough {
-				through = producer.CompleteThrough
-				cause = fmt.Sprintf("the rule waits for the samples of %s after %s, from job=%q, instance=%q, which a fault has delayed",
-					source, formatTime(through), producer.Job, producer.Instance)
+				cause = fmt.Sprintf("the rule waits for the samples of %s after %s, from at least %d of its %d producers, such as job=%q, instance=%q%s",
+					source, formatTime(through), rank+1, limit.producerCount, producer.Job, producer.Instance, describeDelayCause(producer, isInterrupted))
 			}
 		}
 	}
@@ -264,6 +272,16 @@ func (g *gate) getLimit(state *alertRule, published topology.Published) (through
 		through = cell.AlignDown(through, oldStepAlignment)
 	}
 	return through, cause
+}
+
+func describeDelayCause(producer *sendingProducer, isInterrupted bool) string {
+	switch {
+	case producer.isAwaited:
+		return ", which an outage has delayed"
+	case isInterrupted:
+		return ", which fell behind during a fault"
+	}
+	return ""
 }
 
 func formatTime(milliseconds int64) string {

@@ -71,17 +71,13 @@ func (r *groupRun) evaluateGroup(ctx context.Context) {
 	defer r.setRunningSince(time.Time{})
 	var prefetch sync.WaitGroup
 	prefetch.Go(func() { runTasks(deferredCtx, r.engine, r.published, r.prefetchedTasks...) })
-	applyDeferredSteps := sync.OnceFunc(func() {
+	r.runTaskSet(ctx, r.due, sync.OnceFunc(func() {
 		r.runUnlocked(prefetch.Wait)
 		r.runTaskSet(deferredCtx, r.deferred, func() {})
-	})
-	r.runTaskSet(ctx, r.due, applyDeferredSteps)
-	applyDeferredSteps()
+	}))
 	r.alertMemory.Set(int64(r.admitted.activeCount) * alertBytes)
 	r.group.isRunning = false
-	if len(r.due.tasks) > 0 {
-		r.adaptGroup(r.getClock().Sub(start))
-	}
+	r.adaptGroup(r.getClock().Sub(start))
 }
 
 func (r *groupRun) setRunningSince(since time.Time) {
@@ -143,9 +139,7 @@ func (e *evaluator) listIdleGroups(states []*alertRule) map[*ruleGroup][]*alertR
 			continue
 		}
 		state.mutex.Lock()
-		if steps := state.listDueSteps(e.published.Watermark); steps.Count > 0 {
-			state.health.setWaitCause(cmp.Or(state.health.waitCause, "the rule waits for the next batch of a catch-up"), e.getDueTime(state, steps.Start))
-		}
+		state.health.setWaitCause(cmp.Or(state.health.waitCause, "the rule waits for the next batch of a catch-up"), now)
 		state.mutex.Unlock()
 	}
 	for group, whole := range members {

@@ -12,14 +12,8 @@ import (
 	"panedb/internal/topology"
 )
 
-const (
-	// jobHashBits is the number of low bits of a producer's hash that come from its job.
-	jobHashBits = 20
-	// maxDetectionLag is how far, in milliseconds, steps can pass a producer before a report shows that it is behind.
-	maxDetectionLag = 2 * topology.PaneWidth
-	// maxRecoveryTime is how long after a fault, in milliseconds of event time, a producer's lag is attributed to it.
-	maxRecoveryTime = topology.MaxLateness
-)
+// jobHashBits is the number of low bits of a producer's hash that come from its job.
+const jobHashBits = 20
 
 // producerKey is the labels of a producer. In a row of a result, either may be empty.
 type producerKey struct{ job, instance string }
@@ -48,15 +42,8 @@ type producerLimits struct {
 	// A present row counts through decidedThrough, which follows the watermark while the
 	// producer is silent, and never decreases.
 	decidedThrough int64
+	firstSeen      int64
 	instance       string
-	// isShared reports that the alerts can also have the samples of other producers.
-	isShared bool
-}
-
-// getReplayStart returns the time after which a rule that is at appliedAt can have missed rows of the producer.
-// That includes the steps of a silence, as far as alertRule.lastSteps tells which rows they had.
-func (l producerLimits) getReplayStart(appliedAt int64) int64 {
-	return min(l.decidedThrough, max(l.completeThrough, appliedAt-minLastStepAge))
 }
 
 var noLimits = producerLimits{completeThrough: math.MaxInt64, decidedThrough: math.MaxInt64}
@@ -69,19 +56,6 @@ type lagReport struct {
 	limits  map[producerID]producerLimits
 	// isRecovering reports that any producer is, silent or not.
 	isRecovering bool
-	// followsFault reports that there was a recent fault.
-	followsFault bool
-	// spans is keyed by the hashes of the producers, silent or not.
-	spans map[uint64]lagSpan
-}
-
-// lagSpan describes the consecutive reports in which a producer has been behind.
-type lagSpan struct {
-	// start is the producer's CompleteThrough in the first of them.
-	start int64
-	// interruptedUntil is the watermark until which the lag is attributed to a published fault.
-	interruptedUntil int64
-	isInterrupted    bool
 }
 
 type sendingProducer struct {
@@ -89,8 +63,6 @@ type sendingProducer struct {
 	hash uint64
 	// isAwaited reports that an outage has delayed the producer, and that no silence has ended the wait for it.
 	isAwaited bool
-	// isInterrupted reports that it fell behind during a fault of any kind, and has not caught up since.
-	isInterrupted bool
 }
 
 // isSelectable reports whether the matchers on job and instance allow the producer.
@@ -98,25 +70,15 @@ func (p *sendingProducer) isSelectable(matchers []*labels.Matcher) bool {
 	return canSelectLabel(matchers, model.JobLabel, p.Job) && canSelectLabel(matchers, model.InstanceLabel, p.Instance)
 }
 
-func isRecovering(behind []BehindProducer) bool {
-	return slices.ContainsFunc(behind, func(producer BehindProducer) bool { return producer.IsRecovering })
-}
-
 // newLagReport continues previous, which may be nil.
-func newLagReport(epoch topology.Epoch, behind []BehindProducer, previous *lagReport, fault recentFault) *lagReport {
-	report, isListed := &lagReport{
-		epoch: epoch, limits: map[producerID]producerLimits{}, spans: map[uint64]lagSpan{},
-		isRecovering: isRecovering(behind), followsFault: fault != recentFault{},
-	}, map[uint64]bool{}
+func newLagReport(epoch topology.Epoch, behind []BehindProducer, previous *lagReport) *lagReport {
+	report, isListed := &lagReport{epoch: epoch, limits: map[producerID]producerLimits{}}, map[uint64]bool{}
 	slices.SortFunc(behind, func(a, b BehindProducer) int { return cmp.Compare(a.CompleteThrough, b.CompleteThrough) })
 	for _, producer := range behind {
 		key := producerKey{producer.Job, producer.Instance}
-		hash := key.getHash()
-		if _, found := report.spans[hash]; !found { // One producer can be in several partitions.
-			report.spans[hash] = previous.extendSpan(hash, producer.CompleteThrough, epoch.Watermark, fault)
-		}
-		if !producer.IsSilent && !isListed[hash] {
-			report.sending, isListed[hash] = append(report.sending, sendingProducer{BehindProducer: producer, hash: hash, isInterrupted: report.spans[hash].isInterrupted}), true
+		report.isRecovering = report.isRecovering || producer.IsRecovering
+		if !producer.IsSilent && !isListed[key.getHash()] { // One producer can be in several partitions.
+			report.sending, isListed[key.getHash()] = append(report.sending, sendingProducer{BehindProducer: producer, hash: key.getHash()}), true
 		}
 		// A row without a job belongs to all producers of its instance.
 		for _, key := range []producerKey{key, {instance: key.instance}} {
@@ -129,42 +91,17 @@ func newLagReport(epoch topology.Epoch, behind []BehindProducer, previous *lagRe
 			if previous != nil {
 				limits.decidedThrough = max(limits.decidedThrough, min(previous.getLimits(id).decidedThrough, previous.epoch.Watermark))
 			}
-			limits.instance = key.instance
-			limits.isShared = limits.isShared || key.job != producer.Job || key.instance == ""
+			limits.firstSeen, limits.instance = max(limits.firstSeen, producer.FirstSeen), key.instance
 			report.limits[id] = limits
 		}
 	}
 	for i := range report.sending {
 		producer := &report.sending[i]
 		decidedThrough := report.limits[producerKey{producer.Job, producer.Instance}.getID()].decidedThrough
-		producer.isAwaited = producer.IsRecovering && decidedThrough-producer.CompleteThrough <= maxDetectionLag
+		producer.isAwaited = producer.IsRecovering && decidedThrough-producer.CompleteThrough <= maxBriefLag
 	}
 	delete(report.limits, producerKey{}.getID())
 	return report
-}
-
-// extendSpan returns the span of a producer in the report after r, which may be nil.
-func (r *lagReport) extendSpan(hash uint64, completeThrough, watermark int64, fault recentFault) lagSpan {
-	span := lagSpan{start: max(completeThrough, fault.delayed.after+1)} // The first report cannot exclude the fault as the cause.
-	if r != nil {
-		span = cmp.Or(r.spans[hash], lagSpan{start: completeThrough})
-	}
-	isDelayed := fault.delayed.after < span.start && span.start <= fault.delayed.through
-	if isDelayed && fault.isPublished {
-		span.interruptedUntil = watermark + maxRecoveryTime
-	}
-	span.isInterrupted = isDelayed || watermark < span.interruptedUntil
-	return span
-}
-
-// defersSteps reports whether any producer has a step of a rule after its limits.
-func (r *lagReport) defersSteps(state *alertRule) bool {
-	for _, limits := range r.limits {
-		if limits.completeThrough < state.appliedAt {
-			return true
-		}
-	}
-	return false
 }
 
 func (r *lagReport) getLimits(id producerID) producerLimits {
