@@ -89,6 +89,7 @@ func TestOpenTelemetryDeltasAddUpOverTime(t *testing.T) {
 		`max_over_time(irate(sum(http_requests_total)[5m:])[1h:1s])`: true,
 		`rate(http_requests_total{job="other"}[5m])`:                 false,
 		`rate(http_requests_total[5m] offset 10m)`:                   false,
+		`rate(http_requests_total[5m] offset 500ms)`:                 true,
 		`rate(target_info[5m])`:                                      false,
 		`rate(sum_over_time(http_requests_total[1h])[5m:])`:          false,
 		`rate(http_requests_total[5m] offset -1h)`:                   false,

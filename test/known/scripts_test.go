@@ -26,8 +26,6 @@ const (
 	portsPerScript  = 200
 )
 
-const setupFailureCode = 2
-
 // TestScripts runs scripts/AREA/NN-NAME.py. Each starts real nodes, and exits with 1 while its bug
 // exists, 0 once it is fixed, and 2 if its set-up fails. Its docstring can hold these tags:
 //
@@ -51,9 +49,6 @@ func TestScripts(t *testing.T) {
 			exitCode, output := runScript(t, path, firstScriptPort+index*portsPerScript)
 			t.Log(output)
 			require.NotContains(t, output, "Traceback (most recent call last)")
-			if exitCode == setupFailureCode {
-				t.Skip("the set-up has failed, so the run shows nothing about the bug")
-			}
 			if exitCode != 0 || !strings.Contains(string(source), "[timing]") {
 				expectBug(t, 0, 1, exitCode)
 			}
