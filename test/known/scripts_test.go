@@ -17,7 +17,7 @@ import (
 
 var (
 	runsScripts     = flag.Bool("known-bugs", false, "run the scripts that show open bugs; some need root")
-	runsSlowScripts = flag.Bool("slow-known-bugs", false, "also run those that take over five minutes")
+	runsSlowScripts = flag.Bool("slow-known-bugs", false, "also run those that take several minutes and need an idle machine")
 )
 
 // Each script has portsPerScript ports of its own, below those of harness.ReservePorts.
@@ -29,7 +29,7 @@ const (
 // TestScripts runs scripts/AREA/NN-NAME.py. Each starts real nodes, and exits with 1 while its bug
 // exists, 0 once it is fixed, and 2 if its set-up fails. Its docstring can hold these tags:
 //
-//	[slow]    it takes over five minutes
+//	[slow]    it takes several minutes, and needs an idle machine
 //	[timing]  the bug does not show in every run, so a pass is no failure
 func TestScripts(t *testing.T) {
 	if !*runsScripts {

@@ -1,6 +1,7 @@
 """KB9: a fleet sum fires because one of its five producers is 60 s late, with no fault of panedb. Every sample is saved.
 
 --control omits the delay.
+[slow]
 """
 from ruleslab import *
 
