@@ -16,6 +16,8 @@ const (
 	// nearSizeLimitPercent of the limit leaves a node no room for older samples. The expiry of whole
 	// blocks alone frees up to a quarter of the limit.
 	nearSizeLimitPercent = 70
+	// Expiry aims 1/sizeMarginDivisor below the limit, because the bytes that a cutoff frees are an estimate.
+	sizeMarginDivisor = 20
 )
 
 // sizeLimiter derives a node's epoch.Report.SizeCutoff. Expiry cannot be undone, so the limit is
@@ -68,7 +70,7 @@ func (s *Service) computeSizeCutoff(limiter *sizeLimiter, diskBytes int64, isCom
 	limit := limiter.scaleLimit(s.config.RetentionBytes, s.getCatalog(), s.identity.Node, time.Now())
 	switch {
 	case diskBytes > limit:
-		return max(s.config.Partitions.CutoffForSize(limit), epoch.NearSizeLimit)
+		return max(s.config.Partitions.CutoffForSize(limit-limit/sizeMarginDivisor), epoch.NearSizeLimit)
 	case diskBytes > s.config.RetentionBytes/100*nearSizeLimitPercent || !isComplete:
 		return epoch.NearSizeLimit
 	}

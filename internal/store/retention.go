@@ -78,8 +78,10 @@ func getTrimTime(ageSamples []int64) int64 { return ageSamples[ageSampleCount/tr
 // It requires Store.mutex.
 func (s *Store) hasBlockToTrim() bool {
 	watermark, cutoff := s.epochs.getLast().watermark, s.epochs.getOldestCutoff()
+	// Sampling can make a block due under a cutoff that compaction has already seen.
+	isNewlySampled := s.hasNewAgeSamples.Swap(false)
 	return slices.ContainsFunc(s.writer.view.blocks, func(b *block) bool {
-		return b.needsTrimming(watermark, cutoff) && !b.needsTrimming(watermark, s.horizon.cutoff)
+		return b.needsTrimming(watermark, cutoff) && (isNewlySampled || !b.needsTrimming(watermark, s.horizon.cutoff))
 	})
 }
 

@@ -130,5 +130,6 @@ func (s *Store) getAgeSamples(current *view, b *block) []int64 {
 	})
 	slices.Sort(samples)
 	b.ageSamples.Store(&samples)
+	s.hasNewAgeSamples.Store(true)
 	return samples
 }

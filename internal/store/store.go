@@ -20,6 +20,9 @@ import (
 
 // Store holds one partition replica.
 type Store struct {
+	// hasNewAgeSamples is set from the sampling of a block until the next barrier.
+	hasNewAgeSamples atomic.Bool
+
 	directory string
 	options   Options
 	// compactionPhase is random. It staggers the merges of the partitions.
