@@ -22,7 +22,7 @@ func (s *Service) RecoverDamagedLog(barriers []topology.Epoch, confirm bool) (Re
 		}
 		groups, recovery.Groups = append(groups, status.Group), append(recovery.Groups, status.Group.String())
 		if status.Group == replica.MetadataGroup {
-			recovery.Risks = append(recovery.Risks, "the metadata group loses its changes to the membership, the placement plan and the rules from the damage on; epoch numbers jump ahead but may repeat after a second recovery, and the watermark may fall")
+			recovery.Risks = append(recovery.Risks, "the metadata group loses its changes to the membership, the placement plan and the rules from the damage on; epoch numbers jump ahead")
 		} else {
 			partitions = append(partitions, int(status.Group.Partition()))
 		}
@@ -38,10 +38,9 @@ func (s *Service) RecoverDamagedLog(barriers []topology.Epoch, confirm bool) (Re
 	}
 	s.logger.Warn("continuing without the damaged part of the log", "risks", recovery.Risks)
 	if groups[0] == replica.MetadataGroup {
-		s.leadership.survivorsEpoch.update(func(known topology.Epoch) (topology.Epoch, bool) {
-			return mergeEpochs(append(barriers, known)...), true
-		})
-		s.leadership.mustSkipAhead.Store(true)
+		if err := errors.Join(s.epochFile.raise(epochRecord{Newest: mergeEpochs(barriers...)}), s.scheduleSkipAhead()); err != nil {
+			return recovery, err
+		}
 	}
 	// Every other node must report first, since one may know that the group has grown.
 	var nodes []topology.NodeID

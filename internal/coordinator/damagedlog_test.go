@@ -9,7 +9,6 @@ import (
 
 	"panedb/internal/coordinator/bootstrap"
 	"panedb/internal/coordinator/metadata"
-	"panedb/internal/topology"
 )
 
 func TestSingleNodeContinuesWithoutItsLogAfterAForcedRecovery(t *testing.T) {
@@ -32,7 +31,7 @@ func TestSingleNodeContinuesWithoutItsLogAfterAForcedRecovery(t *testing.T) {
 	require.False(t, recovery.Applied)
 	require.Error(t, node.Ready())
 
-	recovery, err = node.RecoverDamagedLog([]topology.Epoch{before.Epoch}, true)
+	recovery, err = node.RecoverDamagedLog(nil, true)
 	require.NoError(t, err)
 	require.True(t, recovery.Applied)
 	c.waitUntilReady(node)
@@ -43,4 +42,39 @@ func TestSingleNodeContinuesWithoutItsLogAfterAForcedRecovery(t *testing.T) {
 	c.writeToAll()
 	c.requireWriteCount(1)
 	c.requireLoss(true)
+}
+
+func TestRepeatedForcedRecoveriesReuseNoEpochNumber(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	node := c.nodes[0]
+	c.writeToAll()
+	before, err := node.WaitEpoch(c.ctx, 1)
+	require.NoError(t, err)
+	for range 3 {
+		c.crash(node)
+		require.NoError(t, os.RemoveAll(filepath.Join(bootstrap.ReplicaDirectory(node.config.Directory), "wal")))
+		c.start(node)
+		_, err := node.RecoverDamagedLog(nil, true)
+		require.NoError(t, err)
+		after, err := node.WaitEpoch(c.ctx, 0)
+		require.NoError(t, err)
+		require.Greater(t, after.Number, before.Number+metadata.SkippedVersions/2)
+		require.GreaterOrEqual(t, after.Watermark, before.Watermark)
+		before = after
+	}
+}
+
+func TestSkipAheadIsStillDueAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	node := c.nodes[0]
+	require.NoError(t, node.scheduleSkipAhead())
+	for range 2 { // The second start must not skip again.
+		c.crash(node)
+		c.start(node)
+		published, err := node.WaitEpoch(c.ctx, 0)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, published.Number/metadata.SkippedVersions)
+	}
 }

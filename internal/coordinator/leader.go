@@ -10,7 +10,6 @@ import (
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/replica"
 	"panedb/internal/syncutil"
-	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
 
@@ -33,10 +32,6 @@ type leadership struct {
 	term atomic.Pointer[leaderTerm]
 	// freshness covers the last two epochs that this process proposed to publish, the newer first.
 	freshness atomic.Pointer[[2]epoch.Freshness]
-	// mustSkipAhead is set from a forced recovery until metadata.Command.SkipAhead is applied.
-	mustSkipAhead atomic.Bool
-	// survivorsEpoch is the newest epoch that the survivors of a forced recovery reported.
-	survivorsEpoch variable[topology.Epoch]
 	// nextRound keeps round numbers increasing across the Drivers of one term.
 	nextRound uint64
 }
@@ -104,10 +99,10 @@ func (s *Service) runTerm(number uint64) error {
 func (s *Service) catchUpAsLeader(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	if s.leadership.mustSkipAhead.Load() {
+	_, err := s.host.ReadIndex(ctx, replica.MetadataGroup)
+	if err == nil && s.mustSkipAhead() {
 		return s.propose(ctx, s.newSkipAhead())
 	}
-	_, err := s.host.ReadIndex(ctx, replica.MetadataGroup)
 	return err
 }
 
@@ -161,6 +156,9 @@ func (s *Service) startProposal(term *leaderTerm, driver *epoch.Driver, command 
 		s.metrics.publishSeconds.Observe(float64(watermark.MonotonicNow()-freshness[0].OpenedAt) / 1000)
 	}
 	s.spawn(func() {
+		if status, _ := s.host.Status(replica.MetadataGroup); command.Publish != nil && len(status.Voters) == 1 {
+			s.saveEpoch(command.Publish.Epoch)
+		}
 		ctx, cancel := context.WithTimeout(term.ctx, proposalTimeout)
 		defer cancel()
 		if err := s.propose(ctx, command); err != nil {

@@ -47,9 +47,6 @@ func (m *metadataMachine) applyCommand(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if command.SkipAhead != nil {
-		m.service.leadership.mustSkipAhead.Store(false)
-	}
 	m.setState(state)
 	return nil
 }

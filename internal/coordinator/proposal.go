@@ -60,7 +60,7 @@ func (s *Service) sendProposal(ctx context.Context, command metadata.Command, se
 }
 
 func (s *Service) handleProposal(ctx context.Context, request proposal) (proposalReply, error) {
-	if s.leadership.mustSkipAhead.Load() {
+	if s.mustSkipAhead() {
 		return proposalReply{}, ErrNoCoordinator.Errorf("node %d is recovering the metadata group", s.identity.Node)
 	}
 	if s.leadership.term.Load() == nil {

@@ -125,7 +125,9 @@ func (s *Service) handleRecovery(ctx context.Context, request recoveryRequest) (
 		return recoveryReply{}, err
 	}
 	catalog := s.getCatalog()
-	s.leadership.survivorsEpoch.update(func(known topology.Epoch) (topology.Epoch, bool) { return mergeEpochs(known, request.Epoch), true })
+	if err := s.epochFile.raise(epochRecord{Newest: request.Epoch}); err != nil {
+		return recoveryReply{}, err
+	}
 	reply := recoveryReply{Node: s.identity.Node, CatalogVersion: catalog.Version, Epoch: s.getNewestEpoch()}
 	isLost := func(id topology.NodeID) bool { return slices.Contains(request.Lost, id) }
 	var errs []error
@@ -141,7 +143,9 @@ func (s *Service) handleRecovery(ctx context.Context, request recoveryRequest) (
 			continue
 		}
 		if status.Group == replica.MetadataGroup && (group.IsStuck || !hasMajorityWithout(group.Voters, request.Lost)) {
-			s.leadership.mustSkipAhead.Store(true)
+			if err := s.scheduleSkipAhead(); err != nil {
+				return reply, err
+			}
 			if term := s.leadership.term.Load(); term != nil {
 				term.fail(errors.New("forced recovery of the metadata group"))
 			}
@@ -166,7 +170,7 @@ func (s *Service) newSkipAhead() metadata.Command {
 // getNewestEpoch returns the highest epoch number and watermark that this node has heard of.
 func (s *Service) getNewestEpoch() topology.Epoch {
 	directive, _ := s.agent.getDirective()
-	return mergeEpochs(directive.Opened.Epoch, s.published.get().Epoch, s.state.get().Opened.Epoch, s.leadership.survivorsEpoch.get())
+	return mergeEpochs(directive.Opened.Epoch, s.published.get().Epoch, s.state.get().Opened.Epoch, s.epochFile.record.get().Newest)
 }
 
 func mergeEpochs(epochs ...topology.Epoch) (merged topology.Epoch) {

@@ -91,6 +91,7 @@ type Service struct {
 	coordinator  variable[*coordinatorLink]
 	agent        agentHost
 	leadership   leadership
+	epochFile    epochFile
 	epochBatcher epochBatcher
 	usage        variable[usage]
 	requestCount atomic.Int64 // since the last usage
@@ -131,6 +132,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	}
 	s := &Service{config: config, logger: config.Logger, bootstrapper: bootstrapper, soleVoterWake: make(chan struct{}, 1)}
 	s.servingFault.set(errServingUnchecked)
+	s.epochFile.load(config.Directory)
 	s.agent.wake, s.leadership.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	s.coordinator.set(newCoordinatorLink(s.ctx, ""))

@@ -1,11 +1,13 @@
-# The forced recovery of a single node lowers the watermark (open)
+# The forced recovery of a single node lowered the watermark
 
 **Found by** a model's independent test, as a lead of the replication cases.
 
 **Symptom.** After a single node lost most of its log and was recovered by force, the watermark fell by 30 to 105 s (P2). Repeated recoveries also used epoch numbers twice.
 
-**Cause.** The newest epoch is stored only in the log, as a metadata command and as the partitions' barriers. The recovery restarts from the newest one that is left.
+**Cause.** The newest epoch was stored only in the log, as a metadata command and as the partitions' barriers. That the epoch numbers must still jump was known only in memory, so a restart right after any forced recovery skipped the jump.
 
-**Fix.** None was tried. It needs the epoch in a second file, made durable before each publication. The recovery now prints both risks.
+**Fix.** The file `newest-epoch` has both. An only voter replaces it before it publishes a new watermark, and every node before a forced recovery.
 
-**Test.** `TestForcedRecoveryOfASingleNodeLowersTheWatermark` in `test/known`, an expected failure. No test shows the repeated numbers.
+**Test.** `TestSingleNodeContinuesWithoutItsLogAfterAForcedRecovery`, `TestRepeatedForcedRecoveriesReuseNoEpochNumber`, `TestSkipAheadIsStillDueAfterARestart`.
+
+**Cost.** Two fsyncs per watermark on a single node; not measured. A new file, which f86673b ignores.

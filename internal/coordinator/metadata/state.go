@@ -20,7 +20,8 @@ var (
 
 // The gaps that SkipAhead leaves for values that a rolled-back log may already have used.
 const (
-	skippedVersions = 10_000_000
+	// SkippedVersions is the gap in epoch numbers and catalog versions.
+	SkippedVersions = 10_000_000
 	skippedNodeIDs  = 1_000
 )
 
@@ -142,7 +143,7 @@ func (s State) Apply(command Command) (State, error) {
 			s.Catalog.Documents[put.Key] = Document{Value: put.Value, Version: s.Catalog.Version}
 		}
 	case command.SkipAhead != nil:
-		s.Opened.Number = max(s.Opened.Number, command.SkipAhead.Number) + skippedVersions
+		s.Opened.Number = max(s.Opened.Number, command.SkipAhead.Number) + SkippedVersions
 		s.Opened.Watermark = max(s.Opened.Watermark, command.SkipAhead.Watermark)
 		if command.Restored != nil {
 			s.Catalog = s.Catalog.WithDelta(*command.Restored)
@@ -209,7 +210,7 @@ func (c *Catalog) withUpdate(update *Update) *Catalog {
 // learned from the dropped entries.
 func (c *Catalog) withSkippedVersions() *Catalog {
 	next := c.clone()
-	next.Version += skippedVersions
+	next.Version += SkippedVersions
 	for _, node := range c.Nodes {
 		next.putNode(node)
 	}

@@ -49,7 +49,7 @@ func TestEpochHasOneWatermark(t *testing.T) {
 	requireRefusal(t, state, Command{Publish: &Published{Epoch: first}}, ErrStaleCommand)
 
 	state = applyAll(t, state, Command{SkipAhead: &topology.Epoch{Number: 5, Watermark: 60_000}}, Command{Join: &Node{Token: "new"}})
-	require.Equal(t, topology.Epoch{Number: 5 + skippedVersions, Watermark: 60_000}, state.Opened.Epoch)
+	require.Equal(t, topology.Epoch{Number: 5 + SkippedVersions, Watermark: 60_000}, state.Opened.Epoch)
 	require.Equal(t, topology.NodeID(4+skippedNodeIDs), state.LastNode)
 }
 
