@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"panedb/internal/replica/consensus"
 	"panedb/internal/rpc"
@@ -31,6 +32,8 @@ type network struct {
 	header     []byte
 	peers      map[topology.NodeID]*peer
 	dirtyPeers []*peer
+	// isCongested is set by a message of congestionMethod, without the mutex.
+	isCongested atomic.Bool
 }
 
 func (h *Host) startNetwork() {
@@ -46,6 +49,7 @@ func (h *Host) startNetwork() {
 func (h *Host) registerHandlers() {
 	h.config.Transport.HandleMessage(appendMethod, h.receiveFrame)
 	h.config.Transport.HandleMessage(controlMethod, h.receiveFrame)
+	h.config.Transport.HandleMessage(congestionMethod, func([]byte) { h.network.isCongested.Store(true) })
 	h.config.Transport.Handle(installMethod, h.handleInstallSnapshot)
 	h.config.Transport.Handle(chunkMethod, h.handleChunkRequest)
 }
@@ -138,6 +142,7 @@ func (n *network) tick() {
 			n.markDirty(p)
 		}
 	}
+	n.reportCongestion()
 }
 
 // measureDelay returns the ticks for which appends have been on their way to most of the running

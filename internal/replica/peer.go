@@ -41,6 +41,7 @@ type peer struct {
 	timedTicks  int
 	// silentTicks and idleTicks count the ticks since the last received frame, and the last sent payload.
 	silentTicks, idleTicks int
+	delivery               deliveryState
 
 	// backlog holds, by group, the appends that wait for the window or for a read
 	// from the log. Raft's limit on each group's bytes in flight bounds it.

@@ -10,7 +10,7 @@ import (
 	"panedb/internal/replica/consensus"
 )
 
-// A node whose storage fails or is slow, or whose entries reach its peers late, is degraded: its groups prefer other leaders. It keeps
+// A node whose storage fails or is slow, or whose network is slow in either direction, is degraded: its groups prefer other leaders. It keeps
 // leading where no better voter exists, so a cluster of degraded nodes still serves.
 
 // ErrStorageSlow marks an error of CheckStorage after which the node can still serve.
@@ -62,7 +62,7 @@ func (h *Host) tickStorage() {
 		h.writer.pendingTicks++
 	}
 	var fault error
-	networkDelay, overloadDelay := h.network.measureDelay(), uint64(0)
+	networkDelay, overloadDelay := max(h.network.measureDelay(), h.network.takeCongestionDelay()), uint64(0)
 	for _, g := range *h.groups.Load() {
 		if g.overloadedTicks++; !g.isOverloaded || g.checkpoint.err != nil {
 			g.overloadedTicks = 0

@@ -27,6 +27,9 @@ var errIdle = errors.New("the connection was idle")
 type monitorState struct {
 	sentCount, ackedCount   uint32
 	idleTicks, stalledTicks int
+	// The frames up to timedCount have been waiting for their acknowledgement for timedTicks.
+	timedCount uint32
+	timedTicks int
 	// ackedCountAtCheck is the count when the last check of the route began.
 	ackedCountAtCheck uint32
 }
@@ -42,8 +45,11 @@ func (t *Transport) tickConnections() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.tickCount++
+	t.overdueAddresses = map[string]bool{}
 	for key, c := range t.connections {
-		c.tickTimers()
+		if c.tickTimers(); c.timedTicks >= stallTicks {
+			t.overdueAddresses[key.address] = true
+		}
 		idleTimeout := cmp.Or(t.lanes[key.lane].IdleTimeout, IdleTimeout)
 		switch {
 		case c.isDialed && time.Duration(c.idleTicks)*tickInterval >= idleTimeout:
@@ -76,4 +82,15 @@ func (c *connection) tickTimers() {
 		c.stalledTicks = 0
 	}
 	c.sentCount, c.ackedCount = c.queue.sentCount.Load(), ackedCount
+	if c.timedTicks++; int32(ackedCount-c.timedCount) >= 0 {
+		c.timedCount, c.timedTicks = c.sentCount, 0
+	}
+}
+
+// IsDeliveryOverdue reports whether a frame of any lane has been on its way to a peer for longer
+// than a ping needs to be sent and answered. Unlike a stall, this includes a long queue that advances.
+func (t *Transport) IsDeliveryOverdue(address string) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.overdueAddresses[address]
 }

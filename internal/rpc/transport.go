@@ -107,6 +107,7 @@ type Transport struct {
 	routes              map[string]route
 	checkLimiter        *rate.Limiter
 	tickCount           uint64
+	overdueAddresses    map[string]bool
 }
 
 // Listen starts a Transport. Until a method has a handler, calls to it fail

@@ -8,8 +8,8 @@
 
 **Fix.** A node is degraded, as by a slow disk, while most of its running peers have not received an append after 2 s. An ordinary transfer needs those appends, so when it times out the leader tells its successor to campaign without them. A degraded node campaigns later than the others.
 
-**Test.** `TestNetworkIsSlowIfMostPeersAcknowledgeLate`, `TestDegradedLeaderWhoseAppendsAreLostIsReplaced`.
+That alone failed known-core/22 in 3 of 4 runs: the node's inbound direction was full of forwarded writes, so it had no appends to time. Now the transport also times every lane's frames. A node whose frames reach one running peer late, and most others in time, tells that peer, which is then degraded. Timing only appends would miss senders that repeat one scrape, since those appends are small. After this, 4 of 4 runs had no write for 4.2 to 4.7 s.
 
-**Cost.** The writes in flight at such a handover have an unknown outcome and are sent again. A node that is slow only inbound is not detected.
+**Test.** `TestNetworkIsSlowIfMostPeersAcknowledgeLate`, `TestDegradedLeaderWhoseAppendsAreLostIsReplaced`, `TestLeaderThatReceivesOneLaneLateHandsOver`, `TestOnlyAMinorityOfRunningPeersIsToldOfCongestion`.
 
-**Still open.** known-core/22 fails in most runs on a heavily loaded machine, with no write for 21 to 60 s; a passing run has 5 to 10 s. The build that has just this fix fails as well, so the later path checks are not the cause. In some failed runs the slow node noticed its delay only after 25 s, or never. The likely reason, not proven, is that its saturated inbound direction leaves it few appends to send and to time. In others the two healthy nodes stalled too, which may be the machine's load. Timing inbound appends needs a new field in the Raft frame, and was not tried. The expected failure is `test/known/scripts/known-core/22-node-with-little-bandwidth-keeps-leading.py`.
+**Cost.** The writes in flight at such a handover have an unknown outcome and are sent again. A new peer message, from cluster version 2 on. A request that takes over 3.5 s to reach one node moves that node's leaderships for 30 s.
