@@ -3,14 +3,14 @@
 // # Contract
 //
 // Each consumer has an Account, and reserves from it before a large allocation.
-// A reservation never blocks: it is granted or refused at once.
+// A reservation never waits for another: it is granted or refused.
 //
 //   - Caches give way. Their bytes count as free for every other class, and they
 //     are evicted in the background as soon as the total exceeds the limit.
 //   - Reads leave a share of the limit to writes and to pane closes.
 //   - One Reservation may hold at most as much as it leaves free, so large requests
 //     cannot exclude small ones.
-//   - Reads are refused while garbage outgrows the collector; see HeapGuard.
+//   - Reads wait for the collector while garbage outgrows it; see HeapGuard.
 //
 // A nil *Budget has no limit. Every method is safe for concurrent use.
 package budget

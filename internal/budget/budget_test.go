@@ -1,9 +1,12 @@
 package budget
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -85,8 +88,8 @@ func TestLargeCacheGivesWayBeforeSmallOne(t *testing.T) {
 }
 
 func TestHeapGuardRefusesOnlyReadsUntilGarbageIsCollected(t *testing.T) {
-	memory, measuredBytes := New(100_000), int64(256_001)
-	memory.HeapGuard = &HeapGuard{MaxBytes: 256_000, MeasureBytes: func() int64 { return measuredBytes }}
+	memory, measuredBytes := New(100_000), int64(256_000)
+	memory.HeapGuard = &HeapGuard{MaxBytes: 256_000, MeasureBytes: func() int64 { return measuredBytes }, Collect: func() {}}
 	read, write := memory.NewAccount("queries", ClassRead).NewReservation(), memory.NewAccount("writes", ClassWrite).NewReservation()
 	require.NoError(t, read.Grow(999), "too small to cause a measurement")
 	require.ErrorIs(t, read.Grow(1), ErrExhausted)
@@ -95,4 +98,25 @@ func TestHeapGuardRefusesOnlyReadsUntilGarbageIsCollected(t *testing.T) {
 	measuredBytes--
 	require.NoError(t, read.Grow(1))
 	require.EqualValues(t, 1000, read.GetBytes())
+}
+
+// Each read allocates before it reserves, and nothing else collects.
+func TestHeapGuardStopsReadsThatOutrunTheCollector(t *testing.T) {
+	const maxBytes, readBytes, readerCount = 256_000, 10_000, 4
+	var heapBytes atomic.Int64
+	memory := New(1 << 20)
+	memory.HeapGuard = &HeapGuard{MaxBytes: maxBytes, MeasureBytes: heapBytes.Load, Collect: func() { heapBytes.Store(0) }}
+	account := memory.NewAccount("queries", ClassRead)
+	var readers sync.WaitGroup
+	for range readerCount {
+		readers.Go(func() {
+			for i := 0; i < 1000 && !t.Failed(); i++ {
+				assert.LessOrEqual(t, heapBytes.Add(readBytes), int64(maxBytes+2*readerCount*readBytes))
+				reservation := account.NewReservation()
+				_ = reservation.Grow(readBytes) // A refused read is followed by the next.
+				reservation.Close()
+			}
+		})
+	}
+	readers.Wait()
 }

@@ -154,7 +154,16 @@ func (r *Refresh) EstimateCost(results []summary.Result) (counts work.Counts, by
 	}
 	// Each source passes through about as many nodes as the answer has per source.
 	factor := int64(len(r.nodes) / max(len(r.reads), 1))
-	return counts.Scale(float64(factor)), columnBytes + bytes*factor
+	return counts.Scale(float64(factor)), columnBytes + bytes*factor + r.estimateSettledBytes()
+}
+
+// estimateSettledBytes returns the size of the copy of the settled steps.
+func (r *Refresh) estimateSettledBytes() int64 {
+	held := r.previous.points
+	if held.Steps == r.request.Steps.Slice(0, r.settledCount) {
+		return 0
+	}
+	return 8 * int64(held.RowCount()) * int64(r.settledCount)
 }
 
 // Finish returns the points of the request, in label order, given the results of all

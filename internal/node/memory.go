@@ -32,9 +32,9 @@ const (
 
 	gcTuningInterval = 2 * time.Second
 
-	// The collector aims at softLimitPercent of the memory limit. Above guardPercent, reads are refused.
-	softLimitPercent = 80
-	guardPercent     = 85
+	// The collector aims at softLimitPercent of the memory limit. Above guardPercent, reads wait for it or are refused.
+	softLimitPercent = 75
+	guardPercent     = 80
 )
 
 // memoryPerWorker is the node memory that supports one evaluation worker. A worker
@@ -64,8 +64,24 @@ func computeGCPercent(liveBytes, allocationRate, collectionSeconds float64, memo
 func newBudget(config Config) *budget.Budget {
 	memory := budget.New(config.MemoryLimit / 10 * 7)
 	memory.MaxQueryBytes = config.RebuildMemory
-	memory.HeapGuard = &budget.HeapGuard{MaxBytes: config.MemoryLimit / 100 * guardPercent, MeasureBytes: func() int64 { return int64(readAnonymousMemory()) }}
+	memory.HeapGuard = &budget.HeapGuard{
+		MaxBytes:     config.MemoryLimit / 100 * guardPercent,
+		MeasureBytes: func() int64 { return int64(readAnonymousMemory()) },
+		Collect:      newCollector(config.MemoryLimit / 100 * (guardPercent - softLimitPercent)),
+	}
 	return memory
+}
+
+// newCollector returns a HeapGuard.Collect that does nothing until the process has allocated
+// intervalBytes since its last collection. So a node that is full of live data refuses reads at once.
+func newCollector(intervalBytes int64) func() {
+	var nextAllocatedBytes int64
+	return func() {
+		if allocatedBytes := readMemoryUsage().allocatedBytes; allocatedBytes >= nextAllocatedBytes {
+			nextAllocatedBytes = allocatedBytes + intervalBytes
+			debug.FreeOSMemory()
+		}
+	}
 }
 
 // memoryUsage is one reading of the process's memory.
