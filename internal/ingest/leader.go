@@ -288,6 +288,8 @@ func (s *Service) setCompletion(share *share, completed completion) {
 		s.setFailure(share, result)
 	case partition.Outdated:
 		share.reply = shareReply{kind: replyOutdated, deletionCount: result.DeletionCount}
+	case partition.DeniedIndexes:
+		share.reply = shareReply{kind: replyRegistered, indexes: result}
 	case *partition.WriteResult:
 		share.reply = shareReply{kind: replyApplied, result: *result}
 	default:

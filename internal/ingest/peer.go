@@ -99,11 +99,11 @@ func (s *Service) exchangeShares(ctx context.Context, peer topology.NodeID, head
 	decoder := wire.NewDecoder(response)
 	ticket = decoder.Uvarint()
 	for _, share := range shares {
-		share.reply = decodeReply(decoder, len(share.rowIndexes))
+		share.reply = decodeReply(decoder, share.getIndexLimit())
 	}
 	for _, share := range earlier {
 		if share.reply.kind == replyInFlight && !slices.Contains(shares, share) {
-			share.reply = decodeReply(decoder, len(share.rowIndexes))
+			share.reply = decodeReply(decoder, share.getIndexLimit())
 		} else {
 			decodeReply(decoder, math.MaxInt)
 		}

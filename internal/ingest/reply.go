@@ -9,13 +9,14 @@ import (
 
 // The encoding of a shareReply. Unmarked integers are uvarints.
 //
-//	reply        = kind:byte [failed | applied | newSeries | overLimit | outdated]
+//	reply        = kind:byte [failed | applied | newSeries | overLimit | outdated | registered]
 //	failed       = errorID errorText leaderHint
 //	applied      = hasRefusals:byte [watermark:varint lateness:varint deduplicated counts counts counts]
 //	counts       = total histograms firstIndex                          conflict, too late, retry
 //	newSeries    = watermark:varint lateness:varint count indexDelta*
 //	overLimit    = length explanation count indexDelta*
 //	outdated     = deletionCount                                        only for a share with a condition
+//	registered   = count indexDelta*
 
 func listSampleCounts(result *partition.WriteResult) [3]*partition.SampleCount {
 	return [...]*partition.SampleCount{&result.Conflict, &result.TooLate, &result.Retry}
@@ -49,6 +50,8 @@ func encodeReply(encoder *wire.Encoder, reply *shareReply) {
 		encodeIndexes(encoder, reply.indexes)
 	case replyOutdated:
 		encoder.Uvarint(reply.deletionCount)
+	case replyRegistered:
+		encodeIndexes(encoder, reply.indexes)
 	case replyOverLimit:
 		encoder.Text(reply.explanation)
 		encodeIndexes(encoder, reply.indexes)
@@ -100,6 +103,8 @@ func decodeReply(decoder *wire.Decoder, sampleCount int) shareReply {
 		reply.indexes = decodeIndexes()
 	case replyOutdated:
 		reply.deletionCount = decoder.Uvarint()
+	case replyRegistered:
+		reply.indexes = decodeIndexes()
 	case replyOverLimit:
 		reply.explanation, reply.indexes = decoder.Text(), decodeIndexes()
 	default:

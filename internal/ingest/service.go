@@ -28,6 +28,7 @@ import (
 	"panedb/internal/budget"
 	"panedb/internal/errid"
 	"panedb/internal/ingest/batch"
+	"panedb/internal/ingest/otlp"
 	"panedb/internal/partition"
 	"panedb/internal/replica"
 	"panedb/internal/rpc"
@@ -94,6 +95,7 @@ type Service struct {
 	metadataCache  metadataCache
 	zstdDecoders   zstdDecoders
 	deltaMarkers   *lru.Cache[uint64, int64]
+	registrations  *lru.Cache[otlp.Ownership, cachedRegistration]
 	telemetry      *telemetry
 }
 
@@ -109,6 +111,7 @@ func New(config Config) *Service {
 	}
 	s := &Service{config: config, zstdDecoders: newZstdDecoders(config.Limits)}
 	s.deltaMarkers, _ = lru.New[uint64, int64](maxCachedDeltaMarkers) // The size is valid.
+	s.registrations, _ = lru.New[otlp.Ownership, cachedRegistration](maxCachedRegistrations)
 	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
 	s.seriesQuota = newSeriesQuota(config.Limits, config.Partitions)
 	s.memory = writeMemory{limit: config.Limits.MaxInFlightBytes, account: config.Budget.NewAccount("writes", budget.ClassWrite)}

@@ -32,7 +32,12 @@ type share struct {
 	// The fields below exist only on the node that received the request.
 	rowIndexes []uint32 // parallel to samples; indexes of batch.Rows
 	route      route
+	// registrationCount is that of a command of partition.EncodeRegistrations.
+	registrationCount int
 }
+
+// getIndexLimit bounds the indexes of a reply.
+func (s *share) getIndexLimit() int { return max(len(s.rowIndexes), s.registrationCount) }
 
 type replyKind byte
 
@@ -54,6 +59,8 @@ const (
 	replyDeferred
 	// replyOutdated means that the share had no effect, and must be sent again with deletionCount.
 	replyOutdated
+	// replyRegistered means that the registrations of the command were applied, and those at indexes were denied.
+	replyRegistered
 )
 
 // shareReply is what the presumed leader answers to one share.
@@ -86,6 +93,8 @@ func (r *request) processReply(share *share) (isPending bool) {
 		share.condition.deletionCount = share.reply.deletionCount
 		r.service.deletionCounts.setCount(share.partition, share.reply.deletionCount)
 		return true
+	case replyRegistered:
+		return false
 	case replyInFlight:
 		share.reply = shareReply{err: errNotConfirmed}
 	case replyFailed, replyDeferred:

@@ -97,6 +97,8 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 		}
 	case kindAlertState:
 		results[0] = r.alerts.apply(decoder)
+	case kindRegister:
+		results[0] = r.registries.apply(decoder, r.GetOldestAcceptedTime())
 	case kindMetadata, kindMetadata2:
 		if entries := DecodeMetadataList(decoder); decoder.Finish() == nil {
 			r.metadata.addEntries(entries, kind)

@@ -19,4 +19,5 @@ const (
 	kindSenderWrite
 	kindBarrier2
 	kindMetadata2 // kindMetadata without a limit on the variants of a family
+	kindRegister
 )

@@ -27,6 +27,7 @@ const (
 	sectionSenders
 	sectionBacklogs
 	sectionRetention
+	sectionRegistries
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
@@ -34,6 +35,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionDeletionCount: &r.deletions,
 		sectionSenders:       &r.senders,
 		sectionAlertState:    &r.alerts,
+		sectionRegistries:    &r.registries,
 	}
 }
 

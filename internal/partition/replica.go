@@ -26,18 +26,19 @@ const (
 // Replica is the local copy of one partition. It implements
 // replica.StateMachine; its other methods are safe for concurrent use.
 type Replica struct {
-	id        topology.PartitionID
-	set       *Set
-	logger    *slog.Logger
-	store     *store.Store
-	producers watermark.Tracker
-	metadata  metadataTable
-	elections electionTable
-	senders   senderTable
-	deletions deletionCounts
-	active    activeSeries
-	alerts    AlertTable
-	lateness  atomic.Int64
+	id         topology.PartitionID
+	set        *Set
+	logger     *slog.Logger
+	store      *store.Store
+	producers  watermark.Tracker
+	metadata   metadataTable
+	elections  electionTable
+	senders    senderTable
+	deletions  deletionCounts
+	active     activeSeries
+	alerts     AlertTable
+	lateness   atomic.Int64
+	registries registryTable
 	// producerCount is the replica's part of Set.producerCount.
 	producerCount int
 

@@ -1,13 +1,17 @@
 # Two OTLP deltas of one millisecond counted once
 
-**Found by** a model's independent test, clients/20.
+**Found by** a model's independent tests, clients/20 and interfaces/05.
 
 **Symptom.** Equal deltas that ended 0.4 ms apart gave a total of 1, with a full success.
 
 **Cause.** Timestamps are milliseconds, so the second looked like a resend.
 
-**Fix.** Within a request the second delta is refused as `sample-conflict`. A first attempt saved a delta that starts and ends within one millisecond at the next. An independent test (interfaces/05) showed that it then collides with its successor, so that was undone. Adding the deltas up was rejected: a resend in other batches would not be equal. **Still open:** equal deltas of different requests. Telling those from resends needs stored start times.
+**Fix.** The intervals of a stream are disjoint, so no delta of 10 ms or more ends in the 9 ms after a shorter one. Only short deltas need state: each registers the first free of those milliseconds in a replicated table (`partition/registry.go`), which a resend finds again until it is too late.
 
-**Test.** `TestSecondDeltaOfOneMillisecondIsRefused`; `TestTwoDeltasOfOneMillisecondCountOnce` is an expected failure.
+**Failed attempts.** Moving a short delta to the next millisecond, with no state, made it collide with its successor (interfaces/05). Refusing the second delta worked only within a request. Adding deltas up was rejected, because a resend in other batches would not be equal, and so was a label, which splits `sum_over_time`.
 
-**Cost.** None.
+**Still open:** equal deltas of one millisecond and different requests that have no start time, or whose intervals overlap. Each such delta would need an entry. Beyond 65,536 short deltas in a lateness window, further ones are not recorded either.
+
+**Test.** `TestDeltasOfOneMillisecondCountOnceEach`, `TestConsecutiveDeltasGetDistinctTimestampsInAnyRequest`. `TestTwoDeltasOfOneMillisecondWithoutAStartCountOnce` is an expected failure.
+
+**Cost.** A request with a short delta first waits for up to 10 commits of one partition, usually one. A new command kind, peer reply and manifest section. Speed is not measured.

@@ -17,9 +17,9 @@ func startNode(t *testing.T) (nodeURL string) {
 }
 
 // sendDelta sends a delta of 1 of orders_total. Times are nanoseconds.
-func sendDelta(t *testing.T, nodeURL, scope string, start, end int64) {
-	body := fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"scope": {"name": %q}, "metrics": [{"name": "orders", "sum": {
-		"aggregationTemporality": 1, "isMonotonic": true, "dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": "1"}]}}]}]}]}`, scope, start, end)
+func sendDelta(t *testing.T, nodeURL, scopeVersion string, start, end int64) {
+	body := fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"scope": {"version": %q}, "metrics": [{"name": "orders", "sum": {
+		"aggregationTemporality": 1, "isMonotonic": true, "dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": "1"}]}}]}]}]}`, scopeVersion, start, end)
 	var reply harness.Reply
 	harness.WaitUntil(t, func() (err error) {
 		if reply, err = harness.Send(http.MethodPost, nodeURL+ingest.OTLPPath, body, "Content-Type", "application/json"); reply.Status == http.StatusServiceUnavailable {
@@ -35,21 +35,21 @@ func sumOrders(t *testing.T, nodeURL string, end time.Time) float64 {
 }
 
 // The rest of clients/06.
-func TestOTLPScopesOfDifferentRequestsMerge(t *testing.T) {
+func TestVersionsOfAScopeInDifferentRequestsMerge(t *testing.T) {
 	t.Parallel()
 	nodeURL, end := startNode(t), time.Now().Add(-time.Minute)
-	for _, scope := range []string{"library", "framework"} {
-		sendDelta(t, nodeURL, scope, end.Add(-time.Second).UnixNano(), end.UnixNano())
+	for _, version := range []string{"1", "2"} {
+		sendDelta(t, nodeURL, version, end.Add(-time.Second).UnixNano(), end.UnixNano())
 	}
 	expectBug(t, 2, 1, sumOrders(t, nodeURL, end))
 }
 
 // The rest of clients/20.
-func TestTwoDeltasOfOneMillisecondCountOnce(t *testing.T) {
+func TestTwoDeltasOfOneMillisecondWithoutAStartCountOnce(t *testing.T) {
 	t.Parallel()
 	nodeURL, end := startNode(t), time.Now().Add(-time.Minute).Truncate(time.Second)
-	sendDelta(t, nodeURL, "library", end.Add(-time.Second).UnixNano(), end.UnixNano())
-	sendDelta(t, nodeURL, "library", end.UnixNano(), end.UnixNano()+400_000)
+	sendDelta(t, nodeURL, "1", 0, end.UnixNano())
+	sendDelta(t, nodeURL, "1", 0, end.UnixNano()+400_000)
 	expectBug(t, 2, 1, sumOrders(t, nodeURL, end.Add(time.Second)))
 }
 

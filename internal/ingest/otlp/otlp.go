@@ -1,7 +1,7 @@
 // Package otlp decodes OTLP/HTTP metrics requests into a batch.Batch, with
 // Prometheus's translator, and encodes the replies.
 //
-// Resources that differ get different labels, and so do the streams of one request. A delta is
+// Resources that differ get different labels, and so do streams. A delta is
 // stored as it is, so that a resent or late one counts once. Each data point is translated by
 // itself, so one that has no Prometheus equivalent is counted as refused and affects no other.
 package otlp
@@ -9,6 +9,7 @@ package otlp
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -50,10 +51,12 @@ type Request struct {
 	// isVersion2 enables the translations that differ from those of cluster version 1. All
 	// nodes must give a data point the same series and value.
 	isVersion2 bool
+	// deniedJobs is true for the services whose job belongs to another service.
+	deniedJobs map[Ownership]bool
 }
 
 // Parse parses the request in output.Buffer. memoryLimit is the most that output can hold.
-func (e Encoding) Parse(output *batch.Batch, memoryLimit int64) (*Request, error) {
+func (e Encoding) Parse(ctx context.Context, output *batch.Batch, memoryLimit int64, registry Registry) (*Request, error) {
 	parsed := pmetricotlp.NewExportRequest()
 	if err := e.unmarshalRequest(parsed, output); err != nil {
 		return nil, batch.ErrMalformedRequest.Errorf("the body is not an OTLP metrics request in %s: %s",
@@ -68,6 +71,9 @@ func (e Encoding) Parse(output *batch.Batch, memoryLimit int64) (*Request, error
 		// extra_label copies each key, and a growing buffer is copied too.
 		partBytes: max(int(memoryLimit-output.GetUsedBytes())/3, minPartBytes),
 	}
+	if err := r.registerJobs(ctx, registry, parsed.Metrics().ResourceMetrics()); err != nil {
+		return nil, err
+	}
 	for _, source := range parsed.Metrics().ResourceMetrics().All() {
 		r.addResource(source)
 	}
@@ -79,7 +85,13 @@ func (e Encoding) Parse(output *batch.Batch, memoryLimit int64) (*Request, error
 		return nil, batch.ErrRequestTooLarge.Errorf("the translated request is larger than 4 GiB; split it")
 	}
 	if r.isVersion2 {
+		if err := r.registerStreams(ctx, registry); err != nil {
+			return nil, err
+		}
 		r.separateStreams()
+		if err := r.registerShortDeltas(ctx, registry); err != nil {
+			return nil, err
+		}
 	}
 	r.refuseCollidingDeltas()
 	selectTargetInfoPoints(r.points)

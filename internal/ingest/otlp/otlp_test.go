@@ -37,7 +37,11 @@ const exampleJSON = `{"resourceMetrics": [{
 
 // decodeWhole leaves all rows in output.
 func decodeWhole(t *testing.T, encoding Encoding, output *batch.Batch) (rejectedCount int, err error) {
-	request, err := encoding.Parse(output, 1<<40)
+	return decodeWithRegistry(t, encoding, output, testRegistry{})
+}
+
+func decodeWithRegistry(t *testing.T, encoding Encoding, output *batch.Batch, registry Registry) (rejectedCount int, err error) {
+	request, err := encoding.Parse(t.Context(), output, 1<<40, registry)
 	if err != nil {
 		return 0, err
 	}

@@ -14,7 +14,7 @@ import (
 // The memory charged for a point and its entries in the tables of streams.go, and estimated
 // for each sample and label.
 const (
-	pointBytes  = 256
+	pointBytes  = 320
 	sampleBytes = 192
 	labelBytes  = 16
 )
@@ -29,8 +29,9 @@ type instrument struct {
 	metric      pmetric.Metric
 	isDelta     bool
 	hasMetadata bool // set once the batch has it
-	// familyHash identifies the translated name in its resource, and hash the original.
-	familyHash, hash uint64
+	// familyHash identifies the translated name in its resource, and familyKey in its job. hash
+	// identifies the original, without the version of its scope.
+	familyHash, familyKey, hash uint64
 }
 
 // dataPoint is any of pmetric's data point types.
@@ -50,10 +51,13 @@ type point struct {
 	sizeBytes int
 	// seriesHash identifies the translated labels, and streamHash the OTLP stream.
 	seriesHash, streamHash uint64
+	ownership              Ownership
 	hasTargetInfo          bool
+	// shift is added to the timestamp, in milliseconds; see registerShortDeltas.
+	shift int8
 }
 
-func (p *point) getTimestamp() int64 { return int64(p.end) / nanosecondsPerMillisecond }
+func (p *point) getTimestamp() int64 { return int64(p.end)/nanosecondsPerMillisecond + int64(p.shift) }
 
 func (r *Request) addMetric(source *instrument) {
 	const cumulative = pmetric.AggregationTemporalityCumulative

@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strconv"
 	"strings"
@@ -74,10 +75,7 @@ func (r *Request) newResource(source pcommon.Resource) *resource {
 		}
 	}
 	result.labelBytes = measureAttributes(kept)
-	job, hasName := getText(kept, serviceName)
-	if namespace, hasNamespace := getText(kept, serviceNamespace); hasName && hasNamespace {
-		job = namespace + "/" + job
-	}
+	job, _ := getJob(kept)
 	instance, _ := getText(kept, serviceInstance)
 	resourceHash, _ := getText(kept, resourceHashAttribute)
 	result.identity = map[string]string{model.JobLabel: job, model.InstanceLabel: instance, resourceHashLabel: resourceHash, resourceHashAttribute: resourceHash}
@@ -93,18 +91,46 @@ func getText(attributes pcommon.Map, name string) (text string, isSet bool) {
 	return value.AsString(), true
 }
 
+// getJob returns the label job, which is namespace/name, or absent if there is no name. Unless other
+// services can have the same job, ownership is zero.
+func getJob(attributes pcommon.Map) (job string, ownership Ownership) {
+	name, hasName := getText(attributes, serviceName)
+	namespace, hasNamespace := getText(attributes, serviceNamespace)
+	if job = name; hasName && hasNamespace {
+		job = namespace + "/" + name
+	}
+	if job == "" || strings.Contains(job, "/") {
+		ownership = Ownership{Key: hashTexts(0, job), Owner: hashTexts(0, namespace, name)}
+	}
+	return job, ownership
+}
+
+// registerJobs sets r.deniedJobs.
+func (r *Request) registerJobs(ctx context.Context, registry Registry, resources pmetric.ResourceMetricsSlice) (err error) {
+	if !r.isVersion2 {
+		return nil
+	}
+	var requests []Ownership
+	for _, source := range resources.All() {
+		if _, ownership := getJob(source.Resource().Attributes()); ownership != (Ownership{}) {
+			requests = append(requests, ownership)
+		}
+	}
+	r.deniedJobs, err = findDeniedOwners(ctx, registry, requests)
+	return err
+}
+
 // addResourceHash sets resourceHashAttribute if there is any attribute that job and instance do
 // not determine, apart from replica labels. The hash does not depend on the order of attributes.
 func (r *resource) addResourceHash() {
-	isVersion2 := r.request.isVersion2
-	name, hasName := getText(r.attributes, serviceName)
 	var sum uint64
+	if _, ownership := getJob(r.attributes); r.request.deniedJobs[ownership] {
+		sum = ownership.Owner
+	}
 	for key, value := range r.attributes.All() {
-		// job is namespace/name, or absent if there is no name.
-		isAmbiguous := key == serviceNamespace && !hasName || key == serviceName && strings.Contains(name, "/")
-		if label := getLabelName(key); isVersion2 && r.request.output.IsReplicaLabel([]byte(label)) {
+		if label := getLabelName(key); r.request.isVersion2 && r.request.output.IsReplicaLabel([]byte(label)) {
 			r.replicaLabels = append(r.replicaLabels, labels.Label{Name: label, Value: value.AsString()})
-		} else if !slices.Contains(serviceAttributes, key) || isVersion2 && isAmbiguous {
+		} else if !slices.Contains(serviceAttributes, key) {
 			sum += hashAttribute(key, value)
 		}
 	}

@@ -3,7 +3,9 @@ package otlp
 import (
 	"slices"
 	"strconv"
+	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 	"github.com/zeebo/xxh3"
 	"go.opentelemetry.io/collector/pdata/pcommon"
@@ -12,7 +14,7 @@ import (
 	"panedb/internal/ingest/batch"
 )
 
-// The labels of a stream whose series another stream of the request has.
+// The labels of a stream whose series another stream has.
 const (
 	scopeNameLabel  = "otel_scope_name"
 	streamHashLabel = "otel_stream_hash"
@@ -30,8 +32,9 @@ func hashAttribute(name string, value pcommon.Value) uint64 {
 	return xxh3.HashStringSeed(value.AsString(), xxh3.HashString(name))
 }
 
+// hashScope omits the version, so that an upgraded library continues its series.
 func hashScope(scope pcommon.InstrumentationScope) uint64 {
-	hash := hashTexts(0, scope.Name(), scope.Version())
+	hash := hashTexts(0, scope.Name())
 	for name, value := range scope.Attributes().All() {
 		hash += hashAttribute(name, value)
 	}
@@ -41,27 +44,42 @@ func hashScope(scope pcommon.InstrumentationScope) uint64 {
 func (i *instrument) computeHashes() {
 	// The translator refuses the points of a metric that has no name.
 	family, _ := metricNamer.Build(prometheusremotewrite.TranslatorMetricFromOtelMetric(i.metric))
-	i.familyHash = hashTexts(i.resource.hash, family, strconv.FormatBool(i.metric.Type() == pmetric.MetricTypeHistogram)) // Its series have suffixes.
+	hasSuffixes := strconv.FormatBool(i.metric.Type() == pmetric.MetricTypeHistogram)
+	i.familyHash, i.familyKey = hashTexts(i.resource.hash, family, hasSuffixes), hashTexts(0, i.resource.identity[model.JobLabel], family, hasSuffixes)
 	i.hash = hashTexts(i.scopeHash, i.metric.Name(), i.metric.Unit(), i.metric.Type().String(), strconv.FormatBool(i.isDelta))
 }
 
 // computeHashes ignores the order of the attributes, and those that are empty.
 func (p *point) computeHashes() {
-	p.seriesHash, p.streamHash = p.familyHash, p.hash
+	p.seriesHash, p.streamHash = p.familyHash, hashTexts(p.hash, p.scope.Version())
+	p.ownership = Ownership{Key: p.familyKey, Owner: p.hash}
 	for name, value := range p.data.Attributes().All() {
 		if text := value.AsString(); text != "" {
 			label := getLabelName(name)
 			p.seriesHash += hashTexts(0, label, text)
 			if !p.resource.request.output.IsReplicaLabel([]byte(label)) {
 				p.streamHash += hashTexts(uint64(value.Type()), name, text)
+				p.ownership.Key += hashTexts(0, label, strconv.FormatBool(value.Type() != pcommon.ValueTypeStr || mayBeLiteral(text)))
+				p.ownership.Owner += hashTexts(0, name, strconv.FormatBool(value.Type() == pcommon.ValueTypeStr))
 			}
 		}
 	}
 }
 
-// separateStreams handles streams that differ only in what the translation drops, such as their
-// scope, and that exist side by side: in one export, or in one millisecond. The one with the lowest
-// hash keeps the series, and the others get labels. A stream that succeeds another continues its series.
+// mayBeLiteral is false if text, which is not empty, is no number, boolean, array or map.
+func mayBeLiteral(text string) bool {
+	return strings.IndexByte("-0123456789[{", text[0]) >= 0 || text == "true" || text == "false"
+}
+
+func (p *point) addStreamLabels(hash uint64) {
+	p.data.Attributes().PutStr(scopeNameLabel, p.scope.Name())
+	p.data.Attributes().PutStr(streamHashLabel, strconv.FormatUint(hash, 16))
+	p.seriesHash += hash
+}
+
+// separateStreams handles the streams of one owner that exist side by side, in one export or in one
+// millisecond, such as those of two versions of a scope. The one with the lowest hash keeps the series,
+// and the others get labels. A stream that succeeds another continues its series.
 func (r *Request) separateStreams() {
 	type occurrence struct {
 		seriesHash uint64
@@ -83,9 +101,7 @@ func (r *Request) separateStreams() {
 	for index := range r.points {
 		p := &r.points[index]
 		if keys := listOccurrences(p); min(owners[keys[0]], owners[keys[1]]) != p.streamHash {
-			p.data.Attributes().PutStr(scopeNameLabel, p.scope.Name())
-			p.data.Attributes().PutStr(streamHashLabel, strconv.FormatUint(p.streamHash, 16))
-			p.seriesHash += p.streamHash
+			p.addStreamLabels(p.streamHash)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,10 +21,10 @@ type attributes = map[string]any
 
 // delta is a delta sum of 1.
 type delta struct {
-	resource    attributes
-	scope, name string
-	attributes  attributes
-	start, end  pcommon.Timestamp
+	resource                  attributes
+	scope, scopeVersion, name string
+	attributes                attributes
+	start, end                pcommon.Timestamp
 }
 
 func marshalDeltas(t require.TestingT, deltas ...delta) []byte {
@@ -33,6 +34,7 @@ func marshalDeltas(t require.TestingT, deltas ...delta) []byte {
 		require.NoError(t, owner.Resource().Attributes().FromRaw(source.resource))
 		scope := owner.ScopeMetrics().AppendEmpty()
 		scope.Scope().SetName(source.scope)
+		scope.Scope().SetVersion(source.scopeVersion)
 		metric := scope.Metrics().AppendEmpty()
 		metric.SetName(source.name)
 		metric.SetEmptySum().SetAggregationTemporality(pmetric.AggregationTemporalityDelta)
@@ -57,14 +59,35 @@ func listSamples(output *batch.Batch) (samples []string) {
 	return samples
 }
 
+// testRegistry holds the owner of each key.
+type testRegistry map[uint64]uint64
+
+func (r testRegistry) RegisterSeries(_ context.Context, requests []Ownership) (isGranted []bool, err error) {
+	for _, request := range requests {
+		if _, isKnown := r[request.Key]; !isKnown {
+			r[request.Key] = request.Owner
+		}
+		isGranted = append(isGranted, r[request.Key] == request.Owner)
+	}
+	return isGranted, nil
+}
+
+func (r testRegistry) RegisterTimestamps(ctx context.Context, requests []Ownership, _ []int64) (isGranted []bool, err error) {
+	return r.RegisterSeries(ctx, requests)
+}
+
 func decodeDeltas(t *testing.T, deltas ...delta) (samples []string, rejectedCount int) {
+	return testRegistry{}.decodeDeltas(t, deltas...)
+}
+
+func (r testRegistry) decodeDeltas(t *testing.T, deltas ...delta) (samples []string, rejectedCount int) {
 	output := batchtest.NewBatch(marshalDeltas(t, deltas...))
-	rejectedCount, err := decodeWhole(t, Protobuf, output)
+	rejectedCount, err := decodeWithRegistry(t, Protobuf, output, r)
 	require.NoError(t, err)
 	return listSamples(output), rejectedCount
 }
 
-func TestDistinctStreamsOfOneRequestGetDistinctSeries(t *testing.T) {
+func TestDistinctStreamsGetDistinctSeriesInAnyRequest(t *testing.T) {
 	resources := []attributes{
 		{"service.name": "team/shop"}, {"service.namespace": "team", "service.name": "shop"},
 		{"service.namespace": "blue", "service.instance.id": "0"}, {"service.namespace": "green", "service.instance.id": "0"},
@@ -82,10 +105,15 @@ func TestDistinctStreamsOfOneRequestGetDistinctSeries(t *testing.T) {
 				name:  rapid.SampledFrom([]string{"a.b", "a_b"}).Draw(r, "name"), end: 5e9,
 			}
 		}), 1, 40, func(stream delta) string { return fmt.Sprintf("%#v", stream) }).Draw(r, "streams")
-		samples, rejectedCount := decodeDeltas(t, streams...)
-		require.Zero(r, rejectedCount)
+		registry := testRegistry{}
+		var samples []string
+		for request := range slices.Chunk(streams, rapid.IntRange(1, len(streams)).Draw(r, "request length")) {
+			decoded, rejectedCount := registry.decodeDeltas(t, request...)
+			require.Zero(r, rejectedCount)
+			samples = append(samples, decoded...)
+		}
 		require.Len(r, slices.Compact(slices.Sorted(slices.Values(samples))), len(streams))
-		shuffled, _ := decodeDeltas(t, rapid.Permutation(streams).Draw(r, "order")...)
+		shuffled, _ := registry.decodeDeltas(t, rapid.Permutation(streams).Draw(r, "order")...)
 		require.ElementsMatch(r, samples, shuffled)
 	})
 }
@@ -93,11 +121,15 @@ func TestDistinctStreamsOfOneRequestGetDistinctSeries(t *testing.T) {
 func TestOnlyCollidingStreamsChangeLabels(t *testing.T) {
 	service := attributes{"service.name": "shop"}
 	samples, _ := decodeDeltas(t,
-		delta{resource: service, scope: "a", name: "m", attributes: attributes{"code": "1", "job": "shop"}, end: 5e9},
-		delta{resource: service, scope: "b", name: "m", attributes: attributes{"code": "2"}, end: 5e9},
+		delta{resource: service, scope: "a", name: "m", attributes: attributes{"code": 1, "job": "shop"}, end: 5e9},
+		delta{resource: service, scope: "a", name: "m", attributes: attributes{"code": "timeout", "job": "shop"}, end: 5e9},
+		delta{resource: service, scope: "b", name: "m", attributes: attributes{"route": "2"}, end: 5e9},
+		delta{resource: attributes{"service.name": "@acme/shop"}, scope: "b", name: "m", attributes: attributes{"route": "2"}, end: 5e9},
+		delta{resource: attributes{"service.namespace": "blue"}, scope: "c", name: "m", attributes: attributes{"route": "2"}, end: 5e9},
 		delta{resource: service, scope: "b", name: "m", attributes: attributes{"job": "mail"}, end: 5e9})
 	require.Equal(t, []string{
-		`{__name__="m", code="1", job="shop"} 5000`, `{__name__="m", code="2", job="shop"} 5000`, `{__name__="m", exported_job="mail", job="shop"} 5000`,
+		`{__name__="m", code="1", job="shop"} 5000`, `{__name__="m", code="timeout", job="shop"} 5000`, `{__name__="m", job="shop", route="2"} 5000`,
+		`{__name__="m", job="@acme/shop", route="2"} 5000`, `{__name__="m", route="2"} 5000`, `{__name__="m", exported_job="mail", job="shop"} 5000`,
 	}, samples)
 }
 
@@ -116,16 +148,50 @@ func TestSeriesStayAsTheyWereUntilClusterVersion2(t *testing.T) {
 	require.Equal(t, 1, rejectedCount)
 }
 
-func TestSecondDeltaOfOneMillisecondIsRefused(t *testing.T) {
-	first, second := delta{name: "m", start: 4e9, end: 5e9}, delta{name: "m", start: 5e9, end: 5e9 + 400_000}
+func TestConsecutiveDeltasGetDistinctTimestampsInAnyRequest(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		var deltas []delta
+		end := pcommon.Timestamp(5e9 + rapid.IntRange(0, 1e6).Draw(r, "offset"))
+		durations := []pcommon.Timestamp{1, 400_000, 700_000, 1e6, 2_500_000, shortDeltaLimit*1e6 - 1, shortDeltaLimit * 1e6, 1e9}
+		for _, duration := range rapid.SliceOfN(rapid.SampledFrom(durations), 1, shortDeltaLimit-1).Draw(r, "durations") {
+			deltas, end = append(deltas, delta{name: "m", start: end, end: end + duration}), end+duration
+		}
+		registry := testRegistry{}
+		var samples []string
+		for _, sent := range rapid.Permutation(deltas).Draw(r, "order") {
+			decoded, _ := registry.decodeDeltas(t, sent)
+			samples = append(samples, decoded...)
+		}
+		require.Len(r, slices.Compact(slices.Sorted(slices.Values(samples))), len(deltas))
+		resent, _ := registry.decodeDeltas(t, deltas...)
+		require.ElementsMatch(r, samples, resent)
+	})
+}
+
+func TestDeltaWithoutAFreeMillisecondIsRefused(t *testing.T) {
+	var deltas []delta
+	for index := range pcommon.Timestamp(shortDeltaLimit + 1) {
+		deltas = append(deltas, delta{name: "m", start: 5e9 + index, end: 5e9 + index + 1})
+	}
+	samples, rejectedCount := decodeDeltas(t, deltas...)
+	require.Equal(t, []int{shortDeltaLimit - 1, 2}, []int{len(slices.Compact(samples)), rejectedCount})
+}
+
+func TestSecondDeltaOfOneMillisecondWithoutAStartIsRefused(t *testing.T) {
+	first, second := delta{name: "m", end: 5e9}, delta{name: "m", end: 5e9 + 400_000}
 	samples, rejectedCount := decodeDeltas(t, first, second, first)
 	require.Equal(t, []string{`{__name__="m"} 5000`, `{__name__="m"} 5000`}, samples, "a resend is no collision")
 	require.Equal(t, 1, rejectedCount)
 }
 
 func TestStreamThatSucceedsAnotherContinuesItsSeries(t *testing.T) {
-	samples, _ := decodeDeltas(t, delta{scope: "old", name: "m", end: 4e9}, delta{scope: "new", name: "m", end: 5e9})
+	samples, _ := decodeDeltas(t, delta{scopeVersion: "1", name: "m", end: 4e9}, delta{scopeVersion: "2", name: "m", end: 5e9})
 	require.Equal(t, []string{`{__name__="m"} 4000`, `{__name__="m"} 5000`}, samples)
+}
+
+func TestVersionsOfAScopeInOneExportGetDistinctSeries(t *testing.T) {
+	samples, _ := decodeDeltas(t, delta{scopeVersion: "1", name: "m", end: 5e9}, delta{scopeVersion: "2", name: "m", end: 5e9})
+	require.Len(t, slices.Compact(samples), 2)
 }
 
 func TestReplicaLabelOfAResourceIdentifiesTheSender(t *testing.T) {

@@ -1,0 +1,43 @@
+package partition
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFirstOwnerOfAKeySurvivesARestart(t *testing.T) {
+	p := newPairTest(t)
+	register := func(id RegistryID, owner uint64) any {
+		return applyCommand(p.local, EncodeRegistrations(id, []Registration{{Key: owner, Owner: owner, Expiry: startTime}, {Key: 0, Owner: owner, Expiry: startTime}}))
+	}
+	for id := range registryCount {
+		require.Empty(t, register(id, 1))
+		p.restart()
+		require.Equal(t, DeniedIndexes{1}, register(id, 2))
+		require.Empty(t, register(id, 1))
+	}
+	p.advanceWatermark(p.local.GetLateness() + 15_000)
+	require.Equal(t, DeniedIndexes{1}, register(SeriesRegistry, 2))
+	require.Empty(t, register(TimestampRegistry, 2))
+	require.Empty(t, p.local.registries[TimestampRegistry].entries)
+}
+
+func TestFullRegistryKeepsTheKeysThatAreInUse(t *testing.T) {
+	p, capacity := newPairTest(t), registryCapacities[SeriesRegistry]
+	register := func(registrations ...Registration) any {
+		return applyCommand(p.local, EncodeRegistrations(SeriesRegistry, registrations))
+	}
+	registrations := make([]Registration, capacity+10)
+	for index := range registrations {
+		registrations[index] = Registration{Key: uint64(index), Owner: 1, Expiry: startTime}
+	}
+	require.Empty(t, register(registrations...))
+	require.Len(t, p.local.registries[SeriesRegistry].entries, capacity)
+
+	denied := Registration{Key: 5, Owner: 2, Expiry: startTime + pairSpan}
+	require.Equal(t, DeniedIndexes{0}, register(denied))
+	p.advanceWatermark(p.local.GetLateness() + 15_000)
+	require.Equal(t, DeniedIndexes{0}, register(denied))
+	require.Len(t, p.local.registries[SeriesRegistry].entries, 1)
+}
