@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"mime"
 	"net/http"
@@ -27,10 +28,12 @@ const (
 )
 
 const (
-	samplesWrittenHeader    = "X-Prometheus-Remote-Write-Samples-Written"
-	histogramsWrittenHeader = "X-Prometheus-Remote-Write-Histograms-Written"
-	exemplarsWrittenHeader  = "X-Prometheus-Remote-Write-Exemplars-Written"
-	deduplicatedHeader      = "X-Panedb-Samples-Deduplicated"
+	samplesWrittenHeader         = "X-Prometheus-Remote-Write-Samples-Written"
+	histogramsWrittenHeader      = "X-Prometheus-Remote-Write-Histograms-Written"
+	exemplarsWrittenHeader       = "X-Prometheus-Remote-Write-Exemplars-Written"
+	deduplicatedHeader           = "X-Panedb-Samples-Deduplicated"
+	exemplarsDroppedHeader       = "X-Panedb-Exemplars-Dropped"
+	startTimestampsDroppedHeader = "X-Panedb-Start-Timestamps-Dropped"
 
 	retryAfterSeconds = "1"
 
@@ -57,8 +60,18 @@ type writeOutcome struct {
 	// request of which no sample is reported as written.
 	deduplicatedCount int
 	refusals          batch.Refusals
+	dropped           batch.DroppedCounts
 	// err is set if the request failed as a whole.
 	err error
+}
+
+// describeDroppedExemplars returns nil if the request had none. The result is only a warning: after a 400,
+// senders count the samples as failed too.
+func (o *writeOutcome) describeDroppedExemplars() error {
+	if o.dropped.Exemplars == 0 {
+		return nil
+	}
+	return fmt.Errorf("exemplars are not stored: %d dropped, with no effect on their samples; disable them in the sender", o.dropped.Exemplars)
 }
 
 // ServeRemoteWrite handles Prometheus remote write 1.0 and 2.0.
@@ -160,6 +173,9 @@ func (s *Service) serveWrite(writer http.ResponseWriter, httpRequest *http.Reque
 	request.reportOutcome(httpRequest, startedAt, outcome.err)
 	outcome.savedFloats, outcome.savedHistograms, outcome.refusals = request.savedFloats, request.savedHistograms, request.batch.Refusals
 	outcome.deduplicatedCount = request.deduplicatedCount
+	if outcome.err == nil {
+		outcome.dropped = request.batch.Dropped
+	}
 	return outcome
 }
 
@@ -247,12 +263,18 @@ func SetWrittenHeaders(header http.Header, floatCount, histogramCount int) {
 	header[samplesWrittenHeader], header[histogramsWrittenHeader], header[exemplarsWrittenHeader] = counts[0:1:1], counts[1:2:2], counts[2:]
 }
 
+func setCountHeader(header http.Header, name string, count int) {
+	if count > 0 {
+		header.Set(name, strconv.Itoa(count))
+	}
+}
+
 func writeHeaders(writer http.ResponseWriter, outcome *writeOutcome, status int, contentType string) {
 	header := writer.Header()
 	SetWrittenHeaders(header, outcome.savedFloats, outcome.savedHistograms)
-	if outcome.deduplicatedCount > 0 {
-		header.Set(deduplicatedHeader, strconv.Itoa(outcome.deduplicatedCount))
-	}
+	setCountHeader(header, deduplicatedHeader, outcome.deduplicatedCount)
+	setCountHeader(header, exemplarsDroppedHeader, outcome.dropped.Exemplars)
+	setCountHeader(header, startTimestampsDroppedHeader, outcome.dropped.StartTimestamps)
 	if contentType != "" {
 		header.Set("Content-Type", contentType)
 		header.Set("X-Content-Type-Options", "nosniff")

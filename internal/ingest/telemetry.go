@@ -28,8 +28,8 @@ const logInterval = 30 * time.Second
 
 // telemetry holds the metrics and the rate-limited log of the write path.
 type telemetry struct {
-	logger                 *slog.Logger
-	failureLog, refusalLog rate.Sometimes
+	logger                              *slog.Logger
+	failureLog, refusalLog, exemplarLog rate.Sometimes
 
 	duration       *prometheus.HistogramVec
 	failures       *prometheus.CounterVec
@@ -37,6 +37,8 @@ type telemetry struct {
 	savedSamples   prometheus.Counter
 	deduplicated   prometheus.Counter
 	retries        prometheus.Counter
+
+	droppedExemplars, droppedStartTimestamps prometheus.Counter
 }
 
 func newTelemetry(logger *slog.Logger, registerer prometheus.Registerer, inFlightBytes *atomic.Int64) *telemetry {
@@ -45,9 +47,10 @@ func newTelemetry(logger *slog.Logger, registerer prometheus.Registerer, inFligh
 		Name: "panedb_ingest_in_flight_bytes", Help: "Memory reserved by the writes in progress.",
 	}, func() float64 { return float64(inFlightBytes.Load()) })
 	t := &telemetry{
-		logger:     logger,
-		failureLog: rate.Sometimes{Interval: logInterval},
-		refusalLog: rate.Sometimes{Interval: logInterval},
+		logger:      logger,
+		failureLog:  rate.Sometimes{Interval: logInterval},
+		refusalLog:  rate.Sometimes{Interval: logInterval},
+		exemplarLog: rate.Sometimes{Interval: time.Hour},
 		duration: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "panedb_ingest_request_duration_seconds", Help: "Time from the start of a write request to its reply.",
 			Buckets: prometheus.DefBuckets,
@@ -63,6 +66,12 @@ func newTelemetry(logger *slog.Logger, registerer prometheus.Registerer, inFligh
 		}),
 		deduplicated: factory.NewCounter(prometheus.CounterOpts{
 			Name: "panedb_ingest_deduplicated_samples_total", Help: "Samples of standby senders that this node received and did not save.",
+		}),
+		droppedExemplars: factory.NewCounter(prometheus.CounterOpts{
+			Name: "panedb_ingest_dropped_exemplars_total", Help: "Exemplars that this node received. None is stored.",
+		}),
+		droppedStartTimestamps: factory.NewCounter(prometheus.CounterOpts{
+			Name: "panedb_ingest_dropped_start_timestamps_total", Help: "Start timestamps that this node received. None is stored.",
 		}),
 		retries: factory.NewCounter(prometheus.CounterOpts{
 			Name: "panedb_ingest_failed_attempts_total", Help: "Failed attempts to deliver samples to the leader of a partition.",
@@ -86,6 +95,13 @@ func (t *telemetry) recordRequest(protocol protocol, outcome *writeOutcome, star
 				"client", client, "protocol", protocol, "err", outcome.err)
 		})
 		return
+	}
+	t.droppedExemplars.Add(float64(outcome.dropped.Exemplars))
+	t.droppedStartTimestamps.Add(float64(outcome.dropped.StartTimestamps))
+	if warning := outcome.describeDroppedExemplars(); warning != nil {
+		t.exemplarLog.Do(func() {
+			t.logger.Warn("Exemplars were dropped; panedb_ingest_dropped_exemplars_total counts all", "client", client, "protocol", protocol, "err", warning)
+		})
 	}
 	if outcome.refusals.GetTotal() == 0 {
 		return

@@ -1,13 +1,13 @@
-# Exemplars are dropped without an error (open)
+# Exemplars were dropped silently
 
 **Found by** reading the documents (KB40).
 
-**Symptom.** A write with exemplars or start timestamps gets 204. Only the header `X-Prometheus-Remote-Write-Exemplars-Written`, which is 0, shows it.
+**Symptom.** A write with exemplars or start timestamps got a full success. Only `X-Prometheus-Remote-Write-Exemplars-Written: 0` showed it.
 
-**Cause.** Neither is stored.
+**Cause.** Neither is stored, and the decoders skipped them without counting.
 
-**Fix.** None yet. Storing them is a feature, and an error would make Prometheus count the samples of the same request as failed.
+**Fix.** Every format counts both, and reports them in a reply header and a metric. Exemplars also cause a warning in the log, and in OTLP's `partial_success` with no rejected point. Storing them would be a feature. The status stays 204, although remote write 2.0 asks for an error: the write API ties the status to the samples, and after a 400 most senders count those as failed. A 2.0 sender sees the loss in the written counts.
 
-**Test.** `TestExemplarIsDroppedWithoutAnError`, an expected failure.
+**Test.** `TestDroppedExemplarsAndStartTimestampsAreReported`.
 
-**Cost.** None.
+**Cost.** An OpenTelemetry exporter that sends exemplars logs the warning at each export. Speed is not measured.

@@ -73,14 +73,3 @@ func TestResentTextWithoutATimestampCountsTwice(t *testing.T) {
 	}
 	expectBug(t, 1, 2, sumOrders(t, nodeURL, time.Now()))
 }
-
-// KB40.
-func TestExemplarIsDroppedWithoutAnError(t *testing.T) {
-	t.Parallel()
-	nodeURL := startNode(t)
-	harness.Import(t, nodeURL, "up 1\n")
-	reply, err := harness.Send(http.MethodPost, nodeURL+ingest.TextImportPath, "orders_total 1 # {trace_id=\"1\"} 1\n# EOF\n", "Content-Type", "application/openmetrics-text")
-	require.NoError(t, err)
-	isDroppedSilently := reply.Status == http.StatusNoContent && reply.Header.Get("X-Prometheus-Remote-Write-Exemplars-Written") == "0"
-	expectBug(t, false, true, isDroppedSilently)
-}

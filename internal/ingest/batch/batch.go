@@ -56,6 +56,9 @@ type Metadata struct {
 	metadata.Metadata
 }
 
+// DroppedCounts counts the parts of a request that are never stored. Their samples are.
+type DroppedCounts struct{ Exemplars, StartTimestamps int }
+
 // Reserver admits the memory of a request.
 type Reserver interface {
 	// Reserve adds size bytes to the reservation, or returns the reason why not.
@@ -70,6 +73,7 @@ type Batch struct {
 	Rows     []Row
 	Metadata []Metadata
 	Refusals Refusals
+	Dropped  DroppedCounts
 	// Now is the arrival time of the request, in Unix milliseconds.
 	Now int64
 	// SeriesMajor is set if consecutive rows belong to the same series.

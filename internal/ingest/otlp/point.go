@@ -102,7 +102,7 @@ func (r *Request) addPoint(p point) {
 			r.refusePoints(batch.Untranslatable, 1, "a data point of metric %.128q has neither as_double nor as_int", name)
 			return
 		}
-		removeExemplars(data.Exemplars())
+		r.removeExemplars(data.Exemplars())
 	case pmetric.HistogramDataPoint:
 		bucketCount, boundCount := data.BucketCounts().Len(), data.ExplicitBounds().Len()
 		if data.Flags().NoRecordedValue() {
@@ -113,10 +113,10 @@ func (r *Request) addPoint(p point) {
 			r.refusePoints(batch.InvalidHistogram, 1, "metric %.128q has %d bucket_counts for %d explicit_bounds", name, bucketCount, boundCount)
 			return
 		}
-		removeExemplars(data.Exemplars())
+		r.removeExemplars(data.Exemplars())
 		sampleCount, generatedLabel = boundCount+3, model.BucketLabel
 	case pmetric.ExponentialHistogramDataPoint:
-		removeExemplars(data.Exemplars())
+		r.removeExemplars(data.Exemplars())
 		valueBytes = batch.EstimateHistogramBytes(data.Positive().BucketCounts().Len() + data.Negative().BucketCounts().Len())
 	case pmetric.SummaryDataPoint:
 		sampleCount, generatedLabel = data.QuantileValues().Len()+2, model.QuantileLabel
@@ -137,11 +137,15 @@ func (r *Request) addPoint(p point) {
 			name, sampleCount, keyBytes, limit)
 		return
 	}
+	if p.data.StartTimestamp() != 0 {
+		r.output.Dropped.StartTimestamps++
+	}
 	p.computeHashes()
 	r.points = append(r.points, p)
 }
 
-func removeExemplars(exemplars pmetric.ExemplarSlice) {
+func (r *Request) removeExemplars(exemplars pmetric.ExemplarSlice) {
+	r.output.Dropped.Exemplars += exemplars.Len()
 	exemplars.RemoveIf(func(pmetric.Exemplar) bool { return true })
 }
 

@@ -2,7 +2,7 @@
 // a batch.Batch, with no allocation per float sample.
 //
 // The decoders accept any valid protobuf encoding: fields in any order, unknown
-// fields, packed or unpacked lists. Exemplars and start timestamps are skipped.
+// fields, packed or unpacked lists. Exemplars and start timestamps are only counted.
 package remotewrite
 
 import (
@@ -25,6 +25,10 @@ const (
 
 	sampleValueTag     = 1<<3 | fixed64Type
 	sampleTimestampTag = 2<<3 | varintType
+
+	// Only version 2.0 has these.
+	sampleStartTimestampTag    = 3<<3 | varintType
+	histogramStartTimestampTag = 17<<3 | varintType
 )
 
 // histogramExpansion bounds the decoded size of a histogram per encoded byte.
@@ -108,6 +112,8 @@ func addSample(output *batch.Batch, series *batch.Series, message []byte) error 
 				bits = reader.integer
 			case sampleTimestampTag:
 				timestamp = reader.integer
+			case sampleStartTimestampTag:
+				countStartTimestamp(output, reader.integer)
 			}
 		}
 		if reader.err != nil {
@@ -116,6 +122,13 @@ func addSample(output *batch.Batch, series *batch.Series, message []byte) error 
 	}
 	output.AddFloat(series, int64(timestamp), math.Float64frombits(bits))
 	return nil
+}
+
+// countStartTimestamp ignores 0, which means that there is none.
+func countStartTimestamp(output *batch.Batch, timestamp uint64) {
+	if timestamp != 0 {
+		output.Dropped.StartTimestamps++
+	}
 }
 
 // addHistogram decodes a Histogram message. Version 2.0 only adds a field to it.
@@ -127,6 +140,11 @@ func addHistogram(output *batch.Batch, series *batch.Series, message []byte) err
 	var decoded prompb.Histogram
 	if err := decoded.Unmarshal(message); err != nil {
 		return fmt.Errorf("histogram: %w", err)
+	}
+	for reader := (fieldReader{rest: decoded.XXX_unrecognized}); reader.readField(); {
+		if reader.tag == histogramStartTimestampTag {
+			countStartTimestamp(output, reader.integer)
+		}
 	}
 	// Floats take 8 bytes in the message too, so most of the bound is unused.
 	elementCount := cap(decoded.PositiveDeltas) + cap(decoded.NegativeDeltas) + cap(decoded.PositiveCounts) + cap(decoded.NegativeCounts) +

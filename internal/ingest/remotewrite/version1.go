@@ -16,6 +16,7 @@ const (
 	v1MetadataTag = 3<<3 | bytesType
 
 	v1SampleTag    = 2<<3 | bytesType
+	v1ExemplarTag  = 3<<3 | bytesType
 	v1HistogramTag = 4<<3 | bytesType
 
 	v1MetadataTypeTag   = 1<<3 | varintType
@@ -78,6 +79,8 @@ func addV1Series(output *batch.Batch, scanner *keyScanner, message []byte, offse
 		switch reader.tag {
 		case v1SampleTag:
 			reader.setError(addSample(output, &series, reader.bytes))
+		case v1ExemplarTag:
+			output.Dropped.Exemplars++
 		case v1HistogramTag:
 			reader.setError(addHistogram(output, &series, reader.bytes))
 		}

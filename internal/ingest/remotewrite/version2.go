@@ -24,7 +24,9 @@ const (
 	v2UnpackedLabelsTag = 1<<3 | varintType
 	v2SampleTag         = 2<<3 | bytesType
 	v2HistogramTag      = 3<<3 | bytesType
+	v2ExemplarTag       = 4<<3 | bytesType
 	v2MetadataTag       = 5<<3 | bytesType
+	v2CreatedTag        = 6<<3 | varintType // the start timestamp in early drafts
 
 	v2MetadataTypeTag = 1<<3 | varintType
 	v2MetadataHelpTag = 3<<3 | varintType
@@ -121,6 +123,10 @@ func (d *v2Decoder) addSeries(message []byte) error {
 			reader.setError(addSample(d.output, &series, reader.bytes))
 		case v2HistogramTag:
 			reader.setError(addHistogram(d.output, &series, reader.bytes))
+		case v2ExemplarTag:
+			d.output.Dropped.Exemplars++
+		case v2CreatedTag:
+			countStartTimestamp(d.output, reader.integer)
 		case v2MetadataTag:
 			reader.setError(d.addMetadata(reader.bytes))
 		}

@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/model/textparse"
@@ -66,6 +67,7 @@ type decoder struct {
 	hasLineEnd   bool
 	family       string
 	description  metadata.Metadata
+	exemplar     exemplar.Exemplar
 }
 
 func decodeText(output *batch.Batch, newParser func(text []byte) textparse.Parser) error {
@@ -174,6 +176,9 @@ func (d *decoder) addSample() error {
 	d.parser.Labels(&set)
 	series := d.output.BindLabels(set)
 	d.output.AddFloat(&series, timestamp, value)
+	if d.parser.Exemplar(&d.exemplar) {
+		d.output.Dropped.Exemplars++
+	}
 	return nil
 }
 
