@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -18,10 +19,31 @@ var ErrDocumentTooLarge = errid.Define("document-too-large", errid.Limit)
 // PutDocument replicates a document to every node. An empty value deletes it. GetDocument on this
 // node returns the new value at once, and on the others after the next round.
 func (s *Service) PutDocument(ctx context.Context, key string, value []byte) error {
+	if err := checkDocumentSize(key, value); err != nil {
+		return err
+	}
+	return s.submitCommand(ctx, metadata.Command{PutDocument: &metadata.PutDocument{Key: key, Value: value}})
+}
+
+// ReplaceDocument is PutDocument for a value that was derived from previous. It changes nothing if the
+// document no longer equals previous. Before topology.ClusterVersion2 only the local copy is compared.
+func (s *Service) ReplaceDocument(ctx context.Context, key string, previous, value []byte) (isReplaced bool, err error) {
+	catalog := s.getCatalog()
+	if err := checkDocumentSize(key, value); err != nil || !bytes.Equal(catalog.Documents[key].Value, previous) {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
+	defer cancel()
+	isOutdated, err := s.sendProposal(ctx, metadata.Command{PutDocument: &metadata.PutDocument{Key: key, Value: value}}, catalog.Version)
+	// An earlier copy of the same proposal also outdates it.
+	return err == nil && (!isOutdated || bytes.Equal(s.getCatalog().Documents[key].Value, value)), err
+}
+
+func checkDocumentSize(key string, value []byte) error {
 	if len(value) > MaxDocumentBytes {
 		return ErrDocumentTooLarge.Errorf("document %q has %d bytes, the limit is %d", key, len(value), MaxDocumentBytes)
 	}
-	return s.submitCommand(ctx, metadata.Command{PutDocument: &metadata.PutDocument{Key: key, Value: value}})
+	return nil
 }
 
 // GetDocument returns the local copy of a document (read-only, nil if absent) and a channel that

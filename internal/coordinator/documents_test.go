@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"bytes"
+	"errors"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,5 +24,30 @@ func TestEpochIsReturnedWithTheDocumentsOfItsOpening(t *testing.T) {
 			actual, _ := node.GetDocument("rules")
 			require.True(t, bytes.Equal(expected, actual), "node %d in round %d", node.LocalNode(), round)
 		}
+	}
+}
+
+func TestOneOfConcurrentReplacementsSucceeds(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	var previous []byte
+	for round := range byte(5) {
+		areReplaced, errs := make([]bool, len(c.nodes)), make([]error, len(c.nodes))
+		var replacements sync.WaitGroup
+		for i, node := range c.nodes {
+			replacements.Go(func() {
+				if _, errs[i] = node.SyncDocuments(c.ctx); errs[i] == nil {
+					areReplaced[i], errs[i] = node.ReplaceDocument(c.ctx, "rules", previous, []byte{round, byte(i)})
+				}
+			})
+		}
+		replacements.Wait()
+		require.NoError(t, errors.Join(errs...))
+		_, err := c.nodes[0].SyncDocuments(c.ctx)
+		require.NoError(t, err)
+		previous, _ = c.nodes[0].GetDocument("rules")
+		expected := make([]bool, len(c.nodes))
+		expected[previous[1]] = true
+		require.Equal(t, expected, areReplaced, "round %d", round)
 	}
 }

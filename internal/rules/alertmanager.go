@@ -128,6 +128,15 @@ func (l alertLabels) loadWithExternal(builder *labels.Builder, external labelSet
 	return builder
 }
 
+// formatGeneratorURL links the node's own alert to the UI's list of rules, which has the cause. No stored series has it.
+func (s *Service) formatGeneratorURL(sent *notification) string {
+	base := strings.TrimSuffix(s.externalURL.text, "/")
+	if sent.state == s.incomplete {
+		return base + "/#alerts"
+	}
+	return base + strutil.TableLinkForExpression(sent.rule.query)
+}
+
 // encodeRequest returns the JSON of the first count alerts of batch: as many as fit maxRequestBytes, and at least one.
 func (d *sender) encodeRequest(ctx context.Context, batch []notification, maxAnnotationBytes int) (body []byte, count int) {
 	templates, builder, validUntil := d.service.newExpander(ctx), labels.NewBuilder(labels.EmptyLabels()), time.Now().Add(alertValidity).UTC()
@@ -136,7 +145,7 @@ func (d *sender) encodeRequest(ctx context.Context, batch []notification, maxAnn
 	for body = []byte{'['}; count < len(batch); count++ {
 		sent := &batch[count]
 		if count == 0 || sent.rule != batch[count-1].rule {
-			generatorURL = strings.TrimSuffix(d.service.externalURL.text, "/") + strutil.TableLinkForExpression(sent.rule.query)
+			generatorURL = d.service.formatGeneratorURL(sent)
 		}
 		posted := postableAlert{
 			sent.loadWithExternal(builder, sent.external).Labels(), templates.annotate(sent.rule, &sent.alert),

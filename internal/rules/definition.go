@@ -20,8 +20,7 @@ const (
 	maxBacklog        = 24 * 3600_000
 	endedRuleLifetime = maxBacklog + topology.MaxLatenessLimit
 	// initialHistory is how far before its load, in milliseconds, a new recorded name has points.
-	initialHistory   = 600_000
-	laterAlertPrefix = "alert:"
+	initialHistory = 600_000
 )
 
 // Definition is one rule of a rule file, with the settings of its group.
@@ -53,7 +52,7 @@ type Definition struct {
 	// LaterRules holds the points keys of the recording rules that the rule reads, and that
 	// do not precede it. A reload that changes them ends a recording rule, so that its
 	// earlier points stay the same. From topology.ClusterVersion2 on, a recording rule's
-	// also holds the names of such alert rules, after laterAlertPrefix.
+	// also holds such alert rules, as formatLaterAlert prints them.
 	LaterRules []string `json:"laterRules,omitempty"`
 }
 
@@ -67,6 +66,8 @@ type document struct {
 	AlertmanagerSource topology.NodeID   `json:"alertmanagerSource,omitempty"`
 	ExternalLabels     map[string]string `json:"externalLabels,omitempty"`
 	Rules              []Definition      `json:"rules"`
+	// ignoresRecordingOffsets is set before topology.ClusterVersion2, when other nodes may ignore the query offsets of recording rules.
+	ignoresRecordingOffsets bool
 }
 
 func newDocument(definitions []Definition, config Config) document {

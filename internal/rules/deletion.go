@@ -158,7 +158,7 @@ func (d deletedInputs) canChange(recorded labels.Labels) bool {
 // still have inputs. That step finds no previous point, and so writes no stale marker for the others.
 func (s *ruleSet) addFinalMarkers(series []summary.Series, member *rule, completeThrough int64) []summary.Series {
 	next := member.recorded.GetNextSampleTime(completeThrough)
-	isGapVisible := member.QueryOffset > 0 || slices.ContainsFunc(s.rules, func(reader *rule) bool { return reader.isBefore(member) })
+	isGapVisible := member.pointDelay > 0 || slices.ContainsFunc(s.rules, func(reader *rule) bool { return reader.isBefore(member) })
 	for i := 0; !isGapVisible && i < len(series); i++ {
 		last := len(series[i].Timestamps) - 1
 		if time := series[i].Timestamps[last]; time+member.interval >= next && next-time < topology.LookbackDelta && next-1 > time && !isStaleMarker(series[i], last) {

@@ -361,3 +361,13 @@ func TestEndedAlertsStayWithinTheBudget(t *testing.T) {
 	f.advanceClock(resendInterval)
 	require.Contains(t, describeSent(node.dispatch()), "a from 28 to 29")
 }
+
+func TestOwnAlertLinksToTheListOfRules(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	node := f.startNode()
+	node.runLoads(0, 0)
+	node.dispatchAlerts(f.advanceClock(maxWatermarkAge + time.Second))
+	sent := <-f.received
+	require.Equal(t, IncompleteAlertName, sent.Labels.Get("alertname"))
+	require.Equal(t, "http://panedb.test/#alerts", sent.GeneratorURL)
+}

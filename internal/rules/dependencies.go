@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -25,6 +24,8 @@ type dependencies struct {
 	// isSequential reports that the steps must be evaluated one by one: the rule reads its
 	// own output, or no offset can hide the points of Definition.LaterRules from it, or an input has a larger query offset.
 	isSequential bool
+	// laterAlerts selects the series of the alert rules among the LaterRules of a sequential rule.
+	laterAlerts [][]*labels.Matcher
 	// sources holds, by their text, the selectors of raw samples in the rule and in the recording rules below it.
 	sources map[string][]*labels.Matcher
 	// lookahead is how far after a step, in milliseconds, negative offsets read samples, plus the part of query offsets that exceeds the lateness window.
@@ -61,7 +62,7 @@ func (s *ruleSet) resolveDependencies() {
 			kind := reader.tree.Type()
 			// The value at a fixed time can change after the points that hold it are stored.
 			hasFixedTime := reader.dependsOnRange || strings.Contains(reader.query, " @ ")
-			reader.recorded.IsExpandable = !reader.isSequential && !hasFixedTime && reader.Limit == 0 && reader.QueryOffset <= 0 &&
+			reader.recorded.IsExpandable = !reader.isSequential && !hasFixedTime && reader.Limit == 0 && reader.pointDelay == 0 &&
 				(kind == parser.ValueTypeVector || kind == parser.ValueTypeScalar)
 		} else if reader.isSequential {
 			reader.sharingKey, reader.bound = reader.id, nil
@@ -69,11 +70,9 @@ func (s *ruleSet) resolveDependencies() {
 	}
 }
 
-// findAlertRules returns the current rules whose ALERTS series a selector can match. A
-// selector that does not constrain the metric name depends on none.
+// findAlertRules returns the current rules whose ALERTS series a selector can match.
 func (s *ruleSet) findAlertRules(matchers []*labels.Matcher) (found []*rule) {
-	if canSelectLabel(matchers, model.MetricNameLabel, stateMetric) ||
-		!canSelectLabel(matchers, model.MetricNameLabel, alertsMetric) && !canSelectLabel(matchers, model.MetricNameLabel, forStateMetric) {
+	if !selectsAlerts(matchers) {
 		return nil
 	}
 	for _, candidate := range s.rules {
@@ -96,7 +95,7 @@ func (r *rule) collectInputs(order *precedence) {
 	visit = func(current *rule) {
 		r.lookahead += sumNegativeOffsets(current.tree)
 		if current.IsRecording {
-			r.lookahead += max(0, current.QueryOffset.Milliseconds()-topology.MaxLateness)
+			r.lookahead += max(0, current.pointDelay-topology.MaxLateness)
 			r.isApproximate = r.isApproximate || hasPooledQuantile(current.tree)
 		}
 		for _, matchers := range current.selectors {
@@ -123,10 +122,7 @@ func (r *rule) collectInputs(order *precedence) {
 // getInputDelay returns the milliseconds by which the query offset of a recording rule exceeds that of r.
 // A current step of r precedes input's points of that period, so a step that is evaluated later must not read them either.
 func (r *rule) getInputDelay(input *rule) int64 {
-	if !input.IsRecording {
-		return 0
-	}
-	return max(0, (input.QueryOffset - max(0, r.QueryOffset)).Milliseconds())
+	return max(0, input.pointDelay-max(0, r.QueryOffset.Milliseconds()))
 }
 
 func (r *rule) selectsOnlyOutput(matchers []*labels.Matcher) bool {
@@ -171,19 +167,6 @@ func (r *rule) isBefore(recordingRule *rule) bool {
 	return slices.Contains(r.LaterRules, recordingRule.pointsKey)
 }
 
-// hideLaterAlerts rewrites a recording rule so that it misses the same-step series of the alert rules among its LaterRules.
-func (r *rule) hideLaterAlerts() {
-	var names []string
-	for _, key := range r.LaterRules {
-		if name, isAlert := strings.CutPrefix(key, laterAlertPrefix); isAlert {
-			names = append(names, name)
-		}
-	}
-	if len(names) > 0 {
-		r.setTree(rewrite.ExcludeCurrentValues(r.tree, []string{alertsMetric, forStateMetric}, model.AlertNameLabel, names))
-	}
-}
-
 // hideLaterRules rewrites the rule so that a range query of it misses the same-step points of its LaterRules.
 func (s *ruleSet) hideLaterRules(reader *rule) {
 	if len(reader.LaterRules) == 0 || reader.isSequential {
@@ -217,7 +200,7 @@ func (s *ruleSet) listLaterRules(includesAlerts bool) [][]string {
 			if input.IsRecording && !order.precedes(input, reader) {
 				isLater[input.pointsKey] = true
 			} else if includesAlerts && reader.IsRecording && !input.IsRecording && !order.precedes(input, reader) {
-				isLater[laterAlertPrefix+input.Name] = true
+				isLater[reader.formatLaterAlert(input, order)] = true
 			}
 		}
 		keys[i] = slices.Sorted(maps.Keys(isLater))

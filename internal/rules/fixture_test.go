@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -195,6 +196,13 @@ func (f *fixture) SyncDocuments(ctx context.Context) (topology.Published, error)
 func (f *fixture) PutDocument(_ context.Context, key string, value []byte) error {
 	f.documents.Store(key, value)
 	return nil
+}
+
+func (f *fixture) ReplaceDocument(ctx context.Context, key string, previous, value []byte) (isReplaced bool, err error) {
+	if current, _ := f.GetDocument(key); !bytes.Equal(current, previous) {
+		return false, nil
+	}
+	return true, f.PutDocument(ctx, key, value)
 }
 
 func (f *fixture) GetDocument(key string) ([]byte, <-chan struct{}) {

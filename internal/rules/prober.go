@@ -66,7 +66,7 @@ func (s *Service) listProbes(published topology.Published) (probes []*probe) {
 	for _, owned := range s.assignRecordings() {
 		for _, member := range owned.rules {
 			last := cell.AlignDown(member.getLastVisibleTime(published), member.interval)
-			if member.Until != 0 || last+member.QueryOffset.Milliseconds() <= owned.probedAt && owned.isProbed(member) {
+			if member.Until != 0 || last+member.pointDelay <= owned.probedAt && owned.isProbed(member) {
 				continue
 			}
 			added := &probe{owner: owned, rule: member, count: member.newTask(member.recorded.FormatCount(), listSteps(last-1, last, member.interval))}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"panedb/internal/topology"
 )
 
 func TestCatchUpReadsEachPointOfAQueryOffset(t *testing.T) {
@@ -29,4 +31,21 @@ func TestRulesContinueTheRestoredPointsOfAQueryOffset(t *testing.T) {
 	require.NoError(t, node.SkipHistory(t.Context(), startTime+10*pane))
 	node.writeSteps(0, 14)
 	require.Equal(t, map[string]float64{"{}": 4}, node.queryInstant("sum(count_over_time(r[1h]))"))
+}
+
+// Nodes of cluster version 1 ignore the offset, and all nodes must give one answer.
+func TestQueryOffsetOfARecordingRuleWaitsForTheUpgrade(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, query_offset: 1m, rules: [{record: r, expr: time()}]}, {name: b, rules: [{record: reader, expr: r}]}]`)
+	f.Cluster.Map.ClusterVersion = topology.MinClusterVersion
+	node := f.startNode()
+	requireAge := func(seconds float64) {
+		for _, name := range []string{"r", "reader"} {
+			require.Equal(t, map[string]float64{"{}": seconds}, node.queryInstant("time() - sum("+name+")"), name)
+		}
+	}
+	node.writeSteps(0, 8)
+	requireAge(0)
+	f.Cluster.Map.ClusterVersion = topology.ClusterVersion2
+	node.writeSteps(9, 9)
+	requireAge(60)
 }

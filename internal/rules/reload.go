@@ -30,32 +30,38 @@ var publishRetryPolicy = retry.Policy{MinDelay: time.Second, MaxDelay: 30 * time
 // installedRuleSet is the decoded form of one version of the document and of the startDocument.
 type installedRuleSet struct {
 	encoded, encodedStart []byte
-	set                   *ruleSet
+	// isVersion1 reports a cluster version before topology.ClusterVersion2.
+	isVersion1 bool
+	set        *ruleSet
 }
 
 func (s *Service) getDocuments() (documents installedRuleSet) {
 	documents.encoded, _ = s.config.Cluster.GetDocument(documentKey)
 	documents.encodedStart, _ = s.config.Cluster.GetDocument(startDocumentKey)
+	documents.isVersion1 = s.config.Cluster.Map().ClusterVersion < topology.ClusterVersion2
 	return documents
 }
 
 // hasDocuments takes constant time for slices with the same address.
 func (i *installedRuleSet) hasDocuments(other installedRuleSet) bool {
-	return bytes.Equal(i.encoded, other.encoded) && bytes.Equal(i.encodedStart, other.encodedStart)
+	return bytes.Equal(i.encoded, other.encoded) && bytes.Equal(i.encodedStart, other.encodedStart) && i.isVersion1 == other.isVersion1
 }
 
 // getRuleSet returns the cluster's rule set, as far as this node knows it.
-func (s *Service) getRuleSet() *ruleSet {
+func (s *Service) getRuleSet() *ruleSet { return s.getInstalledRuleSet().set }
+
+func (s *Service) getInstalledRuleSet() *installedRuleSet {
 	if installed := s.installed.Load(); installed.hasDocuments(s.getDocuments()) {
-		return installed.set
+		return installed
 	}
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
 	previous, documents := s.installed.Load(), s.getDocuments()
 	if previous.hasDocuments(documents) {
-		return previous.set
+		return previous
 	}
 	decoded, err := decodeDocument(documents.encoded)
+	decoded.ignoresRecordingOffsets = documents.isVersion1
 	var set *ruleSet
 	if err = cmp.Or(err, decoded.applyStart(documents.encodedStart)); err == nil {
 		set, err = newRuleSet(decoded)
@@ -66,8 +72,9 @@ func (s *Service) getRuleSet() *ruleSet {
 	} else {
 		set.version = previous.set.version + 1
 	}
-	s.installed.Store(&installedRuleSet{documents.encoded, documents.encodedStart, set})
-	return set
+	documents.set = set
+	s.installed.Store(&documents)
+	return &documents
 }
 
 // Reload makes this node's rule files the rule set of the cluster. After an
@@ -201,29 +208,33 @@ func (s *Service) publish(ctx context.Context, loaded document, getReplacement f
 	return os.WriteFile(s.getDigestPath(), []byte(loaded.Digest), 0o600)
 }
 
+// replaceRuleSet starts again if another node replaces the rule set meanwhile, so that the rules of that set are ended too.
 func (s *Service) replaceRuleSet(ctx context.Context, getReplacement func(current *ruleSet) *document) error {
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	published, err := s.config.Cluster.SyncDocuments(ctx)
-	current := s.getRuleSet()
-	replacement := getReplacement(current)
-	if err != nil || replacement == nil {
-		return err
+	for {
+		published, err := s.config.Cluster.SyncDocuments(ctx)
+		current := s.getInstalledRuleSet()
+		replacement := getReplacement(current.set)
+		if err != nil || replacement == nil {
+			return err
+		}
+		loaded, ruleCount := s.inheritAlertmanagers(*replacement, current.set), len(replacement.Rules)
+		if loaded.Digest == current.set.Digest {
+			return nil
+		}
+		loaded.Rules = slices.Clone(loaded.Rules)
+		if err := loaded.prepareToReplace(current.set, published.Watermark, s.getClock(), !current.isVersion1); err != nil {
+			return err
+		}
+		encoded, _ := json.Marshal(loaded) // Strings, integers and their containers always marshal.
+		if isReplaced, err := s.config.Cluster.ReplaceDocument(ctx, documentKey, current.encoded, encoded); err != nil {
+			return fmt.Errorf("replicate the rule set: %w", err)
+		} else if isReplaced {
+			s.config.Logger.Info("Loaded the cluster's rules", "rules", ruleCount, "patterns", s.config.Patterns)
+			return nil
+		}
 	}
-	loaded, ruleCount := s.inheritAlertmanagers(*replacement, current), len(replacement.Rules)
-	if loaded.Digest == current.Digest {
-		return nil
-	}
-	loaded.Rules = slices.Clone(loaded.Rules)
-	if err := loaded.prepareToReplace(current, published.Watermark, s.getClock(), s.config.Cluster.Map().ClusterVersion >= topology.ClusterVersion2); err != nil {
-		return err
-	}
-	encoded, _ := json.Marshal(loaded) // Strings, integers and their containers always marshal.
-	if err := s.config.Cluster.PutDocument(ctx, documentKey, encoded); err != nil {
-		return fmt.Errorf("replicate the rule set: %w", err)
-	}
-	s.config.Logger.Info("Loaded the cluster's rules", "rules", ruleCount, "patterns", s.config.Patterns)
-	return nil
 }
 
 // inheritAlertmanagers keeps those of another node if this one has none, since the nodes without any use them.

@@ -47,6 +47,8 @@ type rule struct {
 	recorded *rewrite.Rule
 	// successor is the rule of the same name that has replaced an ended recording rule, or nil.
 	successor *rule
+	// pointDelay is how far, in milliseconds, the points of a recording rule end before the watermark.
+	pointDelay int64
 	// pointsKey is Definition.getPointsKey.
 	pointsKey string
 	// writtenLabels is the result of recorded.ListWrittenLabels.
@@ -102,6 +104,9 @@ func newRuleSet(source document) (*ruleSet, error) {
 		compiled, err := newRule(definition, id, index)
 		if err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", definition.File, definition.Line, err)
+		}
+		if definition.IsRecording && !source.ignoresRecordingOffsets {
+			compiled.pointDelay = max(0, definition.QueryOffset.Milliseconds())
 		}
 		set.addRule(compiled)
 	}

@@ -123,6 +123,8 @@ func (s *sequenceStep) hideStoredPoints(stored []summary.Series, selected []*rul
 		index := slices.IndexFunc(selected, func(input *rule) bool { return input.Since < s.time && input.hasRecorded(series.Labels) })
 		if index >= 0 {
 			through = s.getLastVisibleTime(selected[index])
+		} else if s.reader.isLaterAlert(series.Labels) {
+			through = s.time - 1
 		}
 		visible = append(visible, sliceSeries(stored[i:i+1], minTime, through)...)
 	}

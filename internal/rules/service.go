@@ -54,6 +54,8 @@ type Cluster interface {
 	// SyncDocuments makes the local documents current, and returns an epoch opened after the call.
 	SyncDocuments(ctx context.Context) (topology.Published, error)
 	PutDocument(ctx context.Context, key string, value []byte) error
+	// ReplaceDocument is PutDocument, unless the document differs from previous.
+	ReplaceDocument(ctx context.Context, key string, previous, value []byte) (isReplaced bool, err error)
 	GetDocument(key string) (value []byte, changed <-chan struct{})
 }
 

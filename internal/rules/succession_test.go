@@ -238,13 +238,27 @@ func TestEachEpochHasOneRuleSet(t *testing.T) {
 	require.Equal(t, 3, counts[node.Epoch().Number])
 }
 
-// observedMember calls observe before each PutDocument.
+// observedMember calls observe before each ReplaceDocument.
 type observedMember struct {
 	*fixture
 	observe func()
 }
 
-func (m observedMember) PutDocument(ctx context.Context, key string, value []byte) error {
+func (m observedMember) ReplaceDocument(ctx context.Context, key string, previous, value []byte) (isReplaced bool, err error) {
 	m.observe()
-	return m.fixture.PutDocument(ctx, key, value)
+	return m.fixture.ReplaceDocument(ctx, key, previous, value)
+}
+
+func TestReloadEndsTheRulesOfAConcurrentReload(t *testing.T) {
+	f := newFixture(t, `groups: []`)
+	node, other := f.startNode(), f.startNode()
+	node.runLoads(0, 2)
+	node.config.Cluster = observedMember{f, sync.OnceFunc(func() {
+		other.reloadRules(`groups: [{name: a, rules: [{alert: High, expr: load > 1}, {record: r, expr: load}]}]`)
+		node.runLoads(1, 2)
+	})}
+	node.reloadRules(`groups: [{name: b, rules: [{record: other, expr: vector(1)}]}]`)
+	node.runLoads(2, 2)
+	require.Equal(t, []string{"a from 1", "a from 1 to 2"}, node.dispatchChanges())
+	require.Equal(t, []float64{2}, node.queryAt("r", startTime))
 }

@@ -99,7 +99,7 @@ func (v Views) WaitForEpoch(ctx context.Context) error {
 
 // IsView implements query.Views.
 func (v Views) IsView(matchers []*labels.Matcher) bool {
-	return len(v.service.getRuleSet().findRecordingRules(matchers)) > 0
+	return len(v.service.getRuleSet().findRecordingRules(matchers)) > 0 || hasStepMatcher(matchers)
 }
 
 // ReadSamples implements query.Views.
@@ -127,7 +127,7 @@ func (v Views) IsApproximate(text string) bool {
 
 // getLastVisibleTime returns the time through which a recording rule has been evaluated at an epoch.
 func (r *rule) getLastVisibleTime(published topology.Published) int64 {
-	return published.Watermark - max(0, r.QueryOffset.Milliseconds())
+	return published.Watermark - r.pointDelay
 }
 
 // viewRead is the part of a selection that one rule answers.

@@ -12,8 +12,10 @@ A temporality label was rejected: it would split every such series at the upgrad
 
 A model's independent tests broke the first version. A marker also refused all earlier ranges, to cover deltas of earlier releases; so one delta failed a rule's past steps and erased their points (interfaces/01). Refused deltas got markers of any size, and each query listed all markers (interfaces/03, interfaces/07). At the series limit markers were refused (interfaces/04). A marker now has the time of a delta, follows a save that has not refused everything, and is looked up by the selector.
 
-**Still open:** a marker outlives the deletion of its deltas (the rest of interfaces/03). Deltas that earlier releases stored have no marker, and a recorded copy of a delta has none. A job that mixes temporalities under one name is refused as a whole.
+A recorded copy of deltas has no marker, and `rate` misread it. The check now follows a recorded name to the selectors whose values reach its points, for the times of each definition.
 
-**Test.** `TestOpenTelemetryDeltasAddUpOverTime`.
+**Still open:** a marker outlives the deletion of its deltas (the rest of interfaces/03). Deltas that earlier releases stored have no marker. So has a recorded copy whose rule was removed over a day ago, or is in another cluster. A job that mixes temporalities under one name is refused as a whole.
+
+**Test.** `TestOpenTelemetryDeltasAddUpOverTime`, `TestRateOverARecordedCopyOfDeltasIsRefused`.
 
 **Cost.** One series for each name and job. In a cluster with deltas, one read of one partition for each epoch and range; not measured.

@@ -30,19 +30,3 @@ func TestDeletionAddsRecordedPoints(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, reply.Status, reply.Body)
 	expectBug(t, 0, 1, len(harness.Query(t, nodeURL, "missing", paneEnd)))
 }
-
-// In Prometheus the recording rule runs first, so its window lacks the alert's sample of that step.
-func TestRecordingRuleSeesLaterAlertInAWindow(t *testing.T) {
-	t.Parallel()
-	cluster, _ := startRuleGroup(t, "{record: samples, expr: 'sum(count_over_time(ALERTS[1h]))'}, {alert: High, expr: load > 0}")
-	nodeURL := cluster.URLs()[0]
-	paneEnd := (time.Now().UnixMilli()/15_000 + 1) * 15_000
-	harness.Import(t, nodeURL, fmt.Sprintf("load 0 %d\nload 1 %d\n", paneEnd-30_000, paneEnd))
-	harness.WaitUntil(t, func() error {
-		if len(harness.Query(t, nodeURL, "ALERTS", paneEnd)) == 0 {
-			return fmt.Errorf("ALERTS has no sample at %d", paneEnd)
-		}
-		return nil
-	})
-	expectBug(t, 0, 1, len(harness.Query(t, nodeURL, "samples", paneEnd)))
-}

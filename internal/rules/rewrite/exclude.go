@@ -68,11 +68,11 @@ func ExcludeCurrentStep(expression parser.Expr, getVisibility func([]*labels.Mat
 }
 
 // ExcludeCurrentValues is ExcludeCurrentStep for the series of metricNames whose label has one of values.
-// It returns expression if that cannot be rewritten, and skips a window that also selects other values.
+// canSelect reports whether a selector can match any of those series.
 //
 //	before: count(ALERTS)
 //	after:  count(ALERTS{alertname!~"A"} or ALERTS{alertname=~"A"} offset 1ms)
-func ExcludeCurrentValues(expression parser.Expr, metricNames []string, label string, values []string) parser.Expr {
+func ExcludeCurrentValues(expression parser.Expr, metricNames []string, label string, values []string, canSelect func([]*labels.Matcher) bool) parser.Expr {
 	hidden := NewSetMatcher(labels.MatchRegexp, label, values)
 	isHidden := func(matchers []*labels.Matcher) bool {
 		return slices.Contains(metricNames, compiler.FindMetricName(matchers)) && slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
@@ -95,14 +95,27 @@ func ExcludeCurrentValues(expression parser.Expr, metricNames []string, label st
 		}
 		return replaceOperands(expression, split)
 	}
-	rewritten := ExcludeCurrentStep(split(expression), func(matchers []*labels.Matcher) Visibility {
+	return ExcludeCurrentStep(split(expression), func(matchers []*labels.Matcher) Visibility {
 		if isHidden(matchers) {
 			return Hidden
+		} else if canSelect(matchers) {
+			return Mixed
 		}
 		return Visible
 	})
-	if rewritten == nil {
-		return expression
+}
+
+// AddMatcherWhere adds matcher to the selectors that isSelected accepts.
+func AddMatcherWhere(expression parser.Expr, matcher *labels.Matcher, isSelected func([]*labels.Matcher) bool) parser.Expr {
+	switch node := expression.(type) {
+	case *parser.VectorSelector:
+		if isSelected(node.LabelMatchers) {
+			return addMatcher(node, matcher)
+		}
+	case *parser.MatrixSelector:
+		window := *node
+		window.VectorSelector = AddMatcherWhere(node.VectorSelector, matcher, isSelected)
+		return &window
 	}
-	return rewritten
+	return replaceOperands(expression, func(operand parser.Expr) parser.Expr { return AddMatcherWhere(operand, matcher, isSelected) })
 }
