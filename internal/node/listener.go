@@ -7,13 +7,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/prometheus/exporter-toolkit/web"
-	"go.yaml.in/yaml/v3"
 
 	"panedb/internal/api"
 	"panedb/internal/coordinator"
@@ -43,15 +41,8 @@ func (c Config) hasCredentials() bool {
 	if c.Tokens.Read != nil && c.Tokens.Write != nil {
 		return true
 	}
-	var webConfig struct {
-		Users map[string]string `yaml:"basic_auth_users"`
-		TLS   struct {
-			ClientAuth string `yaml:"client_auth_type"`
-		} `yaml:"tls_server_config"`
-	}
-	content, err := os.ReadFile(c.WebConfigFile)
-	return err == nil && yaml.Unmarshal(content, &webConfig) == nil &&
-		(len(webConfig.Users) > 0 || webConfig.TLS.ClientAuth == tls.RequireAndVerifyClientCert.String())
+	clients, err := c.readAllowedClients()
+	return err == nil && (len(clients.Users) > 0 || clients.TLS.ClientAuth == tls.RequireAndVerifyClientCert.String())
 }
 
 // getClientAddress returns the address that status shows for a client listener.
@@ -67,7 +58,11 @@ func (n *Node) getClientAddress(listenAddress *net.TCPAddr) string {
 // startHTTP serves clients until the node stops.
 func (n *Node) startHTTP(listener net.Listener) {
 	limiter := api.NewConnectionLimiter(listener, n.config.MemoryLimit)
+	// The limiter cannot see the streams of HTTP/2, whose headers and bodies net/http buffers for each connection.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
 	n.httpServer = &http.Server{
+		Protocols:         &protocols,
 		ConnState:         limiter.TrackState,
 		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { n.serveHTTP(w, r, listener.Addr()) }),
 		ReadHeaderTimeout: 30 * time.Second,
@@ -86,6 +81,10 @@ func (n *Node) startHTTP(listener net.Listener) {
 // serveHTTP answers the health checks itself, and refuses other requests with a
 // status that clients retry until every endpoint is registered.
 func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request, listenAddress net.Addr) {
+	if err := n.config.checkClientCertificate(r.TLS); err != nil {
+		n.config.Logger.Debug("Closing a client connection", "client", r.RemoteAddr, "err", err)
+		panic(http.ErrAbortHandler) // Senders retry after this, as after a failed handshake. After a 401 they drop their samples.
+	}
 	defer api.LimitCompletion(w)
 	path := r.URL.Path
 	isWrite, err := isWritePath(path), n.config.checkCredentials(listenAddress)

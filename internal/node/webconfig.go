@@ -2,8 +2,13 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
+	"os"
+
+	"github.com/prometheus/exporter-toolkit/web"
+	"go.yaml.in/yaml/v3"
 
 	"panedb/internal/errid"
 	"panedb/internal/ingest"
@@ -13,6 +18,37 @@ var errNoCredentials = errid.Define("credentials-not-configured", errid.Unavaila
 
 func isWritePath(path string) bool {
 	return path == ingest.RemoteWritePath || path == ingest.OTLPPath || path == ingest.TextImportPath
+}
+
+// allowedClients is the part of --web-config-file that authenticates clients.
+type allowedClients struct {
+	Users map[string]string `yaml:"basic_auth_users"`
+	TLS   struct {
+		ClientAuth string   `yaml:"client_auth_type"`
+		Names      []string `yaml:"client_allowed_sans"`
+	} `yaml:"tls_server_config"`
+}
+
+func (c Config) readAllowedClients() (clients allowedClients, err error) {
+	content, err := os.ReadFile(c.WebConfigFile)
+	if err == nil {
+		err = yaml.Unmarshal(content, &clients)
+	}
+	return clients, err
+}
+
+// checkClientCertificate applies client_allowed_sans to a request. web.Serve applies it only
+// to full handshakes, which an open connection and a resumed session do not repeat.
+func (c Config) checkClientCertificate(state *tls.ConnectionState) error {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return nil
+	}
+	clients, err := c.readAllowedClients()
+	if err != nil || clients.TLS.Names == nil {
+		return err
+	}
+	allowed := web.TLSConfig{ClientAllowedSans: clients.TLS.Names}
+	return allowed.VerifyPeerCertificate([][]byte{state.PeerCertificates[0].Raw}, nil)
 }
 
 // checkCredentials repeats the check of validateListener, because --web-config-file is read for each request.

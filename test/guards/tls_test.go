@@ -1,11 +1,14 @@
 package guards
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"testing"
 
@@ -52,4 +55,69 @@ func TestWebConfigurationRequiresTLSAndPassword(t *testing.T) {
 	require.ErrorContains(t, runStatus("https://", trust, token), "401 Unauthorized")
 	require.ErrorContains(t, runStatus("https://", trust+"basic_auth: {username: grafana, password: wrong}\n", token), "401 Unauthorized")
 	require.ErrorContains(t, runStatus("https://", trust+user), "--read-token-file")
+}
+
+// tlsNode requires the certificate of writeCertificate from its clients.
+type tlsNode struct {
+	url, webConfigPath, webConfigFormat string
+	clientConfig                        *tls.Config
+}
+
+func startTLSNode(t *testing.T) tlsNode {
+	certificatePath, keyPath := writeCertificate(t)
+	certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	require.NoError(t, err)
+	address := harness.FormatAddress(harness.ReservePorts(t))
+	node := tlsNode{
+		url:             "https://" + address + "/-/healthy",
+		webConfigFormat: fmt.Sprintf("tls_server_config: {cert_file: %q, key_file: %q, client_auth_type: RequireAnyClientCert, client_allowed_sans: [%%s]}\n", certificatePath, keyPath),
+		clientConfig:    &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: x509.NewCertPool(), ClientSessionCache: tls.NewLRUClientSessionCache(1)},
+	}
+	node.clientConfig.RootCAs.AddCert(certificate.Leaf)
+	node.webConfigPath = harness.WriteFile(t, "web.yaml", fmt.Sprintf(node.webConfigFormat, "example.com"))
+	harness.StartProgram(t, harness.Executable, "serve", "--partitions=2", "--listen="+address, "--web-config-file="+node.webConfigPath)
+	harness.WaitUntil(t, func() error {
+		_, err := node.getHealth(node.newClient(t))
+		return err
+	})
+	return node
+}
+
+// newClient returns a client that offers HTTP/2, and resumes the session of the earlier ones.
+func (n tlsNode) newClient(t *testing.T) *http.Client {
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: n.clientConfig.Clone(), ForceAttemptHTTP2: true}, Timeout: harness.Timeout}
+	t.Cleanup(client.CloseIdleConnections)
+	return client
+}
+
+func (n tlsNode) getHealth(client *http.Client) (*http.Response, error) {
+	response, err := client.Get(n.url)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, response.Body)
+	return response, err
+}
+
+func TestRemovedClientLosesItsConnectionAndItsSession(t *testing.T) {
+	t.Parallel()
+	node := startTLSNode(t)
+	connected := node.newClient(t)
+	response, err := node.getHealth(connected)
+	require.NoError(t, err)
+	require.True(t, response.TLS.DidResume)
+	require.NoError(t, os.WriteFile(node.webConfigPath, fmt.Appendf(nil, node.webConfigFormat, "other"), 0o600))
+	for _, client := range []*http.Client{node.newClient(t), connected} {
+		_, err = node.getHealth(client)
+		require.Error(t, err)
+	}
+}
+
+func TestConnectionCarriesOneRequestAtATime(t *testing.T) {
+	t.Parallel()
+	node := startTLSNode(t)
+	response, err := node.getHealth(node.newClient(t))
+	require.NoError(t, err)
+	require.Equal(t, "HTTP/1.1", response.Proto)
 }
