@@ -35,6 +35,16 @@ func (c Client) Call(ctx context.Context, method, path string, form url.Values, 
 
 // Send sends form as the query string, with body, and returns the body of a 200 response.
 func (c Client) Send(ctx context.Context, method, path string, form url.Values, body []byte) ([]byte, error) {
+	reply, err := c.OpenStream(ctx, method, path, form, body)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Close()
+	return io.ReadAll(reply)
+}
+
+// OpenStream is Send for a long response. The caller closes it.
+func (c Client) OpenStream(ctx context.Context, method, path string, form url.Values, body []byte) (io.ReadCloser, error) {
 	address := strings.TrimSuffix(c.URL, "/") + path
 	request, err := http.NewRequestWithContext(ctx, method, address+"?"+form.Encode(), bytes.NewReader(body))
 	if err != nil {
@@ -47,10 +57,10 @@ func (c Client) Send(ctx context.Context, method, path string, form url.Values, 
 	if err != nil {
 		return nil, err
 	}
-	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
-		return io.ReadAll(response.Body)
+		return response.Body, nil
 	}
+	defer response.Body.Close()
 	var envelope Response[any]
 	if err := json.NewDecoder(response.Body).Decode(&envelope); err != nil {
 		return nil, fmt.Errorf("%s answered %s with a body that is not a panedb response: %w", request.URL.Redacted(), response.Status, err)

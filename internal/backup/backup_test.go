@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -11,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"testing/iotest"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -216,9 +219,23 @@ func TestRecordedPointsAreStreamedWithinTheBudget(t *testing.T) {
 		response, memory := httptest.NewRecorder(), budget.New(64<<20).NewAccount("backup", budget.ClassRead).NewReservation()
 		trailer, err := service.serveRecorded(response, httptest.NewRequest(http.MethodGet, "/?epoch=1&watermark=1&lateness=1", nil), memory)
 		require.NoError(t, err)
-		_, _, err = splitRecorded(response.Body.Bytes())
-		require.Error(t, err, "a response without its trailer is incomplete")
-		replies, _, err = splitRecorded(append(response.Body.Bytes(), trailer...))
+		client := session{directory: t.TempDir()}
+		_, _, err = client.saveRecorded(bytes.NewReader(response.Body.Bytes()))
+		require.ErrorIs(t, err, io.EOF, "a response without its trailer is incomplete")
+		whole := slices.Concat(response.Body.Bytes(), trailer)
+		files, _, err := client.saveRecorded(bytes.NewReader(whole))
+		if err != nil {
+			return nil, err
+		}
+		require.NoError(t, readPages(client.directory, files[0], func(page []byte) error {
+			replies = append(replies, page)
+			return nil
+		}))
+		reader := bytes.NewReader(whole)
+		_, err = readRecorded(iotest.OneByteReader(reader), func([]byte) error {
+			require.Positive(t, reader.Len(), "a page is saved before the response has ended")
+			return nil
+		})
 		return replies, err
 	}
 	replies, err := serveBatches(slices.Repeat([]int{525}, 10)...)

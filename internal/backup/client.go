@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -59,7 +60,8 @@ func (s *session) retry(ctx context.Context, call func(context.Context) error) e
 		defer cancel()
 		err := call(callContext)
 		var id errid.ID
-		if err == nil || (errors.As(err, &id) && id.Kind() != errid.Unavailable && id.Kind() != errid.Timeout && id.Kind() != errid.Canceled) {
+		var fileErr *fs.PathError
+		if err == nil || errors.As(err, &fileErr) || (errors.As(err, &id) && id.Kind() != errid.Unavailable && id.Kind() != errid.Timeout && id.Kind() != errid.Canceled) {
 			return retry.MarkPermanent(err)
 		}
 		s.progress.RetryCause.Store(&err)

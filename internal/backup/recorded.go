@@ -1,12 +1,16 @@
 package backup
 
 import (
+	"bufio"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"panedb/internal/budget"
@@ -79,38 +83,71 @@ func (s *Service) writeRecorded(ctx context.Context, w io.Writer, published topo
 	return cmp.Or(pages.flush(), err)
 }
 
-// splitRecorded returns the encoded replies of a complete response of serveRecorded.
-func splitRecorded(response []byte) (replies [][]byte, warning string, err error) {
-	decoder := wire.NewDecoder(response)
-	for reply := decoder.Blob(); len(reply) > 0; reply = decoder.Blob() {
-		replies = append(replies, reply)
+// readBlob reads what wire.Encoder.Blob has written.
+func readBlob(reader *bufio.Reader) ([]byte, error) {
+	size, err := binary.ReadUvarint(reader)
+	if err != nil {
+		return nil, err
+	} else if size > 2*maxPageBytes {
+		return nil, fmt.Errorf("a part of the response has %d bytes, over the limit of %d", size, 2*maxPageBytes)
 	}
-	warning, isOmission := strings.CutPrefix(decoder.Text(), omissionPrefix)
+	blob := make([]byte, size)
+	_, err = io.ReadFull(reader, blob)
+	return blob, err
+}
+
+// readRecorded calls visit with each encoded reply of a response of serveRecorded. It fails if that is incomplete.
+func readRecorded(response io.Reader, visit func(reply []byte) error) (warning string, err error) {
+	reader := bufio.NewReader(response)
+	for isLast := false; !isLast; {
+		reply, err := readBlob(reader)
+		if isLast = len(reply) == 0; err == nil && !isLast {
+			err = visit(reply)
+		}
+		if err != nil {
+			return "", fmt.Errorf("copy the recorded points: %w", err)
+		}
+	}
+	message, err := readBlob(reader)
+	if err != nil {
+		return "", fmt.Errorf("copy the recorded points: %w", err)
+	}
+	warning, isOmission := strings.CutPrefix(string(message), omissionPrefix)
 	if warning != "" && !isOmission {
-		return nil, "", fmt.Errorf("read the recorded points: %s", warning)
+		return "", fmt.Errorf("read the recorded points: %s", warning)
 	}
-	return replies, warning, decoder.Finish()
+	return warning, nil
 }
 
 // copyRecorded writes the unstored points of recording rules to at most one file.
 func (s *session) copyRecorded(ctx context.Context, epoch epochInfo) (files []File, warning string, err error) {
 	parameters := formatIntegers(map[string]int64{"epoch": int64(epoch.Epoch), "watermark": epoch.Watermark, "lateness": epoch.Lateness})
-	var replies [][]byte
 	err = s.retry(ctx, func(ctx context.Context) error {
-		response, err := s.client.Send(ctx, http.MethodGet, recordedPath, parameters, nil)
-		if err == nil {
-			replies, warning, err = splitRecorded(response)
+		response, err := s.client.OpenStream(ctx, http.MethodGet, recordedPath, parameters, nil)
+		if err != nil {
+			return err
 		}
+		defer response.Close()
+		files, warning, err = s.saveRecorded(response)
 		return err
 	})
+	return files, warning, err
+}
+
+// saveRecorded leaves no file after an error, so that it can be repeated.
+func (s *session) saveRecorded(response io.Reader) (files []File, warning string, err error) {
 	writer := newFileWriter(s.directory, 0)
 	writer.info.Name = recordedFileName
-	for ; len(replies) > 0 && err == nil; replies = replies[1:] {
-		var reply exportReply
-		if reply, err = decodeVerifiedReply(replies[0]); err == nil {
-			err = writer.addPage(reply)
+	warning, err = readRecorded(response, func(encoded []byte) error {
+		reply, err := decodeVerifiedReply(encoded)
+		if err != nil {
+			return err
 		}
-	}
+		return writer.addPage(reply)
+	})
 	files, finishErr := writer.finish()
-	return files, warning, errors.Join(err, finishErr)
+	if err = errors.Join(err, finishErr); err != nil && len(files) > 0 {
+		return nil, "", errors.Join(err, os.Remove(filepath.Join(s.directory, recordedFileName)))
+	}
+	return files, warning, err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/budget"
 	"panedb/internal/errid"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
@@ -94,6 +95,7 @@ func (s *Service) NewComputedFilter(ctx context.Context, series labels.Labels) (
 
 // VisitUnstoredPoints calls visit with the recorded samples that a query at an epoch sees and the store lacks.
 // The calls for one series are in time order. After ErrPointsOmitted it has visited all other names.
+// If visit refuses its samples with budget.ErrExhausted, it gets them again in shorter ranges of time.
 func (s *Service) VisitUnstoredPoints(ctx context.Context, published topology.Published, visit func([]summary.Series) error) error {
 	set := s.getRuleSet()
 	var omitted []string
@@ -131,11 +133,16 @@ func (s *Service) getOldestBoundary(ctx context.Context, published topology.Publ
 
 func (s *Service) visitPointsOfName(ctx context.Context, published topology.Published, set *ruleSet, recorded *recording, visit func([]summary.Series) error) error {
 	after, err := s.getOldestBoundary(ctx, published, recorded)
-	for ; err == nil && after < published.Watermark; after += maxStoreRange {
-		selection := summary.Selection{MatcherSets: [][]*labels.Matcher{{newNameMatcher(recorded.name)}}, MinTime: after + 1, MaxTime: after + maxStoreRange}
+	for length := int64(maxStoreRange); err == nil && after < published.Watermark; {
+		selection := summary.Selection{MatcherSets: [][]*labels.Matcher{{newNameMatcher(recorded.name)}}, MinTime: after + 1, MaxTime: after + length}
 		var points []summary.Series
 		if points, err = s.readUnstoredPoints(ctx, published, set, selection); err == nil && len(points) > 0 {
 			err = visit(points)
+		}
+		if errors.Is(err, budget.ErrExhausted) && length > topology.PaneWidth {
+			length, err = length/2, nil
+		} else {
+			after += length
 		}
 	}
 	return err
