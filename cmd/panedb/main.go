@@ -20,7 +20,7 @@ type commandLine struct {
 	Explain explainCommand `cmd:"" help:"Show the summaries of a query, their placement and both prices."`
 	Status  statusCommand  `cmd:"" help:"Show the health of a cluster."`
 	Node    nodeCommand    `cmd:"" help:"Add, drain and remove nodes."`
-	Backup  backupCommand  `cmd:"" help:"Copy the samples of one epoch to a directory."`
+	Backup  backupCommand  `cmd:"" help:"Copy all samples that are acknowledged so far to a directory."`
 	Restore restoreCommand `cmd:"" help:"Load a backup into a cluster of any size."`
 	Import  importCommand  `cmd:"" help:"Load Prometheus blocks or OpenMetrics files into a running cluster."`
 	Check   checkCommand   `cmd:"" help:"Check a configuration file or rule files."`

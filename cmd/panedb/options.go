@@ -56,7 +56,7 @@ type nodeOptions struct {
 	MaxActiveSeries          int            `group:"Limits" placeholder:"N" help:"Active series in the replicas of one node. Default: one per 640 bytes of --memory-limit."`
 	MaxSeriesPerLabelValue   int            `group:"Limits" placeholder:"N" help:"Active series with one value of --series-limit-label, in the replicas of one node. Default: 80% of --max-active-series or of its default, whichever is larger."`
 	SeriesLimitLabel         string         `group:"Limits" default:"job" help:"Label whose values each have a series limit."`
-	WriteTimeout             model.Duration `group:"Limits" default:"${writeTimeout}" help:"How long a write waits for a quorum."`
+	WriteTimeout             model.Duration `group:"Limits" default:"${writeTimeout}" help:"How long a write waits for a quorum, per 32,768 samples."`
 
 	LogLevel           slog.Level     `group:"Logging" default:"info" help:"debug, info, warn or error."`
 	SlowQueryThreshold model.Duration `group:"Logging" default:"${slowQueryThreshold}" help:"A query that takes this long is logged. 0 logs none."`

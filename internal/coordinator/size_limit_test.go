@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/replica"
 	"panedb/internal/topology"
 )
 
@@ -47,4 +49,16 @@ func TestReplicasOfAMissingMemberDoNotCountTowardTheSizeLimit(t *testing.T) {
 	// A node that is removed and not replaced leaves less space for good.
 	requireLimit(1200, newSizeCatalog(3, removed), surplusReplicaTimeout)
 	requireLimit(900, newSizeCatalog(3, removed), time.Hour)
+}
+
+func TestReplicaThatCatchesUpLeavesNoRoomForOlderSamples(t *testing.T) {
+	s := &Service{config: Config{Directory: t.TempDir(), Partitions: &fakePartitions{}, RetentionBytes: 1 << 20}}
+	s.view.set(view{catalog: newSizeCatalog(3, metadata.Node{State: metadata.Lost})})
+	for isCaughtUp, expectedCutoff := range map[bool]int64{true: 0, false: epoch.NearSizeLimit} {
+		measured := s.measureUsage([]replica.Status{{Group: 1, CaughtUp: true}, {Group: 2, CaughtUp: isCaughtUp}}, &sizeLimiter{})
+		require.Equal(t, expectedCutoff, measured.sizeCutoff)
+		require.EqualValues(t, 2000, measured.diskBytes)
+		_, isReported := measured.groups[2]
+		require.Equal(t, isCaughtUp, isReported)
+	}
 }

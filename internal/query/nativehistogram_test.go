@@ -41,7 +41,8 @@ func newNativeHistogram(host, scrape int) *histogram.FloatHistogram {
 func TestNativeHistogramSumsAreMaintainedAndCorrected(t *testing.T) {
 	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
 		cluster := querytest.NewCluster(t, querytest.Options{})
-		cluster.SetMaintained(70, querytest.ListSummaries(`sum by (service) (rate(native[1m]))`, nativeHistogramQueries[1], nativeHistogramQueries[4])...)
+		planned := querytest.ListSummaries(`sum by (service) (rate(native[1m]))`, nativeHistogramQueries[1], nativeHistogramQueries[4])
+		cluster.SetMaintained(70, planned...)
 		arrivals := map[int][]func(){}
 		for scrape := range 50 {
 			now := querytest.HistoryStart + int64(scrape)*topology.PaneWidth
@@ -77,10 +78,17 @@ func TestNativeHistogramSumsAreMaintainedAndCorrected(t *testing.T) {
 			}
 		}
 		require.Greater(t, cluster.MaintainedSteps.Load(), 2*cluster.RebuiltSteps.Load())
+		warmSummaries := map[string]bool{}
 		for _, service := range cluster.Services {
 			for _, status := range service.ListStatuses() {
 				require.NotEqual(t, summary.StateDemoted, status.State, status.DemotionReason)
+				if status.State == summary.StateWarm {
+					warmSummaries[status.Placement.Summary.String()] = true
+				}
 			}
+		}
+		for _, maintained := range planned {
+			require.Contains(t, warmSummaries, maintained.String())
 		}
 	})
 }

@@ -179,9 +179,17 @@ func (c *testCluster) disableHedges() {
 	}
 }
 
+// waitWarm repeats the routing, as the placement service does, since that resumes suspended fills.
 func (c *testCluster) waitWarm() {
 	for _, node := range c.nodes {
-		waitUntil(c.t, func() bool { return !slices.Contains(listStates(node), StateWarming) })
+		routedAt := time.Now()
+		waitUntil(c.t, func() bool {
+			if time.Since(routedAt) > time.Second {
+				node.SetRouting(*node.routing.Load())
+				routedAt = time.Now()
+			}
+			return !slices.Contains(listStates(node), StateWarming)
+		})
 	}
 }
 

@@ -40,8 +40,8 @@ type Epoch struct {
 	Watermark int64
 }
 
-// GetSettledTime returns the latest time that is outside the lateness window of a
-// watermark. No client can add a sample at or before it.
+// GetSettledTime returns the latest time that is outside the default lateness window of a
+// watermark. Samples at or before it change rarely: by imports, deletions, or a raised window.
 func GetSettledTime(watermark int64) int64 { return watermark - MaxLateness - 1 }
 
 // Published is an epoch that queries may read, and the state of the producers at its watermark.

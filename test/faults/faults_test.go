@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"flag"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -31,14 +32,16 @@ type scenario struct {
 	omitsWitnesses bool
 }
 
-// newConfig sets no limit on an interruption but the convergence timeout, because the machine may
-// be overloaded. `faultcheck run` applies the 10 s.
+// The default allows for a machine that runs all other tests meanwhile. .ci/run applies the promised
+// 10 s in a step of its own.
+var maxInterruption = flag.Duration("max-interruption", workload.ConvergenceTimeout, "the limit of the rule availability")
+
 func newConfig(t *testing.T, run scenario, executable string) injector.Config {
 	return injector.Config{
 		Executable: executable, Directory: t.TempDir(), BasePort: harness.ReservePorts(t), NodeCount: 3,
 		NodeOptions: map[string]any{"placement": run.placement, "partitions": 16},
 		Seed:        1, ShardCount: 4, OmitsWitnesses: run.omitsWitnesses, Faults: run.faults, Log: t.Output(),
-		OutageDuration: 70 * time.Second, MaxInterruption: workload.ConvergenceTimeout,
+		OutageDuration: 70 * time.Second, MaxInterruption: *maxInterruption,
 	}
 }
 

@@ -1,6 +1,7 @@
 package injector
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,9 +77,13 @@ func (i *injector) slowAllDisks() error {
 	members := i.listMembers()
 	return i.delayDisks(members, 2100*time.Millisecond, func() error {
 		workload.Sleep(i.ctx, epochExpiry)
+		var firstEpoch uint64
 		return i.waitUntil(func(ctx context.Context) error {
-			if index := slices.IndexFunc(members, func(n *node) bool { return !i.load.IsAvailable(ctx, n.URL) }); index >= 0 {
-				return fmt.Errorf("%v does not serve while all disks are slow", members[index])
+			for _, member := range members {
+				number := i.load.ProbeEpoch(ctx, member.URL)
+				if firstEpoch = cmp.Or(firstEpoch, number); number <= firstEpoch {
+					return fmt.Errorf("%v serves no epoch after %d while all disks are slow", member, firstEpoch)
+				}
 			}
 			return nil
 		})
