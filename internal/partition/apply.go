@@ -117,11 +117,19 @@ func (r *Replica) applyWrites(commands [][]byte, results []any) error {
 		write.reset()
 		applyScratchPool.Put(scratch)
 	}()
+	firstNewID := r.store.GetNextSeriesID()
 	if err := r.decodeWrites(scratch, commands); err != nil {
 		return err
 	}
+	if write.kind == kindSenderWrite && !r.senders.isEnabled {
+		r.senders.enable(&r.elections, r.LastBarrier().Watermark)
+	}
+	if endID := r.store.GetNextSeriesID(); r.senders.isEnabled && len(write.senders) > 0 && endID > firstNewID {
+		r.senders.soleSenders.addNewSeries(write, firstNewID, endID)
+	}
 	r.saveSamples(scratch)
 	r.saveDueMarkers()
+	r.senders.evictIdleElections(r.LastBarrier().Watermark)
 	start := 0
 	for position, end := range scratch.ends {
 		if result := r.summarizeOutcomes(write, scratch.outcomes[:end], start); result != nil {
@@ -139,9 +147,6 @@ func (r *Replica) saveSamples(scratch *applyScratch) {
 	clear(scratch.outcomes)
 	scratch.producers = sliceutil.Resize(scratch.producers, len(write.references))
 	r.store.FindProducers(write.references, scratch.producers)
-	if write.kind == kindSenderWrite && !r.senders.isEnabled {
-		r.senders.enable(&r.elections)
-	}
 	if len(write.senders) > 0 && !r.senders.isEnabled {
 		r.elections.classifySamples(write, scratch.producers, scratch.outcomes)
 	}

@@ -107,6 +107,8 @@ func (e *seriesSenders) electValue(index int, timestamp int64, isPreferred bool,
 		index = e.electSender(index, false)
 	case e.isHandoverDue(timestamp):
 		index = e.electSender(index, true)
+	case e.interval > 2*takeoverDelay && timestamp > elected.lastTime+int64(e.interval):
+		// Only handoverCooldown prevents a handover. Without this value, a takeover would need a third scrape.
 	default:
 		return false
 	}
@@ -142,17 +144,22 @@ func (e *seriesSenders) electSender(index int, isHandover bool) int {
 	return 0
 }
 
-// observeMarker records a stale marker of the sender at index, and reports whether it is saved
-// whatever the other senders send later. Otherwise takeDueMarker decides.
+// getPauseEnd returns the time up to which a value of another sender cancels a stale marker.
+func (e *seriesSenders) getPauseEnd(markerTime int64) int64 {
+	return markerTime + e.getInterval() + takeoverDelay
+}
+
+// observeMarker records a stale marker of the sender at index, and reports whether the sender is alone,
+// or the marker starts a pause between saved values. Otherwise takeDueMarker decides.
 func (e *seriesSenders) observeMarker(index int, timestamp int64, hasValue valueLookup) (isSaved bool) {
 	sender, isAlone := &e.senders[index], e.senders[1].id == 0
 	if timestamp <= sender.lastTime || timestamp < sender.markerTime {
 		// It arrives out of order, and counts only if the series has paused there.
-		return isAlone || !hasValue(timestamp, timestamp+e.getInterval()+takeoverDelay)
+		return isAlone || !hasValue(timestamp, e.getPauseEnd(timestamp))
 	}
 	sender.markerTime, e.isEnded = timestamp, e.isEnded || isAlone
 	// In a backlog, it can precede the saved values of another sender, and is then never pending.
-	pauseEnd := timestamp + e.getInterval() + takeoverDelay
+	pauseEnd := e.getPauseEnd(timestamp)
 	return isAlone || (e.interval != 0 && e.newest > pauseEnd && !hasValue(timestamp, pauseEnd))
 }
 
@@ -194,7 +201,7 @@ func (e *seriesSenders) takeDueMarker(now int64) (markerTime int64, isDue bool) 
 // takeMarkerBefore is takeDueMarker before a value at timestamp, which would cancel the marker. A
 // pause of one scrape is left to a sender that may only be late.
 func (e *seriesSenders) takeMarkerBefore(timestamp int64) (markerTime int64, isDue bool) {
-	if markerTime, isPending := e.findPendingMarker(); !isPending || timestamp <= markerTime+e.getInterval()+takeoverDelay {
+	if markerTime, isPending := e.findPendingMarker(); !isPending || timestamp <= e.getPauseEnd(markerTime) {
 		return 0, false
 	}
 	return e.takeDueMarker(timestamp)

@@ -260,6 +260,17 @@ func TestTakeoverAfterTheFirstSample(t *testing.T) {
 	}
 }
 
+// The senders are 5 s apart, so the first hands over to the second, and handoverCooldown starts.
+func TestTakeoverOfAThirdSenderLeavesAtMostTwoIntervals(t *testing.T) {
+	p := newPairTest(t)
+	for firstEnd := int64(4); firstEnd < 9; firstEnd++ {
+		p.deliverLive(slices.Concat(listScrapes(1, 15_000, 0, 0, firstEnd), listScrapes(2, 15_000, 5_000, 0, 6), listScrapes(3, 15_000, 10_000, 0, 12)), nil)
+		values, _ := p.finishSeries()
+		require.EqualValues(t, 175_000, values[len(values)-1].offset)
+		requireGaps(t, values, 15_000, 30_000)
+	}
+}
+
 func TestMarkerOfAStandbyEndsTheSeriesOnceTheElectedSenderIsOverdue(t *testing.T) {
 	p := newPairTest(t)
 	p.deliverLive(slices.Concat(listScrapes(1, 15_000, 1_000, 0, 10), listScrapes(2, 15_000, 9_000, 0, 9), newMarker(2, 144_000)), nil)
@@ -270,6 +281,22 @@ func TestMarkerOfAStandbyEndsTheSeriesOnceTheElectedSenderIsOverdue(t *testing.T
 	require.Zero(t, p.local.set.SumStats().ActiveSeries)
 	_, markers := p.finishSeries()
 	require.Equal(t, []int64{136_000 + 15_000*7/8}, listOffsets(markers))
+}
+
+func TestPairWithPhasesBeyondTheLatenessWindowIsDeduplicated(t *testing.T) {
+	const interval = 1_800_000
+	p := newPairTest(t)
+	for _, isEvicted := range []bool{false, true} {
+		p.deliverLive(listScrapes(1, interval, 0, 0, 1), nil)
+		if isEvicted {
+			p.advanceWatermark(300_000)
+			p.sendShortSeries(minEvictionThreshold, 300_000, true)
+			require.Zero(t, p.countElections())
+		}
+		p.deliverLive(append(listScrapes(1, interval, 0, 1, 8), listScrapes(2, interval, 840_000, 0, 8)...), nil)
+		values, _ := p.finishSeries()
+		requireGaps(t, values[2:], interval, interval)
+	}
 }
 
 func TestChangeOfTheIntervalIsLearned(t *testing.T) {
@@ -313,6 +340,13 @@ func TestImportsDoNotDoubleTheScrapesOfAPair(t *testing.T) {
 	values, _ := p.finishSeries()
 	require.Len(t, values, 81)
 	requireGaps(t, values, 13_000, 15_000)
+
+	// The second sender counts even if the first created the series, and has written it since.
+	p.send(imported, listScrapes(1, 15_000, 0, 0, 20)...)
+	p.send(0, listScrapes(2, 15_000, 7_500, 22, 40)...)
+	p.send(imported, listScrapes(1, 15_000, 0, 20, 40)...)
+	values, _ = p.finishSeries()
+	require.Len(t, values, 40)
 
 	// A restore has no senders.
 	p.send(0, listScrapes(1, 15_000, 0, 10, 30)...)
@@ -366,6 +400,13 @@ func TestImportsOfOneSenderLoseNothing(t *testing.T) {
 	p.send(imported, listScrapes(1, 300_000, 150_000, 0, 12)...)
 	values, _ := p.finishSeries()
 	require.Equal(t, 240, len(values))
+
+	// Files that alternate scrape by scrape have the timestamps of a pair.
+	p.send(imported, listScrapes(1, 30_000, 0, 0, 120)...)
+	p.restart()
+	p.send(imported, listScrapes(1, 30_000, 15_000, 0, 120)...)
+	values, _ = p.finishSeries()
+	require.Equal(t, 240, len(values))
 }
 
 func TestMarkerInABacklogIsSavedOnlyWhereTheSeriesPaused(t *testing.T) {
@@ -402,6 +443,7 @@ func TestLiveSeriesRetainNoOtherElections(t *testing.T) {
 		}
 		return count
 	}
+	sendSamples(1, -60_000)
 	sendSamples(1, 0)
 	p.advanceWatermark(15_000)
 	require.Equal(t, seriesCount, countElections())

@@ -16,14 +16,14 @@ const FromArchive store.Flags = 1 << 6
 const minDoubledCount = 2
 
 // findImportedRun returns the end of the ascending samples of one series and sender from start on,
-// and whether their series is one of redundant senders.
+// and whether the series can have samples of a redundant sender.
 func (r *Replica) findImportedRun(write *writeCommand, start int) (end int, isRedundant bool) {
 	id, sender := write.references[start], write.getSender(start)
 	end = start + 1
 	for end < len(write.references) && write.references[end] == id && write.getSender(end) == sender && write.timestamps[end] > write.timestamps[end-1] {
 		end++
 	}
-	return end, id != store.NoSeries && (sender != 0 || r.senders.findSeries(id) != nil)
+	return end, id != store.NoSeries && !r.senders.soleSenders.observeSender(id, sender) && (sender != 0 || r.senders.hasElection(id))
 }
 
 // deduplicateImportedRun sets the outcomes of the samples that are close to a stored one of another

@@ -14,9 +14,19 @@ type senderPage struct {
 	oldestTime    int64
 	mayHaveMarker bool
 	// usedBits has a bit for each position with an election. series holds those, by ascending position.
-	usedBits [electionPageLength / 64]uint64
+	usedBits positionBits
 	series   []seriesSenders
+	// evicted is kept until newestEvictedTime, its last sample or scrape deadline, leaves the lateness window; see sender_eviction.go.
+	evicted           []evictedElections
+	newestEvictedTime int64
 }
+
+// positionBits is a set of positions in a page.
+type positionBits [electionPageLength / 64]uint64
+
+func (b *positionBits) has(position uint32) bool { return b[position/64]&(1<<(position%64)) != 0 }
+func (b *positionBits) set(position uint32)      { b[position/64] |= 1 << (position % 64) }
+func (b *positionBits) clear(position uint32)    { b[position/64] &^= 1 << (position % 64) }
 
 // findIndex returns the index in series that the election at position has, or would have.
 func (p *senderPage) findIndex(position uint32) (index int, isUsed bool) {
@@ -43,7 +53,7 @@ func (p *senderPage) getOrCreateElection(position uint32, timestamp int64) *seri
 		if len(p.series) == 0 || timestamp < p.oldestTime {
 			p.oldestTime = timestamp
 		}
-		p.usedBits[position/64] |= 1 << (position % 64)
+		p.usedBits.set(position)
 		if count := len(p.series); count == cap(p.series) {
 			// The growth of slices.Insert would exceed electionPageLength.
 			p.series = append(make([]seriesSenders, 0, min(max(2*count, 1), electionPageLength)), p.series...)
@@ -70,21 +80,29 @@ func (p *senderPage) iterateElections() iter.Seq2[uint32, *seriesSenders] {
 
 // expireElections removes the elections that have no sample in the lateness window of watermark, and await none.
 func (p *senderPage) expireElections(watermark, lateness int64) {
-	if p.oldestTime >= watermark-lateness {
-		return
+	if p.newestEvictedTime < watermark-lateness {
+		p.evicted = nil
 	}
+	if p.oldestTime < watermark-lateness {
+		p.removeElections(func(_ uint32, series *seriesSenders) bool {
+			return series.getNewestTime() < watermark-lateness && !series.awaitsScrape(watermark)
+		})
+	}
+}
+
+func (p *senderPage) removeElections(isRemoved func(position uint32, series *seriesSenders) bool) {
 	p.oldestTime = math.MaxInt64
 	keptBits, keptCount := p.usedBits, 0
 	for position, series := range p.iterateElections() {
-		if newestTime := series.getNewestTime(); newestTime >= watermark-lateness || series.awaitsScrape(watermark) {
-			p.oldestTime, p.series[keptCount] = min(p.oldestTime, newestTime), *series
-			keptCount++
+		if isRemoved(position, series) {
+			keptBits.clear(position)
 		} else {
-			keptBits[position/64] &^= 1 << (position % 64)
+			p.oldestTime, p.series[keptCount] = min(p.oldestTime, series.getNewestTime()), *series
+			keptCount++
 		}
 	}
 	if keptCount < len(p.series) {
-		p.usedBits, p.series = keptBits, slices.Clone(p.series[:keptCount])
+		p.usedBits, p.series = keptBits, append([]seriesSenders(nil), p.series[:keptCount]...)
 	}
 }
 

@@ -1,9 +1,7 @@
 package partition
 
 import (
-	"math"
-
-	"github.com/prometheus/prometheus/model/value"
+	"cmp"
 
 	"panedb/internal/store"
 	"panedb/internal/wire"
@@ -13,7 +11,7 @@ import (
 // standby senders then enter the log too, and a senderTable elects among them.
 const ObservesAllSenders store.Flags = 1 << 7
 
-// unknownIntervalTimeout is how long an election waits for the second scrape of its senders, in milliseconds.
+// unknownIntervalTimeout is how long an election waits for the second scrape of a sender, in milliseconds.
 const unknownIntervalTimeout = 65 * 60_000
 
 // senderTable holds the elections of a partition from its first kindSenderWrite on. It then
@@ -21,12 +19,14 @@ const unknownIntervalTimeout = 65 * 60_000
 type senderTable struct {
 	isEnabled bool
 	pages     []*senderPage // by SeriesID / electionPageLength; nil if unused
-	// dueMarkers holds the stale markers of earlier commands that must now be saved.
-	dueMarkers writeCommand
+	// Idle elections are evicted once electionCount exceeds evictionThreshold.
+	electionCount, evictionThreshold int
+	markers                          markerQueue
+	soleSenders                      soleSenderTable
 }
 
 // enable continues the elections of old.
-func (t *senderTable) enable(old *electionTable) {
+func (t *senderTable) enable(old *electionTable, watermark int64) {
 	old.mutex.Lock()
 	defer old.mutex.Unlock()
 	for pageIndex, page := range old.pages {
@@ -36,10 +36,11 @@ func (t *senderTable) enable(old *electionTable) {
 				series.senders[series.findSender(previous.sender)].lastTime = previous.newest
 				series.newest, series.foreignNewest = previous.newest, min(max(previous.mixedEnd, noTime), previous.newest)
 				series.interval, series.isHandedOver = previous.minInterval, previous.isHandedOver
+				t.electionCount++
 			}
 		}
 	}
-	t.isEnabled, old.pages = true, nil
+	t.isEnabled, t.markers.overdueTime, old.pages = true, watermark, nil
 }
 
 func (t *senderTable) getPage(index uint32) *senderPage { return getOrCreatePage(&t.pages, index) }
@@ -52,94 +53,114 @@ func (t *senderTable) findSeries(id store.SeriesID) *seriesSenders {
 	return nil
 }
 
-// electSample reports whether the sample at index of write, which has a sender and a series, is saved.
+// hasElection is true for an evicted election too.
+func (t *senderTable) hasElection(id store.SeriesID) bool {
+	index, position := int(id/electionPageLength), id%electionPageLength
+	return index < len(t.pages) && t.pages[index] != nil && (t.pages[index].usedBits.has(position) || t.pages[index].findEvictedGroup(position) != nil)
+}
+
+// electSample reports whether the sample at index of write, which has a sender and a series, is saved now.
 func (r *Replica) electSample(write *writeCommand, index int, producer store.ProducerID, hasValue valueLookup) (isSaved bool) {
 	id, sender, timestamp := write.references[index], write.senders[index], write.timestamps[index]
-	page := r.senders.getPage(id / electionPageLength)
+	page, markers := r.senders.getPage(id/electionPageLength), &r.senders.markers
 	series := page.getOrCreateElection(id%electionPageLength, timestamp)
 	if series.senders[0].id == 0 {
+		r.senders.electionCount++
 		r.elections.suggestSender(producer, sender, timestamp)
+		r.restoreElection(page, id, series)
 	}
 	position := series.findSender(sender)
+	if series.senders[position].getNewestTime() == noTime {
+		r.senders.soleSenders.observeSender(id, sender)
+	}
 	if write.isStaleMarker(index) {
-		isSaved = series.observeMarker(position, timestamp, hasValue)
-		if markerTime, isDue := series.takeDueMarker(r.LastBarrier().Watermark); isDue && markerTime == timestamp {
+		isSaved = series.observeMarker(position, timestamp, hasValue) && !markers.deferMarker(series, deferredMarker{id, timestamp, series.getPauseEnd(timestamp)})
+		if markerTime, isDue := series.takeDueMarker(markers.overdueTime); isDue && markerTime == timestamp {
 			isSaved = true
 		} else if isDue {
-			r.senders.addDueMarker(id, markerTime)
+			markers.addDueMarker(id, markerTime)
 		}
 	} else {
-		if markerTime, isDue := series.takeMarkerBefore(timestamp); isDue {
-			r.senders.addDueMarker(id, markerTime)
-		}
+		markerTime, hasPaused := series.takeMarkerBefore(timestamp)
 		isSaved = series.electValue(position, timestamp, series.interval == 0 && r.elections.preferred[producer].sender == sender, hasValue)
+		if hasPaused && !markers.deferMarker(series, deferredMarker{id, markerTime, min(series.getPauseEnd(markerTime), timestamp-1)}) {
+			markers.addDueMarker(id, markerTime)
+		}
 	}
 	_, isPending := series.findPendingMarker()
 	page.mayHaveMarker = page.mayHaveMarker || isPending
 	return isSaved
 }
 
-func (t *senderTable) addDueMarker(id store.SeriesID, timestamp int64) {
-	due := &t.dueMarkers
-	due.references, due.timestamps, due.values = append(due.references, id), append(due.timestamps, timestamp), append(due.values, math.Float64frombits(value.StaleNaN))
-}
-
-// saveDueMarkers applies senderTable.dueMarkers as a write without senders.
-func (r *Replica) saveDueMarkers() {
-	if len(r.senders.dueMarkers.values) > 0 {
-		scratch := &applyScratch{command: r.senders.dueMarkers}
-		r.senders.dueMarkers = writeCommand{}
-		r.saveSamples(scratch)
-	}
-}
-
-// advanceSenders precedes a barrier. It saves the markers that its watermark makes due, and forgets old elections.
+// advanceSenders precedes a barrier. It saves the markers that have become due, and forgets old elections.
 func (r *Replica) advanceSenders(next barrier) {
-	watermark := next.request.Watermark
-	if last := r.LastBarrier(); next.number <= last.Number || watermark == last.Watermark {
+	table, last := &r.senders, r.LastBarrier()
+	if !table.isEnabled || next.number <= last.Number {
 		return
 	}
-	for pageIndex, page := range r.senders.pages {
-		if page == nil {
-			continue
-		}
-		if page.mayHaveMarker {
-			page.mayHaveMarker = false
-			for position, series := range page.iterateElections() {
-				if markerTime, isDue := series.takeDueMarker(watermark); isDue {
-					r.senders.addDueMarker(store.SeriesID(pageIndex*electionPageLength)+position, markerTime)
-				}
-				_, isPending := series.findPendingMarker()
-				page.mayHaveMarker = page.mayHaveMarker || isPending
+	watermark, lateness, previousOverdueTime := next.request.Watermark, next.request.Lateness, table.markers.overdueTime
+	table.markers.observeBarrier(next.request)
+	r.resolveDeferredMarkers(watermark - lateness)
+	if watermark != last.Watermark || table.markers.overdueTime != previousOverdueTime {
+		table.electionCount = 0
+		for pageIndex, page := range table.pages {
+			if page == nil {
+				continue
+			}
+			if page.mayHaveMarker {
+				table.takeDueMarkers(pageIndex, watermark, lateness)
+			}
+			page.expireElections(watermark, lateness)
+			table.electionCount += len(page.series)
+			if len(page.series)+len(page.evicted) == 0 {
+				table.pages[pageIndex] = nil
 			}
 		}
-		page.expireElections(watermark, next.request.Lateness)
-		if len(page.series) == 0 {
-			r.senders.pages[pageIndex] = nil
-		}
+		table.evictionThreshold = min(table.evictionThreshold, computeEvictionThreshold(table.electionCount))
 	}
 	r.saveDueMarkers()
 }
 
-// awaitsScrape reports whether the senders may scrape less often than once per lateness window.
-func (e *seriesSenders) awaitsScrape(watermark int64) bool {
-	timeout := 3 * int64(e.interval)
-	if e.interval == 0 && e.senders[1].id != 0 {
-		timeout = unknownIntervalTimeout
+func (t *senderTable) takeDueMarkers(pageIndex int, watermark, lateness int64) {
+	page := t.pages[pageIndex]
+	page.mayHaveMarker = false
+	for position, series := range page.iterateElections() {
+		now := t.markers.overdueTime
+		if markerTime, isPending := series.findPendingMarker(); !isPending {
+			continue
+		} else if markerTime < watermark-lateness {
+			now = watermark // It is about to be too late.
+		}
+		if markerTime, isDue := series.takeDueMarker(now); isDue {
+			t.markers.addDueMarker(store.SeriesID(pageIndex*electionPageLength)+position, markerTime)
+		} else {
+			page.mayHaveMarker = true
+		}
 	}
-	return e.senders[0].id != 0 && !e.isEnded && watermark <= e.newest+timeout
+}
+
+// awaitsScrape reports whether the senders may scrape less often than once per lateness window.
+func (e *seriesSenders) awaitsScrape(watermark int64) bool { return watermark <= e.getScrapeDeadline() }
+
+// getScrapeDeadline returns the time up to which the series can get its next scrape.
+func (e *seriesSenders) getScrapeDeadline() int64 {
+	if e.isEnded {
+		return noTime
+	}
+	return e.newest + cmp.Or(3*int64(e.interval), unknownIntervalTimeout)
 }
 
 func (t *senderTable) isEmpty() bool { return !t.isEnabled }
 
 // encode appends the table. Times are varints, and other unmarked fields uvarints.
 //
-//	senders = (pageIndex+1 oldestTime run*)* 0
+//	senders = (pageIndex+1 oldestTime evicted run*)* 0 evictionThreshold markers soleSenders
 //	run     = length senderCount sender* [newest foreignNewest interval priorInterval isConfirmed:byte isHandedOver:byte isEnded:byte]
 //	sender  = id:4 gap lastTime markerTime repeatCount:byte
 func (t *senderTable) encode(encoder *wire.Encoder) {
 	encodePages(encoder, t.pages, func(page *senderPage) {
 		encoder.Varint(page.oldestTime)
+		page.encodeEvicted(encoder)
 		var dense [electionPageLength]seriesSenders
 		for position, series := range page.iterateElections() {
 			dense[position] = *series
@@ -154,6 +175,9 @@ func (t *senderTable) encode(encoder *wire.Encoder) {
 			rest = rest[length:]
 		}
 	})
+	encoder.Count(t.evictionThreshold)
+	t.markers.encode(encoder)
+	t.soleSenders.encode(encoder)
 }
 
 func (e *seriesSenders) encode(encoder *wire.Encoder) {
@@ -181,6 +205,7 @@ func (t *senderTable) decode(decoder *wire.Decoder) {
 	t.isEnabled = true
 	t.pages = decodePages(decoder, electionPageLength, func(page *senderPage) {
 		oldestTime := decoder.Varint()
+		page.decodeEvicted(decoder)
 		page.mayHaveMarker = true
 		for position := uint64(0); position < electionPageLength; {
 			length, series := decoder.Uvarint(), decodeSeriesSenders(decoder)
@@ -191,10 +216,14 @@ func (t *senderTable) decode(decoder *wire.Decoder) {
 			for end := position + length; position < end; position++ {
 				if series.senders[0].id != 0 {
 					*page.getOrCreateElection(uint32(position), oldestTime) = series
+					t.electionCount++
 				}
 			}
 		}
 	})
+	t.evictionThreshold = int(decoder.Uvarint())
+	t.markers.decode(decoder)
+	t.soleSenders.decode(decoder)
 }
 
 func decodeSeriesSenders(decoder *wire.Decoder) (e seriesSenders) {

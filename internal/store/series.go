@@ -59,6 +59,9 @@ func (s *Store) CreateSeriesForSamples(keys [][]byte, newestTimestamps []int64, 
 	s.publishLoad()
 }
 
+// GetNextSeriesID returns the ID of the next new series. It is a writer method.
+func (s *Store) GetNextSeriesID() SeriesID { return s.writer.nextID }
+
 func fill[T any](elements []T, value T) {
 	for position := range elements {
 		elements[position] = value

@@ -1,7 +1,8 @@
-# Elections of ended series block all writes (open)
+# Elections of ended series blocked all writes
 
 - **Found by:** a model's independent test, storage/03.
-- **Shows as:** a sender with a replica label writes 1.6 million short-lived series within a lateness window to a 256 MiB node. Every write then gets `memory-in-use` for about 10 minutes. No sample is lost.
-- **Cause:** the election of an ended series, 104 bytes, stays for `--max-lateness`. No limit counts it.
-- **Fix:** none was tried. Dropping those elections earlier would save the scrapes of a lagging standby twice. They must count toward the series limits, or move to disk.
-- **Test:** `test/known/scripts/storage/03-elections-of-ended-series-block-all-writes.py`, an expected failure.
+- **Showed as:** a sender with a replica label wrote 1.6 million short-lived series within a lateness window to a 256 MiB node. Every write then got `memory-in-use` for about 10 minutes.
+- **Cause:** the election of an ended series, 104 bytes, stayed for `--max-lateness`. No limit counted it.
+- **Fix:** whenever a partition's elections exceed 2,048 and have grown by half, each ended or idle one is reduced to a bit, which says whether it had one sender, and which. The next sample rebuilds it from the store, so a lagging standby is still deduplicated and a sole sender loses nothing. Merely expiring them earlier would save that standby's scrapes twice.
+- **Tests:** `TestElectionsOfShortLivedSeriesAreBounded`, `TestEvictedElectionIsRestored`.
+- **Cost:** about a byte for each such series, and a scan of two hours of its timestamps if it returns. A rebuilt pair learns its interval again. Speed is not measured.

@@ -7,4 +7,5 @@
 - **Failed attempt:** remembering only the last interval before a lengthening left one shuffled backlog in 600,000 with a gap over the bound. The first one is now kept.
 - **Tests:** `TestRedundantSendersWithFaultsGiveOneSeries` and `TestShuffledBacklogsOfAPairFillEachOthersGaps` (seeded), and the other tests of `sender_election_test.go`.
 - **Cost:** a pair's log traffic doubles, and a series takes 104 bytes instead of 40. Speed is not measured. There is a new command kind and manifest section.
-- **Remaining:** with intervals over 26 s, each further sender can add one sample at the start of a series, and a longer interval adds two. With three senders, a takeover within 10 minutes of a handover can take two intervals plus 6 s (first seen at seed 4,919 of the first test; `TestTakeoverOfAThirdSenderLeavesAtMostTwoIntervals` expects that failure). Handing over at every scrape would drop a quarter of the scrapes; keeping each standby's last value was not tried.
+- **Remaining:** with intervals over 26 s, each further sender can add one sample at the start of a series, and a longer interval adds two.
+- **A third sender:** a takeover within 10 minutes of a handover took two intervals plus 6 s (seed 4,919 of the first test). Handing over at every scrape would drop a quarter of the scrapes. A standby's value that arrives before the elected sender's late one is now saved without a handover, which can cost that sender two scrapes. Test: `TestTakeoverOfAThirdSenderLeavesAtMostTwoIntervals`.

@@ -2,32 +2,42 @@ package known
 
 import (
 	"fmt"
+	"math"
+	"net/http"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/ingest"
 	"panedb/test/harness"
 )
 
-// Three senders scrape 5 s apart, so each closely follows another, and only one handover in 10 minutes
-// keeps the series from passing around. Here a hands over to b, and then both stop.
-func TestTakeoverOfAThirdSenderLeavesAtMostTwoIntervals(t *testing.T) {
+// The rest of storage/02. With no fault of panedb, replica b is over an interval behind when a's scrape fails.
+func TestMarkerHidesTheValuesOfALaggingReplica(t *testing.T) {
 	t.Parallel()
-	const interval, scrapeCount, stopScrape = 15_000, 12, 6
 	nodeURL := harness.StartCluster(t, 1, map[string]any{"partitions": 1}).Nodes[0].URL
-	end := time.Now().UnixMilli()/interval*interval - interval
-	start := end - scrapeCount*interval
-	var text string
-	for scrape := range int64(scrapeCount) {
-		for index, replica := range []string{"a", "b", "c"} {
-			if replica == "c" || scrape < stopScrape {
-				text += fmt.Sprintf("load{instance=\"h\",prometheus_replica=%q} 1 %d\n", replica, start+scrape*interval+int64(index)*5_000)
-			}
+	start := time.Now().Add(-5 * time.Minute).UnixMilli()
+	sendScrapes := func(replica string, phase, first, end int64) {
+		var text string
+		for scrape := first; scrape < end; scrape++ {
+			text += fmt.Sprintf("load{instance=\"h\",prometheus_replica=%q} 1 %d\n", replica, start+phase+scrape*15_000)
 		}
+		harness.Import(t, nodeURL, text)
 	}
-	harness.Import(t, nodeURL, text)
-	for _, maxAge := range harness.Query(t, nodeURL, "max_over_time((time() - timestamp(load))[170s:1s])", end) {
-		expectBug(t, false, true, maxAge >= 30)
-		return
-	}
-	t.Fatal("the query has no result")
+	sendScrapes("a", 0, 0, 6)
+	sendScrapes("b", 7_000, 0, 4)
+	harness.Query(t, nodeURL, "load", start+120_000)
+	body, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
+		Labels:  []prompb.Label{{Name: "__name__", Value: "load"}, {Name: "instance", Value: "h"}, {Name: "prometheus_replica", Value: "a"}},
+		Samples: []prompb.Sample{{Timestamp: start + 90_000, Value: math.Float64frombits(value.StaleNaN)}},
+	}}}).Marshal()
+	require.NoError(t, err)
+	reply := harness.SendUntilAvailable(t, http.MethodPost, nodeURL+ingest.RemoteWritePath, string(snappy.Encode(nil, body)))
+	require.Equal(t, http.StatusNoContent, reply.Status, reply.Body)
+	sendScrapes("b", 7_000, 4, 10)
+	expectBug(t, 1, 0, len(harness.Query(t, nodeURL, "load", start+93_000)))
 }

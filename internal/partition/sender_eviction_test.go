@@ -1,0 +1,75 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// sendShortSeries sends one value for each of count new series, and then a stale marker if hasMarker.
+func (p *pairTest) sendShortSeries(count int, offset int64, hasMarker bool) {
+	var list []testSample
+	for index := range count {
+		instance := fmt.Sprint("short", int(p.local.store.GetNextSeriesID())+index)
+		list = append(list, testSample{instance, p.seriesNumber*pairSpan + offset, 1})
+		if hasMarker {
+			list = append(list, testSample{instance, p.seriesNumber*pairSpan + offset + 1, staleMarker})
+		}
+	}
+	samples := newSamples(ObservesAllSenders, list...)
+	samples.Senders = slices.Repeat([]SenderID{9}, len(list))
+	var encoder WriteEncoder
+	require.Nil(p.t, applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))))
+}
+
+func (p *pairTest) countElections() (count int) {
+	for _, page := range p.local.senders.pages {
+		if page != nil {
+			count += len(page.series)
+		}
+	}
+	return count
+}
+
+func TestElectionsOfShortLivedSeriesAreBounded(t *testing.T) {
+	const countPerPane = 500
+	for hasMarker, limit := range map[bool]int{true: minEvictionThreshold, false: countPerPane * 15} {
+		p := newPairTest(t)
+		for offset := int64(0); offset < p.local.GetLateness(); offset += 15_000 {
+			p.sendShortSeries(countPerPane, offset, hasMarker)
+			require.LessOrEqual(t, p.countElections(), limit)
+			p.advanceWatermark(offset)
+		}
+		p.finishSeries()
+		require.False(t, slices.ContainsFunc(p.local.senders.pages, func(page *senderPage) bool { return page != nil }))
+	}
+}
+
+func TestEvictedElectionIsRestored(t *testing.T) {
+	first := append(listScrapes(1, 15_000, 0, 0, 10), newMarker(1, 150_000)...)
+	second := append(listScrapes(2, 15_000, 7_000, 0, 10), newMarker(2, 157_000)...)
+	irregular := []delivery{{sender: 1, offset: 30_001}}
+	for name, test := range map[string]struct {
+		before, after []delivery
+		valueCount    int
+	}{
+		"late standby":           {first, second, 10},
+		"resend of a standby":    {slices.Concat(first, second), second, 10},
+		"late value of a sender": {first, irregular, 11},
+		"return of both":         {slices.Concat(first, second), append(listScrapes(1, 15_000, 0, 12, 22), listScrapes(2, 15_000, 7_000, 12, 22)...), 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPairTest(t)
+			p.deliverLive(test.before, nil)
+			p.sendShortSeries(minEvictionThreshold, 150_000, true)
+			require.Zero(t, p.countElections())
+			p.restart()
+			p.deliverLive(test.after, nil)
+			values, markers := p.finishSeries()
+			require.Len(t, values, test.valueCount)
+			require.Equal(t, []int64{150_000}, listOffsets(markers))
+		})
+	}
+}

@@ -1,0 +1,66 @@
+package partition
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/topology"
+)
+
+// advanceAfterOutage is advanceWatermark for a cluster whose outage ended at faultOffset.
+func (p *pairTest) advanceAfterOutage(offset, faultOffset int64) {
+	p.watermarkOffset = p.seriesNumber*pairSpan + offset
+	epoch := topology.Epoch{Number: p.local.LastBarrier().Number + 1, Watermark: startTime + p.watermarkOffset}
+	request := newDefaultRequest(epoch.Watermark)
+	request.ServingFor = offset - faultOffset
+	require.Nil(p.t, applyCommand(p.local, EncodeEpochBarrier(topology.ClusterVersion2, epoch, math.MinInt64, request)))
+}
+
+func TestMarkerInABacklogWaitsForTheOtherBacklog(t *testing.T) {
+	const outageEnd = 210_000
+	pausedBacklog := slices.Concat(listScrapes(1, 15_000, 0, 6, 8), newMarker(1, 120_000), listScrapes(1, 15_000, 0, 11, 14))
+	endedBacklog, healthyBacklog := pausedBacklog[:3], listScrapes(2, 15_000, 7_000, 6, 20)
+	for name, test := range map[string]struct {
+		first, second []delivery
+		expected      []int64
+	}{
+		"one sender pauses":     {pausedBacklog, healthyBacklog, nil},
+		"one sender ends":       {endedBacklog, healthyBacklog, nil},
+		"marker arrives last":   {slices.Concat(pausedBacklog[:2], pausedBacklog[3:], pausedBacklog[2:3]), healthyBacklog, nil},
+		"both pause":            {pausedBacklog, slices.Concat(healthyBacklog[:2], newMarker(2, 127_000), healthyBacklog[5:]), []int64{120_000, 127_000}},
+		"other is dead, paused": {pausedBacklog, nil, []int64{120_000}},
+		"other is dead, ended":  {endedBacklog, nil, []int64{120_000}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPairTest(t)
+			p.deliverLive(append(listScrapes(1, 15_000, 0, 0, 6), listScrapes(2, 15_000, 7_000, 0, 6)...), nil)
+			p.send(0, test.first...)
+			p.advanceAfterOutage(outageEnd, outageEnd)
+			p.restart()
+			p.advanceAfterOutage(outageEnd+90_000, outageEnd)
+			if test.second != nil {
+				p.send(0, test.second...)
+			}
+			p.advanceAfterOutage(outageEnd+105_000, outageEnd)
+			require.Empty(t, p.local.senders.markers.deferred)
+			_, markers := p.finishSeries()
+			require.Equal(t, test.expected, listOffsets(markers))
+		})
+	}
+}
+
+func TestEndlessFaultsLoseNoMarker(t *testing.T) {
+	p := newPairTest(t)
+	for _, resumed := range [][]delivery{nil, listScrapes(1, 15_000, 0, 11, 60)} {
+		p.deliverLive(append(listScrapes(1, 15_000, 0, 0, 6), listScrapes(2, 15_000, 7_000, 0, 4)...), nil)
+		p.send(0, append(newMarker(1, 90_000), resumed...)...)
+		for offset := int64(90_000); offset < 900_000; offset += 15_000 {
+			p.advanceAfterOutage(offset, offset)
+		}
+		_, markers := p.finishSeries()
+		require.Equal(t, []int64{90_000}, listOffsets(markers))
+	}
+}
