@@ -73,7 +73,7 @@ func IsStateMetric(name string) bool {
 
 // NewComputedFilter returns a function that reports whether the rules have yet to store the step of a series at a time.
 func (s *Service) NewComputedFilter(ctx context.Context, series labels.Labels) (isComputed func(time int64) bool, err error) {
-	var ranges []timeRange
+	ranges := map[*rule]timeRange{}
 	published, err := s.config.Cluster.WaitPublished(ctx, 0)
 	if recorded := s.getRuleSet().recordings[series.Get(model.MetricNameLabel)]; err == nil && recorded != nil {
 		for _, member := range recorded.rules {
@@ -84,12 +84,17 @@ func (s *Service) NewComputedFilter(ctx context.Context, series labels.Labels) (
 				}
 			}
 			if unstored.after != 0 && member.hasRecorded(series) {
-				ranges = append(ranges, unstored)
+				ranges[member] = unstored
 			}
 		}
 	}
 	return func(time int64) bool {
-		return slices.ContainsFunc(ranges, func(r timeRange) bool { return time > r.after && time <= r.through })
+		for member, unstored := range ranges {
+			if time > unstored.after && time <= unstored.through && !member.isFrozen(series, time) {
+				return true
+			}
+		}
+		return false
 	}, err
 }
 

@@ -3,11 +3,11 @@ package rules
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/matrix"
 	"panedb/internal/rules/rewrite"
@@ -16,22 +16,26 @@ import (
 )
 
 // An unstored point exists only as its rule's expression. So the points that a deletion can
-// change are stored before it. Late samples no longer correct those, and still correct all others.
-// Steps for which most producers are behind are not stored, because alert rules wait for their correction.
+// change are stored before it, and frozen. Late samples no longer correct those, and still correct all others.
+// Steps that lack the samples of a producer that is behind are not stored, because alert rules wait for their correction.
 
-// maxListedDeletions bounds the deleted series of one selector by which the unaffected points are told apart.
-const maxListedDeletions = 100_000
+// maxListedDeletions bounds the deleted series of one selector, and maxDeletedPairs the labels of
+// all those series, by which the unaffected points are told apart.
+const maxListedDeletions, maxDeletedPairs = 100_000, 200_000
 
-// deletedInputs describes the series that a deletion removes from the unstored steps of one rule.
-type deletedInputs struct {
-	rule *rule
-	// steps holds the times of the samples of rule that can change.
-	steps timeRange
-	// completeThrough is the last time at which most producers of each selector of rule are not behind.
-	completeThrough int64
-	// pairs holds each label of any of those series. It is incomplete if isTruncated.
-	pairs       map[labels.Label]bool
-	isTruncated bool
+// deletion is the state of one call of KeepRecordedPoints.
+type deletion struct {
+	*Service
+	published topology.Published
+	set       *ruleSet
+	deleted   summary.Selection
+	// deletedNames holds the metric names of the deleted series that are stored.
+	deletedNames []string
+	// pairs holds the labels of the deleted series that an unstored step reads.
+	pairs     pairSet
+	producers gate
+	// frozen becomes deletionRecord.Rules.
+	frozen map[string]frozenSteps
 }
 
 // KeepRecordedPoints precedes the deletion of the samples from minTime to maxTime, inclusive, that match any of matcherSets.
@@ -43,119 +47,204 @@ func (s *Service) KeepRecordedPoints(ctx context.Context, matcherSets [][]*label
 	if err != nil || published.Watermark == 0 {
 		return err
 	}
-	deleted := summary.Selection{MatcherSets: matcherSets, MinTime: max(minTime, allTimes.after), MaxTime: min(maxTime, published.Watermark)}
-	names, err := s.config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, deleted)
-	if err != nil {
+	d := &deletion{
+		Service: s, published: published, set: s.getRuleSet(), pairs: pairSet{hashes: map[uint32]bool{}}, frozen: map[string]frozenSteps{},
+		deleted:   summary.Selection{MatcherSets: matcherSets, MinTime: max(minTime, allTimes.after), MaxTime: min(maxTime, published.Watermark)},
+		producers: gate{service: s, sets: map[string]*producerSet{}},
+	}
+	if d.deletedNames, err = s.config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, d.deleted); err != nil {
 		return err
 	}
-	set := s.getRuleSet()
-	for _, name := range set.recordedNames {
-		// The points of a rule over a query limit have not been returned.
-		if err := s.keepPointsOfName(ctx, published, set, set.recordings[name], deleted, names); err != nil && !isOverQueryLimit(err) {
-			return fmt.Errorf("store the points of %s that the deletion would change: %w", name, err)
+	// All names are stored by the same pairs as they are frozen by, so those must be complete first.
+	readers := map[string][]*rule{}
+	for _, member := range d.set.allRules {
+		if readsDeleted, err := d.addDeletedInputs(ctx, member); err != nil {
+			return fmt.Errorf("list the deleted series that %s reads: %w", member.Name, err)
+		} else if readsDeleted {
+			readers[member.Name] = append(readers[member.Name], member)
 		}
+	}
+	for _, name := range d.set.recordedNames {
+		// The points of a rule over a query limit have not been returned.
+		if err := d.keepPointsOfName(ctx, name, readers[name]); err != nil && !isOverQueryLimit(err) {
+			return fmt.Errorf("store the points of %s that the deletion would change: %w", name, err)
+		} else if err := d.hideDeletedPoints(ctx, name); err != nil {
+			return fmt.Errorf("list the deleted points of %s: %w", name, err)
+		}
+	}
+	if len(d.frozen) == 0 || !s.hasStateTable() {
+		return nil
+	}
+	return s.freezeSteps(ctx, d.deleted, d.pairs, d.frozen)
+}
+
+// keepPointsOfName stores the points that readers, which record the name, have computed from deleted series.
+func (d *deletion) keepPointsOfName(ctx context.Context, name string, readers []*rule) (err error) {
+	if len(readers) == 0 {
+		return nil
+	}
+	frozen := make([]frozenSteps, len(readers))
+	for i, member := range readers {
+		if frozen[i], err = d.findFrozenSteps(ctx, member); err != nil {
+			return err
+		}
+	}
+	err = d.visitPointsOfName(ctx, d.published, d.set, d.set.recordings[name], func(points []summary.Series) error {
+		var kept []summary.Series
+		for i, member := range readers {
+			changed := slices.DeleteFunc(sliceSeries(points, frozen[i].After, frozen[i].Through), func(series summary.Series) bool {
+				selectors, _ := member.listSeriesSelectors(series.Labels)
+				isDeleted := series.Timestamps[0] >= d.deleted.MinTime && getLastTime(series.Timestamps) <= d.deleted.MaxTime && d.isDeleted(series.Labels)
+				return isDeleted || !d.pairs.canSelect(selectors)
+			})
+			if !d.hasStateTable() {
+				changed = d.set.addFinalMarkers(changed, member, frozen[i].Through)
+			}
+			kept = mergeSeries(kept, changed)
+		}
+		return d.savePoints(ctx, kept, true)
+	})
+	for i := 0; err == nil && i < len(readers); i++ {
+		if frozen[i].After < frozen[i].Through {
+			d.frozen[readers[i].getFrozenKey()] = frozen[i]
+		}
+	}
+	return err
+}
+
+func (d *deletion) isDeleted(series labels.Labels) bool {
+	return matchesAny(d.deleted.MatcherSets, series.Get)
+}
+
+// hideDeletedPoints sets frozenSteps.DeletedThrough if the deletion selects unstored points of the name.
+func (d *deletion) hideDeletedPoints(ctx context.Context, name string) error {
+	selection := summary.Selection{MinTime: d.deleted.MinTime, MaxTime: d.deleted.MaxTime}
+	for _, matchers := range d.deleted.MatcherSets {
+		selection.MatcherSets = append(selection.MatcherSets, append(slices.Clone(matchers), newNameMatcher(name)))
+	}
+	points, err := d.readUnstoredPoints(ctx, d.published, d.set, selection)
+	if len(points) == 0 && !isOverQueryLimit(err) {
+		return err
+	}
+	for _, member := range d.set.recordings[name].rules {
+		steps := d.frozen[member.getFrozenKey()]
+		steps.DeletedThrough = min(d.deleted.MaxTime, member.getLastVisibleTime(d.published))
+		d.frozen[member.getFrozenKey()] = steps
 	}
 	return nil
 }
 
-func (s *Service) keepPointsOfName(ctx context.Context, published topology.Published, set *ruleSet, recorded *recording, deleted summary.Selection, deletedNames []string) error {
-	var affected []deletedInputs
-	for _, member := range recorded.rules {
-		inputs, err := s.findDeletedInputs(ctx, published, set, member, deleted, deletedNames)
-		if err != nil {
-			return err
-		} else if len(inputs.pairs) > 0 || inputs.isTruncated {
-			if inputs.completeThrough, err = s.findCompleteTime(ctx, published, member); err != nil {
-				return err
-			}
-			inputs.steps.through = min(inputs.steps.through, inputs.completeThrough)
-			affected = append(affected, inputs)
-		}
-	}
-	if len(affected) == 0 {
-		return nil
-	}
-	return s.visitPointsOfName(ctx, published, set, recorded, func(points []summary.Series) error {
-		var kept []summary.Series
-		for _, inputs := range affected {
-			changed := slices.DeleteFunc(sliceSeries(points, inputs.steps.after, inputs.steps.through), func(series summary.Series) bool {
-				isDeleted := series.Timestamps[0] >= deleted.MinTime && getLastTime(series.Timestamps) <= deleted.MaxTime && matchesAny(deleted.MatcherSets, series.Labels.Get)
-				return isDeleted || !inputs.canChange(series.Labels)
-			})
-			kept = mergeSeries(kept, set.addFinalMarkers(changed, inputs.rule, inputs.completeThrough))
-		}
-		return s.savePoints(ctx, kept, true)
-	})
+// getMaxInputAge returns how long before a step, in milliseconds, the rule's selectors read samples.
+func (r *rule) getMaxInputAge() int64 {
+	return rewrite.Expand(r.tree, 1, func([]*labels.Matcher) []*rewrite.Rule { return nil }).MaxAge + topology.LookbackDelta
 }
 
-// findCompleteTime returns deletedInputs.completeThrough for member.
-func (s *Service) findCompleteTime(ctx context.Context, published topology.Published, member *rule) (int64, error) {
-	producers := gate{service: s, sets: map[string]*producerSet{}}
-	if err := producers.update(ctx, published, []*alertRule{{rule: member}}); err != nil {
+// findFrozenSteps returns the complete, unstored steps of member that can read a deleted sample.
+func (d *deletion) findFrozenSteps(ctx context.Context, member *rule) (steps frozenSteps, err error) {
+	boundary, err := d.getBoundary(ctx, d.published, member)
+	if err != nil {
+		return steps, err
+	}
+	completeThrough, err := d.findCompleteTime(ctx, member)
+	// The step after the last that reads a deleted sample has the stale markers.
+	steps.After = max(boundary, d.deleted.MinTime-member.lookahead-1)
+	steps.Through = min(d.deleted.MaxTime+member.getMaxInputAge()+member.interval, member.getLastVisibleTime(d.published), completeThrough)
+	canFail := member.Limit > 0 || len(member.getRisks()) > 0
+	for after := steps.After; canFail && err == nil && after < steps.Through; after += maxStoreRange {
+		request, memory := &pointRequest{rule: member, text: member.text, after: after, through: min(after+maxStoreRange, steps.Through)}, d.viewMemory.NewReservation()
+		d.computePoints(ctx, d.published, []*pointRequest{request}, memory)
+		memory.Close()
+		for _, time := range slices.Sorted(maps.Keys(request.failures)) {
+			if time > after && time <= request.through {
+				steps.FailedSteps = append(steps.FailedSteps, time)
+			}
+		}
+		err = request.err
+	}
+	return steps, err
+}
+
+// findCompleteTime returns the last time at which the series of member that read a deleted one lack no sample that is on its way.
+func (d *deletion) findCompleteTime(ctx context.Context, member *rule) (through int64, err error) {
+	if err := d.producers.update(ctx, d.published, []*alertRule{{rule: member}}); err != nil {
 		return 0, err
 	}
-	through := published.Watermark
-	for _, limit := range producers.limits {
-		through = min(through, limit.through)
+	through = d.published.Watermark
+	for source, matchers := range member.sources {
+		for _, producer := range d.producers.lag.sending { // The furthest behind is first.
+			if producer.CompleteThrough >= through {
+				break
+			} else if !d.producers.sets[source].contains(producer.hash) {
+				continue
+			} else if selectors, hasInstance := member.listSeriesSelectors(labels.FromStrings(model.InstanceLabel, producer.Instance)); hasInstance && !d.pairs.canSelect(selectors) {
+				continue // Its samples are in other series of the rule.
+			}
+			if isDeleted, err := d.isProducerDeleted(ctx, producer.BehindProducer, matchers); err != nil {
+				return 0, err
+			} else if !isDeleted {
+				through = producer.CompleteThrough
+			}
+		}
 	}
 	return through, nil
 }
 
-func (s *Service) findDeletedInputs(ctx context.Context, published topology.Published, set *ruleSet, member *rule, deleted summary.Selection, deletedNames []string) (deletedInputs, error) {
-	maxAge := rewrite.Expand(member.tree, 1, func([]*labels.Matcher) []*rewrite.Rule { return nil }).MaxAge + topology.LookbackDelta
-	// The step after the last that reads a deleted sample has the stale markers.
-	inputs := deletedInputs{rule: member, steps: timeRange{deleted.MinTime - member.lookahead - 1, deleted.MaxTime + maxAge + member.interval}, pairs: map[labels.Label]bool{}}
-	selection := summary.Selection{MaxTime: deleted.MaxTime, Limit: maxListedDeletions}
+// isProducerDeleted reports whether the deletion selects all recent series of a producer that matchers select. Such a producer has stopped.
+func (d *deletion) isProducerDeleted(ctx context.Context, producer BehindProducer, matchers []*labels.Matcher) (bool, error) {
+	if producer.Instance != "" && !d.pairs.contains(model.InstanceLabel, producer.Instance) || d.deleted.MaxTime < producer.CompleteThrough {
+		return false, nil
+	}
+	matchers = append(slices.Clone(matchers), labels.MustNewMatcher(labels.MatchEqual, model.JobLabel, producer.Job), labels.MustNewMatcher(labels.MatchEqual, model.InstanceLabel, producer.Instance))
+	listed, err := d.config.Summaries.ListSeries(ctx, d.published.Epoch, summary.Selection{
+		MatcherSets: [][]*labels.Matcher{matchers}, MinTime: producer.CompleteThrough - topology.LookbackDelta, MaxTime: d.published.Watermark, Limit: maxListedDeletions,
+	})
+	return !slices.ContainsFunc(listed, func(series labels.Labels) bool { return !d.isDeleted(series) }), err
+}
+
+// addDeletedInputs adds to pairs the deleted series that the unstored steps of member read, and reports whether there may be any.
+func (d *deletion) addDeletedInputs(ctx context.Context, member *rule) (readsDeleted bool, err error) {
+	if !member.IsRecording {
+		return false, nil
+	}
+	selection := summary.Selection{MaxTime: d.deleted.MaxTime, Limit: maxListedDeletions}
 	for _, matchers := range member.selectors {
-		hasStoredSeries := slices.ContainsFunc(deletedNames, func(name string) bool { return canSelectLabel(matchers, model.MetricNameLabel, name) })
-		for _, deletion := range deleted.MatcherSets {
-			if combined := slices.Concat(matchers, deletion); hasStoredSeries || len(set.findRecordingRules(combined)) > 0 {
+		hasStoredSeries := slices.ContainsFunc(d.deletedNames, func(name string) bool { return canSelectLabel(matchers, model.MetricNameLabel, name) })
+		for _, deletedMatchers := range d.deleted.MatcherSets {
+			if combined := slices.Concat(matchers, deletedMatchers); hasStoredSeries || len(d.set.findRecordingRules(combined)) > 0 {
 				selection.MatcherSets = append(selection.MatcherSets, combined)
 			}
 		}
 	}
 	if len(selection.MatcherSets) == 0 {
-		return inputs, nil
+		return false, nil
 	}
-	boundary, err := s.getBoundary(ctx, published, member)
-	selection.MinTime = max(deleted.MinTime, boundary-maxAge)
-	if err != nil || selection.MinTime > selection.MaxTime || member.recorded.GetNextSampleTime(boundary) > published.Watermark {
-		return inputs, err
+	boundary, err := d.getBoundary(ctx, d.published, member)
+	selection.MinTime = max(d.deleted.MinTime, boundary-member.getMaxInputAge())
+	if err != nil || selection.MinTime > selection.MaxTime || member.recorded.GetNextSampleTime(boundary) > d.published.Watermark {
+		return false, err
 	}
-	listed, err := s.config.Summaries.ListSeries(ctx, published.Epoch, selection)
+	listed, err := d.config.Summaries.ListSeries(ctx, d.published.Epoch, selection)
 	if err != nil {
-		return inputs, err
+		return false, err
 	}
-	inputs.isTruncated = len(listed) == maxListedDeletions
+	isTruncated := len(listed) == maxListedDeletions
 	// A new recorded series has no stored point yet.
-	unstored, err := s.readUnstoredPoints(ctx, published, set, selection)
+	unstored, err := d.readUnstoredPoints(ctx, d.published, d.set, selection)
 	if isOverQueryLimit(err) { // The points of member can be within the limit.
-		inputs.isTruncated, err = true, nil
+		isTruncated, err = true, nil
 	}
 	for _, series := range unstored {
 		listed = append(listed, series.Labels)
 	}
+	d.pairs.isTruncated = d.pairs.isTruncated || isTruncated
 	for _, series := range listed {
-		series.Range(func(label labels.Label) { inputs.pairs[label] = true })
+		d.pairs.addSeries(series)
 	}
-	return inputs, err
-}
-
-// canChange reports whether the rule, restricted to a recorded series, can select a deleted one.
-func (d deletedInputs) canChange(recorded labels.Labels) bool {
-	var restrictions []*labels.Matcher
-	recorded.Range(func(label labels.Label) {
-		restrictions = append(restrictions, labels.MustNewMatcher(labels.MatchEqual, label.Name, label.Value))
-	})
-	excludesAll := func(m *labels.Matcher) bool {
-		return m.Type == labels.MatchEqual && m.Value != "" && !d.isTruncated && !d.pairs[labels.Label{Name: m.Name, Value: m.Value}]
-	}
-	restricted := d.rule.recorded.Restrict(restrictions)
-	return restricted != nil && slices.ContainsFunc(parser.ExtractSelectors(restricted), func(matchers []*labels.Matcher) bool { return !slices.ContainsFunc(matchers, excludesAll) })
+	return len(listed) > 0 || isTruncated, err
 }
 
 // addFinalMarkers ends the series just before the rule's first step after completeThrough, which continues those that
-// still have inputs. That step finds no previous point, and so writes no stale marker for the others.
+// still have inputs. At cluster version 1 no step is frozen, so that step writes no stale marker for the others.
 func (s *ruleSet) addFinalMarkers(series []summary.Series, member *rule, completeThrough int64) []summary.Series {
 	next := member.recorded.GetNextSampleTime(completeThrough)
 	isGapVisible := member.pointDelay > 0 || slices.ContainsFunc(s.rules, func(reader *rule) bool { return reader.isBefore(member) })

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -91,4 +92,99 @@ func TestDeletionOfAnUnstoredSeriesChangesNoPointOfItsReader(t *testing.T) {
 	node.deleteKeepingPoints(`{instance="deleted"}`)
 	node.writeSteps(9, 9)
 	require.Equal(t, []float64{11, 1}, append(node.queryAt("total", startTime+8*pane), node.queryAt("total", startTime+9*pane)...))
+}
+
+// Host b is deleted after step 69. Its absence adds points to each rule, and ends a failure or the limit of some.
+func TestDeletionAddsNoRecordedPoint(t *testing.T) {
+	for name, rules := range map[string]string{
+		"absent":     `rules: [{record: r, expr: 'absent(load{instance="b"})'}, {record: above, expr: r * 2}]`,
+		"unless":     `rules: [{record: r, expr: 'load{instance="a"} unless on () load > 5'}]`,
+		"topk":       `rules: [{record: r, expr: 'topk(1, load)'}]`,
+		"comparison": `rules: [{record: r, expr: sum(load) < 5}]`,
+		"failure":    `rules: [{record: r, expr: load, labels: {instance: all}}, {record: above, expr: count(r)}]`,
+		"limit":      `limit: 1, rules: [{record: r, expr: max by (instance) (load)}]`,
+		"cycle":      `rules: [{record: r, expr: '(above or vector(0)) + count(absent(load{instance="b"}))'}, {record: above, expr: sum(r)}]`,
+		"offset":     `query_offset: 30s, rules: [{record: r, expr: 'topk(1, load)'}]`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			node := newFixture(t, "groups: [{name: a, "+rules+"}]").startNode()
+			for step := range int64(70) {
+				node.write("load", "b", startTime+step*pane, 10)
+				node.writeSteps(step, step)
+			}
+			last := node.getRuleSet().rules[0].getLastVisibleTime(node.getPublished())
+			text := fmt.Sprintf(`{__name__=~"r|above"} and on () vector(time()) <= %d`, last/1000)
+			expected, expectedCount := node.queryRange(text), node.queryAt("sum(count_over_time(r[30m]))", last)
+			node.deleteKeepingPoints(`load{instance="b"}`)
+			for step := int64(70); step < 145; step += 5 {
+				require.Equal(t, expected, node.queryRange(text), "step %d", step)
+				require.Equal(t, expectedCount, node.queryAt("sum(count_over_time(r[30m]))", last), "step %d", step)
+				node.writeSteps(step, step+4)
+				require.Equal(t, []float64{1}, node.queryAt("sum(r)", last+pane), "step %d", step)
+			}
+			require.Greater(t, node.getStoredTime("r"), last+pane)
+		})
+	}
+}
+
+func TestDeletionOfARecordedNameRemovesItsUnstoredPoints(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}, {record: above, expr: r * 2}, {record: count, expr: (sum(count) or vector(0)) + 1}]}]`).startNode()
+	node.writeSteps(0, 69)
+	node.deleteKeepingPoints(`{__name__=~"r|count"}`)
+	isComputed, err := node.NewComputedFilter(t.Context(), labels.FromStrings("__name__", "r", "instance", "a"))
+	require.NoError(t, err)
+	require.Equal(t, []bool{false, true}, []bool{isComputed(startTime + 69*pane), isComputed(startTime + 70*pane)}, "a restore brings the deleted points back")
+	for step := int64(70); step < 145; step += 5 {
+		node.writeSteps(step, step+4)
+		require.Equal(t, []float64{float64(step - 65)}, node.queryAt("count_over_time(r[1h])", node.Epoch().Watermark))
+		require.Equal(t, []float64{float64(step - 65)}, node.queryAt("count", node.Epoch().Watermark))
+		require.Equal(t, []float64{float64(step + 5)}, node.queryAt("count_over_time(above[1h])", node.Epoch().Watermark))
+	}
+}
+
+func TestDeletionFreezesOnlyCompleteSteps(t *testing.T) {
+	const rules = `
+  - {record: total, expr: 'sum(count_over_time(load[15s]))'}
+  - {record: host, expr: 'sum by (instance) (count_over_time(load[15s]))'}`
+	for name, test := range map[string]struct {
+		deleted      string
+		lateHost     int
+		total, host0 float64
+	}{
+		"another host is late":     {`load{spare="yes"}`, 1, 4, 3},
+		"its own host is late":     {`load{spare="yes"}`, 0, 4, 1},
+		"the deleted host stopped": {`load{instance="3"}`, 3, 5, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fleet := newSimulatedFleet(t, rules, 4)
+			fleet.runPromptly(0, 10)
+			for _, disk := range []string{"a", "b"} {
+				fleet.Cluster.Append(labels.FromStrings("__name__", "load", "disk", disk, "instance", "0", "job", "node", "spare", "yes"), startTime+12*pane, 0)
+			}
+			for step := int64(11); step <= 14; step++ {
+				fleet.runStep(step, func(host int) int64 {
+					if host == test.lateHost {
+						return 10
+					}
+					return step
+				})
+			}
+			fleet.node.deleteKeepingPoints(test.deleted)
+			fleet.runPromptly(15, 17)
+			require.Equal(t, []float64{test.total}, fleet.node.queryAt("total", startTime+12*pane))
+			require.Equal(t, []float64{test.host0}, fleet.node.queryAt(`host{instance="0"}`, startTime+12*pane))
+		})
+	}
+}
+
+func TestRecordsOfDeletionsExpire(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
+	for round := range int64(2) {
+		node.write("load", "b", startTime+100*round*pane, 10)
+		node.writeSteps(100*round, 100*round+1)
+		node.deleteKeepingPoints(`load{instance="b"}`)
+		require.Len(t, node.getRuleSet().rules[0].frozen, 1)
+		node.writeSteps(100*round+2, 100*round+99)
+	}
 }

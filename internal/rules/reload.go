@@ -27,9 +27,9 @@ const (
 
 var publishRetryPolicy = retry.Policy{MinDelay: time.Second, MaxDelay: 30 * time.Second}
 
-// installedRuleSet is the decoded form of one version of the document and of the startDocument.
+// installedRuleSet is the decoded form of one version of the document, the startDocument and the deletions.
 type installedRuleSet struct {
-	encoded, encodedStart []byte
+	encoded, encodedStart, encodedDeletions []byte
 	// isVersion1 reports a cluster version before topology.ClusterVersion2.
 	isVersion1 bool
 	set        *ruleSet
@@ -38,13 +38,15 @@ type installedRuleSet struct {
 func (s *Service) getDocuments() (documents installedRuleSet) {
 	documents.encoded, _ = s.config.Cluster.GetDocument(documentKey)
 	documents.encodedStart, _ = s.config.Cluster.GetDocument(startDocumentKey)
+	documents.encodedDeletions, _ = s.config.Cluster.GetDocument(deletionsDocumentKey)
 	documents.isVersion1 = s.config.Cluster.Map().ClusterVersion < topology.ClusterVersion2
 	return documents
 }
 
 // hasDocuments takes constant time for slices with the same address.
 func (i *installedRuleSet) hasDocuments(other installedRuleSet) bool {
-	return bytes.Equal(i.encoded, other.encoded) && bytes.Equal(i.encodedStart, other.encodedStart) && i.isVersion1 == other.isVersion1
+	return bytes.Equal(i.encoded, other.encoded) && bytes.Equal(i.encodedStart, other.encodedStart) &&
+		bytes.Equal(i.encodedDeletions, other.encodedDeletions) && i.isVersion1 == other.isVersion1
 }
 
 // getRuleSet returns the cluster's rule set, as far as this node knows it.
@@ -65,6 +67,9 @@ func (s *Service) getInstalledRuleSet() *installedRuleSet {
 	var set *ruleSet
 	if err = cmp.Or(err, decoded.applyStart(documents.encodedStart)); err == nil {
 		set, err = newRuleSet(decoded)
+	}
+	if err == nil {
+		err = set.applyDeletions(documents.encodedDeletions)
 	}
 	if err != nil {
 		s.config.Logger.Error("This node cannot read the cluster's rule set, and keeps the previous one", "err", err)

@@ -49,6 +49,9 @@ type rule struct {
 	successor *rule
 	// pointDelay is how far, in milliseconds, the points of a recording rule end before the watermark.
 	pointDelay int64
+	// frozen holds what deletions hide of its computed samples, none of them after frozenThrough.
+	frozen        []frozenRange
+	frozenThrough int64
 	// pointsKey is Definition.getPointsKey.
 	pointsKey string
 	// writtenLabels is the result of recorded.ListWrittenLabels.

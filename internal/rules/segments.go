@@ -159,6 +159,7 @@ func (s *Service) findFirstExactStep(ctx context.Context, published topology.Pub
 			}
 		}
 		excludeThrough(max(member.Since, member.recorded.EndTime), "reload")
+		excludeThrough(member.frozenThrough, "import-or-deletion")
 		recorded := set.recordings[member.Name]
 		excludeThrough(max(markers.getIrregularTime(recorded), getLastTime(found[sampleCheckIndex]))+topology.LookbackDelta, "client-sample-or-start")
 		excludeThrough(min(history.changedThrough, markers.getCheckedTime(recorded, published))+topology.LookbackDelta, "import-or-deletion")

@@ -169,7 +169,12 @@ func (s *Service) readUnstoredPoints(ctx context.Context, published topology.Pub
 			if err := read.checkFailures(getScope(ctx)); err != nil {
 				return nil, err
 			}
-			result = mergeSeries(result, sliceSeries(filterSeries(read.series, [][]*labels.Matcher{read.matchers}), read.minTime, read.maxTime))
+			selected := rulePoints{sliceSeries(filterSeries(read.series, [][]*labels.Matcher{read.matchers}), read.minTime, read.maxTime), read.failures}
+			series, err := s.applyFrozenSteps(ctx, published, read.rule, read.matchers, selected, timeRange{max(read.minTime, read.after), read.maxTime})
+			if err != nil {
+				return nil, err
+			}
+			result = mergeSeries(result, series)
 		}
 	}
 	return result, nil

@@ -57,6 +57,16 @@ func TestDeletionKeepsTheNewestRecordedPoints(t *testing.T) {
 	require.Equal(t, map[string]float64{"{}": 5}, harness.Query(t, nodeURL, "count_over_time(total[1h])", end))
 }
 
+func TestDeletionAddsNoRecordedPoint(t *testing.T) {
+	t.Parallel()
+	cluster := startWithRules(t, "{record: missing, expr: absent(load)}", map[string]any{})
+	nodeURL, end := cluster.URLs()[0], time.Now().UnixMilli()/minute*minute-minute
+	harness.Import(t, nodeURL, fmt.Sprintf("load 1 %d\n", end-minute))
+	require.Empty(t, harness.Query(t, nodeURL, "missing", end))
+	require.NoError(t, newAdminClient(t, cluster).DeleteSeries(t.Context(), []string{"load"}, time.Time{}, time.Time{}))
+	require.Empty(t, harness.Query(t, nodeURL, "missing", end))
+}
+
 func TestBackupWarnsOfARuleOverTheMemoryLimit(t *testing.T) {
 	t.Parallel()
 	source := startWithRules(t, "{record: large, expr: 'quantile_over_time(0.5, load[5m])'}, {record: total, expr: count(small)}", map[string]any{"query-max-memory": "256KiB"})
