@@ -17,14 +17,15 @@ The rate of 8 MiB/s is a judgment, not a measurement: a pass over Moraine's 15 d
 
 ## Panics
 
-A blanket `recover` in the transport was rejected. After a panic in Raft or in an update of cells the state is unknown, and a crash is the one recovery that the fault runs test.
+A blanket `recover` in the transport was rejected. After a panic in Raft the state is unknown, and a crash is the one recovery that the fault runs test.
 
 | Work | After a panic | After a fault in a store's file |
 |---|---|---|
 | Evaluation | The call and its concurrent calls fail, and the binding cache is discarded, since it may be half built | The same, and the replica is repaired |
 | Raw reads, exports, cell reads, forwarded queries, final operators of rules | The call fails | The call fails, and the replica is repaired |
+| Fills, advances and merges of tiles | The summary's tiles are dropped, and reads rebuild it | |
 | Compaction, opening a store | It fails | The replica is repaired |
 | Apply | The process ends: every replica would panic, and a repair would loop | The replica stops and is repaired |
-| Resolving series for a write | Not caught | The write carries all its keys |
+| Resolving series for a write | The write gets 503 | The write carries all its keys |
 
 The tests truncate a mapped file, which raises the same signal as a bad sector. A real I/O error was not injected.

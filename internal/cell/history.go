@@ -72,6 +72,16 @@ func NewHistory(spec Spec, paneWidth int64, expectedPanes int, epoch topology.Ep
 
 func (h *History) getEpoch() topology.Epoch { return h.versions[len(h.versions)-1].epoch }
 
+// finishWrite unlocks the mutex, and must be deferred. A panic continues, but first all panes
+// are dropped, so that no reader sees a part of an update.
+func (h *History) finishWrite() {
+	defer h.mutex.Unlock()
+	if cause := recover(); cause != nil {
+		h.tiles, h.versions, h.changes = nil, []version{{epoch: h.getEpoch()}}, nil
+		panic(cause)
+	}
+}
+
 // Epoch returns the newest epoch.
 func (h *History) Epoch() topology.Epoch {
 	h.mutex.RLock()
@@ -110,7 +120,7 @@ func (h *History) CountRows() (count int) {
 // and is from the epoch with the given number: that of h, unless Rebase follows.
 func (h *History) Load(table *Table, epoch uint64) {
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	defer h.finishWrite()
 	if len(h.numbers) == 0 {
 		h.adoptDictionary(table.dictionary)
 	}
@@ -279,7 +289,7 @@ func (h *History) dropPanesBefore(minTime int64) {
 // cells are from an epoch between the numbers minEpoch and that of target.
 func (h *History) Rebase(target topology.Epoch, maxTime int64, minEpoch uint64) {
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	defer h.finishWrite()
 	current := h.getEpoch().Number
 	h.versions, h.changes = []version{{epoch: target}}, nil
 	h.dropPanes(func(time int64, heldSince uint64) bool {

@@ -306,7 +306,7 @@ func (h *History) Commit(update *Update) {
 		panic("cell: Commit called on an update with dirty cells")
 	}
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	defer h.finishWrite()
 	h.versions = append(h.versions, version{epoch: update.epoch, undo: h.writeCorrections(update)})
 	h.changes = append(h.changes[max(len(h.changes)+1-maxChanges, 0):], update.change)
 	if table := update.appended; table != nil && table.steps.Count > 0 {

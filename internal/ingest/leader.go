@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"panedb/internal/panics"
 	"panedb/internal/partition"
 	"panedb/internal/replica"
 	"panedb/internal/store"
@@ -181,6 +182,14 @@ type resolution struct {
 
 // resolveSamples prepares encoder for the samples of a share, or else sets its reply.
 func resolveSamples(encoder *partition.WriteEncoder, local *partition.Replica, share *share) (resolved resolution, isResolved bool) {
+	// It only reads the replica, and may run on a goroutine that no HTTP server guards.
+	if err := panics.CatchCall(func() { resolved, isResolved = resolveSeries(encoder, local, share) }); err != nil {
+		share.reply = shareReply{err: ErrUnavailable.Errorf("resolve the series of partition %d: %v", share.partition, err)}
+	}
+	return resolved, isResolved
+}
+
+func resolveSeries(encoder *partition.WriteEncoder, local *partition.Replica, share *share) (resolved resolution, isResolved bool) {
 	samples := &share.samples
 	if share.condition.isSet { // Both need topology.ClusterVersion2.
 		samples.Flags |= partition.ObservesAllSenders

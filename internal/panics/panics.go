@@ -1,7 +1,7 @@
 // Package panics turns a panic, or a fault under a mapped page, into an error.
 //
-// Use it only around work that leaves no shared state half changed, such as a read. A panic in
-// Raft, in the log or while cells are updated must end the process, which then recovers from disk.
+// Use it only around work that leaves no shared state half changed, such as a read, or whose state
+// the caller then discards. A panic in Raft or in the log must end the process, which then recovers from disk.
 package panics
 
 import (
@@ -21,4 +21,12 @@ func Catch(run func() error) (err error) {
 		}
 	}()
 	return run()
+}
+
+// CatchCall is Catch for a function that returns nothing.
+func CatchCall(run func()) error {
+	return Catch(func() error {
+		run()
+		return nil
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
+	"panedb/internal/panics"
 	"panedb/internal/store"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -194,11 +195,14 @@ func (o *owner) startMerge(target, source *tileSet) {
 	// Reads of later epochs already count on the panes that target is about to have.
 	target.panes = uniteRuns(target.panes, source.panes)
 	o.service.tasks.start(func(context.Context) {
-		target.history.Absorb(source.history)
+		err := panics.CatchCall(func() { target.history.Absorb(source.history) })
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
 		target.isMerging = false
-		target.publishState(nil)
+		target.publishState(err)
+		if err != nil {
+			o.demoteEntry(target.entry, err)
+		}
 		syncutil.Signal(o.wake)
 	})
 }
@@ -260,9 +264,8 @@ func (o *owner) commitChanges(ctx context.Context, batch evaluation, sets []*til
 			request.Steps = findStaleSteps(results[i])
 		}
 	})
-	runParallel(len(sets), maxConcurrentMerges, func(i int) {
+	updateResults(results, func(i int) {
 		switch t, watched, result := sets[i], batch.requests[i].CorrectionSteps, results[i]; {
-		case result.Err != nil:
 		case batch.previous[i].Number < changes.minListedEpoch || watched.Count == 0:
 			t.history.Rebase(batch.epoch, getSettledTime(batch.previous[i], t.descriptor), changes.getValidity(t.descriptor).changeEpoch)
 		default:
@@ -275,12 +278,21 @@ func (o *owner) commitChanges(ctx context.Context, batch evaluation, sets []*til
 			request.Groups, request.Steps = updates[i].ListDirty()
 		}
 	})
-	runParallel(len(sets), maxConcurrentMerges, func(i int) {
+	updateResults(results, func(i int) {
 		if repaired[i] != nil {
 			updates[i].Repair(repaired[i])
 		}
-		if results[i].Err == nil && updates[i] != nil {
+		if updates[i] != nil {
 			sets[i].history.Commit(updates[i])
+		}
+	})
+}
+
+// updateResults calls update, in parallel, for each result that has not failed. A panic fails that result, whose tiles are then dropped.
+func updateResults(results []operator.Result, update func(i int)) {
+	runParallel(len(results), maxConcurrentMerges, func(i int) {
+		if results[i].Err == nil {
+			results[i].Err = panics.CatchCall(func() { update(i) })
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"panedb/internal/panics"
 	"panedb/internal/work"
 )
 
@@ -167,7 +168,12 @@ func (c *coalescer) runEvaluation(ctx context.Context, counted *arrivals, shared
 		united.requests, united.previous = append(united.requests, batch.requests...), append(united.previous, batch.previous...)
 		united.addMetricNames(batch.metricNames)
 	}
-	whole, failed, err := c.evaluate(ctx, united, shared.assigned)
+	var whole outcome
+	var failed failures
+	err := panics.Catch(func() (err error) {
+		whole, failed, err = c.evaluate(ctx, united, shared.assigned)
+		return err
+	})
 	if err != nil && c.tasks.ctx.Err() != nil {
 		err = errClosed
 	}

@@ -12,6 +12,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
+	"panedb/internal/panics"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 	"panedb/internal/work"
@@ -181,11 +182,16 @@ func listPartitions(cluster *topology.Map, pinnedValues []string) (partitions []
 func mergeResults(totals []operator.Result, part outcome, requests []operator.Request) (bytes int64) {
 	runParallel(len(totals), maxConcurrentMerges, func(i int) {
 		total, rest := &totals[i], part.results[i]
-		if total.Err == nil && rest.Err == nil && part.receivers[i] != nil {
-			total.Table, total.Err = part.mergeTable(total.Table, i)
+		err := panics.CatchCall(func() {
+			if total.Err == nil && rest.Err == nil && part.receivers[i] != nil {
+				total.Table, total.Err = part.mergeTable(total.Table, i)
+			}
+			rest.Table = nil
+			mergeResult(total, rest, requests[i].MaxBytes)
+		})
+		if err != nil {
+			total.Table, total.Err = nil, err
 		}
-		rest.Table = nil
-		mergeResult(total, rest, requests[i].MaxBytes)
 	})
 	for _, total := range totals {
 		if total.Table != nil {

@@ -12,6 +12,7 @@ import (
 
 	"panedb/internal/budget"
 	"panedb/internal/errid"
+	"panedb/internal/panics"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -268,7 +269,10 @@ func (f *fanOut[Reply]) startAttempt(ctx context.Context, cluster *topology.Map,
 	})
 	f.running.Go(func() {
 		event := attemptEvent[Reply]{attempt: started}
-		event.reply, event.failures, event.err = f.call(ctx, next.node, assigned)
+		event.err = panics.Catch(func() (err error) {
+			event.reply, event.failures, err = f.call(ctx, next.node, assigned)
+			return err
+		})
 		send(event)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
+	"panedb/internal/panics"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/work"
@@ -333,7 +334,9 @@ func (o *owner) computeFills(ctx context.Context, epoch topology.Epoch, fills []
 func (o *owner) finishFill(f *fill, epoch topology.Epoch, result operator.Result, bounds epochBounds) {
 	t := f.set
 	if result.Err == nil {
-		t.history.Load(result.Table, epoch.Number)
+		result.Err = panics.CatchCall(func() { t.history.Load(result.Table, epoch.Number) })
+	}
+	if result.Err == nil {
 		result.Work[work.CellsMerged] += int64(result.Table.GroupCount()) * int64(result.Table.Steps().Count)
 	}
 	o.service.metrics.fillCost.Add(result.Work.GetCost().Seconds())

@@ -8,6 +8,7 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/operator"
+	"panedb/internal/panics"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -57,7 +58,11 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead) {
 		first.result.Err = err
 		return
 	}
-	runParallel(len(reads), maxConcurrentMerges, func(i int) { s.finishRebuild(ctx, reads[i], requests[i]) })
+	runParallel(len(reads), maxConcurrentMerges, func(i int) {
+		if err := panics.CatchCall(func() { s.finishRebuild(ctx, reads[i], requests[i]) }); err != nil {
+			reads[i].result = Result{Err: err}
+		}
+	})
 	s.metrics.rebuildDuration.Observe(time.Since(start).Seconds())
 }
 

@@ -11,6 +11,7 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
+	"panedb/internal/panics"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/work"
@@ -116,7 +117,11 @@ func (r *tileReader) readRun(ctx context.Context, run acquiredRun) {
 	if r.result.Err != nil || run.steps.Count == 0 {
 		return
 	}
-	part, err := r.owner.readSteps(ctx, r.activeRead, run.selectedSet, run.steps)
+	var part *matrix.Matrix
+	err := panics.Catch(func() (err error) {
+		part, err = r.owner.readSteps(ctx, r.activeRead, run.selectedSet, run.steps)
+		return err
+	})
 	if part == nil {
 		r.handleFailure(run, err)
 		return
@@ -165,7 +170,7 @@ func (r *activeRead) joinParts(steps matrix.Steps, parts []*matrix.Matrix) {
 		r.result = Result{Err: r.result.Err}
 		return
 	}
-	r.result.Matrix = cell.Concatenate(steps, parts, r.Output)
+	r.result.Err = panics.CatchCall(func() { r.result.Matrix = cell.Concatenate(steps, parts, r.Output) })
 }
 
 // errNoTiles sends a read to a rebuild.
