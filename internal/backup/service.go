@@ -133,7 +133,7 @@ func (s *Service) openEpoch(r *http.Request) (any, error) {
 	cluster := s.config.Coordinator.Map()
 	return epochInfo{
 		published.Number, published.Watermark, len(cluster.Partitions), published.GetLateness(), s.config.Coordinator.ClusterID(),
-		cluster.ClusterVersion, time.Now().UnixMilli(),
+		cluster.ClusterVersion, s.config.Coordinator.GetClusterTime().UnixMilli(),
 	}, nil
 }
 

@@ -54,7 +54,7 @@ func (s *Service) handleInspection(context.Context, struct{}) (inspection, error
 // surveyHealth asks every node for what it would report to a coordinator.
 func (s *Service) surveyHealth(ctx context.Context, catalog *metadata.Catalog) epoch.Health {
 	health := epoch.Health{
-		Clock: time.Now().UnixMilli(), Nodes: map[topology.NodeID]epoch.NodeHealth{},
+		Clock: s.GetClusterTime().UnixMilli(), Nodes: map[topology.NodeID]epoch.NodeHealth{},
 		Groups: slices.Repeat([]epoch.GroupHealth{{Series: epoch.UnknownSize, DiskBytes: epoch.UnknownSize}}, len(catalog.Groups)),
 	}
 	for id, reply := range inspectNodes[inspection](ctx, s, catalog, inspectMethod, struct{}{}) {

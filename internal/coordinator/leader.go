@@ -87,7 +87,7 @@ func (s *Service) runTerm(number uint64) error {
 	driver := epoch.NewDriver(epoch.Config{
 		Address: s.config.Transport.Address(), Term: number, FirstRound: s.leadership.nextRound,
 		Retention: s.config.Retention, ReplaceAfter: s.config.ReplaceAfter, MaxPushedBytes: maxPushedBytes,
-	}, s.state.get(), watermark.MonotonicNow(), time.Now().UnixMilli())
+	}, s.state.get(), watermark.MonotonicNow(), s.GetClusterTime().UnixMilli())
 	s.leadership.term.Store(term)
 	defer s.leadership.term.Store(nil)
 	s.runDriver(term, driver)

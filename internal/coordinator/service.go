@@ -92,6 +92,7 @@ type Service struct {
 	agent        agentHost
 	leadership   leadership
 	epochFile    epochFile
+	clock        clusterClock
 	epochBatcher epochBatcher
 	usage        variable[usage]
 	requestCount atomic.Int64 // since the last usage
@@ -154,7 +155,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.registerHandlers()
 	for _, loop := range []func(){
 		s.runAgent, s.runLeadership, s.runRegistration, s.runAnnouncer, s.runSoleVoterCheck, s.runServingCheck,
-		s.runCatalogPuller, s.runIdentityWriter, s.runUsageMeter, s.runReplicaLabels,
+		s.runCatalogPuller, s.runIdentityWriter, s.runUsageMeter, s.runReplicaLabels, s.runClockSampler,
 	} {
 		s.spawn(loop)
 	}

@@ -2,10 +2,13 @@ package coordinator
 
 import (
 	"math"
+	"os"
+	"path/filepath"
 	"time"
 
 	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/disk"
 	"panedb/internal/topology"
 )
 
@@ -18,6 +21,8 @@ const (
 	nearSizeLimitPercent = 70
 	// Expiry aims 1/sizeMarginDivisor below the limit, because the bytes that a cutoff frees are an estimate.
 	sizeMarginDivisor = 20
+	// sizeBaseFileName holds sizeLimiter.baseReplicaCount.
+	sizeBaseFileName = "size-limit-base"
 )
 
 // sizeLimiter derives a node's epoch.Report.SizeCutoff. Expiry cannot be undone, so the limit is
@@ -26,10 +31,34 @@ type sizeLimiter struct {
 	// baseReplicaCount is the node's lowest own replica count since baseObservedAt.
 	baseReplicaCount float64
 	baseObservedAt   time.Time
+	// savedCount is the baseReplicaCount in the file at path.
+	savedCount float64
+	path       string
 }
 
-// scaleLimit returns the limit for the replicas that catalog assigns to self.
-func (l *sizeLimiter) scaleLimit(limit int64, catalog *metadata.Catalog, self topology.NodeID, now time.Time) int64 {
+// loadSizeLimiter continues with the base of the previous run, if it has saved one. Its timeout starts again.
+func loadSizeLimiter(directory string, now time.Time) *sizeLimiter {
+	l := &sizeLimiter{path: filepath.Join(directory, sizeBaseFileName)}
+	data, _ := os.ReadFile(l.path) // Without the file, scaleLimit estimates the base.
+	if count, err := metadata.Decode[float64](data); err == nil {
+		l.baseReplicaCount, l.savedCount, l.baseObservedAt = count, count, now
+	}
+	return l
+}
+
+func (l *sizeLimiter) saveBase() error {
+	if l.savedCount == l.baseReplicaCount {
+		return nil
+	}
+	err := disk.ReplaceFile(l.path, metadata.Encode(l.baseReplicaCount), disk.FileMode)
+	if err == nil {
+		l.savedCount = l.baseReplicaCount
+	}
+	return err
+}
+
+// scaleLimit returns the limit for the heldCount replicas on the disk of self, which include those that are moving.
+func (l *sizeLimiter) scaleLimit(limit int64, heldCount int, catalog *metadata.Catalog, self topology.NodeID, now time.Time) int64 {
 	replicaCounts, totalCount := map[topology.NodeID]int{}, 0
 	for _, group := range catalog.Groups[1:] {
 		totalCount += len(group.Desired)
@@ -51,23 +80,23 @@ func (l *sizeLimiter) scaleLimit(limit int64, catalog *metadata.Catalog, self to
 	if ownCount <= l.baseReplicaCount || now.Sub(l.baseObservedAt) > surplusReplicaTimeout {
 		l.baseReplicaCount, l.baseObservedAt = ownCount, now
 	}
-	// A replica that is moving away is on disk until the move ends.
-	heldCount := 0
-	for _, group := range catalog.Groups[1:] {
-		if group.HasMember(self) {
-			heldCount++
-		}
-	}
 	return int64(min(float64(limit)*max(float64(heldCount)/max(l.baseReplicaCount, 1), 1), math.MaxInt64/100))
 }
 
-// computeSizeCutoff returns the SizeCutoff of a node whose files have diskBytes. isComplete is
-// false while a replica may lack files.
-func (s *Service) computeSizeCutoff(limiter *sizeLimiter, diskBytes int64, isComplete bool) int64 {
+// computeSizeCutoff returns the SizeCutoff of a node whose heldCount replicas have diskBytes.
+// isComplete is false while a replica may lack files.
+func (s *Service) computeSizeCutoff(limiter *sizeLimiter, diskBytes int64, heldCount int, isComplete bool) int64 {
 	if s.config.RetentionBytes == 0 {
 		return 0
 	}
-	limit := limiter.scaleLimit(s.config.RetentionBytes, s.getCatalog(), s.identity.Node, time.Now())
+	catalog := s.getCatalog()
+	if version := s.announcedVersion.get(); version == 0 || catalog.Version < version {
+		return epoch.NearSizeLimit // The node starts with a catalog that may be from before any move.
+	}
+	limit := limiter.scaleLimit(s.config.RetentionBytes, heldCount, catalog, s.identity.Node, time.Now())
+	if err := limiter.saveBase(); err != nil {
+		s.logger.Warn("cannot save the replica count to which --retention-size applies", "err", err)
+	}
 	switch {
 	case diskBytes > limit:
 		return max(s.config.Partitions.CutoffForSize(limit-limit/sizeMarginDivisor), epoch.NearSizeLimit)

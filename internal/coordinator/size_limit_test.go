@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,7 +37,8 @@ func TestReplicasOfAMissingMemberDoNotCountTowardTheSizeLimit(t *testing.T) {
 	requireLimit := func(expected int64, catalog *metadata.Catalog, duration time.Duration) {
 		t.Helper()
 		for end := now.Add(duration); now.Before(end); now = now.Add(time.Minute) {
-			require.InDelta(t, expected, limiter.scaleLimit(900, catalog, 1, now), 1)
+			heldCount := len(slices.DeleteFunc(slices.Clone(catalog.Groups), func(group metadata.Group) bool { return !group.HasMember(1) }))
+			require.InDelta(t, expected, limiter.scaleLimit(900, heldCount, catalog, 1, now), 1)
 		}
 	}
 	requireLimit(900, newSizeCatalog(4, alive), 3*time.Hour)
@@ -51,14 +53,37 @@ func TestReplicasOfAMissingMemberDoNotCountTowardTheSizeLimit(t *testing.T) {
 	requireLimit(900, newSizeCatalog(3, removed), time.Hour)
 }
 
+// newSizeService returns node 1, whose fake replicas have 1,000 bytes each, and whose expiry would cut at time 77.
+func newSizeService(directory string, limit int64, catalog *metadata.Catalog) *Service {
+	s := &Service{config: Config{Directory: directory, Partitions: &fakePartitions{sizeCutoff: 77}, RetentionBytes: limit}}
+	s.identity.Node, catalog.Version = 1, 1
+	s.view.set(view{catalog: catalog})
+	s.announcedVersion.set(1)
+	return s
+}
+
 func TestReplicaThatCatchesUpLeavesNoRoomForOlderSamples(t *testing.T) {
-	s := &Service{config: Config{Directory: t.TempDir(), Partitions: &fakePartitions{}, RetentionBytes: 1 << 20}}
-	s.view.set(view{catalog: newSizeCatalog(3, metadata.Node{State: metadata.Lost})})
+	s := newSizeService(t.TempDir(), 1<<20, newSizeCatalog(3, metadata.Node{State: metadata.Lost}))
 	for isCaughtUp, expectedCutoff := range map[bool]int64{true: 0, false: epoch.NearSizeLimit} {
-		measured := s.measureUsage([]replica.Status{{Group: 1, CaughtUp: true}, {Group: 2, CaughtUp: isCaughtUp}}, &sizeLimiter{})
+		measured := s.measureUsage([]replica.Status{{Group: 1, CaughtUp: true}, {Group: 2, CaughtUp: isCaughtUp}}, loadSizeLimiter(s.config.Directory, time.Now()))
 		require.Equal(t, expectedCutoff, measured.sizeCutoff)
 		require.EqualValues(t, 2000, measured.diskBytes)
 		_, isReported := measured.groups[2]
 		require.Equal(t, isCaughtUp, isReported)
 	}
+}
+
+func TestRestartWithSurplusReplicasExpiresNothing(t *testing.T) {
+	directory := t.TempDir()
+	alive, removed := metadata.Node{State: metadata.Active, Alive: true}, metadata.Node{State: metadata.Lost}
+	measureAtStart := func(s *Service, heldCount int) int64 {
+		return s.computeSizeCutoff(loadSizeLimiter(directory, time.Now()), int64(1000*heldCount), heldCount, true)
+	}
+	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(newSizeService(directory, 10_000, newSizeCatalog(4, alive)), 9))
+	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(newSizeService(directory, 10_000, newSizeCatalog(4, alive)), 12), "the catalog is from before the moves")
+	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(newSizeService(directory, 10_000, newSizeCatalog(3, removed)), 12), "the member was just removed")
+	overLimit := newSizeService(directory, 8000, newSizeCatalog(4, alive))
+	require.EqualValues(t, 77, measureAtStart(overLimit, 9))
+	overLimit.announcedVersion.set(0)
+	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(overLimit, 9), "no coordinator has confirmed the catalog")
 }

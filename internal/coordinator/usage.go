@@ -30,10 +30,10 @@ type groupUsage struct{ series, diskBytes int64 }
 func (s *Service) CountClientRequest() { s.requestCount.Add(1) }
 
 func (s *Service) runUsageMeter() {
-	var limiter sizeLimiter
+	limiter := loadSizeLimiter(s.config.Directory, time.Now())
 	previousCPUTime := getCPUTime()
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(s.ctx, usageInterval) {
-		measured, cpuTime := s.measureUsage(s.host.Statuses(), &limiter), getCPUTime()
+		measured, cpuTime := s.measureUsage(s.host.Statuses(), limiter), getCPUTime()
 		measured.cpuPercent = min(int64(100*(cpuTime-previousCPUTime)/usageInterval)/coreCount, 100)
 		previousCPUTime = cpuTime
 		s.usage.set(measured)
@@ -66,7 +66,7 @@ func (s *Service) measureUsage(statuses []replica.Status, limiter *sizeLimiter) 
 			delete(measured.groups, status.Group)
 		}
 	}
-	measured.sizeCutoff = s.computeSizeCutoff(limiter, measured.diskBytes, len(measured.groups) == replicaCount)
+	measured.sizeCutoff = s.computeSizeCutoff(limiter, measured.diskBytes, replicaCount, len(measured.groups) == replicaCount)
 	if freeBytes, err := disk.GetFreeBytes(s.config.Directory); err == nil {
 		measured.freeBytes = freeBytes
 	}

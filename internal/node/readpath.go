@@ -42,6 +42,7 @@ func (n *Node) startReadPath() error {
 	}
 	n.engine = query.NewEngine(query.Config{
 		Epochs:         n.coordinator,
+		GetClusterTime: n.coordinator.GetClusterTime,
 		Summaries:      n.rules.GetCatalog(),
 		HasDeltas:      n.hasDeltas,
 		Forwarder:      n.summaries,

@@ -63,6 +63,7 @@ func (n *Node) createRules() (err error) {
 		Producers:        rules.NewClusterProducers(n.coordinator, n.transport, n.partitions),
 		StateTable:       rules.NewClusterStateTable(n.coordinator, n.transport, n.coordinator.Host(), n.partitions),
 		Cluster:          n.coordinator,
+		GetClusterTime:   n.coordinator.GetClusterTime,
 		Transport:        n.transport,
 		Summaries:        n.summaries,
 		Logger:           n.config.Logger,

@@ -10,6 +10,7 @@ import (
 func (n *Node) startWritePath() {
 	n.ingest = ingest.New(ingest.Config{
 		View:           n.coordinator,
+		Now:            n.coordinator.GetClusterTime,
 		Transport:      n.transport,
 		Host:           n.coordinator.Host(),
 		Partitions:     n.partitions,

@@ -18,7 +18,7 @@ const maxWatermarkAge = 2 * time.Minute
 // describeOldWatermark returns "" unless the watermark is too old to cover the
 // requested time. A new cluster, whose watermark is 0, has nothing to miss.
 func (e *Engine) describeOldWatermark(published topology.Published, requested int64) string {
-	watermark, now := published.Watermark, e.config.Now().UnixMilli()
+	watermark, now := published.Watermark, e.config.GetClusterTime().UnixMilli()
 	if watermark == 0 || min(now, requested) <= watermark+maxWatermarkAge.Milliseconds() {
 		return ""
 	}

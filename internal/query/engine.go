@@ -91,10 +91,10 @@ type Config struct {
 	// Budget and Queue are those of the node. Either may be nil, for no limit.
 	Budget *budget.Budget
 	Queue  *work.Queue
-	// Now defaults to time.Now.
-	Now        func() time.Time
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// Now defaults to time.Now. GetClusterTime, which is compared with the watermark and may jump, defaults to Now.
+	Now, GetClusterTime func() time.Time
+	Logger              *slog.Logger
+	Registerer          prometheus.Registerer
 }
 
 // Engine answers queries. It is safe for concurrent use. Only StartPrefetching starts
@@ -123,6 +123,9 @@ func NewEngine(config Config) *Engine {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
+	if config.GetClusterTime == nil {
+		config.GetClusterTime = config.Now
+	}
 	if config.Budget != nil {
 		compiler.SetMemoryBudget(config.Budget)
 	}
@@ -150,7 +153,7 @@ func (e *Engine) Instant(ctx context.Context, request Request) (result *Result, 
 	if _, err := e.getPlan(request, e.getLevel(request.Query)); err != nil {
 		return nil, err
 	}
-	now := e.config.Now().UnixMilli()
+	now := e.config.GetClusterTime().UnixMilli()
 	return runAtEpoch(ctx, e, &request.Consistency, func(ctx context.Context, published topology.Published) (*Result, error) {
 		return e.executeInstant(ctx, request, published, now)
 	})

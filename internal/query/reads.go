@@ -108,7 +108,7 @@ func (v *evaluation) readSummaries() error {
 	}
 	options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: work.GetOrigin(v.ctx).IsReserved, MayRestart: v.request.mayRestart}
 	if v.request.Step > 0 && v.request.At == nil {
-		options.PendingTime = max(min(v.request.End, v.engine.config.Now().UnixMilli())-v.published.Watermark, 0)
+		options.PendingTime = max(min(v.request.End, v.engine.config.GetClusterTime().UnixMilli())-v.published.Watermark, 0)
 	}
 	start, fetched := time.Now(), make([][]graph.FetchResult, len(v.fetching))
 	var running sync.WaitGroup

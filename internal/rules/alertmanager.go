@@ -139,7 +139,7 @@ func (s *Service) formatGeneratorURL(sent *notification) string {
 
 // encodeRequest returns the JSON of the first count alerts of batch: as many as fit maxRequestBytes, and at least one.
 func (d *sender) encodeRequest(ctx context.Context, batch []notification, maxAnnotationBytes int) (body []byte, count int) {
-	templates, builder, validUntil := d.service.newExpander(ctx), labels.NewBuilder(labels.EmptyLabels()), time.Now().Add(alertValidity).UTC()
+	templates, builder, validUntil := d.service.newExpander(ctx), labels.NewBuilder(labels.EmptyLabels()), d.service.config.GetClusterTime().Add(alertValidity).UTC()
 	templates.maxOutputBytes = maxAnnotationBytes
 	var generatorURL string
 	for body = []byte{'['}; count < len(batch); count++ {

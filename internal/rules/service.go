@@ -87,6 +87,9 @@ type Config struct {
 	MemoryLimit int64
 	Budget      *budget.Budget
 
+	// GetClusterTime is the base of a firing alert's end. It defaults to time.Now.
+	GetClusterTime func() time.Time
+
 	Cluster    Cluster
 	Producers  Producers
 	StateTable StateTable
@@ -162,6 +165,9 @@ type externalURL struct {
 // New loads this node's rule files and returns a Service that is not started.
 func New(config Config) (*Service, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.GetClusterTime == nil {
+		config.GetClusterTime = time.Now
+	}
 	definitions, err := loadFiles(config.Patterns, config.Logger)
 	if err != nil {
 		return nil, err

@@ -11,3 +11,9 @@
 **Test.** `TestDiskFromBeforeTheGrowthWaitsForTheCatalogOfItsSeed`, `TestLastSurvivorWaitsOnlyForSeedsThatItDoesNotKnow`.
 
 **Cost.** The last node of a cluster does not start while `--join` names a removed node by an address other than the advertised one; its log says to remove the flag. By reading, an old disk still forks if every seed is down and has reused the address of a node that this disk lists as removed.
+
+## Still open: reused addresses
+
+A model's independent test, ledger/04: two of three nodes are removed by force, and empty nodes take their addresses. The survivor then gets a disk from between those steps, and starts alone. It acknowledges writes as a cluster of its own.
+
+That start has the same disk, flags and silence as an ordinary restart of the survivor before the replacements exist. Waiting for the former addresses would stop every cluster that has shrunk to one node, until its flags are edited, also on f86673b's documented procedure. The expected failure is `test/known/scripts/ledger/04-old-disk-forks-with-reused-addresses.py`.

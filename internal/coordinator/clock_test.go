@@ -1,0 +1,40 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/coordinator/epoch"
+	"panedb/internal/watermark"
+)
+
+func TestClusterTimeReplacesAWrongClock(t *testing.T) {
+	var s Service
+	requireSkew := func(expected time.Duration) {
+		t.Helper()
+		require.WithinDuration(t, time.Now().Add(expected), s.GetClusterTime(), time.Minute)
+	}
+	round := uint64(0)
+	receiveDirective := func(skew time.Duration) {
+		round++
+		directive := epoch.Directive{Term: 1, Round: round, Request: watermark.Request{Clock: time.Now().Add(skew).UnixMilli()}}
+		require.True(t, s.agent.machine.Receive(directive, watermark.MonotonicNow()))
+	}
+	sampleDirectives := func(skew time.Duration, count int) {
+		for range count {
+			receiveDirective(skew)
+			offset, _ := s.sampleClockOffset()
+			s.clock.observe(offset)
+		}
+	}
+	requireSkew(0)
+	receiveDirective(2 * time.Hour)
+	requireSkew(2 * time.Hour)
+	sampleDirectives(0, 1)
+	sampleDirectives(-15*time.Minute, clockSampleCount-1) // They were delayed, as by a pause of this node.
+	requireSkew(0)
+	sampleDirectives(-15*time.Minute, 1)
+	requireSkew(-15 * time.Minute)
+}

@@ -1,0 +1,13 @@
+# One node's wrong clock refused samples and resolved alerts
+
+**Found by** a model's independent tests, ledger/02 and ledger/03.
+
+**Symptom.** With one clock of three 15 minutes slow, that node answered current samples with `sample-too-far-ahead`. With one over an hour slow, its firing alerts reached Alertmanager as resolved.
+
+**Cause.** Only the watermark followed the median of the clocks. Writes, queries, backups and notifications read the local one.
+
+**Fix.** They use `GetClusterTime`. A node that resumes from a pause reads old directives first, so the estimate is the latest of ten samples, not the newest. A new coordinator starts from it too.
+
+**Test.** `TestClusterTimeReplacesAWrongClock`. The scripts were rerun.
+
+**Cost.** A clock that is set back on most nodes is followed 10 s later.
