@@ -72,6 +72,10 @@ func (c *compilation) compile(expression parser.Expr) *Node {
 		return &Node{Kind: KindRangeSelector, Expression: node, Shift: getShift(node)}
 	case *parser.SubqueryExpr:
 		return &Node{Kind: KindSubquery, Expression: node, Shift: getShift(node), Inputs: []*Node{c.compile(node.Expr)}}
+	case *parser.Call:
+		if selector := getDoublyShiftedTimestamp(node); selector != nil {
+			return newOperatorNode(node, &Node{Kind: KindSelector, Expression: selector, Shift: getShift(selector)})
+		}
 	}
 	if shift, ok := hoistShift(expression); ok {
 		c.invalidateLocality(expression) // Its selectors have changed.

@@ -100,12 +100,25 @@ func readsEvaluationTime(call *parser.Call) bool {
 	switch call.Func.Name {
 	case "timestamp":
 		_, isSelector := UnwrapParentheses(call.Args[0]).(*parser.VectorSelector)
-		return !isSelector
+		return !isSelector || getDoublyShiftedTimestamp(call) != nil
 	case "predict_linear":
 		return true
 	}
 	_, isUnsafe := promql.AtModifierUnsafeFunctions[call.Func.Name]
 	return isUnsafe && len(call.Args) == 0
+}
+
+// getDoublyShiftedTimestamp returns the selector of timestamp(x @ t offset d), or nil for any other call. Prometheus selects
+// its samples with both modifiers, and then evaluates them at t. No shift of the steps has that effect.
+func getDoublyShiftedTimestamp(call *parser.Call) *parser.VectorSelector {
+	if call.Func.Name != "timestamp" {
+		return nil
+	}
+	selector, _ := UnwrapParentheses(call.Args[0]).(*parser.VectorSelector)
+	if selector == nil || selector.OriginalOffset == 0 || selector.Timestamp == nil && selector.StartOrEnd == 0 {
+		return nil
+	}
+	return selector
 }
 
 // String returns the modifiers in PromQL notation.

@@ -3,7 +3,7 @@
 - **Found by:** a review of the docs (KB45), then a model's independent test, known-core/12.
 - **Showed as:** `sum(max_over_time(typed[1m]))` gave 600, where Prometheus and the inner expression alone give a duplicate error.
 - **Cause:** Partitions take the name drop of one metric to be one-to-one.
-- **Fix:** In a partition that has either label, a job that reads such series fails with `ErrNeedsRawSamples`, and the final operators decide step by step. Two such series without the partition label can be in different partitions, and are still summed. The script's other case is no bug: over its own storage, Prometheus 3.16 also gives t - 120 for `timestamp(x @ t offset 2m)`; t comes from a store that ignores the selected range.
+- **Fix:** In a partition that has either label, a job that reads such series fails with `ErrNeedsRawSamples`, and the final operators decide step by step. Two such series without the partition label can be in different partitions, and are still summed.
 - **Test:** `TestSeriesThatDifferOnlyInTypeOrUnitAreDuplicates` in internal/query.
 - **Cost:** Two lookups of a label name in each index part of each evaluation. Partitions that have these labels also read them at each evaluation. Not measured.
 
