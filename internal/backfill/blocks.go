@@ -30,8 +30,8 @@ import (
 // arrival, so it also bounds their time range.
 const blockUnitWidth = int64(2 * time.Hour / time.Millisecond)
 
-// shardLabels are those of meta.json with which Mimir and Cortex divide one source.
-var shardLabels = []string{"__compactor_shard_id__", "__ingester_id__", "__shard_id__"}
+// internalLabels are those of meta.json that Mimir and Cortex add to no series.
+var internalLabels = []string{"__compactor_shard_id__", "__ingester_id__", "__shard_id__", "__org_id__", "__out_of_order__"}
 
 // block is the meta.json of a block. Thanos adds the labels that tell its sources apart.
 type block struct {
@@ -112,7 +112,7 @@ func listBlockUnits(ctx context.Context, directory string, externalLabels map[st
 		}
 		added := map[string]string{}
 		maps.Copy(added, b.Thanos.Labels)
-		maps.DeleteFunc(added, func(name, _ string) bool { return slices.Contains(shardLabels, name) })
+		maps.DeleteFunc(added, func(name, _ string) bool { return slices.Contains(internalLabels, name) })
 		maps.Copy(added, externalLabels)
 		for start := minTime; start <= maxTime; start += blockUnitWidth {
 			timed = append(timed, timedUnit{start: start, unit: unit{

@@ -164,7 +164,7 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) 
 		}
 		return command
 	}
-	resolved, isResolved := resolveSamples(encoder, local, share)
+	resolved, isResolved := resolveSamples(s.seriesQuota, encoder, local, share)
 	switch {
 	case !isResolved:
 		return nil
@@ -181,15 +181,15 @@ type resolution struct {
 }
 
 // resolveSamples prepares encoder for the samples of a share, or else sets its reply.
-func resolveSamples(encoder *partition.WriteEncoder, local *partition.Replica, share *share) (resolved resolution, isResolved bool) {
+func resolveSamples(quota *seriesQuota, encoder *partition.WriteEncoder, local *partition.Replica, share *share) (resolved resolution, isResolved bool) {
 	// It only reads the replica, and may run on a goroutine that no HTTP server guards.
-	if err := panics.CatchCall(func() { resolved, isResolved = resolveSeries(encoder, local, share) }); err != nil {
+	if err := panics.CatchCall(func() { resolved, isResolved = resolveSeries(quota, encoder, local, share) }); err != nil {
 		share.reply = shareReply{err: ErrUnavailable.Errorf("resolve the series of partition %d: %v", share.partition, err)}
 	}
 	return resolved, isResolved
 }
 
-func resolveSeries(encoder *partition.WriteEncoder, local *partition.Replica, share *share) (resolved resolution, isResolved bool) {
+func resolveSeries(quota *seriesQuota, encoder *partition.WriteEncoder, local *partition.Replica, share *share) (resolved resolution, isResolved bool) {
 	samples := &share.samples
 	if share.condition.isSet { // Both need topology.ClusterVersion2.
 		samples.Flags |= partition.ObservesAllSenders
@@ -199,8 +199,8 @@ func resolveSeries(encoder *partition.WriteEncoder, local *partition.Replica, sh
 		share.reply = shareReply{kind: replyApplied, result: partition.WriteResult{Deduplicated: len(samples.Hashes)}}
 		return resolved, false
 	}
-	keyedIndexes, countedIndexes := encoder.FindReturningSeries(local, samples)
-	keyedIndexes = append(keyedIndexes, resolved.newSeriesIndexes...)
+	returning := encoder.FindReturningSeries(local, samples)
+	keyedIndexes := slices.Concat(returning.Indexes, resolved.newSeriesIndexes)
 	if slices.ContainsFunc(keyedIndexes, func(index int) bool { return len(samples.Keys) == 0 || len(samples.Keys[index]) == 0 }) {
 		slices.Sort(keyedIndexes)
 		share.reply = shareReply{
@@ -209,6 +209,7 @@ func resolveSeries(encoder *partition.WriteEncoder, local *partition.Replica, sh
 		return resolved, false
 	}
 	if samples.Flags&(store.Imported|store.BypassSeriesLimits) == 0 {
+		countedIndexes := slices.Concat(returning.EndedIndexes, quota.selectOverGroupLimit(samples, returning.PausedIndexes))
 		oldestTime := local.GetOldestAcceptedTime()
 		for _, index := range resolved.newSeriesIndexes {
 			if samples.Flags&store.BypassLateness != 0 || samples.Timestamps[index] >= oldestTime {

@@ -2,11 +2,11 @@ package ingest
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"panedb/internal/partition"
 	"panedb/internal/serieskey"
-	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -25,8 +25,9 @@ const (
 // leads. Each leader keeps its series in flight within a part of the free capacity, so near a
 // limit a write takes several commits. There it also verifies each admission; see claims.go.
 type seriesQuota struct {
-	maxTotal, maxPerGroup, maxProducers int
-	partitions                          *partition.Set
+	maxTotal, maxPerGroup int
+	partitions            *partition.Set
+	producers             producerQuota
 
 	mutex    sync.Mutex
 	inFlight partition.SeriesCounts // the sum of claims
@@ -35,7 +36,7 @@ type seriesQuota struct {
 
 func newSeriesQuota(limits Limits, partitions *partition.Set) *seriesQuota {
 	return &seriesQuota{
-		maxTotal: limits.MaxActiveSeries, maxPerGroup: limits.MaxSeriesPerValue, maxProducers: limits.getMaxProducers(),
+		maxTotal: limits.MaxActiveSeries, maxPerGroup: limits.MaxSeriesPerValue, producers: producerQuota{maxCount: limits.getMaxProducers()},
 		partitions: partitions, claims: map[*claim]struct{}{},
 	}
 }
@@ -71,28 +72,21 @@ func (q *seriesQuota) getGroup(key []byte) partition.SeriesGroup {
 	return partition.GetSeriesGroup(wire.BorrowString(serieskey.FindValue(key, q.partitions.GetSeriesLimitLabel())))
 }
 
-// admitProducers refuses those of the samples at indexes whose producers are new, if the node has no room for more.
-// A group that grows leaves a reserve as in countFreeSeries. The growth of its series bounds that of its producers.
-func (q *seriesQuota) admitProducers(local *partition.Replica, samples *partition.Samples, indexes []int) (refusal admission) {
-	producerCount := q.partitions.CountProducers()
-	freeCount := q.maxProducers - producerCount
-	if samples.Flags&store.BypassLateness != 0 || freeCount > q.maxProducers/reserveDivisor {
-		return refusal
-	}
+// selectOverGroupLimit returns those of the samples of paused series whose group has no room for all of
+// them. The others continue even on a full node, since another group may have filled it.
+func (q *seriesQuota) selectOverGroupLimit(samples *partition.Samples, indexes []int) []int {
+	var returning partition.SeriesCounts
+	isCounted := map[serieskey.Hash]bool{}
 	for _, index := range indexes {
-		if local.HasProducer(samples.Keys[index]) {
-			continue
-		}
-		growth := min(q.partitions.CountActiveSeries(q.getGroup(samples.Keys[index])).GroupGrowth, producerCount)
-		if freeCount <= 0 || freeCount <= (freeCount+growth)/reserveDivisor {
-			refusal.refusedIndexes = append(refusal.refusedIndexes, index)
+		if !isCounted[samples.Hashes[index]] {
+			isCounted[samples.Hashes[index]] = true
+			returning.Add(q.getGroup(samples.Keys[index]), 1)
 		}
 	}
-	refusal.explanation = fmt.Sprintf("--memory-limit allows %d pairs of job and instance", q.maxProducers)
-	if freeCount > 0 {
-		refusal.explanation += fmt.Sprintf(", and the last %d are reserved for values of %s that have not recently grown", freeCount, q.partitions.GetSeriesLimitLabel())
-	}
-	return refusal
+	return slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
+		group := q.getGroup(samples.Keys[index])
+		return q.partitions.CountActiveSeries(group).InGroup+returning.ByGroup[group] <= q.maxPerGroup
+	})
 }
 
 // admitSeries decides on the samples at indexes, whose series are new or have ended.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -93,7 +94,7 @@ func TestNewProducersAreRefusedWhenTheirMemoryIsUsed(t *testing.T) {
 	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{NodeMemoryBytes: maxProducers * seriesPerProducer * seriesBytes}})
 	node := cluster.nodes[0]
 	scrape, _ := newFleetScrape(maxProducers+10, 0, 1)
-	requireReply(t, node.writeSeries(append(newJobSeries("j", 0, 1), scrape[1:maxProducers]...)...), http.StatusNoContent, maxProducers, 0)
+	requireReply(t, node.writeSeries(slices.Concat(scrape[1:maxProducers], newJobSeries("j", 0, 1))...), http.StatusNoContent, maxProducers, 0)
 	// The first two are new series of tracked producers.
 	added := append(append(newJobSeries("j", 1, 1), newSeries(0, 1, "__name__", "n", "instance", "1")), scrape[maxProducers:]...)
 	requireReply(t, node.writeSeries(added...), http.StatusBadRequest, 2, 0, "too-many-series: 10 refused", "--memory-limit allows 50 pairs of job and instance")
@@ -105,20 +106,41 @@ func TestNewProducersAreRefusedWhenTheirMemoryIsUsed(t *testing.T) {
 }
 
 func TestGrowingJobLeavesProducersToOtherJobs(t *testing.T) {
-	const maxProducers, batchLength = 200, 5
-	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{NodeMemoryBytes: maxProducers * seriesPerProducer * seriesBytes}})
-	node := cluster.nodes[0]
-	writeHosts := func(job string, first int) int {
-		var list []prompb.TimeSeries
-		for host := first; host < first+batchLength; host++ {
-			list = append(list, newSeries(0, 1, "__name__", "m", "instance", fmt.Sprint(host), "job", job))
+	const maxProducers = 200
+	for _, batchLength := range []int{5, 2 * maxProducers} {
+		cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{NodeMemoryBytes: maxProducers * seriesPerProducer * seriesBytes}})
+		node := cluster.nodes[0]
+		// Each series ends at once, so the job's active series do not grow.
+		writeHosts := func(job string, first, count int) int {
+			var list []prompb.TimeSeries
+			for host := first; host < first+count; host++ {
+				series := newSeries(0, 1, "__name__", "m", "instance", fmt.Sprint(host), "job", job)
+				series.Samples = append(series.Samples, prompb.Sample{Timestamp: testNow + 1, Value: math.Float64frombits(value.StaleNaN)})
+				list = append(list, series)
+			}
+			return node.writeSeries(list...).Code
 		}
-		return node.writeSeries(list...).Code
+		for first := 0; first < maxProducers; first += batchLength {
+			writeHosts("growing", first, batchLength)
+		}
+		require.Equal(t, maxProducers-maxProducers/reserveDivisor/2, node.partitions.CountProducers())
+		require.Equal(t, http.StatusBadRequest, writeHosts("growing", 2*maxProducers, 1))
+		require.Equal(t, http.StatusNoContent, writeHosts("other", 0, 2))
 	}
-	for first := 0; first < maxProducers; first += batchLength {
-		writeHosts("growing", first)
-	}
-	require.Equal(t, maxProducers-maxProducers/reserveDivisor, node.partitions.CountProducers())
-	require.Equal(t, http.StatusBadRequest, writeHosts("growing", maxProducers))
-	require.Equal(t, http.StatusNoContent, writeHosts("other", 0))
+}
+
+func TestPausedSeriesCountTowardTheLimitOfTheirJob(t *testing.T) {
+	runOnEachRoute(t, Limits{MaxActiveSeries: 20, MaxSeriesPerValue: 10}, func(t *testing.T, cluster *testCluster, node *testNode) {
+		newSet := func(index int, offset int64) []prompb.TimeSeries {
+			return newJobScrape("batch", 4*(index+1), offset, 1)[4*index:]
+		}
+		requireReply(t, node.writeSeries(slices.Concat(newSet(0, -300_000), newSet(0, 0), newSet(1, -15_000), newSet(1, 0))...), http.StatusNoContent, 16, 0)
+		for minute := range int64(5) {
+			cluster.closeEpoch(testNow + minute*60_000)
+		}
+		cluster.waitUntilApplied()
+		requireReply(t, node.writeSeries(newJobScrape("batch", 18, 300_000, 1)[8:]...), http.StatusNoContent, 10, 0)
+		requireReply(t, node.writeSeries(newSet(1, 300_000)...), http.StatusBadRequest, 0, 0, "too-many-series: 4 refused")
+		requireReply(t, node.writeSeries(newSet(0, 300_000)...), http.StatusNoContent, 4, 0) // Its interval is 5 minutes.
+	})
 }

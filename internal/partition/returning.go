@@ -22,12 +22,19 @@ func (r *Replica) GetOldestAcceptedTime() int64 {
 	return math.MinInt64
 }
 
-// FindReturningSeries returns the ascending indexes of the samples of the last FindNewSeries whose
-// series had ended and would be active again. activatingIndexes omits those that are stored, too
-// late or stale markers.
-func (e *WriteEncoder) FindReturningSeries(replica *Replica, samples *Samples) (indexes, activatingIndexes []int) {
+// ReturningSeries has ascending indexes of samples whose series are known but not active.
+type ReturningSeries struct {
+	// Indexes has all samples of the series that have one in another list.
+	Indexes []int
+	// EndedIndexes and PausedIndexes have the samples that would make a series active again. A paused
+	// series has no stale marker, and its gap is under maxSeriesGap, but not its usual interval.
+	EndedIndexes, PausedIndexes []int
+}
+
+// FindReturningSeries examines the samples of the last FindNewSeries.
+func (e *WriteEncoder) FindReturningSeries(replica *Replica, samples *Samples) (found ReturningSeries) {
 	if samples.Flags&store.BypassLateness != 0 {
-		return nil, nil
+		return found
 	}
 	oldestTime := replica.GetOldestAcceptedTime()
 	for id, seriesIndexes := range replica.active.groupInactiveSeries(e.ids) {
@@ -46,13 +53,31 @@ func (e *WriteEncoder) FindReturningSeries(replica *Replica, samples *Samples) (
 			_, isStored := slices.BinarySearch(stored, samples.Timestamps[index])
 			return isStored
 		})
-		if isEnded && len(candidates) > 0 {
-			indexes, activatingIndexes = append(indexes, seriesIndexes...), append(activatingIndexes, candidates...)
+		switch {
+		case len(candidates) == 0:
+		case isEnded:
+			found.Indexes, found.EndedIndexes = append(found.Indexes, seriesIndexes...), append(found.EndedIndexes, candidates...)
+		case isPaused(stored, minTime):
+			found.Indexes, found.PausedIndexes = append(found.Indexes, seriesIndexes...), append(found.PausedIndexes, candidates...)
 		}
 	}
-	slices.Sort(indexes)
-	slices.Sort(activatingIndexes)
-	return indexes, activatingIndexes
+	slices.Sort(found.Indexes)
+	slices.Sort(found.EndedIndexes)
+	slices.Sort(found.PausedIndexes)
+	return found
+}
+
+// isPaused reports whether the gap before nextTime has ended the activity of a series with the stored
+// timestamps, and is over twice each gap among those.
+func isPaused(stored []int64, nextTime int64) bool {
+	if len(stored) == 0 {
+		return false
+	}
+	maxUsualGap := int64((activeGenerations - 1) * generationWidth)
+	for index := 1; index < len(stored); index++ {
+		maxUsualGap = max(maxUsualGap, 2*(stored[index]-stored[index-1]))
+	}
+	return nextTime-stored[len(stored)-1] > maxUsualGap
 }
 
 func (s *Samples) isStaleMarker(index int) bool {

@@ -13,7 +13,7 @@ import (
 func ComputeProducer(key []byte) ProducerID { return index.HashProducer(key) }
 
 // FindEndedSeries reports whether the stored samples of a series in [minTime, maxTime], whatever
-// the watermark, are none or end with a stale marker. If so, it returns their timestamps.
+// the watermark, are none or end with a stale marker. It also returns their timestamps.
 func (s *Store) FindEndedSeries(id SeriesID, minTime, maxTime int64) (timestamps []int64, isEnded bool) {
 	current := s.acquireView()
 	defer current.release()

@@ -11,3 +11,5 @@
 **Test.** `TestThanosBlocksKeepTheirExternalLabels`, `TestImportOfADataDirectoryContinuesTheSeriesOfRemoteWrite`.
 
 **Cost.** Series from Thanos blocks have more labels than before.
+
+The first fix also added `__org_id__` and `__out_of_order__`, which split one series into three (a model's independent test, tools/05). They are dropped now, as Mimir drops them; tenants stay apart with `--external-label`.

@@ -5,4 +5,6 @@
 - **Cause:** only series that the index lacked were admitted through the quota.
 - **Fix:** for an inactive series, the leader or the resolving follower reads its last hour. If that is empty or ends with a stale marker, new samples go through the quota. Treating every inactive series as new was rejected: it would refuse resends of saved samples, and senders with intervals over 2 minutes.
 - **Tests:** `TestSeriesThatReturnAfterAStaleMarkerCountTowardTheLimit`, `TestSeriesOfASlowSenderAreNotRefusedAtTheLimit`.
-- **Cost:** one bit test per sample, and two short reads per inactive series. Not measured. Series that pause for under an hour without a marker can still exceed the limit.
+- **Cost:** one bit test per sample, and two short reads per inactive series. Not measured.
+
+Series that paused for under an hour with no marker still let a job reach 20 times its limit (a model's independent test, senders/04). They now go through the quota if their own job has no room for them, unless the gap is at most twice an earlier one (`TestPausedSeriesCountTowardTheLimitOfTheirJob`). They still continue on a node that another job has filled, since senders' data ranks above an exact limit.
