@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -10,18 +11,37 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/errid"
-	"panedb/internal/ingest/batch"
 	"panedb/internal/serieskey"
 	"panedb/internal/topology"
 )
 
-// maxCachedDeltaMarkers bounds the marker samples that a node remembers having saved.
-const maxCachedDeltaMarkers = 1 << 15
+const (
+	// maxCachedDeltaMarkers bounds the marker samples that a node remembers having saved.
+	maxCachedDeltaMarkers = 1 << 15
+	// deltaMarkerCacheTime, in milliseconds, bounds the time for which a node can miss the deletion of a marker.
+	deltaMarkerCacheTime = 60_000
+)
+
+type cachedDeltaMarker struct{ timestamp, expiry int64 }
+
+// saveSamplesAndDeltaMarkers saves markers only for the rows of deltaRows that are admitted. So each
+// marker has a series of deltas, and the limits of those bound the markers too.
+func (r *request) saveSamplesAndDeltaMarkers(ctx context.Context, deltaRows []int) error {
+	if len(deltaRows) == 0 {
+		return r.saveSamples(ctx)
+	}
+	r.isRowAdmitted = make([]bool, len(r.batch.Rows))
+	defer func() { r.isRowAdmitted = nil }()
+	if err := r.saveSamples(ctx); err != nil {
+		return err
+	}
+	return r.saveDeltaMarkers(ctx, r.listDeltaMarkers(slices.DeleteFunc(deltaRows, func(index int) bool { return !r.isRowAdmitted[index] })))
+}
 
 // listDeltaMarkers returns the markers that the rows of OTLP deltas lack, by their key in
 // Service.deltaMarkers; see topology.DeltaMarkerMetric.
 func (r *request) listDeltaMarkers(deltaRows []int) map[uint64]Sample {
-	unsaved, labelLimits := map[uint64]Sample{}, r.service.config.Limits.getLabelLimits()
+	unsaved := map[uint64]Sample{}
 	for _, index := range deltaRows {
 		row := &r.batch.Rows[index]
 		key := r.batch.GetKey(row)
@@ -30,27 +50,19 @@ func (r *request) listDeltaMarkers(deltaRows []int) map[uint64]Sample {
 		if listed, isListed := unsaved[hash]; isListed && listed.Timestamp <= row.Timestamp {
 			continue
 		}
-		if savedTime, isSaved := r.service.deltaMarkers.Get(hash); isSaved && savedTime <= row.Timestamp {
+		if saved, isSaved := r.service.deltaMarkers.Get(hash); isSaved && saved.timestamp <= row.Timestamp && r.batch.Now < saved.expiry {
 			continue
 		}
-		if _, err := labelLimits.ValidateKey(key); err != nil {
-			continue
-		}
-		unsaved[hash] = Sample{Timestamp: row.Timestamp, Value: 1, Labels: labels.FromStrings(
-			model.MetricNameLabel, topology.DeltaMarkerMetric, model.InstanceLabel, topology.DeltaMarkerInstance,
-			topology.DeltaMarkerNameLabel, string(name), topology.DeltaMarkerJobLabel, string(job),
-		).WithoutEmpty()}
+		unsaved[hash] = Sample{Timestamp: row.Timestamp, Value: 1, Labels: topology.NewDeltaMarker(string(name), string(job))}
 	}
 	return unsaved
 }
 
-// saveDeltaMarkers follows the saving of the deltas. If the series limits have admitted those, they
-// bound the markers too.
 func (r *request) saveDeltaMarkers(ctx context.Context, markers map[uint64]Sample) error {
 	if len(markers) == 0 {
 		return nil
 	}
-	options := AppendOptions{Recorded: true, BypassSeriesLimits: r.batch.Refusals.Counts[batch.TooManySeries] == 0}
+	options := AppendOptions{Recorded: true, BypassSeriesLimits: true}
 	if err := r.service.Append(ctx, slices.Collect(maps.Values(markers)), options); err != nil {
 		// A refusal, such as for a time beyond retention, cannot be resolved by resending the deltas.
 		if _, kind := errid.From(err); kind == errid.Invalid {
@@ -59,9 +71,27 @@ func (r *request) saveDeltaMarkers(ctx context.Context, markers map[uint64]Sampl
 		return err
 	}
 	for hash, marker := range markers {
-		r.service.deltaMarkers.Add(hash, marker.Timestamp)
+		r.service.deltaMarkers.Add(hash, cachedDeltaMarker{marker.Timestamp, r.batch.Now + deltaMarkerCacheTime})
 	}
 	return nil
+}
+
+// deleteDeltaMarkers precedes a deletion, and removes the markers whose deltas it removes in full: those of
+// the matcher sets that select by name and job alone. A delta that arrives in between keeps its marker.
+func (r *request) deleteDeltaMarkers(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
+	var markerSets [][]*labels.Matcher
+	for _, matchers := range matcherSets {
+		if markerMatchers, isExact := topology.SelectDeltaMarkers(matchers); isExact {
+			markerSets = append(markerSets, markerMatchers)
+		}
+	}
+	// A marker also stands for the later deltas of its interval.
+	maxTime = (min(maxTime, math.MaxInt64-1)+1)/topology.DeltaMarkerInterval*topology.DeltaMarkerInterval - 1
+	if len(markerSets) == 0 || minTime > maxTime {
+		return nil
+	}
+	defer r.service.deltaMarkers.Purge()
+	return r.deliverDeletion(ctx, markerSets, minTime, maxTime)
 }
 
 // announceDeltas precedes the saving of samples, which may be markers from a backup.

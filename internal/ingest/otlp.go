@@ -34,12 +34,9 @@ func (r *request) saveOTLP(ctx context.Context, encoding otlp.Encoding, extraLab
 		if err := r.setExtraLabels(extraLabels); err != nil {
 			return err
 		}
-		markers, previousCount := r.listDeltaMarkers(part.DeltaRows), r.batch.Refusals.GetTotal()
-		err := r.saveSamples(ctx)
+		previousCount := r.batch.Refusals.GetTotal()
+		err := r.saveSamplesAndDeltaMarkers(ctx, part.DeltaRows)
 		refusedCount := r.batch.Refusals.GetTotal() - previousCount
-		if err == nil && refusedCount < len(r.batch.Rows) {
-			err = r.saveDeltaMarkers(ctx, markers)
-		}
 		if err == nil && refusedCount > 0 && len(part.PointRows) < len(r.batch.Rows) {
 			refusedCount, err = r.countRefusedPoints(ctx, part.PointRows)
 		}

@@ -52,6 +52,9 @@ type request struct {
 	savedFloats, savedHistograms int
 	deduplicatedCount            int // part of the saved counts
 
+	// isRowAdmitted, unless nil, is parallel to batch.Rows, and set if a row is saved or meets a saved one.
+	isRowAdmitted []bool
+
 	order []uint32 // indexes of batch.Rows, in the order in which they are saved
 	// The current segment, ordered by partition. Each share holds a range of it.
 	rowIndexes      []uint32

@@ -94,7 +94,7 @@ type Service struct {
 	deletionCounts knownDeletionCounts
 	metadataCache  metadataCache
 	zstdDecoders   zstdDecoders
-	deltaMarkers   *lru.Cache[uint64, int64]
+	deltaMarkers   *lru.Cache[uint64, cachedDeltaMarker]
 	registrations  *lru.Cache[otlp.Ownership, cachedRegistration]
 	telemetry      *telemetry
 }
@@ -110,7 +110,7 @@ func New(config Config) *Service {
 		config.Now = time.Now
 	}
 	s := &Service{config: config, zstdDecoders: newZstdDecoders(config.Limits)}
-	s.deltaMarkers, _ = lru.New[uint64, int64](maxCachedDeltaMarkers) // The size is valid.
+	s.deltaMarkers, _ = lru.New[uint64, cachedDeltaMarker](maxCachedDeltaMarkers) // The size is valid.
 	s.registrations, _ = lru.New[otlp.Ownership, cachedRegistration](maxCachedRegistrations)
 	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
 	s.seriesQuota = newSeriesQuota(config.Limits, config.Partitions)
@@ -207,9 +207,16 @@ func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matc
 		return err
 	}
 	defer request.release()
-	command, shares := partition.EncodeDeletion(matcherSets, minTime, maxTime), make([]share, len(request.cluster.Partitions))
-	for id := range shares {
-		shares[id] = share{partition: topology.PartitionID(id), command: command, condition: request.newCondition(topology.PartitionID(id))}
+	if err := request.deleteDeltaMarkers(ctx, matcherSets, minTime, maxTime); err != nil {
+		return err
 	}
-	return request.deliverShares(ctx, shares, s.config.Limits.Timeout)
+	return request.deliverDeletion(ctx, matcherSets, minTime, maxTime)
+}
+
+func (r *request) deliverDeletion(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
+	command, shares := partition.EncodeDeletion(matcherSets, minTime, maxTime), make([]share, len(r.cluster.Partitions))
+	for id := range shares {
+		shares[id] = share{partition: topology.PartitionID(id), command: command, condition: r.newCondition(topology.PartitionID(id))}
+	}
+	return r.deliverShares(ctx, shares, r.service.config.Limits.Timeout)
 }

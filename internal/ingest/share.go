@@ -92,6 +92,7 @@ func (r *request) processReply(share *share) (isPending bool) {
 	case replyOutdated:
 		share.condition.deletionCount = share.reply.deletionCount
 		r.service.deletionCounts.setCount(share.partition, share.reply.deletionCount)
+		r.service.deltaMarkers.Purge() // The deletion may have included some.
 		return true
 	case replyRegistered:
 		return false
@@ -109,6 +110,9 @@ func (r *request) countOutcomes(share *share) {
 		refusals.SetExample(batch.Conflict, "%s", r.describeSample(share, result.Conflict.FirstIndex))
 	}
 	r.refuseTooLate(share, result.TooLate.FirstIndex, result.TooLate.Total)
+	for index := 0; r.isRowAdmitted != nil && index < len(share.rowIndexes); index++ {
+		r.isRowAdmitted[share.rowIndexes[index]] = result.TooLate.Total == 0 || share.samples.Timestamps[index] >= result.Watermark-result.Lateness
+	}
 	histogramCount := 0
 	for _, sample := range share.samples.Histograms {
 		if sample != nil {

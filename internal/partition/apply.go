@@ -125,7 +125,7 @@ func (r *Replica) applyWrites(commands [][]byte, results []any) error {
 		r.senders.enable(&r.elections, r.LastBarrier().Watermark)
 	}
 	if endID := r.store.GetNextSeriesID(); r.senders.isEnabled && len(write.senders) > 0 && endID > firstNewID {
-		r.senders.soleSenders.addNewSeries(write, firstNewID, endID)
+		r.senders.writers.addNewSeries(write, firstNewID, endID)
 	}
 	r.saveSamples(scratch)
 	r.saveDueMarkers()

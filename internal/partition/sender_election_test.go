@@ -341,6 +341,16 @@ func TestImportsDoNotDoubleTheScrapesOfAPair(t *testing.T) {
 	require.Len(t, values, 81)
 	requireGaps(t, values, 13_000, 15_000)
 
+	// Short series, and recorded points at equal times.
+	for _, phase := range []int64{7_000, 0} {
+		for count := int64(1); count <= 3; count++ {
+			p.send(imported, listScrapes(1, 15_000, 0, 0, count)...)
+			p.send(imported, listScrapes(2, 15_000, phase, 0, count)...)
+			values, _ = p.finishSeries()
+			require.Len(t, values, int(count))
+		}
+	}
+
 	// The second sender counts even if the first created the series, and has written it since.
 	p.send(imported, listScrapes(1, 15_000, 0, 0, 20)...)
 	p.send(0, listScrapes(2, 15_000, 7_500, 22, 40)...)
@@ -407,6 +417,19 @@ func TestImportsOfOneSenderLoseNothing(t *testing.T) {
 	p.send(imported, listScrapes(1, 30_000, 15_000, 0, 120)...)
 	values, _ = p.finishSeries()
 	require.Equal(t, 240, len(values))
+}
+
+func TestWriterRunsMergeAndAreBounded(t *testing.T) {
+	const seriesCount = 4 * maxWriterRuns
+	table := writerTable{{0, seriesCount, seriesWriters{sender: 1}}}
+	for _, id := range rand.New(rand.NewPCG(1, 6)).Perm(maxWriterRuns / 2) {
+		table.observeSender(store.SeriesID(id), 2, false)
+	}
+	require.Equal(t, writerTable{{0, maxWriterRuns / 2, seriesWriters{sender: unknownSender}}, {maxWriterRuns / 2, seriesCount, seriesWriters{sender: 1}}}, table)
+	for id := store.SeriesID(0); id < seriesCount; id += 2 {
+		table.observeSender(id, 2, false)
+	}
+	require.Len(t, table, maxWriterRuns)
 }
 
 func TestMarkerInABacklogIsSavedOnlyWhereTheSeriesPaused(t *testing.T) {

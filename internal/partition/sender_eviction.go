@@ -17,7 +17,7 @@ const (
 	minEvictionThreshold = 2048
 	// minIdleTime is how far an idle series without a stale marker is behind the watermark, in milliseconds.
 	minIdleTime = 120_000
-	// unknownSender stands for the senders of an evicted election that had several.
+	// unknownSender stands for several senders of one series.
 	unknownSender SenderID = math.MaxUint32
 )
 

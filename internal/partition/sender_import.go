@@ -23,13 +23,16 @@ func (r *Replica) findImportedRun(write *writeCommand, start int) (end int, isRe
 	for end < len(write.references) && write.references[end] == id && write.getSender(end) == sender && write.timestamps[end] > write.timestamps[end-1] {
 		end++
 	}
-	return end, id != store.NoSeries && !r.senders.soleSenders.observeSender(id, sender) && (sender != 0 || r.senders.hasElection(id))
+	writers := r.senders.writers.observeSender(id, sender, true)
+	isSole := sender != 0 && writers.sender == sender
+	return end, id != store.NoSeries && !isSole && (sender != 0 || r.senders.hasElection(id))
 }
 
 // deduplicateImportedRun sets the outcomes of the samples that are close to a stored one of another
-// sender. The store has no senders, so that needs evidence: either the election has recently heard another
-// sender, or most of the close samples lie between two consecutive stored scrapes. The pages of one sender
-// only adjoin each other or fill each other's gaps. Every earlier sample of the log must be in the store.
+// sender. The store has no senders, so that needs evidence: the election has recently heard another sender, or
+// two have imported the series and most of the run is close, or most of the close samples lie between two consecutive
+// stored scrapes. The pages of one sender only adjoin each other or fill each other's gaps. Every earlier sample
+// of the log must be in the store.
 func (r *Replica) deduplicateImportedRun(id store.SeriesID, sender SenderID, timestamps []int64, outcomes []store.Outcome) {
 	first, last := timestamps[0], timestamps[len(timestamps)-1]
 	interval, hasOtherSender := computeMedianGap(timestamps), false
@@ -37,6 +40,12 @@ func (r *Replica) deduplicateImportedRun(id store.SeriesID, sender SenderID, tim
 		interval = min(cmp.Or(interval, maxScrapeInterval), int64(election.interval))
 		hasOtherSender = first > r.LastBarrier().Watermark-r.GetLateness() &&
 			slices.ContainsFunc(election.listSenders(), func(other senderState) bool { return other.id != sender })
+	}
+	writers := r.senders.writers.observeSender(id, sender, true)
+	isPair := sender != 0 && writers.sender == unknownSender
+	isImportedPair := isPair && writers.isImported
+	if isImportedPair {
+		interval = cmp.Or(interval, assumedInterval)
 	}
 	stored := r.store.ListTimestamps(id, first-2*interval, last+2*interval)
 	interval = min(interval, cmp.Or(computeMedianGap(stored), interval))
@@ -46,6 +55,9 @@ func (r *Replica) deduplicateImportedRun(id store.SeriesID, sender SenderID, tim
 	doubledCount := 0
 	for index, timestamp := range timestamps {
 		next, isStored := slices.BinarySearch(stored, timestamp)
+		if isStored && isPair {
+			outcomes[index] = deduplicated // Replicas evaluate their rules at equal times, with different results.
+		}
 		hasPrevious, hasNext := next > 0, next < len(stored)
 		if isStored || ((!hasPrevious || timestamp-stored[next-1] > spacing) && (!hasNext || stored[next]-timestamp > spacing)) {
 			continue
@@ -55,7 +67,7 @@ func (r *Replica) deduplicateImportedRun(id store.SeriesID, sender SenderID, tim
 			doubledCount++
 		}
 	}
-	if hasOtherSender || (doubledCount >= minDoubledCount && 2*doubledCount > len(closeIndexes)) {
+	if hasOtherSender || (isImportedPair && 2*len(closeIndexes) > len(timestamps)) || (doubledCount >= minDoubledCount && 2*doubledCount > len(closeIndexes)) {
 		for _, index := range closeIndexes {
 			outcomes[index] = deduplicated
 		}

@@ -22,7 +22,7 @@ type senderTable struct {
 	// Idle elections are evicted once electionCount exceeds evictionThreshold.
 	electionCount, evictionThreshold int
 	markers                          markerQueue
-	soleSenders                      soleSenderTable
+	writers                          writerTable
 }
 
 // enable continues the elections of old.
@@ -71,7 +71,7 @@ func (r *Replica) electSample(write *writeCommand, index int, producer store.Pro
 	}
 	position := series.findSender(sender)
 	if series.senders[position].getNewestTime() == noTime {
-		r.senders.soleSenders.observeSender(id, sender)
+		r.senders.writers.observeSender(id, sender, false)
 	}
 	if write.isStaleMarker(index) {
 		isSaved = series.observeMarker(position, timestamp, hasValue) && !markers.deferMarker(series, deferredMarker{id, timestamp, series.getPauseEnd(timestamp)})
@@ -154,7 +154,7 @@ func (t *senderTable) isEmpty() bool { return !t.isEnabled }
 
 // encode appends the table. Times are varints, and other unmarked fields uvarints.
 //
-//	senders = (pageIndex+1 oldestTime evicted run*)* 0 evictionThreshold markers soleSenders
+//	senders = (pageIndex+1 oldestTime evicted run*)* 0 evictionThreshold markers writers
 //	run     = length senderCount sender* [newest foreignNewest interval priorInterval isConfirmed:byte isHandedOver:byte isEnded:byte]
 //	sender  = id:4 gap lastTime markerTime repeatCount:byte
 func (t *senderTable) encode(encoder *wire.Encoder) {
@@ -177,7 +177,7 @@ func (t *senderTable) encode(encoder *wire.Encoder) {
 	})
 	encoder.Count(t.evictionThreshold)
 	t.markers.encode(encoder)
-	t.soleSenders.encode(encoder)
+	t.writers.encode(encoder)
 }
 
 func (e *seriesSenders) encode(encoder *wire.Encoder) {
@@ -223,7 +223,7 @@ func (t *senderTable) decode(decoder *wire.Decoder) {
 	})
 	t.evictionThreshold = int(decoder.Uvarint())
 	t.markers.decode(decoder)
-	t.soleSenders.decode(decoder)
+	t.writers.decode(decoder)
 }
 
 func decodeSeriesSenders(decoder *wire.Decoder) (e seriesSenders) {

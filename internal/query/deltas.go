@@ -21,13 +21,8 @@ var ErrDeltaCounter = errid.Define("delta-is-no-counter", errid.Execution)
 // deltaCacheDivisor is as planCacheDivisor.
 const deltaCacheDivisor = 256
 
-var deltaMarkerMatchers = []*labels.Matcher{
-	labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, topology.DeltaMarkerMetric),
-	labels.MustNewMatcher(labels.MatchEqual, model.InstanceLabel, topology.DeltaMarkerInstance),
-}
-
-// deltaMarkerLabels maps a label of a delta to the label of its marker that has the same value.
-var deltaMarkerLabels = map[string]string{model.MetricNameLabel: topology.DeltaMarkerNameLabel, model.JobLabel: topology.DeltaMarkerJobLabel}
+// maxVerifiedMarkers bounds the markers of one selector whose series are looked up.
+const maxVerifiedMarkers = 256
 
 // CopiedSelector selects the samples from MinTime to MaxTime, inclusive.
 type CopiedSelector struct {
@@ -61,8 +56,8 @@ func (e *Engine) checkDeltas(ctx context.Context, plan *compiler.Plan, published
 		if views, canCopy := e.config.Views.(Copier); canCopy && len(names) > 0 {
 			sources = append(sources, views.ListCopiedSelectors(sources[0])...)
 		}
-		for _, source := range sources {
-			if marker, err := e.findDeltaMarker(ctx, published.Epoch, names, source); err != nil {
+		for index, source := range sources {
+			if marker, err := e.findDeltaMarker(ctx, published.Epoch, names, source, index > 0); err != nil {
 				return err
 			} else if !marker.IsEmpty() {
 				return ErrDeltaCounter.Errorf("%s would misread metric %.200q of job %.200q, which holds OTLP deltas; use sum_over_time, or exclude that job",
@@ -74,31 +69,38 @@ func (e *Engine) checkDeltas(ctx context.Context, plan *compiler.Plan, published
 }
 
 // findDeltaMarker returns empty labels if source selects no deltas. names is the result of listDeltaNames.
-func (e *Engine) findDeltaMarker(ctx context.Context, epoch topology.Epoch, names []string, source CopiedSelector) (labels.Labels, error) {
-	selection := e.selectDeltaMarkers(ctx, source.MinTime-topology.DeltaMarkerInterval, source.MaxTime)
+// A marker whose series are deleted counts only if isCopied, because recorded points outlive a deletion.
+func (e *Engine) findDeltaMarker(ctx context.Context, epoch topology.Epoch, names []string, source CopiedSelector, isCopied bool) (labels.Labels, error) {
+	selection := e.selectDeltaMarkers(ctx, source.Matchers, source.MinTime-topology.DeltaMarkerInterval, source.MaxTime)
 	matchesName := func(name string) bool {
 		return !slices.ContainsFunc(source.Matchers, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && !m.Matches(name) })
 	}
 	if selection.MinTime > selection.MaxTime || !slices.ContainsFunc(names, matchesName) {
 		return labels.EmptyLabels(), nil
 	}
-	for _, matcher := range source.Matchers {
-		if name, isMarked := deltaMarkerLabels[matcher.Name]; isMarked {
-			renamed := *matcher
-			renamed.Name, selection.MatcherSets[0] = name, append(selection.MatcherSets[0], &renamed)
-		}
-	}
-	selection.Limit = 1
+	selection.Limit = maxVerifiedMarkers + 1
 	markers, err := e.config.Summaries.ListSeries(ctx, epoch, selection)
 	if err != nil || len(markers) == 0 {
 		return labels.EmptyLabels(), err
 	}
-	return markers[0], nil
+	if isCopied || len(markers) > maxVerifiedMarkers {
+		return markers[0], nil
+	}
+	selection.MatcherSets, selection.Limit = nil, 1
+	for _, marker := range markers {
+		selection.MatcherSets = append(selection.MatcherSets, topology.SelectMarkedSeries(marker))
+	}
+	series, err := e.config.Summaries.ListSeries(ctx, epoch, selection)
+	if err != nil || len(series) == 0 {
+		return labels.EmptyLabels(), err
+	}
+	return topology.NewDeltaMarker(series[0].Get(model.MetricNameLabel), series[0].Get(model.JobLabel)), nil
 }
 
-func (e *Engine) selectDeltaMarkers(ctx context.Context, start, end int64) summary.Selection {
+func (e *Engine) selectDeltaMarkers(ctx context.Context, matchers []*labels.Matcher, start, end int64) summary.Selection {
+	markerMatchers, _ := topology.SelectDeltaMarkers(matchers)
 	return summary.Selection{
-		MatcherSets: [][]*labels.Matcher{slices.Clone(deltaMarkerMatchers)}, MinTime: start, MaxTime: end,
+		MatcherSets: [][]*labels.Matcher{markerMatchers}, MinTime: start, MaxTime: end,
 		MaxBytes: e.config.Limits.MaxMemoryBytes, IsForRules: work.GetOrigin(ctx).IsReserved,
 	}
 }
@@ -108,7 +110,7 @@ func (e *Engine) listDeltaNames(ctx context.Context, epoch topology.Epoch) ([]st
 	if names, isCached := e.deltaNames.Get(epoch); isCached {
 		return names, nil
 	}
-	names, err := e.config.Summaries.ListLabelValues(ctx, epoch, topology.DeltaMarkerNameLabel, e.selectDeltaMarkers(ctx, -maxTime, epoch.Watermark))
+	names, err := e.config.Summaries.ListLabelValues(ctx, epoch, topology.DeltaMarkerNameLabel, e.selectDeltaMarkers(ctx, nil, -maxTime, epoch.Watermark))
 	if err != nil {
 		return nil, err
 	}

@@ -12,4 +12,4 @@
 
 **Cost.** The command needs about the memory of Prometheus's head, and temporary space for its chunks.
 
-With an out-of-order log, the first fix replayed samples that only the blocks' tombstones covered (a model's independent test, interfaces/09). The newest block is now linked too, so the library skips those.
+With an out-of-order log, the first fix replayed samples that only the blocks' tombstones covered (a model's independent test, interfaces/09). The newest block is now linked too, so the library skips those (`TestLogWithOutOfOrderSamplesRevivesNoDeletedOnes`).

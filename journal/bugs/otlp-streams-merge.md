@@ -1,6 +1,6 @@
 # Distinct OTLP streams became one series
 
-**Found by** a model's independent tests, clients/06, interfaces/02, interfaces/06, interfaces/11 and upgrades/02.
+**Found by** a model's independent tests, clients/06, interfaces/02, interfaces/06, interfaces/11, upgrades/02, senders/07 and senders/08.
 
 **Symptom.** Two scopes with one metric name, points that differ in `job` or `instance`, and some resources that differ in `service.namespace` were merged, with a full success.
 
@@ -8,10 +8,10 @@
 
 **Fix.** From cluster version 2, overwritten attributes get the prefix `exported_`. A replicated table (`partition/registry.go`) gives each job, translated name and set of label names to the first instrument that sends it. The others get `otel_scope_name` and `otel_stream_hash`, in every request and on every node. An ambiguous `job` likewise belongs to the first service, and another gets a resource hash. Labelling every scope would rename every OTLP series of every user.
 
-**Failed attempts.** Separating the streams of one request made a point's series depend on its batch: exports from before and after a library upgrade doubled a sum (interfaces/02), and streams of different requests still merged. A gauge and a sum of one name merged too (interfaces/06). Hashing every ambiguous `service.name` renamed series that collided with none (interfaces/11).
+**Failed attempts.** Separating the streams of one request made a point's series depend on its batch: exports from before and after a library upgrade doubled a sum (interfaces/02), a stream moved into the series of one that had ended (senders/07), and streams of different requests still merged. A gauge and a sum of one name merged too (interfaces/06), as did a histogram's `_count` and a gauge (senders/08). Hashing every ambiguous `service.name` renamed series that collided with none (interfaces/11).
 
 **Still open:** two versions of one scope that run side by side are separated only within one export or millisecond of a request. Across requests they look like an upgrade, which must continue its series.
 
-**Test.** `TestOTLPScopesOfDifferentRequestsGetDistinctSeries`, `TestDistinctStreamsGetDistinctSeriesInAnyRequest`, `TestOnlyCollidingStreamsChangeLabels`. `TestVersionsOfAScopeInDifferentRequestsMerge` is an expected failure.
+**Test.** `TestOTLPScopesOfDifferentRequestsGetDistinctSeries`, `TestDistinctStreamsGetDistinctSeriesInAnyRequest`, `TestOnlyCollidingStreamsChangeLabels`, `TestSuffixedSeriesShareNoSeriesWithAnotherMetric`. `TestVersionsOfAScopeInDifferentRequestsMerge` is an expected failure.
 
 **Cost.** Colliding series change labels once, and an export that is resent across the switch to version 2 counts twice in them. So does an instrument that a job replaces by another of the same translated name. A node waits for one partition when it first sees a name, and every 6 hours. The table holds 262,144 names; when it is full, it drops those unused for 2 days, and records no others until then. Backups lack it, so colliding instruments can swap series after a restore. Speed is not measured.

@@ -10,12 +10,12 @@
 
 A temporality label was rejected: it would split every such series at the upgrade. A document with all names would grow with clients' input, and backups would lack it.
 
-A model's independent tests broke the first version. A marker also refused all earlier ranges, to cover deltas of earlier releases; so one delta failed a rule's past steps and erased their points (interfaces/01). Refused deltas got markers of any size, and each query listed all markers (interfaces/03, interfaces/07). At the series limit markers were refused (interfaces/04). A marker now has the time of a delta, follows a save that has not refused everything, and is looked up by the selector.
+A model's independent tests broke the first version. A marker also refused all earlier ranges, to cover deltas of earlier releases; so one delta failed a rule's past steps and erased their points (interfaces/01). Refused deltas got markers of any size, and each query listed all markers (interfaces/03, interfaces/07). At the series limit markers were refused (interfaces/04). A marker now has the time of a delta, and is looked up by the selector. Deciding for a whole request still gave markers to refused deltas, and none to saved ones at the series limit (senders/02, senders/03): each admitted row now has one, and no other. A marker outlived its deltas (the rest of interfaces/03). A deletion by name and job now deletes it, and a query ignores one that has no series left.
 
 A recorded copy of deltas has no marker, and `rate` misread it. The check now follows a recorded name to the selectors whose values reach its points, for the times of each definition.
 
-**Still open:** a marker outlives the deletion of its deltas (the rest of interfaces/03). Deltas that earlier releases stored have no marker. So has a recorded copy whose rule was removed over a day ago, or is in another cluster. A job that mixes temporalities under one name is refused as a whole.
+**Still open:** deltas that earlier releases stored have no marker (`TestRateMisreadsDeltasWithoutAMarker` expects that failure). Their labels, timestamps and values are those that a counter could have, so no query can tell them apart; dating a later marker back is the failed attempt above. So has a recorded copy whose rule was removed over a day ago, or is in another cluster. A job that mixes temporalities under one name is refused as a whole.
 
-**Test.** `TestOpenTelemetryDeltasAddUpOverTime`, `TestRateOverARecordedCopyOfDeltasIsRefused`.
+**Test.** `TestOpenTelemetryDeltasAddUpOverTime`, `TestRefusedDeltasGetNoMarker`, `TestDeltasAtTheSeriesLimitGetMarkers`, `TestDeletionOfAllDeltasOfAMarkerDeletesIt`, `TestOnlyMarkersOfSelectedSeriesRefuseARate`, `TestRateOverARecordedCopyOfDeltasIsRefused`.
 
 **Cost.** One series for each name and job. In a cluster with deltas, one read of one partition for each epoch and range; not measured.

@@ -12,4 +12,4 @@
 
 **Cost.** A restore reads its oldest file again.
 
-The first fix compared with the cluster's oldest sample, and so took a deduplicated sample for an expired one (a model's independent test, interfaces/10). It now compares with the retention cutoff.
+The first fix compared with the cluster's oldest sample, and so took a deduplicated sample for an expired one (a model's independent test, interfaces/10). It now compares with the retention cutoff (`TestImportOfAPairReportsNoExpiry`).

@@ -207,3 +207,12 @@ func TestRestoreKeepsRecordedPointsAfterTheLastSample(t *testing.T) {
 	require.NoError(t, err, output)
 	require.Equal(t, expected, harness.Query(t, target.URLs()[0], "count_over_time(all:load:sum[1h])", end))
 }
+
+func TestImportOfAPairReportsNoExpiry(t *testing.T) {
+	t.Parallel()
+	cluster, start := startSingleNode(t), new(fleet).startBeforeNow(day).start
+	requireImport(t, cluster, writeOpenMetrics(t, start, start+hour, minute), "--external-label", "prometheus_replica=a")
+	// The oldest sample is deduplicated.
+	requireImport(t, cluster, writeOpenMetrics(t, start-5000, start+hour-minute, minute), "--external-label", "prometheus_replica=b")
+	require.EqualValues(t, 60, countLoadSamples(t, cluster, start+hour-minute))
+}

@@ -53,6 +53,16 @@ func TestTwoDeltasOfOneMillisecondWithoutAStartCountOnce(t *testing.T) {
 	expectBug(t, 2, 1, sumOrders(t, nodeURL, end.Add(time.Second)))
 }
 
+// The rest of known-rules/07. Release f86673b stored deltas with no marker, exactly as these samples are stored.
+func TestRateMisreadsDeltasWithoutAMarker(t *testing.T) {
+	t.Parallel()
+	nodeURL, end := startNode(t), time.Now().Add(-time.Minute).UnixMilli()
+	for age := int64(4); age >= 0; age-- {
+		harness.Import(t, nodeURL, fmt.Sprintf("orders_total 30 %d\n", end-15_000*age))
+	}
+	expectBug(t, 2, 0, harness.Query(t, nodeURL, "rate(orders_total[1m])", end)["{}"])
+}
+
 // The rest of known-core/12.
 func TestSeriesWithoutAnInstanceThatDifferOnlyInTypeAreSummed(t *testing.T) {
 	t.Parallel()

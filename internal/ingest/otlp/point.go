@@ -29,9 +29,10 @@ type instrument struct {
 	metric      pmetric.Metric
 	isDelta     bool
 	hasMetadata bool // set once the batch has it
-	// familyHash identifies the translated name in its resource, and familyKey in its job. hash
-	// identifies the original, without the version of its scope.
-	familyHash, familyKey, hash uint64
+	// familyHash identifies the translated name in its resource. hash identifies the original, without the version of its scope.
+	familyHash, hash uint64
+	// nameKeys identify the names of the series in their job.
+	nameKeys []uint64
 }
 
 // dataPoint is any of pmetric's data point types.
@@ -51,8 +52,9 @@ type point struct {
 	sizeBytes int
 	// seriesHash identifies the translated labels, and streamHash the OTLP stream.
 	seriesHash, streamHash uint64
-	ownership              Ownership
-	hasTargetInfo          bool
+	// ownership needs the addition of one of nameKeys to its key.
+	ownership     Ownership
+	hasTargetInfo bool
 	// shift is added to the timestamp, in milliseconds; see registerShortDeltas.
 	shift int8
 }

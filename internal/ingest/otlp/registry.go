@@ -38,16 +38,23 @@ func findDeniedOwners(ctx context.Context, registry Registry, requests []Ownersh
 	return denied, nil
 }
 
-// registerStreams labels the points of each instrument that is not the first of its job with its
-// translated name and label names.
+func (p *point) getOwnership(nameKey uint64) Ownership {
+	return Ownership{Key: p.ownership.Key + nameKey, Owner: p.ownership.Owner}
+}
+
+// registerStreams labels the points of each instrument that is not the first of its job with one of its
+// translated names and its label names.
 func (r *Request) registerStreams(ctx context.Context, registry Registry) error {
-	requests := make([]Ownership, len(r.points))
+	requests := make([]Ownership, 0, len(r.points))
 	for index := range r.points {
-		requests[index] = r.points[index].ownership
+		for _, nameKey := range r.points[index].nameKeys {
+			requests = append(requests, r.points[index].getOwnership(nameKey))
+		}
 	}
 	denied, err := findDeniedOwners(ctx, registry, requests)
 	for index := range r.points {
-		if p := &r.points[index]; denied[p.ownership] {
+		p := &r.points[index]
+		if slices.ContainsFunc(p.nameKeys, func(nameKey uint64) bool { return denied[p.getOwnership(nameKey)] }) {
 			p.addStreamLabels(p.ownership.Owner)
 		}
 	}

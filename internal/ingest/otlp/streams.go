@@ -41,18 +41,29 @@ func hashScope(scope pcommon.InstrumentationScope) uint64 {
 	return hash
 }
 
+// listNameSuffixes omits the series that have the generated label quantile or le.
+func listNameSuffixes(metricType pmetric.MetricType) []string {
+	if metricType == pmetric.MetricTypeHistogram || metricType == pmetric.MetricTypeSummary {
+		return []string{"_count", "_sum"}
+	}
+	return []string{""}
+}
+
 func (i *instrument) computeHashes() {
 	// The translator refuses the points of a metric that has no name.
 	family, _ := metricNamer.Build(prometheusremotewrite.TranslatorMetricFromOtelMetric(i.metric))
-	hasSuffixes := strconv.FormatBool(i.metric.Type() == pmetric.MetricTypeHistogram)
-	i.familyHash, i.familyKey = hashTexts(i.resource.hash, family, hasSuffixes), hashTexts(0, i.resource.identity[model.JobLabel], family, hasSuffixes)
+	suffixes := listNameSuffixes(i.metric.Type())
+	i.familyHash = hashTexts(i.resource.hash, family+suffixes[0])
+	for _, suffix := range suffixes {
+		i.nameKeys = append(i.nameKeys, hashTexts(0, i.resource.identity[model.JobLabel], family+suffix))
+	}
 	i.hash = hashTexts(i.scopeHash, i.metric.Name(), i.metric.Unit(), i.metric.Type().String(), strconv.FormatBool(i.isDelta))
 }
 
 // computeHashes ignores the order of the attributes, and those that are empty.
 func (p *point) computeHashes() {
 	p.seriesHash, p.streamHash = p.familyHash, hashTexts(p.hash, p.scope.Version())
-	p.ownership = Ownership{Key: p.familyKey, Owner: p.hash}
+	p.ownership = Ownership{Owner: p.hash}
 	for name, value := range p.data.Attributes().All() {
 		if text := value.AsString(); text != "" {
 			label := getLabelName(name)

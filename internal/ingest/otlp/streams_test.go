@@ -225,3 +225,13 @@ func TestGaugeAndSumOfOneNameGetDistinctSeries(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, slices.Compact(listSamples(output)), 2)
 }
+
+func TestSuffixedSeriesShareNoSeriesWithAnotherMetric(t *testing.T) {
+	const points = `"dataPoints": [{"timeUnixNano": "5000000000", "count": "1", "sum": 1}]`
+	output := batchtest.NewBatch([]byte(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [
+		{"name": "m", "histogram": {"aggregationTemporality": 2, ` + points + `}}, {"name": "m", "summary": {` + points + `}},
+		{"name": "m.count", "gauge": {"dataPoints": [{"timeUnixNano": "5000000000", "asInt": "1"}]}}]}]}]}`))
+	_, err := decodeWhole(t, JSON, output)
+	require.NoError(t, err)
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(listSamples(output)))), 6)
+}

@@ -1,0 +1,93 @@
+package ingest
+
+import (
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"panedb/internal/topology"
+)
+
+// testDelta is a delta of 1 at testNow+offset, with the attributes job and store.
+type testDelta struct {
+	name, job, store string
+	offset           int64
+}
+
+// writeDeltas requires that savedCount of deltas are saved.
+func (n *testNode) writeDeltas(savedCount int, deltas ...testDelta) {
+	metrics := pmetric.NewMetrics()
+	list := metrics.ResourceMetrics().AppendEmpty().ScopeMetrics().AppendEmpty().Metrics()
+	for _, delta := range deltas {
+		metric := list.AppendEmpty()
+		metric.SetName(delta.name)
+		metric.SetEmptySum().SetAggregationTemporality(pmetric.AggregationTemporalityDelta)
+		point := metric.Sum().DataPoints().AppendEmpty()
+		point.SetTimestamp(pcommon.Timestamp((testNow + delta.offset) * 1e6))
+		point.SetIntValue(1)
+		point.Attributes().PutStr("job", delta.job)
+		point.Attributes().PutStr("store", delta.store)
+	}
+	body, err := (&pmetric.ProtoMarshaler{}).MarshalMetrics(metrics)
+	require.NoError(n.cluster.t, err)
+	requireReply(n.cluster.t, sendRequest(n.service.ServeOTLP, body, "Content-Type", protobufMediaType), http.StatusOK, savedCount, 0)
+}
+
+func requireDeltaMarkers(t *testing.T, cluster *testCluster, expected ...testDelta) {
+	var lines []string
+	for _, delta := range expected {
+		set := labels.FromStrings("__name__", topology.DeltaMarkerMetric, "instance", "panedb", "metric", delta.name, "metric_job", delta.job)
+		lines = append(lines, formatSample(set.String(), delta.offset, 1))
+	}
+	require.ElementsMatch(t, lines, slices.DeleteFunc(cluster.readSamples(), func(line string) bool { return !strings.Contains(line, topology.DeltaMarkerMetric) }))
+}
+
+func TestRefusedDeltasGetNoMarker(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	cluster.closeEpoch(testNow)
+	saved, longText := testDelta{name: "saved", job: "a"}, strings.Repeat("x", 20_000)
+	refused := []testDelta{{name: "late", job: "a", offset: -3_600_000}, {name: "invalid", job: "a", store: longText}, {name: longText, job: "a"}}
+	cluster.nodes[0].writeDeltas(0, refused...)
+	cluster.nodes[0].writeDeltas(1, append(refused, saved)...)
+	requireDeltaMarkers(t, cluster, saved)
+}
+
+func TestDeltasAtTheSeriesLimitGetMarkers(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{MaxActiveSeries: 2, MaxSeriesPerValue: 2}})
+	node, whole, partial := cluster.nodes[0], testDelta{name: "whole", job: "a"}, testDelta{name: "partial", job: "a"}
+	requireReply(t, node.writeSeries(newSeries(-1, 1, "__name__", "whole", "job", "a"), newSeries(-1, 1, "__name__", "partial", "job", "a")), http.StatusNoContent, 2, 0)
+	node.writeDeltas(1, whole)
+	node.writeDeltas(1, partial, testDelta{name: "partial", job: "a", store: "new"}, testDelta{name: "new", job: "a"})
+	requireDeltaMarkers(t, cluster, whole, partial)
+}
+
+func TestDeletionOfAllDeltasOfAMarkerDeletesIt(t *testing.T) {
+	const interval = topology.DeltaMarkerInterval
+	cluster := startCluster(t, clusterOptions{nodeCount: 3, partitionCount: 2})
+	writer := cluster.nodes[0]
+	deleteSeries := func(maxTime int64, pairs ...string) {
+		var matchers []*labels.Matcher
+		labels.FromStrings(pairs...).Range(func(label labels.Label) {
+			matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, label.Name, label.Value))
+		})
+		require.NoError(t, cluster.nodes[1].service.DeleteSeries(t.Context(), [][]*labels.Matcher{matchers}, math.MinInt64, maxTime))
+	}
+	writer.writeDeltas(8, []testDelta{
+		{"m", "deleted", "", 0}, {"deleted", "a", "", 0}, {"m", "returning", "", 0}, {"m", "partial", "1", 0}, {"m", "partial", "2", 0},
+		{"m", "ranged", "", -interval}, {"m", "ranged", "", 0}, {"m", "ranged", "", 2000},
+	}...)
+	deleteSeries(math.MaxInt64, "job", "deleted")
+	deleteSeries(math.MaxInt64, "__name__", "deleted")
+	deleteSeries(math.MaxInt64, "job", "returning")
+	deleteSeries(math.MaxInt64, "job", "partial", "store", "1")
+	deleteSeries(testNow+1000, "job", "ranged")
+	writer.writeDeltas(1, testDelta{"m", "returning", "", 1000})
+	requireDeltaMarkers(t, cluster, testDelta{"m", "partial", "", 0}, testDelta{"m", "ranged", "", 0}, testDelta{"m", "returning", "", 1000})
+}

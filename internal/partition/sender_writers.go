@@ -1,0 +1,100 @@
+package partition
+
+import (
+	"slices"
+	"sort"
+
+	"panedb/internal/store"
+	"panedb/internal/wire"
+)
+
+// maxWriterRuns bounds a writerTable, which forgets its oldest series first.
+const maxWriterRuns = 1024
+
+// seriesWriters describes the senders of a series since its creation. The zero value means that they are unknown.
+type seriesWriters struct {
+	// sender is unknownSender if there are several.
+	sender SenderID
+	// isImported is set if the first sender, and the second if there is one, began with an import.
+	isImported bool
+}
+
+// writerRun holds the series from start to before end.
+type writerRun struct {
+	start, end store.SeriesID
+	seriesWriters
+}
+
+// writerTable lists series by ascending ID. The store has no senders, and timestamps alone
+// cannot tell a pair from two imports of one sender.
+type writerTable []writerRun
+
+// addNewSeries follows the creation of the series of write from firstID to before endID.
+func (t *writerTable) addNewSeries(write *writeCommand, firstID, endID store.SeriesID) {
+	creators := make([]SenderID, endID-firstID)
+	for index, id := range write.references {
+		if id >= firstID && id < endID {
+			creators[id-firstID] = write.senders[index]
+		}
+	}
+	for offset, sender := range creators {
+		id := firstID + store.SeriesID(offset)
+		*t = appendWriterRun(*t, writerRun{id, id + 1, seriesWriters{sender, write.flags&FromArchive != 0}})
+	}
+	t.removeOldestRuns()
+}
+
+// appendWriterRun omits a run that is empty or has no sender, and merges equal neighbors.
+func appendWriterRun(runs []writerRun, run writerRun) []writerRun {
+	switch last := len(runs) - 1; {
+	case run.start == run.end || run.sender == 0:
+	case last >= 0 && runs[last].end == run.start && runs[last].seriesWriters == run.seriesWriters:
+		runs[last].end = run.end
+	default:
+		runs = append(runs, run)
+	}
+	return runs
+}
+
+// observeSender records that sender, which is 0 in a restore, writes a series.
+func (t *writerTable) observeSender(id store.SeriesID, sender SenderID, isImport bool) (writers seriesWriters) {
+	index := sort.Search(len(*t), func(index int) bool { return (*t)[index].end > id })
+	if index == len(*t) || (*t)[index].start > id {
+		return writers
+	}
+	run := (*t)[index]
+	if run.sender == sender || run.sender == unknownSender {
+		return run.seriesWriters
+	}
+	if sender != 0 {
+		writers = seriesWriters{unknownSender, run.isImported && isImport}
+	}
+	start, end := max(index-1, 0), min(index+2, len(*t))
+	parts := []writerRun{{run.start, id, run.seriesWriters}, {id, id + 1, writers}, {id + 1, run.end, run.seriesWriters}}
+	var merged []writerRun
+	for _, part := range slices.Concat((*t)[start:index], parts, (*t)[index+1:end]) {
+		merged = appendWriterRun(merged, part)
+	}
+	*t = slices.Replace(*t, start, end, merged...)
+	t.removeOldestRuns()
+	return writers
+}
+
+func (t *writerTable) removeOldestRuns() { *t = (*t)[max(len(*t)-maxWriterRuns, 0):] }
+
+// encode appends: count (start:4 end:4 sender:4 isImported:byte)*.
+func (t *writerTable) encode(encoder *wire.Encoder) {
+	encoder.Count(len(*t))
+	for _, run := range *t {
+		encoder.Uint32(run.start)
+		encoder.Uint32(run.end)
+		encoder.Uint32(run.sender)
+		encoder.Bool(run.isImported)
+	}
+}
+
+func (t *writerTable) decode(decoder *wire.Decoder) {
+	for range decoder.Count() {
+		*t = append(*t, writerRun{decoder.Uint32(), decoder.Uint32(), seriesWriters{decoder.Uint32(), decoder.Bool()}})
+	}
+}
