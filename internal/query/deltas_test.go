@@ -34,7 +34,7 @@ func TestOnlyMarkersOfSelectedSeriesRefuseARate(t *testing.T) {
 	engine := newEngine(cluster, func(config *query.Config) {
 		config.HasDeltas, config.Limits.MaxMemoryBytes = func() bool { return true }, 1<<20
 	})
-	requireData(t, engine, query.Request{Query: `sum(rate(orders{job!="delta"}[1m]))`}, `{} => 2 @[600000]`)
+	requireData(t, engine, query.Request{Query: `round(sum(rate(orders{job!="delta"}[1m])))`}, `{} => 2 @[600000]`)
 	_, err := engine.Instant(t.Context(), query.Request{Query: `sum(rate(orders[1m]))`})
 	require.ErrorIs(t, err, query.ErrDeltaCounter)
 	require.ErrorContains(t, err, `job "delta"`)

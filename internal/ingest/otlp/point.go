@@ -29,7 +29,8 @@ type instrument struct {
 	metric      pmetric.Metric
 	isDelta     bool
 	hasMetadata bool // set once the batch has it
-	// familyHash identifies the translated name in its resource. hash identifies the original, without the version of its scope.
+	// familyHash identifies the translated name in its resource. hash identifies the original, without
+	// its temporality and the version of its scope, which can change.
 	familyHash, hash uint64
 	// nameKeys identify the names of the series in their job.
 	nameKeys []uint64

@@ -57,12 +57,12 @@ func (i *instrument) computeHashes() {
 	for _, suffix := range suffixes {
 		i.nameKeys = append(i.nameKeys, hashTexts(0, i.resource.identity[model.JobLabel], family+suffix))
 	}
-	i.hash = hashTexts(i.scopeHash, i.metric.Name(), i.metric.Unit(), i.metric.Type().String(), strconv.FormatBool(i.isDelta))
+	i.hash = hashTexts(i.scopeHash, i.metric.Name(), i.metric.Unit(), i.metric.Type().String())
 }
 
 // computeHashes ignores the order of the attributes, and those that are empty.
 func (p *point) computeHashes() {
-	p.seriesHash, p.streamHash = p.familyHash, hashTexts(p.hash, p.scope.Version())
+	p.seriesHash, p.streamHash = p.familyHash, hashTexts(p.hash, p.scope.Version(), strconv.FormatBool(p.isDelta))
 	p.ownership = Ownership{Owner: p.hash}
 	for name, value := range p.data.Attributes().All() {
 		if text := value.AsString(); text != "" {

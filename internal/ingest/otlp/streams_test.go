@@ -189,6 +189,17 @@ func TestStreamThatSucceedsAnotherContinuesItsSeries(t *testing.T) {
 	require.Equal(t, []string{`{__name__="m"} 4000`, `{__name__="m"} 5000`}, samples)
 }
 
+func TestChangeOfTemporalityContinuesTheSeries(t *testing.T) {
+	registry := testRegistry{}
+	for _, temporality := range []string{"1", "2"} {
+		output := batchtest.NewBatch([]byte(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [
+			{"name": "m", "sum": {"aggregationTemporality": ` + temporality + `, "dataPoints": [{"timeUnixNano": "5000000000", "asInt": "1"}]}}]}]}]}`))
+		_, err := decodeWithRegistry(t, JSON, output, registry)
+		require.NoError(t, err)
+		require.Equal(t, []string{`{__name__="m"} 5000`}, listSamples(output))
+	}
+}
+
 func TestVersionsOfAScopeInOneExportGetDistinctSeries(t *testing.T) {
 	samples, _ := decodeDeltas(t, delta{scopeVersion: "1", name: "m", end: 5e9}, delta{scopeVersion: "2", name: "m", end: 5e9})
 	require.Len(t, slices.Compact(samples), 2)
