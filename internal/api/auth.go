@@ -13,7 +13,10 @@ import (
 // authentication by the web configuration.
 const TokenHeader = "X-Panedb-Token"
 
-var errUnauthorized = errid.Define("unauthorized", errid.Denied)
+var (
+	errUnauthorized  = errid.Define("unauthorized", errid.Denied)
+	errTokenReplaced = errid.Define("write-token-replaced", errid.Unavailable)
+)
 
 // Role is the permission that an endpoint requires.
 type Role string
@@ -41,8 +44,17 @@ func (t Tokens) authorize(role Role, r *http.Request) error {
 	if expected == "" && role != Admin {
 		return nil
 	}
-	if token := getToken(r); matchToken(token, expected) || matchToken(token, t.Admin.GetValue()) {
+	token := getToken(r)
+	if matchToken(token, expected) || matchToken(token, t.Admin.GetValue()) {
 		return nil
+	}
+	// Senders drop their samples after a 401, and cannot all change their token at the same time as the node.
+	if role == Write && token != "" {
+		if current, previous := t.Write.Reload(); matchToken(token, current) {
+			return nil
+		} else if matchToken(token, previous) {
+			return errTokenReplaced.Errorf("the token in --write-token-file has been replaced; give the sender the new one")
+		}
 	}
 	return errUnauthorized.Errorf("this endpoint requires the %s token (--%[1]s-token-file), as a bearer token or a basic authentication password", role)
 }

@@ -97,7 +97,8 @@ func (s *Server) Handle(role Role, pattern string, handler http.Handler) {
 		if err := s.tokens.authorize(role, r); err != nil {
 			w.Header().Set("WWW-Authenticate", `Basic realm="panedb"`)
 			if role == Write && s.refuseWrite != nil {
-				s.refusals.WithLabelValues(string(errUnauthorized)).Inc()
+				id, _ := errid.From(err)
+				s.refusals.WithLabelValues(string(id)).Inc()
 				s.refuseWrite(w, r, err)
 			} else {
 				s.WriteError(w, err)

@@ -1,6 +1,7 @@
 package secretfile
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -10,13 +11,15 @@ const reloadInterval = time.Second
 
 // Secret follows the content of a file. A nil *Secret is empty.
 type Secret struct {
-	path    string
-	current atomic.Pointer[reading]
+	path        string
+	current     atomic.Pointer[reading]
+	reloadMutex sync.Mutex
 }
 
 type reading struct {
-	value string
-	time  time.Time
+	// previous is the last value that differed from value, or "".
+	value, previous string
+	time            time.Time
 }
 
 // Open reads the file at path as Read does. An empty path gives nil.
@@ -26,7 +29,7 @@ func Open(path string) (*Secret, error) {
 		return nil, err
 	}
 	secret := &Secret{path: path}
-	secret.current.Store(&reading{value, time.Now()})
+	secret.current.Store(&reading{value: value, time: time.Now()})
 	return secret, nil
 }
 
@@ -44,14 +47,22 @@ func (s *Secret) GetValue() string {
 	if s == nil {
 		return ""
 	}
-	last := s.current.Load()
-	if time.Since(last.time) < reloadInterval {
+	if last := s.current.Load(); time.Since(last.time) < reloadInterval {
 		return last.value
 	}
-	value, err := Read(s.path)
-	if err != nil {
-		value = last.value
+	current, _ := s.Reload()
+	return current
+}
+
+// Reload reads the file now. It returns the secret, and the one that it has replaced since Open or "".
+func (s *Secret) Reload() (current, previous string) {
+	s.reloadMutex.Lock()
+	defer s.reloadMutex.Unlock()
+	next := *s.current.Load()
+	if value, err := Read(s.path); err == nil && value != next.value {
+		next.value, next.previous = value, next.value
 	}
-	s.current.CompareAndSwap(last, &reading{value, time.Now()})
-	return value
+	next.time = time.Now()
+	s.current.Store(&next)
+	return next.value, next.previous
 }

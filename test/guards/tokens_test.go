@@ -136,3 +136,19 @@ func TestReplacedTokenAppliesWithoutRestart(t *testing.T) {
 	})
 	require.Equal(t, http.StatusUnauthorized, getStatus(readToken))
 }
+
+func TestWriteWithTheReplacedTokenIsRetryable(t *testing.T) {
+	t.Parallel()
+	path := harness.WriteFile(t, "write", writeToken)
+	nodeURL := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "write-token-file": path}).Nodes[0].URL
+	write := func(token string) harness.Reply {
+		return sendTo(t, nodeURL, "POST /api/v1/import/prometheus", "", "X-Panedb-Token", token)
+	}
+	require.Equal(t, http.StatusNoContent, write(writeToken).Status)
+	require.NoError(t, os.WriteFile(path, []byte("rotated\n"), 0o600))
+	require.Equal(t, http.StatusNoContent, write("rotated").Status)
+	reply := write(writeToken)
+	require.Equal(t, http.StatusServiceUnavailable, reply.Status)
+	require.Contains(t, reply.Body, "write-token-replaced")
+	require.Equal(t, http.StatusUnauthorized, write("wrong").Status)
+}
