@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
+	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
@@ -91,4 +92,20 @@ func TestNativeHistogramSumsAreMaintainedAndCorrected(t *testing.T) {
 			require.Contains(t, warmSummaries, maintained.String())
 		}
 	})
+}
+
+func TestSumOfHistogramsWithOtherSchemasAndZeroThresholdsCountsEachObservationOnce(t *testing.T) {
+	coarse := &histogram.FloatHistogram{Schema: 0, ZeroThreshold: 0.3, Count: 1, Sum: 1.1, PositiveSpans: []histogram.Span{{Offset: 1, Length: 1}}, PositiveBuckets: []float64{1}}
+	fine := &histogram.FloatHistogram{Schema: 2, Count: 10, Sum: 2.7, PositiveSpans: []histogram.Span{{Offset: -7, Length: 1}}, PositiveBuckets: []float64{10}}
+	for _, terms := range [][]*histogram.FloatHistogram{{coarse, fine}, {fine, coarse}} {
+		cluster := querytest.NewCluster(t, querytest.Options{})
+		for index, term := range terms {
+			cluster.AppendHistogram(labels.FromStrings("__name__", "latency", "instance", strconv.Itoa(index)), querytest.HistoryStart, term)
+		}
+		cluster.Publish(querytest.HistoryStart)
+		result, err := querytest.Run(t.Context(), cluster.Engines[0], query.Request{Query: "sum(latency)", Start: querytest.HistoryStart, End: querytest.HistoryStart})
+		require.NoError(t, err)
+		sum := result.Matrix.Histogram(0, 0)
+		require.Equal(t, []float64{11, 10, 1}, append([]float64{sum.Count, sum.ZeroCount}, sum.PositiveBuckets...))
+	}
 }
