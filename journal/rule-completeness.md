@@ -85,7 +85,24 @@ that held dozens of rules, and we found four ways in which such a wait was renew
 Wrong guess: that a brief fault needs no bound by the clock, only by event time (`744eca0`). While the watermark is
 behind, every late scrape then holds all rules, so `e482845` restored it.
 
-Not built: letting a rule whose rows each depend on one instance defer an outage's stragglers, instead of waiting.
+A rule whose rows each depend on one producer now defers an outage's stragglers, instead of waiting.
+
+## Retries after a fault
+
+A fault can delay a series or a producer that the cluster has never seen, or one shard of a producer that looks current. No
+report shows those, so only a timeout can cover them.
+
+| Option | Result |
+|---|---|
+| Hold only rules whose selectors have delayed producers | The bug: [steps-run-before-retries.md](bugs/steps-run-before-retries.md) |
+| Hold until 90 s after the last fault | Rejected on paper: sustained overload would stop all alerts, and one 503 would cost 90 s |
+| Hold each step for 90 s after its own time or the last outage | Built first. Each brief outage restarts every step's wait |
+| Hold each step for at most 90 s of serving time, and less after a brief fault | Chosen |
+
+A node that restarts cannot know how much of a run of faults was serving time, and counts none before its last outage.
+Then only the lateness window bounds the wait.
+
+The skip of brief lags under "Wrong guesses" lost alerts, and is gone: [deferred-steps-skipped.md](bugs/deferred-steps-skipped.md).
 
 ## The producer report
 

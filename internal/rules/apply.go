@@ -35,7 +35,7 @@ func (a *application) getDeferredAge(state *alertRule) int64 {
 	}
 	sets := a.gate.listSets(state.rule)
 	for _, producer := range a.lag.sending {
-		if sets.mayReadInstance(producer.hash, producer.FirstSeen) {
+		if producer.isDraining || sets.mayReadInstance(producer.hash, producer.FirstSeen) {
 			return max(0, state.evaluatedAt-producer.CompleteThrough)
 		}
 	}
@@ -77,7 +77,9 @@ func (a *application) applyToRule(state *alertRule) {
 	} else if a.task.isDeferred {
 		state.lag, state.deferredAfter = a.lag, 0
 	}
-	a.updateHealth(state.rule, &state.health, a.start, err)
+	if !a.task.isDeferred || err != nil || isTransient(state.health.err) { // A replay does not clear the failure of a newer step.
+		a.updateHealth(state.rule, &state.health, a.start, err)
+	}
 	if evaluatedAt > state.evaluatedAt { // Otherwise the steps were deferred ones.
 		a.metrics.skippedSteps.Add(float64(max(0, a.task.steps.Start-max(state.evaluatedAt, state.restoredAt, state.rule.Since)-1) / a.task.steps.Interval))
 		if state.evaluatedAt < state.restoredAt && evaluatedAt >= state.restoredAt {

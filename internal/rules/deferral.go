@@ -10,7 +10,6 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/rules/rewrite"
-	"panedb/internal/topology"
 )
 
 const (
@@ -18,18 +17,12 @@ const (
 	maxFilterBytes = compiler.MaxPatternSize / 4
 	// maxMatcherValues is the size up to which a matcher is looked up in the index, not tried on each value.
 	maxMatcherValues = 200
-	// In a large fleet, reordered scrapes put hundreds of producers behind at each pane. If over
-	// maxMatcherValues have progressed at once, those that have caught up from at most
-	// maxBriefLag milliseconds skip their deferred steps, except in the rules where they have an alert.
-	maxBriefLag = 2 * topology.PaneWidth
 )
 
 // deferredRange is the times (after, through] that were deferred for the alerts of an instance, and no longer are.
 type deferredRange struct {
 	instance       string
 	after, through int64
-	firstSeen      int64
-	hash           uint64
 }
 
 // deferredTasks collects the deferred steps that the gate's report allows.
@@ -58,23 +51,30 @@ func (d *deferredTasks) listProgress(previous *lagReport) []deferredRange {
 		return ranges
 	}
 	for id, limits := range previous.limits {
-		if through := d.gate.lag.getLimits(id).decidedThrough; through > limits.decidedThrough {
-			ranges = append(ranges, deferredRange{limits.instance, limits.decidedThrough, through, limits.firstSeen, producerKey{instance: limits.instance}.getHash()})
+		next := d.gate.lag.getLimits(id)
+		progress := deferredRange{limits.instance, limits.decidedThrough, next.completeThrough}
+		if next.completeThrough > limits.completeThrough {
+			progress.after = min(progress.after, limits.completeThrough)
+		}
+		if next.decidedThrough > limits.decidedThrough {
+			progress.through = next.decidedThrough
+		}
+		if progress.after < progress.through {
+			ranges = append(ranges, progress)
 		}
 	}
 	d.ranges[previous] = ranges
 	return ranges
 }
 
-// listRanges returns the ranges with a step of the rule that may start, continue or end an alert.
+// listRanges returns the ranges with a step of the rule. No producer is left out, because
+// a backlog can hold its first series that the rule reads.
 func (d *deferredTasks) listRanges(state *alertRule) (ranges []deferredRange) {
-	progress, sets := d.listProgress(state.lag), d.gate.listSets(state.rule)
 	hasSteps := func(candidate deferredRange) bool {
 		return listSteps(max(candidate.after, state.startedAt), min(candidate.through, state.appliedAt), state.rule.interval).Count > 0
 	}
-	for _, candidate := range progress {
-		isSkipped := len(progress) > maxMatcherValues && candidate.through >= state.appliedAt && state.appliedAt-candidate.after <= maxBriefLag
-		if !isSkipped && sets.mayReadInstance(candidate.hash, candidate.firstSeen) && hasSteps(candidate) {
+	for _, candidate := range d.listProgress(state.lag) {
+		if hasSteps(candidate) {
 			ranges = append(ranges, candidate)
 		}
 	}

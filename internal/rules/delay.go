@@ -45,11 +45,16 @@ func (l *publicationLog) getReceiveTime(eventTime int64) time.Time {
 	return l.publications[min(index, len(l.publications)-1)].receivedAt
 }
 
+// getDueTime returns when a step of a rule became due on this node.
+func (s *Service) getDueTime(state *alertRule, stepTime int64) time.Time {
+	return s.publications.getReceiveTime(stepTime + state.rule.QueryOffset.Milliseconds())
+}
+
 // observeDelay records that the rule has applied a new step, or that the step has failed permanently.
 func (s *Service) observeDelay(state *alertRule, stepTime int64) {
 	observer := s.metrics.evaluationDelay
 	if stepTime <= state.heldThrough {
 		observer = s.metrics.heldEvaluationDelay
 	}
-	observer.Observe(s.getClock().Sub(s.publications.getReceiveTime(stepTime + state.rule.QueryOffset.Milliseconds())).Seconds())
+	observer.Observe(s.getClock().Sub(s.getDueTime(state, stepTime)).Seconds())
 }

@@ -61,6 +61,7 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	if published.Number > e.published.Number {
 		e.published = published
 	}
+	e.gate.observeEpoch(e.published)
 	states := slices.Collect(maps.Values(e.assignAlertRules()))
 	e.tableMemory.Set(e.config.StateTable.CountLocalBytes())
 	if published.Watermark == 0 {
@@ -90,14 +91,14 @@ func (e *evaluator) evaluateDueSteps(ctx context.Context, states []*alertRule) {
 	for e.getClock().Sub(e.start) < maxEpochDuration || !hasEvaluated {
 		states = slices.DeleteFunc(states, func(state *alertRule) bool {
 			return !state.isRestored || state.isRunning() || state.isRetired.Load() || state.hasPendingTransaction() ||
-				state.rule.Until != 0 || state.listDueSteps(e.published.Watermark).Count == 0
+				state.rule.Until != 0 || !e.hasDueSteps(state) && !state.mayReplayBetweenSteps()
 		})
 		if len(states) == 0 {
 			break
 		}
 		hasSteps, err := e.evaluateNextSteps(ctx, states)
 		if err != nil {
-			e.failRules(states, err)
+			e.failRules(slices.DeleteFunc(states, func(state *alertRule) bool { return !e.hasDueSteps(state) }), err)
 			break
 		} else if !hasSteps && !e.updateSavedTimes(ctx, states) {
 			break
@@ -107,8 +108,17 @@ func (e *evaluator) evaluateDueSteps(ctx context.Context, states []*alertRule) {
 	}
 }
 
+func (e *evaluator) hasDueSteps(state *alertRule) bool {
+	return state.listDueSteps(e.published.Watermark).Count > 0
+}
+
+// mayReplayBetweenSteps reports deferred steps that should not wait for the rule's next step, which can be panes away.
+func (r *alertRule) mayReplayBetweenSteps() bool {
+	return r.rule.interval > topology.PaneWidth && r.rule.hasProducerLabels && r.lag != nil && r.lag.defersSteps(r)
+}
+
 // evaluateNextSteps runs a batch of the main group, and starts one of each other group. It
-// reports whether any rule was allowed a new step.
+// reports whether any rule was allowed a step.
 func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) (hasSteps bool, err error) {
 	gateCtx, cancel := context.WithTimeout(work.WithMeter(ctx, &e.metrics.producerWork), evaluationTimeout)
 	defer cancel()
@@ -153,7 +163,13 @@ func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *
 	run := &groupRun{evaluator: e, group: group, published: e.published, lag: e.gate.lag, start: e.start, admitted: admitted}
 	deferred, stepLimit := newDeferredTasks(&e.gate), max(1, min(group.batchSteps, 2*e.alertBudget/(1+admitted.activeCount)))
 	for _, state := range states {
-		if steps := e.listAllowedSteps(state, stepLimit); steps.Count > 0 {
+		if !e.hasDueSteps(state) {
+			if deferred.addSteps(state) {
+				run.members = append(run.members, state)
+			} else {
+				state.lag = e.gate.lag
+			}
+		} else if steps := e.listAllowedSteps(state, stepLimit); steps.Count > 0 {
 			run.members = append(run.members, state)
 			run.due.addRule(state, sharingKey{expression: state.getSharedExpression(), steps: steps}, nil)
 			if !deferred.addSteps(state) {
@@ -178,8 +194,8 @@ func (e *evaluator) listAllowedSteps(state *alertRule, limit int) matrix.Steps {
 		state.heldThrough = steps.End()
 	}
 	state.mutex.Lock()
-	since := e.getClock()
-	if steps.End()-through > topology.PaneWidth {
+	since := e.getDueTime(state, steps.Start)
+	if steps.End()-through > topology.PaneWidth && e.getClock().Sub(since) < minReportedWait {
 		since = since.Add(-minReportedWait) // The wait began before this node took the rule over.
 	}
 	state.health.setWaitCause(cause, since)

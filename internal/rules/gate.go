@@ -3,11 +3,10 @@ package rules
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -18,8 +17,6 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/matrix"
 	"panedb/internal/rules/rewrite"
-	"panedb/internal/store"
-	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
@@ -35,24 +32,19 @@ const (
 	// A step that is over maxCachedAge milliseconds old scans whole windows. Rules that wait so long advance
 	// to multiples of oldStepAlignment, so that one scan serves many steps and rules.
 	maxCachedAge, oldStepAlignment = 12 * topology.PaneWidth, 8 * topology.PaneWidth
-	// A fault that is too short to count as an outage can delay the samples up to faultMargin after it.
-	// A sender's timeout and backoff are over retryPeriod later.
-	faultMargin       = 30 * time.Second
-	retryPeriod       = time.Minute
+
 	maxReportInterval = 10 * time.Second
 )
 
 // gate decides through which time the samples that a rule reads are complete enough for
 // its steps, each of which is applied once. Only the evaluator uses it, except for recordFault.
 type gate struct {
-	service    *Service
-	lag        *lagReport
-	reportedAt time.Time
+	service *Service
+	lag     *lagReport
 	// sets and limits are keyed by the text of a selector. limits belongs to lag.
 	sets   map[string]*producerSet
 	limits map[string]sourceLimit
-	// faultEnd is the time through which steps may be affected by a fault that this node has seen.
-	faultEnd atomic.Int64
+	faults faultState
 }
 
 // producerSet holds the sorted hashes of the producers that one selector reads.
@@ -69,27 +61,11 @@ type sourceLimit struct {
 	// behind holds indexes into lagReport.sending, in order.
 	behind        []int32
 	producerCount int
-	// through is the last time at which neither most producers nor an awaited one are behind.
-	through int64
-}
-
-// recordFault records that senders may have been unable to write until now.
-func (g *gate) recordFault() { g.faultEnd.Store(g.service.getClock().Add(faultMargin).UnixMilli()) }
-
-// recordError ignores a query that was slow, refused or at an expired epoch, which has stopped no sender.
-func (g *gate) recordError(err error) {
-	if errors.Is(err, summary.ErrIncomplete) && !errors.Is(err, store.ErrEpochUnavailable) {
-		g.recordFault()
-	}
-}
-
-func (g *gate) isInRetryPeriod() bool {
-	return g.reportedAt.Add(-retryPeriod).UnixMilli() < g.faultEnd.Load()
-}
-
-// mayBeInterrupted reports that the first missing sample of a producer may still be retried after a fault.
-func (g *gate) mayBeInterrupted(producer *sendingProducer) bool {
-	return producer.CompleteThrough < g.faultEnd.Load() && g.isInRetryPeriod()
+	// majorityThrough is the last time at which most producers are not behind. At through, no awaited one is either.
+	majorityThrough, through int64
+	// delayed is like behind, for the producers that a fault has delayed. It includes those without a series of the selector
+	// while they are draining a backlog, which can hold their first. Those that hold no further step are left out.
+	delayed []int32
 }
 
 // needsReport doubles the interval between the reports of one pane, which are large while rules wait.
@@ -97,37 +73,42 @@ func (g *gate) needsReport(published topology.Published) bool {
 	if g.lag == nil || g.lag.epoch.Watermark != published.Watermark {
 		return true
 	}
-	return len(g.lag.sending) > 0 && g.lag.epoch.Number != published.Number &&
-		g.service.getClock().Sub(g.reportedAt) >= min(g.reportedAt.Sub(g.service.publications.getReceiveTime(published.Watermark)), maxReportInterval)
+	return (len(g.lag.sending) > 0 || g.faults.isRetrying()) && g.lag.epoch.Number != published.Number &&
+		g.service.getClock().Sub(g.lag.receivedAt) >= min(g.lag.receivedAt.Sub(g.service.publications.getReceiveTime(published.Watermark)), maxReportInterval)
+}
+
+func (g *gate) observeEpoch(published topology.Published) {
+	g.faults.observeEpoch(published, g.service.config.Cluster.Map(), g.service.getClock())
 }
 
 // update reads the progress of the producers of some rules at an epoch.
 func (g *gate) update(ctx context.Context, published topology.Published, states []*alertRule) error {
+	g.observeEpoch(published)
 	if g.needsReport(published) {
 		behind, err := g.service.config.Producers.ListBehind(ctx, published)
 		if err != nil {
 			return err
 		}
-		g.reportedAt = g.service.getClock()
-		wasRecovering := g.lag != nil && g.lag.isRecovering
-		g.lag, g.limits = newLagReport(published.Epoch, behind, g.lag), map[string]sourceLimit{}
-		if g.lag.isRecovering && !wasRecovering {
+		if isRecovering(behind) && (g.lag == nil || !g.lag.isRecovering) {
 			g.recordFault()
 		}
+		now := g.service.getClock()
+		g.lag, g.limits = newLagReport(published.Epoch, now, behind, g.lag, g.faults.getRecentFault(now)), map[string]sourceLimit{}
 		maps.DeleteFunc(g.sets, func(_ string, set *producerSet) bool { return set.expiresAt+staleSetLifetime <= published.Watermark })
 	}
 	if len(g.lag.sending) == 0 {
 		return nil
 	}
-	outdated := map[string]*task{}
+	outdated, selectors := map[string]*task{}, map[string][]*labels.Matcher{}
 	steps := listLookbackSteps(g.lag.sending[0].CompleteThrough-topology.LookbackDelta/2, published.Watermark)
 	for _, state := range states {
 		for source, matchers := range state.rule.sources {
 			if _, isKnown := g.limits[source]; isKnown || outdated[source] != nil {
 				continue
 			} else if set := g.sets[source]; set != nil && g.isConclusive(set, matchers) {
-				g.limits[source] = g.computeLimit(set)
+				g.limits[source] = g.computeLimit(set, matchers)
 			} else {
+				selectors[source] = matchers
 				outdated[source] = &task{text: "count by (job, instance) (" + g.selectUnlisted(source, matchers) + ")", steps: steps, isOneOff: true}
 			}
 		}
@@ -138,7 +119,7 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 			return err
 		}
 		g.sets[source] = g.extendSet(source, evaluated)
-		g.limits[source] = g.computeLimit(g.sets[source])
+		g.limits[source] = g.computeLimit(g.sets[source], selectors[source])
 	}
 	return nil
 }
@@ -222,49 +203,70 @@ func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
 		case set.contains(producer.hash):
 			behindCount++
 		case !set.isOlderThan(producer.FirstSeen), !producer.isSelectable(matchers):
-		case producer.isAwaited || g.mayBeInterrupted(&producer):
+		case producer.isAwaited || producer.isInterrupted:
 			return set.checkedAt == g.lag.epoch.Watermark
 		default:
 			newCount++
 		}
 	}
 	if set.expiresAt <= g.lag.epoch.Watermark && set.listedAt < g.lag.epoch.Watermark {
-		return !g.isInRetryPeriod() && len(set.hashes) > maxMatcherValues && staleSetDivisor*(behindCount+newCount) <= len(set.hashes)
+		return !g.lag.followsFault && len(set.hashes) > maxMatcherValues && staleSetDivisor*(behindCount+newCount) <= len(set.hashes)
 	}
 	return newCount == 0 || 2*behindCount+newCount <= len(set.hashes) || set.checkedAt == g.lag.epoch.Watermark
 }
 
-func (g *gate) computeLimit(set *producerSet) sourceLimit {
-	limit := sourceLimit{producerCount: len(set.hashes), through: g.lag.epoch.Watermark}
-	for i, producer := range g.lag.sending {
-		if !set.contains(producer.hash) {
-			continue
+func (g *gate) computeLimit(set *producerSet, matchers []*labels.Matcher) sourceLimit {
+	limit := sourceLimit{producerCount: len(set.hashes), majorityThrough: g.lag.epoch.Watermark, through: g.lag.epoch.Watermark}
+	var last *sendingProducer
+	for i := range g.lag.sending {
+		producer := &g.lag.sending[i]
+		isRead := set.contains(producer.hash)
+		if isRead && 2*len(limit.behind) <= limit.producerCount {
+			if limit.behind = append(limit.behind, int32(i)); 2*len(limit.behind) > limit.producerCount {
+				limit.majorityThrough = producer.CompleteThrough
+			}
 		}
-		limit.behind = append(limit.behind, int32(i))
-		if producer.isAwaited || 2*len(limit.behind) > limit.producerCount {
-			limit.through = min(limit.through, producer.CompleteThrough)
-			break
+		isRedundant := last != nil && producer.Instance != "" && last.CompleteThrough/1000 == producer.CompleteThrough/1000
+		if isRead && producer.isAwaited && producer.CompleteThrough < limit.through {
+			limit.through, isRedundant = producer.CompleteThrough, false
+		}
+		if !isRedundant && (isRead && (producer.isAwaited || producer.isInterrupted) || producer.isDraining && producer.isSelectable(matchers)) {
+			limit.delayed, last = append(limit.delayed, int32(i)), producer
 		}
 	}
+	limit.through = min(limit.through, limit.majorityThrough)
 	return limit
 }
 
 // getLimit returns the last time at which a rule may be evaluated, and the cause if that
-// is before the watermark. It requires an update with that rule.
-func (g *gate) getLimit(state *alertRule) (through int64, cause string) {
+// is before the watermark. It requires an update with that rule, at published.
+func (g *gate) getLimit(state *alertRule, published topology.Published) (through int64, cause string) {
 	through = g.lag.epoch.Watermark
+	if limit, faultCause := g.faults.getLimit(published); limit < through && len(state.rule.sources) > 0 {
+		through, cause = limit, faultCause
+	}
+	defersExactly := sync.OnceValue(state.rule.defersExactly)
 	for source := range state.rule.sources {
 		limit := g.limits[source]
 		for rank, index := range limit.behind {
-			// A producer that was current at the rule's last step, and fell behind during a fault, holds it alone.
-			producer := &g.lag.sending[index]
-			isInterrupted := state.evaluatedAt <= producer.CompleteThrough && g.mayBeInterrupted(producer)
-			if producer.CompleteThrough >= through {
+			if producer := &g.lag.sending[index]; producer.CompleteThrough >= through {
 				break
-			} else if isInterrupted || state.rule.waitsForAllProducers() || producer.CompleteThrough == limit.through {
+			} else if state.rule.waitsForAllProducers() || producer.CompleteThrough == limit.majorityThrough {
 				through = producer.CompleteThrough
-				cause = fmt.Sprintf("the rule waits for the samples of %s after %s, from at least %d of its %d producers, such as job=%q, instance=%q%s",
-					source, formatTime(through), rank+1, limit.producerCount, producer.Job, producer.Instance, describeDelayCause(producer, isInterrupted))
+				cause = fmt.Sprintf("the rule waits for the samples of %s after %s, from at least %d of its %d producers, such as job=%q, instance=%q",
+					source, formatTime(through), rank+1, limit.producerCount, producer.Job, producer.Instance)
+			}
+		}
+		for _, index := range limit.delayed {
+			// A step that has passed a producer ends the wait for it, so that its late scrapes do not renew that.
+			if producer := &g.lag.sending[index]; producer.CompleteThrough >= through {
+				break
+			} else if producer.Instance != "" && defersExactly() {
+				continue
+			} else if producer.CompleteThrough == limit.through || state.evaluatedAt <= producer.CompleteThrough {
+				through = producer.CompleteThrough
+				cause = fmt.Sprintf("the rule waits for the samples of %s after %s, from job=%q, instance=%q, which a fault has delayed",
+					source, formatTime(through), producer.Job, producer.Instance)
 			}
 		}
 	}
@@ -272,16 +274,6 @@ func (g *gate) getLimit(state *alertRule) (through int64, cause string) {
 		through = cell.AlignDown(through, oldStepAlignment)
 	}
 	return through, cause
-}
-
-func describeDelayCause(producer *sendingProducer, isInterrupted bool) string {
-	switch {
-	case producer.isAwaited:
-		return ", which an outage has delayed"
-	case isInterrupted:
-		return ", which fell behind during a fault"
-	}
-	return ""
 }
 
 func formatTime(milliseconds int64) string {

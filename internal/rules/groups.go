@@ -71,13 +71,17 @@ func (r *groupRun) evaluateGroup(ctx context.Context) {
 	defer r.setRunningSince(time.Time{})
 	var prefetch sync.WaitGroup
 	prefetch.Go(func() { runTasks(deferredCtx, r.engine, r.published, r.prefetchedTasks...) })
-	r.runTaskSet(ctx, r.due, sync.OnceFunc(func() {
+	applyDeferredSteps := sync.OnceFunc(func() {
 		r.runUnlocked(prefetch.Wait)
 		r.runTaskSet(deferredCtx, r.deferred, func() {})
-	}))
+	})
+	r.runTaskSet(ctx, r.due, applyDeferredSteps)
+	applyDeferredSteps()
 	r.alertMemory.Set(int64(r.admitted.activeCount) * alertBytes)
 	r.group.isRunning = false
-	r.adaptGroup(r.getClock().Sub(start))
+	if len(r.due.tasks) > 0 {
+		r.adaptGroup(r.getClock().Sub(start))
+	}
 }
 
 func (r *groupRun) setRunningSince(since time.Time) {
@@ -139,7 +143,9 @@ func (e *evaluator) listIdleGroups(states []*alertRule) map[*ruleGroup][]*alertR
 			continue
 		}
 		state.mutex.Lock()
-		state.health.setWaitCause(cmp.Or(state.health.waitCause, "the rule waits for the next batch of a catch-up"), now)
+		if steps := state.listDueSteps(e.published.Watermark); steps.Count > 0 {
+			state.health.setWaitCause(cmp.Or(state.health.waitCause, "the rule waits for the next batch of a catch-up"), e.getDueTime(state, steps.Start))
+		}
 		state.mutex.Unlock()
 	}
 	for group, whole := range members {

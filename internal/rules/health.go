@@ -32,17 +32,16 @@ type health struct {
 	err        error
 	// failingSince is the end of the first of the consecutive failed evaluations.
 	failingSince time.Time
-	// waitCause has not been empty since waitingSince.
+	// waitCause, unless it is empty, has held the rule's next step since waitingSince.
 	waitCause    string
 	waitingSince time.Time
 	// runningSince is zero between evaluations.
 	runningSince time.Time
 }
 
+// setWaitCause takes the time since which the rule's next step has been due.
 func (h *health) setWaitCause(cause string, since time.Time) {
-	if h.waitCause == "" {
-		h.waitingSince = since
-	}
+	h.waitingSince = since
 	h.waitCause = cause
 	if cause != "" && isTransient(h.err) {
 		h.err = nil // The cluster answers again.

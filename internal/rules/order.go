@@ -30,10 +30,8 @@ func (t savedTimes) getLimit(reader *rule) (through int64, limiting *rule) {
 	through = math.MaxInt64
 	for _, input := range reader.prerequisites {
 		savedAt := input.rule.Since
-		if saved := t[input.rule.id]; saved != nil && (reader.IsRecording || reader.hasProducerLabels) {
+		if saved := t[input.rule.id]; saved != nil {
 			savedAt = max(savedAt, saved.completeThrough)
-		} else if saved != nil {
-			savedAt = max(savedAt, saved.evaluatedAt)
 		}
 		limit := cell.AlignDown(savedAt, input.rule.interval) + input.rule.interval
 		if input.isEarlier {
@@ -50,7 +48,7 @@ func (t savedTimes) getLimit(reader *rule) (through int64, limiting *rule) {
 
 // getStepLimit returns the last time at which a rule may be evaluated now, and what holds the later steps.
 func (e *evaluator) getStepLimit(state *alertRule) (through int64, cause string) {
-	through, cause = e.gate.getLimit(state)
+	through, cause = e.gate.getLimit(state, e.published)
 	if limit, limiting := e.savedTimes.getLimit(state.rule); limit < through {
 		through, cause = limit, fmt.Sprintf("the rule waits for the ALERTS series of %s", limiting)
 	}
@@ -70,7 +68,7 @@ func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) b
 	after, isCatchingUp := int64(math.MaxInt64), false
 	for _, state := range states {
 		steps := state.listDueSteps(e.published.Watermark)
-		if limit, _ := e.gate.getLimit(state); steps.CountThrough(limit) > 0 && isHeld(e.savedTimes, state) {
+		if limit, _ := e.gate.getLimit(state, e.published); steps.CountThrough(limit) > 0 && isHeld(e.savedTimes, state) {
 			held, readers = append(held, state), append(readers, state.rule)
 			after, isCatchingUp = min(after, state.evaluatedAt), isCatchingUp || steps.CountThrough(limit) > 1
 		}

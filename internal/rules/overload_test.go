@@ -78,12 +78,17 @@ func TestNewProducerIsLookedUpAlone(t *testing.T) {
 	}
 	f.behind = []BehindProducer{{watermark.BehindProducer{CompleteThrough: startTime}, "", "0"}}
 	node.advance(startTime + pane)
-	f.write("load", "new", startTime+pane+1, 1)
-	f.behind = []BehindProducer{{watermark.BehindProducer{CompleteThrough: startTime + pane + 1, FirstSeen: startTime + pane + 1, IsRecovering: true}, "", "new"}}
+	for host := 1; host < maxRelistedSeries/2; host++ {
+		f.behind = append(f.behind, BehindProducer{watermark.BehindProducer{CompleteThrough: startTime}, "", strconv.Itoa(host)})
+	}
+	for index, instance := range []string{"new0", "new1"} { // They make the producers that are behind a majority.
+		f.write("load", instance, startTime+pane+1, 1)
+		f.behind = append(f.behind, BehindProducer{watermark.BehindProducer{CompleteThrough: startTime + pane + 1 + int64(index), FirstSeen: startTime + pane + 1}, "", instance})
+	}
 	engine.queries = nil
 	node.advance(startTime + 3*pane)
-	require.Equal(t, []string{`count by (job, instance) ({__name__="load",instance=~"new"})`}, engine.queries)
-	require.Contains(t, node.getEvaluation("R0").LastError, `1 of its 1002 producers, such as job="", instance="new"`)
+	require.Equal(t, []string{`count by (job, instance) ({__name__="load",instance=~"new0|new1"})`}, engine.queries)
+	require.Contains(t, node.getEvaluation("R0").LastError, `502 of its 1003 producers, such as job="", instance="new1"`)
 }
 
 func TestSlowRuleDelaysNoOther(t *testing.T) {

@@ -25,7 +25,7 @@ import (
 //	header   = version:byte evaluatedAt appliedAt startedAt external:labels isHistorySlow health firstSequence cursors
 //	health   = finishedAt duration error:text
 //	cursors  = count (sender:text sequence*4)*
-//	lag      = deferredAfter count (producerID:8 completeThrough decidedThrough firstSeen instance:text)*
+//	lag      = deferredAfter count (producerID:8 completeThrough decidedThrough instance:text)*
 //	labels   = source:labels added:labels
 //	alert    = sourceHash:8 state:byte savedState:byte activeAt firedAt keepFiringSince seenAt appliedAt resolvedAt value:8 histograms
 //	change   = key:16 alert external:labels                     also the value of a recent end
@@ -287,7 +287,7 @@ func (e lagEncoder) addReport(report *lagReport) {
 		sorted = append(sorted, identifiedLimits{id, limits})
 	}
 	slices.SortFunc(sorted, func(a, b identifiedLimits) int {
-		return cmp.Or(cmp.Compare(a.decidedThrough, b.decidedThrough), cmp.Compare(a.id, b.id))
+		return cmp.Or(cmp.Compare(a.completeThrough, b.completeThrough), cmp.Compare(a.id, b.id))
 	})
 	e[report] = sorted
 }
@@ -297,17 +297,17 @@ func (e lagEncoder) addReport(report *lagReport) {
 func (e lagEncoder) encodeLag(encoder *wire.Encoder, state *alertRule) {
 	deferred, deferredAfter := e[state.lag], state.deferredAfter
 	count, _ := slices.BinarySearchFunc(deferred, state.appliedAt, func(limits identifiedLimits, appliedAt int64) int {
-		return cmp.Compare(limits.decidedThrough, appliedAt)
+		return cmp.Compare(limits.completeThrough, appliedAt)
 	})
 	if count > maxSavedLimits && !state.rule.waitsForAllProducers() {
-		omittedAfter := max(deferred[maxSavedLimits].decidedThrough, state.startedAt)
+		omittedAfter := max(deferred[maxSavedLimits].getReplayStart(state.appliedAt), state.startedAt)
 		deferredAfter = min(cmp.Or(deferredAfter, omittedAfter), omittedAfter)
 	}
 	encoder.Varint(deferredAfter)
 	encoder.Count(min(count, maxSavedLimits))
 	for _, limits := range deferred[:min(count, maxSavedLimits)] {
 		encoder.Uint64(uint64(limits.id))
-		encodeTimes(encoder, limits.completeThrough, limits.decidedThrough, limits.firstSeen)
+		encodeTimes(encoder, limits.completeThrough, limits.decidedThrough)
 		encoder.Text(limits.instance)
 	}
 }
@@ -316,7 +316,7 @@ func (r *alertRule) decodeLag(decoder *wire.Decoder) {
 	r.deferredAfter = decoder.Varint()
 	for range decoder.Count() {
 		id, limits := producerID(decoder.Uint64()), producerLimits{}
-		decodeTimes(decoder, &limits.completeThrough, &limits.decidedThrough, &limits.firstSeen)
+		decodeTimes(decoder, &limits.completeThrough, &limits.decidedThrough)
 		limits.instance = decoder.Text()
 		r.lag.limits[id] = limits
 	}

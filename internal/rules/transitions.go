@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"panedb/internal/cell"
 	"panedb/internal/serieskey"
@@ -17,12 +18,19 @@ const minLastStepAge = 900_000
 // producers. A step through r.appliedAt affects only the alerts for which it was deferred. If isOverLimit,
 // alerts only end. It requires the mutex.
 func (r *alertRule) applyStep(stepTime int64, observations []observation, lag *lagReport, isOverLimit bool) {
+	canDetectSilence := sync.OnceValue(r.rule.canDetectSilence)
 	for _, observed := range observations {
 		current, appliedAt, producer := observed.alert, observed.alert.appliedAt, observed.getProducer()
 		if appliedAt == 0 && stepTime <= r.appliedAt {
-			appliedAt = max(r.lastSteps[current.key], min(r.lag.getLimits(producer).decidedThrough, cmp.Or(r.deferredAfter, r.appliedAt)))
+			appliedAt = max(r.lastSteps[current.key], min(r.lag.getLimits(producer).getReplayStart(r.appliedAt), cmp.Or(r.deferredAfter, r.appliedAt)))
 		}
-		if stepTime <= appliedAt || stepTime > lag.getLimits(producer).decidedThrough || isOverLimit && current.state == stateInactive {
+		limits := lag.getLimits(producer)
+		if stepTime <= appliedAt || stepTime > limits.decidedThrough || isOverLimit && current.state == stateInactive {
+			continue
+		}
+		// A row that only repeats the last samples of a silent producer can start an alert, but advances none.
+		isRepetition := stepTime > limits.completeThrough && !limits.isShared && stepTime > r.rule.getHistoryEnd()
+		if isRepetition && current.state != stateInactive && !canDetectSilence() {
 			continue
 		}
 		if current.state == stateInactive {

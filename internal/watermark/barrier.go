@@ -16,7 +16,8 @@ type BehindProducer struct {
 	// FirstSeen is the timestamp of its first sample since it was last untracked, or 0 if unknown.
 	FirstSeen int64
 	Series    uint32 // any one of its series
-	// IsSilent is set once the producer is overdue by 90 s of serving time.
+	// IsSilent is set once the producer is overdue by 90 s of serving time. One that may have been a
+	// one-off push is silent from the start, so that it holds no step, and is listed only for those 90 s.
 	IsSilent bool
 	// IsRecovering is set if it was current when an outage began, and has not caught up since.
 	IsRecovering bool
@@ -81,10 +82,11 @@ func (t *Tracker) updateProducers(request Request) (behind []BehindProducer) {
 		if !p.hasBacklog() || t.servingTime >= p.recoveryEnd {
 			p.recoveryEnd = 0
 		}
-		if completeTime := p.getCompleteTime(); completeTime < request.Watermark && (p.isPeriodic() || p.hasBacklog()) {
+		isSilent, isKnownToContinue := p.getSilence(t.servingTime) >= silenceTimeout, p.isPeriodic() || p.hasBacklog()
+		if completeTime := p.getCompleteTime(); completeTime < request.Watermark && (isKnownToContinue || !isSilent) {
 			behind = append(behind, BehindProducer{
 				Producer: p.id, Series: p.series, CompleteThrough: completeTime, FirstSeen: p.firstSeen,
-				IsSilent: p.getSilence(t.servingTime) >= silenceTimeout, IsRecovering: p.recoveryEnd != 0,
+				IsSilent: isSilent || !isKnownToContinue, IsRecovering: p.recoveryEnd != 0,
 			})
 		}
 	}

@@ -163,6 +163,12 @@ func TestOneOffPushIsNotExpectedBack(t *testing.T) {
 	}
 	l.Observe(0, writes)
 	l.run(35*second, nil)
+	l.run(minute, func(int64) {
+		require.Empty(t, l.ListLagging(l.request, 10))
+		require.Len(t, l.listBehind(), 1, "it may be the first batch of a sender")
+		require.True(t, l.listBehind()[0].IsSilent, "it holds no step")
+	})
+	l.run(10*second, nil)
 	l.run(12*minute, func(int64) {
 		require.Empty(t, l.ListLagging(l.request, 10))
 		require.Empty(t, l.listBehind())

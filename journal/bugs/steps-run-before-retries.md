@@ -1,13 +1,9 @@
-# Alert steps run before delayed samples arrive (open)
+# A step ran without the samples that a fault had delayed
 
-**Found by** a model's independent tests, rules/16, rules/20, rules/27, record/03, record/04, known-rules/03, known-rules/04 and known-rules/21; KB9 and KB11.
-
-**Symptom.** An alert whose series or producer first appears during an outage is never sent. One paused node loses starts and resolves alerts. Faults and 503s fire `absent()` and fleet sums.
-
-**Cause.** Missing evidence counts as completeness: a producer is awaited only if the rule already knows it.
-
-**Fix.** None has landed. One attempt is in the history, as the commit "Make alert steps wait for samples that are on their way", and was undone by the next. It held all alert steps for up to 90 s after a fault, then held each rule for the producers that the fault had delayed, and replayed every deferred step. These cases passed with it, apart from known-rules/02 and known-rules/29. But `TestPromisesHoldUnderFaults` failed in three of four runs on a heavily loaded machine, once with 115 of 134 transitions unsent after 3 minutes. The suspected cause is that one delayed producer holds every rule that its matchers allow, for up to 10 minutes. Next: bound that wait, or land the replay of deferred steps alone.
-
-**Test.** The scripts of these names in `test/known/scripts`, and `known-rules/34` for a minority that lags with no fault. All are expected failures.
-
-**Cost.** In the attempt, a notification took 0.3 s without a fault, up to 29 s after a restart, and up to 89 s after a kill (three nodes, one run).
+- **Found by:** a model's independent test, rules/16, rules/20, rules/27, record/03, record/04, known-rules/03, known-rules/04 and known-rules/21; KB11, KB20.
+- **How it showed:** After an outage, an alert was never sent if its series or producer had first appeared meanwhile. A paused node that stopped one shard of a sender made alerts resolve or go missing. A crash, or 503 for write memory, fired `absent()` and fleet sums. Every sample was saved.
+- **Cause:** Missing evidence counted as completeness. A step waited only for producers that already had a series of its selector, only for 90 s of the clock, and a refused write was no fault.
+- **Fix:** Each epoch states the latest fault. Every step from its start waits out the senders' backoff, for at most 90 s of serving time. After that, a rule whose rows each read one producer defers that producer's steps. Other rules wait for their delayed producers while the fault explains the lag, and for further producers while their backlog shrinks.
+- **Failed attempt:** "Make alert steps wait for samples that are on their way" let any delayed producer hold every rule that its matchers allowed. It was undone because `TestPromisesHoldUnderFaults` failed on an overloaded machine. Each fault restarts the timeouts of a producer's gaps, so under recurring faults one ordinary late scrape held all rules, for up to 9 minutes. In simulation, with a fault every 15 s for 6 minutes, rules that did not read the producer were 327 s late; now at most 120 s. One 503 every 70 s also counted as one long fault: 87 s of delay, now 33 s.
+- **Test:** `TestFaultsChangeNoNotification`, `TestRepeatedFaultsKeepWaitsBounded`, `TestBriefFaultsHoldStepsBriefly`, `TestFaultyProducerExtendsNoWaitOfOtherAlerts`, `TestAggregateWaitsOnlyForTheLagThatAFaultExplains`, `TestAggregateWaitsForANewSeriesInALongBacklog`, `TestDefersExactly`.
+- **Cost:** A fault delays all alerts that read samples; [rule-completeness.md](../rule-completeness.md#retries-after-a-fault) has the options. At cluster version 1 no fault is published, and steps wait only for known producers.

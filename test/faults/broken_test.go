@@ -144,7 +144,7 @@ var brokenBuilds = map[string]brokenBuild{
 		newFleetScenario("cut-link"), history.RuleAvailability,
 	},
 	"rules-never-wait": {
-		newReturnEdit("internal/rules/gate.go", "getLimit(state *alertRule) (through int64, cause string)", `g.lag.epoch.Watermark, ""`),
+		newReturnEdit("internal/rules/gate.go", "getLimit(state *alertRule, published topology.Published) (through int64, cause string)", `g.lag.epoch.Watermark, ""`),
 		newFleetScenario("none"), history.RuleFalseNotification,
 	},
 	"no-deferred-steps": {

@@ -46,6 +46,8 @@ type Cluster struct {
 	Engines  []*query.Engine
 	// Reference holds the saved samples.
 	Reference *Reference
+	// Fault is that of the epochs that are published next.
+	Fault topology.Fault
 	// MaintainedSteps and RebuiltSteps count the summary steps that queries read.
 	// CachedSteps counts the maintained ones that an earlier answer supplied.
 	MaintainedSteps, RebuiltSteps, CachedSteps atomic.Int64
@@ -199,7 +201,7 @@ func (c *Cluster) Publish(watermark int64) {
 		engine.Advance(c.t.Context(), epoch)
 	}
 	c.Reference.Publish(watermark)
-	c.published.Store(&topology.Published{Epoch: epoch})
+	c.published.Store(&topology.Published{Epoch: epoch, Fault: c.Fault})
 }
 
 // Checkpoint moves the samples of every store from memory to block files.

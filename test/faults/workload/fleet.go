@@ -59,7 +59,10 @@ func (w *Workload) finishFleet(ctx context.Context) {
 		return status == http.StatusOK
 	})
 	if isRead {
-		waitUntil(ctx, func() bool { return w.Recorder.Inspect((*history.Checker).HasAllNotifications) })
+		if !waitUntil(ctx, func() bool { return w.Recorder.Inspect((*history.Checker).HasAllNotifications) }) {
+			rules, err := w.listRules(ctx, w.config.GetURLs()[0])
+			w.Recorder.RecordNote("notifications are missing; rules: %+v, error: %v", rules, err)
+		}
 		w.Recorder.Record(history.Event{EndsNotifications: true})
 	}
 }
@@ -75,24 +78,31 @@ func (w *Workload) receiveAlerts(response http.ResponseWriter, request *http.Req
 	}
 }
 
+type ruleStatus struct{ Name, Health, LastError string }
+
+func (w *Workload) listRules(ctx context.Context, nodeURL string) (rules []ruleStatus, err error) {
+	var data struct {
+		Groups []struct{ Rules []ruleStatus }
+	}
+	client := api.Client{URL: nodeURL, HTTP: w.client}
+	err = client.Call(ctx, http.MethodGet, "/api/v1/rules", url.Values{"exclude_alerts": {"true"}}, &data)
+	for _, group := range data.Groups {
+		rules = append(rules, group.Rules...)
+	}
+	return rules, err
+}
+
 func (w *Workload) pollRuleHealth(ctx context.Context) {
 	random := rand.New(rand.NewPCG(w.config.Seed, 2+readerCount))
 	for Sleep(ctx, ruleHealthInterval) {
 		health := history.RuleHealth{URL: w.pickURL(random), SentAt: w.Recorder.GetTime()}
-		var data struct {
-			Groups []struct {
-				Rules []struct{ Name, Health, LastError string }
-			}
-		}
-		client := api.Client{URL: health.URL, HTTP: w.client}
-		if err := client.Call(ctx, http.MethodGet, "/api/v1/rules", url.Values{"exclude_alerts": {"true"}}, &data); err != nil {
+		rules, err := w.listRules(ctx, health.URL)
+		if err != nil {
 			continue // The node has a fault.
 		}
-		for _, group := range data.Groups {
-			for _, rule := range group.Rules {
-				if rule.Health == "ok" && rule.LastError == "" {
-					health.HealthyNames = append(health.HealthyNames, rule.Name)
-				}
+		for _, rule := range rules {
+			if rule.Health == "ok" && rule.LastError == "" {
+				health.HealthyNames = append(health.HealthyNames, rule.Name)
 			}
 		}
 		w.Recorder.Record(history.Event{RuleHealth: &health})

@@ -1,0 +1,128 @@
+package rules
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/compiler"
+	"panedb/internal/matrix"
+	"panedb/internal/watermark"
+)
+
+func newBehindProducer(instance string, completeThrough int64, isSilent bool) BehindProducer {
+	return BehindProducer{watermark.BehindProducer{CompleteThrough: completeThrough, IsSilent: isSilent}, "", instance}
+}
+
+func TestBacklogStartsAlertOfNewSeries(t *testing.T) {
+	for _, lateCount := range []int{1, maxMatcherValues + 1} {
+		f := newFixture(t, formatAlertRules("event > 0"))
+		node := f.startNode()
+		f.write("event", "punctual", startTime, 0)
+		node.advance(startTime)
+		for host := range lateCount {
+			f.behind = append(f.behind, newBehindProducer(strconv.Itoa(host), startTime, false))
+		}
+		node.advance(startTime + 2*pane)
+		f.behind = nil
+		f.write("event", "0", startTime+pane, 1)
+		f.write("event", "0", startTime+2*pane, matrix.Absent)
+		node.advance(startTime + 3*pane)
+		require.Equal(t, []string{"0 from 1", "0 from 1 to 2"}, node.dispatchChanges(), "%d late producers", lateCount)
+	}
+}
+
+func TestDeferredStepDoesNotWaitForTheNextInterval(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, interval: 1m, rules: [{alert: High, expr: load > 0}]}]`)
+	node := f.startNode()
+	f.writeHosts("load", 3, startTime, 0)
+	node.advance(startTime)
+	f.behind = []BehindProducer{newBehindProducer("0", startTime+2*pane, false)}
+	node.advance(startTime + 4*pane)
+	f.behind = nil
+	f.write("load", "0", startTime+3*pane, 1)
+	node.advance(startTime + 5*pane)
+	require.Equal(t, []string{"0 from 4"}, node.dispatchChanges())
+	require.Equal(t, "ok", node.getEvaluation("High").Health)
+}
+
+// TestBacklogAfterSilenceGivesTrueNotifications also has a takeover at the return of the producer.
+func TestBacklogAfterSilenceGivesTrueNotifications(t *testing.T) {
+	const rules = `
+  - {alert: High, expr: load > 1, for: 30s}
+  - {alert: Long, expr: load > 0, for: 2m}
+  - {alert: Busy, expr: 'rate(requests[1m]) > 0.5'}`
+	for silentAfter := int64(8); silentAfter < 50; silentAfter += 7 {
+		fleet := newSimulatedFleet(t, rules, 5)
+		fleet.runPromptly(0, silentAfter)
+		returnStep := silentAfter + 30
+		for step := silentAfter + 1; step < returnStep; step++ {
+			fleet.runStep(step, func(host int) int64 { return []int64{silentAfter, silentAfter, step, step, step}[host] })
+		}
+		if silentAfter%2 == 0 {
+			fleet.node = fleet.startNode()
+		}
+		fleet.runPromptly(returnStep, returnStep+2)
+		fleet.requireUndisturbedNotifications(t, rules, returnStep+2)
+	}
+}
+
+func TestPendingAlertOfEndedProducerFiresWithItsTrueTime(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{alert: R0, expr: load > 0, for: 1m}, {alert: R1, expr: 'count_over_time(load[2m]) < 5', for: 1m}]}]`)
+	node := f.startNode()
+	f.write("load", "a", startTime, 1)
+	node.advance(startTime)
+	f.behind = []BehindProducer{newBehindProducer("a", startTime, true)}
+	node.advance(startTime + 6*pane)
+	sent := node.dispatch()
+	require.Len(t, sent, 1)
+	require.Equal(t, "R1", sent[0].Labels.Get("alertname"), "a rule that detects silence does not wait")
+	f.behind = nil
+	node.advance(startTime + 7*pane)
+	require.Equal(t, []string{"a from 4"}, node.dispatchChanges())
+}
+
+func TestCanDetectSilence(t *testing.T) {
+	for text, expected := range map[string]bool{
+		`up == 0`: false, `free / size < 0.1`: false, `rate(errors[5m]) > 1`: false, `avg_over_time(load[5m]) >= 2 and up`: false,
+		`absent(up{job="a", instance="b"})`: true, `up offset 5m unless up`: true, `time() - last_success > 60`: true,
+		`rate(requests[5m]) < 1`: true, `1 > rate(requests[5m])`: true, `changes(heartbeat[5m]) == 0`: true,
+	} {
+		tree, err := compiler.Parser().ParseExpr(text)
+		require.NoError(t, err)
+		recorded := &rule{Definition: Definition{IsRecording: true}, tree: tree}
+		require.Equal(t, expected, recorded.canDetectSilence(), text)
+		tree, err = compiler.Parser().ParseExpr("recorded > 0")
+		require.NoError(t, err)
+		require.Equal(t, expected, (&rule{tree: tree, dependencies: dependencies{inputs: []*rule{recorded}}}).canDetectSilence(), text)
+	}
+}
+
+func TestAggregateOfAlertsWaitsForDeferredSteps(t *testing.T) {
+	const rules = `
+  - {alert: High, expr: load > 1}
+  - {alert: Many, expr: 'count(ALERTS{alertname="High"}) > 1', for: 15s}`
+	fleet := newSimulatedFleet(t, rules, 5)
+	fleet.runPromptly(0, 10)
+	for step := int64(11); step <= 60; step++ {
+		fleet.runStep(step, func(host int) int64 { return step - []int64{step % 5, (step - 10) / 5, 0, 0, 0}[host] })
+	}
+	fleet.runPromptly(61, 65)
+	require.Contains(t, slices.Max(slices.Collect(maps.Keys(fleet.sent))), "Many")
+	fleet.requireUndisturbedNotifications(t, rules, 65)
+}
+
+func TestSteadyLagIsNoLongWait(t *testing.T) {
+	fleet := newSimulatedFleet(t, "\n  - {alert: High, expr: load > 1}", 1)
+	fleet.runPromptly(0, 0)
+	fleet.listDelays(50, func(_ int, step int64) int64 { return step - 2 })
+	require.Contains(t, fleet.node.getEvaluation("High").LastError, "waits for the samples")
+	require.Empty(t, fleet.node.describeIncompleteness(fleet.node.getClock()))
+	for step := int64(51); step <= 100; step++ {
+		fleet.runStep(step, func(int) int64 { return 48 + (step-50)/6 })
+	}
+	require.Contains(t, fleet.node.describeIncompleteness(fleet.node.getClock()), "waits for the samples")
+}

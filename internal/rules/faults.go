@@ -1,0 +1,141 @@
+package rules
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"panedb/internal/store"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+// Durations in milliseconds.
+const (
+	// retryTimeout is the serving time that senders get to repeat a write. Their default
+	// timeouts and backoffs are at most 60 s.
+	retryTimeout = 90_000
+	// A sender in exponential backoff retries within backoffFactor times the duration of a fault, plus minBackoff.
+	backoffFactor, minBackoff = 2, 10_000
+	// faultMargin is how far the first sample that a fault delays can be from the time of its detection.
+	faultMargin = 30_000
+)
+
+// faultState is what a node knows about the faults of the cluster that can delay samples. Its
+// times are on the cluster clock. Only the evaluator uses it, except for localEnd.
+type faultState struct {
+	// published is the fault of the newest epoch.
+	published topology.Fault
+	// watermark is that of the newest epoch.
+	watermark int64
+	// start is the watermark at the first fault that senders have not had time to retry before the next.
+	start int64
+	// clock is a lower bound of the cluster clock at the local time observedAt. It is close while there is a fault.
+	clock      int64
+	observedAt time.Time
+	// outages holds, in order, those within the last retryTimeout of serving time.
+	outages []timeRange
+	// unreachableAt is when a node was last known not to be alive. That includes this one, before its start.
+	unreachableAt int64
+	// localEnd is the local time of the last fault that this node has seen, or of its last takeover of a rule,
+	// which may have been waiting. Cluster version 1 publishes no fault.
+	localEnd atomic.Int64
+}
+
+// recordFault records that senders may have been unable to write until now.
+func (g *gate) recordFault() { g.faults.localEnd.Store(g.service.getClock().UnixMilli()) }
+
+// recordError ignores a query that was slow, refused or at an expired epoch, which has stopped no sender.
+func (g *gate) recordError(err error) {
+	if errors.Is(err, summary.ErrIncomplete) && !errors.Is(err, store.ErrEpochUnavailable) {
+		g.recordFault()
+	}
+}
+
+// observeEpoch takes the newest epoch and cluster map, at the local time now.
+func (f *faultState) observeEpoch(published topology.Published, cluster *topology.Map, now time.Time) {
+	isFirst := f.observedAt.IsZero()
+	if published.Fault.End > max(f.published.End, f.watermark) && !f.isRetrying() {
+		f.start = f.watermark
+	}
+	f.start, f.watermark = max(f.start, published.Fault.Watermark), published.Watermark
+	if outage := (timeRange{max(f.clock, published.Fault.Watermark), published.Fault.OutageEnd}); outage.after < outage.through {
+		f.outages = append(f.outages, outage)
+	}
+	if f.published.End != 0 {
+		f.clock += now.Sub(f.observedAt).Milliseconds()
+	}
+	f.published, f.observedAt = published.Fault, now
+	if f.published.End == 0 {
+		f.clock, f.unreachableAt, f.outages = 0, 0, nil
+		return
+	}
+	f.clock = max(f.clock, published.Watermark, f.published.End)
+	if isFirst || hasUnreachableNode(cluster) {
+		f.unreachableAt = f.clock
+	}
+	timedOutThrough := max(f.getTimedOutThrough(), published.GetSettledTime())
+	f.outages = slices.DeleteFunc(f.outages, func(outage timeRange) bool { return outage.through <= timedOutThrough })
+}
+
+// getTimedOutThrough returns the last time since which the cluster has served for retryTimeout.
+func (f *faultState) getTimedOutThrough() int64 {
+	through := f.clock - retryTimeout
+	for _, outage := range slices.Backward(f.outages) {
+		if outage.through > through {
+			through -= outage.through - outage.after
+		}
+	}
+	return through
+}
+
+func hasUnreachableNode(cluster *topology.Map) bool {
+	for _, node := range cluster.Nodes {
+		if !node.Alive {
+			return true
+		}
+	}
+	return false
+}
+
+// getRetryEnd returns the time by which senders have repeated the writes of the published fault.
+// A request to an unreachable node hangs until its timeout, or until the node returns.
+func (f *faultState) getRetryEnd() int64 {
+	end := max(f.published.End, f.unreachableAt)
+	return min(f.published.End+retryTimeout, end+backoffFactor*(end-f.start)+minBackoff)
+}
+
+func (f *faultState) isRetrying() bool { return f.published.End != 0 && f.clock < f.getRetryEnd() }
+
+// getLimit returns the last time at which no step waits for retries, and the cause of the wait. The
+// samples can be of any series or producer, even a new one, so nothing but a timeout ends the wait.
+// A step waits for at most retryTimeout of serving time, whatever faults follow, and not once it is settled.
+func (f *faultState) getLimit(published topology.Published) (through int64, cause string) {
+	if !f.isRetrying() {
+		return math.MaxInt64, ""
+	}
+	through = max(f.start-topology.PaneWidth, f.getTimedOutThrough(), published.GetSettledTime())
+	return through, fmt.Sprintf("the rule waits for senders to retry, because the cluster could not take every write at %s", formatTime(f.published.End))
+}
+
+// recentFault describes the faults of the last retryTimeout. It is zero if there is none.
+type recentFault struct {
+	// delayed is the times at which they can have made a producer fall behind.
+	delayed timeRange
+	// maxLag is the greatest lag that they explain, in a producer that has sent at the clock's rate
+	// since its retry. It is 0 if there are only local signs of a fault.
+	maxLag int64
+}
+
+func (f *faultState) getRecentFault(now time.Time) (fault recentFault) {
+	if f.published.End != 0 {
+		fault = recentFault{timeRange{f.published.Watermark - faultMargin, f.published.End + faultMargin}, f.getRetryEnd() - f.start + faultMargin}
+	}
+	if localEnd := f.localEnd.Load(); now.UnixMilli() < localEnd+retryTimeout {
+		fault.delayed.through = max(fault.delayed.through, localEnd+faultMargin)
+	}
+	return fault
+}

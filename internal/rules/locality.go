@@ -1,0 +1,51 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/compiler"
+	"panedb/internal/rules/rewrite"
+)
+
+// defersExactly reports that each row depends only on the producers that its labels name. Deferring the
+// steps of one producer then gives the same alerts as waiting for it, and delays no other producer's.
+func (r *rule) defersExactly() bool {
+	if !r.hasProducerLabels || r.Limit > 0 || len(r.prerequisites) > 0 {
+		return false
+	}
+	names := []string{model.InstanceLabel}
+	if rewrite.CanHaveLabel(r.tree, model.JobLabel) {
+		names = append(names, model.JobLabel)
+	}
+	for _, reader := range r.listWithRecordedInputs() {
+		for _, name := range names {
+			if _, isOverwritten := reader.Labels[name]; reader.IsRecording && (isOverwritten || reader.Limit > 0) || mixesValues(reader.tree, name) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// mixesValues is false only if each row of node depends on no series with another value of the label name.
+func mixesValues(node parser.Node, name string) (isMixed bool) {
+	switch node := node.(type) {
+	case *parser.AggregateExpr:
+		isMixed = slices.Contains(node.Grouping, name) == node.Without || node.Op == parser.COUNT_VALUES
+	case *parser.BinaryExpr:
+		isJoin := node.LHS.Type() == parser.ValueTypeVector && node.RHS.Type() == parser.ValueTypeVector
+		isMixed = isJoin && slices.Contains(node.VectorMatching.MatchingLabels, name) != node.VectorMatching.On
+	case *parser.Call:
+		switch node.Func.Name {
+		case "absent", "absent_over_time", "scalar", "info", compiler.PooledQuantileFunction:
+			isMixed = true
+		case "label_replace", "label_join":
+			target, isLiteral := compiler.UnwrapParentheses(node.Args[1]).(*parser.StringLiteral)
+			isMixed = !isLiteral || target.Val == name
+		}
+	}
+	return isMixed || slices.ContainsFunc(parser.Children(node), func(child parser.Node) bool { return mixesValues(child, name) })
+}

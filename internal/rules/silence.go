@@ -1,0 +1,46 @@
+package rules
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// absenceFunctions are those, besides ts_of_*, whose result shows that a series has no recent samples.
+var absenceFunctions = []string{"absent", "absent_over_time", "count_over_time", "time", "timestamp"}
+
+// canDetectSilence reports whether the rule, with the recording rules below it, can be meant to fire because a
+// producer sends nothing. The rows of any other rule only repeat the last samples of a silent producer.
+func (r *rule) canDetectSilence() bool {
+	testsAbsence, hasWindow, hasUpperBound := false, false, false
+	for _, reader := range r.listWithRecordedInputs() {
+		parser.Inspect(reader.tree, func(node parser.Node, _ []parser.Node) error {
+			switch node := node.(type) {
+			case *parser.Call:
+				testsAbsence = testsAbsence || slices.Contains(absenceFunctions, node.Func.Name) || strings.HasPrefix(node.Func.Name, "ts_of_")
+			case *parser.MatrixSelector, *parser.SubqueryExpr:
+				hasWindow = true
+			case *parser.BinaryExpr:
+				testsAbsence = testsAbsence || node.Op == parser.LOR || node.Op == parser.LUNLESS
+				isLowerBound := (node.Op == parser.GTR || node.Op == parser.GTE) && node.RHS.Type() == parser.ValueTypeScalar
+				hasUpperBound = hasUpperBound || node.Op.IsComparisonOperator() && !isLowerBound
+			}
+			return nil
+		})
+	}
+	return testsAbsence || hasWindow && hasUpperBound
+}
+
+// listWithRecordedInputs returns r and the recording rules below it.
+func (r *rule) listWithRecordedInputs() []*rule {
+	readers := []*rule{r}
+	for index := 0; index < len(readers); index++ {
+		for _, input := range readers[index].inputs {
+			if input.IsRecording && !slices.Contains(readers, input) {
+				readers = append(readers, input)
+			}
+		}
+	}
+	return readers
+}
