@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -75,6 +76,9 @@ func (c *Checker) addIncompleteAlert(alert model.Alert) {
 	until, phase := alert.EndsAt.UnixMilli(), (c.event.Time/1000-c.fleet.Origin)%failurePeriod
 	if strings.Contains(string(alert.Annotations["description"]), failingName) && phase > failureStart && phase < failureEnd+maxHealthDelay {
 		until -= maxIncompleteValidity
+	}
+	if until > c.event.Time/1000+maxClockSkew {
+		fmt.Fprintf(c.log, "%s %v fires: %s\n", formatTime(c.event.Time), alert.Labels, alert.Annotations["description"])
 	}
 	c.alerts.incompleteUntil[alert.Labels.String()] = until
 }

@@ -38,8 +38,8 @@ type Event struct {
 	// Failure is a crash, a hang or a failure to converge.
 	Failure string `json:",omitempty"`
 
-	// inspect marks a call of Recorder.Inspect, which is not recorded.
-	inspect func()
+	// inspect, if not nil, runs first, and reports whether to record the event.
+	inspect func() bool
 }
 
 // Write is one attempt to send one variant of some scrapes.
@@ -112,8 +112,7 @@ func NewRecorder(path string, layout Layout, log io.Writer) (*Recorder, error) {
 		var err error
 		encoder := json.NewEncoder(compressor)
 		for event := range r.events {
-			if event.inspect != nil {
-				event.inspect()
+			if event.inspect != nil && !event.inspect() {
 				continue
 			}
 			if err == nil {
@@ -143,7 +142,19 @@ func (r *Recorder) Record(event Event) {
 // Inspect returns the result of predicate, once the checker has seen all earlier events.
 func (r *Recorder) Inspect(predicate func(*Checker) bool) bool {
 	result := make(chan bool)
-	r.events <- Event{inspect: func() { result <- predicate(r.checker) }}
+	r.events <- Event{inspect: func() bool { result <- predicate(r.checker); return false }}
+	return <-result
+}
+
+// RecordIf is Inspect, and appends event if predicate holds. No other event comes between the two.
+func (r *Recorder) RecordIf(predicate func(*Checker) bool, event Event) bool {
+	result := make(chan bool)
+	event.inspect = func() bool {
+		isMet := predicate(r.checker)
+		result <- isMet
+		return isMet
+	}
+	r.Record(event)
 	return <-result
 }
 

@@ -58,12 +58,11 @@ func (w *Workload) finishFleet(ctx context.Context) {
 		}
 		return status == http.StatusOK
 	})
-	if isRead {
-		if !waitUntil(ctx, func() bool { return w.Recorder.Inspect((*history.Checker).HasAllNotifications) }) {
-			rules, err := w.listRules(ctx, w.config.GetURLs()[0])
-			w.Recorder.RecordNote("notifications are missing; rules: %+v, error: %v", rules, err)
-		}
-		w.Recorder.Record(history.Event{EndsNotifications: true})
+	end := history.Event{EndsNotifications: true}
+	if isRead && !waitUntil(ctx, func() bool { return w.Recorder.RecordIf((*history.Checker).HasAllNotifications, end) }) {
+		w.Recorder.Record(end)
+		rules, err := w.listRules(ctx, w.config.GetURLs()[0])
+		w.Recorder.RecordNote("notifications are missing; rules: %+v, error: %v", rules, err)
 	}
 }
 
