@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/ingest"
-	"panedb/internal/watermark"
 )
 
 var crashSeedCount = flag.Int("crash-seeds", 1, "histories of TestCrashAtAnyWriteOrSendChangesNothing")
@@ -31,7 +31,8 @@ const crashRules = `groups:
   - {alert: Kept, expr: load > 0, keep_firing_for: 30s, labels: {instance: "host-{{ $labels.instance }}"}, annotations: {value: "{{ $value }}"}}
   - {alert: Escalated, expr: 'count by (alertstate) (ALERTS{alertname="Fleet"})', for: 15s}
   - {alert: Fleet, expr: sum(load) > 4, for: 15s}
-  - {alert: New, expr: event > 0}%s
+  - {alert: New, expr: event > 0}
+  - {alert: First, expr: restarts > 0, for: 15s}%s
 - name: limited
   limit: 2
   rules:
@@ -39,9 +40,11 @@ const crashRules = `groups:
 `
 
 const (
-	crashStepCount, crashHostCount = 16, 4
+	crashStepCount, crashHostCount = 16, 6
 	// The rules are reloaded, and all series of alerts and rules deleted, before these steps.
 	crashReloadStep, crashDeletionStep = 9, 6
+	// The last host is a new producer. It delivers crashJoinStep, and is silent until crashReturnStep.
+	crashJoinStep, crashReturnStep = 3, 12
 )
 
 // crashPoint ends a node at one of its writes, commits and sends, before or after that takes effect.
@@ -109,6 +112,7 @@ func (n crashingNode) RoundTrip(request *http.Request) (response *http.Response,
 type crashRun struct {
 	*fixture
 	seed      uint64
+	hasLags   bool
 	crash     *crashPoint
 	node      *testNode
 	directory string
@@ -133,15 +137,28 @@ func (r *crashRun) restartNode() {
 	r.crash.stopNode, r.crash.isDown = r.node.stop, false
 }
 
-// sendSamples lets host 0 lag. Each event is a new series that lasts one step.
+// getLastSent lets the first and the last host lag.
+func (r *crashRun) getLastSent(step int64, host int) (lastSent int64, isSilent bool) {
+	switch {
+	case r.hasLags && host == 0 && step > 0 && step < crashStepCount-2:
+		return step - int64(r.draw(step, 98, 5)), false
+	case r.hasLags && host == crashHostCount-1 && step > crashJoinStep && step < crashReturnStep:
+		return crashJoinStep, step >= crashJoinStep+silentSteps
+	}
+	return step, false
+}
+
+// sendSamples also sends new series: each event lasts one step, and the only restarts are within the lags.
 func (r *crashRun) sendSamples(step int64) {
 	r.behind = nil
+	r.nextSteps[crashHostCount-1] = max(r.nextSteps[crashHostCount-1], crashJoinStep)
 	for host := range crashHostCount {
-		instance, lastSent := strconv.Itoa(host), step
-		if host == 0 && step > 0 && step < crashStepCount-2 {
-			lastSent -= int64(r.draw(step, 98, 5))
-		}
+		instance := strconv.Itoa(host)
+		lastSent, isSilent := r.getLastSent(step, host)
 		for next := &r.nextSteps[host]; *next <= lastSent; *next++ {
+			if host%(crashHostCount-1) == 0 && *next > crashJoinStep {
+				r.write("restarts", instance, startTime+*next*pane, float64(max(0, crashReloadStep-*next)))
+			}
 			r.write("load", instance, startTime+*next*pane, float64(r.draw(*next/2, host, 4)))
 			if r.draw(*next, 50+host, 4) == 0 {
 				event := labels.FromStrings("__name__", "event", "instance", instance, "step", fmt.Sprint(*next))
@@ -150,7 +167,9 @@ func (r *crashRun) sendSamples(step int64) {
 			}
 		}
 		if r.nextSteps[host] <= step {
-			r.behind = append(r.behind, BehindProducer{watermark.BehindProducer{CompleteThrough: startTime + r.nextSteps[host]*pane - 1, FirstSeen: startTime + step*pane}, "", instance})
+			producer := newBehindProducer(instance, startTime+r.nextSteps[host]*pane-1, isSilent)
+			producer.FirstSeen = startTime + crashJoinStep*pane*int64(host/(crashHostCount-1))
+			r.behind = append(r.behind, producer)
 		}
 	}
 }
@@ -175,8 +194,8 @@ func (r *crashRun) runStep(step int64) {
 }
 
 // runWithCrash returns the distinct notifications, the series of alerts, and the final alerts.
-func runWithCrash(t *testing.T, seed uint64, crash *crashPoint) (outcome []string) {
-	run := &crashRun{fixture: newFixture(t, fmt.Sprintf(crashRules, "15s", "\n  - {alert: Removed, expr: load > 0}")), seed: seed, crash: crash, directory: t.TempDir()}
+func runWithCrash(t *testing.T, seed uint64, hasLags bool, crash *crashPoint) (outcome []string) {
+	run := &crashRun{fixture: newFixture(t, fmt.Sprintf(crashRules, "15s", "\n  - {alert: Removed, expr: load > 0}")), seed: seed, hasLags: hasLags, crash: crash, directory: t.TempDir()}
 	run.restartNode()
 	for step := range int64(crashStepCount) {
 		run.sendSamples(step)
@@ -212,15 +231,29 @@ func runWithCrash(t *testing.T, seed uint64, crash *crashPoint) (outcome []strin
 	return slices.Compact(outcome)
 }
 
+// listLagIndependent returns the last notification of each firing of the per-producer rules that the reload keeps.
+func listLagIndependent(outcome []string) (ends []string) {
+	pattern := regexp.MustCompile(`^\{alertname="(First|Kept|New)".*? from \d+ to \d+`)
+	for _, line := range outcome {
+		if end := pattern.FindString(line); end != "" {
+			ends = append(ends, end)
+		}
+	}
+	return ends
+}
+
 func TestCrashAtAnyWriteOrSendChangesNothing(t *testing.T) {
 	for seed := range uint64(*crashSeedCount) {
 		undisturbed := &crashPoint{index: -1}
-		expected := runWithCrash(t, seed, undisturbed)
+		expected := runWithCrash(t, seed, true, undisturbed)
 		require.Greater(t, len(expected), 50)
+		lagged := listLagIndependent(expected)
+		require.Contains(t, lagged[0], "First")
+		require.Equal(t, listLagIndependent(runWithCrash(t, seed, false, &crashPoint{index: -1})), lagged, "seed %d", seed)
 		for index := range undisturbed.maxCount {
 			t.Run(fmt.Sprint("seed ", seed, " operation ", index), func(t *testing.T) {
 				t.Parallel()
-				require.Equal(t, expected, runWithCrash(t, seed, &crashPoint{index: index, takesEffect: index%2 == 0}))
+				require.Equal(t, expected, runWithCrash(t, seed, true, &crashPoint{index: index, takesEffect: index%2 == 0}))
 			})
 		}
 	}
