@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -358,4 +359,37 @@ func TestAggregateWaitsForANewSeriesInALongBacklog(t *testing.T) {
 		fleet.runStep(step, func(host int) int64 { return []int64{lastSent, step}[min(host, 1)] })
 	}
 	require.Equal(t, []string{`{alertname="Events"} from 315000`}, slices.Collect(maps.Keys(fleet.sent)))
+}
+
+func TestAggregateWaitsForALargeMinorityWithoutAFault(t *testing.T) {
+	const lagStart, end = startTime + 60_000, startTime + 420_000
+	for seed := range uint64(6) {
+		expected, actual := newFaultSimulation(t, seed, make([]int64, 5)), newFaultSimulation(t, seed, make([]int64, 5))
+		expected.runUntil(end)
+		for start := int64(lagStart); start < end-120_000; start += 120_000 {
+			actual.runUntil(start)
+			for index := range shardCount {
+				actual.hosts[0].shards[index].retryAt = start + 60_000
+			}
+		}
+		actual.runUntil(end)
+		listTraffic := func(s *faultSimulation) []string {
+			return slices.DeleteFunc(slices.Sorted(maps.Keys(s.sent)), func(sent string) bool { return !strings.Contains(sent, "Traffic") })
+		}
+		require.Equal(t, listTraffic(expected), listTraffic(actual), "seed %d", seed)
+		require.Zero(t, actual.maxDelays["Busy"])
+	}
+}
+
+func TestMinorityDelaysAnAggregateWithinBounds(t *testing.T) {
+	for name, run := range map[string]struct{ hostCount, lagSteps, maxDelay int64 }{
+		"reordered scrapes": {5, 2, 0}, "small minority": {11, 5, 0}, "large minority": {10, 5, 3}, "long lag": {5, 20, 4},
+	} {
+		fleet := newSimulatedFleet(t, "\n  - {alert: Low, expr: 'sum(rate(requests[5m])) < 1'}", int(run.hostCount))
+		fleet.runPromptly(0, 0)
+		delays := fleet.listDelays(40, func(host int, step int64) int64 {
+			return step - []int64{min(run.lagSteps, step-step/4), 0}[min(host, 1)]
+		})
+		require.Equal(t, run.maxDelay, slices.Max(delays), name)
+	}
 }

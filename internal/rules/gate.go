@@ -32,6 +32,8 @@ const (
 	// A step that is over maxCachedAge milliseconds old scans whole windows. Rules that wait so long advance
 	// to multiples of oldStepAlignment, so that one scan serves many steps and rules.
 	maxCachedAge, oldStepAlignment = 12 * topology.PaneWidth, 8 * topology.PaneWidth
+	// A minority under 1/minorityDivisor of a selector's producers holds no step: a large fleet always has one.
+	minorityDivisor = 10
 
 	maxReportInterval = 10 * time.Second
 )
@@ -66,6 +68,8 @@ type sourceLimit struct {
 	// delayed is like behind, for the producers that a fault has delayed. It includes those without a series of the selector
 	// while they are draining a backlog, which can hold their first. Those that hold no further step are left out.
 	delayed []int32
+	// minority, if not nil, is the producer with which those that are recently behind reach 1/minorityDivisor of all.
+	minority *sendingProducer
 }
 
 // needsReport doubles the interval between the reports of one pane, which are large while rules wait.
@@ -212,18 +216,24 @@ func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
 	if set.expiresAt <= g.lag.epoch.Watermark && set.listedAt < g.lag.epoch.Watermark {
 		return !g.lag.followsFault && len(set.hashes) > maxMatcherValues && staleSetDivisor*(behindCount+newCount) <= len(set.hashes)
 	}
-	return newCount == 0 || 2*behindCount+newCount <= len(set.hashes) || set.checkedAt == g.lag.epoch.Watermark
+	return newCount == 0 || minorityDivisor*(behindCount+newCount) < len(set.hashes) || set.checkedAt == g.lag.epoch.Watermark
 }
 
 func (g *gate) computeLimit(set *producerSet, matchers []*labels.Matcher) sourceLimit {
 	limit := sourceLimit{producerCount: len(set.hashes), majorityThrough: g.lag.epoch.Watermark, through: g.lag.epoch.Watermark}
 	var last *sendingProducer
+	recentCount := 0
 	for i := range g.lag.sending {
 		producer := &g.lag.sending[i]
 		isRead := set.contains(producer.hash)
 		if isRead && 2*len(limit.behind) <= limit.producerCount {
 			if limit.behind = append(limit.behind, int32(i)); 2*len(limit.behind) > limit.producerCount {
 				limit.majorityThrough = producer.CompleteThrough
+			}
+		}
+		if isRead && limit.minority == nil && g.lag.epoch.Watermark-producer.CompleteThrough <= retryTimeout {
+			if recentCount++; minorityDivisor*recentCount >= limit.producerCount {
+				limit.minority = producer
 			}
 		}
 		isRedundant := last != nil && producer.Instance != "" && last.CompleteThrough/1000 == producer.CompleteThrough/1000
@@ -255,6 +265,13 @@ func (g *gate) getLimit(state *alertRule, published topology.Published) (through
 				through = producer.CompleteThrough
 				cause = fmt.Sprintf("the rule waits for the samples of %s after %s, from at least %d of its %d producers, such as job=%q, instance=%q",
 					source, formatTime(through), rank+1, limit.producerCount, producer.Job, producer.Instance)
+			}
+		}
+		if producer := limit.minority; producer != nil && producer.CompleteThrough < through && !defersExactly() {
+			if tolerated := producer.CompleteThrough + state.rule.getToleratedLag(); tolerated < through {
+				through = tolerated
+				cause = fmt.Sprintf("the rule waits for the samples of %s after %s, from a minority of its %d producers, such as job=%q, instance=%q",
+					source, formatTime(producer.CompleteThrough), limit.producerCount, producer.Job, producer.Instance)
 			}
 		}
 		for _, index := range limit.delayed {

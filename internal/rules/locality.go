@@ -10,6 +10,9 @@ import (
 	"panedb/internal/rules/rewrite"
 )
 
+// A step may lack 1/windowToleranceDivisor of a window of a minority's samples.
+const windowToleranceDivisor = 3
+
 // defersExactly reports that each row depends only on the producers that its labels name. Deferring the
 // steps of one producer then gives the same alerts as waiting for it, and delays no other producer's.
 func (r *rule) defersExactly() bool {
@@ -28,6 +31,21 @@ func (r *rule) defersExactly() bool {
 		}
 	}
 	return true
+}
+
+// getToleratedLag returns the milliseconds of a minority's samples that a step of an aggregate may lack.
+// Reordered scrapes cause lags of up to maxDetectionLag all the time, which matter only in short windows.
+func (r *rule) getToleratedLag() int64 {
+	tolerated := int64(maxDetectionLag)
+	for _, reader := range r.listWithRecordedInputs() {
+		parser.Inspect(reader.tree, func(node parser.Node, _ []parser.Node) error {
+			if window, isWindow := node.(*parser.MatrixSelector); isWindow {
+				tolerated = min(tolerated, window.Range.Milliseconds()/windowToleranceDivisor)
+			}
+			return nil
+		})
+	}
+	return tolerated
 }
 
 // mixesValues is false only if each row of node depends on no series with another value of the label name.

@@ -8,7 +8,7 @@ A notification cannot be withdrawn, and a saved sample cannot change. So where t
 |---|---|---|
 | known-rules/02: the alert of a producer that ends without stale markers stays for 10 minutes | A producer that has ended, and one that is 10 minutes late. A2 forbids resolving the second's alert. Any shorter timeout resolves it at a longer lag | The late end, with its true time |
 | known-rules/29: an instant query of `ALERTS` lacks the alert of a producer that is over 5 minutes late | Its undelivered samples keep the condition, or end it. A sample of `ALERTS` at the present step is wrong for good in one of them (known-rules/28) | No sample yet. `/api/v1/alerts` has the alert. Computing such points at query time from the alert state was not tried |
-| KB9: an aggregate lacks a minority that lags with no fault of panedb | The minority's samples change the outcome, or do not. Waiting for all makes every fleet rule as late as the slowest of 60,000 hosts, up to 10 minutes | A2's majority. `query_offset` covers a known lag |
+| KB9, known-rules/34: an aggregate lacks a minority that lags with no fault of panedb, if it is under a tenth or over 90 s late | The minority's samples change the outcome, or do not. Waiting for all makes every fleet rule as late as the slowest of 60,000 hosts, up to 10 minutes | The step runs. `query_offset` covers a known lag |
 | KB11: an aggregate lacks a sender that a fault silences for over 90 s of serving time, such as one bound to a dead node | That sender, and one that has ended. A2 requires `absent()` to fire after 90 s | A2. Its own alerts are replayed |
 | One shard of a sender is still draining its backlog over 90 s after a fault, while another is current | That producer, and one with ordinary late samples or smaller scrapes: the tracker counts a scrape's samples, and reports gaps only through the fault's end | The step runs. `TestFaultsChangeNoNotification -fault-seeds 400` fails on 8 seeds, such as 51. Extending the backlog at each write into a long gap left 3. It was undone, because a producer with ordinary late samples may then hold all rules for 10 minutes: the suspected, unproven cause of one `rule-health` failure of the fault test. Tracking each series was not tried |
 | KB12: Alertmanager resolves alerts after an hour of outage | Nothing runs to renew them. Validity is fixed when an alert is sent, so it bounds both the outage that is covered and the delay of a dead man's switch | An hour |

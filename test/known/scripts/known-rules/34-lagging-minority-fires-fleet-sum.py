@@ -1,11 +1,11 @@
-"""KB9: a fleet sum fires because one of its five producers is 60 s late, with no fault of panedb. Every sample is saved.
+"""KB9: a fleet sum fires because one of its eleven producers is 60 s late, with no fault of panedb. Every sample is saved.
 
 --control omits the delay.
 [slow]
 """
 from ruleslab import *
 
-EXPRESSION = "sum(rate(requests_total[30s])) < 4.5"
+EXPRESSION = "sum(rate(requests_total[30s])) < 10.5"
 RULES = f"groups: [{{name: fleet, rules: [{{alert: TrafficDrop, expr: '{EXPRESSION}'}}]}}]\n"
 
 
@@ -16,7 +16,7 @@ def check_lag():
         def build_samples(instances, now):
             return [(build_labels("requests_total", "web", name), now, now - lag_start + 1000) for name in instances]
 
-        senders = [cluster.start_sender(lambda now, instances=instances: build_samples(instances, now)) for instances in ("abcd", "e")]
+        senders = [cluster.start_sender(lambda now, instances=instances: build_samples(instances, now)) for instances in ("abcdefghij", "k")]
         sleep_until(lag_start)
         senders[1].is_paused = not IS_CONTROL
         sleep_until(lag_start + 60)
