@@ -99,10 +99,12 @@ func selectLeastLoaded(candidates []topology.Node, loads map[topology.NodeID]int
 	}).ID
 }
 
-// getPart keeps together the rules that share an evaluation, and the recording rules.
+// getPart keeps together the rules that share an evaluation or alerts, and the recording rules.
 func (a *assignment) getPart(assigned *rule) shardPart {
 	if assigned.IsRecording {
 		return shardPart{assigned.shardKey, 0}
+	} else if assigned.placedWith != nil {
+		return a.getPart(assigned.placedWith)
 	}
 	return shardPart{assigned.shardKey, int(xxh3.HashString(assigned.sharingKey) % uint64(max(1, a.partCounts[assigned.shardKey])))}
 }

@@ -66,8 +66,9 @@ type document struct {
 	AlertmanagerSource topology.NodeID   `json:"alertmanagerSource,omitempty"`
 	ExternalLabels     map[string]string `json:"externalLabels,omitempty"`
 	Rules              []Definition      `json:"rules"`
-	// ignoresRecordingOffsets is set before topology.ClusterVersion2, when other nodes may ignore the query offsets of recording rules.
-	ignoresRecordingOffsets bool
+	// isVersion1 is set before topology.ClusterVersion2, when other nodes may ignore the
+	// query offsets of recording rules, and assign a removed rule by its own expression.
+	isVersion1 bool
 }
 
 func newDocument(definitions []Definition, config Config) document {

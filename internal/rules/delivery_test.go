@@ -144,6 +144,42 @@ func TestResendOvertakesNoChange(t *testing.T) {
 	require.Len(t, state.appendResends(nil, queue, []serieskey.Hash{key}), 1)
 }
 
+func TestChangeOvertakesQueuedResends(t *testing.T) {
+	const hostCount = 3 * laneCount * maxRequestAlerts
+	f := newFixture(t, formatAlertRule("", ""))
+	f.writeHosts("load", hostCount, startTime, 2)
+	node := f.startNode()
+	node.advance(startTime)
+	require.Len(t, node.dispatchChanges(), hostCount)
+	// Each lane's first request of resends waits until the change is queued.
+	var waitingCount atomic.Int64
+	isQueued := make(chan struct{})
+	f.getStatus.Store(new(func([]byte) int {
+		waitingCount.Add(1)
+		<-isQueued
+		return http.StatusOK
+	}))
+	node.progress.observeWatermark(startTime+pane, f.advanceClock(resendInterval)) // The node's own alert stays out.
+	node.dispatchAlerts(node.getClock())
+	require.Eventually(t, func() bool { return waitingCount.Load() == laneCount }, time.Minute, time.Millisecond)
+	node.runLoads(1, 2)
+	node.dispatchAlerts(node.getClock())
+	close(isQueued)
+	node.waitForEmptyQueues()
+	var resentCount int
+	var laneResendCounts [laneCount]int
+	for len(f.received) > 0 {
+		sent := <-f.received
+		if index := getLaneIndex(hashLabels(sent.Labels, new([]byte))); sent.Labels.Get("instance") == "a" {
+			resentCount = laneResendCounts[index]
+		} else {
+			laneResendCounts[index]++
+		}
+	}
+	require.Equal(t, maxRequestAlerts, resentCount, "only the request in flight precedes the change")
+	require.Greater(t, slices.Min(laneResendCounts[:]), 2*maxRequestAlerts)
+}
+
 func TestBodyLimitOfAProxyBlocksNoAlert(t *testing.T) {
 	const hostCount = 4000
 	for _, test := range []struct{ maxBodyBytes, annotationBytes, hostCount, expectedBytes int }{
@@ -257,7 +293,7 @@ func TestAddedAlertmanagerDropsNoQueuedChange(t *testing.T) {
 func TestEndsOfARemovedRuleExpire(t *testing.T) {
 	for ruleFile, expected := range map[string][]string{
 		"groups: []": {"a from 0 to 1"},
-		"groups: [{name: renamed, rules: [{alert: High, expr: load > 5}]}]": nil,
+		"groups: [{name: renamed, rules: [{alert: High, expr: load > 5}]}]": {"a from 0 to 1"},
 	} {
 		f := newFixture(t, formatAlertRule("", ""))
 		f.write("load", "a", startTime, 2)

@@ -5,11 +5,9 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 	"unique"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/serieskey"
@@ -58,7 +56,6 @@ func (s *Service) listDispatchedRules() []*alertRule {
 // dispatchRound is what one call of dispatchAlerts knows about all rules.
 type dispatchRound struct {
 	senders              map[string]*sender
-	rules                *ruleSet
 	changes, endedAlerts backlog
 	watermark            int64
 	now                  time.Time
@@ -68,7 +65,7 @@ func (s *Service) dispatchAlerts(now time.Time) {
 	s.incomplete.setExternalLabels(s.getExternalLabels())
 	s.updateIncompleteAlert(s.describeIncompleteness(now), now)
 	endedAlerts := measureBacklog(4*s.alertBudget, *s.alertRules.Load(), (*alertRule).countEndedAlerts)
-	round := dispatchRound{s.getSenders(), s.getRuleSet(), s.measureChangeBacklog(), endedAlerts, s.progress.getWatermark(), now}
+	round := dispatchRound{s.getSenders(), s.measureChangeBacklog(), endedAlerts, s.progress.getWatermark(), now}
 	for _, state := range s.listDispatchedRules() {
 		state.dispatch(round)
 	}
@@ -151,28 +148,13 @@ func (r *alertRule) removeOlderEndedAlerts() {
 	r.isUnsaved = true
 }
 
-// expireEnds requires the mutex. A removed rule has no further steps, and
-// its ends would resolve the alerts of a current rule with the same labels.
+// expireEnds requires the mutex. A removed rule has no further steps.
 func (r *alertRule) expireEnds(round dispatchRound) {
 	eventTime := r.evaluatedAt
 	if r.rule.Until != 0 && len(r.recentEnds) > 0 {
 		eventTime = round.watermark - r.rule.QueryOffset.Milliseconds()
-		if slices.ContainsFunc(round.rules.rules, r.rule.canShareAlerts) {
-			clear(r.recentEnds)
-		}
 	}
 	maps.DeleteFunc(r.recentEnds, func(_ serieskey.Hash, ended *change) bool { return eventTime-ended.resolvedAt > resolvedResendPeriod })
-}
-
-// canShareAlerts is false if the name or a constant label distinguishes all alerts of r from those of other.
-func (r *rule) canShareAlerts(other *rule) bool {
-	isConstant := func(text string) bool { return text != "" && !strings.Contains(text, "{{") }
-	for name, text := range r.Labels {
-		if otherText := other.Labels[name]; name != model.AlertNameLabel && name != model.MetricNameLabel && isConstant(text) && isConstant(otherText) && text != otherText {
-			return false
-		}
-	}
-	return !other.IsRecording && other.Name == r.Name
 }
 
 // takeResendTurn returns true once in each resendInterval. It requires the mutex.

@@ -152,8 +152,13 @@ func (d *lane) sendChanges(ctx context.Context) (hasWork bool, err error) {
 		state := d.takeChangedRule()
 		if state == nil {
 			break
-		} else if !slices.Contains(states, state) { // The dispatcher can queue it again meanwhile.
-			batch, states = state.appendChanges(batch, d, d.alertLimit), append(states, state)
+		} else if slices.Contains(states, state) { // The dispatcher can queue it again meanwhile.
+			continue
+		}
+		if states = append(states, state); !d.waitsForReplacedRules(state) {
+			count := len(batch)
+			batch = state.appendChanges(batch, d, d.alertLimit)
+			d.replaceEndsOfFiringAlerts(state, batch[count:])
 		}
 	}
 	finishedCount, err := d.sendRequest(ctx, batch)
@@ -168,7 +173,7 @@ func (d *lane) sendChanges(ctx context.Context) (hasWork bool, err error) {
 			hasWork = true
 		}
 	}
-	if hasWork && len(batch) == 0 { // Each rule's next change is the end of a recent start.
+	if hasWork && len(batch) == 0 { // Each rule's next change is the end of a recent start, or waits for a replaced rule.
 		if hasResends, err := d.sendResends(ctx); hasResends {
 			return true, err
 		}
@@ -182,7 +187,7 @@ func (d *lane) sendResends(ctx context.Context) (hasWork bool, err error) {
 	var batch []notification
 	taken, keyCount := d.takeResends(d.alertLimit)
 	for _, due := range taken {
-		batch = due.state.appendResends(batch, d, due.keys)
+		batch = append(batch, d.service.removeReplacedEnds(due.state, due.state.appendResends(nil, d, due.keys))...)
 	}
 	finishedCount, err := d.sendRequest(ctx, batch)
 	d.requeueResends(batch[finishedCount:])

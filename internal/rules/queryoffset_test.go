@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,4 +49,16 @@ func TestQueryOffsetOfARecordingRuleWaitsForTheUpgrade(t *testing.T) {
 	f.Cluster.Map.ClusterVersion = topology.ClusterVersion2
 	node.writeSteps(9, 9)
 	requireAge(60)
+}
+
+// As in Prometheus, the steps that the offset has held back use the new expression. So does a cluster that is restored meanwhile.
+func TestEditAppliesToTheStepsThatAQueryOffsetHoldsBack(t *testing.T) {
+	const rules = `groups: [{name: a, query_offset: 1m, rules: [{record: r, expr: %s}]}]`
+	node := newFixture(t, fmt.Sprintf(rules, "load")).startNode()
+	node.writeSteps(0, 8)
+	node.reloadRules(fmt.Sprintf(rules, "load * 8"))
+	node.writeSteps(9, 14)
+	for step, expected := range []float64{1, 1, 1, 1, 1, 8, 8, 8, 8, 8, 8} {
+		require.Equal(t, []float64{expected}, node.queryAt("r", startTime+int64(step)*pane), "step %d", step)
+	}
 }

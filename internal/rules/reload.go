@@ -63,7 +63,7 @@ func (s *Service) getInstalledRuleSet() *installedRuleSet {
 		return previous
 	}
 	decoded, err := decodeDocument(documents.encoded)
-	decoded.ignoresRecordingOffsets = documents.isVersion1
+	decoded.isVersion1 = documents.isVersion1
 	var set *ruleSet
 	if err = cmp.Or(err, decoded.applyStart(documents.encodedStart)); err == nil {
 		set, err = newRuleSet(decoded)

@@ -25,6 +25,7 @@ var rangeDependencePattern = regexp.MustCompile(`\b(start|end|range|step)\(\)`)
 type rule struct {
 	Definition
 	dependencies
+	replacements
 	// id of an alert rule stays the same across reloads while matchAlertRules finds its successor.
 	id string
 	// index is the rule's position in the document.
@@ -108,7 +109,7 @@ func newRuleSet(source document) (*ruleSet, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", definition.File, definition.Line, err)
 		}
-		if definition.IsRecording && !source.ignoresRecordingOffsets {
+		if definition.IsRecording && !source.isVersion1 {
 			compiled.pointDelay = max(0, definition.QueryOffset.Milliseconds())
 		}
 		set.addRule(compiled)
@@ -118,6 +119,7 @@ func newRuleSet(source document) (*ruleSet, error) {
 		recorded.linkSuccessors()
 	}
 	set.resolveDependencies()
+	set.linkReplacements(!source.isVersion1)
 	set.hasApproximateRules = slices.ContainsFunc(set.allRules, func(member *rule) bool { return member.isApproximate })
 	set.shardCosts = set.estimateShardCosts()
 	return set, nil

@@ -48,7 +48,9 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 			definition.Since, definition.LoadedAt, isKept[unchanged] = unchanged.Since, unchanged.LoadedAt, true
 		case !definition.IsRecording:
 			definition.Since = max(0, watermark-definition.QueryOffset.Milliseconds())
-		case previous.recordings[definition.Name] != nil || previous.isReadByRecording(definition.Name):
+		case previous.recordings[definition.Name] != nil:
+			definition.Since = previous.recordings[definition.Name].getEvaluatedTime(watermark)
+		case previous.isReadByRecording(definition.Name):
 			definition.Since = watermark // Earlier points would change those of other rules.
 		default:
 			definition.Since = max(0, watermark-initialHistory)
@@ -56,6 +58,9 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 	}
 	for _, member := range previous.allRules {
 		ended := member.Definition
+		if ended.Until == 0 && ended.IsRecording {
+			ended.Until = previous.recordings[ended.Name].getEvaluatedTime(watermark)
+		}
 		ended.Until = cmp.Or(ended.Until, watermark)
 		if hasVersion2 && !ended.IsRecording {
 			ended.ID = member.id
@@ -69,6 +74,14 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 		}
 	}
 	return nil
+}
+
+// getEvaluatedTime returns the time after which no rule of the name has had a point at watermark. A reload replaces the later steps.
+func (r *recording) getEvaluatedTime(watermark int64) (time int64) {
+	for _, member := range r.rules {
+		time = max(time, watermark-member.pointDelay, min(watermark, max(member.Since, member.Until)))
+	}
+	return time
 }
 
 // matchRecordingRules sets continued for the definitions of each name whose current rules all stay,

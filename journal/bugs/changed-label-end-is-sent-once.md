@@ -3,6 +3,6 @@
 - **Found by:** a tester of the fixes, alerting/09.
 - **Showed:** The ends of the alerts with the old label were not resent.
 - **Cause:** The fix of `removed-rule-resends-ends.md` compared only the rules' names.
-- **Fix:** Ends are resent if the two rules have different constant values of a label. Not covered: a label that was added, removed or is a template, for which the alerts can be the same.
-- **Test:** `TestEndsAreResentAfterALabelChange`.
+- **Fix:** A first fix compared constant labels, and missed those that were added, removed or templates. The removed rule now [runs with its replacement](removed-rule-end-overtakes-start.md), and resends each end unless that rule has the same alert. It resends none if such a rule is on another node, or has a label that is also an external one.
+- **Test:** `TestEndsAreResentAfterALabelChange`, `TestEndsAreResentUnlessTheNewRuleHasTheAlert`.
 - **Cost:** None known.

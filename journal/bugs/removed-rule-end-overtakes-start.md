@@ -1,7 +1,8 @@
-# The end of a replaced rule overtakes the start of the new one (open)
+# The end of a replaced rule overtook the start of the new one
 
 - **Found by:** a tester of the fixes, alerting/02.
-- **Showed:** After a reload changed a firing rule's group and threshold while Alertmanager answered 503, 37 of 40 alerts got the new start and then the old end. They are resolved until the next resend, up to a minute later. f86673b kept the order.
-- **Cause:** Order is kept within one rule's outbox, and `lane.sendChanges` rotates the rules after a failure.
-- **Fix:** None tried. It needs an order across outboxes, which can be on different nodes. The outboxes stay, because without them a restart loses notifications.
-- **Test:** `test/known/scripts/alerting/02-removed-rule-end-overtakes-start.py`, an expected failure.
+- **Showed:** After a reload changed a firing rule's group and threshold while Alertmanager answered 503, 37 of 40 alerts got the new start and then the old end. They were resolved until the next resend, up to a minute later. f86673b kept the order.
+- **Cause:** Order was kept within one rule's outbox, and `lane.sendChanges` rotates the rules after a failure.
+- **Fix:** A removed rule runs on the node of the newest rule that can have the same alerts, and each lane sends its changes before that rule's. An end is not sent if that rule's equal alert is already firing in Alertmanager. Reading the removed rule's progress from another node was rejected, because that node's failure would hold the new pages. Not covered: further rules of that name and labels on other nodes, whose alerts a resend corrects within a minute.
+- **Test:** `TestEndOfAReplacedRulePrecedesTheNewStart`, `TestReplacedRuleRunsWithItsReplacement`, `TestRemovalOfADuplicateRuleEndsNoAlertOfTheOther`.
+- **Cost:** The new rule's starts wait for the old ends, at each Alertmanager separately. The removed rule can move once.
