@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"net/url"
+	"slices"
 
 	"github.com/prometheus/common/model"
 
@@ -47,12 +49,17 @@ func parseRestoreOptions(form url.Values) (options restoreOptions, err error) {
 
 // restorePage saves the samples of page, at any age.
 func (s *Service) restorePage(ctx context.Context, page []byte, options restoreOptions) error {
-	if err := s.config.Rules.SkipHistory(ctx, options.historyEnd); err != nil {
+	// This call precedes NewComputedFilter, which depends on the start of the rules.
+	if err := s.config.Rules.SkipHistory(ctx, options.historyEnd, 0); err != nil {
 		return err
 	}
 	var refusal error
 	pending := make([]ingest.Sample, 0, samplesPerWrite)
 	flush := func() error {
+		newest := slices.MaxFunc(pending, func(a, b ingest.Sample) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+		if err := s.config.Rules.SkipHistory(ctx, options.historyEnd, newest.Timestamp); err != nil {
+			return err
+		}
 		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: !options.isProgress})
 		if options.isProgress && isRefusal(err) {
 			// The watermark may already be past the lateness window of these samples.

@@ -66,7 +66,7 @@ type Config struct {
 // Rules is implemented by *rules.Service.
 type Rules interface {
 	VisitUnstoredPoints(context.Context, topology.Published, func([]summary.Series) error) error
-	SkipHistory(ctx context.Context, historyEnd int64) error
+	SkipHistory(ctx context.Context, historyEnd, newestTime int64) error
 	NewComputedFilter(context.Context, labels.Labels) (isComputed func(time int64) bool, err error)
 }
 

@@ -62,6 +62,7 @@ func (n *Node) createRules() (err error) {
 		Budget:           n.memory,
 		Producers:        rules.NewClusterProducers(n.coordinator, n.transport, n.partitions),
 		StateTable:       rules.NewClusterStateTable(n.coordinator, n.transport, n.coordinator.Host(), n.partitions),
+		HasDeltas:        n.hasDeltas,
 		Cluster:          n.coordinator,
 		GetClusterTime:   n.coordinator.GetClusterTime,
 		Transport:        n.transport,

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/budget"
+	"panedb/internal/cell"
 	"panedb/internal/errid"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
@@ -47,23 +48,54 @@ func (d *document) applyStart(encoded []byte) error {
 	return err
 }
 
-// SkipHistory precedes each write of imported samples. In a cluster without a watermark, it starts the alert
-// rules now, and the recording rules after historyEnd or, while that is 0 for unknown, as if they were loaded now.
-// A historyEnd that is ahead of the clock counts as now.
-func (s *Service) SkipHistory(ctx context.Context, historyEnd int64) error {
+// SkipHistory precedes each write of imported samples, the newest of which is at newestTime. historyEnd is the time through
+// which their source has evaluated its rules, or 0 while that is unknown. A historyEnd that is ahead of the clock counts as now.
+func (s *Service) SkipHistory(ctx context.Context, historyEnd, newestTime int64) error {
 	published, err := s.config.Cluster.WaitPublished(ctx, 0)
-	if err != nil || published.Watermark != 0 || s.config.Cluster.Map().ClusterVersion < topology.ClusterVersion2 {
+	if err != nil || s.config.Cluster.Map().ClusterVersion < topology.ClusterVersion2 {
 		return err
 	}
 	s.reloadMutex.Lock()
 	defer s.reloadMutex.Unlock()
-	var current startDocument
-	if encoded, _ := s.config.Cluster.GetDocument(startDocumentKey); json.Unmarshal(encoded, &current) == nil && (historyEnd == 0 || historyEnd == current.RecordingSince) {
-		return nil
+	for {
+		previous, _ := s.config.Cluster.GetDocument(startDocumentKey)
+		var current startDocument
+		_ = json.Unmarshal(previous, &current) // It stays zero if there is no document.
+		next, err := s.findStart(ctx, published, current, historyEnd, newestTime)
+		if err != nil || next == current {
+			return err
+		}
+		encoded, _ := json.Marshal(next) // Integers always marshal.
+		if isReplaced, err := s.config.Cluster.ReplaceDocument(ctx, startDocumentKey, previous, encoded); err != nil || isReplaced {
+			return err
+		} else if published, err = s.config.Cluster.SyncDocuments(ctx); err != nil {
+			return err
+		}
 	}
-	now := s.getClock().UnixMilli()
-	encoded, _ := json.Marshal(startDocument{min(cmp.Or(historyEnd, now-initialHistory), now), now}) // Integers always marshal.
-	return s.config.Cluster.PutDocument(ctx, startDocumentKey, encoded)
+}
+
+// findStart, in a cluster without a watermark, starts the alert rules now, and the recording rules after historyEnd or as if
+// they were loaded now. A later import moves that start past its own samples, as far as those precede the first import.
+func (s *Service) findStart(ctx context.Context, published topology.Published, current startDocument, historyEnd, newestTime int64) (startDocument, error) {
+	if now := s.getClock().UnixMilli(); published.Watermark == 0 {
+		if current != (startDocument{}) && (historyEnd == 0 || historyEnd == current.RecordingSince) {
+			return current, nil
+		}
+		return startDocument{min(cmp.Or(historyEnd, now-initialHistory), now), now}, nil
+	}
+	// The alignment bounds the number of changes, each of which makes every node compile the rules.
+	since := min(cmp.Or(historyEnd, cell.AlignDown(newestTime-1, storeInterval)+storeInterval), current.AlertSince)
+	if current == (startDocument{}) || since <= current.RecordingSince || historyEnd == 0 && newestTime <= current.RecordingSince {
+		return current, nil
+	}
+	for _, recorded := range s.getRuleSet().recordings {
+		if boundary, err := s.getOldestBoundary(ctx, published, recorded); err != nil {
+			return current, err
+		} else if boundary < since {
+			return startDocument{since, current.AlertSince}, nil
+		}
+	}
+	return current, nil
 }
 
 // IsStateMetric reports whether a metric holds the progress of a cluster's rules, which means nothing to another cluster, or later.
@@ -142,6 +174,11 @@ func (s *Service) visitPointsOfName(ctx context.Context, published topology.Publ
 		selection := summary.Selection{MatcherSets: [][]*labels.Matcher{{newNameMatcher(recorded.name)}}, MinTime: after + 1, MaxTime: after + length}
 		var points []summary.Series
 		if points, err = s.readUnstoredPoints(ctx, published, set, selection); err == nil && len(points) > 0 {
+			var stored []summary.Series
+			stored, err = s.config.Summaries.ReadSamples(ctx, published.Epoch, selection)
+			points = removeStoredSamples(points, stored)
+		}
+		if err == nil && len(points) > 0 {
 			err = visit(points)
 		}
 		if errors.Is(err, budget.ErrExhausted) && length > topology.PaneWidth {

@@ -10,16 +10,37 @@ import (
 	"panedb/internal/topology"
 )
 
+func (n *testNode) markDeltas(name, job string, time int64) {
+	n.hasDeltas.Store(true)
+	n.Cluster.Append(labels.FromStrings("__name__", topology.DeltaMarkerMetric, "instance", topology.DeltaMarkerInstance,
+		topology.DeltaMarkerNameLabel, name, topology.DeltaMarkerJobLabel, job), time, 1)
+}
+
+// The deltas of another job fail the rules from step 10 on.
+func TestStepThatDeltasFailHasNoPointUnderAnyMatcher(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: direct, expr: 'sum by (job) (rate(orders[1m]))'},
+  {record: copy, expr: sum by (job) (orders)}, {record: indirect, expr: 'rate(copy[1m])'}]}]`).startNode()
+	for step := range int64(15) {
+		node.Cluster.Append(labels.FromStrings("__name__", "orders", "instance", "a", "job", "shop"), startTime+step*pane, float64(step))
+		if step == 10 {
+			node.Cluster.Append(labels.FromStrings("__name__", "orders", "instance", "b", "job", "other"), startTime+step*pane, 30)
+			node.markDeltas("orders", "other", startTime+step*pane)
+		}
+		node.advance(startTime + step*pane)
+	}
+	for _, selector := range []string{`direct`, `direct{job="shop"}`, `indirect`, `indirect{job="shop"}`} {
+		for _, window := range []string{"[10m]", "[2h]"} {
+			require.Equal(t, []float64{9}, node.queryAt("count_over_time("+selector+window+")", startTime+14*pane), selector+window)
+		}
+	}
+}
+
 func TestRateOverARecordedCopyOfDeltasIsRefused(t *testing.T) {
 	node := newFixture(t, `groups: [{name: a, rules: [
   {record: copy, expr: sum by (job) (requests)}, {record: scaled, expr: copy * 8}, {record: renamed, expr: requests, labels: {job: other}},
   {record: counted, expr: count(requests)}, {record: filtered, expr: load and on () requests}, {record: summed, expr: 'sum_over_time(requests[1d])'},
   {record: accumulated, expr: (sum(accumulated) or vector(0)) + sum(requests)}]}]`).startNode()
-	config := node.NewConfig(0)
-	config.Summaries, config.Views, config.HasDeltas = node.GetCatalog(), node.GetViews(), func() bool { return true }
-	engine := query.NewEngine(config)
-	node.Cluster.Append(labels.FromStrings("__name__", topology.DeltaMarkerMetric, "instance", topology.DeltaMarkerInstance,
-		topology.DeltaMarkerNameLabel, "requests", topology.DeltaMarkerJobLabel, "shop"), startTime, 1)
+	node.markDeltas("requests", "shop", startTime)
 	for step := range int64(4) {
 		node.Cluster.Append(labels.FromStrings("__name__", "requests", "instance", "a", "job", "shop"), startTime+step*pane, 30)
 		node.writeSteps(step, step)
@@ -29,7 +50,7 @@ func TestRateOverARecordedCopyOfDeltasIsRefused(t *testing.T) {
 		`rate(copy{job="other"}[1m])`: false, `rate(copy[1m] offset 2m)`: false, `sum_over_time(copy[1m])`: false,
 		`rate(counted[2h])`: false, `rate(filtered[1m])`: false, `rate(summed[1m])`: false, `rate(accumulated[1m])`: false,
 	} {
-		if _, err := engine.Instant(t.Context(), query.Request{Query: text}); isRefused {
+		if _, err := node.queries.Instant(t.Context(), query.Request{Query: text}); isRefused {
 			require.ErrorIs(t, err, query.ErrDeltaCounter, text)
 		} else {
 			require.NoError(t, err, text)

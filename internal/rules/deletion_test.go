@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
+	"panedb/internal/summary"
 )
 
 func (n *testNode) deleteKeepingPoints(selector string) {
@@ -50,7 +51,7 @@ func TestRulesSkipTheHistoryThatStartsACluster(t *testing.T) {
 	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}, {alert: High, expr: load > 0}]}]`)
 	node := f.startNode()
 	f.clock.Store(startTime + 30*pane)
-	require.NoError(t, node.SkipHistory(t.Context(), startTime+10*pane))
+	require.NoError(t, node.SkipHistory(t.Context(), startTime+10*pane, 0))
 	node.writeSteps(0, 10)
 	node.reloadRules(`groups: [{name: a, rules: [{record: r, expr: load}, {alert: High, expr: load > 0}, {alert: Added, expr: load > 0}]}]`)
 	node.writeSteps(11, 30)
@@ -80,7 +81,7 @@ func TestDeletionStoresNoStepThatLacksMostProducers(t *testing.T) {
 
 func TestImportedSampleAheadOfTheClockSuspendsNoRecordingRule(t *testing.T) {
 	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`).startNode()
-	require.NoError(t, node.SkipHistory(t.Context(), startTime+32*pane))
+	require.NoError(t, node.SkipHistory(t.Context(), startTime+32*pane, 0))
 	node.writeSteps(0, 2)
 	require.Equal(t, map[string]float64{"{}": 1}, node.queryInstant("sum(r)"))
 }
@@ -187,4 +188,55 @@ func TestRecordsOfDeletionsExpire(t *testing.T) {
 		require.Len(t, node.getRuleSet().rules[0].frozen, 1)
 		node.writeSteps(100*round+2, 100*round+99)
 	}
+}
+
+func TestRulesSkipTheHistoryOfASecondImport(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
+	node := f.startNode()
+	f.clock.Store(startTime + 200*pane)
+	for _, last := range []int64{59, 119} {
+		for step := last - 59; step <= last; step++ {
+			require.NoError(t, node.SkipHistory(t.Context(), 0, startTime+step*pane))
+			node.write("load", "a", startTime+step*pane, 1)
+			if last > 59 {
+				node.advance(startTime + step*pane)
+			}
+		}
+		require.NoError(t, node.SkipHistory(t.Context(), startTime+last*pane, startTime+last*pane))
+		node.advance(startTime + last*pane)
+	}
+	require.Empty(t, node.queryInstant("count_over_time(r[1h])"))
+	node.writeSteps(120, 219)
+	expected := node.queryRange("r")
+	require.NoError(t, node.SkipHistory(t.Context(), 0, startTime+40*pane))
+	require.Equal(t, expected, node.queryRange("r"), "older history changes nothing")
+	require.Equal(t, map[string]float64{"{}": 80}, node.queryInstant("sum(count_over_time(r[20m]))"))
+}
+
+func TestDeletionOfATimeRangeChangesNoRecordedValue(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: max by (instance) (load)}]}]`).startNode()
+	node.runLoads(0, 0, 1, 2, 3, 4, 5)
+	matcherSets := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "instance", "a")}}
+	require.NoError(t, node.KeepRecordedPoints(t.Context(), matcherSets, startTime+2*pane, startTime+3*pane))
+	for _, target := range node.Stores {
+		target.DeleteSeries(matcherSets, startTime+2*pane, startTime+3*pane)
+	}
+	node.runLoads(6, 6)
+	require.Equal(t, []float64{5, 16}, append(node.queryAt("count_over_time(r[1h])", startTime+6*pane), node.queryAt("sum_over_time(r[1h])", startTime+6*pane)...))
+}
+
+// A backup has the stored samples too, and must not have two values for one time.
+func TestUnstoredPointsOmitThoseThatAStoredSampleHides(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
+	node.write("load", "b", startTime, 10)
+	node.writeSteps(0, 2)
+	node.deleteKeepingPoints(`load{instance="b"}`)
+	node.Cluster.Append(labels.FromStrings("__name__", "r"), startTime+4*pane, 100)
+	node.writeSteps(3, 5)
+	var times []int64
+	require.NoError(t, node.VisitUnstoredPoints(t.Context(), node.getPublished(), func(points []summary.Series) error {
+		times = append(times, points[0].Timestamps...)
+		return nil
+	}))
+	require.Equal(t, []int64{startTime + 3*pane, startTime + 5*pane}, times)
 }

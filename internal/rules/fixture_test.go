@@ -52,7 +52,8 @@ type fixture struct {
 	memoryLimit    int64
 	externalLabels map[string]string
 	// behind is the result of ListBehind.
-	behind []BehindProducer
+	behind    []BehindProducer
+	hasDeltas atomic.Bool
 	// isCutOff makes the nodes lose contact with the coordinator.
 	isCutOff atomic.Bool
 	// clock is the time of the nodes in Unix milliseconds. It follows the watermark.
@@ -280,11 +281,11 @@ func (f *fixture) startNodeWith(directory string, patterns ...string) *testNode 
 	service, err := New(Config{
 		Patterns: patterns, AlertmanagerURLs: append([]string{f.alertmanagerURL}, f.otherAlertmanagerURLs...), Budget: f.budget,
 		ExternalURL: "http://panedb.test", Directory: directory, MemoryLimit: f.memoryLimit,
-		ExternalLabels: f.externalLabels, Cluster: f, Producers: f, StateTable: f, Summaries: switchedSummaries{config.Summaries, &f.isUnavailable},
+		HasDeltas: f.hasDeltas.Load, ExternalLabels: f.externalLabels, Cluster: f, Producers: f, StateTable: f, Summaries: switchedSummaries{config.Summaries, &f.isUnavailable},
 	})
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, service.Close()) })
-	config.Summaries, config.Views = service.GetCatalog(), service.GetViews()
+	config.Summaries, config.Views, config.HasDeltas = service.GetCatalog(), service.GetViews(), f.hasDeltas.Load
 	node := &testNode{Service: service, fixture: f, queries: query.NewEngine(config)}
 	service.engine, service.appender, service.minFiringTime = node.queries, f, 0
 	service.getClock = func() time.Time { return f.advanceClock(0) }

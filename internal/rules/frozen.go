@@ -110,7 +110,7 @@ func (r *rule) listSeriesSelectors(recorded labels.Labels) (selectors [][]*label
 	return nil, false
 }
 
-func (r *rule) getFrozenKey() string { return r.pointsKey + "@" + strconv.FormatInt(r.Since, 10) }
+func (r *rule) getFrozenKey() string { return r.pointsKey + "@" + strconv.FormatInt(r.LoadedAt, 10) }
 
 func decodeDeletions(encoded []byte) (records []deletionRecord, err error) {
 	if len(encoded) > 0 {

@@ -29,7 +29,7 @@ func TestRulesContinueTheRestoredPointsOfAQueryOffset(t *testing.T) {
 	f := newFixture(t, `groups: [{name: a, query_offset: 1m, rules: [{record: r, expr: load}]}]`)
 	node := f.startNode()
 	f.clock.Store(startTime + 30*pane)
-	require.NoError(t, node.SkipHistory(t.Context(), startTime+10*pane))
+	require.NoError(t, node.SkipHistory(t.Context(), startTime+10*pane, 0))
 	node.writeSteps(0, 14)
 	require.Equal(t, map[string]float64{"{}": 4}, node.queryInstant("sum(count_over_time(r[1h]))"))
 }

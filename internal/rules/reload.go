@@ -32,6 +32,7 @@ type installedRuleSet struct {
 	encoded, encodedStart, encodedDeletions []byte
 	// isVersion1 reports a cluster version before topology.ClusterVersion2.
 	isVersion1 bool
+	hasDeltas  bool
 	set        *ruleSet
 }
 
@@ -39,6 +40,7 @@ func (s *Service) getDocuments() (documents installedRuleSet) {
 	documents.encoded, _ = s.config.Cluster.GetDocument(documentKey)
 	documents.encodedStart, _ = s.config.Cluster.GetDocument(startDocumentKey)
 	documents.encodedDeletions, _ = s.config.Cluster.GetDocument(deletionsDocumentKey)
+	documents.hasDeltas = s.config.HasDeltas != nil && s.config.HasDeltas()
 	documents.isVersion1 = s.config.Cluster.Map().ClusterVersion < topology.ClusterVersion2
 	return documents
 }
@@ -46,7 +48,7 @@ func (s *Service) getDocuments() (documents installedRuleSet) {
 // hasDocuments takes constant time for slices with the same address.
 func (i *installedRuleSet) hasDocuments(other installedRuleSet) bool {
 	return bytes.Equal(i.encoded, other.encoded) && bytes.Equal(i.encodedStart, other.encodedStart) &&
-		bytes.Equal(i.encodedDeletions, other.encodedDeletions) && i.isVersion1 == other.isVersion1
+		bytes.Equal(i.encodedDeletions, other.encodedDeletions) && i.isVersion1 == other.isVersion1 && i.hasDeltas == other.hasDeltas
 }
 
 // getRuleSet returns the cluster's rule set, as far as this node knows it.
@@ -70,6 +72,9 @@ func (s *Service) getInstalledRuleSet() *installedRuleSet {
 	}
 	if err == nil {
 		err = set.applyDeletions(documents.encodedDeletions)
+	}
+	if err == nil && documents.hasDeltas {
+		set.addDeltaRisks()
 	}
 	if err != nil {
 		s.config.Logger.Error("This node cannot read the cluster's rule set, and keeps the previous one", "err", err)

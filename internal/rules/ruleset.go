@@ -57,7 +57,7 @@ type rule struct {
 	pointsKey string
 	// writtenLabels is the result of recorded.ListWrittenLabels.
 	writtenLabels []string
-	// getRisks returns the result of recorded.ListRisks.
+	// getRisks returns the result of recorded.ListRisks and, in a cluster with OTLP deltas, of listDeltaRisks.
 	getRisks func() []rewrite.Risk
 
 	// Alert rules with equal sharingKey differ at most in bound, their final comparison, which may be nil.

@@ -40,6 +40,25 @@ func mergeStoredSeries(stored, computed []summary.Series) []summary.Series {
 	return combineSeries(stored, computed, func(first, second summary.Series) summary.Series { return mergeSamples(first, second, true) })
 }
 
+// removeStoredSamples returns the computed samples that no stored one hides. Both lists are in label order.
+func removeStoredSamples(computed, stored []summary.Series) (visible []summary.Series) {
+	for _, series := range computed {
+		if index, found := slices.BinarySearchFunc(stored, series, func(a, b summary.Series) int { return labels.Compare(a.Labels, b.Labels) }); found {
+			kept := summary.Series{Labels: series.Labels}
+			for i, time := range series.Timestamps {
+				if !containsTime(stored[index].Timestamps, time) {
+					appendSample(&kept, time, series.Values[i], getHistogram(series, i))
+				}
+			}
+			series = kept
+		}
+		if len(series.Timestamps) > 0 {
+			visible = append(visible, series)
+		}
+	}
+	return visible
+}
+
 // combineSeries merges two lists in label order, with combine for the series that are in both.
 func combineSeries(first, second []summary.Series, combine func(first, second summary.Series) summary.Series) []summary.Series {
 	if len(first) == 0 {

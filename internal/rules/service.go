@@ -90,6 +90,9 @@ type Config struct {
 	// GetClusterTime is the base of a firing alert's end. It defaults to time.Now.
 	GetClusterTime func() time.Time
 
+	// HasDeltas is query.Config.HasDeltas.
+	HasDeltas func() bool
+
 	Cluster    Cluster
 	Producers  Producers
 	StateTable StateTable
