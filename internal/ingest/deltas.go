@@ -32,7 +32,7 @@ func (r *request) saveSamplesAndDeltaMarkers(ctx context.Context, deltaRows []in
 	}
 	r.isRowAdmitted = make([]bool, len(r.batch.Rows))
 	defer func() { r.isRowAdmitted = nil }()
-	if err := r.saveSamples(ctx); err != nil {
+	if err := r.saveSamples(ctx, deltaRows...); err != nil {
 		return err
 	}
 	return r.saveDeltaMarkers(ctx, r.listDeltaMarkers(slices.DeleteFunc(deltaRows, func(index int) bool { return !r.isRowAdmitted[index] })))

@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"bytes"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -90,4 +92,21 @@ func TestDeletionOfAllDeltasOfAMarkerDeletesIt(t *testing.T) {
 	deleteSeries(testNow+1000, "job", "ranged")
 	writer.writeDeltas(1, testDelta{"m", "returning", "", 1000})
 	requireDeltaMarkers(t, cluster, testDelta{"m", "partial", "", 0}, testDelta{"m", "ranged", "", 0}, testDelta{"m", "returning", "", 1000})
+}
+
+func TestPairThatForwardsTheSameDeltasLosesNone(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	var expected []string
+	for _, export := range []struct {
+		offset   int64
+		replicas string
+	}{{-180_000, "ab"}, {-120_000, "ab"}, {-60_000, "ab"}, {-56_000, "ba"}, {-50_000, "a"}, {-40_000, "b"}, {0, "ab"}} {
+		for _, replica := range export.replicas {
+			body := bytes.Replace(formatDelta("shop", "m", "library", -3600e9, export.offset*1e6), []byte(`"attributes": [`),
+				fmt.Appendf(nil, `"attributes": [{"key": "prometheus_replica", "value": {"stringValue": "%c"}}, `, replica), 1)
+			require.Equal(t, "{}", sendRequest(cluster.nodes[0].service.ServeOTLP, body, "Content-Type", "application/json").Body.String())
+		}
+		expected = append(expected, formatSample(`{__name__="m", job="shop"}`, export.offset, 1))
+	}
+	require.ElementsMatch(t, expected, slices.DeleteFunc(cluster.readSamples(), func(line string) bool { return !strings.HasPrefix(line, `{__name__="m"`) }))
 }

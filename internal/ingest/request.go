@@ -92,13 +92,35 @@ func (r *request) release() {
 }
 
 // saveSamples saves the rows of the batch, or counts them in its refusals. An
-// error means that some are neither saved nor refused.
-func (r *request) saveSamples(ctx context.Context) error {
+// error means that some are neither saved nor refused. deltaRows ascends, and has the rows of OTLP deltas.
+func (r *request) saveSamples(ctx context.Context, deltaRows ...int) error {
 	if r.cluster.ClusterVersion >= topology.ClusterVersion2 {
 		r.flags |= store.CreatesNoEmptySeries
 	}
 	r.orderRows()
-	for remaining := r.order; len(remaining) > 0; {
+	if len(deltaRows) == 0 || !r.batch.HasSenders || r.cluster.ClusterVersion < topology.ClusterVersion2 {
+		return r.saveRows(ctx, r.order)
+	}
+	// An election treats deltas differently, and flags apply to a whole command.
+	var deltas, others []uint32
+	for _, rowIndex := range r.order {
+		if _, isDelta := slices.BinarySearch(deltaRows, int(rowIndex)); isDelta {
+			deltas = append(deltas, rowIndex)
+		} else {
+			others = append(others, rowIndex)
+		}
+	}
+	r.flags |= partition.HoldsDeltas
+	err := r.saveRows(ctx, deltas)
+	r.flags &^= partition.HoldsDeltas
+	if err != nil {
+		return err
+	}
+	return r.saveRows(ctx, others)
+}
+
+func (r *request) saveRows(ctx context.Context, rowIndexes []uint32) error {
+	for remaining := rowIndexes; len(remaining) > 0; {
 		length := r.getSegmentLength(remaining)
 		r.splitSegment(remaining[:length])
 		if err := r.deliverShares(ctx, r.shares, r.service.config.Limits.Timeout); err != nil {

@@ -47,6 +47,8 @@ type seriesSenders struct {
 	scrapeInterval
 	// isHandedOver is set if the elected sender replaced a live one. isEnded is set if a stale marker follows newest.
 	isHandedOver, isEnded bool
+	// mirrorCredit is positive while the senders forward the same deltas; see sender_copies.go.
+	mirrorCredit uint8
 }
 
 // valueLookup reports whether the series has a saved sample in [minTime, maxTime] that is no stale marker.
@@ -117,13 +119,17 @@ func (e *seriesSenders) electValue(index int, timestamp int64, isPreferred bool,
 	if mayBeDoubled && (timestamp >= e.newest-spacing || hasValue(timestamp-spacing, timestamp+spacing)) {
 		return false
 	}
+	e.recordSavedValue(index, timestamp)
+	return true
+}
+
+func (e *seriesSenders) recordSavedValue(index int, timestamp int64) {
 	if index != 0 {
 		e.foreignNewest = max(e.foreignNewest, timestamp)
 	}
 	if timestamp > e.newest {
 		e.newest, e.isEnded = timestamp, false
 	}
-	return true
 }
 
 // isHandoverDue reports whether a standby's value at timestamp closely follows the last or the next

@@ -82,7 +82,11 @@ func (r *Replica) electSample(write *writeCommand, index int, producer store.Pro
 		}
 	} else {
 		markerTime, hasPaused := series.takeMarkerBefore(timestamp)
-		isSaved = series.electValue(position, timestamp, series.interval == 0 && r.elections.preferred[producer].sender == sender, hasValue)
+		if series.isCopy(position, timestamp, write.flags&HoldsDeltas != 0, hasValue) {
+			isSaved = series.acceptCopy(position, timestamp, hasValue)
+		} else {
+			isSaved = series.electValue(position, timestamp, series.interval == 0 && r.elections.preferred[producer].sender == sender, hasValue)
+		}
 		if hasPaused && !markers.deferMarker(series, deferredMarker{id, markerTime, min(series.getPauseEnd(markerTime), timestamp-1)}) {
 			markers.addDueMarker(id, markerTime)
 		}
@@ -155,7 +159,7 @@ func (t *senderTable) isEmpty() bool { return !t.isEnabled }
 // encode appends the table. Times are varints, and other unmarked fields uvarints.
 //
 //	senders = (pageIndex+1 oldestTime evicted run*)* 0 evictionThreshold markers writers
-//	run     = length senderCount sender* [newest foreignNewest interval priorInterval isConfirmed:byte isHandedOver:byte isEnded:byte]
+//	run     = length senderCount sender* [newest foreignNewest interval priorInterval isConfirmed:byte isHandedOver:byte isEnded:byte mirrorCredit:byte]
 //	sender  = id:4 gap lastTime markerTime repeatCount:byte
 func (t *senderTable) encode(encoder *wire.Encoder) {
 	encodePages(encoder, t.pages, func(page *senderPage) {
@@ -199,6 +203,7 @@ func (e *seriesSenders) encode(encoder *wire.Encoder) {
 	for _, flag := range [...]bool{e.isConfirmed, e.isHandedOver, e.isEnded} {
 		encoder.Bool(flag)
 	}
+	encoder.Byte(e.mirrorCredit)
 }
 
 func (t *senderTable) decode(decoder *wire.Decoder) {
@@ -239,6 +244,6 @@ func decodeSeriesSenders(decoder *wire.Decoder) (e seriesSenders) {
 		e.repeatCounts[index] = decoder.Byte()
 	}
 	e.newest, e.foreignNewest, e.interval, e.priorInterval = decoder.Varint(), decoder.Varint(), int32(decoder.Varint()), int32(decoder.Varint())
-	e.isConfirmed, e.isHandedOver, e.isEnded = decoder.Bool(), decoder.Bool(), decoder.Bool()
+	e.isConfirmed, e.isHandedOver, e.isEnded, e.mirrorCredit = decoder.Bool(), decoder.Bool(), decoder.Bool(), decoder.Byte()
 	return e
 }
