@@ -45,6 +45,8 @@ type seriesSenders struct {
 	// newest is the timestamp of the newest saved value. foreignNewest bounds those of the standbys.
 	newest, foreignNewest int64
 	scrapeInterval
+	// lags has, for each sender, by how many panes its newest value followed the series; see observeLag.
+	lags [maxSenders]uint8
 	// isHandedOver is set if the elected sender replaced a live one. isEnded is set if a stale marker follows newest.
 	isHandedOver, isEnded bool
 	// mirrorCredit is positive while the senders forward the same deltas; see sender_copies.go.
@@ -80,7 +82,7 @@ func (e *seriesSenders) findSender(id SenderID) int {
 			}
 		}
 	}
-	e.senders[index], e.repeatCounts[index] = senderState{id: id, lastTime: noTime, markerTime: noTime}, 0
+	e.senders[index], e.repeatCounts[index], e.lags[index] = senderState{id: id, lastTime: noTime, markerTime: noTime}, 0, 0
 	return index
 }
 
@@ -146,6 +148,7 @@ func (e *seriesSenders) isHandoverDue(timestamp int64) bool {
 func (e *seriesSenders) electSender(index int, isHandover bool) int {
 	e.senders[0], e.senders[index] = e.senders[index], e.senders[0]
 	e.repeatCounts[0], e.repeatCounts[index] = e.repeatCounts[index], e.repeatCounts[0]
+	e.lags[0], e.lags[index] = e.lags[index], e.lags[0]
 	e.foreignNewest, e.isHandedOver = e.newest, isHandover
 	return 0
 }
@@ -185,17 +188,17 @@ func (e *seriesSenders) findPendingMarker() (markerTime int64, isPending bool) {
 }
 
 // takeDueMarker returns the timestamp of the marker that the caller must save, if one is pending and
-// every sender has ended or is overdue at now. The last value of an overdue sender holds until
+// every sender has ended or is silent at now. The last value of an overdue sender holds until
 // just before its next scrape, which may only be late.
 func (e *seriesSenders) takeDueMarker(now int64) (markerTime int64, isDue bool) {
 	if markerTime, isDue = e.findPendingMarker(); !isDue {
 		return 0, false
 	}
-	for _, sender := range e.listSenders() {
+	for index, sender := range e.listSenders() {
 		if sender.hasEnded() {
 			continue
 		}
-		if !e.isOverdueAt(&sender, now) {
+		if !e.isSilentAt(index, now) {
 			return 0, false
 		}
 		markerTime = max(markerTime, sender.lastTime+e.getInterval()-e.getInterval()/jitterDivisor)
@@ -210,5 +213,5 @@ func (e *seriesSenders) takeMarkerBefore(timestamp int64) (markerTime int64, isD
 	if markerTime, isPending := e.findPendingMarker(); !isPending || timestamp <= e.getPauseEnd(markerTime) {
 		return 0, false
 	}
-	return e.takeDueMarker(timestamp)
+	return e.takeDueMarker(timestamp + maxSenderLag)
 }

@@ -7,18 +7,21 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 
 	"panedb/internal/store"
+	"panedb/internal/topology"
 	"panedb/internal/watermark"
 	"panedb/internal/wire"
 )
 
 // A saved stale marker is final. So the marker of one sender is not saved while another, which has
-// not reached its time, may still deliver values: until that one is overdue at markerQueue.overdueTime.
+// not reached its time, may still deliver values: until that one is silent at markerQueue.overdueTime.
 
 const (
 	// senderReturnTimeout is how long after a fault a silent sender may hold a backlog, in milliseconds.
 	senderReturnTimeout = 100_000
 	// Beyond maxDeferredMarkers of a partition, a marker is saved at once.
 	maxDeferredMarkers = 1 << 14
+	// maxSenderLag is the highest value of seriesSenders.lags, in milliseconds.
+	maxSenderLag = math.MaxUint8 * topology.PaneWidth
 )
 
 // deferredMarker is saved unless the series gets a value from timestamp to pauseEnd.
@@ -61,11 +64,30 @@ func (q *markerQueue) deferMarker(series *seriesSenders, marker deferredMarker) 
 	return isDeferred
 }
 
-// awaitsSender reports whether a sender that is not overdue at now has not reached timestamp.
+// observeLag precedes a value of the sender at index. A sender lags if another is more than a scrape ahead of it.
+func (e *seriesSenders) observeLag(index int, timestamp, watermark int64) {
+	if timestamp <= e.senders[index].lastTime {
+		return
+	}
+	e.lags[index] = 0
+	if e.getNewestTime() > e.getPauseEnd(timestamp) && watermark > timestamp {
+		e.lags[index] = uint8(min((watermark-timestamp)/topology.PaneWidth+1, math.MaxUint8))
+	}
+}
+
+// isSilentAt reports whether the sender at index is overdue at the watermark now, even allowing for its lag.
+func (e *seriesSenders) isSilentAt(index int, now int64) bool {
+	return e.isOverdueAt(&e.senders[index], now-int64(e.lags[index])*topology.PaneWidth)
+}
+
+// awaitsSender reports whether a sender that is not silent at now has not reached timestamp.
 func (e *seriesSenders) awaitsSender(timestamp, now int64) bool {
-	return slices.ContainsFunc(e.listSenders(), func(sender senderState) bool {
-		return !sender.hasEnded() && sender.lastTime < timestamp && !e.isOverdueAt(&sender, now)
-	})
+	for index, sender := range e.listSenders() {
+		if !sender.hasEnded() && sender.lastTime < timestamp && !e.isSilentAt(index, now) {
+			return true
+		}
+	}
+	return false
 }
 
 // resolveDeferredMarkers decides the markers that await no sender, or that precede oldestTime.

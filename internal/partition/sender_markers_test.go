@@ -52,6 +52,21 @@ func TestMarkerInABacklogWaitsForTheOtherBacklog(t *testing.T) {
 	}
 }
 
+func TestMarkerWaitsForASenderThatLags(t *testing.T) {
+	const lag = 120_000
+	p := newPairTest(t)
+	for end, expected := range map[int64][]int64{40: nil, 16: {300_000}} {
+		lagging := listScrapes(2, 15_000, 7_000, 0, end)
+		for index := range lagging {
+			lagging[index].arrivalOffset += lag
+		}
+		p.deliverLive(slices.Concat(lagging, listScrapes(1, 15_000, 0, 0, 20), newMarker(1, 300_000), listScrapes(1, 15_000, 0, 24, 40)), nil)
+		require.Empty(t, p.local.senders.markers.deferred)
+		_, markers := p.finishSeries()
+		require.Equal(t, expected, listOffsets(markers))
+	}
+}
+
 func TestEndlessFaultsLoseNoMarker(t *testing.T) {
 	p := newPairTest(t)
 	for _, resumed := range [][]delivery{nil, listScrapes(1, 15_000, 0, 11, 60)} {

@@ -81,6 +81,7 @@ func (r *Replica) electSample(write *writeCommand, index int, producer store.Pro
 			markers.addDueMarker(id, markerTime)
 		}
 	} else {
+		series.observeLag(position, timestamp, r.LastBarrier().Watermark)
 		markerTime, hasPaused := series.takeMarkerBefore(timestamp)
 		if series.isCopy(position, timestamp, write.flags&HoldsDeltas != 0, hasValue) {
 			isSaved = series.acceptCopy(position, timestamp, hasValue)
@@ -133,7 +134,7 @@ func (t *senderTable) takeDueMarkers(pageIndex int, watermark, lateness int64) {
 		if markerTime, isPending := series.findPendingMarker(); !isPending {
 			continue
 		} else if markerTime < watermark-lateness {
-			now = watermark // It is about to be too late.
+			now, series.lags = watermark, [maxSenders]uint8{} // It is about to be too late.
 		}
 		if markerTime, isDue := series.takeDueMarker(now); isDue {
 			t.markers.addDueMarker(store.SeriesID(pageIndex*electionPageLength)+position, markerTime)
@@ -160,7 +161,7 @@ func (t *senderTable) isEmpty() bool { return !t.isEnabled }
 //
 //	senders = (pageIndex+1 oldestTime evicted run*)* 0 evictionThreshold markers writers
 //	run     = length senderCount sender* [newest foreignNewest interval priorInterval isConfirmed:byte isHandedOver:byte isEnded:byte mirrorCredit:byte]
-//	sender  = id:4 gap lastTime markerTime repeatCount:byte
+//	sender  = id:4 gap lastTime markerTime repeatCount:byte lag:byte
 func (t *senderTable) encode(encoder *wire.Encoder) {
 	encodePages(encoder, t.pages, func(page *senderPage) {
 		encoder.Varint(page.oldestTime)
@@ -196,6 +197,7 @@ func (e *seriesSenders) encode(encoder *wire.Encoder) {
 			encoder.Varint(time)
 		}
 		encoder.Byte(e.repeatCounts[index])
+		encoder.Byte(e.lags[index])
 	}
 	for _, time := range [...]int64{e.newest, e.foreignNewest, int64(e.interval), int64(e.priorInterval)} {
 		encoder.Varint(time)
@@ -241,7 +243,7 @@ func decodeSeriesSenders(decoder *wire.Decoder) (e seriesSenders) {
 	}
 	for index := range count {
 		e.senders[index] = senderState{id: decoder.Uint32(), gap: int32(decoder.Varint()), lastTime: decoder.Varint(), markerTime: decoder.Varint()}
-		e.repeatCounts[index] = decoder.Byte()
+		e.repeatCounts[index], e.lags[index] = decoder.Byte(), decoder.Byte()
 	}
 	e.newest, e.foreignNewest, e.interval, e.priorInterval = decoder.Varint(), decoder.Varint(), int32(decoder.Varint()), int32(decoder.Varint())
 	e.isConfirmed, e.isHandedOver, e.isEnded, e.mirrorCredit = decoder.Bool(), decoder.Bool(), decoder.Bool(), decoder.Byte()

@@ -16,8 +16,8 @@ import (
 	"panedb/test/harness"
 )
 
-// The rest of storage/02. With no fault of panedb, replica b is over an interval behind when a's scrape fails.
-func TestMarkerHidesTheValuesOfALaggingReplica(t *testing.T) {
+// The rest of storage/02. With no fault of panedb, replica b has sent nothing for over an interval when a's scrape fails.
+func TestMarkerHidesTheValuesOfAStalledReplica(t *testing.T) {
 	t.Parallel()
 	nodeURL := harness.StartCluster(t, 1, map[string]any{"partitions": 1}).Nodes[0].URL
 	start := time.Now().Add(-5 * time.Minute).UnixMilli()
