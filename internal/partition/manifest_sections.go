@@ -35,6 +35,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionDeletionCount: &r.deletions,
 		sectionSenders:       &r.senders,
 		sectionAlertState:    &r.alerts,
+		sectionBacklogs:      &r.extension,
 		sectionRegistries:    &r.registries,
 	}
 }

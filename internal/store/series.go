@@ -45,7 +45,8 @@ func (s *Store) CreateSeriesForSamples(keys [][]byte, newestTimestamps []int64, 
 				continue
 			}
 			if flags&CreatesNoEmptySeries != 0 {
-				if step := s.prepareStep(newestTimestamps[start+position], flags, false); step.isExpired || step.isTooLate {
+				if step := s.prepareStep(newestTimestamps[start+position], flags, false); step.isExpired || step.isTooLate ||
+					(step.needsExemption && !w.isExempt(index.HashProducer(key))) {
 					continue
 				}
 			}

@@ -38,7 +38,10 @@ func (t *Tracker) ApplyBarrier(number uint64, request Request) {
 	if request.Watermark != t.watermark {
 		t.expireProducers(request)
 	}
-	t.clock, t.watermark = request.Clock, request.Watermark
+	t.clock, t.watermark, t.memberLoss, t.extensionEnd = request.Clock, request.Watermark, request.MemberLoss, 0
+	if request.Extension.Length > 0 {
+		t.extensionEnd = request.Watermark - request.getConfiguredLateness()
+	}
 
 	record := epochRecord{firstNumber: number, lastNumber: number, behind: t.updateProducers(request)}
 	if count := len(t.epochs); count > 0 {

@@ -40,21 +40,24 @@ func (m *Machine) GetFault(now int64) (fault Fault, isOpen bool) {
 }
 
 // trackFaults reports whether the round is free of outages. A write that serving partitions have
-// refused for maxHoldTimeout is an outage too, because its sender can deliver nothing.
+// refused for maxHoldTimeout is an outage too if most producers lag, because their senders can deliver nothing.
 func (m *Machine) trackFaults(observation Observation) (isServing bool) {
 	now, refusals := observation.Now, observation.Refusals
 	if isServing = observation.Serving && !observation.Progress.isStalled; !isServing {
 		m.partitionsServingSince = now
 	}
 	m.isBlockingSender = (m.isBlockingSender || refusals.IsRecent) && min(refusals.Duration, now-m.partitionsServingSince) >= maxHoldTimeout
-	if isServing = isServing && !m.isBlockingSender; !isServing {
+	isBlockingFleet := m.isBlockingSender && 2*observation.Progress.Lagging > observation.Progress.Producers
+	if isServing = isServing && !isBlockingFleet; !isServing {
 		m.servingSince = now
 	}
+	// A blocked sender has its own hold. As a fault, it would delay every alert for as long as it retries.
+	hasRefusal := refusals.HasNewRequest || (refusals.IsRecent && !m.state.BlockedSender.isActive())
 	if refusals.HasSlowWrite {
 		m.delayedAt = now
 	}
 	switch {
-	case !isServing || refusals.IsRecent || observation.HasLostMember:
+	case !isServing || hasRefusal || observation.HasLostMember:
 		m.recordFault(now)
 	case now-m.faults.lastAt >= maxHoldTimeout:
 		m.faults.isOpen = false

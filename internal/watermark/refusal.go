@@ -18,6 +18,8 @@ const (
 type Refusals struct {
 	// IsRecent is set if a write was refused since about the previous round, and HasSlowWrite if one was slow.
 	IsRecent, HasSlowWrite bool
+	// HasNewRequest is IsRecent without the requests that have been refused for maxHoldTimeout.
+	HasNewRequest bool
 	// Oldest is the oldest timestamp in them that was not too late, or 0 if none is known.
 	Oldest int64
 	// Duration is the longest time from the first to the last refusal of one request.
@@ -27,14 +29,16 @@ type Refusals struct {
 // Merge adds the refusals of another node to r.
 func (r *Refusals) Merge(other Refusals) {
 	r.IsRecent, r.Duration = r.IsRecent || other.IsRecent, max(r.Duration, other.Duration)
-	r.HasSlowWrite = r.HasSlowWrite || other.HasSlowWrite
-	r.Oldest = min(cmp.Or(r.Oldest, other.Oldest), cmp.Or(other.Oldest, r.Oldest))
+	r.HasSlowWrite, r.HasNewRequest = r.HasSlowWrite || other.HasSlowWrite, r.HasNewRequest || other.HasNewRequest
+	r.Oldest = getOldest(r.Oldest, other.Oldest)
 }
 
-// RequestKey is equal for the retries of a request, and is known before the body is read.
+// RequestKey is equal for the retries of a request, and is known before the body is decoded.
 type RequestKey struct {
 	ClientHost    string
 	ContentLength int64
+	// PrefixHash is that of the start of a body whose ContentLength is unknown.
+	PrefixHash uint64
 }
 
 type refusedRequest struct {
@@ -48,9 +52,9 @@ type RefusalLog struct {
 	hasRequests  atomic.Bool
 	minTimestamp atomic.Int64
 
-	mutex                  sync.Mutex
-	requests               map[RequestKey]refusedRequest
-	recentUntil, slowUntil int64
+	mutex                            sync.Mutex
+	requests                         map[RequestKey]refusedRequest
+	recentUntil, newUntil, slowUntil int64
 }
 
 // GetMinTimestamp returns the oldest timestamp that was not too late at the last Summarize.
@@ -63,6 +67,9 @@ func (l *RefusalLog) RecordRefusal(key RequestKey, oldest, startedAt, now int64)
 	defer l.mutex.Unlock()
 	l.recentUntil = now + recentRefusalAge
 	request, isKnown := l.requests[key]
+	if !isKnown || now-request.firstAt < maxHoldTimeout {
+		l.newUntil = l.recentUntil
+	}
 	if !isKnown {
 		if len(l.requests) >= maxRefusedRequests {
 			return
@@ -77,6 +84,19 @@ func (l *RefusalLog) RecordRefusal(key RequestKey, oldest, startedAt, now int64)
 	l.hasRequests.Store(true)
 }
 
+// GetRefusalDuration returns the time since the first refusal of a request, or 0.
+func (l *RefusalLog) GetRefusalDuration(key RequestKey, now int64) int64 {
+	if !l.hasRequests.Load() {
+		return 0
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if request, isKnown := l.requests[key]; isKnown {
+		return now - request.firstAt
+	}
+	return 0
+}
+
 // RecordCompletion records a final reply at now, to a request whose body had arrived at receivedAt.
 // A slow one has delayed its sender's queue, but starts no backoff, so it is no fault.
 func (l *RefusalLog) RecordCompletion(key RequestKey, receivedAt, now int64) {
@@ -86,6 +106,8 @@ func (l *RefusalLog) RecordCompletion(key RequestKey, receivedAt, now int64) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	delete(l.requests, key)
+	key.PrefixHash = 0 // A chunked request that was refused before any of it was read.
 	delete(l.requests, key)
 	if isSlow {
 		l.slowUntil = now + recentRefusalAge
@@ -100,7 +122,7 @@ func (l *RefusalLog) Summarize(request Request, now int64) Refusals {
 	defer l.mutex.Unlock()
 	maps.DeleteFunc(l.requests, func(_ RequestKey, refused refusedRequest) bool { return now-refused.lastAt >= maxHoldTimeout })
 	l.hasRequests.Store(len(l.requests) > 0)
-	summary := Refusals{IsRecent: now < l.recentUntil, HasSlowWrite: now < l.slowUntil}
+	summary := Refusals{IsRecent: now < l.recentUntil, HasNewRequest: now < l.newUntil, HasSlowWrite: now < l.slowUntil}
 	for _, refused := range l.requests {
 		// A sender in exponential backoff retries within about twice the time that it has been refused.
 		if duration := refused.lastAt - refused.firstAt; now-refused.lastAt < 2*duration+minHoldTimeout {

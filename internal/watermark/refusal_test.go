@@ -11,7 +11,7 @@ func TestRefusedRequestIsReportedUntilItCompletesOrIsOverdue(t *testing.T) {
 	first, other := RequestKey{ContentLength: 1}, RequestKey{ContentLength: 2}
 	summarize := func(now int64) Refusals { return log.Summarize(Request{}, now) }
 	log.RecordRefusal(first, startClock, 0, 0)
-	require.Equal(t, Refusals{IsRecent: true, Oldest: startClock}, summarize(second))
+	require.Equal(t, Refusals{IsRecent: true, HasNewRequest: true, Oldest: startClock}, summarize(second))
 	require.Zero(t, summarize(minHoldTimeout), "the retry may have succeeded on another node")
 
 	log.RecordRefusal(first, 0, minute, minute)

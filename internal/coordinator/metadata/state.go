@@ -6,6 +6,7 @@ import (
 
 	"panedb/internal/errid"
 	"panedb/internal/topology"
+	"panedb/internal/watermark"
 )
 
 // The refusals of Apply.
@@ -28,9 +29,13 @@ const (
 // Opened is an epoch whose barriers may be appended.
 type Opened struct {
 	topology.Epoch
-	// LiveWatermark is that of watermark.State.
+	// The next four fields are those of watermark.State. All but the first are set from
+	// topology.ClusterVersion2 on, and directives omit the last two.
 	LiveWatermark int64
-	// Lateness is the lateness window in milliseconds. 0 stands for topology.MaxLateness.
+	Extension     watermark.Extension         `json:",omitzero"`
+	MemberLoss    watermark.MemberLoss        `json:",omitzero"`
+	BlockedSender watermark.BlockedSenderHold `json:",omitzero"`
+	// Lateness is the lateness window in milliseconds, with Extension. 0 stands for topology.MaxLateness.
 	Lateness int64 `json:",omitempty"`
 	// RetentionCutoff is the oldest timestamp to keep, or 0 for none.
 	RetentionCutoff int64
@@ -42,6 +47,11 @@ type Opened struct {
 	Retention int64 `json:",omitempty"`
 	// IsSizeLimited is set, in the same way, if RetentionCutoff comes from a size limit.
 	IsSizeLimited bool `json:",omitempty"`
+}
+
+// GetConfiguredLateness returns the lateness window of the producers that are not exempt, in milliseconds.
+func (o Opened) GetConfiguredLateness() int64 {
+	return max(o.Lateness-o.Extension.Length, topology.MaxLateness)
 }
 
 // Published is an epoch that queries may read.
