@@ -71,7 +71,7 @@ func (r *request) receiveBody(writer http.ResponseWriter, buffer []byte, httpReq
 	}
 	r.reservation.startUpload(writer)
 	defer r.reservation.finishUpload()
-	return r.readUpTo(buffer, httpRequest.Body, limit)
+	return r.readUpTo(buffer, r.reservation.attempt, limit)
 }
 
 // readUpTo reads up to limit bytes of source into the memory of buffer. It charges the

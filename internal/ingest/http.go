@@ -17,7 +17,6 @@ import (
 	"panedb/internal/ingest/otlp"
 	"panedb/internal/ingest/remotewrite"
 	"panedb/internal/ingest/textformat"
-	"panedb/internal/watermark"
 )
 
 // The paths of the write endpoints.
@@ -162,15 +161,16 @@ func (s *Service) serveWrite(writer http.ResponseWriter, httpRequest *http.Reque
 	if outcome.err != nil {
 		return outcome
 	}
+	s.memory.waitForAdmission()
 	var request *request
 	request, outcome.err = s.startRequest()
 	if outcome.err != nil {
 		return outcome
 	}
 	defer request.release()
-	startedAt := watermark.MonotonicNow()
+	request.reservation.attempt = s.startAttempt(httpRequest)
 	outcome.err = request.decodeAndSave(writer, httpRequest, selected)
-	request.reportOutcome(httpRequest, startedAt, outcome.err)
+	request.reportOutcome(outcome.err)
 	outcome.savedFloats, outcome.savedHistograms, outcome.refusals = request.savedFloats, request.savedHistograms, request.batch.Refusals
 	outcome.deduplicatedCount = request.deduplicatedCount
 	if outcome.err == nil {

@@ -30,6 +30,7 @@ type writeMemory struct {
 	limit     int64
 	account   *budget.Account
 	usedBytes atomic.Int64
+	lastPause atomic.Pointer[admissionPause]
 
 	mutex   sync.Mutex
 	uploads list.List // of *upload, oldest first
@@ -52,15 +53,17 @@ type reservation struct {
 	sizeBytes   int64
 	upload      *list.Element // nil unless the request has an HTTP body
 	isUploading bool
+	attempt     *attempt        // nil unless the request has an HTTP body
+	pause       *admissionPause // the one that the request has started, or nil
 }
 
-// Reserve implements batch.Reserver. It waits for no other write: the sender is the queue.
+// Reserve implements batch.Reserver. The sender is the queue, so it waits for other writes only in an admissionPause.
 func (r *reservation) Reserve(size int64) error {
 	if limit := r.memory.getRequestLimit(); r.sizeBytes+size > limit {
 		return batch.ErrRequestTooLarge.Errorf("the request needs over %d bytes of memory, three quarters of %s; split it", limit, FlagMaxInFlightBytes)
 	}
 	err := r.grow(size)
-	for err != nil && r.memory.abortSlowUpload(r.upload) {
+	for err != nil && (r.memory.abortSlowUpload(r.upload) || r.waitForMemory(size)) {
 		err = r.grow(size)
 	}
 	return err
@@ -95,6 +98,9 @@ func (r *reservation) release() {
 	r.memory.usedBytes.Add(-r.sizeBytes)
 	if r.isUploadAborted() {
 		close(r.upload.Value.(*upload).released)
+	}
+	if r.pause != nil {
+		r.pause.cancel()
 	}
 	r.sizeBytes, r.upload = 0, nil
 }

@@ -1,14 +1,17 @@
 package ingest
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
@@ -50,4 +53,52 @@ func TestUploadThatTheNodeAbortsIsAFault(t *testing.T) {
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return service.memory.interruptOldestUpload(nil) != nil }, waitTimeout, 10*time.Millisecond)
 	require.Eventually(t, func() bool { return summarizeRefusals(service, now).IsRecent }, waitTimeout, time.Millisecond)
+}
+
+func sendChunked(service *Service, body string) int {
+	httpRequest, reply := httptest.NewRequest(http.MethodPost, TextImportPath, strings.NewReader(body)), httptest.NewRecorder()
+	httpRequest.ContentLength = -1
+	service.ServeTextImport(reply, httpRequest)
+	return reply.Code
+}
+
+func TestChunkedWriteDoesNotEndTheRefusalOfAnother(t *testing.T) {
+	service := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{MaxInFlightBytes: 16 << 20}}).nodes[0].service
+	otherWrites, large := reservation{memory: &service.memory}, "m 1"+strings.Repeat("\n", 1<<20)
+	require.NoError(t, otherWrites.Reserve(service.memory.getRequestLimit()-100<<10))
+	defer otherWrites.release()
+	require.Equal(t, http.StatusServiceUnavailable, sendChunked(service, large))
+	require.Equal(t, http.StatusNoContent, sendChunked(service, "n 1\n"))
+	time.Sleep(2 * time.Millisecond)
+	require.Equal(t, http.StatusServiceUnavailable, sendChunked(service, large))
+	key := watermark.RequestKey{ClientHost: "192.0.2.1", ContentLength: -1, PrefixHash: xxh3.HashString(large[:keyPrefixBytes])}
+	require.GreaterOrEqual(t, service.config.Partitions.GetRefusalLog().GetRefusalDuration(key, watermark.MonotonicNow()), int64(2))
+}
+
+// The reservation stands for overlapping small writes, which end only if no new ones are admitted.
+func TestRetryOfALargeWriteIsServedBesideContinuousSmallOnes(t *testing.T) {
+	service := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{MaxInFlightBytes: 16 << 20}}).nodes[0].service
+	ctx, cancel := context.WithCancel(t.Context())
+	current, done := &reservation{memory: &service.memory}, make(chan struct{})
+	require.NoError(t, current.Reserve(11<<20))
+	go func() {
+		defer close(done)
+		for ctx.Err() == nil && service.memory.lastPause.Load() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		current.release()
+	}()
+	defer func() { cancel(); <-done }()
+	large := []byte("m 1\n" + strings.Repeat("# padding\n", 100_000))
+	require.Equal(t, http.StatusServiceUnavailable, sendRequest(service.ServeTextImport, large).Code)
+	require.Eventually(t, func() bool { return sendRequest(service.ServeTextImport, large).Code == http.StatusNoContent }, waitTimeout, 200*time.Millisecond)
+}
+
+func TestPauseDelaysNewWritesAndIsRateLimited(t *testing.T) {
+	service := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0].service
+	pause := service.memory.startPause()
+	require.Nil(t, service.memory.startPause())
+	time.AfterFunc(100*time.Millisecond, pause.cancel)
+	require.Equal(t, http.StatusNoContent, sendChunked(service, "m 1\n"))
+	require.GreaterOrEqual(t, time.Since(pause.startedAt), 100*time.Millisecond)
 }

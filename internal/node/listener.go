@@ -69,7 +69,11 @@ func (n *Node) startHTTP(listener net.Listener) {
 		IdleTimeout:       10 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 	}
-	replaceRateLimitStatus(n.httpServer)
+	replaceRateLimitStatus(n.httpServer, func(r *http.Request) {
+		if n.started.Load() {
+			n.ingest.ReportRefusal(r)
+		}
+	})
 	go func() {
 		err := web.Serve(limiter, n.httpServer, &web.FlagConfig{WebConfigFile: &n.config.WebConfigFile}, n.config.Logger)
 		if !errors.Is(err, http.ErrServerClosed) {

@@ -62,13 +62,13 @@ func (c Config) checkCredentials(address net.Addr) error {
 // replaceRateLimitStatus makes server answer a write with 503 where rate_limit of --web-config-file
 // gives 429, which Prometheus drops. web.Serve wraps the handler just before it serves, and
 // BaseContext is the only hook between that and the first connection.
-func replaceRateLimitStatus(server *http.Server) {
+func replaceRateLimitStatus(server *http.Server, reportRefusal func(*http.Request)) {
 	server.BaseContext = func(net.Listener) context.Context {
 		limited := server.Handler
 		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if isWritePath(r.URL.Path) {
 				ingest.SetWrittenHeaders(w.Header(), 0, 0)
-				w = retryableWriter{w}
+				w = retryableWriter{w, func() { reportRefusal(r) }}
 			}
 			limited.ServeHTTP(w, r)
 		})
@@ -76,12 +76,16 @@ func replaceRateLimitStatus(server *http.Server) {
 	}
 }
 
-type retryableWriter struct{ http.ResponseWriter }
+type retryableWriter struct {
+	http.ResponseWriter
+	reportRefusal func()
+}
 
 func (w retryableWriter) WriteHeader(status int) {
 	if status == http.StatusTooManyRequests {
 		w.Header().Set("Retry-After", "1")
 		status = http.StatusServiceUnavailable
+		w.reportRefusal()
 	}
 	w.ResponseWriter.WriteHeader(status)
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/exporter-toolkit/web"
@@ -20,7 +21,8 @@ func TestRateLimitAnswersWritesWith503(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})}
-	replaceRateLimitStatus(server)
+	var refusalCount atomic.Int32
+	replaceRateLimitStatus(server, func(*http.Request) { refusalCount.Add(1) })
 	defer server.Close()
 	go func() {
 		_ = web.Serve(listener, server, &web.FlagConfig{WebConfigFile: &path}, slog.New(slog.DiscardHandler))
@@ -33,6 +35,7 @@ func TestRateLimitAnswersWritesWith503(t *testing.T) {
 		statuses = append(statuses, response.StatusCode)
 	}
 	require.Equal(t, []int{http.StatusOK, http.StatusServiceUnavailable, http.StatusTooManyRequests}, statuses)
+	require.EqualValues(t, 1, refusalCount.Load())
 }
 
 func TestEmptiedWebConfigClosesAnExposedListener(t *testing.T) {
