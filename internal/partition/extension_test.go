@@ -4,8 +4,10 @@ import (
 	"math"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/serieskey"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
@@ -29,6 +31,7 @@ func TestOnlyExemptProducersUseTheExtension(t *testing.T) {
 		}
 		return !isRefused
 	}
+	require.Nil(t, applySamples(local, testSample{"current", -120_000, 1}, testSample{"delayed", -120_000, 1}))
 	for offset := int64(0); offset <= 795_000; offset += 15_000 {
 		require.Nil(t, applySamples(local, testSample{"current", offset, 1}, testSample{"delayed", offset / 15, 1}))
 		applyExtension(offset, watermark.Extension{Length: min(offset, extensionLength)})
@@ -42,12 +45,15 @@ func TestOnlyExemptProducersUseTheExtension(t *testing.T) {
 	require.False(t, isAccepted("delayed", -105_001), "before the extension")
 	require.False(t, isAccepted("current", 100_001))
 	require.True(t, isAccepted("current", 90_000), "already saved")
-	require.False(t, isAccepted("new", 100_001))
-	samples, encoder := newSamples(0, testSample{"new", 0, 1}), WriteEncoder{}
+	require.True(t, isAccepted("new", 100_001))
+	samples, encoder := newSamples(store.CreatesNoEmptySeries, testSample{"current", 100_001, 1}), WriteEncoder{}
+	samples.Keys[0] = serieskey.Append(nil, labels.FromStrings("__name__", "other", "job", "j", "instance", "current"))
+	samples.Hashes[0] = serieskey.Sum(samples.Keys[0])
+	require.NotNil(t, applyCommand(local, encoder.Encode(&samples, encoder.FindNewSeries(local, &samples))))
 	require.Len(t, encoder.FindNewSeries(local, &samples), 1, "a refused sample creates no series")
 
 	applyExtension(795_000, watermark.Extension{Length: extensionLength, IsUnrestricted: true})
-	require.True(t, isAccepted("new", 100_001))
+	require.True(t, isAccepted("current", 100_001))
 	applyExtension(795_000, watermark.Extension{})
 	require.False(t, isAccepted("delayed", 100_002))
 }

@@ -10,79 +10,65 @@ import (
 // lateness window, and which keep the watermark waiting instead.
 
 const (
-	// maxListedExemptions bounds the size of a barrier. A longer list is replaced by all producers.
-	maxListedExemptions = 1 << 15
+	// maxExcludedProducers bounds the size of a barrier. Further producers are exempt.
+	maxExcludedProducers = 1 << 15
 	// maxOrdinaryGap is the longest gap that is taken for ordinary late scrapes.
 	maxOrdinaryGap = 45_000
 )
 
-// Exemptions is the set of producers that may use the extension. The zero value is empty.
-type Exemptions struct {
-	producers  []uint64 // sorted
-	isInverted bool     // the set is that of all other producers
-}
+// Exemptions is the set of producers that may use the extension. It lists the others, because a delayed
+// sender also has producers that began meanwhile. The zero value contains all.
+type Exemptions struct{ excluded []uint64 } // sorted
 
 // Contains reports whether a producer is exempt.
 func (e Exemptions) Contains(producer uint64) bool {
-	_, isListed := slices.BinarySearch(e.producers, producer)
-	return isListed != e.isInverted
+	_, isExcluded := slices.BinarySearch(e.excluded, producer)
+	return !isExcluded
 }
 
-// Encode appends the set: isInverted count id*.
+// Encode appends the excluded producers: count id*.
 func (e Exemptions) Encode(encoder *wire.Encoder) {
-	encoder.Bool(e.isInverted)
-	encoder.Count(len(e.producers))
-	for _, id := range e.producers {
+	encoder.Count(len(e.excluded))
+	for _, id := range e.excluded {
 		encoder.Uint64(id)
 	}
 }
 
 // DecodeExemptions reads an Exemptions.
-func DecodeExemptions(decoder *wire.Decoder) Exemptions {
-	decoded := Exemptions{isInverted: decoder.Bool()}
+func DecodeExemptions(decoder *wire.Decoder) (decoded Exemptions) {
 	for range decoder.Count() {
-		decoded.producers = append(decoded.producers, decoder.Uint64())
+		decoded.excluded = append(decoded.excluded, decoder.Uint64())
 	}
 	return decoded
 }
 
-// ListExemptions returns the producers whose holds the watermark of request has passed. Once it has
-// passed a faultHold, they include those whose schedule is unknown. The result differs between
-// replicas, so the leader's goes into the barrier.
-func (t *Tracker) ListExemptions(request Request, now int64) Exemptions {
+// ListExemptions excludes the producers that were known before the extension, are current, and lack
+// nothing in it. The result differs between replicas, so the leader's goes into the barrier.
+func (t *Tracker) ListExemptions(request Request, now int64) (listed Exemptions) {
 	if request.Extension.Length == 0 || request.Extension.IsUnrestricted {
-		return Exemptions{isInverted: request.Extension.IsUnrestricted}
+		return listed
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	listed := Exemptions{isInverted: slices.ContainsFunc(t.faultHolds, func(hold faultHold) bool {
-		return request.getRefusalLimit(hold.floor) < request.Watermark
-	})}
-	for index := range t.producers {
+	for index := 0; index < len(t.producers) && len(listed.excluded) < maxExcludedProducers; index++ {
 		p := &t.producers[index]
-		isExempt := p.getHold(request, now, t.servingTime, maxHoldTimeout) < request.Watermark || (listed.isInverted && !(p.isPeriodic() && p.isExpected()))
-		if isExempt != listed.isInverted {
-			listed.producers = append(listed.producers, p.id)
+		isCurrent := p.newest.timestamp >= request.Watermark-request.getConfiguredLateness()/2
+		if isCurrent && p.firstSeen <= request.Watermark-request.Lateness && p.getHold(request, now, t.servingTime, maxHoldTimeout) >= request.Watermark {
+			listed.excluded = append(listed.excluded, p.id)
 		}
 	}
-	if !listed.isInverted {
-		t.visitSilentHolds(request, func(id uint64, _ int64) { listed.producers = append(listed.producers, id) })
-	}
-	if len(listed.producers) > maxListedExemptions {
-		return Exemptions{isInverted: true}
-	}
-	slices.Sort(listed.producers)
+	slices.Sort(listed.excluded)
 	return listed
 }
 
-// visitSilentHolds visits the silent producers that stopped when a node did.
-func (t *Tracker) visitSilentHolds(request Request, visit func(id uint64, hold int64)) {
+// includeSilentHolds adds the holds of the silent producers that stopped when a node did.
+func (t *Tracker) includeSilentHolds(progress *Progress, request Request) {
 	if request.MemberLoss == (MemberLoss{}) {
 		return
 	}
-	for id, entry := range t.silent {
+	for _, entry := range t.silent {
 		if request.MemberLoss.hasStopped(entry) && entry.newest >= request.Watermark-request.Lateness {
-			visit(id, request.getRefusalLimit(entry.newest))
+			progress.includeHold(request, 0, Unbounded, request.getRefusalLimit(entry.newest))
 		}
 	}
 }

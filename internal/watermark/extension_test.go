@@ -43,13 +43,30 @@ func TestSlowMinorityDeliversItsBacklogBehindACurrentWatermark(t *testing.T) {
 			slow, outageEnd := f.senders[0], f.clock
 			slow.speed = speed
 			f.awaitRecovery()
-			f.requireOrdinaryWindow(t, 4, 1000)
+			f.requireOrdinaryWindow(t, 1, 4)
 			f.runUntil(12*hour, func() bool { return slow.next > outageEnd })
 			require.Empty(t, f.refusedIDs, "outage of %d s, speed %v", outage/second, speed)
 			require.LessOrEqual(t, f.maxAge, 30*second, "outage of %d s, speed %v", outage/second, speed)
 			require.Equal(t, map[uint64]bool{0: true}, f.exemptIDs)
 		}
 	}
+}
+
+// One sender has several producers. The first keeps the extension for those that leave no trace of their backlog.
+func TestProducersThatBeganDuringAnOutageUseTheExtension(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(20)
+	f.addQueueSender(queueSender{id: 100, interval: 5 * second, rate: 1.5, backoff: second})
+	f.run(minute)
+	start := f.clock + 10*minute
+	f.stopCluster(30 * minute)
+	f.addSenders(1, sender{interval: 15 * second, next: f.clock, speed: 50})
+	f.run(7 * minute)
+	for _, id := range []uint64{20, 101} {
+		f.save(Write{Producer: id, Timestamp: start, Samples: 1})
+		require.True(t, f.exemptIDs[id], "producer %d", id)
+	}
+	f.requireRecovery(t)
 }
 
 func TestExtensionSurvivesRestarts(t *testing.T) {
@@ -223,7 +240,7 @@ func TestBacklogOfASenderToADeadNodeIsAccepted(t *testing.T) {
 			f.stopCluster(second)
 			f.run(downtime/2 - second)
 			if downtime > lateness {
-				f.requireOrdinaryWindow(t, 1, 4, 1000)
+				f.requireOrdinaryWindow(t, 1, 2)
 			}
 			f.hasDeadMember = false
 			f.runUntil(3*hour, f.hasDrained)

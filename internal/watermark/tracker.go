@@ -191,7 +191,7 @@ func (t *Tracker) Progress(request Request, now int64) Progress {
 	for _, hold := range t.faultHolds {
 		progress.includeHold(request, 0, Unbounded, request.getRefusalLimit(hold.floor))
 	}
-	t.visitSilentHolds(request, func(_ uint64, hold int64) { progress.includeHold(request, 0, Unbounded, hold) })
+	t.includeSilentHolds(&progress, request)
 	return progress
 }
 
