@@ -83,7 +83,7 @@ func (m *Machine) trackMemberLoss(observation Observation) {
 	// A new coordinator cannot know that a node was reachable until then.
 	isNewLoss := observation.HasLostMember || (observation.HasDeadMember && now-m.startedAt < maxRoundGap)
 	if isNewLoss && m.state.LiveWatermark != 0 {
-		*loss = MemberLoss{Start: cmp.Or(loss.Start, m.state.Watermark), End: observation.Clock}
+		*loss = MemberLoss{Start: cmp.Or(loss.Start, min(m.state.Watermark, observation.Clock-1)), End: observation.Clock}
 	}
 	if observation.HasDeadMember || !observation.Serving {
 		m.memberMissedAt = now
@@ -102,9 +102,13 @@ func (m *Machine) getWatermarkLimit(observation Observation, backlogLimit, media
 	if limit < m.state.Watermark || m.state.BlockedSender.isActive() {
 		limit = Unbounded
 	}
-	isMinority := observation.Serving && m.state.LiveWatermark != 0 && median >= observation.Clock-catchUpAge && observation.Now >= m.recoveryEnd
-	if isMinority {
-		backlogLimit = max(backlogLimit, observation.Progress.getWatermarkHold())
+	switch progress := &observation.Progress; {
+	case !observation.Serving || m.state.LiveWatermark == 0 || observation.Now < m.recoveryEnd:
+	case median >= observation.Clock-catchUpAge:
+		backlogLimit = max(backlogLimit, progress.getWatermarkHold())
+	case m.state.Extension.Length > 0 || m.state.MemberLoss != MemberLoss{}:
+		// The fleet is behind, but the lowest hold need not move with it.
+		backlogLimit = max(backlogLimit, min(progress.getWatermarkHold(), progress.backlog))
 	}
 	return min(limit, backlogLimit)
 }

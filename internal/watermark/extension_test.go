@@ -251,6 +251,27 @@ func TestBacklogOfASenderToADeadNodeIsAccepted(t *testing.T) {
 	}
 }
 
+func TestHostThatDiedWithANodeDoesNotStopTheCatchUpOfTheFleet(t *testing.T) {
+	t.Parallel()
+	for _, deadTime := range []int64{0, 20 * minute} {
+		f := newLiveFleet(8)
+		f.senders[0].end, f.hasLostMember, f.hasDeadMember = f.clock, true, true
+		f.run(deadTime)
+		f.stopCluster(2 * hour)
+		for _, s := range f.senders {
+			s.speed = 3
+		}
+		f.run(20 * minute)
+		require.InDelta(t, f.senders[1].next, f.getWatermark(), float64(minute), "dead for %d s before the outage", deadTime/second)
+		require.Empty(t, f.refusedIDs)
+	}
+}
+
+func TestNodeThatIsLostAtTheEndOfAPaneIsRecorded(t *testing.T) {
+	m := NewMachine(Config{PaneWidth: paneWidth, Lateness: lateness, MaxExtendedLateness: hour}, State{Watermark: startClock, LiveWatermark: startClock}, 0)
+	require.NotZero(t, m.Observe(Observation{Clock: startClock, Serving: true, HasLostMember: true, HasDeadMember: true}).MemberLoss)
+}
+
 func TestDeadNodeExtendsTheWindowOnlyForStoppedProducersAndForALimitedTime(t *testing.T) {
 	t.Parallel()
 	f := newLiveFleet(8)

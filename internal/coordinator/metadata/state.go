@@ -153,6 +153,10 @@ func (s State) Apply(command Command) (State, error) {
 			s.Catalog.Documents[put.Key] = Document{Value: put.Value, Version: s.Catalog.Version}
 		}
 	case command.SkipAhead != nil:
+		if s.Opened.Extension.Length > 0 && command.SkipAhead.Number > s.Opened.Number {
+			// A lost epoch may have ended the extension, and a settled time must stay settled.
+			s.Opened.Lateness, s.Opened.Extension = s.Opened.GetConfiguredLateness(), watermark.Extension{}
+		}
 		s.Opened.Number = max(s.Opened.Number, command.SkipAhead.Number) + SkippedVersions
 		s.Opened.Watermark = max(s.Opened.Watermark, command.SkipAhead.Watermark)
 		if command.Restored != nil {
