@@ -20,11 +20,12 @@ const (
 	textUnitBytes = 64 << 20
 	maxLineBytes  = 1 << 20
 	endLine       = "# EOF"
+	// defaultTypeLine applies to the samples before the first "# TYPE".
+	defaultTypeLine = "# TYPE metric unknown"
 )
 
 // textRange is whole lines of an OpenMetrics file.
 type textRange struct {
-	path         string
 	offset, size int64
 	firstLine    int
 	// typeLine is the last "# TYPE" before the range. It decides how le and quantile are spelled.
@@ -55,18 +56,21 @@ func scanLines(input io.Reader, firstLine int, visit func(line []byte, number in
 	return scanner.Err()
 }
 
-// listTextUnits parses an OpenMetrics file and divides it into units of about unitBytes.
+// textLine is the position of a line: its number, and the offset after it.
+type textLine struct {
+	number int
+	end    int64
+}
+
+// listTextUnits parses an OpenMetrics file and divides it into units of about unitBytes, in time order.
 func listTextUnits(ctx context.Context, path string, unitBytes int64) (units []unit, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	current, typeLine, hasEnded, content := textRange{path: path, firstLine: 1}, "", false, xxh3.New()
-	addUnit := func() error {
-		units = append(units, unit{fmt.Sprintf("%x", content.Sum128().Bytes()), current.readSeries})
-		return errors.Join(ctx.Err(), current.readSeries(func(backup.Series) error { return nil }))
-	}
+	current, typeLine, hasEnded, content := textRange{firstLine: 1, typeLine: defaultTypeLine}, defaultTypeLine, false, xxh3.New()
+	var index textIndex
 	err = scanLines(file, 1, func(line []byte, number int, end int64) (err error) {
 		_, _ = content.Write(line) // A hash cannot fail.
 		hasEnded, current.size = string(line) == endLine, end-current.offset
@@ -74,61 +78,79 @@ func listTextUnits(ctx context.Context, path string, unitBytes int64) (units []u
 			typeLine = string(line)
 		}
 		if current.size >= unitBytes {
-			err = addUnit()
-			current = textRange{path: path, offset: end, firstLine: number + 1, typeLine: typeLine}
+			err = errors.Join(ctx.Err(), index.addRange(file, current))
+			current = textRange{offset: end, firstLine: number + 1, typeLine: typeLine}
 		}
 		return err
 	})
 	if err == nil && current.size > 0 {
-		err = addUnit()
+		err = index.addRange(file, current)
 	}
 	if err == nil && !hasEnded {
 		err = fmt.Errorf("the file does not end with %q, so it is truncated or not OpenMetrics", endLine)
 	}
+	for number, ranges := range index.groupRuns(unitBytes) {
+		units = append(units, unit{fmt.Sprintf("%x#%d", content.Sum128().Bytes(), number), func(visit func(backup.Series) error) error {
+			return readTextSeries(path, ranges, visit)
+		}})
+	}
 	return units, err
 }
 
-// readText returns the samples and types of the range as a complete exposition, and the
-// number in the file of each of its lines.
-func (r textRange) readText() (text []byte, lineNumbers []int, err error) {
-	file, err := os.Open(r.path)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer file.Close()
-	text = make([]byte, 0, int(r.size)+len(r.typeLine)+len(endLine)+3)
-	if r.typeLine != "" {
-		text, lineNumbers = append(text, r.typeLine+"\n"...), []int{r.firstLine}
-	}
-	err = scanLines(io.NewSectionReader(file, r.offset, r.size), r.firstLine, func(line []byte, number int, _ int64) error {
-		if line[0] != '#' || bytes.HasPrefix(line, []byte("# TYPE ")) {
-			text, lineNumbers = append(append(text, line...), '\n'), append(lineNumbers, number)
+// readText returns the samples and types of the ranges as a complete exposition, and the
+// position in the file of each of its lines.
+func readText(file io.ReaderAt, ranges []textRange) (text []byte, lines []textLine, err error) {
+	for _, r := range ranges {
+		text, lines = append(text, r.typeLine+"\n"...), append(lines, textLine{r.firstLine - 1, r.offset})
+		err = scanLines(io.NewSectionReader(file, r.offset, r.size), r.firstLine, func(line []byte, number int, end int64) error {
+			if line[0] != '#' || bytes.HasPrefix(line, []byte("# TYPE ")) {
+				text, lines = append(append(text, line...), '\n'), append(lines, textLine{number, r.offset + end})
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, nil, err
 		}
-		return nil
-	})
-	return append(text, endLine+"\n"...), lineNumbers, err
+	}
+	return append(text, endLine+"\n"...), lines, nil
 }
 
-func (r textRange) readSeries(visit func(backup.Series) error) error {
-	text, lineNumbers, err := r.readText()
+// parseText calls visit with the parser at each sample of the ranges, and with the last "# TYPE" before it.
+func parseText(file io.ReaderAt, ranges []textRange, visit func(parser textparse.Parser, line textLine, typeLine []byte)) error {
+	text, lines, err := readText(file, ranges)
 	if err != nil {
 		return err
 	}
-	var ordered []*backup.Series
-	seriesByText := map[string]*backup.Series{}
 	parser := textparse.NewOpenMetricsParser(text, labels.NewSymbolTable())
-	for _, number := range lineNumbers {
+	var lineText, typeLine []byte
+	for _, line := range lines {
+		lineText, text, _ = bytes.Cut(text, []byte("\n"))
 		entry, err := parser.Next()
 		if err != nil {
-			return fmt.Errorf("line %d: %.300s", number, err.Error())
+			return fmt.Errorf("line %d: %.300s", line.number, err.Error())
 		}
 		if entry != textparse.EntrySeries {
+			typeLine = lineText
 			continue
 		}
-		name, timestamp, value := parser.Series()
-		if timestamp == nil {
-			return fmt.Errorf("line %d: the sample of %.200s has no timestamp", number, name)
+		if name, timestamp, _ := parser.Series(); timestamp == nil {
+			return fmt.Errorf("line %d: the sample of %.200s has no timestamp", line.number, name)
 		}
+		visit(parser, line, typeLine)
+	}
+	return nil
+}
+
+func readTextSeries(path string, ranges []textRange, visit func(backup.Series) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var ordered []*backup.Series
+	seriesByText := map[string]*backup.Series{}
+	err = parseText(file, ranges, func(parser textparse.Parser, _ textLine, _ []byte) {
+		name, timestamp, value := parser.Series()
 		series := seriesByText[string(name)]
 		if series == nil {
 			series = new(backup.Series)
@@ -136,6 +158,9 @@ func (r textRange) readSeries(visit func(backup.Series) error) error {
 			seriesByText[string(name)], ordered = series, append(ordered, series)
 		}
 		series.Timestamps, series.Values = append(series.Timestamps, *timestamp), append(series.Values, value)
+	})
+	if err != nil {
+		return err
 	}
 	for _, series := range ordered {
 		if err := visit(*series); err != nil {

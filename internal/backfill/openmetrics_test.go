@@ -66,3 +66,28 @@ func FuzzListTextUnits(f *testing.F) {
 	f.Add(exposition)
 	f.Fuzz(func(t *testing.T, text string) { _, _ = readSamples(t, text, 20) })
 }
+
+func TestUnitsOfALongFileFollowTheTime(t *testing.T) {
+	const seriesCount, windowCount, scrapesPerWindow = 40, 4, 720
+	var text strings.Builder
+	for series := range seriesCount {
+		for scrape := range windowCount * scrapesPerWindow {
+			fmt.Fprintf(&text, "requests_of_the_service_total{instance=\"%d\"} 1 %d\n", series, scrape*60)
+		}
+	}
+	path := filepath.Join(t.TempDir(), "input")
+	require.NoError(t, os.WriteFile(path, []byte(text.String()+"# EOF\n"), 0o600))
+	units, err := listTextUnits(t.Context(), path, textUnitBytes)
+	require.NoError(t, err)
+	require.Len(t, units, windowCount)
+	for window, next := range units {
+		visitedCount := 0
+		require.NoError(t, next.read(func(series backup.Series) error {
+			require.Len(t, series.Timestamps, scrapesPerWindow)
+			require.Equal(t, int64(window)*textWindowWidth, series.Timestamps[0])
+			visitedCount++
+			return nil
+		}))
+		require.Equal(t, seriesCount, visitedCount)
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/prompb"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"panedb/internal/cell"
 	"panedb/internal/errid"
@@ -262,9 +263,24 @@ func encodeHistograms(encoder *wire.Encoder, points []*histogram.FloatHistogram)
 		if point != nil {
 			message := prompb.FromFloatHistogram(0, point)
 			data, _ = message.Marshal() // The generated method has no failing path.
+			data = appendNegativeZero(appendNegativeZero(data, histogramSumField, point.Sum), histogramZeroThresholdField, point.ZeroThreshold)
 		}
 		encoder.Blob(data)
 	}
+}
+
+// Field numbers of prompb.Histogram.
+const (
+	histogramSumField           = 3
+	histogramZeroThresholdField = 5
+)
+
+// appendNegativeZero adds a field that the generated Marshal has omitted because it equals 0.
+func appendNegativeZero(message []byte, field protowire.Number, value float64) []byte {
+	if value != 0 || !math.Signbit(value) {
+		return message
+	}
+	return protowire.AppendFixed64(protowire.AppendTag(message, field, protowire.Fixed64Type), math.Float64bits(value))
 }
 
 func decodeHistograms(decoder *wire.Decoder, pointCount int) []*histogram.FloatHistogram {
