@@ -44,12 +44,12 @@ func TestVersionsOfAScopeInDifferentRequestsMerge(t *testing.T) {
 	expectBug(t, 2, 1, sumOrders(t, nodeURL, end))
 }
 
-// The rest of clients/20.
-func TestTwoDeltasOfOneMillisecondWithoutAStartCountOnce(t *testing.T) {
+// The rest of clients/20: two processes with equal resources write one stream.
+func TestOverlappingDeltasOfOneMillisecondCountOnce(t *testing.T) {
 	t.Parallel()
 	nodeURL, end := startNode(t), time.Now().Add(-time.Minute).Truncate(time.Second)
-	sendDelta(t, nodeURL, "1", 0, end.UnixNano())
-	sendDelta(t, nodeURL, "1", 0, end.UnixNano()+400_000)
+	sendDelta(t, nodeURL, "1", end.Add(-time.Second).UnixNano(), end.UnixNano())
+	sendDelta(t, nodeURL, "1", end.Add(-time.Second).UnixNano()+400_000, end.UnixNano()+400_000)
 	expectBug(t, 2, 1, sumOrders(t, nodeURL, end.Add(time.Second)))
 }
 

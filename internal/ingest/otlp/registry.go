@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -67,12 +68,12 @@ const shortDeltaLimit = 10
 // registerShortDeltas gives the deltas of one series distinct timestamps. Their intervals are disjoint, so
 // if one ends in millisecond T, no delta of shortDeltaLimit or longer ends in T+1 to T+shortDeltaLimit-1,
 // nor in T unless the first also starts in T. A short delta takes the first of those that no other short one has.
-// One with an empty interval starts at T.
+// One with an empty interval, or with no start, begins at T: its stream has only such deltas, which all register.
 func (r *Request) registerShortDeltas(ctx context.Context, registry Registry) error {
 	var pending []*point
 	for index := range r.points {
 		p := &r.points[index]
-		if start := p.data.StartTimestamp(); p.isDelta && start <= p.end && p.end-start < shortDeltaLimit*nanosecondsPerMillisecond {
+		if start := cmp.Or(p.data.StartTimestamp(), p.end); p.isDelta && start <= p.end && p.end-start < shortDeltaLimit*nanosecondsPerMillisecond {
 			if start < p.end && start/nanosecondsPerMillisecond == p.end/nanosecondsPerMillisecond {
 				p.shift = 1
 			}

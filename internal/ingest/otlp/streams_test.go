@@ -177,8 +177,14 @@ func TestDeltaWithoutAFreeMillisecondIsRefused(t *testing.T) {
 	require.Equal(t, []int{shortDeltaLimit - 1, 2}, []int{len(slices.Compact(samples)), rejectedCount})
 }
 
-func TestSecondDeltaOfOneMillisecondWithoutAStartIsRefused(t *testing.T) {
+func TestDeltasWithoutAStartGetDistinctTimestamps(t *testing.T) {
 	first, second := delta{name: "m", end: 5e9}, delta{name: "m", end: 5e9 + 400_000}
+	samples, _ := decodeDeltas(t, first, second, first)
+	require.Equal(t, []string{`{__name__="m"} 5000`, `{__name__="m"} 5001`, `{__name__="m"} 5000`}, samples)
+}
+
+func TestSecondOverlappingDeltaOfOneMillisecondIsRefused(t *testing.T) {
+	first, second := delta{name: "m", start: 4e9, end: 5e9}, delta{name: "m", start: 4e9, end: 5e9 + 400_000}
 	samples, rejectedCount := decodeDeltas(t, first, second, first)
 	require.Equal(t, []string{`{__name__="m"} 5000`, `{__name__="m"} 5000`}, samples, "a resend is no collision")
 	require.Equal(t, 1, rejectedCount)
