@@ -39,7 +39,7 @@ func Create(ctx context.Context, client api.Client, directory string, progress *
 	if err := disk.CreateDirectory(directory); err != nil {
 		return Manifest{}, err
 	}
-	manifest := Manifest{Version: manifestVersion, Epoch: epoch.Epoch, Watermark: epoch.Watermark}
+	manifest := Manifest{Version: manifestVersion, Epoch: epoch.Epoch, Watermark: epoch.Watermark, LabelSettings: epoch.LabelSettings}
 
 	// These points come first: they are computed, which only a recent epoch allows.
 	progress.StartStage("reading the newest points of recording rules", 1)

@@ -37,6 +37,8 @@ type Manifest struct {
 	Version   int    `json:"version"`
 	Epoch     uint64 `json:"epoch"`
 	Watermark int64  `json:"watermark"`
+	// LabelSettings is the ingest.Service.HashLabelSettings of the source, or 0 if that is an earlier release.
+	LabelSettings int64 `json:"labelSettings,omitempty"`
 	// Files has the recorded points that were not stored, and then the slices by time.
 	Files []File `json:"files"`
 	// FilesSHA256 is the checksum of Files as compact JSON.

@@ -50,11 +50,13 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 		return manifest, err
 	}
 	newestTime := manifest.GetNewestTime()
-	refusal, err := s.sendRange(ctx, "restoring", manifest.Files, restoreOptions{minTime: math.MinInt64, maxTime: newestTime - progressWidth, historyEnd: manifest.Watermark})
+	older := restoreOptions{minTime: math.MinInt64, maxTime: newestTime - progressWidth, historyEnd: manifest.Watermark, labelSettings: manifest.LabelSettings}
+	refusal, err := s.sendRange(ctx, "restoring", manifest.Files, older)
 	if err != nil {
 		return manifest, err
 	}
-	newest := restoreOptions{minTime: newestTime - progressWidth + 1, maxTime: newestTime, historyEnd: manifest.Watermark, isProgress: true}
+	newest := older
+	newest.minTime, newest.maxTime, newest.isProgress = older.maxTime+1, newestTime, true
 	newestRefusal, err := s.sendRange(ctx, "restoring the newest samples", manifest.Files, newest)
 	if err != nil {
 		return manifest, err

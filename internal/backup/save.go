@@ -25,6 +25,8 @@ type restoreOptions struct {
 	minTime, maxTime int64
 	// historyEnd is the time through which the source has evaluated its rules, or 0 if that is not known yet.
 	historyEnd int64
+	// labelSettings is Manifest.LabelSettings, or 0 in an import.
+	labelSettings int64
 	// isProgress makes the samples count as their producers' progress, which moves the watermark.
 	isProgress bool
 	// isUnstored marks recorded points that late samples could still change.
@@ -33,14 +35,17 @@ type restoreOptions struct {
 
 func (o restoreOptions) formatParameters() map[string]int64 {
 	flagValues := map[bool]int64{true: 1}
-	return map[string]int64{"min_time": o.minTime, "max_time": o.maxTime, "history_end": o.historyEnd, "progress": flagValues[o.isProgress], "unstored": flagValues[o.isUnstored]}
+	return map[string]int64{
+		"min_time": o.minTime, "max_time": o.maxTime, "history_end": o.historyEnd, "label_settings": o.labelSettings,
+		"progress": flagValues[o.isProgress], "unstored": flagValues[o.isUnstored],
+	}
 }
 
 func parseRestoreOptions(form url.Values) (options restoreOptions, err error) {
 	var isProgress, isUnstored int64
 	targets := map[string]*int64{"min_time": &options.minTime, "max_time": &options.maxTime, "progress": &isProgress}
-	if form.Has("history_end") { // Earlier releases send neither.
-		targets["history_end"], targets["unstored"] = &options.historyEnd, &isUnstored
+	if form.Has("history_end") { // Earlier releases send none of these.
+		targets["history_end"], targets["unstored"], targets["label_settings"] = &options.historyEnd, &isUnstored, &options.labelSettings
 	}
 	err = parseIntegers(form, targets)
 	options.isProgress, options.isUnstored = isProgress != 0, isUnstored != 0
@@ -53,6 +58,8 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 	if err := s.config.Rules.SkipHistory(ctx, options.historyEnd, 0); err != nil {
 		return err
 	}
+	// Under equal settings, a label that they would drop or refuse is the output of a rule.
+	keepsLabels := options.labelSettings == s.config.Ingest.HashLabelSettings()
 	var refusal error
 	pending := make([]ingest.Sample, 0, samplesPerWrite)
 	flush := func() error {
@@ -60,10 +67,10 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 		if err := s.config.Rules.SkipHistory(ctx, options.historyEnd, newest.Timestamp); err != nil {
 			return err
 		}
-		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: !options.isProgress})
+		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: !options.isProgress, KeepsLabels: keepsLabels})
 		if options.isProgress && isRefusal(err) {
 			// The watermark may already be past the lateness window of these samples.
-			err = s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: true})
+			err = s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: true, KeepsLabels: keepsLabels})
 		}
 		pending = pending[:0]
 		if isRefusal(err) {

@@ -87,6 +87,7 @@ type epochInfo struct {
 	// The fields below are absent from the replies of earlier releases.
 	ClusterVersion topology.ClusterVersion `json:"clusterVersion"`
 	Clock          int64                   `json:"clock"`
+	LabelSettings  int64                   `json:"labelSettings"`
 }
 
 // getClock returns the node's time at the reply or, if it has not stated one, the local time.
@@ -133,7 +134,7 @@ func (s *Service) openEpoch(r *http.Request) (any, error) {
 	cluster := s.config.Coordinator.Map()
 	return epochInfo{
 		published.Number, published.Watermark, len(cluster.Partitions), published.GetLateness(), s.config.Coordinator.ClusterID(),
-		cluster.ClusterVersion, s.config.Coordinator.GetClusterTime().UnixMilli(),
+		cluster.ClusterVersion, s.config.Coordinator.GetClusterTime().UnixMilli(), s.config.Ingest.HashLabelSettings(),
 	}, nil
 }
 

@@ -33,6 +33,7 @@ type request struct {
 	cluster     *topology.Map
 	reservation reservation
 	flags       store.Flags
+	keepsLabels bool   // see AppendOptions
 	body        []byte // as it was sent, if compressed
 	encoding    string // of body
 	batch       batch.Batch
@@ -74,7 +75,7 @@ func (s *Service) startRequest() (*request, error) {
 	r := requestPool.Get().(*request)
 	r.service, r.cluster, r.reservation = s, cluster, reservation{memory: &s.memory}
 	r.flags, r.savedFloats, r.savedHistograms, r.deduplicatedCount = 0, 0, 0, 0
-	r.hasIncompleteBody = false
+	r.hasIncompleteBody, r.keepsLabels = false, false
 	r.batch.Reset(cluster, s.config.Now().UnixMilli(), &r.reservation)
 	return r, nil
 }

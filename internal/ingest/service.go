@@ -15,8 +15,10 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +26,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 
 	"panedb/internal/budget"
 	"panedb/internal/errid"
@@ -139,6 +142,14 @@ type AppendOptions struct {
 	Imported bool
 	// BypassSeriesLimits is for series that another limit bounds, such as those of alerts. It needs topology.ClusterVersion2.
 	BypassSeriesLimits bool
+	// KeepsLabels exempts samples from the removal of replica labels and from the label limits, as the points of a rule always are.
+	KeepsLabels bool
+}
+
+// HashLabelSettings returns a positive hash of the settings that change or refuse the labels of a sender. Backups store it.
+func (s *Service) HashLabelSettings() int64 {
+	settings := fmt.Sprint(slices.Sorted(slices.Values(s.config.GetReplicaLabels())), s.config.Limits.getLabelLimits())
+	return int64(uint32(xxh3.HashString(settings))) + 1
 }
 
 // Append saves samples of a rule, which keep their replica labels, or of an import or a restore.
@@ -163,9 +174,13 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 	if options.BypassSeriesLimits && request.cluster.ClusterVersion >= topology.ClusterVersion2 {
 		request.flags |= store.BypassSeriesLimits
 	}
-	if (!options.Recorded || options.Imported) && request.cluster.ClusterVersion >= topology.ClusterVersion2 {
+	isFromArchive := !options.Recorded || options.Imported
+	request.keepsLabels = options.KeepsLabels || !isFromArchive // Queries have already returned the output of rules.
+	if isFromArchive && request.cluster.ClusterVersion >= topology.ClusterVersion2 {
 		request.flags |= partition.FromArchive
-		request.batch.SetReplicaLabels(s.config.GetReplicaLabels())
+		if !request.keepsLabels {
+			request.batch.SetReplicaLabels(s.config.GetReplicaLabels())
+		}
 	}
 	keyBytes := 0
 	for index, sample := range samples {

@@ -156,7 +156,7 @@ func (r *request) attachKeys(share *share) {
 	defer r.keyMutex.Unlock()
 	samples, refusals := &share.samples, &r.batch.Refusals
 	labelLimits := r.service.config.Limits.getLabelLimits()
-	if r.flags&(store.BypassLateness|store.Imported) == store.BypassLateness { // Queries have already returned the output of rules.
+	if r.keepsLabels {
 		labelLimits = batch.FormatLabelLimits
 	}
 	if len(samples.Keys) == 0 {

@@ -8,7 +8,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
@@ -126,4 +128,20 @@ func TestBackupEndpointsValidateRequests(t *testing.T) {
 			require.Equal(t, expected, reply.Status, "%s: %s", request[1], reply.Body)
 		}
 	}
+}
+
+func TestRestoreKeepsTheLabelsOfRecordedSeries(t *testing.T) {
+	t.Parallel()
+	rules := harness.WriteFile(t, "rules.yaml", `groups: [{name: g, rules: [
+  {record: copy, expr: sum(load), labels: {prometheus_replica: a}}, {record: copy, expr: sum(load) * 2, labels: {prometheus_replica: b}},
+  {record: copy, expr: 'label_join(load * 4, "joined", "", "path", "path")'}]}]`)
+	source, target := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "rules": []string{rules}}), startSingleNode(t)
+	directory, end := t.TempDir(), time.Now().UnixMilli()/minute*minute-minute
+	harness.Import(t, source.URLs()[0], fmt.Sprintf("load{path=%q} 1 %d\n", strings.Repeat("p", 9000), end-2*minute))
+	require.Equal(t, map[string]float64{"{}": 7}, harness.Query(t, source.URLs()[0], "sum(copy)", end))
+	output, err := runCommand(t, source, "backup", directory)
+	require.NoError(t, err, output)
+	output, err = runCommand(t, target, "restore", directory)
+	require.NoError(t, err, output)
+	require.Equal(t, map[string]float64{"{}": 7}, harness.Query(t, target.URLs()[0], "sum(copy)", end))
 }
