@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -296,7 +295,7 @@ func (s *Store) findSealedSample(id SeriesID, value float64, encoded []byte) Out
 }
 
 func compareSamples(storedValue float64, storedHistogram []byte, value float64, encoded []byte) Outcome {
-	if math.Float64bits(storedValue) == math.Float64bits(value) && bytes.Equal(storedHistogram, encoded) {
+	if math.Float64bits(storedValue) == math.Float64bits(value) && areHistogramsEquivalent(storedHistogram, encoded) {
 		return Duplicate
 	}
 	return Conflict

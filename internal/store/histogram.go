@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"sync"
 
@@ -38,6 +39,25 @@ func decodeHistogram(encoded []byte) (*histogram.FloatHistogram, error) {
 		return nil, ErrCorrupt.Errorf("stored histogram: %w", buffer.Err())
 	}
 	return value, nil
+}
+
+// areHistogramsEquivalent compares two results of encodeHistogram, either of which may be nil. It ignores
+// empty buckets and a counter's reset hint, which Prometheus's chunks change.
+func areHistogramsEquivalent(first, second []byte) bool {
+	if isEqual := bytes.Equal(first, second); isEqual || first == nil || second == nil {
+		return isEqual
+	}
+	normalize := func(encoded []byte) []byte {
+		value, err := decodeHistogram(encoded)
+		if err != nil || value.Validate() != nil {
+			return encoded
+		}
+		if value.CounterResetHint != histogram.GaugeType {
+			value.CounterResetHint = histogram.UnknownCounterReset
+		}
+		return encodeHistogram(value.Compact(0))
+	}
+	return bytes.Equal(normalize(first), normalize(second))
 }
 
 // encodeHistogramFrame returns the payload of an opaque frame. Compressed with

@@ -96,8 +96,8 @@ func TestReadReservesTheHistogramsOfASeries(t *testing.T) {
 	ids := s.createHost("host", 1)
 	s.appendWideHistograms(ids[0], 0, length)
 	s.checkpoint()
-	s.background.Wait()
 	s.advance(length)
+	s.background.Wait() // The sealed head is released after the writer's next call.
 	reader, err := s.OpenReader(s.epoch)
 	require.NoError(t, err)
 	defer reader.Close()
