@@ -81,6 +81,9 @@ func (t *Tracker) updateProducers(request Request) (behind []BehindProducer) {
 		if p.isInterrupted && p.hasBacklog() && p.lastHeard < p.backlogEnd {
 			p.backlogEnd = request.Clock // Its sender's backoff delays the scrapes after the fault too.
 		}
+		if p.isCutOff(request) {
+			p.restartAllGapTimeouts(t.servingTime)
+		}
 		p.settleScrapes(t.servingTime)
 		if !p.hasBacklog() || t.servingTime >= p.recoveryEnd {
 			p.recoveryEnd = 0
@@ -108,7 +111,11 @@ func (t *Tracker) expireProducers(request Request) {
 			continue
 		}
 		if p.isExpected() && p.isPeriodic() {
-			t.silent.add(p.id, p.summarize())
+			entry := p.summarize()
+			if p.isCutOff(request) && p.hasGap() {
+				entry.newest = p.settled.timestamp // The rest of its backlog is still to come.
+			}
+			t.silent.add(p.id, entry)
 		}
 		t.removeProducer(index)
 	}

@@ -73,13 +73,18 @@ func (t *Tracker) includeSilentHolds(progress *Progress, request Request) {
 	}
 }
 
-// hasStopped reports whether a producer's next write may have gone to a node that was lost.
+// hasStopped reports whether a producer's next write or retry may have gone to a node that was lost.
 func (l MemberLoss) hasStopped(p silentProducer) bool {
-	return p.lastHeard <= l.End && p.lastHeard+int64(p.interval)+outageDetectionLag >= l.Start && l != MemberLoss{}
+	return p.lastHeard <= l.End && p.lastHeard+int64(p.interval)+maxHoldTimeout >= l.Start && l != MemberLoss{}
 }
 
 func (p *producer) isStoppedBy(loss MemberLoss) bool {
 	return loss.hasStopped(p.summarize()) && p.isPeriodic() && p.isExpected()
+}
+
+// isCutOff is isStoppedBy once a sender with another URL would have used it. No gap times out meanwhile.
+func (p *producer) isCutOff(request Request) bool {
+	return p.isStoppedBy(request.MemberLoss) && request.Clock-p.lastHeard >= maxBarrierGap
 }
 
 // hasOnlyLateScrapes reports whether the producer has delivered most of the scrapes after its oldest
@@ -87,7 +92,7 @@ func (p *producer) isStoppedBy(loss MemberLoss) bool {
 func (p *producer) hasOnlyLateScrapes(request Request) bool {
 	span := request.getConfiguredLateness() / 2
 	end := p.settled.timestamp + span
-	if len(p.unsettled) == 0 || p.unsettled[0].timestamp-p.settled.timestamp > maxOrdinaryGap || p.newest.timestamp < end {
+	if len(p.unsettled) == 0 || p.unsettled[0].timestamp-p.settled.timestamp > maxOrdinaryGap || p.newest.timestamp < end || p.isCutOff(request) {
 		return false
 	}
 	var delivered int64
@@ -99,16 +104,31 @@ func (p *producer) hasOnlyLateScrapes(request Request) bool {
 	return 2*delivered > span
 }
 
+// restartAllGapTimeouts is restartGapTimeouts without its limit.
+func (p *producer) restartAllGapTimeouts(servingTime int64) {
+	p.updateScrapes(func(s *scrape) { s.awaitedSince = servingTime })
+}
+
+// renewExemptBacklog is called before a write is added. Once the watermark has passed a backlog, more time
+// for it delays nothing, so any part of it restarts its timeouts. p.renewalEnd keeps that from going on forever.
+func (t *Tracker) renewExemptBacklog(p *producer, write Write) {
+	isInGap := write.Timestamp > p.settled.timestamp && write.Timestamp < p.newest.timestamp && !p.isPartOfNewestScrape(write, t.servingTime)
+	if t.extensionEnd == 0 || p.settled.timestamp >= t.extensionEnd || !isInGap {
+		return
+	}
+	if p.renewalEnd <= p.settled.timestamp {
+		p.renewalEnd = p.backlogEnd
+	}
+	if write.Timestamp <= p.renewalEnd {
+		p.restartAllGapTimeouts(t.servingTime)
+		p.heardAt = t.servingTime
+	}
+}
+
 // lateSample is the oldest sample behind the watermark that a partition has saved since savedAt, a serving time.
 type lateSample struct{ timestamp, savedAt int64 }
 
-// recordLateSample is called for a saved sample at or before the watermark. One in the extension proves
-// that the backlog is still arriving, at whatever rate, and more time for it no longer delays the watermark.
-func (t *Tracker) recordLateSample(p *producer, timestamp int64) {
-	if t.extensionEnd != 0 && timestamp < t.extensionEnd && timestamp > p.settled.timestamp && timestamp <= p.backlogEnd {
-		p.updateScrapes(func(s *scrape) { s.awaitedSince = t.servingTime })
-		p.heardAt = t.servingTime
-	}
+func (t *Tracker) recordLateSample(timestamp int64) {
 	if oldest := t.getOldestLateSample(); oldest == 0 || timestamp <= oldest {
 		t.oldestLate = lateSample{timestamp: timestamp, savedAt: t.servingTime}
 	}

@@ -11,6 +11,8 @@ const (
 	longOutageAge = 120_000
 	// recoveryTime is how long the watermark then waits for every hold. It outlasts a faultHold.
 	recoveryTime = maxHoldTimeout + batchDeadline
+	// maxShortGapWait is how long, without an outage, short gaps may keep the watermark over catchUpAge old.
+	maxShortGapWait = 180_000
 	// maxMemberLossAge is how long the senders of an unreachable node are awaited. Prometheus drops older samples itself.
 	maxMemberLossAge = 3 * 3_600_000
 )
@@ -59,9 +61,11 @@ func (m *Machine) trackBlockedSender(observation Observation) {
 		hold.Limit, hold.End, m.blockedAt = min(observation.Progress.hold, limit, m.state.Watermark+m.config.Lateness/2), observation.Clock, now
 	case refusals.IsRecent && mayBeRetry:
 		hold.End, m.blockedAt = observation.Clock, now
-	case oldest != 0 && oldest <= hold.End:
+	case m.state.MemberLoss.End > hold.End || now-m.servingSince < maxHoldTimeout:
+		m.cutOffEnd, m.blockedAt = observation.Clock, now
+	case oldest != 0 && oldest <= max(hold.End, m.cutOffEnd):
 		m.blockedAt = now
-	case now-max(m.blockedAt, m.servingSince) >= maxHoldTimeout:
+	case now-m.blockedAt >= maxHoldTimeout:
 		*hold = BlockedSenderHold{}
 		return
 	}
@@ -83,7 +87,9 @@ func (m *Machine) trackMemberLoss(observation Observation) {
 	// A new coordinator cannot know that a node was reachable until then.
 	isNewLoss := observation.HasLostMember || (observation.HasDeadMember && now-m.startedAt < maxRoundGap)
 	if isNewLoss && m.state.LiveWatermark != 0 {
-		*loss = MemberLoss{Start: cmp.Or(loss.Start, min(m.state.Watermark, observation.Clock-1)), End: observation.Clock}
+		// A producer that an earlier fault has stopped may not have returned yet.
+		start := min(m.state.Watermark, observation.Clock-1, observation.Progress.hold-m.config.Lateness)
+		*loss = MemberLoss{Start: min(cmp.Or(loss.Start, start), start), End: observation.Clock}
 	}
 	if observation.HasDeadMember || !observation.Serving {
 		m.memberMissedAt = now
@@ -102,9 +108,15 @@ func (m *Machine) getWatermarkLimit(observation Observation, backlogLimit, media
 	if limit < m.state.Watermark || m.state.BlockedSender.isActive() {
 		limit = Unbounded
 	}
+	isFleetCurrent := median >= observation.Clock-catchUpAge
+	if m.state.Watermark >= observation.Clock-catchUpAge {
+		m.currentAt = observation.Now
+	}
 	switch progress := &observation.Progress; {
 	case !observation.Serving || m.state.LiveWatermark == 0 || observation.Now < m.recoveryEnd:
-	case median >= observation.Clock-catchUpAge:
+	case isFleetCurrent && observation.Now-max(m.currentAt, m.servingSince) >= maxShortGapWait:
+		backlogLimit = Unbounded
+	case isFleetCurrent:
 		backlogLimit = max(backlogLimit, progress.getWatermarkHold())
 	case m.state.Extension.Length > 0 || m.state.MemberLoss != MemberLoss{}:
 		// The fleet is behind, but the lowest hold need not move with it.

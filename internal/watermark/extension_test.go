@@ -3,8 +3,10 @@ package watermark
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -28,7 +30,7 @@ func (f *fleet) requireNoExtension(t *testing.T) {
 // awaitRecovery passes the time for which the watermark waits after a long outage.
 func (f *fleet) awaitRecovery() {
 	f.run(recoveryTime + 5*second)
-	f.maxAge = 0
+	f.maxAge, f.staleTime = 0, 0
 }
 
 func TestSlowMinorityDeliversItsBacklogBehindACurrentWatermark(t *testing.T) {
@@ -67,6 +69,26 @@ func TestProducersThatBeganDuringAnOutageUseTheExtension(t *testing.T) {
 		require.True(t, f.exemptIDs[id], "producer %d", id)
 	}
 	f.requireRecovery(t)
+}
+
+// Its own gaps must not count as a backlog that is still arriving.
+func TestSenderThatStaysBehindWithLateScrapesDoesNotExtendTheWindowForever(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(8)
+	f.stopCluster(20 * minute)
+	f.senders[0].resumeAt = f.clock + 24*hour
+	for index := range int64(3 * hour / (20 * second)) {
+		timestamp := f.senders[0].next + index*20*second
+		if index%5 == 0 {
+			f.save(Write{Timestamp: timestamp - 3*minute, Samples: scrapeSize})
+		}
+		if index%5 != 1 && index != 3 {
+			f.save(Write{Timestamp: timestamp, Samples: scrapeSize})
+		}
+		f.hasLostMember = index%3 == 0
+		f.run(20 * second)
+	}
+	require.Less(t, f.maxExtension, 90*minute)
 }
 
 func TestExtensionSurvivesRestarts(t *testing.T) {
@@ -321,6 +343,54 @@ func TestFastClockAtARestartRefusesNoSample(t *testing.T) {
 	f.run(hour)
 	require.Empty(t, f.refusedIDs)
 	f.requireNoExtension(t)
+}
+
+func TestNoMinorityLosesSamplesOrHoldsTheWatermark(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*backlogSeedCount / 2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := newLiveFleet(12)
+			f.random = rand.New(rand.NewPCG(seed, 1))
+			for id := range uint64(3) {
+				s := f.addQueueSender(queueSender{
+					id: 100 + id, interval: pickRandom(f.random, 5*second, 15*second, minute), order: deliveryOrder(f.random.IntN(int(deliveryOrderCount))),
+					delay: pickRandom(f.random, 0, 0, 150*second, 7*minute), backoff: pickRandom(f.random, second, 30*second, minute), rate: pickRandom(f.random, 1.05, 2, 100),
+				})
+				t.Logf("%+v", *s)
+			}
+			f.run(4 * minute)
+			for range 1 + f.random.IntN(3) {
+				s, duration := pickRandom(f.random, f.queueSenders...), pickRandom(f.random, minute, 5*minute, 11*minute, 40*minute)
+				kind := pickRandom(f.random, "dead node", "blocked sender", "other")
+				t.Logf("at %d s: %s of %d s, sender %d", f.getNow()/second, kind, duration/second, s.id)
+				switch kind {
+				case "dead node":
+					f.hasLostMember, f.hasDeadMember, s.retryAt = true, true, f.clock+duration+s.backoff
+					f.run(duration)
+					f.hasDeadMember = false
+					f.run(s.backoff + s.interval) // A sender that is refused before its first write has only the 100 s.
+				case "blocked sender":
+					s.retryAt = f.clock + duration
+					f.blockSender(duration)
+					f.refusals.RecordCompletion(RequestKey{ContentLength: -2}, f.getNow(), f.getNow())
+				default:
+					f.injectRandomFault(t)
+				}
+				f.run(pickRandom(f.random, 9*second, 70*second, 3*minute))
+			}
+			f.awaitRecovery()
+			f.runUntil(24*hour, f.hasDrained)
+			if slices.ContainsFunc(f.queueSenders, func(s *queueSender) bool { return s.order == randomOrder }) {
+				assert.LessOrEqual(t, f.staleTime, maxShortGapWait+minute, "its gaps can look like late scrapes")
+			} else {
+				assert.Zero(t, f.staleTime)
+			}
+			f.requireRecovery(t)
+			f.run(lateness)
+			f.requireNoExtension(t)
+		})
+	}
 }
 
 // The fault checker's workload: scrapes are late or too late by themselves, and senders retry at once.

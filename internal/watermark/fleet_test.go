@@ -67,6 +67,7 @@ type fleet struct {
 	refusedIDs   map[uint64]bool
 	exemptIDs    map[uint64]bool // of the producers with a sample in the extension
 	maxAge       int64           // of the watermark
+	staleTime    int64           // for which the watermark was over 30 s old
 	maxExtension int64
 	closeDelays  []int64 // from pane end to its closing
 }
@@ -201,6 +202,9 @@ func (f *fleet) runRound() {
 		}
 	}
 	f.maxAge = max(f.maxAge, f.getAge())
+	if f.getAge() > 30*second {
+		f.staleTime += roundTime
+	}
 	state := f.machine.Observe(Observation{Now: f.getNow(), Clock: request.Clock, Progress: f.progress, Refusals: f.refusals.Summarize(request, f.getNow()), Serving: f.hidesOutage || f.isDown == [4]bool{}, HasLostMember: f.hasLostMember, HasDeadMember: f.hasDeadMember})
 	f.hasLostMember = false
 	if state.Watermark < request.Watermark || state.Watermark > max(request.Clock, request.Watermark) || state.Watermark%paneWidth != 0 {

@@ -63,6 +63,9 @@ type Machine struct {
 	// maxClockLead is how far the clock may be ahead of that bound; see getClockJumpLimit.
 	maxClockLead int64
 
+	// cutOffEnd is the last clock at which an outage or a lost node may have interrupted the backlog of a blocked sender.
+	cutOffEnd int64
+
 	// Monotonic times.
 	startedAt    int64
 	observedAt   int64
@@ -76,6 +79,7 @@ type Machine struct {
 	emptyAt   int64 // when no partition last had a sample
 	newestAt  int64 // when newest last increased
 	backlogAt int64 // when a backlog last deserved protection; see trackBacklog
+	currentAt int64 // when the watermark was last at most catchUpAge old
 	// recoveryEnd is the end of recoveryTime after a long outage.
 	recoveryEnd int64
 	// refusalWaitStart is when the watermark last did not wait for a refused sample.

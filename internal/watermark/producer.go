@@ -58,6 +58,7 @@ type producer struct {
 	// Not in checkpoints.
 	hasArrivedLate    bool  // the newest scrape was not after the watermark
 	longGapWriteCount uint8 // see extendGapTimeouts
+	renewalEnd        int64 // event time; see renewExemptBacklog
 	creditedAt        int64 // serving time, or 0 until the first write after a fault; see extendGapTimeouts
 
 	// Event times.

@@ -96,7 +96,8 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 	isNewScrape := p.newest.samples == 0 || write.Timestamp >= p.newest.timestamp+sameScrapeSpan
 	hasRestarted := isNewScrape && p.isSignedOff() && !p.hasGap() && len(t.faultHolds) == 0
 	if write.Timestamp <= t.watermark {
-		t.recordLateSample(p, write.Timestamp)
+		t.recordLateSample(write.Timestamp)
+		t.renewExemptBacklog(p, write)
 	}
 	p.recordHeard(write.Timestamp, t.servingTime, len(t.faultHolds) > 0)
 	p.observe(write, t.entryCount, now, t.servingTime)

@@ -8,6 +8,6 @@
   - Failed: applying that threshold to the first write after a fault. It gave 117 to 151 s, but lost samples of senders that return after 89 s.
   - Two runs of the fault checker, with outages of 12 and 14 minutes, lost nothing but missed its 180 s: at a load average of 300 on 32 cores, writes timed out and the coordinator failed until 105 and 225 s after the restart. Each such fault now restarts the 100 s. They were current about 150 and 130 s after the last.
   - A returned producer's gap gets an [extension](minority-holds-watermark.md), which ends KB18.
-  - **Still open:** the 100 s after a long outage are the senders' time to return, and the watermark waits for short gaps. An extension for those would accept the too-late samples of exporters with late scrapes; a shorter timeout would refuse the end of a backlog in random order.
+  - **Still open:** the 100 s after a long outage are the senders' time to return, and the watermark waits for short gaps until 180 s after the outage. An earlier extension for those would accept the too-late samples of exporters with late scrapes; a shorter timeout would refuse the end of a backlog in random order.
 - **Test:** `TestProducerThatSignedOffLeavesNoGap`, `TestOrdinaryGapsDoNotProlongAnOutage` and `TestShortOutageDoesNotHoldTheWatermarkForAReturnedProducer` in internal/watermark; the open part is `TestLateScrapesProlongARecovery` in test/known.
 - **Cost:** Not measured.
