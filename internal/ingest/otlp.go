@@ -26,7 +26,7 @@ func (s *Service) ServeOTLP(writer http.ResponseWriter, httpRequest *http.Reques
 }
 
 func (r *request) saveOTLP(ctx context.Context, encoding otlp.Encoding, extraLabels map[string]string) (rejectedPointCount int, err error) {
-	parsed, err := encoding.Parse(ctx, &r.batch, r.service.memory.getRequestLimit(), otlpRegistry{r})
+	parsed, err := encoding.Parse(ctx, &r.batch, r.service.memory.getRequestLimit(), otlpRegistry{r, extraLabels})
 	if err != nil {
 		return 0, err
 	}

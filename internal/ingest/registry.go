@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/otlp"
 	"panedb/internal/partition"
@@ -24,7 +26,10 @@ type cachedRegistration struct {
 }
 
 // otlpRegistry implements otlp.Registry for one request.
-type otlpRegistry struct{ *request }
+type otlpRegistry struct {
+	*request
+	extraLabels map[string]string
+}
 
 // RegisterSeries asks the partition only for what this node has not registered recently.
 func (r otlpRegistry) RegisterSeries(ctx context.Context, requests []otlp.Ownership) (isGranted []bool, err error) {
@@ -51,11 +56,17 @@ func (r otlpRegistry) RegisterSeries(ctx context.Context, requests []otlp.Owners
 
 // RegisterTimestamps keeps each key while a sample at its timestamp can be saved.
 func (r otlpRegistry) RegisterTimestamps(ctx context.Context, requests []otlp.Ownership, timestamps []int64) (isGranted []bool, err error) {
+	var extraHash uint64
+	for name, value := range r.extraLabels {
+		if value != "" && !r.batch.IsReplicaLabel([]byte(name)) {
+			extraHash += xxh3.HashStringSeed(value, xxh3.HashString(name))
+		}
+	}
 	registrations := make([]partition.Registration, len(requests))
 	for index, ownership := range requests {
 		// A later sample is refused, and must not occupy the registry until then.
 		expiry := min(timestamps[index], r.batch.Now+batch.MaxClockLead)
-		registrations[index] = partition.Registration{Key: ownership.Key, Owner: ownership.Owner, Expiry: expiry}
+		registrations[index] = partition.Registration{Key: ownership.Key + extraHash, Owner: ownership.Owner, Expiry: expiry}
 	}
 	return r.registerKeys(ctx, partition.TimestampRegistry, registrations)
 }

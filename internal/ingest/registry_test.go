@@ -47,3 +47,14 @@ func TestDeltasOfOneMillisecondCountOnceEach(t *testing.T) {
 	}
 	require.Equal(t, expected, sendToEachNode(t, bodies...))
 }
+
+func TestSourcesWithDistinctExtraLabelsShareNoTimestamps(t *testing.T) {
+	node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0]
+	for host := range int64(20) {
+		serve := func(writer http.ResponseWriter, request *http.Request) {
+			request.URL.RawQuery = fmt.Sprint("extra_label=host=", host)
+			node.service.ServeOTLP(writer, request)
+		}
+		requireReply(t, sendRequest(serve, formatDelta("shop", "m", "library", host, host), "Content-Type", "application/json"), http.StatusOK, 1, 0, "{}")
+	}
+}
