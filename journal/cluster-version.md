@@ -15,3 +15,5 @@ No format differs between versions yet. The test builds a second binary with a h
 ## Architectures
 
 `math.Exp` and others have different code per architecture, and on amd64 per FMA support. Recording the architecture in the catalog would forbid moving a whole cluster to other machines. The TLS certificate carries it instead, so the same check covers founding, joining and restarts.
+
+The tests of the query path and the store were run for arm64 under `qemu-aarch64`. Answers were equal under every placement. Two tests that compare bits with Prometheus failed by one or two units in the last place, because Prometheus's own code is fused there; they now run only on amd64. Two that read a truncated file panicked, since the signal had the address 0. That is probably the emulator, but no arm64 machine has confirmed it.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -31,6 +32,9 @@ func runSeeds(t *testing.T, count uint64, test func(t *testing.T, random *rand.R
 // The rows of any local expression equal Prometheus's in every bit, and so does
 // the decision to fail.
 func TestRowsEqualPrometheus(t *testing.T) {
+	if runtime.GOARCH != "amd64" {
+		t.Skip("Prometheus fuses multiply-adds on this architecture, and panedb keeps the bits of amd64")
+	}
 	runSeeds(t, 4, func(t *testing.T, random *rand.Rand) {
 		f := newFixture(t, pick(random, 1, 3), operator.Config{})
 		writes := f.Replay(querytest.GenerateHistory(random, 5, 20*minute), start+12*minute)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"strconv"
 	"testing"
 
@@ -42,6 +43,9 @@ func generateBuckets(groupCount, stepCount int, bounds []float64, getNext func(p
 }
 
 func TestHistogramQuantileHasPrometheusBits(t *testing.T) {
+	if runtime.GOARCH != "amd64" {
+		t.Skip("Prometheus fuses multiply-adds on this architecture, and panedb keeps the bits of amd64")
+	}
 	random := rand.New(rand.NewPCG(1, 2))
 	getNext := func(previous float64) float64 {
 		if random.IntN(5) > 0 {
