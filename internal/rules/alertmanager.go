@@ -103,6 +103,7 @@ func (s *Service) getSenders() map[string]*sender {
 			for i := range added.lanes {
 				s.tasks.Go(func() { added.lanes[i].run(ctx) })
 			}
+			s.tasks.Go(func() { added.runRenewals(ctx) })
 		}
 	}
 	return s.senders

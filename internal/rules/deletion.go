@@ -170,6 +170,9 @@ func (d *deletion) findCompleteTime(ctx context.Context, member *rule) (through 
 		return 0, err
 	}
 	through = d.published.Watermark
+	if limit, _ := d.producers.faults.getLimit(d.published); len(member.sources) > 0 {
+		through = min(through, limit)
+	}
 	for source, matchers := range member.sources {
 		for _, producer := range d.producers.lag.sending { // The furthest behind is first.
 			if producer.CompleteThrough >= through {

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/summary"
+	"panedb/internal/topology"
 )
 
 func (n *testNode) deleteKeepingPoints(selector string) {
@@ -239,4 +241,28 @@ func TestUnstoredPointsOmitThoseThatAStoredSampleHides(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, []int64{startTime + 3*pane, startTime + 5*pane}, times)
+}
+
+// faultedMember publishes a fault with the epochs of SyncDocuments.
+type faultedMember struct {
+	*fixture
+	fault topology.Fault
+}
+
+func (m faultedMember) SyncDocuments(ctx context.Context) (topology.Published, error) {
+	published, err := m.fixture.SyncDocuments(ctx)
+	published.Fault = m.fault
+	return published, err
+}
+
+// No report shows host c, whose first samples the fault has delayed.
+func TestDeletionFreezesNoStepThatAFaultHolds(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
+	node.write("load", "deleted", startTime, 10)
+	node.writeSteps(0, 8)
+	node.config.Cluster = faultedMember{node.fixture, topology.Fault{Watermark: startTime + 6*pane, End: startTime + 8*pane}}
+	node.deleteKeepingPoints(`load{instance="deleted"}`)
+	node.write("load", "c", startTime+7*pane, 100)
+	node.writeSteps(9, 9)
+	require.Equal(t, []float64{11, 101}, append(node.queryAt("r", startTime+4*pane), node.queryAt("r", startTime+7*pane)...))
 }

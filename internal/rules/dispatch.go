@@ -17,7 +17,7 @@ const (
 	// resendInterval is how often a firing alert is sent again.
 	resendInterval = time.Minute
 	// alertValidity is how long Alertmanager keeps an alert firing without a
-	// resend. An outage of the cluster that is shorter resolves no alert.
+	// resend. An outage of all nodes that is shorter resolves no alert.
 	alertValidity = time.Hour
 	// incompleteAlertValidity is that of the node's own alert, which nothing resolves if the node stops.
 	incompleteAlertValidity = 150 * time.Second

@@ -214,3 +214,21 @@ func TestUnstoredPointsOutlastALongOutage(t *testing.T) {
 	}
 	require.Equal(t, []float64{160}, node.queryAt("sum_over_time(above[1h])", startTime+79*pane))
 }
+
+func TestReloadKeepsAnEndedRuleUntilItsPointsAreStored(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
+	node := f.startNode()
+	node.writeSteps(0, 79)
+	node.reloadRules(`groups: [{name: a, rules: [{record: r, expr: load * 2}]}]`)
+	const resumeTime = startTime + 2*endedRuleLifetime
+	f.Publish(resumeTime)
+	node.reloadRules(`groups: [{name: a, rules: [{record: r, expr: load * 2}, {alert: Added, expr: vector(0) > 1}]}]`)
+	require.Equal(t, []float64{80}, node.queryAt("sum_over_time(r[1h])", startTime+79*pane))
+	for i := 0; node.getStoredTime("r") < startTime+80*pane; i++ {
+		require.Less(t, i, 100, "the recorder does not catch up")
+		node.advance(resumeTime)
+	}
+	node.reloadRules(`groups: [{name: a, rules: [{record: r, expr: load * 2}]}]`)
+	require.Len(t, node.getRuleSet().recordings["r"].rules, 1)
+	require.Equal(t, []float64{80}, node.queryAt("sum_over_time(r[1h])", startTime+79*pane))
+}

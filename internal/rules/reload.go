@@ -234,7 +234,11 @@ func (s *Service) replaceRuleSet(ctx context.Context, getReplacement func(curren
 			return nil
 		}
 		loaded.Rules = slices.Clone(loaded.Rules)
-		if err := loaded.prepareToReplace(current.set, published.Watermark, s.getClock(), !current.isVersion1); err != nil {
+		isStored := func(ended *rule) bool { // After an error, a later reload removes the rule.
+			boundary, err := s.getBoundary(ctx, published, ended)
+			return err == nil && boundary >= ended.recorded.EndTime
+		}
+		if err := loaded.prepareToReplace(current.set, published.Watermark, s.getClock(), !current.isVersion1, isStored); err != nil {
 			return err
 		}
 		encoded, _ := json.Marshal(loaded) // Strings, integers and their containers always marshal.

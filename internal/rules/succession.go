@@ -18,7 +18,7 @@ import (
 // prepareToReplace sets the IDs and times of the rules of d. A rule that continues one of previous
 // keeps its own. Any other of previous ends at the watermark, and stays in the document for as long as its
 // points may have to be stored, or its alerts resolved. hasVersion2 reports topology.ClusterVersion2.
-func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time.Time, hasVersion2 bool) error {
+func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time.Time, hasVersion2 bool, isStored func(ended *rule) bool) error {
 	for i := range d.Rules {
 		d.Rules[i].ID, d.Rules[i].LaterRules = "", nil
 	}
@@ -69,7 +69,7 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 		}
 		// An alert rule without a step can have taken over undelivered ends.
 		hasState := ended.Until > ended.Since || !ended.IsRecording && ended.Until != 0
-		if !isKept[member] && hasState && ended.Until > watermark-endedRuleLifetime {
+		if !isKept[member] && hasState && (ended.Until > watermark-endedRuleLifetime || ended.IsRecording && !isStored(member)) {
 			d.Rules = append(d.Rules, ended)
 		}
 	}

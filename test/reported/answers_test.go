@@ -90,40 +90,54 @@ func TestDelayedHostNeverGivesInventedPoint(t *testing.T) {
 
 // VictoriaMetrics issue 4580: the buckets of one scrape land in different flushes.
 func TestSplitScrapeGivesWholeHistogram(t *testing.T) {
-	runUnderEachPlacement(t, func(t *testing.T, urls []string) {
-		const expression = `histogram_quantile(0.99, sum by (le) (rate(h_bucket[1m])))`
-		// Prometheus sends the parts of a scrape at most batchDeadline apart, and the
-		// watermark leaves history that has been idle for idleTimeout. After a longer
-		// stall of the test machine, parts are late, and only the final answers are whole.
-		const batchDeadline, idleTimeout = 5 * time.Second, 10 * time.Second
-		isTimely, previousStart := true, time.Now()
-		requireWholeHistograms := func(answer rangeAnswer) {
-			for _, series := range answer.Data.Result {
-				for _, point := range series.Values {
-					require.InDelta(t, 0.91, float64(point.Value), 1e-9, "at %v", point.Timestamp)
-				}
+	t.Parallel()
+	for _, placement := range placements {
+		t.Run(placement, func(t *testing.T) {
+			t.Parallel()
+			// Only an attempt that has made every assertion passes the test.
+			for isConclusive := false; !isConclusive; {
+				isConclusive = true // also if the subtest fails
+				t.Run("attempt", func(t *testing.T) { isConclusive = runSplitScrapes(t, startCluster(t, placement)) })
+			}
+		})
+	}
+}
+
+// runSplitScrapes reports false if a stall of the machine has made a part of a scrape late. Prometheus sends
+// the parts at most batchDeadline apart, and the watermark leaves history that has been idle for idleTimeout.
+func runSplitScrapes(t *testing.T, urls []string) (isConclusive bool) {
+	const expression = `histogram_quantile(0.99, sum by (le) (rate(h_bucket[1m])))`
+	const batchDeadline, idleTimeout = 5 * time.Second, 10 * time.Second
+	previousStart, pointCount := time.Now(), 0
+	requireWholeHistograms := func(answer rangeAnswer) {
+		for _, series := range answer.Data.Result {
+			for _, point := range series.Values {
+				require.InDelta(t, 0.91, float64(point.Value), 1e-9, "at %v", point.Timestamp)
+				pointCount++
 			}
 		}
-		for scrape := range 8 {
-			start := time.Now()
-			for index, bound := range []string{"+Inf", "0.1", "1"} {
-				increase := []int{100, 90, 100}[index]
-				series := fmt.Sprintf(`h_bucket{instance="a",le=%q}`, bound)
-				harness.Import(t, urls[index], formatSample(series, float64(increase*(scrape+10)), 15*scrape))
-				time.Sleep(700 * time.Millisecond)
-				answer := queryCoveredSteps(t, urls[0], expression, 15, 105)
-				if isTimely = isTimely && time.Since(start) < batchDeadline && time.Since(previousStart) < idleTimeout; isTimely {
-					requireWholeHistograms(answer)
-				}
+	}
+	for scrape := range 8 {
+		start := time.Now()
+		for index, bound := range []string{"+Inf", "0.1", "1"} {
+			increase := []int{100, 90, 100}[index]
+			series := fmt.Sprintf(`h_bucket{instance="a",le=%q}`, bound)
+			harness.Import(t, urls[index], formatSample(series, float64(increase*(scrape+10)), 15*scrape))
+			time.Sleep(700 * time.Millisecond)
+			answer := queryCoveredSteps(t, urls[0], expression, 15, 105)
+			if time.Since(start) >= batchDeadline || time.Since(previousStart) >= idleTimeout {
+				return false
 			}
-			previousStart = start
+			requireWholeHistograms(answer)
 		}
-		t.Logf("every scrape was sent in time: %t", isTimely)
-		require.InDelta(t, 0.91, queryScalar(t, urls[0], expression, 105), 1e-9)
-		answer := queryCoveredSteps(t, urls[0], expression, 15, 105)
-		require.Len(t, answer.Data.Result[0].Values, 7)
-		requireWholeHistograms(answer)
-	})
+		previousStart = start
+	}
+	require.Positive(t, pointCount, "the watermark has covered no step while the scrapes were sent")
+	require.InDelta(t, 0.91, queryScalar(t, urls[0], expression, 105), 1e-9)
+	answer := queryCoveredSteps(t, urls[0], expression, 15, 105)
+	require.Len(t, answer.Data.Result[0].Values, 7)
+	requireWholeHistograms(answer)
+	return true
 }
 
 // prometheus/prometheus issue 2598: a sum depends on the order of its terms.

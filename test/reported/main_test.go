@@ -41,13 +41,19 @@ func formatFleet(seriesCount, second int) string {
 	return text.String()
 }
 
+var placements = []string{"maintain-all", "rebuild-all"}
+
+func startCluster(t *testing.T, placement string) (urls []string) {
+	return harness.StartCluster(t, 3, map[string]any{"placement": placement, "partitions": 8}).URLs()
+}
+
 // runUnderEachPlacement runs a scenario on a new 3-node cluster per placement.
 func runUnderEachPlacement(t *testing.T, scenario func(t *testing.T, urls []string)) {
 	t.Parallel()
-	for _, placement := range []string{"maintain-all", "rebuild-all"} {
+	for _, placement := range placements {
 		t.Run(placement, func(t *testing.T) {
 			t.Parallel()
-			scenario(t, harness.StartCluster(t, 3, map[string]any{"placement": placement, "partitions": 8}).URLs())
+			scenario(t, startCluster(t, placement))
 		})
 	}
 }
