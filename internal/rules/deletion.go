@@ -116,14 +116,15 @@ func (d *deletion) isDeleted(series labels.Labels) bool {
 	return matchesAny(d.deleted.MatcherSets, series.Get)
 }
 
-// hideDeletedPoints sets frozenSteps.DeletedThrough if the deletion selects unstored points of the name.
+// hideDeletedPoints sets frozenSteps.DeletedThrough if the deletion selects unstored points of the
+// name, or its boundary, without which the earlier steps would be computed again.
 func (d *deletion) hideDeletedPoints(ctx context.Context, name string) error {
 	selection := summary.Selection{MinTime: d.deleted.MinTime, MaxTime: d.deleted.MaxTime}
 	for _, matchers := range d.deleted.MatcherSets {
 		selection.MatcherSets = append(selection.MatcherSets, append(slices.Clone(matchers), newNameMatcher(name)))
 	}
 	points, err := d.readUnstoredPoints(ctx, d.published, d.set, selection)
-	if len(points) == 0 && !isOverQueryLimit(err) {
+	if len(points) == 0 && !isOverQueryLimit(err) && (err != nil || !d.isDeleted(newMarker(BoundaryMetric, name, 0, 0).Labels)) {
 		return err
 	}
 	for _, member := range d.set.recordings[name].rules {

@@ -266,3 +266,13 @@ func TestDeletionFreezesNoStepThatAFaultHolds(t *testing.T) {
 	node.writeSteps(9, 9)
 	require.Equal(t, []float64{11, 101}, append(node.queryAt("r", startTime+4*pane), node.queryAt("r", startTime+7*pane)...))
 }
+
+func TestDeletionOfAllSeriesAddsNoRecordedPoint(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: missing, expr: absent(load) and on () vector(time()) >= 1700000040}]}]`).startNode()
+	node.writeSteps(0, 99)
+	node.deleteKeepingPoints(`{__name__=~".+"}`)
+	for step := int64(100); step < 180; step += 2 {
+		node.writeSteps(step, step+1)
+		require.Empty(t, node.queryInstant("count_over_time(missing[1h])"), "step %d", step)
+	}
+}
