@@ -268,11 +268,13 @@ func TestDeletionFreezesNoStepThatAFaultHolds(t *testing.T) {
 }
 
 func TestDeletionOfAllSeriesAddsNoRecordedPoint(t *testing.T) {
-	node := newFixture(t, `groups: [{name: a, rules: [{record: missing, expr: absent(load) and on () vector(time()) >= 1700000040}]}]`).startNode()
-	node.writeSteps(0, 99)
+	node := newFixture(t, `groups: []`).startNode()
+	node.writeSteps(0, 44)
+	node.reloadRules(`groups: [{name: a, rules: [{record: missing, expr: absent(load)}]}]`)
+	node.writeSteps(45, 99)
 	node.deleteKeepingPoints(`{__name__=~".+"}`)
-	for step := int64(100); step < 180; step += 2 {
-		node.writeSteps(step, step+1)
+	for step := int64(100); step < 180; step++ {
+		node.writeSteps(step, step)
 		require.Empty(t, node.queryInstant("count_over_time(missing[1h])"), "step %d", step)
 	}
 }
