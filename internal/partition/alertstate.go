@@ -11,7 +11,7 @@ import (
 // The command of kindAlertState, and the manifest section of the table:
 //
 //	command = ruleID:text baseVersion:8 version:8 index isLast:byte records
-//	section = count (ruleID:text version:8 records stagedVersion:8 count records*)*
+//	section = count (ruleID:text version:8 count records* stagedVersion:8 count records*)*
 //	records = keys                     alternating keys and values; an empty value deletes its key
 const (
 	// alertChunkBytes is the size of the records after which a command, or a page of a read, ends.
@@ -138,8 +138,9 @@ func (t *AlertTable) apply(decoder *wire.Decoder) (result any) {
 	t.setEntry(ruleID, entry)
 	entry.stagedVersion, entry.staged = version, append(staged, records)
 	if isLast {
-		for _, chunk := range entry.staged {
+		for index, chunk := range entry.staged {
 			entry.applyRecords(chunk)
+			entry.staged[index] = nil
 		}
 		entry.version, entry.stagedVersion, entry.staged = version, 0, nil
 	}
@@ -219,19 +220,34 @@ func (t *AlertTable) encode(encoder *wire.Encoder) {
 		entry := t.rules[ruleID]
 		encoder.Text(ruleID)
 		encoder.Uint64(entry.version)
-		EncodeAlertRecords(encoder, entry.listRecords(""))
+		encodeChunks(encoder, splitRecords(entry.listRecords("")))
 		encoder.Uint64(entry.stagedVersion)
-		encoder.Count(len(entry.staged))
-		for _, chunk := range entry.staged {
-			EncodeAlertRecords(encoder, chunk)
-		}
+		encodeChunks(encoder, entry.staged)
+	}
+}
+
+// splitRecords bounds the buffers of encoding and decoding, which take twice the size of their records.
+func splitRecords(records []AlertRecord) (chunks [][]AlertRecord) {
+	for len(records) > 0 {
+		count := countChunkRecords(records)
+		chunks, records = append(chunks, records[:count]), records[count:]
+	}
+	return chunks
+}
+
+func encodeChunks(encoder *wire.Encoder, chunks [][]AlertRecord) {
+	encoder.Count(len(chunks))
+	for _, chunk := range chunks {
+		EncodeAlertRecords(encoder, chunk)
 	}
 }
 
 func (t *AlertTable) decode(decoder *wire.Decoder) {
 	for range decoder.Count() {
 		ruleID, entry := decoder.Text(), &alertEntry{version: decoder.Uint64(), records: map[string][]byte{}}
-		entry.applyRecords(DecodeAlertRecords(decoder))
+		for range decoder.Count() {
+			entry.applyRecords(DecodeAlertRecords(decoder))
+		}
 		entry.stagedVersion = decoder.Uint64()
 		for range decoder.Count() {
 			entry.staged = append(entry.staged, DecodeAlertRecords(decoder))

@@ -38,12 +38,20 @@ type admission struct {
 	// activeCount is the sum of counts.
 	activeCount int
 	counts      map[*alertRule]int
+	// labelBytes counts the bytes of the alerts' labels in the same way, under this mutex.
+	labelBytes *admission
 }
 
 func newAdmission(budget int, states map[string]*alertRule) *admission {
+	created := measureRules(budget, states, func(state *alertRule) int { return len(state.active) })
+	created.labelBytes = measureRules(budget*labelBytesPerAlert, states, func(state *alertRule) int { return state.labelBytes })
+	return created
+}
+
+func measureRules(budget int, states map[string]*alertRule, count func(*alertRule) int) *admission {
 	created := &admission{budget: budget, share: budget / max(1, len(states)), counts: map[*alertRule]int{}}
 	for _, state := range states {
-		created.addAlerts(state, len(state.active))
+		created.addAlerts(state, count(state))
 	}
 	return created
 }
@@ -59,6 +67,11 @@ func (a *admission) isWithinFairShare(state *alertRule, count int) bool {
 	return total <= a.budget
 }
 
+// isOverBudget reports whether state may not grow by growth to count.
+func (a *admission) isOverBudget(state *alertRule, count, growth int) bool {
+	return count > a.share && a.activeCount+growth > a.budget && (a.activeCount+growth > 2*a.budget || !a.isWithinFairShare(state, count))
+}
+
 // checkCount fails if a rule may not have count alerts at a step. It requires the
 // mutex while results are being applied.
 func (a *admission) checkCount(state *alertRule, count int, stepTime int64) error {
@@ -67,7 +80,7 @@ func (a *admission) checkCount(state *alertRule, count int, stepTime int64) erro
 	case growth <= 0:
 	case count > max(maxHistoryAlerts, 2*len(state.active)) && stepTime <= state.rule.getHistoryEnd():
 		return errAlertLimit.Errorf("the rule has %d alerts at a step over %s before it was loaded, where the limit is %d", count, historyAge, maxHistoryAlerts)
-	case count > a.share && a.activeCount+growth > a.budget && (a.activeCount+growth > 2*a.budget || !a.isWithinFairShare(state, count)):
+	case a.isOverBudget(state, count, growth):
 		return errAlertLimit.Errorf("the rule has %d alerts, and its node has memory for %d in all; make the rule more selective, or raise --memory-limit", count, a.budget)
 	}
 	return nil

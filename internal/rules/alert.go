@@ -107,6 +107,8 @@ type alertRule struct {
 	active map[serieskey.Hash]*alert
 	// ordered holds the same alerts. Those with isOrdered ascend by their source.
 	ordered []*alert
+	// labelBytes is the size of their labels.
+	labelBytes int
 	// lastSteps holds the appliedAt of the alerts that have left active, for as long as a deferred step can precede it.
 	lastSteps map[serieskey.Hash]int64
 	// outputs holds, in order, those that may not be written. The writer has been given those before queuedOutputSequence.

@@ -53,6 +53,9 @@ func (a *application) applyToRule(state *alertRule) {
 	evaluatedAt, rowCount, previous := state.evaluatedAt, state.rowCount, max(state.evaluatedAt, state.restoredAt)
 	for _, evaluated := range a.task.parts {
 		for step := 0; !isTransient(err) && step < evaluated.steps.Count; step++ {
+			if evaluatedAt > previous && !a.task.isDeferred && !a.admitted.hasLabelMemory() {
+				break // The ends of the earlier steps come first. The next batch has the rest.
+			}
 			rowCount, err = a.task.rowCount, evaluated.Err
 			if err == nil {
 				a.observations = state.appendObservations(slices.Grow(a.observations[:0], len(state.active)), evaluated.Matrix, step)
@@ -125,17 +128,21 @@ func (a *application) applyStep(state *alertRule, observations []observation, st
 	if err := state.identifyAlerts(observations, stepTime, a.templates, a.config.MemoryLimit/labelMemoryDivisor); err != nil {
 		return err
 	}
+	var limitErr error
+	if isOverLimit {
+		limitErr = errRuleResult.Errorf("exceeded limit of %d with %d alerts", state.rule.Limit, len(observations))
+	} else if !isReplay {
+		limitErr = a.admitted.reserveLabels(state, observations)
+	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if isReplay {
 		state.restoreValues(stepTime, observations)
 	} else {
-		state.applyStep(stepTime, observations, a.lag, isOverLimit)
+		state.applyStep(stepTime, observations, a.lag, limitErr != nil)
 	}
-	if isOverLimit { // The caller finishes the step as a failed one.
-		return errRuleResult.Errorf("exceeded limit of %d with %d alerts", state.rule.Limit, len(observations))
-	} else if !isReplay {
+	if limitErr == nil && !isReplay { // Otherwise the caller finishes the step as a failed one.
 		*points = state.finishStep(stepTime, *points)
 	}
-	return nil
+	return limitErr
 }

@@ -62,6 +62,7 @@ func (r *alertRule) hasPendingTransaction() bool { return r.table != nil && r.ta
 // saveRules commits the state of the rules that have changed, and then releases their changes to the
 // senders and their outputs to the writer. No batch of the rules may run. It releases stateMutex meanwhile.
 func (e *evaluator) saveRules(ctx context.Context, states []*alertRule) {
+	e.trimRecentEnds(states)
 	lags, hasTable := lagEncoder{}, e.hasStateTable()
 	var unsaved []*alertRule
 	for _, state := range states {

@@ -73,7 +73,7 @@ func (s *Service) dispatchAlerts(now time.Time) {
 
 // measureChangeBacklog allows a start and an end of every alert of a node that is at its alert budget.
 func (s *Service) measureChangeBacklog() backlog {
-	return measureBacklog(2*s.alertBudget, *s.alertRules.Load(), (*alertRule).countChanges)
+	return measureBacklog(2*s.alertBudget, *s.alertRules.Load(), (*alertRule).weighChanges)
 }
 
 func (s *Service) getExternalLabels() labelSet {
@@ -113,7 +113,7 @@ func (r *alertRule) dispatch(round dispatchRound) {
 		r.outbox.releasedSequence = r.outbox.getNextSequence()
 	}
 	changeCount := len(r.outbox.changes)
-	r.outbox.trim(round.senders, round.changes.isExceededBy(int64(changeCount)), round.now)
+	r.outbox.trim(round.senders, round.changes.isExceededBy(int64(changeCount)+r.outbox.extraWeight), round.now)
 	r.isUnsaved = r.isUnsaved || len(r.outbox.changes) < changeCount
 	if round.endedAlerts.isExceededBy(int64(len(r.recentEnds) + len(r.lastSteps))) {
 		r.removeOlderEndedAlerts()

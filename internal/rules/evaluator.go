@@ -215,10 +215,10 @@ func (e *evaluator) listAllowedSteps(state *alertRule, limit int) matrix.Steps {
 
 // describeBacklog returns "" unless the rule must wait for its earlier steps to be delivered or written.
 func (e *evaluator) describeBacklog(state *alertRule) string {
-	if count := state.countChanges(); e.changeBacklog.isExceededBy(count) {
-		return fmt.Sprintf("the rule waits, because Alertmanager has not accepted %d starts and ends of its alerts", count)
-	} else if count := state.queuedPoints.Load(); e.outputBacklog.isExceededBy(count) {
-		return fmt.Sprintf("the rule waits, because writes are behind by %d of its ALERTS samples", count)
+	if e.changeBacklog.isExceededBy(state.weighChanges()) {
+		return fmt.Sprintf("the rule waits, because Alertmanager has not accepted %d starts and ends of its alerts", state.countChanges())
+	} else if e.outputBacklog.isExceededBy(state.queuedPoints.Load()) {
+		return "the rule waits, because writes are behind with its ALERTS samples"
 	}
 	return ""
 }

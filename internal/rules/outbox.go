@@ -39,10 +39,16 @@ func (c *laneCursors) getMin() uint64 { return slices.Min(c[:]) }
 // outbox is the log of a rule's changes that some Alertmanager has not accepted. The rule's mutex guards it.
 type outbox struct {
 	changes []change
+	// extraWeight is the sum of that of changes.
+	extraWeight int64
 	// firstSequence is the sequence number of changes[0]. Only those before releasedSequence are committed, and may be sent.
 	firstSequence, releasedSequence uint64
 	// cursors is keyed by sender.name.
 	cursors map[string]*laneCursors
+}
+
+func (o *outbox) appendChange(added change) {
+	o.changes, o.extraWeight = append(o.changes, added), o.extraWeight+added.getExtraWeight()
 }
 
 func (o *outbox) getNextSequence() uint64 { return o.firstSequence + uint64(len(o.changes)) }
@@ -91,6 +97,9 @@ func (o *outbox) removeChanges(endSequence uint64, senders map[string]*sender, o
 			target.countNotifications(outcome, count)
 		}
 	}
+	for sequence := o.firstSequence; sequence < endSequence; sequence++ {
+		o.extraWeight -= o.getChange(sequence).getExtraWeight()
+	}
 	o.changes, o.firstSequence = o.changes[endSequence-o.firstSequence:], endSequence
 	if len(o.changes) == 0 {
 		o.changes = nil
@@ -134,7 +143,8 @@ func (o *outbox) removeFinished() {
 func (r *alertRule) addChange(changed alert) {
 	changed.series = labels.EmptyLabels()
 	added := change{alert: changed, external: r.external}
-	r.outbox.changes, r.hasUnconfirmedChanges = append(r.outbox.changes, added), true
+	r.outbox.appendChange(added)
+	r.hasUnconfirmedChanges = true
 	delete(r.recentEnds, added.key)
 	if added.resolvedAt != 0 {
 		r.recentEnds[added.key] = &added
@@ -145,6 +155,13 @@ func (r *alertRule) countChanges() int64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return int64(len(r.outbox.changes))
+}
+
+// weighChanges counts an end with long labels several times.
+func (r *alertRule) weighChanges() int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return int64(len(r.outbox.changes)) + r.outbox.extraWeight
 }
 
 // appendChanges appends the next changes of a lane, until batch has limit elements or the next is the end of a recent start.

@@ -184,6 +184,7 @@ func (r *alertRule) loadRecords(records []partition.AlertRecord) error {
 		}
 	}
 	r.sortAlerts()
+	r.measureActiveLabels()
 	return nil
 }
 
@@ -219,7 +220,9 @@ func (r *alertRule) loadRecord(key recordKey, decoder recordDecoder) {
 			r.addAlert(restored)
 		}
 	case recordChange:
-		r.outbox.changes = append(r.outbox.changes, decodeChange(decoder))
+		if decoded := decodeChange(decoder); decoder.Err() == nil {
+			r.outbox.appendChange(decoded)
+		}
 	case recordRecentEnd:
 		r.recentEnds[key.id] = new(decodeChange(decoder))
 	case recordLastStep:

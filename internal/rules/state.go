@@ -128,7 +128,13 @@ type ruleOutput struct {
 }
 
 // getSize returns what the output counts toward the backlog.
-func (o *ruleOutput) getSize() int64 { return int64(len(o.points) + 1) }
+func (o *ruleOutput) getSize() int64 {
+	size := int64(len(o.points) + 1)
+	for i := range o.points {
+		size += o.points[i].getExtraWeight()
+	}
+	return size
+}
 
 // newEvaluatedMarker requires the mutex.
 func (r *alertRule) newEvaluatedMarker() ingest.Sample {
@@ -271,7 +277,7 @@ func (b stateBatch) splitPoints(maxBytes int) (chunks []stateBatch) {
 			}
 			count, last := 0, &chunks[len(chunks)-1]
 			for ; count < len(points) && room > 0; count++ {
-				room -= pointBytes + int(points[count].source.Value().ByteSize()+points[count].added.Value().ByteSize())
+				room -= pointBytes + points[count].getBytes()
 			}
 			*last, points = append(*last, ruleOutput{rule: output.rule, points: points[:count]}), points[count:]
 		}

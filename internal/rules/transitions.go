@@ -109,6 +109,7 @@ func (r *alertRule) finishStep(stepTime int64, points []statePoint) []statePoint
 	if !isSorted {
 		r.sortAlerts()
 	}
+	r.measureActiveLabels()
 	return points
 }
 
