@@ -17,11 +17,11 @@ const deletionTimeout = time.Minute
 // RegisterDeletion serves delete_series. It replies once every later query omits the samples.
 func RegisterDeletion(server *api.Server, epochs *coordinator.Service, writes *ingest.Service, recorder *rules.Service) {
 	server.HandleDeletion(func(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
-		ctx, cancel := context.WithTimeout(ctx, deletionTimeout)
-		defer cancel()
-		if err := recorder.KeepRecordedPoints(ctx, matcherSets, minTime, maxTime); err != nil {
+		if err := recorder.KeepRecordedPoints(ctx, matcherSets, minTime, maxTime); err != nil { // It has its own timeouts.
 			return err
 		}
+		ctx, cancel := context.WithTimeout(ctx, deletionTimeout)
+		defer cancel()
 		if err := writes.DeleteSeries(ctx, matcherSets, minTime, maxTime); err != nil {
 			return err
 		}

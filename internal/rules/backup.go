@@ -138,7 +138,7 @@ func (s *Service) VisitUnstoredPoints(ctx context.Context, published topology.Pu
 	var omitted []string
 	for i := 0; published.Watermark != 0 && i < len(set.recordedNames); i++ {
 		name := set.recordedNames[i]
-		if err := s.visitPointsOfName(ctx, published, set, set.recordings[name], visit); isOverQueryLimit(err) {
+		if err := s.visitPointsOfName(ctx, published, set, set.recordings[name], minTime, visit); isOverQueryLimit(err) {
 			omitted = append(omitted, name+": "+err.Error())
 		} else if err != nil {
 			return err
@@ -168,8 +168,9 @@ func (s *Service) getOldestBoundary(ctx context.Context, published topology.Publ
 	return oldest, nil
 }
 
-func (s *Service) visitPointsOfName(ctx context.Context, published topology.Published, set *ruleSet, recorded *recording, visit func([]summary.Series) error) error {
-	after, err := s.getOldestBoundary(ctx, published, recorded)
+func (s *Service) visitPointsOfName(ctx context.Context, published topology.Published, set *ruleSet, recorded *recording, after int64, visit func([]summary.Series) error) error {
+	boundary, err := s.getOldestBoundary(ctx, published, recorded)
+	after = max(after, boundary)
 	for length := int64(maxStoreRange); err == nil && after < published.Watermark; {
 		selection := summary.Selection{MatcherSets: [][]*labels.Matcher{{newNameMatcher(recorded.name)}}, MinTime: after + 1, MaxTime: after + length}
 		var points []summary.Series

@@ -23,6 +23,9 @@ import (
 // all those series, by which the unaffected points are told apart.
 const maxListedDeletions, maxDeletedPairs = 100_000, 200_000
 
+// maxDeletionPasses bounds how often a deletion follows the watermark.
+const maxDeletionPasses = 4
+
 // deletion is the state of one call of KeepRecordedPoints.
 type deletion struct {
 	*Service
@@ -34,6 +37,8 @@ type deletion struct {
 	// pairs holds the labels of the deleted series that an unstored step reads.
 	pairs     pairSet
 	producers gate
+	// readers holds, by name, the rules with such a step.
+	readers map[string][]*rule
 	// frozen becomes deletionRecord.Rules.
 	frozen map[string]frozenSteps
 }
@@ -43,39 +48,80 @@ func (s *Service) KeepRecordedPoints(ctx context.Context, matcherSets [][]*label
 	if len(s.getRuleSet().recordings) == 0 {
 		return nil
 	}
-	published, err := s.config.Cluster.SyncDocuments(ctx)
-	if err != nil || published.Watermark == 0 {
-		return err
-	}
-	d := &deletion{
-		Service: s, published: published, set: s.getRuleSet(), pairs: pairSet{hashes: map[uint32]bool{}}, frozen: map[string]frozenSteps{},
-		deleted:   summary.Selection{MatcherSets: matcherSets, MinTime: max(minTime, allTimes.after), MaxTime: min(maxTime, published.Watermark)},
-		producers: gate{service: s, sets: map[string]*producerSet{}},
-	}
-	if d.deletedNames, err = s.config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, d.deleted); err != nil {
-		return err
-	}
-	// All names are stored by the same pairs as they are frozen by, so those must be complete first.
-	readers := map[string][]*rule{}
-	for _, member := range d.set.allRules {
-		if readsDeleted, err := d.addDeletedInputs(ctx, member); err != nil {
-			return fmt.Errorf("list the deleted series that %s reads: %w", member.Name, err)
-		} else if readsDeleted {
-			readers[member.Name] = append(readers[member.Name], member)
+	d := &deletion{Service: s, pairs: pairSet{hashes: map[uint32]bool{}}, frozen: map[string]frozenSteps{}, readers: map[string][]*rule{}}
+	// Steps can close during a pass. The next pass has only those, and so is shorter.
+	for range maxDeletionPasses {
+		var published topology.Published
+		err := runWithTimeout(ctx, func(ctx context.Context) (err error) {
+			published, err = s.config.Cluster.SyncDocuments(ctx)
+			return err
+		})
+		if err != nil {
+			return err
+		} else if published.Watermark == d.published.Watermark {
+			break
 		}
-	}
-	for _, name := range d.set.recordedNames {
-		// The points of a rule over a query limit have not been returned.
-		if err := d.keepPointsOfName(ctx, name, readers[name]); err != nil && !isOverQueryLimit(err) {
-			return fmt.Errorf("store the points of %s that the deletion would change: %w", name, err)
-		} else if err := d.hideDeletedPoints(ctx, name); err != nil {
-			return fmt.Errorf("list the deleted points of %s: %w", name, err)
+		d.published, d.producers = published, gate{service: s, sets: map[string]*producerSet{}}
+		d.deleted = summary.Selection{MatcherSets: matcherSets, MinTime: max(minTime, allTimes.after), MaxTime: min(maxTime, published.Watermark)}
+		if d.set == nil {
+			err = d.findReaders(ctx)
+		}
+		if err == nil {
+			err = d.keepPoints(ctx)
+		}
+		if err != nil || len(d.frozen) == 0 {
+			return err
 		}
 	}
 	if len(d.frozen) == 0 || !s.hasStateTable() {
 		return nil
 	}
-	return s.freezeSteps(ctx, d.deleted, d.pairs, d.frozen)
+	return runWithTimeout(ctx, func(ctx context.Context) error { return s.freezeSteps(ctx, d.deleted, d.pairs, d.frozen) })
+}
+
+// runWithTimeout bounds one stage of a deletion. A bound on all of them would fail every retry in a cluster with many rules.
+func runWithTimeout(ctx context.Context, run func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
+	defer cancel()
+	return run(ctx)
+}
+
+// findReaders sets set, readers and pairs. All names are stored by the same pairs as they are frozen by.
+func (d *deletion) findReaders(ctx context.Context) error {
+	d.set = d.getRuleSet()
+	err := runWithTimeout(ctx, func(ctx context.Context) (err error) {
+		d.deletedNames, err = d.config.Summaries.ListLabelValues(ctx, d.published.Epoch, model.MetricNameLabel, d.deleted)
+		return err
+	})
+	for i := 0; err == nil && i < len(d.set.allRules); i++ {
+		err = runWithTimeout(ctx, func(ctx context.Context) error {
+			member := d.set.allRules[i]
+			if readsDeleted, err := d.addDeletedInputs(ctx, member); err != nil {
+				return fmt.Errorf("list the deleted series that %s reads: %w", member.Name, err)
+			} else if readsDeleted {
+				d.readers[member.Name] = append(d.readers[member.Name], member)
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+// keepPoints extends frozen to the watermark of published.
+func (d *deletion) keepPoints(ctx context.Context) (err error) {
+	for i := 0; err == nil && i < len(d.set.recordedNames); i++ {
+		err = runWithTimeout(ctx, func(ctx context.Context) error {
+			name := d.set.recordedNames[i]
+			// The points of a rule over a query limit have not been returned.
+			if err := d.keepPointsOfName(ctx, name, d.readers[name]); err != nil && !isOverQueryLimit(err) {
+				return fmt.Errorf("store the points of %s that the deletion would change: %w", name, err)
+			} else if err := d.hideDeletedPoints(ctx, name); err != nil {
+				return fmt.Errorf("list the deleted points of %s: %w", name, err)
+			}
+			return nil
+		})
+	}
+	return err
 }
 
 // keepPointsOfName stores the points that readers, which record the name, have computed from deleted series.
@@ -83,13 +129,14 @@ func (d *deletion) keepPointsOfName(ctx context.Context, name string, readers []
 	if len(readers) == 0 {
 		return nil
 	}
-	frozen := make([]frozenSteps, len(readers))
+	frozen, after := make([]frozenSteps, len(readers)), d.published.Watermark
 	for i, member := range readers {
 		if frozen[i], err = d.findFrozenSteps(ctx, member); err != nil {
 			return err
 		}
+		after = min(after, frozen[i].After)
 	}
-	err = d.visitPointsOfName(ctx, d.published, d.set, d.set.recordings[name], func(points []summary.Series) error {
+	err = d.visitPointsOfName(ctx, d.published, d.set, d.set.recordings[name], after, func(points []summary.Series) error {
 		var kept []summary.Series
 		for i, member := range readers {
 			changed := slices.DeleteFunc(sliceSeries(points, frozen[i].After, frozen[i].Through), func(series summary.Series) bool {
@@ -106,7 +153,12 @@ func (d *deletion) keepPointsOfName(ctx context.Context, name string, readers []
 	})
 	for i := 0; err == nil && i < len(readers); i++ {
 		if frozen[i].After < frozen[i].Through {
-			d.frozen[readers[i].getFrozenKey()] = frozen[i]
+			steps := d.frozen[readers[i].getFrozenKey()]
+			if steps.Through == 0 {
+				steps.After = frozen[i].After
+			}
+			steps.Through, steps.FailedSteps = frozen[i].Through, append(steps.FailedSteps, frozen[i].FailedSteps...)
+			d.frozen[readers[i].getFrozenKey()] = steps
 		}
 	}
 	return err
@@ -140,7 +192,7 @@ func (r *rule) getMaxInputAge() int64 {
 	return rewrite.Expand(r.tree, 1, func([]*labels.Matcher) []*rewrite.Rule { return nil }).MaxAge + topology.LookbackDelta
 }
 
-// findFrozenSteps returns the complete, unstored steps of member that can read a deleted sample.
+// findFrozenSteps returns the complete, unstored steps of member that can read a deleted sample, and that no earlier pass has.
 func (d *deletion) findFrozenSteps(ctx context.Context, member *rule) (steps frozenSteps, err error) {
 	boundary, err := d.getBoundary(ctx, d.published, member)
 	if err != nil {
@@ -148,7 +200,7 @@ func (d *deletion) findFrozenSteps(ctx context.Context, member *rule) (steps fro
 	}
 	completeThrough, err := d.findCompleteTime(ctx, member)
 	// The step after the last that reads a deleted sample has the stale markers.
-	steps.After = max(boundary, d.deleted.MinTime-member.lookahead-1)
+	steps.After = max(boundary, d.deleted.MinTime-member.lookahead-1, d.frozen[member.getFrozenKey()].Through)
 	steps.Through = min(d.deleted.MaxTime+member.getMaxInputAge()+member.interval, member.getLastVisibleTime(d.published), completeThrough)
 	canFail := member.Limit > 0 || len(member.getRisks()) > 0
 	for after := steps.After; canFail && err == nil && after < steps.Through; after += maxStoreRange {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
+	"panedb/internal/ingest"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
@@ -277,4 +279,25 @@ func TestDeletionOfAllSeriesAddsNoRecordedPoint(t *testing.T) {
 		node.writeSteps(step, step)
 		require.Empty(t, node.queryInstant("count_over_time(missing[1h])"), "step %d", step)
 	}
+}
+
+// observedAppender calls observe before each Append.
+type observedAppender struct {
+	Appender
+	observe func()
+}
+
+func (a observedAppender) Append(ctx context.Context, samples []ingest.Sample, options ingest.AppendOptions) error {
+	a.observe()
+	return a.Appender.Append(ctx, samples, options)
+}
+
+func TestDeletionKeepsTheStepsThatCloseMeanwhile(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
+	node.write("load", "deleted", startTime, 10)
+	node.writeSteps(0, 8)
+	node.appender = observedAppender{node.fixture, sync.OnceFunc(func() { node.Publish(startTime + 10*pane) })}
+	node.deleteKeepingPoints(`load{instance="deleted"}`)
+	node.writeSteps(11, 11)
+	require.Equal(t, []float64{11*11 + 1}, node.queryAt("sum_over_time(r[1h])", startTime+11*pane))
 }
