@@ -431,7 +431,7 @@ func BenchmarkStep(b *testing.B) {
 		result.AppendRow(sample.Metric)[0] = sample.F
 	}
 	var observations []observation
-	lag := newLagReport(topology.Epoch{}, time.Time{}, []BehindProducer{{Job: "node", Instance: "late"}}, nil, recentFault{})
+	lag := newLagReport(topology.Epoch{}, time.Time{}, []BehindProducer{{Job: "node", Instance: "late"}}, nil, 0, recentFault{})
 	applyPane := func() {
 		result.Steps.Start += pane
 		observations = state.appendObservations(observations[:0], result, 0)

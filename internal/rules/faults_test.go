@@ -233,7 +233,11 @@ func (s *faultSimulation) runFault(kind faultKind, duration int64, random *rand.
 func TestFaultsChangeNoNotification(t *testing.T) {
 	const faultCount, faultPeriod = 2, 240_000
 	const firstFault, end = startTime + 60_000, startTime + 60_000 + faultCount*faultPeriod + 120_000
+	seeds := []uint64{1084, 1223, 2111, 2591} // Each has shown a bug.
 	for seed := range uint64(*faultSeedCount) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))
@@ -392,4 +396,37 @@ func TestMinorityDelaysAnAggregateWithinBounds(t *testing.T) {
 		})
 		require.Equal(t, run.maxDelay, slices.Max(delays), name)
 	}
+}
+
+func TestProducerThatBeganDuringAFaultIsAwaitedLater(t *testing.T) {
+	fleet := newSimulatedFleet(t, "\n  - {alert: High, expr: sum(load) > 1}", 1)
+	fleet.runPromptly(0, 4)
+	fleet.Fault = topology.Fault{Watermark: startTime + 4*pane, End: startTime + 12*pane}
+	fleet.runStep(12, func(int) int64 { return 10 })
+	for _, instance := range []string{"a", "b"} {
+		fleet.Cluster.Append(labels.FromStrings("__name__", "load", "instance", instance), startTime+6*pane, 0)
+	}
+	fleet.Fault = topology.Fault{}
+	fleet.runPromptly(20, 20)
+	fleet.behind = []BehindProducer{newBehindProducer("a", startTime+20*pane, false), newBehindProducer("b", startTime+20*pane, false)}
+	fleet.node.advance(startTime + 22*pane)
+	require.Contains(t, fleet.node.getEvaluation("High").LastError, "of its 3 producers")
+}
+
+func TestLagThatAppearsDuringTheRetriesDefersEveryHeldStep(t *testing.T) {
+	f := newFixture(t, formatAlertRules("event > 0"))
+	node := f.startNode()
+	f.writeHosts("event", 3, startTime, 0)
+	node.advance(startTime)
+	f.Fault = topology.Fault{Watermark: startTime + pane, End: startTime + 3*pane}
+	node.advance(startTime + 4*pane)
+	f.behind = []BehindProducer{newBehindProducer("0", startTime, false)}
+	node.advance(startTime + 5*pane)
+	f.Fault = topology.Fault{}
+	f.write("event", "0", startTime+3*pane, 1)
+	node.advance(startTime + 6*pane)
+	f.behind = nil
+	f.write("event", "0", startTime+pane, 1)
+	node.advance(startTime + 7*pane)
+	require.Equal(t, []string{"0 from 1"}, node.dispatchChanges())
 }

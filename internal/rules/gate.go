@@ -47,6 +47,8 @@ type gate struct {
 	sets   map[string]*producerSet
 	limits map[string]sourceLimit
 	faults faultState
+	// releasedThrough is the last time at which the watermark and the faults have allowed a step.
+	releasedThrough int64
 }
 
 // producerSet holds the sorted hashes of the producers that one selector reads.
@@ -56,6 +58,8 @@ type producerSet struct {
 	seriesCount         int
 	// checkedAt is the last watermark for which the newer producers that were behind have been added.
 	checkedAt int64
+	// precedesRetries reports that it was listed while the senders' retries could still bring further producers.
+	precedesRetries bool
 }
 
 // sourceLimit describes the producers of one selector that are behind and still sending.
@@ -97,9 +101,11 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 			g.recordFault()
 		}
 		now := g.service.getClock()
-		g.lag, g.limits = newLagReport(published.Epoch, now, behind, g.lag, g.faults.getRecentFault(now)), map[string]sourceLimit{}
+		g.lag, g.limits = newLagReport(published.Epoch, now, behind, g.lag, g.releasedThrough, g.faults.getRecentFault(now)), map[string]sourceLimit{}
 		maps.DeleteFunc(g.sets, func(_ string, set *producerSet) bool { return set.expiresAt+staleSetLifetime <= published.Watermark })
 	}
+	retriedThrough, _ := g.faults.getLimit(published)
+	g.releasedThrough = max(g.releasedThrough, min(published.Watermark, retriedThrough))
 	if len(g.lag.sending) == 0 {
 		return nil
 	}
@@ -107,6 +113,10 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 	steps := listLookbackSteps(g.lag.sending[0].CompleteThrough-topology.LookbackDelta/2, published.Watermark)
 	for _, state := range states {
 		for source, matchers := range state.rule.sources {
+			if set := g.sets[source]; set != nil && set.precedesRetries && !g.faults.isRetrying() {
+				delete(g.sets, source)
+				delete(g.limits, source)
+			}
 			if _, isKnown := g.limits[source]; isKnown || outdated[source] != nil {
 				continue
 			} else if set := g.sets[source]; set != nil && g.isConclusive(set, matchers) {
@@ -150,7 +160,7 @@ func (g *gate) selectUnlisted(source string, matchers []*labels.Matcher) string 
 func (g *gate) extendSet(source string, evaluated *task) *producerSet {
 	now := g.lag.epoch.Watermark
 	set := cmp.Or(g.sets[source], &producerSet{listedAt: now, expiresAt: now + producerSetLifetime - int64(xxh3.HashString(source)%(producerSetLifetime/2))})
-	set.checkedAt = now
+	set.checkedAt, set.precedesRetries = now, set.precedesRetries || set.listedAt == now && g.faults.isRetrying()
 	evaluated.visitPoints(func(result *matrix.Matrix, row int, time int64, count float64) {
 		if time == now {
 			set.seriesCount += int(count)

@@ -49,7 +49,7 @@ type producerLimits struct {
 	// A missing row counts through completeThrough: after it, the samples may just be late.
 	completeThrough int64
 	// A present row counts through decidedThrough, which follows the watermark while the
-	// producer is silent, and never decreases.
+	// producer is silent, and never returns over a step that may have run.
 	decidedThrough int64
 	instance       string
 	// isShared reports that the alerts can also have the samples of other producers.
@@ -112,8 +112,8 @@ func isRecovering(behind []BehindProducer) bool {
 	return slices.ContainsFunc(behind, func(producer BehindProducer) bool { return producer.IsRecovering })
 }
 
-// newLagReport continues previous, which may be nil.
-func newLagReport(epoch topology.Epoch, now time.Time, behind []BehindProducer, previous *lagReport, fault recentFault) *lagReport {
+// newLagReport continues previous, which may be nil. No step after releasedThrough has run.
+func newLagReport(epoch topology.Epoch, now time.Time, behind []BehindProducer, previous *lagReport, releasedThrough int64, fault recentFault) *lagReport {
 	report, isListed := &lagReport{
 		epoch: epoch, receivedAt: now, limits: map[producerID]producerLimits{}, spans: map[uint64]lagSpan{},
 		isRecovering: isRecovering(behind), followsFault: fault != recentFault{},
@@ -139,7 +139,7 @@ func newLagReport(epoch topology.Epoch, now time.Time, behind []BehindProducer, 
 				limits.decidedThrough = min(limits.decidedThrough, producer.CompleteThrough)
 			}
 			if previous != nil {
-				limits.decidedThrough = max(limits.decidedThrough, min(previous.getLimits(id).decidedThrough, previous.epoch.Watermark))
+				limits.decidedThrough = max(limits.decidedThrough, min(previous.getLimits(id).decidedThrough, releasedThrough))
 			}
 			limits.instance = key.instance
 			limits.isShared = limits.isShared || key.job != producer.Job || key.instance == ""

@@ -179,8 +179,11 @@ func (p *producer) updateScrapes(update func(*scrape)) {
 func (p *producer) settleScrapes(servingTime int64) {
 	for len(p.unsettled) > 0 {
 		next := p.unsettled[0]
-		if !p.isContiguous(next) && !p.hasTimedOut(next, servingTime) {
-			return
+		if !p.isContiguous(next) {
+			if !p.hasTimedOut(next, servingTime) {
+				return
+			}
+			p.expiredGaps.addGap(next.timestamp)
 		}
 		p.settled, p.unsettled = next, p.unsettled[1:]
 		if len(p.unsettled) == 0 {

@@ -89,7 +89,7 @@ func (t *Tracker) updateProducers(request Request) (behind []BehindProducer) {
 			p.recoveryEnd = 0
 		}
 		isSilent, isKnownToContinue := p.getSilence(t.servingTime) >= silenceTimeout, p.isPeriodic() || p.hasBacklog()
-		if completeTime := p.getCompleteTime(); completeTime < request.Watermark && (isKnownToContinue || !isSilent) {
+		if completeTime := min(p.getReportedCompleteTime(t.servingTime), p.followLaggingShard(t.servingTime)); completeTime < request.Watermark && (isKnownToContinue || !isSilent) {
 			behind = append(behind, BehindProducer{
 				Producer: p.id, Series: p.series, CompleteThrough: completeTime, FirstSeen: p.firstSeen,
 				IsSilent: isSilent || !isKnownToContinue, IsRecovering: p.recoveryEnd != 0,

@@ -56,10 +56,12 @@ type producer struct {
 	steps      [8]int32
 
 	// Not in checkpoints.
-	hasArrivedLate    bool  // the newest scrape was not after the watermark
-	longGapWriteCount uint8 // see extendGapTimeouts
-	renewalEnd        int64 // event time; see renewExemptBacklog
-	creditedAt        int64 // serving time, or 0 until the first write after a fault; see extendGapTimeouts
+	hasArrivedLate    bool          // the newest scrape was not after the watermark
+	longGapWriteCount uint8         // see extendGapTimeouts
+	renewalEnd        int64         // event time; see renewExemptBacklog
+	creditedAt        int64         // serving time, or 0 until the first write after a fault; see extendGapTimeouts
+	laggingShard      *laggingShard // nil unless older scrapes have just been written
+	expiredGaps       expiredGaps
 
 	// Event times.
 	// droppedFuture is the last timestamp that dropFutureScrape dropped, and droppedAfter the scrape before it.
@@ -108,6 +110,7 @@ func (p *producer) observe(write Write, entry uint32, now, servingTime int64) {
 		p.newest.add(write, servingTime)
 		p.newest.awaitedSince = servingTime
 	} else {
+		p.recordShardWrite(timestamp)
 		p.addToOlderScrape(write, servingTime)
 		if timestamp >= p.previous && timestamp < p.previous+sameScrapeSpan {
 			p.expectedSamples += write.Samples - write.StaleMarkers
