@@ -99,6 +99,18 @@ report shows those, so only a timeout can cover them.
 | Hold each step for 90 s after its own time or the last outage | Built first. Each brief outage restarts every step's wait |
 | Hold each step for at most 90 s of serving time, and less after a brief fault | Chosen |
 
+Measured on 3 nodes with `loadgen`: 12,000 hosts of 60 series, 150 rules, and 5% reordered scrapes, so that up to 450 producers
+lagged. Each build ran once, beside the other, on a loaded machine. The figures are the mean seconds from a step's publication
+until it was applied, over the steps applied in each period.
+
+| | Before | After |
+|---|---|---|
+| No fault, 3 minutes. No step waited in either | 0.15 | 0.20 |
+| Minutes 1 to 4 after a node's restart | 6, 13, 61, 58 | 30, 11, 24, 3 |
+| Minutes 1 to 4 after a kill | 6, 52, 0.2, 0.2 | 20, 43, 17, 0.4 |
+
+In both builds some steps waited for 2 to 5 minutes after the restart. After the kill, they did only before the change.
+
 A node that restarts cannot know how much of a run of faults was serving time, and counts none before its last outage.
 Then only the lateness window bounds the wait.
 

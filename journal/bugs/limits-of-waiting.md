@@ -9,9 +9,8 @@ A notification cannot be withdrawn, and a saved sample cannot change. So where t
 | known-rules/02: the alert of a producer that ends without stale markers stays for 10 minutes | A producer that has ended, and one that is 10 minutes late. A2 forbids resolving the second's alert. Any shorter timeout resolves it at a longer lag | The late end, with its true time |
 | known-rules/29: an instant query of `ALERTS` lacks the alert of a producer that is over 5 minutes late | Its undelivered samples keep the condition, or end it. A sample of `ALERTS` at the present step is wrong for good in one of them (known-rules/28) | No sample yet. `/api/v1/alerts` has the alert. Computing such points at query time from the alert state was not tried |
 | KB9, known-rules/34: an aggregate lacks a minority that lags with no fault of panedb, if it is under a tenth or over 90 s late | The minority's samples change the outcome, or do not. Waiting for all makes every fleet rule as late as the slowest of 60,000 hosts, up to 10 minutes | The step runs. `query_offset` covers a known lag |
-| KB11: an aggregate lacks a sender that a fault silences for over 90 s of serving time, such as one bound to a dead node | That sender, and one that has ended. A2 requires `absent()` to fire after 90 s | A2. Its own alerts are replayed |
-| One shard of a sender is still draining its backlog over 90 s after a fault, while another is current | That producer, and one with ordinary late samples or smaller scrapes: the tracker counts a scrape's samples, and reports gaps only through the fault's end | The step runs. `TestFaultsChangeNoNotification -fault-seeds 400` fails on 8 seeds, such as 51. Extending the backlog at each write into a long gap left 3. It was undone, because a producer with ordinary late samples may then hold all rules for 10 minutes: the suspected, unproven cause of one `rule-health` failure of the fault test. Tracking each series was not tried |
+| KB11, known-rules/35: an aggregate lacks a sender that a fault silences for over 90 s of serving time, such as one bound to a dead node | That sender, and one that has ended. A2 requires `absent()` to fire after 90 s | A2. Its own alerts are replayed |
 | KB12: Alertmanager resolves alerts after an hour of outage | Nothing runs to renew them. Validity is fixed when an alert is sent, so it bounds both the outage that is covered and the delay of a dead man's switch | An hour |
-| KB20: rules are late after a fault | An ordinary late scrape, and a delayed one | Waiting. It ends for a producer once it has caught up, and for a step by the bounds in docs/rules.md. The delay on a large fleet was not measured again |
+| KB20: aggregates are late after a fault | An ordinary late scrape, and a delayed one | Waiting, within the bounds in docs/rules.md. [Measured](../rule-completeness.md#retries-after-a-fault) |
 
-- **Test:** `test/known/scripts/known-rules`: 02 and 29, and 34 for KB9. The others have none that runs by default.
+- **Test:** `test/known/scripts/known-rules`: 02, 29, 34 for KB9, and 35 for KB11. KB12 has none.
