@@ -317,7 +317,7 @@ func (s *faultSimulation) addFaultyProducer(name string, getDelay func(scrapedAt
 func TestFaultyProducerExtendsNoWaitOfOtherAlerts(t *testing.T) {
 	const firstFault = startTime + 60_000
 	for kind, getDelay := range map[string]func(scrapedAt int64) int64{
-		"late scrapes": func(scrapedAt int64) int64 { return 500_000 * int64(min(1, max(0, 1-scrapedAt/scrapeInterval%7))) },
+		"late scrapes": func(scrapedAt int64) int64 { return 500_000 * max(0, 1-scrapedAt/scrapeInterval%7) },
 		"slow sender":  func(scrapedAt int64) int64 { return 2 * max(0, scrapedAt-firstFault) },
 	} {
 		for name, ruleNames := range map[string][]string{"unread": {"High", "Busy", "Events", "NoEvent", "Traffic"}, "requests": {"High", "Busy", "Events"}} {
@@ -329,7 +329,7 @@ func TestFaultyProducerExtendsNoWaitOfOtherAlerts(t *testing.T) {
 					s.runFault(faultOverload, 5000, random)
 				}
 				for _, ruleName := range ruleNames {
-					require.LessOrEqual(t, s.maxDelays[ruleName], int64(retryTimeout+2*pane), ruleName)
+					require.LessOrEqual(t, s.maxDelays[ruleName], retryTimeout+2*pane, ruleName)
 				}
 			})
 		}
@@ -344,7 +344,7 @@ func TestAggregateWaitsOnlyForTheLagThatAFaultExplains(t *testing.T) {
 	s.runFault(faultOverload, 5000, rand.New(rand.NewPCG(0, 0)))
 	s.runUntil(faultStart + 360_000)
 	require.Greater(t, s.maxDelays["Traffic"], s.maxDelays["Busy"])
-	require.LessOrEqual(t, s.maxDelays["Traffic"], int64(retryTimeout+2*pane))
+	require.LessOrEqual(t, s.maxDelays["Traffic"], retryTimeout+2*pane)
 }
 
 func TestAggregateWaitsForANewSeriesInALongBacklog(t *testing.T) {
@@ -370,7 +370,7 @@ func TestAggregateWaitsForALargeMinorityWithoutAFault(t *testing.T) {
 	for seed := range uint64(6) {
 		expected, actual := newFaultSimulation(t, seed, make([]int64, 5)), newFaultSimulation(t, seed, make([]int64, 5))
 		expected.runUntil(end)
-		for start := int64(lagStart); start < end-120_000; start += 120_000 {
+		for start := lagStart; start < end-120_000; start += 120_000 {
 			actual.runUntil(start)
 			for index := range shardCount {
 				actual.hosts[0].shards[index].retryAt = start + 60_000

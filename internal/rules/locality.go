@@ -36,7 +36,7 @@ func (r *rule) defersExactly() bool {
 // getToleratedLag returns the milliseconds of a minority's samples that a step of an aggregate may lack.
 // Reordered scrapes cause lags of up to maxDetectionLag all the time, which matter only in short windows.
 func (r *rule) getToleratedLag() int64 {
-	tolerated := int64(maxDetectionLag)
+	tolerated := maxDetectionLag
 	for _, reader := range r.listWithRecordedInputs() {
 		parser.Inspect(reader.tree, func(node parser.Node, _ []parser.Node) error {
 			if window, isWindow := node.(*parser.MatrixSelector); isWindow {

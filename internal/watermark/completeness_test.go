@@ -28,7 +28,7 @@ func TestDeliveredScrapesWithSeveralTimestampsAreComplete(t *testing.T) {
 
 // One of two queues starts 5 minutes late, so that no gap shows its backlog, which it sends at twice the clock's rate.
 func TestLaggingShardIsReportedUntilItIsCurrent(t *testing.T) {
-	l, next := newPartitionLog(), int64(10*second)
+	l, next := newPartitionLog(), 10*second
 	l.run(12*minute, func(offset int64) {
 		if behind := l.listBehind(); offset >= 5*minute+30*second && offset < 9*minute {
 			require.Len(t, behind, 1, "at %d", offset)
