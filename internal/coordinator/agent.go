@@ -149,9 +149,8 @@ func (s *Service) proposeBarriers(groups []int, opened metadata.Opened, request 
 	if cutoff == 0 {
 		cutoff = math.MinInt64
 	}
-	request.Lateness, request.Extension = opened.GetConfiguredLateness()+opened.Extension.Length, opened.Extension
+	command := s.config.Partitions.EncodeEpochBarrier(s.getCatalog().GetClusterVersion(), opened.Epoch, cutoff, request)
 	for _, group := range groups {
-		command := s.config.Partitions.EncodeEpochBarrier(replica.GroupID(group).Partition(), s.getCatalog().GetClusterVersion(), opened.Epoch, cutoff, request)
 		done := func(result any, err error) {
 			_, isRefused := result.(error)
 			s.agent.run(func(machine *epoch.Agent, now int64) {

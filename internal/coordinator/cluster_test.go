@@ -124,7 +124,7 @@ func (f *fakePartitions) Open(group replica.GroupID, _ string, manifest []byte) 
 	return opened, nil
 }
 
-func (f *fakePartitions) EncodeEpochBarrier(_ topology.PartitionID, _ topology.ClusterVersion, epoch topology.Epoch, cutoff int64, _ watermark.Request) []byte {
+func (f *fakePartitions) EncodeEpochBarrier(_ topology.ClusterVersion, epoch topology.Epoch, cutoff int64, _ watermark.Request) []byte {
 	return metadata.Encode(fakeCommand{Barrier: epoch, Cutoff: cutoff})
 }
 

@@ -20,7 +20,7 @@ type Partitions interface {
 	Open(group replica.GroupID, directory string, manifest []byte) (replica.StateMachine, error)
 	// EncodeEpochBarrier returns the command that ends an epoch. retentionCutoff is the oldest
 	// timestamp to keep; it can be math.MinInt64, and lower than an earlier one.
-	EncodeEpochBarrier(partition topology.PartitionID, version topology.ClusterVersion, epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte
+	EncodeEpochBarrier(version topology.ClusterVersion, epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte
 	// Progress returns the report of the local replica's Tracker, or the zero value.
 	Progress(partition topology.PartitionID, request watermark.Request) watermark.Progress
 	// GetRefusalLog returns the node's log of the writes that it could not take.

@@ -26,7 +26,7 @@ func (s *Service) fillReport(report *epoch.Report, request watermark.Request, st
 	if refusals := s.config.Partitions.GetRefusalLog().Summarize(request, watermark.MonotonicNow()); catalog.GetClusterVersion() >= topology.ClusterVersion2 {
 		report.Refusals = refusals
 	} else {
-		report.Progress.WatermarkHold, report.Progress.OldestLateSample = 0, 0
+		report.Progress.Slow = watermark.SlowProducers{}
 	}
 	s.agent.mutex.Lock()
 	for index := range report.Groups {

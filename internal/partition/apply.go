@@ -322,7 +322,7 @@ func (r *Replica) summarizeOutcomes(write *writeCommand, outcomes []store.Outcom
 			continue
 		}
 		if result == nil {
-			result = &WriteResult{Watermark: r.LastBarrier().Watermark, Lateness: r.GetLateness() - r.extension.length}
+			result = &WriteResult{Watermark: r.LastBarrier().Watermark, Lateness: r.GetLateness()}
 		}
 		switch outcome {
 		case deduplicated:

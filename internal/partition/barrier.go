@@ -14,7 +14,6 @@ type barrier struct {
 	number          uint64
 	retentionCutoff int64
 	request         watermark.Request
-	exemptions      watermark.Exemptions
 }
 
 // EncodeEpochBarrier returns the command that ends an epoch. From that epoch on,
@@ -23,26 +22,17 @@ type barrier struct {
 // that of the coordinator's round. Its Lateness applies to the writes that follow.
 // The result of the command is nil.
 func EncodeEpochBarrier(version topology.ClusterVersion, epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte {
-	return newBarrier(version, epoch, retentionCutoff, request).encode()
-}
-
-func newBarrier(version topology.ClusterVersion, epoch topology.Epoch, retentionCutoff int64, request watermark.Request) barrier {
 	kind := kindBarrier
 	if version >= topology.ClusterVersion2 {
 		kind = kindBarrier2
 	}
+	encoder := appendCommandHeader(nil, kind)
+	encoder.Uvarint(epoch.Number)
+	encoder.Varint(retentionCutoff)
 	request.Watermark = epoch.Watermark
-	return barrier{kind: kind, number: epoch.Number, retentionCutoff: retentionCutoff, request: request}
-}
-
-func (b barrier) encode() []byte {
-	encoder := appendCommandHeader(nil, b.kind)
-	encoder.Uvarint(b.number)
-	encoder.Varint(b.retentionCutoff)
-	b.request.Encode(encoder)
-	if b.kind == kindBarrier2 && b.request.HasFaultFields() {
-		b.request.EncodeFaultFields(encoder)
-		b.exemptions.Encode(encoder)
+	request.Encode(encoder)
+	if kind == kindBarrier2 {
+		encoder.Varint(request.FaultEnd)
 	}
 	return encoder.Bytes
 }
@@ -58,8 +48,7 @@ func decodeBarrier(decoder *wire.Decoder, kind byte) barrier {
 	}
 	decoded := barrier{kind: kind, number: decoder.Uvarint(), retentionCutoff: decoder.Varint(), request: watermark.DecodeRequest(decoder)}
 	if kind == kindBarrier2 && len(decoder.Rest()) > 0 {
-		decoded.request.DecodeFaultFields(decoder)
-		decoded.exemptions = watermark.DecodeExemptions(decoder)
+		decoded.request.FaultEnd = decoder.Varint()
 	}
 	return decoded
 }
@@ -69,7 +58,6 @@ func (r *Replica) applyBarrier(applied barrier) {
 	if applied.number <= previous.Number {
 		return
 	}
-	r.extension = latenessExtension{length: applied.request.Extension.Length, exemptions: applied.exemptions}
 	r.setLateness(applied.request.Lateness)
 	r.active.advanceClock(applied.request.Clock + int64(r.id)*generationStagger)
 	if applied.request.Watermark != previous.Watermark {
@@ -85,12 +73,10 @@ func (r *Replica) applyBarrier(applied barrier) {
 	r.publishState(r.store.LastBarrier(), nil)
 }
 
-// setLateness also applies r.extension.
 func (r *Replica) setLateness(lateness int64) {
 	r.lateness.Store(lateness)
 	r.store.SetLateness(lateness)
-	r.store.RestrictLateness(r.extension.length, r.extension.exemptions.Contains)
 }
 
-// GetLateness returns the width of the lateness window since the last barrier, with its extension, in milliseconds.
+// GetLateness returns the width of the lateness window since the last barrier, in milliseconds.
 func (r *Replica) GetLateness() int64 { return r.lateness.Load() }

@@ -35,7 +35,6 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionDeletionCount: &r.deletions,
 		sectionSenders:       &r.senders,
 		sectionAlertState:    &r.alerts,
-		sectionBacklogs:      &r.extension,
 		sectionRegistries:    &r.registries,
 	}
 }

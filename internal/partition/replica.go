@@ -38,7 +38,6 @@ type Replica struct {
 	active     activeSeries
 	alerts     AlertTable
 	lateness   atomic.Int64
-	extension  latenessExtension
 	registries registryTable
 	// producerCount is the replica's part of Set.producerCount.
 	producerCount int

@@ -13,13 +13,9 @@ import (
 // This file holds what the coordinator and the planner ask of a Set. For a
 // partition with no local replica, each method reports an empty one.
 
-// EncodeEpochBarrier is the function of the same name, with the exemptions of a partition.
-func (s *Set) EncodeEpochBarrier(partition topology.PartitionID, version topology.ClusterVersion, epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte {
-	encoded := newBarrier(version, epoch, retentionCutoff, request)
-	if local := s.findReplica(partition); local != nil {
-		encoded.exemptions = local.producers.ListExemptions(encoded.request, watermark.MonotonicNow())
-	}
-	return encoded.encode()
+// EncodeEpochBarrier calls the function of the same name.
+func (*Set) EncodeEpochBarrier(version topology.ClusterVersion, epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte {
+	return EncodeEpochBarrier(version, epoch, retentionCutoff, request)
 }
 
 // ListBehind waits for the barrier of epoch, and returns the producers of which

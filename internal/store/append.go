@@ -21,8 +21,6 @@ type appendStep struct {
 	// isExpired refuses every sample; isTooLate refuses only new ones.
 	isExpired, isTooLate      bool
 	changesHistory, isSettled bool
-	// needsExemption is isTooLate for the producers that are not exempt; see RestrictLateness.
-	needsExemption bool
 	// mayBeSealed is true if writerState.sealedScanner has sources for the timestamp.
 	mayBeSealed bool
 
@@ -174,7 +172,6 @@ func (s *Store) prepareStep(timestamp int64, flags Flags, searchesSealed bool) a
 		step.changesHistory = flags&Imported != 0
 		step.isSettled = uint64(last.watermark-timestamp) > uint64(SettledAge)
 		step.isTooLate = flags&BypassLateness == 0 && uint64(last.watermark-timestamp) > uint64(s.lateness.Load())
-		step.needsExemption = w.restrictedLateness > 0 && flags&BypassLateness == 0 && last.watermark-timestamp > s.lateness.Load()-w.restrictedLateness
 	}
 	if timestamp <= w.view.sealedMaxTime && searchesSealed {
 		if !w.hasResetPages {
@@ -190,8 +187,7 @@ func (s *Store) prepareStep(timestamp int64, flags Flags, searchesSealed bool) a
 // appendSample stores one sample: a float, or an encoded histogram if not nil.
 func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encoded []byte) Outcome {
 	w := &s.writer
-	isTooLate := step.isTooLate || (step.needsExemption && !s.hasExemptProducer(id))
-	if step.isExpired || (isTooLate && id == NoSeries) {
+	if step.isExpired || (step.isTooLate && id == NoSeries) {
 		return TooLate
 	}
 	head := w.head
@@ -207,14 +203,14 @@ func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encod
 		if stored, found := preloaded[step.key.timestamp]; found {
 			return compareSamples(stored.value, stored.histogram, value, encoded)
 		}
-		if preloaded != nil && !isTooLate {
+		if preloaded != nil && !step.isTooLate {
 			preloaded[step.key.timestamp] = storedSample{value, encoded}
 		}
 		step.moveTo(state.getNode(), nil)
 	} else if outcome := s.findStoredSample(step, id, state, value, encoded); outcome != Saved {
 		return outcome
 	}
-	if isTooLate {
+	if step.isTooLate {
 		return TooLate
 	}
 
@@ -247,12 +243,6 @@ func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encod
 		w.settledMetrics[metric], w.lastSettledID = true, id
 	}
 	return Saved
-}
-
-func (s *Store) hasExemptProducer(id SeriesID) bool {
-	var producers [1]ProducerID
-	s.writer.view.findProducers([]SeriesID{id}, producers[:])
-	return id != NoSeries && s.writer.isExempt(producers[0])
 }
 
 // moveTo makes the step one of a series at another node.

@@ -6,7 +6,7 @@
 // methods, PreloadSamples, ReleasePreloadedSamples,
 // DeleteSeries, InvalidateHistory, HasSample, HasValue, ListTimestamps,
 // FindLabelValue, ProducerOf,
-// FindProducers, SetLateness, RestrictLateness, SetRetentionCutoff, LowerRetentionCutoff, ApplyBarrier,
+// FindProducers, SetLateness, SetRetentionCutoff, LowerRetentionCutoff, ApplyBarrier,
 // NeedsCheckpoint, Checkpoint and Close. Every other method is safe for concurrent use and does not
 // block the writer for longer than an index lookup.
 //

@@ -45,8 +45,7 @@ func (s *Store) CreateSeriesForSamples(keys [][]byte, newestTimestamps []int64, 
 				continue
 			}
 			if flags&CreatesNoEmptySeries != 0 {
-				if step := s.prepareStep(newestTimestamps[start+position], flags, false); step.isExpired || step.isTooLate ||
-					(step.needsExemption && !w.isExempt(index.HashProducer(key))) {
+				if step := s.prepareStep(newestTimestamps[start+position], flags, false); step.isExpired || step.isTooLate {
 					continue
 				}
 			}

@@ -82,9 +82,6 @@ type writerState struct {
 	nextID SeriesID
 	// pendingCutoff is the retention cutoff of the next barrier.
 	pendingCutoff int64
-	// restrictedLateness and isExempt are the arguments of RestrictLateness.
-	restrictedLateness int64
-	isExempt           func(ProducerID) bool
 	// retirementCutoff is the cutoff at which expired series were last retired.
 	retirementCutoff int64
 	deletionCount    uint64
@@ -192,12 +189,6 @@ func (s *Store) Close() error {
 // SetLateness replaces Options.Lateness from the next append on. It is a writer method.
 // The manifest does not hold the value, so call it again after Open.
 func (s *Store) SetLateness(milliseconds int64) { s.lateness.Store(milliseconds) }
-
-// RestrictLateness reserves the oldest milliseconds of the lateness window for the producers for which
-// isExempt is true. It is a writer method, and must be called again after Open, like SetLateness.
-func (s *Store) RestrictLateness(milliseconds int64, isExempt func(ProducerID) bool) {
-	s.writer.restrictedLateness, s.writer.isExempt = milliseconds, isExempt
-}
 
 // Err returns the ErrCorrupt that the Store has met, or nil. After it, outcomes
 // may differ from those of other replicas, and Checkpoint and OpenReader fail.

@@ -38,10 +38,7 @@ func (t *Tracker) ApplyBarrier(number uint64, request Request) {
 	if request.Watermark != t.watermark {
 		t.expireProducers(request)
 	}
-	t.clock, t.watermark, t.memberLoss, t.extensionEnd = request.Clock, request.Watermark, request.MemberLoss, 0
-	if request.Extension.Length > 0 {
-		t.extensionEnd = request.Watermark - request.getConfiguredLateness()
-	}
+	t.clock, t.watermark = request.Clock, request.Watermark
 
 	record := epochRecord{firstNumber: number, lastNumber: number, behind: t.updateProducers(request)}
 	if count := len(t.epochs); count > 0 {
@@ -81,9 +78,6 @@ func (t *Tracker) updateProducers(request Request) (behind []BehindProducer) {
 		if p.isInterrupted && p.hasBacklog() && p.lastHeard < p.backlogEnd {
 			p.backlogEnd = request.Clock // Its sender's backoff delays the scrapes after the fault too.
 		}
-		if p.isCutOff(request) {
-			p.restartAllGapTimeouts(t.servingTime)
-		}
 		p.settleScrapes(t.servingTime)
 		if !p.hasBacklog() || t.servingTime >= p.recoveryEnd {
 			p.recoveryEnd = 0
@@ -111,11 +105,7 @@ func (t *Tracker) expireProducers(request Request) {
 			continue
 		}
 		if p.isExpected() && p.isPeriodic() {
-			entry := p.summarize()
-			if p.isCutOff(request) && p.hasGap() {
-				entry.newest = p.settled.timestamp // The rest of its backlog is still to come.
-			}
-			t.silent.add(p.id, entry)
+			t.silent.add(p.id, p.summarize())
 		}
 		t.removeProducer(index)
 	}

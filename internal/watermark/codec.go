@@ -149,7 +149,7 @@ func encodeVarints[T int32 | int64](encoder *wire.Encoder, values ...T) {
 	}
 }
 
-// Encode appends the fields of cluster version 1, as five varints. The enclosing message has the version.
+// Encode appends the request, without FaultEnd, as five varints. The enclosing message has the version.
 func (r Request) Encode(encoder *wire.Encoder) {
 	encodeVarints(encoder, r.Clock, r.Watermark, r.LiveWatermark, r.Lateness, r.ServingFor)
 }
@@ -160,33 +160,6 @@ func DecodeRequest(decoder *wire.Decoder) Request {
 		Clock: decoder.Varint(), Watermark: decoder.Varint(), LiveWatermark: decoder.Varint(),
 		Lateness: decoder.Varint(), ServingFor: decoder.Varint(),
 	}
-}
-
-// HasFaultFields reports whether any field that Encode omits is set.
-func (r Request) HasFaultFields() bool {
-	return r.FaultEnd != 0 || r.Extension != Extension{} || r.MemberLoss != MemberLoss{}
-}
-
-// EncodeFaultFields appends the fields that Encode omits.
-func (r Request) EncodeFaultFields(encoder *wire.Encoder) {
-	encodeVarints(encoder, r.FaultEnd, r.MemberLoss.Start, r.MemberLoss.End)
-	r.Extension.Encode(encoder)
-}
-
-// DecodeFaultFields reads the result of EncodeFaultFields.
-func (r *Request) DecodeFaultFields(decoder *wire.Decoder) {
-	r.FaultEnd, r.MemberLoss, r.Extension = decoder.Varint(), MemberLoss{Start: decoder.Varint(), End: decoder.Varint()}, DecodeExtension(decoder)
-}
-
-// Encode appends the extension.
-func (e Extension) Encode(encoder *wire.Encoder) {
-	encoder.Varint(e.Length)
-	encoder.Bool(e.IsUnrestricted)
-}
-
-// DecodeExtension reads an Extension.
-func DecodeExtension(decoder *wire.Decoder) Extension {
-	return Extension{Length: decoder.Varint(), IsUnrestricted: decoder.Bool()}
 }
 
 // Encode appends the report. The enclosing message has the version.

@@ -39,30 +39,36 @@ func (m *Machine) GetFault(now int64) (fault Fault, isOpen bool) {
 	return Fault{Watermark: m.faults.watermark, Age: now - m.faults.lastAt, OutageAge: now - m.servingSince, HasOutage: m.servingSince >= m.faults.firstAt}, m.faults.isOpen
 }
 
-// trackFaults reports whether the round is free of outages. A write that serving partitions have
-// refused for maxHoldTimeout is an outage too if most producers lag, because their senders can deliver nothing.
-func (m *Machine) trackFaults(observation Observation) (isServing bool) {
-	now, refusals := observation.Now, observation.Refusals
-	if isServing = observation.Serving && !observation.Progress.isStalled; !isServing {
+// maxBlockedTime is for how long a request that serving partitions keep refusing is protected, unless
+// most producers lag. Its sender may be the cause, and must not stop the watermark for good.
+const maxBlockedTime = 1_200_000
+
+// trackFaults records the faults of a round, and clears observation.Serving for an outage. A write that
+// serving partitions have refused for maxHoldTimeout is an outage too, because its sender can deliver nothing.
+func (m *Machine) trackFaults(observation *Observation) {
+	now, refusals, progress := observation.Now, &observation.Refusals, &observation.Progress
+	isServing := observation.Serving && !progress.isStalled
+	if !isServing {
 		m.partitionsServingSince = now
 	}
-	m.isBlockingSender = (m.isBlockingSender || refusals.IsRecent) && min(refusals.Duration, now-m.partitionsServingSince) >= maxHoldTimeout
-	isBlockingFleet := m.isBlockingSender && 2*observation.Progress.Lagging > observation.Progress.Producers
-	if isServing = isServing && !isBlockingFleet; !isServing {
+	blockedTime := min(refusals.Duration, now-m.partitionsServingSince)
+	m.isBlockingSender = (m.isBlockingSender || refusals.IsRecent) && blockedTime >= maxHoldTimeout
+	if blockedTime >= maxBlockedTime && progress.isMostlyCurrent() {
+		m.isBlockingSender, refusals.IsRecent, refusals.Oldest = false, refusals.HasNewRequest, 0
+	}
+	if isServing = isServing && !m.isBlockingSender; !isServing {
 		m.servingSince = now
 	}
-	// A blocked sender has its own hold. As a fault, it would delay every alert for as long as it retries.
-	hasRefusal := refusals.HasNewRequest || (refusals.IsRecent && !m.state.BlockedSender.isActive())
 	if refusals.HasSlowWrite {
 		m.delayedAt = now
 	}
 	switch {
-	case !isServing || hasRefusal || observation.HasLostMember:
+	case !isServing || refusals.IsRecent || observation.HasLostMember:
 		m.recordFault(now)
 	case now-m.faults.lastAt >= maxHoldTimeout:
 		m.faults.isOpen = false
 	}
-	return isServing
+	observation.Serving = isServing
 }
 
 // isDelayedByFault reports whether a sender may still have samples from before the last fault or slow write.

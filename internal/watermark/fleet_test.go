@@ -46,12 +46,7 @@ type fleet struct {
 	inFlight []delayedWrite
 	trackers [4]Tracker
 	machine  *Machine
-	// barriers and exemptions are the last that each tracker has applied.
-	barriers   [4]Request
-	exemptions [4]Exemptions
-	// hasLostMember is reported in the next round, and hasDeadMember in each.
-	hasLostMember, hasDeadMember bool
-	isDown                       [4]bool
+	isDown   [4]bool
 	// isOverloaded refuses the writes of queueSenders to a partition that still commits barriers.
 	isOverloaded [4]bool
 	queueSenders []*queueSender
@@ -61,20 +56,17 @@ type fleet struct {
 	// clockError is the cluster clock minus the true time.
 	clockError int64
 
-	progress     Progress
-	savedCount   int
-	lateCount    int
-	refusedIDs   map[uint64]bool
-	exemptIDs    map[uint64]bool // of the producers with a sample in the extension
-	maxAge       int64           // of the watermark
-	staleTime    int64           // for which the watermark was over 30 s old
-	maxExtension int64
-	closeDelays  []int64 // from pane end to its closing
+	progress    Progress
+	savedCount  int
+	lateCount   int
+	refusedIDs  map[uint64]bool
+	maxAge      int64   // of the watermark
+	closeDelays []int64 // from pane end to its closing
 }
 
 func newFleet() *fleet {
 	f := &fleet{random: rand.New(rand.NewPCG(1, 2)), clock: startClock}
-	f.machine = NewMachine(Config{PaneWidth: paneWidth, Lateness: lateness, MaxExtendedLateness: 24 * hour}, State{}, 0)
+	f.machine = NewMachine(Config{PaneWidth: paneWidth, Lateness: lateness}, State{}, 0)
 	f.resetStatistics()
 	return f
 }
@@ -89,8 +81,7 @@ func newLiveFleet(senderCount int) *fleet {
 }
 
 func (f *fleet) resetStatistics() {
-	f.exemptIDs = map[uint64]bool{}
-	f.savedCount, f.lateCount, f.refusedIDs, f.maxAge, f.maxExtension, f.closeDelays = 0, 0, map[uint64]bool{}, 0, 0, nil
+	f.savedCount, f.lateCount, f.refusedIDs, f.maxAge, f.closeDelays = 0, 0, map[uint64]bool{}, 0, nil
 }
 
 // addSenders adds copies of template with random phases.
@@ -172,19 +163,12 @@ func (f *fleet) send(s *sender) {
 
 // save reports whether the write was answered.
 func (f *fleet) save(write Write) bool {
-	barrier := f.barriers[write.Producer%4]
-	window := barrier.getConfiguredLateness()
-	if f.exemptions[write.Producer%4].Contains(write.Producer) {
-		window = barrier.Lateness
-	}
-	switch watermark := barrier.Watermark; {
+	switch watermark := f.getWatermark(); {
 	case f.isDown[write.Producer%4]:
 		return false
-	case write.Timestamp < watermark-window || write.Timestamp > f.clock+f.clockError+lateness:
+	case write.Timestamp < watermark-lateness || write.Timestamp > f.clock+f.clockError+lateness:
 		f.refusedIDs[write.Producer] = true
 		return true
-	case write.Timestamp < watermark-lateness:
-		f.exemptIDs[write.Producer] = true
 	case write.Timestamp <= watermark:
 		f.lateCount++
 	}
@@ -202,26 +186,17 @@ func (f *fleet) runRound() {
 		}
 	}
 	f.maxAge = max(f.maxAge, f.getAge())
-	if f.getAge() > 30*second {
-		f.staleTime += roundTime
-	}
-	state := f.machine.Observe(Observation{Now: f.getNow(), Clock: request.Clock, Progress: f.progress, Refusals: f.refusals.Summarize(request, f.getNow()), Serving: f.hidesOutage || f.isDown == [4]bool{}, HasLostMember: f.hasLostMember, HasDeadMember: f.hasDeadMember})
-	f.hasLostMember = false
-	if state.Watermark < request.Watermark || state.Watermark > max(request.Clock, request.Watermark) || state.Watermark%paneWidth != 0 {
+	state := f.machine.Observe(Observation{Now: f.getNow(), Clock: request.Clock, Progress: f.progress, Refusals: f.refusals.Summarize(request, f.getNow()), Serving: f.hidesOutage || f.isDown == [4]bool{}})
+	if state.Watermark < request.Watermark || state.Watermark > request.Clock || state.Watermark%paneWidth != 0 {
 		panic("the watermark decreased, passed the clock or left the pane grid")
 	}
-	if state.getHeldWatermark() < request.Watermark-request.Extension.Length || state.Extension.Length < 0 || lateness+state.Extension.Length > 24*hour {
-		panic("the start of the lateness window decreased, or the extension is out of range")
-	}
-	f.maxExtension = max(f.maxExtension, state.Extension.Length)
 	if state.Watermark != request.Watermark {
 		f.closeDelays = append(f.closeDelays, f.getAge())
 	}
 	if state.Watermark != request.Watermark || f.clock%(2*second) == 0 {
-		request.Watermark, request.Lateness, request.Extension = state.Watermark, lateness+state.Extension.Length, state.Extension
+		request.Watermark = state.Watermark
 		for i := range f.trackers {
 			if !f.isDown[i] {
-				f.barriers[i], f.exemptions[i] = request, f.trackers[i].ListExemptions(request, f.getNow())
 				f.trackers[i].ApplyBarrier(uint64(f.clock), request)
 			}
 		}

@@ -3,9 +3,7 @@ package watermark
 // Config holds the cluster's settings, in milliseconds.
 type Config struct {
 	PaneWidth int64
-	Lateness  int64 // without an extension
-	// MaxExtendedLateness bounds Lateness plus the extension. If it is 0, the watermark waits for every hold.
-	MaxExtendedLateness int64
+	Lateness  int64
 }
 
 // State is the part of a Machine that is committed with each epoch and survives the coordinator.
@@ -15,10 +13,6 @@ type State struct {
 	// LiveWatermark is the last watermark at which the cluster was current and every partition
 	// could take writes. It is 0 while a new cluster has seen nothing but history.
 	LiveWatermark int64
-	// Extension grows by at most the advance of Watermark, so the start of the window never decreases.
-	Extension     Extension
-	MemberLoss    MemberLoss
-	BlockedSender BlockedSenderHold
 }
 
 // Observation is the outcome of one round.
@@ -30,7 +24,6 @@ type Observation struct {
 	Refusals Refusals // merged over the nodes
 	// HasLostMember is set if a node has become unreachable since the previous Observation.
 	HasLostMember bool
-	HasDeadMember bool // a node is unreachable
 }
 
 const (
@@ -47,9 +40,10 @@ type Machine struct {
 	config Config
 	state  State
 
-	isCatchingUp bool
-	faults       faultWindow
-	// isBlockingSender is set while serving partitions have refused one request for maxHoldTimeout.
+	isCatchingUp  bool
+	faults        faultWindow
+	slowHoldTimer slowHoldTimer
+	// isBlockingSender is set during an outage that only refusals reveal.
 	isBlockingSender bool
 	// servingHold is the lowest hold when every partition last reported.
 	servingHold int64
@@ -58,16 +52,11 @@ type Machine struct {
 
 	// offset is the highest watermark minus the monotonic time at which it was reached, so the
 	// monotonic time plus offset is a lower bound of the true time that no wall clock affects.
-	// heldOffset is the same for getHeldWatermark.
-	offset, heldOffset int64
+	offset int64
 	// maxClockLead is how far the clock may be ahead of that bound; see getClockJumpLimit.
 	maxClockLead int64
 
-	// cutOffEnd is the last clock at which an outage or a lost node may have interrupted the backlog of a blocked sender.
-	cutOffEnd int64
-
 	// Monotonic times.
-	startedAt    int64
 	observedAt   int64
 	servingSince int64
 	// partitionsServingSince is servingSince without the outages that only refusals reveal.
@@ -79,13 +68,6 @@ type Machine struct {
 	emptyAt   int64 // when no partition last had a sample
 	newestAt  int64 // when newest last increased
 	backlogAt int64 // when a backlog last deserved protection; see trackBacklog
-	currentAt int64 // when the watermark was last at most catchUpAge old
-	// recoveryEnd is the end of recoveryTime after a long outage.
-	recoveryEnd int64
-	// refusalWaitStart is when the watermark last did not wait for a refused sample.
-	refusalWaitStart int64
-	memberMissedAt   int64 // when a node was last unreachable
-	blockedAt        int64 // when State.BlockedSender was last renewed
 }
 
 // NewMachine returns a Machine that continues from state at monotonic time now.
@@ -93,17 +75,14 @@ func NewMachine(config Config, state State, now int64) *Machine {
 	m := &Machine{
 		config: config, state: state, offset: state.Watermark - now, maxClockLead: maxUnconfirmedDowntime,
 		observedAt: now, servingSince: now, emptyAt: now, newestAt: now, backlogAt: now,
-		partitionsServingSince: now, sampledAt: neverHeard, delayedAt: neverHeard, servingHold: state.getHeldWatermark(),
-		heldOffset: state.getHeldWatermark() - now, startedAt: now, recoveryEnd: now, refusalWaitStart: now, memberMissedAt: now, blockedAt: now,
+		partitionsServingSince: now, sampledAt: neverHeard, delayedAt: neverHeard, servingHold: state.Watermark,
 	}
 	m.recordFault(now)
 	return m
 }
 
-// SetLateness changes Config.Lateness and Config.MaxExtendedLateness.
-func (m *Machine) SetLateness(lateness, maxExtendedLateness int64) {
-	m.config.Lateness, m.config.MaxExtendedLateness = lateness, maxExtendedLateness
-}
+// SetLateness changes the width of the lateness window, in milliseconds.
+func (m *Machine) SetLateness(lateness int64) { m.config.Lateness = lateness }
 
 // State returns the current state.
 func (m *Machine) State() State { return m.state }
@@ -114,10 +93,12 @@ func (m *Machine) NewRequest(now, clock int64) Request {
 		m.servingSince, m.partitionsServingSince = now, now
 		m.recordFault(now)
 	}
+	if m.isBlockingSender {
+		m.servingSince = now // Otherwise the holds would time out if barriers follow each round.
+	}
 	request := Request{
 		Clock: clock, Watermark: m.state.Watermark, LiveWatermark: m.state.LiveWatermark,
-		Lateness: m.config.Lateness + m.state.Extension.Length, ServingFor: now - m.servingSince,
-		Extension: m.state.Extension, MemberLoss: m.state.MemberLoss,
+		Lateness: m.config.Lateness, ServingFor: now - m.servingSince,
 	}
 	if fault, isOpen := m.GetFault(now); isOpen {
 		request.FaultEnd = clock - fault.Age
@@ -128,17 +109,14 @@ func (m *Machine) NewRequest(now, clock int64) Request {
 // Observe advances the watermark as far as the observation allows and returns the new state.
 func (m *Machine) Observe(observation Observation) State {
 	now, clock, progress := observation.Now, observation.Clock, &observation.Progress
+	m.observedAt = now
 	if !progress.hasSamples {
 		progress.hold = Unbounded
 	}
 	if observation.Serving && !progress.isStalled {
 		m.servingHold = progress.hold
 	}
-	observation.Serving = m.trackFaults(observation)
-	if m.servingSince >= m.observedAt && clock-m.state.Watermark > longOutageAge {
-		m.recoveryEnd = now + recoveryTime
-	}
-	m.observedAt = now
+	m.trackFaults(&observation)
 	if progress.hasSamples && progress.newest > m.newest {
 		m.newest, m.newestAt = progress.newest, now
 		if now-m.servingSince > batchDeadline {
@@ -153,20 +131,22 @@ func (m *Machine) Observe(observation Observation) State {
 	}
 
 	target, median := getFleetTarget(progress, clock)
-	m.trackBlockedSender(observation)
-	m.trackMemberLoss(observation)
+	progress.hold = m.getEffectiveHold(observation, median)
 	m.trackBacklog(observation, median)
 	backlogLimit := m.getBacklogLimit(observation, median)
 	m.isCatchingUp = m.isCatchingUp || m.isDelayedByFault(observation) || !m.isCurrent(clock)
+	if m.isCatchingUp {
+		target = min(target, backlogLimit)
+	}
+	target = min(target, m.getHistoryLimit(now, clock), m.getOutageLimit(observation), m.getClockJumpLimit(now, clock))
+	if oldest := observation.Refusals.Oldest; oldest != 0 {
+		target = min(target, oldest+m.config.Lateness)
+	}
+	m.state.Watermark = max(m.state.Watermark, floorTo(target, m.config.PaneWidth))
+	m.offset = max(m.offset, m.state.Watermark-now)
+
 	// Holds apply during faults and catch-ups, so a catch-up lasts while a backlog is about to need one.
 	isBacklogSafe := backlogLimit >= clock+m.config.Lateness/2 || (m.state.LiveWatermark == 0 && backlogLimit >= clock)
-	if !m.isCatchingUp {
-		backlogLimit = Unbounded
-	}
-	target = min(target, m.getWatermarkLimit(observation, backlogLimit, median), m.getHistoryLimit(now, clock),
-		m.getOutageLimit(observation, m.state.Watermark), m.getClockJumpLimit(now, clock, m.offset, m.getMaxClockLead(now)))
-	m.advance(observation, target, backlogLimit)
-
 	if observation.Serving && m.isCurrent(clock) && isBacklogSafe {
 		m.isCatchingUp = false
 	}
@@ -176,7 +156,7 @@ func (m *Machine) Observe(observation Observation) State {
 	return m.state
 }
 
-func (m *Machine) isCurrent(clock int64) bool { return m.state.getHeldWatermark() >= clock-catchUpAge }
+func (m *Machine) isCurrent(clock int64) bool { return m.state.Watermark >= clock-catchUpAge }
 
 // getFleetTarget returns the timestamp that 99.9% of the active producers have finished, leaving
 // out those over maxMedianLag behind the median, and that median. With no active producer, both
@@ -227,31 +207,29 @@ func (m *Machine) getHistoryLimit(now, clock int64) int64 {
 
 // getClockJumpLimit keeps the watermark from following a clock that has jumped ahead, until a sample
 // confirms the new time: a watermark in the future is permanent, and makes every sample too late.
-// Meanwhile the watermark covers the newest sample and moves with the monotonic clock. After a restart
-// only the start of the lateness window does, because a downtime looks the same.
-func (m *Machine) getClockJumpLimit(now, clock, offset, maxLead int64) int64 {
-	confirmed := max(now+offset, m.newest+m.config.PaneWidth-1)
+// Meanwhile the watermark covers the newest sample and moves with the monotonic clock. Samples that
+// keep arriving with older timestamps contradict even a jump that a downtime could explain.
+func (m *Machine) getClockJumpLimit(now, clock int64) int64 {
+	confirmed := max(now+m.offset, m.newest+m.config.PaneWidth-1)
+	maxLead := m.maxClockLead
+	if now-m.sampledAt < m.config.Lateness {
+		maxLead = maxUnconfirmedJump
+	}
 	if m.state.LiveWatermark == 0 || clock <= confirmed+maxLead {
 		return Unbounded
 	}
 	return confirmed
 }
 
-// getMaxClockLead lets samples that keep arriving with older timestamps contradict even a jump that a downtime could explain.
-func (m *Machine) getMaxClockLead(now int64) int64 {
-	if now-m.sampledAt < m.config.Lateness {
-		return maxUnconfirmedJump
-	}
-	return m.maxClockLead
-}
-
-// getOutageLimit protects the backlog of partitions that cannot take writes. current is the value to limit.
-func (m *Machine) getOutageLimit(observation Observation, current int64) int64 {
+// getOutageLimit protects the backlog of partitions that cannot take writes.
+func (m *Machine) getOutageLimit(observation Observation) int64 {
 	switch {
 	case observation.Serving:
 		return Unbounded
-	case current < observation.Clock-catchUpAge || len(observation.Progress.buckets) == 0:
-		return current
+	case m.partitionsServingSince < observation.Now && observation.Progress.isMostlyCurrent():
+		return Unbounded // Only a minority is blocked, and every partition has reported its holds.
+	case !m.isCurrent(observation.Clock) || len(observation.Progress.buckets) == 0:
+		return m.state.Watermark
 	default:
 		return min(m.state.LiveWatermark+m.config.Lateness/2, m.servingHold)
 	}

@@ -228,7 +228,8 @@ func TestOrdinaryGapsDoNotProlongAnOutage(t *testing.T) {
 	}
 }
 
-func TestRepeatedShortOutagesDoNotHoldTheWatermark(t *testing.T) {
+// A dead producer looks like one whose every retry meets an outage, but only the outages are added to its time.
+func TestRepeatedShortOutagesHoldTheWatermarkOnlyForTheirLength(t *testing.T) {
 	t.Parallel()
 	f := newLiveFleet(20)
 	f.senders[0].end = f.clock
@@ -236,23 +237,20 @@ func TestRepeatedShortOutagesDoNotHoldTheWatermark(t *testing.T) {
 		f.stopCluster(3 * second)
 		f.run(30 * second)
 	}
-	require.LessOrEqual(t, f.maxAge, 30*second)
-	f.requireOrdinaryWindow(t, 1)
-	f.requireNoExtension(t)
+	require.LessOrEqual(t, f.maxAge, 30*second+20*(3*second+2*second), "20 outages per lateness window; each ends with a barrier, up to 2 s after the restart")
+	f.run(maxHoldTimeout - 25*second)
+	require.LessOrEqual(t, f.getAge(), 30*second)
 }
 
 func TestSenderThatNeverCatchesUpIsAbandoned(t *testing.T) {
 	t.Parallel()
 	f := newLiveFleet(10)
 	f.stopCluster(20 * minute)
-	slow, outageEnd := f.senders[0], f.clock
-	slow.speed = 0.6
+	f.senders[0].speed = 0.6
 	f.run(roundTime)
-	require.InDelta(t, recoveryTime, f.runUntil(hour, func() bool { return f.getAge() < 30*second }), float64(5*second))
-	f.runUntil(hour, func() bool { return len(f.refusedIDs) > 0 })
+	require.InDelta(t, lateness+maxHoldTimeout, f.runUntil(hour, func() bool { return f.getAge() < 30*second }), float64(5*second))
+	f.run(minute)
 	require.Equal(t, map[uint64]bool{0: true}, f.refusedIDs)
-	require.InDelta(t, outageEnd+6*minute, slow.next, float64(2*minute), "the outage's backlog, and what follows in one lateness window")
-	f.requireNoExtension(t)
 }
 
 func TestWatermarkFollowsTheClockWhenTheFleetIsGoneAfterAnOutage(t *testing.T) {

@@ -58,10 +58,11 @@ type producer struct {
 	// Not in checkpoints.
 	hasArrivedLate    bool          // the newest scrape was not after the watermark
 	longGapWriteCount uint8         // see extendGapTimeouts
-	renewalEnd        int64         // event time; see renewExemptBacklog
 	creditedAt        int64         // serving time, or 0 until the first write after a fault; see extendGapTimeouts
 	laggingShard      *laggingShard // nil unless older scrapes have just been written
 	expiredGaps       expiredGaps
+
+	lagTrend lagTrend
 
 	// Event times.
 	// droppedFuture is the last timestamp that dropFutureScrape dropped, and droppedAfter the scrape before it.
@@ -174,6 +175,7 @@ func (p *producer) recordHeard(timestamp, servingTime int64, followsFault bool) 
 
 func (p *producer) startScrape(write Write, entry uint32, now, servingTime int64) {
 	p.retireNewest()
+	p.lagTrend.recordScrape(write.Timestamp, now)
 	p.learnInterval(write.Timestamp-p.newest.timestamp, servingTime-p.newest.heardAt)
 	if drift := (write.Timestamp - p.anchor) - (now - p.anchorArrival); max(drift, -drift) > steadyMaxDrift {
 		p.anchor, p.anchorArrival = write.Timestamp, now
@@ -309,15 +311,14 @@ func (p *producer) isOverdue(now int64) bool {
 // getHold returns the highest watermark that accepts every sample that the producer may be about
 // to send, or Unbounded if there is none. historyTimeout is that of Tracker.getHistoryTimeout.
 func (p *producer) getHold(request Request, now, servingTime, historyTimeout int64) int64 {
-	lateness := request.getConfiguredLateness()
-	mayRetry := (p.hasBacklog() || p.isInterrupted) && p.mayReturn(servingTime) || p.isStoppedBy(request.MemberLoss)
+	mayRetry := (p.hasBacklog() || p.isInterrupted) && p.mayReturn(servingTime)
 	if mayRetry && p.hasBacklog() && p.hasGap() {
 		return request.getRefusalLimit(p.settled.timestamp)
 	}
 	// Several senders can share one producer, so the watermark stays below the oldest recent write.
 	// A write that is already late, or that no watermark can refuse, is not part of a backlog.
 	isSteady, silence, hold := p.isSteady(now), now-p.lastArrival, int64(Unbounded)
-	if low := min(p.low, p.priorLow); !isSteady && silence < lowWindow && low > request.Watermark-request.Extension.Length && low < request.Clock-lateness {
+	if low := min(p.low, p.priorLow); !isSteady && silence < lowWindow && low > request.Watermark && low < request.Clock-request.Lateness {
 		hold = low - 1
 	} else if p.trailing != 0 && now-p.trailingArrival < maxHoldTimeout && request.LiveWatermark == 0 {
 		hold = request.getRefusalLimit(p.trailing)
@@ -335,7 +336,7 @@ func (p *producer) getHold(request Request, now, servingTime, historyTimeout int
 	case p.isSignedOff() || (!isSending && !mayRetry):
 		return hold
 	case p.hasConstantDelay(now):
-		return min(hold, p.newest.timestamp+lateness) // It is on schedule, so it needs no margin.
+		return min(hold, p.newest.timestamp+request.Lateness) // It is on schedule, so it needs no margin.
 	}
 	return min(hold, request.getRefusalLimit(p.newest.timestamp))
 }

@@ -11,21 +11,16 @@ type Request struct {
 	Clock         int64 // the cluster clock
 	Watermark     int64 // 0 until the cluster has one
 	LiveWatermark int64 // see State
-	Lateness      int64 // width of the lateness window, with Extension
+	Lateness      int64 // width of the lateness window
 	ServingFor    int64 // time for which every partition has been able to take writes
 	// FaultEnd is the clock at the last fault, or 0 if there is no recent one or the cluster version is 1.
 	FaultEnd int64
-	// These are zero in cluster version 1 too.
-	Extension  Extension
-	MemberLoss MemberLoss
 }
-
-func (r Request) getConfiguredLateness() int64 { return r.Lateness - r.Extension.Length }
 
 // getRefusalLimit returns the highest watermark that accepts the samples after timestamp, with a
 // margin for exporters whose timestamps precede their scrape.
 func (r Request) getRefusalLimit(timestamp int64) int64 {
-	return timestamp + r.getConfiguredLateness() - r.getConfiguredLateness()/20
+	return timestamp + r.Lateness - r.Lateness/20
 }
 
 // Progress summarizes a set of producers. The zero value is the summary of none, and Merge is
@@ -34,11 +29,8 @@ type Progress struct {
 	Producers int // with a sample in the lateness window, and not signed off
 	Lagging   int // those of Producers that are behind the watermark
 	Silent    int // no longer in Producers, and last heard within a day
-	// The next two fields are not part of Encode, because cluster version 1 lacks them.
-	// WatermarkHold is the lowest hold for which the watermark always waits, or 0 if that is hold.
-	WatermarkHold int64
-	// OldestLateSample is the oldest timestamp that was recently saved behind the watermark, or 0.
-	OldestLateSample int64
+	// Slow is not part of Encode, because cluster version 1 lacks it.
+	Slow SlowProducers
 
 	// isStalled is set if a partition has committed no barrier for maxBarrierGap.
 	isStalled bool
@@ -71,13 +63,12 @@ func getBucketKey(distance int64) int64 {
 func (p *Progress) Merge(other Progress) {
 	p.Silent += other.Silent
 	p.isStalled = p.isStalled || other.isStalled
-	p.OldestLateSample = getOldest(p.OldestLateSample, other.OldestLateSample)
 	if !other.hasSamples {
 		return
 	}
 	p.Producers += other.Producers
 	p.Lagging += other.Lagging
-	p.includeBounds(other.newest, other.backlog, other.hold, other.getWatermarkHold())
+	p.includeBounds(other.newest, other.backlog, other.hold, other.Slow)
 	for _, b := range other.buckets {
 		p.addBucket(b)
 	}
@@ -94,29 +85,19 @@ func (p *Progress) MergeAt(other Progress, watermark int64) {
 	}
 }
 
-func (p *Progress) includeBounds(newest, backlog, hold, watermarkHold int64) {
-	if p.hasSamples {
-		newest, backlog, hold, watermarkHold = max(p.newest, newest), min(p.backlog, backlog), min(p.hold, hold), min(p.getWatermarkHold(), watermarkHold)
+func (p *Progress) includeBounds(newest, backlog, hold int64, slow SlowProducers) {
+	if !p.hasSamples {
+		p.hasSamples, p.newest, p.backlog, p.hold, p.Slow = true, newest, backlog, hold, slow
+		return
 	}
-	if watermarkHold == hold {
-		watermarkHold = 0
+	if slow.Count == 0 {
+		slow.OtherHold = hold
 	}
-	p.hasSamples, p.newest, p.backlog, p.hold, p.WatermarkHold = true, newest, backlog, hold, watermarkHold
+	if count := p.Slow.Count + slow.Count; count > 0 {
+		p.Slow = SlowProducers{Count: count, OtherHold: min(p.getHoldWithoutSlowProducers(), slow.OtherHold)}
+	}
+	p.newest, p.backlog, p.hold = max(p.newest, newest), min(p.backlog, backlog), min(p.hold, hold)
 }
-
-// includeHold adds a hold that the watermark may pass. One that is ahead of the clock needs no distinction.
-func (p *Progress) includeHold(request Request, newest, backlog, hold int64) {
-	if hold < request.Clock+maxRoundGap {
-		p.includeBounds(newest, backlog, hold, Unbounded)
-	} else {
-		p.includeBounds(newest, backlog, hold, hold)
-	}
-}
-
-func (p *Progress) getWatermarkHold() int64 { return cmp.Or(p.WatermarkHold, p.hold) }
-
-// getOldest returns the lower of two timestamps, of which 0 stands for none.
-func getOldest(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 func (p *Progress) addBucket(added bucket) {
 	index, found := slices.BinarySearchFunc(p.buckets, added.key, func(b bucket, key int64) int { return cmp.Compare(b.key, key) })
@@ -139,6 +120,12 @@ func (p *Progress) countActive(limit int64) int {
 	return count
 }
 
+// isMostlyCurrent reports whether at most half of the producers lag, and any is still writing. One
+// without an interval never lags.
+func (p *Progress) isMostlyCurrent() bool {
+	return 2*p.Lagging <= p.Producers && (len(p.buckets) > 0 || p.Producers == 0)
+}
+
 // getFrontierAtRank returns a lower bound of the frontier with the given rank, counted from 0.
 func (p *Progress) getFrontierAtRank(rank int) int64 {
 	for _, b := range p.buckets {
@@ -159,7 +146,7 @@ func (p *Progress) addProducer(added *producer, request Request, now, servingTim
 		}
 		if frontier := min(added.getFrontier(now), request.Clock); isActive(added, frontier, request, now) {
 			// Such a producer has no backlog to finish, so the watermark would follow its delay for good.
-			isLive := request.LiveWatermark != 0 || frontier >= request.Clock-request.getConfiguredLateness()/2
+			isLive := request.LiveWatermark != 0 || frontier >= request.Clock-request.Lateness/2
 			if isLive && (added.hasArrivedLate || added.hasConstantDelay(now)) {
 				frontier = max(frontier, request.Clock-maxMedianLag)
 			}
@@ -169,12 +156,11 @@ func (p *Progress) addProducer(added *producer, request Request, now, servingTim
 			}
 		}
 	}
-	hold := added.getHold(request, now, servingTime, historyTimeout)
-	if hold >= request.Watermark && hold < request.Clock+maxRoundGap && added.hasOnlyLateScrapes(request) {
-		p.includeBounds(added.newest.timestamp, backlog, hold, hold)
-	} else {
-		p.includeHold(request, added.newest.timestamp, backlog, hold)
+	var slow SlowProducers
+	if added.isSlow(request) {
+		slow = SlowProducers{Count: 1, OtherHold: Unbounded}
 	}
+	p.includeBounds(added.newest.timestamp, backlog, added.getHold(request, now, servingTime, historyTimeout), slow)
 }
 
 // isActive reports whether the next pane should wait for the producer. One that is already behind

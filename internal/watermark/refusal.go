@@ -30,7 +30,7 @@ type Refusals struct {
 func (r *Refusals) Merge(other Refusals) {
 	r.IsRecent, r.Duration = r.IsRecent || other.IsRecent, max(r.Duration, other.Duration)
 	r.HasSlowWrite, r.HasNewRequest = r.HasSlowWrite || other.HasSlowWrite, r.HasNewRequest || other.HasNewRequest
-	r.Oldest = getOldest(r.Oldest, other.Oldest)
+	r.Oldest = min(cmp.Or(r.Oldest, other.Oldest), cmp.Or(other.Oldest, r.Oldest))
 }
 
 // RequestKey is equal for the retries of a request, and is known before the body is decoded.

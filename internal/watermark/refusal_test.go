@@ -77,3 +77,49 @@ func TestSenderThatSlowWritesKeepBehindIsNotAbandoned(t *testing.T) {
 	s.rate = 10
 	f.requireRecovery(t)
 }
+
+// blockSender refuses one request every 5 s. oldest is as in RecordRefusal.
+func (f *fleet) blockSender(duration, oldest int64) {
+	for range duration / (5 * second) {
+		f.refusals.RecordRefusal(RequestKey{ContentLength: -2}, oldest, f.getNow(), f.getNow())
+		f.run(5 * second)
+	}
+}
+
+func TestBlockedRequestHoldsTheWatermarkOnlyWhileItIsProtected(t *testing.T) {
+	t.Parallel()
+	for _, isDecoded := range []bool{false, true} {
+		f := newLiveFleet(8)
+		write, oldest := Write{Producer: 100, Timestamp: f.clock, Samples: 1}, int64(0)
+		if isDecoded {
+			oldest = write.Timestamp
+		}
+		f.blockSender(9*minute, oldest)
+		require.LessOrEqual(t, f.maxAge, 30*second, "its samples are within the lateness window")
+		f.blockSender(maxBlockedTime-9*minute, oldest)
+		require.LessOrEqual(t, f.getWatermark()-lateness, write.Timestamp)
+
+		f.blockSender(maxHoldTimeout+15*second, oldest)
+		f.maxAge = 0
+		f.blockSender(hour, oldest)
+		require.LessOrEqual(t, f.maxAge, 30*second)
+		_, isOpen := f.machine.GetFault(f.getNow())
+		require.False(t, isOpen, "a fault delays every alert")
+	}
+}
+
+func TestBlockedFleetIsProtectedWithoutATimeout(t *testing.T) {
+	t.Parallel()
+	for _, interval := range []int64{20 * second, 6 * minute} {
+		f := newFleet()
+		f.addSenders(8, sender{interval: interval, next: startClock, speed: 500})
+		f.run(20 * minute)
+		for _, s := range f.senders {
+			s.resumeAt = f.clock + 2*hour
+		}
+		f.blockSender(2*hour, 0)
+		f.run(10 * minute)
+		require.Empty(t, f.refusedIDs, "interval of %d s", interval/second)
+		require.LessOrEqual(t, f.getAge(), 30*second)
+	}
+}

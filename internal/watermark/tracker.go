@@ -2,7 +2,6 @@ package watermark
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync"
 )
@@ -52,11 +51,6 @@ type trackerState struct {
 	outageLength     int64 // of the outage in progress, or 0
 	faultHolds       []faultHold
 	epochs           []epochRecord
-
-	// Not in checkpoints.
-	memberLoss   MemberLoss
-	extensionEnd int64 // the timestamp before which only exempt producers can write, or 0
-	oldestLate   lateSample
 }
 
 // Observe records the writes of one log entry, which arrived at monotonic time now (see
@@ -77,9 +71,6 @@ func (t *Tracker) Observe(now int64, writes []Write) {
 			index = t.startProducer(write, now)
 		}
 		p := &t.producers[index]
-		if p.isStoppedBy(t.memberLoss) && p.getSilence(t.servingTime) >= maxHoldTimeout && write.Timestamp > p.settled.timestamp {
-			p.heardAt = t.servingTime // Its node has returned.
-		}
 		p.lastHeard, p.isRefused = t.clock, write.IsRefused
 		if write.IsRefused {
 			continue
@@ -95,10 +86,6 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 	}
 	isNewScrape := p.newest.samples == 0 || write.Timestamp >= p.newest.timestamp+sameScrapeSpan
 	hasRestarted := isNewScrape && p.isSignedOff() && !p.hasGap() && len(t.faultHolds) == 0
-	if write.Timestamp <= t.watermark {
-		t.recordLateSample(write.Timestamp)
-		t.renewExemptBacklog(p, write)
-	}
 	p.recordHeard(write.Timestamp, t.servingTime, len(t.faultHolds) > 0)
 	p.observe(write, t.entryCount, now, t.servingTime)
 	p.trackTrailingSender(write.Timestamp, t.watermark, now)
@@ -123,11 +110,6 @@ func (t *Tracker) startProducer(write Write, now int64) int {
 	p.lastEntry = t.entryCount
 	if entry, found := t.silent[p.id]; found {
 		p.interval, p.arrivalCount = entry.interval, periodicArrivalCount
-		if t.memberLoss.hasStopped(entry) && write.Timestamp >= entry.newest+sameScrapeSpan {
-			// The size of its scrapes is unknown, so only a timeout ends the gap.
-			p.settled, p.newest.awaitedSince = scrape{timestamp: entry.newest, heardAt: t.servingTime, samples: math.MaxUint32}, t.servingTime
-			p.extendBacklog(t.clock, silenceTimeout)
-		}
 		delete(t.silent, p.id)
 	}
 	t.addProducer(p)
@@ -182,7 +164,6 @@ func (t *Tracker) Progress(request Request, now int64) Progress {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	progress := Progress{Silent: len(t.silent), isStalled: t.clock != 0 && request.Clock-t.clock > maxBarrierGap}
-	progress.OldestLateSample = t.getOldestLateSample()
 	historyTimeout := t.getHistoryTimeout(request)
 	for index := range t.producers {
 		if p := &t.producers[index]; p.isTracked(request) {
@@ -190,9 +171,8 @@ func (t *Tracker) Progress(request Request, now int64) Progress {
 		}
 	}
 	for _, hold := range t.faultHolds {
-		progress.includeHold(request, 0, Unbounded, request.getRefusalLimit(hold.floor))
+		progress.includeBounds(0, Unbounded, request.getRefusalLimit(hold.floor), SlowProducers{})
 	}
-	t.includeSilentHolds(&progress, request)
 	return progress
 }
 

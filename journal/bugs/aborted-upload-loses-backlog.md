@@ -5,4 +5,4 @@
 - **Cause:** Every incomplete body counted as the client's failure, so the watermark did not learn of these refusals.
 - **Fix:** An upload that the node aborts is a fault (`ingest/refusal.go`).
 - **Test:** `TestUploadThatTheNodeAbortsIsAFault` in internal/ingest.
-- **Cost:** Such a sender [extends the lateness window](minority-holds-watermark.md), as any other that keeps getting 503.
+- **Cost:** Such a sender can [stop the watermark](minority-holds-watermark.md), for a limited time, as any other that keeps getting 503.

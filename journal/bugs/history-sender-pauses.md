@@ -6,6 +6,6 @@
 - **Fix:** Faults count in a history load too. A producer with three requests has 100 s of serving time, and so has a sender that trails another of its producer by 20 minutes.
   - Failed: taking any old sample for such a sender. A probe of the lateness window then held the watermark for good.
   - Failed: 100 s also when most producers are current. Ended producers then took 100 of the fault checker's 180 s at its start, and all its scenarios failed on a machine that stalled meanwhile.
-  - **Still open:** a pause of over 20 s beside a current majority; a sender that starts over 5 s after the first. Nothing shows that it exists, and any longer wait delays every first answer and fails for a later start. An extension cannot serve it either: its first request is exactly a sample over 10 minutes behind a watermark that an answer has stated, with no fault before it, which must be refused. Also one that runs at the clock's rate, which is the trace of a slow clock.
+  - **Still open:** a pause of over 20 s beside a current majority; a sender that starts over 5 s after the first. Nothing shows that it exists, and any longer wait delays every first answer and fails for a later start. Also one that runs at the clock's rate, which is the trace of a slow clock.
 - **Test:** `TestSlowerSenderOfHistoryMayPause` in internal/watermark; the open part is `TestLateSenderOfHistoryIsRefused` in test/known.
 - **Cost:** A producer that ends within the history without stale markers delays the watermark by 100 s instead of 20 s, unless most producers are current.

@@ -7,7 +7,6 @@
   - Seconds until current after a simulated outage of 20 minutes, 16 seeds: with 15% late scrapes 139 to 175 before, 135 to 155 now; with 30%, 217 to 276 before, 202 to 281 now; with 5%, 115 to 131 before, 119 to 132 now.
   - Failed: applying that threshold to the first write after a fault. It gave 117 to 151 s, but lost samples of senders that return after 89 s.
   - Two runs of the fault checker, with outages of 12 and 14 minutes, lost nothing but missed its 180 s: at a load average of 300 on 32 cores, writes timed out and the coordinator failed until 105 and 225 s after the restart. Each such fault now restarts the 100 s. They were current about 150 and 130 s after the last.
-  - A returned producer's gap gets an [extension](minority-holds-watermark.md), which ends KB18.
-  - **Still open:** the 100 s after a long outage are the senders' time to return, and the watermark waits for short gaps until 180 s after the outage. An earlier extension for those would accept the too-late samples of exporters with late scrapes; a shorter timeout would refuse the end of a backlog in random order.
-- **Test:** `TestProducerThatSignedOffLeavesNoGap`, `TestOrdinaryGapsDoNotProlongAnOutage` and `TestShortOutageDoesNotHoldTheWatermarkForAReturnedProducer` in internal/watermark; the open part is `TestLateScrapesProlongARecovery` in test/known.
-- **Cost:** Not measured.
+  - **Still open:** the 100 s are the senders' time to return. Without stale markers, releasing the gap of a returned producer would refuse a real backlog.
+- **Test:** `TestProducerThatSignedOffLeavesNoGap` and `TestOrdinaryGapsDoNotProlongAnOutage` in internal/watermark; the open parts are `TestShortOutageHoldsTheWatermarkForAReturnedProducer` and `TestLateScrapesProlongARecovery` in test/known.
+- **Cost:** Every fault now causes the wait for a returned producer, not only an outage of a minute.

@@ -19,14 +19,16 @@ const (
 	scrapeInterval = 5 * second
 )
 
-var machineConfig = watermark.Config{PaneWidth: topology.PaneWidth, Lateness: topology.MaxLateness, MaxExtendedLateness: topology.MaxLatenessLimit}
+var machineConfig = watermark.Config{PaneWidth: topology.PaneWidth, Lateness: topology.MaxLateness}
 
 // simulatedPartition runs a Tracker and a Machine with one round and one barrier each second.
 type simulatedPartition struct {
-	tracker    watermark.Tracker
-	machine    *watermark.Machine
-	now        int64 // since startClock
-	clockError int64
+	tracker      watermark.Tracker
+	machine      *watermark.Machine
+	now          int64 // since startClock
+	clockError   int64
+	lostMemberAt int64
+	refusals     watermark.Refusals
 	// arrivals holds the writes by the time at which their senders have them.
 	arrivals     map[int64][]watermark.Write
 	deliveredTo  int64
@@ -51,14 +53,12 @@ func (p *simulatedPartition) runUntil(end int64) {
 	for ; p.now < end; p.now += second {
 		request := p.machine.NewRequest(p.now, startClock+p.now+p.clockError)
 		observation := watermark.Observation{Now: p.now, Clock: request.Clock, Progress: p.tracker.Progress(request, p.now), Serving: true}
-		state := p.machine.Observe(observation)
-		request.Watermark, request.Lateness, request.Extension = state.Watermark, topology.MaxLateness+state.Extension.Length, state.Extension
-		exemptions := p.tracker.ListExemptions(request, p.now)
+		observation.HasLostMember, observation.Refusals = p.now == p.lostMemberAt, p.refusals
+		request.Watermark = p.machine.Observe(observation).Watermark
 		p.tracker.ApplyBarrier(uint64(p.now), request)
 		for ; p.deliveredTo <= p.now; p.deliveredTo += second {
 			for _, write := range p.arrivals[p.deliveredTo] {
-				lateness := request.Watermark - write.Timestamp
-				if write.IsRefused = lateness > request.Lateness || (lateness > topology.MaxLateness && !exemptions.Contains(write.Producer)); write.IsRefused {
+				if write.IsRefused = write.Timestamp < request.Watermark-topology.MaxLateness; write.IsRefused {
 					p.refusedCount++
 				}
 				p.tracker.Observe(p.now, []watermark.Write{write})
@@ -77,17 +77,38 @@ func (p *simulatedPartition) isCurrentAt(now int64) bool {
 	return startClock+now-p.machine.State().Watermark <= 30*second
 }
 
-// The rest of KB14: the backlog of a short outage, at a tenth of the clock's rate.
-func TestVerySlowBacklogInRandomOrderIsRefused(t *testing.T) {
+// The rest of KB14: a backlog at 0.4 times the clock's rate.
+func TestSlowBacklogInRandomOrderIsRefused(t *testing.T) {
 	p := newSimulatedPartition()
 	p.addScrapes(1, 0, minute)
-	for position, index := range rand.New(rand.NewPCG(1, 1)).Perm(int(2 * minute / scrapeInterval)) {
-		p.addScrape(1, minute+int64(index)*scrapeInterval, 3*minute+int64(position)*50*second)
+	for position, index := range rand.New(rand.NewPCG(1, 1)).Perm(int(12 * minute / scrapeInterval)) {
+		p.addScrape(1, minute+int64(index)*scrapeInterval, 13*minute+int64(position)*12*second)
 	}
-	p.addScrapes(1, 3*minute, 30*minute)
-	p.simulateOutage(minute, 3*minute)
-	p.runUntil(30 * minute)
+	p.addScrapes(1, 13*minute, 60*minute)
+	p.simulateOutage(minute, 13*minute)
+	p.runUntil(60 * minute)
 	expectBug(t, false, true, p.refusedCount > 0)
+}
+
+// The rest of KB14: the only URL of the second sender is a node that is down for 12 minutes.
+func TestBacklogOfASenderToADeadNodeIsRefused(t *testing.T) {
+	p := newSimulatedPartition()
+	p.addScrapes(1, 0, 15*minute)
+	p.addScrapes(2, 0, minute)
+	p.addScrape(2, minute, 13*minute)
+	p.lostMemberAt = minute
+	p.runUntil(15 * minute)
+	expectBug(t, 0, 1, p.refusedCount)
+}
+
+// The rest of KB18.
+func TestShortOutageHoldsTheWatermarkForAReturnedProducer(t *testing.T) {
+	p := newSimulatedPartition()
+	p.addScrapes(1, 0, 20*minute)
+	p.addScrapes(2, 0, minute)
+	p.addScrapes(2, 10*minute+30*second, 20*minute)
+	p.simulateOutage(11*minute, 12*minute)
+	expectBug(t, true, false, p.isCurrentAt(13*minute))
 }
 
 // The rest of KB19: 30% of the scrapes are up to 12 minutes late, and senders need only 100 s to return.
@@ -116,7 +137,7 @@ func TestFastClockAtARestartMovesTheWatermarkIntoTheFuture(t *testing.T) {
 	p.runUntil(5 * minute)
 	p.clockError = 0
 	p.runUntil(7 * minute)
-	expectBug(t, false, true, p.machine.State().Watermark > startClock+p.now)
+	expectBug(t, 0, 12, p.refusedCount)
 }
 
 // The rest of KB15 and known-core/09.

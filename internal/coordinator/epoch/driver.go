@@ -125,13 +125,10 @@ type Driver struct {
 
 // NewDriver returns the Driver of a leader that has applied every committed command up to state.
 func NewDriver(config Config, state metadata.State, now, clock int64) *Driver {
-	machineState := watermark.State{
-		Watermark: state.Opened.Watermark, LiveWatermark: state.Opened.LiveWatermark, Extension: state.Opened.Extension,
-		MemberLoss: state.Opened.MemberLoss, BlockedSender: state.Opened.BlockedSender,
-	}
+	machineConfig := watermark.Config{PaneWidth: topology.PaneWidth, Lateness: max(state.Opened.Lateness, topology.MaxLateness)}
 	d := &Driver{
 		config: config, opened: state.Opened, published: state.Published, advance: state.Published.Epoch, steppedAt: now,
-		machine:           watermark.NewMachine(watermark.Config{PaneWidth: topology.PaneWidth}, machineState, now),
+		machine:           watermark.NewMachine(machineConfig, watermark.State{Watermark: state.Opened.Watermark, LiveWatermark: state.Opened.LiveWatermark}, now),
 		awaitedPartitions: map[int]bool{}, awaitedOwners: map[topology.NodeID]bool{},
 	}
 	d.clockOffset, d.startedAt, d.round = clock-now, now, max(config.FirstRound, 1)-1
@@ -139,15 +136,6 @@ func NewDriver(config Config, state metadata.State, now, clock int64) *Driver {
 	d.groups = slices.Repeat([]groupState{{progressedAt: now, series: UnknownSize, diskBytes: UnknownSize}}, len(state.Catalog.Groups))
 	d.SetCatalog(state.Catalog, now)
 	return d
-}
-
-// configureMachine allows no extension of the lateness window while older releases may apply the barriers.
-func (d *Driver) configureMachine() {
-	var maxExtendedLateness int64
-	if d.catalog.GetClusterVersion() >= topology.ClusterVersion2 {
-		maxExtendedLateness = topology.MaxLatenessLimit
-	}
-	d.machine.SetLateness(d.opened.GetConfiguredLateness(), maxExtendedLateness)
 }
 
 // Round returns the number of the last round.
@@ -301,11 +289,8 @@ func (d *Driver) openEpoch(now int64) {
 	state := d.machine.State()
 	opened := metadata.Opened{
 		Epoch:         topology.Epoch{Number: d.opened.Number + 1, Watermark: state.Watermark},
-		Lateness:      d.getLateness(state),
+		Lateness:      d.getLateness(state.Watermark),
 		LiveWatermark: state.LiveWatermark,
-		Extension:     state.Extension,
-		MemberLoss:    state.MemberLoss,
-		BlockedSender: state.BlockedSender,
 	}
 	d.setRetention(&opened, now)
 	if d.isDemanded {
@@ -315,26 +300,26 @@ func (d *Driver) openEpoch(now int64) {
 	d.propose(metadata.Command{Open: &opened})
 }
 
-// getLateness returns the longest lateness window that any member has, plus the extension. A shorter one
-// refuses samples, so it applies only once every member has reported in this term. A longer one grows
+// getLateness returns the longest lateness window that any member has. A shorter one refuses
+// samples, so it applies only once every member has reported in this term. A longer one grows
 // with the watermark, so that no settled time becomes unsettled.
-func (d *Driver) getLateness(next watermark.State) int64 {
+func (d *Driver) getLateness(nextWatermark int64) int64 {
 	lateness := max(d.config.Lateness.Milliseconds(), topology.MaxLateness)
 	for _, member := range d.memberList {
 		lateness = max(lateness, member.report.Lateness)
 		if member.report.Round == 0 {
-			lateness = max(lateness, d.opened.GetConfiguredLateness())
+			lateness = max(lateness, d.opened.Lateness)
 		}
 	}
-	lateness += next.Extension.Length
 	if d.opened.Watermark != 0 {
-		lateness = min(lateness, max(d.opened.Lateness, topology.MaxLateness)+next.Watermark-d.opened.Watermark)
+		lateness = min(lateness, max(d.opened.Lateness, topology.MaxLateness)+nextWatermark-d.opened.Watermark)
 	}
 	return min(lateness, topology.MaxLatenessLimit)
 }
 
 // startBarriers waits for every partition but those that missed the previous barrier too.
 func (d *Driver) startBarriers(opened metadata.Opened, now int64) {
+	d.machine.SetLateness(opened.Lateness)
 	clear(d.awaitedPartitions)
 	for group := 1; group < len(d.groups); group++ {
 		if !d.hasPublished || d.groups[group].barrier >= d.opened.Number {

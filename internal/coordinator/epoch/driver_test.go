@@ -60,7 +60,7 @@ func (s *scenario) step() (hasEffects bool) {
 	s.driver.SetCatalog(s.state.Catalog, s.now)
 	effects := s.driver.Step(s.now)
 	for _, directive := range effects.Directives {
-		require.Equal(s.t, directive.Opened.GetConfiguredLateness(), directive.Request.Lateness-directive.Request.Extension.Length, "the window of the barrier")
+		require.Equal(s.t, max(directive.Opened.Lateness, topology.MaxLateness), directive.Request.Lateness, "the window of the barrier")
 		s.agents[directive.To].Receive(directive, s.now)
 	}
 	for _, command := range effects.Commands {

@@ -8,7 +8,6 @@ import (
 
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/topology"
-	"panedb/internal/watermark"
 )
 
 // newLiveScenario returns a scenario whose coordinator has just taken over a cluster with a watermark.
@@ -42,33 +41,4 @@ func TestDirectivesOfClusterVersion1HaveNoFaultFields(t *testing.T) {
 	directive, _ := s.agents[1].Directive()
 	require.Zero(t, directive.Published.Fault)
 	require.EqualValues(t, messageVersion, directive.Encode(nil)[0])
-}
-
-func TestExtensionIsCommittedAndContinuesUnderANewCoordinator(t *testing.T) {
-	s := newLiveScenario(t, topology.ClusterVersion2)
-	s.refusals[2] = watermark.Refusals{IsRecent: true, Duration: 200_000}
-	s.wait(600_000)
-	require.Positive(t, s.state.Opened.Extension.Length)
-	settledTime := s.state.Published.GetSettledTime()
-	s.driver = NewDriver(Config{Term: 3, Retention: time.Hour, ReplaceAfter: time.Hour}, s.state, s.now, testClock+s.now)
-	s.wait(300_000)
-	require.Equal(t, settledTime, s.state.Published.GetSettledTime())
-	require.EqualValues(t, testClock+900_000, s.state.Published.Watermark)
-	require.Equal(t, topology.MaxLateness, s.state.Opened.GetConfiguredLateness())
-	require.Zero(t, s.state.Published.Fault)
-
-	s.refusals[2] = watermark.Refusals{}
-	s.wait(110_000)
-	require.Zero(t, s.state.Opened.Extension)
-	require.Equal(t, topology.MaxLateness, s.state.Published.Lateness)
-}
-
-func TestMemberLossIsRecordedFromClusterVersion2On(t *testing.T) {
-	for _, version := range []topology.ClusterVersion{1, topology.ClusterVersion2} {
-		s := newLiveScenario(t, version)
-		s.wait(30_000)
-		s.isSilent[3] = true
-		s.wait(30_000)
-		require.Equal(t, version == topology.ClusterVersion2, s.state.Opened.MemberLoss != watermark.MemberLoss{})
-	}
 }

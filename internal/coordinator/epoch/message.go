@@ -38,7 +38,7 @@ func newMessageDecoder(name string, data []byte) (decoder *wire.Decoder, hasFaul
 //	| version | cluster, address, node, term, round, time  | Request | Opened, Advance,         |
 //	| 1 byte  |                                            |         | Published                |
 //	+---------+--------------------------------------------+---------+--------------------------+
-//	| CatalogVersion | Delta (blob) | count | group, successor ...  | fault fields, unless all 0 |
+//	| CatalogVersion | Delta (blob) | count | group, successor ...  | Request.FaultEnd, unless 0 |
 //	+----------------+--------------+-------+-----------------------+---------------------------+
 type Directive struct {
 	ClusterID          string
@@ -73,7 +73,7 @@ type Transfer struct {
 //	| 1 byte  | advanced, Condition, rate, cutoff, settings, times  |          |                |
 //	+---------+-----------------------------------------------------+----------+----------------+
 //
-// Refusals, Progress.WatermarkHold and Progress.OldestLateSample follow, unless all are zero.
+// Refusals and Progress.Slow follow, unless both are zero.
 type Report struct {
 	ClusterID string
 	Node      topology.NodeID
@@ -97,7 +97,7 @@ type Report struct {
 	Retention, Lateness int64
 	// Progress covers the partitions in Groups that are Serving.
 	Progress watermark.Progress
-	// Refusals is set from topology.ClusterVersion2 on.
+	// Refusals and Progress.Slow are set from topology.ClusterVersion2 on.
 	Refusals watermark.Refusals
 	// Groups lists the groups that the node leads, and those in which it waits for other nodes.
 	Groups []GroupReport
@@ -133,8 +133,7 @@ type GroupReport struct {
 
 // Encode appends the directive to buffer.
 func (d *Directive) Encode(buffer []byte) []byte {
-	hasFaultFields := d.Request.HasFaultFields() || d.Opened.Extension != watermark.Extension{}
-	encoder := newMessageEncoder(buffer, hasFaultFields)
+	encoder := newMessageEncoder(buffer, d.Request.FaultEnd != 0)
 	encoder.Text(d.ClusterID)
 	encoder.Text(d.CoordinatorAddress)
 	encodeUnsigned(encoder, uint64(d.To), d.Term, d.Round)
@@ -152,16 +151,15 @@ func (d *Directive) Encode(buffer []byte) []byte {
 	for _, transfer := range d.Transfers {
 		encodeUnsigned(encoder, uint64(transfer.Group), uint64(transfer.Successor))
 	}
-	if hasFaultFields {
-		d.Request.EncodeFaultFields(encoder)
-		d.Opened.Extension.Encode(encoder)
+	if d.Request.FaultEnd != 0 {
+		encoder.Varint(d.Request.FaultEnd)
 	}
 	return encoder.Bytes
 }
 
 // DecodeDirective reads a directive. Its Delta aliases data.
 func DecodeDirective(data []byte) (Directive, error) {
-	decoder, hasFaultFields := newMessageDecoder("directive", data)
+	decoder, hasFaultEnd := newMessageDecoder("directive", data)
 	d := Directive{
 		ClusterID: decoder.Text(), CoordinatorAddress: decoder.Text(),
 		To: topology.NodeID(decoder.Uvarint()), Term: decoder.Uvarint(), Round: decoder.Uvarint(),
@@ -175,16 +173,15 @@ func DecodeDirective(data []byte) (Directive, error) {
 	for range decoder.Count() {
 		d.Transfers = append(d.Transfers, Transfer{Group: int(uint32(decoder.Uvarint())), Successor: topology.NodeID(decoder.Uvarint())})
 	}
-	if hasFaultFields {
-		d.Request.DecodeFaultFields(decoder)
-		d.Opened.Extension = watermark.DecodeExtension(decoder)
+	if hasFaultEnd {
+		d.Request.FaultEnd = decoder.Varint()
 	}
 	return d, decoder.Finish()
 }
 
 // Encode appends the report to buffer.
 func (r *Report) Encode(buffer []byte) []byte {
-	hasRefusals := r.Refusals != watermark.Refusals{} || r.Progress.WatermarkHold != 0 || r.Progress.OldestLateSample != 0
+	hasRefusals := r.Refusals != watermark.Refusals{} || r.Progress.Slow.Count != 0
 	encoder := newMessageEncoder(buffer, hasRefusals)
 	encoder.Text(r.ClusterID)
 	encodeUnsigned(encoder, uint64(r.Node), r.Term, r.Round, r.Sequence)
@@ -216,8 +213,8 @@ func (r *Report) Encode(buffer []byte) []byte {
 		encoder.Bool(r.Refusals.HasSlowWrite)
 		encoder.Varint(r.Refusals.Oldest)
 		encoder.Varint(r.Refusals.Duration)
-		encoder.Varint(r.Progress.WatermarkHold)
-		encoder.Varint(r.Progress.OldestLateSample)
+		encoder.Varint(int64(r.Progress.Slow.Count))
+		encoder.Varint(r.Progress.Slow.OtherHold)
 	}
 	return encoder.Bytes
 }
@@ -246,7 +243,7 @@ func DecodeReport(data []byte) (Report, error) {
 	}
 	if hasRefusals {
 		r.Refusals = watermark.Refusals{IsRecent: decoder.Bool(), HasNewRequest: decoder.Bool(), HasSlowWrite: decoder.Bool(), Oldest: decoder.Varint(), Duration: decoder.Varint()}
-		r.Progress.WatermarkHold, r.Progress.OldestLateSample = decoder.Varint(), decoder.Varint()
+		r.Progress.Slow = watermark.SlowProducers{Count: int(decoder.Varint()), OtherHold: decoder.Varint()}
 	}
 	return r, decoder.Finish()
 }

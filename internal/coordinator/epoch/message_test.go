@@ -26,7 +26,6 @@ func TestMessagesRoundTrip(t *testing.T) {
 			CatalogVersion: unsigned(), Delta: rapid.SliceOfN(rapid.Byte(), 1, 9).Draw(t, "delta"), Transfers: []Transfer{{Group: int(node()), Successor: node()}},
 		}
 		directive.Opened.RetentionLag, directive.Opened.Retention, directive.Opened.IsSizeLimited = 0, 0, false // not part of a directive
-		directive.Opened.MemberLoss, directive.Opened.BlockedSender = watermark.MemberLoss{}, watermark.BlockedSenderHold{}
 		directive.Published.Lateness &= math.MaxInt64
 		report := Report{
 			Refusals:  rapid.Make[watermark.Refusals]().Draw(t, "refusals"),
@@ -42,7 +41,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 			}},
 		}
 		if flag() {
-			report.Progress.WatermarkHold, report.Progress.OldestLateSample = signed(), signed()
+			report.Progress.Slow = watermark.SlowProducers{Count: rapid.IntMin(1).Draw(t, "slow count"), OtherHold: signed()}
 		}
 		checkCodec(t, directive, directive.Encode(nil), DecodeDirective)
 		checkCodec(t, report, report.Encode(nil), DecodeReport)

@@ -192,7 +192,7 @@ func (d *Driver) getNextRoundTime() int64 {
 func (d *Driver) newDirective() Directive {
 	// An owner can learn of an epoch, and append its barrier, before the first round of that epoch.
 	request := d.request
-	request.Lateness = d.opened.GetConfiguredLateness() + request.Extension.Length
+	request.Lateness = max(d.opened.Lateness, topology.MaxLateness)
 	return Directive{
 		ClusterID: d.catalog.ClusterID, CoordinatorAddress: d.config.Address, Term: d.config.Term, Round: d.round,
 		Request: request, Opened: d.opened, Advance: d.advance, Published: d.published, CatalogVersion: d.announcedVersion,
@@ -217,7 +217,6 @@ func (d *Driver) sendDirective(to *member, directive Directive, now int64) {
 // startRound orders the members by urgency: dedicated nodes, then leaders, then the rest.
 func (d *Driver) startRound(now int64) {
 	d.round++
-	d.configureMachine()
 	d.request = d.machine.NewRequest(now, d.getClock(now))
 	if d.catalog.GetClusterVersion() < topology.ClusterVersion2 {
 		d.request.FaultEnd = 0
@@ -344,7 +343,7 @@ func (d *Driver) finishRound(now int64) {
 		}
 		isDead := member.isDead(now)
 		observation.HasLostMember = observation.HasLostMember || (isDead && !member.wasDead && member.report.Round != 0)
-		member.wasDead, observation.HasDeadMember = isDead, observation.HasDeadMember || isDead
+		member.wasDead = isDead
 	}
 	observation.Serving = !slices.Contains(isServing[1:], false)
 	d.machine.Observe(observation)

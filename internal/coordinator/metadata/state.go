@@ -6,7 +6,6 @@ import (
 
 	"panedb/internal/errid"
 	"panedb/internal/topology"
-	"panedb/internal/watermark"
 )
 
 // The refusals of Apply.
@@ -29,13 +28,9 @@ const (
 // Opened is an epoch whose barriers may be appended.
 type Opened struct {
 	topology.Epoch
-	// The next four fields are those of watermark.State. All but the first are set from
-	// topology.ClusterVersion2 on, and directives omit the last two.
+	// LiveWatermark is that of watermark.State.
 	LiveWatermark int64
-	Extension     watermark.Extension         `json:",omitzero"`
-	MemberLoss    watermark.MemberLoss        `json:",omitzero"`
-	BlockedSender watermark.BlockedSenderHold `json:",omitzero"`
-	// Lateness is the lateness window in milliseconds, with Extension. 0 stands for topology.MaxLateness.
+	// Lateness is the lateness window in milliseconds. 0 stands for topology.MaxLateness.
 	Lateness int64 `json:",omitempty"`
 	// RetentionCutoff is the oldest timestamp to keep, or 0 for none.
 	RetentionCutoff int64
@@ -47,11 +42,6 @@ type Opened struct {
 	Retention int64 `json:",omitempty"`
 	// IsSizeLimited is set, in the same way, if RetentionCutoff comes from a size limit.
 	IsSizeLimited bool `json:",omitempty"`
-}
-
-// GetConfiguredLateness returns the lateness window of the producers that are not exempt, in milliseconds.
-func (o Opened) GetConfiguredLateness() int64 {
-	return max(o.Lateness-o.Extension.Length, topology.MaxLateness)
 }
 
 // Published is an epoch that queries may read.
@@ -153,10 +143,6 @@ func (s State) Apply(command Command) (State, error) {
 			s.Catalog.Documents[put.Key] = Document{Value: put.Value, Version: s.Catalog.Version}
 		}
 	case command.SkipAhead != nil:
-		if s.Opened.Extension.Length > 0 && command.SkipAhead.Number > s.Opened.Number {
-			// A lost epoch may have ended the extension, and a settled time must stay settled.
-			s.Opened.Lateness, s.Opened.Extension = s.Opened.GetConfiguredLateness(), watermark.Extension{}
-		}
 		s.Opened.Number = max(s.Opened.Number, command.SkipAhead.Number) + SkippedVersions
 		s.Opened.Watermark = max(s.Opened.Watermark, command.SkipAhead.Watermark)
 		if command.Restored != nil {
