@@ -64,7 +64,7 @@ func (s *Service) findFollower(share *share) (local *partition.Replica, term uin
 }
 
 func (r *request) resolveShare(encoder *partition.WriteEncoder, local *partition.Replica, term uint64, share *share) (mustBeSent bool) {
-	if _, isResolved := resolveSamples(r.service.seriesQuota, encoder, local, share); !isResolved {
+	if _, isResolved := resolveSamples(encoder, local, share); !isResolved {
 		if share.reply.kind == replyNewSeries {
 			return r.supplyKeys(share)
 		}

@@ -164,7 +164,7 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) 
 		}
 		return command
 	}
-	resolved, isResolved := resolveSamples(s.seriesQuota, encoder, local, share)
+	resolved, isResolved := resolveSamples(encoder, local, share)
 	switch {
 	case !isResolved:
 		return nil
@@ -178,18 +178,21 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) 
 type resolution struct {
 	// newSeriesIndexes lack a series. countedIndexes would add an active series that counts toward the limits.
 	newSeriesIndexes, countedIndexes []int
+	// pausedIndexes is the part of countedIndexes that only the limit of its group applies to, since
+	// another group may have filled the node while those series paused.
+	pausedIndexes []int
 }
 
 // resolveSamples prepares encoder for the samples of a share, or else sets its reply.
-func resolveSamples(quota *seriesQuota, encoder *partition.WriteEncoder, local *partition.Replica, share *share) (resolved resolution, isResolved bool) {
+func resolveSamples(encoder *partition.WriteEncoder, local *partition.Replica, share *share) (resolved resolution, isResolved bool) {
 	// It only reads the replica, and may run on a goroutine that no HTTP server guards.
-	if err := panics.CatchCall(func() { resolved, isResolved = resolveSeries(quota, encoder, local, share) }); err != nil {
+	if err := panics.CatchCall(func() { resolved, isResolved = resolveSeries(encoder, local, share) }); err != nil {
 		share.reply = shareReply{err: ErrUnavailable.Errorf("resolve the series of partition %d: %v", share.partition, err)}
 	}
 	return resolved, isResolved
 }
 
-func resolveSeries(quota *seriesQuota, encoder *partition.WriteEncoder, local *partition.Replica, share *share) (resolved resolution, isResolved bool) {
+func resolveSeries(encoder *partition.WriteEncoder, local *partition.Replica, share *share) (resolved resolution, isResolved bool) {
 	samples := &share.samples
 	if share.condition.isSet { // Both need topology.ClusterVersion2.
 		samples.Flags |= partition.ObservesAllSenders
@@ -209,7 +212,7 @@ func resolveSeries(quota *seriesQuota, encoder *partition.WriteEncoder, local *p
 		return resolved, false
 	}
 	if samples.Flags&(store.Imported|store.BypassSeriesLimits) == 0 {
-		countedIndexes := slices.Concat(returning.EndedIndexes, quota.selectOverGroupLimit(samples, returning.PausedIndexes))
+		countedIndexes := slices.Concat(returning.EndedIndexes, returning.PausedIndexes)
 		oldestTime := local.GetOldestAcceptedTime()
 		for _, index := range resolved.newSeriesIndexes {
 			if samples.Flags&store.BypassLateness != 0 || samples.Timestamps[index] >= oldestTime {
@@ -217,7 +220,7 @@ func resolveSeries(quota *seriesQuota, encoder *partition.WriteEncoder, local *p
 			}
 		}
 		slices.Sort(countedIndexes)
-		resolved.countedIndexes = countedIndexes
+		resolved.countedIndexes, resolved.pausedIndexes = countedIndexes, returning.PausedIndexes
 	}
 	return resolved, true
 }
@@ -226,7 +229,7 @@ func resolveSeries(quota *seriesQuota, encoder *partition.WriteEncoder, local *p
 func (s *Service) encodeWithinQuota(encoder *partition.WriteEncoder, local *partition.Replica, share *share, resolved resolution) []byte {
 	decision := s.seriesQuota.admitProducers(local, &share.samples, resolved.countedIndexes)
 	if len(decision.refusedIndexes) == 0 {
-		decision = s.seriesQuota.admitSeries(share.partition, &share.samples, resolved.countedIndexes, s.countReplicas(share.partition))
+		decision = s.seriesQuota.admitSeries(share.partition, &share.samples, resolved, s.countReplicas(share.partition))
 	}
 	share.claim = decision.claim
 	switch {

@@ -72,25 +72,9 @@ func (q *seriesQuota) getGroup(key []byte) partition.SeriesGroup {
 	return partition.GetSeriesGroup(wire.BorrowString(serieskey.FindValue(key, q.partitions.GetSeriesLimitLabel())))
 }
 
-// selectOverGroupLimit returns those of the samples of paused series whose group has no room for all of
-// them. The others continue even on a full node, since another group may have filled it.
-func (q *seriesQuota) selectOverGroupLimit(samples *partition.Samples, indexes []int) []int {
-	var returning partition.SeriesCounts
-	isCounted := map[serieskey.Hash]bool{}
-	for _, index := range indexes {
-		if !isCounted[samples.Hashes[index]] {
-			isCounted[samples.Hashes[index]] = true
-			returning.Add(q.getGroup(samples.Keys[index]), 1)
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
-		group := q.getGroup(samples.Keys[index])
-		return q.partitions.CountActiveSeries(group).InGroup+returning.ByGroup[group] <= q.maxPerGroup
-	})
-}
-
-// admitSeries decides on the samples at indexes, whose series are new or have ended.
-func (q *seriesQuota) admitSeries(id topology.PartitionID, samples *partition.Samples, indexes []int, replicaCount int) admission {
+// admitSeries decides on the samples at resolved.countedIndexes.
+func (q *seriesQuota) admitSeries(id topology.PartitionID, samples *partition.Samples, resolved resolution, replicaCount int) admission {
+	indexes := resolved.countedIndexes
 	groups, isAdmitted := make([]partition.SeriesGroup, len(indexes)), make(map[serieskey.Hash]bool, len(indexes))
 	for position, index := range indexes {
 		groups[position] = q.getGroup(samples.Keys[index])
@@ -104,12 +88,16 @@ func (q *seriesQuota) admitSeries(id topology.PartitionID, samples *partition.Sa
 		group, addedCount := groups[position], 0
 		usage := q.partitions.CountActiveSeries(group)
 		freeInNode, freeInGroup := q.countFreeSeries(usage)
-		allowedCount := min(
-			getInFlightLimit(q.maxTotal, freeInNode, replicaCount)-q.inFlight.Total-added.counts.Total,
-			getInFlightLimit(q.maxPerGroup, freeInGroup, replicaCount)-q.inFlight.ByGroup[group]-added.counts.ByGroup[group])
+		allowedInNode := getInFlightLimit(q.maxTotal, freeInNode, replicaCount) - q.inFlight.Total - added.counts.Total
+		allowedInGroup := getInFlightLimit(q.maxPerGroup, freeInGroup, replicaCount) - q.inFlight.ByGroup[group] - added.counts.ByGroup[group]
 		for ; position < len(indexes) && groups[position] == group; position++ {
-			switch index := indexes[position]; {
-			case min(freeInNode, freeInGroup) <= 0:
+			index, freeCount, allowedCount := indexes[position], freeInGroup, allowedInGroup
+			if _, isPaused := slices.BinarySearch(resolved.pausedIndexes, index); !isPaused {
+				freeCount, allowedCount = min(freeCount, freeInNode), min(allowedCount, allowedInNode)
+				added.needsVerification = added.needsVerification || replicaCount > 1 && freeCount < verifiedFreeCount
+			}
+			switch {
+			case freeCount <= 0:
 				if len(refusal.refusedIndexes) == 0 {
 					refusal.explanation = q.explainRefusal(usage, samples.Keys[index])
 				}
@@ -123,7 +111,6 @@ func (q *seriesQuota) admitSeries(id topology.PartitionID, samples *partition.Sa
 			}
 		}
 		added.counts.Add(group, addedCount)
-		added.needsVerification = added.needsVerification || replicaCount > 1 && min(freeInNode, freeInGroup) < verifiedFreeCount
 	}
 	if len(refusal.refusedIndexes) > 0 {
 		return refusal

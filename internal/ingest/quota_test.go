@@ -144,3 +144,21 @@ func TestPausedSeriesCountTowardTheLimitOfTheirJob(t *testing.T) {
 		requireReply(t, node.writeSeries(newSet(0, 300_000)...), http.StatusNoContent, 4, 0) // Its interval is 5 minutes.
 	})
 }
+
+func TestPausedSeriesOfManyPartitionsShareTheLimitOfTheirJob(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 16, limits: Limits{MaxActiveSeries: 1000, MaxSeriesPerValue: 60}})
+	newSet := func(name string, offset int64) (list []prompb.TimeSeries) {
+		for host := range 50 {
+			list = append(list, newSeries(offset, 1, "__name__", name, "instance", fmt.Sprint(host), "job", "batch"))
+		}
+		return list
+	}
+	node := cluster.nodes[0]
+	requireReply(t, node.writeSeries(newSet("first", 0)...), http.StatusNoContent, 50, 0)
+	for minute := range int64(5) {
+		cluster.closeEpoch(testNow + minute*60_000)
+	}
+	cluster.waitUntilApplied()
+	requireReply(t, node.writeSeries(newSet("second", 300_000)...), http.StatusNoContent, 50, 0)
+	requireReply(t, node.writeSeries(newSet("first", 300_000)...), http.StatusBadRequest, 10, 0, "too-many-series: 40 refused")
+}

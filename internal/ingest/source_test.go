@@ -193,13 +193,13 @@ func TestLeaderAdmitsOnlyItsPartOfALargeWrite(t *testing.T) {
 		key := serieskey.Append(nil, labels.FromStrings("id", fmt.Sprint(index/2), "job", "j"))
 		samples.Hashes, samples.Keys, indexes = append(samples.Hashes, serieskey.Sum(key)), append(samples.Keys, key), append(indexes, index)
 	}
-	first := quota.admitSeries(0, &samples, indexes, 3)
+	first := quota.admitSeries(0, &samples, resolution{countedIndexes: indexes}, 3)
 	require.Equal(t, indexes[:20], first.admittedIndexes)
-	second := quota.admitSeries(0, &samples, indexes[20:], 3)
+	second := quota.admitSeries(0, &samples, resolution{countedIndexes: indexes[20:]}, 3)
 	require.Empty(t, second.admittedIndexes)
 	require.Empty(t, second.refusedIndexes)
 	quota.releaseClaim(first.claim)
-	require.Equal(t, indexes, quota.admitSeries(0, &samples, indexes, 1).admittedIndexes)
+	require.Equal(t, resolution{countedIndexes: indexes}, quota.admitSeries(0, &samples, resolution{countedIndexes: indexes}, 1).admittedIndexes)
 }
 
 func TestDeletionReachesEveryPartition(t *testing.T) {

@@ -71,6 +71,12 @@ func (r *Replica) deduplicateImportedRun(id store.SeriesID, sender SenderID, tim
 		for _, index := range closeIndexes {
 			outcomes[index] = deduplicated
 		}
+		// The other sender's next scrape may be in a later page, and would be too few to show anything there.
+		if count := len(closeIndexes); count > 0 && isImportedPair {
+			if next := closeIndexes[count-1] + 1; next == len(timestamps)-1 && timestamps[next]-stored[len(stored)-1] < interval && timestamps[next] > stored[len(stored)-1] {
+				outcomes[next] = deduplicated
+			}
+		}
 	}
 }
 

@@ -11,3 +11,5 @@
 **Test.** `TestUnitsOfALongFileFollowTheTime`.
 
 **Cost.** The command holds 48 bytes per series and window. A state file of an earlier release no longer matches, so that import starts again.
+
+The time order made the replicas of a pair in one file take turns, which doubled a scrape at the end of each window (streams/06). A run that repeats another sender's now also loses its last sample, if that is within an interval of the other's (`TestPagesOfAPairThatTakeTurnsDoubleNoScrapeAtTheirEnds`).
