@@ -199,7 +199,7 @@ func TestLeaderAdmitsOnlyItsPartOfALargeWrite(t *testing.T) {
 	require.Empty(t, second.admittedIndexes)
 	require.Empty(t, second.refusedIndexes)
 	quota.releaseClaim(first.claim)
-	require.Equal(t, resolution{countedIndexes: indexes}, quota.admitSeries(0, &samples, resolution{countedIndexes: indexes}, 1).admittedIndexes)
+	require.Equal(t, indexes, quota.admitSeries(0, &samples, resolution{countedIndexes: indexes}, 1).admittedIndexes)
 }
 
 func TestDeletionReachesEveryPartition(t *testing.T) {
