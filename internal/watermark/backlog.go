@@ -159,6 +159,14 @@ func (p *producer) isInLongGap(timestamp int64) bool {
 	return end-start > (minBacklogScrapes-filledCount)*p.getPeriod()
 }
 
+// hasOwnExpiringGap reports whether another timeout of the oldest gap would hold the watermark, although
+// no outage has caused the gap and the producer is current, as after the reboot of its host.
+// A backlog for it still extends the timeout by arriving, and a refused request has its own hold.
+func (p *producer) hasOwnExpiringGap(request Request, servingTime int64) bool {
+	return p.recoveryEnd == 0 && request.ServingFor >= maxHoldTimeout && p.getSilence(servingTime) < batchDeadline &&
+		request.getRefusalLimit(p.settled.timestamp) < request.Clock+maxHoldTimeout && p.getDueTime() >= request.Clock-maxBarrierGap
+}
+
 // restartGapTimeouts is called for a fault at faultTime. No fault keeps a gap open for over
 // maxFaultHold after the backlog last made progress.
 func (p *producer) restartGapTimeouts(faultTime int64) {

@@ -136,7 +136,9 @@ func (t *Tracker) recordFault(request Request, age int64) {
 		} else if p.isExpected() && p.mayReturn(faultTime) {
 			p.isInterrupted = true
 			p.extendBacklog(max(request.Clock-age, p.backlogEnd), silenceTimeout)
-			p.restartGapTimeouts(faultTime)
+			if !p.hasOwnExpiringGap(request, t.servingTime) {
+				p.restartGapTimeouts(faultTime)
+			}
 		}
 	}
 	added := faultHold{floor: max(cmp.Or(t.watermark, request.LiveWatermark), t.clock-catchUpAge), endsAt: faultTime + maxFaultHold}

@@ -114,3 +114,38 @@ func TestProducerThatEndedWithinHistoryDelaysACurrentFleetOnlyBriefly(t *testing
 	f.addSenders(12, sender{interval: 5 * second, next: startClock - hour, speed: 1000})[0].end = startClock - 30*minute
 	require.Less(t, f.runUntil(hour, func() bool { return f.getAge() < 30*second }), 30*second)
 }
+
+// The host has no backlog, but its gap looks like one that arrives newest first.
+func TestRecurringFaultsDoNotHoldTheWatermarkForARebootedHost(t *testing.T) {
+	t.Parallel()
+	for _, downtime := range []int64{minute, 4 * minute, 7 * minute} {
+		f := newLiveFleet(8)
+		f.senders[0].next += downtime
+		for index := range int64(20) {
+			f.refusals.RecordRefusal(RequestKey{ContentLength: index}, 0, f.getNow(), f.getNow())
+			f.run(minute)
+		}
+		require.LessOrEqual(t, f.maxAge, 30*second, "downtime of %d s", downtime/second)
+	}
+}
+
+func TestBacklogOfASendersOwnPauseIsAcceptedDuringRecurringFaults(t *testing.T) {
+	t.Parallel()
+	for order := range deliveryOrderCount {
+		for _, backoff := range []int64{second, 30 * second, minute} {
+			f := newLiveFleet(8)
+			s := f.addQueueSender(queueSender{id: 100, interval: 5 * second, order: order, rate: 1.5, backoff: backoff})
+			f.run(minute)
+			s.retryAt = f.clock + 7*minute
+			f.run(7*minute + 10*second)
+			for range 8 {
+				f.isOverloaded[0] = true
+				f.run(5 * second)
+				f.isOverloaded[0] = false
+				f.run(85 * second)
+			}
+			f.runUntil(hour, f.hasDrained)
+			require.Empty(t, f.refusedIDs, "order %d, backoff of %d s", order, backoff/second)
+		}
+	}
+}

@@ -30,18 +30,6 @@ func TestRepeatedShortOutagesHoldTheWatermarkOfACurrentFleet(t *testing.T) {
 	expectBug(t, true, false, p.isCurrentAt(p.now+30*second))
 }
 
-// A host is down for 4 minutes. After its return there is one momentary fault each minute, such as a 503.
-func TestRecurringFaultsHoldTheWatermarkForARebootedHost(t *testing.T) {
-	p := newSimulatedPartition()
-	p.addScrapes(1, 0, 20*minute)
-	p.addScrapes(2, 0, minute)
-	p.addScrapes(2, 5*minute, 20*minute)
-	for p.lostMemberAt = 5*minute + 20*second; p.lostMemberAt < 12*minute; p.lostMemberAt += minute {
-		p.runUntil(p.lostMemberAt + second)
-	}
-	expectBug(t, true, false, p.isCurrentAt(12*minute))
-}
-
 // One request gets 503 every 5 s, and all other writes succeed.
 func TestOneRefusedRequestStopsTheWatermark(t *testing.T) {
 	p := newSimulatedPartition()
