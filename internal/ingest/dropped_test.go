@@ -40,7 +40,7 @@ func TestDroppedExemplarsAndStartTimestampsAreReported(t *testing.T) {
 
 	reply = sendRequest(node.service.ServeOTLP, []byte(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "e", "gauge": {"dataPoints": [
 		{"startTimeUnixNano": "1", "timeUnixNano": "1800000000000000000", "asInt": "1", "exemplars": [{"asInt": "1"}]}]}}]}]}]}`), "Content-Type", "application/json")
-	requireReply(t, reply, http.StatusOK, 1, 0, `"rejectedDataPoints":"0"`, "exemplars are not stored: 1 dropped")
+	requireReply(t, reply, http.StatusOK, 1, 0, "{}")
 	requireDropped(reply, "1", "1")
 
 	counters := node.service.telemetry

@@ -3,7 +3,6 @@ package ingest
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"mime"
 	"net/http"
@@ -62,15 +61,6 @@ type writeOutcome struct {
 	dropped           batch.DroppedCounts
 	// err is set if the request failed as a whole.
 	err error
-}
-
-// describeDroppedExemplars returns nil if the request had none. The result is only a warning: after a 400,
-// senders count the samples as failed too.
-func (o *writeOutcome) describeDroppedExemplars() error {
-	if o.dropped.Exemplars == 0 {
-		return nil
-	}
-	return fmt.Errorf("exemplars are not stored: %d dropped, with no effect on their samples; disable them in the sender", o.dropped.Exemplars)
 }
 
 // ServeRemoteWrite handles Prometheus remote write 1.0 and 2.0.

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"errors"
 	"net/http"
 
 	"panedb/internal/ingest/batch"
@@ -68,7 +67,7 @@ func writeOTLPReply(writer http.ResponseWriter, outcome *writeOutcome, encoding 
 	if outcome.err != nil {
 		status, body = getErrorStatus(outcome.err), encoding.EncodeStatus(outcome.err.Error())
 	} else {
-		body = encoding.EncodeResponse(rejectedPointCount, errors.Join(outcome.refusals.Err(), outcome.describeDroppedExemplars()))
+		body = encoding.EncodeResponse(rejectedPointCount, outcome.refusals.Err())
 	}
 	writeHeaders(writer, outcome, status, string(encoding))
 	// A failed write means that the client is gone.

@@ -98,9 +98,9 @@ func (t *telemetry) recordRequest(protocol protocol, outcome *writeOutcome, star
 	}
 	t.droppedExemplars.Add(float64(outcome.dropped.Exemplars))
 	t.droppedStartTimestamps.Add(float64(outcome.dropped.StartTimestamps))
-	if warning := outcome.describeDroppedExemplars(); warning != nil {
+	if outcome.dropped.Exemplars > 0 {
 		t.exemplarLog.Do(func() {
-			t.logger.Warn("Exemplars were dropped; panedb_ingest_dropped_exemplars_total counts all", "client", client, "protocol", protocol, "err", warning)
+			t.logger.Warn("Exemplars are not stored; panedb_ingest_dropped_exemplars_total counts all", "client", client, "protocol", protocol)
 		})
 	}
 	if outcome.refusals.GetTotal() == 0 {

@@ -8,13 +8,16 @@ import "panedb/internal/store"
 // HoldsDeltas is a flag of Samples that are all OTLP deltas, and needs topology.ClusterVersion2.
 const HoldsDeltas store.Flags = 1 << 5
 
-// After maxMirrorCredit timestamps in a row that another sender lacks, the senders count as independent.
-// One such timestamp can be a failed export.
-const maxMirrorCredit = 2
+// Senders count as forwarders until maxSkipCount deltas have each passed a timestamp that only another sender
+// has. An equal timestamp sets the count back to minSkipCount, because many exports can reach only one.
+const (
+	minSkipCount = -12
+	maxSkipCount = 4
+)
 
 // isCopy reports whether a value of the sender at index needs no election, because only an equal timestamp
 // can duplicate it. That holds for a value that both senders of a pair have sent, and for every delta
-// while the timestamps of the senders coincide.
+// until the senders prove to be independent.
 func (e *seriesSenders) isCopy(index int, timestamp int64, isDelta bool, hasValue valueLookup) bool {
 	senders, previousTime := e.listSenders(), e.senders[index].lastTime
 	isShared, isSkipped, hasUnknownSender := false, false, false
@@ -31,13 +34,13 @@ func (e *seriesSenders) isCopy(index int, timestamp int64, isDelta bool, hasValu
 		return isShared && len(senders) == 2
 	case timestamp <= previousTime:
 	case isShared:
-		e.mirrorCredit = maxMirrorCredit
-	case e.mirrorCredit < maxMirrorCredit && !hasUnknownSender && timestamp < e.newest && hasValue(timestamp, timestamp):
-		e.mirrorCredit = maxMirrorCredit
-	case isSkipped && e.mirrorCredit > 0:
-		e.mirrorCredit--
+		e.skipCount = minSkipCount
+	case e.skipCount > minSkipCount && !hasUnknownSender && timestamp < e.newest && hasValue(timestamp, timestamp):
+		e.skipCount = minSkipCount
+	case isSkipped && e.skipCount < maxSkipCount:
+		e.skipCount++
 	}
-	return e.mirrorCredit > 0
+	return len(senders) > 1 && e.skipCount < maxSkipCount
 }
 
 // acceptCopy replaces electValue if isCopy is true.

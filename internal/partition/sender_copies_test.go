@@ -33,20 +33,31 @@ func TestForwardedDeltasAreSavedOnceEach(t *testing.T) {
 	}
 }
 
+func TestDeltasBeforeTheFirstSharedOneAreSaved(t *testing.T) {
+	p := newPairTest(t)
+	for index, senders := range [][]SenderID{{1}, {2}, {1}, {2, 1}, {2}, {1}, {2}, {1}, {2}} {
+		for _, sender := range senders {
+			p.send(HoldsDeltas, delivery{sender: sender, offset: int64(index) * 10_000})
+		}
+	}
+	values, _ := p.finishSeries()
+	require.Len(t, values, 9)
+}
+
 func TestDeltasOfIndependentSendersAreElected(t *testing.T) {
 	p := newPairTest(t)
 	for scrape := range int64(20) {
 		p.send(HoldsDeltas, delivery{sender: 1, offset: scrape * 15_000}, delivery{sender: 2, offset: scrape*15_000 + 7_000})
 	}
 	values, _ := p.finishSeries()
-	require.Len(t, values, 20)
+	require.Len(t, values, 21, "one delta is doubled at the start")
 
-	// If the timestamps coincide once, the election resumes after one doubled delta.
+	// If the timestamps coincide once, the election resumes too.
 	for scrape := range int64(20) {
 		p.send(HoldsDeltas, delivery{sender: 1, offset: scrape * 15_000}, delivery{sender: 2, offset: scrape*15_000 + min(scrape, 1)*7_000})
 	}
 	values, _ = p.finishSeries()
-	require.LessOrEqual(t, len(values), 21)
+	require.LessOrEqual(t, len(values), 20+(maxSkipCount-minSkipCount)/2)
 }
 
 func TestValueThatBothSendersForwardIsSaved(t *testing.T) {

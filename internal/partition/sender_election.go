@@ -49,8 +49,10 @@ type seriesSenders struct {
 	lags [maxSenders]uint8
 	// isHandedOver is set if the elected sender replaced a live one. isEnded is set if a stale marker follows newest.
 	isHandedOver, isEnded bool
-	// mirrorCredit is positive while the senders forward the same deltas; see sender_copies.go.
-	mirrorCredit uint8
+	// skipCount is below maxSkipCount while the senders may forward the same deltas; see sender_copies.go.
+	skipCount int8
+	// generation is that of the senderTable at the last sample.
+	generation uint8
 }
 
 // valueLookup reports whether the series has a saved sample in [minTime, maxTime] that is no stale marker.

@@ -289,7 +289,9 @@ func TestPairWithPhasesBeyondTheLatenessWindowIsDeduplicated(t *testing.T) {
 	for _, isEvicted := range []bool{false, true} {
 		p.deliverLive(listScrapes(1, interval, 0, 0, 1), nil)
 		if isEvicted {
-			p.advanceWatermark(300_000)
+			for offset := int64(120_000); offset <= 300_000; offset += 60_000 {
+				p.advanceWatermark(offset)
+			}
 			p.sendShortSeries(minEvictionThreshold, 300_000, true)
 			require.Zero(t, p.countElections())
 		}

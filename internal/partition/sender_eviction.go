@@ -15,8 +15,6 @@ import (
 const (
 	// minEvictionThreshold elections of a partition are never evicted.
 	minEvictionThreshold = 2048
-	// minIdleTime is how far an idle series without a stale marker is behind the watermark, in milliseconds.
-	minIdleTime = 120_000
 	// unknownSender stands for several senders of one series.
 	unknownSender SenderID = math.MaxUint32
 )
@@ -31,9 +29,17 @@ func computeEvictionThreshold(electionCount int) int {
 	return max(minEvictionThreshold, electionCount*3/2)
 }
 
-func (e *seriesSenders) isIdle(watermark int64) bool {
+// isIdle needs the arrival of the last sample too, because the timestamps of a backlog are old.
+func (e *seriesSenders) isIdle(watermark int64, generation uint8) bool {
 	_, isPending := e.findPendingMarker()
-	return !isPending && (e.isEnded || e.getNewestTime() < watermark-max(minIdleTime, 3*int64(e.interval)))
+	return !isPending && (e.isEnded || (generation-e.generation >= activeGenerations && e.getNewestTime() < watermark-3*int64(e.interval)))
+}
+
+// advanceGeneration starts at most one generation, so an outage makes no series idle.
+func (t *senderTable) advanceGeneration(clock int64) {
+	if minute := clock / generationWidth; minute != t.generationMinute {
+		t.generation, t.generationMinute = t.generation+1, minute
+	}
 }
 
 // evictIdleElections follows a write.
@@ -47,7 +53,7 @@ func (t *senderTable) evictIdleElections(watermark int64) {
 			continue
 		}
 		page.removeElections(func(position uint32, series *seriesSenders) bool {
-			isIdle := series.isIdle(watermark)
+			isIdle := series.isIdle(watermark, t.generation)
 			if isIdle {
 				page.markEvicted(position, series)
 			}
@@ -83,14 +89,18 @@ func (p *senderPage) findEvictedGroup(position uint32) *evictedElections {
 	return nil
 }
 
-// restoreElection fills the new election of a series if that was evicted.
-func (r *Replica) restoreElection(page *senderPage, id store.SeriesID, series *seriesSenders) {
+// restoreElection fills the new election of a series if that was evicted. If it had several senders,
+// it elects firstSender, so that only a stored value makes it drop one.
+func (r *Replica) restoreElection(page *senderPage, id store.SeriesID, series *seriesSenders, firstSender SenderID) {
 	group := page.findEvictedGroup(id % electionPageLength)
 	if group == nil {
 		return
 	}
 	group.bits.clear(id % electionPageLength)
 	timestamps := r.store.ListTimestamps(id, max(r.GetOldestAcceptedTime(), noTime)-maxScrapeInterval, math.MaxInt64/2)
+	if group.sender == unknownSender {
+		series.findSender(firstSender)
+	}
 	sender := &series.senders[series.findSender(group.sender)]
 	for last := len(timestamps) - 1; last >= 0 && !r.store.HasValue(id, timestamps[last], timestamps[last]); last-- {
 		sender.markerTime, timestamps = max(sender.markerTime, timestamps[last]), timestamps[:last]

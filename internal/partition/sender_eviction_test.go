@@ -35,7 +35,7 @@ func (p *pairTest) countElections() (count int) {
 
 func TestElectionsOfShortLivedSeriesAreBounded(t *testing.T) {
 	const countPerPane = 500
-	for hasMarker, limit := range map[bool]int{true: minEvictionThreshold, false: countPerPane * 15} {
+	for hasMarker, limit := range map[bool]int{true: minEvictionThreshold, false: countPerPane * 18} {
 		p := newPairTest(t)
 		for offset := int64(0); offset < p.local.GetLateness(); offset += 15_000 {
 			p.sendShortSeries(countPerPane, offset, hasMarker)
@@ -45,6 +45,33 @@ func TestElectionsOfShortLivedSeriesAreBounded(t *testing.T) {
 		p.finishSeries()
 		require.False(t, slices.ContainsFunc(p.local.senders.pages, func(page *senderPage) bool { return page != nil }))
 	}
+}
+
+func TestElectionOfALateBacklogIsNotEvicted(t *testing.T) {
+	p := newPairTest(t)
+	p.advanceWatermark(480_000)
+	for scrape := range int64(10) {
+		p.send(0, listScrapes(1, 15_000, 0, scrape, scrape+1)...)
+		p.send(0, listScrapes(2, 15_000, 7_000, scrape, scrape+1)...)
+		p.sendShortSeries(minEvictionThreshold, 0, true)
+		require.Equal(t, 1, p.countElections())
+	}
+	values, _ := p.finishSeries()
+	require.Len(t, values, 10)
+}
+
+func TestEvictedPairLosesNoScrapeOfItsBacklog(t *testing.T) {
+	p := newPairTest(t)
+	p.deliverLive(append(listScrapes(1, 15_000, 0, 0, 5), listScrapes(2, 15_000, 7_000, 0, 5)...), nil)
+	for offset := int64(120_000); offset <= 300_000; offset += 60_000 {
+		p.advanceWatermark(offset)
+	}
+	p.sendShortSeries(minEvictionThreshold, 300_000, true)
+	require.Zero(t, p.countElections())
+	p.deliverLive(append(listScrapes(1, 15_000, 0, 5, 10), listScrapes(2, 15_000, 7_000, 5, 10)...), nil)
+	values, _ := p.finishSeries()
+	require.Len(t, values, 10)
+	requireGaps(t, values, 15_000, 15_000)
 }
 
 func TestEvictedElectionIsRestored(t *testing.T) {

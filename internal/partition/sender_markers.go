@@ -32,7 +32,7 @@ type deferredMarker struct {
 
 // markerQueue holds the stale markers that are saved after their commands.
 type markerQueue struct {
-	// overdueTime is the last watermark outside the senderReturnTimeout of a fault.
+	// overdueTime is the watermark, but stops after an outage, and is up to senderReturnTimeout behind after another fault.
 	overdueTime int64
 	// firstClock is that of the first barrier, or 0. An earlier fault has delayed no known sender.
 	firstClock int64
@@ -46,7 +46,14 @@ func (q *markerQueue) observeBarrier(request watermark.Request) {
 	if q.firstClock == 0 {
 		q.firstClock = request.Clock
 	}
-	if faultEnd := max(request.FaultEnd, request.Clock-request.ServingFor); faultEnd <= q.firstClock || request.Clock >= faultEnd+senderReturnTimeout {
+	isRecent := func(faultEnd int64) bool {
+		return faultEnd > q.firstClock && request.Clock < faultEnd+senderReturnTimeout
+	}
+	switch {
+	case isRecent(request.Clock - request.ServingFor):
+	case isRecent(request.FaultEnd):
+		q.overdueTime = max(q.overdueTime, request.Watermark-senderReturnTimeout)
+	default:
 		q.overdueTime = request.Watermark
 	}
 }

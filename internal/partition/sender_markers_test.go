@@ -67,6 +67,19 @@ func TestMarkerWaitsForASenderThatLags(t *testing.T) {
 	}
 }
 
+func TestRepeatedRefusalsDelayAMarkerOnlyOnce(t *testing.T) {
+	p := newPairTest(t)
+	p.deliverLive(slices.Concat(listScrapes(1, 15_000, 0, 0, 6), listScrapes(2, 15_000, 7_000, 0, 6), newMarker(1, 90_000)), nil)
+	for offset := int64(90_000); offset <= 210_000; offset += 15_000 {
+		require.False(t, p.local.senders.findSeries(0).isEnded)
+		epoch := topology.Epoch{Number: p.local.LastBarrier().Number + 1, Watermark: startTime + offset}
+		request := newDefaultRequest(epoch.Watermark)
+		request.FaultEnd = request.Clock
+		require.Nil(t, applyCommand(p.local, EncodeEpochBarrier(topology.ClusterVersion2, epoch, math.MinInt64, request)))
+	}
+	require.True(t, p.local.senders.findSeries(0).isEnded)
+}
+
 func TestEndlessFaultsLoseNoMarker(t *testing.T) {
 	p := newPairTest(t)
 	for _, resumed := range [][]delivery{nil, listScrapes(1, 15_000, 0, 11, 60)} {

@@ -21,8 +21,11 @@ type senderTable struct {
 	pages     []*senderPage // by SeriesID / electionPageLength; nil if unused
 	// Idle elections are evicted once electionCount exceeds evictionThreshold.
 	electionCount, evictionThreshold int
-	markers                          markerQueue
-	writers                          writerTable
+	// generation counts the minutes of the cluster clock that have had a barrier, modulo 256.
+	generation       uint8
+	generationMinute int64
+	markers          markerQueue
+	writers          writerTable
 }
 
 // enable continues the elections of old.
@@ -67,8 +70,9 @@ func (r *Replica) electSample(write *writeCommand, index int, producer store.Pro
 	if series.senders[0].id == 0 {
 		r.senders.electionCount++
 		r.elections.suggestSender(producer, sender, timestamp)
-		r.restoreElection(page, id, series)
+		r.restoreElection(page, id, series, sender)
 	}
+	series.generation = r.senders.generation
 	position := series.findSender(sender)
 	if series.senders[position].getNewestTime() == noTime {
 		r.senders.writers.observeSender(id, sender, false)
@@ -104,6 +108,7 @@ func (r *Replica) advanceSenders(next barrier) {
 		return
 	}
 	watermark, lateness, previousOverdueTime := next.request.Watermark, next.request.Lateness, table.markers.overdueTime
+	table.advanceGeneration(next.request.Clock)
 	table.markers.observeBarrier(next.request)
 	r.resolveDeferredMarkers(watermark - lateness)
 	if watermark != last.Watermark || table.markers.overdueTime != previousOverdueTime {
@@ -159,8 +164,8 @@ func (t *senderTable) isEmpty() bool { return !t.isEnabled }
 
 // encode appends the table. Times are varints, and other unmarked fields uvarints.
 //
-//	senders = (pageIndex+1 oldestTime evicted run*)* 0 evictionThreshold markers writers
-//	run     = length senderCount sender* [newest foreignNewest interval priorInterval isConfirmed:byte isHandedOver:byte isEnded:byte mirrorCredit:byte]
+//	senders = (pageIndex+1 oldestTime evicted run*)* 0 evictionThreshold generation:byte generationMinute markers writers
+//	run     = length senderCount sender* [newest foreignNewest interval priorInterval isConfirmed:byte isHandedOver:byte isEnded:byte skipCount:byte generation:byte]
 //	sender  = id:4 gap lastTime markerTime repeatCount:byte lag:byte
 func (t *senderTable) encode(encoder *wire.Encoder) {
 	encodePages(encoder, t.pages, func(page *senderPage) {
@@ -181,6 +186,8 @@ func (t *senderTable) encode(encoder *wire.Encoder) {
 		}
 	})
 	encoder.Count(t.evictionThreshold)
+	encoder.Byte(t.generation)
+	encoder.Varint(t.generationMinute)
 	t.markers.encode(encoder)
 	t.writers.encode(encoder)
 }
@@ -205,7 +212,8 @@ func (e *seriesSenders) encode(encoder *wire.Encoder) {
 	for _, flag := range [...]bool{e.isConfirmed, e.isHandedOver, e.isEnded} {
 		encoder.Bool(flag)
 	}
-	encoder.Byte(e.mirrorCredit)
+	encoder.Byte(byte(e.skipCount))
+	encoder.Byte(e.generation)
 }
 
 func (t *senderTable) decode(decoder *wire.Decoder) {
@@ -228,7 +236,7 @@ func (t *senderTable) decode(decoder *wire.Decoder) {
 			}
 		}
 	})
-	t.evictionThreshold = int(decoder.Uvarint())
+	t.evictionThreshold, t.generation, t.generationMinute = int(decoder.Uvarint()), decoder.Byte(), decoder.Varint()
 	t.markers.decode(decoder)
 	t.writers.decode(decoder)
 }
@@ -246,6 +254,7 @@ func decodeSeriesSenders(decoder *wire.Decoder) (e seriesSenders) {
 		e.repeatCounts[index], e.lags[index] = decoder.Byte(), decoder.Byte()
 	}
 	e.newest, e.foreignNewest, e.interval, e.priorInterval = decoder.Varint(), decoder.Varint(), int32(decoder.Varint()), int32(decoder.Varint())
-	e.isConfirmed, e.isHandedOver, e.isEnded, e.mirrorCredit = decoder.Bool(), decoder.Bool(), decoder.Bool(), decoder.Byte()
+	e.isConfirmed, e.isHandedOver, e.isEnded = decoder.Bool(), decoder.Bool(), decoder.Bool()
+	e.skipCount, e.generation = int8(decoder.Byte()), decoder.Byte()
 	return e
 }

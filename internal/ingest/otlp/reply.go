@@ -17,7 +17,7 @@ const (
 )
 
 // EncodeResponse returns the body of a 200 reply. If refusal is not nil, it is
-// a partial success, or a warning if rejectedCount is 0.
+// a partial success.
 func (e Encoding) EncodeResponse(rejectedCount int, refusal error) []byte {
 	switch {
 	case refusal == nil && e == JSON:
