@@ -1,8 +1,8 @@
 # One node's wrong clock refused samples and resolved alerts
 
-**Found by** a model's independent tests, ledger/02, ledger/03 and ledger/05.
+**Found by** a model's independent tests, ledger/02, ledger/03, ledger/05 and ledger/06.
 
-**Symptom.** With one clock of three 15 minutes slow, that node answered current samples with `sample-too-far-ahead`. With one over an hour slow, its firing alerts reached Alertmanager as resolved. A fast one refused instant queries.
+**Symptom.** With one clock of three 15 minutes slow, that node answered current samples with `sample-too-far-ahead`. With one over an hour slow, its firing alerts reached Alertmanager as resolved. Its `ALERTS` samples were dropped. A fast one refused instant queries.
 
 **Cause.** Only the watermark followed the median of the clocks. Writes, queries, backups and notifications read the local one.
 
