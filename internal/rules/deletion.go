@@ -50,7 +50,7 @@ func (s *Service) KeepRecordedPoints(ctx context.Context, matcherSets [][]*label
 	}
 	d := &deletion{Service: s, pairs: pairSet{hashes: map[uint32]bool{}}, frozen: map[string]frozenSteps{}, readers: map[string][]*rule{}}
 	// Steps can close during a pass. The next pass has only those, and so is shorter.
-	for range maxDeletionPasses {
+	for pass := range maxDeletionPasses {
 		var published topology.Published
 		err := runWithTimeout(ctx, func(ctx context.Context) (err error) {
 			published, err = s.config.Cluster.SyncDocuments(ctx)
@@ -63,7 +63,8 @@ func (s *Service) KeepRecordedPoints(ctx context.Context, matcherSets [][]*label
 		}
 		d.published, d.producers = published, gate{service: s, sets: map[string]*producerSet{}}
 		d.deleted = summary.Selection{MatcherSets: matcherSets, MinTime: max(minTime, allTimes.after), MaxTime: min(maxTime, published.Watermark)}
-		if d.set == nil {
+		d.set = s.getRuleSet() // It has the frozen steps of every deletion that published shows.
+		if pass == 0 {
 			err = d.findReaders(ctx)
 		}
 		if err == nil {
@@ -86,9 +87,8 @@ func runWithTimeout(ctx context.Context, run func(context.Context) error) error 
 	return run(ctx)
 }
 
-// findReaders sets set, readers and pairs. All names are stored by the same pairs as they are frozen by.
+// findReaders sets readers and pairs. All names are stored by the same pairs as they are frozen by.
 func (d *deletion) findReaders(ctx context.Context) error {
-	d.set = d.getRuleSet()
 	err := runWithTimeout(ctx, func(ctx context.Context) (err error) {
 		d.deletedNames, err = d.config.Summaries.ListLabelValues(ctx, d.published.Epoch, model.MetricNameLabel, d.deleted)
 		return err

@@ -301,3 +301,17 @@ func TestDeletionKeepsTheStepsThatCloseMeanwhile(t *testing.T) {
 	node.writeSteps(11, 11)
 	require.Equal(t, []float64{11*11 + 1}, node.queryAt("sum_over_time(r[1h])", startTime+11*pane))
 }
+
+func TestDeletionStoresNoPointThatAConcurrentOneHides(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'topk(1, load)'}]}]`)
+	node, other := f.startNode(), f.startNode()
+	node.write("load", "b", startTime, 5)
+	node.write("load", "c", startTime, 10)
+	node.writeSteps(0, 8)
+	node.appender = observedAppender{f, sync.OnceFunc(func() {
+		f.Publish(startTime + 10*pane)
+		other.deleteKeepingPoints(`load{instance="c"}`)
+	})}
+	node.deleteKeepingPoints(`load{instance=~"b|c"}`)
+	require.Equal(t, map[string]float64{`{instance="c"}`: 11}, node.queryInstant("count_over_time(r[1h])"))
+}
