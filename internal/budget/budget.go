@@ -91,6 +91,14 @@ func (b *Budget) GetFreeBytes(class Class) int64 {
 	return freeBytes
 }
 
+// GetIdleFreeBytes is GetFreeBytes of ClassRead, as if no query were running.
+func (b *Budget) GetIdleFreeBytes() int64 {
+	if b == nil {
+		return unlimitedBytes
+	}
+	return b.GetFreeBytes(ClassRead) + b.queryBytes.Load()
+}
+
 func (b *Budget) getUsedBytes() int64 { return b.requiredBytes.Load() + b.cachedBytes.Load() }
 
 // TakePeakBytes returns the largest total of all accounts since the previous call.

@@ -87,7 +87,7 @@ func (o *owner) enforceBudget() {
 	for _, e := range slices.Backward(o.planned) {
 		if excess > 0 && len(e.sets) > 0 && !slices.ContainsFunc(e.sets, (*tileSet).isPinned) {
 			bytes := e.getBytes()
-			o.demoteEntry(e, fmt.Errorf("it needs %d bytes, and the plan exceeds --summary-memory=%d by %d", bytes, o.service.config.SummaryMemory, excess))
+			o.demoteEntry(e, fmt.Errorf("it needs %d bytes, and the plan exceeds --summary-memory=%d, or what --memory-limit leaves of it, by %d", bytes, o.service.config.SummaryMemory, excess))
 			excess -= bytes
 		}
 	}

@@ -117,10 +117,10 @@ func (s *Service) ShareMemory(graphBytes int64) (limit int64, coresPerByte float
 	s.owner.mutex.Lock()
 	defer s.owner.mutex.Unlock()
 	if len(s.routing.Load().Owners) > 0 {
-		limit = s.config.SummaryMemory / 2
+		limit = s.getMemoryLimit() / 2
 	}
 	return limit, s.owner.coresPerByte
 }
 
-// GetTileBudget returns the part of Config.SummaryMemory that upper graph nodes leave.
-func (s *Service) GetTileBudget() int64 { return max(s.config.SummaryMemory-s.graphBytes.Load(), 0) }
+// GetTileBudget returns the part of getMemoryLimit that upper graph nodes leave.
+func (s *Service) GetTileBudget() int64 { return max(s.getMemoryLimit()-s.graphBytes.Load(), 0) }

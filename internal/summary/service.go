@@ -33,6 +33,7 @@ type Service struct {
 
 	routing    atomic.Pointer[Routing]
 	policy     atomic.Pointer[Policy]
+	capacity   capacity
 	graphBytes atomic.Int64
 }
 

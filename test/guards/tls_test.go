@@ -90,14 +90,14 @@ func (n tlsNode) newClient(t *testing.T) *http.Client {
 	return client
 }
 
-func (n tlsNode) getHealth(client *http.Client) (*http.Response, error) {
+func (n tlsNode) getHealth(client *http.Client) (http.Response, error) {
 	response, err := client.Get(n.url)
 	if err != nil {
-		return nil, err
+		return http.Response{}, err
 	}
 	defer response.Body.Close()
 	_, err = io.Copy(io.Discard, response.Body)
-	return response, err
+	return *response, err
 }
 
 func TestRemovedClientLosesItsConnectionAndItsSession(t *testing.T) {
