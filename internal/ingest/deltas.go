@@ -94,6 +94,17 @@ func (r *request) deleteDeltaMarkers(ctx context.Context, matcherSets [][]*label
 	return r.deliverDeletion(ctx, markerSets, minTime, maxTime)
 }
 
+// excludeDeltaMarkers keeps a matcher set from selecting markers by their own labels, unless it names them.
+func excludeDeltaMarkers(matcherSets [][]*labels.Matcher) [][]*labels.Matcher {
+	result := slices.Clone(matcherSets)
+	for index, matchers := range result {
+		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual }) {
+			result[index] = append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, topology.DeltaMarkerMetric))
+		}
+	}
+	return result
+}
+
 // announceDeltas precedes the saving of samples, which may be markers from a backup.
 func (s *Service) announceDeltas(ctx context.Context, samples []Sample) error {
 	isMarker := func(sample Sample) bool {

@@ -90,6 +90,7 @@ func TestDeletionOfAllDeltasOfAMarkerDeletesIt(t *testing.T) {
 	deleteSeries(math.MaxInt64, "job", "returning")
 	deleteSeries(math.MaxInt64, "job", "partial", "store", "1")
 	deleteSeries(testNow+1000, "job", "ranged")
+	deleteSeries(math.MaxInt64, "job", "", "store", "")
 	writer.writeDeltas(1, testDelta{"m", "returning", "", 1000})
 	requireDeltaMarkers(t, cluster, testDelta{"m", "partial", "", 0}, testDelta{"m", "ranged", "", 0}, testDelta{"m", "returning", "", 1000})
 }

@@ -43,7 +43,7 @@ func (r otlpRegistry) RegisterSeries(ctx context.Context, requests []otlp.Owners
 			continue
 		}
 		uncachedIndexes = append(uncachedIndexes, index)
-		registrations = append(registrations, partition.Registration{Key: ownership.Key, Owner: ownership.Owner, Expiry: now + registrationLifetime})
+		registrations = append(registrations, partition.Registration{Key: partition.NewRegistryKey(ownership.Job, ownership.Key), Owner: ownership.Owner, Expiry: now + registrationLifetime})
 	}
 	results, err := r.registerKeys(ctx, partition.SeriesRegistry, registrations)
 	for position, result := range results {
@@ -66,9 +66,25 @@ func (r otlpRegistry) RegisterTimestamps(ctx context.Context, requests []otlp.Ow
 	for index, ownership := range requests {
 		// A later sample is refused, and must not occupy the registry until then.
 		expiry := min(timestamps[index], r.batch.Now+batch.MaxClockLead)
-		registrations[index] = partition.Registration{Key: ownership.Key + extraHash, Owner: ownership.Owner, Expiry: expiry}
+		registrations[index] = partition.Registration{Key: partition.NewRegistryKey(ownership.Job, ownership.Key+extraHash), Owner: ownership.Owner, Expiry: expiry}
 	}
 	return r.registerKeys(ctx, partition.TimestampRegistry, registrations)
+}
+
+// registerRestoredStreams precedes the saving of samples from a backup, which lacks the registry. The streams
+// that have labels in it keep them, whichever the cluster sees first.
+func (r *request) registerRestoredStreams(ctx context.Context, samples []Sample) error {
+	var exclusions []otlp.Ownership
+	for index, sample := range samples {
+		if !startsSeries(samples, index) {
+			continue
+		}
+		if exclusion, isLabeled := otlp.FindExclusion(sample.Labels); isLabeled {
+			exclusions = append(exclusions, exclusion)
+		}
+	}
+	_, err := otlpRegistry{request: r}.RegisterSeries(ctx, exclusions)
+	return err
 }
 
 // registerKeys returns the results of a prefix of registrations if it fails.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 )
 
@@ -36,13 +37,28 @@ func TestOTLPScopesOfDifferentRequestsGetDistinctSeries(t *testing.T) {
 	require.Contains(t, samples[1], `job="shop", otel_scope_name="framework", otel_stream_hash=`)
 }
 
+func TestRestoredStreamKeepsItsLabels(t *testing.T) {
+	first, second := formatDelta("shop", "m", "library", -1e9, 0), formatDelta("shop", "m", "framework", -1e9, 0)
+	expected := sendToEachNode(t, first, second)
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	for _, line := range expected {
+		set, err := parser.NewParser(parser.Options{}).ParseMetric(strings.TrimSuffix(line, " @0 1"))
+		require.NoError(t, err)
+		require.NoError(t, cluster.nodes[0].service.Append(t.Context(), []Sample{{Labels: set, Timestamp: testNow, Value: 1}}, AppendOptions{Imported: true}))
+	}
+	for _, body := range [][]byte{second, first} {
+		requireReply(t, sendRequest(cluster.nodes[0].service.ServeOTLP, body, "Content-Type", "application/json"), http.StatusOK, 1, 0, "{}")
+	}
+	require.Equal(t, expected, slices.DeleteFunc(cluster.readSamples(), func(sample string) bool { return !strings.HasPrefix(sample, `{__name__="m"`) }))
+}
+
 func TestDeltasOfOneMillisecondCountOnceEach(t *testing.T) {
 	var bodies [][]byte
 	for _, interval := range [][2]int64{{-1e9, 0}, {0, 400_000}, {400_000, 1_300_000}, {50_100_000, 50_100_000}, {50_200_000, 50_200_000}} {
 		bodies = append(bodies, formatDelta("shop", "m", "library", interval[0], interval[1]))
 	}
 	var expected []string
-	for _, offset := range []int64{0, 1, 2, 50, 51} {
+	for _, offset := range []int64{0, 1, 2, 51, 52} {
 		expected = append(expected, formatSample(`{__name__="m", job="shop"}`, offset, 1))
 	}
 	require.Equal(t, expected, sendToEachNode(t, bodies...))

@@ -178,6 +178,9 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 	request.keepsLabels = options.KeepsLabels || !isFromArchive // Queries have already returned the output of rules.
 	if isFromArchive && request.cluster.ClusterVersion >= topology.ClusterVersion2 {
 		request.flags |= partition.FromArchive
+		if err := request.registerRestoredStreams(ctx, samples); err != nil {
+			return err
+		}
 		if !request.keepsLabels {
 			request.batch.SetReplicaLabels(s.config.GetReplicaLabels())
 		}
@@ -225,7 +228,7 @@ func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matc
 	if err := request.deleteDeltaMarkers(ctx, matcherSets, minTime, maxTime); err != nil {
 		return err
 	}
-	return request.deliverDeletion(ctx, matcherSets, minTime, maxTime)
+	return request.deliverDeletion(ctx, excludeDeltaMarkers(matcherSets), minTime, maxTime)
 }
 
 func (r *request) deliverDeletion(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {

@@ -26,7 +26,19 @@ const (
 // registryCapacities must be equal on all replicas. A full registry grants new keys without recording them.
 var registryCapacities = [registryCount]int{SeriesRegistry: 1 << 18, TimestampRegistry: 1 << 16}
 
-// Registration requests Key for Owner. The key is kept at least until the lateness window has passed
+// The top groupBits of a key are its group, which can fill 1/groupShareDivisor of a registry.
+const (
+	groupBits         = 12
+	groupShareDivisor = 4
+)
+
+// NewRegistryKey combines the hash of a group, such as a job, with that of a key.
+func NewRegistryKey(group, key uint64) uint64 { return group<<(64-groupBits) | key>>groupBits }
+
+func getKeyGroup(key uint64) uint64 { return key >> (64 - groupBits) }
+
+// Registration requests Key for Owner, or only asks whether it is free if Owner is 0.
+// The key is kept at least until the lateness window has passed
 // the highest Expiry of any request for it.
 type Registration struct {
 	Key, Owner uint64
@@ -67,7 +79,8 @@ type registryEntry struct {
 }
 
 type registry struct {
-	entries map[uint64]registryEntry
+	entries     map[uint64]registryEntry
+	groupCounts map[uint64]int
 	// lastCutoff spares repeated scans. It is not in checkpoints, because a repeated scan removes nothing.
 	lastCutoff int64
 }
@@ -75,13 +88,21 @@ type registry struct {
 func (r *registry) removeExpiredEntries(cutoff int64) {
 	if cutoff != r.lastCutoff {
 		r.lastCutoff = cutoff
-		maps.DeleteFunc(r.entries, func(_ uint64, entry registryEntry) bool { return entry.expiry < cutoff })
+		for key, entry := range r.entries {
+			if entry.expiry < cutoff {
+				delete(r.entries, key)
+				r.groupCounts[getKeyGroup(key)]--
+			}
+		}
 	}
 }
 
 func (r *registry) setEntry(key uint64, entry registryEntry) {
 	if r.entries == nil {
-		r.entries = map[uint64]registryEntry{}
+		r.entries, r.groupCounts = map[uint64]registryEntry{}, map[uint64]int{}
+	}
+	if _, isKnown := r.entries[key]; !isKnown {
+		r.groupCounts[getKeyGroup(key)]++
 	}
 	r.entries[key] = entry
 }
@@ -99,7 +120,10 @@ func (t *registryTable) apply(decoder *wire.Decoder, cutoff int64) (denied Denie
 		return nil
 	}
 	selected, capacity := &t[id], registryCapacities[id]
-	if id == TimestampRegistry || len(selected.entries)+len(registrations) > capacity {
+	isFull := func(request Registration) bool {
+		return len(selected.entries) >= capacity || selected.groupCounts[getKeyGroup(request.Key)] >= capacity/groupShareDivisor
+	}
+	if id == TimestampRegistry || slices.ContainsFunc(registrations, isFull) {
 		selected.removeExpiredEntries(cutoff)
 	}
 	for index, request := range registrations {
@@ -110,7 +134,7 @@ func (t *registryTable) apply(decoder *wire.Decoder, cutoff int64) (denied Denie
 			if entry.owner != request.Owner {
 				denied = append(denied, index)
 			}
-		case request.Expiry >= cutoff && len(selected.entries) < capacity:
+		case request.Owner != 0 && request.Expiry >= cutoff && !isFull(request):
 			selected.setEntry(request.Key, registryEntry{request.Owner, request.Expiry})
 		}
 	}

@@ -23,6 +23,19 @@ func TestFirstOwnerOfAKeySurvivesARestart(t *testing.T) {
 	require.Empty(t, p.local.registries[TimestampRegistry].entries)
 }
 
+func TestOneGroupCannotFillARegistry(t *testing.T) {
+	p := newPairTest(t)
+	for id, capacity := range registryCapacities {
+		registrations := make([]Registration, capacity)
+		for index := range registrations {
+			registrations[index] = Registration{Key: NewRegistryKey(1, uint64(index)<<groupBits), Owner: 1, Expiry: startTime}
+		}
+		key := NewRegistryKey(2, 0)
+		registrations = append(registrations, Registration{key, 1, startTime}, Registration{key, 2, startTime})
+		require.Equal(t, DeniedIndexes{capacity + 1}, applyCommand(p.local, EncodeRegistrations(RegistryID(id), registrations)))
+	}
+}
+
 func TestFullRegistryKeepsTheKeysThatAreInUse(t *testing.T) {
 	p, capacity := newPairTest(t), registryCapacities[SeriesRegistry]
 	register := func(registrations ...Registration) any {
@@ -30,12 +43,12 @@ func TestFullRegistryKeepsTheKeysThatAreInUse(t *testing.T) {
 	}
 	registrations := make([]Registration, capacity+10)
 	for index := range registrations {
-		registrations[index] = Registration{Key: uint64(index), Owner: 1, Expiry: startTime}
+		registrations[index] = Registration{Key: NewRegistryKey(uint64(index), uint64(index)<<groupBits), Owner: 1, Expiry: startTime}
 	}
 	require.Empty(t, register(registrations...))
 	require.Len(t, p.local.registries[SeriesRegistry].entries, capacity)
 
-	denied := Registration{Key: 5, Owner: 2, Expiry: startTime + pairSpan}
+	denied := Registration{Key: registrations[5].Key, Owner: 2, Expiry: startTime + pairSpan}
 	require.Equal(t, DeniedIndexes{0}, register(denied))
 	p.advanceWatermark(p.local.GetLateness() + 15_000)
 	require.Equal(t, DeniedIndexes{0}, register(denied))

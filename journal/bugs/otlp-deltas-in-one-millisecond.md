@@ -10,7 +10,9 @@
 
 **Failed attempts.** Moving a short delta to the next millisecond, with no state, made it collide with its successor (interfaces/05). Refusing the second delta worked only within a request. Adding deltas up was rejected, because a resend in other batches would not be equal, and so was a label, which splits `sum_over_time`.
 
-**Still open:** equal deltas of one millisecond and different requests whose intervals overlap, as when two processes have equal resources. Every delta would need an entry. Beyond 65,536 short deltas in a lateness window, further ones are not recorded either.
+At first one job could fill the table (streams/04), and an empty interval took the timestamp of the delta before it (streams/03; `TestEmptyIntervalFollowsThePreviousDelta`).
+
+**Still open:** equal deltas of one millisecond and different requests whose intervals overlap, as when two processes have equal resources. Every delta would need an entry. Beyond 65,536 short deltas in a lateness window, or a quarter of that for one job, further ones are not recorded either.
 
 **Test.** `TestDeltasOfOneMillisecondCountOnceEach`, `TestConsecutiveDeltasGetDistinctTimestampsInAnyRequest`. `TestOverlappingDeltasOfOneMillisecondCountOnce` is an expected failure.
 

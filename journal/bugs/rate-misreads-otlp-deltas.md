@@ -10,7 +10,7 @@
 
 A temporality label was rejected: it would split every such series at the upgrade. A document with all names would grow with clients' input, and backups would lack it.
 
-A model's independent tests broke the first version. A marker also refused all earlier ranges, to cover deltas of earlier releases; so one delta failed a rule's past steps and erased their points (interfaces/01). Refused deltas got markers of any size, and each query listed all markers (interfaces/03, interfaces/07). At the series limit markers were refused (interfaces/04). A marker now has the time of a delta, and is looked up by the selector. Deciding for a whole request still gave markers to refused deltas, and none to saved ones at the series limit (senders/02, senders/03): each admitted row now has one, and no other. A marker outlived its deltas (the rest of interfaces/03). A deletion by name and job now deletes it, and a query ignores one that has no series left.
+A model's independent tests broke the first version. A marker also refused all earlier ranges, to cover deltas of earlier releases; so one delta failed a rule's past steps and erased their points (interfaces/01). Refused deltas got markers of any size, and each query listed all markers (interfaces/03, interfaces/07). At the series limit markers were refused (interfaces/04). A marker now has the time of a delta, and is looked up by the selector. Deciding for a whole request still gave markers to refused deltas, and none to saved ones at the series limit (senders/02, senders/03): each admitted row now has one, and no other. A marker outlived its deltas (the rest of interfaces/03). A deletion by name and job now deletes it, and a query ignores one that has no series left. No other deletion selects a marker by its own labels, unless it names it (streams/05).
 
 A recorded copy of deltas has no marker, and `rate` misread it. The check now follows a recorded name to the selectors whose values reach its points, for the times of each definition.
 

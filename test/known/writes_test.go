@@ -20,6 +20,10 @@ func startNode(t *testing.T) (nodeURL string) {
 func sendDelta(t *testing.T, nodeURL, scopeVersion string, start, end int64) {
 	body := fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"scope": {"version": %q}, "metrics": [{"name": "orders", "sum": {
 		"aggregationTemporality": 1, "isMonotonic": true, "dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": "1"}]}}]}]}]}`, scopeVersion, start, end)
+	sendOTLP(t, nodeURL, body)
+}
+
+func sendOTLP(t *testing.T, nodeURL, body string) {
 	var reply harness.Reply
 	harness.WaitUntil(t, func() (err error) {
 		if reply, err = harness.Send(http.MethodPost, nodeURL+ingest.OTLPPath, body, "Content-Type", "application/json"); reply.Status == http.StatusServiceUnavailable {
@@ -42,6 +46,18 @@ func TestVersionsOfAScopeInDifferentRequestsMerge(t *testing.T) {
 		sendDelta(t, nodeURL, version, end.Add(-time.Second).UnixNano(), end.UnixNano())
 	}
 	expectBug(t, 2, 1, sumOrders(t, nodeURL, end))
+}
+
+// streams/10.
+func TestRenamedScopeCountsTwiceForTheLookback(t *testing.T) {
+	t.Parallel()
+	nodeURL, end := startNode(t), time.Now().Add(-time.Minute)
+	for index, scope := range []string{"old", "new"} {
+		body := fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"scope": {"name": %q}, "metrics": [{"name": "connections", "gauge": {
+			"dataPoints": [{"timeUnixNano": "%d", "asInt": "1"}]}}]}]}]}`, scope, end.Add(time.Duration(index-1)*time.Minute).UnixNano())
+		sendOTLP(t, nodeURL, body)
+	}
+	expectBug(t, 1, 2, harness.Query(t, nodeURL, "sum(connections)", end.UnixMilli())["{}"])
 }
 
 // The rest of clients/20: two processes with equal resources write one stream.

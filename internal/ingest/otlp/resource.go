@@ -50,7 +50,7 @@ type resource struct {
 	// identity has the values of job, instance and the resource's hash, by attribute name.
 	identity      map[string]string
 	replicaLabels []labels.Label
-	hash          uint64
+	hash, jobHash uint64
 	// labelBytes estimates the labels that each series gets from the resource.
 	labelBytes int
 
@@ -79,7 +79,7 @@ func (r *Request) newResource(source pcommon.Resource) *resource {
 	instance, _ := getText(kept, serviceInstance)
 	resourceHash, _ := getText(kept, resourceHashAttribute)
 	result.identity = map[string]string{model.JobLabel: job, model.InstanceLabel: instance, resourceHashLabel: resourceHash, resourceHashAttribute: resourceHash}
-	result.hash = hashTexts(0, job, instance, resourceHash)
+	result.hash, result.jobHash = hashTexts(0, job, instance, resourceHash), hashTexts(0, job)
 	return result
 }
 
@@ -100,7 +100,7 @@ func getJob(attributes pcommon.Map) (job string, ownership Ownership) {
 		job = namespace + "/" + name
 	}
 	if job == "" || strings.Contains(job, "/") {
-		ownership = Ownership{Key: hashTexts(0, job), Owner: hashTexts(0, namespace, name)}
+		ownership = Ownership{Job: hashTexts(0, job), Key: hashTexts(0, job), Owner: hashTexts(0, namespace, name)}
 	}
 	return job, ownership
 }

@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -63,12 +64,12 @@ func (i *instrument) computeHashes() {
 // computeHashes ignores the order of the attributes, and those that are empty.
 func (p *point) computeHashes() {
 	p.seriesHash, p.streamHash = p.familyHash, hashTexts(p.hash, p.scope.Version(), strconv.FormatBool(p.isDelta))
-	p.ownership = Ownership{Owner: p.hash}
+	p.ownership = Ownership{Job: p.resource.jobHash, Owner: p.hash}
 	for name, value := range p.data.Attributes().All() {
 		if text := value.AsString(); text != "" {
 			label := getLabelName(name)
-			p.seriesHash += hashTexts(0, label, text)
 			if !p.resource.request.output.IsReplicaLabel([]byte(label)) {
+				p.seriesHash += hashTexts(0, label, text)
 				p.streamHash += hashTexts(uint64(value.Type()), name, text)
 				p.ownership.Key += hashTexts(0, label, strconv.FormatBool(value.Type() != pcommon.ValueTypeStr || mayBeLiteral(text)))
 				p.ownership.Owner += hashTexts(0, name, strconv.FormatBool(value.Type() == pcommon.ValueTypeStr))
@@ -88,9 +89,20 @@ func (p *point) addStreamLabels(hash uint64) {
 	p.seriesHash += hash
 }
 
+// compareStreams ignores the start of a delta, which is not that of its stream.
+func compareStreams(left, right *point) int {
+	getStart := func(p *point) pcommon.Timestamp {
+		if p.isDelta {
+			return 0
+		}
+		return p.data.StartTimestamp()
+	}
+	return cmp.Or(cmp.Compare(getStart(left), getStart(right)), cmp.Compare(left.streamHash, right.streamHash))
+}
+
 // separateStreams handles the streams of one owner that exist side by side, in one export or in one
-// millisecond, such as those of two versions of a scope. The one with the lowest hash keeps the series,
-// and the others get labels. A stream that succeeds another continues its series.
+// millisecond, such as those of two versions of a scope. The one that started first, or else has the lowest
+// hash, keeps the series, and the others get labels. A stream that succeeds another continues its series.
 func (r *Request) separateStreams() {
 	type occurrence struct {
 		seriesHash uint64
@@ -100,18 +112,18 @@ func (r *Request) separateStreams() {
 	listOccurrences := func(p *point) [2]occurrence {
 		return [2]occurrence{{seriesHash: p.seriesHash, export: p.resource}, {seriesHash: p.seriesHash, timestamp: p.getTimestamp()}}
 	}
-	owners := make(map[occurrence]uint64, 2*len(r.points))
+	owners := make(map[occurrence]*point, 2*len(r.points))
 	for index := range r.points {
 		p := &r.points[index]
 		for _, key := range listOccurrences(p) {
-			if owner, isKnown := owners[key]; !isKnown || p.streamHash < owner {
-				owners[key] = p.streamHash
+			if owner, isKnown := owners[key]; !isKnown || compareStreams(p, owner) < 0 {
+				owners[key] = p
 			}
 		}
 	}
 	for index := range r.points {
 		p := &r.points[index]
-		if keys := listOccurrences(p); min(owners[keys[0]], owners[keys[1]]) != p.streamHash {
+		if keys := listOccurrences(p); owners[keys[0]].streamHash != p.streamHash || owners[keys[1]].streamHash != p.streamHash {
 			p.addStreamLabels(p.streamHash)
 		}
 	}

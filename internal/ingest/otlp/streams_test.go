@@ -64,7 +64,7 @@ type testRegistry map[uint64]uint64
 
 func (r testRegistry) RegisterSeries(_ context.Context, requests []Ownership) (isGranted []bool, err error) {
 	for _, request := range requests {
-		if _, isKnown := r[request.Key]; !isKnown {
+		if _, isKnown := r[request.Key]; !isKnown && request.Owner != 0 {
 			r[request.Key] = request.Owner
 		}
 		isGranted = append(isGranted, r[request.Key] == request.Owner)
@@ -193,6 +193,35 @@ func TestSecondOverlappingDeltaOfOneMillisecondIsRefused(t *testing.T) {
 func TestStreamThatSucceedsAnotherContinuesItsSeries(t *testing.T) {
 	samples, _ := decodeDeltas(t, delta{scopeVersion: "1", name: "m", end: 4e9}, delta{scopeVersion: "2", name: "m", end: 5e9})
 	require.Equal(t, []string{`{__name__="m"} 4000`, `{__name__="m"} 5000`}, samples)
+}
+
+func TestEmptyIntervalFollowsThePreviousDelta(t *testing.T) {
+	samples, _ := decodeDeltas(t, delta{name: "m", start: 4e9, end: 5e9}, delta{name: "m", start: 5e9, end: 5e9})
+	require.Equal(t, []string{`{__name__="m"} 5000`, `{__name__="m"} 5001`}, samples)
+}
+
+func TestCopiesOfAShortDeltaGetOneTimestamp(t *testing.T) {
+	registry := testRegistry{}
+	decodeCopy := func(replica string, end pcommon.Timestamp) []string {
+		output := batchtest.NewBatch(marshalDeltas(t, delta{resource: attributes{"prometheus_replica": replica}, name: "m", start: end - 1, end: end}))
+		output.SetReplicaLabels([]string{"prometheus_replica"})
+		_, err := decodeWithRegistry(t, Protobuf, output, registry)
+		require.NoError(t, err)
+		return listSamples(output)
+	}
+	decodeCopy("a", 5e9+1)
+	require.Equal(t, decodeCopy("a", 5e9+2), decodeCopy("b", 5e9+2))
+}
+
+func TestOlderVersionOfAScopeKeepsItsSeries(t *testing.T) {
+	const scope = `{"scope": {"version": "%d"}, "metrics": [{"name": "m", "sum": {"aggregationTemporality": 2,
+		"dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "5000000000", "asInt": "%[2]d"}]}}]}`
+	for version := range 2 {
+		output := batchtest.NewBatch(fmt.Appendf(nil, `{"resourceMetrics": [{"scopeMetrics": [%s, %s]}]}`, fmt.Sprintf(scope, version, 1), fmt.Sprintf(scope, 1-version, 2)))
+		_, err := decodeWhole(t, JSON, output)
+		require.NoError(t, err)
+		require.Equal(t, `{__name__="m"} 5000`, listSamples(output)[0])
+	}
 }
 
 func TestChangeOfTemporalityContinuesTheSeries(t *testing.T) {
