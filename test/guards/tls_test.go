@@ -90,14 +90,20 @@ func (n tlsNode) newClient(t *testing.T) *http.Client {
 	return client
 }
 
-func (n tlsNode) getHealth(client *http.Client) (http.Response, error) {
+// healthReply describes the connection that carried a response.
+type healthReply struct {
+	protocol  string
+	didResume bool
+}
+
+func (n tlsNode) getHealth(client *http.Client) (healthReply, error) {
 	response, err := client.Get(n.url)
 	if err != nil {
-		return http.Response{}, err
+		return healthReply{}, err
 	}
 	defer response.Body.Close()
 	_, err = io.Copy(io.Discard, response.Body)
-	return *response, err
+	return healthReply{response.Proto, response.TLS.DidResume}, err
 }
 
 func TestRemovedClientLosesItsConnectionAndItsSession(t *testing.T) {
@@ -106,7 +112,7 @@ func TestRemovedClientLosesItsConnectionAndItsSession(t *testing.T) {
 	connected := node.newClient(t)
 	response, err := node.getHealth(connected)
 	require.NoError(t, err)
-	require.True(t, response.TLS.DidResume)
+	require.True(t, response.didResume)
 	require.NoError(t, os.WriteFile(node.webConfigPath, fmt.Appendf(nil, node.webConfigFormat, "other"), 0o600))
 	for _, client := range []*http.Client{node.newClient(t), connected} {
 		_, err = node.getHealth(client)
@@ -119,5 +125,5 @@ func TestConnectionCarriesOneRequestAtATime(t *testing.T) {
 	node := startTLSNode(t)
 	response, err := node.getHealth(node.newClient(t))
 	require.NoError(t, err)
-	require.Equal(t, "HTTP/1.1", response.Proto)
+	require.Equal(t, "HTTP/1.1", response.protocol)
 }
