@@ -17,6 +17,7 @@ const deletionTimeout = time.Minute
 // RegisterDeletion serves delete_series. It replies once every later query omits the samples.
 func RegisterDeletion(server *api.Server, epochs *coordinator.Service, writes *ingest.Service, recorder *rules.Service) {
 	server.HandleDeletion(func(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
+		matcherSets = recorder.ExcludeMarkers(matcherSets)
 		if err := recorder.KeepRecordedPoints(ctx, matcherSets, minTime, maxTime); err != nil { // It has its own timeouts.
 			return err
 		}

@@ -77,7 +77,7 @@ func (s *Service) SkipHistory(ctx context.Context, historyEnd, newestTime int64)
 // findStart, in a cluster without a watermark, starts the alert rules now, and the recording rules after historyEnd or as if
 // they were loaded now. A later import moves that start past its own samples, as far as those precede the first import.
 func (s *Service) findStart(ctx context.Context, published topology.Published, current startDocument, historyEnd, newestTime int64) (startDocument, error) {
-	if now := s.getClock().UnixMilli(); published.Watermark == 0 {
+	if now := s.getClusterTime().UnixMilli(); published.Watermark == 0 {
 		if current != (startDocument{}) && (historyEnd == 0 || historyEnd == current.RecordingSince) {
 			return current, nil
 		}

@@ -36,6 +36,8 @@ const (
 	startCacheBytes = 1 << 20
 )
 
+var markerMetrics = []string{checkedMetric, failedMetric, sizeMetric, BoundaryMetric}
+
 func newMarker(metric, key string, time int64, value float64) ingest.Sample {
 	return ingest.Sample{Labels: labels.FromStrings(model.MetricNameLabel, metric, ruleLabel, key), Timestamp: time, Value: value}
 }
@@ -129,7 +131,7 @@ func (s *Service) getMarkers(ctx context.Context, published topology.Published) 
 }
 
 func (s *Service) readMarkers(ctx context.Context, published topology.Published) (*recordingMarkers, error) {
-	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{BoundaryMetric, sizeMetric, checkedMetric, failedMetric})
+	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, markerMetrics)
 	set, selection := s.getRuleSet(), newSelection(published, published.GetSettledTime()-maxBacklog, names)
 	var stored []summary.Series
 	for {

@@ -66,8 +66,10 @@ type document struct {
 	AlertmanagerSource topology.NodeID   `json:"alertmanagerSource,omitempty"`
 	ExternalLabels     map[string]string `json:"externalLabels,omitempty"`
 	Rules              []Definition      `json:"rules"`
-	// isVersion1 is set before topology.ClusterVersion2, when other nodes may ignore the
-	// query offsets of recording rules, and assign a removed rule by its own expression.
+	// OffsetsSince is the time after which recording rules follow their query offsets. While it is nil they
+	// ignore those, as the nodes before topology.ClusterVersion2 do.
+	OffsetsSince *int64 `json:"offsetsSince,omitempty"`
+	// isVersion1 is set before topology.ClusterVersion2, when other nodes may assign a removed rule by its own expression.
 	isVersion1 bool
 }
 

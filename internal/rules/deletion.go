@@ -1,10 +1,12 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -12,6 +14,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/summary"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -19,12 +22,14 @@ import (
 // change are stored before it, and frozen. Late samples no longer correct those, and still correct all others.
 // Steps that lack the samples of a producer that is behind are not stored, because alert rules wait for their correction.
 
-// maxListedDeletions bounds the deleted series of one selector, and maxDeletedPairs the labels of
-// all those series, by which the unaffected points are told apart.
-const maxListedDeletions, maxDeletedPairs = 100_000, 200_000
+// maxListedDeletions bounds the deleted series of one selector by which the unaffected points are told apart.
+const maxListedDeletions = 100_000
 
 // maxDeletionPasses bounds how often a deletion follows the watermark.
 const maxDeletionPasses = 4
+
+// maxRetryWait is how long a deletion waits for the retries after a fault, rather than being refused. Proxies usually allow a minute.
+const maxRetryWait = 45 * time.Second
 
 // deletion is the state of one call of KeepRecordedPoints.
 type deletion struct {
@@ -35,12 +40,31 @@ type deletion struct {
 	// deletedNames holds the metric names of the deleted series that are stored.
 	deletedNames []string
 	// pairs holds the labels of the deleted series that an unstored step reads.
-	pairs     pairSet
-	producers gate
+	pairs pairSet
+	// seriesIndexes numbers the first of those series, by their hash.
+	seriesIndexes map[uint64]int
+	producers     gate
 	// readers holds, by name, the rules with such a step.
 	readers map[string][]*rule
 	// frozen becomes deletionRecord.Rules.
 	frozen map[string]frozenSteps
+}
+
+// ExcludeMarkers returns the selectors of a deletion without the markers of the recording rules.
+// Without those, stored steps would be computed again, and deleted points would return.
+func (s *Service) ExcludeMarkers(matcherSets [][]*labels.Matcher) [][]*labels.Matcher {
+	set, restricted := s.getRuleSet(), slices.Clone(matcherSets)
+	for i, matchers := range matcherSets {
+		canSelect := func(name string) bool {
+			return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
+				return m.Name != ruleLabel && !m.Matches(newMarker(name, "", 0, 0).Labels.Get(m.Name))
+			})
+		}
+		if len(set.recordings) > 0 && slices.ContainsFunc(markerMetrics, canSelect) {
+			restricted[i] = append(slices.Clone(matchers), rewrite.NewSetMatcher(labels.MatchNotRegexp, model.MetricNameLabel, markerMetrics))
+		}
+	}
+	return restricted
 }
 
 // KeepRecordedPoints precedes the deletion of the samples from minTime to maxTime, inclusive, that match any of matcherSets.
@@ -48,7 +72,8 @@ func (s *Service) KeepRecordedPoints(ctx context.Context, matcherSets [][]*label
 	if len(s.getRuleSet().recordings) == 0 {
 		return nil
 	}
-	d := &deletion{Service: s, pairs: pairSet{hashes: map[uint32]bool{}}, frozen: map[string]frozenSteps{}, readers: map[string][]*rule{}}
+	d := &deletion{Service: s, pairs: pairSet{masks: map[uint32]uint64{}}, seriesIndexes: map[uint64]int{}, frozen: map[string]frozenSteps{}, readers: map[string][]*rule{}}
+	var keptThrough int64
 	// Steps can close during a pass. The next pass has only those, and so is shorter.
 	for pass := range maxDeletionPasses {
 		var published topology.Published
@@ -58,7 +83,7 @@ func (s *Service) KeepRecordedPoints(ctx context.Context, matcherSets [][]*label
 		})
 		if err != nil {
 			return err
-		} else if published.Watermark == d.published.Watermark {
+		} else if published.Watermark == 0 || published.Watermark == keptThrough {
 			break
 		}
 		d.published, d.producers = published, gate{service: s, sets: map[string]*producerSet{}}
@@ -67,17 +92,50 @@ func (s *Service) KeepRecordedPoints(ctx context.Context, matcherSets [][]*label
 		if pass == 0 {
 			err = d.findReaders(ctx)
 		}
+		if wait := d.getRetryWait(); err == nil && pass == 0 && wait > maxRetryWait {
+			return errDeletionsPending.Errorf("senders have %s more to retry after a fault, and recorded points would be stored without their samples; retry then", wait.Round(time.Second))
+		} else if err == nil && pass == 0 && wait > 0 {
+			if !syncutil.Sleep(ctx, wait) {
+				return ctx.Err()
+			}
+			continue
+		}
 		if err == nil {
 			err = d.keepPoints(ctx)
 		}
 		if err != nil || len(d.frozen) == 0 {
 			return err
 		}
+		keptThrough = published.Watermark
 	}
 	if len(d.frozen) == 0 || !s.hasStateTable() {
 		return nil
 	}
-	return runWithTimeout(ctx, func(ctx context.Context) error { return s.freezeSteps(ctx, d.deleted, d.pairs, d.frozen) })
+	return runWithTimeout(ctx, func(ctx context.Context) error {
+		if err := s.freezeSteps(ctx, d.deleted, d.pairs, d.frozen); err != nil {
+			return err
+		}
+		return s.waitForPointWrites(ctx, d.frozen)
+	})
+}
+
+// isFaultRecent reports that senders may not have repeated the writes of the published fault.
+func (d *deletion) isFaultRecent() bool {
+	return d.published.Fault.End != 0 && d.getClusterTime().UnixMilli() < d.published.Fault.End+retryTimeout
+}
+
+// getRetryWait returns how long the steps that the deletion must store can lack samples that a fault has delayed.
+// It is 0 if faults have recurred for a lateness window, since a deletion can be their remedy.
+func (d *deletion) getRetryWait() time.Duration {
+	fault := d.published.Fault
+	readsFault := func(member *rule) bool {
+		return len(member.sources) > 0 && d.deleted.MaxTime+member.getMaxInputAge()+member.interval >= fault.Watermark
+	}
+	if !d.isFaultRecent() || fault.End-max(fault.Watermark, fault.OutageEnd) > topology.MaxLateness ||
+		!slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(d.readers))...), readsFault) {
+		return 0
+	}
+	return time.UnixMilli(fault.End + retryTimeout).Sub(d.getClusterTime())
 }
 
 // runWithTimeout bounds one stage of a deletion. A bound on all of them would fail every retry in a cluster with many rules.
@@ -168,15 +226,14 @@ func (d *deletion) isDeleted(series labels.Labels) bool {
 	return matchesAny(d.deleted.MatcherSets, series.Get)
 }
 
-// hideDeletedPoints sets frozenSteps.DeletedThrough if the deletion selects unstored points of the
-// name, or its boundary, without which the earlier steps would be computed again.
+// hideDeletedPoints sets frozenSteps.DeletedThrough if the deletion selects unstored points of the name.
 func (d *deletion) hideDeletedPoints(ctx context.Context, name string) error {
 	selection := summary.Selection{MinTime: d.deleted.MinTime, MaxTime: d.deleted.MaxTime}
 	for _, matchers := range d.deleted.MatcherSets {
 		selection.MatcherSets = append(selection.MatcherSets, append(slices.Clone(matchers), newNameMatcher(name)))
 	}
 	points, err := d.readUnstoredPoints(ctx, d.published, d.set, selection)
-	if len(points) == 0 && !isOverQueryLimit(err) && (err != nil || !d.isDeleted(newMarker(BoundaryMetric, name, 0, 0).Labels)) {
+	if len(points) == 0 && !isOverQueryLimit(err) {
 		return err
 	}
 	for _, member := range d.set.recordings[name].rules {
@@ -223,7 +280,7 @@ func (d *deletion) findCompleteTime(ctx context.Context, member *rule) (through 
 		return 0, err
 	}
 	through = d.published.Watermark
-	if limit, _ := d.producers.faults.getLimit(d.published); len(member.sources) > 0 {
+	if limit, _ := d.producers.faults.getLimit(d.published); len(member.sources) > 0 && d.isFaultRecent() {
 		through = min(through, limit)
 	}
 	for source, matchers := range member.sources {
@@ -294,7 +351,12 @@ func (d *deletion) addDeletedInputs(ctx context.Context, member *rule) (readsDel
 	}
 	d.pairs.isTruncated = d.pairs.isTruncated || isTruncated
 	for _, series := range listed {
-		d.pairs.addSeries(series)
+		index, found := d.seriesIndexes[series.Hash()]
+		if index = cmp.Or(index, len(d.seriesIndexes)+1); !found && len(d.seriesIndexes) < maxListedDeletions {
+			d.seriesIndexes[series.Hash()] = index
+		}
+		selectsSeries := func(matchers []*labels.Matcher) bool { return matchesAny([][]*labels.Matcher{matchers}, series.Get) }
+		d.pairs.addSeries(series, index, max(0, slices.IndexFunc(d.deleted.MatcherSets, selectsSeries)))
 	}
 	return len(listed) > 0 || isTruncated, err
 }

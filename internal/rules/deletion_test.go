@@ -6,6 +6,7 @@ import (
 	"math"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -16,12 +17,24 @@ import (
 	"panedb/internal/topology"
 )
 
-func (n *testNode) deleteKeepingPoints(selector string) {
-	matchers, err := compiler.Parser().ParseMetricSelector(selector)
+func (n *testNode) tryDeletion(selectors ...string) error {
+	matcherSets, err := compiler.Parser().ParseMetricSelectors(selectors)
 	require.NoError(n.t, err)
-	require.NoError(n.t, n.KeepRecordedPoints(n.t.Context(), [][]*labels.Matcher{matchers}, math.MinInt64, math.MaxInt64))
-	n.deleteSeries(selector)
+	matcherSets = n.ExcludeMarkers(matcherSets)
+	if err := n.KeepRecordedPoints(n.t.Context(), matcherSets, math.MinInt64, math.MaxInt64); err != nil {
+		return err
+	}
+	selectors = nil
+	for _, matchers := range matcherSets {
+		selectors = append(selectors, formatSelector(matchers))
+	}
+	n.deleteSeries(selectors...)
 	n.Publish(n.Epoch().Watermark)
+	return nil
+}
+
+func (n *testNode) deleteKeepingPoints(selectors ...string) {
+	require.NoError(n.t, n.tryDeletion(selectors...))
 }
 
 func TestDeletionChangesNoRecordedPoint(t *testing.T) {
@@ -258,15 +271,90 @@ func (m faultedMember) SyncDocuments(ctx context.Context) (topology.Published, e
 }
 
 // No report shows host c, whose first samples the fault has delayed.
-func TestDeletionFreezesNoStepThatAFaultHolds(t *testing.T) {
+func TestDeletionWaitsForTheRetriesAfterAFault(t *testing.T) {
 	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
 	node.write("load", "deleted", startTime, 10)
 	node.writeSteps(0, 8)
 	node.config.Cluster = faultedMember{node.fixture, topology.Fault{Watermark: startTime + 6*pane, End: startTime + 8*pane}}
+	require.ErrorIs(t, node.tryDeletion(`load{instance="deleted"}`), errDeletionsPending)
+	node.write("load", "c", startTime+7*pane, 100)
+	node.advanceClock((retryTimeout - 20) * time.Millisecond)
+	node.getClusterTime = func() time.Time { return node.advanceClock(4 * time.Millisecond) }
+	node.deleteKeepingPoints(`load{instance="deleted"}`)
+	require.Equal(t, []float64{11, 111}, append(node.queryAt("r", startTime+4*pane), node.queryAt("r", startTime+7*pane)...))
+}
+
+func TestDeletionFreezesNoStepThatRecurringFaultsHold(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
+	node.write("load", "deleted", startTime, 10)
+	node.writeSteps(0, 12)
+	node.config.Cluster = faultedMember{node.fixture, topology.Fault{Watermark: startTime - topology.MaxLateness, End: startTime + 12*pane}}
 	node.deleteKeepingPoints(`load{instance="deleted"}`)
 	node.write("load", "c", startTime+7*pane, 100)
-	node.writeSteps(9, 9)
+	node.writeSteps(13, 13)
 	require.Equal(t, []float64{11, 101}, append(node.queryAt("r", startTime+4*pane), node.queryAt("r", startTime+7*pane)...))
+}
+
+func TestDeletionByTheReplacementCharacterKeepsTheRules(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
+	node := f.startNode()
+	node.write("load", "caf\ufffd", startTime, 10)
+	node.writeSteps(0, 2)
+	node.deleteKeepingPoints(`r{instance="caf\ufffd"}`)
+	require.Equal(t, []float64{1}, f.startNode().queryAt("sum(r)", startTime+2*pane))
+}
+
+func TestDeletionFreezesNoCombinationOfItsLabels(t *testing.T) {
+	for _, hostCount := range []int{1, 100} {
+		node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'sum by (job, code) (requests)'}]}]`).startNode()
+		writeRequests := func(job, code string, host int) {
+			node.Cluster.Append(labels.FromStrings("__name__", "requests", "code", code, "instance", fmt.Sprint(host), "job", job, "old", fmt.Sprint(host > 0)), startTime, 1)
+		}
+		for host := 1; host <= hostCount; host++ {
+			writeRequests("web", "500", host)
+			writeRequests("db", "200", host)
+		}
+		node.writeSteps(0, 2)
+		if hostCount == 1 {
+			node.deleteKeepingPoints(`requests{old="true"}`)
+		} else {
+			node.deleteKeepingPoints(`requests{job="web",code="500"}`, `requests{job="db",code="200"}`)
+		}
+		writeRequests("web", "200", 0)
+		node.writeSteps(3, 3)
+		require.Equal(t, []float64{1}, node.queryAt(`r{job="web",code="200"}`, startTime+pane), "%d hosts", hostCount)
+	}
+}
+
+func TestDeletionKeepsTheMarkersOfRecordingRules(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
+	node := f.startNode()
+	node.writeSteps(0, 99)
+	node.deleteSeries("r")
+	node.deleteKeepingPoints(`{__name__=~"panedb_.*"}`)
+	require.Empty(t, f.startNode().queryAt("count_over_time(r[1h])", startTime+20*pane))
+}
+
+func TestPointsThatPrecedeADeletionAreNotWrittenAfterIt(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`).startNode()
+	node.writeSteps(0, 8)
+	var points []summary.Series
+	require.NoError(t, node.VisitUnstoredPoints(t.Context(), node.getPublished(), func(visited []summary.Series) error {
+		points = mergeSeries(points, visited)
+		return nil
+	}))
+	// One write begins before the deletion, and one after it.
+	isDeleted := make(chan error, 1)
+	node.appender = observedAppender{node.fixture, sync.OnceFunc(func() {
+		go func() { isDeleted <- node.tryDeletion("r") }()
+		require.Eventually(t, func() bool { return node.getRuleSet().rules[0].frozenThrough != 0 }, time.Minute, time.Millisecond)
+		time.Sleep(50 * time.Millisecond)
+	})}
+	require.NoError(t, node.savePoints(t.Context(), points, false))
+	require.NoError(t, <-isDeleted)
+	require.NoError(t, node.savePoints(t.Context(), points, false))
+	node.Publish(node.Epoch().Watermark)
+	require.Empty(t, node.queryInstant("count_over_time(r[1h])"))
 }
 
 func TestDeletionOfAllSeriesAddsNoRecordedPoint(t *testing.T) {

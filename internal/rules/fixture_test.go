@@ -289,6 +289,7 @@ func (f *fixture) startNodeWith(directory string, patterns ...string) *testNode 
 	node := &testNode{Service: service, fixture: f, queries: query.NewEngine(config)}
 	service.engine, service.appender, service.minFiringTime = node.queries, f, 0
 	service.getClock = func() time.Time { return f.advanceClock(0) }
+	service.getClusterTime = service.getClock
 	service.tasks.Go(func() { service.runOutputWriter(service.ctx) })
 	service.publishAtStart(f.t.Context())
 	return node

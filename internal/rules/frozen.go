@@ -3,7 +3,6 @@ package rules
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/zeebo/xxh3"
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
@@ -40,7 +38,7 @@ type deletionRecord struct {
 	// Selectors and MinTime are those of the deletion. Selectors is empty unless a rule has a DeletedThrough.
 	Selectors []string `json:"selectors,omitempty"`
 	MinTime   int64    `json:"minTime"`
-	// Pairs holds the pairSet of the deleted inputs, as little-endian hashes.
+	// Pairs holds the pairSet of the deleted inputs.
 	Pairs       []byte `json:"pairs,omitempty"`
 	IsTruncated bool   `json:"isTruncated,omitempty"`
 	// Rules is keyed by rule.getFrozenKey.
@@ -59,6 +57,10 @@ type frozenSteps struct {
 
 func (f frozenSteps) getLastTime() int64 { return max(f.Through, f.DeletedThrough) }
 
+func hasDeletedPoints(rules map[string]frozenSteps) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(rules)), func(steps frozenSteps) bool { return steps.DeletedThrough != 0 })
+}
+
 // frozenRange is the decoded form of frozenSteps and their deletionRecord.
 type frozenRange struct {
 	frozenSteps
@@ -66,36 +68,6 @@ type frozenRange struct {
 	matcherSets [][]*labels.Matcher
 	minTime     int64
 	pairs       pairSet
-}
-
-// pairSet holds the hash of each label of some series. A collision only freezes one more series.
-type pairSet struct {
-	hashes map[uint32]bool
-	// isTruncated makes the set contain every label.
-	isTruncated bool
-}
-
-func hashPair(name, value string) uint32 {
-	return uint32(xxh3.HashStringSeed(value, xxh3.HashString(name)))
-}
-
-func (p *pairSet) addSeries(series labels.Labels) {
-	series.Range(func(label labels.Label) { p.hashes[hashPair(label.Name, label.Value)] = true })
-	if p.isTruncated = p.isTruncated || len(p.hashes) > maxDeletedPairs; p.isTruncated {
-		clear(p.hashes)
-	}
-}
-
-func (p pairSet) contains(name, value string) bool {
-	return p.isTruncated || p.hashes[hashPair(name, value)]
-}
-
-// canSelect reports whether any of selectors can match one of the series.
-func (p pairSet) canSelect(selectors [][]*labels.Matcher) bool {
-	excludesAll := func(m *labels.Matcher) bool {
-		return m.Type == labels.MatchEqual && m.Value != "" && !p.contains(m.Name, m.Value)
-	}
-	return slices.ContainsFunc(selectors, func(matchers []*labels.Matcher) bool { return !slices.ContainsFunc(matchers, excludesAll) })
 }
 
 // listSeriesSelectors returns the selectors of the rule's expression, restricted to the rows with some labels.
@@ -127,10 +99,7 @@ func (s *ruleSet) applyDeletions(encoded []byte) error {
 		members[member.getFrozenKey()] = append(members[member.getFrozenKey()], member)
 	}
 	for _, record := range records {
-		shared := frozenRange{epochNumber: record.Epoch, minTime: record.MinTime, pairs: pairSet{map[uint32]bool{}, record.IsTruncated}}
-		for hash := range slices.Chunk(record.Pairs[:len(record.Pairs)/4*4], 4) {
-			shared.pairs.hashes[binary.LittleEndian.Uint32(hash)] = true
-		}
+		shared := frozenRange{epochNumber: record.Epoch, minTime: record.MinTime, pairs: decodePairSet(record.Pairs, record.IsTruncated)}
 		if shared.matcherSets, err = compiler.Parser().ParseMetricSelectors(record.Selectors); err != nil {
 			return err
 		}
@@ -146,13 +115,14 @@ func (s *ruleSet) applyDeletions(encoded []byte) error {
 
 // freezeSteps adds a record to the document, and removes the rules of others whose frozen steps have long been stored.
 func (s *Service) freezeSteps(ctx context.Context, deleted summary.Selection, pairs pairSet, rules map[string]frozenSteps) error {
-	added := deletionRecord{MinTime: deleted.MinTime, IsTruncated: pairs.isTruncated, Rules: rules}
-	for hash := range pairs.hashes {
-		added.Pairs = binary.LittleEndian.AppendUint32(added.Pairs, hash)
-	}
-	if slices.ContainsFunc(slices.Collect(maps.Values(rules)), func(steps frozenSteps) bool { return steps.DeletedThrough != 0 }) {
+	added := deletionRecord{MinTime: deleted.MinTime, Pairs: pairs.encodeMasks(), IsTruncated: pairs.isTruncated, Rules: rules}
+	if hasDeletedPoints(rules) {
 		for _, matchers := range deleted.MatcherSets {
-			added.Selectors = append(added.Selectors, (&parser.VectorSelector{LabelMatchers: matchers}).String())
+			added.Selectors = append(added.Selectors, formatSelector(matchers))
+		}
+		// No node could read the rule set with such a record.
+		if _, err := compiler.Parser().ParseMetricSelectors(added.Selectors); err != nil {
+			return err
 		}
 	}
 	for isReplaced := false; !isReplaced; {
@@ -294,4 +264,9 @@ func (r *rule) isFrozen(series labels.Labels, time int64) bool {
 		}
 	}
 	return false
+}
+
+// formatSelector returns a text that parses again.
+func formatSelector(matchers []*labels.Matcher) string {
+	return compiler.EscapePrinted((&parser.VectorSelector{LabelMatchers: matchers}).String())
 }

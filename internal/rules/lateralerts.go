@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/compiler"
 	"panedb/internal/rules/rewrite"
@@ -46,7 +45,7 @@ func (r *rule) formatLaterAlert(later *rule, order *precedence) string {
 			matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, name, text))
 		}
 	}
-	return laterSeriesPrefix + (&parser.VectorSelector{LabelMatchers: matchers}).String()
+	return laterSeriesPrefix + formatSelector(matchers)
 }
 
 // hideLaterAlerts adds offsets to the rule's selectors or, if those cannot hide exactly the same-step series, makes the rule sequential.

@@ -48,7 +48,12 @@ func TestQueryOffsetOfARecordingRuleWaitsForTheUpgrade(t *testing.T) {
 	requireAge(0)
 	f.Cluster.Map.ClusterVersion = topology.ClusterVersion2
 	node.writeSteps(9, 9)
-	requireAge(60)
+	expected := node.queryRange("reader")
+	for step := int64(10); step <= 15; step++ {
+		node.writeSteps(step, step)
+		requireAge(float64(min(step-9, 4) * 15))
+		require.Equal(t, expected, node.queryRange(`{__name__="reader"} and on () vector(time()) <= 1700000175`), "the earlier points stay")
+	}
 }
 
 // As in Prometheus, the steps that the offset has held back use the new expression. So does a cluster that is restored meanwhile.

@@ -140,6 +140,7 @@ func (s *Service) runRecorder(ctx context.Context) {
 
 // storeFinalPoints stores one batch of the points that late samples can no longer change.
 func (s *Service) storeFinalPoints(ctx context.Context, published topology.Published) {
+	s.startQueryOffsets(ctx)
 	if published.Watermark == 0 || len(s.assignRecordings()) == 0 {
 		return
 	}
@@ -366,6 +367,11 @@ func (s *Service) computeRecordedSeries(ctx context.Context, published topology.
 // deterministic, so the store discards those as duplicates. It fails if it loses points, so that
 // they stay computed and are stored later. With isExpiring it saves what it can, so that the name's later points follow.
 func (s *Service) savePoints(ctx context.Context, points []summary.Series, isExpiring bool) error {
+	if err := s.pointWrites.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.pointWrites.Release(1)
+	points = s.getRuleSet().removeDeletedPoints(points)
 	var writes errgroup.Group
 	writes.SetLimit(maxConcurrentWrites)
 	for len(points) > 0 {
@@ -387,6 +393,9 @@ func (s *Service) savePointChunk(ctx context.Context, points []summary.Series, i
 		for index, timestamp := range series.Timestamps {
 			*buffer = append(*buffer, ingest.Sample{Labels: series.Labels, Timestamp: timestamp, Value: series.Values[index], Histogram: getHistogram(series, index)})
 		}
+	}
+	if len(*buffer) == 0 {
+		return nil
 	}
 	refusal, err := s.appendWithOptions(ctx, *buffer, ingest.AppendOptions{Recorded: true, BypassSeriesLimits: isExpiring})
 	if losesPoints(refusal) && !isExpiring {

@@ -238,7 +238,7 @@ func (s *Service) replaceRuleSet(ctx context.Context, getReplacement func(curren
 			boundary, err := s.getBoundary(ctx, published, ended)
 			return err == nil && boundary >= ended.recorded.EndTime
 		}
-		if err := loaded.prepareToReplace(current.set, published.Watermark, s.getClock(), !current.isVersion1, isStored); err != nil {
+		if err := loaded.prepareToReplace(current.set, published.Watermark, s.getClusterTime(), !current.isVersion1, isStored); err != nil {
 			return err
 		}
 		encoded, _ := json.Marshal(loaded) // Strings, integers and their containers always marshal.

@@ -103,3 +103,16 @@ func TestRemovalOfADuplicateRuleEndsNoAlertOfTheOther(t *testing.T) {
 	node.runLoads(1, 3)
 	require.Equal(t, []string{"a from 0", "b from 0 to 1"}, node.dispatchChanges())
 }
+
+func TestEachOfSeveralReplacedRulesRunsWithItsOwnReplacement(t *testing.T) {
+	for _, metrics := range [][2]string{{"b", "a"}, {"c", "d"}} {
+		node := newFixture(t, `groups: [{name: old, rules: [{alert: High, expr: a > 1}, {alert: High, expr: b > 1}]}]`).startNode()
+		node.runLoads(0, 2)
+		node.reloadRules(`groups: [{name: new, rules: [{alert: High, expr: ` + metrics[0] + ` > 2}, {alert: High, expr: ` + metrics[1] + ` > 2}]}]`)
+		var actual []string
+		for _, removed := range node.getRuleSet().allRules[2:] {
+			actual = append(actual, node.getAssignment().getPart(removed).shardKey)
+		}
+		require.Equal(t, slices.Sorted(slices.Values(metrics[:])), actual)
+	}
+}

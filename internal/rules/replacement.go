@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -23,7 +24,7 @@ type replacements struct {
 
 // linkReplacements sets placedWith only if canMove, because all nodes must agree on the assignment.
 func (s *ruleSet) linkReplacements(canMove bool) {
-	byName := map[string][]*rule{}
+	byName, placedCounts := map[string][]*rule{}, map[*rule]int64{}
 	for _, member := range s.allRules {
 		if !member.IsRecording {
 			byName[member.Name] = append(byName[member.Name], member)
@@ -40,10 +41,18 @@ func (s *ruleSet) linkReplacements(canMove bool) {
 				continue
 			}
 			removed.replacingRules, other.replacedRules = append(removed.replacingRules, other), append(other.replacedRules, removed)
-			if canMove && other.Until == 0 && (removed.placedWith == nil || other.LoadedAt > removed.placedWith.LoadedAt) {
-				removed.placedWith = other
-			}
 		}
+		candidates := slices.DeleteFunc(slices.Clone(removed.replacingRules), func(other *rule) bool { return other.Until != 0 })
+		if !canMove || len(candidates) == 0 {
+			continue
+		}
+		// Of several rules of one name, each is likeliest to be replaced by a new one over the same series, and otherwise in file order.
+		getRank := func(other *rule) []int64 {
+			ranks := map[bool]int64{true: 1}
+			return []int64{ranks[other.shardKey == removed.shardKey], other.LoadedAt, ranks[fmt.Sprint(other.selectors) == fmt.Sprint(removed.selectors)], -placedCounts[other]}
+		}
+		removed.placedWith = slices.MaxFunc(candidates, func(a, b *rule) int { return slices.Compare(getRank(a), getRank(b)) })
+		placedCounts[removed.placedWith]++
 	}
 }
 

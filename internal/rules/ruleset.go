@@ -48,8 +48,8 @@ type rule struct {
 	recorded *rewrite.Rule
 	// successor is the rule of the same name that has replaced an ended recording rule, or nil.
 	successor *rule
-	// pointDelay is how far, in milliseconds, the points of a recording rule end before the watermark.
-	pointDelay int64
+	// pointDelay is how far, in milliseconds, the points of a recording rule end before the watermark. It hides none through delayedAfter.
+	pointDelay, delayedAfter int64
 	// frozen holds what deletions hide of its computed samples, none of them after frozenThrough.
 	frozen        []frozenRange
 	frozenThrough int64
@@ -109,8 +109,8 @@ func newRuleSet(source document) (*ruleSet, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", definition.File, definition.Line, err)
 		}
-		if definition.IsRecording && !source.isVersion1 {
-			compiled.pointDelay = max(0, definition.QueryOffset.Milliseconds())
+		if definition.IsRecording && source.OffsetsSince != nil {
+			compiled.pointDelay, compiled.delayedAfter = max(0, definition.QueryOffset.Milliseconds()), *source.OffsetsSince
 		}
 		set.addRule(compiled)
 	}

@@ -107,8 +107,8 @@ func (q *sequence) addStep(ctx context.Context, definition *rule, progress *sequ
 
 // getLastVisibleTime returns the time through which the step sees the points of a rule.
 func (s *sequenceStep) getLastVisibleTime(input *rule) int64 {
-	if delay := s.reader.getInputDelay(input); delay > 0 {
-		return s.time - delay
+	if delay := s.reader.getInputDelay(input); delay > 0 && s.time > input.delayedAfter {
+		return input.applyDelay(s.time, delay)
 	} else if s.reader.isBefore(input) {
 		return s.time - 1
 	}

@@ -21,6 +21,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/url"
 	"os"
@@ -104,19 +105,20 @@ type Config struct {
 
 // Service runs on every node. It is safe for concurrent use.
 type Service struct {
-	config        Config
-	getClock      func() time.Time
-	minFiringTime time.Duration
-	alertBudget   int // the active alerts that fit Config.MemoryLimit
-	engine        Engine
-	appender      Appender
-	externalURL   externalURL
-	httpClient    *http.Client
-	metrics       *metrics
-	logLimiter    rate.Sometimes
-	ctx           context.Context
-	stop          context.CancelFunc
-	tasks         sync.WaitGroup
+	config         Config
+	getClock       func() time.Time
+	getClusterTime func() time.Time
+	minFiringTime  time.Duration
+	alertBudget    int // the active alerts that fit Config.MemoryLimit
+	engine         Engine
+	appender       Appender
+	externalURL    externalURL
+	httpClient     *http.Client
+	metrics        *metrics
+	logLimiter     rate.Sometimes
+	ctx            context.Context
+	stop           context.CancelFunc
+	tasks          sync.WaitGroup
 
 	// startDefinitions are the rules of this node's files when it started.
 	startDefinitions []Definition
@@ -137,7 +139,9 @@ type Service struct {
 	dispatchRequests chan struct{}
 	outputQueue      outputQueue
 
-	recorder     recorder
+	recorder recorder
+	// Each call of savePoints holds one unit of pointWrites.
+	pointWrites  *semaphore.Weighted
 	sharedChecks sharedChecks
 	history      historyCache
 	markers      atomic.Pointer[recordingMarkers]
@@ -186,7 +190,7 @@ func New(config Config) (*Service, error) {
 		logLimiter:  rate.Sometimes{Interval: 10 * time.Second},
 		incomplete:  newAlertRule(incompleteRule), dispatchRequests: make(chan struct{}, 1),
 		outputQueue: outputQueue{isFilled: make(chan struct{}, 1), hasWritten: make(chan struct{}, 1)},
-		getClock:    time.Now, minFiringTime: minFiringTime, markerReads: semaphore.NewWeighted(1),
+		getClock:    time.Now, getClusterTime: config.GetClusterTime, pointWrites: semaphore.NewWeighted(math.MaxInt32), minFiringTime: minFiringTime, markerReads: semaphore.NewWeighted(1),
 		viewCache:      budget.NewCache[viewKey, rulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
 		rewriteCache:   budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
 		digestCache:    budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),
@@ -219,6 +223,7 @@ func (s *Service) Start(engine Engine, appender Appender, reloads <-chan os.Sign
 	s.engine, s.appender = engine, appender
 	s.tasks.Go(func() { s.runReloads(s.ctx, reloads) })
 	s.config.Transport.Handle(statusMethod, s.handleStatus)
+	s.config.Transport.Handle(drainMethod, s.handleDrain)
 	for _, run := range []func(context.Context){
 		s.publishAtStart, s.runAlertEvaluator, s.runPublicationLog, s.runOutputWriter, s.runDispatcher, s.runFence,
 		s.runRecorder, s.runProber, s.runCheckPrefetcher, s.runSplitter,

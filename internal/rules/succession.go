@@ -19,6 +19,11 @@ import (
 // keeps its own. Any other of previous ends at the watermark, and stays in the document for as long as its
 // points may have to be stored, or its alerts resolved. hasVersion2 reports topology.ClusterVersion2.
 func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time.Time, hasVersion2 bool, isStored func(ended *rule) bool) error {
+	if d.OffsetsSince = previous.OffsetsSince; hasVersion2 && d.OffsetsSince == nil {
+		if d.OffsetsSince = new(int64); previous.findRuleWithIgnoredOffset() != nil {
+			*d.OffsetsSince = watermark
+		}
+	}
 	for i := range d.Rules {
 		d.Rules[i].ID, d.Rules[i].LaterRules = "", nil
 	}
@@ -79,7 +84,7 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 // getEvaluatedTime returns the time after which no rule of the name has had a point at watermark. A reload replaces the later steps.
 func (r *recording) getEvaluatedTime(watermark int64) (time int64) {
 	for _, member := range r.rules {
-		time = max(time, watermark-member.pointDelay, min(watermark, max(member.Since, member.Until)))
+		time = max(time, member.applyDelay(watermark, member.pointDelay), min(watermark, max(member.Since, member.Until)))
 	}
 	return time
 }

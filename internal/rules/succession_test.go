@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -261,4 +262,12 @@ func TestReloadEndsTheRulesOfAConcurrentReload(t *testing.T) {
 	node.runLoads(2, 2)
 	require.Equal(t, []string{"a from 1", "a from 1 to 2"}, node.dispatchChanges())
 	require.Equal(t, []float64{2}, node.queryAt("r", startTime))
+}
+
+func TestLoadTimeIgnoresTheClockOfTheNode(t *testing.T) {
+	node := newFixture(t, `groups: []`).startNode()
+	node.getClusterTime = func() time.Time { return time.UnixMilli(startTime) }
+	node.advanceClock(time.Hour)
+	node.reloadRules(formatAlertRule("", ""))
+	require.Equal(t, startTime, node.getRuleSet().rules[0].LoadedAt)
 }

@@ -127,8 +127,11 @@ func (v Views) IsApproximate(text string) bool {
 
 // getLastVisibleTime returns the time through which a recording rule has been evaluated at an epoch.
 func (r *rule) getLastVisibleTime(published topology.Published) int64 {
-	return published.Watermark - r.pointDelay
+	return r.applyDelay(published.Watermark, r.pointDelay)
 }
+
+// applyDelay returns the last time whose points of a recording rule are visible at time, if they take delay milliseconds.
+func (r *rule) applyDelay(time, delay int64) int64 { return max(time-delay, min(time, r.delayedAfter)) }
 
 // viewRead is the part of a selection that one rule answers.
 type viewRead struct {
