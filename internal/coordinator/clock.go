@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,30 +13,42 @@ const (
 	clockSampleCount    = 10
 )
 
-// clusterClock estimates the clock of the directives, which is the median of the nodes' clocks. A
-// delayed directive can only make it seem earlier, so the estimate is the latest of the recent samples.
+// clockOffsets are the cluster's time minus each of this node's clocks, in milliseconds. A step of the
+// wall clock invalidates the first, and a suspension the second.
+type clockOffsets struct{ wall, monotonic int64 }
+
+// clusterClock estimates the clock of the directives, which is the median of the nodes' clocks. It takes
+// the latest of the recent samples and of both offsets: a delayed directive can only make the time
+// seem earlier, and a time that is too early refuses samples for good.
 type clusterClock struct {
-	// offset is the estimate minus watermark.MonotonicNow, in milliseconds, or 0 before the first sample.
-	offset atomic.Int64
+	// offsets is nil before the first sample.
+	offsets atomic.Pointer[clockOffsets]
 	// samples belongs to the caller of observe.
-	samples []int64
+	samples []clockOffsets
 }
 
-func (c *clusterClock) observe(offset int64) {
-	c.samples = append(c.samples[max(len(c.samples)+1-clockSampleCount, 0):], offset)
-	c.offset.Store(slices.Max(c.samples))
+func (c *clusterClock) observe(latest clockOffsets) {
+	c.samples = append(c.samples[max(len(c.samples)+1-clockSampleCount, 0):], latest)
+	for _, sample := range c.samples {
+		latest = clockOffsets{max(latest.wall, sample.wall), max(latest.monotonic, sample.monotonic)}
+	}
+	c.offsets.Store(&latest)
 }
 
-// sampleClockOffset returns false if the node has no recent directive.
-func (s *Service) sampleClockOffset() (int64, bool) {
+// sampleClock returns nil if the node has no recent directive.
+func (s *Service) sampleClock() *clockOffsets {
 	directive, age := s.agent.getDirective()
-	return directive.Request.Clock + age.Milliseconds() - watermark.MonotonicNow(), age <= maxDirectiveAge && directive.Request.Clock != 0
+	if age > maxDirectiveAge || directive.Request.Clock == 0 {
+		return nil
+	}
+	clock := directive.Request.Clock + age.Milliseconds()
+	return &clockOffsets{clock - time.Now().UnixMilli(), clock - watermark.MonotonicNow()}
 }
 
 func (s *Service) runClockSampler() {
 	for syncutil.Sleep(s.ctx, clockSampleInterval) {
-		if offset, isValid := s.sampleClockOffset(); isValid {
-			s.clock.observe(offset)
+		if sample := s.sampleClock(); sample != nil {
+			s.clock.observe(*sample)
 		}
 	}
 }
@@ -45,13 +56,16 @@ func (s *Service) runClockSampler() {
 // GetClusterTime returns the node's time or, if that is off by over maxClockSkew, the cluster's. So
 // one wrong clock changes no reply and no notification.
 func (s *Service) GetClusterTime() time.Time {
-	offset := s.clock.offset.Load()
-	isKnown := offset != 0
-	if !isKnown {
-		offset, isKnown = s.sampleClockOffset()
+	offsets := s.clock.offsets.Load()
+	if offsets == nil {
+		offsets = s.sampleClock()
 	}
-	local, estimate := time.Now(), time.UnixMilli(watermark.MonotonicNow()+offset)
-	if isKnown && local.Sub(estimate).Abs() > maxClockSkew {
+	local := time.Now()
+	if offsets == nil {
+		return local
+	}
+	estimate := time.UnixMilli(max(local.UnixMilli()+offsets.wall, watermark.MonotonicNow()+offsets.monotonic))
+	if local.Sub(estimate).Abs() > maxClockSkew {
 		return estimate
 	}
 	return local

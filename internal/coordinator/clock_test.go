@@ -25,8 +25,7 @@ func TestClusterTimeReplacesAWrongClock(t *testing.T) {
 	sampleDirectives := func(skew time.Duration, count int) {
 		for range count {
 			receiveDirective(skew)
-			offset, _ := s.sampleClockOffset()
-			s.clock.observe(offset)
+			s.clock.observe(*s.sampleClock())
 		}
 	}
 	requireSkew(0)
@@ -37,4 +36,20 @@ func TestClusterTimeReplacesAWrongClock(t *testing.T) {
 	requireSkew(0)
 	sampleDirectives(-15*time.Minute, 1)
 	requireSkew(-15 * time.Minute)
+}
+
+func TestClusterTimeOutlastsASuspensionAndAStepBack(t *testing.T) {
+	const jump = 15 * 60_000
+	current := time.Now().UnixMilli() - watermark.MonotonicNow()
+	for name, test := range map[string]struct {
+		sample       clockOffsets
+		expectedSkew time.Duration
+	}{
+		"suspension": {clockOffsets{0, current - jump}, 0},
+		"step back":  {clockOffsets{0, current + jump}, jump * time.Millisecond},
+	} {
+		var s Service
+		s.clock.observe(test.sample)
+		require.WithinDuration(t, time.Now().Add(test.expectedSkew), s.GetClusterTime(), time.Minute, name)
+	}
 }

@@ -2,17 +2,22 @@ package matrix
 
 import (
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
 )
 
-// NormalizeHistogram returns sample, or a shallow copy, that is safe to pass to Prometheus's functions.
+// NormalizeHistogram returns sample, or a copy, that is safe to pass to Prometheus's functions.
 // previous is the result for the preceding histogram of the series that is not a stale marker, or nil.
 //
 // Those functions trust a reset hint, but a sender's hint may refer to another predecessor. So, as in
 // Prometheus's storage, the counts decide. A ZeroThreshold of NaN, which earlier releases
-// saved, would make them loop forever. It counts as 0.
+// saved, would make them loop forever. It counts as 0. An empty span can make them panic, and is removed.
 func NormalizeHistogram(sample, previous *histogram.FloatHistogram) *histogram.FloatHistogram {
+	isEmpty := func(span histogram.Span) bool { return span.Length == 0 }
+	if slices.ContainsFunc(sample.PositiveSpans, isEmpty) || slices.ContainsFunc(sample.NegativeSpans, isEmpty) {
+		sample = sample.Copy().Compact(0)
+	}
 	hint := sample.CounterResetHint
 	if (hint == histogram.UnknownCounterReset || hint == histogram.GaugeType) && !math.IsNaN(sample.ZeroThreshold) {
 		return sample

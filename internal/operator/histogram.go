@@ -9,11 +9,13 @@ import (
 	promvalue "github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/window"
+	"panedb/internal/panics"
 	"panedb/internal/store"
 )
 
@@ -101,8 +103,10 @@ func visitHistogramRates(ctx context.Context, call *parser.Call, spec window.Spe
 			from++
 		}
 		input[0].Histograms = all[from:to]
-		result, annotations := function(nil, input, arguments, helper)
-		if len(annotations) > 0 {
+		var result promql.Vector
+		var notes annotations.Annotations
+		// Over raw samples, a panic of the library fails only its own query.
+		if panics.CatchCall(func() { result, notes = function(nil, input, arguments, helper) }) != nil || len(notes) > 0 {
 			return newHistogramError()
 		}
 		helper.Out = result

@@ -109,3 +109,23 @@ func TestSumOfHistogramsWithOtherSchemasAndZeroThresholdsCountsEachObservationOn
 		require.Equal(t, []float64{11, 10, 1}, append([]float64{sum.Count, sum.ZeroCount}, sum.PositiveBuckets...))
 	}
 }
+
+func TestHistogramWithAnEmptySpanIsEvaluated(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{})
+	populated := &histogram.FloatHistogram{Schema: 3, Count: 2, Sum: 2, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{2}}
+	empty := &histogram.FloatHistogram{Schema: 3, PositiveSpans: []histogram.Span{{}}, NegativeSpans: []histogram.Span{{Offset: 2}}}
+	for index, sample := range []*histogram.FloatHistogram{populated, populated, empty, empty} {
+		timestamp := querytest.HistoryStart + int64(index-3)*1000
+		cluster.AppendHistogram(labels.FromStrings("__name__", "latency", "instance", "reset"), timestamp, sample)
+		cluster.AppendHistogram(labels.FromStrings("__name__", "latency", "instance", "busy"), timestamp, populated)
+	}
+	cluster.Publish(querytest.HistoryStart)
+	for text, expectedCount := range map[string]float64{
+		"sum(latency)": 2, "sum(sum_over_time(latency[1m]))": 12, "sum(increase(latency[1m]))": 0,
+		`latency{instance="busy"} + on () latency{instance="reset"}`: 2,
+	} {
+		result, err := querytest.Run(t.Context(), cluster.Engines[0], query.Request{Query: text})
+		require.NoError(t, err, text)
+		require.InDelta(t, expectedCount, result.Matrix.Histogram(0, 0).Count, 0, text)
+	}
+}

@@ -6,7 +6,9 @@
 
 **Cause.** Such sums came from Prometheus's library. It moves the finer term's small buckets into the zero bucket, and then adds them again at the coarser schema.
 
-**Fix.** `sum` and `avg` first give each term the common zero threshold at its own schema, and then use the exact sum. `+`, `-` and `sum_over_time` still give Prometheus's result, with this fault.
+**Fix.** `sum` and `avg` first give each term the common zero threshold at its own schema, and then use the exact sum.
+
+**Still open** (a model's independent test, nodes/03). `+`, `-`, `rate`, `sum_over_time` and `avg_over_time` give Prometheus's result, with this fault. Aligning a series' samples before the library sees them would make a step depend on the query's range. It needs those functions in panedb, or a fix of the library. The expected failure is `test/known/scripts/nodes/03-histogram-sum-over-time-counts-bucket-twice.py`.
 
 **Test.** `TestSumOfHistogramsWithOtherSchemasAndZeroThresholdsCountsEachObservationOnce`.
 
