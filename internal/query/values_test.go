@@ -60,6 +60,33 @@ func TestStoredHistogramsAreNormalized(t *testing.T) {
 	}
 }
 
+func TestEmptySpansOfHistogramsAreIgnored(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{})
+	populated := histogram.FloatHistogram{Count: 4, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{4}}
+	empty := histogram.FloatHistogram{PositiveSpans: []histogram.Span{{}}}
+	// Its only bucket has the index 3, and the upper bound 8.
+	shifted := histogram.FloatHistogram{Count: 4, PositiveSpans: []histogram.Span{{}, {Offset: 1}, {Offset: 2, Length: 1}}, PositiveBuckets: []float64{4}}
+	for i, timestamp := range []int64{watermark - 60_000, watermark - 30_000, watermark} {
+		cluster.AppendHistogram(newLabels("populated", "a"), timestamp, populated.Copy())
+		cluster.AppendHistogram(newLabels("empty", "a"), timestamp, empty.Copy())
+		cluster.AppendHistogram(newLabels("shifted", "a"), timestamp, shifted.Copy())
+		cluster.AppendHistogram(newLabels("reset", "a"), timestamp, []*histogram.FloatHistogram{&populated, &populated, &empty}[i].Copy())
+	}
+	cluster.Publish(watermark)
+	for text, expected := range map[string]string{
+		`histogram_count(sum(increase(reset[90s])))`:                           `{} => 0 @[600000]`,
+		`histogram_quantile(1, sum(empty + populated))`:                        `{} => 1 @[600000]`,
+		`histogram_quantile(1, sum(shifted))`:                                  `{} => 8 @[600000]`,
+		`histogram_fraction(0, 1, sum(shifted + populated))`:                   `{} => 0.5 @[600000]`,
+		`histogram_quantile(1, sum(increase(reset[90s]) + populated))`:         `{} => 1 @[600000]`,
+		`histogram_fraction(0, 1, sum({__name__=~"empty|populated|shifted"}))`: `{} => 0.5 @[600000]`,
+	} {
+		for _, level := range pushedDownAndRaw {
+			requireData(t, cluster.NewEngineAtLevel(level), query.Request{Query: text}, expected)
+		}
+	}
+}
+
 func TestValidQueriesAreAnswered(t *testing.T) {
 	cluster := newSmallCluster(t)
 	cluster.Append(labels.FromStrings("__name__", "replaced", "instance", "a", "path\ufffd", "/\ufffd"), watermark, 7)
