@@ -29,20 +29,21 @@ func (c Config) validateListener() error {
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	if !address.IP.IsLoopback() && !c.AllowAnonymous && !c.hasCredentials() {
+	if !address.IP.IsLoopback() && !c.AllowAnonymous && !c.hasCredentials(true) {
 		return fmt.Errorf("--listen %s is not a loopback address: set both --read-token-file and --write-token-file, "+
 			"or users or client certificates in --web-config-file, or --allow-anonymous", c.ListenAddress)
 	}
 	return nil
 }
 
-// hasCredentials reports whether every read and write must be authenticated.
-func (c Config) hasCredentials() bool {
+// hasCredentials reports whether every read and write must be authenticated. A listener
+// that started without TLS keeps serving without it, so no client certificate protects it.
+func (c Config) hasCredentials(isTLS bool) bool {
 	if c.Tokens.Read != nil && c.Tokens.Write != nil {
 		return true
 	}
 	clients, err := c.readAllowedClients()
-	return err == nil && (len(clients.Users) > 0 || clients.TLS.ClientAuth == tls.RequireAndVerifyClientCert.String())
+	return err == nil && (len(clients.Users) > 0 || isTLS && clients.TLS.ClientAuth == tls.RequireAndVerifyClientCert.String())
 }
 
 // getClientAddress returns the address that status shows for a client listener.
@@ -91,7 +92,7 @@ func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request, listenAddress n
 	}
 	defer api.LimitCompletion(w)
 	path := r.URL.Path
-	isWrite, err := isWritePath(path), n.config.checkCredentials(listenAddress)
+	isWrite, err := isWritePath(path), n.config.checkCredentials(listenAddress, r.TLS != nil)
 	if err == nil && !n.started.Load() {
 		err = errStarting
 	}

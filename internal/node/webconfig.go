@@ -3,9 +3,13 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"github.com/prometheus/exporter-toolkit/web"
 	"go.yaml.in/yaml/v3"
@@ -23,10 +27,7 @@ func isWritePath(path string) bool {
 // allowedClients is the part of --web-config-file that authenticates clients.
 type allowedClients struct {
 	Users map[string]string `yaml:"basic_auth_users"`
-	TLS   struct {
-		ClientAuth string   `yaml:"client_auth_type"`
-		Names      []string `yaml:"client_allowed_sans"`
-	} `yaml:"tls_server_config"`
+	TLS   web.TLSConfig     `yaml:"tls_server_config"`
 }
 
 func (c Config) readAllowedClients() (clients allowedClients, err error) {
@@ -37,26 +38,61 @@ func (c Config) readAllowedClients() (clients allowedClients, err error) {
 	return clients, err
 }
 
-// checkClientCertificate applies client_allowed_sans to a request. web.Serve applies it only
-// to full handshakes, which an open connection and a resumed session do not repeat.
+// checkClientCertificate applies the current policy for client certificates to a request. web.Serve
+// applies it only to full handshakes, which an open connection and a resumed session do not repeat.
 func (c Config) checkClientCertificate(state *tls.ConnectionState) error {
-	if state == nil || len(state.PeerCertificates) == 0 {
+	if state == nil {
 		return nil
 	}
 	clients, err := c.readAllowedClients()
-	if err != nil || clients.TLS.Names == nil {
+	if err != nil {
 		return err
 	}
-	allowed := web.TLSConfig{ClientAllowedSans: clients.TLS.Names}
-	return allowed.VerifyPeerCertificate([][]byte{state.PeerCertificates[0].Raw}, nil)
+	policy, chain := clients.TLS, state.PeerCertificates
+	if len(chain) == 0 {
+		if strings.HasPrefix(policy.ClientAuth, "Require") {
+			return fmt.Errorf("the connection has no client certificate, and client_auth_type is %s", policy.ClientAuth)
+		}
+		return nil
+	}
+	if strings.Contains(policy.ClientAuth, "Verify") {
+		policy.SetDirectory(filepath.Dir(c.WebConfigFile))
+		if err := verifyClientChain(chain, policy); err != nil {
+			return err
+		}
+	}
+	if policy.ClientAllowedSans == nil {
+		return nil
+	}
+	return policy.VerifyPeerCertificate([][]byte{chain[0].Raw}, nil)
+}
+
+// verifyClientChain verifies chain as a handshake does. Without a client CA, it uses the system's roots.
+func verifyClientChain(chain []*x509.Certificate, policy web.TLSConfig) (err error) {
+	options := x509.VerifyOptions{Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	for _, certificate := range chain[1:] {
+		options.Intermediates.AddCert(certificate)
+	}
+	authorities := []byte(policy.ClientCAsText)
+	if policy.ClientCAs != "" {
+		if authorities, err = os.ReadFile(policy.ClientCAs); err != nil {
+			return err
+		}
+	}
+	if policy.ClientCAs != "" || policy.ClientCAsText != "" {
+		options.Roots = x509.NewCertPool()
+		options.Roots.AppendCertsFromPEM(authorities)
+	}
+	_, err = chain[0].Verify(options)
+	return err
 }
 
 // checkCredentials repeats the check of validateListener, because --web-config-file is read for each request.
-func (c Config) checkCredentials(address net.Addr) error {
-	if address.(*net.TCPAddr).IP.IsLoopback() || c.AllowAnonymous || c.hasCredentials() {
+func (c Config) checkCredentials(address net.Addr, isTLS bool) error {
+	if address.(*net.TCPAddr).IP.IsLoopback() || c.AllowAnonymous || c.hasCredentials(isTLS) {
 		return nil
 	}
-	return errNoCredentials.Errorf("--web-config-file no longer has users or client certificates, and --listen is not a loopback address")
+	return errNoCredentials.Errorf("--web-config-file no longer has users, or client certificates for a listener that started with TLS, and --listen is not a loopback address")
 }
 
 // replaceRateLimitStatus makes server answer a write with 503 where rate_limit of --web-config-file

@@ -1,6 +1,11 @@
 package node
 
 import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"log/slog"
 	"net"
 	"net/http"
@@ -8,6 +13,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/exporter-toolkit/web"
 	"github.com/stretchr/testify/require"
@@ -41,8 +47,37 @@ func TestRateLimitAnswersWritesWith503(t *testing.T) {
 func TestEmptiedWebConfigClosesAnExposedListener(t *testing.T) {
 	config, exposed := Config{WebConfigFile: filepath.Join(t.TempDir(), "web.yaml")}, &net.TCPAddr{IP: net.IPv4zero}
 	require.NoError(t, os.WriteFile(config.WebConfigFile, []byte("basic_auth_users: {grafana: hash}\n"), 0o600))
-	require.NoError(t, config.checkCredentials(exposed))
+	require.NoError(t, config.checkCredentials(exposed, false))
 	require.NoError(t, os.Truncate(config.WebConfigFile, 0))
-	require.ErrorIs(t, config.checkCredentials(exposed), errNoCredentials)
-	require.NoError(t, config.checkCredentials(&net.TCPAddr{IP: net.IPv6loopback}))
+	require.ErrorIs(t, config.checkCredentials(exposed, true), errNoCredentials)
+	require.NoError(t, config.checkCredentials(&net.TCPAddr{IP: net.IPv6loopback}, false))
+}
+
+func TestClientCertificatesDoNotProtectAListenerWithoutTLS(t *testing.T) {
+	config, exposed := Config{WebConfigFile: filepath.Join(t.TempDir(), "web.yaml")}, &net.TCPAddr{IP: net.IPv4zero}
+	require.NoError(t, os.WriteFile(config.WebConfigFile, []byte("tls_server_config: {client_auth_type: RequireAndVerifyClientCert}\n"), 0o600))
+	require.NoError(t, config.checkCredentials(exposed, true))
+	require.ErrorIs(t, config.checkCredentials(exposed, false), errNoCredentials)
+}
+
+func TestChangedClientAuthorityAppliesToOpenConnections(t *testing.T) {
+	config := Config{WebConfigFile: filepath.Join(t.TempDir(), "web.yaml")}
+	const webConfig = "tls_server_config: {client_auth_type: RequireAndVerifyClientCert, client_ca_file: ca.crt, min_version: TLS13, " +
+		"cipher_suites: [TLS_AES_128_GCM_SHA256], curve_preferences: [X25519], key: secret}\n"
+	require.NoError(t, os.WriteFile(config.WebConfigFile, []byte(webConfig), 0o600))
+	replaceAuthority := func() *tls.ConnectionState {
+		publicKey, privateKey, err := ed25519.GenerateKey(nil)
+		require.NoError(t, err)
+		template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour)}
+		encoded, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
+		require.NoError(t, err)
+		certificate, err := x509.ParseCertificate(encoded)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(config.WebConfigFile), "ca.crt"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o600))
+		return &tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate}}
+	}
+	previous := replaceAuthority()
+	require.NoError(t, config.checkClientCertificate(previous))
+	require.NoError(t, config.checkClientCertificate(replaceAuthority()))
+	require.Error(t, config.checkClientCertificate(previous))
 }

@@ -120,6 +120,33 @@ func TestRemovedClientLosesItsConnectionAndItsSession(t *testing.T) {
 	}
 }
 
+func TestOpenConnectionFollowsTheCurrentCertificatePolicy(t *testing.T) {
+	t.Parallel()
+	node := startTLSNode(t)
+	certificatePath, keyPath := writeCertificate(t)
+	writePolicy := func(policy string) {
+		require.NoError(t, os.WriteFile(node.webConfigPath, fmt.Appendf(nil, "tls_server_config: {cert_file: %q, key_file: %q, %s}\n", certificatePath, keyPath, policy), 0o600))
+	}
+	// The certificate of the clients is valid only for servers, so no client_ca_file verifies it.
+	verification := fmt.Sprintf("client_ca_file: %q, client_auth_type: ", certificatePath)
+	for _, policies := range [][2]string{
+		{"client_auth_type: NoClientCert", "client_auth_type: RequireAnyClientCert"},
+		{"client_auth_type: NoClientCert", verification + "RequireAndVerifyClientCert"},
+		{"client_auth_type: RequireAnyClientCert", verification + "RequireAndVerifyClientCert"},
+		{"client_auth_type: RequireAnyClientCert", verification + "VerifyClientCertIfGiven"},
+	} {
+		writePolicy(policies[0])
+		node.clientConfig.ClientSessionCache = nil
+		client := node.newClient(t)
+		_, err := node.getHealth(client)
+		require.NoError(t, err, policies)
+		client.Transport.(*http.Transport).TLSClientConfig.RootCAs = x509.NewCertPool() // The client cannot reconnect.
+		writePolicy(policies[1])
+		_, err = node.getHealth(client)
+		require.Error(t, err, policies)
+	}
+}
+
 func TestConnectionCarriesOneRequestAtATime(t *testing.T) {
 	t.Parallel()
 	node := startTLSNode(t)
