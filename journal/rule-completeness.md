@@ -111,8 +111,7 @@ until it was applied, over the steps applied in each period.
 
 In both builds some steps waited for 2 to 5 minutes after the restart. After the kill, they did only before the change.
 
-A node that restarts cannot know how much of a run of faults was serving time, and counts none before its last outage.
-Then only the lateness window bounds the wait.
+A node that restarts cannot know how much of a run of faults was serving time, so [each epoch lists the outages](bugs/outages-hold-steps-beyond-bound.md).
 
 The skip of brief lags under "Wrong guesses" lost alerts, and is gone: [deferred-steps-skipped.md](bugs/deferred-steps-skipped.md).
 

@@ -96,6 +96,8 @@ type alertRule struct {
 	evaluatedAt, appliedAt, startedAt int64
 	// heldThrough is the last step that has waited for samples or for another rule.
 	heldThrough int64
+	// replacedAt, if not 0, is the watermark of a reload that has changed or removed the rule. The held steps through it come first.
+	replacedAt int64
 	// lag says which steps through appliedAt are deferred.
 	lag *lagReport
 	// deferredAfter, if not 0, is the time after which the previous evaluator may have deferred the steps of any producer.
@@ -245,7 +247,13 @@ func (r *alertRule) replaceRule(definition *rule) {
 	if definition.query != r.rule.query {
 		r.rowCount = -1
 	}
-	r.rule = definition
+	r.rule, r.replacedAt = definition, 0
+}
+
+// hasSameSteps reports that other gives the same alerts at the same steps.
+func (r *rule) hasSameSteps(other *rule) bool {
+	return r.query == other.query && r.For == other.For && r.KeepFiringFor == other.KeepFiringFor && r.Limit == other.Limit &&
+		r.interval == other.interval && r.QueryOffset == other.QueryOffset && r.Until == other.Until
 }
 
 // newAlertWithLabels returns an inactive alert with no value.

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
@@ -90,6 +91,8 @@ func TestCanDetectSilence(t *testing.T) {
 		`up == 0`: false, `free / size < 0.1`: false, `rate(errors[5m]) > 1`: false, `avg_over_time(load[5m]) >= 2 and up`: false,
 		`absent(up{job="a", instance="b"})`: true, `up offset 5m unless up`: true, `time() - last_success > 60`: true,
 		`rate(requests[5m]) < 1`: true, `1 > rate(requests[5m])`: true, `changes(heartbeat[5m]) == 0`: true,
+		`60 - sum_over_time(heartbeat[5m]) > 6`: true, `1 - rate(requests[5m]) / rate(requests[5m] offset 5m) > 0.1`: true,
+		`1 - rate(idle[5m]) > 0.9`: false, `increase(errors[5m]) / increase(requests[5m]) > 0.1`: false,
 	} {
 		tree, err := compiler.Parser().ParseExpr(text)
 		require.NoError(t, err)
@@ -125,4 +128,43 @@ func TestSteadyLagIsNoLongWait(t *testing.T) {
 		fleet.runStep(step, func(int) int64 { return 48 + (step-50)/6 })
 	}
 	require.Contains(t, fleet.node.describeIncompleteness(fleet.node.getClock()), "waits for the samples")
+}
+
+func TestLastSampleOfASilentProducerStartsNoAlert(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{alert: R0, expr: load > 0}, {alert: R1, expr: 'avg by (instance) (cpu) > 0', for: 1m}]}]`)
+	node := f.startNode()
+	write := func(name, instance string, time int64, value float64) {
+		f.Cluster.Append(labels.FromStrings("__name__", name, "instance", instance, "job", "node"), time, value)
+	}
+	for _, instance := range []string{"b", "c"} {
+		write("load", instance, startTime, 0)
+		write("cpu", instance, startTime, 0)
+	}
+	write("cpu", "a", startTime, 1)
+	write("load", "a", startTime+5000, 1)
+	node.advance(startTime)
+	for step := int64(1); step < 10; step++ {
+		f.behind = []BehindProducer{{watermark.BehindProducer{CompleteThrough: startTime + 9999, IsSilent: step >= silentSteps}, "node", "a"}}
+		node.advance(startTime + step*pane)
+	}
+	write("cpu", "a", startTime+10_000, 0)
+	write("load", "a", startTime+10_000, 0)
+	f.behind = nil
+	node.advance(startTime + 10*pane)
+	require.Empty(t, node.dispatchChanges())
+}
+
+func TestAggregateWaitsForProducersThatHaveGainedItsSeries(t *testing.T) {
+	f := newFixture(t, formatAlertRules("sum(errors) > 0"))
+	node := f.startNode()
+	f.write("errors", "a", startTime, 0)
+	f.behind = []BehindProducer{newBehindProducer("unrelated", startTime-1, false)}
+	node.advance(startTime)
+	f.behind = nil
+	for _, instance := range []string{"b", "c"} {
+		f.write("errors", instance, startTime+pane, 0)
+		f.behind = append(f.behind, newBehindProducer(instance, startTime+pane, false))
+	}
+	node.advance(startTime + 3*pane)
+	require.Contains(t, node.getEvaluation("R0").LastError, "of its 3 producers")
 }

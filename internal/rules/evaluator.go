@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -22,6 +23,8 @@ const (
 	maxEpochDuration = 10 * time.Second
 	// evaluationTimeout bounds one batch.
 	evaluationTimeout = time.Minute
+	// maxReplacementDelay is how long, in milliseconds of event time, held steps can postpone a reload of their rule.
+	maxReplacementDelay = 300_000
 	// alertBytes approximates the heap of one active alert.
 	alertBytes = 576
 )
@@ -34,6 +37,8 @@ type evaluator struct {
 	// published is the epoch that it reads. savedTimes holds for that epoch.
 	published  topology.Published
 	savedTimes savedTimes
+	// lastWatermark is that of the epoch before. A reload that is first seen at published came after it.
+	lastWatermark int64
 	// hasNewState reports that state has been queued since published was opened.
 	hasNewState bool
 	gate        gate
@@ -58,7 +63,7 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	e.start = e.getClock()
 	e.publications.addWatermark(published.Watermark, e.start)
 	e.progress.observeWatermark(published.Watermark, e.start)
-	if published.Number > e.published.Number {
+	if e.lastWatermark = e.published.Watermark; published.Number > e.published.Number {
 		e.published = published
 	}
 	e.gate.observeEpoch(e.published)
@@ -225,7 +230,7 @@ func (e *evaluator) describeBacklog(state *alertRule) string {
 
 // listDueSteps returns the steps that the rule has yet to evaluate at watermark.
 func (r *alertRule) listDueSteps(watermark int64) matrix.Steps {
-	through := watermark - r.rule.QueryOffset.Milliseconds()
+	through := min(watermark, cmp.Or(r.replacedAt, watermark)) - r.rule.QueryOffset.Milliseconds()
 	historyRange := maxHistorySteps * r.rule.interval
 	if r.isHistorySlow {
 		historyRange = min(historyRange, (r.rule.For+r.rule.KeepFiringFor).Milliseconds()+2*r.rule.interval)
@@ -256,7 +261,7 @@ func (e *evaluator) assignAlertRules() map[string]*alertRule {
 		if state == nil || state.isRetired.Load() {
 			state = newAlertRule(definition)
 			state.external = e.getExternalLabels()
-		} else if state.rule != definition && !state.isRunning() {
+		} else if state.rule != definition && !state.isRunning() && !e.postponeReplacement(state, definition) {
 			state.replaceRule(definition)
 		}
 		owned[id] = state
@@ -268,6 +273,16 @@ func (e *evaluator) assignAlertRules() map[string]*alertRule {
 	}
 	e.alertRules.Store(&owned)
 	return owned
+}
+
+// postponeReplacement reports that a reload must not apply yet, because it would change steps that are due and held.
+func (e *evaluator) postponeReplacement(state *alertRule, definition *rule) bool {
+	if state.rule.Until != 0 || state.rule.hasSameSteps(definition) || isTransient(state.health.err) {
+		return false
+	}
+	state.replacedAt = cmp.Or(state.replacedAt, definition.Until, e.lastWatermark)
+	steps := state.listDueSteps(e.published.Watermark)
+	return steps.Count > 0 && steps.Start <= state.heldThrough && e.published.Watermark-state.replacedAt < maxReplacementDelay
 }
 
 // resolveEndedRules ends the alerts of the rules that a reload has removed.

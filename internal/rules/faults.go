@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,8 +35,6 @@ type faultState struct {
 	// clock is a lower bound of the cluster clock at the local time observedAt. It is close while there is a fault.
 	clock      int64
 	observedAt time.Time
-	// outages holds, in order, those within the last retryTimeout of serving time.
-	outages []timeRange
 	// unreachableAt is when a node was last known not to be alive. That includes this one, before its start.
 	unreachableAt int64
 	// localEnd is the local time of the last fault that this node has seen, or of its last takeover of a rule,
@@ -62,31 +59,26 @@ func (f *faultState) observeEpoch(published topology.Published, cluster *topolog
 		f.start = f.watermark
 	}
 	f.start, f.watermark = max(f.start, published.Fault.Watermark), published.Watermark
-	if outage := (timeRange{max(f.clock, published.Fault.Watermark), published.Fault.OutageEnd}); outage.after < outage.through {
-		f.outages = append(f.outages, outage)
-	}
 	if f.published.End != 0 {
 		f.clock += now.Sub(f.observedAt).Milliseconds()
 	}
 	f.published, f.observedAt = published.Fault, now
 	if f.published.End == 0 {
-		f.clock, f.unreachableAt, f.outages = 0, 0, nil
+		f.clock, f.unreachableAt = 0, 0
 		return
 	}
 	f.clock = max(f.clock, published.Watermark, f.published.End)
 	if isFirst || hasUnreachableNode(cluster) {
 		f.unreachableAt = f.clock
 	}
-	timedOutThrough := max(f.getTimedOutThrough(), published.GetSettledTime())
-	f.outages = slices.DeleteFunc(f.outages, func(outage timeRange) bool { return outage.through <= timedOutThrough })
 }
 
 // getTimedOutThrough returns the last time since which the cluster has served for retryTimeout.
 func (f *faultState) getTimedOutThrough() int64 {
 	through := f.clock - retryTimeout
-	for _, outage := range slices.Backward(f.outages) {
-		if outage.through > through {
-			through -= outage.through - outage.after
+	for _, outage := range f.published.Outages {
+		if outage.End > through {
+			through -= outage.End - outage.Start
 		}
 	}
 	return through

@@ -181,9 +181,12 @@ func (s *faultSimulation) runRound() {
 
 func (s *faultSimulation) publishFault() {
 	fault, isOpen := s.machine.GetFault(s.now)
-	previous := s.Fault
-	if s.Fault = (topology.Fault{}); isOpen {
-		s.Fault = topology.Fault{Watermark: cmp.Or(previous.Watermark, fault.Watermark), End: s.now - fault.Age, OutageEnd: s.now - fault.OutageAge}
+	if !isOpen {
+		s.Fault = topology.Fault{}
+	} else {
+		s.Fault.Watermark, s.Fault.End = cmp.Or(s.Fault.Watermark, fault.Watermark), s.now-fault.Age
+		s.Fault.AddOutage(topology.Outage{Start: max(s.Epoch().Watermark, s.Fault.ServedAt), End: s.now - fault.OutageAge})
+		s.Fault.ServedAt = s.now
 	}
 }
 
@@ -260,9 +263,8 @@ func TestFaultsChangeNoNotification(t *testing.T) {
 }
 
 func TestRepeatedFaultsKeepWaitsBounded(t *testing.T) {
-	const maxAlignmentDelay = oldStepAlignment + 2*pane
 	for kind, maxDelay := range map[faultKind]int64{
-		faultOutage:     topology.MaxLateness + maxAlignmentDelay + 2*pane,
+		faultOutage:     retryTimeout + 5*pane,
 		faultPausedNode: retryTimeout + 2*pane,
 		faultOverload:   retryTimeout + 2*pane,
 		faultLeaderless: retryTimeout + 3*pane,
@@ -353,7 +355,8 @@ func TestAggregateWaitsForANewSeriesInALongBacklog(t *testing.T) {
 	fleet.runPromptly(0, 4)
 	for step := int64(5); step <= 40; step++ {
 		if fleet.Fault = (topology.Fault{}); step < 20 {
-			fleet.Fault = topology.Fault{Watermark: startTime + 4*pane, End: startTime + min(step, 13)*pane, OutageEnd: startTime + min(step, 13)*pane}
+			fleet.Fault = topology.Fault{Watermark: startTime + 4*pane, End: startTime + min(step, 13)*pane}
+			fleet.Fault.AddOutage(topology.Outage{Start: fleet.Fault.Watermark, End: fleet.Fault.End})
 		}
 		lastSent := 4 + 3*max(0, step-17)/2
 		if lastSent == 22 {
@@ -429,4 +432,31 @@ func TestLagThatAppearsDuringTheRetriesDefersEveryHeldStep(t *testing.T) {
 	f.write("event", "0", startTime+pane, 1)
 	node.advance(startTime + 7*pane)
 	require.Equal(t, []string{"0 from 1"}, node.dispatchChanges())
+}
+
+func TestReloadChangesNoHeldStep(t *testing.T) {
+	const rules = `groups: [{name: a, rules: [
+		{alert: Raised, expr: load > %d}, {alert: Lowered, expr: load > %d}, {alert: Relabeled, expr: load > 1, labels: {severity: %s}}]}]`
+	runReload := func(fault topology.Fault) []string {
+		f := newFixture(t, fmt.Sprintf(rules, 1, 9, "warning"))
+		node, sent := f.startNode(), notificationSet{}
+		for step, value := range []float64{0, 0, 5, 5, 0, 5, 5, 0, 0, 0, 0, 0, 0, 0} {
+			if f.Fault = (topology.Fault{}); step > 0 && step < 10 {
+				f.Fault = fault
+			}
+			now := startTime + int64(step)*pane
+			f.write("load", "a", now, value)
+			node.advance(now)
+			if step == 4 {
+				node.reloadRules(fmt.Sprintf(rules, 9, 1, "critical"))
+			}
+			for _, alert := range node.dispatch() {
+				sent.add(alert, alert.EndsAt.UnixMilli() <= now)
+			}
+		}
+		return slices.Sorted(maps.Keys(sent))
+	}
+	expected := runReload(topology.Fault{})
+	require.Len(t, expected, 8)
+	require.Equal(t, expected, runReload(topology.Fault{Watermark: startTime + pane, End: startTime + 3*pane}))
 }

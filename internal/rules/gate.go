@@ -187,6 +187,11 @@ func (s *producerSet) isOlderThan(firstSeen int64) bool {
 	return firstSeen >= s.listedAt-topology.PaneWidth
 }
 
+// mayLack also allows for an older producer that has gained a series, if the set is cheap to list again.
+func (s *producerSet) mayLack(producer *sendingProducer) bool {
+	return s.isOlderThan(producer.FirstSeen) || s.seriesCount <= maxRelistedSeries
+}
+
 // producerSets holds the set of each selector of a rule, or nil where that is unknown.
 type producerSets []*producerSet
 
@@ -216,7 +221,7 @@ func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
 		switch {
 		case set.contains(producer.hash):
 			behindCount++
-		case !set.isOlderThan(producer.FirstSeen), !producer.isSelectable(matchers):
+		case !set.mayLack(&producer), !producer.isSelectable(matchers):
 		case producer.isAwaited || producer.isInterrupted:
 			return set.checkedAt == g.lag.epoch.Watermark
 		default:

@@ -61,8 +61,31 @@ type Published struct {
 type Fault struct {
 	Watermark int64 // when the first began
 	End       int64 // the cluster clock at the last, in Unix milliseconds
-	// OutageEnd is End for outages and new coordinators alone, or 0 if the run has none.
-	OutageEnd int64
+	// ServedAt is the cluster clock at the opening of the epoch. An outage after it starts there.
+	ServedAt int64
+	// Outages holds the times without service, which includes a coordinator: the newest first, and then zeros.
+	Outages [MaxOutages]Outage `json:",omitzero"`
+}
+
+// MaxOutages is the length of Fault.Outages.
+const MaxOutages = 8
+
+// Outage is a span of the cluster clock, in Unix milliseconds.
+type Outage struct{ Start, End int64 }
+
+// AddOutage ignores an empty span. In a full list, the two oldest become one that includes the time between them.
+func (f *Fault) AddOutage(added Outage) {
+	switch outages := &f.Outages; {
+	case added.End <= max(added.Start, outages[0].End):
+	case added.Start <= outages[0].End:
+		outages[0].End = added.End
+	default:
+		oldestStart := outages[MaxOutages-1].Start
+		copy(outages[1:], outages[:])
+		if outages[0] = added; oldestStart != 0 {
+			outages[MaxOutages-1].Start = oldestStart
+		}
+	}
 }
 
 // GetLateness returns the epoch's lateness window in milliseconds.

@@ -12,12 +12,13 @@ type faultWindow struct {
 	isOpen          bool
 	watermark       int64 // at the first fault
 	firstAt, lastAt int64 // monotonic times of the first and the last
+	fleetBlockedAt  int64 // and of the last round with a blocked sender in which most producers lagged
 }
 
 // recordFault ignores a cluster that has no watermark yet.
 func (m *Machine) recordFault(now int64) {
 	if !m.faults.isOpen {
-		m.faults = faultWindow{isOpen: m.state.Watermark != 0, watermark: m.state.Watermark, firstAt: now}
+		m.faults = faultWindow{isOpen: m.state.Watermark != 0, watermark: m.state.Watermark, firstAt: now, fleetBlockedAt: neverHeard}
 	}
 	m.faults.lastAt = now
 	if m.faults.isOpen {
@@ -29,14 +30,16 @@ func (m *Machine) recordFault(now int64) {
 type Fault struct {
 	Watermark int64 // at its start
 	Age       int64 // of the last fault
-	// OutageAge is the age of the last outage, if HasOutage is set.
+	// OutageAge is the age of the last outage, if HasOutage is set. It stops all alerts, so a
+	// blocked sender counts only while most producers lag.
 	OutageAge int64
 	HasOutage bool
 }
 
 // GetFault returns false once senders have had maxHoldTimeout to return.
 func (m *Machine) GetFault(now int64) (fault Fault, isOpen bool) {
-	return Fault{Watermark: m.faults.watermark, Age: now - m.faults.lastAt, OutageAge: now - m.servingSince, HasOutage: m.servingSince >= m.faults.firstAt}, m.faults.isOpen
+	outageAt := max(m.partitionsServingSince, m.faults.fleetBlockedAt)
+	return Fault{Watermark: m.faults.watermark, Age: now - m.faults.lastAt, OutageAge: now - outageAt, HasOutage: outageAt >= m.faults.firstAt}, m.faults.isOpen
 }
 
 // maxBlockedTime is for how long a request that serving partitions keep refusing is protected, unless
@@ -67,6 +70,9 @@ func (m *Machine) trackFaults(observation *Observation) {
 		m.recordFault(now)
 	case now-m.faults.lastAt >= maxHoldTimeout:
 		m.faults.isOpen = false
+	}
+	if m.isBlockingSender && !progress.isMostlyCurrent() {
+		m.faults.fleetBlockedAt = now
 	}
 	observation.Serving = isServing
 }

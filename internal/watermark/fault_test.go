@@ -240,3 +240,16 @@ func TestSlowerSenderOfHistoryMayPause(t *testing.T) {
 		}
 	}
 }
+
+func TestBlockedSenderIsAPublishedOutageOnlyIfMostProducersLag(t *testing.T) {
+	for _, laggingCount := range []int{1, 9} {
+		machine := NewMachine(Config{PaneWidth: paneWidth, Lateness: lateness}, State{Watermark: startClock, LiveWatermark: startClock}, 0)
+		for now := int64(0); now <= 5*minute; now += second {
+			progress := Progress{Producers: 10, Lagging: laggingCount, buckets: []bucket{{minimum: startClock + now, count: 10 - laggingCount}}}
+			machine.Observe(Observation{Now: now, Clock: startClock + now, Serving: true, Progress: progress, Refusals: Refusals{IsRecent: true, Duration: now}})
+		}
+		fault, isOpen := machine.GetFault(5 * minute)
+		require.True(t, isOpen)
+		require.Equal(t, laggingCount == 9, fault.OutageAge == 0, "%d lagging producers", laggingCount)
+	}
+}

@@ -240,10 +240,16 @@ func (d *Driver) getFault(now int64) topology.Fault {
 	if !isOpen || d.catalog.GetClusterVersion() < topology.ClusterVersion2 {
 		return topology.Fault{}
 	}
-	published := topology.Fault{Watermark: cmp.Or(d.published.Fault.Watermark, fault.Watermark), End: d.getClock(now) - fault.Age}
+	published := d.published.Fault
 	if fault.HasOutage {
-		published.OutageEnd = d.getClock(now) - fault.OutageAge
+		servedAt := max(cmp.Or(d.published.Watermark, fault.Watermark), published.ServedAt)
+		if d.hasPublished {
+			servedAt = d.getClock(d.publishedOpenedAt)
+		}
+		published.AddOutage(topology.Outage{Start: servedAt, End: d.getClock(now) - fault.OutageAge})
 	}
+	published.Watermark, published.End = cmp.Or(published.Watermark, fault.Watermark), d.getClock(now)-fault.Age
+	published.ServedAt = d.getClock(d.openedAt)
 	return published
 }
 

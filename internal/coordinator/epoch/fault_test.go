@@ -8,6 +8,7 @@ import (
 
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/topology"
+	"panedb/internal/wire"
 )
 
 // newLiveScenario returns a scenario whose coordinator has just taken over a cluster with a watermark.
@@ -21,8 +22,9 @@ func newLiveScenario(t *testing.T, version topology.ClusterVersion) *scenario {
 
 func TestFaultsArePublishedUntilSendersHaveReturned(t *testing.T) {
 	s := newLiveScenario(t, topology.ClusterVersion2)
+	getSpan := func() []int64 { return []int64{s.state.Published.Fault.Watermark, s.state.Published.Fault.End} }
 	s.wait(90_000)
-	require.Equal(t, topology.Fault{Watermark: testClock, End: testClock, OutageEnd: testClock}, s.state.Published.Fault, "a new coordinator")
+	require.Equal(t, []int64{testClock, testClock}, getSpan(), "a new coordinator")
 	s.wait(20_000)
 	require.Zero(t, s.state.Published.Fault)
 
@@ -30,9 +32,30 @@ func TestFaultsArePublishedUntilSendersHaveReturned(t *testing.T) {
 	s.wait(20_000)
 	s.refusals[2].IsRecent = false
 	s.wait(10_000)
-	require.Equal(t, topology.Fault{Watermark: testClock + 105_000, End: testClock + 130_000}, s.state.Published.Fault, "refused writes")
+	require.Equal(t, []int64{testClock + 105_000, testClock + 130_000}, getSpan(), "refused writes")
+	require.Zero(t, s.state.Published.Fault.Outages)
 	directive, _ := s.agents[1].Directive()
 	require.Equal(t, s.state.Published.Fault.End, directive.Request.FaultEnd)
+}
+
+func TestOutagesOfEarlierCoordinatorsStayPublished(t *testing.T) {
+	s := newLiveScenario(t, topology.ClusterVersion2)
+	var expectedEnds []int64
+	for term := range uint64(2) {
+		s.wait(60_000)
+		s.now += 5000
+		s.driver = NewDriver(Config{Term: 3 + term, Retention: time.Hour, ReplaceAfter: time.Hour}, s.state, s.now, testClock+s.now)
+		expectedEnds = append([]int64{testClock + s.now}, expectedEnds...)
+	}
+	s.wait(30_000)
+	for index, end := range expectedEnds {
+		outage := s.state.Published.Fault.Outages[index]
+		require.Equal(t, end, outage.End)
+		require.InDelta(t, end-15_000, outage.Start, 10_000)
+	}
+	var encoder wire.Encoder
+	EncodePublished(&encoder, s.state.Published)
+	require.Equal(t, s.state.Published.Fault, DecodePublished(wire.NewDecoder(encoder.Bytes)).Fault)
 }
 
 func TestDirectivesOfClusterVersion1HaveNoFaultFields(t *testing.T) {

@@ -261,14 +261,21 @@ func EncodePublished(encoder *wire.Encoder, published metadata.Published) {
 	encoder.Varint(^published.Lateness)
 	encoder.Varint(published.Fault.Watermark)
 	encoder.Varint(published.Fault.End)
-	encoder.Varint(published.Fault.OutageEnd)
+	encoder.Varint(published.Fault.ServedAt)
+	for _, outage := range published.Fault.Outages {
+		encoder.Varint(outage.Start)
+		encoder.Varint(outage.End)
+	}
 }
 
 // DecodePublished reads the result of EncodePublished.
 func DecodePublished(decoder *wire.Decoder) metadata.Published {
 	published := metadata.Published{Epoch: decodeEpoch(decoder), Producers: int(decoder.Varint()), LaggingProducers: int(decoder.Varint()), Lateness: decoder.Varint()}
 	if published.Lateness < 0 {
-		published.Lateness, published.Fault = ^published.Lateness, topology.Fault{Watermark: decoder.Varint(), End: decoder.Varint(), OutageEnd: decoder.Varint()}
+		published.Lateness, published.Fault = ^published.Lateness, topology.Fault{Watermark: decoder.Varint(), End: decoder.Varint(), ServedAt: decoder.Varint()}
+		for index := range published.Fault.Outages {
+			published.Fault.Outages[index] = topology.Outage{Start: decoder.Varint(), End: decoder.Varint()}
+		}
 	}
 	return published
 }
