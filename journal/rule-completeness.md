@@ -109,7 +109,8 @@ until it was applied, over the steps applied in each period.
 | Minutes 1 to 4 after a node's restart | 6, 13, 61, 58 | 30, 11, 24, 3 |
 | Minutes 1 to 4 after a kill | 6, 52, 0.2, 0.2 | 20, 43, 17, 0.4 |
 
-In both builds some steps waited for 2 to 5 minutes after the restart. After the kill, they did only before the change.
+In both builds some steps waited for 2 to 5 minutes after the restart. After the kill, they did only before the change. In a later run
+without a fault, 2 of 1,799 steps waited, for under 60 s, for a tenth of a small selector's producers; the mean was 0.16 s.
 
 A node that restarts cannot know how much of a run of faults was serving time, so [each epoch lists the outages](bugs/outages-hold-steps-beyond-bound.md).
 
