@@ -131,7 +131,7 @@ func (d *deletion) getRetryWait() time.Duration {
 	readsFault := func(member *rule) bool {
 		return len(member.sources) > 0 && d.deleted.MaxTime+member.getMaxInputAge()+member.interval >= fault.Watermark
 	}
-	if !d.isFaultRecent() || fault.End-max(fault.Watermark, fault.OutageEnd) > topology.MaxLateness ||
+	if !d.isFaultRecent() || fault.End-max(fault.Watermark, fault.Outages[0].End) > topology.MaxLateness ||
 		!slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(d.readers))...), readsFault) {
 		return 0
 	}
