@@ -58,8 +58,6 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 	if err := s.config.Rules.SkipHistory(ctx, options.historyEnd, 0); err != nil {
 		return err
 	}
-	// Under equal settings, a label that they would drop or refuse is the output of a rule.
-	keepsLabels := options.labelSettings == s.config.Ingest.HashLabelSettings()
 	var refusal error
 	pending := make([]ingest.Sample, 0, samplesPerWrite)
 	flush := func() error {
@@ -67,10 +65,10 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 		if err := s.config.Rules.SkipHistory(ctx, options.historyEnd, newest.Timestamp); err != nil {
 			return err
 		}
-		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: !options.isProgress, KeepsLabels: keepsLabels})
+		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: !options.isProgress, LabelSettings: options.labelSettings})
 		if options.isProgress && isRefusal(err) {
 			// The watermark may already be past the lateness window of these samples.
-			err = s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: true, KeepsLabels: keepsLabels})
+			err = s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: true, LabelSettings: options.labelSettings})
 		}
 		pending = pending[:0]
 		if isRefusal(err) {

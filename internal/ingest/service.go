@@ -142,15 +142,21 @@ type AppendOptions struct {
 	Imported bool
 	// BypassSeriesLimits is for series that another limit bounds, such as those of alerts. It needs topology.ClusterVersion2.
 	BypassSeriesLimits bool
-	// KeepsLabels exempts samples from the removal of replica labels and from the label limits, as the points of a rule always are.
-	KeepsLabels bool
+	// LabelSettings is the HashLabelSettings of the samples' source, or 0. The removal of replica labels, and the label
+	// limits, each apply only if they differ from the source's. What has passed them there is the output of a rule.
+	LabelSettings int64
 }
 
 // HashLabelSettings returns a positive hash of the settings that change or refuse the labels of a sender. Backups store it.
 func (s *Service) HashLabelSettings() int64 {
-	settings := fmt.Sprint(slices.Sorted(slices.Values(s.config.GetReplicaLabels())), s.config.Limits.getLabelLimits())
-	return int64(uint32(xxh3.HashString(settings))) + 1
+	hashSetting := func(setting any) int64 {
+		return int64(xxh3.HashString(fmt.Sprint(setting))%(1<<labelSettingBits-1)) + 1
+	}
+	return hashSetting(slices.Sorted(slices.Values(s.config.GetReplicaLabels())))<<labelSettingBits | hashSetting(s.config.Limits.getLabelLimits())
 }
+
+// labelSettingBits is the size of each half of HashLabelSettings: that of the replica labels, and then that of the limits.
+const labelSettingBits = 26
 
 // Append saves samples of a rule, which keep their replica labels, or of an import or a restore.
 // After an error of kind errid.Invalid the samples that it does not count are saved, and a retry is
@@ -175,13 +181,17 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 		request.flags |= store.BypassSeriesLimits
 	}
 	isFromArchive := !options.Recorded || options.Imported
-	request.keepsLabels = options.KeepsLabels || !isFromArchive // Queries have already returned the output of rules.
+	var differences int64 = -1
+	if options.LabelSettings != 0 {
+		differences = options.LabelSettings ^ s.HashLabelSettings()
+	}
+	request.keepsLabels = differences&(1<<labelSettingBits-1) == 0 || !isFromArchive // Queries have already returned the output of rules.
 	if isFromArchive && request.cluster.ClusterVersion >= topology.ClusterVersion2 {
 		request.flags |= partition.FromArchive
 		if err := request.registerRestoredStreams(ctx, samples); err != nil {
 			return err
 		}
-		if !request.keepsLabels {
+		if differences>>labelSettingBits != 0 {
 			request.batch.SetReplicaLabels(s.config.GetReplicaLabels())
 		}
 	}

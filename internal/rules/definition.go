@@ -47,6 +47,8 @@ type Definition struct {
 	// reload removed, or whose recorded points it changed.
 	Since int64 `json:"since,omitempty"`
 	Until int64 `json:"until,omitempty"`
+	// LoadWatermark is set if a recording rule has replaced steps that a query offset held back. The readers' steps through it miss its points.
+	LoadWatermark int64 `json:"loadWatermark,omitempty"`
 	// LoadedAt is the clock when the rule was first loaded. Much earlier steps are history.
 	LoadedAt int64 `json:"loadedAt,omitempty"`
 	// LaterRules holds the points keys of the recording rules that the rule reads, and that
@@ -92,7 +94,7 @@ func stripDefinitions(definitions []Definition) []Definition {
 	stripped := make([]Definition, len(definitions))
 	for i, definition := range definitions {
 		definition.File, definition.Line, definition.ID = "", 0, ""
-		definition.Since, definition.LoadedAt, definition.LaterRules = 0, 0, nil
+		definition.Since, definition.LoadWatermark, definition.LoadedAt, definition.LaterRules = 0, 0, 0, nil
 		stripped[i] = definition
 	}
 	return stripped

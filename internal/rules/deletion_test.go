@@ -403,3 +403,13 @@ func TestDeletionStoresNoPointThatAConcurrentOneHides(t *testing.T) {
 	node.deleteKeepingPoints(`load{instance=~"b|c"}`)
 	require.Equal(t, map[string]float64{`{instance="c"}`: 11}, node.queryInstant("count_over_time(r[1h])"))
 }
+
+func TestDeletionAfterARaisedIntervalEndsTheOldSeries(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
+	node.write("load", "b", startTime, 10)
+	node.writeSteps(0, 4)
+	node.reloadRules(`groups: [{name: a, interval: 1m, rules: [{record: r, expr: sum by (instance) (load)}]}]`)
+	node.deleteKeepingPoints(`load{instance="b"}`)
+	node.writeSteps(5, 8)
+	require.Equal(t, []float64{11, 1}, append(node.queryAt("sum(r)", startTime+7*pane), node.queryAt("sum(r)", startTime+8*pane)...))
+}

@@ -205,7 +205,7 @@ func (s *Service) applyFrozenSteps(ctx context.Context, published topology.Publi
 func (s *Service) listFinalMarkers(ctx context.Context, published topology.Published, member *rule, matchers []*labels.Matcher, ranges []*frozenRange, next int64) (markers []summary.Series, err error) {
 	selection := summary.Selection{
 		MatcherSets: [][]*labels.Matcher{append(slices.Clone(matchers), newNameMatcher(member.Name))},
-		MinTime:     next - member.interval, MaxTime: next - 1, IsForRules: work.GetOrigin(ctx).IsReserved,
+		MinTime:     cell.AlignDown(member.clampToLastStep(next-1), member.interval), MaxTime: next - 1, IsForRules: work.GetOrigin(ctx).IsReserved,
 	}
 	if slices.ContainsFunc(ranges, func(frozen *frozenRange) bool { return len(frozen.FailedSteps) > 0 }) {
 		selection.MinTime -= topology.LookbackDelta

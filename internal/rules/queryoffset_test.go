@@ -67,3 +67,42 @@ func TestEditAppliesToTheStepsThatAQueryOffsetHoldsBack(t *testing.T) {
 		require.Equal(t, []float64{expected}, node.queryAt("r", startTime+int64(step)*pane), "step %d", step)
 	}
 }
+
+func TestEditThatAddsAQueryOffsetInterruptsNoSeries(t *testing.T) {
+	const rules = `groups: [{name: a, query_offset: %s, rules: [{record: r, expr: %s(load)}]},
+  {name: b, rules: [{record: counted, expr: 'count_over_time(r[1m])'}, {record: copy, expr: r}]}]`
+	node := newFixture(t, fmt.Sprintf(rules, "0s", "sum")).startNode()
+	node.writeSteps(0, 8)
+	const text = `{__name__=~"counted|copy"} and on () vector(time()) <= %d`
+	expected := node.queryRange(fmt.Sprintf(text, (startTime+8*pane)/1000))
+	node.reloadRules(fmt.Sprintf(rules, "45s", "max"))
+	for step := int64(9); step <= 16; step++ {
+		node.writeSteps(step, step)
+		require.Equal(t, map[string]float64{"{}": 2}, node.queryInstant("r + copy"), "step %d", step)
+	}
+	require.Equal(t, expected, node.queryRange(fmt.Sprintf(text, (startTime+8*pane)/1000)))
+	expected = node.queryRange(fmt.Sprintf(text, (startTime+16*pane)/1000))
+	for step := int64(17); step < 100; step++ {
+		node.writeSteps(step, step)
+		require.Equal(t, expected, node.queryRange(fmt.Sprintf(text, (startTime+16*pane)/1000)), "step %d", step)
+	}
+}
+
+func TestChangeOfAQueryOffsetChangesNoPointOfAReader(t *testing.T) {
+	const rules = `groups: [{name: a, query_offset: %s, rules: [{record: r, expr: time()}]}, {name: b, query_offset: %s, rules: [{record: copy, expr: r}]}]`
+	for _, offsets := range [][4]string{{"0s", "0s", "45s", "0s"}, {"45s", "0s", "0s", "0s"}, {"1m", "15s", "30s", "15s"}, {"45s", "0s", "45s", "45s"}, {"45s", "45s", "45s", "0s"}} {
+		t.Run(fmt.Sprint(offsets), func(t *testing.T) {
+			t.Parallel()
+			node := newFixture(t, fmt.Sprintf(rules, offsets[0], offsets[1])).startNode()
+			node.writeSteps(0, 8)
+			text := fmt.Sprintf("copy and on () vector(time()) <= %d", node.getRuleSet().rules[1].getLastVisibleTime(node.getPublished())/1000)
+			expected := node.queryRange(text)
+			node.reloadRules(fmt.Sprintf(rules, offsets[2], offsets[3]))
+			for step := int64(9); step < 100; step++ {
+				require.Equal(t, expected, node.queryRange(text), "step %d", step)
+				node.writeSteps(step, step)
+				require.Len(t, node.queryInstant("r + copy"), 1, "step %d", step)
+			}
+		})
+	}
+}

@@ -107,12 +107,30 @@ func (q *sequence) addStep(ctx context.Context, definition *rule, progress *sequ
 
 // getLastVisibleTime returns the time through which the step sees the points of a rule.
 func (s *sequenceStep) getLastVisibleTime(input *rule) int64 {
-	if delay := s.reader.getInputDelay(input); delay > 0 && s.time > input.delayedAfter {
-		return input.applyDelay(s.time, delay)
-	} else if s.reader.isBefore(input) {
-		return s.time - 1
+	time := input.followSuccessor(func(member *rule) int64 {
+		time := member.applyDelay(s.time, s.reader.getInputDelay(member))
+		if s.time+max(0, s.reader.QueryOffset.Milliseconds()) <= member.LoadWatermark {
+			return min(time, member.Since)
+		}
+		return time
+	})
+	if s.reader.isBefore(input) {
+		return min(time, s.time-1)
 	}
-	return s.time
+	return time
+}
+
+// findRecorder returns the rule of selected that has recorded a stored sample, or else any that has recorded its series, or nil.
+func (s *sequenceStep) findRecorder(selected []*rule, series labels.Labels, time int64) *rule {
+	for _, isMatch := range []func(*rule) bool{
+		func(input *rule) bool { return input.Since < time && (input.Until == 0 || time <= input.Until) },
+		func(input *rule) bool { return input.Since < s.time },
+	} {
+		if index := slices.IndexFunc(selected, func(input *rule) bool { return isMatch(input) && input.hasRecorded(series) }); index >= 0 {
+			return selected[index]
+		}
+	}
+	return nil
 }
 
 // hideStoredPoints removes the stored points that the step must not see. The selected
@@ -120,11 +138,14 @@ func (s *sequenceStep) getLastVisibleTime(input *rule) int64 {
 func (s *sequenceStep) hideStoredPoints(stored []summary.Series, selected []*rule) (visible []summary.Series) {
 	for i, series := range stored {
 		through := s.time
-		index := slices.IndexFunc(selected, func(input *rule) bool { return input.Since < s.time && input.hasRecorded(series.Labels) })
-		if index >= 0 {
-			through = s.getLastVisibleTime(selected[index])
-		} else if s.reader.isLaterAlert(series.Labels) {
-			through = s.time - 1
+		if s.reader.isLaterAlert(series.Labels) {
+			through--
+		}
+		for _, time := range slices.Backward(series.Timestamps) {
+			if input := s.findRecorder(selected, series.Labels, time); time <= through && (input == nil || time <= s.getLastVisibleTime(input)) {
+				break
+			}
+			through = min(through, time-1)
 		}
 		visible = append(visible, sliceSeries(stored[i:i+1], minTime, through)...)
 	}

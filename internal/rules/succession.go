@@ -47,14 +47,17 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 		} else if replaced != nil {
 			isKept[replaced] = true // The new rule takes over its undelivered ends.
 		}
-		definition.LoadedAt = now.UnixMilli()
+		definition.LoadedAt, definition.LoadWatermark = now.UnixMilli(), 0
 		switch unchanged := continued[i]; {
 		case unchanged != nil:
 			definition.Since, definition.LoadedAt, isKept[unchanged] = unchanged.Since, unchanged.LoadedAt, true
+			definition.LoadWatermark = unchanged.LoadWatermark
 		case !definition.IsRecording:
 			definition.Since = max(0, watermark-definition.QueryOffset.Milliseconds())
 		case previous.recordings[definition.Name] != nil:
-			definition.Since = previous.recordings[definition.Name].getEvaluatedTime(watermark)
+			if definition.Since = previous.recordings[definition.Name].getEvaluatedTime(watermark); definition.Since < watermark {
+				definition.LoadWatermark = watermark
+			}
 		case previous.isReadByRecording(definition.Name):
 			definition.Since = watermark // Earlier points would change those of other rules.
 		default:
@@ -100,7 +103,8 @@ func matchRecordingRules(previous *ruleSet, definitions []Definition, continued 
 	}
 	for i, definition := range definitions {
 		next := remaining[definition.Name]
-		if definition.IsRecording && len(next) > 0 && next[0].pointsKey == definition.getPointsKey() && slices.Equal(next[0].LaterRules, definition.LaterRules) {
+		if definition.IsRecording && len(next) > 0 && next[0].pointsKey == definition.getPointsKey() &&
+			next[0].QueryOffset == definition.QueryOffset && slices.Equal(next[0].LaterRules, definition.LaterRules) {
 			continued[i], remaining[definition.Name] = next[0], next[1:]
 		}
 	}

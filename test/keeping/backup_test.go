@@ -145,3 +145,15 @@ func TestRestoreKeepsTheLabelsOfRecordedSeries(t *testing.T) {
 	require.NoError(t, err, output)
 	require.Equal(t, map[string]float64{"{}": 7}, harness.Query(t, target.URLs()[0], "sum(copy)", end))
 }
+
+func TestRestoreUnderOtherLabelLimitsKeepsRecordedReplicaLabels(t *testing.T) {
+	t.Parallel()
+	source := startWithRules(t, "{record: copy, expr: load, labels: {prometheus_replica: a}}, {record: copy, expr: load * 2, labels: {prometheus_replica: b}}", map[string]any{})
+	target := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "max-label-value-length": 8192})
+	directory, end := t.TempDir(), time.Now().UnixMilli()/minute*minute-minute
+	harness.Import(t, source.URLs()[0], fmt.Sprintf("load 1 %d\n", end-2*minute))
+	require.Equal(t, map[string]float64{"{}": 3}, harness.Query(t, source.URLs()[0], "sum(copy)", end))
+	requireCommand(t, source, "backup", directory)
+	requireCommand(t, target, "restore", directory)
+	require.Equal(t, map[string]float64{"{}": 3}, harness.Query(t, target.URLs()[0], "sum(copy)", end))
+}
