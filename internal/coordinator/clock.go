@@ -70,3 +70,8 @@ func (s *Service) GetClusterTime() time.Time {
 	}
 	return local
 }
+
+// HasClusterTime reports whether GetClusterTime has a directive to compare the node's clock with.
+func (s *Service) HasClusterTime() bool {
+	return s.clock.offsets.Load() != nil || s.sampleClock() != nil
+}

@@ -53,6 +53,8 @@ type request struct {
 	savedFloats, savedHistograms int
 	deduplicatedCount            int // part of the saved counts
 
+	isClockConfirmed bool
+
 	// isRowAdmitted, unless nil, is parallel to batch.Rows, and set if a row is saved or meets a saved one.
 	isRowAdmitted []bool
 
@@ -76,6 +78,7 @@ func (s *Service) startRequest() (*request, error) {
 	r.service, r.cluster, r.reservation = s, cluster, reservation{memory: &s.memory}
 	r.flags, r.savedFloats, r.savedHistograms, r.deduplicatedCount = 0, 0, 0, 0
 	r.hasIncompleteBody, r.keepsLabels = false, false
+	r.isClockConfirmed = s.config.IsClockConfirmed == nil || s.config.IsClockConfirmed()
 	r.batch.Reset(cluster, s.config.Now().UnixMilli(), &r.reservation)
 	return r, nil
 }
@@ -95,6 +98,9 @@ func (r *request) release() {
 // saveSamples saves the rows of the batch, or counts them in its refusals. An
 // error means that some are neither saved nor refused. deltaRows ascends, and has the rows of OTLP deltas.
 func (r *request) saveSamples(ctx context.Context, deltaRows ...int) error {
+	if !r.isClockConfirmed && r.batch.Refusals.Counts[batch.TooFarAhead] > 0 {
+		return ErrUnavailable.Errorf("some samples are ahead of this node's clock, which no coordinator has confirmed yet; sending them again is safe")
+	}
 	if r.cluster.ClusterVersion >= topology.ClusterVersion2 {
 		r.flags |= store.CreatesNoEmptySeries
 	}

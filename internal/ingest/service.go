@@ -78,6 +78,8 @@ type Config struct {
 
 	// Now, optional, replaces time.Now as the clock that timestamps are checked against.
 	Now func() time.Time
+	// IsClockConfirmed, optional, reports whether the cluster has checked Now since the start.
+	IsClockConfirmed func() bool
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -6,8 +6,8 @@
 
 **Cause.** Only the watermark followed the median of the clocks. Writes, queries, backups and notifications read the local one.
 
-**Fix.** They use `GetClusterTime`. A node that resumes from a pause reads old directives first, so the estimate is the latest of ten samples, not the newest. A new coordinator starts from it too. The first version counted only on the monotonic clock, which stands during a suspension, so resumed nodes refused current samples (a model's independent test, nodes/01). The estimate is now the later of those from both clocks.
+**Fix.** They use `GetClusterTime`. A node that resumes from a pause reads old directives first, so the estimate is the latest of ten samples, not the newest. A new coordinator starts from it too. The first version counted only on the monotonic clock, which stands during a suspension, so resumed nodes refused current samples (a model's independent test, nodes/01). The estimate is now the later of those from both clocks. Until the first directive, a write with samples ahead of the clock gets 503 (nodes/07).
 
-**Test.** `TestClusterTimeReplacesAWrongClock`, `TestClusterTimeOutlastsASuspensionAndAStepBack`. The scripts were rerun.
+**Test.** `TestClusterTimeReplacesAWrongClock`, `TestUnconfirmedClockRefusesNoSampleForGood`, `TestClusterTimeOutlastsASuspensionAndAStepBack`. The scripts were rerun.
 
 **Cost.** A clock that is set back on most nodes is followed 10 s later. One that steps forward on one node counts there for 10 s.
