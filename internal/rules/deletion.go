@@ -279,7 +279,12 @@ func (d *deletion) findCompleteTime(ctx context.Context, member *rule) (through 
 	if err := d.producers.update(ctx, d.published, []*alertRule{{rule: member}}); err != nil {
 		return 0, err
 	}
-	through = d.published.Watermark
+	saved, err := d.readSavedTimes(ctx, d.published, []*rule{member}, d.published.GetSettledTime()-maxStoreRange)
+	if err != nil {
+		return 0, err
+	}
+	through, _ = saved.getLimit(member)
+	through = min(through, d.published.Watermark)
 	if limit, _ := d.producers.faults.getLimit(d.published); len(member.sources) > 0 && d.isFaultRecent() {
 		through = min(through, limit)
 	}

@@ -413,3 +413,14 @@ func TestDeletionAfterARaisedIntervalEndsTheOldSeries(t *testing.T) {
 	node.writeSteps(5, 8)
 	require.Equal(t, []float64{11, 1}, append(node.queryAt("sum(r)", startTime+7*pane), node.queryAt("sum(r)", startTime+8*pane)...))
 }
+
+func TestDeletionFreezesNoStepThatLacksItsAlerts(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 5}, {record: r, expr: (count(ALERTS) or vector(0)) + 10 * count(load)}]}]`).startNode()
+	node.write("load", "deleted", startTime, 1)
+	node.runLoads(0, 1, 1, 1)
+	node.write("load", "a", startTime+3*pane, 9)
+	node.Publish(startTime + 3*pane)
+	node.deleteKeepingPoints(`load{instance="deleted"}`)
+	node.runLoads(4, 9)
+	require.Equal(t, []float64{20, 11}, append(node.queryAt("r", startTime+2*pane), node.queryAt("r", startTime+3*pane)...))
+}
