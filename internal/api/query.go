@@ -22,7 +22,7 @@ func (s *Server) HandleQueries(engine Engine) {
 			return s.queryLog.Run(e.request.Context(), describeRequest(e.request), e.request.RemoteAddr, func(ctx context.Context) error { return serve(ctx, e) })
 		})
 	}
-	endpoints := queryEndpoints{engine}
+	endpoints := queryEndpoints{engine, &s.queries}
 	for _, method := range []string{"GET", "POST"} {
 		handleQuery(method+" /api/v1/query", endpoints.serveInstant)
 		handleQuery(method+" /api/v1/query_range", endpoints.serveRange)
@@ -36,7 +36,10 @@ func (s *Server) HandleQueries(engine Engine) {
 	s.HandleData(Read, "GET /api/v1/status/buildinfo", getBuildInfo)
 }
 
-type queryEndpoints struct{ engine Engine }
+type queryEndpoints struct {
+	engine  Engine
+	queries *queryCounter
+}
 
 func (q queryEndpoints) serveInstant(ctx context.Context, e exchange) error {
 	p := parameters{form: e.request.Form}
@@ -45,7 +48,7 @@ func (q queryEndpoints) serveInstant(ctx context.Context, e exchange) error {
 	if p.err != nil {
 		return p.err
 	}
-	return serveResult(ctx, e, request, q.engine.Instant)
+	return q.serveResult(ctx, e, request, q.engine.Instant)
 }
 
 func (q queryEndpoints) serveRange(ctx context.Context, e exchange) error {
@@ -61,11 +64,11 @@ func (q queryEndpoints) serveRange(ctx context.Context, e exchange) error {
 	if p.err != nil {
 		return p.err
 	}
-	return serveResult(ctx, e, request, q.engine.Range)
+	return q.serveResult(ctx, e, request, q.engine.Range)
 }
 
-func serveResult(ctx context.Context, e exchange, request query.Request, evaluate func(context.Context, query.Request) (*query.Result, error)) error {
-	result, err := evaluate(ctx, request)
+func (q queryEndpoints) serveResult(ctx context.Context, e exchange, request query.Request, evaluate func(context.Context, query.Request) (*query.Result, error)) error {
+	result, err := runCounted(ctx, q.queries, request, evaluate)
 	if err == nil {
 		err = e.reserveAnswer(measureResult(result))
 	}
@@ -108,7 +111,7 @@ func (q queryEndpoints) serveMetadata(ctx context.Context, e exchange, read func
 	if p.err != nil {
 		return p.err
 	}
-	result, err := read(ctx, request)
+	result, err := runCounted(ctx, q.queries, request, read)
 	if err == nil {
 		err = e.reserveAnswer(measureMetadata(result))
 	}

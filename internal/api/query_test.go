@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -57,6 +58,46 @@ func sendRequest(server *Server, request *http.Request) *httptest.ResponseRecord
 	recorder := httptest.NewRecorder()
 	server.ServeHTTP(recorder, request)
 	return recorder
+}
+
+// blockedEngine answers once release is closed.
+type blockedEngine struct {
+	Engine
+	release chan struct{}
+}
+
+func (e blockedEngine) LabelNames(context.Context, query.MetadataRequest) (*query.MetadataResult, error) {
+	<-e.release
+	return &query.MetadataResult{}, nil
+}
+
+func (blockedEngine) ParseSelectors([]string) ([][]*labels.Matcher, error) { return nil, nil }
+
+func TestMemoryLimitBoundsQueriesInProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := NewServer(Config{MemoryLimit: 3 * memoryPerQuery, QueryLog: querylog.NewLog(0, nil)})
+		engine, replies := blockedEngine{release: make(chan struct{})}, make(chan *httptest.ResponseRecorder, 5)
+		server.HandleQueries(engine)
+		sendQuery := func() { replies <- sendRequest(server, httptest.NewRequest(http.MethodGet, "/api/v1/labels", nil)) }
+		for range 5 {
+			go sendQuery()
+		}
+		synctest.Wait()
+		refusalCount := len(replies)
+		close(engine.release)
+		require.Equal(t, 2, refusalCount)
+		for range refusalCount {
+			refusal := <-replies
+			require.Equal(t, http.StatusServiceUnavailable, refusal.Code)
+			require.Equal(t, "1", refusal.Header().Get("Retry-After"))
+			require.Contains(t, refusal.Body.String(), "--memory-limit")
+		}
+		synctest.Wait()
+		sendQuery()
+		for range 4 {
+			require.Equal(t, http.StatusOK, (<-replies).Code)
+		}
+	})
 }
 
 func TestResultEncoding(t *testing.T) {

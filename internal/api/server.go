@@ -39,6 +39,8 @@ type Config struct {
 	// whose protocol has its own error format. If it is nil, WriteError does.
 	RefuseWrite func(http.ResponseWriter, *http.Request, error)
 	Budget      *budget.Budget
+	// MemoryLimit is --memory-limit, which bounds the number of queries in progress. 0 is no bound.
+	MemoryLimit int64
 	QueryLog    *querylog.Log
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
@@ -50,6 +52,7 @@ type Server struct {
 	engine      Engine
 	tokens      Tokens
 	memory      *budget.Account
+	queries     queryCounter
 	queryLog    *querylog.Log
 	refuseWrite func(http.ResponseWriter, *http.Request, error)
 	logger      *slog.Logger
@@ -68,6 +71,7 @@ func NewServer(config Config) *Server {
 		tokens:      config.Tokens,
 		queryLog:    config.QueryLog,
 		memory:      config.Budget.NewAccount("responses", budget.ClassRead),
+		queries:     queryCounter{maxCount: config.MemoryLimit / memoryPerQuery},
 		logger:      config.Logger,
 		logLimiter:  rate.Sometimes{Interval: time.Second},
 		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{

@@ -57,6 +57,7 @@ type Budget struct {
 	// requiredBytes is held by ClassWrite and ClassRead, and cachedBytes by classCache.
 	requiredBytes, cachedBytes atomic.Int64
 	peakBytes                  atomic.Int64
+	overheadBytes              atomic.Int64
 	// queryBytes is held by the Reservations of ClassRead.
 	queryBytes atomic.Int64
 	isEvicting atomic.Bool
@@ -86,7 +87,7 @@ func (b *Budget) GetFreeBytes(class Class) int64 {
 	}
 	freeBytes := b.limit - int64(class)*(b.limit/writeShareDivisor) - b.requiredBytes.Load()
 	if class == classCache {
-		freeBytes -= b.cachedBytes.Load()
+		freeBytes -= b.cachedBytes.Load() + b.overheadBytes.Load()
 	}
 	return freeBytes
 }
@@ -97,6 +98,21 @@ func (b *Budget) GetIdleFreeBytes() int64 {
 		return unlimitedBytes
 	}
 	return b.GetFreeBytes(ClassRead) + b.queryBytes.Load()
+}
+
+// SetOverheadBytes records memory of the runtime that no collection frees and that the limit has no
+// allowance for. Only recomputable data gives way to it: it refuses no request.
+func (b *Budget) SetOverheadBytes(bytes int64) {
+	b.overheadBytes.Store(bytes)
+	b.checkLimit()
+}
+
+// GetOverheadBytes returns the value of SetOverheadBytes.
+func (b *Budget) GetOverheadBytes() int64 {
+	if b == nil {
+		return 0
+	}
+	return b.overheadBytes.Load()
 }
 
 func (b *Budget) getUsedBytes() int64 { return b.requiredBytes.Load() + b.cachedBytes.Load() }
@@ -166,7 +182,7 @@ func (b *Budget) checkLimit() {
 	if usedBytes > b.peakBytes.Load() {
 		b.peakBytes.Store(usedBytes)
 	}
-	if usedBytes > b.limit && b.cachedBytes.Load() > 0 && b.isEvicting.CompareAndSwap(false, true) {
+	if usedBytes+b.overheadBytes.Load() > b.limit && b.cachedBytes.Load() > 0 && b.isEvicting.CompareAndSwap(false, true) {
 		go b.evictCaches()
 	}
 }

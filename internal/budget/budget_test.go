@@ -56,6 +56,21 @@ func TestCachesGiveWayLeastRecentlyUsedFirst(t *testing.T) {
 	})
 }
 
+func TestOverheadEvictsCachesAndRefusesNoRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := New(10_000)
+		cache := NewCache[int, int](memory, "squares", 1<<20)
+		for key := range 8 {
+			require.True(t, cache.Put(key, key*key, 1000-entryOverheadBytes))
+		}
+		memory.SetOverheadBytes(6000)
+		synctest.Wait()
+		require.Equal(t, []int{6, 7}, cache.entries.Keys())
+		require.EqualValues(t, 9000, memory.GetFreeBytes(ClassRead))
+		require.EqualValues(t, 10_000, memory.GetFreeBytes(ClassWrite))
+	})
+}
+
 func TestNilBudgetHasNoLimit(t *testing.T) {
 	var memory *Budget
 	require.NoError(t, memory.NewAccount("queries", ClassRead).NewReservation().Grow(1<<50))

@@ -35,6 +35,12 @@ const (
 	// The collector aims at softLimitPercent of the memory limit. Above guardPercent, reads wait for it or are refused.
 	softLimitPercent = 75
 	guardPercent     = 80
+
+	// Caches and summaries give way to the runtime's overhead above overheadPercent of the memory limit.
+	overheadPercent = 5
+	// A reading of the overhead is too low while garbage fills the spans. So the estimate
+	// falls by at most 1/overheadSmoothing in each tuning interval.
+	overheadSmoothing = 32
 )
 
 // memoryPerWorker is the node memory that supports one evaluation worker. A worker
@@ -95,17 +101,20 @@ type memoryUsage struct {
 	collectionSeconds float64
 	// offHeapBytes is the anonymous memory that the Go runtime does not manage.
 	offHeapBytes int64
+	// overheadBytes is the stacks, the runtime's metadata, and the unused parts of spans.
+	overheadBytes int64
 }
 
 func readMemoryUsage() memoryUsage {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/cpu/classes/gc/total:cpu-seconds"},
-		{Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(samples)
 	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
 	usage := memoryUsage{liveBytes: getValue(0), collectionCount: getValue(1), allocatedBytes: getValue(2), collectionSeconds: samples[5].Value.Float64(), heapBytes: getValue(6)}
+	usage.overheadBytes = getValue(3) - getValue(4) - getValue(7) - usage.heapBytes
 	if offHeapBytes := readAnonymousMemory() - float64(getValue(3)-getValue(4)); offHeapBytes > 0 {
 		usage.offHeapBytes = int64(offHeapBytes)
 	}
@@ -125,13 +134,15 @@ func controlMemory(ctx context.Context, memoryLimit int64, memory *budget.Budget
 	environmentLimit, setsGCPercent := debug.SetMemoryLimit(-1), os.Getenv("GOGC") == ""
 	unreserved := memory.NewAccount("other", budget.ClassWrite)
 	var previous memoryUsage
-	var previousRefusalCount int64
+	var previousRefusalCount, overheadBytes int64
 	var allocationRate, collectionSeconds float64
 	gcPercent := maxGCPercent
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, gcTuningInterval) {
 		usage, refusalCount := readMemoryUsage(), memory.CountRefusals()
 		// A limit below the live heap would only make the collector run without pause.
 		debug.SetMemoryLimit(min(environmentLimit, max(memoryLimit/100*softLimitPercent-usage.offHeapBytes, usage.liveBytes/10*11)))
+		overheadBytes = max(usage.overheadBytes, overheadBytes-overheadBytes/overheadSmoothing)
+		memory.SetOverheadBytes(max(overheadBytes-memoryLimit/100*overheadPercent, 0))
 		// Refused requests allocate little, so nothing else would renew the reading of the live heap.
 		isReadingStale := refusalCount > previousRefusalCount && (memory.GetFreeBytes(budget.ClassRead) < unreserved.GetUsedBytes()/2 || memory.HeapGuard.IsExceeded())
 		isHeadroomUsed := setsGCPercent && usage.heapBytes > usage.liveBytes/100*int64(100+gcPercent)

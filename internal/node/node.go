@@ -98,7 +98,8 @@ func (n *Node) start(ctx context.Context) error {
 	}
 	queryLog := querylog.NewLog(n.config.SlowQueryThreshold, n.config.Logger)
 	n.server = api.NewServer(api.Config{
-		Tokens: n.config.Tokens, RefuseWrite: ingest.RefuseWrite, Budget: n.memory, QueryLog: queryLog, Logger: n.config.Logger, Registerer: n.registry,
+		Tokens: n.config.Tokens, RefuseWrite: ingest.RefuseWrite, Budget: n.memory, MemoryLimit: n.config.MemoryLimit,
+		QueryLog: queryLog, Logger: n.config.Logger, Registerer: n.registry,
 	})
 	n.startHTTP(rawsocket.WrapListener(listener))
 

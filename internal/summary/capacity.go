@@ -31,5 +31,7 @@ func (c *capacity) observe(bytes int64) int64 {
 // node's budget. Summaries can be rebuilt, but a sender that is refused for long loses samples.
 func (s *Service) getMemoryLimit() int64 {
 	heldBytes := s.owner.liveAccount.GetUsedBytes() + s.graphBytes.Load()
-	return min(s.config.SummaryMemory, s.capacity.observe(heldBytes+s.config.Budget.GetIdleFreeBytes()))
+	capacityBytes := s.capacity.observe(heldBytes + s.config.Budget.GetIdleFreeBytes())
+	// The overhead applies at once, because no refusal keeps it within the memory limit meanwhile.
+	return min(s.config.SummaryMemory, max(capacityBytes-s.config.Budget.GetOverheadBytes(), 0))
 }

@@ -32,3 +32,17 @@ func TestSummariesGiveWayToALastingNeedOfWrites(t *testing.T) {
 	series.Set(0)
 	require.Greater(t, node.GetTileBudget(), int64(1<<29))
 }
+
+func TestSummariesGiveWayToRuntimeOverheadAtOnce(t *testing.T) {
+	c := newTestCluster(t, func(config *Config) { config.Budget = budget.New(1 << 30) })
+	summary, node := compileSummary(t, `sum by (service) (load)`), c.nodes[1]
+	c.maintain(2, 10, summary)
+	node.config.Budget.SetOverheadBytes(1 << 30)
+	node.owner.mutex.Lock()
+	node.owner.enforceBudget()
+	node.owner.mutex.Unlock()
+	require.Equal(t, []State{StateDemoted}, listStates(node))
+
+	node.config.Budget.SetOverheadBytes(0)
+	require.Greater(t, node.GetTileBudget(), int64(1<<29))
+}

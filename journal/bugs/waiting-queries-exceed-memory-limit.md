@@ -1,16 +1,19 @@
-# Waiting queries take a small node over its memory limit (open)
+# Waiting queries took a small node over its memory limit
 
-- **Found by:** overload runs of the load generator, for KB6.
-- **Shows as:** A node of 256 MiB with 1,500 panels, `maintain-all` and `--summary-memory=140MiB` peaks at 267 to 290 MiB. Some writes get 503 and are retried.
-- **Cause:** About 1,000 queries wait. Their stacks take 30 MB, and the unused parts of spans 40 MB. No account holds either, and no collection frees them.
-- **Fix:** None works yet. One run each:
+- **Found by:** overload runs of the load generator, for KB6 (overload/01).
+- **Showed as:** A node of 256 MiB on two cores peaked at 267 to 295 MiB, refused most queries, and gave writes 503. It ran with `--placement=maintain-all --summary-memory=140MiB`, under `panedb loadgen --workload=moraine --hosts=600 --panels=1500 --history=12m`.
+- **Cause:** About 1,000 queries waited, with 30 MB of stacks and all of the node's connections. The unused parts of spans took 40 MB. No account held either, and no collection frees them, so summaries kept memory that was not there.
+- **Fix:** A node has at most one query in progress per MiB of its limit, and refuses the next at once. Caches and summaries give way to the measured overhead of the runtime above 5% of the limit; it refuses no request. Each alone failed:
 
-| Attempt | Peak in MiB | Why it was dropped |
+| Attempt | Peak in MiB | Result |
 |---|---|---|
-| Charge the runtime's memory above a tenth of the limit as `other` | 285; 260 with the default share for summaries | All writes were refused for 30 s, and the queries still waited |
-| Reserve 96 KiB when a query arrives | 262; 240 with the default share | Nearly every query was refused |
+| Charge the runtime's memory above a tenth of the limit as `other` | 285 | All writes were refused for 30 s, and the queries still waited |
+| Reserve 96 KiB when a query arrives | 262 | Nearly every query was refused |
 | Both | 239 | Writes fell 24 s behind, and most queries were refused |
+| Only a bound of 128 or 256 queries | 258, 256 | Nearly every query was refused, and writes fell behind |
+| Only give way to the overhead | 278 | Writes fell 15 s behind |
+| Give way, with a bound of 512 | 239, 253 | Too near the limit |
+| Give way, with a bound of 256 (the fix) | 228, 232, 241 | Writes kept up; 31 and 15% of the queries were refused in the first two runs |
 
-Next: bound the number of waiting queries by the memory limit, and let `HeapGuard` evict the caches.
-
-- **Test:** `test/known/scripts/overload/01-waiting-queries-exceed-memory-limit.py`, an expected failure.
+- **Test:** `TestWaitingQueriesLeaveConnectionsToWrites` in test/guards, `TestMemoryLimitBoundsQueriesInProgress` in internal/api, `TestOverheadEvictsCachesAndRefusesNoRequest` in internal/budget, `TestSummariesGiveWayToRuntimeOverheadAtOnce` in internal/summary.
+- **Cost:** A full node keeps fewer summaries and cached tiles. Queries that wait for `min_watermark` count, so one client can take the whole bound until their timeout. With 500 panels and default settings, the same node refused no query, before or after.

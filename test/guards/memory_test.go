@@ -2,6 +2,7 @@ package guards
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"net"
@@ -227,4 +228,29 @@ func TestNodeStaysWithinItsMemoryLimit(t *testing.T) {
 			requireService(3)
 		})
 	}
+}
+
+func TestWaitingQueriesLeaveConnectionsToWrites(t *testing.T) {
+	t.Parallel()
+	const memoryLimitMiB, connectionCount = 256, 1100 // The node keeps 1,024 connections.
+	node := harness.StartCluster(t, 1, map[string]any{"partitions": 4, "memory-limit": memoryLimitMiB << 20}).Nodes[0]
+	request := "GET /api/v1/query?query=m&min_watermark=" + harness.FormatTime(time.Now().Add(5*time.Minute).UnixMilli()) + " HTTP/1.1\r\nHost: localhost\r\n\r\n"
+	var answeredCount atomic.Int64
+	for _, connection := range (limitedNode{T: t, url: node.URL}).openStalledClients(connectionCount, request) {
+		go func() {
+			if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) {
+				answeredCount.Add(1)
+			}
+		}()
+	}
+	harness.WaitUntil(t, func() error {
+		if waitingCount := connectionCount - answeredCount.Load(); waitingCount > memoryLimitMiB {
+			return fmt.Errorf("%d queries wait, expected at most %d", waitingCount, memoryLimitMiB)
+		}
+		return nil
+	})
+	harness.Import(t, node.URL, "m 1\n")
+	reply, err := harness.Send(http.MethodGet, node.URL+"/api/v1/query?query=m", "")
+	require.NoError(t, err)
+	require.Contains(t, reply.Body, "query-overload")
 }
