@@ -101,7 +101,7 @@ func TestPairThatForwardsTheSameDeltasLosesNone(t *testing.T) {
 	for _, export := range []struct {
 		offset   int64
 		replicas string
-	}{{-180_000, "ab"}, {-120_000, "ab"}, {-60_000, "ab"}, {-56_000, "ba"}, {-50_000, "a"}, {-40_000, "b"}, {0, "ab"}} {
+	}{{-180_000, "ab"}, {-120_000, "ab"}, {-60_000, "ab"}, {-56_000, "ba"}, {-50_000, "b"}, {-40_000, "b"}, {20_000, "a"}, {80_000, "b"}} {
 		for _, replica := range export.replicas {
 			body := bytes.Replace(formatDelta("shop", "m", "library", -3600e9, export.offset*1e6), []byte(`"attributes": [`),
 				fmt.Appendf(nil, `"attributes": [{"key": "prometheus_replica", "value": {"stringValue": "%c"}}, `, replica), 1)

@@ -8,39 +8,30 @@ import "panedb/internal/store"
 // HoldsDeltas is a flag of Samples that are all OTLP deltas, and needs topology.ClusterVersion2.
 const HoldsDeltas store.Flags = 1 << 5
 
-// Senders count as forwarders until maxSkipCount deltas have each passed a timestamp that only another sender
-// has. An equal timestamp sets the count back to minSkipCount, because many exports can reach only one.
-const (
-	minSkipCount = -12
-	maxSkipCount = 4
-)
-
 // isCopy reports whether a value of the sender at index needs no election, because only an equal timestamp
-// can duplicate it. That holds for a value that both senders of a pair have sent, and for every delta
-// until the senders prove to be independent.
+// can duplicate it. That holds for a value that both senders of a pair have sent, and for every delta from
+// one whose timestamp another sender shares until one that has another sender's value within getMinSpacing.
 func (e *seriesSenders) isCopy(index int, timestamp int64, isDelta bool, hasValue valueLookup) bool {
-	senders, previousTime := e.listSenders(), e.senders[index].lastTime
-	isShared, isSkipped, hasUnknownSender := false, false, false
+	senders, previousTime, spacing := e.listSenders(), e.senders[index].lastTime, e.getMinSpacing()
+	isShared, hasUnknownSender := false, false
 	for position, other := range senders {
 		if other.id == unknownSender {
 			hasUnknownSender = true
 		} else if position != index {
 			isShared = isShared || other.lastTime == timestamp
-			isSkipped = isSkipped || (previousTime < other.lastTime && other.lastTime < timestamp)
 		}
 	}
+	// A saved value after previousTime is that of another sender.
 	switch {
 	case !isDelta:
 		return isShared && len(senders) == 2
 	case timestamp <= previousTime:
-	case isShared:
-		e.skipCount = minSkipCount
-	case e.skipCount > minSkipCount && !hasUnknownSender && timestamp < e.newest && hasValue(timestamp, timestamp):
-		e.skipCount = minSkipCount
-	case isSkipped && e.skipCount < maxSkipCount:
-		e.skipCount++
+	case isShared || (!hasUnknownSender && timestamp <= e.newest && hasValue(timestamp, timestamp)):
+		e.isForwarded = true
+	case e.isForwarded && e.newest > previousTime:
+		e.isForwarded = !hasValue(max(previousTime+1, timestamp-spacing), timestamp+spacing)
 	}
-	return len(senders) > 1 && e.skipCount < maxSkipCount
+	return e.isForwarded
 }
 
 // acceptCopy replaces electValue if isCopy is true.

@@ -49,8 +49,8 @@ type seriesSenders struct {
 	lags [maxSenders]uint8
 	// isHandedOver is set if the elected sender replaced a live one. isEnded is set if a stale marker follows newest.
 	isHandedOver, isEnded bool
-	// skipCount is below maxSkipCount while the senders may forward the same deltas; see sender_copies.go.
-	skipCount int8
+	// isForwarded is set while the senders forward the same deltas; see isCopy.
+	isForwarded bool
 	// generation is that of the senderTable at the last sample.
 	generation uint8
 }

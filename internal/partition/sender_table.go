@@ -165,7 +165,7 @@ func (t *senderTable) isEmpty() bool { return !t.isEnabled }
 // encode appends the table. Times are varints, and other unmarked fields uvarints.
 //
 //	senders = (pageIndex+1 oldestTime evicted run*)* 0 evictionThreshold generation:byte generationMinute markers writers
-//	run     = length senderCount sender* [newest foreignNewest interval priorInterval isConfirmed:byte isHandedOver:byte isEnded:byte skipCount:byte generation:byte]
+//	run     = length senderCount sender* [newest foreignNewest interval priorInterval isConfirmed:byte isHandedOver:byte isEnded:byte isForwarded:byte generation:byte]
 //	sender  = id:4 gap lastTime markerTime repeatCount:byte lag:byte
 func (t *senderTable) encode(encoder *wire.Encoder) {
 	encodePages(encoder, t.pages, func(page *senderPage) {
@@ -209,10 +209,9 @@ func (e *seriesSenders) encode(encoder *wire.Encoder) {
 	for _, time := range [...]int64{e.newest, e.foreignNewest, int64(e.interval), int64(e.priorInterval)} {
 		encoder.Varint(time)
 	}
-	for _, flag := range [...]bool{e.isConfirmed, e.isHandedOver, e.isEnded} {
+	for _, flag := range [...]bool{e.isConfirmed, e.isHandedOver, e.isEnded, e.isForwarded} {
 		encoder.Bool(flag)
 	}
-	encoder.Byte(byte(e.skipCount))
 	encoder.Byte(e.generation)
 }
 
@@ -255,6 +254,6 @@ func decodeSeriesSenders(decoder *wire.Decoder) (e seriesSenders) {
 	}
 	e.newest, e.foreignNewest, e.interval, e.priorInterval = decoder.Varint(), decoder.Varint(), int32(decoder.Varint()), int32(decoder.Varint())
 	e.isConfirmed, e.isHandedOver, e.isEnded = decoder.Bool(), decoder.Bool(), decoder.Bool()
-	e.skipCount, e.generation = int8(decoder.Byte()), decoder.Byte()
+	e.isForwarded, e.generation = decoder.Bool(), decoder.Byte()
 	return e
 }

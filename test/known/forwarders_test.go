@@ -1,0 +1,25 @@
+package known
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// The rest of senders/09. The last two deltas are within 3/4 of an interval, and each reaches another collector.
+func TestPairLosesOneOfTwoCloseDeltas(t *testing.T) {
+	t.Parallel()
+	nodeURL, end := startNode(t), time.Now().Add(-time.Minute)
+	for _, export := range []struct {
+		ageSeconds time.Duration
+		replicas   string
+	}{{180, "ab"}, {120, "ab"}, {60, "ab"}, {50, "a"}, {40, "b"}} {
+		exportTime := end.Add(-export.ageSeconds * time.Second).UnixNano()
+		for _, replica := range export.replicas {
+			sendOTLP(t, nodeURL, fmt.Sprintf(`{"resourceMetrics": [{"resource": {"attributes": [{"key": "prometheus_replica", "value": {"stringValue": "%c"}}]},
+				"scopeMetrics": [{"metrics": [{"name": "orders", "sum": {"aggregationTemporality": 1, "isMonotonic": true,
+				"dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": "1"}]}}]}]}]}`, replica, exportTime-10e9, exportTime))
+		}
+	}
+	expectBug(t, 5, 4, sumOrders(t, nodeURL, end))
+}
