@@ -35,6 +35,8 @@ type claim struct {
 	counts            partition.SeriesCounts
 	indexes           []int // of the samples of those series in the share
 	needsVerification bool
+	// isPaused is set if the series are those of resolution.pausedIndexes.
+	isPaused bool
 }
 
 // claimedCounts holds, by partition, the active and claimed series of some groups and then of all.
@@ -57,23 +59,27 @@ func (q *seriesQuota) countClaimedSeries(groups []partition.SeriesGroup) claimed
 	return counts
 }
 
-// listExceededGroups returns those of groups for which counts exceed a limit.
-func (q *seriesQuota) listExceededGroups(groups []partition.SeriesGroup, counts claimedCounts) (exceeded []partition.SeriesGroup) {
+// listExceededClaims returns those of claims for which counts exceed a limit.
+func (q *seriesQuota) listExceededClaims(claims []*claim, groups []partition.SeriesGroup, counts claimedCounts) (exceeded []*claim) {
 	for index, group := range groups {
 		total, inGroup := 0, 0
 		for _, row := range counts {
 			total, inGroup = total+row[len(groups)], inGroup+row[index]
 		}
 		usage := q.partitions.CountActiveSeries(group)
-		if freeInNode, freeInGroup := q.countFreeSeries(usage); total > q.maxTotal || inGroup-usage.InGroup > min(freeInNode, freeInGroup) {
-			exceeded = append(exceeded, group)
+		freeInNode, _ := q.countFreeSeries(usage)
+		exceedsGroup, exceedsNode := inGroup > q.maxPerGroup, total > q.maxTotal || inGroup-usage.InGroup > freeInNode
+		for _, pending := range claims {
+			if (exceedsGroup || exceedsNode && !pending.isPaused) && pending.counts.ByGroup[group] > 0 && !slices.Contains(exceeded, pending) {
+				exceeded = append(exceeded, pending)
+			}
 		}
 	}
 	return exceeded
 }
 
-// verifyClaims returns the groups of claims that would exceed a limit on this node, and the usage of their followers.
-func (s *Service) verifyClaims(ctx context.Context, cluster *topology.Map, claims []*claim) (exceeded []partition.SeriesGroup, usage followerUsage) {
+// verifyClaims returns those of claims that would exceed a limit on this node, and the usage of their followers.
+func (s *Service) verifyClaims(ctx context.Context, cluster *topology.Map, claims []*claim) (exceeded []*claim, usage followerUsage) {
 	ctx, cancel := context.WithTimeout(ctx, countSeriesTimeout)
 	defer cancel()
 	var claimed partition.SeriesCounts
@@ -111,7 +117,7 @@ func (s *Service) verifyClaims(ctx context.Context, cluster *topology.Map, claim
 	for _, id := range localIDs {
 		localCounts[id] = counts[id]
 	}
-	return s.seriesQuota.listExceededGroups(groups, localCounts), usage
+	return s.seriesQuota.listExceededClaims(claims, groups, localCounts), usage
 }
 
 // mergeResponse raises the counts to those of a peer.

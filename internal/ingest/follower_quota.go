@@ -71,7 +71,7 @@ func (q *seriesQuota) admitOnFollowers(usage followerUsage, replicas []topology.
 		key := share.samples.Keys[index]
 		groupIndex, _ := slices.BinarySearch(usage.groups, q.getGroup(key))
 		full := slices.IndexFunc(followers, func(node topology.NodeID) bool {
-			return usage.byNode[node][totalIndex] >= q.maxTotal || usage.byNode[node][groupIndex] >= q.maxPerGroup
+			return (!share.claim.isPaused && usage.byNode[node][totalIndex] >= q.maxTotal) || usage.byNode[node][groupIndex] >= q.maxPerGroup
 		})
 		if full < 0 {
 			isAdmitted[share.samples.Hashes[index]] = true

@@ -105,7 +105,7 @@ func (p *proposal) enqueueVerified(ctx context.Context, commands map[int][]byte)
 	exceeded, usage := p.service.verifyClaims(ctx, cluster, claims)
 	for index, command := range commands {
 		share := p.shares[index]
-		if slices.ContainsFunc(exceeded, func(group partition.SeriesGroup) bool { return share.claim.counts.ByGroup[group] > 0 }) {
+		if slices.Contains(exceeded, share.claim) {
 			share.reply = shareReply{kind: replyDeferred}
 		} else if refusal := quota.admitOnFollowers(usage, cluster.Partitions[share.partition].Replicas, share); len(refusal.refusedIndexes) > 0 {
 			share.reply = refusal.describeRefusal()

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 
 	"panedb/internal/partition"
@@ -72,31 +71,32 @@ func (q *seriesQuota) getGroup(key []byte) partition.SeriesGroup {
 	return partition.GetSeriesGroup(wire.BorrowString(serieskey.FindValue(key, q.partitions.GetSeriesLimitLabel())))
 }
 
-// admitSeries decides on the samples at resolved.countedIndexes.
+// admitSeries decides on the samples at resolved.pausedIndexes, or if there are none on those at resolved.countedIndexes.
 func (q *seriesQuota) admitSeries(id topology.PartitionID, samples *partition.Samples, resolved resolution, replicaCount int) admission {
-	indexes := resolved.countedIndexes
+	indexes, added := resolved.countedIndexes, &claim{partition: id, isPaused: len(resolved.pausedIndexes) > 0}
+	if added.isPaused {
+		indexes = resolved.pausedIndexes
+	}
 	groups, isAdmitted := make([]partition.SeriesGroup, len(indexes)), make(map[serieskey.Hash]bool, len(indexes))
 	for position, index := range indexes {
 		groups[position] = q.getGroup(samples.Keys[index])
 	}
 	result := admission{admittedIndexes: make([]int, 0, len(indexes))}
 	var refusal admission
-	added := &claim{partition: id}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for position := 0; position < len(indexes); {
 		group, addedCount := groups[position], 0
 		usage := q.partitions.CountActiveSeries(group)
-		freeInNode, freeInGroup := q.countFreeSeries(usage)
-		allowedInNode := getInFlightLimit(q.maxTotal, freeInNode, replicaCount) - q.inFlight.Total - added.counts.Total
-		allowedInGroup := getInFlightLimit(q.maxPerGroup, freeInGroup, replicaCount) - q.inFlight.ByGroup[group] - added.counts.ByGroup[group]
+		freeInNode, freeCount := q.countFreeSeries(usage)
+		allowedCount := getInFlightLimit(q.maxPerGroup, freeCount, replicaCount) - q.inFlight.ByGroup[group] - added.counts.ByGroup[group]
+		if !added.isPaused {
+			freeCount = min(freeCount, freeInNode)
+			allowedCount = min(allowedCount, getInFlightLimit(q.maxTotal, freeInNode, replicaCount)-q.inFlight.Total-added.counts.Total)
+		}
+		added.needsVerification = added.needsVerification || replicaCount > 1 && freeCount < verifiedFreeCount
 		for ; position < len(indexes) && groups[position] == group; position++ {
-			index, freeCount, allowedCount := indexes[position], freeInGroup, allowedInGroup
-			if _, isPaused := slices.BinarySearch(resolved.pausedIndexes, index); !isPaused {
-				freeCount, allowedCount = min(freeCount, freeInNode), min(allowedCount, allowedInNode)
-				added.needsVerification = added.needsVerification || replicaCount > 1 && freeCount < verifiedFreeCount
-			}
-			switch {
+			switch index := indexes[position]; {
 			case freeCount <= 0:
 				if len(refusal.refusedIndexes) == 0 {
 					refusal.explanation = q.explainRefusal(usage, samples.Keys[index])

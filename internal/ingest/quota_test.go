@@ -13,6 +13,8 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/partition"
+	"panedb/internal/serieskey"
 	"panedb/internal/topology"
 )
 
@@ -161,4 +163,46 @@ func TestPausedSeriesOfManyPartitionsShareTheLimitOfTheirJob(t *testing.T) {
 	cluster.waitUntilApplied()
 	requireReply(t, node.writeSeries(newSet("second", 300_000)...), http.StatusNoContent, 50, 0)
 	requireReply(t, node.writeSeries(newSet("first", 300_000)...), http.StatusBadRequest, 10, 0, "too-many-series: 40 refused")
+}
+
+func TestDeduplicatedWriteOfEndedSeriesPassesTheQuota(t *testing.T) {
+	runOnEachRoute(t, Limits{MaxActiveSeries: 1000, MaxSeriesPerValue: 200}, func(t *testing.T, cluster *testCluster, node *testNode) {
+		writeScrape := func(replica string, offset int64, sample float64) {
+			list := newJobScrape("shop", 50, offset, sample)
+			for index := range list {
+				list[index].Labels = append(list[index].Labels, prompb.Label{Name: "prometheus_replica", Value: replica})
+			}
+			requireReply(t, node.writeSeries(list...), http.StatusNoContent, 50, 0)
+			cluster.waitUntilApplied()
+		}
+		for index, sample := range []float64{1, 1, 1, math.Float64frombits(value.StaleNaN)} {
+			writeScrape("a", int64(index)*15_000, sample)
+		}
+		cluster.closeEpoch(testNow + 60_000)
+		writeScrape("b", -3000, 1)
+	})
+}
+
+func TestPausedSeriesContinueBesideNewOnesOnANearlyFullNode(t *testing.T) {
+	runOnEachRoute(t, Limits{MaxActiveSeries: 20, MaxSeriesPerValue: 1000}, func(t *testing.T, cluster *testCluster, node *testNode) {
+		requireReply(t, node.writeSeries(newJobScrape("batch", 10, 0, 1)...), http.StatusNoContent, 10, 0)
+		for minute := range int64(5) {
+			cluster.closeEpoch(testNow + minute*60_000)
+		}
+		cluster.waitUntilApplied()
+		requireReply(t, node.writeSeries(newJobScrape("other", 15, 300_000, 1)...), http.StatusNoContent, 15, 0)
+		cluster.waitUntilApplied()
+		requireReply(t, node.writeSeries(newJobScrape("batch", 11, 300_000, 1)...), http.StatusBadRequest, 10, 0, "too-many-series: 1 refused")
+	})
+}
+
+func TestClaimOfPausedSeriesIsVerifiedAgainstItsGroup(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{MaxActiveSeries: 5, MaxSeriesPerValue: 10}})
+	quota, key := cluster.nodes[0].service.seriesQuota, serieskey.Append(nil, labels.FromStrings("job", "batch"))
+	samples := partition.Samples{Hashes: []serieskey.Hash{serieskey.Sum(key)}, Keys: [][]byte{key}}
+	claims := []*claim{quota.admitSeries(0, &samples, resolution{countedIndexes: []int{0}, pausedIndexes: []int{0}}, 3).claim}
+	require.True(t, claims[0].needsVerification)
+	groups := []partition.SeriesGroup{quota.getGroup(key)}
+	require.Empty(t, quota.listExceededClaims(claims, groups, claimedCounts{0: {10, 10}}))
+	require.Equal(t, claims, quota.listExceededClaims(claims, groups, claimedCounts{0: {11, 11}}))
 }

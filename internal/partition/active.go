@@ -10,7 +10,7 @@ import (
 	"panedb/internal/store"
 )
 
-// A series is active from a saved sample until a stale marker, or until it has had no
+// A series is active from a saved or deduplicated value until a saved stale marker, or until it has had no
 // sample in any of the last activeGenerations generations of the cluster clock.
 const (
 	activeGenerations   = 3
@@ -175,10 +175,11 @@ func (a *activeSeries) observeWrite(write *writeCommand, outcomes []store.Outcom
 	var firstID store.SeriesID
 	var mask uint64
 	for index, id := range write.references {
-		if outcomes[index] != store.Saved {
+		isEnded := hasStaleMarkers && write.isStaleMarker(index)
+		// A leader admits the inactive series of a write in parts, until none is left. So a deduplicated value must count.
+		if outcomes[index] != store.Saved && (outcomes[index] != deduplicated || isEnded) {
 			continue
 		}
-		isEnded := hasStaleMarkers && write.isStaleMarker(index)
 		if id&^63 != firstID || isEnded {
 			a.markActive(firstID, mask)
 			firstID, mask = id&^63, 0
