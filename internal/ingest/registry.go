@@ -71,22 +71,6 @@ func (r otlpRegistry) RegisterTimestamps(ctx context.Context, requests []otlp.Ow
 	return r.registerKeys(ctx, partition.TimestampRegistry, registrations)
 }
 
-// registerRestoredStreams precedes the saving of samples from a backup, which lacks the registry. The streams
-// that have labels in it keep them, whichever the cluster sees first.
-func (r *request) registerRestoredStreams(ctx context.Context, samples []Sample) error {
-	var exclusions []otlp.Ownership
-	for index, sample := range samples {
-		if !startsSeries(samples, index) {
-			continue
-		}
-		if exclusion, isLabeled := otlp.FindExclusion(sample.Labels); isLabeled {
-			exclusions = append(exclusions, exclusion)
-		}
-	}
-	_, err := otlpRegistry{request: r}.RegisterSeries(ctx, exclusions)
-	return err
-}
-
 // registerKeys returns the results of a prefix of registrations if it fails.
 func (r *request) registerKeys(ctx context.Context, id partition.RegistryID, registrations []partition.Registration) (isGranted []bool, err error) {
 	for chunk := range slices.Chunk(registrations, maxCommandRegistrations) {

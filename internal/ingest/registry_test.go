@@ -37,19 +37,17 @@ func TestOTLPScopesOfDifferentRequestsGetDistinctSeries(t *testing.T) {
 	require.Contains(t, samples[1], `job="shop", otel_scope_name="framework", otel_stream_hash=`)
 }
 
-func TestRestoredStreamKeepsItsLabels(t *testing.T) {
-	first, second := formatDelta("shop", "m", "library", -1e9, 0), formatDelta("shop", "m", "framework", -1e9, 0)
-	expected := sendToEachNode(t, first, second)
-	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
-	for _, line := range expected {
-		set, err := parser.NewParser(parser.Options{}).ParseMetric(strings.TrimSuffix(line, " @0 1"))
-		require.NoError(t, err)
-		require.NoError(t, cluster.nodes[0].service.Append(t.Context(), []Sample{{Labels: set, Timestamp: testNow, Value: 1}}, AppendOptions{Imported: true}))
-	}
-	for _, body := range [][]byte{second, first} {
-		requireReply(t, sendRequest(cluster.nodes[0].service.ServeOTLP, body, "Content-Type", "application/json"), http.StatusOK, 1, 0, "{}")
-	}
-	require.Equal(t, expected, slices.DeleteFunc(cluster.readSamples(), func(sample string) bool { return !strings.HasPrefix(sample, `{__name__="m"`) }))
+func TestRestoreDoesNotRenameAPlainStream(t *testing.T) {
+	labeled := strings.TrimSuffix(sendToEachNode(t, formatDelta("shop", "m", "library", -1e9, 0), formatDelta("shop", "m", "framework", -1e9, 0))[1], " @0 1")
+	set, err := parser.NewParser(parser.Options{}).ParseMetric(labeled)
+	require.NoError(t, err)
+	cluster := startCluster(t, clusterOptions{nodeCount: 2, partitionCount: 1})
+	body := formatDelta("shop", "m", "framework", -1e9, 0)
+	requireReply(t, sendRequest(cluster.nodes[0].service.ServeOTLP, body, "Content-Type", "application/json"), http.StatusOK, 1, 0, "{}")
+	require.NoError(t, cluster.nodes[0].service.Append(t.Context(), []Sample{{Labels: set, Timestamp: testNow - 60_000, Value: 1}}, AppendOptions{Imported: true}))
+	expected := cluster.readSamples()
+	requireReply(t, sendRequest(cluster.nodes[1].service.ServeOTLP, body, "Content-Type", "application/json"), http.StatusOK, 1, 0, "{}")
+	require.Equal(t, expected, cluster.readSamples())
 }
 
 func TestDeltasOfOneMillisecondCountOnceEach(t *testing.T) {
@@ -58,7 +56,7 @@ func TestDeltasOfOneMillisecondCountOnceEach(t *testing.T) {
 		bodies = append(bodies, formatDelta("shop", "m", "library", interval[0], interval[1]))
 	}
 	var expected []string
-	for _, offset := range []int64{0, 1, 2, 51, 52} {
+	for _, offset := range []int64{0, 1, 2, 50, 51} {
 		expected = append(expected, formatSample(`{__name__="m", job="shop"}`, offset, 1))
 	}
 	require.Equal(t, expected, sendToEachNode(t, bodies...))

@@ -190,9 +190,6 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 	request.keepsLabels = differences&(1<<labelSettingBits-1) == 0 || !isFromArchive // Queries have already returned the output of rules.
 	if isFromArchive && request.cluster.ClusterVersion >= topology.ClusterVersion2 {
 		request.flags |= partition.FromArchive
-		if err := request.registerRestoredStreams(ctx, samples); err != nil {
-			return err
-		}
 		if differences>>labelSettingBits != 0 {
 			request.batch.SetReplicaLabels(s.config.GetReplicaLabels())
 		}

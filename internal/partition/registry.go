@@ -37,8 +37,7 @@ func NewRegistryKey(group, key uint64) uint64 { return group<<(64-groupBits) | k
 
 func getKeyGroup(key uint64) uint64 { return key >> (64 - groupBits) }
 
-// Registration requests Key for Owner, or only asks whether it is free if Owner is 0.
-// The key is kept at least until the lateness window has passed
+// Registration requests Key for Owner. The key is kept at least until the lateness window has passed
 // the highest Expiry of any request for it.
 type Registration struct {
 	Key, Owner uint64
@@ -134,7 +133,7 @@ func (t *registryTable) apply(decoder *wire.Decoder, cutoff int64) (denied Denie
 			if entry.owner != request.Owner {
 				denied = append(denied, index)
 			}
-		case request.Owner != 0 && request.Expiry >= cutoff && !isFull(request):
+		case request.Expiry >= cutoff && !isFull(request):
 			selected.setEntry(request.Key, registryEntry{request.Owner, request.Expiry})
 		}
 	}

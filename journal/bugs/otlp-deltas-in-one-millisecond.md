@@ -10,9 +10,9 @@
 
 **Failed attempts.** Moving a short delta to the next millisecond, with no state, made it collide with its successor (interfaces/05). Refusing the second delta worked only within a request. Adding deltas up was rejected, because a resend in other batches would not be equal, and so was a label, which splits `sum_over_time`.
 
-At first one job could fill the table (streams/04), and an empty interval took the timestamp of the delta before it (streams/03; `TestEmptyIntervalFollowsThePreviousDelta`).
+At first one job could fill the table (streams/04). Moving each empty interval by 1 ms, for streams/03, doubled every such delta that was resent across an upgrade (a model's independent test, registry/04), and was undone (`TestEmptyIntervalKeepsItsTimestamp`).
 
-**Still open:** equal deltas of one millisecond and different requests whose intervals overlap, as when two processes have equal resources. Every delta would need an entry. Beyond 65,536 short deltas in a lateness window, or a quarter of that for one job, further ones are not recorded either.
+**Still open:** an empty interval that ends with the longer delta before it is taken for a resend (streams/03). So are equal deltas of one millisecond and different requests whose intervals overlap, as when two processes have equal resources. Every delta would need an entry. Beyond 65,536 short deltas in a lateness window, or a quarter of that for one job, further ones are not recorded either.
 
 **Test.** `TestDeltasOfOneMillisecondCountOnceEach`, `TestConsecutiveDeltasGetDistinctTimestampsInAnyRequest`. `TestOverlappingDeltasOfOneMillisecondCountOnce` is an expected failure.
 

@@ -10,10 +10,13 @@
 
 **Failed attempts.** Separating the streams of one request made a point's series depend on its batch: exports from before and after a library upgrade doubled a sum (interfaces/02), a stream moved into the series of one that had ended (senders/07), and streams of different requests still merged. A gauge and a sum of one name merged too (interfaces/06), as did a histogram's `_count` and a gauge (senders/08). Hashing every ambiguous `service.name` renamed series that collided with none (interfaces/11).
 
-**Bugs of the table**, found by a model's independent tests. After a restore the other scope could come first and take the plain series (streams/01): a restore now registers each `otel_stream_hash` that it finds (`TestRestoredStreamKeepsItsLabels`). One job's refused names filled the table (streams/09): a job now gets a quarter (`TestOneGroupCannotFillARegistry`). A second version of a scope took the first one's series (streams/11): the earlier start time now keeps it (`TestOlderVersionOfAScopeKeepsItsSeries`), which does not help streams without one.
+**Bugs of the table**, found by a model's independent tests. One job's refused names filled it (streams/09): a job now gets a quarter (`TestOneGroupCannotFillARegistry`). Two other fixes were undone, so their bugs are open:
+
+- No backup has the table, so after a restore the other scope can come first and take the plain series (streams/01). Registering each restored `otel_stream_hash` made a stream's series depend on the node (registry/02), and renamed plain series (registry/03; `TestRestoreDoesNotRenameAPlainStream`).
+- A second version of a scope can take the first one's series (streams/11). Deciding by start time exchanged the series at each counter reset (registry/05; `TestResetKeepsTheSeriesOfAScopeVersion`).
 
 **Still open:** a renamed scope gets new series, so a sum counts both for the lookback (streams/10, `TestRenamedScopeCountsTwiceForTheLookback`). Its first point looks like that of a second scope, and merging those for good is worse, so the table was not undone. Two versions of one scope that run side by side are separated only within one export or millisecond of a request. Across requests they look like an upgrade, which must continue its series.
 
 **Test.** `TestOTLPScopesOfDifferentRequestsGetDistinctSeries`, `TestDistinctStreamsGetDistinctSeriesInAnyRequest`, `TestOnlyCollidingStreamsChangeLabels`, `TestSuffixedSeriesShareNoSeriesWithAnotherMetric`. `TestVersionsOfAScopeInDifferentRequestsMerge` is an expected failure.
 
-**Cost.** Colliding series change labels once, and an export that is resent across the switch to version 2 counts twice in them. So does an instrument that a job replaces by another of the same translated name. A node waits for one partition when it first sees a name, and every 6 hours. The table holds 262,144 names; when it is full, it drops those unused for 2 days, and records no others until then. Colliding instruments can swap series if they write before a restore, and so can services with an ambiguous `job` after one. Speed is not measured.
+**Cost.** Colliding series change labels once, and an export that is resent across the switch to version 2 counts twice in them. So does an instrument that a job replaces by another of the same translated name. A node waits for one partition when it first sees a name, and every 6 hours. The table holds 262,144 names; when it is full, it drops those unused for 2 days, and records no others until then. Services with an ambiguous `job` can swap series after a restore too. Speed is not measured.

@@ -6,26 +6,12 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
-
 	"panedb/internal/ingest/batch"
 )
 
 // Ownership requests a key, which identifies what the translation keeps, for an owner, which
-// identifies what it drops. Owner 0 only asks whether the key is free. All three fields are hashes.
+// identifies what it drops. All three fields are hashes.
 type Ownership struct{ Job, Key, Owner uint64 }
-
-// FindExclusion returns, if a stored series has the labels of a stream, the request that makes the stream keep them.
-func FindExclusion(series labels.Labels) (exclusion Ownership, isLabeled bool) {
-	text := series.Get(streamHashLabel)
-	if text == "" {
-		return exclusion, false
-	}
-	owner, err := strconv.ParseUint(text, 16, 64)
-	job := hashTexts(0, series.Get(model.JobLabel))
-	return Ownership{Job: job, Key: job + owner, Owner: owner}, err == nil
-}
 
 // Registry grants each key to the first owner in the cluster that requests it. So the labels and the
 // timestamp of a data point are the same in every request, and on every node.
@@ -57,34 +43,19 @@ func (p *point) getOwnership(nameKey uint64) Ownership {
 	return Ownership{Job: p.ownership.Job, Key: p.ownership.Key + nameKey, Owner: p.ownership.Owner}
 }
 
-// getExclusionLookup is denied after the result of FindExclusion for a series of p is registered.
-func (p *point) getExclusionLookup() Ownership {
-	return Ownership{Job: p.ownership.Job, Key: p.ownership.Job + p.ownership.Owner}
-}
-
 // registerStreams labels the points of each instrument that is not the first of its job with one of its
 // translated names and its label names.
 func (r *Request) registerStreams(ctx context.Context, registry Registry) error {
 	requests := make([]Ownership, 0, len(r.points))
 	for index := range r.points {
-		requests = append(requests, r.points[index].getExclusionLookup())
-	}
-	excluded, err := findDeniedOwners(ctx, registry, requests)
-	if err != nil {
-		return err
-	}
-	requests = requests[:0]
-	for index := range r.points {
-		if p := &r.points[index]; !excluded[p.getExclusionLookup()] {
-			for _, nameKey := range p.nameKeys {
-				requests = append(requests, p.getOwnership(nameKey))
-			}
+		for _, nameKey := range r.points[index].nameKeys {
+			requests = append(requests, r.points[index].getOwnership(nameKey))
 		}
 	}
 	denied, err := findDeniedOwners(ctx, registry, requests)
 	for index := range r.points {
 		p := &r.points[index]
-		if excluded[p.getExclusionLookup()] || slices.ContainsFunc(p.nameKeys, func(nameKey uint64) bool { return denied[p.getOwnership(nameKey)] }) {
+		if slices.ContainsFunc(p.nameKeys, func(nameKey uint64) bool { return denied[p.getOwnership(nameKey)] }) {
 			p.addStreamLabels(p.ownership.Owner)
 		}
 	}
@@ -97,13 +68,13 @@ const shortDeltaLimit = 10
 // registerShortDeltas gives the deltas of one series distinct timestamps. Their intervals are disjoint, so
 // if one ends in millisecond T, no delta of shortDeltaLimit or longer ends in T+1 to T+shortDeltaLimit-1,
 // nor in T unless the first also starts in T. A short delta takes the first of those that no other short one has.
-// One with no start begins at T: its stream has only such deltas, which all register.
+// One with an empty interval, or with no start, begins at T: its stream has only such deltas, which all register.
 func (r *Request) registerShortDeltas(ctx context.Context, registry Registry) error {
 	var pending []*point
 	for index := range r.points {
 		p := &r.points[index]
 		if start := cmp.Or(p.data.StartTimestamp(), p.end); p.isDelta && start <= p.end && p.end-start < shortDeltaLimit*nanosecondsPerMillisecond {
-			if p.data.StartTimestamp() != 0 && start/nanosecondsPerMillisecond == p.end/nanosecondsPerMillisecond {
+			if start < p.end && start/nanosecondsPerMillisecond == p.end/nanosecondsPerMillisecond {
 				p.shift = 1
 			}
 			pending = append(pending, p)

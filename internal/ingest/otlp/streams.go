@@ -1,7 +1,6 @@
 package otlp
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -89,20 +88,9 @@ func (p *point) addStreamLabels(hash uint64) {
 	p.seriesHash += hash
 }
 
-// compareStreams ignores the start of a delta, which is not that of its stream.
-func compareStreams(left, right *point) int {
-	getStart := func(p *point) pcommon.Timestamp {
-		if p.isDelta {
-			return 0
-		}
-		return p.data.StartTimestamp()
-	}
-	return cmp.Or(cmp.Compare(getStart(left), getStart(right)), cmp.Compare(left.streamHash, right.streamHash))
-}
-
 // separateStreams handles the streams of one owner that exist side by side, in one export or in one
-// millisecond, such as those of two versions of a scope. The one that started first, or else has the lowest
-// hash, keeps the series, and the others get labels. A stream that succeeds another continues its series.
+// millisecond, such as those of two versions of a scope. The one with the lowest hash keeps the series,
+// and the others get labels. A stream that succeeds another continues its series.
 func (r *Request) separateStreams() {
 	type occurrence struct {
 		seriesHash uint64
@@ -112,18 +100,18 @@ func (r *Request) separateStreams() {
 	listOccurrences := func(p *point) [2]occurrence {
 		return [2]occurrence{{seriesHash: p.seriesHash, export: p.resource}, {seriesHash: p.seriesHash, timestamp: p.getTimestamp()}}
 	}
-	owners := make(map[occurrence]*point, 2*len(r.points))
+	owners := make(map[occurrence]uint64, 2*len(r.points))
 	for index := range r.points {
 		p := &r.points[index]
 		for _, key := range listOccurrences(p) {
-			if owner, isKnown := owners[key]; !isKnown || compareStreams(p, owner) < 0 {
-				owners[key] = p
+			if owner, isKnown := owners[key]; !isKnown || p.streamHash < owner {
+				owners[key] = p.streamHash
 			}
 		}
 	}
 	for index := range r.points {
 		p := &r.points[index]
-		if keys := listOccurrences(p); owners[keys[0]].streamHash != p.streamHash || owners[keys[1]].streamHash != p.streamHash {
+		if keys := listOccurrences(p); min(owners[keys[0]], owners[keys[1]]) != p.streamHash {
 			p.addStreamLabels(p.streamHash)
 		}
 	}

@@ -64,7 +64,7 @@ type testRegistry map[uint64]uint64
 
 func (r testRegistry) RegisterSeries(_ context.Context, requests []Ownership) (isGranted []bool, err error) {
 	for _, request := range requests {
-		if _, isKnown := r[request.Key]; !isKnown && request.Owner != 0 {
+		if _, isKnown := r[request.Key]; !isKnown {
 			r[request.Key] = request.Owner
 		}
 		isGranted = append(isGranted, r[request.Key] == request.Owner)
@@ -195,9 +195,10 @@ func TestStreamThatSucceedsAnotherContinuesItsSeries(t *testing.T) {
 	require.Equal(t, []string{`{__name__="m"} 4000`, `{__name__="m"} 5000`}, samples)
 }
 
-func TestEmptyIntervalFollowsThePreviousDelta(t *testing.T) {
-	samples, _ := decodeDeltas(t, delta{name: "m", start: 4e9, end: 5e9}, delta{name: "m", start: 5e9, end: 5e9})
-	require.Equal(t, []string{`{__name__="m"} 5000`, `{__name__="m"} 5001`}, samples)
+// Releases before cluster version 2 store it there, and it can be resent across an upgrade.
+func TestEmptyIntervalKeepsItsTimestamp(t *testing.T) {
+	samples, _ := decodeDeltas(t, delta{name: "m", start: 5e9, end: 5e9})
+	require.Equal(t, []string{`{__name__="m"} 5000`}, samples)
 }
 
 func TestCopiesOfAShortDeltaGetOneTimestamp(t *testing.T) {
@@ -213,15 +214,16 @@ func TestCopiesOfAShortDeltaGetOneTimestamp(t *testing.T) {
 	require.Equal(t, decodeCopy("a", 5e9+2), decodeCopy("b", 5e9+2))
 }
 
-func TestOlderVersionOfAScopeKeepsItsSeries(t *testing.T) {
+func TestResetKeepsTheSeriesOfAScopeVersion(t *testing.T) {
 	const scope = `{"scope": {"version": "%d"}, "metrics": [{"name": "m", "sum": {"aggregationTemporality": 2,
-		"dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "5000000000", "asInt": "%[2]d"}]}}]}`
-	for version := range 2 {
-		output := batchtest.NewBatch(fmt.Appendf(nil, `{"resourceMetrics": [{"scopeMetrics": [%s, %s]}]}`, fmt.Sprintf(scope, version, 1), fmt.Sprintf(scope, 1-version, 2)))
+		"dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "5000000000", "asInt": "1"}]}}]}`
+	decodeExport := func(firstStart int) []string {
+		output := batchtest.NewBatch(fmt.Appendf(nil, `{"resourceMetrics": [{"scopeMetrics": [%s, %s]}]}`, fmt.Sprintf(scope, 0, firstStart), fmt.Sprintf(scope, 1, 2)))
 		_, err := decodeWhole(t, JSON, output)
 		require.NoError(t, err)
-		require.Equal(t, `{__name__="m"} 5000`, listSamples(output)[0])
+		return listSamples(output)
 	}
+	require.Equal(t, decodeExport(1), decodeExport(3))
 }
 
 func TestChangeOfTemporalityContinuesTheSeries(t *testing.T) {
