@@ -120,11 +120,13 @@ type recentFault struct {
 	// maxLag is the greatest lag that they explain, in a producer that has sent at the clock's rate
 	// since its retry. It is 0 if there are only local signs of a fault.
 	maxLag int64
+	// isRetrying is the result of faultState.isRetrying.
+	isRetrying bool
 }
 
 func (f *faultState) getRecentFault(now time.Time) (fault recentFault) {
 	if f.published.End != 0 {
-		fault = recentFault{timeRange{f.published.Watermark - faultMargin, f.published.End + faultMargin}, f.getRetryEnd() - f.start + faultMargin}
+		fault = recentFault{timeRange{f.published.Watermark - faultMargin, f.published.End + faultMargin}, f.getRetryEnd() - f.start + faultMargin, f.isRetrying()}
 	}
 	if localEnd := f.localEnd.Load(); now.UnixMilli() < localEnd+retryTimeout {
 		fault.delayed.through = max(fault.delayed.through, localEnd+faultMargin)

@@ -460,3 +460,24 @@ func TestReloadChangesNoHeldStep(t *testing.T) {
 	require.Len(t, expected, 8)
 	require.Equal(t, expected, runReload(topology.Fault{Watermark: startTime + pane, End: startTime + 3*pane}))
 }
+
+// The gaps of the unread producers time out in turn, so one of them always looks as if it were delivering a backlog.
+func TestLateScrapesOfUnreadProducersDoNotDelayReadersOfAlerts(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 1}, {alert: Many, expr: 'count(ALERTS{alertname="High"}) > 1'}]}]`)
+	node := f.startNode()
+	for step := range int64(20) {
+		f.Fault, f.behind = topology.Fault{}, nil
+		if step >= 2 && step < 11 {
+			f.Fault = topology.Fault{Watermark: startTime + pane, End: startTime + min(step, 4)*pane}
+		}
+		for index := int64(0); step >= 2 && index < 3; index++ {
+			gapStep := 1 + max(0, step-8+index)/3*3
+			f.behind = append(f.behind, newBehindProducer(fmt.Sprint("unread", index), startTime+gapStep*pane, false))
+		}
+		f.writeHosts("load", 3, startTime+step*pane, 0)
+		node.advance(startTime + step*pane)
+		for _, state := range *node.alertRules.Load() {
+			require.True(t, step < 14 || state.evaluatedAt >= startTime+(step-1)*pane, "%s at step %d", state.rule.Name, step)
+		}
+	}
+}

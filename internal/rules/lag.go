@@ -76,6 +76,8 @@ type lagReport struct {
 	isRecovering bool
 	// followsFault reports that there was a recent fault.
 	followsFault bool
+	// isRetrying is that of the recentFault.
+	isRetrying bool
 	// spans is keyed by the hashes of the producers, silent or not.
 	spans map[uint64]lagSpan
 }
@@ -85,6 +87,7 @@ type lagSpan struct {
 	// start is the producer's CompleteThrough in the first of them, and completeThrough in the last.
 	start, completeThrough int64
 	// drainCredit, from 0 to maxDrainCredit, follows the progress of completeThrough minus that of the clock.
+	// After the retries 0 is final, because the timeout of each gap of a producer is progress too.
 	drainCredit int64
 	// Until the watermark interruptedUntil, a lag of up to maxLag is attributed to a published fault.
 	interruptedUntil, maxLag int64
@@ -116,7 +119,7 @@ func isRecovering(behind []BehindProducer) bool {
 func newLagReport(epoch topology.Epoch, now time.Time, behind []BehindProducer, previous *lagReport, releasedThrough int64, fault recentFault) *lagReport {
 	report, isListed := &lagReport{
 		epoch: epoch, receivedAt: now, limits: map[producerID]producerLimits{}, spans: map[uint64]lagSpan{},
-		isRecovering: isRecovering(behind), followsFault: fault != recentFault{},
+		isRecovering: isRecovering(behind), followsFault: fault != recentFault{}, isRetrying: fault.isRetrying,
 	}, map[uint64]bool{}
 	slices.SortFunc(behind, func(a, b BehindProducer) int { return cmp.Compare(a.CompleteThrough, b.CompleteThrough) })
 	for _, producer := range behind {
@@ -163,7 +166,9 @@ func (r *lagReport) extendSpan(previous *lagReport, hash uint64, completeThrough
 	} else if last, found := previous.spans[hash]; found {
 		gain := completeThrough - last.completeThrough - r.receivedAt.Sub(previous.receivedAt).Milliseconds()
 		span = last
-		span.drainCredit = max(0, min(last.drainCredit+gain, maxDrainCredit))
+		if last.drainCredit > 0 || fault.isRetrying || previous.isRetrying {
+			span.drainCredit = max(0, min(last.drainCredit+gain, maxDrainCredit))
+		}
 	}
 	span.completeThrough = completeThrough
 	watermark, isDelayed := r.epoch.Watermark, fault.delayed.after < span.start && span.start <= fault.delayed.through
