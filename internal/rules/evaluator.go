@@ -109,7 +109,7 @@ func (e *evaluator) evaluateDueSteps(ctx context.Context, states []*alertRule) {
 			break
 		}
 		hasEvaluated = hasEvaluated || hasSteps
-		states = slices.DeleteFunc(states, func(state *alertRule) bool { return hasSteps && isTransient(state.health.err) })
+		states = slices.DeleteFunc(states, func(state *alertRule) bool { return state.isRunning() || hasSteps && isTransient(state.health.err) })
 	}
 }
 
