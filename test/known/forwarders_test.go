@@ -11,10 +11,10 @@ func TestPairLosesOneOfTwoCloseDeltas(t *testing.T) {
 	t.Parallel()
 	nodeURL, end := startNode(t), time.Now().Add(-time.Minute)
 	for _, export := range []struct {
-		ageSeconds time.Duration
+		ageSeconds int64
 		replicas   string
 	}{{180, "ab"}, {120, "ab"}, {60, "ab"}, {50, "a"}, {40, "b"}} {
-		exportTime := end.Add(-export.ageSeconds * time.Second).UnixNano()
+		exportTime := end.UnixNano() - export.ageSeconds*1e9
 		for _, replica := range export.replicas {
 			sendOTLP(t, nodeURL, fmt.Sprintf(`{"resourceMetrics": [{"resource": {"attributes": [{"key": "prometheus_replica", "value": {"stringValue": "%c"}}]},
 				"scopeMetrics": [{"metrics": [{"name": "orders", "sum": {"aggregationTemporality": 1, "isMonotonic": true,
