@@ -203,7 +203,7 @@ func (p *producer) settleScrapes(servingTime int64) {
 	}
 }
 
-// settleHistory is called at the barriers of a cluster that has never been current. History outruns
+// settleHistory is called up to the first barrier at which the cluster is current. History outruns
 // the serving time, so its gaps are final and its silences are measured in event time.
 func (p *producer) settleHistory(watermark, servingTime int64) {
 	p.settled, p.unsettled = p.newest, nil

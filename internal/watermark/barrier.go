@@ -41,6 +41,7 @@ func (t *Tracker) ApplyBarrier(number uint64, request Request) {
 	t.clock, t.watermark = request.Clock, request.Watermark
 
 	record := epochRecord{firstNumber: number, lastNumber: number, behind: t.updateProducers(request)}
+	t.isInHistory = request.LiveWatermark == 0
 	if count := len(t.epochs); count > 0 {
 		last := t.epochs[count-1]
 		record.firstNumber = last.lastNumber + 1
@@ -70,7 +71,7 @@ func (t *Tracker) updateProducers(request Request) (behind []BehindProducer) {
 		p := &t.producers[index]
 		p.dropFutureScrape(request.Clock)
 		p.recordStep(t.servingTime)
-		if request.LiveWatermark == 0 {
+		if request.LiveWatermark == 0 || t.isInHistory {
 			p.settleHistory(request.Watermark, t.servingTime)
 		} else if p.isPeriodic() && p.isLagging(request.Watermark) {
 			p.extendBacklog(request.Clock, request.Clock-p.getDueTime())
@@ -79,6 +80,7 @@ func (t *Tracker) updateProducers(request Request) (behind []BehindProducer) {
 			p.backlogEnd = request.Clock // Its sender's backoff delays the scrapes after the fault too.
 		}
 		p.settleScrapes(t.servingTime)
+		p.hasOwnGap = p.hasOwnGap && p.hasGap() && !p.isInterrupted
 		if !p.hasBacklog() || t.servingTime >= p.recoveryEnd {
 			p.recoveryEnd = 0
 		}

@@ -149,3 +149,33 @@ func TestBacklogOfASendersOwnPauseIsAcceptedDuringRecurringFaults(t *testing.T) 
 		}
 	}
 }
+
+// The producer's gap spans the fault, but it has used up its time to return.
+func TestProducerThatReturnsLongAfterAFaultDoesNotHoldTheWatermark(t *testing.T) {
+	t.Parallel()
+	for _, timeBeforeFault := range []int64{0, minute, 5 * minute} {
+		for silence := 8 * minute; silence <= 11*minute; silence += 15 * second {
+			f := newLiveFleet(8)
+			f.senders[0].next += silence
+			f.run(timeBeforeFault)
+			f.stopCluster(2 * second)
+			f.run(15 * minute)
+			require.LessOrEqual(t, f.maxAge, 30*second, "fault after %d s, silence of %d s", timeBeforeFault/second, silence/second)
+		}
+	}
+}
+
+// History can be so fast that the last barrier before the cluster is current lies minutes back in it.
+func TestProducerThatEndedLateInHistoryIsNotAwaitedAfterAFault(t *testing.T) {
+	var tracker Tracker
+	request := Request{Clock: startClock, Watermark: startClock - 10*minute, Lateness: lateness, ServingFor: hour}
+	tracker.ApplyBarrier(1, request)
+	for timestamp := startClock - 9*minute; timestamp < startClock-8*minute; timestamp += 5 * second {
+		tracker.Observe(0, []Write{{Producer: 1, Timestamp: timestamp, Samples: 1}})
+	}
+	request.Watermark, request.LiveWatermark = startClock, startClock
+	tracker.ApplyBarrier(2, request)
+	request.Clock, request.ServingFor = startClock+25*second, second
+	tracker.ApplyBarrier(3, request)
+	require.Greater(t, tracker.Progress(request, 25*second).hold, startClock+9*minute)
+}

@@ -57,6 +57,7 @@ type producer struct {
 
 	// Not in checkpoints.
 	hasArrivedLate    bool          // the newest scrape was not after the watermark
+	hasOwnGap         bool          // the oldest gap is a silence that outlasted the time to return, and no fault has followed
 	longGapWriteCount uint8         // see extendGapTimeouts
 	creditedAt        int64         // serving time, or 0 until the first write after a fault; see extendGapTimeouts
 	laggingShard      *laggingShard // nil unless older scrapes have just been written
@@ -312,7 +313,7 @@ func (p *producer) isOverdue(now int64) bool {
 // to send, or Unbounded if there is none. historyTimeout is that of Tracker.getHistoryTimeout.
 func (p *producer) getHold(request Request, now, servingTime, historyTimeout int64) int64 {
 	mayRetry := (p.hasBacklog() || p.isInterrupted) && p.mayReturn(servingTime)
-	if mayRetry && p.hasBacklog() && p.hasGap() {
+	if mayRetry && p.hasBacklog() && p.hasGap() && !p.hasOwnGap {
 		return request.getRefusalLimit(p.settled.timestamp)
 	}
 	// Several senders can share one producer, so the watermark stays below the oldest recent write.

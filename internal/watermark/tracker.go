@@ -51,6 +51,7 @@ type trackerState struct {
 	outageLength     int64 // of the outage in progress, or 0
 	faultHolds       []faultHold
 	epochs           []epochRecord
+	isInHistory      bool // the cluster had never been current; not in checkpoints
 }
 
 // Observe records the writes of one log entry, which arrived at monotonic time now (see
@@ -86,6 +87,7 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 	}
 	isNewScrape := p.newest.samples == 0 || write.Timestamp >= p.newest.timestamp+sameScrapeSpan
 	hasRestarted := isNewScrape && p.isSignedOff() && !p.hasGap() && len(t.faultHolds) == 0
+	p.hasOwnGap = p.hasOwnGap || (isNewScrape && !p.mayReturn(t.servingTime))
 	p.recordHeard(write.Timestamp, t.servingTime, len(t.faultHolds) > 0)
 	p.observe(write, t.entryCount, now, t.servingTime)
 	p.trackTrailingSender(write.Timestamp, t.watermark, now)
