@@ -6,7 +6,8 @@ import (
 )
 
 // Small writes can keep a large one from ever finding its memory free. So the retry of a large
-// write pauses the admission of new ones, and waits for those in progress.
+// write pauses the admission of new ones, and waits for those in progress. A forwarded one does
+// so at once, because its leader cannot tell a retry.
 
 const (
 	// starvedAfter is for how many milliseconds a request must have been refused to start a pause.
@@ -45,7 +46,8 @@ func (m *writeMemory) waitForAdmission() {
 
 // waitForMemory reports whether a failed reservation of size more bytes should be tried again.
 func (r *reservation) waitForMemory(size int64) bool {
-	if r.pause == nil && r.attempt != nil && r.sizeBytes+size > r.memory.limit/smallRequestDivisor && r.attempt.getRefusalDuration() >= starvedAfter {
+	isLarge := r.sizeBytes+size > r.memory.limit/smallRequestDivisor
+	if r.pause == nil && isLarge && (r.isForwarded || (r.attempt != nil && r.attempt.getRefusalDuration() >= starvedAfter)) {
 		r.pause = r.memory.startPause()
 	}
 	if r.pause == nil {

@@ -53,6 +53,7 @@ type reservation struct {
 	sizeBytes   int64
 	upload      *list.Element // nil unless the request has an HTTP body
 	isUploading bool
+	isForwarded bool
 	attempt     *attempt        // nil unless the request has an HTTP body
 	pause       *admissionPause // the one that the request has started, or nil
 }

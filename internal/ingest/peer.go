@@ -167,11 +167,12 @@ func (r *receivedShares) decodeMessage(message []byte) error {
 }
 
 func (s *Service) handlePeerWrite(ctx context.Context, request []byte) ([]byte, error) {
-	memory := reservation{memory: &s.memory}
+	s.memory.waitForAdmission()
+	memory := reservation{memory: &s.memory, isForwarded: true}
+	defer memory.release()
 	if err := memory.Reserve(min(peerExpansion*int64(len(request)), s.memory.getRequestLimit())); err != nil {
 		return nil, err
 	}
-	defer memory.release()
 	decoder := wire.NewDecoder(request)
 	decoder.Version(writeMethod, peerVersion)
 	var messages []*receivedShares

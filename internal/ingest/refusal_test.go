@@ -15,6 +15,7 @@ import (
 
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
+	"panedb/internal/wire"
 )
 
 // summarizeRefusals reads the log at monotonic time now, which must not be after the refusals.
@@ -101,4 +102,17 @@ func TestPauseDelaysNewWritesAndIsRateLimited(t *testing.T) {
 	time.AfterFunc(100*time.Millisecond, pause.cancel)
 	require.Equal(t, http.StatusNoContent, sendChunked(service, "m 1\n"))
 	require.GreaterOrEqual(t, time.Since(pause.startedAt), 100*time.Millisecond)
+}
+
+func TestLargeForwardedWriteWaitsForMemory(t *testing.T) {
+	service := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{MaxInFlightBytes: 4 << 20}}).nodes[0].service
+	smallWrites, result := reservation{memory: &service.memory}, make(chan error, 1)
+	require.NoError(t, smallWrites.Reserve(100<<10))
+	go func() {
+		_, err := service.handlePeerWrite(t.Context(), make([]byte, 1<<20))
+		result <- err
+	}()
+	require.Eventually(t, func() bool { return service.memory.lastPause.Load() != nil }, waitTimeout, time.Millisecond)
+	smallWrites.release()
+	require.ErrorIs(t, <-result, wire.ErrMalformed, "the message is decoded only once it has its memory")
 }
