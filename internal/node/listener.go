@@ -71,7 +71,7 @@ func (n *Node) startHTTP(listener net.Listener) {
 		ErrorLog:          slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 	}
 	replaceRateLimitStatus(n.httpServer, func(r *http.Request) {
-		if n.started.Load() {
+		if n.started.Load() && n.writers.contains(r) {
 			n.ingest.ReportRefusal(r)
 		}
 	})

@@ -49,6 +49,7 @@ type Node struct {
 	// fail stops the node with an error.
 	fail    context.CancelCauseFunc
 	closers []func() error
+	writers knownWriters
 	// started is set once every field below is assigned and every endpoint registered.
 	started atomic.Bool
 

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"net/http"
-
 	"panedb/internal/api"
 	"panedb/internal/ingest"
 )
@@ -22,8 +20,8 @@ func (n *Node) startWritePath() {
 
 		GetReplicaLabels: n.coordinator.GetReplicaLabels,
 	})
-	n.server.Handle(api.Write, "POST "+ingest.RemoteWritePath, http.HandlerFunc(n.ingest.ServeRemoteWrite))
-	n.server.Handle(api.Write, "POST "+ingest.OTLPPath, http.HandlerFunc(n.ingest.ServeOTLP))
-	n.server.Handle(api.Write, "POST "+ingest.TextImportPath, http.HandlerFunc(n.ingest.ServeTextImport))
+	n.server.Handle(api.Write, "POST "+ingest.RemoteWritePath, n.writers.wrapHandler(n.ingest.ServeRemoteWrite))
+	n.server.Handle(api.Write, "POST "+ingest.OTLPPath, n.writers.wrapHandler(n.ingest.ServeOTLP))
+	n.server.Handle(api.Write, "POST "+ingest.TextImportPath, n.writers.wrapHandler(n.ingest.ServeTextImport))
 	n.server.HandleMetricMetadata(n.ingest.ReadMetadata)
 }

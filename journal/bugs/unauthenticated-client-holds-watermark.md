@@ -1,0 +1,8 @@
+# A client without a token could hold the watermark
+
+- **Found by:** a model's independent test, nodes/02. It came with the [report of the rate limit's 503s](refusals-not-reported.md), and was never released.
+- **Showed as:** An old watermark, while a client without the write token kept exceeding `rate_limit`.
+- **Cause:** The rate limit answers before any authentication, and each of its 503s counted as a fault.
+- **Fix:** It counts only if a write with the same credentials has been authorized on that node (`node/writers.go`). That covers tokens and basic authentication, with no password check for refused requests.
+- **Test:** `TestOnlyCredentialsOfAuthorizedWritesAreKnown`.
+- **Cost:** One hash for each write. Rate-limit refusals protect no backlog until the node has taken one write with those credentials.
