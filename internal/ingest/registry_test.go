@@ -38,16 +38,17 @@ func TestOTLPScopesOfDifferentRequestsGetDistinctSeries(t *testing.T) {
 }
 
 func TestRestoreDoesNotRenameAPlainStream(t *testing.T) {
-	labeled := strings.TrimSuffix(sendToEachNode(t, formatDelta("shop", "m", "library", -1e9, 0), formatDelta("shop", "m", "framework", -1e9, 0))[1], " @0 1")
+	labeled := strings.TrimSuffix(sendToEachNode(t, formatDelta("shop", "m", "library", -1e9, 0), formatDelta("shop", "m", "framework", -1e9, 0))[0], " @0 1")
+	require.Contains(t, labeled, "otel_stream_hash")
 	set, err := parser.NewParser(parser.Options{}).ParseMetric(labeled)
 	require.NoError(t, err)
 	cluster := startCluster(t, clusterOptions{nodeCount: 2, partitionCount: 1})
 	body := formatDelta("shop", "m", "framework", -1e9, 0)
 	requireReply(t, sendRequest(cluster.nodes[0].service.ServeOTLP, body, "Content-Type", "application/json"), http.StatusOK, 1, 0, "{}")
 	require.NoError(t, cluster.nodes[0].service.Append(t.Context(), []Sample{{Labels: set, Timestamp: testNow - 60_000, Value: 1}}, AppendOptions{Imported: true}))
-	expected := cluster.readSamples()
 	requireReply(t, sendRequest(cluster.nodes[1].service.ServeOTLP, body, "Content-Type", "application/json"), http.StatusOK, 1, 0, "{}")
-	require.Equal(t, expected, cluster.readSamples())
+	expected := []string{labeled + " @-60000 1", `{__name__="m", job="shop"} @0 1`}
+	require.Equal(t, expected, slices.DeleteFunc(cluster.readSamples(), func(sample string) bool { return !strings.HasPrefix(sample, `{__name__="m"`) }))
 }
 
 func TestDeltasOfOneMillisecondCountOnceEach(t *testing.T) {
