@@ -106,3 +106,25 @@ func TestChangeOfAQueryOffsetChangesNoPointOfAReader(t *testing.T) {
 		})
 	}
 }
+
+// The first rule, which has ended, has no query offset.
+func TestRemovalOfAnAddedQueryOffsetLeavesNoGap(t *testing.T) {
+	const rules = `groups: [{name: a, query_offset: %s, rules: [{record: r, expr: time()}]}, {name: b, rules: [{record: copy, expr: r}]}]`
+	for _, lastStep := range []int64{13, 20} {
+		t.Run(fmt.Sprint(lastStep), func(t *testing.T) {
+			t.Parallel()
+			node := newFixture(t, fmt.Sprintf(rules, "0s")).startNode()
+			node.writeSteps(0, 8)
+			node.reloadRules(fmt.Sprintf(rules, "1m"))
+			node.writeSteps(9, lastStep)
+			text := fmt.Sprintf("copy and on () vector(time()) <= %d", (startTime+lastStep*pane)/1000)
+			expected := node.queryRange(text)
+			node.reloadRules(fmt.Sprintf(rules, "0s"))
+			for step := lastStep + 1; step < 110; step++ {
+				node.writeSteps(step, step)
+				require.Equal(t, []float64{8}, node.queryAt("count_over_time(r[2m])", startTime+(lastStep+1)*pane), "step %d", step)
+				require.Equal(t, expected, node.queryRange(text), "step %d", step)
+			}
+		})
+	}
+}

@@ -86,8 +86,17 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 
 // getEvaluatedTime returns the time after which no rule of the name has had a point at watermark. A reload replaces the later steps.
 func (r *recording) getEvaluatedTime(watermark int64) (time int64) {
+	// A rule that has passed its Since has the later steps of the rules that ended before it.
+	var replacedThrough int64
 	for _, member := range r.rules {
-		time = max(time, member.applyDelay(watermark, member.pointDelay), min(watermark, max(member.Since, member.Until)))
+		if member.applyDelay(watermark, member.pointDelay) > member.Since {
+			replacedThrough = max(replacedThrough, member.Since)
+		}
+	}
+	for _, member := range r.rules {
+		if member.Until == 0 || member.Until > replacedThrough {
+			time = max(time, member.applyDelay(watermark, member.pointDelay), min(watermark, max(member.Since, member.Until)))
+		}
 	}
 	return time
 }
