@@ -50,8 +50,11 @@ type deletion struct {
 	frozen map[string]frozenSteps
 }
 
-// ExcludeMarkers returns the selectors of a deletion without the markers of the recording rules.
-// Without those, stored steps would be computed again, and deleted points would return.
+// protectedMetrics are the markers of the recording rules, and those of the alert rules that they wait for.
+var protectedMetrics = slices.Concat(markerMetrics, []string{evaluatedMetric, deferredMetric, deliveredMetric})
+
+// ExcludeMarkers returns the selectors of a deletion without protectedMetrics. Without those, stored steps
+// would be computed again, deleted points would return, and the next deletion would store no point that reads ALERTS.
 func (s *Service) ExcludeMarkers(matcherSets [][]*labels.Matcher) [][]*labels.Matcher {
 	set, restricted := s.getRuleSet(), slices.Clone(matcherSets)
 	for i, matchers := range matcherSets {
@@ -60,8 +63,8 @@ func (s *Service) ExcludeMarkers(matcherSets [][]*labels.Matcher) [][]*labels.Ma
 				return m.Name != ruleLabel && !m.Matches(newMarker(name, "", 0, 0).Labels.Get(m.Name))
 			})
 		}
-		if len(set.recordings) > 0 && slices.ContainsFunc(markerMetrics, canSelect) {
-			restricted[i] = append(slices.Clone(matchers), rewrite.NewSetMatcher(labels.MatchNotRegexp, model.MetricNameLabel, markerMetrics))
+		if len(set.recordings) > 0 && slices.ContainsFunc(protectedMetrics, canSelect) {
+			restricted[i] = append(slices.Clone(matchers), rewrite.NewSetMatcher(labels.MatchNotRegexp, model.MetricNameLabel, protectedMetrics))
 		}
 	}
 	return restricted
@@ -89,7 +92,7 @@ func (s *Service) KeepRecordedPoints(ctx context.Context, matcherSets [][]*label
 		d.published, d.producers = published, gate{service: s, sets: map[string]*producerSet{}}
 		d.deleted = summary.Selection{MatcherSets: matcherSets, MinTime: max(minTime, allTimes.after), MaxTime: min(maxTime, published.Watermark)}
 		d.set = s.getRuleSet() // It has the frozen steps of every deletion that published shows.
-		if pass == 0 {
+		if keptThrough == 0 {  // It repeats after a wait, in which series can arrive and rules can change.
 			err = d.findReaders(ctx)
 		}
 		if wait := d.getRetryWait(); err == nil && pass == 0 && wait > maxRetryWait {
@@ -147,6 +150,7 @@ func runWithTimeout(ctx context.Context, run func(context.Context) error) error 
 
 // findReaders sets readers and pairs. All names are stored by the same pairs as they are frozen by.
 func (d *deletion) findReaders(ctx context.Context) error {
+	clear(d.readers)
 	err := runWithTimeout(ctx, func(ctx context.Context) (err error) {
 		d.deletedNames, err = d.config.Summaries.ListLabelValues(ctx, d.published.Epoch, model.MetricNameLabel, d.deleted)
 		return err
@@ -236,9 +240,14 @@ func (d *deletion) hideDeletedPoints(ctx context.Context, name string) error {
 	if len(points) == 0 && !isOverQueryLimit(err) {
 		return err
 	}
+	// All rules of the name get one time, because removeDeletedPoints cannot tell their points apart.
+	var visibleThrough int64
+	for _, member := range d.set.recordings[name].rules {
+		visibleThrough = max(visibleThrough, member.getLastVisibleTime(d.published))
+	}
 	for _, member := range d.set.recordings[name].rules {
 		steps := d.frozen[member.getFrozenKey()]
-		steps.DeletedThrough = min(d.deleted.MaxTime, member.getLastVisibleTime(d.published))
+		steps.DeletedThrough = min(d.deleted.MaxTime, visibleThrough)
 		d.frozen[member.getFrozenKey()] = steps
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/ingest"
+	"panedb/internal/rpc/rpctest"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
@@ -284,6 +285,7 @@ func TestDeletionWaitsForTheRetriesAfterAFault(t *testing.T) {
 	require.Equal(t, []float64{11, 111}, append(node.queryAt("r", startTime+4*pane), node.queryAt("r", startTime+7*pane)...))
 }
 
+// R15 gives 111 at the second step. The 101, which lacks the deleted share, is the open bug of TestDeletionChangesIncompleteRecordedPoints.
 func TestDeletionFreezesNoStepThatRecurringFaultsHold(t *testing.T) {
 	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
 	node.write("load", "deleted", startTime, 10)
@@ -423,4 +425,79 @@ func TestDeletionFreezesNoStepThatLacksItsAlerts(t *testing.T) {
 	node.deleteKeepingPoints(`load{instance="deleted"}`)
 	node.runLoads(4, 9)
 	require.Equal(t, []float64{20, 11}, append(node.queryAt("r", startTime+2*pane), node.queryAt("r", startTime+3*pane)...))
+}
+
+func TestDeletionKeepsTheMarkersOfAlertRules(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 50}, {record: r, expr: sum(load unless on (instance) ALERTS)}]}]`).startNode()
+	node.write("load", "deleted", startTime, 10)
+	node.runLoads(0, 1, 1, 1, 1, 1)
+	node.deleteKeepingPoints(`{__name__=~"panedb_.*"}`)
+	node.deleteKeepingPoints(`load{instance="deleted"}`)
+	require.Equal(t, []float64{11}, node.queryAt("r", startTime+3*pane))
+}
+
+func TestDeletionOfANameWithTwoQueryOffsetsGivesEqualComputedAndStoredPoints(t *testing.T) {
+	node := newFixture(t, `groups:
+- {name: a, rules: [{record: r, expr: load, labels: {group: a}}]}
+- {name: b, query_offset: 1m, rules: [{record: r, expr: load, labels: {group: b}}]}`).startNode()
+	node.writeSteps(0, 12)
+	node.deleteKeepingPoints("r")
+	for step := int64(13); step < 120; step++ {
+		node.writeSteps(step, step)
+		require.Empty(t, node.queryAt("count_over_time(r[1h])", startTime+12*pane), "step %d", step)
+	}
+	require.Equal(t, []float64{2}, node.queryAt("sum(r)", startTime+13*pane))
+}
+
+// syncObservingMember calls observe before each SyncDocuments.
+type syncObservingMember struct {
+	faultedMember
+	observe func()
+}
+
+func (m syncObservingMember) SyncDocuments(ctx context.Context) (topology.Published, error) {
+	m.observe()
+	return m.faultedMember.SyncDocuments(ctx)
+}
+
+func TestDeletionKeepsThePointsOfSeriesThatArriveDuringItsWait(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum by (instance) (load)}]}]`).startNode()
+	writeHost := func(instance string) {
+		node.Cluster.Append(labels.FromStrings("__name__", "load", "code", "200", "instance", instance), startTime+7*pane, 1)
+		node.Cluster.Append(labels.FromStrings("__name__", "load", "code", "500", "instance", instance), startTime+7*pane, 10)
+	}
+	writeHost("b")
+	node.writeSteps(0, 8)
+	node.advanceClock((retryTimeout - 20) * time.Millisecond)
+	syncCount := 0
+	node.config.Cluster = syncObservingMember{faultedMember{node.fixture, topology.Fault{Watermark: startTime + 6*pane, End: startTime + 8*pane}}, func() {
+		if syncCount++; syncCount == 2 { // The first call after the wait.
+			writeHost("c")
+			node.advanceClock(time.Second)
+		}
+	}}
+	node.deleteKeepingPoints(`load{code="500"}`)
+	require.Equal(t, []float64{11, 11}, node.queryAt(`r{instance=~"b|c"}`, startTime+7*pane))
+}
+
+// Node 2 owns no rule, but stores points when it serves a deletion of their inputs.
+func TestDeletionWaitsForThePointWritesOfEveryLiveNode(t *testing.T) {
+	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
+	node, other := f.startNode(), f.startNode()
+	node.writeSteps(0, 8)
+	node.config.Transport, other.config.Transport = rpctest.NewTransport(t), rpctest.NewTransport(t)
+	other.config.Transport.Handle(drainMethod, other.handleDrain)
+	f.Cluster.Map.Nodes[2] = topology.Node{ID: 2, PeerAddress: other.config.Transport.Address(), Alive: true, Draining: true}
+	f.Cluster.Map.Nodes[3] = topology.Node{ID: 3, Draining: true}
+	deletionResult := make(chan error, 1)
+	other.appender = observedAppender{f, sync.OnceFunc(func() {
+		go func() { deletionResult <- node.tryDeletion("r") }()
+		require.Eventually(t, func() bool { return node.getRuleSet().rules[0].frozenThrough != 0 }, time.Minute, time.Millisecond)
+		time.Sleep(50 * time.Millisecond)
+	})}
+	matcherSets := [][]*labels.Matcher{{newNameMatcher("load")}}
+	require.NoError(t, other.KeepRecordedPoints(t.Context(), matcherSets, math.MinInt64, math.MaxInt64))
+	require.NoError(t, <-deletionResult)
+	node.Publish(node.Epoch().Watermark)
+	require.Empty(t, node.queryInstant("count_over_time(r[1h])"))
 }

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/summary"
-	"panedb/internal/topology"
 )
 
 // Points that were computed before a deletion can be written after it. So each write omits the deleted
@@ -42,24 +41,20 @@ func (s *ruleSet) removeDeletedPoints(points []summary.Series) []summary.Series 
 	return points
 }
 
-// waitForPointWrites drains this node, and those that store the rules with deleted points.
+// waitForPointWrites drains every live node: besides the owners of the rules, any that serves a deletion stores points.
 func (s *Service) waitForPointWrites(ctx context.Context, frozen map[string]frozenSteps) error {
 	if !hasDeletedPoints(frozen) {
 		return nil
 	}
-	owners, nodes := s.getAssignment(), map[topology.NodeID]bool{}
-	for _, member := range owners.set.allRules {
-		if frozen[member.getFrozenKey()].DeletedThrough != 0 {
-			nodes[owners.getOwner(member)] = true
-		}
-	}
-	delete(nodes, s.config.Cluster.LocalNode())
 	var calls errgroup.Group
 	calls.Go(func() error { return s.drainPointWrites(ctx) })
-	for node := range nodes {
+	for id, node := range s.config.Cluster.Map().Nodes {
+		if !node.Alive || id == s.config.Cluster.LocalNode() {
+			continue
+		}
 		calls.Go(func() error {
-			if _, err := s.config.Transport.Call(ctx, owners.cluster.Nodes[node].PeerAddress, drainMethod, nil); err != nil {
-				return errDeletionsPending.Errorf("node %d, which stores recorded points, does not answer: %v", node, err)
+			if _, err := s.config.Transport.Call(ctx, node.PeerAddress, drainMethod, nil); err != nil {
+				return errDeletionsPending.Errorf("node %d, which can store recorded points, does not answer: %v", id, err)
 			}
 			return nil
 		})
