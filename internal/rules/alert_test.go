@@ -436,7 +436,7 @@ func BenchmarkStep(b *testing.B) {
 		result.Steps.Start += pane
 		observations = state.appendObservations(observations[:0], result, 0)
 		require.NoError(b, state.identifyAlerts(observations, result.Steps.Start, &expander{ctx: b.Context(), maxOutputBytes: maxTemplateBytes}, 1<<30))
-		state.applyStep(result.Steps.Start, observations, lag, nil, false)
+		state.applyStep(result.Steps.Start, observations, lag, false)
 		state.finishStep(result.Steps.Start, nil)
 	}
 	for applyPane(); b.Loop(); {

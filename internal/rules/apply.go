@@ -139,7 +139,7 @@ func (a *application) applyStep(state *alertRule, observations []observation, st
 	if isReplay {
 		state.restoreValues(stepTime, observations)
 	} else {
-		state.applyStep(stepTime, observations, a.lag, a.gate.listSets(state.rule), limitErr != nil)
+		state.applyStep(stepTime, observations, a.lag, limitErr != nil)
 	}
 	if limitErr == nil && !isReplay { // Otherwise the caller finishes the step as a failed one.
 		*points = state.finishStep(stepTime, *points)

@@ -130,28 +130,25 @@ func TestSteadyLagIsNoLongWait(t *testing.T) {
 	require.Contains(t, fleet.node.describeIncompleteness(fleet.node.getClock()), "waits for the samples")
 }
 
-func TestLastSampleOfASilentProducerStartsNoAlert(t *testing.T) {
-	f := newFixture(t, `groups: [{name: a, rules: [{alert: R0, expr: load > 0}, {alert: R1, expr: 'avg by (instance) (cpu) > 0', for: 1m}]}]`)
-	node := f.startNode()
-	write := func(name, instance string, time int64, value float64) {
-		f.Cluster.Append(labels.FromStrings("__name__", name, "instance", instance, "job", "node"), time, value)
+// The last sample of producer "a" precedes a step, and it never returns. The prober stays current.
+func TestRowsOfASilentProducerStartAlerts(t *testing.T) {
+	for _, expression := range []string{"on_battery == 1", "on_battery and on (instance) probe_success == 0"} {
+		f := newFixture(t, formatAlertRules(expression))
+		node := f.startNode()
+		write := func(name, job string, time int64, value float64) {
+			f.Cluster.Append(labels.FromStrings("__name__", name, "instance", "a", "job", job), time, value)
+		}
+		write("on_battery", "node", startTime, 0)
+		write("probe_success", "prober", startTime, 1)
+		node.advance(startTime)
+		write("on_battery", "node", startTime+5000, 1)
+		for step := int64(1); step <= silentSteps; step++ {
+			write("probe_success", "prober", startTime+step*pane, 0)
+			f.behind = []BehindProducer{{watermark.BehindProducer{CompleteThrough: startTime + 9999, IsSilent: step == silentSteps}, "node", "a"}}
+			node.advance(startTime + step*pane)
+		}
+		require.Equal(t, []string{"a from 1"}, node.dispatchChanges(), expression)
 	}
-	for _, instance := range []string{"b", "c"} {
-		write("load", instance, startTime, 0)
-		write("cpu", instance, startTime, 0)
-	}
-	write("cpu", "a", startTime, 1)
-	write("load", "a", startTime+5000, 1)
-	node.advance(startTime)
-	for step := int64(1); step < 10; step++ {
-		f.behind = []BehindProducer{{watermark.BehindProducer{CompleteThrough: startTime + 9999, IsSilent: step >= silentSteps}, "node", "a"}}
-		node.advance(startTime + step*pane)
-	}
-	write("cpu", "a", startTime+10_000, 0)
-	write("load", "a", startTime+10_000, 0)
-	f.behind = nil
-	node.advance(startTime + 10*pane)
-	require.Empty(t, node.dispatchChanges())
 }
 
 func TestAggregateWaitsForProducersThatHaveGainedItsSeries(t *testing.T) {

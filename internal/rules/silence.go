@@ -43,24 +43,6 @@ func (r *rule) canDetectSilence() bool {
 	return testsAbsence || hasWindow && (hasUpperBound || len(offsets) > 1) || hasTotal && hasSubtraction
 }
 
-// areAllBehind reports that the sets have a producer of instance, and that each such producer lacks the samples of a step.
-func (s producerSets) areAllBehind(instance string, stepTime int64, lag *lagReport) (isFound bool) {
-	prefix := producerKey{instance: instance}.getHash() >> jobHashBits
-	for _, set := range s {
-		if set == nil {
-			return false
-		}
-		index, _ := slices.BinarySearch(set.hashes, prefix<<jobHashBits)
-		for ; index < len(set.hashes) && set.hashes[index]>>jobHashBits == prefix; index++ {
-			if span, isBehind := lag.spans[set.hashes[index]]; !isBehind || span.completeThrough >= stepTime {
-				return false
-			}
-			isFound = true
-		}
-	}
-	return isFound
-}
-
 // listWithRecordedInputs returns r and the recording rules below it.
 func (r *rule) listWithRecordedInputs() []*rule {
 	readers := []*rule{r}

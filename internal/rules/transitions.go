@@ -17,7 +17,7 @@ const minLastStepAge = 900_000
 // applyStep advances the alerts to stepTime, with Prometheus's transitions, as far as lag allows for their
 // producers. A step through r.appliedAt affects only the alerts for which it was deferred. If isOverLimit,
 // alerts only end. It requires the mutex.
-func (r *alertRule) applyStep(stepTime int64, observations []observation, lag *lagReport, sets producerSets, isOverLimit bool) {
+func (r *alertRule) applyStep(stepTime int64, observations []observation, lag *lagReport, isOverLimit bool) {
 	canDetectSilence := sync.OnceValue(r.rule.canDetectSilence)
 	for _, observed := range observations {
 		current, appliedAt, producer := observed.alert, observed.alert.appliedAt, observed.getProducer()
@@ -28,10 +28,9 @@ func (r *alertRule) applyStep(stepTime int64, observations []observation, lag *l
 		if stepTime <= appliedAt || stepTime > limits.decidedThrough || isOverLimit && current.state == stateInactive {
 			continue
 		}
-		// A row that only repeats the last samples of silent producers neither starts nor advances an alert.
-		isRepetition := stepTime > limits.completeThrough && stepTime > r.rule.getHistoryEnd() &&
-			(!limits.isShared || limits.instance != "" && sets.areAllBehind(limits.instance, stepTime, lag))
-		if isRepetition && !canDetectSilence() {
+		// A row that only repeats the last samples of a silent producer can start an alert, but advances none.
+		isRepetition := stepTime > limits.completeThrough && !limits.isShared && stepTime > r.rule.getHistoryEnd()
+		if isRepetition && current.state != stateInactive && !canDetectSilence() {
 			continue
 		}
 		if current.state == stateInactive {

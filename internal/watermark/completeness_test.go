@@ -62,3 +62,15 @@ func TestOldTimestampsAndLateScrapesAreNoLaggingShard(t *testing.T) {
 		require.Zero(t, behindCount, name)
 	}
 }
+
+// A backfill of 8 hours, at 60 times the clock's rate, has the labels of a current producer.
+func TestBackfillIsNoLaggingShard(t *testing.T) {
+	l := newPartitionLog()
+	l.run(9*minute, func(offset int64) {
+		require.Empty(t, l.listBehind(), "at %d", offset)
+		l.sendEvery10Seconds(offset)
+		for scrapeOffset := int64(0); offset >= minute && scrapeOffset < minute; scrapeOffset += 15 * second {
+			l.write(60*(offset-minute)-8*hour+scrapeOffset, 1)
+		}
+	})
+}

@@ -16,6 +16,8 @@ type laggingShard struct {
 	written, previous olderWrites
 	// A lag is the serving time less previous.oldest. minLag was reached at the serving time gainedAt.
 	firstLag, minLag, gainedAt int64
+	// isBackfill reports that the writes began over laggingWindow before the newest scrape. They then delay no alert.
+	isBackfill bool
 }
 
 func (p *producer) recordShardWrite(timestamp int64) {
@@ -42,7 +44,7 @@ func (p *producer) followLaggingShard(servingTime int64) (completeThrough int64)
 			return Unbounded
 		}
 	case written.oldest > shard.previous.newest+maxGap || servingTime-shard.gainedAt >= p.getPeriod()+2*batchDeadline:
-		*shard = laggingShard{previous: written, firstLag: lag, minLag: lag, gainedAt: servingTime}
+		*shard = laggingShard{previous: written, firstLag: lag, minLag: lag, gainedAt: servingTime, isBackfill: written.oldest < p.newest.timestamp-laggingWindow}
 	default:
 		shard.written, shard.previous = olderWrites{}, written
 		if lag < shard.minLag {
@@ -51,7 +53,7 @@ func (p *producer) followLaggingShard(servingTime int64) (completeThrough int64)
 	}
 	// The gaps of a backlog are more exact, while they are open.
 	isUnreported := shard.previous.isUnexpected || !p.hasBacklog() && p.hasGap()
-	if !isUnreported || shard.firstLag-shard.minLag <= maxExporterTimestampAge {
+	if shard.isBackfill || !isUnreported || shard.firstLag-shard.minLag <= maxExporterTimestampAge {
 		return Unbounded
 	}
 	return shard.previous.oldest - 1

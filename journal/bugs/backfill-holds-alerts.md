@@ -1,0 +1,8 @@
+# A backfill held the alerts of current samples
+
+- **Found by:** a model's independent test, delays/04.
+- **How it showed:** With `--max-lateness 24h`, a script loaded 8 hours of a new metric for five current hosts. Their alerts on other metrics waited until it ended.
+- **Cause:** Ordered writes to older scrapes that gain on the clock [count as a lagging queue](lagging-shard-is-not-reported.md) of the producer, whatever their age.
+- **Fix:** They do not if they begin over 10 minutes before the producer's newest scrape. **Still open:** a backfill that begins, or resumes after a pause, within those 10 minutes. The tracker sees only a producer's timestamps and sample counts, which are then those of a lagging queue.
+- **Test:** `TestBackfillIsNoLaggingShard`; `TestRecentBackfillCountsAsALaggingQueue` in test/known is the expected failure.
+- **Cost:** A queue that starts over 10 minutes behind another of its sender is reported only while its gaps are open, as in earlier releases.
