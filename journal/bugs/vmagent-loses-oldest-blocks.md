@@ -1,0 +1,7 @@
+# vmagent loses samples after a network cut of almost the lateness window
+
+- **Found by:** a model's independent test, delays/08.
+- **How it showed:** vmagent with default settings was cut off for 575 s. One of its queues retried a minute after the others, and its 7 samples got `sample-too-late`. Release f86673b passed in one run, but vmagent's backoff is random.
+- **Cause:** From reading: without a fault of panedb, `isDelayedByFault` is false, so the hold of an open gap is ignored.
+- **Fix:** **Still open.** None was attempted.
+- **Test:** `delays/08` in test/known is the expected failure.
