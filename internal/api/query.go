@@ -68,7 +68,7 @@ func (q queryEndpoints) serveRange(ctx context.Context, e exchange) error {
 }
 
 func (q queryEndpoints) serveResult(ctx context.Context, e exchange, request query.Request, evaluate func(context.Context, query.Request) (*query.Result, error)) error {
-	result, err := runCounted(ctx, q.queries, request, evaluate)
+	result, err := runCounted(ctx, q.queries, request, request.Consistency, evaluate)
 	if err == nil {
 		err = e.reserveAnswer(measureResult(result))
 	}
@@ -111,7 +111,7 @@ func (q queryEndpoints) serveMetadata(ctx context.Context, e exchange, read func
 	if p.err != nil {
 		return p.err
 	}
-	result, err := runCounted(ctx, q.queries, request, read)
+	result, err := runCounted(ctx, q.queries, request, request.Consistency, read)
 	if err == nil {
 		err = e.reserveAnswer(measureMetadata(result))
 	}

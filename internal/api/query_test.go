@@ -100,6 +100,26 @@ func TestMemoryLimitBoundsQueriesInProgress(t *testing.T) {
 	})
 }
 
+func TestQueriesThatWaitForTheWatermarkLeaveCapacityToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := NewServer(Config{MemoryLimit: 8 * memoryPerQuery, QueryLog: querylog.NewLog(0, nil)})
+		engine, statuses := blockedEngine{release: make(chan struct{})}, make(chan int, 12)
+		server.HandleQueries(engine)
+		sendQueries := func(count int, target string) {
+			for range count {
+				go func() { statuses <- sendRequest(server, httptest.NewRequest(http.MethodGet, target, nil)).Code }()
+			}
+			synctest.Wait()
+		}
+		sendQueries(10, "/api/v1/labels?min_watermark=4000000000")
+		refusalCounts := []int{len(statuses)}
+		sendQueries(2, "/api/v1/labels")
+		refusalCounts = append(refusalCounts, len(statuses))
+		close(engine.release)
+		require.Equal(t, []int{4, 4}, refusalCounts)
+	})
+}
+
 func TestResultEncoding(t *testing.T) {
 	set := labels.FromStrings("a", "x\"\n<é", "b", "y")
 	const metric = `"metric":{"a":"x\"\n\u003cé","b":"y"}`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"panedb/internal/query"
 	"panedb/internal/work"
 )
 
@@ -16,11 +17,19 @@ const memoryPerQuery = 1 << 20
 type queryCounter struct {
 	// maxCount is 0 for no bound.
 	maxCount int64
-	count    atomic.Int64
+	// waiterCount is the part of count that has a min_watermark.
+	count, waiterCount atomic.Int64
 }
 
-// runCounted calls evaluate, or fails at once with work.ErrOverloaded.
-func runCounted[Request, Result any](ctx context.Context, c *queryCounter, request Request, evaluate func(context.Context, Request) (*Result, error)) (*Result, error) {
+// runCounted calls evaluate, or fails at once with work.ErrOverloaded. Queries with a min_watermark
+// can wait until their timeout, so they leave a quarter of the bound to the others.
+func runCounted[Request, Result any](ctx context.Context, c *queryCounter, request Request, consistency query.Consistency, evaluate func(context.Context, Request) (*Result, error)) (*Result, error) {
+	if consistency.MinWatermark != nil {
+		defer c.waiterCount.Add(-1)
+		if count, maxCount := c.waiterCount.Add(1), c.maxCount-c.maxCount/4; maxCount > 0 && count > maxCount {
+			return nil, work.ErrOverloaded.Errorf("the node has %d queries with min_watermark in progress, which is three per 4 MiB of --memory-limit; retry later, or raise --memory-limit", maxCount)
+		}
+	}
 	defer c.count.Add(-1)
 	if count := c.count.Add(1); c.maxCount > 0 && count > c.maxCount {
 		return nil, work.ErrOverloaded.Errorf("the node has %d queries in progress, which is one per MiB of --memory-limit; retry later, or raise --memory-limit", c.maxCount)
