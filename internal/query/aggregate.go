@@ -6,7 +6,6 @@ import (
 	"strconv"
 
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -14,7 +13,6 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
-	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/vector"
 )
@@ -97,68 +95,6 @@ func overlayFloats(result, exact *matrix.Matrix) *matrix.Matrix {
 		}
 	}
 	return result
-}
-
-// overlayHistograms replaces the histogram points of result, which may be nil, by
-// the exact sums or means that a pushed-down summary gives. It keeps Prometheus's
-// point where the terms have different custom buckets.
-func overlayHistograms(result *matrix.Matrix, aggregation *parser.AggregateExpr, input *matrix.Matrix) *matrix.Matrix {
-	if result == nil || result.Histograms == nil {
-		return result
-	}
-	result = result.SortRows()
-	groupLabels, members := groupRows(aggregation, input)
-	for group, set := range groupLabels {
-		row, found := slices.BinarySearchFunc(result.Labels, set, labels.Compare)
-		for step := 0; found && step < result.Steps.Count; step++ {
-			inexact := result.Histogram(row, step)
-			if inexact == nil {
-				continue
-			}
-			var terms []*histogram.FloatHistogram
-			for _, member := range members[group] {
-				if term := input.Histogram(member, step); term != nil {
-					terms = append(terms, term)
-				}
-			}
-			var sum exactsum.Histogram
-			for _, term := range alignZeroThresholds(terms) {
-				sum.Add(term)
-			}
-			divisor := int64(1)
-			if aggregation.Op == parser.AVG {
-				divisor = int64(sum.Count())
-			}
-			if exact, isRegular := sum.Divide(divisor); isRegular {
-				exact.CounterResetHint = inexact.CounterResetHint
-				result.SetHistogram(row, step, exact)
-			}
-		}
-	}
-	return result
-}
-
-// alignZeroThresholds replaces the elements of terms by copies with the least common zero threshold that splits
-// no populated bucket. Each keeps its schema: Prometheus counts a bucket twice if it changes both at once.
-func alignZeroThresholds(terms []*histogram.FloatHistogram) []*histogram.FloatHistogram {
-	threshold := 0.0
-	for _, term := range terms {
-		threshold = max(threshold, term.ZeroThreshold)
-	}
-	for index := 0; index < len(terms); index++ {
-		term := terms[index]
-		if term.UsesCustomBuckets() || math.IsNaN(term.ZeroThreshold) {
-			break
-		}
-		if term.ZeroThreshold < threshold {
-			empty := &histogram.FloatHistogram{CounterResetHint: term.CounterResetHint, Schema: term.Schema, ZeroThreshold: threshold}
-			terms[index], _, _, _ = empty.Add(term) // It fails only for different schemas.
-		}
-		if terms[index].ZeroThreshold > threshold {
-			threshold, index = terms[index].ZeroThreshold, -1
-		}
-	}
-	return terms
 }
 
 // newGrouper returns a function from the labels of a row to those of its group.

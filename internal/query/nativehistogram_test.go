@@ -110,6 +110,36 @@ func TestSumOfHistogramsWithOtherSchemasAndZeroThresholdsCountsEachObservationOn
 	}
 }
 
+func TestWindowOfHistogramsWithOtherSchemasAndZeroThresholdsCountsEachObservationOnce(t *testing.T) {
+	coarse := &histogram.FloatHistogram{Schema: 0, ZeroThreshold: 0.3, Count: 1, Sum: 1.1, PositiveSpans: []histogram.Span{{Offset: 1, Length: 1}}, PositiveBuckets: []float64{1}}
+	fine := &histogram.FloatHistogram{Schema: 2, Count: 10, Sum: 2.7, PositiveSpans: []histogram.Span{{Offset: -7, Length: 1}}, PositiveBuckets: []float64{10}}
+	cluster := querytest.NewCluster(t, querytest.Options{})
+	const end = querytest.HistoryStart
+	for index, sample := range []*histogram.FloatHistogram{coarse, fine, fine} {
+		cluster.AppendHistogram(labels.FromStrings("__name__", "latency"), end+int64(index-2)*15_000, sample)
+	}
+	cluster.Publish(end)
+	// Each step has its count, its zero count and its buckets. The last window has only the finer histogram.
+	for text, expected := range map[string][][]float64{
+		"sum_over_time(latency[30s])":      {{11, 10, 1}, {20, 0, 20}},
+		"sum_over_time(latency[30s:15s])":  {{11, 10, 1}, {20, 0, 20}},
+		"sum(sum_over_time(latency[30s]))": {{11, 10, 1}, {20, 0, 20}},
+		"avg_over_time(latency[30s])":      {{5.5, 5, 0.5}, {10, 0, 10}},
+
+		"sum_over_time(latency[30s] @ start())":  {{11, 10, 1}, {11, 10, 1}},
+		"sum_over_time(latency[30s] offset 15s)": {{1, 0, 1}, {11, 10, 1}},
+	} {
+		result, err := querytest.Run(t.Context(), cluster.Engines[0], query.Request{Query: text, Start: end - 15_000, End: end, Step: 15_000})
+		require.NoError(t, err, text)
+		var actual [][]float64
+		for step := range 2 {
+			sum := result.Matrix.Histogram(0, step)
+			actual = append(actual, append([]float64{sum.Count, sum.ZeroCount}, sum.PositiveBuckets...))
+		}
+		require.Equal(t, expected, actual, text)
+	}
+}
+
 func TestHistogramWithAnEmptySpanIsEvaluated(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{})
 	populated := &histogram.FloatHistogram{Schema: 3, Count: 2, Sum: 2, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{2}}

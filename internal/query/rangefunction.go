@@ -99,14 +99,24 @@ func (v *evaluation) applyRangeFunction(node *compiler.Node, input *Condensed, s
 	}
 	isMixed := hasHistogramSamples(samples)
 	if !hasKernel || !isNative || isMixed && !slices.Contains(strictFunctions, function) {
-		return v.applyWindowFallback(node, inputs, samples, steps)
+		return v.applyGeneralWindows(node, inputs, samples, steps)
 	}
 	floats, err := v.applyKernel(spec, node, input, steps)
 	if err != nil || !isMixed {
 		return floats, err
 	}
-	mixed, err := v.applyWindowFallback(node, inputs, samples, steps)
+	mixed, err := v.applyGeneralWindows(node, inputs, samples, steps)
 	return overlayFloats(mixed, floats), err
+}
+
+// applyGeneralWindows evaluates the range-vector function of node over floats and histograms.
+func (v *evaluation) applyGeneralWindows(node *compiler.Node, inputs []*matrix.Matrix, samples []summary.Series, steps matrix.Steps) (*matrix.Matrix, error) {
+	result, err := v.applyWindowFallback(node, inputs, samples, steps)
+	isMean := node.IsCallOf("avg_over_time")
+	if err != nil || result.Histograms == nil || !isMean && !node.IsCallOf("sum_over_time") {
+		return result, err
+	}
+	return v.overlayWindowHistograms(result, getRangeInput(node), samples, isMean)
 }
 
 // applyKernel evaluates node, whose function is spec, over the float samples.
