@@ -83,7 +83,12 @@ type alertRule struct {
 	// mutex guards the fields and the alerts. Only the evaluator changes the fields
 	// before external, so it reads them without it.
 	mutex sync.Mutex
-	rule  *rule
+	// rule is definition, which the rule set has, or the one of revisions whose steps are being evaluated.
+	rule, definition *rule
+	revisions        []*rule
+	// The revisions with a replacedAt through abandonedThrough are not used. failedRevision is
+	// the replacedAt of the last one whose deferred steps have failed.
+	abandonedThrough, failedRevision int64
 	// isRestored is false until the saved state has been read.
 	isRestored bool
 	// table is nil while the state is saved as series, at cluster version 1.
@@ -96,8 +101,6 @@ type alertRule struct {
 	evaluatedAt, appliedAt, startedAt int64
 	// heldThrough is the last step that has waited for samples or for another rule.
 	heldThrough int64
-	// replacedAt, if not 0, is the watermark of a reload that has changed or removed the rule. The held steps through it come first.
-	replacedAt int64
 	// lag says which steps through appliedAt are deferred.
 	lag *lagReport
 	// deferredAfter, if not 0, is the time after which the previous evaluator may have deferred the steps of any producer.
@@ -145,7 +148,7 @@ type alertRule struct {
 }
 
 func newAlertRule(definition *rule) *alertRule {
-	created := &alertRule{rule: definition, rowCount: -1, external: unique.Make(labels.EmptyLabels())}
+	created := &alertRule{rule: definition, definition: definition, revisions: definition.revisions, rowCount: -1, external: unique.Make(labels.EmptyLabels())}
 	created.resetState()
 	return created
 }
@@ -238,22 +241,6 @@ func checkDistinct(observations []observation, unknown []*observation) error {
 		}
 	}
 	return nil
-}
-
-// replaceRule applies a reloaded definition to the state.
-func (r *alertRule) replaceRule(definition *rule) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if definition.query != r.rule.query {
-		r.rowCount = -1
-	}
-	r.rule, r.replacedAt = definition, 0
-}
-
-// hasSameSteps reports that other gives the same alerts at the same steps.
-func (r *rule) hasSameSteps(other *rule) bool {
-	return r.query == other.query && r.For == other.For && r.KeepFiringFor == other.KeepFiringFor && r.Limit == other.Limit &&
-		r.interval == other.interval && r.QueryOffset == other.QueryOffset && r.Until == other.Until
 }
 
 // newAlertWithLabels returns an inactive alert with no value.

@@ -18,7 +18,7 @@ type application struct {
 
 func (a *application) applyToMembers() {
 	for _, state := range a.task.members {
-		if !a.task.isDeferred && state.lag != a.lag || state.hasPendingTransaction() {
+		if !a.task.isDeferred && state.lag != a.lag || a.interrupted[state] || state.hasPendingTransaction() {
 			continue // Its deferred steps, or their commit, have failed and must come first.
 		}
 		if state.isHistorySlow && a.task.steps.Start > max(state.evaluatedAt, state.restoredAt)+state.rule.interval {
@@ -77,7 +77,7 @@ func (a *application) applyToRule(state *alertRule) {
 	if isTransient(err) {
 		a.gate.recordError(err)
 		rowCount = state.rowCount
-	} else if a.task.isDeferred {
+	} else if a.task.isDeferred && len(a.revisedTasks) == 0 {
 		state.lag, state.deferredAfter = a.lag, 0
 	}
 	if !a.task.isDeferred || err != nil || isTransient(state.health.err) { // A replay does not clear the failure of a newer step.

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -31,6 +32,10 @@ type deferredTasks struct {
 	// ranges holds the progress since each earlier report.
 	ranges map[*lagReport][]deferredRange
 	groups map[sharingKey]*deferredGroup
+	// revised holds the steps of earlier revisions, in the order of their application. In those,
+	// definitions has the revision of each rule.
+	revised     []*deferredTasks
+	definitions map[*alertRule]*rule
 }
 
 // deferredGroup is the union of the ranges of rules that can share a query. A step is harmless where it was not deferred.
@@ -42,7 +47,7 @@ type deferredGroup struct {
 }
 
 func newDeferredTasks(g *gate) *deferredTasks {
-	return &deferredTasks{gate: g, ranges: map[*lagReport][]deferredRange{}, groups: map[sharingKey]*deferredGroup{}}
+	return &deferredTasks{gate: g, ranges: map[*lagReport][]deferredRange{}, groups: map[sharingKey]*deferredGroup{}, definitions: map[*alertRule]*rule{}}
 }
 
 func (d *deferredTasks) listProgress(previous *lagReport) []deferredRange {
@@ -69,9 +74,9 @@ func (d *deferredTasks) listProgress(previous *lagReport) []deferredRange {
 
 // listRanges returns the ranges with a step of the rule. No producer is left out, because
 // a backlog can hold its first series that the rule reads.
-func (d *deferredTasks) listRanges(state *alertRule) (ranges []deferredRange) {
+func (d *deferredTasks) listRanges(state *alertRule, revisions []revisionRange) (ranges []deferredRange) {
 	hasSteps := func(candidate deferredRange) bool {
-		return listSteps(max(candidate.after, state.startedAt), min(candidate.through, state.appliedAt), state.rule.interval).Count > 0
+		return slices.ContainsFunc(revisions, func(revision revisionRange) bool { return revision.listSteps(candidate).Count > 0 })
 	}
 	for _, candidate := range d.listProgress(state.lag) {
 		if hasSteps(candidate) {
@@ -98,8 +103,9 @@ func (d *deferredTasks) addSteps(state *alertRule) bool {
 		return false
 	}
 	var ranges []deferredRange
+	revisions := state.listRevisionRanges()
 	if state.lag != d.gate.lag {
-		ranges = d.listRanges(state)
+		ranges = d.listRanges(state, revisions)
 	}
 	if state.deferredAfter != 0 {
 		ranges = append(ranges, deferredRange{after: state.deferredAfter, through: state.appliedAt})
@@ -107,18 +113,53 @@ func (d *deferredTasks) addSteps(state *alertRule) bool {
 	if len(ranges) == 0 {
 		return false
 	}
-	key := sharingKey{state.rule.sharingKey, listSteps(state.startedAt, state.appliedAt, state.rule.interval)}
+	for index, revision := range revisions[:len(revisions)-1] {
+		if index == len(d.revised) {
+			d.revised = append(d.revised, newDeferredTasks(d.gate))
+		}
+		if revision.definition.hasProducerLabels && slices.ContainsFunc(ranges, func(due deferredRange) bool { return revision.listSteps(due).Count > 0 }) {
+			d.revised[index].addRanges(state, revision, ranges)
+			d.revised[index].definitions[state] = revision.definition
+		}
+	}
+	d.addRanges(state, revisions[len(revisions)-1], ranges)
+	return true
+}
+
+// addRanges adds the rule to a group even if the revision has no step in ranges.
+func (d *deferredTasks) addRanges(state *alertRule, revision revisionRange, ranges []deferredRange) {
+	definition := revision.definition
+	key := sharingKey{definition.sharingKey, listSteps(revision.after, revision.through, definition.interval)}
 	if d.groups[key] == nil {
 		d.groups[key] = &deferredGroup{after: state.appliedAt, instances: map[string]bool{}}
 	}
 	group := d.groups[key]
 	// A rule's limit applies to the rows of all instances.
-	group.members, group.needsAllRows = append(group.members, state), group.needsAllRows || state.deferredAfter != 0 || state.rule.Limit > 0
+	group.members, group.needsAllRows = append(group.members, state), group.needsAllRows || state.deferredAfter != 0 || definition.Limit > 0
 	for _, due := range ranges {
-		group.after, group.through = min(group.after, max(due.after, state.startedAt)), max(group.through, min(due.through, state.appliedAt))
+		group.after, group.through = min(group.after, max(due.after, revision.after)), max(group.through, min(due.through, revision.through))
 		group.instances[due.instance] = true
 	}
-	return true
+}
+
+// applyRevisedTasks applies the deferred steps that precede reloads. Each rule has the definition of those steps meanwhile.
+func (r *groupRun) applyRevisedTasks(ctx context.Context) {
+	r.interrupted = map[*alertRule]bool{}
+	for ; len(r.revisedTasks) > 0; r.revisedTasks = r.revisedTasks[1:] {
+		revised, currentRules := r.revisedTasks[0], map[*alertRule]*rule{}
+		for state, revision := range revised.definitions {
+			currentRules[state] = state.rule
+			state.setRule(revision)
+		}
+		tasks, _ := revised.buildTasks()
+		r.runTaskSet(ctx, tasks, func() {})
+		for state, current := range currentRules {
+			if !r.interrupted[state] && (isTransient(state.health.err) || state.hasPendingTransaction()) {
+				r.interrupted[state], state.failedRevision = true, state.rule.replacedAt
+			}
+			state.setRule(current)
+		}
+	}
 }
 
 // buildTasks also returns the tasks that are small enough to run beside a batch of new steps.

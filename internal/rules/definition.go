@@ -56,6 +56,8 @@ type Definition struct {
 	// earlier points stay the same. From topology.ClusterVersion2 on, a recording rule's
 	// also holds such alert rules, as formatLaterAlert prints them.
 	LaterRules []string `json:"laterRules,omitempty"`
+	// Revisions holds the recent earlier definitions of an alert rule, oldest first, from topology.ClusterVersion2 on.
+	Revisions []Revision `json:"revisions,omitempty"`
 }
 
 // document is the cluster's rule set, as JSON in the metadata log, which checksums it.
@@ -93,7 +95,7 @@ func (d *document) getFilesDigest() string { return computeDigest(stripDefinitio
 func stripDefinitions(definitions []Definition) []Definition {
 	stripped := make([]Definition, len(definitions))
 	for i, definition := range definitions {
-		definition.File, definition.Line, definition.ID = "", 0, ""
+		definition.File, definition.Line, definition.ID, definition.Revisions = "", 0, "", nil
 		definition.Since, definition.LoadWatermark, definition.LoadedAt, definition.LaterRules = 0, 0, 0, nil
 		stripped[i] = definition
 	}

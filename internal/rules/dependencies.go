@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -47,14 +48,19 @@ type prerequisite struct {
 }
 
 func (s *ruleSet) resolveDependencies() {
-	for _, reader := range s.allRules {
+	readers := slices.Clone(s.allRules)
+	for _, member := range s.allRules {
+		readers = append(readers, member.revisions...)
+	}
+	for _, reader := range readers {
 		for _, matchers := range reader.selectors {
 			reader.inputs = slices.Concat(reader.inputs, s.findRecordingRules(matchers), s.findAlertRules(matchers))
 		}
-		reader.inputs = slices.DeleteFunc(reader.inputs, func(input *rule) bool { return reader.Until != 0 && input.Since >= reader.Until })
+		until := cmp.Or(reader.Until, reader.replacedAt)
+		reader.inputs = slices.DeleteFunc(reader.inputs, func(input *rule) bool { return until != 0 && input.Since >= until })
 	}
 	order := newPrecedence(s.allRules)
-	for _, reader := range s.allRules {
+	for _, reader := range readers {
 		reader.collectInputs(order)
 		s.hideLaterRules(reader)
 		reader.hideLaterAlerts()
@@ -135,8 +141,13 @@ func (r *rule) selectsOnlyOutput(matchers []*labels.Matcher) bool {
 func (r *rule) addAlertInput(input *rule, order *precedence) {
 	isEarlier := r.IsRecording || order.precedes(input, r)
 	r.prerequisites = append(r.prerequisites, prerequisite{input, isEarlier})
-	if !isEarlier && input != r && r.Until == 0 {
-		input.prerequisites = append(input.prerequisites, prerequisite{r, true})
+	if isEarlier || input == r || r.Until != 0 || r.replacedAt != 0 {
+		return
+	}
+	for _, later := range append(slices.Clip(input.revisions), input) {
+		if later.interval == input.interval { // Otherwise r waits for steps that later does not have.
+			later.prerequisites = append(later.prerequisites, prerequisite{r, true})
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -23,8 +22,6 @@ const (
 	maxEpochDuration = 10 * time.Second
 	// evaluationTimeout bounds one batch.
 	evaluationTimeout = time.Minute
-	// maxReplacementDelay is how long, in milliseconds of event time, held steps can postpone a reload of their rule.
-	maxReplacementDelay = 300_000
 	// alertBytes approximates the heap of one active alert.
 	alertBytes = 576
 )
@@ -80,6 +77,9 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	external := e.getExternalLabels()
 	for _, state := range states {
 		state.setExternalLabels(external)
+		if !state.isRunning() {
+			state.selectRevision(e.published.Watermark)
+		}
 	}
 	e.resolveEndedRules(ctx, states)
 	e.evaluateDueSteps(ctx, slices.Clone(states))
@@ -183,6 +183,7 @@ func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *
 		}
 	}
 	run.deferred, run.prefetchedTasks = deferred.buildTasks()
+	run.revisedTasks = deferred.revised
 	return run
 }
 
@@ -230,7 +231,7 @@ func (e *evaluator) describeBacklog(state *alertRule) string {
 
 // listDueSteps returns the steps that the rule has yet to evaluate at watermark.
 func (r *alertRule) listDueSteps(watermark int64) matrix.Steps {
-	through := min(watermark, cmp.Or(r.replacedAt, watermark)) - r.rule.QueryOffset.Milliseconds()
+	through := min(watermark-r.rule.QueryOffset.Milliseconds(), r.rule.getStepEnd())
 	historyRange := maxHistorySteps * r.rule.interval
 	if r.isHistorySlow {
 		historyRange = min(historyRange, (r.rule.For+r.rule.KeepFiringFor).Milliseconds()+2*r.rule.interval)
@@ -255,14 +256,15 @@ func (e *evaluator) failRules(states []*alertRule, err error) {
 // assignAlertRules returns the states of the alert rules that this node evaluates now. A retired state is replaced.
 func (e *evaluator) assignAlertRules() map[string]*alertRule {
 	e.checkFence()
-	previous, owned := *e.alertRules.Load(), map[string]*alertRule{}
-	for id, definition := range e.getAssignment().alertRules[e.config.Cluster.LocalNode()] {
+	assigned, previous, owned := e.getAssignment(), *e.alertRules.Load(), map[string]*alertRule{}
+	for id, definition := range assigned.alertRules[e.config.Cluster.LocalNode()] {
 		state := previous[id]
 		if state == nil || state.isRetired.Load() {
 			state = newAlertRule(definition)
 			state.external = e.getExternalLabels()
-		} else if state.rule != definition && !state.isRunning() && !e.postponeReplacement(state, definition) {
-			state.replaceRule(definition)
+		} else if !state.isRunning() {
+			state.setDefinition(definition, e.lastWatermark, assigned.set.isVersion1)
+			state.selectRevision(e.published.Watermark)
 		}
 		owned[id] = state
 	}
@@ -273,16 +275,6 @@ func (e *evaluator) assignAlertRules() map[string]*alertRule {
 	}
 	e.alertRules.Store(&owned)
 	return owned
-}
-
-// postponeReplacement reports that a reload must not apply yet, because it would change steps that are due and held.
-func (e *evaluator) postponeReplacement(state *alertRule, definition *rule) bool {
-	if state.rule.Until != 0 || state.rule.hasSameSteps(definition) || isTransient(state.health.err) {
-		return false
-	}
-	state.replacedAt = cmp.Or(state.replacedAt, definition.Until, e.lastWatermark)
-	steps := state.listDueSteps(e.published.Watermark)
-	return steps.Count > 0 && steps.Start <= state.heldThrough && e.published.Watermark-state.replacedAt < maxReplacementDelay
 }
 
 // resolveEndedRules ends the alerts of the rules that a reload has removed.

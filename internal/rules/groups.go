@@ -53,6 +53,9 @@ type groupRun struct {
 	members         []*alertRule
 	due, deferred   taskSet
 	prefetchedTasks []*task
+	// revisedTasks precede deferred. interrupted holds the rules for which one of them has failed.
+	revisedTasks []*deferredTasks
+	interrupted  map[*alertRule]bool
 }
 
 // runUnlocked lets other groups use the evaluator while run waits for queries or commits.
@@ -72,6 +75,7 @@ func (r *groupRun) evaluateGroup(ctx context.Context) {
 	var prefetch sync.WaitGroup
 	prefetch.Go(func() { runTasks(deferredCtx, r.engine, r.published, r.prefetchedTasks...) })
 	applyDeferredSteps := sync.OnceFunc(func() {
+		r.applyRevisedTasks(deferredCtx)
 		r.runUnlocked(prefetch.Wait)
 		r.runTaskSet(deferredCtx, r.deferred, func() {})
 	})

@@ -83,6 +83,7 @@ func (r *alertRule) start(firstWatermark int64, previous *savedState, hasTable b
 	if hasTable {
 		r.table = newSavedTable(0)
 	}
+	r.abandonedThrough = r.rule.Until // A removed rule with no state has finished its steps.
 	r.isRestored, r.isUnsaved, r.evaluatedAt, r.deliveredThrough = true, true, r.startedAt, r.startedAt
 	if previous == nil && (r.rule.Until == 0 || !hasTable) {
 		r.addOutput(nil, r.newEvaluatedMarker())

@@ -44,6 +44,10 @@ type rule struct {
 	// dependsOnRange reports @ start() and its like, which need one query per step.
 	dependsOnRange bool
 
+	// revisions holds the earlier definitions of an alert rule, oldest first. Each has its Revision.ReplacedAt in replacedAt.
+	revisions  []*rule
+	replacedAt int64
+
 	// recorded is nil for an alert rule.
 	recorded *rewrite.Rule
 	// successor is the rule of the same name that has replaced an ended recording rule, or nil.
@@ -106,6 +110,9 @@ func newRuleSet(source document) (*ruleSet, error) {
 	for index, id := range listIDs(source.Rules) {
 		definition := source.Rules[index]
 		compiled, err := newRule(definition, id, index)
+		if err == nil {
+			err = compiled.compileRevisions()
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", definition.File, definition.Line, err)
 		}

@@ -25,7 +25,7 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 		}
 	}
 	for i := range d.Rules {
-		d.Rules[i].ID, d.Rules[i].LaterRules = "", nil
+		d.Rules[i].ID, d.Rules[i].LaterRules, d.Rules[i].Revisions = "", nil, nil
 	}
 	if err := d.setLaterRules(hasVersion2); err != nil {
 		return err
@@ -52,6 +52,9 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 		case unchanged != nil:
 			definition.Since, definition.LoadedAt, isKept[unchanged] = unchanged.Since, unchanged.LoadedAt, true
 			definition.LoadWatermark = unchanged.LoadWatermark
+			if hasVersion2 && !definition.IsRecording {
+				definition.inheritRevisions(&unchanged.Definition, watermark)
+			}
 		case !definition.IsRecording:
 			definition.Since = max(0, watermark-definition.QueryOffset.Milliseconds())
 		case previous.recordings[definition.Name] != nil:

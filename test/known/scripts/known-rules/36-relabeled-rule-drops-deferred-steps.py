@@ -1,24 +1,24 @@
-"""A reload applies the new rule to the deferred steps of a lagging producer, so an event before the reload never pages.
+"""A reload that changes the labels of a rule drops the deferred steps of a lagging producer, so an event before the reload never pages.
 
-One of five producers is 60 s late. Its load is 95 for 30 s, and the threshold is then raised to 99. --control omits the delay.
+One of five producers is 60 s late. Its load is 95 for 30 s, and the severity is then changed. --control omits the delay.
 [slow]
 """
 from ruleslab import *
 
 
-def format_rules(threshold):
-    return f"groups: [{{name: hosts, rules: [{{alert: HighLoad, expr: load > {threshold}}}]}}]\n"
+def format_rules(severity):
+    return f"groups: [{{name: hosts, rules: [{{alert: HighLoad, expr: load > 90, labels: {{severity: {severity}}}}}]}}]\n"
 
 
 def check_reload():
-    with start_cluster(1, format_rules(90)) as cluster:
+    with start_cluster(1, format_rules("warning")) as cluster:
         event_start = get_next_step(60)
         cluster.start_sender(lambda now: [(build_labels("load", "node", name), now, 1) for name in "abcd"])
         sender = cluster.start_sender(lambda now: [(build_labels("load", "node", "e"), now, 95 if 0 <= now - event_start < 30 else 1)])
         sleep_until(event_start - 7)
         sender.is_paused = not IS_CONTROL
         sleep_until(event_start + 50)
-        cluster.reload_rules(format_rules(99))
+        cluster.reload_rules(format_rules("critical"))
         sleep_until(event_start + 53)
         sender.is_paused = False
         cluster.wait_for_watermark(event_start + 90)
