@@ -1,10 +1,20 @@
 package ingest
 
 import (
+	"context"
+	"errors"
 	"sync"
 
+	"panedb/internal/partition"
 	"panedb/internal/topology"
 )
+
+// ErrOutdated means that some samples of an Append are not saved, because their partitions have had
+// deletions beyond AppendOptions.DeletionCounts. Service.GetDeletionCounts then includes those.
+var ErrOutdated = errors.New("a partition has applied a deletion that the write does not know of")
+
+// DeletionCounts holds the number of deletions of each partition, or no entry for 0.
+type DeletionCounts map[topology.PartitionID]uint64
 
 // condition makes a delayed copy of a share harmless: see partition.AppendConditional.
 type condition struct {
@@ -31,5 +41,32 @@ func (r *request) newCondition(id topology.PartitionID) condition {
 	if r.cluster.ClusterVersion < topology.ClusterVersion2 {
 		return condition{}
 	}
+	if r.deletionCounts != nil {
+		return condition{isSet: true, deletionCount: r.deletionCounts[id]}
+	}
 	return condition{isSet: true, deletionCount: r.service.deletionCounts.getCount(id)}
+}
+
+// GetDeletionCounts returns a copy of the counts that this node knows of. It is not nil.
+func (s *Service) GetDeletionCounts() DeletionCounts {
+	counts := DeletionCounts{}
+	for id, count := range s.deletionCounts.byPartition.Range {
+		counts[id.(topology.PartitionID)] = count.(uint64)
+	}
+	return counts
+}
+
+// FenceWrites returns once every partition refuses the writes whose AppendOptions.DeletionCounts
+// were read before the call. It needs topology.ClusterVersion2.
+func (s *Service) FenceWrites(ctx context.Context) error {
+	request, err := s.startRequest()
+	if err != nil {
+		return err
+	}
+	defer request.release()
+	shares := make([]share, len(request.cluster.Partitions))
+	for id := range shares {
+		shares[id] = share{partition: topology.PartitionID(id), command: partition.EncodeWriteFence()}
+	}
+	return request.deliverShares(ctx, shares, s.config.Limits.Timeout)
 }

@@ -128,3 +128,25 @@ func TestReplicaThatLacksASeriesDoesNotRefuseItsSavedSample(t *testing.T) {
 	requireReply(t, receiver.writeSeries(newSeries(offset, 7, "__name__", "other")), http.StatusBadRequest, 0, 0, "sample-too-late: 1 refused")
 	require.Equal(t, 1, cluster.nodes[0].partitions.SumStats().IndexedSeries, "a refused sample must create no series")
 }
+
+func TestAppendWithDeletionCountsIsNotRepeatedAfterAFenceOrADeletion(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 4, partitionCount: 2, limits: Limits{Timeout: waitTimeout}})
+	samples := []Sample{{Labels: labels.FromStrings("__name__", "m"), Timestamp: testNow, Value: 1}}
+	matcherSets := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}}
+	for index, node := range cluster.nodes {
+		writer, deleter := node.service, cluster.nodes[(index+1)%len(cluster.nodes)].service
+		options := AppendOptions{Recorded: true, DeletionCounts: writer.GetDeletionCounts()}
+		require.NoError(t, deleter.FenceWrites(t.Context()))
+		for range 2 {
+			require.ErrorIs(t, writer.Append(t.Context(), samples, options), ErrOutdated)
+		}
+		require.Empty(t, cluster.readSamples())
+
+		options.DeletionCounts = writer.GetDeletionCounts()
+		require.NoError(t, writer.Append(t.Context(), samples, options))
+		require.Len(t, cluster.readSamples(), 1)
+		require.NoError(t, deleter.DeleteSeries(t.Context(), matcherSets, 0, testNow))
+		require.ErrorIs(t, writer.Append(t.Context(), samples, options), ErrOutdated)
+		require.Empty(t, cluster.readSamples())
+	}
+}

@@ -55,6 +55,9 @@ type request struct {
 
 	isClockConfirmed bool
 
+	deletionCounts DeletionCounts // see AppendOptions
+	isOutdated     bool           // a partition has refused deletionCounts
+
 	// isRowAdmitted, unless nil, is parallel to batch.Rows, and set if a row is saved or meets a saved one.
 	isRowAdmitted []bool
 
@@ -78,6 +81,7 @@ func (s *Service) startRequest() (*request, error) {
 	r.service, r.cluster, r.reservation = s, cluster, reservation{memory: &s.memory}
 	r.flags, r.savedFloats, r.savedHistograms, r.deduplicatedCount = 0, 0, 0, 0
 	r.hasIncompleteBody, r.keepsLabels = false, false
+	r.deletionCounts, r.isOutdated = nil, false
 	r.isClockConfirmed = s.config.IsClockConfirmed == nil || s.config.IsClockConfirmed()
 	r.batch.Reset(cluster, s.config.Now().UnixMilli(), &r.reservation)
 	return r, nil

@@ -147,6 +147,9 @@ type AppendOptions struct {
 	// LabelSettings is the HashLabelSettings of the samples' source, or 0. The removal of replica labels, and the label
 	// limits, each apply only if they differ from the source's. What has passed them there is the output of a rule.
 	LabelSettings int64
+	// DeletionCounts, unless nil, makes Append fail with ErrOutdated rather than save a sample after a
+	// later deletion. It has no effect before topology.ClusterVersion2.
+	DeletionCounts DeletionCounts
 }
 
 // HashLabelSettings returns a positive hash of the settings that change or refuse the labels of a sender. Backups store it.
@@ -173,6 +176,7 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 	}
 	defer request.release()
 	request.acquireBuffer()
+	request.deletionCounts = options.DeletionCounts
 	if options.Recorded {
 		request.flags = store.BypassLateness
 	}
@@ -217,6 +221,8 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 	}
 	if err := request.saveSamples(ctx); err != nil {
 		return err
+	} else if request.isOutdated {
+		return ErrOutdated
 	}
 	return request.batch.Refusals.Err()
 }

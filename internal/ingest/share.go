@@ -93,7 +93,8 @@ func (r *request) processReply(share *share) (isPending bool) {
 		share.condition.deletionCount = share.reply.deletionCount
 		r.service.deletionCounts.setCount(share.partition, share.reply.deletionCount)
 		r.service.deltaMarkers.Purge() // The deletion may have included some.
-		return true
+		r.isOutdated = r.deletionCounts != nil
+		return !r.isOutdated
 	case replyRegistered:
 		return false
 	case replyInFlight:

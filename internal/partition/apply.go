@@ -90,6 +90,8 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 		return r.applyConditional(decoder, commands, results)
 	case kindDeletion:
 		r.applyDeletion(decoder)
+	case kindWriteFence:
+		r.applyWriteFence(decoder)
 	case kindBarrier, kindBarrier2, kindOldBarrier:
 		if decoded := decodeBarrier(decoder, kind); decoder.Finish() == nil {
 			r.advanceSenders(decoded)

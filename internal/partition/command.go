@@ -15,7 +15,7 @@ import (
 
 // The log holds commands in this format. Unmarked integers are uvarints.
 //
-//	command    = version:byte kind:byte (write | oldBarrier | metadata | barrier | pairWrite | deletion | barrier2 | conditional)
+//	command    = version:byte kind:byte (write | oldBarrier | metadata | barrier | pairWrite | deletion | barrier2 | conditional | writeFence)
 //	barrier    = epochNumber retentionCutoff:varint request       see watermark.Request
 //	barrier2   = barrier [faultEnd:varint]                 see watermark.Request
 //	oldBarrier = epochNumber watermark:varint retentionCutoff:varint

@@ -11,6 +11,7 @@ import (
 // states the number of deletions that its sender knew of, and has no effect after a later one.
 //
 //	conditional = deletionCount command          a write of any kind, or a deletion
+//	writeFence  =                                no fields
 
 // AppendConditional appends the command that applies a write or a deletion only if it has missed
 // no deletion of the partition. If it has, its result is an Outdated.
@@ -20,11 +21,22 @@ func AppendConditional(buffer []byte, deletionCount uint64, command []byte) []by
 	return append(encoder.Bytes, command...)
 }
 
+// EncodeWriteFence returns the command that outdates all earlier conditions, as a deletion that matches
+// a series does. It precedes the deletion of series that a write in progress can create. Its result is nil.
+func EncodeWriteFence() []byte { return appendCommandHeader(nil, kindWriteFence).Bytes }
+
+func (r *Replica) applyWriteFence(decoder *wire.Decoder) {
+	if decoder.Finish() == nil {
+		r.deletions.total++
+		r.deletions.lastMatched = r.deletions.total
+	}
+}
+
 // Outdated is the result of a conditional command that had no effect. A sender that still
 // awaits the outcome sends the command again, with DeletionCount.
 type Outdated struct{ DeletionCount uint64 }
 
-// deletionCounts counts the conditional deletions. Only apply uses it.
+// deletionCounts counts the conditional deletions and the write fences. Only apply uses it.
 type deletionCounts struct {
 	total uint64
 	// lastMatched is the total after the last deletion that matched a series. The series of an

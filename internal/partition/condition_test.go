@@ -42,3 +42,12 @@ func TestWritesWithEqualConditionsAreCombined(t *testing.T) {
 	require.Equal(t, 2, countCombinableCommands([][]byte{first, first, second}))
 	require.Equal(t, 1, countCombinableCommands([][]byte{write, first}))
 }
+
+func TestWriteFenceOutdatesTheWritesOfSeriesThatDoNotExist(t *testing.T) {
+	local := openTestReplica(t, t.TempDir(), nil)
+	write := encodeSamples(local, 0, testSample{"a", 1, 1})
+	commands := [][]byte{EncodeWriteFence(), encodeConditionalDeletion(1, "a"), AppendConditional(nil, 0, write), AppendConditional(nil, 1, write)}
+	results := make([]any, len(commands))
+	local.Apply(1, commands, results)
+	require.Equal(t, []any{nil, nil, Outdated{2}, nil}, results)
+}

@@ -20,4 +20,5 @@ const (
 	kindBarrier2
 	kindMetadata2 // kindMetadata without a limit on the variants of a family
 	kindRegister
+	kindWriteFence
 )

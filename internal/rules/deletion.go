@@ -115,10 +115,10 @@ func (s *Service) KeepRecordedPoints(ctx context.Context, matcherSets [][]*label
 		return nil
 	}
 	return runWithTimeout(ctx, func(ctx context.Context) error {
-		if err := s.freezeSteps(ctx, d.deleted, d.pairs, d.frozen); err != nil {
+		if err := s.freezeSteps(ctx, d.deleted, d.pairs, d.frozen); err != nil || !hasDeletedPoints(d.frozen) {
 			return err
 		}
-		return s.waitForPointWrites(ctx, d.frozen)
+		return s.appender.FenceWrites(ctx) // The deletion itself fences only the partitions that have such a series.
 	})
 }
 
@@ -230,17 +230,16 @@ func (d *deletion) isDeleted(series labels.Labels) bool {
 	return matchesAny(d.deleted.MatcherSets, series.Get)
 }
 
-// hideDeletedPoints sets frozenSteps.DeletedThrough if the deletion selects unstored points of the name.
+// hideDeletedPoints sets frozenSteps.DeletedThrough if the deletion selects points of the name after its boundary.
 func (d *deletion) hideDeletedPoints(ctx context.Context, name string) error {
 	selection := summary.Selection{MinTime: d.deleted.MinTime, MaxTime: d.deleted.MaxTime}
 	for _, matchers := range d.deleted.MatcherSets {
 		selection.MatcherSets = append(selection.MatcherSets, append(slices.Clone(matchers), newNameMatcher(name)))
 	}
-	points, err := d.readUnstoredPoints(ctx, d.published, d.set, selection)
-	if len(points) == 0 && !isOverQueryLimit(err) {
+	if hasPoints, err := d.hasPointsAfterBoundary(ctx, d.set.recordings[name], selection); !hasPoints && !isOverQueryLimit(err) {
 		return err
 	}
-	// All rules of the name get one time, because removeDeletedPoints cannot tell their points apart.
+	// All rules of the name get one time, because a pointFence cannot tell their points apart.
 	var visibleThrough int64
 	for _, member := range d.set.recordings[name].rules {
 		visibleThrough = max(visibleThrough, member.getLastVisibleTime(d.published))
@@ -251,6 +250,20 @@ func (d *deletion) hideDeletedPoints(ctx context.Context, name string) error {
 		d.frozen[member.getFrozenKey()] = steps
 	}
 	return nil
+}
+
+// hasPointsAfterBoundary includes the points that an earlier deletion has stored, since a write in progress can repeat them.
+func (d *deletion) hasPointsAfterBoundary(ctx context.Context, recorded *recording, selection summary.Selection) (bool, error) {
+	points, err := d.readUnstoredPoints(ctx, d.published, d.set, selection)
+	if len(points) > 0 || err != nil || !slices.Contains(d.deletedNames, recorded.name) {
+		return len(points) > 0, err
+	}
+	boundary, err := d.getOldestBoundary(ctx, d.published, recorded)
+	if selection.MinTime, selection.Limit = max(selection.MinTime, boundary+1), 1; err != nil || selection.MinTime > selection.MaxTime {
+		return false, err
+	}
+	stored, err := d.config.Summaries.ListSeries(ctx, d.published.Epoch, selection)
+	return len(stored) > 0, err
 }
 
 // getMaxInputAge returns how long before a step, in milliseconds, the rule's selectors read samples.

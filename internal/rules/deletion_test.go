@@ -13,7 +13,6 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/ingest"
-	"panedb/internal/rpc/rpctest"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
@@ -337,28 +336,6 @@ func TestDeletionKeepsTheMarkersOfRecordingRules(t *testing.T) {
 	require.Empty(t, f.startNode().queryAt("count_over_time(r[1h])", startTime+20*pane))
 }
 
-func TestPointsThatPrecedeADeletionAreNotWrittenAfterIt(t *testing.T) {
-	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`).startNode()
-	node.writeSteps(0, 8)
-	var points []summary.Series
-	require.NoError(t, node.VisitUnstoredPoints(t.Context(), node.getPublished(), func(visited []summary.Series) error {
-		points = mergeSeries(points, visited)
-		return nil
-	}))
-	// One write begins before the deletion, and one after it.
-	isDeleted := make(chan error, 1)
-	node.appender = observedAppender{node.fixture, sync.OnceFunc(func() {
-		go func() { isDeleted <- node.tryDeletion("r") }()
-		require.Eventually(t, func() bool { return node.getRuleSet().rules[0].frozenThrough != 0 }, time.Minute, time.Millisecond)
-		time.Sleep(50 * time.Millisecond)
-	})}
-	require.NoError(t, node.savePoints(t.Context(), points, false))
-	require.NoError(t, <-isDeleted)
-	require.NoError(t, node.savePoints(t.Context(), points, false))
-	node.Publish(node.Epoch().Watermark)
-	require.Empty(t, node.queryInstant("count_over_time(r[1h])"))
-}
-
 func TestDeletionOfAllSeriesAddsNoRecordedPoint(t *testing.T) {
 	node := newFixture(t, `groups: []`).startNode()
 	node.writeSteps(0, 44)
@@ -478,26 +455,4 @@ func TestDeletionKeepsThePointsOfSeriesThatArriveDuringItsWait(t *testing.T) {
 	}}
 	node.deleteKeepingPoints(`load{code="500"}`)
 	require.Equal(t, []float64{11, 11}, node.queryAt(`r{instance=~"b|c"}`, startTime+7*pane))
-}
-
-// Node 2 owns no rule, but stores points when it serves a deletion of their inputs.
-func TestDeletionWaitsForThePointWritesOfEveryLiveNode(t *testing.T) {
-	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
-	node, other := f.startNode(), f.startNode()
-	node.writeSteps(0, 8)
-	node.config.Transport, other.config.Transport = rpctest.NewTransport(t), rpctest.NewTransport(t)
-	other.config.Transport.Handle(drainMethod, other.handleDrain)
-	f.Cluster.Map.Nodes[2] = topology.Node{ID: 2, PeerAddress: other.config.Transport.Address(), Alive: true, Draining: true}
-	f.Cluster.Map.Nodes[3] = topology.Node{ID: 3, Draining: true}
-	deletionResult := make(chan error, 1)
-	other.appender = observedAppender{f, sync.OnceFunc(func() {
-		go func() { deletionResult <- node.tryDeletion("r") }()
-		require.Eventually(t, func() bool { return node.getRuleSet().rules[0].frozenThrough != 0 }, time.Minute, time.Millisecond)
-		time.Sleep(50 * time.Millisecond)
-	})}
-	matcherSets := [][]*labels.Matcher{{newNameMatcher("load")}}
-	require.NoError(t, other.KeepRecordedPoints(t.Context(), matcherSets, math.MinInt64, math.MaxInt64))
-	require.NoError(t, <-deletionResult)
-	node.Publish(node.Epoch().Watermark)
-	require.Empty(t, node.queryInstant("count_over_time(r[1h])"))
 }

@@ -62,6 +62,8 @@ type fixture struct {
 	// storeMutex guards the stores' writes and outcomes.
 	storeMutex sync.Mutex
 	outcomes   map[store.Outcome]int
+	// deletionCount counts the write fences and the deletions that match a series, in all partitions together.
+	deletionCount atomic.Uint64
 
 	*receiver
 	// otherAlertmanagerURLs follow that of receiver in the nodes' configuration.
@@ -147,7 +149,9 @@ func (f *fixture) deleteSeries(selectors ...string) {
 	f.storeMutex.Lock()
 	defer f.storeMutex.Unlock()
 	for _, target := range f.Stores {
-		target.DeleteSeries(matcherSets, 0, f.Epoch().Watermark)
+		if target.DeleteSeries(matcherSets, 0, f.Epoch().Watermark) {
+			f.deletionCount.Add(1)
+		}
 	}
 }
 
@@ -225,10 +229,24 @@ func (f *fixture) ReadPage(_ context.Context, ruleID, afterKey string) (partitio
 // CountLocalBytes implements StateTable.
 func (f *fixture) CountLocalBytes() int64 { return 0 }
 
+// GetDeletionCounts implements Appender.
+func (f *fixture) GetDeletionCounts() ingest.DeletionCounts {
+	return ingest.DeletionCounts{0: f.deletionCount.Load()}
+}
+
+// FenceWrites implements Appender.
+func (f *fixture) FenceWrites(context.Context) error {
+	f.deletionCount.Add(1)
+	return nil
+}
+
 // Append implements Appender.
-func (f *fixture) Append(_ context.Context, samples []ingest.Sample, _ ingest.AppendOptions) error {
+func (f *fixture) Append(_ context.Context, samples []ingest.Sample, options ingest.AppendOptions) error {
 	f.storeMutex.Lock()
 	defer f.storeMutex.Unlock()
+	if options.DeletionCounts != nil && options.DeletionCounts[0] != f.deletionCount.Load() {
+		return ingest.ErrOutdated
+	}
 	for _, sample := range samples {
 		target := f.Stores[f.Cluster.Map.PartitionOfLabels(sample.Labels)]
 		id, outcome := target.CreateSeries(serieskey.Append(nil, sample.Labels)), make([]store.Outcome, 1)

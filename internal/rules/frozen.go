@@ -226,6 +226,10 @@ func (s *Service) listFinalMarkers(ctx context.Context, published topology.Publi
 	return markers, err
 }
 
+func (f *frozenRange) hasDeletedTime(time int64) bool {
+	return time >= f.minTime && time <= f.DeletedThrough
+}
+
 // endsBefore reports whether time is that of the first step of member after the frozen ones.
 func (f *frozenRange) endsBefore(member *rule, time int64) bool {
 	return f.After < f.Through && time == member.recorded.GetNextSampleTime(f.Through)
@@ -244,7 +248,7 @@ func (r *rule) removeFrozenSamples(series summary.Series, ranges []*frozenRange,
 		for i, time := range series.Timestamps {
 			switch {
 			case isFrozen && (time > frozen.After && time <= frozen.Through || isComputed && isStaleMarker(series, i) && frozen.endsBefore(r, time)):
-			case isDeleted && time >= frozen.minTime && time <= frozen.DeletedThrough:
+			case isDeleted && frozen.hasDeletedTime(time):
 			case containsTime(frozen.FailedSteps, time):
 			default:
 				appendSample(&kept, time, series.Values[i], getHistogram(series, i))

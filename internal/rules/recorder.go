@@ -367,11 +367,6 @@ func (s *Service) computeRecordedSeries(ctx context.Context, published topology.
 // deterministic, so the store discards those as duplicates. It fails if it loses points, so that
 // they stay computed and are stored later. With isExpiring it saves what it can, so that the name's later points follow.
 func (s *Service) savePoints(ctx context.Context, points []summary.Series, isExpiring bool) error {
-	if err := s.pointWrites.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.pointWrites.Release(1)
-	points = s.getRuleSet().removeDeletedPoints(points)
 	var writes errgroup.Group
 	writes.SetLimit(maxConcurrentWrites)
 	for len(points) > 0 {
@@ -389,19 +384,21 @@ func (s *Service) savePoints(ctx context.Context, points []summary.Series, isExp
 func (s *Service) savePointChunk(ctx context.Context, points []summary.Series, isExpiring bool) error {
 	buffer := sampleBuffers.Get().(*[]ingest.Sample)
 	defer releaseSampleBuffer(buffer)
-	for _, series := range points {
-		for index, timestamp := range series.Timestamps {
-			*buffer = append(*buffer, ingest.Sample{Labels: series.Labels, Timestamp: timestamp, Value: series.Values[index], Histogram: getHistogram(series, index)})
+	for {
+		fence := s.pointFence.Load()
+		clear(*buffer)
+		if *buffer = fence.appendWritablePoints((*buffer)[:0], points); len(*buffer) == 0 {
+			return nil
+		}
+		refusal, err := s.appendWithOptions(ctx, *buffer, ingest.AppendOptions{Recorded: true, BypassSeriesLimits: isExpiring, DeletionCounts: fence.counts})
+		if losesPoints(refusal) && !isExpiring {
+			return refusal
+		} else if !errors.Is(err, ingest.ErrOutdated) {
+			return err
+		} else if err := s.refreshPointFence(ctx, fence); err != nil {
+			return err
 		}
 	}
-	if len(*buffer) == 0 {
-		return nil
-	}
-	refusal, err := s.appendWithOptions(ctx, *buffer, ingest.AppendOptions{Recorded: true, BypassSeriesLimits: isExpiring})
-	if losesPoints(refusal) && !isExpiring {
-		return refusal
-	}
-	return err
 }
 
 // losesPoints reports a refusal other than a conflict with a stored sample, or expiry. It

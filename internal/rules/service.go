@@ -21,7 +21,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"math"
 	"net/http"
 	"net/url"
 	"os"
@@ -70,6 +69,8 @@ type Engine interface {
 // Appender saves samples. *ingest.Service implements it.
 type Appender interface {
 	Append(context.Context, []ingest.Sample, ingest.AppendOptions) error
+	GetDeletionCounts() ingest.DeletionCounts
+	FenceWrites(context.Context) error
 }
 
 // Config holds the settings and dependencies of a Service.
@@ -139,12 +140,13 @@ type Service struct {
 	dispatchRequests chan struct{}
 	outputQueue      outputQueue
 
-	recorder recorder
-	// Each call of savePoints holds one unit of pointWrites.
-	pointWrites  *semaphore.Weighted
-	sharedChecks sharedChecks
-	history      historyCache
-	markers      atomic.Pointer[recordingMarkers]
+	recorder   recorder
+	pointFence atomic.Pointer[pointFence]
+	// pointFenceRefreshes serializes the changes of pointFence.
+	pointFenceRefreshes *semaphore.Weighted
+	sharedChecks        sharedChecks
+	history             historyCache
+	markers             atomic.Pointer[recordingMarkers]
 	// markerReads lets one query at a time read the markers.
 	markerReads                          *semaphore.Weighted
 	viewCache                            *budget.Cache[viewKey, rulePoints]
@@ -190,7 +192,7 @@ func New(config Config) (*Service, error) {
 		logLimiter:  rate.Sometimes{Interval: 10 * time.Second},
 		incomplete:  newAlertRule(incompleteRule), dispatchRequests: make(chan struct{}, 1),
 		outputQueue: outputQueue{isFilled: make(chan struct{}, 1), hasWritten: make(chan struct{}, 1)},
-		getClock:    time.Now, getClusterTime: config.GetClusterTime, pointWrites: semaphore.NewWeighted(math.MaxInt32), minFiringTime: minFiringTime, markerReads: semaphore.NewWeighted(1),
+		getClock:    time.Now, getClusterTime: config.GetClusterTime, pointFenceRefreshes: semaphore.NewWeighted(1), minFiringTime: minFiringTime, markerReads: semaphore.NewWeighted(1),
 		viewCache:      budget.NewCache[viewKey, rulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
 		rewriteCache:   budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
 		digestCache:    budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),
@@ -206,6 +208,7 @@ func New(config Config) (*Service, error) {
 		savedTimes: savedTimes{}, gate: gate{service: s, sets: map[string]*producerSet{}},
 	}
 	s.incomplete.isRestored = true
+	s.pointFence.Store(&pointFence{counts: ingest.DeletionCounts{}})
 	s.ctx, s.stop = context.WithCancel(withReservedCapacity(context.Background()))
 	s.sharedChecks.prefetches = make(chan prefetchRequest)
 	s.history.reads = semaphore.NewWeighted(1)
@@ -223,7 +226,6 @@ func (s *Service) Start(engine Engine, appender Appender, reloads <-chan os.Sign
 	s.engine, s.appender = engine, appender
 	s.tasks.Go(func() { s.runReloads(s.ctx, reloads) })
 	s.config.Transport.Handle(statusMethod, s.handleStatus)
-	s.config.Transport.Handle(drainMethod, s.handleDrain)
 	for _, run := range []func(context.Context){
 		s.publishAtStart, s.runAlertEvaluator, s.runPublicationLog, s.runOutputWriter, s.runDispatcher, s.runFence,
 		s.runRecorder, s.runProber, s.runCheckPrefetcher, s.runSplitter,

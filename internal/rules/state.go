@@ -335,6 +335,8 @@ func (s *Service) appendWithOptions(ctx context.Context, samples []ingest.Sample
 		err := s.appender.Append(ctx, samples, options)
 		if _, kind := errid.From(err); kind == errid.Invalid {
 			refusal, err = err, nil
+		} else if errors.Is(err, ingest.ErrOutdated) {
+			return retry.MarkPermanent(err)
 		}
 		return err
 	})
