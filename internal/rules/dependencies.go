@@ -62,6 +62,7 @@ func (s *ruleSet) resolveDependencies() {
 	order := newPrecedence(s.allRules)
 	for _, reader := range readers {
 		reader.collectInputs(order)
+		reader.isSequential = reader.isSequential || slices.ContainsFunc(reader.inputs, func(input *rule) bool { return s.isInputDelayed(reader, input) })
 		s.hideLaterRules(reader)
 		reader.hideLaterAlerts()
 		if reader.IsRecording {
@@ -122,13 +123,17 @@ func (r *rule) collectInputs(order *precedence) {
 		}
 	}
 	visit(r)
-	r.isSequential = r.IsRecording && isVisited[r] || slices.ContainsFunc(r.inputs, func(input *rule) bool { return r.getInputDelay(input) > 0 })
+	r.isSequential = r.IsRecording && isVisited[r]
 }
 
-// getInputDelay returns the milliseconds by which the query offset of a recording rule exceeds that of r.
-// A current step of r precedes input's points of that period, so a step that is evaluated later must not read them either.
-func (r *rule) getInputDelay(input *rule) int64 {
-	return max(0, input.pointDelay-max(0, r.QueryOffset.Milliseconds()))
+// isInputDelayed reports whether a larger query offset has hidden samples of input from a current step of reader. A step that is
+// evaluated later must not read them either. The offset is that of input, of a successor, or of a rule whose steps input has taken over.
+func (s *ruleSet) isInputDelayed(reader, input *rule) bool {
+	hasLargerOffset := func(member *rule) bool { return member.pointDelay > max(0, reader.QueryOffset.Milliseconds()) }
+	if input.LoadWatermark > reader.Since && slices.ContainsFunc(s.recordings[input.Name].rules, hasLargerOffset) {
+		return true
+	}
+	return hasLargerOffset(input) || input.successor != nil && s.isInputDelayed(reader, input.successor)
 }
 
 func (r *rule) selectsOnlyOutput(matchers []*labels.Matcher) bool {

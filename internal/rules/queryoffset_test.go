@@ -110,7 +110,7 @@ func TestChangeOfAQueryOffsetChangesNoPointOfAReader(t *testing.T) {
 // The first rule, which has ended, has no query offset.
 func TestRemovalOfAnAddedQueryOffsetLeavesNoGap(t *testing.T) {
 	const rules = `groups: [{name: a, query_offset: %s, rules: [{record: r, expr: time()}]}, {name: b, rules: [{record: copy, expr: r}]}]`
-	for _, lastStep := range []int64{13, 20} {
+	for _, lastStep := range []int64{9, 10, 13, 20} {
 		t.Run(fmt.Sprint(lastStep), func(t *testing.T) {
 			t.Parallel()
 			node := newFixture(t, fmt.Sprintf(rules, "0s")).startNode()

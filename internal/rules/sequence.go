@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -107,30 +108,30 @@ func (q *sequence) addStep(ctx context.Context, definition *rule, progress *sequ
 
 // getLastVisibleTime returns the time through which the step sees the points of a rule.
 func (s *sequenceStep) getLastVisibleTime(input *rule) int64 {
-	time := input.followSuccessor(func(member *rule) int64 {
-		time := member.applyDelay(s.time, s.reader.getInputDelay(member))
-		if s.time+max(0, s.reader.QueryOffset.Milliseconds()) <= member.LoadWatermark {
-			return min(time, member.Since)
-		}
-		return time
-	})
+	// The step is due at this watermark, and precedes the reloads at it.
+	watermark := s.time + max(0, s.reader.QueryOffset.Milliseconds())
+	time := min(s.time, input.getVisibleTime(watermark, watermark-1))
 	if s.reader.isBefore(input) {
 		return min(time, s.time-1)
 	}
 	return time
 }
 
-// findRecorder returns the rule of selected that has recorded a stored sample, or else any that has recorded its series, or nil.
+// findRecorder returns the rule of selected that has recorded a stored sample, or else the oldest that has recorded its series, or nil.
 func (s *sequenceStep) findRecorder(selected []*rule, series labels.Labels, time int64) *rule {
-	for _, isMatch := range []func(*rule) bool{
-		func(input *rule) bool { return input.Since < time && (input.Until == 0 || time <= input.Until) },
-		func(input *rule) bool { return input.Since < s.time },
-	} {
-		if index := slices.IndexFunc(selected, func(input *rule) bool { return isMatch(input) && input.hasRecorded(series) }); index >= 0 {
-			return selected[index]
+	var ended, oldest *rule
+	for _, input := range selected {
+		switch {
+		case input.Since >= s.time || !input.hasRecorded(series):
+		case input.Since < time && (input.Until == 0 || time <= input.Until):
+			return input
+		case time == input.recorded.EndTime:
+			ended = cmp.Or(ended, input)
+		case oldest == nil || input.Since < oldest.Since:
+			oldest = input
 		}
 	}
-	return nil
+	return cmp.Or(ended, oldest)
 }
 
 // hideStoredPoints removes the stored points that the step must not see. The selected

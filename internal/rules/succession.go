@@ -2,6 +2,7 @@ package rules
 
 import (
 	"cmp"
+	"math"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -36,9 +37,10 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 		matchAlertRules(previous, d.Rules, continued)
 		ids = assignIDs(previous, d.Rules, continued)
 	}
-	isKept := map[*rule]bool{}
+	isKept, isRecorded := map[*rule]bool{}, map[string]bool{}
 	for i, id := range ids {
 		definition := &d.Rules[i]
+		isRecorded[definition.Name] = isRecorded[definition.Name] || definition.IsRecording
 		if hasVersion2 {
 			definition.ID = id
 		}
@@ -69,8 +71,12 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 	}
 	for _, member := range previous.allRules {
 		ended := member.Definition
-		if ended.Until == 0 && ended.IsRecording {
-			ended.Until = previous.recordings[ended.Name].getEvaluatedTime(watermark)
+		if ended.IsRecording && member.successor == nil {
+			// A rule that is added again before the stale markers of the removed one succeeds it.
+			evaluated := previous.recordings[ended.Name].getEvaluatedTime(watermark)
+			if ended.Until == 0 || isRecorded[ended.Name] && member.recorded.EndTime > evaluated {
+				ended.Until = max(ended.Until, evaluated)
+			}
 		}
 		ended.Until = cmp.Or(ended.Until, watermark)
 		if hasVersion2 && !ended.IsRecording {
@@ -78,8 +84,10 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 		} else {
 			ended.ID = ""
 		}
-		// An alert rule without a step can have taken over undelivered ends.
-		hasState := ended.Until > ended.Since || !ended.IsRecording && ended.Until != 0
+		// An alert rule without a step can have taken over undelivered ends. A recording rule
+		// without one has held back the stale markers of its predecessor, which readers have missed.
+		hasState := ended.Until > ended.Since || !ended.IsRecording && ended.Until != 0 ||
+			hasVersion2 && ended.Until != 0 && ended.Until == ended.Since && member.getLoadWatermark() < watermark
 		if !isKept[member] && hasState && (ended.Until > watermark-endedRuleLifetime || ended.IsRecording && !isStored(member)) {
 			d.Rules = append(d.Rules, ended)
 		}
@@ -89,19 +97,42 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 
 // getEvaluatedTime returns the time after which no rule of the name has had a point at watermark. A reload replaces the later steps.
 func (r *recording) getEvaluatedTime(watermark int64) (time int64) {
-	// A rule that has passed its Since has the later steps of the rules that ended before it.
-	var replacedThrough int64
+	var lastUntil int64
 	for _, member := range r.rules {
-		if member.applyDelay(watermark, member.pointDelay) > member.Since {
-			replacedThrough = max(replacedThrough, member.Since)
-		}
+		lastUntil = max(lastUntil, cmp.Or(member.Until, math.MaxInt64))
+		time = max(time, min(watermark, max(member.Since, member.Until)))
 	}
+	// Only the rules of the last load advance the time, also after their removal.
 	for _, member := range r.rules {
-		if member.Until == 0 || member.Until > replacedThrough {
-			time = max(time, member.applyDelay(watermark, member.pointDelay), min(watermark, max(member.Since, member.Until)))
+		if member.successor == nil && cmp.Or(member.Until, math.MaxInt64) == lastUntil {
+			time = max(time, member.applyDelay(watermark))
 		}
 	}
 	return time
+}
+
+// getLoadWatermark returns the watermark at which a recording rule has replaced its predecessor.
+func (r *rule) getLoadWatermark() int64 { return max(r.LoadWatermark, r.Since) }
+
+// getVisibleTime returns the time through which the samples of a recording rule were visible at a watermark,
+// after the reloads at watermarks through loadedThrough. No later reload changes the visible samples.
+// Once a rule is replaced, its remaining points and its stale markers appear with the points of its successor.
+func (r *rule) getVisibleTime(watermark, loadedThrough int64) int64 {
+	switch {
+	case r.getLoadWatermark() > loadedThrough:
+		return min(r.applyDelay(watermark), r.Since)
+	case r.successor == nil:
+		return r.applyDelay(watermark)
+	case r.successor.getLoadWatermark() > loadedThrough:
+		return min(r.applyDelay(watermark), r.Until)
+	}
+	replacedAt := min(watermark, r.successor.getLoadWatermark())
+	return max(min(r.applyDelay(replacedAt), r.Until), r.successor.getVisibleTime(watermark, loadedThrough))
+}
+
+// applyDelay returns the last step that the query offset of a recording rule allows at a watermark.
+func (r *rule) applyDelay(watermark int64) int64 {
+	return max(watermark-r.pointDelay, min(watermark, r.delayedAfter))
 }
 
 // matchRecordingRules sets continued for the definitions of each name whose current rules all stay,
@@ -212,13 +243,11 @@ func (s *ruleSet) isReadByRecording(name string) bool {
 // linkSuccessors sets the successor and the end time of each ended rule of the name.
 func (r *recording) linkSuccessors() {
 	for _, ended := range r.rules {
-		bestScore := -1
 		for _, candidate := range r.rules {
-			if ended.Until == 0 || candidate.Since != ended.Until || candidate == ended {
-				continue
-			}
-			if score := ended.scoreSuccessor(candidate); score > bestScore {
-				ended.successor, bestScore = candidate, score
+			// Rules of several loads have one Since if the earlier ones have no step. The first load succeeds ended.
+			if best := ended.successor; candidate.canSucceed(ended) && (best == nil ||
+				cmp.Or(cmp.Compare(best.getLoadWatermark(), candidate.getLoadWatermark()), ended.scoreSuccessor(candidate)-ended.scoreSuccessor(best)) > 0) {
+				ended.successor = candidate
 			}
 		}
 	}
@@ -227,6 +256,12 @@ func (r *recording) linkSuccessors() {
 			ended.recorded.EndTime = ended.findEndTime()
 		}
 	}
+}
+
+// canSucceed reports whether r starts at the end of a rule, and was loaded after it. Successors form no cycle.
+func (r *rule) canSucceed(ended *rule) bool {
+	return ended.Until != 0 && r.Since == ended.Until && (r.Until == 0 || r.Until >= r.Since) &&
+		(ended.Since < ended.Until || r.getLoadWatermark() > ended.getLoadWatermark())
 }
 
 // scoreSuccessor is higher for a candidate that is likelier to continue the series of r.
@@ -244,7 +279,7 @@ func (r *rule) scoreSuccessor(candidate *rule) (score int) {
 func (r *rule) findEndTime() int64 {
 	next := cmp.Or(r.successor, r)
 	time := cell.AlignDown(r.Until, next.interval) + next.interval
-	if next != r && next.Until > r.Until && time > next.Until {
+	if next != r && next.Until != 0 && time > next.Until {
 		return next.findEndTime()
 	}
 	return time

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -127,20 +128,8 @@ func (v Views) IsApproximate(text string) bool {
 
 // getLastVisibleTime returns the time through which a recording rule has been evaluated at an epoch.
 func (r *rule) getLastVisibleTime(published topology.Published) int64 {
-	return r.followSuccessor(func(member *rule) int64 { return member.applyDelay(published.Watermark, member.pointDelay) })
+	return r.getVisibleTime(published.Watermark, math.MaxInt64)
 }
-
-// followSuccessor returns getVisibleTime of the rule. The stale markers of an ended rule are as visible as the points that replace them.
-func (r *rule) followSuccessor(getVisibleTime func(*rule) int64) int64 {
-	time := getVisibleTime(r)
-	if r.successor != nil && time > r.Until {
-		return max(r.Until, min(time, r.successor.followSuccessor(getVisibleTime)))
-	}
-	return time
-}
-
-// applyDelay returns the last time whose points of a recording rule are visible at time, if they take delay milliseconds.
-func (r *rule) applyDelay(time, delay int64) int64 { return max(time-delay, min(time, r.delayedAfter)) }
 
 // viewRead is the part of a selection that one rule answers.
 type viewRead struct {

@@ -1,8 +1,9 @@
-# Removing an added query offset leaves a gap (partly open)
+# Reloads of a query offset left a gap, and changed past points
 
-- **Found by:** a tester of the fixes, history/02.
-- **Showed:** After `query_offset` went from 0 to 5m and back, the name lacked 5 minutes of points, which later answers had.
-- **Cause:** The ended rule without an offset counted as evaluated through the watermark, so the new rule did not take over the held-back steps.
-- **Fix:** An ended rule no longer counts once a later rule has passed its start. **Still open:** the offset is removed before it has elapsed once. Two attempts failed. Ignoring the ended rule then too drops the delayed rule, which has no step, and so changes its readers' points. Keeping that rule for 1 ms changed readers' points when the labels changed too.
-- **Test:** `TestRemovalOfAnAddedQueryOffsetLeavesNoGap`; the open part is `history/02`. In 400 simulated sequences of four reloads that change offsets and expressions, a reader's past points changed in 11 before the fix, and in 3 of those after it. The 3 change labels and offset in close reloads; they are not analyzed, and were not run on real nodes.
-- **Cost:** None known.
+- **Found by:** a tester of the fixes, history/02; the other effects by a developer's seeded test.
+- **Showed:** After `query_offset` went from 0 to 5m and back, the name lacked up to 5 minutes of points, which later answers had. After close reloads of offsets and labels, a reader's past points changed, or vanished when a deletion stored its input. After an offset was lowered and the labels changed, the old and the new series both had a value.
+- **Cause:** Each definition decided alone which of its samples were visible. An ended rule counted as evaluated through the watermark, and its stale markers kept its own offset, but had the successor's once they were stored. A rule that was replaced before its first step was forgotten, although it had hidden samples from readers.
+- **Fix:** One function gives the visible time of a rule at any watermark, from its chain of successors; queries, readers, stored samples and reloads use it. A rule without a step stays in that chain, which is ordered by load. A rule that is added again before the stale markers of the removed one succeeds it.
+  - Failed attempts: ignoring an ended rule only after its successor's first step left the gap of a quick revert. Ignoring it at once dropped the delayed rule, and changed its readers' points. Keeping that rule for 1 ms did so when the labels changed too.
+- **Test:** `TestReloadsOfQueryOffsetsFollowAStepwiseEvaluation` (seeded; 128 of 150 seeds failed before), `TestRemovalOfAnAddedQueryOffsetLeavesNoGap`.
+- **Cost:** From cluster version 2 on, the rule set keeps ended recording rules without a step for a day, like the others.
