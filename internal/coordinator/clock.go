@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"panedb/internal/coordinator/epoch"
 	"panedb/internal/syncutil"
 	"panedb/internal/watermark"
 )
@@ -15,7 +16,13 @@ const (
 
 // clockOffsets are the cluster's time minus each of this node's clocks, in milliseconds. A step of the
 // wall clock invalidates the first, and a suspension the second.
-type clockOffsets struct{ wall, monotonic int64 }
+// spread is the directive's ClockSpread.
+type clockOffsets struct{ wall, monotonic, spread int64 }
+
+// getEstimates returns the cluster's time by each offset.
+func (o *clockOffsets) getEstimates(local time.Time) (byWall, byMonotonic int64) {
+	return local.UnixMilli() + o.wall, watermark.MonotonicNow() + o.monotonic
+}
 
 // clusterClock estimates the clock of the directives, which is the median of the nodes' clocks. It takes
 // the latest of the recent samples and of both offsets: a delayed directive can only make the time
@@ -30,19 +37,19 @@ type clusterClock struct {
 func (c *clusterClock) observe(latest clockOffsets) {
 	c.samples = append(c.samples[max(len(c.samples)+1-clockSampleCount, 0):], latest)
 	for _, sample := range c.samples {
-		latest = clockOffsets{max(latest.wall, sample.wall), max(latest.monotonic, sample.monotonic)}
+		latest = clockOffsets{max(latest.wall, sample.wall), max(latest.monotonic, sample.monotonic), latest.spread}
 	}
 	c.offsets.Store(&latest)
 }
 
-// sampleClock returns nil if the node has no recent directive.
+// sampleClock returns nil if the node has no recent directive with a calibrated clock.
 func (s *Service) sampleClock() *clockOffsets {
 	directive, age := s.agent.getDirective()
-	if age > maxDirectiveAge || directive.Request.Clock == 0 {
+	if age > maxDirectiveAge || directive.Request.Clock == 0 || directive.ClockSpread == epoch.UncalibratedClock {
 		return nil
 	}
 	clock := directive.Request.Clock + age.Milliseconds()
-	return &clockOffsets{clock - time.Now().UnixMilli(), clock - watermark.MonotonicNow()}
+	return &clockOffsets{clock - time.Now().UnixMilli(), clock - watermark.MonotonicNow(), directive.ClockSpread}
 }
 
 func (s *Service) runClockSampler() {
@@ -53,25 +60,43 @@ func (s *Service) runClockSampler() {
 	}
 }
 
+// getClockOffsets returns nil until the node has had a directive to compare its clocks with.
+func (s *Service) getClockOffsets() *clockOffsets {
+	if offsets := s.clock.offsets.Load(); offsets != nil {
+		return offsets
+	}
+	return s.sampleClock()
+}
+
 // GetClusterTime returns the node's time or, if that is off by over maxClockSkew, the cluster's. So
 // one wrong clock changes no reply and no notification.
 func (s *Service) GetClusterTime() time.Time {
-	offsets := s.clock.offsets.Load()
-	if offsets == nil {
-		offsets = s.sampleClock()
-	}
-	local := time.Now()
+	offsets, local := s.getClockOffsets(), time.Now()
 	if offsets == nil {
 		return local
 	}
-	estimate := time.UnixMilli(max(local.UnixMilli()+offsets.wall, watermark.MonotonicNow()+offsets.monotonic))
+	estimate := time.UnixMilli(max(offsets.getEstimates(local)))
 	if local.Sub(estimate).Abs() > maxClockSkew {
 		return estimate
 	}
 	return local
 }
 
-// HasClusterTime reports whether GetClusterTime has a directive to compare the node's clock with.
-func (s *Service) HasClusterTime() bool {
-	return s.clock.offsets.Load() != nil || s.sampleClock() != nil
+// GetClockSpread returns how far GetClusterTime may be behind, because half of the nodes have a later
+// time. isConfirmed is false before the first directive, and after a step of the node's clock or a
+// suspension, until later directives have shown which of the two it was. Then the spread is negative,
+// and leads to the earlier of the two possible times.
+func (s *Service) GetClockSpread() (spread time.Duration, isConfirmed bool) {
+	offsets := s.getClockOffsets()
+	if offsets == nil {
+		return 0, false
+	}
+	byWall, byMonotonic := offsets.getEstimates(time.Now())
+	if difference := (time.Duration(byWall-byMonotonic) * time.Millisecond).Abs(); difference > maxClockSkew {
+		return -difference, false
+	}
+	if spread = time.Duration(offsets.spread) * time.Millisecond; spread > maxClockSkew {
+		return spread, true
+	}
+	return 0, true
 }

@@ -45,11 +45,30 @@ func TestClusterTimeOutlastsASuspensionAndAStepBack(t *testing.T) {
 		sample       clockOffsets
 		expectedSkew time.Duration
 	}{
-		"suspension": {clockOffsets{0, current - jump}, 0},
-		"step back":  {clockOffsets{0, current + jump}, jump * time.Millisecond},
+		"suspension": {clockOffsets{monotonic: current - jump}, 0},
+		"step back":  {clockOffsets{monotonic: current + jump}, jump * time.Millisecond},
 	} {
 		var s Service
 		s.clock.observe(test.sample)
 		require.WithinDuration(t, time.Now().Add(test.expectedSkew), s.GetClusterTime(), time.Minute, name)
+		spread, isConfirmed := s.GetClockSpread()
+		require.Equal(t, -jump*time.Millisecond, spread.Round(time.Minute), name)
+		require.False(t, isConfirmed, name)
+	}
+}
+
+func TestOnlyACalibratedDirectiveConfirmsTheClock(t *testing.T) {
+	var s Service
+	for round, test := range []struct {
+		spread         int64
+		expectedSpread time.Duration
+		isConfirmed    bool
+	}{{epoch.UncalibratedClock, 0, false}, {1_200_000, 20 * time.Minute, true}, {30, 0, true}} {
+		directive := epoch.Directive{Term: 1, Round: uint64(round + 1), Request: watermark.Request{Clock: time.Now().UnixMilli()}, ClockSpread: test.spread}
+		directive, err := epoch.DecodeDirective(directive.Encode(nil))
+		require.NoError(t, err)
+		require.True(t, s.agent.machine.Receive(directive, watermark.MonotonicNow()))
+		spread, isConfirmed := s.GetClockSpread()
+		require.Equal(t, []any{test.expectedSpread, test.isConfirmed}, []any{spread, isConfirmed})
 	}
 }

@@ -33,6 +33,8 @@ func (s *Service) Ready() error {
 		return ErrNotReady.Errorf("%s", s.explainCoordinator())
 	case directive.Published.Number == 0:
 		return ErrNotReady.Errorf("the coordinator has not published an epoch yet")
+	case s.getClockOffsets() == nil:
+		return ErrNotReady.Errorf("the coordinator has not compared the nodes' clocks yet")
 	case catalog.Version < directive.CatalogVersion || !s.isRegistered():
 		if !s.hasJoinedGroups.Load() {
 			return ErrNotReady.Errorf("the node's copy of the cluster map is not current yet")

@@ -82,8 +82,9 @@ func (s *Service) startRequest() (*request, error) {
 	r.flags, r.savedFloats, r.savedHistograms, r.deduplicatedCount = 0, 0, 0, 0
 	r.hasIncompleteBody, r.keepsLabels = false, false
 	r.deletionCounts, r.isOutdated = nil, false
-	r.isClockConfirmed = s.config.IsClockConfirmed == nil || s.config.IsClockConfirmed()
+	clockSpread, isClockConfirmed := s.config.GetClockSpread()
 	r.batch.Reset(cluster, s.config.Now().UnixMilli(), &r.reservation)
+	r.batch.ClockSpread, r.isClockConfirmed = clockSpread.Milliseconds(), isClockConfirmed
 	return r, nil
 }
 
@@ -102,8 +103,8 @@ func (r *request) release() {
 // saveSamples saves the rows of the batch, or counts them in its refusals. An
 // error means that some are neither saved nor refused. deltaRows ascends, and has the rows of OTLP deltas.
 func (r *request) saveSamples(ctx context.Context, deltaRows ...int) error {
-	if !r.isClockConfirmed && r.batch.Refusals.Counts[batch.TooFarAhead] > 0 {
-		return ErrUnavailable.Errorf("some samples are ahead of this node's clock, which no coordinator has confirmed yet; sending them again is safe")
+	if !r.isClockConfirmed && (r.batch.HasDefaultTimestamps || r.batch.Refusals.Counts[batch.TooFarAhead] > 0) {
+		return ErrUnavailable.Errorf("some samples have no timestamp or are ahead of this node's clock, which no coordinator has confirmed yet; sending them again is safe")
 	}
 	if r.cluster.ClusterVersion >= topology.ClusterVersion2 {
 		r.flags |= store.CreatesNoEmptySeries

@@ -78,8 +78,8 @@ type Config struct {
 
 	// Now, optional, replaces time.Now as the clock that timestamps are checked against.
 	Now func() time.Time
-	// IsClockConfirmed, optional, reports whether the cluster has checked Now since the start.
-	IsClockConfirmed func() bool
+	// GetClockSpread, optional, returns how far Now may be behind, and whether the cluster has checked Now.
+	GetClockSpread func() (spread time.Duration, isConfirmed bool)
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -110,6 +110,9 @@ func New(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.GetReplicaLabels == nil {
 		config.GetReplicaLabels = func() []string { return config.Limits.ReplicaLabels }
+	}
+	if config.GetClockSpread == nil {
+		config.GetClockSpread = func() (time.Duration, bool) { return 0, true }
 	}
 	if config.Now == nil {
 		config.Now = time.Now

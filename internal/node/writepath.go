@@ -19,7 +19,7 @@ func (n *Node) startWritePath() {
 		Registerer:     n.registry,
 
 		GetReplicaLabels: n.coordinator.GetReplicaLabels,
-		IsClockConfirmed: n.coordinator.HasClusterTime,
+		GetClockSpread:   n.coordinator.GetClockSpread,
 	})
 	n.server.Handle(api.Write, "POST "+ingest.RemoteWritePath, n.writers.wrapHandler(n.ingest.ServeRemoteWrite))
 	n.server.Handle(api.Write, "POST "+ingest.OTLPPath, n.writers.wrapHandler(n.ingest.ServeOTLP))

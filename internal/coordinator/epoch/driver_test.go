@@ -28,6 +28,7 @@ type scenario struct {
 	retentions, latenesses, sizeCutoffs    [4]int64
 	refusals                               [4]watermark.Refusals
 	clockError                             int64 // of every node
+	nodeClockErrors                        [4]int64
 }
 
 func newScenario(t *testing.T) *scenario {
@@ -103,7 +104,7 @@ func (s *scenario) stepAgent(id int) (hasEffects bool) {
 		agent.CompleteAdvance(s.now)
 	}
 	if report := effects.Report; report != nil {
-		report.ClusterID, report.Node, report.Clock, report.CatalogVersion = "test", topology.NodeID(id), testClock+s.now+s.clockError, s.state.Catalog.Version
+		report.ClusterID, report.Node, report.Clock, report.CatalogVersion = "test", topology.NodeID(id), testClock+s.now+s.clockError+s.nodeClockErrors[id], s.state.Catalog.Version
 		report.Groups = []GroupReport{{Group: id, IsLeader: true, Serving: true, Barrier: agent.GetBarrier(id)}}
 		report.Retention, report.Lateness, report.CPUPercent = s.retentions[id], s.latenesses[id], s.cpuPercents[id]
 		report.SizeCutoff, report.Refusals = s.sizeCutoffs[id], s.refusals[id]

@@ -38,8 +38,10 @@ func newMessageDecoder(name string, data []byte) (decoder *wire.Decoder, hasFaul
 //	| version | cluster, address, node, term, round, time  | Request | Opened, Advance,         |
 //	| 1 byte  |                                            |         | Published                |
 //	+---------+--------------------------------------------+---------+--------------------------+
-//	| CatalogVersion | Delta (blob) | count | group, successor ...  | Request.FaultEnd, unless 0 |
-//	+----------------+--------------+-------+-----------------------+---------------------------+
+//	| CatalogVersion | Delta (blob) | count | group, successor ...  |
+//	+----------------+--------------+-------+-----------------------+
+//
+// Request.FaultEnd and ClockSpread follow, unless both are zero.
 type Directive struct {
 	ClusterID          string
 	CoordinatorAddress string
@@ -47,6 +49,9 @@ type Directive struct {
 	Term, Round        uint64
 	SentAt             int64 // on the coordinator's monotonic clock
 	Request            watermark.Request
+	// ClockSpread is the upper median of the nodes' clocks minus Request.Clock, or
+	// UncalibratedClock. It is set from topology.ClusterVersion2 on.
+	ClockSpread int64
 	// Opened is the epoch whose barrier each leader must append.
 	Opened metadata.Opened
 	// Advance is the epoch to which summary owners must advance.
@@ -58,6 +63,9 @@ type Directive struct {
 	Delta     []byte
 	Transfers []Transfer
 }
+
+// UncalibratedClock is the ClockSpread of a coordinator that has not yet compared its clock with others.
+const UncalibratedClock = -1
 
 // Transfer asks a node to hand over the leadership of a group.
 type Transfer struct {
@@ -133,7 +141,8 @@ type GroupReport struct {
 
 // Encode appends the directive to buffer.
 func (d *Directive) Encode(buffer []byte) []byte {
-	encoder := newMessageEncoder(buffer, d.Request.FaultEnd != 0)
+	isExtended := d.Request.FaultEnd != 0 || d.ClockSpread != 0
+	encoder := newMessageEncoder(buffer, isExtended)
 	encoder.Text(d.ClusterID)
 	encoder.Text(d.CoordinatorAddress)
 	encodeUnsigned(encoder, uint64(d.To), d.Term, d.Round)
@@ -151,15 +160,16 @@ func (d *Directive) Encode(buffer []byte) []byte {
 	for _, transfer := range d.Transfers {
 		encodeUnsigned(encoder, uint64(transfer.Group), uint64(transfer.Successor))
 	}
-	if d.Request.FaultEnd != 0 {
+	if isExtended {
 		encoder.Varint(d.Request.FaultEnd)
+		encoder.Varint(d.ClockSpread)
 	}
 	return encoder.Bytes
 }
 
 // DecodeDirective reads a directive. Its Delta aliases data.
 func DecodeDirective(data []byte) (Directive, error) {
-	decoder, hasFaultEnd := newMessageDecoder("directive", data)
+	decoder, isExtended := newMessageDecoder("directive", data)
 	d := Directive{
 		ClusterID: decoder.Text(), CoordinatorAddress: decoder.Text(),
 		To: topology.NodeID(decoder.Uvarint()), Term: decoder.Uvarint(), Round: decoder.Uvarint(),
@@ -173,8 +183,8 @@ func DecodeDirective(data []byte) (Directive, error) {
 	for range decoder.Count() {
 		d.Transfers = append(d.Transfers, Transfer{Group: int(uint32(decoder.Uvarint())), Successor: topology.NodeID(decoder.Uvarint())})
 	}
-	if hasFaultEnd {
-		d.Request.FaultEnd = decoder.Varint()
+	if isExtended {
+		d.Request.FaultEnd, d.ClockSpread = decoder.Varint(), decoder.Varint()
 	}
 	return d, decoder.Finish()
 }

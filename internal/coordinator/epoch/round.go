@@ -103,6 +103,8 @@ type roundState struct {
 	// watermark. Rounds from calibratedRound on were sent with it.
 	clockOffset     int64
 	calibratedRound uint64
+	// clockSpread is the upper median of the offsets minus clockOffset, and requestClockSpread is the round's ClockSpread.
+	clockSpread, requestClockSpread int64
 
 	hasCounts                                bool
 	producerCount, laggingCount, silentCount int
@@ -211,6 +213,7 @@ func (d *Driver) repeatDirective(isRecipient func(topology.Role) bool, now int64
 
 func (d *Driver) sendDirective(to *member, directive Directive, now int64) {
 	directive.To, directive.SentAt, to.sentRound = to.id, now, d.round
+	directive.ClockSpread = d.requestClockSpread
 	d.effects.Directives = append(d.effects.Directives, directive)
 }
 
@@ -218,8 +221,13 @@ func (d *Driver) sendDirective(to *member, directive Directive, now int64) {
 func (d *Driver) startRound(now int64) {
 	d.round++
 	d.request = d.machine.NewRequest(now, d.getClock(now))
-	if d.catalog.GetClusterVersion() < topology.ClusterVersion2 {
+	switch {
+	case d.catalog.GetClusterVersion() < topology.ClusterVersion2:
 		d.request.FaultEnd = 0
+	case d.calibratedRound == 0:
+		d.requestClockSpread = UncalibratedClock
+	default:
+		d.requestClockSpread = d.clockSpread
 	}
 	d.isCollecting, d.isRoundDue, d.nextRoundAt = true, false, now+d.getNextRoundDelay()
 	d.roundStartedAt, d.nextBurstAt, d.announcedVersion, d.deltas = now, now, d.catalog.Version, map[uint64][]byte{}
@@ -372,6 +380,7 @@ func (d *Driver) calibrateClock(now int64) bool {
 		// The watermark never passed the cluster clock, so of two middle clocks this is the wrong one.
 		d.clockOffset = offsets[len(offsets)/2]
 	}
+	d.clockSpread = offsets[len(offsets)/2] - d.clockOffset
 	if d.calibratedRound == 0 {
 		d.calibratedRound, d.isRoundDue = d.round+1, true
 	}

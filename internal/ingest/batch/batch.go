@@ -76,6 +76,10 @@ type Batch struct {
 	Dropped  DroppedCounts
 	// Now is the arrival time of the request, in Unix milliseconds.
 	Now int64
+	// ClockSpread, in milliseconds, is added to Now to decide whether a sample is too far ahead.
+	ClockSpread int64
+	// HasDefaultTimestamps is set if a sample took Now as its timestamp.
+	HasDefaultTimestamps bool
 	// SeriesMajor is set if consecutive rows belong to the same series.
 	SeriesMajor bool
 	// HasSenders is set once a replica label was removed, which may have changed the body in Buffer.
@@ -222,7 +226,7 @@ func (b *Batch) AddFloat(series *Series, timestamp int64, value float64) {
 }
 
 func (b *Batch) addRow(series *Series, timestamp int64, value float64, histogramNumber uint32) {
-	if timestamp > b.Now+MaxClockLead {
+	if timestamp > b.Now+b.ClockSpread+MaxClockLead {
 		b.refuseFutureSample(series, timestamp)
 		return
 	}

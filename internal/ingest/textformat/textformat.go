@@ -171,6 +171,8 @@ func (d *decoder) addSample() error {
 	timestamp := d.output.Now
 	if explicitTimestamp != nil {
 		timestamp = *explicitTimestamp
+	} else {
+		d.output.HasDefaultTimestamps = true
 	}
 	var set labels.Labels
 	d.parser.Labels(&set)
