@@ -16,7 +16,8 @@ import (
 
 // The replica labels decide a series' identity, so a sample that is resent through a node with
 // other ones would count twice. The cluster therefore has one list, in a document. It is the first
-// coordinator's setting, and changes once all members have the same other setting.
+// coordinator's setting, and changes once all members have the same other setting. Older releases ignore
+// the document, so it needs topology.ClusterVersion2: until then each node uses its own setting.
 const replicaLabelsKey = "replica-labels"
 
 const (
@@ -69,6 +70,9 @@ func (s *Service) runReplicaLabels() {
 
 func (s *Service) storeReplicaLabels() error {
 	catalog := s.getCatalog()
+	if catalog.GetClusterVersion() < topology.ClusterVersion2 {
+		return nil
+	}
 	if _, isStored := catalog.Documents[replicaLabelsKey]; isStored {
 		if slices.Equal(s.GetReplicaLabels(), s.config.ReplicaLabels) {
 			return nil

@@ -8,6 +8,8 @@
 
 **Fix.** The cluster has one list, in a document. The coordinator replaces it once all members run with the same other value. Refusing such nodes was rejected: the flag could then not be changed one node at a time.
 
-**Test.** `TestReplicaLabelsChangeOnlyWhenAllMembersAgree`.
+At first the document was written at cluster version 1 too. In a model's test with release f86673b, it outlived a rollback and a change of the flag, so the next upgrade saved a resent sample in two series. It now needs version 2. The same test found equal series and answers on all nodes, through a rollback, with the `otlp-deltas` document and writes over a series limit; those need no gate.
+
+**Test.** `TestReplicaLabelsChangeOnlyWhenAllMembersAgree`, `TestReplicaLabelsAreNotStoredUntilClusterVersion2`.
 
 **Cost.** A change waits for every member, including an unreachable one.
