@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"panedb/internal/budget"
 	"panedb/internal/ingest/batch"
 )
@@ -31,10 +33,19 @@ type writeMemory struct {
 	account   *budget.Account
 	usedBytes atomic.Int64
 	lastPause atomic.Pointer[admissionPause]
+	// overflow has getRequestLimit bytes beyond limit, which only forwarded writes use.
+	overflow *semaphore.Weighted
 
 	mutex   sync.Mutex
 	uploads list.List // of *upload, oldest first
 }
+
+func (m *writeMemory) initialize(limit int64, account *budget.Account) {
+	m.limit, m.account = limit, account
+	m.overflow = semaphore.NewWeighted(m.getRequestLimit())
+}
+
+func (m *writeMemory) isLarge(size int64) bool { return size > m.limit/smallRequestDivisor }
 
 // upload is a request body that is being received.
 type upload struct {
@@ -53,7 +64,6 @@ type reservation struct {
 	sizeBytes   int64
 	upload      *list.Element // nil unless the request has an HTTP body
 	isUploading bool
-	isForwarded bool
 	attempt     *attempt        // nil unless the request has an HTTP body
 	pause       *admissionPause // the one that the request has started, or nil
 }
@@ -73,7 +83,7 @@ func (r *reservation) Reserve(size int64) error {
 func (r *reservation) grow(size int64) error {
 	memory := r.memory
 	limit := memory.limit
-	if r.sizeBytes+size > limit/smallRequestDivisor || (r.isUploading && r.sizeBytes+size > smallUploadBytes) {
+	if memory.isLarge(r.sizeBytes+size) || (r.isUploading && r.sizeBytes+size > smallUploadBytes) {
 		limit = memory.getRequestLimit()
 	}
 	for {

@@ -167,12 +167,11 @@ func (r *receivedShares) decodeMessage(message []byte) error {
 }
 
 func (s *Service) handlePeerWrite(ctx context.Context, request []byte) ([]byte, error) {
-	s.memory.waitForAdmission()
-	memory := reservation{memory: &s.memory, isForwarded: true}
-	defer memory.release()
-	if err := memory.Reserve(min(peerExpansion*int64(len(request)), s.memory.getRequestLimit())); err != nil {
+	release, err := s.memory.reserveForwarded(ctx, min(peerExpansion*int64(len(request)), s.memory.getRequestLimit()))
+	if err != nil {
 		return nil, err
 	}
+	defer release()
 	decoder := wire.NewDecoder(request)
 	decoder.Version(writeMethod, peerVersion)
 	var messages []*receivedShares

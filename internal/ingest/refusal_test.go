@@ -104,15 +104,35 @@ func TestPauseDelaysNewWritesAndIsRateLimited(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(pause.startedAt), 100*time.Millisecond)
 }
 
-func TestLargeForwardedWriteWaitsForMemory(t *testing.T) {
+func TestForwardedWriteWaitsForNoRequestOrPause(t *testing.T) {
 	service := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{MaxInFlightBytes: 4 << 20}}).nodes[0].service
-	smallWrites, result := reservation{memory: &service.memory}, make(chan error, 1)
-	require.NoError(t, smallWrites.Reserve(100<<10))
-	go func() {
-		_, err := service.handlePeerWrite(t.Context(), make([]byte, 1<<20))
-		result <- err
-	}()
-	require.Eventually(t, func() bool { return service.memory.lastPause.Load() != nil }, waitTimeout, time.Millisecond)
-	smallWrites.release()
-	require.ErrorIs(t, <-result, wire.ErrMalformed, "the message is decoded only once it has its memory")
+	forwardWrites := func() {
+		for _, size := range []int{100, 1 << 20} {
+			_, err := service.handlePeerWrite(t.Context(), make([]byte, size))
+			require.ErrorIs(t, err, wire.ErrMalformed, "the message is decoded only once it has its memory")
+		}
+	}
+	request := reservation{memory: &service.memory}
+	require.NoError(t, request.Reserve(3<<20))
+	forwardWrites()
+	require.Nil(t, service.memory.lastPause.Load())
+	request.release()
+
+	service.memory.lastPause.Store(&admissionPause{ctx: t.Context()})
+	forwardWrites()
+	require.Zero(t, service.memory.account.GetUsedBytes())
+}
+
+func TestForwardedWritesShareABoundedOverflow(t *testing.T) {
+	memory := &startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{MaxInFlightBytes: 4 << 20}}).nodes[0].service.memory
+	memory.lastPause.Store(&admissionPause{ctx: t.Context()})
+	release, err := memory.reserveForwarded(t.Context(), 3<<20)
+	require.NoError(t, err)
+	require.Zero(t, memory.usedBytes.Load(), "the request of the pause gets the write memory")
+	_, err = memory.reserveForwarded(t.Context(), 100)
+	require.ErrorIs(t, err, ErrOverloaded)
+	time.AfterFunc(10*time.Millisecond, release)
+	_, err = memory.reserveForwarded(t.Context(), 3<<20)
+	require.NoError(t, err)
+	require.EqualValues(t, 3<<20, memory.account.GetUsedBytes())
 }

@@ -122,7 +122,7 @@ func New(config Config) *Service {
 	s.registrations, _ = lru.New[otlp.Ownership, cachedRegistration](maxCachedRegistrations)
 	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
 	s.seriesQuota = newSeriesQuota(config.Limits, config.Partitions)
-	s.memory = writeMemory{limit: config.Limits.MaxInFlightBytes, account: config.Budget.NewAccount("writes", budget.ClassWrite)}
+	s.memory.initialize(config.Limits.MaxInFlightBytes, config.Budget.NewAccount("writes", budget.ClassWrite))
 	s.telemetry = newTelemetry(config.Logger, config.Registerer, &s.memory.usedBytes)
 	config.Transport.Handle(writeMethod, s.handlePeerWrite)
 	config.Transport.Handle(readMetadataMethod, s.handlePeerMetadataRead)
