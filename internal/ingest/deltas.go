@@ -11,6 +11,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/errid"
+	"panedb/internal/ingest/otlp"
+	"panedb/internal/partition"
 	"panedb/internal/serieskey"
 	"panedb/internal/topology"
 )
@@ -24,26 +26,47 @@ const (
 
 type cachedDeltaMarker struct{ timestamp, expiry int64 }
 
+// setDeltaTags must be followed by a reset of r.deltaTags before the rows change.
+func (r *request) setDeltaTags(deltaRows []otlp.DeltaRow) {
+	if len(deltaRows) == 0 || r.cluster.ClusterVersion < topology.ClusterVersion2 {
+		return
+	}
+	r.deltaTags = make([]partition.DeltaTag, len(r.batch.Rows))
+	for _, delta := range deltaRows {
+		r.deltaTags[delta.Index] = partition.NewDeltaTag(delta.Identity, delta.Duration)
+	}
+}
+
+func (r *request) attachDeltaTags() {
+	for index := range r.shares {
+		share := &r.shares[index]
+		share.samples.Deltas = make([]partition.DeltaTag, len(share.rowIndexes))
+		for position, rowIndex := range share.rowIndexes {
+			share.samples.Deltas[position] = r.deltaTags[rowIndex]
+		}
+	}
+}
+
 // saveSamplesAndDeltaMarkers saves markers only for the rows of deltaRows that are admitted. So each
 // marker has a series of deltas, and the limits of those bound the markers too.
-func (r *request) saveSamplesAndDeltaMarkers(ctx context.Context, deltaRows []int) error {
+func (r *request) saveSamplesAndDeltaMarkers(ctx context.Context, deltaRows []otlp.DeltaRow) error {
 	if len(deltaRows) == 0 {
 		return r.saveSamples(ctx)
 	}
 	r.isRowAdmitted = make([]bool, len(r.batch.Rows))
 	defer func() { r.isRowAdmitted = nil }()
-	if err := r.saveSamples(ctx, deltaRows...); err != nil {
+	if err := r.saveSamples(ctx); err != nil {
 		return err
 	}
-	return r.saveDeltaMarkers(ctx, r.listDeltaMarkers(slices.DeleteFunc(deltaRows, func(index int) bool { return !r.isRowAdmitted[index] })))
+	return r.saveDeltaMarkers(ctx, r.listDeltaMarkers(slices.DeleteFunc(deltaRows, func(delta otlp.DeltaRow) bool { return !r.isRowAdmitted[delta.Index] })))
 }
 
 // listDeltaMarkers returns the markers that the rows of OTLP deltas lack, by their key in
 // Service.deltaMarkers; see topology.DeltaMarkerMetric.
-func (r *request) listDeltaMarkers(deltaRows []int) map[uint64]Sample {
+func (r *request) listDeltaMarkers(deltaRows []otlp.DeltaRow) map[uint64]Sample {
 	unsaved := map[uint64]Sample{}
-	for _, index := range deltaRows {
-		row := &r.batch.Rows[index]
+	for _, delta := range deltaRows {
+		row := &r.batch.Rows[delta.Index]
 		key := r.batch.GetKey(row)
 		name, job := serieskey.FindValue(key, model.MetricNameLabel), serieskey.FindValue(key, model.JobLabel)
 		hash := xxh3.HashSeed(name, xxh3.HashSeed(job, uint64(row.Timestamp/topology.DeltaMarkerInterval)))

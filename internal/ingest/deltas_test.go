@@ -111,3 +111,20 @@ func TestPairThatForwardsTheSameDeltasLosesNone(t *testing.T) {
 	}
 	require.ElementsMatch(t, expected, slices.DeleteFunc(cluster.readSamples(), func(line string) bool { return !strings.HasPrefix(line, `{__name__="m"`) }))
 }
+
+func TestPairLosesNoDeltaThatReachesOneCollector(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 3, partitionCount: 1})
+	var expected []string
+	for index, export := range []struct {
+		start, end, shift int64
+		replicas          string
+	}{{0, 10_000, 0, "a"}, {10_000, 20_000, 0, "b"}, {20_000, 80_000, 0, "ab"}, {80_000, 80_000, 1, "ba"}, {80_000, 90_000, 0, "a"}, {90_000, 94_000, 0, "b"}} {
+		for _, replica := range export.replicas {
+			body := bytes.Replace(formatDelta("shop", "m", "library", export.start*1e6, export.end*1e6), []byte(`"attributes": [`),
+				fmt.Appendf(nil, `"attributes": [{"key": "prometheus_replica", "value": {"stringValue": "%c"}}, `, replica), 1)
+			require.Equal(t, "{}", sendRequest(cluster.nodes[index%3].service.ServeOTLP, body, "Content-Type", "application/json").Body.String())
+		}
+		expected = append(expected, formatSample(`{__name__="m", job="shop"}`, export.end+export.shift, 1))
+	}
+	require.ElementsMatch(t, expected, slices.DeleteFunc(cluster.readSamples(), func(line string) bool { return !strings.HasPrefix(line, `{__name__="m"`) }))
+}

@@ -25,7 +25,7 @@ func (s *Service) ServeOTLP(writer http.ResponseWriter, httpRequest *http.Reques
 }
 
 func (r *request) saveOTLP(ctx context.Context, encoding otlp.Encoding, extraLabels map[string]string) (rejectedPointCount int, err error) {
-	parsed, err := encoding.Parse(ctx, &r.batch, r.service.memory.getRequestLimit(), otlpRegistry{r, extraLabels})
+	parsed, err := encoding.Parse(ctx, &r.batch, r.service.memory.getRequestLimit(), r.newOTLPRegistry(extraLabels))
 	if err != nil {
 		return 0, err
 	}
@@ -33,6 +33,8 @@ func (r *request) saveOTLP(ctx context.Context, encoding otlp.Encoding, extraLab
 		if err := r.setExtraLabels(extraLabels); err != nil {
 			return err
 		}
+		r.setDeltaTags(part.DeltaRows)
+		defer func() { r.deltaTags = nil }()
 		previousCount := r.batch.Refusals.GetTotal()
 		err := r.saveSamplesAndDeltaMarkers(ctx, part.DeltaRows)
 		refusedCount := r.batch.Refusals.GetTotal() - previousCount
@@ -56,6 +58,7 @@ func (r *request) countRefusedPoints(ctx context.Context, pointRows []int) (int,
 	for index, rowIndex := range pointRows {
 		r.batch.Rows[index] = r.batch.Rows[rowIndex]
 	}
+	r.deltaTags = selectElements(r.deltaTags, pointRows)
 	r.batch.Rows, r.batch.Refusals = r.batch.Rows[:len(pointRows)], batch.Refusals{}
 	err := r.saveSamples(ctx)
 	return max(r.batch.Refusals.GetTotal(), 1), err

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/ingest/batch"
@@ -18,6 +19,8 @@ const (
 	// A node repeats the registration of a series after registrationCacheTime, long before registrationLifetime ends.
 	registrationCacheTime = int64(6 * time.Hour / time.Millisecond)
 	registrationLifetime  = int64(48 * time.Hour / time.Millisecond)
+	// successorCacheTime bounds the time for which a node can miss that another has found a successor to be concurrent.
+	successorCacheTime = int64(time.Minute / time.Millisecond)
 )
 
 type cachedRegistration struct {
@@ -28,53 +31,109 @@ type cachedRegistration struct {
 // otlpRegistry implements otlp.Registry for one request.
 type otlpRegistry struct {
 	*request
-	extraLabels map[string]string
+	// replicaHash stands for the replica labels among the extra labels, and extraHash for the others.
+	extraHash, replicaHash uint64
 }
 
-// RegisterSeries asks the partition only for what this node has not registered recently.
-func (r otlpRegistry) RegisterSeries(ctx context.Context, requests []otlp.Ownership) (isGranted []bool, err error) {
+func (r *request) newOTLPRegistry(extraLabels map[string]string) otlpRegistry {
+	registry := otlpRegistry{request: r}
+	for name, value := range extraLabels {
+		switch hash := xxh3.HashStringSeed(value, xxh3.HashString(name)); {
+		case value == "":
+		case r.batch.IsReplicaLabel([]byte(name)):
+			registry.replicaHash += hash
+		default:
+			registry.extraHash += hash
+		}
+	}
+	return registry
+}
+
+type registrationCacheKey struct {
+	otlp.Ownership
+	rule partition.RegistrationRule
+}
+
+func (r otlpRegistry) RegisterSeries(ctx context.Context, requests []otlp.Registration) (isGranted []bool, err error) {
+	return r.registerUncached(ctx, partition.DenyOtherOwners, requests)
+}
+
+func (r otlpRegistry) RegisterSuccessors(ctx context.Context, requests []otlp.Registration) (isGranted []bool, err error) {
+	return r.registerUncached(ctx, partition.DenyConcurrentOwners, requests)
+}
+
+func (r otlpRegistry) RegisterVersions(ctx context.Context, requests []otlp.Registration) (isGranted []bool, err error) {
+	return r.registerUncached(ctx, partition.DenyNewerKeys, requests)
+}
+
+// registerUncached asks the partition only for what this node has not registered recently.
+func (r otlpRegistry) registerUncached(ctx context.Context, rule partition.RegistrationRule, requests []otlp.Registration) (isGranted []bool, err error) {
 	cache, now := r.service.registrations, r.batch.Now
 	isGranted = make([]bool, len(requests))
 	var uncachedIndexes []int
-	var registrations []partition.Registration
-	for index, ownership := range requests {
-		if cached, isCached := cache.Get(ownership); isCached && now < cached.expiry {
-			isGranted[index] = cached.isGranted
-			continue
+	for index, request := range requests {
+		cached, isCached := cache.Get(registrationCacheKey{request.Ownership, rule})
+		isGranted[index] = cached.isGranted
+		if !isCached || now >= cached.expiry || (cached.isGranted && request.Timestamp == otlp.ConcurrentTimestamp) {
+			uncachedIndexes = append(uncachedIndexes, index)
 		}
-		uncachedIndexes = append(uncachedIndexes, index)
-		registrations = append(registrations, partition.Registration{Key: partition.NewRegistryKey(ownership.Job, ownership.Key), Owner: ownership.Owner, Expiry: now + registrationLifetime})
 	}
-	results, err := r.registerKeys(ctx, partition.SeriesRegistry, registrations)
+	if rule == partition.DenyNewerKeys && len(uncachedIndexes) > 0 { // It compares the registrations of one command.
+		uncachedIndexes = uncachedIndexes[:0]
+		for index := range requests {
+			uncachedIndexes = append(uncachedIndexes, index)
+		}
+	}
+	registrations := make([]partition.Registration, len(uncachedIndexes))
+	for position, index := range uncachedIndexes {
+		registrations[position] = r.newRegistration(requests[index], now+registrationLifetime)
+	}
+	results, err := r.registerKeys(ctx, partition.SeriesRegistry, rule, registrations)
 	for position, result := range results {
-		index := uncachedIndexes[position]
+		index, cacheTime := uncachedIndexes[position], registrationCacheTime
+		if rule == partition.DenyConcurrentOwners && result {
+			cacheTime = successorCacheTime
+		}
 		isGranted[index] = result
-		cache.Add(requests[index], cachedRegistration{result, now + registrationCacheTime})
+		cache.Add(registrationCacheKey{requests[index].Ownership, rule}, cachedRegistration{result, now + cacheTime})
 	}
 	return isGranted, err
 }
 
+func (r otlpRegistry) newRegistration(request otlp.Registration, expiry int64) partition.Registration {
+	key := partition.NewRegistryKey(request.Job, request.Key)
+	return partition.Registration{Key: key, Owner: request.Owner, Expiry: expiry, Timestamp: min(request.Timestamp, r.batch.Now+batch.MaxClockLead)}
+}
+
 // RegisterTimestamps keeps each key while a sample at its timestamp can be saved.
-func (r otlpRegistry) RegisterTimestamps(ctx context.Context, requests []otlp.Ownership, timestamps []int64) (isGranted []bool, err error) {
-	var extraHash uint64
-	for name, value := range r.extraLabels {
-		if value != "" && !r.batch.IsReplicaLabel([]byte(name)) {
-			extraHash += xxh3.HashStringSeed(value, xxh3.HashString(name))
-		}
-	}
+func (r otlpRegistry) RegisterTimestamps(ctx context.Context, requests []otlp.Registration) (isGranted []bool, err error) {
 	registrations := make([]partition.Registration, len(requests))
-	for index, ownership := range requests {
+	for index, request := range requests {
+		request.Key += r.extraHash
 		// A later sample is refused, and must not occupy the registry until then.
-		expiry := min(timestamps[index], r.batch.Now+batch.MaxClockLead)
-		registrations[index] = partition.Registration{Key: partition.NewRegistryKey(ownership.Job, ownership.Key+extraHash), Owner: ownership.Owner, Expiry: expiry}
+		registrations[index] = r.newRegistration(request, min(request.Timestamp, r.batch.Now+batch.MaxClockLead))
 	}
-	return r.registerKeys(ctx, partition.TimestampRegistry, registrations)
+	return r.registerKeys(ctx, partition.TimestampRegistry, partition.DenyOtherOwners, registrations)
+}
+
+func (r otlpRegistry) ObserveStream(source uint64, stream otlp.Registration, isFirstOwner bool) (isInterleaved bool) {
+	return r.service.successors.ObserveStream(source+r.extraHash+r.replicaHash, stream, isFirstOwner)
+}
+
+func (r *request) registerRestoredStreams(ctx context.Context, samples []Sample) error {
+	return otlp.RegisterRestoredStreams(ctx, otlpRegistry{request: r}, func(yield func(labels.Labels) bool) {
+		for index, sample := range samples {
+			if startsSeries(samples, index) && !yield(sample.Labels) {
+				return
+			}
+		}
+	})
 }
 
 // registerKeys returns the results of a prefix of registrations if it fails.
-func (r *request) registerKeys(ctx context.Context, id partition.RegistryID, registrations []partition.Registration) (isGranted []bool, err error) {
+func (r *request) registerKeys(ctx context.Context, id partition.RegistryID, rule partition.RegistrationRule, registrations []partition.Registration) (isGranted []bool, err error) {
 	for chunk := range slices.Chunk(registrations, maxCommandRegistrations) {
-		shares := []share{{partition: partition.MetadataPartition, command: partition.EncodeRegistrations(id, chunk), registrationCount: len(chunk)}}
+		shares := []share{{partition: partition.MetadataPartition, command: partition.EncodeRegistrations(id, rule, chunk), registrationCount: len(chunk)}}
 		if err := r.deliverShares(ctx, shares, r.service.config.Limits.Timeout); err != nil {
 			return isGranted, err
 		}

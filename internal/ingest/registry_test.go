@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"slices"
@@ -71,5 +72,104 @@ func TestSourcesWithDistinctExtraLabelsShareNoTimestamps(t *testing.T) {
 			node.service.ServeOTLP(writer, request)
 		}
 		requireReply(t, sendRequest(serve, formatDelta("shop", "m", "library", host, host), "Content-Type", "application/json"), http.StatusOK, 1, 0, "{}")
+	}
+}
+
+// formatExport returns an export with a cumulative m of each scope, "name@version", whose value is the length of that text.
+func formatExport(instance string, offset int64, scopes ...string) []byte {
+	var parts []string
+	for _, scope := range scopes {
+		name, version, _ := strings.Cut(scope, "@")
+		parts = append(parts, fmt.Sprintf(`{"scope": {"name": %q, "version": %q}, "metrics": [{"name": "m", "sum": {"aggregationTemporality": 2,
+			"dataPoints": [{"timeUnixNano": "%d", "asInt": "%d"}]}}]}`, name, version, (testNow+offset)*1e6, len(scope)))
+	}
+	return fmt.Appendf(nil, `{"resourceMetrics": [{"resource": {"attributes": [{"key": "service.instance.id", "value": {"stringValue": %q}}]},
+		"scopeMetrics": [%s]}]}`, instance, strings.Join(parts, ","))
+}
+
+// sendExports returns the samples of m that have no stream labels as "instance offset value", and the number of the others.
+func sendExports(t *testing.T, nodeCount int, bodies ...[]byte) (plain []string, labeledCount int) {
+	cluster := startCluster(t, clusterOptions{nodeCount: nodeCount, partitionCount: 1})
+	for index, body := range bodies {
+		require.Equal(t, "{}", sendRequest(cluster.nodes[index%nodeCount].service.ServeOTLP, body, "Content-Type", "application/json").Body.String())
+	}
+	for _, sample := range cluster.readSamples() {
+		if strings.Contains(sample, "otel_stream_hash") {
+			labeledCount++
+		} else {
+			plain = append(plain, strings.NewReplacer(`{__name__="m", instance="`, "", `"} @`, " ").Replace(sample))
+		}
+	}
+	return plain, labeledCount
+}
+
+func TestRenamedScopeContinuesItsSeries(t *testing.T) {
+	plain, labeledCount := sendExports(t, 3,
+		formatExport("a", 0, "old"), formatExport("b", 0, "old"), formatExport("a", 60_000, "renamed"), formatExport("b", 60_000, "old"),
+		formatExport("a", 120_000, "renamed"), formatExport("b", 120_000, "third"), formatExport("a", 180_000, "old"), formatExport("a", 120_000, "renamed"))
+	require.ElementsMatch(t, []string{"a 0 3", "a 60000 7", "a 120000 7", "a 180000 3", "b 0 3", "b 60000 3", "b 120000 5"}, plain)
+	require.Zero(t, labeledCount)
+}
+
+func TestScopeThatJoinsAnExportKeepsItsLabels(t *testing.T) {
+	plain, labeledCount := sendExports(t, 3,
+		formatExport("a", 0, "old"), formatExport("a", 60_000, "joined", "old"), formatExport("a", 120_000, "joined"), formatExport("b", 180_000, "joined"))
+	require.ElementsMatch(t, []string{"a 0 3", "a 60000 3"}, plain)
+	require.Equal(t, 3, labeledCount)
+}
+
+func TestScopesThatAlternateInOneSourceAreSeparated(t *testing.T) {
+	var bodies [][]byte
+	for _, offset := range []int64{0, 60_000, 120_000} {
+		bodies = append(bodies, formatExport("a", offset, "old"), formatExport("a", offset+50_000, "joined"))
+	}
+	plain, labeledCount := sendExports(t, 1, bodies...)
+	require.ElementsMatch(t, []string{"a 0 3", "a 50000 6", "a 60000 3", "a 120000 3"}, plain, "the first point looks like a renaming")
+	require.Equal(t, 2, labeledCount)
+}
+
+func TestVersionThatJoinsAnExportLeavesTheSeriesToTheOlder(t *testing.T) {
+	for _, versions := range [][2]string{{"s@1", "s@22"}, {"s@22", "s@1"}} {
+		older, newer := versions[0], versions[1]
+		plain, labeledCount := sendExports(t, 3,
+			formatExport("a", 0, "s@first"), formatExport("a", 1000, older), formatExport("a", 2000, newer, older), formatExport("a", 3000, older, newer))
+		require.ElementsMatch(t, []string{"a 0 7", fmt.Sprint("a 1000 ", len(older)), fmt.Sprint("a 2000 ", len(older)), fmt.Sprint("a 3000 ", len(older))}, plain)
+		require.Equal(t, 2, labeledCount)
+	}
+}
+
+func TestDistinctDeltasThatEndTogetherCountOnceEach(t *testing.T) {
+	long := formatDelta("shop", "m", "library", -1e9, 0)
+	for name, other := range map[string][]byte{
+		"empty interval": formatDelta("shop", "m", "library", 0, 0),
+		"overlap":        formatDelta("shop", "m", "library", -1e9+400_000, 400_000),
+		"scope version":  bytes.Replace(long, []byte(`"library"`), []byte(`"library", "version": "2"`), 1),
+	} {
+		const series = `{__name__="m", job="shop"}`
+		require.Equal(t, []string{formatSample(series, 0, 1), formatSample(series, 1, 1)}, sendToEachNode(t, long, other), name)
+	}
+}
+
+func TestRestoredStreamKeepsItsLabels(t *testing.T) {
+	for _, scopes := range [][]string{{"cache", "database"}, {"database", "cache"}} {
+		source, target := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), startCluster(t, clusterOptions{nodeCount: 2, partitionCount: 1})
+		sendExport := func(cluster *testCluster, body []byte) {
+			require.Equal(t, "{}", sendRequest(cluster.nodes[0].service.ServeOTLP, body, "Content-Type", "application/json").Body.String())
+		}
+		sendExport(source, formatExport("a", 0, scopes[0]))
+		sendExport(source, formatExport("a", 1000, scopes...))
+		for _, line := range source.readSamples() {
+			var sample Sample
+			text, rest, _ := strings.Cut(line, " @")
+			_, err := fmt.Sscan(rest, &sample.Timestamp, &sample.Value)
+			require.NoError(t, err)
+			sample.Timestamp += testNow
+			sample.Labels, err = parser.NewParser(parser.Options{}).ParseMetric(text)
+			require.NoError(t, err)
+			require.NoError(t, target.nodes[1].service.Append(t.Context(), []Sample{sample}, AppendOptions{Imported: true}))
+		}
+		sendExport(source, formatExport("a", 2000, scopes...))
+		sendExport(target, formatExport("a", 2000, scopes...))
+		require.ElementsMatch(t, source.readSamples(), target.readSamples())
 	}
 }

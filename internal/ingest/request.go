@@ -60,6 +60,8 @@ type request struct {
 
 	// isRowAdmitted, unless nil, is parallel to batch.Rows, and set if a row is saved or meets a saved one.
 	isRowAdmitted []bool
+	// deltaTags, unless nil, is parallel to batch.Rows.
+	deltaTags []partition.DeltaTag
 
 	order []uint32 // indexes of batch.Rows, in the order in which they are saved
 	// The current segment, ordered by partition. Each share holds a range of it.
@@ -101,8 +103,8 @@ func (r *request) release() {
 }
 
 // saveSamples saves the rows of the batch, or counts them in its refusals. An
-// error means that some are neither saved nor refused. deltaRows ascends, and has the rows of OTLP deltas.
-func (r *request) saveSamples(ctx context.Context, deltaRows ...int) error {
+// error means that some are neither saved nor refused.
+func (r *request) saveSamples(ctx context.Context) error {
 	if !r.isClockConfirmed && (r.batch.HasDefaultTimestamps || r.batch.Refusals.Counts[batch.TooFarAhead] > 0) {
 		return ErrUnavailable.Errorf("some samples have no timestamp or are ahead of this node's clock, which no coordinator has confirmed yet; sending them again is safe")
 	}
@@ -110,29 +112,7 @@ func (r *request) saveSamples(ctx context.Context, deltaRows ...int) error {
 		r.flags |= store.CreatesNoEmptySeries
 	}
 	r.orderRows()
-	if len(deltaRows) == 0 || !r.batch.HasSenders || r.cluster.ClusterVersion < topology.ClusterVersion2 {
-		return r.saveRows(ctx, r.order)
-	}
-	// An election treats deltas differently, and flags apply to a whole command.
-	var deltas, others []uint32
-	for _, rowIndex := range r.order {
-		if _, isDelta := slices.BinarySearch(deltaRows, int(rowIndex)); isDelta {
-			deltas = append(deltas, rowIndex)
-		} else {
-			others = append(others, rowIndex)
-		}
-	}
-	r.flags |= partition.HoldsDeltas
-	err := r.saveRows(ctx, deltas)
-	r.flags &^= partition.HoldsDeltas
-	if err != nil {
-		return err
-	}
-	return r.saveRows(ctx, others)
-}
-
-func (r *request) saveRows(ctx context.Context, rowIndexes []uint32) error {
-	for remaining := rowIndexes; len(remaining) > 0; {
+	for remaining := r.order; len(remaining) > 0; {
 		length := r.getSegmentLength(remaining)
 		r.splitSegment(remaining[:length])
 		if err := r.deliverShares(ctx, r.shares, r.service.config.Limits.Timeout); err != nil {
@@ -234,6 +214,9 @@ func (r *request) splitSegment(rowIndexes []uint32) {
 	}
 	if r.batch.HasSenders {
 		r.attachSenders()
+	}
+	if r.deltaTags != nil {
+		r.attachDeltaTags()
 	}
 }
 

@@ -100,7 +100,8 @@ type Service struct {
 	metadataCache  metadataCache
 	zstdDecoders   zstdDecoders
 	deltaMarkers   *lru.Cache[uint64, cachedDeltaMarker]
-	registrations  *lru.Cache[otlp.Ownership, cachedRegistration]
+	registrations  *lru.Cache[registrationCacheKey, cachedRegistration]
+	successors     otlp.SuccessorLog
 	telemetry      *telemetry
 }
 
@@ -119,7 +120,7 @@ func New(config Config) *Service {
 	}
 	s := &Service{config: config, zstdDecoders: newZstdDecoders(config.Limits)}
 	s.deltaMarkers, _ = lru.New[uint64, cachedDeltaMarker](maxCachedDeltaMarkers) // The size is valid.
-	s.registrations, _ = lru.New[otlp.Ownership, cachedRegistration](maxCachedRegistrations)
+	s.registrations, _ = lru.New[registrationCacheKey, cachedRegistration](maxCachedRegistrations)
 	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
 	s.seriesQuota = newSeriesQuota(config.Limits, config.Partitions)
 	s.memory.initialize(config.Limits.MaxInFlightBytes, config.Budget.NewAccount("writes", budget.ClassWrite))
@@ -197,6 +198,9 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 	request.keepsLabels = differences&(1<<labelSettingBits-1) == 0 || !isFromArchive // Queries have already returned the output of rules.
 	if isFromArchive && request.cluster.ClusterVersion >= topology.ClusterVersion2 {
 		request.flags |= partition.FromArchive
+		if err := request.registerRestoredStreams(ctx, samples); err != nil {
+			return err
+		}
 		if differences>>labelSettingBits != 0 {
 			request.batch.SetReplicaLabels(s.config.GetReplicaLabels())
 		}

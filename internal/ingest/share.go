@@ -216,6 +216,7 @@ func selectSamples(samples *partition.Samples, indexes []int) partition.Samples 
 		Values:     selectElements(samples.Values, indexes),
 		Histograms: selectElements(samples.Histograms, indexes),
 		Senders:    selectElements(samples.Senders, indexes),
+		Deltas:     selectElements(samples.Deltas, indexes),
 		Keys:       selectElements(samples.Keys, indexes),
 	}
 }

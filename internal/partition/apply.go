@@ -152,7 +152,9 @@ func (r *Replica) saveSamples(scratch *applyScratch) {
 	if len(write.senders) > 0 && !r.senders.isEnabled {
 		r.elections.classifySamples(write, scratch.producers, scratch.outcomes)
 	}
+	recordedIndexes := r.assignDeltaTimestamps(write, scratch.outcomes)
 	r.appendSamples(write, scratch.producers, scratch.outcomes)
+	r.deltas.confirmRecords(write, recordedIndexes, scratch.outcomes)
 	hasStaleMarkers := write.mayHaveStaleMarkers()
 	if write.flags&store.Imported == 0 {
 		r.active.observeWrite(write, scratch.outcomes, hasStaleMarkers)
@@ -208,7 +210,7 @@ func (r *Replica) createSeries(scratch *applyScratch, references []uint32, times
 }
 
 // appendSamples appends in the order of the command, so that the first of two
-// samples with one series and timestamp stays. It skips those that are deduplicated.
+// samples with one series and timestamp stays. It skips those that are deduplicated or refused.
 func (r *Replica) appendSamples(write *writeCommand, producers []store.ProducerID, outcomes []store.Outcome) {
 	r.store.PreloadSamples(write.references, write.timestamps)
 	defer r.store.ReleasePreloadedSamples()
@@ -224,7 +226,7 @@ func (r *Replica) appendSamples(write *writeCommand, producers []store.ProducerI
 		appendFloats(index)
 		start = index
 	}
-	count, importedRunEnd := max(len(write.histograms), len(write.senders)), 0
+	count, importedRunEnd := max(len(write.histograms), len(write.senders), len(write.deltas)), 0
 	isImport := r.senders.isEnabled && write.flags&FromArchive != 0
 	if isImport {
 		count = len(outcomes)
@@ -232,6 +234,7 @@ func (r *Replica) appendSamples(write *writeCommand, producers []store.ProducerI
 	for index := range count {
 		id := write.references[index]
 		switch {
+		case outcomes[index] == store.Conflict:
 		case outcomes[index] == contested:
 			appendBefore(index)
 			if !r.elections.resolveContest(r.store, write, index) {
@@ -252,7 +255,7 @@ func (r *Replica) appendSamples(write *writeCommand, producers []store.ProducerI
 				outcomes[index] = deduplicated
 			}
 		}
-		if outcomes[index] == deduplicated {
+		if outcomes[index] == deduplicated || outcomes[index] == store.Conflict {
 			appendFloats(index)
 		} else if write.isHistogram(index) {
 			appendFloats(index)

@@ -20,10 +20,11 @@ import (
 //	barrier2   = barrier [faultEnd:varint]                 see watermark.Request
 //	oldBarrier = epochNumber watermark:varint retentionCutoff:varint
 //	metadata   = count (family type help unit)*            each a length and bytes
-//	write      = flags:byte keys sampleCount values timestamps references histograms
+//	write      = flags:byte keys sampleCount values timestamps references histograms [deltas]
 //	pairWrite  = write senders
 //	deletion   = count matchers* minTime:varint maxTime:varint
 //	senders    = (delta:varint runLength)*                 equal sender IDs
+//	deltas     = (delta:varint runLength)*                 equal DeltaTags, if flags has holdsDeltas
 //	keys       = length s2(keyCount (length key)*)         length 0 if there are none
 //	values     = (lengths:byte bytes bytes)*               two values, see appendValues
 //	timestamps = (delta:varint runLength)*                 equal timestamps
@@ -58,6 +59,7 @@ type writeCommand struct {
 	values     []float64
 	histograms []*histogram.FloatHistogram
 	senders    []SenderID // empty or parallel too
+	deltas     []DeltaTag // likewise
 }
 
 func (w *writeCommand) appendTo(buffer []byte) []byte {
@@ -66,20 +68,21 @@ func (w *writeCommand) appendTo(buffer []byte) []byte {
 		kind = kindPairWrite
 	}
 	encoder := appendCommandHeader(buffer, kind)
-	encoder.Byte(byte(w.flags))
+	encoder.Byte(byte(addDeltaFlag(w.flags, w.deltas)))
 	encodeKeys(encoder, w.keys)
 	encoder.Count(len(w.values))
 	encoder.Bytes = appendValues(encoder.Bytes, w.values)
 	encodeRuns(encoder, w.timestamps, 0)
 	encodeRuns(encoder, w.references, 1)
 	EncodeHistograms(encoder, w.histograms)
+	encodeRuns(encoder, w.deltas, 0)
 	encodeRuns(encoder, w.senders, 0)
 	return encoder.Bytes
 }
 
 // reset empties w and keeps the capacity of its columns.
 func (w *writeCommand) reset() {
-	*w = writeCommand{references: w.references[:0], timestamps: w.timestamps[:0], values: w.values[:0], senders: w.senders[:0]}
+	*w = writeCommand{references: w.references[:0], timestamps: w.timestamps[:0], values: w.values[:0], senders: w.senders[:0], deltas: w.deltas[:0]}
 }
 
 // decode reads the fields after the header. It appends the samples, and replaces the other fields.
@@ -97,6 +100,7 @@ func (w *writeCommand) decode(decoder *wire.Decoder, kind byte) {
 		w.histograms = append(w.histograms, make([]*histogram.FloatHistogram, start+count-len(w.histograms))...)
 		copy(w.histograms[start:], added)
 	}
+	w.deltas = appendDeltaTags(decoder, w.deltas, w.flags, count)
 	w.senders = decodeOptionalRuns(decoder, w.senders, count, kind != kindWrite)
 }
 
@@ -111,7 +115,7 @@ func decodeOptionalRuns(decoder *wire.Decoder, buffer []uint32, count int, isPre
 }
 
 // encodeRuns appends numbers as runs in which each one is the previous plus step.
-func encodeRuns[T int64 | uint64 | uint32](encoder *wire.Encoder, numbers []T, step T) {
+func encodeRuns[T int64 | ~uint64 | uint32](encoder *wire.Encoder, numbers []T, step T) {
 	var previous T
 	for start := 0; start < len(numbers); {
 		end := start + 1
@@ -125,7 +129,7 @@ func encodeRuns[T int64 | uint64 | uint32](encoder *wire.Encoder, numbers []T, s
 }
 
 // decodeRuns fills numbers.
-func decodeRuns[T int64 | uint64 | uint32](decoder *wire.Decoder, numbers []T, step T) {
+func decodeRuns[T int64 | ~uint64 | uint32](decoder *wire.Decoder, numbers []T, step T) {
 	var previous T
 	data, offset := decoder.Rest(), 0
 	for len(numbers) > 0 {

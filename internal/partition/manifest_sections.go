@@ -28,6 +28,7 @@ const (
 	sectionBacklogs
 	sectionRetention
 	sectionRegistries
+	sectionDeltas
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
@@ -36,6 +37,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionSenders:       &r.senders,
 		sectionAlertState:    &r.alerts,
 		sectionRegistries:    &r.registries,
+		sectionDeltas:        &r.deltas,
 	}
 }
 

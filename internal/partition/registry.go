@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 // A registry gives each key to the first owner that registers it, so that all nodes agree on which
 // of two colliding OTLP streams or deltas has a series or a timestamp. Only MetadataPartition uses them.
 //
-//	register = registry:byte count (key:8 owner:8 expiry:varint)*
+//	register = registry:byte rule:byte count (key:8 owner:8 expiry:varint timestamp:varint)*
 
 // RegistryID selects a registry. Its values are in logs, and never change.
 type RegistryID byte
@@ -22,6 +23,24 @@ const (
 	TimestampRegistry
 	registryCount
 )
+
+// RegistrationRule decides which registrations of a command are denied. Its values are in logs, and never change.
+type RegistrationRule byte
+
+const (
+	// DenyOtherOwners denies every owner of a key but the first. Within a command, an owner
+	// that is itself a key of the group comes after the others.
+	DenyOtherOwners RegistrationRule = iota
+	// DenyConcurrentOwners also grants a key to the successors of its first owner. It denies an owner from its
+	// first registration on whose Timestamp is at most minSuccessionDelay after that of the key.
+	DenyConcurrentOwners
+	// DenyNewerKeys grants, of the registrations with one Owner, the key that has the oldest first Timestamp.
+	DenyNewerKeys
+	ruleCount
+)
+
+// minSuccessionDelay is in milliseconds. Owners that appear closer together have started side by side.
+const minSuccessionDelay = 45_000
 
 // registryCapacities must be equal on all replicas. A full registry grants new keys without recording them.
 var registryCapacities = [registryCount]int{SeriesRegistry: 1 << 18, TimestampRegistry: 1 << 16}
@@ -42,15 +61,18 @@ func getKeyGroup(key uint64) uint64 { return key >> (64 - groupBits) }
 type Registration struct {
 	Key, Owner uint64
 	Expiry     int64
+	// Timestamp is that of the sample that needs the key. The key keeps the first one.
+	Timestamp int64
 }
 
-// DeniedIndexes is the result of EncodeRegistrations: the ascending indexes of the keys that have another owner.
+// DeniedIndexes is the result of EncodeRegistrations: the ascending indexes of the registrations that its rule denies.
 type DeniedIndexes []int
 
 // EncodeRegistrations returns a command that needs topology.ClusterVersion2. It is idempotent.
-func EncodeRegistrations(id RegistryID, registrations []Registration) []byte {
+func EncodeRegistrations(id RegistryID, rule RegistrationRule, registrations []Registration) []byte {
 	encoder := appendCommandHeader(nil, kindRegister)
 	encoder.Byte(byte(id))
+	encoder.Byte(byte(rule))
 	encodeRegistrations(encoder, registrations)
 	return encoder.Bytes
 }
@@ -61,20 +83,21 @@ func encodeRegistrations(encoder *wire.Encoder, registrations []Registration) {
 		encoder.Uint64(registration.Key)
 		encoder.Uint64(registration.Owner)
 		encoder.Varint(registration.Expiry)
+		encoder.Varint(registration.Timestamp)
 	}
 }
 
 func decodeRegistrations(decoder *wire.Decoder) []Registration {
 	registrations := make([]Registration, decoder.Count())
 	for index := range registrations {
-		registrations[index] = Registration{Key: decoder.Uint64(), Owner: decoder.Uint64(), Expiry: decoder.Varint()}
+		registrations[index] = Registration{Key: decoder.Uint64(), Owner: decoder.Uint64(), Expiry: decoder.Varint(), Timestamp: decoder.Varint()}
 	}
 	return registrations
 }
 
 type registryEntry struct {
-	owner  uint64
-	expiry int64
+	owner             uint64
+	expiry, timestamp int64
 }
 
 type registry struct {
@@ -106,35 +129,78 @@ func (r *registry) setEntry(key uint64, entry registryEntry) {
 	r.entries[key] = entry
 }
 
+func (r *registry) isFull(key uint64, capacity int) bool {
+	return len(r.entries) >= capacity || r.groupCounts[getKeyGroup(key)] >= capacity/groupShareDivisor
+}
+
+// registerKey returns the entry of request.Key, which a full registry does not keep.
+func (r *registry) registerKey(request Registration, capacity int, cutoff int64) registryEntry {
+	entry, isKnown := r.entries[request.Key]
+	if !isKnown {
+		entry = registryEntry{request.Owner, request.Expiry, request.Timestamp}
+	}
+	entry.expiry = max(entry.expiry, request.Expiry)
+	if isKnown || (request.Expiry >= cutoff && !r.isFull(request.Key, capacity)) {
+		r.setEntry(request.Key, entry)
+	}
+	return entry
+}
+
+// isConcurrentOwner records each such owner under a key of its own. Without room for that, every owner is one.
+func (r *registry) isConcurrentOwner(request Registration, first registryEntry, capacity int, cutoff int64) bool {
+	request.Key = NewRegistryKey(getKeyGroup(request.Key), request.Key+request.Owner)
+	_, isRecorded := r.entries[request.Key]
+	if !isRecorded && request.Timestamp > first.timestamp+minSuccessionDelay && !r.isFull(request.Key, capacity) {
+		return false
+	}
+	r.registerKey(request, capacity, cutoff)
+	return true
+}
+
 // registryTable holds the registries of a partition. Only apply uses it.
 type registryTable [registryCount]registry
 
 // apply leaves the error of a malformed command in decoder. Keys with an expiry before cutoff have expired.
 func (t *registryTable) apply(decoder *wire.Decoder, cutoff int64) (denied DeniedIndexes) {
-	id, registrations := RegistryID(decoder.Byte()), decodeRegistrations(decoder)
-	if id >= registryCount {
-		decoder.Failf("unknown registry %d", id)
+	id, rule, registrations := RegistryID(decoder.Byte()), RegistrationRule(decoder.Byte()), decodeRegistrations(decoder)
+	if id >= registryCount || rule >= ruleCount {
+		decoder.Failf("unknown registry %d or rule %d", id, rule)
 	}
 	if decoder.Finish() != nil {
 		return nil
 	}
 	selected, capacity := &t[id], registryCapacities[id]
-	isFull := func(request Registration) bool {
-		return len(selected.entries) >= capacity || selected.groupCounts[getKeyGroup(request.Key)] >= capacity/groupShareDivisor
-	}
-	if id == TimestampRegistry || slices.ContainsFunc(registrations, isFull) {
+	if id == TimestampRegistry || slices.ContainsFunc(registrations, func(request Registration) bool { return selected.isFull(request.Key, capacity) }) {
 		selected.removeExpiredEntries(cutoff)
 	}
+	for _, request := range registrations {
+		if _, isKey := selected.entries[NewRegistryKey(getKeyGroup(request.Key), request.Owner)]; rule == DenyOtherOwners && !isKey {
+			selected.registerKey(request, capacity, cutoff)
+		}
+	}
 	for index, request := range registrations {
-		entry, isKnown := selected.entries[request.Key]
-		switch {
-		case isKnown:
-			selected.setEntry(request.Key, registryEntry{entry.owner, max(entry.expiry, request.Expiry)})
-			if entry.owner != request.Owner {
-				denied = append(denied, index)
-			}
-		case request.Expiry >= cutoff && !isFull(request):
-			selected.setEntry(request.Key, registryEntry{request.Owner, request.Expiry})
+		entry := selected.registerKey(request, capacity, cutoff)
+		registrations[index].Timestamp = entry.timestamp
+		if entry.owner != request.Owner && (rule == DenyOtherOwners || rule == DenyConcurrentOwners && selected.isConcurrentOwner(request, entry, capacity, cutoff)) {
+			denied = append(denied, index)
+		}
+	}
+	if rule == DenyNewerKeys {
+		return listNewerKeys(registrations)
+	}
+	return denied
+}
+
+func listNewerKeys(registrations []Registration) (denied DeniedIndexes) {
+	oldestByOwner := map[uint64]Registration{}
+	for _, request := range registrations {
+		if oldest, isKnown := oldestByOwner[request.Owner]; !isKnown || cmp.Or(cmp.Compare(request.Timestamp, oldest.Timestamp), cmp.Compare(request.Key, oldest.Key)) < 0 {
+			oldestByOwner[request.Owner] = request
+		}
+	}
+	for index, request := range registrations {
+		if oldestByOwner[request.Owner].Key != request.Key {
+			denied = append(denied, index)
 		}
 	}
 	return denied
@@ -149,7 +215,8 @@ func (t *registryTable) encode(encoder *wire.Encoder) {
 	for _, selected := range t {
 		registrations := make([]Registration, 0, len(selected.entries))
 		for _, key := range slices.Sorted(maps.Keys(selected.entries)) {
-			registrations = append(registrations, Registration{key, selected.entries[key].owner, selected.entries[key].expiry})
+			entry := selected.entries[key]
+			registrations = append(registrations, Registration{key, entry.owner, entry.expiry, entry.timestamp})
 		}
 		encodeRegistrations(encoder, registrations)
 	}
@@ -158,7 +225,7 @@ func (t *registryTable) encode(encoder *wire.Encoder) {
 func (t *registryTable) decode(decoder *wire.Decoder) {
 	for id := range t {
 		for _, registration := range decodeRegistrations(decoder) {
-			t[id].setEntry(registration.Key, registryEntry{registration.Owner, registration.Expiry})
+			t[id].setEntry(registration.Key, registryEntry{registration.Owner, registration.Expiry, registration.Timestamp})
 		}
 	}
 }

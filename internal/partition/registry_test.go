@@ -9,7 +9,7 @@ import (
 func TestFirstOwnerOfAKeySurvivesARestart(t *testing.T) {
 	p := newPairTest(t)
 	register := func(id RegistryID, owner uint64) any {
-		return applyCommand(p.local, EncodeRegistrations(id, []Registration{{Key: owner, Owner: owner, Expiry: startTime}, {Key: 0, Owner: owner, Expiry: startTime}}))
+		return applyCommand(p.local, EncodeRegistrations(id, DenyOtherOwners, []Registration{{Key: owner, Owner: owner, Expiry: startTime}, {Key: 0, Owner: owner, Expiry: startTime}}))
 	}
 	for id := range registryCount {
 		require.Empty(t, register(id, 1))
@@ -31,15 +31,15 @@ func TestOneGroupCannotFillARegistry(t *testing.T) {
 			registrations[index] = Registration{Key: NewRegistryKey(1, uint64(index)<<groupBits), Owner: 1, Expiry: startTime}
 		}
 		key := NewRegistryKey(2, 0)
-		registrations = append(registrations, Registration{key, 1, startTime}, Registration{key, 2, startTime})
-		require.Equal(t, DeniedIndexes{capacity + 1}, applyCommand(p.local, EncodeRegistrations(RegistryID(id), registrations)))
+		registrations = append(registrations, Registration{key, 1, startTime, 0}, Registration{key, 2, startTime, 0})
+		require.Equal(t, DeniedIndexes{capacity + 1}, applyCommand(p.local, EncodeRegistrations(RegistryID(id), DenyOtherOwners, registrations)))
 	}
 }
 
 func TestFullRegistryKeepsTheKeysThatAreInUse(t *testing.T) {
 	p, capacity := newPairTest(t), registryCapacities[SeriesRegistry]
 	register := func(registrations ...Registration) any {
-		return applyCommand(p.local, EncodeRegistrations(SeriesRegistry, registrations))
+		return applyCommand(p.local, EncodeRegistrations(SeriesRegistry, DenyOtherOwners, registrations))
 	}
 	registrations := make([]Registration, capacity+10)
 	for index := range registrations {
@@ -53,4 +53,19 @@ func TestFullRegistryKeepsTheKeysThatAreInUse(t *testing.T) {
 	p.advanceWatermark(p.local.GetLateness() + 15_000)
 	require.Equal(t, DeniedIndexes{0}, register(denied))
 	require.Len(t, p.local.registries[SeriesRegistry].entries, 1)
+}
+
+func TestConcurrentOwnerStaysDenied(t *testing.T) {
+	p := newPairTest(t)
+	register := func(owner uint64, timestamp int64) any {
+		return applyCommand(p.local, EncodeRegistrations(SeriesRegistry, DenyConcurrentOwners, []Registration{{1, owner << groupBits, startTime, timestamp}}))
+	}
+	require.Empty(t, register(1, 1000))
+	require.NotEmpty(t, register(2, 1000+minSuccessionDelay))
+	p.restart()
+	require.NotEmpty(t, register(2, pairSpan))
+	require.Empty(t, register(3, 1001+minSuccessionDelay))
+	require.NotEmpty(t, register(3, 1000+minSuccessionDelay))
+	require.NotEmpty(t, register(3, pairSpan))
+	require.Empty(t, register(1, 0))
 }

@@ -39,6 +39,7 @@ type Replica struct {
 	alerts     AlertTable
 	lateness   atomic.Int64
 	registries registryTable
+	deltas     deltaTable
 	// producerCount is the replica's part of Set.producerCount.
 	producerCount int
 

@@ -15,7 +15,7 @@ import (
 const hashBytes = 16
 
 // Samples are the samples of one request for one partition, before their series
-// are resolved. The slices are parallel; Histograms, Senders and Keys may be empty.
+// are resolved. The slices are parallel; Histograms, Senders, Deltas and Keys may be empty.
 type Samples struct {
 	Flags      store.Flags
 	Hashes     []serieskey.Hash
@@ -24,6 +24,8 @@ type Samples struct {
 	// Histograms holds nil for a float sample.
 	Histograms []*histogram.FloatHistogram
 	Senders    []SenderID
+	// Deltas needs topology.ClusterVersion2.
+	Deltas []DeltaTag
 	// Keys holds validated series keys. It is needed only for new series; the
 	// other elements are empty.
 	Keys [][]byte
@@ -34,11 +36,11 @@ type Samples struct {
 // Encode appends the samples, with the columns encoded as in a write command:
 //
 //	samples = flags:byte count values timestamps hasRepeats:byte [distances] (low:8 high:8)*
-//	          histograms hasSenders:byte [senders] keys
+//	          histograms [deltas] hasSenders:byte [senders] keys
 //
 // With distances, the hashes and keys are those of each series' first sample.
 func (s *Samples) Encode(encoder *wire.Encoder) {
-	encoder.Byte(byte(s.Flags))
+	encoder.Byte(byte(addDeltaFlag(s.Flags, s.Deltas)))
 	encoder.Count(len(s.Values))
 	encoder.Bytes = appendValues(encoder.Bytes, s.Values)
 	encodeRuns(encoder, s.Timestamps, 0)
@@ -55,6 +57,7 @@ func (s *Samples) Encode(encoder *wire.Encoder) {
 	}
 	encoder.Bytes = buffer
 	EncodeHistograms(encoder, s.Histograms)
+	encodeRuns(encoder, s.Deltas, 0)
 	encoder.Bool(len(s.Senders) > 0)
 	encodeRuns(encoder, s.Senders, 0)
 	encodeKeys(encoder, selectFirsts(s.Keys, distances))
@@ -75,6 +78,7 @@ func (s *Samples) Decode(decoder *wire.Decoder) {
 		s.Hashes[index] = serieskey.Hash{Lo: binary.LittleEndian.Uint64(hash), Hi: binary.LittleEndian.Uint64(hash[8:])}
 	}
 	s.Histograms = DecodeHistograms(decoder, count)
+	s.Deltas = appendDeltaTags(decoder, s.Deltas[:0], s.Flags, count)
 	s.Senders = decodeOptionalRuns(decoder, s.Senders, count, decoder.Bool())
 	s.Keys = decodeKeys(decoder)
 	if s.Keys != nil && len(s.Keys) != seriesCount {
@@ -126,7 +130,7 @@ func (e *WriteEncoder) AreAllStandby(replica *Replica, samples *Samples) bool {
 func (e *WriteEncoder) Encode(samples *Samples, newSeriesIndexes []int) []byte {
 	e.command = writeCommand{
 		flags: samples.Flags, references: e.ids,
-		timestamps: samples.Timestamps, values: samples.Values, histograms: samples.Histograms, senders: samples.Senders,
+		timestamps: samples.Timestamps, values: samples.Values, histograms: samples.Histograms, senders: samples.Senders, deltas: samples.Deltas,
 	}
 	if len(newSeriesIndexes) > 0 {
 		e.referToKeys(samples, newSeriesIndexes)

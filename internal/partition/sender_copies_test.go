@@ -9,6 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func newDelta(sender SenderID, start, end, arrivalOffset int64) delivery {
+	return delivery{sender: sender, offset: end, arrivalOffset: arrivalOffset, delta: NewDeltaTag(uint64(31*start+end), end-start)}
+}
+
+func (p *pairTest) sendByArrival(list []delivery) {
+	slices.SortStableFunc(list, func(a, b delivery) int { return cmp.Compare(a.arrivalOffset, b.arrivalOffset) })
+	p.send(0, list...)
+}
+
 func TestForwardedDeltasAreSavedOnceEach(t *testing.T) {
 	p := newPairTest(t)
 	for seed := range uint64(200) {
@@ -17,31 +26,60 @@ func TestForwardedDeltasAreSavedOnceEach(t *testing.T) {
 		var expected []int64
 		offset, delays := int64(0), []int64{random.Int64N(90_000), random.Int64N(90_000)}
 		for index := range 30 {
-			gap := []int64{1, 4_000, 10_000, 10_000}[random.IntN(4)]
-			if index == 15 { // Closer deltas that each reach one sender look like those of independent senders.
-				gap = 10_000
-			}
-			offset += gap
+			start := offset
+			offset += []int64{1, 4_000, 10_000, 10_000}[random.IntN(4)]
 			expected = append(expected, offset)
 			// The first sender is down for a while, and then the second.
 			for position, isUp := range []bool{index < 10 || index >= 15, index < 20} {
 				if isUp {
-					list = append(list, delivery{sender: SenderID(1 + position), offset: offset, arrivalOffset: offset + delays[position]})
+					list = append(list, newDelta(SenderID(1+position), start, offset, offset+delays[position]))
 				}
 			}
 		}
-		slices.SortStableFunc(list, func(a, b delivery) int { return cmp.Compare(a.arrivalOffset, b.arrivalOffset) })
-		p.send(HoldsDeltas, list...)
+		p.sendByArrival(list)
 		values, _ := p.finishSeries()
 		require.Equal(t, expected, listOffsets(values), "seed %d", seed)
 	}
+}
+
+func TestDisjointDeltasAreSavedFromAnySenderInAnyOrder(t *testing.T) {
+	p := newPairTest(t)
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 8))
+		var list []delivery
+		var expected []int64
+		for offset := int64(0); len(expected) < 30; expected = append(expected, offset) {
+			start := offset + []int64{0, 0, 0, 10_000}[random.IntN(4)]
+			offset = start + []int64{1, 25, 4_000, 10_000}[random.IntN(4)]
+			senderMask := 1 + random.IntN(7)
+			for position := range maxSenders {
+				if senderMask>>position&1 != 0 {
+					list = append(list, newDelta(SenderID(1+position), start, offset, offset+random.Int64N(60_000)))
+				}
+			}
+		}
+		p.sendByArrival(list)
+		values, _ := p.finishSeries()
+		require.Equal(t, expected, listOffsets(values), "seed %d", seed)
+	}
+}
+
+func TestOverlapIsFoundAfterARestart(t *testing.T) {
+	p := newPairTest(t)
+	p.send(0, newDelta(1, 0, 10_000, 0), newDelta(1, 10_000, 20_000, 0))
+	p.restart()
+	p.send(0, newDelta(2, 1, 9_999, 0))
+	p.restart()
+	p.send(0, newDelta(2, 20_001, 23_000, 0))
+	values, _ := p.finishSeries()
+	require.Equal(t, []int64{10_000, 20_000}, listOffsets(values))
 }
 
 func TestDeltasThatReachOneForwarderAreSaved(t *testing.T) {
 	p := newPairTest(t)
 	for index, senders := range [][]SenderID{{1, 2}, {2, 1}, {1}, {2}, {2}, {1}, {1}, {1}, {2}, {1}, {2}} {
 		for _, sender := range senders {
-			p.send(HoldsDeltas, delivery{sender: sender, offset: int64(index) * 10_000})
+			p.send(0, delivery{sender: sender, offset: int64(index) * 10_000, delta: NewDeltaTag(0, -1)})
 		}
 	}
 	values, _ := p.finishSeries()
@@ -56,17 +94,26 @@ func TestDeltasOfIndependentSendersAreElected(t *testing.T) {
 			for _, jitter := range []int64{1, 4} {
 				for _, sharedCount := range []int64{0, 5} { // of the first exports, which have no phase
 					var list []delivery
+					starts := [2]int64{-interval, -interval}
+					if sharedCount == 0 {
+						starts[1] += phase
+					}
 					for index := range int64(exportCount) {
 						first, second := index*interval+random.Int64N(jitter), index*interval+random.Int64N(jitter)
 						if index >= sharedCount {
 							second += phase
 						}
-						list = append(list, delivery{sender: 1, offset: first, arrivalOffset: first}, delivery{sender: 2, offset: second, arrivalOffset: second + lag})
+						list = append(list, newDelta(1, starts[0], first, first), newDelta(2, starts[1], second, second+lag))
+						starts = [2]int64{first, second}
 					}
-					slices.SortStableFunc(list, func(a, b delivery) int { return cmp.Compare(a.arrivalOffset, b.arrivalOffset) })
-					p.send(HoldsDeltas, list...)
-					values, _ := p.finishSeries()
-					require.InDelta(t, exportCount, len(values), 1, "lag %d, phase %d, jitter %d, sharedCount %d", lag, phase, jitter, sharedCount)
+					for _, hasIntervals := range []bool{true, false} {
+						for index := 0; !hasIntervals && index < len(list); index++ {
+							list[index].delta = NewDeltaTag(uint64(list[index].offset), -1)
+						}
+						p.sendByArrival(list)
+						values, _ := p.finishSeries()
+						require.InDelta(t, exportCount, len(values), 1, "lag %d, phase %d, jitter %d, sharedCount %d, hasIntervals %t", lag, phase, jitter, sharedCount, hasIntervals)
+					}
 				}
 			}
 		}

@@ -22,6 +22,7 @@ type delivery struct {
 	offset        int64
 	isMarker      bool
 	arrivalOffset int64
+	delta         DeltaTag
 }
 
 // pairTest sends the samples of one series at a time to a replica.
@@ -52,6 +53,11 @@ func (p *pairTest) send(flags store.Flags, list ...delivery) {
 		converted, senders = append(converted, sample), append(senders, sent.sender)
 	}
 	samples := newSamples(flags|ObservesAllSenders, converted...)
+	if list[0].delta != 0 {
+		for _, sent := range list {
+			samples.Deltas = append(samples.Deltas, sent.delta)
+		}
+	}
 	if slices.Max(senders) != 0 {
 		samples.Senders = senders
 	}

@@ -10,13 +10,19 @@
 
 **Failed attempts.** Separating the streams of one request made a point's series depend on its batch: exports from before and after a library upgrade doubled a sum (interfaces/02), a stream moved into the series of one that had ended (senders/07), and streams of different requests still merged. A gauge and a sum of one name merged too (interfaces/06), as did a histogram's `_count` and a gauge (senders/08). Hashing every ambiguous `service.name` renamed series that collided with none (interfaces/11).
 
-**Bugs of the table**, found by a model's independent tests. One job's refused names filled it (streams/09): a job now gets a quarter (`TestOneGroupCannotFillARegistry`). Two other fixes were undone, so their bugs are open:
+**Bugs of the table**, found by a model's independent tests. One job's refused names filled it (streams/09): a job now gets a quarter (`TestOneGroupCannotFillARegistry`).
 
-- No backup has the table, so after a restore the other scope can come first and take the plain series (streams/01). Registering each restored `otel_stream_hash` made a stream's series depend on the node (registry/02), and renamed plain series (registry/03; `TestRestoreDoesNotRenameAPlainStream`).
-- A second version of a scope can take the first one's series (streams/11). Deciding by start time exchanged the series at each counter reset (registry/05; `TestResetKeepsTheSeriesOfAScopeVersion`).
+- A renamed scope got new labels for good, and a sum counted both series for the lookback (streams/10). A later instrument now gets labels only once it is concurrent with another (`otlp/successors.go`), and the table remembers that. Ending the old series with a stale marker was rejected: the new labels would still break the matching of operators.
+- After a restore, the order of one export decided which scope took the plain series (streams/01). Among new ones, those with a restored `otel_stream_hash` now come last, and the lowest hash first; no decided name changes. Forcing labels on each restored hash had made a stream's series depend on the node (registry/02), and renamed plain series (registry/03; `TestRestoreDoesNotRenameAPlainStream`).
+- A second version of a scope could take the first one's series (streams/11). The table now has the time at which a job first sent each version, and the oldest of an export keeps the series. Deciding by start time had exchanged the series at each counter reset (registry/05; `TestResetKeepsTheSeriesOfAScopeVersion`).
 
-**Still open:** a renamed scope gets new series, so a sum counts both for the lookback (streams/10, `TestRenamedScopeCountsTwiceForTheLookback`). Its first point looks like that of a second scope, and merging those for good is worse, so the table was not undone. Two versions of one scope that run side by side are separated only within one export or millisecond of a request. Across requests they look like an upgrade, which must continue its series.
+**Still open:**
 
-**Test.** `TestOTLPScopesOfDifferentRequestsGetDistinctSeries`, `TestDistinctStreamsGetDistinctSeriesInAnyRequest`, `TestOnlyCollidingStreamsChangeLabels`, `TestSuffixedSeriesShareNoSeriesWithAnotherMetric`. `TestVersionsOfAScopeInDifferentRequestsMerge` is an expected failure.
+- The first point of a scope that starts later, and never shares an export, is the same as that of a renamed one, and enters the plain series (`TestFirstPointOfALaterScopeEntersTheSeriesOfTheFirst`). If the two never reach one node, they stay merged, as in release f86673b.
+- Cumulative values and gauges of two versions of a scope in different requests look like an upgrade, and share a series (`TestCountersOfScopeVersionsInDifferentRequestsMerge`). Their deltas add up correctly.
+- No backup has the table. After a restore, a scope that had labels takes the plain series if it arrives alone, or before the restore (the rest of streams/01). Two versions of a scope can exchange series too.
+- If two concurrent scopes have one metric name, the renaming of either gives it new labels.
 
-**Cost.** Colliding series change labels once, and an export that is resent across the switch to version 2 counts twice in them. So does an instrument that a job replaces by another of the same translated name. A node waits for one partition when it first sees a name, and every 6 hours. The table holds 262,144 names; when it is full, it drops those unused for 2 days, and records no others until then. Services with an ambiguous `job` can swap series after a restore too. Speed is not measured.
+**Test.** `TestOTLPScopesOfDifferentRequestsGetDistinctSeries`, `TestDistinctStreamsGetDistinctSeriesInAnyRequest`, `TestOnlyCollidingStreamsChangeLabels`, `TestSuffixedSeriesShareNoSeriesWithAnotherMetric`, `TestRenamedScopeContinuesItsSeries`, `TestScopeThatJoinsAnExportKeepsItsLabels`, `TestScopesThatAlternateInOneSourceAreSeparated`, `TestRestoredStreamKeepsItsLabels`, `TestOrderOfAnExportDoesNotDecideBetweenNewStreams`, `TestVersionThatJoinsAnExportLeavesTheSeriesToTheOlder`.
+
+**Cost.** Colliding series change labels once, and an export that is resent across that change counts twice in them. A node waits for one partition when it first sees a name or a version, and every 6 hours; for a renamed scope, every minute. The table holds 262,144 entries; when it is full, it drops those unused for 2 days, and records no others until then. Services with an ambiguous `job` can swap series after a restore too. Speed is not measured.

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// The rest of senders/09. The last two deltas are within 3/4 of an interval, and each reaches another collector.
-func TestPairLosesOneOfTwoCloseDeltas(t *testing.T) {
+// The rest of senders/09. The last two deltas have no start time, are within 3/4 of an interval, and each reaches another collector.
+func TestPairLosesOneOfTwoCloseDeltasWithoutAStartTime(t *testing.T) {
 	t.Parallel()
 	nodeURL, end := startNode(t), time.Now().Add(-time.Minute)
 	for _, export := range []struct {
@@ -18,7 +18,7 @@ func TestPairLosesOneOfTwoCloseDeltas(t *testing.T) {
 		for _, replica := range export.replicas {
 			sendOTLP(t, nodeURL, fmt.Sprintf(`{"resourceMetrics": [{"resource": {"attributes": [{"key": "prometheus_replica", "value": {"stringValue": "%c"}}]},
 				"scopeMetrics": [{"metrics": [{"name": "orders", "sum": {"aggregationTemporality": 1, "isMonotonic": true,
-				"dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": "1"}]}}]}]}]}`, replica, exportTime-10e9, exportTime))
+				"dataPoints": [{"timeUnixNano": "%d", "asInt": "1"}]}}]}]}]}`, replica, exportTime))
 		}
 	}
 	expectBug(t, 5, 4, sumOrders(t, nodeURL, end))

@@ -17,9 +17,9 @@ func startNode(t *testing.T) (nodeURL string) {
 }
 
 // sendDelta sends a delta of 1 of orders_total. Times are nanoseconds.
-func sendDelta(t *testing.T, nodeURL, scopeVersion string, start, end int64) {
-	body := fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"scope": {"version": %q}, "metrics": [{"name": "orders", "sum": {
-		"aggregationTemporality": 1, "isMonotonic": true, "dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": "1"}]}}]}]}]}`, scopeVersion, start, end)
+func sendDelta(t *testing.T, nodeURL string, start, end int64) {
+	body := fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "orders", "sum": {
+		"aggregationTemporality": 1, "isMonotonic": true, "dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": "1"}]}}]}]}]}`, start, end)
 	sendOTLP(t, nodeURL, body)
 }
 
@@ -38,35 +38,43 @@ func sumOrders(t *testing.T, nodeURL string, end time.Time) float64 {
 	return harness.Query(t, nodeURL, "sum(sum_over_time(orders_total[1h]))", end.UnixMilli())["{}"]
 }
 
+// sendCounter sends a cumulative value of calls_total.
+func sendCounter(t *testing.T, nodeURL, scopeName, scopeVersion string, timestamp time.Time, value int) {
+	sendOTLP(t, nodeURL, fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"scope": {"name": %q, "version": %q}, "metrics": [{"name": "calls", "sum": {
+		"aggregationTemporality": 2, "isMonotonic": true, "dataPoints": [{"timeUnixNano": "%d", "asInt": "%d"}]}}]}]}]}`, scopeName, scopeVersion, timestamp.UnixNano(), value))
+}
+
 // The rest of clients/06.
-func TestVersionsOfAScopeInDifferentRequestsMerge(t *testing.T) {
+func TestCountersOfScopeVersionsInDifferentRequestsMerge(t *testing.T) {
 	t.Parallel()
 	nodeURL, end := startNode(t), time.Now().Add(-time.Minute)
-	for _, version := range []string{"1", "2"} {
-		sendDelta(t, nodeURL, version, end.Add(-time.Second).UnixNano(), end.UnixNano())
+	for index, version := range []string{"1", "2", "1", "2"} {
+		sendCounter(t, nodeURL, "library", version, end.Add(time.Duration(index-3)*time.Second), 1)
 	}
-	expectBug(t, 2, 1, sumOrders(t, nodeURL, end))
+	expectBug(t, 2, 1, harness.Query(t, nodeURL, "sum(calls_total)", end.UnixMilli())["{}"])
 }
 
-// streams/10.
-func TestRenamedScopeCountsTwiceForTheLookback(t *testing.T) {
+// The second scope starts a minute after the first, and is never in the same export.
+func TestFirstPointOfALaterScopeEntersTheSeriesOfTheFirst(t *testing.T) {
 	t.Parallel()
 	nodeURL, end := startNode(t), time.Now().Add(-time.Minute)
-	for index, scope := range []string{"old", "new"} {
-		body := fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"scope": {"name": %q}, "metrics": [{"name": "connections", "gauge": {
-			"dataPoints": [{"timeUnixNano": "%d", "asInt": "1"}]}}]}]}]}`, scope, end.Add(time.Duration(index-1)*time.Minute).UnixNano())
-		sendOTLP(t, nodeURL, body)
+	sendCounter(t, nodeURL, "first", "", end.Add(-time.Minute), 5)
+	for _, age := range []time.Duration{4, 2} {
+		sendCounter(t, nodeURL, "second", "", end.Add(-age*time.Second), 1000)
+		sendCounter(t, nodeURL, "first", "", end.Add((1-age)*time.Second), 5)
 	}
-	expectBug(t, 1, 2, harness.Query(t, nodeURL, "sum(connections)", end.UnixMilli())["{}"])
+	expectBug(t, 0, 1, harness.Query(t, nodeURL, "sum(resets(calls_total[5m]))", end.UnixMilli())["{}"])
 }
 
-// The rest of clients/20: two processes with equal resources write one stream.
-func TestOverlappingDeltasOfOneMillisecondCountOnce(t *testing.T) {
+// The rest of clients/20: two processes with equal resources write one stream, and one is 8 exports late.
+func TestLateOverlappingDeltaOfOneMillisecondCountsOnce(t *testing.T) {
 	t.Parallel()
-	nodeURL, end := startNode(t), time.Now().Add(-time.Minute).Truncate(time.Second)
-	sendDelta(t, nodeURL, "1", end.Add(-time.Second).UnixNano(), end.UnixNano())
-	sendDelta(t, nodeURL, "1", end.Add(-time.Second).UnixNano()+400_000, end.UnixNano()+400_000)
-	expectBug(t, 2, 1, sumOrders(t, nodeURL, end.Add(time.Second)))
+	nodeURL, start := startNode(t), time.Now().Add(-time.Minute).Truncate(time.Second)
+	for index := range int64(9) {
+		sendDelta(t, nodeURL, start.UnixNano()+index*1e9, start.UnixNano()+(index+1)*1e9)
+	}
+	sendDelta(t, nodeURL, start.UnixNano()+400_000, start.UnixNano()+1e9+400_000)
+	expectBug(t, 10, 9, sumOrders(t, nodeURL, start.Add(10*time.Second)))
 }
 
 // The rest of known-rules/07. Release f86673b stored deltas with no marker, exactly as these samples are stored.

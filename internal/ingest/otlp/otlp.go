@@ -88,6 +88,9 @@ func (e Encoding) Parse(ctx context.Context, output *batch.Batch, memoryLimit in
 		if err := r.registerStreams(ctx, registry); err != nil {
 			return nil, err
 		}
+		if err := r.registerVersions(ctx, registry); err != nil {
+			return nil, err
+		}
 		r.separateStreams()
 		if err := r.registerShortDeltas(ctx, registry); err != nil {
 			return nil, err

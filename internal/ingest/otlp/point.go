@@ -29,6 +29,8 @@ type instrument struct {
 	metric      pmetric.Metric
 	isDelta     bool
 	hasMetadata bool // set once the batch has it
+	// isNewerVersion is set by registerVersions.
+	isNewerVersion bool
 	// familyHash identifies the translated name in its resource. hash identifies the original, without
 	// its temporality and the version of its scope, which can change.
 	familyHash, hash uint64

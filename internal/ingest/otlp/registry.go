@@ -3,8 +3,13 @@ package otlp
 import (
 	"cmp"
 	"context"
+	"iter"
+	"math"
 	"slices"
 	"strconv"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/ingest/batch"
 )
@@ -13,28 +18,70 @@ import (
 // identifies what it drops. All three fields are hashes.
 type Ownership struct{ Job, Key, Owner uint64 }
 
-// Registry grants each key to the first owner in the cluster that requests it. So the labels and the
-// timestamp of a data point are the same in every request, and on every node.
-type Registry interface {
-	RegisterSeries(ctx context.Context, requests []Ownership) (isGranted []bool, err error)
-	// RegisterTimestamps has the timestamp that each key stands for.
-	RegisterTimestamps(ctx context.Context, requests []Ownership, timestamps []int64) (isGranted []bool, err error)
+// Registration is an Ownership that a sample at Timestamp needs.
+type Registration struct {
+	Ownership
+	Timestamp int64
 }
 
-// findDeniedOwners registers requests, which can repeat, as series.
-func findDeniedOwners(ctx context.Context, registry Registry, requests []Ownership) (denied map[Ownership]bool, err error) {
-	denied = map[Ownership]bool{}
-	requests = slices.DeleteFunc(requests, func(request Ownership) bool {
-		_, isRepeated := denied[request]
-		denied[request] = false
-		return isRepeated
-	})
-	isGranted, err := registry.RegisterSeries(ctx, requests)
+// ConcurrentTimestamp is the Timestamp of an owner that has been seen beside another.
+const ConcurrentTimestamp = math.MinInt64
+
+// Registry decides for the whole cluster which stream has a series or a timestamp. So the labels and the
+// timestamp of a data point are the same in every request, and on every node.
+type Registry interface {
+	// RegisterSeries grants each key to its first owner.
+	RegisterSeries(ctx context.Context, requests []Registration) (isGranted []bool, err error)
+	// RegisterSuccessors grants a key to each further owner that has never been concurrent with another.
+	RegisterSuccessors(ctx context.Context, requests []Registration) (isGranted []bool, err error)
+	// RegisterVersions grants, of the keys with one Owner, the one that was registered first.
+	RegisterVersions(ctx context.Context, requests []Registration) (isGranted []bool, err error)
+	// RegisterTimestamps is RegisterSeries for keys that stand for their Timestamp.
+	RegisterTimestamps(ctx context.Context, requests []Registration) (isGranted []bool, err error)
+	// ObserveStream is SuccessorLog.ObserveStream.
+	ObserveStream(source uint64, stream Registration, isFirstOwner bool) (isInterleaved bool)
+}
+
+// RegisterRestoredStreams precedes the saving of series from a backup, which lacks the registry. The owners that
+// have stream labels there yield to the others of their first request. It changes no key that is decided.
+func RegisterRestoredStreams(ctx context.Context, registry Registry, series iter.Seq[labels.Labels]) error {
+	requests := registrationSet{}
+	for set := range series {
+		if text := set.Get(streamHashLabel); text != "" {
+			owner, _ := strconv.ParseUint(text, 16, 64) // Another text gives a hash that no stream has.
+			requests.addRegistration(Ownership{Job: hashTexts(0, set.Get(model.JobLabel)), Key: owner, Owner: owner}, 0)
+		}
+	}
+	_, err := requests.findDenied(ctx, registry.RegisterSeries)
+	return err
+}
+
+// registrationSet holds the lowest Timestamp of each Ownership.
+type registrationSet map[Ownership]int64
+
+func (s registrationSet) addRegistration(ownership Ownership, timestamp int64) {
+	if previous, isKnown := s[ownership]; !isKnown || timestamp < previous {
+		s[ownership] = timestamp
+	}
+}
+
+// findDenied registers the set in the order of its owners. So the order of a request does not decide
+// between two new ones, and a cluster that is restored from a backup decides as its source did.
+func (s registrationSet) findDenied(ctx context.Context, register func(context.Context, []Registration) ([]bool, error)) (denied map[Ownership]bool, err error) {
+	requests := make([]Registration, 0, len(s))
+	for ownership, timestamp := range s {
+		requests = append(requests, Registration{ownership, timestamp})
+	}
+	slices.SortFunc(requests, func(left, right Registration) int { return cmp.Compare(left.Owner, right.Owner) })
+	isGranted, err := register(ctx, requests)
 	if err != nil {
 		return nil, err
 	}
+	denied = map[Ownership]bool{}
 	for index, request := range requests {
-		denied[request] = !isGranted[index]
+		if !isGranted[index] {
+			denied[request.Ownership] = true
+		}
 	}
 	return denied, nil
 }
@@ -43,21 +90,77 @@ func (p *point) getOwnership(nameKey uint64) Ownership {
 	return Ownership{Job: p.ownership.Job, Key: p.ownership.Key + nameKey, Owner: p.ownership.Owner}
 }
 
-// registerStreams labels the points of each instrument that is not the first of its job with one of its
-// translated names and its label names.
-func (r *Request) registerStreams(ctx context.Context, registry Registry) error {
-	requests := make([]Ownership, 0, len(r.points))
+// iterateOwnerships yields each point with the Ownership of each of its names.
+func (r *Request) iterateOwnerships(yield func(*point, Ownership) bool) {
 	for index := range r.points {
 		for _, nameKey := range r.points[index].nameKeys {
-			requests = append(requests, r.points[index].getOwnership(nameKey))
+			if !yield(&r.points[index], r.points[index].getOwnership(nameKey)) {
+				return
+			}
 		}
 	}
-	denied, err := findDeniedOwners(ctx, registry, requests)
+}
+
+// registerStreams labels the points of each instrument that shares one of its translated names and its label
+// names with an earlier one of its job, unless it has replaced that one, as after the renaming of a scope.
+func (r *Request) registerStreams(ctx context.Context, registry Registry) error {
+	requests := registrationSet{}
+	for p, ownership := range r.iterateOwnerships {
+		requests.addRegistration(ownership, p.getTimestamp())
+	}
+	laterOwners, err := requests.findDenied(ctx, registry.RegisterSeries)
+	if err != nil {
+		return err
+	}
+	denied, err := r.listSuccessors(registry, laterOwners).findDenied(ctx, registry.RegisterSuccessors)
 	for index := range r.points {
 		p := &r.points[index]
 		if slices.ContainsFunc(p.nameKeys, func(nameKey uint64) bool { return denied[p.getOwnership(nameKey)] }) {
 			p.addStreamLabels(p.ownership.Owner)
 		}
+	}
+	return err
+}
+
+// registerVersions sets isNewerVersion for the scopes whose export has a version that their job has sent earlier.
+func (r *Request) registerVersions(ctx context.Context, registry Registry) error {
+	type exportedScope struct {
+		export    *resource
+		scopeHash uint64
+	}
+	type versionList struct {
+		keys      map[uint64]bool
+		keySum    uint64
+		timestamp int64
+	}
+	lists := map[exportedScope]*versionList{}
+	versionKeys := map[*instrument]uint64{}
+	for index := range r.points {
+		p := &r.points[index]
+		if _, isKnown := versionKeys[p.instrument]; isKnown {
+			continue
+		}
+		key, list := hashTexts(p.scopeHash+p.resource.jobHash, p.scope.Version()), lists[exportedScope{p.resource, p.scopeHash}]
+		if list == nil {
+			list = &versionList{keys: map[uint64]bool{}, timestamp: p.getTimestamp()}
+			lists[exportedScope{p.resource, p.scopeHash}] = list
+		}
+		if versionKeys[p.instrument] = key; !list.keys[key] {
+			list.keys[key], list.keySum = true, list.keySum+key
+		}
+	}
+	getOwnership := func(source *instrument) (Ownership, int64) {
+		list := lists[exportedScope{source.resource, source.scopeHash}]
+		return Ownership{Job: source.resource.jobHash, Key: versionKeys[source], Owner: list.keySum}, list.timestamp
+	}
+	requests := registrationSet{}
+	for source := range versionKeys {
+		requests.addRegistration(getOwnership(source))
+	}
+	denied, err := requests.findDenied(ctx, registry.RegisterVersions)
+	for source := range versionKeys {
+		ownership, _ := getOwnership(source)
+		source.isNewerVersion = denied[ownership]
 	}
 	return err
 }
@@ -81,16 +184,15 @@ func (r *Request) registerShortDeltas(ctx context.Context, registry Registry) er
 		}
 	}
 	for len(pending) > 0 {
-		requests, timestamps := make([]Ownership, len(pending)), make([]int64, len(pending))
+		requests := make([]Registration, len(pending))
 		for index, p := range pending {
-			timestamps[index] = p.getTimestamp()
-			requests[index] = Ownership{
+			requests[index] = Registration{Timestamp: p.getTimestamp(), Ownership: Ownership{
 				Job:   p.ownership.Job,
-				Key:   hashTexts(p.seriesHash, strconv.FormatInt(timestamps[index], 16)),
+				Key:   hashTexts(p.seriesHash, strconv.FormatInt(p.getTimestamp(), 16)),
 				Owner: hashTexts(uint64(p.end), strconv.FormatUint(uint64(p.data.StartTimestamp()), 16)),
-			}
+			}}
 		}
-		isGranted, err := registry.RegisterTimestamps(ctx, requests, timestamps)
+		isGranted, err := registry.RegisterTimestamps(ctx, requests)
 		if err != nil {
 			return err
 		}

@@ -51,6 +51,8 @@ type resource struct {
 	identity      map[string]string
 	replicaLabels []labels.Label
 	hash, jobHash uint64
+	// sourceHash is hash with the replica labels.
+	sourceHash uint64
 	// labelBytes estimates the labels that each series gets from the resource.
 	labelBytes int
 
@@ -80,6 +82,10 @@ func (r *Request) newResource(source pcommon.Resource) *resource {
 	resourceHash, _ := getText(kept, resourceHashAttribute)
 	result.identity = map[string]string{model.JobLabel: job, model.InstanceLabel: instance, resourceHashLabel: resourceHash, resourceHashAttribute: resourceHash}
 	result.hash, result.jobHash = hashTexts(0, job, instance, resourceHash), hashTexts(0, job)
+	result.sourceHash = result.hash
+	for _, label := range result.replicaLabels {
+		result.sourceHash += hashTexts(0, label.Name, label.Value)
+	}
 	return result
 }
 
@@ -110,13 +116,13 @@ func (r *Request) registerJobs(ctx context.Context, registry Registry, resources
 	if !r.isVersion2 {
 		return nil
 	}
-	var requests []Ownership
+	requests := registrationSet{}
 	for _, source := range resources.All() {
 		if _, ownership := getJob(source.Resource().Attributes()); ownership != (Ownership{}) {
-			requests = append(requests, ownership)
+			requests.addRegistration(ownership, 0)
 		}
 	}
-	r.deniedJobs, err = findDeniedOwners(ctx, registry, requests)
+	r.deniedJobs, err = requests.findDenied(ctx, registry.RegisterSeries)
 	return err
 }
 

@@ -88,9 +88,18 @@ func (p *point) addStreamLabels(hash uint64) {
 	p.seriesHash += hash
 }
 
+// getRank orders the streams of one series.
+func (p *point) getRank() uint64 {
+	if p.isNewerVersion {
+		return 1<<63 | p.streamHash>>1
+	}
+	return p.streamHash >> 1
+}
+
 // separateStreams handles the streams of one owner that exist side by side, in one export or in one
-// millisecond, such as those of two versions of a scope. The one with the lowest hash keeps the series,
-// and the others get labels. A stream that succeeds another continues its series.
+// millisecond, such as those of two versions of a scope. The oldest version, or else the lowest hash, keeps
+// the series, and the others get labels.
+// A stream that succeeds another continues its series.
 func (r *Request) separateStreams() {
 	type occurrence struct {
 		seriesHash uint64
@@ -104,14 +113,14 @@ func (r *Request) separateStreams() {
 	for index := range r.points {
 		p := &r.points[index]
 		for _, key := range listOccurrences(p) {
-			if owner, isKnown := owners[key]; !isKnown || p.streamHash < owner {
-				owners[key] = p.streamHash
+			if owner, isKnown := owners[key]; !isKnown || p.getRank() < owner {
+				owners[key] = p.getRank()
 			}
 		}
 	}
 	for index := range r.points {
 		p := &r.points[index]
-		if keys := listOccurrences(p); min(owners[keys[0]], owners[keys[1]]) != p.streamHash {
+		if keys := listOccurrences(p); min(owners[keys[0]], owners[keys[1]]) != p.getRank() {
 			p.addStreamLabels(p.streamHash)
 		}
 	}

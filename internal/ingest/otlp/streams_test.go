@@ -62,7 +62,7 @@ func listSamples(output *batch.Batch) (samples []string) {
 // testRegistry holds the owner of each key.
 type testRegistry map[uint64]uint64
 
-func (r testRegistry) RegisterSeries(_ context.Context, requests []Ownership) (isGranted []bool, err error) {
+func (r testRegistry) RegisterSeries(_ context.Context, requests []Registration) (isGranted []bool, err error) {
 	for _, request := range requests {
 		if _, isKnown := r[request.Key]; !isKnown {
 			r[request.Key] = request.Owner
@@ -72,7 +72,17 @@ func (r testRegistry) RegisterSeries(_ context.Context, requests []Ownership) (i
 	return isGranted, nil
 }
 
-func (r testRegistry) RegisterTimestamps(ctx context.Context, requests []Ownership, _ []int64) (isGranted []bool, err error) {
+func (testRegistry) RegisterSuccessors(_ context.Context, requests []Registration) (isGranted []bool, err error) {
+	return make([]bool, len(requests)), nil
+}
+
+func (testRegistry) RegisterVersions(_ context.Context, requests []Registration) (isGranted []bool, err error) {
+	return slices.Repeat([]bool{true}, len(requests)), nil
+}
+
+func (testRegistry) ObserveStream(uint64, Registration, bool) (isInterleaved bool) { return false }
+
+func (r testRegistry) RegisterTimestamps(ctx context.Context, requests []Registration) (isGranted []bool, err error) {
 	return r.RegisterSeries(ctx, requests)
 }
 
@@ -116,6 +126,13 @@ func TestDistinctStreamsGetDistinctSeriesInAnyRequest(t *testing.T) {
 		shuffled, _ := registry.decodeDeltas(t, rapid.Permutation(streams).Draw(r, "order")...)
 		require.ElementsMatch(r, samples, shuffled)
 	})
+}
+
+func TestOrderOfAnExportDoesNotDecideBetweenNewStreams(t *testing.T) {
+	first, second := delta{scope: "cache", name: "m", end: 5e9}, delta{scope: "database", name: "m", end: 5e9}
+	samples, _ := decodeDeltas(t, first, second)
+	reversed, _ := decodeDeltas(t, second, first)
+	require.Equal(t, samples, []string{reversed[1], reversed[0]})
 }
 
 func TestOnlyCollidingStreamsChangeLabels(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strconv"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/otlptranslator"
@@ -53,8 +54,28 @@ func getInputMetric(input pmetric.Metrics) pmetric.Metric {
 
 // Part has indexes of the rows that a batch holds during one call of save.
 type Part struct {
-	// PointRows has one row of each data point, and DeltaRows all rows of deltas.
-	PointRows, DeltaRows []int
+	// PointRows has one row of each data point.
+	PointRows []int
+	DeltaRows []DeltaRow
+}
+
+// DeltaRow is one row of a delta.
+type DeltaRow struct {
+	Index int
+	// Identity differs between the deltas of one series, and is equal for a resend.
+	Identity uint64
+	// Duration is the number of milliseconds from the start to the timestamp of the row, or -1 if the delta has no interval.
+	Duration int64
+}
+
+// describeDelta must precede the translation of p.
+func (p *point) describeDelta() DeltaRow {
+	start := p.data.StartTimestamp()
+	row := DeltaRow{Identity: hashTexts(p.hash+uint64(p.end), p.scope.Version(), strconv.FormatUint(uint64(start), 16)), Duration: -1}
+	if start != 0 && start < p.end {
+		row.Duration = p.getTimestamp() - int64(start/nanosecondsPerMillisecond)
+	}
+	return row
 }
 
 // Translate adds the samples to the batch in parts that fit its memory, and calls save for each.
@@ -73,10 +94,14 @@ func (r *Request) Translate(ctx context.Context, save func(Part) error) error {
 			r.output.DiscardRows(empty)
 			part, partBytes = Part{}, p.sizeBytes
 		}
+		var delta DeltaRow
+		if p.isDelta {
+			delta = p.describeDelta()
+		}
 		if rowIndex := len(r.output.Rows); t.addSamples(ctx, p) {
 			part.PointRows = append(part.PointRows, rowIndex)
-			for ; p.isDelta && rowIndex < len(r.output.Rows); rowIndex++ {
-				part.DeltaRows = append(part.DeltaRows, rowIndex)
+			for delta.Index = rowIndex; p.isDelta && delta.Index < len(r.output.Rows); delta.Index++ {
+				part.DeltaRows = append(part.DeltaRows, delta)
 			}
 		}
 		if p.hasTargetInfo {

@@ -1,7 +1,7 @@
 """P4, Q16, W12: after a restore, two OTLP scopes exchange their series.
 
-One process has two scopes with one metric name. The restored cluster gets an export that lists them in the
-other order, as the Go SDK does at random. With --control the order is unchanged.
+One process has two scopes with one metric name, of which one has started an export earlier. The restored cluster
+first gets an export of the other alone. With --control the order is unchanged.
 """
 
 import time
@@ -22,6 +22,7 @@ def check_restore(environment):
     source.send_heartbeat()
     start_ms = int(time.time()) * 1000 - 60_000
     scopes = list(TOTALS)
+    send_export(source, scopes[:1], start_ms - 10_000)
     for index in range(3):
         send_export(source, scopes, start_ms + index * 10_000)
     source.query_instant("heartbeat", start_ms + 20_000)
@@ -29,8 +30,9 @@ def check_restore(environment):
         status, output = run_command(environment, server, command, environment.directory / "backup")
         require(status == 0, f"{command} exited with {status}: {output}")
     target.send_heartbeat()
+    send_export(target, scopes[:1] if IS_CONTROL else scopes[1:], start_ms + 25_000)
     for index in range(3, 6):
-        send_export(target, scopes if IS_CONTROL else scopes[::-1], start_ms + index * 10_000)
+        send_export(target, scopes, start_ms + index * 10_000)
     actual = try_query(target, "sum(increase(calls_total[2m]))", start_ms + 50_000)
     return "an increase of 0 for two constant counters", actual, actual == ["0"]
 

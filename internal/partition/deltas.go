@@ -1,0 +1,180 @@
+package partition
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"panedb/internal/store"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+// The store takes an equal value at a saved timestamp for a resend. Two OTLP deltas of one series can
+// end in one millisecond, so a deltaTable remembers which delta has each of the newest timestamps.
+
+// holdsDeltas is the flag of an encoded write that has a column of DeltaTags.
+const holdsDeltas store.Flags = 1 << 5
+
+// DeltaTag describes a sample that is an OTLP delta, and is 0 for any other.
+type DeltaTag uint64
+
+// NewDeltaTag takes a hash of what tells the delta from others of its series, and the milliseconds
+// from its start to its timestamp, which are negative if it has no interval.
+func NewDeltaTag(identity uint64, duration int64) DeltaTag {
+	return DeltaTag(uint64(min(max(duration, -1), math.MaxInt32)+1)<<identityBits | (1 + identity%identityMask))
+}
+
+// getDuration returns -1 for a sample with no interval.
+func (t DeltaTag) getDuration() int64 { return int64(t>>identityBits) - 1 }
+
+func (w *writeCommand) getDeltaTag(index int) DeltaTag {
+	if len(w.deltas) == 0 {
+		return 0
+	}
+	return w.deltas[index]
+}
+
+func addDeltaFlag(flags store.Flags, deltas []DeltaTag) store.Flags {
+	if len(deltas) > 0 {
+		return flags | holdsDeltas
+	}
+	return flags &^ holdsDeltas
+}
+
+// appendDeltaTags appends to deltas the count tags that follow, if flags has holdsDeltas.
+func appendDeltaTags(decoder *wire.Decoder, deltas []DeltaTag, flags store.Flags, count int) []DeltaTag {
+	if flags&holdsDeltas == 0 {
+		return deltas
+	}
+	start := len(deltas)
+	deltas = slices.Grow(deltas, count)[:start+count]
+	decodeRuns(decoder, deltas[start:], 0)
+	return deltas
+}
+
+const (
+	// identityBits leaves a deltaRecord room for every timestamp before the year 2109.
+	identityBits = 22
+	identityMask = 1<<identityBits - 1
+	// maxDeltaRecords of a series are kept. A delta moves by fewer milliseconds than that.
+	maxDeltaRecords = 8
+)
+
+// deltaRecord is a timestamp, followed by the identity of the delta that is saved there.
+type deltaRecord uint64
+
+func newDeltaRecord(timestamp int64, tag DeltaTag) deltaRecord {
+	return deltaRecord(timestamp)<<identityBits | deltaRecord(tag&identityMask)
+}
+
+func (r deltaRecord) getTimestamp() int64 { return int64(r >> identityBits) }
+
+// deltaTable holds the records of the series that have deltas within the lateness window. Only apply uses it.
+type deltaTable struct {
+	records map[store.SeriesID][]deltaRecord // ascending
+}
+
+// assignDeltaTimestamps moves each delta of write whose millisecond has another delta to the next free one, or
+// else sets its outcome to store.Conflict. It returns the indexes of the samples that it has added records for.
+func (r *Replica) assignDeltaTimestamps(write *writeCommand, outcomes []store.Outcome) (recordedIndexes []int) {
+	oldestTime := max(r.GetOldestAcceptedTime(), 0)
+	for index, tag := range write.deltas {
+		id, end := write.references[index], write.timestamps[index]
+		if tag == 0 || id == store.NoSeries || end < oldestTime {
+			continue
+		}
+		// Senders that each compute their own deltas can have equal timestamps, and the election handles those.
+		mayMove := write.getSender(index) == 0 || tag.getDuration() < 0
+		timestamp, isRecorded, isFound := r.findDeltaTimestamp(id, end, tag, mayMove)
+		if write.timestamps[index] = timestamp; !isFound {
+			outcomes[index] = store.Conflict
+		} else if isRecorded {
+			recordedIndexes = append(recordedIndexes, index)
+		}
+	}
+	return recordedIndexes
+}
+
+// findDeltaTimestamp adds a record unless the timestamp has one, or is taken by a sample whose record is gone.
+func (r *Replica) findDeltaTimestamp(id store.SeriesID, end int64, tag DeltaTag, mayMove bool) (timestamp int64, isRecorded, isFound bool) {
+	records := r.deltas.records[id]
+	for timestamp = end; timestamp < end+maxDeltaRecords; timestamp++ {
+		position, _ := slices.BinarySearch(records, newDeltaRecord(timestamp, 0))
+		switch own, isNewest := newDeltaRecord(timestamp, tag), position == len(records); {
+		case !isNewest && records[position].getTimestamp() == timestamp:
+			if records[position] == own || !mayMove {
+				return timestamp, false, true
+			}
+		case (isNewest && timestamp == end) || !r.store.HasSample(id, timestamp, timestamp):
+			r.deltas.setRecords(id, slices.Insert(records, position, own))
+			return timestamp, true, true
+		case timestamp == end:
+			return timestamp, false, true
+		}
+	}
+	return end, false, false
+}
+
+// confirmRecords follows the saving of write. It keeps the newest records of the samples that are new in the store.
+func (t *deltaTable) confirmRecords(write *writeCommand, recordedIndexes []int, outcomes []store.Outcome) {
+	for _, index := range recordedIndexes {
+		if id, own := write.references[index], newDeltaRecord(write.timestamps[index], write.deltas[index]); outcomes[index] != store.Saved {
+			t.setRecords(id, slices.DeleteFunc(t.records[id], func(record deltaRecord) bool { return record == own }))
+		}
+	}
+	for _, index := range recordedIndexes {
+		if records := t.records[write.references[index]]; len(records) > maxDeltaRecords {
+			t.setRecords(write.references[index], slices.Clone(records[len(records)-maxDeltaRecords:]))
+		}
+	}
+}
+
+func (t *deltaTable) setRecords(id store.SeriesID, records []deltaRecord) {
+	switch {
+	case len(records) == 0:
+		delete(t.records, id)
+	case t.records == nil:
+		t.records = map[store.SeriesID][]deltaRecord{id: records}
+	default:
+		t.records[id] = records
+	}
+}
+
+// expireRecords removes, once per lookback, the series that have no record from oldestTime on.
+func (t *deltaTable) expireRecords(previousWatermark, watermark, oldestTime int64) {
+	if watermark/topology.LookbackDelta == previousWatermark/topology.LookbackDelta {
+		return
+	}
+	previous := t.records
+	t.records = nil // A map does not shrink.
+	for id, records := range previous {
+		if records[len(records)-1].getTimestamp() >= oldestTime {
+			t.setRecords(id, records)
+		}
+	}
+}
+
+func (t *deltaTable) isEmpty() bool { return len(t.records) == 0 }
+
+// encode appends: count (id:4 count record:8*)*, by ID.
+func (t *deltaTable) encode(encoder *wire.Encoder) {
+	encoder.Count(len(t.records))
+	for _, id := range slices.Sorted(maps.Keys(t.records)) {
+		encoder.Uint32(id)
+		encoder.Count(len(t.records[id]))
+		for _, record := range t.records[id] {
+			encoder.Uint64(uint64(record))
+		}
+	}
+}
+
+func (t *deltaTable) decode(decoder *wire.Decoder) {
+	for range decoder.Count() {
+		id, records := decoder.Uint32(), make([]deltaRecord, decoder.Count())
+		for index := range records {
+			records[index] = deltaRecord(decoder.Uint64())
+		}
+		t.setRecords(id, records)
+	}
+}
