@@ -83,11 +83,16 @@ func listBlocks(directory string) (blocks []block, err error) {
 	return blocks, nil
 }
 
+// isFromWholeHead is false for a block of only some of the samples in its time range.
+func (b block) isFromWholeHead() bool {
+	return !b.Compaction.FromOutOfOrder() && !b.Compaction.FromStaleSeries() && !b.Compaction.FromSelectedSeries()
+}
+
 // getBlockEnd returns the time from which Prometheus reads its write-ahead log.
 func getBlockEnd(blocks []block) int64 {
 	end := int64(math.MinInt64)
 	for _, b := range blocks {
-		if !b.Compaction.FromOutOfOrder() {
+		if b.isFromWholeHead() {
 			end = max(end, b.MaxTime)
 		}
 	}
@@ -128,7 +133,7 @@ func listBlockUnits(ctx context.Context, directory string, externalLabels map[st
 	for index := range timed {
 		units = append(units, timed[index].unit)
 	}
-	walUnits, err := listWALUnits(directory, getBlockEnd(blocks), externalLabels)
+	walUnits, err := listWALUnits(directory, blocks, externalLabels)
 	if err == nil && len(blocks)+len(walUnits) == 0 {
 		err = errors.New("the directory holds no Prometheus block (a directory with meta.json)")
 	}

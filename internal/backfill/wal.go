@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/oklog/ulid/v2"
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/tsdb/wlog"
 
@@ -17,8 +18,8 @@ import (
 const walDirectoryName = "wal"
 
 // listWALUnits returns the unit of the write-ahead log of a Prometheus data directory, if it has
-// one. The log holds the samples from blockEnd on, which are in no block yet.
-func listWALUnits(directory string, blockEnd int64, externalLabels map[string]string) ([]unit, error) {
+// one. The log holds the samples that are in none of blocks yet.
+func listWALUnits(directory string, blocks []block, externalLabels map[string]string) ([]unit, error) {
 	if _, err := os.Stat(filepath.Join(directory, walDirectoryName)); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -26,17 +27,17 @@ func listWALUnits(directory string, blockEnd int64, externalLabels map[string]st
 	}
 	// The log changes, so the unit has no key.
 	return []unit{{read: func(visit func(backup.Series) error) error {
-		return readWAL(directory, blockEnd, addLabels(externalLabels, visit))
+		return readWAL(directory, blocks, addLabels(externalLabels, visit))
 	}}}, nil
 }
 
-func readWAL(directory string, blockEnd int64, visit func(backup.Series) error) error {
+func readWAL(directory string, blocks []block, visit func(backup.Series) error) error {
 	describe := func(err error) error {
 		return ErrInvalidSource.Errorf("the write-ahead log of %s: %w; stop Prometheus cleanly, or import a snapshot", directory, err)
 	}
 	// A running Prometheus moves samples from its log to a new block.
 	checkBlocks := func() error {
-		if blocks, err := listBlocks(directory); err != nil || getBlockEnd(blocks) != blockEnd {
+		if current, err := listBlocks(directory); err != nil || hasNewSources(current, blocks) {
 			return ErrInvalidSource.Errorf("the blocks of %s have changed during the import; run it again", directory)
 		}
 		return nil
@@ -50,12 +51,12 @@ func readWAL(directory string, blockEnd int64, visit func(backup.Series) error) 
 	if err := linkEntries(directory, sandbox, func(name string) bool { return name == walDirectoryName || name == wlog.WblDirName }); err != nil {
 		return err
 	}
-	minTime := blockEnd
+	minTime := getBlockEnd(blocks)
 	// Out-of-order samples have a log of their own, and can be older than the blocks. The newest block
 	// makes the library skip the other samples before its end, which only the blocks' tombstones cover.
 	if _, err := os.Stat(filepath.Join(directory, wlog.WblDirName)); err == nil {
 		minTime = math.MinInt64
-		if err := linkNewestBlock(directory, sandbox, blockEnd); err != nil {
+		if err := linkNewestBlock(directory, sandbox, getBlockEnd(blocks)); err != nil {
 			return describe(err)
 		}
 	}
@@ -73,6 +74,19 @@ func readWAL(directory string, blockEnd int64, visit func(backup.Series) error) 
 		return err
 	}
 	return readSeries(querier, describe, visit)
+}
+
+// hasNewSources reports whether current has samples from the log that earlier lacks. A merge of blocks keeps their sources.
+func hasNewSources(current, earlier []block) bool {
+	known := map[ulid.ULID]bool{}
+	for _, b := range earlier {
+		for _, source := range b.Compaction.Sources {
+			known[source] = true
+		}
+	}
+	return slices.ContainsFunc(current, func(b block) bool {
+		return slices.ContainsFunc(b.Compaction.Sources, func(source ulid.ULID) bool { return !known[source] })
+	})
 }
 
 // linkEntries creates in target a symbolic link to each selected entry of source.
@@ -93,7 +107,7 @@ func linkEntries(source, target string, isSelected func(name string) bool) error
 // linkNewestBlock links the files of the block, because the library ignores a link to a directory.
 func linkNewestBlock(directory, sandbox string, blockEnd int64) error {
 	blocks, err := listBlocks(directory)
-	index := slices.IndexFunc(blocks, func(b block) bool { return b.MaxTime == blockEnd })
+	index := slices.IndexFunc(blocks, func(b block) bool { return b.isFromWholeHead() && b.MaxTime == blockEnd })
 	if index < 0 {
 		return err
 	}

@@ -1,10 +1,12 @@
 package backfill
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/stretchr/testify/require"
 
@@ -35,7 +37,9 @@ func TestLogWithOutOfOrderSamplesRevivesNoDeletedOnes(t *testing.T) {
 	require.NoError(t, database.Close())
 
 	counts := map[string]int{}
-	require.NoError(t, readWAL(directory, blockEnd, func(series backup.Series) error {
+	blocks, err := listBlocks(directory)
+	require.NoError(t, err)
+	require.NoError(t, readWAL(directory, blocks, func(series backup.Series) error {
 		for _, timestamp := range series.Timestamps {
 			if name := series.Labels.Get("__name__"); name == "deleted" || timestamp >= blockEnd-1 {
 				counts[name]++
@@ -44,4 +48,37 @@ func TestLogWithOutOfOrderSamplesRevivesNoDeletedOnes(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, map[string]int{"kept": 31}, counts)
+}
+
+func TestBlockOfStaleSeriesHidesNoSampleOfTheLog(t *testing.T) {
+	directory, options := t.TempDir(), tsdb.DefaultOptions()
+	options.OutOfOrderTimeWindow = 1
+	database, err := tsdb.Open(directory, nil, nil, options, nil)
+	require.NoError(t, err)
+	database.DisableCompactions()
+	appender := database.Appender(t.Context())
+	for timestamp, endedValue := range []float64{1, 1, math.Float64frombits(value.StaleNaN)} {
+		for name, sampleValue := range map[string]float64{"running": 1, "ended": endedValue} {
+			_, err := appender.Append(0, labels.FromStrings("__name__", name), int64(timestamp), sampleValue)
+			require.NoError(t, err)
+		}
+	}
+	require.NoError(t, appender.Commit())
+	require.NoError(t, database.CompactStaleHead())
+	require.NoError(t, database.Close())
+
+	units, err := listBlockUnits(t.Context(), directory, nil)
+	require.NoError(t, err)
+	samples := map[string]bool{}
+	visit := func(series backup.Series) error {
+		for _, timestamp := range series.Timestamps {
+			samples[fmt.Sprint(series.Labels, timestamp)] = true
+		}
+		return nil
+	}
+	for _, unit := range units {
+		require.NoError(t, unit.read(visit))
+	}
+	require.Len(t, samples, 6)
+	require.ErrorContains(t, readWAL(directory, nil, visit), "have changed", "the block was written after the listing")
 }
