@@ -46,10 +46,13 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 		return Manifest{}, err
 	}
 	manifest, err := Verify(ctx, directory, progress)
-	if err != nil || len(manifest.Files) == 0 {
+	if err != nil {
 		return manifest, err
 	}
-	newestTime := manifest.GetNewestTime()
+	oldestTime, newestTime, err := findRestorableRange(directory, manifest.Files)
+	if err != nil || oldestTime > newestTime {
+		return manifest, err
+	}
 	older := restoreOptions{minTime: math.MinInt64, maxTime: newestTime - progressWidth, historyEnd: manifest.Watermark, labelSettings: manifest.LabelSettings}
 	refusal, err := s.sendRange(ctx, "restoring", manifest.Files, older)
 	if err != nil {
@@ -62,7 +65,7 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 		return manifest, err
 	}
 	if refusal = cmp.Or(refusal, newestRefusal); refusal == nil {
-		if err = s.finishRestore(ctx, manifest); !errors.Is(err, ErrSamplesRefused) {
+		if err = s.finishRestore(ctx, manifest, oldestTime, newestTime); !errors.Is(err, ErrSamplesRefused) {
 			return manifest, err
 		}
 		refusal = err
@@ -70,33 +73,43 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 	return manifest, fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", refusal)
 }
 
-// finishRestore waits for the watermark, and checks that the oldest samples have not expired.
-func (s *session) finishRestore(ctx context.Context, manifest Manifest) error {
-	epoch, err := s.waitForWatermark(ctx, manifest.GetNewestTime())
-	if err != nil {
-		return err
-	}
-	oldestTime := int64(math.MaxInt64)
-	for _, file := range manifest.Files {
-		if file.MinTime >= oldestTime {
-			continue
-		}
-		err := readPages(s.directory, file, func(page []byte) error {
+// findRestorableRange returns the oldest and newest timestamp that a restore sends. The manifest's
+// times include the state of the source's rules, which goes on after the last sample.
+func findRestorableRange(directory string, files []File) (oldestTime, newestTime int64, err error) {
+	oldestTime, newestTime = math.MaxInt64, math.MinInt64
+	readFile := func(file File) error {
+		return readPages(directory, file, func(page []byte) error {
 			return decodePage(page, func(series Series) error {
 				if isRestorable(series) {
-					oldestTime = min(oldestTime, slices.Min(series.Timestamps))
+					oldestTime, newestTime = min(oldestTime, slices.Min(series.Timestamps)), max(newestTime, slices.Max(series.Timestamps))
 				}
 				return nil
 			})
 		})
-		if err != nil {
-			return err
+	}
+	for _, file := range files {
+		if err == nil && file.MinTime < oldestTime {
+			err = readFile(file)
 		}
+	}
+	for _, file := range slices.Backward(files) {
+		if err == nil && file.NewestTime > newestTime {
+			err = readFile(file)
+		}
+	}
+	return oldestTime, newestTime, err
+}
+
+// finishRestore waits for the watermark, and checks that the oldest samples have not expired.
+func (s *session) finishRestore(ctx context.Context, manifest Manifest, oldestTime, newestTime int64) error {
+	epoch, err := s.waitForWatermark(ctx, newestTime)
+	if err != nil {
+		return err
 	}
 	// The restore itself takes the watermark past that of the backup, so that under an equal
 	// retention a few minutes expire, as they have in the source.
 	lead := min(max(epoch.Watermark-manifest.Watermark, 0), batch.MaxClockLead+epoch.Lateness)
-	return s.checkRetention(ctx, epoch, min(oldestTime, math.MaxInt64-lead)+lead)
+	return s.checkRetention(ctx, epoch, oldestTime+lead)
 }
 
 // sendRange restores the samples that options select. refusal is one ErrSamplesRefused, or nil.

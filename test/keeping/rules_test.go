@@ -81,3 +81,15 @@ func TestBackupWarnsOfARuleOverTheMemoryLimit(t *testing.T) {
 	requireCommand(t, target, "restore", directory)
 	require.Equal(t, map[string]float64{"{}": 5001}, harness.Query(t, target.URLs()[0], "count(load) + sum(total)", end))
 }
+
+func TestRestoreOfAnIdleClusterWithRules(t *testing.T) {
+	t.Parallel()
+	source, target := startWithRules(t, "{alert: High, expr: load > 0}", map[string]any{}), startSingleNode(t)
+	directory, end := t.TempDir(), time.Now().UnixMilli()/minute*minute-minute
+	// The state of the rule is then the only data of the last minutes.
+	harness.Import(t, source.URLs()[0], fmt.Sprintf("load 0 %d\npanedb_rule_evaluated 1 %d\n", end-3*minute, end))
+	harness.Query(t, source.URLs()[0], "load", end)
+	requireCommand(t, source, "backup", directory)
+	requireCommand(t, target, "restore", directory)
+	require.Equal(t, map[string]float64{"{}": 1}, harness.Query(t, target.URLs()[0], "count(load)", end-3*minute))
+}
