@@ -52,7 +52,7 @@ func (r *Replica) deduplicateImportedRun(id store.SeriesID, sender SenderID, tim
 	spacing := interval * 3 / 4
 
 	var closeIndexes []int
-	doubledCount := 0
+	doubledCount, precedesStored := 0, false
 	for index, timestamp := range timestamps {
 		next, isStored := slices.BinarySearch(stored, timestamp)
 		if isStored && isPair {
@@ -63,11 +63,13 @@ func (r *Replica) deduplicateImportedRun(id store.SeriesID, sender SenderID, tim
 			continue
 		}
 		closeIndexes = append(closeIndexes, index)
+		precedesStored = precedesStored || hasNext && stored[next]-timestamp < interval
 		if hasPrevious && hasNext && stored[next]-stored[next-1] < 2*spacing {
 			doubledCount++
 		}
 	}
-	if hasOtherSender || (isImportedPair && 2*len(closeIndexes) > len(timestamps)) || (doubledCount >= minDoubledCount && 2*doubledCount > len(closeIndexes)) {
+	// Every sender of the election differs from that of a restore, whose own last page may be what the run continues.
+	if (hasOtherSender && (sender != 0 || precedesStored)) || (isImportedPair && 2*len(closeIndexes) > len(timestamps)) || (doubledCount >= minDoubledCount && 2*doubledCount > len(closeIndexes)) {
 		for _, index := range closeIndexes {
 			outcomes[index] = deduplicated
 		}

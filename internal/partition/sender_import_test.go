@@ -8,13 +8,15 @@ import (
 	"panedb/internal/store"
 )
 
-func TestPagesOfAPairThatTakeTurnsDoubleNoScrapeAtTheirEnds(t *testing.T) {
-	const imported = store.BypassLateness | store.Imported | FromArchive
+func TestRestoredPageThatContinuesTheStoredSamplesLosesNothing(t *testing.T) {
 	p := newPairTest(t)
-	for page := range int64(3) {
-		p.send(imported, listScrapes(1, 15_000, 0, 20*page, 20*page+20)...)
-		p.send(imported, listScrapes(2, 15_000, 13_000, 20*page, 20*page+20)...)
+	// The sender has an election, and the second page starts 16 s after the end of the first.
+	live := listScrapes(1, 30_000, 0, 0, 6)
+	p.deliverLive(live, nil)
+	pages := [][]delivery{listScrapes(0, 30_000, 0, 6, 10), listScrapes(0, 30_000, -14_000, 10, 12)}
+	for _, page := range pages {
+		p.send(store.BypassLateness|store.Imported|FromArchive, page...)
 	}
 	values, _ := p.finishSeries()
-	require.Len(t, values, 60)
+	require.Len(t, values, 12)
 }
