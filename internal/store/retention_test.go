@@ -2,10 +2,12 @@ package store
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 )
 
@@ -77,6 +79,18 @@ func listTimestamps(start, step int64, count int) []int64 {
 		timestamps[index] = start + int64(index)*step
 	}
 	return timestamps
+}
+
+func TestDeletedSamplesDoNotCountTowardTheSizeLimit(t *testing.T) {
+	s, timestamps := openTestStore(t, Options{}), listTimestamps(testStartTime, minute, 5_000)
+	s.importSeriesMajor(s.createHost("kept", 16), timestamps)
+	s.importSeriesMajor(s.createHost("deleted", 16), timestamps)
+	s.advance(timestamps[len(timestamps)-1])
+	size := s.Stats().BlockBytes + s.Stats().IndexBytes
+	s.DeleteSeries([][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "instance", "deleted")}}, math.MinInt64, math.MaxInt64)
+	s.advance(s.epoch.Watermark)
+	require.Equal(t, int64(math.MinInt64), CutoffForSize([]*Store{s.Store}, size*6/10))
+	require.Greater(t, CutoffForSize([]*Store{s.Store}, size*4/10), int64(testStartTime))
 }
 
 func TestSizeLimitExpiresPartsOfLongBlocks(t *testing.T) {

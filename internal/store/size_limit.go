@@ -35,7 +35,9 @@ func CutoffForSize(stores []*Store, maxBytes int64) int64 {
 		indexBytes, expiredIndexBytes := s.divideIndexBytes(current)
 		excessBytes -= expiredIndexBytes
 		for position, b := range current.blocks {
-			blocks = append(blocks, storedBlock{b, s, current, b.file.Size() + indexBytes[position]})
+			deletedBytes := s.estimateDeletedBytes(current, b)
+			excessBytes -= deletedBytes
+			blocks = append(blocks, storedBlock{b, s, current, b.file.Size() - deletedBytes + indexBytes[position]})
 		}
 		if len(current.blocks) > 0 {
 			// An import into a new cluster precedes the first watermark.
@@ -65,6 +67,25 @@ func CutoffForSize(stores []*Store, maxBytes int64) int64 {
 	}
 	return min(maxCutoff, findCutoff(parts, excessBytes))
 }
+
+// estimateDeletedBytes returns the bytes of the series of b that have a deletion which compaction
+// has yet to apply. It errs high for a deletion of a time range, because expiry cannot be undone.
+func (s *Store) estimateDeletedBytes(current *view, b *block) int64 {
+	ids := current.deletions.listSeries(b.deletionCount, b.minTime, b.maxTime)
+	if len(ids) == 0 {
+		return 0
+	}
+	defer s.guardFaults(current).finish(nil)
+	var deletedSize, totalSize float64
+	b.visitRuns(0, b.rowCount, func(run rowRun) {
+		deletedCount := runs.Intersect(ids, runs.FromRange(run.id, run.id+run.rowCount)).Count()
+		deletedSize, totalSize = deletedSize+float64(run.getSize())*float64(deletedCount)/float64(run.rowCount), totalSize+float64(run.getSize())
+	})
+	return int64(float64(b.file.Size()) * deletedSize / max(totalSize, 1))
+}
+
+// getSize returns the approximate bytes of the run in its block.
+func (r rowRun) getSize() int64 { return int64(r.valuesEnd-r.valuesStart) + int64(r.rowCount) }
 
 // divideIndexBytes returns, for each block, the index bytes of the series that end in it, and those
 // of the series that no longer have samples. Retirement and compaction free both some time after the blocks.
@@ -111,14 +132,13 @@ func (s *Store) getAgeSamples(current *view, b *block) []int64 {
 		return *cached
 	}
 	defer s.guardFaults(current).finish(nil)
-	getSize := func(run rowRun) int64 { return int64(run.valuesEnd-run.valuesStart) + int64(run.rowCount) }
 	var totalSize, visitedSize int64
-	b.visitRuns(0, b.rowCount, func(run rowRun) { totalSize += getSize(run) })
+	b.visitRuns(0, b.rowCount, func(run rowRun) { totalSize += run.getSize() })
 	samples := make([]int64, 0, ageSampleCount)
 	reader, cursor := &scanner{minTime: minTimestamp, maxTime: math.MaxInt64}, blockCursor{block: b, timelinePages: mapped.NewCursor(&b.timelines)}
 	var window timelineWindow
 	b.visitRuns(0, b.rowCount, func(run rowRun) {
-		visitedSize += getSize(run)
+		visitedSize += run.getSize()
 		for int64(len(samples)) < ageSampleCount*visitedSize/totalSize {
 			if len(samples) == 0 || window.key != uint64(run.timeline) {
 				cursor.loadWindow(reader, &window, run.timeline)
