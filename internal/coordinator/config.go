@@ -44,6 +44,8 @@ type Config struct {
 	// InitialPeers lists the peer addresses of a new cluster's founders, this node included, and is
 	// the same on all of them. If it and Seeds are empty, the node founds a cluster of one.
 	InitialPeers []string
+	// HasDefaultKey is set if the cluster key is stored in the data directory, and so is lost with it.
+	HasDefaultKey bool
 	// Seeds lists peer addresses of an existing cluster to join. Neither list is needed once the
 	// directory holds an identity.
 	Seeds         []string

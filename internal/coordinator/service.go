@@ -126,7 +126,8 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 			PeerAddress: config.Transport.Address(), ClientAddress: config.ClientAddress, Zone: config.Zone, DataDirectory: directory,
 			Release: buildinfo.Version, MinVersion: topology.MinClusterVersion, MaxVersion: topology.GetMaxClusterVersion(),
 		},
-		PartitionCount: config.PartitionCount, ReplicaCount: config.ReplicaCount, PartitionLabel: config.PartitionLabel, Logger: config.Logger,
+		PartitionCount: config.PartitionCount, ReplicaCount: config.ReplicaCount, PartitionLabel: config.PartitionLabel,
+		HasDefaultKey: config.HasDefaultKey, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err

@@ -89,6 +89,7 @@ type Transport struct {
 	clusterKey, architecture string
 	hasFixedAddress          bool
 	binding                  atomic.Pointer[clusterBinding]
+	rejectingCaller          atomic.Pointer[string]
 
 	ctx        context.Context
 	cancel     context.CancelFunc

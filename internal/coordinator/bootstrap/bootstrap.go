@@ -52,6 +52,7 @@ type Config struct {
 	PartitionCount      int
 	ReplicaCount        int
 	PartitionLabel      string
+	HasDefaultKey       bool
 	Logger              *slog.Logger
 }
 
@@ -196,6 +197,9 @@ func (b *Bootstrapper) findCluster(ctx context.Context) (founding, catalog *meta
 	b.mutex.Lock()
 	seeds := slices.Concat(b.config.Seeds, b.listCallers())
 	b.mutex.Unlock()
+	if caller := b.config.Transport.GetRejectingCaller(); caller != "" && b.config.HasDefaultKey && len(seeds) == 0 {
+		return nil, nil, fmt.Errorf("a node with another cluster key has called from %s; to replace a member of its cluster, start with that key in --cluster-key-file; to found a new cluster, use another --peer-listen", caller)
+	}
 	if len(candidates) == 0 && len(seeds) == 0 {
 		if b.IsListening() {
 			return nil, nil, errListening

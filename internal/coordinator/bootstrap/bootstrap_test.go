@@ -135,6 +135,26 @@ func TestEmptyNodeWaitsForACallerThatHasDisconnected(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestEmptyNodeWithADefaultKeyFoundsNoClusterWhileOthersCallIt(t *testing.T) {
+	config := newConfig(t)
+	member, err := rpc.Listen(rpc.Config{Address: "127.0.0.1:0", ClusterKey: "the key of the lost data directory"})
+	require.NoError(t, err)
+	defer member.Close()
+	_, err = member.Call(t.Context(), config.Transport.Address(), probeMethod, nil)
+	require.Error(t, err)
+	require.Eventually(t, func() bool { return config.Transport.GetRejectingCaller() != "" }, time.Minute, time.Millisecond)
+
+	for _, config.HasDefaultKey = range []bool{true, false} {
+		bootstrapper, err := New(config)
+		require.NoError(t, err)
+		if _, _, err = bootstrapper.findCluster(t.Context()); config.HasDefaultKey {
+			require.ErrorContains(t, err, "--cluster-key-file")
+		} else {
+			require.NoError(t, err)
+		}
+	}
+}
+
 func TestFirstListedPeerDecidesTheSettings(t *testing.T) {
 	peers := newInitialPeers(t, 3)
 	slices.Reverse(peers[0].config.InitialPeers)
