@@ -10,7 +10,7 @@ import (
 	"panedb/internal/store"
 )
 
-// A series is active from a saved or deduplicated value until a saved stale marker, or until it has had no
+// A series is active from a saved or deduplicated value until a stale marker that ends it, or until it has had no
 // sample in any of the last activeGenerations generations of the cluster clock.
 const (
 	activeGenerations   = 3
@@ -169,7 +169,7 @@ func (a *activeSeries) publishChanges() {
 	}
 }
 
-func (a *activeSeries) observeWrite(write *writeCommand, outcomes []store.Outcome, hasStaleMarkers bool) {
+func (a *activeSeries) observeWrite(write *writeCommand, outcomes []store.Outcome, hasStaleMarkers bool, senders *senderTable) {
 	a.pagesMutex.Lock()
 	defer a.pagesMutex.Unlock()
 	var firstID store.SeriesID
@@ -177,7 +177,7 @@ func (a *activeSeries) observeWrite(write *writeCommand, outcomes []store.Outcom
 	for index, id := range write.references {
 		isEnded := hasStaleMarkers && write.isStaleMarker(index)
 		// A leader admits the inactive series of a write in parts, until none is left. So a deduplicated value must count.
-		if outcomes[index] != store.Saved && (outcomes[index] != deduplicated || isEnded) {
+		if outcomes[index] != store.Saved && (outcomes[index] != deduplicated || (isEnded && !senders.hasEnded(id))) {
 			continue
 		}
 		if id&^63 != firstID || isEnded {

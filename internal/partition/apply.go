@@ -157,7 +157,7 @@ func (r *Replica) saveSamples(scratch *applyScratch) {
 	r.deltas.confirmRecords(write, recordedIndexes, scratch.outcomes)
 	hasStaleMarkers := write.mayHaveStaleMarkers()
 	if write.flags&store.Imported == 0 {
-		r.active.observeWrite(write, scratch.outcomes, hasStaleMarkers)
+		r.active.observeWrite(write, scratch.outcomes, hasStaleMarkers, &r.senders)
 	}
 	r.appliedSamples.Add(uint64(len(write.values)))
 	// Recorded points say nothing about the progress of a producer.

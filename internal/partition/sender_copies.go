@@ -72,6 +72,8 @@ func (e *seriesSenders) hasSharedTimestamps(index int, timestamp int64, isDelta 
 	case !isDelta:
 		return isShared && len(senders) == 2
 	case timestamp <= previousTime:
+		// It is out of order, so a saved value nearby may be that of any sender.
+		return e.isForwarded && !hasValue(timestamp-spacing, timestamp+spacing)
 	case isShared || (!hasUnknownSender && timestamp <= e.newest && hasValue(timestamp, timestamp)):
 		e.isForwarded = true
 	case e.isForwarded && e.newest > previousTime:

@@ -127,3 +127,27 @@ func TestValueThatBothSendersForwardIsSaved(t *testing.T) {
 	values, _ := p.finishSeries()
 	require.Equal(t, []int64{0, 60_000, 120_000, 180_000, 240_000, 244_000}, listOffsets(values))
 }
+
+func TestReorderedBacklogOfIndependentSendersIsElected(t *testing.T) {
+	const exportCount, currentCount, interval = 30, 10, 10_000
+	p := newPairTest(t)
+	for _, duration := range []int64{interval, -1} {
+		var list []delivery
+		for index := range int64(exportCount) {
+			for sender := range int64(2) {
+				sent := delivery{sender: SenderID(1 + sender), offset: index*interval + sender, arrivalOffset: index}
+				if index == exportCount-1 {
+					sent.offset -= sender
+				}
+				if index >= currentCount {
+					sent.arrivalOffset = 100*(1+sender) - index
+				}
+				sent.delta = NewDeltaTag(uint64(sent.offset), duration)
+				list = append(list, sent)
+			}
+		}
+		p.sendByArrival(list)
+		values, _ := p.finishSeries()
+		require.Len(t, values, exportCount, "duration %d", duration)
+	}
+}

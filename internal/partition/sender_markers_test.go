@@ -92,3 +92,19 @@ func TestEndlessFaultsLoseNoMarker(t *testing.T) {
 		require.Equal(t, []int64{90_000}, listOffsets(markers))
 	}
 }
+
+func TestBacklogOfAStandbyLeavesAnEndedSeriesInactive(t *testing.T) {
+	p := newPairTest(t)
+	for _, phase := range []int64{1_000, 7_000, 14_000} {
+		for sender, offset := range []int64{0, phase} {
+			p.send(0, listScrapes(SenderID(1+sender), 15_000, offset, 0, 4)...)
+			require.Equal(t, 1, p.local.active.counts.Total)
+			p.send(0, newMarker(SenderID(1+sender), 60_000+offset)...)
+			require.Zero(t, p.local.active.counts.Total, "phase %d", phase)
+		}
+		p.finishSeries()
+	}
+	p.deliverLive(append(listScrapes(1, 15_000, 0, 0, 4), listScrapes(2, 15_000, 7_000, 0, 4)...), nil)
+	p.send(0, newMarker(2, 67_000)...)
+	require.Equal(t, 1, p.local.active.counts.Total, "the other sender continues")
+}

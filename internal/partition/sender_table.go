@@ -56,6 +56,12 @@ func (t *senderTable) findSeries(id store.SeriesID) *seriesSenders {
 	return nil
 }
 
+// hasEnded reports whether a series has an election, and a stale marker after its newest saved value.
+func (t *senderTable) hasEnded(id store.SeriesID) bool {
+	series := t.findSeries(id)
+	return series != nil && series.isEnded
+}
+
 // hasElection is true for an evicted election too.
 func (t *senderTable) hasElection(id store.SeriesID) bool {
 	index, position := int(id/electionPageLength), id%electionPageLength
