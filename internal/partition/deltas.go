@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -22,11 +23,11 @@ type DeltaTag uint64
 // NewDeltaTag takes a hash of what tells the delta from others of its series, and the milliseconds
 // from its start to its timestamp, which are negative if it has no interval.
 func NewDeltaTag(identity uint64, duration int64) DeltaTag {
-	return DeltaTag(uint64(min(max(duration, -1), math.MaxInt32)+1)<<identityBits | (1 + identity%identityMask))
+	return DeltaTag(uint64(min(max(duration, -1), math.MaxInt32)+1)<<32 | (1 + identity%math.MaxUint32))
 }
 
 // getDuration returns -1 for a sample with no interval.
-func (t DeltaTag) getDuration() int64 { return int64(t>>identityBits) - 1 }
+func (t DeltaTag) getDuration() int64 { return int64(t>>32) - 1 }
 
 func (w *writeCommand) getDeltaTag(index int) DeltaTag {
 	if len(w.deltas) == 0 {
@@ -53,22 +54,19 @@ func appendDeltaTags(decoder *wire.Decoder, deltas []DeltaTag, flags store.Flags
 	return deltas
 }
 
-const (
-	// identityBits leaves a deltaRecord room for every timestamp before the year 2109.
-	identityBits = 22
-	identityMask = 1<<identityBits - 1
-	// maxDeltaRecords of a series are kept. A delta moves by fewer milliseconds than that.
-	maxDeltaRecords = 8
-)
+// maxDeltaRecords of a series are kept. A delta moves by fewer milliseconds than that.
+const maxDeltaRecords = 8
 
-// deltaRecord is a timestamp, followed by the identity of the delta that is saved there.
-type deltaRecord uint64
-
-func newDeltaRecord(timestamp int64, tag DeltaTag) deltaRecord {
-	return deltaRecord(timestamp)<<identityBits | deltaRecord(tag&identityMask)
+// deltaRecord is the delta that is saved at timestamp.
+type deltaRecord struct {
+	timestamp int64
+	tag       DeltaTag
 }
 
-func (r deltaRecord) getTimestamp() int64 { return int64(r >> identityBits) }
+// findDeltaRecord returns the position of the first record from timestamp on.
+func findDeltaRecord(records []deltaRecord, timestamp int64) (position int, isEqual bool) {
+	return slices.BinarySearchFunc(records, timestamp, func(record deltaRecord, target int64) int { return cmp.Compare(record.timestamp, target) })
+}
 
 // deltaTable holds the records of the series that have deltas within the lateness window. Only apply uses it.
 type deltaTable struct {
@@ -78,7 +76,7 @@ type deltaTable struct {
 // assignDeltaTimestamps moves each delta of write whose millisecond has another delta to the next free one, or
 // else sets its outcome to store.Conflict. It returns the indexes of the samples that it has added records for.
 func (r *Replica) assignDeltaTimestamps(write *writeCommand, outcomes []store.Outcome) (recordedIndexes []int) {
-	oldestTime := max(r.GetOldestAcceptedTime(), 0)
+	oldestTime := r.GetOldestAcceptedTime()
 	for index, tag := range write.deltas {
 		id, end := write.references[index], write.timestamps[index]
 		if tag == 0 || id == store.NoSeries || end < oldestTime {
@@ -100,14 +98,13 @@ func (r *Replica) assignDeltaTimestamps(write *writeCommand, outcomes []store.Ou
 func (r *Replica) findDeltaTimestamp(id store.SeriesID, end int64, tag DeltaTag, mayMove bool) (timestamp int64, isRecorded, isFound bool) {
 	records := r.deltas.records[id]
 	for timestamp = end; timestamp < end+maxDeltaRecords; timestamp++ {
-		position, _ := slices.BinarySearch(records, newDeltaRecord(timestamp, 0))
-		switch own, isNewest := newDeltaRecord(timestamp, tag), position == len(records); {
-		case !isNewest && records[position].getTimestamp() == timestamp:
-			if records[position] == own || !mayMove {
+		switch position, isKnown := findDeltaRecord(records, timestamp); {
+		case isKnown:
+			if uint32(records[position].tag) == uint32(tag) || !mayMove {
 				return timestamp, false, true
 			}
-		case (isNewest && timestamp == end) || !r.store.HasSample(id, timestamp, timestamp):
-			r.deltas.setRecords(id, slices.Insert(records, position, own))
+		case (position == len(records) && timestamp == end) || !r.store.HasSample(id, timestamp, timestamp):
+			r.deltas.setRecords(id, slices.Insert(records, position, deltaRecord{timestamp, tag}))
 			return timestamp, true, true
 		case timestamp == end:
 			return timestamp, false, true
@@ -119,7 +116,7 @@ func (r *Replica) findDeltaTimestamp(id store.SeriesID, end int64, tag DeltaTag,
 // confirmRecords follows the saving of write. It keeps the newest records of the samples that are new in the store.
 func (t *deltaTable) confirmRecords(write *writeCommand, recordedIndexes []int, outcomes []store.Outcome) {
 	for _, index := range recordedIndexes {
-		if id, own := write.references[index], newDeltaRecord(write.timestamps[index], write.deltas[index]); outcomes[index] != store.Saved {
+		if id, own := write.references[index], (deltaRecord{write.timestamps[index], write.deltas[index]}); outcomes[index] != store.Saved {
 			t.setRecords(id, slices.DeleteFunc(t.records[id], func(record deltaRecord) bool { return record == own }))
 		}
 	}
@@ -149,7 +146,7 @@ func (t *deltaTable) expireRecords(previousWatermark, watermark, oldestTime int6
 	previous := t.records
 	t.records = nil // A map does not shrink.
 	for id, records := range previous {
-		if records[len(records)-1].getTimestamp() >= oldestTime {
+		if records[len(records)-1].timestamp >= oldestTime {
 			t.setRecords(id, records)
 		}
 	}
@@ -157,14 +154,15 @@ func (t *deltaTable) expireRecords(previousWatermark, watermark, oldestTime int6
 
 func (t *deltaTable) isEmpty() bool { return len(t.records) == 0 }
 
-// encode appends: count (id:4 count record:8*)*, by ID.
+// encode appends: count (id:4 count (timestamp:varint tag:8)*)*, by ID.
 func (t *deltaTable) encode(encoder *wire.Encoder) {
 	encoder.Count(len(t.records))
 	for _, id := range slices.Sorted(maps.Keys(t.records)) {
 		encoder.Uint32(id)
 		encoder.Count(len(t.records[id]))
 		for _, record := range t.records[id] {
-			encoder.Uint64(uint64(record))
+			encoder.Varint(record.timestamp)
+			encoder.Uint64(uint64(record.tag))
 		}
 	}
 }
@@ -173,7 +171,7 @@ func (t *deltaTable) decode(decoder *wire.Decoder) {
 	for range decoder.Count() {
 		id, records := decoder.Uint32(), make([]deltaRecord, decoder.Count())
 		for index := range records {
-			records[index] = deltaRecord(decoder.Uint64())
+			records[index] = deltaRecord{decoder.Varint(), DeltaTag(decoder.Uint64())}
 		}
 		t.setRecords(id, records)
 	}

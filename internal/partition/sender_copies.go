@@ -1,57 +1,50 @@
 package partition
 
-import "math"
-
 // Redundant senders can also forward copies of one stream, with equal and irregular timestamps. A
 // nearby value is then no substitute for a sample, least of all for a delta.
 
 // maxShortDuration, in milliseconds, exceeds the duration of every delta that is stored after its end, and twice that shift.
 const maxShortDuration = 20
 
-// deltaCoverage tells the deltas of forwarders, whose intervals are equal or disjoint, from those that each sender computes.
-type deltaCoverage struct {
-	// coveredDuration is the length of the time before seriesSenders.newest that saved deltas cover without a gap.
-	coveredDuration int32
+// deltaEvidence tells the deltas of forwarders, whose intervals are equal or disjoint, from those that each sender computes.
+type deltaEvidence struct {
 	// hasShortDeltas is set once a delta may have been stored within the interval of the next.
 	hasShortDeltas bool
-	// hasOverlap is set once a delta has overlapped a saved one with another timestamp.
-	hasOverlap bool
+	// hasCopy is set once a delta has had a saved timestamp, and hasOverlap once one has overlapped another.
+	hasCopy, hasOverlap bool
 }
 
-// observeInterval precedes the election of a delta. duration is negative if it has no interval.
-func (e *seriesSenders) observeInterval(timestamp, duration int64, hasValue valueLookup) {
-	if duration < maxShortDuration {
-		e.hasShortDeltas = true
-		return
-	}
+// isDisjoint reports whether a delta, and each earlier one, overlaps no saved delta with another timestamp.
+// It is false for a sole sender, whose deltas an election never drops.
+func (e *seriesSenders) isDisjoint(timestamp, duration int64, records []deltaRecord, hasValue valueLookup) bool {
+	e.hasShortDeltas = e.hasShortDeltas || duration < maxShortDuration
 	start := timestamp - duration
 	if e.hasShortDeltas {
 		start += maxShortDuration / 2
 	}
-	if e.hasOverlap || e.senders[1].id == 0 || start >= e.newest || timestamp == e.newest || (timestamp < e.newest && hasValue(timestamp, timestamp)) {
-		return
+	switch {
+	case duration < 0 || e.hasOverlap || e.senders[1].id == 0:
+		return false
+	case timestamp == e.newest || (timestamp < e.newest && hasValue(timestamp, timestamp)):
+		e.hasCopy = true
+		return true
+	case duration < maxShortDuration || start >= e.newest:
+		return true
 	}
-	e.hasOverlap = timestamp > e.newest-int64(e.coveredDuration) || hasValue(start+1, timestamp-1)
-}
-
-// extendCoverage follows the election of a value. duration is negative if it has no interval.
-func (e *seriesSenders) extendCoverage(previousNewest, duration int64) {
-	if e.newest == previousNewest {
-		return
+	e.hasOverlap = hasValue(start+1, timestamp-1)
+	// A saved delta that ends soon after timestamp and has no record may start before it.
+	unrecordedEnd := timestamp + duration
+	if next, _ := findDeltaRecord(records, timestamp+1); next < len(records) {
+		e.hasOverlap = e.hasOverlap || records[next].timestamp-records[next].tag.getDuration() < timestamp
+		unrecordedEnd = min(unrecordedEnd, records[next].timestamp)
 	}
-	if e.newest-duration <= previousNewest {
-		duration = e.newest - previousNewest + int64(e.coveredDuration)
-	}
-	e.coveredDuration = int32(min(max(duration, 0), math.MaxInt32))
+	return !e.hasOverlap && (e.hasCopy || !hasValue(timestamp, unrecordedEnd-1))
 }
 
 // isCopy reports whether a value of the sender at index needs no election, because only an equal timestamp
-// can duplicate it. That holds for every delta with an interval until two overlap, and else see hasSharedTimestamps.
-func (e *seriesSenders) isCopy(index int, timestamp int64, delta DeltaTag, hasValue valueLookup) bool {
-	if delta != 0 {
-		e.observeInterval(timestamp, delta.getDuration(), hasValue)
-	}
-	isDisjoint := delta.getDuration() >= 0 && !e.hasOverlap && e.senders[1].id != 0
+// can duplicate it. records are those of the series.
+func (e *seriesSenders) isCopy(index int, timestamp int64, delta DeltaTag, records []deltaRecord, hasValue valueLookup) bool {
+	isDisjoint := delta != 0 && e.isDisjoint(timestamp, delta.getDuration(), records, hasValue)
 	return e.hasSharedTimestamps(index, timestamp, delta != 0, hasValue) || isDisjoint
 }
 

@@ -15,7 +15,9 @@ func newDelta(sender SenderID, start, end, arrivalOffset int64) delivery {
 
 func (p *pairTest) sendByArrival(list []delivery) {
 	slices.SortStableFunc(list, func(a, b delivery) int { return cmp.Compare(a.arrivalOffset, b.arrivalOffset) })
-	p.send(0, list...)
+	for _, sent := range list {
+		p.send(0, sent)
+	}
 }
 
 func TestForwardedDeltasAreSavedOnceEach(t *testing.T) {
@@ -149,5 +151,22 @@ func TestReorderedBacklogOfIndependentSendersIsElected(t *testing.T) {
 		p.sendByArrival(list)
 		values, _ := p.finishSeries()
 		require.Len(t, values, exportCount, "duration %d", duration)
+	}
+}
+
+func TestSparseDeltasOfALaggingIndependentSenderAreElected(t *testing.T) {
+	const deltaCount = 20
+	p := newPairTest(t)
+	for _, lag := range []int64{50_000, 500_000} {
+		for _, phase := range []int64{-3_000, -1, 1, 3_000} {
+			var list []delivery
+			for index := range int64(deltaCount) {
+				end := index * 30_000
+				list = append(list, newDelta(1, end-10_000, end, end), newDelta(2, end-10_000+phase, end+phase, end+lag))
+			}
+			p.sendByArrival(list)
+			values, _ := p.finishSeries()
+			require.Len(t, values, deltaCount, "lag %d, phase %d", lag, phase)
+		}
 	}
 }

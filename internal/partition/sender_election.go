@@ -45,7 +45,7 @@ type seriesSenders struct {
 	// newest is the timestamp of the newest saved value. foreignNewest bounds those of the standbys.
 	newest, foreignNewest int64
 	scrapeInterval
-	deltaCoverage
+	deltaEvidence
 	// lags has, for each sender, by how many panes its newest value followed the series; see observeLag.
 	lags [maxSenders]uint8
 	// isHandedOver is set if the elected sender replaced a live one. isEnded is set if a stale marker follows newest.

@@ -93,13 +93,11 @@ func (r *Replica) electSample(write *writeCommand, index int, producer store.Pro
 	} else {
 		series.observeLag(position, timestamp, r.LastBarrier().Watermark)
 		markerTime, hasPaused := series.takeMarkerBefore(timestamp)
-		delta, previousNewest := write.getDeltaTag(index), series.newest
-		if series.isCopy(position, timestamp, delta, hasValue) {
+		if series.isCopy(position, timestamp, write.getDeltaTag(index), r.deltas.records[id], hasValue) {
 			isSaved = series.acceptCopy(position, timestamp, hasValue)
 		} else {
 			isSaved = series.electValue(position, timestamp, series.interval == 0 && r.elections.preferred[producer].sender == sender, hasValue)
 		}
-		series.extendCoverage(previousNewest, delta.getDuration())
 		if hasPaused && !markers.deferMarker(series, deferredMarker{id, markerTime, min(series.getPauseEnd(markerTime), timestamp-1)}) {
 			markers.addDueMarker(id, markerTime)
 		}
@@ -173,8 +171,8 @@ func (t *senderTable) isEmpty() bool { return !t.isEnabled }
 // encode appends the table. Times are varints, and other unmarked fields uvarints.
 //
 //	senders = (pageIndex+1 oldestTime evicted run*)* 0 evictionThreshold generation:byte generationMinute markers writers
-//	run     = length senderCount sender* [newest foreignNewest interval priorInterval coveredDuration
-//	          isConfirmed:byte isHandedOver:byte isEnded:byte isForwarded:byte hasShortDeltas:byte hasOverlap:byte generation:byte]
+//	run     = length senderCount sender* [newest foreignNewest interval priorInterval
+//	          isConfirmed:byte isHandedOver:byte isEnded:byte isForwarded:byte hasShortDeltas:byte hasCopy:byte hasOverlap:byte generation:byte]
 //	sender  = id:4 gap lastTime markerTime repeatCount:byte lag:byte
 func (t *senderTable) encode(encoder *wire.Encoder) {
 	encodePages(encoder, t.pages, func(page *senderPage) {
@@ -215,10 +213,10 @@ func (e *seriesSenders) encode(encoder *wire.Encoder) {
 		encoder.Byte(e.repeatCounts[index])
 		encoder.Byte(e.lags[index])
 	}
-	for _, time := range [...]int64{e.newest, e.foreignNewest, int64(e.interval), int64(e.priorInterval), int64(e.coveredDuration)} {
+	for _, time := range [...]int64{e.newest, e.foreignNewest, int64(e.interval), int64(e.priorInterval)} {
 		encoder.Varint(time)
 	}
-	for _, flag := range [...]bool{e.isConfirmed, e.isHandedOver, e.isEnded, e.isForwarded, e.hasShortDeltas, e.hasOverlap} {
+	for _, flag := range [...]bool{e.isConfirmed, e.isHandedOver, e.isEnded, e.isForwarded, e.hasShortDeltas, e.hasCopy, e.hasOverlap} {
 		encoder.Bool(flag)
 	}
 	encoder.Byte(e.generation)
@@ -262,8 +260,7 @@ func decodeSeriesSenders(decoder *wire.Decoder) (e seriesSenders) {
 		e.repeatCounts[index], e.lags[index] = decoder.Byte(), decoder.Byte()
 	}
 	e.newest, e.foreignNewest, e.interval, e.priorInterval = decoder.Varint(), decoder.Varint(), int32(decoder.Varint()), int32(decoder.Varint())
-	e.coveredDuration = int32(decoder.Varint())
 	e.isConfirmed, e.isHandedOver, e.isEnded = decoder.Bool(), decoder.Bool(), decoder.Bool()
-	e.isForwarded, e.hasShortDeltas, e.hasOverlap, e.generation = decoder.Bool(), decoder.Bool(), decoder.Bool(), decoder.Byte()
+	e.isForwarded, e.hasShortDeltas, e.hasCopy, e.hasOverlap, e.generation = decoder.Bool(), decoder.Bool(), decoder.Bool(), decoder.Bool(), decoder.Byte()
 	return e
 }

@@ -18,4 +18,4 @@ At first one job could fill the table (streams/04). Moving each empty interval b
 
 **Test.** `TestDeltasOfOneMillisecondCountOnceEach`, `TestConsecutiveDeltasGetDistinctTimestampsInAnyRequest`, `TestDistinctDeltasThatEndTogetherCountOnceEach`, `TestDeltasOfOneMillisecondMoveUntilNoneIsFree`, `TestResentDeltasWithoutRecordsCountOnce`. `TestLateOverlappingDeltaOfOneMillisecondCountsOnce` is an expected failure.
 
-**Cost.** A request with a short delta first waits for up to 10 commits of one partition, usually one. By calculation, about 150 bytes for each series of deltas, outside the memory budget. A new command kind, peer reply, column of writes and two manifest sections. Speed is not measured.
+**Cost.** A request with a short delta first waits for up to 10 commits of one partition, usually one. By calculation, about 220 bytes for each series of deltas, outside the memory budget. A new command kind, peer reply, column of writes and two manifest sections. Speed is not measured.
