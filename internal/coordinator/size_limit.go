@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"bytes"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"panedb/internal/coordinator/epoch"
@@ -16,43 +18,76 @@ const (
 	// surplusReplicaTimeout is how long replicas that a node has gained do not count toward
 	// Config.RetentionBytes. It allows for a node to be replaced, and for replicas to move back.
 	surplusReplicaTimeout = time.Hour
+	// maxObservationInterval is how much of a pause of the process counts toward surplusReplicaTimeout.
+	maxObservationInterval = time.Minute
 	// nearSizeLimitPercent of the limit leaves a node no room for older samples. The expiry of whole
 	// blocks alone frees up to a quarter of the limit.
 	nearSizeLimitPercent = 70
 	// Expiry aims 1/sizeMarginDivisor below the limit, because the bytes that a cutoff frees are an estimate.
 	sizeMarginDivisor = 20
-	// sizeBaseFileName holds sizeLimiter.baseReplicaCount.
+	// sizeBaseFileName holds the sizeBase.
 	sizeBaseFileName = "size-limit-base"
 )
+
+// sizeBase is the history of a node's replica count. Its durations count only the time for which
+// the node has run, so a restart does not renew them, and neither a downtime nor a wrong clock ends them.
+type sizeBase struct {
+	// Minimums holds each count of the last surplusReplicaTimeout that is lower than all later ones, oldest first.
+	Minimums []replicaCountSample
+	// FillTimeout is the remaining time for which a node that was empty counts as holding at least an even share.
+	FillTimeout time.Duration
+}
+
+type replicaCountSample struct {
+	Count float64
+	Age   time.Duration
+}
+
+// advanceTime removes the counts that have expired.
+func (b *sizeBase) advanceTime(elapsed time.Duration) {
+	b.FillTimeout = max(b.FillTimeout-elapsed, 0)
+	for index := range b.Minimums {
+		b.Minimums[index].Age += elapsed
+	}
+	b.Minimums = slices.DeleteFunc(b.Minimums, func(sample replicaCountSample) bool { return sample.Age > surplusReplicaTimeout })
+}
+
+// addCount records the current count, and returns the lowest of the last surplusReplicaTimeout.
+func (b *sizeBase) addCount(count float64) float64 {
+	b.Minimums = slices.DeleteFunc(b.Minimums, func(sample replicaCountSample) bool { return sample.Count >= count })
+	b.Minimums = append(b.Minimums, replicaCountSample{Count: count})
+	return b.Minimums[0].Count
+}
 
 // sizeLimiter derives a node's epoch.Report.SizeCutoff. Expiry cannot be undone, so the limit is
 // raised in proportion to the replicas that the node holds in place of another member.
 type sizeLimiter struct {
-	// baseReplicaCount is the node's lowest own replica count since baseObservedAt.
-	baseReplicaCount float64
-	baseObservedAt   time.Time
-	// savedCount is the baseReplicaCount in the file at path.
-	savedCount float64
-	path       string
+	base sizeBase
+	// observedAt is the time of the last call of scaleLimit, or zero.
+	observedAt time.Time
+	// savedData is the content of the file at path.
+	savedData []byte
+	path      string
 }
 
-// loadSizeLimiter continues with the base of the previous run, if it has saved one. Its timeout starts again.
-func loadSizeLimiter(directory string, now time.Time) *sizeLimiter {
+// loadSizeLimiter continues with the base of the previous run, if it has saved one.
+func loadSizeLimiter(directory string) *sizeLimiter {
 	l := &sizeLimiter{path: filepath.Join(directory, sizeBaseFileName)}
-	data, _ := os.ReadFile(l.path) // Without the file, scaleLimit estimates the base.
-	if count, err := metadata.Decode[float64](data); err == nil {
-		l.baseReplicaCount, l.savedCount, l.baseObservedAt = count, count, now
+	l.savedData, _ = os.ReadFile(l.path) // Without the file, scaleLimit estimates the base.
+	if base, err := metadata.Decode[sizeBase](l.savedData); err == nil {
+		l.base = base
 	}
 	return l
 }
 
 func (l *sizeLimiter) saveBase() error {
-	if l.savedCount == l.baseReplicaCount {
+	data := metadata.Encode(l.base)
+	if bytes.Equal(data, l.savedData) {
 		return nil
 	}
-	err := disk.ReplaceFile(l.path, metadata.Encode(l.baseReplicaCount), disk.FileMode)
+	err := disk.ReplaceFile(l.path, data, disk.FileMode)
 	if err == nil {
-		l.savedCount = l.baseReplicaCount
+		l.savedData = data
 	}
 	return err
 }
@@ -66,21 +101,26 @@ func (l *sizeLimiter) scaleLimit(limit int64, heldCount int, catalog *metadata.C
 			replicaCounts[id]++
 		}
 	}
-	// A node that has just started does not know whether a member was missing before.
-	isMemberMissing, holderCount := l.baseObservedAt.IsZero(), 0
+	// A node without a saved base does not know whether a member was missing before.
+	isMemberMissing, holderCount := len(l.base.Minimums) == 0, 0
 	for _, node := range catalog.Nodes {
 		if node.State != metadata.Lost && (replicaCounts[node.ID] > 0 || !node.Role.IsDedicated()) {
 			isMemberMissing, holderCount = isMemberMissing || !node.Alive, holderCount+1
 		}
 	}
-	ownCount := float64(replicaCounts[self])
+	if !l.observedAt.IsZero() {
+		l.base.advanceTime(min(now.Sub(l.observedAt), maxObservationInterval))
+	}
+	l.observedAt = now
+	ownCount, evenShare := float64(replicaCounts[self]), float64(totalCount)/float64(max(holderCount, 1))
+	if l.base.FillTimeout > 0 {
+		ownCount = max(ownCount, evenShare)
+	}
 	if isMemberMissing {
-		ownCount = min(ownCount, float64(totalCount)/float64(max(holderCount, 1)))
+		ownCount = min(ownCount, evenShare)
 	}
-	if ownCount <= l.baseReplicaCount || now.Sub(l.baseObservedAt) > surplusReplicaTimeout {
-		l.baseReplicaCount, l.baseObservedAt = ownCount, now
-	}
-	return int64(min(float64(limit)*max(float64(heldCount)/max(l.baseReplicaCount, 1), 1), math.MaxInt64/100))
+	baseCount := l.base.addCount(ownCount)
+	return int64(min(float64(limit)*max(float64(heldCount)/max(baseCount, 1), 1), math.MaxInt64/100))
 }
 
 // computeSizeCutoff returns the SizeCutoff of a node whose heldCount replicas have diskBytes.
@@ -88,6 +128,9 @@ func (l *sizeLimiter) scaleLimit(limit int64, heldCount int, catalog *metadata.C
 func (s *Service) computeSizeCutoff(limiter *sizeLimiter, diskBytes int64, heldCount int, isComplete bool) int64 {
 	if s.config.RetentionBytes == 0 {
 		return 0
+	}
+	if heldCount == 0 {
+		limiter.base.FillTimeout = surplusReplicaTimeout // Its first replicas are no surplus.
 	}
 	catalog := s.getCatalog()
 	if version := s.announcedVersion.get(); version == 0 || catalog.Version < version {

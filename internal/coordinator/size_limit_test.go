@@ -65,7 +65,7 @@ func newSizeService(directory string, limit int64, catalog *metadata.Catalog) *S
 func TestReplicaThatCatchesUpLeavesNoRoomForOlderSamples(t *testing.T) {
 	s := newSizeService(t.TempDir(), 1<<20, newSizeCatalog(3, metadata.Node{State: metadata.Lost}))
 	for isCaughtUp, expectedCutoff := range map[bool]int64{true: 0, false: epoch.NearSizeLimit} {
-		measured := s.measureUsage([]replica.Status{{Group: 1, CaughtUp: true}, {Group: 2, CaughtUp: isCaughtUp}}, loadSizeLimiter(s.config.Directory, time.Now()))
+		measured := s.measureUsage([]replica.Status{{Group: 1, CaughtUp: true}, {Group: 2, CaughtUp: isCaughtUp}}, loadSizeLimiter(s.config.Directory))
 		require.Equal(t, expectedCutoff, measured.sizeCutoff)
 		require.EqualValues(t, 2000, measured.diskBytes)
 		_, isReported := measured.groups[2]
@@ -77,7 +77,7 @@ func TestRestartWithSurplusReplicasExpiresNothing(t *testing.T) {
 	directory := t.TempDir()
 	alive, removed := metadata.Node{State: metadata.Active, Alive: true}, metadata.Node{State: metadata.Lost}
 	measureAtStart := func(s *Service, heldCount int) int64 {
-		return s.computeSizeCutoff(loadSizeLimiter(directory, time.Now()), int64(1000*heldCount), heldCount, true)
+		return s.computeSizeCutoff(loadSizeLimiter(directory), int64(1000*heldCount), heldCount, true)
 	}
 	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(newSizeService(directory, 10_000, newSizeCatalog(4, alive)), 9))
 	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(newSizeService(directory, 10_000, newSizeCatalog(4, alive)), 12), "the catalog is from before the moves")
@@ -86,4 +86,52 @@ func TestRestartWithSurplusReplicasExpiresNothing(t *testing.T) {
 	require.EqualValues(t, 77, measureAtStart(overLimit, 9))
 	overLimit.announcedVersion.set(0)
 	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(overLimit, 9), "no coordinator has confirmed the catalog")
+}
+
+// newCountCatalog gives node 1 ownCount of 36 replicas, and nodes 2 to 4 the others.
+func newCountCatalog(ownCount int) *metadata.Catalog {
+	catalog := newSizeCatalog(4, metadata.Node{State: metadata.Active, Alive: true})
+	for partition := range 12 {
+		replicas := []topology.NodeID{2, 3, 4}
+		if partition < ownCount {
+			replicas[partition%3] = 1
+		}
+		catalog.Groups[1+partition] = metadata.Group{Replicas: replicas, Desired: replicas}
+	}
+	return catalog
+}
+
+func TestEachGainOfReplicasRaisesTheSizeLimitForOneHour(t *testing.T) {
+	for _, restartMinutes := range []int{1000, 20} {
+		directory, now := t.TempDir(), time.Unix(1_800_000_000, 0)
+		limiter := loadSizeLimiter(directory)
+		limits := map[int]int64{}
+		for minute := range 130 {
+			if now = now.Add(time.Minute); minute%restartMinutes == 1 {
+				require.NoError(t, limiter.saveBase())
+				limiter, now = loadSizeLimiter(directory), now.Add(24*time.Hour)
+			}
+			ownCount := 8
+			if minute >= 60 {
+				ownCount = 12
+			} else if minute >= 5 {
+				ownCount = 10
+			}
+			limits[minute] = limiter.scaleLimit(1000, ownCount, newCountCatalog(ownCount), 1, now)
+		}
+		for minute, expected := range map[int]int64{4: 1000, 59: 1250, 60: 1500, 75: 1200, 119: 1200, 129: 1000} {
+			require.InDelta(t, expected, limits[minute], 1, "minute %d, with a restart every %d minutes", minute, restartMinutes)
+		}
+	}
+}
+
+func TestSizeLimitAppliesToAJoiningNode(t *testing.T) {
+	directory := t.TempDir()
+	computeCutoff := func(heldCount int, diskBytes int64) int64 {
+		return newSizeService(directory, 10_000, newCountCatalog(heldCount)).computeSizeCutoff(loadSizeLimiter(directory), diskBytes, heldCount, true)
+	}
+	require.Zero(t, computeCutoff(0, 0))
+	require.Zero(t, computeCutoff(2, 2000))
+	require.EqualValues(t, 77, computeCutoff(9, 10_100))
+	require.Equal(t, int64(epoch.NearSizeLimit), computeCutoff(12, 13_000), "3 replicas exceed the even share")
 }

@@ -30,7 +30,7 @@ type groupUsage struct{ series, diskBytes int64 }
 func (s *Service) CountClientRequest() { s.requestCount.Add(1) }
 
 func (s *Service) runUsageMeter() {
-	limiter := loadSizeLimiter(s.config.Directory, time.Now())
+	limiter := loadSizeLimiter(s.config.Directory)
 	previousCPUTime := getCPUTime()
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(s.ctx, usageInterval) {
 		measured, cpuTime := s.measureUsage(s.host.Statuses(), limiter), getCPUTime()

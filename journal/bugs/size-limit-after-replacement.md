@@ -9,4 +9,12 @@
 
 ## After a restart
 
-A model's independent test, ledger/01, restarted a node that held replicas for an unreachable member, and lost 15% of the history. The first measurement compared the bytes on disk with the replica count of the saved catalog, which is from before the moves. Now the count is that on disk, no cutoff is computed before a coordinator has confirmed the catalog, and the file `size-limit-base` keeps the node's usual count. Each restart gives surplus replicas another hour. `TestRestartWithSurplusReplicasExpiresNothing` shows it.
+A model's independent test, ledger/01, restarted a node that held replicas for an unreachable member, and lost 15% of the history. The first measurement compared the bytes on disk with the replica count of the saved catalog, which is from before the moves. Now the count is that on disk, no cutoff is computed before a coordinator has confirmed the catalog, and the file `size-limit-base` keeps the node's usual count. `TestRestartWithSurplusReplicasExpiresNothing` shows it.
+
+## The hour of a surplus
+
+Leads of a model's independent tests `changes` and `ledger`, and a reading of the code, showed three faults of the one saved count. A joining node saved 0, so it had no limit for an hour. Each restart renewed the hour, so hourly restarts kept the limit raised. And a second gain had only the rest of the first one's hour, so a drain 55 minutes after a balancing move expired history after 5.
+
+The base is now the lowest count of the node's last hour of running, and the file keeps those counts with their ages. For its first hour, an empty node counts as holding an even share. `TestEachGainOfReplicasRaisesTheSizeLimitForOneHour` and `TestSizeLimitAppliesToAJoiningNode` show it; none of the three was run on processes. Cost: one small file write every 5 s during such an hour.
+
+Not changed: balancing tolerates a difference of 8% of the mean load, so a node near its limit can keep a replica more than before and pass it. Its files then do exceed the limit, and a lasting exemption would let nodes with many replicas fill their disks.
