@@ -74,7 +74,7 @@ func (n *Node) startHTTP(listener net.Listener) {
 		if n.started.Load() && n.writers.contains(r) {
 			n.ingest.ReportRefusal(r)
 		}
-	})
+	}, n.writers.remove)
 	go func() {
 		err := web.Serve(limiter, n.httpServer, &web.FlagConfig{WebConfigFile: &n.config.WebConfigFile}, n.config.Logger)
 		if !errors.Is(err, http.ErrServerClosed) {

@@ -98,7 +98,7 @@ func (c Config) checkCredentials(address net.Addr, isTLS bool) error {
 // replaceRateLimitStatus makes server answer a write with 503 where rate_limit of --web-config-file
 // gives 429, which Prometheus drops. web.Serve wraps the handler just before it serves, and
 // BaseContext is the only hook between that and the first connection.
-func replaceRateLimitStatus(server *http.Server, reportRefusal func(*http.Request)) {
+func replaceRateLimitStatus(server *http.Server, reportRefusal, reportUnauthorized func(*http.Request)) {
 	server.BaseContext = func(net.Listener) context.Context {
 		limited := server.Handler
 		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -107,6 +107,10 @@ func replaceRateLimitStatus(server *http.Server, reportRefusal func(*http.Reques
 				w = retryableWriter{w, func() { reportRefusal(r) }}
 			}
 			limited.ServeHTTP(w, r)
+			// The checks of passwords and of tokens both set this header, whatever their status.
+			if isWritePath(r.URL.Path) && w.Header().Get("WWW-Authenticate") != "" {
+				reportUnauthorized(r)
+			}
 		})
 		return context.Background()
 	}

@@ -28,7 +28,7 @@ func TestRateLimitAnswersWritesWith503(t *testing.T) {
 	require.NoError(t, err)
 	server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})}
 	var refusalCount atomic.Int32
-	replaceRateLimitStatus(server, func(*http.Request) { refusalCount.Add(1) })
+	replaceRateLimitStatus(server, func(*http.Request) { refusalCount.Add(1) }, nil)
 	defer server.Close()
 	go func() {
 		_ = web.Serve(listener, server, &web.FlagConfig{WebConfigFile: &path}, slog.New(slog.DiscardHandler))

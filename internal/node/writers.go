@@ -29,6 +29,12 @@ func (k *knownWriters) wrapHandler(handler http.HandlerFunc) http.Handler {
 	})
 }
 
+// remove is called for a write whose credentials were rejected, as after the replacement of a token.
+func (k *knownWriters) remove(r *http.Request) {
+	slot, hash := k.findSlot(r)
+	slot.CompareAndSwap(hash, 0)
+}
+
 func (k *knownWriters) contains(r *http.Request) bool {
 	slot, hash := k.findSlot(r)
 	return slot.Load() == hash

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/api"
+	"panedb/internal/ingest"
 )
 
 func TestOnlyCredentialsOfAuthorizedWritesAreKnown(t *testing.T) {
@@ -23,5 +24,26 @@ func TestOnlyCredentialsOfAuthorizedWritesAreKnown(t *testing.T) {
 		require.True(t, writers.contains(newRequest("right")))
 		require.False(t, writers.contains(newRequest("wrong")))
 		require.False(t, writers.contains(newRequest("")))
+	}
+}
+
+func TestRejectedCredentialsAreNoLongerKnown(t *testing.T) {
+	var writers knownWriters
+	var isTokenValid bool
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !isTokenValid {
+			w.Header().Set("WWW-Authenticate", "Basic")
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		writers.wrapHandler(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }).ServeHTTP(w, r)
+	})}
+	replaceRateLimitStatus(server, nil, writers.remove)
+	server.BaseContext(nil)
+	request := httptest.NewRequest(http.MethodPost, ingest.RemoteWritePath, nil)
+	request.Header.Set(api.TokenHeader, "token")
+	for _, isTokenValid = range []bool{true, false, true} {
+		server.Handler.ServeHTTP(httptest.NewRecorder(), request)
+		require.Equal(t, isTokenValid, writers.contains(request))
 	}
 }
