@@ -14,9 +14,7 @@ import (
 
 // Durations in milliseconds.
 const (
-	// retryTimeout is the serving time that senders get to repeat a write. Their default
-	// timeouts and backoffs are at most 60 s.
-	retryTimeout = 90_000
+	retryTimeout = topology.RetryTimeout
 	// A sender in exponential backoff retries within backoffFactor times the duration of a fault, plus minBackoff.
 	backoffFactor, minBackoff = 2, 10_000
 	// faultMargin is how far the first sample that a fault delays can be from the time of its detection.

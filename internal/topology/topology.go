@@ -73,19 +73,47 @@ const MaxOutages = 8
 // Outage is a span of the cluster clock, in Unix milliseconds.
 type Outage struct{ Start, End int64 }
 
-// AddOutage ignores an empty span. In a full list, the two oldest become one that includes the time between them.
+// RetryTimeout is the serving time, in milliseconds, that senders get to repeat a write. Their default
+// timeouts and backoffs are at most 60 s.
+const RetryTimeout = 90_000
+
+// AddOutage ignores an empty span. The list keeps the total length of the outages within the last
+// RetryTimeout of serving time, however many there are.
 func (f *Fault) AddOutage(added Outage) {
 	switch outages := &f.Outages; {
 	case added.End <= max(added.Start, outages[0].End):
 	case added.Start <= outages[0].End:
 		outages[0].End = added.End
 	default:
-		oldestStart := outages[MaxOutages-1].Start
-		copy(outages[1:], outages[:])
-		if outages[0] = added; oldestStart != 0 {
-			outages[MaxOutages-1].Start = oldestStart
+		extended := append([]Outage{added}, outages[:]...)
+		if outages[MaxOutages-1].End != 0 {
+			extended = compactOutages(extended)
+		}
+		copy(outages[:], extended)
+	}
+}
+
+// compactOutages shortens a list, newest first, by one entry. It drops the oldest if RetryTimeout of serving time has
+// followed it. Otherwise it adds the length of one outage to the next newer one. That joins the serving times
+// on both sides of it, so it takes the outage for which their sum is lowest.
+func compactOutages(outages []Outage) []Outage {
+	getServingTime := func(newerIndex, olderIndex int) (servingTime int64) {
+		for index := newerIndex; index < olderIndex; index++ {
+			servingTime += outages[index].Start - outages[index+1].End
+		}
+		return servingTime
+	}
+	lastIndex, movedIndex := len(outages)-1, 1
+	if getServingTime(0, lastIndex) >= RetryTimeout {
+		return outages[:lastIndex]
+	}
+	for index := 2; index < lastIndex; index++ {
+		if getServingTime(index-1, index+1) < getServingTime(movedIndex-1, movedIndex+1) {
+			movedIndex = index
 		}
 	}
+	outages[movedIndex-1].Start -= outages[movedIndex].End - outages[movedIndex].Start
+	return slices.Delete(outages, movedIndex, movedIndex+1)
 }
 
 // GetLateness returns the epoch's lateness window in milliseconds.

@@ -28,3 +28,26 @@ func TestBucketsWithoutInstanceSharePartition(t *testing.T) {
 	require.Equal(t, expected, m.PartitionOfLabels(labels.FromStrings("__name__", "latency_bucket", "instance", "", "job", "api", "le", "1")))
 	require.NotEqual(t, expected, m.PartitionOfLabels(labels.FromStrings("__name__", "latency_count", "job", "web")))
 }
+
+func TestOutageListKeepsTheRecentServingTime(t *testing.T) {
+	for _, uptime := range []int64{500, 3000, 9000, 30_000} {
+		const downtime = 4000
+		var fault Fault
+		for start := int64(1); start < 3_600_000; start += downtime + uptime {
+			fault.AddOutage(Outage{Start: start, End: start + downtime})
+			through := start + downtime - RetryTimeout
+			for _, outage := range fault.Outages {
+				if outage.End > max(through, 0) {
+					through -= outage.End - outage.Start
+				}
+			}
+			if through > 1 {
+				servingTime := (start - through) * uptime / (downtime + uptime)
+				require.GreaterOrEqual(t, servingTime, int64(RetryTimeout-downtime), "uptime of %d ms, at %d", uptime, start)
+				require.LessOrEqual(t, servingTime, int64(RetryTimeout+30_000), "uptime of %d ms, at %d", uptime, start)
+			} else {
+				require.Less(t, start*uptime/(downtime+uptime), int64(RetryTimeout+30_000), "uptime of %d ms", uptime)
+			}
+		}
+	}
+}
