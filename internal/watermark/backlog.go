@@ -127,6 +127,7 @@ func (p *producer) extendGapTimeouts(write Write, servingTime int64) {
 	credit := (p.getPeriod()*int64(write.Samples) + scrapeSize - 1) / scrapeSize
 	if p.isInLongGap(write.Timestamp) {
 		p.longGapWriteCount = min(p.longGapWriteCount+1, maxLongGapWriteCount)
+		p.hasOwnGap = p.hasOwnGap && p.longGapWriteCount < minBacklogScrapes
 		credit <<= p.longGapWriteCount
 		p.heardAt, p.settled.heardAt, p.creditedAt = min(p.heardAt+credit, servingTime), servingTime, servingTime
 	} else {
@@ -191,7 +192,7 @@ func (p *producer) settleScrapes(servingTime int64) {
 			if !p.hasTimedOut(next, servingTime) {
 				return
 			}
-			p.expiredGaps.addGap(next.timestamp)
+			p.recordExpiredGap(next)
 		}
 		p.settled, p.unsettled = next, p.unsettled[1:]
 		if len(p.unsettled) == 0 {
@@ -199,6 +200,9 @@ func (p *producer) settleScrapes(servingTime int64) {
 		}
 	}
 	if p.settled.timestamp != p.newest.timestamp && p.hasTimedOut(p.newest, servingTime) {
+		if !p.isContiguous(p.newest) {
+			p.irregularSpan.extend(p.settled.timestamp, p.newest.timestamp)
+		}
 		p.settled = p.newest
 	}
 }

@@ -1,36 +1,56 @@
 package watermark
 
-import "slices"
+import "cmp"
 
 // A producer has gaps of its own once minRecurringGaps have timed out, each within maxGapDistance milliseconds of the last.
 const minRecurringGaps, maxGapDistance = 4, 120_000
 
-// expiredGaps counts the gaps of a producer that were never filled.
+// expiredGaps describes the consecutive short gaps of a producer that were never filled.
 type expiredGaps struct {
-	lastEnd int64 // event time
-	count   uint8
+	lastEnd    int64  // event time
+	maxLength  int32  // between the timestamps of the scrapes around a gap
+	minSamples uint32 // in a scrape that ended a gap
+	count      uint8
 }
 
-func (g *expiredGaps) addGap(end int64) {
-	if end-g.lastEnd > maxGapDistance {
-		g.count = 0
+// recordExpiredGap is called before next replaces p.settled. A gap of over a period, beyond what an
+// exporter's timestamps explain, is a downtime, which says nothing about the next gap.
+func (p *producer) recordExpiredGap(next scrape) {
+	p.irregularSpan.extend(p.settled.timestamp, next.timestamp)
+	gaps, length := &p.expiredGaps, next.timestamp-p.settled.timestamp
+	if next.timestamp-gaps.lastEnd > maxGapDistance {
+		*gaps = expiredGaps{}
 	}
-	g.lastEnd, g.count = end, min(g.count+1, minRecurringGaps)
+	gaps.lastEnd = next.timestamp
+	if length <= p.getPeriod()+maxExporterTimestampAge {
+		gaps.count = min(gaps.count+1, minRecurringGaps)
+		gaps.maxLength, gaps.minSamples = max(gaps.maxLength, int32(length)), min(cmp.Or(gaps.minSamples, next.samples), next.samples)
+	}
 }
 
 func (p *producer) hasRecurringGaps() bool {
 	return p.expiredGaps.count == minRecurringGaps && p.settled.timestamp-p.expiredGaps.lastEnd <= maxGapDistance
 }
 
-// getReportedCompleteTime is getCompleteTime, except for a producer with gaps of its own, such as an exporter that
-// sets its timestamps. Unless it follows a fault, only the scrapes that are still arriving are then incomplete.
+// getReportedCompleteTime is getCompleteTime, except for a producer with gaps of its own, such as an exporter that sets
+// its timestamps. Unless it follows a fault, a gap that is no larger than those counts only while its scrape is arriving.
 func (p *producer) getReportedCompleteTime(servingTime int64) int64 {
 	if !p.hasRecurringGaps() || p.isInterrupted || p.recoveryEnd != 0 || !p.hasBacklog() || !p.hasGap() {
 		return p.getCompleteTime()
 	}
-	// The serving time of a write is that of the barrier before it, hence the margin.
-	if index := slices.IndexFunc(p.unsettled, func(s scrape) bool { return servingTime-s.heardAt < 2*batchDeadline }); index >= 0 {
-		return p.unsettled[index].timestamp - 1
+	maxLength, previous := max(int64(p.expiredGaps.maxLength), p.getPeriod())*3/2, p.settled.timestamp
+	for index := 0; ; index++ {
+		next := p.newest
+		if index < len(p.unsettled) {
+			next = p.unsettled[index]
+		}
+		if next.timestamp-previous > maxLength {
+			return previous + int64(p.interval) - 1
+		}
+		// The serving time of a write is that of the barrier before it, hence the margin.
+		if index == len(p.unsettled) || next.samples < p.expiredGaps.minSamples || servingTime-next.heardAt < 2*batchDeadline {
+			return next.timestamp - 1
+		}
+		previous = next.timestamp
 	}
-	return p.newest.timestamp - 1
 }

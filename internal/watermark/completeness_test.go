@@ -74,3 +74,62 @@ func TestBackfillIsNoLaggingShard(t *testing.T) {
 		}
 	})
 }
+
+// Every fourth scrape has a fifth series. From 5 minutes on, 70 s of scrapes lack some or all samples for 20 s.
+func TestRecurringGapsDoNotHideALargerGap(t *testing.T) {
+	const cutStart, cutEnd, backlogTime = 5 * minute, 5*minute + 70*second, 5*minute + 90*second
+	for _, earlySampleCount := range []uint32{0, 2} {
+		l := newPartitionLog()
+		getScrapeSize := func(offset int64) uint32 { return 4 + uint32(offset/(5*second)%4/3) }
+		l.run(8*minute, func(offset int64) {
+			if behind := l.listBehind(); offset > cutStart+25*second && offset <= backlogTime {
+				require.Len(t, behind, 1, "at %d", offset)
+				require.Less(t, behind[0].CompleteThrough, startClock+cutStart, "at %d, with %d early samples", offset, earlySampleCount)
+			} else if offset > backlogTime+15*second && len(behind) > 0 {
+				require.Greater(t, behind[0].CompleteThrough, startClock+offset-20*second, "at %d", offset)
+			}
+			if offset%(5*second) == 0 && (offset < cutStart || offset >= cutEnd) {
+				l.write(offset, getScrapeSize(offset))
+			}
+			for scrapedAt := cutStart; scrapedAt < cutEnd; scrapedAt += 5 * second {
+				switch offset {
+				case cutEnd:
+					l.write(scrapedAt, earlySampleCount)
+				case backlogTime:
+					l.write(scrapedAt, getScrapeSize(scrapedAt)-earlySampleCount)
+				}
+			}
+		})
+	}
+}
+
+// A backfill of the last 8 minutes, at twice the clock's rate, has the labels of a current producer.
+func TestRecentBackfillIsNoLaggingShard(t *testing.T) {
+	for _, start := range []int64{minute, 10 * minute, hour} {
+		l := newPartitionLog()
+		l.run(start+7*minute, func(offset int64) {
+			require.Empty(t, l.listBehind(), "at %d, for a backfill from %d", offset, start)
+			l.sendEvery10Seconds(offset)
+			if offset >= start && offset%(5*second) == 0 {
+				l.write(2*offset-start-8*minute, 1)
+			}
+		})
+	}
+}
+
+// With no fault, one of two queues stops for 4 minutes, and again during its backlog, which it sends at twice the clock's rate.
+func TestShardThatResumesAfterItsGapHasTimedOutIsReported(t *testing.T) {
+	l, next := newPartitionLog(), 10*second
+	l.run(40*minute, func(offset int64) {
+		if offset >= 24*minute+30*second && offset < 26*minute || offset >= 27*minute+30*second && offset < 29*minute {
+			require.Len(t, l.listBehind(), 1, "at %d", offset)
+			require.Less(t, l.listBehind()[0].CompleteThrough, startClock+next)
+		}
+		l.sendEvery10Seconds(offset)
+		isStopped := offset >= 20*minute && offset < 24*minute || offset >= 26*minute && offset < 27*minute
+		if !isStopped && offset%(5*second) == 0 && next <= offset {
+			l.write(next, 4)
+			next += 10 * second
+		}
+	})
+}

@@ -253,3 +253,21 @@ func TestBlockedSenderIsAPublishedOutageOnlyIfMostProducersLag(t *testing.T) {
 		require.Equal(t, laggingCount == 9, fault.OutageAge == 0, "%d lagging producers", laggingCount)
 	}
 }
+
+// The sender is silent for 9 minutes, and returns after the time that a restart has given it.
+func TestBacklogThatSpansAFaultIsAcceptedAfterALateReturn(t *testing.T) {
+	t.Parallel()
+	for order := range deliveryOrderCount {
+		for _, rate := range []float64{1.5, 5} {
+			t.Run(fmt.Sprint(order, rate), func(t *testing.T) {
+				f := newLiveFleet(8)
+				s := f.addQueueSender(queueSender{id: 100, interval: 5 * second, order: order, rate: rate, backoff: second})
+				f.run(minute)
+				s.retryAt = f.clock + 9*minute
+				f.run(400 * second)
+				f.stopCluster(2 * second)
+				f.requireRecovery(t)
+			})
+		}
+	}
+}

@@ -57,10 +57,11 @@ type producer struct {
 
 	// Not in checkpoints.
 	hasArrivedLate    bool          // the newest scrape was not after the watermark
-	hasOwnGap         bool          // the oldest gap is a silence that outlasted the time to return, and no fault has followed
+	hasOwnGap         bool          // the oldest gap is a silence that outlasted the time to return, and no fault or backlog has followed
 	longGapWriteCount uint8         // see extendGapTimeouts
 	creditedAt        int64         // serving time, or 0 until the first write after a fault; see extendGapTimeouts
 	laggingShard      *laggingShard // nil unless older scrapes have just been written
+	irregularSpan     irregularSpan
 	expiredGaps       expiredGaps
 
 	lagTrend lagTrend
@@ -89,6 +90,7 @@ func newProducer(write Write, now, servingTime int64) producer {
 	p := producer{
 		id: write.Producer, series: write.Series, newest: first, settled: first, firstSeen: write.Timestamp,
 		arrivalCount: 1, steppedTo: write.Timestamp, steppedAt: servingTime, heardAt: servingTime,
+		irregularSpan: irregularSpan{start: write.Timestamp, end: write.Timestamp},
 	}
 	p.resetArrivals(now)
 	return p

@@ -87,7 +87,9 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 	}
 	isNewScrape := p.newest.samples == 0 || write.Timestamp >= p.newest.timestamp+sameScrapeSpan
 	hasRestarted := isNewScrape && p.isSignedOff() && !p.hasGap() && len(t.faultHolds) == 0
-	p.hasOwnGap = p.hasOwnGap || (isNewScrape && !p.mayReturn(t.servingTime))
+	if isNewScrape && !p.mayReturn(t.servingTime) {
+		p.hasOwnGap, p.longGapWriteCount = true, 0
+	}
 	p.recordHeard(write.Timestamp, t.servingTime, len(t.faultHolds) > 0)
 	p.observe(write, t.entryCount, now, t.servingTime)
 	p.trackTrailingSender(write.Timestamp, t.watermark, now)
@@ -110,8 +112,12 @@ func (t *Tracker) recordSilentRefusal(write Write) {
 func (t *Tracker) startProducer(write Write, now int64) int {
 	p := newProducer(write, now, t.servingTime)
 	p.lastEntry = t.entryCount
+	if len(t.faultHolds) > 0 {
+		p.irregularSpan.extend(t.faultHolds[0].floor, t.clock) // It may have begun during the fault.
+	}
 	if entry, found := t.silent[p.id]; found {
 		p.interval, p.arrivalCount = entry.interval, periodicArrivalCount
+		p.irregularSpan.extend(entry.newest, write.Timestamp)
 		delete(t.silent, p.id)
 	}
 	t.addProducer(p)
