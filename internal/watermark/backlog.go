@@ -86,7 +86,7 @@ func (p *producer) addToOlderScrape(write Write, servingTime int64) {
 	index, _ := slices.BinarySearchFunc(p.unsettled, write.Timestamp-sameScrapeSpan+1,
 		func(s scrape, timestamp int64) int { return cmp.Compare(s.timestamp, timestamp) })
 	if !p.isPartOfNewestScrape(write, servingTime) {
-		p.extendGapTimeouts(write, servingTime)
+		p.extendGapTimeouts(write, servingTime, p.isInLongGap(write.Timestamp))
 	}
 	if index < len(p.unsettled) && p.unsettled[index].timestamp < write.Timestamp+sameScrapeSpan {
 		p.unsettled[index].add(write, servingTime)
@@ -119,13 +119,13 @@ func (p *producer) isPartOfNewestScrape(write Write, servingTime int64) bool {
 //     That covers a backlog of any rate that arrives newest first or series by series.
 //   - Otherwise only what exceeds half the clock's rate counts, twice. That covers any order at the
 //     clock's rate, and leaves out most ordinary late scrapes.
-func (p *producer) extendGapTimeouts(write Write, servingTime int64) {
+func (p *producer) extendGapTimeouts(write Write, servingTime int64, isInLongGap bool) {
 	if write.Timestamp > p.backlogEnd {
 		return
 	}
 	scrapeSize := int64(max(p.settled.samples-p.settled.staleMarkers, write.Samples))
 	credit := (p.getPeriod()*int64(write.Samples) + scrapeSize - 1) / scrapeSize
-	if p.isInLongGap(write.Timestamp) {
+	if isInLongGap {
 		p.longGapWriteCount = min(p.longGapWriteCount+1, maxLongGapWriteCount)
 		p.hasOwnGap = p.hasOwnGap && p.longGapWriteCount < minBacklogScrapes
 		credit <<= p.longGapWriteCount
@@ -160,12 +160,16 @@ func (p *producer) isInLongGap(timestamp int64) bool {
 	return end-start > (minBacklogScrapes-filledCount)*p.getPeriod()
 }
 
-// hasOwnExpiringGap reports whether another timeout of the oldest gap would hold the watermark, although
-// no outage has caused the gap and the producer is current, as after the reboot of its host.
-// A backlog for it still extends the timeout by arriving, and a refused request has its own hold.
-func (p *producer) hasOwnExpiringGap(request Request, servingTime int64) bool {
-	return p.recoveryEnd == 0 && request.ServingFor >= maxHoldTimeout && p.getSilence(servingTime) < batchDeadline &&
-		request.getRefusalLimit(p.settled.timestamp) < request.Clock+maxHoldTimeout && p.getDueTime() >= request.Clock-maxBarrierGap
+// hasOwnExpiringGap reports whether another timeout of the oldest gap would hold the watermark, although the producer is
+// current and no backlog has begun to fill the gap, as after the reboot of its host. It must not follow an outage,
+// unless the Tracker isMostlyServing. A backlog for it still extends the timeout by arriving.
+func (p *producer) hasOwnExpiringGap(request Request, servingTime int64, isMostlyServing bool) bool {
+	if len(p.unsettled) > 0 && p.settled.heardAt >= p.unsettled[0].heardAt {
+		return false
+	}
+	hold := request.getRefusalLimit(p.settled.timestamp)
+	isOwn := (p.recoveryEnd == 0 && request.ServingFor >= maxHoldTimeout) || (isMostlyServing && hold >= request.Clock)
+	return isOwn && p.getSilence(servingTime) < batchDeadline && hold < request.Clock+maxHoldTimeout && p.getDueTime() >= request.Clock-maxBarrierGap
 }
 
 // restartGapTimeouts is called for a fault at faultTime. No fault keeps a gap open for over

@@ -97,13 +97,13 @@ func (t *Tracker) updateProducers(request Request) (behind []BehindProducer) {
 }
 
 // expireProducers removes the producers that have left the lagging window, except those that still
-// send within a wider lateness window.
+// send within a wider lateness window. A slow one stays too, because its next write would make it new, with a hold.
 func (t *Tracker) expireProducers(request Request) {
 	t.silent.expire(request.Clock)
 	for index := len(t.producers) - 1; index >= 0; index-- {
 		p := &t.producers[index]
 		isSending := !p.isSignedOff() && p.mayReturn(t.servingTime)
-		if p.newest.timestamp >= request.Watermark-laggingWindow || (isSending && (p.isTracked(request) || p.recoveryEnd != 0)) {
+		if p.newest.timestamp >= request.Watermark-laggingWindow || (isSending && (p.isTracked(request) || p.recoveryEnd != 0 || p.lagTrend.isIncreasing())) {
 			continue
 		}
 		if p.isExpected() && p.isPeriodic() {

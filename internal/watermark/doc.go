@@ -52,7 +52,8 @@ const (
 	minHoldTimeout = 20_000
 	maxHoldTimeout = silenceTimeout + 10_000
 	// maxFaultHold is the serving time for which repeated faults protect a missing sample. It is
-	// within the lateness window, so a dead producer delays the watermark by at most the outages.
+	// within the lateness window, so a dead producer delays the watermark by at most the outages,
+	// and not at all if they are short and rare; see Tracker.isMostlyServing.
 	maxFaultHold = 540_000
 	// maxBarrierGap is the time without a barrier that counts as an outage of a partition. It exceeds
 	// the coordinator's longest wait for owners; Request.ServingFor reveals shorter outages.

@@ -107,7 +107,7 @@ func (t *Tracker) trackFaults(request Request) {
 	case elapsed > 0:
 		t.outageLength = 0
 	}
-	t.expireFaultHolds()
+	t.expireFaultHolds(request.Clock)
 }
 
 // recordOutage gives the producers that were sending the whole silenceTimeout to return, and
@@ -116,7 +116,9 @@ func (t *Tracker) recordOutage(request Request, length int64) {
 	if request.LiveWatermark == 0 {
 		return
 	}
-	t.outageLength += length
+	if t.outageLength += length; t.outageLength > maxBarrierGap {
+		t.longOutageAt = request.Clock
+	}
 	lastWatermark := cmp.Or(t.watermark, request.LiveWatermark)
 	for index := range t.producers {
 		p := &t.producers[index]
@@ -134,7 +136,7 @@ func (t *Tracker) recordOutage(request Request, length int64) {
 
 // recordFault protects every producer that may have tried to send, for a fault that ended age ago.
 func (t *Tracker) recordFault(request Request, age int64) {
-	faultTime, historyTimeout := t.servingTime-age, t.getHistoryTimeout(request)
+	faultTime, historyTimeout, isMostlyServing := t.servingTime-age, t.getHistoryTimeout(request), t.isMostlyServing(request.Clock)
 	for index := range t.producers {
 		p := &t.producers[index]
 		if request.LiveWatermark == 0 {
@@ -142,7 +144,7 @@ func (t *Tracker) recordFault(request Request, age int64) {
 		} else if p.isExpected() && p.mayReturn(faultTime) {
 			p.isInterrupted = true
 			p.extendBacklog(max(request.Clock-age, p.backlogEnd), silenceTimeout)
-			if !p.hasOwnExpiringGap(request, t.servingTime) {
+			if !p.hasOwnExpiringGap(request, t.servingTime, isMostlyServing) {
 				p.restartGapTimeouts(faultTime)
 			}
 		}
@@ -155,16 +157,37 @@ func (t *Tracker) recordFault(request Request, age int64) {
 	}
 }
 
-func (t *Tracker) expireFaultHolds() {
+// getLastFaultTime returns a serving time. It requires a faultHold.
+func (t *Tracker) getLastFaultTime() int64 {
+	return t.faultHolds[len(t.faultHolds)-1].endsAt - maxFaultHold
+}
+
+// isFirstRetry reports whether a new scrape of p ends its sender's backoff after the last fault. The
+// backoff has used up the timeouts of the older gaps, although nothing could arrive in it.
+func (t *Tracker) isFirstRetry(p *producer) bool {
+	return p.isInterrupted && len(t.faultHolds) > 0 && p.newest.heardAt <= t.getLastFaultTime() && p.getSilence(t.servingTime) > overdueAfter
+}
+
+// isMostlyServing reports whether the outages since the oldest faultHold were short, and took at most a quarter of the time.
+// It is then unlikely that all retries of a sender met one, so they count toward maxFaultHold and do not hold the watermark.
+func (t *Tracker) isMostlyServing(clock int64) bool {
+	return len(t.faultHolds) > 0 && t.longOutageAt < t.faultHolds[0].floor &&
+		4*(t.servingTime-(t.faultHolds[0].endsAt-maxFaultHold)) >= 3*(clock-t.faultHolds[0].floor)
+}
+
+func (t *Tracker) expireFaultHolds(clock int64) {
 	if len(t.faultHolds) == 0 {
 		return
 	}
-	if lastFaultTime := t.faultHolds[len(t.faultHolds)-1].endsAt - maxFaultHold; t.servingTime-lastFaultTime < maxHoldTimeout {
-		t.faultHolds = slices.DeleteFunc(t.faultHolds, func(hold faultHold) bool { return hold.endsAt <= t.servingTime })
-		return
+	expiredThrough := int64(0) // cluster clock
+	if t.servingTime-t.getLastFaultTime() >= maxHoldTimeout {
+		expiredThrough = Unbounded
+	} else if t.outageLength == 0 && t.isMostlyServing(clock) {
+		expiredThrough = clock - maxFaultHold
 	}
-	t.faultHolds = nil
-	for index := range t.producers {
-		t.producers[index].isInterrupted = false
+	t.faultHolds = slices.DeleteFunc(t.faultHolds, func(hold faultHold) bool { return hold.endsAt <= t.servingTime || hold.floor <= expiredThrough })
+	for index := 0; expiredThrough != 0 && index < len(t.producers); index++ {
+		p := &t.producers[index]
+		p.isInterrupted = p.isInterrupted && p.lastHeard > expiredThrough
 	}
 }

@@ -138,7 +138,12 @@ func (f *fleet) injectRandomFault(t *testing.T) {
 
 func TestNoFaultCountsAgainstASender(t *testing.T) {
 	t.Parallel()
+	seeds := []uint64{499, 930, 1979, 5392, 5552, 5844, 6078, 6803, 8648, 9253, 9512} // Each has shown a bug.
 	for seed := range uint64(*backlogSeedCount) {
+		seeds = append(seeds, seed)
+	}
+	slices.Sort(seeds)
+	for _, seed := range slices.Compact(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := newLiveFleet(4)
@@ -269,5 +274,40 @@ func TestBacklogThatSpansAFaultIsAcceptedAfterALateReturn(t *testing.T) {
 				f.requireRecovery(t)
 			})
 		}
+	}
+}
+
+// After its own pause of 8 minutes, the sender's current scrapes are saved. Its backlog starts, newest first, and then gets 503 undecoded.
+func TestRefusalsKeepTheGapOfABacklogInProgressOpen(t *testing.T) {
+	t.Parallel()
+	for _, refusalTime := range []int64{90 * second, 3 * minute} {
+		f := newLiveFleet(8)
+		paused := f.senders[0]
+		oldest := paused.next
+		paused.next += 8 * minute
+		timestamp := paused.next - paused.interval
+		f.run(8*minute + 30*second)
+		f.save(Write{Timestamp: timestamp, Samples: scrapeSize})
+		f.blockSender(refusalTime, 0)
+		f.run(20 * second)
+		for timestamp -= paused.interval; timestamp >= oldest; timestamp -= paused.interval {
+			f.save(Write{Timestamp: timestamp, Samples: scrapeSize})
+		}
+		require.Empty(t, f.refusedIDs, "refused for %d s", refusalTime/second)
+	}
+}
+
+// A restore has saved the last minute of two producers, in one request.
+func TestSendersThatResumeAHistoryNeedNotStartTogether(t *testing.T) {
+	t.Parallel()
+	for idleTime, startDelay := range map[int64]int64{8 * second: 4 * second, 25 * second: 15 * second, hour: 15 * second} {
+		f, end := newFleet(), startClock-hour
+		for id := range uint64(2) {
+			f.trackers[id].Observe(0, []Write{{Producer: id, Timestamp: end - 15*second, Samples: scrapeSize}, {Producer: id, Timestamp: end, Samples: scrapeSize}})
+			f.addSenders(1, sender{interval: 15 * second, next: end + second, speed: 2000, resumeAt: f.clock + idleTime + int64(id)*startDelay})
+		}
+		f.run(idleTime + 30*second)
+		require.Empty(t, f.refusedIDs, "after %d s", idleTime/second)
+		require.LessOrEqual(t, f.getAge(), 30*second)
 	}
 }

@@ -179,3 +179,34 @@ func TestProducerThatEndedLateInHistoryIsNotAwaitedAfterAFault(t *testing.T) {
 	tracker.ApplyBarrier(3, request)
 	require.Greater(t, tracker.Progress(request, 25*second).hold, startClock+9*minute)
 }
+
+// The producer sends on schedule, and its delay plus its interval exceeds the lateness window.
+func TestDelayedProducerWithALongIntervalDoesNotHoldTheWatermarkAfterAFault(t *testing.T) {
+	t.Parallel()
+	for interval, delay := range map[int64]int64{minute: 550 * second, 3 * minute: 9 * minute, 5 * minute: 7 * minute} {
+		for faultOffset := int64(0); faultOffset < interval; faultOffset += 25 * second {
+			f := newLiveFleet(8)
+			f.addSenders(1, sender{interval: interval, skew: -delay, speed: 10_000})[0].next = f.clock - delay
+			f.run(3*interval + faultOffset)
+			f.stopCluster(2 * second)
+			f.run(20 * minute)
+			require.Empty(t, f.refusedIDs)
+			require.LessOrEqual(t, f.maxAge, 30*second, "interval of %d s, fault after %d s", interval/second, faultOffset/second)
+		}
+	}
+}
+
+// The producer is 3 minutes late, and has dropped series without stale markers.
+func TestSmallerScrapesOfADelayedProducerAreNoBacklog(t *testing.T) {
+	for _, sampleCount := range []uint32{1, 4, 7} {
+		l := newPartitionLog()
+		l.run(10*minute, func(offset int64) {
+			if offset%(5*second) == 0 && offset < 2*minute {
+				l.write(offset-3*minute, 8)
+			} else if offset%(5*second) == 0 {
+				l.write(offset-3*minute, sampleCount)
+			}
+		})
+		require.Greater(t, l.listBehind()[0].CompleteThrough, l.request.Clock-3*minute-10*second, "%d samples", sampleCount)
+	}
+}

@@ -48,6 +48,7 @@ type Machine struct {
 	// servingHold is the lowest hold when every partition last reported.
 	servingHold int64
 	newest      int64 // newest sample timestamp observed
+	resumedFrom int64 // newest, before it last increased after a pause
 	holdAge     int64 // the clock minus the lowest hold, at backlogAt
 
 	// offset is the highest watermark minus the monotonic time at which it was reached, so the
@@ -68,6 +69,8 @@ type Machine struct {
 	emptyAt   int64 // when no partition last had a sample
 	newestAt  int64 // when newest last increased
 	backlogAt int64 // when a backlog last deserved protection; see trackBacklog
+	// resumptionEnd is until when other senders of history may continue from resumedFrom.
+	resumptionEnd int64
 }
 
 // NewMachine returns a Machine that continues from state at monotonic time now.
@@ -118,6 +121,9 @@ func (m *Machine) Observe(observation Observation) State {
 	}
 	m.trackFaults(&observation)
 	if progress.hasSamples && progress.newest > m.newest {
+		if idleTime := now - m.newestAt; idleTime >= discoveryTime && m.newest != 0 && now >= m.resumptionEnd {
+			m.resumedFrom, m.resumptionEnd = m.newest, now+min(idleTime, minHoldTimeout)
+		}
 		m.newest, m.newestAt = progress.newest, now
 		if now-m.servingSince > batchDeadline {
 			m.sampledAt = now
@@ -171,7 +177,8 @@ func getFleetTarget(progress *Progress, clock int64) (target, median int64) {
 // trackBacklog renews the protection of backlogs that a fault has delayed, while the fleet as a whole is behind,
 // and while the slowest sender gains on the clock. One that never will must not hold a live cluster for good.
 func (m *Machine) trackBacklog(observation Observation, median int64) {
-	holdAge := observation.Clock - min(observation.Progress.hold, observation.Clock)
+	// The age is negative for a hold that is ahead of the clock, whose sender may still need it for its next scrape.
+	holdAge := observation.Clock - min(observation.Progress.hold, observation.Clock+m.config.Lateness/2)
 	isGaining := holdAge < m.holdAge-batchDeadline
 	if isGaining || !m.isCatchingUp || median < observation.Clock-catchUpAge || m.isDelayedByFault(observation) {
 		m.backlogAt, m.holdAge = observation.Now, holdAge
@@ -195,14 +202,21 @@ func (m *Machine) getBacklogLimit(observation Observation, median int64) int64 {
 
 // getHistoryLimit keeps a cluster that holds only history near the end of that history, so that
 // more of it can follow after any pause. The watermark covers the newest sample, then moves at the
-// rate of the clock for half a lateness window.
+// rate of the clock for half a lateness window. The first sender after a pause, such as the one
+// after a restore, is followed only once the others have had time to start.
 func (m *Machine) getHistoryLimit(now, clock int64) int64 {
-	margin := m.config.Lateness / 2
-	if m.state.LiveWatermark != 0 || m.newest >= clock-margin {
-		return Unbounded
+	margin, limit := m.config.Lateness/2, int64(Unbounded)
+	if m.state.LiveWatermark != 0 {
+		return limit
 	}
-	idleTime := max(now-m.newestAt-maxMedianLag, 0)
-	return m.newest + m.config.PaneWidth - 1 + min(idleTime, margin)
+	if now < m.resumptionEnd {
+		limit = Request{Lateness: m.config.Lateness}.getRefusalLimit(m.resumedFrom)
+	}
+	if m.newest < clock-margin {
+		idleTime := max(now-m.newestAt-maxMedianLag, 0)
+		limit = min(limit, m.newest+m.config.PaneWidth-1+min(idleTime, margin))
+	}
+	return limit
 }
 
 // getClockJumpLimit keeps the watermark from following a clock that has jumped ahead, until a sample

@@ -228,8 +228,7 @@ func TestOrdinaryGapsDoNotProlongAnOutage(t *testing.T) {
 	}
 }
 
-// A dead producer looks like one whose every retry meets an outage, but only the outages are added to its time.
-func TestRepeatedShortOutagesHoldTheWatermarkOnlyForTheirLength(t *testing.T) {
+func TestRepeatedShortOutagesDoNotHoldTheWatermark(t *testing.T) {
 	t.Parallel()
 	f := newLiveFleet(20)
 	f.senders[0].end = f.clock
@@ -237,9 +236,19 @@ func TestRepeatedShortOutagesHoldTheWatermarkOnlyForTheirLength(t *testing.T) {
 		f.stopCluster(3 * second)
 		f.run(30 * second)
 	}
-	require.LessOrEqual(t, f.maxAge, 30*second+20*(3*second+2*second), "20 outages per lateness window; each ends with a barrier, up to 2 s after the restart")
-	f.run(maxHoldTimeout - 25*second)
-	require.LessOrEqual(t, f.getAge(), 30*second)
+	require.LessOrEqual(t, f.maxAge, 30*second)
+}
+
+func TestRepeatedShortOutagesDoNotHoldTheWatermarkForARebootedHost(t *testing.T) {
+	t.Parallel()
+	for _, uptime := range []int64{30 * second, minute, 85 * second} {
+		f := newLiveFleet(20)
+		f.senders[0].next += 2 * minute
+		for end := f.clock + 20*minute; f.clock < end; f.run(uptime) {
+			f.stopCluster(3 * second)
+		}
+		require.LessOrEqual(t, f.maxAge, 30*second, "uptime of %d s", uptime/second)
+	}
 }
 
 func TestSenderThatNeverCatchesUpIsAbandoned(t *testing.T) {

@@ -105,10 +105,14 @@ func (p *producer) resetArrivals(now int64) {
 func (p *producer) observe(write Write, entry uint32, now, servingTime int64) {
 	timestamp := write.Timestamp
 	if timestamp >= p.newest.timestamp+sameScrapeSpan {
+		isPartial := p.hasBacklog() && 2*max(p.newest.samples, write.Samples) <= p.settled.samples-p.settled.staleMarkers
 		p.startScrape(write, entry, now, servingTime)
-		if p.isInterrupted && p.isInLongGap(timestamp) {
-			p.extendGapTimeouts(write, servingTime) // The first series of a backlog that arrives series by series.
+		// The first series of a backlog that arrives series by series starts new scrapes.
+		if isInLongGap := p.isInterrupted && p.isInLongGap(timestamp); isInLongGap || isPartial {
+			p.extendGapTimeouts(write, servingTime, isInLongGap)
 		}
+	} else if p.creditedAt != 0 && timestamp > p.newest.timestamp-sameScrapeSpan && servingTime-p.newest.heardAt >= 2*batchDeadline {
+		p.creditedAt = servingTime // The rest of the newest scrape has waited in the backlog, so its sender was not idle.
 	}
 	if timestamp > p.newest.timestamp-sameScrapeSpan {
 		p.newest.add(write, servingTime)
@@ -254,9 +258,10 @@ func (p *producer) getPeriod() int64 { return int64(max(p.interval, p.longStep))
 // getDueTime returns the latest expected timestamp of the next scrape.
 func (p *producer) getDueTime() int64 { return p.newest.timestamp + p.getPeriod() }
 
-// isTracked reports whether the producer has a sample within the lateness window.
+// isTracked reports whether the producer has a sample within the lateness window, or its next one is.
 func (p *producer) isTracked(request Request) bool {
-	return request.Watermark == 0 || p.newest.timestamp >= request.Watermark-request.Lateness
+	return request.Watermark == 0 || p.newest.timestamp >= request.Watermark-request.Lateness ||
+		p.getScheduledTime(p.newest) >= request.Watermark-request.Lateness
 }
 
 // isSignedOff reports whether the newest scrape holds only stale markers.
@@ -316,7 +321,7 @@ func (p *producer) isOverdue(now int64) bool {
 func (p *producer) getHold(request Request, now, servingTime, historyTimeout int64) int64 {
 	mayRetry := (p.hasBacklog() || p.isInterrupted) && p.mayReturn(servingTime)
 	if mayRetry && p.hasBacklog() && p.hasGap() && !p.hasOwnGap {
-		return request.getRefusalLimit(p.settled.timestamp)
+		return request.getRefusalLimit(p.getScheduledTime(p.settled))
 	}
 	// Several senders can share one producer, so the watermark stays below the oldest recent write.
 	// A write that is already late, or that no watermark can refuse, is not part of a backlog.
@@ -335,11 +340,30 @@ func (p *producer) getHold(request Request, now, servingTime, historyTimeout int
 		// Log replay renews the arrival times, but not lastHeard.
 		isSending = max(now-p.scrapeArrival, request.Clock-p.lastHeard) < minHoldTimeout || (p.isPeriodic() && p.mayReturn(servingTime))
 	}
+	nextLimit := request.getRefusalLimit(p.newest.timestamp)
+	if !p.hasGap() && request.LiveWatermark != 0 {
+		nextLimit = request.getRefusalLimit(p.getScheduledTime(p.newest))
+	}
 	switch {
 	case p.isSignedOff() || (!isSending && !mayRetry):
 		return hold
 	case p.hasConstantDelay(now):
-		return min(hold, p.newest.timestamp+request.Lateness) // It is on schedule, so it needs no margin.
+		return min(hold, max(p.newest.timestamp+request.Lateness, nextLimit)) // It is on schedule, so it needs no margin.
 	}
-	return min(hold, request.getRefusalLimit(p.newest.timestamp))
+	return min(hold, nextLimit)
+}
+
+// getScheduledTime returns the earliest timestamp of the scrape after last. It returns that of last if that may be incomplete,
+// if the schedule is unknown or the interval too short to age the watermark, and for the backlog of an outage.
+func (p *producer) getScheduledTime(last scrape) int64 {
+	if last.samples < p.expectedSamples || !p.isPeriodic() || p.interval <= maxExporterTimestampAge || p.recoveryEnd != 0 {
+		return last.timestamp
+	}
+	minStep := p.interval
+	for _, step := range p.steps {
+		if step != 0 {
+			minStep = min(minStep, step)
+		}
+	}
+	return last.timestamp + int64(minStep)
 }

@@ -30,12 +30,15 @@ func (l *lagTrend) recordScrape(timestamp, now int64) {
 	l.sampledAt, l.timestamp = now, timestamp
 }
 
+func (l *lagTrend) isIncreasing() bool { return l.increaseCount >= minLagIncreaseCount }
+
 func (p *producer) isSlow(request Request) bool {
 	if p.isSignedOff() || request.getRefusalLimit(p.newest.timestamp) >= request.Clock {
 		return false
 	}
-	hasConstantLag := p.scrapeArrival-p.anchorArrival >= request.Lateness/2 && !p.hasGap()
-	return hasConstantLag || p.lagTrend.increaseCount >= minLagIncreaseCount
+	// A constant lag loses no sample by itself, so it keeps its hold while a fault can add to it.
+	hasConstantLag := p.scrapeArrival-p.anchorArrival >= request.Lateness/2 && !p.hasGap() && !p.isInterrupted
+	return hasConstantLag || p.lagTrend.isIncreasing()
 }
 
 // SlowProducers summarizes the slow producers of a Progress. It is zero if there are none.
@@ -74,7 +77,7 @@ func (m *Machine) getEffectiveHold(observation Observation, median int64) int64 
 	case now > timer.expiresAt:
 		timer.timeout = 0
 	}
-	if isFleetBehind || m.faults.isOpen || observation.Refusals.HasSlowWrite || holdAge < timer.holdAge-batchDeadline {
+	if isFleetBehind || (m.faults.isOpen && timer.timeout != 0) || observation.Refusals.HasSlowWrite || holdAge < timer.holdAge-batchDeadline {
 		timer.expiresAt, timer.holdAge = now+timer.timeout, holdAge
 	}
 	if now <= timer.expiresAt || m.state.LiveWatermark == 0 || !progress.hasSamples {

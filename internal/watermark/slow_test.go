@@ -84,3 +84,14 @@ func TestDelayedScrapesWithSeveralTimestampsAreNoBacklog(t *testing.T) {
 		})
 	}
 }
+
+// The producer is 9 minutes behind, and sends at half the clock's rate.
+func TestProducerThatWasFallingBehindBeforeAShortFaultHoldsNothing(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(8)
+	f.addSenders(1, sender{interval: 5 * second, speed: 0.5})[0].next = f.clock - 8*minute
+	f.run(3 * minute)
+	f.machine.recordFault(f.getNow())
+	f.run(10 * minute)
+	require.LessOrEqual(t, f.maxAge, 30*second)
+}

@@ -49,6 +49,7 @@ type trackerState struct {
 	clock, watermark int64
 	servingTime      int64
 	outageLength     int64 // of the outage in progress, or 0
+	longOutageAt     int64 // cluster clock in the last outage of over maxBarrierGap; not in checkpoints
 	faultHolds       []faultHold
 	epochs           []epochRecord
 	isInHistory      bool // the cluster had never been current; not in checkpoints
@@ -89,6 +90,9 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 	hasRestarted := isNewScrape && p.isSignedOff() && !p.hasGap() && len(t.faultHolds) == 0
 	if isNewScrape && !p.mayReturn(t.servingTime) {
 		p.hasOwnGap, p.longGapWriteCount = true, 0
+	}
+	if isNewScrape && t.isFirstRetry(p) {
+		p.restartGapTimeouts(t.servingTime)
 	}
 	p.recordHeard(write.Timestamp, t.servingTime, len(t.faultHolds) > 0)
 	p.observe(write, t.entryCount, now, t.servingTime)

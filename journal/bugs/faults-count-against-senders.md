@@ -10,6 +10,6 @@
   - Failed: counting a slow write as a fault. On a loaded machine three of them restarted the 100 s, although no sender was in backoff. They now only make the holds apply.
   - Rejected: holding a refused timestamp for a fixed 100 s. Behind a load balancer one 503 of a late sample would stop the watermark that long, so the hold lasts twice the time refused, plus 20 s.
   - **Still open:** a sender whose only URL is a dead node has 100 s, not the node's downtime. It cannot be told from a host that died with the node, for which all alerts would stop after 10 minutes. Accepting its samples behind a current watermark [was undone](minority-holds-watermark.md). `TestBacklogOfASenderToADeadNodeIsRefused` in test/known shows it.
-  - **Still open:** 7 of 10,000 seeds of the property test lose samples (5392, 5844, 6078, 6803, 8648, 9253, 9512). Those that were read have an interval of 60 s, a backoff of 60 s or more, and a slow backlog that is not in time order. The cause is not known. `go test ./internal/watermark -run NoFault -seeds 10000` shows them, and `TestSlowSenderWithALongBackoffLosesSamples` in test/known the first.
+  - Seven of 10,000 seeds of the property test [had other causes](slow-backlog-of-a-long-interval-times-out.md).
 - **Test:** `TestNoFaultCountsAgainstASender` (38 of its 100 seeds fail without the fix; `-seeds 3000` passes), the other tests of `fault_test.go` and `refusal_test.go` in internal/watermark, and `refusal_test.go` in internal/ingest.
 - **Cost:** After any downtime over the lateness window the watermark needs 100 s, even with no known sender. In a crash loop it lags by the downtime of the last 10 minutes. A backlog holds it until it has arrived, unless its sender is [slow](slow-producer-holds-watermark.md). While 503s continue, a gap of a producer stays open for 9 minutes. Epoch rounds have version 5, and barriers one more field, from cluster version 2 on. CPU not measured.

@@ -6,4 +6,4 @@
 - **Fix:** A gap holds nothing if its producer had used up its time to return, until another fault follows. And the first barrier of a current cluster still settles the history, so that a producer that ended in its last minutes is not awaited after a fault.
   - Failed: dropping a short gap when it is about to hold the watermark. `TestNoFaultCountsAgainstASender` lost samples in 17 more of 10,000 seeds.
 - **Test:** `TestProducerThatReturnsLongAfterAFaultDoesNotHoldTheWatermark` and `TestProducerThatEndedLateInHistoryIsNotAwaitedAfterAFault`.
-- **Cost:** A sender that returns after more than its 100 s, with a backlog that is not in time order, has only the lateness window, as it has without a fault.
+- **Cost:** A sender that returns after more than its 100 s, with a backlog that is not in time order, is awaited only once [that is arriving](late-return-loses-unordered-backlog.md).
