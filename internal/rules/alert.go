@@ -156,7 +156,7 @@ func newAlertRule(definition *rule) *alertRule {
 // resetState empties the collections of the rule.
 func (r *alertRule) resetState() {
 	r.active, r.ordered, r.lastSteps, r.outputs = map[serieskey.Hash]*alert{}, nil, map[serieskey.Hash]int64{}, nil
-	r.outbox, r.recentEnds = outbox{cursors: map[string]*laneCursors{}}, map[serieskey.Hash]*change{}
+	r.outbox, r.recentEnds = outbox{cursors: map[string]uint64{}}, map[serieskey.Hash]*change{}
 }
 
 // hashLabels uses *buffer as scratch space. Its results are in saved state, and must never change.

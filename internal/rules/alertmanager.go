@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -61,14 +63,15 @@ type sender struct {
 	logLimiter rate.Sometimes
 	// isFailing reports that the last request got no answer, or one that asks for a retry.
 	isFailing atomic.Bool
-	// An alert always takes the same lane, so its notifications stay in order.
+	// Each alert name takes one lane, so the notifications of an alert stay in order, and the starts of a step are
+	// in one request. Alertmanager notifies a group at its first late start, with the alerts that it has by then.
 	lanes [laneCount]lane
 }
 
 func (s *Service) newSender(endpoint *url.URL) *sender {
 	created := &sender{service: s, endpoint: endpoint, name: endpoint.Redacted(), logLimiter: rate.Sometimes{Interval: resendInterval}}
 	for i := range created.lanes {
-		created.lanes[i] = lane{sender: created, index: uint64(i), wake: make(chan struct{}, 1), alertLimit: maxRequestAlerts, recentStarts: map[serieskey.Hash]time.Time{}}
+		created.lanes[i] = lane{sender: created, wake: make(chan struct{}, 1), alertLimit: maxRequestAlerts, recentStarts: map[serieskey.Hash]time.Time{}}
 	}
 	return created
 }
@@ -200,7 +203,9 @@ func (d *lane) sendRequest(ctx context.Context, batch []notification) (finishedC
 		d.countNotifications("refused", count)
 		return count, nil
 	}
-	d.alertLimit = max(1, count/2)
+	if failure, isNetwork := errors.AsType[*net.OpError](err); !isNetwork || failure.Op != "dial" { // Otherwise no byte was sent.
+		d.alertLimit = max(1, count/2)
+	}
 	d.countNotifications("retried", count)
 	if isContentRefused(status) {
 		return 0, nil

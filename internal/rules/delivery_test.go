@@ -138,20 +138,20 @@ func TestResendOvertakesNoChange(t *testing.T) {
 	node.advance(startTime + 2*pane)
 	state := slices.Collect(maps.Values(*node.alertRules.Load()))[0]
 	key := state.ordered[0].key
-	queue := &node.getSender(f.alertmanagerURL).lanes[getLaneIndex(key)]
+	queue := node.getSender(f.alertmanagerURL).getLane(state.rule.Name)
 	require.Empty(t, state.appendResends(nil, queue, []serieskey.Hash{key}))
 	require.Equal(t, []string{"a from 0 to 1", "a from 2"}, node.dispatchChanges())
 	require.Len(t, state.appendResends(nil, queue, []serieskey.Hash{key}), 1)
 }
 
 func TestChangeOvertakesQueuedResends(t *testing.T) {
-	const hostCount = 3 * laneCount * maxRequestAlerts
+	const hostCount = 3 * maxRequestAlerts
 	f := newFixture(t, formatAlertRule("", ""))
 	f.writeHosts("load", hostCount, startTime, 2)
 	node := f.startNode()
 	node.advance(startTime)
 	require.Len(t, node.dispatchChanges(), hostCount)
-	// Each lane's first request of resends waits until the change is queued.
+	// The first request of resends waits until the change is queued.
 	var waitingCount atomic.Int64
 	isQueued := make(chan struct{})
 	f.getStatus.Store(new(func([]byte) int {
@@ -161,23 +161,17 @@ func TestChangeOvertakesQueuedResends(t *testing.T) {
 	}))
 	node.progress.observeWatermark(startTime+pane, f.advanceClock(resendInterval)) // The node's own alert stays out.
 	node.dispatchAlerts(node.getClock())
-	require.Eventually(t, func() bool { return waitingCount.Load() == laneCount }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return waitingCount.Load() == 1 }, time.Minute, time.Millisecond)
 	node.runLoads(1, 2)
 	node.dispatchAlerts(node.getClock())
 	close(isQueued)
 	node.waitForEmptyQueues()
-	var resentCount int
-	var laneResendCounts [laneCount]int
+	var instances []string
 	for len(f.received) > 0 {
-		sent := <-f.received
-		if index := getLaneIndex(hashLabels(sent.Labels, new([]byte))); sent.Labels.Get("instance") == "a" {
-			resentCount = laneResendCounts[index]
-		} else {
-			laneResendCounts[index]++
-		}
+		instances = append(instances, (<-f.received).Labels.Get("instance"))
 	}
-	require.Equal(t, maxRequestAlerts, resentCount, "only the request in flight precedes the change")
-	require.Greater(t, slices.Min(laneResendCounts[:]), 2*maxRequestAlerts)
+	require.Equal(t, maxRequestAlerts, slices.Index(instances, "a"), "only the request in flight precedes the change")
+	require.Len(t, instances, hostCount+1)
 }
 
 func TestBodyLimitOfAProxyBlocksNoAlert(t *testing.T) {
@@ -381,6 +375,38 @@ func TestLateStartPrecedesItsEndByTheMinimumFiringTime(t *testing.T) {
 	require.Len(t, arrivals, 2)
 	startedAt := <-arrivals
 	require.GreaterOrEqual(t, (<-arrivals).Sub(startedAt), minFiringTime)
+}
+
+// Alertmanager notifies a group when its first late start arrives, so a second request would miss the page.
+func TestLateStartsOfAStepAreInOneRequest(t *testing.T) {
+	const hostCount = 100
+	f := newFixture(t, formatAlertRule("", ""))
+	alertCounts := make(chan int, hostCount)
+	f.getStatus.Store(new(func(body []byte) int {
+		if count := strings.Count(string(body), `"High"`); count > 0 {
+			alertCounts <- count
+		}
+		return http.StatusOK
+	}))
+	node := f.startNode()
+	node.minFiringTime = time.Millisecond
+	node.advance(startTime - pane)
+	f.writeHosts("load", hostCount, startTime, 2)
+	f.writeHosts("load", hostCount, startTime+5*pane, 0)
+	node.advance(startTime + 8*pane)
+	require.Len(t, node.dispatchChanges(), 2*hostCount)
+	require.Equal(t, hostCount, <-alertCounts)
+}
+
+func TestUnreachableAlertmanagerDoesNotShrinkTheNextRequest(t *testing.T) {
+	node := newFixture(t, formatAlertRule("", "")).startNode()
+	node.runLoads(0, 2)
+	endpoint, err := ParseHTTPURL("http://127.0.0.1:0")
+	require.NoError(t, err)
+	state, target := slices.Collect(maps.Values(*node.alertRules.Load()))[0], node.newSender(endpoint).getLane("High")
+	_, err = target.sendRequest(t.Context(), []notification{{change: change{alert: *state.ordered[0], external: state.external}, state: state, rule: state.rule}})
+	require.Error(t, err)
+	require.Equal(t, maxRequestAlerts, target.alertLimit)
 }
 
 func TestEndedAlertsStayWithinTheBudget(t *testing.T) {

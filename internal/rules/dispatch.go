@@ -182,17 +182,11 @@ func (r *alertRule) listResends(senders map[string]*sender) (keys []serieskey.Ha
 		}
 	}
 	keys = slices.AppendSeq(keys, maps.Keys(r.recentEnds))
-	var finished laneCursors
+	var finished uint64
 	for _, target := range senders {
-		for i, cursor := range r.outbox.getCursors(target) {
-			finished[i] = max(finished[i], cursor)
-		}
+		finished = max(finished, r.outbox.getCursor(target))
 	}
-	isChanged := map[serieskey.Hash]bool{}
-	for sequence := finished.getMin(); sequence < r.outbox.getNextSequence(); sequence++ {
-		key := r.outbox.getChange(sequence).key
-		isChanged[key] = sequence >= finished[getLaneIndex(key)]
-	}
+	isChanged := r.outbox.listChangedKeys(finished)
 	return slices.DeleteFunc(keys, func(key serieskey.Hash) bool { return isChanged[key] })
 }
 

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"panedb/internal/serieskey"
 	"panedb/internal/syncutil"
 )
@@ -27,8 +29,7 @@ type resend struct {
 // resends. Rules take turns, so that neither a large nor a refused one holds the others.
 type lane struct {
 	*sender
-	index uint64
-	wake  chan struct{}
+	wake chan struct{}
 	// alertLimit bounds the next request. It halves after a failure, and doubles after a success.
 	alertLimit int
 	// prefersResends is set after a failed request of changes, which must not let firing alerts expire.
@@ -44,21 +45,18 @@ type lane struct {
 	resends      []resend
 }
 
-func getLaneIndex(key serieskey.Hash) uint64 { return key.Lo % laneCount }
+func (d *sender) getLane(alertName string) *lane {
+	return &d.lanes[xxh3.HashString(alertName)%laneCount]
+}
 
 // enqueue requires the mutex of state.
 func (d *sender) enqueue(state *alertRule, resends []serieskey.Hash) {
-	var laneResends [laneCount][]serieskey.Hash
-	for _, key := range resends {
-		laneResends[getLaneIndex(key)] = append(laneResends[getLaneIndex(key)], key)
+	target := d.getLane(state.rule.Name)
+	if state.outbox.hasUnsent(d) {
+		target.addChangedRule(state)
 	}
-	for i := range d.lanes {
-		if state.outbox.seekChange(&d.lanes[i]) {
-			d.lanes[i].addChangedRule(state)
-		}
-		if len(laneResends[i]) > 0 {
-			d.lanes[i].addResend(resend{state, laneResends[i]})
-		}
+	if len(resends) > 0 {
+		target.addResend(resend{state, slices.Clip(resends)}) // Each sender appends to its keys.
 	}
 }
 

@@ -2,7 +2,6 @@ package rules
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -31,11 +30,6 @@ type notification struct {
 	sequence uint64
 }
 
-// laneCursors holds, for each lane of one sender, the sequence number of the first change that it has not finished.
-type laneCursors [laneCount]uint64
-
-func (c *laneCursors) getMin() uint64 { return slices.Min(c[:]) }
-
 // outbox is the log of a rule's changes that some Alertmanager has not accepted. The rule's mutex guards it.
 type outbox struct {
 	changes []change
@@ -43,8 +37,8 @@ type outbox struct {
 	extraWeight int64
 	// firstSequence is the sequence number of changes[0]. Only those before releasedSequence are committed, and may be sent.
 	firstSequence, releasedSequence uint64
-	// cursors is keyed by sender.name.
-	cursors map[string]*laneCursors
+	// cursors holds, by sender.name, the sequence number of the first change that the sender has not finished.
+	cursors map[string]uint64
 }
 
 func (o *outbox) appendChange(added change) {
@@ -55,36 +49,27 @@ func (o *outbox) getNextSequence() uint64 { return o.firstSequence + uint64(len(
 
 func (o *outbox) getChange(sequence uint64) *change { return &o.changes[sequence-o.firstSequence] }
 
-// getCursors starts a new sender at the oldest change.
-func (o *outbox) getCursors(target *sender) *laneCursors {
-	if o.cursors[target.name] == nil {
-		o.cursors[target.name] = &laneCursors{}
-	}
-	cursors := o.cursors[target.name]
-	for i := range cursors {
-		cursors[i] = max(cursors[i], o.firstSequence)
-	}
-	return cursors
+// getCursor starts a new sender at the oldest change.
+func (o *outbox) getCursor(target *sender) uint64 {
+	o.cursors[target.name] = max(o.cursors[target.name], o.firstSequence)
+	return o.cursors[target.name]
 }
 
-// seekChange moves the cursor of a lane to its next released change, and reports whether there is one.
-func (o *outbox) seekChange(target *lane) bool {
-	cursor := &o.getCursors(target.sender)[target.index]
-	for *cursor < o.releasedSequence && getLaneIndex(o.getChange(*cursor).key) != target.index {
-		*cursor++
-	}
-	return *cursor < o.releasedSequence
-}
+// hasUnsent reports a released change that target has not finished.
+func (o *outbox) hasUnsent(target *sender) bool { return o.getCursor(target) < o.releasedSequence }
 
 // countUnsent returns the number of changes before endSequence that target has not finished.
-func (o *outbox) countUnsent(target *sender, endSequence uint64) (count int) {
-	cursors := o.getCursors(target)
-	for sequence := cursors.getMin(); sequence < endSequence; sequence++ {
-		if sequence >= cursors[getLaneIndex(o.getChange(sequence).key)] {
-			count++
-		}
+func (o *outbox) countUnsent(target *sender, endSequence uint64) int {
+	return int(endSequence - min(endSequence, o.getCursor(target)))
+}
+
+// listChangedKeys returns the keys of the changes from a sequence number on.
+func (o *outbox) listChangedKeys(sequence uint64) map[serieskey.Hash]bool {
+	isChanged := map[serieskey.Hash]bool{}
+	for ; sequence < o.getNextSequence(); sequence++ {
+		isChanged[o.getChange(sequence).key] = true
 	}
-	return count
+	return isChanged
 }
 
 // removeChanges removes the changes before endSequence, and counts the unsent ones under outcome.
@@ -109,14 +94,14 @@ func (o *outbox) removeChanges(endSequence uint64, senders map[string]*sender, o
 // trim removes the changes that all senders have finished, and the expired ones. If isOverLimit, a
 // failing sender loses those that another has finished, so that it does not hold the rule.
 func (o *outbox) trim(senders map[string]*sender, isOverLimit bool, now time.Time) {
-	maps.DeleteFunc(o.cursors, func(name string, _ *laneCursors) bool { return senders[name] == nil })
+	maps.DeleteFunc(o.cursors, func(name string, _ uint64) bool { return senders[name] == nil })
 	finished, hasWorkingSender := o.releasedSequence, false
 	for _, target := range senders {
 		hasWorkingSender = hasWorkingSender || !target.isFailing.Load()
 	}
 	for _, target := range senders {
 		if !isOverLimit || !hasWorkingSender || !target.isFailing.Load() {
-			finished = min(finished, o.getCursors(target).getMin())
+			finished = min(finished, o.getCursor(target))
 		}
 	}
 	o.removeChanges(finished, senders, "dropped")
@@ -133,8 +118,8 @@ func (o *outbox) trim(senders map[string]*sender, isOverLimit bool, now time.Tim
 // removeFinished removes the changes that all senders with a cursor have finished.
 func (o *outbox) removeFinished() {
 	finished := o.releasedSequence
-	for _, cursors := range o.cursors {
-		finished = min(finished, cursors.getMin())
+	for _, cursor := range o.cursors {
+		finished = min(finished, cursor)
 	}
 	o.removeChanges(finished, nil, "")
 }
@@ -168,12 +153,10 @@ func (r *alertRule) weighChanges() int64 {
 func (r *alertRule) appendChanges(batch []notification, target *lane, limit int) []notification {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	sequence := r.outbox.getCursors(target.sender)[target.index]
+	sequence := r.outbox.getCursor(target.sender)
 	for ; sequence < r.outbox.releasedSequence && len(batch) < limit && !r.isRetired.Load(); sequence++ {
 		next := r.outbox.getChange(sequence)
-		if getLaneIndex(next.key) != target.index {
-			continue
-		} else if next.resolvedAt == 0 {
+		if next.resolvedAt == 0 {
 			target.recentStarts[next.key] = time.Time{}
 		} else if _, isRecent := target.recentStarts[next.key]; isRecent {
 			break
@@ -187,14 +170,13 @@ func (r *alertRule) appendChanges(batch []notification, target *lane, limit int)
 func (r *alertRule) finishChanges(finished []notification, target *lane) (hasMore bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	cursors := r.outbox.getCursors(target.sender)
 	for i := range finished {
 		if finished[i].state == r {
-			cursors[target.index] = max(cursors[target.index], finished[i].sequence+1)
+			r.outbox.cursors[target.name] = max(r.outbox.getCursor(target.sender), finished[i].sequence+1)
 			r.isUnsaved = true
 		}
 	}
-	hasMore = r.outbox.seekChange(target) && !r.isRetired.Load()
+	hasMore = r.outbox.hasUnsent(target.sender) && !r.isRetired.Load()
 	r.outbox.removeFinished()
 	return hasMore
 }
@@ -204,10 +186,7 @@ func (r *alertRule) finishChanges(finished []notification, target *lane) (hasMor
 func (r *alertRule) appendResends(batch []notification, target *lane, keys []serieskey.Hash) []notification {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isChanged := map[serieskey.Hash]bool{}
-	for sequence := r.outbox.getCursors(target.sender)[target.index]; sequence < r.outbox.getNextSequence(); sequence++ {
-		isChanged[r.outbox.getChange(sequence).key] = true
-	}
+	isChanged := r.outbox.listChangedKeys(r.outbox.getCursor(target.sender))
 	for _, key := range keys {
 		switch current, ended := r.active[key], r.recentEnds[key]; {
 		case isChanged[key] || r.isRetired.Load():

@@ -24,7 +24,7 @@ import (
 //
 //	header   = version:byte evaluatedAt appliedAt startedAt external:labels isHistorySlow health firstSequence cursors
 //	health   = finishedAt duration error:text
-//	cursors  = count (sender:text sequence*4)*
+//	cursors  = count (sender:text sequence)*
 //	lag      = deferredAfter count (producerID:8 completeThrough decidedThrough instance:text)*
 //	labels   = source:labels added:labels
 //	alert    = sourceHash:8 state:byte savedState:byte activeAt firedAt keepFiringSince seenAt appliedAt resolvedAt value:8 histograms
@@ -249,9 +249,7 @@ func (r *alertRule) encodeHeader(encoder *wire.Encoder) {
 	encoder.Count(len(r.outbox.cursors))
 	for _, name := range slices.Sorted(maps.Keys(r.outbox.cursors)) {
 		encoder.Text(name)
-		for _, cursor := range r.outbox.cursors[name] {
-			encoder.Uvarint(cursor)
-		}
+		encoder.Uvarint(r.outbox.cursors[name])
 	}
 }
 
@@ -265,11 +263,8 @@ func (r *alertRule) decodeHeader(decoder *wire.Decoder) {
 	}
 	r.outbox.firstSequence = decoder.Uvarint()
 	for range decoder.Count() {
-		name, cursors := decoder.Text(), &laneCursors{}
-		for i := range cursors {
-			cursors[i] = decoder.Uvarint()
-		}
-		r.outbox.cursors[name] = cursors
+		name := decoder.Text()
+		r.outbox.cursors[name] = decoder.Uvarint()
 	}
 }
 

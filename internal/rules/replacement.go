@@ -95,7 +95,7 @@ func (r *alertRule) hasUnsentEnds(target *lane) bool {
 		return r.health.err == nil
 	}
 	isResolved := r.rule.Until != 0 && len(r.active) == 0 && r.outbox.releasedSequence == r.outbox.getNextSequence()
-	return r.outbox.seekChange(target) || !isResolved && r.health.err == nil
+	return r.outbox.hasUnsent(target.sender) || !isResolved && r.health.err == nil
 }
 
 // replaceEndsOfFiringAlerts turns an end among the changes of state into a resend, if a rule that outlasts it has already sent that alert as firing.
