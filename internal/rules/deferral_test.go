@@ -1,9 +1,12 @@
 package rules
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -11,6 +14,8 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
+	"panedb/internal/query"
+	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
 
@@ -148,6 +153,46 @@ func TestRowsOfASilentProducerStartAlerts(t *testing.T) {
 			node.advance(startTime + step*pane)
 		}
 		require.Equal(t, []string{"a from 1"}, node.dispatchChanges(), expression)
+	}
+}
+
+// listingCounter counts the queries that list all producers of a selector.
+type listingCounter struct {
+	Engine
+	count *int
+}
+
+func (e listingCounter) RangeBatch(ctx context.Context, published topology.Published, queries []query.BatchQuery) []query.BatchResult {
+	for _, batched := range queries {
+		if strings.HasPrefix(batched.Query, "count by (job, instance)") && !strings.Contains(batched.Query, "instance=~") {
+			*e.count++
+		}
+	}
+	return e.Engine.RangeBatch(ctx, published, queries)
+}
+
+func TestAggregateWaitsForProducersThatHaveGainedASeriesOfALargeSelector(t *testing.T) {
+	for _, test := range []struct{ seriesCount, gainedCount, expectedListingCount int }{
+		{maxRelistedSeries + 1, 2, 1}, {maxRelistedSeries + 1, maxMatcherValues + 1, 2}, {4 * maxRelistedSeries, maxMatcherValues + 1, 1},
+	} {
+		f := newFixture(t, formatAlertRules("sum(errors) > 0"))
+		node, listingCount := f.startNode(), 0
+		node.engine = listingCounter{node.queries, &listingCount}
+		for code := range test.seriesCount {
+			f.Cluster.Append(labels.FromStrings("__name__", "errors", "instance", "a", "code", fmt.Sprint(code)), startTime, 0)
+		}
+		f.behind = []BehindProducer{newBehindProducer("unrelated", startTime-1, false)}
+		node.advance(startTime)
+		f.behind = nil
+		f.writeHosts("errors", test.gainedCount, startTime+pane, 0)
+		for host := range test.gainedCount {
+			f.behind = append(f.behind, newBehindProducer(fmt.Sprint(host), startTime+pane, false), newBehindProducer(fmt.Sprint("unrelated", host), startTime+pane, false))
+		}
+		for step := int64(3); step < 6; step++ {
+			node.advance(startTime + step*pane)
+			require.Contains(t, node.getEvaluation("R0").LastError, fmt.Sprintf("of its %d producers", test.gainedCount+1))
+		}
+		require.Equal(t, test.expectedListingCount, listingCount, "producers that stay behind cause no further listing")
 	}
 }
 

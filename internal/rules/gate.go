@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,7 +28,7 @@ const (
 	// Without a fault, a set with under 1/staleSetDivisor of its producers behind stays in use for staleSetLifetime more.
 	// Most of them would have to end, and not be replaced, before those were a majority.
 	staleSetLifetime, staleSetDivisor = 3000_000, 20
-	// Listing up to maxRelistedSeries costs no more than compiling a matcher for the new producers.
+	// Listing up to maxRelistedSeries costs no more than compiling one matcher for the unlisted producers.
 	maxRelistedSeries = 1000
 	// A step that is over maxCachedAge milliseconds old scans whole windows. Rules that wait so long advance
 	// to multiples of oldStepAlignment, so that one scan serves many steps and rules.
@@ -56,8 +57,8 @@ type producerSet struct {
 	hashes              []uint64
 	listedAt, expiresAt int64
 	seriesCount         int
-	// checkedAt is the last watermark for which the newer producers that were behind have been added.
-	checkedAt int64
+	// checked is the last epoch for which the unlisted producers that were behind have been looked up.
+	checked topology.Epoch
 	// precedesRetries reports that it was listed while the senders' retries could still bring further producers.
 	precedesRetries bool
 }
@@ -138,29 +139,51 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 	return nil
 }
 
-// selectUnlisted restricts source to the producers that are behind and newer than its set. If they are
-// too many, it discards the set.
+// listUnlisted returns the producers that are behind and may have gained a series of the selector since set was checked.
+// If they are too many for a matcher and the set is large, it omits the old ones that were already behind then.
+func (g *gate) listUnlisted(set *producerSet, matchers []*labels.Matcher) (unlisted []*sendingProducer) {
+	for i := range g.lag.sending {
+		if producer := &g.lag.sending[i]; !set.contains(producer.hash) && producer.isSelectable(matchers) {
+			unlisted = append(unlisted, producer)
+		}
+	}
+	if len(unlisted) <= maxMatcherValues || set.seriesCount <= maxRelistedSeries {
+		return unlisted
+	}
+	return slices.DeleteFunc(unlisted, func(producer *sendingProducer) bool {
+		return producer.firstEpoch <= set.checked.Number && !set.isOlderThan(producer.FirstSeen)
+	})
+}
+
+// selectUnlisted restricts source to the result of listUnlisted. If listing all producers is cheaper, it discards the set.
 func (g *gate) selectUnlisted(source string, matchers []*labels.Matcher) string {
 	var instances []string
-	for _, producer := range g.lag.sending {
-		if set := g.sets[source]; set != nil && set.isOlderThan(producer.FirstSeen) && !set.contains(producer.hash) {
+	if set := g.sets[source]; set != nil {
+		for _, producer := range g.listUnlisted(set, matchers) {
 			instances = append(instances, producer.Instance)
 		}
 	}
 	// A small set is cheap to list, which also drops the producers that have ended.
-	if len(instances) == 0 || len(instances) > maxMatcherValues || g.sets[source].seriesCount <= maxRelistedSeries || g.sets[source].expiresAt <= g.lag.epoch.Watermark {
+	instances = slices.Compact(slices.Sorted(slices.Values(instances)))
+	chunks := slices.Collect(slices.Chunk(instances, maxMatcherValues))
+	if len(chunks) == 0 || g.sets[source].seriesCount <= len(chunks)*maxRelistedSeries || g.sets[source].expiresAt <= g.lag.epoch.Watermark ||
+		len(strings.Join(instances, "|")) > maxFilterBytes {
 		delete(g.sets, source)
 		return source
 	}
-	restricted := append(slices.Clone(matchers), rewrite.NewSetMatcher(labels.MatchRegexp, model.InstanceLabel, instances))
-	return (&parser.VectorSelector{LabelMatchers: restricted}).String()
+	var selectors []string
+	for _, chunk := range chunks {
+		restricted := append(slices.Clone(matchers), rewrite.NewSetMatcher(labels.MatchRegexp, model.InstanceLabel, chunk))
+		selectors = append(selectors, (&parser.VectorSelector{LabelMatchers: restricted}).String())
+	}
+	return strings.Join(selectors, " or ")
 }
 
 // extendSet adds the producers that have a series at the watermark, or had one and are behind.
 func (g *gate) extendSet(source string, evaluated *task) *producerSet {
 	now := g.lag.epoch.Watermark
 	set := cmp.Or(g.sets[source], &producerSet{listedAt: now, expiresAt: now + producerSetLifetime - int64(xxh3.HashString(source)%(producerSetLifetime/2))})
-	set.checkedAt, set.precedesRetries = now, set.precedesRetries || set.listedAt == now && g.faults.isRetrying()
+	set.checked, set.precedesRetries = g.lag.epoch, set.precedesRetries || set.listedAt == now && g.faults.isRetrying()
 	evaluated.visitPoints(func(result *matrix.Matrix, row int, time int64, count float64) {
 		if time == now {
 			set.seriesCount += int(count)
@@ -187,11 +210,6 @@ func (s *producerSet) isOlderThan(firstSeen int64) bool {
 	return firstSeen >= s.listedAt-topology.PaneWidth
 }
 
-// mayLack also allows for an older producer that has gained a series, if the set is cheap to list again.
-func (s *producerSet) mayLack(producer *sendingProducer) bool {
-	return s.isOlderThan(producer.FirstSeen) || s.seriesCount <= maxRelistedSeries
-}
-
 // producerSets holds the set of each selector of a rule, or nil where that is unknown.
 type producerSets []*producerSet
 
@@ -214,24 +232,22 @@ func (s producerSets) mayReadInstance(hash uint64, firstSeen int64) bool {
 	})
 }
 
-// isConclusive reports whether the producers that are newer than set cannot change its limit.
+// isConclusive reports whether the producers that set may lack cannot change its limit.
 func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
-	behindCount, newCount := 0, 0
-	for _, producer := range g.lag.sending {
-		switch {
-		case set.contains(producer.hash):
+	unlisted, isChecked := g.listUnlisted(set, matchers), set.checked.Watermark == g.lag.epoch.Watermark
+	if slices.ContainsFunc(unlisted, func(producer *sendingProducer) bool { return producer.isAwaited || producer.isInterrupted }) {
+		return isChecked
+	}
+	behindCount, newCount := 0, len(unlisted)
+	for i := range g.lag.sending {
+		if set.contains(g.lag.sending[i].hash) {
 			behindCount++
-		case !set.mayLack(&producer), !producer.isSelectable(matchers):
-		case producer.isAwaited || producer.isInterrupted:
-			return set.checkedAt == g.lag.epoch.Watermark
-		default:
-			newCount++
 		}
 	}
 	if set.expiresAt <= g.lag.epoch.Watermark && set.listedAt < g.lag.epoch.Watermark {
 		return !g.lag.followsFault && len(set.hashes) > maxMatcherValues && staleSetDivisor*(behindCount+newCount) <= len(set.hashes)
 	}
-	return newCount == 0 || minorityDivisor*(behindCount+newCount) < len(set.hashes) || set.checkedAt == g.lag.epoch.Watermark
+	return newCount == 0 || minorityDivisor*(behindCount+newCount) < len(set.hashes) || isChecked
 }
 
 func (g *gate) computeLimit(set *producerSet, matchers []*labels.Matcher) sourceLimit {
