@@ -267,6 +267,37 @@ func TestFailingAlertmanagerHoldsNoRuleWhileAnotherWorks(t *testing.T) {
 	require.Subset(t, describeSent(failing.takeReceived()), []string{"a from 1", "a from 1 to 2"}, "a small rule loses nothing")
 }
 
+func TestAlertmanagerThatMissedChangesGetsTheLastEnds(t *testing.T) {
+	const stepCount = 10
+	f, failing := newFixture(t, formatAlertRules("load > 0", "errors == 1")), newReceiver(t)
+	f.memoryLimit, f.otherAlertmanagerURLs = 10*memoryPerAlert, []string{failing.alertmanagerURL}
+	node := f.startNode()
+	runFlappingRule(node, stepCount, func() {
+		node.waitForEmptyQueues()
+		if f.Epoch().Watermark == startTime {
+			node.waitForSender(failing.alertmanagerURL)
+			failing.setStatus(http.StatusServiceUnavailable)
+		} else {
+			require.Eventually(t, node.getSender(failing.alertmanagerURL).isFailing.Load, time.Minute, time.Millisecond)
+		}
+	})
+	runUntil := func(minutes int64) {
+		node.advance(startTime + minutes*60_000)
+		node.dispatch()
+	}
+	for _, minutes := range []int64{10, 20, 30} {
+		runUntil(minutes)
+	}
+	failing.setStatus(http.StatusOK)
+	node.waitForSender(failing.alertmanagerURL)
+	runUntil(32)
+	node.waitForSender(failing.alertmanagerURL)
+	require.Subset(t, describeSent(failing.takeReceived()), []string{"0 from 0", "0 from 8 to 9"})
+	runUntil(48)
+	node.waitForSender(failing.alertmanagerURL)
+	require.Empty(t, failing.takeReceived())
+}
+
 func TestAddedAlertmanagerDropsNoQueuedChange(t *testing.T) {
 	f := newFixture(t, formatAlertRule("", ""))
 	f.write("load", "a", startTime, 2)

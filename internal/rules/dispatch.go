@@ -150,11 +150,14 @@ func (r *alertRule) removeOlderEndedAlerts() {
 
 // expireEnds requires the mutex. A removed rule has no further steps.
 func (r *alertRule) expireEnds(round dispatchRound) {
-	eventTime := r.evaluatedAt
+	eventTime, period := r.evaluatedAt, int64(resolvedResendPeriod)
+	if r.outbox.hasMissedChanges(round.now) {
+		period = alertValidity.Milliseconds() // Alertmanager has resolved the older ones itself.
+	}
 	if r.rule.Until != 0 && len(r.recentEnds) > 0 {
 		eventTime = round.watermark - r.rule.QueryOffset.Milliseconds()
 	}
-	maps.DeleteFunc(r.recentEnds, func(_ serieskey.Hash, ended *change) bool { return eventTime-ended.resolvedAt > resolvedResendPeriod })
+	maps.DeleteFunc(r.recentEnds, func(_ serieskey.Hash, ended *change) bool { return eventTime-ended.resolvedAt > period })
 }
 
 // takeResendTurn returns true once in each resendInterval. It requires the mutex.

@@ -39,6 +39,8 @@ type outbox struct {
 	firstSequence, releasedSequence uint64
 	// cursors holds, by sender.name, the sequence number of the first change that the sender has not finished.
 	cursors map[string]uint64
+	// missedAt is when a sender last missed changes, or was still failing after that.
+	missedAt time.Time
 }
 
 func (o *outbox) appendChange(added change) {
@@ -95,14 +97,16 @@ func (o *outbox) removeChanges(endSequence uint64, senders map[string]*sender, o
 // failing sender loses those that another has finished, so that it does not hold the rule.
 func (o *outbox) trim(senders map[string]*sender, isOverLimit bool, now time.Time) {
 	maps.DeleteFunc(o.cursors, func(name string, _ uint64) bool { return senders[name] == nil })
-	finished, hasWorkingSender := o.releasedSequence, false
+	finished, finishedByWorking, workingCount := o.releasedSequence, o.releasedSequence, 0
 	for _, target := range senders {
-		hasWorkingSender = hasWorkingSender || !target.isFailing.Load()
-	}
-	for _, target := range senders {
-		if !isOverLimit || !hasWorkingSender || !target.isFailing.Load() {
-			finished = min(finished, o.getCursor(target))
+		if finished = min(finished, o.getCursor(target)); !target.isFailing.Load() {
+			finishedByWorking, workingCount = min(finishedByWorking, o.getCursor(target)), workingCount+1
 		}
+	}
+	if isOverLimit && workingCount > 0 && finishedByWorking > finished {
+		finished, o.missedAt = finishedByWorking, now
+	} else if workingCount < len(senders) && o.hasMissedChanges(now) {
+		o.missedAt = now
 	}
 	o.removeChanges(finished, senders, "dropped")
 	for i := len(o.changes) - 1; i >= 0 && o.changes[i].expiresAt.IsZero(); i-- {
@@ -113,6 +117,11 @@ func (o *outbox) trim(senders map[string]*sender, isOverLimit bool, now time.Tim
 		expired++
 	}
 	o.removeChanges(expired, senders, "expired")
+}
+
+// hasMissedChanges reports that a sender may have alerts as firing whose ends it has missed.
+func (o *outbox) hasMissedChanges(now time.Time) bool {
+	return now.Sub(o.missedAt) < resolvedResendPeriod*time.Millisecond
 }
 
 // removeFinished removes the changes that all senders with a cursor have finished.
