@@ -1,12 +1,16 @@
 package lifecycle
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os/exec"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -42,9 +46,10 @@ func extractArchive(t *testing.T, name string) (directory string) {
 }
 
 // startOnArchive starts a node on the archived data directory of a release and returns its URL.
-func startOnArchive(t *testing.T, release string) string {
+func startOnArchive(t *testing.T, release string, flags ...string) string {
 	address := harness.FormatAddress(harness.ReservePorts(t))
-	harness.StartProgram(t, harness.Executable, "serve", "--data-dir", extractArchive(t, "data-"+release), "--listen", address, "--partitions", "4", "--retention", "100y")
+	arguments := []string{"serve", "--data-dir", extractArchive(t, "data-"+release), "--listen", address, "--partitions", "4", "--retention", "100y"}
+	harness.StartProgram(t, harness.Executable, append(arguments, flags...)...)
 	return "http://" + address
 }
 
@@ -128,7 +133,18 @@ func verifyDataDirectory(t *testing.T, release string) {
 func TestRulesOfEachReleaseKeepTheirPointsAndAlerts(t *testing.T) { runForEachRelease(t, verifyRules) }
 
 func verifyRules(t *testing.T, release string) {
-	nodeURL := startOnArchive(t, release)
+	var lastNotification atomic.Pointer[model.Alert]
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var alerts []*model.Alert
+		_ = json.NewDecoder(r.Body).Decode(&alerts) // The node can stop during a request.
+		for _, sent := range alerts {
+			if sent.Name() == "Firing" {
+				lastNotification.Store(sent)
+			}
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	nodeURL := startOnArchive(t, release, "--alertmanager-url", receiver.URL)
 	// The first point is stored, and the second is computed from the replicated rule.
 	for _, scrape := range []int{500, fixtureLastScrape} {
 		expected := map[string]float64{"{}": float64(scrape * (1 + 2 + 3 + 4 + 5 + 6))}
@@ -145,5 +161,17 @@ func verifyRules(t *testing.T, release string) {
 		harness.GetData(t, nodeURL, "/api/v1/alerts", nil, &data)
 		// The node adds an alert of its own, because the watermark is old.
 		assert.Subset(collector, data.Alerts, []alert{{"firing", activeAt}, {"pending", activeAt}})
+	}, time.Minute, 100*time.Millisecond)
+
+	endTime := getFixtureScrapeTime(fixtureLastScrape + 2)
+	for _, sampleTime := range []int64{endTime, getFixtureScrapeTime(fixtureLastScrape + 3)} {
+		for host := range fixtureHostCount {
+			harness.Import(t, nodeURL, fmt.Sprintf(`requests_total{instance="h%d"} 0 %d`, host, sampleTime))
+		}
+	}
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		sent := lastNotification.Load()
+		require.NotNil(collector, sent)
+		assert.Equal(collector, []int64{getFixtureScrapeTime(965), endTime}, []int64{sent.StartsAt.UnixMilli(), sent.EndsAt.UnixMilli()})
 	}, time.Minute, 100*time.Millisecond)
 }
