@@ -4,6 +4,7 @@ import (
 	"crypto/subtle"
 	"net/http"
 	"strings"
+	"time"
 
 	"panedb/internal/errid"
 	"panedb/internal/secretfile"
@@ -12,6 +13,10 @@ import (
 // TokenHeader carries a token where Authorization is in use for basic
 // authentication by the web configuration.
 const TokenHeader = "X-Panedb-Token"
+
+// tokenChangePeriod is how long after a change of the write token a write with the replaced one is a fault, for
+// whose retry alerts wait. No step waits longer, and a revoked client must not delay them for as long as it retries.
+const tokenChangePeriod = 90 * time.Second
 
 var (
 	errUnauthorized  = errid.Define("unauthorized", errid.Denied)

@@ -6,6 +6,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 	"time"
@@ -38,7 +39,9 @@ type Config struct {
 	// RefuseWrite answers an unauthorized request to an endpoint of the Write role,
 	// whose protocol has its own error format. If it is nil, WriteError does.
 	RefuseWrite func(http.ResponseWriter, *http.Request, error)
-	Budget      *budget.Budget
+	// ReportRefusal, if not nil, is called for a write with a token that has just been replaced.
+	ReportRefusal func(*http.Request)
+	Budget        *budget.Budget
 	// MemoryLimit is --memory-limit, which bounds the number of queries in progress. 0 is no bound.
 	MemoryLimit int64
 	QueryLog    *querylog.Log
@@ -48,15 +51,16 @@ type Config struct {
 
 // Server routes client requests. Endpoints may be added while it serves.
 type Server struct {
-	mux         *http.ServeMux
-	engine      Engine
-	tokens      Tokens
-	memory      *budget.Account
-	queries     queryCounter
-	queryLog    *querylog.Log
-	refuseWrite func(http.ResponseWriter, *http.Request, error)
-	logger      *slog.Logger
-	logLimiter  rate.Sometimes
+	mux           *http.ServeMux
+	engine        Engine
+	tokens        Tokens
+	memory        *budget.Account
+	queries       queryCounter
+	queryLog      *querylog.Log
+	refuseWrite   func(http.ResponseWriter, *http.Request, error)
+	reportRefusal func(*http.Request)
+	logger        *slog.Logger
+	logLimiter    rate.Sometimes
 
 	requestDuration *prometheus.HistogramVec
 	refusals        *prometheus.CounterVec
@@ -66,14 +70,15 @@ type Server struct {
 func NewServer(config Config) *Server {
 	factory := promauto.With(config.Registerer)
 	return &Server{
-		mux:         http.NewServeMux(),
-		refuseWrite: config.RefuseWrite,
-		tokens:      config.Tokens,
-		queryLog:    config.QueryLog,
-		memory:      config.Budget.NewAccount("responses", budget.ClassRead),
-		queries:     queryCounter{maxCount: config.MemoryLimit / memoryPerQuery},
-		logger:      config.Logger,
-		logLimiter:  rate.Sometimes{Interval: time.Second},
+		mux:           http.NewServeMux(),
+		refuseWrite:   config.RefuseWrite,
+		reportRefusal: config.ReportRefusal,
+		tokens:        config.Tokens,
+		queryLog:      config.QueryLog,
+		memory:        config.Budget.NewAccount("responses", budget.ClassRead),
+		queries:       queryCounter{maxCount: config.MemoryLimit / memoryPerQuery},
+		logger:        config.Logger,
+		logLimiter:    rate.Sometimes{Interval: time.Second},
 		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "panedb_http_request_duration_seconds",
 			Help:    "Duration of client requests.",
@@ -100,6 +105,9 @@ func (s *Server) Handle(role Role, pattern string, handler http.Handler) {
 		start := time.Now()
 		if err := s.tokens.authorize(role, r); err != nil {
 			w.Header().Set("WWW-Authenticate", `Basic realm="panedb"`)
+			if s.reportRefusal != nil && errors.Is(err, errTokenReplaced) && s.tokens.Write.HasChangedWithin(tokenChangePeriod) {
+				s.reportRefusal(r)
+			}
 			if role == Write && s.refuseWrite != nil {
 				id, _ := errid.From(err)
 				s.refusals.WithLabelValues(string(id)).Inc()

@@ -101,6 +101,7 @@ func (n *Node) start(ctx context.Context) error {
 	n.server = api.NewServer(api.Config{
 		Tokens: n.config.Tokens, RefuseWrite: ingest.RefuseWrite, Budget: n.memory, MemoryLimit: n.config.MemoryLimit,
 		QueryLog: queryLog, Logger: n.config.Logger, Registerer: n.registry,
+		ReportRefusal: func(r *http.Request) { n.ingest.ReportRefusal(r) }, // n.ingest is set before the server gets a request.
 	})
 	n.startHTTP(rawsocket.WrapListener(listener))
 

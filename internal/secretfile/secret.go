@@ -19,7 +19,8 @@ type Secret struct {
 type reading struct {
 	// previous is the last value that differed from value, or "".
 	value, previous string
-	time            time.Time
+	// time is that of the reading, and changedAt that of the first one with value, unless previous is "".
+	time, changedAt time.Time
 }
 
 // Open reads the file at path as Read does. An empty path gives nil.
@@ -54,13 +55,18 @@ func (s *Secret) GetValue() string {
 	return current
 }
 
+// HasChangedWithin reports whether a reading in the last period has found a new value.
+func (s *Secret) HasChangedWithin(period time.Duration) bool {
+	return time.Since(s.current.Load().changedAt) < period
+}
+
 // Reload reads the file now. It returns the secret, and the one that it has replaced since Open or "".
 func (s *Secret) Reload() (current, previous string) {
 	s.reloadMutex.Lock()
 	defer s.reloadMutex.Unlock()
 	next := *s.current.Load()
 	if value, err := Read(s.path); err == nil && value != next.value {
-		next.value, next.previous = value, next.value
+		next.value, next.previous, next.changedAt = value, next.value, time.Now()
 	}
 	next.time = time.Now()
 	s.current.Store(&next)
