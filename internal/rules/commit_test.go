@@ -232,6 +232,32 @@ func TestSlowAndLimitedWritesDropNoSample(t *testing.T) {
 	}
 }
 
+// The overload also refuses clients' writes, so the steps wait for their retries.
+func TestEveryStepOfAWriteOverloadIsWrittenWithinTheRetryTimeout(t *testing.T) {
+	const hostCount, overloadEnd, lastStep = 8, 13, 13 + retryTimeout/pane
+	f := newFixture(t, formatAlertRule("", "for: 1d"))
+	f.memoryLimit = 10 * memoryPerAlert
+	node, appender := f.startNode(), &overloadedAppender{Appender: f, maxSamples: 3}
+	node.appender = appender
+	for step := range lastStep + 1 {
+		f.writeHosts("load", hostCount, startTime+step*pane, 2)
+		if step > 0 {
+			f.Fault = topology.Fault{Watermark: startTime, End: startTime + min(step, overloadEnd)*pane}
+		}
+		if appender.isOverloaded.Store(step > 0 && step <= overloadEnd); !appender.isOverloaded.Load() {
+			node.advance(startTime + step*pane)
+			continue
+		}
+		f.Publish(startTime + step*pane)
+		node.evaluator.evaluateEpoch(t.Context(), f.getPublished())
+		node.evaluator.backgroundRuns.Wait()
+	}
+	require.Equal(t, "ok", node.getEvaluation("High").Health)
+	for _, name := range []string{alertsMetric, forStateMetric} {
+		require.Equal(t, map[string]float64{"{}": float64(hostCount * (lastStep + 1))}, node.queryInstant(`sum(count_over_time(`+name+`[1h]))`))
+	}
+}
+
 func TestRestoreAppliesOldDeferredSteps(t *testing.T) {
 	// With the second count, the lagging producers are more than a rule saves.
 	for _, laggingCount := range []int{1, maxSavedLimits + 1} {
