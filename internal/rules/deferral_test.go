@@ -196,6 +196,22 @@ func TestAggregateWaitsForProducersThatHaveGainedASeriesOfALargeSelector(t *test
 	}
 }
 
+func TestAggregateWaitsForAMinorityThatHasGainedItsSeries(t *testing.T) {
+	f := newFixture(t, formatAlertRules("errors > 0", "sum(errors) > 0"))
+	node, listingCount := f.startNode(), 0
+	node.engine = listingCounter{node.queries, &listingCount}
+	f.writeHosts("errors", 5, startTime, 0)
+	f.behind = []BehindProducer{newBehindProducer("unrelated", startTime-1, false)}
+	node.advance(startTime)
+	f.write("errors", "a", startTime+pane, 0)
+	f.behind = []BehindProducer{newBehindProducer("a", startTime+pane, false)}
+	node.advance(startTime + pane + maxDetectionLag)
+	require.Equal(t, 1, listingCount, "a tolerated lag causes no listing")
+	node.advance(startTime + 2*pane + maxDetectionLag)
+	node.advance(startTime + 3*pane + maxDetectionLag)
+	require.Contains(t, node.getEvaluation("R1").LastError, "from a minority of its 6 producers")
+}
+
 func TestAggregateWaitsForProducersThatHaveGainedItsSeries(t *testing.T) {
 	f := newFixture(t, formatAlertRules("sum(errors) > 0"))
 	node := f.startNode()

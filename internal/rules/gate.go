@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -47,7 +48,9 @@ type gate struct {
 	// sets and limits are keyed by the text of a selector. limits belongs to lag.
 	sets   map[string]*producerSet
 	limits map[string]sourceLimit
-	faults faultState
+	// getToleratedLags returns the result of listToleratedLags for lag.
+	getToleratedLags func() map[string]int64
+	faults           faultState
 	// releasedThrough is the last time at which the watermark and the faults have allowed a step.
 	releasedThrough int64
 }
@@ -103,6 +106,7 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 		}
 		now := g.service.getClock()
 		g.lag, g.limits = newLagReport(published.Epoch, now, behind, g.lag, g.releasedThrough, g.faults.getRecentFault(now)), map[string]sourceLimit{}
+		g.getToleratedLags = sync.OnceValue(g.listToleratedLags)
 		maps.DeleteFunc(g.sets, func(_ string, set *producerSet) bool { return set.expiresAt+staleSetLifetime <= published.Watermark })
 	}
 	retriedThrough, _ := g.faults.getLimit(published)
@@ -120,7 +124,7 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 			}
 			if _, isKnown := g.limits[source]; isKnown || outdated[source] != nil {
 				continue
-			} else if set := g.sets[source]; set != nil && g.isConclusive(set, matchers) {
+			} else if set := g.sets[source]; set != nil && g.isConclusive(set, matchers, g.getToleratedLags()[source]) {
 				g.limits[source] = g.computeLimit(set, matchers)
 			} else {
 				selectors[source] = matchers
@@ -232,22 +236,43 @@ func (s producerSets) mayReadInstance(hash uint64, firstSeen int64) bool {
 	})
 }
 
-// isConclusive reports whether the producers that set may lack cannot change its limit.
-func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher) bool {
-	unlisted, isChecked := g.listUnlisted(set, matchers), set.checked.Watermark == g.lag.epoch.Watermark
-	if slices.ContainsFunc(unlisted, func(producer *sendingProducer) bool { return producer.isAwaited || producer.isInterrupted }) {
-		return isChecked
-	}
-	behindCount, newCount := 0, len(unlisted)
-	for i := range g.lag.sending {
-		if set.contains(g.lag.sending[i].hash) {
-			behindCount++
+// listToleratedLags returns, for each selector, the lag of a minority for which none of the node's rules waits.
+func (g *gate) listToleratedLags() map[string]int64 {
+	lags := map[string]int64{}
+	for _, state := range *g.service.alertRules.Load() {
+		tolerated := state.rule.getToleratedLag()
+		if state.rule.waitsForAllProducers() {
+			tolerated = 0
+		} else if state.rule.defersExactly() {
+			tolerated = math.MaxInt64
+		}
+		for source := range state.rule.sources {
+			if least, found := lags[source]; !found || tolerated < least {
+				lags[source] = tolerated
+			}
 		}
 	}
-	if set.expiresAt <= g.lag.epoch.Watermark && set.listedAt < g.lag.epoch.Watermark {
-		return !g.lag.followsFault && len(set.hashes) > maxMatcherValues && staleSetDivisor*(behindCount+newCount) <= len(set.hashes)
+	return lags
+}
+
+// isConclusive reports whether the producers that set may lack cannot change its limit.
+func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher, toleratedLag int64) bool {
+	watermark, behind := g.lag.epoch.Watermark, g.listUnlisted(set, matchers)
+	unlistedCount, isChecked := len(behind), set.checked.Watermark == watermark
+	if slices.ContainsFunc(behind, func(producer *sendingProducer) bool { return producer.isAwaited || producer.isInterrupted }) {
+		return isChecked
 	}
-	return newCount == 0 || minorityDivisor*(behindCount+newCount) < len(set.hashes) || isChecked
+	for i := range g.lag.sending {
+		if set.contains(g.lag.sending[i].hash) {
+			behind = append(behind, &g.lag.sending[i])
+		}
+	}
+	behindCount := len(behind)
+	if set.expiresAt <= watermark && set.listedAt < watermark {
+		return !g.lag.followsFault && len(set.hashes) > maxMatcherValues && staleSetDivisor*behindCount <= len(set.hashes)
+	}
+	lateCount := len(slices.DeleteFunc(behind, func(producer *sendingProducer) bool { return watermark-producer.CompleteThrough <= toleratedLag }))
+	return unlistedCount == 0 || isChecked || 2*behindCount <= len(set.hashes) && minorityDivisor*lateCount < len(set.hashes)
 }
 
 func (g *gate) computeLimit(set *producerSet, matchers []*labels.Matcher) sourceLimit {
