@@ -226,3 +226,26 @@ func TestAggregateWaitsForProducersThatHaveGainedItsSeries(t *testing.T) {
 	node.advance(startTime + 3*pane)
 	require.Contains(t, node.getEvaluation("R0").LastError, "of its 3 producers")
 }
+
+// Both hosts return after the senders' expected backoff. The rule waits for host 1, which has always had its series.
+func TestAggregateWaitsForTheBacklogOfASenderThatReturnsLate(t *testing.T) {
+	f := newFixture(t, formatAlertRules("sum(errors) > 0"))
+	node := f.startNode()
+	f.write("errors", "1", startTime, 0)
+	node.advance(startTime)
+	for step, completeSteps := range [][2]int64{{0, 0}, {0, 0}, {0, 0}, {0, 0}, {1, 0}, {3, 6}, {7, 7}} {
+		now := startTime + int64(step+1)*pane
+		f.Fault, f.behind = topology.Fault{Watermark: startTime, End: startTime + pane}, nil
+		for host, completeStep := range completeSteps {
+			if completeThrough := startTime + completeStep*pane; completeThrough < now {
+				f.behind = append(f.behind, newBehindProducer(fmt.Sprint(host), completeThrough, false))
+			}
+		}
+		if completeSteps[0] == 7 {
+			f.write("errors", "0", startTime+4*pane, 1)
+			f.write("errors", "0", startTime+5*pane, 0)
+		}
+		node.advance(now)
+	}
+	require.Equal(t, []string{" from 4", " from 4 to 5"}, node.dispatchChanges())
+}

@@ -89,8 +89,10 @@ type lagSpan struct {
 	// firstEpoch is the number of the epoch of the first of them.
 	firstEpoch uint64
 	// drainCredit, from 0 to maxDrainCredit, follows the progress of completeThrough minus that of the clock.
-	// After the retries 0 is final, because the timeout of each gap of a producer is progress too.
-	drainCredit int64
+	// After the retries 0 is final, because the timeout of each gap of a producer is progress too. But
+	// the first progress while a fault is published starts it again: the sender had not returned before.
+	drainCredit   int64
+	hasProgressed bool
 	// Until the watermark interruptedUntil, a lag of up to maxLag is attributed to a published fault.
 	interruptedUntil, maxLag int64
 	// isInterrupted reports that the producer fell behind during a fault of any kind, which still explains its lag.
@@ -169,7 +171,10 @@ func (r *lagReport) extendSpan(previous *lagReport, hash uint64, completeThrough
 	} else if last, found := previous.spans[hash]; found {
 		gain := completeThrough - last.completeThrough - r.receivedAt.Sub(previous.receivedAt).Milliseconds()
 		span = last
-		if last.drainCredit > 0 || fault.isRetrying || previous.isRetrying {
+		span.hasProgressed = last.hasProgressed || completeThrough > last.completeThrough
+		if span.hasProgressed && !last.hasProgressed && fault.maxLag != 0 {
+			span.drainCredit = maxDrainCredit
+		} else if last.drainCredit > 0 || fault.isRetrying || previous.isRetrying {
 			span.drainCredit = max(0, min(last.drainCredit+gain, maxDrainCredit))
 		}
 	}
