@@ -1,8 +1,20 @@
 # An alert that started and ended during an outage paged nobody (partly fixed)
 
 - **Found by:** a model's independent test, connectors/02.
-- **How it showed:** Ten alerts held for 75 s while the node was stopped. Alertmanager got every start and end, and notified its receiver of none.
-- **Cause:** A catch-up sent a start and its end in one request, so the group was resolved at its first flush.
-- **Fix:** A lane sends an end at least 500 ms after its start. Alertmanager flushes a new group at once if a start is older than `group_wait`, so the group now pages. **Still open:** that page lists only the alerts that had arrived by then, 1 of the 10; and a group that has already been notified flushes only after `group_interval`. Either would need ends held for that interval, 5 minutes by default and unknown to panedb, or false start times. Alertmanager's API has no other means: a group's timer is reset by the first old start, a flush omits what has ended, and nothing tells the sender when a flush has happened. Holding each end for 5 minutes would delay every later change of that alert, so a catch-up of an alert that flaps would never finish.
-- **Test:** `TestLateStartPrecedesItsEndByTheMinimumFiringTime`. `test/known/scripts/connectors/02-outage-alert-never-pages.py` shows the rest.
-- **Cost:** A backlog of a rule whose alerts change at every step drains at two to four steps a second.
+- **How it showed:** Ten alerts held for 75 s while the node was stopped. Alertmanager got every start and end, and notified its receiver of none. After the first fix, its page listed 1 of the 10.
+- **Cause:** Alertmanager flushes a new group as soon as it gets a start that is older than `group_wait`, and omits what has ended or not yet arrived. A catch-up sent a start and its end in one request, and divided the starts of a step among four concurrent requests.
+- **Fix:** A lane sends an end at least 500 ms after its start. It now has all alerts of a name, so the starts of a step are in one request, up to 1,000. A refused connection no longer halves the next request.
+
+Alerts in the first page of Alertmanager 0.25, in 20 trials each:
+
+| Starts | Of 10 | Of 100 |
+|---|---|---|
+| In four concurrent requests | 2 to 6 | All in 5 trials; at least 25 |
+| In one request (chosen) | All | All in 17 trials; at least 33 |
+| First with the present time as `startsAt`, then with the true one | All | All |
+
+The last was rejected: it sends false start times, which changes the notifications (A1).
+
+- **Still open:** Alerts of later steps of the catch-up, and those of a group that was already notified, wait for `group_interval`, and have ended by then. Only holding their ends for that interval would page them. It is 5 minutes by default and unknown to panedb, and every later change of the alert would wait too, so the catch-up of an alert that flaps would never finish.
+- **Test:** `TestLateStartPrecedesItsEndByTheMinimumFiringTime`, `TestLateStartsOfAStepAreInOneRequest`, `TestUnreachableAlertmanagerDoesNotShrinkTheNextRequest`. `connectors/02` in test/known, now with two waves of alerts, is the expected failure.
+- **Cost:** A backlog of a rule whose alerts change at every step drains at two to four steps a second. One rule has one request in flight per Alertmanager, not four; its speed was not measured. The saved state has one cursor per Alertmanager.

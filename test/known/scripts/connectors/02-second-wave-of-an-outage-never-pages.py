@@ -1,6 +1,6 @@
-"""A1: of the alerts of one group that start and end during an outage of panedb, a real Alertmanager's page lists only the first few. [timing]
+"""A1: of the alerts of one group that start and end during an outage of panedb, a real Alertmanager's pages list only those of the first step. [timing]
 
-Ten alerts hold for 75 s while the node is stopped for 2 minutes. Every sample is saved afterwards. --control has no outage.
+Five alerts hold for 45 s, and then five others, while the node is stopped for 2 minutes. Every sample is saved afterwards. --control has no outage.
 """
 import os
 import time
@@ -16,9 +16,9 @@ def check_outage():
     base_port = int(os.environ["BASE_PORT"])
     with start_cluster(1, RULES, f"--alertmanager-url=http://127.0.0.1:{base_port + 30}") as cluster:
         webhook = Webhook(base_port + 40)
-        start_alertmanager(cluster, base_port + 30, webhook, {"group_by": ["alertname"]})
+        start_alertmanager(cluster, base_port + 30, webhook, {"group_by": ["alertname"], "group_interval": "30s"})
         spike_time = time.time() + 60
-        sender = cluster.start_sender(lambda now: [(build_labels("errors", "web", f"host-{i}"), now, int(0 <= now - spike_time < 75)) for i in range(HOST_COUNT)])
+        sender = cluster.start_sender(lambda now: [(build_labels("errors", "web", f"host-{i}"), now, int(0 <= now - spike_time - 45 * (i % 2) < 45)) for i in range(HOST_COUNT)])
         sleep_until(spike_time - 10)
         if not IS_CONTROL:
             cluster.stop_node(0)
