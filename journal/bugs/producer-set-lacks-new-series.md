@@ -2,7 +2,7 @@
 
 - **Found by:** a model's independent test, steps/02.
 - **How it showed:** Four of five hosts got their first error counter, and then were 60 s late. The alert resolved, and fired again.
-- **Cause:** A selector's producers were cached for 5 to 10 minutes, and only newer producers were looked up.
-- **Fix:** A selector of up to 1,000 series is listed again whenever the unlisted producers that lag could change its wait. **Still open:** a larger one is listed again only for new producers.
-- **Test:** `TestAggregateWaitsForProducersThatHaveGainedItsSeries`.
-- **Cost:** Up to one more query per small selector and pane while producers lag; CPU was not measured.
+- **Cause:** A selector's producers were cached for 5 to 10 minutes, and only newer producers were looked up. The first fix covered only selectors of up to 1,000 series.
+- **Fix:** The unlisted producers that lag are looked up whenever a rule could wait for them, by matchers on `instance` or by listing the selector, whichever is cheaper. If a large selector has over 200 of them, each is looked up once per lag. One of those that gains its first series while it is already behind is then found only when the set expires.
+- **Test:** `TestAggregateWaitsForProducersThatHaveGainedItsSeries`, `TestAggregateWaitsForProducersThatHaveGainedASeriesOfALargeSelector`, `TestAggregateWaitsForAMinorityThatHasGainedItsSeries`.
+- **Cost:** Up to one more query per selector and pane while producers lag. One node had 12,000 hosts of 60 series, 150 rules and 5% reordered scrapes; each build ran once for 3 minutes, beside the other, on a loaded machine. With the large selectors, producer lists took 8.6 s in place of 4.7, the node 52 s of CPU in place of 49, and a step's mean delay was 0.40 s in place of 0.31.
