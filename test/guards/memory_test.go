@@ -244,13 +244,13 @@ func TestWaitingQueriesLeaveConnectionsToWrites(t *testing.T) {
 		}()
 	}
 	harness.WaitUntil(t, func() error {
-		if waitingCount := connectionCount - answeredCount.Load(); waitingCount > memoryLimitMiB {
-			return fmt.Errorf("%d queries wait, expected at most %d", waitingCount, memoryLimitMiB)
+		if waitingCount := connectionCount - answeredCount.Load(); waitingCount > memoryLimitMiB*3/4 {
+			return fmt.Errorf("%d queries wait, expected at most %d", waitingCount, memoryLimitMiB*3/4)
 		}
 		return nil
 	})
 	harness.Import(t, node.URL, "m 1\n")
 	reply, err := harness.Send(http.MethodGet, node.URL+"/api/v1/query?query=m", "")
 	require.NoError(t, err)
-	require.Contains(t, reply.Body, "query-overload")
+	require.Equal(t, http.StatusOK, reply.Status, reply.Body)
 }
