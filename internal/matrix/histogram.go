@@ -16,7 +16,8 @@ import (
 func NormalizeHistogram(sample, previous *histogram.FloatHistogram) *histogram.FloatHistogram {
 	isEmpty := func(span histogram.Span) bool { return span.Length == 0 }
 	if slices.ContainsFunc(sample.PositiveSpans, isEmpty) || slices.ContainsFunc(sample.NegativeSpans, isEmpty) {
-		sample = sample.Copy().Compact(0)
+		sample = sample.Copy()
+		sample.PositiveSpans, sample.NegativeSpans = removeEmptySpans(sample.PositiveSpans), removeEmptySpans(sample.NegativeSpans)
 	}
 	hint := sample.CounterResetHint
 	if (hint == histogram.UnknownCounterReset || hint == histogram.GaugeType) && !math.IsNaN(sample.ZeroThreshold) {
@@ -34,4 +35,15 @@ func NormalizeHistogram(sample, previous *histogram.FloatHistogram) *histogram.F
 		normalized.CounterResetHint = hint
 	}
 	return &normalized
+}
+
+// removeEmptySpans overwrites spans. Unlike Compact, it keeps the empty buckets, which Prometheus compares.
+func removeEmptySpans(spans []histogram.Span) []histogram.Span {
+	kept, offset := spans[:0], int32(0)
+	for _, span := range spans {
+		if offset += span.Offset; span.Length > 0 {
+			kept, offset = append(kept, histogram.Span{Offset: offset, Length: span.Length}), 0
+		}
+	}
+	return kept
 }

@@ -140,6 +140,18 @@ func TestWindowOfHistogramsWithOtherSchemasAndZeroThresholdsCountsEachObservatio
 	}
 }
 
+func TestEmptySpanDoesNotChangeAHistogram(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{})
+	for index, spans := range [][]histogram.Span{{{Offset: 2, Length: 3}}, {{Offset: 1}, {Offset: 1, Length: 3}}, {{Offset: 2, Length: 3}, {Offset: 4}}} {
+		sample := &histogram.FloatHistogram{Schema: 3, Count: 3, Sum: 2, PositiveSpans: spans, PositiveBuckets: []float64{1, 0, 2}}
+		cluster.AppendHistogram(labels.FromStrings("__name__", "latency"), querytest.HistoryStart+int64(index-2)*1000, sample)
+	}
+	cluster.Publish(querytest.HistoryStart)
+	result, err := querytest.Run(t.Context(), cluster.Engines[0], query.Request{Query: "changes(latency[1m])"})
+	require.NoError(t, err)
+	require.Equal(t, []float64{0}, result.Matrix.Values)
+}
+
 func TestHistogramWithAnEmptySpanIsEvaluated(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{})
 	populated := &histogram.FloatHistogram{Schema: 3, Count: 2, Sum: 2, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{2}}
