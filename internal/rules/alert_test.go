@@ -395,7 +395,7 @@ func TestTemplates(t *testing.T) {
 	require.Equal(t, "b is at 3k load", alerts[1].Annotations.Get("summary"))
 	require.Equal(t, "4500", alerts[1].Annotations.Get("total"))
 	require.Equal(t, "<http://panedb.test>", alerts[1].Annotations.Get("defined"))
-	require.Contains(t, alerts[1].Annotations.Get("broken"), "<error expanding template")
+	require.Regexp(t, "^<error expanding template: [^%]+>$", alerts[1].Annotations.Get("broken"))
 
 	f.write("load", "a", startTime+pane, 2500)
 	node.advance(startTime + pane)

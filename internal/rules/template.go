@@ -108,7 +108,8 @@ func (e *expander) expand(definition *rule, templates map[string]string, sample 
 		if errors.Is(err, errOutputTooLong) {
 			output.bytes = append(output.bytes, truncationMark...)
 		} else if err != nil {
-			output.bytes = fmt.Appendf(nil, "<error expanding template: %.*s>", e.maxOutputBytes, err)
+			message := err.Error()
+			output.bytes = fmt.Appendf(nil, "<error expanding template: %s>", message[:min(len(message), e.maxOutputBytes)])
 		}
 		builder.Add(name, strings.ToValidUTF8(string(output.bytes), "\ufffd"))
 	}
