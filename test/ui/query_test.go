@@ -74,6 +74,21 @@ func TestQueryPageCompletesZoomsAndSharesItsTime(t *testing.T) {
 	page.clickWithMouse(`document.forms[0].step`)
 	page.waitForValue(`document.activeElement.name + Math.round(parseInt(document.forms[0]?.range.value) / 60)`, "step3")
 
+	// A graph that is replaced during a drag keeps its mouseup handler.
+	page.waitForValue(graphLabel, "Graph of 1 series")
+	zoomedHash := page.evaluate(`location.hash`)
+	page.sendGraphMouseEvent("mousePressed", 0.2)
+	page.sendGraphMouseEvent("mouseMoved", 0.7)
+	page.evaluate(`location.hash = "#cluster"`)
+	page.waitForValue(`String(document.querySelector(".graph"))`, "null")
+	for _, name := range []string{"#costs", "#alerts"} {
+		page.clickWithMouse(`document.querySelector('nav a[href="` + name + `"]')`)
+		page.evaluate(`window.settledHash = null; setTimeout(() => { window.settledHash = location.hash }, 100)`)
+		page.waitForValue(`window.settledHash`, name)
+	}
+	page.evaluate(fmt.Sprintf(`location.hash = %q`, zoomedHash))
+	page.waitForValue(graphLabel, "Graph of 1 series")
+
 	const endText, endTime = `document.forms[0]?.end.value`, `String(Date.parse(document.forms[0]?.end.value))`
 	expectedTime, utcText := page.evaluate(endTime), page.evaluate(endText)
 	page.call("Emulation.setTimezoneOverride", object{"timezoneId": "Asia/Tokyo"}, new(any))

@@ -62,7 +62,8 @@ function createPlot(container, lines, { steps, watermark, zoom }) {
     hooks: {
       setCursor: [(plot) => updateTooltip(plot, tooltip, lines)],
       // A zoom destroys the plot, which must first finish its mouseup handler and remove it.
-      setSelect: [(plot) => setTimeout(zoom, 0, ...[0, plot.select.width].map((offset) => plot.posToVal(plot.select.left + offset, "x") * 1000))],
+      // A plot that was destroyed during a drag keeps that handler.
+      setSelect: [(plot) => plot.root.isConnected && setTimeout(zoom, 0, ...[0, plot.select.width].map((offset) => plot.posToVal(plot.select.left + offset, "x") * 1000))],
     },
   }, alignPoints(lines, steps), container);
   uncovered.style.left = `${100 * Math.max(watermark - steps.start, 0) / (steps.end - steps.start)}%`;
