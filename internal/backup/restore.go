@@ -11,6 +11,7 @@ import (
 
 	"panedb/internal/api"
 	"panedb/internal/ingest/batch"
+	"panedb/internal/topology"
 )
 
 // progressWidth is the range of the newest samples, which are restored last and
@@ -42,29 +43,41 @@ func Verify(ctx context.Context, directory string, progress *Progress) (Manifest
 // ErrSamplesRefused. After any other error it can be run again.
 func Restore(ctx context.Context, client api.Client, directory string, progress *Progress) (Manifest, error) {
 	s := &session{client, directory, progress}
-	if _, err := s.openEpoch(ctx, 0); err != nil {
+	epoch, err := s.openEpoch(ctx, 0)
+	if err != nil {
 		return Manifest{}, err
 	}
 	manifest, err := Verify(ctx, directory, progress)
 	if err != nil {
 		return manifest, err
 	}
-	oldestTime, newestTime, err := findRestorableRange(directory, manifest.Files)
-	if err != nil || oldestTime > newestTime {
+	// A fast producer must not take the watermark so far that the others cannot resume where the backup ends.
+	maxProgress := int64(math.MaxInt64)
+	if manifest.Watermark != 0 {
+		maxProgress = manifest.Watermark + max(epoch.Lateness, topology.MaxLateness)/2
+	}
+	oldestTime, newestTime, err := findRestorableRange(directory, manifest.Files, maxProgress)
+	if err != nil || oldestTime == math.MaxInt64 {
 		return manifest, err
 	}
-	older := restoreOptions{minTime: math.MinInt64, maxTime: newestTime - progressWidth, historyEnd: manifest.Watermark, labelSettings: manifest.LabelSettings}
-	refusal, err := s.sendRange(ctx, "restoring", manifest.Files, older)
-	if err != nil {
-		return manifest, err
+	newestTime = max(newestTime, oldestTime)
+	var refusal error
+	for _, stage := range []struct {
+		name             string
+		minTime, maxTime int64
+		isProgress       bool
+	}{
+		{"restoring", math.MinInt64, newestTime - progressWidth, false},
+		{"restoring the samples of fast producers", newestTime + 1, math.MaxInt64, false},
+		{"restoring the newest samples", newestTime - progressWidth + 1, newestTime, true},
+	} {
+		options := restoreOptions{minTime: stage.minTime, maxTime: stage.maxTime, isProgress: stage.isProgress, historyEnd: manifest.Watermark, labelSettings: manifest.LabelSettings}
+		stageRefusal, err := s.sendRange(ctx, stage.name, manifest.Files, options)
+		if refusal = cmp.Or(refusal, stageRefusal); err != nil {
+			return manifest, err
+		}
 	}
-	newest := older
-	newest.minTime, newest.maxTime, newest.isProgress = older.maxTime+1, newestTime, true
-	newestRefusal, err := s.sendRange(ctx, "restoring the newest samples", manifest.Files, newest)
-	if err != nil {
-		return manifest, err
-	}
-	if refusal = cmp.Or(refusal, newestRefusal); refusal == nil {
+	if refusal == nil {
 		if err = s.finishRestore(ctx, manifest, oldestTime, newestTime); !errors.Is(err, ErrSamplesRefused) {
 			return manifest, err
 		}
@@ -73,15 +86,20 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 	return manifest, fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", refusal)
 }
 
-// findRestorableRange returns the oldest and newest timestamp that a restore sends. The manifest's
-// times include the state of the source's rules, which goes on after the last sample.
-func findRestorableRange(directory string, files []File) (oldestTime, newestTime int64, err error) {
+// findRestorableRange returns the oldest timestamp that a restore sends, and the newest up to maxTime. The
+// manifest's times include the state of the source's rules, which goes on after the last sample.
+func findRestorableRange(directory string, files []File, maxTime int64) (oldestTime, newestTime int64, err error) {
 	oldestTime, newestTime = math.MaxInt64, math.MinInt64
 	readFile := func(file File) error {
 		return readPages(directory, file, func(page []byte) error {
 			return decodePage(page, func(series Series) error {
-				if isRestorable(series) {
-					oldestTime, newestTime = min(oldestTime, slices.Min(series.Timestamps)), max(newestTime, slices.Max(series.Timestamps))
+				if !isRestorable(series) {
+					return nil
+				}
+				for _, timestamp := range series.Timestamps {
+					if oldestTime = min(oldestTime, timestamp); timestamp <= maxTime {
+						newestTime = max(newestTime, timestamp)
+					}
 				}
 				return nil
 			})
@@ -115,6 +133,9 @@ func (s *session) finishRestore(ctx context.Context, manifest Manifest, oldestTi
 // sendRange restores the samples that options select. refusal is one ErrSamplesRefused, or nil.
 func (s *session) sendRange(ctx context.Context, stage string, files []File, options restoreOptions) (refusal, err error) {
 	files = slices.DeleteFunc(slices.Clone(files), func(file File) bool { return file.NewestTime < options.minTime || file.MinTime > options.maxTime })
+	if len(files) == 0 {
+		return nil, nil
+	}
 	_, size := Manifest{Files: files}.SumFiles()
 	s.progress.StartStage(stage, size)
 	for _, options.isUnstored = range []bool{true, false} {

@@ -275,7 +275,8 @@ func (r *Replica) observeProgress(scratch *applyScratch, hasStaleMarkers bool) {
 		for end < len(outcomes) && outcomes[end] == outcome && producers[end] == producer && timestamps[end] == timestamp {
 			end++
 		}
-		if outcome != store.Saved && outcome != store.TooLate {
+		// An import gives a new cluster its watermark with one sample, which may be a standby's.
+		if outcome != store.Saved && outcome != store.TooLate && (outcome != deduplicated || write.flags&FromArchive == 0) {
 			continue
 		}
 		var staleMarkerCount uint32

@@ -216,3 +216,34 @@ func TestImportOfAPairReportsNoExpiry(t *testing.T) {
 	requireImport(t, cluster, writeOpenMetrics(t, start-5000, start+hour-minute, minute), "--external-label", "prometheus_replica=b")
 	require.EqualValues(t, 60, countLoadSamples(t, cluster, start+hour-minute))
 }
+
+func TestImportOfAPairGivesANewClusterItsWatermark(t *testing.T) {
+	t.Parallel()
+	cluster, start := startSingleNode(t), new(fleet).startBeforeNow(day).start
+	var paths []string
+	// The newest sample is deduplicated.
+	for offset, replica := range []string{"a", "b"} {
+		var text strings.Builder
+		for timestamp := start; timestamp < start+hour; timestamp += minute {
+			fmt.Fprintf(&text, "load{prometheus_replica=%q} 1 %d\n", replica, timestamp/1000+5*int64(offset))
+		}
+		paths = append(paths, harness.WriteFile(t, replica+".om", text.String()+"# EOF\n"))
+	}
+	requireImport(t, cluster, paths...)
+	require.EqualValues(t, 60, countLoadSamples(t, cluster, start+hour-minute))
+}
+
+func TestRestoreDoesNotFollowAFastProducer(t *testing.T) {
+	t.Parallel()
+	source, target, directory, end := startSingleNode(t), startSingleNode(t), t.TempDir(), new(fleet).startBeforeNow(day).start
+	var text strings.Builder
+	for timestamp := end - 5*minute; timestamp <= end; timestamp += minute / 4 {
+		fmt.Fprintf(&text, "load{instance=\"a\"} 1 %d\nload{instance=\"fast\"} 1 %d\n", timestamp, timestamp+9*minute)
+	}
+	harness.Import(t, source.URLs()[0], text.String())
+	harness.Query(t, source.URLs()[0], "load", end-minute)
+	require.Contains(t, requireCommand(t, source, "backup", directory), " 42 samples (")
+	requireCommand(t, target, "restore", directory)
+	harness.Import(t, target.URLs()[0], fmt.Sprintf("load{instance=\"late\"} 1 %d\n", end-3*minute))
+	require.Contains(t, requireCommand(t, target, "backup", t.TempDir()), " 43 samples (")
+}
