@@ -148,7 +148,7 @@ var brokenBuilds = map[string]brokenBuild{
 		newFleetScenario("none"), history.RuleFalseNotification,
 	},
 	"no-deferred-steps": {
-		newReturnEdit("internal/rules/deferral.go", "listRanges(state *alertRule) (ranges []deferredRange)", "nil"),
+		newReturnEdit("internal/rules/deferral.go", "listRanges(state *alertRule, revisions []revisionRange) (ranges []deferredRange)", "nil"),
 		newFleetScenario("none"), history.RuleFalseNotification,
 	},
 	"wait-not-reported": {
