@@ -118,7 +118,7 @@ func TestPairLosesNoDeltaThatReachesOneCollector(t *testing.T) {
 	for index, export := range []struct {
 		start, end, shift int64
 		replicas          string
-	}{{0, 10_000, 0, "a"}, {10_000, 20_000, 0, "b"}, {20_000, 80_000, 0, "ab"}, {80_000, 80_000, 1, "ba"}, {80_000, 90_000, 0, "a"}, {90_000, 94_000, 0, "b"}} {
+	}{{0, 10_000, 0, "a"}, {10_000, 20_000, 0, "b"}, {20_000, 80_000, 0, "ab"}, {80_000, 80_000, 1, "ba"}, {80_000, 90_000, 0, "a"}, {90_000, 94_000, 0, "b"}, {99_000, 99_000, 0, "a"}, {94_000, 99_000, 1, "ba"}} {
 		for _, replica := range export.replicas {
 			body := bytes.Replace(formatDelta("shop", "m", "library", export.start*1e6, export.end*1e6), []byte(`"attributes": [`),
 				fmt.Appendf(nil, `"attributes": [{"key": "prometheus_replica", "value": {"stringValue": "%c"}}, `, replica), 1)

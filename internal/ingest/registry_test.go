@@ -173,3 +173,13 @@ func TestRestoredStreamKeepsItsLabels(t *testing.T) {
 		require.ElementsMatch(t, source.readSamples(), target.readSamples())
 	}
 }
+
+func TestEmptyIntervalInTheRequestOfItsPredecessorIsSaved(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	point := fmt.Appendf(nil, `"asInt": "1"}, {"startTimeUnixNano": "%d", "timeUnixNano": "%[1]d", "asInt": "1"}`, testNow*1e6)
+	body := bytes.Replace(formatDelta("shop", "m", "library", -1e9, 0), []byte(`"asInt": "1"}`), point, 1)
+	for range 2 {
+		requireReply(t, sendRequest(cluster.nodes[0].service.ServeOTLP, body, "Content-Type", "application/json"), http.StatusOK, 2, 0, "{}")
+	}
+	require.Len(t, slices.DeleteFunc(cluster.readSamples(), func(sample string) bool { return !strings.HasPrefix(sample, `{__name__="m"`) }), 2)
+}

@@ -82,9 +82,7 @@ func (r *Replica) assignDeltaTimestamps(write *writeCommand, outcomes []store.Ou
 		if tag == 0 || id == store.NoSeries || end < oldestTime {
 			continue
 		}
-		// Senders that each compute their own deltas can have equal timestamps, and the election handles those.
-		mayMove := write.getSender(index) == 0 || tag.getDuration() < 0
-		timestamp, isRecorded, isFound := r.findDeltaTimestamp(id, end, tag, mayMove)
+		timestamp, isRecorded, isFound := r.findDeltaTimestamp(id, end, tag, write.getSender(index) != 0)
 		if write.timestamps[index] = timestamp; !isFound {
 			outcomes[index] = store.Conflict
 		} else if isRecorded {
@@ -95,12 +93,13 @@ func (r *Replica) assignDeltaTimestamps(write *writeCommand, outcomes []store.Ou
 }
 
 // findDeltaTimestamp adds a record unless the timestamp has one, or is taken by a sample whose record is gone.
-func (r *Replica) findDeltaTimestamp(id store.SeriesID, end int64, tag DeltaTag, mayMove bool) (timestamp int64, isRecorded, isFound bool) {
+func (r *Replica) findDeltaTimestamp(id store.SeriesID, end int64, tag DeltaTag, hasSender bool) (timestamp int64, isRecorded, isFound bool) {
 	records := r.deltas.records[id]
 	for timestamp = end; timestamp < end+maxDeltaRecords; timestamp++ {
 		switch position, isKnown := findDeltaRecord(records, timestamp); {
 		case isKnown:
-			if uint32(records[position].tag) == uint32(tag) || !mayMove {
+			// Senders that each compute their own deltas can have equal timestamps, and the election handles those.
+			if saved := records[position].tag; uint32(saved) == uint32(tag) || (hasSender && min(saved.getDuration(), tag.getDuration()) >= 0) {
 				return timestamp, false, true
 			}
 		case (position == len(records) && timestamp == end) || !r.store.HasSample(id, timestamp, timestamp):

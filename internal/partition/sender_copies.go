@@ -10,6 +10,8 @@ const maxShortDuration = 20
 type deltaEvidence struct {
 	// hasShortDeltas is set once a delta may have been stored within the interval of the next.
 	hasShortDeltas bool
+	// hasIntervals is set once a delta has had an interval. One without then counts as empty.
+	hasIntervals bool
 	// hasCopy is set once a delta has had a saved timestamp, and hasOverlap once one has overlapped another.
 	hasCopy, hasOverlap bool
 }
@@ -17,13 +19,13 @@ type deltaEvidence struct {
 // isDisjoint reports whether a delta, and each earlier one, overlaps no saved delta with another timestamp.
 // It is false for a sole sender, whose deltas an election never drops.
 func (e *seriesSenders) isDisjoint(timestamp, duration int64, records []deltaRecord, hasValue valueLookup) bool {
-	e.hasShortDeltas = e.hasShortDeltas || duration < maxShortDuration
+	e.hasShortDeltas, e.hasIntervals = e.hasShortDeltas || duration < maxShortDuration, e.hasIntervals || duration >= 0
 	start := timestamp - duration
 	if e.hasShortDeltas {
 		start += maxShortDuration / 2
 	}
 	switch {
-	case duration < 0 || e.hasOverlap || e.senders[1].id == 0:
+	case !e.hasIntervals || e.hasOverlap || e.senders[1].id == 0:
 		return false
 	case timestamp == e.newest || (timestamp < e.newest && hasValue(timestamp, timestamp)):
 		e.hasCopy = true

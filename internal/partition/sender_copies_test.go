@@ -170,3 +170,37 @@ func TestSparseDeltasOfALaggingIndependentSenderAreElected(t *testing.T) {
 		}
 	}
 }
+
+func TestShuffledDeltasOfAlignedIndependentSendersAreElected(t *testing.T) {
+	const exportCount, interval = 40, 10_000
+	p := newPairTest(t)
+	for seed := range uint64(120) {
+		random := rand.New(rand.NewPCG(seed, 9))
+		maxDelay, hasIntervals := []int64{1, 25_000, 400_000}[seed%3], seed%2 == 0
+		var list []delivery
+		for sender := range SenderID(2) {
+			for index, start := int64(0), int64(-interval); index < exportCount; index++ {
+				end := index*interval + random.Int64N(3)
+				sent := newDelta(1+sender, start, end, end+random.Int64N(maxDelay))
+				if !hasIntervals {
+					sent.delta = NewDeltaTag(uint64(end), -1)
+				}
+				list, start = append(list, sent), end
+			}
+		}
+		p.sendByArrival(list)
+		values, _ := p.finishSeries()
+		require.LessOrEqual(t, len(values), exportCount, "seed %d", seed)
+		if hasIntervals { // Without them, a shuffle hides the interval, and the gaps of a backlog apply.
+			require.Len(t, values, exportCount, "seed %d", seed)
+		}
+	}
+}
+
+func TestEmptyIntervalAmongDisjointDeltasIsSaved(t *testing.T) {
+	p := newPairTest(t)
+	empty := delivery{sender: 2, offset: 20_000, delta: NewDeltaTag(0, -1)}
+	p.send(0, newDelta(1, 0, 10_000, 0), newDelta(1, 10_000, 20_000, 0), empty, empty, newDelta(2, 20_000, 21_000, 0))
+	values, _ := p.finishSeries()
+	require.Equal(t, []int64{10_000, 20_000, 20_001, 21_000}, listOffsets(values))
+}

@@ -101,10 +101,13 @@ func (e *seriesSenders) isOverdueAt(sender *senderState, timestamp int64) bool {
 }
 
 // electValue reports whether a value of the sender at index is saved. isPreferred is set for the
-// sender that has created the other new series of the producer.
-func (e *seriesSenders) electValue(index int, timestamp int64, isPreferred bool, hasValue valueLookup) (isSaved bool) {
+// sender that has created the other new series of the producer. duration is that of a delta, or negative.
+func (e *seriesSenders) electValue(index int, timestamp, duration int64, isPreferred bool, hasValue valueLookup) (isSaved bool) {
 	e.observeValue(index, timestamp)
 	spacing, elected := e.getMinSpacing(), &e.senders[0]
+	if duration >= maxShortDuration { // The gaps of a shuffled backlog, or of a sparse series, overstate the interval.
+		spacing = min(spacing, duration*3/4)
+	}
 	switch {
 	case index == 0:
 	case isPreferred && e.interval == 0:

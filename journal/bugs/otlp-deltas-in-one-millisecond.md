@@ -16,6 +16,6 @@ At first one job could fill the table (streams/04). Moving each empty interval b
 
 **Still open:** an equal delta that arrives after 8 newer ones of its series is taken for a resend, unless both are short. Exact detection needs memory for every delta of the lateness window. Overlapping deltas of one millisecond are refused within one request, and count once from senders with a replica label.
 
-**Test.** `TestDeltasOfOneMillisecondCountOnceEach`, `TestConsecutiveDeltasGetDistinctTimestampsInAnyRequest`, `TestDistinctDeltasThatEndTogetherCountOnceEach`, `TestDeltasOfOneMillisecondMoveUntilNoneIsFree`, `TestResentDeltasWithoutRecordsCountOnce`. `TestLateOverlappingDeltaOfOneMillisecondCountsOnce` is an expected failure.
+**Test.** `TestDeltasOfOneMillisecondCountOnceEach`, `TestConsecutiveDeltasGetDistinctTimestampsInAnyRequest`, `TestDistinctDeltasThatEndTogetherCountOnceEach`, `TestEmptyIntervalInTheRequestOfItsPredecessorIsSaved`, `TestDeltasOfOneMillisecondMoveUntilNoneIsFree`, `TestResentDeltasWithoutRecordsCountOnce`. `TestLateOverlappingDeltaOfOneMillisecondCountsOnce` is an expected failure.
 
 **Cost.** A request with a short delta first waits for up to 10 commits of one partition, usually one. By calculation, about 220 bytes for each series of deltas, outside the memory budget. A new command kind, peer reply, column of writes and two manifest sections. Speed is not measured.

@@ -6,5 +6,5 @@
 - **Fix:** a value that both senders of a pair have sent is saved unless its timestamp is stored. The log also has the duration of each delta. Forwarders' intervals are equal or disjoint, so the same rule covers every delta until one overlaps a saved one, which the deltas of independent senders do at once, at any lag. After that, or without start times, it covers every delta from an equal timestamp until one lies within 3/4 of an interval of another sender's saved delta. Two collectors that each compute their own deltas produce such a one in every interval; forwarders of regular exports never do.
 - **Failed attempts:** counting the timestamps that only one sender has doubled a delta after each coincidence. Presuming forwarders from the start, for streams/07, doubled every delta of a lagging replica and most of those on a shared schedule (a model's independent tests, registry/01 and registry/06), and was undone. After one equal timestamp, a backlog that came newest first was saved twice (changes/04): a delta that is out of order is now elected if a saved one is near.
 - **Still open:** deltas without a start time. One before the first shared export, or one of two close ones that each reach another collector, is exactly what independent senders deliver, and is dropped as in release f86673b (`TestPairLosesOneOfTwoCloseDeltasWithoutAStartTime`). So is a close one that arrives after 8 newer ones, while the pair has shared none.
-- **Tests:** `TestForwardedDeltasAreSavedOnceEach` and `TestDisjointDeltasAreSavedFromAnySenderInAnyOrder` (seeded), `TestPairLosesNoDeltaThatReachesOneCollector`, `TestOverlapIsFoundAfterARestart`, `TestSparseDeltasOfALaggingIndependentSenderAreElected`, `TestReorderedBacklogOfIndependentSendersIsElected`, `TestDeltasThatReachOneForwarderAreSaved`, `TestValueThatBothSendersForwardIsSaved`, `TestDeltasOfIndependentSendersAreElected`, `TestPairThatForwardsTheSameDeltasLosesNone`.
+- **Tests:** `TestForwardedDeltasAreSavedOnceEach` and `TestDisjointDeltasAreSavedFromAnySenderInAnyOrder` (seeded), `TestPairLosesNoDeltaThatReachesOneCollector`, `TestOverlapIsFoundAfterARestart`, `TestEmptyIntervalAmongDisjointDeltasIsSaved`, `TestShuffledDeltasOfAlignedIndependentSendersAreElected` (seeded), `TestSparseDeltasOfALaggingIndependentSenderAreElected`, `TestReorderedBacklogOfIndependentSendersIsElected`, `TestDeltasThatReachOneForwarderAreSaved`, `TestValueThatBothSendersForwardIsSaved`, `TestDeltasOfIndependentSendersAreElected`, `TestPairThatForwardsTheSameDeltasLosesNone`.
 - **Cost:** a column in writes with deltas, and up to six reads of the store for a delta that is out of order. Speed is not measured.

@@ -127,7 +127,8 @@ func (r *Request) separateStreams() {
 }
 
 // refuseCollidingDeltas removes each delta that has the series and millisecond of another
-// interval. The partition would take an equal value for a resend.
+// interval. The partition would take an equal value for a resend, but from cluster version 2 on
+// it tells an empty interval from any other.
 func (r *Request) refuseCollidingDeltas() {
 	type sampleKey struct {
 		seriesHash uint64
@@ -139,7 +140,7 @@ func (r *Request) refuseCollidingDeltas() {
 	}
 	intervals := map[sampleKey]interval{}
 	r.points = slices.DeleteFunc(r.points, func(p point) bool {
-		if !p.isDelta {
+		if !p.isDelta || (r.isVersion2 && p.data.StartTimestamp() == p.end) {
 			return false
 		}
 		key, own := sampleKey{p.seriesHash, p.getTimestamp()}, interval{p.streamHash, p.data.StartTimestamp(), p.data.Timestamp()}
