@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 	"time"
 
@@ -61,6 +62,10 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 		return manifest, err
 	}
 	newestTime = max(newestTime, oldestTime)
+	labelSettings, err := s.chooseLabelSettings(ctx, manifest, epoch)
+	if err != nil {
+		return manifest, err
+	}
 	var refusal error
 	for _, stage := range []struct {
 		name             string
@@ -71,7 +76,7 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 		{"restoring the samples of fast producers", newestTime + 1, math.MaxInt64, false},
 		{"restoring the newest samples", newestTime - progressWidth + 1, newestTime, true},
 	} {
-		options := restoreOptions{minTime: stage.minTime, maxTime: stage.maxTime, isProgress: stage.isProgress, historyEnd: manifest.Watermark, labelSettings: manifest.LabelSettings}
+		options := restoreOptions{minTime: stage.minTime, maxTime: stage.maxTime, isProgress: stage.isProgress, historyEnd: manifest.Watermark, labelSettings: labelSettings}
 		stageRefusal, err := s.sendRange(ctx, stage.name, manifest.Files, options)
 		if refusal = cmp.Or(refusal, stageRefusal); err != nil {
 			return manifest, err
@@ -84,6 +89,23 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 		refusal = err
 	}
 	return manifest, fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", refusal)
+}
+
+// chooseLabelSettings returns the settings that the series of a backup count as having passed. A backup
+// of an earlier release states none, so its replica labels are removed, unless the cluster still stores
+// series with one: those would then be saved again under other labels.
+func (s *session) chooseLabelSettings(ctx context.Context, manifest Manifest, epoch epochInfo) (int64, error) {
+	if manifest.LabelSettings != 0 || len(epoch.ReplicaLabels) == 0 {
+		return manifest.LabelSettings, nil
+	}
+	var names []string
+	err := s.retry(ctx, func(ctx context.Context) error {
+		return s.client.Call(ctx, http.MethodGet, "/api/v1/labels", nil, &names)
+	})
+	if slices.ContainsFunc(epoch.ReplicaLabels, func(name string) bool { return slices.Contains(names, name) }) {
+		return epoch.LabelSettings, err
+	}
+	return 0, err
 }
 
 // findRestorableRange returns the oldest timestamp that a restore sends, and the newest up to maxTime. The
