@@ -160,11 +160,24 @@ func (p *producer) isInLongGap(timestamp int64) bool {
 	return end-start > (minBacklogScrapes-filledCount)*p.getPeriod()
 }
 
+// wasQueued reports whether timestamp had passed when the last run of incomplete scrapes began to arrive; outages since then
+// add their length. The first series of a backlog ends there, unlike the scrapes of a producer that has dropped series.
+func (p *producer) wasQueued(timestamp, servingTime int64) bool {
+	runStart := servingTime
+	for _, s := range slices.Backward(p.unsettled) {
+		if s.samples >= p.settled.samples-p.settled.staleMarkers {
+			break
+		}
+		runStart = s.heardAt
+	}
+	return timestamp <= p.lastHeard-(servingTime-runStart)
+}
+
 // hasOwnExpiringGap reports whether another timeout of the oldest gap would hold the watermark, although the producer is
 // current and no backlog has begun to fill the gap, as after the reboot of its host. It must not follow an outage,
 // unless the Tracker isMostlyServing. A backlog for it still extends the timeout by arriving.
 func (p *producer) hasOwnExpiringGap(request Request, servingTime int64, isMostlyServing bool) bool {
-	if len(p.unsettled) > 0 && p.settled.heardAt >= p.unsettled[0].heardAt {
+	if p.longGapWriteCount > 0 && len(p.unsettled) > 0 && p.settled.heardAt >= p.unsettled[0].heardAt {
 		return false
 	}
 	hold := request.getRefusalLimit(p.settled.timestamp)

@@ -163,9 +163,11 @@ func (t *Tracker) getLastFaultTime() int64 {
 }
 
 // isFirstRetry reports whether a new scrape of p ends its sender's backoff after the last fault. The
-// backoff has used up the timeouts of the older gaps, although nothing could arrive in it.
+// backoff has used up the timeouts of the older gaps, although nothing could arrive in it. While the cluster isMostlyServing,
+// a scrape that is merely late explains the silence better.
 func (t *Tracker) isFirstRetry(p *producer) bool {
-	return p.isInterrupted && len(t.faultHolds) > 0 && p.newest.heardAt <= t.getLastFaultTime() && p.getSilence(t.servingTime) > overdueAfter
+	return p.isInterrupted && len(t.faultHolds) > 0 && p.newest.heardAt <= t.getLastFaultTime() && p.getSilence(t.servingTime) > overdueAfter &&
+		!t.isMostlyServing(t.clock)
 }
 
 // isMostlyServing reports whether the outages since the oldest faultHold were short, and took at most a quarter of the time.

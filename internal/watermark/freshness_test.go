@@ -210,3 +210,24 @@ func TestSmallerScrapesOfADelayedProducerAreNoBacklog(t *testing.T) {
 		require.Greater(t, l.listBehind()[0].CompleteThrough, l.request.Clock-3*minute-10*second, "%d samples", sampleCount)
 	}
 }
+
+// The producer is 8 s late, as after a sender's batching.
+func TestRecurringFaultsDoNotHoldTheWatermarkForDroppedSeries(t *testing.T) {
+	t.Parallel()
+	for _, size := range []uint32{scrapeSize / 5, scrapeSize * 4 / 5} {
+		for _, isOutage := range []bool{false, true} {
+			f := newLiveFleet(8)
+			s := f.addSenders(1, sender{interval: 15 * second, next: f.clock, skew: -8 * second, speed: 1000})[0]
+			f.run(3 * minute)
+			s.size = size
+			for index := range int64(40) {
+				if isOutage {
+					f.stopCluster(3 * second)
+				}
+				f.refusals.RecordRefusal(RequestKey{ContentLength: index}, 0, f.getNow(), f.getNow())
+				f.run(30 * second)
+			}
+			require.LessOrEqual(t, f.maxAge, 30*second, "%d samples; outages: %v", size, isOutage)
+		}
+	}
+}

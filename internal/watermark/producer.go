@@ -108,7 +108,7 @@ func (p *producer) observe(write Write, entry uint32, now, servingTime int64) {
 		isPartial := p.hasBacklog() && 2*max(p.newest.samples, write.Samples) <= p.settled.samples-p.settled.staleMarkers
 		p.startScrape(write, entry, now, servingTime)
 		// The first series of a backlog that arrives series by series starts new scrapes.
-		if isInLongGap := p.isInterrupted && p.isInLongGap(timestamp); isInLongGap || isPartial {
+		if isInLongGap := p.isInterrupted && p.isInLongGap(timestamp) && p.wasQueued(timestamp, servingTime); isInLongGap || isPartial {
 			p.extendGapTimeouts(write, servingTime, isInLongGap)
 		}
 	} else if p.creditedAt != 0 && timestamp > p.newest.timestamp-sameScrapeSpan && servingTime-p.newest.heardAt >= 2*batchDeadline {

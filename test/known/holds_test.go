@@ -16,3 +16,18 @@ func TestOneRefusedRequestStopsTheWatermark(t *testing.T) {
 	}
 	expectBug(t, true, false, p.isCurrentAt(15*minute))
 }
+
+// The second producer is 3 minutes late and misses one scrape. There is one momentary fault each minute, such as a 503.
+func TestRecurringFaultsHoldTheWatermarkForTheGapOfADelayedProducer(t *testing.T) {
+	p := newSimulatedPartition()
+	p.addScrapes(1, 0, 20*minute)
+	for scrapedAt := int64(0); scrapedAt < 20*minute; scrapedAt += scrapeInterval {
+		if scrapedAt != 2*minute {
+			p.addScrape(2, scrapedAt, scrapedAt+3*minute)
+		}
+	}
+	for p.lostMemberAt = 5*minute + 20*second; p.lostMemberAt < 13*minute; p.lostMemberAt += minute {
+		p.runUntil(p.lostMemberAt + second)
+	}
+	expectBug(t, true, false, p.isCurrentAt(13*minute))
+}
