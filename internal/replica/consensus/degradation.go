@@ -48,9 +48,11 @@ func (g *Group) SetDelay(delay uint64) {
 	g.degradation.delay = delay
 }
 
-// IsPeerDegraded reports whether the follower on node has told this leader that it should not lead.
+// IsPeerDegraded reports whether the follower on node has told this leader that it should not lead,
+// or has not answered yet. It may have just handed the leadership over.
 func (g *Group) IsPeerDegraded(node topology.NodeID) bool {
-	return g.degradation.peers[node] >= DegradedDelay
+	delay, hasAnswered := g.degradation.peers[node]
+	return !hasAnswered || delay >= DegradedDelay
 }
 
 func (g *Group) announceDegradation(m *pb.Message) {
@@ -91,11 +93,11 @@ func (g *Group) tickDegradation() {
 		return
 	}
 	if g.ticks != state.deadlineTick {
-		if g.TransferLeadership(isHealthy) {
-			state.nextTransferTick, state.deadlineTick = g.ticks+handoverRetryTicks, g.ticks+leaseTicks
-		}
-	} else if successor := g.findSuccessor(isHealthy); successor != 0 {
+		g.TransferLeadership(isHealthy)
+		state.nextTransferTick, state.deadlineTick = g.ticks+handoverRetryTicks, g.ticks+leaseTicks
+	} else if successor := g.findSuccessor(isHealthy, 0); successor != 0 {
 		// The successor has not received the last entries. It campaigns without them, as after a crash.
+		// Its Match is no condition: that is 0 if no append of this term has arrived.
 		request := &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(g.id())), To: new(uint64(successor)), Term: new(g.state.term)}
 		g.effects.Messages = append(g.effects.Messages, g.wrapRaftMessage(request))
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"panedb/internal/topology"
 )
 
 // foundThreeVoters returns the leader of a new group.
@@ -142,6 +144,42 @@ func TestCrashLoopDoesNotBlockElections(t *testing.T) {
 				appliedCount, appliedAt = len(s.applied), s.now
 			} else if s.now-appliedAt > 5*time.Second {
 				panic(fmt.Sprintf("nothing was applied from %s to %s", appliedAt, s.now))
+			}
+		}
+	}, func(*Group) {})
+	require.Empty(t, failures)
+}
+
+// Its followers' Match stays 0, because they acknowledge no append of its term.
+func TestDegradedLeaderThatReplicatedNothingIsReplaced(t *testing.T) {
+	failures, _ := simulateSeeds(func(s *simulator) {
+		previous := s.foundThreeVoters()
+		s.runFor(10 * time.Second)
+		slow := s.nodes[int(previous.id)%3]
+		slow.dropsAppends = true
+		for ; s.findLeader() != slow; s.runFor(100 * time.Millisecond) {
+			s.scheduleOn(previous, 0, func(p *simulatedProcess) {
+				p.group.TransferLeadership(func(id topology.NodeID) bool { return id == slow.id })
+			})
+		}
+		slow.process.group.SetDelay(DegradedDelay)
+		s.runFor(time.Second)
+		appliedCount := len(s.applied)
+		s.runFor(5 * time.Second)
+		if len(s.applied) == appliedCount || s.findLeader() == slow {
+			panic(fmt.Sprintf("node %d still leads, or nothing was applied", slow.id))
+		}
+	}, func(*Group) {})
+	require.Empty(t, failures)
+}
+
+func TestNewLeaderNeverTakesItsDegradedPredecessorForHealthy(t *testing.T) {
+	failures, _ := simulateSeeds(func(s *simulator) {
+		slow := s.foundThreeVoters()
+		slow.process.group.SetDelay(DegradedDelay)
+		for end := s.now + 3*time.Second; s.now < end; s.runFor(time.Millisecond) {
+			if leader := s.findLeader(); leader != nil && leader != slow && !leader.process.group.IsPeerDegraded(slow.id) {
+				panic(fmt.Sprintf("node %d would transfer the leadership back to node %d", leader.id, slow.id))
 			}
 		}
 	}, func(*Group) {})

@@ -157,7 +157,7 @@ func (g *Group) TransferLeadership(isTarget func(topology.NodeID) bool) bool {
 	if !g.isLeader() {
 		return false
 	}
-	best := g.findSuccessor(isTarget)
+	best := g.findSuccessor(isTarget, max(g.state.commit, maxTransferLag+1)-maxTransferLag)
 	if best != 0 && g.node.BasicStatus().LeadTransferee == raft.None {
 		g.needsEmptyAppends = true
 		g.node.TransferLeader(uint64(best))
@@ -166,17 +166,18 @@ func (g *Group) TransferLeadership(isTarget func(topology.NodeID) bool) bool {
 }
 
 // findSuccessor returns the fittest voter on a node that satisfies isTarget, which may be nil, or 0.
-func (g *Group) findSuccessor(isTarget func(topology.NodeID) bool) (best ReplicaID) {
+// The voter has acknowledged at least the entry at minMatch.
+func (g *Group) findSuccessor(isTarget func(topology.NodeID) bool, minMatch uint64) (best ReplicaID) {
 	var bestMatch uint64
 	isBetter := func(id ReplicaID, match uint64) bool {
 		if best != 0 && g.IsPeerDegraded(id.Node()) != g.IsPeerDegraded(best.Node()) {
 			return g.IsPeerDegraded(best.Node())
 		}
-		return match > bestMatch
+		return best == 0 || match > bestMatch
 	}
 	g.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		id := ReplicaID(raftID)
-		isFit := id != g.id() && !progress.IsLearner && g.isActive(id) && progress.Match+maxTransferLag >= g.state.commit
+		isFit := id != g.id() && !progress.IsLearner && g.isActive(id) && progress.Match >= minMatch
 		if isFit && isBetter(id, progress.Match) && (isTarget == nil || isTarget(id.Node())) {
 			best, bestMatch = id, progress.Match
 		}
