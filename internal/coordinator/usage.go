@@ -37,6 +37,7 @@ func (s *Service) runUsageMeter() {
 		measured.cpuPercent = min(int64(100*(cpuTime-previousCPUTime)/usageInterval)/coreCount, 100)
 		previousCPUTime = cpuTime
 		s.usage.set(measured)
+		s.maintainReserve(measured)
 	}
 }
 

@@ -40,6 +40,7 @@ type Host struct {
 	// storageError is set while the write-ahead log cannot be written.
 	storageError atomic.Pointer[error]
 	isLogFull    atomic.Bool
+	isLowOnSpace atomic.Bool
 	// storageFault is set while checkpoints fail or the disk is very slow.
 	storageFault atomic.Pointer[error]
 	applySlots   chan struct{}

@@ -161,6 +161,8 @@ func (g *group) checkQueue(isReserved bool) error {
 	case q.isClosed:
 		return newClosedError(h.config.Node)
 	case isReserved:
+	case g.id != MetadataGroup && h.isLowOnSpace.Load():
+		return h.newLowOnSpaceError()
 	case g.id != MetadataGroup && h.flusher.pendingBytes.Load() >= h.getMaxPendingBytes():
 		h.metrics.overloads.Inc()
 		return ErrOverloaded.Errorf("node %d has reached its limit of %d bytes of unapplied commands", h.config.Node, h.getMaxPendingBytes())

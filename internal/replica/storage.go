@@ -79,7 +79,7 @@ func (h *Host) tickStorage() {
 	delay := max(h.writer.pendingTicks, slices.Max(h.writer.finishedTicks[:]), networkDelay, overloadDelay)
 	// A node that has recovered stays degraded, but only just, so that it can succeed a stalled leader.
 	delay = max(delay, min(state.anyDelay.observe(h.tickCount, delay), consensus.DegradedDelay))
-	if fault != nil || h.isLogFull.Load() {
+	if fault != nil || h.isLogFull.Load() || h.isLowOnSpace.Load() {
 		delay = max(delay, consensus.FailedDelay)
 	}
 	if delay >= consensus.DegradedDelay && state.delay < consensus.DegradedDelay {
@@ -109,10 +109,21 @@ func (h *Host) CheckStorage() error {
 	if h.isLogFull.Load() {
 		return h.newLogFullError()
 	}
+	if h.isLowOnSpace.Load() {
+		return h.newLowOnSpaceError()
+	}
 	if fault := h.storageFault.Load(); fault != nil {
 		return *fault
 	}
 	return nil
+}
+
+// SetLowOnSpace sets whether the node is degraded for lack of disk space. The partitions that it
+// still leads then refuse all commands but those of EnqueueReserved.
+func (h *Host) SetLowOnSpace(isLow bool) { h.isLowOnSpace.Store(isLow) }
+
+func (h *Host) newLowOnSpaceError() error {
+	return ErrStorageFailed.Errorf("the disk of node %d is full; writes resume once the samples beyond --retention-size are deleted, after --epoch-retention", h.config.Node)
 }
 
 func (h *Host) newLogFullError() error {

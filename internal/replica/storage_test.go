@@ -115,3 +115,26 @@ func TestRecoveredDiskStaysDegradedButAnnouncesNoLongDelay(t *testing.T) {
 	writeFrame(slowHoldTicks)
 	require.False(t, IsTransientDelay(h.CheckStorage().Error()))
 }
+
+func TestNodeLowOnSpaceHandsOver(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, nil)
+	c.createGroup(testGroup, 1, 2, 3)
+	leader := c.waitForLeader(testGroup)
+	c.getHost(leader).SetLowOnSpace(true)
+	c.waitForOtherLeader(leader)
+	c.propose(testGroup, "a")
+}
+
+func TestOnlyVoterLowOnSpaceTakesOnlyReservedCommands(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, nil)
+	c.createGroup(testGroup, 1)
+	host := c.getHost(c.waitForLeader(testGroup))
+	host.SetLowOnSpace(true)
+	require.ErrorIs(t, host.CheckCapacity(testGroup), ErrStorageFailed)
+	require.NoError(t, host.EnqueueReserved(testGroup, []byte("barrier"), func(any, error) {}))
+	host.SetLowOnSpace(false)
+	c.propose(testGroup, "a")
+	c.requireCommands(testGroup, []string{"barrier", "a"}, 1)
+}
