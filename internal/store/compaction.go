@@ -16,6 +16,10 @@ const (
 	// smallBlockBytes. Retention deletes whole blocks.
 	maxBlockSpan    = int64(36 * time.Hour / time.Millisecond)
 	smallBlockBytes = 256 << 10
+	// Each block is a memory mapping, of which Linux allows 65,530 by default. While a store has more than
+	// targetBlockCount blocks, as after a year, its oldest merge up to maxArchivedBlockSpan.
+	targetBlockCount     = 256
+	maxArchivedBlockSpan = 64 * maxBlockSpan
 	// recentWidth is the range that most queries read. A read verifies whole rows, so
 	// blocks in that range stay short.
 	recentWidth = int64(70 * time.Minute / time.Millisecond)
@@ -112,6 +116,10 @@ func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int6
 		level         uint32
 		deletionCount uint64
 	}
+	spanLimit := getBlockSpanLimit(watermark, limit.cutoff)
+	if len(blocks) > targetBlockCount {
+		spanLimit = max(spanLimit, min((watermark-blocks[0].minTime)/16, maxArchivedBlockSpan))
+	}
 	groups := map[class][]*block{}
 	for _, member := range blocks {
 		fanIn, key := blockFanIn, class{member.level, max(member.deletionCount, limit.deletionCount)}
@@ -120,7 +128,7 @@ func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int6
 		}
 		group := append(groups[key], member)
 		if len(group) == fanIn {
-			if canMergeBlocks(group, watermark, limit.cutoff) {
+			if canMergeBlocks(group, watermark, spanLimit) {
 				return group
 			}
 			group = group[1:]
@@ -136,14 +144,14 @@ func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int6
 	return nil
 }
 
-func canMergeBlocks(group []*block, watermark, cutoff int64) bool {
+func canMergeBlocks(group []*block, watermark, spanLimit int64) bool {
 	size, minTime, maxTime := int64(0), group[0].minTime, group[0].maxTime
 	for _, member := range group {
 		size, minTime, maxTime = size+member.file.Size(), min(minTime, member.minTime), max(maxTime, member.maxTime)
 	}
 	span, isRecent := uint64(maxTime-minTime), max(watermark-maxTime, maxTime-watermark) < recentWidth
 	return size <= smallBlockBytes ||
-		(size <= maxMergedBytes && span <= uint64(getBlockSpanLimit(watermark, cutoff)) && (!isRecent || span <= uint64(2*recentWidth)))
+		(size <= maxMergedBytes && span <= uint64(spanLimit) && (!isRecent || span <= uint64(2*recentWidth)))
 }
 
 func (s *Store) mergeBlocks(source *view, inputs []*block, limit horizon) error {

@@ -1,0 +1,41 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// All blocks share one file, which is too large for the merges of small blocks.
+func TestBlockCountIsBoundedOverYears(t *testing.T) {
+	s := openTestStore(t, Options{})
+	s.appendScrape(1000, s.createHost("host", 30_000), Saved)
+	s.advance(1000)
+	s.checkpoint()
+	s.refreshWriterView()
+	file := s.writer.view.blocks[0].file
+	require.Greater(t, file.Size(), int64(smallBlockBytes/2))
+
+	const width = int64(12 * time.Hour / time.Millisecond)
+	var blocks []*block
+	addBlock := func(minTime, maxTime int64, level uint32) {
+		added := &block{}
+		added.file, added.minTime, added.maxTime, added.level = file, minTime, maxTime, level
+		blocks = append(blocks, added)
+		slices.SortFunc(blocks, func(a, b *block) int { return cmp.Compare(a.maxTime, b.maxTime) })
+	}
+	limit := horizon{cutoff: math.MinInt64}
+	for watermark := width; watermark < 10*730*width; watermark += width {
+		addBlock(watermark-width, watermark-1, 1)
+		for inputs := planBlockMerge(blocks, limit, math.MaxUint64, watermark); inputs != nil; inputs = planBlockMerge(blocks, limit, math.MaxUint64, watermark) {
+			require.Greater(t, len(blocks), targetBlockCount, "four blocks exceed maxBlockSpan")
+			blocks = slices.DeleteFunc(slices.Clone(blocks), func(b *block) bool { return slices.Contains(inputs, b) })
+			addBlock(inputs[0].minTime, inputs[len(inputs)-1].maxTime, inputs[0].level+1)
+		}
+		require.LessOrEqual(t, len(blocks), targetBlockCount, "after %d days", watermark/width/2)
+	}
+}
