@@ -33,6 +33,16 @@ func (s *Service) RecoverDamagedLog(barriers []topology.Epoch, confirm bool) (Re
 	if len(partitions) > 0 {
 		recovery.Risks = append(recovery.Risks, fmt.Sprintf("the acknowledged samples and deletions of %s are lost from the damage on", describePartitions(partitions)))
 	}
+	// Every other node must report first, since one may know that the group has grown.
+	var nodes []topology.NodeID
+	for _, node := range s.getCatalog().ListNodes() {
+		if node.State != metadata.Lost && node.ID != s.identity.Node {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	if len(nodes) > 0 {
+		recovery.Risks = append(recovery.Risks, fmt.Sprintf("the groups resume only once nodes %s have answered; if one is lost, run the command again with its ID", formatNodes(nodes, ", ")))
+	}
 	if !confirm {
 		return recovery, nil
 	}
@@ -40,13 +50,6 @@ func (s *Service) RecoverDamagedLog(barriers []topology.Epoch, confirm bool) (Re
 	if groups[0] == replica.MetadataGroup {
 		if err := errors.Join(s.epochFile.raise(epochRecord{Newest: mergeEpochs(barriers...)}), s.scheduleSkipAhead()); err != nil {
 			return recovery, err
-		}
-	}
-	// Every other node must report first, since one may know that the group has grown.
-	var nodes []topology.NodeID
-	for _, node := range s.getCatalog().ListNodes() {
-		if node.State != metadata.Lost {
-			nodes = append(nodes, node.ID)
 		}
 	}
 	var err error

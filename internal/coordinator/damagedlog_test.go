@@ -5,10 +5,12 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/coordinator/bootstrap"
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/topology"
 )
 
 func TestSingleNodeContinuesWithoutItsLogAfterAForcedRecovery(t *testing.T) {
@@ -77,4 +79,29 @@ func TestSkipAheadIsStillDueAfterARestart(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 1, published.Number/metadata.SkippedVersions)
 	}
+}
+
+func TestForcedRecoveryOfALogContinuesWithoutALostJoiningNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	node := c.nodes[0]
+	joining := metadata.Node{Token: "joining", Registration: node.getCatalog().Nodes[1].Registration}
+	joining.PeerAddress = reserveAddress(c)
+	require.NoError(t, node.submitCommand(c.ctx, metadata.Command{Join: &joining}))
+	c.waitUntil(func(t *assert.CollectT) { assert.Len(t, node.getCatalog().Nodes, 2) })
+	identity := node.identity
+	identity.Catalog = node.getCatalog()
+	c.crash(node)
+	require.NoError(t, bootstrap.SaveIdentity(node.config.Directory, identity))
+	require.NoError(t, os.RemoveAll(filepath.Join(bootstrap.ReplicaDirectory(node.config.Directory), "wal")))
+	c.start(node)
+
+	recovery, err := node.RecoverDamagedLog(nil, true)
+	require.NoError(t, err)
+	require.Contains(t, recovery.Risks, "the groups resume only once nodes 2 have answered; if one is lost, run the command again with its ID")
+	require.Error(t, node.Ready())
+	_, err = node.ForceRemoveNodes(c.ctx, []topology.NodeID{2}, true)
+	require.NoError(t, err)
+	c.waitUntilReady(node)
+	c.writeToAll()
 }

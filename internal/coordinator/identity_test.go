@@ -177,6 +177,14 @@ func TestOriginalOfAMovedNodeIsRefused(t *testing.T) {
 }
 
 func TestDiskFromBeforeTheGrowthWaitsForTheCatalogOfItsSeed(t *testing.T) {
+	checkOldDiskWaitsForCatalog(t, func(config *Config, address string) { config.Seeds = []string{address} })
+}
+
+func TestDiskFromBeforeTheGrowthWaitsForTheCatalogOfAnInitialPeer(t *testing.T) {
+	checkOldDiskWaitsForCatalog(t, func(config *Config, address string) { config.InitialPeers = append(config.InitialPeers, address) })
+}
+
+func checkOldDiskWaitsForCatalog(t *testing.T, addPeer func(config *Config, address string)) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	first := c.nodes[0]
@@ -192,7 +200,8 @@ func TestDiskFromBeforeTheGrowthWaitsForTheCatalogOfItsSeed(t *testing.T) {
 	defer transport.Close()
 	_, err = bootstrap.New(bootstrap.Config{Directory: seed.config.Directory, Transport: transport})
 	require.NoError(t, err)
-	first.config.Directory, first.config.Seeds = oldDirectory, []string{seed.address}
+	first.config.Directory = oldDirectory
+	addPeer(&first.config, seed.address)
 	c.start(first)
 	require.Never(t, first.IsCoordinator, 5*time.Second, 20*time.Millisecond)
 

@@ -33,7 +33,7 @@ func (s *Service) runSoleVoterCheck() {
 			isPending = true
 			if status.Group == replica.MetadataGroup && !hasAskedPeers && !s.bootstrapper.IsListening() {
 				// A peer answers probes before it has opened its log, and serves its catalog only afterwards.
-				hasAskedPeers = s.fetchCatalogFromPeers() || !s.bootstrapper.HasMemberSeed() && len(s.config.Transport.ListCallers()) == 0
+				hasAskedPeers = s.fetchCatalogFromPeers() || len(s.bootstrapper.ListMemberSeeds())+len(s.config.Transport.ListCallers()) == 0
 			}
 			directive, age := s.agent.getDirective()
 			if (status.Group == replica.MetadataGroup && hasAskedPeers) || (age <= maxDirectiveAge && s.getCatalog().Version >= directive.CatalogVersion) {
@@ -56,7 +56,7 @@ func (s *Service) runSoleVoterCheck() {
 func (s *Service) fetchCatalogFromPeers() bool {
 	var hasReply atomic.Bool
 	catalog := s.getCatalog()
-	addresses := slices.Concat(s.config.Seeds, s.config.Transport.ListCallers())
+	addresses := slices.Concat(s.config.Seeds, s.bootstrapper.ListMemberSeeds(), s.config.Transport.ListCallers())
 	for id := range catalog.Nodes {
 		addresses = append(addresses, s.resolveAddress(id))
 	}

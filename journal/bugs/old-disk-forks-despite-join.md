@@ -12,6 +12,8 @@
 
 **Cost.** The last node of a cluster does not start while `--join` names a removed node by an address other than the advertised one; its log says to remove the flag. By reading, an old disk still forks if every seed is down and has reused the address of a node that this disk lists as removed.
 
+A lead of the same test: `--initial-peers` had no such effect. Now an initial peer that answers as a member, and that the saved catalog lacks, counts as such a seed. Silent ones delay the start by at most 2 s. `TestDiskFromBeforeTheGrowthWaitsForTheCatalogOfAnInitialPeer` shows it.
+
 ## Still open: reused addresses
 
 A model's independent test, ledger/04: two of three nodes are removed by force, and empty nodes take their addresses. The survivor then gets a disk from between those steps, and starts alone. It acknowledges writes as a cluster of its own.

@@ -74,8 +74,8 @@ type Bootstrapper struct {
 	sortedPeers []string
 	createdAt   time.Time
 	progress    foundingProgress // Only Establish uses it.
-	// hasMemberSeed is constant once Establish has returned.
-	hasMemberSeed bool
+	// memberSeeds is constant once Establish has returned.
+	memberSeeds []string
 
 	mutex       sync.Mutex
 	identity    Identity

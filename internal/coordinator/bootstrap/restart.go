@@ -32,9 +32,15 @@ func (b *Bootstrapper) checkSavedIdentity(ctx context.Context, identity Identity
 		hasUnknownSeed = hasUnknownSeed || replies[index].address == "" && !isFormerMember
 	}
 	members := slices.DeleteFunc(replies, func(reply probeReply) bool { return !isMember(reply) || reply.Node.Token == self.Token })
-	switch clusterID := identity.Founding.ClusterID; {
-	case slices.ContainsFunc(members, func(reply probeReply) bool { return reply.Founding.ClusterID == clusterID }):
-		b.hasMemberSeed = true
+	clusterID := identity.Founding.ClusterID
+	b.memberSeeds = nil
+	for _, reply := range slices.Concat(members, b.findNewInitialPeers(ctx, identity.Catalog)) {
+		if reply.Founding.ClusterID == clusterID {
+			b.memberSeeds = append(b.memberSeeds, reply.address)
+		}
+	}
+	switch {
+	case len(b.memberSeeds) > 0:
 	case len(members) > 0:
 		return metadata.ErrMembership.Errorf("%s holds the single-node cluster %s, but --join %s is a member of cluster %s; empty the data directory to join that one, or remove --join",
 			b.config.Directory, clusterID, members[0].address, members[0].Founding.ClusterID)
@@ -44,9 +50,21 @@ func (b *Bootstrapper) checkSavedIdentity(ctx context.Context, identity Identity
 	return nil
 }
 
-// HasMemberSeed reports whether Establish found a seed that is a member of the cluster, although
-// the saved catalog names no other member.
-func (b *Bootstrapper) HasMemberSeed() bool { return b.hasMemberSeed }
+// findNewInitialPeers returns the replies of the initial peers that are members of a cluster, and that catalog lacks.
+// It does not wait for the others: they are usually the addresses of removed nodes.
+func (b *Bootstrapper) findNewInitialPeers(ctx context.Context, catalog *metadata.Catalog) []probeReply {
+	ctx, cancel := context.WithTimeout(ctx, duplicateProbeTimeout)
+	defer cancel()
+	replies, _ := b.probeAll(ctx, b.sortedPeers, "")
+	return slices.DeleteFunc(replies, func(reply probeReply) bool {
+		_, isKnown := catalog.FindToken(reply.Node.Token)
+		return isKnown || !isMember(reply)
+	})
+}
+
+// ListMemberSeeds returns the seeds and initial peers that Establish found to be members of the
+// cluster, although the saved catalog names no other member.
+func (b *Bootstrapper) ListMemberSeeds() []string { return b.memberSeeds }
 
 // CheckDuplicate returns an error if a member that is to move to newAddress still runs at its registered address.
 func (b *Bootstrapper) CheckDuplicate(ctx context.Context, member metadata.Node, newAddress string) error {
