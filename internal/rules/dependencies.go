@@ -129,11 +129,9 @@ func (r *rule) collectInputs(order *precedence) {
 // isInputDelayed reports whether a larger query offset has hidden samples of input from a current step of reader. A step that is
 // evaluated later must not read them either. The offset is that of input, of a successor, or of a rule whose steps input has taken over.
 func (s *ruleSet) isInputDelayed(reader, input *rule) bool {
-	hasLargerOffset := func(member *rule) bool { return member.pointDelay > max(0, reader.QueryOffset.Milliseconds()) }
-	if input.LoadWatermark > reader.Since && slices.ContainsFunc(s.recordings[input.Name].rules, hasLargerOffset) {
-		return true
-	}
-	return hasLargerOffset(input) || input.successor != nil && s.isInputDelayed(reader, input.successor)
+	offset := max(0, reader.QueryOffset.Milliseconds())
+	return input.pointDelay > offset || input.LoadWatermark > reader.Since && s.recordings[input.Name].getMaxDelay() > offset ||
+		input.successor != nil && s.isInputDelayed(reader, input.successor)
 }
 
 func (r *rule) selectsOnlyOutput(matchers []*labels.Matcher) bool {
@@ -175,12 +173,11 @@ func sumNegativeOffsets(node parser.Node) (deepest int64) {
 }
 
 // isBefore reports that r does not see the samples of a recording rule at its own step. The
-// stale markers of a rule that ended before r's steps are as visible as the points that replace them.
+// samples of a rule that ended before r was loaded are as visible as the points that replace them.
 func (r *rule) isBefore(recordingRule *rule) bool {
-	if next := recordingRule.successor; next != nil && (!r.IsRecording || r.Since >= recordingRule.Until) {
-		return r.isBefore(next)
-	}
-	return slices.Contains(r.LaterRules, recordingRule.pointsKey)
+	next := recordingRule.successor
+	return slices.Contains(r.LaterRules, recordingRule.pointsKey) ||
+		next != nil && (!r.IsRecording || r.getLoadWatermark() >= recordingRule.Until) && r.isBefore(next)
 }
 
 // hideLaterRules rewrites the rule so that a range query of it misses the same-step points of its LaterRules.

@@ -60,8 +60,12 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 		case !definition.IsRecording:
 			definition.Since = max(0, watermark-definition.QueryOffset.Milliseconds())
 		case previous.recordings[definition.Name] != nil:
-			if definition.Since = previous.recordings[definition.Name].getEvaluatedTime(watermark); definition.Since < watermark {
+			replaced := previous.recordings[definition.Name]
+			if definition.Since = replaced.getEvaluatedTime(watermark); definition.Since < watermark {
 				definition.LoadWatermark = watermark
+			}
+			for _, member := range replaced.rules { // LoadedAt orders the loads of a name, whatever the clocks.
+				definition.LoadedAt = max(definition.LoadedAt, member.LoadedAt+1)
 			}
 		case previous.isReadByRecording(definition.Name):
 			definition.Since = watermark // Earlier points would change those of other rules.
@@ -85,9 +89,9 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 			ended.ID = ""
 		}
 		// An alert rule without a step can have taken over undelivered ends. A recording rule
-		// without one has held back the stale markers of its predecessor, which readers have missed.
+		// without one has decided, by its query offset, which samples of its predecessor were visible.
 		hasState := ended.Until > ended.Since || !ended.IsRecording && ended.Until != 0 ||
-			hasVersion2 && ended.Until != 0 && ended.Until == ended.Since && member.getLoadWatermark() < watermark
+			ended.Until != 0 && ended.Until == ended.Since && previous.recordings[ended.Name].getMaxDelay() > 0
 		if !isKept[member] && hasState && (ended.Until > watermark-endedRuleLifetime || ended.IsRecording && !isStored(member)) {
 			d.Rules = append(d.Rules, ended)
 		}
@@ -109,6 +113,14 @@ func (r *recording) getEvaluatedTime(watermark int64) (time int64) {
 		}
 	}
 	return time
+}
+
+// getMaxDelay returns the greatest pointDelay of the current and the ended rules.
+func (r *recording) getMaxDelay() (delay int64) {
+	for _, member := range r.rules {
+		delay = max(delay, member.pointDelay)
+	}
+	return delay
 }
 
 // getLoadWatermark returns the watermark at which a recording rule has replaced its predecessor.
@@ -244,9 +256,8 @@ func (s *ruleSet) isReadByRecording(name string) bool {
 func (r *recording) linkSuccessors() {
 	for _, ended := range r.rules {
 		for _, candidate := range r.rules {
-			// Rules of several loads have one Since if the earlier ones have no step. The first load succeeds ended.
 			if best := ended.successor; candidate.canSucceed(ended) && (best == nil ||
-				cmp.Or(cmp.Compare(best.getLoadWatermark(), candidate.getLoadWatermark()), ended.scoreSuccessor(candidate)-ended.scoreSuccessor(best)) > 0) {
+				cmp.Or(cmp.Compare(best.getSuccessionOrder(), candidate.getSuccessionOrder()), ended.scoreSuccessor(candidate)-ended.scoreSuccessor(best)) > 0) {
 				ended.successor = candidate
 			}
 		}
@@ -261,7 +272,15 @@ func (r *recording) linkSuccessors() {
 // canSucceed reports whether r starts at the end of a rule, and was loaded after it. Successors form no cycle.
 func (r *rule) canSucceed(ended *rule) bool {
 	return ended.Until != 0 && r.Since == ended.Until && (r.Until == 0 || r.Until >= r.Since) &&
-		(ended.Since < ended.Until || r.getLoadWatermark() > ended.getLoadWatermark())
+		(ended.Since < ended.Until || r.LoadedAt > ended.LoadedAt)
+}
+
+// getSuccessionOrder orders the rules with one Since. They are of several loads if the earlier ones have no step.
+func (r *rule) getSuccessionOrder() int64 {
+	if r.Until == r.Since {
+		return r.LoadedAt
+	}
+	return math.MaxInt64
 }
 
 // scoreSuccessor is higher for a candidate that is likelier to continue the series of r.
