@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,8 +19,8 @@ import (
 	"panedb/internal/topology"
 )
 
-// An unstored point exists only as its rule's expression. So the points that a deletion can
-// change are stored before it, and frozen. Late samples no longer correct those, and still correct all others.
+// An unstored point exists only as its rule's expression. So a deletion retains the samples that such points read.
+// Where it cannot, the points that it can change are stored before it, and frozen. Late samples no longer correct those, and still correct all others.
 // Steps that lack the samples of a producer that is behind are not stored, because alert rules wait for their correction.
 
 // maxListedDeletions bounds the deleted series of one selector by which the unaffected points are told apart.
@@ -46,6 +47,12 @@ type deletion struct {
 	producers     gate
 	// readers holds, by name, the rules with such a step.
 	readers map[string][]*rule
+	// canRetain is false if all readers must be frozen. frozenReaders holds those for which no samples are retained.
+	canRetain     bool
+	frozenReaders map[string][]*rule
+	// retained becomes deletionRecord.Inputs, and retainedTimes the RetainedThrough of its rules.
+	retained      []summary.Series
+	retainedTimes map[string]int64
 	// frozen becomes deletionRecord.Rules.
 	frozen map[string]frozenSteps
 }
@@ -75,7 +82,15 @@ func (s *Service) KeepRecordedPoints(ctx context.Context, matcherSets [][]*label
 	if len(s.getRuleSet().recordings) == 0 {
 		return nil
 	}
-	d := &deletion{Service: s, pairs: pairSet{masks: map[uint32]uint64{}}, seriesIndexes: map[uint64]int{}, frozen: map[string]frozenSteps{}, readers: map[string][]*rule{}}
+	err := s.keepRecordedPoints(ctx, matcherSets, minTime, maxTime, s.hasStateTable())
+	if errors.Is(err, errRetentionFull) {
+		return s.keepRecordedPoints(ctx, matcherSets, minTime, maxTime, false)
+	}
+	return err
+}
+
+func (s *Service) keepRecordedPoints(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64, canRetain bool) error {
+	d := &deletion{Service: s, canRetain: canRetain, pairs: pairSet{masks: map[uint32]uint64{}}, seriesIndexes: map[uint64]int{}, frozen: map[string]frozenSteps{}, readers: map[string][]*rule{}}
 	var keptThrough int64
 	// Steps can close during a pass. The next pass has only those, and so is shorter.
 	for pass := range maxDeletionPasses {
@@ -86,14 +101,21 @@ func (s *Service) KeepRecordedPoints(ctx context.Context, matcherSets [][]*label
 		})
 		if err != nil {
 			return err
-		} else if published.Watermark == 0 || published.Watermark == keptThrough {
+		} else if published.Watermark == 0 {
+			return nil
+		} else if published.Watermark == keptThrough {
 			break
 		}
 		d.published, d.producers = published, gate{service: s, sets: map[string]*producerSet{}}
 		d.deleted = summary.Selection{MatcherSets: matcherSets, MinTime: max(minTime, allTimes.after), MaxTime: min(maxTime, published.Watermark)}
 		d.set = s.getRuleSet() // It has the frozen steps of every deletion that published shows.
-		if keptThrough == 0 {  // It repeats after a wait, in which series can arrive and rules can change.
+		// Partitions report their producers only for the newest epochs. findCompleteTime repeats the call after an error.
+		_ = runWithTimeout(ctx, func(ctx context.Context) error { return d.producers.update(ctx, published, nil) })
+		if keptThrough == 0 { // It repeats after a wait, in which series can arrive and rules can change.
 			err = d.findReaders(ctx)
+		}
+		if err == nil {
+			err = d.retainInputs(ctx)
 		}
 		if wait := d.getRetryWait(); err == nil && pass == 0 && wait > maxRetryWait {
 			return errDeletionsPending.Errorf("senders have %s more to retry after a fault, and recorded points would be stored without their samples; retry then", wait.Round(time.Second))
@@ -106,21 +128,43 @@ func (s *Service) KeepRecordedPoints(ctx context.Context, matcherSets [][]*label
 		if err == nil {
 			err = d.keepPoints(ctx)
 		}
-		if err != nil || len(d.frozen) == 0 {
+		if err != nil {
 			return err
+		} else if !d.needsRecord() {
+			break
 		}
 		keptThrough = published.Watermark
 	}
-	if len(d.frozen) == 0 || !s.hasStateTable() {
+	if !s.hasStateTable() {
 		return nil
 	}
-	return runWithTimeout(ctx, func(ctx context.Context) error {
-		if err := s.freezeSteps(ctx, d.deleted, d.pairs, d.frozen); err != nil || !hasDeletedPoints(d.frozen) {
+	return runWithTimeout(ctx, d.publishRecord)
+}
+
+// publishRecord also fences the writes of deleted points. The deletion itself does so only in the partitions that have their series.
+func (d *deletion) publishRecord(ctx context.Context) error {
+	if d.needsRecord() {
+		record, err := d.newRecord()
+		if err == nil {
+			err = d.addDeletionRecord(ctx, record)
+		}
+		if err != nil {
 			return err
 		}
-		return s.appender.FenceWrites(ctx) // The deletion itself fences only the partitions that have such a series.
+	}
+	// The record of an attempt that has failed before its fence hides the points from this one.
+	hasEarlierRecord := slices.ContainsFunc(d.deleted.MatcherSets, func(matchers []*labels.Matcher) bool {
+		return slices.ContainsFunc(d.set.findRecordingRules(matchers), func(member *rule) bool {
+			return slices.ContainsFunc(member.frozen, func(frozen frozenRange) bool { return frozen.DeletedThrough != 0 })
+		})
 	})
+	if hasEarlierRecord || hasDeletedPoints(d.frozen) {
+		return d.appender.FenceWrites(ctx)
+	}
+	return nil
 }
+
+func (d *deletion) needsRecord() bool { return len(d.frozen)+len(d.retainedTimes) > 0 }
 
 // isFaultRecent reports that senders may not have repeated the writes of the published fault.
 func (d *deletion) isFaultRecent() bool {
@@ -135,7 +179,7 @@ func (d *deletion) getRetryWait() time.Duration {
 		return len(member.sources) > 0 && d.deleted.MaxTime+member.getMaxInputAge()+member.interval >= fault.Watermark
 	}
 	if !d.isFaultRecent() || fault.End-max(fault.Watermark, fault.Outages[0].End) > topology.MaxLateness ||
-		!slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(d.readers))...), readsFault) {
+		!slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(d.frozenReaders))...), readsFault) {
 		return 0
 	}
 	return time.UnixMilli(fault.End + retryTimeout).Sub(d.getClusterTime())
@@ -175,7 +219,7 @@ func (d *deletion) keepPoints(ctx context.Context) (err error) {
 		err = runWithTimeout(ctx, func(ctx context.Context) error {
 			name := d.set.recordedNames[i]
 			// The points of a rule over a query limit have not been returned.
-			if err := d.keepPointsOfName(ctx, name, d.readers[name]); err != nil && !isOverQueryLimit(err) {
+			if err := d.keepPointsOfName(ctx, name, d.frozenReaders[name]); err != nil && !isOverQueryLimit(err) {
 				return fmt.Errorf("store the points of %s that the deletion would change: %w", name, err)
 			} else if err := d.hideDeletedPoints(ctx, name); err != nil {
 				return fmt.Errorf("list the deleted points of %s: %w", name, err)
@@ -266,9 +310,9 @@ func (d *deletion) hasPointsAfterBoundary(ctx context.Context, recorded *recordi
 	return len(stored) > 0, err
 }
 
-// getMaxInputAge returns how long before a step, in milliseconds, the rule's selectors read samples.
-func (r *rule) getMaxInputAge() int64 {
-	return rewrite.Expand(r.tree, 1, func([]*labels.Matcher) []*rewrite.Rule { return nil }).MaxAge + topology.LookbackDelta
+// getLastAffectedTime returns the time of the last evaluated step of member that can read a deleted sample, or have the stale markers of one that does.
+func (d *deletion) getLastAffectedTime(member *rule) int64 {
+	return min(d.deleted.MaxTime+member.getMaxInputAge()+member.interval, member.getLastVisibleTime(d.published))
 }
 
 // findFrozenSteps returns the complete, unstored steps of member that can read a deleted sample, and that no earlier pass has.
@@ -278,9 +322,8 @@ func (d *deletion) findFrozenSteps(ctx context.Context, member *rule) (steps fro
 		return steps, err
 	}
 	completeThrough, err := d.findCompleteTime(ctx, member)
-	// The step after the last that reads a deleted sample has the stale markers.
 	steps.After = max(boundary, d.deleted.MinTime-member.lookahead-1, d.frozen[member.getFrozenKey()].Through)
-	steps.Through = min(d.deleted.MaxTime+member.getMaxInputAge()+member.interval, member.getLastVisibleTime(d.published), completeThrough)
+	steps.Through = min(d.getLastAffectedTime(member), completeThrough)
 	canFail := member.Limit > 0 || len(member.getRisks()) > 0
 	for after := steps.After; canFail && err == nil && after < steps.Through; after += maxStoreRange {
 		request, memory := &pointRequest{rule: member, text: member.text, after: after, through: min(after+maxStoreRange, steps.Through)}, d.viewMemory.NewReservation()

@@ -17,11 +17,30 @@ import (
 	"panedb/internal/topology"
 )
 
+func newFreezingFixture(t testing.TB, ruleFile string) *fixture {
+	f := newFixture(t, ruleFile)
+	f.freezesReaders = true
+	return f
+}
+
+// forEachDeletionMode runs a test with retained samples, and with frozen steps.
+func forEachDeletionMode(t *testing.T, test func(t *testing.T, newFixture func(testing.TB, string) *fixture)) {
+	t.Run("retained", func(t *testing.T) { test(t, newFixture) })
+	t.Run("frozen", func(t *testing.T) { test(t, newFreezingFixture) })
+}
+
+func (n *testNode) keepPoints(matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
+	if n.freezesReaders {
+		return n.keepRecordedPoints(n.t.Context(), matcherSets, minTime, maxTime, false)
+	}
+	return n.KeepRecordedPoints(n.t.Context(), matcherSets, minTime, maxTime)
+}
+
 func (n *testNode) tryDeletion(selectors ...string) error {
 	matcherSets, err := compiler.Parser().ParseMetricSelectors(selectors)
 	require.NoError(n.t, err)
 	matcherSets = n.ExcludeMarkers(matcherSets)
-	if err := n.KeepRecordedPoints(n.t.Context(), matcherSets, math.MinInt64, math.MaxInt64); err != nil {
+	if err := n.keepPoints(matcherSets, math.MinInt64, math.MaxInt64); err != nil {
 		return err
 	}
 	selectors = nil
@@ -38,30 +57,34 @@ func (n *testNode) deleteKeepingPoints(selectors ...string) {
 }
 
 func TestDeletionChangesNoRecordedPoint(t *testing.T) {
-	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum by (instance) (load)}, {record: total, expr: sum(load)}, {record: above, expr: r * 2}]}]`).startNode()
-	for step := range int64(70) {
-		node.write("load", "deleted", startTime+step*pane, 10)
-		node.writeSteps(step, step)
-	}
-	const text = `{__name__=~"r|total|above"} and on () vector(time()) <= 1700001075`
-	expected := node.queryRange(text)
-	node.deleteKeepingPoints(`load{instance="deleted"}`)
-	for step := int64(70); step < 140; step += 3 {
-		require.Equal(t, expected, node.queryRange(text), "step %d", step)
-		node.writeSteps(step, step+2)
-		require.Equal(t, []float64{1, 1}, append(node.queryAt("sum(r)", startTime+70*pane), node.queryAt("total", startTime+70*pane)...))
-	}
+	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum by (instance) (load)}, {record: total, expr: sum(load)}, {record: above, expr: r * 2}]}]`).startNode()
+		for step := range int64(70) {
+			node.write("load", "deleted", startTime+step*pane, 10)
+			node.writeSteps(step, step)
+		}
+		const text = `{__name__=~"r|total|above"} and on () vector(time()) <= 1700001075`
+		expected := node.queryRange(text)
+		node.deleteKeepingPoints(`load{instance="deleted"}`)
+		for step := int64(70); step < 140; step += 3 {
+			require.Equal(t, expected, node.queryRange(text), "step %d", step)
+			node.writeSteps(step, step+2)
+			require.Equal(t, []float64{1, 1}, append(node.queryAt("sum(r)", startTime+70*pane), node.queryAt("total", startTime+70*pane)...))
+		}
+	})
 }
 
 func TestLateSamplesCorrectThePointsThatADeletionSpares(t *testing.T) {
-	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum by (instance) (load)}]}]`).startNode()
-	node.write("load", "deleted", startTime, 10)
-	node.write("load", "late", startTime, 1)
-	node.writeSteps(0, 8)
-	node.deleteKeepingPoints(`load{instance="deleted"}`)
-	node.write("load", "late", startTime+pane, 100)
-	node.Publish(node.Epoch().Watermark)
-	require.Equal(t, map[string]float64{"{}": 111}, node.queryInstant("sum(r)"))
+	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum by (instance) (load)}]}]`).startNode()
+		node.write("load", "deleted", startTime, 10)
+		node.write("load", "late", startTime, 1)
+		node.writeSteps(0, 8)
+		node.deleteKeepingPoints(`load{instance="deleted"}`)
+		node.write("load", "late", startTime+pane, 100)
+		node.Publish(node.Epoch().Watermark)
+		require.Equal(t, map[string]float64{"{}": 111}, node.queryInstant("sum(r)"))
+	})
 }
 
 func TestRulesSkipTheHistoryThatStartsACluster(t *testing.T) {
@@ -83,6 +106,7 @@ func TestDeletionStoresNoStepThatLacksMostProducers(t *testing.T) {
   - {record: total, expr: 'sum(count_over_time(load{spare=""}[15s])) or 0 * sum(load)'}
   - {alert: Low, expr: total < 4}`
 	fleet := newSimulatedFleet(t, rules, 4)
+	fleet.node.freezesReaders = true
 	fleet.Cluster.Append(labels.FromStrings("__name__", "load", "instance", "0", "job", "node", "spare", "yes"), startTime+9*pane, 0)
 	fleet.runPromptly(0, 10)
 	for step := int64(11); step <= 14; step++ {
@@ -104,61 +128,67 @@ func TestImportedSampleAheadOfTheClockSuspendsNoRecordingRule(t *testing.T) {
 }
 
 func TestDeletionOfAnUnstoredSeriesChangesNoPointOfItsReader(t *testing.T) {
-	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: max by (instance) (load)}, {record: total, expr: sum(r)}]}]`).startNode()
-	node.write("load", "deleted", startTime, 10)
-	node.writeSteps(0, 8)
-	node.deleteKeepingPoints(`{instance="deleted"}`)
-	node.writeSteps(9, 9)
-	require.Equal(t, []float64{11, 1}, append(node.queryAt("total", startTime+8*pane), node.queryAt("total", startTime+9*pane)...))
+	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: max by (instance) (load)}, {record: total, expr: sum(r)}]}]`).startNode()
+		node.write("load", "deleted", startTime, 10)
+		node.writeSteps(0, 8)
+		node.deleteKeepingPoints(`{instance="deleted"}`)
+		node.writeSteps(9, 9)
+		require.Equal(t, []float64{11, 1}, append(node.queryAt("total", startTime+8*pane), node.queryAt("total", startTime+9*pane)...))
+	})
 }
 
 // Host b is deleted after step 69. Its absence adds points to each rule, and ends a failure or the limit of some.
 func TestDeletionAddsNoRecordedPoint(t *testing.T) {
-	for name, rules := range map[string]string{
-		"absent":     `rules: [{record: r, expr: 'absent(load{instance="b"})'}, {record: above, expr: r * 2}]`,
-		"unless":     `rules: [{record: r, expr: 'load{instance="a"} unless on () load > 5'}]`,
-		"topk":       `rules: [{record: r, expr: 'topk(1, load)'}]`,
-		"comparison": `rules: [{record: r, expr: sum(load) < 5}]`,
-		"failure":    `rules: [{record: r, expr: load, labels: {instance: all}}, {record: above, expr: count(r)}]`,
-		"limit":      `limit: 1, rules: [{record: r, expr: max by (instance) (load)}]`,
-		"cycle":      `rules: [{record: r, expr: '(above or vector(0)) + count(absent(load{instance="b"}))'}, {record: above, expr: sum(r)}]`,
-		"offset":     `query_offset: 30s, rules: [{record: r, expr: 'topk(1, load)'}]`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			node := newFixture(t, "groups: [{name: a, "+rules+"}]").startNode()
-			for step := range int64(70) {
-				node.write("load", "b", startTime+step*pane, 10)
-				node.writeSteps(step, step)
-			}
-			last := node.getRuleSet().rules[0].getLastVisibleTime(node.getPublished())
-			text := fmt.Sprintf(`{__name__=~"r|above"} and on () vector(time()) <= %d`, last/1000)
-			expected, expectedCount := node.queryRange(text), node.queryAt("sum(count_over_time(r[30m]))", last)
-			node.deleteKeepingPoints(`load{instance="b"}`)
-			for step := int64(70); step < 145; step += 5 {
-				require.Equal(t, expected, node.queryRange(text), "step %d", step)
-				require.Equal(t, expectedCount, node.queryAt("sum(count_over_time(r[30m]))", last), "step %d", step)
-				node.writeSteps(step, step+4)
-				require.Equal(t, []float64{1}, node.queryAt("sum(r)", last+pane), "step %d", step)
-			}
-			require.Greater(t, node.getStoredTime("r"), last+pane)
-		})
-	}
+	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		for name, rules := range map[string]string{
+			"absent":     `rules: [{record: r, expr: 'absent(load{instance="b"})'}, {record: above, expr: r * 2}]`,
+			"unless":     `rules: [{record: r, expr: 'load{instance="a"} unless on () load > 5'}]`,
+			"topk":       `rules: [{record: r, expr: 'topk(1, load)'}]`,
+			"comparison": `rules: [{record: r, expr: sum(load) < 5}]`,
+			"failure":    `rules: [{record: r, expr: load, labels: {instance: all}}, {record: above, expr: count(r)}]`,
+			"limit":      `limit: 1, rules: [{record: r, expr: max by (instance) (load)}]`,
+			"cycle":      `rules: [{record: r, expr: '(above or vector(0)) + count(absent(load{instance="b"}))'}, {record: above, expr: sum(r)}]`,
+			"offset":     `query_offset: 30s, rules: [{record: r, expr: 'topk(1, load)'}]`,
+		} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				node := newFixture(t, "groups: [{name: a, "+rules+"}]").startNode()
+				for step := range int64(70) {
+					node.write("load", "b", startTime+step*pane, 10)
+					node.writeSteps(step, step)
+				}
+				last := node.getRuleSet().rules[0].getLastVisibleTime(node.getPublished())
+				text := fmt.Sprintf(`{__name__=~"r|above"} and on () vector(time()) <= %d`, last/1000)
+				expected, expectedCount := node.queryRange(text), node.queryAt("sum(count_over_time(r[30m]))", last)
+				node.deleteKeepingPoints(`load{instance="b"}`)
+				for step := int64(70); step < 145; step += 5 {
+					require.Equal(t, expected, node.queryRange(text), "step %d", step)
+					require.Equal(t, expectedCount, node.queryAt("sum(count_over_time(r[30m]))", last), "step %d", step)
+					node.writeSteps(step, step+4)
+					require.Equal(t, []float64{1}, node.queryAt("sum(r)", last+pane), "step %d", step)
+				}
+				require.Greater(t, node.getStoredTime("r"), last+pane)
+			})
+		}
+	})
 }
 
 func TestDeletionOfARecordedNameRemovesItsUnstoredPoints(t *testing.T) {
-	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}, {record: above, expr: r * 2}, {record: count, expr: (sum(count) or vector(0)) + 1}]}]`).startNode()
-	node.writeSteps(0, 69)
-	node.deleteKeepingPoints(`{__name__=~"r|count"}`)
-	isComputed, err := node.NewComputedFilter(t.Context(), labels.FromStrings("__name__", "r", "instance", "a"))
-	require.NoError(t, err)
-	require.Equal(t, []bool{false, true}, []bool{isComputed(startTime + 69*pane), isComputed(startTime + 70*pane)}, "a restore brings the deleted points back")
-	for step := int64(70); step < 145; step += 5 {
-		node.writeSteps(step, step+4)
-		require.Equal(t, []float64{float64(step - 65)}, node.queryAt("count_over_time(r[1h])", node.Epoch().Watermark))
-		require.Equal(t, []float64{float64(step - 65)}, node.queryAt("count", node.Epoch().Watermark))
-		require.Equal(t, []float64{float64(step + 5)}, node.queryAt("count_over_time(above[1h])", node.Epoch().Watermark))
-	}
+	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}, {record: above, expr: r * 2}, {record: count, expr: (sum(count) or vector(0)) + 1}]}]`).startNode()
+		node.writeSteps(0, 69)
+		node.deleteKeepingPoints(`{__name__=~"r|count"}`)
+		isComputed, err := node.NewComputedFilter(t.Context(), labels.FromStrings("__name__", "r", "instance", "a"))
+		require.NoError(t, err)
+		require.Equal(t, []bool{false, true}, []bool{isComputed(startTime + 69*pane), isComputed(startTime + 70*pane)}, "a restore brings the deleted points back")
+		for step := int64(70); step < 145; step += 5 {
+			node.writeSteps(step, step+4)
+			require.Equal(t, []float64{float64(step - 65)}, node.queryAt("count_over_time(r[1h])", node.Epoch().Watermark))
+			require.Equal(t, []float64{float64(step - 65)}, node.queryAt("count", node.Epoch().Watermark))
+			require.Equal(t, []float64{float64(step + 5)}, node.queryAt("count_over_time(above[1h])", node.Epoch().Watermark))
+		}
+	})
 }
 
 func TestDeletionFreezesOnlyCompleteSteps(t *testing.T) {
@@ -176,6 +206,7 @@ func TestDeletionFreezesOnlyCompleteSteps(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			fleet := newSimulatedFleet(t, rules, 4)
+			fleet.node.freezesReaders = true
 			fleet.runPromptly(0, 10)
 			for _, disk := range []string{"a", "b"} {
 				fleet.Cluster.Append(labels.FromStrings("__name__", "load", "disk", disk, "instance", "0", "job", "node", "spare", "yes"), startTime+12*pane, 0)
@@ -197,14 +228,16 @@ func TestDeletionFreezesOnlyCompleteSteps(t *testing.T) {
 }
 
 func TestRecordsOfDeletionsExpire(t *testing.T) {
-	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
-	for round := range int64(2) {
-		node.write("load", "b", startTime+100*round*pane, 10)
-		node.writeSteps(100*round, 100*round+1)
-		node.deleteKeepingPoints(`load{instance="b"}`)
-		require.Len(t, node.getRuleSet().rules[0].frozen, 1)
-		node.writeSteps(100*round+2, 100*round+99)
-	}
+	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
+		for round := range int64(2) {
+			node.write("load", "b", startTime+100*round*pane, 10)
+			node.writeSteps(100*round, 100*round+1)
+			node.deleteKeepingPoints(`load{instance="b"}`)
+			require.Len(t, node.getRuleSet().rules[0].frozen, 1)
+			node.writeSteps(100*round+2, 100*round+99)
+		}
+	})
 }
 
 func TestRulesSkipTheHistoryOfASecondImport(t *testing.T) {
@@ -231,20 +264,22 @@ func TestRulesSkipTheHistoryOfASecondImport(t *testing.T) {
 }
 
 func TestDeletionOfATimeRangeChangesNoRecordedValue(t *testing.T) {
-	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: max by (instance) (load)}]}]`).startNode()
-	node.runLoads(0, 0, 1, 2, 3, 4, 5)
-	matcherSets := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "instance", "a")}}
-	require.NoError(t, node.KeepRecordedPoints(t.Context(), matcherSets, startTime+2*pane, startTime+3*pane))
-	for _, target := range node.Stores {
-		target.DeleteSeries(matcherSets, startTime+2*pane, startTime+3*pane)
-	}
-	node.runLoads(6, 6)
-	require.Equal(t, []float64{5, 16}, append(node.queryAt("count_over_time(r[1h])", startTime+6*pane), node.queryAt("sum_over_time(r[1h])", startTime+6*pane)...))
+	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: max by (instance) (load)}]}]`).startNode()
+		node.runLoads(0, 0, 1, 2, 3, 4, 5)
+		matcherSets := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "instance", "a")}}
+		require.NoError(t, node.keepPoints(matcherSets, startTime+2*pane, startTime+3*pane))
+		for _, target := range node.Stores {
+			target.DeleteSeries(matcherSets, startTime+2*pane, startTime+3*pane)
+		}
+		node.runLoads(6, 6)
+		require.Equal(t, []float64{5, 16}, append(node.queryAt("count_over_time(r[1h])", startTime+6*pane), node.queryAt("sum_over_time(r[1h])", startTime+6*pane)...))
+	})
 }
 
 // A backup has the stored samples too, and must not have two values for one time.
 func TestUnstoredPointsOmitThoseThatAStoredSampleHides(t *testing.T) {
-	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
+	node := newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
 	node.write("load", "b", startTime, 10)
 	node.writeSteps(0, 2)
 	node.deleteKeepingPoints(`load{instance="b"}`)
@@ -272,7 +307,7 @@ func (m faultedMember) SyncDocuments(ctx context.Context) (topology.Published, e
 
 // No report shows host c, whose first samples the fault has delayed.
 func TestDeletionWaitsForTheRetriesAfterAFault(t *testing.T) {
-	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
+	node := newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
 	node.write("load", "deleted", startTime, 10)
 	node.writeSteps(0, 8)
 	node.config.Cluster = faultedMember{node.fixture, topology.Fault{Watermark: startTime + 6*pane, End: startTime + 8*pane}}
@@ -286,7 +321,7 @@ func TestDeletionWaitsForTheRetriesAfterAFault(t *testing.T) {
 
 // R15 gives 111 at the second step. The 101, which lacks the deleted share, is the open bug of TestDeletionChangesIncompleteRecordedPoints.
 func TestDeletionFreezesNoStepThatRecurringFaultsHold(t *testing.T) {
-	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
+	node := newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
 	node.write("load", "deleted", startTime, 10)
 	node.writeSteps(0, 12)
 	node.config.Cluster = faultedMember{node.fixture, topology.Fault{Watermark: startTime - topology.MaxLateness, End: startTime + 12*pane}}
@@ -307,7 +342,7 @@ func TestDeletionByTheReplacementCharacterKeepsTheRules(t *testing.T) {
 
 func TestDeletionFreezesNoCombinationOfItsLabels(t *testing.T) {
 	for _, hostCount := range []int{1, 100} {
-		node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'sum by (job, code) (requests)'}]}]`).startNode()
+		node := newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'sum by (job, code) (requests)'}]}]`).startNode()
 		writeRequests := func(job, code string, host int) {
 			node.Cluster.Append(labels.FromStrings("__name__", "requests", "code", code, "instance", fmt.Sprint(host), "job", job, "old", fmt.Sprint(host > 0)), startTime, 1)
 		}
@@ -337,15 +372,17 @@ func TestDeletionKeepsTheMarkersOfRecordingRules(t *testing.T) {
 }
 
 func TestDeletionOfAllSeriesAddsNoRecordedPoint(t *testing.T) {
-	node := newFixture(t, `groups: []`).startNode()
-	node.writeSteps(0, 44)
-	node.reloadRules(`groups: [{name: a, rules: [{record: missing, expr: absent(load)}]}]`)
-	node.writeSteps(45, 99)
-	node.deleteKeepingPoints(`{__name__=~".+"}`)
-	for step := int64(100); step < 180; step++ {
-		node.writeSteps(step, step)
-		require.Empty(t, node.queryInstant("count_over_time(missing[1h])"), "step %d", step)
-	}
+	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		node := newFixture(t, `groups: []`).startNode()
+		node.writeSteps(0, 44)
+		node.reloadRules(`groups: [{name: a, rules: [{record: missing, expr: absent(load)}]}]`)
+		node.writeSteps(45, 99)
+		node.deleteKeepingPoints(`{__name__=~".+"}`)
+		for step := int64(100); step < 180; step++ {
+			node.writeSteps(step, step)
+			require.Empty(t, node.queryInstant("count_over_time(missing[1h])"), "step %d", step)
+		}
+	})
 }
 
 // observedAppender calls observe before each Append.
@@ -360,7 +397,7 @@ func (a observedAppender) Append(ctx context.Context, samples []ingest.Sample, o
 }
 
 func TestDeletionKeepsTheStepsThatCloseMeanwhile(t *testing.T) {
-	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
+	node := newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
 	node.write("load", "deleted", startTime, 10)
 	node.writeSteps(0, 8)
 	node.appender = observedAppender{node.fixture, sync.OnceFunc(func() { node.Publish(startTime + 10*pane) })}
@@ -370,7 +407,7 @@ func TestDeletionKeepsTheStepsThatCloseMeanwhile(t *testing.T) {
 }
 
 func TestDeletionStoresNoPointThatAConcurrentOneHides(t *testing.T) {
-	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'topk(1, load)'}]}]`)
+	f := newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'topk(1, load)'}]}]`)
 	node, other := f.startNode(), f.startNode()
 	node.write("load", "b", startTime, 5)
 	node.write("load", "c", startTime, 10)
@@ -384,17 +421,19 @@ func TestDeletionStoresNoPointThatAConcurrentOneHides(t *testing.T) {
 }
 
 func TestDeletionAfterARaisedIntervalEndsTheOldSeries(t *testing.T) {
-	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
-	node.write("load", "b", startTime, 10)
-	node.writeSteps(0, 4)
-	node.reloadRules(`groups: [{name: a, interval: 1m, rules: [{record: r, expr: sum by (instance) (load)}]}]`)
-	node.deleteKeepingPoints(`load{instance="b"}`)
-	node.writeSteps(5, 8)
-	require.Equal(t, []float64{11, 1}, append(node.queryAt("sum(r)", startTime+7*pane), node.queryAt("sum(r)", startTime+8*pane)...))
+	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
+		node.write("load", "b", startTime, 10)
+		node.writeSteps(0, 4)
+		node.reloadRules(`groups: [{name: a, interval: 1m, rules: [{record: r, expr: sum by (instance) (load)}]}]`)
+		node.deleteKeepingPoints(`load{instance="b"}`)
+		node.writeSteps(5, 8)
+		require.Equal(t, []float64{11, 1}, append(node.queryAt("sum(r)", startTime+7*pane), node.queryAt("sum(r)", startTime+8*pane)...))
+	})
 }
 
 func TestDeletionFreezesNoStepThatLacksItsAlerts(t *testing.T) {
-	node := newFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 5}, {record: r, expr: (count(ALERTS) or vector(0)) + 10 * count(load)}]}]`).startNode()
+	node := newFreezingFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 5}, {record: r, expr: (count(ALERTS) or vector(0)) + 10 * count(load)}]}]`).startNode()
 	node.write("load", "deleted", startTime, 1)
 	node.runLoads(0, 1, 1, 1)
 	node.write("load", "a", startTime+3*pane, 9)
@@ -405,7 +444,7 @@ func TestDeletionFreezesNoStepThatLacksItsAlerts(t *testing.T) {
 }
 
 func TestDeletionKeepsTheMarkersOfAlertRules(t *testing.T) {
-	node := newFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 50}, {record: r, expr: sum(load unless on (instance) ALERTS)}]}]`).startNode()
+	node := newFreezingFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 50}, {record: r, expr: sum(load unless on (instance) ALERTS)}]}]`).startNode()
 	node.write("load", "deleted", startTime, 10)
 	node.runLoads(0, 1, 1, 1, 1, 1)
 	node.deleteKeepingPoints(`{__name__=~"panedb_.*"}`)
@@ -438,7 +477,7 @@ func (m syncObservingMember) SyncDocuments(ctx context.Context) (topology.Publis
 }
 
 func TestDeletionKeepsThePointsOfSeriesThatArriveDuringItsWait(t *testing.T) {
-	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum by (instance) (load)}]}]`).startNode()
+	node := newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum by (instance) (load)}]}]`).startNode()
 	writeHost := func(instance string) {
 		node.Cluster.Append(labels.FromStrings("__name__", "load", "code", "200", "instance", instance), startTime+7*pane, 1)
 		node.Cluster.Append(labels.FromStrings("__name__", "load", "code", "500", "instance", instance), startTime+7*pane, 10)

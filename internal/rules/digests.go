@@ -55,7 +55,7 @@ type digestKey struct {
 // ReadCondensed implements query.Condenser.
 func (v Views) ReadCondensed(ctx context.Context, published topology.Published, request query.CondensedRead) (*query.Condensed, error) {
 	s, matchers := v.service, request.MatcherSets[0]
-	if getScope(ctx).step != nil || request.Through-request.After < maxStoreRange {
+	if getScope(ctx).needsRawReads() || request.Through-request.After < maxStoreRange {
 		return nil, nil
 	}
 	markers, err := s.getMarkers(ctx, published)

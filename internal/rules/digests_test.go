@@ -163,3 +163,15 @@ func BenchmarkWindowOnRecordedName(b *testing.B) {
 		})
 	}
 }
+
+func TestStoredPointsDecideAfterTheirInputsExpire(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'count_over_time(load[2h])'}, {record: above, expr: sum(r)}]}]`).startNode()
+	node.writeSteps(0, 199)
+	for _, partition := range node.Stores {
+		partition.SetRetentionCutoff(startTime + 10*pane)
+	}
+	node.Publish(node.Epoch().Watermark)
+	for _, name := range []string{"r", "above"} {
+		require.Equal(t, map[string]float64{"{}": 41}, node.queryInstant("sum(min_over_time("+name+"[40m]))"), name)
+	}
+}

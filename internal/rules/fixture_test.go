@@ -54,6 +54,8 @@ type fixture struct {
 	// behind is the result of ListBehind.
 	behind    []BehindProducer
 	hasDeltas atomic.Bool
+	// freezesReaders makes tryDeletion retain no samples, as if every rule had too many inputs.
+	freezesReaders bool
 	// isCutOff makes the nodes lose contact with the coordinator.
 	isCutOff atomic.Bool
 	// clock is the time of the nodes in Unix milliseconds. It follows the watermark.

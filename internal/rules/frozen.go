@@ -41,11 +41,13 @@ type deletionRecord struct {
 	// Pairs holds the pairSet of the deleted inputs.
 	Pairs       []byte `json:"pairs,omitempty"`
 	IsTruncated bool   `json:"isTruncated,omitempty"`
+	// Inputs holds the deleted samples that the rules with a RetainedThrough read, as encodeRetainedSeries writes them.
+	Inputs []byte `json:"inputs,omitempty"`
 	// Rules is keyed by rule.getFrozenKey.
 	Rules map[string]frozenSteps `json:"rules"`
 }
 
-// frozenSteps says which computed samples of one rule a deletion hides.
+// frozenSteps says which computed samples of one rule a deletion hides or preserves.
 type frozenSteps struct {
 	// The series that can read a deleted one are frozen in (After, Through], and all series at FailedSteps.
 	After       int64   `json:"after"`
@@ -53,9 +55,11 @@ type frozenSteps struct {
 	FailedSteps []int64 `json:"failedSteps,omitempty"`
 	// The rule's own series that the deletion selects have no sample from MinTime to DeletedThrough.
 	DeletedThrough int64 `json:"deletedThrough,omitempty"`
+	// The steps through RetainedThrough read the Inputs of the record.
+	RetainedThrough int64 `json:"retainedThrough,omitempty"`
 }
 
-func (f frozenSteps) getLastTime() int64 { return max(f.Through, f.DeletedThrough) }
+func (f frozenSteps) getLastTime() int64 { return max(f.Through, f.DeletedThrough, f.RetainedThrough) }
 
 func hasDeletedPoints(rules map[string]frozenSteps) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(rules)), func(steps frozenSteps) bool { return steps.DeletedThrough != 0 })
@@ -91,14 +95,20 @@ func decodeDeletions(encoded []byte) (records []deletionRecord, err error) {
 	return records, err
 }
 
-// applyDeletions sets rule.frozen from the encoded document, before the set is shared.
+// applyDeletions sets rule.frozen and rule.retained from the encoded document, before the set is shared.
 func (s *ruleSet) applyDeletions(encoded []byte) error {
 	records, err := decodeDeletions(encoded)
 	members := map[string][]*rule{}
 	for _, member := range s.allRules {
 		members[member.getFrozenKey()] = append(members[member.getFrozenKey()], member)
 	}
+	s.retainingDeletionCount = countRetainingDeletions(records)
 	for _, record := range records {
+		s.deletionEpoch = max(s.deletionEpoch, record.Epoch)
+		inputs, err := decodeRetainedSeries(record.Inputs)
+		if err != nil {
+			return err
+		}
 		shared := frozenRange{epochNumber: record.Epoch, minTime: record.MinTime, pairs: decodePairSet(record.Pairs, record.IsTruncated)}
 		if shared.matcherSets, err = compiler.Parser().ParseMetricSelectors(record.Selectors); err != nil {
 			return err
@@ -107,24 +117,38 @@ func (s *ruleSet) applyDeletions(encoded []byte) error {
 			shared.frozenSteps = steps
 			for _, member := range members[key] {
 				member.frozen, member.frozenThrough = append(member.frozen, shared), max(member.frozenThrough, steps.getLastTime())
+				if steps.RetainedThrough != 0 {
+					member.retained = append(member.retained, retainedSamples{steps.RetainedThrough, inputs})
+				}
 			}
 		}
 	}
 	return err
 }
 
-// freezeSteps adds a record to the document, and removes the rules of others whose frozen steps have long been stored.
-func (s *Service) freezeSteps(ctx context.Context, deleted summary.Selection, pairs pairSet, rules map[string]frozenSteps) error {
-	added := deletionRecord{MinTime: deleted.MinTime, Pairs: pairs.encodeMasks(), IsTruncated: pairs.isTruncated, Rules: rules}
-	if hasDeletedPoints(rules) {
-		for _, matchers := range deleted.MatcherSets {
-			added.Selectors = append(added.Selectors, formatSelector(matchers))
-		}
-		// No node could read the rule set with such a record.
-		if _, err := compiler.Parser().ParseMetricSelectors(added.Selectors); err != nil {
-			return err
-		}
+// newRecord returns the record of the deletion's last pass.
+func (d *deletion) newRecord() (deletionRecord, error) {
+	record := deletionRecord{MinTime: d.deleted.MinTime, Inputs: encodeRetainedSeries(d.retained), Rules: maps.Clone(d.frozen)}
+	for key, through := range d.retainedTimes {
+		steps := record.Rules[key]
+		steps.RetainedThrough = through
+		record.Rules[key] = steps
 	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(d.frozen)), func(steps frozenSteps) bool { return steps.After < steps.Through }) {
+		record.Pairs, record.IsTruncated = d.pairs.encodeMasks(), d.pairs.isTruncated
+	}
+	if !hasDeletedPoints(record.Rules) {
+		return record, nil
+	}
+	for _, matchers := range d.deleted.MatcherSets {
+		record.Selectors = append(record.Selectors, formatSelector(matchers))
+	}
+	_, err := compiler.Parser().ParseMetricSelectors(record.Selectors) // No node could read the rule set with such a record.
+	return record, err
+}
+
+// addDeletionRecord also removes the rules of other records whose steps have long been stored.
+func (s *Service) addDeletionRecord(ctx context.Context, added deletionRecord) error {
 	for isReplaced := false; !isReplaced; {
 		published, err := s.config.Cluster.SyncDocuments(ctx)
 		if err != nil {
@@ -137,7 +161,9 @@ func (s *Service) freezeSteps(ctx context.Context, deleted summary.Selection, pa
 		}
 		added.Epoch = published.Number
 		encoded, _ := json.Marshal(append(records, added)) // Strings, integers and their containers always marshal.
-		if len(records) > 0 && len(encoded) > maxDeletionsBytes {
+		if len(added.Inputs) > 0 && len(encoded) > maxDeletionsBytes/2 {
+			return errRetentionFull
+		} else if len(records) > 0 && len(added.Rules) > 0 && len(encoded) > maxDeletionsBytes {
 			return errDeletionsPending.Errorf("%d deletions wait for recorded points to be stored, and their records exceed %d bytes; retry later", len(records), maxDeletionsBytes)
 		}
 		if isReplaced, err = s.config.Cluster.ReplaceDocument(ctx, deletionsDocumentKey, current.encodedDeletions, encoded); err != nil {
@@ -160,13 +186,16 @@ func (s *Service) listPendingDeletions(ctx context.Context, published topology.P
 			expiredThrough[member.getFrozenKey()] = markers.getStoredTime(member.Name, published.Number) - member.interval - storeInterval
 		}
 	}
-	return slices.DeleteFunc(records, func(record deletionRecord) bool {
+	for i, record := range records {
 		maps.DeleteFunc(record.Rules, func(key string, steps frozenSteps) bool {
 			through, isLoaded := expiredThrough[key]
 			return !isLoaded || steps.getLastTime() <= through
 		})
-		return len(record.Rules) == 0
-	}), nil
+		if !slices.ContainsFunc(slices.Collect(maps.Values(record.Rules)), func(steps frozenSteps) bool { return steps.RetainedThrough != 0 }) {
+			records[i].Inputs = nil
+		}
+	}
+	return slices.DeleteFunc(records, func(record deletionRecord) bool { return len(record.Rules) == 0 }), nil
 }
 
 // applyFrozenSteps takes the computed samples of member that matchers select at times, and returns them without the frozen ones.
@@ -236,7 +265,7 @@ func (f *frozenRange) endsBefore(member *rule, time int64) bool {
 }
 
 // removeFrozenSamples modifies no slice of series. If isComputed, it also removes
-// a stale marker directly after a range, which follows from a point that is not stored.
+// a stale marker directly after a range, which follows from a point that is not stored. It removes one that ends only deleted points.
 func (r *rule) removeFrozenSamples(series summary.Series, ranges []*frozenRange, isComputed bool) summary.Series {
 	selectors, _ := r.listSeriesSelectors(series.Labels)
 	for _, frozen := range ranges {
@@ -249,6 +278,7 @@ func (r *rule) removeFrozenSamples(series summary.Series, ranges []*frozenRange,
 			switch {
 			case isFrozen && (time > frozen.After && time <= frozen.Through || isComputed && isStaleMarker(series, i) && frozen.endsBefore(r, time)):
 			case isDeleted && frozen.hasDeletedTime(time):
+			case isDeleted && isStaleMarker(series, i) && frozen.hasDeletedTime(time-r.interval) && frozen.hasDeletedTime(time-r.interval-topology.LookbackDelta):
 			case containsTime(frozen.FailedSteps, time):
 			default:
 				appendSample(&kept, time, series.Values[i], getHistogram(series, i))

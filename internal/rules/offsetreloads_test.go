@@ -104,6 +104,7 @@ func TestReloadsOfQueryOffsetsFollowAStepwiseEvaluation(t *testing.T) {
 				return "groups:" + input.formatGroup("a", rule) + reader.formatGroup("b", "{record: copy, expr: '"+copied+"'}")
 			}
 			f := newFixture(t, formatRules())
+			f.freezesReaders = seed%2 == 0
 			f.Publish(startTime - pane)
 			node, deletedThrough := f.startNode(), int64(-1)
 			// visibleTimes holds input.evaluatedThrough at each watermark, before the reloads at it.

@@ -36,17 +36,17 @@ func (s *Service) refreshPointFence(ctx context.Context, outdated *pointFence) e
 	// A deletion reads the boundaries and adds its record before any partition counts it, so the counts are read first.
 	next := &pointFence{counts: s.appender.GetDeletionCounts(), deletedRanges: map[string][]frozenRange{}, storedTimes: map[string]int64{}}
 	published, err := s.config.Cluster.SyncDocuments(ctx)
-	set, recordEpoch := s.getRuleSet(), uint64(0)
+	set := s.getRuleSet()
 	for _, member := range set.allRules {
 		for _, frozen := range member.frozen {
-			if recordEpoch = max(recordEpoch, frozen.epochNumber); frozen.DeletedThrough != 0 {
+			if frozen.DeletedThrough != 0 {
 				deleted := frozenRange{frozenSteps: frozenSteps{DeletedThrough: frozen.DeletedThrough}, matcherSets: frozen.matcherSets, minTime: frozen.minTime}
 				next.deletedRanges[member.Name] = append(next.deletedRanges[member.Name], deleted)
 			}
 		}
 	}
-	if err == nil && recordEpoch > published.Number { // The boundaries of that epoch have replaced the expired records.
-		published, err = s.config.Cluster.WaitPublished(ctx, recordEpoch-1)
+	if err == nil && set.deletionEpoch > published.Number { // The boundaries of that epoch have replaced the expired records.
+		published, err = s.config.Cluster.WaitPublished(ctx, set.deletionEpoch-1)
 	}
 	if err != nil {
 		return err

@@ -1,19 +1,34 @@
 package rules
 
 import (
+	"context"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/ingest"
 	"panedb/internal/summary"
 )
+
+// unfencedAppender fails FenceWrites.
+type unfencedAppender struct{ Appender }
+
+func (unfencedAppender) FenceWrites(context.Context) error {
+	return ingest.ErrUnavailable.Errorf("partition 0 has no leader")
+}
 
 // The paused node has computed and filtered its points of steps 0 to 8 before the other deletes those of host b.
 func TestPointsThatPrecedeADeletionAreNotWrittenAfterIt(t *testing.T) {
 	const deleted = `r{instance="b"}`
 	for name, runDuringPause := range map[string]func(other *testNode){
 		"unstored points": func(other *testNode) { other.deleteKeepingPoints(deleted) },
+		"the first attempt fails before its fence": func(other *testNode) {
+			other.appender = unfencedAppender{other.fixture}
+			require.Error(other.t, other.tryDeletion(deleted))
+			other.appender = other.fixture
+			other.deleteKeepingPoints(deleted)
+		},
 		"points that another node has stored": func(other *testNode) {
 			other.writeSteps(9, 110)
 			other.deleteKeepingPoints(deleted)
@@ -33,7 +48,7 @@ func TestPointsThatPrecedeADeletionAreNotWrittenAfterIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
+			f := newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
 			paused, other := f.startNode(), f.startNode()
 			paused.write("load", "b", startTime, 10)
 			paused.writeSteps(0, 8)
@@ -56,7 +71,7 @@ func TestPointsThatPrecedeADeletionAreNotWrittenAfterIt(t *testing.T) {
 }
 
 func TestDeletionStoresNoPointThatAConcurrentOneHasDeleted(t *testing.T) {
-	f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
+	f := newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
 	node, other := f.startNode(), f.startNode()
 	node.writeSteps(0, 8)
 	other.appender = observedAppender{f, sync.OnceFunc(func() { node.deleteKeepingPoints("r") })}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/budget"
 	"panedb/internal/matrix"
@@ -27,8 +28,9 @@ type rulePoints struct {
 // pointRequest asks for the points of a rule in (after, through].
 type pointRequest struct {
 	rule *rule
-	// text is the rule's text, or a restriction of it to some series.
+	// text is the rule's text, or that of restriction, which is nil or selects some of its series.
 	text           string
+	restriction    parser.Expr
 	after, through int64
 	// failedSteps holds the times at which the rule has failed, though its restriction may not.
 	failedSteps []int64
@@ -76,20 +78,34 @@ func (s *Service) computePoints(ctx context.Context, published topology.Publishe
 		added.compact = func(evaluated *part) error { return request.compactPart(evaluated, memory) }
 		batched, tasks = append(batched, request), append(tasks, &added)
 	}
-	runTasks(ctx, s.engine, published, tasks...)
+	s.runPointTasks(ctx, published, batched, tasks)
+	var extendedRequests []*pointRequest
 	var extended []*task
 	for i, evaluated := range tasks {
 		// If that step has failed, the last successful one within the lookback decides.
 		if request := batched[i]; len(evaluated.parts) > 0 && evaluated.parts[0].hasFailedFirstStep() {
 			request.bytes = 0
 			evaluated.steps = request.rule.listEvaluatedSteps(request.rule.clampToLastStep(request.after)-max(topology.LookbackDelta, request.rule.interval), request.through)
-			extended = append(extended, evaluated)
+			extendedRequests, extended = append(extendedRequests, request), append(extended, evaluated)
 		}
 	}
-	runTasks(ctx, s.engine, published, extended...)
+	s.runPointTasks(ctx, published, extendedRequests, extended)
 	for i, request := range batched {
 		request.rulePoints, request.err = request.convertTask(tasks[i])
 	}
+}
+
+// runPointTasks evaluates tasks, which are parallel to requests.
+func (s *Service) runPointTasks(ctx context.Context, published topology.Published, requests []*pointRequest, tasks []*task) {
+	var batched []*task
+	for i, pending := range tasks {
+		if len(requests[i].rule.listRetainedSamples(pending.steps.Start)) > 0 {
+			s.runRetainingTask(ctx, published, requests[i], pending)
+		} else {
+			batched = append(batched, pending)
+		}
+	}
+	runTasks(ctx, s.engine, published, batched...)
 }
 
 // partPoints is the output of a rule in one part of a task, as if the rule had no earlier step.

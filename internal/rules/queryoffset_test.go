@@ -128,3 +128,21 @@ func TestRemovalOfAnAddedQueryOffsetLeavesNoGap(t *testing.T) {
 		})
 	}
 }
+
+// Only their expressions tell which rule has recorded a stored series.
+func TestReaderOfANameWithTwoQueryOffsetsKeepsItsPointsWhenTheNameIsStored(t *testing.T) {
+	node := newFreezingFixture(t, `groups:
+- {name: a, rules: [{record: r, expr: 'load{instance!="b"}'}]}
+- {name: b, query_offset: 1m, rules: [{record: r, expr: 'load{instance="b"}'}]}
+- {name: c, rules: [{record: copy, expr: r}]}`).startNode()
+	for step := range int64(12) {
+		node.write("load", "b", startTime+step*pane, float64(step))
+		node.runLoads(step, float64(step))
+	}
+	requirePoints := func() {
+		require.Equal(t, []float64{10, 6}, node.queryAt("copy", startTime+10*pane))
+	}
+	requirePoints()
+	node.deleteKeepingPoints("load")
+	requirePoints()
+}

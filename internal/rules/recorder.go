@@ -45,6 +45,8 @@ type recorder struct {
 	// Every query from now on uses markers newer than expiredMarkers. Through their checked times, it
 	// cannot mistake a recorded point for a client's sample. recentMarkers replace them once they expire.
 	expiredMarkers, recentMarkers *recordingMarkers
+	// nextExpiryCheck is the watermark before which expireRetainedSamples does nothing.
+	nextExpiryCheck int64
 }
 
 // ownedRecording is the state of a recorded name on its evaluating node.
@@ -141,6 +143,7 @@ func (s *Service) runRecorder(ctx context.Context) {
 // storeFinalPoints stores one batch of the points that late samples can no longer change.
 func (s *Service) storeFinalPoints(ctx context.Context, published topology.Published) {
 	s.startQueryOffsets(ctx)
+	s.expireRetainedSamples(ctx, published)
 	if published.Watermark == 0 || len(s.assignRecordings()) == 0 {
 		return
 	}
@@ -206,6 +209,10 @@ func (s *Service) listStoreRequests(ctx context.Context, published topology.Publ
 		if owned.boundary == 0 { // The request writes the name's first marker, or has failed.
 			requests = append(requests, request)
 			continue
+		}
+		// Another node can have stored the name while this one was paused, and the inputs of those steps can be deleted since.
+		if markers := s.markers.Load(); markers != nil {
+			owned.boundary = max(owned.boundary, markers.getStoredTime(owned.name, math.MaxUint64))
 		}
 		if request.after = owned.boundary; request.after < owned.getLiveTime(published) {
 			request.after = max(request.after, published.GetSettledTime()-maxBacklog)

@@ -16,6 +16,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/rules/rewrite"
+	"panedb/internal/topology"
 )
 
 // rangeDependencePattern matches the parts of a formatted expression that refer to the range of its query.
@@ -57,12 +58,16 @@ type rule struct {
 	// frozen holds what deletions hide of its computed samples, none of them after frozenThrough.
 	frozen        []frozenRange
 	frozenThrough int64
+	// retained holds the deleted samples that its steps still read, the oldest deletion first.
+	retained []retainedSamples
 	// pointsKey is Definition.getPointsKey.
 	pointsKey string
 	// writtenLabels is the result of recorded.ListWrittenLabels.
 	writtenLabels []string
 	// getRisks returns the result of recorded.ListRisks and, in a cluster with OTLP deltas, of listDeltaRisks.
 	getRisks func() []rewrite.Risk
+	// getMaxInputAge returns how long before a step, in milliseconds, the selectors of a recording rule read samples.
+	getMaxInputAge func() int64
 
 	// Alert rules with equal sharingKey differ at most in bound, their final comparison, which may be nil.
 	sharingKey string
@@ -95,6 +100,9 @@ type ruleSet struct {
 	// shardCosts holds the estimated cost of each shard key.
 	shardCosts          map[string]int
 	hasApproximateRules bool
+	// deletionEpoch is the greatest deletionRecord.Epoch. retainingDeletionCount counts the records with Inputs.
+	deletionEpoch          uint64
+	retainingDeletionCount int
 }
 
 // recording is the rules that record one metric name.
@@ -149,6 +157,9 @@ func newRule(definition Definition, id string, index int) (*rule, error) {
 			Interval: compiled.interval, Since: definition.Since, Until: definition.Until,
 		}
 		compiled.getRisks = sync.OnceValue(compiled.recorded.ListRisks)
+		compiled.getMaxInputAge = sync.OnceValue(func() int64 {
+			return rewrite.Expand(compiled.tree, 1, func([]*labels.Matcher) []*rewrite.Rule { return nil }).MaxAge + topology.LookbackDelta
+		})
 	} else {
 		compiled.hasVolatileLabels, compiled.alertLabelTemplates = isVolatile(definition.Labels), map[string]string{}
 		maps.Copy(compiled.alertLabelTemplates, definition.Labels)

@@ -46,7 +46,7 @@ func (s *ruleSet) findRewriteRules(matchers []*labels.Matcher) (found []*rewrite
 // The first and the last are ordinary queries, which can be pushed down and maintained.
 func (v Views) Rewrite(ctx context.Context, published topology.Published, text string, steps matrix.Steps) ([]query.Segment, error) {
 	set, current := v.service.getRuleSet(), getScope(ctx)
-	if len(set.recordings) == 0 || current.step != nil || steps.Count == 0 || published.Watermark == 0 {
+	if len(set.recordings) == 0 || current.needsRawReads() || steps.Count == 0 || published.Watermark == 0 {
 		return nil, nil
 	} else if current.ignoresRules {
 		return []query.Segment{{Text: text, Steps: steps}}, nil
@@ -163,6 +163,11 @@ func (s *Service) findFirstExactStep(ctx context.Context, published topology.Pub
 		recorded := set.recordings[member.Name]
 		excludeThrough(max(markers.getIrregularTime(recorded), getLastTime(found[sampleCheckIndex]))+topology.LookbackDelta, "client-sample-or-start")
 		excludeThrough(min(history.changedThrough, markers.getCheckedTime(recorded, published))+topology.LookbackDelta, "import-or-deletion")
+		// The inputs of stored points expire. An earlier time would only change first, and so the maintained answer, at every pane.
+		expiredThrough := min(history.minTime+member.getMaxInputAge(), markers.getCheckedTime(recorded, published)) + topology.LookbackDelta
+		if expiredThrough+use.MaxAge >= steps.Start {
+			excludeThrough(expiredThrough, "retention")
+		}
 		if !current.isStrict {
 			excludeThrough(max(getLastTime(markers.failedSteps[member.pointsKey]), getLastTime(found[failureCheckIndex])), "failure")
 		}

@@ -50,6 +50,9 @@ func (s *Service) newSequence(published topology.Published, through int64) *sequ
 func (q *sequence) evaluateStep(ctx context.Context, reader *rule, text string, time, firstTime int64) *task {
 	current := getScope(ctx)
 	current.step = &sequenceStep{sequence: q, reader: reader, time: time, firstTime: min(firstTime, time)}
+	if current.retained = reader.listRetainedSamples(time); len(current.retained) > 0 {
+		text = formatGatheringQuery(reader.tree)
+	}
 	evaluated := reader.newTask(text, matrix.Steps{Start: time, Interval: reader.interval, Count: 1})
 	current.depth++
 	runTasks(withScope(ctx, current), q.service.engine, q.published, &evaluated)
@@ -119,23 +122,25 @@ func (s *sequenceStep) getLastVisibleTime(input *rule) int64 {
 
 // findRecorder returns the rule of selected that has recorded a stored sample, or else the oldest that has recorded its series, or nil.
 func (s *sequenceStep) findRecorder(selected []*rule, series labels.Labels, time int64) *rule {
-	var ended, oldest *rule
+	var current, ended, oldest *rule
 	for _, input := range selected {
 		switch {
 		case input.Since >= s.time || !input.hasRecorded(series):
 		case input.Since < time && (input.Until == 0 || time <= input.Until):
-			return input
+			if current == nil || current.pointDelay != input.pointDelay && !current.canSelectInputs(series) {
+				current = input
+			}
 		case time == input.recorded.EndTime:
 			ended = cmp.Or(ended, input)
 		case oldest == nil || input.Since < oldest.Since:
 			oldest = input
 		}
 	}
-	return cmp.Or(ended, oldest)
+	return cmp.Or(current, ended, oldest)
 }
 
 // hideStoredPoints removes the stored points that the step must not see. The selected
-// rules' names and labels tell which of them has recorded a series.
+// rules' names, labels and selectors tell which of them has recorded a series.
 func (s *sequenceStep) hideStoredPoints(stored []summary.Series, selected []*rule) (visible []summary.Series) {
 	for i, series := range stored {
 		through := s.time
@@ -159,4 +164,14 @@ func (r *rule) hasRecorded(set labels.Labels) bool {
 		hasLabels = hasLabels && set.Get(name) == value
 	}
 	return hasLabels
+}
+
+// canSelectInputs is false if the labels of a recorded series contradict the matchers of all selectors of the rule.
+func (r *rule) canSelectInputs(recorded labels.Labels) bool {
+	selectors, canRecord := r.listSeriesSelectors(recorded)
+	return canRecord && (len(selectors) == 0 || slices.ContainsFunc(selectors, func(matchers []*labels.Matcher) bool {
+		return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
+			return m.Type == labels.MatchEqual && !canSelectLabel(matchers, m.Name, m.Value)
+		})
+	}))
 }

@@ -47,7 +47,12 @@ type scope struct {
 	ignoresRules bool
 	// step is nil unless the query is one step of a sequential rule.
 	step *sequenceStep
+	// retained holds the deleted samples that every selector of the query also reads.
+	retained []retainedSamples
 }
+
+// needsRawReads reports that every read of a view must be one of Views.ReadSamples.
+func (s scope) needsRawReads() bool { return s.step != nil || len(s.retained) > 0 }
 
 type scopeKey struct{}
 
@@ -110,6 +115,7 @@ func (v Views) ReadSamples(ctx context.Context, published topology.Published, se
 		return nil, err
 	}
 	set := v.service.getRuleSet()
+	stored = mergeRetainedSamples(getScope(ctx).retained, selection, stored)
 	if step := getScope(ctx).step; step != nil {
 		step.mutex.Lock()
 		defer step.mutex.Unlock()
@@ -185,7 +191,8 @@ func (s *Service) readUnstoredPoints(ctx context.Context, published topology.Pub
 func (s *Service) checkNewestSteps(ctx context.Context, published topology.Published, reads []*viewRead) error {
 	current := getScope(ctx)
 	for _, read := range reads {
-		if !current.isStrict || current.step != nil || read.rule.isSequential || len(read.rule.getRisks()) == 0 && len(read.rule.inputs) == 0 {
+		if !current.isStrict || current.step != nil || read.rule.isSequential || len(read.rule.getRisks()) == 0 && len(read.rule.inputs) == 0 ||
+			len(read.rule.listRetainedSamples(read.rule.clampToLastStep(read.through))) > 0 {
 			continue
 		}
 		newest := read.rule.newTask("count("+read.rule.recorded.Restrict(read.matchers).String()+")", read.rule.listEvaluatedSteps(read.through-1, read.through))
@@ -230,13 +237,17 @@ func (s *Service) prepareRead(ctx context.Context, published topology.Published,
 	} else {
 		read.through = cell.AlignDown(read.through, selected.interval)
 	}
-	if !selected.isSequential && selected.Limit == 0 {
-		read.text = selected.recorded.Restrict(read.matchers).String()
+	evaluatedAfter := selected.clampToLastStep(read.after) - max(topology.LookbackDelta, selected.interval)
+	// The checks for failures on other series do not read retained samples.
+	needsAllSeries := !getScope(ctx).isStrict && len(selected.getRisks()) > 0 && len(selected.listRetainedSamples(evaluatedAfter+1)) > 0
+	if !selected.isSequential && selected.Limit == 0 && !needsAllSeries {
+		read.restriction = selected.recorded.Restrict(read.matchers)
+		read.text = read.restriction.String()
 	}
 	if read.text == selected.text || getScope(ctx).isStrict {
 		return true, nil
 	}
-	checked := getScope(ctx).getCheckedRange(timeRange{selected.clampToLastStep(read.after) - max(topology.LookbackDelta, selected.interval), read.through})
+	checked := getScope(ctx).getCheckedRange(timeRange{evaluatedAfter, read.through})
 	failed, err := s.runChecks(ctx, published, newFailureCheck(selected, markers, published, checked))
 	if err != nil {
 		return false, err

@@ -93,3 +93,20 @@ func TestRestoreOfAnIdleClusterWithRules(t *testing.T) {
 	requireCommand(t, target, "restore", directory)
 	require.Equal(t, map[string]float64{"{}": 1}, harness.Query(t, target.URLs()[0], "count(load)", end-3*minute))
 }
+
+func TestLateSampleCorrectsAPointThatReadsADeletedSeries(t *testing.T) {
+	t.Parallel()
+	cluster := startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{})
+	nodeURL, end := cluster.URLs()[0], time.Now().UnixMilli()/minute*minute-minute
+	harness.Import(t, nodeURL, fmt.Sprintf("load{instance=\"a\"} 1 %d\n", end))
+	require.Equal(t, map[string]float64{"{}": 1}, harness.Query(t, nodeURL, "sum(total)", end))
+	require.NoError(t, newAdminClient(t, cluster).DeleteSeries(t.Context(), []string{"load"}, time.Time{}, time.Time{}))
+	harness.Import(t, nodeURL, fmt.Sprintf("load{instance=\"late\"} 10 %d\n", end))
+	harness.WaitUntil(t, func() error {
+		if sums := harness.Query(t, nodeURL, "sum(load)", end); sums["{}"] != 10 {
+			return fmt.Errorf("sum(load) is %v", sums)
+		}
+		return nil
+	})
+	require.Equal(t, map[string]float64{"{}": 11}, harness.Query(t, nodeURL, "sum(total)", end))
+}
