@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"panedb/internal/topology"
 )
 
 // sendShortSeries sends one value for each of count new series, and then a stale marker if hasMarker.
@@ -99,4 +101,20 @@ func TestEvictedElectionIsRestored(t *testing.T) {
 			require.Equal(t, []int64{150_000}, listOffsets(markers))
 		})
 	}
+}
+
+func TestRetiredSeriesGetsNoElection(t *testing.T) {
+	p := newPairTest(t)
+	p.send(0, delivery{sender: 1})
+	samples := newSamples(ObservesAllSenders, testSample{"0", 2 * pairSpan, 1})
+	samples.Senders = []SenderID{1}
+	var encoder WriteEncoder
+	delayed := encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))
+	for number := range uint64(3) {
+		epoch := topology.Epoch{Number: 1 + number, Watermark: startTime + int64(number)*pairSpan}
+		applyCommand(p.local, EncodeEpochBarrier(topology.ClusterVersion2, epoch, epoch.Watermark-3_600_000, newDefaultRequest(epoch.Watermark)))
+	}
+	require.Equal(t, 1, applyCommand(p.local, delayed).(*WriteResult).Retry.Total)
+	require.Zero(t, p.local.senders.electionCount)
+	require.Empty(t, p.local.elections.preferred)
 }

@@ -20,3 +20,21 @@ func TestRestoredPageThatContinuesTheStoredSamplesLosesNothing(t *testing.T) {
 	values, _ := p.finishSeries()
 	require.Len(t, values, 12)
 }
+
+func TestBacklogOfAPairDoesNotDoubleRestoredScrapes(t *testing.T) {
+	const restored = store.BypassLateness | store.Imported | FromArchive
+	p := newPairTest(t)
+	for _, phase := range []int64{0, 5_000, 10_000} {
+		for _, isElectedFirst := range []bool{false, true} {
+			current := listScrapes(2, 15_000, phase, 32, 36)
+			if isElectedFirst {
+				p.send(0, current...)
+			}
+			p.send(restored, listScrapes(0, 15_000, 0, 0, 32)...)
+			p.send(0, listScrapes(2, 15_000, phase, 12, 32)...)
+			p.send(0, current...)
+			values, _ := p.finishSeries()
+			require.Len(t, values, 36, "phase %d, isElectedFirst %t", phase, isElectedFirst)
+		}
+	}
+}

@@ -71,12 +71,16 @@ func (t *senderTable) hasElection(id store.SeriesID) bool {
 // electSample reports whether the sample at index of write, which has a sender and a series, is saved now.
 func (r *Replica) electSample(write *writeCommand, index int, producer store.ProducerID, hasValue valueLookup) (isSaved bool) {
 	id, sender, timestamp := write.references[index], write.senders[index], write.timestamps[index]
+	if r.senders.findSeries(id) == nil && r.store.IsRetired(id) {
+		// The store answers store.Retry. Whether it still knows the producer depends on each replica's compactions.
+		return true
+	}
 	page, markers := r.senders.getPage(id/electionPageLength), &r.senders.markers
 	series := page.getOrCreateElection(id%electionPageLength, timestamp)
 	if series.senders[0].id == 0 {
 		r.senders.electionCount++
 		r.elections.suggestSender(producer, sender, timestamp)
-		r.restoreElection(page, id, series, sender)
+		r.restoreElection(page, id, series, sender, timestamp, hasValue)
 	}
 	series.generation = r.senders.generation
 	position := series.findSender(sender)

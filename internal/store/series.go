@@ -80,6 +80,12 @@ func (s *Store) FindLabelValue(id SeriesID, name string) (value string, isKnown 
 	return strings.Clone(part.FindLabelValue(id, name)), true
 }
 
+// IsRetired reports whether retention has removed a series. It is a writer method.
+func (s *Store) IsRetired(id SeriesID) bool {
+	s.refreshWriterView()
+	return s.writer.view.retired.contains(id)
+}
+
 // ProducerOf returns the producer of a series, or 0 for an unknown id.
 func (s *Store) ProducerOf(id SeriesID) ProducerID {
 	w := &s.writer
