@@ -90,7 +90,7 @@ func TestDeletedSamplesDoNotCountTowardTheSizeLimit(t *testing.T) {
 	s.DeleteSeries([][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "instance", "deleted")}}, math.MinInt64, math.MaxInt64)
 	s.advance(s.epoch.Watermark)
 	require.Equal(t, int64(math.MinInt64), CutoffForSize([]*Store{s.Store}, size*6/10))
-	require.Greater(t, CutoffForSize([]*Store{s.Store}, size*4/10), int64(testStartTime))
+	require.Greater(t, CutoffForSize([]*Store{s.Store}, size*4/10), testStartTime)
 }
 
 func TestSizeLimitExpiresPartsOfLongBlocks(t *testing.T) {
