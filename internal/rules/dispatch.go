@@ -58,14 +58,19 @@ type dispatchRound struct {
 	senders              map[string]*sender
 	changes, endedAlerts backlog
 	watermark            int64
-	now                  time.Time
+	// warningsSendAt is the sendAt of late warnings. It is zero if no rule is critical.
+	warningsSendAt   time.Time
+	now, clusterTime time.Time
 }
 
 func (s *Service) dispatchAlerts(now time.Time) {
 	s.incomplete.setExternalLabels(s.getExternalLabels())
 	s.updateIncompleteAlert(s.describeIncompleteness(now), now)
 	endedAlerts := measureBacklog(4*s.alertBudget, *s.alertRules.Load(), (*alertRule).countEndedAlerts)
-	round := dispatchRound{s.getSenders(), s.measureChangeBacklog(), endedAlerts, s.progress.getWatermark(), now}
+	round := dispatchRound{s.getSenders(), s.measureChangeBacklog(), endedAlerts, s.progress.getWatermark(), time.Time{}, now, s.getClusterTime()}
+	if s.getRuleSet().hasCriticalRule() {
+		round.warningsSendAt = time.Now().Add(s.inhibitorDelay)
+	}
 	for _, state := range s.listDispatchedRules() {
 		state.dispatch(round)
 	}
@@ -112,6 +117,7 @@ func (r *alertRule) dispatch(round dispatchRound) {
 	if r.table == nil {
 		r.outbox.releasedSequence = r.outbox.getNextSequence()
 	}
+	r.delayLateWarnings(round)
 	changeCount := len(r.outbox.changes)
 	r.outbox.trim(round.senders, round.changes.isExceededBy(int64(changeCount)+r.outbox.extraWeight), round.now)
 	r.isUnsaved = r.isUnsaved || len(r.outbox.changes) < changeCount

@@ -171,7 +171,7 @@ func (d *lane) sendChanges(ctx context.Context) (hasWork bool, err error) {
 			hasWork = true
 		}
 	}
-	if hasWork && len(batch) == 0 { // Each rule's next change is the end of a recent start, or waits for a replaced rule.
+	if hasWork && len(batch) == 0 { // Each rule's next change is delayed, is the end of a recent start, or waits for a replaced rule.
 		if hasResends, err := d.sendResends(ctx); hasResends {
 			return true, err
 		}

@@ -19,6 +19,8 @@ type change struct {
 	external labelSet
 	// expiresAt is zero until the dispatcher has seen the change.
 	expiresAt time.Time
+	// sendAt, if not zero, is the earliest time of its request.
+	sendAt time.Time
 }
 
 // notification is a change, or the present state of an alert, on its way to Alertmanager.
@@ -158,14 +160,16 @@ func (r *alertRule) weighChanges() int64 {
 	return int64(len(r.outbox.changes)) + r.outbox.extraWeight
 }
 
-// appendChanges appends the next changes of a lane, until batch has limit elements or the next is the end of a recent start.
+// appendChanges appends the next changes of a lane, until batch has limit elements or the next is delayed or the end of a recent start.
 func (r *alertRule) appendChanges(batch []notification, target *lane, limit int) []notification {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	sequence := r.outbox.getCursor(target.sender)
 	for ; sequence < r.outbox.releasedSequence && len(batch) < limit && !r.isRetired.Load(); sequence++ {
 		next := r.outbox.getChange(sequence)
-		if next.resolvedAt == 0 {
+		if !next.sendAt.IsZero() && time.Now().Before(next.sendAt) {
+			break
+		} else if next.resolvedAt == 0 {
 			target.recentStarts[next.key] = time.Time{}
 		} else if _, isRecent := target.recentStarts[next.key]; isRecent {
 			break

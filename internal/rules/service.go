@@ -106,20 +106,20 @@ type Config struct {
 
 // Service runs on every node. It is safe for concurrent use.
 type Service struct {
-	config         Config
-	getClock       func() time.Time
-	getClusterTime func() time.Time
-	minFiringTime  time.Duration
-	alertBudget    int // the active alerts that fit Config.MemoryLimit
-	engine         Engine
-	appender       Appender
-	externalURL    externalURL
-	httpClient     *http.Client
-	metrics        *metrics
-	logLimiter     rate.Sometimes
-	ctx            context.Context
-	stop           context.CancelFunc
-	tasks          sync.WaitGroup
+	config                        Config
+	getClock                      func() time.Time
+	getClusterTime                func() time.Time
+	minFiringTime, inhibitorDelay time.Duration
+	alertBudget                   int // the active alerts that fit Config.MemoryLimit
+	engine                        Engine
+	appender                      Appender
+	externalURL                   externalURL
+	httpClient                    *http.Client
+	metrics                       *metrics
+	logLimiter                    rate.Sometimes
+	ctx                           context.Context
+	stop                          context.CancelFunc
+	tasks                         sync.WaitGroup
 
 	// startDefinitions are the rules of this node's files when it started.
 	startDefinitions []Definition
@@ -192,7 +192,7 @@ func New(config Config) (*Service, error) {
 		logLimiter:  rate.Sometimes{Interval: 10 * time.Second},
 		incomplete:  newAlertRule(incompleteRule), dispatchRequests: make(chan struct{}, 1),
 		outputQueue: outputQueue{isFilled: make(chan struct{}, 1), hasWritten: make(chan struct{}, 1)},
-		getClock:    time.Now, getClusterTime: config.GetClusterTime, pointFenceRefreshes: semaphore.NewWeighted(1), minFiringTime: minFiringTime, markerReads: semaphore.NewWeighted(1),
+		getClock:    time.Now, getClusterTime: config.GetClusterTime, pointFenceRefreshes: semaphore.NewWeighted(1), minFiringTime: minFiringTime, inhibitorDelay: inhibitorDelay, markerReads: semaphore.NewWeighted(1),
 		viewCache:      budget.NewCache[viewKey, rulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
 		rewriteCache:   budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
 		digestCache:    budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),
