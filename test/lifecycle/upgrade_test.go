@@ -173,5 +173,5 @@ func verifyRules(t *testing.T, release string) {
 		sent := lastNotification.Load()
 		require.NotNil(collector, sent)
 		assert.Equal(collector, []int64{getFixtureScrapeTime(965), endTime}, []int64{sent.StartsAt.UnixMilli(), sent.EndsAt.UnixMilli()})
-	}, time.Minute, 100*time.Millisecond)
+	}, 3*time.Minute, 100*time.Millisecond) // If the start is published as a fault, the steps wait 90 s for retries.
 }
