@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"panedb/internal/coordinator/metadata"
 	"panedb/internal/disk"
 	"panedb/internal/replica"
 )
@@ -15,7 +16,8 @@ import (
 // Expiry needs space before it frees any: the cutoff is a log entry, and a checkpoint deletes the files
 // once no readable epoch shows them. So a node holds space in a reserve file. If its disk is full and its
 // files exceed Config.RetentionBytes, it truncates that file, and refuses samples until expiry has
-// made room. An empty file marks that state across restarts.
+// removed half of the excess. The files may never get below the limit, since other leaders add samples. Meanwhile
+// the file holds only the size of the partitions' files at the release, so that state survives a restart.
 const (
 	reserveFileName = "disk-reserve"
 	// The reserve is 1/reserveDivisor of the partitions' files, from minReserveBytes to maxReserveBytes.
@@ -23,6 +25,8 @@ const (
 	minReserveBytes, maxReserveBytes = 16 << 20, 1 << 30
 	// Files of less than minExpirableBytes need no reserve.
 	minExpirableBytes = 4 << 20
+	// maxReleasedFileBytes bounds the size of the file while the reserve is released.
+	maxReleasedFileBytes = 64
 )
 
 func computeReserveBytes(diskBytes int64) int64 {
@@ -45,10 +49,14 @@ func updateReserve(path string, measured usage, limit int64, isWriteFailing bool
 	targetSize := computeReserveBytes(measured.diskBytes)
 	hasRoom := measured.freeBytes >= 2*targetSize
 	needsExpiry := limit > 0 && measured.diskBytes > limit && !hasRoom
-	switch exists := info != nil; {
-	case exists && needsExpiry && (size == 0 || isWriteFailing):
-		return true, os.Truncate(path, 0)
-	case exists && (size == 0 || targetSize == 0):
+	exists := info != nil
+	isReleased = exists && size <= maxReleasedFileBytes
+	switch {
+	case isReleased && needsExpiry && measured.diskBytes-limit > (readDiskBytesAtRelease(path)-limit)/2:
+		return true, nil
+	case exists && !isReleased && needsExpiry && isWriteFailing:
+		return true, os.WriteFile(path, metadata.Encode(measured.diskBytes), disk.FileMode) // It truncates before it writes.
+	case isReleased, exists && targetSize == 0:
 		return false, os.Remove(path)
 	case size > targetSize:
 		return false, os.Truncate(path, targetSize)
@@ -56,6 +64,13 @@ func updateReserve(path string, measured usage, limit int64, isWriteFailing bool
 		return false, appendRandomBytes(path, min(targetSize-size, minReserveBytes))
 	}
 	return false, nil
+}
+
+// readDiskBytesAtRelease returns 0 if the file is invalid. The release then lasts until the files are within the limit.
+func readDiskBytesAtRelease(path string) int64 {
+	data, _ := os.ReadFile(path)
+	diskBytes, _ := metadata.Decode[int64](data)
+	return diskBytes
 }
 
 // appendRandomBytes takes space on a filesystem that compresses, too.

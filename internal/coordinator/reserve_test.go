@@ -29,7 +29,8 @@ func TestReserveIsReleasedOnlyForExpiryOnAFullDisk(t *testing.T) {
 		{"almost full", 300, 1, 200, false, false, 16},
 		{"full over the limit", 300, 0, 200, true, true, 0},
 		{"expiry is pending", 300, 16, 200, false, true, 0},
-		{"expired", 190, 126, 200, false, false, absent},
+		{"expiry has begun", 290, 26, 200, false, true, 0},
+		{"expired, but others added samples", 210, 26, 200, false, false, absent},
 		{"reserved again", 190, 126, 200, false, false, 16},
 	} {
 		isReleased, err := updateReserve(path, usage{diskBytes: step.filesMiB * mebibyte, freeBytes: step.freeMiB * mebibyte}, step.limitMiB*mebibyte, step.isWriteFailing)
