@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"panedb/test/harness"
 )
 
 // The rest of senders/09. The last two deltas have no start time, are within 3/4 of an interval, and each reaches another collector.
@@ -22,4 +24,17 @@ func TestPairLosesOneOfTwoCloseDeltasWithoutAStartTime(t *testing.T) {
 		}
 	}
 	expectBug(t, 5, 4, sumOrders(t, nodeURL, end))
+}
+
+// The rest of maintenance/10. The stored samples have no sender, like restored ones, so the next one looks like another replica's scrape.
+func TestSoleSenderLosesAnIrregularSampleBesideOneWithoutASender(t *testing.T) {
+	t.Parallel()
+	nodeURL, end := startNode(t), time.Now().Add(-time.Minute).UnixMilli()
+	for _, ageSeconds := range []int64{120, 90, 60} {
+		harness.Import(t, nodeURL, fmt.Sprintf("load 1 %d\n", end-ageSeconds*1000))
+	}
+	for _, ageSeconds := range []int64{45, 0} {
+		harness.Import(t, nodeURL, fmt.Sprintf("load{prometheus_replica=\"a\"} 1 %d\n", end-ageSeconds*1000))
+	}
+	expectBug(t, 5, 4, harness.Query(t, nodeURL, "count_over_time(load[5m])", end)["{}"])
 }
