@@ -2,6 +2,7 @@ package ui
 
 import (
 	"fmt"
+	"net/http"
 	"net/url"
 	"strings"
 	"testing"
@@ -66,6 +67,10 @@ func TestListsSayWhatTheyOmitAndSurviveRefreshes(t *testing.T) {
 	page.clickWithMouse(`document.querySelector("nav a[href='#costs']")`)
 	page.waitForText("long long", "Estimated CPU")
 	require.Equal(t, "0", page.evaluate(`document.querySelectorAll("main a").length`))
+	for index := range 200 {
+		harness.SendUntilAvailable(t, http.MethodGet, fmt.Sprintf("%s/api/v1/query?query=metric_%d", nodeURL, index), "")
+	}
+	page.waitForText("The list is cut at 200 rows")
 
 	page.call("Emulation.setDeviceMetricsOverride", object{"width": 420, "height": 3000, "deviceScaleFactor": 1, "mobile": false}, new(any))
 	page.clickLink("placement")

@@ -5,6 +5,8 @@ import { createTable } from "./table.js";
 
 // The server cuts a text at 2,048 bytes, or before the character that crosses them.
 const maxWholeQueryBytes = 2044;
+// The server cuts each list at this length.
+const maxRowCount = 200;
 
 let adminToken;
 
@@ -39,12 +41,12 @@ export async function renderCosts() {
       Client: (query) => query.client,
       Node: (query) => query.node,
       "": (query) => createButton("Cancel", () => cancelQuery(query)),
-    })),
+    }, { limit: maxRowCount })),
     createSection("Most expensive queries of the last 5 to 10 minutes", createTable("top queries", top, "No query has finished.", {
       ...commonColumns,
       Requests: (total) => formatCount(total.requestCount),
       Failures: (total) => formatCount(total.failureCount),
       Slowest: (total) => formatDuration(total.maxSeconds * 1000),
-    })),
+    }, { limit: maxRowCount })),
   ];
 }
