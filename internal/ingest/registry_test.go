@@ -183,3 +183,12 @@ func TestEmptyIntervalInTheRequestOfItsPredecessorIsSaved(t *testing.T) {
 	}
 	require.Len(t, slices.DeleteFunc(cluster.readSamples(), func(sample string) bool { return !strings.HasPrefix(sample, `{__name__="m"`) }), 2)
 }
+
+func TestFirstDeltaOfALaterScopeHasStreamLabels(t *testing.T) {
+	const minute = 60e9
+	first := formatDelta("shop", "m", "database", -2*minute, -minute)
+	samples := sendToEachNode(t, formatDelta("shop", "m", "cache", -4*minute, -3*minute), first,
+		formatDelta("shop", "m", "cache", -2*minute, -minute), formatDelta("shop", "m", "database", -minute, 0), first)
+	require.Len(t, samples, 4)
+	require.Len(t, slices.DeleteFunc(samples, func(sample string) bool { return !strings.Contains(sample, `otel_scope_name="database"`) }), 2)
+}

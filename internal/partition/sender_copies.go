@@ -6,6 +6,9 @@ package partition
 // maxShortDuration, in milliseconds, exceeds the duration of every delta that is stored after its end, and twice that shift.
 const maxShortDuration = 20
 
+// maxScheduleJitter, in milliseconds, is the assumed difference between the timestamps of senders with one schedule.
+const maxScheduleJitter = 20
+
 // deltaEvidence tells the deltas of forwarders, whose intervals are equal or disjoint, from those that each sender computes.
 type deltaEvidence struct {
 	// hasShortDeltas is set once a delta may have been stored within the interval of the next.
@@ -14,6 +17,11 @@ type deltaEvidence struct {
 	hasIntervals bool
 	// hasCopy is set once a delta has had a saved timestamp, and hasOverlap once one has overlapped another.
 	hasCopy, hasOverlap bool
+}
+
+// isEmptyDelta reports whether delta has no interval although others of its series have one.
+func (e *deltaEvidence) isEmptyDelta(delta DeltaTag) bool {
+	return delta != 0 && delta.getDuration() < 0 && e.hasIntervals
 }
 
 // isDisjoint reports whether a delta, and each earlier one, overlaps no saved delta with another timestamp.
@@ -33,11 +41,15 @@ func (e *seriesSenders) isDisjoint(timestamp, duration int64, records []deltaRec
 	case duration < maxShortDuration || start >= e.newest:
 		return true
 	}
-	e.hasOverlap = hasValue(start+1, timestamp-1)
+	end := timestamp
+	if previous, isKnown := findDeltaRecord(records, timestamp-1); isKnown && records[previous].tag.getDuration() < 0 {
+		end-- // An empty delta that arrived first has moved this one.
+	}
+	e.hasOverlap = hasValue(start+1, end-1)
 	// A saved delta that ends soon after timestamp and has no record may start before it.
 	unrecordedEnd := timestamp + duration
 	if next, _ := findDeltaRecord(records, timestamp+1); next < len(records) {
-		e.hasOverlap = e.hasOverlap || records[next].timestamp-records[next].tag.getDuration() < timestamp
+		e.hasOverlap = e.hasOverlap || records[next].timestamp-records[next].tag.getDuration() < end
 		unrecordedEnd = min(unrecordedEnd, records[next].timestamp)
 	}
 	return !e.hasOverlap && (e.hasCopy || !hasValue(timestamp, unrecordedEnd-1))
@@ -67,8 +79,9 @@ func (e *seriesSenders) hasSharedTimestamps(index int, timestamp int64, isDelta 
 	case !isDelta:
 		return isShared && len(senders) == 2
 	case timestamp <= previousTime:
-		// It is out of order, so a saved value nearby may be that of any sender.
-		return e.isForwarded && !hasValue(timestamp-spacing, timestamp+spacing)
+		// It is out of order. Independent senders that have shared a timestamp have one schedule, and differ only by jitter.
+		jitter := min(spacing, maxScheduleJitter)
+		return e.isForwarded && !hasValue(timestamp-jitter, timestamp+jitter)
 	case isShared || (!hasUnknownSender && timestamp <= e.newest && hasValue(timestamp, timestamp)):
 		e.isForwarded = true
 	case e.isForwarded && e.newest > previousTime:

@@ -204,3 +204,48 @@ func TestEmptyIntervalAmongDisjointDeltasIsSaved(t *testing.T) {
 	values, _ := p.finishSeries()
 	require.Equal(t, []int64{10_000, 20_000, 20_001, 21_000}, listOffsets(values))
 }
+
+func TestReorderedDeltaThatBothSendersForwardIsSaved(t *testing.T) {
+	p := newPairTest(t)
+	for _, duration := range []int64{10_000, -1} {
+		for index, end := range []int64{0, 10_000, 20_000, 30_000, 40_000, 50_000, 29_000} {
+			for position := range 2 {
+				p.send(0, delivery{sender: SenderID(1 + (index+position)%2), offset: end, delta: NewDeltaTag(uint64(end), duration)})
+			}
+		}
+		values, _ := p.finishSeries()
+		require.Equal(t, []int64{0, 10_000, 20_000, 29_000, 30_000, 40_000, 50_000}, listOffsets(values), "duration %d", duration)
+	}
+}
+
+func TestEmptyDeltaDoesNotDoubleIndependentSenders(t *testing.T) {
+	const exportCount, interval = 24, 10_000
+	p := newPairTest(t)
+	for _, lag := range []int64{0, exportCount * interval} {
+		var list []delivery
+		for index := range int64(exportCount) {
+			end := index * interval
+			list = append(list, newDelta(1, end-interval, end, end), newDelta(2, end-7_000, end+3_000, end+3_000+lag))
+			if index%4 == 0 {
+				list = append(list, delivery{sender: 1, offset: end, arrivalOffset: end, delta: NewDeltaTag(uint64(end), -1)})
+			}
+		}
+		p.sendByArrival(list)
+		values, _ := p.finishSeries()
+		values = slices.DeleteFunc(values, func(saved delivery) bool { return saved.offset%interval == 1 })
+		require.InDelta(t, exportCount, len(values), 1, "lag %d", lag)
+	}
+}
+
+func TestDeltaAfterItsEmptySuccessorIsSaved(t *testing.T) {
+	p := newPairTest(t)
+	empty, next := delivery{sender: 1, offset: 20_000, delta: NewDeltaTag(0, -1)}, newDelta(1, 20_000, 30_000, 0)
+	late := newDelta(2, 10_000, 20_000, 0)
+	for _, order := range [][]delivery{{empty, late, next}, {empty, next, late}} {
+		for _, sent := range append([]delivery{newDelta(1, 0, 10_000, 0)}, order...) {
+			p.send(0, sent)
+		}
+		values, _ := p.finishSeries()
+		require.Equal(t, []int64{10_000, 20_000, 20_001, 30_000}, listOffsets(values))
+	}
+}

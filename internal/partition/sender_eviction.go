@@ -89,23 +89,19 @@ func (p *senderPage) findEvictedGroup(position uint32) *evictedElections {
 	return nil
 }
 
-// restoreElection fills the new election of a series if that was evicted, or if a restore, an import or a write
-// without a sender has saved recent values. If those may be another sender's, it elects firstSender, so that only
-// a stored value makes it drop one.
-func (r *Replica) restoreElection(page *senderPage, id store.SeriesID, series *seriesSenders, firstSender SenderID, timestamp int64, hasValue valueLookup) {
-	previousSender := unknownSender
-	if group := page.findEvictedGroup(id % electionPageLength); group != nil {
-		group.bits.clear(id % electionPageLength)
-		previousSender = group.sender
-	} else if r.senders.writers.observeSender(id, firstSender, false).sender == firstSender ||
-		!hasValue(max(r.GetOldestAcceptedTime(), timestamp-r.GetLateness()), math.MaxInt64/2) {
+// restoreElection fills the new election of a series if that was evicted. If it had several senders,
+// it elects firstSender, so that only a stored value makes it drop one.
+func (r *Replica) restoreElection(page *senderPage, id store.SeriesID, series *seriesSenders, firstSender SenderID) {
+	group := page.findEvictedGroup(id % electionPageLength)
+	if group == nil {
 		return
 	}
+	group.bits.clear(id % electionPageLength)
 	timestamps := r.store.ListTimestamps(id, max(r.GetOldestAcceptedTime(), noTime)-maxScrapeInterval, math.MaxInt64/2)
-	if previousSender == unknownSender {
+	if group.sender == unknownSender {
 		series.findSender(firstSender)
 	}
-	sender := &series.senders[series.findSender(previousSender)]
+	sender := &series.senders[series.findSender(group.sender)]
 	for last := len(timestamps) - 1; last >= 0 && !r.store.HasValue(id, timestamps[last], timestamps[last]); last-- {
 		sender.markerTime, timestamps = max(sender.markerTime, timestamps[last]), timestamps[:last]
 	}
@@ -113,7 +109,7 @@ func (r *Replica) restoreElection(page *senderPage, id store.SeriesID, series *s
 		sender.lastTime = timestamps[len(timestamps)-1]
 	}
 	series.newest, series.isEnded, series.interval = sender.lastTime, sender.hasEnded(), int32(computeMedianGap(timestamps))
-	if previousSender == unknownSender {
+	if group.sender == unknownSender {
 		series.foreignNewest = series.newest
 	}
 }

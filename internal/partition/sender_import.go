@@ -41,10 +41,6 @@ func (r *Replica) deduplicateImportedRun(id store.SeriesID, sender SenderID, tim
 		hasOtherSender = first > r.LastBarrier().Watermark-r.GetLateness() &&
 			slices.ContainsFunc(election.listSenders(), func(other senderState) bool { return other.id != sender })
 	}
-	if election := r.senders.findSeries(id); election != nil && election.senders[0].id != sender {
-		// The backlog of the elected sender can still arrive.
-		election.foreignNewest = max(election.foreignNewest, min(last, election.newest))
-	}
 	writers := r.senders.writers.observeSender(id, sender, true)
 	isPair := sender != 0 && writers.sender == unknownSender
 	isImportedPair := isPair && writers.isImported

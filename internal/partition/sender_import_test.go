@@ -21,20 +21,17 @@ func TestRestoredPageThatContinuesTheStoredSamplesLosesNothing(t *testing.T) {
 	require.Len(t, values, 12)
 }
 
-func TestBacklogOfAPairDoesNotDoubleRestoredScrapes(t *testing.T) {
-	const restored = store.BypassLateness | store.Imported | FromArchive
+func TestSoleSenderLosesNoSampleBesideRestoredOnes(t *testing.T) {
 	p := newPairTest(t)
-	for _, phase := range []int64{0, 5_000, 10_000} {
-		for _, isElectedFirst := range []bool{false, true} {
-			current := listScrapes(2, 15_000, phase, 32, 36)
-			if isElectedFirst {
-				p.send(0, current...)
-			}
-			p.send(restored, listScrapes(0, 15_000, 0, 0, 32)...)
-			p.send(0, listScrapes(2, 15_000, phase, 12, 32)...)
+	for _, isElectedFirst := range []bool{false, true} {
+		current := listScrapes(1, 30_000, 0, 4, 5)
+		if isElectedFirst {
 			p.send(0, current...)
-			values, _ := p.finishSeries()
-			require.Len(t, values, 36, "phase %d, isElectedFirst %t", phase, isElectedFirst)
 		}
+		p.send(store.BypassLateness|store.Imported|FromArchive, listScrapes(0, 30_000, 0, 0, 4)...)
+		p.send(0, current...)
+		p.send(0, listScrapes(1, 30_000, 5_000, 0, 4)...)
+		values, _ := p.finishSeries()
+		require.Len(t, values, 9, "isElectedFirst %t", isElectedFirst)
 	}
 }

@@ -80,7 +80,7 @@ func (r *Replica) electSample(write *writeCommand, index int, producer store.Pro
 	if series.senders[0].id == 0 {
 		r.senders.electionCount++
 		r.elections.suggestSender(producer, sender, timestamp)
-		r.restoreElection(page, id, series, sender, timestamp, hasValue)
+		r.restoreElection(page, id, series, sender)
 	}
 	series.generation = r.senders.generation
 	position := series.findSender(sender)
@@ -97,10 +97,16 @@ func (r *Replica) electSample(write *writeCommand, index int, producer store.Pro
 	} else {
 		series.observeLag(position, timestamp, r.LastBarrier().Watermark)
 		markerTime, hasPaused := series.takeMarkerBefore(timestamp)
-		if series.isCopy(position, timestamp, write.getDeltaTag(index), r.deltas.records[id], hasValue) {
+		delta := write.getDeltaTag(index)
+		isCopy := series.isCopy(position, timestamp, delta, r.deltas.records[id], hasValue)
+		if state := &series.senders[position]; series.isEmptyDelta(delta) {
+			// Its gap to the previous delta is no export interval, so observeValue must see none.
+			state.lastTime = max(state.lastTime, timestamp)
+		}
+		if isCopy {
 			isSaved = series.acceptCopy(position, timestamp, hasValue)
 		} else {
-			isSaved = series.electValue(position, timestamp, write.getDeltaTag(index).getDuration(), series.interval == 0 && r.elections.preferred[producer].sender == sender, hasValue)
+			isSaved = series.electValue(position, timestamp, delta.getDuration(), series.interval == 0 && r.elections.preferred[producer].sender == sender, hasValue)
 		}
 		if hasPaused && !markers.deferMarker(series, deferredMarker{id, markerTime, min(series.getPauseEnd(markerTime), timestamp-1)}) {
 			markers.addDueMarker(id, markerTime)

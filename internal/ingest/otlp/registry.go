@@ -103,6 +103,7 @@ func (r *Request) iterateOwnerships(yield func(*point, Ownership) bool) {
 
 // registerStreams labels the points of each instrument that shares one of its translated names and its label
 // names with an earlier one of its job, unless it has replaced that one, as after the renaming of a scope.
+// A delta never replaces one: if its labels changed once it proved concurrent, a resend would count twice.
 func (r *Request) registerStreams(ctx context.Context, registry Registry) error {
 	requests := registrationSet{}
 	for p, ownership := range r.iterateOwnerships {
@@ -115,7 +116,11 @@ func (r *Request) registerStreams(ctx context.Context, registry Registry) error 
 	denied, err := r.listSuccessors(registry, laterOwners).findDenied(ctx, registry.RegisterSuccessors)
 	for index := range r.points {
 		p := &r.points[index]
-		if slices.ContainsFunc(p.nameKeys, func(nameKey uint64) bool { return denied[p.getOwnership(nameKey)] }) {
+		isDenied := func(nameKey uint64) bool {
+			ownership := p.getOwnership(nameKey)
+			return denied[ownership] || (p.isDelta && laterOwners[ownership])
+		}
+		if slices.ContainsFunc(p.nameKeys, isDenied) {
 			p.addStreamLabels(p.ownership.Owner)
 		}
 	}
