@@ -217,9 +217,6 @@ func (p *producer) settleScrapes(servingTime int64) {
 		}
 	}
 	if p.settled.timestamp != p.newest.timestamp && p.hasTimedOut(p.newest, servingTime) {
-		if !p.isContiguous(p.newest) {
-			p.irregularSpan.extend(p.settled.timestamp, p.newest.timestamp)
-		}
 		p.settled = p.newest
 	}
 }

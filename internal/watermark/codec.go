@@ -117,7 +117,6 @@ func decodeProducer(decoder *wire.Decoder, version byte) producer {
 	for range decoder.Count() {
 		p.unsettled = append(p.unsettled, decodeScrape(decoder, version))
 	}
-	p.irregularSpan.end = p.newest.timestamp // Any earlier scrape may be incomplete.
 	p.updateLongStep()
 	p.resetArrivals(neverHeard)
 	return p

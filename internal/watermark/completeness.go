@@ -16,7 +16,6 @@ type expiredGaps struct {
 // recordExpiredGap is called before next replaces p.settled. A gap of over a period, beyond what an
 // exporter's timestamps explain, is a downtime, which says nothing about the next gap.
 func (p *producer) recordExpiredGap(next scrape) {
-	p.irregularSpan.extend(p.settled.timestamp, next.timestamp)
 	gaps, length := &p.expiredGaps, next.timestamp-p.settled.timestamp
 	if next.timestamp-gaps.lastEnd > maxGapDistance {
 		*gaps = expiredGaps{}

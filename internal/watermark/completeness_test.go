@@ -103,20 +103,6 @@ func TestRecurringGapsDoNotHideALargerGap(t *testing.T) {
 	}
 }
 
-// A backfill of the last 8 minutes, at twice the clock's rate, has the labels of a current producer.
-func TestRecentBackfillIsNoLaggingShard(t *testing.T) {
-	for _, start := range []int64{minute, 10 * minute, hour} {
-		l := newPartitionLog()
-		l.run(start+7*minute, func(offset int64) {
-			require.Empty(t, l.listBehind(), "at %d, for a backfill from %d", offset, start)
-			l.sendEvery10Seconds(offset)
-			if offset >= start && offset%(5*second) == 0 {
-				l.write(2*offset-start-8*minute, 1)
-			}
-		})
-	}
-}
-
 // With no fault, one of two queues stops for 4 minutes, and again during its backlog, which it sends at twice the clock's rate.
 func TestShardThatResumesAfterItsGapHasTimedOutIsReported(t *testing.T) {
 	l, next := newPartitionLog(), 10*second
@@ -130,6 +116,24 @@ func TestShardThatResumesAfterItsGapHasTimedOutIsReported(t *testing.T) {
 		if !isStopped && offset%(5*second) == 0 && next <= offset {
 			l.write(next, 4)
 			next += 10 * second
+		}
+	})
+}
+
+// One of two queues stalls for 100 s, and catches up at twice the clock's rate. The other gains 2 series at the stall.
+func TestLaggingShardIsReportedIfItsProducerGainsSeries(t *testing.T) {
+	const stallTime = 20 * minute
+	l, next := newPartitionLog(), int64(0)
+	l.run(stallTime+4*minute, func(offset int64) {
+		if offset >= stallTime+130*second && offset < stallTime+170*second {
+			require.Len(t, l.listBehind(), 1, "at %d", offset)
+			require.Less(t, l.listBehind()[0].CompleteThrough, startClock+next)
+		}
+		if offset%(5*second) == 0 {
+			l.write(offset, 10+2*uint32(offset/stallTime))
+		}
+		for ; next <= offset && (next < stallTime || offset >= stallTime+100*second+(next-stallTime)/2); next += 5 * second {
+			l.write(next, 1)
 		}
 	})
 }

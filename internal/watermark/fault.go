@@ -137,12 +137,19 @@ func (t *Tracker) recordOutage(request Request, length int64) {
 // recordFault protects every producer that may have tried to send, for a fault that ended age ago.
 func (t *Tracker) recordFault(request Request, age int64) {
 	faultTime, historyTimeout, isMostlyServing := t.servingTime-age, t.getHistoryTimeout(request), t.isMostlyServing(request.Clock)
+	faultStart := t.clock
+	if len(t.faultHolds) > 0 {
+		faultStart = t.faultHolds[0].floor
+	}
 	for index := range t.producers {
 		p := &t.producers[index]
 		if request.LiveWatermark == 0 {
 			p.isInterrupted = p.isInterrupted || faultTime-p.newest.heardAt < historyTimeout
 		} else if p.isExpected() && p.mayReturn(faultTime) {
 			p.isInterrupted = true
+			if request.Clock-age-faultStart > catchUpAge {
+				p.longFaultEnd = request.Clock - age
+			}
 			p.extendBacklog(max(request.Clock-age, p.backlogEnd), silenceTimeout)
 			if !p.hasOwnExpiringGap(request, t.servingTime, isMostlyServing) {
 				p.restartGapTimeouts(faultTime)

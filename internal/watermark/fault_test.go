@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -309,5 +310,47 @@ func TestSendersThatResumeAHistoryNeedNotStartTogether(t *testing.T) {
 		f.run(idleTime + 30*second)
 		require.Empty(t, f.refusedIDs, "after %d s", idleTime/second)
 		require.LessOrEqual(t, f.getAge(), 30*second)
+	}
+}
+
+// The producer has an interval of 60 s and a delay of 400 s. Its next scrape is 10 s after the last, as after a restart.
+func TestOffScheduleScrapeOfADelayedProducerIsAcceptedAfterLongFaults(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range map[string]func(*fleet){
+		"outage":   func(f *fleet) { f.stopCluster(200 * second) },
+		"refusals": func(f *fleet) { f.blockSender(200*second, 0) },
+		"restarts": func(f *fleet) {
+			for range 10 {
+				f.run(17 * second)
+				f.stopCluster(3 * second)
+			}
+		},
+	} {
+		f := newLiveFleet(20)
+		lastTimestamp := f.clock - 400*second
+		for timestamp := lastTimestamp - 3*minute; timestamp <= lastTimestamp; timestamp += minute {
+			f.save(Write{Producer: 100, Timestamp: timestamp, Samples: 5})
+			f.run(3 * second)
+		}
+		injectFault(f)
+		f.run(minute)
+		f.save(Write{Producer: 100, Timestamp: lastTimestamp + 10*second, Samples: 5})
+		assert.Empty(t, f.refusedIDs, name)
+	}
+}
+
+// One sender writes an hour of history, waits for the watermark, and repeats.
+func TestWaitForAResumptionHoldStartsNoFurtherHold(t *testing.T) {
+	t.Parallel()
+	f := newFleet()
+	for step := range int64(16) {
+		end := startClock - (72-step)*hour
+		for timestamp := end - 59*minute; timestamp <= end; timestamp += minute {
+			f.save(Write{Timestamp: timestamp, Samples: 1})
+		}
+		waitTime := f.runUntil(minute, func() bool { return f.getWatermark() >= end-lateness })
+		if step >= 2 {
+			require.Less(t, waitTime, int64(discoveryTime), "step %d", step)
+		}
 	}
 }

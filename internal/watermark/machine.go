@@ -121,7 +121,8 @@ func (m *Machine) Observe(observation Observation) State {
 	}
 	m.trackFaults(&observation)
 	if progress.hasSamples && progress.newest > m.newest {
-		if idleTime := now - m.newestAt; idleTime >= discoveryTime && m.newest != 0 && now >= m.resumptionEnd {
+		// The time before resumptionEnd is no pause, because the sender may have waited for the watermark.
+		if idleTime := now - max(m.newestAt, m.resumptionEnd); idleTime >= discoveryTime && m.newest != 0 {
 			m.resumedFrom, m.resumptionEnd = m.newest, now+min(idleTime, minHoldTimeout)
 		}
 		m.newest, m.newestAt = progress.newest, now

@@ -61,7 +61,7 @@ type producer struct {
 	longGapWriteCount uint8         // see extendGapTimeouts
 	creditedAt        int64         // serving time, or 0 until the first write after a fault; see extendGapTimeouts
 	laggingShard      *laggingShard // nil unless older scrapes have just been written
-	irregularSpan     irregularSpan
+	longFaultEnd      int64         // cluster clock at the last fault of a sequence that lasted over catchUpAge, or 0
 	expiredGaps       expiredGaps
 
 	lagTrend lagTrend
@@ -90,7 +90,6 @@ func newProducer(write Write, now, servingTime int64) producer {
 	p := producer{
 		id: write.Producer, series: write.Series, newest: first, settled: first, firstSeen: write.Timestamp,
 		arrivalCount: 1, steppedTo: write.Timestamp, steppedAt: servingTime, heardAt: servingTime,
-		irregularSpan: irregularSpan{start: write.Timestamp, end: write.Timestamp},
 	}
 	p.resetArrivals(now)
 	return p
@@ -321,7 +320,7 @@ func (p *producer) isOverdue(now int64) bool {
 func (p *producer) getHold(request Request, now, servingTime, historyTimeout int64) int64 {
 	mayRetry := (p.hasBacklog() || p.isInterrupted) && p.mayReturn(servingTime)
 	if mayRetry && p.hasBacklog() && p.hasGap() && !p.hasOwnGap {
-		return request.getRefusalLimit(p.getScheduledTime(p.settled))
+		return p.getNextScrapeLimit(request, p.settled)
 	}
 	// Several senders can share one producer, so the watermark stays below the oldest recent write.
 	// A write that is already late, or that no watermark can refuse, is not part of a backlog.
@@ -342,7 +341,7 @@ func (p *producer) getHold(request Request, now, servingTime, historyTimeout int
 	}
 	nextLimit := request.getRefusalLimit(p.newest.timestamp)
 	if !p.hasGap() && request.LiveWatermark != 0 {
-		nextLimit = request.getRefusalLimit(p.getScheduledTime(p.newest))
+		nextLimit = p.getNextScrapeLimit(request, p.newest)
 	}
 	switch {
 	case p.isSignedOff() || (!isSending && !mayRetry):
@@ -351,6 +350,15 @@ func (p *producer) getHold(request Request, now, servingTime, historyTimeout int
 		return min(hold, max(p.newest.timestamp+request.Lateness, nextLimit)) // It is on schedule, so it needs no margin.
 	}
 	return min(hold, nextLimit)
+}
+
+// getNextScrapeLimit returns the highest watermark that accepts the scrape after last.
+// If last is before longFaultEnd, that scrape may be in a backlog, and need not be on schedule.
+func (p *producer) getNextScrapeLimit(request Request, last scrape) int64 {
+	if last.timestamp < p.longFaultEnd {
+		return request.getRefusalLimit(last.timestamp)
+	}
+	return request.getRefusalLimit(p.getScheduledTime(last))
 }
 
 // getScheduledTime returns the earliest timestamp of the scrape after last. It returns that of last if that may be incomplete,

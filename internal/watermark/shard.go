@@ -16,27 +16,8 @@ type laggingShard struct {
 	written, previous olderWrites
 	// A lag is the serving time less previous.oldest. minLag was reached at the serving time gainedAt.
 	firstLag, minLag, gainedAt int64
-	// isBackfill is the result of producer.isBackfill for the first writes. They then delay no alert.
+	// isBackfill reports that the writes began over laggingWindow before the newest scrape. They then delay no alert.
 	isBackfill bool
-}
-
-// irregularSpan covers the recent event times at which a queue can have fallen behind: the producer's
-// first scrape, its gaps that timed out, its backlogs, and the positions of a lagging queue.
-type irregularSpan struct{ start, end int64 }
-
-func (s *irregularSpan) extend(start, end int64) {
-	if start > s.end+laggingWindow {
-		s.start = start
-	}
-	s.start, s.end = min(s.start, start), max(s.end, end)
-}
-
-// isBackfill reports whether writes that begin at timestamp add series to scrapes that were complete. A queue
-// resumes where it fell behind, and the scrape at that timestamp was smaller than the one before it.
-func (p *producer) isBackfill(timestamp int64) bool {
-	margin := p.getPeriod()*3/2 + maxExporterTimestampAge
-	isIrregular := timestamp >= p.irregularSpan.start-margin && timestamp <= p.irregularSpan.end+margin
-	return timestamp < p.newest.timestamp-laggingWindow || (!isIrregular && timestamp < p.settled.timestamp-margin)
 }
 
 func (p *producer) recordShardWrite(timestamp int64) {
@@ -51,9 +32,6 @@ func (p *producer) recordShardWrite(timestamp int64) {
 // followLaggingShard is called at each barrier. It returns the timestamp through which a lagging queue has delivered, or
 // Unbounded. Only consecutive writes that gain on the clock count, unlike late scrapes or an exporter's old timestamps.
 func (p *producer) followLaggingShard(servingTime int64) (completeThrough int64) {
-	if p.hasBacklog() {
-		p.irregularSpan.extend(p.settled.timestamp, p.backlogEnd)
-	}
 	shard, maxGap := p.laggingShard, p.getPeriod()*3/2
 	if shard == nil {
 		return Unbounded
@@ -66,20 +44,16 @@ func (p *producer) followLaggingShard(servingTime int64) (completeThrough int64)
 			return Unbounded
 		}
 	case written.oldest > shard.previous.newest+maxGap || servingTime-shard.gainedAt >= p.getPeriod()+2*batchDeadline:
-		*shard = laggingShard{previous: written, firstLag: lag, minLag: lag, gainedAt: servingTime, isBackfill: p.isBackfill(written.oldest)}
+		*shard = laggingShard{previous: written, firstLag: lag, minLag: lag, gainedAt: servingTime, isBackfill: written.oldest < p.newest.timestamp-laggingWindow}
 	default:
 		shard.written, shard.previous = olderWrites{}, written
 		if lag < shard.minLag {
 			shard.minLag, shard.gainedAt = lag, servingTime
 		}
 	}
-	if shard.isBackfill {
-		return Unbounded
-	}
-	p.irregularSpan.extend(shard.previous.oldest, shard.previous.newest)
 	// The gaps of a backlog are more exact, while they are open.
 	isUnreported := shard.previous.isUnexpected || !p.hasBacklog() && p.hasGap()
-	if !isUnreported || shard.firstLag-shard.minLag <= maxExporterTimestampAge {
+	if shard.isBackfill || !isUnreported || shard.firstLag-shard.minLag <= maxExporterTimestampAge {
 		return Unbounded
 	}
 	return shard.previous.oldest - 1

@@ -116,12 +116,8 @@ func (t *Tracker) recordSilentRefusal(write Write) {
 func (t *Tracker) startProducer(write Write, now int64) int {
 	p := newProducer(write, now, t.servingTime)
 	p.lastEntry = t.entryCount
-	if len(t.faultHolds) > 0 {
-		p.irregularSpan.extend(t.faultHolds[0].floor, t.clock) // It may have begun during the fault.
-	}
 	if entry, found := t.silent[p.id]; found {
 		p.interval, p.arrivalCount = entry.interval, periodicArrivalCount
-		p.irregularSpan.extend(entry.newest, write.Timestamp)
 		delete(t.silent, p.id)
 	}
 	t.addProducer(p)

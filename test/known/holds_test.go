@@ -31,3 +31,17 @@ func TestRecurringFaultsHoldTheWatermarkForTheGapOfADelayedProducer(t *testing.T
 	}
 	expectBug(t, true, false, p.isCurrentAt(13*minute))
 }
+
+// The second producer has an interval of 60 s and a delay of 540 s. Its next scrape is 10 s after the last,
+// and its sender retries 90 s after an outage of 20 s.
+func TestOffScheduleScrapeOfADelayedProducerIsRefusedAfterAShortFault(t *testing.T) {
+	p := newSimulatedPartition()
+	p.addScrapes(1, 0, 20*minute)
+	for scrapedAt := int64(0); scrapedAt <= 5*minute; scrapedAt += minute {
+		p.addScrape(2, scrapedAt, scrapedAt+9*minute)
+	}
+	p.addScrape(2, 5*minute+10*second, 14*minute+115*second)
+	p.simulateOutage(14*minute+5*second, 14*minute+25*second)
+	p.runUntil(17 * minute)
+	expectBug(t, 0, 1, p.refusedCount)
+}
