@@ -116,9 +116,16 @@ func (d *sender) countNotifications(outcome string, count int) {
 	d.service.metrics.notifications.WithLabelValues(d.name, outcome).Add(float64(count))
 }
 
-// getReportedTime returns the time that Prometheus would report for the step at stepTime.
+// getReportedTime returns the time that Prometheus would report for the step at stepTime. It adds the smallest
+// QueryOffset since the revision of that step, so no reload moves the time into the future, or an end before its start.
 func (r *rule) getReportedTime(stepTime int64) time.Time {
-	return time.UnixMilli(stepTime).Add(r.QueryOffset).UTC()
+	offset, isSinceStep := r.QueryOffset, false
+	for _, revision := range r.revisions {
+		if isSinceStep = isSinceStep || stepTime <= revision.getStepEnd(); isSinceStep {
+			offset = min(offset, revision.QueryOffset)
+		}
+	}
+	return time.UnixMilli(stepTime).Add(offset).UTC()
 }
 
 // loadWithExternal resets builder to the labels by which Alertmanager knows an alert.

@@ -84,7 +84,7 @@ func (a *application) applyToRule(state *alertRule) {
 		a.updateHealth(state.rule, &state.health, a.start, err)
 	}
 	if evaluatedAt > state.evaluatedAt { // Otherwise the steps were deferred ones.
-		a.metrics.skippedSteps.Add(float64(max(0, a.task.steps.Start-max(state.evaluatedAt, state.restoredAt, state.rule.Since)-1) / a.task.steps.Interval))
+		a.metrics.skippedSteps.Add(float64(max(0, a.task.steps.Start-max(state.evaluatedAt, state.restoredAt, state.rule.Since, state.getStepStart())-1) / a.task.steps.Interval))
 		if state.evaluatedAt < state.restoredAt && evaluatedAt >= state.restoredAt {
 			state.resendAt = time.Time{}
 		}

@@ -227,8 +227,10 @@ func (e *evaluator) loadRules(ctx context.Context, states []*alertRule) (missing
 func (r *alertRule) loadTable(saved partition.AlertPage) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	previousHealth := r.health
 	if err := r.loadRecords(saved.Records); err != nil {
 		r.resetState()
+		r.health = previousHealth // The header's health would reset failingSince at each attempt.
 		return fmt.Errorf("read the rule's saved state: %w", err)
 	}
 	r.table, r.isRestored, r.isUnsaved = newSavedTable(saved.Version), true, true

@@ -236,7 +236,7 @@ func (r *alertRule) listDueSteps(watermark int64) matrix.Steps {
 	if r.isHistorySlow {
 		historyRange = min(historyRange, (r.rule.For+r.rule.KeepFiringFor).Milliseconds()+2*r.rule.interval)
 	}
-	skippedHistory := min(through-historyRange, r.rule.getHistoryEnd())
+	skippedHistory := max(min(through-historyRange, r.rule.getHistoryEnd()), r.getStepStart())
 	if len(r.rule.prerequisites) > 0 {
 		skippedHistory = 0 // Rules that wait for each other must agree on their steps.
 	}

@@ -65,6 +65,7 @@ func (r *rule) compileRevisions() error {
 		if err != nil {
 			return err
 		}
+		compiled.revisions = slices.Clip(r.revisions)
 		compiled.replacedAt, r.revisions = revision.ReplacedAt, append(r.revisions, compiled)
 	}
 	return nil
@@ -118,6 +119,18 @@ func (r *alertRule) selectRevision(watermark int64) {
 		r.rowCount = -1
 	}
 	r.setRule(selected)
+}
+
+// getStepStart returns the time through which the steps belong to the revisions before rule.
+func (r *alertRule) getStepStart() (after int64) {
+	for _, revision := range r.revisions {
+		if revision == r.rule {
+			break
+		} else if revision.replacedAt > r.abandonedThrough {
+			after = max(after, revision.getStepEnd())
+		}
+	}
+	return after
 }
 
 // isTooCostly reports that the last evaluation ran out of time or memory.
