@@ -145,6 +145,11 @@ func (s *Service) keepRecordedPoints(ctx context.Context, matcherSets [][]*label
 func (d *deletion) publishRecord(ctx context.Context) error {
 	if d.needsRecord() {
 		record, err := d.newRecord()
+		// An evaluation can take its rule from an older set than its inputs. So deleted points are hidden by a
+		// second record, whose Epoch opens after the retained samples are committed: no evaluation at it lacks them.
+		if err == nil && len(record.Inputs) > 0 && hasDeletedPoints(record.Rules) {
+			err = d.addDeletionRecord(ctx, record.extractRetainedSamples())
+		}
 		if err == nil {
 			err = d.addDeletionRecord(ctx, record)
 		}
@@ -290,7 +295,7 @@ func (d *deletion) hideDeletedPoints(ctx context.Context, name string) error {
 	}
 	for _, member := range d.set.recordings[name].rules {
 		steps := d.frozen[member.getFrozenKey()]
-		steps.DeletedThrough = min(d.deleted.MaxTime, visibleThrough)
+		steps.DeletedThrough, steps.VisibleThrough = min(d.deleted.MaxTime, visibleThrough), member.getLastVisibleTime(d.published)
 		d.frozen[member.getFrozenKey()] = steps
 	}
 	return nil

@@ -105,19 +105,23 @@ func TestDeletionStoresNoStepThatLacksMostProducers(t *testing.T) {
 	const rules = `
   - {record: total, expr: 'sum(count_over_time(load{spare=""}[15s])) or 0 * sum(load)'}
   - {alert: Low, expr: total < 4}`
-	fleet := newSimulatedFleet(t, rules, 4)
-	fleet.node.freezesReaders = true
-	fleet.Cluster.Append(labels.FromStrings("__name__", "load", "instance", "0", "job", "node", "spare", "yes"), startTime+9*pane, 0)
-	fleet.runPromptly(0, 10)
-	for step := int64(11); step <= 14; step++ {
-		fleet.runStep(step, func(int) int64 { return 10 })
+	for _, freezesReaders := range []bool{false, true} {
+		t.Run(fmt.Sprint("freezesReaders=", freezesReaders), func(t *testing.T) {
+			fleet := newSimulatedFleet(t, rules, 4)
+			fleet.node.freezesReaders = freezesReaders
+			fleet.Cluster.Append(labels.FromStrings("__name__", "load", "instance", "0", "job", "node", "spare", "yes"), startTime+9*pane, 0)
+			fleet.runPromptly(0, 10)
+			for step := int64(11); step <= 14; step++ {
+				fleet.runStep(step, func(int) int64 { return 10 })
+			}
+			fleet.node.deleteKeepingPoints(`load{spare="yes"}`)
+			fleet.runPromptly(15, 17)
+			for step := int64(9); step <= 17; step++ {
+				require.Equal(t, []float64{4}, fleet.node.queryAt("total", startTime+step*pane), "step %d", step)
+			}
+			require.Empty(t, fleet.sent)
+		})
 	}
-	fleet.node.deleteKeepingPoints(`load{spare="yes"}`)
-	fleet.runPromptly(15, 17)
-	for step := int64(9); step <= 17; step++ {
-		require.Equal(t, []float64{4}, fleet.node.queryAt("total", startTime+step*pane), "step %d", step)
-	}
-	require.Empty(t, fleet.sent)
 }
 
 func TestImportedSampleAheadOfTheClockSuspendsNoRecordingRule(t *testing.T) {
@@ -341,25 +345,27 @@ func TestDeletionByTheReplacementCharacterKeepsTheRules(t *testing.T) {
 }
 
 func TestDeletionFreezesNoCombinationOfItsLabels(t *testing.T) {
-	for _, hostCount := range []int{1, 100} {
-		node := newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'sum by (job, code) (requests)'}]}]`).startNode()
-		writeRequests := func(job, code string, host int) {
-			node.Cluster.Append(labels.FromStrings("__name__", "requests", "code", code, "instance", fmt.Sprint(host), "job", job, "old", fmt.Sprint(host > 0)), startTime, 1)
+	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		for _, hostCount := range []int{1, 100} {
+			node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'sum by (job, code) (requests)'}]}]`).startNode()
+			writeRequests := func(job, code string, host int) {
+				node.Cluster.Append(labels.FromStrings("__name__", "requests", "code", code, "instance", fmt.Sprint(host), "job", job, "old", fmt.Sprint(host > 0)), startTime, 1)
+			}
+			for host := 1; host <= hostCount; host++ {
+				writeRequests("web", "500", host)
+				writeRequests("db", "200", host)
+			}
+			node.writeSteps(0, 2)
+			if hostCount == 1 {
+				node.deleteKeepingPoints(`requests{old="true"}`)
+			} else {
+				node.deleteKeepingPoints(`requests{job="web",code="500"}`, `requests{job="db",code="200"}`)
+			}
+			writeRequests("web", "200", 0)
+			node.writeSteps(3, 3)
+			require.Equal(t, []float64{1}, node.queryAt(`r{job="web",code="200"}`, startTime+pane), "%d hosts", hostCount)
 		}
-		for host := 1; host <= hostCount; host++ {
-			writeRequests("web", "500", host)
-			writeRequests("db", "200", host)
-		}
-		node.writeSteps(0, 2)
-		if hostCount == 1 {
-			node.deleteKeepingPoints(`requests{old="true"}`)
-		} else {
-			node.deleteKeepingPoints(`requests{job="web",code="500"}`, `requests{job="db",code="200"}`)
-		}
-		writeRequests("web", "200", 0)
-		node.writeSteps(3, 3)
-		require.Equal(t, []float64{1}, node.queryAt(`r{job="web",code="200"}`, startTime+pane), "%d hosts", hostCount)
-	}
+	})
 }
 
 func TestDeletionKeepsTheMarkersOfRecordingRules(t *testing.T) {
@@ -444,12 +450,14 @@ func TestDeletionFreezesNoStepThatLacksItsAlerts(t *testing.T) {
 }
 
 func TestDeletionKeepsTheMarkersOfAlertRules(t *testing.T) {
-	node := newFreezingFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 50}, {record: r, expr: sum(load unless on (instance) ALERTS)}]}]`).startNode()
-	node.write("load", "deleted", startTime, 10)
-	node.runLoads(0, 1, 1, 1, 1, 1)
-	node.deleteKeepingPoints(`{__name__=~"panedb_.*"}`)
-	node.deleteKeepingPoints(`load{instance="deleted"}`)
-	require.Equal(t, []float64{11}, node.queryAt("r", startTime+3*pane))
+	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		node := newFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 50}, {record: r, expr: sum(load unless on (instance) ALERTS)}]}]`).startNode()
+		node.write("load", "deleted", startTime, 10)
+		node.runLoads(0, 1, 1, 1, 1, 1)
+		node.deleteKeepingPoints(`{__name__=~"panedb_.*"}`)
+		node.deleteKeepingPoints(`load{instance="deleted"}`)
+		require.Equal(t, []float64{11}, node.queryAt("r", startTime+3*pane))
+	})
 }
 
 func TestDeletionOfANameWithTwoQueryOffsetsGivesEqualComputedAndStoredPoints(t *testing.T) {

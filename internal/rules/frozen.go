@@ -55,6 +55,8 @@ type frozenSteps struct {
 	FailedSteps []int64 `json:"failedSteps,omitempty"`
 	// The rule's own series that the deletion selects have no sample from MinTime to DeletedThrough.
 	DeletedThrough int64 `json:"deletedThrough,omitempty"`
+	// VisibleThrough is the rule's last evaluated time at a deletion with a DeletedThrough. Retained steps of its readers can read the stale markers through it.
+	VisibleThrough int64 `json:"visibleThrough,omitempty"`
 	// The steps through RetainedThrough read the Inputs of the record.
 	RetainedThrough int64 `json:"retainedThrough,omitempty"`
 }
@@ -145,6 +147,22 @@ func (d *deletion) newRecord() (deletionRecord, error) {
 	}
 	_, err := compiler.Parser().ParseMetricSelectors(record.Selectors) // No node could read the rule set with such a record.
 	return record, err
+}
+
+// extractRetainedSamples moves Inputs and each RetainedThrough to a new record.
+func (r *deletionRecord) extractRetainedSamples() deletionRecord {
+	extracted := deletionRecord{MinTime: r.MinTime, Inputs: r.Inputs, Rules: map[string]frozenSteps{}}
+	r.Inputs = nil
+	for key, steps := range r.Rules {
+		if steps.RetainedThrough == 0 {
+			continue
+		}
+		extracted.Rules[key], steps.RetainedThrough = frozenSteps{RetainedThrough: steps.RetainedThrough}, 0
+		if r.Rules[key] = steps; steps.getLastTime() == 0 {
+			delete(r.Rules, key)
+		}
+	}
+	return extracted
 }
 
 // addDeletionRecord also removes the rules of other records whose steps have long been stored.
@@ -265,7 +283,7 @@ func (f *frozenRange) endsBefore(member *rule, time int64) bool {
 }
 
 // removeFrozenSamples modifies no slice of series. If isComputed, it also removes
-// a stale marker directly after a range, which follows from a point that is not stored. It removes one that ends only deleted points.
+// a stale marker directly after a range, which follows from a point that is not stored. It removes one after VisibleThrough that ends only deleted points.
 func (r *rule) removeFrozenSamples(series summary.Series, ranges []*frozenRange, isComputed bool) summary.Series {
 	selectors, _ := r.listSeriesSelectors(series.Labels)
 	for _, frozen := range ranges {
@@ -278,7 +296,7 @@ func (r *rule) removeFrozenSamples(series summary.Series, ranges []*frozenRange,
 			switch {
 			case isFrozen && (time > frozen.After && time <= frozen.Through || isComputed && isStaleMarker(series, i) && frozen.endsBefore(r, time)):
 			case isDeleted && frozen.hasDeletedTime(time):
-			case isDeleted && isStaleMarker(series, i) && frozen.hasDeletedTime(time-r.interval) && frozen.hasDeletedTime(time-r.interval-topology.LookbackDelta):
+			case isDeleted && time > frozen.VisibleThrough && isStaleMarker(series, i) && frozen.hasDeletedTime(time-r.interval) && frozen.hasDeletedTime(time-r.interval-topology.LookbackDelta):
 			case containsTime(frozen.FailedSteps, time):
 			default:
 				appendSample(&kept, time, series.Values[i], getHistogram(series, i))

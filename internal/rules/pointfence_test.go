@@ -48,24 +48,26 @@ func TestPointsThatPrecedeADeletionAreNotWrittenAfterIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
-			paused, other := f.startNode(), f.startNode()
-			paused.write("load", "b", startTime, 10)
-			paused.writeSteps(0, 8)
-			var points []summary.Series
-			require.NoError(t, paused.VisitUnstoredPoints(t.Context(), paused.getPublished(), func(visited []summary.Series) error {
-				points = mergeSeries(points, visited)
-				return nil
-			}))
-			paused.appender = observedAppender{f, sync.OnceFunc(func() { runDuringPause(other) })}
-			for range 2 { // The second write begins after the deletion.
-				require.NoError(t, paused.savePoints(t.Context(), points, false))
+			forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+				f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
+				paused, other := f.startNode(), f.startNode()
+				paused.write("load", "b", startTime, 10)
+				paused.writeSteps(0, 8)
+				var points []summary.Series
+				require.NoError(t, paused.VisitUnstoredPoints(t.Context(), paused.getPublished(), func(visited []summary.Series) error {
+					points = mergeSeries(points, visited)
+					return nil
+				}))
+				paused.appender = observedAppender{f, sync.OnceFunc(func() { runDuringPause(other) })}
+				for range 2 { // The second write begins after the deletion.
+					require.NoError(t, paused.savePoints(t.Context(), points, false))
+					f.Publish(f.Epoch().Watermark)
+					require.Empty(t, other.queryAt("count_over_time("+deleted+"[1h])", startTime+8*pane))
+				}
+				other.deleteSeries("load")
 				f.Publish(f.Epoch().Watermark)
-				require.Empty(t, other.queryAt("count_over_time("+deleted+"[1h])", startTime+8*pane))
-			}
-			other.deleteSeries("load")
-			f.Publish(f.Epoch().Watermark)
-			require.Equal(t, []float64{9}, other.queryAt("count_over_time(r[1h])", startTime+8*pane), "the points of host a are stored")
+				require.Equal(t, []float64{9}, other.queryAt("count_over_time(r[1h])", startTime+8*pane), "the points of host a are stored")
+			})
 		})
 	}
 }

@@ -99,11 +99,11 @@ func (r *rule) listRetainedSamples(time int64) (retained []retainedSamples) {
 	return retained
 }
 
-// mergeRetainedSamples adds the selected samples of retained to series. They precede those that were written after their deletion.
+// mergeRetainedSamples adds the selected samples of retained to series. At equal timestamps, a sample that was written after the deletion has precedence.
 func mergeRetainedSamples(retained []retainedSamples, selection summary.Selection, series []summary.Series) []summary.Series {
 	for _, deleted := range slices.Backward(retained) {
 		selected := sliceSeries(filterSeries(deleted.series, selection.MatcherSets), max(selection.MinTime, minTime)-1, selection.MaxTime)
-		series = mergeStoredSeries(selected, series)
+		series = mergeStoredSeries(series, selected)
 	}
 	return series
 }

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -10,7 +11,9 @@ import (
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/compiler"
 	"panedb/internal/ingest"
+	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/summary"
@@ -190,4 +193,126 @@ func TestResumedRecorderDoesNotComputeStoredStepsAgain(t *testing.T) {
 	f.deletionCount.Store(0) // The series of r is in a partition that the deletion has not matched.
 	paused.writeSteps(101, 110)
 	require.Empty(t, paused.queryAt("count_over_time(r[5m])", startTime+30*pane))
+}
+
+func (n *testNode) deleteTimeRange(selector string, minTime, maxTime int64) {
+	matcherSets, err := compiler.Parser().ParseMetricSelectors([]string{selector})
+	require.NoError(n.t, err)
+	require.NoError(n.t, n.keepPoints(matcherSets, minTime, maxTime))
+	for _, target := range n.Stores {
+		target.DeleteSeries(matcherSets, minTime, maxTime)
+	}
+	n.Publish(n.Epoch().Watermark)
+}
+
+func TestDeletionThroughTheLastPointKeepsTheStaleMarkerForReaders(t *testing.T) {
+	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}, {record: total, expr: sum(r)}]}]`).startNode()
+		node.write("load", "ended", startTime, 10)
+		node.write("load", "ended", startTime+5*pane, matrix.Absent)
+		node.writeSteps(0, 12)
+		node.deleteTimeRange(`r{instance="ended"}`, math.MinInt64, startTime+4*pane)
+		for _, steps := range [][2]int64{{13, 13}, {14, 120}} {
+			node.writeSteps(steps[0], steps[1])
+			require.Equal(t, []float64{11, 1}, append(node.queryAt("total", startTime+4*pane), node.queryAt("total", startTime+6*pane)...), "step %d", steps[1])
+		}
+	})
+}
+
+func TestReplacementOfADeletedSampleCorrectsTheRecordedPoint(t *testing.T) {
+	node := newFixture(t, sumRule).startNode()
+	node.writeSteps(0, 8)
+	for _, value := range []float64{1000, 100} {
+		node.write("load", "b", startTime+4*pane, value)
+		node.Publish(node.Epoch().Watermark)
+		node.deleteTimeRange(`load{instance="b"}`, startTime+4*pane, startTime+4*pane)
+		require.Equal(t, []float64{value + 1}, node.queryAt("r", startTime+8*pane))
+	}
+	node.write("load", "b", startTime+4*pane, 2)
+	for _, steps := range [][2]int64{{9, 9}, {10, 120}} {
+		node.writeSteps(steps[0], steps[1])
+		require.Equal(t, []float64{3}, node.queryAt("r", startTime+8*pane), "step %d", steps[1])
+	}
+}
+
+func TestDeletedStaleMarkerGivesEqualComputedAndStoredAnswers(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum by (instance) (load)}]}]`).startNode()
+	node.writeSteps(0, 59)
+	node.write("load", "ended", startTime+60*pane, 10)
+	node.write("load", "ended", startTime+75*pane, matrix.Absent)
+	node.writeSteps(60, 78)
+	node.deleteTimeRange(`r{instance="ended"}`, startTime+72*pane, math.MaxInt64)
+	for _, steps := range [][2]int64{{79, 95}, {96, 200}} {
+		node.writeSteps(steps[0], steps[1])
+		require.Equal(t, []float64{11, 1}, append(node.queryAt("sum(r)", startTime+85*pane), node.queryAt("sum(r)", startTime+95*pane)...), "step %d", steps[1])
+	}
+}
+
+// The second deletion runs before each SyncDocuments of the first, which stores no point and so calls no Append.
+func TestConcurrentRetainingDeletions(t *testing.T) {
+	for syncIndex := 1; syncIndex <= 3; syncIndex++ {
+		deleteConcurrently := func(node *testNode, selector string, runSecondDeletion func()) {
+			syncCount := 0
+			node.config.Cluster = syncObservingMember{faultedMember{fixture: node.fixture}, func() {
+				if syncCount++; syncCount == syncIndex {
+					runSecondDeletion()
+				}
+			}}
+			node.deleteKeepingPoints(selector)
+			require.GreaterOrEqual(node.t, syncCount, syncIndex)
+		}
+		t.Run(fmt.Sprint("deleted points, sync ", syncIndex), func(t *testing.T) {
+			f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
+			node, other := f.startNode(), f.startNode()
+			node.writeSteps(0, 8)
+			deleteConcurrently(other, "load", func() { node.deleteKeepingPoints("r") })
+			require.Empty(t, node.queryInstant("count_over_time(r[1h])"))
+			node.writeSteps(9, 110)
+			require.Empty(t, node.queryAt("count_over_time(r[1h])", startTime+8*pane))
+		})
+		t.Run(fmt.Sprint("hidden points, sync ", syncIndex), func(t *testing.T) {
+			f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'topk(1, load)'}]}]`)
+			node, other := f.startNode(), f.startNode()
+			node.write("load", "b", startTime, 5)
+			node.write("load", "c", startTime, 10)
+			node.writeSteps(0, 8)
+			deleteConcurrently(node, `load{instance=~"b|c"}`, func() {
+				f.Publish(startTime + 10*pane)
+				other.deleteKeepingPoints(`load{instance="c"}`)
+			})
+			require.Equal(t, map[string]float64{`{instance="c"}`: 11}, node.queryInstant("count_over_time(r[1h])"))
+		})
+	}
+}
+
+// documentObservingMember calls observe before each ReplaceDocument.
+type documentObservingMember struct {
+	*fixture
+	observe func()
+}
+
+func (m documentObservingMember) ReplaceDocument(ctx context.Context, key string, previous, next []byte) (bool, error) {
+	m.observe()
+	return m.fixture.ReplaceDocument(ctx, key, previous, next)
+}
+
+// Each evaluation takes its epoch and rule before a record of the deletion is committed, and reads its inputs afterwards.
+func TestEvaluationThatSpansADeletionReadsTheDeletedPoints(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}, {record: total, expr: sum(r)}]}]`).startNode()
+	node.write("load", "deleted", startTime, 10)
+	node.writeSteps(0, 8)
+	var epochs []topology.Published
+	var readers []*rule
+	node.config.Cluster = documentObservingMember{node.fixture, func() {
+		epochs, readers = append(epochs, node.getPublished()), append(readers, node.getRuleSet().rules[1])
+	}}
+	require.NoError(t, node.keepPoints([][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "instance", "deleted")}}, math.MinInt64, math.MaxInt64))
+	require.NotEmpty(t, readers)
+	for i, reader := range readers {
+		request, memory := &pointRequest{rule: reader, text: reader.text, after: startTime + 3*pane, through: startTime + 4*pane}, node.viewMemory.NewReservation()
+		node.computePoints(t.Context(), epochs[i], []*pointRequest{request}, memory)
+		memory.Close()
+		require.NoError(t, request.err)
+		require.Equal(t, []float64{11}, request.series[0].Values, "record %d", i)
+	}
 }

@@ -160,6 +160,11 @@ func (s *Service) findFirstExactStep(ctx context.Context, published topology.Pub
 		}
 		excludeThrough(max(member.Since, member.recorded.EndTime), "reload")
 		excludeThrough(member.frozenThrough, "import-or-deletion")
+		for _, frozen := range member.frozen {
+			if frozen.DeletedThrough != 0 { // A point before minTime can have lost its stale marker, and is then read for LookbackDelta.
+				excludeThrough(frozen.minTime+topology.LookbackDelta, "import-or-deletion")
+			}
+		}
 		recorded := set.recordings[member.Name]
 		excludeThrough(max(markers.getIrregularTime(recorded), getLastTime(found[sampleCheckIndex]))+topology.LookbackDelta, "client-sample-or-start")
 		excludeThrough(min(history.changedThrough, markers.getCheckedTime(recorded, published))+topology.LookbackDelta, "import-or-deletion")
