@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/http"
 	"slices"
 	"time"
 
@@ -53,8 +52,9 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 		return manifest, err
 	}
 	// A fast producer must not take the watermark so far that the others cannot resume where the backup ends.
+	// A lead that no fast clock explains shows that the source's watermark was behind instead.
 	maxProgress := int64(math.MaxInt64)
-	if manifest.Watermark != 0 {
+	if manifest.GetNewestTime()-manifest.Watermark <= batch.MaxClockLead+progressWidth {
 		maxProgress = manifest.Watermark + max(epoch.Lateness, topology.MaxLateness)/2
 	}
 	oldestTime, newestTime, err := findRestorableRange(directory, manifest.Files, maxProgress)
@@ -62,10 +62,8 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 		return manifest, err
 	}
 	newestTime = max(newestTime, oldestTime)
-	labelSettings, err := s.chooseLabelSettings(ctx, manifest, epoch)
-	if err != nil {
-		return manifest, err
-	}
+	// A backup of an earlier release states no settings. Its labels stay, since the cluster may store the same series.
+	labelSettings := cmp.Or(manifest.LabelSettings, epoch.LabelSettings)
 	var refusal error
 	for _, stage := range []struct {
 		name             string
@@ -89,23 +87,6 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 		refusal = err
 	}
 	return manifest, fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", refusal)
-}
-
-// chooseLabelSettings returns the settings that the series of a backup count as having passed. A backup
-// of an earlier release states none, so its replica labels are removed, unless the cluster still stores
-// series with one: those would then be saved again under other labels.
-func (s *session) chooseLabelSettings(ctx context.Context, manifest Manifest, epoch epochInfo) (int64, error) {
-	if manifest.LabelSettings != 0 || len(epoch.ReplicaLabels) == 0 {
-		return manifest.LabelSettings, nil
-	}
-	var names []string
-	err := s.retry(ctx, func(ctx context.Context) error {
-		return s.client.Call(ctx, http.MethodGet, "/api/v1/labels", nil, &names)
-	})
-	if slices.ContainsFunc(epoch.ReplicaLabels, func(name string) bool { return slices.Contains(names, name) }) {
-		return epoch.LabelSettings, err
-	}
-	return 0, err
 }
 
 // findRestorableRange returns the oldest timestamp that a restore sends, and the newest up to maxTime. The

@@ -88,7 +88,6 @@ type epochInfo struct {
 	ClusterVersion topology.ClusterVersion `json:"clusterVersion"`
 	Clock          int64                   `json:"clock"`
 	LabelSettings  int64                   `json:"labelSettings"`
-	ReplicaLabels  []string                `json:"replicaLabels"`
 }
 
 // getClock returns the node's time at the reply or, if it has not stated one, the local time.
@@ -135,7 +134,7 @@ func (s *Service) openEpoch(r *http.Request) (any, error) {
 	cluster := s.config.Coordinator.Map()
 	return epochInfo{
 		published.Number, published.Watermark, len(cluster.Partitions), published.GetLateness(), s.config.Coordinator.ClusterID(),
-		cluster.ClusterVersion, s.config.Coordinator.GetClusterTime().UnixMilli(), s.config.Ingest.HashLabelSettings(), s.config.Ingest.GetReplicaLabels(),
+		cluster.ClusterVersion, s.config.Coordinator.GetClusterTime().UnixMilli(), s.config.Ingest.HashLabelSettings(),
 	}, nil
 }
 

@@ -156,9 +156,6 @@ type AppendOptions struct {
 	DeletionCounts DeletionCounts
 }
 
-// GetReplicaLabels returns the names of the labels that tell redundant senders apart.
-func (s *Service) GetReplicaLabels() []string { return s.config.GetReplicaLabels() }
-
 // HashLabelSettings returns a positive hash of the settings that change or refuse the labels of a sender. Backups store it.
 func (s *Service) HashLabelSettings() int64 {
 	hashSetting := func(setting any) int64 {

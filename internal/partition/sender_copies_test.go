@@ -22,7 +22,8 @@ func (p *pairTest) sendByArrival(list []delivery) {
 
 func TestForwardedDeltasAreSavedOnceEach(t *testing.T) {
 	p := newPairTest(t)
-	for seed := range uint64(200) {
+	for run := range uint64(400) {
+		seed, hasStartTimes := run/2, run%2 == 0
 		random := rand.New(rand.NewPCG(seed, 7))
 		var list []delivery
 		var expected []int64
@@ -30,17 +31,23 @@ func TestForwardedDeltasAreSavedOnceEach(t *testing.T) {
 		for index := range 30 {
 			start := offset
 			offset += []int64{1, 4_000, 10_000, 10_000}[random.IntN(4)]
+			if !hasStartTimes && index == 15 {
+				offset = start + 10_000 // A close one is the open case of TestPairLosesOneOfTwoCloseDeltasWithoutAStartTime.
+			}
 			expected = append(expected, offset)
 			// The first sender is down for a while, and then the second.
 			for position, isUp := range []bool{index < 10 || index >= 15, index < 20} {
 				if isUp {
 					list = append(list, newDelta(SenderID(1+position), start, offset, offset+delays[position]))
+					if !hasStartTimes {
+						list[len(list)-1].delta = NewDeltaTag(uint64(offset), -1)
+					}
 				}
 			}
 		}
 		p.sendByArrival(list)
 		values, _ := p.finishSeries()
-		require.Equal(t, expected, listOffsets(values), "seed %d", seed)
+		require.Equal(t, expected, listOffsets(values), "seed %d, hasStartTimes %t", seed, hasStartTimes)
 	}
 }
 

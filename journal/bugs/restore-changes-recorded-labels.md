@@ -5,4 +5,4 @@
 - **Cause:** rules are exempt from those settings, but a restore applied them to every series, and a backup does not say which are recorded.
 - **Fix:** the manifest has a hash of the source's replica labels and label limits. If the target's is equal, the series have already passed them, and keep their labels. One hash for both merged series whenever a limit differed, so each has its own half. Dropping no label in any restore was rejected: the backup of a pair from before deduplication would count twice.
 - **Test:** `TestRestoreKeepsTheLabelsOfRecordedSeries`, `TestRestoreUnderOtherLabelLimitsKeepsRecordedReplicaLabels`.
-- **Cost:** an optional field in the manifest. Under other settings, and for backups of earlier releases, the target's settings still apply to all series.
+- **Cost:** an optional field in the manifest. Under other settings, the target's settings still apply to all series.

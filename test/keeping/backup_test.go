@@ -159,13 +159,9 @@ func TestRestoreUnderOtherLabelLimitsKeepsRecordedReplicaLabels(t *testing.T) {
 	require.Equal(t, map[string]float64{"{}": 3}, harness.Query(t, target.URLs()[0], "sum(copy)", end))
 }
 
-func TestBackupOfAnEarlierReleaseContinuesTheSeriesOfItsTarget(t *testing.T) {
+func TestBackupOfAnEarlierReleaseKeepsItsReplicaLabels(t *testing.T) {
 	t.Parallel()
-	// Rules are the only writers that can still store a replica label under the default flags.
-	stored := startWithRules(t, "{record: copy, expr: load, labels: {prometheus_replica: a}}", map[string]any{})
-	empty, directory, end := startSingleNode(t), t.TempDir(), time.Now().UnixMilli()/minute*minute-minute
-	harness.Import(t, stored.URLs()[0], fmt.Sprintf("load 1 %d\n", end-2*minute))
-	require.Len(t, harness.Query(t, stored.URLs()[0], "copy", end), 1)
+	target, directory, end := startSingleNode(t), t.TempDir(), time.Now().UnixMilli()/minute*minute-minute
 	source := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "replica-label": []string{""}})
 	harness.Import(t, source.URLs()[0], fmt.Sprintf("old{prometheus_replica=\"a\"} 1 %d\n", end))
 	labeled := harness.Query(t, source.URLs()[0], "sum by (prometheus_replica) (old)", end)
@@ -175,8 +171,6 @@ func TestBackupOfAnEarlierReleaseContinuesTheSeriesOfItsTarget(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, bytes.Replace(manifest, []byte("labelSettings"), []byte("ignored"), 1), 0o600))
 
-	for cluster, expected := range map[*localcluster.Cluster]map[string]float64{stored: labeled, empty: {"{}": 1}} {
-		requireCommand(t, cluster, "restore", directory)
-		require.Equal(t, expected, harness.Query(t, cluster.URLs()[0], "sum by (prometheus_replica) (old)", end))
-	}
+	requireCommand(t, target, "restore", directory)
+	require.Equal(t, labeled, harness.Query(t, target.URLs()[0], "sum by (prometheus_replica) (old)", end))
 }

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -246,4 +247,19 @@ func TestRestoreDoesNotFollowAFastProducer(t *testing.T) {
 	requireCommand(t, target, "restore", directory)
 	harness.Import(t, target.URLs()[0], fmt.Sprintf("load{instance=\"late\"} 1 %d\n", end-3*minute))
 	require.Contains(t, requireCommand(t, target, "backup", t.TempDir()), " 43 samples (")
+}
+
+func TestRestoreShowsTheSamplesAfterALaggingWatermark(t *testing.T) {
+	t.Parallel()
+	source, target, directory, end := startSingleNode(t), startSingleNode(t), t.TempDir(), new(fleet).startBeforeNow(day).start
+	harness.Import(t, source.URLs()[0], fmt.Sprintf("load 1 %d\nload 1 %d\n", end-hour, end))
+	harness.Query(t, source.URLs()[0], "load", end)
+	requireCommand(t, source, "backup", directory)
+	path := filepath.Join(directory, "manifest.json")
+	manifest, err := os.ReadFile(path)
+	require.NoError(t, err)
+	manifest = regexp.MustCompile(`"watermark": \d+`).ReplaceAll(manifest, fmt.Appendf(nil, `"watermark": %d`, end-hour))
+	require.NoError(t, os.WriteFile(path, manifest, 0o600))
+	requireCommand(t, target, "restore", directory)
+	require.EqualValues(t, 2, countLoadSamples(t, target, end))
 }

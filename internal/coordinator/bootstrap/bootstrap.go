@@ -198,7 +198,7 @@ func (b *Bootstrapper) findCluster(ctx context.Context) (founding, catalog *meta
 	seeds := slices.Concat(b.config.Seeds, b.listCallers())
 	b.mutex.Unlock()
 	if caller := b.config.Transport.GetRejectingCaller(); caller != "" && b.config.HasDefaultKey && len(seeds) == 0 {
-		return nil, nil, fmt.Errorf("a node with another cluster key has called from %s; to replace a member of its cluster, start with that key in --cluster-key-file; to found a new cluster, use another --peer-listen", caller)
+		return nil, nil, fmt.Errorf("a node with another cluster key has called from %s; to replace a member of its cluster, start with that key in --cluster-key-file; to found a new cluster, stop that node and restart this one", caller)
 	}
 	if len(candidates) == 0 && len(seeds) == 0 {
 		if b.IsListening() {
