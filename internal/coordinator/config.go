@@ -46,6 +46,8 @@ type Config struct {
 	InitialPeers []string
 	// HasDefaultKey is set if the cluster key is stored in the data directory, and so is lost with it.
 	HasDefaultKey bool
+	// EpochRetention is how long the files of expired samples stay.
+	EpochRetention time.Duration
 	// Seeds lists peer addresses of an existing cluster to join. Neither list is needed once the
 	// directory holds an identity.
 	Seeds         []string

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/disk"
@@ -16,7 +17,7 @@ import (
 // Expiry needs space before it frees any: the cutoff is a log entry, and a checkpoint deletes the files
 // once no readable epoch shows them. So a node holds space in a reserve file. If its disk is full and its
 // files exceed Config.RetentionBytes, it truncates that file, and refuses samples until expiry has
-// removed half of the excess. The files may never get below the limit, since other leaders add samples. Meanwhile
+// removed half of the excess, or has had the time for it. The files may never get below the limit, since other leaders add samples. Meanwhile
 // the file holds only the size of the partitions' files at the release, so that state survives a restart.
 const (
 	reserveFileName = "disk-reserve"
@@ -27,6 +28,8 @@ const (
 	minExpirableBytes = 4 << 20
 	// maxReleasedFileBytes bounds the size of the file while the reserve is released.
 	maxReleasedFileBytes = 64
+	// A release lasts at most twice Config.EpochRetention plus releaseMargin, because the files may be too new to expire.
+	releaseMargin = time.Minute / 2
 )
 
 func computeReserveBytes(diskBytes int64) int64 {
@@ -38,7 +41,7 @@ func computeReserveBytes(diskBytes int64) int64 {
 
 // updateReserve makes one step towards the size that the file at path should have. It reports whether the reserve
 // is released for expiry. limit is Config.RetentionBytes, and isWriteFailing tells whether the log or a checkpoint cannot be written.
-func updateReserve(path string, measured usage, limit int64, isWriteFailing bool) (isReleased bool, err error) {
+func updateReserve(path string, measured usage, limit int64, releaseTimeout time.Duration, isWriteFailing bool) (isReleased bool, err error) {
 	var size int64
 	info, err := os.Stat(path)
 	if err == nil {
@@ -52,7 +55,7 @@ func updateReserve(path string, measured usage, limit int64, isWriteFailing bool
 	exists := info != nil
 	isReleased = exists && size <= maxReleasedFileBytes
 	switch {
-	case isReleased && needsExpiry && measured.diskBytes-limit > (readDiskBytesAtRelease(path)-limit)/2:
+	case isReleased && needsExpiry && time.Since(info.ModTime()) < releaseTimeout && measured.diskBytes-limit > (readDiskBytesAtRelease(path)-limit)/2:
 		return true, nil
 	case exists && !isReleased && needsExpiry && isWriteFailing:
 		return true, os.WriteFile(path, metadata.Encode(measured.diskBytes), disk.FileMode) // It truncates before it writes.
@@ -85,7 +88,7 @@ func appendRandomBytes(path string, count int64) error {
 
 func (s *Service) maintainReserve(measured usage) {
 	isWriteFailing := errors.Is(s.host.CheckStorage(), replica.ErrStorageFailed)
-	isReleased, err := updateReserve(filepath.Join(s.config.Directory, reserveFileName), measured, s.config.RetentionBytes, isWriteFailing)
+	isReleased, err := updateReserve(filepath.Join(s.config.Directory, reserveFileName), measured, s.config.RetentionBytes, 2*s.config.EpochRetention+releaseMargin, isWriteFailing)
 	if err != nil {
 		s.logger.Warn("cannot resize the disk space that is reserved for expiry", "err", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -33,7 +34,7 @@ func TestReserveIsReleasedOnlyForExpiryOnAFullDisk(t *testing.T) {
 		{"expired, but others added samples", 210, 26, 200, false, false, absent},
 		{"reserved again", 190, 126, 200, false, false, 16},
 	} {
-		isReleased, err := updateReserve(path, usage{diskBytes: step.filesMiB * mebibyte, freeBytes: step.freeMiB * mebibyte}, step.limitMiB*mebibyte, step.isWriteFailing)
+		isReleased, err := updateReserve(path, usage{diskBytes: step.filesMiB * mebibyte, freeBytes: step.freeMiB * mebibyte}, step.limitMiB*mebibyte, time.Hour, step.isWriteFailing)
 		require.NoError(t, err, step.name)
 		require.Equal(t, step.expectRelease, isReleased, step.name)
 		sizeMiB := int64(absent)
@@ -41,5 +42,18 @@ func TestReserveIsReleasedOnlyForExpiryOnAFullDisk(t *testing.T) {
 			sizeMiB = info.Size() / mebibyte
 		}
 		require.Equal(t, step.expectedMiB, sizeMiB, step.name)
+	}
+}
+
+func TestReleaseOfTheReserveEndsIfNothingExpires(t *testing.T) {
+	path, measured := filepath.Join(t.TempDir(), reserveFileName), usage{diskBytes: 300 << 20}
+	require.NoError(t, appendRandomBytes(path, 1<<10))
+	for _, expected := range []bool{true, false} {
+		isReleased, err := updateReserve(path, measured, 200<<20, time.Hour, expected)
+		require.NoError(t, err)
+		require.Equal(t, expected, isReleased)
+		if isReleased {
+			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-2*time.Hour)))
+		}
 	}
 }

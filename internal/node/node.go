@@ -148,6 +148,7 @@ func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err
 		SeriesLimitLabel: n.config.SeriesLimitLabel, Logger: n.config.Logger, Registerer: n.registry,
 	})
 	config := n.config.Cluster
+	config.EpochRetention = n.config.EpochRetention
 	config.Directory, config.ClientAddress = n.config.DataDirectory, n.getClientAddress(listenAddress)
 	config.ReplicaLabels = n.config.WriteLimits.ReplicaLabels
 	config.Transport, config.Partitions, config.Advance = n.transport, n.partitions, n.advanceSummaries
