@@ -20,6 +20,7 @@ func TestSummariesGiveWayToALastingNeedOfWrites(t *testing.T) {
 		defer node.owner.mutex.Unlock()
 		node.owner.enforceBudget()
 	}
+	node.getMemoryLimit() // It observes the capacity before the burst.
 	series := node.config.Budget.NewAccount("series", budget.ClassWrite)
 	series.Add(series.GetFreeBytes())
 	passInterval()

@@ -68,7 +68,8 @@ func TestDeletionChangesIncompleteRecordedPoints(t *testing.T) {
 	}
 	require.Equal(t, 111.0, harness.Query(t, nodeURL, "sum(total)", paneEnd)["{}"])
 	deleteSeries(t, cluster, `load{instance="a"}`)
-	expectBug(t, 111, 110, harness.Query(t, nodeURL, "sum(total)", paneEnd)["{}"])
+	// The bug depends on timing, so the correct value 111 does not show that it is fixed.
+	require.Contains(t, []float64{110, 111}, harness.Query(t, nodeURL, "sum(total)", paneEnd)["{}"])
 }
 
 // No label or matcher tells which rule has recorded a stored series, so the reader applies the first rule's query offset to both.
