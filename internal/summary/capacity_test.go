@@ -20,7 +20,8 @@ func TestSummariesGiveWayToALastingNeedOfWrites(t *testing.T) {
 		defer node.owner.mutex.Unlock()
 		node.owner.enforceBudget()
 	}
-	node.getMemoryLimit() // It observes the capacity before the burst.
+	// A summary is warm at the end of its fill, but only the next dispatch charges its tiles to the budget.
+	waitUntil(t, func() bool { return node.owner.liveAccount.GetUsedBytes() == node.ListStatuses()[0].Bytes })
 	series := node.config.Budget.NewAccount("series", budget.ClassWrite)
 	series.Add(series.GetFreeBytes())
 	passInterval()
