@@ -55,21 +55,19 @@ func TestLateSampleMissesThePointsThatADeletionStored(t *testing.T) {
 }
 
 // Host c is behind, so the step of a large rule is not stored, and loses the share of the deleted series.
+// A producer that is 90 s overdue is silent and no longer counts, so c lacks only the scrape of the newest pane.
 func TestDeletionChangesIncompleteRecordedPoints(t *testing.T) {
 	t.Parallel()
-	cluster, paneEnd := startRuleGroup(t, "{record: total, expr: sum(load)}")
-	nodeURL := cluster.URLs()[0]
-	for age := int64(6); age >= 0; age-- {
-		text := fmt.Sprintf("load{instance=\"a\"} 1 %[1]d\nload{instance=\"b\"} 10 %[1]d\n", paneEnd-age*15_000)
-		if age >= 3 {
-			text += fmt.Sprintf("load{instance=\"c\"} 100 %d\n", paneEnd-age*15_000)
-		}
-		harness.Import(t, nodeURL, formatIdleSeries(paneEnd-age*15_000)+text)
+	cluster, _ := startRuleGroup(t, "{record: total, expr: sum(load)}")
+	nodeURL, paneEnd := cluster.URLs()[0], time.Now().UnixMilli()/15_000*15_000
+	for age := int64(4); age > 0; age-- {
+		harness.Import(t, nodeURL, fmt.Sprintf("load{instance=\"a\"} 1 %[1]d\nload{instance=\"b\"} 10 %[1]d\nload{instance=\"c\"} 100 %[1]d\n", paneEnd-age*15_000))
 	}
+	harness.Import(t, nodeURL, formatIdleSeries(paneEnd)+fmt.Sprintf("load{instance=\"a\"} 1 %[1]d\nload{instance=\"b\"} 10 %[1]d\n", paneEnd))
 	require.Equal(t, 111.0, harness.Query(t, nodeURL, "sum(total)", paneEnd)["{}"])
 	deleteSeries(t, cluster, `load{instance="a"}`)
-	// The bug depends on timing, so the correct value 111 does not show that it is fixed.
-	require.Contains(t, []float64{110, 111}, harness.Query(t, nodeURL, "sum(total)", paneEnd)["{}"])
+	require.Equal(t, 111.0, harness.Query(t, nodeURL, "sum(total)", paneEnd-15_000)["{}"], "the last complete step")
+	expectBug(t, 111, 110, harness.Query(t, nodeURL, "sum(total)", paneEnd)["{}"])
 }
 
 // No label or matcher tells which rule has recorded a stored series, so the reader applies the first rule's query offset to both.
