@@ -12,4 +12,4 @@
 
 **Cost.** Larger status replies.
 
-A later independent test (consumers) found that Query costs did not say that its lists end at 200 rows. It now does. That test also left three small faults open, with no expected failure: the reason "it has not repeated" can stand beside a rate of reads, Alerts names no node while one is paused, and a refresh between press and release loses a click.
+A later independent test (consumers) found that Query costs did not say that its lists end at 200 rows. It now does. That test also left one small fault open, with no expected failure: the reason "it has not repeated" can stand beside a rate of reads.

@@ -66,13 +66,21 @@ func (b *browser) submitQuery(query, timeRange string) {
 // clickWithMouse clicks the middle of the element that a JavaScript expression gives.
 func (b *browser) clickWithMouse(element string) {
 	b.t.Helper()
+	b.pressMouse(element)()
+}
+
+// pressMouse is the first half of clickWithMouse.
+func (b *browser) pressMouse(element string) (releaseMouse func()) {
+	b.t.Helper()
 	b.waitForValue(`Boolean(`+element+`)`, "true")
 	var x, y float64
 	_, err := fmt.Sscan(b.evaluate(`{ const box = `+element+`.getClientRects()[0]; (box.left + box.width / 2) + " " + (box.top + box.height / 2) }`), &x, &y)
 	require.NoError(b.t, err)
-	for _, eventType := range []string{"mousePressed", "mouseReleased"} {
+	sendEvent := func(eventType string) {
 		b.call("Input.dispatchMouseEvent", object{"type": eventType, "x": x, "y": y, "button": "left", "clickCount": 1}, new(any))
 	}
+	sendEvent("mousePressed")
+	return func() { sendEvent("mouseReleased") }
 }
 
 // sendGraphMouseEvent acts at a fraction of the graph's width, near its bottom.

@@ -1,6 +1,7 @@
 package ui
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 
@@ -27,9 +28,27 @@ func TestPagesDoNotShowFailedNodesAsHealthy(t *testing.T) {
 
 	nodes[0].Signal(syscall.SIGSTOP)
 	defer nodes[0].Kill()
-	page.requirePage("hung-node", "This node does not answer")
+	page.requirePage("hung-node", "This node does not answer", strings.TrimPrefix(nodes[0].URL, "http://"))
 	require.NotContains(t, page.evaluate(`document.body.innerText`), "Health")
 	page.navigate(nodes[0].URL + "/#query?query=up")
 	page.clickText("Cancel")
 	page.waitForText("The request was canceled.")
+}
+
+func TestTimeoutNamesThePausedNode(t *testing.T) {
+	t.Parallel()
+	page := startBrowser(t)
+	nodes := harness.StartCluster(t, 3, map[string]any{"partitions": 4}).Nodes
+	page.navigate(nodes[0].URL + "/#cluster")
+	page.waitForText("healthy")
+	nodes[2].Signal(syscall.SIGSTOP)
+	defer nodes[2].Kill()
+	page.waitForText("degraded", "unreachable")
+	// Only a call that starts before the paused node's rules have moved times out, so the timeout is injected.
+	page.evaluate(`{
+		const fetchResponse = fetch;
+		window.fetch = (url, options) => url.endsWith("/rules") ? Promise.reject(new DOMException("", "TimeoutError")) : fetchResponse(url, options);
+	}`)
+	page.clickLink("alerts")
+	page.requirePage("paused-peer", "does not answer within 10 s", strings.TrimPrefix(nodes[2].URL, "http://"))
 }

@@ -88,3 +88,41 @@ func TestListsSayWhatTheyOmitAndSurviveRefreshes(t *testing.T) {
 		return nil
 	})
 }
+
+func TestRefreshBetweenPressAndReleaseKeepsTheClick(t *testing.T) {
+	t.Parallel()
+	page := startBrowser(t)
+	rules := harness.WriteFile(t, "rules.yaml", formatAlertRules(101))
+	page.navigate(harness.StartCluster(t, 1, map[string]any{"partitions": 2, "rules": rules}).Nodes[0].URL + "/#query")
+	page.waitForText("Run")
+	// The page's timer is replaced, so each call of runRefresh is one refresh, which sets it again at its end.
+	page.evaluate(`window.setTimeout = (callback, _, argument) => { window.runRefresh = () => { window.runRefresh = null; callback(argument) } }`)
+	refreshPage := func() {
+		page.evaluate(`runRefresh()`)
+		page.waitForValue(`Boolean(runRefresh)`, "true")
+	}
+	page.clickLink("alerts")
+	page.waitForText("1 to 100 of")
+
+	releaseMouse := page.pressMouse(`[...document.querySelectorAll("button")].find((button) => button.innerText === "Next")`)
+	refreshPage()
+	releaseMouse()
+	page.waitForText("101 to ")
+
+	page.evaluate(`void (window.oldTable = document.querySelector("table"))`)
+	harness.WaitUntil(t, func() error {
+		if refreshPage(); page.evaluate(`oldTable.isConnected`) == "true" {
+			return fmt.Errorf("no refresh has replaced the table since the click")
+		}
+		return nil
+	})
+}
+
+// formatAlertRules returns a rule file with ruleCount groups of one rule.
+func formatAlertRules(ruleCount int) string {
+	var text strings.Builder
+	for index := range ruleCount {
+		fmt.Fprintf(&text, "- {name: group%d, rules: [{alert: Alert%[1]d, expr: metric_%[1]d > 0}]}\n", index)
+	}
+	return "groups:\n" + text.String()
+}

@@ -1,8 +1,18 @@
 const statusTimeout = 10_000;
+const clusterStatusPath = "status/cluster";
 
-function describeFailure(error, cause) {
+// The cluster status needs no peer, so it tells whether the call of path has waited for this node or for another.
+async function describeTimeout(path) {
+  const text = `This node does not answer within ${statusTimeout / 1000} s (${location.host}).`;
+  const status = path !== clusterStatusPath && await callApi(clusterStatusPath).catch(() => null);
+  if (!status) return text;
+  const names = status.data.nodes.filter((node) => !node.alive).map((node) => `node ${node.id} (${node.clientAddress})`);
+  return names.length ? `${text} It may be waiting for an unreachable node: ${names.join(", ")}.` : `${text} All nodes are reachable now.`;
+}
+
+async function describeFailure(path, error, cause) {
   if (error.name === "AbortError") return new Error("The request was canceled.");
-  if (error.name === "TimeoutError") return new Error(`This node does not answer within ${statusTimeout / 1000} s, or is waiting for another that does not.`);
+  if (error.name === "TimeoutError") return new Error(await describeTimeout(path));
   return new Error(`${cause}: ${error.message}`);
 }
 
@@ -10,12 +20,12 @@ function describeFailure(error, cause) {
 // otherwise. A call without a signal of its own fails after statusTimeout.
 export async function callApi(path, parameters, options = {}) {
   const form = parameters && { method: "POST", body: new URLSearchParams(parameters) };
-  const response = await fetch("api/v1/" + path, { signal: AbortSignal.timeout(statusTimeout), ...form, ...options }).catch((error) => {
-    throw describeFailure(error, "This node does not answer");
+  const response = await fetch("api/v1/" + path, { signal: AbortSignal.timeout(statusTimeout), ...form, ...options }).catch(async (error) => {
+    throw await describeFailure(path, error, "This node does not answer");
   });
   if (response.headers.get("Content-Type") !== "application/json") throw new Error(`${path}: ${response.status} ${await response.text()}`);
-  const body = await response.json().catch((error) => {
-    throw describeFailure(error, "The answer was cut off, or is too large for the browser; select fewer series or steps");
+  const body = await response.json().catch(async (error) => {
+    throw await describeFailure(path, error, "The answer was cut off, or is too large for the browser; select fewer series or steps");
   });
   if (body.status !== "success") throw new Error(body.error);
   return { ...body, headers: response.headers };

@@ -52,7 +52,8 @@ async function refreshPage(current) {
   if (signal.aborted) return;
   const content = await page.render(parameters, signal).catch((error) => createSection(null, createMessage("bad", error.message)));
   if (signal.aborted) return;
-  if (!current.updatedAt || getSelection().isCollapsed) {
+  // The browser drops a click whose element is replaced between the press and the release.
+  if (!current.updatedAt || (getSelection().isCollapsed && !main.querySelector(":active"))) {
     showContent(content);
     current.updatedAt = Date.now();
   }
