@@ -65,6 +65,7 @@ func (r *Replica) applyBarrier(applied barrier) {
 		r.deltas.expireRecords(previous.Watermark, applied.request.Watermark, applied.request.Watermark-applied.request.Lateness)
 	}
 	if applied.kind == kindBarrier2 {
+		r.savesLongFaults = true
 		r.store.LowerRetentionCutoff(applied.retentionCutoff)
 	}
 	r.store.SetRetentionCutoff(applied.retentionCutoff)

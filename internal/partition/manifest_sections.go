@@ -29,6 +29,7 @@ const (
 	sectionRetention
 	sectionRegistries
 	sectionDeltas
+	sectionLongFaults
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
@@ -38,6 +39,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionAlertState:    &r.alerts,
 		sectionRegistries:    &r.registries,
 		sectionDeltas:        &r.deltas,
+		sectionLongFaults:    longFaultSection{r},
 	}
 }
 

@@ -42,6 +42,8 @@ type Replica struct {
 	deltas     deltaTable
 	// producerCount is the replica's part of Set.producerCount.
 	producerCount int
+	// savesLongFaults is set once a kindBarrier2 has shown that all nodes can read sectionLongFaults.
+	savesLongFaults bool
 
 	appliedSamples atomic.Uint64
 	lateSamples    atomic.Uint64

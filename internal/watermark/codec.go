@@ -76,6 +76,42 @@ func (t *Tracker) Decode(decoder *wire.Decoder) {
 	}
 }
 
+// EncodeLongFaults appends what the format of Encode lacks, or nothing if there was no long fault.
+//
+//	longFaults = longOutageAt count (id longFaultEnd)*
+func (t *Tracker) EncodeLongFaults(encoder *wire.Encoder) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var delayed []*producer
+	for index := range t.producers {
+		if p := &t.producers[index]; p.settled.timestamp < p.longFaultEnd {
+			delayed = append(delayed, p)
+		}
+	}
+	if t.longOutageAt == 0 && len(delayed) == 0 {
+		return
+	}
+	encoder.Varint(t.longOutageAt)
+	encoder.Count(len(delayed))
+	for _, p := range delayed {
+		encoder.Uint64(p.id)
+		encoder.Varint(p.longFaultEnd)
+	}
+}
+
+// DecodeLongFaults must follow Decode. Errors are left in decoder.
+func (t *Tracker) DecodeLongFaults(decoder *wire.Decoder) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.longOutageAt = decoder.Varint()
+	for range decoder.Count() {
+		id, longFaultEnd := decoder.Uint64(), decoder.Varint()
+		if index, found := t.indexes[id]; found {
+			t.producers[index].longFaultEnd = longFaultEnd
+		}
+	}
+}
+
 func (t *Tracker) decodeProducers(decoder *wire.Decoder, decode func(*wire.Decoder) producer) {
 	for range decoder.Count() {
 		p := decode(decoder)

@@ -319,6 +319,11 @@ func TestOffScheduleScrapeOfADelayedProducerIsAcceptedAfterLongFaults(t *testing
 	for name, injectFault := range map[string]func(*fleet){
 		"outage":   func(f *fleet) { f.stopCluster(200 * second) },
 		"refusals": func(f *fleet) { f.blockSender(200*second, 0) },
+		"snapshot after an outage": func(f *fleet) {
+			f.stopCluster(200 * second)
+			f.run(10 * second)
+			f.restoreTrackers()
+		},
 		"restarts": func(f *fleet) {
 			for range 10 {
 				f.run(17 * second)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+
+	"panedb/internal/wire"
 )
 
 const (
@@ -133,10 +135,20 @@ func (f *fleet) stopCluster(duration int64) {
 		}
 	}
 	f.clock += duration
-	for i := range f.trackers {
-		f.trackers[i].Decode(encodeTracker(&f.trackers[i]))
-	}
+	f.restoreTrackers()
 	f.machine = NewMachine(f.machine.config, f.machine.State(), f.getNow())
+}
+
+// restoreTrackers replaces each tracker with its checkpoint.
+func (f *fleet) restoreTrackers() {
+	for i := range f.trackers {
+		var longFaults wire.Encoder
+		f.trackers[i].EncodeLongFaults(&longFaults)
+		f.trackers[i].Decode(encodeTracker(&f.trackers[i]))
+		if len(longFaults.Bytes) > 0 {
+			f.trackers[i].DecodeLongFaults(wire.NewDecoder(longFaults.Bytes))
+		}
+	}
 }
 
 func (f *fleet) send(s *sender) {

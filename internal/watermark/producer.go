@@ -32,8 +32,9 @@ type producer struct {
 	backlogEnd   int64
 	retryTimeout int32
 	// recoveryEnd, if not 0, is the serving time until which the backlog is attributed to an outage.
-	recoveryEnd int64
-	firstSeen   int64 // event time
+	recoveryEnd  int64
+	firstSeen    int64 // event time
+	longFaultEnd int64 // cluster clock at the last fault of a sequence that lasted over catchUpAge, or 0
 
 	interval        int32     // between scrapes; 0 until learned
 	lastGap         int32     // newest - previous, or 0 if over maxInterval
@@ -61,7 +62,6 @@ type producer struct {
 	longGapWriteCount uint8         // see extendGapTimeouts
 	creditedAt        int64         // serving time, or 0 until the first write after a fault; see extendGapTimeouts
 	laggingShard      *laggingShard // nil unless older scrapes have just been written
-	longFaultEnd      int64         // cluster clock at the last fault of a sequence that lasted over catchUpAge, or 0
 	expiredGaps       expiredGaps
 
 	lagTrend lagTrend

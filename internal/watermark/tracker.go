@@ -49,7 +49,7 @@ type trackerState struct {
 	clock, watermark int64
 	servingTime      int64
 	outageLength     int64 // of the outage in progress, or 0
-	longOutageAt     int64 // cluster clock in the last outage of over maxBarrierGap; not in checkpoints
+	longOutageAt     int64 // cluster clock in the last outage of over maxBarrierGap
 	faultHolds       []faultHold
 	epochs           []epochRecord
 	isInHistory      bool // the cluster had never been current; not in checkpoints

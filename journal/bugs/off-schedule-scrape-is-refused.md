@@ -6,6 +6,6 @@
 - **Fix:** Partial. After faults that span over a minute, counted from the watermark at the first, the hold counts from the last scrape until the producer has passed their end.
   - Failed: ignoring the schedule always, or after any fault. The watermark is then over 30 s old after faults of seconds, in seed 5844 of `TestNoFaultCountsAgainstASender` and in watermark/01's simulation.
   - Failed: ignoring it in `isTracked` too. The producer then lost its hold, and samples.
-  - **Still open:** after a shorter fault, such a scrape is refused if the producer's delay, the fault and the backoff together exceed the lateness window. By reading, the same holds if a replica starts from a checkpoint during the backlog, because `longFaultEnd` is not in it.
+  - **Still open:** after a shorter fault, such a scrape is refused if the producer's delay, the fault and the backoff together exceed the lateness window.
 - **Test:** `TestOffScheduleScrapeOfADelayedProducerIsAcceptedAfterLongFaults`. `TestOffScheduleScrapeOfADelayedProducerIsRefusedAfterAShortFault` in test/known is the expected failure.
 - **Cost:** After long faults, a delayed producer can hold the watermark up to one interval further back. 8 bytes per producer.

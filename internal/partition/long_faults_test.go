@@ -1,0 +1,40 @@
+package partition
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+func TestCheckpointKeepsLongFaultsFromClusterVersion2(t *testing.T) {
+	for _, version := range []topology.ClusterVersion{topology.ClusterVersion2 - 1, topology.ClusterVersion2} {
+		directory := t.TempDir()
+		local := openTestReplica(t, directory, nil)
+		for _, offset := range []int64{-120_000, -60_000, 0} {
+			require.Nil(t, applySamples(local, testSample{"a", offset, 1}))
+		}
+		for index, clock := range []int64{startTime, startTime + 2_000, startTime + 200_000} {
+			request := newDefaultRequest(clock)
+			request.LiveWatermark = startTime
+			require.Nil(t, applyCommand(local, EncodeEpochBarrier(version, topology.Epoch{Number: uint64(index + 1), Watermark: startTime}, math.MinInt64, request)))
+		}
+		snapshot, err := local.Checkpoint()()
+		require.NoError(t, err)
+		require.NoError(t, local.Close())
+		var expected, actual wire.Encoder
+		local.producers.EncodeLongFaults(&expected)
+		decoder := wire.NewDecoder(expected.Bytes)
+		require.Equal(t, startTime+200_000, decoder.Varint(), "the end of the outage")
+		require.Equal(t, 1, decoder.Count(), "the delayed producers")
+		openTestReplica(t, directory, snapshot.Manifest).producers.EncodeLongFaults(&actual)
+		if version == topology.ClusterVersion2 {
+			require.Equal(t, expected.Bytes, actual.Bytes)
+		} else {
+			require.EqualValues(t, manifestVersionWithoutSections, snapshot.Manifest[0])
+		}
+	}
+}
