@@ -17,6 +17,12 @@ const deletionTimeout = time.Minute
 // RegisterDeletion serves delete_series. It replies once every later query omits the samples.
 func RegisterDeletion(server *api.Server, epochs *coordinator.Service, writes *ingest.Service, recorder *rules.Service) {
 	server.HandleDeletion(func(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
+		// A node that cannot confirm the deletion, such as a removed one, refuses it before it has any effect.
+		checkContext, cancelCheck := context.WithTimeout(ctx, deletionTimeout)
+		defer cancelCheck()
+		if _, err := epochs.WaitEpoch(checkContext, 0); err != nil {
+			return err
+		}
 		matcherSets = recorder.ExcludeMarkers(matcherSets)
 		if err := recorder.KeepRecordedPoints(ctx, matcherSets, minTime, maxTime); err != nil { // It has its own timeouts.
 			return err
@@ -26,7 +32,9 @@ func RegisterDeletion(server *api.Server, epochs *coordinator.Service, writes *i
 		if err := writes.DeleteSeries(ctx, matcherSets, minTime, maxTime); err != nil {
 			return err
 		}
-		_, err := epochs.WaitEpoch(ctx, 0)
-		return err
+		if _, err := epochs.WaitEpoch(ctx, 0); err != nil {
+			return ingest.ErrUnavailable.Errorf("the samples are deleted, but no epoch confirms that queries omit them; repeat the call: %w", err)
+		}
+		return nil
 	})
 }
