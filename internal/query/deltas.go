@@ -88,7 +88,7 @@ func (e *Engine) findDeltaMarker(ctx context.Context, epoch topology.Epoch, name
 	}
 	selection.MatcherSets, selection.Limit = nil, 1
 	for _, marker := range markers {
-		selection.MatcherSets = append(selection.MatcherSets, topology.SelectMarkedSeries(marker))
+		selection.MatcherSets = append(selection.MatcherSets, append(topology.SelectMarkedSeries(marker), source.Matchers...))
 	}
 	series, err := e.config.Summaries.ListSeries(ctx, epoch, selection)
 	if err != nil || len(series) == 0 {

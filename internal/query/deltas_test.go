@@ -35,7 +35,10 @@ func TestOnlyMarkersOfSelectedSeriesRefuseARate(t *testing.T) {
 		config.HasDeltas, config.Limits.MaxMemoryBytes = func() bool { return true }, 1<<20
 	})
 	requireData(t, engine, query.Request{Query: `round(sum(rate(orders{job!="delta"}[1m])))`}, `{} => 2 @[600000]`)
-	_, err := engine.Instant(t.Context(), query.Request{Query: `sum(rate(orders[1m]))`})
+	requireData(t, engine, query.Request{Query: `round(sum(rate(orders{instance="cumulative"}[1m])))`}, `{} => 2 @[600000]`)
+	_, err := engine.Instant(t.Context(), query.Request{Query: `rate(orders{instance="delta"}[1m])`})
+	require.ErrorIs(t, err, query.ErrDeltaCounter)
+	_, err = engine.Instant(t.Context(), query.Request{Query: `sum(rate(orders[1m]))`})
 	require.ErrorIs(t, err, query.ErrDeltaCounter)
 	require.ErrorContains(t, err, `job "delta"`)
 }

@@ -14,7 +14,9 @@ A model's independent tests broke the first version. A marker also refused all e
 
 A recorded copy of deltas has no marker, and `rate` misread it. The check now follows a recorded name to the selectors whose values reach its points, for the times of each definition.
 
-**Still open:** deltas that earlier releases stored have no marker (`TestRateMisreadsDeltasWithoutAMarker` expects that failure). Their labels, timestamps and values are those that a counter could have, so no query can tell them apart; dating a later marker back is the failed attempt above. So has a recorded copy whose rule was removed over a day ago, or is in another cluster. A job that mixes temporalities under one name is refused as a whole.
+The lookup of a marker's series ignored the selector's other matchers, so one delta in a job of a test environment refused `rate` over `{deployment_environment="prod"}` (a model's independent test, agents/01). It now applies them.
+
+**Still open:** deltas that earlier releases stored have no marker (`TestRateMisreadsDeltasWithoutAMarker` expects that failure). Their labels, timestamps and values are those that a counter could have, so no query can tell them apart; dating a later marker back is the failed attempt above. So has a recorded copy whose rule was removed over a day ago, or is in another cluster. A job that mixes temporalities under one name is refused as a whole (`TestRateOverACumulativeSeriesIsRefusedBesideDeltasOfItsJob` expects that failure). A selector that reaches over 256 markers, or reads through a recording rule, is refused by name and job alone: recorded points outlive a deletion of the series that the lookup would find.
 
 **Test.** `TestOpenTelemetryDeltasAddUpOverTime`, `TestRefusedDeltasGetNoMarker`, `TestDeltasAtTheSeriesLimitGetMarkers`, `TestDeletionOfAllDeltasOfAMarkerDeletesIt`, `TestOnlyMarkersOfSelectedSeriesRefuseARate`, `TestRateOverARecordedCopyOfDeltasIsRefused`.
 
