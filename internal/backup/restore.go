@@ -51,11 +51,9 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 	if err != nil {
 		return manifest, err
 	}
-	// A fast producer must not take the watermark so far that the others cannot resume where the backup ends.
-	// A lead that no fast clock explains shows that the source's watermark was behind instead.
-	maxProgress := int64(math.MaxInt64)
-	if manifest.GetNewestTime()-manifest.Watermark <= batch.MaxClockLead+progressWidth {
-		maxProgress = manifest.Watermark + max(epoch.Lateness, topology.MaxLateness)/2
+	maxProgress, err := findMaxProgress(directory, manifest, epoch.Lateness)
+	if err != nil {
+		return manifest, err
 	}
 	oldestTime, newestTime, err := findRestorableRange(directory, manifest.Files, maxProgress)
 	if err != nil || oldestTime == math.MaxInt64 {
@@ -87,6 +85,19 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 		refusal = err
 	}
 	return manifest, fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", refusal)
+}
+
+// findMaxProgress returns the newest timestamp that may move the watermark. A fast producer must not
+// take it so far that the others cannot resume where the backup ends.
+func findMaxProgress(directory string, manifest Manifest, lateness int64) (int64, error) {
+	maxProgress := manifest.Watermark + max(lateness, topology.MaxLateness)/2
+	if manifest.GetNewestTime()-manifest.Watermark <= batch.MaxClockLead+progressWidth {
+		return maxProgress, nil
+	}
+	// No fast clock explains this lead, so the source's watermark was behind, and does not show where its senders were.
+	resumeTime, err := findResumeTime(directory, manifest.Files, manifest.Watermark-lateness, lateness)
+	// An idle watermark stops half a lateness window after the pane of the newest progress.
+	return max(maxProgress, min(resumeTime, manifest.GetNewestTime())+max(lateness/2-topology.PaneWidth, 0)), err
 }
 
 // findRestorableRange returns the oldest timestamp that a restore sends, and the newest up to maxTime. The

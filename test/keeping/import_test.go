@@ -255,11 +255,31 @@ func TestRestoreShowsTheSamplesAfterALaggingWatermark(t *testing.T) {
 	harness.Import(t, source.URLs()[0], fmt.Sprintf("load 1 %d\nload 1 %d\n", end-hour, end))
 	harness.Query(t, source.URLs()[0], "load", end)
 	requireCommand(t, source, "backup", directory)
+	setBackupWatermark(t, directory, end-hour)
+	requireCommand(t, target, "restore", directory)
+	require.EqualValues(t, 2, countLoadSamples(t, target, end))
+}
+
+func TestHistoryLoadContinuesAfterARestoreWithACurrentSample(t *testing.T) {
+	t.Parallel()
+	source, target, directory, end := startSingleNode(t), startSingleNode(t), t.TempDir(), new(fleet).startBeforeNow(day).start
+	var text strings.Builder
+	for timestamp := end - hour + minute; timestamp <= end; timestamp += minute {
+		fmt.Fprintf(&text, "load 1 %d\n", timestamp)
+	}
+	harness.Import(t, source.URLs()[0], text.String()+"current{instance=\"a\"} 1\n")
+	requireCommand(t, source, "backup", directory)
+	setBackupWatermark(t, directory, end-hour/2)
+	requireCommand(t, target, "restore", directory)
+	require.EqualValues(t, 60, countLoadSamples(t, target, end))
+	harness.Import(t, target.URLs()[0], fmt.Sprintf("load 1 %d\n", end+minute))
+	require.Contains(t, requireCommand(t, target, "backup", t.TempDir()), " 62 samples (")
+}
+
+func setBackupWatermark(t *testing.T, directory string, watermark int64) {
 	path := filepath.Join(directory, "manifest.json")
 	manifest, err := os.ReadFile(path)
 	require.NoError(t, err)
-	manifest = regexp.MustCompile(`"watermark": \d+`).ReplaceAll(manifest, fmt.Appendf(nil, `"watermark": %d`, end-hour))
+	manifest = regexp.MustCompile(`"watermark": \d+`).ReplaceAll(manifest, fmt.Appendf(nil, `"watermark": %d`, watermark))
 	require.NoError(t, os.WriteFile(path, manifest, 0o600))
-	requireCommand(t, target, "restore", directory)
-	require.EqualValues(t, 2, countLoadSamples(t, target, end))
 }
