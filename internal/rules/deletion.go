@@ -148,7 +148,7 @@ func (d *deletion) publishRecord(ctx context.Context) error {
 		// An evaluation can take its rule from an older set than its inputs. So deleted points are hidden by a
 		// second record, whose Epoch opens after the retained samples are committed: no evaluation at it lacks them.
 		if err == nil && len(record.Inputs) > 0 && hasDeletedPoints(record.Rules) {
-			err = d.addDeletionRecord(ctx, record.extractRetainedSamples())
+			err = d.addDeletionRecord(ctx, record.newProvisionalRecord())
 		}
 		if err == nil {
 			err = d.addDeletionRecord(ctx, record)
@@ -268,7 +268,8 @@ func (d *deletion) keepPointsOfName(ctx context.Context, name string, readers []
 			if steps.Through == 0 {
 				steps.After = frozen[i].After
 			}
-			steps.Through, steps.FailedSteps = frozen[i].Through, append(steps.FailedSteps, frozen[i].FailedSteps...)
+			steps.Through = max(steps.Through, frozen[i].Through)
+			steps.FailedSteps = slices.Compact(slices.Sorted(slices.Values(append(steps.FailedSteps, frozen[i].FailedSteps...))))
 			d.frozen[readers[i].getFrozenKey()] = steps
 		}
 	}
@@ -295,7 +296,7 @@ func (d *deletion) hideDeletedPoints(ctx context.Context, name string) error {
 	}
 	for _, member := range d.set.recordings[name].rules {
 		steps := d.frozen[member.getFrozenKey()]
-		steps.DeletedThrough, steps.VisibleThrough = min(d.deleted.MaxTime, visibleThrough), member.getLastVisibleTime(d.published)
+		steps.DeletedThrough, steps.VisibleThrough = min(d.deleted.MaxTime, visibleThrough), max(steps.VisibleThrough, member.getLastVisibleTime(d.published))
 		d.frozen[member.getFrozenKey()] = steps
 	}
 	return nil

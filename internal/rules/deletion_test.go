@@ -503,3 +503,30 @@ func TestDeletionKeepsThePointsOfSeriesThatArriveDuringItsWait(t *testing.T) {
 	node.deleteKeepingPoints(`load{code="500"}`)
 	require.Equal(t, []float64{11, 11}, node.queryAt(`r{instance=~"b|c"}`, startTime+7*pane))
 }
+
+// Both rules have one key in the record of the deletion.
+func TestDeletionChangesNoPointOfEqualRulesWithDifferentQueryOffsets(t *testing.T) {
+	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		for _, definition := range []string{"expr: sum(load)", "expr: 'topk(1, load)'", "expr: load, labels: {instance: all}"} {
+			for _, offsets := range [][2]string{{"0s", "1m"}, {"1m", "0s"}} {
+				t.Run(fmt.Sprint(definition, offsets), func(t *testing.T) {
+					t.Parallel()
+					node := newFixture(t, fmt.Sprintf(`groups:
+- {name: a, query_offset: %[2]s, rules: [{record: r, %[1]s}]}
+- {name: b, query_offset: %[3]s, rules: [{record: r, %[1]s}]}`, definition, offsets[0], offsets[1])).startNode()
+					node.write("load", "deleted", startTime, 10)
+					node.writeSteps(0, 12)
+					text := fmt.Sprint("r and on () vector(time()) <= ", node.Epoch().Watermark/1000)
+					expected := node.queryRange(text)
+					node.deleteKeepingPoints(`load{instance="deleted"}`)
+					for step := int64(13); step < 100; step += 3 {
+						require.Equal(t, expected, node.queryRange(text), "step %d", step)
+						node.writeSteps(step, step+2)
+						require.Equal(t, []float64{1}, node.queryAt("sum(r)", startTime+13*pane), "step %d", step)
+					}
+					require.Greater(t, node.getStoredTime("r"), startTime+13*pane)
+				})
+			}
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/zeebo/xxh3"
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
@@ -43,6 +45,8 @@ type deletionRecord struct {
 	IsTruncated bool   `json:"isTruncated,omitempty"`
 	// Inputs holds the deleted samples that the rules with a RetainedThrough read, as encodeRetainedSeries writes them.
 	Inputs []byte `json:"inputs,omitempty"`
+	// IsProvisional marks a record whose deletion has hidden nothing yet. Only an evaluation that spans its replacement reads its Inputs.
+	IsProvisional bool `json:"isProvisional,omitempty"`
 	// Rules is keyed by rule.getFrozenKey.
 	Rules map[string]frozenSteps `json:"rules"`
 }
@@ -88,6 +92,7 @@ func (r *rule) listSeriesSelectors(recorded labels.Labels) (selectors [][]*label
 	return nil, false
 }
 
+// getFrozenKey is equal for rules that differ only in their query offset. They have equal points, so a deletion applies the latest of their times to all.
 func (r *rule) getFrozenKey() string { return r.pointsKey + "@" + strconv.FormatInt(r.LoadedAt, 10) }
 
 func decodeDeletions(encoded []byte) (records []deletionRecord, err error) {
@@ -104,12 +109,17 @@ func (s *ruleSet) applyDeletions(encoded []byte) error {
 	for _, member := range s.allRules {
 		members[member.getFrozenKey()] = append(members[member.getFrozenKey()], member)
 	}
-	s.retainingDeletionCount = countRetainingDeletions(records)
+	s.retainingDeletionCount, s.provisionalRecords = countRetainingDeletions(records), map[uint64]bool{}
 	for _, record := range records {
 		s.deletionEpoch = max(s.deletionEpoch, record.Epoch)
 		inputs, err := decodeRetainedSeries(record.Inputs)
 		if err != nil {
 			return err
+		}
+		var provisionalID uint64
+		if record.IsProvisional {
+			provisionalID = xxh3.HashSeed(record.Inputs, record.Epoch)
+			s.provisionalRecords[provisionalID] = true
 		}
 		shared := frozenRange{epochNumber: record.Epoch, minTime: record.MinTime, pairs: decodePairSet(record.Pairs, record.IsTruncated)}
 		if shared.matcherSets, err = compiler.Parser().ParseMetricSelectors(record.Selectors); err != nil {
@@ -120,7 +130,7 @@ func (s *ruleSet) applyDeletions(encoded []byte) error {
 			for _, member := range members[key] {
 				member.frozen, member.frozenThrough = append(member.frozen, shared), max(member.frozenThrough, steps.getLastTime())
 				if steps.RetainedThrough != 0 {
-					member.retained = append(member.retained, retainedSamples{steps.RetainedThrough, inputs})
+					member.retained = append(member.retained, retainedSamples{steps.RetainedThrough, inputs, provisionalID})
 				}
 			}
 		}
@@ -149,23 +159,18 @@ func (d *deletion) newRecord() (deletionRecord, error) {
 	return record, err
 }
 
-// extractRetainedSamples moves Inputs and each RetainedThrough to a new record.
-func (r *deletionRecord) extractRetainedSamples() deletionRecord {
-	extracted := deletionRecord{MinTime: r.MinTime, Inputs: r.Inputs, Rules: map[string]frozenSteps{}}
-	r.Inputs = nil
+// newProvisionalRecord returns a record with only the Inputs and each RetainedThrough of r.
+func (r *deletionRecord) newProvisionalRecord() deletionRecord {
+	provisional := deletionRecord{MinTime: r.MinTime, Inputs: r.Inputs, IsProvisional: true, Rules: map[string]frozenSteps{}}
 	for key, steps := range r.Rules {
-		if steps.RetainedThrough == 0 {
-			continue
-		}
-		extracted.Rules[key], steps.RetainedThrough = frozenSteps{RetainedThrough: steps.RetainedThrough}, 0
-		if r.Rules[key] = steps; steps.getLastTime() == 0 {
-			delete(r.Rules, key)
+		if steps.RetainedThrough != 0 {
+			provisional.Rules[key] = frozenSteps{RetainedThrough: steps.RetainedThrough}
 		}
 	}
-	return extracted
+	return provisional
 }
 
-// addDeletionRecord also removes the rules of other records whose steps have long been stored.
+// addDeletionRecord also removes the rules of other records whose steps have long been stored, and the provisional records that added replaces.
 func (s *Service) addDeletionRecord(ctx context.Context, added deletionRecord) error {
 	for isReplaced := false; !isReplaced; {
 		published, err := s.config.Cluster.SyncDocuments(ctx)
@@ -176,6 +181,11 @@ func (s *Service) addDeletionRecord(ctx context.Context, added deletionRecord) e
 		records, err := s.listPendingDeletions(ctx, published, current)
 		if err != nil {
 			return err
+		}
+		if !added.IsProvisional {
+			records = slices.DeleteFunc(records, func(record deletionRecord) bool {
+				return record.IsProvisional && bytes.Equal(record.Inputs, added.Inputs)
+			})
 		}
 		added.Epoch = published.Number
 		encoded, _ := json.Marshal(append(records, added)) // Strings, integers and their containers always marshal.

@@ -46,6 +46,8 @@ var otherInputsPattern = regexp.MustCompile(` @ |\binfo\(`)
 type retainedSamples struct {
 	through int64
 	series  []summary.Series
+	// provisionalID identifies their record if that is provisional, and is 0 otherwise.
+	provisionalID uint64
 }
 
 func encodeRetainedSeries(series []summary.Series) []byte {
@@ -100,8 +102,12 @@ func (r *rule) listRetainedSamples(time int64) (retained []retainedSamples) {
 }
 
 // mergeRetainedSamples adds the selected samples of retained to series. At equal timestamps, a sample that was written after the deletion has precedence.
-func mergeRetainedSamples(retained []retainedSamples, selection summary.Selection, series []summary.Series) []summary.Series {
+// It skips the records that are still provisional in s, whose samples would hide the points that s computes.
+func (s *ruleSet) mergeRetainedSamples(retained []retainedSamples, selection summary.Selection, series []summary.Series) []summary.Series {
 	for _, deleted := range slices.Backward(retained) {
+		if s.provisionalRecords[deleted.provisionalID] {
+			continue
+		}
 		selected := sliceSeries(filterSeries(deleted.series, selection.MatcherSets), max(selection.MinTime, minTime)-1, selection.MaxTime)
 		series = mergeStoredSeries(series, selected)
 	}
@@ -195,7 +201,8 @@ func (d *deletion) retainInputsOfRule(ctx context.Context, member *rule, maxByte
 	if index := slices.IndexFunc(trial.parts, part.endsTask); index >= 0 {
 		return 0, trial.parts[index].Err
 	}
-	d.retained, d.retainedTimes[member.getFrozenKey()] = retained, d.getLastAffectedTime(member)
+	key := member.getFrozenKey()
+	d.retained, d.retainedTimes[key] = retained, max(d.retainedTimes[key], d.getLastAffectedTime(member))
 	return estimateBytes(inputs), nil
 }
 

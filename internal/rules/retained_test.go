@@ -316,3 +316,43 @@ func TestEvaluationThatSpansADeletionReadsTheDeletedPoints(t *testing.T) {
 		require.Equal(t, []float64{11}, request.series[0].Values, "record %d", i)
 	}
 }
+
+// The deletion fails between its two records, so it has deleted nothing. Late samples then change one point of r, and remove others.
+func TestInterruptedDeletionHidesNoLateSampleFromReaders(t *testing.T) {
+	for _, isRepeated := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRepeated=", isRepeated), func(t *testing.T) {
+			f := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load > 0}, {record: total, expr: sum(r)}]}]`)
+			node := f.startNode()
+			node.write("load", "b", startTime, 10)
+			node.writeSteps(0, 8)
+			node.config.Cluster = singleRecordMember{f}
+			require.ErrorIs(t, node.tryDeletion(`{instance="b"}`), context.DeadlineExceeded)
+			node = f.startNode()
+			node.write("load", "b", startTime+3*pane, 100)
+			node.write("load", "b", startTime+6*pane, 0)
+			node.writeSteps(9, 9)
+			require.Equal(t, []float64{100}, node.queryAt(`r{instance="b"}`, startTime+4*pane))
+			if isRepeated {
+				node.deleteKeepingPoints(`{instance="b"}`)
+				require.Empty(t, node.queryAt(`r{instance="b"}`, startTime+4*pane))
+			}
+			for step := int64(10); step < 130; step += 10 {
+				node.writeSteps(step, step+9)
+				for queried, expected := range map[int64]float64{2: 11, 4: 101, 8: 1} {
+					require.Equal(t, []float64{expected}, node.queryAt("total", startTime+queried*pane), "step %d at step %d", queried, step+9)
+				}
+			}
+			require.NotContains(t, string(node.getInstalledRuleSet().encodedDeletions), "inputs")
+		})
+	}
+}
+
+// singleRecordMember fails ReplaceDocument once the document exists.
+type singleRecordMember struct{ *fixture }
+
+func (m singleRecordMember) ReplaceDocument(ctx context.Context, key string, previous, next []byte) (bool, error) {
+	if len(previous) > 0 {
+		return false, context.DeadlineExceeded
+	}
+	return m.fixture.ReplaceDocument(ctx, key, previous, next)
+}

@@ -103,6 +103,8 @@ type ruleSet struct {
 	// deletionEpoch is the greatest deletionRecord.Epoch. retainingDeletionCount counts the records with Inputs.
 	deletionEpoch          uint64
 	retainingDeletionCount int
+	// provisionalRecords is keyed by retainedSamples.provisionalID.
+	provisionalRecords map[uint64]bool
 }
 
 // recording is the rules that record one metric name.

@@ -115,7 +115,7 @@ func (v Views) ReadSamples(ctx context.Context, published topology.Published, se
 		return nil, err
 	}
 	set := v.service.getRuleSet()
-	stored = mergeRetainedSamples(getScope(ctx).retained, selection, stored)
+	stored = set.mergeRetainedSamples(getScope(ctx).retained, selection, stored)
 	if step := getScope(ctx).step; step != nil {
 		step.mutex.Lock()
 		defer step.mutex.Unlock()
