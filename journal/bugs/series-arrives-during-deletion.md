@@ -4,4 +4,4 @@
 - **Showed:** A new series that the selector matches was published after the deletion had read its inputs. Its recorded point was 11 during the call, and 1 after it.
 - **Cause:** `keepRecordedPoints` lists the deleted series only in its first pass, and ends when the watermark is unchanged. So frozen rules miss the series, and retaining ones do if its epoch leaves the watermark unchanged.
 - **Fix:** None tried. The write is concurrent with the deletion; a full fix must read the inputs after the partitions have fixed which samples they delete.
-- **Test:** None. It shows in `TestDeletionKeepsThePointsOfSeriesThatArriveDuringItsWait` if the fault is omitted and host c is published at the second `SyncDocuments`.
+- **Test:** `TestSeriesThatArrivesDuringADeletionLosesItsRecordedShare`, an expected failure.
