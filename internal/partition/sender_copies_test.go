@@ -256,3 +256,44 @@ func TestDeltaAfterItsEmptySuccessorIsSaved(t *testing.T) {
 		require.Equal(t, []int64{10_000, 20_000, 20_001, 30_000}, listOffsets(values))
 	}
 }
+
+// The second sender's delta at lateIndex has another end than the first's, so its successor has another start.
+func TestReorderedDeltaOfIndependentSendersWithSharedTimestampsIsElected(t *testing.T) {
+	const exportCount, lateIndex, interval = 20, 5, 10_000
+	p := newPairTest(t)
+	for _, phase := range []int64{-3_000, -21, 21, 500, 3_000} {
+		for _, lag := range []int64{-100, 100, 3 * interval} {
+			for _, delay := range []int64{interval, 3 * interval, 12 * interval} {
+				var list []delivery
+				for index, start := int64(0), int64(-interval); index < exportCount; index++ {
+					end := index * interval
+					second := newDelta(2, start, end, end+lag)
+					if index == lateIndex {
+						second = newDelta(2, start, end+phase, end+lag+delay+1_000)
+					}
+					list, start = append(list, newDelta(1, end-interval, end, end), second), second.offset
+				}
+				p.sendByArrival(list)
+				values, _ := p.finishSeries()
+				require.Len(t, values, exportCount, "phase %d, lag %d, delay %d", phase, lag, delay)
+			}
+		}
+	}
+}
+
+func TestReversedBacklogOfAnIndependentSenderWithOneSharedTimestampIsElected(t *testing.T) {
+	const exportCount, interval, phase = 20, 10_000, 300
+	p := newPairTest(t)
+	for index := range int64(exportCount) {
+		p.send(0, newDelta(1, index*interval, (index+1)*interval, 0))
+	}
+	for index, end := int64(exportCount-1), int64(exportCount*interval); index >= 0; index-- {
+		start := index*interval + phase
+		p.send(0, newDelta(2, start, end, 0))
+		if end = start; index == exportCount-1 {
+			p.restart()
+		}
+	}
+	values, _ := p.finishSeries()
+	require.Len(t, values, exportCount)
+}

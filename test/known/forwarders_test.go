@@ -67,3 +67,14 @@ func TestBacklogOfAPairDoublesScrapesWithoutASender(t *testing.T) {
 	}
 	expectBug(t, 3, 6, harness.Query(t, nodeURL, "count_over_time(load[5m])", end)["{}"])
 }
+
+// The rest of copies/02. Each replica computes five deltas without a start time, and only the third differs, by 500 ms. That of b arrives last.
+func TestReorderedDeltaOfAnIndependentReplicaCountsTwice(t *testing.T) {
+	t.Parallel()
+	nodeURL, end := startNode(t), time.Now().Add(-time.Minute)
+	for index, replicas := range []string{"ab", "ab", "a", "ab", "ab"} {
+		forwardDelta(t, nodeURL, replicas, 0, end.UnixMilli()-int64(4-index)*10_000)
+	}
+	forwardDelta(t, nodeURL, "b", 0, end.UnixMilli()-19_500)
+	expectBug(t, 5, 6, sumOrders(t, nodeURL, end))
+}
