@@ -12,7 +12,7 @@ import (
 )
 
 // A state file has this line, and then "HISTORY-ID OLDEST-TIME KEY" for each finished unit.
-// Lines of another cluster, or from before a deletion, have another HISTORY-ID and are ignored.
+// Lines of another cluster, or from before a deletion or a forced recovery, have another HISTORY-ID and are ignored.
 const stateHeader = "panedb import state, version 1\n"
 
 type finishedUnit struct {

@@ -85,9 +85,10 @@ type epochInfo struct {
 	Lateness       int64  `json:"lateness"`
 	ClusterID      string `json:"clusterId"`
 	// The fields below are absent from the replies of earlier releases.
-	ClusterVersion topology.ClusterVersion `json:"clusterVersion"`
-	Clock          int64                   `json:"clock"`
-	LabelSettings  int64                   `json:"labelSettings"`
+	ClusterVersion   topology.ClusterVersion `json:"clusterVersion"`
+	Clock            int64                   `json:"clock"`
+	LabelSettings    int64                   `json:"labelSettings"`
+	RemovedNodeCount int                     `json:"removedNodeCount"`
 }
 
 // getClock returns the node's time at the reply or, if it has not stated one, the local time.
@@ -134,7 +135,7 @@ func (s *Service) openEpoch(r *http.Request) (any, error) {
 	cluster := s.config.Coordinator.Map()
 	return epochInfo{
 		published.Number, published.Watermark, len(cluster.Partitions), published.GetLateness(), s.config.Coordinator.ClusterID(),
-		cluster.ClusterVersion, s.config.Coordinator.GetClusterTime().UnixMilli(), s.config.Ingest.HashLabelSettings(),
+		cluster.ClusterVersion, s.config.Coordinator.GetClusterTime().UnixMilli(), s.config.Ingest.HashLabelSettings(), s.config.Coordinator.CountRemovedNodes(),
 	}, nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/api"
+	"panedb/internal/coordinator/metadata"
 	"panedb/internal/ingest/batch"
 )
 
@@ -38,9 +39,10 @@ func NewUploader(ctx context.Context, client api.Client, progress *Progress) (_ 
 	return u, err
 }
 
-// GetHistoryID identifies the cluster and its deletions. While it is equal, no saved sample was deleted.
+// GetHistoryID identifies the cluster, its deletions and its forced recoveries. Those remove a node or,
+// if the log of a single node is damaged, add metadata.SkippedVersions to the epoch number.
 func (u *Uploader) GetHistoryID() string {
-	return fmt.Sprint(u.epoch.ClusterID, "/", u.deletionCount)
+	return fmt.Sprint(u.epoch.ClusterID, "/", u.deletionCount, "/", u.epoch.RemovedNodeCount, "/", u.epoch.Epoch/metadata.SkippedVersions)
 }
 
 // UploadResult describes the samples of one Upload.

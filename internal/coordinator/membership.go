@@ -164,3 +164,9 @@ func (s *Service) runIdentityWriter() {
 		}
 	}
 }
+
+// CountRemovedNodes returns the number of former members, including those removed by force.
+func (s *Service) CountRemovedNodes() int {
+	catalog := s.getCatalog()
+	return len(catalog.Nodes) - catalog.CountMembers()
+}
