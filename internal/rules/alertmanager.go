@@ -128,6 +128,12 @@ func (r *rule) getReportedTime(stepTime int64) time.Time {
 	return time.UnixMilli(stepTime).Add(offset).UTC()
 }
 
+// getPostedTime is getReportedTime without the part of QueryOffset that exceeds watermark, since Alertmanager takes an alert as firing
+// until its endsAt. The revisions lack the step's offset at cluster version 1, and the end of a removed rule is no step of theirs.
+func (r *rule) getPostedTime(stepTime, watermark int64) time.Time {
+	return time.UnixMilli(min(r.getReportedTime(stepTime).UnixMilli(), max(stepTime, watermark))).UTC()
+}
+
 // loadWithExternal resets builder to the labels by which Alertmanager knows an alert.
 func (l alertLabels) loadWithExternal(builder *labels.Builder, external labelSet) *labels.Builder {
 	l.load(builder)
@@ -152,7 +158,7 @@ func (s *Service) formatGeneratorURL(sent *notification) string {
 func (d *sender) encodeRequest(ctx context.Context, batch []notification, maxAnnotationBytes int) (body []byte, count int) {
 	templates, builder, validUntil := d.service.newExpander(ctx), labels.NewBuilder(labels.EmptyLabels()), d.service.config.GetClusterTime().Add(alertValidity).UTC()
 	templates.maxOutputBytes = maxAnnotationBytes
-	var generatorURL string
+	generatorURL, watermark := "", d.service.progress.getWatermark()
 	for body = []byte{'['}; count < len(batch); count++ {
 		sent := &batch[count]
 		if count == 0 || sent.rule != batch[count-1].rule {
@@ -160,10 +166,10 @@ func (d *sender) encodeRequest(ctx context.Context, batch []notification, maxAnn
 		}
 		posted := postableAlert{
 			sent.loadWithExternal(builder, sent.external).Labels(), templates.annotate(sent.rule, &sent.alert),
-			sent.rule.getReportedTime(sent.firedAt), validUntil, generatorURL,
+			sent.rule.getPostedTime(sent.firedAt, watermark), validUntil, generatorURL,
 		}
 		if sent.resolvedAt != 0 {
-			posted.EndsAt = sent.rule.getReportedTime(max(sent.resolvedAt, sent.firedAt))
+			posted.EndsAt = sent.rule.getPostedTime(max(sent.resolvedAt, sent.firedAt), watermark)
 		} else if sent.state == d.service.incomplete {
 			posted.EndsAt = validUntil.Add(incompleteAlertValidity - alertValidity)
 		}

@@ -100,6 +100,7 @@ func (e *evaluator) waitForSavedState(ctx context.Context) error {
 	if err == nil {
 		e.published, e.hasNewState = published, false
 		e.publications.addWatermark(published.Watermark, e.getClock())
+		e.progress.observeWatermark(published.Watermark, e.getClock())
 	}
 	return err
 }

@@ -28,6 +28,36 @@ func TestAddedQueryOffsetKeepsTheTimesOfEarlierSteps(t *testing.T) {
 	require.Equal(t, []string{"a from 25", "a from 25 to 26"}, node.dispatchChanges())
 }
 
+func TestAddedQueryOffsetDatesNoEndInTheFuture(t *testing.T) {
+	const rules = `groups: [{name: a, query_offset: %s, rules: [{alert: High, expr: load > 1}]}]`
+	requirePastEnd := func(node *testNode) {
+		sent := node.dispatch()
+		require.Len(node.t, sent, 1)
+		require.WithinRange(node.t, sent[0].StartsAt, time.UnixMilli(startTime+pane), sent[0].EndsAt)
+		require.WithinRange(node.t, sent[0].EndsAt, time.UnixMilli(startTime+3*pane), time.UnixMilli(node.Epoch().Watermark))
+	}
+	forEachClusterVersion(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		for name, lastLoad := range map[string]float64{"removed rule": 2, "resent end": 0} {
+			t.Run(name, func(t *testing.T) {
+				node := newFixture(t, fmt.Sprintf(rules, "0s")).startNode()
+				node.runLoads(0, 0, 2, 2, lastLoad)
+				require.NotEmpty(t, node.dispatch())
+				node.reloadRules(fmt.Sprintf(rules, "5m"))
+				node.runLoads(4, lastLoad)
+				if lastLoad > 1 {
+					node.reloadRules("groups: []")
+					node.runLoads(5, lastLoad)
+					requirePastEnd(node)
+				}
+				node.advanceClock(2 * resendInterval)
+				requirePastEnd(node)
+				node.progress.restart(node.advanceClock(2 * resendInterval)) // The watermark is unknown after a pause of the process.
+				requirePastEnd(node)
+			})
+		}
+	})
+}
+
 func TestShorterIntervalAddsNoStepBeforeTheReload(t *testing.T) {
 	const rules = `groups: [{name: a, interval: %s, rules: [{alert: High, expr: load > %d}]}]`
 	node := newFixture(t, fmt.Sprintf(rules, "1h", 9)).startNode()
