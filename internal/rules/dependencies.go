@@ -148,9 +148,7 @@ func (r *rule) addAlertInput(input *rule, order *precedence) {
 		return
 	}
 	for _, later := range append(slices.Clip(input.revisions), input) {
-		if later.interval == input.interval { // Otherwise r waits for steps that later does not have.
-			later.prerequisites = append(later.prerequisites, prerequisite{r, true})
-		}
+		later.prerequisites = append(later.prerequisites, prerequisite{r, true})
 	}
 }
 

@@ -238,7 +238,8 @@ func (r *alertRule) listDueSteps(watermark int64) matrix.Steps {
 	}
 	skippedHistory := max(min(through-historyRange, r.rule.getHistoryEnd()), r.getStepStart())
 	if len(r.rule.prerequisites) > 0 {
-		skippedHistory = 0 // Rules that wait for each other must agree on their steps.
+		// Rules that wait for each other must agree on their steps, so this skips only what savedTimes.getLimit does.
+		_, skippedHistory = r.definition.findRevisionStep(r.evaluatedAt)
 	}
 	return listSteps(max(r.evaluatedAt, r.rule.Since, skippedHistory, through-max(maxBacklog, r.rule.interval), 0), through, r.rule.interval)
 }

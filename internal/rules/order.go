@@ -33,7 +33,8 @@ func (t savedTimes) getLimit(reader *rule) (through int64, limiting *rule) {
 		if saved := t[input.rule.id]; saved != nil {
 			savedAt = max(savedAt, saved.completeThrough)
 		}
-		limit := cell.AlignDown(savedAt, input.rule.interval) + input.rule.interval
+		revisionStep, savedAt := input.rule.findRevisionStep(savedAt)
+		limit := max(revisionStep, cell.AlignDown(savedAt, input.rule.interval)+input.rule.interval)
 		if input.isEarlier {
 			limit--
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/partition"
+	"panedb/internal/topology"
 )
 
 func TestAddedQueryOffsetKeepsTheTimesOfEarlierSteps(t *testing.T) {
@@ -65,6 +66,113 @@ func TestShorterIntervalAddsNoStepBeforeTheReload(t *testing.T) {
 	node.reloadRules(fmt.Sprintf(rules, "15s", 1))
 	node.runLoads(5, 5)
 	require.Equal(t, []string{"a from 5"}, node.dispatchChanges())
+}
+
+// alertReaderRules read ALERTS. Each file takes an interval and a threshold, and only High has alerts of "a".
+var alertReaderRules = map[string]string{
+	"own alerts": `groups: [{name: a, interval: %s, rules: [{alert: High, expr: 'load > %d or ALERTS{alertname="High"} > 1'}]}]`,
+	"earlier rule": `groups: [{name: a, interval: %s, rules: [{alert: Never, expr: load < 0},
+		{alert: High, expr: 'load > %d unless on () ALERTS{alertname="Never"}'}]}]`,
+	"earlier reader": `groups: [{name: a, interval: %s, rules: [{alert: Never, expr: 'ALERTS{alertname="High"} > 1'}, {alert: High, expr: load > %d}]}]`,
+	"cyclic groups": `groups: [{name: a, rules: [{alert: Never, expr: 'ALERTS{alertname="High"} > 1'}]},
+		{name: b, interval: %s, rules: [{alert: High, expr: 'load > %d unless on () ALERTS{alertname="Never"}'}]}]`,
+}
+
+func TestShorterIntervalAddsNoStepToRulesThatWaitForEachOther(t *testing.T) {
+	for name, rules := range alertReaderRules {
+		for _, hasFailover := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", hasFailover=", hasFailover), func(t *testing.T) {
+				f := newFixture(t, fmt.Sprintf(rules, "1h", 9))
+				node := f.startNode()
+				node.runLoads(0, 0, 5, 5, 0, 0)
+				node.reloadRules(fmt.Sprintf(rules, "15s", 1))
+				if hasFailover {
+					node = f.restoreNode()
+				}
+				node.runLoads(5, 5)
+				require.Equal(t, []string{"a from 5"}, node.dispatchChanges())
+			})
+		}
+	}
+}
+
+// An expected failure: the correct result is "a from 5" alone.
+func TestShorterIntervalAddsStepsToAReaderOfAlertsDuringAnUpgrade(t *testing.T) {
+	f := newFixture(t, fmt.Sprintf(alertReaderRules["own alerts"], "1h", 9))
+	f.Cluster.Map.ClusterVersion = topology.MinClusterVersion
+	node := f.startNode()
+	node.runLoads(0, 0, 5, 5, 0, 0)
+	node.reloadRules(fmt.Sprintf(alertReaderRules["own alerts"], "15s", 1))
+	node.runLoads(5, 5)
+	require.Equal(t, []string{"a from 1", "a from 1 to 3", "a from 5"}, node.dispatchChanges())
+}
+
+// The reader may be the only one on its node, and so look for no marker before its own last step.
+func TestReaderFindsTheLastStepOfALongerInterval(t *testing.T) {
+	node := newFixture(t, fmt.Sprintf(alertReaderRules["cyclic groups"], "1h", 9)).startNode()
+	node.runLoads(0, 0, 0, 0, 0, 0)
+	node.reloadRules(fmt.Sprintf(alertReaderRules["cyclic groups"], "15s", 1))
+	reader := node.getRuleSet().rules[0]
+	saved, err := node.readSavedTimes(t.Context(), node.getPublished(), []*rule{reader}, startTime+4*pane)
+	require.NoError(t, err)
+	through, _ := saved.getLimit(reader)
+	require.Equal(t, startTime+5*pane, through)
+}
+
+func TestRulesThatWaitForEachOtherContinueAfterAShorterInterval(t *testing.T) {
+	forEachClusterVersion(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+		for name, rules := range alertReaderRules {
+			node := newFixture(t, fmt.Sprintf(rules, "1m", 9)).startNode()
+			node.runLoads(0, 0, 0, 0, 0)
+			node.reloadRules(fmt.Sprintf(rules, "15s", 1))
+			node.runLoads(4, 5)
+			require.Equal(t, []string{"a from 4"}, node.dispatchChanges(), name)
+		}
+	})
+}
+
+func TestHeldStepOfALongerIntervalRunsWithItsReaders(t *testing.T) {
+	for name, rules := range alertReaderRules {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, fmt.Sprintf(rules, "1m", 9))
+			node := f.startNode()
+			node.runLoads(0, 0, 5, 5, 5)
+			f.behind = []BehindProducer{newBehindProducer("a", startTime+3*pane, false)}
+			node.runLoads(4, 10, 5, 5)
+			require.Empty(t, node.dispatchChanges())
+			node.reloadRules(fmt.Sprintf(rules, "15s", 1))
+			f.behind = nil
+			node.runLoads(7, 0)
+			require.Equal(t, []string{"a from 4", "a from 4 to 7"}, node.dispatchChanges())
+		})
+	}
+}
+
+func TestHeldReaderMissesTheSameStepOfALaterRuleWithALongerInterval(t *testing.T) {
+	const rules = `groups: [{name: a, interval: %s, rules: [{alert: Reader, expr: 'load and on () ALERTS{alertname="Later"}'},
+		{alert: Later, expr: 'vector(time()) >= %d'}]}]`
+	const heldSeconds = (startTime + 4*pane) / 1000
+	f := newFixture(t, fmt.Sprintf(rules, "1m", heldSeconds))
+	node := f.startNode()
+	node.runLoads(0, 0, 0, 0, 0)
+	f.behind = []BehindProducer{newBehindProducer("a", startTime+3*pane, false)}
+	node.runLoads(4, 0, 0)
+	node.reloadRules(fmt.Sprintf(rules, "15s", heldSeconds))
+	node.runLoads(6, 0)
+	f.behind = nil
+	node.runLoads(7, 0)
+	require.ElementsMatch(t, []string{" from 4", "a from 6"}, node.dispatchChanges())
+}
+
+func TestRevisionWithoutAStepDelaysNoLaterOne(t *testing.T) {
+	const rules = `groups: [{name: a, interval: %s, rules: [{alert: High, expr: load > 1}]}]`
+	node := newFixture(t, fmt.Sprintf(rules, "1h")).startNode()
+	node.runLoads(0, 0, 0, 0, 0, 0, 0)
+	node.reloadRules(fmt.Sprintf(rules, "1m"))
+	node.runLoads(6, 0)
+	node.reloadRules(fmt.Sprintf(rules, "15s"))
+	node.runLoads(7, 5)
+	require.Equal(t, []string{"a from 7"}, node.dispatchChanges())
 }
 
 // corruptTable appends a byte to the header record of each rule.

@@ -79,6 +79,23 @@ func (r *rule) getStepEnd() int64 {
 	return r.replacedAt - r.QueryOffset.Milliseconds()
 }
 
+// findRevisionStep returns the first step of the rule's revisions after a time, or 0 if they have none. skippedThrough is
+// after, or the end of the last revision without a step before that. It uses the rule set alone, so all nodes agree on it.
+func (r *rule) findRevisionStep(after int64) (stepTime, skippedThrough int64) {
+	for _, revision := range r.revisions {
+		if steps := revision.listRevisionSteps(after); steps.Count > 0 {
+			return steps.Start, after
+		}
+		after = max(after, revision.getStepEnd())
+	}
+	return 0, after
+}
+
+// listRevisionSteps returns the steps of a revision after a time.
+func (r *rule) listRevisionSteps(after int64) matrix.Steps {
+	return listSteps(max(after, r.Since), r.getStepEnd(), r.interval)
+}
+
 // setDefinition records the rule set's definition of the rule, which follows an epoch with lastWatermark.
 // A document of cluster version 1 has no Revisions, so the state then keeps its own.
 func (r *alertRule) setDefinition(definition *rule, lastWatermark int64, isVersion1 bool) {
@@ -102,17 +119,19 @@ func (r *alertRule) setDefinition(definition *rule, lastWatermark int64, isVersi
 // selectRevision sets rule to the definition for the next step. It abandons a revision that still has steps
 // after maxReplacementDelay, or that is too costly to evaluate, since the reload may be the remedy.
 func (r *alertRule) selectRevision(watermark int64) {
-	selected := r.definition
+	selected, after := r.definition, r.evaluatedAt
 	for _, revision := range r.revisions {
 		if !r.isRestored || revision.replacedAt <= r.abandonedThrough {
 			continue
 		}
-		hasSteps := listSteps(max(r.evaluatedAt, revision.Since), revision.getStepEnd(), revision.interval).Count > 0
+		hasSteps := revision.listRevisionSteps(after).Count > 0
 		if r.isTooCostly() && (hasSteps || revision.replacedAt == r.failedRevision) || hasSteps && watermark-revision.replacedAt >= maxReplacementDelay {
 			r.abandonedThrough = revision.replacedAt
 		} else if hasSteps {
 			selected = revision
 			break
+		} else {
+			after = max(after, revision.getStepEnd())
 		}
 	}
 	if selected.query != r.rule.query {

@@ -113,7 +113,11 @@ func (s *Service) readEvaluationMarkers(ctx context.Context, published topology.
 	}
 	var maxDelay int64
 	for _, definition := range definitions {
-		intervals[definition.id], maxDelay = definition.interval, max(maxDelay, definition.interval+definition.QueryOffset.Milliseconds())
+		delay := definition.interval + definition.QueryOffset.Milliseconds()
+		for _, revision := range definition.revisions { // Each can have ended just before its first step.
+			delay += revision.interval + revision.QueryOffset.Milliseconds()
+		}
+		intervals[definition.id], maxDelay = definition.interval, max(maxDelay, delay)
 	}
 	ids := rewrite.NewSetMatcher(labels.MatchRegexp, ruleLabel, slices.Collect(maps.Keys(intervals)))
 	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{evaluatedMetric, deliveredMetric, deferredMetric})
