@@ -173,7 +173,7 @@ func (e listingCounter) RangeBatch(ctx context.Context, published topology.Publi
 
 func TestAggregateWaitsForProducersThatHaveGainedASeriesOfALargeSelector(t *testing.T) {
 	for _, test := range []struct{ seriesCount, gainedCount, expectedListingCount int }{
-		{maxRelistedSeries + 1, 2, 1}, {maxRelistedSeries + 1, maxMatcherValues + 1, 2}, {4 * maxRelistedSeries, maxMatcherValues + 1, 1},
+		{maxRelistedSeries + 1, 2, 1}, {maxRelistedSeries + 1, maxMatcherValues + 1, 4}, {4 * maxRelistedSeries, maxMatcherValues + 1, 1},
 	} {
 		f := newFixture(t, formatAlertRules("sum(errors) > 0"))
 		node, listingCount := f.startNode(), 0
@@ -192,7 +192,38 @@ func TestAggregateWaitsForProducersThatHaveGainedASeriesOfALargeSelector(t *test
 			node.advance(startTime + step*pane)
 			require.Contains(t, node.getEvaluation("R0").LastError, fmt.Sprintf("of its %d producers", test.gainedCount+1))
 		}
-		require.Equal(t, test.expectedListingCount, listingCount, "producers that stay behind cause no further listing")
+		require.Equal(t, test.expectedListingCount, listingCount, "the selector is listed again, once per pane, only if matchers cost more")
+	}
+}
+
+func TestAggregateWaitsForProducersThatGainASeriesOfALargeSelectorWhileBehind(t *testing.T) {
+	const hostCount = maxMatcherValues + 1
+	for _, seriesCount := range []int{maxRelistedSeries + 1, 4 * maxRelistedSeries} {
+		f := newFixture(t, formatAlertRules("sum(errors) == 0"))
+		node := f.startNode()
+		for code := range seriesCount {
+			f.Cluster.Append(labels.FromStrings("__name__", "errors", "instance", "a", "code", fmt.Sprint(code)), startTime, float64(min(code, 1)))
+		}
+		advanceWithLag := func(step int64) {
+			f.behind = nil
+			for host := range hostCount {
+				f.behind = append(f.behind, newBehindProducer(fmt.Sprint(host), startTime+(step-2)*pane, false))
+			}
+			node.advance(startTime + step*pane)
+		}
+		advanceWithLag(1)
+		advanceWithLag(2)
+		f.writeHosts("errors", hostCount, startTime+pane, 0)
+		for code := range seriesCount {
+			f.Cluster.Append(labels.FromStrings("__name__", "errors", "instance", "a", "code", fmt.Sprint(code)), startTime+3*pane, 0)
+		}
+		advanceWithLag(3)
+		require.Empty(t, node.dispatchChanges(), "seriesCount=%d", seriesCount)
+		f.behind = nil
+		f.writeHosts("errors", hostCount, startTime+3*pane, 1)
+		f.writeHosts("errors", hostCount, startTime+4*pane, 0)
+		node.advance(startTime + 4*pane)
+		require.Equal(t, []string{" from 4"}, node.dispatchChanges(), "seriesCount=%d", seriesCount)
 	}
 }
 

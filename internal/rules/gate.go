@@ -144,19 +144,13 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 }
 
 // listUnlisted returns the producers that are behind and may have gained a series of the selector since set was checked.
-// If they are too many for a matcher and the set is large, it omits the old ones that were already behind then.
 func (g *gate) listUnlisted(set *producerSet, matchers []*labels.Matcher) (unlisted []*sendingProducer) {
 	for i := range g.lag.sending {
 		if producer := &g.lag.sending[i]; !set.contains(producer.hash) && producer.isSelectable(matchers) {
 			unlisted = append(unlisted, producer)
 		}
 	}
-	if len(unlisted) <= maxMatcherValues || set.seriesCount <= maxRelistedSeries {
-		return unlisted
-	}
-	return slices.DeleteFunc(unlisted, func(producer *sendingProducer) bool {
-		return producer.firstEpoch <= set.checked.Number && !set.isOlderThan(producer.FirstSeen)
-	})
+	return unlisted
 }
 
 // selectUnlisted restricts source to the result of listUnlisted. If listing all producers is cheaper, it discards the set.

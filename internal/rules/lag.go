@@ -86,8 +86,6 @@ type lagReport struct {
 type lagSpan struct {
 	// start is the producer's CompleteThrough in the first of them, and completeThrough in the last.
 	start, completeThrough int64
-	// firstEpoch is the number of the epoch of the first of them.
-	firstEpoch uint64
 	// drainCredit, from 0 to maxDrainCredit, follows the progress of completeThrough minus that of the clock.
 	// After the retries 0 is final, because the timeout of each gap of a producer is progress too. But
 	// the first progress while a fault is published starts it again: the sender had not returned before.
@@ -106,9 +104,8 @@ type sendingProducer struct {
 	hash uint64
 	// isAwaited reports that an outage has delayed the producer, and that no silence has ended the wait for it.
 	isAwaited bool
-	// isInterrupted, isDraining and firstEpoch are those of its lagSpan.
+	// isInterrupted and isDraining are those of its lagSpan.
 	isInterrupted, isDraining bool
-	firstEpoch                uint64
 }
 
 // isSelectable reports whether the matchers on job and instance allow the producer.
@@ -135,7 +132,7 @@ func newLagReport(epoch topology.Epoch, now time.Time, behind []BehindProducer, 
 		}
 		if !producer.IsSilent && !isListed[hash] {
 			span := report.spans[hash]
-			report.sending = append(report.sending, sendingProducer{BehindProducer: producer, hash: hash, isInterrupted: span.isInterrupted, isDraining: span.isDraining, firstEpoch: span.firstEpoch})
+			report.sending = append(report.sending, sendingProducer{BehindProducer: producer, hash: hash, isInterrupted: span.isInterrupted, isDraining: span.isDraining})
 			isListed[hash] = true
 		}
 		// A row without a job belongs to all producers of its instance.
@@ -165,7 +162,7 @@ func newLagReport(epoch topology.Epoch, now time.Time, behind []BehindProducer, 
 
 // extendSpan returns the span of a producer in r. previous may be nil.
 func (r *lagReport) extendSpan(previous *lagReport, hash uint64, completeThrough int64, fault recentFault) lagSpan {
-	span := lagSpan{start: completeThrough, firstEpoch: r.epoch.Number, drainCredit: maxDrainCredit}
+	span := lagSpan{start: completeThrough, drainCredit: maxDrainCredit}
 	if previous == nil {
 		span.start = max(completeThrough, fault.delayed.after+1) // The first report cannot exclude the fault as the cause.
 	} else if last, found := previous.spans[hash]; found {
