@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -34,10 +35,13 @@ func (s *Service) ListLaggingProducers(ctx context.Context, limit int) ([]waterm
 		calls.Go(func() error {
 			request := laggingRequest{Partitions: partitions, Watermark: current, Limit: limit}
 			reply, err := inspectNode[[]watermark.LaggingProducer](ctx, s, leader, laggingMethod, request)
+			if err != nil {
+				return fmt.Errorf("list the lagging producers of node %d: %w", leader, err)
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			lagging = watermark.TruncateLagging(append(lagging, reply...), limit)
-			return err
+			return nil
 		})
 	}
 	if err := calls.Wait(); err != nil {
