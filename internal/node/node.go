@@ -39,6 +39,10 @@ import (
 // of the supervisor's 45 s for the handover.
 const drainTimeout = 35 * time.Second
 
+// shutdownFaultDelay is how long a stopping node may refuse connections before it reports a fault.
+// It equals the time after which a node that has exited is unreachable.
+const shutdownFaultDelay = 2 * time.Second
+
 // Node holds the services of a running node.
 type Node struct {
 	config      Config
@@ -163,6 +167,9 @@ func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err
 }
 
 func (n *Node) stop() error {
+	if n.partitions != nil {
+		defer time.AfterFunc(shutdownFaultDelay, n.partitions.GetRefusalLog().RecordShutdown).Stop()
+	}
 	if n.httpServer != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 		defer cancel()

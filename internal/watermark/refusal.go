@@ -51,6 +51,7 @@ type refusedRequest struct {
 type RefusalLog struct {
 	hasRequests  atomic.Bool
 	minTimestamp atomic.Int64
+	isShutDown   atomic.Bool
 
 	mutex                            sync.Mutex
 	requests                         map[RequestKey]refusedRequest
@@ -83,6 +84,10 @@ func (l *RefusalLog) RecordRefusal(key RequestKey, oldest, startedAt, now int64)
 	l.requests[key] = request
 	l.hasRequests.Store(true)
 }
+
+// RecordShutdown makes every later Summarize report a refusal. The node's listener is closed, so it
+// cannot record the writes that fail.
+func (l *RefusalLog) RecordShutdown() { l.isShutDown.Store(true) }
 
 // GetRefusalDuration returns the time since the first refusal of a request, or 0.
 func (l *RefusalLog) GetRefusalDuration(key RequestKey, now int64) int64 {
@@ -123,6 +128,9 @@ func (l *RefusalLog) Summarize(request Request, now int64) Refusals {
 	maps.DeleteFunc(l.requests, func(_ RequestKey, refused refusedRequest) bool { return now-refused.lastAt >= maxHoldTimeout })
 	l.hasRequests.Store(len(l.requests) > 0)
 	summary := Refusals{IsRecent: now < l.recentUntil, HasNewRequest: now < l.newUntil, HasSlowWrite: now < l.slowUntil}
+	if l.isShutDown.Load() {
+		summary.IsRecent, summary.HasNewRequest = true, true
+	}
 	for _, refused := range l.requests {
 		// A sender in exponential backoff retries within about twice the time that it has been refused.
 		if duration := refused.lastAt - refused.firstAt; now-refused.lastAt < 2*duration+minHoldTimeout {
