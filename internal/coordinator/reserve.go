@@ -18,7 +18,8 @@ import (
 // once no readable epoch shows them. So a node holds space in a reserve file. If its disk is full and its
 // files exceed Config.RetentionBytes, it truncates that file, and refuses samples until expiry has
 // removed half of the excess, or has had the time for it. The files may never get below the limit, since other leaders add samples. Meanwhile
-// the file holds only the size of the partitions' files at the release, so that state survives a restart.
+// the file holds only a releaseRecord, so that state survives a restart. If space is freed by other means than
+// expiry, the node refills the file and accepts samples, and releases it again if they fill the disk.
 const (
 	reserveFileName = "disk-reserve"
 	// The reserve is 1/reserveDivisor of the partitions' files, from minReserveBytes to maxReserveBytes.
@@ -28,9 +29,17 @@ const (
 	minExpirableBytes = 4 << 20
 	// maxReleasedFileBytes bounds the size of the file while the reserve is released.
 	maxReleasedFileBytes = 64
+	// minFreedBytes is the least gain of space that ends a release.
+	minFreedBytes = 1 << 20
 	// A release lasts at most twice Config.EpochRetention plus releaseMargin, because the files may be too new to expire.
 	releaseMargin = time.Minute / 2
 )
+
+// releaseRecord is the usage at a release. FreeBytes includes the reserve. Its encoding fits in maxReleasedFileBytes.
+type releaseRecord struct {
+	DiskBytes int64 `json:"disk"`
+	FreeBytes int64 `json:"free"`
+}
 
 func computeReserveBytes(diskBytes int64) int64 {
 	if diskBytes < minExpirableBytes {
@@ -54,11 +63,20 @@ func updateReserve(path string, measured usage, limit int64, releaseTimeout time
 	needsExpiry := limit > 0 && measured.diskBytes > limit && !hasRoom
 	exists := info != nil
 	isReleased = exists && size <= maxReleasedFileBytes
+	var release releaseRecord
+	if isReleased {
+		release = readReleaseRecord(path)
+	}
 	switch {
-	case isReleased && needsExpiry && time.Since(info.ModTime()) < releaseTimeout && measured.diskBytes-limit > (readDiskBytesAtRelease(path)-limit)/2:
-		return true, nil
+	case isReleased && needsExpiry && time.Since(info.ModTime()) < releaseTimeout && measured.diskBytes-limit > (release.DiskBytes-limit)/2:
+		// Expiry does not change the sum of diskBytes and freeBytes.
+		freedBytes := measured.diskBytes + measured.freeBytes - release.DiskBytes - release.FreeBytes
+		if min(freedBytes, measured.freeBytes-targetSize) < minFreedBytes {
+			return true, nil
+		}
+		return false, appendRandomBytes(path, targetSize-size)
 	case exists && !isReleased && needsExpiry && isWriteFailing:
-		return true, os.WriteFile(path, metadata.Encode(measured.diskBytes), disk.FileMode) // It truncates before it writes.
+		return true, os.WriteFile(path, metadata.Encode(releaseRecord{measured.diskBytes, measured.freeBytes + size}), disk.FileMode) // It truncates before it writes.
 	case isReleased, exists && targetSize == 0:
 		return false, os.Remove(path)
 	case size > targetSize:
@@ -69,11 +87,11 @@ func updateReserve(path string, measured usage, limit int64, releaseTimeout time
 	return false, nil
 }
 
-// readDiskBytesAtRelease returns 0 if the file is invalid. The release then lasts until the files are within the limit.
-func readDiskBytesAtRelease(path string) int64 {
+// readReleaseRecord returns zeros if the file is invalid. The release then lasts until the files are within the limit, or the reserve fits.
+func readReleaseRecord(path string) releaseRecord {
 	data, _ := os.ReadFile(path)
-	diskBytes, _ := metadata.Decode[int64](data)
-	return diskBytes
+	release, _ := metadata.Decode[releaseRecord](data)
+	return release
 }
 
 // appendRandomBytes takes space on a filesystem that compresses, too.

@@ -57,3 +57,46 @@ func TestReleaseOfTheReserveEndsIfNothingExpires(t *testing.T) {
 		}
 	}
 }
+
+func TestFreedSpaceEndsTheReleaseWithAFullReserve(t *testing.T) {
+	const mebibyte = 1 << 20
+	for name, test := range map[string]struct {
+		freeMiBAtRelease, filesMiB, freeMiB int64
+		expectRelease                       bool
+	}{
+		"space is freed":                       {0, 300, 18, false},
+		"space is freed after a checkpoint":    {0, 303, 17, false},
+		"the reserve does not fit":             {0, 310, 12, true},
+		"writes have failed with this space":   {10, 300, 26, true},
+		"expiry alone has freed a small share": {0, 295, 21, true},
+	} {
+		path := filepath.Join(t.TempDir(), reserveFileName)
+		requireRelease := func(expected bool, filesMiB, freeMiB int64, isWriteFailing bool) {
+			isReleased, err := updateReserve(path, usage{diskBytes: filesMiB * mebibyte, freeBytes: freeMiB * mebibyte}, 200*mebibyte, time.Hour, isWriteFailing)
+			require.NoError(t, err, name)
+			require.Equal(t, expected, isReleased, name)
+			info, err := os.Stat(path)
+			require.NoError(t, err, name)
+			require.Equal(t, expected, info.Size() < minReserveBytes, name)
+		}
+		requireRelease(false, 300, 1000, false)
+		requireRelease(true, 300, test.freeMiBAtRelease, true)
+		requireRelease(test.expectRelease, test.filesMiB, test.freeMiB, false)
+		requireRelease(true, test.filesMiB, 0, true)
+	}
+}
+
+// This is an expected failure, for a known issue in README.md.
+func TestDiskThatFillsAgainAfterAReleaseHasNoReserve(t *testing.T) {
+	path := filepath.Join(t.TempDir(), reserveFileName)
+	updateUsage := func(filesMiB, freeMiB int64) bool {
+		isReleased, err := updateReserve(path, usage{diskBytes: filesMiB << 20, freeBytes: freeMiB << 20}, 200<<20, time.Hour, freeMiB == 0)
+		require.NoError(t, err)
+		return isReleased
+	}
+	require.False(t, updateUsage(205, 1000))
+	require.True(t, updateUsage(205, 0))
+	require.False(t, updateUsage(195, 26))
+	require.False(t, updateUsage(196, 25))
+	require.False(t, updateUsage(221, 0), "unexpected pass: the node has released a reserve again, so the bug is fixed")
+}
