@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -183,4 +184,32 @@ func TestKeysAreSentWhileTheOtherSharesCommit(t *testing.T) {
 	}, waitTimeout, time.Millisecond, "both commands are proposed although neither completes")
 	cancel()
 	require.ErrorIs(t, <-result, ErrUnavailable)
+}
+
+func TestUnconfirmedCommandsWithoutSamplesAreNotAcknowledged(t *testing.T) {
+	node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{Timeout: 300 * time.Millisecond}}).nodes[0]
+	node.dropsCommands.Store(true)
+	matcherSets := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "instance", "a")}}
+	assert.ErrorIs(t, node.service.DeleteSeries(t.Context(), matcherSets, 0, testNow), ErrUnavailable)
+	assert.ErrorIs(t, node.service.FenceWrites(t.Context()), ErrUnavailable)
+	sendRequest(node.service.ServeOTLP, formatDelta("shop", "m", "library", -1e9, 0), "Content-Type", "application/json")
+	require.Positive(t, node.droppedCount.Load())
+	require.Zero(t, node.service.registrations.Len())
+}
+
+func TestDeletionLeavesAnUnresponsiveLeader(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 3, partitionCount: 1, limits: Limits{Timeout: time.Hour}})
+	paused := cluster.nodes[0]
+	requireReply(t, paused.writeSeries(newSeries(0, 1, "__name__", "m", "instance", "a")), http.StatusNoContent, 1, 0)
+	cluster.transferLeadership(0, paused)
+	paused.dropsCommands.Store(true)
+	results := make(chan error, 1)
+	go func() {
+		results <- paused.service.DeleteSeries(t.Context(), [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "instance", "a")}}, 0, testNow)
+	}()
+	require.Eventually(t, func() bool { return paused.droppedCount.Load() > 0 }, waitTimeout, time.Millisecond)
+	cluster.transferLeadership(0, cluster.nodes[2])
+	require.NoError(t, <-results)
+	paused.dropsCommands.Store(false)
+	require.Empty(t, cluster.readSamples())
 }

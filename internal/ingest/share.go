@@ -99,6 +99,7 @@ func (r *request) processReply(share *share) (isPending bool) {
 		return false
 	case replyInFlight:
 		share.reply = shareReply{err: errNotConfirmed}
+		return true
 	case replyFailed, replyDeferred:
 		return true
 	}
