@@ -290,3 +290,20 @@ func TestBatchReadsEachSummaryOnce(t *testing.T) {
 	require.Equal(t, []float64{-1170, -1200}, results[1].Matrix.Values)
 	require.EqualValues(t, 2, cluster.RebuiltSteps.Load())
 }
+
+// The samples and steps are enough for applyWindowFallback to evaluate the steps in slices.
+func TestAnchoredAndSmoothedWindowsReadBeyondTheirSlice(t *testing.T) {
+	const end, window, step = 20_000_000, 5_000_000, 20_000
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1})
+	for timestamp := int64(500); timestamp <= end; timestamp += 1000 {
+		cluster.Append(newLabels("clock", "a"), timestamp, float64(timestamp)/1000)
+	}
+	cluster.Publish(end - end%15_000)
+	for _, modifier := range []string{"anchored", "smoothed"} {
+		text := fmt.Sprintf("abs(increase(clock[%dms] %s) - %d) > bool 1e-6", window, modifier, window/1000)
+		result, err := cluster.Engines[0].Range(t.Context(), query.Request{Query: text, Start: window + step, End: end - 2*step, Step: step})
+		require.NoError(t, err)
+		data := querytest.FormatData(result, nil)
+		require.Equal(t, (end-window)/step-2, strings.Count(data, "0 @"), modifier)
+	}
+}

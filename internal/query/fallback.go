@@ -94,8 +94,8 @@ func (v *evaluation) applyWindowFallback(node *compiler.Node, inputs []*matrix.M
 				sliceInputs[i] = input.SelectSteps(slice)
 			}
 		}
-		ends, width := v.getWindows(rangeNode, slice)
-		part, err := v.applyFallback(node, sliceInputs, selectTimeRange(samples, ends.Start-width, ends.End()), slice)
+		minTime, maxTime := v.getSampleRange(rangeNode, slice)
+		part, err := v.applyFallback(node, sliceInputs, selectTimeRange(samples, minTime, maxTime), slice)
 		if err == nil {
 			err = v.reserveMemory(part.MeasureBytes())
 		}

@@ -66,21 +66,25 @@ func (v *evaluation) readSamples(node *compiler.Node, steps matrix.Steps) ([]sum
 	return samples, v.reserveMemory(2 * pointBytes * countSamples(samples))
 }
 
-func (v *evaluation) getSelection(node *compiler.Node, steps matrix.Steps) summary.Selection {
+// getSampleRange returns the inclusive times of the samples that the windows of node read at steps.
+func (v *evaluation) getSampleRange(node *compiler.Node, steps matrix.Steps) (minTime, maxTime int64) {
 	ends, length := v.getWindows(node, steps)
+	var margin int64
+	if selector, _ := v.getSelector(node); selector.Anchored || selector.Smoothed {
+		margin = v.request.getLookbackDelta()
+	}
+	return ends.Start - length + 1 - margin, ends.End() + margin
+}
+
+func (v *evaluation) getSelection(node *compiler.Node, steps matrix.Steps) summary.Selection {
+	minTime, maxTime := v.getSampleRange(node, steps)
 	selector, _ := v.getSelector(node)
-	selection := summary.Selection{
+	return summary.Selection{
 		MatcherSets: [][]*labels.Matcher{selector.LabelMatchers},
-		MinTime:     ends.Start - length + 1,
-		MaxTime:     ends.End(),
+		MinTime:     minTime,
+		MaxTime:     min(maxTime, v.published.Watermark),
 		MaxBytes:    max(1, (v.engine.config.Limits.MaxMemoryBytes-v.memory.GetBytes())/2),
 	}
-	if selector.Anchored || selector.Smoothed {
-		selection.MinTime -= v.request.getLookbackDelta()
-		selection.MaxTime += v.request.getLookbackDelta()
-	}
-	selection.MaxTime = min(selection.MaxTime, v.published.Watermark)
-	return selection
 }
 
 func (v *evaluation) isView(matchers []*labels.Matcher) bool {
