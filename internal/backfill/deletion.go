@@ -18,9 +18,10 @@ const deletionTimeout = time.Minute
 func RegisterDeletion(server *api.Server, epochs *coordinator.Service, writes *ingest.Service, recorder *rules.Service) {
 	server.HandleDeletion(func(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
 		// A node that cannot confirm the deletion, such as a removed one, refuses it before it has any effect.
+		// A restarted node gets the current rules, which recorder reads.
 		checkContext, cancelCheck := context.WithTimeout(ctx, deletionTimeout)
 		defer cancelCheck()
-		if _, err := epochs.WaitEpoch(checkContext, 0); err != nil {
+		if _, err := epochs.SyncDocuments(checkContext); err != nil {
 			return err
 		}
 		matcherSets = recorder.ExcludeMarkers(matcherSets)
