@@ -57,3 +57,15 @@ func TestAnnotationQueriesRunAtTheLastActiveStep(t *testing.T) {
 	require.Equal(t, `{load="2", time="2023-11-14 22:14:00 +0000 UTC"}`, sent[0].Annotations.String())
 	require.Equal(t, `{load="3", time="2023-11-14 22:14:15 +0000 UTC"}`, sent[1].Annotations.String())
 }
+
+// An expected failure: the resend should have the annotation of the start.
+func TestResendDuringAnOutageReplacesAnAnnotationByItsQueryError(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", `annotations: {load: '{{ query "sum(load)" | first | value }}'}`))
+	node := f.startNode()
+	node.runLoads(0, 2)
+	require.Equal(t, "2", node.dispatch()[0].Annotations.Get("load"))
+	node.runLoads(1, 2)
+	f.isUnavailable.Store(true)
+	f.advanceClock(2 * resendInterval)
+	require.Regexp(t, "^<error expanding template: .*partition 3 has no replica", node.dispatch()[0].Annotations.Get("load"))
+}
