@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pmetric"
 )
 
 // formatDelta returns an OTLP request with a delta of 1. start and end are nanoseconds after testNow.
@@ -191,4 +192,55 @@ func TestFirstDeltaOfALaterScopeHasStreamLabels(t *testing.T) {
 		formatDelta("shop", "m", "cache", -2*minute, -minute), formatDelta("shop", "m", "database", -minute, 0), first)
 	require.Len(t, samples, 4)
 	require.Len(t, slices.DeleteFunc(samples, func(sample string) bool { return !strings.Contains(sample, `otel_scope_name="database"`) }), 2)
+}
+
+// formatStreams returns an export of the instance a in the namespace prod. Its sum m has one point for each
+// of streams, which is "" or "attribute=value". Each value is 1, and the interval of the stream "" is startOffset shorter.
+func formatStreams(temporality pmetric.AggregationTemporality, startOffset int64, streams ...string) []byte {
+	const attribute = `{"key": %q, "value": {"stringValue": %q}}`
+	var points []string
+	for _, stream := range streams {
+		attributes, start := "", testNow-60_000+startOffset
+		if name, value, isSet := strings.Cut(stream, "="); isSet {
+			attributes, start = fmt.Sprintf(attribute, name, value), testNow-60_000
+		}
+		points = append(points, fmt.Sprintf(`{"attributes": [%s], "startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": "1"}`, attributes, start*1e6, testNow*1e6))
+	}
+	return fmt.Appendf(nil, `{"resourceMetrics": [{"resource": {"attributes": [`+attribute+`, `+attribute+`]},
+		"scopeMetrics": [{"metrics": [{"name": "m", "sum": {"aggregationTemporality": %d, "dataPoints": [%s]}}]}]}]}`,
+		"service.instance.id", "a", "k8s.namespace.name", "prod", temporality, strings.Join(points, ","))
+}
+
+func TestDeltasWithEqualTranslatedLabelsCountOnceEach(t *testing.T) {
+	const delta = pmetric.AggregationTemporalityDelta
+	streams := []string{"k8s.namespace.name=prod", "k8s.namespace.name=", "instance=a", "error.type=", ""}
+	for _, startOffset := range []int64{0, 1000} {
+		bodies := [][]byte{formatStreams(delta, startOffset, streams...)}
+		for _, stream := range streams {
+			bodies = append(bodies, formatStreams(delta, startOffset, stream))
+		}
+		for range 2 {
+			plain, labeledCount := sendExports(t, 2, bodies...)
+			require.Len(t, slices.DeleteFunc(plain, func(sample string) bool { return !strings.HasPrefix(sample, "a") }), len(streams))
+			require.Zero(t, labeledCount)
+			slices.Reverse(bodies)
+		}
+	}
+}
+
+func TestCountersThatDifferInAResourceLabelGetDistinctSeries(t *testing.T) {
+	for _, test := range []struct {
+		streams              []string
+		expectedLabeledCount int
+	}{
+		{[]string{"k8s.namespace.name=prod", ""}, 1},
+		{[]string{"k8s_namespace_name=prod", "k8s.namespace.name="}, 1},
+		{[]string{"instance=a", ""}, 1},
+		{[]string{"k8s.namespace.name=staging", ""}, 0},
+		{[]string{"error.type=", ""}, 0},
+	} {
+		const cumulative = pmetric.AggregationTemporalityCumulative
+		_, labeledCount := sendExports(t, 1, formatStreams(cumulative, 0, test.streams...), formatStreams(cumulative, 0, test.streams[1], test.streams[0]))
+		require.Equal(t, test.expectedLabeledCount, labeledCount, test.streams)
+	}
 }

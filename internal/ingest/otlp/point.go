@@ -55,6 +55,8 @@ type point struct {
 	sizeBytes int
 	// seriesHash identifies the translated labels, and streamHash the OTLP stream.
 	seriesHash, streamHash uint64
+	// attributeHash identifies the attributes as they were sent, without replica labels.
+	attributeHash uint64
 	// ownership needs the addition of one of nameKeys to its key.
 	ownership     Ownership
 	hasTargetInfo bool

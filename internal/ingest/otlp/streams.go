@@ -60,20 +60,27 @@ func (i *instrument) computeHashes() {
 	i.hash = hashTexts(i.scopeHash, i.metric.Name(), i.metric.Unit(), i.metric.Type().String())
 }
 
-// computeHashes ignores the order of the attributes, and those that are empty.
+// computeHashes ignores the order of the attributes. Only attributeHash has those that are empty.
 func (p *point) computeHashes() {
 	p.seriesHash, p.streamHash = p.familyHash, hashTexts(p.hash, p.scope.Version(), strconv.FormatBool(p.isDelta))
 	p.ownership = Ownership{Job: p.resource.jobHash, Owner: p.hash}
 	for name, value := range p.data.Attributes().All() {
-		if text := value.AsString(); text != "" {
-			label := getLabelName(name)
-			if !p.resource.request.output.IsReplicaLabel([]byte(label)) {
-				p.seriesHash += hashTexts(0, label, text)
-				p.streamHash += hashTexts(uint64(value.Type()), name, text)
-				p.ownership.Key += hashTexts(0, label, strconv.FormatBool(value.Type() != pcommon.ValueTypeStr || mayBeLiteral(text)))
-				p.ownership.Owner += hashTexts(0, name, strconv.FormatBool(value.Type() == pcommon.ValueTypeStr))
-			}
+		label, text := getLabelName(name), value.AsString()
+		if p.resource.request.output.IsReplicaLabel([]byte(label)) {
+			continue
 		}
+		hash := hashTexts(uint64(value.Type()), name, text)
+		if p.attributeHash += hash; text == "" {
+			continue
+		}
+		// A point without the attribute gets the same label from the resource. Two such deltas share the
+		// series, and DeltaRow.Identity tells them apart: with labels, one that is resent alone would count twice.
+		if p.isDelta || text != p.resource.getLabelValue(label) {
+			p.seriesHash += hashTexts(0, label, text)
+		}
+		p.streamHash += hash
+		p.ownership.Key += hashTexts(0, label, strconv.FormatBool(value.Type() != pcommon.ValueTypeStr || mayBeLiteral(text)))
+		p.ownership.Owner += hashTexts(0, name, strconv.FormatBool(value.Type() == pcommon.ValueTypeStr))
 	}
 }
 
@@ -128,7 +135,7 @@ func (r *Request) separateStreams() {
 
 // refuseCollidingDeltas removes each delta that has the series and millisecond of another
 // interval. The partition would take an equal value for a resend, but from cluster version 2 on
-// it tells an empty interval from any other.
+// it tells an empty interval from any other, and deltas whose attributes differ.
 func (r *Request) refuseCollidingDeltas() {
 	type sampleKey struct {
 		seriesHash uint64
@@ -144,6 +151,9 @@ func (r *Request) refuseCollidingDeltas() {
 			return false
 		}
 		key, own := sampleKey{p.seriesHash, p.getTimestamp()}, interval{p.streamHash, p.data.StartTimestamp(), p.data.Timestamp()}
+		if r.isVersion2 {
+			key.seriesHash += p.attributeHash
+		}
 		if first, isTaken := intervals[key]; isTaken && first != own {
 			r.refusePoints(batch.Conflict, 1, "two deltas of one series of metric %.128q end at %s", p.metric.Name(), batch.FormatTime(key.timestamp))
 			return true

@@ -71,7 +71,7 @@ type DeltaRow struct {
 // describeDelta must precede the translation of p.
 func (p *point) describeDelta() DeltaRow {
 	start := p.data.StartTimestamp()
-	row := DeltaRow{Identity: hashTexts(p.hash+uint64(p.end), p.scope.Version(), strconv.FormatUint(uint64(start), 16)), Duration: -1}
+	row := DeltaRow{Identity: hashTexts(p.hash+p.attributeHash+uint64(p.end), p.scope.Version(), strconv.FormatUint(uint64(start), 16)), Duration: -1}
 	if start != 0 && start < p.end {
 		row.Duration = p.getTimestamp() - int64(start/nanosecondsPerMillisecond)
 	}
