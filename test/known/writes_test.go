@@ -107,3 +107,15 @@ func TestResentTextWithoutATimestampCountsTwice(t *testing.T) {
 	}
 	expectBug(t, 1, 2, sumOrders(t, nodeURL, time.Now()))
 }
+
+// The rest of senders/02. The canary exports the scopes from before and after a renaming, in separate requests.
+func TestCanaryThatAlternatesScopesDoublesTheSeriesOfItsJob(t *testing.T) {
+	t.Parallel()
+	nodeURL, end := startNode(t), time.Now().Add(-time.Minute)
+	for index, export := range [][2]string{{"pod", "old"}, {"pod", "new"}, {"canary", "new"}, {"canary", "old"}, {"canary", "new"}, {"pod", "new"}} {
+		sendOTLP(t, nodeURL, fmt.Sprintf(`{"resourceMetrics": [{"resource": {"attributes": [{"key": "service.instance.id", "value": {"stringValue": %q}}]},
+			"scopeMetrics": [{"scope": {"name": %q}, "metrics": [{"name": "active", "gauge": {"dataPoints": [{"timeUnixNano": "%d", "asInt": "1"}]}}]}]}]}`,
+			export[0], export[1], end.Add(time.Duration(index-5)*time.Minute).UnixNano()))
+	}
+	expectBug(t, 1, 2, harness.Query(t, nodeURL, `sum(active{instance="pod"})`, end.UnixMilli())["{}"])
+}
