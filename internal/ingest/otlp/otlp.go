@@ -138,6 +138,7 @@ func (e Encoding) unmarshalRequest(request pmetricotlp.ExportRequest, output *ba
 		if err := json.Unmarshal(body, &struct{}{}); err != nil {
 			return err
 		}
+		hideNullFields(body)
 		// pdata makes a struct of a null element too.
 		structBytes, unmarshal = jsonObjectBytes*(bytes.Count(body, []byte("{"))+bytes.Count(body, []byte("null"))), request.UnmarshalJSON
 	} else {
