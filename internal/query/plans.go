@@ -143,6 +143,9 @@ func (e *Engine) getPlan(request Request, level compiler.Level) (plan preparedPl
 		Step:              time.Duration(request.Step) * time.Millisecond,
 		Range:             time.Duration(request.End-request.Start) * time.Millisecond,
 	}
+	if request.isBatched { // Each step of a rule is an instant query.
+		options.Step, options.Range = 0, 0
+	}
 	if e.config.Views != nil && !request.ignoresViews {
 		options.IsView = e.config.Views.IsView
 	}

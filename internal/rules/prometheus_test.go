@@ -63,6 +63,14 @@ var comparedRuleFiles = map[string]struct {
 		`count by (__name__) ({job="even",__name__!~"ALERTS.*|panedb.*"})`, `sum(count_over_time({__name__=~"load|odd"}[1m]))`, `{__name__=~"odd|number|rank"}`,
 		`sum({instance="3",__name__=~"[a-o].*"})`, `odd @ end()`,
 	}},
+	"durations": {`groups:
+- name: a
+  interval: 30s
+  rules:
+  - {record: windowed, expr: 'count_over_time(load[4 * step() + range() + 30s])'}
+  - {record: shifted, expr: 'load offset (step() + 15s)'}
+  - {alert: High, expr: 'max_over_time(load[4 * step() + 30s]) > 7'}
+`, []string{`windowed`, `shifted`, `sum_over_time(windowed[4 * step() + 1m])`}},
 	"order": {`groups:
 - name: a
   rules:
