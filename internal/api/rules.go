@@ -13,7 +13,7 @@ import (
 
 // Rules reports and reloads the cluster's rules. *rules.Service implements it.
 type Rules interface {
-	ListRules(context.Context, rules.Filter) []rules.GroupStatus
+	ListRules(context.Context, rules.Filter) ([]rules.GroupStatus, error)
 	ListAlerts(context.Context) ([]rules.Alert, error)
 	Reload(context.Context) error
 }
@@ -27,7 +27,8 @@ func (s *Server) HandleRules(service Rules) {
 		if p.err != nil {
 			return nil, p.err
 		}
-		return map[string]any{"groups": service.ListRules(r.Context(), filter)}, nil
+		groups, err := service.ListRules(r.Context(), filter)
+		return map[string]any{"groups": groups}, err
 	})
 	s.HandleData(Read, "GET /api/v1/alerts", func(r *http.Request) (any, error) {
 		alerts, err := service.ListAlerts(r.Context())

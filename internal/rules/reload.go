@@ -93,6 +93,11 @@ func (s *Service) Reload(ctx context.Context) error {
 	s.reloadMutex.Lock()
 	defer s.reloadMutex.Unlock()
 	definitions, err := loadFiles(s.config.Patterns, s.config.Logger)
+	if err == nil && len(listUnmatchedPatterns(s.config.Patterns)) > 0 { // lacksFiles needs the current rule set.
+		syncContext, cancel := context.WithTimeout(ctx, publishTimeout)
+		defer cancel()
+		_, err = s.config.Cluster.SyncDocuments(syncContext)
+	}
 	switch {
 	case err != nil:
 	case len(s.config.Patterns) == 0:

@@ -25,6 +25,8 @@ const (
 	// statusMethod takes a statusRequest and returns a statusReply, both as JSON.
 	statusMethod  = "rules.status.v1"
 	statusTimeout = 30 * time.Second
+	// ruleSetTimeout is shorter than the timeout of the UI's requests.
+	ruleSetTimeout = 5 * time.Second
 	// A list of alerts takes statusMemoryFactor times the size of its JSON, in which an alert has alertJSONBytes besides its texts.
 	statusMemoryFactor, alertJSONBytes = 3, 160
 	// unknownState is the state of a rule whose alerts could not be read.
@@ -105,7 +107,10 @@ type statusReply map[string]Evaluation
 // ListRules returns the rule groups of the whole cluster. A rule whose node does
 // not answer has the health "unknown", and the cause as its last error. The memory of the
 // result stays reserved until ctx ends.
-func (s *Service) ListRules(ctx context.Context, filter Filter) []GroupStatus {
+func (s *Service) ListRules(ctx context.Context, filter Filter) ([]GroupStatus, error) {
+	if err := s.waitForRuleSet(ctx); err != nil {
+		return nil, err
+	}
 	owners := s.getAssignment()
 	selected := slices.DeleteFunc(slices.Clone(owners.set.rules), func(candidate *rule) bool { return !filter.matches(candidate) })
 	ids := map[topology.NodeID][]string{s.config.Cluster.LocalNode(): nil}
@@ -123,14 +128,28 @@ func (s *Service) ListRules(ctx context.Context, filter Filter) []GroupStatus {
 			groups = appendRuleStatus(groups, incompleteRule, node, own)
 		}
 	}
-	return groups
+	return groups, nil
+}
+
+// waitForRuleSet blocks only after a start, while the node has the documents that it saved earlier.
+func (s *Service) waitForRuleSet(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, ruleSetTimeout)
+	defer cancel()
+	if _, err := s.config.Cluster.WaitPublished(ctx, 0); err != nil {
+		return ErrStateUnavailable.Errorf("this node has not received the cluster's rules since it started: %v", err)
+	}
+	return nil
 }
 
 // ListAlerts returns the pending and firing alerts of the whole cluster, or an
 // error if a node that evaluates alert rules does not answer.
 func (s *Service) ListAlerts(ctx context.Context) ([]Alert, error) {
+	groups, err := s.ListRules(ctx, Filter{Type: "alert"})
+	if err != nil {
+		return nil, err
+	}
 	alerts := []Alert{}
-	for _, group := range s.ListRules(ctx, Filter{Type: "alert"}) {
+	for _, group := range groups {
 		for _, status := range group.Rules {
 			if status.IsStateUnknown {
 				return nil, ErrStateUnavailable.Errorf("the alerts of rule %q are unknown: %s", status.Name, status.LastError)

@@ -1,0 +1,56 @@
+package rules
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/topology"
+)
+
+// restartedMember has no documents until it has reached the coordinator.
+type restartedMember struct {
+	*fixture
+	isReachable, hasDocuments bool
+}
+
+func (m *restartedMember) GetDocument(key string) ([]byte, <-chan struct{}) {
+	if !m.hasDocuments {
+		return nil, nil
+	}
+	return m.fixture.GetDocument(key)
+}
+
+func (m *restartedMember) SyncDocuments(ctx context.Context) (topology.Published, error) {
+	if !m.isReachable {
+		return topology.Published{}, context.DeadlineExceeded
+	}
+	m.hasDocuments = true
+	return m.fixture.SyncDocuments(ctx)
+}
+
+func (m *restartedMember) WaitPublished(ctx context.Context, _ uint64) (topology.Published, error) {
+	return m.SyncDocuments(ctx)
+}
+
+func TestRestartedNodeListsNoAlertsWithoutCurrentRules(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	f.startNode()
+	service, err := New(Config{Directory: t.TempDir(), Cluster: &restartedMember{fixture: f}})
+	require.NoError(t, err)
+	_, err = service.ListAlerts(t.Context())
+	require.ErrorIs(t, err, ErrStateUnavailable)
+}
+
+func TestReloadOfARestartedNodeKeepsTheRulesOfAMissingDirectory(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	node := f.startNode()
+	require.NoError(t, os.Remove(f.path))
+	service, err := New(Config{Patterns: []string{filepath.Join(filepath.Dir(f.path), "*")}, Directory: t.TempDir(), Cluster: &restartedMember{fixture: f, isReachable: true}})
+	require.NoError(t, err)
+	require.ErrorIs(t, service.Reload(t.Context()), ErrInvalidRules)
+	require.Len(t, node.getRuleSet().rules, 1)
+}
