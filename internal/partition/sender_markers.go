@@ -1,8 +1,6 @@
 package partition
 
 import (
-	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -16,9 +14,6 @@ import (
 
 // A saved stale marker is final. So the marker of one sender is not saved while another, which has
 // not reached its time, may still deliver values: until that one is silent at markerQueue.overdueTime.
-//
-// A scrape that starts a series has not failed, so its markers wait for no other sender. If a label
-// changes, an epoch would otherwise have both the old and the new series.
 
 const (
 	// senderReturnTimeout is how long after a fault a silent sender may hold a backlog, in milliseconds.
@@ -35,12 +30,6 @@ type deferredMarker struct {
 	timestamp, pauseEnd int64
 }
 
-// producerSender is one sender of a producer's series.
-type producerSender struct {
-	producer store.ProducerID
-	sender   SenderID
-}
-
 // markerQueue holds the stale markers that are saved after their commands.
 type markerQueue struct {
 	// overdueTime is the watermark, but stops after an outage, and is up to senderReturnTimeout behind after another fault.
@@ -49,8 +38,6 @@ type markerQueue struct {
 	firstClock int64
 	// deferred holds the markers that a value of their own sender already follows.
 	deferred []deferredMarker
-	// seriesStartTimes has the newest timestamp at which a sender has started or resumed a series, for newSeriesWindow.
-	seriesStartTimes map[producerSender]int64
 	// due is empty between commands.
 	due writeCommand
 }
@@ -82,35 +69,6 @@ func (q *markerQueue) deferMarker(series *seriesSenders, marker deferredMarker) 
 		q.deferred = append(q.deferred, marker)
 	}
 	return isDeferred
-}
-
-func (q *markerQueue) observeSeriesStart(key producerSender, timestamp int64) {
-	if q.seriesStartTimes == nil {
-		q.seriesStartTimes = map[producerSender]int64{}
-	}
-	if previous, isKnown := q.seriesStartTimes[key]; !isKnown || timestamp > previous {
-		q.seriesStartTimes[key] = timestamp
-	}
-}
-
-func (q *markerQueue) expireSeriesStarts(watermark int64) {
-	maps.DeleteFunc(q.seriesStartTimes, func(_ producerSender, timestamp int64) bool { return timestamp < watermark-newSeriesWindow })
-	if len(q.seriesStartTimes) == 0 {
-		q.seriesStartTimes = nil // A map does not shrink.
-	}
-}
-
-// isMarkerOfSuccessfulScrape reports whether a sender of the marker at markerTime has started another series of its producer then.
-func (r *Replica) isMarkerOfSuccessfulScrape(id store.SeriesID, series *seriesSenders, markerTime int64) bool {
-	startTimes := r.senders.markers.seriesStartTimes
-	if len(startTimes) == 0 || r.store.IsRetired(id) { // Replicas can differ in the producer of a retired series.
-		return false
-	}
-	producer := r.store.ProducerOf(id)
-	return slices.ContainsFunc(series.listSenders(), func(sender senderState) bool {
-		startTime, isKnown := startTimes[producerSender{producer, sender.id}]
-		return isKnown && startTime == markerTime && sender.markerTime == markerTime
-	})
 }
 
 // observeLag precedes a value of the sender at index. A sender lags if another is more than a scrape ahead of it.
@@ -165,7 +123,7 @@ func (r *Replica) saveDueMarkers() {
 	}
 }
 
-// encode appends: overdueTime firstClock count (id:4 timestamp pauseEnd)* count (producer:8 sender:4 timestamp)*.
+// encode appends: overdueTime firstClock count (id:4 timestamp pauseEnd)*.
 func (q *markerQueue) encode(encoder *wire.Encoder) {
 	encoder.Varint(q.overdueTime)
 	encoder.Varint(q.firstClock)
@@ -175,22 +133,11 @@ func (q *markerQueue) encode(encoder *wire.Encoder) {
 		encoder.Varint(marker.timestamp)
 		encoder.Varint(marker.pauseEnd)
 	}
-	encoder.Count(len(q.seriesStartTimes))
-	for _, key := range slices.SortedFunc(maps.Keys(q.seriesStartTimes), func(a, b producerSender) int {
-		return cmp.Or(cmp.Compare(a.producer, b.producer), cmp.Compare(a.sender, b.sender))
-	}) {
-		encoder.Uint64(key.producer)
-		encoder.Uint32(key.sender)
-		encoder.Varint(q.seriesStartTimes[key])
-	}
 }
 
 func (q *markerQueue) decode(decoder *wire.Decoder) {
 	q.overdueTime, q.firstClock = decoder.Varint(), decoder.Varint()
 	for range decoder.Count() {
 		q.deferred = append(q.deferred, deferredMarker{decoder.Uint32(), decoder.Varint(), decoder.Varint()})
-	}
-	for range decoder.Count() {
-		q.observeSeriesStart(producerSender{decoder.Uint64(), decoder.Uint32()}, decoder.Varint())
 	}
 }

@@ -1,16 +1,12 @@
 package partition
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"testing"
 
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
-	"panedb/internal/serieskey"
 	"panedb/internal/topology"
 )
 
@@ -111,57 +107,4 @@ func TestBacklogOfAStandbyLeavesAnEndedSeriesInactive(t *testing.T) {
 	p.deliverLive(append(listScrapes(1, 15_000, 0, 0, 4), listScrapes(2, 15_000, 7_000, 0, 4)...), nil)
 	p.send(0, newMarker(2, 67_000)...)
 	require.Equal(t, 1, p.local.active.counts.Total, "the other sender continues")
-}
-
-// Sender 2 scrapes 3 s after sender 1. At 93 s it sends a marker for the first series, and sender 1 has not scraped again at the barrier.
-func TestMarkerOfAScrapeThatStartsASeriesWaitsForNoSender(t *testing.T) {
-	const markerOffset = 93_000
-	for name, test := range map[string]struct {
-		instance            string
-		sender              SenderID
-		offset              int64
-		isResumed, isActive bool
-	}{
-		"label changes":      {instance: "0", sender: 2, offset: markerOffset},
-		"label changes back": {instance: "0", sender: 2, offset: markerOffset, isResumed: true},
-		"another producer":   {instance: "1", sender: 2, offset: markerOffset, isActive: true},
-		"another sender":     {instance: "0", sender: 1, offset: markerOffset, isActive: true},
-		"another scrape":     {instance: "0", sender: 2, offset: markerOffset - 15_000, isActive: true},
-	} {
-		for _, isMarkerFirst := range []bool{true, false} {
-			t.Run(fmt.Sprint(name, "/", isMarkerFirst), func(t *testing.T) {
-				p := newPairTest(t)
-				sendOtherSeries := func(offset int64, value float64) {
-					samples := newSamples(ObservesAllSenders, testSample{offset: offset, value: value})
-					samples.Keys[0] = serieskey.Append(nil, labels.FromStrings("__name__", "m", "job", "j", "instance", test.instance, "version", "2"))
-					samples.Hashes[0], samples.Senders = serieskey.Sum(samples.Keys[0]), []SenderID{test.sender}
-					var encoder WriteEncoder
-					require.Nil(t, applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))))
-				}
-				p.deliverLive(append(listScrapes(1, 15_000, 0, 0, 7), listScrapes(2, 15_000, 3_000, 0, 6)...), nil)
-				if test.isResumed {
-					sendOtherSeries(3_000, 1)
-					sendOtherSeries(18_000, staleMarker)
-				}
-				if isMarkerFirst {
-					p.send(0, newMarker(2, markerOffset)...)
-				}
-				sendOtherSeries(test.offset, 1)
-				if !isMarkerFirst {
-					p.send(0, newMarker(2, markerOffset)...)
-				}
-				p.restart()
-				p.advanceWatermark(105_000)
-				hasMarker := slices.ContainsFunc(readSamples(t, p.local, p.local.LastBarrier()), func(sample testSample) bool {
-					return sample.offset == markerOffset && value.IsStaleNaN(sample.value)
-				})
-				require.Equal(t, !test.isActive, hasMarker)
-
-				p.send(0, newMarker(1, 105_000)...)
-				_, markers := p.finishSeries()
-				require.Equal(t, []int64{markerOffset}, slices.DeleteFunc(listOffsets(markers), func(offset int64) bool { return offset == 18_000 }))
-				require.Empty(t, p.local.senders.markers.seriesStartTimes)
-			})
-		}
-	}
 }

@@ -95,9 +95,6 @@ func (r *Replica) electSample(write *writeCommand, index int, producer store.Pro
 			markers.addDueMarker(id, markerTime)
 		}
 	} else {
-		if (series.newest == noTime || series.isEnded) && timestamp > series.getNewestTime() && !r.store.IsRetired(id) {
-			markers.observeSeriesStart(producerSender{producer, sender}, timestamp)
-		}
 		series.observeLag(position, timestamp, r.LastBarrier().Watermark)
 		markerTime, hasPaused := series.takeMarkerBefore(timestamp)
 		delta := write.getDeltaTag(index)
@@ -137,7 +134,7 @@ func (r *Replica) advanceSenders(next barrier) {
 				continue
 			}
 			if page.mayHaveMarker {
-				r.takeDueMarkers(pageIndex, watermark, lateness)
+				table.takeDueMarkers(pageIndex, watermark, lateness)
 			}
 			page.expireElections(watermark, lateness)
 			table.electionCount += len(page.series)
@@ -145,28 +142,23 @@ func (r *Replica) advanceSenders(next barrier) {
 				table.pages[pageIndex] = nil
 			}
 		}
-		table.markers.expireSeriesStarts(watermark)
 		table.evictionThreshold = min(table.evictionThreshold, computeEvictionThreshold(table.electionCount))
 	}
 	r.saveDueMarkers()
 }
 
-func (r *Replica) takeDueMarkers(pageIndex int, watermark, lateness int64) {
-	page, markers := r.senders.pages[pageIndex], &r.senders.markers
+func (t *senderTable) takeDueMarkers(pageIndex int, watermark, lateness int64) {
+	page := t.pages[pageIndex]
 	page.mayHaveMarker = false
 	for position, series := range page.iterateElections() {
-		id, now := store.SeriesID(pageIndex*electionPageLength)+position, markers.overdueTime
-		pendingTime, isPending := series.findPendingMarker()
-		if !isPending {
+		now := t.markers.overdueTime
+		if markerTime, isPending := series.findPendingMarker(); !isPending {
 			continue
-		} else if pendingTime < watermark-lateness {
+		} else if markerTime < watermark-lateness {
 			now, series.lags = watermark, [maxSenders]uint8{} // It is about to be too late.
 		}
-		if r.isMarkerOfSuccessfulScrape(id, series, pendingTime) {
-			series.isEnded = true
-			markers.addDueMarker(id, pendingTime)
-		} else if markerTime, isDue := series.takeDueMarker(now); isDue {
-			markers.addDueMarker(id, markerTime)
+		if markerTime, isDue := series.takeDueMarker(now); isDue {
+			t.markers.addDueMarker(store.SeriesID(pageIndex*electionPageLength)+position, markerTime)
 		} else {
 			page.mayHaveMarker = true
 		}

@@ -1,10 +1,8 @@
-# A label change gave a pair both the old and the new series
+# A label change gives a pair both the old and the new series
 
-- **Found by:** a model's independent test, agents/02. Its script is lost; it was reproduced from its description.
-- **Showed as:** a label changed between the scrapes of two healthy replicas. Until the second replica's next scrape, answers had both series, which started a false alert and failed a join.
-- **Cause:** the first replica's sample of the new series was saved at once, but its stale marker [waited for the other replica](pair-stale-markers.md), in case its scrape had failed.
-- **Fix:** a scrape that starts or resumes a series has not failed. Each partition remembers the newest such timestamp of each producer and sender for a minute, and saves that sender's markers with that timestamp when the watermark next advances.
+- **Found by:** a model's independent test, agents/02.
+- **Shows as:** a label changes between the scrapes of two healthy replicas. Until the second replica's next scrape, answers have both series, which can start a false alert or fail a join. If one replica never had the old series, the overlap stays.
+- **Cause:** the first replica's sample of the new series is saved at once, but its stale marker [waits for the other replica](pair-stale-markers.md), in case its scrape has failed.
+- **Failed attempt:** a scrape that starts a series was taken to be successful, so its markers were saved at the next watermark. With two Prometheus servers that removed the overlap. But a failed scrape also starts a series, `ALERTS` of `up == 0`, so one replica's failure erased the other's recorded points for good (a model's independent tests, relabels/01 and relabels/02). With a lagging replica the overlap became permanent (relabels/03). It is undone: a lost value is worse than a temporary overlap.
 - **Rejected on paper:** holding the watermark for a pending marker stops it for a scrape interval. Saving every marker at once lets one replica's failed scrapes hide a series again.
-- **Still open:** a replica that never had the old series sends no marker, so the overlap stays (`TestLabelChangeBeforeAReplicasFirstScrapeGivesTwoSeries`). The marker also still waits if the new series has the exporter's own timestamp, or is in another partition because it has no `instance`; that is from reading the code.
-- **Test:** `TestMarkerOfAScrapeThatStartsASeriesWaitsForNoSender`. In one run of 4 minutes, two Prometheus servers scraped 480 series whose label changed every 45 s. Without the fix all 14 answers had 18 to 86 doubled series, and with it none. `ALERTS` had 1,032 false samples without it, and 18 with it, all in the first two steps.
-- **Cost:** a map entry for each producer and sender with new series, and a lookup for each pending marker at each watermark. Speed is not measured. If only one replica loses a series while it starts another of that producer, as a rule group can, the series is hidden until the other's next sample.
+- **Open.** `TestLabelChangeBetweenTheScrapesOfAPairGivesTwoSeries` and `TestLabelChangeBeforeAReplicasFirstScrapeGivesTwoSeries` are expected failures.

@@ -68,3 +68,17 @@ func TestTakeoverWithExporterTimestampsLeavesALongerGap(t *testing.T) {
 	}
 	expectBug(t, 6, 5, harness.Query(t, nodeURL, "count_over_time(load[5m])", end)["{}"])
 }
+
+// agents/02. Replica a has seen the new label, and its marker waits for the next scrape of replica b.
+func TestLabelChangeBetweenTheScrapesOfAPairGivesTwoSeries(t *testing.T) {
+	t.Parallel()
+	const interval = 180_000
+	nodeURL, change := startNode(t), time.Now().Add(-20*time.Second).UnixMilli()
+	for age := int64(2); age >= 0; age-- {
+		harness.Import(t, nodeURL, fmt.Sprintf("load{instance=\"h\",prometheus_replica=\"a\"} 1 %d\n", change-(age+1)*interval))
+		harness.Import(t, nodeURL, fmt.Sprintf("load{instance=\"h\",prometheus_replica=\"b\"} 1 %d\n", change-age*interval-3_000))
+	}
+	sendStaleMarker(t, nodeURL, change)
+	harness.Import(t, nodeURL, fmt.Sprintf("load{instance=\"h\",version=\"2\",prometheus_replica=\"a\"} 1 %d\n", change))
+	expectBug(t, 1, 2, len(harness.Query(t, nodeURL, "load", change)))
+}
