@@ -62,18 +62,25 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 	newestTime = max(newestTime, oldestTime)
 	// A backup of an earlier release states no settings. Its labels stay, since the cluster may store the same series.
 	labelSettings := cmp.Or(manifest.LabelSettings, epoch.LabelSettings)
+	recordedFiles := slices.DeleteFunc(slices.Clone(manifest.Files), func(file File) bool { return file.Name != recordedFileName })
 	var refusal error
 	for _, stage := range []struct {
 		name             string
+		files            []File
 		minTime, maxTime int64
 		isProgress       bool
 	}{
-		{"restoring", math.MinInt64, newestTime - progressWidth, false},
-		{"restoring the samples of fast producers", newestTime + 1, math.MaxInt64, false},
-		{"restoring the newest samples", newestTime - progressWidth + 1, newestTime, true},
+		{"restoring", manifest.Files, math.MinInt64, newestTime - progressWidth, false},
+		{"restoring the samples of fast producers", manifest.Files, newestTime + 1, math.MaxInt64, false},
+		{"restoring the newest samples", manifest.Files, newestTime - progressWidth + 1, newestTime, true},
+		// The cluster has skipped the points of its unstored steps, and may since have stored those steps without their inputs.
+		{"restoring the newest points of recording rules", recordedFiles, math.MinInt64, math.MaxInt64, false},
 	} {
-		options := restoreOptions{minTime: stage.minTime, maxTime: stage.maxTime, isProgress: stage.isProgress, historyEnd: manifest.Watermark, labelSettings: labelSettings}
-		stageRefusal, err := s.sendRange(ctx, stage.name, manifest.Files, options)
+		options := restoreOptions{
+			minTime: stage.minTime, maxTime: stage.maxTime, isProgress: stage.isProgress,
+			historyEnd: manifest.Watermark, isBackup: manifest.Watermark != 0, labelSettings: labelSettings,
+		}
+		stageRefusal, err := s.sendRange(ctx, stage.name, stage.files, options)
 		if refusal = cmp.Or(refusal, stageRefusal); err != nil {
 			return manifest, err
 		}

@@ -3,6 +3,7 @@ package rules
 import (
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/budget"
@@ -30,4 +31,19 @@ func TestUnstoredPointsThatDoNotFitAreVisitedInParts(t *testing.T) {
 	require.ErrorIs(t, visitPoints(0), budget.ErrExhausted)
 	require.NoError(t, visitPoints(4))
 	require.Equal(t, expected, visited)
+}
+
+// The recorder caches the markers before it saves a boundary at the same watermark.
+func TestComputedFilterSeesTheBoundaryOfTheCurrentPane(t *testing.T) {
+	node := newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`).startNode()
+	for step := int64(0); step == 0 || node.ownedRecordings["r"].boundary <= startTime; step++ {
+		require.Less(t, step, int64(100), "no point is stored")
+		node.writeSteps(step, step)
+	}
+	_, err := node.RefreshBoundaries(t.Context())
+	require.NoError(t, err)
+	isComputed, err := node.NewComputedFilter(t.Context(), labels.FromStrings("__name__", "r"))
+	require.NoError(t, err)
+	boundary := node.ownedRecordings["r"].boundary
+	require.Equal(t, []bool{false, true}, []bool{isComputed(boundary), isComputed(boundary + pane)})
 }

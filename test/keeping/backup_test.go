@@ -24,9 +24,13 @@ import (
 
 // runCommand runs panedb against the first node of cluster, with the admin token.
 func runCommand(t *testing.T, cluster *localcluster.Cluster, arguments ...string) (string, error) {
-	arguments = append(arguments, "--url", cluster.URLs()[0], "--token-file", harness.WriteFile(t, "token", cluster.AdminToken))
-	output, err := exec.CommandContext(t.Context(), harness.Executable, arguments...).CombinedOutput()
+	output, err := newCommand(t, cluster.URLs()[0], cluster.AdminToken, arguments...).CombinedOutput()
 	return string(output), err
+}
+
+func newCommand(t *testing.T, nodeURL, token string, arguments ...string) *exec.Cmd {
+	arguments = append(arguments, "--url", nodeURL, "--token-file", harness.WriteFile(t, "token", token))
+	return exec.CommandContext(t.Context(), harness.Executable, arguments...)
 }
 
 func writeHistogram(t *testing.T, nodeURL string, timestamp int64) {

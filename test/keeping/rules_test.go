@@ -2,7 +2,12 @@ package keeping
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -45,6 +50,103 @@ func TestRestoreKeepsCorrectedRecordedPoints(t *testing.T) {
 	harness.Import(t, nodeURL, fmt.Sprintf("load{instance=\"late\"} 10 %d\n", end))
 	requireCommand(t, cluster, "restore", directory)
 	require.Equal(t, map[string]float64{"{}": 11}, harness.Query(t, nodeURL, "sum(total)", end))
+}
+
+func TestImportAfterARestoreKeepsTheNewestRecordedPoints(t *testing.T) {
+	t.Parallel()
+	source, target := startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{}), startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{})
+	directory, start := t.TempDir(), time.Now().UnixMilli()/minute*minute-hour
+	harness.Import(t, source.URLs()[0], fmt.Sprintf("load 1 %d\n", start))
+	harness.Query(t, source.URLs()[0], "load", start)
+	requireCommand(t, source, "backup", directory)
+	requireCommand(t, target, "restore", directory)
+	for timestamp := start + minute; timestamp <= start+9*minute; timestamp += minute {
+		harness.Import(t, target.URLs()[0], fmt.Sprintf("load 1 %d\n", timestamp))
+	}
+	expected := map[string]float64{"{}": 37}
+	require.Equal(t, expected, harness.Query(t, target.URLs()[0], "count_over_time(total[1h])", start+9*minute))
+	requireImport(t, target, harness.WriteFile(t, "other.om", fmt.Sprintf("other 1 %d\n# EOF\n", (start+9*minute)/1000)))
+	require.Equal(t, expected, harness.Query(t, target.URLs()[0], "count_over_time(total[1h])", start+9*minute))
+}
+
+// The backup's last minute has only recorded points, so only one of those can move the target's watermark.
+func TestRestoreEndsInAnIdleClusterWithTheSameRules(t *testing.T) {
+	t.Parallel()
+	source, target := startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{}), startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{})
+	directory, end := t.TempDir(), time.Now().UnixMilli()/minute*minute-minute
+	harness.Import(t, target.URLs()[0], fmt.Sprintf("other 1 %d\n", end-hour))
+	harness.Import(t, source.URLs()[0], fmt.Sprintf("load 1 %d\n", end-2*minute))
+	expected := map[string]float64{"{}": 9}
+	require.Equal(t, expected, harness.Query(t, source.URLs()[0], "count_over_time(total[1h])", end))
+	harness.Query(t, target.URLs()[0], "other", end-hour)
+	requireCommand(t, source, "backup", directory)
+	requireCommand(t, target, "restore", directory)
+	require.Equal(t, expected, harness.Query(t, target.URLs()[0], "count_over_time(total[1h])", end))
+}
+
+// runSlowRestore restores a backup, in which load is 1 for 8 steps and 5 at the last, into a cluster with a watermark. A proxy delays
+// the requests that isDelayed selects until that cluster has stored those steps. It returns the sum of the recorded points.
+func runSlowRestore(t *testing.T, isDelayed func(parameters url.Values) bool) (sum float64, output string, err error) {
+	source, target := startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{}), startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{})
+	targetURL, directory, end := target.URLs()[0], t.TempDir(), time.Now().UnixMilli()/minute*minute-12*hour
+	harness.Import(t, targetURL, fmt.Sprintf("other 1 %d\n", end))
+	harness.Import(t, source.URLs()[0], fmt.Sprintf("load 1 %d\nload 5 %d\n", end-2*minute, end))
+	require.Equal(t, map[string]float64{"{}": 13}, harness.Query(t, source.URLs()[0], "sum_over_time(total[1h])", end))
+	requireCommand(t, source, "backup", directory)
+	harness.Query(t, targetURL, "other", end)
+
+	parsedURL, err := url.Parse(targetURL)
+	require.NoError(t, err)
+	delayed, released := make(chan struct{}), make(chan struct{})
+	reportDelay, release := sync.OnceFunc(func() { close(delayed) }), sync.OnceFunc(func() { close(released) })
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isDelayed(r.URL.Query()) {
+			reportDelay()
+			<-released
+		}
+		httputil.NewSingleHostReverseProxy(parsedURL).ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	defer release()
+	command, exited := newCommand(t, proxy.URL, target.AdminToken, "restore", directory), make(chan struct{})
+	go func() {
+		defer close(exited)
+		text, commandErr := command.CombinedOutput()
+		output, err = string(text), commandErr
+	}()
+	select {
+	case <-delayed:
+	case <-exited:
+		t.Fatalf("no request of the restore was delayed: %v: %s", err, output)
+	}
+	newest := end
+	harness.WaitUntil(t, func() error {
+		newest = min(newest+4*minute, end+10*hour)
+		harness.Import(t, targetURL, fmt.Sprintf("other 1 %d\n", newest))
+		if boundary := harness.Query(t, targetURL, "max(max_over_time(timestamp(panedb_rule_stored)[12h:1m]))", newest)["{}"]; 1000*boundary < float64(end) {
+			return fmt.Errorf("the boundary is %.0f s, expected at least %d s", boundary, end/1000)
+		}
+		return nil
+	})
+	release()
+	<-exited
+	return harness.Query(t, targetURL, "sum_over_time(total[1h])", end)["{}"], output, err
+}
+
+func TestSlowRestoreKeepsTheNewestRecordedPoints(t *testing.T) {
+	t.Parallel()
+	sum, output, err := runSlowRestore(t, func(parameters url.Values) bool { return parameters.Get("unstored") == "0" })
+	require.NoError(t, err, output)
+	require.Equal(t, 13.0, sum)
+}
+
+// This is an expected failure: the last step is stored before the sample with the value 5 is restored.
+func TestSlowRestoreReportsAPointThatWasStoredFromPartialInputs(t *testing.T) {
+	t.Parallel()
+	sum, output, err := runSlowRestore(t, func(parameters url.Values) bool { return parameters.Get("progress") == "1" })
+	require.Error(t, err, output)
+	require.Contains(t, output, "sample-conflict")
+	require.Equal(t, 9.0, sum, "the correct sum is 13")
 }
 
 func TestDeletionKeepsTheNewestRecordedPoints(t *testing.T) {
