@@ -29,8 +29,6 @@ func NewDeltaTag(identity uint64, duration int64) DeltaTag {
 // getDuration returns -1 for a sample with no interval.
 func (t DeltaTag) getDuration() int64 { return int64(t>>32) - 1 }
 
-func (t DeltaTag) getIdentity() uint32 { return uint32(t) }
-
 func (w *writeCommand) getDeltaTag(index int) DeltaTag {
 	if len(w.deltas) == 0 {
 		return 0
@@ -101,7 +99,7 @@ func (r *Replica) findDeltaTimestamp(id store.SeriesID, end int64, tag DeltaTag,
 		switch position, isKnown := findDeltaRecord(records, timestamp); {
 		case isKnown:
 			// Senders that each compute their own deltas can have equal timestamps, and the election handles those.
-			if saved := records[position].tag; saved.getIdentity() == tag.getIdentity() || (hasSender && min(saved.getDuration(), tag.getDuration()) >= 0) {
+			if saved := records[position].tag; uint32(saved) == uint32(tag) || (hasSender && min(saved.getDuration(), tag.getDuration()) >= 0) {
 				return timestamp, false, true
 			}
 		case (position == len(records) && timestamp == end) || !r.store.HasSample(id, timestamp, timestamp):

@@ -17,8 +17,6 @@ type deltaEvidence struct {
 	hasIntervals bool
 	// hasCopy is set once a delta has had a saved timestamp, and hasOverlap once one has overlapped another.
 	hasCopy, hasOverlap bool
-	// hasIdentityMismatch is set once two senders have had different deltas with one timestamp, so each computes its own.
-	hasIdentityMismatch bool
 }
 
 // isEmptyDelta reports whether delta has no interval although others of its series have one.
@@ -61,12 +59,6 @@ func (e *seriesSenders) isDisjoint(timestamp, duration int64, records []deltaRec
 // can duplicate it. records are those of the series.
 func (e *seriesSenders) isCopy(index int, timestamp int64, delta DeltaTag, records []deltaRecord, hasValue valueLookup) bool {
 	isDisjoint := delta != 0 && e.isDisjoint(timestamp, delta.getDuration(), records, hasValue)
-	if position, isKnown := findDeltaRecord(records, timestamp); isKnown && timestamp > e.senders[index].lastTime {
-		// The saved delta is that of another sender. Short deltas can share a timestamp without an overlap.
-		if saved := records[position].tag; saved.getIdentity() != delta.getIdentity() && min(saved.getDuration(), delta.getDuration()) >= maxShortDuration {
-			e.hasIdentityMismatch, e.hasOverlap = true, true
-		}
-	}
 	return e.hasSharedTimestamps(index, timestamp, delta != 0, hasValue) || isDisjoint
 }
 
@@ -87,11 +79,9 @@ func (e *seriesSenders) hasSharedTimestamps(index int, timestamp int64, isDelta 
 	case !isDelta:
 		return isShared && len(senders) == 2
 	case timestamp <= previousTime:
-		// It is out of order. Independent senders that have shared only equal deltas have one schedule, and differ only by jitter.
-		if !e.hasIdentityMismatch {
-			spacing = min(spacing, maxScheduleJitter)
-		}
-		return e.isForwarded && !hasValue(timestamp-spacing, timestamp+spacing)
+		// It is out of order. Independent senders that have shared a timestamp have one schedule, and differ only by jitter.
+		jitter := min(spacing, maxScheduleJitter)
+		return e.isForwarded && !hasValue(timestamp-jitter, timestamp+jitter)
 	case isShared || (!hasUnknownSender && timestamp <= e.newest && hasValue(timestamp, timestamp)):
 		e.isForwarded = true
 	case e.isForwarded && e.newest > previousTime:

@@ -182,8 +182,7 @@ func (t *senderTable) isEmpty() bool { return !t.isEnabled }
 //
 //	senders = (pageIndex+1 oldestTime evicted run*)* 0 evictionThreshold generation:byte generationMinute markers writers
 //	run     = length senderCount sender* [newest foreignNewest interval priorInterval
-//	          isConfirmed:byte isHandedOver:byte isEnded:byte isForwarded:byte hasShortDeltas:byte hasIntervals:byte hasCopy:byte hasOverlap:byte
-//	          hasIdentityMismatch:byte generation:byte]
+//	          isConfirmed:byte isHandedOver:byte isEnded:byte isForwarded:byte hasShortDeltas:byte hasIntervals:byte hasCopy:byte hasOverlap:byte generation:byte]
 //	sender  = id:4 gap lastTime markerTime repeatCount:byte lag:byte
 func (t *senderTable) encode(encoder *wire.Encoder) {
 	encodePages(encoder, t.pages, func(page *senderPage) {
@@ -227,7 +226,7 @@ func (e *seriesSenders) encode(encoder *wire.Encoder) {
 	for _, time := range [...]int64{e.newest, e.foreignNewest, int64(e.interval), int64(e.priorInterval)} {
 		encoder.Varint(time)
 	}
-	for _, flag := range [...]bool{e.isConfirmed, e.isHandedOver, e.isEnded, e.isForwarded, e.hasShortDeltas, e.hasIntervals, e.hasCopy, e.hasOverlap, e.hasIdentityMismatch} {
+	for _, flag := range [...]bool{e.isConfirmed, e.isHandedOver, e.isEnded, e.isForwarded, e.hasShortDeltas, e.hasIntervals, e.hasCopy, e.hasOverlap} {
 		encoder.Bool(flag)
 	}
 	encoder.Byte(e.generation)
@@ -273,6 +272,6 @@ func decodeSeriesSenders(decoder *wire.Decoder) (e seriesSenders) {
 	e.newest, e.foreignNewest, e.interval, e.priorInterval = decoder.Varint(), decoder.Varint(), int32(decoder.Varint()), int32(decoder.Varint())
 	e.isConfirmed, e.isHandedOver, e.isEnded = decoder.Bool(), decoder.Bool(), decoder.Bool()
 	e.isForwarded, e.hasShortDeltas, e.hasIntervals = decoder.Bool(), decoder.Bool(), decoder.Bool()
-	e.hasCopy, e.hasOverlap, e.hasIdentityMismatch, e.generation = decoder.Bool(), decoder.Bool(), decoder.Bool(), decoder.Byte()
+	e.hasCopy, e.hasOverlap, e.generation = decoder.Bool(), decoder.Bool(), decoder.Byte()
 	return e
 }

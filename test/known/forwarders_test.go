@@ -68,7 +68,7 @@ func TestBacklogOfAPairDoublesScrapesWithoutASender(t *testing.T) {
 	expectBug(t, 3, 6, harness.Query(t, nodeURL, "count_over_time(load[5m])", end)["{}"])
 }
 
-// The rest of copies/02. Each replica computes five deltas without a start time, and only the third differs, by 500 ms. That of b arrives last.
+// copies/02. Each replica computes five deltas without a start time, and only the third differs, by 500 ms. That of b arrives last.
 func TestReorderedDeltaOfAnIndependentReplicaCountsTwice(t *testing.T) {
 	t.Parallel()
 	nodeURL, end := startNode(t), time.Now().Add(-time.Minute)
