@@ -4,7 +4,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/value"
+
+	"panedb/internal/rules"
 )
 
 // seriesPosition is how far the scan of one series has come.
@@ -24,7 +27,7 @@ func findResumeTime(directory string, files []File, minTime, lateness int64) (in
 		}
 	}
 	scanSeries := func(series Series) error {
-		if !isRestorable(series) {
+		if !isRestorable(series) || rules.IsAlertMetric(series.Labels.Get(model.MetricNameLabel)) {
 			return nil
 		}
 		hash := series.Labels.Hash()

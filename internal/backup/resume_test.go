@@ -71,3 +71,18 @@ func TestRecordedSeriesDoesNotLimitTheProgressOfARestore(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, math.MaxInt64, resumeTime)
 }
+
+func TestAlertSeriesDoNotLimitTheProgressOfARestore(t *testing.T) {
+	directory := t.TempDir()
+	writer := newFileWriter(directory, 0)
+	pages := pageSplitter{emit: writer.addPage}
+	for name, timestamp := range map[string]int64{"ALERTS": 10, "ALERTS_FOR_STATE": 10, "load": 20} {
+		require.NoError(t, pages.addSeries(Series{Labels: labels.FromStrings("__name__", name), Timestamps: []int64{timestamp}, Values: []float64{1}}))
+		require.NoError(t, pages.flush())
+	}
+	files, err := writer.finish()
+	require.NoError(t, err)
+	resumeTime, err := findResumeTime(directory, files, 10, topology.MaxLateness)
+	require.NoError(t, err)
+	require.EqualValues(t, 20, resumeTime)
+}

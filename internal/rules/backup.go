@@ -120,6 +120,9 @@ func IsStateMetric(name string) bool {
 	return slices.Contains([]string{BoundaryMetric, sizeMetric, failedMetric, checkedMetric, stateMetric, evaluatedMetric, deliveredMetric, deferredMetric}, name)
 }
 
+// IsAlertMetric reports whether alert rules write a metric. Its series end at the watermark, and no sender continues them.
+func IsAlertMetric(name string) bool { return name == alertsMetric || name == forStateMetric }
+
 // RefreshBoundaries returns the watermark of a new epoch, and makes NewComputedFilter see its boundaries. Cached markers can be a pane old.
 func (s *Service) RefreshBoundaries(ctx context.Context) (watermark int64, err error) {
 	published, err := s.config.Cluster.WaitEpoch(ctx, 0)
