@@ -21,8 +21,6 @@ def check_restored_samples(environment):
         points = [(timestamp, 1.0) for timestamp in range(slice_start, slice_start + 10 * MINUTE, 15_000)]
         names = ["load"] + (["ended"] if slice_start < start + 30 * MINUTE and not IS_CONTROL else [])
         source.save_series([({"__name__": name, "job": "a", "instance": "a"}, points) for name in names])
-        if HAS_ALERT and slice_start == start + 20 * MINUTE:
-            time.sleep(12)  # The rule is evaluated in this pause of the load.
     for node, command in ((source, "backup"), (target, "restore")):
         code, output = node.run_tool(command, environment.directory / "backup")
         print(output)
