@@ -45,3 +45,15 @@ func TestOffScheduleScrapeOfADelayedProducerIsRefusedAfterAShortFault(t *testing
 	p.runUntil(17 * minute)
 	expectBug(t, 0, 1, p.refusedCount)
 }
+
+// The rest of senders/06. The first producer sends Unix seconds as milliseconds, and 20 current ones follow.
+func TestFirstSenderThatNeverCatchesUpHoldsANewCluster(t *testing.T) {
+	p := newSimulatedPartition()
+	for sentAt := int64(0); sentAt < 15*minute; sentAt += 15 * second {
+		p.addScrape(0, (startClock+sentAt)/second-startClock, sentAt)
+	}
+	for producer := range uint64(20) {
+		p.addScrapes(1+producer, 10*second, 15*minute)
+	}
+	expectBug(t, true, false, p.isCurrentAt(15*minute))
+}

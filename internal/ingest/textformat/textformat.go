@@ -160,6 +160,8 @@ func (d *decoder) addEntry(entry textparse.Entry) error {
 	return nil
 }
 
+const secondsPerDay = 24 * 60 * 60
+
 func (d *decoder) addSample() error {
 	seriesText, explicitTimestamp, value := d.parser.Series()
 	if bytes.IndexByte(seriesText, '\n') >= 0 {
@@ -173,6 +175,13 @@ func (d *decoder) addSample() error {
 		timestamp = *explicitTimestamp
 	} else {
 		d.output.HasDefaultTimestamps = true
+	}
+	// A new cluster would take such a sample for history, and keep its watermark in 1970.
+	if nowSeconds := d.output.Now / 1000; timestamp >= nowSeconds-secondsPerDay && timestamp <= nowSeconds+secondsPerDay {
+		if d.output.Refusals.Add(batch.TooLate, 1) {
+			d.output.Refusals.SetExample(batch.TooLate, "timestamp %d is the current time in seconds, but must be in milliseconds: %.200q", timestamp, seriesText)
+		}
+		return nil
 	}
 	var set labels.Labels
 	d.parser.Labels(&set)

@@ -114,3 +114,10 @@ func TestCommentThatAbsorbsSamplesIsRefused(t *testing.T) {
 	require.NoError(t, decode("a 1\n# HELP b First line.\rSecond line.\nb 1\n"))
 	require.NoError(t, DecodeOpenMetrics(batchtest.NewBatch([]byte("# EOF"))))
 }
+
+func TestCurrentTimestampInSecondsIsRefused(t *testing.T) {
+	output := batchtest.NewBatch(fmt.Appendf(nil, "seconds 1 %d\nmilliseconds 1 %d\nold 1 1000\n", batchtest.Now/1000-15, batchtest.Now))
+	require.NoError(t, DecodePrometheus(output))
+	require.Len(t, output.Rows, 2)
+	require.ErrorContains(t, output.Refusals.Err(), "timestamp 1799999985 is the current time in seconds")
+}
