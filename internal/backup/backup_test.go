@@ -96,6 +96,30 @@ func TestPagesRoundTripAndDetectCorruption(t *testing.T) {
 	}
 }
 
+func TestLongSeriesOfHistogramsIsDecodedInParts(t *testing.T) {
+	const sampleCount, bucketCount = 1000, 1000
+	expected := Series{Labels: labels.FromStrings("__name__", "latency")}
+	for index := range sampleCount {
+		var sample *histogram.FloatHistogram
+		if index%3 == 1 {
+			sample = &histogram.FloatHistogram{Sum: float64(index), PositiveSpans: []histogram.Span{{Length: bucketCount}}, PositiveBuckets: make([]float64, bucketCount)}
+		}
+		expected.appendSample(Series{Timestamps: []int64{int64(index)}, Values: []float64{float64(index)}, Histograms: []*histogram.FloatHistogram{sample}}, 0)
+	}
+	var encoder pageEncoder
+	encoder.addSeries(expected)
+	var actual Series
+	require.NoError(t, decodePage(encoder.finish(), func(part Series) error {
+		require.Less(t, len(part.Timestamps), sampleCount/2)
+		actual.Labels = part.Labels
+		for index := range part.Timestamps {
+			actual.appendSample(part, index)
+		}
+		return nil
+	}))
+	require.Equal(t, convertSeries(expected), convertSeries(actual))
+}
+
 func FuzzDecodePage(f *testing.F) {
 	page, _ := generatePage(rand.New(rand.NewPCG(3, 4)))
 	body, err := getDecompressor().DecodeAll(page[1:], make([]byte, 0, getDecompressedSize(page)))

@@ -29,6 +29,8 @@ const (
 	maxPageBytes = 256 << 20
 	// maxSeriesSamples is the number of milliseconds in the longest time slice.
 	maxSeriesSamples = int(sliceWidth)
+	// maxPartBytes bounds the histograms that are decoded at once. Those of a series take up to 16 times their encoding.
+	maxPartBytes = 1 << 20
 )
 
 // ErrInvalid reports a backup that is incomplete, corrupt or of an unknown version.
@@ -105,7 +107,7 @@ func getDecompressedSize(page []byte) int {
 	return int(min(max(header.FrameContentSize, minSize), maxPageBytes))
 }
 
-// decodePage calls visit for each series. visit must not keep timestamps or values.
+// decodePage calls visit for each series, or for its consecutive parts. visit must not keep the slices of a Series.
 func decodePage(page []byte, visit func(Series) error) error {
 	header, version, frameVersion := wire.NewDecoder(page), byte(pageVersion), codec.CurrentVersion
 	if len(page) > 0 && page[0] == 1 {
@@ -135,15 +137,33 @@ func decodePage(page []byte, visit func(Series) error) error {
 		if len(current.Values) != len(current.Timestamps) || len(current.Values) == 0 {
 			decoder.Failf("a series has %d timestamps and %d values", len(current.Timestamps), len(current.Values))
 		}
-		current.Histograms = partition.DecodeHistograms(decoder, len(current.Values))
-		if decoder.Err() != nil {
-			return ErrInvalid.Errorf("decode a backup page: %w", decoder.Err())
-		}
-		if err := visit(current); err != nil {
+		if err := visitParts(decoder, current, visit); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// visitParts decodes the histograms of series, which has none yet, and visits it in parts of about maxPartBytes.
+func visitParts(decoder *wire.Decoder, series Series, visit func(Series) error) error {
+	start, partBytes := 0, 0
+	for index, sample := range partition.IterateHistograms(decoder, len(series.Values)) {
+		if series.Histograms == nil {
+			series.Histograms = make([]*histogram.FloatHistogram, len(series.Values))
+		}
+		if partBytes >= maxPartBytes {
+			if err := visit(series.slice(start, index)); err != nil {
+				return err
+			}
+			clear(series.Histograms[start:index])
+			start, partBytes = index, 0
+		}
+		series.Histograms[index], partBytes = sample, partBytes+sample.Size()
+	}
+	if decoder.Err() != nil {
+		return ErrInvalid.Errorf("decode a backup page: %w", decoder.Err())
+	}
+	return visit(series.slice(start, len(series.Values)))
 }
 
 // frameSequence has at most maxCount elements.

@@ -10,10 +10,11 @@ import (
 
 	"panedb/internal/errid"
 	"panedb/internal/ingest"
+	"panedb/internal/ingest/batch"
 	"panedb/internal/rules"
 )
 
-// samplesPerWrite bounds the memory of restoring a page.
+// samplesPerWrite and ingest.Service.GetMaxHistogramPartBytes bound the memory of restoring a page.
 const samplesPerWrite = 32 << 10
 
 // ErrSamplesRefused reports samples that the cluster refused. The others are saved.
@@ -70,7 +71,7 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 		movesWatermark = options.isProgress && watermark < options.maxTime
 	}
 	var refusal error
-	pending := make([]ingest.Sample, 0, samplesPerWrite)
+	pending, histogramBytes := make([]ingest.Sample, 0, samplesPerWrite), 0
 	flush := func() error {
 		newest := slices.MaxFunc(pending, func(a, b ingest.Sample) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 		if err := s.skipHistory(ctx, options, newest.Timestamp); err != nil {
@@ -81,7 +82,8 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 			// The watermark may already be past the lateness window of these samples.
 			err = s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: true, LabelSettings: options.labelSettings})
 		}
-		pending = pending[:0]
+		clear(pending)
+		pending, histogramBytes = pending[:0], 0
 		if isRefusal(err) {
 			refusal, err = ErrSamplesRefused.Errorf("%v", err), nil
 		}
@@ -108,12 +110,13 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 			if decoded.Histograms != nil {
 				sample.Histogram = decoded.Histograms[index]
 			}
-			pending = append(pending, sample)
-			if len(pending) == samplesPerWrite {
+			size := batch.EstimateSampleBytes(sample.Histogram)
+			if len(pending) == samplesPerWrite || len(pending) > 0 && histogramBytes+size > s.config.Ingest.GetMaxHistogramPartBytes() {
 				if err := flush(); err != nil {
 					return err
 				}
 			}
+			pending, histogramBytes = append(pending, sample), histogramBytes+size
 		}
 		return nil
 	})

@@ -31,3 +31,25 @@ func TestOnlyRecordedSamplesBypassTheLabelLimits(t *testing.T) {
 		require.NoError(t, node.service.Append(t.Context(), samples, AppendOptions{Recorded: true}))
 	})
 }
+
+func TestAppendSavesHistogramsInPartsWithinTheWriteMemory(t *testing.T) {
+	const writeMemory, sampleCount, bucketCount = 1 << 20, 100, 1000
+	runOnEachRoute(t, Limits{MaxInFlightBytes: writeMemory}, func(t *testing.T, cluster *testCluster, node *testNode) {
+		newSample := func(offset int64, bucketCount int) Sample {
+			point := &histogram.FloatHistogram{PositiveSpans: []histogram.Span{{Length: uint32(bucketCount)}}, PositiveBuckets: make([]float64, bucketCount)}
+			return Sample{Labels: labels.FromStrings("__name__", "recorded"), Timestamp: testNow - offset, Histogram: point}
+		}
+		samples := make([]Sample, sampleCount)
+		for index := range samples {
+			samples[index] = newSample(int64(index), bucketCount)
+		}
+		samples[0].Histogram.PositiveBuckets = nil
+		require.ErrorIs(t, node.service.Append(t.Context(), samples, AppendOptions{Recorded: true}), batch.InvalidHistogram.ID(), "the refusal of the first part")
+		cluster.closeEpoch(testNow)
+		require.Len(t, cluster.readSamples(), sampleCount-1)
+
+		oversized := []Sample{newSample(sampleCount, writeMemory/16)}
+		require.ErrorIs(t, node.service.Append(t.Context(), oversized, AppendOptions{Recorded: true}), batch.ErrRequestTooLarge)
+		require.Zero(t, node.service.memory.account.GetUsedBytes())
+	})
+}

@@ -205,33 +205,61 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 			request.batch.SetReplicaLabels(s.config.GetReplicaLabels())
 		}
 	}
+	for empty := request.batch.MarkRows(); ; request.batch.DiscardRows(empty) {
+		length := getPartLength(samples, s.GetMaxHistogramPartBytes())
+		if err := addSamples(&request.batch, samples[:length]); err != nil {
+			return err
+		}
+		if err := request.saveSamples(ctx); err != nil {
+			return err
+		} else if request.isOutdated {
+			return ErrOutdated
+		}
+		if samples = samples[length:]; len(samples) == 0 {
+			return request.batch.Refusals.Err()
+		}
+	}
+}
+
+// histogramPartDivisor leaves most of the write memory to senders during several concurrent calls of Append.
+const histogramPartDivisor = 16
+
+// GetMaxHistogramPartBytes bounds the batch.EstimateSampleBytes of the samples that Append saves at once.
+func (s *Service) GetMaxHistogramPartBytes() int {
+	return int(min(s.memory.limit/histogramPartDivisor, maxSegmentBytes))
+}
+
+// getPartLength returns the length of the longest prefix of samples whose histograms fit maxBytes: at least one, if there is one.
+func getPartLength(samples []Sample, maxBytes int) int {
+	size := 0
+	for count, sample := range samples {
+		if size += batch.EstimateSampleBytes(sample.Histogram); size > maxBytes {
+			return max(count, 1)
+		}
+	}
+	return len(samples)
+}
+
+func addSamples(output *batch.Batch, samples []Sample) error {
 	keyBytes := 0
 	for index, sample := range samples {
 		if startsSeries(samples, index) {
 			keyBytes += batch.EstimateKeyBytes(sample.Labels)
 		}
 	}
-	request.batch.Grow(keyBytes, len(samples))
+	output.Grow(keyBytes, len(samples))
 	var series batch.Series
 	for index, sample := range samples {
 		if startsSeries(samples, index) {
-			series = request.batch.BindLabels(sample.Labels)
+			series = output.BindLabels(sample.Labels)
 		}
-		if sample.Histogram != nil {
-			request.batch.AddComputedHistogram(&series, sample.Timestamp, sample.Histogram.Copy())
-		} else {
-			request.batch.AddFloat(&series, sample.Timestamp, sample.Value)
+		if sample.Histogram == nil {
+			output.AddFloat(&series, sample.Timestamp, sample.Value)
+		} else if output.Charge(batch.EstimateSampleBytes(sample.Histogram)) {
+			output.AddComputedHistogram(&series, sample.Timestamp, sample.Histogram.Copy())
 		}
 	}
-	if err := request.batch.Err(); err != nil {
-		return err
-	}
-	if err := request.saveSamples(ctx); err != nil {
-		return err
-	} else if request.isOutdated {
-		return ErrOutdated
-	}
-	return request.batch.Refusals.Err()
+	return output.Err()
 }
 
 func startsSeries(samples []Sample, index int) bool {

@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"iter"
+
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"panedb/internal/sliceutil"
@@ -32,19 +34,33 @@ func EncodeHistograms(encoder *wire.Encoder, samples []*histogram.FloatHistogram
 
 // DecodeHistograms returns nil, or a new slice of sampleCount elements.
 func DecodeHistograms(decoder *wire.Decoder, sampleCount int) []*histogram.FloatHistogram {
-	count := decoder.Count()
-	if count == 0 {
-		return nil
-	}
-	samples := make([]*histogram.FloatHistogram, sampleCount)
-	for ; count > 0 && decoder.Err() == nil; count-- {
-		if index := decoder.Uvarint(); index < uint64(sampleCount) {
-			samples[index] = decodeHistogram(decoder)
-		} else {
-			decoder.Failf("histogram at index %d of %d samples", index, sampleCount)
+	var samples []*histogram.FloatHistogram
+	for index, sample := range IterateHistograms(decoder, sampleCount) {
+		if samples == nil {
+			samples = make([]*histogram.FloatHistogram, sampleCount)
 		}
+		samples[index] = sample
 	}
 	return samples
+}
+
+// IterateHistograms decodes the output of EncodeHistograms one histogram at a time, and leaves
+// an error in decoder. The indexes ascend, and are below sampleCount.
+func IterateHistograms(decoder *wire.Decoder, sampleCount int) iter.Seq2[int, *histogram.FloatHistogram] {
+	return func(yield func(int, *histogram.FloatHistogram) bool) {
+		var minIndex uint64
+		for range decoder.Count() {
+			index := decoder.Uvarint()
+			if index < minIndex || index >= uint64(sampleCount) {
+				decoder.Failf("histogram at index %d of %d samples, expected an index of at least %d", index, sampleCount, minIndex)
+				return
+			}
+			if sample := decodeHistogram(decoder); decoder.Err() != nil || !yield(int(index), sample) {
+				return
+			}
+			minIndex = index + 1
+		}
+	}
 }
 
 func encodeHistogram(encoder *wire.Encoder, sample *histogram.FloatHistogram) {

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,11 +20,15 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/prometheus/procfs"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"panedb/internal/api"
+	"panedb/internal/backup"
 	"panedb/internal/localcluster"
 	"panedb/test/harness"
 )
@@ -65,8 +70,9 @@ func readPID(node *localcluster.Node) int {
 // limitedNode is a node whose memory is watched.
 type limitedNode struct {
 	*testing.T
-	url string
-	now int64
+	url        string
+	adminToken string
+	now        int64
 }
 
 // readAnonymousBytes returns 0 while the node does not run.
@@ -156,6 +162,33 @@ func sendLargeOTLP(n limitedNode) {
 	n.sendConcurrently(4, 4, "/api/v1/otlp/v1/metrics", func(int) string { return string(body) }, "Content-Type", "application/x-protobuf")
 }
 
+// importHistograms sends pages that decode to 16 times their decompressed size, since most buckets are empty.
+func importHistograms(n limitedNode) {
+	const seriesCount, sampleCount, bucketCount = 4, 7000, 1000
+	sample := &histogram.FloatHistogram{Count: 1, Schema: 8, PositiveSpans: []histogram.Span{{Length: bucketCount}}, PositiveBuckets: make([]float64, bucketCount)}
+	sample.PositiveBuckets[0] = 1
+	series := backup.Series{Values: make([]float64, sampleCount), Histograms: slices.Repeat([]*histogram.FloatHistogram{sample}, sampleCount)}
+	for index := range int64(sampleCount) {
+		series.Timestamps = append(series.Timestamps, n.now-3_600_000+index)
+	}
+	var clients sync.WaitGroup
+	for index := range seriesCount {
+		clients.Go(func() {
+			uploader, err := backup.NewUploader(n.Context(), api.Client{URL: n.url, Token: n.adminToken, HTTP: http.DefaultClient}, new(backup.Progress))
+			if !assert.NoError(n, err) {
+				return
+			}
+			_, err = uploader.Upload(n.Context(), func(visit func(backup.Series) error) error {
+				labeled := series
+				labeled.Labels = labels.FromStrings("__name__", "latency", "instance", strconv.Itoa(index))
+				return visit(labeled)
+			})
+			assert.NoError(n, err)
+		})
+	}
+	clients.Wait()
+}
+
 func leaveAnswersUnread(n limitedNode) {
 	harness.Import(n, n.url, formatSeries("wide", 2000, n.now-240_000))
 	form := url.Values{
@@ -203,10 +236,12 @@ func TestNodeStaysWithinItsMemoryLimit(t *testing.T) {
 	for name, sendLoad := range map[string]func(limitedNode){
 		"compression bombs": sendCompressionBombs, "long labels": sendLongLabels, "large OTLP": sendLargeOTLP, "unread answers": leaveAnswersUnread,
 		"stalled uploads": stallUploads, "distinct queries": sendDistinctQueries, "pathological queries": sendPathologicalQueries,
+		"imported histograms": importHistograms,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			node := harness.StartCluster(t, 1, map[string]any{"partitions": 4, "memory-limit": memoryLimit}).Nodes[0]
+			cluster := harness.StartCluster(t, 1, map[string]any{"partitions": 4, "memory-limit": memoryLimit})
+			node := cluster.Nodes[0]
 			if *parentCgroup != "" {
 				restartInCgroup(t, node, memoryLimit)
 			}
@@ -219,7 +254,7 @@ func TestNodeStaysWithinItsMemoryLimit(t *testing.T) {
 				require.LessOrEqual(t, getPeakBytes(), uint64(memoryLimit))
 			}
 			requireService(1)
-			sendLoad(limitedNode{t, node.URL, now})
+			sendLoad(limitedNode{t, node.URL, cluster.AdminToken, now})
 			requireService(2)
 
 			node.Kill()

@@ -17,6 +17,14 @@ const (
 // EstimateHistogramBytes returns the memory charged for a histogram with this many buckets, spans and bounds.
 func EstimateHistogramBytes(elementCount int) int { return histogramBytes + bucketBytes*elementCount }
 
+// EstimateSampleBytes returns EstimateHistogramBytes of sample, or 0 for nil.
+func EstimateSampleBytes(sample *histogram.FloatHistogram) int {
+	if sample == nil {
+		return 0
+	}
+	return EstimateHistogramBytes(len(sample.PositiveBuckets) + len(sample.NegativeBuckets) + len(sample.PositiveSpans) + len(sample.NegativeSpans) + len(sample.CustomValues))
+}
+
 // AddHistogram adds a native histogram sample, or counts it as refused. The
 // batch takes ownership of sample, whose memory the caller has charged.
 func (b *Batch) AddHistogram(series *Series, timestamp int64, sample *histogram.FloatHistogram) {

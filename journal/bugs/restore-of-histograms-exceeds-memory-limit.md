@@ -1,0 +1,13 @@
+# A restore of native histograms exceeded the memory limit
+
+**Found by** a model's independent test, tools/01.
+
+**Symptom.** Restoring an hour of 1,000 series of 160 buckets took a node with `--memory-limit=256MiB` to 279 to 288 MiB. An import of histograms with 1,000 mostly empty buckets took it to 467 MiB.
+
+**Cause.** Four pages at a time each held up to 32,768 decoded histograms of any size, and a whole decoded series. `Append` copied them and charged nothing, also for recording rules.
+
+**Fix.** A series is decoded 1 MiB at a time. `Append` charges histograms to `--write-memory` and saves them in parts of 1/16 of it, at most 16 MiB, and a page holds no more than one part. The two cases now peak at 179 and 181 MiB.
+
+**Test.** `TestNodeStaysWithinItsMemoryLimit/imported_histograms`, `TestAppendSavesHistogramsInPartsWithinTheWriteMemory`, `TestLongSeriesOfHistogramsIsDecodedInParts`.
+
+**Cost.** More, smaller log entries. In single runs on a busy machine, one restore took 7 s instead of 14 s, and one with 1,500 buckets 33 s instead of 23 s.
