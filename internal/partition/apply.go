@@ -270,13 +270,16 @@ func (r *Replica) observeProgress(scratch *applyScratch, hasStaleMarkers bool) {
 	write, outcomes := &scratch.command, scratch.outcomes
 	producers, timestamps := scratch.producers[:len(outcomes)], write.timestamps[:len(outcomes)]
 	scratch.progress = scratch.progress[:0]
+	currentWatermark := r.LastBarrier().Watermark
 	for start, end := 0, 1; start < len(outcomes); start, end = end, end+1 {
 		outcome, producer, timestamp := outcomes[start], producers[start], timestamps[start]
 		for end < len(outcomes) && outcomes[end] == outcome && producers[end] == producer && timestamps[end] == timestamp {
 			end++
 		}
-		// An import gives a new cluster its watermark with one sample, which may be a standby's.
-		if outcome != store.Saved && outcome != store.TooLate && (outcome != deduplicated || write.flags&FromArchive == 0) {
+		// An import or a restore waits for the watermark to reach its newest samples. They
+		// may be a standby's, or an interrupted run may have saved them without progress.
+		isAwaited := write.flags&FromArchive != 0 && (outcome == deduplicated || outcome == store.Duplicate && timestamp > currentWatermark)
+		if outcome != store.Saved && outcome != store.TooLate && !isAwaited {
 			continue
 		}
 		var staleMarkerCount uint32
@@ -292,7 +295,6 @@ func (r *Replica) observeProgress(scratch *applyScratch, hasStaleMarkers bool) {
 	}
 	r.producers.Observe(watermark.MonotonicNow(), scratch.progress)
 	r.publishProducerCount(r.producers.CountProducers())
-	currentWatermark := r.LastBarrier().Watermark
 	for _, run := range scratch.progress {
 		if run.Timestamp <= currentWatermark && !run.IsRefused {
 			r.lateSamples.Add(uint64(run.Samples))

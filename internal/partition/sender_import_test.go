@@ -46,3 +46,23 @@ func TestPagesOfAPairThatTakeTurnsDoubleNoScrapeAtTheirEnds(t *testing.T) {
 	values, _ := p.finishSeries()
 	require.Len(t, values, 60)
 }
+
+func TestRestoredDuplicateAheadOfTheWatermarkCountsAsProgress(t *testing.T) {
+	local := openTestReplica(t, t.TempDir(), nil)
+	applyBarrier(t, local, 1, 30_000)
+	for _, test := range []struct {
+		sample            testSample
+		flags             store.Flags
+		expectedProducers int
+	}{
+		{testSample{"resent", 45_000, 1}, 0, 0},
+		{testSample{"behind", 30_000, 1}, FromArchive, 0},
+		{testSample{"ahead", 45_000, 1}, FromArchive, 1},
+	} {
+		for _, flags := range []store.Flags{store.BypassLateness | store.Imported | FromArchive, test.flags} {
+			samples, encoder := newSamples(flags, test.sample), new(WriteEncoder)
+			require.Nil(t, applyCommand(local, encoder.Encode(&samples, encoder.FindNewSeries(local, &samples))))
+		}
+		require.Equal(t, test.expectedProducers, local.producers.CountProducers(), "%v", test.sample)
+	}
+}
