@@ -120,8 +120,6 @@ func (r otlpRegistry) ObserveStream(source uint64, stream otlp.Registration, isF
 	return r.service.successors.ObserveStream(source+r.extraHash+r.replicaHash, stream, isFirstOwner)
 }
 
-func (r otlpRegistry) GetExtraLabelHash() uint64 { return r.extraHash }
-
 func (r *request) registerRestoredStreams(ctx context.Context, samples []Sample) error {
 	return otlp.RegisterRestoredStreams(ctx, otlpRegistry{request: r}, func(yield func(labels.Labels) bool) {
 		for index, sample := range samples {

@@ -119,24 +119,6 @@ func TestScopeThatJoinsAnExportKeepsItsLabels(t *testing.T) {
 	require.Equal(t, 3, labeledCount)
 }
 
-func TestExportWithBothScopesOfARenamingLabelsOnlyItsResource(t *testing.T) {
-	for _, nodeCount := range []int{1, 3} {
-		plain, labeledCount := sendExports(t, nodeCount,
-			formatExport("a", 0, "old"), formatExport("a", 60_000, "renamed"), formatExport("canary", 60_000, "renamed"),
-			formatExport("canary", 70_000, "old", "renamed"), formatExport("a", 60_000, "renamed"), formatExport("b", 70_000, "renamed"),
-			formatExport("canary", 80_000, "renamed"), formatExport("a", 90_000, "renamed"), formatExport("b", 90_000, "renamed"), formatExport("a", 100_000, "renamed"))
-		require.ElementsMatch(t, []string{"a 0 3", "a 60000 7", "a 90000 7", "a 100000 7", "b 70000 7", "b 90000 7", "canary 60000 7", "canary 70000 3"}, plain)
-		require.Equal(t, 2, labeledCount)
-	}
-}
-
-func TestScopeThatAlternatesInOneSourceHasLabelsInItsJob(t *testing.T) {
-	plain, labeledCount := sendExports(t, 1,
-		formatExport("a", 0, "old"), formatExport("a", 50_000, "joined"), formatExport("a", 60_000, "old"), formatExport("a", 110_000, "joined"), formatExport("b", 120_000, "joined"))
-	require.ElementsMatch(t, []string{"a 0 3", "a 50000 6", "a 60000 3"}, plain)
-	require.Equal(t, 2, labeledCount)
-}
-
 func TestScopesThatAlternateInOneSourceAreSeparated(t *testing.T) {
 	var bodies [][]byte
 	for _, offset := range []int64{0, 60_000, 120_000} {
@@ -243,22 +225,5 @@ func TestDeltasWithEqualTranslatedLabelsCountOnceEach(t *testing.T) {
 			require.Zero(t, labeledCount)
 			slices.Reverse(bodies)
 		}
-	}
-}
-
-func TestCountersThatDifferInAResourceLabelGetDistinctSeries(t *testing.T) {
-	for _, test := range []struct {
-		streams              []string
-		expectedLabeledCount int
-	}{
-		{[]string{"k8s.namespace.name=prod", ""}, 1},
-		{[]string{"k8s_namespace_name=prod", "k8s.namespace.name="}, 1},
-		{[]string{"instance=a", ""}, 1},
-		{[]string{"k8s.namespace.name=staging", ""}, 0},
-		{[]string{"error.type=", ""}, 0},
-	} {
-		const cumulative = pmetric.AggregationTemporalityCumulative
-		_, labeledCount := sendExports(t, 1, formatStreams(cumulative, 0, test.streams...), formatStreams(cumulative, 0, test.streams[1], test.streams[0]))
-		require.Equal(t, test.expectedLabeledCount, labeledCount, test.streams)
 	}
 }

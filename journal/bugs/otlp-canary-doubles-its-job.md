@@ -1,17 +1,11 @@
-# One canary doubled the OTLP series of its job
+# One canary doubles the OTLP series of its job
 
-**Found by** a model's independent test, senders/02.
+**Found by** a model's independent tests, senders/02 and scopes/03.
 
-**Symptom.** After the renaming of a scope, one instance exported both scopes. The other instances got stream labels, so `sum` doubled for 5 minutes, and a resent export was saved twice.
+**Symptom.** After the renaming of a scope, one instance exports both scopes, or the new one and a third. The new scope then gets stream labels, so `sum` doubles for 5 minutes, and a resent export is saved twice.
 
-**Cause.** A scope that had continued a series lost it for the whole job once it was concurrent anywhere.
+**Cause.** A scope that has continued a series loses it for the whole job once it is concurrent anywhere.
 
-**Fix.** The table records whether the job's first request with a later scope shared an export. If so, the scope has labels in the whole job, as before. If not, a shared export gives it labels only in that resource (`otlp/successors.go`). The partition's rules are unchanged.
+**Failed attempt.** A shared export gave labels only to its own resource, if the scope had first appeared alone. A model's independent tests showed that the entries of 1,400 pods filled the table, which doubled series of other jobs (scopes/02); that two concurrent scopes then shared a series on each new pod (scopes/08); and that a restore lost the decision (scopes/06). It is undone.
 
-**Rejected.** Deciding always by resource: in a job with two concurrent scopes, the first point of each new instance could enter the wrong series. Recording each resource that has continued a series would fill the table.
-
-**Still open.** Scopes that alternate in separate requests of one resource decide for the job, for the first of those reasons. `TestCanaryThatAlternatesScopesDoublesTheSeriesOfItsJob` is an expected failure.
-
-**Test.** `TestExportWithBothScopesOfARenamingLabelsOnlyItsResource`, `TestScopeThatAlternatesInOneSourceHasLabelsInItsJob`.
-
-**Cost.** Up to two more entries for each name of a later scope, and one for each resource that shares an export. After such an export, a node waits for one partition every minute for each resource of that job. If two concurrent scopes first appeared apart, each new instance has the later one in the plain series until it exports both. Speed is not measured.
+**Open.** The scripts senders/02 and scopes/03, and `TestCanaryThatAlternatesScopesDoublesTheSeriesOfItsJob`, are expected failures.

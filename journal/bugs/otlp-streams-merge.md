@@ -12,7 +12,7 @@
 
 **Bugs of the table**, found by a model's independent tests. One job's refused names filled it (streams/09): a job now gets a quarter (`TestOneGroupCannotFillARegistry`).
 
-- A renamed scope got new labels for good, and a sum counted both series for the lookback (streams/10). A later instrument now gets labels only once it is concurrent with another (`otlp/successors.go`), and the table remembers that, for the job or for [one resource](otlp-canary-doubles-its-job.md). Ending the old series with a stale marker was rejected: the new labels would still break the matching of operators.
+- A renamed scope got new labels for good, and a sum counted both series for the lookback (streams/10). A later instrument now gets labels only once it is concurrent with another (`otlp/successors.go`), and the table remembers that. Ending the old series with a stale marker was rejected: the new labels would still break the matching of operators.
 - That rule also put the first delta of a later scope into the plain series. Resent after its scope had got labels, it counted twice (deltas/01), and a pair dropped it as a copy (deltas/06). A later instrument's deltas now always get labels (`TestFirstDeltaOfALaterScopeHasStreamLabels`). So a renamed scope's deltas start a new series; no total changes.
 - After a restore, the order of one export decided which scope took the plain series (streams/01). Among new ones, those with a restored `otel_stream_hash` now come last, and the lowest hash first; no decided name changes. Forcing labels on each restored hash had made a stream's series depend on the node (registry/02), and renamed plain series (registry/03; `TestRestoreDoesNotRenameAPlainStream`).
 - A second version of a scope could take the first one's series (streams/11). The table now has the time at which a job first sent each version, and the oldest of an export keeps the series. Deciding by start time had exchanged the series at each counter reset (registry/05; `TestResetKeepsTheSeriesOfAScopeVersion`).

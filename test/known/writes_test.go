@@ -108,7 +108,7 @@ func TestResentTextWithoutATimestampCountsTwice(t *testing.T) {
 	expectBug(t, 1, 2, sumOrders(t, nodeURL, time.Now()))
 }
 
-// The rest of senders/02. The canary exports the scopes from before and after a renaming, in separate requests.
+// Like senders/02. The canary exports the scopes from before and after a renaming, in separate requests.
 func TestCanaryThatAlternatesScopesDoublesTheSeriesOfItsJob(t *testing.T) {
 	t.Parallel()
 	nodeURL, end := startNode(t), time.Now().Add(-time.Minute)
@@ -118,4 +118,15 @@ func TestCanaryThatAlternatesScopesDoublesTheSeriesOfItsJob(t *testing.T) {
 			export[0], export[1], end.Add(time.Duration(index-5)*time.Minute).UnixNano()))
 	}
 	expectBug(t, 1, 2, harness.Query(t, nodeURL, `sum(active{instance="pod"})`, end.UnixMilli())["{}"])
+}
+
+// The rest of senders/03. The resource gives the second point the label that the first has as an attribute.
+func TestGaugesThatDifferOnlyInAResourceLabelMerge(t *testing.T) {
+	t.Parallel()
+	const attributes = `"attributes": [{"key": "k8s.namespace.name", "value": {"stringValue": "prod"}}]`
+	nodeURL, timestamp := startNode(t), time.Now().Add(-time.Minute)
+	body := fmt.Sprintf(`{"resourceMetrics": [{"resource": {%s}, "scopeMetrics": [{"metrics": [{"name": "objects", "gauge": {"dataPoints": [
+		{%[1]s, "timeUnixNano": "%d", "asInt": "1"}, {"timeUnixNano": "%[2]d", "asInt": "1"}]}}]}]}]}`, attributes, timestamp.UnixNano())
+	sendOTLP(t, nodeURL, body)
+	expectBug(t, 2, 1, harness.Query(t, nodeURL, "sum(objects)", timestamp.UnixMilli())["{}"])
 }

@@ -40,8 +40,6 @@ type Registry interface {
 	RegisterTimestamps(ctx context.Context, requests []Registration) (isGranted []bool, err error)
 	// ObserveStream is SuccessorLog.ObserveStream.
 	ObserveStream(source uint64, stream Registration, isFirstOwner bool) (isInterleaved bool)
-	// GetExtraLabelHash identifies the extra labels of the request, without replica labels.
-	GetExtraLabelHash() uint64
 }
 
 // RegisterRestoredStreams precedes the saving of series from a backup, which lacks the registry. The owners that
@@ -115,12 +113,12 @@ func (r *Request) registerStreams(ctx context.Context, registry Registry) error 
 	if err != nil {
 		return err
 	}
-	denied, err := findConcurrentOwners(ctx, registry, r.listSuccessors(registry, laterOwners))
+	denied, err := r.listSuccessors(registry, laterOwners).findDenied(ctx, registry.RegisterSuccessors)
 	for index := range r.points {
 		p := &r.points[index]
 		isDenied := func(nameKey uint64) bool {
 			ownership := p.getOwnership(nameKey)
-			return laterOwners[ownership] && (p.isDelta || denied[ownership] || denied[ownership.restrictToResource(registry, p.resource)])
+			return denied[ownership] || (p.isDelta && laterOwners[ownership])
 		}
 		if slices.ContainsFunc(p.nameKeys, isDenied) {
 			p.addStreamLabels(p.ownership.Owner)

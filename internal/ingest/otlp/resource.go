@@ -37,15 +37,6 @@ var promotedAttributes = []string{
 	"k8s.cluster.name", "k8s.container.name", "k8s.namespace.name", "k8s.node.name", "k8s.pod.name",
 }
 
-// promotedAttributesByLabel has promotedAttributes by their label names.
-var promotedAttributesByLabel = func() map[string]string {
-	attributes := map[string]string{}
-	for _, name := range promotedAttributes {
-		attributes[getLabelName(name)] = name
-	}
-	return attributes
-}()
-
 // targetInfoInterval keeps target_info within the lookback of every data point.
 const targetInfoInterval = topology.LookbackDelta / 2
 
@@ -96,15 +87,6 @@ func (r *Request) newResource(source pcommon.Resource) *resource {
 		result.sourceHash += hashTexts(0, label.Name, label.Value)
 	}
 	return result
-}
-
-// getLabelValue returns the value of label in the series of a point that has no such attribute.
-func (r *resource) getLabelValue(label string) string {
-	if name, isPromoted := promotedAttributesByLabel[label]; isPromoted {
-		text, _ := getText(r.input.ResourceMetrics().At(0).Resource().Attributes(), name)
-		return text
-	}
-	return r.identity[label]
 }
 
 func getText(attributes pcommon.Map, name string) (text string, isSet bool) {

@@ -73,11 +73,8 @@ func (p *point) computeHashes() {
 		if p.attributeHash += hash; text == "" {
 			continue
 		}
-		// A point without the attribute gets the same label from the resource. Two such deltas share the
-		// series, and DeltaRow.Identity tells them apart: with labels, one that is resent alone would count twice.
-		if p.isDelta || text != p.resource.getLabelValue(label) {
-			p.seriesHash += hashTexts(0, label, text)
-		}
+		// A point without the attribute can get the same label from the resource. DeltaRow.Identity tells two such deltas apart.
+		p.seriesHash += hashTexts(0, label, text)
 		p.streamHash += hash
 		p.ownership.Key += hashTexts(0, label, strconv.FormatBool(value.Type() != pcommon.ValueTypeStr || mayBeLiteral(text)))
 		p.ownership.Owner += hashTexts(0, name, strconv.FormatBool(value.Type() == pcommon.ValueTypeStr))

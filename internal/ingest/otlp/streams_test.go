@@ -82,8 +82,6 @@ func (testRegistry) RegisterVersions(_ context.Context, requests []Registration)
 
 func (testRegistry) ObserveStream(uint64, Registration, bool) (isInterleaved bool) { return false }
 
-func (testRegistry) GetExtraLabelHash() uint64 { return 0 }
-
 func (r testRegistry) RegisterTimestamps(ctx context.Context, requests []Registration) (isGranted []bool, err error) {
 	return r.RegisterSeries(ctx, requests)
 }
