@@ -156,6 +156,16 @@ func (r *durationResolver) resolve(expression **parser.DurationExpr, result *tim
 	*expression, *result = nil, *value
 }
 
+// ResolveInstantOffset returns the offset of a selector or subquery in an instant query: the
+// value of expression, or literal if expression is nil. An invalid expression gives 0.
+func ResolveInstantOffset(expression *parser.DurationExpr, literal time.Duration) time.Duration {
+	var resolver durationResolver
+	if resolver.resolve(&expression, &literal, true); resolver.err != nil {
+		return 0
+	}
+	return literal
+}
+
 // markHistogramStatistics sets SkipHistogramBuckets where Prometheus would, such
 // as under histogram_count. It changes results: histograms without buckets can
 // be added whatever their schemas. Prometheus marks a second tree, because it

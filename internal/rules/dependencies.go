@@ -29,12 +29,14 @@ type dependencies struct {
 	laterAlerts [][]*labels.Matcher
 	// sources holds, by their text, the selectors of raw samples in the rule and in the recording rules below it.
 	sources map[string][]*labels.Matcher
-	// lookahead is how far after a step, in milliseconds, negative offsets read samples, plus the part of query offsets that exceeds the lateness window.
+	// lookahead is how far after a step, in milliseconds, negative offsets and smoothed selectors read samples, plus the part of query offsets that exceeds the lateness window.
 	lookahead int64
 	// isApproximate reports that the rule, or a recording rule below it, reads a sketch.
 	isApproximate bool
 	// prerequisites holds the alert rules whose state must be saved before a step is evaluated.
 	prerequisites []prerequisite
+	// endedPrerequisites holds the removed alert rules that an alert rule reads. Only their steps before the removal come first.
+	endedPrerequisites []prerequisite
 }
 
 // waitsForAllProducers reports that a rule cannot defer the steps of single producers,
@@ -54,14 +56,19 @@ func (s *ruleSet) resolveDependencies() {
 	}
 	for _, reader := range readers {
 		for _, matchers := range reader.selectors {
-			reader.inputs = slices.Concat(reader.inputs, s.findRecordingRules(matchers), s.findAlertRules(matchers))
+			reader.inputs = slices.Concat(reader.inputs, s.findRecordingRules(matchers), findAlertRules(s.rules, matchers))
 		}
 		until := cmp.Or(reader.Until, reader.replacedAt)
 		reader.inputs = slices.DeleteFunc(reader.inputs, func(input *rule) bool { return until != 0 && input.Since >= until })
 	}
 	order := newPrecedence(s.allRules)
+	// At cluster version 1, the node of a removed rule may not evaluate its remaining steps.
+	ended := slices.DeleteFunc(slices.Clone(s.allRules), func(member *rule) bool { return s.isVersion1 || member.IsRecording || member.Until == 0 })
 	for _, reader := range readers {
 		reader.collectInputs(order)
+		if !reader.IsRecording && len(ended) > 0 {
+			reader.addEndedPrerequisites(ended)
+		}
 		reader.isSequential = reader.isSequential || slices.ContainsFunc(reader.inputs, func(input *rule) bool { return s.isInputDelayed(reader, input) })
 		s.hideLaterRules(reader)
 		reader.hideLaterAlerts()
@@ -77,12 +84,12 @@ func (s *ruleSet) resolveDependencies() {
 	}
 }
 
-// findAlertRules returns the current rules whose ALERTS series a selector can match.
-func (s *ruleSet) findAlertRules(matchers []*labels.Matcher) (found []*rule) {
+// findAlertRules returns the candidates whose ALERTS series a selector can match.
+func findAlertRules(candidates []*rule, matchers []*labels.Matcher) (found []*rule) {
 	if !selectsAlerts(matchers) {
 		return nil
 	}
-	for _, candidate := range s.rules {
+	for _, candidate := range candidates {
 		canMatch := !candidate.IsRecording
 		for name, text := range candidate.alertLabelTemplates {
 			canMatch = canMatch && (strings.Contains(text, "{{") || canSelectLabel(matchers, name, text))
@@ -100,7 +107,7 @@ func (r *rule) collectInputs(order *precedence) {
 	isVisited := map[*rule]bool{}
 	var visit func(current *rule)
 	visit = func(current *rule) {
-		r.lookahead += sumNegativeOffsets(current.tree)
+		r.lookahead += computeLookahead(current.tree)
 		if current.IsRecording {
 			r.lookahead += max(0, current.pointDelay-topology.MaxLateness)
 			r.isApproximate = r.isApproximate || hasPooledQuantile(current.tree)
@@ -152,22 +159,51 @@ func (r *rule) addAlertInput(input *rule, order *precedence) {
 	}
 }
 
+// addEndedPrerequisites sets endedPrerequisites. The document has lost the position of a removed rule among the
+// current ones, so the same step of such a rule comes first only if that cannot close a cycle of waiting rules.
+func (r *rule) addEndedPrerequisites(ended []*rule) {
+	for _, matchers := range r.listAlertSelectors() {
+		for _, input := range findAlertRules(ended, matchers) {
+			if input.id != r.id && input.Until > r.Since {
+				isEarlier := input.index < r.index || !slices.ContainsFunc(input.revisions, func(revision *rule) bool { return len(revision.listAlertSelectors()) > 0 })
+				r.endedPrerequisites = append(r.endedPrerequisites, prerequisite{input, isEarlier})
+			}
+		}
+	}
+}
+
+// listAlertSelectors returns the selectors of ALERTS in the rule and in the recording rules below it.
+func (r *rule) listAlertSelectors() (selectors [][]*labels.Matcher) {
+	for _, reader := range r.listWithRecordedInputs() {
+		for _, matchers := range reader.selectors {
+			if selectsAlerts(matchers) {
+				selectors = append(selectors, matchers)
+			}
+		}
+	}
+	return selectors
+}
+
 func hasPooledQuantile(node parser.Node) bool {
 	call, isCall := node.(*parser.Call)
 	return isCall && call.Func.Name == compiler.PooledQuantileFunction || slices.ContainsFunc(parser.Children(node), hasPooledQuantile)
 }
 
-func sumNegativeOffsets(node parser.Node) (deepest int64) {
+// computeLookahead returns an upper bound, in milliseconds, of how far after a step node reads samples. It ignores fixed @ times.
+func computeLookahead(node parser.Node) (lookahead int64) {
 	for _, child := range parser.Children(node) {
-		deepest = max(deepest, sumNegativeOffsets(child))
+		lookahead = max(lookahead, computeLookahead(child))
 	}
 	switch node := node.(type) {
 	case *parser.VectorSelector:
-		deepest -= node.OriginalOffset.Milliseconds()
-	case *parser.SubqueryExpr:
-		deepest -= node.OriginalOffset.Milliseconds()
+		if node.Smoothed {
+			lookahead = topology.LookbackDelta
+		}
+		lookahead -= compiler.ResolveInstantOffset(node.OriginalOffsetExpr, node.OriginalOffset).Milliseconds()
+	case *parser.SubqueryExpr: // A positive offset does not move the selectors with @ start() or @ end().
+		lookahead -= min(0, compiler.ResolveInstantOffset(node.OriginalOffsetExpr, node.OriginalOffset).Milliseconds())
 	}
-	return max(deepest, 0)
+	return max(lookahead, 0)
 }
 
 // isBefore reports that r does not see the samples of a recording rule at its own step. The

@@ -174,6 +174,46 @@ func TestStoredPointsOfANegativeOffsetIncludeLateSamples(t *testing.T) {
 	}
 }
 
+func TestStoredPointsIncludeLateSamplesAfterTheirStep(t *testing.T) {
+	for _, expression := range []string{
+		`load smoothed`, `increase(load[5m] smoothed)`, `load smoothed offset 15s`, `max_over_time((load smoothed)[1m:15s] offset -1m)`,
+		`load offset (1m - 6m)`, `max_over_time(load[1m] offset -max_of(step(), 5m))`, `max_over_time(load[1m:15s] offset (-5 * 1m))`,
+		`max_over_time((load @ end() offset -5m)[1m:15s] offset 5m)`,
+	} {
+		t.Run(expression, func(t *testing.T) {
+			t.Parallel()
+			node := newFixture(t, fmt.Sprintf(`groups: [{name: a, rules: [{record: r, expr: 'sum(%s)'}]}]`, expression)).startNode()
+			for step := range int64(120) {
+				if sampleStep := step - 39; sampleStep >= 0 && sampleStep%16 == 0 {
+					node.write("load", "a", startTime+sampleStep*pane, float64(sampleStep))
+				}
+				node.advance(startTime + step*pane)
+			}
+			stored, err := node.readSeries(t.Context(), node.getPublished(), startTime, newNameMatcher("r"))
+			require.NoError(t, err)
+			require.Len(t, stored, 1)
+			require.Greater(t, node.getStoredTime("r"), startTime+32*pane)
+			for time := startTime; time <= node.getStoredTime("r"); time += pane {
+				evaluate := func(text string) []float64 {
+					result, err := node.queries.Range(t.Context(), query.Request{Query: "sum(" + text + ") or vector(-1)", Start: time, End: time, Step: pane})
+					require.NoError(t, err)
+					return result.Matrix.Values
+				}
+				require.Equal(t, evaluate(expression), evaluate("r"), "step %d", (time-startTime)/pane)
+			}
+		})
+	}
+}
+
+// An expected failure: the correct result is 2 at the first step too.
+func TestStoredPointMissesASampleAtALaterFixedTime(t *testing.T) {
+	const fixedTime = startTime + 120*pane
+	node := newFixture(t, fmt.Sprintf(`groups: [{name: a, rules: [{record: r, expr: 'sum(load @ %d) or vector(-1)'}]}]`, fixedTime/1000)).startNode()
+	node.runLoads(0, slices.Repeat([]float64{2}, 121)...)
+	require.Equal(t, map[string]float64{`{__name__="r"}`: 2}, node.queryInstant("r"))
+	require.Equal(t, map[string]float64{`{__name__="r"}`: -1}, node.queryInstant("r offset 30m"))
+}
+
 // longLateness is a fixture whose lateness window is two hours.
 type longLateness struct{ *fixture }
 
