@@ -256,3 +256,33 @@ func TestDeltaAfterItsEmptySuccessorIsSaved(t *testing.T) {
 		require.Equal(t, []int64{10_000, 20_000, 20_001, 30_000}, listOffsets(values))
 	}
 }
+
+// Both senders forward all deltas of two processes. Two of those end at 40 s, and the senders have them in different orders.
+func TestForwardersLoseNoReorderedDeltaAfterACollision(t *testing.T) {
+	const interval, collisionOffset = 10_000, 40_000
+	p := newPairTest(t)
+	sendDeltas := func(sender SenderID, spans ...[2]int64) {
+		for _, span := range spans {
+			p.send(0, newDelta(sender, span[0], span[1], 0))
+		}
+	}
+	var expected []int64
+	for end, secondStart := int64(2*interval), int64(3_000); end <= 12*interval; end += interval {
+		first, second := [2]int64{end - interval, end}, [2]int64{secondStart, end - 7_000}
+		expected, secondStart = append(expected, second[1], end), second[1]
+		if end == collisionOffset {
+			flush := [2]int64{second[1], end}
+			sendDeltas(1, first, second, flush)
+			sendDeltas(2, second, flush, first)
+			secondStart = end
+			continue
+		}
+		sender := SenderID(1 + end/interval%2)
+		for _, span := range [][2]int64{first, second} {
+			sendDeltas(sender, span)
+			sendDeltas(3-sender, span)
+		}
+	}
+	values, _ := p.finishSeries()
+	require.Subset(t, listOffsets(values), expected)
+}

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/serieskey"
 	"panedb/internal/topology"
 )
 
@@ -107,4 +109,20 @@ func TestBacklogOfAStandbyLeavesAnEndedSeriesInactive(t *testing.T) {
 	p.deliverLive(append(listScrapes(1, 15_000, 0, 0, 4), listScrapes(2, 15_000, 7_000, 0, 4)...), nil)
 	p.send(0, newMarker(2, 67_000)...)
 	require.Equal(t, 1, p.local.active.counts.Total, "the other sender continues")
+}
+
+// The scrape of sender 2 fails at 93 s, which also starts ALERTS for that producer. Sender 1 scrapes again after the barrier.
+func TestMarkerOfAScrapeThatStartsASeriesWaitsForTheOtherSender(t *testing.T) {
+	const markerOffset = 93_000
+	p := newPairTest(t)
+	p.deliverLive(append(listScrapes(1, 15_000, 0, 0, 7), listScrapes(2, 15_000, 3_000, 0, 6)...), nil)
+	p.send(0, newMarker(2, markerOffset)...)
+	samples, encoder := newSamples(ObservesAllSenders, testSample{offset: markerOffset, value: 1}), new(WriteEncoder)
+	samples.Keys[0] = serieskey.Append(nil, labels.FromStrings("__name__", "ALERTS", "job", "j", "instance", "0"))
+	samples.Hashes[0], samples.Senders = serieskey.Sum(samples.Keys[0]), []SenderID{2}
+	require.Nil(t, applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))))
+	p.advanceWatermark(105_000)
+	p.send(0, listScrapes(1, 15_000, 0, 7, 9)...)
+	_, markers := p.finishSeries()
+	require.Empty(t, markers)
 }
