@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/rpc/rpctest"
 	"panedb/internal/topology"
 )
 
@@ -53,4 +54,30 @@ func TestReloadOfARestartedNodeKeepsTheRulesOfAMissingDirectory(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorIs(t, service.Reload(t.Context()), ErrInvalidRules)
 	require.Len(t, node.getRuleSet().rules, 1)
+}
+
+func (m *restartedMember) ReadEpoch(ctx context.Context) (topology.Published, error) {
+	return m.SyncDocuments(ctx)
+}
+
+// outdatedMember has had current documents, and has missed a reload since.
+type outdatedMember struct{ *restartedMember }
+
+func (m outdatedMember) WaitPublished(ctx context.Context, afterNumber uint64) (topology.Published, error) {
+	return m.fixture.WaitPublished(ctx, afterNumber)
+}
+
+func TestNodeThatMissedAReloadListsNoOutdatedAlerts(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", ""))
+	f.startNode()
+	member := outdatedMember{&restartedMember{fixture: f}}
+	service, err := New(Config{Directory: t.TempDir(), Cluster: member, Transport: rpctest.NewTransport(t)})
+	require.NoError(t, err)
+	_, err = service.ListAlerts(t.Context())
+	require.ErrorIs(t, err, ErrStateUnavailable)
+
+	member.isReachable = true
+	groups, err := service.ListRules(t.Context(), Filter{})
+	require.NoError(t, err)
+	require.Len(t, groups, 1)
 }

@@ -47,6 +47,8 @@ type Cluster interface {
 	topology.View
 	// GuessEpoch returns an epoch whose number is 0 if the node has not heard from a coordinator lately.
 	GuessEpoch() topology.Published
+	// ReadEpoch returns the newest published epoch, once the local documents are at least those at its opening.
+	ReadEpoch(ctx context.Context) (topology.Published, error)
 	// WaitEpoch returns an epoch opened after the call, with at least minWatermark.
 	WaitEpoch(ctx context.Context, minWatermark int64) (topology.Published, error)
 	// WaitPublished returns an epoch above afterNumber. It fails only when the node stops.

@@ -25,8 +25,8 @@ const (
 	// statusMethod takes a statusRequest and returns a statusReply, both as JSON.
 	statusMethod  = "rules.status.v1"
 	statusTimeout = 30 * time.Second
-	// ruleSetTimeout is shorter than the timeout of the UI's requests.
-	ruleSetTimeout = 5 * time.Second
+	// Twice ruleSetTimeout is shorter than the timeout of the UI's requests.
+	ruleSetTimeout = 3 * time.Second
 	// A list of alerts takes statusMemoryFactor times the size of its JSON, in which an alert has alertJSONBytes besides its texts.
 	statusMemoryFactor, alertJSONBytes = 3, 160
 	// unknownState is the state of a rule whose alerts could not be read.
@@ -106,11 +106,16 @@ type statusReply map[string]Evaluation
 
 // ListRules returns the rule groups of the whole cluster. A rule whose node does
 // not answer has the health "unknown", and the cause as its last error. The memory of the
-// result stays reserved until ctx ends.
+// result stays reserved until ctx ends. Without a coordinator, it has the rules that this node last received.
 func (s *Service) ListRules(ctx context.Context, filter Filter) ([]GroupStatus, error) {
 	if err := s.waitForRuleSet(ctx); err != nil {
 		return nil, err
 	}
+	_ = s.confirmRuleSet(ctx) // The list must be able to report an outage.
+	return s.listInstalledRules(ctx, filter), nil
+}
+
+func (s *Service) listInstalledRules(ctx context.Context, filter Filter) []GroupStatus {
 	owners := s.getAssignment()
 	selected := slices.DeleteFunc(slices.Clone(owners.set.rules), func(candidate *rule) bool { return !filter.matches(candidate) })
 	ids := map[topology.NodeID][]string{s.config.Cluster.LocalNode(): nil}
@@ -128,7 +133,7 @@ func (s *Service) ListRules(ctx context.Context, filter Filter) ([]GroupStatus, 
 			groups = appendRuleStatus(groups, incompleteRule, node, own)
 		}
 	}
-	return groups, nil
+	return groups
 }
 
 // waitForRuleSet blocks only after a start, while the node has the documents that it saved earlier.
@@ -141,15 +146,24 @@ func (s *Service) waitForRuleSet(ctx context.Context) error {
 	return nil
 }
 
+// confirmRuleSet returns once this node has the rules of the newest published epoch.
+func (s *Service) confirmRuleSet(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, ruleSetTimeout)
+	defer cancel()
+	if _, err := s.config.Cluster.ReadEpoch(ctx); err != nil {
+		return ErrStateUnavailable.Errorf("this node cannot confirm that it has the cluster's rules: %v", err)
+	}
+	return nil
+}
+
 // ListAlerts returns the pending and firing alerts of the whole cluster, or an
 // error if a node that evaluates alert rules does not answer.
 func (s *Service) ListAlerts(ctx context.Context) ([]Alert, error) {
-	groups, err := s.ListRules(ctx, Filter{Type: "alert"})
-	if err != nil {
+	if err := s.confirmRuleSet(ctx); err != nil {
 		return nil, err
 	}
 	alerts := []Alert{}
-	for _, group := range groups {
+	for _, group := range s.listInstalledRules(ctx, Filter{Type: "alert"}) {
 		for _, status := range group.Rules {
 			if status.IsStateUnknown {
 				return nil, ErrStateUnavailable.Errorf("the alerts of rule %q are unknown: %s", status.Name, status.LastError)

@@ -8,6 +8,8 @@
 
 **Fix.** The name of each null field is overwritten before parsing, so pdata skips it (`otlp/nulls.go`). A point with no value is then refused by itself.
 
+**Limits.** A null within a list, such as `explicitBounds`, is invalid in that mapping, and still refuses the export. A summary's null quantile is 0, like an absent one.
+
 **Test.** `TestNullFieldIsAbsent`, `FuzzHideNullFields`.
 
 **Cost.** One more pass over a JSON body, or two if it contains `null`. Speed is not measured.

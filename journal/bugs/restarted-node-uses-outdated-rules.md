@@ -6,8 +6,8 @@
 
 **Cause.** A node outside the metadata group restarts with the documents of its identity file. These three calls read that rule set before they had the current one.
 
-**Fix.** A deletion, and a reload with a pattern that matches no file, first wait for the current documents. The lists wait up to 5 s for the first documents since the start, and then give 503. They need no coordinator after that, so that they can report an outage; a node that is cut off lists the rules that it last received.
+**Fix.** A deletion, and a reload with a pattern that matches no file, first wait for the current documents. The lists first waited only for the first documents since the start, so a node that was paused during a reload still omitted an alert (a model's independent test, scopes/07). They now read the newest epoch, for up to 3 s. If that fails, the alerts get 503. The list of rules then has those that the node last received, so that it can report an outage.
 
-**Test.** `TestDeletionThroughARestartedNodeKeepsRecordedPoints`, `TestRestartedNodeListsNoAlertsWithoutCurrentRules`, `TestReloadOfARestartedNodeKeepsTheRulesOfAMissingDirectory`.
+**Test.** `TestDeletionThroughARestartedNodeKeepsRecordedPoints`, `TestRestartedNodeListsNoAlertsWithoutCurrentRules`, `TestNodeThatMissedAReloadListsNoOutdatedAlerts`, `TestReloadOfARestartedNodeKeepsTheRulesOfAMissingDirectory`.
 
-**Cost.** A node that starts without a coordinator lists no rules. The deletion shares the wait of removed-node-deletes-and-refuses.md.
+**Cost.** Without a coordinator no node lists alerts, one that has just started lists no rules, and the others take 3 s longer. The deletion shares the wait of removed-node-deletes-and-refuses.md.

@@ -66,6 +66,10 @@ func (n *ruleNode) WaitEpoch(ctx context.Context, _ int64) (topology.Published, 
 	return n.SyncDocuments(ctx)
 }
 
+func (n *ruleNode) ReadEpoch(ctx context.Context) (topology.Published, error) {
+	return n.SyncDocuments(ctx)
+}
+
 // WaitPublished returns no epoch, so the loops of the service stay idle.
 func (n *ruleNode) WaitPublished(ctx context.Context, _ uint64) (topology.Published, error) {
 	<-ctx.Done()
