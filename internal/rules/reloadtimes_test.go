@@ -251,6 +251,15 @@ func TestReaderWaitsForTheHeldStepsOfARemovedRule(t *testing.T) {
 	}
 }
 
+// An expected failure: the correct result is Escalated and Source.
+func TestReaderRunsAheadOfARemovedRuleDuringAnUpgrade(t *testing.T) {
+	rules := formatInhibitedRules("interval: 15s")
+	f := newFixture(t, rules)
+	f.Cluster.Map.ClusterVersion = topology.MinClusterVersion
+	withoutSource := strings.Replace(rules, "{alert: Source, expr: load > 1},", "", 1)
+	require.Equal(t, []string{"Inhibited", "Source"}, f.startNode().holdSpikeAcrossReload(withoutSource, false))
+}
+
 func TestRemovedRulesThatReadEachOtherDoNotDeadlock(t *testing.T) {
 	const first, second = `{alert: First, expr: 'load > 1 or ALERTS{alertname="Second"} > 1'}`, `{alert: Second, expr: 'load > 1 or ALERTS{alertname="First"} > 1'}`
 	const rules = `groups: [{name: a, rules: [%s]}]`
