@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"panedb/internal/budget"
-	"panedb/internal/topology"
+	"panedb/internal/store"
 )
 
 const (
@@ -93,7 +93,7 @@ func (c *bindingCache) acquireState(key stateKey, p *program) *familyState {
 	c.mutex.Lock()
 	state := c.states[key]
 	if state == nil && !c.isClosed && c.getFreeBytes() > 0 {
-		state = &familyState{layouts: map[topology.PartitionID]*layout{}, slots: map[identity]*shapeSlot{}}
+		state = &familyState{layouts: map[store.InstanceID]*layout{}, slots: map[identity]*shapeSlot{}}
 		c.states[key] = state
 	}
 	if state == nil {

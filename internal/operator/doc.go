@@ -22,6 +22,7 @@
 // Pane closes, rules and repeated instant queries keep three kinds of state, within
 // Config.CacheBytes. A full cache costs only time. Other requests for the last minutes
 // use that state if their selectors and shapes are the same, but add no lookahead.
+// Whatever holds series IDs is keyed by store.InstanceID, so a reopened replica starts without it.
 //
 //   - Shards, bindings and group numbers save label work, for 2 to 4 bytes per series
 //     and shape. A shard is bound again when one of its keys gains a series, or a

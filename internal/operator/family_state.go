@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"panedb/internal/cell"
-	"panedb/internal/topology"
+	"panedb/internal/store"
 )
 
 // stateKey identifies the families that can share shards.
@@ -41,20 +41,20 @@ type familyState struct {
 	usage
 
 	mutex       sync.Mutex
-	layouts     map[topology.PartitionID]*layout
+	layouts     map[store.InstanceID]*layout
 	slots       map[identity]*shapeSlot
 	slotCount   int
 	freeIndexes []int
 }
 
-func (s *familyState) getLayout(partition topology.PartitionID) *layout {
+func (s *familyState) getLayout(instanceID store.InstanceID) *layout {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.layouts[partition] == nil {
-		s.layouts[partition] = &layout{}
+	if s.layouts[instanceID] == nil {
+		s.layouts[instanceID] = &layout{}
 	}
-	s.layouts[partition].lastUsed = time.Now()
-	return s.layouts[partition]
+	s.layouts[instanceID].lastUsed = time.Now()
+	return s.layouts[instanceID]
 }
 
 // acquireSlots gives the shapes of a program their cached positions and dictionaries.
@@ -114,7 +114,7 @@ func (s *familyState) removeIdleParts(now time.Time) (removedIndexes []int, dict
 			dictionaries = append(dictionaries, slot.dictionary)
 		}
 	}
-	maps.DeleteFunc(s.layouts, func(_ topology.PartitionID, l *layout) bool { return now.Sub(l.lastUsed) > idleTimeout })
+	maps.DeleteFunc(s.layouts, func(_ store.InstanceID, l *layout) bool { return now.Sub(l.lastUsed) > idleTimeout })
 	return removedIndexes, dictionaries, slices.Collect(maps.Values(s.layouts))
 }
 

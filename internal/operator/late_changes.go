@@ -16,7 +16,7 @@ import (
 
 // lateChangeKey identifies the changes of one metric, or with an empty name of all, between two epochs.
 type lateChangeKey struct {
-	partition  topology.PartitionID
+	instanceID store.InstanceID
 	metricName string
 	from, to   topology.Epoch
 }
@@ -107,7 +107,7 @@ func (c *call) readLateChanges(requests []Request, expressions []*expression) er
 func (c *call) readPartitionChanges(partition *Partition, metricNames map[string]bool) (partitionChanges, error) {
 	result := partitionChanges{}
 	for name := range metricNames {
-		changes, err := c.getLateChanges(partition.Reader, lateChangeKey{partition.ID, name, partition.Previous.Epoch(), partition.Reader.Epoch()})
+		changes, err := c.getLateChanges(partition.Reader, lateChangeKey{partition.Reader.GetInstanceID(), name, partition.Previous.Epoch(), partition.Reader.Epoch()})
 		if err != nil {
 			return nil, err
 		}

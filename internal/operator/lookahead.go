@@ -99,9 +99,8 @@ func (s *shard) inheritLookaheads(old *shard) {
 // lookaheadScanner is the part of a scanner that evaluates columns from lookaheads.
 type lookaheadScanner struct {
 	// These are set only while the worker holds the lock of a cached shard.
-	call      *call
-	shard     *shard
-	partition topology.PartitionID
+	call  *call
+	shard *shard
 	// isRepeated is that of the unit, and isRecurring that of its family. Only recurring
 	// requests add lookaheads, series, widths or delays.
 	isRepeated, isRecurring bool
@@ -257,7 +256,7 @@ func (l *lookaheadScanner) prepareLookahead(source sourceKey, ids []store.Series
 		if !isCovered || !l.servesOlderEpoch(cached) {
 			return nil, nil
 		}
-		changes, err := l.call.getLateChanges(l.reader, lateChangeKey{l.partition, source.name, l.reader.Epoch(), cached.checkedEpoch})
+		changes, err := l.call.getLateChanges(l.reader, lateChangeKey{l.reader.GetInstanceID(), source.name, l.reader.Epoch(), cached.checkedEpoch})
 		if err != nil {
 			return nil, nil //nolint:nilerr // A scan does not need the newer epoch, and reports the errors of its own.
 		}
@@ -426,7 +425,7 @@ func (l *lookaheadScanner) invalidateChangedRows(cached *cachedLookahead) {
 	if l.reader.Epoch().Number == cached.checkedEpoch.Number {
 		return
 	}
-	changes, err := l.call.getLateChanges(l.reader, lateChangeKey{l.partition, cached.source.name, cached.checkedEpoch, l.reader.Epoch()})
+	changes, err := l.call.getLateChanges(l.reader, lateChangeKey{l.reader.GetInstanceID(), cached.source.name, cached.checkedEpoch, l.reader.Epoch()})
 	if err != nil || cached.generation != l.reader.HistoryGeneration() {
 		for row := range cached.ids {
 			cached.Invalidate(row, math.MinInt64)

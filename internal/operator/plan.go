@@ -81,7 +81,7 @@ func (c *call) measurePlan(plan *partitionPlan) {
 		return
 	}
 	bases, samples := f.program.bases, f.ages.getSampleRange(f.allSteps)
-	cached := f.state.getLayout(partition.ID)
+	cached := f.state.getLayout(partition.Reader.GetInstanceID())
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
 	plan.ids, plan.isWarm = cached.updateSelections(partition.Reader, bases, samples), cached.isWarm(f.allSteps.End())
@@ -140,7 +140,7 @@ func (c *call) planUnits(plan *partitionPlan) []unit {
 }
 
 func (c *call) planCachedShards(f *family, partition *Partition, plan *partitionPlan) []unit {
-	cached := f.state.getLayout(partition.ID)
+	cached := f.state.getLayout(partition.Reader.GetInstanceID())
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
 	addedCount := cached.updateShards(partition.Reader, f.newSharder(1), plan.ids)

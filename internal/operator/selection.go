@@ -7,7 +7,6 @@ import (
 
 	"panedb/internal/store"
 	"panedb/internal/store/runs"
-	"panedb/internal/topology"
 )
 
 // selection is the series of a baseSet in one partition. An update matches only new series.
@@ -57,8 +56,8 @@ func (s *selectionSize) isValidFor(samples timeRange) bool {
 }
 
 type selectionKey struct {
-	bases     identity
-	partition topology.PartitionID
+	bases      identity
+	instanceID store.InstanceID
 	// These are logarithms, to base 4, of the length of the time range and of the age of its end.
 	lengthClass, ageClass int
 }
@@ -67,7 +66,7 @@ func (f *family) newSelectionKey(partition *Partition) selectionKey {
 	const ageUnit = 5 * 60_000
 	samples := f.ages.getSampleRange(f.allSteps)
 	age := max(partition.Reader.Epoch().Watermark-samples.maxTime, 0)
-	return selectionKey{f.bases, partition.ID, bits.Len64(uint64(samples.getLength())) / 2, bits.Len64(uint64(age/ageUnit)) / 2}
+	return selectionKey{f.bases, partition.Reader.GetInstanceID(), bits.Len64(uint64(samples.getLength())) / 2, bits.Len64(uint64(age/ageUnit)) / 2}
 }
 
 // selectSeries returns the series of a family without cached shards.

@@ -65,7 +65,7 @@ func (c *call) runUnit(u *unit) {
 			w.binder.selectors = u.selectors
 		}
 		lookahead := &w.current.scanner.lookahead
-		lookahead.call, lookahead.shard, lookahead.partition, lookahead.isRepeated = c, u.shard, u.partition.ID, u.isRepeated
+		lookahead.call, lookahead.shard, lookahead.isRepeated = c, u.shard, u.isRepeated
 		lookahead.isRecurring = u.family.isRecurring
 		w.evaluateShard(c, u)
 		lookahead.call, lookahead.shard = nil, nil

@@ -124,6 +124,9 @@ func (r *Reader) Close() {
 // Epoch returns the epoch of the Reader.
 func (r *Reader) Epoch() topology.Epoch { return r.epoch }
 
+// GetInstanceID returns the InstanceID of the Reader's Store.
+func (r *Reader) GetInstanceID() InstanceID { return r.store.instanceID }
+
 // RetentionCutoff returns the oldest timestamp that the epoch shows, or math.MinInt64. If the
 // log lacks the epoch's barrier this is an upper bound, and a scan that depends on it fails.
 func (r *Reader) RetentionCutoff() int64 { return r.barrier.cutoff }

@@ -16,8 +16,8 @@ import (
 // before UpdateSelection checks it again.
 const maxSelectionSlack = uint64(3 * time.Minute / time.Millisecond)
 
-// Selection caches the result of Select between readers of one partition, on any
-// replica and in any order of epochs. It is not safe for concurrent use.
+// Selection caches the result of Select between readers of one Store (see InstanceID),
+// in any order of epochs. It is not safe for concurrent use.
 type Selection struct {
 	// Runs is the result of the last UpdateSelection. It is immutable, and replaced by a change.
 	Runs runs.List

@@ -23,8 +23,9 @@ type Store struct {
 	// hasNewAgeSamples is set from the sampling of a block until the next barrier.
 	hasNewAgeSamples atomic.Bool
 
-	directory string
-	options   Options
+	instanceID InstanceID
+	directory  string
+	options    Options
 	// compactionPhase is random. It staggers the merges of the partitions.
 	compactionPhase uint64
 
@@ -71,6 +72,12 @@ type Store struct {
 	// last because it is large.
 	verified mapped.VerifiedPages
 }
+
+// InstanceID identifies one call of Open in this process. It is the key of any cache that holds series IDs and
+// can outlive a Store: after a forced recovery, the next Store of a partition may assign the same IDs to other series.
+type InstanceID uint64
+
+var lastInstanceID atomic.Uint64
 
 // writerState is used only by the writer methods.
 type writerState struct {
@@ -135,7 +142,8 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 		}
 	}
 	s := &Store{
-		directory: directory, options: options, compactionPhase: rand.Uint64(), epochs: state.epochs, settled: state.settled,
+		instanceID: InstanceID(lastInstanceID.Add(1)),
+		directory:  directory, options: options, compactionPhase: rand.Uint64(), epochs: state.epochs, settled: state.settled,
 		savedRetired: state.retired, retiredFileName: names.retired, readers: map[*Reader]struct{}{},
 	}
 	initial := new(view)
