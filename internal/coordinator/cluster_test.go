@@ -60,6 +60,8 @@ type fakeState struct {
 	// CutWriteCount is the WriteCount at Barrier.
 	CutWriteCount int
 	HasLoss       bool
+	// FirstBarrierAfterLoss is the number that becomes the store.Reader.HistoryGeneration of a real partition.
+	FirstBarrierAfterLoss uint64
 }
 
 type fakePartition struct {
@@ -81,6 +83,9 @@ func (p *fakePartition) applyCommand(data []byte) any {
 		p.tracker.Observe(watermark.MonotonicNow(), []watermark.Write{command.Write})
 	} else if command.Barrier.Number > state.Barrier.Number {
 		state.Barrier, state.Cutoff, state.CutWriteCount = command.Barrier, command.Cutoff, state.WriteCount
+		if state.HasLoss && state.FirstBarrierAfterLoss == 0 {
+			state.FirstBarrierAfterLoss = command.Barrier.Number
+		}
 	}
 	p.state.set(state)
 	return err

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/replica"
 	"panedb/internal/topology"
@@ -150,6 +151,8 @@ func (s *Service) handleRecovery(ctx context.Context, request recoveryRequest) (
 				term.fail(errors.New("forced recovery of the metadata group"))
 			}
 		}
+		// Tiles of the epochs that the survivors know may hold lost samples. Only a barrier with a higher number invalidates them.
+		s.agent.run(func(machine *epoch.Agent, _ int64) { machine.SkipBarriers(int(status.Group), reply.Epoch.Number) })
 		errs = append(errs, s.host.ForceRecover(status.Group, request.Lost, request.Surviving))
 	}
 	return reply, errors.Join(errs...)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -74,4 +75,26 @@ func TestForcedRemovalWaitsForASlowConfirmation(t *testing.T) {
 	recovery, err := c.getNode(1).ForceRemoveNodes(c.ctx, []topology.NodeID{3}, true)
 	require.NoError(t, err)
 	require.True(t, recovery.Applied)
+}
+
+func TestForcedRecoveryRepeatsNoBarrierOfTheLostReplicas(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.writeToAll()
+	c.requireWriteCount(1)
+	survivor := c.getNode(3)
+	c.crash(c.getNode(1), c.getNode(2))
+	// The survivor has the directive of an epoch whose barriers only the lost replicas have.
+	directive, _ := survivor.agent.getDirective()
+	directive.Round++
+	directive.Opened.Number += 10
+	survivor.agent.run(func(machine *epoch.Agent, now int64) { machine.Receive(directive, now) })
+
+	_, err := survivor.ForceRemoveNodes(c.ctx, []topology.NodeID{1, 2}, true)
+	require.NoError(t, err)
+	for partition := range topology.PartitionID(testPartitionCount) {
+		state := &survivor.partitions.get(partition).state
+		c.waitUntil(func(t *assert.CollectT) { assert.NotZero(t, state.get().FirstBarrierAfterLoss) })
+		require.Greater(t, state.get().FirstBarrierAfterLoss, directive.Opened.Number, "partition %d", partition)
+	}
 }

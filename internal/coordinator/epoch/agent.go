@@ -40,7 +40,9 @@ type AgentEffects struct {
 }
 
 type barrierState struct {
-	committed  uint64
+	committed uint64
+	// skipped is the highest number passed to SkipBarriers.
+	skipped    uint64
 	isInFlight bool
 	retryAt    int64
 }
@@ -119,6 +121,22 @@ func (a *Agent) GetBarrier(group int) uint64 {
 	return 0
 }
 
+// SkipBarriers keeps the Agent from proposing to group the barriers of the epochs up to number.
+func (a *Agent) SkipBarriers(group int, number uint64) {
+	barrier := a.getBarrierState(group)
+	barrier.skipped = max(barrier.skipped, number)
+}
+
+func (a *Agent) getBarrierState(group int) *barrierState {
+	if a.barriers == nil {
+		a.barriers = map[int]*barrierState{}
+	}
+	if a.barriers[group] == nil {
+		a.barriers[group] = &barrierState{}
+	}
+	return a.barriers[group]
+}
+
 // CompleteBarrier reports the outcome of proposing the barrier of epoch number.
 func (a *Agent) CompleteBarrier(group int, number uint64, isCommitted bool, now int64) {
 	barrier := a.barriers[group]
@@ -172,17 +190,10 @@ func (a *Agent) Step(now int64) AgentEffects {
 
 // stepBarriers proposes the missing barriers, and reports whether the coordinator waits for any.
 func (a *Agent) stepBarriers(effects *AgentEffects, now int64) (isBusy bool) {
-	if a.barriers == nil {
-		a.barriers = map[int]*barrierState{}
-	}
 	for _, group := range a.ledGroups {
-		barrier := a.barriers[group]
-		if barrier == nil {
-			barrier = &barrierState{}
-			a.barriers[group] = barrier
-		}
+		barrier := a.getBarrierState(group)
 		switch {
-		case barrier.committed >= a.directive.Opened.Number:
+		case max(barrier.committed, barrier.skipped) >= a.directive.Opened.Number:
 			continue
 		case barrier.isInFlight:
 		case now < barrier.retryAt:
