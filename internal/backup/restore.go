@@ -76,10 +76,7 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 		// The cluster has skipped the points of its unstored steps, and may since have stored those steps without their inputs.
 		{"restoring the newest points of recording rules", recordedFiles, math.MinInt64, math.MaxInt64, false},
 	} {
-		options := restoreOptions{
-			minTime: stage.minTime, maxTime: stage.maxTime, isProgress: stage.isProgress,
-			historyEnd: manifest.Watermark, isBackup: manifest.Watermark != 0, labelSettings: labelSettings,
-		}
+		options := restoreOptions{minTime: stage.minTime, maxTime: stage.maxTime, isProgress: stage.isProgress, historyEnd: manifest.Watermark, labelSettings: labelSettings}
 		stageRefusal, err := s.sendRange(ctx, stage.name, stage.files, options)
 		if refusal = cmp.Or(refusal, stageRefusal); err != nil {
 			return manifest, err

@@ -30,8 +30,6 @@ type restoreOptions struct {
 	labelSettings int64
 	// isProgress makes the samples count as their producers' progress, which moves the watermark.
 	isProgress bool
-	// isBackup reports that historyEnd is the watermark of a backup.
-	isBackup bool
 	// isUnstored marks recorded points that late samples could still change.
 	isUnstored bool
 }
@@ -40,41 +38,37 @@ func (o restoreOptions) formatParameters() map[string]int64 {
 	flagValues := map[bool]int64{true: 1}
 	return map[string]int64{
 		"min_time": o.minTime, "max_time": o.maxTime, "history_end": o.historyEnd, "label_settings": o.labelSettings,
-		"progress": flagValues[o.isProgress], "unstored": flagValues[o.isUnstored], "backup": flagValues[o.isBackup],
+		"progress": flagValues[o.isProgress], "unstored": flagValues[o.isUnstored],
 	}
 }
 
 func parseRestoreOptions(form url.Values) (options restoreOptions, err error) {
-	var isProgress, isBackup, isUnstored int64
+	var isProgress, isUnstored int64
 	targets := map[string]*int64{"min_time": &options.minTime, "max_time": &options.maxTime, "progress": &isProgress}
 	if form.Has("history_end") { // Earlier releases send none of these.
 		targets["history_end"], targets["unstored"], targets["label_settings"] = &options.historyEnd, &isUnstored, &options.labelSettings
-		targets["backup"] = &isBackup
 	}
 	err = parseIntegers(form, targets)
-	options.isProgress, options.isBackup, options.isUnstored = isProgress != 0, isBackup != 0, isUnstored != 0
+	options.isProgress, options.isUnstored = isProgress != 0, isUnstored != 0
 	return options, err
 }
 
 // restorePage saves the samples of page, at any age.
 func (s *Service) restorePage(ctx context.Context, page []byte, options restoreOptions) error {
 	// NewComputedFilter depends on the start of the rules, and on their boundaries.
-	if err := s.skipHistory(ctx, options, 0); err != nil {
+	if err := s.config.Rules.SkipHistory(ctx, options.historyEnd, 0); err != nil {
 		return err
 	}
-	var movesWatermark bool
 	if options.isUnstored {
-		watermark, err := s.config.Rules.RefreshBoundaries(ctx)
-		if err != nil {
+		if err := s.config.Rules.RefreshBoundaries(ctx); err != nil {
 			return err
 		}
-		movesWatermark = options.isProgress && watermark < options.maxTime
 	}
 	var refusal error
 	pending, histogramBytes := make([]ingest.Sample, 0, samplesPerWrite), 0
 	flush := func() error {
 		newest := slices.MaxFunc(pending, func(a, b ingest.Sample) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
-		if err := s.skipHistory(ctx, options, newest.Timestamp); err != nil {
+		if err := s.config.Rules.SkipHistory(ctx, options.historyEnd, newest.Timestamp); err != nil {
 			return err
 		}
 		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: !options.isProgress, LabelSettings: options.labelSettings})
@@ -101,9 +95,7 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 			}
 		}
 		for index, timestamp := range decoded.Timestamps {
-			// The restore waits until the watermark reaches maxTime, and may have no other sample at that time.
-			isAwaited := movesWatermark && timestamp == options.maxTime
-			if timestamp < options.minTime || timestamp > options.maxTime || !isAwaited && isComputed(timestamp) {
+			if timestamp < options.minTime || timestamp > options.maxTime || isComputed(timestamp) {
 				continue
 			}
 			sample := ingest.Sample{Labels: decoded.Labels, Timestamp: timestamp, Value: decoded.Values[index]}
@@ -127,14 +119,6 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 		return err
 	}
 	return refusal
-}
-
-// skipHistory precedes a write of samples through newestTime.
-func (s *Service) skipHistory(ctx context.Context, options restoreOptions, newestTime int64) error {
-	if options.isBackup {
-		return s.config.Rules.ContinueBackup(ctx, options.historyEnd)
-	}
-	return s.config.Rules.SkipHistory(ctx, options.historyEnd, newestTime)
 }
 
 func isRestorable(series Series) bool {

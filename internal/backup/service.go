@@ -39,7 +39,7 @@ import (
 //	POST extent    epoch
 //	GET  export    partition, epoch (0: the published one), first_id, min_time, max_time; watermark, if before max_time
 //	GET  recorded  epoch, watermark, lateness
-//	POST restore   min_time, max_time, progress (1: moves the watermark); optionally history_end, backup, unstored, label_settings; the body is a page
+//	POST restore   min_time, max_time, progress (1: moves the watermark); optionally history_end, unstored, label_settings; the body is a page
 const (
 	epochPath    = "/api/v1/admin/backup/epoch"
 	extentPath   = "/api/v1/admin/backup/extent"
@@ -67,8 +67,7 @@ type Config struct {
 type Rules interface {
 	VisitUnstoredPoints(context.Context, topology.Published, func([]summary.Series) error) error
 	SkipHistory(ctx context.Context, historyEnd, newestTime int64) error
-	ContinueBackup(ctx context.Context, watermark int64) error
-	RefreshBoundaries(context.Context) (watermark int64, err error)
+	RefreshBoundaries(context.Context) error
 	NewComputedFilter(context.Context, labels.Labels) (isComputed func(time int64) bool, err error)
 }
 

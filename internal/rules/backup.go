@@ -28,13 +28,6 @@ const startDocumentKey = "rules-start"
 type startDocument struct {
 	RecordingSince int64 `json:"recordingSince"`
 	AlertSince     int64 `json:"alertSince"`
-	// IsRestored reports that RecordingSince is the watermark of a backup. No later import or restore moves it, which would remove recorded points.
-	IsRestored bool `json:"isRestored,omitempty"`
-}
-
-// getRecordingSince returns the least Since of a recording rule. The imported points end one query offset before the imported samples.
-func (s startDocument) getRecordingSince(definition *Definition) int64 {
-	return s.RecordingSince - max(0, definition.QueryOffset.Milliseconds())
 }
 
 // applyStart applies an encoded startDocument, which may be empty, to the rules of d.
@@ -44,10 +37,10 @@ func (d *document) applyStart(encoded []byte) error {
 	}
 	var start startDocument
 	err := json.Unmarshal(encoded, &start)
-	d.start = start
 	for i := range d.Rules {
 		if definition := &d.Rules[i]; definition.IsRecording {
-			definition.Since = max(definition.Since, start.getRecordingSince(definition))
+			// The imported points end one query offset before the imported samples.
+			definition.Since = max(definition.Since, start.RecordingSince-max(0, definition.QueryOffset.Milliseconds()))
 		} else {
 			definition.Since = max(definition.Since, start.AlertSince-definition.QueryOffset.Milliseconds())
 		}
@@ -58,15 +51,6 @@ func (d *document) applyStart(encoded []byte) error {
 // SkipHistory precedes each write of imported samples, the newest of which is at newestTime. historyEnd is the time through
 // which their source has evaluated its rules, or 0 while that is unknown. A historyEnd that is ahead of the clock counts as now.
 func (s *Service) SkipHistory(ctx context.Context, historyEnd, newestTime int64) error {
-	return s.publishStart(ctx, historyEnd, newestTime, false)
-}
-
-// ContinueBackup is SkipHistory for the samples of a backup with a non-zero watermark.
-func (s *Service) ContinueBackup(ctx context.Context, watermark int64) error {
-	return s.publishStart(ctx, watermark, 0, true)
-}
-
-func (s *Service) publishStart(ctx context.Context, historyEnd, newestTime int64, isRestore bool) error {
 	published, err := s.config.Cluster.WaitPublished(ctx, 0)
 	if err != nil || s.config.Cluster.Map().ClusterVersion < topology.ClusterVersion2 {
 		return err
@@ -81,7 +65,6 @@ func (s *Service) publishStart(ctx context.Context, historyEnd, newestTime int64
 		if err != nil || next == current {
 			return err
 		}
-		next.IsRestored = isRestore
 		encoded, _ := json.Marshal(next) // Integers always marshal.
 		if isReplaced, err := s.config.Cluster.ReplaceDocument(ctx, startDocumentKey, previous, encoded); err != nil || isReplaced {
 			return err
@@ -92,24 +75,24 @@ func (s *Service) publishStart(ctx context.Context, historyEnd, newestTime int64
 }
 
 // findStart, in a cluster without a watermark, starts the alert rules now, and the recording rules after historyEnd or as if
-// they were loaded now. Unless a restore has set that start, a later import moves it past its own samples, as far as those precede the first import.
+// they were loaded now. A later import moves that start past its own samples, as far as those precede the first import.
 func (s *Service) findStart(ctx context.Context, published topology.Published, current startDocument, historyEnd, newestTime int64) (startDocument, error) {
 	if now := s.getClusterTime().UnixMilli(); published.Watermark == 0 {
 		if current != (startDocument{}) && (historyEnd == 0 || historyEnd == current.RecordingSince) {
 			return current, nil
 		}
-		return startDocument{RecordingSince: min(cmp.Or(historyEnd, now-initialHistory), now), AlertSince: now}, nil
+		return startDocument{min(cmp.Or(historyEnd, now-initialHistory), now), now}, nil
 	}
 	// The alignment bounds the number of changes, each of which makes every node compile the rules.
 	since := min(cmp.Or(historyEnd, cell.AlignDown(newestTime-1, storeInterval)+storeInterval), current.AlertSince)
-	if current == (startDocument{}) || current.IsRestored || since <= current.RecordingSince || historyEnd == 0 && newestTime <= current.RecordingSince {
+	if current == (startDocument{}) || since <= current.RecordingSince || historyEnd == 0 && newestTime <= current.RecordingSince {
 		return current, nil
 	}
 	for _, recorded := range s.getRuleSet().recordings {
 		if boundary, err := s.getOldestBoundary(ctx, published, recorded); err != nil {
 			return current, err
 		} else if boundary < since {
-			return startDocument{RecordingSince: since, AlertSince: current.AlertSince}, nil
+			return startDocument{since, current.AlertSince}, nil
 		}
 	}
 	return current, nil
@@ -123,13 +106,13 @@ func IsStateMetric(name string) bool {
 // IsAlertMetric reports whether alert rules write a metric. Its series end at the watermark, and no sender continues them.
 func IsAlertMetric(name string) bool { return name == alertsMetric || name == forStateMetric }
 
-// RefreshBoundaries returns the watermark of a new epoch, and makes NewComputedFilter see its boundaries. Cached markers can be a pane old.
-func (s *Service) RefreshBoundaries(ctx context.Context) (watermark int64, err error) {
+// RefreshBoundaries makes NewComputedFilter see the boundaries of a new epoch. Cached markers can be a pane old.
+func (s *Service) RefreshBoundaries(ctx context.Context) error {
 	published, err := s.config.Cluster.WaitEpoch(ctx, 0)
 	if err == nil && published.Watermark != 0 && len(s.getRuleSet().recordings) > 0 {
 		_, err = s.readMarkers(ctx, published)
 	}
-	return published.Watermark, err
+	return err
 }
 
 // NewComputedFilter returns a function that reports whether the rules have yet to store the step of a series at a time.

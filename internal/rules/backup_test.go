@@ -40,8 +40,7 @@ func TestComputedFilterSeesTheBoundaryOfTheCurrentPane(t *testing.T) {
 		require.Less(t, step, int64(100), "no point is stored")
 		node.writeSteps(step, step)
 	}
-	_, err := node.RefreshBoundaries(t.Context())
-	require.NoError(t, err)
+	require.NoError(t, node.RefreshBoundaries(t.Context()))
 	isComputed, err := node.NewComputedFilter(t.Context(), labels.FromStrings("__name__", "r"))
 	require.NoError(t, err)
 	boundary := node.ownedRecordings["r"].boundary

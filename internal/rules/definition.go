@@ -75,8 +75,6 @@ type document struct {
 	OffsetsSince *int64 `json:"offsetsSince,omitempty"`
 	// isVersion1 is set before topology.ClusterVersion2, when other nodes may assign a removed rule by its own expression.
 	isVersion1 bool
-	// start is the argument of applyStart.
-	start startDocument
 }
 
 func newDocument(definitions []Definition, config Config) document {

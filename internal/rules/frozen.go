@@ -13,10 +13,13 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
+	"panedb/internal/matrix"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 // Storing a point keeps it, but cannot keep it absent. So a deletion also freezes the series and steps that
@@ -257,14 +260,24 @@ func (s *Service) applyFrozenSteps(ctx context.Context, published topology.Publi
 
 // listFinalMarkers returns a stale marker at next for each series of member that is frozen before it, and ends with a stored point.
 func (s *Service) listFinalMarkers(ctx context.Context, published topology.Published, member *rule, matchers []*labels.Matcher, ranges []*frozenRange, next int64) (markers []summary.Series, err error) {
-	hasFailedSteps := slices.ContainsFunc(ranges, func(frozen *frozenRange) bool { return len(frozen.FailedSteps) > 0 })
-	candidates, err := s.listStaleMarkers(ctx, published, member, matchers, next, hasFailedSteps)
-	for _, series := range candidates {
+	selection := summary.Selection{
+		MatcherSets: [][]*labels.Matcher{append(slices.Clone(matchers), newNameMatcher(member.Name))},
+		MinTime:     cell.AlignDown(member.clampToLastStep(next-1), member.interval), MaxTime: next - 1, IsForRules: work.GetOrigin(ctx).IsReserved,
+	}
+	if slices.ContainsFunc(ranges, func(frozen *frozenRange) bool { return len(frozen.FailedSteps) > 0 }) {
+		selection.MinTime -= topology.LookbackDelta
+	}
+	stored, err := s.config.Summaries.ReadSamples(ctx, published.Epoch, selection)
+	for _, series := range stored {
+		last := len(series.Timestamps) - 1
+		if last < 0 || isStaleMarker(series, last) || series.Timestamps[last] != cell.AlignDown(series.Timestamps[last], member.interval) {
+			continue
+		}
 		selectors, _ := member.listSeriesSelectors(series.Labels)
 		if slices.ContainsFunc(ranges, func(frozen *frozenRange) bool {
 			return frozen.endsBefore(member, next) && frozen.pairs.canSelect(selectors)
 		}) {
-			markers = append(markers, member.removeFrozenSamples(series, ranges, false))
+			markers = append(markers, member.removeFrozenSamples(summary.Series{Labels: series.Labels, Timestamps: []int64{next}, Values: []float64{matrix.Absent}}, ranges, false))
 		}
 	}
 	return markers, err

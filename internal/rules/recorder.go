@@ -360,7 +360,7 @@ func (s *Service) computeRecordedSeries(ctx context.Context, published topology.
 	for i, computed := range ruleRequests {
 		request := parents[i]
 		if computed.err == nil {
-			computed.series, computed.err = s.adjustComputedSeries(ctx, published, computed.rule, nil, computed.rulePoints, timeRange{computed.after, computed.through})
+			computed.series, computed.err = s.applyFrozenSteps(ctx, published, computed.rule, nil, computed.rulePoints, timeRange{computed.after, computed.through})
 		}
 		request.series, request.err = mergeSeries(request.series, computed.series), cmp.Or(request.err, computed.err)
 		request.isTooLarge = request.isTooLarge || computed.maxBytes > 0 && computed.bytes > computed.maxBytes

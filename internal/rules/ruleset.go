@@ -55,8 +55,6 @@ type rule struct {
 	successor *rule
 	// pointDelay is how far, in milliseconds, the points of a recording rule end before the watermark. It hides none through delayedAfter.
 	pointDelay, delayedAfter int64
-	// continuesBackup reports that the points before its first step are restored ones.
-	continuesBackup bool
 	// frozen holds what deletions hide of its computed samples, none of them after frozenThrough.
 	frozen        []frozenRange
 	frozenThrough int64
@@ -136,7 +134,6 @@ func newRuleSet(source document) (*ruleSet, error) {
 	set.recordedNames = slices.Sorted(maps.Keys(set.recordings))
 	for _, recorded := range set.recordings {
 		recorded.linkSuccessors()
-		recorded.markBackupContinuations(source.start)
 	}
 	set.resolveDependencies()
 	set.linkReplacements(!source.isVersion1)

@@ -177,7 +177,7 @@ func (s *Service) readUnstoredPoints(ctx context.Context, published topology.Pub
 				return nil, err
 			}
 			selected := rulePoints{sliceSeries(filterSeries(read.series, [][]*labels.Matcher{read.matchers}), read.minTime, read.maxTime), read.failures}
-			series, err := s.adjustComputedSeries(ctx, published, read.rule, read.matchers, selected, timeRange{max(read.minTime, read.after), read.maxTime})
+			series, err := s.applyFrozenSteps(ctx, published, read.rule, read.matchers, selected, timeRange{max(read.minTime, read.after), read.maxTime})
 			if err != nil {
 				return nil, err
 			}

@@ -1,9 +1,7 @@
-# A recorded series that ended just after a backup had no stale marker (partly open)
+# A recorded series that ends just after a backup has no stale marker (open)
 
 - **Found by:** a model's independent test, restores/03.
 - **Showed:** A series whose last point was the backup's last step stayed in answers, and in recorded sums, for 5 minutes.
 - **Cause:** Stale markers follow from the preceding computed step, and the first step after a restore has none.
-- **Fix:** That step ends the series that have a stored point at the preceding one, as the step after a deletion does.
-- **Test:** `TestRestoredClusterEndsRecordedSeriesLikeItsSource`, `TestRestoredSeriesIsNotEndedByARuleWithAnotherInterval`.
-- **Cost:** One more read in each query of that step, until it is stored.
-- **Open:** There is still no marker if rules with different intervals or query offsets record the name, or if the rule fails at either step. One rule would otherwise end another's series between two of its points. `TestRestoredSeriesOfRulesWithDifferentIntervalsLacksItsStaleMarker` is an expected failure.
+- **Failed attempt:** That step ended the series that have a stored point at the preceding one, as the step after a deletion does. But a stored point does not say who wrote it. A model's independent tests showed markers on live series, and wrong sums: on those of another rule of the name (resumes/01), and on those of a sender with timestamps on the rule's grid (resumes/04). No narrowing tells a sender's series from the rule's, so it was undone.
+- **Test:** `TestRestoredSeriesThatEndsAtTheFirstStepLacksItsStaleMarker`, an expected failure. `TestRestoredSeriesIsNotEndedByAnotherRuleOfItsName` and `TestRestoredSeriesOfASenderIsNotEndedByARuleOfItsName` fail with the attempt.

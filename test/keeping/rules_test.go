@@ -52,7 +52,8 @@ func TestRestoreKeepsCorrectedRecordedPoints(t *testing.T) {
 	require.Equal(t, map[string]float64{"{}": 11}, harness.Query(t, nodeURL, "sum(total)", end))
 }
 
-func TestImportAfterARestoreKeepsTheNewestRecordedPoints(t *testing.T) {
+// The imported points are off the 15 s grid, so computed points would add to them.
+func TestRulesSkipAnImportThatFollowsARestore(t *testing.T) {
 	t.Parallel()
 	source, target := startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{}), startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{})
 	directory, start := t.TempDir(), time.Now().UnixMilli()/minute*minute-hour
@@ -60,28 +61,23 @@ func TestImportAfterARestoreKeepsTheNewestRecordedPoints(t *testing.T) {
 	harness.Query(t, source.URLs()[0], "load", start)
 	requireCommand(t, source, "backup", directory)
 	requireCommand(t, target, "restore", directory)
-	for timestamp := start + minute; timestamp <= start+9*minute; timestamp += minute {
-		harness.Import(t, target.URLs()[0], fmt.Sprintf("load 1 %d\n", timestamp))
-	}
-	expected := map[string]float64{"{}": 37}
-	require.Equal(t, expected, harness.Query(t, target.URLs()[0], "count_over_time(total[1h])", start+9*minute))
-	requireImport(t, target, harness.WriteFile(t, "other.om", fmt.Sprintf("other 1 %d\n# EOF\n", (start+9*minute)/1000)))
-	require.Equal(t, expected, harness.Query(t, target.URLs()[0], "count_over_time(total[1h])", start+9*minute))
+	seconds := (start+2*minute)/1000 + 7
+	requireImport(t, target, harness.WriteFile(t, "gap.om", fmt.Sprintf("load 1 %d\ntotal 1 %d\n# EOF\n", seconds, seconds)))
+	require.Equal(t, map[string]float64{"{}": 1}, harness.Query(t, target.URLs()[0], "count_over_time(total[1m])", 1000*seconds))
 }
 
-// The backup's last minute has only recorded points, so only one of those can move the target's watermark.
-func TestRestoreEndsInAnIdleClusterWithTheSameRules(t *testing.T) {
+// The target's watermark is before the backup's newest step, whose point lacks the target's own series.
+func TestRestoreOverridesNoUnstoredStepOfItsTarget(t *testing.T) {
 	t.Parallel()
 	source, target := startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{}), startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{})
-	directory, end := t.TempDir(), time.Now().UnixMilli()/minute*minute-minute
-	harness.Import(t, target.URLs()[0], fmt.Sprintf("other 1 %d\n", end-hour))
-	harness.Import(t, source.URLs()[0], fmt.Sprintf("load 1 %d\n", end-2*minute))
-	expected := map[string]float64{"{}": 9}
-	require.Equal(t, expected, harness.Query(t, source.URLs()[0], "count_over_time(total[1h])", end))
-	harness.Query(t, target.URLs()[0], "other", end-hour)
+	directory, end := t.TempDir(), time.Now().UnixMilli()/minute*minute-hour
+	harness.Import(t, source.URLs()[0], fmt.Sprintf("load{instance=\"b\"} 10 %d\n", end))
+	harness.Import(t, target.URLs()[0], fmt.Sprintf("load{instance=\"a\"} 1 %d\n", end-4*minute))
+	harness.Query(t, source.URLs()[0], "load", end)
+	harness.Query(t, target.URLs()[0], "load", end-4*minute)
 	requireCommand(t, source, "backup", directory)
 	requireCommand(t, target, "restore", directory)
-	require.Equal(t, expected, harness.Query(t, target.URLs()[0], "count_over_time(total[1h])", end))
+	require.Equal(t, map[string]float64{"{}": 11}, harness.Query(t, target.URLs()[0], "sum(total)", end))
 }
 
 // runSlowRestore restores a backup, in which load is 1 for 8 steps and 5 at the last, into a cluster with a watermark. A proxy delays
