@@ -54,12 +54,14 @@ func TestRestoredSeriesIsNotEndedByARuleWithAnotherInterval(t *testing.T) {
 
 // The reader is between two rules whose series no label or matcher tells apart.
 func TestRestoredSeriesIsNotEndedByAnotherRuleOfItsName(t *testing.T) {
-	const ruleFile = `groups: [{name: a, rules: [{record: r, expr: other * 1}, {record: total, expr: sum(r)}]}, {name: b, rules: [{record: r, expr: load * 1}]}]`
+	const ruleFile = `groups: [{name: a, rules: [{record: r, expr: other * 1}, {record: total, expr: sum(r)}, {record: r, expr: load * 1}]}]`
 	source := newFixture(t, ruleFile).startNode()
+	source.write("other", "b", startTime, 10)
 	source.writeSteps(0, 8)
 	target := source.restoreBackup(ruleFile, startTime+8*pane)
-	target.writeSteps(9, 12)
-	require.Equal(t, []float64{1}, target.queryAt("total", startTime+9*pane))
+	target.writeSteps(9, 80)
+	require.Greater(t, target.getStoredTime("total"), startTime+12*pane)
+	require.Equal(t, []float64{11}, target.queryAt("min_over_time(total[1m])", startTime+12*pane))
 }
 
 func TestRestoredSeriesOfASenderIsNotEndedByARuleOfItsName(t *testing.T) {
