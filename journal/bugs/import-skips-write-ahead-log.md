@@ -13,3 +13,5 @@
 **Cost.** The command needs about the memory of Prometheus's head, and temporary space for its chunks.
 
 With an out-of-order log, the first fix replayed samples that only the blocks' tombstones covered (a model's independent test, interfaces/09). The newest block is now linked too, so the library skips those (`TestLogWithOutOfOrderSamplesRevivesNoDeletedOnes`).
+
+A model's independent test saw an import differ from the queries of a running Prometheus 2.42 with out-of-order samples. The extra samples came from two query ranges with different starts. The missing ones were out-of-order samples in a range that had been deleted from the head. That release still returns them, while the library applies the head's tombstones to them, even to one written after the deletion. Nothing was changed: the two logs have no common order, and ignoring the tombstones would import deleted samples.

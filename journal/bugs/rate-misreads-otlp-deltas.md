@@ -16,7 +16,7 @@ A recorded copy of deltas has no marker, and `rate` misread it. The check now fo
 
 The lookup of a marker's series ignored the selector's other matchers, so one delta in a job of a test environment refused `rate` over `{deployment_environment="prod"}` (a model's independent test, agents/01). It now applies them.
 
-**Still open:** deltas that earlier releases stored have no marker (`TestRateMisreadsDeltasWithoutAMarker` expects that failure). Their labels, timestamps and values are those that a counter could have, so no query can tell them apart; dating a later marker back is the failed attempt above. So has a recorded copy whose rule was removed over a day ago, or is in another cluster. A job that mixes temporalities under one name is refused as a whole (`TestRateOverACumulativeSeriesIsRefusedBesideDeltasOfItsJob` expects that failure). A selector that reaches over 256 markers, or reads through a recording rule, is refused by name and job alone: recorded points outlive a deletion of the series that the lookup would find.
+**Still open:** deltas that earlier releases stored have no marker (`TestRateMisreadsDeltasWithoutAMarker` expects that failure). Their labels, timestamps and values are those that a counter could have, so no query can tell them apart; dating a later marker back is the failed attempt above. So has a recorded copy whose rule was removed over a day ago, or is in another cluster. A job that mixes temporalities under one name is refused as a whole (`TestRateOverACumulativeSeriesIsRefusedBesideDeltasOfItsJob` expects that failure). A selector that reaches over 256 markers (`TestRateIsRefusedBeyond256DeltaMarkers`), or reads through a recording rule, is refused by name and job alone: recorded points outlive a deletion of the series that the lookup would find.
 
 **Test.** `TestOpenTelemetryDeltasAddUpOverTime`, `TestRefusedDeltasGetNoMarker`, `TestDeltasAtTheSeriesLimitGetMarkers`, `TestDeletionOfAllDeltasOfAMarkerDeletesIt`, `TestOnlyMarkersOfSelectedSeriesRefuseARate`, `TestRateOverARecordedCopyOfDeltasIsRefused`.
 

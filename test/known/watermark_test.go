@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 	"panedb/test/harness"
@@ -99,6 +101,28 @@ func TestBacklogOfASenderToADeadNodeIsRefused(t *testing.T) {
 	p.lostMemberAt = minute
 	p.runUntil(15 * minute)
 	expectBug(t, 0, 1, p.refusedCount)
+}
+
+// Producer 2 starts during the outage. Its current scrapes arrive at once, and its backlog newest first at the clock's rate.
+func TestBacklogOfASeriesThatBeganDuringAnOutageIsRefused(t *testing.T) {
+	countRefusals := func(hasEarlierScrapes bool) int {
+		p := newSimulatedPartition()
+		p.addScrapes(1, 0, minute)
+		if hasEarlierScrapes {
+			p.addScrapes(2, 0, minute)
+		}
+		for age := scrapeInterval; age <= 12*minute; age += scrapeInterval {
+			p.addScrape(1, 13*minute-age, 13*minute)
+			p.addScrape(2, 13*minute-age, 13*minute+age)
+		}
+		p.addScrapes(1, 13*minute, 30*minute)
+		p.addScrapes(2, 13*minute, 30*minute)
+		p.simulateOutage(minute, 13*minute)
+		p.runUntil(30 * minute)
+		return p.refusedCount
+	}
+	require.Zero(t, countRefusals(true))
+	expectBug(t, false, true, countRefusals(false) > 0)
 }
 
 // The rest of KB18.

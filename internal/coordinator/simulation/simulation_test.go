@@ -228,6 +228,20 @@ func TestServiceResumesAfterTheCoordinatorIsKilled(t *testing.T) {
 	require.LessOrEqual(t, longest, 2*second)
 }
 
+// This is an expected failure, for a known issue in README.md: the watermark should be at most 30 s old.
+func TestSlowClockAmongTwoNodesDelaysTheWatermark(t *testing.T) {
+	const clockLag = 4 * minute
+	w := newSteadyWorld(1, 3, 4, 20)
+	w.crash(w.nodeList[2])
+	w.restartAfter(w.nodeList[0], 5*minute)
+	w.nodeList[0].clockSkew = -clockLag
+	w.run(15 * minute)
+	w.maxWatermarkAge = 0
+	w.run(minute)
+	require.NoError(t, w.violation)
+	require.InDelta(t, clockLag, w.maxWatermarkAge, float64(30*second), "a lower age is an unexpected pass")
+}
+
 func TestSlowNodeDoesNotHoldEpochs(t *testing.T) {
 	for name, slowDown := range map[string]func(*node){
 		"network": func(n *node) { n.extraLatency = 600 },
