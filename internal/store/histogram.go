@@ -25,6 +25,9 @@ var (
 	})
 )
 
+// frameEncoderPool holds the buffers of uncompressed frames. A new one for each frame makes garbage faster than a busy node collects it.
+var frameEncoderPool = sync.Pool{New: func() any { return new(wire.Encoder) }}
+
 // encodeHistogram returns the form that Prometheus's write-ahead log uses.
 func encodeHistogram(value *histogram.FloatHistogram) []byte {
 	buffer := encoding.Encbuf{B: make([]byte, 0, 64+8*(len(value.PositiveBuckets)+len(value.NegativeBuckets)+len(value.CustomValues)))}
@@ -63,7 +66,9 @@ func areHistogramsEquivalent(first, second []byte) bool {
 // encodeHistogramFrame returns the payload of an opaque frame. Compressed with
 // zstd, it holds for each sample | histogram blob |, or | empty blob | float64 |.
 func encodeHistogramFrame(values []float64, histograms [][]byte) []byte {
-	var encoder wire.Encoder
+	encoder := frameEncoderPool.Get().(*wire.Encoder)
+	defer frameEncoderPool.Put(encoder)
+	encoder.Bytes = encoder.Bytes[:0]
 	for index, encoded := range histograms {
 		encoder.Blob(encoded)
 		if encoded == nil {

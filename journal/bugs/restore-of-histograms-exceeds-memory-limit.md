@@ -8,6 +8,8 @@
 
 **Fix.** A series is decoded 1 MiB at a time. `Append` charges histograms to `--write-memory` and saves them in parts of 1/16 of it, at most 16 MiB, and a page holds no more than one part. The two cases now peak at 179 and 181 MiB.
 
+With 40 busy processes on its 16 cores, the node still peaked at 201 to 307 MiB in six runs, and the test failed now and then. Merges grew a new buffer for every frame of histograms, 58% of all allocation. They now reuse one, and twelve such runs peaked at 178 to 189 MiB.
+
 **Test.** `TestNodeStaysWithinItsMemoryLimit/imported_histograms`, `TestAppendSavesHistogramsInPartsWithinTheWriteMemory`, `TestLongSeriesOfHistogramsIsDecodedInParts`.
 
 **Cost.** More, smaller log entries. In single runs on a busy machine, one restore took 7 s instead of 14 s, and one with 1,500 buckets 33 s instead of 23 s.
