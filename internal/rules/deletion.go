@@ -354,7 +354,7 @@ func (d *deletion) findCompleteTime(ctx context.Context, member *rule) (through 
 	if err != nil {
 		return 0, err
 	}
-	through, _ = saved.getLimit(member, d.published.Watermark)
+	through, _ = saved.getLimit(member)
 	through = min(through, d.published.Watermark)
 	if limit, _ := d.producers.faults.getLimit(d.published); len(member.sources) > 0 && d.isFaultRecent() {
 		through = min(through, limit)

@@ -35,8 +35,6 @@ type dependencies struct {
 	isApproximate bool
 	// prerequisites holds the alert rules whose state must be saved before a step is evaluated.
 	prerequisites []prerequisite
-	// endedPrerequisites holds the removed alert rules that an alert rule reads. Only their steps before the removal come first.
-	endedPrerequisites []prerequisite
 }
 
 // waitsForAllProducers reports that a rule cannot defer the steps of single producers,
@@ -56,19 +54,14 @@ func (s *ruleSet) resolveDependencies() {
 	}
 	for _, reader := range readers {
 		for _, matchers := range reader.selectors {
-			reader.inputs = slices.Concat(reader.inputs, s.findRecordingRules(matchers), findAlertRules(s.rules, matchers))
+			reader.inputs = slices.Concat(reader.inputs, s.findRecordingRules(matchers), s.findAlertRules(matchers))
 		}
 		until := cmp.Or(reader.Until, reader.replacedAt)
 		reader.inputs = slices.DeleteFunc(reader.inputs, func(input *rule) bool { return until != 0 && input.Since >= until })
 	}
 	order := newPrecedence(s.allRules)
-	// At cluster version 1, the node of a removed rule may not evaluate its remaining steps.
-	ended := slices.DeleteFunc(slices.Clone(s.allRules), func(member *rule) bool { return s.isVersion1 || member.IsRecording || member.Until == 0 })
 	for _, reader := range readers {
 		reader.collectInputs(order)
-		if !reader.IsRecording && len(ended) > 0 {
-			reader.addEndedPrerequisites(ended)
-		}
 		reader.isSequential = reader.isSequential || slices.ContainsFunc(reader.inputs, func(input *rule) bool { return s.isInputDelayed(reader, input) })
 		s.hideLaterRules(reader)
 		reader.hideLaterAlerts()
@@ -84,12 +77,12 @@ func (s *ruleSet) resolveDependencies() {
 	}
 }
 
-// findAlertRules returns the candidates whose ALERTS series a selector can match.
-func findAlertRules(candidates []*rule, matchers []*labels.Matcher) (found []*rule) {
+// findAlertRules returns the current rules whose ALERTS series a selector can match.
+func (s *ruleSet) findAlertRules(matchers []*labels.Matcher) (found []*rule) {
 	if !selectsAlerts(matchers) {
 		return nil
 	}
-	for _, candidate := range candidates {
+	for _, candidate := range s.rules {
 		canMatch := !candidate.IsRecording
 		for name, text := range candidate.alertLabelTemplates {
 			canMatch = canMatch && (strings.Contains(text, "{{") || canSelectLabel(matchers, name, text))
@@ -107,9 +100,7 @@ func (r *rule) collectInputs(order *precedence) {
 	isVisited := map[*rule]bool{}
 	var visit func(current *rule)
 	visit = func(current *rule) {
-		r.lookahead += computeLookahead(current.tree)
 		if current.IsRecording {
-			r.lookahead += max(0, current.pointDelay-topology.MaxLateness)
 			r.isApproximate = r.isApproximate || hasPooledQuantile(current.tree)
 		}
 		for _, matchers := range current.selectors {
@@ -131,6 +122,27 @@ func (r *rule) collectInputs(order *precedence) {
 	}
 	visit(r)
 	r.isSequential = r.IsRecording && isVisited[r]
+	r.lookahead = r.computePathLookahead(map[*rule]int64{})
+}
+
+// computePathLookahead returns the largest sum of lookaheads along a path from r through recording rules.
+// computed has the results for the rules visited so far, and 0 for those on the path.
+func (r *rule) computePathLookahead(computed map[*rule]int64) (lookahead int64) {
+	if known, isVisited := computed[r]; isVisited {
+		return known
+	}
+	computed[r] = 0
+	for _, input := range r.inputs {
+		if input.IsRecording {
+			lookahead = max(lookahead, input.computePathLookahead(computed))
+		}
+	}
+	lookahead += computeLookahead(r.tree)
+	if r.IsRecording {
+		lookahead += max(0, r.pointDelay-topology.MaxLateness)
+	}
+	computed[r] = lookahead
+	return lookahead
 }
 
 // isInputDelayed reports whether a larger query offset has hidden samples of input from a current step of reader. A step that is
@@ -157,31 +169,6 @@ func (r *rule) addAlertInput(input *rule, order *precedence) {
 	for _, later := range append(slices.Clip(input.revisions), input) {
 		later.prerequisites = append(later.prerequisites, prerequisite{r, true})
 	}
-}
-
-// addEndedPrerequisites sets endedPrerequisites. The document has lost the position of a removed rule among the
-// current ones, so the same step of such a rule comes first only if that cannot close a cycle of waiting rules.
-func (r *rule) addEndedPrerequisites(ended []*rule) {
-	for _, matchers := range r.listAlertSelectors() {
-		for _, input := range findAlertRules(ended, matchers) {
-			if input.id != r.id && input.Until > r.Since {
-				isEarlier := input.index < r.index || !slices.ContainsFunc(input.revisions, func(revision *rule) bool { return len(revision.listAlertSelectors()) > 0 })
-				r.endedPrerequisites = append(r.endedPrerequisites, prerequisite{input, isEarlier})
-			}
-		}
-	}
-}
-
-// listAlertSelectors returns the selectors of ALERTS in the rule and in the recording rules below it.
-func (r *rule) listAlertSelectors() (selectors [][]*labels.Matcher) {
-	for _, reader := range r.listWithRecordedInputs() {
-		for _, matchers := range reader.selectors {
-			if selectsAlerts(matchers) {
-				selectors = append(selectors, matchers)
-			}
-		}
-	}
-	return selectors
 }
 
 func hasPooledQuantile(node parser.Node) bool {

@@ -119,8 +119,7 @@ func (e *evaluator) hasDueSteps(state *alertRule) bool {
 
 // mayReplayBetweenSteps reports deferred steps that should not wait for the rule's next step, which can be panes away.
 func (r *alertRule) mayReplayBetweenSteps() bool {
-	mayPause := r.rule.interval > topology.PaneWidth || r.rule.QueryOffset > 0 && len(r.revisions) > 0 // A reload can have raised the offset.
-	return mayPause && r.rule.hasProducerLabels && r.lag != nil && r.lag.defersSteps(r)
+	return r.rule.interval > topology.PaneWidth && r.rule.hasProducerLabels && r.lag != nil && r.lag.defersSteps(r)
 }
 
 // evaluateNextSteps runs a batch of the main group, and starts one of each other group. It

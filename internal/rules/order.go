@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -19,7 +18,7 @@ type savedTimes map[string]*savedState
 func (s *Service) readSavedTimes(ctx context.Context, published topology.Published, readers []*rule, after int64) (savedTimes, error) {
 	var inputs []*rule
 	for _, reader := range readers {
-		for _, input := range slices.Concat(reader.prerequisites, reader.endedPrerequisites) {
+		for _, input := range reader.prerequisites {
 			inputs = append(inputs, input.rule)
 		}
 	}
@@ -27,19 +26,20 @@ func (s *Service) readSavedTimes(ctx context.Context, published topology.Publish
 }
 
 // getLimit returns the last time at which the prerequisites of a rule allow a step, and the rule that sets it.
-func (t savedTimes) getLimit(reader *rule, watermark int64) (through int64, limiting *rule) {
+func (t savedTimes) getLimit(reader *rule) (through int64, limiting *rule) {
 	through = math.MaxInt64
-	for _, input := range slices.Concat(reader.prerequisites, reader.endedPrerequisites) {
-		limit := t.findUnsavedRevisionStep(input.rule, watermark)
-		if input.rule.Until == 0 {
-			// As in Prometheus, a rule does not wait out the larger query offset of another.
-			limit = min(limit, t.getNextStep(input.rule)+max(0, (input.rule.QueryOffset-reader.QueryOffset).Milliseconds()))
-		} else if limit == math.MaxInt64 {
-			continue
+	for _, input := range reader.prerequisites {
+		savedAt := input.rule.Since
+		if saved := t[input.rule.id]; saved != nil {
+			savedAt = max(savedAt, saved.completeThrough)
 		}
+		revisionStep, savedAt := input.rule.findRevisionStep(savedAt)
+		limit := max(revisionStep, cell.AlignDown(savedAt, input.rule.interval)+input.rule.interval)
 		if input.isEarlier {
 			limit--
 		}
+		// As in Prometheus, a rule does not wait out the larger query offset of another.
+		limit += max(0, (input.rule.QueryOffset - reader.QueryOffset).Milliseconds())
 		if limit < through {
 			through, limiting = limit, input.rule
 		}
@@ -47,37 +47,10 @@ func (t savedTimes) getLimit(reader *rule, watermark int64) (through int64, limi
 	return through, limiting
 }
 
-// getNextStep returns the first unsaved step of input. If a revision may be abandoned, it is the later of both possible steps.
-func (t savedTimes) getNextStep(input *rule) int64 {
-	savedAt := input.Since
-	if saved := t[input.id]; saved != nil {
-		savedAt = max(savedAt, saved.completeThrough)
-	}
-	revisionStep, savedAt := input.findRevisionStep(savedAt)
-	return max(revisionStep, cell.AlignDown(savedAt, input.interval)+input.interval)
-}
-
-// findUnsavedRevisionStep returns the first step of the revisions of input that readers must wait for at watermark, or math.MaxInt64.
-// Such a step is due, whatever the present interval and query offset. A revision is abandoned after maxReplacementDelay.
-func (t savedTimes) findUnsavedRevisionStep(input *rule, watermark int64) int64 {
-	saved, after := cmp.Or(t[input.id], &savedState{}), int64(0)
-	for _, revision := range input.revisions {
-		age, savedAt := watermark-revision.replacedAt, saved.completeThrough
-		if age >= maxRevisionReplayWait || input.Until != 0 { // A removed rule drops its deferred steps.
-			savedAt = saved.evaluatedAt
-		}
-		if steps := revision.listRevisionSteps(max(after, savedAt)); steps.Count > 0 && age < maxReplacementDelay {
-			return steps.Start
-		}
-		after = max(after, revision.getStepEnd())
-	}
-	return math.MaxInt64
-}
-
 // getStepLimit returns the last time at which a rule may be evaluated now, and what holds the later steps.
 func (e *evaluator) getStepLimit(state *alertRule) (through int64, cause string) {
 	through, cause = e.gate.getLimit(state, e.published)
-	if limit, limiting := e.savedTimes.getLimit(state.rule, e.published.Watermark); limit < through {
+	if limit, limiting := e.savedTimes.getLimit(state.rule); limit < through {
 		through, cause = limit, fmt.Sprintf("the rule waits for the ALERTS series of %s", limiting)
 	}
 	return max(through, state.restoredAt), cause
@@ -88,7 +61,7 @@ func (e *evaluator) getStepLimit(state *alertRule) (through int64, cause string)
 // steps behind, it asks for no epoch before it knows that.
 func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) bool {
 	isHeld := func(times savedTimes, state *alertRule) bool {
-		limit, _ := times.getLimit(state.rule, e.published.Watermark)
+		limit, _ := times.getLimit(state.rule)
 		return limit < state.listDueSteps(e.published.Watermark).Start
 	}
 	var held []*alertRule

@@ -326,7 +326,7 @@ func (s *Service) getFinalTime(ctx context.Context, published topology.Published
 	for _, member := range recorded.rules {
 		// It waits for the alerts that it reads. If it reads long windows of other names, it
 		// also waits for those to be stored, so that the windows stay in the partitions.
-		limit, _ := saved.getLimit(member, published.Watermark)
+		limit, _ := saved.getLimit(member)
 		if limit < final || !member.isSequential && s.getLastPushedDownStep(member, markers, published) < final && final < after+maxStoreRange {
 			return after, nil
 		}

@@ -353,3 +353,10 @@ func TestQueryUsesTheRulesThatArriveWithItsEpoch(t *testing.T) {
 	f.documents.Delete(documentKey)
 	require.Equal(t, expected, node.queryRange(`sum(host:high)`))
 }
+
+func TestLookaheadIsThatOfTheLongestPathOfInputs(t *testing.T) {
+	set := newFixture(t, `groups: [{name: a, rules: [
+  {record: first, expr: load smoothed}, {record: second, expr: load offset -1m}, {record: shifted, expr: first offset -2m},
+  {record: total, expr: first + second + shifted}]}]`).startNode().getRuleSet()
+	require.EqualValues(t, 7*60_000, set.rules[3].lookahead)
+}

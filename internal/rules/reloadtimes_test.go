@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -116,7 +115,7 @@ func TestReaderFindsTheLastStepOfALongerInterval(t *testing.T) {
 	reader := node.getRuleSet().rules[0]
 	saved, err := node.readSavedTimes(t.Context(), node.getPublished(), []*rule{reader}, startTime+4*pane)
 	require.NoError(t, err)
-	through, _ := saved.getLimit(reader, node.Epoch().Watermark)
+	through, _ := saved.getLimit(reader)
 	require.Equal(t, startTime+5*pane, through)
 }
 
@@ -163,125 +162,6 @@ func TestHeldReaderMissesTheSameStepOfALaterRuleWithALongerInterval(t *testing.T
 	f.behind = nil
 	node.runLoads(7, 0)
 	require.ElementsMatch(t, []string{" from 4", "a from 6"}, node.dispatchChanges())
-}
-
-// formatInhibitedRules returns a group with settings, in which Inhibited never has an alert and Escalated has those of Source.
-func formatInhibitedRules(settings string) string {
-	return `groups: [{name: a, ` + settings + `, rules: [{alert: Source, expr: load > 1},
-		{alert: Inhibited, expr: 'load > 1 unless on () ALERTS{alertname="Source"}'},
-		{alert: Escalated, expr: 'load > 1 and on () ALERTS{alertname="Source"}'}]}]`
-}
-
-// holdSpikeAcrossReload returns the names of the alerts of a spike, whose producer is behind until
-// after a reload to ruleFile. With isMinority, the rules without prerequisites defer its steps.
-func (n *testNode) holdSpikeAcrossReload(ruleFile string, isMinority bool) (alertNames []string) {
-	for step := range int64(20) {
-		if isMinority {
-			n.writeHosts("load", 20, startTime+step*pane, 0)
-		}
-		switch step {
-		case 3:
-			n.behind = []BehindProducer{newBehindProducer("a", startTime+2*pane, false)}
-		case 6:
-			require.Empty(n.t, n.dispatch())
-			n.reloadRules(ruleFile)
-			n.behind = nil
-			for index, load := range []float64{0, 5, 0} {
-				n.write("load", "a", startTime+int64(3+index)*pane, load)
-			}
-		}
-		if n.behind == nil {
-			n.write("load", "a", startTime+step*pane, 0)
-		}
-		n.advance(startTime + step*pane)
-	}
-	for _, sent := range n.dispatch() {
-		alertNames = append(alertNames, sent.Labels.Get("alertname"))
-	}
-	return slices.Compact(alertNames)
-}
-
-func TestReaderWaitsForTheHeldStepsOfARevision(t *testing.T) {
-	for _, settings := range []string{"interval: 15s", "interval: 1m", "interval: 1h", "query_offset: 2m", "query_offset: 10m"} {
-		for _, isMinority := range []bool{false, true} {
-			t.Run(fmt.Sprint(settings, ", isMinority=", isMinority), func(t *testing.T) {
-				node := newFixture(t, formatInhibitedRules("interval: 15s")).startNode()
-				require.Equal(t, []string{"Escalated", "Source"}, node.holdSpikeAcrossReload(formatInhibitedRules(settings), isMinority))
-			})
-		}
-	}
-}
-
-// The node of Source can apply its deferred steps later than that of the reader sees their samples.
-func TestReaderWaitsForTheDeferredStepsOfARevision(t *testing.T) {
-	node := newFixture(t, formatInhibitedRules("interval: 15s")).startNode()
-	node.runLoads(0, 0, 0, 0, 0, 0, 0)
-	node.reloadRules(formatInhibitedRules("interval: 1h"))
-	rules := node.getRuleSet().rules
-	saved := savedTimes{rules[0].id: {evaluatedAt: startTime + 5*pane, completeThrough: startTime + 2*pane}}
-	through, _ := saved.getLimit(rules[1].revisions[0], startTime+6*pane)
-	require.Equal(t, startTime+3*pane-1, through)
-}
-
-func TestReaderDoesNotWaitForAnAbandonedRevision(t *testing.T) {
-	const rules = `groups: [{name: a, interval: %s, rules: [{alert: Source, expr: load > 9}]},
-		{name: b, rules: [{alert: Reader, expr: 'load > 1 unless on () ALERTS{alertname="Source"}'}]}]`
-	f := newFixture(t, fmt.Sprintf(rules, "15s"))
-	node := f.startNode()
-	node.runLoads(0, 0, 0, 0)
-	f.behind = []BehindProducer{newBehindProducer("a", startTime+2*pane, false)}
-	node.runLoads(3, 0, 0, 0)
-	node.reloadRules(fmt.Sprintf(rules, "1h"))
-	node.runLoads(6, make([]float64, maxReplacementDelay/pane)...)
-	f.behind = nil
-	node.runLoads(26, 5)
-	require.Equal(t, []string{"a from 26"}, node.dispatchChanges())
-}
-
-func TestReaderWaitsForTheHeldStepsOfARemovedRule(t *testing.T) {
-	rules := formatInhibitedRules("interval: 15s")
-	for name, ruleFile := range map[string]string{
-		"removed group": "groups: []",
-		"removed rule":  strings.Replace(rules, "{alert: Source, expr: load > 1},", "", 1),
-		"added label":   strings.Replace(rules, "{alert: Source, ", "{alert: Source, labels: {team: a}, ", 1),
-	} {
-		t.Run(name, func(t *testing.T) {
-			require.Equal(t, []string{"Escalated", "Source"}, newFixture(t, rules).startNode().holdSpikeAcrossReload(ruleFile, false))
-		})
-	}
-}
-
-// An expected failure: the correct result is Escalated and Source.
-func TestReaderRunsAheadOfARemovedRuleDuringAnUpgrade(t *testing.T) {
-	rules := formatInhibitedRules("interval: 15s")
-	f := newFixture(t, rules)
-	f.Cluster.Map.ClusterVersion = topology.MinClusterVersion
-	withoutSource := strings.Replace(rules, "{alert: Source, expr: load > 1},", "", 1)
-	require.Equal(t, []string{"Inhibited", "Source"}, f.startNode().holdSpikeAcrossReload(withoutSource, false))
-}
-
-func TestRemovedRulesThatReadEachOtherDoNotDeadlock(t *testing.T) {
-	const first, second = `{alert: First, expr: 'load > 1 or ALERTS{alertname="Second"} > 1'}`, `{alert: Second, expr: 'load > 1 or ALERTS{alertname="First"} > 1'}`
-	const rules = `groups: [{name: a, rules: [%s]}]`
-	for _, remaining := range []string{"", first, second} {
-		node := newFixture(t, fmt.Sprintf(rules, first+", "+second)).startNode()
-		require.Equal(t, []string{"First", "Second"}, node.holdSpikeAcrossReload(fmt.Sprintf(rules, remaining), false), remaining)
-	}
-}
-
-func TestRemovedRuleDelaysNoLaterStepOfItsReader(t *testing.T) {
-	const rules = `groups: [{name: a, rules: [%s{alert: Reader, expr: 'load > 1 unless on () ALERTS{alertname="Source"}'}]}]`
-	forEachClusterVersion(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
-		f := newFixture(t, fmt.Sprintf(rules, "{alert: Source, expr: load > 9}, "))
-		node := f.startNode()
-		node.runLoads(0, 0, 0, 0)
-		node.reloadRules(fmt.Sprintf(rules, ""))
-		node.runLoads(3, 5)
-		require.Equal(t, []string{"a from 3"}, node.dispatchChanges())
-		node = f.restoreNode()
-		node.runLoads(4, 0)
-		require.Contains(t, node.dispatchChanges(), "a from 3 to 4")
-	})
 }
 
 func TestRevisionWithoutAStepDelaysNoLaterOne(t *testing.T) {

@@ -19,9 +19,6 @@ import (
 const (
 	// maxReplacementDelay is how long the steps before a reload can postpone those after it.
 	maxReplacementDelay = 300_000
-	// maxRevisionReplayWait is how long readers wait for the deferred steps of a revision. Only the rule's next
-	// step saves that those are complete, and it can come after the readers have abandoned their own revisions.
-	maxRevisionReplayWait = maxReplacementDelay / 2
 	// revisionLifetime is the age from which a further reload removes a Revision.
 	revisionLifetime = topology.MaxLateness + maxReplacementDelay
 )

@@ -1,9 +1,7 @@
-# A reader of `ALERTS` ran ahead of its input after a reload
+# A reader of `ALERTS` runs ahead of its input after a reload
 
-- **Found by:** a model's independent test, stops/01. The cases of removed rules and of a lagging minority were found by reading, and then by unit tests.
-- **Showed:** Steps were overdue at a reload that lengthened the interval, raised the `query_offset`, or removed or relabeled the rule that is read. `m > 0 unless on () ALERTS{alertname="Source"}` paged, and a rule that needs Source's alert missed it.
-- **Cause:** `savedTimes.getLimit` took the input's next step and offset from its new definition, and a removed rule was no prerequisite. After a raised offset, deferred steps were not applied before the rule's next step.
-- **Fix:** A reader also waits for the unsaved steps of its inputs' revisions, removed rules included, until those are abandoned. A rule with revisions and an offset applies deferred steps between its steps.
-- **Limit:** Only a rule's next step saves that its deferred steps are complete, so readers wait for those for at most 2.5 minutes after the reload. The same step of a removed rule comes first even if it followed the reader, unless it reads `ALERTS` itself; then it does not come before a current reader's. At cluster version 1 no reader waits for a removed rule, whose node may be of release f86673b and skip its steps; `TestReaderRunsAheadOfARemovedRuleDuringAnUpgrade` is an expected failure.
-- **Test:** `TestReaderWaitsForTheHeldStepsOfARevision`, `TestReaderWaitsForTheDeferredStepsOfARevision`, `TestReaderWaitsForTheHeldStepsOfARemovedRule`. `TestReaderDoesNotWaitForAnAbandonedRevision`, `TestRemovedRulesThatReadEachOtherDoNotDeadlock` and `TestRemovedRuleDelaysNoLaterStepOfItsReader` guard against stalls.
-- **Cost:** A reader can wait those 2.5 minutes if a minority lagged at such a reload, and 5 minutes if the input abandoned a revision as too costly. Not measured.
+- **Found by:** a model's independent tests, stops/01, readers/03 and readers/04.
+- **Shows:** Steps are overdue at a reload that lengthens the interval, raises the `query_offset`, or removes, relabels or moves the rule that is read. `m > 0 unless on () ALERTS{alertname="Source"}` pages, and a rule that needs Source's alert misses it. A rule that the next reload restores loses those steps.
+- **Cause:** `savedTimes.getLimit` takes the input's next step and offset from its new definition, and a removed rule is no prerequisite. A revision has no position among the rules, and a restored rule inherits no revisions.
+- **Failed attempt:** Readers waited for the unsaved steps of their inputs' revisions, removed rules included. A removed rule writes no further marker, so on a healthy node its readers stalled for over 4 minutes (a model's independent test, readers/01). They also saw the same step of a removed later rule (readers/02). It is undone: its trigger was an ordinary reload, and that of the bug needs overdue steps too.
+- **Open.** The scripts stops/01, readers/03 and readers/04 are expected failures.
