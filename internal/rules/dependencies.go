@@ -122,27 +122,37 @@ func (r *rule) collectInputs(order *precedence) {
 	}
 	visit(r)
 	r.isSequential = r.IsRecording && isVisited[r]
-	r.lookahead = r.computePathLookahead(map[*rule]int64{})
+	r.lookahead = r.computeTotalLookahead()
 }
 
-// computePathLookahead returns the largest sum of lookaheads along a path from r through recording rules.
-// computed has the results for the rules visited so far, and 0 for those on the path.
-func (r *rule) computePathLookahead(computed map[*rule]int64) (lookahead int64) {
-	if known, isVisited := computed[r]; isVisited {
-		return known
-	}
-	computed[r] = 0
-	for _, input := range r.inputs {
-		if input.IsRecording {
-			lookahead = max(lookahead, input.computePathLookahead(computed))
+// computeTotalLookahead returns the largest sum of lookaheads along a path from r through recording rules.
+// If those have a cycle of several rules, it returns the sum over all of them, which no path exceeds.
+func (r *rule) computeTotalLookahead() int64 {
+	const onPath = -1
+	longestPaths, sum, hasCycle := map[*rule]int64{}, int64(0), false
+	var visit func(current *rule) int64
+	visit = func(current *rule) int64 {
+		if longest, isVisited := longestPaths[current]; isVisited {
+			hasCycle = hasCycle || longest == onPath
+			return longest
 		}
+		longestPaths[current] = onPath
+		own, below := computeLookahead(current.tree), int64(0)
+		if current.IsRecording {
+			own += max(0, current.pointDelay-topology.MaxLateness)
+		}
+		for _, input := range current.inputs {
+			if input.IsRecording && input != current {
+				below = max(below, visit(input))
+			}
+		}
+		longestPaths[current], sum = own+below, sum+own
+		return own + below
 	}
-	lookahead += computeLookahead(r.tree)
-	if r.IsRecording {
-		lookahead += max(0, r.pointDelay-topology.MaxLateness)
+	if longest := visit(r); !hasCycle {
+		return longest
 	}
-	computed[r] = lookahead
-	return lookahead
+	return sum
 }
 
 // isInputDelayed reports whether a larger query offset has hidden samples of input from a current step of reader. A step that is

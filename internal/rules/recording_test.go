@@ -360,3 +360,10 @@ func TestLookaheadIsThatOfTheLongestPathOfInputs(t *testing.T) {
   {record: total, expr: first + second + shifted}]}]`).startNode().getRuleSet()
 	require.EqualValues(t, 7*60_000, set.rules[3].lookahead)
 }
+
+func TestLookaheadCoversEveryPathThroughACycle(t *testing.T) {
+	set := newFixture(t, `groups: [{name: a, rules: [
+  {record: filled, expr: load offset -1m or previous}, {record: previous, expr: filled}, {record: shifted, expr: previous offset -2m},
+  {record: total, expr: filled + shifted}]}]`).startNode().getRuleSet()
+	require.GreaterOrEqual(t, set.rules[3].lookahead, int64(3*60_000))
+}
