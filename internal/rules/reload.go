@@ -187,6 +187,10 @@ func (s *Service) publishAtStart(ctx context.Context) {
 		s.reloadMutex.Lock()
 		defer s.reloadMutex.Unlock()
 		if !s.hasLoaded {
+			// The files can have changed since the start, and another node can have loaded them.
+			if definitions, loadErr := loadFiles(s.config.Patterns, s.config.Logger); loadErr == nil && !s.lacksFiles(s.getRuleSet()) {
+				loaded = newDocument(definitions, s.config)
+			}
 			err = s.publish(ctx, loaded, getReplacement)
 		}
 		if err != nil && ctx.Err() == nil {

@@ -81,3 +81,15 @@ func TestNodeThatMissedAReloadListsNoOutdatedAlerts(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, groups, 1)
 }
+
+func TestLatePublicationAtStartUndoesNoReloadOfTheSameFiles(t *testing.T) {
+	f, directory := newFixture(t, formatAlertRules("first")), t.TempDir()
+	node := f.startNodeWith(directory, f.path)
+	f.writeRules(formatAlertRules("second"))
+	restarted, err := New(Config{Patterns: []string{f.path}, Directory: directory, Cluster: f})
+	require.NoError(t, err)
+	f.writeRules(formatAlertRules("third"))
+	require.NoError(t, node.Reload(t.Context()))
+	restarted.publishAtStart(t.Context())
+	require.Equal(t, "third", node.getRuleSet().rules[0].query)
+}
