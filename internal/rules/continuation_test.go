@@ -73,3 +73,33 @@ func TestRestoredSeriesOfASenderIsNotEndedByARuleOfItsName(t *testing.T) {
 	target.writeSteps(9, 12)
 	require.Equal(t, []float64{11}, target.queryAt("sum(r)", startTime+10*pane))
 }
+
+func TestRestoredClusterContinuesRecordedSeriesLikeItsSource(t *testing.T) {
+	const readers = `{record: total, expr: sum(r)}, {record: accumulated, expr: (sum(accumulated) or vector(0)) + count(r)}`
+	for name, ruleFile := range map[string]string{
+		"one rule":     `groups: [{name: g, rules: [{record: r, expr: load > 0}, ` + readers + `]}]`,
+		"interval":     `groups: [{name: g, interval: 45s, rules: [{record: r, expr: load > 0}, ` + readers + `]}]`,
+		"query offset": `groups: [{name: g, query_offset: 30s, rules: [{record: r, expr: load > 0}, ` + readers + `]}]`,
+		"cycle":        `groups: [{name: g, rules: [{record: r, expr: (load > 0) + on () group_left () (0 * sum(r) or vector(0))}, ` + readers + `]}]`,
+		"two rules":    `groups: [{name: g, rules: [{record: r, expr: 'load{instance="b"} > 0'}, ` + readers + `, {record: r, expr: 'load{instance="a"}'}]}]`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := newFixture(t, ruleFile).startNode()
+			source.write("load", "b", startTime, 10)
+			source.writeSteps(0, 8)
+			target := source.restoreBackup(ruleFile, startTime+8*pane)
+			source.write("load", "b", startTime+9*pane, 20)
+			target.write("load", "b", startTime+9*pane, 20)
+			for _, steps := range [][2]int64{{9, 14}, {15, 80}} {
+				source.writeSteps(steps[0], steps[1])
+				target.writeSteps(steps[0], steps[1])
+				for _, text := range []string{"r", `r{instance="b"}`, "total", "accumulated"} {
+					require.Equal(t, source.queryRange(text), target.queryRange(text), "%s at step %d", text, steps[1])
+				}
+			}
+			require.Equal(t, []float64{21}, target.queryAt("sum(r)", startTime+12*pane))
+			require.Greater(t, target.getStoredTime("r"), startTime+12*pane)
+		})
+	}
+}
