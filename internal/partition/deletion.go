@@ -27,7 +27,10 @@ func (r *Replica) applyDeletion(decoder *wire.Decoder) (hasMatches bool) {
 		matcherSets[index] = decoder.Matchers()
 	}
 	minTime, maxTime := decoder.Varint(), decoder.Varint()
-	return decoder.Finish() == nil && r.store.DeleteSeries(matcherSets, minTime, maxTime)
+	if hasMatches = decoder.Finish() == nil && r.store.DeleteSeries(matcherSets, minTime, maxTime); hasMatches {
+		r.senders.observeDeletion(maxTime)
+	}
+	return hasMatches
 }
 
 // CheckDeletionCapacity returns an error if command is a deletion that must wait for earlier ones to be compacted.

@@ -91,9 +91,9 @@ func (e *seriesSenders) hasSharedTimestamps(index int, timestamp int64, isDelta 
 }
 
 // acceptCopy replaces electValue if isCopy is true.
-func (e *seriesSenders) acceptCopy(index int, timestamp int64, hasValue valueLookup) (isSaved bool) {
+func (e *seriesSenders) acceptCopy(index int, timestamp int64, isNewestStored bool, hasValue valueLookup) (isSaved bool) {
 	e.observeValue(index, timestamp)
-	if timestamp == e.newest || (timestamp < e.newest && hasValue(timestamp, timestamp)) {
+	if (timestamp == e.newest && isNewestStored) || (timestamp <= e.newest && hasValue(timestamp, timestamp)) {
 		return false
 	}
 	e.recordSavedValue(index, timestamp)

@@ -102,7 +102,8 @@ func (e *seriesSenders) isOverdueAt(sender *senderState, timestamp int64) bool {
 
 // electValue reports whether a value of the sender at index is saved. isPreferred is set for the
 // sender that has created the other new series of the producer. duration is that of a delta, or negative.
-func (e *seriesSenders) electValue(index int, timestamp, duration int64, isPreferred bool, hasValue valueLookup) (isSaved bool) {
+// isNewestStored is false if the value at e.newest may be deleted.
+func (e *seriesSenders) electValue(index int, timestamp, duration int64, isPreferred, isNewestStored bool, hasValue valueLookup) (isSaved bool) {
 	e.observeValue(index, timestamp)
 	spacing, elected := e.getMinSpacing(), &e.senders[0]
 	if duration >= maxShortDuration { // The gaps of a shuffled backlog, or of a sparse series, overstate the interval.
@@ -124,7 +125,7 @@ func (e *seriesSenders) electValue(index int, timestamp, duration int64, isPrefe
 	}
 	// A sender's values are never compared with its own, so one without a standby loses none.
 	mayBeDoubled := (index != 0 || timestamp <= e.foreignNewest+spacing) && timestamp <= e.newest+spacing
-	if mayBeDoubled && (timestamp >= e.newest-spacing || hasValue(timestamp-spacing, timestamp+spacing)) {
+	if mayBeDoubled && ((isNewestStored && timestamp >= e.newest-spacing) || hasValue(timestamp-spacing, timestamp+spacing)) {
 		return false
 	}
 	e.recordSavedValue(index, timestamp)

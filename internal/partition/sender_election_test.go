@@ -223,7 +223,7 @@ func TestShuffledBacklogsOfAPairFillEachOthersGaps(t *testing.T) {
 			return slices.ContainsFunc(saved, func(sample delivery) bool { return sample.offset >= minTime && sample.offset <= maxTime })
 		}
 		for _, sent := range append(listScrapes(1, interval, 0, -2, 0), backlog...) {
-			if election.electValue(election.findSender(sent.sender), sent.offset, -1, false, hasValue) {
+			if election.electValue(election.findSender(sent.sender), sent.offset, -1, false, true, hasValue) {
 				saved = append(saved, sent)
 			}
 		}

@@ -26,6 +26,19 @@ type senderTable struct {
 	generationMinute int64
 	markers          markerQueue
 	writers          writerTable
+	// maxDeletedTime bounds each seriesSenders.newest whose value a deletion may have removed.
+	maxDeletedTime int64
+}
+
+// observeDeletion follows a deletion of samples up to maxTime.
+func (t *senderTable) observeDeletion(maxTime int64) {
+	for _, page := range t.pages {
+		for index := 0; page != nil && index < len(page.series); index++ {
+			if newest := page.series[index].newest; newest <= maxTime {
+				t.maxDeletedTime = max(t.maxDeletedTime, newest)
+			}
+		}
+	}
 }
 
 // enable continues the elections of old.
@@ -103,10 +116,10 @@ func (r *Replica) electSample(write *writeCommand, index int, producer store.Pro
 			// Its gap to the previous delta is no export interval, so observeValue must see none.
 			state.lastTime = max(state.lastTime, timestamp)
 		}
-		if isCopy {
-			isSaved = series.acceptCopy(position, timestamp, hasValue)
+		if isNewestStored := series.newest > r.senders.maxDeletedTime; isCopy {
+			isSaved = series.acceptCopy(position, timestamp, isNewestStored, hasValue)
 		} else {
-			isSaved = series.electValue(position, timestamp, delta.getDuration(), series.interval == 0 && r.elections.preferred[producer].sender == sender, hasValue)
+			isSaved = series.electValue(position, timestamp, delta.getDuration(), series.interval == 0 && r.elections.preferred[producer].sender == sender, isNewestStored, hasValue)
 		}
 		if hasPaused && !markers.deferMarker(series, deferredMarker{id, markerTime, min(series.getPauseEnd(markerTime), timestamp-1)}) {
 			markers.addDueMarker(id, markerTime)
@@ -180,7 +193,7 @@ func (t *senderTable) isEmpty() bool { return !t.isEnabled }
 
 // encode appends the table. Times are varints, and other unmarked fields uvarints.
 //
-//	senders = (pageIndex+1 oldestTime evicted run*)* 0 evictionThreshold generation:byte generationMinute markers writers
+//	senders = (pageIndex+1 oldestTime evicted run*)* 0 evictionThreshold generation:byte generationMinute markers writers maxDeletedTime
 //	run     = length senderCount sender* [newest foreignNewest interval priorInterval
 //	          isConfirmed:byte isHandedOver:byte isEnded:byte isForwarded:byte hasShortDeltas:byte hasIntervals:byte hasCopy:byte hasOverlap:byte generation:byte]
 //	sender  = id:4 gap lastTime markerTime repeatCount:byte lag:byte
@@ -207,6 +220,7 @@ func (t *senderTable) encode(encoder *wire.Encoder) {
 	encoder.Varint(t.generationMinute)
 	t.markers.encode(encoder)
 	t.writers.encode(encoder)
+	encoder.Varint(t.maxDeletedTime)
 }
 
 func (e *seriesSenders) encode(encoder *wire.Encoder) {
@@ -255,6 +269,7 @@ func (t *senderTable) decode(decoder *wire.Decoder) {
 	t.evictionThreshold, t.generation, t.generationMinute = int(decoder.Uvarint()), decoder.Byte(), decoder.Varint()
 	t.markers.decode(decoder)
 	t.writers.decode(decoder)
+	t.maxDeletedTime = decoder.Varint()
 }
 
 func decodeSeriesSenders(decoder *wire.Decoder) (e seriesSenders) {
