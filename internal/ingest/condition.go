@@ -64,9 +64,13 @@ func (s *Service) FenceWrites(ctx context.Context) error {
 		return err
 	}
 	defer request.release()
-	shares := make([]share, len(request.cluster.Partitions))
+	return request.fenceWrites(ctx)
+}
+
+func (r *request) fenceWrites(ctx context.Context) error {
+	shares := make([]share, len(r.cluster.Partitions))
 	for id := range shares {
 		shares[id] = share{partition: topology.PartitionID(id), command: partition.EncodeWriteFence()}
 	}
-	return request.deliverShares(ctx, shares, s.config.Limits.Timeout)
+	return r.deliverShares(ctx, shares, r.service.config.Limits.Timeout)
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -99,22 +100,31 @@ func (r *request) saveDeltaMarkers(ctx context.Context, markers map[uint64]Sampl
 	return nil
 }
 
-// deleteDeltaMarkers precedes a deletion, and removes the markers whose deltas it removes in full: those of
-// the matcher sets that select by name and job alone. A delta that arrives in between keeps its marker.
+// deleteDeltaMarkers follows a deletion that all partitions have applied, and removes the markers whose
+// deltas it removed in full: those of the matcher sets that select by name and job alone.
 func (r *request) deleteDeltaMarkers(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
-	var markerSets [][]*labels.Matcher
+	var deltaSets, markerSets [][]*labels.Matcher
 	for _, matchers := range matcherSets {
 		if markerMatchers, isExact := topology.SelectDeltaMarkers(matchers); isExact {
-			markerSets = append(markerSets, markerMatchers)
+			deltaSets, markerSets = append(deltaSets, matchers), append(markerSets, markerMatchers)
 		}
 	}
 	// A marker also stands for the later deltas of its interval.
 	maxTime = (min(maxTime, math.MaxInt64-1)+1)/topology.DeltaMarkerInterval*topology.DeltaMarkerInterval - 1
-	if len(markerSets) == 0 || minTime > maxTime {
+	if hasDeltas := r.service.config.HasDeltas; len(markerSets) == 0 || minTime > maxTime || (hasDeltas != nil && !hasDeltas()) {
 		return nil
 	}
-	defer r.service.deltaMarkers.Purge()
-	return r.deliverDeletion(ctx, markerSets, minTime, maxTime)
+	err := r.deliverDeletion(ctx, markerSets, minTime, maxTime)
+	r.service.deltaMarkers.Purge()
+	if r.cluster.ClusterVersion >= topology.ClusterVersion2 {
+		// Every other node purges its cache at its next write, which gets replyOutdated.
+		err = cmp.Or(err, r.fenceWrites(ctx))
+	}
+	if err != nil {
+		return err
+	}
+	// The deltas that have arrived since the first deletion may have lost their markers.
+	return r.deliverDeletion(ctx, excludeDeltaMarkers(deltaSets), minTime, maxTime)
 }
 
 // excludeDeltaMarkers keeps a matcher set from selecting markers by their own labels, unless it names them.

@@ -14,6 +14,8 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"panedb/internal/partition"
+	"panedb/internal/replica"
 	"panedb/internal/topology"
 )
 
@@ -93,6 +95,68 @@ func TestDeletionOfAllDeltasOfAMarkerDeletesIt(t *testing.T) {
 	deleteSeries(math.MaxInt64, "job", "", "store", "")
 	writer.writeDeltas(1, testDelta{"m", "returning", "", 1000})
 	requireDeltaMarkers(t, cluster, testDelta{"m", "partial", "", 0}, testDelta{"m", "ranged", "", 0}, testDelta{"m", "returning", "", 1000})
+}
+
+func selectMetric(name string) [][]*labels.Matcher {
+	return [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", name)}}
+}
+
+// Most new instances are in a partition in which the deletion has matched nothing.
+func TestDeltasAfterADeletionOnAnotherNodeGetMarkers(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 2, partitionCount: 4, limits: Limits{Timeout: waitTimeout}})
+	var expected []testDelta
+	for index := range 8 {
+		delta := testDelta{name: fmt.Sprint("m", index), job: "shop"}
+		writeDelta := func(instance string) {
+			body := bytes.Replace(formatDelta(delta.job, delta.name, "library", -10e9, 0), []byte(`"attributes": [`),
+				fmt.Appendf(nil, `"attributes": [{"key": "service.instance.id", "value": {"stringValue": %q}}, `, instance), 1)
+			require.Equal(t, "{}", sendRequest(cluster.nodes[0].service.ServeOTLP, body, "Content-Type", "application/json").Body.String())
+		}
+		writeDelta("deleted")
+		require.NoError(t, cluster.nodes[1].service.DeleteSeries(t.Context(), selectMetric(delta.name), math.MinInt64, math.MaxInt64))
+		writeDelta(delta.name)
+		expected = append(expected, delta)
+	}
+	requireDeltaMarkers(t, cluster, expected...)
+}
+
+// interceptingHost calls beforeEnqueue with each command, and refuses the command after an error.
+type interceptingHost struct {
+	*testNode
+	beforeEnqueue func(command []byte) error
+}
+
+func (h interceptingHost) Enqueue(group replica.GroupID, command []byte, done func(any, error)) error {
+	if err := h.beforeEnqueue(command); err != nil {
+		return err
+	}
+	return h.testNode.Enqueue(group, command, done)
+}
+
+func TestRefusedDeletionKeepsDeltaMarkers(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	node, delta := cluster.nodes[0], testDelta{name: "m", job: "a"}
+	node.writeDeltas(1, delta)
+	deletion := partition.EncodeDeletion(selectMetric("m"), math.MinInt64, math.MaxInt64)
+	node.service.config.Host = interceptingHost{node, func(command []byte) error {
+		if bytes.HasSuffix(command, deletion) {
+			return replica.ErrOverloaded.Errorf("too many deletions")
+		}
+		return nil
+	}}
+	require.Error(t, node.service.DeleteSeries(t.Context(), selectMetric("m"), math.MinInt64, math.MaxInt64))
+	requireDeltaMarkers(t, cluster, delta)
+}
+
+func TestDeltaThatPrecedesTheDeletionOfItsMarkerIsDeleted(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	node := cluster.nodes[0]
+	node.writeDeltas(1, testDelta{name: "m", job: "a"})
+	request, err := node.service.startRequest()
+	require.NoError(t, err)
+	defer request.release()
+	require.NoError(t, request.deleteDeltaMarkers(t.Context(), selectMetric("m"), math.MinInt64, math.MaxInt64))
+	require.Empty(t, cluster.readSamples())
 }
 
 func TestPairThatForwardsTheSameDeltasLosesNone(t *testing.T) {

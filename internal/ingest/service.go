@@ -75,6 +75,8 @@ type Config struct {
 
 	// AnnounceDeltas, optional, tells all nodes that the cluster holds markers of OTLP deltas.
 	AnnounceDeltas func(context.Context) error
+	// HasDeltas, optional, is false while the cluster holds no such marker.
+	HasDeltas func() bool
 
 	// Now, optional, replaces time.Now as the clock that timestamps are checked against.
 	Now func() time.Time
@@ -275,10 +277,10 @@ func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matc
 		return err
 	}
 	defer request.release()
-	if err := request.deleteDeltaMarkers(ctx, matcherSets, minTime, maxTime); err != nil {
+	if err := request.deliverDeletion(ctx, excludeDeltaMarkers(matcherSets), minTime, maxTime); err != nil {
 		return err
 	}
-	return request.deliverDeletion(ctx, excludeDeltaMarkers(matcherSets), minTime, maxTime)
+	return request.deleteDeltaMarkers(ctx, matcherSets, minTime, maxTime)
 }
 
 func (r *request) deliverDeletion(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {

@@ -91,8 +91,8 @@ func (r *request) processReply(share *share) (isPending bool) {
 		r.refuseOverLimit(share)
 	case replyOutdated:
 		share.condition.deletionCount = share.reply.deletionCount
+		r.service.deltaMarkers.Purge() // The deletion may have included some. No write may use the new count before this.
 		r.service.deletionCounts.setCount(share.partition, share.reply.deletionCount)
-		r.service.deltaMarkers.Purge() // The deletion may have included some.
 		r.isOutdated = r.deletionCounts != nil
 		return !r.isOutdated
 	case replyRegistered:

@@ -14,6 +14,7 @@ func (n *Node) startWritePath() {
 		Partitions:     n.partitions,
 		Limits:         n.config.WriteLimits,
 		AnnounceDeltas: n.announceDeltas,
+		HasDeltas:      n.hasDeltas,
 		Budget:         n.memory,
 		Logger:         n.config.Logger,
 		Registerer:     n.registry,
