@@ -110,11 +110,11 @@ func (r *request) deleteDeltaMarkers(ctx context.Context, matcherSets [][]*label
 		}
 	}
 	// A marker also stands for the later deltas of its interval.
-	maxTime = (min(maxTime, math.MaxInt64-1)+1)/topology.DeltaMarkerInterval*topology.DeltaMarkerInterval - 1
-	if hasDeltas := r.service.config.HasDeltas; len(markerSets) == 0 || minTime > maxTime || (hasDeltas != nil && !hasDeltas()) {
+	maxMarkerTime := (min(maxTime, math.MaxInt64-1)+1)/topology.DeltaMarkerInterval*topology.DeltaMarkerInterval - 1
+	if hasDeltas := r.service.config.HasDeltas; len(markerSets) == 0 || minTime > maxMarkerTime || (hasDeltas != nil && !hasDeltas()) {
 		return nil
 	}
-	err := r.deliverDeletion(ctx, markerSets, minTime, maxTime)
+	err := r.deliverDeletion(ctx, markerSets, minTime, maxMarkerTime)
 	r.service.deltaMarkers.Purge()
 	if r.cluster.ClusterVersion >= topology.ClusterVersion2 {
 		// Every other node purges its cache at its next write, which gets replyOutdated.

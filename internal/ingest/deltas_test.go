@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -120,34 +121,35 @@ func TestDeltasAfterADeletionOnAnotherNodeGetMarkers(t *testing.T) {
 	requireDeltaMarkers(t, cluster, expected...)
 }
 
-// interceptingHost calls beforeEnqueue with each command, and refuses the command after an error.
-type interceptingHost struct {
+// refusingHost refuses the commands that end with suffix.
+type refusingHost struct {
 	*testNode
-	beforeEnqueue func(command []byte) error
+	suffix []byte
 }
 
-func (h interceptingHost) Enqueue(group replica.GroupID, command []byte, done func(any, error)) error {
-	if err := h.beforeEnqueue(command); err != nil {
-		return err
+func (h refusingHost) Enqueue(group replica.GroupID, command []byte, done func(any, error)) error {
+	if bytes.HasSuffix(command, h.suffix) {
+		return replica.ErrOverloaded.Errorf("too many deletions")
 	}
 	return h.testNode.Enqueue(group, command, done)
 }
 
+func (n *testNode) refuseDeletion(name string) {
+	n.service.config.Host = refusingHost{n, partition.EncodeDeletion(selectMetric(name), math.MinInt64, math.MaxInt64)}
+	n.service.config.Limits.Timeout = 2 * time.Second
+}
+
 func TestRefusedDeletionKeepsDeltaMarkers(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
 	node, delta := cluster.nodes[0], testDelta{name: "m", job: "a"}
 	node.writeDeltas(1, delta)
-	deletion := partition.EncodeDeletion(selectMetric("m"), math.MinInt64, math.MaxInt64)
-	node.service.config.Host = interceptingHost{node, func(command []byte) error {
-		if bytes.HasSuffix(command, deletion) {
-			return replica.ErrOverloaded.Errorf("too many deletions")
-		}
-		return nil
-	}}
+	node.refuseDeletion("m")
 	require.Error(t, node.service.DeleteSeries(t.Context(), selectMetric("m"), math.MinInt64, math.MaxInt64))
 	requireDeltaMarkers(t, cluster, delta)
 }
 
+// The delta arrives between the first step of DeleteSeries and deleteDeltaMarkers.
 func TestDeltaThatPrecedesTheDeletionOfItsMarkerIsDeleted(t *testing.T) {
 	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
 	node := cluster.nodes[0]
@@ -157,6 +159,22 @@ func TestDeltaThatPrecedesTheDeletionOfItsMarkerIsDeleted(t *testing.T) {
 	defer request.release()
 	require.NoError(t, request.deleteDeltaMarkers(t.Context(), selectMetric("m"), math.MinInt64, math.MaxInt64))
 	require.Empty(t, cluster.readSamples())
+}
+
+// An expected failure: as above, but the last deletion is refused. The delta should keep its marker.
+func TestDeltaDuringAnInterruptedDeletionLacksItsMarker(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	node := cluster.nodes[0]
+	node.writeDeltas(1, testDelta{name: "m", job: "a"})
+	node.refuseDeletion("m")
+	request, err := node.service.startRequest()
+	require.NoError(t, err)
+	defer request.release()
+	require.Error(t, request.deleteDeltaMarkers(t.Context(), selectMetric("m"), math.MinInt64, math.MaxInt64))
+	samples := cluster.readSamples()
+	require.Len(t, samples, 1, "if the delta has its marker, remove this known issue")
+	require.NotContains(t, samples[0], topology.DeltaMarkerMetric)
 }
 
 func TestPairThatForwardsTheSameDeltasLosesNone(t *testing.T) {

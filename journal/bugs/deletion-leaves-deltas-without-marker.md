@@ -6,7 +6,9 @@
 
 **Cause.** A node caches the markers that it has saved, and learned of a deletion only from a partition in which that had matched a series (04). The markers were deleted before their deltas (05).
 
-**Fix.** The deltas are deleted first, and the markers only once every partition has applied that. A write fence then makes every node purge its cache at its next write. The deltas that arrived in between are deleted last. If the call fails in those steps, deltas that arrive during it, or in the next minute, can lack a marker until it is repeated.
+**Fix.** The deltas are deleted first, and the markers only once every partition has applied that. A write fence then makes every node purge its cache at its next write. The deltas that arrived in between are deleted last.
+
+**Still open.** If the call fails after its first step, deltas that arrive during it, or in the next minute, can lack a marker until it is repeated (`TestDeltaDuringAnInterruptedDeletionLacksItsMarker` expects that failure). Never deleting markers would close this, but would refuse `rate` for a job that has switched to cumulative values.
 
 **Test.** `TestDeltasAfterADeletionOnAnotherNodeGetMarkers`, `TestRefusedDeletionKeepsDeltaMarkers`, `TestDeltaThatPrecedesTheDeletionOfItsMarkerIsDeleted`.
 
