@@ -9,6 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func (p *pairTest) deleteSeries() {
+	matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "instance", fmt.Sprint(p.seriesNumber))}
+	require.Nil(p.t, applyCommand(p.local, EncodeDeletion([][]*labels.Matcher{matchers}, math.MinInt64, math.MaxInt64)))
+}
+
 func TestPairRewritesDeletedSamples(t *testing.T) {
 	for _, test := range []struct {
 		name       string
@@ -33,8 +38,7 @@ func TestPairRewritesDeletedSamples(t *testing.T) {
 				}
 			}
 			sendScrapes(1, 2)
-			matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "instance", fmt.Sprint(p.seriesNumber))}
-			require.Nil(t, applyCommand(p.local, EncodeDeletion([][]*labels.Matcher{matchers}, math.MinInt64, math.MaxInt64)))
+			p.deleteSeries()
 			if test.hasRestart {
 				p.restart()
 			}
@@ -42,6 +46,36 @@ func TestPairRewritesDeletedSamples(t *testing.T) {
 			sendScrapes(test.senders...)
 			values, _ := p.finishSeries()
 			require.Equal(t, listOffsets(listScrapes(1, 15_000, test.phase, 1, 9)), listOffsets(values))
+		})
+	}
+}
+
+func TestPairRewritesADeletedStaleMarker(t *testing.T) {
+	for _, test := range []struct {
+		name                        string
+		sendersBefore, sendersAfter []SenderID
+	}{
+		{"new standby", []SenderID{1}, []SenderID{2}},
+		{"known standby", []SenderID{1, 2}, []SenderID{2}},
+		{"elected sender", []SenderID{1, 2}, []SenderID{1}},
+		{"both senders", []SenderID{1, 2}, []SenderID{1, 2}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			p := newPairTest(t)
+			p.seriesNumber = 1
+			sendSeries := func(senders []SenderID) {
+				for _, sender := range senders {
+					for _, sent := range append(listScrapes(sender, 15_000, 0, 1, 9), newMarker(sender, 135_000)...) {
+						p.send(0, sent)
+					}
+				}
+			}
+			sendSeries(test.sendersBefore)
+			p.deleteSeries()
+			sendSeries(test.sendersAfter)
+			values, markers := p.finishSeries()
+			require.Len(t, values, 8)
+			require.Equal(t, []int64{135_000}, listOffsets(markers))
 		})
 	}
 }

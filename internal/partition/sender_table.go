@@ -100,7 +100,10 @@ func (r *Replica) electSample(write *writeCommand, index int, producer store.Pro
 	if series.senders[position].getNewestTime() == noTime {
 		r.senders.writers.observeSender(id, sender, false)
 	}
+	isNewestStored := series.newest > r.senders.maxDeletedTime
 	if write.isStaleMarker(index) {
+		// A deletion may have removed the saved marker. Otherwise the series only gets a redundant one.
+		series.isEnded = series.isEnded && isNewestStored
 		isSaved = series.observeMarker(position, timestamp, hasValue) && !markers.deferMarker(series, deferredMarker{id, timestamp, series.getPauseEnd(timestamp)})
 		if markerTime, isDue := series.takeDueMarker(markers.overdueTime); isDue && markerTime == timestamp {
 			isSaved = true
@@ -116,7 +119,7 @@ func (r *Replica) electSample(write *writeCommand, index int, producer store.Pro
 			// Its gap to the previous delta is no export interval, so observeValue must see none.
 			state.lastTime = max(state.lastTime, timestamp)
 		}
-		if isNewestStored := series.newest > r.senders.maxDeletedTime; isCopy {
+		if isCopy {
 			isSaved = series.acceptCopy(position, timestamp, isNewestStored, hasValue)
 		} else {
 			isSaved = series.electValue(position, timestamp, delta.getDuration(), series.interval == 0 && r.elections.preferred[producer].sender == sender, isNewestStored, hasValue)

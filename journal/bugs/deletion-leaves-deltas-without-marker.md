@@ -12,4 +12,4 @@
 
 **Test.** `TestDeltasAfterADeletionOnAnotherNodeGetMarkers`, `TestRefusedDeletionKeepsDeltaMarkers`, `TestDeltaThatPrecedesTheDeletionOfItsMarkerIsDeleted`.
 
-**Cost.** In a cluster with deltas, a deletion by name or job alone takes four commands per partition instead of two, and can count twice toward the limit of 128. Other clusters need one.
+**Cost.** In a cluster with deltas, a deletion by name or job alone takes four commands per partition instead of two, and can count three times toward the limit of 128: in a model's independent test, erasures/02, about call 50 got 503, against about call 120 before. Other clusters need one.
