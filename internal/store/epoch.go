@@ -91,10 +91,15 @@ func (h *epochHistory) find(epoch topology.Epoch) (found barrier, minCutoff int6
 			epoch.Watermark, epoch.Number, found.watermark, found.number)
 	case found.number == epoch.Number:
 		return found, found.cutoff, nil
-	case index == 0:
-		return found, math.MinInt64, nil
 	}
-	return found, h.barriers[index-1].cutoff, nil
+	previous := barrier{cutoff: math.MinInt64}
+	if index > 0 {
+		previous = h.barriers[index-1]
+	}
+	if h.changes.hasInvalidation(previous.number, found.number) {
+		return found, 0, ErrEpochUnavailable.Errorf("a forced recovery may have lost samples of epoch %d; the next readable epoch is %d", epoch.Number, found.number)
+	}
+	return found, previous.cutoff, nil
 }
 
 // ApplyBarrier ends an epoch. It ignores an epoch that is not newer than the last.

@@ -52,8 +52,14 @@ func (h historyChanges) add(change historyChange, tag, nextNumber uint64) histor
 	return h
 }
 
-// InvalidateHistory makes the number of the next barrier its HistoryGeneration, even if the
-// log skips the barriers before it. It is a writer method, for a log that may have lost entries.
+// hasInvalidation reports whether InvalidateHistory was called between the adjacent barriers
+// tag and nextNumber, which must exceed tag+1. No other change spans exactly their tags.
+func (h historyChanges) hasInvalidation(tag, nextNumber uint64) bool {
+	return slices.ContainsFunc(h, func(change historyChange) bool { return change.firstTag == tag && change.lastTag == nextNumber-1 })
+}
+
+// InvalidateHistory makes the number of the next barrier its HistoryGeneration, and the epochs
+// that this barrier skips unreadable. It is a writer method, for a log that may have lost entries.
 func (s *Store) InvalidateHistory() {
 	s.writer.pendingChange = historyChange{lastTag: math.MaxUint64, timeRange: timeRange{minTimestamp, math.MaxInt64}}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/store/runs"
+	"panedb/internal/topology"
 )
 
 func TestIdleReaderReleasesSealedHeads(t *testing.T) {
@@ -70,5 +71,32 @@ func TestInvalidatedHistoryHasTheGenerationOfTheNextBarrier(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, uint64(9), reader.HistoryGeneration())
 		reader.Close()
+	}
+}
+
+func TestEpochsSkippedAfterAnInvalidationAreUnreadable(t *testing.T) {
+	s := openTestStore(t, Options{})
+	for _, number := range []uint64{2, 5, 8, 11} {
+		if number == 2 || number == 8 {
+			s.InvalidateHistory()
+		} else {
+			s.writer.pendingChange.extend(testStartTime, testStartTime) // An import or a deletion.
+		}
+		s.epoch.Number = number - 1
+		s.advance(testStartTime)
+	}
+	for range 2 {
+		var unreadableNumbers []uint64
+		for number := uint64(1); number <= 11; number++ {
+			if reader, err := s.OpenReader(topology.Epoch{Number: number, Watermark: testStartTime}); err == nil {
+				reader.Close()
+			} else {
+				require.ErrorIs(t, err, ErrEpochUnavailable)
+				unreadableNumbers = append(unreadableNumbers, number)
+			}
+		}
+		require.Equal(t, []uint64{1, 6, 7}, unreadableNumbers)
+		s.checkpoint()
+		s.reopen()
 	}
 }

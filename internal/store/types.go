@@ -57,7 +57,7 @@ var (
 	// ErrCorrupt reports a missing file, or a file or manifest that fails
 	// validation. The replica must be restored from a peer.
 	ErrCorrupt = errid.Define("store-corrupt", errid.Unavailable)
-	// ErrEpochUnavailable reports an epoch whose barrier has not been applied,
+	// ErrEpochUnavailable reports an epoch whose barrier has not been applied or may have been lost,
 	// or one that is older than Options.EpochRetention.
 	ErrEpochUnavailable = errid.Define("store-epoch-unavailable", errid.Unavailable)
 	// ErrClosed reports a call on a closed Store.
