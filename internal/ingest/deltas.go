@@ -25,7 +25,10 @@ const (
 	deltaMarkerCacheTime = 60_000
 )
 
-type cachedDeltaMarker struct{ timestamp, expiry int64 }
+type cachedDeltaMarker struct {
+	timestamp, expiry  int64
+	recoveryGeneration uint64
+}
 
 // setDeltaTags must be followed by a reset of r.deltaTags before the rows change.
 func (r *request) setDeltaTags(deltaRows []otlp.DeltaRow) {
@@ -74,7 +77,8 @@ func (r *request) listDeltaMarkers(deltaRows []otlp.DeltaRow) map[uint64]Sample 
 		if listed, isListed := unsaved[hash]; isListed && listed.Timestamp <= row.Timestamp {
 			continue
 		}
-		if saved, isSaved := r.service.deltaMarkers.Get(hash); isSaved && saved.timestamp <= row.Timestamp && r.batch.Now < saved.expiry {
+		saved, isSaved := r.service.deltaMarkers.Get(hash)
+		if isSaved && saved.recoveryGeneration == r.cluster.RecoveryGeneration && saved.timestamp <= row.Timestamp && r.batch.Now < saved.expiry {
 			continue
 		}
 		unsaved[hash] = Sample{Timestamp: row.Timestamp, Value: 1, Labels: topology.NewDeltaMarker(string(name), string(job))}
@@ -95,7 +99,7 @@ func (r *request) saveDeltaMarkers(ctx context.Context, markers map[uint64]Sampl
 		return err
 	}
 	for hash, marker := range markers {
-		r.service.deltaMarkers.Add(hash, cachedDeltaMarker{marker.Timestamp, r.batch.Now + deltaMarkerCacheTime})
+		r.service.deltaMarkers.Add(hash, cachedDeltaMarker{marker.Timestamp, r.batch.Now + deltaMarkerCacheTime, r.cluster.RecoveryGeneration})
 	}
 	return nil
 }

@@ -43,7 +43,8 @@ type metadataCache struct {
 	failedAt  time.Time
 }
 
-func hashMetadata(entry *batch.Metadata) (hash uint64) {
+func hashMetadata(entry *batch.Metadata, recoveryGeneration uint64) uint64 {
+	hash := recoveryGeneration
 	for _, text := range [...]string{entry.Family, string(entry.Type), entry.Help, entry.Unit} {
 		hash = xxh3.HashStringSeed(text, hash)
 	}
@@ -51,7 +52,7 @@ func hashMetadata(entry *batch.Metadata) (hash uint64) {
 }
 
 // selectUnsaved returns copies of the entries that are not in the cache, and their hashes.
-func (c *metadataCache) selectUnsaved(entries []batch.Metadata) (unsaved []partition.MetricMetadata, hashes map[uint64]struct{}) {
+func (c *metadataCache) selectUnsaved(entries []batch.Metadata, recoveryGeneration uint64) (unsaved []partition.MetricMetadata, hashes map[uint64]struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if time.Since(c.clearedAt) > metadataCacheLifetime || len(c.saved) > metadataCacheEntries {
@@ -65,7 +66,7 @@ func (c *metadataCache) selectUnsaved(entries []batch.Metadata) (unsaved []parti
 	}
 	for index := 0; index < len(entries) && size < maxMetadataCommandBytes; index++ {
 		entry := &entries[index]
-		hash := hashMetadata(entry)
+		hash := hashMetadata(entry, recoveryGeneration)
 		if _, isSaved := c.saved[hash]; isSaved {
 			continue
 		}
@@ -108,7 +109,7 @@ func (r *request) saveMetadata(ctx context.Context) error {
 	if len(r.batch.Metadata) == 0 || hasSamples && cache.hasFailedRecently() {
 		return nil
 	}
-	unsaved, hashes := cache.selectUnsaved(r.batch.Metadata)
+	unsaved, hashes := cache.selectUnsaved(r.batch.Metadata, r.cluster.RecoveryGeneration)
 	if len(unsaved) == 0 {
 		return nil
 	}

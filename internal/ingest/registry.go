@@ -51,7 +51,8 @@ func (r *request) newOTLPRegistry(extraLabels map[string]string) otlpRegistry {
 
 type registrationCacheKey struct {
 	otlp.Ownership
-	rule partition.RegistrationRule
+	rule               partition.RegistrationRule
+	recoveryGeneration uint64
 }
 
 func (r otlpRegistry) RegisterSeries(ctx context.Context, requests []otlp.Registration) (isGranted []bool, err error) {
@@ -72,7 +73,7 @@ func (r otlpRegistry) registerUncached(ctx context.Context, rule partition.Regis
 	isGranted = make([]bool, len(requests))
 	var uncachedIndexes []int
 	for index, request := range requests {
-		cached, isCached := cache.Get(registrationCacheKey{request.Ownership, rule})
+		cached, isCached := cache.Get(registrationCacheKey{request.Ownership, rule, r.cluster.RecoveryGeneration})
 		isGranted[index] = cached.isGranted
 		if !isCached || now >= cached.expiry || (cached.isGranted && request.Timestamp == otlp.ConcurrentTimestamp) {
 			uncachedIndexes = append(uncachedIndexes, index)
@@ -95,7 +96,7 @@ func (r otlpRegistry) registerUncached(ctx context.Context, rule partition.Regis
 			cacheTime = successorCacheTime
 		}
 		isGranted[index] = result
-		cache.Add(registrationCacheKey{requests[index].Ownership, rule}, cachedRegistration{result, now + cacheTime})
+		cache.Add(registrationCacheKey{requests[index].Ownership, rule, r.cluster.RecoveryGeneration}, cachedRegistration{result, now + cacheTime})
 	}
 	return isGranted, err
 }

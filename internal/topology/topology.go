@@ -150,6 +150,8 @@ type Map struct {
 	Partitions     []Partition
 	// MetadataReplicas lists the nodes of which one is the coordinator.
 	MetadataReplicas []NodeID
+	// RecoveryGeneration changes after every forced recovery, which can lose saved data, and with every removal of a node.
+	RecoveryGeneration uint64
 }
 
 // HasReplica reports whether node holds a replica of partition.

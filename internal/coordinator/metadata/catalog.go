@@ -204,6 +204,7 @@ func (c *Catalog) BuildMap() *topology.Map {
 	result := &topology.Map{
 		Version: c.Version, ClusterVersion: c.GetClusterVersion(), PartitionLabel: c.PartitionLabel, MetadataReplicas: c.Groups[0].Replicas,
 		Nodes: make(map[topology.NodeID]topology.Node, len(c.Nodes)), Partitions: make([]topology.Partition, len(c.Groups)-1),
+		RecoveryGeneration: uint64(len(c.Nodes)-c.CountMembers()) + c.Version/SkippedVersions,
 	}
 	addNode := func(node Node) {
 		result.Nodes[node.ID] = topology.Node{

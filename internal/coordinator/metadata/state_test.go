@@ -53,6 +53,15 @@ func TestEpochHasOneWatermark(t *testing.T) {
 	require.Equal(t, topology.NodeID(4+skippedNodeIDs), state.LastNode)
 }
 
+func TestRecoveryGenerationCountsRemovalsAndSkips(t *testing.T) {
+	state := applyAll(t, newTestState(), Command{Join: &Node{Token: "new"}})
+	require.Zero(t, state.Catalog.BuildMap().RecoveryGeneration)
+	state = applyAll(t, state, Command{SetState: &SetState{Node: 1, State: Lost, Force: true}})
+	require.EqualValues(t, 1, state.Catalog.BuildMap().RecoveryGeneration)
+	state = applyAll(t, state, Command{SkipAhead: &topology.Epoch{}})
+	require.EqualValues(t, 2, state.Catalog.BuildMap().RecoveryGeneration)
+}
+
 func TestNewDiskReplacesTheNodeAtItsAddress(t *testing.T) {
 	join := Command{Join: &Node{Token: "new", Registration: Registration{PeerAddress: "address-2"}}}
 	state := applyAll(t, newTestState(), join, join)
