@@ -40,7 +40,7 @@ func NewUploader(ctx context.Context, client api.Client, progress *Progress) (_ 
 }
 
 // GetHistoryID identifies the cluster, its deletions and its forced recoveries. Those remove a node or,
-// if the log of the metadata group is damaged, add metadata.SkippedVersions to the epoch number.
+// if a log is damaged, add metadata.SkippedVersions to the epoch number.
 func (u *Uploader) GetHistoryID() string {
 	return fmt.Sprint(u.epoch.ClusterID, "/", u.deletionCount, "/", u.epoch.RemovedNodeCount, "/", u.epoch.Epoch/metadata.SkippedVersions)
 }

@@ -47,10 +47,9 @@ func (s *Service) RecoverDamagedLog(barriers []topology.Epoch, confirm bool) (Re
 		return recovery, nil
 	}
 	s.logger.Warn("continuing without the damaged part of the log", "risks", recovery.Risks)
-	if groups[0] == replica.MetadataGroup {
-		if err := errors.Join(s.epochFile.raise(epochRecord{Newest: mergeEpochs(barriers...)}), s.scheduleSkipAhead()); err != nil {
-			return recovery, err
-		}
+	// Also with an intact metadata group: the gap tells imports and caches that saved data may be lost.
+	if err := errors.Join(s.epochFile.raise(epochRecord{Newest: mergeEpochs(barriers...)}), s.scheduleSkipAhead()); err != nil {
+		return recovery, err
 	}
 	var err error
 	for _, group := range groups {

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,7 +12,9 @@ import (
 
 	"panedb/internal/coordinator/bootstrap"
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/replica"
 	"panedb/internal/topology"
+	"panedb/internal/watermark"
 )
 
 func TestSingleNodeContinuesWithoutItsLogAfterAForcedRecovery(t *testing.T) {
@@ -65,6 +69,44 @@ func TestRepeatedForcedRecoveriesReuseNoEpochNumber(t *testing.T) {
 		require.GreaterOrEqual(t, after.Watermark, before.Watermark)
 		before = after
 	}
+}
+
+func TestForcedRecoveryOfAPartitionSkipsEpochNumbers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	node := c.nodes[0]
+	c.writeToAll()
+	// Without a Driver, the frame of the second write has no entry of the metadata group.
+	node.spawnMutex.Lock()
+	node.cancel()
+	node.spawnMutex.Unlock()
+	node.goroutines.Wait()
+	const corruptedProducer = 987654321987654321
+	for _, producer := range []uint64{0, corruptedProducer} {
+		c.write(0, watermark.Write{Producer: producer})
+	}
+	c.crash(node)
+	c.start(node)
+	c.requireWriteCount(1) // Later entries show that the other groups are intact.
+	c.crash(node)
+	paths, err := filepath.Glob(filepath.Join(bootstrap.ReplicaDirectory(node.config.Directory), "wal", "*.wal"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	content[bytes.Index(content, fmt.Append(nil, corruptedProducer))] ^= 0xFF
+	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+	c.start(node)
+	_, err = node.WaitEpoch(c.ctx, 0) // The Driver runs before the recovery.
+	require.NoError(t, err)
+
+	recovery, err := node.RecoverDamagedLog(nil, true)
+	require.NoError(t, err)
+	require.NotContains(t, recovery.Groups, replica.MetadataGroup.String())
+	published, err := node.WaitEpoch(c.ctx, 0)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, published.Number/metadata.SkippedVersions)
+	c.waitUntilReady(node)
+	c.writeToAll()
 }
 
 func TestSkipAheadIsStillDueAfterARestart(t *testing.T) {

@@ -111,6 +111,10 @@ func (s *Service) runDriver(term *leaderTerm, driver *epoch.Driver) {
 	defer timer.Stop()
 	var buffer []byte
 	for {
+		if s.mustSkipAhead() {
+			term.fail(errors.New("a forced recovery requires a gap in epoch numbers"))
+			return
+		}
 		state, stateChanged := s.state.watch()
 		now := watermark.MonotonicNow()
 		driver.SetCatalog(state.Catalog, now)
