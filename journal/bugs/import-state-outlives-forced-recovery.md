@@ -5,5 +5,5 @@
 - **Cause:** the lines of the state file identified the cluster and its deletions, but not its recoveries.
 - **Fix:** they also hold the number of removed nodes and, for a single node's damaged log, that of the jumps in epoch numbers. The jumps alone miss a recovery in which the metadata group keeps its majority.
 - **Test:** `TestImportRepeatsFinishedUnitsAfterAForcedRecovery`.
-- **Still open:** epoch numbers jump only if the metadata group is damaged too (a model's independent test, relabels/06, an expected failure). The jump happens when that group elects a leader, which a recovery of partitions alone does not cause. No fix was built.
+- **See also:** [the recovery of partitions alone](import-state-outlives-partition-recovery.md).
 - **Cost:** an interrupted import starts again after any removal of a node, and after every 10 million epochs.

@@ -18,6 +18,4 @@ The other state that outlives a replica was read, not tested:
 | Series IDs that a follower resolves | Refused in another Raft term |
 | Deletion counts of the write path | Corrected by the partition's reply |
 | The page cursor of a backup | Series that survive keep their IDs |
-| Saved delta markers, metadata and OTLP registrations | No series IDs. A node saves a lost one again only when its entry expires: after 1 minute, 10 minutes and 6 hours |
-
-**Still open:** the last row. `TestResentMetadataIsNotSavedAfterAForcedRecovery` expects that failure for metadata; markers and registrations were only read. No fix was tried.
+| Saved delta markers, metadata and OTLP registrations | See [write-caches-outlive-forced-recovery.md](write-caches-outlive-forced-recovery.md) |
