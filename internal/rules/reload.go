@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"panedb/internal/disk"
 	"panedb/internal/retry"
 	"panedb/internal/topology"
 )
@@ -106,7 +107,7 @@ func (s *Service) Reload(ctx context.Context) error {
 		err = ErrInvalidRules.Errorf("no file matches --rules %q; to remove their rules, load a file there that holds \"groups: []\"", listUnmatchedPatterns(s.config.Patterns))
 	default:
 		loaded := newDocument(definitions, s.config)
-		err = s.publish(ctx, loaded, func(*ruleSet) *document { return &loaded })
+		err = s.publish(ctx, &loaded, func(*ruleSet) *document { return &loaded })
 	}
 	if err != nil {
 		s.metrics.reloadSuccessful.Set(0)
@@ -164,10 +165,14 @@ func (s *Service) publishAtStart(ctx context.Context) {
 		s.config.Logger.Warn("No file matches --rules, so the cluster's rule set stays", "patterns", listUnmatchedPatterns(s.config.Patterns))
 		return
 	}
-	loaded := newDocument(s.startDefinitions, s.config)
+	initial := newDocument(s.startDefinitions, s.config)
+	loaded := initial
 	lastDigest, readErr := os.ReadFile(s.getDigestPath())
 	lastFilesDigest, _ := os.ReadFile(s.getFilesDigestPath())
 	getReplacement := func(current *ruleSet) *document {
+		if current.Version != 0 && readErr != nil && loaded.Digest != current.Digest {
+			loaded = initial // This start publishes nothing, so the next one must detect a change of the files since initial.
+		}
 		replacement := loaded
 		if current.Version != 0 && (readErr != nil || string(lastDigest) == loaded.Digest) {
 			return nil
@@ -191,7 +196,7 @@ func (s *Service) publishAtStart(ctx context.Context) {
 			if definitions, loadErr := loadFiles(s.config.Patterns, s.config.Logger); loadErr == nil && !s.lacksFiles(s.getRuleSet()) {
 				loaded = newDocument(definitions, s.config)
 			}
-			err = s.publish(ctx, loaded, getReplacement)
+			err = s.publish(ctx, &loaded, getReplacement)
 		}
 		if err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("Publishing the rules failed; retrying", "err", err)
@@ -212,7 +217,8 @@ func (s *Service) countPrecedingNodes() (count uint) {
 
 // publish requires reloadMutex. It replaces the rule set unless getReplacement returns nil, calls the
 // coordinator only if that is not so for this node's copy, and records that this node has loaded a document.
-func (s *Service) publish(ctx context.Context, loaded document, getReplacement func(current *ruleSet) *document) error {
+// getReplacement can change loaded.
+func (s *Service) publish(ctx context.Context, loaded *document, getReplacement func(current *ruleSet) *document) error {
 	if current := s.getRuleSet(); getReplacement(current) != nil {
 		if err := s.replaceRuleSet(ctx, getReplacement); err != nil {
 			return err
@@ -221,10 +227,10 @@ func (s *Service) publish(ctx context.Context, loaded document, getReplacement f
 		s.config.Logger.Warn("This node's rule files differ from the cluster's rule set, which stays; reload this node to replace it")
 	}
 	s.hasLoaded = true
-	if err := os.WriteFile(s.getFilesDigestPath(), []byte(loaded.getFilesDigest()), 0o600); err != nil {
+	if err := disk.ReplaceFile(s.getFilesDigestPath(), []byte(loaded.getFilesDigest()), 0o600); err != nil {
 		return err
 	}
-	return os.WriteFile(s.getDigestPath(), []byte(loaded.Digest), 0o600)
+	return disk.ReplaceFile(s.getDigestPath(), []byte(loaded.Digest), 0o600)
 }
 
 // replaceRuleSet starts again if another node replaces the rule set meanwhile, so that the rules of that set are ended too.

@@ -93,3 +93,38 @@ func TestLatePublicationAtStartUndoesNoReloadOfTheSameFiles(t *testing.T) {
 	restarted.publishAtStart(t.Context())
 	require.Equal(t, "third", node.getRuleSet().rules[0].query)
 }
+
+func TestRestartPublishesFilesThatChangedDuringTheFirstStart(t *testing.T) {
+	f, directory := newFixture(t, formatAlertRules("first")), t.TempDir()
+	node := f.startNode()
+	config := node.config
+	config.Directory = directory
+	added, err := New(config)
+	require.NoError(t, err)
+	f.writeRules(formatAlertRules("second"))
+	added.publishAtStart(t.Context())
+	require.Equal(t, "first", node.getRuleSet().rules[0].query)
+	f.startNodeWith(directory, f.path)
+	require.Equal(t, "second", node.getRuleSet().rules[0].query)
+}
+
+// A crash during a write in place leaves an empty digest, which the next start takes for changed rule files.
+func TestReloadDoesNotOverwriteDigestFilesInPlace(t *testing.T) {
+	node := newFixture(t, formatAlertRules("first")).startNode()
+	previousDigests := map[string][]byte{}
+	for _, path := range []string{node.getDigestPath(), node.getFilesDigestPath()} {
+		digest, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.Link(path, path+".link"))
+		previousDigests[path] = digest
+	}
+	node.reloadRules(formatAlertRules("second"))
+	for path, previous := range previousDigests {
+		linked, err := os.ReadFile(path + ".link")
+		require.NoError(t, err)
+		require.Equal(t, previous, linked, path)
+		current, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NotEqual(t, previous, current, path)
+	}
+}
