@@ -156,6 +156,7 @@ type Service struct {
 	windowEndCache                       *budget.Cache[digestKey, []summary.Series]
 	digestCache                          *budget.Cache[digestKey, digestSet]
 	checkCache                           *budget.Cache[check, []int64]
+	annotationCache                      *budget.Cache[annotationKey, cachedAnnotation]
 	startCache                           *budget.Cache[startKey, int64]
 	alertMemory, pointMemory, viewMemory *budget.Account
 	statusMemory, tableMemory            *budget.Account
@@ -202,8 +203,9 @@ func New(config Config) (*Service, error) {
 		checkCache:     budget.NewCache[check, []int64](config.Budget, "rule-checks", config.MemoryLimit/1024),
 		startCache:     budget.NewCache[startKey, int64](config.Budget, "rule-starts", startCacheBytes),
 		alertMemory:    config.Budget.NewAccount("alerts", budget.ClassWrite), pointMemory: config.Budget.NewAccount("recorded-points", budget.ClassWrite),
-		tableMemory: config.Budget.NewAccount("alert-tables", budget.ClassWrite),
-		viewMemory:  config.Budget.NewAccount("rule-view-reads", budget.ClassRead), statusMemory: config.Budget.NewAccount("alert-lists", budget.ClassRead),
+		annotationCache: budget.NewCache[annotationKey, cachedAnnotation](config.Budget, "alert-annotations", config.MemoryLimit/256),
+		tableMemory:     config.Budget.NewAccount("alert-tables", budget.ClassWrite),
+		viewMemory:      config.Budget.NewAccount("rule-view-reads", budget.ClassRead), statusMemory: config.Budget.NewAccount("alert-lists", budget.ClassRead),
 	}
 	s.evaluator = evaluator{
 		Service: s, mainGroup: ruleGroup{batchSteps: 1}, catchUpGroup: ruleGroup{batchSteps: maxBatchSteps},
@@ -287,7 +289,7 @@ func (s *Service) throttleDuringHistory(visit func(topology.Published)) func(top
 }
 
 func (s *Service) newExpander(ctx context.Context) *expander {
-	return &expander{ctx: ctx, engine: s.engine, externalURL: s.externalURL, externalLabels: s.getRuleSet().ExternalLabels, maxOutputBytes: maxTemplateBytes}
+	return &expander{ctx: ctx, engine: s.engine, externalURL: s.externalURL, externalLabels: s.getRuleSet().ExternalLabels, maxOutputBytes: maxTemplateBytes, annotationCache: s.annotationCache}
 }
 
 // visitHealth calls visit for each current rule that this node evaluates.

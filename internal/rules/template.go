@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/template"
 
+	"panedb/internal/budget"
 	"panedb/internal/panics"
 	"panedb/internal/query"
 )
@@ -70,6 +71,9 @@ type expander struct {
 	// results holds cachedRowCount rows.
 	results        map[templateQuery]templateResult
 	cachedRowCount int
+	// queryCallCount counts the calls of the template function query.
+	queryCallCount  int
+	annotationCache *budget.Cache[annotationKey, cachedAnnotation]
 }
 
 type templateKey struct{ ruleName, text string }
@@ -91,6 +95,11 @@ type templateResult struct {
 
 // expand returns the templates of a rule as a label set, for a sample at the time of a step.
 func (e *expander) expand(definition *rule, templates map[string]string, sample promql.Sample) labels.Labels {
+	return e.expandTemplates(definition, templates, sample, e.executeTemplate)
+}
+
+// expandTemplates is expand, with a call of execute for each template that has an action.
+func (e *expander) expandTemplates(definition *rule, templates map[string]string, sample promql.Sample, execute func(templateKey, any, *limitedOutput) error) labels.Labels {
 	e.time = sample.T + definition.QueryOffset.Milliseconds()
 	var data any
 	builder := labels.NewScratchBuilder(len(templates))
@@ -101,7 +110,7 @@ func (e *expander) expand(definition *rule, templates map[string]string, sample 
 			if data == nil {
 				data = template.AlertTemplateData(sample.Metric.Map(), e.externalLabels, e.externalURL.text, sample)
 			}
-			err = e.executeTemplate(templateKey{definition.Name, text}, data, &output)
+			err = execute(templateKey{definition.Name, text}, data, &output)
 		} else {
 			_, err = output.Write([]byte(text))
 		}
@@ -120,7 +129,9 @@ func (e *expander) expand(definition *rule, templates map[string]string, sample 
 // annotate returns the annotations of an alert at the last step that had its row, as Prometheus keeps them.
 func (e *expander) annotate(definition *rule, current *alert) labels.Labels {
 	sample := promql.Sample{Metric: current.source.Value(), T: cmp.Or(current.seenAt, current.firedAt, current.activeAt), F: current.value, H: current.histogram}
-	return e.expand(definition, definition.Annotations, sample)
+	return e.expandTemplates(definition, definition.Annotations, sample, func(key templateKey, data any, output *limitedOutput) error {
+		return e.executeAnnotation(current, key, data, output)
+	})
 }
 
 // limitedOutput keeps the first maxBytes that are written to it, and then fails.
@@ -165,6 +176,7 @@ func (e *expander) buildFunctions() texttemplate.FuncMap {
 }
 
 func (e *expander) runQuery(ctx context.Context, text string, _ time.Time) (promql.Vector, error) {
+	e.queryCallCount++
 	key := templateQuery{text, e.time}
 	if cached, found := e.results[key]; found {
 		return cached.vector, cached.err

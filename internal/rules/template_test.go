@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -58,14 +60,49 @@ func TestAnnotationQueriesRunAtTheLastActiveStep(t *testing.T) {
 	require.Equal(t, `{load="3", time="2023-11-14 22:14:15 +0000 UTC"}`, sent[1].Annotations.String())
 }
 
-// An expected failure: the resend should have the annotation of the start.
-func TestResendDuringAnOutageReplacesAnAnnotationByItsQueryError(t *testing.T) {
-	f := newFixture(t, formatAlertRule("", `annotations: {load: '{{ query "sum(load)" | first | value }}'}`))
+func TestResendDuringAnOutageKeepsAnAnnotationThatCallsQuery(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", `annotations: {load: '{{ query "sum(load)" | first | value }} {{ $labels.instance }}', value: '{{ $value }}'}`))
 	node := f.startNode()
-	node.runLoads(0, 2)
-	require.Equal(t, "2", node.dispatch()[0].Annotations.Get("load"))
-	node.runLoads(1, 2)
+	runStep := func(step int64, value float64) {
+		f.writeHosts("load", 2, startTime+step*pane, value)
+		node.advance(startTime + step*pane)
+	}
+	requireAnnotations := func(expectedFormat string) {
+		t.Helper()
+		f.advanceClock(2 * resendInterval)
+		sent := node.dispatch()
+		require.Len(t, sent, 2)
+		for host := range sent {
+			require.Equal(t, fmt.Sprintf(expectedFormat, host), sent[host].Annotations.String())
+		}
+	}
+	runStep(0, 2)
+	requireAnnotations(`{load="4 %d", value="2"}`)
+	runStep(1, 3)
 	f.isUnavailable.Store(true)
-	f.advanceClock(2 * resendInterval)
-	require.Regexp(t, "^<error expanding template: .*partition 3 has no replica", node.dispatch()[0].Annotations.Get("load"))
+	requireAnnotations(`{load="4 %d", value="3"}`)
+	f.isUnavailable.Store(false)
+	requireAnnotations(`{load="6 %d", value="3"}`)
+}
+
+func TestCachedAnnotationDoesNotHideOtherErrors(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		loads         []float64
+		isUnavailable bool
+	}{
+		"permanent error": {[]float64{9}, false},
+		"later firing":    {[]float64{0, 2}, true},
+		"expired text":    {slices.Repeat([]float64{2}, 21), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := newFixture(t, formatAlertRule("", `annotations: {load: '{{ query "sum(load) < 5" | first | value }}'}`)).startNode()
+			node.runLoads(0, 2)
+			require.Equal(t, "2", node.dispatch()[0].Annotations.Get("load"))
+			node.runLoads(1, testCase.loads...)
+			node.isUnavailable.Store(testCase.isUnavailable)
+			node.advanceClock(2 * resendInterval)
+			sent := node.dispatch()
+			require.Contains(t, sent[len(sent)-1].Annotations.Get("load"), "<error expanding template: ")
+		})
+	}
 }
