@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"panedb/internal/coordinator/metadata"
 )
 
 func TestEpochIsReturnedWithTheDocumentsOfItsOpening(t *testing.T) {
@@ -50,4 +52,25 @@ func TestOneOfConcurrentReplacementsSucceeds(t *testing.T) {
 		expected[previous[1]] = true
 		require.Equal(t, expected, areReplaced, "round %d", round)
 	}
+}
+
+func TestReplacementByAnEqualValueOutdatesADelayedProposal(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	node, running := c.findCoordinator(), []byte("running")
+	require.NoError(t, node.PutDocument(c.ctx, "rules", running))
+	expected := node.getCatalog().Documents["rules"]
+	for range 2 {
+		seenVersion := node.getCatalog().Version
+		isReplaced, err := node.ReplaceDocument(c.ctx, "rules", running, running)
+		require.NoError(t, err)
+		require.True(t, isReplaced)
+		isOutdated, err := node.sendProposal(c.ctx, metadata.Command{PutDocument: &metadata.PutDocument{Key: "rules", Value: []byte("delayed")}}, seenVersion)
+		require.NoError(t, err)
+		require.True(t, isOutdated)
+		require.Equal(t, expected, node.getCatalog().Documents["rules"], "a new version would replicate the value again")
+	}
+	isReplaced, err := node.ReplaceDocument(c.ctx, "rules", running, []byte("later"))
+	require.NoError(t, err)
+	require.True(t, isReplaced)
 }

@@ -246,7 +246,14 @@ func (s *Service) replaceRuleSet(ctx context.Context, getReplacement func(curren
 		}
 		loaded, ruleCount := s.inheritAlertmanagers(*replacement, current.set), len(replacement.Rules)
 		if loaded.Digest == current.set.Digest {
-			return nil
+			if current.isVersion1 {
+				return nil
+			}
+			// The proposal of a failed reload can still be in transit, and must not take effect after this one.
+			if isFenced, err := s.config.Cluster.ReplaceDocument(ctx, documentKey, current.encoded, current.encoded); err != nil || isFenced {
+				return err
+			}
+			continue
 		}
 		loaded.Rules = slices.Clone(loaded.Rules)
 		isStored := func(ended *rule) bool { // After an error, a later reload removes the rule.

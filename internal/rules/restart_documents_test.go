@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -127,4 +128,23 @@ func TestReloadDoesNotOverwriteDigestFilesInPlace(t *testing.T) {
 		require.NoError(t, err)
 		require.NotEqual(t, previous, current, path)
 	}
+}
+
+func TestReloadOfUnchangedFilesOverridesADelayedProposal(t *testing.T) {
+	f := newFixture(t, formatAlertRules("delayed"))
+	node := f.startNode()
+	delayed, _ := f.GetDocument(documentKey)
+	node.reloadRules(formatAlertRules("running"))
+	isProposed := false
+	node.config.Cluster = observedMember{f, sync.OnceFunc(func() {
+		isProposed = true
+		require.NoError(t, f.PutDocument(t.Context(), documentKey, delayed))
+	})}
+	f.Cluster.Map.ClusterVersion = topology.MinClusterVersion
+	require.NoError(t, node.Reload(t.Context()))
+	require.False(t, isProposed)
+	f.Cluster.Map.ClusterVersion = topology.ClusterVersion2
+	require.NoError(t, node.Reload(t.Context()))
+	require.True(t, isProposed)
+	require.Equal(t, "running", node.getRuleSet().rules[0].query)
 }

@@ -8,8 +8,8 @@
 
 **Fix.** A restarted node reads its files again just before it publishes them. If its files differ from those of the reloaded node, its start still counts as the later reload.
 
-**Still open:** shares/02, an expected failure. Proposing at every reload was rejected on paper: with a reloader beside each node, every one would send the whole rule set to all nodes.
+A reload that changes nothing now writes an empty fence document, whose version outdates every earlier proposal of the rule set. Like the refusal of other [delayed requests](delayed-metadata-request.md), this needs cluster version 2. Proposing the rule set at every reload was rejected on paper: with a reloader beside each node, every one would send the whole rule set to all nodes.
 
-**Test.** `TestLatePublicationAtStartUndoesNoReloadOfTheSameFiles`.
+**Test.** `TestLatePublicationAtStartUndoesNoReloadOfTheSameFiles`, `TestReloadOfUnchangedFilesOverridesADelayedProposal` and `TestReplacementByAnEqualValueOutdatesADelayedProposal`.
 
-**Cost.** A node parses its rule files twice at its start.
+**Cost.** A node parses its rule files twice at its start. A reload that changes nothing commits one small metadata command; not measured.

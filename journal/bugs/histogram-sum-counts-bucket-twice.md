@@ -8,7 +8,7 @@
 
 **Fix.** `sum` and `avg` first give each term the common zero threshold at its own schema, and then use the exact sum. `sum_over_time` and `avg_over_time` do the same for each window whose samples differ in their zero threshold. Aligning a whole series first would make a step depend on the query's range.
 
-**Still open.** `+`, `-` and `rate` give Prometheus's result, with this fault, which its version 3.17 still has. The contract promises that result for them, so a fix belongs in the library. The expected failure is `TestAdditionOfHistogramsCountsABucketTwice`.
+**Still open.** `+`, `-` and `rate` give Prometheus's result, with this fault, which its version 3.17 still has. The contract promises that result for them, so a fix belongs in the library. It has no single place here: Prometheus's engine (`internal/query/fallback.go`) and `visitHistogramRates` both call the library's functions directly, and must give the same bytes. The expected failure is `TestAdditionOfHistogramsCountsABucketTwice`.
 
 **Test.** `TestSumOfHistogramsWithOtherSchemasAndZeroThresholdsCountsEachObservationOnce`, and its counterpart `TestWindowOfHistograms…`.
 

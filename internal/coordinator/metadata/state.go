@@ -108,6 +108,10 @@ type SetState struct {
 	Force bool `json:"force,omitempty"`
 }
 
+// FenceKeySuffix, after the key of a document, names an empty document whose version counts for the
+// SeenVersion of both. Writing it outdates delayed commands without replicating the document again.
+const FenceKeySuffix = "/fence"
+
 // PutDocument is the argument of Command.PutDocument.
 type PutDocument struct {
 	Key   string `json:"key"`
@@ -166,7 +170,7 @@ func (c *Catalog) getTargetVersion(command Command) uint64 {
 	case command.SetState != nil:
 		return c.Nodes[command.SetState.Node].Version
 	case command.PutDocument != nil:
-		return c.Documents[command.PutDocument.Key].Version
+		return max(c.Documents[command.PutDocument.Key].Version, c.Documents[command.PutDocument.Key+FenceKeySuffix].Version)
 	}
 	return 0
 }
