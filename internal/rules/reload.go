@@ -176,7 +176,7 @@ func (s *Service) publishAtStart(ctx context.Context) {
 		replacement := loaded
 		if current.Version != 0 && (readErr != nil || string(lastDigest) == loaded.Digest) {
 			return nil
-		} else if current.Version != 0 && string(lastFilesDigest) == loaded.getFilesDigest() { // Only the flags have changed.
+		} else if current.Version != 0 && string(lastFilesDigest) == loaded.getFilesDigest()+string(lastDigest) { // Only the flags have changed.
 			replacement = newDocument(current.Rules[:len(current.rules)], s.config)
 		}
 		if replacement.Digest == current.Digest {
@@ -227,7 +227,8 @@ func (s *Service) publish(ctx context.Context, loaded *document, getReplacement 
 		s.config.Logger.Warn("This node's rule files differ from the cluster's rule set, which stays; reload this node to replace it")
 	}
 	s.hasLoaded = true
-	if err := disk.ReplaceFile(s.getFilesDigestPath(), []byte(loaded.getFilesDigest()), 0o600); err != nil {
+	// The suffix invalidates this file if a downgraded node replaces only the other.
+	if err := disk.ReplaceFile(s.getFilesDigestPath(), []byte(loaded.getFilesDigest()+loaded.Digest), 0o600); err != nil {
 		return err
 	}
 	return disk.ReplaceFile(s.getDigestPath(), []byte(loaded.Digest), 0o600)

@@ -148,3 +148,16 @@ func TestReloadOfUnchangedFilesOverridesADelayedProposal(t *testing.T) {
 	require.True(t, isProposed)
 	require.Equal(t, "running", node.getRuleSet().rules[0].query)
 }
+
+// Release f86673b updates only one of the two digest files.
+func TestUpgradeAfterARollbackPublishesChangedFiles(t *testing.T) {
+	f := newFixture(t, formatAlertRules("upgraded"))
+	node := f.startNode()
+	filesDigest, err := os.ReadFile(node.getFilesDigestPath())
+	require.NoError(t, err)
+	node.reloadRules(formatAlertRules("released"))
+	require.NoError(t, os.WriteFile(node.getFilesDigestPath(), filesDigest, 0o600))
+	f.writeRules(formatAlertRules("upgraded"))
+	f.startNodeWith(node.config.Directory, f.path)
+	require.Equal(t, "upgraded", node.getRuleSet().rules[0].query)
+}

@@ -1,0 +1,8 @@
+# An upgrade after a rollback ignored changed rule files
+
+- **Found by:** a model's independent test, operators/03.
+- **Showed as:** A node got a new binary and new rules, was rolled back, and got both again. The old rules stayed.
+- **Cause:** Release f86673b updates `rules-digest`, but not `rule-files-digest`. The stale file equaled the new rules' digest, so the start concluded that only flags had changed.
+- **Fix:** `rule-files-digest` also holds the content of `rules-digest`, and counts only while the two agree.
+- **Test:** `TestUpgradeAfterARollbackPublishesChangedFiles`.
+- **Cost:** The content of that unreleased file changes.
