@@ -29,6 +29,8 @@ type dependencies struct {
 	laterAlerts [][]*labels.Matcher
 	// sources holds, by their text, the selectors of raw samples in the rule and in the recording rules below it.
 	sources map[string][]*labels.Matcher
+	// clientSources adds to sources the selectors of recorded names, under which clients can also send samples.
+	clientSources map[string][]*labels.Matcher
 	// lookahead is how far after a step, in milliseconds, negative offsets and smoothed selectors read samples, plus the part of query offsets that exceeds the lateness window.
 	lookahead int64
 	// isApproximate reports that the rule, or a recording rule below it, reads a sketch.
@@ -96,7 +98,7 @@ func (s *ruleSet) findAlertRules(matchers []*labels.Matcher) (found []*rule) {
 
 // collectInputs follows the rule's inputs through recording rules.
 func (r *rule) collectInputs(order *precedence) {
-	r.sources = map[string][]*labels.Matcher{}
+	r.sources, r.clientSources = map[string][]*labels.Matcher{}, map[string][]*labels.Matcher{}
 	isVisited := map[*rule]bool{}
 	var visit func(current *rule)
 	visit = func(current *rule) {
@@ -104,8 +106,14 @@ func (r *rule) collectInputs(order *precedence) {
 			r.isApproximate = r.isApproximate || hasPooledQuantile(current.tree)
 		}
 		for _, matchers := range current.selectors {
-			if !current.selectsOnlyOutput(matchers) {
-				r.sources[(&parser.VectorSelector{LabelMatchers: matchers}).String()] = matchers
+			name := compiler.FindMetricName(matchers)
+			if name == alertsMetric || name == forStateMetric {
+				continue
+			}
+			text := (&parser.VectorSelector{LabelMatchers: matchers}).String()
+			r.clientSources[text] = matchers
+			if !current.hasRecordedInput(name) {
+				r.sources[text] = matchers
 			}
 		}
 		for _, input := range current.inputs {
@@ -163,10 +171,8 @@ func (s *ruleSet) isInputDelayed(reader, input *rule) bool {
 		input.successor != nil && s.isInputDelayed(reader, input.successor)
 }
 
-func (r *rule) selectsOnlyOutput(matchers []*labels.Matcher) bool {
-	name := compiler.FindMetricName(matchers)
-	return name == alertsMetric || name == forStateMetric ||
-		slices.ContainsFunc(r.inputs, func(input *rule) bool { return input.IsRecording && input.Name == name })
+func (r *rule) hasRecordedInput(name string) bool {
+	return slices.ContainsFunc(r.inputs, func(input *rule) bool { return input.IsRecording && input.Name == name })
 }
 
 // addAlertInput also makes a later rule wait for r, which must not see that rule's state at its own step.

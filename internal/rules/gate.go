@@ -115,20 +115,23 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 		return nil
 	}
 	outdated, selectors := map[string]*task{}, map[string][]*labels.Matcher{}
-	steps := listLookbackSteps(g.lag.sending[0].CompleteThrough-topology.LookbackDelta/2, published.Watermark)
 	for _, state := range states {
-		for source, matchers := range state.rule.sources {
+		for source, matchers := range state.rule.clientSources {
 			if set := g.sets[source]; set != nil && set.precedesRetries && !g.faults.isRetrying() {
 				delete(g.sets, source)
 				delete(g.limits, source)
 			}
 			if _, isKnown := g.limits[source]; isKnown || outdated[source] != nil {
 				continue
-			} else if set := g.sets[source]; set != nil && g.isConclusive(set, matchers, g.getToleratedLags()[source]) {
+			}
+			if set := g.sets[source]; set != nil && g.needsRecount(set, g.getToleratedLags()[source]) {
+				delete(g.sets, source)
+			}
+			if set := g.sets[source]; set != nil && g.isConclusive(set, matchers, g.getToleratedLags()[source]) {
 				g.limits[source] = g.computeLimit(set, matchers)
 			} else {
 				selectors[source] = matchers
-				outdated[source] = &task{text: "count by (job, instance) (" + g.selectUnlisted(source, matchers) + ")", steps: steps, isOneOff: true}
+				outdated[source] = &task{text: "count by (job, instance) (" + g.selectUnlisted(source, matchers) + ")", steps: g.listProducerSteps(state.rule, source), isOneOff: true}
 			}
 		}
 	}
@@ -141,6 +144,16 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 		g.limits[source] = g.computeLimit(g.sets[source], selectors[source])
 	}
 	return nil
+}
+
+// listProducerSteps returns the steps at which the producers of source are listed. Those of a recorded
+// name stay within the lateness window, because its older samples include the stored points of its rules.
+func (g *gate) listProducerSteps(reader *rule, source string) matrix.Steps {
+	after := g.lag.sending[0].CompleteThrough - topology.LookbackDelta/2
+	if reader.sources[source] == nil {
+		after = max(after, g.lag.epoch.Watermark-topology.MaxLateness)
+	}
+	return listLookbackSteps(after, g.lag.epoch.Watermark)
 }
 
 // listUnlisted returns the producers that are behind and may have gained a series of the selector since set was checked.
@@ -212,7 +225,7 @@ func (s *producerSet) isOlderThan(firstSeen int64) bool {
 type producerSets []*producerSet
 
 func (g *gate) listSets(reader *rule) (sets producerSets) {
-	for source := range reader.sources {
+	for source := range reader.clientSources {
 		sets = append(sets, g.sets[source])
 	}
 	return sets
@@ -240,13 +253,34 @@ func (g *gate) listToleratedLags() map[string]int64 {
 		} else if state.rule.defersExactly() {
 			tolerated = math.MaxInt64
 		}
-		for source := range state.rule.sources {
+		for source := range state.rule.clientSources {
 			if least, found := lags[source]; !found || tolerated < least {
 				lags[source] = tolerated
 			}
 		}
 	}
 	return lags
+}
+
+// needsRecount reports whether set must be listed again, because the producers that have ended since could hide that
+// most of the others are behind. Many series are costly to list, and of many producers one always lags. A set with
+// either is listed only if an apparent minority exceeds toleratedLag, and a set with both is not.
+func (g *gate) needsRecount(set *producerSet, toleratedLag int64) bool {
+	watermark := g.lag.epoch.Watermark
+	hasManySeries, hasManyProducers := set.seriesCount > maxRelistedSeries, len(set.hashes) > maxMatcherValues
+	if set.listedAt == watermark || toleratedLag == math.MaxInt64 || hasManySeries && hasManyProducers {
+		return false
+	}
+	behindCount, maxLag := 0, int64(0)
+	for i := range g.lag.sending {
+		if producer := &g.lag.sending[i]; set.contains(producer.hash) {
+			behindCount, maxLag = behindCount+1, max(maxLag, watermark-producer.CompleteThrough)
+		}
+	}
+	if hasManySeries || hasManyProducers {
+		return maxLag > toleratedLag && 2*behindCount <= len(set.hashes)
+	}
+	return behindCount > 0
 }
 
 // isConclusive reports whether the producers that set may lack cannot change its limit.
@@ -306,8 +340,11 @@ func (g *gate) getLimit(state *alertRule, published topology.Published) (through
 		through, cause = limit, faultCause
 	}
 	defersExactly := sync.OnceValue(state.rule.defersExactly)
-	for source := range state.rule.sources {
+	for source := range state.rule.clientSources {
 		limit := g.limits[source]
+		if limit.producerCount == 0 && state.rule.sources[source] == nil {
+			continue // No client sends the recorded name, so no backlog is expected to hold it.
+		}
 		for rank, index := range limit.behind {
 			if producer := &g.lag.sending[index]; producer.CompleteThrough >= through {
 				break

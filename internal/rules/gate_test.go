@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/budget"
+	"panedb/internal/matrix"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
@@ -316,4 +317,65 @@ func TestRuleThatIsFarBehindAdvancesInAlignedBatches(t *testing.T) {
 		}
 	}
 	require.Equal(t, []int64{0, 8, 16}, slices.Compact(lastSteps))
+}
+
+func TestRuleWaitsForClientsOfARecordedName(t *testing.T) {
+	for _, name := range []string{"requests", "copied"} {
+		fleet := newSimulatedFleet(t, `
+  - {record: requests, expr: legacy_requests}
+  - {record: copied, expr: 'last_over_time(requests[15s])'}
+  - {alert: Missing, expr: 'absent_over_time(`+name+`[30s])'}`, 3)
+		fleet.runPromptly(0, 0)
+		delays := fleet.listDelays(5, func(_ int, step int64) int64 { return step - 3 })
+		require.Equal(t, []int64{1, 2, 3, 3, 3}, delays, name)
+		fleet.runPromptly(6, 6)
+		require.Empty(t, fleet.sent, name)
+	}
+}
+
+// The stored points of host 0 must not make it the only producer of the recorded name.
+func TestStoredPointsHaveNoProducers(t *testing.T) {
+	fleet := newSimulatedFleet(t, "\n  - {record: copied, expr: load}\n  - {alert: High, expr: copied > 1}", 3)
+	fleet.runPromptly(0, 0)
+	delays := fleet.listDelays(70, func(host int, step int64) int64 { return step / int64(max(2-host, 1)) })
+	require.Zero(t, slices.Max(delays))
+}
+
+// runScaleDown ends all hosts but 2, which then lag by 3 panes. It returns the notifications, which are all false.
+func runScaleDown(t *testing.T, hostCount, seriesPerHost int) []string {
+	f := newFixture(t, formatAlertRules("absent_over_time(requests[30s])"))
+	node := f.startNode()
+	writeScrape := func(host int, step int64, value float64) {
+		for code := range seriesPerHost {
+			f.Cluster.Append(labels.FromStrings("__name__", "requests", "instance", fmt.Sprint(host), "code", fmt.Sprint(code)), startTime+step*pane, value)
+		}
+	}
+	for host := range hostCount {
+		writeScrape(host, 0, 1)
+	}
+	f.behind = []BehindProducer{newBehindProducer("unrelated", startTime-1, false)}
+	node.advance(startTime)
+	for host := range hostCount {
+		if host < 2 {
+			writeScrape(host, 1, 1)
+			f.behind = append(f.behind, newBehindProducer(fmt.Sprint(host), startTime+pane, false))
+		} else {
+			writeScrape(host, 1, matrix.Absent)
+		}
+	}
+	for step := int64(2); step <= 4; step++ {
+		node.advance(startTime + step*pane)
+	}
+	return node.dispatchChanges()
+}
+
+func TestEndedProducersAreNoMajority(t *testing.T) {
+	require.Empty(t, runScaleDown(t, 30, 1))
+	require.Empty(t, runScaleDown(t, 30, 100))
+	require.Empty(t, runScaleDown(t, maxMatcherValues+1, 1))
+}
+
+// An expected failure: the correct result is empty.
+func TestEndedProducersOfALargeSelectorAreAMajority(t *testing.T) {
+	require.Equal(t, []string{" from 3"}, runScaleDown(t, maxMatcherValues+1, 5))
 }

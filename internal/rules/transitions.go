@@ -33,6 +33,10 @@ func (r *alertRule) applyStep(stepTime int64, observations []observation, lag *l
 		if isRepetition && current.state != stateInactive && !canDetectSilence() {
 			continue
 		}
+		// A missing row may have ended the alert. Its later steps are deferred too, because a replay starts at its appliedAt.
+		if current.state == stateFiring && stepTime > limits.completeThrough && r.hasUnappliedStep(current, stepTime) {
+			continue
+		}
 		if current.state == stateInactive {
 			current.activeAt = stepTime
 			r.addAlert(current)
