@@ -43,6 +43,7 @@ type dataPoint interface {
 	StartTimestamp() pcommon.Timestamp
 	Timestamp() pcommon.Timestamp
 	Attributes() pcommon.Map
+	Flags() pmetric.DataPointFlags
 }
 
 // point is a data point that is waiting for its translation.

@@ -54,13 +54,32 @@ func TestTargetInfoIsWrittenOnlyAtDataPoints(t *testing.T) {
 		points = append(points, fmt.Sprintf(`{"timeUnixNano": "%d000000000", "asInt": "1"}`, seconds))
 	}
 	output, _ := decodeMetric(t, "gauge", points...)
-	var seconds []int64
+	require.Equal(t, []int64{1, 1_700_000_000, 1_700_000_200, 1_700_000_210}, listTargetInfoSeconds(output))
+}
+
+// A producer signs off only with a scrape of stale markers alone.
+func TestPointWithNoRecordedValueHasNoTargetInfo(t *testing.T) {
+	const marker = `{"timeUnixNano": "9000000000", "flags": 1}`
+	for _, kind := range []string{"gauge", "sum", "histogram", "exponentialHistogram", "summary"} {
+		output, rejectedCount := decodeMetric(t, kind, marker)
+		require.Zero(t, rejectedCount, kind)
+		require.NotEmpty(t, output.Rows, kind)
+		require.Empty(t, listTargetInfoSeconds(output), kind)
+	}
+	for _, seconds := range []int64{5, 9, 12} {
+		live := fmt.Sprintf(`{"timeUnixNano": "%d000000000", "asInt": "1", "attributes": [{"key": "disk", "value": {"stringValue": "a"}}]}`, seconds)
+		output, _ := decodeMetric(t, "gauge", marker, live, marker)
+		require.Equal(t, []int64{seconds}, listTargetInfoSeconds(output))
+	}
+}
+
+func listTargetInfoSeconds(output *batch.Batch) (seconds []int64) {
 	for index, row := range output.Rows {
 		if batchtest.DecodeKey(output.GetKey(&output.Rows[index])).Get("__name__") == targetInfoName {
 			seconds = append(seconds, row.Timestamp/1000)
 		}
 	}
-	require.Equal(t, []int64{1, 1_700_000_000, 1_700_000_200, 1_700_000_210}, seconds)
+	return seconds
 }
 
 func TestZeroThresholdIsKept(t *testing.T) {

@@ -148,11 +148,16 @@ func (r *resource) addResourceHash() {
 // selectTargetInfoPoints marks the points at whose times their resource gets a sample of
 // target_info: its first, its last, and enough others to precede each by under targetInfoInterval.
 // The points of a resource are consecutive.
+//
+// It skips stale markers, since a value beside them would keep their producer from signing off. Nor do they
+// end target_info: another request can hold live points of the resource with the same timestamp.
 func selectTargetInfoPoints(points []point) {
 	var ordered []*point
 	for index := range points {
-		ordered = append(ordered, &points[index])
-		if index+1 < len(points) && points[index+1].resource == points[index].resource {
+		if !points[index].data.Flags().NoRecordedValue() {
+			ordered = append(ordered, &points[index])
+		}
+		if len(ordered) == 0 || index+1 < len(points) && points[index+1].resource == points[index].resource {
 			continue
 		}
 		slices.SortFunc(ordered, func(left, right *point) int { return cmp.Compare(left.getTimestamp(), right.getTimestamp()) })
