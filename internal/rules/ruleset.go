@@ -148,6 +148,7 @@ func newRule(definition Definition, id string, index int) (*rule, error) {
 		return nil, err
 	}
 	compiled := &rule{Definition: definition, id: id, index: index, query: tree.String(), interval: definition.getStepInterval(), selectors: parser.ExtractSelectors(tree)}
+	rewrite.ConvertDurationLiterals(tree)
 	compiled.dependsOnRange = rangeDependencePattern.MatchString(compiled.query)
 	for _, matchers := range compiled.selectors {
 		compiled.shardKey = cmp.Or(compiled.shardKey, compiler.FindMetricName(matchers))
@@ -180,7 +181,7 @@ func newRule(definition Definition, id string, index int) (*rule, error) {
 }
 
 func (r *rule) setTree(tree parser.Expr) {
-	r.tree, r.text = tree, tree.String()
+	r.tree, r.text = tree, compiler.EscapePrinted(tree.String())
 	r.sharingKey, r.bound = compiler.SplitBound(tree)
 	if r.IsRecording {
 		r.recorded.Tree = tree

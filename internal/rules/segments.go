@@ -93,6 +93,7 @@ func (s *Service) parseQuery(set *ruleSet, text string) *parsedQuery {
 	if tree, err := compiler.Parser().ParseExpr(text); err == nil { // The compiler reports an error.
 		parsed.uses = rewrite.ListUses(tree, set.findRewriteRules)
 		if len(parsed.uses) > 0 {
+			rewrite.ConvertDurationLiterals(tree)
 			parsed.tree, parsed.dependsOnRange, size = tree, rangeDependencePattern.MatchString(tree.String()), treeBytesPerTextByte*size
 		}
 	}

@@ -2,7 +2,8 @@
 //
 // # Contract
 //
-// Every function is pure. Trees are immutable: a result shares the unchanged nodes
+// A parsed tree first passes ConvertDurationLiterals.
+// Every other function is pure. Trees are immutable: a result shares the unchanged nodes
 // of its input. A result prints as PromQL that parses to the same expression, so the
 // compiler needs no notion of recording rules.
 package rewrite
