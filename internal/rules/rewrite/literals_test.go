@@ -16,7 +16,7 @@ func formatConverted(t *testing.T, text string) string {
 
 func TestDurationLiteralsPrintExactly(t *testing.T) {
 	for text, expected := range map[string]string{
-		`x > 4100ms`:                                    `x > 4.1`,
+		`x > 4100ms`: `x > 4.1`,
 		`quantile(1001ms, clamp_min(x, -8200ms))`:       `quantile(1.001, clamp_min(x, -8.2))`,
 		`x[4100ms * 10] offset (2010ms)`:                `x[4.1 * 10] offset (2.01)`,
 		`x[4100ms * 10:8200ms / 2] offset (2 * 2010ms)`: `x[4.1 * 10:8.2 / 2] offset (2 * 2.01)`,
