@@ -23,9 +23,10 @@ const NearSizeLimit = 1
 // setRetention sets the retention fields of the next epoch, whose other fields are set.
 func (d *Driver) setRetention(next *metadata.Opened, now int64) {
 	next.RetentionCutoff, next.RetentionLag = d.opened.RetentionCutoff, d.getRetentionLag(next.Watermark, now)
-	next.IsSizeLimited = d.opened.IsSizeLimited
 	retention, isKnown := d.getLongestRetention()
 	hasVersion2 := d.catalog.GetClusterVersion() >= topology.ClusterVersion2
+	// An epoch of cluster version 1 has no Retention, and does not record whether a size limit has set its cutoff.
+	next.IsSizeLimited = d.opened.IsSizeLimited || (hasVersion2 && d.opened.Retention == 0 && d.opened.RetentionCutoff != 0)
 	if isKnown && hasVersion2 {
 		next.Retention = retention
 	}
@@ -45,7 +46,7 @@ func (d *Driver) setRetention(next *metadata.Opened, now int64) {
 	if d.sizeCutoff > NearSizeLimit {
 		cutoff = max(cutoff, min(d.sizeCutoff, newest-max(minRetention, minSpan)))
 	}
-	if cutoff > next.RetentionCutoff || (cutoff < next.RetentionCutoff-minCutoffDecrease && isKnown && hasVersion2 && d.canLowerCutoff(now)) {
+	if cutoff > next.RetentionCutoff || (cutoff < next.RetentionCutoff-minCutoffDecrease && isKnown && hasVersion2 && d.canLowerCutoff(next.IsSizeLimited, now)) {
 		next.RetentionCutoff, next.IsSizeLimited = cutoff, hasVersion2 && cutoff > timeCutoff
 	}
 }
@@ -53,10 +54,10 @@ func (d *Driver) setRetention(next *metadata.Opened, now int64) {
 // canLowerCutoff reports whether the cluster may accept samples before the current cutoff again.
 // Each partition deletes what its own last cutoff has hidden, so all must have the same one. A
 // cutoff that a size limit has set stays until every node has room.
-func (d *Driver) canLowerCutoff(now int64) bool {
+func (d *Driver) canLowerCutoff(isSizeLimited bool, now int64) bool {
 	lacksBarrier := func(group groupState) bool { return group.barrier < d.opened.Number }
 	mayBeFull := func(m *member) bool { return m.report.SizeCutoff != 0 || (m.report.Round == 0 && !m.isDead(now)) }
-	return !slices.ContainsFunc(d.groups[1:], lacksBarrier) && (!d.opened.IsSizeLimited || !slices.ContainsFunc(d.memberList, mayBeFull))
+	return !slices.ContainsFunc(d.groups[1:], lacksBarrier) && (!isSizeLimited || !slices.ContainsFunc(d.memberList, mayBeFull))
 }
 
 // getRetentionLag returns the RetentionLag of the next epoch. A long downtime and a wrong clock look

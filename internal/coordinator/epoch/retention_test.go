@@ -89,3 +89,18 @@ func TestSizeLimitAppliesBeforeTheFirstWatermark(t *testing.T) {
 		require.Equal(t, step.expected, s.state.Opened.RetentionCutoff)
 	}
 }
+
+func TestUpgradeKeepsTheCutoffOfASizeLimit(t *testing.T) {
+	s := newScenario(t)
+	s.state.Catalog.ClusterVersion = topology.ClusterVersion2 - 1
+	for _, reported := range []int64{testClock - 50*hour, NearSizeLimit} {
+		s.sizeCutoffs[2] = reported
+		s.wait(10_000)
+	}
+	s.state.Catalog.ClusterVersion = topology.ClusterVersion2
+	s.wait(10_000)
+	require.EqualValues(t, testClock-50*hour, s.state.Opened.RetentionCutoff)
+	s.sizeCutoffs[2] = 0
+	s.wait(10_000)
+	require.Zero(t, s.state.Opened.RetentionCutoff)
+}
