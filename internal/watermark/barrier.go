@@ -5,8 +5,14 @@ import (
 	"slices"
 )
 
-// maxRecordedEpochs is the number of barriers for which ListBehind answers.
-const maxRecordedEpochs = 16
+// ListBehind answers for the last minRecordedEpochs barriers. Queries can open that many within the latency
+// of a slow node, so it also answers for those of the last epochRecordRetention milliseconds, as long as
+// the records have at most maxRecordedProducers entries in total, which take 512 KiB.
+const (
+	minRecordedEpochs    = 16
+	epochRecordRetention = 30_000
+	maxRecordedProducers = 16_384
+)
 
 // BehindProducer is a producer of which an epoch lacks expected samples at or before its watermark.
 type BehindProducer struct {
@@ -26,7 +32,9 @@ type BehindProducer struct {
 // epochRecord describes the epochs numbered from firstNumber to lastNumber, which one barrier ends.
 type epochRecord struct {
 	firstNumber, lastNumber uint64
+	clock                   int64
 	behind                  []BehindProducer
+	sharesBehind            bool // with the previous record
 }
 
 // ApplyBarrier ends the epoch with the given number. request is that of the round that appended the
@@ -40,20 +48,36 @@ func (t *Tracker) ApplyBarrier(number uint64, request Request) {
 	}
 	t.clock, t.watermark = request.Clock, request.Watermark
 
-	record := epochRecord{firstNumber: number, lastNumber: number, behind: t.updateProducers(request)}
+	record := epochRecord{firstNumber: number, lastNumber: number, clock: request.Clock, behind: t.updateProducers(request)}
 	t.isInHistory = request.LiveWatermark == 0
 	if count := len(t.epochs); count > 0 {
 		last := t.epochs[count-1]
 		record.firstNumber = last.lastNumber + 1
 		if slices.Equal(record.behind, last.behind) {
-			record.behind = last.behind
+			record.behind, record.sharesBehind = last.behind, true
 		}
 	}
-	t.epochs = append(slices.Delete(t.epochs, 0, max(len(t.epochs)+1-maxRecordedEpochs, 0)), record)
+	t.epochs = append(t.epochs, record)
+	t.expireEpochRecords()
+}
+
+// expireEpochRecords counts each record as one more entry, which bounds them while the clock stands.
+func (t *Tracker) expireEpochRecords() {
+	entryCount, isCounted := 0, false
+	for index, record := range slices.Backward(t.epochs) {
+		if entryCount++; !isCounted {
+			entryCount += cap(record.behind)
+		}
+		isCounted = record.sharesBehind
+		if len(t.epochs)-index > minRecordedEpochs && (entryCount > maxRecordedProducers || t.clock-record.clock > epochRecordRetention) {
+			t.epochs = slices.Delete(t.epochs, 0, index+1)
+			return
+		}
+	}
 }
 
 // ListBehind returns the producers that are behind at an epoch, sorted by ID. The result is
-// read-only. isRecorded is false for all but the last 16 barriers since the Tracker was decoded.
+// read-only. isRecorded is false if its record has expired, or precedes the decoding of the Tracker.
 func (t *Tracker) ListBehind(epochNumber uint64) (behind []BehindProducer, isRecorded bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
