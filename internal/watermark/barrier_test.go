@@ -2,6 +2,7 @@ package watermark
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,4 +47,24 @@ func TestEpochRecordsExpireByAgeAndSize(t *testing.T) {
 			require.LessOrEqual(t, recordedCount, test.maxCount)
 		})
 	}
+}
+
+// isBehindAfterScrapes reports whether a producer that has sent scrapeSeconds on time is behind at endSeconds.
+func isBehindAfterScrapes(endSeconds int64, scrapeSeconds ...int64) bool {
+	var tracker Tracker
+	for seconds := int64(0); seconds <= endSeconds; seconds += 15 {
+		now := 1_800_000_000_000 + seconds*1000
+		if slices.Contains(scrapeSeconds, seconds) {
+			tracker.Observe(seconds*1000, []Write{{Timestamp: now, Samples: 1}})
+		}
+		tracker.ApplyBarrier(uint64(seconds), Request{Clock: now, Watermark: now, LiveWatermark: now, Lateness: 600_000, ServingFor: math.MaxInt64})
+	}
+	behind, _ := tracker.ListBehind(uint64(endSeconds))
+	return len(behind) > 0
+}
+
+// An expected failure: the producer with an interval of 6 minutes is behind too.
+func TestProducerWithALongIntervalNeverLags(t *testing.T) {
+	require.True(t, isBehindAfterScrapes(960+75, 0, 240, 480, 720))
+	require.False(t, isBehindAfterScrapes(1440+75, 0, 360, 720, 1080))
 }
