@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"sync/atomic"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// requestTimeout bounds one request, and retryTimeout the attempts for one page.
+	// requestTimeout bounds one request or one read of a stream, and retryTimeout the attempts for one page.
 	requestTimeout = 2 * time.Minute
 	retryTimeout   = 5 * time.Minute
 	// clientConcurrency is the number of requests in flight.
@@ -52,13 +53,31 @@ type session struct {
 
 // retry repeats call while the node is unreachable or answers that a retry may succeed.
 func (s *session) retry(ctx context.Context, call func(context.Context) error) error {
+	return s.retryStream(ctx, func(ctx context.Context, _ *time.Timer) error { return call(ctx) })
+}
+
+// timeoutReader restarts the timeout of a request before each read.
+type timeoutReader struct {
+	io.Reader
+	timeout *time.Timer
+}
+
+func (r timeoutReader) Read(buffer []byte) (int, error) {
+	r.timeout.Reset(requestTimeout)
+	return r.Reader.Read(buffer)
+}
+
+// retryStream is retry for a call that can restart its timeout with a timeoutReader.
+func (s *session) retryStream(ctx context.Context, call func(ctx context.Context, timeout *time.Timer) error) error {
 	retryContext, cancel := context.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	defer s.progress.RetryCause.Store(nil)
 	err := retryPolicy.Run(retryContext, func() error {
-		callContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		err := call(callContext)
+		callContext, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		timeout := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) })
+		defer timeout.Stop()
+		err := call(callContext, timeout)
 		var id errid.ID
 		var fileErr *fs.PathError
 		if err == nil || errors.As(err, &fileErr) || (errors.As(err, &id) && id.Kind() != errid.Unavailable && id.Kind() != errid.Timeout && id.Kind() != errid.Canceled) {

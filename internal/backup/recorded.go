@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"panedb/internal/budget"
 	"panedb/internal/rules"
@@ -53,7 +54,7 @@ func (s *Service) serveRecorded(w http.ResponseWriter, r *http.Request, memory *
 	return trailer.Bytes, nil
 }
 
-func (s *Service) writeRecorded(ctx context.Context, w io.Writer, published topology.Published, memory *budget.Reservation) error {
+func (s *Service) writeRecorded(ctx context.Context, w http.ResponseWriter, published topology.Published, memory *budget.Reservation) error {
 	pages := pageSplitter{emit: func(page exportReply) error {
 		var body wire.Encoder
 		body.Blob(page.encode())
@@ -75,7 +76,11 @@ func (s *Service) writeRecorded(ctx context.Context, w io.Writer, published topo
 				return err
 			}
 		}
-		return nil
+		// A page can take longer than requestTimeout to fill. A reply without samples restarts the client's timeout.
+		if err := pages.emit(exportReply{}); err != nil {
+			return err
+		}
+		return http.NewResponseController(w).Flush()
 	})
 	if err != nil && !errors.Is(err, rules.ErrPointsOmitted) {
 		return err
@@ -122,13 +127,13 @@ func readRecorded(response io.Reader, visit func(reply []byte) error) (warning s
 // copyRecorded writes the unstored points of recording rules to at most one file.
 func (s *session) copyRecorded(ctx context.Context, epoch epochInfo) (files []File, warning string, err error) {
 	parameters := formatIntegers(map[string]int64{"epoch": int64(epoch.Epoch), "watermark": epoch.Watermark, "lateness": epoch.Lateness})
-	err = s.retry(ctx, func(ctx context.Context) error {
+	err = s.retryStream(ctx, func(ctx context.Context, timeout *time.Timer) error {
 		response, err := s.client.OpenStream(ctx, http.MethodGet, recordedPath, parameters, nil)
 		if err != nil {
 			return err
 		}
 		defer response.Close()
-		files, warning, err = s.saveRecorded(response)
+		files, warning, err = s.saveRecorded(timeoutReader{response, timeout})
 		return err
 	})
 	return files, warning, err
@@ -140,7 +145,7 @@ func (s *session) saveRecorded(response io.Reader) (files []File, warning string
 	writer.info.Name = recordedFileName
 	warning, err = readRecorded(response, func(encoded []byte) error {
 		reply, err := decodeVerifiedReply(encoded)
-		if err != nil {
+		if err != nil || reply.sampleCount == 0 {
 			return err
 		}
 		return writer.addPage(reply)

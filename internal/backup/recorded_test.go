@@ -1,0 +1,69 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/api"
+	"panedb/internal/budget"
+	"panedb/internal/summary"
+)
+
+// bufferedResponse sends its bytes only when the buffer is full or flushed, as net/http does.
+type bufferedResponse struct {
+	http.ResponseWriter
+	buffer *bufio.Writer
+}
+
+func (r bufferedResponse) Write(content []byte) (int, error) { return r.buffer.Write(content) }
+func (r bufferedResponse) FlushError() error                 { return r.buffer.Flush() }
+
+// recordedTransport answers every request with serveRecorded, in memory.
+type recordedTransport struct{ rules Rules }
+
+func (r recordedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	reader, writer := io.Pipe()
+	context.AfterFunc(request.Context(), func() { writer.CloseWithError(context.Cause(request.Context())) })
+	go func() {
+		service, response := Service{config: Config{Rules: r.rules}}, bufferedResponse{buffer: bufio.NewWriter(writer)}
+		trailer, err := service.serveRecorded(response, request, budget.New(64<<20).NewAccount("backup", budget.ClassRead).NewReservation())
+		_, _ = response.Write(trailer)
+		_ = response.FlushError()
+		writer.CloseWithError(err)
+	}()
+	return &http.Response{StatusCode: http.StatusOK, Body: reader}, nil
+}
+
+func TestCopyOfRecordedPointsTimesOutOnlyWithoutProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		points := []summary.Series{{Labels: labels.FromStrings("__name__", "recorded"), Timestamps: []int64{1}, Values: []float64{1}}}
+		copyPoints := func(batchDuration time.Duration) ([]File, error) {
+			transport := recordedTransport{visitingRules{visitPoints: func(visit func([]summary.Series) error) error {
+				for _, batch := range [][]summary.Series{points, points, nil, nil, points} {
+					time.Sleep(batchDuration)
+					if err := visit(batch); err != nil {
+						return err
+					}
+				}
+				return nil
+			}}}
+			client := session{api.Client{HTTP: &http.Client{Transport: transport}}, t.TempDir(), new(Progress)}
+			files, _, err := client.copyRecorded(t.Context(), epochInfo{})
+			time.Sleep(2 * batchDuration) // The handler of a canceled request ends.
+			return files, err
+		}
+		files, err := copyPoints(requestTimeout - time.Second)
+		require.NoError(t, err)
+		require.EqualValues(t, 3, files[0].SampleCount)
+		_, err = copyPoints(requestTimeout + time.Second)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
