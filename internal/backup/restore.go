@@ -60,6 +60,10 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 		return manifest, err
 	}
 	newestTime = max(newestTime, oldestTime)
+	historyEnd, err := findHistoryEnd(directory, manifest)
+	if err != nil {
+		return manifest, err
+	}
 	// A backup of an earlier release states no settings. Its labels stay, since the cluster may store the same series.
 	labelSettings := cmp.Or(manifest.LabelSettings, epoch.LabelSettings)
 	recordedFiles := slices.DeleteFunc(slices.Clone(manifest.Files), func(file File) bool { return file.Name != recordedFileName })
@@ -76,7 +80,7 @@ func Restore(ctx context.Context, client api.Client, directory string, progress 
 		// The cluster has skipped the points of its unstored steps, and may since have stored those steps without their inputs.
 		{"restoring the newest points of recording rules", recordedFiles, math.MinInt64, math.MaxInt64, false},
 	} {
-		options := restoreOptions{minTime: stage.minTime, maxTime: stage.maxTime, isProgress: stage.isProgress, historyEnd: manifest.Watermark, labelSettings: labelSettings}
+		options := restoreOptions{minTime: stage.minTime, maxTime: stage.maxTime, isProgress: stage.isProgress, historyEnd: historyEnd, labelSettings: labelSettings}
 		stageRefusal, err := s.sendRange(ctx, stage.name, stage.files, options)
 		if refusal = cmp.Or(refusal, stageRefusal); err != nil {
 			return manifest, err
