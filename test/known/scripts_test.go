@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	runsScripts     = flag.Bool("known-bugs", false, "run the scripts that show open bugs; some need root")
+	runsScripts     = flag.Bool("known-bugs", false, "run the scripts that reproduce bugs; some need root")
 	runsSlowScripts = flag.Bool("slow-known-bugs", false, "also run those that take several minutes and need an idle machine")
 )
 
@@ -29,6 +29,7 @@ const (
 // TestScripts runs scripts/AREA/NN-NAME.py. Each starts real nodes, and exits with 1 while its bug
 // exists, 0 once it is fixed, and 2 if its set-up fails. Its docstring can hold these tags:
 //
+//	[fixed]   it is the regression test of a fixed bug, and must exit with 0
 //	[slow]    it takes several minutes, and needs an idle machine
 //	[timing]  the bug does not show in every run, so a pass is no failure
 func TestScripts(t *testing.T) {
@@ -49,7 +50,9 @@ func TestScripts(t *testing.T) {
 			exitCode, output := runScript(t, path, firstScriptPort+index*portsPerScript)
 			t.Log(output)
 			require.NotContains(t, output, "Traceback (most recent call last)")
-			if exitCode != 0 || !strings.Contains(string(source), "[timing]") {
+			if strings.Contains(string(source), "[fixed]") {
+				require.Zero(t, exitCode, "exit code of a script tagged [fixed]")
+			} else if exitCode != 0 || !strings.Contains(string(source), "[timing]") {
 				expectBug(t, 0, 1, exitCode)
 			}
 		})
