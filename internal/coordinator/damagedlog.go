@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -10,9 +11,9 @@ import (
 )
 
 // RecoverDamagedLog restarts the groups whose only voter is this node, and has lost log entries. It
-// needs no coordinator. Unless confirm is set, it only reports what is lost. barriers holds the
-// newest epoch of each local partition, below which the watermark must not restart.
-func (s *Service) RecoverDamagedLog(barriers []topology.Epoch, confirm bool) (Recovery, error) {
+// needs a coordinator only if the metadata group is not among them. Unless confirm is set, it only reports
+// what is lost. barriers holds the newest epoch of each local partition, below which the watermark must not restart.
+func (s *Service) RecoverDamagedLog(ctx context.Context, barriers []topology.Epoch, confirm bool) (Recovery, error) {
 	recovery := Recovery{Groups: []string{}, Risks: []string{}}
 	var groups []replica.GroupID
 	var partitions []int
@@ -47,11 +48,16 @@ func (s *Service) RecoverDamagedLog(barriers []topology.Epoch, confirm bool) (Re
 		return recovery, nil
 	}
 	s.logger.Warn("continuing without the damaged part of the log", "risks", recovery.Risks)
-	// Also with an intact metadata group: the gap tells imports and caches that saved data may be lost.
-	if err := errors.Join(s.epochFile.raise(epochRecord{Newest: mergeEpochs(barriers...)}), s.scheduleSkipAhead()); err != nil {
+	var err error
+	if groups[0] == replica.MetadataGroup {
+		err = errors.Join(s.epochFile.raise(epochRecord{Newest: mergeEpochs(barriers...)}), s.scheduleSkipAhead())
+	} else {
+		// The gap tells imports and caches that saved data may be lost, so it is committed before the partitions resume.
+		err = s.submitCommand(ctx, metadata.Command{SkipAhead: &topology.Epoch{}})
+	}
+	if err != nil {
 		return recovery, err
 	}
-	var err error
 	for _, group := range groups {
 		err = errors.Join(err, s.host.ForceRecover(group, nil, nodes))
 	}

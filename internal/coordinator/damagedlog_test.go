@@ -21,7 +21,7 @@ func TestSingleNodeContinuesWithoutItsLogAfterAForcedRecovery(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	node := c.nodes[0]
-	_, err := node.RecoverDamagedLog(nil, true)
+	_, err := node.RecoverDamagedLog(c.ctx, nil, true)
 	require.ErrorIs(t, err, metadata.ErrMembership)
 	c.writeToAll()
 	before, err := node.WaitEpoch(c.ctx, 1)
@@ -30,14 +30,14 @@ func TestSingleNodeContinuesWithoutItsLogAfterAForcedRecovery(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(bootstrap.ReplicaDirectory(node.config.Directory), "wal")))
 	c.start(node)
 
-	recovery, err := node.RecoverDamagedLog(nil, false)
+	recovery, err := node.RecoverDamagedLog(c.ctx, nil, false)
 	require.NoError(t, err)
 	require.Len(t, recovery.Groups, testPartitionCount+1)
 	require.Len(t, recovery.Risks, 2)
 	require.False(t, recovery.Applied)
 	require.Error(t, node.Ready())
 
-	recovery, err = node.RecoverDamagedLog(nil, true)
+	recovery, err = node.RecoverDamagedLog(c.ctx, nil, true)
 	require.NoError(t, err)
 	require.True(t, recovery.Applied)
 	c.waitUntilReady(node)
@@ -61,7 +61,7 @@ func TestRepeatedForcedRecoveriesReuseNoEpochNumber(t *testing.T) {
 		c.crash(node)
 		require.NoError(t, os.RemoveAll(filepath.Join(bootstrap.ReplicaDirectory(node.config.Directory), "wal")))
 		c.start(node)
-		_, err := node.RecoverDamagedLog(nil, true)
+		_, err := node.RecoverDamagedLog(c.ctx, nil, true)
 		require.NoError(t, err)
 		after, err := node.WaitEpoch(c.ctx, 0)
 		require.NoError(t, err)
@@ -99,7 +99,7 @@ func TestForcedRecoveryOfAPartitionSkipsEpochNumbers(t *testing.T) {
 	_, err = node.WaitEpoch(c.ctx, 0) // The Driver runs before the recovery.
 	require.NoError(t, err)
 
-	recovery, err := node.RecoverDamagedLog(nil, true)
+	recovery, err := node.RecoverDamagedLog(c.ctx, nil, true)
 	require.NoError(t, err)
 	require.NotContains(t, recovery.Groups, replica.MetadataGroup.String())
 	published, err := node.WaitEpoch(c.ctx, 0)
@@ -138,7 +138,7 @@ func TestForcedRecoveryOfALogContinuesWithoutALostJoiningNode(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(bootstrap.ReplicaDirectory(node.config.Directory), "wal")))
 	c.start(node)
 
-	recovery, err := node.RecoverDamagedLog(nil, true)
+	recovery, err := node.RecoverDamagedLog(c.ctx, nil, true)
 	require.NoError(t, err)
 	require.Contains(t, recovery.Risks, "the groups resume only once nodes 2 have answered; if one is lost, run the command again with its ID")
 	require.Error(t, node.Ready())

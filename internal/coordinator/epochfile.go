@@ -61,7 +61,7 @@ func (s *Service) saveEpoch(next topology.Epoch) {
 	}
 }
 
-// scheduleSkipAhead must precede a forced recovery of the metadata group, or of any damaged log.
+// scheduleSkipAhead must precede a forced recovery of the metadata group.
 func (s *Service) scheduleSkipAhead() error {
 	newest := s.getNewestEpoch()
 	// The proposer of SkipAhead may know a slightly older epoch.

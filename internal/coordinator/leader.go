@@ -84,13 +84,14 @@ func (s *Service) runTerm(number uint64) error {
 		return err
 	}
 	s.logger.Info("became the coordinator", "term", number)
+	state := s.state.get()
 	driver := epoch.NewDriver(epoch.Config{
 		Address: s.config.Transport.Address(), Term: number, FirstRound: s.leadership.nextRound,
 		Retention: s.config.Retention, ReplaceAfter: s.config.ReplaceAfter, MaxPushedBytes: maxPushedBytes,
-	}, s.state.get(), watermark.MonotonicNow(), s.GetClusterTime().UnixMilli())
+	}, state, watermark.MonotonicNow(), s.GetClusterTime().UnixMilli())
 	s.leadership.term.Store(term)
 	defer s.leadership.term.Store(nil)
-	s.runDriver(term, driver)
+	s.runDriver(term, driver, state.Opened.Number)
 	s.leadership.nextRound = driver.Round() + 1
 	return context.Cause(term.ctx)
 }
@@ -106,16 +107,18 @@ func (s *Service) catchUpAsLeader(ctx context.Context) error {
 	return err
 }
 
-func (s *Service) runDriver(term *leaderTerm, driver *epoch.Driver) {
+// runDriver returns when the term ends. openedNumber is that of the open epoch from which driver starts.
+func (s *Service) runDriver(term *leaderTerm, driver *epoch.Driver, openedNumber uint64) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var buffer []byte
 	for {
-		if s.mustSkipAhead() {
-			term.fail(errors.New("a forced recovery requires a gap in epoch numbers"))
+		state, stateChanged := s.state.watch()
+		if state.Opened.Number >= openedNumber+metadata.SkippedVersions {
+			term.fail(errors.New("a forced recovery has skipped epoch numbers"))
 			return
 		}
-		state, stateChanged := s.state.watch()
+		openedNumber = state.Opened.Number
 		now := watermark.MonotonicNow()
 		driver.SetCatalog(state.Catalog, now)
 		effects := driver.Step(now)

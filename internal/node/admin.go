@@ -40,7 +40,7 @@ func (n *Node) handleClusterEndpoints() {
 			for _, local := range n.partitions.List() {
 				barriers = append(barriers, local.LastBarrier())
 			}
-			return n.coordinator.RecoverDamagedLog(barriers, confirm)
+			return n.coordinator.RecoverDamagedLog(r.Context(), barriers, confirm)
 		}
 		ids, err := parseNodeIDs(r)
 		if err != nil {

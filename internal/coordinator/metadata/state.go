@@ -77,6 +77,7 @@ type Command struct {
 	// SkipAhead follows a forced recovery of the metadata group, which can drop committed entries.
 	// It leaves a gap in epoch numbers, catalog versions and node IDs, so that none is used twice.
 	// Its value is the newest epoch that the proposer has heard of, whose watermark is kept.
+	// With the zero epoch, it precedes the forced recovery of a partition's damaged log.
 	SkipAhead *topology.Epoch `json:"skipAhead,omitempty"`
 
 	// Restored, with SkipAhead, holds the dropped changes that the survivors' catalogs still have. It needs cluster version 2.
