@@ -10,6 +10,6 @@
 
 A reload that changes nothing now writes an empty fence document, whose version outdates every earlier proposal of the rule set. Like the refusal of other [delayed requests](delayed-metadata-request.md), this needs cluster version 2. Proposing the rule set at every reload was rejected on paper: with a reloader beside each node, every one would send the whole rule set to all nodes.
 
-**Test.** `TestLatePublicationAtStartUndoesNoReloadOfTheSameFiles`, `TestReloadOfUnchangedFilesOverridesADelayedProposal` and `TestReplacementByAnEqualValueOutdatesADelayedProposal`.
+**Test.** `TestLatePublicationAtStartUndoesNoReloadOfTheSameFiles`, `TestReloadOfUnchangedFilesOverridesADelayedProposal` and `TestReplacementByAnEqualValueOutdatesADelayedProposal`. The script `shares/02` checks it on real processes.
 
 **Cost.** A node parses its rule files twice at its start. A reload that changes nothing commits one small metadata command; not measured.
