@@ -251,7 +251,11 @@ func (r *Replica) appendSamples(write *writeCommand, producers []store.ProducerI
 				appendBefore(index)
 				return r.store.HasValue(id, minTime, maxTime)
 			}
-			if !r.electSample(write, index, producers[index], hasValue) {
+			hasSample := func(minTime, maxTime int64) bool {
+				appendBefore(index)
+				return r.store.HasSample(id, minTime, maxTime)
+			}
+			if !r.electSample(write, index, producers[index], hasValue, hasSample) {
 				outcomes[index] = deduplicated
 			}
 		}

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func (p *pairTest) deleteSeries() {
-	matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "instance", fmt.Sprint(p.seriesNumber))}
+func (p *pairTest) deleteSeries(seriesNumber int64) {
+	matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "instance", fmt.Sprint(seriesNumber))}
 	require.Nil(p.t, applyCommand(p.local, EncodeDeletion([][]*labels.Matcher{matchers}, math.MinInt64, math.MaxInt64)))
 }
 
@@ -38,7 +38,7 @@ func TestPairRewritesDeletedSamples(t *testing.T) {
 				}
 			}
 			sendScrapes(1, 2)
-			p.deleteSeries()
+			p.deleteSeries(p.seriesNumber)
 			if test.hasRestart {
 				p.restart()
 			}
@@ -71,11 +71,33 @@ func TestPairRewritesADeletedStaleMarker(t *testing.T) {
 				}
 			}
 			sendSeries(test.sendersBefore)
-			p.deleteSeries()
+			p.deleteSeries(p.seriesNumber)
 			sendSeries(test.sendersAfter)
 			values, markers := p.finishSeries()
 			require.Len(t, values, 8)
 			require.Equal(t, []int64{135_000}, listOffsets(markers))
 		})
 	}
+}
+
+func TestPairRewritesAStaleMarkerBeforeADeletedValue(t *testing.T) {
+	p := newPairTest(t)
+	p.seriesNumber = 1
+	ended := append(listScrapes(1, 15_000, 0, 1, 9), newMarker(1, 135_000)...)
+	p.deliverLive(append(listScrapes(2, 15_000, 8_000, 1, 10), ended...), nil)
+	p.deleteSeries(p.seriesNumber)
+	p.send(0, ended...)
+	_, markers := p.finishSeries()
+	require.Equal(t, []int64{135_000}, listOffsets(markers))
+}
+
+func TestUnrelatedDeletionAddsNoStaleMarker(t *testing.T) {
+	p := newPairTest(t)
+	p.send(0, listScrapes(1, 15_000, 0, 1, 4)...)
+	p.seriesNumber = 1
+	p.send(0, append(listScrapes(1, 15_000, 0, 1, 4), newMarker(1, 60_000)...)...)
+	p.deleteSeries(0)
+	p.send(0, newMarker(2, 49_000)...)
+	_, markers := p.finishSeries()
+	require.Equal(t, []int64{60_000}, listOffsets(markers))
 }

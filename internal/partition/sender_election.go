@@ -175,8 +175,7 @@ func (e *seriesSenders) observeMarker(index int, timestamp int64, hasValue value
 	}
 	sender.markerTime, e.isEnded = timestamp, e.isEnded || isAlone
 	// In a backlog, it can precede the saved values of another sender, and is then never pending.
-	pauseEnd := e.getPauseEnd(timestamp)
-	return isAlone || (e.interval != 0 && e.newest > pauseEnd && !hasValue(timestamp, pauseEnd))
+	return isAlone || (e.interval != 0 && e.newest >= timestamp && !hasValue(timestamp, e.getPauseEnd(timestamp)))
 }
 
 // findPendingMarker returns the timestamp of the first unsaved marker that follows the values of all senders.

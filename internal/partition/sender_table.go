@@ -2,6 +2,7 @@ package partition
 
 import (
 	"cmp"
+	"math"
 
 	"panedb/internal/store"
 	"panedb/internal/wire"
@@ -82,7 +83,8 @@ func (t *senderTable) hasElection(id store.SeriesID) bool {
 }
 
 // electSample reports whether the sample at index of write, which has a sender and a series, is saved now.
-func (r *Replica) electSample(write *writeCommand, index int, producer store.ProducerID, hasValue valueLookup) (isSaved bool) {
+// hasSample is hasValue, but counts stale markers too.
+func (r *Replica) electSample(write *writeCommand, index int, producer store.ProducerID, hasValue, hasSample valueLookup) (isSaved bool) {
 	id, sender, timestamp := write.references[index], write.senders[index], write.timestamps[index]
 	if r.senders.findSeries(id) == nil && r.store.IsRetired(id) {
 		// The store answers store.Retry. Whether it still knows the producer depends on each replica's compactions.
@@ -102,8 +104,8 @@ func (r *Replica) electSample(write *writeCommand, index int, producer store.Pro
 	}
 	isNewestStored := series.newest > r.senders.maxDeletedTime
 	if write.isStaleMarker(index) {
-		// A deletion may have removed the saved marker. Otherwise the series only gets a redundant one.
-		series.isEnded = series.isEnded && isNewestStored
+		// A deletion may have removed the saved marker.
+		series.isEnded = series.isEnded && (isNewestStored || hasSample(series.newest+1, math.MaxInt64/2))
 		isSaved = series.observeMarker(position, timestamp, hasValue) && !markers.deferMarker(series, deferredMarker{id, timestamp, series.getPauseEnd(timestamp)})
 		if markerTime, isDue := series.takeDueMarker(markers.overdueTime); isDue && markerTime == timestamp {
 			isSaved = true
