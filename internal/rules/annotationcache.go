@@ -7,7 +7,7 @@ import (
 )
 
 // maxAnnotationAge is how far, in milliseconds of event time, an alert's step can be ahead of its cached
-// annotation. An outage stops the steps too, so this limits only a query that keeps failing on its own.
+// annotation, unless one interval is longer. An outage stops the steps too, so this limits only a query that keeps failing on its own.
 const maxAnnotationAge = 300_000
 
 // annotationKey identifies one annotation template in one firing of an alert.
@@ -25,7 +25,7 @@ type cachedAnnotation struct {
 
 // executeAnnotation is executeTemplate for an annotation of current. After a transient query error it
 // writes the cached output, if there is one, so that the error does not replace the text in Alertmanager.
-func (e *expander) executeAnnotation(current *alert, key templateKey, data any, output *limitedOutput) error {
+func (e *expander) executeAnnotation(definition *rule, current *alert, key templateKey, data any, output *limitedOutput) error {
 	previousCallCount := e.queryCallCount
 	err := e.executeTemplate(key, data, output)
 	if e.queryCallCount == previousCallCount || current.firedAt == 0 {
@@ -35,7 +35,7 @@ func (e *expander) executeAnnotation(current *alert, key templateKey, data any, 
 	if err == nil {
 		entry := cachedAnnotation{string(output.bytes), e.time}
 		e.annotationCache.Put(cacheKey, entry, int64(2*unsafe.Sizeof(cacheKey))+int64(len(key.text)+len(entry.text)))
-	} else if cached, found := e.annotationCache.Get(cacheKey); found && isTransient(err) && e.time-cached.evaluationTime <= maxAnnotationAge {
+	} else if cached, found := e.annotationCache.Get(cacheKey); found && isTransient(err) && e.time-cached.evaluationTime <= max(maxAnnotationAge, definition.interval) {
 		output.bytes = output.bytes[:0]
 		_, err = output.Write([]byte(cached.text))
 	}

@@ -130,7 +130,7 @@ func (e *expander) expandTemplates(definition *rule, templates map[string]string
 func (e *expander) annotate(definition *rule, current *alert) labels.Labels {
 	sample := promql.Sample{Metric: current.source.Value(), T: cmp.Or(current.seenAt, current.firedAt, current.activeAt), F: current.value, H: current.histogram}
 	return e.expandTemplates(definition, definition.Annotations, sample, func(key templateKey, data any, output *limitedOutput) error {
-		return e.executeAnnotation(current, key, data, output)
+		return e.executeAnnotation(definition, current, key, data, output)
 	})
 }
 

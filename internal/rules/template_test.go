@@ -85,6 +85,20 @@ func TestResendDuringAnOutageKeepsAnAnnotationThatCallsQuery(t *testing.T) {
 	requireAnnotations(`{load="6 %d", value="3"}`)
 }
 
+func TestCachedAnnotationOutlastsOneLongInterval(t *testing.T) {
+	const interval = 600_000
+	f := newFixture(t, `groups: [{name: g, interval: 10m, rules: [{alert: High, expr: load > 1, annotations: {load: '{{ query "sum(load)" | first | value }}'}}]}]`)
+	node := f.startNode()
+	for step := range int64(2) {
+		stepTime := (startTime/interval + 1 + step) * interval
+		f.writeHosts("load", 1, stepTime, 2)
+		node.advance(stepTime)
+		f.isUnavailable.Store(step == 1)
+		f.advanceClock(2 * resendInterval)
+		require.Equal(t, "2", node.dispatch()[0].Annotations.Get("load"))
+	}
+}
+
 func TestCachedAnnotationDoesNotHideOtherErrors(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		loads         []float64

@@ -7,3 +7,5 @@
 - **Still open:** Without a cached text the error is sent: for a start, after a failover or a restart, and after an eviction.
 - **Test:** `TestResendDuringAnOutageKeepsAnAnnotationThatCallsQuery`. The case "later firing" of `TestCachedAnnotationDoesNotHideOtherErrors` shows the open part.
 - **Cost:** A cache of up to 1/256 of `--memory-limit`.
+
+The cached text first expired after 5 minutes of event time, which is less than one step of a slow group (a model's independent test, recoveries/03). It now lasts for at least one interval: `TestCachedAnnotationOutlastsOneLongInterval`.
