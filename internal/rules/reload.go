@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/bits"
 	"os"
@@ -228,10 +229,25 @@ func (s *Service) publish(ctx context.Context, loaded *document, getReplacement 
 	}
 	s.hasLoaded = true
 	// The suffix invalidates this file if a downgraded node replaces only the other.
-	if err := disk.ReplaceFile(s.getFilesDigestPath(), []byte(loaded.getFilesDigest()+loaded.Digest), 0o600); err != nil {
-		return err
+	err := writeDigestFile(s.getFilesDigestPath(), loaded.getFilesDigest()+loaded.Digest)
+	return errors.Join(err, writeDigestFile(s.getDigestPath(), loaded.Digest))
+}
+
+// writeDigestFile replaces the file at path. If that fails, as on a full disk, it overwrites the existing block.
+// digest fits in one sector and the file is never emptied, so a crash leaves the old or the new digest.
+func writeDigestFile(path, digest string) error {
+	replaceErr := disk.ReplaceFile(path, []byte(digest), 0o600)
+	if replaceErr == nil {
+		return nil
 	}
-	return disk.ReplaceFile(s.getDigestPath(), []byte(loaded.Digest), 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return replaceErr
+	}
+	if _, err = file.WriteString(digest); err == nil {
+		err = file.Truncate(int64(len(digest)))
+	}
+	return errors.Join(err, disk.SyncFile(file), file.Close())
 }
 
 // replaceRuleSet starts again if another node replaces the rule set meanwhile, so that the rules of that set are ended too.

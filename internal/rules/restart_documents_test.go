@@ -161,3 +161,16 @@ func TestUpgradeAfterARollbackPublishesChangedFiles(t *testing.T) {
 	f.startNodeWith(node.config.Directory, f.path)
 	require.Equal(t, "upgraded", node.getRuleSet().rules[0].query)
 }
+
+func TestRestartAfterAReloadOnAFullDiskUndoesNoLaterReload(t *testing.T) {
+	f := newFixture(t, formatAlertRules("initial"))
+	node, other := f.startNodeWith(t.TempDir(), f.path), f.startNodeWith(t.TempDir(), f.path)
+	for _, path := range []string{node.getDigestPath(), node.getFilesDigestPath()} {
+		require.NoError(t, os.Mkdir(path+".tmp", 0o700)) // As on a full disk, the temporary file cannot be written.
+	}
+	node.reloadRules(formatAlertRules("earlier"))
+	other.reloadRules(formatAlertRules("later"))
+	f.writeRules(formatAlertRules("earlier"))
+	f.startNodeWith(node.config.Directory, f.path)
+	require.Equal(t, "later", other.getRuleSet().rules[0].query)
+}
