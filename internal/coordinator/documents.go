@@ -42,6 +42,15 @@ func (s *Service) ReplaceDocument(ctx context.Context, key string, previous, val
 		put = metadata.PutDocument{Key: key + metadata.FenceKeySuffix}
 	}
 	isOutdated, err := s.sendProposal(ctx, metadata.Command{PutDocument: &put}, catalog.Version)
+	// A fence is meant for abandoned proposals. The caller's own retry awaits an epoch, so the next fence could precede it again.
+	for err == nil && isOutdated && !isFence {
+		latest := s.getCatalog()
+		if latest.Version == catalog.Version || latest.Documents[key].Version != catalog.Documents[key].Version {
+			break
+		}
+		catalog = latest
+		isOutdated, err = s.sendProposal(ctx, metadata.Command{PutDocument: &put}, catalog.Version)
+	}
 	// An earlier copy of the same proposal also outdates it. A change of the document does not outdate a fence.
 	return err == nil && (!isOutdated && !isFence || bytes.Equal(s.getCatalog().Documents[key].Value, value)), err
 }

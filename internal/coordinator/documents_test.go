@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 
@@ -73,4 +74,20 @@ func TestReplacementByAnEqualValueOutdatesADelayedProposal(t *testing.T) {
 	isReplaced, err := node.ReplaceDocument(c.ctx, "rules", running, []byte("later"))
 	require.NoError(t, err)
 	require.True(t, isReplaced)
+}
+
+func TestConcurrentFencesDoNotFailAReplacement(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	coordinator := c.findCoordinator()
+	follower := c.nodes[(slices.Index(c.nodes, coordinator)+1)%len(c.nodes)]
+	var previous []byte
+	for round := range byte(10) {
+		require.NoError(t, coordinator.PutDocument(c.ctx, "rules"+metadata.FenceKeySuffix, nil))
+		isReplaced, err := follower.ReplaceDocument(c.ctx, "rules", previous, []byte{round})
+		require.NoError(t, err)
+		require.True(t, isReplaced, "round %d", round)
+		previous, _ = follower.GetDocument("rules")
+		require.Equal(t, []byte{round}, previous)
+	}
 }
