@@ -228,9 +228,12 @@ func (s *Service) publish(ctx context.Context, loaded *document, getReplacement 
 		s.config.Logger.Warn("This node's rule files differ from the cluster's rule set, which stays; reload this node to replace it")
 	}
 	s.hasLoaded = true
+	// This file is first, since it alone keeps a restart after a crash from publishing.
+	if err := writeDigestFile(s.getDigestPath(), loaded.Digest); err != nil {
+		return err
+	}
 	// The suffix invalidates this file if a downgraded node replaces only the other.
-	err := writeDigestFile(s.getFilesDigestPath(), loaded.getFilesDigest()+loaded.Digest)
-	return errors.Join(err, writeDigestFile(s.getDigestPath(), loaded.Digest))
+	return writeDigestFile(s.getFilesDigestPath(), loaded.getFilesDigest()+loaded.Digest)
 }
 
 // writeDigestFile replaces the file at path. If that fails, as on a full disk, it overwrites the existing block.

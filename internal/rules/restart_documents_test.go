@@ -174,3 +174,32 @@ func TestRestartAfterAReloadOnAFullDiskUndoesNoLaterReload(t *testing.T) {
 	f.startNodeWith(node.config.Directory, f.path)
 	require.Equal(t, "later", other.getRuleSet().rules[0].query)
 }
+
+// After a crash between the two writes, a newer digest of the rule files would look like changed files.
+func TestFilesDigestIsNotWrittenBeforeTheDigest(t *testing.T) {
+	f := newFixture(t, formatAlertRules("first"))
+	node := f.startNode()
+	expected, err := os.ReadFile(node.getFilesDigestPath())
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(node.getDigestPath()))
+	require.NoError(t, os.Mkdir(node.getDigestPath(), 0o700))
+	f.writeRules(formatAlertRules("second"))
+	require.Error(t, node.Reload(t.Context()))
+	actual, err := os.ReadFile(node.getFilesDigestPath())
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+// Expected failure: the correct rule set is "later".
+func TestRestartAfterAReloadOnAReadOnlyDiskUndoesALaterReload(t *testing.T) {
+	f, directory := newFixture(t, formatAlertRules("initial")), t.TempDir()
+	node, other := f.startNodeWith(directory, f.path), f.startNodeWith(t.TempDir(), f.path)
+	require.NoError(t, os.Rename(directory, directory+".moved")) // No digest can be written.
+	f.writeRules(formatAlertRules("earlier"))
+	require.Error(t, node.Reload(t.Context()))
+	require.NoError(t, os.Rename(directory+".moved", directory))
+	other.reloadRules(formatAlertRules("later"))
+	f.writeRules(formatAlertRules("earlier"))
+	f.startNodeWith(directory, f.path)
+	require.Equal(t, "earlier", other.getRuleSet().rules[0].query, "unexpected pass if the value is \"later\"")
+}

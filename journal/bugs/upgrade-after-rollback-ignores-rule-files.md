@@ -3,6 +3,6 @@
 - **Found by:** a model's independent test, operators/03.
 - **Showed as:** A node got a new binary and new rules, was rolled back, and got both again. The old rules stayed.
 - **Cause:** Release f86673b updates `rules-digest`, but not `rule-files-digest`. The stale file equaled the new rules' digest, so the start concluded that only flags had changed.
-- **Fix:** `rule-files-digest` also holds the content of `rules-digest`, and counts only while the two agree.
-- **Test:** `TestUpgradeAfterARollbackPublishesChangedFiles`.
+- **Fix:** `rule-files-digest` also holds the content of `rules-digest`, and counts only while the two agree. It is written last: in the other order, a crash between the writes made a restart publish outdated files (recounts/05).
+- **Test:** `TestUpgradeAfterARollbackPublishesChangedFiles`, `TestFilesDigestIsNotWrittenBeforeTheDigest`.
 - **Cost:** The content of that unreleased file changes.
