@@ -303,3 +303,15 @@ func TestSilentJobOfAnInstanceLosesNoTransition(t *testing.T) {
 		}
 	})
 }
+
+// An expected failure: the reader of ALERTS should end at step 3 and start again at step 4, as R0 does.
+func TestReaderOfAlertsMissesTheDeferredStepsOfAFiringAlert(t *testing.T) {
+	f := newFixture(t, formatAlertRules("max by (instance) (load) > 1", `count(ALERTS{alertname="R0"}) > 0`))
+	node := f.startNode()
+	node.runLoads(0, 0)
+	f.behind = []BehindProducer{{watermark.BehindProducer{CompleteThrough: startTime, IsSilent: true}, "other", "a"}}
+	node.runLoads(1, 2, 2, 0)
+	require.ElementsMatch(t, []string{"a from 1", " from 1"}, node.dispatchChanges())
+	node.runLoads(4, slices.Repeat([]float64{2}, 25)...)
+	require.Equal(t, []string{" from 1 to 22"}, node.dispatchChanges())
+}

@@ -123,11 +123,7 @@ func (g *gate) update(ctx context.Context, published topology.Published, states 
 			}
 			if _, isKnown := g.limits[source]; isKnown || outdated[source] != nil {
 				continue
-			}
-			if set := g.sets[source]; set != nil && g.needsRecount(set, g.getToleratedLags()[source]) {
-				delete(g.sets, source)
-			}
-			if set := g.sets[source]; set != nil && g.isConclusive(set, matchers, g.getToleratedLags()[source]) {
+			} else if set := g.sets[source]; set != nil && g.isConclusive(set, matchers, g.getToleratedLags()[source]) {
 				g.limits[source] = g.computeLimit(set, matchers)
 			} else {
 				selectors[source] = matchers
@@ -262,27 +258,6 @@ func (g *gate) listToleratedLags() map[string]int64 {
 	return lags
 }
 
-// needsRecount reports whether set must be listed again, because the producers that have ended since could hide that
-// most of the others are behind. Many series are costly to list, and of many producers one always lags. A set with
-// either is listed only if an apparent minority exceeds toleratedLag, and a set with both is not.
-func (g *gate) needsRecount(set *producerSet, toleratedLag int64) bool {
-	watermark := g.lag.epoch.Watermark
-	hasManySeries, hasManyProducers := set.seriesCount > maxRelistedSeries, len(set.hashes) > maxMatcherValues
-	if set.listedAt == watermark || toleratedLag == math.MaxInt64 || hasManySeries && hasManyProducers {
-		return false
-	}
-	behindCount, maxLag := 0, int64(0)
-	for i := range g.lag.sending {
-		if producer := &g.lag.sending[i]; set.contains(producer.hash) {
-			behindCount, maxLag = behindCount+1, max(maxLag, watermark-producer.CompleteThrough)
-		}
-	}
-	if hasManySeries || hasManyProducers {
-		return maxLag > toleratedLag && 2*behindCount <= len(set.hashes)
-	}
-	return behindCount > 0
-}
-
 // isConclusive reports whether the producers that set may lack cannot change its limit.
 func (g *gate) isConclusive(set *producerSet, matchers []*labels.Matcher, toleratedLag int64) bool {
 	watermark, behind := g.lag.epoch.Watermark, g.listUnlisted(set, matchers)
@@ -341,13 +316,15 @@ func (g *gate) getLimit(state *alertRule, published topology.Published) (through
 	}
 	defersExactly := sync.OnceValue(state.rule.defersExactly)
 	for source := range state.rule.clientSources {
-		limit := g.limits[source]
-		if limit.producerCount == 0 && state.rule.sources[source] == nil {
+		limit, isRecorded := g.limits[source], state.rule.sources[source] == nil
+		if limit.producerCount == 0 && isRecorded {
 			continue // No client sends the recorded name, so no backlog is expected to hold it.
 		}
 		for rank, index := range limit.behind {
 			if producer := &g.lag.sending[index]; producer.CompleteThrough >= through {
 				break
+			} else if isRecorded && producer.Instance != "" && defersExactly() {
+				continue // producerCount omits the producers of the recorded points, whose alerts must not wait.
 			} else if state.rule.waitsForAllProducers() || producer.CompleteThrough == limit.majorityThrough {
 				through = producer.CompleteThrough
 				cause = fmt.Sprintf("the rule waits for the samples of %s after %s, from at least %d of its %d producers, such as job=%q, instance=%q",

@@ -333,6 +333,39 @@ func TestRuleWaitsForClientsOfARecordedName(t *testing.T) {
 	}
 }
 
+// runLaggingClient returns the notifications at step 6, when the only client of the recorded name is 6 steps behind,
+// and those after its backlog. The value of host "a", one of 20, is 2 from step 2; that of the client, at steps 3 and 4.
+func runLaggingClient(t *testing.T, expression string) (duringLag, afterBacklog []string) {
+	f := newFixture(t, formatAlertRules(expression)+"- {name: recorded, rules: [{record: copied, expr: load}]}")
+	node := f.startNode()
+	f.write("copied", "edge", startTime, 0)
+	for host := range 19 {
+		f.write("load", fmt.Sprint(host), startTime, 0)
+	}
+	node.runLoads(0, 0)
+	f.behind = []BehindProducer{newBehindProducer("edge", startTime, false)}
+	node.runLoads(1, 0, 2, 2, 2, 2, 2)
+	duringLag = node.dispatchChanges()
+	f.write("copied", "edge", startTime+3*pane, 2)
+	f.write("copied", "edge", startTime+5*pane, 0)
+	f.behind = nil
+	node.runLoads(7, 2)
+	return duringLag, node.dispatchChanges()
+}
+
+func TestClientOfARecordedNameDelaysOnlyItsOwnAlerts(t *testing.T) {
+	duringLag, afterBacklog := runLaggingClient(t, "copied > 1")
+	require.Equal(t, []string{"a from 2"}, duringLag)
+	require.Equal(t, []string{"edge from 3", "edge from 3 to 5"}, afterBacklog)
+}
+
+// An expected failure: 1 of 21 producers is a minority, so the start should be sent during the lag.
+func TestOneClientOfARecordedNameDelaysAnAggregate(t *testing.T) {
+	duringLag, afterBacklog := runLaggingClient(t, "max(copied) > 1")
+	require.Empty(t, duringLag)
+	require.Equal(t, []string{" from 2"}, afterBacklog)
+}
+
 // The stored points of host 0 must not make it the only producer of the recorded name.
 func TestStoredPointsHaveNoProducers(t *testing.T) {
 	fleet := newSimulatedFleet(t, "\n  - {record: copied, expr: load}\n  - {alert: High, expr: copied > 1}", 3)
@@ -341,26 +374,25 @@ func TestStoredPointsHaveNoProducers(t *testing.T) {
 	require.Zero(t, slices.Max(delays))
 }
 
-// runScaleDown ends all hosts but 2, which then lag by 3 panes. It returns the notifications, which are all false.
-func runScaleDown(t *testing.T, hostCount, seriesPerHost int) []string {
+// runTwoLaggingHosts ends all hosts but 2, which send lastValue and then lag by 3 panes. If isListed, the selector's
+// producers have been cached before that. It returns the notifications, which are all false.
+func runTwoLaggingHosts(t *testing.T, hostCount int, lastValue float64, isListed bool) []string {
 	f := newFixture(t, formatAlertRules("absent_over_time(requests[30s])"))
 	node := f.startNode()
-	writeScrape := func(host int, step int64, value float64) {
-		for code := range seriesPerHost {
-			f.Cluster.Append(labels.FromStrings("__name__", "requests", "instance", fmt.Sprint(host), "code", fmt.Sprint(code)), startTime+step*pane, value)
-		}
-	}
 	for host := range hostCount {
-		writeScrape(host, 0, 1)
+		f.write("requests", fmt.Sprint(host), startTime, 1)
 	}
-	f.behind = []BehindProducer{newBehindProducer("unrelated", startTime-1, false)}
+	if isListed {
+		f.behind = []BehindProducer{newBehindProducer("unrelated", startTime-1, false)}
+	}
 	node.advance(startTime)
+	f.behind = nil
 	for host := range hostCount {
 		if host < 2 {
-			writeScrape(host, 1, 1)
+			f.write("requests", fmt.Sprint(host), startTime+pane, lastValue)
 			f.behind = append(f.behind, newBehindProducer(fmt.Sprint(host), startTime+pane, false))
 		} else {
-			writeScrape(host, 1, matrix.Absent)
+			f.write("requests", fmt.Sprint(host), startTime+pane, matrix.Absent)
 		}
 	}
 	for step := int64(2); step <= 4; step++ {
@@ -369,13 +401,18 @@ func runScaleDown(t *testing.T, hostCount, seriesPerHost int) []string {
 	return node.dispatchChanges()
 }
 
-func TestEndedProducersAreNoMajority(t *testing.T) {
-	require.Empty(t, runScaleDown(t, 30, 1))
-	require.Empty(t, runScaleDown(t, 30, 100))
-	require.Empty(t, runScaleDown(t, maxMatcherValues+1, 1))
+func TestListedProducersAreAwaitedAfterAFailedScrape(t *testing.T) {
+	require.Empty(t, runTwoLaggingHosts(t, 2, matrix.Absent, true))
 }
 
-// An expected failure: the correct result is empty.
-func TestEndedProducersOfALargeSelectorAreAMajority(t *testing.T) {
-	require.Equal(t, []string{" from 3"}, runScaleDown(t, maxMatcherValues+1, 5))
+// An expected failure: both results should be empty.
+func TestUnlistedProducersAreNotAwaitedAfterAFailedScrape(t *testing.T) {
+	require.Empty(t, runTwoLaggingHosts(t, 2, 1, false))
+	require.Equal(t, []string{" from 2"}, runTwoLaggingHosts(t, 2, matrix.Absent, false))
+}
+
+// An expected failure: both results should be empty.
+func TestEndedProducersCountAsAMajority(t *testing.T) {
+	require.Empty(t, runTwoLaggingHosts(t, 30, 1, false))
+	require.Equal(t, []string{" from 3"}, runTwoLaggingHosts(t, 30, 1, true))
 }

@@ -68,3 +68,15 @@ func TestProducerWithALongIntervalNeverLags(t *testing.T) {
 	require.True(t, isBehindAfterScrapes(960+75, 0, 240, 480, 720))
 	require.False(t, isBehindAfterScrapes(1440+75, 0, 360, 720, 1080))
 }
+
+// An expected failure: the producer is also behind if it has ended only 1 of its 4 series.
+func TestOneStaleMarkerSignsOffALiveProducer(t *testing.T) {
+	for markerCount, behindCount := range map[uint32]int{0: 1, 1: 0} {
+		l := newPartitionLog()
+		l.run(minute, l.sendEvery10Seconds)
+		l.run(10*second, nil)
+		l.Observe(l.request.Clock-startClock, []Write{{Producer: 1, Timestamp: l.request.Clock, Samples: 1, StaleMarkers: markerCount}})
+		l.run(70*second, nil)
+		require.Len(t, l.listBehind(), behindCount, "markerCount=%d", markerCount)
+	}
+}

@@ -10,4 +10,4 @@
 
 **Test.** `TestPointWithNoRecordedValueHasNoTargetInfo`.
 
-**Cost.** `target_info` leaves answers 5 minutes after the target's last value. With Prometheus's translator that is one interval later.
+**Cost.** `target_info` leaves answers 5 minutes after the target's last value. With Prometheus's translator that is one interval later. A request with only the markers of a split scrape [signs off a live target](partial-markers-sign-off-a-producer.md).

@@ -6,4 +6,4 @@
 - **Fix:** Once a step of a firing alert is deferred, its later steps are too, and all are replayed in order. **Still open:** the end and the start wait for the silent job, for up to 10 minutes, although the rule does not read it. At cluster version 1, whose state has no limits of silent producers, a takeover in that time still loses them.
 - **Not tried:** Limits for each rule, from the jobs that its selectors allow. All rules share one report, which also gives their replay ranges and saved state, and a selector with no `job` matcher would not gain.
 - **Test:** `TestSilentJobOfAnInstanceLosesNoTransition`, whose first assertion is the expected failure.
-- **Cost:** `ALERTS` gets the samples of the second incident only at the replay. After 5 minutes, queries and rules that read `ALERTS` lack the alert until then.
+- **Cost:** `ALERTS` gets the samples of the second incident only at the replay. After 5 minutes, queries and [rules that read `ALERTS`](deferred-alert-leaves-alerts-series.md) lack the alert until then.
