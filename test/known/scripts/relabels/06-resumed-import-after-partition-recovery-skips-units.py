@@ -6,6 +6,7 @@ Effect without the fix: only partitions have lost entries, so the state file sta
 Control: the state file is removed before the second import.
 """
 
+import shutil
 import signal
 import subprocess
 import time
@@ -13,6 +14,25 @@ import time
 from keeping_helpers import IS_CONTROL, get_now_ms, require, run_scenario, wait_until
 
 FILE_COUNT, HOST_COUNT, HOUR_MS = 40, 50, 3_600_000
+
+
+def start_with_damaged_partition_log(environment, node):
+    """Corrupts one frame without entries of the metadata group. A frame can hold those of several groups."""
+    intact_directory = shutil.copytree(node.data_directory, environment.directory / "intact")
+    for offset_percent in 50, 40, 60, 30, 70:
+        segment = sorted((node.data_directory / "replicas/wal").glob("*.wal"))[-1]
+        content = bytearray(segment.read_bytes())
+        content[len(content.rstrip(b"\0")) * offset_percent // 100] ^= 0xFF
+        segment.write_bytes(content)
+        node.start()
+        wait_until(lambda: "damaged log" in node.run_tool("node", "remove", "--force")[1], 60, "the node reports no damaged log")
+        time.sleep(2)
+        if "metadata group" not in node.run_tool("node", "remove", "--force")[1]:
+            return
+        node.stop(signal.SIGKILL)
+        shutil.rmtree(node.data_directory)
+        shutil.copytree(intact_directory, node.data_directory)
+    require(False, "every corrupted frame had metadata entries")
 
 
 def run_test(environment):
@@ -34,16 +54,10 @@ def run_test(environment):
     time.sleep(20)  # The node logs further epochs.
     node.stop(signal.SIGTERM)
 
-    segment = sorted((node.data_directory / "replicas/wal").glob("*.wal"))[-1]
-    content = bytearray(segment.read_bytes())
-    content[len(content.rstrip(b"\0")) // 2] ^= 0xFF
-    segment.write_bytes(content)
-    node.start()
-    wait_until(lambda: "damaged log" in node.run_tool("node", "remove", "--force")[1], 60, "the node reports no damaged log")
-    time.sleep(2)
+    start_with_damaged_partition_log(environment, node)
     code, output = node.run_tool("node", "remove", "--force", "--confirm")
     print(output)
-    require(code == 0 and "metadata group" not in output, "the recovery failed, or the corrupt frame had metadata entries")
+    require(code == 0 and "metadata group" not in output, "the recovery failed, or included the metadata group")
     node.wait_until_ready()
 
     if IS_CONTROL:
