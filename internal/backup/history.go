@@ -11,8 +11,11 @@ import (
 )
 
 // findHistoryEnd returns the time through which a backup has the points of recording rules. That is its watermark,
-// except with pages of version 1: release 0.1.0 copied only the stored points, which end at the newest boundary.
+// except with pages of version 1 and no recordedFileName: release 0.1.0 copied only the stored points, which end at the newest boundary.
 func findHistoryEnd(directory string, manifest Manifest) (int64, error) {
+	if slices.ContainsFunc(manifest.Files, func(file File) bool { return file.Name == recordedFileName }) {
+		return manifest.Watermark, nil
+	}
 	// An older boundary may be that of a removed rule, and no rule may run over the history since then.
 	minBoundary := manifest.Watermark - topology.MaxLateness - recordedMargin
 	var historyEnd int64

@@ -19,13 +19,17 @@ func TestHistoryOfAVersion1BackupEndsAtItsNewestBoundary(t *testing.T) {
 		require.Equal(t, expected, historyEnd)
 	}
 
+	historyEnd, err := findHistoryEnd("testdata", Manifest{Watermark: watermark, Files: []File{files[0], {Name: recordedFileName}}})
+	require.NoError(t, err)
+	require.EqualValues(t, watermark, historyEnd, "release b936e8a has pages of version 1, and the unstored points")
+
 	writer := newFileWriter(t.TempDir(), 0)
 	pages := pageSplitter{emit: writer.addPage}
 	require.NoError(t, pages.addSeries(Series{Labels: labels.FromStrings("__name__", rules.BoundaryMetric), Timestamps: []int64{boundary}, Values: []float64{1}}))
 	require.NoError(t, pages.flush())
-	files, err := writer.finish()
+	files, err = writer.finish()
 	require.NoError(t, err)
-	historyEnd, err := findHistoryEnd(writer.directory, Manifest{Watermark: watermark, Files: files})
+	historyEnd, err = findHistoryEnd(writer.directory, Manifest{Watermark: watermark, Files: files})
 	require.NoError(t, err)
 	require.EqualValues(t, watermark, historyEnd, "a backup with current pages has the unstored points")
 }

@@ -76,8 +76,8 @@ func (s *Service) writeRecorded(ctx context.Context, w http.ResponseWriter, publ
 				return err
 			}
 		}
-		// A page can take longer than requestTimeout to fill. A reply without samples restarts the client's timeout.
-		if err := pages.emit(exportReply{}); err != nil {
+		// A page can take longer than requestTimeout to fill. Each reply restarts the client's timeout.
+		if err := pages.flush(); err != nil {
 			return err
 		}
 		return http.NewResponseController(w).Flush()
@@ -145,7 +145,7 @@ func (s *session) saveRecorded(response io.Reader) (files []File, warning string
 	writer.info.Name = recordedFileName
 	warning, err = readRecorded(response, func(encoded []byte) error {
 		reply, err := decodeVerifiedReply(encoded)
-		if err != nil || reply.sampleCount == 0 {
+		if err != nil {
 			return err
 		}
 		return writer.addPage(reply)

@@ -45,9 +45,9 @@ func (r recordedTransport) RoundTrip(request *http.Request) (*http.Response, err
 func TestCopyOfRecordedPointsTimesOutOnlyWithoutProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		points := []summary.Series{{Labels: labels.FromStrings("__name__", "recorded"), Timestamps: []int64{1}, Values: []float64{1}}}
-		copyPoints := func(batchDuration time.Duration) ([]File, error) {
+		copyPoints := func(directory string, batchDuration time.Duration) ([]File, error) {
 			transport := recordedTransport{visitingRules{visitPoints: func(visit func([]summary.Series) error) error {
-				for _, batch := range [][]summary.Series{points, points, nil, nil, points} {
+				for _, batch := range [][]summary.Series{points, points, points} {
 					time.Sleep(batchDuration)
 					if err := visit(batch); err != nil {
 						return err
@@ -55,15 +55,18 @@ func TestCopyOfRecordedPointsTimesOutOnlyWithoutProgress(t *testing.T) {
 				}
 				return nil
 			}}}
-			client := session{api.Client{HTTP: &http.Client{Transport: transport}}, t.TempDir(), new(Progress)}
+			client := session{api.Client{HTTP: &http.Client{Transport: transport}}, directory, new(Progress)}
 			files, _, err := client.copyRecorded(t.Context(), epochInfo{})
 			time.Sleep(2 * batchDuration) // The handler of a canceled request ends.
 			return files, err
 		}
-		files, err := copyPoints(requestTimeout - time.Second)
+		directory := t.TempDir()
+		files, err := copyPoints(directory, requestTimeout - time.Second)
 		require.NoError(t, err)
 		require.EqualValues(t, 3, files[0].SampleCount)
-		_, err = copyPoints(requestTimeout + time.Second)
+		// The commands of all releases save every reply as a page.
+		require.NoError(t, readPages(directory, files[0], func(page []byte) error { return decodePage(page, func(Series) error { return nil }) }))
+		_, err = copyPoints(t.TempDir(), requestTimeout + time.Second)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }

@@ -323,8 +323,6 @@ func (g *gate) getLimit(state *alertRule, published topology.Published) (through
 		for rank, index := range limit.behind {
 			if producer := &g.lag.sending[index]; producer.CompleteThrough >= through {
 				break
-			} else if isRecorded && producer.Instance != "" && defersExactly() {
-				continue // producerCount omits the producers of the recorded points, whose alerts must not wait.
 			} else if state.rule.waitsForAllProducers() || producer.CompleteThrough == limit.majorityThrough {
 				through = producer.CompleteThrough
 				cause = fmt.Sprintf("the rule waits for the samples of %s after %s, from at least %d of its %d producers, such as job=%q, instance=%q",

@@ -203,3 +203,24 @@ func TestRestartAfterAReloadOnAReadOnlyDiskUndoesALaterReload(t *testing.T) {
 	f.startNodeWith(directory, f.path)
 	require.Equal(t, "earlier", other.getRuleSet().rules[0].query, "unexpected pass if the value is \"later\"")
 }
+
+// An expected failure: the correct rule set is "later".
+func TestChangedFlagAfterACrashBetweenDigestWritesUndoesAReload(t *testing.T) {
+	f := newFixture(t, formatAlertRules("earlier"))
+	node, other := f.startNodeWith(t.TempDir(), f.path), f.startNodeWith(t.TempDir(), f.path)
+	filesDigest, err := os.ReadFile(node.getFilesDigestPath())
+	require.NoError(t, err)
+	other.reloadRules(formatAlertRules("later"))
+	f.writeRules(formatAlertRules("earlier"))
+	restartWithSite := func(site string) string {
+		config := node.config
+		config.ExternalLabels = map[string]string{"site": site}
+		restarted, err := New(config)
+		require.NoError(t, err)
+		restarted.publishAtStart(t.Context())
+		return other.getRuleSet().rules[0].query
+	}
+	require.Equal(t, "later", restartWithSite("a"))
+	require.NoError(t, os.WriteFile(node.getFilesDigestPath(), filesDigest, 0o600))
+	require.Equal(t, "earlier", restartWithSite("b"))
+}

@@ -11,3 +11,5 @@
 **Cost.** Up to that much memory per replica for their entries. Where hundreds of one partition's producers lag and advance at every barrier, the limit leaves little more than 16 records, so a slow node's rules can still stop.
 
 **Test.** `TestEpochRecordsExpireByAgeAndSize` in `internal/watermark`; its case "large records" shows the limit.
+
+The size limit is per replica, which is a regression (a model's independent test, gaps/05, now the expected failure): with 256 replicas in 256 MiB, 12,000 lagging producers and 20 epochs a second, writes get 503. With 64 replicas they do not. The fix stays, because senders retry those writes, and the old bug stopped alerts with the default settings.

@@ -5,4 +5,4 @@
 - **Cause:** Cluster version 1 does not record that a size limit has set the cutoff, so version 2 lowered it without the check for free space.
 - **Fix:** A cutoff from version 1 counts as that of a size limit until it next changes.
 - **Test:** `TestUpgradeKeepsTheCutoffOfASizeLimit`.
-- **Cost:** A longer `--retention` that comes with the upgrade admits older samples only once every node is below 70% of its size limit.
+- **Cost:** A longer `--retention` that comes with the upgrade admits older samples only once every node is below 70% of its size limit (gaps/04; `TestRetentionRaisedWithTheUpgradeWaitsForFreeSpace` is the expected failure). The fix stays, because that refusal is explicit, and version 1 leaves nothing that tells the two cases apart.

@@ -104,3 +104,17 @@ func TestUpgradeKeepsTheCutoffOfASizeLimit(t *testing.T) {
 	s.wait(10_000)
 	require.Zero(t, s.state.Opened.RetentionCutoff)
 }
+
+// An expected failure: no size limit has set the cutoff, so the correct span is 5 hours.
+func TestRetentionRaisedWithTheUpgradeWaitsForFreeSpace(t *testing.T) {
+	s := newRetentionScenario(t, 1)
+	s.startTerm()
+	s.sizeCutoffs[2], s.retentions[3] = NearSizeLimit, 5*hour
+	s.wait(10_000)
+	s.state.Catalog.ClusterVersion = topology.ClusterVersion2
+	s.wait(10_000)
+	require.InDelta(t, hour, s.getRetainedSpan(), 60_000)
+	s.sizeCutoffs[2] = 0
+	s.wait(10_000)
+	require.EqualValues(t, 5*hour, s.getRetainedSpan())
+}
