@@ -70,6 +70,7 @@ func (r *Replica) applyBarrier(applied barrier) {
 	}
 	r.store.SetRetentionCutoff(applied.retentionCutoff)
 	r.store.ApplyBarrier(topology.Epoch{Number: applied.number, Watermark: applied.request.Watermark})
+	r.producers.SetReplicaCount(r.set.countReplicas())
 	r.producers.ApplyBarrier(applied.number, applied.request)
 	r.publishProducerCount(r.producers.CountProducers())
 	r.publishState(r.store.LastBarrier(), nil)

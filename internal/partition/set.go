@@ -133,6 +133,12 @@ func (s *Set) findReplica(partition topology.PartitionID) *Replica {
 	return s.replicas[partition]
 }
 
+func (s *Set) countReplicas() int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.replicas)
+}
+
 // Get returns the local replica of a partition, or replica.ErrNoReplica.
 func (s *Set) Get(partition topology.PartitionID) (*Replica, error) {
 	if found := s.findReplica(partition); found != nil {

@@ -7,11 +7,13 @@ import (
 
 // ListBehind answers for the last minRecordedEpochs barriers. Queries can open that many within the latency
 // of a slow node, so it also answers for those of the last epochRecordRetention milliseconds, as long as
-// the records have at most maxRecordedProducers entries in total, which take 512 KiB.
+// the records have at most maxRecordedProducers entries in total, which take 512 KiB. A node with over
+// maxRecordingReplicas replicas divides the entries of that many among them.
 const (
 	minRecordedEpochs    = 16
 	epochRecordRetention = 30_000
 	maxRecordedProducers = 16_384
+	maxRecordingReplicas = 64
 )
 
 // BehindProducer is a producer of which an epoch lacks expected samples at or before its watermark.
@@ -61,15 +63,23 @@ func (t *Tracker) ApplyBarrier(number uint64, request Request) {
 	t.expireEpochRecords()
 }
 
+// SetReplicaCount sets the number of Trackers on this node, which share the memory for epoch records.
+func (t *Tracker) SetReplicaCount(replicaCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.replicaCount = replicaCount
+}
+
 // expireEpochRecords counts each record as one more entry, which bounds them while the clock stands.
 func (t *Tracker) expireEpochRecords() {
+	maxEntryCount := maxRecordedProducers * maxRecordingReplicas / max(t.replicaCount, maxRecordingReplicas)
 	entryCount, isCounted := 0, false
 	for index, record := range slices.Backward(t.epochs) {
 		if entryCount++; !isCounted {
 			entryCount += cap(record.behind)
 		}
 		isCounted = record.sharesBehind
-		if len(t.epochs)-index > minRecordedEpochs && (entryCount > maxRecordedProducers || t.clock-record.clock > epochRecordRetention) {
+		if len(t.epochs)-index > minRecordedEpochs && (entryCount > maxEntryCount || t.clock-record.clock > epochRecordRetention) {
 			t.epochs = slices.Delete(t.epochs, 0, index+1)
 			return
 		}

@@ -80,3 +80,17 @@ func TestOneStaleMarkerSignsOffALiveProducer(t *testing.T) {
 		require.Len(t, l.listBehind(), behindCount, "markerCount=%d", markerCount)
 	}
 }
+
+func TestReplicasOfANodeShareTheMemoryForEpochRecords(t *testing.T) {
+	const replicaCount, lastNumber = 4096, 1000
+	const recordCount = maxRecordedProducers * maxRecordingReplicas / replicaCount
+	var tracker Tracker
+	tracker.SetReplicaCount(replicaCount)
+	for number := range uint64(lastNumber) {
+		tracker.ApplyBarrier(number+1, Request{Clock: startClock})
+	}
+	for number, expected := range map[uint64]bool{lastNumber - recordCount: false, lastNumber - recordCount + 1: true} {
+		_, isRecorded := tracker.ListBehind(number)
+		require.Equal(t, expected, isRecorded, "epoch %d", number)
+	}
+}

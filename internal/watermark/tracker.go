@@ -35,7 +35,8 @@ type LaggingProducer struct {
 // all methods are safe for concurrent use. Arrival times are local, so the Progress of two replicas
 // differs slightly; apply must never branch on a Tracker.
 type Tracker struct {
-	mutex sync.Mutex
+	mutex        sync.Mutex
+	replicaCount int
 	trackerState
 }
 

@@ -12,4 +12,4 @@
 
 **Test.** `TestEpochRecordsExpireByAgeAndSize` in `internal/watermark`; its case "large records" shows the limit.
 
-The size limit is per replica, which is a regression (a model's independent test, gaps/05, now the expected failure): with 256 replicas in 256 MiB, 12,000 lagging producers and 20 epochs a second, writes get 503. With 64 replicas they do not. The fix stays, because senders retry those writes, and the old bug stopped alerts with the default settings.
+The first fix had no limit for the node: with 512 replicas and 12,000 lagging producers, a node exceeded its 256 MiB by 3 MiB and refused writes (a model's independent test, gaps/05). Over 64 replicas now share 32 MiB: `TestReplicasOfANodeShareTheMemoryForEpochRecords`.

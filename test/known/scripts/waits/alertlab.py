@@ -1,0 +1,1 @@
+../collectors/alertlab.py
