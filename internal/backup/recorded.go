@@ -54,8 +54,13 @@ func (s *Service) serveRecorded(w http.ResponseWriter, r *http.Request, memory *
 	return trailer.Bytes, nil
 }
 
+// partialPageInterval is the time without a reply after which writeRecorded sends a page that is not full.
+const partialPageInterval = 10 * time.Second
+
 func (s *Service) writeRecorded(ctx context.Context, w http.ResponseWriter, published topology.Published, memory *budget.Reservation) error {
+	lastReplyTime := time.Now()
 	pages := pageSplitter{emit: func(page exportReply) error {
+		lastReplyTime = time.Now()
 		var body wire.Encoder
 		body.Blob(page.encode())
 		_, err := w.Write(body.Bytes)
@@ -77,7 +82,9 @@ func (s *Service) writeRecorded(ctx context.Context, w http.ResponseWriter, publ
 			}
 		}
 		// A page can take longer than requestTimeout to fill. Each reply restarts the client's timeout.
-		if err := pages.flush(); err != nil {
+		if time.Since(lastReplyTime) < partialPageInterval {
+			return nil
+		} else if err := pages.flush(); err != nil {
 			return err
 		}
 		return http.NewResponseController(w).Flush()

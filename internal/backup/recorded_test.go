@@ -61,12 +61,18 @@ func TestCopyOfRecordedPointsTimesOutOnlyWithoutProgress(t *testing.T) {
 			return files, err
 		}
 		directory := t.TempDir()
-		files, err := copyPoints(directory, requestTimeout - time.Second)
+		files, err := copyPoints(directory, requestTimeout-time.Second)
 		require.NoError(t, err)
 		require.EqualValues(t, 3, files[0].SampleCount)
 		// The commands of all releases save every reply as a page.
 		require.NoError(t, readPages(directory, files[0], func(page []byte) error { return decodePage(page, func(Series) error { return nil }) }))
-		_, err = copyPoints(t.TempDir(), requestTimeout + time.Second)
+		// A restore awaits an epoch for each page, so fast batches must share one.
+		directory, pageCount := t.TempDir(), 0
+		files, err = copyPoints(directory, time.Second)
+		require.NoError(t, err)
+		require.NoError(t, readPages(directory, files[0], func([]byte) error { pageCount++; return nil }))
+		require.Equal(t, 1, pageCount)
+		_, err = copyPoints(t.TempDir(), requestTimeout+time.Second)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }
