@@ -77,6 +77,7 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 			err = s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: true, LabelSettings: options.labelSettings})
 		}
 		clear(pending)
+		s.config.Memory.WaitForCollection(int64(histogramBytes))
 		pending, histogramBytes = pending[:0], 0
 		if isRefusal(err) {
 			refusal, err = ErrSamplesRefused.Errorf("%v", err), nil

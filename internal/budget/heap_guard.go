@@ -26,6 +26,14 @@ type HeapGuard struct {
 	collectMutex    sync.Mutex
 }
 
+// WaitForCollection makes work that must not be refused wait for the HeapGuard as a read does. The
+// caller has allocated bytes since its last call. b may be nil.
+func (b *Budget) WaitForCollection(bytes int64) {
+	if b != nil {
+		b.HeapGuard.allowsGrowth(bytes)
+	}
+}
+
 // IsExceeded measures the memory now.
 func (g *HeapGuard) IsExceeded() bool { return !g.hasRoom(0) }
 

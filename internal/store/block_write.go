@@ -40,6 +40,7 @@ type blockBuilder struct {
 	inputMaxTime int64
 
 	writer  *mapped.Writer
+	memory  *Memory
 	sources sources
 	inputs  scanner
 	encoder codec.Encoder
@@ -113,7 +114,7 @@ func (s *Store) writeBlock(output *newFiles, inputs sources, bounds timeRange, m
 		return err
 	}
 	defer writer.Abort()
-	builder := &blockBuilder{writer: writer, timelineByHash: map[xxh3.Uint128]uint32{}, lateListByHash: map[xxh3.Uint128]uint32{}}
+	builder := &blockBuilder{writer: writer, memory: s.options.Memory, timelineByHash: map[xxh3.Uint128]uint32{}, lateListByHash: map[xxh3.Uint128]uint32{}}
 	builder.minTime, builder.maxTime, builder.inputMaxTime = math.MaxInt64, minTimestamp, minTimestamp
 	lists := []runs.List{listBlockSeries(inputs.blocks, minTimestamp)}
 	var sampleCount int64
@@ -274,7 +275,7 @@ func (b *blockBuilder) encodeBatch(keys []sortKey, batch *scannedSeries) {
 func (b *blockBuilder) encodeValues(row uint32, values []float64, histograms [][]byte) {
 	if histograms != nil {
 		b.hasHistograms = true
-		b.pendingValues = encodeHistogramFrames(b.pendingValues, values, histograms)
+		b.pendingValues = b.encodeHistogramFrames(b.pendingValues, values, histograms)
 		return
 	}
 	b.pendingValues = b.encoder.AppendFloats(sliceutil.Reserve(b.pendingValues, codec.MaxFrameSize), values)

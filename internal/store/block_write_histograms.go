@@ -12,11 +12,12 @@ import (
 const maxMergedHistograms = 4 * codec.MaxFrameLength
 
 // encodeHistogramFrames appends the frames of samples of which any may be a histogram.
-func encodeHistogramFrames(output []byte, values []float64, histograms [][]byte) []byte {
+func (b *blockBuilder) encodeHistogramFrames(output []byte, values []float64, histograms [][]byte) []byte {
 	for start := 0; start < len(values); start += codec.MaxFrameLength {
 		end := min(start+codec.MaxFrameLength, len(values))
 		output = codec.AppendOpaque(output, encodeHistogramFrame(values[start:end], histograms[start:end]))
 	}
+	b.memory.budget.WaitForCollection(int64(sumLengths(histograms))) // Decompressed frames are garbage from here on.
 	return output
 }
 
@@ -33,7 +34,7 @@ func (b *blockBuilder) streamHistogramRow(key sortKey, timestamps []int64, lateL
 			if histograms == nil {
 				histograms = make([][]byte, len(batch.Values))
 			}
-			frames = encodeHistogramFrames(frames[:0], batch.Values, histograms)
+			frames = b.encodeHistogramFrames(frames[:0], batch.Values, histograms)
 			b.writer.Append(frames)
 			b.flushedSize += len(frames)
 		}))

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -109,4 +110,25 @@ func TestReadReservesTheHistogramsOfASeries(t *testing.T) {
 	require.ErrorIs(t, reader.Scan(ids, 0, length, func(int, *Samples) { t.Error("the series was decoded") }), ErrMemoryLimit)
 	require.Zero(t, reads.GetUsedBytes())
 	require.NoError(t, s.Err())
+}
+
+func TestMergeOfHistogramsWaitsForTheCollector(t *testing.T) {
+	for _, blockLength := range []int64{maxMergedHistograms / 4, 2 * maxMergedHistograms} {
+		var collectionCount atomic.Int64
+		limit := budget.New(1 << 30)
+		limit.HeapGuard = &budget.HeapGuard{MaxBytes: 1, MeasureBytes: func() int64 { return 2 }, Collect: func() { collectionCount.Add(1) }}
+		s := openTestStore(t, Options{Memory: NewMemory(limit)})
+		s.isCompacting = true // The test runs the merge.
+		id := s.CreateSeries(newTestKey("host", 0))
+		for index := range int64(2) {
+			s.appendWideHistograms(id, index*blockLength, (index+1)*blockLength)
+			s.checkpoint()
+		}
+		s.background.Wait()
+		collectionCount.Store(0)
+		current := s.acquireView()
+		require.NoError(t, s.mergeBlocks(current, current.blocks, s.horizon))
+		current.release()
+		require.GreaterOrEqual(t, collectionCount.Load(), max(2*blockLength/maxMergedHistograms, 1))
+	}
 }
