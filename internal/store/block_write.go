@@ -46,6 +46,8 @@ type blockBuilder struct {
 	encoder codec.Encoder
 	// flushedSize is the number of value bytes already passed to writer.
 	flushedSize int
+	// garbageBytes is the size of the histograms encoded since the last wait for the collector.
+	garbageBytes int
 	// timelineByHash and lateListByHash deduplicate records by content.
 	timelineByHash map[xxh3.Uint128]uint32
 	lateListByHash map[xxh3.Uint128]uint32

@@ -11,13 +11,20 @@ import (
 // Decompressed, the histograms of one row can take far more memory than a node has.
 const maxMergedHistograms = 4 * codec.MaxFrameLength
 
+// garbageBytesPerCheck keeps a merge from measuring the memory of the process for each short row.
+const garbageBytesPerCheck = 1 << 20
+
 // encodeHistogramFrames appends the frames of samples of which any may be a histogram.
 func (b *blockBuilder) encodeHistogramFrames(output []byte, values []float64, histograms [][]byte) []byte {
 	for start := 0; start < len(values); start += codec.MaxFrameLength {
 		end := min(start+codec.MaxFrameLength, len(values))
 		output = codec.AppendOpaque(output, encodeHistogramFrame(values[start:end], histograms[start:end]))
 	}
-	b.memory.budget.WaitForCollection(int64(sumLengths(histograms))) // Decompressed frames are garbage from here on.
+	// The decompressed frames of blocks are garbage from here on. A checkpoint has none, and writes wait for it.
+	if b.garbageBytes += sumLengths(histograms); b.garbageBytes >= garbageBytesPerCheck && len(b.sources.blocks) > 0 {
+		b.memory.budget.WaitForCollection(int64(b.garbageBytes))
+		b.garbageBytes = 0
+	}
 	return output
 }
 

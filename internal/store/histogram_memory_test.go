@@ -125,7 +125,7 @@ func TestMergeOfHistogramsWaitsForTheCollector(t *testing.T) {
 			s.checkpoint()
 		}
 		s.background.Wait()
-		collectionCount.Store(0)
+		require.Zero(t, collectionCount.Load(), "a checkpoint frees memory, and must not wait")
 		current := s.acquireView()
 		require.NoError(t, s.mergeBlocks(current, current.blocks, s.horizon))
 		current.release()

@@ -10,7 +10,7 @@
 
 With 40 busy processes on its 16 cores, the node still peaked at 201 to 307 MiB in six runs, and the test failed now and then. Merges grew a new buffer for every frame of histograms, 58% of all allocation. They now reuse one, and twelve such runs peaked at 178 to 189 MiB.
 
-That made the failure rarer, but one later run on an overloaded machine peaked at 257 MiB; 56 runs beside busy processes did not repeat it (at most 214 MiB). Only reads waited for the collector. Restores and merges of histograms now wait too. In a build whose background collector is off, the peak fell from 1,391 MiB to between 218 and 221 MiB (three runs).
+That made the failure rarer, but one later run on an overloaded machine peaked at 257 MiB; 56 runs beside busy processes did not repeat it (at most 214 MiB). Only reads waited for the collector. Restores and merges of histograms now wait too. In a build whose background collector is off, the peak fell from 1,391 MiB to between 218 and 221 MiB (three runs). That version also measured the memory for each row of a checkpoint, which stalled writes for 59 s on a full node (merges/01). Now only merges of blocks wait, once per MiB.
 
 **Test.** `TestNodeStaysWithinItsMemoryLimit/imported_histograms`, `TestAppendSavesHistogramsInPartsWithinTheWriteMemory`, `TestLongSeriesOfHistogramsIsDecodedInParts`, `TestMergeOfHistogramsWaitsForTheCollector`.
 
