@@ -17,8 +17,12 @@ const MinClusterVersion ClusterVersion = 1
 // the partition manifest, and the fields of peer messages that name this constant.
 const ClusterVersion2 ClusterVersion = 2
 
+// ClusterVersion3 adds the command kinds, manifest sections, documents and fields of peer messages
+// that name this constant.
+const ClusterVersion3 ClusterVersion = 3
+
 // maxClusterVersion is a string so that a test of upgrades can set it, with -ldflags -X.
-var maxClusterVersion = "2"
+var maxClusterVersion = "3"
 
 // GetMaxClusterVersion returns the newest version that this build can run at.
 func GetMaxClusterVersion() ClusterVersion {
