@@ -82,7 +82,6 @@ func (h *Host) Reconcile(id GroupID, desired []topology.NodeID, sources ...topol
 		return false, err
 	}
 	err = h.updateReplica(id, func(g *group) error {
-		g.protocol.SetSwapsEnabled(h.config.HasClusterVersion2())
 		if converged, err = g.touch().SetDesired(desired, sources...); err != nil {
 			return g.newNotLeaderError()
 		}

@@ -6,7 +6,7 @@ import "panedb/internal/replica/consensus"
 // cannot notice. Its peers can: a node whose frames reach one running peer late, and most others in
 // time, tells that peer, which is then degraded.
 
-// congestionMethod has no payload. It needs cluster version 2.
+// congestionMethod has no payload.
 const congestionMethod = "raft.congested"
 
 // deliveryState times this node's frames to a peer, in ticks.
@@ -46,9 +46,7 @@ func (n *network) tickCongestion(isOverdue func(*peer) bool) (congested []*peer)
 func (n *network) reportCongestion() {
 	transport := n.host.config.Transport
 	for _, p := range n.tickCongestion(func(p *peer) bool { return transport.IsDeliveryOverdue(n.getAddress(p)) }) {
-		if n.host.config.HasClusterVersion2() {
-			transport.Send(n.getAddress(p), congestionMethod, nil)
-		}
+		transport.Send(n.getAddress(p), congestionMethod, nil)
 	}
 }
 

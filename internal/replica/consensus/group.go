@@ -75,8 +75,7 @@ type Group struct {
 	// desired is the target of reconciliation while this replica leads.
 	desired []topology.NodeID
 	// sources lists the members that stay until all of desired are voters.
-	sources         []topology.NodeID
-	areSwapsEnabled bool
+	sources []topology.NodeID
 	// hasForked is Status.HasForked.
 	hasForked bool
 	// followers is empty unless this replica leads.

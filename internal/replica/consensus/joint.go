@@ -13,9 +13,6 @@ import (
 // Swap names the two voters in which the halves of a joint configuration differ.
 type Swap struct{ Leaving, Joining ReplicaID }
 
-// SetSwapsEnabled sets whether a leader may begin a joint configuration, which older releases cannot read.
-func (g *Group) SetSwapsEnabled(isEnabled bool) { g.areSwapsEnabled = isEnabled }
-
 func (m Membership) isJoint() bool { return m.Swap != Swap{} }
 
 // listVotersWithout returns the voters other than id.
@@ -35,7 +32,7 @@ func (m Membership) hasQuorum(isCounted func(ReplicaID) bool) bool {
 // even number of voters beyond the desired ones.
 func (g *Group) withVoter(membership Membership, learner ReplicaID) Membership {
 	next := membership.removeMember(learner)
-	if count := len(membership.Voters); g.areSwapsEnabled && count >= max(len(g.desired), 3) && count%2 == 1 && g.isDesired(learner.Node()) {
+	if count := len(membership.Voters); count >= max(len(g.desired), 3) && count%2 == 1 && g.isDesired(learner.Node()) {
 		for _, id := range membership.Voters {
 			if !g.isDesired(id.Node()) && (!next.isJoint() || id != g.id()) {
 				next.Swap = Swap{Leaving: id, Joining: learner}

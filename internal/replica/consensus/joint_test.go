@@ -13,7 +13,7 @@ import (
 func TestSimulationWithSwaps(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {
 		failures, totals := simulateSeeds(func(s *simulator) {
-			s.areSwapsEnabled, s.keepsSources, s.replicaCount = true, true, replicaCount
+			s.keepsSources, s.replicaCount = true, replicaCount
 			s.runHistory()
 		}, func(*Group) {})
 		t.Logf("%d of %d histories failed; totals: %v", len(failures), *seedCount, totals)
@@ -55,11 +55,7 @@ func (s *simulator) runZoneFailureHistory() {
 }
 
 func TestZoneFailureDuringAMoveStopsNoGroup(t *testing.T) {
-	failures, _ := simulateSeeds(func(s *simulator) { s.areSwapsEnabled = true; s.runZoneFailureHistory() }, func(*Group) {})
+	failures, totals := simulateSeeds((*simulator).runZoneFailureHistory, func(*Group) {})
 	require.Empty(t, failures)
-}
-
-func TestZoneFailureDuringAMoveStopsAGroupWithoutSwaps(t *testing.T) {
-	failures, _ := simulateSeeds((*simulator).runZoneFailureHistory, func(*Group) {})
-	require.NotEmpty(t, failures)
+	require.NotZero(t, totals["swaps"])
 }

@@ -136,7 +136,6 @@ type simulator struct {
 
 	// requiresConfirmation is Config.RequiresSoleVoterConfirmation. keepsSources passes the members as the sources of SetDesired.
 	requiresConfirmation, keepsSources bool
-	areSwapsEnabled                    bool
 
 	lossRate, slowRate float64
 	blockedLinks       map[[2]topology.NodeID]bool
@@ -213,7 +212,6 @@ func (s *simulator) start(n *simulatedNode) {
 	config.RequiresSoleVoterConfirmation = s.requiresConfirmation
 	n.process = &simulatedProcess{group: NewGroup(config, state), machine: n.disk.machine, reads: map[uint64]uint64{}}
 	n.process.group.SetReplicaCount(s.replicaCount)
-	n.process.group.SetSwapsEnabled(s.areSwapsEnabled)
 	n.pausedUntil = 0
 	s.tracef("node %d starts with replica %x and last entry %v", n.id, state.checkpoint.Replica, state.lastPosition())
 	s.executeEffects(n)
