@@ -38,9 +38,6 @@ func (k *knownDeletionCounts) setCount(id topology.PartitionID, count uint64) {
 
 // newCondition returns the condition of a share with samples or a deletion.
 func (r *request) newCondition(id topology.PartitionID) condition {
-	if r.cluster.ClusterVersion < topology.ClusterVersion2 {
-		return condition{}
-	}
 	if r.deletionCounts != nil {
 		return condition{isSet: true, deletionCount: r.deletionCounts[id]}
 	}
@@ -57,7 +54,7 @@ func (s *Service) GetDeletionCounts() DeletionCounts {
 }
 
 // FenceWrites returns once every partition refuses the writes whose AppendOptions.DeletionCounts
-// were read before the call. It needs topology.ClusterVersion2.
+// were read before the call.
 func (s *Service) FenceWrites(ctx context.Context) error {
 	request, err := s.startRequest()
 	if err != nil {

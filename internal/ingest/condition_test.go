@@ -16,7 +16,6 @@ import (
 
 	"panedb/internal/partition"
 	"panedb/internal/replica"
-	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 	"panedb/internal/wire"
@@ -87,25 +86,6 @@ func TestDelayedCopiesOfPeerRequestsChangeNothing(t *testing.T) {
 			require.Equal(t, slices.Sorted(maps.Keys(hostByLine)), cluster.readSamples())
 		})
 	}
-}
-
-// Until the last node has upgraded, messages and commands must be those of the previous release.
-func TestSharesHaveNoConditionBeforeClusterVersion2(t *testing.T) {
-	cluster := startCluster(t, clusterOptions{nodeCount: 4, partitionCount: 1, limits: Limits{Timeout: waitTimeout}})
-	cluster.layout.ClusterVersion = 1
-	listRequests, node := cluster.recordPeerRequests(), cluster.nodes[3]
-	requireReply(t, node.writeSeries(newSeries(0, 1, "__name__", "m")), http.StatusNoContent, 1, 0)
-	require.NoError(t, node.service.DeleteSeries(t.Context(), [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}}, 0, testNow))
-	require.NotEmpty(t, listRequests())
-	for _, sent := range listRequests() {
-		var received receivedShares
-		require.NoError(t, received.decodeMessage(wire.NewDecoder(sent.request[1:]).Blob()))
-		for _, share := range received.shares {
-			require.False(t, share.condition.isSet)
-			require.Zero(t, share.samples.Flags&store.CreatesNoEmptySeries)
-		}
-	}
-	require.Empty(t, cluster.readSamples())
 }
 
 // The receiver's replica is replaced by an empty one, as if it had not applied the import yet.

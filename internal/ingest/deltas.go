@@ -32,7 +32,7 @@ type cachedDeltaMarker struct {
 
 // setDeltaTags must be followed by a reset of r.deltaTags before the rows change.
 func (r *request) setDeltaTags(deltaRows []otlp.DeltaRow) {
-	if len(deltaRows) == 0 || r.cluster.ClusterVersion < topology.ClusterVersion2 {
+	if len(deltaRows) == 0 {
 		return
 	}
 	r.deltaTags = make([]partition.DeltaTag, len(r.batch.Rows))
@@ -120,11 +120,8 @@ func (r *request) deleteDeltaMarkers(ctx context.Context, matcherSets [][]*label
 	}
 	err := r.deliverDeletion(ctx, markerSets, minTime, maxMarkerTime)
 	r.service.deltaMarkers.Purge()
-	if r.cluster.ClusterVersion >= topology.ClusterVersion2 {
-		// Every other node purges its cache at its next write, which gets replyOutdated.
-		err = cmp.Or(err, r.fenceWrites(ctx))
-	}
-	if err != nil {
+	// Every other node purges its cache at its next write, which gets replyOutdated.
+	if err = cmp.Or(err, r.fenceWrites(ctx)); err != nil {
 		return err
 	}
 	// The deltas that have arrived since the first deletion may have lost their markers.

@@ -68,7 +68,7 @@ func (r *request) resolveShare(encoder *partition.WriteEncoder, local *partition
 		if share.reply.kind == replyNewSeries {
 			return r.supplyKeys(share)
 		}
-		// Only the leader may drop a standby's samples: the elections of a follower can be old.
+		// The local replica has failed, so the leader resolves the share.
 		share.reply = shareReply{err: errNotConfirmed}
 		return true
 	}

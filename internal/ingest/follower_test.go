@@ -62,15 +62,3 @@ func TestLeaderRefusesSeriesIDsOfAnotherTerm(t *testing.T) {
 	require.ErrorIs(t, outdated.reply.err, ErrUnavailable)
 	require.Equal(t, []string{`{__name__="a"} @0 1`, `{__name__="a"} @1 2`}, cluster.readSamples())
 }
-
-// From cluster version 2 on, only the log deduplicates.
-func TestFollowerLeavesStandbySamplesToTheLeader(t *testing.T) {
-	cluster := startFollowedPartition(t)
-	cluster.layout.ClusterVersion = 1
-	elected := []prompb.TimeSeries{newSeries(0, 1, "__name__", "a", "__replica__", "1"), newSeries(10_000, 1, "__name__", "a", "__replica__", "1")}
-	requireReply(t, cluster.nodes[1].writeSeries(elected...), http.StatusNoContent, 2, 0)
-	require.Len(t, cluster.readSamples(), 2)
-	standby := newSeries(13_000, 2, "__name__", "a", "__replica__", "2")
-	require.Empty(t, cluster.nodes[1].resolveSeries(t, cluster.nodes[0], standby).command)
-	require.Equal(t, "1", cluster.nodes[1].writeSeries(standby).Header().Get(deduplicatedHeader))
-}

@@ -194,21 +194,13 @@ func resolveSamples(encoder *partition.WriteEncoder, local *partition.Replica, s
 
 func resolveSeries(encoder *partition.WriteEncoder, local *partition.Replica, share *share) (resolved resolution, isResolved bool) {
 	samples := &share.samples
-	if share.condition.isSet { // Both need topology.ClusterVersion2.
-		samples.Flags |= partition.ObservesAllSenders
-	}
+	samples.Flags |= partition.ObservesAllSenders
 	resolved.newSeriesIndexes = encoder.FindNewSeries(local, samples)
-	if encoder.AreAllStandby(local, samples) {
-		share.reply = shareReply{kind: replyApplied, result: partition.WriteResult{Deduplicated: len(samples.Hashes)}}
-		return resolved, false
-	}
 	returning := encoder.FindReturningSeries(local, samples)
 	keyedIndexes := slices.Concat(returning.Indexes, resolved.newSeriesIndexes)
 	if slices.ContainsFunc(keyedIndexes, func(index int) bool { return len(samples.Keys) == 0 || len(samples.Keys[index]) == 0 }) {
 		slices.Sort(keyedIndexes)
-		share.reply = shareReply{
-			kind: replyNewSeries, indexes: keyedIndexes, result: partition.WriteResult{Watermark: local.LastBarrier().Watermark, Lateness: local.GetLateness()},
-		}
+		share.reply = shareReply{kind: replyNewSeries, indexes: keyedIndexes}
 		return resolved, false
 	}
 	if samples.Flags&(store.Imported|store.BypassSeriesLimits) == 0 {

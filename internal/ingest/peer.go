@@ -17,7 +17,7 @@ import (
 //
 //	request      = version:byte (length message)*
 //	message      = isSecond:byte ticket count share* [condition*]
-//	condition    = isSet:byte deletionCount                   one for each share, from topology.ClusterVersion2 on
+//	condition    = isSet:byte deletionCount                   one for each share, unless none is set
 //	share        = partition (length command followerTerm | 0 samples metadata)
 //	response     = version:byte (length ticket reply*)*       one reply for each share, and then for each
 //	                                                          share of the message that got the ticket

@@ -13,7 +13,7 @@ import (
 //	failed       = errorID errorText leaderHint
 //	applied      = hasRefusals:byte [watermark:varint lateness:varint deduplicated counts counts counts]
 //	counts       = total histograms firstIndex                          conflict, too late, retry
-//	newSeries    = watermark:varint lateness:varint count indexDelta*
+//	newSeries    = 0 0 count indexDelta*                                release 7a90b46 sends two varints that nothing reads
 //	overLimit    = length explanation count indexDelta*
 //	outdated     = deletionCount                                        only for a share with a condition
 //	registered   = count indexDelta*
@@ -45,8 +45,8 @@ func encodeReply(encoder *wire.Encoder, reply *shareReply) {
 			}
 		}
 	case replyNewSeries:
-		encoder.Varint(reply.result.Watermark)
-		encoder.Varint(reply.result.Lateness)
+		encoder.Varint(0)
+		encoder.Varint(0)
 		encodeIndexes(encoder, reply.indexes)
 	case replyOutdated:
 		encoder.Uvarint(reply.deletionCount)
@@ -99,7 +99,7 @@ func decodeReply(decoder *wire.Decoder, sampleCount int) shareReply {
 			}
 		}
 	case replyNewSeries:
-		reply.result = partition.WriteResult{Watermark: decoder.Varint(), Lateness: decoder.Varint()}
+		_, _ = decoder.Varint(), decoder.Varint()
 		reply.indexes = decodeIndexes()
 	case replyOutdated:
 		reply.deletionCount = decoder.Uvarint()

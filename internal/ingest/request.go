@@ -108,9 +108,7 @@ func (r *request) saveSamples(ctx context.Context) error {
 	if !r.isClockConfirmed && (r.batch.HasDefaultTimestamps || r.batch.Refusals.Counts[batch.TooFarAhead] > 0) {
 		return ErrUnavailable.Errorf("some samples have no timestamp or are ahead of this node's clock, which no coordinator has confirmed yet; sending them again is safe")
 	}
-	if r.cluster.ClusterVersion >= topology.ClusterVersion2 {
-		r.flags |= store.CreatesNoEmptySeries
-	}
+	r.flags |= store.CreatesNoEmptySeries
 	r.orderRows()
 	for remaining := r.order; len(remaining) > 0; {
 		length := r.getSegmentLength(remaining)

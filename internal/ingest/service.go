@@ -148,13 +148,13 @@ type AppendOptions struct {
 	Recorded bool
 	// Imported marks history. It implies Recorded, and its series do not count as active.
 	Imported bool
-	// BypassSeriesLimits is for series that another limit bounds, such as those of alerts. It needs topology.ClusterVersion2.
+	// BypassSeriesLimits is for series that another limit bounds, such as those of alerts.
 	BypassSeriesLimits bool
 	// LabelSettings is the HashLabelSettings of the samples' source, or 0. The removal of replica labels, and the label
 	// limits, each apply only if they differ from the source's. What has passed them there is the output of a rule.
 	LabelSettings int64
 	// DeletionCounts, unless nil, makes Append fail with ErrOutdated rather than save a sample after a
-	// later deletion. It has no effect before topology.ClusterVersion2.
+	// later deletion.
 	DeletionCounts DeletionCounts
 }
 
@@ -189,7 +189,7 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 	if options.Imported {
 		request.flags = store.BypassLateness | store.Imported
 	}
-	if options.BypassSeriesLimits && request.cluster.ClusterVersion >= topology.ClusterVersion2 {
+	if options.BypassSeriesLimits {
 		request.flags |= store.BypassSeriesLimits
 	}
 	isFromArchive := !options.Recorded || options.Imported
@@ -198,7 +198,7 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 		differences = options.LabelSettings ^ s.HashLabelSettings()
 	}
 	request.keepsLabels = differences&(1<<labelSettingBits-1) == 0 || !isFromArchive // Queries have already returned the output of rules.
-	if isFromArchive && request.cluster.ClusterVersion >= topology.ClusterVersion2 {
+	if isFromArchive {
 		request.flags |= partition.FromArchive
 		if err := request.registerRestoredStreams(ctx, samples); err != nil {
 			return err

@@ -47,7 +47,7 @@ const (
 	// replyApplied means that the command was applied: see result.
 	replyApplied
 	// replyNewSeries means that nothing was proposed, because the samples at
-	// indexes lack keys. result has the leader's lateness window, for older releases.
+	// indexes lack keys.
 	replyNewSeries
 	// replyOverLimit means that nothing was proposed, because the samples at indexes
 	// are of new series over the limit that explanation names.

@@ -18,7 +18,6 @@ import (
 
 	"panedb/internal/partition"
 	"panedb/internal/serieskey"
-	"panedb/internal/topology"
 )
 
 func requireDeduplicated(t *testing.T, reply *httptest.ResponseRecorder, sampleCount int, expected string) {
@@ -28,14 +27,7 @@ func requireDeduplicated(t *testing.T, reply *httptest.ResponseRecorder, sampleC
 }
 
 func TestStandbySamplesAreCounted(t *testing.T) {
-	for _, version := range []topology.ClusterVersion{1, topology.ClusterVersion2} {
-		t.Run(fmt.Sprint("cluster version ", version), func(t *testing.T) { checkStandbySamples(t, version) })
-	}
-}
-
-func checkStandbySamples(t *testing.T, version topology.ClusterVersion) {
 	runOnEachRoute(t, Limits{}, func(t *testing.T, cluster *testCluster, node *testNode) {
-		cluster.layout.ClusterVersion = version
 		// Enough series that most are read by the decoder's fast loop.
 		sendScrape := func(replica string, offset int64) *httptest.ResponseRecorder {
 			var scrape []prompb.TimeSeries
@@ -67,7 +59,7 @@ func checkStandbySamples(t *testing.T, version topology.ClusterVersion) {
 			Timeseries: []writev2.TimeSeries{{LabelsRefs: []uint32{1, 2, 3, 4, 5, 6}, Samples: []writev2.Sample{{Timestamp: testNow}}}},
 		})
 		requireDeduplicated(t, sendRequest(node.service.ServeRemoteWrite, snappy.Encode(nil, version2), "Content-Type", remoteWrite2ContentType), 1, "1")
-		require.Equal(t, version == 1, commandCount == cluster.countCommands(), "standby samples enter the log from version 2 on")
+		require.Greater(t, cluster.countCommands(), commandCount, "standby samples enter the log")
 
 		sendSavedScrape("b", 33_000)
 		requireDeduplicated(t, sendScrape("a", 30_000), 40, "40")

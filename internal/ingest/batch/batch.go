@@ -162,9 +162,6 @@ func (b *Batch) DiscardRows(mark Mark) {
 	b.usedBytes, b.SeriesMajor = mark.usedBytes+int64(len(b.Metadata)*metadataBytes), false
 }
 
-// GetClusterVersion returns the version at which the request is decoded.
-func (b *Batch) GetClusterVersion() topology.ClusterVersion { return b.cluster.ClusterVersion }
-
 // PartitionLabel returns the name of the label that selects the partition.
 func (b *Batch) PartitionLabel() string { return b.cluster.PartitionLabel }
 

@@ -48,9 +48,6 @@ type Request struct {
 	output    *batch.Batch
 	points    []point // by pane, and within one in the order of the request
 	partBytes int
-	// isVersion2 enables the translations that differ from those of cluster version 1. All
-	// nodes must give a data point the same series and value.
-	isVersion2 bool
 	// deniedJobs is true for the services whose job belongs to another service.
 	deniedJobs map[Ownership]bool
 }
@@ -67,7 +64,7 @@ func (e Encoding) Parse(ctx context.Context, output *batch.Batch, memoryLimit in
 		return nil, output.Err()
 	}
 	r := &Request{
-		output: output, points: make([]point, 0, pointCount), isVersion2: output.GetClusterVersion() >= topology.ClusterVersion2,
+		output: output, points: make([]point, 0, pointCount),
 		// extra_label copies each key, and a growing buffer is copied too.
 		partBytes: max(int(memoryLimit-output.GetUsedBytes())/3, minPartBytes),
 	}
@@ -84,17 +81,15 @@ func (e Encoding) Parse(ctx context.Context, output *batch.Batch, memoryLimit in
 	if totalBytes > math.MaxUint32 {
 		return nil, batch.ErrRequestTooLarge.Errorf("the translated request is larger than 4 GiB; split it")
 	}
-	if r.isVersion2 {
-		if err := r.registerStreams(ctx, registry); err != nil {
-			return nil, err
-		}
-		if err := r.registerVersions(ctx, registry); err != nil {
-			return nil, err
-		}
-		r.separateStreams()
-		if err := r.registerShortDeltas(ctx, registry); err != nil {
-			return nil, err
-		}
+	if err := r.registerStreams(ctx, registry); err != nil {
+		return nil, err
+	}
+	if err := r.registerVersions(ctx, registry); err != nil {
+		return nil, err
+	}
+	r.separateStreams()
+	if err := r.registerShortDeltas(ctx, registry); err != nil {
+		return nil, err
 	}
 	r.refuseCollidingDeltas()
 	selectTargetInfoPoints(r.points)

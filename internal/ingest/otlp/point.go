@@ -130,9 +130,7 @@ func (r *Request) addPoint(p point) {
 		sampleCount, generatedLabel = data.QuantileValues().Len()+2, model.QuantileLabel
 	}
 	attributes := p.data.Attributes()
-	if r.isVersion2 {
-		keepOverwrittenAttributes(attributes, p.resource, generatedLabel)
-	}
+	keepOverwrittenAttributes(attributes, p.resource, generatedLabel)
 	for _, label := range p.resource.replicaLabels {
 		if _, isSet := attributes.Get(label.Name); !isSet {
 			attributes.PutStr(label.Name, label.Value)

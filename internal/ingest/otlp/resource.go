@@ -113,9 +113,6 @@ func getJob(attributes pcommon.Map) (job string, ownership Ownership) {
 
 // registerJobs sets r.deniedJobs.
 func (r *Request) registerJobs(ctx context.Context, registry Registry, resources pmetric.ResourceMetricsSlice) (err error) {
-	if !r.isVersion2 {
-		return nil
-	}
 	requests := registrationSet{}
 	for _, source := range resources.All() {
 		if _, ownership := getJob(source.Resource().Attributes()); ownership != (Ownership{}) {
@@ -134,7 +131,7 @@ func (r *resource) addResourceHash() {
 		sum = ownership.Owner
 	}
 	for key, value := range r.attributes.All() {
-		if label := getLabelName(key); r.request.isVersion2 && r.request.output.IsReplicaLabel([]byte(label)) {
+		if label := getLabelName(key); r.request.output.IsReplicaLabel([]byte(label)) {
 			r.replicaLabels = append(r.replicaLabels, labels.Label{Name: label, Value: value.AsString()})
 		} else if !slices.Contains(serviceAttributes, key) {
 			sum += hashAttribute(key, value)

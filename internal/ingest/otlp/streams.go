@@ -131,7 +131,7 @@ func (r *Request) separateStreams() {
 }
 
 // refuseCollidingDeltas removes each delta that has the series and millisecond of another
-// interval. The partition would take an equal value for a resend, but from cluster version 2 on
+// interval. The partition would take an equal value for a resend, but
 // it tells an empty interval from any other, and deltas whose attributes differ.
 func (r *Request) refuseCollidingDeltas() {
 	type sampleKey struct {
@@ -144,13 +144,10 @@ func (r *Request) refuseCollidingDeltas() {
 	}
 	intervals := map[sampleKey]interval{}
 	r.points = slices.DeleteFunc(r.points, func(p point) bool {
-		if !p.isDelta || (r.isVersion2 && p.data.StartTimestamp() == p.end) {
+		if !p.isDelta || p.data.StartTimestamp() == p.end {
 			return false
 		}
-		key, own := sampleKey{p.seriesHash, p.getTimestamp()}, interval{p.streamHash, p.data.StartTimestamp(), p.data.Timestamp()}
-		if r.isVersion2 {
-			key.seriesHash += p.attributeHash
-		}
+		key, own := sampleKey{p.seriesHash + p.attributeHash, p.getTimestamp()}, interval{p.streamHash, p.data.StartTimestamp(), p.data.Timestamp()}
 		if first, isTaken := intervals[key]; isTaken && first != own {
 			r.refusePoints(batch.Conflict, 1, "two deltas of one series of metric %.128q end at %s", p.metric.Name(), batch.FormatTime(key.timestamp))
 			return true

@@ -14,7 +14,6 @@ import (
 
 	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/batch/batchtest"
-	"panedb/internal/topology"
 )
 
 type attributes = map[string]any
@@ -148,21 +147,6 @@ func TestOnlyCollidingStreamsChangeLabels(t *testing.T) {
 		`{__name__="m", code="1", job="shop"} 5000`, `{__name__="m", code="timeout", job="shop"} 5000`, `{__name__="m", job="shop", route="2"} 5000`,
 		`{__name__="m", job="@acme/shop", route="2"} 5000`, `{__name__="m", route="2"} 5000`, `{__name__="m", exported_job="mail", job="shop"} 5000`,
 	}, samples)
-}
-
-func TestSeriesStayAsTheyWereUntilClusterVersion2(t *testing.T) {
-	stream := delta{resource: attributes{"service.name": "team/shop"}, scope: "a", name: "m", attributes: attributes{"job": "mail"}, end: 5e9}
-	other := stream
-	other.scope = "b"
-	var output batch.Batch
-	cluster := topology.NewStaticMap([]string{"node-1"}, 1, 1)
-	cluster.ClusterVersion = 1
-	output.Reset(cluster, batchtest.Now, nil)
-	output.Buffer = marshalDeltas(t, stream, other)
-	rejectedCount, err := decodeWhole(t, Protobuf, &output)
-	require.NoError(t, err)
-	require.Equal(t, []string{`{__name__="m", job="team/shop"} 5000`}, listSamples(&output))
-	require.Equal(t, 1, rejectedCount)
 }
 
 func TestConsecutiveDeltasGetDistinctTimestampsInAnyRequest(t *testing.T) {

@@ -126,7 +126,7 @@ type translation struct {
 // addSamples reports whether the point has rows. If not, it is counted as rejected.
 func (t *translation) addSamples(ctx context.Context, p *point) bool {
 	t.current, t.zeroThreshold = p, 0
-	if data, isExponential := p.data.(pmetric.ExponentialHistogramDataPoint); isExponential && t.isVersion2 {
+	if data, isExponential := p.data.(pmetric.ExponentialHistogramDataPoint); isExponential {
 		t.zeroThreshold = data.ZeroThreshold()
 	}
 	rowCount := len(t.output.Rows)
