@@ -93,8 +93,6 @@ func drawReply(t *rapid.T) shareReply {
 			*count = partition.SampleCount{Total: indexes.Draw(t, "total"), Histograms: indexes.Draw(t, "histograms"), FirstIndex: indexes.Draw(t, "first")}
 		}
 		reply.result.Deduplicated = indexes.Draw(t, "deduplicated")
-		fallthrough
-	case replyNewSeries:
 		reply.result.Watermark, reply.result.Lateness = rapid.Int64().Draw(t, "watermark"), rapid.Int64().Draw(t, "lateness")
 	case replyOutdated:
 		reply.deletionCount = rapid.Uint64().Draw(t, "deletionCount")
