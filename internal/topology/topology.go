@@ -152,6 +152,8 @@ type Map struct {
 	MetadataReplicas []NodeID
 	// RecoveryGeneration changes after every forced recovery, which can lose saved data, and with every removal of a node.
 	RecoveryGeneration uint64
+	// FoundingVersion is the first ClusterVersion of the cluster, or 0 if that was before ClusterVersion3.
+	FoundingVersion ClusterVersion
 }
 
 // HasReplica reports whether node holds a replica of partition.
@@ -228,6 +230,7 @@ func (v StaticView) Leader(partition PartitionID) NodeID {
 // replicas and leaders assigned round-robin.
 func NewStaticMap(peerAddresses []string, partitionCount, replicaCount int) *Map {
 	m := &Map{Version: 1, ClusterVersion: GetMaxClusterVersion(), PartitionLabel: DefaultPartitionLabel, Nodes: map[NodeID]Node{}}
+	m.FoundingVersion = m.ClusterVersion
 	for i, address := range peerAddresses {
 		m.Nodes[NodeID(i+1)] = Node{ID: NodeID(i + 1), PeerAddress: address, Alive: true}
 	}

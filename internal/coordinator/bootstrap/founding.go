@@ -130,6 +130,9 @@ func NewFounding(clusterID string, founders []metadata.Node, partitionCount, rep
 		nodes = append(nodes, allocation.Node{ID: node.ID, Zone: node.Zone})
 	}
 	catalog.RaiseClusterVersion()
+	if catalog.ClusterVersion >= topology.ClusterVersion3 {
+		catalog.FoundingVersion = catalog.ClusterVersion
+	}
 	assignments, roles := allocation.AssignInitial(nodes, cmp.Or(partitionCount, choosePartitionCount(len(nodes), replicaCount)), replicaCount)
 	for _, change := range roles {
 		node := catalog.Nodes[change.Node]

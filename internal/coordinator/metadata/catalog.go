@@ -65,6 +65,8 @@ type Catalog struct {
 	ClusterID      string `json:"clusterId"`
 	PartitionLabel string `json:"partitionLabel"`
 	ReplicaCount   int    `json:"replicaCount"`
+	// FoundingVersion is that of topology.Map.
+	FoundingVersion topology.ClusterVersion `json:"foundingVersion,omitempty"`
 
 	ClusterVersion topology.ClusterVersion  `json:"clusterVersion,omitempty"`
 	Version        uint64                   `json:"version"`
@@ -204,7 +206,7 @@ func (c *Catalog) BuildMap() *topology.Map {
 	result := &topology.Map{
 		Version: c.Version, ClusterVersion: c.GetClusterVersion(), PartitionLabel: c.PartitionLabel, MetadataReplicas: c.Groups[0].Replicas,
 		Nodes: make(map[topology.NodeID]topology.Node, len(c.Nodes)), Partitions: make([]topology.Partition, len(c.Groups)-1),
-		RecoveryGeneration: uint64(len(c.Nodes)-c.CountMembers()) + c.Version/SkippedVersions,
+		RecoveryGeneration: uint64(len(c.Nodes)-c.CountMembers()) + c.Version/SkippedVersions, FoundingVersion: c.FoundingVersion,
 	}
 	addNode := func(node Node) {
 		result.Nodes[node.ID] = topology.Node{
