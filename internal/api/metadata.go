@@ -3,11 +3,15 @@ package api
 import (
 	"context"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/metadata"
 	"golang.org/x/sync/semaphore"
+
+	"panedb/internal/query"
 )
 
 // HandleMetricMetadata adds /api/v1/metadata. read returns the descriptions of
@@ -21,6 +25,9 @@ func (s *Server) HandleMetricMetadata(read func(ctx context.Context, family stri
 			return nil, p.err
 		}
 		families, err := read(r.Context(), r.Form.Get("metric"))
+		if err == nil {
+			err = s.restrictFamilies(r, families)
+		}
 		for index, family := range slices.Sorted(maps.Keys(families)) {
 			if familyLimit >= 0 && index >= familyLimit {
 				delete(families, family)
@@ -41,4 +48,26 @@ func (s *Server) HandleMetricMetadata(read func(ctx context.Context, family stri
 		}
 		return e.marshalData(getFamilies)
 	})
+}
+
+// familySuffixes are what the name of a series can add to that of its metric family.
+var familySuffixes = []string{"", "_total", "_bucket", "_sum", "_count", "_gsum", "_gcount", "_created", "_info"}
+
+// restrictFamilies deletes the families that have no series that the request may read.
+func (s *Server) restrictFamilies(r *http.Request, families map[string][]metadata.Metadata) error {
+	filter, err := parseRestriction(s.engine, r)
+	if err != nil || filter == nil {
+		return err
+	}
+	names, err := s.engine.LabelValues(r.Context(), model.MetricNameLabel, query.MetadataRequest{Selectors: filter, Start: math.MinInt64, End: math.MaxInt64})
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(families, func(family string, _ []metadata.Metadata) bool {
+		return !slices.ContainsFunc(familySuffixes, func(suffix string) bool {
+			_, found := slices.BinarySearch(names.Values, family+suffix)
+			return found
+		})
+	})
+	return nil
 }

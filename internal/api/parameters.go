@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"math"
 	"net/url"
 	"slices"
@@ -15,7 +16,7 @@ import (
 	"panedb/internal/query"
 )
 
-// maxTime bounds every time and duration, in milliseconds, so that sums of a
+// maxTime bounds every time, in milliseconds, so that sums of a
 // few of them cannot overflow. It is over 30 million years.
 const maxTime = 1 << 60
 
@@ -43,13 +44,10 @@ func (p *parameters) fail(name, expected string) {
 
 func (p *parameters) getText(name string) string { return strings.TrimSpace(p.form.Get(name)) }
 
-// parseSeconds converts a decimal number of seconds to milliseconds.
-func parseSeconds(text string) (int64, bool) {
+// parseSeconds returns a decimal number of seconds, clamped to maxTime.
+func parseSeconds(text string) (float64, bool) {
 	seconds, err := strconv.ParseFloat(text, 64)
-	if err != nil || math.IsNaN(seconds) {
-		return 0, false
-	}
-	return int64(max(-maxTime, min(maxTime, math.Round(seconds*1000)))), true
+	return max(-maxTime/1000, min(maxTime/1000, seconds)), err == nil && !math.IsNaN(seconds)
 }
 
 const timeFormats = "a Unix time in seconds or an RFC 3339 time"
@@ -60,8 +58,9 @@ func (p *parameters) getTime(name string) *int64 {
 	if text == "" {
 		return nil
 	}
-	if milliseconds, ok := parseSeconds(text); ok {
-		return &milliseconds
+	if seconds, ok := parseSeconds(text); ok {
+		whole, fraction := math.Modf(seconds) // The product of a whole time and 1000 would be rounded twice.
+		return new(int64(whole)*1000 + int64(math.Round(fraction*1000)))
 	}
 	if parsed, err := time.Parse(time.RFC3339Nano, text); err == nil {
 		return new(parsed.UnixMilli())
@@ -87,20 +86,21 @@ func (p *parameters) requireTime(name string) int64 {
 	return p.getTimeOr(name, 0)
 }
 
-// getDuration returns milliseconds, or 0 if the parameter is absent.
-func (p *parameters) getDuration(name string) int64 {
+// getDuration returns 0 if the parameter is absent. As in Prometheus, it is truncated, whereas a time is rounded.
+func (p *parameters) getDuration(name string) time.Duration {
 	text := p.getText(name)
 	if text == "" {
 		return 0
 	}
-	if milliseconds, ok := parseSeconds(text); ok && milliseconds >= 0 {
-		return milliseconds
+	if seconds, ok := parseSeconds(text); ok {
+		const maxSeconds = float64(math.MaxInt64 / time.Second)
+		return time.Duration(max(-maxSeconds, min(maxSeconds, seconds)) * float64(time.Second))
 	}
 	parsed, err := model.ParseDuration(text)
 	if err != nil {
 		p.fail(name, "a number of seconds or a duration such as 1m30s")
 	}
-	return time.Duration(parsed).Milliseconds()
+	return time.Duration(parsed)
 }
 
 func (p *parameters) getLimit(name string) int {
@@ -133,24 +133,25 @@ func (p *parameters) requireID(name string) uint32 {
 }
 
 func (p *parameters) getConsistency() query.Consistency {
-	timeout := min(p.getDuration("timeout"), math.MaxInt64/int64(time.Millisecond))
-	return query.Consistency{MinWatermark: p.getTime("min_watermark"), Timeout: time.Duration(timeout) * time.Millisecond}
+	timeout := p.getDuration("timeout")
+	if timeout < 0 {
+		p.fail("timeout", "a duration that is not negative")
+	}
+	return query.Consistency{MinWatermark: p.getTime("min_watermark"), Timeout: timeout}
 }
 
 func (p *parameters) getQuery() query.Request {
-	return query.Request{Consistency: p.getConsistency(), Query: p.form.Get("query"), Limit: p.getLimit("limit"), LookbackDelta: p.getDuration("lookback_delta")}
+	request := query.Request{Consistency: p.getConsistency(), Query: p.form.Get("query"), Limit: p.getLimit("limit")}
+	if lookbackDelta := p.getDuration("lookback_delta"); lookbackDelta > 0 {
+		request.LookbackDelta = max(lookbackDelta.Milliseconds(), 1)
+	}
+	return request
 }
 
 // getSelectors parses match[] within the limits of a query. Like Prometheus, it refuses a selector that matches every series.
 func (p *parameters) getSelectors(engine Engine) [][]*labels.Matcher {
-	selectors, err := engine.ParseSelectors(p.form["match[]"])
-	if err != nil && p.err == nil {
-		id, kind := errid.From(err)
-		if kind == errid.Internal {
-			id = ErrInvalidParameter
-		}
-		p.err = id.Errorf(`invalid parameter "match[]": %w`, err)
-	}
+	selectors, err := engine.ParseSelectors("match[]", p.form["match[]"])
+	p.err = cmp.Or(p.err, err)
 	if slices.ContainsFunc(selectors, matchesEmptyLabels) {
 		p.fail("match[]", `selectors that each require a label; for all series, use {__name__=~".+"}`)
 	}

@@ -51,3 +51,18 @@ func TestMetadataLimits(t *testing.T) {
 	}
 	clients.Wait()
 }
+
+func TestTimesAreRoundedAndDurationsTruncatedAsInPrometheus(t *testing.T) {
+	for text, expected := range map[string]int64{
+		"1700000000.0004": 1700000000000, "1700000000.9996": 1700000001000, "1700000000.0005": 1700000000000, "-1.0006": -1001,
+		"2023-11-14T22:13:20.0009Z": 1700000000000,
+	} {
+		p := parameters{form: url.Values{"time": {text}}}
+		require.Equal(t, expected, *p.getTime("time"), text)
+	}
+	for text, expected := range map[string]int64{fmt.Sprint(3600.0 / 7): 514_285, "0.0019": 1, "15": 15_000, "1s1ms": 1001, "1e30": 9_223_372_036_000} {
+		p := parameters{form: url.Values{"step": {text}, "lookback_delta": {text}}}
+		require.Equal(t, expected, p.getDuration("step").Milliseconds(), text)
+		require.Equal(t, expected, p.getQuery().LookbackDelta, text)
+	}
+}

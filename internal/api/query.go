@@ -54,7 +54,7 @@ func (q queryEndpoints) serveInstant(ctx context.Context, e exchange) error {
 func (q queryEndpoints) serveRange(ctx context.Context, e exchange) error {
 	p := parameters{form: e.request.Form}
 	request := p.getQuery()
-	request.Start, request.End, request.Step = p.requireTime("start"), p.requireTime("end"), p.getDuration("step")
+	request.Start, request.End, request.Step = p.requireTime("start"), p.requireTime("end"), p.getDuration("step").Milliseconds()
 	if request.Step <= 0 {
 		p.fail("step", "a duration of at least 1ms")
 	}
@@ -68,6 +68,13 @@ func (q queryEndpoints) serveRange(ctx context.Context, e exchange) error {
 }
 
 func (q queryEndpoints) serveResult(ctx context.Context, e exchange, request query.Request, evaluate func(context.Context, query.Request) (*query.Result, error)) error {
+	filter, err := parseRestriction(q.engine, e.request)
+	if filter != nil {
+		request.Query, err = q.engine.RestrictQuery(request.Query, filter)
+	}
+	if err != nil {
+		return err
+	}
 	result, err := runCounted(ctx, q.queries, request, request.Consistency, evaluate)
 	if err == nil {
 		err = e.reserveAnswer(measureResult(result))
@@ -110,6 +117,13 @@ func (q queryEndpoints) serveMetadata(ctx context.Context, e exchange, read func
 	request.Selectors = p.getSelectors(q.engine)
 	if p.err != nil {
 		return p.err
+	}
+	filter, err := parseRestriction(q.engine, e.request)
+	if err == nil {
+		request.Selectors, err = filter.Intersect(request.Selectors)
+	}
+	if err != nil {
+		return err
 	}
 	result, err := runCounted(ctx, q.queries, request, request.Consistency, read)
 	if err == nil {

@@ -71,7 +71,7 @@ func (e blockedEngine) LabelNames(context.Context, query.MetadataRequest) (*quer
 	return &query.MetadataResult{}, nil
 }
 
-func (blockedEngine) ParseSelectors([]string) ([][]*labels.Matcher, error) { return nil, nil }
+func (blockedEngine) ParseSelectors(string, []string) ([][]*labels.Matcher, error) { return nil, nil }
 
 func TestMemoryLimitBoundsQueriesInProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -254,6 +254,6 @@ func (*fakeEngine) FormatQuery(text string) (string, error) {
 	return query.NewEngine(query.Config{}).FormatQuery(text)
 }
 
-func (*fakeEngine) ParseSelectors(texts []string) ([][]*labels.Matcher, error) {
-	return query.NewEngine(query.Config{}).ParseSelectors(texts)
+func (*fakeEngine) ParseSelectors(parameter string, texts []string) ([][]*labels.Matcher, error) {
+	return query.NewEngine(query.Config{}).ParseSelectors(parameter, texts)
 }

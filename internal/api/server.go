@@ -19,13 +19,15 @@ import (
 	"panedb/internal/budget"
 	"panedb/internal/errid"
 	"panedb/internal/query"
+	"panedb/internal/query/restrict"
 	"panedb/internal/querylog"
 )
 
 // Engine answers queries. *query.Engine implements it.
 type Engine interface {
 	FormatQuery(text string) (string, error)
-	ParseSelectors(texts []string) ([][]*labels.Matcher, error)
+	ParseSelectors(parameter string, texts []string) ([][]*labels.Matcher, error)
+	RestrictQuery(text string, filter restrict.Filter) (string, error)
 	Instant(context.Context, query.Request) (*query.Result, error)
 	Range(context.Context, query.Request) (*query.Result, error)
 	Series(context.Context, query.MetadataRequest) (*query.MetadataResult, error)
@@ -158,6 +160,9 @@ func (s *Server) handleForm(role Role, pattern string, serve func(exchange) erro
 		e := exchange{w, r, s.memory.NewReservation()}
 		defer e.memory.Close()
 		err := e.parseForm()
+		if err == nil {
+			err = checkRestrictable(r)
+		}
 		if err == nil {
 			err = serve(e)
 		}

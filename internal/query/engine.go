@@ -100,12 +100,13 @@ type Config struct {
 // Engine answers queries. It is safe for concurrent use. Only StartPrefetching starts
 // goroutines that outlive a call.
 type Engine struct {
-	config     Config
-	plans      *budget.Cache[planKey, preparedPlan]
-	levels     *budget.Cache[string, rememberedLevel]
-	deltaNames *budget.Cache[topology.Epoch, []string]
-	metrics    *metrics
-	graph      *graph.Graph
+	config       Config
+	plans        *budget.Cache[planKey, preparedPlan]
+	levels       *budget.Cache[string, rememberedLevel]
+	deltaNames   *budget.Cache[topology.Epoch, []string]
+	restrictions *budget.Cache[restrictionKey, string]
+	metrics      *metrics
+	graph        *graph.Graph
 	// fallback evaluates the operators that have no native implementation.
 	fallback *promql.Engine
 	// memory holds the reservations of running evaluations, and ruleMemory those of reserved work.
@@ -130,12 +131,13 @@ func NewEngine(config Config) *Engine {
 		compiler.SetMemoryBudget(config.Budget)
 	}
 	return &Engine{
-		config:     config,
-		plans:      budget.NewCache[planKey, preparedPlan](config.Budget, "query-plans", config.Budget.GetLimit()/planCacheDivisor),
-		levels:     budget.NewCache[string, rememberedLevel](config.Budget, "query-levels", config.Budget.GetLimit()/levelCacheDivisor),
-		deltaNames: budget.NewCache[topology.Epoch, []string](config.Budget, "delta-names", config.Budget.GetLimit()/deltaCacheDivisor),
-		memory:     config.Budget.NewAccount("queries", budget.ClassRead),
-		ruleMemory: config.Budget.NewAccount("rule-queries", budget.ClassWrite),
+		config:       config,
+		plans:        budget.NewCache[planKey, preparedPlan](config.Budget, "query-plans", config.Budget.GetLimit()/planCacheDivisor),
+		levels:       budget.NewCache[string, rememberedLevel](config.Budget, "query-levels", config.Budget.GetLimit()/levelCacheDivisor),
+		deltaNames:   budget.NewCache[topology.Epoch, []string](config.Budget, "delta-names", config.Budget.GetLimit()/deltaCacheDivisor),
+		restrictions: budget.NewCache[restrictionKey, string](config.Budget, "restricted-queries", config.Budget.GetLimit()/restrictionCacheDivisor),
+		memory:       config.Budget.NewAccount("queries", budget.ClassRead),
+		ruleMemory:   config.Budget.NewAccount("rule-queries", budget.ClassWrite),
 		graph: graph.New(graph.Config{
 			Summaries: config.Summaries, MaxReadBytes: config.Limits.MaxMemoryBytes, Budget: config.Budget, Now: config.Now, Registerer: config.Registerer,
 			Queue: config.Queue, GuessEpoch: func() topology.Epoch { return config.Epochs.GuessEpoch().Epoch },

@@ -52,7 +52,7 @@ func TestComplexQueriesAreRefusedBeforeEvaluation(t *testing.T) {
 
 	_, err := engine.FormatQuery(nestCalls(990, "abs(", "x", ")"))
 	require.ErrorIs(t, err, compiler.ErrQueryTooComplex)
-	_, err = engine.ParseSelectors([]string{`up # comment`, `{a=~"` + strings.Repeat("a{1000}", 3000) + `"}`})
+	_, err = engine.ParseSelectors("match[]", []string{`up # comment`, `{a=~"` + strings.Repeat("a{1000}", 3000) + `"}`})
 	require.ErrorIs(t, err, compiler.ErrQueryTooComplex)
 	formatted, err := engine.FormatQuery("sum(x)by(a)")
 	require.NoError(t, err)

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/compiler"
+	"panedb/internal/errid"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
 	"panedb/internal/topology"
@@ -91,17 +92,21 @@ func (e *Engine) FormatQuery(text string) (formatted string, err error) {
 	return formatted, err
 }
 
-// ParseSelectors parses the values of match[], within the limits of one query.
-func (e *Engine) ParseSelectors(texts []string) (selectors [][]*labels.Matcher, err error) {
+// ParseSelectors parses the values of a parameter such as match[], within the limits of one query.
+func (e *Engine) ParseSelectors(parameter string, texts []string) (selectors [][]*labels.Matcher, err error) {
 	// A line break ends a comment. The parser reports a lexical error before any later text.
 	err = e.guardParser(e.config.Limits, strings.Join(texts, "\n"), func(compiler.TextSize) error {
 		selectors, err = compiler.Parser().ParseMetricSelectors(texts)
 		if err != nil {
-			return ErrInvalidRequest.Errorf(`invalid parameter "match[]": %w`, err)
+			return ErrInvalidRequest.Errorf("%w", err)
 		}
 		return nil
 	})
-	return selectors, err
+	if err != nil {
+		id, _ := errid.From(err)
+		return nil, id.Errorf("invalid parameter %q: %w", parameter, err)
+	}
+	return selectors, nil
 }
 
 // guardParser calls parse if text is within limits, with its memory reserved.

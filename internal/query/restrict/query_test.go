@@ -1,0 +1,36 @@
+package restrict
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/compiler"
+)
+
+func FuzzEverySelectorIsRestricted(f *testing.F) {
+	for _, text := range []string{
+		"x # {\n{a='}'} offset 1m", `topk(scalar(y), rate({"x"}[1m] @ 1))`, `absent(x) or on (a) timestamp((y offset -(1m * 2)))`, `sum(x) by (a)[5m:] @ end()`, `-x ^ y offset step()`,
+	} {
+		f.Add(text)
+	}
+	newSelector := func(name string) []*labels.Matcher {
+		return []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, name, "admitted")}
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		for _, filter := range []Filter{{newSelector("a")}, {newSelector("a"), newSelector("__name__")}} {
+			restricted, err := filter.ApplyToQuery(text, 1<<16)
+			if err != nil {
+				continue
+			}
+			root, err := compiler.Parser().ParseExpr(restricted)
+			require.NoError(t, err, restricted)
+			for _, matchers := range parser.ExtractSelectors(root) {
+				require.True(t, slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return matcher.Value == "admitted" }), restricted)
+			}
+		}
+	})
+}

@@ -1,0 +1,82 @@
+// Package restrict limits a read to some series, for the parameters extra_label and extra_filters[].
+//
+// A restricted read has the answer that it would have if the cluster held no other series. The
+// restriction becomes part of the query's text, so it is in every cache key and peer message.
+package restrict
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/compiler"
+)
+
+// maxMatcherCount bounds the matchers that Intersect creates.
+const maxMatcherCount = 1 << 16
+
+// Filter admits the series that satisfy all matchers of any of its selectors. An empty Filter admits all.
+type Filter [][]*labels.Matcher
+
+// NewFilter returns the union of selectors. If each only lists values of the same label, they become one.
+func NewFilter(selectors [][]*labels.Matcher) Filter {
+	if len(selectors) < 2 {
+		return selectors
+	}
+	patterns := make([]string, len(selectors))
+	for i, matchers := range selectors {
+		if len(matchers) != 1 || matchers[0].Name != selectors[0][0].Name {
+			return selectors
+		}
+		switch matchers[0].Type {
+		case labels.MatchEqual:
+			patterns[i] = regexp.QuoteMeta(matchers[0].Value)
+		case labels.MatchRegexp:
+			patterns[i] = "(?:" + matchers[0].Value + ")"
+		default:
+			return selectors
+		}
+	}
+	merged, err := labels.NewMatcher(labels.MatchRegexp, selectors[0][0].Name, strings.Join(patterns, "|"))
+	if err != nil {
+		return selectors
+	}
+	return Filter{{merged}}
+}
+
+// Intersect returns the filter that admits the series that both f and other admit.
+func (f Filter) Intersect(other Filter) (Filter, error) {
+	if len(f) == 0 || len(other) == 0 {
+		return slices.Concat(f, other), nil
+	}
+	var product Filter
+	matcherCount := 0
+	for _, left := range f {
+		for _, right := range other {
+			if matcherCount += max(len(left)+len(right), 1); matcherCount > maxMatcherCount {
+				return nil, compiler.ErrQueryTooComplex.Errorf("extra_label, extra_filters[] and match[] combine to over %d matchers; send fewer", maxMatcherCount)
+			}
+			product = append(product, slices.Concat(left, right))
+		}
+	}
+	return product, nil
+}
+
+// String returns the selectors in PromQL's syntax.
+func (f Filter) String() string {
+	texts := make([]string, len(f))
+	for i, matchers := range f {
+		texts[i] = formatMatchers(matchers)
+	}
+	return strings.Join(texts, " or ")
+}
+
+func formatMatchers(matchers []*labels.Matcher) string {
+	texts := make([]string, len(matchers))
+	for i, matcher := range matchers {
+		texts[i] = compiler.EscapePrinted(matcher.String())
+	}
+	return "{" + strings.Join(texts, ",") + "}"
+}
