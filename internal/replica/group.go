@@ -111,6 +111,7 @@ func (g *group) tick() {
 		g.repair(*cause, false)
 	}
 	g.protocol.SetReplicaCount(g.host.config.GetReplicaCount(g.id))
+	g.protocol.SetLegacyPeers(g.host.network.hasLegacyPeers)
 	g.protocol.SetDelay(g.host.storage.delay)
 	g.touch().Tick()
 	status := g.status.Load()

@@ -32,6 +32,8 @@ type network struct {
 	header     []byte
 	peers      map[topology.NodeID]*peer
 	dirtyPeers []*peer
+	// hasLegacyPeers is the argument of consensus.Group.SetLegacyPeers, as of the last tick.
+	hasLegacyPeers bool
 	// isCongested is set by a message of congestionMethod, without the mutex.
 	isCongested atomic.Bool
 }
@@ -136,6 +138,7 @@ func (n *network) flush() {
 }
 
 func (n *network) tick() {
+	n.hasLegacyPeers = !n.host.config.HasClusterVersion3()
 	for _, p := range n.peers {
 		if isStalled, needsReminder := p.tick(), p.tickDelay(); (isStalled || needsReminder) && !p.isDraining {
 			n.openFrame(&p.appends) // an empty frame asks for a new acknowledgement

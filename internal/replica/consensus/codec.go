@@ -21,6 +21,7 @@ import (
 //	raft        type | term | log term | index | commit | reject | reject hint |
 //	            context blob | count | (term | type | payload blob)...
 //	report      sequence | term | last | committed | known | pending
+//	            from KindInquiry on it ends with: suspect | observation
 
 func encodePosition(e *wire.Encoder, position Position) {
 	e.Uvarint(position.Term)
@@ -107,6 +108,10 @@ func (m *Message) Encode(e *wire.Encoder) {
 	encodePosition(e, m.Report.Committed)
 	encodeMembership(e, m.Report.Known)
 	encodeMembership(e, m.Report.Pending)
+	if m.Kind >= KindInquiry {
+		e.Uvarint(uint64(m.Suspect))
+		e.Byte(byte(m.Observation))
+	}
 }
 
 // DecodeMessage reads what Message.Encode wrote. Payloads alias the input.
@@ -120,6 +125,9 @@ func DecodeMessage(d *wire.Decoder) Message {
 	default:
 		m.Sequence = d.Uvarint()
 		m.Report = &Report{Term: d.Uvarint(), Last: decodePosition(d), Committed: decodePosition(d), Known: decodeMembership(d), Pending: decodeMembership(d)}
+		if m.Kind >= KindInquiry {
+			m.Suspect, m.Observation = ReplicaID(d.Uvarint()), Observation(d.Byte())
+		}
 	}
 	return m
 }

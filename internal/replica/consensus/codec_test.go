@@ -37,6 +37,9 @@ func TestControlMessageRoundTrip(t *testing.T) {
 			From: ReplicaID(number.Draw(t, "from")), To: ReplicaID(number.Draw(t, "to")), Sequence: number.Draw(t, "sequence"),
 			Report: &Report{number.Draw(t, "term"), position.Draw(t, "last"), position.Draw(t, "committed"), drawMembership(t), drawMembership(t)},
 		}
+		if message.Kind >= KindInquiry {
+			message.Suspect, message.Observation = ReplicaID(number.Draw(t, "suspect")), Observation(rapid.Byte().Draw(t, "observation"))
+		}
 		d := wire.NewDecoder(encodeMessage(message))
 		require.Equal(t, message, DecodeMessage(d))
 		require.NoError(t, d.Finish())

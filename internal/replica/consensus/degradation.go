@@ -12,6 +12,9 @@ import (
 // deposed. A degraded leader therefore transfers its leadership, but only if the other voters are
 // much better off. Followers announce their own delay in the reject hint of their heartbeat
 // responses, which Raft does not use.
+//
+// A leader whose links are impaired may not know that, or be unable to deliver a transfer. Its
+// followers replace it themselves.
 
 // Delays, in ticks.
 const (
@@ -26,19 +29,35 @@ const (
 	delayRatio = 3
 	// handoverRetryTicks is the interval of transfers. Each blocks proposals for up to leaseTicks.
 	handoverRetryTicks = 40
+	// ineligibleDelay is what a replica announces that may not lead.
+	ineligibleDelay = math.MaxUint32
 )
 
 type degradationState struct {
 	delay uint64
 	// nextTransferTick is the earliest tick of the next transfer.
 	nextTransferTick uint64
+	// nextReachTick is the same for handOverToReach.
+	nextReachTick uint64
 	// deadlineTick, unless 0, is when the last transfer has failed.
 	deadlineTick uint64
 	// peers holds, on a leader, the delay of each follower that has answered.
 	peers map[topology.NodeID]uint64
 }
 
-func (g *Group) isDegraded() bool { return g.degradation.delay >= DegradedDelay }
+// reachesQuorum reports whether this replica's links to a quorum are not impaired.
+func (g *Group) reachesQuorum() bool {
+	return len(g.impairedPeers) == 0 || g.known.hasQuorum(func(id ReplicaID) bool { return !g.isLinkImpaired(id.Node()) })
+}
+
+func (g *Group) getDelay() uint64 {
+	if g.reachesQuorum() {
+		return g.degradation.delay
+	}
+	return max(g.degradation.delay, DegradedDelay)
+}
+
+func (g *Group) isDegraded() bool { return g.getDelay() >= DegradedDelay }
 
 // SetDelay sets how many ticks the node needs to store or send an entry.
 func (g *Group) SetDelay(delay uint64) {
@@ -49,10 +68,10 @@ func (g *Group) SetDelay(delay uint64) {
 }
 
 // IsPeerDegraded reports whether the follower on node has told this leader that it should not lead,
-// or has not answered yet. It may have just handed the leadership over.
+// has an impaired link to it, or has not answered yet. It may have just handed the leadership over.
 func (g *Group) IsPeerDegraded(node topology.NodeID) bool {
 	delay, hasAnswered := g.degradation.peers[node]
-	return !hasAnswered || delay >= DegradedDelay
+	return !hasAnswered || delay >= DegradedDelay || g.isLinkImpaired(node)
 }
 
 func (g *Group) announceDegradation(m *pb.Message) {
@@ -60,9 +79,9 @@ func (g *Group) announceDegradation(m *pb.Message) {
 		return
 	}
 	if g.election.isIneligible {
-		m.RejectHint = new(uint64(math.MaxUint32))
-	} else if g.degradation.delay > 0 {
-		m.RejectHint = new(g.degradation.delay)
+		m.RejectHint = new(uint64(ineligibleDelay))
+	} else if delay := g.getDelay(); delay > 0 {
+		m.RejectHint = new(delay)
 	}
 }
 
@@ -81,7 +100,7 @@ func (g *Group) tickDegradation() {
 	}
 	isHealthy := func(node topology.NodeID) bool {
 		delay, hasAnswered := state.peers[node]
-		return hasAnswered && delay <= state.delay/delayRatio
+		return hasAnswered && delay <= g.getDelay()/delayRatio
 	}
 	membership, healthyCount := g.membership(), 0
 	for _, id := range membership.Voters {
@@ -100,5 +119,28 @@ func (g *Group) tickDegradation() {
 		// Its Match is no condition: that is 0 if no append of this term has arrived.
 		request := &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(g.id())), To: new(uint64(successor)), Term: new(g.state.term)}
 		g.effects.Messages = append(g.effects.Messages, g.wrapRaftMessage(request))
+	}
+}
+
+// shouldReplaceLeader reports whether this follower has an impaired link to its leader, and could lead instead.
+func (g *Group) shouldReplaceLeader() bool {
+	return g.isLinkImpaired(g.leader.Node()) && g.reachesQuorum() && g.degradation.delay <= DegradedDelay && g.mayCampaign()
+}
+
+func (g *Group) tickLeaderLink() {
+	if g.ticks%inquiryTicks == 0 && g.shouldReplaceLeader() {
+		g.sendInquiries(g.leader)
+	}
+}
+
+// replaceImpairedLeader campaigns as after a transfer, which overrides the leases, if a quorum has
+// impaired links to the leader and would vote for this replica's log.
+func (g *Group) replaceImpairedLeader() {
+	isSupporter := func(voter ReplicaID) bool {
+		report := g.findAnswer(voter, g.leader, linkIsImpaired)
+		return voter == g.id() || report != nil && report.Term == g.state.term && !g.state.lastPosition().Less(report.Last)
+	}
+	if g.shouldReplaceLeader() && g.membership().hasQuorum(isSupporter) {
+		g.campaignAtOnce()
 	}
 }

@@ -108,6 +108,12 @@ func (g *Group) campaign() {
 	}
 }
 
+// campaignAtOnce starts an election without a pre-vote.
+func (g *Group) campaignAtOnce() {
+	g.stepRaft(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), Term: new(g.state.term)})
+	g.drain()
+}
+
 func (g *Group) mayCampaign() bool {
 	return g.node != nil && !g.recovery.isSilent && !g.election.isIneligible &&
 		g.membership().isVoter(g.id()) && !g.state.lastPosition().Less(g.getVoteFloor())
@@ -134,8 +140,7 @@ func (g *Group) handleRestarted(sender ReplicaID, term uint64) {
 	g.raiseTerm(term)
 	switch {
 	case isSuccessor && g.mayCampaign():
-		g.stepRaft(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), Term: new(term)})
-		g.drain()
+		g.campaignAtOnce()
 		g.desired = desired
 	case hasLostLeader || wasCandidate:
 		g.resetElectionTimer(retryTicks)

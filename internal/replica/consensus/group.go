@@ -80,6 +80,10 @@ type Group struct {
 	hasForked bool
 	// followers is empty unless this replica leads.
 	followers map[ReplicaID]followerProgress
+	// suspects and impairedPeers belong to observation.go.
+	suspects       []*suspect
+	impairedPeers  []topology.NodeID
+	hasLegacyPeers bool
 	// replicaCount and ackedIndexes, which is empty unless this replica leads, belong to copies.go.
 	replicaCount int
 	ackedIndexes map[ReplicaID]uint64
@@ -235,6 +239,7 @@ func (g *Group) Tick() {
 	}
 	g.ticks++
 	g.tickReads()
+	g.tickSuspects()
 	if g.isLeader() {
 		if pending := g.getPendingMembership(); len(pending.Voters)+len(pending.Learners) == 1 && pending.Position.Index <= g.applied && len(g.desired) == 0 {
 			return // The only member has no peer to send heartbeats to.
@@ -249,6 +254,7 @@ func (g *Group) Tick() {
 		return
 	}
 	g.tickRecovery()
+	g.tickLeaderLink()
 	g.tickElection()
 }
 

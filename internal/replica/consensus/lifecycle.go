@@ -51,6 +51,10 @@ func (g *Group) stepControl(message *Message) {
 		g.handleAccept(message)
 	case message.Kind == KindRestarted:
 		g.handleRestarted(message.From, message.Report.Term)
+	case message.Kind == KindInquiry:
+		g.handleInquiry(message)
+	case message.Kind == KindObservation:
+		g.handleObservation(message)
 	}
 }
 

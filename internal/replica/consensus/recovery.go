@@ -109,10 +109,13 @@ func (g *Group) newReport() *Report {
 	}
 }
 
+func (g *Group) newControl(kind MessageKind, to ReplicaID, sequence uint64) Message {
+	return Message{Kind: kind, From: max(g.id(), ReplicaID(g.config.Node)), To: to, Sequence: sequence, Report: g.newReport()}
+}
+
 // sendControl sends a message with the local Report once that is durable.
 func (g *Group) sendControl(kind MessageKind, to ReplicaID, sequence uint64) {
-	from := max(g.id(), ReplicaID(g.config.Node))
-	g.sendWhenDurable(Message{Kind: kind, From: from, To: to, Sequence: sequence, Report: g.newReport()})
+	g.sendWhenDurable(g.newControl(kind, to, sequence))
 }
 
 // listReporters returns the other nodes whose reports I1 requires, sorted.
@@ -177,7 +180,12 @@ func (g *Group) ProbeMembership(nodes []topology.NodeID) {
 
 func (g *Group) handleReport(message *Message) {
 	recovery, node := &g.recovery, message.From.Node()
-	g.lastHeard[node] = g.ticks
+	if !g.isLeader() { // A leader counts only on members that take part in Raft.
+		g.lastHeard[node] = g.ticks
+	}
+	if s := g.findSuspect(node); s != nil {
+		s.heardTick, s.hasAnswered = g.ticks, true
+	}
 	isCurrent := message.Sequence >= recovery.firstSequence && message.Sequence <= recovery.sequence
 	if recovery.reports == nil || !isCurrent || message.Sequence < recovery.reports[node].sequence || slices.Contains(recovery.lostNodes, node) {
 		return

@@ -413,9 +413,10 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
-// Few faults of a history last for stallTicks, so here a voter is demoted at its first stalled check.
+// Few faults of a history last for stallTicks, so here a voter is demoted at its first stalled check, unconfirmed.
 func TestSimulationWithFrequentDemotions(t *testing.T) {
 	failures, totals := simulateSeeds((*simulator).runHistory, func(g *Group) {
+		g.SetLegacyPeers(true)
 		for id, progress := range g.followers {
 			if progress.stalledTicks > 0 {
 				g.followers[id] = followerProgress{progress.matchIndex, stallTicks}

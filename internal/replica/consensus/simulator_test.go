@@ -139,6 +139,8 @@ type simulator struct {
 
 	lossRate, slowRate float64
 	blockedLinks       map[[2]topology.NodeID]bool
+	// linkLossRates raises lossRate for the messages from one node to another.
+	linkLossRates map[[2]topology.NodeID]float64
 
 	history
 }
@@ -260,7 +262,8 @@ func (s *simulator) executeEffects(n *simulatedNode) {
 }
 
 func (s *simulator) isDelivered(from, to topology.NodeID) bool {
-	return !s.blockedLinks[[2]topology.NodeID{from, to}] && s.random.Float64() >= s.lossRate
+	link := [2]topology.NodeID{from, to}
+	return !s.blockedLinks[link] && s.random.Float64() >= max(s.lossRate, s.linkLossRates[link])
 }
 
 func (s *simulator) send(n *simulatedNode, message *Message) {

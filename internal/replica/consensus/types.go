@@ -5,7 +5,8 @@
 //
 // Around etcd's RawNode it adds recovery from a disk that may be out of date
 // (invariant I1, recovery.go), the creation and deletion of replicas
-// (lifecycle.go), and membership reconciliation (reconcile.go).
+// (lifecycle.go), membership reconciliation (reconcile.go), and the agreement of
+// a quorum that a voter is faulty (observation.go).
 package consensus
 
 import (
@@ -161,12 +162,14 @@ type MessageKind uint8
 
 // The kinds of message. All but KindRaft carry the sender's Report.
 const (
-	KindRaft      MessageKind = iota
-	KindProbe                 // requests a KindReport with the same Sequence
-	KindReport                // describes the sender
-	KindInvite                // asks a node to create an empty replica
-	KindAccept                // names the replica that was created for an invitation
-	KindRestarted             // announces that the sender has raised its term (I1)
+	KindRaft        MessageKind = iota
+	KindProbe                   // requests a KindReport with the same Sequence
+	KindReport                  // describes the sender
+	KindInvite                  // asks a node to create an empty replica
+	KindAccept                  // names the replica that was created for an invitation
+	KindRestarted               // announces that the sender has raised its term (I1)
+	KindInquiry                 // requests a KindObservation with the same Sequence and Suspect; needs topology.ClusterVersion3
+	KindObservation             // carries the sender's Observation of Suspect
 	kindCount
 )
 
@@ -178,6 +181,9 @@ type Message struct {
 	Raft     *pb.Message
 	Sequence uint64
 	Report   *Report
+	// Suspect and Observation belong to KindInquiry and KindObservation.
+	Suspect     ReplicaID
+	Observation Observation
 	// unloaded lists the entries of Raft whose payloads Load must read.
 	unloaded []Entry
 }
