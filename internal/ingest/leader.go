@@ -194,7 +194,6 @@ func resolveSamples(encoder *partition.WriteEncoder, local *partition.Replica, s
 
 func resolveSeries(encoder *partition.WriteEncoder, local *partition.Replica, share *share) (resolved resolution, isResolved bool) {
 	samples := &share.samples
-	samples.Flags |= partition.ObservesAllSenders
 	resolved.newSeriesIndexes = encoder.FindNewSeries(local, samples)
 	returning := encoder.FindReturningSeries(local, samples)
 	keyedIndexes := slices.Concat(returning.Indexes, resolved.newSeriesIndexes)

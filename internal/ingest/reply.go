@@ -3,6 +3,7 @@ package ingest
 import (
 	"panedb/internal/errid"
 	"panedb/internal/partition"
+	"panedb/internal/sliceutil"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -11,15 +12,37 @@ import (
 //
 //	reply        = kind:byte [failed | applied | newSeries | overLimit | outdated | registered]
 //	failed       = errorID errorText leaderHint
-//	applied      = hasRefusals:byte [watermark:varint lateness:varint deduplicated counts counts counts]
-//	counts       = total histograms firstIndex                          conflict, too late, retry
+//	applied      = level:byte [watermark:varint lateness:varint deduplicated counts counts counts [counts counts refused]]
+//	counts       = total histograms firstIndex                          conflict, too late, retry, collision, ambiguous
+//	refused      = count indexDelta*
 //	newSeries    = 0 0 count indexDelta*                                release 7a90b46 sends two varints that nothing reads
 //	overLimit    = length explanation count indexDelta*
 //	outdated     = deletionCount                                        only for a share with a condition
 //	registered   = count indexDelta*
 
-func listSampleCounts(result *partition.WriteResult) [3]*partition.SampleCount {
-	return [...]*partition.SampleCount{&result.Conflict, &result.TooLate, &result.Retry}
+// The levels of a replyApplied.
+const (
+	levelAllSaved byte = iota
+	levelCounts
+	levelIndexes // from topology.ClusterVersion3 on
+)
+
+func getReplyLevel(result *partition.WriteResult) byte {
+	switch none := (partition.SampleCount{}); {
+	case len(result.Refused) > 0 || result.Collision != none || result.Ambiguous != none:
+		return levelIndexes
+	case result.Deduplicated != 0 || result.Watermark|result.Lateness != 0 || result.Conflict != none || result.TooLate != none || result.Retry != none:
+		return levelCounts
+	}
+	return levelAllSaved
+}
+
+func listSampleCounts(result *partition.WriteResult, level byte) []*partition.SampleCount {
+	counts := []*partition.SampleCount{&result.Conflict, &result.TooLate, &result.Retry, &result.Collision, &result.Ambiguous}
+	if level < levelIndexes {
+		return counts[:3]
+	}
+	return counts
 }
 
 func encodeReply(encoder *wire.Encoder, reply *shareReply) {
@@ -32,17 +55,20 @@ func encodeReply(encoder *wire.Encoder, reply *shareReply) {
 		encoder.Text(reply.err.Error())
 		encoder.Uvarint(uint64(reply.leaderHint))
 	case replyApplied:
-		hasRefusals := reply.result != partition.WriteResult{}
-		encoder.Bool(hasRefusals)
-		if hasRefusals {
+		level := getReplyLevel(&reply.result)
+		encoder.Byte(level)
+		if level >= levelCounts {
 			encoder.Varint(reply.result.Watermark)
 			encoder.Varint(reply.result.Lateness)
 			encoder.Count(reply.result.Deduplicated)
-			for _, count := range listSampleCounts(&reply.result) {
+			for _, count := range listSampleCounts(&reply.result, level) {
 				encoder.Count(count.Total)
 				encoder.Count(count.Histograms)
 				encoder.Count(count.FirstIndex)
 			}
+		}
+		if level >= levelIndexes {
+			encodeIndexes(encoder, reply.result.Refused)
 		}
 	case replyNewSeries:
 		encoder.Varint(0)
@@ -78,7 +104,7 @@ func decodeReply(decoder *wire.Decoder, sampleCount int) shareReply {
 		return base + int(delta)
 	}
 	decodeIndexes := func() []int {
-		indexes, previous := make([]int, decoder.Count()), 0
+		indexes, previous := sliceutil.Resize[int](nil, decoder.Count()), 0
 		for position := range indexes {
 			previous = decodeIndex(previous)
 			indexes[position] = previous
@@ -92,11 +118,15 @@ func decodeReply(decoder *wire.Decoder, sampleCount int) shareReply {
 		reply.err = errid.ID(decoder.Text()).WithText(decoder.Text())
 		reply.leaderHint = topology.NodeID(decoder.Uvarint())
 	case replyApplied:
-		if decoder.Bool() {
+		level := decoder.Byte()
+		if level >= levelCounts {
 			reply.result = partition.WriteResult{Watermark: decoder.Varint(), Lateness: decoder.Varint(), Deduplicated: int(decoder.Uvarint())}
-			for _, count := range listSampleCounts(&reply.result) {
+			for _, count := range listSampleCounts(&reply.result, level) {
 				*count = partition.SampleCount{Total: int(decoder.Uvarint()), Histograms: int(decoder.Uvarint()), FirstIndex: decodeIndex(0)}
 			}
+		}
+		if level >= levelIndexes {
+			reply.result.Refused = decodeIndexes()
 		}
 	case replyNewSeries:
 		_, _ = decoder.Varint(), decoder.Varint()

@@ -109,6 +109,9 @@ func (r *request) saveSamples(ctx context.Context) error {
 		return ErrUnavailable.Errorf("some samples have no timestamp or are ahead of this node's clock, which no coordinator has confirmed yet; sending them again is safe")
 	}
 	r.flags |= store.CreatesNoEmptySeries
+	if r.cluster.ClusterVersion >= topology.ClusterVersion3 {
+		r.flags |= partition.UsesVersion3
+	}
 	r.orderRows()
 	for remaining := r.order; len(remaining) > 0; {
 		length := r.getSegmentLength(remaining)

@@ -89,9 +89,10 @@ func drawReply(t *rapid.T) shareReply {
 		reply.err = replica.ErrNotLeader.WithText(rapid.String().Draw(t, "text"))
 		reply.leaderHint = topology.NodeID(rapid.Uint32().Draw(t, "hint"))
 	case replyApplied:
-		for _, count := range listSampleCounts(&reply.result) {
+		for _, count := range listSampleCounts(&reply.result, rapid.ByteRange(levelCounts, levelIndexes).Draw(t, "level")) {
 			*count = partition.SampleCount{Total: indexes.Draw(t, "total"), Histograms: indexes.Draw(t, "histograms"), FirstIndex: indexes.Draw(t, "first")}
 		}
+		reply.result.Refused = slices.Sorted(slices.Values(rapid.SliceOfNDistinct(indexes, 0, 2, rapid.ID).Draw(t, "refused")))
 		reply.result.Deduplicated = indexes.Draw(t, "deduplicated")
 		reply.result.Watermark, reply.result.Lateness = rapid.Int64().Draw(t, "watermark"), rapid.Int64().Draw(t, "lateness")
 	case replyOutdated:

@@ -211,14 +211,16 @@ func (s *share) removeSamples(indexes []int) {
 
 func selectSamples(samples *partition.Samples, indexes []int) partition.Samples {
 	return partition.Samples{
-		Flags:      samples.Flags,
-		Hashes:     selectElements(samples.Hashes, indexes),
-		Timestamps: selectElements(samples.Timestamps, indexes),
-		Values:     selectElements(samples.Values, indexes),
-		Histograms: selectElements(samples.Histograms, indexes),
-		Senders:    selectElements(samples.Senders, indexes),
-		Deltas:     selectElements(samples.Deltas, indexes),
-		Keys:       selectElements(samples.Keys, indexes),
+		Flags:         samples.Flags,
+		Hashes:        selectElements(samples.Hashes, indexes),
+		Timestamps:    selectElements(samples.Timestamps, indexes),
+		Values:        selectElements(samples.Values, indexes),
+		Histograms:    selectElements(samples.Histograms, indexes),
+		Senders:       selectElements(samples.Senders, indexes),
+		Deltas:        selectElements(samples.Deltas, indexes),
+		Instruments:   selectElements(samples.Instruments, indexes),
+		ReplicaDeltas: samples.ReplicaDeltas,
+		Keys:          selectElements(samples.Keys, indexes),
 	}
 }
 

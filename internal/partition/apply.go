@@ -13,6 +13,17 @@ import (
 	"panedb/internal/wire"
 )
 
+// The outcomes of samples that do not reach the store.
+const (
+	deduplicated = ^store.Outcome(iota)
+	collided     // see WriteResult.Collision
+	ambiguous    // see WriteResult.Ambiguous
+	// In a legacy election, a contested sample is saved unless the series has one within getMinSpacing,
+	// and a handover sample elects its sender, and is then deduplicated.
+	contested
+	handover
+)
+
 // applyScratch is the working memory of applyWrites. Replicas share it through a
 // pool, which keeps it in the CPU cache.
 type applyScratch struct {
@@ -47,14 +58,20 @@ func (r *Replica) Apply(index uint64, commands [][]byte, results []any) {
 	}
 }
 
-// countCombinableCommands returns the number of leading writes with equal conditions and flags
+// countCombinableCommands returns the number of leading writes with equal conditions, flags and options
 // and no senders, or 1.
 func countCombinableCommands(commands [][]byte) int {
 	start := getConditionLength(commands[0])
-	if header := commands[0][start:]; len(header) <= commandHeaderLength || header[0] != commandVersion || header[1] != kindWrite {
+	prefixLength := commandHeaderLength + 1 // through the flags
+	switch header := commands[0][start:]; {
+	case len(header) <= prefixLength || header[0] != commandVersion:
+		return 1
+	case header[1] == kindWrite3 && writeOptions(header[prefixLength])&holdsSenders == 0:
+		prefixLength++
+	case header[1] != kindWrite:
 		return 1
 	}
-	count, prefix := 0, commands[0][:start+commandHeaderLength+1]
+	count, prefix := 0, commands[0][:start+prefixLength]
 	for size := 0; count < len(commands) && size < maxCombinedBytes && bytes.HasPrefix(commands[count], prefix); count++ {
 		size += len(commands[count])
 	}
@@ -83,8 +100,10 @@ func (r *Replica) applyUnlessFailed(index uint64, commands [][]byte, results []a
 // applyCommands applies combinable commands. It returns an error if one is malformed.
 func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 	decoder := wire.NewDecoder(commands[0])
-	switch kind := decodeCommandHeader(decoder); kind {
-	case kindWrite, kindSenderWrite, kindPairWrite, kindOldPairWrite:
+	kind := decodeCommandHeader(decoder)
+	r.hasVersion3 = r.hasVersion3 || kind >= firstVersion3Kind
+	switch kind {
+	case kindWrite3, kindWrite, kindSenderWrite, kindLegacyPairWrite, kindLegacyDoublingPairWrite:
 		return r.applyWrites(commands, results)
 	case kindConditional:
 		return r.applyConditional(decoder, commands, results)
@@ -92,7 +111,7 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 		r.applyDeletion(decoder)
 	case kindWriteFence:
 		r.applyWriteFence(decoder)
-	case kindBarrier, kindBarrier2, kindOldBarrier:
+	case kindBarrier3, kindBarrier2, kindLegacyBarrier, kindLegacyShortBarrier:
 		if decoded := decodeBarrier(decoder, kind); decoder.Finish() == nil {
 			r.advanceSenders(decoded)
 			r.applyBarrier(decoded)
@@ -101,7 +120,7 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 		results[0] = r.alerts.apply(decoder)
 	case kindRegister:
 		results[0] = r.registries.apply(decoder, r.GetOldestAcceptedTime())
-	case kindMetadata, kindMetadata2:
+	case kindMetadata3, kindMetadata2, kindLegacyMetadata:
 		if entries := DecodeMetadataList(decoder); decoder.Finish() == nil {
 			r.metadata.addEntries(entries, kind)
 		}
@@ -123,7 +142,7 @@ func (r *Replica) applyWrites(commands [][]byte, results []any) error {
 	if err := r.decodeWrites(scratch, commands); err != nil {
 		return err
 	}
-	if write.kind == kindSenderWrite && !r.senders.isEnabled {
+	if write.kind >= kindSenderWrite && len(write.senders) > 0 && !r.senders.isEnabled {
 		r.senders.enable(&r.elections, r.LastBarrier().Watermark)
 	}
 	if endID := r.store.GetNextSeriesID(); r.senders.isEnabled && len(write.senders) > 0 && endID > firstNewID {
@@ -226,7 +245,7 @@ func (r *Replica) appendSamples(write *writeCommand, producers []store.ProducerI
 		appendFloats(index)
 		start = index
 	}
-	count, importedRunEnd := max(len(write.histograms), len(write.senders), len(write.deltas)), 0
+	count, importedRunEnd := max(len(write.histograms), len(write.senders), len(write.deltas), len(write.instruments)), 0
 	isImport := r.senders.isEnabled && write.flags&FromArchive != 0
 	if isImport {
 		count = len(outcomes)
@@ -234,12 +253,10 @@ func (r *Replica) appendSamples(write *writeCommand, producers []store.ProducerI
 	for index := range count {
 		id := write.references[index]
 		switch {
-		case outcomes[index] == store.Conflict:
+		case outcomes[index] == store.Conflict, outcomes[index] == collided:
 		case outcomes[index] == contested:
 			appendBefore(index)
-			if !r.elections.resolveContest(r.store, write, index) {
-				outcomes[index] = deduplicated
-			}
+			outcomes[index] = r.elections.resolveContest(r.store, write, index)
 		case isImport && index == importedRunEnd:
 			var isRedundant bool
 			if importedRunEnd, isRedundant = r.findImportedRun(write, index); isRedundant {
@@ -259,7 +276,7 @@ func (r *Replica) appendSamples(write *writeCommand, producers []store.ProducerI
 				outcomes[index] = deduplicated
 			}
 		}
-		if outcomes[index] == deduplicated || outcomes[index] == store.Conflict {
+		if outcomes[index] != store.Saved {
 			appendFloats(index)
 		} else if write.isHistogram(index) {
 			appendFloats(index)
@@ -336,11 +353,18 @@ func (r *Replica) summarizeOutcomes(write *writeCommand, outcomes []store.Outcom
 		if result == nil {
 			result = &WriteResult{Watermark: r.LastBarrier().Watermark, Lateness: r.GetLateness()}
 		}
+		if write.kind == kindWrite3 && outcome != deduplicated && outcome != store.Retry {
+			result.Refused = append(result.Refused, index)
+		}
 		switch outcome {
 		case deduplicated:
 			result.Deduplicated++
 		case store.Conflict:
 			result.Conflict.addSample(index, write.isHistogram(start+index))
+		case collided:
+			result.Collision.addSample(index, write.isHistogram(start+index))
+		case ambiguous:
+			result.Ambiguous.addSample(index, write.isHistogram(start+index))
 		case store.TooLate:
 			result.TooLate.addSample(index, write.isHistogram(start+index))
 		default:

@@ -17,23 +17,21 @@ type barrier struct {
 }
 
 // EncodeEpochBarrier returns the command that ends an epoch. From that epoch on,
-// samples before retentionCutoff are hidden; math.MinInt64 hides none. From
-// topology.ClusterVersion2 on, a lower cutoff than the last admits older samples again. request is
+// samples before retentionCutoff are hidden; math.MinInt64 hides none.
+// A lower cutoff than the last admits older samples again. request is
 // that of the coordinator's round. Its Lateness applies to the writes that follow.
 // The result of the command is nil.
 func EncodeEpochBarrier(version topology.ClusterVersion, epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte {
-	kind := kindBarrier
-	if version >= topology.ClusterVersion2 {
-		kind = kindBarrier2
+	kind := kindBarrier2
+	if version >= topology.ClusterVersion3 {
+		kind = kindBarrier3
 	}
 	encoder := appendCommandHeader(nil, kind)
 	encoder.Uvarint(epoch.Number)
 	encoder.Varint(retentionCutoff)
 	request.Watermark = epoch.Watermark
 	request.Encode(encoder)
-	if kind == kindBarrier2 {
-		encoder.Varint(request.FaultEnd)
-	}
+	encoder.Varint(request.FaultEnd)
 	return encoder.Bytes
 }
 
@@ -43,11 +41,11 @@ func newDefaultRequest(epochWatermark int64) watermark.Request {
 }
 
 func decodeBarrier(decoder *wire.Decoder, kind byte) barrier {
-	if kind == kindOldBarrier {
+	if kind == kindLegacyShortBarrier {
 		return barrier{kind: kind, number: decoder.Uvarint(), request: newDefaultRequest(decoder.Varint()), retentionCutoff: decoder.Varint()}
 	}
 	decoded := barrier{kind: kind, number: decoder.Uvarint(), retentionCutoff: decoder.Varint(), request: watermark.DecodeRequest(decoder)}
-	if kind == kindBarrier2 && len(decoder.Rest()) > 0 {
+	if kind >= kindBarrier2 && len(decoder.Rest()) > 0 {
 		decoded.request.FaultEnd = decoder.Varint()
 	}
 	return decoded
@@ -64,8 +62,7 @@ func (r *Replica) applyBarrier(applied barrier) {
 		r.elections.expire(applied.request.Watermark, applied.request.Lateness)
 		r.deltas.expireRecords(previous.Watermark, applied.request.Watermark, applied.request.Watermark-applied.request.Lateness)
 	}
-	if applied.kind == kindBarrier2 {
-		r.savesLongFaults = true
+	if applied.kind >= kindBarrier2 {
 		r.store.LowerRetentionCutoff(applied.retentionCutoff)
 	}
 	r.store.SetRetentionCutoff(applied.retentionCutoff)

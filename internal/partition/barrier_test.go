@@ -9,22 +9,26 @@ import (
 	"panedb/internal/topology"
 )
 
-// Logs of the previous release can hold a lower cutoff after a forced recovery, which that release ignored.
-func TestOnlyBarriersOfClusterVersion2LowerTheCutoff(t *testing.T) {
-	for version, expected := range map[topology.ClusterVersion][]testSample{
-		1:                        {{"a", 30, 1}},
-		topology.ClusterVersion2: {{"a", 5, 1}, {"a", 30, 1}},
+// Logs of release f86673b can hold a lower cutoff after a forced recovery, which that release ignored.
+func TestLegacyBarriersDoNotLowerTheCutoff(t *testing.T) {
+	for kind, expected := range map[byte][]testSample{
+		kindLegacyBarrier: {{"a", 30, 1}},
+		kindBarrier2:      {{"a", 5, 1}, {"a", 30, 1}},
 	} {
 		local, epoch := openTestReplica(t, t.TempDir(), nil), topology.Epoch{Watermark: startTime + 100}
 		applyCutoff := func(offset int64) {
 			epoch.Number++
-			require.Nil(t, applyCommand(local, EncodeEpochBarrier(version, epoch, startTime+offset, newDefaultRequest(epoch.Watermark))))
+			command := EncodeEpochBarrier(topology.ClusterVersion2, epoch, startTime+offset, newDefaultRequest(epoch.Watermark))
+			if command[1] = kind; kind == kindLegacyBarrier {
+				command = command[:len(command)-1] // It lacks faultEnd.
+			}
+			require.Nil(t, applyCommand(local, command))
 		}
 		require.Nil(t, applySamples(local, testSample{"a", 10, 1}, testSample{"a", 30, 1}))
 		applyCutoff(20)
 		applyCutoff(0)
 		applyCommand(local, encodeSamples(local, store.BypassLateness|store.Imported, testSample{"a", 5, 1}))
 		applyCutoff(0)
-		require.Equal(t, expected, readSamples(t, local, epoch), "cluster version %d", version)
+		require.Equal(t, expected, readSamples(t, local, epoch), "command kind %d", kind)
 	}
 }

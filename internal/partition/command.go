@@ -8,23 +8,24 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
-	"panedb/internal/sliceutil"
 	"panedb/internal/store"
+	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
 // The log holds commands in this format. Unmarked integers are uvarints.
 //
-//	command    = version:byte kind:byte (write | oldBarrier | metadata | barrier | pairWrite | deletion | barrier2 | conditional | writeFence)
-//	barrier    = epochNumber retentionCutoff:varint request       see watermark.Request
-//	barrier2   = barrier [faultEnd:varint]                 see watermark.Request
-//	oldBarrier = epochNumber watermark:varint retentionCutoff:varint
+//	command    = version:byte kind:byte fields             see kind.go
+//	barrier    = epochNumber retentionCutoff:varint request [faultEnd:varint]     see watermark.Request
 //	metadata   = count (family type help unit)*            each a length and bytes
 //	write      = flags:byte keys sampleCount values timestamps references histograms [deltas]
-//	pairWrite  = write senders
+//	senderWrite = write senders
+//	write3     = flags:byte options:byte keys sampleCount values timestamps references histograms
+//	             [deltas] [instruments] [senders]          see writeOptions
 //	deletion   = count matchers* minTime:varint maxTime:varint
 //	senders    = (delta:varint runLength)*                 equal sender IDs
 //	deltas     = (delta:varint runLength)*                 equal DeltaTags, if flags has holdsDeltas
+//	instruments = (delta:varint runLength)*                equal fingerprints
 //	keys       = length s2(keyCount (length key)*)         length 0 if there are none
 //	values     = (lengths:byte bytes bytes)*               two values, see appendValues
 //	timestamps = (delta:varint runLength)*                 equal timestamps
@@ -47,6 +48,33 @@ func decodeCommandHeader(decoder *wire.Decoder) (kind byte) {
 	return decoder.Byte()
 }
 
+// UsesVersion3 is the flag of Samples that are encoded in the formats of topology.ClusterVersion3.
+const UsesVersion3 store.Flags = 1 << 4
+
+// writeOptions follow flags that have UsesVersion3. The bits from replicaDeltasShift on are a topology.ReplicaDeltas.
+type writeOptions byte
+
+const (
+	holdsSenders writeOptions = 1 << iota
+	holdsInstruments
+	replicaDeltasShift = 6
+)
+
+func newWriteOptions(senders []SenderID, instruments []uint64, replicaDeltas topology.ReplicaDeltas) writeOptions {
+	options := writeOptions(replicaDeltas) << replicaDeltasShift
+	if len(senders) > 0 {
+		options |= holdsSenders
+	}
+	if len(instruments) > 0 {
+		options |= holdsInstruments
+	}
+	return options
+}
+
+func (o writeOptions) getReplicaDeltas() topology.ReplicaDeltas {
+	return topology.ReplicaDeltas(o >> replicaDeltasShift)
+}
+
 // writeCommand is the content of a write. Its slices are reused.
 type writeCommand struct {
 	kind  byte // set by decode
@@ -54,21 +82,28 @@ type writeCommand struct {
 	keys  [][]byte
 	// references, timestamps and values are parallel. histograms is empty or
 	// parallel to them, with nil for a float sample.
-	references []uint32
-	timestamps []int64
-	values     []float64
-	histograms []*histogram.FloatHistogram
-	senders    []SenderID // empty or parallel too
-	deltas     []DeltaTag // likewise
+	references    []uint32
+	timestamps    []int64
+	values        []float64
+	histograms    []*histogram.FloatHistogram
+	senders       []SenderID // empty or parallel too
+	deltas        []DeltaTag // likewise
+	instruments   []uint64   // likewise
+	replicaDeltas topology.ReplicaDeltas
 }
 
 func (w *writeCommand) appendTo(buffer []byte) []byte {
 	kind := kindWrite
-	if len(w.senders) > 0 {
-		kind = kindPairWrite
+	if w.flags&UsesVersion3 != 0 {
+		kind = kindWrite3
+	} else if len(w.senders) > 0 {
+		kind = kindSenderWrite
 	}
 	encoder := appendCommandHeader(buffer, kind)
 	encoder.Byte(byte(addDeltaFlag(w.flags, w.deltas)))
+	if kind == kindWrite3 {
+		encoder.Byte(byte(newWriteOptions(w.senders, w.instruments, w.replicaDeltas)))
+	}
 	encodeKeys(encoder, w.keys)
 	encoder.Count(len(w.values))
 	encoder.Bytes = appendValues(encoder.Bytes, w.values)
@@ -76,19 +111,32 @@ func (w *writeCommand) appendTo(buffer []byte) []byte {
 	encodeRuns(encoder, w.references, 1)
 	EncodeHistograms(encoder, w.histograms)
 	encodeRuns(encoder, w.deltas, 0)
+	encodeRuns(encoder, w.instruments, 0)
 	encodeRuns(encoder, w.senders, 0)
 	return encoder.Bytes
 }
 
 // reset empties w and keeps the capacity of its columns.
 func (w *writeCommand) reset() {
-	*w = writeCommand{references: w.references[:0], timestamps: w.timestamps[:0], values: w.values[:0], senders: w.senders[:0], deltas: w.deltas[:0]}
+	*w = writeCommand{
+		references: w.references[:0], timestamps: w.timestamps[:0], values: w.values[:0],
+		senders: w.senders[:0], deltas: w.deltas[:0], instruments: w.instruments[:0],
+	}
 }
 
 // decode reads the fields after the header. It appends the samples, and replaces the other fields.
 func (w *writeCommand) decode(decoder *wire.Decoder, kind byte) {
 	w.kind, w.flags = kind, store.Flags(decoder.Byte())
-	w.keys = decodeKeys(decoder)
+	var options writeOptions
+	if kind == kindWrite3 {
+		options = writeOptions(decoder.Byte())
+	} else if kind != kindWrite {
+		options = holdsSenders
+	}
+	if (kind == kindWrite3) != (w.flags&UsesVersion3 != 0) {
+		decoder.Failf("flags %#x in a write of kind %d", w.flags, kind)
+	}
+	w.replicaDeltas, w.keys = options.getReplicaDeltas(), decodeKeys(decoder)
 	start, count := len(w.values), decodeValueCount(decoder)
 	w.values = slices.Grow(w.values, count)[:start+count]
 	w.timestamps = slices.Grow(w.timestamps, count)[:start+count]
@@ -100,18 +148,20 @@ func (w *writeCommand) decode(decoder *wire.Decoder, kind byte) {
 		w.histograms = append(w.histograms, make([]*histogram.FloatHistogram, start+count-len(w.histograms))...)
 		copy(w.histograms[start:], added)
 	}
-	w.deltas = appendDeltaTags(decoder, w.deltas, w.flags, count)
-	w.senders = decodeOptionalRuns(decoder, w.senders, count, kind != kindWrite)
+	w.deltas = appendOptionalRuns(decoder, w.deltas, count, w.flags&holdsDeltas != 0)
+	w.instruments = appendOptionalRuns(decoder, w.instruments, count, options&holdsInstruments != 0)
+	w.senders = appendOptionalRuns(decoder, w.senders, count, options&holdsSenders != 0)
 }
 
-// decodeOptionalRuns returns the column in the memory of buffer. It is empty unless isPresent.
-func decodeOptionalRuns(decoder *wire.Decoder, buffer []uint32, count int, isPresent bool) []uint32 {
+// appendOptionalRuns appends to column the count numbers that follow, if isPresent.
+func appendOptionalRuns[T ~uint64 | uint32](decoder *wire.Decoder, column []T, count int, isPresent bool) []T {
 	if !isPresent {
-		return buffer[:0]
+		return column
 	}
-	buffer = sliceutil.Resize(buffer, count)
-	decodeRuns(decoder, buffer, 0)
-	return buffer
+	start := len(column)
+	column = slices.Grow(column, count)[:start+count]
+	decodeRuns(decoder, column[start:], 0)
+	return column
 }
 
 // encodeRuns appends numbers as runs in which each one is the previous plus step.

@@ -13,6 +13,7 @@ import (
 
 	"panedb/internal/serieskey"
 	"panedb/internal/store"
+	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
@@ -38,6 +39,12 @@ func drawWriteCommand(t *rapid.T) *writeCommand {
 	if rapid.Bool().Draw(t, "hasSenders") {
 		write.senders = rapid.SliceOfN(rapid.Uint32(), len(write.values), len(write.values)).Draw(t, "senders")
 	}
+	if rapid.Bool().Draw(t, "usesVersion3") {
+		write.flags |= UsesVersion3
+		write.replicaDeltas = topology.ReplicaDeltas(rapid.IntRange(0, 2).Draw(t, "replicaDeltas"))
+		count := len(write.values) * rapid.IntRange(0, 1).Draw(t, "hasInstruments")
+		write.instruments = rapid.SliceOfN(rapid.Uint64(), count, count).Draw(t, "instruments")
+	}
 	return write
 }
 
@@ -55,7 +62,7 @@ func formatColumns(timestamps []int64, values []float64, histograms []*histogram
 }
 
 func formatCommand(write *writeCommand) string {
-	return fmt.Sprint(write.flags, write.keys, write.references, write.senders, formatColumns(write.timestamps, write.values, write.histograms))
+	return fmt.Sprint(write.flags, write.keys, write.references, write.senders, write.instruments, byte(write.replicaDeltas), formatColumns(write.timestamps, write.values, write.histograms))
 }
 
 func decodeCommand(command []byte) (*writeCommand, error) {
@@ -82,6 +89,7 @@ func TestSamplesRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		write := drawWriteCommand(t)
 		samples := Samples{Flags: write.flags, Timestamps: write.timestamps, Values: write.values, Histograms: write.histograms, Senders: write.senders}
+		samples.Instruments, samples.ReplicaDeltas = write.instruments, write.replicaDeltas
 		samples.HasRepeats = rapid.Bool().Draw(t, "hasRepeats")
 		seriesCount := rapid.Uint32Min(1).Draw(t, "seriesCount")
 		for _, reference := range write.references {
@@ -98,7 +106,7 @@ func TestSamplesRoundTrip(t *testing.T) {
 		decoded.Decode(decoder)
 		require.NoError(t, decoder.Finish())
 		formatSamples := func(s *Samples) string {
-			return fmt.Sprint(s.Flags, s.Hashes, s.Keys, s.Senders, formatColumns(s.Timestamps, s.Values, s.Histograms))
+			return fmt.Sprint(s.Flags, s.Hashes, s.Keys, s.Senders, s.Instruments, s.ReplicaDeltas, formatColumns(s.Timestamps, s.Values, s.Histograms))
 		}
 		require.Equal(t, formatSamples(&samples), formatSamples(&decoded))
 	})

@@ -43,17 +43,6 @@ func addDeltaFlag(flags store.Flags, deltas []DeltaTag) store.Flags {
 	return flags &^ holdsDeltas
 }
 
-// appendDeltaTags appends to deltas the count tags that follow, if flags has holdsDeltas.
-func appendDeltaTags(decoder *wire.Decoder, deltas []DeltaTag, flags store.Flags, count int) []DeltaTag {
-	if flags&holdsDeltas == 0 {
-		return deltas
-	}
-	start := len(deltas)
-	deltas = slices.Grow(deltas, count)[:start+count]
-	decodeRuns(decoder, deltas[start:], 0)
-	return deltas
-}
-
 // maxDeltaRecords of a series are kept. A delta moves by fewer milliseconds than that.
 const maxDeltaRecords = 8
 
@@ -79,7 +68,7 @@ func (r *Replica) assignDeltaTimestamps(write *writeCommand, outcomes []store.Ou
 	oldestTime := r.GetOldestAcceptedTime()
 	for index, tag := range write.deltas {
 		id, end := write.references[index], write.timestamps[index]
-		if tag == 0 || id == store.NoSeries || end < oldestTime {
+		if tag == 0 || id == store.NoSeries || end < oldestTime || outcomes[index] == collided {
 			continue
 		}
 		timestamp, isRecorded, isFound := r.findDeltaTimestamp(id, end, tag, write.getSender(index) != 0)

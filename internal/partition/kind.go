@@ -1,24 +1,29 @@
 package partition
 
-// The kinds of command. Their values are in logs, and never change.
+// The kinds of command. Their values are in logs, and never change. The legacy kinds are
+// only in logs from before topology.ClusterVersion2, whose replay must save the same samples.
 const (
-	kindWrite      byte = iota + 1
-	kindOldBarrier      // only in logs of release 0.1
-	kindMetadata
-	kindBarrier
-	// kindOldPairWrite is only in existing logs, whose replay must save the same samples: each of
-	// its takeovers doubles the interval of the series.
-	kindOldPairWrite
+	kindWrite byte = iota + 1
+	kindLegacyShortBarrier
+	kindLegacyMetadata
+	kindLegacyBarrier
+	kindLegacyDoublingPairWrite // each of its takeovers doubles the interval of the series
 	kindDeletion
-	kindPairWrite
-
-	// The kinds below are proposed only from topology.ClusterVersion2 on. Older releases stop at them.
-
+	kindLegacyPairWrite
 	kindConditional // a command that applies only at the deletion count that it states
 	kindAlertState
 	kindSenderWrite
 	kindBarrier2
-	kindMetadata2 // kindMetadata without a limit on the variants of a family
+	kindMetadata2
 	kindRegister
 	kindWriteFence
+
+	// The kinds below are proposed only from topology.ClusterVersion3 on. Older releases stop at
+	// them. The first one in a log sets Replica.hasVersion3.
+
+	kindWrite3
+	kindBarrier3
+	kindMetadata3
 )
+
+const firstVersion3Kind = kindWrite3

@@ -8,7 +8,7 @@ type longFaultSection struct{ replica *Replica }
 func (s longFaultSection) isEmpty() bool {
 	var content wire.Encoder
 	s.encode(&content)
-	return !s.replica.savesLongFaults || len(content.Bytes) == 0
+	return len(content.Bytes) == 0
 }
 
 func (s longFaultSection) encode(encoder *wire.Encoder) {
@@ -16,6 +16,5 @@ func (s longFaultSection) encode(encoder *wire.Encoder) {
 }
 
 func (s longFaultSection) decode(decoder *wire.Decoder) {
-	s.replica.savesLongFaults = true
 	s.replica.producers.DecodeLongFaults(decoder)
 }

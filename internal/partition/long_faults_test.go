@@ -10,8 +10,8 @@ import (
 	"panedb/internal/wire"
 )
 
-func TestCheckpointKeepsLongFaultsFromClusterVersion2(t *testing.T) {
-	for _, version := range []topology.ClusterVersion{topology.ClusterVersion2 - 1, topology.ClusterVersion2} {
+func TestCheckpointKeepsLongFaults(t *testing.T) {
+	for _, version := range []topology.ClusterVersion{topology.ClusterVersion2, topology.ClusterVersion3} {
 		directory := t.TempDir()
 		local := openTestReplica(t, directory, nil)
 		for _, offset := range []int64{-120_000, -60_000, 0} {
@@ -31,10 +31,6 @@ func TestCheckpointKeepsLongFaultsFromClusterVersion2(t *testing.T) {
 		require.Equal(t, startTime+200_000, decoder.Varint(), "the end of the outage")
 		require.Equal(t, 1, decoder.Count(), "the delayed producers")
 		openTestReplica(t, directory, snapshot.Manifest).producers.EncodeLongFaults(&actual)
-		if version == topology.ClusterVersion2 {
-			require.Equal(t, expected.Bytes, actual.Bytes)
-		} else {
-			require.EqualValues(t, manifestVersionWithoutSections, snapshot.Manifest[0])
-		}
+		require.Equal(t, expected.Bytes, actual.Bytes)
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"panedb/internal/wire"
 )
 
-// manifestSection is replicated state that only commands of topology.ClusterVersion2 or later can
-// create. So a replica writes manifests that older releases read until it applies such a command.
+// manifestSection is a part of the replicated state. A release refuses a section that it does not
+// know, so one of topology.ClusterVersion3 must be empty until Replica.hasVersion3 is set.
 //
 //	sections = count (id:byte length bytes)*     the sections that are not empty, by ID
 type manifestSection interface {
@@ -30,6 +30,8 @@ const (
 	sectionRegistries
 	sectionDeltas
 	sectionLongFaults
+
+	// The sections below are those of topology.ClusterVersion3.
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
@@ -43,12 +45,8 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 	}
 }
 
-// encodeSections appends nothing, and returns false, if all sections are empty.
-func encodeSections(encoder *wire.Encoder, sections map[sectionID]manifestSection) bool {
+func encodeSections(encoder *wire.Encoder, sections map[sectionID]manifestSection) {
 	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(sections)), func(id sectionID) bool { return sections[id].isEmpty() })
-	if len(ids) == 0 {
-		return false
-	}
 	encoder.Count(len(ids))
 	for _, id := range ids {
 		var content wire.Encoder
@@ -56,7 +54,6 @@ func encodeSections(encoder *wire.Encoder, sections map[sectionID]manifestSectio
 		encoder.Byte(byte(id))
 		encoder.Blob(content.Bytes)
 	}
-	return true
 }
 
 func decodeSections(decoder *wire.Decoder, sections map[sectionID]manifestSection) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/store"
 	"panedb/internal/wire"
 )
 
@@ -18,11 +19,11 @@ func TestManifestSectionsAreWrittenOnlyWithState(t *testing.T) {
 	first, second := &counterSection{}, &counterSection{}
 	sections := map[sectionID]manifestSection{sectionDeletionCount: first, sectionAlertState: second}
 	var encoder wire.Encoder
-	require.False(t, encodeSections(&encoder, sections))
-	require.Empty(t, encoder.Bytes)
+	encodeSections(&encoder, sections)
+	require.Equal(t, []byte{0}, encoder.Bytes)
 
-	second.value = 300
-	require.True(t, encodeSections(&encoder, sections))
+	second.value, encoder.Bytes = 300, nil
+	encodeSections(&encoder, sections)
 	second.value = 0
 	decoder := wire.NewDecoder(encoder.Bytes)
 	decodeSections(decoder, sections)
@@ -32,4 +33,18 @@ func TestManifestSectionsAreWrittenOnlyWithState(t *testing.T) {
 	decoder = wire.NewDecoder(encoder.Bytes)
 	decodeSections(decoder, map[sectionID]manifestSection{sectionDeletionCount: first})
 	require.ErrorContains(t, decoder.Finish(), "unknown section 2")
+}
+
+func TestManifestVersionRisesWithTheFirstCommandOfClusterVersion3(t *testing.T) {
+	p := newPairTest(t)
+	for index, step := range []struct {
+		flags           store.Flags
+		expectedVersion byte
+	}{{0, manifestVersionOfClusterVersion2}, {UsesVersion3, manifestVersion}, {0, manifestVersion}} {
+		require.Nil(t, applyCommand(p.local, encodeSamples(p.local, step.flags, testSample{"a", int64(index), 1})))
+		p.restart()
+		snapshot, err := p.local.Checkpoint()()
+		require.NoError(t, err)
+		require.Equal(t, step.expectedVersion, snapshot.Manifest[0])
+	}
 }

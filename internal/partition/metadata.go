@@ -18,7 +18,7 @@ const MetadataPartition topology.PartitionID = 0
 // decide the result of Apply, so they are equal on all replicas.
 const (
 	maxMetadataBytes     = 8 << 20
-	maxVariantsPerFamily = 8 // only in commands of kindMetadata
+	maxVariantsPerFamily = 8 // only in commands of kindLegacyMetadata
 	entryOverheadBytes   = 128
 )
 
@@ -63,9 +63,9 @@ func (r *Replica) EncodeNewMetadata(version topology.ClusterVersion, entries []M
 	if len(missing) == 0 {
 		return nil
 	}
-	kind := kindMetadata
-	if version >= topology.ClusterVersion2 {
-		kind = kindMetadata2
+	kind := kindMetadata2
+	if version >= topology.ClusterVersion3 {
+		kind = kindMetadata3
 	}
 	encoder := appendCommandHeader(nil, kind)
 	EncodeMetadataList(encoder, missing)
@@ -107,7 +107,7 @@ func (t *metadataTable) addEntries(entries []MetricMetadata, kind byte) {
 		if t.hasEntry(entry) {
 			continue
 		}
-		if kind == kindMetadata && len(t.families[entry.Family]) == maxVariantsPerFamily {
+		if kind == kindLegacyMetadata && len(t.families[entry.Family]) == maxVariantsPerFamily {
 			t.evictOldestVariant(entry.Family)
 		}
 		t.queue, t.members[entry] = append(t.queue, &entry), true

@@ -17,10 +17,10 @@ import (
 //	manifest = version:byte producers metadata lateness:varint elections activeSeries sections length storeManifest
 //
 // Version 1 lacks lateness, elections, activeSeries and sections, version 2 the last two, and
-// version 3 sections. Version 3 is written while all sections are empty.
+// version 3 sections. Version 5 is version 4 with Replica.hasVersion3, so older releases refuse it.
 const (
-	manifestVersion                = 4
-	manifestVersionWithoutSections = 3
+	manifestVersion                  = 5
+	manifestVersionOfClusterVersion2 = 4
 )
 
 // Replica is the local copy of one partition. It implements
@@ -42,8 +42,9 @@ type Replica struct {
 	deltas     deltaTable
 	// producerCount is the replica's part of Set.producerCount.
 	producerCount int
-	// savesLongFaults is set once a kindBarrier2 has shown that all nodes can read sectionLongFaults.
-	savesLongFaults bool
+	// hasVersion3 is set once the log has had a command of topology.ClusterVersion3. From then on that version's
+	// rules apply to commands of every kind. Until then a replica of an older release may apply the same log.
+	hasVersion3 bool
 
 	appliedSamples atomic.Uint64
 	lateSamples    atomic.Uint64
@@ -67,6 +68,7 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 		if version == 0 || version > manifestVersion {
 			decoder.Failf("format version %d, this release reads versions 1 to %d", version, manifestVersion)
 		}
+		r.hasVersion3 = version > manifestVersionOfClusterVersion2
 		r.producers.Decode(decoder)
 		r.metadata.addEntries(DecodeMetadataList(decoder), kindMetadata2)
 		if version > 1 {
@@ -76,7 +78,7 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 		if version > 2 {
 			r.active.decode(decoder)
 		}
-		if version > manifestVersionWithoutSections {
+		if version > 3 {
 			decodeSections(decoder, r.listSections())
 		}
 		storeManifest = decoder.Blob()
@@ -116,15 +118,16 @@ func (r *Replica) Checkpoint() func() (replica.Snapshot, error) {
 	if err := r.state.Load().err; err != nil {
 		return func() (replica.Snapshot, error) { return replica.Snapshot{}, err }
 	}
-	encoder := &wire.Encoder{Bytes: []byte{manifestVersionWithoutSections}}
+	encoder := &wire.Encoder{Bytes: []byte{manifestVersionOfClusterVersion2}}
+	if r.hasVersion3 {
+		encoder.Bytes[0] = manifestVersion
+	}
 	r.producers.Encode(encoder)
 	EncodeMetadataList(encoder, r.metadata.listEntries(""))
 	encoder.Varint(r.GetLateness())
 	r.elections.encode(encoder)
 	r.active.encode(encoder)
-	if encodeSections(encoder, r.listSections()) {
-		encoder.Bytes[0] = manifestVersion
-	}
+	encodeSections(encoder, r.listSections())
 	writeStore := r.store.Checkpoint()
 	return func() (replica.Snapshot, error) {
 		storeManifest, files, err := writeStore()

@@ -125,7 +125,7 @@ func TestCheckpointRestoresEverything(t *testing.T) {
 	directory := t.TempDir()
 	local := openTestReplica(t, directory, nil)
 	entries := []MetricMetadata{{Family: "m", Metadata: metadata.Metadata{Type: "gauge", Help: "Help."}}}
-	require.Nil(t, applyCommand(local, local.EncodeNewMetadata(1, entries)))
+	require.Nil(t, applyCommand(local, local.EncodeNewMetadata(topology.ClusterVersion2, entries)))
 	require.Nil(t, applySamples(local, testSample{"a", 0, 1}, testSample{"a", 15_000, 2}))
 	epoch := applyBarrier(t, local, 7, 30_000)
 	writeCheckpoint := local.Checkpoint()
@@ -137,7 +137,7 @@ func TestCheckpointRestoresEverything(t *testing.T) {
 	restored := openTestReplica(t, directory, snapshot.Manifest)
 	require.Equal(t, epoch, restored.LastBarrier())
 	require.Equal(t, entries, restored.ListMetadata("m"))
-	require.Nil(t, restored.EncodeNewMetadata(1, entries))
+	require.Nil(t, restored.EncodeNewMetadata(topology.ClusterVersion2, entries))
 	lagging := restored.set.ListLagging(testPartition, newProgressRequest(epoch), 10)
 	require.Equal(t, []watermark.LaggingProducer{{Job: "j", Instance: "a", Newest: startTime + 15_000, Interval: 15_000}}, lagging)
 	require.Equal(t, []testSample{{"a", 0, 1}, {"a", 15_000, 2}}, readSamples(t, restored, applyBarrier(t, restored, 8, 45_000)))
@@ -215,16 +215,16 @@ func TestMetadataTableEvictsTheOldest(t *testing.T) {
 	newEntry := func(family, help string) []MetricMetadata {
 		return []MetricMetadata{{Family: family, Metadata: metadata.Metadata{Help: help}}}
 	}
-	table.addEntries(newEntry("first", "help"), kindMetadata)
+	table.addEntries(newEntry("first", "help"), kindLegacyMetadata)
 	for variant := range maxVariantsPerFamily + 2 {
-		table.addEntries(newEntry("varied", fmt.Sprint(variant)), kindMetadata)
+		table.addEntries(newEntry("varied", fmt.Sprint(variant)), kindLegacyMetadata)
 	}
 	require.Len(t, table.listEntries(""), 1+maxVariantsPerFamily)
 	require.Equal(t, "2", table.listEntries("varied")[0].Help)
 
 	help := strings.Repeat("x", 4096)
 	for family := range 3000 {
-		table.addEntries(newEntry(fmt.Sprint(family), help), kindMetadata)
+		table.addEntries(newEntry(fmt.Sprint(family), help), kindLegacyMetadata)
 	}
 	require.Empty(t, table.listEntries("first"))
 	require.Equal(t, newEntry("2999", help), table.listEntries("2999"))

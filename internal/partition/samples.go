@@ -9,13 +9,14 @@ import (
 	"panedb/internal/serieskey"
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
+	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
 const hashBytes = 16
 
 // Samples are the samples of one request for one partition, before their series
-// are resolved. The slices are parallel; Histograms, Senders, Deltas and Keys may be empty.
+// are resolved. The slices are parallel; Histograms, Senders, Deltas, Instruments and Keys may be empty.
 type Samples struct {
 	Flags      store.Flags
 	Hashes     []serieskey.Hash
@@ -24,8 +25,10 @@ type Samples struct {
 	// Histograms holds nil for a float sample.
 	Histograms []*histogram.FloatHistogram
 	Senders    []SenderID
-	// Deltas needs topology.ClusterVersion2.
-	Deltas []DeltaTag
+	Deltas     []DeltaTag
+	// Instruments holds the fingerprint of each sample's OTLP instrument, or 0. It needs UsesVersion3, and so does ReplicaDeltas.
+	Instruments   []uint64
+	ReplicaDeltas topology.ReplicaDeltas
 	// Keys holds validated series keys. It is needed only for new series; the
 	// other elements are empty.
 	Keys [][]byte
@@ -36,8 +39,9 @@ type Samples struct {
 // Encode appends the samples, with the columns encoded as in a write command:
 //
 //	samples = flags:byte count values timestamps hasRepeats:byte [distances] (low:8 high:8)*
-//	          histograms [deltas] hasSenders:byte [senders] keys
+//	          histograms [deltas] options:byte [senders] [instruments] keys
 //
+// Without UsesVersion3, the only option is holdsSenders.
 // With distances, the hashes and keys are those of each series' first sample.
 func (s *Samples) Encode(encoder *wire.Encoder) {
 	encoder.Byte(byte(addDeltaFlag(s.Flags, s.Deltas)))
@@ -58,8 +62,9 @@ func (s *Samples) Encode(encoder *wire.Encoder) {
 	encoder.Bytes = buffer
 	EncodeHistograms(encoder, s.Histograms)
 	encodeRuns(encoder, s.Deltas, 0)
-	encoder.Bool(len(s.Senders) > 0)
+	encoder.Byte(byte(newWriteOptions(s.Senders, s.Instruments, s.ReplicaDeltas)))
 	encodeRuns(encoder, s.Senders, 0)
+	encodeRuns(encoder, s.Instruments, 0)
 	encodeKeys(encoder, selectFirsts(s.Keys, distances))
 }
 
@@ -70,7 +75,7 @@ func (s *Samples) Decode(decoder *wire.Decoder) {
 	s.Values, s.Timestamps, s.Hashes = sliceutil.Resize(s.Values, count), sliceutil.Resize(s.Timestamps, count), sliceutil.Resize(s.Hashes, count)
 	decodeValues(decoder, s.Values)
 	decodeRuns(decoder, s.Timestamps, 0)
-	distances := decodeOptionalRuns(decoder, nil, count, decoder.Bool())
+	distances := appendOptionalRuns[uint32](decoder, nil, count, decoder.Bool())
 	seriesCount := countFirsts(decoder, distances, count)
 	data := decoder.Next(hashBytes * seriesCount)
 	for index := range len(data) / hashBytes {
@@ -78,8 +83,11 @@ func (s *Samples) Decode(decoder *wire.Decoder) {
 		s.Hashes[index] = serieskey.Hash{Lo: binary.LittleEndian.Uint64(hash), Hi: binary.LittleEndian.Uint64(hash[8:])}
 	}
 	s.Histograms = DecodeHistograms(decoder, count)
-	s.Deltas = appendDeltaTags(decoder, s.Deltas[:0], s.Flags, count)
-	s.Senders = decodeOptionalRuns(decoder, s.Senders, count, decoder.Bool())
+	s.Deltas = appendOptionalRuns(decoder, s.Deltas[:0], count, s.Flags&holdsDeltas != 0)
+	options := writeOptions(decoder.Byte())
+	s.Senders = appendOptionalRuns(decoder, s.Senders[:0], count, options&holdsSenders != 0)
+	s.Instruments = appendOptionalRuns(decoder, s.Instruments[:0], count, options&holdsInstruments != 0)
+	s.ReplicaDeltas = options.getReplicaDeltas()
 	s.Keys = decodeKeys(decoder)
 	if s.Keys != nil && len(s.Keys) != seriesCount {
 		decoder.Failf("%d keys for %d series", len(s.Keys), seriesCount)
@@ -118,12 +126,6 @@ func (e *WriteEncoder) FindNewSeries(replica *Replica, samples *Samples) (indexe
 	return indexes
 }
 
-// AreAllStandby reports whether every sample of the last FindNewSeries is from a standby
-// sender. Such a write would change nothing, so it need not enter the log.
-func (e *WriteEncoder) AreAllStandby(replica *Replica, samples *Samples) bool {
-	return len(samples.Senders) > 0 && samples.Flags&ObservesAllSenders == 0 && replica.elections.areAllStandby(e.ids, samples)
-}
-
 // Encode returns the command for the samples of the last FindNewSeries, which
 // need a key at each index that it returned. The command is valid until the
 // next call. Its result is nil if every sample is saved, else a *WriteResult.
@@ -131,14 +133,12 @@ func (e *WriteEncoder) Encode(samples *Samples, newSeriesIndexes []int) []byte {
 	e.command = writeCommand{
 		flags: samples.Flags, references: e.ids,
 		timestamps: samples.Timestamps, values: samples.Values, histograms: samples.Histograms, senders: samples.Senders, deltas: samples.Deltas,
+		instruments: samples.Instruments, replicaDeltas: samples.ReplicaDeltas,
 	}
 	if len(newSeriesIndexes) > 0 {
 		e.referToKeys(samples, newSeriesIndexes)
 	}
 	e.buffer = e.command.appendTo(e.buffer[:0])
-	if len(samples.Senders) > 0 && samples.Flags&ObservesAllSenders != 0 {
-		e.buffer[commandHeaderLength-1] = kindSenderWrite // It has the format of kindPairWrite.
-	}
 	e.command = writeCommand{}
 	return e.buffer
 }
@@ -193,6 +193,11 @@ type WriteResult struct {
 	Conflict, TooLate SampleCount
 	// Retry counts the samples that must be resolved and written again.
 	Retry SampleCount
+	// Collision counts the samples of a series that has another OTLP instrument, and Ambiguous the deltas
+	// that need a topology.ReplicaDeltas. Both are 0 before topology.ClusterVersion3.
+	Collision, Ambiguous SampleCount
+	// Refused has, for Samples with UsesVersion3, the ascending indexes of all counted samples but those of Retry.
+	Refused []int
 	// Deduplicated counts the samples of standby senders.
 	Deduplicated int
 	// Watermark and Lateness define the window that a too-late sample is outside of.

@@ -52,7 +52,7 @@ func (p *pairTest) send(flags store.Flags, list ...delivery) {
 		}
 		converted, senders = append(converted, sample), append(senders, sent.sender)
 	}
-	samples := newSamples(flags|ObservesAllSenders, converted...)
+	samples := newSamples(flags, converted...)
 	if list[0].delta != 0 {
 		for _, sent := range list {
 			samples.Deltas = append(samples.Deltas, sent.delta)
@@ -461,7 +461,7 @@ func TestLiveSeriesRetainNoOtherElections(t *testing.T) {
 				list = append(list, testSample{fmt.Sprint(index), offset, 1})
 			}
 		}
-		samples := newSamples(ObservesAllSenders, list...)
+		samples := newSamples(0, list...)
 		samples.Senders = slices.Repeat([]SenderID{1}, len(list))
 		var encoder WriteEncoder
 		require.Nil(t, applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))))

@@ -20,7 +20,7 @@ func (p *pairTest) sendShortSeries(count int, offset int64, hasMarker bool) {
 			list = append(list, testSample{instance, p.seriesNumber*pairSpan + offset + 1, staleMarker})
 		}
 	}
-	samples := newSamples(ObservesAllSenders, list...)
+	samples := newSamples(0, list...)
 	samples.Senders = slices.Repeat([]SenderID{9}, len(list))
 	var encoder WriteEncoder
 	require.Nil(p.t, applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))))
@@ -106,7 +106,7 @@ func TestEvictedElectionIsRestored(t *testing.T) {
 func TestRetiredSeriesGetsNoElection(t *testing.T) {
 	p := newPairTest(t)
 	p.send(0, delivery{sender: 1})
-	samples := newSamples(ObservesAllSenders, testSample{"0", 2 * pairSpan, 1})
+	samples := newSamples(0, testSample{"0", 2 * pairSpan, 1})
 	samples.Senders = []SenderID{1}
 	var encoder WriteEncoder
 	delayed := encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))

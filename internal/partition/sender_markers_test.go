@@ -117,7 +117,7 @@ func TestMarkerOfAScrapeThatStartsASeriesWaitsForTheOtherSender(t *testing.T) {
 	p := newPairTest(t)
 	p.deliverLive(append(listScrapes(1, 15_000, 0, 0, 7), listScrapes(2, 15_000, 3_000, 0, 6)...), nil)
 	p.send(0, newMarker(2, markerOffset)...)
-	samples, encoder := newSamples(ObservesAllSenders, testSample{offset: markerOffset, value: 1}), new(WriteEncoder)
+	samples, encoder := newSamples(0, testSample{offset: markerOffset, value: 1}), new(WriteEncoder)
 	samples.Keys[0] = serieskey.Append(nil, labels.FromStrings("__name__", "ALERTS", "job", "j", "instance", "0"))
 	samples.Hashes[0], samples.Senders = serieskey.Sum(samples.Keys[0]), []SenderID{2}
 	require.Nil(t, applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))))

@@ -8,10 +8,6 @@ import (
 	"panedb/internal/wire"
 )
 
-// ObservesAllSenders is a flag of Samples that needs topology.ClusterVersion2. The samples of
-// standby senders then enter the log too, and a senderTable elects among them.
-const ObservesAllSenders store.Flags = 1 << 7
-
 // unknownIntervalTimeout is how long an election waits for the second scrape of a sender, in milliseconds.
 const unknownIntervalTimeout = 65 * 60_000
 

@@ -62,15 +62,6 @@ func newElection(sender SenderID, timestamp int64) election {
 	return election{sender: sender, newest: timestamp, gapEnd: math.MinInt64, mixedEnd: math.MinInt64}
 }
 
-// The outcomes of an election, besides store.Saved. They are not those of a store.
-const (
-	deduplicated = ^store.Outcome(iota)
-	// A contested sample is saved unless the series has one within getMinSpacing.
-	contested
-	// A handover sample elects its sender, and is then deduplicated.
-	handover
-)
-
 // classifySample changes nothing.
 func (e *election) classifySample(sender SenderID, timestamp int64) store.Outcome {
 	switch {
@@ -157,7 +148,7 @@ func (e *election) recordSample(write *writeCommand, index int) {
 	switch {
 	case e.isHandedOver:
 		e.standbyOffset = 0
-	case write.kind == kindOldPairWrite:
+	case write.kind == kindLegacyDoublingPairWrite:
 		e.interval = 2 * min(gap, cmp.Or(e.interval, gap))
 	case e.standbyOffset < 0:
 		e.standbyOffset = -e.standbyOffset
@@ -215,20 +206,20 @@ func (t *electionTable) classifySamples(write *writeCommand, producers []store.P
 	}
 }
 
-// resolveContest reports whether a contested sample is saved. Every earlier sample of
+// resolveContest returns store.Saved or deduplicated. Every earlier sample of
 // the log must be in samples.
-func (t *electionTable) resolveContest(samples *store.Store, write *writeCommand, index int) bool {
+func (t *electionTable) resolveContest(samples *store.Store, write *writeCommand, index int) store.Outcome {
 	id, timestamp := write.references[index], write.timestamps[index]
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	page := t.pages[id/electionPageLength]
 	series := &page.series[id%electionPageLength]
 	if spacing := series.getMinSpacing(); samples.HasSample(id, timestamp-spacing, timestamp+spacing) {
-		return false
+		return deduplicated
 	}
 	series.recordSample(write, index)
 	page.newest = max(page.newest, series.newest)
-	return true
+	return store.Saved
 }
 
 // electFirstSender handles a sample of a series that has at most one.
@@ -251,23 +242,6 @@ func (t *electionTable) suggestSender(producer store.ProducerID, sender SenderID
 	if _, hasPreference := t.preferred[producer]; !hasPreference {
 		t.preferred[producer] = preferredSender{timestamp, sender}
 	}
-}
-
-// areAllStandby reports whether classifySamples would deduplicate every sample and change nothing.
-func (t *electionTable) areAllStandby(ids []store.SeriesID, samples *Samples) bool {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	for index, id := range ids {
-		pageIndex, sender, timestamp := int(id/electionPageLength), samples.Senders[index], samples.Timestamps[index]
-		if sender == 0 || pageIndex >= len(t.pages) || t.pages[pageIndex] == nil {
-			return false
-		}
-		series := &t.pages[pageIndex].series[id%electionPageLength]
-		if series.interval == 0 || series.classifySample(sender, timestamp) != deduplicated {
-			return false
-		}
-	}
-	return true
 }
 
 // expire forgets the series with no sample in the lateness window.

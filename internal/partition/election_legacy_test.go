@@ -16,16 +16,14 @@ import (
 	"panedb/internal/wire"
 )
 
-// sendFrom applies samples of one sender as a leader would, and returns how many are deduplicated.
+// sendFrom applies a kindLegacyPairWrite of one sender, and returns how many are deduplicated.
 func sendFrom(local *Replica, sender SenderID, list ...testSample) int {
 	samples := newSamples(0, list...)
 	samples.Senders = slices.Repeat([]SenderID{sender}, len(list))
 	var encoder WriteEncoder
-	newSeriesIndexes := encoder.FindNewSeries(local, &samples)
-	if encoder.AreAllStandby(local, &samples) {
-		return len(list)
-	}
-	if result, ok := applyCommand(local, encoder.Encode(&samples, newSeriesIndexes)).(*WriteResult); ok {
+	command := encoder.Encode(&samples, encoder.FindNewSeries(local, &samples))
+	command[1] = kindLegacyPairWrite
+	if result, ok := applyCommand(local, command).(*WriteResult); ok {
 		return result.Deduplicated
 	}
 	return 0
@@ -195,7 +193,7 @@ func TestBacklogsOfAPairFillEachOthersGapsInAnyOrder(t *testing.T) {
 }
 
 func TestConsecutiveTakeoversDeduplicateOneFurtherSample(t *testing.T) {
-	for kind, expectedCount := range map[byte]int{kindPairWrite: 2, kindOldPairWrite: 16} {
+	for kind, expectedCount := range map[byte]int{kindLegacyPairWrite: 2, kindLegacyDoublingPairWrite: 16} {
 		local := openTestReplica(t, t.TempDir(), nil)
 		sendFrom(local, 1, testSample{"a", -10_000, 1}, testSample{"a", 0, 1})
 		for takeover, offset := range []int64{30_000, 70_000, 130_000, 400_000} {
