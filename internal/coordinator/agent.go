@@ -149,7 +149,8 @@ func (s *Service) proposeBarriers(groups []int, opened metadata.Opened, request 
 	if cutoff == 0 {
 		cutoff = math.MinInt64
 	}
-	command := s.config.Partitions.EncodeEpochBarrier(s.getCatalog().GetClusterVersion(), opened.Epoch, cutoff, request)
+	version := s.getCatalog().GetClusterVersion()
+	command := s.config.Partitions.EncodeEpochBarrier(version, opened.Epoch, cutoff, request)
 	for _, group := range groups {
 		done := func(result any, err error) {
 			_, isRefused := result.(error)
@@ -157,7 +158,9 @@ func (s *Service) proposeBarriers(groups []int, opened metadata.Opened, request 
 				machine.CompleteBarrier(group, opened.Number, err == nil && !isRefused, now)
 			})
 		}
-		if err := s.host.EnqueueReserved(replica.GroupID(group), command, done); err != nil {
+		if version < topology.ClusterVersion2 {
+			done(nil, errLegacyVersion)
+		} else if err := s.host.EnqueueReserved(replica.GroupID(group), command, done); err != nil {
 			done(nil, err)
 		}
 	}

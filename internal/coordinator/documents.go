@@ -8,7 +8,6 @@ import (
 
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/errid"
-	"panedb/internal/topology"
 )
 
 // MaxDocumentBytes is the size limit of one document.
@@ -27,8 +26,7 @@ func (s *Service) PutDocument(ctx context.Context, key string, value []byte) err
 }
 
 // ReplaceDocument is PutDocument for a value that was derived from previous. It changes nothing if the
-// document no longer equals previous. Before topology.ClusterVersion2 only the local copy is compared.
-// From that version on, a value that equals previous is not sent, but still outdates all earlier proposals.
+// document no longer equals previous. A value that equals previous is not sent, but still outdates all earlier proposals.
 func (s *Service) ReplaceDocument(ctx context.Context, key string, previous, value []byte) (isReplaced bool, err error) {
 	catalog := s.getCatalog()
 	if err := checkDocumentSize(key, value); err != nil || !bytes.Equal(catalog.Documents[key].Value, previous) {
@@ -37,7 +35,7 @@ func (s *Service) ReplaceDocument(ctx context.Context, key string, previous, val
 	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
 	defer cancel()
 	put := metadata.PutDocument{Key: key, Value: value}
-	isFence := catalog.GetClusterVersion() >= topology.ClusterVersion2 && bytes.Equal(previous, value)
+	isFence := bytes.Equal(previous, value)
 	if isFence {
 		put = metadata.PutDocument{Key: key + metadata.FenceKeySuffix}
 	}

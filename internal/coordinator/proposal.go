@@ -48,9 +48,7 @@ func (s *Service) submitCommand(ctx context.Context, command metadata.Command) e
 // sendProposal commits a command unless its target has changed after the catalog version seenVersion.
 func (s *Service) sendProposal(ctx context.Context, command metadata.Command, seenVersion uint64) (isOutdated bool, err error) {
 	catalog := s.getCatalog()
-	if catalog.GetClusterVersion() >= topology.ClusterVersion2 {
-		command.SeenVersion = seenVersion
-	}
+	command.SeenVersion = seenVersion
 	request := metadata.Encode(proposal{Command: command, CatalogVersion: catalog.Version})
 	reply, err := decodeReply[proposalReply](s.callCoordinator(ctx, proposeMethod, request))
 	if err == nil {

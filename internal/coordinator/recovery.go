@@ -161,7 +161,7 @@ func (s *Service) handleRecovery(ctx context.Context, request recoveryRequest) (
 // newSkipAhead returns the command that follows a forced recovery of the metadata group.
 func (s *Service) newSkipAhead() metadata.Command {
 	command := metadata.Command{SkipAhead: new(s.getNewestEpoch())}
-	if catalog, recovered := s.getCatalog(), s.state.get().Catalog; catalog.GetClusterVersion() >= topology.ClusterVersion2 && recovered != nil {
+	if catalog, recovered := s.getCatalog(), s.state.get().Catalog; recovered != nil {
 		command.Restored = new(catalog.GetDelta(recovered.Version))
 		if command.Restored.EstimateBytes() > MaxDocumentBytes*3/2 {
 			command.Restored.Documents = nil // They do not fit in one log entry.

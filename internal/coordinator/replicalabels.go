@@ -16,8 +16,7 @@ import (
 
 // The replica labels decide a series' identity, so a sample that is resent through a node with
 // other ones would count twice. The cluster therefore has one list, in a document. It is the first
-// coordinator's setting, and changes once all members have the same other setting. Older releases ignore
-// the document, so it needs topology.ClusterVersion2: until then each node uses its own setting.
+// coordinator's setting, and changes once all members have the same other setting.
 const replicaLabelsKey = "replica-labels"
 
 const (
@@ -70,9 +69,6 @@ func (s *Service) runReplicaLabels() {
 
 func (s *Service) storeReplicaLabels() error {
 	catalog := s.getCatalog()
-	if catalog.GetClusterVersion() < topology.ClusterVersion2 {
-		return nil
-	}
 	if _, isStored := catalog.Documents[replicaLabelsKey]; isStored {
 		if slices.Equal(s.GetReplicaLabels(), s.config.ReplicaLabels) {
 			return nil

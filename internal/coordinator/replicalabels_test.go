@@ -5,8 +5,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"panedb/internal/coordinator/metadata"
 )
 
 func TestReplicaLabelsChangeOnlyWhenAllMembersAgree(t *testing.T) {
@@ -27,11 +25,4 @@ func TestReplicaLabelsChangeOnlyWhenAllMembersAgree(t *testing.T) {
 			assert.Equal(t, []string{"first", "second"}, node.GetReplicaLabels())
 		}
 	})
-}
-
-// A document of version 1 would outlive a rollback, and override the setting of the next upgrade.
-func TestReplicaLabelsAreNotStoredUntilClusterVersion2(t *testing.T) {
-	s := &Service{config: Config{ReplicaLabels: []string{"replica"}}}
-	s.view.set(view{catalog: &metadata.Catalog{ClusterVersion: 1}})
-	require.NoError(t, s.storeReplicaLabels(), "the Service has no group to store a document in")
 }

@@ -23,11 +23,7 @@ func (s *Service) fillReport(report *epoch.Report, request watermark.Request, st
 			report.Progress.Merge(s.config.Partitions.Progress(replica.GroupID(group.Group).Partition(), request))
 		}
 	}
-	if refusals := s.config.Partitions.GetRefusalLog().Summarize(request, watermark.MonotonicNow()); catalog.GetClusterVersion() >= topology.ClusterVersion2 {
-		report.Refusals = refusals
-	} else {
-		report.Progress.Slow = watermark.SlowProducers{}
-	}
+	report.Refusals = s.config.Partitions.GetRefusalLog().Summarize(request, watermark.MonotonicNow())
 	s.agent.mutex.Lock()
 	for index := range report.Groups {
 		report.Groups[index].Barrier = s.agent.machine.GetBarrier(report.Groups[index].Group)

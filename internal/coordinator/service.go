@@ -106,7 +106,7 @@ type Service struct {
 }
 
 // Start opens the node's identity, or blocks until it has founded or joined a cluster, and then
-// opens the replica host. ctx bounds only the start.
+// opens the replica host. When it returns, the cluster is at topology.MinClusterVersion or later. ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Service, error) {
 	config = config.withDefaults()
 	if config.PartitionCount < 0 || config.ReplicaCount < 1 {
@@ -144,6 +144,9 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 		err = s.checkSuccessor(ctx)
 	}
 	if err == nil {
+		err = s.waitForUpgradedMembers(ctx)
+	}
+	if err == nil {
 		err = s.openHost()
 	}
 	if err != nil {
@@ -159,6 +162,9 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 		s.runCatalogPuller, s.runIdentityWriter, s.runUsageMeter, s.runReplicaLabels, s.runClockSampler,
 	} {
 		s.spawn(loop)
+	}
+	if err := s.waitForSupportedVersion(ctx); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }

@@ -48,9 +48,6 @@ func (s *Service) runServingCheck() {
 }
 
 func (s *Service) checkPartitionsServe() error {
-	if s.getCatalog().GetClusterVersion() < topology.ClusterVersion2 {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(s.ctx, inspectionTimeout)
 	defer cancel()
 	problem, err := decodeReply[string](s.callCoordinatorOnce(ctx, servingMethod, metadata.Encode(struct{}{})))

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -11,6 +12,14 @@ import (
 // there. The saved catalog predates that move, so the first contact that answers supplies the address.
 // It must precede openHost, after which both processes would acknowledge entries under one replica ID.
 func (s *Service) checkSuccessor(ctx context.Context) error {
+	if catalog := s.fetchContactCatalog(ctx); catalog.Version > s.getCatalog().Version {
+		return s.bootstrapper.CheckDuplicate(ctx, catalog.Nodes[s.identity.Node], s.config.Transport.Address())
+	}
+	return nil
+}
+
+// fetchContactCatalog returns the catalog of the first contact that answers, or the local one if that is newer or none answers.
+func (s *Service) fetchContactCatalog(ctx context.Context) *metadata.Catalog {
 	saved := s.getCatalog()
 	var current atomic.Pointer[metadata.Catalog]
 	requestContext, cancelRequests := context.WithCancel(ctx)
@@ -23,8 +32,5 @@ func (s *Service) checkSuccessor(ctx context.Context) error {
 			cancelRequests()
 		}
 	})
-	if catalog := current.Load(); catalog != nil && catalog.Version > saved.Version {
-		return s.bootstrapper.CheckDuplicate(ctx, catalog.Nodes[s.identity.Node], s.config.Transport.Address())
-	}
-	return nil
+	return cmp.Or(current.Load(), saved)
 }

@@ -30,7 +30,7 @@ func getFixtureScrapeTime(scrape int) int64 { return 1_704_067_200_000 + 30_000*
 // runForEachRelease runs test with the name of each release in the archives of testdata.
 func runForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	t.Parallel()
-	for _, release := range []string{"0.1.0", "b936e8a", "f86673b"} {
+	for _, release := range []string{"0.1.0", "b936e8a", "f86673b", "7a90b46"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			test(t, release)
@@ -51,6 +51,15 @@ func startOnArchive(t *testing.T, release string, flags ...string) string {
 	arguments := []string{"serve", "--data-dir", extractArchive(t, "data-"+release), "--listen", address, "--partitions", "4", "--retention", "100y"}
 	harness.StartProgram(t, harness.Executable, append(arguments, flags...)...)
 	return "http://" + address
+}
+
+// restoreArchive restores the archived backup of a release into a new node and returns its URL.
+func restoreArchive(t *testing.T, release string) string {
+	cluster := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "retention": "100y"})
+	output, err := exec.CommandContext(t.Context(), harness.Executable, "restore", extractArchive(t, "backup-"+release),
+		"--url", cluster.URLs()[0], "--token-file", harness.WriteFile(t, "token", cluster.AdminToken)).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return cluster.URLs()[0]
 }
 
 // verifyFixtureFloats compares every host's series with the formulas that generated them.
@@ -95,11 +104,7 @@ func verifyFixtureHistograms(t *testing.T, nodeURL string) {
 
 func TestBackupOfEachReleaseRestores(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, release string) {
-		cluster := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "retention": "100y"})
-		nodeURL := cluster.URLs()[0]
-		output, err := exec.CommandContext(t.Context(), harness.Executable, "restore", extractArchive(t, "backup-"+release),
-			"--url", nodeURL, "--token-file", harness.WriteFile(t, "token", cluster.AdminToken)).CombinedOutput()
-		require.NoError(t, err, "%s", output)
+		nodeURL := restoreArchive(t, release)
 		verifyFixtureFloats(t, nodeURL)
 		verifyFixtureHistograms(t, nodeURL)
 	})

@@ -120,7 +120,12 @@ func (b *Bootstrapper) handleProbe(_ context.Context, founderToken []byte) ([]by
 func (b *Bootstrapper) Describe() metadata.Node { return b.describeIdentity(b.getIdentity()) }
 
 func (b *Bootstrapper) describeIdentity(identity Identity) metadata.Node {
-	return metadata.Node{ID: identity.Node, Token: identity.Token, Registration: b.config.Registration}
+	node := metadata.Node{ID: identity.Node, Token: identity.Token, Registration: b.config.Registration}
+	if identity.Catalog != nil {
+		// The registrations of its members raise the version of an older cluster, so it must admit them.
+		node.MinVersion = min(node.MinVersion, identity.Catalog.GetClusterVersion())
+	}
+	return node
 }
 
 // IsListening reports whether a cluster that has a member at this node's address may not have
@@ -141,7 +146,7 @@ func (b *Bootstrapper) Establish(ctx context.Context) (identity Identity, err er
 	if identity = b.getIdentity(); identity.Node == 0 {
 		identity, err = b.createMembership(ctx, identity)
 	} else if err = identity.Catalog.CheckVersion(b.config.Registration); err == nil {
-		err = b.retryAttempt(ctx, "check the data directory against the peers", func() error { return b.checkSavedIdentity(ctx, identity) })
+		err = b.RetryAttempt(ctx, "check the data directory against the peers", func() error { return b.checkSavedIdentity(ctx, identity) })
 	}
 	if err != nil {
 		return Identity{}, err
@@ -149,8 +154,8 @@ func (b *Bootstrapper) Establish(ctx context.Context) (identity Identity, err er
 	return identity, b.config.Transport.SetClusterID(identity.Founding.ClusterID)
 }
 
-// retryAttempt repeats attempt until it succeeds, fails permanently, or ctx ends.
-func (b *Bootstrapper) retryAttempt(ctx context.Context, purpose string, attempt func() error) error {
+// RetryAttempt repeats attempt until it succeeds, fails permanently, or ctx ends.
+func (b *Bootstrapper) RetryAttempt(ctx context.Context, purpose string, attempt func() error) error {
 	// The delay keeps the probes that the first peer receives near 1,000 a second.
 	spacing := time.Duration(len(b.sortedPeers)) * time.Millisecond
 	policy, logLimit := retry.Policy{MinDelay: minRetryDelay + spacing, MaxDelay: maxRetryDelay + spacing}, rate.Sometimes{Interval: 5 * time.Second}
@@ -172,7 +177,7 @@ func (b *Bootstrapper) retryAttempt(ctx context.Context, purpose string, attempt
 
 // createMembership founds or joins a cluster, and saves the completed identity.
 func (b *Bootstrapper) createMembership(ctx context.Context, identity Identity) (Identity, error) {
-	err := b.retryAttempt(ctx, "found or join a cluster", func() (err error) {
+	err := b.RetryAttempt(ctx, "found or join a cluster", func() (err error) {
 		identity.Founding, identity.Catalog, err = b.findCluster(ctx)
 		return err
 	})

@@ -237,7 +237,7 @@ func (d *Driver) stepEpoch(now int64) {
 // getFault continues the run of faults of the previous epoch, which may be another coordinator's.
 func (d *Driver) getFault(now int64) topology.Fault {
 	fault, isOpen := d.machine.GetFault(now)
-	if !isOpen || d.catalog.GetClusterVersion() < topology.ClusterVersion2 {
+	if !isOpen {
 		return topology.Fault{}
 	}
 	published := d.published.Fault

@@ -12,16 +12,15 @@ import (
 )
 
 // newLiveScenario returns a scenario whose coordinator has just taken over a cluster with a watermark.
-func newLiveScenario(t *testing.T, version topology.ClusterVersion) *scenario {
+func newLiveScenario(t *testing.T) *scenario {
 	s := newScenario(t)
-	s.state.Catalog.ClusterVersion = version
 	s.state.Opened = metadata.Opened{Epoch: topology.Epoch{Number: s.state.Opened.Number, Watermark: testClock}, LiveWatermark: testClock}
 	s.driver = NewDriver(Config{Term: 2, Retention: time.Hour, ReplaceAfter: time.Hour}, s.state, s.now, testClock+s.now)
 	return s
 }
 
 func TestFaultsArePublishedUntilSendersHaveReturned(t *testing.T) {
-	s := newLiveScenario(t, topology.ClusterVersion2)
+	s := newLiveScenario(t)
 	getSpan := func() []int64 { return []int64{s.state.Published.Fault.Watermark, s.state.Published.Fault.End} }
 	s.wait(90_000)
 	require.Equal(t, []int64{testClock, testClock}, getSpan(), "a new coordinator")
@@ -39,7 +38,7 @@ func TestFaultsArePublishedUntilSendersHaveReturned(t *testing.T) {
 }
 
 func TestOutagesOfEarlierCoordinatorsStayPublished(t *testing.T) {
-	s := newLiveScenario(t, topology.ClusterVersion2)
+	s := newLiveScenario(t)
 	var expectedEnds []int64
 	for term := range uint64(2) {
 		s.wait(60_000)
@@ -56,12 +55,4 @@ func TestOutagesOfEarlierCoordinatorsStayPublished(t *testing.T) {
 	var encoder wire.Encoder
 	EncodePublished(&encoder, s.state.Published)
 	require.Equal(t, s.state.Published.Fault, DecodePublished(wire.NewDecoder(encoder.Bytes)).Fault)
-}
-
-func TestDirectivesOfClusterVersion1HaveNoFaultFields(t *testing.T) {
-	s := newLiveScenario(t, 1)
-	s.wait(10_000)
-	directive, _ := s.agents[1].Directive()
-	require.Zero(t, directive.Published.Fault)
-	require.EqualValues(t, messageVersion, directive.Encode(nil)[0])
 }

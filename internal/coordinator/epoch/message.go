@@ -9,8 +9,7 @@ import (
 
 const (
 	messageVersion = 4
-	// faultMessageVersion is that of a message that ends with its fault fields. They are zero, and
-	// so left out, before topology.ClusterVersion2.
+	// faultMessageVersion is that of a message that ends with its fault fields. They are omitted if all are zero.
 	faultMessageVersion = 5
 )
 
@@ -50,7 +49,7 @@ type Directive struct {
 	SentAt             int64 // on the coordinator's monotonic clock
 	Request            watermark.Request
 	// ClockSpread is the upper median of the nodes' clocks minus Request.Clock, or
-	// UncalibratedClock. It is set from topology.ClusterVersion2 on.
+	// UncalibratedClock.
 	ClockSpread int64
 	// Opened is the epoch whose barrier each leader must append.
 	Opened metadata.Opened
@@ -105,7 +104,6 @@ type Report struct {
 	Retention, Lateness int64
 	// Progress covers the partitions in Groups that are Serving.
 	Progress watermark.Progress
-	// Refusals and Progress.Slow are set from topology.ClusterVersion2 on.
 	Refusals watermark.Refusals
 	// Groups lists the groups that the node leads, and those in which it waits for other nodes.
 	Groups []GroupReport

@@ -24,10 +24,9 @@ const NearSizeLimit = 1
 func (d *Driver) setRetention(next *metadata.Opened, now int64) {
 	next.RetentionCutoff, next.RetentionLag = d.opened.RetentionCutoff, d.getRetentionLag(next.Watermark, now)
 	retention, isKnown := d.getLongestRetention()
-	hasVersion2 := d.catalog.GetClusterVersion() >= topology.ClusterVersion2
 	// An epoch of cluster version 1 has no Retention, and does not record whether a size limit has set its cutoff.
-	next.IsSizeLimited = d.opened.IsSizeLimited || (hasVersion2 && d.opened.Retention == 0 && d.opened.RetentionCutoff != 0)
-	if isKnown && hasVersion2 {
+	next.IsSizeLimited = d.opened.IsSizeLimited || (d.opened.Retention == 0 && d.opened.RetentionCutoff != 0)
+	if isKnown {
 		next.Retention = retention
 	}
 	if d.calibratedRound == 0 {
@@ -46,8 +45,8 @@ func (d *Driver) setRetention(next *metadata.Opened, now int64) {
 	if d.sizeCutoff > NearSizeLimit {
 		cutoff = max(cutoff, min(d.sizeCutoff, newest-max(minRetention, minSpan)))
 	}
-	if cutoff > next.RetentionCutoff || (cutoff < next.RetentionCutoff-minCutoffDecrease && isKnown && hasVersion2 && d.canLowerCutoff(next.IsSizeLimited, now)) {
-		next.RetentionCutoff, next.IsSizeLimited = cutoff, hasVersion2 && cutoff > timeCutoff
+	if cutoff > next.RetentionCutoff || (cutoff < next.RetentionCutoff-minCutoffDecrease && isKnown && d.canLowerCutoff(next.IsSizeLimited, now)) {
+		next.RetentionCutoff, next.IsSizeLimited = cutoff, cutoff > timeCutoff
 	}
 }
 

@@ -12,9 +12,8 @@ import (
 const hour = 3_600_000
 
 // newRetentionScenario has a live watermark, and a retention of one hour on the coordinator.
-func newRetentionScenario(t *testing.T, version topology.ClusterVersion) *scenario {
+func newRetentionScenario(t *testing.T) *scenario {
 	s := newScenario(t)
-	s.state.Catalog.ClusterVersion = version
 	s.state.Opened.Watermark, s.state.Opened.LiveWatermark = testClock, testClock
 	return s
 }
@@ -24,22 +23,30 @@ func (s *scenario) startTerm() {
 	s.wait(40_000)
 }
 
+// setLegacyEpoch clears the fields that an epoch of cluster version 1 lacks.
+func (s *scenario) setLegacyEpoch() {
+	s.state.Opened.Retention, s.state.Opened.IsSizeLimited = 0, false
+}
+
 func (s *scenario) getRetainedSpan() int64 {
 	return s.state.Opened.Watermark - s.state.Opened.RetentionCutoff
 }
 
 func TestRetentionOfAnUnreachableMemberApplies(t *testing.T) {
-	for _, version := range []topology.ClusterVersion{1, topology.ClusterVersion2} {
-		s := newRetentionScenario(t, version)
+	for _, isUpgrade := range []bool{true, false} {
+		s := newRetentionScenario(t)
 		s.retentions[3] = 5 * hour
 		s.startTerm()
 		cutoff := s.state.Opened.RetentionCutoff
 		s.isSilent[3] = true
 		s.now += 60_000
+		if isUpgrade {
+			s.setLegacyEpoch()
+		}
 		for range 2 {
 			s.state.Opened.Watermark += topology.PaneWidth
 			s.startTerm()
-			if version == 1 {
+			if isUpgrade {
 				require.Equal(t, cutoff, s.state.Opened.RetentionCutoff, "nothing expires while the retention is unknown")
 			} else {
 				require.EqualValues(t, 5*hour, s.getRetainedSpan())
@@ -54,20 +61,18 @@ func TestRetentionOfAnUnreachableMemberApplies(t *testing.T) {
 
 func TestRaisedRetentionLowersTheCutoff(t *testing.T) {
 	for name, test := range map[string]struct {
-		version      topology.ClusterVersion
 		prepare      func(*scenario)
 		expectedSpan int64
 	}{
-		"healthy":                     {topology.ClusterVersion2, func(*scenario) {}, 5 * hour},
-		"during an upgrade":           {1, func(*scenario) {}, hour},
-		"a partition lacks a barrier": {topology.ClusterVersion2, func(s *scenario) { s.failsBarriers[2] = true }, hour},
-		"a node is nearly full":       {topology.ClusterVersion2, func(s *scenario) { s.sizeCutoffs[2] = NearSizeLimit }, 5 * hour},
-		"a size limit has set the cutoff": {topology.ClusterVersion2, func(s *scenario) {
+		"healthy":                     {func(*scenario) {}, 5 * hour},
+		"a partition lacks a barrier": {func(s *scenario) { s.failsBarriers[2] = true }, hour},
+		"a node is nearly full":       {func(s *scenario) { s.sizeCutoffs[2] = NearSizeLimit }, 5 * hour},
+		"a size limit has set the cutoff": {func(s *scenario) {
 			s.sizeCutoffs[2], s.driver.opened.IsSizeLimited = NearSizeLimit, true
 			s.driver.opened.RetentionCutoff += topology.PaneWidth
 		}, hour},
 	} {
-		s := newRetentionScenario(t, test.version)
+		s := newRetentionScenario(t)
 		s.startTerm()
 		test.prepare(s)
 		s.wait(10_000)
@@ -79,7 +84,6 @@ func TestRaisedRetentionLowersTheCutoff(t *testing.T) {
 
 func TestSizeLimitAppliesBeforeTheFirstWatermark(t *testing.T) {
 	s := newScenario(t)
-	s.state.Catalog.ClusterVersion = topology.ClusterVersion2
 	for _, step := range []struct{ reported, expected int64 }{
 		{NearSizeLimit, 0}, {testClock - 50*hour, testClock - 50*hour}, {NearSizeLimit, testClock - 50*hour}, {0, 0},
 	} {
@@ -92,27 +96,25 @@ func TestSizeLimitAppliesBeforeTheFirstWatermark(t *testing.T) {
 
 func TestUpgradeKeepsTheCutoffOfASizeLimit(t *testing.T) {
 	s := newScenario(t)
-	s.state.Catalog.ClusterVersion = topology.ClusterVersion2 - 1
 	for _, reported := range []int64{testClock - 50*hour, NearSizeLimit} {
 		s.sizeCutoffs[2] = reported
 		s.wait(10_000)
 	}
-	s.state.Catalog.ClusterVersion = topology.ClusterVersion2
-	s.wait(10_000)
+	s.setLegacyEpoch()
+	s.startTerm()
 	require.EqualValues(t, testClock-50*hour, s.state.Opened.RetentionCutoff)
 	s.sizeCutoffs[2] = 0
 	s.wait(10_000)
 	require.Zero(t, s.state.Opened.RetentionCutoff)
 }
 
-// An expected failure: no size limit has set the cutoff, so the correct span is 5 hours.
+// A limit: the epoch equals one whose cutoff a size limit has set. journal/bugs/upgrade-resets-size-cutoff.md has the proof.
 func TestRetentionRaisedWithTheUpgradeWaitsForFreeSpace(t *testing.T) {
-	s := newRetentionScenario(t, 1)
+	s := newRetentionScenario(t)
 	s.startTerm()
 	s.sizeCutoffs[2], s.retentions[3] = NearSizeLimit, 5*hour
-	s.wait(10_000)
-	s.state.Catalog.ClusterVersion = topology.ClusterVersion2
-	s.wait(10_000)
+	s.setLegacyEpoch()
+	s.startTerm()
 	require.InDelta(t, hour, s.getRetainedSpan(), 60_000)
 	s.sizeCutoffs[2] = 0
 	s.wait(10_000)

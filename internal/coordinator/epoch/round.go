@@ -221,13 +221,9 @@ func (d *Driver) sendDirective(to *member, directive Directive, now int64) {
 func (d *Driver) startRound(now int64) {
 	d.round++
 	d.request = d.machine.NewRequest(now, d.getClock(now))
-	switch {
-	case d.catalog.GetClusterVersion() < topology.ClusterVersion2:
-		d.request.FaultEnd = 0
-	case d.calibratedRound == 0:
+	d.requestClockSpread = d.clockSpread
+	if d.calibratedRound == 0 {
 		d.requestClockSpread = UncalibratedClock
-	default:
-		d.requestClockSpread = d.clockSpread
 	}
 	d.isCollecting, d.isRoundDue, d.nextRoundAt = true, false, now+d.getNextRoundDelay()
 	d.roundStartedAt, d.nextBurstAt, d.announcedVersion, d.deltas = now, now, d.catalog.Version, map[uint64][]byte{}

@@ -1,8 +1,9 @@
 package metadata
 
 import (
-	"panedb/internal/topology"
 	"slices"
+
+	"panedb/internal/topology"
 )
 
 // Registration is what a node tells the cluster about itself. It can change at every start.
@@ -31,7 +32,7 @@ func (c *Catalog) CheckVersion(node Registration) error {
 	case version > max(node.MaxVersion, firstClusterVersion):
 		return ErrMembership.Errorf("the cluster has moved to version %d, and release %s supports at most %d; upgrade this node", version, node.Release, node.MaxVersion)
 	case version < node.MinVersion:
-		return ErrMembership.Errorf("the cluster is at version %d, and release %s needs at least %d; upgrade every node to an earlier release first", version, node.Release, node.MinVersion)
+		return ErrMembership.Errorf("the cluster is at version %d, and release %s needs at least %d; upgrade its members before you add this node", version, node.Release, node.MinVersion)
 	}
 	return nil
 }

@@ -37,10 +37,9 @@ type Opened struct {
 	// RetentionLag is the part of a jump of the watermark that retention has not counted yet. Only
 	// the coordinator needs it, so directives omit it.
 	RetentionLag int64 `json:",omitempty"`
-	// Retention is the longest setting of any member, in milliseconds, or 0 if that is unknown. It is
-	// set from topology.ClusterVersion2 on. Directives omit it.
+	// Retention is the longest setting of any member, in milliseconds, or 0 if that is unknown. Directives omit it.
 	Retention int64 `json:",omitempty"`
-	// IsSizeLimited is set, in the same way, if RetentionCutoff comes from a size limit.
+	// IsSizeLimited is set if RetentionCutoff comes from a size limit. Directives omit it.
 	IsSizeLimited bool `json:",omitempty"`
 }
 
@@ -80,11 +79,11 @@ type Command struct {
 	// With the zero epoch, it precedes the forced recovery of a partition's damaged log.
 	SkipAhead *topology.Epoch `json:"skipAhead,omitempty"`
 
-	// Restored, with SkipAhead, holds the dropped changes that the survivors' catalogs still have. It needs cluster version 2.
+	// Restored, with SkipAhead, holds the dropped changes that the survivors' catalogs still have.
 	Restored *Delta `json:"restored,omitempty"`
 	// SeenVersion, unless it is 0, is the catalog version that the sender of a Join, SetState or
 	// PutDocument knew. The command is refused if its node or document has a later version, and
-	// otherwise gives it one. So a delayed copy undoes no later command. It needs cluster version 2.
+	// otherwise gives it one. So a delayed copy undoes no later command.
 	SeenVersion uint64 `json:"seenVersion,omitempty"`
 }
 

@@ -1,0 +1,33 @@
+package bootstrap
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/topology"
+)
+
+// CheckMemberVersions returns an error unless every member of catalog answers, with a release that supports version.
+func (b *Bootstrapper) CheckMemberVersions(ctx context.Context, catalog *metadata.Catalog, version topology.ClusterVersion) error {
+	self := b.Describe()
+	members := slices.DeleteFunc(catalog.ListNodes(), func(node metadata.Node) bool { return node.State == metadata.Lost || node.ID == self.ID })
+	addresses := slices.Concat(b.config.Seeds, b.sortedPeers)
+	for _, member := range members {
+		addresses = append(addresses, member.PeerAddress)
+	}
+	slices.Sort(addresses)
+	replies, _ := b.probeAll(ctx, slices.Compact(addresses), "") // The error below names the member.
+	for _, member := range members {
+		isUpgraded := func(reply probeReply) bool {
+			return (reply.Node.Token == member.Token || reply.address == member.PeerAddress) && reply.Node.MaxVersion >= version
+		}
+		if !slices.ContainsFunc(replies, isUpgraded) {
+			return fmt.Errorf("the cluster is at version %d, this release needs %d, and node %d (%s) is stopped or runs f86673b or earlier; "+
+				"stop all nodes and start them with this release, or first upgrade them to 7a90b46, which can also remove a lost node",
+				catalog.GetClusterVersion(), version, member.ID, member.PeerAddress)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"panedb/internal/topology"
+)
+
+// This build reads the data of cluster version 1, but never serves at that version. Start raises
+// the version in two steps, before and after it opens the replicas.
+
+var errLegacyVersion = errors.New("the cluster stays at version 1 until a coordinator has registered the new release of every member; if the metadata group needs a forced recovery, run that with release 7a90b46")
+
+// waitForUpgradedMembers returns once no member runs a release that supports only version 1. Until
+// then the data directory is unchanged, and to its peers this node is down.
+func (s *Service) waitForUpgradedMembers(ctx context.Context) error {
+	if s.getCatalog().GetClusterVersion() >= topology.ClusterVersion2 {
+		return nil
+	}
+	return s.bootstrapper.RetryAttempt(ctx, "upgrade the cluster", func() error {
+		// The saved catalog can be older than the upgrade.
+		if catalog := s.fetchContactCatalog(ctx); catalog.GetClusterVersion() < topology.ClusterVersion2 {
+			return s.bootstrapper.CheckMemberVersions(ctx, catalog, topology.ClusterVersion2)
+		}
+		return nil
+	})
+}
+
+// waitForSupportedVersion returns once the members' registrations have raised the cluster version.
+// Until then only the metadata group takes commands: proposeBarriers refuses, and no other service has started.
+func (s *Service) waitForSupportedVersion(ctx context.Context) error {
+	return s.bootstrapper.RetryAttempt(ctx, "upgrade the cluster", func() error {
+		if s.getCatalog().GetClusterVersion() < topology.ClusterVersion2 {
+			return cmp.Or(s.checkMember(), errLegacyVersion)
+		}
+		return nil
+	})
+}
