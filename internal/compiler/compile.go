@@ -98,7 +98,24 @@ func (c *compilation) compile(expression parser.Expr) *Node {
 	}
 	node := newOperatorNode(expression, inputs...)
 	node.IsCostlyRelabeling = c.relabelings.isCostly[expression]
+	if aggregatesSeriesOfOneMetric(expression) {
+		node.Walk(func(part *Node) { part.KeepsSeriesApart = true })
+	}
 	return node
+}
+
+// aggregatesSeriesOfOneMetric reports whether expression merges rows that are each computed from one series of one metric.
+func aggregatesSeriesOfOneMetric(expression parser.Expr) bool {
+	aggregation, isAggregation := expression.(*parser.AggregateExpr)
+	if !isAggregation {
+		return false
+	}
+	perSeries := compilation{options: Options{Level: LevelSeries}, locality: map[parser.Expr]bool{}}
+	if _, isMergeable := aggregationOutputs[aggregation.Op]; !isMergeable || !perSeries.isLocal(aggregation.Expr) {
+		return false
+	}
+	names, _ := FindPinnedValues(listSelectors(aggregation)[0].LabelMatchers, model.MetricNameLabel)
+	return len(names) == 1
 }
 
 func newOperatorNode(expression parser.Expr, inputs ...*Node) *Node {

@@ -105,6 +105,9 @@ type Node struct {
 	IsOrdered bool
 	// IsCostlyRelabeling marks a label_join or label_replace that can build long values, or has a slow pattern.
 	IsCostlyRelabeling bool
+	// KeepsSeriesApart marks an aggregation that partitions could compute series by series, and its selector. As in a
+	// partition, series that differ only in __type__ or __unit__ are then separate inputs, and no duplicates.
+	KeepsSeriesApart bool
 }
 
 // Walk calls visit for n and all nodes below it, parents first.

@@ -7,20 +7,28 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/cell"
 	"panedb/internal/operator/vector"
 	"panedb/internal/store"
-	"panedb/internal/topology"
 )
 
 // Dropping the name of one metric is taken to be one-to-one, but it also drops __type__ and __unit__. Series
 // that differ only in those become duplicates, which is an error at the steps at which both have a point.
 // They are rare, so a job that reads any fails with ErrNeedsRawSamples, and the final operators decide.
+//
+// A sum, count or extreme of rows that are each computed from one series takes them as separate inputs. It could
+// not find the duplicates of other partitions, or of other panes of a window.
+
+// rejectsDuplicates is false for such an aggregation.
+func (x *expression) rejectsDuplicates() bool {
+	return x.shardKey != nil || slices.Contains([]cell.Merge{cell.Rows, cell.TopK, cell.BottomK}, x.spec.Merge)
+}
 
 var typeAndUnitLabels = []string{model.MetricTypeLabel, model.MetricUnitLabel}
 
 // failJobsWithDuplicates reads no labels in partitions that have neither of the two.
 func (c *call) failJobsWithDuplicates() error {
-	jobs, samples := slices.DeleteFunc(slices.Clone(c.jobs), func(j *job) bool { return !j.dropsSingleName }), emptyRange
+	jobs, samples := slices.DeleteFunc(slices.Clone(c.jobs), func(j *job) bool { return !j.dropsSingleName || !j.rejectsDuplicates() }), emptyRange
 	for _, j := range jobs {
 		samples = samples.unite(j.getDuplicateRange())
 	}
@@ -33,11 +41,8 @@ func (c *call) failJobsWithDuplicates() error {
 	return c.task.Run(c.ctx, len(typed), func(index int) { failJobsInPartition(jobs, typed[index]) })
 }
 
-// getDuplicateRange begins earlier than the samples of j, since readers merge the cells of short windows into longer ones.
 func (j *job) getDuplicateRange() timeRange {
-	samples := emptyAges.include(j.leaves).getSampleRange(j.steps)
-	samples.minTime -= topology.LookbackDelta
-	return samples
+	return emptyAges.include(j.leaves).getSampleRange(j.steps)
 }
 
 func failJobsInPartition(jobs []*job, partition *Partition) {

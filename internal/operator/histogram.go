@@ -14,6 +14,7 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
+	"panedb/internal/operator/nativehistogram"
 	"panedb/internal/operator/window"
 	"panedb/internal/panics"
 	"panedb/internal/store"
@@ -90,7 +91,7 @@ func visitHistogramRates(ctx context.Context, call *parser.Call, spec window.Spe
 		VectorSelector: &parser.VectorSelector{}, Range: compiler.UnwrapParentheses(call.Args[0]).(*parser.MatrixSelector).Range,
 	}}
 	function, input, helper := promql.FunctionCalls[call.Func.Name], promql.Matrix{{}}, &promql.EvalNodeHelper{}
-	from, to := 0, 0
+	from, to, needsAlignment := 0, 0, nativehistogram.NeedsAlignment(samples.Histograms)
 	for step := range steps.Count {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -106,7 +107,15 @@ func visitHistogramRates(ctx context.Context, call *parser.Call, spec window.Spe
 		var result promql.Vector
 		var notes annotations.Annotations
 		// Over raw samples, a panic of the library fails only its own query.
-		if panics.CatchCall(func() { result, notes = function(nil, input, arguments, helper) }) != nil || len(notes) > 0 {
+		err := panics.CatchCall(func() {
+			if result, notes = function(nil, input, arguments, helper); !needsAlignment || len(result) == 0 {
+				return
+			}
+			if input[0].Histograms = nativehistogram.AlignWindow(all[from:to], result[0].H); input[0].Histograms != nil {
+				result, _ = function(nil, input, arguments, helper)
+			}
+		})
+		if err != nil || len(notes) > 0 {
 			return newHistogramError()
 		}
 		helper.Out = result

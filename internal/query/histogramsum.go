@@ -1,7 +1,6 @@
 package query
 
 import (
-	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -11,6 +10,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
+	"panedb/internal/operator/nativehistogram"
 	"panedb/internal/summary"
 )
 
@@ -79,7 +79,7 @@ func hasSeveralZeroThresholds(terms []*histogram.FloatHistogram) bool {
 // custom buckets, it returns inexact, which is Prometheus's result.
 func sumHistograms(terms []*histogram.FloatHistogram, isMean bool, inexact *histogram.FloatHistogram) *histogram.FloatHistogram {
 	var sum exactsum.Histogram
-	for _, term := range alignZeroThresholds(terms) {
+	for _, term := range nativehistogram.AlignZeroThresholds(terms) {
 		sum.Add(term)
 	}
 	divisor := int64(1)
@@ -92,27 +92,4 @@ func sumHistograms(terms []*histogram.FloatHistogram, isMean bool, inexact *hist
 	}
 	exact.CounterResetHint = inexact.CounterResetHint
 	return exact
-}
-
-// alignZeroThresholds replaces the elements of terms by copies with the least common zero threshold that splits
-// no populated bucket. Each keeps its schema: Prometheus counts a bucket twice if it changes both at once.
-func alignZeroThresholds(terms []*histogram.FloatHistogram) []*histogram.FloatHistogram {
-	threshold := 0.0
-	for _, term := range terms {
-		threshold = max(threshold, term.ZeroThreshold)
-	}
-	for index := 0; index < len(terms); index++ {
-		term := terms[index]
-		if term.UsesCustomBuckets() || math.IsNaN(term.ZeroThreshold) {
-			break
-		}
-		if term.ZeroThreshold < threshold {
-			empty := &histogram.FloatHistogram{CounterResetHint: term.CounterResetHint, Schema: term.Schema, ZeroThreshold: threshold}
-			terms[index], _, _, _ = empty.Add(term) // It fails only for different schemas.
-		}
-		if terms[index].ZeroThreshold > threshold {
-			threshold, index = terms[index].ZeroThreshold, -1
-		}
-	}
-	return terms
 }

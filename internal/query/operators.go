@@ -17,7 +17,7 @@ import (
 
 // evaluateOperator evaluates the inputs of an operator node, and then the node.
 func (v *evaluation) evaluateOperator(node *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
-	switch {
+	switch node = dropTypeAndUnitLabel(node); {
 	case slices.ContainsFunc(node.Inputs, isRangeVector):
 		return v.evaluateRangeFunction(node, steps)
 	case node.IsCallOf("timestamp") && node.Inputs[0].Kind == compiler.KindSelector:
@@ -43,6 +43,11 @@ func (v *evaluation) evaluateOperator(node *compiler.Node, steps matrix.Steps) (
 		if !hasHistograms(inputs...) && !compiler.IsTrimOperator(expression.Op) {
 			return applyBinary(node, inputs[0], inputs[1])
 		}
+		result, err := v.applyFallback(node, inputs, nil, steps)
+		if err != nil || expression.VectorMatching == nil || expression.Op != parser.ADD && expression.Op != parser.SUB {
+			return result, err
+		}
+		return correctHistogramJoin(result, expression, inputs[0], inputs[1])
 	case *parser.UnaryExpr:
 		if expression.Op == parser.ADD {
 			return inputs[0], nil

@@ -46,7 +46,11 @@ func (v *evaluation) evaluateSelector(node, selectorNode *compiler.Node, steps m
 	if node != selectorNode {
 		expression = replaceOperands(node.Expression, []parser.Expr{expression})
 	}
-	return v.runFallbackToMatrix(expression, source, steps, v.request.getLookbackDelta())
+	result, err := v.runFallbackToMatrix(expression, source, steps, v.request.getLookbackDelta())
+	if selector, _ := v.getSelector(selectorNode); err != nil || !selector.Smoothed {
+		return result, err
+	}
+	return v.correctHistogramWindows(result, node, selectorNode, samples)
 }
 
 // getWindowSpec returns the window of a selector or subquery node, and whether
@@ -113,10 +117,14 @@ func (v *evaluation) applyRangeFunction(node *compiler.Node, input *Condensed, s
 func (v *evaluation) applyGeneralWindows(node *compiler.Node, inputs []*matrix.Matrix, samples []summary.Series, steps matrix.Steps) (*matrix.Matrix, error) {
 	result, err := v.applyWindowFallback(node, inputs, samples, steps)
 	isMean := node.IsCallOf("avg_over_time")
-	if err != nil || result.Histograms == nil || !isMean && !node.IsCallOf("sum_over_time") {
-		return result, err
+	switch {
+	case err != nil || result.Histograms == nil:
+	case subtractsSamples(node):
+		return v.correctHistogramWindows(result, node, getRangeInput(node), samples)
+	case isMean || node.IsCallOf("sum_over_time"):
+		return v.overlayWindowHistograms(result, getRangeInput(node), samples, isMean)
 	}
-	return v.overlayWindowHistograms(result, getRangeInput(node), samples, isMean)
+	return result, err
 }
 
 // applyKernel evaluates node, whose function is spec, over the float samples.

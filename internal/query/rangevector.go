@@ -62,6 +62,9 @@ func (v *evaluation) readSamples(node *compiler.Node, steps matrix.Steps) ([]sum
 	if err != nil {
 		return nil, err
 	}
+	if node.KeepsSeriesApart {
+		samples = addTypeAndUnitLabel(samples)
+	}
 	// Twice, for the copy that the fallback or the result may need.
 	return samples, v.reserveMemory(2 * pointBytes * countSamples(samples))
 }

@@ -124,7 +124,7 @@ func TestRepeatedRangeVectorFollowsOldChanges(t *testing.T) {
 
 func TestSeriesThatDifferOnlyInTypeOrUnitAreDuplicates(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{})
-	texts := []string{`sum(max_over_time(typed[1m]))`, `sum(abs(typed))`, `topk(1, rate(typed[2m]))`, `count(typed)`, `sum(abs(typed{instance!="a"}))`, `sum(abs(uniform))`}
+	texts := []string{`stdvar(max_over_time(typed[1m]))`, `sum(abs(typed) or uniform)`, `topk(1, rate(typed[2m]))`, `count(typed)`, `sum(abs(typed{instance!="a"}))`, `sum(abs(uniform))`}
 	cluster.SetMaintained(60, querytest.ListSummaries(texts...)...)
 	errorCount := 0
 	for now := int64(watermark); now < 2*watermark; now += 15_000 {

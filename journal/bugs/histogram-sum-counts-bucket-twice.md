@@ -8,7 +8,12 @@
 
 **Fix.** `sum` and `avg` first give each term the common zero threshold at its own schema, and then use the exact sum. `sum_over_time` and `avg_over_time` do the same for each window whose samples differ in their zero threshold. Aligning a whole series first would make a step depend on the query's range.
 
-**Still open.** `+`, `-` and `rate` give Prometheus's result, with this fault, which its version 3.17 still has. The contract promises that result for them, so a fix belongs in the library. It has no single place here: Prometheus's engine (`internal/query/fallback.go`) and `visitHistogramRates` both call the library's functions directly, and must give the same bytes. The expected failure is `TestAdditionOfHistogramsCountsABucketTwice`.
+**`+`, `-`, rates and interpolation** had the same fault, which Prometheus 3.17 still has. Forking the library was ruled out. Two simpler ideas fail:
+
+- Aligning whole operands before the call makes a point depend on unrelated rows and steps.
+- Aligning a window before the call hides counter resets, because a lower threshold or a finer schema is one.
+
+So Prometheus computes each point first. Only if its terms have several schemas and several thresholds is it computed again, over copies that have the result's threshold and state their resets explicitly (`operator/nativehistogram`). A join finds the two terms of a point by running again over row numbers. Raising the threshold at each term's own schema keeps the zero bucket that `sum` gives; lowering the schema first would widen it. `TestHistogramArithmeticCountsEachObservationOnce` checks 13 forms over random layouts, in partitions and over raw samples.
 
 **Test.** `TestSumOfHistogramsWithOtherSchemasAndZeroThresholdsCountsEachObservationOnce`, and its counterpart `TestWindowOfHistograms…`.
 

@@ -87,16 +87,6 @@ func TestRateMisreadsDeltasWithoutAMarker(t *testing.T) {
 	expectBug(t, 2, 0, harness.Query(t, nodeURL, "rate(orders_total[1m])", end)["{}"])
 }
 
-// The rest of known-core/12.
-func TestSeriesWithoutAnInstanceThatDifferOnlyInTypeAreSummed(t *testing.T) {
-	t.Parallel()
-	nodeURL, timestamp := harness.StartCluster(t, 1, nil).URLs()[0], time.Now().Add(-time.Minute).UnixMilli()
-	harness.Import(t, nodeURL, fmt.Sprintf("typed{__type__=\"gauge\"} 1 %d\ntyped{__type__=\"counter\"} 1 %[1]d\n", timestamp))
-	harness.Query(t, nodeURL, "vector(1)", timestamp)
-	reply := harness.SendUntilAvailable(t, http.MethodGet, nodeURL+"/api/v1/query?query=sum(max_over_time(typed[1m]))&time="+harness.FormatTime(timestamp), "")
-	expectBug(t, http.StatusUnprocessableEntity, http.StatusOK, reply.Status)
-}
-
 // KB41.
 func TestResentTextWithoutATimestampCountsTwice(t *testing.T) {
 	t.Parallel()

@@ -1,1 +1,0 @@
-../faults/cluster_helpers.py
