@@ -91,7 +91,7 @@ type alertRule struct {
 	abandonedThrough, failedRevision int64
 	// isRestored is false until the saved state has been read.
 	isRestored bool
-	// table is nil while the state is saved as series, at cluster version 1.
+	// table is nil until a state that was restored from series is converted.
 	table *savedTable
 	// restoredAt is the time of a state that was restored from series. The steps through it only
 	// supply the values and keep_firing_for timers of the restored alerts, which the series lack.
@@ -105,9 +105,8 @@ type alertRule struct {
 	lag *lagReport
 	// deferredAfter, if not 0, is the time after which the previous evaluator may have deferred the steps of any producer.
 	deferredAfter int64
-	// deliveredThrough is a step up to which every change has been delivered, and refreshedAt the step
-	// that last saved the start time of every alert. Only the series of cluster version 1 need them.
-	deliveredThrough, refreshedAt int64
+	// deliveredThrough is a step up to which the evaluator that saved those series has delivered every change.
+	deliveredThrough int64
 	// active also holds the alerts that a deferred step has ended, until the next step saves that.
 	active map[serieskey.Hash]*alert
 	// ordered holds the same alerts. Those with isOrdered ascend by their source.
@@ -136,8 +135,6 @@ type alertRule struct {
 	resendAt   time.Time
 	// isUnsaved reports changes since the last transaction began. isClaimed reports that one of this evaluator is committed.
 	isUnsaved, isClaimed bool
-	// hasUnconfirmedChanges reports changes that deliveredMetric does not cover.
-	hasUnconfirmedChanges bool
 	// The writer has finished the outputs before writtenOutputSequence, and has queuedPoints of the others.
 	writtenOutputSequence atomic.Uint64
 	queuedPoints          atomic.Int64

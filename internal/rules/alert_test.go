@@ -55,9 +55,7 @@ func TestCatchUpOfANewRuleStartsWithOneStep(t *testing.T) {
 }
 
 // In a script, one character is one pane: the load of host a, and the expected state after it.
-func TestTransitions(t *testing.T) { forEachClusterVersion(t, testTransitions) }
-
-func testTransitions(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+func TestTransitions(t *testing.T) {
 	for _, test := range []struct{ name, groupFields, ruleFields, loads, states string }{
 		{"immediate", "", "", "0220200", ".FF.F.."},
 		{"for", "", "for: 30s", "022022220", ".PP.PPFF."},
@@ -89,10 +87,6 @@ func testTransitions(t *testing.T, newFixture func(testing.TB, string) *fixture)
 
 // Skipped publications and failovers must not change the ALERTS series.
 func TestCatchUpAndFailoverGiveTheSameSeries(t *testing.T) {
-	forEachClusterVersion(t, testCatchUpAndFailoverGiveTheSameSeries)
-}
-
-func testCatchUpAndFailoverGiveTheSameSeries(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	for seed := range uint64(5) {
 		run := func(isDisturbed bool, ruleFields string) string {
 			f := newFixture(t, formatAlertRule("", ruleFields))
@@ -118,9 +112,7 @@ func testCatchUpAndFailoverGiveTheSameSeries(t *testing.T, newFixture func(testi
 	}
 }
 
-func TestNotifications(t *testing.T) { forEachClusterVersion(t, testNotifications) }
-
-func testNotifications(t *testing.T, newFixture func(testing.TB, string) *fixture) {
+func TestNotifications(t *testing.T) {
 	f := newFixture(t, formatAlertRule("", ""))
 	node := f.startNode()
 	step := func(index int64, load float64) {
@@ -253,10 +245,6 @@ func TestOutageOfHoursLosesNoNotification(t *testing.T) {
 }
 
 func TestRuleRemovedAtARestartResolvesItsAlerts(t *testing.T) {
-	forEachClusterVersion(t, testRuleRemovedAtARestartResolvesItsAlerts)
-}
-
-func testRuleRemovedAtARestartResolvesItsAlerts(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	f, directory := newFixture(t, formatAlertRule("", "")), t.TempDir()
 	f.write("load", "a", startTime, 2)
 	node := f.startNodeWith(directory, f.path)
@@ -271,10 +259,6 @@ func testRuleRemovedAtARestartResolvesItsAlerts(t *testing.T, newFixture func(te
 }
 
 func TestLongKeepFiringTimerSurvivesFailover(t *testing.T) {
-	forEachClusterVersion(t, testLongKeepFiringTimerSurvivesFailover)
-}
-
-func testLongKeepFiringTimerSurvivesFailover(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	const keepFiringPanes = 3 * maxBatchSteps
 	f := newFixture(t, formatAlertRule("", fmt.Sprintf(`keep_firing_for: %ds, annotations: {value: "{{ $value }}"}`, keepFiringPanes*pane/1000)))
 	f.write("load", "a", startTime, 2)
@@ -310,10 +294,6 @@ func TestFailedStepsKeepTheState(t *testing.T) {
 }
 
 func TestRulesOfOneNameKeepTheirOwnState(t *testing.T) {
-	forEachClusterVersion(t, testRulesOfOneNameKeepTheirOwnState)
-}
-
-func testRulesOfOneNameKeepTheirOwnState(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	f := newFixture(t, "groups: [{name: a, rules: [{alert: High, expr: load > 1}, {alert: High, expr: load > 5}]}]")
 	f.write("load", "a", startTime, 2)
 	f.startNode().advance(startTime)
@@ -339,9 +319,8 @@ func (s *smallReadSummaries) ReadSamples(ctx context.Context, epoch topology.Epo
 
 func TestLargeSavedStateIsRestoredInParts(t *testing.T) {
 	f := newFixture(t, formatAlertRules(slices.Repeat([]string{"load > 1"}, 20)...))
-	f.Cluster.Map.ClusterVersion = topology.MinClusterVersion
 	f.write("load", "a", startTime, 2)
-	f.startNode().advance(startTime)
+	f.startNode().writeLegacyState(0, map[string]int64{"a": 0})
 	node := f.startNode()
 	summaries := &smallReadSummaries{Summaries: node.config.Summaries, maxSeries: 3}
 	node.config.Summaries = summaries
@@ -351,10 +330,6 @@ func TestLargeSavedStateIsRestoredInParts(t *testing.T) {
 }
 
 func TestRestoredAlertsHaveTheirValues(t *testing.T) {
-	forEachClusterVersion(t, testRestoredAlertsHaveTheirValues)
-}
-
-func testRestoredAlertsHaveTheirValues(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	f := newFixture(t, formatAlertRule("", `annotations: {value: "{{ $value }}"}`))
 	f.write("load", "a", startTime, 2)
 	f.write("load", "b", startTime, 3)

@@ -129,7 +129,7 @@ func (r *rule) getReportedTime(stepTime int64) time.Time {
 }
 
 // getPostedTime is getReportedTime without the part of QueryOffset that exceeds watermark, since Alertmanager takes an alert as firing
-// until its endsAt. The revisions lack the step's offset at cluster version 1, and the end of a removed rule is no step of theirs.
+// until its endsAt. The end of a removed rule is no step of its revisions.
 func (r *rule) getPostedTime(stepTime, watermark int64) time.Time {
 	return time.UnixMilli(min(r.getReportedTime(stepTime).UnixMilli(), max(stepTime, watermark))).UTC()
 }

@@ -45,9 +45,6 @@ func (a *application) getDeferredAge(state *alertRule) int64 {
 // applyToRule applies the steps in order, up to the first that may succeed later.
 // A step that fails permanently keeps the alerts as they are.
 func (a *application) applyToRule(state *alertRule) {
-	state.mutex.Lock()
-	state.updateDeliveredThrough()
-	state.mutex.Unlock()
 	var err error
 	var points []statePoint
 	evaluatedAt, rowCount, previous := state.evaluatedAt, state.rowCount, max(state.evaluatedAt, state.restoredAt)
@@ -101,7 +98,7 @@ func (a *application) applyToRule(state *alertRule) {
 	state.isUnsaved = state.isUnsaved || a.task.isDeferred
 }
 
-// isReplay reports a step that the previous evaluator has applied, at cluster version 1.
+// isReplay reports a step that the previous evaluator has applied, and saved as series.
 func (a *application) isReplay(state *alertRule, stepTime int64) bool {
 	return stepTime <= state.restoredAt && !a.task.isDeferred
 }

@@ -52,7 +52,7 @@ func (d *document) applyStart(encoded []byte) error {
 // which their source has evaluated its rules, or 0 while that is unknown. A historyEnd that is ahead of the clock counts as now.
 func (s *Service) SkipHistory(ctx context.Context, historyEnd, newestTime int64) error {
 	published, err := s.config.Cluster.WaitPublished(ctx, 0)
-	if err != nil || s.config.Cluster.Map().ClusterVersion < topology.ClusterVersion2 {
+	if err != nil {
 		return err
 	}
 	s.reloadMutex.Lock()

@@ -13,7 +13,6 @@ import (
 
 	"panedb/internal/partition"
 	"panedb/internal/syncutil"
-	"panedb/internal/topology"
 )
 
 const (
@@ -53,17 +52,13 @@ type transaction struct {
 	hasFailed   bool
 }
 
-func (s *Service) hasStateTable() bool {
-	return s.config.Cluster.Map().ClusterVersion >= topology.ClusterVersion2
-}
-
 func (r *alertRule) hasPendingTransaction() bool { return r.table != nil && r.table.pending != nil }
 
 // saveRules commits the state of the rules that have changed, and then releases their changes to the
 // senders and their outputs to the writer. No batch of the rules may run. It releases stateMutex meanwhile.
 func (e *evaluator) saveRules(ctx context.Context, states []*alertRule) {
 	e.trimRecentEnds(states)
-	lags, hasTable := lagEncoder{}, e.hasStateTable()
+	lags := lagEncoder{}
 	var unsaved []*alertRule
 	for _, state := range states {
 		if !state.isRestored || state.isRetired.Load() {
@@ -72,12 +67,10 @@ func (e *evaluator) saveRules(ctx context.Context, states []*alertRule) {
 		e.hasNewState = e.hasNewState || state.queuedOutputSequence < state.nextOutputSequence
 		state.mutex.Lock()
 		state.removeWrittenOutputs()
-		if state.table == nil && hasTable && state.evaluatedAt >= state.restoredAt {
+		if state.table == nil && state.evaluatedAt >= state.restoredAt {
 			state.table, state.isUnsaved = newSavedTable(0), true // This converts the state of cluster version 1.
 		}
-		if state.table == nil {
-			e.releaseOutputs(state, state.nextOutputSequence)
-		} else if state.isUnsaved || state.table.pending != nil || state.rule.Until != 0 {
+		if state.table != nil && (state.isUnsaved || state.table.pending != nil || state.rule.Until != 0) {
 			unsaved = append(unsaved, state)
 		}
 		state.mutex.Unlock()

@@ -56,42 +56,38 @@ func (f *fixture) restoreNode() *testNode {
 }
 
 func TestFailingRuleKeepsItsAlertsAndTheirSeries(t *testing.T) {
-	forEachClusterVersion(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
-		f := newFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 1, for: 30s}, {alert: Count, expr: 'count(ALERTS{alertname="High"}) == 2'}]}]`)
-		f.write("load", "b", startTime+2*pane, 2)
-		node := f.startNode()
-		node.runLoads(0, 2, 2, 2)
-		require.Equal(t, []string{" from 2", "a from 2"}, describeSent(node.dispatch()))
-		node.engine = interceptedEngine{node.queries, func(_ context.Context, queries []query.BatchQuery) error {
-			if strings.Contains(queries[0].Query, "load") {
-				return errRuleResult.Errorf("duplicate series")
-			}
-			return nil
-		}}
-		node.runLoads(3, slices.Repeat([]float64{2}, 30)...)
-		require.Empty(t, node.dispatchChanges())
-		require.Equal(t, map[string]float64{`{alertstate="firing", instance="a"}`: 1, `{alertstate="pending", instance="b"}`: 1},
-			node.queryInstant(`count by (alertstate, instance) (last_over_time(ALERTS{alertname="High"}[1s]))`))
-		node = f.restoreNode()
-		require.Equal(t, []string{" from 2", "a from 2"}, describeSent(node.dispatch()))
-		node.runLoads(33, 0)
-		require.Equal(t, []string{" from 2 to 33", "a from 2 to 33"}, node.dispatchChanges())
-	})
+	f := newFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 1, for: 30s}, {alert: Count, expr: 'count(ALERTS{alertname="High"}) == 2'}]}]`)
+	f.write("load", "b", startTime+2*pane, 2)
+	node := f.startNode()
+	node.runLoads(0, 2, 2, 2)
+	require.Equal(t, []string{" from 2", "a from 2"}, describeSent(node.dispatch()))
+	node.engine = interceptedEngine{node.queries, func(_ context.Context, queries []query.BatchQuery) error {
+		if strings.Contains(queries[0].Query, "load") {
+			return errRuleResult.Errorf("duplicate series")
+		}
+		return nil
+	}}
+	node.runLoads(3, slices.Repeat([]float64{2}, 30)...)
+	require.Empty(t, node.dispatchChanges())
+	require.Equal(t, map[string]float64{`{alertstate="firing", instance="a"}`: 1, `{alertstate="pending", instance="b"}`: 1},
+		node.queryInstant(`count by (alertstate, instance) (last_over_time(ALERTS{alertname="High"}[1s]))`))
+	node = f.restoreNode()
+	require.Equal(t, []string{" from 2", "a from 2"}, describeSent(node.dispatch()))
+	node.runLoads(33, 0)
+	require.Equal(t, []string{" from 2 to 33", "a from 2 to 33"}, node.dispatchChanges())
 }
 
 func TestRestoreKeepsAnAlertstateLabel(t *testing.T) {
-	forEachClusterVersion(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
-		f := newFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 1}, {alert: Escalated, expr: 'ALERTS{alertname="High"}'}]}]`)
-		node := f.startNode()
-		node.runLoads(0, 2, 2)
-		expected := node.dispatch()
-		node.advance(startTime + pane)
-		node = f.startNode()
-		node.runLoads(2, 2)
-		actual := node.dispatch()
-		require.Equal(t, describeSent(expected), describeSent(actual))
-		require.Equal(t, "firing", actual[0].Labels.Get(alertStateLabel))
-	})
+	f := newFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 1}, {alert: Escalated, expr: 'ALERTS{alertname="High"}'}]}]`)
+	node := f.startNode()
+	node.runLoads(0, 2, 2)
+	expected := node.dispatch()
+	node.advance(startTime + pane)
+	node = f.startNode()
+	node.runLoads(2, 2)
+	actual := node.dispatch()
+	require.Equal(t, describeSent(expected), describeSent(actual))
+	require.Equal(t, "firing", actual[0].Labels.Get(alertStateLabel))
 }
 
 func TestChangedForRevisesNoSavedAlert(t *testing.T) {
@@ -322,28 +318,38 @@ func TestLargeRuleDoesNotFailASmallOne(t *testing.T) {
 	require.Len(t, node.listAlerts(), 108)
 }
 
-func TestUpgradeConvertsTheSavedSeries(t *testing.T) {
-	for _, restartsNode := range []bool{false, true} {
-		f := newFixture(t, formatAlertRule("", `for: 30s, annotations: {value: "{{ $value }}"}`))
-		f.Cluster.Map.ClusterVersion = topology.MinClusterVersion
-		f.write("load", "b", startTime+3*pane, 3)
-		f.setStatus(http.StatusServiceUnavailable)
-		node := f.startNode()
-		node.runLoads(0, 2, 2, 2, 2)
-		require.Zero(t, f.table.ReadPage(node.getRuleSet().rules[0].id, "").Version)
-		f.Cluster.Map.ClusterVersion = topology.ClusterVersion2
-		if restartsNode {
-			node = f.startNode()
+// writeLegacyState saves what an evaluator of cluster version 1 leaves after lastStep, if Alertmanager
+// has accepted no change. activeSteps holds, by instance, the step since which its alert is active.
+func (n *testNode) writeLegacyState(lastStep int64, activeSteps map[string]int64) {
+	var samples []ingest.Sample
+	for _, member := range n.getRuleSet().rules {
+		samples = append(samples, newMarker(evaluatedMetric, member.id, startTime+lastStep*pane, float64(lastStep+1)))
+		for instance, step := range activeSteps {
+			series := labels.FromStrings("__name__", stateMetric, ruleLabel, member.id, "alertname", member.Name, "instance", instance)
+			samples = append(samples, ingest.Sample{Labels: series, Timestamp: startTime + step*pane, Value: float64(startTime+step*pane) / 1000})
 		}
-		node.runLoads(4, 2)
-		f.deleteSeries(`{__name__=~"panedb_.*|ALERTS.*"}`)
-		f.setStatus(http.StatusOK)
-		node = f.startNode()
-		node.runLoads(5, 0)
-		sent := node.dispatch()
-		require.Equal(t, []string{"a from 2", "a from 2 to 5", "b from 5"}, describeSent(sent))
-		require.Equal(t, "2", sent[0].Annotations.Get("value"))
 	}
+	require.NoError(n.t, n.Append(n.t.Context(), samples, ingest.AppendOptions{}))
+	n.Publish(startTime + lastStep*pane)
+}
+
+func TestUpgradeConvertsTheSavedSeries(t *testing.T) {
+	f := newFixture(t, formatAlertRule("", `for: 30s, annotations: {value: "{{ $value }}"}`))
+	node := f.startNode()
+	for step := range int64(4) {
+		f.write("load", "a", startTime+step*pane, 2)
+	}
+	f.write("load", "b", startTime+3*pane, 3)
+	f.setStatus(http.StatusServiceUnavailable)
+	node.writeLegacyState(3, map[string]int64{"a": 0, "b": 3})
+	node.runLoads(4, 2)
+	f.deleteSeries(`{__name__=~"panedb_.*|ALERTS.*"}`)
+	f.setStatus(http.StatusOK)
+	node = f.startNode()
+	node.runLoads(5, 0)
+	sent := node.dispatch()
+	require.Equal(t, []string{"a from 2", "a from 2 to 5", "b from 5"}, describeSent(sent))
+	require.Equal(t, "2", sent[0].Annotations.Get("value"))
 }
 
 func TestRuleThatLostItsTableRepeatsNoStep(t *testing.T) {

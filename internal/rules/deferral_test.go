@@ -282,26 +282,24 @@ func TestAggregateWaitsForTheBacklogOfASenderThatReturnsLate(t *testing.T) {
 }
 
 func TestSilentJobOfAnInstanceLosesNoTransition(t *testing.T) {
-	forEachClusterVersion(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
-		for _, hasTakeover := range []bool{false, true} {
-			f := newFixture(t, formatAlertRules("max by (instance) (load) > 1"))
-			node := f.startNode()
-			node.runLoads(0, 0)
-			f.behind = []BehindProducer{{watermark.BehindProducer{CompleteThrough: startTime, IsSilent: true}, "other", "a"}}
-			node.runLoads(1, 2, 2, 0, 0)
-			node.runLoads(5, slices.Repeat([]float64{2}, 25)...)
-			// An expected failure: the end at step 3 and the start at step 5 should not wait for the job "other".
-			require.Equal(t, []string{"a from 1"}, node.dispatchChanges())
-			node.runLoads(30, 2)
-			if hasTakeover && f.Cluster.Map.ClusterVersion == topology.ClusterVersion2 { // Version 1 saves no limits of silent producers.
-				node = f.startNode()
-			}
-			f.behind = nil
-			node.runLoads(31, 0)
-			require.Equal(t, []string{"a from 1 to 3", "a from 5", "a from 5 to 31"}, node.dispatchChanges(), "hasTakeover=%t", hasTakeover)
-			require.Equal(t, node.queryRange("count(load > 1)"), node.queryRange("count(ALERTS)"))
+	for _, hasTakeover := range []bool{false, true} {
+		f := newFixture(t, formatAlertRules("max by (instance) (load) > 1"))
+		node := f.startNode()
+		node.runLoads(0, 0)
+		f.behind = []BehindProducer{{watermark.BehindProducer{CompleteThrough: startTime, IsSilent: true}, "other", "a"}}
+		node.runLoads(1, 2, 2, 0, 0)
+		node.runLoads(5, slices.Repeat([]float64{2}, 25)...)
+		// An expected failure: the end at step 3 and the start at step 5 should not wait for the job "other".
+		require.Equal(t, []string{"a from 1"}, node.dispatchChanges())
+		node.runLoads(30, 2)
+		if hasTakeover {
+			node = f.startNode()
 		}
-	})
+		f.behind = nil
+		node.runLoads(31, 0)
+		require.Equal(t, []string{"a from 1 to 3", "a from 5", "a from 5 to 31"}, node.dispatchChanges(), "hasTakeover=%t", hasTakeover)
+		require.Equal(t, node.queryRange("count(load > 1)"), node.queryRange("count(ALERTS)"))
+	}
 }
 
 // An expected failure: the reader of ALERTS should end at step 3 and start again at step 4, as R0 does.

@@ -73,8 +73,6 @@ type document struct {
 	// OffsetsSince is the time after which recording rules follow their query offsets. While it is nil they
 	// ignore those, as the nodes before topology.ClusterVersion2 do.
 	OffsetsSince *int64 `json:"offsetsSince,omitempty"`
-	// isVersion1 is set before topology.ClusterVersion2, when other nodes may assign a removed rule by its own expression.
-	isVersion1 bool
 }
 
 func newDocument(definitions []Definition, config Config) document {

@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"panedb/internal/matrix"
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/summary"
 	"panedb/internal/syncutil"
@@ -82,7 +81,7 @@ func (s *Service) KeepRecordedPoints(ctx context.Context, matcherSets [][]*label
 	if len(s.getRuleSet().recordings) == 0 {
 		return nil
 	}
-	err := s.keepRecordedPoints(ctx, matcherSets, minTime, maxTime, s.hasStateTable())
+	err := s.keepRecordedPoints(ctx, matcherSets, minTime, maxTime, true)
 	if errors.Is(err, errRetentionFull) {
 		return s.keepRecordedPoints(ctx, matcherSets, minTime, maxTime, false)
 	}
@@ -134,9 +133,6 @@ func (s *Service) keepRecordedPoints(ctx context.Context, matcherSets [][]*label
 			break
 		}
 		keptThrough = published.Watermark
-	}
-	if !s.hasStateTable() {
-		return nil
 	}
 	return runWithTimeout(ctx, d.publishRecord)
 }
@@ -255,9 +251,6 @@ func (d *deletion) keepPointsOfName(ctx context.Context, name string, readers []
 				isDeleted := series.Timestamps[0] >= d.deleted.MinTime && getLastTime(series.Timestamps) <= d.deleted.MaxTime && d.isDeleted(series.Labels)
 				return isDeleted || !d.pairs.canSelect(selectors)
 			})
-			if !d.hasStateTable() {
-				changed = d.set.addFinalMarkers(changed, member, frozen[i].Through)
-			}
 			kept = mergeSeries(kept, changed)
 		}
 		return d.savePoints(ctx, kept, true)
@@ -435,18 +428,4 @@ func (d *deletion) addDeletedInputs(ctx context.Context, member *rule) (readsDel
 		d.pairs.addSeries(series, index, max(0, slices.IndexFunc(d.deleted.MatcherSets, selectsSeries)))
 	}
 	return len(listed) > 0 || isTruncated, err
-}
-
-// addFinalMarkers ends the series just before the rule's first step after completeThrough, which continues those that
-// still have inputs. At cluster version 1 no step is frozen, so that step writes no stale marker for the others.
-func (s *ruleSet) addFinalMarkers(series []summary.Series, member *rule, completeThrough int64) []summary.Series {
-	next := member.recorded.GetNextSampleTime(completeThrough)
-	isGapVisible := member.pointDelay > 0 || slices.ContainsFunc(s.rules, func(reader *rule) bool { return reader.isBefore(member) })
-	for i := 0; !isGapVisible && i < len(series); i++ {
-		last := len(series[i].Timestamps) - 1
-		if time := series[i].Timestamps[last]; time+member.interval >= next && next-time < topology.LookbackDelta && next-1 > time && !isStaleMarker(series[i], last) {
-			appendSample(&series[i], next-1, matrix.Absent, nil)
-		}
-	}
-	return series
 }

@@ -23,10 +23,6 @@ import (
 
 // Slow evaluations, slow dispatches and failovers may repeat a transition, but must lose none.
 func TestEveryTransitionIsDelivered(t *testing.T) {
-	forEachClusterVersion(t, testEveryTransitionIsDelivered)
-}
-
-func testEveryTransitionIsDelivered(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	const stepCount, hostCount = 80, 5
 	listTransitions := func(t *testing.T, seed uint64, ruleFields string, isDisturbed bool) []string {
 		f := newFixture(t, formatAlertRule("", ruleFields))
@@ -78,10 +74,6 @@ func TestCatchUpSendsTheChangesOfAnAlertInOrder(t *testing.T) {
 }
 
 func TestNextEvaluatorSendsWhatAlertmanagerHadNotAccepted(t *testing.T) {
-	forEachClusterVersion(t, testNextEvaluatorSendsWhatAlertmanagerHadNotAccepted)
-}
-
-func testNextEvaluatorSendsWhatAlertmanagerHadNotAccepted(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	f := newFixture(t, formatAlertRule("", `annotations: {value: "{{ $value }}"}`))
 	working := f.alertmanagerURL
 	failing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
@@ -363,10 +355,6 @@ func TestNodeThatWasCutOffSendsNothingOld(t *testing.T) {
 }
 
 func TestNextEvaluatorRepeatsNoDeliveredChange(t *testing.T) {
-	forEachClusterVersion(t, testNextEvaluatorRepeatsNoDeliveredChange)
-}
-
-func testNextEvaluatorRepeatsNoDeliveredChange(t *testing.T, newFixture func(testing.TB, string) *fixture) {
 	f := newFixture(t, formatAlertRule("", ""))
 	node := f.startNode()
 	for step, load := range []float64{2, 0, 2} {

@@ -34,8 +34,6 @@ type evaluator struct {
 	// published is the epoch that it reads. savedTimes holds for that epoch.
 	published  topology.Published
 	savedTimes savedTimes
-	// lastWatermark is that of the epoch before. A reload that is first seen at published came after it.
-	lastWatermark int64
 	// hasNewState reports that state has been queued since published was opened.
 	hasNewState bool
 	gate        gate
@@ -60,7 +58,7 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	e.start = e.getClock()
 	e.publications.addWatermark(published.Watermark, e.start)
 	e.progress.observeWatermark(published.Watermark, e.start)
-	if e.lastWatermark = e.published.Watermark; published.Number > e.published.Number {
+	if published.Number > e.published.Number {
 		e.published = published
 	}
 	e.gate.observeEpoch(e.published)
@@ -84,9 +82,6 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	e.resolveEndedRules(ctx, states)
 	e.evaluateDueSteps(ctx, slices.Clone(states))
 	states = slices.DeleteFunc(states, (*alertRule).isRunning)
-	for _, state := range states {
-		state.confirmDeliveries()
-	}
 	e.saveRules(ctx, states)
 }
 
@@ -264,7 +259,7 @@ func (e *evaluator) assignAlertRules() map[string]*alertRule {
 			state = newAlertRule(definition)
 			state.external = e.getExternalLabels()
 		} else if !state.isRunning() {
-			state.setDefinition(definition, e.lastWatermark, assigned.set.isVersion1)
+			state.definition, state.revisions = definition, definition.revisions
 			state.selectRevision(e.published.Watermark)
 		}
 		owned[id] = state

@@ -36,7 +36,7 @@ type faultState struct {
 	// unreachableAt is when a node was last known not to be alive. That includes this one, before its start.
 	unreachableAt int64
 	// localEnd is the local time of the last fault that this node has seen, or of its last takeover of a rule,
-	// which may have been waiting. Cluster version 1 publishes no fault.
+	// which may have been waiting.
 	localEnd atomic.Int64
 }
 

@@ -131,19 +131,6 @@ func newFixture(t testing.TB, ruleFile string) *fixture {
 	return f
 }
 
-// forEachClusterVersion runs a test with the state in series, and in the table.
-func forEachClusterVersion(t *testing.T, test func(t *testing.T, newFixture func(testing.TB, string) *fixture)) {
-	for _, version := range []topology.ClusterVersion{topology.MinClusterVersion, topology.ClusterVersion2} {
-		t.Run(fmt.Sprint("cluster version ", version), func(t *testing.T) {
-			test(t, func(t testing.TB, ruleFile string) *fixture {
-				f := newFixture(t, ruleFile)
-				f.Cluster.Map.ClusterVersion = version
-				return f
-			})
-		})
-	}
-}
-
 // deleteSeries deletes all samples so far of the series that match any of selectors.
 func (f *fixture) deleteSeries(selectors ...string) {
 	matcherSets, err := compiler.Parser().ParseMetricSelectors(selectors)

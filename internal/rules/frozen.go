@@ -23,7 +23,7 @@ import (
 )
 
 // Storing a point keeps it, but cannot keep it absent. So a deletion also freezes the series and steps that
-// it has stored: they have their stored samples, and no computed one. It needs topology.ClusterVersion2.
+// it has stored: they have their stored samples, and no computed one.
 
 const (
 	deletionsDocumentKey = "rules-deletions"

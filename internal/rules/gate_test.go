@@ -13,7 +13,6 @@ import (
 
 	"panedb/internal/budget"
 	"panedb/internal/matrix"
-	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
 
@@ -131,7 +130,6 @@ func TestRulesWaitWhileMostProducersAreBehind(t *testing.T) {
 func TestSlowMinorityDelaysOnlyItsOwnAlerts(t *testing.T) {
 	for seed := range uint64(5) {
 		fleet, random := newSimulatedFleet(t, hostRules, 5), rand.New(rand.NewPCG(seed, 0))
-		fleet.Cluster.Map.ClusterVersion = topology.ClusterVersion2 - topology.ClusterVersion(seed%2)
 		fleet.runPromptly(0, 10)
 		for step := int64(11); step <= 70; step++ {
 			if seed > 0 && random.IntN(5) == 0 {

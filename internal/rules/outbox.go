@@ -140,7 +140,6 @@ func (r *alertRule) addChange(changed alert) {
 	changed.series = labels.EmptyLabels()
 	added := change{alert: changed, external: r.external}
 	r.outbox.appendChange(added)
-	r.hasUnconfirmedChanges = true
 	delete(r.recentEnds, added.key)
 	if added.resolvedAt != 0 {
 		r.recentEnds[added.key] = &added

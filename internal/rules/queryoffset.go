@@ -18,7 +18,7 @@ func (s *ruleSet) findRuleWithIgnoredOffset() *rule {
 // startQueryOffsets sets document.OffsetsSince after an upgrade, on one node. The next epoch repeats it after an error or a conflict.
 func (s *Service) startQueryOffsets(ctx context.Context) {
 	current := s.getInstalledRuleSet()
-	if first := current.set.findRuleWithIgnoredOffset(); first == nil || current.isVersion1 || s.getAssignment().getOwner(first) != s.config.Cluster.LocalNode() {
+	if first := current.set.findRuleWithIgnoredOffset(); first == nil || s.getAssignment().getOwner(first) != s.config.Cluster.LocalNode() {
 		return
 	}
 	published, err := s.config.Cluster.SyncDocuments(ctx)

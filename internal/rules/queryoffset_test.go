@@ -1,12 +1,11 @@
 package rules
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"panedb/internal/topology"
 )
 
 func TestCatchUpReadsEachPointOfAQueryOffset(t *testing.T) {
@@ -34,19 +33,19 @@ func TestRulesContinueTheRestoredPointsOfAQueryOffset(t *testing.T) {
 	require.Equal(t, map[string]float64{"{}": 4}, node.queryInstant("sum(count_over_time(r[1h]))"))
 }
 
-// Nodes of cluster version 1 ignore the offset, and all nodes must give one answer.
+// A rule set of cluster version 1 has ignored the offset, and its points must stay.
 func TestQueryOffsetOfARecordingRuleWaitsForTheUpgrade(t *testing.T) {
 	f := newFixture(t, `groups: [{name: a, query_offset: 1m, rules: [{record: r, expr: time()}]}, {name: b, rules: [{record: reader, expr: r}]}]`)
-	f.Cluster.Map.ClusterVersion = topology.MinClusterVersion
 	node := f.startNode()
+	encoded, _ := f.GetDocument(documentKey)
+	require.NoError(t, f.PutDocument(t.Context(), documentKey, bytes.Replace(encoded, []byte(`,"offsetsSince":0`), nil, 1)))
 	requireAge := func(seconds float64) {
 		for _, name := range []string{"r", "reader"} {
 			require.Equal(t, map[string]float64{"{}": seconds}, node.queryInstant("time() - sum("+name+")"), name)
 		}
 	}
-	node.writeSteps(0, 8)
+	node.Publish(startTime + 8*pane)
 	requireAge(0)
-	f.Cluster.Map.ClusterVersion = topology.ClusterVersion2
 	node.writeSteps(9, 9)
 	expected := node.queryRange("reader")
 	for step := int64(10); step <= 15; step++ {

@@ -402,7 +402,7 @@ func (o *ruleOutput) encode(encoder *wire.Encoder) {
 }
 
 func (r *alertRule) decodeOutput(decoder recordDecoder, sequence uint64) ruleOutput {
-	output := ruleOutput{state: r, rule: r.rule, sequence: sequence}
+	output := ruleOutput{state: r, sequence: sequence}
 	for range decoder.Count() {
 		point := statePoint{key: decodeAlertKey(decoder.Decoder)}
 		point.alertLabels, point.time, point.activeSince = decoder.decodeLabelsReference(point.key), decoder.Varint(), decoder.Float64()

@@ -15,7 +15,6 @@ import (
 
 	"panedb/internal/disk"
 	"panedb/internal/retry"
-	"panedb/internal/topology"
 )
 
 const (
@@ -32,10 +31,8 @@ var publishRetryPolicy = retry.Policy{MinDelay: time.Second, MaxDelay: 30 * time
 // installedRuleSet is the decoded form of one version of the document, the startDocument and the deletions.
 type installedRuleSet struct {
 	encoded, encodedStart, encodedDeletions []byte
-	// isVersion1 reports a cluster version before topology.ClusterVersion2.
-	isVersion1 bool
-	hasDeltas  bool
-	set        *ruleSet
+	hasDeltas                               bool
+	set                                     *ruleSet
 }
 
 func (s *Service) getDocuments() (documents installedRuleSet) {
@@ -43,14 +40,13 @@ func (s *Service) getDocuments() (documents installedRuleSet) {
 	documents.encodedStart, _ = s.config.Cluster.GetDocument(startDocumentKey)
 	documents.encodedDeletions, _ = s.config.Cluster.GetDocument(deletionsDocumentKey)
 	documents.hasDeltas = s.config.HasDeltas != nil && s.config.HasDeltas()
-	documents.isVersion1 = s.config.Cluster.Map().ClusterVersion < topology.ClusterVersion2
 	return documents
 }
 
 // hasDocuments takes constant time for slices with the same address.
 func (i *installedRuleSet) hasDocuments(other installedRuleSet) bool {
 	return bytes.Equal(i.encoded, other.encoded) && bytes.Equal(i.encodedStart, other.encodedStart) &&
-		bytes.Equal(i.encodedDeletions, other.encodedDeletions) && i.isVersion1 == other.isVersion1 && i.hasDeltas == other.hasDeltas
+		bytes.Equal(i.encodedDeletions, other.encodedDeletions) && i.hasDeltas == other.hasDeltas
 }
 
 // getRuleSet returns the cluster's rule set, as far as this node knows it.
@@ -67,7 +63,6 @@ func (s *Service) getInstalledRuleSet() *installedRuleSet {
 		return previous
 	}
 	decoded, err := decodeDocument(documents.encoded)
-	decoded.isVersion1 = documents.isVersion1
 	var set *ruleSet
 	if err = cmp.Or(err, decoded.applyStart(documents.encodedStart)); err == nil {
 		set, err = newRuleSet(decoded)
@@ -266,9 +261,6 @@ func (s *Service) replaceRuleSet(ctx context.Context, getReplacement func(curren
 		}
 		loaded, ruleCount := s.inheritAlertmanagers(*replacement, current.set), len(replacement.Rules)
 		if loaded.Digest == current.set.Digest {
-			if current.isVersion1 {
-				return nil
-			}
 			// The proposal of a failed reload can still be in transit, and must not take effect after this one.
 			if isFenced, err := s.config.Cluster.ReplaceDocument(ctx, documentKey, current.encoded, current.encoded); err != nil || isFenced {
 				return err
@@ -280,7 +272,7 @@ func (s *Service) replaceRuleSet(ctx context.Context, getReplacement func(curren
 			boundary, err := s.getBoundary(ctx, published, ended)
 			return err == nil && boundary >= ended.recorded.EndTime
 		}
-		if err := loaded.prepareToReplace(current.set, published.Watermark, s.getClusterTime(), !current.isVersion1, isStored); err != nil {
+		if err := loaded.prepareToReplace(current.set, published.Watermark, s.getClusterTime(), isStored); err != nil {
 			return err
 		}
 		encoded, _ := json.Marshal(loaded) // Strings, integers and their containers always marshal.

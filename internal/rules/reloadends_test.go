@@ -40,31 +40,29 @@ func TestRepeatedReloadsKeepAQueuedEnd(t *testing.T) {
 }
 
 func TestEndOfAReplacedRulePrecedesTheNewStart(t *testing.T) {
-	forEachClusterVersion(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
-		const hostCount = 40
-		f := newFixture(t, formatAlertRule("", ""))
-		f.writeHosts("load", hostCount, startTime, 2)
-		node := f.startNode()
-		node.advance(startTime)
-		require.Len(t, node.dispatchChanges(), hostCount)
-		var refusedCount atomic.Int64
-		f.getStatus.Store(new(func(body []byte) int {
-			// Only the old rule's notifications have its expression, in their links.
-			if strings.Contains(string(body), "%3E+1") && refusedCount.Add(1) <= 2*laneCount {
-				return http.StatusServiceUnavailable
-			}
-			return http.StatusOK
-		}))
-		node.reloadRules(`groups: [{name: moved, rules: [{alert: High, expr: load > 0}]}]`)
-		node.advance(startTime + pane)
-		sent := node.dispatchChanges()
-		require.Len(t, sent, 2*hostCount)
-		for pair := range slices.Chunk(sent, 2) {
-			host := strings.Fields(pair[0])[0]
-			require.Equal(t, []string{host + " from 0 to 1", host + " from 1"}, pair)
+	const hostCount = 40
+	f := newFixture(t, formatAlertRule("", ""))
+	f.writeHosts("load", hostCount, startTime, 2)
+	node := f.startNode()
+	node.advance(startTime)
+	require.Len(t, node.dispatchChanges(), hostCount)
+	var refusedCount atomic.Int64
+	f.getStatus.Store(new(func(body []byte) int {
+		// Only the old rule's notifications have its expression, in their links.
+		if strings.Contains(string(body), "%3E+1") && refusedCount.Add(1) <= 2*laneCount {
+			return http.StatusServiceUnavailable
 		}
-		require.Greater(t, refusedCount.Load(), int64(2*laneCount))
-	})
+		return http.StatusOK
+	}))
+	node.reloadRules(`groups: [{name: moved, rules: [{alert: High, expr: load > 0}]}]`)
+	node.advance(startTime + pane)
+	sent := node.dispatchChanges()
+	require.Len(t, sent, 2*hostCount)
+	for pair := range slices.Chunk(sent, 2) {
+		host := strings.Fields(pair[0])[0]
+		require.Equal(t, []string{host + " from 0 to 1", host + " from 1"}, pair)
+	}
+	require.Greater(t, refusedCount.Load(), int64(2*laneCount))
 }
 
 func TestReplacedRuleRunsWithItsReplacement(t *testing.T) {

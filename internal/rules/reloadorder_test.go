@@ -82,17 +82,15 @@ func TestRemovedRulesThatReadEachOtherDoNotDeadlock(t *testing.T) {
 
 func TestRemovedRuleDelaysNoLaterStepOfItsReader(t *testing.T) {
 	const rules = `groups: [{name: a, rules: [%s{alert: Reader, expr: 'load > 1 unless on () ALERTS{alertname="Source"}'}]}]`
-	forEachClusterVersion(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
-		f := newFixture(t, fmt.Sprintf(rules, "{alert: Source, expr: load > 9}, "))
-		node := f.startNode()
-		node.runLoads(0, 0, 0, 0)
-		node.reloadRules(fmt.Sprintf(rules, ""))
-		node.runLoads(3, 5)
-		require.Equal(t, []string{"a from 3"}, node.dispatchChanges())
-		node = f.restoreNode()
-		node.runLoads(4, 0)
-		require.Contains(t, node.dispatchChanges(), "a from 3 to 4")
-	})
+	f := newFixture(t, fmt.Sprintf(rules, "{alert: Source, expr: load > 9}, "))
+	node := f.startNode()
+	node.runLoads(0, 0, 0, 0)
+	node.reloadRules(fmt.Sprintf(rules, ""))
+	node.runLoads(3, 5)
+	require.Equal(t, []string{"a from 3"}, node.dispatchChanges())
+	node = f.restoreNode()
+	node.runLoads(4, 0)
+	require.Contains(t, node.dispatchChanges(), "a from 3 to 4")
 }
 
 // An expected failure: the correct result is Escalated and Source.

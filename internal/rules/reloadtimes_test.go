@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/partition"
-	"panedb/internal/topology"
 )
 
 func TestAddedQueryOffsetKeepsTheTimesOfEarlierSteps(t *testing.T) {
@@ -37,26 +36,24 @@ func TestAddedQueryOffsetDatesNoEndInTheFuture(t *testing.T) {
 		require.WithinRange(node.t, sent[0].StartsAt, time.UnixMilli(startTime+pane), sent[0].EndsAt)
 		require.WithinRange(node.t, sent[0].EndsAt, time.UnixMilli(startTime+3*pane), time.UnixMilli(node.Epoch().Watermark))
 	}
-	forEachClusterVersion(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
-		for name, lastLoad := range map[string]float64{"removed rule": 2, "resent end": 0} {
-			t.Run(name, func(t *testing.T) {
-				node := newFixture(t, fmt.Sprintf(rules, "0s")).startNode()
-				node.runLoads(0, 0, 2, 2, lastLoad)
-				require.NotEmpty(t, node.dispatch())
-				node.reloadRules(fmt.Sprintf(rules, "5m"))
-				node.runLoads(4, lastLoad)
-				if lastLoad > 1 {
-					node.reloadRules("groups: []")
-					node.runLoads(5, lastLoad)
-					requirePastEnd(node)
-				}
-				node.advanceClock(2 * resendInterval)
+	for name, lastLoad := range map[string]float64{"removed rule": 2, "resent end": 0} {
+		t.Run(name, func(t *testing.T) {
+			node := newFixture(t, fmt.Sprintf(rules, "0s")).startNode()
+			node.runLoads(0, 0, 2, 2, lastLoad)
+			require.NotEmpty(t, node.dispatch())
+			node.reloadRules(fmt.Sprintf(rules, "5m"))
+			node.runLoads(4, lastLoad)
+			if lastLoad > 1 {
+				node.reloadRules("groups: []")
+				node.runLoads(5, lastLoad)
 				requirePastEnd(node)
-				node.progress.restart(node.advanceClock(2 * resendInterval)) // The watermark is unknown after a pause of the process.
-				requirePastEnd(node)
-			})
-		}
-	})
+			}
+			node.advanceClock(2 * resendInterval)
+			requirePastEnd(node)
+			node.progress.restart(node.advanceClock(2 * resendInterval)) // The watermark is unknown after a pause of the process.
+			requirePastEnd(node)
+		})
+	}
 }
 
 func TestShorterIntervalAddsNoStepBeforeTheReload(t *testing.T) {
@@ -96,17 +93,6 @@ func TestShorterIntervalAddsNoStepToRulesThatWaitForEachOther(t *testing.T) {
 	}
 }
 
-// An expected failure: the correct result is "a from 5" alone.
-func TestShorterIntervalAddsStepsToAReaderOfAlertsDuringAnUpgrade(t *testing.T) {
-	f := newFixture(t, fmt.Sprintf(alertReaderRules["own alerts"], "1h", 9))
-	f.Cluster.Map.ClusterVersion = topology.MinClusterVersion
-	node := f.startNode()
-	node.runLoads(0, 0, 5, 5, 0, 0)
-	node.reloadRules(fmt.Sprintf(alertReaderRules["own alerts"], "15s", 1))
-	node.runLoads(5, 5)
-	require.Equal(t, []string{"a from 1", "a from 1 to 3", "a from 5"}, node.dispatchChanges())
-}
-
 // The reader may be the only one on its node, and so look for no marker before its own last step.
 func TestReaderFindsTheLastStepOfALongerInterval(t *testing.T) {
 	node := newFixture(t, fmt.Sprintf(alertReaderRules["cyclic groups"], "1h", 9)).startNode()
@@ -120,15 +106,13 @@ func TestReaderFindsTheLastStepOfALongerInterval(t *testing.T) {
 }
 
 func TestRulesThatWaitForEachOtherContinueAfterAShorterInterval(t *testing.T) {
-	forEachClusterVersion(t, func(t *testing.T, newFixture func(testing.TB, string) *fixture) {
-		for name, rules := range alertReaderRules {
-			node := newFixture(t, fmt.Sprintf(rules, "1m", 9)).startNode()
-			node.runLoads(0, 0, 0, 0, 0)
-			node.reloadRules(fmt.Sprintf(rules, "15s", 1))
-			node.runLoads(4, 5)
-			require.Equal(t, []string{"a from 4"}, node.dispatchChanges(), name)
-		}
-	})
+	for name, rules := range alertReaderRules {
+		node := newFixture(t, fmt.Sprintf(rules, "1m", 9)).startNode()
+		node.runLoads(0, 0, 0, 0, 0)
+		node.reloadRules(fmt.Sprintf(rules, "15s", 1))
+		node.runLoads(4, 5)
+		require.Equal(t, []string{"a from 4"}, node.dispatchChanges(), name)
+	}
 }
 
 func TestHeldStepOfALongerIntervalRunsWithItsReaders(t *testing.T) {

@@ -22,8 +22,8 @@ type replacements struct {
 	placedWith *rule
 }
 
-// linkReplacements sets placedWith only if canMove, because all nodes must agree on the assignment.
-func (s *ruleSet) linkReplacements(canMove bool) {
+// linkReplacements uses the rule set alone, because all nodes must agree on the assignment.
+func (s *ruleSet) linkReplacements() {
 	byName, placedCounts := map[string][]*rule{}, map[*rule]int64{}
 	for _, member := range s.allRules {
 		if !member.IsRecording {
@@ -43,7 +43,7 @@ func (s *ruleSet) linkReplacements(canMove bool) {
 			removed.replacingRules, other.replacedRules = append(removed.replacingRules, other), append(other.replacedRules, removed)
 		}
 		candidates := slices.DeleteFunc(slices.Clone(removed.replacingRules), func(other *rule) bool { return other.Until != 0 })
-		if !canMove || len(candidates) == 0 {
+		if len(candidates) == 0 {
 			continue
 		}
 		// Of several rules of one name, each is likeliest to be replaced by a new one over the same series, and otherwise in file order.

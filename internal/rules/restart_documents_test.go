@@ -140,10 +140,6 @@ func TestReloadOfUnchangedFilesOverridesADelayedProposal(t *testing.T) {
 		isProposed = true
 		require.NoError(t, f.PutDocument(t.Context(), documentKey, delayed))
 	})}
-	f.Cluster.Map.ClusterVersion = topology.MinClusterVersion
-	require.NoError(t, node.Reload(t.Context()))
-	require.False(t, isProposed)
-	f.Cluster.Map.ClusterVersion = topology.ClusterVersion2
 	require.NoError(t, node.Reload(t.Context()))
 	require.True(t, isProposed)
 	require.Equal(t, "running", node.getRuleSet().rules[0].query)

@@ -42,10 +42,7 @@ func (e *evaluator) restoreAlertRules(ctx context.Context, states []*alertRule) 
 	}
 	e.checkFence()
 	e.outputQueue.removeRetired()
-	hasTable := e.hasStateTable()
-	if hasTable {
-		pending = e.loadRules(ctx, pending)
-	}
+	pending = e.loadRules(ctx, pending)
 	for size := len(pending); len(pending) > 0; {
 		chunk := pending[:min(size, len(pending))]
 		saved, err := e.readSavedState(ctx, e.published, chunk)
@@ -64,7 +61,7 @@ func (e *evaluator) restoreAlertRules(ctx context.Context, states []*alertRule) 
 				state.restore(found, e.getClock())
 				e.gate.recordFault()
 			} else {
-				state.start(firstWatermark, found, hasTable)
+				state.start(firstWatermark, found)
 			}
 		}
 	}
@@ -73,19 +70,17 @@ func (e *evaluator) restoreAlertRules(ctx context.Context, states []*alertRule) 
 // start begins a rule that has no saved state: at its load or, if the cluster had no watermark then,
 // at firstWatermark. If previous is not nil, the rule has lost its table, as in a restored backup,
 // and repeats none of its steps.
-func (r *alertRule) start(firstWatermark int64, previous *savedState, hasTable bool) {
+func (r *alertRule) start(firstWatermark int64, previous *savedState) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.startedAt = max(cmp.Or(r.rule.Since, firstWatermark-r.rule.QueryOffset.Milliseconds()-1), firstWatermark-r.rule.QueryOffset.Milliseconds()-maxBacklog)
 	if previous != nil {
 		r.startedAt = max(r.rule.Since, previous.evaluatedAt)
 	}
-	if hasTable {
-		r.table = newSavedTable(0)
-	}
+	r.table = newSavedTable(0)
 	r.abandonedThrough = r.rule.Until // A removed rule with no state has finished its steps.
-	r.isRestored, r.isUnsaved, r.evaluatedAt, r.deliveredThrough = true, true, r.startedAt, r.startedAt
-	if previous == nil && (r.rule.Until == 0 || !hasTable) {
+	r.isRestored, r.isUnsaved, r.evaluatedAt = true, true, r.startedAt
+	if previous == nil && r.rule.Until == 0 {
 		r.addOutput(nil, r.newEvaluatedMarker())
 	}
 }

@@ -96,26 +96,6 @@ func (r *rule) listRevisionSteps(after int64) matrix.Steps {
 	return listSteps(max(after, r.Since), r.getStepEnd(), r.interval)
 }
 
-// setDefinition records the rule set's definition of the rule, which follows an epoch with lastWatermark.
-// A document of cluster version 1 has no Revisions, so the state then keeps its own.
-func (r *alertRule) setDefinition(definition *rule, lastWatermark int64, isVersion1 bool) {
-	previous := r.definition
-	if definition == previous {
-		return
-	}
-	r.definition = definition
-	if !isVersion1 || previous.Until != 0 {
-		r.revisions = definition.revisions
-		return
-	}
-	r.revisions = slices.DeleteFunc(slices.Clone(r.revisions), func(old *rule) bool { return old.replacedAt <= lastWatermark-revisionLifetime })
-	if lastWatermark > 0 && previous.getRevision(0) != definition.getRevision(0) {
-		replaced := *previous
-		replaced.replacedAt, r.revisions = lastWatermark, append(r.revisions, &replaced)
-	}
-	r.revisions = append(r.revisions, definition.revisions...)
-}
-
 // selectRevision sets rule to the definition for the next step. It abandons a revision that still has steps
 // after maxReplacementDelay, or that is too costly to evaluate, since the reload may be the remedy.
 func (r *alertRule) selectRevision(watermark int64) {

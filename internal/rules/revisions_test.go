@@ -81,11 +81,10 @@ func TestHeldStepsKeepTheirRulesOnAnotherNode(t *testing.T) {
 }
 
 func TestDeferredStepsKeepTheirRules(t *testing.T) {
-	runFleet := func(t *testing.T, version topology.ClusterVersion, random *rand.Rand) *simulatedFleet {
+	runFleet := func(t *testing.T, random *rand.Rand) *simulatedFleet {
 		fleet := newEditedFleet(t, formatEditedRules)
-		fleet.Cluster.Map.ClusterVersion = version
 		for step := range int64(50) {
-			if random != nil && version == topology.ClusterVersion2 && random.IntN(6) == 0 {
+			if random != nil && random.IntN(6) == 0 {
 				fleet.node = fleet.startNode()
 			}
 			fleet.runStep(step, func(host int) int64 {
@@ -98,9 +97,9 @@ func TestDeferredStepsKeepTheirRules(t *testing.T) {
 		}
 		return fleet
 	}
-	for seed, version := range []topology.ClusterVersion{topology.MinClusterVersion, topology.ClusterVersion2, topology.ClusterVersion2, topology.ClusterVersion2} {
+	for seed := range 4 {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			requireEqualOutcomes(t, runFleet(t, version, nil), runFleet(t, version, rand.New(rand.NewPCG(uint64(seed), 0))))
+			requireEqualOutcomes(t, runFleet(t, nil), runFleet(t, rand.New(rand.NewPCG(uint64(seed), 0))))
 		})
 	}
 }

@@ -136,7 +136,7 @@ func newRuleSet(source document) (*ruleSet, error) {
 		recorded.linkSuccessors()
 	}
 	set.resolveDependencies()
-	set.linkReplacements(!source.isVersion1)
+	set.linkReplacements()
 	set.hasApproximateRules = slices.ContainsFunc(set.allRules, func(member *rule) bool { return member.isApproximate })
 	set.shardCosts = set.estimateShardCosts()
 	return set, nil

@@ -8,15 +8,13 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/zeebo/xxh3"
 
-	"panedb/internal/matrix"
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
-// At cluster version 1, which nodes of release f86673b can share, the state of an alert rule is in series,
+// A cluster of version 1 has saved the state of an alert rule in series,
 // and a restore infers the rest. Each rule is converted to the StateTable once, from that state.
 const (
 	// stateMetric is forStateMetric with ruleLabel, which tells rules of one name apart. It is in
@@ -28,57 +26,6 @@ const (
 	// evaluation and the last sample of stateMetric of each active alert.
 	stateRefreshInterval = 120_000
 )
-
-// takeRefresh reports whether stepTime must save the start time of every alert. Rules
-// that start together refresh at different steps.
-func (r *alertRule) takeRefresh(stepTime int64) bool {
-	switch {
-	case r.refreshedAt == 0:
-		r.refreshedAt = stepTime - int64(xxh3.HashString(r.rule.id)%stateRefreshInterval)
-	case stepTime-r.refreshedAt >= stateRefreshInterval:
-		r.refreshedAt = stepTime
-	default:
-		return false
-	}
-	return true
-}
-
-// setStateValue gives the point of a new step a sample of stateMetric if that has changed, or isRefresh.
-func (r *alertRule) setStateValue(point *statePoint, current *alert, isRefresh bool) {
-	point.value = float64(current.activeAt) / 1000
-	if current.state == stateInactive {
-		point.value = matrix.Absent
-	} else if current.state < r.rule.getActiveState(current.activeAt, point.time) {
-		point.value = -point.value
-	}
-	point.savesValue, current.savedValue = isRefresh || point.value != current.savedValue, point.value
-}
-
-// countUndeliveredSteps returns the value of evaluatedMetric. It requires the mutex.
-func (r *alertRule) countUndeliveredSteps() int64 {
-	if r.table != nil {
-		return 0
-	}
-	return max(min(r.evaluatedAt-r.deliveredThrough, alertValidity.Milliseconds())-1, 0)/r.rule.interval + 1
-}
-
-// updateDeliveredThrough notes that nothing is undelivered, if so. It requires the mutex, and runs between steps.
-func (r *alertRule) updateDeliveredThrough() {
-	if len(r.outbox.changes) == 0 {
-		r.deliveredThrough = max(r.evaluatedAt, r.restoredAt)
-	}
-}
-
-// confirmDeliveries saves that the changes have been delivered, so that the next evaluator does not repeat them.
-func (r *alertRule) confirmDeliveries() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.updateDeliveredThrough()
-	if r.table == nil && r.hasUnconfirmedChanges && len(r.outbox.changes) == 0 && r.deliveredThrough == r.evaluatedAt {
-		r.hasUnconfirmedChanges = false
-		r.addOutput(nil, newMarker(deliveredMetric, r.rule.id, r.evaluatedAt, 1))
-	}
-}
 
 // savedState is what a rule's previous evaluator left in the store.
 type savedState struct {

@@ -57,7 +57,7 @@ type Cluster interface {
 	SyncDocuments(ctx context.Context) (topology.Published, error)
 	PutDocument(ctx context.Context, key string, value []byte) error
 	// ReplaceDocument is PutDocument, unless the document differs from previous.
-	// From topology.ClusterVersion2 on, no earlier call takes effect after it, even if value equals previous.
+	// No earlier call takes effect after it, even if value equals previous.
 	ReplaceDocument(ctx context.Context, key string, previous, value []byte) (isReplaced bool, err error)
 	GetDocument(key string) (value []byte, changed <-chan struct{})
 }

@@ -73,9 +73,6 @@ type statePoint struct {
 	// activeSince is the value of forStateMetric.
 	activeSince     float64
 	previous, state alertState
-	// value is that of stateMetric, which has a sample only if savesValue.
-	value      float64
-	savesValue bool
 }
 
 func (r *alertRule) newStatePoint(current *alert, stepTime int64) statePoint {
@@ -102,15 +99,12 @@ func (p *statePoint) buildSeries(builder *labels.Builder, state alertState) labe
 }
 
 // appendOtherSamples appends the samples of the point besides that of its series.
-func (p *statePoint) appendOtherSamples(samples []ingest.Sample, builder *labels.Builder, definition *rule) []ingest.Sample {
+func (p *statePoint) appendOtherSamples(samples []ingest.Sample, builder *labels.Builder) []ingest.Sample {
 	if p.previous != p.state && p.previous != stateInactive {
 		samples = append(samples, ingest.Sample{Labels: p.buildSeries(builder, p.previous), Timestamp: p.time, Value: matrix.Absent})
 	}
 	if p.previous != stateInactive || p.state != stateInactive {
 		samples = append(samples, ingest.Sample{Labels: p.load(builder).Set(model.MetricNameLabel, forStateMetric).Labels(), Timestamp: p.time, Value: p.activeSince})
-	}
-	if p.savesValue {
-		samples = append(samples, ingest.Sample{Labels: p.load(builder).Set(model.MetricNameLabel, stateMetric).Set(ruleLabel, definition.id).Labels(), Timestamp: p.time, Value: p.value})
 	}
 	return samples
 }
@@ -119,12 +113,10 @@ func (p *statePoint) appendOtherSamples(samples []ingest.Sample, builder *labels
 // the rule, so a marker proves that the rule's series are complete through its time.
 type ruleOutput struct {
 	state   *alertRule
-	rule    *rule
 	points  []statePoint
 	markers []ingest.Sample
-	// sequence numbers the outputs of state. isCommitted reports that the StateTable has the output.
-	sequence    uint64
-	isCommitted bool
+	// sequence numbers the outputs of state.
+	sequence uint64
 }
 
 // getSize returns what the output counts toward the backlog.
@@ -138,7 +130,7 @@ func (o *ruleOutput) getSize() int64 {
 
 // newEvaluatedMarker requires the mutex.
 func (r *alertRule) newEvaluatedMarker() ingest.Sample {
-	return newMarker(evaluatedMetric, r.rule.id, r.evaluatedAt, float64(r.countUndeliveredSteps()))
+	return newMarker(evaluatedMetric, r.rule.id, r.evaluatedAt, 0)
 }
 
 // repeatMarker writes the marker of a waiting rule again, once in each resendInterval. Rules that wait for each
@@ -157,7 +149,7 @@ func (r *alertRule) addOutput(points []statePoint, markers ...ingest.Sample) {
 	}
 	for isLast := false; !isLast; r.nextOutputSequence++ {
 		count := min(len(points), maxOutputPoints)
-		part := ruleOutput{state: r, rule: r.rule, points: points[:count], sequence: r.nextOutputSequence}
+		part := ruleOutput{state: r, points: points[:count], sequence: r.nextOutputSequence}
 		if points, isLast = points[count:], count == len(points); isLast {
 			part.markers = markers
 		}
@@ -187,7 +179,6 @@ func (s *Service) releaseOutputs(state *alertRule, endSequence uint64) {
 	defer queue.mutex.Unlock()
 	for _, output := range state.outputs {
 		if output.sequence >= state.queuedOutputSequence && output.sequence < endSequence {
-			output.isCommitted = state.table != nil
 			queue.outputs = append(queue.outputs, output)
 			queue.count.Add(1)
 			state.queuedPoints.Add(output.getSize())
@@ -202,7 +193,7 @@ func (q *outputQueue) removeRetired() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	previousCount := len(q.outputs)
-	q.outputs = slices.DeleteFunc(q.outputs, func(output ruleOutput) bool { return output.isCommitted && output.state.isRetired.Load() })
+	q.outputs = slices.DeleteFunc(q.outputs, func(output ruleOutput) bool { return output.state.isRetired.Load() })
 	q.count.Add(int64(len(q.outputs) - previousCount))
 }
 
@@ -279,7 +270,7 @@ func (b stateBatch) splitPoints(maxBytes int) (chunks []stateBatch) {
 			for ; count < len(points) && room > 0; count++ {
 				room -= pointBytes + points[count].getBytes()
 			}
-			*last, points = append(*last, ruleOutput{rule: output.rule, points: points[:count]}), points[count:]
+			*last, points = append(*last, ruleOutput{points: points[:count]}), points[count:]
 		}
 	}
 	return chunks
@@ -300,7 +291,7 @@ func (b stateBatch) appendSamples(samples []ingest.Sample) []ingest.Sample {
 	}
 	for _, output := range b {
 		for i := range output.points {
-			samples = output.points[i].appendOtherSamples(samples, builder, output.rule)
+			samples = output.points[i].appendOtherSamples(samples, builder)
 		}
 	}
 	return samples

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// The methods of the alert tables. They need topology.ClusterVersion2.
+	// The methods of the alert tables.
 	//
 	//	commit request: version | partition | command           reply: version | isConflict
 	//	read request:   version | partition | ruleID | afterKey reply: version | stateVersion | isLast | records

@@ -18,9 +18,9 @@ import (
 
 // prepareToReplace sets the IDs and times of the rules of d. A rule that continues one of previous
 // keeps its own. Any other of previous ends at the watermark, and stays in the document for as long as its
-// points may have to be stored, or its alerts resolved. hasVersion2 reports topology.ClusterVersion2.
-func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time.Time, hasVersion2 bool, isStored func(ended *rule) bool) error {
-	if d.OffsetsSince = previous.OffsetsSince; hasVersion2 && d.OffsetsSince == nil {
+// points may have to be stored, or its alerts resolved.
+func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time.Time, isStored func(ended *rule) bool) error {
+	if d.OffsetsSince = previous.OffsetsSince; d.OffsetsSince == nil {
 		if d.OffsetsSince = new(int64); previous.findRuleWithIgnoredOffset() != nil {
 			*d.OffsetsSince = watermark
 		}
@@ -28,22 +28,18 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 	for i := range d.Rules {
 		d.Rules[i].ID, d.Rules[i].LaterRules, d.Rules[i].Revisions = "", nil, nil
 	}
-	if err := d.setLaterRules(hasVersion2); err != nil {
+	if err := d.setLaterRules(true); err != nil {
 		return err
 	}
-	ids, continued := listIDs(d.Rules), make([]*rule, len(d.Rules))
+	continued := make([]*rule, len(d.Rules))
 	matchRecordingRules(previous, d.Rules, continued)
-	if hasVersion2 {
-		matchAlertRules(previous, d.Rules, continued)
-		ids = assignIDs(previous, d.Rules, continued)
-	}
+	matchAlertRules(previous, d.Rules, continued)
+	ids := assignIDs(previous, d.Rules, continued)
 	isKept, isRecorded := map[*rule]bool{}, map[string]bool{}
 	for i, id := range ids {
 		definition := &d.Rules[i]
 		isRecorded[definition.Name] = isRecorded[definition.Name] || definition.IsRecording
-		if hasVersion2 {
-			definition.ID = id
-		}
+		definition.ID = id
 		if replaced := previous.alertsByID[id]; replaced != nil && replaced.Until == 0 {
 			continued[i] = replaced
 		} else if replaced != nil {
@@ -54,7 +50,7 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 		case unchanged != nil:
 			definition.Since, definition.LoadedAt, isKept[unchanged] = unchanged.Since, unchanged.LoadedAt, true
 			definition.LoadWatermark = unchanged.LoadWatermark
-			if hasVersion2 && !definition.IsRecording {
+			if !definition.IsRecording {
 				definition.inheritRevisions(&unchanged.Definition, watermark)
 			}
 		case !definition.IsRecording:
@@ -83,7 +79,7 @@ func (d *document) prepareToReplace(previous *ruleSet, watermark int64, now time
 			}
 		}
 		ended.Until = cmp.Or(ended.Until, watermark)
-		if hasVersion2 && !ended.IsRecording {
+		if !ended.IsRecording {
 			ended.ID = member.id
 		} else {
 			ended.ID = ""

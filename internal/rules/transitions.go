@@ -79,8 +79,6 @@ func (r *alertRule) applyFailedStep(stepTime int64, lag *lagReport) {
 func (r *alertRule) finishStep(stepTime int64, points []statePoint) []statePoint {
 	isNew := stepTime > r.appliedAt
 	r.appliedAt = max(r.appliedAt, stepTime)
-	savesValues := isNew && r.table == nil
-	isRefresh := savesValues && r.takeRefresh(stepTime)
 	if isNew {
 		points = slices.Grow(points, len(r.active))
 		r.expireLastSteps()
@@ -88,10 +86,7 @@ func (r *alertRule) finishStep(stepTime int64, points []statePoint) []statePoint
 	hasEnded, isSorted := false, true
 	for _, current := range r.ordered {
 		point := r.newStatePoint(current, stepTime)
-		if savesValues {
-			r.setStateValue(&point, current, isRefresh)
-		}
-		if point.savesValue || point.state != stateInactive || point.previous != stateInactive {
+		if point.state != stateInactive || point.previous != stateInactive {
 			point.setSeries(current)
 			points = append(points, point)
 		}

@@ -35,9 +35,8 @@ type ruleNode struct {
 func getStepTime(step int64) int64 { return 1_700_000_040_000 + step*topology.PaneWidth }
 
 // startRuleNode records expression as r through step 8. The load of host a is 1, and that of host b is 10.
-func startRuleNode(t *testing.T, version topology.ClusterVersion, expression string) *ruleNode {
+func startRuleNode(t *testing.T, expression string) *ruleNode {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 2})
-	cluster.Map.ClusterVersion = version
 	n, config := &ruleNode{StaticView: topology.StaticView{Node: 1, Cluster: cluster.Map}, t: t, cluster: cluster}, cluster.NewConfig(0)
 	transport, err := rpc.Listen(rpc.Config{Address: "127.0.0.1:0", ClusterKey: "0123456789abcdef"})
 	require.NoError(t, err)
@@ -137,7 +136,7 @@ func (n *ruleNode) querySum(expression string, step int64) float64 {
 }
 
 func TestDeletionChangesAStepThatClosesAfterItsLastPass(t *testing.T) {
-	node := startRuleNode(t, topology.ClusterVersion2, "sum(load)")
+	node := startRuleNode(t, "sum(load)")
 	node.deleteSeries(`load{instance="b"}`, func() {
 		node.cluster.Publish(getStepTime(9))
 		require.Equal(t, 11.0, node.querySum("r", 9))
@@ -147,26 +146,10 @@ func TestDeletionChangesAStepThatClosesAfterItsLastPass(t *testing.T) {
 }
 
 func TestSeriesThatArrivesDuringADeletionLosesItsRecordedShare(t *testing.T) {
-	node := startRuleNode(t, topology.ClusterVersion2, "sum(load)")
+	node := startRuleNode(t, "sum(load)")
 	node.deleteSeries(`load{instance=~"b|c"}`, func() {
 		node.writeLoad("c", 100)
 		require.Equal(t, 111.0, node.querySum("r", 8))
 	})
 	expectBug(t, 111, 11, node.querySum("r", 8))
-}
-
-// Cluster version 1 has no record of a deletion, so nothing hides a computed point.
-func TestDeletionDuringAnUpgradeHidesNoRecordedPoint(t *testing.T) {
-	t.Run("a point appears", func(t *testing.T) {
-		node := startRuleNode(t, topology.MinClusterVersion, "topk(1, load)")
-		require.Equal(t, 0.0, node.querySum(`r{instance="a"}`, 8))
-		node.deleteSeries(`load{instance="b"}`, func() {})
-		require.Equal(t, 10.0, node.querySum(`r{instance="b"}`, 8))
-		expectBug(t, 0, 1, node.querySum(`r{instance="a"}`, 8))
-	})
-	t.Run("a deleted point stays", func(t *testing.T) {
-		node := startRuleNode(t, topology.MinClusterVersion, "sum(load)")
-		node.deleteSeries("r", func() {})
-		expectBug(t, 0, 11, node.querySum("r", 8))
-	})
 }
