@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"panedb/internal/rules"
+	"panedb/internal/rules/ruleset"
 )
 
 type checkCommand struct {
@@ -33,7 +33,7 @@ type checkRulesCommand struct {
 }
 
 func (c *checkRulesCommand) Run() error {
-	definitions, err := rules.Load(c.Patterns)
+	definitions, err := ruleset.Load(c.Patterns)
 	if err != nil {
 		return err
 	}

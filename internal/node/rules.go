@@ -9,22 +9,26 @@ import (
 	"unicode/utf8"
 
 	"panedb/internal/rules"
+	"panedb/internal/rules/alertstore"
+	"panedb/internal/rules/gate"
+	"panedb/internal/rules/notifier"
+	"panedb/internal/rules/ruleset"
 )
 
 // validateRules refuses a bad rule file before the node opens its data.
 func (c Config) validateRules() error {
 	for _, address := range c.AlertmanagerURLs {
-		if _, err := rules.ParseHTTPURL(address); err != nil {
+		if _, err := notifier.ParseHTTPURL(address); err != nil {
 			return fmt.Errorf("--alertmanager-url: %w", err)
 		}
 	}
-	if _, err := rules.ParseHTTPURL(c.ExternalURL); err != nil && c.ExternalURL != "" {
+	if _, err := notifier.ParseHTTPURL(c.ExternalURL); err != nil && c.ExternalURL != "" {
 		return fmt.Errorf("--external-url: %w", err)
 	}
 	if _, err := parseExternalLabels(c.ExternalLabels); err != nil {
 		return err
 	}
-	_, err := rules.Load(c.RulePatterns)
+	_, err := ruleset.Load(c.RulePatterns)
 	return err
 }
 
@@ -60,8 +64,8 @@ func (n *Node) createRules() (err error) {
 		Directory:        n.config.DataDirectory,
 		MemoryLimit:      n.config.MemoryLimit,
 		Budget:           n.memory,
-		Producers:        rules.NewClusterProducers(n.coordinator, n.transport, n.partitions),
-		StateTable:       rules.NewClusterStateTable(n.coordinator, n.transport, n.coordinator.Host(), n.partitions),
+		Producers:        gate.NewClusterProducers(n.coordinator, n.transport, n.partitions),
+		StateTable:       alertstore.NewClusterTable(n.coordinator, n.transport, n.coordinator.Host(), n.partitions),
 		HasDeltas:        n.hasDeltas,
 		Cluster:          n.coordinator,
 		GetClusterTime:   n.coordinator.GetClusterTime,

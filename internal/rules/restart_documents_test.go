@@ -10,12 +10,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/rpc/rpctest"
+	"panedb/internal/rules/alerting"
+	"panedb/internal/rules/alertstore"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/rules/rulestest"
 	"panedb/internal/topology"
 )
 
 // restartedMember has no documents until it has reached the coordinator.
 type restartedMember struct {
-	*fixture
+	*rulestest.Fixture
 	isReachable, hasDocuments bool
 }
 
@@ -23,7 +28,7 @@ func (m *restartedMember) GetDocument(key string) ([]byte, <-chan struct{}) {
 	if !m.hasDocuments {
 		return nil, nil
 	}
-	return m.fixture.GetDocument(key)
+	return m.Fixture.GetDocument(key)
 }
 
 func (m *restartedMember) SyncDocuments(ctx context.Context) (topology.Published, error) {
@@ -31,7 +36,7 @@ func (m *restartedMember) SyncDocuments(ctx context.Context) (topology.Published
 		return topology.Published{}, context.DeadlineExceeded
 	}
 	m.hasDocuments = true
-	return m.fixture.SyncDocuments(ctx)
+	return m.Fixture.SyncDocuments(ctx)
 }
 
 func (m *restartedMember) WaitPublished(ctx context.Context, _ uint64) (topology.Published, error) {
@@ -39,22 +44,22 @@ func (m *restartedMember) WaitPublished(ctx context.Context, _ uint64) (topology
 }
 
 func TestRestartedNodeListsNoAlertsWithoutCurrentRules(t *testing.T) {
-	f := newFixture(t, formatAlertRule("", ""))
-	f.startNode()
-	service, err := New(Config{Directory: t.TempDir(), Cluster: &restartedMember{fixture: f}})
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", ""))
+	startNode(f)
+	service, err := New(Config{Directory: t.TempDir(), Cluster: &restartedMember{Fixture: f}})
 	require.NoError(t, err)
 	_, err = service.ListAlerts(t.Context())
-	require.ErrorIs(t, err, ErrStateUnavailable)
+	require.ErrorIs(t, err, alertstore.ErrStateUnavailable)
 }
 
 func TestReloadOfARestartedNodeKeepsTheRulesOfAMissingDirectory(t *testing.T) {
-	f := newFixture(t, formatAlertRule("", ""))
-	node := f.startNode()
-	require.NoError(t, os.Remove(f.path))
-	service, err := New(Config{Patterns: []string{filepath.Join(filepath.Dir(f.path), "*")}, Directory: t.TempDir(), Cluster: &restartedMember{fixture: f, isReachable: true}})
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", ""))
+	node := startNode(f)
+	require.NoError(t, os.Remove(f.Path))
+	service, err := New(Config{Patterns: []string{filepath.Join(filepath.Dir(f.Path), "*")}, Directory: t.TempDir(), Cluster: &restartedMember{Fixture: f, isReachable: true}})
 	require.NoError(t, err)
-	require.ErrorIs(t, service.Reload(t.Context()), ErrInvalidRules)
-	require.Len(t, node.getRuleSet().rules, 1)
+	require.ErrorIs(t, service.Reload(t.Context()), ruleset.ErrInvalidRules)
+	require.Len(t, node.GetRuleSet().CurrentRules, 1)
 }
 
 func (m *restartedMember) ReadEpoch(ctx context.Context) (topology.Published, error) {
@@ -65,17 +70,17 @@ func (m *restartedMember) ReadEpoch(ctx context.Context) (topology.Published, er
 type outdatedMember struct{ *restartedMember }
 
 func (m outdatedMember) WaitPublished(ctx context.Context, afterNumber uint64) (topology.Published, error) {
-	return m.fixture.WaitPublished(ctx, afterNumber)
+	return m.Fixture.WaitPublished(ctx, afterNumber)
 }
 
 func TestNodeThatMissedAReloadListsNoOutdatedAlerts(t *testing.T) {
-	f := newFixture(t, formatAlertRule("", ""))
-	f.startNode()
-	member := outdatedMember{&restartedMember{fixture: f}}
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", ""))
+	startNode(f)
+	member := outdatedMember{&restartedMember{Fixture: f}}
 	service, err := New(Config{Directory: t.TempDir(), Cluster: member, Transport: rpctest.NewTransport(t)})
 	require.NoError(t, err)
 	_, err = service.ListAlerts(t.Context())
-	require.ErrorIs(t, err, ErrStateUnavailable)
+	require.ErrorIs(t, err, alertstore.ErrStateUnavailable)
 
 	member.isReachable = true
 	groups, err := service.ListRules(t.Context(), Filter{})
@@ -84,42 +89,42 @@ func TestNodeThatMissedAReloadListsNoOutdatedAlerts(t *testing.T) {
 }
 
 func TestLatePublicationAtStartUndoesNoReloadOfTheSameFiles(t *testing.T) {
-	f, directory := newFixture(t, formatAlertRules("first")), t.TempDir()
-	node := f.startNodeWith(directory, f.path)
-	f.writeRules(formatAlertRules("second"))
-	restarted, err := New(Config{Patterns: []string{f.path}, Directory: directory, Cluster: f})
+	f, directory := rulestest.NewFixture(t, rulestest.FormatAlertRules("first")), t.TempDir()
+	node := startNodeWith(f, directory, f.Path)
+	f.WriteRules(rulestest.FormatAlertRules("second"))
+	restarted, err := New(Config{Patterns: []string{f.Path}, Directory: directory, Cluster: f})
 	require.NoError(t, err)
-	f.writeRules(formatAlertRules("third"))
+	f.WriteRules(rulestest.FormatAlertRules("third"))
 	require.NoError(t, node.Reload(t.Context()))
-	restarted.publishAtStart(t.Context())
-	require.Equal(t, "third", node.getRuleSet().rules[0].query)
+	restarted.loader.PublishAtStart(t.Context())
+	require.Equal(t, "third", node.GetRuleSet().CurrentRules[0].Query)
 }
 
 func TestRestartPublishesFilesThatChangedDuringTheFirstStart(t *testing.T) {
-	f, directory := newFixture(t, formatAlertRules("first")), t.TempDir()
-	node := f.startNode()
-	config := node.config
+	f, directory := rulestest.NewFixture(t, rulestest.FormatAlertRules("first")), t.TempDir()
+	node := startNode(f)
+	config := node.LoaderConfig
 	config.Directory = directory
-	added, err := New(config)
+	added, err := ruleset.NewLoader(node.Store, config)
 	require.NoError(t, err)
-	f.writeRules(formatAlertRules("second"))
-	added.publishAtStart(t.Context())
-	require.Equal(t, "first", node.getRuleSet().rules[0].query)
-	f.startNodeWith(directory, f.path)
-	require.Equal(t, "second", node.getRuleSet().rules[0].query)
+	f.WriteRules(rulestest.FormatAlertRules("second"))
+	added.PublishAtStart(t.Context())
+	require.Equal(t, "first", node.GetRuleSet().CurrentRules[0].Query)
+	startNodeWith(f, directory, f.Path)
+	require.Equal(t, "second", node.GetRuleSet().CurrentRules[0].Query)
 }
 
 // A crash during a write in place leaves an empty digest, which the next start takes for changed rule files.
 func TestReloadDoesNotOverwriteDigestFilesInPlace(t *testing.T) {
-	node := newFixture(t, formatAlertRules("first")).startNode()
+	node := startNode(rulestest.NewFixture(t, rulestest.FormatAlertRules("first")))
 	previousDigests := map[string][]byte{}
-	for _, path := range []string{node.getDigestPath(), node.getFilesDigestPath()} {
+	for _, path := range []string{node.Loader.GetDigestPath(), node.Loader.GetFilesDigestPath()} {
 		digest, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.NoError(t, os.Link(path, path+".link"))
 		previousDigests[path] = digest
 	}
-	node.reloadRules(formatAlertRules("second"))
+	node.ReloadRules(rulestest.FormatAlertRules("second"))
 	for path, previous := range previousDigests {
 		linked, err := os.ReadFile(path + ".link")
 		require.NoError(t, err)
@@ -131,92 +136,107 @@ func TestReloadDoesNotOverwriteDigestFilesInPlace(t *testing.T) {
 }
 
 func TestReloadOfUnchangedFilesOverridesADelayedProposal(t *testing.T) {
-	f := newFixture(t, formatAlertRules("delayed"))
-	node := f.startNode()
-	delayed, _ := f.GetDocument(documentKey)
-	node.reloadRules(formatAlertRules("running"))
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("delayed"))
+	node := startNode(f)
+	delayed, _ := f.GetDocument(ruleset.DocumentKey)
+	node.ReloadRules(rulestest.FormatAlertRules("running"))
 	isProposed := false
-	node.config.Cluster = observedMember{f, sync.OnceFunc(func() {
+	node.Member.Cluster = rulestest.ObservedMember{Fixture: f, Observe: sync.OnceFunc(func() {
 		isProposed = true
-		require.NoError(t, f.PutDocument(t.Context(), documentKey, delayed))
+		require.NoError(t, f.PutDocument(t.Context(), ruleset.DocumentKey, delayed))
 	})}
 	require.NoError(t, node.Reload(t.Context()))
 	require.True(t, isProposed)
-	require.Equal(t, "running", node.getRuleSet().rules[0].query)
+	require.Equal(t, "running", node.GetRuleSet().CurrentRules[0].Query)
 }
 
 // Release f86673b updates only one of the two digest files.
 func TestUpgradeAfterARollbackPublishesChangedFiles(t *testing.T) {
-	f := newFixture(t, formatAlertRules("upgraded"))
-	node := f.startNode()
-	filesDigest, err := os.ReadFile(node.getFilesDigestPath())
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("upgraded"))
+	node := startNode(f)
+	filesDigest, err := os.ReadFile(node.Loader.GetFilesDigestPath())
 	require.NoError(t, err)
-	node.reloadRules(formatAlertRules("released"))
-	require.NoError(t, os.WriteFile(node.getFilesDigestPath(), filesDigest, 0o600))
-	f.writeRules(formatAlertRules("upgraded"))
-	f.startNodeWith(node.config.Directory, f.path)
-	require.Equal(t, "upgraded", node.getRuleSet().rules[0].query)
+	node.ReloadRules(rulestest.FormatAlertRules("released"))
+	require.NoError(t, os.WriteFile(node.Loader.GetFilesDigestPath(), filesDigest, 0o600))
+	f.WriteRules(rulestest.FormatAlertRules("upgraded"))
+	startNodeWith(f, node.LoaderConfig.Directory, f.Path)
+	require.Equal(t, "upgraded", node.GetRuleSet().CurrentRules[0].Query)
 }
 
 func TestRestartAfterAReloadOnAFullDiskUndoesNoLaterReload(t *testing.T) {
-	f := newFixture(t, formatAlertRules("initial"))
-	node, other := f.startNodeWith(t.TempDir(), f.path), f.startNodeWith(t.TempDir(), f.path)
-	for _, path := range []string{node.getDigestPath(), node.getFilesDigestPath()} {
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("initial"))
+	node, other := startNodeWith(f, t.TempDir(), f.Path), startNodeWith(f, t.TempDir(), f.Path)
+	for _, path := range []string{node.Loader.GetDigestPath(), node.Loader.GetFilesDigestPath()} {
 		require.NoError(t, os.Mkdir(path+".tmp", 0o700)) // As on a full disk, the temporary file cannot be written.
 	}
-	node.reloadRules(formatAlertRules("earlier"))
-	other.reloadRules(formatAlertRules("later"))
-	f.writeRules(formatAlertRules("earlier"))
-	f.startNodeWith(node.config.Directory, f.path)
-	require.Equal(t, "later", other.getRuleSet().rules[0].query)
+	node.ReloadRules(rulestest.FormatAlertRules("earlier"))
+	other.ReloadRules(rulestest.FormatAlertRules("later"))
+	f.WriteRules(rulestest.FormatAlertRules("earlier"))
+	startNodeWith(f, node.LoaderConfig.Directory, f.Path)
+	require.Equal(t, "later", other.GetRuleSet().CurrentRules[0].Query)
 }
 
 // After a crash between the two writes, a newer digest of the rule files would look like changed files.
 func TestFilesDigestIsNotWrittenBeforeTheDigest(t *testing.T) {
-	f := newFixture(t, formatAlertRules("first"))
-	node := f.startNode()
-	expected, err := os.ReadFile(node.getFilesDigestPath())
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("first"))
+	node := startNode(f)
+	expected, err := os.ReadFile(node.Loader.GetFilesDigestPath())
 	require.NoError(t, err)
-	require.NoError(t, os.Remove(node.getDigestPath()))
-	require.NoError(t, os.Mkdir(node.getDigestPath(), 0o700))
-	f.writeRules(formatAlertRules("second"))
+	require.NoError(t, os.Remove(node.Loader.GetDigestPath()))
+	require.NoError(t, os.Mkdir(node.Loader.GetDigestPath(), 0o700))
+	f.WriteRules(rulestest.FormatAlertRules("second"))
 	require.Error(t, node.Reload(t.Context()))
-	actual, err := os.ReadFile(node.getFilesDigestPath())
+	actual, err := os.ReadFile(node.Loader.GetFilesDigestPath())
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
 
 // Expected failure: the correct rule set is "later".
 func TestRestartAfterAReloadOnAReadOnlyDiskUndoesALaterReload(t *testing.T) {
-	f, directory := newFixture(t, formatAlertRules("initial")), t.TempDir()
-	node, other := f.startNodeWith(directory, f.path), f.startNodeWith(t.TempDir(), f.path)
+	f, directory := rulestest.NewFixture(t, rulestest.FormatAlertRules("initial")), t.TempDir()
+	node, other := startNodeWith(f, directory, f.Path), startNodeWith(f, t.TempDir(), f.Path)
 	require.NoError(t, os.Rename(directory, directory+".moved")) // No digest can be written.
-	f.writeRules(formatAlertRules("earlier"))
+	f.WriteRules(rulestest.FormatAlertRules("earlier"))
 	require.Error(t, node.Reload(t.Context()))
 	require.NoError(t, os.Rename(directory+".moved", directory))
-	other.reloadRules(formatAlertRules("later"))
-	f.writeRules(formatAlertRules("earlier"))
-	f.startNodeWith(directory, f.path)
-	require.Equal(t, "earlier", other.getRuleSet().rules[0].query, "unexpected pass if the value is \"later\"")
+	other.ReloadRules(rulestest.FormatAlertRules("later"))
+	f.WriteRules(rulestest.FormatAlertRules("earlier"))
+	startNodeWith(f, directory, f.Path)
+	require.Equal(t, "earlier", other.GetRuleSet().CurrentRules[0].Query, "unexpected pass if the value is \"later\"")
 }
 
 // An expected failure: the correct rule set is "later".
 func TestChangedFlagAfterACrashBetweenDigestWritesUndoesAReload(t *testing.T) {
-	f := newFixture(t, formatAlertRules("earlier"))
-	node, other := f.startNodeWith(t.TempDir(), f.path), f.startNodeWith(t.TempDir(), f.path)
-	filesDigest, err := os.ReadFile(node.getFilesDigestPath())
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("earlier"))
+	node, other := startNodeWith(f, t.TempDir(), f.Path), startNodeWith(f, t.TempDir(), f.Path)
+	filesDigest, err := os.ReadFile(node.Loader.GetFilesDigestPath())
 	require.NoError(t, err)
-	other.reloadRules(formatAlertRules("later"))
-	f.writeRules(formatAlertRules("earlier"))
+	other.ReloadRules(rulestest.FormatAlertRules("later"))
+	f.WriteRules(rulestest.FormatAlertRules("earlier"))
 	restartWithSite := func(site string) string {
-		config := node.config
+		config := node.LoaderConfig
 		config.ExternalLabels = map[string]string{"site": site}
-		restarted, err := New(config)
+		restarted, err := ruleset.NewLoader(node.Store, config)
 		require.NoError(t, err)
-		restarted.publishAtStart(t.Context())
-		return other.getRuleSet().rules[0].query
+		restarted.PublishAtStart(t.Context())
+		return other.GetRuleSet().CurrentRules[0].Query
 	}
 	require.Equal(t, "later", restartWithSite("a"))
-	require.NoError(t, os.WriteFile(node.getFilesDigestPath(), filesDigest, 0o600))
+	require.NoError(t, os.WriteFile(node.Loader.GetFilesDigestPath(), filesDigest, 0o600))
 	require.Equal(t, "earlier", restartWithSite("b"))
+}
+
+func TestRuleWithUnknownAlertsHasAnUnknownState(t *testing.T) {
+	groups := appendRuleStatus(nil, alerting.IncompleteRule, 1, ruleeval.Evaluation{State: alerting.StateInactive.String(), IsStateUnknown: true})
+	require.True(t, groups[0].Rules[0].IsStateUnknown)
+	require.Equal(t, unknownState, groups[0].Rules[0].State)
+}
+
+func TestReloadKeepsTheRulesOfAMissingDirectory(t *testing.T) {
+	f, mounted := rulestest.NewFixture(t, "groups: []"), t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(mounted, "a.yaml"), []byte(rulestest.FormatAlertRule("", "")), 0o600))
+	node := startNodeWith(f, t.TempDir(), f.Path, filepath.Join(mounted, "*.yaml"))
+	require.NoError(t, os.RemoveAll(mounted))
+	require.ErrorIs(t, node.Reload(t.Context()), ruleset.ErrInvalidRules)
+	require.Len(t, node.GetRuleSet().CurrentRules, 1)
 }

@@ -7,19 +7,17 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"panedb/internal/budget"
-	"panedb/internal/errid"
+	"panedb/internal/rules/alerting"
+	"panedb/internal/rules/alertstore"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
 	"panedb/internal/topology"
 )
-
-// ErrStateUnavailable reports an alert rule whose evaluating node cannot tell its alerts.
-var ErrStateUnavailable = errid.Define("alert-state-unavailable", errid.Unavailable)
 
 const (
 	// statusMethod takes a statusRequest and returns a statusReply, both as JSON.
@@ -27,33 +25,9 @@ const (
 	statusTimeout = 30 * time.Second
 	// Twice ruleSetTimeout is shorter than the timeout of the UI's requests.
 	ruleSetTimeout = 3 * time.Second
-	// A list of alerts takes statusMemoryFactor times the size of its JSON, in which an alert has alertJSONBytes besides its texts.
-	statusMemoryFactor, alertJSONBytes = 3, 160
 	// unknownState is the state of a rule whose alerts could not be read.
 	unknownState = "unknown"
 )
-
-// Alert is an active alert in the format of the Prometheus API.
-type Alert struct {
-	Labels          labels.Labels `json:"labels"`
-	Annotations     labels.Labels `json:"annotations"`
-	State           string        `json:"state"`
-	ActiveAt        time.Time     `json:"activeAt"`
-	KeepFiringSince time.Time     `json:"keepFiringSince,omitzero"`
-	Value           string        `json:"value"`
-}
-
-// Evaluation is the part of a RuleStatus that the evaluating node supplies.
-type Evaluation struct {
-	State          string    `json:"state,omitempty"`
-	Alerts         []Alert   `json:"alerts,omitzero"`
-	Health         string    `json:"health"`
-	LastError      string    `json:"lastError,omitempty"`
-	EvaluationTime float64   `json:"evaluationTime"`
-	LastEvaluation time.Time `json:"lastEvaluation"`
-	// IsStateUnknown reports that the rule's alerts could not be read.
-	IsStateUnknown bool `json:"stateUnknown,omitempty"`
-}
 
 // RuleStatus is a rule in the format of the Prometheus API, with its evaluating node.
 type RuleStatus struct {
@@ -65,7 +39,7 @@ type RuleStatus struct {
 	Labels        labels.Labels     `json:"labels"`
 	Annotations   map[string]string `json:"annotations,omitzero"`
 	Node          topology.NodeID   `json:"node"`
-	Evaluation
+	ruleeval.Evaluation
 }
 
 // GroupStatus is a rule group in the format of the Prometheus API.
@@ -89,11 +63,11 @@ type Filter struct {
 	ExcludeAlerts bool
 }
 
-func (f Filter) matches(candidate *rule) bool {
+func (f Filter) matches(candidate *ruleset.Rule) bool {
 	contains := func(allowed []string, value string) bool { return len(allowed) == 0 || slices.Contains(allowed, value) }
 	return (f.Type == "" || candidate.IsRecording == (f.Type == "record")) &&
 		contains(f.Names, candidate.Name) && contains(f.Groups, candidate.Group) && contains(f.Files, candidate.File) &&
-		matchesAny(f.Selectors, func(name string) string { return candidate.Labels[name] })
+		ruleset.MatchesAny(f.Selectors, func(name string) string { return candidate.Labels[name] })
 }
 
 type statusRequest struct {
@@ -102,7 +76,7 @@ type statusRequest struct {
 }
 
 // statusReply holds the evaluations by rule ID.
-type statusReply map[string]Evaluation
+type statusReply map[string]ruleeval.Evaluation
 
 // ListRules returns the rule groups of the whole cluster. A rule whose node does
 // not answer has the health "unknown", and the cause as its last error. The memory of the
@@ -116,21 +90,21 @@ func (s *Service) ListRules(ctx context.Context, filter Filter) ([]GroupStatus, 
 }
 
 func (s *Service) listInstalledRules(ctx context.Context, filter Filter) []GroupStatus {
-	owners := s.getAssignment()
-	selected := slices.DeleteFunc(slices.Clone(owners.set.rules), func(candidate *rule) bool { return !filter.matches(candidate) })
-	ids := map[topology.NodeID][]string{s.config.Cluster.LocalNode(): nil}
+	owners := s.GetAssignment()
+	selected := slices.DeleteFunc(slices.Clone(owners.Set.CurrentRules), func(candidate *ruleset.Rule) bool { return !filter.matches(candidate) })
+	ids := map[topology.NodeID][]string{s.Config.Cluster.LocalNode(): nil}
 	for _, definition := range selected {
-		ids[owners.getOwner(definition)] = append(ids[owners.getOwner(definition)], definition.id)
+		ids[owners.GetOwner(definition)] = append(ids[owners.GetOwner(definition)], definition.RuleID)
 	}
-	replies := s.collectStatus(ctx, owners.cluster, ids, filter.ExcludeAlerts)
+	replies := s.collectStatus(ctx, owners.ClusterMap, ids, filter.ExcludeAlerts)
 	groups := []GroupStatus{}
 	for _, definition := range selected {
-		owner := owners.getOwner(definition)
-		groups = appendRuleStatus(groups, definition, owner, replies[owner][definition.id])
+		owner := owners.GetOwner(definition)
+		groups = appendRuleStatus(groups, definition, owner, replies[owner][definition.RuleID])
 	}
 	for _, node := range slices.Sorted(maps.Keys(replies)) {
-		if own := replies[node][IncompleteAlertName]; own.State == stateFiring.String() && filter.matches(incompleteRule) {
-			groups = appendRuleStatus(groups, incompleteRule, node, own)
+		if own := replies[node][ruleeval.IncompleteAlertName]; own.State == alerting.StateFiring.String() && filter.matches(alerting.IncompleteRule) {
+			groups = appendRuleStatus(groups, alerting.IncompleteRule, node, own)
 		}
 	}
 	return groups
@@ -140,8 +114,8 @@ func (s *Service) listInstalledRules(ctx context.Context, filter Filter) []Group
 func (s *Service) waitForRuleSet(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, ruleSetTimeout)
 	defer cancel()
-	if _, err := s.config.Cluster.WaitPublished(ctx, 0); err != nil {
-		return ErrStateUnavailable.Errorf("this node has not received the cluster's rules since it started: %v", err)
+	if _, err := s.Config.Cluster.WaitPublished(ctx, 0); err != nil {
+		return alertstore.ErrStateUnavailable.Errorf("this node has not received the cluster's rules since it started: %v", err)
 	}
 	return nil
 }
@@ -150,23 +124,23 @@ func (s *Service) waitForRuleSet(ctx context.Context) error {
 func (s *Service) confirmRuleSet(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, ruleSetTimeout)
 	defer cancel()
-	if _, err := s.config.Cluster.ReadEpoch(ctx); err != nil {
-		return ErrStateUnavailable.Errorf("this node cannot confirm that it has the cluster's rules: %v", err)
+	if _, err := s.Config.Cluster.ReadEpoch(ctx); err != nil {
+		return alertstore.ErrStateUnavailable.Errorf("this node cannot confirm that it has the cluster's rules: %v", err)
 	}
 	return nil
 }
 
 // ListAlerts returns the pending and firing alerts of the whole cluster, or an
 // error if a node that evaluates alert rules does not answer.
-func (s *Service) ListAlerts(ctx context.Context) ([]Alert, error) {
+func (s *Service) ListAlerts(ctx context.Context) ([]ruleeval.Alert, error) {
 	if err := s.confirmRuleSet(ctx); err != nil {
 		return nil, err
 	}
-	alerts := []Alert{}
+	alerts := []ruleeval.Alert{}
 	for _, group := range s.listInstalledRules(ctx, Filter{Type: "alert"}) {
 		for _, status := range group.Rules {
 			if status.IsStateUnknown {
-				return nil, ErrStateUnavailable.Errorf("the alerts of rule %q are unknown: %s", status.Name, status.LastError)
+				return nil, alertstore.ErrStateUnavailable.Errorf("the alerts of rule %q are unknown: %s", status.Name, status.LastError)
 			}
 			alerts = append(alerts, status.Alerts...)
 		}
@@ -174,20 +148,20 @@ func (s *Service) ListAlerts(ctx context.Context) ([]Alert, error) {
 	return alerts, nil
 }
 
-func appendRuleStatus(groups []GroupStatus, definition *rule, node topology.NodeID, evaluation Evaluation) []GroupStatus {
-	status := RuleStatus{Type: "recording", Name: definition.Name, Query: definition.query, Labels: labels.FromMap(definition.Labels), Node: node, Evaluation: evaluation}
+func appendRuleStatus(groups []GroupStatus, definition *ruleset.Rule, node topology.NodeID, evaluation ruleeval.Evaluation) []GroupStatus {
+	status := RuleStatus{Type: "recording", Name: definition.Name, Query: definition.Query, Labels: labels.FromMap(definition.Labels), Node: node, Evaluation: evaluation}
 	status.Health = cmp.Or(status.Health, "unknown")
 	if !definition.IsRecording {
-		status.Type, status.State = "alerting", cmp.Or(status.State, stateInactive.String())
+		status.Type, status.State = "alerting", cmp.Or(status.State, alerting.StateInactive.String())
 		if status.IsStateUnknown {
 			status.State = unknownState
 		}
 		status.Duration, status.KeepFiringFor = new(definition.For.Seconds()), new(definition.KeepFiringFor.Seconds())
-		status.Annotations, status.Alerts = map[string]string{}, append([]Alert{}, status.Alerts...)
+		status.Annotations, status.Alerts = map[string]string{}, append([]ruleeval.Alert{}, status.Alerts...)
 		maps.Copy(status.Annotations, definition.Annotations)
 	}
 	if last := len(groups) - 1; last < 0 || groups[last].Name != definition.Group || groups[last].File != definition.File {
-		groups = append(groups, GroupStatus{Name: definition.Group, File: definition.File, Interval: float64(definition.interval) / 1000, Limit: definition.Limit})
+		groups = append(groups, GroupStatus{Name: definition.Group, File: definition.File, Interval: float64(definition.StepInterval) / 1000, Limit: definition.Limit})
 	}
 	group := &groups[len(groups)-1]
 	group.Rules, group.EvaluationTime = append(group.Rules, status), max(group.EvaluationTime, status.EvaluationTime)
@@ -209,16 +183,16 @@ func (s *Service) collectStatus(ctx context.Context, cluster *topology.Map, ids 
 		replies[node] = reply
 		calls.Go(func() {
 			request, _ := json.Marshal(statusRequest{nodeIDs, excludeAlerts}) // Strings always marshal.
-			encoded, err := s.config.Transport.Call(ctx, cluster.Nodes[node].PeerAddress, statusMethod, request)
+			encoded, err := s.transport.Call(ctx, cluster.Nodes[node].PeerAddress, statusMethod, request)
 			if err != nil {
 				err = fmt.Errorf("node %d does not answer: %w", node, err)
-			} else if err = memory.Grow(statusMemoryFactor * int64(len(encoded))); err != nil {
+			} else if err = memory.Grow(alerting.StatusMemoryFactor * int64(len(encoded))); err != nil {
 				err = fmt.Errorf("the alerts of node %d are too large to list; use exclude_alerts=true: %w", node, err)
 			} else {
 				err = json.Unmarshal(encoded, &reply)
 			}
 			for i := 0; err != nil && i < len(nodeIDs); i++ {
-				reply[nodeIDs[i]] = Evaluation{IsStateUnknown: true, LastError: err.Error()}
+				reply[nodeIDs[i]] = ruleeval.Evaluation{IsStateUnknown: true, LastError: err.Error()}
 			}
 		})
 	}
@@ -231,61 +205,17 @@ func (s *Service) handleStatus(ctx context.Context, encoded []byte) ([]byte, err
 	if err := json.Unmarshal(encoded, &request); err != nil {
 		return nil, err
 	}
-	templates, owned, now := s.newExpander(ctx), *s.alertRules.Load(), s.getClock()
 	memory := s.statusMemory.NewReservation()
 	defer memory.Close()
-	reply, stall := statusReply{IncompleteAlertName: s.incomplete.describe(templates, memory, request.ExcludeAlerts, now, "")}, s.progress.describeStall(now)
-	recordingHealth := map[string]health{}
-	s.visitHealth(func(definition *rule, current health) { recordingHealth[definition.id] = current })
+	reply, now := s.alerts.DescribeRules(ctx, request.IDs, request.ExcludeAlerts, memory), s.GetClock()
+	recordingHealth, stall := map[string]ruleeval.Health{}, s.alerts.DescribeStall(now)
+	s.VisitRecordingHealth(func(definition *ruleset.Rule, current ruleeval.Health) { recordingHealth[definition.RuleID] = current })
 	for _, id := range request.IDs {
-		if state := owned[id]; state != nil {
-			reply[id] = state.describe(templates, memory, request.ExcludeAlerts, now, stall)
-		} else if current, found := recordingHealth[id]; found {
-			reply[id] = current.describe(now, stall)
-		} else {
-			reply[id] = Evaluation{IsStateUnknown: true, LastError: "its node has not taken the rule over yet"}
+		if current, found := recordingHealth[id]; found {
+			reply[id] = current.Describe(now, stall)
+		} else if _, found := reply[id]; !found {
+			reply[id] = ruleeval.Evaluation{IsStateUnknown: true, LastError: "its node has not taken the rule over yet"}
 		}
 	}
 	return json.Marshal(reply)
-}
-
-func (r *alertRule) describe(templates *expander, memory *budget.Reservation, excludeAlerts bool, now time.Time, stall string) Evaluation {
-	r.mutex.Lock()
-	evaluation, definition, state := r.health.describe(now, stall), r.rule, stateInactive
-	var alerts []alert
-	for _, current := range r.active {
-		state = max(state, current.state)
-		if !excludeAlerts && current.state != stateInactive {
-			alerts = append(alerts, *current)
-		} else if excludeAlerts && state == stateFiring {
-			break
-		}
-	}
-	if !r.isRestored && !r.isKnownEmpty.Load() {
-		evaluation.Health, evaluation.IsStateUnknown, evaluation.LastError = "unknown", true, cmp.Or(evaluation.LastError, "its node is reading its saved state")
-	} else if r.isRetired.Load() {
-		evaluation.Health, evaluation.IsStateUnknown, evaluation.LastError = "unknown", true, "the rule waits, because its node has lost contact with the coordinator"
-	}
-	r.mutex.Unlock()
-	evaluation.State = state.String()
-	builder, previousBytes := labels.NewBuilder(labels.EmptyLabels()), memory.GetBytes()
-	for i := range alerts {
-		current := &alerts[i]
-		described := Alert{
-			Labels: current.load(builder).Labels(), Annotations: templates.annotate(definition, current), State: current.state.String(),
-			ActiveAt: definition.getReportedTime(current.activeAt), Value: strconv.FormatFloat(current.value, 'e', -1, 64),
-		}
-		if current.keepFiringSince != 0 {
-			described.KeepFiringSince = definition.getReportedTime(current.keepFiringSince)
-		}
-		if err := memory.Grow(statusMemoryFactor * int64(alertJSONBytes+described.Labels.ByteSize()+described.Annotations.ByteSize())); err != nil {
-			memory.Shrink(memory.GetBytes() - previousBytes)
-			evaluation.Alerts, evaluation.IsStateUnknown = nil, true
-			evaluation.LastError = fmt.Sprintf("the labels and annotations of its %d alerts are too large to list; use exclude_alerts=true: %v", len(alerts), err)
-			break
-		}
-		evaluation.Alerts = append(evaluation.Alerts, described)
-	}
-	slices.SortFunc(evaluation.Alerts, func(a, b Alert) int { return labels.Compare(a.Labels, b.Labels) })
-	return evaluation
 }

@@ -144,15 +144,15 @@ var brokenBuilds = map[string]brokenBuild{
 		newFleetScenario("cut-link"), history.RuleAvailability,
 	},
 	"rules-never-wait": {
-		newReturnEdit("internal/rules/gate.go", "getLimit(state *alertRule, published topology.Published) (through int64, cause string)", `g.lag.epoch.Watermark, ""`),
+		newReturnEdit("internal/rules/gate/gate.go", "GetLimit(reader *ruleset.Rule, evaluatedAt int64, published topology.Published) (through int64, cause string)", `g.Lag.epoch.Watermark, ""`),
 		newFleetScenario("none"), history.RuleFalseNotification,
 	},
 	"no-deferred-steps": {
-		newReturnEdit("internal/rules/deferral.go", "listRanges(state *alertRule, revisions []revisionRange) (ranges []deferredRange)", "nil"),
+		newReturnEdit("internal/rules/alerting/deferral.go", "listRanges(state *alertRule, revisions []revisionRange) (ranges []deferredRange)", "nil"),
 		newFleetScenario("none"), history.RuleFalseNotification,
 	},
 	"wait-not-reported": {
-		sourceEdit{"internal/rules/health.go", []string{"h.waitCause = cause", ""}, ""},
+		sourceEdit{"internal/rules/ruleeval/health.go", []string{"h.WaitCause = cause", ""}, ""},
 		newFleetScenario("none", "none"), history.RuleHealthReported,
 	},
 	"both-replicas-saved": {

@@ -17,6 +17,7 @@ import (
 	"panedb/internal/query/querytest"
 	"panedb/internal/rpc"
 	"panedb/internal/rules"
+	"panedb/internal/rules/gate"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/test/harness"
@@ -97,7 +98,7 @@ func (n *ruleNode) GetDocument(key string) ([]byte, <-chan struct{}) {
 	return value.([]byte), nil
 }
 
-func (n *ruleNode) ListBehind(context.Context, topology.Published) ([]rules.BehindProducer, error) {
+func (n *ruleNode) ListBehind(context.Context, topology.Published) ([]gate.BehindProducer, error) {
 	return nil, nil
 }
 

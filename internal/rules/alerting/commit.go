@@ -1,0 +1,249 @@
+package alerting
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"panedb/internal/partition"
+	"panedb/internal/rules/alertstore"
+	"panedb/internal/syncutil"
+)
+
+const (
+	// commitTimeout is how long the evaluator waits for a transaction. It continues it at the next epoch.
+	commitTimeout      = 10 * time.Second
+	maxConcurrentLoads = 32
+	// claimCheckTimeout exceeds the time after which the fence retires the rules of a node that is cut off.
+	claimCheckTimeout = 7 * time.Second
+	// The high bits of a version identify the evaluator that has written it, and the low versionCountBits count.
+	versionCountBits = 24
+)
+
+// savedTable is what the evaluator knows about a rule's state in the StateTable.
+type savedTable struct {
+	// claim is the high bits of this evaluator's versions. It is immutable.
+	claim            uint64
+	version          uint64
+	transactionCount uint64
+	diff             recordDiff
+	// pending is the transaction whose outcome is unknown. The rule has no step until it is committed.
+	pending *transaction
+}
+
+func newSavedTable(version uint64) *savedTable {
+	return &savedTable{claim: rand.Uint64()>>versionCountBits | 1, version: version}
+}
+
+// transaction saves a rule's state as it was at one moment.
+type transaction struct {
+	version uint64
+	// commands holds those that are not confirmed.
+	commands [][]byte
+	// The commit releases the changes before changeSequence, and the outputs before outputSequence.
+	changeSequence, outputSequence uint64
+	// previousErr is the rule's error before the first failure of the transaction.
+	previousErr error
+	hasFailed   bool
+}
+
+func (r *alertRule) hasPendingTransaction() bool { return r.table != nil && r.table.pending != nil }
+
+// saveRules commits the state of the rules that have changed, and then releases their changes to the
+// senders and their outputs to the writer. No batch of the rules may run. It releases stateMutex meanwhile.
+func (e *evaluator) saveRules(ctx context.Context, states []*alertRule) {
+	e.trimRecentEnds(states)
+	lags := lagEncoder{}
+	var unsaved []*alertRule
+	for _, state := range states {
+		if !state.isRestored || state.isRetired.Load() {
+			continue
+		}
+		e.hasNewState = e.hasNewState || state.queuedOutputSequence < state.nextOutputSequence
+		state.mutex.Lock()
+		state.removeWrittenOutputs()
+		if state.table == nil && state.evaluatedAt >= state.restoredAt {
+			state.table, state.isUnsaved = newSavedTable(0), true // This converts the state of cluster version 1.
+		}
+		if state.table != nil && (state.isUnsaved || state.table.pending != nil || state.rule.Until != 0) {
+			unsaved = append(unsaved, state)
+		}
+		state.mutex.Unlock()
+	}
+	syncutil.Signal(e.dispatchRequests)
+	if len(unsaved) == 0 {
+		return
+	}
+	for _, state := range unsaved {
+		lags.addReport(state.lag)
+	}
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	start := e.start
+	e.runUnlocked(func() {
+		var commits sync.WaitGroup
+		for _, state := range unsaved {
+			commits.Go(func() { e.commitRule(ctx, state, lags, start) })
+		}
+		commits.Wait()
+	})
+}
+
+// isFinished reports a removed rule with nothing left to send or write. It requires the mutex.
+func (r *alertRule) isFinished() bool {
+	return r.rule.Until != 0 && len(r.active)+len(r.outbox.changes)+len(r.recentEnds)+len(r.outputs) == 0
+}
+
+// beginTransaction returns nil if the table has the present state, and this evaluator has written it.
+func (r *alertRule) beginTransaction(lags lagEncoder) *transaction {
+	r.mutex.Lock()
+	changes := partition.AlertTransaction{RuleID: r.rule.RuleID, BaseVersion: r.table.version}
+	if !r.isFinished() {
+		r.table.transactionCount++
+		changes.Version = r.table.claim<<versionCountBits | r.table.transactionCount%(1<<versionCountBits)
+		r.putRecords(&r.table.diff, lags)
+	}
+	begun := &transaction{version: changes.Version, changeSequence: r.outbox.getNextSequence(), outputSequence: r.nextOutputSequence}
+	isClaimed := r.isClaimed
+	r.isUnsaved = false
+	r.mutex.Unlock()
+	if changes.Records = r.table.diff.finishPass(); changes.Version == 0 {
+		changes.Records = nil
+	}
+	if changes.Version == changes.BaseVersion || isClaimed && changes.Version != 0 && len(changes.Records) == 0 {
+		return nil
+	}
+	begun.commands = changes.EncodeCommands()
+	return begun
+}
+
+// commitRule continues the rule's pending transaction, or begins one. After a conflict, the rule must be restored again.
+func (s *Service) commitRule(ctx context.Context, state *alertRule, lags lagEncoder, start time.Time) {
+	table := state.table
+	if table.pending == nil {
+		if table.pending = state.beginTransaction(lags); table.pending == nil {
+			return
+		}
+	}
+	pending := table.pending
+	for ; len(pending.commands) > 0; pending.commands = pending.commands[1:] {
+		isConflict, err := s.stateTable.ApplyCommand(ctx, state.rule.RuleID, pending.commands[0])
+		if err != nil {
+			s.failTransaction(state, start, err)
+			return
+		} else if isConflict {
+			state.isRetired.Store(true)
+			return
+		}
+	}
+	table.version, table.pending = pending.version, nil
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if pending.hasFailed {
+		state.health.Err = pending.previousErr
+	}
+	state.isClaimed, state.outbox.releasedSequence = true, pending.changeSequence
+	s.releaseOutputs(state, pending.outputSequence)
+	syncutil.Signal(s.dispatchRequests)
+}
+
+func (s *Service) failTransaction(state *alertRule, start time.Time, err error) {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if pending := state.table.pending; !pending.hasFailed {
+		pending.hasFailed, pending.previousErr = true, state.health.Err
+	}
+	s.UpdateHealth(state.rule, &state.health, start, fmt.Errorf("save the rule's state: %w", err))
+}
+
+// checkClaims retires the rules that another node has taken over. It precedes each request to Alertmanager,
+// because rules move sooner than the fence notices that this node is cut off. If the table does not
+// answer, the fence decides, so that firing alerts outlast an outage of the table's partition.
+func (s *Service) checkClaims(ctx context.Context, states iter.Seq[*alertRule]) {
+	ctx, cancel := context.WithTimeout(ctx, claimCheckTimeout)
+	defer cancel()
+	var checks sync.WaitGroup
+	for state := range states {
+		state.mutex.Lock()
+		table, id, isClaimed := state.table, state.rule.RuleID, state.isClaimed
+		state.mutex.Unlock()
+		if isClaimed {
+			checks.Go(func() {
+				if page, err := s.stateTable.ReadPage(ctx, id, afterAllKeys); err == nil && page.Version>>versionCountBits != table.claim {
+					state.isRetired.Store(true)
+				}
+			})
+		}
+	}
+	checks.Wait()
+	s.checkFence()
+}
+
+// loadRules restores the rules that have state in the table. It returns those that have none.
+func (e *evaluator) loadRules(ctx context.Context, states []*alertRule) (missing []*alertRule) {
+	errs := make([]error, len(states))
+	var loads errgroup.Group
+	loads.SetLimit(maxConcurrentLoads)
+	for i, state := range states {
+		loads.Go(func() error {
+			readCtx, cancel := context.WithTimeout(ctx, commitTimeout)
+			defer cancel()
+			saved, err := alertstore.ReadRecords(readCtx, e.stateTable, state.rule.RuleID)
+			if errs[i] = err; err == nil && saved.Version != 0 {
+				errs[i] = state.loadTable(saved)
+			}
+			return nil
+		})
+	}
+	_ = loads.Wait() // The errors are in errs.
+	for i, state := range states {
+		switch {
+		case errs[i] != nil:
+			e.failRules(states[i:i+1], errs[i])
+			e.restoreAt = e.GetClock().Add(restoreRetryDelay)
+		case state.isRestored:
+			e.gate.RecordFault()
+		default:
+			missing = append(missing, state)
+		}
+	}
+	return missing
+}
+
+// loadTable continues from the previous evaluator's last transaction. The rule sends nothing
+// before its own first one, which makes any further transaction of that evaluator fail.
+func (r *alertRule) loadTable(saved partition.AlertPage) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previousHealth := r.health
+	if err := r.loadRecords(saved.Records); err != nil {
+		r.resetState()
+		r.health = previousHealth // The header's health would reset FailingSince at each attempt.
+		return fmt.Errorf("read the rule's saved state: %w", err)
+	}
+	r.table, r.isRestored, r.isUnsaved = newSavedTable(saved.Version), true, true
+	r.startedAt, r.outbox.releasedSequence = max(r.startedAt, r.rule.Since), r.outbox.firstSequence
+	lags := lagEncoder{}
+	lags.addReport(r.lag)
+	r.putRecords(&r.table.diff, lags)
+	// A record that this state would put differently, or not at all, is corrected by the first transaction.
+	for _, record := range saved.Records {
+		if key, _ := decodeRecordKey(record.Key); key.kind <= recordLag { // loadRecords has checked the keys.
+			r.table.diff.markRecord(key, 0)
+		}
+	}
+	r.table.diff.finishPass()
+	return nil
+}
+
+// removeWrittenOutputs requires the mutex.
+func (r *alertRule) removeWrittenOutputs() {
+	written := r.writtenOutputSequence.Load()
+	r.outputs = slices.DeleteFunc(r.outputs, func(output ruleOutput) bool { return output.sequence < written })
+}

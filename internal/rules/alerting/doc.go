@@ -1,0 +1,11 @@
+// Package alerting evaluates alert rules.
+//
+// A node that may have lost a rule stops sending its alerts. Two nodes can still evaluate one step, but only one can commit it.
+//
+// A node evaluates its alert rules together after each pane close, in event time,
+// and applies each step once, in order, when its samples are complete enough. It commits
+// the whole state of a rule to a replicated table, conditional on the previous commit, and
+// only then sends notifications and writes ALERTS. The next evaluator continues from exactly
+// that state. An evaluation that fails changes no alert. Each start and end of firing
+// reaches Alertmanager at least once, in order for one alert.
+package alerting

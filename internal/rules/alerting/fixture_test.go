@@ -1,0 +1,75 @@
+package alerting
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"panedb/internal/budget"
+	"panedb/internal/rules/notifier"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
+)
+
+// dispatch returns what the dispatcher sends, except the node's own alert.
+func (n *testNode) dispatch() (sent []notifier.PostableAlert) {
+	n.dispatchAlerts(n.GetClock())
+	n.waitForEmptyQueues()
+	return n.TakeReceived()
+}
+
+// waitForEmptyQueues waits for the first Alertmanager.
+func (n *testNode) waitForEmptyQueues() { n.waitForSender(n.AlertmanagerURL) }
+
+func (n *testNode) getSender(url string) *sender {
+	return n.getSenders()[strings.TrimSuffix(url, "/")+alertsPath]
+}
+
+func (n *testNode) waitForSender(url string) {
+	for n.getSender(url).countQueued(n.listDispatchedRules()) > 0 && n.Context.Err() == nil {
+		time.Sleep(100 * time.Microsecond)
+	}
+}
+
+// dispatchChanges is dispatch without the resends that are due, as describeSent prints it.
+func (n *testNode) dispatchChanges() []string {
+	for _, state := range *n.alertRules.Load() {
+		state.resendAt = n.GetClock().Add(resendInterval)
+	}
+	return describeSent(n.dispatch())
+}
+
+// describeSent prints each alert as its instance, and its start and end in panes after StartTime.
+func describeSent(alerts []notifier.PostableAlert) (lines []string) {
+	for _, alert := range alerts {
+		line := fmt.Sprintf("%s from %d", alert.Labels.Get("instance"), (alert.StartsAt.UnixMilli()-startTime)/pane)
+		if alert.EndsAt.Before(time.Now()) {
+			line += fmt.Sprintf(" to %d", (alert.EndsAt.UnixMilli()-startTime)/pane)
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+func (n *testNode) listAlerts() (alerts []ruleeval.Alert) {
+	for _, state := range *n.alertRules.Load() {
+		alerts = append(alerts, n.describeRule(state).Alerts...)
+	}
+	return alerts
+}
+
+func (n *testNode) describeRule(state *alertRule) ruleeval.Evaluation {
+	memory := n.MemoryBudget.NewAccount("alert-lists", budget.ClassRead).NewReservation()
+	defer memory.Close()
+	return state.describe(n.newExpander(n.T.Context()), memory, false, n.GetClock(), "")
+}
+
+// getEvaluation returns what the API says about the rule with a name.
+func (n *testNode) getEvaluation(name string) (evaluation ruleeval.Evaluation) {
+	n.visitHealth(func(definition *ruleset.Rule, current ruleeval.Health) {
+		if definition.Name == name {
+			evaluation = current.Describe(n.GetClock(), n.progress.describeStall(n.GetClock()))
+		}
+	})
+	return evaluation
+}

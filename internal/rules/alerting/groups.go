@@ -1,0 +1,209 @@
+package alerting
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"panedb/internal/budget"
+	"panedb/internal/rules/gate"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/topology"
+	"panedb/internal/work"
+)
+
+// Rules share scans, so they are evaluated together, in the main group. A group that is slow is split into
+// parts that run in the background, and a part that is fast rejoins the main group. A slow rule ends up alone.
+// Rules that are several panes behind form the catch-up group, which runs in the background too.
+const (
+	slowStepDuration = 5 * time.Second
+	groupSplitCount  = 4
+	// maxIsolatedGroups bounds the sharing that is lost while every query is slow.
+	maxIsolatedGroups = 8
+	// minCatchUpAge is the age, in milliseconds, of the next step from which a rule is in the catch-up group.
+	minCatchUpAge = 3 * topology.PaneWidth
+	// A catch-up idles for as long as it has worked, but stays at least minCatchUpSpeed times as fast as the clock.
+	minCatchUpSpeed = 3
+)
+
+// ruleGroup is the rules of one batch.
+type ruleGroup struct {
+	// batchSteps bounds the steps of the next batch.
+	batchSteps int
+	// isRunning forbids other goroutines to change the states of the group's rules.
+	isRunning bool
+	isSlow    bool
+	// resumeAt is the earliest start of the next batch.
+	resumeAt time.Time
+}
+
+// groupRun is one batch of a group. Its methods require evaluator.stateMutex.
+type groupRun struct {
+	*evaluator
+	group     *ruleGroup
+	published topology.Published
+	lag       *gate.LagReport
+	start     time.Time
+	admitted  *admission
+
+	members         []*alertRule
+	due, deferred   taskSet
+	prefetchedTasks []*ruleeval.Task
+	// revisedTasks precede deferred. interrupted holds the rules for which one of them has failed.
+	revisedTasks []*deferredTasks
+	interrupted  map[*alertRule]bool
+}
+
+// runUnlocked lets other groups use the evaluator while run waits for queries or commits.
+func (e *evaluator) runUnlocked(run func()) {
+	e.stateMutex.Unlock()
+	defer e.stateMutex.Lock()
+	run()
+}
+
+// evaluateGroup applies the deferred steps, and then the due ones.
+func (r *groupRun) evaluateGroup(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, ruleeval.EvaluationTimeout)
+	defer cancel()
+	start, deferredCtx := r.GetClock(), work.WithMeter(ctx, &r.metrics.deferredWork)
+	r.setRunningSince(start)
+	defer r.setRunningSince(time.Time{})
+	var prefetch sync.WaitGroup
+	prefetch.Go(func() { ruleeval.RunTasks(deferredCtx, r.Engine, r.published, r.prefetchedTasks...) })
+	applyDeferredSteps := sync.OnceFunc(func() {
+		r.applyRevisedTasks(deferredCtx)
+		r.runUnlocked(prefetch.Wait)
+		r.runTaskSet(deferredCtx, r.deferred, func() {})
+	})
+	r.runTaskSet(ctx, r.due, applyDeferredSteps)
+	applyDeferredSteps()
+	r.alertMemory.Set(int64(r.admitted.activeCount) * alertBytes)
+	r.group.isRunning = false
+	if len(r.due.tasks) > 0 {
+		r.adaptGroup(r.GetClock().Sub(start))
+	}
+}
+
+func (r *groupRun) setRunningSince(since time.Time) {
+	for _, state := range r.members {
+		state.mutex.Lock()
+		state.health.RunningSince = since
+		state.mutex.Unlock()
+	}
+}
+
+// adaptGroup shrinks the batches only if one has run out of time or memory. Each scans whole windows,
+// so a batch of one old step costs almost as much as one of maxBatchSteps, and may never catch up.
+func (r *groupRun) adaptGroup(duration time.Duration) {
+	stepCount, isHistory, isCatchUp, isTooLarge := 0, false, false, duration >= ruleeval.EvaluationTimeout
+	for _, shared := range r.due.tasks {
+		stepCount, isHistory = max(stepCount, shared.Steps.Count), isHistory || shared.Steps.Start <= shared.loosest.GetHistoryEnd()
+		isCatchUp = isCatchUp || isCatchUpStep(shared.loosest, shared.Steps.Start, r.published.Watermark)
+		isTooLarge = isTooLarge || errors.Is(shared.GetError(), budget.ErrExhausted)
+	}
+	if isTooLarge {
+		r.group.batchSteps = max(1, stepCount/4)
+	} else if stepCount == r.group.batchSteps {
+		r.group.batchSteps = min(maxBatchSteps, 4*r.group.batchSteps)
+	}
+	r.group.isSlow = !isHistory && duration > slowStepDuration*time.Duration(stepCount)
+	if isCatchUp {
+		coveredTime := time.Duration(int64(stepCount)*topology.PaneWidth) * time.Millisecond
+		r.group.isSlow = duration > coveredTime // A split repeats scans, so it is only for a group that would never catch up.
+		r.group.resumeAt = r.GetClock().Add(min(duration, coveredTime/minCatchUpSpeed-duration))
+	}
+	for _, state := range r.members {
+		if duration <= slowStepDuration || r.group == &r.catchUpGroup {
+			state.isolatedGroup = nil
+		}
+		state.isHistorySlow = state.isHistorySlow || isHistory && duration > slowStepDuration
+	}
+}
+
+func isCatchUpStep(r *ruleset.Rule, stepTime, watermark int64) bool {
+	return stepTime > r.GetHistoryEnd() && stepTime+r.QueryOffset.Milliseconds() <= watermark-minCatchUpAge
+}
+
+// listIdleGroups returns states by their group, after splitting the slow groups.
+func (e *evaluator) listIdleGroups(states []*alertRule) map[*ruleGroup][]*alertRule {
+	members, isolated := map[*ruleGroup][]*alertRule{}, map[*ruleGroup]bool{}
+	for _, state := range *e.alertRules.Load() {
+		if state.isolatedGroup != nil {
+			isolated[state.isolatedGroup] = true
+		}
+	}
+	now := e.GetClock()
+	for _, state := range states {
+		group := cmp.Or(state.isolatedGroup, &e.mainGroup)
+		if !group.isSlow && isCatchUpStep(state.rule, state.listDueSteps(e.published.Watermark).Start, e.published.Watermark) {
+			group = cmp.Or(state.isolatedGroup, &e.catchUpGroup)
+		}
+		if !group.isRunning && !now.Before(group.resumeAt) {
+			members[group] = append(members[group], state)
+			continue
+		}
+		state.mutex.Lock()
+		if steps := state.listDueSteps(e.published.Watermark); steps.Count > 0 {
+			state.health.SetWaitCause(cmp.Or(state.health.WaitCause, "the rule waits for the next batch of a catch-up"), e.getDueTime(state, steps.Start))
+		}
+		state.mutex.Unlock()
+	}
+	for group, whole := range members {
+		if !group.isSlow || len(isolated)+groupSplitCount > maxIsolatedGroups {
+			continue
+		}
+		group.isSlow = false
+		delete(members, group)
+		slices.SortFunc(whole, func(a, b *alertRule) int {
+			return cmp.Or(cmp.Compare(a.rule.ShardKey, b.rule.ShardKey), cmp.Compare(a.rule.SharingKey, b.rule.SharingKey))
+		})
+		for part := range slices.Chunk(whole, (len(whole)-1)/groupSplitCount+1) {
+			added := &ruleGroup{batchSteps: group.batchSteps}
+			members[added], isolated[added] = part, true
+			for _, state := range part {
+				state.isolatedGroup = added
+			}
+		}
+	}
+	return members
+}
+
+func (r *alertRule) isRunning() bool { return r.isolatedGroup != nil && r.isolatedGroup.isRunning }
+
+func (r *groupRun) runTaskSet(ctx context.Context, set taskSet, beforeApply func()) {
+	for tasks := set.tasks; len(tasks) > 0; {
+		r.countRows(ctx, tasks)
+		batch, remaining := takeBatch(tasks, r.admitted, r.alertBudget/batchesPerBudget)
+		var finished, repeated []*sharedTask
+		r.runUnlocked(func() { finished, repeated = r.runBatch(ctx, batch) })
+		beforeApply()
+		r.applyTasks(ctx, finished)
+		var applied []*alertRule
+		for _, shared := range finished {
+			applied = append(applied, shared.members...)
+		}
+		r.saveRules(ctx, applied)
+		tasks = append(remaining, repeated...)
+	}
+}
+
+// applyTasks applies the results of tasks to their members, in parallel.
+func (r *groupRun) applyTasks(ctx context.Context, tasks []*sharedTask) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, shared := range tasks {
+		group.Go(func() error {
+			applied := application{groupRun: r, task: shared, templates: r.newExpander(ctx)}
+			applied.applyToMembers()
+			return nil
+		})
+	}
+	_ = group.Wait() // Errors are in the health of the rules.
+}

@@ -1,0 +1,56 @@
+package alerting
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/work"
+)
+
+type metrics struct {
+	evaluationDelay, heldEvaluationDelay prometheus.Observer
+	skippedSteps                         prometheus.Counter
+	incomplete                           prometheus.Gauge
+	notifications                        *prometheus.CounterVec
+	queuedNotifications                  *prometheus.GaugeVec
+
+	alertWork, countWork, deferredWork, producerWork work.Meter
+}
+
+func newMetrics(service *Service) *metrics {
+	factory := promauto.With(service.Config.Registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "panedb_rules_assigned", Help: "Rules that this node evaluates."}, func() (count float64) {
+		service.visitHealth(func(*ruleset.Rule, ruleeval.Health) { count++ })
+		return count
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "panedb_rules_waiting", Help: "Alert rules of this node whose next step waits for samples or for another rule."}, func() (count float64) {
+		service.visitHealth(func(_ *ruleset.Rule, current ruleeval.Health) {
+			if current.WaitCause != "" {
+				count++
+			}
+		})
+		return count
+	})
+	delays := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "panedb_rule_evaluation_delay_seconds",
+		Help:    "Time from the publication of a watermark until an alert rule has applied its step, by whether the step has waited for samples or for another rule.",
+		Buckets: []float64{0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, 30, 60, 120, 300, 600},
+	}, []string{"waited"})
+	m := &metrics{
+		evaluationDelay: delays.WithLabelValues("false"), heldEvaluationDelay: delays.WithLabelValues("true"),
+		skippedSteps: service.NewCounter("panedb_rule_skipped_steps_total", "Steps of alert rules that were too old to catch up."),
+		incomplete: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "panedb_rule_evaluation_incomplete", Help: "1 while this node raises " + ruleeval.IncompleteAlertName + ".",
+		}),
+		notifications: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "panedb_alert_notifications_total", Help: "Alerts for Alertmanager, by outcome: sent, retried, refused, expired or dropped.",
+		}, []string{"alertmanager", "outcome"}),
+		queuedNotifications: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "panedb_alert_notifications_queued", Help: "Alerts that wait to be sent.",
+		}, []string{"alertmanager"}),
+	}
+	service.RegisterMeters(map[string]*work.Meter{"alerts": &m.alertWork, "row-counts": &m.countWork, "deferred-steps": &m.deferredWork, "producers": &m.producerWork})
+	return m
+}

@@ -1,0 +1,41 @@
+package alerting
+
+import (
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/rules/recording"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/rulestest"
+)
+
+const pane, startTime = rulestest.Pane, rulestest.StartTime
+
+type (
+	alertService     = Service
+	recordingService = recording.Service
+)
+
+// testNode is a node with access to the internals of this package.
+type testNode struct {
+	*rulestest.Node
+	*ruleeval.Environment
+	*alertService
+	*recordingService
+}
+
+func startNode(f *rulestest.Fixture) *testNode { return startNodeWith(f, f.T.TempDir(), f.Path) }
+
+func startNodeWith(f *rulestest.Fixture, directory string, patterns ...string) *testNode {
+	node := f.NewNode(directory, patterns...)
+	recordings := recording.New(node.Environment, f)
+	alerts, err := New(node.Environment, Config{
+		AlertmanagerURLs: node.LoaderConfig.AlertmanagerURLs, ExternalURL: "http://panedb.test", Recordings: recordings, Producers: f, StateTable: f,
+	})
+	require.NoError(f.T, err)
+	alerts.minFiringTime = 0
+	node.StartServices(rulestest.Services{
+		Catalog: recordings.GetCatalog(), Views: recordings.GetViews(), GetBoundary: recordings.GetBoundary,
+		EvaluateAlerts: alerts.EvaluateAndSave, RecordEpoch: recordings.RecordEpoch, CloseAlerts: alerts.Close,
+	})
+	return &testNode{node, node.Environment, alerts, recordings}
+}

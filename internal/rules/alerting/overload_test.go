@@ -1,0 +1,209 @@
+package alerting
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/query"
+	"panedb/internal/rules/gate"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/rulestest"
+	"panedb/internal/syncutil"
+	"panedb/internal/watermark"
+	"panedb/internal/work"
+)
+
+func TestSlowQueriesMakeNoRuleWait(t *testing.T) {
+	for _, err := range []error{context.DeadlineExceeded, work.ErrOverloaded.Errorf("the node is busy")} {
+		fleet := newSimulatedFleet(t, fleetRules, 5)
+		var failure error
+		fleet.node.Engine = rulestest.InterceptedEngine{Engine: fleet.node.Queries, Intercept: func(context.Context, []query.BatchQuery) error { return failure }}
+		fleet.RunPromptly(0, 20)
+		failure = err
+		fleet.RunPromptly(21, 21)
+		failure = nil
+		fleet.RunStep(22, func(host int) int64 { return 21 + int64(host) })
+		for _, state := range *fleet.node.alertRules.Load() {
+			require.Equal(t, startTime+22*pane, state.evaluatedAt)
+		}
+	}
+}
+
+func TestNewProducerIsLookedUpAlone(t *testing.T) {
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("sum(load) > 0"))
+	node := startNode(f)
+	engine := node.recordQueries()
+	for host := range gate.MaxRelistedSeries + 1 {
+		f.Write("load", strconv.Itoa(host), startTime, 1)
+	}
+	f.Behind = []gate.BehindProducer{{BehindProducer: watermark.BehindProducer{CompleteThrough: startTime}, Job: "", Instance: "0"}}
+	node.Advance(startTime + pane)
+	for host := 1; host < gate.MaxRelistedSeries/2; host++ {
+		f.Behind = append(f.Behind, gate.BehindProducer{BehindProducer: watermark.BehindProducer{CompleteThrough: startTime}, Job: "", Instance: strconv.Itoa(host)})
+	}
+	for index, instance := range []string{"new0", "new1"} { // They make the producers that are behind a majority.
+		f.Write("load", instance, startTime+pane+1, 1)
+		f.Behind = append(f.Behind, gate.BehindProducer{BehindProducer: watermark.BehindProducer{CompleteThrough: startTime + pane + 1 + int64(index), FirstSeen: startTime + pane + 1}, Job: "", Instance: instance})
+	}
+	engine.queries = nil
+	node.Advance(startTime + 3*pane)
+	require.Equal(t, []string{`count by (job, instance) ({__name__="load",instance=~"new0|new1"})`}, engine.queries)
+	require.Contains(t, node.getEvaluation("R0").LastError, `502 of its 1003 producers, such as job="", instance="new1"`)
+}
+
+func TestSlowRuleDelaysNoOther(t *testing.T) {
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("load > 0", "max(load) > 0", "sum(load) > 0"))
+	node, isSlow := startNode(f), func(batched query.BatchQuery) bool { return strings.Contains(batched.Query, "sum") }
+	node.Engine = rulestest.InterceptedEngine{Engine: node.Queries, Intercept: func(context.Context, []query.BatchQuery) error {
+		f.AdvanceClock(2 * slowStepDuration)
+		return nil
+	}}
+	f.Write("load", "a", startTime, 0)
+	node.Advance(startTime)
+	hasBlocked, release := make(chan struct{}, 1), make(chan struct{})
+	node.evaluator.stateMutex.Lock()
+	node.Engine = rulestest.InterceptedEngine{Engine: node.Queries, Intercept: func(ctx context.Context, queries []query.BatchQuery) error {
+		if slices.ContainsFunc(queries, isSlow) {
+			syncutil.Signal(hasBlocked)
+			select {
+			case <-release:
+			case <-ctx.Done():
+			}
+		}
+		return nil
+	}}
+	node.evaluator.stateMutex.Unlock()
+	waitForAlerts := func(count int) {
+		require.Eventually(t, func() bool {
+			node.evaluator.evaluateEpoch(t.Context(), f.GetPublished())
+			return len(node.listAlerts()) == count
+		}, time.Minute, time.Millisecond)
+	}
+	f.Write("load", "a", startTime+3*pane, 1)
+	f.Publish(startTime + 5*pane)
+	waitForAlerts(2)
+	<-hasBlocked
+	f.AdvanceClock(ruleeval.MinReportedWait)
+	require.Contains(t, node.getEvaluation("R2").LastError, "is slow")
+	close(release)
+	waitForAlerts(3)
+	require.ElementsMatch(t, []string{"a from 3", " from 3", " from 3"}, node.dispatchChanges())
+}
+
+func TestSlowHistoryIsFollowedOnlyAsFarAsTheStateNeeds(t *testing.T) {
+	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{alert: High, expr: 'load > 0', for: 1m}]}]`)
+	f.AdvanceClock(time.Hour)
+	node := startNode(f)
+	node.Engine = rulestest.InterceptedEngine{Engine: node.Queries, Intercept: func(context.Context, []query.BatchQuery) error {
+		f.AdvanceClock(slowStepDuration)
+		return nil
+	}}
+	for step := range int64(101) {
+		f.Write("load", "a", startTime+step*pane, float64(step))
+	}
+	node.Advance(startTime)
+	node.Advance(startTime + 100*pane)
+	require.Equal(t, []string{"a from 99"}, node.dispatchChanges())
+}
+
+func TestCatchUpIdlesBetweenLargeSharedBatchesAndDelaysNoCurrentRule(t *testing.T) {
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("load > 0", "sum(load) > 0", "vector(1)"))
+	for step := range int64(61) {
+		f.Write("load", "a", startTime+step*pane, 1)
+	}
+	node := startNode(f)
+	node.Advance(startTime)
+	f.Behind = []gate.BehindProducer{{BehindProducer: watermark.BehindProducer{CompleteThrough: startTime}, Job: "", Instance: "a"}}
+	node.Advance(startTime + 59*pane)
+	const batchDuration = ruleeval.EvaluationTimeout / 2
+	var stepCounts []int
+	release := make(chan struct{})
+	node.Engine = rulestest.InterceptedEngine{Engine: node.Queries, Intercept: func(_ context.Context, queries []query.BatchQuery) error {
+		if strings.HasSuffix(queries[0].Query, "> 0") {
+			<-release
+			assert.Len(t, queries, 2)
+			stepCounts = append(stepCounts, queries[0].Steps.Count)
+			f.AdvanceClock(batchDuration)
+		}
+		return nil
+	}}
+	f.Behind = nil
+	f.Publish(startTime + 60*pane)
+	node.evaluator.evaluateEpoch(t.Context(), f.GetPublished())
+	evaluatedAt := node.getEvaluation("R2").LastEvaluation
+	close(release)
+	require.Equal(t, startTime+60*pane, evaluatedAt.UnixMilli())
+	for _, expected := range [][]int{{24}, {24}, {24, 24}, {24, 24}, {24, 24, 12}} {
+		node.evaluator.backgroundRuns.Wait()
+		require.Equal(t, expected, stepCounts)
+		f.AdvanceClock(batchDuration / 2)
+		node.evaluator.evaluateEpoch(t.Context(), f.GetPublished())
+	}
+}
+
+func TestCountsOfALargeRuleUseCaches(t *testing.T) {
+	f := rulestest.NewFixture(t, `groups: [{name: a, limit: 1, rules: [{alert: High, expr: 'load > 0'}]}]`)
+	node := startNode(f)
+	var areOneOff []bool
+	node.Engine = rulestest.InterceptedEngine{Engine: node.Queries, Intercept: func(_ context.Context, queries []query.BatchQuery) error {
+		if queries[0].Query == "count(load > 0)" {
+			areOneOff = append(areOneOff, queries[0].IsOneOff)
+		}
+		return nil
+	}}
+	f.Write("load", "a", startTime, 1)
+	f.Write("load", "b", startTime, 1)
+	for step := range int64(3) {
+		node.Advance(startTime + step*pane)
+	}
+	require.Equal(t, []bool{false, false, false}, areOneOff)
+}
+
+func TestDelayOfAStepCountsFromItsOwnPublication(t *testing.T) {
+	fleet := newSimulatedFleet(t, "\n  - {alert: High, expr: sum(load) > 1}", 1)
+	var delays, heldDelays []float64
+	fleet.node.metrics.evaluationDelay = prometheus.ObserverFunc(func(delay float64) { delays = append(delays, delay) })
+	fleet.node.metrics.heldEvaluationDelay = prometheus.ObserverFunc(func(delay float64) { heldDelays = append(heldDelays, delay) })
+	var failure error
+	fleet.node.Engine = rulestest.InterceptedEngine{Engine: fleet.node.Queries, Intercept: func(context.Context, []query.BatchQuery) error { return failure }}
+	fleet.RunPromptly(0, 0)
+	failure = context.DeadlineExceeded
+	fleet.RunPromptly(1, 2)
+	failure = nil
+	fleet.RunPromptly(3, 3)
+	fleet.RunStep(4, func(int) int64 { return 3 })
+	fleet.RunPromptly(5, 5)
+	require.Equal(t, []float64{0, 30, 15, 0, 0}, delays)
+	require.Equal(t, []float64{15}, heldDelays)
+}
+
+func TestExpiredProducerSetIsListedAgainOnlyIfItCouldHoldAStep(t *testing.T) {
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("sum(load) > 0"))
+	node := startNode(f)
+	engine := node.recordQueries()
+	countListings := func(time int64, behindCount int) int {
+		f.Behind, engine.queries = nil, nil
+		for host := range 2 * gate.MaxMatcherValues {
+			f.Write("load", strconv.Itoa(host), time-1, 1)
+			if host < behindCount {
+				f.Behind = append(f.Behind, gate.BehindProducer{BehindProducer: watermark.BehindProducer{CompleteThrough: time - 1}, Job: "", Instance: strconv.Itoa(host)})
+			}
+		}
+		node.Advance(time)
+		return len(slices.DeleteFunc(engine.queries, func(text string) bool { return !strings.Contains(text, "by (job, instance)") }))
+	}
+	require.Equal(t, 1, countListings(startTime, 1))
+	require.Equal(t, 0, countListings(startTime+gate.ProducerSetLifetime, 1))
+	require.Equal(t, 1, countListings(startTime+gate.ProducerSetLifetime+pane, 30))
+	require.Equal(t, 0, countListings(startTime+3*gate.ProducerSetLifetime+pane, 1))
+	node.evaluator.gate.RecordFault()
+	require.Equal(t, 1, countListings(startTime+3*gate.ProducerSetLifetime+2*pane, 1))
+}

@@ -1,0 +1,110 @@
+package alerting
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/util/strutil"
+
+	"panedb/internal/rules/notifier"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/syncutil"
+)
+
+// While the cluster is down, no node can tell which alerts fire, and Alertmanager would resolve them all after
+// alertValidity. So a node that is running renews those that Alertmanager still has, and that nobody has resent.
+
+const (
+	renewalInterval = 5 * time.Minute
+	// minRenewalAge is how long the watermark must have stalled, and an alert not have been sent.
+	// It exceeds the validity of the alerts of a Prometheus with the same rules.
+	minRenewalAge = 20 * time.Minute
+	// maxRenewalAge ends the renewals of a node that has been left running outside its cluster.
+	maxRenewalAge = ruleset.MaxBacklog * time.Millisecond
+	// renewalBatchSize keeps a request within the body limit of a proxy.
+	renewalBatchSize = 64
+)
+
+// gettableAlert is an alert as Alertmanager's API version 2 lists it.
+type gettableAlert struct {
+	notifier.PostableAlert
+	UpdatedAt time.Time `json:"updatedAt"`
+}
+
+func (d *sender) runRenewals(ctx context.Context) {
+	for syncutil.Sleep(ctx, renewalInterval) {
+		if err := d.renewAlerts(ctx); err != nil && ctx.Err() == nil {
+			d.service.Config.Logger.Error("Renewing the firing alerts failed", "alertmanager", d.name, "err", err)
+		}
+	}
+}
+
+// needsRenewals also requires the node's own alert, so that a heartbeat alert that is renewed hides no outage.
+func (s *Service) needsRenewals() bool {
+	s.progress.mutex.Lock()
+	stall := s.GetClock().Sub(s.progress.advancedAt)
+	s.progress.mutex.Unlock()
+	s.incomplete.mutex.Lock()
+	defer s.incomplete.mutex.Unlock()
+	return stall >= minRenewalAge && stall < maxRenewalAge && len(s.incomplete.active) > 0
+}
+
+// isRenewable reports whether a current rule has sent the alert. A rule without a selector is a dead man's switch, and must expire.
+func isRenewable(s *ruleset.Set, listed *gettableAlert) bool {
+	for name := range s.ExternalLabels {
+		if !listed.Labels.Has(name) {
+			return false
+		}
+	}
+	name := listed.Labels.Get(model.AlertNameLabel)
+	return slices.ContainsFunc(s.CurrentRules, func(member *ruleset.Rule) bool {
+		return !member.IsRecording && member.Name == name && len(member.Selectors) > 0 && strings.HasSuffix(listed.GeneratorURL, strutil.TableLinkForExpression(member.Query))
+	})
+}
+
+// renewAlerts decodes Alertmanager's list one alert at a time, because its size has no bound.
+func (d *sender) renewAlerts(ctx context.Context) error {
+	if !d.service.needsRenewals() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, renewalInterval)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, d.endpoint.String(), nil)
+	if err != nil {
+		return err
+	}
+	response, err := d.service.httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("list the alerts: status %d", response.StatusCode)
+	}
+	decoder, set, now := json.NewDecoder(response.Body), d.service.GetRuleSet(), d.service.Config.GetClusterTime()
+	_, err = decoder.Token() // The start of the array.
+	// Once the cluster is back, an evaluator can end an alert of the list.
+	for err == nil && decoder.More() && d.service.needsRenewals() {
+		var batch []notifier.PostableAlert
+		for len(batch) < renewalBatchSize && decoder.More() {
+			var listed gettableAlert
+			if err := decoder.Decode(&listed); err != nil {
+				return fmt.Errorf("list the alerts: %w", err)
+			} else if listed.EndsAt.After(now) && now.Sub(listed.UpdatedAt) >= minRenewalAge && isRenewable(set, &listed) {
+				listed.EndsAt = now.Add(notifier.AlertValidity).UTC()
+				batch = append(batch, listed.PostableAlert)
+			}
+		}
+		if len(batch) > 0 {
+			body, _ := json.Marshal(batch) // Label sets and decoded times always marshal.
+			_, err = d.post(ctx, body)
+		}
+	}
+	return err
+}

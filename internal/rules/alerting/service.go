@@ -1,0 +1,159 @@
+package alerting
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"panedb/internal/budget"
+	"panedb/internal/matrix"
+	"panedb/internal/rules/alertstore"
+	"panedb/internal/rules/gate"
+	"panedb/internal/rules/notifier"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/topology"
+)
+
+// RecordingRules is all that alert rules need of the recording rules, besides the views that their queries read.
+type RecordingRules interface {
+	// PrefetchChecks prepares, as one batch, the rewrites of the recorded names in tasks.
+	PrefetchChecks(ctx context.Context, published topology.Published, tasks []*ruleeval.Task)
+	// EvaluateSequentially evaluates text at each of steps, with the points that reader may see at that step.
+	EvaluateSequentially(ctx context.Context, published topology.Published, reader *ruleset.Rule, text string, steps matrix.Steps) []ruleeval.Part
+	// VisitRecordingHealth calls visit for each current recording rule that this node evaluates.
+	VisitRecordingHealth(visit func(*ruleset.Rule, ruleeval.Health))
+}
+
+// Config holds the settings and dependencies that only alert rules have.
+type Config struct {
+	AlertmanagerURLs []string
+	// ExternalURL is the base of the links in alerts.
+	ExternalURL string
+	// HadRulesAtStart reports that the node's own files have rules.
+	HadRulesAtStart bool
+
+	Recordings RecordingRules
+	Producers  gate.Producers
+	StateTable alertstore.Table
+}
+
+// Service evaluates the alert rules of one node. It is safe for concurrent use.
+type Service struct {
+	*ruleeval.Environment
+	recordings                    RecordingRules
+	stateTable                    alertstore.Table
+	alertmanagerURLs              []string
+	externalURL                   externalURL
+	hadRulesAtStart               bool
+	minFiringTime, inhibitorDelay time.Duration
+	alertBudget                   int // the active alerts that fit Config.MemoryLimit
+	httpClient                    *http.Client
+	metrics                       *metrics
+
+	// alertRules holds this node's alert rules by ID. Each map is immutable.
+	alertRules       atomic.Pointer[map[string]*alertRule]
+	evaluator        evaluator
+	fence            fence
+	progress         progress
+	publications     publicationLog
+	incomplete       *alertRule
+	dispatchRequests chan struct{}
+	outputQueue      outputQueue
+	outputWriter     sync.Once
+
+	annotationCache          *budget.Cache[annotationKey, cachedAnnotation]
+	alertMemory, tableMemory *budget.Account
+
+	// mutex guards the fields below. Each map is immutable.
+	mutex      sync.Mutex
+	senders    map[string]*sender
+	sendersKey string
+}
+
+type externalURL struct {
+	text   string
+	parsed *url.URL
+}
+
+// New returns a service that is not started.
+func New(env *ruleeval.Environment, config Config) (*Service, error) {
+	parsedURL, err := url.Parse(config.ExternalURL)
+	if err != nil {
+		return nil, err
+	}
+	memory := env.Config.Budget
+	s := &Service{
+		Environment: env, recordings: config.Recordings, stateTable: config.StateTable, hadRulesAtStart: config.HadRulesAtStart,
+		alertmanagerURLs: config.AlertmanagerURLs, externalURL: externalURL{config.ExternalURL, parsedURL},
+		minFiringTime: minFiringTime, inhibitorDelay: inhibitorDelay,
+		alertBudget: int(env.Config.MemoryLimit / memoryPerAlert),
+		httpClient:  notifier.NewAlertmanagerClient(notifier.Http2PingTimeout),
+		incomplete:  newAlertRule(IncompleteRule), dispatchRequests: make(chan struct{}, 1),
+		outputQueue:     outputQueue{isFilled: make(chan struct{}, 1), hasWritten: make(chan struct{}, 1)},
+		annotationCache: budget.NewCache[annotationKey, cachedAnnotation](memory, "alert-annotations", env.Config.MemoryLimit/256),
+		alertMemory:     memory.NewAccount("alerts", budget.ClassWrite),
+		tableMemory:     memory.NewAccount("alert-tables", budget.ClassWrite),
+	}
+	listOwnRules := func() []*ruleset.Rule { return listRules(maps.Values(*s.alertRules.Load())) }
+	s.evaluator = evaluator{
+		Service: s, mainGroup: ruleGroup{batchSteps: 1}, catchUpGroup: ruleGroup{batchSteps: maxBatchSteps},
+		savedTimes: ruleeval.SavedTimes{}, gate: gate.New(env, config.Producers, s.publications.getReceiveTime, listOwnRules),
+	}
+	s.incomplete.isRestored = true
+	s.alertRules.Store(&map[string]*alertRule{})
+	s.progress.advancedAt = time.Now()
+	s.metrics = newMetrics(s)
+	return s, nil
+}
+
+// Start begins to evaluate the alert rules of this node.
+func (s *Service) Start() {
+	s.StartLoops(s.runAlertEvaluator, s.runPublicationLog, s.runOutputWriter, s.runDispatcher, s.runFence, s.runSplitter)
+}
+
+// Close follows the end of the loops. It resolves no alert: another node takes the rules over.
+func (s *Service) Close() {
+	s.evaluator.backgroundRuns.Wait()
+	s.httpClient.CloseIdleConnections()
+}
+
+// EvaluateAndSave does the work of the loops of Start for one epoch, except for notifications, for a
+// caller that publishes the epochs itself. It reports whether any rule has advanced.
+func (s *Service) EvaluateAndSave(ctx context.Context, published topology.Published) (hasAdvanced bool) {
+	sumEvaluationTimes := func() (sum int64) {
+		for _, state := range *s.alertRules.Load() {
+			sum += state.evaluatedAt
+		}
+		return sum
+	}
+	s.outputWriter.Do(func() { s.StartLoops(s.runOutputWriter) })
+	previous := sumEvaluationTimes()
+	s.evaluator.evaluateEpoch(ctx, published)
+	s.evaluator.backgroundRuns.Wait()
+	for s.outputQueue.count.Load() > 0 && ctx.Err() == nil {
+		s.evaluator.flushOutputs(ctx)
+	}
+	return previous != sumEvaluationTimes()
+}
+
+func (s *Service) newExpander(ctx context.Context) *expander {
+	return &expander{ctx: ctx, engine: s.Engine, externalURL: s.externalURL, externalLabels: s.GetRuleSet().ExternalLabels, maxOutputBytes: maxTemplateBytes, annotationCache: s.annotationCache}
+}
+
+// visitHealth calls visit for each current rule that this node evaluates.
+func (s *Service) visitHealth(visit func(*ruleset.Rule, ruleeval.Health)) {
+	for _, state := range *s.alertRules.Load() {
+		state.mutex.Lock()
+		definition, current := state.rule, state.health
+		state.mutex.Unlock()
+		if definition.Until == 0 {
+			visit(definition, current)
+		}
+	}
+	s.recordings.VisitRecordingHealth(visit)
+}

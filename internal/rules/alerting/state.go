@@ -1,0 +1,275 @@
+package alerting
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"golang.org/x/sync/errgroup"
+
+	"panedb/internal/ingest"
+	"panedb/internal/matrix"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/serieskey"
+	"panedb/internal/syncutil"
+)
+
+const alertStateLabel = "alertstate"
+
+const (
+	// A write of points has 1/writeMemoryDivisor of Config.MemoryLimit in labels.
+	writeMemoryDivisor = 1024
+	// maxOutputPoints bounds the record of one output.
+	maxOutputPoints = 20_000
+	// pointBytes approximates the size of a point besides its labels.
+	pointBytes = 64
+	// maxFlushWait is how long the evaluator waits for its queued outputs before it reads saved ones.
+	maxFlushWait = 5 * time.Second
+)
+
+// statePoint is the state of one alert at one step. It becomes up to two samples
+// of AlertsMetric, from previous and state, and one of ForStateMetric.
+type statePoint struct {
+	key serieskey.Hash
+	alertLabels
+	// series, unless it is empty, labels the sample of AlertsMetric for state.
+	series labels.Labels
+	time   int64
+	// activeSince is the value of ForStateMetric.
+	activeSince     float64
+	previous, state AlertState
+}
+
+func (r *alertRule) newStatePoint(current *alert, stepTime int64) statePoint {
+	point := statePoint{key: current.key, alertLabels: current.alertLabels, time: stepTime, activeSince: matrix.Absent}
+	if current.appliedAt == stepTime {
+		point.previous, point.state = current.savedState, current.state
+	}
+	if point.state != StateInactive {
+		point.activeSince = float64(r.rule.GetReportedTime(current.activeAt).Unix())
+	}
+	return point
+}
+
+// setSeries builds the labels of the point only if they differ from the last ones of its alert.
+func (p *statePoint) setSeries(current *alert) {
+	if p.state != StateInactive && (p.state != p.previous || current.series.IsEmpty()) {
+		current.series = p.buildSeries(labels.NewBuilder(labels.EmptyLabels()), p.state)
+	}
+	p.series = current.series
+}
+
+func (p *statePoint) buildSeries(builder *labels.Builder, state AlertState) labels.Labels {
+	return p.load(builder).Set(model.MetricNameLabel, ruleset.AlertsMetric).Set(alertStateLabel, state.String()).Labels()
+}
+
+// appendOtherSamples appends the samples of the point besides that of its series.
+func (p *statePoint) appendOtherSamples(samples []ingest.Sample, builder *labels.Builder) []ingest.Sample {
+	if p.previous != p.state && p.previous != StateInactive {
+		samples = append(samples, ingest.Sample{Labels: p.buildSeries(builder, p.previous), Timestamp: p.time, Value: matrix.Absent})
+	}
+	if p.previous != StateInactive || p.state != StateInactive {
+		samples = append(samples, ingest.Sample{Labels: p.load(builder).Set(model.MetricNameLabel, ruleset.ForStateMetric).Labels(), Timestamp: p.time, Value: p.activeSince})
+	}
+	return samples
+}
+
+// ruleOutput is samples of one rule. Its markers are written after all earlier points of
+// the rule, so a marker proves that the rule's series are complete through its time.
+type ruleOutput struct {
+	state   *alertRule
+	points  []statePoint
+	markers []ingest.Sample
+	// sequence numbers the outputs of state.
+	sequence uint64
+}
+
+// getSize returns what the output counts toward the backlog.
+func (o *ruleOutput) getSize() int64 {
+	size := int64(len(o.points) + 1)
+	for i := range o.points {
+		size += o.points[i].getExtraWeight()
+	}
+	return size
+}
+
+// newEvaluatedMarker requires the mutex.
+func (r *alertRule) newEvaluatedMarker() ingest.Sample {
+	return ruleeval.NewMarker(ruleeval.EvaluatedMetric, r.rule.RuleID, r.evaluatedAt, 0)
+}
+
+// repeatMarker writes the marker of a waiting rule again, once in each resendInterval. Rules that wait for each
+// other's markers would never continue after a deletion of those. It requires the mutex.
+func (r *alertRule) repeatMarker(now time.Time) {
+	if r.table != nil && len(r.rule.Prerequisites) > 0 && r.queuedPoints.Load() == 0 && min(now.Sub(r.health.WaitingSince), now.Sub(r.markerRepeatedAt)) >= resendInterval {
+		r.markerRepeatedAt = now
+		r.addOutput(nil, r.newEvaluatedMarker())
+	}
+}
+
+// addOutput keeps points and markers until they are written. It requires the mutex.
+func (r *alertRule) addOutput(points []statePoint, markers ...ingest.Sample) {
+	if len(points)+len(markers) == 0 {
+		return
+	}
+	for isLast := false; !isLast; r.nextOutputSequence++ {
+		count := min(len(points), maxOutputPoints)
+		part := ruleOutput{state: r, points: points[:count], sequence: r.nextOutputSequence}
+		if points, isLast = points[count:], count == len(points); isLast {
+			part.markers = markers
+		}
+		r.outputs = append(r.outputs, part)
+	}
+	r.isUnsaved = true
+}
+
+// stateBatch is outputs that are written together.
+type stateBatch []ruleOutput
+
+// outputQueue holds the outputs that wait for the writer. It drops none that a successor
+// would not write: evaluator.outputBacklog holds the rules with too many instead.
+type outputQueue struct {
+	// count includes the outputs that are being written.
+	count                atomic.Int64
+	isFilled, hasWritten chan struct{}
+
+	mutex   sync.Mutex
+	outputs stateBatch
+}
+
+// releaseOutputs queues the rule's outputs before endSequence. It requires the rule's mutex.
+func (s *Service) releaseOutputs(state *alertRule, endSequence uint64) {
+	queue := &s.outputQueue
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for _, output := range state.outputs {
+		if output.sequence >= state.queuedOutputSequence && output.sequence < endSequence {
+			queue.outputs = append(queue.outputs, output)
+			queue.count.Add(1)
+			state.queuedPoints.Add(output.getSize())
+			syncutil.Signal(queue.isFilled)
+		}
+	}
+	state.queuedOutputSequence = endSequence
+}
+
+// removeRetired removes the outputs that the next evaluator of their rule writes.
+func (q *outputQueue) removeRetired() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	previousCount := len(q.outputs)
+	q.outputs = slices.DeleteFunc(q.outputs, func(output ruleOutput) bool { return output.state.isRetired.Load() })
+	q.count.Add(int64(len(q.outputs) - previousCount))
+}
+
+func (q *outputQueue) takeOutputs() (batch stateBatch) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batch, q.outputs = q.outputs, nil
+	return batch
+}
+
+// measureOutputBacklog allows a few panes of a node that is at its alert budget.
+func (s *Service) measureOutputBacklog() backlog {
+	return measureBacklog(4*s.alertBudget, *s.alertRules.Load(), func(state *alertRule) int64 { return state.queuedPoints.Load() })
+}
+
+// flushOutputs waits for the queued outputs to be written, at most maxFlushWait.
+func (e *evaluator) flushOutputs(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxFlushWait)
+	defer cancel()
+	for e.outputQueue.count.Load() > 0 && ctx.Err() == nil {
+		select {
+		case <-e.outputQueue.hasWritten:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Service) runOutputWriter(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.outputQueue.isFilled:
+		}
+		batch := s.outputQueue.takeOutputs()
+		if s.writeOutputs(ctx, batch) != nil {
+			return // It fails only when ctx ends.
+		}
+		for _, output := range batch {
+			output.state.queuedPoints.Add(-output.getSize())
+			output.state.writtenOutputSequence.Store(output.sequence + 1)
+		}
+		s.outputQueue.count.Add(-int64(len(batch)))
+		syncutil.Signal(s.outputQueue.hasWritten)
+	}
+}
+
+func (s *Service) writeOutputs(ctx context.Context, batch stateBatch) error {
+	var writes errgroup.Group
+	writes.SetLimit(ruleeval.MaxConcurrentWrites)
+	for _, chunk := range batch.splitPoints(int(min(s.Config.MemoryLimit/writeMemoryDivisor, ruleeval.MaxWritePoints*pointBytes))) {
+		writes.Go(func() error {
+			buffer := ruleeval.SampleBuffers.Get().(*[]ingest.Sample)
+			defer ruleeval.ReleaseSampleBuffer(buffer)
+			*buffer = chunk.appendSamples(*buffer)
+			return s.SaveChunk(ctx, *buffer)
+		})
+	}
+	if err := writes.Wait(); err != nil {
+		return err
+	}
+	return s.SaveSamples(ctx, batch.buildMarkers())
+}
+
+// splitPoints returns the points in batches that end once they have maxBytes.
+func (b stateBatch) splitPoints(maxBytes int) (chunks []stateBatch) {
+	room := 0
+	for _, output := range b {
+		for points := output.points; len(points) > 0; {
+			if room <= 0 {
+				chunks, room = append(chunks, nil), max(1, maxBytes)
+			}
+			count, last := 0, &chunks[len(chunks)-1]
+			for ; count < len(points) && room > 0; count++ {
+				room -= pointBytes + points[count].getBytes()
+			}
+			*last, points = append(*last, ruleOutput{points: points[:count]}), points[count:]
+		}
+	}
+	return chunks
+}
+
+// appendSamples puts the series of AlertsMetric first, so that they get consecutive IDs in the store.
+func (b stateBatch) appendSamples(samples []ingest.Sample) []ingest.Sample {
+	builder := labels.NewBuilder(labels.EmptyLabels())
+	for _, output := range b {
+		for _, point := range output.points {
+			if point.state != StateInactive && point.series.IsEmpty() {
+				point.series = point.buildSeries(builder, point.state)
+			}
+			if point.state != StateInactive {
+				samples = append(samples, ingest.Sample{Labels: point.series, Timestamp: point.time, Value: 1})
+			}
+		}
+	}
+	for _, output := range b {
+		for i := range output.points {
+			samples = output.points[i].appendOtherSamples(samples, builder)
+		}
+	}
+	return samples
+}
+
+func (b stateBatch) buildMarkers() (markers []ingest.Sample) {
+	for _, output := range b {
+		markers = append(markers, output.markers...)
+	}
+	return markers
+}

@@ -1,0 +1,186 @@
+package alerting
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+	texttemplate "text/template"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/template"
+
+	"panedb/internal/budget"
+	"panedb/internal/panics"
+	"panedb/internal/query"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
+)
+
+const (
+	templateVariables = "{{$labels := .Labels}}{{$externalLabels := .ExternalLabels}}{{$externalURL := .ExternalURL}}{{$value := .Value}}"
+	// outputSeparator is invalid UTF-8, so no label contains it.
+	outputSeparator = "\xff"
+	// templateTimeout bounds the queries of the templates that one expander runs.
+	templateTimeout = 20 * time.Second
+	// maxTemplateBytes bounds the output of one template for one alert. A longer one ends in truncationMark.
+	maxTemplateBytes = 1 << 20
+	truncationMark   = " [truncated]"
+	// maxCachedRows bounds the results of queries that one expander keeps, besides the last.
+	maxCachedRows = 50_000
+)
+
+var errOutputTooLong = errors.New("the output is too long")
+
+// expander expands Prometheus templates. It is not safe for concurrent use.
+type expander struct {
+	ctx            context.Context
+	engine         ruleeval.Engine
+	externalURL    externalURL
+	externalLabels map[string]string
+	maxOutputBytes int
+	// time is the evaluation time of the present expansion.
+	time   int64
+	parsed map[templateKey]parsedTemplate
+	// transientErr is the error of a query that may succeed later.
+	transientErr error
+	// deadline is set by the first query.
+	deadline time.Time
+	// results holds cachedRowCount rows.
+	results        map[templateQuery]templateResult
+	cachedRowCount int
+	// queryCallCount counts the calls of the template function query.
+	queryCallCount  int
+	annotationCache *budget.Cache[annotationKey, cachedAnnotation]
+}
+
+type templateKey struct{ ruleName, text string }
+
+type parsedTemplate struct {
+	template *texttemplate.Template
+	err      error
+}
+
+type templateQuery struct {
+	text string
+	time int64
+}
+
+type templateResult struct {
+	vector promql.Vector
+	err    error
+}
+
+// expand returns the templates of a rule as a label set, for a sample at the time of a step.
+func (e *expander) expand(definition *ruleset.Rule, templates map[string]string, sample promql.Sample) labels.Labels {
+	return e.expandTemplates(definition, templates, sample, e.executeTemplate)
+}
+
+// expandTemplates is expand, with a call of execute for each template that has an action.
+func (e *expander) expandTemplates(definition *ruleset.Rule, templates map[string]string, sample promql.Sample, execute func(templateKey, any, *limitedOutput) error) labels.Labels {
+	e.time = sample.T + definition.QueryOffset.Milliseconds()
+	var data any
+	builder := labels.NewScratchBuilder(len(templates))
+	for name, text := range templates {
+		output := limitedOutput{maxBytes: e.maxOutputBytes}
+		var err error
+		if strings.Contains(text, "{{") {
+			if data == nil {
+				data = template.AlertTemplateData(sample.Metric.Map(), e.externalLabels, e.externalURL.text, sample)
+			}
+			err = execute(templateKey{definition.Name, text}, data, &output)
+		} else {
+			_, err = output.Write([]byte(text))
+		}
+		if errors.Is(err, errOutputTooLong) {
+			output.bytes = append(output.bytes, truncationMark...)
+		} else if err != nil {
+			message := err.Error()
+			output.bytes = fmt.Appendf(nil, "<error expanding template: %s>", message[:min(len(message), e.maxOutputBytes)])
+		}
+		builder.Add(name, strings.ToValidUTF8(string(output.bytes), "\ufffd"))
+	}
+	builder.Sort()
+	return builder.Labels()
+}
+
+// annotate returns the annotations of an alert at the last step that had its row, as Prometheus keeps them.
+func (e *expander) annotate(definition *ruleset.Rule, current *alert) labels.Labels {
+	sample := promql.Sample{Metric: current.source.Value(), T: cmp.Or(current.seenAt, current.firedAt, current.activeAt), F: current.value, H: current.histogram}
+	return e.expandTemplates(definition, definition.Annotations, sample, func(key templateKey, data any, output *limitedOutput) error {
+		return e.executeAnnotation(definition, current, key, data, output)
+	})
+}
+
+// limitedOutput keeps the first maxBytes that are written to it, and then fails.
+type limitedOutput struct {
+	bytes    []byte
+	maxBytes int
+}
+
+func (o *limitedOutput) Write(data []byte) (count int, err error) {
+	count = min(len(data), o.maxBytes-len(o.bytes))
+	if o.bytes = append(o.bytes, data[:count]...); count < len(data) {
+		err = errOutputTooLong
+	}
+	return count, err
+}
+
+func (e *expander) executeTemplate(key templateKey, data any, output *limitedOutput) error {
+	parsed, found := e.parsed[key]
+	if !found {
+		parsed.template, parsed.err = texttemplate.New("__alert_" + key.ruleName).Funcs(e.buildFunctions()).Option("missingkey=zero").Parse(templateVariables + key.text)
+		if e.parsed == nil {
+			e.parsed = map[templateKey]parsedTemplate{}
+		}
+		e.parsed[key] = parsed
+	}
+	if parsed.err != nil {
+		return fmt.Errorf("error parsing template __alert_%s: %w", key.ruleName, parsed.err)
+	}
+	if err := panics.Catch(func() error { return parsed.template.Execute(output, data) }); err != nil {
+		return fmt.Errorf("error executing template __alert_%s: %w", key.ruleName, err)
+	}
+	return nil
+}
+
+// buildFunctions returns Prometheus's template functions, at e.time. Its Expander does not export
+// them, and cannot be used itself: it parses the text in every call, and has no bound on its output.
+func (e *expander) buildFunctions() texttemplate.FuncMap {
+	field := reflect.ValueOf(template.NewTemplateExpander(e.ctx, "", "", nil, 0, e.runQuery, e.externalURL.parsed, nil)).Elem().FieldByName("funcMap")
+	functions := *(*texttemplate.FuncMap)(field.Addr().UnsafePointer())
+	functions["now"] = func() float64 { return float64(e.time) / 1000 }
+	return functions
+}
+
+func (e *expander) runQuery(ctx context.Context, text string, _ time.Time) (promql.Vector, error) {
+	e.queryCallCount++
+	key := templateQuery{text, e.time}
+	if cached, found := e.results[key]; found {
+		return cached.vector, cached.err
+	}
+	if e.results == nil {
+		e.results, e.deadline = map[templateQuery]templateResult{}, time.Now().Add(templateTimeout)
+	} else if e.cachedRowCount > maxCachedRows {
+		e.results, e.cachedRowCount = map[templateQuery]templateResult{}, 0
+	}
+	ctx, cancel := context.WithDeadline(ctx, e.deadline)
+	defer cancel()
+	var vector promql.Vector
+	result, err := e.engine.Instant(ctx, query.Request{Query: text, Time: &key.time})
+	if err == nil && result.Matrix == nil {
+		err = fmt.Errorf("the result of %q is not a vector or scalar", text)
+	}
+	for row := 0; err == nil && row < result.Matrix.RowCount(); row++ {
+		vector = append(vector, promql.Sample{Metric: result.Matrix.Labels[row], T: key.time, F: result.Matrix.Values[row], H: result.Matrix.Histogram(row, 0)})
+	}
+	if ruleeval.IsTransient(err) {
+		e.transientErr = err
+	}
+	e.results[key], e.cachedRowCount = templateResult{vector, err}, e.cachedRowCount+len(vector)+1
+	return vector, err
+}

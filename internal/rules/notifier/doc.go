@@ -1,0 +1,2 @@
+// Package notifier is the client of Alertmanager's API.
+package notifier

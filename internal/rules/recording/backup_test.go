@@ -1,0 +1,49 @@
+package recording
+
+import (
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/budget"
+	"panedb/internal/rules/rulestest"
+	"panedb/internal/summary"
+)
+
+func TestUnstoredPointsThatDoNotFitAreVisitedInParts(t *testing.T) {
+	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`)
+	node := startNode(f)
+	var expected, visited []float64
+	for step := range int64(30) {
+		f.Write("load", "a", startTime+step*pane, float64(step))
+		node.Advance(startTime + step*pane)
+		expected = append(expected, float64(step))
+	}
+	visitPoints := func(maxPointCount int) error {
+		return node.VisitUnstoredPoints(t.Context(), f.GetPublished(), func(points []summary.Series) error {
+			if len(points[0].Values) > maxPointCount {
+				return budget.ErrExhausted
+			}
+			visited = append(visited, points[0].Values...)
+			return nil
+		})
+	}
+	require.ErrorIs(t, visitPoints(0), budget.ErrExhausted)
+	require.NoError(t, visitPoints(4))
+	require.Equal(t, expected, visited)
+}
+
+// The recorder caches the markers before it saves a boundary at the same watermark.
+func TestComputedFilterSeesTheBoundaryOfTheCurrentPane(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`))
+	for step := int64(0); step == 0 || node.ownedRecordings["r"].boundary <= startTime; step++ {
+		require.Less(t, step, int64(100), "no point is stored")
+		node.WriteSteps(step, step)
+	}
+	require.NoError(t, node.RefreshBoundaries(t.Context()))
+	isComputed, err := node.NewComputedFilter(t.Context(), labels.FromStrings("__name__", "r"))
+	require.NoError(t, err)
+	boundary := node.ownedRecordings["r"].boundary
+	require.Equal(t, []bool{false, true}, []bool{isComputed(boundary), isComputed(boundary + pane)})
+}

@@ -1,0 +1,34 @@
+package recording
+
+import (
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/rules/alerting"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/rulestest"
+)
+
+const pane, startTime = rulestest.Pane, rulestest.StartTime
+
+// testNode is a node with access to the internals of this package.
+type testNode struct {
+	*rulestest.Node
+	*ruleeval.Environment
+	*Service
+}
+
+func startNode(f *rulestest.Fixture) *testNode { return startNodeWith(f, f.T.TempDir(), f.Path) }
+
+func startNodeWith(f *rulestest.Fixture, directory string, patterns ...string) *testNode {
+	node := f.NewNode(directory, patterns...)
+	recordings := New(node.Environment, f)
+	alerts, err := alerting.New(node.Environment, alerting.Config{
+		AlertmanagerURLs: node.LoaderConfig.AlertmanagerURLs, ExternalURL: "http://panedb.test", Recordings: recordings, Producers: f, StateTable: f,
+	})
+	require.NoError(f.T, err)
+	node.StartServices(rulestest.Services{
+		Catalog: recordings.GetCatalog(), Views: recordings.GetViews(), GetBoundary: recordings.GetBoundary,
+		EvaluateAlerts: alerts.EvaluateAndSave, RecordEpoch: recordings.RecordEpoch, CloseAlerts: alerts.Close,
+	})
+	return &testNode{node, node.Environment, recordings}
+}

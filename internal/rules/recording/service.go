@@ -1,0 +1,103 @@
+package recording
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"panedb/internal/budget"
+	"panedb/internal/ingest"
+	"panedb/internal/rules/gate"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+	"panedb/internal/work"
+)
+
+// Service computes and stores recorded points on one node. It is safe for concurrent use.
+type Service struct {
+	*ruleeval.Environment
+	producerReports gate.Producers
+	metrics         metrics
+	// startMutex serializes this node's changes of the StartDocument.
+	startMutex sync.Mutex
+
+	recorder   recorder
+	pointFence atomic.Pointer[pointFence]
+	// pointFenceRefreshes serializes the changes of pointFence.
+	pointFenceRefreshes *semaphore.Weighted
+	sharedChecks        sharedChecks
+	history             historyCache
+	markers             atomic.Pointer[recordingMarkers]
+	// markerReads lets one query at a time read the markers.
+	markerReads             *semaphore.Weighted
+	viewCache               *budget.Cache[viewKey, ruleeval.RulePoints]
+	rewriteCache            *budget.Cache[rewriteKey, *parsedQuery]
+	windowEndCache          *budget.Cache[digestKey, []summary.Series]
+	digestCache             *budget.Cache[digestKey, digestSet]
+	checkCache              *budget.Cache[check, []int64]
+	startCache              *budget.Cache[startKey, int64]
+	pointMemory, viewMemory *budget.Account
+
+	// mutex guards ownedRecordings. Each map is immutable.
+	mutex           sync.Mutex
+	ownedRecordings map[string]*ownedRecording
+}
+
+type metrics struct {
+	inexactExpansions               *prometheus.CounterVec
+	probeWork, checkWork, storeWork work.Meter
+}
+
+// New returns a service that is not started.
+func New(env *ruleeval.Environment, producers gate.Producers) *Service {
+	config := env.Config
+	s := &Service{
+		Environment: env, producerReports: producers, pointFenceRefreshes: semaphore.NewWeighted(1), markerReads: semaphore.NewWeighted(1),
+		viewCache:      budget.NewCache[viewKey, ruleeval.RulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
+		rewriteCache:   budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
+		digestCache:    budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),
+		windowEndCache: budget.NewCache[digestKey, []summary.Series](config.Budget, "rule-window-ends", config.MemoryLimit/128),
+		checkCache:     budget.NewCache[check, []int64](config.Budget, "rule-checks", config.MemoryLimit/1024),
+		startCache:     budget.NewCache[startKey, int64](config.Budget, "rule-starts", startCacheBytes),
+		pointMemory:    config.Budget.NewAccount("recorded-points", budget.ClassWrite),
+		viewMemory:     config.Budget.NewAccount("rule-view-reads", budget.ClassRead),
+	}
+	s.pointFence.Store(&pointFence{counts: ingest.DeletionCounts{}})
+	s.sharedChecks.prefetches = make(chan prefetchRequest)
+	s.history.reads = semaphore.NewWeighted(1)
+	s.history.newest.Store(&historyState{})
+	s.metrics.inexactExpansions = promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "panedb_rule_inexact_expansions_total", Help: "Selectors of a recorded name that gathered raw points, because the name differs from its expression at some of their steps.",
+	}, []string{"name", "cause"})
+	s.RegisterMeters(map[string]*work.Meter{"probes": &s.metrics.probeWork, "checks": &s.metrics.checkWork, "storing": &s.metrics.storeWork})
+	return s
+}
+
+// StartRecording begins to probe the rules of this node and to store their points.
+func (s *Service) StartRecording() {
+	s.StartLoops(s.runRecorder, s.runProber, s.runCheckPrefetcher)
+}
+
+// RecordEpoch does the work of the loops of StartRecording for one epoch, for a caller that publishes the epochs itself.
+func (s *Service) RecordEpoch(ctx context.Context, published topology.Published) {
+	s.probeRecordings(ctx, published)
+	s.storeFinalPoints(ctx, published)
+}
+
+// VisitRecordingHealth calls visit for each current recording rule that this node evaluates.
+func (s *Service) VisitRecordingHealth(visit func(*ruleset.Rule, ruleeval.Health)) {
+	s.mutex.Lock()
+	owned := s.ownedRecordings
+	s.mutex.Unlock()
+	for _, member := range s.GetRuleSet().CurrentRules {
+		if state := owned[member.Name]; state != nil && member.IsRecording {
+			visit(member, state.getHealth(member))
+		}
+	}
+}

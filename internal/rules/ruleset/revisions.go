@@ -1,0 +1,94 @@
+package ruleset
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"panedb/internal/matrix"
+	"panedb/internal/topology"
+)
+
+// A step of an alert rule uses the definition that was current when the step became due, however
+// late and on whichever node it is evaluated. So the document keeps the recently replaced ones.
+
+// Durations in milliseconds of event time.
+const (
+	// MaxReplacementDelay is how long the steps before a reload can postpone those after it.
+	MaxReplacementDelay = 300_000
+	// RevisionLifetime is the age from which a further reload removes a Revision.
+	RevisionLifetime = topology.MaxLateness + MaxReplacementDelay
+)
+
+// Revision is the fields of a Definition that decide the steps of an alert rule, as they were before a reload.
+type Revision struct {
+	// ReplacedAt is the watermark of the reload.
+	ReplacedAt    int64         `json:"replacedAt"`
+	Expression    string        `json:"expression"`
+	Interval      time.Duration `json:"interval,omitempty"`
+	QueryOffset   time.Duration `json:"queryOffset,omitempty"`
+	Limit         int           `json:"limit,omitempty"`
+	For           time.Duration `json:"for,omitempty"`
+	KeepFiringFor time.Duration `json:"keepFiringFor,omitempty"`
+}
+
+func (d *Definition) getRevision(replacedAt int64) Revision {
+	return Revision{replacedAt, d.Expression, d.Interval, d.QueryOffset, d.Limit, d.For, d.KeepFiringFor}
+}
+
+func (d Definition) withRevision(revision Revision) Definition {
+	d.Expression, d.Interval, d.QueryOffset, d.Limit = revision.Expression, revision.Interval, revision.QueryOffset, revision.Limit
+	d.For, d.KeepFiringFor, d.Until, d.Revisions = revision.For, revision.KeepFiringFor, 0, nil
+	return d
+}
+
+// inheritRevisions sets the Revisions of an alert rule that continues previous at watermark.
+func (d *Definition) inheritRevisions(previous *Definition, watermark int64) {
+	d.Revisions = slices.DeleteFunc(slices.Clone(previous.Revisions), func(old Revision) bool { return old.ReplacedAt <= watermark-RevisionLifetime })
+	hasSteps := watermark > 0 && !slices.ContainsFunc(d.Revisions, func(old Revision) bool { return old.ReplacedAt >= watermark })
+	if replaced := previous.getRevision(watermark); hasSteps && replaced != d.getRevision(watermark) {
+		d.Revisions = append(d.Revisions, replaced)
+	}
+}
+
+// compileRevisions sets revisions. The last one of a removed alert rule has its steps through Until.
+func (r *Rule) compileRevisions() error {
+	revisions := r.Revisions
+	if r.Until != 0 && !r.IsRecording {
+		revisions = append(slices.Clip(revisions), r.getRevision(r.Until))
+	}
+	for _, revision := range revisions {
+		compiled, err := NewRule(r.withRevision(revision), r.RuleID, r.index)
+		if err != nil {
+			return err
+		}
+		compiled.CompiledRevisions = slices.Clip(r.CompiledRevisions)
+		compiled.ReplacedAt, r.CompiledRevisions = revision.ReplacedAt, append(r.CompiledRevisions, compiled)
+	}
+	return nil
+}
+
+// GetStepEnd returns the time after which a revision has no step.
+func (r *Rule) GetStepEnd() int64 {
+	if r.ReplacedAt == 0 {
+		return math.MaxInt64
+	}
+	return r.ReplacedAt - r.QueryOffset.Milliseconds()
+}
+
+// FindRevisionStep returns the first step of the rule's revisions after a time, or 0 if they have none. skippedThrough is
+// after, or the end of the last revision without a step before that. It uses the rule set alone, so all nodes agree on it.
+func (r *Rule) FindRevisionStep(after int64) (stepTime, skippedThrough int64) {
+	for _, revision := range r.CompiledRevisions {
+		if steps := revision.ListRevisionSteps(after); steps.Count > 0 {
+			return steps.Start, after
+		}
+		after = max(after, revision.GetStepEnd())
+	}
+	return 0, after
+}
+
+// ListRevisionSteps returns the steps of a revision after a time.
+func (r *Rule) ListRevisionSteps(after int64) matrix.Steps {
+	return ListSteps(max(after, r.Since), r.GetStepEnd(), r.StepInterval)
+}

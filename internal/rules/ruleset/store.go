@@ -1,0 +1,113 @@
+package ruleset
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"panedb/internal/topology"
+)
+
+// Cluster is the part of the coordinator that replicates documents.
+type Cluster interface {
+	topology.View
+	// WaitPublished returns an epoch above afterNumber. It fails only when the node stops.
+	WaitPublished(ctx context.Context, afterNumber uint64) (topology.Published, error)
+	// SyncDocuments makes the local documents current, and returns an epoch opened after the call.
+	SyncDocuments(ctx context.Context) (topology.Published, error)
+	PutDocument(ctx context.Context, key string, value []byte) error
+	// ReplaceDocument is PutDocument, unless the document differs from previous.
+	// No earlier call takes effect after it, even if value equals previous.
+	ReplaceDocument(ctx context.Context, key string, previous, value []byte) (isReplaced bool, err error)
+	GetDocument(key string) (value []byte, changed <-chan struct{})
+}
+
+// Store holds the compiled form of the cluster's rule documents. It is safe for concurrent use.
+type Store struct {
+	documents Cluster
+	logger    *slog.Logger
+	hasDeltas func() bool
+
+	installed atomic.Pointer[Installed]
+	// installMutex serializes the changes of installed.
+	installMutex sync.Mutex
+
+	assignmentMutex sync.Mutex
+	assignment      *Assignment
+}
+
+// NewStore takes query.Config.HasDeltas, which may be nil.
+func NewStore(documents Cluster, logger *slog.Logger, hasDeltas func() bool) *Store {
+	store := &Store{documents: documents, logger: logger, hasDeltas: hasDeltas}
+	store.installed.Store(&Installed{Set: &Set{}})
+	return store
+}
+
+// Installed is the decoded form of one version of the document, the StartDocument and the deletions.
+type Installed struct {
+	encoded, encodedStart, EncodedDeletions []byte
+	HasDeltas                               bool
+	Set                                     *Set
+}
+
+func (s *Store) getDocuments() (documents Installed) {
+	documents.encoded, _ = s.documents.GetDocument(DocumentKey)
+	documents.encodedStart, _ = s.documents.GetDocument(StartDocumentKey)
+	documents.EncodedDeletions, _ = s.documents.GetDocument(DeletionsDocumentKey)
+	documents.HasDeltas = s.hasDeltas != nil && s.hasDeltas()
+	return documents
+}
+
+// hasDocuments takes constant time for slices with the same address.
+func (i *Installed) hasDocuments(other Installed) bool {
+	return bytes.Equal(i.encoded, other.encoded) && bytes.Equal(i.encodedStart, other.encodedStart) &&
+		bytes.Equal(i.EncodedDeletions, other.EncodedDeletions) && i.HasDeltas == other.HasDeltas
+}
+
+// GetRuleSet returns the cluster's rule set, as far as this node knows it.
+func (s *Store) GetRuleSet() *Set { return s.GetInstalledRuleSet().Set }
+
+func (s *Store) GetInstalledRuleSet() *Installed {
+	if installed := s.installed.Load(); installed.hasDocuments(s.getDocuments()) {
+		return installed
+	}
+	s.installMutex.Lock()
+	defer s.installMutex.Unlock()
+	previous, documents := s.installed.Load(), s.getDocuments()
+	if previous.hasDocuments(documents) {
+		return previous
+	}
+	decoded, err := decodeDocument(documents.encoded)
+	var set *Set
+	if err = cmp.Or(err, decoded.applyStart(documents.encodedStart)); err == nil {
+		set, err = NewSet(decoded)
+	}
+	if err == nil {
+		err = set.applyDeletions(documents.EncodedDeletions)
+	}
+	if err == nil && documents.HasDeltas {
+		set.addDeltaRisks()
+	}
+	if err != nil {
+		s.logger.Error("This node cannot read the cluster's rule set, and keeps the previous one", "err", err)
+		set = previous.Set
+	} else {
+		set.Generation = previous.Set.Generation + 1
+	}
+	documents.Set = set
+	s.installed.Store(&documents)
+	return &documents
+}
+
+// CountPrecedingNodes returns the number of live nodes with a lower ID than this one.
+func (s *Store) CountPrecedingNodes() (count uint) {
+	for id, node := range s.documents.Map().Nodes {
+		if node.Alive && id < s.documents.LocalNode() {
+			count++
+		}
+	}
+	return count
+}
