@@ -35,6 +35,7 @@ func newParser(commands *commandLine) *kong.Kong {
 		kong.Name("panedb"),
 		kong.Description("A distributed metrics engine for Prometheus remote write and PromQL."),
 		kong.ConfigureHelp(kong.HelpOptions{NoExpandSubcommands: true}),
+		kong.NamedMapper("path", newPathMapper()),
 		kong.Vars{"version": buildinfo.Version},
 		getOptionDefaults(),
 	)
