@@ -12,12 +12,12 @@ import (
 func SplitBound(expression parser.Expr) (key string, bound *Threshold) {
 	operand, bound := splitThreshold(expression)
 	if bound == nil || bound.getDirection() == 0 || math.IsNaN(bound.Value) {
-		return expression.String(), nil
+		return FormatExpression(expression), nil
 	}
 	if bound.getDirection() > 0 {
-		return UnwrapParentheses(operand).String() + " >", bound
+		return FormatExpression(UnwrapParentheses(operand)) + " >", bound
 	}
-	return UnwrapParentheses(operand).String() + " <", bound
+	return FormatExpression(UnwrapParentheses(operand)) + " <", bound
 }
 
 // Includes reports whether every point that passes other also passes t.

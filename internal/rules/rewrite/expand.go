@@ -62,7 +62,7 @@ func ListUses(query parser.Expr, find FindFunc) []Use {
 //	        last_over_time(max(sum by (pod) (rate(x{pod="a"}[5m])))[30s:30s])  grid 15 s
 func Expand(query parser.Expr, grid int64, find FindFunc) Expansion {
 	e := expander{find: find}
-	e.Text = e.expand(query, position{grid: grid, needsName: true, needsOrder: true}).String()
+	e.Text = compiler.FormatExpression(e.expand(query, position{grid: grid, needsName: true, needsOrder: true}))
 	return e.Expansion
 }
 

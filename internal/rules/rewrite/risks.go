@@ -78,7 +78,7 @@ func (l *riskList) addRows(vector parser.Expr) {
 }
 
 func formatCount(vector parser.Expr) string {
-	return (&parser.AggregateExpr{Op: parser.COUNT, Expr: vector}).String()
+	return compiler.FormatExpression(&parser.AggregateExpr{Op: parser.COUNT, Expr: vector})
 }
 
 // addOverwrite adds the risk of setting a label, which only rows that have it can collide in.
