@@ -13,6 +13,7 @@ import (
 	"panedb/internal/api"
 	"panedb/internal/errid"
 	"panedb/internal/retry"
+	"panedb/internal/topology"
 )
 
 const (
@@ -104,5 +105,8 @@ func (s *session) send(ctx context.Context, method, path string, parameters map[
 // openEpoch makes one attempt, so that a wrong address or token fails at once.
 func (s *session) openEpoch(ctx context.Context, minWatermark int64) (info epochInfo, err error) {
 	err = s.client.Call(ctx, http.MethodPost, epochPath, formatIntegers(map[string]int64{"min_watermark": minWatermark}), &info)
+	if err == nil && info.ClusterVersion < topology.ClusterVersion2 {
+		return info, fmt.Errorf("the cluster has not reached version %d; upgrade all its nodes, or run the command of their release", topology.ClusterVersion2)
+	}
 	return info, err
 }

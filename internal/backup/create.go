@@ -77,7 +77,7 @@ func Create(ctx context.Context, client api.Client, directory string, progress *
 
 // copyOpenPanes writes the samples after the watermark of epoch.
 func (s *session) copyOpenPanes(ctx context.Context, epoch epochInfo) (files []File, err error) {
-	extent, _, err := s.fetchExtent(ctx, epoch)
+	extent, err := s.fetchExtent(ctx, epoch)
 	start := max(epoch.Watermark+1, extent.OldestTime)
 	if err != nil || start > extent.NewestTime {
 		return nil, err
@@ -100,26 +100,41 @@ func (s *session) copySlice(ctx context.Context, partitionCount int, epochParame
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(clientConcurrency)
 	for partition := range partitionCount {
-		group.Go(func() error {
+		group.Go(func() (err error) {
 			defer s.progress.Done.Add(1)
-			for firstID := store.SeriesID(0); firstID != store.NoSeries; {
-				parameters := map[string]int64{"partition": int64(partition), "first_id": int64(firstID), "min_time": minTime, "max_time": maxTime}
-				maps.Copy(parameters, epochParameters)
-				reply, err := s.fetchPage(ctx, parameters)
-				if err == nil && reply.sampleCount > 0 {
-					err = writer.addPage(reply)
-				}
-				if err != nil {
-					return err
-				}
-				firstID, oldestTimes[partition] = reply.nextID, reply.oldestTime
-			}
-			return nil
+			parameters := maps.Clone(epochParameters)
+			parameters["partition"] = int64(partition)
+			oldestTimes[partition], err = s.copyPages(ctx, writer, parameters, 0, minTime, maxTime)
+			return err
 		})
 	}
 	copyErr := group.Wait()
 	files, err = writer.finish()
 	return files, slices.Min(append(oldestTimes, minTime)), errors.Join(copyErr, err)
+}
+
+// copyPages writes the samples in [minTime, maxTime] of a partition's series from firstID on.
+// It halves a range in which the histograms of a series are too large.
+func (s *session) copyPages(ctx context.Context, writer *fileWriter, parameters map[string]int64, firstID store.SeriesID, minTime, maxTime int64) (oldestTime int64, err error) {
+	for firstID != store.NoSeries {
+		parameters["first_id"], parameters["min_time"], parameters["max_time"] = int64(firstID), minTime, maxTime
+		reply, err := s.fetchPage(ctx, parameters)
+		if errors.Is(err, store.ErrMemoryLimit) && minTime < maxTime {
+			middle := minTime + (maxTime-minTime)/2
+			if _, err := s.copyPages(ctx, writer, parameters, firstID, minTime, middle); err != nil {
+				return 0, err
+			}
+			minTime = middle + 1
+			continue
+		} else if err == nil && reply.sampleCount > 0 {
+			err = writer.addPage(reply)
+		}
+		if err != nil {
+			return 0, err
+		}
+		firstID, oldestTime = reply.nextID, reply.oldestTime
+	}
+	return oldestTime, nil
 }
 
 func (s *session) fetchPage(ctx context.Context, parameters map[string]int64) (exportReply, error) {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -26,6 +27,8 @@ const (
 	targetPageSamples = 512 << 10
 	targetPageBytes   = 4 << 20
 	seriesPerScan     = 64
+	// maxExportedBytes bounds a page of several timestamps, so that a small node can restore it.
+	maxExportedBytes = 3 * targetPageBytes
 	// pageEncoderBytes estimates the memory of encoding and compressing a page.
 	pageEncoderBytes = 3 * targetPageBytes
 )
@@ -80,10 +83,10 @@ func (s *Service) exportFromAnyReplica(ctx context.Context, request exportReques
 	encoder.Varint(request.maxTime)
 
 	reply, err := anyreplica.Call(ctx, s.config.Coordinator, s.config.Transport, request.partition, exportMethod, encoder.Bytes)
-	if err != nil {
+	if err != nil && !errors.Is(err, store.ErrMemoryLimit) {
 		return nil, ErrPartitionUnavailable.Errorf("no replica can export partition %d at epoch %d: %v", request.partition, request.epoch.Number, err)
 	}
-	return reply, nil
+	return reply, err
 }
 
 func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, error) {
@@ -118,6 +121,7 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 	return reply.encode(), err
 }
 
+// exportPage returns store.ErrMemoryLimit if the first series needs a shorter time range.
 func exportPage(reader *store.Reader, request exportRequest) (exportReply, error) {
 	reply := exportReply{nextID: store.NoSeries, oldestTime: reader.GetOldestTime(), newestTime: math.MinInt64}
 	ids := reader.Select(nil, request.minTime, request.maxTime)
@@ -125,7 +129,8 @@ func exportPage(reader *store.Reader, request exportRequest) (exportReply, error
 	encoder := new(pageEncoder)
 	for batch := range slices.Chunk(ids[start:], seriesPerScan) {
 		err := reader.Scan(batch, request.minTime, request.maxTime, func(index int, samples *store.Samples) {
-			if reply.sampleCount >= targetPageSamples || len(encoder.body.Bytes) >= targetPageBytes {
+			isFull := reply.nextID != store.NoSeries || reply.sampleCount >= targetPageSamples || len(encoder.body.Bytes) >= targetPageBytes
+			if isFull || countFittingHistograms(samples.Histograms, maxExportedBytes-len(encoder.body.Bytes)) < len(samples.Histograms) {
 				reply.nextID = min(reply.nextID, batch[index])
 				return
 			}
@@ -145,6 +150,8 @@ func exportPage(reader *store.Reader, request exportRequest) (exportReply, error
 	}
 	if reply.sampleCount > 0 {
 		reply.page = encoder.finish()
+	} else if reply.nextID != store.NoSeries {
+		return reply, store.ErrMemoryLimit.Errorf("the native histograms of one series exceed the %d bytes of a page; select a shorter time range", maxExportedBytes)
 	}
 	return reply, reader.Err()
 }

@@ -14,7 +14,7 @@ import (
 	"panedb/internal/wire"
 )
 
-// The messages of extentMethod, which is called from topology.ClusterVersion2 on:
+// The messages of extentMethod:
 //
 //	request = version:byte partition epoch
 //	reply   = version:byte oldestTime newestTime retentionCutoff deletionCount
@@ -79,22 +79,18 @@ func (s *Service) handlePeerExtent(ctx context.Context, data []byte) ([]byte, er
 	return encoder.Bytes, nil
 }
 
-// fetchExtent returns isKnown false for a cluster that is not at topology.ClusterVersion2 yet.
-func (s *session) fetchExtent(ctx context.Context, epoch epochInfo) (extent store.Extent, isKnown bool, err error) {
-	if epoch.ClusterVersion < topology.ClusterVersion2 {
-		return store.EmptyExtent, false, nil
-	}
+func (s *session) fetchExtent(ctx context.Context, epoch epochInfo) (extent store.Extent, err error) {
 	err = s.retry(ctx, func(ctx context.Context) error {
 		return s.client.Call(ctx, http.MethodPost, extentPath, formatIntegers(map[string]int64{"epoch": int64(epoch.Epoch)}), &extent)
 	})
-	return extent, true, err
+	return extent, err
 }
 
 // checkRetention returns ErrSamplesRefused if the sample at oldestTime has expired at epoch. A
 // cluster without a watermark accepts samples of any age, and expires them when it gets one.
 func (s *session) checkRetention(ctx context.Context, epoch epochInfo, oldestTime int64) error {
-	extent, isKnown, err := s.fetchExtent(ctx, epoch)
-	if err != nil || !isKnown || extent.RetentionCutoff <= oldestTime {
+	extent, err := s.fetchExtent(ctx, epoch)
+	if err != nil || extent.RetentionCutoff <= oldestTime {
 		return err
 	}
 	return ErrSamplesRefused.Errorf("the samples before %s are older than the cluster's retention, and have expired; raise --retention or --retention-size",

@@ -187,3 +187,16 @@ func decodeFrames[T any](decoder *wire.Decoder, sequence frameSequence, buffer [
 	}
 	return buffer
 }
+
+// countFittingHistograms returns the length of the longest prefix of at most maxBytes: at least 1, if there is an element.
+func countFittingHistograms(histograms []*histogram.FloatHistogram, maxBytes int) int {
+	for count, sample := range histograms {
+		if sample == nil {
+			continue
+		}
+		if maxBytes -= sample.Size(); maxBytes < 0 {
+			return max(count, 1)
+		}
+	}
+	return len(histograms)
+}

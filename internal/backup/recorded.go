@@ -12,11 +12,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"panedb/internal/budget"
 	"panedb/internal/rules"
 	"panedb/internal/summary"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -31,6 +33,8 @@ const (
 // that are not stored yet. It returns the end of the response:
 //
 //	response = blob(exportReply)* blob() text(error)
+//
+// With the parameter heartbeat it also sends a reply without samples every heartbeatInterval.
 func (s *Service) serveRecorded(w http.ResponseWriter, r *http.Request, memory *budget.Reservation) ([]byte, error) {
 	var published topology.Published
 	var number int64
@@ -42,7 +46,11 @@ func (s *Service) serveRecorded(w http.ResponseWriter, r *http.Request, memory *
 	}
 	published.Number = uint64(number)
 	var message string
-	if err := s.writeRecorded(r.Context(), w, published, memory); err != nil {
+	stream := &replyStream{writer: w}
+	if r.URL.Query().Has("heartbeat") {
+		defer stream.startHeartbeats(r.Context())()
+	}
+	if err := s.writeRecorded(r.Context(), stream, published, memory); err != nil {
 		message = err.Error()
 		if errors.Is(err, rules.ErrPointsOmitted) {
 			message = omissionPrefix + message
@@ -54,18 +62,42 @@ func (s *Service) serveRecorded(w http.ResponseWriter, r *http.Request, memory *
 	return trailer.Bytes, nil
 }
 
-// partialPageInterval is the time without a reply after which writeRecorded sends a page that is not full.
-const partialPageInterval = 10 * time.Second
+// heartbeatInterval is far below requestTimeout, which each reply restarts.
+const heartbeatInterval = 10 * time.Second
 
-func (s *Service) writeRecorded(ctx context.Context, w http.ResponseWriter, published topology.Published, memory *budget.Reservation) error {
-	lastReplyTime := time.Now()
-	pages := pageSplitter{emit: func(page exportReply) error {
-		lastReplyTime = time.Now()
-		var body wire.Encoder
-		body.Blob(page.encode())
-		_, err := w.Write(body.Bytes)
+// replyStream writes the replies of serveRecorded, from any goroutine.
+type replyStream struct {
+	mutex  sync.Mutex
+	writer http.ResponseWriter
+}
+
+func (s *replyStream) writeReply(reply exportReply) error {
+	var body wire.Encoder
+	body.Blob(reply.encode())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, err := s.writer.Write(body.Bytes); err != nil {
 		return err
-	}}
+	}
+	return http.NewResponseController(s.writer).Flush()
+}
+
+func (s *replyStream) startHeartbeats(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for syncutil.Sleep(ctx, heartbeatInterval) {
+			_ = s.writeReply(exportReply{}) // A write fails only if the client has gone, which ends ctx.
+		}
+	})
+	return func() {
+		cancel()
+		sender.Wait()
+	}
+}
+
+func (s *Service) writeRecorded(ctx context.Context, stream *replyStream, published topology.Published, memory *budget.Reservation) error {
+	pages := pageSplitter{emit: stream.writeReply}
 	err := s.config.Rules.VisitUnstoredPoints(ctx, published, func(batch []summary.Series) error {
 		const seriesBytes, sampleBytes = 96, 16
 		var size int64
@@ -81,13 +113,7 @@ func (s *Service) writeRecorded(ctx context.Context, w http.ResponseWriter, publ
 				return err
 			}
 		}
-		// A page can take longer than requestTimeout to fill. Each reply restarts the client's timeout.
-		if time.Since(lastReplyTime) < partialPageInterval {
-			return nil
-		} else if err := pages.flush(); err != nil {
-			return err
-		}
-		return http.NewResponseController(w).Flush()
+		return nil
 	})
 	if err != nil && !errors.Is(err, rules.ErrPointsOmitted) {
 		return err
@@ -133,7 +159,7 @@ func readRecorded(response io.Reader, visit func(reply []byte) error) (warning s
 
 // copyRecorded writes the unstored points of recording rules to at most one file.
 func (s *session) copyRecorded(ctx context.Context, epoch epochInfo) (files []File, warning string, err error) {
-	parameters := formatIntegers(map[string]int64{"epoch": int64(epoch.Epoch), "watermark": epoch.Watermark, "lateness": epoch.Lateness})
+	parameters := formatIntegers(map[string]int64{"epoch": int64(epoch.Epoch), "watermark": epoch.Watermark, "lateness": epoch.Lateness, "heartbeat": 1})
 	err = s.retryStream(ctx, func(ctx context.Context, timeout *time.Timer) error {
 		response, err := s.client.OpenStream(ctx, http.MethodGet, recordedPath, parameters, nil)
 		if err != nil {
@@ -152,7 +178,7 @@ func (s *session) saveRecorded(response io.Reader) (files []File, warning string
 	writer.info.Name = recordedFileName
 	warning, err = readRecorded(response, func(encoded []byte) error {
 		reply, err := decodeVerifiedReply(encoded)
-		if err != nil {
+		if err != nil || reply.sampleCount == 0 {
 			return err
 		}
 		return writer.addPage(reply)

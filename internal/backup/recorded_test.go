@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,9 +28,15 @@ func (r bufferedResponse) Write(content []byte) (int, error) { return r.buffer.W
 func (r bufferedResponse) FlushError() error                 { return r.buffer.Flush() }
 
 // recordedTransport answers every request with serveRecorded, in memory.
-type recordedTransport struct{ rules Rules }
+type recordedTransport struct {
+	rules           Rules
+	omitsHeartbeats bool
+}
 
 func (r recordedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if r.omitsHeartbeats {
+		request.URL.RawQuery = strings.Replace(request.URL.RawQuery, "heartbeat=1", "", 1)
+	}
 	reader, writer := io.Pipe()
 	context.AfterFunc(request.Context(), func() { writer.CloseWithError(context.Cause(request.Context())) })
 	go func() {
@@ -42,9 +49,10 @@ func (r recordedTransport) RoundTrip(request *http.Request) (*http.Response, err
 	return &http.Response{StatusCode: http.StatusOK, Body: reader}, nil
 }
 
-func TestCopyOfRecordedPointsTimesOutOnlyWithoutProgress(t *testing.T) {
+func TestCopyOfRecordedPointsTimesOutOnlyIfTheNodeIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		points := []summary.Series{{Labels: labels.FromStrings("__name__", "recorded"), Timestamps: []int64{1}, Values: []float64{1}}}
+		omitsHeartbeats := false
 		copyPoints := func(directory string, batchDuration time.Duration) ([]File, error) {
 			transport := recordedTransport{visitingRules{visitPoints: func(visit func([]summary.Series) error) error {
 				for _, batch := range [][]summary.Series{points, points, points} {
@@ -54,17 +62,17 @@ func TestCopyOfRecordedPointsTimesOutOnlyWithoutProgress(t *testing.T) {
 					}
 				}
 				return nil
-			}}}
+			}}, omitsHeartbeats}
 			client := session{api.Client{HTTP: &http.Client{Transport: transport}}, directory, new(Progress)}
 			files, _, err := client.copyRecorded(t.Context(), epochInfo{})
-			time.Sleep(2 * batchDuration) // The handler of a canceled request ends.
+			time.Sleep(3 * batchDuration) // The handler of a canceled request ends.
 			return files, err
 		}
 		directory := t.TempDir()
-		files, err := copyPoints(directory, requestTimeout-time.Second)
+		files, err := copyPoints(directory, 2*requestTimeout)
 		require.NoError(t, err)
 		require.EqualValues(t, 3, files[0].SampleCount)
-		// The commands of all releases save every reply as a page.
+		// No heartbeat is saved as a page.
 		require.NoError(t, readPages(directory, files[0], func(page []byte) error { return decodePage(page, func(Series) error { return nil }) }))
 		// A restore awaits an epoch for each page, so fast batches must share one.
 		directory, pageCount := t.TempDir(), 0
@@ -72,6 +80,7 @@ func TestCopyOfRecordedPointsTimesOutOnlyWithoutProgress(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, readPages(directory, files[0], func([]byte) error { pageCount++; return nil }))
 		require.Equal(t, 1, pageCount)
+		omitsHeartbeats = true
 		_, err = copyPoints(t.TempDir(), requestTimeout+time.Second)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})

@@ -13,13 +13,11 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -38,7 +36,7 @@ import (
 //	POST epoch     min_watermark
 //	POST extent    epoch
 //	GET  export    partition, epoch (0: the published one), first_id, min_time, max_time; watermark, if before max_time
-//	GET  recorded  epoch, watermark, lateness
+//	GET  recorded  epoch, watermark, lateness; optionally heartbeat
 //	POST restore   min_time, max_time, progress (1: moves the watermark); optionally history_end, unstored, label_settings; the body is a page
 const (
 	epochPath    = "/api/v1/admin/backup/epoch"
@@ -80,20 +78,16 @@ type Service struct {
 
 // epochInfo is the reply of epochPath.
 type epochInfo struct {
-	Epoch          uint64 `json:"epoch"`
-	Watermark      int64  `json:"watermark"`
-	PartitionCount int    `json:"partitionCount"`
-	Lateness       int64  `json:"lateness"`
-	ClusterID      string `json:"clusterId"`
-	// The fields below are absent from the replies of earlier releases.
+	Epoch            uint64                  `json:"epoch"`
+	Watermark        int64                   `json:"watermark"`
+	PartitionCount   int                     `json:"partitionCount"`
+	Lateness         int64                   `json:"lateness"`
+	ClusterID        string                  `json:"clusterId"`
 	ClusterVersion   topology.ClusterVersion `json:"clusterVersion"`
 	Clock            int64                   `json:"clock"`
 	LabelSettings    int64                   `json:"labelSettings"`
 	RemovedNodeCount int                     `json:"removedNodeCount"`
 }
-
-// getClock returns the node's time at the reply or, if it has not stated one, the local time.
-func (e epochInfo) getClock() int64 { return cmp.Or(e.Clock, time.Now().UnixMilli()) }
 
 // Register serves the endpoints on server and the peer method on config.Transport.
 func Register(server *api.Server, config Config) {

@@ -34,7 +34,7 @@ func NewUploader(ctx context.Context, client api.Client, progress *Progress) (_ 
 	if u.epoch, err = u.openEpoch(ctx, 0); err != nil {
 		return nil, err
 	}
-	extent, _, err := u.fetchExtent(ctx, u.epoch)
+	extent, err := u.fetchExtent(ctx, u.epoch)
 	u.deletionCount = extent.DeletionCount
 	return u, err
 }
@@ -94,7 +94,7 @@ func (u *Uploader) Upload(ctx context.Context, read func(visit func(Series) erro
 // findHeldTime returns the timestamp of the sample to hold back, and whether series has a newer
 // one than u.newest. That must be after the watermark, and not too far ahead to be saved.
 func (u *Uploader) findHeldTime(series Series) (heldTime int64, isNewest bool) {
-	heldTime, maxTime := u.epoch.Watermark, u.epoch.getClock()+batch.MaxClockLead
+	heldTime, maxTime := u.epoch.Watermark, u.epoch.Clock+batch.MaxClockLead
 	if len(u.newest.Timestamps) > 0 {
 		heldTime = u.newest.Timestamps[0]
 	}
@@ -138,7 +138,7 @@ func (s *session) waitForWatermark(ctx context.Context, newestTime int64) (epoch
 		})
 	}
 	if err = wait(0); err == nil && epoch.Watermark < newestTime {
-		err = wait(min(newestTime, epoch.getClock()))
+		err = wait(min(newestTime, epoch.Clock))
 	}
 	return epoch, err
 }
@@ -175,12 +175,16 @@ type pageSplitter struct {
 	current exportReply
 }
 
-// maxPartSamples bounds one series of a page, so that long series of histograms also fit.
+// maxPartSamples and targetPageBytes bound one series of a page.
 const maxPartSamples = 8 << 10
 
 func (p *pageSplitter) addSeries(series Series) (err error) {
-	for start := 0; start < len(series.Timestamps) && err == nil; start += maxPartSamples {
-		part := series.slice(start, min(start+maxPartSamples, len(series.Timestamps)))
+	for len(series.Timestamps) > 0 && err == nil {
+		part := series.slice(0, min(maxPartSamples, len(series.Timestamps)))
+		if len(part.Histograms) > 0 {
+			part = part.slice(0, countFittingHistograms(part.Histograms, targetPageBytes))
+		}
+		series = series.slice(len(part.Timestamps), len(series.Timestamps))
 		if newestTime := slices.Max(part.Timestamps); p.current.sampleCount == 0 || newestTime > p.current.newestTime {
 			p.current.newestTime = newestTime
 		}

@@ -9,11 +9,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
@@ -34,9 +36,13 @@ func newCommand(t *testing.T, nodeURL, token string, arguments ...string) *exec.
 }
 
 func writeHistogram(t *testing.T, nodeURL string, timestamp int64) {
+	writeHistograms(t, nodeURL, prompb.FromIntHistogram(timestamp, tsdbutil.GenerateTestHistogram(3)))
+}
+
+func writeHistograms(t *testing.T, nodeURL string, histograms ...prompb.Histogram) {
 	request, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
 		Labels:     []prompb.Label{{Name: "__name__", Value: "latency"}, {Name: "instance", Value: "h0"}},
-		Histograms: []prompb.Histogram{prompb.FromIntHistogram(timestamp, tsdbutil.GenerateTestHistogram(3))},
+		Histograms: histograms,
 	}}}).Marshal()
 	require.NoError(t, err)
 	reply, err := harness.Send(http.MethodPost, nodeURL+"/api/v1/write", string(snappy.Encode(nil, request)),
@@ -177,4 +183,31 @@ func TestBackupOfAnEarlierReleaseKeepsItsReplicaLabels(t *testing.T) {
 
 	requireCommand(t, target, "restore", directory)
 	require.Equal(t, labeled, harness.Query(t, target.URLs()[0], "sum by (prometheus_replica) (old)", end))
+}
+
+// An hour of the series exceeds the memory of a query, in the source and in the target.
+func TestBackupOfASeriesOfWideHistograms(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it writes 144 MB of histograms")
+	}
+	t.Parallel()
+	const bucketCount, sampleCount, requestLength = 5000, 3600, 40
+	settings := map[string]any{"partitions": 2, "memory-limit": "256MiB"}
+	source, target := harness.StartCluster(t, 1, settings), harness.StartCluster(t, 1, settings)
+	sample := &histogram.Histogram{Schema: 8, Count: bucketCount, Sum: 1, PositiveSpans: []histogram.Span{{Length: bucketCount}}, PositiveBuckets: make([]int64, bucketCount)}
+	sample.PositiveBuckets[0] = 1
+	directory, end := t.TempDir(), time.Now().UnixMilli()/minute*minute-minute
+	var histograms []prompb.Histogram
+	for index := range int64(sampleCount) {
+		histograms = append(histograms, prompb.FromIntHistogram(end-hour+1000*(index+1), sample))
+	}
+	for request := range slices.Chunk(histograms, requestLength) {
+		writeHistograms(t, source.URLs()[0], request...)
+	}
+	harness.Query(t, source.URLs()[0], "vector(1)", end)
+	requireCommand(t, source, "backup", directory)
+	requireCommand(t, target, "restore", directory)
+	for last := end; last > end-hour; last -= 2 * minute {
+		require.Equal(t, map[string]float64{"{}": 120}, harness.Query(t, target.URLs()[0], "sum(count_over_time(latency[2m]))", last))
+	}
 }
