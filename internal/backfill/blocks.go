@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -29,9 +28,6 @@ import (
 // blockUnitWidth is the time range of a unit. The cluster's blocks follow the order of
 // arrival, so it also bounds their time range.
 const blockUnitWidth = int64(2 * time.Hour / time.Millisecond)
-
-// internalLabels are those of meta.json that Mimir and Cortex add to no series.
-var internalLabels = []string{"__compactor_shard_id__", "__ingester_id__", "__shard_id__", "__org_id__", "__out_of_order__"}
 
 // block is the meta.json of a block. Thanos adds the labels that tell its sources apart.
 type block struct {
@@ -115,15 +111,12 @@ func listBlockUnits(ctx context.Context, directory string, externalLabels map[st
 		if err != nil {
 			return nil, fmt.Errorf("block %s: %w", b.path, err)
 		}
-		added := map[string]string{}
-		maps.Copy(added, b.Thanos.Labels)
-		maps.DeleteFunc(added, func(name, _ string) bool { return slices.Contains(internalLabels, name) })
-		maps.Copy(added, externalLabels)
+		from := newSource(filepath.Dir(b.path), b.Thanos.Labels, externalLabels)
 		for start := minTime; start <= maxTime; start += blockUnitWidth {
 			timed = append(timed, timedUnit{start: start, unit: unit{
-				key: fmt.Sprint(b.ULID, "@", start, labels.FromMap(added)),
+				key: fmt.Sprint(b.ULID, "@", start, labels.FromMap(from.addedLabels)), source: from,
 				read: func(visit func(backup.Series) error) error {
-					return readBlock(b.path, start, start+blockUnitWidth-1, addLabels(added, visit))
+					return readBlock(b.path, start, start+blockUnitWidth-1, addLabels(from.addedLabels, visit))
 				},
 			}})
 		}

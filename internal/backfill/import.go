@@ -28,6 +28,8 @@ var ErrInvalidSource = errid.Define("import-source-invalid", errid.Invalid)
 type unit struct {
 	// key identifies the content, or is empty if that can change. It has no line break.
 	key string
+	// source is the zero value for a text file, whose labels its author has chosen.
+	source source
 	// read calls visit for each series. visit does not keep the slices.
 	read func(visit func(backup.Series) error) error
 }
@@ -57,6 +59,9 @@ func Import(ctx context.Context, client api.Client, options Options, progress *b
 	}
 	units, err := listUnits(ctx, options, progress)
 	if err != nil {
+		return result, err
+	}
+	if _, err := checkSources(ctx, units, progress); err != nil {
 		return result, err
 	}
 	state, err := readState(options.StateFile, uploader.GetHistoryID())
@@ -127,7 +132,7 @@ func listUnits(ctx context.Context, options Options, progress *backup.Progress) 
 		case info.Mode().IsRegular():
 			found, err = listTextUnits(ctx, path, textUnitBytes)
 			for index, text := range found {
-				found[index] = unit{fmt.Sprint(text.key, labels.FromMap(options.ExternalLabels)), func(visit func(backup.Series) error) error {
+				found[index] = unit{fmt.Sprint(text.key, labels.FromMap(options.ExternalLabels)), source{}, func(visit func(backup.Series) error) error {
 					return text.read(addLabels(options.ExternalLabels, visit))
 				}}
 			}

@@ -26,7 +26,7 @@ func listWALUnits(directory string, blocks []block, externalLabels map[string]st
 		return nil, err
 	}
 	// The log changes, so the unit has no key.
-	return []unit{{read: func(visit func(backup.Series) error) error {
+	return []unit{{source: newSource(directory, nil, externalLabels), read: func(visit func(backup.Series) error) error {
 		return readWAL(directory, blocks, addLabels(externalLabels, visit))
 	}}}, nil
 }
