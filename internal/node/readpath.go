@@ -61,6 +61,7 @@ func (n *Node) startReadPath() error {
 	})
 	n.summaries.HandleForwarded(n.engine.ServeForwarded)
 	n.server.HandleQueries(n.engine)
+	n.server.HandleWatermark(n.coordinator.AdvanceWatermark)
 	return nil
 }
 

@@ -57,6 +57,8 @@ type fleet struct {
 	hidesOutage bool
 	// clockError is the cluster clock minus the true time.
 	clockError int64
+	// See Observation.
+	historyEnd, minWatermark int64
 
 	progress    Progress
 	savedCount  int
@@ -198,7 +200,10 @@ func (f *fleet) runRound() {
 		}
 	}
 	f.maxAge = max(f.maxAge, f.getAge())
-	state := f.machine.Observe(Observation{Now: f.getNow(), Clock: request.Clock, Progress: f.progress, Refusals: f.refusals.Summarize(request, f.getNow()), Serving: f.hidesOutage || f.isDown == [4]bool{}})
+	state := f.machine.Observe(Observation{
+		HistoryEnd: f.historyEnd, MinWatermark: f.minWatermark,
+		Now: f.getNow(), Clock: request.Clock, Progress: f.progress, Refusals: f.refusals.Summarize(request, f.getNow()), Serving: f.hidesOutage || f.isDown == [4]bool{},
+	})
 	if state.Watermark < request.Watermark || state.Watermark > request.Clock || state.Watermark%paneWidth != 0 {
 		panic("the watermark decreased, passed the clock or left the pane grid")
 	}

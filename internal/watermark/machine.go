@@ -24,6 +24,10 @@ type Observation struct {
 	Refusals Refusals // merged over the nodes
 	// HasLostMember is set if a node has become unreachable since the previous Observation.
 	HasLostMember bool
+	// HistoryEnd, if not 0, is the newest imported or restored sample. No producer reports those.
+	HistoryEnd int64
+	// MinWatermark, if not 0, overrides every wait for senders up to that time.
+	MinWatermark int64
 }
 
 const (
@@ -113,6 +117,10 @@ func (m *Machine) NewRequest(now, clock int64) Request {
 func (m *Machine) Observe(observation Observation) State {
 	now, clock, progress := observation.Now, observation.Clock, &observation.Progress
 	m.observedAt = now
+	if end := max(observation.HistoryEnd, observation.MinWatermark); end != 0 {
+		progress.includeBounds(end, Unbounded, Unbounded, SlowProducers{})
+	}
+	m.state.Watermark = max(m.state.Watermark, floorTo(min(observation.MinWatermark, clock), m.config.PaneWidth))
 	if !progress.hasSamples {
 		progress.hold = Unbounded
 	}

@@ -350,6 +350,8 @@ func (d *Driver) finishRound(now int64) {
 		member.wasDead = isDead
 	}
 	observation.Serving = !slices.Contains(isServing[1:], false)
+	observation.HistoryEnd = metadata.ParseTimeDocument(d.catalog.Documents[metadata.HistoryEndKey].Value)
+	observation.MinWatermark = metadata.ParseTimeDocument(d.catalog.Documents[metadata.MinWatermarkKey].Value)
 	d.machine.Observe(observation)
 	d.observedAt = now
 	if observation.Serving {

@@ -1,0 +1,36 @@
+package coordinator
+
+import (
+	"context"
+	"strconv"
+
+	"panedb/internal/coordinator/metadata"
+)
+
+// RaiseHistoryEnd makes the watermark cover the imported or restored samples up to newestTime, or up to the
+// clock if that is earlier. The watermark still waits for the backlogs of senders.
+func (s *Service) RaiseHistoryEnd(ctx context.Context, newestTime int64) error {
+	return s.raiseTimeDocument(ctx, metadata.HistoryEndKey, newestTime)
+}
+
+// AdvanceWatermark closes the panes that end by target and by the clock, whatever senders still have to send.
+func (s *Service) AdvanceWatermark(ctx context.Context, target int64) error {
+	return s.raiseTimeDocument(ctx, metadata.MinWatermarkKey, target)
+}
+
+func (s *Service) raiseTimeDocument(ctx context.Context, key string, target int64) error {
+	target = min(target, s.GetClusterTime().UnixMilli())
+	for {
+		previous, _ := s.GetDocument(key)
+		if metadata.ParseTimeDocument(previous) >= target {
+			return nil
+		}
+		isReplaced, err := s.ReplaceDocument(ctx, key, previous, strconv.AppendInt(nil, target, 10))
+		if isReplaced || err != nil {
+			return err
+		}
+		if _, err := s.SyncDocuments(ctx); err != nil {
+			return err
+		}
+	}
+}
