@@ -28,7 +28,7 @@ func TestHistoryEndDoesNotOvertakeABacklog(t *testing.T) {
 
 func TestMinWatermarkEndsTheWaitForAFirstSenderThatNeverCatchesUp(t *testing.T) {
 	f := newFleet()
-	f.addSenders(1, sender{interval: second, next: startClock - 100*hour, maxDelay: 1, speed: 0.5})
+	f.addSenders(1, sender{interval: second, next: startClock - 100*hour, maxDelay: 1, speed: 0.5, credit: 1000})
 	f.addSenders(20, sender{interval: 20 * second, next: startClock, maxDelay: 1, speed: 50})
 	f.run(minute)
 	require.Greater(t, f.getAge(), hour)
