@@ -171,6 +171,7 @@ func (r *Replica) saveSamples(scratch *applyScratch) {
 	if len(write.senders) > 0 && !r.senders.isEnabled {
 		r.elections.classifySamples(write, scratch.producers, scratch.outcomes)
 	}
+	r.instruments.refuseCollisions(write, scratch.outcomes, r.GetOldestAcceptedTime())
 	recordedIndexes := r.assignDeltaTimestamps(write, scratch.outcomes)
 	r.appendSamples(write, scratch.producers, scratch.outcomes)
 	r.deltas.confirmRecords(write, recordedIndexes, scratch.outcomes)

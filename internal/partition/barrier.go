@@ -60,6 +60,7 @@ func (r *Replica) applyBarrier(applied barrier) {
 	r.active.advanceClock(applied.request.Clock + int64(r.id)*generationStagger)
 	if applied.request.Watermark != previous.Watermark {
 		r.elections.expire(applied.request.Watermark, applied.request.Lateness)
+		r.instruments.expireOwnerships(previous.Watermark, applied.request.Watermark, applied.request.Watermark-applied.request.Lateness)
 		r.deltas.expireRecords(previous.Watermark, applied.request.Watermark, applied.request.Watermark-applied.request.Lateness)
 	}
 	if applied.kind >= kindBarrier2 {

@@ -32,6 +32,8 @@ const (
 	sectionLongFaults
 
 	// The sections below are those of topology.ClusterVersion3.
+
+	sectionInstruments
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
@@ -42,6 +44,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionRegistries:    &r.registries,
 		sectionDeltas:        &r.deltas,
 		sectionLongFaults:    longFaultSection{r},
+		sectionInstruments:   &r.instruments,
 	}
 }
 

@@ -40,6 +40,8 @@ type Replica struct {
 	lateness   atomic.Int64
 	registries registryTable
 	deltas     deltaTable
+	// instruments is empty before topology.ClusterVersion3.
+	instruments instrumentTable
 	// producerCount is the replica's part of Set.producerCount.
 	producerCount int
 	// hasVersion3 is set once the log has had a command of topology.ClusterVersion3. From then on that version's

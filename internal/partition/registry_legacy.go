@@ -9,7 +9,8 @@ import (
 )
 
 // A registry gives each key to the first owner that registers it, so that all nodes agree on which
-// of two colliding OTLP streams or deltas has a series or a timestamp. Only MetadataPartition uses them.
+// of two colliding OTLP streams or deltas has a series or a timestamp. Only MetadataPartition uses them,
+// and only for the points that get the labels of release 7a90b46.
 //
 //	register = registry:byte rule:byte count (key:8 owner:8 expiry:varint timestamp:varint)*
 
@@ -68,7 +69,7 @@ type Registration struct {
 // DeniedIndexes is the result of EncodeRegistrations: the ascending indexes of the registrations that its rule denies.
 type DeniedIndexes []int
 
-// EncodeRegistrations returns a command that needs topology.ClusterVersion2. It is idempotent.
+// EncodeRegistrations returns an idempotent command.
 func EncodeRegistrations(id RegistryID, rule RegistrationRule, registrations []Registration) []byte {
 	encoder := appendCommandHeader(nil, kindRegister)
 	encoder.Byte(byte(id))
