@@ -41,7 +41,7 @@ type checkpointState struct {
 	retired                         *retiredSet
 	settled                         settledChanges
 	deletions                       deletionList
-	deletionCount                   uint64
+	deletionCount, lastPendingID    uint64
 	pendingChange                   historyChange
 }
 
@@ -148,7 +148,7 @@ func (s *Store) Checkpoint() func() (manifest []byte, files []string, err error)
 	state := checkpointState{
 		sequence: w.checkpointSequence, nextID: w.nextID, epochs: s.epochs,
 		pendingCutoff: w.pendingCutoff, retirementCutoff: w.retirementCutoff, retired: w.view.retired,
-		deletions: w.view.deletions, deletionCount: w.deletionCount, pendingChange: w.pendingChange,
+		deletions: w.view.deletions, deletionCount: w.deletionCount, lastPendingID: w.lastPendingID, pendingChange: w.pendingChange,
 	}
 	state.settled = s.settled
 	state.settled.epochByMetric = maps.Clone(s.settled.epochByMetric)

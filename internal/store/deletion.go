@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -13,13 +14,23 @@ import (
 // it, so a sample that is appended afterwards stays, whatever its timestamp. The last head is
 // frozen only before such a sample, because blocks on both sides of a deletion cannot merge until no epoch needs them.
 type deletion struct {
-	// sequence counts the deletions of a Store from 1. A deletion applies to the blocks
-	// and heads whose deletionCount is below it.
-	sequence uint64
+	// sequence counts the deletions of a Store from 1. A deletion applies to the blocks and heads whose
+	// deletionCount is below selectedAt. That is its sequence, or that of the pending deletion that it finishes.
+	sequence, selectedAt uint64
+	// pendingID is the argument of BeginDeletion, or 0. While isPending, the deletion hides nothing.
+	pendingID uint64
+	isPending bool
+	// isInverted makes a Reader's copy hide the other samples of its series instead.
+	isInverted bool
 	// tag is the number of the last barrier before it. It is visible at later epochs.
 	tag              uint64
 	ids              runs.List
 	minTime, maxTime int64
+}
+
+// appliesTo reports whether d can hide samples of a source with deletionCount.
+func (d *deletion) appliesTo(deletionCount uint64) bool {
+	return !d.isPending && d.selectedAt > deletionCount
 }
 
 // deletionList is immutable and ascends by sequence.
@@ -38,7 +49,7 @@ func (l deletionList) split(epochNumber uint64) (visible, later deletionList) {
 func (l deletionList) listSeries(deletionCount uint64, minTime, maxTime int64) runs.List {
 	var lists []runs.List
 	for _, d := range l {
-		if d.sequence > deletionCount && d.minTime <= maxTime && d.maxTime >= minTime {
+		if d.appliesTo(deletionCount) && d.minTime <= maxTime && d.maxTime >= minTime {
 			lists = append(lists, d.ids)
 		}
 	}
@@ -61,23 +72,31 @@ func (s *Store) DeleteSeries(matcherSets [][]*labels.Matcher, minTime, maxTime i
 }
 
 func (s *Store) addDeletion(ids runs.List, minTime, maxTime int64) (isAdded bool) {
-	w := &s.writer
-	// The bounds leave room for callers to add a window or an offset without overflow.
-	minTime, maxTime = max(minTime, math.MinInt64/2), min(maxTime, math.MaxInt64/2)
-	if len(ids) == 0 || minTime > maxTime {
-		return false
+	if isAdded = len(ids) > 0 && max(minTime, minDeletedTime) <= min(maxTime, maxDeletedTime); isAdded {
+		s.addTombstone(deletion{ids: ids, minTime: minTime, maxTime: maxTime})
 	}
+	return isAdded
+}
+
+// These bounds of a deletion leave room for callers to add a window or an offset without overflow.
+const minDeletedTime, maxDeletedTime = math.MinInt64 / 2, math.MaxInt64 / 2
+
+// addTombstone sets the sequence and the tag of added, and its selectedAt if that is 0.
+func (s *Store) addTombstone(added deletion) {
+	w := &s.writer
 	w.deletionCount++
-	w.pendingChange.extend(minTime, maxTime)
-	// A tombstone that ends at the newest sample does not cover the next scrape.
-	maxTime = min(maxTime, max(minTime, w.view.sealedMaxTime, w.head.maxTime.Load()))
-	added := &deletion{w.deletionCount, s.epochs.getLast().number, ids, minTime, maxTime}
-	w.deletedIDs = runs.Unite([]runs.List{w.deletedIDs, ids})
+	added.sequence, added.selectedAt, added.tag = w.deletionCount, cmp.Or(added.selectedAt, w.deletionCount), s.epochs.getLast().number
+	added.minTime, added.maxTime = max(added.minTime, minDeletedTime), min(added.maxTime, maxDeletedTime)
+	if !added.isPending { // A pending one keeps its range, because the newest timestamp on disk differs between replicas.
+		w.pendingChange.extend(added.minTime, added.maxTime)
+		// A tombstone that ends at the newest sample does not cover the next scrape.
+		added.maxTime = min(added.maxTime, max(added.minTime, w.view.sealedMaxTime, w.head.maxTime.Load()))
+	}
+	w.deletedIDs = runs.Unite([]runs.List{w.deletedIDs, added.ids})
 	s.updateView(func(next *view) {
-		next.deletions, next.deletionCount = append(slices.Clone(next.deletions), added), w.deletionCount
+		next.deletions, next.deletionCount = append(slices.Clone(next.deletions), &added), w.deletionCount
 	})
 	s.refreshWriterView()
-	return true
 }
 
 // freezeHeadIfDeleted starts a new head if a deletion would hide ids[i] at timestamps[i*stride] in the last one.
@@ -103,10 +122,10 @@ func (s *Store) HasTooManyDeletions() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := s.current.Load()
-	_, later := current.deletions.split(s.epochs.expiredNumber + 1)
+	settledCount := current.deletions.countSettled(current.deletionCount, s.epochs.expiredNumber+1)
 	classes := map[uint64]bool{}
 	for _, b := range current.blocks {
-		if len(later) > 0 && b.deletionCount >= later[0].sequence {
+		if b.deletionCount > settledCount {
 			classes[b.deletionCount] = true
 		}
 	}
@@ -130,7 +149,7 @@ func (s *Store) dropAppliedDeletions(settledCount uint64) {
 	defer current.release()
 	defer s.guardFaults(current).finish(nil)
 	applied := slices.DeleteFunc(slices.Clone(current.deletions), func(d *deletion) bool {
-		return d.sequence > min(settledCount, current.heads[0].deletionCount) || slices.ContainsFunc(current.blocks, deletionList{d}.affectsBlock)
+		return d.isPending || d.sequence > min(settledCount, current.heads[0].deletionCount) || slices.ContainsFunc(current.blocks, deletionList{d}.affectsBlock)
 	})
 	if len(applied) > 0 {
 		s.updateView(func(next *view) {
@@ -151,7 +170,7 @@ type deletionFilter struct {
 func (f *deletionFilter) reset(deletions deletionList, minTime, maxTime int64) {
 	f.candidates, f.matching = f.candidates[:0], f.matching[:0]
 	for _, d := range deletions {
-		if d.minTime <= maxTime && d.maxTime >= minTime {
+		if !d.isPending && d.minTime <= maxTime && d.maxTime >= minTime {
 			f.candidates = append(f.candidates, d)
 		}
 	}
@@ -179,7 +198,7 @@ func (s *scanner) hideDeletedSamples() *scannedSeries {
 	for _, window := range s.windows {
 		for _, timestamp := range window.timestamps {
 			f.isHidden = append(f.isHidden, slices.ContainsFunc(f.matching, func(d *deletion) bool {
-				return d.sequence > window.deletionCount && timestamp >= d.minTime && timestamp <= d.maxTime
+				return d.isInverted != (d.appliesTo(window.deletionCount) && timestamp >= d.minTime && timestamp <= d.maxTime)
 			}))
 		}
 	}

@@ -58,6 +58,7 @@ func scanSamples(reader *Reader, ids []SeriesID, minTime, maxTime int64) (map[Se
 
 // history applies one random sequence of operations to a Store and to the model.
 type history struct {
+	pendingDeletionModel
 	t         *testing.T
 	random    *rand.Rand
 	directory string
@@ -110,6 +111,14 @@ func TestRandomHistoriesMatchTheModel(t *testing.T) {
 			t.Parallel()
 			newHistory(t, seed).run(900)
 		})
+		if seed%5 >= 2 {
+			t.Run(fmt.Sprint("pending_deletions_", seed), func(t *testing.T) {
+				t.Parallel()
+				h := newHistory(t, seed)
+				h.hasPendingDeletions = true
+				h.run(900)
+			})
+		}
 	}
 }
 
@@ -348,6 +357,10 @@ func (h *history) deleteSeries() {
 	matchers := testSelectors[h.random.IntN(len(testSelectors))]
 	minTime := h.now - h.random.Int64N(h.interval<<h.random.IntN(8))
 	maxTime := minTime + h.random.Int64N(h.interval<<h.random.IntN(8))
+	if h.hasPendingDeletions && h.random.IntN(4) > 0 {
+		h.beginOrFinishDeletion(matchers, minTime, maxTime)
+		return
+	}
 	h.model.deleteSeries(matchers, minTime, maxTime)
 	h.applyAndLog(func() { h.store.DeleteSeries([][]*labels.Matcher{matchers}, minTime, maxTime) })
 }

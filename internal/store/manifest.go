@@ -18,14 +18,15 @@ import (
 //
 //	| version u8 | next ID | pending cutoff | retirement cutoff | retired epoch |
 //	| expired barrier number | barrier count | barrier ... |
-//	| block names | segment names | retired file name | history | XXH3 of all before, u64 |
+//	| block names | segment names | retired file name | history | pending | XXH3 of all before, u64 |
 //
 //	barrier: | number | watermark | cutoff | series count |, each minus that of the previous barrier
 //	history: | deletion count of each block | deletion count | list of deletions | list of changes | pending change |
 //	         | other settled epoch | last settled epoch | list of (metric hash, settled epoch) |
+//	pending: | last pending ID | (selected at, pending ID, is pending) of each deletion |
 //
-// Version 1 has no history.
-const manifestVersion = 2
+// Version 1 has no history. Version 2 has no pending part, and is written until the first BeginDeletion.
+const manifestVersion = 3
 
 // retiredFormat is that of a file with one section: the retired IDs as []runs.Run.
 var retiredFormat = mapped.Format{Magic: "PANERET", Version: 1, SectionCount: 1}
@@ -48,7 +49,11 @@ func (n fileNames) listAll() []string {
 
 func encodeManifest(state checkpointState, names fileNames) []byte {
 	var encoder wire.Encoder
-	encoder.Byte(manifestVersion)
+	if state.lastPendingID == 0 {
+		encoder.Byte(2)
+	} else {
+		encoder.Byte(manifestVersion)
+	}
 	encoder.Uint32(state.nextID)
 	encoder.Varint(state.pendingCutoff)
 	encoder.Varint(state.retirementCutoff)
@@ -67,6 +72,14 @@ func encodeManifest(state checkpointState, names fileNames) []byte {
 	encoder.Texts(names.segments)
 	encoder.Text(names.retired)
 	encodeHistory(&encoder, state, names)
+	if state.lastPendingID != 0 {
+		encoder.Uvarint(state.lastPendingID)
+		for _, d := range state.deletions {
+			encoder.Uvarint(d.selectedAt)
+			encoder.Uvarint(d.pendingID)
+			encoder.Bool(d.isPending)
+		}
+	}
 	encoder.Uint64(xxh3.Hash(encoder.Bytes))
 	return encoder.Bytes
 }
@@ -78,10 +91,7 @@ func decodeManifest(manifest []byte) (state checkpointState, names fileNames, er
 		return state, names, ErrCorrupt.Errorf("the store manifest of %d bytes fails its checksum", len(manifest))
 	}
 	decoder := wire.NewDecoder(manifest[:size])
-	version := byte(manifestVersion)
-	if manifest[0] == 1 {
-		version = 1
-	}
+	version := min(max(manifest[0], 1), manifestVersion)
 	decoder.Version("store manifest", version)
 	state.nextID = decoder.Uint32()
 	state.pendingCutoff, state.retirementCutoff = decoder.Varint(), decoder.Varint()
@@ -100,6 +110,14 @@ func decodeManifest(manifest []byte) (state checkpointState, names fileNames, er
 	names.deletionCounts, state.pendingChange = make([]uint64, len(names.blocks)), noHistoryChange
 	if version > 1 {
 		decodeHistory(decoder, &state, names)
+	}
+	if version > 2 {
+		state.lastPendingID = decoder.Uvarint()
+	}
+	for _, d := range state.deletions {
+		if d.selectedAt = d.sequence; version > 2 {
+			d.selectedAt, d.pendingID, d.isPending = decoder.Uvarint(), decoder.Uvarint(), decoder.Bool()
+		}
 	}
 	for _, name := range names.listAll() {
 		if !filepath.IsLocal(name) {

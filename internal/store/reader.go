@@ -27,7 +27,9 @@ type Reader struct {
 	view            *view
 	// sources holds the parts of view that the epoch can show.
 	sources sources
-	changes historyChanges
+	// addedDeletions is set by SelectPendingSamples.
+	addedDeletions deletionList
+	changes        historyChanges
 	// The epoch's retention cutoff is between minCutoff and barrier.cutoff.
 	minCutoff int64
 	epoch     topology.Epoch
@@ -73,6 +75,7 @@ func (s *Store) OpenReader(epoch topology.Epoch) (*Reader, error) {
 func (r *Reader) setView(current *view) {
 	current.retain()
 	r.view, r.sources, r.expiredNumber = current, current.selectSources(r.epoch.Number), r.store.epochs.expiredNumber
+	r.sources.deletions = append(slices.Clip(r.sources.deletions), r.addedDeletions...)
 }
 
 // moveIdleReaders gives the current view to the readers that could be opened again and are

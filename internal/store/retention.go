@@ -21,7 +21,7 @@ type horizon struct {
 	minTag uint64
 	// retiredIDs holds the series that the index may drop.
 	retiredIDs runs.List
-	// deletions are visible at every readable epoch. deletionCount is the sequence of the last such one.
+	// deletions are visible at every readable epoch. They are those with a selectedAt up to deletionCount.
 	deletions     deletionList
 	deletionCount uint64
 }
@@ -29,8 +29,8 @@ type horizon struct {
 // advance returns the horizon at a checkpoint.
 func (h horizon) advance(state checkpointState) horizon {
 	h.cutoff, h.minTag = state.epochs.getOldestCutoff(), state.epochs.expiredNumber+1
-	settled, later := state.deletions.split(h.minTag)
-	h.deletions, h.deletionCount = settled, state.deletionCount-uint64(len(later))
+	h.deletionCount = state.deletions.countSettled(state.deletionCount, h.minTag)
+	h.deletions = slices.DeleteFunc(slices.Clone(state.deletions), func(d *deletion) bool { return d.selectedAt > h.deletionCount })
 	if len(state.epochs.barriers) > 0 && state.retired.epoch <= state.epochs.barriers[0].number {
 		h.retiredIDs = state.retired.ids
 	}

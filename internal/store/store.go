@@ -92,6 +92,8 @@ type writerState struct {
 	// retirementCutoff is the cutoff at which expired series were last retired.
 	retirementCutoff int64
 	deletionCount    uint64
+	// lastPendingID is the greatest argument of BeginDeletion.
+	lastPendingID uint64
 	// deletedIDs holds the series of the deletions since head was started.
 	deletedIDs runs.List
 	// isTrimDue is the result of hasBlockToTrim at the last barrier, unless a checkpoint has followed.
@@ -163,7 +165,7 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 	s.horizon = s.horizon.advance(state)
 	s.writer = writerState{
 		nextID: state.nextID, pendingCutoff: state.pendingCutoff, retirementCutoff: state.retirementCutoff,
-		deletionCount: state.deletionCount, pendingChange: state.pendingChange, settledMetrics: map[uint32]bool{},
+		deletionCount: state.deletionCount, lastPendingID: state.lastPendingID, pendingChange: state.pendingChange, settledMetrics: map[uint32]bool{},
 		checkpointWatermark: state.epochs.getLast().watermark,
 		staggerSamples:      getStaggerSamples(rand.Float64()), headStartedAt: time.Now(),
 	}
