@@ -158,6 +158,26 @@ func TestDamagedLogIsReportedAfterOtherGroupsHaveWritten(t *testing.T) {
 	}
 }
 
+func TestOnlyVoterDetectsDamageToItsLastFrameAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	var durableExtent []byte
+	c := newTestCluster(t, 1, func(config *Config) {
+		config.syncLog = func(file *os.File) (err error) {
+			if filepath.Base(file.Name()) == ExtentFileName {
+				durableExtent, err = os.ReadFile(file.Name())
+			}
+			return err
+		}
+	})
+	c.createGroup(testGroup, 1)
+	c.propose(testGroup, "a")
+	c.stop(1)
+	require.NoError(t, os.WriteFile(c.listFiles(1, ExtentFileName)[0], durableExtent, disk.FileMode))
+	damageFile(t, slices.Max(c.listFiles(1, "wal/*")), "flipped at the end", nil)
+	c.start(1)
+	require.ErrorIs(t, c.getStatus(1, testGroup).Err, errLogDamaged)
+}
+
 func TestOpenIsRetriedAfterAFullDisk(t *testing.T) {
 	t.Parallel()
 	for _, voters := range [][]topology.NodeID{{1}, {1, 2, 3}} {

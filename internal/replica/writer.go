@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"panedb/internal/replica/consensus"
@@ -90,12 +91,21 @@ func (h *Host) writeFrame(frame []wal.Record) {
 	_ = diskRetryPolicy.Run(h.ctx, func() error { // It fails only when the host closes.
 		start := time.Now()
 		err := h.log.Write(frame)
+		if err == nil && slices.ContainsFunc(frame, h.isOnlyCopy) {
+			err = h.log.SyncExtent()
+		}
 		h.metrics.syncSeconds.Observe(time.Since(start).Seconds())
 		if (err != nil) != (h.getStorageError() != nil) {
 			h.update(func() { h.setStorageError(err) })
 		}
 		return err
 	})
+}
+
+// isOnlyCopy reports whether no other voter could reveal the loss of a record.
+func (h *Host) isOnlyCopy(record wal.Record) bool {
+	status := h.getGroup(GroupID(record.Group)).status.Load()
+	return status != nil && len(status.Voters) == 1
 }
 
 // loadEntries runs load with a reader of the write-ahead log, and reports whether

@@ -17,7 +17,7 @@ import (
 //	| version byte | first segment u32 | last segment u32 | its size u64 | CRC-32C u32 |
 //
 // It is overwritten after each frame's fsync, and so is never ahead of the disk. It is itself synced
-// only when the segments change and at Close, so after a power loss it can be behind. The checksum
+// only when the segments change, by SyncExtent and at Close, so after a power loss it can be behind. The checksum
 // also covers Options.Owner. A file that is missing or invalid claims nothing.
 const extentVersion = 1
 
@@ -89,6 +89,15 @@ func (f *extentFile) update(change func(*extent)) error {
 		return nil
 	}
 	return disk.SyncData(f.file)
+}
+
+func (f *extentFile) sync(syncFile func(*os.File) error) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.file == nil {
+		return nil
+	}
+	return syncFile(f.file)
 }
 
 func (f *extentFile) close() error {

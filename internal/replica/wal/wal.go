@@ -42,7 +42,7 @@ type Options struct {
 	ExtentPath, Owner string
 	// SegmentBytes is the size beyond which the next Write starts a new segment.
 	SegmentBytes int64
-	// Sync makes a segment's data durable. The default is disk.SyncData.
+	// Sync makes a file's data durable. The default is disk.SyncData.
 	Sync func(*os.File) error
 }
 
@@ -112,6 +112,10 @@ func (l *Log) Write(records []Record) error {
 	}
 	return err
 }
+
+// SyncExtent makes damage to the frames so far detectable after a power loss too. Without it, damage
+// to the last ones looks like a torn write. It follows the rules of Write.
+func (l *Log) SyncExtent() error { return l.extent.sync(l.options.Sync) }
 
 func (l *Log) rememberTerm(record *Record) {
 	l.terms[record.Group] = Record{record.Group, consensus.Record{Replica: record.Replica, Term: record.Term, Vote: record.Vote}}
