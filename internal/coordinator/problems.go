@@ -24,7 +24,7 @@ const (
 func listProblems(status Status, health epoch.Health) []string {
 	problems := []string{}
 	for _, node := range status.Nodes {
-		problems = append(problems, describeNodeProblem(node, health.Nodes[node.ID]))
+		problems = append(problems, describeNodeProblem(node, health))
 	}
 	problems = append(problems, describeMetadataProblem(status, health))
 	problems = append(problems, listPartitionProblems(status, health)...)
@@ -32,13 +32,20 @@ func listProblems(status Status, health epoch.Health) []string {
 	return slices.DeleteFunc(problems, func(problem string) bool { return problem == "" })
 }
 
-func describeNodeProblem(node NodeStatus, soft epoch.NodeHealth) string {
+func describeNodeProblem(node NodeStatus, health epoch.Health) string {
+	soft := health.Nodes[node.ID]
+	runningPeers := slices.DeleteFunc(slices.Clone(soft.FaultyPeers), func(id topology.NodeID) bool {
+		peer, isHeard := health.Nodes[id]
+		return !isHeard || peer.IsIsolated
+	})
 	name := fmt.Sprintf("node %d (%s)", node.ID, node.PeerAddress)
 	switch skew := time.Duration(soft.ClockSkew) * time.Millisecond; {
 	case node.State == string(metadata.Lost):
 		return fmt.Sprintf("node %d is lost, with its %d replicas", node.ID, node.Replicas)
 	case !node.Alive:
 		return fmt.Sprintf("%s is unreachable; restart it, or run `panedb node remove %d`", name, node.ID)
+	case soft.IsIsolated:
+		return name + " has links to several zones or nodes that fail or lose packets, so it leads and owns nothing; repair its network or firewall"
 	case replica.IsTransientDelay(soft.StorageFault):
 		return fmt.Sprintf("%s writes slowly to %s; check the disk: %s", name, node.DataDirectory, soft.StorageFault)
 	case soft.StorageFault != "":
@@ -49,8 +56,8 @@ func describeNodeProblem(node NodeStatus, soft epoch.NodeHealth) string {
 		return fmt.Sprintf("%s cannot write to %s, where %s of space is free; free space or repair the disk, and it resumes by itself: %s", name, node.DataDirectory, freeSpace, soft.StorageFault)
 	case len(soft.UnreadyGroups) > 0:
 		return fmt.Sprintf("%s has %d replicas that are catching up or being repaired; its /-/ready names the cause", name, len(soft.UnreadyGroups))
-	case len(soft.RelayedPeers) > 0:
-		return fmt.Sprintf("%s reaches node %s only through a third node or on incoming connections; repair the network link", name, formatNodes(soft.RelayedPeers, " and node "))
+	case len(runningPeers) > 0:
+		return fmt.Sprintf("%s has a faulty link to node %s, and may reach it only through a third node or on incoming connections; repair the network link", name, formatNodes(runningPeers, " and node "))
 	case soft.Slow:
 		return name + " answers slowly, so it leads no partitions; check its CPU, disk and network"
 	case skew.Abs() > maxClockSkew:

@@ -43,13 +43,22 @@ func (s *Service) getCondition(statuses []replica.Status, catalog *metadata.Cata
 			condition.UnreadyGroups = append(condition.UnreadyGroups, int(status.Group))
 		}
 	}
-	for _, address := range s.config.Transport.ListRelayedPeers() {
-		if id := catalog.FindAddress(address); id != 0 {
-			condition.RelayedPeers = append(condition.RelayedPeers, id)
+	condition.FaultyPeers = findNodesByAddress(catalog, s.config.Transport.ListFaultyPeers())
+	return condition
+}
+
+// findNodesByAddress returns the sorted members with the given sorted peer addresses.
+func findNodesByAddress(catalog *metadata.Catalog, addresses []string) (ids []topology.NodeID) {
+	if len(addresses) == 0 {
+		return nil
+	}
+	for id, node := range catalog.Nodes {
+		if _, found := slices.BinarySearch(addresses, node.PeerAddress); found && node.State != metadata.Lost {
+			ids = append(ids, id)
 		}
 	}
-	slices.Sort(condition.RelayedPeers)
-	return condition
+	slices.Sort(ids)
+	return ids
 }
 
 // describeGroups covers the groups that the node leads, and those in which it waits for other nodes.

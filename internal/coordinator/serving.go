@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,15 +25,17 @@ const (
 var errServingUnchecked = errors.New("the node has not yet checked that it reaches its peers and that all partitions serve")
 
 // runServingCheck maintains s.servingFault. A node's own replicas do not show whether it can take
-// writes and answer queries: those need every partition, and connections that this node dials.
+// writes and answer queries: those need every partition, and links that work in both directions.
 func (s *Service) runServingCheck() {
 	var succeededAt time.Time
-	var peer topology.NodeID
 	for {
 		interval := servingRetryInterval
 		var err error
-		if peer, err = s.checkOutboundConnection(peer); err == nil {
-			err = s.checkPartitionsServe()
+		if succeededAt.IsZero() {
+			err = s.checkOutboundConnection()
+		}
+		if err == nil {
+			err = cmp.Or(s.checkPartitionsServe(), s.checkAlive())
 		}
 		if err == nil {
 			succeededAt, interval = time.Now(), servingInterval
@@ -78,27 +81,27 @@ func (s *Service) handleServing(ctx context.Context, _ struct{}) (string, error)
 	return "", nil
 }
 
-// checkOutboundConnection calls the peer that answered last time or, if it is 0, a random live
-// one, on a lane that this node must dial. It returns the peer for the next check.
-func (s *Service) checkOutboundConnection(peer topology.NodeID) (topology.NodeID, error) {
-	if nodes := s.Map().Nodes; !nodes[peer].Alive {
-		var live []topology.NodeID
-		for id, node := range nodes {
-			if node.Alive && id != s.identity.Node {
-				live = append(live, id)
-			}
+// checkAlive fails while the coordinator, which compares the links of all nodes, does not count this one as alive.
+func (s *Service) checkAlive() error {
+	if !s.Map().Nodes[s.identity.Node].Alive {
+		return errors.New("this node cannot connect to its peers, or they cannot connect to it; `panedb status` names the cause")
+	}
+	return nil
+}
+
+// checkOutboundConnection dials a random live peer. Just after a start, no link has been measured yet.
+func (s *Service) checkOutboundConnection() error {
+	var live []topology.NodeID
+	for id, node := range s.Map().Nodes {
+		if node.Alive && id != s.identity.Node {
+			live = append(live, id)
 		}
-		if len(live) == 0 {
-			return 0, nil
-		}
-		peer = live[rand.IntN(len(live))]
 	}
-	_, err := inspectNode[inspection](s.ctx, s, peer, inspectMethod, struct{}{})
-	if err == nil && s.config.Transport.IsReversed(s.resolveAddress(peer)) {
-		err = errors.New("it answers only on connections that it has dialed, which not every node has")
+	if len(live) == 0 {
+		return nil
 	}
-	if err != nil {
-		return 0, fmt.Errorf("this node cannot connect to its peers, such as node %d: %w", peer, err)
+	if peer := live[rand.IntN(len(live))]; !s.config.Transport.CanDial(s.ctx, s.resolveAddress(peer)) {
+		return fmt.Errorf("this node cannot connect to its peers, such as node %d", peer)
 	}
-	return peer, nil
+	return nil
 }

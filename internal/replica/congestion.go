@@ -21,7 +21,7 @@ type deliveryState struct {
 func (n *network) tickCongestion(isOverdue func(*peer) bool) (congested []*peer) {
 	runningCount, promptCount := 0, 0
 	for _, p := range n.peers {
-		state, isRunning := &p.delivery, p.silentTicks <= silenceTicks
+		state, isRunning := &p.delivery, p.isTimed()
 		if isRunning && isOverdue(p) {
 			state.overdueTicks, state.recentTicks = state.overdueTicks+1, backlogTimeoutTicks
 		} else {

@@ -112,6 +112,7 @@ func (g *group) tick() {
 	}
 	g.protocol.SetReplicaCount(g.host.config.GetReplicaCount(g.id))
 	g.protocol.SetLegacyPeers(g.host.network.hasLegacyPeers)
+	g.protocol.SetImpairedPeers(g.host.network.impairedPeers)
 	g.protocol.SetDelay(g.host.storage.delay)
 	g.touch().Tick()
 	status := g.status.Load()

@@ -32,14 +32,15 @@ type network struct {
 	header     []byte
 	peers      map[topology.NodeID]*peer
 	dirtyPeers []*peer
-	// hasLegacyPeers is the argument of consensus.Group.SetLegacyPeers, as of the last tick.
+	// impairedPeers and hasLegacyPeers are passed to each group at each tick.
+	impairedPeers  []topology.NodeID
 	hasLegacyPeers bool
 	// isCongested is set by a message of congestionMethod, without the mutex.
 	isCongested atomic.Bool
 }
 
 func (h *Host) startNetwork() {
-	h.config.Transport.ConfigureLane("raft", rpc.Lane{IsShared: true})
+	h.config.Transport.ConfigureLane("raft", rpc.Lane{IsShared: true, IsTimed: true})
 	var header wire.Encoder
 	header.Byte(frameVersion)
 	header.Text(h.config.ClusterID)
@@ -138,8 +139,11 @@ func (n *network) flush() {
 }
 
 func (n *network) tick() {
-	n.hasLegacyPeers = !n.host.config.HasClusterVersion3()
+	n.impairedPeers, n.hasLegacyPeers = nil, !n.host.config.HasClusterVersion3()
 	for _, p := range n.peers {
+		if p.isLinkImpaired = n.host.config.Transport.IsLinkImpaired(n.getAddress(p)); p.isLinkImpaired {
+			n.impairedPeers = append(n.impairedPeers, p.node)
+		}
 		if isStalled, needsReminder := p.tick(), p.tickDelay(); (isStalled || needsReminder) && !p.isDraining {
 			n.openFrame(&p.appends) // an empty frame asks for a new acknowledgement
 			n.markDirty(p)
@@ -153,7 +157,7 @@ func (n *network) tick() {
 func (n *network) measureDelay() uint64 {
 	delays := make([]int, 0, 16)
 	for _, p := range n.peers {
-		if p.silentTicks <= silenceTicks && p.idleTicks < slowHoldTicks && p.sentOffset > 0 {
+		if p.isTimed() && p.idleTicks < slowHoldTicks && p.sentOffset > 0 {
 			delays = append(delays, p.timedTicks)
 		}
 	}

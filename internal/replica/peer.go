@@ -29,6 +29,7 @@ type peer struct {
 	// address is the one from which the peer last wrote, or "".
 	address           string
 	appends, controls wire.Encoder
+	isLinkImpaired    bool
 	isDirty           bool
 
 	// Offsets count the payload bytes of appends since the sender's start. An
@@ -53,6 +54,10 @@ type peer struct {
 }
 
 func (p *peer) isWindowOpen() bool { return p.sentOffset-p.ackedOffset < windowBytes }
+
+// isTimed reports whether a delay of the frames to the peer is evidence of congestion: the peer
+// runs, and the delay has no other known cause.
+func (p *peer) isTimed() bool { return p.silentTicks <= silenceTicks && !p.isLinkImpaired }
 
 func (p *peer) hasBacklog() bool { return p.isDraining || len(p.turns) > 0 }
 

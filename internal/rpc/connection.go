@@ -28,6 +28,11 @@ type connection struct {
 	cancel    context.CancelCauseFunc
 	// isUsed is set by each call or message in either direction, and cleared by the monitor.
 	isUsed atomic.Bool
+	// relay is the node through which this one has dialed, or "". It is constant.
+	relay string
+	// pingedAt is the time of the unanswered ping, or nil. slowPongs counts the consecutive slow answers.
+	pingedAt  atomic.Pointer[time.Time]
+	slowPongs atomic.Int64
 
 	// Transport.mutex guards these. The key of an accepted connection is zero until its kindHello.
 	key      connectionKey
@@ -63,13 +68,13 @@ func (c *connection) hasCalls() bool {
 }
 
 // runDialed dials, directly or through a relay, and runs the connection until it fails.
-func (c *connection) runDialed(relay string) {
+func (c *connection) runDialed() {
 	t := c.transport
-	stream, err := t.dialPeer(c.ctx, c.key.address, relay)
+	stream, err := t.dialPeer(c.ctx, c.key.address, c.relay)
 	if err == nil {
 		err = c.exchangeFrames(stream)
 	} else if c.ctx.Err() == nil {
-		t.reportDialFailure(c.key.address, err)
+		t.reportDialFailure(c, err)
 	}
 	c.failCalls(c.key.address, err)
 	syncutil.Sleep(t.ctx, redialDelay)
@@ -117,6 +122,9 @@ func (t *Transport) serveSocket(socket net.Conn) {
 // direction fails or the connection is canceled. It closes stream and returns the cause.
 func (c *connection) exchangeFrames(stream *tls.Conn) error {
 	context.AfterFunc(c.ctx, func() { closeSocket(stream) })
+	if c.relay == "" {
+		c.transport.registerSocket(c, stream)
+	}
 	var writer sync.WaitGroup
 	writer.Go(func() { c.cancel(c.queue.writeTo(c.ctx, stream)) })
 	c.cancel(readFrames(stream, c.receiveFrame))
@@ -159,5 +167,7 @@ func (c *connection) receiveFrame(f frame) {
 		c.transport.registerAccepted(c, connectionKey{address: string(f.payload), lane: f.name})
 	case kindPing:
 		c.queue.pushControl(frame{kind: kindPong})
+	case kindPong:
+		c.recordPong()
 	}
 }

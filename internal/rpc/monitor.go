@@ -19,6 +19,8 @@ const (
 	// checked from stallTicks on.
 	pingTicks  = 2
 	stallTicks = 3
+	// timingTicks is the interval of the pings of a timed lane that is in use and not slow.
+	timingTicks = 4
 )
 
 var errIdle = errors.New("the connection was idle")
@@ -32,6 +34,7 @@ type monitorState struct {
 	timedTicks int
 	// ackedCountAtCheck is the count when the last check of the route began.
 	ackedCountAtCheck uint32
+	segments          segmentCounter
 }
 
 func (t *Transport) runMonitor() {
@@ -40,25 +43,35 @@ func (t *Transport) runMonitor() {
 	}
 }
 
-// tickConnections closes idle connections, and checks the routes of stalled and relayed ones.
+// tickConnections closes idle connections, and measures the others.
 func (t *Transport) tickConnections() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.tickCount++
-	t.overdueAddresses = map[string]bool{}
+	t.overdueAddresses, t.slowAddresses = map[string]bool{}, map[string]bool{}
+	segments := map[string]segmentCounts{}
 	for key, c := range t.connections {
+		if c.queue.sentCount.Load() != c.ackedCount {
+			added, sum := c.segments.takeCounts(), segments[key.address]
+			segments[key.address] = segmentCounts{sent: sum.sent + added.sent, lost: sum.lost + added.lost}
+		}
 		if c.tickTimers(); c.timedTicks >= stallTicks {
 			t.overdueAddresses[key.address] = true
+		}
+		isTimed := t.lanes[key.lane].IsTimed && c.relay == ""
+		if isTimed && c.slowPongs.Load() >= slowPongCount {
+			t.slowAddresses[key.address] = true
 		}
 		idleTimeout := cmp.Or(t.lanes[key.lane].IdleTimeout, IdleTimeout)
 		switch {
 		case c.isDialed && time.Duration(c.idleTicks)*tickInterval >= idleTimeout:
 			delete(t.connections, key)
 			c.cancel(errIdle)
-		case c.stalledTicks == pingTicks:
-			c.queue.pushControl(frame{kind: kindPing})
 		case c.stalledTicks >= stallTicks:
-			t.startRouteCheck(key.address, true)
+			t.suspectLink(key.address)
+			t.startRouteCheck(key.address)
+		case c.stalledTicks == pingTicks, isTimed && (c.slowPongs.Load() > 0 || c.idleTicks == 0 && t.tickCount%timingTicks == 0):
+			c.sendPing()
 		}
 	}
 	t.drainingConnections = slices.DeleteFunc(t.drainingConnections, func(c *connection) bool {
@@ -68,7 +81,23 @@ func (t *Transport) tickConnections() {
 		c.cancel(errRouteChanged)
 		return true
 	})
+	t.tickLinks(segments)
 	t.tickRoutes()
+}
+
+// sendPing does nothing while a ping is unanswered.
+func (c *connection) sendPing() {
+	if c.pingedAt.CompareAndSwap(nil, new(time.Now())) {
+		c.queue.pushControl(frame{kind: kindPing})
+	}
+}
+
+func (c *connection) recordPong() {
+	if pingedAt := c.pingedAt.Swap(nil); pingedAt != nil && time.Since(*pingedAt) > slowRoundTrip {
+		c.slowPongs.Add(1)
+	} else {
+		c.slowPongs.Store(0)
+	}
 }
 
 func (c *connection) tickTimers() {

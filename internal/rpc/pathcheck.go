@@ -35,40 +35,45 @@ type checkResult uint8
 const (
 	checkFailed checkResult = iota
 	checkShookHands
+	checkPassedWithLoss
 	checkPassed
 )
 
 func echoRequest(_ context.Context, request []byte) ([]byte, error) { return bytes.Clone(request), nil }
 
-// choosePath returns the path to a peer, and false if there is none. Unless hasFailed is set, it
-// only tries to replace current by the direct path. hasRecovered reports progress on that path.
-func (t *Transport) choosePath(address string, directory Directory, current path, hasFailed bool, hasRecovered func() bool) (path, bool) {
-	fallback, timeout := current, minDirectCheckTimeout
-	if hasFailed {
-		startedAt := time.Now()
-		if relay := t.findRelay(address, directory); relay != "" {
-			fallback, timeout = path{relay: relay}, min(max(timeout, 2*time.Since(startedAt)), relayedCheckTimeout)
-		} else if current.relay != "" && hasRecovered() {
-			return current, true // Only new connections are slow.
-		} else if t.canReachInReverse(address) {
-			fallback, timeout = path{isReversed: true}, relayedCheckTimeout
-		} else {
-			return path{}, false
-		}
+// choosePath returns the path to a peer after current has failed, and false if none works.
+// hasRecovered reports progress on current.
+func (t *Transport) choosePath(address string, directory Directory, current path, hasRecovered func() bool) (path, bool) {
+	startedAt := time.Now()
+	fallback, timeout := path{relay: t.findRelay(address, directory, current.relay)}, relayedCheckTimeout
+	switch isLossy := t.isLinkLossy(address); {
+	case fallback.relay != "" && (isLossy || current != path{}):
+		return fallback, true
+	case fallback.relay != "":
+		timeout = min(max(minDirectCheckTimeout, 2*time.Since(startedAt)), relayedCheckTimeout)
+	case current.relay != "" && hasRecovered():
+		return current, true // Only new connections are slow.
+	case !isLossy && t.canReachInReverse(address):
+		fallback.isReversed = true
+	default:
+		return path{relay: current.relay}, false
 	}
 	// The direct path is tried last, so a peer that has just started or resumed is not relayed.
 	switch result := t.checkPath(t.ctx, address, "", timeout); {
-	case result == checkPassed, result == checkShookHands && fallback.isReversed:
+	case result >= checkPassedWithLoss, result == checkShookHands && fallback.isReversed:
 		return path{}, true
-	case result == checkFailed && fallback.relay != "" && current == path{} && hasRecovered():
+	case result == checkFailed && fallback.relay != "" && hasRecovered():
 		return path{}, true
 	}
 	return fallback, true
 }
 
-// findRelay returns the first of a few random relays whose path passes its check, or "".
-func (t *Transport) findRelay(address string, directory Directory) string {
+// findRelay returns the first relay whose path passes its check, or "". It tries current, unless that is "", and a few random ones.
+func (t *Transport) findRelay(address string, directory Directory, current string) string {
 	var candidates []string
+	if current != "" {
+		candidates = append(candidates, current)
+	}
 	for draw := 0; draw < 4*maxRelayCandidates && len(candidates) < maxRelayCandidates; draw++ {
 		if relay := directory.ChooseRelay(address); relay != "" && !slices.Contains(candidates, relay) {
 			candidates = append(candidates, relay)
@@ -84,7 +89,7 @@ func (t *Transport) findRelay(address string, directory Directory) string {
 			candidates, nextAttempt = candidates[1:], time.After(relayAttemptDelay)
 			pendingCount++
 			t.goroutines.Go(func() {
-				if t.checkPath(ctx, address, relay, timeout) != checkPassed {
+				if t.checkPath(ctx, address, relay, timeout) < checkPassedWithLoss {
 					relay = ""
 				}
 				results <- relay
@@ -112,10 +117,12 @@ func (t *Transport) checkPath(ctx context.Context, address, relay string, timeou
 	ctx, cancel := context.WithTimeout(ctx, 2*timeout)
 	defer cancel()
 	context.AfterFunc(ctx, func() { closeSocket(stream) })
-	// A peer of an older release replies with an error, which also shows that the request has arrived.
 	_, writeError := stream.Write(frame{kind: kindRequest, name: echoMethod, payload: make([]byte, echoBytes)}.appendTo(nil))
 	if _, readError := newFrameReader(stream).readFrame(); errors.Join(writeError, readError) != nil {
 		return checkShookHands
+	}
+	if counter := newSegmentCounter(stream); counter.takeCounts().lost > 0 {
+		return checkPassedWithLoss
 	}
 	return checkPassed
 }

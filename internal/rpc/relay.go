@@ -12,7 +12,7 @@ import (
 // dialTunnel returns a stream that a relay copies to and from the peer port at address. The
 // dialer sends address and a newline. The peers' own TLS connection follows inside the stream.
 func (t *Transport) dialTunnel(ctx context.Context, address, relay string) (*tls.Conn, error) {
-	socket, err := t.dial(ctx, relay)
+	socket, err := t.dialLink(ctx, relay)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +42,7 @@ func (t *Transport) serveRelay(tunnel *tls.Conn) {
 	if err != nil || directory == nil || !directory.IsMember(string(address)) {
 		return
 	}
-	target, err := t.dial(ctx, string(address))
+	target, err := t.dialLink(ctx, string(address))
 	if err != nil {
 		return
 	}

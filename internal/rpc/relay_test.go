@@ -78,12 +78,12 @@ func TestCutLinkIsRelayedUntilItHeals(t *testing.T) {
 			}
 			require.EventuallyWithT(t, func(t *assert.CollectT) {
 				assertEchoes(t, caller, callee)
-				assert.Equal(t, []string{callee.Address()}, caller.ListRelayedPeers())
+				assert.Equal(t, []string{callee.Address()}, caller.ListFaultyPeers())
 			}, time.Minute, 50*time.Millisecond)
 
 			network.Heal()
 			require.EventuallyWithT(t, func(t *assert.CollectT) {
-				assert.Empty(t, slices.Concat(caller.ListRelayedPeers(), callee.ListRelayedPeers()))
+				assert.Empty(t, slices.Concat(caller.ListFaultyPeers(), callee.ListFaultyPeers()))
 				assertEchoes(t, caller, callee)
 			}, time.Minute, 50*time.Millisecond)
 		})
@@ -101,6 +101,6 @@ func TestRelayDialsOnlyMembers(t *testing.T) {
 		caller.Send(callee.Address(), "bulk.message", nil)
 		return directory.refusalCount.Load() >= 2
 	}, time.Minute, 50*time.Millisecond)
-	require.Empty(t, caller.ListRelayedPeers())
+	require.Empty(t, caller.ListFaultyPeers())
 	require.Zero(t, receivedCount.Load())
 }

@@ -7,7 +7,7 @@ import (
 
 const (
 	// A route is checked again after minCheckTicks, doubling up to maxCheckTicks while the peer
-	// cannot be reached at all, or only indirectly.
+	// cannot be reached.
 	minCheckTicks = 2
 	maxCheckTicks = 8
 	// maxChecksPerSecond bounds the handshakes of a node that has lost many peers.
@@ -32,8 +32,6 @@ type route struct {
 	hasFailed bool
 	// The next check can start at checkedTick plus delayTicks.
 	checkedTick, delayTicks uint64
-	// healingTicks replaces delayTicks for a check of the direct path while the present one works.
-	healingTicks uint64
 }
 
 // SetDirectory enables relays, for this node's connections and for those of its peers.
@@ -43,29 +41,14 @@ func (t *Transport) SetDirectory(directory Directory) {
 	t.directory = directory
 }
 
-// ListRelayedPeers returns the addresses that this node reaches only through a relay or in reverse.
-func (t *Transport) ListRelayedPeers() (addresses []string) {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	for address, r := range t.routes {
-		if r.path != (path{}) {
-			addresses = append(addresses, address)
-		}
-	}
-	return addresses
-}
-
-// IsReversed reports whether this node reaches a peer only on the connections that the peer has dialed.
-func (t *Transport) IsReversed(address string) bool {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return t.routes[address].isReversed
-}
-
-func (t *Transport) reportDialFailure(address string, cause error) {
+func (t *Transport) reportDialFailure(c *connection, cause error) {
+	address := c.key.address
 	if errors.Is(cause, ErrOtherArchitecture) || errors.Is(cause, errOtherCluster) {
 		t.logLimiter.Do(func() { t.logger.Error("Refused a peer", "peer", address, "err", cause) })
 		return
+	}
+	if c.relay == "" {
+		t.reportFailedLink(address)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -73,26 +56,25 @@ func (t *Transport) reportDialFailure(address string, cause error) {
 		r.hasFailed = true // The next check may be due only at a tick.
 		t.routes[address] = r
 	}
-	t.startRouteCheck(address, true)
+	t.startRouteCheck(address)
 }
 
-// tickRoutes tries the direct path of indirect routes, and forgets old direct ones. It requires t.mutex.
+// tickRoutes replaces the indirect routes that have failed, and forgets old direct ones. It requires t.mutex.
 func (t *Transport) tickRoutes() {
 	for address, r := range t.routes {
-		if r.path != (path{}) && t.directory.IsMember(address) {
-			t.startRouteCheck(address, r.hasFailed)
-		} else if !r.isChecking && t.tickCount > r.checkedTick+2*maxCheckTicks {
+		isIndirect := r.path != (path{}) && t.links[address] != nil
+		if isIndirect && r.hasFailed {
+			t.startRouteCheck(address)
+		} else if !isIndirect && !r.isChecking && t.tickCount > r.checkedTick+2*maxCheckTicks {
 			delete(t.routes, address)
 		}
 	}
 }
 
-// startRouteCheck chooses the path to a peer again, in the background, unless it did so recently.
-// hasFailed is set if the present path does not work. It requires t.mutex.
-func (t *Transport) startRouteCheck(address string, hasFailed bool) {
+// startRouteCheck looks for a path that works, in the background, unless it did so recently. It requires t.mutex.
+func (t *Transport) startRouteCheck(address string) {
 	r, directory := t.routes[address], t.directory
-	isDue := !r.isChecking && t.tickCount >= r.checkedTick+r.delayTicks && (hasFailed || t.tickCount >= r.checkedTick+r.healingTicks)
-	if directory == nil || !isDue || t.ctx.Err() != nil || !t.checkLimiter.Allow() {
+	if directory == nil || r.isChecking || t.tickCount < r.checkedTick+r.delayTicks || t.ctx.Err() != nil || !t.checkLimiter.Allow() {
 		return
 	}
 	r.isChecking = true
@@ -101,12 +83,18 @@ func (t *Transport) startRouteCheck(address string, hasFailed bool) {
 	for _, c := range connections {
 		c.ackedCountAtCheck = c.queue.ackedCount.Load()
 	}
+	// Established connections can work while new ones do not, so the stalled ones decide.
+	connections = slices.DeleteFunc(connections, func(c *connection) bool { return !c.isDialed || c.stalledTicks < pingTicks })
 	hasRecovered := func() bool {
-		return slices.ContainsFunc(connections, func(c *connection) bool { return c.isDialed && c.queue.ackedCount.Load() != c.ackedCountAtCheck })
+		return slices.ContainsFunc(connections, func(c *connection) bool { return c.queue.ackedCount.Load() != c.ackedCountAtCheck })
 	}
 	t.goroutines.Go(func() {
-		chosen, isReachable := t.choosePath(address, directory, r.path, hasFailed, hasRecovered)
-		t.finishRouteCheck(address, chosen, isReachable)
+		chosen, isReachable := t.choosePath(address, directory, r.path, hasRecovered)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if t.routes[address].path == r.path { // Otherwise the link has healed meanwhile.
+			t.setRoute(address, chosen, isReachable)
+		}
 	})
 }
 
@@ -120,16 +108,15 @@ func (t *Transport) listConnections(address string) (connections []*connection) 
 	return connections
 }
 
-func (t *Transport) finishRouteCheck(address string, chosen path, isReachable bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+// setRoute also ends the connections that should not continue on their path. It requires t.mutex.
+func (t *Transport) setRoute(address string, chosen path, isReachable bool) {
 	previous, next := t.routes[address], route{path: chosen, checkedTick: t.tickCount, delayTicks: minCheckTicks}
 	if !isReachable {
 		next.delayTicks = min(max(2*previous.delayTicks, minCheckTicks), maxCheckTicks)
 	}
 	hasChanged := chosen != previous.path
-	if !hasChanged {
-		next.healingTicks = min(max(2*previous.healingTicks, minCheckTicks), maxCheckTicks)
+	if chosen != (path{}) {
+		t.getLink(address).isFaulty = true
 	}
 	t.routes[address] = next
 	isHealed := hasChanged && isReachable && chosen == path{}
@@ -148,12 +135,13 @@ func (t *Transport) finishRouteCheck(address string, chosen path, isReachable bo
 		if chosen.isReversed {
 			isBroken = c.isDialed && c.stalledTicks > 0
 		}
-		isWorking := c.stalledTicks == 0 && c.queue.ackedCount.Load() != c.ackedCountAtCheck
+		usesFaultyLink := c.isDialed && c.relay == ""
+		isWorking := !usesFaultyLink && c.stalledTicks == 0 && c.queue.ackedCount.Load() != c.ackedCountAtCheck
 		switch {
 		case isHealed && c.isDialed:
 			delete(t.connections, c.key)
 			t.drainingConnections = append(t.drainingConnections, c)
-		case isBroken || (chosen.relay != previous.relay && !isHealed && !chosen.isReversed && !isWorking):
+		case isBroken, chosen.relay != "" && chosen.relay != c.relay && (c.isDialed || hasChanged) && !isWorking:
 			delete(t.connections, c.key)
 			c.cancel(errRouteChanged)
 		}

@@ -121,11 +121,11 @@ func TestPeerThatCannotBeDialedIsReachedInReverse(t *testing.T) {
 			})
 			caller, callee := transports[0], transports[1]
 			require.EventuallyWithT(t, func(t *assert.CollectT) { assertEchoes(t, callee, caller) }, time.Minute, 20*time.Millisecond)
-			require.True(t, caller.IsReversed(callee.Address()))
+			require.Contains(t, caller.ListFaultyPeers(), callee.Address())
 
 			isHealed.Store(true)
 			require.EventuallyWithT(t, func(t *assert.CollectT) {
-				assert.Empty(t, caller.ListRelayedPeers())
+				assert.Empty(t, caller.ListFaultyPeers())
 				assertEchoes(t, caller, callee)
 			}, time.Minute, 20*time.Millisecond)
 		})

@@ -17,6 +17,8 @@ const (
 	// connectTimeout allows for an overlay network that takes seconds to set up a path.
 	connectTimeout   = 5 * time.Second
 	handshakeTimeout = 10 * time.Second
+	// overdueConnectTime is longer than any round trip, and shorter than the first retransmission of a SYN.
+	overdueConnectTime = 800 * time.Millisecond
 	// userTimeout ends a connection whose data stays unacknowledged. Without it,
 	// retransmission backoff keeps a link silent long after a partition heals.
 	userTimeout = 5 * time.Second
@@ -44,6 +46,16 @@ func dialSocket(ctx context.Context, address string) (net.Conn, error) {
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
+// dialLink returns a socket to address. Whatever it is for, a failure or a delay has the link checked.
+func (t *Transport) dialLink(ctx context.Context, address string) (net.Conn, error) {
+	defer time.AfterFunc(overdueConnectTime, func() { t.reportFailedLink(address) }).Stop()
+	socket, err := t.dial(ctx, address)
+	if err != nil && ctx.Err() == nil {
+		t.reportFailedLink(address)
+	}
+	return socket, err
+}
+
 // dialPeer returns an authenticated stream to address, through relay unless that is "".
 func (t *Transport) dialPeer(ctx context.Context, address, relay string) (_ *tls.Conn, err error) {
 	if err := t.dialSlots.Acquire(ctx, 1); err != nil {
@@ -55,7 +67,7 @@ func (t *Transport) dialPeer(ctx context.Context, address, relay string) (_ *tls
 
 	var socket net.Conn
 	if relay == "" {
-		socket, err = t.dial(ctx, address)
+		socket, err = t.dialLink(ctx, address)
 	} else {
 		socket, err = t.dialTunnel(ctx, address, relay)
 	}
@@ -78,10 +90,12 @@ func completeHandshake(ctx context.Context, stream *tls.Conn) error {
 }
 
 // closeSocket closes the TCP socket under stream. It sends no TLS alert, which could block.
-func closeSocket(stream net.Conn) {
+func closeSocket(stream net.Conn) { unwrapStream(stream).Close() }
+
+// unwrapStream returns the socket under all layers of TLS.
+func unwrapStream(stream net.Conn) net.Conn {
 	if encrypted, isEncrypted := stream.(*tls.Conn); isEncrypted {
-		closeSocket(encrypted.NetConn())
-		return
+		return unwrapStream(encrypted.NetConn())
 	}
-	stream.Close()
+	return stream
 }

@@ -7,9 +7,9 @@
 // A connection is dialed on first use and closed after IdleTimeout without one.
 // Frames queued while a write is in progress are coalesced into the next write.
 //
-// Every frame acknowledges those of the other direction. If they stall and a third
-// node reaches the peer, connections use that node as a relay until the direct
-// link works again. A peer that cannot be dialed at all, but dials this node, is
+// Every frame acknowledges those of the other direction. If they stall, or the link loses
+// packets, and a third node reaches the peer, connections use that node as a relay until the
+// direct link works again. A peer that cannot be dialed at all, but dials this node, is
 // reached over its own connections. So no caller has to handle a single cut link.
 package rpc
 
@@ -71,6 +71,8 @@ type Config struct {
 type Lane struct {
 	// IsShared lets both peers use one connection, whichever has dialed it.
 	IsShared bool
+	// IsTimed has the round trip measured, for IsLinkImpaired. The lane must have only small frames.
+	IsTimed bool
 	// IdleTimeout, unless it is 0, replaces the default.
 	IdleTimeout time.Duration
 }
@@ -106,9 +108,11 @@ type Transport struct {
 	drainingConnections []*connection
 	directory           Directory
 	routes              map[string]route
+	links               map[string]*link
 	checkLimiter        *rate.Limiter
 	tickCount           uint64
-	overdueAddresses    map[string]bool
+	// overdueAddresses and slowAddresses are the results of the last tick.
+	overdueAddresses, slowAddresses map[string]bool
 }
 
 // Listen starts a Transport. Until a method has a handler, calls to it fail
@@ -135,6 +139,7 @@ func Listen(config Config) (*Transport, error) {
 		connections:  map[connectionKey]*connection{},
 		accepted:     map[string][]*connection{},
 		routes:       map[string]route{},
+		links:        map[string]*link{},
 		checkLimiter: rate.NewLimiter(maxChecksPerSecond, 2*maxChecksPerSecond),
 	}
 	_, port, _ := net.SplitHostPort(config.Address) // Listen has parsed it.
@@ -273,8 +278,8 @@ func (t *Transport) getConnection(address, method string) (*connection, error) {
 		if t.lanes[lane].IsShared {
 			c.queue.pushControl(frame{kind: kindHello, name: lane, payload: []byte(t.address)})
 		}
-		relay := t.routes[address].relay
-		t.goroutines.Go(func() { c.runDialed(relay) })
+		c.relay = t.routes[address].relay
+		t.goroutines.Go(c.runDialed)
 	}
 	c.markUsed()
 	return c, nil
@@ -289,6 +294,15 @@ func (t *Transport) registerAccepted(c *connection, key connectionKey) {
 	if current := t.connections[key]; current == nil || !current.isDialed || current.ctx.Err() != nil {
 		t.connections[key] = c
 	}
+	t.expediteLinkCheck(key.address)
+}
+
+// registerSocket has the packet loss of a direct connection measured.
+func (t *Transport) registerSocket(c *connection, stream net.Conn) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	c.segments = newSegmentCounter(stream)
+	t.expediteLinkCheck(c.key.address)
 }
 
 func (t *Transport) unregisterConnection(c *connection) {

@@ -27,6 +27,7 @@ type scenario struct {
 	advanceTimes, advanceEnds, cpuPercents [4]int64
 	retentions, latenesses, sizeCutoffs    [4]int64
 	refusals                               [4]watermark.Refusals
+	faultyPeers                            [4][]topology.NodeID
 	clockError                             int64 // of every node
 	nodeClockErrors                        [4]int64
 }
@@ -108,6 +109,7 @@ func (s *scenario) stepAgent(id int) (hasEffects bool) {
 		report.Groups = []GroupReport{{Group: id, IsLeader: true, Serving: true, Barrier: agent.GetBarrier(id)}}
 		report.Retention, report.Lateness, report.CPUPercent = s.retentions[id], s.latenesses[id], s.cpuPercents[id]
 		report.SizeCutoff, report.Refusals = s.sizeCutoffs[id], s.refusals[id]
+		report.FaultyPeers = s.faultyPeers[id]
 		if s.leadsNothing[id] {
 			report.Groups = nil
 		}

@@ -23,8 +23,10 @@ type Health struct {
 // NodeHealth is the soft state of a node.
 type NodeHealth struct {
 	Condition
-	Slow      bool
-	ClockSkew int64 // the node's clock minus the cluster clock
+	Slow bool
+	// IsIsolated is set if the node has faulty links into several zones.
+	IsIsolated bool
+	ClockSkew  int64 // the node's clock minus the cluster clock
 }
 
 // GroupHealth is the soft state of a group.
@@ -43,7 +45,7 @@ func (d *Driver) GetHealth(now int64) Health {
 	health := Health{Clock: d.getClock(now), ServesEpoch: d.hasPublished && now-d.publishedOpenedAt <= MaxAge, Nodes: map[topology.NodeID]NodeHealth{}}
 	for _, member := range d.memberList {
 		if member.hasRecentReport(now) {
-			health.Nodes[member.id] = NodeHealth{Condition: member.report.Condition, Slow: member.isSlow, ClockSkew: member.clockOffset - d.clockOffset}
+			health.Nodes[member.id] = NodeHealth{Condition: member.report.Condition, Slow: member.isSlow, IsIsolated: d.isolatedNodes[member.id], ClockSkew: member.clockOffset - d.clockOffset}
 		}
 	}
 	for index, group := range d.groups {

@@ -117,8 +117,8 @@ type Condition struct {
 	StorageFault string
 	// DiskBytes is the size of the sample files, and FreeBytes the space left beside them. Either can be UnknownSize.
 	DiskBytes, FreeBytes int64
-	// RelayedPeers lists the nodes that this one reaches only through a third.
-	RelayedPeers []topology.NodeID
+	// FaultyPeers lists the nodes to which the direct link fails or loses packets, dead ones included.
+	FaultyPeers []topology.NodeID
 }
 
 // GroupReport is a node's state in one group.
@@ -197,7 +197,7 @@ func (r *Report) Encode(buffer []byte) []byte {
 	encodeUnsigned(encoder, r.CatalogVersion, r.Advanced)
 	encodeIDs(encoder, r.UnreadyGroups)
 	encoder.Text(r.StorageFault)
-	encodeIDs(encoder, r.RelayedPeers)
+	encodeIDs(encoder, r.FaultyPeers)
 	for _, value := range []int64{r.DiskBytes, r.FreeBytes, r.RequestRate, r.CPUPercent, r.SizeCutoff, r.Retention, r.Lateness, r.AdvanceTime, r.EchoedTime} {
 		encoder.Varint(value)
 	}
@@ -235,7 +235,7 @@ func DecodeReport(data []byte) (Report, error) {
 		Term: decoder.Uvarint(), Round: decoder.Uvarint(), Sequence: decoder.Uvarint(),
 		Clock: decoder.Varint(), CatalogVersion: decoder.Uvarint(), Advanced: decoder.Uvarint(),
 		Condition: Condition{
-			UnreadyGroups: decodeIDs[int](decoder), StorageFault: decoder.Text(), RelayedPeers: decodeNodes(decoder),
+			UnreadyGroups: decodeIDs[int](decoder), StorageFault: decoder.Text(), FaultyPeers: decodeNodes(decoder),
 			DiskBytes: decoder.Varint(), FreeBytes: decoder.Varint(),
 		},
 		RequestRate: decoder.Varint(), CPUPercent: decoder.Varint(),

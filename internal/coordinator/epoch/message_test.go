@@ -33,7 +33,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 			CatalogVersion: unsigned(), Advanced: unsigned(), RequestRate: signed(), CPUPercent: signed(), SizeCutoff: signed(), Retention: signed(), Lateness: signed(),
 			AdvanceTime: signed(), EchoedTime: signed(),
 			Condition: Condition{
-				UnreadyGroups: []int{int(node())}, StorageFault: directive.CoordinatorAddress, DiskBytes: signed(), FreeBytes: signed(), RelayedPeers: []topology.NodeID{node()},
+				UnreadyGroups: []int{int(node())}, StorageFault: directive.CoordinatorAddress, DiskBytes: signed(), FreeBytes: signed(), FaultyPeers: []topology.NodeID{node()},
 			},
 			Groups: []GroupReport{{}, {
 				Group: int(node()), IsLeader: flag(), Serving: flag(), Term: unsigned(), Barrier: unsigned(), Voters: []topology.NodeID{node(), node()},

@@ -54,6 +54,7 @@ type placementState struct {
 	saturatedUntil   int64
 	shedAdjustedAt   int64
 	groups           []groupState
+	isolatedNodes    map[topology.NodeID]bool // see reachability.go
 	startedAt        int64
 	isPlacementStale bool // the catalog may differ from the reports
 	isPlanDue        bool
@@ -98,6 +99,7 @@ func (d *Driver) stepPlacement(now int64) {
 		return
 	}
 	d.isPlacementStale, d.comparedAt = false, now
+	d.observeLinks(now)
 	update := d.compareWithCatalog(now)
 	isCurrent := update.IsEmpty()
 	if d.isOverloadSuspected(update, now) {
@@ -132,7 +134,7 @@ func (d *Driver) compareWithCatalog(now int64) metadata.Update {
 		if member.report.Round == 0 && now < d.startedAt+connectTimePerNode*int64(len(d.members)) {
 			continue
 		}
-		if isAlive := !member.isDead(now); isAlive != d.catalog.Nodes[member.id].Alive {
+		if isAlive := !member.isDead(now) && !d.isolatedNodes[member.id]; isAlive != d.catalog.Nodes[member.id].Alive {
 			update.Alive[member.id] = isAlive
 		}
 	}
@@ -163,12 +165,12 @@ func (d *Driver) describeCluster(now int64) allocation.Cluster {
 		described := allocation.Node{ID: node.ID, Zone: node.Zone, Role: node.Role, ShedLevel: node.ShedLevel, Draining: node.State == metadata.Draining, Lost: node.State == metadata.Lost}
 		if member := d.members[node.ID]; member != nil {
 			isReady := member.report.Round != 0 && len(member.report.UnreadyGroups) == 0 && member.report.StorageFault == ""
-			described.Slow = member.isSlow && canSpareNode
-			described.CanLead = isReady && !member.isSuspect(now) && (now >= member.leadsAfter || !canSpareNode)
+			described.Slow = member.isSlow && canSpareNode || d.isolatedNodes[node.ID]
+			described.CanLead = isReady && !described.Slow && !member.isSuspect(now) && (now >= member.leadsAfter || !canSpareNode)
 			described.HasSlowStorage = replica.IsTransientDelay(member.report.StorageFault)
 			described.HasStorageFault = member.report.StorageFault != "" && !described.HasSlowStorage
 			described.TakesRequests = now < member.takesRequestsUntil
-			if !node.Alive {
+			if !node.Alive && member.isDead(now) {
 				described.UnreachableFor = time.Duration(member.getSilence(now)) * time.Millisecond
 			}
 		}

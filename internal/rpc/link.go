@@ -1,0 +1,162 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+)
+
+// A link is the direct path to a peer, whichever route the connections take. It becomes faulty if
+// it loses packets, or if it fails a check after a stall or a failed dial. It is then checked until
+// it works again, even if nothing else is sent to the peer.
+
+const (
+	// A tick starts at most maxLinkChecks checks, of which at most maxHealingChecks are of faulty links.
+	maxLinkChecks    = 12
+	maxHealingChecks = 3
+	// A link is slow once slowPongCount consecutive pings of a timed lane have each taken over slowRoundTrip.
+	slowRoundTrip = 200 * time.Millisecond
+	slowPongCount = 10
+)
+
+// link is the measured state of a link. Transport.mutex guards it.
+type link struct {
+	isFaulty bool
+	loss     lossScore
+	// suspectedTick, unless 0, is the first tick with a stall or a failed dial that no check has resolved.
+	suspectedTick uint64
+	hasDialFailed bool
+	isChecking    bool
+	nextCheckTick uint64
+}
+
+// recordCheck applies the result of a check. isStalled tells whether a connection to the peer is still stalled.
+func (l *link) recordCheck(result checkResult, isStalled bool, tick uint64) {
+	l.isChecking, l.nextCheckTick = false, tick+minCheckTicks
+	switch {
+	case l.isFaulty && l.loss.isLossy:
+		l.loss.recordCheck(result == checkPassed)
+		l.isFaulty = l.loss.isLossy
+	case result >= checkPassedWithLoss:
+		l.isFaulty = false
+	case !isStalled && !l.hasDialFailed: // Only handshakes are slow.
+	case tick < l.suspectedTick+minCheckTicks:
+		return // A peer that restarts refuses connections for a moment.
+	default:
+		l.isFaulty = true
+	}
+	l.suspectedTick, l.hasDialFailed = 0, false
+}
+
+// ListFaultyPeers returns the sorted addresses of the members to which the direct link fails or loses packets.
+func (t *Transport) ListFaultyPeers() (addresses []string) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for address, l := range t.links {
+		if l.isFaulty {
+			addresses = append(addresses, address)
+		}
+	}
+	slices.Sort(addresses)
+	return addresses
+}
+
+// CanDial reports whether a new direct connection to a peer works.
+func (t *Transport) CanDial(ctx context.Context, address string) bool {
+	return t.checkPath(ctx, address, "", relayedCheckTimeout) != checkFailed
+}
+
+// IsLinkImpaired reports whether the direct link to a peer is faulty or slow.
+func (t *Transport) IsLinkImpaired(address string) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.slowAddresses[address] || t.links[address] != nil && t.links[address].isFaulty
+}
+
+func (t *Transport) isLinkLossy(address string) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.links[address] != nil && t.links[address].loss.isLossy
+}
+
+// getLink requires t.mutex.
+func (t *Transport) getLink(address string) *link {
+	if t.links[address] == nil {
+		t.links[address] = &link{}
+	}
+	return t.links[address]
+}
+
+// suspectLink has a link checked. It requires t.mutex.
+func (t *Transport) suspectLink(address string) *link {
+	l := t.getLink(address)
+	l.suspectedTick = cmp.Or(l.suspectedTick, t.tickCount, 1)
+	return l
+}
+
+// reportFailedLink records that a direct dial has failed, or is overdue.
+func (t *Transport) reportFailedLink(address string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.suspectLink(address).hasDialFailed = true
+}
+
+// expediteLinkCheck checks a failed link at once, because a new connection shows that the peer runs. It requires t.mutex.
+func (t *Transport) expediteLinkCheck(address string) {
+	if l := t.links[address]; l != nil && l.isFaulty && !l.isChecking && !l.loss.isLossy {
+		t.startLinkCheck(address, l)
+	}
+}
+
+// tickLinks records the segments of the last tick, by peer, and starts the due checks. It requires t.mutex.
+func (t *Transport) tickLinks(segments map[string]segmentCounts) {
+	for address, counts := range segments {
+		if counts.lost > 0 || t.links[address] != nil {
+			t.getLink(address).loss.recordSegments(counts)
+		}
+	}
+	var suspected, faulty []string
+	for address, l := range t.links {
+		l.isFaulty = l.isFaulty || l.loss.isLossy
+		if l.loss.isLossy && t.routes[address].relay == "" {
+			t.startRouteCheck(address)
+		}
+		switch {
+		case l.isChecking || t.tickCount < l.nextCheckTick:
+		case l.isFaulty:
+			faulty = append(faulty, address)
+		case l.suspectedTick != 0:
+			suspected = append(suspected, address)
+		case l.loss == lossScore{}:
+			delete(t.links, address)
+		}
+	}
+	slices.SortFunc(faulty, func(a, b string) int { return cmp.Compare(t.links[a].nextCheckTick, t.links[b].nextCheckTick) })
+	due := slices.Concat(suspected, faulty[:min(len(faulty), maxHealingChecks)])
+	for _, address := range due[:min(len(due), maxLinkChecks)] {
+		if t.directory != nil && t.directory.IsMember(address) {
+			t.startLinkCheck(address, t.links[address])
+		} else {
+			delete(t.links, address)
+		}
+	}
+}
+
+// startLinkCheck requires t.mutex.
+func (t *Transport) startLinkCheck(address string, l *link) {
+	timeout := minDirectCheckTimeout
+	if l.isFaulty {
+		timeout = relayedCheckTimeout
+	}
+	l.isChecking = true
+	t.goroutines.Go(func() {
+		result := t.checkPath(t.ctx, address, "", timeout)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		isStalled := slices.ContainsFunc(t.listConnections(address), func(c *connection) bool { return c.stalledTicks >= stallTicks })
+		if l.recordCheck(result, isStalled, t.tickCount); !l.isFaulty && t.routes[address].path != (path{}) {
+			t.setRoute(address, path{}, true)
+		}
+	})
+}
