@@ -40,7 +40,8 @@ type runCommand struct {
 	Binary          string            `arg:"" type:"existingfile" help:"The panedb binary."`
 	Directory       string            `arg:"" type:"path" help:"New directory for the nodes' files and the record."`
 	BasePort        int               `default:"19000" help:"First of 19 ports."`
-	Nodes           int               `default:"3" help:"Initial number of nodes, from 3 to 5."`
+	Nodes           int               `default:"3" help:"Initial number of nodes, from 3 to 5, or to 256 with --zones."`
+	Zones           bool              `help:"Spread the nodes over three zones in network namespaces, and inject these faults instead: ${zone_faults}. Requires iproute2 and nftables."`
 	Option          map[string]string `help:"Flag of every node, such as placement=maintain-all. Without placement, the mode changes at random times."`
 	Tmpfs           bool              `help:"Keep each node's data on a tmpfs, which the fault full-disk needs. Requires root."`
 	NextBinary      string            `type:"existingfile" help:"The binary to which the first rolling-restart or restart-all upgrades."`
@@ -51,12 +52,17 @@ type runCommand struct {
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
+	if c.Zones {
+		if err := injector.EnterRouterNamespace(); err != nil {
+			return err
+		}
+	}
 	options := map[string]any{}
 	for name, value := range c.Option {
 		options[name] = value
 	}
 	return printReport(injector.Run(ctx, injector.Config{
-		Executable: c.Binary, Directory: c.Directory, BasePort: c.BasePort, NodeCount: c.Nodes, NodeOptions: options, UseTmpfs: c.Tmpfs,
+		Executable: c.Binary, Directory: c.Directory, BasePort: c.BasePort, NodeCount: c.Nodes, HasZones: c.Zones, NodeOptions: options, UseTmpfs: c.Tmpfs,
 		NextExecutable: c.NextBinary, OutageDuration: c.Outage, MaxInterruption: c.MaxInterruption, OmitsWitnesses: c.Workload.FleetOnly, Senders: c.Workload.Senders, FleetScale: c.Workload.FleetScale,
 		Seed: c.Workload.Seed, ShardCount: c.Workload.Shards, Faults: c.Faults, Duration: c.Workload.Duration, Log: os.Stdout,
 	}))
@@ -116,6 +122,7 @@ func printReport(report history.Report, err error) error {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	parsed := kong.Parse(&commands{}, kong.Vars{"faults": strings.Join(injector.ListFaults(), ", ")}, kong.BindTo(ctx, (*context.Context)(nil)))
+	variables := kong.Vars{"faults": strings.Join(injector.ListFaults(false), ", "), "zone_faults": strings.Join(injector.ListFaults(true), ", ")}
+	parsed := kong.Parse(&commands{}, variables, kong.BindTo(ctx, (*context.Context)(nil)))
 	parsed.FatalIfErrorf(parsed.Run())
 }

@@ -20,16 +20,18 @@ import (
 	"panedb/test/faults/history"
 )
 
-// maxNodeCount is the number of configured nodes. Those that are not members are spares.
+// maxNodeCount is the number of configured nodes of a run without zones. Those that are not members are spares.
 const maxNodeCount = 6
 
 // node is a configured node. Its data is in disk/data, and disk may be a tmpfs.
 type node struct {
 	*localcluster.Node
-	index        int
-	proxyAddress string
-	isMounted    bool
-	isMember     atomic.Bool
+	index             int
+	advertisedAddress string
+	// namespace is nil unless the run has zones.
+	namespace *os.File
+	isMounted bool
+	isMember  atomic.Bool
 	// isStopping tells an exit that the injector caused from a crash.
 	isStopping atomic.Bool
 	// syncDelay is a time.Duration that each fsync waits. delayedSyncCount counts those that did.
@@ -56,7 +58,7 @@ type cluster struct {
 func startCluster(config Config) (*cluster, error) {
 	rulePath := filepath.Join(config.Directory, "rules.yaml")
 	local, err := localcluster.Configure(localcluster.Config{
-		Executable: config.Executable, Directory: config.Directory, NodeCount: maxNodeCount, BasePort: config.BasePort,
+		Executable: config.Executable, Directory: config.Directory, NodeCount: config.countConfiguredNodes(), BasePort: config.BasePort,
 		Options: map[string]any{"rules": rulePath, "alertmanager-url": "http://" + config.getReceiverAddress()},
 	})
 	if err == nil {
@@ -68,11 +70,12 @@ func startCluster(config Config) (*cluster, error) {
 	c := &cluster{config: config, adminToken: local.AdminToken}
 	c.network = newNetwork(c.getPids)
 	for index, configured := range local.Nodes {
-		c.nodes = append(c.nodes, &node{Node: configured, index: index, proxyAddress: fmt.Sprintf("127.0.0.1:%d", config.BasePort+2*maxNodeCount+index)})
+		c.nodes = append(c.nodes, &node{Node: configured, index: index, advertisedAddress: fmt.Sprintf("127.0.0.1:%d", config.BasePort+2*maxNodeCount+index)})
 		c.nodes[index].isMember.Store(index < config.NodeCount)
 	}
+	err = c.connectNodes()
 	for _, n := range c.nodes {
-		err = errors.Join(err, c.network.addProxy(n.proxyAddress, n.index, n.PeerAddress), n.createDisk(config.UseTmpfs), c.configureNode(n, "initial-peers"))
+		err = errors.Join(err, n.createDisk(config.UseTmpfs), c.configureNode(n, "initial-peers"))
 	}
 	if err == nil {
 		err = c.startNodes(c.listMembers()...)
@@ -81,6 +84,16 @@ func startCluster(config Config) (*cluster, error) {
 		return nil, errors.Join(err, c.close())
 	}
 	return c, nil
+}
+
+func (c *cluster) connectNodes() (err error) {
+	if c.config.HasZones {
+		return connectRouter(c.nodes)
+	}
+	for _, n := range c.nodes {
+		err = errors.Join(err, c.network.addProxy(n.advertisedAddress, n.index, n.PeerAddress))
+	}
+	return err
 }
 
 // configureNode completes a configuration file. peersOption is initial-peers or join.
@@ -92,10 +105,13 @@ func (c *cluster) configureNode(n *node, peersOption string) error {
 	}
 	var peers []string
 	for _, member := range c.listMembers() {
-		peers = append(peers, member.proxyAddress)
+		peers = append(peers, member.advertisedAddress)
 	}
 	delete(options, "initial-peers")
-	options[peersOption], options["peer-advertise"], options["data-dir"] = peers, n.proxyAddress, n.getDataDirectory()
+	options[peersOption], options["peer-advertise"], options["data-dir"] = peers, n.advertisedAddress, n.getDataDirectory()
+	if c.config.HasZones {
+		options["zone"], options["listen"], options["peer-listen"], options["allow-anonymous"] = n.getZone(), strings.TrimPrefix(n.URL, "http://"), n.PeerAddress, true
+	}
 	maps.Copy(options, c.config.NodeOptions)
 	if content, err = yaml.Marshal(options); err != nil {
 		return err
@@ -132,7 +148,9 @@ func (c *cluster) startNodes(nodes ...*node) error {
 			continue
 		}
 		start := n.Start
-		if c.config.hasDiskDelays() {
+		if n.namespace != nil {
+			start = func() error { return runInNamespace(n.namespace, n.Start) }
+		} else if c.config.hasDiskDelays() {
 			start = func() error { return startWithSyncHook(n.Start, n.delaySync) }
 		}
 		if err := start(); err != nil {
@@ -183,6 +201,9 @@ func (c *cluster) close() (err error) {
 	c.stopNodes(syscall.SIGKILL, c.nodes...)
 	c.network.close()
 	for _, n := range c.nodes {
+		if n.namespace != nil {
+			err = errors.Join(err, n.namespace.Close())
+		}
 		if n.isMounted {
 			err = errors.Join(err, runCommand("umount", n.getDiskPath()))
 		}

@@ -33,6 +33,9 @@ type Config struct {
 	BasePort int
 	// NodeCount is the initial number of members, from 3 to 5.
 	NodeCount int
+	// HasZones spreads up to 256 nodes over three zones, and selects the faults whose names start with
+	// `zone`. It needs iproute2, nftables and EnterRouterNamespace.
+	HasZones bool
 	// NodeOptions are further entries of each configuration file. Without `placement`, the mode
 	// changes at random times.
 	NodeOptions map[string]any
@@ -56,7 +59,26 @@ type Config struct {
 }
 
 func (c Config) getReceiverAddress() string {
-	return fmt.Sprintf("127.0.0.1:%d", c.BasePort+3*maxNodeCount)
+	host := "127.0.0.1"
+	if c.HasZones {
+		host = routerAddress
+	}
+	return fmt.Sprintf("%s:%d", host, c.BasePort+3*maxNodeCount)
+}
+
+func (c Config) countConfiguredNodes() int {
+	if c.HasZones {
+		return c.NodeCount
+	}
+	return maxNodeCount
+}
+
+// getFaults returns the faults that the run can inject, and the most members that it can start with.
+func (c Config) getFaults() (available map[string]func(*injector) error, maxMemberCount int) {
+	if c.HasZones {
+		return zoneFaults, maxRoutedNodeCount
+	}
+	return faults, maxNodeCount - 1
 }
 
 // injector is the state of a run. Its faults run on one goroutine.
@@ -72,18 +94,22 @@ type injector struct {
 	corruptible *node
 }
 
-// ListFaults returns the names of the faults.
-func ListFaults() []string { return slices.Sorted(maps.Keys(faults)) }
+// ListFaults returns the names of the faults of a run with or without zones.
+func ListFaults(hasZones bool) []string {
+	available, _ := Config{HasZones: hasZones}.getFaults()
+	return slices.Sorted(maps.Keys(available))
+}
 
 // Run starts a cluster, injects faults under load, and returns the checker's report.
 func Run(ctx context.Context, config Config) (history.Report, error) {
+	available, maxMemberCount := config.getFaults()
 	for _, name := range config.Faults {
-		if faults[name] == nil {
-			return history.Report{}, fmt.Errorf("unknown fault %q, expected one of %v", name, ListFaults())
+		if available[name] == nil {
+			return history.Report{}, fmt.Errorf("unknown fault %q, expected one of %v", name, ListFaults(config.HasZones))
 		}
 	}
-	if config.NodeCount < minNodeCount || config.NodeCount >= maxNodeCount {
-		return history.Report{}, fmt.Errorf("node count %d, expected %d to %d", config.NodeCount, minNodeCount, maxNodeCount-1)
+	if config.NodeCount < minNodeCount || config.NodeCount > maxMemberCount {
+		return history.Report{}, fmt.Errorf("node count %d, expected %d to %d", config.NodeCount, minNodeCount, maxMemberCount)
 	}
 	started, err := startCluster(config)
 	if err != nil {
@@ -111,7 +137,8 @@ func (i *injector) injectFaults(load *workload.Workload) {
 	recorder := load.Recorder
 	i.recorder.Store(recorder)
 	defer i.recorder.Store(nil)
-	deadline, names := time.Now().Add(i.config.Duration), ListFaults()
+	deadline, names := time.Now().Add(i.config.Duration), ListFaults(i.config.HasZones)
+	available, _ := i.config.getFaults()
 	for index := 0; i.ctx.Err() == nil && (index < len(i.config.Faults) || time.Now().Before(deadline)); index++ {
 		// The choice of faults depends only on the seed, not on what earlier ones found on disk.
 		i.random = rand.New(rand.NewPCG(i.config.Seed, 1<<33+uint64(index)))
@@ -122,7 +149,7 @@ func (i *injector) injectFaults(load *workload.Workload) {
 		i.sleepUpTo(4 * time.Second)
 		i.archiveTiles()
 		recorder.RecordNote("fault %d: %s", index, name)
-		if err := errors.Join(faults[name](i), i.healFaults()); err != nil && i.ctx.Err() == nil {
+		if err := errors.Join(available[name](i), i.healFaults()); err != nil && i.ctx.Err() == nil {
 			recorder.RecordFailure("fault %d, %s: %v", index, name, err)
 			return
 		}
@@ -228,7 +255,7 @@ func (i *injector) pickMember() *node { return i.shuffleMembers()[0] }
 // findNode returns the entry of the newest node ID at the address of n.
 func findNode(status coordinator.Status, n *node) (newest coordinator.NodeStatus, found bool) {
 	for _, entry := range status.Nodes {
-		if entry.PeerAddress == n.proxyAddress && entry.ID > newest.ID {
+		if entry.PeerAddress == n.advertisedAddress && entry.ID > newest.ID {
 			newest, found = entry, true
 		}
 	}

@@ -145,12 +145,17 @@ func (i *injector) restartBesideDeadNode() error {
 	err := i.requireUnhealthyStatus(survivors)
 	restarted := survivors[:1+i.random.IntN(len(survivors))]
 	i.killNodes(restarted...)
-	return errors.Join(err, i.restartNodes(restarted...), i.waitUntil(func(ctx context.Context) error {
-		if index := slices.IndexFunc(survivors, func(n *node) bool { return !i.load.IsServing(ctx, n.URL) }); index >= 0 {
-			return fmt.Errorf("%v does not serve while %v is dead", survivors[index], members[0])
+	return errors.Join(err, i.restartNodes(restarted...), i.waitServing(survivors))
+}
+
+// waitServing waits until each of nodes serves.
+func (i *injector) waitServing(nodes []*node) error {
+	return i.waitUntil(func(ctx context.Context) error {
+		if index := slices.IndexFunc(nodes, func(n *node) bool { return !i.load.IsServing(ctx, n.URL) }); index >= 0 {
+			return fmt.Errorf("%v does not serve during the fault", nodes[index])
 		}
 		return nil
-	}))
+	})
 }
 
 // selectNextExecutable makes later starts run Config.NextExecutable, if that is set.

@@ -3,7 +3,6 @@ package injector
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"unsafe"
 
@@ -26,18 +25,14 @@ type (
 // startWithSyncHook calls start, which starts a process. Each fsync and fdatasync of that process
 // first waits for a call of hook, on a goroutine of its own. It needs Linux 5.19.
 func startWithSyncHook(start func() error, hook func()) error {
-	result := make(chan error)
-	go func() {
-		// The filter applies to this thread and its children. The thread stays locked, so it ends with the goroutine.
-		runtime.LockOSThread()
+	return runOnNewThread(func() error {
 		listener, err := installSyncFilter()
-		if err == nil {
-			go serveSyncCalls(listener, hook)
-			err = start()
+		if err != nil {
+			return err
 		}
-		result <- err
-	}()
-	return <-result
+		go serveSyncCalls(listener, hook)
+		return start()
+	})
 }
 
 func installSyncFilter() (listener int, err error) {
