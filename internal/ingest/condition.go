@@ -56,18 +56,27 @@ func (s *Service) GetDeletionCounts() DeletionCounts {
 // FenceWrites returns once every partition refuses the writes whose AppendOptions.DeletionCounts
 // were read before the call.
 func (s *Service) FenceWrites(ctx context.Context) error {
+	return s.broadcastCommand(ctx, partition.EncodeWriteFence())
+}
+
+// broadcastCommand returns once every partition has applied command.
+func (s *Service) broadcastCommand(ctx context.Context, command []byte) error {
 	request, err := s.startRequest()
 	if err != nil {
 		return err
 	}
 	defer request.release()
-	return request.fenceWrites(ctx)
+	return request.broadcastCommand(ctx, command)
 }
 
 func (r *request) fenceWrites(ctx context.Context) error {
+	return r.broadcastCommand(ctx, partition.EncodeWriteFence())
+}
+
+func (r *request) broadcastCommand(ctx context.Context, command []byte) error {
 	shares := make([]share, len(r.cluster.Partitions))
 	for id := range shares {
-		shares[id] = share{partition: topology.PartitionID(id), command: partition.EncodeWriteFence()}
+		shares[id] = share{partition: topology.PartitionID(id), command: command}
 	}
 	return r.deliverShares(ctx, shares, r.service.config.Limits.Timeout)
 }

@@ -109,6 +109,10 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 		return r.applyConditional(decoder, commands, results)
 	case kindDeletion:
 		r.applyDeletion(decoder)
+	case kindDeletionBegin:
+		r.applyDeletionBegin(decoder)
+	case kindDeletionFinish:
+		r.applyDeletionFinish(decoder)
 	case kindWriteFence:
 		r.applyWriteFence(decoder)
 	case kindBarrier3, kindBarrier2, kindLegacyBarrier, kindLegacyShortBarrier:

@@ -20,14 +20,22 @@ func EncodeDeletion(matcherSets [][]*labels.Matcher, minTime, maxTime int64) []b
 	return encoder.Bytes
 }
 
-// applyDeletion reports whether a series matched. It leaves the error of a malformed command in decoder.
-func (r *Replica) applyDeletion(decoder *wire.Decoder) (hasMatches bool) {
-	matcherSets := make([][]*labels.Matcher, decoder.Count())
+func decodeDeletion(decoder *wire.Decoder) (matcherSets [][]*labels.Matcher, minTime, maxTime int64) {
+	matcherSets = make([][]*labels.Matcher, decoder.Count())
 	for index := range matcherSets {
 		matcherSets[index] = decoder.Matchers()
 	}
-	minTime, maxTime := decoder.Varint(), decoder.Varint()
-	if hasMatches = decoder.Finish() == nil && r.store.DeleteSeries(matcherSets, minTime, maxTime); hasMatches {
+	return matcherSets, decoder.Varint(), decoder.Varint()
+}
+
+// applyDeletion reports whether a series matched. It leaves the error of a malformed command in decoder.
+func (r *Replica) applyDeletion(decoder *wire.Decoder) (hasMatches bool) {
+	matcherSets, minTime, maxTime := decodeDeletion(decoder)
+	return decoder.Finish() == nil && r.deleteSamples(matcherSets, minTime, maxTime)
+}
+
+func (r *Replica) deleteSamples(matcherSets [][]*labels.Matcher, minTime, maxTime int64) (hasMatches bool) {
+	if hasMatches = r.store.DeleteSeries(matcherSets, minTime, maxTime); hasMatches {
 		r.senders.observeDeletion(maxTime)
 	}
 	return hasMatches
@@ -35,7 +43,7 @@ func (r *Replica) applyDeletion(decoder *wire.Decoder) (hasMatches bool) {
 
 // CheckDeletionCapacity returns an error if command is a deletion that must wait for earlier ones to be compacted.
 func (r *Replica) CheckDeletionCapacity(command []byte) error {
-	if len(command) < commandHeaderLength || command[1] != kindDeletion || !r.store.HasTooManyDeletions() {
+	if len(command) < commandHeaderLength || command[1] != kindDeletion && command[1] != kindDeletionBegin || !r.store.HasTooManyDeletions() {
 		return nil
 	}
 	return replica.ErrOverloaded.Errorf("partition %d has had too many deletions of series that are still written within --epoch-retention; "+

@@ -24,6 +24,8 @@ const (
 	kindWrite3
 	kindBarrier3
 	kindMetadata3
+	kindDeletionBegin
+	kindDeletionFinish
 )
 
 const firstVersion3Kind = kindWrite3

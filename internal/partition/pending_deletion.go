@@ -1,0 +1,54 @@
+package partition
+
+import (
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/wire"
+)
+
+// A pending deletion takes two commands. Each has an effect at most once, so neither needs a condition,
+// and each is a write fence. The IDs of a partition's pending deletions must begin in ascending order.
+//
+//	deletionBegin  = id pendingFrom matcherSets minTime maxTime
+//	deletionFinish = id matcherSets minTime maxTime
+
+// EncodeDeletionBegin returns the command of EncodeDeletion, except that the
+// selected samples from pendingFrom on stay until the command of EncodeDeletionFinish.
+func EncodeDeletionBegin(id uint64, pendingFrom int64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) []byte {
+	encoder := appendCommandHeader(nil, kindDeletionBegin)
+	encoder.Uvarint(id)
+	encoder.Varint(pendingFrom)
+	return append(encoder.Bytes, EncodeDeletion(matcherSets, minTime, maxTime)[commandHeaderLength:]...)
+}
+
+// EncodeDeletionFinish returns the command that removes the samples of a pending
+// deletion and, in the same step, all present samples that its other arguments select.
+func EncodeDeletionFinish(id uint64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) []byte {
+	encoder := appendCommandHeader(nil, kindDeletionFinish)
+	encoder.Uvarint(id)
+	return append(encoder.Bytes, EncodeDeletion(matcherSets, minTime, maxTime)[commandHeaderLength:]...)
+}
+
+func (r *Replica) applyDeletionBegin(decoder *wire.Decoder) {
+	id, pendingFrom := decoder.Uvarint(), decoder.Varint()
+	matcherSets, minTime, maxTime := decodeDeletion(decoder)
+	if decoder.Finish() == nil && r.store.BeginDeletion(id, matcherSets, max(minTime, pendingFrom), maxTime) {
+		r.deleteSamples(matcherSets, minTime, min(maxTime, pendingFrom-1))
+		r.applyWriteFence(decoder)
+	}
+}
+
+func (r *Replica) applyDeletionFinish(decoder *wire.Decoder) {
+	id := decoder.Uvarint()
+	matcherSets, minTime, maxTime := decodeDeletion(decoder)
+	if decoder.Finish() != nil {
+		return
+	}
+	if ids, _, pendingMaxTime, wasPending := r.store.FinishDeletion(id); wasPending {
+		if len(ids) > 0 {
+			r.senders.observeDeletion(pendingMaxTime)
+		}
+		r.deleteSamples(matcherSets, minTime, maxTime)
+		r.applyWriteFence(decoder)
+	}
+}

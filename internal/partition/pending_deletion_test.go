@@ -1,0 +1,33 @@
+package partition
+
+import (
+	"math"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+)
+
+func TestPendingDeletionAppliesOnceAndSparesLaterWrites(t *testing.T) {
+	directory := t.TempDir()
+	local := openTestReplica(t, directory, nil)
+	all := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".+")}}
+	begin, finish := EncodeDeletionBegin(7, startTime+3, all, math.MinInt64, math.MaxInt64), EncodeDeletionFinish(7, all, startTime+6, startTime+6)
+	applyCommand(local, encodeSamples(local, 0, testSample{"a", 1, 1}, testSample{"a", 5, 1}))
+	require.Nil(t, applyCommand(local, begin))
+	applyCommand(local, encodeSamples(local, 0, testSample{"a", 2, 1}, testSample{"a", 4, 1}, testSample{"a", 6, 1}))
+	require.Nil(t, applyCommand(local, begin))
+	require.Equal(t, []testSample{{"a", 2, 1}, {"a", 4, 1}, {"a", 5, 1}, {"a", 6, 1}}, readSamples(t, local, applyBarrier(t, local, 1, 10)))
+
+	snapshot, err := local.Checkpoint()()
+	require.NoError(t, err)
+	require.NoError(t, local.Close())
+	local = openTestReplica(t, directory, snapshot.Manifest)
+	require.Nil(t, applyCommand(local, finish))
+	require.Equal(t, Outdated{2}, applyCommand(local, AppendConditional(nil, 1, encodeSamples(local, 0, testSample{"a", 5, 1}))))
+	applyCommand(local, encodeSamples(local, 0, testSample{"a", 6, 2}))
+	for _, delayed := range [][]byte{begin, finish} {
+		require.Nil(t, applyCommand(local, delayed))
+	}
+	require.Equal(t, []testSample{{"a", 2, 1}, {"a", 4, 1}, {"a", 6, 2}}, readSamples(t, local, applyBarrier(t, local, 2, 10)))
+}
