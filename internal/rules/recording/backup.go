@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -38,7 +39,7 @@ func (s *Service) SkipHistory(ctx context.Context, historyEnd, newestTime int64)
 		var current ruleset.StartDocument
 		_ = json.Unmarshal(previous, &current) // It stays zero if there is no document.
 		next, err := s.findStart(ctx, published, current, historyEnd, newestTime)
-		if err != nil || next == current {
+		if err != nil || reflect.DeepEqual(next, current) {
 			return err
 		}
 		encoded, _ := json.Marshal(next) // Integers always marshal.
@@ -54,14 +55,14 @@ func (s *Service) SkipHistory(ctx context.Context, historyEnd, newestTime int64)
 // they were loaded now. A later import moves that start past its own samples, as far as those precede the first import.
 func (s *Service) findStart(ctx context.Context, published topology.Published, current ruleset.StartDocument, historyEnd, newestTime int64) (ruleset.StartDocument, error) {
 	if now := s.GetClusterTime().UnixMilli(); published.Watermark == 0 {
-		if current != (ruleset.StartDocument{}) && (historyEnd == 0 || historyEnd == current.RecordingSince) {
+		if current.AlertSince != 0 && (historyEnd == 0 || historyEnd == current.RecordingSince) {
 			return current, nil
 		}
 		return ruleset.StartDocument{RecordingSince: min(cmp.Or(historyEnd, now-ruleset.InitialHistory), now), AlertSince: now}, nil
 	}
 	// The alignment bounds the number of changes, each of which makes every node compile the rules.
 	since := min(cmp.Or(historyEnd, cell.AlignDown(newestTime-1, storeInterval)+storeInterval), current.AlertSince)
-	if current == (ruleset.StartDocument{}) || since <= current.RecordingSince || historyEnd == 0 && newestTime <= current.RecordingSince {
+	if current.AlertSince == 0 || since <= current.RecordingSince || historyEnd == 0 && newestTime <= current.RecordingSince {
 		return current, nil
 	}
 	for _, recorded := range s.GetRuleSet().Recordings {

@@ -73,6 +73,8 @@ type document struct {
 	// OffsetsSince is the time after which recording rules follow their query offsets. While it is nil they
 	// ignore those, as the nodes before topology.ClusterVersion2 do.
 	OffsetsSince *int64 `json:"offsetsSince,omitempty"`
+	// Start is a document of its own.
+	Start StartDocument `json:"-"`
 }
 
 func newDocument(definitions []Definition, config LoaderConfig) document {

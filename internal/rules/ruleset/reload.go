@@ -157,13 +157,13 @@ func (l *Loader) PublishAtStart(ctx context.Context) {
 	lastDigest, readErr := os.ReadFile(l.GetDigestPath())
 	lastFilesDigest, _ := os.ReadFile(l.GetFilesDigestPath())
 	getReplacement := func(current *Set) *document {
-		if current.Version != 0 && readErr != nil && loaded.Digest != current.Digest {
+		if current.Digest != "" && readErr != nil && loaded.Digest != current.Digest {
 			loaded = initial // This start publishes nothing, so the next one must detect a change of the files since initial.
 		}
 		replacement := loaded
-		if current.Version != 0 && (readErr != nil || string(lastDigest) == loaded.Digest) {
+		if current.Digest != "" && (readErr != nil || string(lastDigest) == loaded.Digest) {
 			return nil
-		} else if current.Version != 0 && string(lastFilesDigest) == loaded.getFilesDigest()+string(lastDigest) { // Only the flags have changed.
+		} else if current.Digest != "" && string(lastFilesDigest) == loaded.getFilesDigest()+string(lastDigest) { // Only the flags have changed.
 			replacement = newDocument(current.Rules[:len(current.CurrentRules)], l.config)
 		}
 		if replacement.Digest == current.Digest {

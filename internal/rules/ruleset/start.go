@@ -1,15 +1,50 @@
 package ruleset
 
 import (
+	"context"
 	"encoding/json"
+	"slices"
+	"time"
 )
 
+// StartDocumentKey names the StartDocument.
 const StartDocumentKey = "rules-start"
 
 // StartDocument bounds the Since of all rules, present and future, in a cluster that began with an import or a restore.
 type StartDocument struct {
 	RecordingSince int64 `json:"recordingSince"`
 	AlertSince     int64 `json:"alertSince"`
+	// RestoredThrough is the newest restored timestamp. Any sample after it and RecordingSince, and through AlertSince, is a sender's.
+	RestoredThrough int64 `json:"restoredThrough,omitempty"`
+
+	// The fields below need topology.ClusterVersion3.
+
+	// Names holds the recorded names of the restored backup.
+	Names map[string]RestoredName `json:"names,omitempty"`
+	// IsAdopted reports that the rule set continues the backup's rules of Names, whose watermark is RecordingSince.
+	IsAdopted bool `json:"isAdopted,omitempty"`
+}
+
+// RestoredName says how far a backup has the points of one recorded name as samples.
+type RestoredName struct {
+	Boundary int64 `json:"boundary"`
+	// IrregularTime is the last time at which the name may have a sample of a client, or 0.
+	IrregularTime int64 `json:"irregularTime,omitempty"`
+}
+
+// RecordingRules is the part of a rule set that determines recorded points. Backups hold it as JSON.
+type RecordingRules struct {
+	// Definitions holds the current and the ended recording rules.
+	Definitions  []Definition `json:"definitions,omitempty"`
+	OffsetsSince *int64       `json:"offsetsSince,omitempty"`
+}
+
+// GetAdoptedWatermark returns the watermark of the backup whose rules were adopted, or 0.
+func (d StartDocument) GetAdoptedWatermark() int64 {
+	if d.IsAdopted {
+		return d.RecordingSince
+	}
+	return 0
 }
 
 // applyStart applies an encoded StartDocument, which may be empty, to the rules of d.
@@ -17,15 +52,43 @@ func (d *document) applyStart(encoded []byte) error {
 	if len(encoded) == 0 {
 		return nil
 	}
-	var start StartDocument
-	err := json.Unmarshal(encoded, &start)
+	err := json.Unmarshal(encoded, &d.Start)
 	for i := range d.Rules {
-		if definition := &d.Rules[i]; definition.IsRecording {
-			// The imported points end one query offset before the imported samples.
-			definition.Since = max(definition.Since, start.RecordingSince-max(0, definition.QueryOffset.Milliseconds()))
-		} else {
-			definition.Since = max(definition.Since, start.AlertSince-definition.QueryOffset.Milliseconds())
+		definition := &d.Rules[i]
+		// Imported points end one query offset before the imported samples.
+		offset := definition.QueryOffset.Milliseconds()
+		switch restored, isRestored := d.Start.Names[definition.Name]; {
+		case !definition.IsRecording:
+			definition.Since = max(definition.Since, d.Start.AlertSince-offset)
+		case !isRestored:
+			definition.Since = max(definition.Since, d.Start.RecordingSince-max(0, offset))
+		case !d.Start.IsAdopted:
+			definition.Since = max(definition.Since, restored.Boundary-max(0, offset))
 		}
+	}
+	return err
+}
+
+// GetRecordingRules returns the argument of AdoptRules for a backup of s.
+func (s *Set) GetRecordingRules() RecordingRules {
+	return RecordingRules{slices.DeleteFunc(slices.Clone(s.Rules), func(d Definition) bool { return !d.IsRecording }), s.OffsetsSince}
+}
+
+// AdoptRules changes the rule set as if the cluster had run adopted through watermark, and had loaded its own rules then.
+func (s *Store) AdoptRules(ctx context.Context, adopted RecordingRules, watermark int64, now time.Time) error {
+	previous, err := NewSet(document{Rules: adopted.Definitions, OffsetsSince: adopted.OffsetsSince})
+	for isReplaced := false; err == nil && !isReplaced; {
+		if _, err := s.documents.SyncDocuments(ctx); err != nil {
+			return err
+		}
+		current := s.GetInstalledRuleSet()
+		own := current.Set.document
+		own.Version, own.Rules = documentVersion, slices.Clone(own.Rules[:len(current.Set.CurrentRules)])
+		if err := own.prepareToReplace(previous, watermark, now, func(*Rule) bool { return false }); err != nil {
+			return err
+		}
+		encoded, _ := json.Marshal(own) // Strings, integers and their containers always marshal.
+		isReplaced, err = s.documents.ReplaceDocument(ctx, DocumentKey, current.encoded, encoded)
 	}
 	return err
 }
