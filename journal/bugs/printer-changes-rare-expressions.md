@@ -1,4 +1,4 @@
-# Printing changes some rare expressions (open)
+# Printing changed some rare expressions
 
 **Found by** a model, which compared trees before and after printing, for edge cases and about 145,000 random expressions.
 
@@ -13,6 +13,12 @@
 
 **Cause.** Prometheus's printer is meant for display.
 
-**Attempts.** `ConvertDurationLiterals` does not cover them: no flag of the tree controls this output. A fix needs a complete printer of our own, or the evaluation of trees. Neither was tried.
+**Fix.** `compiler.FormatExpression`, a printer of 150 lines, replaces it wherever a text is evaluated. It prints a duration as seconds unless its usual form parses to the same nanoseconds, and puts every operation of a duration in parentheses. It also gives the key by which alert rules share an evaluation, where `x[1s]` and `x[1.0005]` were equal.
 
-**Test.** `TestPrinterChangesRareExpressions` in `internal/rules/rewrite`, an expected failure.
+| Option | Outcome |
+|---|---|
+| Change the tree so that the library prints it exactly | The earlier fix, for duration literals. No flag of the tree controls signs or quotes |
+| Parse the printed text again, and evaluate the source unexpanded if the trees differ | Not built. Matchers, risks and the order of rules all need a rewritten text, so each would need a second path |
+| Print it ourselves | Chosen |
+
+**Test.** `TestFormattedExpressionsParseToTheSameTree` (seeded), `FuzzFormatExpression`.

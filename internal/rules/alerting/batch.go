@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/rules/ruleeval"
@@ -54,7 +55,7 @@ func (s *taskSet) addRule(state *alertRule, key sharingKey, filter []*labels.Mat
 	if bound := state.rule.Bound; shared.loosest == nil || bound != nil && !shared.loosest.Bound.Includes(*bound) {
 		shared.loosest, shared.Task = state.rule, ruleeval.NewTask(state.rule, state.rule.Text, key.steps)
 		if filter != nil {
-			shared.Text = rewrite.FilterAny(state.rule.Tree, filter).String()
+			shared.Text = compiler.FormatExpression(rewrite.FilterAny(state.rule.Tree, filter))
 		}
 	}
 	shared.members = append(shared.members, state)

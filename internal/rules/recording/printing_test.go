@@ -9,6 +9,16 @@ import (
 	"panedb/internal/rules/rulestest"
 )
 
+func TestRulesThatPrometheusPrintsInexactlyKeepTheirValues(t *testing.T) {
+	for text, expected := range map[string]float64{`load offset +(15s) * 2`: 4, `sum by ("inf") (load)`: 3, `load offset --15s * 2`: 1} {
+		node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: '`+text+`'}]}]`))
+		node.RunLoads(0, 1, 2, 3)
+		for _, query := range []string{text, "r", `r{job=""} @ end()`} {
+			require.Equal(t, []float64{expected}, node.QueryAt(query, startTime+2*pane), "%s of %s", query, text)
+		}
+	}
+}
+
 func TestDurationLiteralKeepsItsValue(t *testing.T) {
 	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: copy, expr: load}, {record: slow, expr: load > bool 4100ms}]}]`))
 	node.RunLoads(0, 4.1, 4.1, 4.1)

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"panedb/internal/compiler"
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
@@ -57,7 +58,7 @@ func mergeRetainedSamples(s *ruleset.Set, retained []ruleset.RetainedSamples, se
 
 // formatGatheringQuery returns the text of tree with every selector made a view.
 func formatGatheringQuery(tree parser.Expr) string {
-	return rewrite.AddMatcherWhere(tree, ruleset.StepMatcher, func([]*labels.Matcher) bool { return true }).String()
+	return compiler.FormatExpression(rewrite.AddMatcherWhere(tree, ruleset.StepMatcher, func([]*labels.Matcher) bool { return true }))
 }
 
 // runRetainingTask is RunTasks for the steps of request, split where the retained samples that they read change.

@@ -88,7 +88,6 @@ func (s *Service) parseQuery(set *ruleset.Set, text string) *parsedQuery {
 	if tree, err := compiler.Parser().ParseExpr(text); err == nil { // The compiler reports an error.
 		parsed.uses = rewrite.ListUses(tree, set.FindRewriteRules)
 		if len(parsed.uses) > 0 {
-			rewrite.ConvertDurationLiterals(tree)
 			parsed.tree, parsed.dependsOnRange, size = tree, ruleset.RangeDependencePattern.MatchString(tree.String()), treeBytesPerTextByte*size
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"panedb/internal/budget"
 	"panedb/internal/cell"
+	"panedb/internal/compiler"
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
@@ -149,7 +150,7 @@ func (s *Service) checkNewestSteps(ctx context.Context, published topology.Publi
 			len(read.rule.ListRetainedSamples(read.rule.ClampToLastStep(read.through))) > 0 {
 			continue
 		}
-		newest := ruleeval.NewTask(read.rule, "count("+read.rule.Recorded.Restrict(read.matchers).String()+")", read.rule.ListEvaluatedSteps(read.through-1, read.through))
+		newest := ruleeval.NewTask(read.rule, "count("+compiler.FormatExpression(read.rule.Recorded.Restrict(read.matchers))+")", read.rule.ListEvaluatedSteps(read.through-1, read.through))
 		ruleeval.RunTasks(ruleeval.WithScope(ctx, ruleeval.Scope{IsStrict: true, Depth: current.Depth + 1}), s.Engine, published, &newest)
 		if err := newest.GetError(); ruleeval.IsRuleFailure(err) {
 			return newInputError(read.rule, err)
@@ -196,7 +197,7 @@ func (s *Service) prepareRead(ctx context.Context, published topology.Published,
 	needsAllSeries := !ruleeval.GetScope(ctx).IsStrict && len(selected.GetRisks()) > 0 && len(selected.ListRetainedSamples(evaluatedAfter+1)) > 0
 	if !selected.IsSequential && selected.Limit == 0 && !needsAllSeries {
 		read.restriction = selected.Recorded.Restrict(read.matchers)
-		read.text = read.restriction.String()
+		read.text = compiler.FormatExpression(read.restriction)
 	}
 	if read.text == selected.Text || ruleeval.GetScope(ctx).IsStrict {
 		return true, nil

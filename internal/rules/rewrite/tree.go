@@ -2,9 +2,8 @@
 //
 // # Contract
 //
-// A parsed tree first passes ConvertDurationLiterals.
-// Every other function is pure. Trees are immutable: a result shares the unchanged nodes
-// of its input. A result prints as PromQL that parses to the same expression, so the
+// Every function is pure. Trees are immutable: a result shares the unchanged nodes
+// of its input. compiler.FormatExpression gives a text that parses to the same expression, so the
 // compiler needs no notion of recording rules.
 package rewrite
 

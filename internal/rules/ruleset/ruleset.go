@@ -148,7 +148,6 @@ func NewRule(definition Definition, id string, index int) (*Rule, error) {
 		return nil, err
 	}
 	compiled := &Rule{Definition: definition, RuleID: id, index: index, Query: tree.String(), StepInterval: definition.getStepInterval(), Selectors: parser.ExtractSelectors(tree)}
-	rewrite.ConvertDurationLiterals(tree)
 	compiled.DependsOnRange = RangeDependencePattern.MatchString(compiled.Query)
 	for _, matchers := range compiled.Selectors {
 		compiled.ShardKey = cmp.Or(compiled.ShardKey, compiler.FindMetricName(matchers))
@@ -181,7 +180,7 @@ func NewRule(definition Definition, id string, index int) (*Rule, error) {
 }
 
 func (r *Rule) setTree(tree parser.Expr) {
-	r.Tree, r.Text = tree, compiler.EscapePrinted(tree.String())
+	r.Tree, r.Text = tree, compiler.FormatExpression(tree)
 	r.SharingKey, r.Bound = compiler.SplitBound(tree)
 	if r.IsRecording {
 		r.Recorded.Tree = tree
