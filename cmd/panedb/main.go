@@ -19,6 +19,7 @@ type commandLine struct {
 	Cluster clusterCommand `cmd:"" help:"Run a cluster of node processes on this machine."`
 	Explain explainCommand `cmd:"" help:"Show the summaries of a query, their placement and both prices."`
 	Status  statusCommand  `cmd:"" help:"Show the health of a cluster."`
+	Init    initCommand    `cmd:"" help:"Let a waiting node found a cluster, or serve as its only member, without the peers that do not answer."`
 	Node    nodeCommand    `cmd:"" help:"Add, drain and remove nodes."`
 	Backup  backupCommand  `cmd:"" help:"Copy all samples that are acknowledged so far to a directory."`
 	Restore restoreCommand `cmd:"" help:"Load a backup into a cluster of any size."`

@@ -198,6 +198,16 @@ func startCluster(t testing.TB, nodeCount int, configure ...func(*testNode)) *te
 	return c
 }
 
+// growSingleNode restarts the first node with the added ones as its seeds, and starts those.
+func (c *testCluster) growSingleNode(added ...*testNode) {
+	first := c.nodes[0]
+	c.crash(first)
+	for _, node := range added {
+		first.config.Seeds = append(first.config.Seeds, node.address)
+	}
+	c.start(append(added, first)...)
+}
+
 func (c *testCluster) addNode(seeds ...string) *testNode {
 	node := &testNode{address: reserveAddress(c), partitions: &fakePartitions{}, network: &c.network}
 	node.config = Config{Directory: c.TempDir(), Seeds: seeds, PartitionCount: testPartitionCount, TickInterval: 50 * time.Millisecond}

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"panedb/internal/budget"
+	"panedb/internal/coordinator/bootstrap"
 	"panedb/internal/replica"
 	"panedb/internal/rpc"
 	"panedb/internal/topology"
@@ -42,14 +43,13 @@ type Config struct {
 	Partitions Partitions
 
 	// InitialPeers lists the peer addresses of a new cluster's founders, this node included, and is
-	// the same on all of them. If it and Seeds are empty, the node founds a cluster of one.
+	// the same on all of them. If it and Seeds name no other node, the node is a cluster of one, which no node can join.
 	InitialPeers []string
-	// HasDefaultKey is set if the cluster key is stored in the data directory, and so is lost with it.
-	HasDefaultKey bool
+	// Gate, optional, reports why the node waits for its peers, and ends that wait. It works before Start returns.
+	Gate *bootstrap.Gate
 	// EpochRetention is how long the files of expired samples stay.
 	EpochRetention time.Duration
-	// Seeds lists peer addresses of an existing cluster to join. Neither list is needed once the
-	// directory holds an identity.
+	// Seeds lists peer addresses of an existing cluster to join.
 	Seeds         []string
 	ClientAddress string
 	Zone          string

@@ -129,6 +129,9 @@ func TestForcedRecoveryOfALogContinuesWithoutALostJoiningNode(t *testing.T) {
 	node := c.nodes[0]
 	joining := metadata.Node{Token: "joining", Registration: node.getCatalog().Nodes[1].Registration}
 	joining.PeerAddress = reserveAddress(c)
+	c.crash(node)
+	node.config.Seeds = []string{joining.PeerAddress}
+	c.startWithInit(node)
 	require.NoError(t, node.submitCommand(c.ctx, metadata.Command{Join: &joining}))
 	c.waitUntil(func(t *assert.CollectT) { assert.Len(t, node.getCatalog().Nodes, 2) })
 	identity := node.identity

@@ -28,7 +28,11 @@ func (s *Service) Status(ctx context.Context) Status {
 		return status
 	}
 	catalog := s.getCatalog()
-	return buildStatus(catalog, 0, s.published.get(), s.surveyHealth(ctx, catalog))
+	status := buildStatus(catalog, 0, s.published.get(), s.surveyHealth(ctx, catalog))
+	if reason := s.config.Gate.GetReason(); reason != nil {
+		status.Problems = slices.Insert(status.Problems, 0, reason.Error())
+	}
+	return status
 }
 
 func (s *Service) handleStatus(ctx context.Context, _ struct{}) (Status, error) {

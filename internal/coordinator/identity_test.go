@@ -17,18 +17,30 @@ import (
 	"panedb/internal/topology"
 )
 
+func (c *testCluster) cloneDirectory(source string) string {
+	directory := c.TempDir()
+	require.NoError(c, os.CopyFS(directory, os.DirFS(source)))
+	return directory
+}
+
 // copyDirectory restarts a node, and returns a copy of the data directory that it had in between.
 func (c *testCluster) copyDirectory(node *testNode) string {
-	directory := c.TempDir()
 	c.crash(node)
-	require.NoError(c, os.CopyFS(directory, os.DirFS(node.config.Directory)))
+	directory := c.cloneDirectory(node.config.Directory)
 	c.start(node)
 	c.waitUntilReady(node)
 	return directory
 }
 
+// startWithInit starts a node whose directory names no other voter, and ends its wait for its peers.
+func (c *testCluster) startWithInit(node *testNode) {
+	c.start(node)
+	gate := node.Service.config.Gate
+	c.waitUntil(func(t *assert.CollectT) { assert.NoError(t, gate.Initialize(c.ctx)) })
+}
+
 func (c *testCluster) growToThreeNodes() {
-	c.start(c.addNode(c.nodes[0].address), c.addNode(c.nodes[0].address))
+	c.growSingleNode(c.addNode(c.nodes[0].address), c.addNode(c.nodes[0].address))
 	c.waitUntilPlaced(replicaCounts{1: 6, 2: 6, 3: 6})
 	c.waitUntilReady(c.nodes...)
 }
@@ -44,8 +56,8 @@ func (c *testCluster) requireEqualReplicas(writeCount int) {
 }
 
 func TestDiskFromBeforeTheGrowthIsRepaired(t *testing.T) {
-	for _, hasSeed := range []bool{false, true} {
-		t.Run(map[bool]string{false: "without a seed", true: "with a seed at a new address"}[hasSeed], func(t *testing.T) {
+	for _, hasMoved := range []bool{false, true} {
+		t.Run(map[bool]string{false: "at the same address", true: "at a new address"}[hasMoved], func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 1)
 			first := c.nodes[0]
@@ -56,8 +68,8 @@ func TestDiskFromBeforeTheGrowthIsRepaired(t *testing.T) {
 
 			c.crash(first)
 			first.config.Directory, first.config.InitialPeers = oldDirectory, nil
-			if hasSeed {
-				first.address, first.config.Seeds = reserveAddress(t), []string{c.nodes[1].address}
+			if hasMoved {
+				first.address = reserveAddress(t)
 			}
 			c.start(first)
 			c.waitUntil(func(t *assert.CollectT) {
@@ -71,7 +83,7 @@ func TestDiskFromBeforeTheGrowthIsRepaired(t *testing.T) {
 	}
 }
 
-func TestNodeThatForkedInIsolationStopsAndIsRepaired(t *testing.T) {
+func TestNodeThatForkedAfterInitStopsAndIsRepaired(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	first := c.nodes[0]
@@ -81,7 +93,7 @@ func TestNodeThatForkedInIsolationStopsAndIsRepaired(t *testing.T) {
 
 	c.crash(c.nodes...)
 	first.config.Directory = oldDirectory
-	c.start(first)
+	c.startWithInit(first)
 	c.writeToAll()
 	c.writeToAll()
 	c.start(c.nodes[1:]...)
@@ -93,7 +105,7 @@ func TestNodeThatForkedInIsolationStopsAndIsRepaired(t *testing.T) {
 }
 
 func TestWipedFoundersJoinTheGrownCluster(t *testing.T) {
-	for name, founderCount := range map[string]int{"single node without peers in its flags": 1, "two initial peers": 2} {
+	for name, founderCount := range map[string]int{"single node": 1, "two initial peers": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, founderCount, func(node *testNode) { node.config.Zone = "a" })
@@ -101,7 +113,11 @@ func TestWipedFoundersJoinTheGrownCluster(t *testing.T) {
 			for _, zone := range []string{"b", "c"} {
 				node := c.addNode(founders[0].address)
 				node.config.Zone = zone
-				c.start(node)
+			}
+			if founderCount == 1 {
+				c.growSingleNode(c.nodes[1], c.nodes[2])
+			} else {
+				c.start(c.nodes[founderCount:]...)
 			}
 			c.waitUntil(func(t *assert.CollectT) {
 				for _, group := range c.nodes[founderCount].getCatalog().Groups {
@@ -112,9 +128,6 @@ func TestWipedFoundersJoinTheGrownCluster(t *testing.T) {
 			c.writeToAll()
 			for _, node := range founders {
 				c.wipe(node)
-				if founderCount == 1 {
-					node.config.InitialPeers = nil
-				}
 			}
 			c.start(founders...)
 			for _, node := range founders {
@@ -200,7 +213,7 @@ func checkOldDiskWaitsForCatalog(t *testing.T, addPeer func(config *Config, addr
 	defer transport.Close()
 	_, err = bootstrap.New(bootstrap.Config{Directory: seed.config.Directory, Transport: transport})
 	require.NoError(t, err)
-	first.config.Directory = oldDirectory
+	first.config.Directory, first.config.Seeds = oldDirectory, nil
 	addPeer(&first.config, seed.address)
 	c.start(first)
 	require.Never(t, first.IsCoordinator, 5*time.Second, 20*time.Millisecond)

@@ -19,7 +19,7 @@ func (s *Service) waitForUpgradedMembers(ctx context.Context) error {
 	if s.getCatalog().GetClusterVersion() >= topology.ClusterVersion2 {
 		return nil
 	}
-	return s.bootstrapper.RetryAttempt(ctx, "upgrade the cluster", func() error {
+	return s.bootstrapper.RetryAttempt(ctx, "upgrade the cluster", func(bool) error {
 		// The saved catalog can be older than the upgrade.
 		if catalog := s.fetchContactCatalog(ctx); catalog.GetClusterVersion() < topology.ClusterVersion2 {
 			return s.bootstrapper.CheckMemberVersions(ctx, catalog, topology.ClusterVersion2)
@@ -31,10 +31,16 @@ func (s *Service) waitForUpgradedMembers(ctx context.Context) error {
 // waitForSupportedVersion returns once the members' registrations have raised the cluster version.
 // Until then only the metadata group takes commands: proposeBarriers refuses, and no other service has started.
 func (s *Service) waitForSupportedVersion(ctx context.Context) error {
-	return s.bootstrapper.RetryAttempt(ctx, "upgrade the cluster", func() error {
-		if s.getCatalog().GetClusterVersion() < topology.ClusterVersion2 {
-			return cmp.Or(s.checkMember(), errLegacyVersion)
+	for {
+		waitContext, cancel := context.WithTimeout(ctx, coordinatorTimeout)
+		_, err := s.view.waitUntil(waitContext, func(current view) bool { return current.catalog.GetClusterVersion() >= topology.ClusterVersion2 })
+		cancel()
+		if err == nil {
+			return nil
 		}
-		return nil
-	})
+		if err := cmp.Or(ctx.Err(), s.checkMember()); err != nil {
+			return err
+		}
+		s.logger.Warn("waiting to upgrade the cluster", "reason", errLegacyVersion)
+	}
 }

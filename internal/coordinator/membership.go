@@ -49,6 +49,9 @@ func (s *Service) handleJoin(ctx context.Context, request bootstrap.JoinRequest)
 	case request.ClusterID != catalog.ClusterID || isMissing:
 		return metadata.Delta{}, ErrNoCoordinator.Errorf("node %d does not know node %d at %s", s.identity.Node, node.ID, node.PeerAddress)
 	}
+	if err := s.checkAdmission(node); err != nil {
+		return metadata.Delta{}, err
+	}
 	// The coordinator is involved only if the command would change the catalog.
 	// The request itself may be a delayed copy, so only its sender repeats an outdated one.
 	command := metadata.Command{Join: &node}
@@ -60,6 +63,14 @@ func (s *Service) handleJoin(ctx context.Context, request bootstrap.JoinRequest)
 		}
 	}
 	return s.getCatalog().GetDelta(request.CatalogVersion), err
+}
+
+// checkAdmission refuses a new member while this node is standalone.
+func (s *Service) checkAdmission(node metadata.Node) error {
+	if _, isKnown := s.getCatalog().FindToken(node.Token); isKnown || !s.bootstrapper.IsStandalone() {
+		return nil
+	}
+	return ErrNotReady.Errorf("the node at %s is standalone, because its flags name no peer; restart it with --join %s", s.config.Transport.Address(), node.PeerAddress)
 }
 
 func (s *Service) isRegistered() bool {

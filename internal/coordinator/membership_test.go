@@ -28,7 +28,11 @@ func TestClusterGrowsFromOneNodeAndShrinks(t *testing.T) {
 	c := startCluster(t, 1)
 	c.writeToAll()
 	for range 5 {
-		c.start(c.addNode(c.nodes[len(c.nodes)-1].address))
+		if added := c.addNode(c.nodes[len(c.nodes)-1].address); len(c.nodes) == 2 {
+			c.growSingleNode(added)
+		} else {
+			c.start(added)
+		}
 	}
 	c.waitUntilPlaced(replicaCounts{1: 3, 2: 3, 3: 3, 4: 3, 5: 3, 6: 3})
 	c.waitUntilReady(c.nodes...)

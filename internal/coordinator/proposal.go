@@ -87,6 +87,12 @@ func (s *Service) checkCommand(ctx context.Context, command metadata.Command) er
 	if err != nil || (command.SetState != nil && command.SetState.Force) {
 		return nil
 	}
+	if command.Join != nil {
+		// A removed node that still runs forwards joins too.
+		if err := s.checkAdmission(*command.Join); err != nil {
+			return err
+		}
+	}
 	for id, node := range state.Catalog.Nodes {
 		switch changed := next.Catalog.Nodes[id]; changed.State {
 		case node.State:

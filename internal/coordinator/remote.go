@@ -220,6 +220,9 @@ func isInvalid(err error) bool {
 
 // explainCoordinator says what this node knows about a coordinator that does not answer.
 func (s *Service) explainCoordinator() string {
+	if reason := s.config.Gate.GetReason(); reason != nil {
+		return reason.Error()
+	}
 	if status, found := s.host.Status(replica.MetadataGroup); found && len(status.WaitingFor) > 0 {
 		return describeWait("the metadata group", status.WaitingFor)
 	}

@@ -12,7 +12,7 @@ func TestReplicaLabelsChangeOnlyWhenAllMembersAgree(t *testing.T) {
 	c := startCluster(t, 1, func(node *testNode) { node.config.ReplicaLabels = []string{"replica"} })
 	founder, added := c.nodes[0], c.addNode(c.nodes[0].address)
 	added.config.ReplicaLabels = []string{"second", "first"}
-	c.start(added)
+	c.growSingleNode(added)
 	require.Equal(t, []string{"replica"}, added.GetReplicaLabels())
 	c.waitUntilReady(added)
 	require.ErrorContains(t, added.storeReplicaLabels(), "node 1 has --replica-label")

@@ -127,7 +127,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 			Release: buildinfo.Version, MinVersion: topology.MinClusterVersion, MaxVersion: topology.GetMaxClusterVersion(),
 		},
 		PartitionCount: config.PartitionCount, ReplicaCount: config.ReplicaCount, PartitionLabel: config.PartitionLabel,
-		HasDefaultKey: config.HasDefaultKey, Logger: config.Logger,
+		Gate: config.Gate, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -184,6 +184,7 @@ func (c Config) withDefaults() Config {
 	c.ReplicaLabels = normalizeLabels(c.ReplicaLabels)
 	c.Retention = cmp.Or(c.Retention, DefaultRetention)
 	c.ReplaceAfter = cmp.Or(c.ReplaceAfter, DefaultReplaceAfter)
+	c.Gate = cmp.Or(c.Gate, &bootstrap.Gate{})
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	return c
 }

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -31,9 +33,8 @@ func (s *Service) runSoleVoterCheck() {
 				continue
 			}
 			isPending = true
-			if status.Group == replica.MetadataGroup && !hasAskedPeers && !s.bootstrapper.IsListening() {
-				// A peer answers probes before it has opened its log, and serves its catalog only afterwards.
-				hasAskedPeers = s.fetchCatalogFromPeers() || len(s.bootstrapper.ListMemberSeeds())+len(s.config.Transport.ListCallers()) == 0
+			if status.Group == replica.MetadataGroup && !hasAskedPeers {
+				hasAskedPeers = s.bootstrapper.IsStandalone() || s.bootstrapper.RetryAttempt(s.ctx, "lead the cluster alone", s.checkCatalogIsCurrent) == nil
 			}
 			directive, age := s.agent.getDirective()
 			if (status.Group == replica.MetadataGroup && hasAskedPeers) || (age <= maxDirectiveAge && s.getCatalog().Version >= directive.CatalogVersion) {
@@ -51,23 +52,30 @@ func (s *Service) runSoleVoterCheck() {
 	}
 }
 
-// fetchCatalogFromPeers installs the newest catalog of the seeds, the callers and the known members that
-// answer, and reports whether any did.
-func (s *Service) fetchCatalogFromPeers() bool {
-	var hasReply atomic.Bool
-	catalog := s.getCatalog()
-	addresses := slices.Concat(s.config.Seeds, s.bootstrapper.ListMemberSeeds(), s.config.Transport.ListCallers())
-	for id := range catalog.Nodes {
-		addresses = append(addresses, s.resolveAddress(id))
-	}
-	s.callAddresses(addresses, func(ctx context.Context, address string) {
-		if err := s.fetchDelta(ctx, address, catalog, 0); err != nil {
-			s.logger.Debug("fetching the cluster map failed", "peer", address, "err", err)
-			return
+// checkCatalogIsCurrent installs the peers' catalogs. It fails if a peer that did not answer may know that
+// the metadata group has outgrown the local replica. isForced is the operator's statement that none does.
+func (s *Service) checkCatalogIsCurrent(isForced bool) error {
+	surveyed := s.getCatalog()
+	members, surveyError := s.bootstrapper.SurveyPeers(s.ctx, surveyed)
+	var fetchError atomic.Pointer[error]
+	s.callAddresses(members, func(ctx context.Context, address string) {
+		// A member answers probes before it has opened its log, and serves its catalog only afterwards.
+		if err := s.fetchDelta(ctx, address, surveyed, 0); err != nil {
+			fetchError.Store(new(fmt.Errorf("the member at %s has not sent its cluster map: %v", address, err)))
 		}
-		hasReply.Store(true)
 	})
-	return hasReply.Load()
+	status, _ := s.host.Status(replica.MetadataGroup)
+	switch catalog := s.getCatalog(); {
+	case !status.NeedsConfirmation || len(s.listNewerReplicas(status, catalog)) > 0:
+		return nil
+	case fetchError.Load() != nil:
+		return *fetchError.Load()
+	case !hasSamePeers(surveyed, catalog):
+		return errors.New("a newer cluster map names further peers")
+	case isForced:
+		return nil
+	}
+	return surveyError
 }
 
 // confirmSoleVoter lets a replica lead, or has it ask the replicas of a newer membership.

@@ -13,12 +13,20 @@ import (
 const (
 	StatusPath      = "/api/v1/status/cluster"
 	LaggingPath     = "/api/v1/status/lagging_producers"
+	InitPath        = "/api/v1/admin/init"
 	DrainPath       = "/api/v1/admin/nodes/drain"
 	RemovePath      = "/api/v1/admin/nodes/remove"
 	ForceRemovePath = "/api/v1/admin/nodes/force_remove"
 )
 
 const maxListedProducers = 500
+
+// handleInit registers the only endpoint that a node serves before it has started.
+func (n *Node) handleInit() {
+	n.server.HandleData(api.Admin, "POST "+InitPath, func(r *http.Request) (any, error) {
+		return nil, n.gate.Initialize(r.Context())
+	})
+}
 
 func (n *Node) handleClusterEndpoints() {
 	n.server.HandleData(api.Read, "GET "+StatusPath, func(r *http.Request) (any, error) {

@@ -51,7 +51,6 @@ func (n *Node) openDataDirectory() error {
 		n.config.Tokens.Admin, tokenError = secretfile.OpenOrCreate(filepath.Join(directory, "admin-token"))
 	}
 	if n.config.ClusterKey == "" {
-		n.config.Cluster.HasDefaultKey = true
 		n.config.ClusterKey, keyError = secretfile.ReadOrCreate(filepath.Join(directory, "cluster-key"))
 	}
 	return errors.Join(pidError, tokenError, keyError)

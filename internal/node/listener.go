@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 	"panedb/internal/ingest"
 )
 
-var errStarting = coordinator.ErrNotReady.Errorf("the node is opening its replicas or waiting for its peers")
+var errStarting = errors.New("the node is opening its replicas")
 
 // validateListener refuses to expose the client listener without credentials.
 func (c Config) validateListener() error {
@@ -93,8 +94,8 @@ func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request, listenAddress n
 	defer api.LimitCompletion(w)
 	path := r.URL.Path
 	isWrite, err := isWritePath(path), n.config.checkCredentials(listenAddress, r.TLS != nil)
-	if err == nil && !n.started.Load() {
-		err = errStarting
+	if err == nil && !n.started.Load() && path != InitPath {
+		err = coordinator.ErrNotReady.Errorf("%w", cmp.Or(n.gate.GetReason(), errStarting))
 	}
 	switch {
 	case path == "/-/healthy":

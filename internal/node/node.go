@@ -22,6 +22,7 @@ import (
 	"panedb/internal/buildinfo"
 	"panedb/internal/cardinality"
 	"panedb/internal/coordinator"
+	"panedb/internal/coordinator/bootstrap"
 	"panedb/internal/ingest"
 	"panedb/internal/partition"
 	"panedb/internal/query"
@@ -54,6 +55,7 @@ type Node struct {
 	fail    context.CancelCauseFunc
 	closers []func() error
 	writers knownWriters
+	gate    bootstrap.Gate
 	// started is set once every field below is assigned and every endpoint registered.
 	started atomic.Bool
 
@@ -107,6 +109,7 @@ func (n *Node) start(ctx context.Context) error {
 		QueryLog: queryLog, Logger: n.config.Logger, Registerer: n.registry,
 		ReportRefusal: func(r *http.Request) { n.ingest.ReportRefusal(r) }, // n.ingest is set before the server gets a request.
 	})
+	n.handleInit()
 	n.startHTTP(rawsocket.WrapListener(listener))
 
 	if err := n.joinCluster(ctx, listener.Addr().(*net.TCPAddr)); err != nil {
@@ -152,7 +155,7 @@ func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err
 		SeriesLimitLabel: n.config.SeriesLimitLabel, Logger: n.config.Logger, Registerer: n.registry,
 	})
 	config := n.config.Cluster
-	config.EpochRetention = n.config.EpochRetention
+	config.EpochRetention, config.Gate = n.config.EpochRetention, &n.gate
 	config.Directory, config.ClientAddress = n.config.DataDirectory, n.getClientAddress(listenAddress)
 	config.ReplicaLabels = n.config.WriteLimits.ReplicaLabels
 	config.Transport, config.Partitions, config.Advance = n.transport, n.partitions, n.advanceSummaries

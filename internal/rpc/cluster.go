@@ -42,14 +42,5 @@ func (t *Transport) ListCallers() []string {
 	return slices.Sorted(maps.Keys(t.accepted))
 }
 
-// GetRejectingCaller returns the source address of the last panedb node that has dialed this one
-// and rejected its certificate, or "". That node is not authenticated.
-func (t *Transport) GetRejectingCaller() string {
-	if address := t.rejectingCaller.Load(); address != nil {
-		return *address
-	}
-	return ""
-}
-
 // HasFixedAddress reports whether an earlier process with the same Config had the same Address.
 func (t *Transport) HasFixedAddress() bool { return t.hasFixedAddress }

@@ -103,10 +103,6 @@ func (t *Transport) serveSocket(socket net.Conn) {
 	case t.ctx.Err() != nil:
 		socket.Close()
 	case err != nil:
-		// crypto/tls reports the peer's alert with this operation.
-		if cause, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError && cause.Op == "remote error" && stream.ConnectionState().NegotiatedProtocol != "" {
-			t.rejectingCaller.Store(new(socket.RemoteAddr().String()))
-		}
 		t.logLimiter.Do(func() { t.logger.Warn("Refused a peer connection", "remote", socket.RemoteAddr(), "err", err) })
 	case stream.ConnectionState().NegotiatedProtocol == relayProtocol:
 		t.serveRelay(stream)

@@ -91,7 +91,6 @@ type Transport struct {
 	clusterKey, architecture string
 	hasFixedAddress          bool
 	binding                  atomic.Pointer[clusterBinding]
-	rejectingCaller          atomic.Pointer[string]
 
 	ctx        context.Context
 	cancel     context.CancelFunc

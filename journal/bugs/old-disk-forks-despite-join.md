@@ -14,8 +14,10 @@
 
 A lead of the same test: `--initial-peers` had no such effect. Now an initial peer that answers as a member, and that the saved catalog lacks, counts as such a seed. Silent ones delay the start by at most 2 s. `TestDiskFromBeforeTheGrowthWaitsForTheCatalogOfAnInitialPeer` shows it.
 
-## Still open: reused addresses
+## Reused addresses
 
 A model's independent test, ledger/04: two of three nodes are removed by force, and empty nodes take their addresses. The survivor then gets a disk from between those steps, and starts alone. It acknowledges writes as a cluster of its own.
 
-That start has the same disk, flags and silence as an ordinary restart of the survivor before the replacements exist. Waiting for the former addresses would stop every cluster that has shrunk to one node, until its flags are edited, also on f86673b's documented procedure. The expected failure is `test/known/scripts/ledger/04-old-disk-forks-with-reused-addresses.py`.
+That start has the same disk, flags and silence as an ordinary restart of the survivor before the replacements exist. Waiting for the former addresses would stop every cluster that has shrunk to one node, until its flags are edited, also on f86673b's documented procedure.
+
+That cost was [accepted later](../founding.md): the node waits for every listed address, and `panedb init` ends the wait. `TestSurveyNeedsEveryListedPeer` shows it.

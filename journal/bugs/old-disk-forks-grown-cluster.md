@@ -11,3 +11,5 @@
 **Test.** `TestSimulationWithADiskFromBeforeTheGrowth`, `TestDiskFromBeforeTheGrowthIsRepaired`, `TestNodeThatForkedInIsolationStopsAndIsRepaired`. `TestIsolatedFirstNodeServesAlone`, an expected failure, shows what remains.
 
 **Cost.** A single node with a fixed peer port serves no earlier than 3 s after its start. With `--replicas 1`, a restarted partition waits for the coordinator.
+
+**Since closed.** [Silence no longer confirms a sole voter](../founding.md). The expected failure is now `TestIsolatedFirstNodeWaitsForItsPeers`.

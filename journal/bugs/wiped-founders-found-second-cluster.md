@@ -8,6 +8,6 @@
 
 **Fix.** Every founding at a fixed peer address first listens for 3 s. Any member's Raft or control connection counts as an invitation, and an invited node grants no founding lease. Empty founders that no member can reach still found a cluster: they look exactly like a first start.
 
-**Test.** `TestWipedFoundersJoinTheGrownCluster`. `TestIsolatedFirstNodeServesAlone`, an expected failure, shows what remains.
+**Test.** `TestWipedFoundersJoinTheGrownCluster`. A [later rule](../founding.md) covers a single first node.
 
 **Cost.** Founding takes 3 s longer, unless the peer port is 0.

@@ -12,11 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"panedb/internal/coordinator/metadata"
-	"panedb/internal/errid"
-	"panedb/internal/retry"
 	"panedb/internal/rpc"
 )
 
@@ -52,7 +49,7 @@ type Config struct {
 	PartitionCount      int
 	ReplicaCount        int
 	PartitionLabel      string
-	HasDefaultKey       bool
+	Gate                *Gate
 	Logger              *slog.Logger
 }
 
@@ -73,9 +70,6 @@ type Bootstrapper struct {
 	// sortedPeers orders the candidates for founding, so the order of config.InitialPeers may differ between nodes.
 	sortedPeers []string
 	createdAt   time.Time
-	progress    foundingProgress // Only Establish uses it.
-	// memberSeeds is constant once Establish has returned.
-	memberSeeds []string
 
 	mutex       sync.Mutex
 	identity    Identity
@@ -101,19 +95,22 @@ func New(config Config) (*Bootstrapper, error) {
 func (b *Bootstrapper) handleProbe(_ context.Context, founderToken []byte) ([]byte, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	reply := probeReply{Node: b.describeIdentity(b.identity), Founding: b.identity.Founding}
-	if isMember(reply) {
-		if b.memberReply == nil {
-			b.memberReply = metadata.EncodeCompressed(reply)
-		}
-		return b.memberReply, nil
+	if b.identity.Founding == nil {
+		return metadata.EncodeCompressed(b.answerFounder(string(founderToken))), nil
 	}
+	if b.memberReply == nil {
+		b.memberReply = metadata.EncodeCompressed(probeReply{Node: b.describeIdentity(b.identity), Founding: b.identity.Founding})
+	}
+	return b.memberReply, nil
+}
+
+// answerFounder returns the probeReply of a node that is not a member. It requires b.mutex.
+func (b *Bootstrapper) answerFounder(founderToken string) probeReply {
 	// A node that an existing cluster calls counts towards no new one.
-	if token := string(founderToken); token != "" && len(b.listCallers()) == 0 && (token == b.leaseHolder || time.Since(b.leasedAt) > leaseDuration) {
-		b.leaseHolder, b.leasedAt = token, time.Now()
+	if founderToken != "" && len(b.listCallers()) == 0 && (founderToken == b.leaseHolder || time.Since(b.leasedAt) > leaseDuration) {
+		b.leaseHolder, b.leasedAt = founderToken, time.Now()
 	}
-	reply.LeaseHolder, reply.Settings = b.leaseHolder, new(b.getSettings())
-	return metadata.EncodeCompressed(reply), nil
+	return probeReply{Node: b.describeIdentity(b.identity), LeaseHolder: b.leaseHolder, Settings: new(b.getSettings())}
 }
 
 // Describe returns the node as a join request.
@@ -128,9 +125,15 @@ func (b *Bootstrapper) describeIdentity(identity Identity) metadata.Node {
 	return node
 }
 
-// IsListening reports whether a cluster that has a member at this node's address may not have
-// called it yet. Until then, an empty or single-node data directory does not prove that the node is alone.
-func (b *Bootstrapper) IsListening() bool {
+// IsStandalone reports whether the configuration names no other node. Such a node serves without
+// asking any peer, so it is never a member of a larger cluster.
+func (b *Bootstrapper) IsStandalone() bool {
+	isOther := func(address string) bool { return address != b.config.Transport.Address() }
+	return len(b.config.Seeds) == 0 && !slices.ContainsFunc(b.sortedPeers, isOther)
+}
+
+// isListening reports whether members that the configuration does not name may not have called this node yet.
+func (b *Bootstrapper) isListening() bool {
 	return b.config.Transport.HasFixedAddress() && time.Since(b.createdAt) < listeningTimeout
 }
 
@@ -146,7 +149,7 @@ func (b *Bootstrapper) Establish(ctx context.Context) (identity Identity, err er
 	if identity = b.getIdentity(); identity.Node == 0 {
 		identity, err = b.createMembership(ctx, identity)
 	} else if err = identity.Catalog.CheckVersion(b.config.Registration); err == nil {
-		err = b.RetryAttempt(ctx, "check the data directory against the peers", func() error { return b.checkSavedIdentity(ctx, identity) })
+		err = b.checkSavedIdentity(ctx, identity)
 	}
 	if err != nil {
 		return Identity{}, err
@@ -154,31 +157,10 @@ func (b *Bootstrapper) Establish(ctx context.Context) (identity Identity, err er
 	return identity, b.config.Transport.SetClusterID(identity.Founding.ClusterID)
 }
 
-// RetryAttempt repeats attempt until it succeeds, fails permanently, or ctx ends.
-func (b *Bootstrapper) RetryAttempt(ctx context.Context, purpose string, attempt func() error) error {
-	// The delay keeps the probes that the first peer receives near 1,000 a second.
-	spacing := time.Duration(len(b.sortedPeers)) * time.Millisecond
-	policy, logLimit := retry.Policy{MinDelay: minRetryDelay + spacing, MaxDelay: maxRetryDelay + spacing}, rate.Sometimes{Interval: 5 * time.Second}
-	err := policy.Run(ctx, func() error {
-		err := attempt()
-		if _, kind := errid.From(err); kind == errid.Invalid || errors.Is(err, errDuplicateFounder) || errors.Is(err, rpc.ErrOtherArchitecture) {
-			return retry.MarkPermanent(err)
-		}
-		if err != nil && time.Since(b.createdAt) > 2*listeningTimeout {
-			logLimit.Do(func() { b.config.Logger.Warn("waiting to "+purpose, "reason", err) })
-		}
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("%s: %w", purpose, errors.Join(ctx.Err(), err))
-	}
-	return nil
-}
-
 // createMembership founds or joins a cluster, and saves the completed identity.
 func (b *Bootstrapper) createMembership(ctx context.Context, identity Identity) (Identity, error) {
-	err := b.RetryAttempt(ctx, "found or join a cluster", func() (err error) {
-		identity.Founding, identity.Catalog, err = b.findCluster(ctx)
+	err := b.RetryAttempt(ctx, "found or join a cluster", func(isForced bool) (err error) {
+		identity.Founding, identity.Catalog, err = b.findCluster(ctx, isForced)
 		return err
 	})
 	if err != nil {
@@ -197,21 +179,15 @@ func (b *Bootstrapper) createMembership(ctx context.Context, identity Identity) 
 }
 
 // findCluster makes one attempt. The catalog that it returns includes this node.
-func (b *Bootstrapper) findCluster(ctx context.Context) (founding, catalog *metadata.Catalog, err error) {
+func (b *Bootstrapper) findCluster(ctx context.Context, isForced bool) (founding, catalog *metadata.Catalog, err error) {
+	if b.IsStandalone() {
+		founding = newFounding([]metadata.Node{b.Describe()}, b.getSettings())
+		return founding, founding, nil
+	}
 	self, candidates := b.Describe(), b.sortedPeers[:min(len(b.sortedPeers), maxFounderCandidates)]
 	b.mutex.Lock()
 	seeds := slices.Concat(b.config.Seeds, b.listCallers())
 	b.mutex.Unlock()
-	if caller := b.config.Transport.GetRejectingCaller(); caller != "" && b.config.HasDefaultKey && len(seeds) == 0 {
-		return nil, nil, fmt.Errorf("a node with another cluster key has called from %s; to replace a member of its cluster, start with that key in --cluster-key-file; to found a new cluster, stop that node and restart this one", caller)
-	}
-	if len(candidates) == 0 && len(seeds) == 0 {
-		if b.IsListening() {
-			return nil, nil, errListening
-		}
-		founding = newFounding([]metadata.Node{self}, b.getSettings())
-		return founding, founding, nil
-	}
 
 	// The founder is the first candidate that answers. It is recognized by its token, since its entry
 	// can be any name of its address. Only it probes all peers, so founding is linear in their number.
@@ -224,7 +200,7 @@ func (b *Bootstrapper) findCluster(ctx context.Context) (founding, catalog *meta
 			continue
 		}
 		if first.Node.Token == self.Token && len(seeds) == 0 {
-			return b.foundOrJoin(ctx)
+			return b.foundOrJoin(ctx, isForced)
 		}
 		replies = append(replies, first)
 		break
@@ -237,7 +213,10 @@ func (b *Bootstrapper) findCluster(ctx context.Context) (founding, catalog *meta
 	if slices.ContainsFunc(replies, isMember) {
 		return b.joinAny(ctx, replies)
 	}
-	return nil, nil, cmp.Or(err, fmt.Errorf("none of %v is a cluster member yet", slices.Concat(seeds, candidates)))
+	if isForced {
+		return b.foundOrJoin(ctx, isForced)
+	}
+	return nil, nil, errors.Join(fmt.Errorf("none of %v has answered as a cluster member; %s", slices.Concat(seeds, candidates), foundingRemedy), err)
 }
 
 // listCallers returns up to maxFounderCandidates peers that have dialed a shared lane: the connected

@@ -1,7 +1,6 @@
 package bootstrap
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -11,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -23,7 +23,7 @@ import (
 
 func newConfig(t *testing.T) Config {
 	transport := rpctest.NewTransport(t)
-	return Config{Directory: t.TempDir(), Transport: transport, Registration: metadata.Registration{PeerAddress: transport.Address()}, PartitionCount: 4, ReplicaCount: 3, Logger: slog.New(slog.DiscardHandler)}
+	return Config{Directory: t.TempDir(), Transport: transport, Registration: metadata.Registration{PeerAddress: transport.Address()}, PartitionCount: 4, ReplicaCount: 3, Gate: &Gate{}, Logger: slog.New(slog.DiscardHandler)}
 }
 
 func establish(t *testing.T, config Config) (Identity, error) {
@@ -78,39 +78,46 @@ func TestDirectoryOfAnotherClusterDoesNotJoin(t *testing.T) {
 	require.ErrorContains(t, err, "empty the data directory")
 }
 
-func TestSingleNodeDirectoryWaitsForItsSeeds(t *testing.T) {
-	config, seed := newConfig(t), newConfig(t)
-	_, err := establish(t, config)
-	require.NoError(t, err)
-	config.Seeds = []string{config.Transport.Address(), seed.Transport.Address()}
-	bootstrapper, err := New(config)
-	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-	defer cancel()
-	_, err = bootstrapper.Establish(ctx)
-	require.ErrorIs(t, err, context.DeadlineExceeded)
-
-	_, err = New(seed)
-	require.NoError(t, err)
-	_, err = bootstrapper.Establish(t.Context())
-	require.NoError(t, err)
+func TestSurveyNeedsEveryListedPeer(t *testing.T) {
+	for name, setPeers := range map[string]func(*Config, ...string){
+		"seeds":         func(config *Config, addresses ...string) { config.Seeds = addresses },
+		"initial peers": func(config *Config, addresses ...string) { config.InitialPeers = addresses },
+	} {
+		config, removed, added := newConfig(t), newConfig(t), newConfig(t)
+		identity, err := establish(t, config)
+		require.NoError(t, err)
+		identity.Catalog.Nodes[2] = metadata.Node{ID: 2, State: metadata.Lost, Registration: removed.Registration}
+		surveyPeers := func(addresses ...string) error {
+			setPeers(&config, append(addresses, config.Transport.Address())...)
+			bootstrapper, err := New(config)
+			require.NoError(t, err)
+			members, err := bootstrapper.SurveyPeers(t.Context(), identity.Catalog)
+			require.Empty(t, members, name)
+			return err
+		}
+		require.ErrorContains(t, surveyPeers(), "every listed address is this node's", name)
+		for _, peer := range []Config{added, removed} {
+			require.ErrorContains(t, surveyPeers(removed.Transport.Address(), added.Transport.Address()), "start all listed peers", name)
+			_, err = New(peer)
+			require.NoError(t, err)
+		}
+		require.NoError(t, surveyPeers(removed.Transport.Address(), added.Transport.Address()), name)
+	}
 }
 
-func TestLastSurvivorWaitsOnlyForSeedsThatItDoesNotKnow(t *testing.T) {
-	config, lostAddress, newAddress := newConfig(t), rpctest.NewTransport(t).Address(), rpctest.NewTransport(t).Address()
-	identity, err := establish(t, config)
+func TestMemberOfALargerClusterNeedsAPeerInItsFlags(t *testing.T) {
+	peers := newInitialPeers(t, 2)
+	_, err := peers[0].Establish(t.Context())
 	require.NoError(t, err)
-	identity.Catalog.Nodes[2] = metadata.Node{ID: 2, State: metadata.Lost, Registration: metadata.Registration{PeerAddress: lostAddress}}
-	for address, expected := range map[string]bool{lostAddress: false, newAddress: true} {
-		config.Seeds = []string{address}
-		bootstrapper, err := New(config)
-		require.NoError(t, err)
-		require.Equal(t, expected, bootstrapper.checkSavedIdentity(t.Context(), identity) != nil)
-	}
+	config := peers[0].config
+	config.InitialPeers = config.InitialPeers[:1]
+	_, err = establish(t, config)
+	require.ErrorContains(t, err, "add --join "+peers[1].config.Transport.Address())
 }
 
 func TestEmptyNodeWaitsForACallerThatHasDisconnected(t *testing.T) {
 	config, callerConfig := newConfig(t), newConfig(t)
+	config.Seeds = []string{config.Transport.Address()}
 	bootstrapper, err := New(config)
 	require.NoError(t, err)
 	caller := callerConfig.Transport
@@ -120,46 +127,39 @@ func TestEmptyNodeWaitsForACallerThatHasDisconnected(t *testing.T) {
 	}
 	caller.Send(config.Transport.Address(), "control.directive", nil)
 	waitForCallerCount(1)
-	_, _, err = bootstrapper.findCluster(t.Context())
+	_, _, err = bootstrapper.findCluster(t.Context(), true)
 	require.Error(t, err)
 
 	require.NoError(t, caller.SetClusterID("closes the connection"))
 	waitForCallerCount(0)
-	_, _, err = bootstrapper.findCluster(t.Context())
-	require.ErrorContains(t, err, caller.Address())
+	_, _, err = bootstrapper.findCluster(t.Context(), true)
+	require.ErrorContains(t, err, "a member of an existing cluster has called it")
 
 	// The caller returns with an empty directory too.
 	_, err = New(callerConfig)
 	require.NoError(t, err)
-	_, err = bootstrapper.Establish(t.Context())
-	require.NoError(t, err)
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		_, _, err := bootstrapper.findCluster(t.Context(), true)
+		assert.NoError(collector, err)
+	}, time.Minute, 10*time.Millisecond)
 }
 
-func TestEmptyNodeWithADefaultKeyFoundsNoClusterWhileOthersCallIt(t *testing.T) {
+func TestCallerWithAnotherKeyDoesNotStopAStandaloneNode(t *testing.T) {
 	config := newConfig(t)
-	member, err := rpc.Listen(rpc.Config{Address: "127.0.0.1:0", ClusterKey: "the key of the lost data directory"})
+	member, err := rpc.Listen(rpc.Config{Address: "127.0.0.1:0", ClusterKey: "the key of another cluster"})
 	require.NoError(t, err)
 	defer member.Close()
 	_, err = member.Call(t.Context(), config.Transport.Address(), probeMethod, nil)
 	require.Error(t, err)
-	require.Eventually(t, func() bool { return config.Transport.GetRejectingCaller() != "" }, time.Minute, time.Millisecond)
-
-	for _, config.HasDefaultKey = range []bool{true, false} {
-		bootstrapper, err := New(config)
-		require.NoError(t, err)
-		if _, _, err = bootstrapper.findCluster(t.Context()); config.HasDefaultKey {
-			require.ErrorContains(t, err, "--cluster-key-file")
-		} else {
-			require.NoError(t, err)
-		}
-	}
+	_, err = establish(t, config)
+	require.NoError(t, err)
 }
 
 func TestFirstListedPeerDecidesTheSettings(t *testing.T) {
 	peers := newInitialPeers(t, 3)
 	slices.Reverse(peers[0].config.InitialPeers)
 	peers[2].config.PartitionCount, peers[2].config.ReplicaCount, peers[2].config.PartitionLabel = 7, 2, "host"
-	founding, _, err := peers[0].findCluster(t.Context())
+	founding, _, err := peers[0].findCluster(t.Context(), false)
 	require.NoError(t, err)
 	require.Equal(t, []any{7, 2, "host"}, []any{len(founding.Groups) - 1, founding.ReplicaCount, founding.PartitionLabel})
 }
@@ -188,7 +188,7 @@ func makeAbsent(peers ...*Bootstrapper) {
 	}
 }
 
-func TestClusterIsFoundedWithoutItsFirstTwoPeers(t *testing.T) {
+func TestInitFoundsAClusterWithoutItsFirstTwoPeers(t *testing.T) {
 	peers := newInitialPeers(t, 10)
 	makeAbsent(peers[:2]...)
 	identities := make([]Identity, 8)
@@ -199,7 +199,11 @@ func TestClusterIsFoundedWithoutItsFirstTwoPeers(t *testing.T) {
 			return err
 		})
 	}
+	gate := peers[9].config.Gate
+	require.Eventually(t, func() bool { return gate.GetReason() != nil }, time.Minute, time.Millisecond)
+	require.NoError(t, gate.Initialize(t.Context()))
 	require.NoError(t, starts.Wait())
+	require.ErrorIs(t, gate.Initialize(t.Context()), metadata.ErrMembership)
 	require.Len(t, identities[0].Founding.Nodes, 8)
 	for index, identity := range identities {
 		require.Equal(t, topology.NodeID(index+1), identity.Node)
@@ -207,27 +211,25 @@ func TestClusterIsFoundedWithoutItsFirstTwoPeers(t *testing.T) {
 	}
 }
 
-func TestFoundingNeedsFourFifthsOfThePeers(t *testing.T) {
-	for peerCount, absentCount := range map[int]int{3: 1, 4: 1, 5: 2, 10: 3} {
+func TestFoundingNeedsEveryInitialPeer(t *testing.T) {
+	for _, peerCount := range []int{2, 3, 5, 10} {
 		peers := newInitialPeers(t, peerCount)
-		makeAbsent(peers[1 : 1+absentCount]...)
-		peers[0].progress.peerCount = peerCount // as after absenceTimeout
-		_, _, err := peers[0].findCluster(t.Context())
-		require.ErrorContains(t, err, fmt.Sprintf("founding needs %d", peerCount-absentCount+1))
+		makeAbsent(peers[1])
+		_, _, err := peers[0].findCluster(t.Context(), false)
+		require.ErrorContains(t, err, fmt.Sprintf("%d of %d initial peers answer", peerCount-1, peerCount))
 	}
 }
 
 func TestTwoPeersThatMissEachOtherFoundOneCluster(t *testing.T) {
 	peers := newInitialPeers(t, 5)
-	peers[0].progress.peerCount, peers[1].progress.peerCount = 5, 5
 	makeAbsent(peers[0])
-	_, _, err := peers[1].findCluster(t.Context())
+	_, _, err := peers[1].findCluster(t.Context(), true)
 	require.NoError(t, err)
 
 	makeAbsent(peers[1])
 	peers[0].config.Transport.Handle(probeMethod, peers[0].handleProbe)
-	_, _, err = peers[0].findCluster(t.Context())
-	require.ErrorContains(t, err, "1 of 5 initial peers are available")
+	_, _, err = peers[0].findCluster(t.Context(), true)
+	require.ErrorContains(t, err, "another node is founding one")
 }
 
 func TestNodeOfAnotherArchitectureDoesNotJoin(t *testing.T) {

@@ -15,17 +15,15 @@ import (
 )
 
 const (
-	// A cluster is founded without up to 1/absentShareDivisor of the initial peers.
-	absentShareDivisor = 5
-	// absenceTimeout is how long founding waits for one more of those to appear.
-	absenceTimeout = 5 * time.Second
-	// listeningTimeout is how long a node waits for calls before it acts without any other member: the
-	// cluster that it founded may have grown. It exceeds an election timeout, after which followers call their leader.
+	// listeningTimeout is how long a node waits for calls although no listed peer is a member: all of those
+	// may have lost their disks. It exceeds an election timeout, after which followers call their leader.
 	listeningTimeout = 3 * time.Second
 	// A node counts towards one founder's quorum at a time, for leaseDuration after that founder's
 	// last probe. So two peers that do not reach each other do not both found a cluster.
 	leaseDuration = 30 * time.Second
 )
+
+const foundingRemedy = "start all listed peers or, only if this cluster is new, run `panedb init` on one node to found it with those that answer"
 
 var (
 	errDuplicateFounder = errors.New("the initial peers must be distinct nodes")
@@ -52,28 +50,38 @@ func (b *Bootstrapper) chooseSettings(founders []probeReply) foundingSettings {
 	return b.getSettings()
 }
 
-// foundingProgress is the largest number of initial peers that have answered, and when it last grew.
-type foundingProgress struct {
-	peerCount int
-	changedAt time.Time
-}
-
 // foundOrJoin surveys the initial peers, and then asks them for their leases, so that a node that
 // only waits holds none. It founds the cluster if both steps succeed, and joins if any peer is a member.
-func (b *Bootstrapper) foundOrJoin(ctx context.Context) (founding, catalog *metadata.Catalog, err error) {
+// It needs every initial peer, unless isForced is set.
+func (b *Bootstrapper) foundOrJoin(ctx context.Context, isForced bool) (founding, catalog *metadata.Catalog, err error) {
 	var replies []probeReply
-	for _, founderToken := range []string{"", b.Describe().Token} {
+	self := b.Describe()
+	for _, founderToken := range []string{"", self.Token} {
 		probeContext, cancel := context.WithTimeout(ctx, leaseDuration/2)
 		replies, err = b.probeAll(probeContext, b.sortedPeers, founderToken)
 		cancel()
 		if slices.ContainsFunc(replies, isMember) {
 			return b.joinAny(ctx, replies)
 		}
-		replies = slices.DeleteFunc(replies, func(reply probeReply) bool {
-			return reply.address == "" || (founderToken != "" && reply.LeaseHolder != founderToken)
-		})
-		if refusal := b.checkFounding(replies); refusal != nil {
-			return nil, nil, errors.Join(refusal, err)
+		replies = slices.DeleteFunc(replies, func(reply probeReply) bool { return reply.address == "" })
+		switch {
+		case isForced:
+		case err != nil || len(replies) == 1:
+			return nil, nil, errors.Join(fmt.Errorf("%d of %d initial peers answer; %s", len(replies), len(b.sortedPeers), foundingRemedy), err)
+		case replies[0].Node.Token != self.Token:
+			return nil, nil, fmt.Errorf("%s is founding the cluster", replies[0].address)
+		case b.isListening():
+			return nil, nil, errListening
+		}
+		if !slices.ContainsFunc(replies, func(reply probeReply) bool { return reply.Node.Token == self.Token }) {
+			b.mutex.Lock()
+			replies = append(replies, b.answerFounder(founderToken))
+			b.mutex.Unlock()
+		}
+		for _, reply := range replies {
+			if founderToken != "" && reply.LeaseHolder != founderToken {
+				return nil, nil, fmt.Errorf("%s cannot be a founder: a member of an existing cluster has called it, or another node is founding one", reply.Node.PeerAddress)
+			}
 		}
 	}
 	founders, addressByToken := make([]metadata.Node, len(replies)), map[string]string{}
@@ -85,25 +93,6 @@ func (b *Bootstrapper) foundOrJoin(ctx context.Context) (founding, catalog *meta
 	}
 	founding = newFounding(founders, b.chooseSettings(replies))
 	return founding, founding, nil
-}
-
-// checkFounding returns the reason why this node may not found a cluster of the available peers yet.
-func (b *Bootstrapper) checkFounding(available []probeReply) error {
-	if len(available) > b.progress.peerCount {
-		b.progress = foundingProgress{peerCount: len(available), changedAt: time.Now()}
-	}
-	peerCount := len(b.sortedPeers)
-	switch quorum := peerCount - peerCount/absentShareDivisor; {
-	case len(available) < quorum:
-		return fmt.Errorf("%d of %d initial peers are available, and founding needs %d", len(available), peerCount, quorum)
-	case len(available) < peerCount && time.Since(b.progress.changedAt) < absenceTimeout:
-		return fmt.Errorf("%d initial peers may still be starting", peerCount-len(available))
-	case available[0].Node.Token != b.Describe().Token:
-		return fmt.Errorf("%s is founding the cluster", available[0].address)
-	case b.IsListening():
-		return errListening
-	}
-	return nil
 }
 
 func newFounding(founders []metadata.Node, settings foundingSettings) *metadata.Catalog {

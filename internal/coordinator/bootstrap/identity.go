@@ -1,8 +1,11 @@
 // Package bootstrap gives a data directory its node ID, by founding a cluster or joining one.
 //
-// A node ID belongs to one data directory permanently. A cluster is founded only when four fifths
-// of the initial peers answer that they have no ID, and none answers that it has one. So a node that
-// returns with an empty disk finds a member, or waits for one, and joins under a new ID.
+// A node ID belongs to one data directory permanently. Silence never grants authority: a directory
+// that is empty, or names no other voter, may be older than its cluster. It serves without that cluster only if
+//
+//   - the configuration names no other node, in which case no node can have joined it; or
+//   - every node that it knows of answers, and none has a newer membership; or
+//   - an operator runs `panedb init`, which holds for one start.
 package bootstrap
 
 import (

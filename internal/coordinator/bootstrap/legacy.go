@@ -11,15 +11,8 @@ import (
 
 // CheckMemberVersions returns an error unless every member of catalog answers, with a release that supports version.
 func (b *Bootstrapper) CheckMemberVersions(ctx context.Context, catalog *metadata.Catalog, version topology.ClusterVersion) error {
-	self := b.Describe()
-	members := slices.DeleteFunc(catalog.ListNodes(), func(node metadata.Node) bool { return node.State == metadata.Lost || node.ID == self.ID })
-	addresses := slices.Concat(b.config.Seeds, b.sortedPeers)
-	for _, member := range members {
-		addresses = append(addresses, member.PeerAddress)
-	}
-	slices.Sort(addresses)
-	replies, _ := b.probeAll(ctx, slices.Compact(addresses), "") // The error below names the member.
-	for _, member := range members {
+	replies, _ := b.probeKnownPeers(ctx, catalog) // The error below names the member.
+	for _, member := range listOtherMembers(catalog, b.getIdentity().Node) {
 		isUpgraded := func(reply probeReply) bool {
 			return (reply.Node.Token == member.Token || reply.address == member.PeerAddress) && reply.Node.MaxVersion >= version
 		}

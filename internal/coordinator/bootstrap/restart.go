@@ -2,76 +2,87 @@ package bootstrap
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/topology"
 )
 
-// duplicateProbeTimeout bounds the probe of an address that is usually no longer in use.
-const duplicateProbeTimeout = 2 * time.Second
+// restartProbeTimeout bounds the probes of a restarted node, whose addresses may no longer be in use.
+const restartProbeTimeout = 2 * time.Second
 
-// checkSavedIdentity fails permanently if the data directory is a copy of a running node's, or
-// holds a single-node cluster other than that of the seeds. A directory that names no other member
-// may be older than the cluster's growth, so it fails temporarily until the seeds that its catalog lacks have answered.
+// checkSavedIdentity fails if the data directory contradicts the configuration, or is a copy of a running node's.
 func (b *Bootstrapper) checkSavedIdentity(ctx context.Context, identity Identity) error {
-	if identity.Catalog.CountMembers() > 1 {
+	if others := listOtherMembers(identity.Catalog, identity.Node); len(others) > 0 {
+		if b.IsStandalone() {
+			return metadata.ErrMembership.Errorf("node %d has peers, but its flags name none, so it would found a second cluster after the loss of %s; add --join %s",
+				identity.Node, b.config.Directory, others[0].PeerAddress)
+		}
 		return b.CheckDuplicate(ctx, identity.Catalog.Nodes[identity.Node], b.config.Registration.PeerAddress)
 	}
-	self := b.Describe()
-	replies, err := b.probeAll(ctx, b.config.Seeds, "")
+	ctx, cancel := context.WithTimeout(ctx, restartProbeTimeout)
+	defer cancel()
+	replies, _ := b.probeAll(ctx, b.config.Seeds, "") // SurveyPeers covers those that do not answer.
 	for _, reply := range replies {
-		if isCopy(reply.Node, self) {
+		switch clusterID := identity.Founding.ClusterID; {
+		case isCopy(reply.Node, b.Describe()):
 			return newCopyError(reply.Node)
+		case isMember(reply) && reply.Founding.ClusterID != clusterID:
+			return metadata.ErrMembership.Errorf("%s holds the single-node cluster %s, but --join %s is a member of cluster %s; empty the data directory to join that one, or remove --join",
+				b.config.Directory, clusterID, reply.address, reply.Founding.ClusterID)
 		}
-	}
-	hasUnknownSeed := false
-	for index, address := range b.config.Seeds {
-		isFormerMember := slices.ContainsFunc(identity.Catalog.ListNodes(), func(node metadata.Node) bool { return node.PeerAddress == address })
-		hasUnknownSeed = hasUnknownSeed || replies[index].address == "" && !isFormerMember
-	}
-	members := slices.DeleteFunc(replies, func(reply probeReply) bool { return !isMember(reply) || reply.Node.Token == self.Token })
-	clusterID := identity.Founding.ClusterID
-	b.memberSeeds = nil
-	for _, reply := range slices.Concat(members, b.findNewInitialPeers(ctx, identity.Catalog)) {
-		if reply.Founding.ClusterID == clusterID {
-			b.memberSeeds = append(b.memberSeeds, reply.address)
-		}
-	}
-	switch {
-	case len(b.memberSeeds) > 0:
-	case len(members) > 0:
-		return metadata.ErrMembership.Errorf("%s holds the single-node cluster %s, but --join %s is a member of cluster %s; empty the data directory to join that one, or remove --join",
-			b.config.Directory, clusterID, members[0].address, members[0].Founding.ClusterID)
-	case hasUnknownSeed:
-		return fmt.Errorf("the data directory names no other member, but --join does; start that node or, if it is no member, remove --join: %w", err)
 	}
 	return nil
 }
 
-// findNewInitialPeers returns the replies of the initial peers that are members of a cluster, and that catalog lacks.
-// It does not wait for the others: they are usually the addresses of removed nodes.
-func (b *Bootstrapper) findNewInitialPeers(ctx context.Context, catalog *metadata.Catalog) []probeReply {
-	ctx, cancel := context.WithTimeout(ctx, duplicateProbeTimeout)
-	defer cancel()
-	replies, _ := b.probeAll(ctx, b.sortedPeers, "")
-	return slices.DeleteFunc(replies, func(reply probeReply) bool {
-		_, isKnown := catalog.FindToken(reply.Node.Token)
-		return isKnown || !isMember(reply)
-	})
+func listOtherMembers(catalog *metadata.Catalog, self topology.NodeID) []metadata.Node {
+	return slices.DeleteFunc(catalog.ListNodes(), func(node metadata.Node) bool { return node.State == metadata.Lost || node.ID == self })
 }
 
-// ListMemberSeeds returns the seeds and initial peers that Establish found to be members of the
-// cluster, although the saved catalog names no other member.
-func (b *Bootstrapper) ListMemberSeeds() []string { return b.memberSeeds }
+// probeKnownPeers probes the addresses in the configuration, the other members of catalog and the callers.
+func (b *Bootstrapper) probeKnownPeers(ctx context.Context, catalog *metadata.Catalog) ([]probeReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, restartProbeTimeout)
+	defer cancel()
+	addresses := slices.Concat(b.config.Seeds, b.sortedPeers, b.config.Transport.ListCallers())
+	for _, member := range listOtherMembers(catalog, b.getIdentity().Node) {
+		addresses = append(addresses, member.PeerAddress)
+	}
+	slices.Sort(addresses)
+	return b.probeAll(ctx, slices.Compact(addresses), "")
+}
+
+// SurveyPeers returns the addresses of the other nodes that answer with an ID in this cluster. err
+// is nil only if those are all that there are: every known peer has answered, and at least one has.
+func (b *Bootstrapper) SurveyPeers(ctx context.Context, catalog *metadata.Catalog) (members []string, err error) {
+	wasListening, self := b.isListening(), b.Describe()
+	replies, err := b.probeKnownPeers(ctx, catalog)
+	replies = slices.DeleteFunc(replies, func(reply probeReply) bool { return reply.Node.Token == self.Token })
+	for _, reply := range replies {
+		if isMember(reply) {
+			members = append(members, reply.address)
+		}
+	}
+	if len(replies) == 0 {
+		err = errors.New("every listed address is this node's")
+	}
+	switch {
+	case err != nil:
+		return members, fmt.Errorf("its data directory may be older than the cluster; start all listed peers or, only if this node is the whole cluster, remove --join and --initial-peers or run `panedb init`: %v", err)
+	case wasListening:
+		return members, errListening
+	}
+	return members, nil
+}
 
 // CheckDuplicate returns an error if a member that is to move to newAddress still runs at its registered address.
 func (b *Bootstrapper) CheckDuplicate(ctx context.Context, member metadata.Node, newAddress string) error {
 	if member.PeerAddress == newAddress {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, duplicateProbeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, restartProbeTimeout)
 	defer cancel()
 	reply, err := b.probe(ctx, member.PeerAddress, "")
 	if member.PeerAddress = newAddress; err == nil && isCopy(reply.Node, member) {
