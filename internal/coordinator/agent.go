@@ -158,7 +158,7 @@ func (s *Service) proposeBarriers(groups []int, opened metadata.Opened, request 
 				machine.CompleteBarrier(group, opened.Number, err == nil && !isRefused, now)
 			})
 		}
-		if version < topology.ClusterVersion2 {
+		if version < topology.MinClusterVersion {
 			done(nil, errLegacyVersion)
 		} else if err := s.host.EnqueueReserved(replica.GroupID(group), command, done); err != nil {
 			done(nil, err)

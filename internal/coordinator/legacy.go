@@ -16,13 +16,13 @@ var errLegacyVersion = errors.New("the cluster stays at version 1 until a coordi
 // waitForUpgradedMembers returns once no member runs a release that supports only version 1. Until
 // then the data directory is unchanged, and to its peers this node is down.
 func (s *Service) waitForUpgradedMembers(ctx context.Context) error {
-	if s.getCatalog().GetClusterVersion() >= topology.ClusterVersion2 {
+	if s.getCatalog().GetClusterVersion() >= topology.MinClusterVersion {
 		return nil
 	}
 	return s.bootstrapper.RetryAttempt(ctx, "upgrade the cluster", func(bool) error {
 		// The saved catalog can be older than the upgrade.
-		if catalog := s.fetchContactCatalog(ctx); catalog.GetClusterVersion() < topology.ClusterVersion2 {
-			return s.bootstrapper.CheckMemberVersions(ctx, catalog, topology.ClusterVersion2)
+		if catalog := s.fetchContactCatalog(ctx); catalog.GetClusterVersion() < topology.MinClusterVersion {
+			return s.bootstrapper.CheckMemberVersions(ctx, catalog, topology.MinClusterVersion)
 		}
 		return nil
 	})
@@ -33,7 +33,7 @@ func (s *Service) waitForUpgradedMembers(ctx context.Context) error {
 func (s *Service) waitForSupportedVersion(ctx context.Context) error {
 	for {
 		waitContext, cancel := context.WithTimeout(ctx, coordinatorTimeout)
-		_, err := s.view.waitUntil(waitContext, func(current view) bool { return current.catalog.GetClusterVersion() >= topology.ClusterVersion2 })
+		_, err := s.view.waitUntil(waitContext, func(current view) bool { return current.catalog.GetClusterVersion() >= topology.MinClusterVersion })
 		cancel()
 		if err == nil {
 			return nil

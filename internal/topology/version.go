@@ -10,8 +10,8 @@ import "strconv"
 // at a time, and can return to the old release until the last one has upgraded.
 type ClusterVersion uint32
 
-// MinClusterVersion is the oldest version that this build can run at.
-const MinClusterVersion ClusterVersion = 1
+// MinClusterVersion is the oldest version that this build serves at. It raises an older cluster to that first.
+const MinClusterVersion = ClusterVersion2
 
 // ClusterVersion2 adds the command kinds from partition's kindConditional on, the sections of
 // the partition manifest, and the fields of peer messages that name this constant.
