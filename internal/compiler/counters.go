@@ -3,6 +3,8 @@ package compiler
 import (
 	"slices"
 
+	"panedb/internal/topology"
+
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 )
@@ -34,6 +36,9 @@ func listCounterInputs(root parser.Expr) (inputs []CounterInput) {
 			case *parser.MatrixSelector:
 				hasWindow, input.Lookback = true, input.Lookback+parent.Range.Milliseconds()
 			case *parser.SubqueryExpr:
+				if !hasWindow {
+					input.Lookback += topology.LookbackDelta
+				}
 				if hasWindow = true; input.FixedTime == nil {
 					input.Offset += parent.OriginalOffset.Milliseconds()
 					input.Lookback, input.FixedTime = input.Lookback+parent.Range.Milliseconds()+parent.OriginalOffset.Milliseconds(), parent.Timestamp

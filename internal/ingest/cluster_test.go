@@ -88,13 +88,15 @@ type clusterOptions struct {
 	nodeCount, partitionCount int
 	limits                    Limits
 	logger                    *slog.Logger
+	isAtVersion2              bool
 }
 
 type testCluster struct {
-	t      testing.TB
-	layout *topology.Map
-	nodes  []*testNode
-	epoch  topology.Epoch
+	t         testing.TB
+	layout    *topology.Map
+	nodes     []*testNode
+	epoch     topology.Epoch
+	documents testDocuments
 }
 
 func startCluster(t testing.TB, options clusterOptions) *testCluster {
@@ -105,6 +107,10 @@ func startCluster(t testing.TB, options clusterOptions) *testCluster {
 		c.nodes, addresses = append(c.nodes, node), append(addresses, node.transport.Address())
 	}
 	c.layout = topology.NewStaticMap(addresses, options.partitionCount, 3)
+	c.documents.values = map[string][]byte{}
+	if options.isAtVersion2 {
+		c.layout.ClusterVersion, c.layout.FoundingVersion = topology.ClusterVersion2, 0
+	}
 	for _, node := range c.nodes {
 		var err error
 		node.Host, err = replica.Open(replica.Config{
@@ -115,7 +121,7 @@ func startCluster(t testing.TB, options clusterOptions) *testCluster {
 		t.Cleanup(node.stop)
 		node.service = New(Config{
 			View: testView{node}, Transport: node.transport, Host: node, Partitions: node.partitions,
-			Limits: options.limits, Logger: options.logger,
+			Limits: options.limits, Logger: options.logger, Documents: &c.documents,
 			Now: func() time.Time { return time.UnixMilli(testNow) },
 		})
 	}
@@ -148,7 +154,7 @@ func (c *testCluster) countCommands() (count int64) {
 // closeEpoch appends a barrier to every partition.
 func (c *testCluster) closeEpoch(paneEnd int64) {
 	c.epoch = topology.Epoch{Number: c.epoch.Number + 1, Watermark: paneEnd}
-	barrier := partition.EncodeEpochBarrier(topology.ClusterVersion2, c.epoch, math.MinInt64, watermark.Request{Clock: paneEnd, Lateness: topology.MaxLateness, ServingFor: math.MaxInt64})
+	barrier := partition.EncodeEpochBarrier(c.layout.ClusterVersion, c.epoch, math.MinInt64, watermark.Request{Clock: paneEnd, Lateness: topology.MaxLateness, ServingFor: math.MaxInt64})
 	for id := range c.layout.Partitions {
 		proposeBarrier := func(node *testNode) bool {
 			_, err := node.Propose(c.t.Context(), replica.PartitionGroup(topology.PartitionID(id)), barrier)
@@ -158,43 +164,55 @@ func (c *testCluster) closeEpoch(paneEnd int64) {
 	}
 }
 
-// readSamples closes an epoch at the latest accepted timestamp, checks that all
-// running replicas agree, and returns their samples as formatSample prints them.
+// readSamples returns the result of listSamples as formatSample prints it, sorted.
 func (c *testCluster) readSamples() []string {
+	return slices.Sorted(slices.Values(formatSamples(c.listSamples())))
+}
+
+// listSamples closes an epoch at the latest accepted timestamp, and checks that all running replicas agree.
+func (c *testCluster) listSamples() (all []Sample) {
 	c.closeEpoch(testNow + topology.MaxLateness)
-	var all []string
 	for id := range c.layout.Partitions {
-		var copies [][]string
+		var copies [][]Sample
 		for _, node := range c.nodes {
 			if _, err := node.partitions.Get(topology.PartitionID(id)); err == nil {
 				copies = append(copies, node.readPartition(topology.PartitionID(id)))
-				require.Equal(c.t, copies[0], copies[len(copies)-1])
+				require.Equal(c.t, formatSamples(copies[0]), formatSamples(copies[len(copies)-1]))
 			}
 		}
 		all = append(all, copies[0]...)
 	}
-	slices.Sort(all)
 	return all
 }
 
-func (n *testNode) readPartition(id topology.PartitionID) []string {
+func (n *testNode) readPartition(id topology.PartitionID) (list []Sample) {
 	t, epoch := n.cluster.t, n.cluster.epoch
 	reader, err := n.partitions.OpenReader(t.Context(), id, epoch)
 	require.NoError(t, err)
 	defer reader.Close()
-	var lines []string
 	ids := reader.Select([]*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".+")}, 0, epoch.Watermark)
 	require.NoError(t, reader.Scan(ids, 0, epoch.Watermark, func(index int, samples *store.Samples) {
 		set := reader.Labels(ids[index])
 		require.Equal(t, id, n.Map().PartitionOfLabels(set))
 		for position, timestamp := range samples.Timestamps {
+			sample := Sample{Labels: set, Timestamp: timestamp, Value: samples.Values[position]}
 			if samples.Histograms != nil && samples.Histograms[position] != nil {
-				lines = append(lines, formatSample(set.String(), timestamp-testNow, samples.Histograms[position]))
-			} else {
-				lines = append(lines, formatSample(set.String(), timestamp-testNow, samples.Values[position]))
+				sample.Histogram = samples.Histograms[position].Copy()
 			}
+			list = append(list, sample)
 		}
 	}))
+	return list
+}
+
+func formatSamples(samples []Sample) (lines []string) {
+	for _, sample := range samples {
+		var value any = sample.Value
+		if sample.Histogram != nil {
+			value = sample.Histogram
+		}
+		lines = append(lines, formatSample(sample.Labels.String(), sample.Timestamp-testNow, value))
+	}
 	return lines
 }
 

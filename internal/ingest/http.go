@@ -198,17 +198,10 @@ func (r *request) decodeAndSaveWhole(ctx context.Context, selected format, extra
 	if selected.protocol == protocolRemoteWrite1 && len(extraLabels) == 0 {
 		r.allowEviction(bodySize)
 	}
-	if err := r.setExtraLabels(extraLabels); err != nil {
-		return err
+	if r.batch.SetLabels(extraLabels); r.batch.Err() != nil {
+		return r.batch.Err()
 	}
 	return r.saveSamples(ctx)
-}
-
-func (r *request) setExtraLabels(extraLabels map[string]string) error {
-	if len(extraLabels) > 0 {
-		r.batch.SetLabels(extraLabels)
-	}
-	return r.batch.Err()
 }
 
 // parseExtraLabels returns the labels of the extra_label=name=value parameters of a URL.

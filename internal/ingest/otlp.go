@@ -3,9 +3,10 @@ package ingest
 import (
 	"context"
 	"net/http"
+	"slices"
 
-	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/otlp"
+	"panedb/internal/partition"
 )
 
 // ServeOTLP handles OTLP/HTTP metrics, in protobuf and JSON.
@@ -25,43 +26,84 @@ func (s *Service) ServeOTLP(writer http.ResponseWriter, httpRequest *http.Reques
 }
 
 func (r *request) saveOTLP(ctx context.Context, encoding otlp.Encoding, extraLabels map[string]string) (rejectedPointCount int, err error) {
-	parsed, err := encoding.Parse(ctx, &r.batch, r.service.memory.getRequestLimit(), r.newOTLPRegistry(extraLabels))
+	parsed, err := encoding.Parse(&r.batch, r.service.memory.getRequestLimit())
 	if err != nil {
 		return 0, err
 	}
-	err = parsed.Translate(ctx, func(part otlp.Part) error {
-		if err := r.setExtraLabels(extraLabels); err != nil {
-			return err
-		}
-		r.setDeltaTags(part.DeltaRows)
-		defer func() { r.deltaTags = nil }()
-		previousCount := r.batch.Refusals.GetTotal()
-		err := r.saveSamplesAndDeltaMarkers(ctx, part.DeltaRows)
-		refusedCount := r.batch.Refusals.GetTotal() - previousCount
-		if err == nil && refusedCount > 0 && len(part.PointRows) < len(r.batch.Rows) {
-			refusedCount, err = r.countRefusedPoints(ctx, part.PointRows)
-		}
+	if err := r.applyLabelSwitch(ctx, parsed, extraLabels); err != nil {
+		return 0, err
+	}
+	err = parsed.Translate(ctx, extraLabels, func(points []otlp.PointRows) error {
+		refusedCount, err := r.savePoints(ctx, points)
 		rejectedPointCount += refusedCount
 		return err
 	})
 	return rejectedPointCount + parsed.RejectedPointCount, err
 }
 
-// countRefusedPoints follows a save that has refused some rows. Partitions only count those, and
-// a data point can have many, so it sends one row of each again. The result is at least 1,
-// because only other rows may have been refused.
-func (r *request) countRefusedPoints(ctx context.Context, pointRows []int) (int, error) {
-	refusals, floats, histograms, deduplicated := r.batch.Refusals, r.savedFloats, r.savedHistograms, r.deduplicatedCount
-	defer func() {
-		r.batch.Refusals, r.savedFloats, r.savedHistograms, r.deduplicatedCount = refusals, floats, histograms, deduplicated
-	}()
-	for index, rowIndex := range pointRows {
-		r.batch.Rows[index] = r.batch.Rows[rowIndex]
+// otlpColumns are parallel to batch.Rows during savePoints, and nil otherwise.
+type otlpColumns struct {
+	isRowRefused []bool
+	// deltaTags and instruments stay nil if no row has one.
+	deltaTags   []partition.DeltaTag
+	instruments []uint64
+	// probes holds the samples of which some are refused, but not yet known; see locateRefusedRows.
+	probes []share
+}
+
+// savePoints saves the rows of the batch. A point counts as refused if any of its rows is.
+func (r *request) savePoints(ctx context.Context, points []otlp.PointRows) (refusedCount int, err error) {
+	if err := r.indexDeltaPoints(ctx, points); err != nil {
+		return 0, err
 	}
-	r.deltaTags = selectElements(r.deltaTags, pointRows)
-	r.batch.Rows, r.batch.Refusals = r.batch.Rows[:len(pointRows)], batch.Refusals{}
-	err := r.saveSamples(ctx)
-	return max(r.batch.Refusals.GetTotal(), 1), err
+	rowCount := len(r.batch.Rows)
+	r.isRowRefused = make([]bool, rowCount)
+	defer func() { r.otlpColumns = otlpColumns{} }()
+	for _, point := range points {
+		if point.IsDelta {
+			r.deltaTags = fillRows(r.deltaTags, rowCount, point, partition.NewDeltaTag(point.Delta.Identity, point.Delta.Duration))
+		}
+		if !point.IsLegacy {
+			r.instruments = fillRows(r.instruments, rowCount, point, point.Fingerprint)
+		}
+	}
+	if err := r.saveSamples(ctx); err != nil {
+		return 0, err
+	}
+	if err := r.locateRefusedRows(ctx); err != nil {
+		return 0, err
+	}
+	for _, point := range points {
+		if slices.Contains(r.isRowRefused[point.Start:point.End], true) {
+			refusedCount++
+		}
+	}
+	return refusedCount, r.saveDeltaMarkers(ctx, r.listDeltaMarkers(points))
+}
+
+// fillRows sets the elements of point in column, which it allocates if that is nil.
+func fillRows[T any](column []T, rowCount int, point otlp.PointRows, value T) []T {
+	if column == nil {
+		column = make([]T, rowCount)
+	}
+	for index := point.Start; index < point.End; index++ {
+		column[index] = value
+	}
+	return column
+}
+
+func (r *request) attachOTLPColumns() {
+	for index := range r.shares {
+		share := &r.shares[index]
+		share.samples.Deltas, share.samples.Instruments = selectElements(r.deltaTags, share.rowIndexes), selectElements(r.instruments, share.rowIndexes)
+	}
+}
+
+// markRefusedRows takes indexes of the samples of share.
+func (r *request) markRefusedRows(share *share, indexes []int) {
+	for position := 0; r.isRowRefused != nil && position < len(indexes); position++ {
+		r.isRowRefused[share.rowIndexes[indexes[position]]] = true
+	}
 }
 
 func writeOTLPReply(writer http.ResponseWriter, outcome *writeOutcome, encoding otlp.Encoding, rejectedPointCount int) {

@@ -1,14 +1,21 @@
 package ingest
 
 import (
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"net/http"
+	"strings"
 	"testing"
+
+	"panedb/internal/ingest/otlp/otlptest"
+	"panedb/internal/topology"
 
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
+	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 )
 
 // newOTLPHistograms returns one point of 18 samples at each offset from testNow, of a resource that has target_info.
@@ -72,4 +79,79 @@ func TestFloatHistogramsAreChargedByTheirSize(t *testing.T) {
 		}
 	}
 	requireReply(t, node.writeSeries(newHistogramSeries(samples...)), http.StatusNoContent, 0, len(samples))
+}
+
+// sendPoints requires status 200, and returns the partial success.
+func (n *testNode) sendPoints(points ...otlptest.Point) (rejectedCount int, message string) {
+	reply, response := sendRequest(n.service.ServeOTLP, otlptest.MarshalRequest(points...), "Content-Type", protobufMediaType), pmetricotlp.NewExportResponse()
+	require.Equal(n.cluster.t, http.StatusOK, reply.Code, reply.Body.String())
+	require.NoError(n.cluster.t, response.UnmarshalProto(reply.Body.Bytes()))
+	return int(response.PartialSuccess().RejectedDataPoints()), response.PartialSuccess().ErrorMessage()
+}
+
+// savePoints requires a full success.
+func (n *testNode) savePoints(points ...otlptest.Point) {
+	_, message := n.sendPoints(points...)
+	require.Empty(n.cluster.t, message)
+}
+
+func TestPointIsRejectedIfAnyOfItsSamplesIs(t *testing.T) {
+	for _, isAtVersion2 := range []bool{false, true} {
+		cluster := startCluster(t, clusterOptions{nodeCount: 4, partitionCount: 2, isAtVersion2: isAtVersion2})
+		points := make([]otlptest.Point, 300)
+		for index := range points {
+			points[index] = otlptest.Stream{Name: "m", Kind: otlptest.CumulativeHistogram, Attributes: otlptest.Attributes{"route": index}}.NewPoint(testNow, 1)
+		}
+		points[0].End -= 3600e9
+		cluster.nodes[0].savePoints(points...)
+		cluster.closeEpoch(testNow)
+		points[1].Count, points[2].Count, points[299].Count = 1, 1, 1
+		points[100].Value = 2
+		points[200].End -= 3600e9
+		points[201].Attributes = otlptest.Attributes{"route": strings.Repeat("x", 20_000)}
+		for _, node := range cluster.nodes {
+			rejectedCount, message := node.sendPoints(points...)
+			require.Equal(t, 6, rejectedCount, "isAtVersion2 is %t", isAtVersion2)
+			require.Contains(t, message, "sample-conflict: 7 refused")
+		}
+	}
+}
+
+func TestStreamsWithEqualLabelsNeverShareASeries(t *testing.T) {
+	owner := otlptest.Stream{Name: "a.b", Attributes: otlptest.Attributes{"x.y": "1"}}
+	for _, other := range []otlptest.Stream{
+		{Name: "a_b", Attributes: owner.Attributes},
+		{Name: "a.b", Attributes: owner.Attributes, Kind: otlptest.CumulativeSum},
+		{Name: "a.b", Attributes: otlptest.Attributes{"x_y": "1"}},
+		{Name: "a.b", Attributes: otlptest.Attributes{"x.y": 1}},
+		{Name: "a.b", Attributes: otlptest.Attributes{"x.y": "1", "z": ""}},
+	} {
+		cluster := startCluster(t, clusterOptions{nodeCount: 2, partitionCount: 1})
+		cluster.nodes[0].savePoints(owner.NewPoint(testNow, 1))
+		for _, node := range cluster.nodes {
+			rejectedCount, message := node.sendPoints(other.NewPoint(testNow-1000, 1), other.NewPoint(testNow, 1), other.NewPoint(testNow+topology.LookbackDelta-1, 1))
+			require.Equal(t, 3, rejectedCount, other)
+			require.Contains(t, message, "otlp-collision: 3 refused")
+		}
+		cluster.nodes[1].savePoints(other.NewPoint(testNow+topology.LookbackDelta, 2))
+		cluster.nodes[1].savePoints(owner.NewPoint(testNow, 1))
+		require.Equal(t, []string{`{__name__="a_b", x_y="1"} @0 1`, `{__name__="a_b", x_y="1"} @300000 2`}, cluster.readSamples())
+	}
+}
+
+func TestEachScopeAndVersionHasItsOwnSeries(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 2, partitionCount: 1})
+	var expected []string
+	for index, scope := range []otlptest.Scope{{Name: "old", Version: "1"}, {Name: "new", Version: "1"}, {Name: "old", Version: "1"}, {Name: "new", Version: "2"}, {Name: "new", Version: "1"}} {
+		offset := int64(index) * 60_000
+		for _, node := range cluster.nodes {
+			node.savePoints(otlptest.Stream{Name: "m", Scope: scope}.NewPoint(testNow+offset, 1))
+		}
+		expected = append(expected, formatSample(fmt.Sprintf(`{__name__="m", otel_scope_name=%q, otel_scope_version=%q}`, scope.Name, scope.Version), offset, 1))
+	}
+	require.ElementsMatch(t, expected, cluster.readSamples())
+}
+
+func drawElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
 }

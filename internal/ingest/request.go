@@ -58,10 +58,7 @@ type request struct {
 	deletionCounts DeletionCounts // see AppendOptions
 	isOutdated     bool           // a partition has refused deletionCounts
 
-	// isRowAdmitted, unless nil, is parallel to batch.Rows, and set if a row is saved or meets a saved one.
-	isRowAdmitted []bool
-	// deltaTags, unless nil, is parallel to batch.Rows.
-	deltaTags []partition.DeltaTag
+	otlpColumns
 
 	order []uint32 // indexes of batch.Rows, in the order in which they are saved
 	// The current segment, ordered by partition. Each share holds a range of it.
@@ -216,8 +213,8 @@ func (r *request) splitSegment(rowIndexes []uint32) {
 	if r.batch.HasSenders {
 		r.attachSenders()
 	}
-	if r.deltaTags != nil {
-		r.attachDeltaTags()
+	if r.isRowRefused != nil {
+		r.attachOTLPColumns()
 	}
 }
 

@@ -53,6 +53,7 @@ func (r *request) attemptDelivery(ctx context.Context, pending []*share) []*shar
 			r.chooseTarget(share)
 		}
 		r.sendToTargets(ctx, r.resolveOnFollowers(ctx, pending))
+		r.indexNewSeries(ctx, pending)
 		pending = slices.DeleteFunc(pending, func(share *share) bool { return !r.processReply(share) })
 		hasFailure = r.recordFailures(ctx, pending)
 	}
@@ -162,8 +163,11 @@ func (r *request) sendToTarget(ctx context.Context, shares []*share, beforeWait 
 }
 
 // supplyKeys answers a replyNewSeries within the attempt. If no sample remains, it
-// completes the share.
-func (r *request) supplyKeys(share *share) (hasSamples bool) {
+// completes the share. It leaves the reply to processReply if indexNewSeries must come first.
+func (r *request) supplyKeys(share *share) (mustBeSent bool) {
+	if len(r.listUnindexedNames(share)) > 0 {
+		return false
+	}
 	r.attachKeys(share)
 	if len(share.rowIndexes) == 0 {
 		share.reply = shareReply{kind: replyApplied}

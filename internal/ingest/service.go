@@ -20,6 +20,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -73,10 +74,8 @@ type Config struct {
 	// Budget, optional, is the memory of the node.
 	Budget *budget.Budget
 
-	// AnnounceDeltas, optional, tells all nodes that the cluster holds markers of OTLP deltas.
-	AnnounceDeltas func(context.Context) error
-	// HasDeltas, optional, is false while the cluster holds no such marker.
-	HasDeltas func() bool
+	// Documents is optional if the Map has a FoundingVersion.
+	Documents Documents
 
 	// Now, optional, replaces time.Now as the clock that timestamps are checked against.
 	Now func() time.Time
@@ -101,10 +100,15 @@ type Service struct {
 	deletionCounts knownDeletionCounts
 	metadataCache  metadataCache
 	zstdDecoders   zstdDecoders
-	deltaMarkers   *lru.Cache[uint64, cachedDeltaMarker]
-	registrations  *lru.Cache[registrationCacheKey, cachedRegistration]
-	successors     otlp.SuccessorLog
 	telemetry      *telemetry
+	// documentLock serializes updateDocument, since all but one of concurrent replacements fail.
+	documentLock chan struct{}
+
+	// The fields below serve the OTLP points that keep the labels of release 7a90b46.
+	minLabelSwitchTime atomic.Int64
+	deltaMarkers       *lru.Cache[uint64, cachedDeltaMarker]
+	registrations      *lru.Cache[registrationCacheKey, cachedRegistration]
+	successors         otlp.SuccessorLog
 }
 
 // New returns a Service and registers its peer methods on config.Transport.
@@ -120,7 +124,7 @@ func New(config Config) *Service {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	s := &Service{config: config, zstdDecoders: newZstdDecoders(config.Limits)}
+	s := &Service{config: config, zstdDecoders: newZstdDecoders(config.Limits), documentLock: make(chan struct{}, 1)}
 	s.deltaMarkers, _ = lru.New[uint64, cachedDeltaMarker](maxCachedDeltaMarkers) // The size is valid.
 	s.registrations, _ = lru.New[registrationCacheKey, cachedRegistration](maxCachedRegistrations)
 	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
@@ -173,7 +177,7 @@ const labelSettingBits = 26
 // After an error of kind errid.Invalid the samples that it does not count are saved, and a retry is
 // useless. After any other error a retry is safe.
 func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOptions) error {
-	if err := s.announceDeltas(ctx, samples); err != nil {
+	if err := s.announceDeltaMarkers(ctx, samples); err != nil {
 		return err
 	}
 	request, err := s.startRequest()
@@ -200,9 +204,6 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 	request.keepsLabels = differences&(1<<labelSettingBits-1) == 0 || !isFromArchive // Queries have already returned the output of rules.
 	if isFromArchive {
 		request.flags |= partition.FromArchive
-		if err := request.registerRestoredStreams(ctx, samples); err != nil {
-			return err
-		}
 		if differences>>labelSettingBits != 0 {
 			request.batch.SetReplicaLabels(s.config.GetReplicaLabels())
 		}
@@ -277,10 +278,7 @@ func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matc
 		return err
 	}
 	defer request.release()
-	if err := request.deliverDeletion(ctx, excludeDeltaMarkers(matcherSets), minTime, maxTime); err != nil {
-		return err
-	}
-	return request.deleteDeltaMarkers(ctx, matcherSets, minTime, maxTime)
+	return request.deliverDeletion(ctx, excludeDeltaMarkers(matcherSets), minTime, maxTime)
 }
 
 func (r *request) deliverDeletion(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {

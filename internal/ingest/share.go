@@ -112,8 +112,16 @@ func (r *request) countOutcomes(share *share) {
 		refusals.SetExample(batch.Conflict, "%s", r.describeSample(share, result.Conflict.FirstIndex))
 	}
 	r.refuseTooLate(share, result.TooLate.FirstIndex, result.TooLate.Total)
-	for index := 0; r.isRowAdmitted != nil && index < len(share.rowIndexes); index++ {
-		r.isRowAdmitted[share.rowIndexes[index]] = result.TooLate.Total == 0 || share.samples.Timestamps[index] >= result.Watermark-result.Lateness
+	if refusals.Add(batch.Collision, result.Collision.Total) {
+		refusals.SetExample(batch.Collision, "%s", r.describeSample(share, result.Collision.FirstIndex))
+	}
+	refusedCount, refusedHistograms := 0, 0
+	for _, count := range [...]partition.SampleCount{result.Conflict, result.TooLate, result.Collision, result.Ambiguous} {
+		refusedCount, refusedHistograms = refusedCount+count.Total, refusedHistograms+count.Histograms
+	}
+	r.markRefusedRows(share, result.Refused)
+	if r.isRowRefused != nil && len(result.Refused) < refusedCount {
+		r.addProbes(share, refusedCount)
 	}
 	histogramCount := 0
 	for _, sample := range share.samples.Histograms {
@@ -121,10 +129,10 @@ func (r *request) countOutcomes(share *share) {
 			histogramCount++
 		}
 	}
-	savedHistograms := histogramCount - result.Conflict.Histograms - result.TooLate.Histograms
+	savedHistograms := histogramCount - refusedHistograms
 	r.deduplicatedCount += result.Deduplicated
 	r.savedHistograms += savedHistograms
-	r.savedFloats += len(share.rowIndexes) - result.Conflict.Total - result.TooLate.Total - savedHistograms
+	r.savedFloats += len(share.rowIndexes) - refusedCount - savedHistograms
 }
 
 func (r *request) refuseTooLate(share *share, firstIndex, count int) {
@@ -182,6 +190,7 @@ func (r *request) attachKeys(share *share) {
 			}
 		}
 	}
+	r.markRefusedRows(share, refused)
 	share.removeSamples(refused)
 }
 
@@ -190,6 +199,7 @@ func (r *request) refuseOverLimit(share *share) {
 	if refusals.Add(batch.TooManySeries, len(reply.indexes)) {
 		refusals.SetExample(batch.TooManySeries, "%s: %s on node %d", r.describeSample(share, reply.indexes[0]), reply.explanation, share.route.target)
 	}
+	r.markRefusedRows(share, reply.indexes)
 	share.removeSamples(reply.indexes)
 }
 
@@ -225,7 +235,7 @@ func selectSamples(samples *partition.Samples, indexes []int) partition.Samples 
 }
 
 // selectElements returns a copy of the elements at indexes. An empty column stays empty.
-func selectElements[T any](column []T, indexes []int) []T {
+func selectElements[T any, Index int | uint32](column []T, indexes []Index) []T {
 	if len(column) == 0 {
 		return nil
 	}

@@ -44,7 +44,7 @@ func (n *Node) startReadPath() error {
 		Epochs:         n.coordinator,
 		GetClusterTime: n.coordinator.GetClusterTime,
 		Summaries:      n.rules.GetCatalog(),
-		HasDeltas:      n.hasDeltas,
+		GetDeltaIndex:  func() topology.DeltaIndex { return topology.ReadDeltaIndex(n.coordinator) },
 		Forwarder:      n.summaries,
 		Views:          n.rules.GetViews(),
 		PartitionLabel: n.coordinator.Map().PartitionLabel,

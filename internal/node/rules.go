@@ -66,7 +66,6 @@ func (n *Node) createRules() (err error) {
 		Budget:           n.memory,
 		Producers:        gate.NewClusterProducers(n.coordinator, n.transport, n.partitions),
 		StateTable:       alertstore.NewClusterTable(n.coordinator, n.transport, n.coordinator.Host(), n.partitions),
-		HasDeltas:        n.hasDeltas,
 		Cluster:          n.coordinator,
 		GetClusterTime:   n.coordinator.GetClusterTime,
 		Transport:        n.transport,

@@ -1,26 +1,33 @@
 package node
 
 import (
+	"context"
+
 	"panedb/internal/api"
 	"panedb/internal/ingest"
 )
 
 func (n *Node) startWritePath() {
 	n.ingest = ingest.New(ingest.Config{
-		View:           n.coordinator,
-		Now:            n.coordinator.GetClusterTime,
-		Transport:      n.transport,
-		Host:           n.coordinator.Host(),
-		Partitions:     n.partitions,
-		Limits:         n.config.WriteLimits,
-		AnnounceDeltas: n.announceDeltas,
-		HasDeltas:      n.hasDeltas,
-		Budget:         n.memory,
-		Logger:         n.config.Logger,
-		Registerer:     n.registry,
+		View:       n.coordinator,
+		Now:        n.coordinator.GetClusterTime,
+		Transport:  n.transport,
+		Host:       n.coordinator.Host(),
+		Partitions: n.partitions,
+		Limits:     n.config.WriteLimits,
+		Documents:  n.coordinator,
+		Budget:     n.memory,
+		Logger:     n.config.Logger,
+		Registerer: n.registry,
 
 		GetReplicaLabels: n.coordinator.GetReplicaLabels,
 		GetClockSpread:   n.coordinator.GetClockSpread,
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	go n.ingest.ScheduleLabelSwitch(ctx)
+	n.addCloser(func() error {
+		cancel()
+		return nil
 	})
 	n.server.Handle(api.Write, "POST "+ingest.RemoteWritePath, n.writers.wrapHandler(n.ingest.ServeRemoteWrite))
 	n.server.Handle(api.Write, "POST "+ingest.OTLPPath, n.writers.wrapHandler(n.ingest.ServeOTLP))

@@ -24,6 +24,10 @@ func TestOnlyMarkersOfSelectedSeriesRefuseARate(t *testing.T) {
 	for index := range 1000 {
 		cluster.Append(topology.NewDeltaMarker("other", fmt.Sprint(index, strings.Repeat("x", 2000))), watermark, 1)
 	}
+	// These need a lookup of their own.
+	for index := range 300 {
+		cluster.Append(topology.NewDeltaMarker("orders", fmt.Sprint(index)), watermark, 1)
+	}
 	cluster.Append(topology.NewDeltaMarker("orders", "delta"), watermark-60_000, 1)
 	cluster.Append(topology.NewDeltaMarker("orders", "deleted"), watermark-60_000, 1)
 	cluster.Publish(watermark - 15_000)
@@ -32,7 +36,7 @@ func TestOnlyMarkersOfSelectedSeriesRefuseARate(t *testing.T) {
 	}
 	cluster.Publish(watermark)
 	engine := newEngine(cluster, func(config *query.Config) {
-		config.HasDeltas, config.Limits.MaxMemoryBytes = func() bool { return true }, 1<<20
+		config.GetDeltaIndex, config.Limits.MaxMemoryBytes = func() topology.DeltaIndex { return topology.DeltaIndex{HasMarkers: true} }, 1<<20
 	})
 	requireData(t, engine, query.Request{Query: `round(sum(rate(orders{job!="delta"}[1m])))`}, `{} => 2 @[600000]`)
 	requireData(t, engine, query.Request{Query: `round(sum(rate(orders{instance="cumulative"}[1m])))`}, `{} => 2 @[600000]`)
@@ -41,4 +45,31 @@ func TestOnlyMarkersOfSelectedSeriesRefuseARate(t *testing.T) {
 	_, err = engine.Instant(t.Context(), query.Request{Query: `sum(rate(orders[1m]))`})
 	require.ErrorIs(t, err, query.ErrDeltaCounter)
 	require.ErrorContains(t, err, `job "delta"`)
+}
+
+func TestRateIsRefusedExactlyIfItReadsADelta(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 3})
+	for age := int64(4); age >= 0; age-- {
+		cluster.Append(labels.FromStrings("__name__", "orders", "instance", "a", "job", "shop"), watermark-15_000*age, float64(30*(10-age)))
+	}
+	cluster.Append(labels.FromStrings("__name__", "orders", "instance", "b", "job", "shop", "otel_temporality", "delta"), watermark-120_000, 1)
+	cluster.Publish(watermark)
+	engine := newEngine(cluster, func(config *query.Config) {
+		config.GetDeltaIndex = func() topology.DeltaIndex {
+			return topology.DeltaIndex{Names: topology.DeltaNames{}.WithNames("orders")}
+		}
+	})
+	for text, isRefused := range map[string]bool{
+		`rate(orders[121s])`: true, `rate(orders[120s])`: false, `rate(orders[5m] offset 120s)`: true, `rate(orders[5m] offset 121s)`: false,
+		`rate(orders{instance="a"}[5m])`: false, `rate(orders{otel_temporality=""}[5m])`: false, `sum_over_time(orders[5m])`: false,
+		`increase({job="shop"}[5m])`: true, `irate({__name__=~"a|orders"}[5m])`: true, `resets({__name__=~"ord.+"}[5m])`: true,
+		`rate({__name__=~"(?i)ORDERS"}[5m])`: true, `rate(sum(orders)[5m:])`: true, `rate(orders[1m:15s])`: true,
+	} {
+		if _, err := engine.Instant(t.Context(), query.Request{Query: text}); isRefused {
+			require.ErrorIs(t, err, query.ErrDeltaCounter, text)
+			require.ErrorContains(t, err, `instance="b"`, text)
+		} else {
+			require.NoError(t, err, text)
+		}
+	}
 }

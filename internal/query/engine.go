@@ -83,8 +83,8 @@ type Config struct {
 	// Views and Forwarder may be nil.
 	Views     Views
 	Forwarder Forwarder
-	// HasDeltas, if set, reports whether the cluster may hold markers of OTLP deltas.
-	HasDeltas func() bool
+	// GetDeltaIndex, if set, makes counter functions refuse OTLP deltas.
+	GetDeltaIndex func() topology.DeltaIndex
 	// PartitionLabel defaults to topology.DefaultPartitionLabel.
 	PartitionLabel string
 	Limits         Limits

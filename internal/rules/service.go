@@ -47,9 +47,6 @@ type Config struct {
 	// GetClusterTime is the base of a firing alert's end. It defaults to time.Now.
 	GetClusterTime func() time.Time
 
-	// HasDeltas is query.Config.HasDeltas.
-	HasDeltas func() bool
-
 	Cluster    ruleeval.Cluster
 	Producers  gate.Producers
 	StateTable alertstore.Table
@@ -72,7 +69,7 @@ type Service struct {
 // New loads this node's rule files and returns a Service that is not started.
 func New(config Config) (s *Service, err error) {
 	env := ruleeval.NewEnvironment(ruleeval.Config{
-		MemoryLimit: config.MemoryLimit, Budget: config.Budget, GetClusterTime: config.GetClusterTime, HasDeltas: config.HasDeltas,
+		MemoryLimit: config.MemoryLimit, Budget: config.Budget, GetClusterTime: config.GetClusterTime,
 		Cluster: config.Cluster, Summaries: config.Summaries, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	s = &Service{Service: recording.New(env, config.Producers), transport: config.Transport, statusMemory: config.Budget.NewAccount("alert-lists", budget.ClassRead)}

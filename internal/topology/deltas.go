@@ -1,56 +1,87 @@
 package topology
 
 import (
+	"slices"
+
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 )
 
-// OTLP deltas are stored as they are sent, and look like a counter. So each metric name and job
-// that has deltas also has a marker series, by which queries refuse to read it as a counter:
-//
-//	panedb_otlp_delta{instance="panedb", metric=NAME, metric_job=JOB} 1
-//
-// Each delta has a marker sample at its own time, or less than DeltaMarkerInterval before it. No
-// marker precedes all deltas, so earlier steps keep their results. Stored data depends on these values.
+// OTLP deltas are stored as they are sent, and look like a counter. This label tells them from one.
 const (
-	DeltaMarkerMetric          = "panedb_otlp_delta"
-	DeltaMarkerInstance        = "panedb"
-	DeltaMarkerNameLabel       = "metric"
-	DeltaMarkerJobLabel        = "metric_job"
-	DeltaMarkerInterval  int64 = 300_000
+	TemporalityLabel = "otel_temporality"
+	DeltaTemporality = "delta"
 )
 
-// deltaMarkerLabels maps a label of a delta to the label of its marker that has the same value.
-var deltaMarkerLabels = map[string]string{model.MetricNameLabel: DeltaMarkerNameLabel, model.JobLabel: DeltaMarkerJobLabel}
+// DeltaNamesDocument is the key of the cluster's DeltaNames. Release 7a90b46 replicates and ignores it.
+const DeltaNamesDocument = "delta-names"
 
-// NewDeltaMarker returns the labels of a marker. job can be empty.
-func NewDeltaMarker(name, job string) labels.Labels {
-	return labels.FromStrings(model.MetricNameLabel, DeltaMarkerMetric, model.InstanceLabel, DeltaMarkerInstance,
-		DeltaMarkerNameLabel, name, DeltaMarkerJobLabel, job).WithoutEmpty()
+// deltaNameBits gives 1.5% of false positives at 1,000 names.
+const deltaNameBits = 1 << 16
+
+// DeltaNames is a Bloom filter, with one hash, of the metric names that have had a series of deltas. It spares
+// the queries of other names a search for deltas, and so decides no answer. The zero value is empty.
+type DeltaNames []byte
+
+func findDeltaNameBit(name string) (offset int, mask byte) {
+	bit := xxh3.HashString(name) % deltaNameBits
+	return int(bit / 8), 1 << (bit % 8)
 }
 
-// SelectMarkedSeries returns the matchers of the series that marker stands for.
-func SelectMarkedSeries(marker labels.Labels) []*labels.Matcher {
-	return []*labels.Matcher{
-		labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, marker.Get(DeltaMarkerNameLabel)),
-		labels.MustNewMatcher(labels.MatchEqual, model.JobLabel, marker.Get(DeltaMarkerJobLabel)),
+// MayContain is true for every name that was added.
+func (n DeltaNames) MayContain(name string) bool {
+	offset, mask := findDeltaNameBit(name)
+	return offset < len(n) && n[offset]&mask != 0
+}
+
+// WithNames returns a copy of n that also contains names.
+func (n DeltaNames) WithNames(names ...string) DeltaNames {
+	extended := make(DeltaNames, deltaNameBits/8)
+	copy(extended, n)
+	for _, name := range names {
+		offset, mask := findDeltaNameBit(name)
+		extended[offset] |= mask
 	}
+	return extended
 }
 
-// SelectDeltaMarkers returns the matchers of the markers of the deltas that matchers can select.
-// isExact is set if matchers select all deltas of those markers.
-func SelectDeltaMarkers(matchers []*labels.Matcher) (markerMatchers []*labels.Matcher, isExact bool) {
-	markerMatchers, isExact = []*labels.Matcher{
-		labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, DeltaMarkerMetric),
-		labels.MustNewMatcher(labels.MatchEqual, model.InstanceLabel, DeltaMarkerInstance),
-	}, true
-	for _, matcher := range matchers {
-		if name, isMarked := deltaMarkerLabels[matcher.Name]; isMarked {
-			renamed := *matcher
-			renamed.Name, markerMatchers = name, append(markerMatchers, &renamed)
-		} else {
-			isExact = false
+// SelectDeltas restricts matchers to deltas. It returns nil if they can select none.
+func (n DeltaNames) SelectDeltas(matchers []*labels.Matcher) []*labels.Matcher {
+	excludesDeltas := func(matcher *labels.Matcher) bool {
+		switch {
+		case matcher.Name != model.MetricNameLabel:
+			return matcher.Name == TemporalityLabel && !matcher.Matches(DeltaTemporality)
+		case matcher.Type == labels.MatchRegexp:
+			names := matcher.SetMatches()
+			return len(names) > 0 && !slices.ContainsFunc(names, n.MayContain)
 		}
+		return matcher.Type == labels.MatchEqual && !n.MayContain(matcher.Value)
 	}
-	return markerMatchers, isExact
+	if len(n) == 0 || slices.ContainsFunc(matchers, excludesDeltas) {
+		return nil
+	}
+	return append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchEqual, TemporalityLabel, DeltaTemporality))
 }
+
+// DeltaIndex tells a reader where a cluster may hold deltas.
+type DeltaIndex struct {
+	Names DeltaNames
+	// HasMarkers is set if the cluster may hold series of DeltaMarkerMetric.
+	HasMarkers bool
+}
+
+// DocumentReader returns the local copy of a replicated document, or nil.
+type DocumentReader interface {
+	GetDocument(key string) (value []byte, changed <-chan struct{})
+}
+
+// ReadDeltaIndex returns an index that aliases the documents.
+func ReadDeltaIndex(documents DocumentReader) DeltaIndex {
+	names, _ := documents.GetDocument(DeltaNamesDocument)
+	markers, _ := documents.GetDocument(DeltaMarkersDocument)
+	return DeltaIndex{Names: names, HasMarkers: markers != nil}
+}
+
+// IsEmpty is true for a cluster that has never had deltas.
+func (i DeltaIndex) IsEmpty() bool { return len(i.Names) == 0 && !i.HasMarkers }

@@ -44,7 +44,7 @@ func startRuleNode(t *testing.T, expression string) *ruleNode {
 	t.Cleanup(func() { require.NoError(t, transport.Close()) })
 	n.service, err = rules.New(rules.Config{
 		Patterns:  []string{harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{record: r, expr: '"+expression+"'}]}]")},
-		Directory: t.TempDir(), MemoryLimit: 1 << 30, HasDeltas: func() bool { return false },
+		Directory: t.TempDir(), MemoryLimit: 1 << 30,
 		GetClusterTime: func() time.Time { return time.UnixMilli(max(getStepTime(0), cluster.Epoch().Watermark)) },
 		Cluster:        n, Producers: n, Transport: transport, Summaries: config.Summaries,
 	})

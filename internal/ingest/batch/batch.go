@@ -263,6 +263,9 @@ func (b *Batch) GetKey(row *Row) []byte { return row.key.getBytes(b.Buffer) }
 // GetKeySize returns the length of the row's key.
 func (r *Row) GetKeySize() int { return int(r.key.Length) }
 
+// SetFloat makes the row a float sample.
+func (r *Row) SetFloat(value float64) { r.Value, r.histogramNumber = value, 0 }
+
 // GetHistogram returns the histogram of row, or nil for a float sample.
 func (b *Batch) GetHistogram(row *Row) *histogram.FloatHistogram {
 	if row.histogramNumber == 0 {

@@ -29,6 +29,7 @@ const (
 	TooManySeries
 	InvalidHistogram
 	Untranslatable
+	Collision
 	ReasonCount
 )
 
@@ -45,6 +46,7 @@ var reasons = [ReasonCount]struct {
 	TooManySeries:    {errid.Define("too-many-series", errid.Invalid), "new series over a limit on active series"},
 	InvalidHistogram: {errid.Define("invalid-histogram", errid.Invalid), "invalid native histogram"},
 	Untranslatable:   {errid.Define("otlp-untranslatable", errid.Invalid), "the OTLP data point has no Prometheus equivalent"},
+	Collision:        {errid.Define("otlp-collision", errid.Invalid), "another OTLP stream has the same labels, and has written that series within 5 minutes"},
 }
 
 // ID returns the stable error ID of the reason.

@@ -52,6 +52,9 @@ func (b *Batch) BindReplicaKey(series *Series, offset, length, firstReplica int,
 
 // SetLabels adds extra to the series of every row, replacing labels of the same name.
 func (b *Batch) SetLabels(extra map[string]string) {
+	if len(extra) == 0 {
+		return
+	}
 	var added []Label
 	for name, value := range extra {
 		added = append(added, b.EncodeLabel([]byte(name), []byte(value)))

@@ -1,25 +1,24 @@
 // Package otlp decodes OTLP/HTTP metrics requests into a batch.Batch, with
 // Prometheus's translator, and encodes the replies.
 //
-// Resources that differ get different labels, and so do streams. A delta is
+// The labels of a data point are a function of its resource, its scope and itself. No state and no other
+// point changes them, so a resend meets its first copy on any node and in any batch. A delta is
 // stored as it is, so that a resent or late one counts once. Each data point is translated by
 // itself, so one that has no Prometheus equivalent is counted as refused and affects no other.
+//
+// The files named legacy give the labels of release 7a90b46 to the points from before an upgrade.
 package otlp
 
 import (
 	"bytes"
-	"cmp"
-	"context"
 	"encoding/json"
 	"fmt"
 	"math"
-	"slices"
 
 	"go.opentelemetry.io/collector/pdata/pmetric"
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 
 	"panedb/internal/ingest/batch"
-	"panedb/internal/topology"
 )
 
 // Encoding is one of the two encodings of OTLP/HTTP, named by its Content-Type.
@@ -31,8 +30,12 @@ const (
 	JSON     Encoding = "application/json"
 )
 
-// maxAttributes bounds a resource or data point, whose translation takes quadratic time.
-const maxAttributes = 1024
+// maxAttributes bounds a resource or data point, whose translation takes quadratic time. maxScopeAttributes,
+// the default limit of the SDKs, is lower because each point of a scope takes that time again.
+const (
+	maxAttributes      = 1024
+	maxScopeAttributes = 128
+)
 
 // bodyExpansion is the memory charged for each byte of the body: a packed varint grows eightfold.
 const bodyExpansion = 8
@@ -45,15 +48,14 @@ type Request struct {
 	// RejectedPointCount counts the data points that Parse and Translate have refused.
 	RejectedPointCount int
 
-	output    *batch.Batch
-	points    []point // by pane, and within one in the order of the request
-	partBytes int
-	// deniedJobs is true for the services whose job belongs to another service.
-	deniedJobs map[Ownership]bool
+	output      *batch.Batch
+	points      []point
+	memoryLimit int64
+	names       map[string]translatedName // by attribute
 }
 
 // Parse parses the request in output.Buffer. memoryLimit is the most that output can hold.
-func (e Encoding) Parse(ctx context.Context, output *batch.Batch, memoryLimit int64, registry Registry) (*Request, error) {
+func (e Encoding) Parse(output *batch.Batch, memoryLimit int64) (*Request, error) {
 	parsed := pmetricotlp.NewExportRequest()
 	if err := e.unmarshalRequest(parsed, output); err != nil {
 		return nil, batch.ErrMalformedRequest.Errorf("the body is not an OTLP metrics request in %s: %s",
@@ -63,14 +65,7 @@ func (e Encoding) Parse(ctx context.Context, output *batch.Batch, memoryLimit in
 	if !output.Charge(pointCount*pointBytes+parsed.Metrics().ResourceMetrics().Len()*resourceBytes) || output.Err() != nil {
 		return nil, output.Err()
 	}
-	r := &Request{
-		output: output, points: make([]point, 0, pointCount),
-		// extra_label copies each key, and a growing buffer is copied too.
-		partBytes: max(int(memoryLimit-output.GetUsedBytes())/3, minPartBytes),
-	}
-	if err := r.registerJobs(ctx, registry, parsed.Metrics().ResourceMetrics()); err != nil {
-		return nil, err
-	}
+	r := &Request{output: output, memoryLimit: memoryLimit, points: make([]point, 0, pointCount), names: map[string]translatedName{}}
 	for _, source := range parsed.Metrics().ResourceMetrics().All() {
 		r.addResource(source)
 	}
@@ -81,37 +76,32 @@ func (e Encoding) Parse(ctx context.Context, output *batch.Batch, memoryLimit in
 	if totalBytes > math.MaxUint32 {
 		return nil, batch.ErrRequestTooLarge.Errorf("the translated request is larger than 4 GiB; split it")
 	}
-	if err := r.registerStreams(ctx, registry); err != nil {
-		return nil, err
-	}
-	if err := r.registerVersions(ctx, registry); err != nil {
-		return nil, err
-	}
-	r.separateStreams()
-	if err := r.registerShortDeltas(ctx, registry); err != nil {
-		return nil, err
-	}
-	r.refuseCollidingDeltas()
-	selectTargetInfoPoints(r.points)
-	// As with segments, a later part must not be too late because of an earlier one.
-	slices.SortStableFunc(r.points, func(left, right point) int {
-		return cmp.Compare(left.getTimestamp()/topology.PaneWidth, right.getTimestamp()/topology.PaneWidth)
-	})
 	return r, nil
 }
 
+// getPartBytes precedes the first row. extra_label copies each key, and a growing buffer is copied too.
+func (r *Request) getPartBytes() int {
+	return max(int(r.memoryLimit-r.output.GetUsedBytes())/3, minPartBytes)
+}
+
 func (r *Request) addResource(source pmetric.ResourceMetrics) {
-	if attributeCount := source.Resource().Attributes().Len(); attributeCount > maxAttributes {
-		removed := pmetric.NewMetrics()
-		source.MoveTo(removed.ResourceMetrics().AppendEmpty())
-		r.refusePoints(batch.TooManyLabels, removed.DataPointCount(), "a resource has %d attributes, and the limit is %d", attributeCount, maxAttributes)
-		return
-	}
-	owner := r.newResource(source.Resource())
-	for _, scope := range source.ScopeMetrics().All() {
-		scopeHash := hashScope(scope.Scope())
-		for _, metric := range scope.Metrics().All() {
-			r.addMetric(&instrument{resource: owner, scope: scope.Scope(), scopeHash: scopeHash, metric: metric})
+	attributes := source.Resource().Attributes()
+	var owner *resource
+	for _, scopeMetrics := range source.ScopeMetrics().All() {
+		if count := scopeMetrics.Scope().Attributes().Len(); attributes.Len() > maxAttributes || count > maxScopeAttributes {
+			removed := pmetric.NewMetrics()
+			scopeMetrics.MoveTo(removed.ResourceMetrics().AppendEmpty().ScopeMetrics().AppendEmpty())
+			r.refusePoints(batch.TooManyLabels, removed.DataPointCount(), "a resource has %d attributes and its scope %d, and the limits are %d and %d",
+				attributes.Len(), count, maxAttributes, maxScopeAttributes)
+			continue
+		}
+		if owner == nil {
+			owner = r.newResource(attributes, hasAmbiguousJob(attributes))
+		}
+		parent := newScope(scopeMetrics)
+		for _, metric := range scopeMetrics.Metrics().All() {
+			hash := hashTexts(parent.hash, metric.Name(), metric.Unit(), metric.Type().String())
+			r.addMetric(&instrument{resource: owner, scope: parent, metric: metric, hash: hash})
 		}
 	}
 }

@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -37,15 +38,19 @@ const exampleJSON = `{"resourceMetrics": [{
 
 // decodeWhole leaves all rows in output.
 func decodeWhole(t *testing.T, encoding Encoding, output *batch.Batch) (rejectedCount int, err error) {
-	return decodeWithRegistry(t, encoding, output, testRegistry{})
+	return decodeWithRegistry(t, encoding, output, nil)
 }
 
+// decodeWithRegistry gives the labels of release 7a90b46, unless registry is nil.
 func decodeWithRegistry(t *testing.T, encoding Encoding, output *batch.Batch, registry Registry) (rejectedCount int, err error) {
-	request, err := encoding.Parse(t.Context(), output, 1<<40, registry)
+	request, err := encoding.Parse(output, 1<<40)
+	if err == nil && registry != nil {
+		err = request.ApplyLabelSwitch(t.Context(), math.MaxInt64, registry)
+	}
 	if err != nil {
 		return 0, err
 	}
-	err = request.Translate(t.Context(), func(Part) error { return nil })
+	err = request.Translate(t.Context(), nil, func([]PointRows) error { return nil })
 	return request.RejectedPointCount, err
 }
 

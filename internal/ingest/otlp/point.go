@@ -2,19 +2,16 @@ package otlp
 
 import (
 	"iter"
-	"slices"
 
-	"github.com/prometheus/common/model"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"panedb/internal/ingest/batch"
 )
 
-// The memory charged for a point and its entries in the tables of streams.go, and estimated
-// for each sample and label.
+// The memory charged for a point, and estimated for each sample and label.
 const (
-	pointBytes  = 320
+	pointBytes  = 192
 	sampleBytes = 192
 	labelBytes  = 16
 )
@@ -24,18 +21,12 @@ const nanosecondsPerMillisecond = 1_000_000
 // instrument is one Metric message.
 type instrument struct {
 	resource    *resource
-	scope       pcommon.InstrumentationScope
-	scopeHash   uint64
+	scope       *scope
 	metric      pmetric.Metric
 	isDelta     bool
 	hasMetadata bool // set once the batch has it
-	// isNewerVersion is set by registerVersions.
-	isNewerVersion bool
-	// familyHash identifies the translated name in its resource. hash identifies the original, without
-	// its temporality and the version of its scope, which can change.
-	familyHash, hash uint64
-	// nameKeys identify the names of the series in their job.
-	nameKeys []uint64
+	// hash covers scope.hash, and the name, unit and type.
+	hash uint64
 }
 
 // dataPoint is any of pmetric's data point types.
@@ -50,22 +41,15 @@ type dataPoint interface {
 type point struct {
 	*instrument
 	data dataPoint
-	// end is the timestamp of data, which its translation clears.
-	end pcommon.Timestamp
+	// end is the timestamp of data, and timestamp that of its samples, in milliseconds.
+	end       pcommon.Timestamp
+	timestamp int64
 	// sizeBytes estimates the memory of the samples.
-	sizeBytes int
-	// seriesHash identifies the translated labels, and streamHash the OTLP stream.
-	seriesHash, streamHash uint64
-	// attributeHash identifies the attributes as they were sent, without replica labels.
-	attributeHash uint64
-	// ownership needs the addition of one of nameKeys to its key.
-	ownership     Ownership
+	sizeBytes     int
 	hasTargetInfo bool
-	// shift is added to the timestamp, in milliseconds; see registerShortDeltas.
-	shift int8
+	// legacy is set only by ApplyLabelSwitch.
+	legacy *legacyPoint
 }
-
-func (p *point) getTimestamp() int64 { return int64(p.end)/nanosecondsPerMillisecond + int64(p.shift) }
 
 func (r *Request) addMetric(source *instrument) {
 	const cumulative = pmetric.AggregationTemporalityCumulative
@@ -85,7 +69,6 @@ func (r *Request) addMetric(source *instrument) {
 
 func addPoints[Point dataPoint](r *Request, source *instrument, points iter.Seq2[int, Point], temporality pmetric.AggregationTemporality) {
 	source.isDelta = temporality == pmetric.AggregationTemporalityDelta
-	source.computeHashes()
 	name := source.metric.Name()
 	for _, data := range points {
 		switch {
@@ -96,14 +79,14 @@ func addPoints[Point dataPoint](r *Request, source *instrument, points iter.Seq2
 		case data.Attributes().Len() > maxAttributes:
 			r.refusePoints(batch.TooManyLabels, 1, "a data point of metric %.128q has over %d attributes", name, maxAttributes)
 		default:
-			r.addPoint(point{instrument: source, data: data, end: data.Timestamp()})
+			r.addPoint(point{instrument: source, data: data, end: data.Timestamp(), timestamp: int64(data.Timestamp()) / nanosecondsPerMillisecond})
 		}
 	}
 }
 
 // addPoint checks what the translator does not, and removes what it would fail on: exemplars are not stored.
 func (r *Request) addPoint(p point) {
-	name, sampleCount, valueBytes, generatedLabel := p.metric.Name(), 1, 0, ""
+	name, sampleCount, valueBytes := p.metric.Name(), 1, 0
 	switch data := p.data.(type) {
 	case pmetric.NumberDataPoint:
 		if data.ValueType() == pmetric.NumberDataPointValueTypeEmpty && !data.Flags().NoRecordedValue() {
@@ -122,23 +105,16 @@ func (r *Request) addPoint(p point) {
 			return
 		}
 		r.removeExemplars(data.Exemplars())
-		sampleCount, generatedLabel = boundCount+3, model.BucketLabel
+		sampleCount = boundCount + 3
 	case pmetric.ExponentialHistogramDataPoint:
 		r.removeExemplars(data.Exemplars())
 		valueBytes = batch.EstimateHistogramBytes(data.Positive().BucketCounts().Len() + data.Negative().BucketCounts().Len())
 	case pmetric.SummaryDataPoint:
-		sampleCount, generatedLabel = data.QuantileValues().Len()+2, model.QuantileLabel
+		sampleCount = data.QuantileValues().Len() + 2
 	}
-	attributes := p.data.Attributes()
-	keepOverwrittenAttributes(attributes, p.resource, generatedLabel)
-	for _, label := range p.resource.replicaLabels {
-		if _, isSet := attributes.Get(label.Name); !isSet {
-			attributes.PutStr(label.Name, label.Value)
-		}
-	}
-	keyBytes := p.resource.labelBytes + len(name) + len(p.metric.Unit()) + len(p.scope.Name()) + measureAttributes(attributes)
+	keyBytes := p.resource.labelBytes + p.scope.labelBytes + len(name) + len(p.metric.Unit()) + measureAttributes(p.data.Attributes())
 	p.sizeBytes = sampleCount*(sampleBytes+keyBytes) + valueBytes
-	if limit := min(r.partBytes, batch.MaxLabelBytes); p.sizeBytes > limit {
+	if limit := min(r.getPartBytes(), batch.MaxLabelBytes); p.sizeBytes > limit {
 		r.refusePoints(batch.LabelTooLong, 1, "a data point of metric %.128q becomes %d samples with %d bytes of labels each, over the limit of %d bytes",
 			name, sampleCount, keyBytes, limit)
 		return
@@ -146,7 +122,6 @@ func (r *Request) addPoint(p point) {
 	if p.data.StartTimestamp() != 0 {
 		r.output.Dropped.StartTimestamps++
 	}
-	p.computeHashes()
 	r.points = append(r.points, p)
 }
 
@@ -162,29 +137,7 @@ func measureAttributes(attributes pcommon.Map) (sizeBytes int) {
 	return sizeBytes
 }
 
-// keepOverwrittenAttributes gives the prefix exported_, as a scrape does, to each attribute that
-// the translator would replace by another value, or that would replace the resource's hash.
-func keepOverwrittenAttributes(attributes pcommon.Map, owner *resource, generatedLabel string) {
-	var names []string
-	for name, value := range attributes.All() {
-		resourceValue := owner.identity[name]
-		if name != "" && name == generatedLabel || name == model.MetricNameLabel || resourceValue != "" && resourceValue != value.AsString() {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	for _, name := range slices.Compact(names) {
-		exportedName := name
-		for isTaken := true; isTaken; _, isTaken = attributes.Get(exportedName) {
-			exportedName = model.ExportedLabelPrefix + exportedName
-		}
-		value, _ := attributes.Get(name)
-		attributes.PutStr(exportedName, value.AsString())
-		attributes.Remove(name)
-	}
-}
-
-// moveTo makes target a metric that holds only this point.
+// moveTo makes target a metric that holds only this point. p.data is valid until the next call with target.
 func (p *point) moveTo(target pmetric.Metric) {
 	target.SetName(p.metric.Name())
 	target.SetUnit(p.metric.Unit())
@@ -196,20 +149,25 @@ func (p *point) moveTo(target pmetric.Metric) {
 	switch data := p.data.(type) {
 	case pmetric.NumberDataPoint:
 		if p.metric.Type() == pmetric.MetricTypeGauge {
-			data.MoveTo(target.SetEmptyGauge().DataPoints().AppendEmpty())
+			p.data = movePoint(data, target.SetEmptyGauge().DataPoints().AppendEmpty())
 			return
 		}
 		sum := target.SetEmptySum()
 		sum.SetAggregationTemporality(temporality)
 		sum.SetIsMonotonic(p.metric.Sum().IsMonotonic())
-		data.MoveTo(sum.DataPoints().AppendEmpty())
+		p.data = movePoint(data, sum.DataPoints().AppendEmpty())
 	case pmetric.HistogramDataPoint:
 		target.SetEmptyHistogram().SetAggregationTemporality(temporality)
-		data.MoveTo(target.Histogram().DataPoints().AppendEmpty())
+		p.data = movePoint(data, target.Histogram().DataPoints().AppendEmpty())
 	case pmetric.ExponentialHistogramDataPoint:
 		target.SetEmptyExponentialHistogram().SetAggregationTemporality(temporality)
-		data.MoveTo(target.ExponentialHistogram().DataPoints().AppendEmpty())
+		p.data = movePoint(data, target.ExponentialHistogram().DataPoints().AppendEmpty())
 	case pmetric.SummaryDataPoint:
-		data.MoveTo(target.SetEmptySummary().DataPoints().AppendEmpty())
+		p.data = movePoint(data, target.SetEmptySummary().DataPoints().AppendEmpty())
 	}
+}
+
+func movePoint[Point interface{ MoveTo(Point) }](source, target Point) Point {
+	source.MoveTo(target)
+	return target
 }

@@ -2,7 +2,6 @@ package otlp
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"strconv"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"go.opentelemetry.io/collector/pdata/pcommon"
-	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"panedb/internal/topology"
 )
@@ -33,60 +31,65 @@ var serviceAttributes = []string{serviceName, serviceNamespace, serviceInstance}
 
 // promotedAttributes are the resource attributes that become labels of every series.
 var promotedAttributes = []string{
-	resourceHashAttribute, "deployment.environment", "deployment.environment.name", "host.name",
+	"deployment.environment", "deployment.environment.name", "host.name",
 	"k8s.cluster.name", "k8s.container.name", "k8s.namespace.name", "k8s.node.name", "k8s.pod.name",
 }
+
+var promotedLabels = func() (names []string) {
+	for _, attribute := range promotedAttributes {
+		names = append(names, getLabelName(attribute))
+	}
+	return names
+}()
 
 // targetInfoInterval keeps target_info within the lookback of every data point.
 const targetInfoInterval = topology.LookbackDelta / 2
 
-// resourceBytes is the memory charged for a resource and the input of the translator.
-const resourceBytes = 1536
+// resourceBytes is the memory charged for a resource and its labels.
+const resourceBytes = 1024
 
 // resource is one ResourceMetrics message.
 type resource struct {
-	request    *Request
 	attributes pcommon.Map
-	// identity has the values of job, instance and the resource's hash, by attribute name.
-	identity      map[string]string
-	replicaLabels []labels.Label
-	hash, jobHash uint64
-	// sourceHash is hash with the replica labels.
-	sourceHash uint64
-	// labelBytes estimates the labels that each series gets from the resource.
+	// job, instance and hash are the values of three of labels, or empty.
+	job, instance, hash string
+	// labels are those that each series gets from the resource, and labelBytes estimates their size.
+	labels     []labels.Label
 	labelBytes int
-
-	// input, the argument of the translator, has the attributes that become such labels.
-	input pmetric.Metrics
 	// targetInfo is empty if the resource has none, and nil before its translation.
 	targetInfo *labels.Labels
 }
 
-func (r *Request) newResource(source pcommon.Resource) *resource {
-	attributes := source.Attributes()
-	result := &resource{request: r, attributes: attributes}
-	result.addResourceHash()
-	var kept pcommon.Map
-	result.input, kept = newTranslatorInput()
-	for name, value := range attributes.All() {
-		if slices.Contains(serviceAttributes, name) || slices.Contains(promotedAttributes, name) {
-			// Of a repeated name the translator reads the first service attribute, and the last promoted one.
-			if _, isRepeated := kept.Get(name); !isRepeated || slices.Contains(promotedAttributes, name) {
-				value.CopyTo(kept.PutEmpty(name))
-			}
+// newResource sets hash if there is any attribute that job and instance do not determine,
+// apart from replica labels. The hash does not depend on the order of attributes.
+func (r *Request) newResource(attributes pcommon.Map, hashesService bool) *resource {
+	result := &resource{attributes: attributes, job: getJob(attributes)}
+	result.instance, _ = getText(attributes, serviceInstance)
+	var sum uint64
+	if hashesService {
+		sum = hashService(attributes)
+	}
+	for attribute, value := range attributes.All() {
+		name := r.translateName(attribute)
+		if name.isReplica || slices.Contains(promotedAttributes, attribute) {
+			result.addLabel(name.label, value.AsString())
+		}
+		if !name.isReplica && !slices.Contains(serviceAttributes, attribute) {
+			sum += hashAttribute(attribute, value)
 		}
 	}
-	result.labelBytes = measureAttributes(kept)
-	job, _ := getJob(kept)
-	instance, _ := getText(kept, serviceInstance)
-	resourceHash, _ := getText(kept, resourceHashAttribute)
-	result.identity = map[string]string{model.JobLabel: job, model.InstanceLabel: instance, resourceHashLabel: resourceHash, resourceHashAttribute: resourceHash}
-	result.hash, result.jobHash = hashTexts(0, job, instance, resourceHash), hashTexts(0, job)
-	result.sourceHash = result.hash
-	for _, label := range result.replicaLabels {
-		result.sourceHash += hashTexts(0, label.Name, label.Value)
+	if sum != 0 {
+		result.hash = strconv.FormatUint(sum, 16)
 	}
+	result.addLabel(model.JobLabel, result.job)
+	result.addLabel(model.InstanceLabel, result.instance)
+	result.addLabel(resourceHashLabel, result.hash)
 	return result
+}
+
+func (r *resource) addLabel(name, value string) {
+	r.labels = append(r.labels, labels.Label{Name: name, Value: value})
+	r.labelBytes += labelBytes + len(name) + len(value)
 }
 
 func getText(attributes pcommon.Map, name string) (text string, isSet bool) {
@@ -97,49 +100,26 @@ func getText(attributes pcommon.Map, name string) (text string, isSet bool) {
 	return value.AsString(), true
 }
 
-// getJob returns the label job, which is namespace/name, or absent if there is no name. Unless other
-// services can have the same job, ownership is zero.
-func getJob(attributes pcommon.Map) (job string, ownership Ownership) {
+// getJob returns the label job, which is namespace/name, or absent if there is no name.
+func getJob(attributes pcommon.Map) string {
 	name, hasName := getText(attributes, serviceName)
-	namespace, hasNamespace := getText(attributes, serviceNamespace)
-	if job = name; hasName && hasNamespace {
-		job = namespace + "/" + name
+	if namespace, hasNamespace := getText(attributes, serviceNamespace); hasName && hasNamespace {
+		return namespace + "/" + name
 	}
-	if job == "" || strings.Contains(job, "/") {
-		ownership = Ownership{Job: hashTexts(0, job), Key: hashTexts(0, job), Owner: hashTexts(0, namespace, name)}
-	}
-	return job, ownership
+	return name
 }
 
-// registerJobs sets r.deniedJobs.
-func (r *Request) registerJobs(ctx context.Context, registry Registry, resources pmetric.ResourceMetricsSlice) (err error) {
-	requests := registrationSet{}
-	for _, source := range resources.All() {
-		if _, ownership := getJob(source.Resource().Attributes()); ownership != (Ownership{}) {
-			requests.addRegistration(ownership, 0)
-		}
-	}
-	r.deniedJobs, err = requests.findDenied(ctx, registry.RegisterSeries)
-	return err
+// hasAmbiguousJob is false if splitting the job at its last slash gives the namespace and the name.
+func hasAmbiguousJob(attributes pcommon.Map) bool {
+	name, hasName := getText(attributes, serviceName)
+	namespace, _ := getText(attributes, serviceNamespace)
+	return strings.Contains(name, "/") || !hasName && namespace != ""
 }
 
-// addResourceHash sets resourceHashAttribute if there is any attribute that job and instance do
-// not determine, apart from replica labels. The hash does not depend on the order of attributes.
-func (r *resource) addResourceHash() {
-	var sum uint64
-	if _, ownership := getJob(r.attributes); r.request.deniedJobs[ownership] {
-		sum = ownership.Owner
-	}
-	for key, value := range r.attributes.All() {
-		if label := getLabelName(key); r.request.output.IsReplicaLabel([]byte(label)) {
-			r.replicaLabels = append(r.replicaLabels, labels.Label{Name: label, Value: value.AsString()})
-		} else if !slices.Contains(serviceAttributes, key) {
-			sum += hashAttribute(key, value)
-		}
-	}
-	if sum != 0 {
-		r.attributes.PutStr(resourceHashAttribute, strconv.FormatUint(sum, 16))
-	}
+func hashService(attributes pcommon.Map) uint64 {
+	name, _ := getText(attributes, serviceName)
+	namespace, _ := getText(attributes, serviceNamespace)
+	return hashTexts(0, namespace, name)
 }
 
 // selectTargetInfoPoints marks the points at whose times their resource gets a sample of
@@ -157,11 +137,11 @@ func selectTargetInfoPoints(points []point) {
 		if len(ordered) == 0 || index+1 < len(points) && points[index+1].resource == points[index].resource {
 			continue
 		}
-		slices.SortFunc(ordered, func(left, right *point) int { return cmp.Compare(left.getTimestamp(), right.getTimestamp()) })
+		slices.SortFunc(ordered, func(left, right *point) int { return cmp.Compare(left.timestamp, right.timestamp) })
 		selected, last := ordered[0], ordered[len(ordered)-1]
 		selected.hasTargetInfo = true
 		for _, p := range ordered {
-			if gap := p.getTimestamp() - selected.getTimestamp(); gap >= targetInfoInterval || p == last && gap > 0 {
+			if gap := p.timestamp - selected.timestamp; gap >= targetInfoInterval || p == last && gap > 0 {
 				selected, p.hasTargetInfo = p, true
 			}
 		}

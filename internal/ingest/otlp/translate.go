@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strconv"
+	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/otlptranslator"
-	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/metadata"
@@ -18,27 +17,20 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"panedb/internal/ingest/batch"
+	"panedb/internal/topology"
 )
 
-// The namers name as the translator does with translatorSettings.
+// labelNamer names as the translator does with translatorSettings.
 var (
-	metricNamer        = otlptranslator.MetricNamer{WithMetricSuffixes: true}
 	labelNamer         = otlptranslator.LabelNamer{UnderscoreLabelSanitization: true, PreserveMultipleUnderscores: true} //nolint:staticcheck // Stored series depend on it.
 	translatorSettings = prometheusremotewrite.Settings{
 		AddMetricSuffixes:                    true,
 		AllowDeltaTemporality:                true,
 		DisableTargetInfo:                    true,
-		PromoteResourceAttributes:            prometheusremotewrite.NewPromoteResourceAttributes(config.OTLPConfig{PromoteResourceAttributes: promotedAttributes}),
 		LabelNameUnderscoreSanitization:      true,
 		LabelNamePreserveMultipleUnderscores: true,
 	}
 )
-
-// getLabelName returns "" for an attribute that the translator refuses.
-func getLabelName(attribute string) string {
-	name, _ := labelNamer.Build(attribute)
-	return name
-}
 
 // newTranslatorInput returns a request of one empty metric, and the attributes of its resource.
 func newTranslatorInput() (pmetric.Metrics, pcommon.Map) {
@@ -52,94 +44,106 @@ func getInputMetric(input pmetric.Metrics) pmetric.Metric {
 	return input.ResourceMetrics().At(0).ScopeMetrics().At(0).Metrics().At(0)
 }
 
-// Part has indexes of the rows that a batch holds during one call of save.
-type Part struct {
-	// PointRows has one row of each data point.
-	PointRows []int
-	DeltaRows []DeltaRow
+// PointRows describes the rows of one data point, which are those of the batch from Start to before End.
+type PointRows struct {
+	Start, End int
+	// Fingerprint differs between the sources that get equal labels but must not share a series. It is 0 if IsLegacy.
+	Fingerprint uint64
+	// IsLegacy is set if the rows have the labels of release 7a90b46.
+	IsLegacy bool
+	IsDelta  bool
+	Delta    Delta
 }
 
-// DeltaRow is one row of a delta.
-type DeltaRow struct {
-	Index int
-	// Identity differs between the deltas of one series, and is equal for a resend.
-	Identity uint64
-	// Duration is the number of milliseconds from the start to the timestamp of the row, or -1 if the delta has no interval.
-	Duration int64
-}
-
-// describeDelta must precede the translation of p.
-func (p *point) describeDelta() DeltaRow {
-	start := p.data.StartTimestamp()
-	row := DeltaRow{Identity: hashTexts(p.hash+p.attributeHash+uint64(p.end), p.scope.Version(), strconv.FormatUint(uint64(start), 16)), Duration: -1}
-	if start != 0 && start < p.end {
-		row.Duration = p.getTimestamp() - int64(start/nanosecondsPerMillisecond)
-	}
-	return row
-}
-
-// Translate adds the samples to the batch in parts that fit its memory, and calls save for each.
-// The rows of the last part stay in the batch.
-func (r *Request) Translate(ctx context.Context, save func(Part) error) error {
-	t := &translation{Request: r}
+// Translate adds the samples to the batch in parts that fit its memory, sets extraLabels on them, and calls
+// save for each part. Some rows, such as those of target_info, belong to no point. The rows of the last part stay in the batch.
+func (r *Request) Translate(ctx context.Context, extraLabels map[string]string, save func([]PointRows) error) error {
+	selectTargetInfoPoints(r.points)
+	// As with segments, a later part must not be too late because of an earlier one.
+	slices.SortStableFunc(r.points, func(left, right point) int {
+		return cmp.Compare(left.timestamp/topology.PaneWidth, right.timestamp/topology.PaneWidth)
+	})
+	t := &translation{Request: r, partBytes: r.getPartBytes(), settings: translatorSettings, part: make([]PointRows, 0, len(r.points))}
+	t.settings.ExternalLabels = map[string]string{}
 	t.converter = prometheusremotewrite.NewPrometheusConverter(t)
-	var part Part
-	empty, partBytes := r.output.MarkRows(), 0
+	t.input, _ = newTranslatorInput()
+	savePart := func() error {
+		firstMarker := t.appendStaleMarkers()
+		if r.output.SetLabels(extraLabels); r.output.Err() != nil {
+			return r.output.Err()
+		}
+		t.finishStaleMarkers(firstMarker)
+		return save(t.part)
+	}
+	empty := r.output.MarkRows()
 	for index := range r.points {
 		p := &r.points[index]
-		if partBytes += p.sizeBytes; partBytes > r.partBytes {
-			if err := save(part); err != nil {
+		if t.usedBytes += p.sizeBytes; t.usedBytes > t.partBytes {
+			if err := savePart(); err != nil {
 				return err
 			}
 			r.output.DiscardRows(empty)
-			part, partBytes = Part{}, p.sizeBytes
+			t.part, t.usedBytes = t.part[:0], p.sizeBytes
 		}
-		var delta DeltaRow
-		if p.isDelta {
-			delta = p.describeDelta()
-		}
-		if rowIndex := len(r.output.Rows); t.addSamples(ctx, p) {
-			part.PointRows = append(part.PointRows, rowIndex)
-			for delta.Index = rowIndex; p.isDelta && delta.Index < len(r.output.Rows); delta.Index++ {
-				part.DeltaRows = append(part.DeltaRows, delta)
-			}
-		}
-		if p.hasTargetInfo {
-			partBytes += t.addTargetInfo(ctx, p)
+		p.moveTo(getInputMetric(t.input))
+		if p.legacy != nil {
+			t.translateLegacyPoint(ctx, p)
+		} else {
+			t.translatePoint(ctx, p)
 		}
 		if err := cmp.Or(r.output.Err(), ctx.Err()); err != nil {
 			return err
 		}
 	}
-	return save(part)
+	return savePart()
 }
 
 // translation receives the translator's output.
 type translation struct {
 	*Request
-	converter     *prometheusremotewrite.PrometheusConverter
-	hasTargetInfo bool
-	current       *point
-	zeroThreshold float64 // of current
+	converter *prometheusremotewrite.PrometheusConverter
+	// input holds only the current point. settings has the labels of labelSource as external labels.
+	input       pmetric.Metrics
+	settings    prometheusremotewrite.Settings
+	labelSource labelSource
+	current     *point
+
+	part                 []PointRows
+	usedBytes, partBytes int // the estimated memory of the part, and its limit
+	hasTargetInfo        bool
+	staleMarkers         []batch.Row // see translateLegacyPoint
 }
 
-// addSamples reports whether the point has rows. If not, it is counted as rejected.
-func (t *translation) addSamples(ctx context.Context, p *point) bool {
-	t.current, t.zeroThreshold = p, 0
-	if data, isExponential := p.data.(pmetric.ExponentialHistogramDataPoint); isExponential {
-		t.zeroThreshold = data.ZeroThreshold()
+func (t *translation) translatePoint(ctx context.Context, p *point) (hasRows bool) {
+	rows := PointRows{Fingerprint: t.computeFingerprint(p), IsDelta: p.isDelta}
+	if p.isDelta {
+		rows.Delta = p.describeDelta(t.hashPointAttributes(p.data.Attributes()))
 	}
-	rowCount := len(t.output.Rows)
-	p.moveTo(getInputMetric(p.resource.input))
-	if _, err := t.converter.FromMetrics(ctx, p.resource.input, translatorSettings); err != nil {
+	t.setLabels(p)
+	return t.addPointRows(ctx, p, rows)
+}
+
+// addPointRows completes rows and adds them to the part, or counts p as rejected.
+func (t *translation) addPointRows(ctx context.Context, p *point, rows PointRows) (hasRows bool) {
+	rows.Start = len(t.output.Rows)
+	err := t.addSamples(ctx, p)
+	rows.End = len(t.output.Rows)
+	switch {
+	case err != nil:
 		t.refusePoints(batch.Untranslatable, 1, "metric %.128q: %.300q", p.metric.Name(), err.Error())
-		return false
-	}
-	if len(t.output.Rows) == rowCount {
+	case rows.Start == rows.End:
 		t.RejectedPointCount++ // The batch has counted the samples.
-		return false
+	default:
+		t.part, hasRows = append(t.part, rows), true
 	}
-	return true
+	t.addTargetInfo(ctx, p)
+	return hasRows
+}
+
+func (t *translation) addSamples(ctx context.Context, p *point) error {
+	t.current = p
+	_, err := t.converter.FromMetrics(ctx, t.input, t.settings)
+	return err
 }
 
 // Append implements storage.AppenderV2.
@@ -152,13 +156,15 @@ func (t *translation) Append(
 	}
 	series := t.output.BindLabels(set)
 	if sample == nil {
-		t.output.AddFloat(&series, t.current.getTimestamp(), value)
+		t.output.AddFloat(&series, t.current.timestamp, value)
 		return 0, nil
 	}
 	// The translator ignores zero_threshold. Its constant stands for 0 in stored series.
-	sample.ZeroThreshold = cmp.Or(t.zeroThreshold, sample.ZeroThreshold)
+	if data, isExponential := t.current.data.(pmetric.ExponentialHistogramDataPoint); isExponential {
+		sample.ZeroThreshold = cmp.Or(data.ZeroThreshold(), sample.ZeroThreshold)
+	}
 	if t.output.Charge(batch.EstimateHistogramBytes(len(sample.PositiveBuckets) + len(sample.NegativeBuckets))) {
-		t.output.AddIntegerHistogram(&series, t.current.getTimestamp(), sample)
+		t.output.AddIntegerHistogram(&series, t.current.timestamp, sample)
 	}
 	return 0, nil
 }
@@ -166,38 +172,44 @@ func (t *translation) Append(
 func (*translation) Commit() error   { return nil }
 func (*translation) Rollback() error { return nil }
 
-// addTargetInfo adds the sample of target_info at the time of p, and returns its estimated size.
-func (t *translation) addTargetInfo(ctx context.Context, p *point) int {
-	owner := p.resource
+// addTargetInfo adds the sample of target_info for the resource of labelSource, if p has one.
+func (t *translation) addTargetInfo(ctx context.Context, p *point) {
+	if !p.hasTargetInfo {
+		return
+	}
+	owner := t.labelSource.resource
 	if owner.targetInfo == nil {
-		set, err := translateTargetInfo(ctx, owner.attributes, min(t.partBytes, batch.MaxLabelBytes))
+		set, err := translateTargetInfo(ctx, owner, min(t.partBytes, batch.MaxLabelBytes))
 		if err != nil && t.output.Refusals.Add(batch.Untranslatable, 1) {
 			t.output.Refusals.SetExample(batch.Untranslatable, "target_info: %.300q", err.Error())
 		}
 		owner.targetInfo = &set
 	}
 	if owner.targetInfo.IsEmpty() {
-		return 0
+		return
 	}
 	if !t.hasTargetInfo {
 		t.hasTargetInfo = true
 		t.output.AddMetadata(targetInfoName, metadata.Metadata{Type: model.MetricTypeGauge, Help: "Target metadata"})
 	}
 	series := t.output.BindLabels(*owner.targetInfo)
-	t.output.AddFloat(&series, p.getTimestamp(), 1)
-	return sampleBytes + batch.EstimateKeyBytes(*owner.targetInfo)
+	t.output.AddFloat(&series, p.timestamp, 1)
+	t.usedBytes += sampleBytes + batch.EstimateKeyBytes(*owner.targetInfo)
 }
 
 const targetInfoName = "target_info"
 
 // translateTargetInfo returns no labels for a resource that has no target_info. The translator
 // makes that series only beside a data point, so it is given one.
-func translateTargetInfo(ctx context.Context, attributes pcommon.Map, maxBytes int) (labels.Labels, error) {
-	if size := measureAttributes(attributes); size > maxBytes {
+func translateTargetInfo(ctx context.Context, owner *resource, maxBytes int) (labels.Labels, error) {
+	if size := measureAttributes(owner.attributes); size > maxBytes {
 		return labels.EmptyLabels(), fmt.Errorf("the resource has %d bytes of attributes, and the limit is %d", size, maxBytes)
 	}
 	input, inputAttributes := newTranslatorInput()
-	attributes.MoveTo(inputAttributes)
+	owner.attributes.CopyTo(inputAttributes)
+	if owner.hash != "" {
+		inputAttributes.PutStr(resourceHashAttribute, owner.hash)
+	}
 	getInputMetric(input).SetName("placeholder")
 	getInputMetric(input).SetEmptyGauge().DataPoints().AppendEmpty()
 	settings, collector := translatorSettings, &targetInfoCollector{}

@@ -12,20 +12,51 @@ import (
 )
 
 func (n *testNode) markDeltas(name, job string, time int64) {
-	n.Fixture.HasDeltas.Store(true)
-	n.Cluster.Append(labels.FromStrings("__name__", topology.DeltaMarkerMetric, "instance", topology.DeltaMarkerInstance,
-		topology.DeltaMarkerNameLabel, name, topology.DeltaMarkerJobLabel, job), time, 1)
+	n.Fixture.Documents.Store(topology.DeltaMarkersDocument, []byte{1})
+	n.Cluster.Append(topology.NewDeltaMarker(name, job), time, 1)
+}
+
+// deltaWriter saves a delta of 30.
+type deltaWriter func(node *testNode, name, instance, job string, time int64)
+
+// runWithEachDeltaFormat covers the deltas of this release, and those of release 7a90b46.
+func runWithEachDeltaFormat(t *testing.T, runTest func(*testing.T, deltaWriter)) {
+	t.Run("label", func(t *testing.T) {
+		runTest(t, func(node *testNode, name, instance, job string, time int64) {
+			node.Fixture.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames(name)))
+			node.Cluster.Append(labels.FromStrings("__name__", name, "instance", instance, "job", job, topology.TemporalityLabel, topology.DeltaTemporality), time, 30)
+		})
+	})
+	t.Run("marker", func(t *testing.T) {
+		runTest(t, func(node *testNode, name, instance, job string, time int64) {
+			node.markDeltas(name, job, time)
+			node.Cluster.Append(labels.FromStrings("__name__", name, "instance", instance, "job", job), time, 30)
+		})
+	})
+}
+
+func TestOnlyDeltasThatARuleReadsRecompileTheRuleSet(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: direct, expr: 'sum(rate(orders[1m]))'}]}]`))
+	previous := node.GetRuleSet()
+	node.Fixture.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames("other")))
+	require.Same(t, previous, node.GetRuleSet())
+	require.Empty(t, previous.AllRules[0].GetRisks())
+	node.Fixture.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames("other", "orders")))
+	require.Len(t, node.GetRuleSet().AllRules[0].GetRisks(), 1)
 }
 
 // The deltas of another job fail the rules from step 10 on.
 func TestStepThatDeltasFailHasNoPointUnderAnyMatcher(t *testing.T) {
+	runWithEachDeltaFormat(t, checkFailedSteps)
+}
+
+func checkFailedSteps(t *testing.T, writeDelta deltaWriter) {
 	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: direct, expr: 'sum by (job) (rate(orders[1m]))'},
   {record: copy, expr: sum by (job) (orders)}, {record: indirect, expr: 'rate(copy[1m])'}]}]`))
 	for step := range int64(15) {
 		node.Cluster.Append(labels.FromStrings("__name__", "orders", "instance", "a", "job", "shop"), startTime+step*pane, float64(step))
-		if step == 10 {
-			node.Cluster.Append(labels.FromStrings("__name__", "orders", "instance", "b", "job", "other"), startTime+step*pane, 30)
-			node.markDeltas("orders", "other", startTime+step*pane)
+		if step >= 10 {
+			writeDelta(node, "orders", "b", "other", startTime+step*pane)
 		}
 		node.Advance(startTime + step*pane)
 	}
@@ -37,13 +68,16 @@ func TestStepThatDeltasFailHasNoPointUnderAnyMatcher(t *testing.T) {
 }
 
 func TestRateOverARecordedCopyOfDeltasIsRefused(t *testing.T) {
+	runWithEachDeltaFormat(t, checkRecordedCopies)
+}
+
+func checkRecordedCopies(t *testing.T, writeDelta deltaWriter) {
 	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [
   {record: copy, expr: sum by (job) (requests)}, {record: scaled, expr: copy * 8}, {record: renamed, expr: requests, labels: {job: other}},
   {record: counted, expr: count(requests)}, {record: filtered, expr: load and on () requests}, {record: summed, expr: 'sum_over_time(requests[1d])'},
   {record: accumulated, expr: (sum(accumulated) or vector(0)) + sum(requests)}]}]`))
-	node.markDeltas("requests", "shop", startTime)
 	for step := range int64(4) {
-		node.Cluster.Append(labels.FromStrings("__name__", "requests", "instance", "a", "job", "shop"), startTime+step*pane, 30)
+		writeDelta(node, "requests", "a", "shop", startTime+step*pane)
 		node.WriteSteps(step, step)
 	}
 	for text, isRefused := range map[string]bool{

@@ -104,7 +104,7 @@ func (d *deletion) retainInputs(ctx context.Context) error {
 // canGather reports whether the samples in the windows of the rule's selectors determine its points. The deletion also removes
 // the markers of deltas and the samples after the watermark, and a sketch has other values than the samples.
 func (d *deletion) canGather(member *ruleset.Rule) bool {
-	hasDeltaRisks := d.GetInstalledRuleSet().HasDeltas && len(d.set.ListDeltaRisks(member)) > 0
+	hasDeltaRisks := len(d.set.ListDeltaRisks(member, topology.ReadDeltaIndex(d.Config.Cluster))) > 0
 	return !hasDeltaRisks && member.Lookahead == 0 && !member.IsApproximate && !member.DependsOnRange && !otherInputsPattern.MatchString(member.Query)
 }
 

@@ -52,8 +52,6 @@ type Config struct {
 	Budget      *budget.Budget
 	// GetClusterTime defaults to time.Now.
 	GetClusterTime func() time.Time
-	// HasDeltas is query.Config.HasDeltas.
-	HasDeltas func() bool
 
 	Cluster    Cluster
 	Summaries  query.Summaries
@@ -87,7 +85,7 @@ func NewEnvironment(config Config) *Environment {
 		config.GetClusterTime = time.Now
 	}
 	s := &Environment{
-		Store: ruleset.NewStore(config.Cluster, config.Logger, config.HasDeltas), Config: config,
+		Store: ruleset.NewStore(config.Cluster, config.Logger), Config: config,
 		GetClock: time.Now, GetClusterTime: config.GetClusterTime, logLimiter: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	s.Context, s.Stop = context.WithCancel(WithReservedCapacity(context.Background()))

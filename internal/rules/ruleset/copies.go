@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/compiler"
@@ -49,31 +50,65 @@ func (s *Set) ListCopies(read query.CopiedSelector) (copied []CopiedSelector) {
 }
 
 // addDeltaRisks extends GetRisks of the recording rules, before the set is shared.
-func (s *Set) addDeltaRisks() {
+func (s *Set) addDeltaRisks(deltas topology.DeltaIndex) {
 	for _, member := range s.AllRules {
 		if getRisks := member.GetRisks; member.IsRecording {
-			member.GetRisks = sync.OnceValue(func() []rewrite.Risk { return slices.Concat(getRisks(), s.ListDeltaRisks(member)) })
+			member.GetRisks = sync.OnceValue(func() []rewrite.Risk { return slices.Concat(getRisks(), s.ListDeltaRisks(member, deltas)) })
 		}
 	}
 }
 
-// ListDeltaRisks returns queries for the markers of the deltas that a counter function of member can read.
-func (s *Set) ListDeltaRisks(member *Rule) (risks []rewrite.Risk) {
+// counterSource selects samples whose values reach a counter function. Its ages are relative to fixedTime or, if that is nil, to a step.
+type counterSource struct {
+	CopiedSelector
+	fixedTime *int64
+}
+
+func (s *Set) listCounterSources(member *Rule) (sources []counterSource) {
 	plan, err := compiler.Compile(member.Text, compiler.Options{})
 	if err != nil {
 		return nil // Every step fails, whatever its samples.
 	}
 	for _, input := range plan.CounterInputs {
 		for _, source := range s.ListCopies(query.CopiedSelector{Matchers: input.Matchers, MinTime: AllTimes.After, MaxTime: AllTimes.Through}) {
-			minAge, maxAge := input.Offset+source.minAge, input.Lookback+source.maxAge+topology.DeltaMarkerInterval
-			markerMatchers, _ := topology.SelectDeltaMarkers(source.Matchers)
-			markers := &parser.MatrixSelector{
-				VectorSelector: &parser.VectorSelector{LabelMatchers: markerMatchers, OriginalOffset: time.Duration(minAge) * time.Millisecond, Timestamp: input.FixedTime},
-				Range:          time.Duration(maxAge-minAge+1) * time.Millisecond,
-			}
-			if risk := (rewrite.Risk{Text: "count(last_over_time(" + markers.String() + "))"}); !slices.Contains(risks, risk) {
-				risks = append(risks, risk)
-			}
+			source.minAge, source.maxAge = source.minAge+input.Offset, source.maxAge+input.Lookback
+			sources = append(sources, counterSource{source, input.FixedTime})
+		}
+	}
+	return sources
+}
+
+// readsNewDeltas reports whether current gives a recording rule a risk that previous does not.
+func (s *Set) readsNewDeltas(previous, current topology.DeltaNames) bool {
+	isNew := func(source counterSource) bool {
+		return previous.SelectDeltas(source.Matchers) == nil && current.SelectDeltas(source.Matchers) != nil
+	}
+	return slices.ContainsFunc(s.AllRules, func(member *Rule) bool {
+		return member.IsRecording && slices.ContainsFunc(s.listCounterSources(member), isNew)
+	})
+}
+
+// ListDeltaRisks returns queries for the deltas that a counter function of member can read, and for their markers.
+func (s *Set) ListDeltaRisks(member *Rule, deltas topology.DeltaIndex) (risks []rewrite.Risk) {
+	if deltas.IsEmpty() {
+		return nil
+	}
+	addRisk := func(source counterSource, matchers []*labels.Matcher) {
+		// The further interval also finds a series whose only sample in the window is its stale marker.
+		selector := &parser.MatrixSelector{
+			VectorSelector: &parser.VectorSelector{LabelMatchers: matchers, OriginalOffset: time.Duration(source.minAge) * time.Millisecond, Timestamp: source.fixedTime},
+			Range:          time.Duration(source.maxAge+topology.DeltaMarkerInterval-source.minAge+1) * time.Millisecond,
+		}
+		if risk := (rewrite.Risk{Text: "count(last_over_time(" + selector.String() + "))"}); !slices.Contains(risks, risk) {
+			risks = append(risks, risk)
+		}
+	}
+	for _, source := range s.listCounterSources(member) {
+		if matchers := deltas.Names.SelectDeltas(source.Matchers); matchers != nil {
+			addRisk(source, matchers)
+		}
+		if deltas.HasMarkers {
+			addRisk(source, topology.SelectDeltaMarkers(source.Matchers))
 		}
 	}
 	return risks

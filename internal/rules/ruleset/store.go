@@ -29,7 +29,6 @@ type Cluster interface {
 type Store struct {
 	documents Cluster
 	logger    *slog.Logger
-	hasDeltas func() bool
 
 	installed atomic.Pointer[Installed]
 	// installMutex serializes the changes of installed.
@@ -39,9 +38,9 @@ type Store struct {
 	assignment      *Assignment
 }
 
-// NewStore takes query.Config.HasDeltas, which may be nil.
-func NewStore(documents Cluster, logger *slog.Logger, hasDeltas func() bool) *Store {
-	store := &Store{documents: documents, logger: logger, hasDeltas: hasDeltas}
+// NewStore returns a Store that compiles the documents when they are first read.
+func NewStore(documents Cluster, logger *slog.Logger) *Store {
+	store := &Store{documents: documents, logger: logger}
 	store.installed.Store(&Installed{Set: &Set{}})
 	return store
 }
@@ -49,7 +48,7 @@ func NewStore(documents Cluster, logger *slog.Logger, hasDeltas func() bool) *St
 // Installed is the decoded form of one version of the document, the StartDocument and the deletions.
 type Installed struct {
 	encoded, encodedStart, EncodedDeletions []byte
-	HasDeltas                               bool
+	deltas                                  topology.DeltaIndex
 	Set                                     *Set
 }
 
@@ -57,14 +56,19 @@ func (s *Store) getDocuments() (documents Installed) {
 	documents.encoded, _ = s.documents.GetDocument(DocumentKey)
 	documents.encodedStart, _ = s.documents.GetDocument(StartDocumentKey)
 	documents.EncodedDeletions, _ = s.documents.GetDocument(DeletionsDocumentKey)
-	documents.HasDeltas = s.hasDeltas != nil && s.hasDeltas()
+	documents.deltas = topology.ReadDeltaIndex(s.documents)
 	return documents
 }
 
 // hasDocuments takes constant time for slices with the same address.
 func (i *Installed) hasDocuments(other Installed) bool {
+	return i.hasRuleDocuments(other) && bytes.Equal(i.deltas.Names, other.deltas.Names)
+}
+
+// hasRuleDocuments ignores the names of deltas, which any sender can add to.
+func (i *Installed) hasRuleDocuments(other Installed) bool {
 	return bytes.Equal(i.encoded, other.encoded) && bytes.Equal(i.encodedStart, other.encodedStart) &&
-		bytes.Equal(i.EncodedDeletions, other.EncodedDeletions) && i.HasDeltas == other.HasDeltas
+		bytes.Equal(i.EncodedDeletions, other.EncodedDeletions) && i.deltas.HasMarkers == other.deltas.HasMarkers
 }
 
 // GetRuleSet returns the cluster's rule set, as far as this node knows it.
@@ -80,6 +84,11 @@ func (s *Store) GetInstalledRuleSet() *Installed {
 	if previous.hasDocuments(documents) {
 		return previous
 	}
+	if previous.hasRuleDocuments(documents) && !previous.Set.readsNewDeltas(previous.deltas.Names, documents.deltas.Names) {
+		documents.Set = previous.Set
+		s.installed.Store(&documents)
+		return &documents
+	}
 	decoded, err := decodeDocument(documents.encoded)
 	var set *Set
 	if err = cmp.Or(err, decoded.applyStart(documents.encodedStart)); err == nil {
@@ -88,8 +97,8 @@ func (s *Store) GetInstalledRuleSet() *Installed {
 	if err == nil {
 		err = set.applyDeletions(documents.EncodedDeletions)
 	}
-	if err == nil && documents.HasDeltas {
-		set.addDeltaRisks()
+	if err == nil {
+		set.addDeltaRisks(documents.deltas)
 	}
 	if err != nil {
 		s.logger.Error("This node cannot read the cluster's rule set, and keeps the previous one", "err", err)

@@ -53,8 +53,7 @@ type Fixture struct {
 	MemoryLimit    int64
 	ExternalLabels map[string]string
 	// Behind is the result of ListBehind.
-	Behind    []gate.BehindProducer
-	HasDeltas atomic.Bool
+	Behind []gate.BehindProducer
 	// FreezesReaders makes tryDeletion retain no samples, as if every rule had too many inputs.
 	FreezesReaders bool
 	// IsCutOff makes the nodes lose contact with the coordinator.

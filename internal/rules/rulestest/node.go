@@ -41,7 +41,7 @@ type Node struct {
 func (f *Fixture) NewNode(directory string, patterns ...string) *Node {
 	n := &Node{Fixture: f, Member: &MemberProxy{f}}
 	n.Environment = ruleeval.NewEnvironment(ruleeval.Config{
-		MemoryLimit: f.MemoryLimit, Budget: f.MemoryBudget, HasDeltas: f.HasDeltas.Load,
+		MemoryLimit: f.MemoryLimit, Budget: f.MemoryBudget,
 		Cluster: n.Member, Summaries: switchedSummaries{f.NewConfig(0).Summaries, &f.IsUnavailable},
 	})
 	n.GetClock = func() time.Time { return f.AdvanceClock(0) }
@@ -56,7 +56,8 @@ func (f *Fixture) NewNode(directory string, patterns ...string) *Node {
 // StartServices publishes the node's rules. The test runs the loops of the services by advance.
 func (n *Node) StartServices(services Services) {
 	config := n.NewConfig(0)
-	config.Summaries, config.Views, config.HasDeltas = services.Catalog, services.Views, n.Fixture.HasDeltas.Load
+	config.Summaries, config.Views = services.Catalog, services.Views
+	config.GetDeltaIndex = func() topology.DeltaIndex { return topology.ReadDeltaIndex(n.Fixture) }
 	n.services, n.Queries, n.LoaderConfig.GetBoundary = services, query.NewEngine(config), services.GetBoundary
 	n.Engine, n.Appender = n.Queries, n.Fixture
 	n.T.Cleanup(n.StopNode)

@@ -3,7 +3,6 @@ package otlp
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 
@@ -15,8 +14,6 @@ import (
 	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/batch/batchtest"
 )
-
-type attributes = map[string]any
 
 // delta is a delta sum of 1.
 type delta struct {
@@ -220,7 +217,7 @@ func TestResetKeepsTheSeriesOfAScopeVersion(t *testing.T) {
 		"dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "5000000000", "asInt": "1"}]}}]}`
 	decodeExport := func(firstStart int) []string {
 		output := batchtest.NewBatch(fmt.Appendf(nil, `{"resourceMetrics": [{"scopeMetrics": [%s, %s]}]}`, fmt.Sprintf(scope, 0, firstStart), fmt.Sprintf(scope, 1, 2)))
-		_, err := decodeWhole(t, JSON, output)
+		_, err := decodeWithRegistry(t, JSON, output, testRegistry{})
 		require.NoError(t, err)
 		return listSamples(output)
 	}
@@ -243,34 +240,11 @@ func TestVersionsOfAScopeInOneExportGetDistinctSeries(t *testing.T) {
 	require.Len(t, slices.Compact(samples), 2)
 }
 
-func TestReplicaLabelOfAResourceIdentifiesTheSender(t *testing.T) {
-	var deltas []delta
-	for _, replica := range []attributes{nil, {"prometheus_replica": "a"}, {"prometheus.replica": "b"}} {
-		owner := attributes{"service.name": "shop", "rack": "1"}
-		maps.Copy(owner, replica)
-		deltas = append(deltas, delta{resource: owner, name: "m", end: 5e9})
-	}
-	output := batchtest.NewBatch(marshalDeltas(t, deltas...))
-	output.SetReplicaLabels([]string{"prometheus_replica"})
-	rejectedCount, err := decodeWhole(t, Protobuf, output)
-	require.NoError(t, err)
-	require.Zero(t, rejectedCount)
-	senders := map[string][]uint32{}
-	for index, row := range output.Rows {
-		key := string(output.GetKey(&output.Rows[index]))
-		senders[key] = append(senders[key], row.Sender)
-	}
-	require.Len(t, senders, 2, "m and target_info")
-	for _, ids := range senders {
-		require.Len(t, slices.Compact(ids), 3)
-	}
-}
-
 func TestGaugeAndSumOfOneNameGetDistinctSeries(t *testing.T) {
 	const points = `"dataPoints": [{"timeUnixNano": "5000000000", "asInt": "1"}]`
 	output := batchtest.NewBatch([]byte(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [
 		{"name": "m", "gauge": {` + points + `}}, {"name": "m", "sum": {"aggregationTemporality": 2, ` + points + `}}]}]}]}`))
-	_, err := decodeWhole(t, JSON, output)
+	_, err := decodeWithRegistry(t, JSON, output, testRegistry{})
 	require.NoError(t, err)
 	require.Len(t, slices.Compact(listSamples(output)), 2)
 }
@@ -280,7 +254,7 @@ func TestSuffixedSeriesShareNoSeriesWithAnotherMetric(t *testing.T) {
 	output := batchtest.NewBatch([]byte(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [
 		{"name": "m", "histogram": {"aggregationTemporality": 2, ` + points + `}}, {"name": "m", "summary": {` + points + `}},
 		{"name": "m.count", "gauge": {"dataPoints": [{"timeUnixNano": "5000000000", "asInt": "1"}]}}]}]}]}`))
-	_, err := decodeWhole(t, JSON, output)
+	_, err := decodeWithRegistry(t, JSON, output, testRegistry{})
 	require.NoError(t, err)
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(listSamples(output)))), 6)
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 )
@@ -22,7 +21,7 @@ func formatDelta(job, name, scope string, start, end int64) []byte {
 
 // sendToEachNode gives each node another of bodies first, and returns the saved samples of metric m.
 func sendToEachNode(t *testing.T, bodies ...[]byte) []string {
-	cluster := startCluster(t, clusterOptions{nodeCount: 3, partitionCount: 2})
+	cluster := startMixedCluster(t, clusterOptions{nodeCount: 3, partitionCount: 2})
 	for round := range cluster.nodes {
 		for index, body := range bodies {
 			node := cluster.nodes[(round+index)%len(cluster.nodes)]
@@ -39,20 +38,6 @@ func TestOTLPScopesOfDifferentRequestsGetDistinctSeries(t *testing.T) {
 	require.Contains(t, samples[1], `job="shop", otel_scope_name="framework", otel_stream_hash=`)
 }
 
-func TestRestoreDoesNotRenameAPlainStream(t *testing.T) {
-	labeled := strings.TrimSuffix(sendToEachNode(t, formatDelta("shop", "m", "library", -1e9, 0), formatDelta("shop", "m", "framework", -1e9, 0))[0], " @0 1")
-	require.Contains(t, labeled, "otel_stream_hash")
-	set, err := parser.NewParser(parser.Options{}).ParseMetric(labeled)
-	require.NoError(t, err)
-	cluster := startCluster(t, clusterOptions{nodeCount: 2, partitionCount: 1})
-	body := formatDelta("shop", "m", "framework", -1e9, 0)
-	requireReply(t, sendRequest(cluster.nodes[0].service.ServeOTLP, body, "Content-Type", "application/json"), http.StatusOK, 1, 0, "{}")
-	require.NoError(t, cluster.nodes[0].service.Append(t.Context(), []Sample{{Labels: set, Timestamp: testNow - 60_000, Value: 1}}, AppendOptions{Imported: true}))
-	requireReply(t, sendRequest(cluster.nodes[1].service.ServeOTLP, body, "Content-Type", "application/json"), http.StatusOK, 1, 0, "{}")
-	expected := []string{labeled + " @-60000 1", `{__name__="m", job="shop"} @0 1`}
-	require.Equal(t, expected, slices.DeleteFunc(cluster.readSamples(), func(sample string) bool { return !strings.HasPrefix(sample, `{__name__="m"`) }))
-}
-
 func TestDeltasOfOneMillisecondCountOnceEach(t *testing.T) {
 	var bodies [][]byte
 	for _, interval := range [][2]int64{{-1e9, 0}, {0, 400_000}, {400_000, 1_300_000}, {50_100_000, 50_100_000}, {50_200_000, 50_200_000}} {
@@ -66,7 +51,7 @@ func TestDeltasOfOneMillisecondCountOnceEach(t *testing.T) {
 }
 
 func TestSourcesWithDistinctExtraLabelsShareNoTimestamps(t *testing.T) {
-	node := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0]
+	node := startMixedCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0]
 	for host := range int64(20) {
 		serve := func(writer http.ResponseWriter, request *http.Request) {
 			request.URL.RawQuery = fmt.Sprint("extra_label=host=", host)
@@ -90,7 +75,7 @@ func formatExport(instance string, offset int64, scopes ...string) []byte {
 
 // sendExports returns the samples of m that have no stream labels as "instance offset value", and the number of the others.
 func sendExports(t *testing.T, nodeCount int, bodies ...[]byte) (plain []string, labeledCount int) {
-	cluster := startCluster(t, clusterOptions{nodeCount: nodeCount, partitionCount: 1})
+	cluster := startMixedCluster(t, clusterOptions{nodeCount: nodeCount, partitionCount: 1})
 	for index, body := range bodies {
 		require.Equal(t, "{}", sendRequest(cluster.nodes[index%nodeCount].service.ServeOTLP, body, "Content-Type", "application/json").Body.String())
 	}
@@ -151,32 +136,8 @@ func TestDistinctDeltasThatEndTogetherCountOnceEach(t *testing.T) {
 	}
 }
 
-func TestRestoredStreamKeepsItsLabels(t *testing.T) {
-	for _, scopes := range [][]string{{"cache", "database"}, {"database", "cache"}} {
-		source, target := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), startCluster(t, clusterOptions{nodeCount: 2, partitionCount: 1})
-		sendExport := func(cluster *testCluster, body []byte) {
-			require.Equal(t, "{}", sendRequest(cluster.nodes[0].service.ServeOTLP, body, "Content-Type", "application/json").Body.String())
-		}
-		sendExport(source, formatExport("a", 0, scopes[0]))
-		sendExport(source, formatExport("a", 1000, scopes...))
-		for _, line := range source.readSamples() {
-			var sample Sample
-			text, rest, _ := strings.Cut(line, " @")
-			_, err := fmt.Sscan(rest, &sample.Timestamp, &sample.Value)
-			require.NoError(t, err)
-			sample.Timestamp += testNow
-			sample.Labels, err = parser.NewParser(parser.Options{}).ParseMetric(text)
-			require.NoError(t, err)
-			require.NoError(t, target.nodes[1].service.Append(t.Context(), []Sample{sample}, AppendOptions{Imported: true}))
-		}
-		sendExport(source, formatExport("a", 2000, scopes...))
-		sendExport(target, formatExport("a", 2000, scopes...))
-		require.ElementsMatch(t, source.readSamples(), target.readSamples())
-	}
-}
-
 func TestEmptyIntervalInTheRequestOfItsPredecessorIsSaved(t *testing.T) {
-	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	cluster := startMixedCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
 	point := fmt.Appendf(nil, `"asInt": "1"}, {"startTimeUnixNano": "%d", "timeUnixNano": "%[1]d", "asInt": "1"}`, testNow*1e6)
 	body := bytes.Replace(formatDelta("shop", "m", "library", -1e9, 0), []byte(`"asInt": "1"}`), point, 1)
 	for range 2 {

@@ -14,25 +14,25 @@ import (
 const maxLoggedSuccessors = 1 << 14
 
 // listSuccessors returns the registrations of laterOwners, with ConcurrentTimestamp for the concurrent ones.
-func (r *Request) listSuccessors(registry Registry, laterOwners map[Ownership]bool) registrationSet {
+func (r legacyRequest) listSuccessors(laterOwners map[Ownership]bool) registrationSet {
 	type occurrence struct {
 		key, source uint64
 		export      *resource
 		timestamp   int64
 	}
-	listOccurrences := func(p *point, key uint64) [2]occurrence {
-		return [2]occurrence{{key: key, export: p.resource}, {key: key, source: p.resource.sourceHash, timestamp: p.getTimestamp()}}
+	listOccurrences := func(s *legacyStream, key uint64) [2]occurrence {
+		return [2]occurrence{{key: key, export: s.resource}, {key: key, source: s.sourceHash, timestamp: s.timestamp}}
 	}
 	owners, isShared := map[occurrence]uint64{}, map[occurrence]bool{}
-	for p, ownership := range r.iterateOwnerships {
+	for s, ownership := range r.iterateOwnerships {
 		if laterOwners[ownership] {
-			for _, key := range listOccurrences(p, ownership.Key) {
+			for _, key := range listOccurrences(s, ownership.Key) {
 				owners[key] = ownership.Owner
 			}
 		}
 	}
-	for p, ownership := range r.iterateOwnerships {
-		for _, key := range listOccurrences(p, ownership.Key) {
+	for s, ownership := range r.iterateOwnerships {
+		for _, key := range listOccurrences(s, ownership.Key) {
 			if owner, isKnown := owners[key]; isKnown && owner != ownership.Owner {
 				isShared[key] = true
 			}
@@ -41,17 +41,17 @@ func (r *Request) listSuccessors(registry Registry, laterOwners map[Ownership]bo
 	requests := registrationSet{}
 	var previous Registration
 	var previousExport *resource
-	for p, ownership := range r.iterateOwnerships {
-		stream := Registration{ownership, p.getTimestamp()}
-		if stream == previous && p.resource == previousExport {
+	for s, ownership := range r.iterateOwnerships {
+		stream := Registration{ownership, s.timestamp}
+		if stream == previous && s.resource == previousExport {
 			continue
 		}
-		previous, previousExport = stream, p.resource
-		isInterleaved := registry.ObserveStream(p.resource.sourceHash, stream, !laterOwners[ownership])
+		previous, previousExport = stream, s.resource
+		isInterleaved := r.registry.ObserveStream(s.sourceHash, stream, !laterOwners[ownership])
 		if !laterOwners[ownership] {
 			continue
 		}
-		if keys := listOccurrences(p, ownership.Key); isInterleaved || isShared[keys[0]] || isShared[keys[1]] {
+		if keys := listOccurrences(s, ownership.Key); isInterleaved || isShared[keys[0]] || isShared[keys[1]] {
 			stream.Timestamp = ConcurrentTimestamp
 		}
 		requests.addRegistration(ownership, stream.Timestamp)

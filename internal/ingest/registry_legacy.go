@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/ingest/batch"
@@ -119,16 +118,6 @@ func (r otlpRegistry) RegisterTimestamps(ctx context.Context, requests []otlp.Re
 
 func (r otlpRegistry) ObserveStream(source uint64, stream otlp.Registration, isFirstOwner bool) (isInterleaved bool) {
 	return r.service.successors.ObserveStream(source+r.extraHash+r.replicaHash, stream, isFirstOwner)
-}
-
-func (r *request) registerRestoredStreams(ctx context.Context, samples []Sample) error {
-	return otlp.RegisterRestoredStreams(ctx, otlpRegistry{request: r}, func(yield func(labels.Labels) bool) {
-		for index, sample := range samples {
-			if startsSeries(samples, index) && !yield(sample.Labels) {
-				return
-			}
-		}
-	})
 }
 
 // registerKeys returns the results of a prefix of registrations if it fails.

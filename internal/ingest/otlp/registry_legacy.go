@@ -3,13 +3,10 @@ package otlp
 import (
 	"cmp"
 	"context"
-	"iter"
 	"math"
 	"slices"
 	"strconv"
-
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
+	"strings"
 
 	"panedb/internal/ingest/batch"
 )
@@ -42,20 +39,6 @@ type Registry interface {
 	ObserveStream(source uint64, stream Registration, isFirstOwner bool) (isInterleaved bool)
 }
 
-// RegisterRestoredStreams precedes the saving of series from a backup, which lacks the registry. The owners that
-// have stream labels there yield to the others of their first request. It changes no key that is decided.
-func RegisterRestoredStreams(ctx context.Context, registry Registry, series iter.Seq[labels.Labels]) error {
-	requests := registrationSet{}
-	for set := range series {
-		if text := set.Get(streamHashLabel); text != "" {
-			owner, _ := strconv.ParseUint(text, 16, 64) // Another text gives a hash that no stream has.
-			requests.addRegistration(Ownership{Job: hashTexts(0, set.Get(model.JobLabel)), Key: owner, Owner: owner}, 0)
-		}
-	}
-	_, err := requests.findDenied(ctx, registry.RegisterSeries)
-	return err
-}
-
 // registrationSet holds the lowest Timestamp of each Ownership.
 type registrationSet map[Ownership]int64
 
@@ -86,15 +69,36 @@ func (s registrationSet) findDenied(ctx context.Context, register func(context.C
 	return denied, nil
 }
 
-func (p *point) getOwnership(nameKey uint64) Ownership {
-	return Ownership{Job: p.ownership.Job, Key: p.ownership.Key + nameKey, Owner: p.ownership.Owner}
+// registerJobs sets the resource of each legacyPoint. A job that several services can have belongs to
+// the first, and the resource hash of the others covers their service.
+func (r legacyRequest) registerJobs(ctx context.Context, points []*point) error {
+	requests, ownerships := registrationSet{}, map[*resource]Ownership{}
+	for _, p := range points {
+		if job := p.resource.job; ownerships[p.resource] == (Ownership{}) && (job == "" || strings.Contains(job, "/")) {
+			ownerships[p.resource] = Ownership{Job: hashTexts(0, job), Key: hashTexts(0, job), Owner: hashService(p.resource.attributes)}
+			requests.addRegistration(ownerships[p.resource], 0)
+		}
+	}
+	denied, err := requests.findDenied(ctx, r.registry.RegisterSeries)
+	var owner *resource
+	for index, p := range points {
+		if index == 0 || p.resource != points[index-1].resource {
+			owner = r.newResource(p.resource.attributes, denied[ownerships[p.resource]])
+		}
+		p.legacy.resource = owner
+	}
+	return err
+}
+
+func (s *legacyStream) getOwnership(nameKey uint64) Ownership {
+	return Ownership{Job: s.ownership.Job, Key: s.ownership.Key + nameKey, Owner: s.ownership.Owner}
 }
 
 // iterateOwnerships yields each point with the Ownership of each of its names.
-func (r *Request) iterateOwnerships(yield func(*point, Ownership) bool) {
-	for index := range r.points {
-		for _, nameKey := range r.points[index].nameKeys {
-			if !yield(&r.points[index], r.points[index].getOwnership(nameKey)) {
+func (r legacyRequest) iterateOwnerships(yield func(*legacyStream, Ownership) bool) {
+	for index := range r.streams {
+		for _, nameKey := range r.streams[index].nameKeys {
+			if !yield(&r.streams[index], r.streams[index].getOwnership(nameKey)) {
 				return
 			}
 		}
@@ -104,31 +108,31 @@ func (r *Request) iterateOwnerships(yield func(*point, Ownership) bool) {
 // registerStreams labels the points of each instrument that shares one of its translated names and its label
 // names with an earlier one of its job, unless it has replaced that one, as after the renaming of a scope.
 // A delta never replaces one: if its labels changed once it proved concurrent, a resend would count twice.
-func (r *Request) registerStreams(ctx context.Context, registry Registry) error {
+func (r legacyRequest) registerStreams(ctx context.Context) error {
 	requests := registrationSet{}
-	for p, ownership := range r.iterateOwnerships {
-		requests.addRegistration(ownership, p.getTimestamp())
+	for s, ownership := range r.iterateOwnerships {
+		requests.addRegistration(ownership, s.timestamp)
 	}
-	laterOwners, err := requests.findDenied(ctx, registry.RegisterSeries)
+	laterOwners, err := requests.findDenied(ctx, r.registry.RegisterSeries)
 	if err != nil {
 		return err
 	}
-	denied, err := r.listSuccessors(registry, laterOwners).findDenied(ctx, registry.RegisterSuccessors)
-	for index := range r.points {
-		p := &r.points[index]
+	denied, err := r.listSuccessors(laterOwners).findDenied(ctx, r.registry.RegisterSuccessors)
+	for index := range r.streams {
+		s := &r.streams[index]
 		isDenied := func(nameKey uint64) bool {
-			ownership := p.getOwnership(nameKey)
-			return denied[ownership] || (p.isDelta && laterOwners[ownership])
+			ownership := s.getOwnership(nameKey)
+			return denied[ownership] || (s.isDelta && laterOwners[ownership])
 		}
-		if slices.ContainsFunc(p.nameKeys, isDenied) {
-			p.addStreamLabels(p.ownership.Owner)
+		if slices.ContainsFunc(s.nameKeys, isDenied) {
+			s.addStreamLabels(s.ownership.Owner)
 		}
 	}
 	return err
 }
 
 // registerVersions sets isNewerVersion for the scopes whose export has a version that their job has sent earlier.
-func (r *Request) registerVersions(ctx context.Context, registry Registry) error {
+func (r legacyRequest) registerVersions(ctx context.Context) error {
 	type exportedScope struct {
 		export    *resource
 		scopeHash uint64
@@ -140,32 +144,32 @@ func (r *Request) registerVersions(ctx context.Context, registry Registry) error
 	}
 	lists := map[exportedScope]*versionList{}
 	versionKeys := map[*instrument]uint64{}
-	for index := range r.points {
-		p := &r.points[index]
-		if _, isKnown := versionKeys[p.instrument]; isKnown {
+	for index := range r.streams {
+		s := &r.streams[index]
+		if _, isKnown := versionKeys[s.instrument]; isKnown {
 			continue
 		}
-		key, list := hashTexts(p.scopeHash+p.resource.jobHash, p.scope.Version()), lists[exportedScope{p.resource, p.scopeHash}]
+		key, list := hashTexts(s.scope.hash+s.jobHash, s.scope.Version()), lists[exportedScope{s.resource, s.scope.hash}]
 		if list == nil {
-			list = &versionList{keys: map[uint64]bool{}, timestamp: p.getTimestamp()}
-			lists[exportedScope{p.resource, p.scopeHash}] = list
+			list = &versionList{keys: map[uint64]bool{}, timestamp: s.timestamp}
+			lists[exportedScope{s.resource, s.scope.hash}] = list
 		}
-		if versionKeys[p.instrument] = key; !list.keys[key] {
+		if versionKeys[s.instrument] = key; !list.keys[key] {
 			list.keys[key], list.keySum = true, list.keySum+key
 		}
 	}
 	getOwnership := func(source *instrument) (Ownership, int64) {
-		list := lists[exportedScope{source.resource, source.scopeHash}]
-		return Ownership{Job: source.resource.jobHash, Key: versionKeys[source], Owner: list.keySum}, list.timestamp
+		list := lists[exportedScope{source.resource, source.scope.hash}]
+		return Ownership{Job: hashTexts(0, source.resource.job), Key: versionKeys[source], Owner: list.keySum}, list.timestamp
 	}
 	requests := registrationSet{}
 	for source := range versionKeys {
 		requests.addRegistration(getOwnership(source))
 	}
-	denied, err := requests.findDenied(ctx, registry.RegisterVersions)
-	for source := range versionKeys {
-		ownership, _ := getOwnership(source)
-		source.isNewerVersion = denied[ownership]
+	denied, err := requests.findDenied(ctx, r.registry.RegisterVersions)
+	for index := 0; index < len(r.streams) && len(denied) > 0; index++ {
+		ownership, _ := getOwnership(r.streams[index].instrument)
+		r.streams[index].isNewerVersion = denied[ownership]
 	}
 	return err
 }
@@ -173,47 +177,47 @@ func (r *Request) registerVersions(ctx context.Context, registry Registry) error
 // shortDeltaLimit is the duration, in milliseconds, below which a delta needs a registered timestamp.
 const shortDeltaLimit = 10
 
-// registerShortDeltas gives the deltas of one series distinct timestamps. Their intervals are disjoint, so
+// registerShortDeltas gives r.streams, which are deltas, distinct timestamps. The intervals of a series are disjoint, so
 // if one ends in millisecond T, no delta of shortDeltaLimit or longer ends in T+1 to T+shortDeltaLimit-1,
 // nor in T unless the first also starts in T. A short delta takes the first of those that no other short one has.
 // One with an empty interval, or with no start, begins at T: its stream has only such deltas, which all register.
-func (r *Request) registerShortDeltas(ctx context.Context, registry Registry) error {
-	var pending []*point
-	for index := range r.points {
-		p := &r.points[index]
-		if start := cmp.Or(p.data.StartTimestamp(), p.end); p.isDelta && start <= p.end && p.end-start < shortDeltaLimit*nanosecondsPerMillisecond {
-			if start < p.end && start/nanosecondsPerMillisecond == p.end/nanosecondsPerMillisecond {
-				p.shift = 1
+func (r legacyRequest) registerShortDeltas(ctx context.Context) error {
+	var pending []*legacyStream
+	for index := range r.streams {
+		s := &r.streams[index]
+		if start := cmp.Or(s.data.StartTimestamp(), s.end); start <= s.end && s.end-start < shortDeltaLimit*nanosecondsPerMillisecond {
+			if start < s.end && start/nanosecondsPerMillisecond == s.end/nanosecondsPerMillisecond {
+				s.timestamp++
 			}
-			pending = append(pending, p)
+			pending = append(pending, s)
 		}
 	}
 	for len(pending) > 0 {
 		requests := make([]Registration, len(pending))
-		for index, p := range pending {
-			requests[index] = Registration{Timestamp: p.getTimestamp(), Ownership: Ownership{
-				Job:   p.ownership.Job,
-				Key:   hashTexts(p.seriesHash, strconv.FormatInt(p.getTimestamp(), 16)),
-				Owner: hashTexts(uint64(p.end), strconv.FormatUint(uint64(p.data.StartTimestamp()), 16)),
+		for index, s := range pending {
+			requests[index] = Registration{Timestamp: s.timestamp, Ownership: Ownership{
+				Job:   s.ownership.Job,
+				Key:   hashTexts(s.seriesHash, strconv.FormatInt(s.timestamp, 16)),
+				Owner: hashTexts(uint64(s.end), strconv.FormatUint(uint64(s.data.StartTimestamp()), 16)),
 			}}
 		}
-		isGranted, err := registry.RegisterTimestamps(ctx, requests)
+		isGranted, err := r.registry.RegisterTimestamps(ctx, requests)
 		if err != nil {
 			return err
 		}
-		var remaining []*point
-		for index, p := range pending {
+		var remaining []*legacyStream
+		for index, s := range pending {
 			if isGranted[index] {
 				continue
 			}
-			if p.shift++; p.shift < shortDeltaLimit {
-				remaining = append(remaining, p)
+			if s.timestamp++; s.timestamp < int64(s.end)/nanosecondsPerMillisecond+shortDeltaLimit {
+				remaining = append(remaining, s)
 			} else {
-				r.refusePoints(batch.Conflict, 1, "one series of metric %.128q has more deltas than milliseconds before %s", p.metric.Name(), batch.FormatTime(p.getTimestamp()))
+				s.legacy.isRefused = true
+				r.refusePoints(batch.Conflict, 1, "one series of metric %.128q has more deltas than milliseconds before %s", s.metric.Name(), batch.FormatTime(s.timestamp))
 			}
 		}
 		pending = remaining
 	}
-	r.points = slices.DeleteFunc(r.points, func(p point) bool { return p.shift == shortDeltaLimit })
 	return nil
 }

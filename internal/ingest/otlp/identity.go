@@ -1,0 +1,75 @@
+package otlp
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/pmetric"
+)
+
+// The translation is not injective: a.b and a_b get one name, and 1 and "1" one value. The hashes
+// of this file hold what it drops, so that a partition can tell a resend from another source.
+
+// hashTexts and its callers must not change: stored series and replicated state depend on their results.
+func hashTexts(hash uint64, texts ...string) uint64 {
+	for _, text := range texts {
+		hash = xxh3.HashStringSeed(text, hash)
+	}
+	return hash
+}
+
+func hashAttribute(name string, value pcommon.Value) uint64 {
+	return xxh3.HashStringSeed(value.AsString(), xxh3.HashString(name))
+}
+
+// hashPointAttributes ignores the order of attributes, and replica labels.
+func (r *Request) hashPointAttributes(attributes pcommon.Map) (hash uint64) {
+	for name, value := range attributes.All() {
+		if !r.translateName(name).isReplica {
+			hash += hashTexts(uint64(value.Type()), name, value.AsString())
+		}
+	}
+	return hash
+}
+
+// computeFingerprint returns PointRows.Fingerprint. It omits the values that the labels have, so
+// that consecutive points mostly have equal ones.
+func (r *Request) computeFingerprint(p *point) uint64 {
+	fingerprint := p.hash
+	if p.metric.Type() == pmetric.MetricTypeSum && p.metric.Sum().IsMonotonic() {
+		fingerprint++
+	}
+	if p.isDelta { // The deltas of one instrument add up, and their identities tell them apart.
+		return max(fingerprint, 1)
+	}
+	for name, value := range p.data.Attributes().All() {
+		if r.translateName(name).isReplica {
+			continue
+		}
+		hash := hashTexts(uint64(value.Type()), name)
+		if text := value.Str(); text == "" || strings.Contains(text, valueSeparator) {
+			hash = hashTexts(hash, text)
+		}
+		fingerprint += hash
+	}
+	return max(fingerprint, 1)
+}
+
+// Delta describes a data point with delta temporality.
+type Delta struct {
+	// Identity differs between the deltas of one series, and is equal for a resend.
+	Identity uint64
+	// Duration is the number of milliseconds from the start to the timestamp of the rows, or -1 if the delta has no interval.
+	Duration int64
+}
+
+func (p *point) describeDelta(attributeHash uint64) Delta {
+	start := p.data.StartTimestamp()
+	delta := Delta{Identity: hashTexts(p.hash+attributeHash+uint64(p.end), p.scope.Version(), strconv.FormatUint(uint64(start), 16)), Duration: -1}
+	if start != 0 && start < p.end {
+		delta.Duration = p.timestamp - int64(start/nanosecondsPerMillisecond)
+	}
+	return delta
+}
