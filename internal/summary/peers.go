@@ -160,13 +160,14 @@ func (p *peers) probe(node topology.NodeID) bool {
 	return !state.isSuspect
 }
 
-// watch probes a node until ctx ends, and reports each outcome.
+// watch probes a node until ctx ends, and reports each outcome. A node that is not alive may answer
+// probes on an established connection, but no call that needs a new one.
 func (p *peers) watch(ctx context.Context, node topology.NodeID, report func(isResponsive bool)) {
 	interval := p.getProbeInterval()
 	timer := time.AfterFunc(interval, func() {
 		// Thousands of reads can wait for a scan, so a long call checks less often.
 		for start, isRunning := time.Now(), ctx.Err() == nil; isRunning; isRunning = syncutil.Sleep(ctx, min(max(interval, time.Since(start)/8), maxProbeInterval)) {
-			report(p.isLocal(node) || p.probe(node))
+			report(p.isLocal(node) || p.probe(node) && p.isAlive(node))
 		}
 	})
 	context.AfterFunc(ctx, func() { timer.Stop() })

@@ -134,7 +134,7 @@ func (d *Driver) compareWithCatalog(now int64) metadata.Update {
 		if member.report.Round == 0 && now < d.startedAt+connectTimePerNode*int64(len(d.members)) {
 			continue
 		}
-		if isAlive := !member.isDead(now) && !d.isolatedNodes[member.id]; isAlive != d.catalog.Nodes[member.id].Alive {
+		if isAlive := d.isAlive(member, now); isAlive != d.catalog.Nodes[member.id].Alive {
 			update.Alive[member.id] = isAlive
 		}
 	}

@@ -44,8 +44,9 @@ func (g linkGraph) countZones(nodes, excluded map[topology.NodeID]bool) int {
 	return len(zones)
 }
 
-// findIsolatedNodes returns the nodes with faulty links to otherwise healthy nodes of two zones.
-func (g linkGraph) findIsolatedNodes() map[topology.NodeID]bool {
+// findIsolatedNodes returns the nodes with faulty links to otherwise healthy nodes of two zones. For
+// a node among previous, the other ends need not be healthy, since reports of one fault arrive one by one.
+func (g linkGraph) findIsolatedNodes(previous map[topology.NodeID]bool) map[topology.NodeID]bool {
 	zoneCounts := map[topology.NodeID]int{}
 	for id, peers := range g.peers {
 		zoneCounts[id] = g.countZones(peers, nil)
@@ -63,7 +64,9 @@ func (g linkGraph) findIsolatedNodes() map[topology.NodeID]bool {
 	for id, peers := range g.peers {
 		unhealthy[id] = isolated[id] || g.countZones(peers, isolated) > 0
 	}
-	maps.DeleteFunc(isolated, func(id topology.NodeID, _ bool) bool { return g.countZones(g.peers[id], unhealthy) < 2 })
+	maps.DeleteFunc(isolated, func(id topology.NodeID, _ bool) bool {
+		return !previous[id] && g.countZones(g.peers[id], unhealthy) < 2
+	})
 	if 2*len(isolated) >= len(g.zones) && g.countZones(isolated, nil) > 1 {
 		return nil // The cause is not theirs.
 	}
@@ -82,11 +85,13 @@ func (d *Driver) observeLinks(now int64) {
 			}
 		}
 	}
-	if d.isolatedNodes = nil; len(graph.peers) > 0 {
+	if len(graph.peers) > 0 {
 		graph.zones = d.numberZones()
-		d.isolatedNodes = graph.findIsolatedNodes()
 	}
+	d.isolatedNodes = graph.findIsolatedNodes(d.isolatedNodes)
 }
+
+func (d *Driver) isAlive(m *member, now int64) bool { return !m.isDead(now) && !d.isolatedNodes[m.id] }
 
 // numberZones returns a number for the zone of each member.
 func (d *Driver) numberZones() map[topology.NodeID]int {

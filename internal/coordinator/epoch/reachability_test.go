@@ -37,7 +37,7 @@ func TestIsolatedNodes(t *testing.T) {
 				}
 			}
 		}
-		require.Equal(t, test.expected, slices.Sorted(maps.Keys(graph.findIsolatedNodes())), name)
+		require.Equal(t, test.expected, slices.Sorted(maps.Keys(graph.findIsolatedNodes(nil))), name)
 	}
 }
 

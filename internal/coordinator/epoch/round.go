@@ -299,7 +299,7 @@ func (d *Driver) getNextRoundDelay() int64 {
 func (d *Driver) dropSuspects(now int64) {
 	d.checkedAt = now
 	maps.DeleteFunc(d.awaitedReports, func(id topology.NodeID, _ bool) bool { return d.members[id].isSuspect(now) })
-	maps.DeleteFunc(d.awaitedOwners, func(id topology.NodeID, _ bool) bool { return d.members[id].isDead(now) })
+	maps.DeleteFunc(d.awaitedOwners, func(id topology.NodeID, _ bool) bool { return !d.isAlive(d.members[id], now) })
 }
 
 // restartReplyTimeouts restarts the timeouts of nodes that were alive before the coordinator paused.

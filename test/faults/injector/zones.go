@@ -71,7 +71,8 @@ func (i *injector) impairZone(impair impairment, isKilled bool) error {
 	ctx, cancel := context.WithCancel(i.ctx)
 	defer cancel()
 	probes.Go(func() {
-		i.load.MeasureInterruptions(ctx, listNodeURLs(healthy), math.MaxInt64, i.config.MaxInterruption)
+		longest := i.load.MeasureInterruptions(ctx, listNodeURLs(healthy), math.MaxInt64, i.config.MaxInterruption)
+		i.recordStep("longest interruption %.1f s", longest.Seconds())
 	})
 
 	i.recordStep("impair %v of zone %s", link.inside, members[0].getZone())

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -117,12 +118,12 @@ func (w *Workload) IsServing(ctx context.Context, nodeURL string) bool {
 }
 
 // MeasureInterruptions probes each node for duration, and then until it serves. It records the
-// longest time without a successful probe, which must be under limit.
-func (w *Workload) MeasureInterruptions(ctx context.Context, nodeURLs []string, duration, limit time.Duration) {
+// longest time without a successful probe, which must be under limit, and returns the maximum over the nodes.
+func (w *Workload) MeasureInterruptions(ctx context.Context, nodeURLs []string, duration, limit time.Duration) time.Duration {
 	var probes sync.WaitGroup
-	defer probes.Wait()
+	interruptions := make([]time.Duration, len(nodeURLs))
 	startTime := time.Now()
-	for _, nodeURL := range nodeURLs {
+	for index, nodeURL := range nodeURLs {
 		probes.Go(func() {
 			var longest time.Duration
 			for servedAt := startTime; servedAt.Sub(startTime) < duration && longest < limit && Sleep(ctx, retryDelay); {
@@ -133,6 +134,9 @@ func (w *Workload) MeasureInterruptions(ctx context.Context, nodeURLs []string, 
 				}
 			}
 			w.Recorder.Record(history.Event{Interruption: &history.Interruption{URL: nodeURL, Duration: longest.Milliseconds(), Limit: limit.Milliseconds()}})
+			interruptions[index] = longest
 		})
 	}
+	probes.Wait()
+	return slices.Max(interruptions)
 }
