@@ -135,6 +135,7 @@ func NewDriver(config Config, state metadata.State, now, clock int64) *Driver {
 	d.members, d.awaitedReports = map[topology.NodeID]*member{}, map[topology.NodeID]bool{}
 	d.groups = slices.Repeat([]groupState{{progressedAt: now, series: UnknownSize, diskBytes: UnknownSize}}, len(state.Catalog.Groups))
 	d.SetCatalog(state.Catalog, now)
+	d.restoreDowntimes(state.Downtimes, now)
 	return d
 }
 
@@ -303,7 +304,7 @@ func (d *Driver) openEpoch(now int64) {
 		d.nextDemandAt = max(d.nextDemandAt, now-demandWindow) + demandInterval
 	}
 	d.phase, d.openedAt, d.isDemanded = phaseOpening, now, false
-	d.propose(metadata.Command{Open: &opened})
+	d.propose(metadata.Command{Open: &opened, Downtimes: d.measureDowntimes(now)})
 }
 
 // getLateness returns the longest lateness window that any member has. A shorter one refuses

@@ -53,7 +53,13 @@ type State struct {
 	LastNode  topology.NodeID // the highest ID assigned
 	Opened    Opened
 	Published Published
+	// Downtimes is that of the last Open command.
+	Downtimes Downtimes `json:",omitempty"`
 }
+
+// Downtimes holds, for each unreachable member, the milliseconds for which coordinators have waited
+// for its answer. It needs topology.ClusterVersion3.
+type Downtimes map[topology.NodeID]int64
 
 // NewState returns the state of a cluster that was founded with catalog.
 func NewState(catalog *Catalog) State {
@@ -79,6 +85,8 @@ type Command struct {
 	// With the zero epoch, it precedes the forced recovery of a partition's damaged log.
 	SkipAhead *topology.Epoch `json:"skipAhead,omitempty"`
 
+	// Downtimes accompanies Open.
+	Downtimes Downtimes `json:"downtimes,omitempty"`
 	// Restored, with SkipAhead, holds the dropped changes that the survivors' catalogs still have.
 	Restored *Delta `json:"restored,omitempty"`
 	// SeenVersion, unless it is 0, is the catalog version that the sender of a Join, SetState or
@@ -129,7 +137,7 @@ func (s State) Apply(command Command) (State, error) {
 		if opened.Number != s.Opened.Number+1 || opened.Watermark < s.Opened.Watermark {
 			return s, ErrStaleCommand.Errorf("cannot open epoch %+v after %+v", opened.Epoch, s.Opened.Epoch)
 		}
-		s.Opened = opened
+		s.Opened, s.Downtimes = opened, command.Downtimes
 	case command.Publish != nil:
 		if command.Publish.Epoch != s.Opened.Epoch {
 			return s, ErrStaleCommand.Errorf("cannot publish epoch %+v: the open epoch is %+v", command.Publish.Epoch, s.Opened.Epoch)
