@@ -6,7 +6,7 @@
 //  1. replaces replicas on lost, draining and long-unreachable nodes, and reaches the replica count;
 //  2. in a large cluster, gives nodes a role and moves partitions off the dedicated ones;
 //  3. spreads each group over as many zones as possible;
-//  4. balances replicas, then leaders, by measured load.
+//  4. balances replicas by measured load and disk use, and then leaders by load.
 //
 // Group 0 is the metadata group. It has its own replica count and no load.
 package allocation
@@ -70,7 +70,10 @@ type Group struct {
 	// Replicas are the voters. Desired differs from it while the group moves. Both are sorted.
 	Replicas, Desired []topology.NodeID
 	Leader            topology.NodeID // 0 if the group has none
-	Load              float64
+	// Load is the number of active series, and DiskBytes the size of one replica's files.
+	Load, DiskBytes float64
+	// size is DiskBytes in units of Load. The planner sets it.
+	size float64
 }
 
 // Cluster is the input of ComputePlan.
@@ -157,11 +160,11 @@ func AssignInitial(nodes []Node, partitionCount, replicaCount int) ([][]topology
 // nodeState is a Node with the totals that the planner maintains. Loads count desired replicas.
 type nodeState struct {
 	Node
-	load, leaderLoad   float64
-	ledCount           int // of partitions
-	incoming, outgoing int
-	groups             []int
-	holdsNoPartition   bool // because of its role
+	load, size, leaderLoad float64
+	ledCount               int // of partitions
+	incoming, outgoing     int
+	groups                 []int
+	holdsNoPartition       bool // because of its role
 }
 
 func (n *nodeState) isActive() bool { return !n.Lost && !n.Draining }
@@ -176,8 +179,10 @@ func (n *nodeState) getDestinationCost() float64 {
 	if n.HasSlowStorage {
 		return math.Inf(1)
 	}
-	return n.load
+	return n.getUsage()
 }
+
+func (n *nodeState) getUsage() float64 { return n.load + n.size }
 
 func (n *nodeState) canReceive() bool { return n.isActive() && n.UnreachableFor == 0 }
 
@@ -231,11 +236,12 @@ func newPlanner(cluster Cluster) *planner {
 	for _, group := range p.groups {
 		fixedLoad += group.Load / float64(10*len(p.groups))
 	}
+	sizePerByte := computeSizePerByte(p.groups, fixedLoad)
 	for index := range p.groups {
 		group := &p.groups[index]
-		group.Load += fixedLoad
+		group.Load, group.size = group.Load+fixedLoad, group.DiskBytes*sizePerByte
 		if index == 0 {
-			group.Load = 0
+			group.Load, group.size = 0, 0
 		}
 		p.account(index, 1)
 		for _, id := range group.Desired {
@@ -254,6 +260,7 @@ func (p *planner) account(index, sign int) {
 	group := &p.groups[index]
 	for _, id := range group.Desired {
 		p.byID[id].load += float64(sign) * group.Load
+		p.byID[id].size += float64(sign) * group.size
 		if !slices.Contains(group.Replicas, id) {
 			p.byID[id].incoming += sign
 			if leader := p.byID[group.Leader]; leader != nil {

@@ -13,13 +13,25 @@ const (
 	maxDestinations        = 32
 	// Every query waits for the coordinator, so from unloadCoordinatorSize nodes it has the least share of leaders.
 	unloadCoordinatorSize = 16
+	// Disk use weighs as much as load from fullWeightBytes per active series, about 10 hours of samples.
+	// Below that it weighs less, because it mostly shows which partitions have taken a checkpoint.
+	fullWeightBytes = 2048
 )
 
-// balanceReplicas moves replicas from the most to the least loaded nodes. A move must narrow the
-// gap between its two nodes by more than the tolerance, so the process cannot oscillate.
+// computeSizePerByte returns the factor that gives all groups' files at most their total load.
+func computeSizePerByte(groups []Group, fixedLoad float64) float64 {
+	var load, diskBytes float64
+	for _, group := range groups {
+		load, diskBytes = load+group.Load+fixedLoad, diskBytes+group.DiskBytes
+	}
+	return 1 / max(diskBytes/load, fullWeightBytes)
+}
+
+// balanceReplicas moves replicas from the most to the least used nodes. A move must lower the sum of
+// the nodes' squared loads and sizes by more than a tolerance, so the process cannot oscillate.
 func (p *planner) balanceReplicas() {
 	nodes := slices.DeleteFunc(slices.Clone(p.nodes), func(node *nodeState) bool { return !node.canReceive() || node.holdsNoPartition })
-	slices.SortStableFunc(nodes, func(a, b *nodeState) int { return cmp.Compare(a.load, b.load) })
+	slices.SortStableFunc(nodes, func(a, b *nodeState) int { return cmp.Compare(a.getUsage(), b.getUsage()) })
 	var destinations []*nodeState
 	meanLoad := 0.0
 	for _, node := range nodes {
@@ -28,7 +40,7 @@ func (p *planner) balanceReplicas() {
 	zoneCounts, tolerance := map[string]int{}, balanceTolerance*meanLoad
 	for _, node := range nodes {
 		if p.cluster.IsBusy && node.load >= underusedLoad*meanLoad {
-			break
+			continue
 		}
 		if !node.Slow && node.incoming < maxRebalancesPerNode && zoneCounts[node.Zone] < maxDestinationsPerZone && len(destinations) < maxDestinations {
 			zoneCounts[node.Zone]++
@@ -37,7 +49,7 @@ func (p *planner) balanceReplicas() {
 	}
 	for _, source := range slices.Backward(nodes) {
 		for _, destination := range destinations {
-			if destination.incoming >= maxRebalancesPerNode || source.load-destination.load <= tolerance {
+			if destination.incoming >= maxRebalancesPerNode || max(source.load-destination.load, source.size-destination.size) <= tolerance {
 				continue
 			}
 			if group := p.chooseGroupToMove(source, destination, tolerance); group != 0 {
@@ -49,12 +61,12 @@ func (p *planner) balanceReplicas() {
 
 // chooseGroupToMove returns the partition group whose move best evens out two nodes, or 0.
 func (p *planner) chooseGroupToMove(source, destination *nodeState, tolerance float64) int {
-	gap := source.load - destination.load
+	loadGap, sizeGap := source.load-destination.load, source.size-destination.size
 	best, bestGain := 0, 0.0
 	for _, index := range source.groups {
 		group := &p.groups[index]
-		gain := group.Load * (gap - group.Load) // half the decrease of the sum of squared loads
-		if group.Load+tolerance >= gap || gain <= bestGain || destination.HasSlowStorage || !p.canJoin(destination, index, withoutNode(group.Desired, source.ID)) {
+		gain := group.Load*(loadGap-group.Load) + group.size*(sizeGap-group.size) // half the decrease of the sum of squares
+		if gain <= max(bestGain, tolerance*max(group.Load, group.size)) || destination.HasSlowStorage || !p.canJoin(destination, index, withoutNode(group.Desired, source.ID)) {
 			continue
 		}
 		keepsZones := source.Zone == destination.Zone || p.countInZone(group.Desired, destination.Zone) < p.countInZone(group.Desired, source.Zone)

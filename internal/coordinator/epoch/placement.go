@@ -178,7 +178,8 @@ func (d *Driver) describeCluster(now int64) allocation.Cluster {
 	}
 	for index, group := range d.catalog.Groups {
 		cluster.Groups = append(cluster.Groups, allocation.Group{
-			Replicas: group.Replicas, Desired: group.Desired, Leader: d.getLeader(index, now), Load: float64(max(d.groups[index].series, 0)),
+			Replicas: group.Replicas, Desired: group.Desired, Leader: d.getLeader(index, now),
+			Load: float64(max(d.groups[index].series, 0)), DiskBytes: float64(max(d.groups[index].diskBytes, 0)),
 		})
 	}
 	return cluster
