@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 	"net/http"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,21 +66,31 @@ func addBenchmarkPoints(metric pmetric.Metric, isHistogram bool, temporality pme
 	}
 }
 
+// getCPUTime returns that of the process, in nanoseconds.
+func getCPUTime() int64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Its arguments are valid.
+	return usage.Utime.Nano() + usage.Stime.Nano()
+}
+
 // BenchmarkOTLP times requests to one node, from the body to the reply.
 func BenchmarkOTLP(b *testing.B) {
 	for _, temporality := range []pmetric.AggregationTemporality{pmetric.AggregationTemporalityCumulative, pmetric.AggregationTemporalityDelta} {
 		for _, podCount := range []int{1, 80} {
 			b.Run(fmt.Sprintf("%s/points=%d", temporality, podCount*benchmarkPodPoints), func(b *testing.B) {
 				node, timestamp := startCluster(b, clusterOptions{nodeCount: 1, partitionCount: 4}).nodes[0], testNow-3_600_000
+				var cpuTime int64
 				for b.Loop() {
 					b.StopTimer()
 					timestamp += 100
 					body := marshalBenchmarkExports(podCount, temporality, timestamp)
 					b.StartTimer()
+					cpuTime -= getCPUTime()
 					reply := sendRequest(node.service.ServeOTLP, body, "Content-Type", protobufMediaType)
+					cpuTime += getCPUTime()
 					require.True(b, reply.Code == http.StatusOK && reply.Body.Len() == 0, reply.Body)
 				}
-				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*podCount*benchmarkPodPoints), "ns/point")
+				b.ReportMetric(float64(cpuTime)/float64(b.N*podCount*benchmarkPodPoints), "cpu-ns/point")
 			})
 		}
 	}

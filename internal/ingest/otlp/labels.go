@@ -37,7 +37,7 @@ func newScope(source pmetric.ScopeMetrics) *scope {
 	for name, value := range s.Attributes().All() {
 		s.hash += hashAttribute(name, value)
 	}
-	s.labelBytes = len(s.Name()) + len(s.Version()) + len(s.schemaURL) + measureAttributes(s.Attributes())
+	s.labelBytes = 3*(labelBytes+len(scopeLabelPrefix)) + len(s.Name()) + len(s.Version()) + len(s.schemaURL) + measureAttributes(s.Attributes())
 	return s
 }
 

@@ -44,9 +44,9 @@ type point struct {
 	// end is the timestamp of data, and timestamp that of its samples, in milliseconds.
 	end       pcommon.Timestamp
 	timestamp int64
-	// sizeBytes estimates the memory of the samples.
-	sizeBytes     int
-	hasTargetInfo bool
+	// sizeBytes estimates the memory of the samples, and keyBytes that of each one's key.
+	sizeBytes, sampleCount, keyBytes int
+	hasTargetInfo                    bool
 	// legacy is set only by ApplyLabelSwitch.
 	legacy *legacyPoint
 }
@@ -113,7 +113,7 @@ func (r *Request) addPoint(p point) {
 		sampleCount = data.QuantileValues().Len() + 2
 	}
 	keyBytes := p.resource.labelBytes + p.scope.labelBytes + len(name) + len(p.metric.Unit()) + measureAttributes(p.data.Attributes())
-	p.sizeBytes = sampleCount*(sampleBytes+keyBytes) + valueBytes
+	p.sizeBytes, p.sampleCount, p.keyBytes = sampleCount*(sampleBytes+keyBytes)+valueBytes, sampleCount, keyBytes
 	if limit := min(r.getPartBytes(), batch.MaxLabelBytes); p.sizeBytes > limit {
 		r.refusePoints(batch.LabelTooLong, 1, "a data point of metric %.128q becomes %d samples with %d bytes of labels each, over the limit of %d bytes",
 			name, sampleCount, keyBytes, limit)

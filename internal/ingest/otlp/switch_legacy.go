@@ -46,7 +46,7 @@ func (r *Request) ApplyLabelSwitch(ctx context.Context, switchTime int64, regist
 		if p := &r.points[index]; p.timestamp-topology.LookbackDelta < switchTime {
 			p.legacy, points = &legacyPoint{isEnded: p.timestamp >= switchTime}, append(points, p)
 			if p.legacy.isEnded {
-				p.sizeBytes *= 2
+				p.sizeBytes, p.sampleCount = 2*p.sizeBytes, 2*p.sampleCount
 			}
 		}
 	}

@@ -76,6 +76,7 @@ func (r *Request) Translate(ctx context.Context, extraLabels map[string]string, 
 		return save(t.part)
 	}
 	empty := r.output.MarkRows()
+	t.allocatePart(r.points)
 	for index := range r.points {
 		p := &r.points[index]
 		if t.usedBytes += p.sizeBytes; t.usedBytes > t.partBytes {
@@ -84,6 +85,7 @@ func (r *Request) Translate(ctx context.Context, extraLabels map[string]string, 
 			}
 			r.output.DiscardRows(empty)
 			t.part, t.usedBytes = t.part[:0], p.sizeBytes
+			t.allocatePart(r.points[index:])
 		}
 		p.moveTo(getInputMetric(t.input))
 		if p.legacy != nil {
@@ -112,6 +114,19 @@ type translation struct {
 	usedBytes, partBytes int // the estimated memory of the part, and its limit
 	hasTargetInfo        bool
 	staleMarkers         []batch.Row // see translateLegacyPoint
+}
+
+// allocatePart grows the batch once for those of points that fit in a part.
+func (t *translation) allocatePart(points []point) {
+	sizeBytes, keyBytes, rowCount := 0, 0, 0
+	for index := 0; index < len(points) && sizeBytes+points[index].sizeBytes <= t.partBytes; index++ {
+		p := &points[index]
+		sizeBytes, keyBytes, rowCount = sizeBytes+p.sizeBytes, keyBytes+p.sampleCount*p.keyBytes, rowCount+p.sampleCount
+		if p.hasTargetInfo {
+			rowCount++
+		}
+	}
+	t.output.Grow(keyBytes, rowCount)
 }
 
 func (t *translation) translatePoint(ctx context.Context, p *point) (hasRows bool) {
