@@ -22,8 +22,12 @@ import (
 
 // buildNextRelease returns a binary that supports one more cluster version than this one.
 func buildNextRelease(t *testing.T) string {
+	return buildWithFlags(t, fmt.Sprintf("-X panedb/internal/buildinfo.Version=next -X panedb/internal/topology.maxClusterVersion=%d", topology.GetMaxClusterVersion()+1))
+}
+
+// buildWithFlags returns this release, built with the flags of the linker.
+func buildWithFlags(t *testing.T, flags string) string {
 	path := filepath.Join(t.TempDir(), "panedb")
-	flags := fmt.Sprintf("-X panedb/internal/buildinfo.Version=next -X panedb/internal/topology.maxClusterVersion=%d", topology.GetMaxClusterVersion()+1)
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-ldflags", flags, "-o", path, "panedb/cmd/panedb").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return path
