@@ -5,8 +5,8 @@
 //
 //	alerting, recording
 //	gate
-//	ruleeval
-//	ruleset, alertstore, notifier
+//	ruleeval, notifier
+//	ruleset, alertstore
 package rules
 
 import (

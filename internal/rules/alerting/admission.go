@@ -95,17 +95,3 @@ func (a *admission) addAlerts(state *alertRule, count int) {
 	defer a.mutex.Unlock()
 	a.activeCount, a.counts[state] = a.activeCount+count, a.counts[state]+count
 }
-
-// backlog is the size of one kind of output of a node's rules that waits to be delivered or written.
-type backlog struct{ total, limit, share int64 }
-
-func measureBacklog(limit int, states map[string]*alertRule, count func(*alertRule) int64) backlog {
-	measured := backlog{limit: int64(limit), share: int64(limit / max(1, len(states)))}
-	for _, state := range states {
-		measured.total += count(state)
-	}
-	return measured
-}
-
-// isExceededBy reports whether the backlog is over its limit, and a rule with count elements over its even share.
-func (b backlog) isExceededBy(count int64) bool { return b.total > b.limit && count > b.share }

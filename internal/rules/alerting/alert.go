@@ -7,12 +7,12 @@ import (
 	"time"
 	"unique"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
 	"panedb/internal/rules/gate"
+	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/serieskey"
@@ -29,31 +29,14 @@ const (
 
 func (s AlertState) String() string { return [...]string{"inactive", "pending", "firing"}[s] }
 
-// labelSet is interned, so a host's labels are in memory once however many rules it fires.
-type labelSet = unique.Handle[labels.Labels]
-
-// alertLabels stands for the labels of an alert, which are built only to write or send them.
-type alertLabels struct {
-	// source labels a row of the expression. added is the rule's expanded labels and its name.
-	source, added labelSet
-	// sourceHash tells apart the rows that give one alert, in saved state.
-	sourceHash uint64
-}
+type (
+	labelSet    = notifier.LabelSet
+	alertLabels = notifier.AlertLabels
+)
 
 func newAlertLabels(source labels.Labels, added labelSet) alertLabels {
 	buffer := make([]byte, 0, 1024)
-	return alertLabels{unique.Make(source), added, hashLabels(source, &buffer).Lo}
-}
-
-// load resets builder to the labels of the alert.
-func (l alertLabels) load(builder *labels.Builder) *labels.Builder {
-	return loadAlertLabels(builder, l.source.Value(), l.added)
-}
-
-func loadAlertLabels(builder *labels.Builder, source labels.Labels, added labelSet) *labels.Builder {
-	builder.Reset(source)
-	added.Value().Range(func(label labels.Label) { builder.Set(label.Name, label.Value) })
-	return builder.Del(model.MetricNameLabel)
+	return alertLabels{Source: unique.Make(source), Added: added, SourceHash: hashLabels(source, &buffer).Lo}
 }
 
 // alert is one label set of an alert rule. Its times are event times in Unix milliseconds.
@@ -84,7 +67,7 @@ type alert struct {
 // alertRule is the state of one alert rule on its evaluating node.
 type alertRule struct {
 	// mutex guards the fields and the alerts. Only the evaluator changes the fields
-	// before external, so it reads them without it.
+	// before outbox, so it reads them without it.
 	mutex sync.Mutex
 	// rule is definition, which the rule set has, or the one of revisions whose steps are being evaluated.
 	rule, definition *ruleset.Rule
@@ -130,12 +113,9 @@ type alertRule struct {
 	// isolatedGroup is nil for a rule of the main group.
 	isolatedGroup *ruleGroup
 
-	// external is the external labels with which the firing alerts were sent.
-	external labelSet
-	outbox   outbox
-	// recentEnds holds the ends of the last resolvedResendPeriod, unless their alerts have fired again.
-	recentEnds map[serieskey.Hash]*change
-	resendAt   time.Time
+	outbox *notifier.Outbox
+	// legacyChanges holds the undelivered changes of a state that was restored from series, until it is converted.
+	legacyChanges []alert
 	// isUnsaved reports changes since the last transaction began. isClaimed reports that one of this evaluator is committed.
 	isUnsaved, isClaimed bool
 	// The writer has finished the outputs before writtenOutputSequence, and has queuedPoints of the others.
@@ -148,7 +128,7 @@ type alertRule struct {
 }
 
 func newAlertRule(definition *ruleset.Rule) *alertRule {
-	created := &alertRule{rule: definition, definition: definition, revisions: definition.CompiledRevisions, rowCount: -1, external: unique.Make(labels.EmptyLabels())}
+	created := &alertRule{rule: definition, definition: definition, revisions: definition.CompiledRevisions, rowCount: -1}
 	created.resetState()
 	return created
 }
@@ -156,7 +136,6 @@ func newAlertRule(definition *ruleset.Rule) *alertRule {
 // resetState empties the collections of the rule.
 func (r *alertRule) resetState() {
 	r.active, r.ordered, r.lastSteps, r.outputs = map[serieskey.Hash]*alert{}, nil, map[serieskey.Hash]int64{}, nil
-	r.outbox, r.recentEnds = outbox{cursors: map[string]uint64{}}, map[serieskey.Hash]*change{}
 }
 
 // hashLabels uses *buffer as scratch space. Its results are in saved state, and must never change.
@@ -186,7 +165,7 @@ func (o observation) getProducer() gate.ProducerID {
 func (a *alert) setObservation(observed observation, stepTime int64) {
 	if observed.added != (labelSet{}) {
 		next := newAlertLabels(observed.source, observed.added)
-		a.alertLabels, a.producer, a.isOrdered = next, observed.getProducer(), a.isOrdered && a.source == next.source
+		a.alertLabels, a.producer, a.isOrdered = next, observed.getProducer(), a.isOrdered && a.Source == next.Source
 	}
 	a.value, a.histogram, a.seenAt, a.keepFiringSince = observed.value, observed.histogram, stepTime, 0
 }
@@ -216,7 +195,7 @@ func (r *alertRule) identifyAlerts(observations []observation, stepTime int64, t
 		} else if addedBytes > maxBytes {
 			return errAlertLimit.Errorf("the label templates of %d alerts expand to over %d bytes; shorten them, or raise --memory-limit", len(unknown)+1, maxBytes)
 		}
-		key := hashLabels(loadAlertLabels(builder, observed.source, added).Labels(), &buffer)
+		key := hashLabels(notifier.LoadLabels(builder, observed.source, added).Labels(), &buffer)
 		observed.added, observed.alert, unknown = added, r.active[key], append(unknown, observed)
 		if observed.alert == nil {
 			observed.alert = &alert{key: key}
@@ -236,7 +215,7 @@ func checkDistinct(observations []observation, unknown []*observation) error {
 	}
 	for i := range observations {
 		if other := first[observations[i].alert.key]; other != nil && other != &observations[i] {
-			set := loadAlertLabels(labels.NewBuilder(labels.EmptyLabels()), other.source, other.added).Labels()
+			set := notifier.LoadLabels(labels.NewBuilder(labels.EmptyLabels()), other.source, other.added).Labels()
 			return ruleeval.ErrRuleResult.Errorf("vector contains metrics with the same labelset after applying alert labels: %s", set)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/rules/gate"
+	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
@@ -123,7 +124,7 @@ func TestNotifications(t *testing.T) {
 	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
 	node.Advance(startTime + pane)
 	require.Empty(t, node.dispatchChanges(), "an unchanged alert is not sent at every pane")
-	f.AdvanceClock(resendInterval)
+	f.AdvanceClock(notifier.ResendInterval)
 	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
 
 	step(2, 0)
@@ -151,7 +152,7 @@ func TestEndIsResentForFifteenMinutes(t *testing.T) {
 	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", ""))
 	node := startNode(f)
 	resend := func() []string {
-		f.AdvanceClock(2 * resendInterval)
+		f.AdvanceClock(2 * notifier.ResendInterval)
 		return describeSent(node.dispatch())
 	}
 	stepAndResend := func(index int64, load float64) []string {
@@ -178,7 +179,7 @@ func TestIncompleteEvaluationKeepsTheState(t *testing.T) {
 
 	f.IsUnavailable.Store(true)
 	node.Advance(startTime + 2*pane)
-	f.AdvanceClock(resendInterval)
+	f.AdvanceClock(notifier.ResendInterval)
 	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
 	own := node.describeRule(node.incomplete)
 	require.Equal(t, "firing", own.State)
@@ -401,7 +402,7 @@ func BenchmarkExpand(b *testing.B) {
 func BenchmarkStep(b *testing.B) {
 	definition, err := ruleset.NewRule(ruleset.Definition{Name: "High", Expression: "load > -1", Labels: map[string]string{"target": "{{ $labels.instance }}"}}, "", 0)
 	require.NoError(b, err)
-	state, result := newAlertRule(definition), matrix.New(matrix.Steps{Start: time.Now().UnixMilli(), Interval: pane, Count: 1}, nil)
+	state, result := newDetachedRule(definition), matrix.New(matrix.Steps{Start: time.Now().UnixMilli(), Interval: pane, Count: 1}, nil)
 	for _, sample := range listHostSamples(60_000) {
 		result.AppendRow(sample.Metric)[0] = sample.F
 	}

@@ -3,6 +3,7 @@ package alerting
 import (
 	"unsafe"
 
+	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/serieskey"
@@ -27,13 +28,13 @@ type cachedAnnotation struct {
 
 // executeAnnotation is executeTemplate for an annotation of current. After a transient query error it
 // writes the cached output, if there is one, so that the error does not replace the text in Alertmanager.
-func (e *expander) executeAnnotation(definition *ruleset.Rule, current *alert, key templateKey, data any, output *limitedOutput) error {
+func (e *expander) executeAnnotation(definition *ruleset.Rule, current *notifier.Alert, key templateKey, data any, output *limitedOutput) error {
 	previousCallCount := e.queryCallCount
 	err := e.executeTemplate(key, data, output)
-	if e.queryCallCount == previousCallCount || current.firedAt == 0 {
+	if e.queryCallCount == previousCallCount || current.FiredAt == 0 {
 		return err
 	}
-	cacheKey := annotationKey{current.key, current.firedAt, key.text}
+	cacheKey := annotationKey{current.Key, current.FiredAt, key.text}
 	if err == nil {
 		entry := cachedAnnotation{string(output.bytes), e.time}
 		e.annotationCache.Put(cacheKey, entry, int64(2*unsafe.Sizeof(cacheKey))+int64(len(key.text)+len(entry.text)))

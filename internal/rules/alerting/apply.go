@@ -2,7 +2,6 @@ package alerting
 
 import (
 	"slices"
-	"time"
 
 	"panedb/internal/ingest"
 	"panedb/internal/rules/ruleeval"
@@ -83,9 +82,6 @@ func (a *application) applyToRule(state *alertRule) {
 	}
 	if evaluatedAt > state.evaluatedAt { // Otherwise the steps were deferred ones.
 		a.metrics.skippedSteps.Add(float64(max(0, a.task.Steps.Start-max(state.evaluatedAt, state.restoredAt, state.rule.Since, state.getStepStart())-1) / a.task.Steps.Interval))
-		if state.evaluatedAt < state.restoredAt && evaluatedAt >= state.restoredAt {
-			state.resendAt = time.Time{}
-		}
 		state.evaluatedAt, state.rowCount = evaluatedAt, rowCount
 	}
 	var markers []ingest.Sample

@@ -3,7 +3,6 @@ package alerting
 import (
 	"context"
 	"fmt"
-	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,6 +12,7 @@ import (
 
 	"panedb/internal/partition"
 	"panedb/internal/rules/alertstore"
+	"panedb/internal/rules/notifier"
 	"panedb/internal/syncutil"
 )
 
@@ -58,7 +58,7 @@ func (r *alertRule) hasPendingTransaction() bool { return r.table != nil && r.ta
 // saveRules commits the state of the rules that have changed, and then releases their changes to the
 // senders and their outputs to the writer. No batch of the rules may run. It releases stateMutex meanwhile.
 func (e *evaluator) saveRules(ctx context.Context, states []*alertRule) {
-	e.trimRecentEnds(states)
+	e.trimEndedAlerts(states)
 	lags := lagEncoder{}
 	var unsaved []*alertRule
 	for _, state := range states {
@@ -69,9 +69,9 @@ func (e *evaluator) saveRules(ctx context.Context, states []*alertRule) {
 		state.mutex.Lock()
 		state.removeWrittenOutputs()
 		if state.table == nil && state.evaluatedAt >= state.restoredAt {
-			state.table, state.isUnsaved = newSavedTable(0), true // This converts the state of cluster version 1.
+			state.convertLegacyState()
 		}
-		if state.table != nil && (state.isUnsaved || state.table.pending != nil || state.rule.Until != 0) {
+		if state.table != nil && (state.isUnsaved || state.outbox.IsUnsaved() || state.table.pending != nil || state.rule.Until != 0) {
 			unsaved = append(unsaved, state)
 		}
 		state.mutex.Unlock()
@@ -97,7 +97,7 @@ func (e *evaluator) saveRules(ctx context.Context, states []*alertRule) {
 
 // isFinished reports a removed rule with nothing left to send or write. It requires the mutex.
 func (r *alertRule) isFinished() bool {
-	return r.rule.Until != 0 && len(r.active)+len(r.outbox.changes)+len(r.recentEnds)+len(r.outputs) == 0
+	return r.rule.Until != 0 && len(r.active)+len(r.outputs) == 0 && r.outbox.IsEmpty()
 }
 
 // beginTransaction returns nil if the table has the present state, and this evaluator has written it.
@@ -107,9 +107,13 @@ func (r *alertRule) beginTransaction(lags lagEncoder) *transaction {
 	if !r.isFinished() {
 		r.table.transactionCount++
 		changes.Version = r.table.claim<<versionCountBits | r.table.transactionCount%(1<<versionCountBits)
-		r.putRecords(&r.table.diff, lags)
 	}
-	begun := &transaction{version: changes.Version, changeSequence: r.outbox.getNextSequence(), outputSequence: r.nextOutputSequence}
+	changeSequence := r.outbox.Save(func(log *notifier.Log) {
+		if changes.Version != 0 {
+			r.putRecords(&r.table.diff, lags, log)
+		}
+	})
+	begun := &transaction{version: changes.Version, changeSequence: changeSequence, outputSequence: r.nextOutputSequence}
 	isClaimed := r.isClaimed
 	r.isUnsaved = false
 	r.mutex.Unlock()
@@ -148,7 +152,8 @@ func (s *Service) commitRule(ctx context.Context, state *alertRule, lags lagEnco
 	if pending.hasFailed {
 		state.health.Err = pending.previousErr
 	}
-	state.isClaimed, state.outbox.releasedSequence = true, pending.changeSequence
+	state.isClaimed = true
+	state.outbox.Release(pending.changeSequence)
 	s.releaseOutputs(state, pending.outputSequence)
 	syncutil.Signal(s.dispatchRequests)
 }
@@ -165,15 +170,16 @@ func (s *Service) failTransaction(state *alertRule, start time.Time, err error) 
 // checkClaims retires the rules that another node has taken over. It precedes each request to Alertmanager,
 // because rules move sooner than the fence notices that this node is cut off. If the table does not
 // answer, the fence decides, so that firing alerts outlast an outage of the table's partition.
-func (s *Service) checkClaims(ctx context.Context, states iter.Seq[*alertRule]) {
+func (s *Service) checkClaims(ctx context.Context, sources []notifier.Source) {
 	ctx, cancel := context.WithTimeout(ctx, claimCheckTimeout)
 	defer cancel()
 	var checks sync.WaitGroup
-	for state := range states {
+	for _, source := range sources {
+		state := source.(*alertRule)
 		state.mutex.Lock()
 		table, id, isClaimed := state.table, state.rule.RuleID, state.isClaimed
 		state.mutex.Unlock()
-		if isClaimed {
+		if isClaimed && table != nil {
 			checks.Go(func() {
 				if page, err := s.stateTable.ReadPage(ctx, id, afterAllKeys); err == nil && page.Version>>versionCountBits != table.claim {
 					state.isRetired.Store(true)
@@ -228,10 +234,10 @@ func (r *alertRule) loadTable(saved partition.AlertPage) error {
 		return fmt.Errorf("read the rule's saved state: %w", err)
 	}
 	r.table, r.isRestored, r.isUnsaved = newSavedTable(saved.Version), true, true
-	r.startedAt, r.outbox.releasedSequence = max(r.startedAt, r.rule.Since), r.outbox.firstSequence
+	r.startedAt = max(r.startedAt, r.rule.Since)
 	lags := lagEncoder{}
 	lags.addReport(r.lag)
-	r.putRecords(&r.table.diff, lags)
+	r.outbox.Save(func(log *notifier.Log) { r.putRecords(&r.table.diff, lags, log) })
 	// A record that this state would put differently, or not at all, is corrected by the first transaction.
 	for _, record := range saved.Records {
 		if key, _ := decodeRecordKey(record.Key); key.kind <= recordLag { // loadRecords has checked the keys.

@@ -20,6 +20,7 @@ import (
 	"panedb/internal/query"
 	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/gate"
+	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
@@ -156,7 +157,7 @@ func TestNothingIsSentOrWrittenBeforeItsCommit(t *testing.T) {
 		node.RunLoads(0, 0)
 		table.isFailing = true
 		node.RunLoads(1, 2, 0)
-		f.AdvanceClock(resendInterval)
+		f.AdvanceClock(notifier.ResendInterval)
 		require.Empty(t, node.dispatch())
 		require.Empty(t, node.QueryRange("ALERTS"))
 		require.Contains(t, node.getEvaluation("High").LastError, "no quorum")
@@ -365,7 +366,7 @@ func TestRemovedRuleLeavesTheTable(t *testing.T) {
 	id := node.GetRuleSet().CurrentRules[0].RuleID
 	f.WriteRules("groups: []")
 	require.NoError(t, node.Reload(t.Context()))
-	for _, watermark := range []int64{startTime + pane, startTime + 2*pane + resolvedResendPeriod} {
+	for _, watermark := range []int64{startTime + pane, startTime + 2*pane + notifier.ResolvedResendPeriod} {
 		node.Advance(watermark)
 		require.NotZero(t, f.Table.ReadPage(id, "").Version)
 		node.dispatch()
@@ -384,14 +385,14 @@ func TestStateOfSeveralCommandsIsRestored(t *testing.T) {
 }
 
 func FuzzLoadRecords(f *testing.F) {
-	state := newAlertRule(&ruleset.Rule{HasProducerLabels: true, StepInterval: pane})
+	state := newDetachedRule(&ruleset.Rule{HasProducerLabels: true, StepInterval: pane})
 	firing := &listFiringAlerts(1)[0]
 	firing.histogram, firing.appliedAt = &histogram.FloatHistogram{Count: 1}, startTime
 	state.addAlert(firing)
 	state.addChange(firing.endAt(startTime))
 	state.addOutput(state.finishStep(startTime, nil), state.newEvaluatedMarker())
 	var diff recordDiff
-	state.putRecords(&diff, lagEncoder{})
+	state.outbox.Save(func(log *notifier.Log) { state.putRecords(&diff, lagEncoder{}, log) })
 	records := diff.finishPass()
 	for index, record := range records {
 		f.Add(uint(index), record.Value)
@@ -399,7 +400,7 @@ func FuzzLoadRecords(f *testing.F) {
 	f.Fuzz(func(t *testing.T, index uint, value []byte) {
 		changed := slices.Clone(records)
 		changed[index%uint(len(changed))].Value = value
-		err := newAlertRule(state.rule).loadRecords(changed)
+		err := newDetachedRule(state.rule).loadRecords(changed)
 		if slices.Equal(value, records[index%uint(len(records))].Value) {
 			require.NoError(t, err)
 		}
@@ -423,7 +424,7 @@ func TestEvaluatorResendsNothingAfterATakeover(t *testing.T) {
 	second := startNode(f)
 	second.RunLoads(1, 0)
 	require.Subset(t, describeSent(second.dispatch()), []string{"a from 0 to 1"})
-	f.AdvanceClock(resendInterval)
+	f.AdvanceClock(notifier.ResendInterval)
 	require.Empty(t, first.dispatch())
 }
 
@@ -440,7 +441,7 @@ func TestFiringAlertsOutlastAnOutageOfTheTable(t *testing.T) {
 	node.RunLoads(0, 2)
 	node.stateTable = unreadableTable{f}
 	node.dispatch()
-	f.AdvanceClock(resendInterval)
+	f.AdvanceClock(notifier.ResendInterval)
 	require.Equal(t, []string{"a from 0"}, describeSent(node.dispatch()))
 }
 

@@ -80,7 +80,7 @@ func (d *deferredTasks) listRanges(state *alertRule, revisions []revisionRange) 
 	}
 	for _, current := range state.ordered {
 		if current.appliedAt < state.appliedAt {
-			held := deferredRange{instance: current.source.Value().Get(model.InstanceLabel), after: current.appliedAt, through: d.gate.Lag.GetLimits(current.producer).CompleteThrough}
+			held := deferredRange{instance: current.Source.Value().Get(model.InstanceLabel), after: current.appliedAt, through: d.gate.Lag.GetLimits(current.producer).CompleteThrough}
 			if hasSteps(held) {
 				ranges = append(ranges, held)
 			}

@@ -21,8 +21,10 @@ import (
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/rulestest"
-	"panedb/internal/serieskey"
 )
+
+// The limits of a request to Alertmanager.
+const maxRequestAlerts, maxRequestBytes, shortAnnotationBytes = 1000, 1 << 20, 1024
 
 // Slow evaluations, slow dispatches and failovers may repeat a transition, but must lose none.
 func TestEveryTransitionIsDelivered(t *testing.T) {
@@ -122,23 +124,6 @@ func TestSenderRetriesAndDropsNothing(t *testing.T) {
 	require.EqualValues(t, alertCount, acceptedCount.Load())
 }
 
-func TestResendOvertakesNoChange(t *testing.T) {
-	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", ""))
-	f.Write("load", "a", startTime, 2)
-	f.Write("load", "a", startTime+pane, 0)
-	f.Write("load", "a", startTime+2*pane, 2)
-	node := startNode(f)
-	node.Advance(startTime)
-	node.dispatch()
-	node.Advance(startTime + 2*pane)
-	state := slices.Collect(maps.Values(*node.alertRules.Load()))[0]
-	key := state.ordered[0].key
-	queue := node.getSender(f.AlertmanagerURL).getLane(state.rule.Name)
-	require.Empty(t, state.appendResends(nil, queue, []serieskey.Hash{key}))
-	require.Equal(t, []string{"a from 0 to 1", "a from 2"}, node.dispatchChanges())
-	require.Len(t, state.appendResends(nil, queue, []serieskey.Hash{key}), 1)
-}
-
 func TestChangeOvertakesQueuedResends(t *testing.T) {
 	const hostCount = 3 * maxRequestAlerts
 	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", ""))
@@ -154,7 +139,7 @@ func TestChangeOvertakesQueuedResends(t *testing.T) {
 		<-isQueued
 		return http.StatusOK
 	}))
-	node.progress.observeWatermark(startTime+pane, f.AdvanceClock(resendInterval)) // The node's own alert stays out.
+	node.progress.observeWatermark(startTime+pane, f.AdvanceClock(notifier.ResendInterval)) // The node's own alert stays out.
 	node.dispatchAlerts(node.GetClock())
 	require.Eventually(t, func() bool { return waitingCount.Load() == 1 }, time.Minute, time.Millisecond)
 	node.RunLoads(1, 2)
@@ -194,6 +179,7 @@ func TestBodyLimitOfAProxyBlocksNoAlert(t *testing.T) {
 }
 
 func TestRefusedRuleBlocksNoOther(t *testing.T) {
+	const hostCount = 4
 	for _, status := range []int{http.StatusUnprocessableEntity, http.StatusForbidden} {
 		f := rulestest.NewFixture(t, rulestest.FormatAlertRules("load > 0", "load > 1"))
 		f.GetStatus.Store(new(func(body []byte) int {
@@ -202,11 +188,11 @@ func TestRefusedRuleBlocksNoOther(t *testing.T) {
 			}
 			return http.StatusOK
 		}))
-		f.WriteHosts("load", notifier.LaneCount, startTime, 2)
+		f.WriteHosts("load", hostCount, startTime, 2)
 		node := startNode(f)
 		node.Advance(startTime)
 		node.dispatchAlerts(node.GetClock())
-		for acceptedCount := 0; acceptedCount < notifier.LaneCount; {
+		for acceptedCount := 0; acceptedCount < hostCount; {
 			if (<-f.Received).Labels.Get("alertname") == "R1" {
 				acceptedCount++
 			}
@@ -254,7 +240,7 @@ func TestFailingAlertmanagerHoldsNoRuleWhileAnotherWorks(t *testing.T) {
 	node := startNode(f)
 	runFlappingRule(node, stepCount, func() {
 		node.waitForEmptyQueues()
-		require.Eventually(t, node.getSender(failing.AlertmanagerURL).isFailing.Load, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { return node.getDeliveryStatus(failing.AlertmanagerURL).IsFailing }, time.Minute, time.Millisecond)
 	})
 	require.Len(t, slices.Compact(describeSent(node.dispatch())), 8*stepCount+2)
 	failing.SetStatus(http.StatusOK)
@@ -273,7 +259,7 @@ func TestAlertmanagerThatMissedChangesGetsTheLastEnds(t *testing.T) {
 			node.waitForSender(failing.AlertmanagerURL)
 			failing.SetStatus(http.StatusServiceUnavailable)
 		} else {
-			require.Eventually(t, node.getSender(failing.AlertmanagerURL).isFailing.Load, time.Minute, time.Millisecond)
+			require.Eventually(t, func() bool { return node.getDeliveryStatus(failing.AlertmanagerURL).IsFailing }, time.Minute, time.Millisecond)
 		}
 	})
 	runUntil := func(minutes int64) {
@@ -293,23 +279,6 @@ func TestAlertmanagerThatMissedChangesGetsTheLastEnds(t *testing.T) {
 	require.Empty(t, failing.TakeReceived())
 }
 
-func TestAddedAlertmanagerDropsNoQueuedChange(t *testing.T) {
-	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", ""))
-	f.Write("load", "a", startTime, 2)
-	f.Write("load", "a", startTime+pane, 0)
-	f.SetStatus(http.StatusServiceUnavailable)
-	node := startNode(f)
-	node.alertmanagerURLs = nil
-	node.Advance(startTime)
-	node.Advance(startTime + pane)
-	node.dispatchAlerts(node.GetClock())
-	f.OtherAlertmanagerURLs = []string{rulestest.NewReceiver(t).AlertmanagerURL}
-	require.NoError(t, startNode(f).Reload(t.Context()))
-	require.Len(t, node.getSenders(), 2)
-	f.SetStatus(http.StatusOK)
-	require.Subset(t, node.dispatchChanges(), []string{"a from 0", "a from 0 to 1"})
-}
-
 func TestEndsOfARemovedRuleExpire(t *testing.T) {
 	for ruleFile, expected := range map[string][]string{
 		"groups: []": {"a from 0 to 1"},
@@ -325,7 +294,7 @@ func TestEndsOfARemovedRuleExpire(t *testing.T) {
 		require.Equal(t, []string{"a from 0", "a from 0 to 1"}, node.dispatchChanges())
 		node.Advance(startTime + 10*pane)
 		require.Equal(t, expected, describeSent(node.dispatch()))
-		node.Advance(startTime + 2*pane + resolvedResendPeriod)
+		node.Advance(startTime + 2*pane + notifier.ResolvedResendPeriod)
 		require.Empty(t, node.dispatch())
 	}
 }
@@ -342,7 +311,7 @@ func TestNodeThatWasCutOffSendsNothingOld(t *testing.T) {
 	isolated.Advance(startTime)
 	require.Equal(t, []string{"a from 0", "b from 0"}, describeSent(isolated.dispatch()))
 	f.IsCutOff.Store(true)
-	f.AdvanceClock(resendInterval)
+	f.AdvanceClock(notifier.ResendInterval)
 	require.Empty(t, isolated.dispatch())
 	require.True(t, isolated.describeRule(slices.Collect(maps.Values(*isolated.alertRules.Load()))[0]).IsStateUnknown)
 	f.IsCutOff.Store(false)
@@ -351,7 +320,7 @@ func TestNodeThatWasCutOffSendsNothingOld(t *testing.T) {
 	successor.Advance(startTime + 2*pane)
 	successor.dispatch()
 	successor.Advance(startTime + 3*pane)
-	f.AdvanceClock(resendInterval)
+	f.AdvanceClock(notifier.ResendInterval)
 	require.Empty(t, isolated.dispatch())
 	isolated.Advance(startTime + 4*pane)
 	require.Equal(t, []string{"a from 2", "b from 0 to 2"}, describeSent(isolated.dispatch()))
@@ -381,24 +350,6 @@ func listFiringAlerts(count int) []alert {
 	return alerts
 }
 
-func TestLateStartPrecedesItsEndByTheMinimumFiringTime(t *testing.T) {
-	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", ""))
-	arrivals := make(chan time.Time, 10)
-	f.GetStatus.Store(new(func(body []byte) int {
-		if strings.Contains(string(body), `"High"`) {
-			arrivals <- time.Now()
-		}
-		return http.StatusOK
-	}))
-	node := startNode(f)
-	node.minFiringTime = minFiringTime
-	node.RunLoads(0, 2, 0)
-	require.Equal(t, []string{"a from 0", "a from 0 to 1"}, node.dispatchChanges())
-	require.Len(t, arrivals, 2)
-	startedAt := <-arrivals
-	require.GreaterOrEqual(t, (<-arrivals).Sub(startedAt), minFiringTime)
-}
-
 // Alertmanager notifies a group when its first late start arrives, so a second request would miss the page.
 func TestLateStartsOfAStepAreInOneRequest(t *testing.T) {
 	const hostCount = 100
@@ -411,24 +362,12 @@ func TestLateStartsOfAStepAreInOneRequest(t *testing.T) {
 		return http.StatusOK
 	}))
 	node := startNode(f)
-	node.minFiringTime = time.Millisecond
 	node.Advance(startTime - pane)
 	f.WriteHosts("load", hostCount, startTime, 2)
 	f.WriteHosts("load", hostCount, startTime+5*pane, 0)
 	node.Advance(startTime + 8*pane)
 	require.Len(t, node.dispatchChanges(), 2*hostCount)
 	require.Equal(t, hostCount, <-alertCounts)
-}
-
-func TestUnreachableAlertmanagerDoesNotShrinkTheNextRequest(t *testing.T) {
-	node := startNode(rulestest.NewFixture(t, rulestest.FormatAlertRule("", "")))
-	node.RunLoads(0, 2)
-	endpoint, err := notifier.ParseHTTPURL("http://127.0.0.1:0")
-	require.NoError(t, err)
-	state, target := slices.Collect(maps.Values(*node.alertRules.Load()))[0], node.newSender(endpoint).getLane("High")
-	_, err = target.sendRequest(t.Context(), []notification{{change: change{alert: *state.ordered[0], external: state.external}, state: state, rule: state.rule}})
-	require.Error(t, err)
-	require.Equal(t, maxRequestAlerts, target.alertLimit)
 }
 
 func TestEndedAlertsStayWithinTheBudget(t *testing.T) {
@@ -440,9 +379,9 @@ func TestEndedAlertsStayWithinTheBudget(t *testing.T) {
 		require.Len(t, node.dispatchChanges(), int(min(step+1, 2)))
 	}
 	for _, state := range *node.alertRules.Load() {
-		require.LessOrEqual(t, state.countEndedAlerts(), int64(16))
+		state.outbox.Save(func(log *notifier.Log) { require.LessOrEqual(t, len(log.RecentEnds)+len(state.lastSteps), 16) })
 	}
-	f.AdvanceClock(resendInterval)
+	f.AdvanceClock(notifier.ResendInterval)
 	require.Contains(t, describeSent(node.dispatch()), "a from 28 to 29")
 }
 

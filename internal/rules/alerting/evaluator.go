@@ -11,6 +11,7 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/rules/gate"
+	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/topology"
@@ -47,7 +48,7 @@ type evaluator struct {
 	// restoreAt is the earliest time of the next attempt to restore rules.
 	restoreAt time.Time
 	// The backlogs are measured before each batch.
-	changeBacklog, outputBacklog backlog
+	changeBacklog, outputBacklog notifier.Backlog
 }
 
 func (s *Service) runAlertEvaluator(ctx context.Context) {
@@ -74,7 +75,7 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	}
 	ctx = ruleeval.WithScope(work.WithMeter(ctx, &e.metrics.alertWork), ruleeval.Scope{IsStrict: true})
 	e.restoreAlertRules(ctx, states)
-	external := e.getExternalLabels()
+	external := e.notifier.GetExternalLabels()
 	for _, state := range states {
 		state.setExternalLabels(external)
 		if !state.isRunning() {
@@ -131,7 +132,7 @@ func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) 
 	}
 	e.skipToNewestEpoch(ctx)
 	admitted := newAdmission(e.alertBudget, *e.alertRules.Load())
-	e.changeBacklog, e.outputBacklog = e.measureChangeBacklog(), e.measureOutputBacklog()
+	e.changeBacklog, e.outputBacklog = e.notifier.MeasureChanges(), e.measureOutputBacklog()
 	var mainRun *groupRun
 	for group, members := range e.listIdleGroups(states) {
 		run := e.prepareRun(group, members, admitted)
@@ -220,9 +221,9 @@ func (e *evaluator) listAllowedSteps(state *alertRule, limit int) matrix.Steps {
 
 // describeBacklog returns "" unless the rule must wait for its earlier steps to be delivered or written.
 func (e *evaluator) describeBacklog(state *alertRule) string {
-	if e.changeBacklog.isExceededBy(state.weighChanges()) {
-		return fmt.Sprintf("the rule waits, because Alertmanager has not accepted %d starts and ends of its alerts", state.countChanges())
-	} else if e.outputBacklog.isExceededBy(state.queuedPoints.Load()) {
+	if e.changeBacklog.IsExceededBy(state.outbox.GetChangeWeight()) {
+		return fmt.Sprintf("the rule waits, because Alertmanager has not accepted %d starts and ends of its alerts", state.outbox.CountChanges())
+	} else if e.outputBacklog.IsExceededBy(state.queuedPoints.Load()) {
 		return "the rule waits, because writes are behind with its ALERTS samples"
 	}
 	return ""
@@ -261,7 +262,8 @@ func (e *evaluator) assignAlertRules() map[string]*alertRule {
 		state := previous[id]
 		if state == nil || state.isRetired.Load() {
 			state = newAlertRule(definition)
-			state.external = e.getExternalLabels()
+			state.outbox = notifier.NewOutbox(notifier.OutboxConfig{RuleID: id, AlertName: definition.Name, Source: state}, e.notifier.GetExternalLabels())
+			e.notifier.AddOutbox(state.outbox)
 		} else if !state.isRunning() {
 			state.definition, state.revisions = definition, definition.CompiledRevisions
 			state.selectRevision(e.published.Watermark)

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"time"
+	"unique"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/budget"
 	"panedb/internal/rules/notifier"
@@ -21,12 +24,12 @@ func (n *testNode) dispatch() (sent []notifier.PostableAlert) {
 // waitForEmptyQueues waits for the first Alertmanager.
 func (n *testNode) waitForEmptyQueues() { n.waitForSender(n.AlertmanagerURL) }
 
-func (n *testNode) getSender(url string) *sender {
-	return n.getSenders()[strings.TrimSuffix(url, "/")+alertsPath]
+func (n *testNode) getDeliveryStatus(url string) notifier.AlertmanagerStatus {
+	return n.notifier.UpdateStatus()[strings.TrimSuffix(url, "/")+notifier.AlertsPath]
 }
 
 func (n *testNode) waitForSender(url string) {
-	for n.getSender(url).countQueued(n.listDispatchedRules()) > 0 && n.Context.Err() == nil {
+	for n.getDeliveryStatus(url).QueuedCount > 0 && n.Context.Err() == nil {
 		time.Sleep(100 * time.Microsecond)
 	}
 }
@@ -34,7 +37,7 @@ func (n *testNode) waitForSender(url string) {
 // dispatchChanges is dispatch without the resends that are due, as describeSent prints it.
 func (n *testNode) dispatchChanges() []string {
 	for _, state := range *n.alertRules.Load() {
-		state.resendAt = n.GetClock().Add(resendInterval)
+		state.outbox.ScheduleResend(n.GetClock().Add(notifier.ResendInterval))
 	}
 	return describeSent(n.dispatch())
 }
@@ -72,4 +75,11 @@ func (n *testNode) getEvaluation(name string) (evaluation ruleeval.Evaluation) {
 		}
 	})
 	return evaluation
+}
+
+// newDetachedRule returns a state whose outbox belongs to no notifier.
+func newDetachedRule(definition *ruleset.Rule) *alertRule {
+	state := newAlertRule(definition)
+	state.outbox = notifier.NewOutbox(notifier.OutboxConfig{Source: state}, unique.Make(labels.EmptyLabels()))
+	return state
 }

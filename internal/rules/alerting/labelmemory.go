@@ -1,29 +1,23 @@
 package alerting
 
 import (
-	"cmp"
 	"maps"
 	"slices"
+
+	"panedb/internal/rules/notifier"
+	"panedb/internal/serieskey"
 )
 
 // The bounds that count alerts assume labels of ordinary size. Every replica of a rule's table also holds
 // the labels of all its alerts, ended ones included, so this file bounds their bytes.
-const (
-	// labelBytesPerAlert times the alert budget bounds the labels of a node's active alerts.
-	labelBytesPerAlert = 2 << 10
-	// An end counts toward a backlog once more for each labelBytesPerEnd of its labels.
-	labelBytesPerEnd = 512
-)
-
-func (l alertLabels) getBytes() int {
-	return int(l.source.Value().ByteSize() + l.added.Value().ByteSize())
-}
+// labelBytesPerAlert times the alert budget bounds the labels of a node's active alerts.
+const labelBytesPerAlert = 2 << 10
 
 // measureActiveLabels sets labelBytes. It requires the mutex.
 func (r *alertRule) measureActiveLabels() {
 	r.labelBytes = 0
 	for _, current := range r.ordered {
-		r.labelBytes += current.getBytes()
+		r.labelBytes += current.GetBytes()
 	}
 }
 
@@ -54,55 +48,31 @@ func (a *admission) hasLabelMemory() bool {
 	return a.labelBytes.activeCount < a.labelBytes.budget
 }
 
-// getExtraWeight returns what the change counts toward a backlog besides 1. A start shares the labels of its alert.
-func (c *change) getExtraWeight() int64 {
-	if c.resolvedAt == 0 {
-		return 0
-	}
-	return int64(c.getBytes() / labelBytesPerEnd)
-}
-
-// getExtraWeight is that of a change.
+// getExtraWeight returns what the point counts toward a backlog besides 1. That of an active alert shares its labels.
 func (p *statePoint) getExtraWeight() int64 {
 	if p.state != StateInactive {
 		return 0
 	}
-	return int64(p.getBytes() / labelBytesPerEnd)
+	return int64(p.GetBytes() / notifier.LabelBytesPerEnd)
 }
 
-func (r *alertRule) measureRecentEnds() (bytes int64) {
+func (r *alertRule) countLastSteps() int64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, ended := range r.recentEnds {
-		bytes += int64(ended.getBytes())
-	}
-	return bytes
+	return int64(len(r.lastSteps))
 }
 
-// trimRecentEnds forgets the oldest ends of the rules whose labels exceed their share. The outbox keeps those that are undelivered.
-func (s *Service) trimRecentEnds(states []*alertRule) {
-	sizes := measureBacklog(s.alertBudget*labelBytesPerEnd, *s.alertRules.Load(), (*alertRule).measureRecentEnds)
-	if sizes.total <= sizes.limit {
-		return
-	}
+// trimEndedAlerts forgets the older ended alerts of the rules that exceed their share.
+func (s *Service) trimEndedAlerts(states []*alertRule) {
+	s.notifier.TrimEnds()
+	counts := notifier.MeasureBacklog(2*s.alertBudget, *s.alertRules.Load(), (*alertRule).countLastSteps)
 	for _, state := range states {
-		sizes.total -= state.removeOldestEnds(min(sizes.total-sizes.limit, state.measureRecentEnds()-sizes.share))
-	}
-}
-
-// removeOldestEnds removes at least minBytes of labels, if the rule has that many.
-func (r *alertRule) removeOldestEnds(minBytes int64) (removedBytes int64) {
-	if minBytes <= 0 {
-		return 0
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, ended := range slices.SortedFunc(maps.Values(r.recentEnds), func(a, b *change) int { return cmp.Compare(a.resolvedAt, b.resolvedAt) }) {
-		if removedBytes >= minBytes {
-			break
+		state.mutex.Lock()
+		if counts.IsExceededBy(int64(len(state.lastSteps))) {
+			median := slices.Sorted(maps.Values(state.lastSteps))[(len(state.lastSteps)-1)/2]
+			maps.DeleteFunc(state.lastSteps, func(_ serieskey.Hash, appliedAt int64) bool { return appliedAt <= median })
+			state.isUnsaved = true
 		}
-		delete(r.recentEnds, ended.key)
-		removedBytes, r.isUnsaved = removedBytes+int64(ended.getBytes()), true
+		state.mutex.Unlock()
 	}
-	return removedBytes
 }

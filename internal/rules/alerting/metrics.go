@@ -13,8 +13,6 @@ type metrics struct {
 	evaluationDelay, heldEvaluationDelay prometheus.Observer
 	skippedSteps                         prometheus.Counter
 	incomplete                           prometheus.Gauge
-	notifications                        *prometheus.CounterVec
-	queuedNotifications                  *prometheus.GaugeVec
 
 	alertWork, countWork, deferredWork, producerWork work.Meter
 }
@@ -44,12 +42,6 @@ func newMetrics(service *Service) *metrics {
 		incomplete: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "panedb_rule_evaluation_incomplete", Help: "1 while this node raises " + ruleeval.IncompleteAlertName + ".",
 		}),
-		notifications: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "panedb_alert_notifications_total", Help: "Alerts for Alertmanager, by outcome: sent, retried, refused, expired or dropped.",
-		}, []string{"alertmanager", "outcome"}),
-		queuedNotifications: factory.NewGaugeVec(prometheus.GaugeOpts{
-			Name: "panedb_alert_notifications_queued", Help: "Alerts that wait to be sent.",
-		}, []string{"alertmanager"}),
 	}
 	service.RegisterMeters(map[string]*work.Meter{"alerts": &m.alertWork, "row-counts": &m.countWork, "deferred-steps": &m.deferredWork, "producers": &m.producerWork})
 	return m

@@ -32,7 +32,6 @@ func startNodeWith(f *rulestest.Fixture, directory string, patterns ...string) *
 		AlertmanagerURLs: node.LoaderConfig.AlertmanagerURLs, ExternalURL: "http://panedb.test", Recordings: recordings, Producers: f, StateTable: f,
 	})
 	require.NoError(f.T, err)
-	alerts.minFiringTime = 0
 	node.StartServices(rulestest.Services{
 		Catalog: recordings.GetCatalog(), Views: recordings.GetViews(), GetBoundary: recordings.GetBoundary,
 		EvaluateAlerts: alerts.EvaluateAndSave, RecordEpoch: recordings.RecordEpoch, CloseAlerts: alerts.Close,

@@ -11,11 +11,13 @@ import (
 	"unique"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/ingest"
 	"panedb/internal/partition"
 	"panedb/internal/rules/gate"
+	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/serieskey"
 	"panedb/internal/wire"
@@ -124,9 +126,9 @@ func getLabelsID(key serieskey.Hash, sourceHash uint64) serieskey.Hash {
 }
 
 func (d *recordDiff) putLabels(key serieskey.Hash, put *alertLabels) {
-	d.putLazyRecord(recordKey{recordLabels, getLabelsID(key, put.sourceHash)}, 0, func(encoder *wire.Encoder) {
-		encoder.Labels(put.source.Value())
-		encoder.Labels(put.added.Value())
+	d.putLazyRecord(recordKey{recordLabels, getLabelsID(key, put.SourceHash)}, 0, func(encoder *wire.Encoder) {
+		encoder.Labels(put.Source.Value())
+		encoder.Labels(put.Added.Value())
 	})
 }
 
@@ -143,8 +145,8 @@ func (d *recordDiff) finishPass() (changed []partition.AlertRecord) {
 }
 
 // putRecords puts the whole state of the rule. It requires the mutex.
-func (r *alertRule) putRecords(diff *recordDiff, lags lagEncoder) {
-	diff.putRecord(recordKey{kind: recordHeader}, r.encodeHeader)
+func (r *alertRule) putRecords(diff *recordDiff, lags lagEncoder, log *notifier.Log) {
+	diff.putRecord(recordKey{kind: recordHeader}, func(encoder *wire.Encoder) { r.encodeHeader(encoder, log) })
 	if r.rule.HasProducerLabels {
 		diff.putRecord(recordKey{kind: recordLag}, func(encoder *wire.Encoder) { lags.encodeLag(encoder, r) })
 	}
@@ -152,13 +154,11 @@ func (r *alertRule) putRecords(diff *recordDiff, lags lagEncoder) {
 		diff.putLabels(current.key, &current.alertLabels)
 		diff.putRecord(recordKey{recordAlert, current.key}, current.encodeState)
 	}
-	for i := range r.outbox.changes {
-		diff.putLabels(r.outbox.changes[i].key, &r.outbox.changes[i].alertLabels)
-		diff.putLazyRecord(newSequenceKey(recordChange, r.outbox.firstSequence+uint64(i)), 0, r.outbox.changes[i].encode)
+	for i := range log.Changes {
+		diff.putChange(newSequenceKey(recordChange, log.FirstSequence+uint64(i)), 0, &log.Changes[i])
 	}
-	for key, ended := range r.recentEnds {
-		diff.putLabels(key, &ended.alertLabels)
-		diff.putLazyRecord(recordKey{recordRecentEnd, key}, uint64(ended.resolvedAt)+ended.sourceHash+ended.external.Value().Hash(), ended.encode)
+	for key, ended := range log.RecentEnds {
+		diff.putChange(recordKey{recordRecentEnd, key}, uint64(ended.ResolvedAt)+ended.SourceHash+ended.External.Value().Hash(), ended)
 	}
 	for key, appliedAt := range r.lastSteps {
 		diff.putLazyRecord(recordKey{recordLastStep, key}, uint64(appliedAt), func(encoder *wire.Encoder) { encoder.Varint(appliedAt) })
@@ -174,17 +174,18 @@ func (r *alertRule) putRecords(diff *recordDiff, lags lagEncoder) {
 // loadRecords restores the state that putRecords has put. It requires the mutex, and a rule with no state.
 func (r *alertRule) loadRecords(records []partition.AlertRecord) error {
 	r.lag = &gate.LagReport{Limits: map[gate.ProducerID]gate.ProducerLimits{}}
-	savedLabels := map[serieskey.Hash]alertLabels{}
+	savedLabels, log := map[serieskey.Hash]alertLabels{}, notifier.NewLog(unique.Make(labels.EmptyLabels()))
 	for _, record := range records {
 		key, err := decodeRecordKey(record.Key)
 		if err != nil {
 			return err
 		}
-		decoder := recordDecoder{wire.NewDecoder(record.Value), savedLabels}
+		decoder := recordDecoder{wire.NewDecoder(record.Value), savedLabels, &log}
 		if r.loadRecord(key, decoder); decoder.Finish() != nil {
 			return fmt.Errorf("a record of kind %d: %w", key.kind, decoder.Err())
 		}
 	}
+	r.outbox.Restore(log)
 	r.sortAlerts()
 	r.measureActiveLabels()
 	return nil
@@ -194,6 +195,7 @@ func (r *alertRule) loadRecords(records []partition.AlertRecord) error {
 type recordDecoder struct {
 	*wire.Decoder
 	savedLabels map[serieskey.Hash]alertLabels
+	log         *notifier.Log
 }
 
 // decodeLabelsReference reads a sourceHash.
@@ -203,30 +205,28 @@ func (d recordDecoder) decodeLabelsReference(key serieskey.Hash) alertLabels {
 	if !isFound {
 		d.Failf("an alert has no labels")
 	}
-	found.sourceHash = sourceHash
+	found.SourceHash = sourceHash
 	return found
 }
 
 func (r *alertRule) loadRecord(key recordKey, decoder recordDecoder) {
 	switch key.kind {
 	case recordHeader:
-		r.decodeHeader(decoder.Decoder)
+		r.decodeHeader(decoder.Decoder, decoder.log)
 	case recordLag:
 		r.decodeLag(decoder.Decoder)
 	case recordLabels:
-		decoder.savedLabels[key.id] = alertLabels{source: unique.Make(decoder.Labels()), added: unique.Make(decoder.Labels())}
+		decoder.savedLabels[key.id] = alertLabels{Source: unique.Make(decoder.Labels()), Added: unique.Make(decoder.Labels())}
 	case recordAlert:
 		restored := &alert{key: key.id}
 		if restored.decodeState(decoder); decoder.Err() == nil {
-			restored.producer = gate.GetProducerKey(restored.source.Value()).GetID()
+			restored.producer = gate.GetProducerKey(restored.Source.Value()).GetID()
 			r.addAlert(restored)
 		}
 	case recordChange:
-		if decoded := decodeChange(decoder); decoder.Err() == nil {
-			r.outbox.appendChange(decoded)
-		}
+		decoder.log.Changes = append(decoder.log.Changes, decodeChange(decoder))
 	case recordRecentEnd:
-		r.recentEnds[key.id] = new(decodeChange(decoder))
+		decoder.log.RecentEnds[key.id] = new(decodeChange(decoder))
 	case recordLastStep:
 		r.lastSteps[key.id] = decoder.Varint()
 	case recordOutput:
@@ -236,10 +236,10 @@ func (r *alertRule) loadRecord(key recordKey, decoder recordDecoder) {
 	}
 }
 
-func (r *alertRule) encodeHeader(encoder *wire.Encoder) {
+func (r *alertRule) encodeHeader(encoder *wire.Encoder, log *notifier.Log) {
 	encoder.Byte(recordsVersion)
 	encodeTimes(encoder, r.evaluatedAt, r.appliedAt, r.startedAt)
-	encoder.Labels(r.external.Value())
+	encoder.Labels(log.External.Value())
 	encoder.Bool(r.isHistorySlow)
 	encodeTimes(encoder, r.health.FinishedAt.UnixMilli(), int64(r.health.Duration))
 	if r.health.Err != nil && !ruleeval.IsTransient(r.health.Err) {
@@ -247,26 +247,26 @@ func (r *alertRule) encodeHeader(encoder *wire.Encoder) {
 	} else {
 		encoder.Text("")
 	}
-	encoder.Uvarint(r.outbox.firstSequence)
-	encoder.Count(len(r.outbox.cursors))
-	for _, name := range slices.Sorted(maps.Keys(r.outbox.cursors)) {
+	encoder.Uvarint(log.FirstSequence)
+	encoder.Count(len(log.Cursors))
+	for _, name := range slices.Sorted(maps.Keys(log.Cursors)) {
 		encoder.Text(name)
-		encoder.Uvarint(r.outbox.cursors[name])
+		encoder.Uvarint(log.Cursors[name])
 	}
 }
 
-func (r *alertRule) decodeHeader(decoder *wire.Decoder) {
+func (r *alertRule) decodeHeader(decoder *wire.Decoder, log *notifier.Log) {
 	decoder.Version("the saved state", recordsVersion)
 	decodeTimes(decoder, &r.evaluatedAt, &r.appliedAt, &r.startedAt)
-	r.external, r.isHistorySlow = unique.Make(decoder.Labels()), decoder.Bool()
+	log.External, r.isHistorySlow = unique.Make(decoder.Labels()), decoder.Bool()
 	r.health = ruleeval.Health{FinishedAt: time.UnixMilli(decoder.Varint()).UTC(), Duration: time.Duration(decoder.Varint())}
 	if text := decoder.Text(); text != "" {
 		r.health.Err, r.health.FailingSince = errors.New(text), r.health.FinishedAt
 	}
-	r.outbox.firstSequence = decoder.Uvarint()
+	log.FirstSequence = decoder.Uvarint()
 	for range decoder.Count() {
 		name := decoder.Text()
-		r.outbox.cursors[name] = decoder.Uvarint()
+		log.Cursors[name] = decoder.Uvarint()
 	}
 }
 
@@ -352,7 +352,7 @@ func decodeAlertState(decoder *wire.Decoder) AlertState {
 }
 
 func (a *alert) encodeState(encoder *wire.Encoder) {
-	encoder.Uint64(a.sourceHash)
+	encoder.Uint64(a.SourceHash)
 	encoder.Byte(byte(a.state))
 	encoder.Byte(byte(a.savedState))
 	encodeTimes(encoder, a.activeAt, a.firedAt, a.keepFiringSince, a.seenAt, a.appliedAt, a.resolvedAt)
@@ -371,17 +371,20 @@ func (a *alert) decodeState(decoder recordDecoder) {
 	}
 }
 
-func (c *change) encode(encoder *wire.Encoder) {
-	encodeAlertKey(encoder, c.key)
-	c.encodeState(encoder)
-	encoder.Labels(c.external.Value())
+func (d *recordDiff) putChange(key recordKey, hash uint64, put *notifier.Change) {
+	d.putLabels(put.Key, &put.AlertLabels)
+	d.putLazyRecord(key, hash, func(encoder *wire.Encoder) {
+		encodeAlertKey(encoder, put.Key)
+		saved := alert{alertLabels: put.AlertLabels, value: put.Value, histogram: put.Histogram, seenAt: put.SeenAt, firedAt: put.FiredAt, resolvedAt: put.ResolvedAt}
+		saved.encodeState(encoder)
+		encoder.Labels(put.External.Value())
+	})
 }
 
-func decodeChange(decoder recordDecoder) (decoded change) {
-	decoded.key = decodeAlertKey(decoder.Decoder)
-	decoded.decodeState(decoder)
-	decoded.external = unique.Make(decoder.Labels())
-	return decoded
+func decodeChange(decoder recordDecoder) notifier.Change {
+	saved := alert{key: decodeAlertKey(decoder.Decoder)}
+	saved.decodeState(decoder)
+	return notifier.Change{Alert: saved.getFiring(), External: unique.Make(decoder.Labels())}
 }
 
 func (o *ruleOutput) encode(encoder *wire.Encoder) {
@@ -389,7 +392,7 @@ func (o *ruleOutput) encode(encoder *wire.Encoder) {
 	for i := range o.points {
 		point := &o.points[i]
 		encodeAlertKey(encoder, point.key)
-		encoder.Uint64(point.sourceHash)
+		encoder.Uint64(point.SourceHash)
 		encoder.Varint(point.time)
 		encoder.Float64(point.activeSince)
 		encoder.Byte(byte(point.previous))

@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/rulestest"
+	"panedb/internal/topology"
 )
 
 func TestEndsAreResentAfterALabelChange(t *testing.T) {
@@ -43,7 +43,7 @@ func TestRepeatedReloadsKeepAQueuedEnd(t *testing.T) {
 }
 
 func TestEndOfAReplacedRulePrecedesTheNewStart(t *testing.T) {
-	const hostCount = 40
+	const hostCount, refusalCount = 40, 3
 	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", ""))
 	f.WriteHosts("load", hostCount, startTime, 2)
 	node := startNode(f)
@@ -52,7 +52,7 @@ func TestEndOfAReplacedRulePrecedesTheNewStart(t *testing.T) {
 	var refusedCount atomic.Int64
 	f.GetStatus.Store(new(func(body []byte) int {
 		// Only the old rule's notifications have its expression, in their links.
-		if strings.Contains(string(body), "%3E+1") && refusedCount.Add(1) <= 2*notifier.LaneCount {
+		if strings.Contains(string(body), "%3E+1") && refusedCount.Add(1) <= refusalCount {
 			return http.StatusServiceUnavailable
 		}
 		return http.StatusOK
@@ -65,7 +65,7 @@ func TestEndOfAReplacedRulePrecedesTheNewStart(t *testing.T) {
 		host := strings.Fields(pair[0])[0]
 		require.Equal(t, []string{host + " from 0 to 1", host + " from 1"}, pair)
 	}
-	require.Greater(t, refusedCount.Load(), int64(2*notifier.LaneCount))
+	require.Greater(t, refusedCount.Load(), int64(refusalCount))
 }
 
 func TestReplacedRuleRunsWithItsReplacement(t *testing.T) {
@@ -108,6 +108,7 @@ func TestRemovalOfADuplicateRuleEndsNoAlertOfTheOther(t *testing.T) {
 func TestEachOfSeveralReplacedRulesRunsWithItsOwnReplacement(t *testing.T) {
 	for _, metrics := range [][2]string{{"b", "a"}, {"c", "d"}} {
 		node := startNode(rulestest.NewFixture(t, `groups: [{name: old, rules: [{alert: High, expr: a > 1}, {alert: High, expr: b > 1}]}]`))
+		node.Map().ClusterVersion = topology.ClusterVersion2 // Later, rules with equal labels run together.
 		node.RunLoads(0, 2)
 		node.ReloadRules(`groups: [{name: new, rules: [{alert: High, expr: ` + metrics[0] + ` > 2}, {alert: High, expr: ` + metrics[1] + ` > 2}]}]`)
 		var actual []string

@@ -12,6 +12,7 @@ import (
 	"panedb/internal/partition"
 	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/gate"
+	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
 )
@@ -24,7 +25,7 @@ func TestAddedQueryOffsetKeepsTheTimesOfEarlierSteps(t *testing.T) {
 	require.Equal(t, []string{"a from 1", "a from 1 to 3"}, node.dispatchChanges())
 	node.ReloadRules(fmt.Sprintf(rules, "5m"))
 	node.RunLoads(4, 0, 2, 0)
-	f.AdvanceClock(2 * resendInterval)
+	f.AdvanceClock(2 * notifier.ResendInterval)
 	require.Equal(t, []string{"a from 1 to 3"}, describeSent(node.dispatch()))
 	node = restoreNode(f)
 	require.Equal(t, []string{"a from 1 to 3"}, describeSent(node.dispatch()))
@@ -52,9 +53,9 @@ func TestAddedQueryOffsetDatesNoEndInTheFuture(t *testing.T) {
 				node.RunLoads(5, lastLoad)
 				requirePastEnd(node)
 			}
-			node.AdvanceClock(2 * resendInterval)
+			node.AdvanceClock(2 * notifier.ResendInterval)
 			requirePastEnd(node)
-			node.progress.restart(node.AdvanceClock(2 * resendInterval)) // The watermark is unknown after a pause of the process.
+			node.progress.restart(node.AdvanceClock(2 * notifier.ResendInterval)) // The watermark is unknown after a pause of the process.
 			requirePastEnd(node)
 		})
 	}

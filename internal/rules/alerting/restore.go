@@ -53,7 +53,7 @@ func (e *evaluator) restoreAlertRules(ctx context.Context, states []*alertRule) 
 		}
 		for _, state := range chunk {
 			if found := saved[state.rule.RuleID]; found != nil && !found.IsConverted {
-				state.restore(found, e.GetClock())
+				state.restore(found)
 				e.gate.RecordFault()
 			} else {
 				state.start(firstWatermark, found)

@@ -36,9 +36,9 @@ func findAlertOfRow(ordered []*alert, source labels.Labels) (found *alert, remai
 	for i, candidate := range ordered {
 		switch {
 		case !candidate.isOrdered:
-		case labels.Equal(candidate.source.Value(), source):
+		case labels.Equal(candidate.Source.Value(), source):
 			return candidate, ordered[i+1:]
-		case labels.Compare(candidate.source.Value(), source) > 0:
+		case labels.Compare(candidate.Source.Value(), source) > 0:
 			return nil, ordered[i:]
 		}
 	}
@@ -61,12 +61,12 @@ func (r *alertRule) sortAlerts() {
 		}
 		return !current.isOrdered
 	})
-	compareSources := func(a, b *alert) int { return labels.Compare(a.source.Value(), b.source.Value()) }
+	compareSources := func(a, b *alert) int { return labels.Compare(a.Source.Value(), b.Source.Value()) }
 	slices.SortFunc(moved, compareSources)
 	for i, current := range slices.Backward(moved) {
 		index, _ := slices.BinarySearchFunc(sorted, current, compareSources)
 		copy(r.ordered[index+i+1:], sorted[index:])
 		// A restored alert has no added labels, and its source is no row until a step observes it.
-		r.ordered[index+i], sorted, current.isOrdered = current, sorted[:index], !current.added.Value().IsEmpty()
+		r.ordered[index+i], sorted, current.isOrdered = current, sorted[:index], !current.Added.Value().IsEmpty()
 	}
 }

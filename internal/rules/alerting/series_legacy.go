@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -91,12 +90,11 @@ func (s *Service) readAppliedSteps(ctx context.Context, published topology.Publi
 }
 
 // restore continues from the series that an evaluator has saved at cluster version 1.
-func (r *alertRule) restore(saved *ruleeval.SavedState, now time.Time) {
+func (r *alertRule) restore(saved *ruleeval.SavedState) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isRestored, r.startedAt, r.appliedAt = true, r.rule.Since, saved.EvaluatedAt
 	r.restoredAt, r.deliveredThrough, r.evaluatedAt = saved.EvaluatedAt, saved.DeliveredThrough, saved.EvaluatedAt
-	r.resendAt = now.Add(maxFailureDuration)
 	for _, series := range saved.Alerts {
 		r.restoreAlert(newAlertOfSeries(series), series)
 	}
@@ -104,7 +102,7 @@ func (r *alertRule) restore(saved *ruleeval.SavedState, now time.Time) {
 	if r.rule.HasProducerLabels && ruleset.ListSteps(saved.CompleteThrough, r.restoredAt, r.rule.StepInterval).Count > 0 {
 		r.restoreDeferral(saved)
 	}
-	if len(r.active)+len(r.outbox.changes) > 0 {
+	if len(r.active)+len(r.legacyChanges) > 0 {
 		r.evaluatedAt = min(saved.DeliveredThrough, saved.CompleteThrough) - r.rule.StepInterval - r.rule.KeepFiringFor.Milliseconds()
 	}
 }
@@ -120,9 +118,9 @@ func newAlertOfSeries(series summary.Series) *alert {
 // restoreEndTimes moves the undelivered ends of deferred steps from the time of their saving to that of their step.
 func (r *alertRule) restoreEndTimes(applied []summary.Series) {
 	ends := map[serieskey.Hash][]*alert{}
-	for i, change := range r.outbox.changes {
+	for i, change := range r.legacyChanges {
 		if change.resolvedAt != 0 {
-			ends[change.key] = append(ends[change.key], &r.outbox.changes[i].alert)
+			ends[change.key] = append(ends[change.key], &r.legacyChanges[i])
 		}
 	}
 	for i := 0; len(ends) > 0 && i < len(applied); i++ {
@@ -135,16 +133,6 @@ func (r *alertRule) restoreEndTimes(applied []summary.Series) {
 					end.resolvedAt = min(end.resolvedAt, time)
 				}
 			}
-		}
-	}
-	r.updateRecentEnds()
-}
-
-// updateRecentEnds copies the corrections that a restore has made to the ends in the outbox.
-func (r *alertRule) updateRecentEnds() {
-	for _, change := range r.outbox.changes {
-		if ended := r.recentEnds[change.key]; ended != nil && change.resolvedAt != 0 {
-			*ended = change
 		}
 	}
 }
@@ -220,16 +208,27 @@ func (r *alertRule) restoreValues(stepTime int64, observations []observation) {
 		if current := r.active[observed.alert.key]; current != nil && stepTime <= current.appliedAt {
 			current.setObservation(observed, stepTime)
 		}
-		if len(r.outbox.changes) > 0 {
+		if len(r.legacyChanges) > 0 {
 			byKey[observed.alert.key] = observed
 		}
 	}
 	r.sortAlerts()
-	defer r.updateRecentEnds()
-	for i := range r.outbox.changes {
-		change := &r.outbox.changes[i]
+	for i := range r.legacyChanges {
+		change := &r.legacyChanges[i]
 		if observed, found := byKey[change.key]; found && stepTime < cmp.Or(change.resolvedAt, math.MaxInt64) {
 			change.setObservation(observed, stepTime)
 		}
 	}
+}
+
+// hasLegacyState requires the mutex.
+func (r *alertRule) hasLegacyState() bool { return r.table == nil && r.restoredAt != 0 }
+
+// convertLegacyState follows the steps that have given the restored alerts their values. It requires the mutex.
+func (r *alertRule) convertLegacyState() {
+	r.table, r.isUnsaved = newSavedTable(0), true
+	for _, changed := range r.legacyChanges {
+		r.addChange(changed)
+	}
+	r.legacyChanges = nil
 }

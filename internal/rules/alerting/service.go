@@ -8,6 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unique"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/budget"
 	"panedb/internal/matrix"
@@ -45,15 +48,14 @@ type Config struct {
 // Service evaluates the alert rules of one node. It is safe for concurrent use.
 type Service struct {
 	*ruleeval.Environment
-	recordings                    RecordingRules
-	stateTable                    alertstore.Table
-	alertmanagerURLs              []string
-	externalURL                   externalURL
-	hadRulesAtStart               bool
-	minFiringTime, inhibitorDelay time.Duration
-	alertBudget                   int // the active alerts that fit Config.MemoryLimit
-	httpClient                    *http.Client
-	metrics                       *metrics
+	recordings      RecordingRules
+	stateTable      alertstore.Table
+	externalURL     externalURL
+	hadRulesAtStart bool
+	alertBudget     int // the active alerts that fit Config.MemoryLimit
+	httpClient      *http.Client
+	notifier        *notifier.Notifier
+	metrics         *metrics
 
 	// alertRules holds this node's alert rules by ID. Each map is immutable.
 	alertRules       atomic.Pointer[map[string]*alertRule]
@@ -68,11 +70,6 @@ type Service struct {
 
 	annotationCache          *budget.Cache[annotationKey, cachedAnnotation]
 	alertMemory, tableMemory *budget.Account
-
-	// mutex guards the fields below. Each map is immutable.
-	mutex      sync.Mutex
-	senders    map[string]*sender
-	sendersKey string
 }
 
 type externalURL struct {
@@ -89,10 +86,9 @@ func New(env *ruleeval.Environment, config Config) (*Service, error) {
 	memory := env.Config.Budget
 	s := &Service{
 		Environment: env, recordings: config.Recordings, stateTable: config.StateTable, hadRulesAtStart: config.HadRulesAtStart,
-		alertmanagerURLs: config.AlertmanagerURLs, externalURL: externalURL{config.ExternalURL, parsedURL},
-		minFiringTime: minFiringTime, inhibitorDelay: inhibitorDelay,
+		externalURL: externalURL{config.ExternalURL, parsedURL},
 		alertBudget: int(env.Config.MemoryLimit / memoryPerAlert),
-		httpClient:  notifier.NewAlertmanagerClient(notifier.Http2PingTimeout),
+		httpClient:  notifier.NewHTTPClient(),
 		incomplete:  newAlertRule(IncompleteRule), dispatchRequests: make(chan struct{}, 1),
 		outputQueue:     outputQueue{isFilled: make(chan struct{}, 1), hasWritten: make(chan struct{}, 1)},
 		annotationCache: budget.NewCache[annotationKey, cachedAnnotation](memory, "alert-annotations", env.Config.MemoryLimit/256),
@@ -104,7 +100,12 @@ func New(env *ruleeval.Environment, config Config) (*Service, error) {
 		Service: s, mainGroup: ruleGroup{batchSteps: 1}, catchUpGroup: ruleGroup{batchSteps: maxBatchSteps},
 		savedTimes: ruleeval.SavedTimes{}, gate: gate.New(env, config.Producers, s.publications.getReceiveTime, listOwnRules),
 	}
-	s.incomplete.isRestored = true
+	s.notifier, s.incomplete.isRestored, s.incomplete.isClaimed = s.newNotifier(config), true, true
+	// No stored series has the cause of the node's own alert, so it links to the UI's list of rules.
+	s.incomplete.outbox = notifier.NewOutbox(notifier.OutboxConfig{
+		RuleID: IncompleteRule.RuleID, AlertName: IncompleteRule.Name, Source: s.incomplete, Validity: incompleteAlertValidity, LinkPath: "/#alerts",
+	}, unique.Make(labels.EmptyLabels()))
+	s.notifier.AddOutbox(s.incomplete.outbox)
 	s.alertRules.Store(&map[string]*alertRule{})
 	s.progress.advancedAt = time.Now()
 	s.metrics = newMetrics(s)
@@ -119,7 +120,7 @@ func (s *Service) Start() {
 // Close follows the end of the loops. It resolves no alert: another node takes the rules over.
 func (s *Service) Close() {
 	s.evaluator.backgroundRuns.Wait()
-	s.httpClient.CloseIdleConnections()
+	s.notifier.Close()
 }
 
 // EvaluateAndSave does the work of the loops of Start for one epoch, except for notifications, for a

@@ -13,6 +13,7 @@ import (
 
 	"panedb/internal/ingest"
 	"panedb/internal/matrix"
+	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/serieskey"
@@ -65,7 +66,7 @@ func (p *statePoint) setSeries(current *alert) {
 }
 
 func (p *statePoint) buildSeries(builder *labels.Builder, state AlertState) labels.Labels {
-	return p.load(builder).Set(model.MetricNameLabel, ruleset.AlertsMetric).Set(alertStateLabel, state.String()).Labels()
+	return p.Load(builder).Set(model.MetricNameLabel, ruleset.AlertsMetric).Set(alertStateLabel, state.String()).Labels()
 }
 
 // appendOtherSamples appends the samples of the point besides that of its series.
@@ -74,7 +75,7 @@ func (p *statePoint) appendOtherSamples(samples []ingest.Sample, builder *labels
 		samples = append(samples, ingest.Sample{Labels: p.buildSeries(builder, p.previous), Timestamp: p.time, Value: matrix.Absent})
 	}
 	if p.previous != StateInactive || p.state != StateInactive {
-		samples = append(samples, ingest.Sample{Labels: p.load(builder).Set(model.MetricNameLabel, ruleset.ForStateMetric).Labels(), Timestamp: p.time, Value: p.activeSince})
+		samples = append(samples, ingest.Sample{Labels: p.Load(builder).Set(model.MetricNameLabel, ruleset.ForStateMetric).Labels(), Timestamp: p.time, Value: p.activeSince})
 	}
 	return samples
 }
@@ -103,10 +104,10 @@ func (r *alertRule) newEvaluatedMarker() ingest.Sample {
 	return ruleeval.NewMarker(ruleeval.EvaluatedMetric, r.rule.RuleID, r.evaluatedAt, 0)
 }
 
-// repeatMarker writes the marker of a waiting rule again, once in each resendInterval. Rules that wait for each
+// repeatMarker writes the marker of a waiting rule again, once in each notifier.ResendInterval. Rules that wait for each
 // other's markers would never continue after a deletion of those. It requires the mutex.
 func (r *alertRule) repeatMarker(now time.Time) {
-	if r.table != nil && len(r.rule.Prerequisites) > 0 && r.queuedPoints.Load() == 0 && min(now.Sub(r.health.WaitingSince), now.Sub(r.markerRepeatedAt)) >= resendInterval {
+	if r.table != nil && len(r.rule.Prerequisites) > 0 && r.queuedPoints.Load() == 0 && min(now.Sub(r.health.WaitingSince), now.Sub(r.markerRepeatedAt)) >= notifier.ResendInterval {
 		r.markerRepeatedAt = now
 		r.addOutput(nil, r.newEvaluatedMarker())
 	}
@@ -175,8 +176,8 @@ func (q *outputQueue) takeOutputs() (batch stateBatch) {
 }
 
 // measureOutputBacklog allows a few panes of a node that is at its alert budget.
-func (s *Service) measureOutputBacklog() backlog {
-	return measureBacklog(4*s.alertBudget, *s.alertRules.Load(), func(state *alertRule) int64 { return state.queuedPoints.Load() })
+func (s *Service) measureOutputBacklog() notifier.Backlog {
+	return notifier.MeasureBacklog(4*s.alertBudget, *s.alertRules.Load(), func(state *alertRule) int64 { return state.queuedPoints.Load() })
 }
 
 // flushOutputs waits for the queued outputs to be written, at most maxFlushWait.
@@ -238,7 +239,7 @@ func (b stateBatch) splitPoints(maxBytes int) (chunks []stateBatch) {
 			}
 			count, last := 0, &chunks[len(chunks)-1]
 			for ; count < len(points) && room > 0; count++ {
-				room -= pointBytes + points[count].getBytes()
+				room -= pointBytes + points[count].GetBytes()
 			}
 			*last, points = append(*last, ruleOutput{points: points[:count]}), points[count:]
 		}

@@ -40,7 +40,7 @@ func (r *alertRule) describe(templates *expander, memory *budget.Reservation, ex
 	for i := range alerts {
 		current := &alerts[i]
 		described := ruleeval.Alert{
-			Labels: current.load(builder).Labels(), Annotations: templates.annotate(definition, current), State: current.state.String(),
+			Labels: current.Load(builder).Labels(), Annotations: templates.annotate(definition, new(current.getFiring())), State: current.state.String(),
 			ActiveAt: definition.GetReportedTime(current.activeAt), Value: strconv.FormatFloat(current.value, 'e', -1, 64),
 		}
 		if current.keepFiringSince != 0 {

@@ -1,7 +1,6 @@
 package alerting
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +16,7 @@ import (
 	"panedb/internal/budget"
 	"panedb/internal/panics"
 	"panedb/internal/query"
+	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 )
@@ -109,8 +109,8 @@ func (e *expander) expandTemplates(definition *ruleset.Rule, templates map[strin
 }
 
 // annotate returns the annotations of an alert at the last step that had its row, as Prometheus keeps them.
-func (e *expander) annotate(definition *ruleset.Rule, current *alert) labels.Labels {
-	sample := promql.Sample{Metric: current.source.Value(), T: cmp.Or(current.seenAt, current.firedAt, current.activeAt), F: current.value, H: current.histogram}
+func (e *expander) annotate(definition *ruleset.Rule, current *notifier.Alert) labels.Labels {
+	sample := promql.Sample{Metric: current.Source.Value(), T: current.SeenAt, F: current.Value, H: current.Histogram}
 	return e.expandTemplates(definition, definition.Annotations, sample, func(key templateKey, data any, output *limitedOutput) error {
 		return e.executeAnnotation(definition, current, key, data, output)
 	})

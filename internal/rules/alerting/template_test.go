@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/budget"
+	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/rulestest"
 )
 
@@ -70,7 +71,7 @@ func TestResendDuringAnOutageKeepsAnAnnotationThatCallsQuery(t *testing.T) {
 	}
 	requireAnnotations := func(expectedFormat string) {
 		t.Helper()
-		f.AdvanceClock(2 * resendInterval)
+		f.AdvanceClock(2 * notifier.ResendInterval)
 		sent := node.dispatch()
 		require.Len(t, sent, 2)
 		for host := range sent {
@@ -95,7 +96,7 @@ func TestCachedAnnotationOutlastsOneLongInterval(t *testing.T) {
 		f.WriteHosts("load", 1, stepTime, 2)
 		node.Advance(stepTime)
 		f.IsUnavailable.Store(step == 1)
-		f.AdvanceClock(2 * resendInterval)
+		f.AdvanceClock(2 * notifier.ResendInterval)
 		require.Equal(t, "2", node.dispatch()[0].Annotations.Get("load"))
 	}
 }
@@ -115,7 +116,7 @@ func TestCachedAnnotationDoesNotHideOtherErrors(t *testing.T) {
 			require.Equal(t, "2", node.dispatch()[0].Annotations.Get("load"))
 			node.RunLoads(1, testCase.loads...)
 			node.IsUnavailable.Store(testCase.isUnavailable)
-			node.AdvanceClock(2 * resendInterval)
+			node.AdvanceClock(2 * notifier.ResendInterval)
 			sent := node.dispatch()
 			require.Contains(t, sent[len(sent)-1].Annotations.Get("load"), "<error expanding template: ")
 		})

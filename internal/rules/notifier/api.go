@@ -1,11 +1,18 @@
 package notifier
 
 import (
+	"cmp"
+	"context"
+	"encoding/json"
 	"fmt"
 	"net/url"
+	"strings"
 	"time"
 
+	"panedb/internal/rules/ruleset"
+
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/util/strutil"
 )
 
 // AlertValidity is how long Alertmanager keeps an alert firing without a
@@ -28,4 +35,47 @@ func ParseHTTPURL(text string) (*url.URL, error) {
 		return nil, fmt.Errorf("expected a URL of the form http://HOST:PORT or https://HOST:PORT")
 	}
 	return parsed, nil
+}
+
+// AlertsPath is the path of Alertmanager's alerts.
+const AlertsPath = "/api/v2/alerts"
+
+// parseEndpoint accepts an address with or without AlertsPath.
+func parseEndpoint(address string) (*url.URL, error) {
+	endpoint, err := ParseHTTPURL(address)
+	if err == nil {
+		endpoint.Path = strings.TrimSuffix(strings.TrimSuffix(endpoint.Path, "/"), AlertsPath) + AlertsPath
+	}
+	return endpoint, err
+}
+
+// getPostedTime is Rule.GetReportedTime without the part of QueryOffset that exceeds watermark, since Alertmanager
+// takes an alert as firing until its endsAt. The end of a removed rule is no step of its revisions.
+func getPostedTime(rule *ruleset.Rule, stepTime, watermark int64) int64 {
+	return min(rule.GetReportedTime(stepTime).UnixMilli(), max(stepTime, watermark))
+}
+
+// encodeRequest returns the JSON of the first count alerts of batch: as many as fit maxRequestBytes, and at least one.
+func (n *Notifier) encodeRequest(ctx context.Context, batch []notification, maxAnnotationBytes int) (body []byte, count int) {
+	annotate, builder := n.config.NewAnnotator(ctx, maxAnnotationBytes), labels.NewBuilder(labels.EmptyLabels())
+	link, now, watermark := "", n.config.GetClusterTime(), n.config.GetWatermark()
+	for body = []byte{'['}; count < len(batch); count++ {
+		sent := &batch[count]
+		config := &sent.delivery.outbox.config
+		if count == 0 || sent.rule != batch[count-1].rule {
+			link = strings.TrimSuffix(n.config.ExternalURL, "/") + cmp.Or(config.LinkPath, strutil.TableLinkForExpression(sent.rule.Query))
+		}
+		posted := PostableAlert{Labels: sent.buildWithExternal(builder, sent.External), Annotations: annotate(sent.rule, &sent.Alert), GeneratorURL: link}
+		posted.StartsAt, posted.EndsAt = time.UnixMilli(getPostedTime(sent.rule, sent.FiredAt, watermark)).UTC(), now.Add(config.Validity).UTC()
+		if sent.isEnd() {
+			posted.EndsAt = time.UnixMilli(getPostedTime(sent.rule, max(sent.ResolvedAt, sent.FiredAt), watermark)).UTC()
+		}
+		encoded, _ := json.Marshal(posted) // Label sets and valid times always marshal.
+		if count > 0 && len(body)+len(encoded)+1 > maxRequestBytes {
+			break
+		}
+		body = append(append(body, encoded...), ',')
+	}
+	body[len(body)-1] = ']'
+	return body, count
 }

@@ -9,18 +9,18 @@ import (
 	"panedb/internal/rpc"
 )
 
-// LaneCount is the number of concurrent requests to one Alertmanager.
-const LaneCount = 4
-
 const (
-	// Http2PingTimeout is the silence after which an HTTP/2 connection is pinged, and then after which it is closed.
-	Http2PingTimeout = 10 * time.Second
+	// http2PingTimeout is the silence after which an HTTP/2 connection is pinged, and then after which it is closed.
+	http2PingTimeout = 10 * time.Second
 	maxRedirects     = 10
 )
 
-func NewAlertmanagerClient(pingTimeout time.Duration) *http.Client {
+// NewHTTPClient returns the client for Config.HTTPClient.
+func NewHTTPClient() *http.Client { return newHTTPClient(http2PingTimeout) }
+
+func newHTTPClient(pingTimeout time.Duration) *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = LaneCount
+	transport.MaxIdleConnsPerHost = laneCount
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}
 	// Without the timeout, the kernel delivers a request of an isolated node long after another has taken its rules over.
 	transport.DialContext = (&net.Dialer{Control: rpc.SetUserTimeout}).DialContext

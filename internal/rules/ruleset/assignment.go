@@ -105,6 +105,8 @@ func (a *Assignment) GetPart(assigned *Rule) ShardPart {
 		return ShardPart{assigned.ShardKey, 0}
 	} else if assigned.placedWith != nil {
 		return a.GetPart(assigned.placedWith)
+	} else if len(assigned.EquallyLabeled) > 0 && a.ClusterMap.ClusterVersion >= topology.ClusterVersion3 {
+		assigned = assigned.EquallyLabeled[0]
 	}
 	return ShardPart{assigned.ShardKey, int(xxh3.HashString(assigned.SharingKey) % uint64(max(1, a.PartCounts[assigned.ShardKey])))}
 }

@@ -26,7 +26,7 @@ var RangeDependencePattern = regexp.MustCompile(`\b(start|end|range|step)\(\)`)
 type Rule struct {
 	Definition
 	Dependencies
-	Replacements
+	EqualAlerts
 	// RuleID of an alert rule stays the same across reloads while matchAlertRules finds its successor.
 	RuleID string
 	// index is the rule's position in the document.
@@ -137,6 +137,7 @@ func NewSet(source document) (*Set, error) {
 	}
 	set.resolveDependencies()
 	set.linkReplacements()
+	set.linkEquallyLabeled()
 	set.HasApproximateRules = slices.ContainsFunc(set.AllRules, func(member *Rule) bool { return member.IsApproximate })
 	set.shardCosts = set.estimateShardCosts()
 	return set, nil

@@ -11,8 +11,10 @@ import (
 // Alertmanager knows an alert by its labels alone, so the end of a removed rule's alert also resolves an equal
 // alert of another rule. Such rules run on one node, where each lane sends the older rule's changes first.
 
-// Replacements relates the alert rules that can have equal alerts, if one of them is removed.
-type Replacements struct {
+// EqualAlerts relates the alert rules that can have alerts with equal labels.
+type EqualAlerts struct {
+	// EquallyLabeled holds the current rules with the name and labels of a current rule, itself included, if there are several.
+	EquallyLabeled []*Rule
 	// ReplacedRules holds those that were removed before the rule, and ReplacingRules those that outlast it.
 	ReplacedRules, ReplacingRules []*Rule
 	// placedWith is the current rule on whose node a removed one runs, or nil.
@@ -62,4 +64,19 @@ func (r *Rule) canShareAlerts(other *Rule) bool {
 		}
 	}
 	return true
+}
+
+func (s *Set) linkEquallyLabeled() {
+	groups := map[string][]*Rule{}
+	for _, member := range s.CurrentRules {
+		if !member.IsRecording {
+			key := computeDigest(member.Name, member.Labels)
+			groups[key] = append(groups[key], member)
+		}
+	}
+	for _, group := range groups {
+		for i := 0; len(group) > 1 && i < len(group); i++ {
+			group[i].EquallyLabeled = group
+		}
+	}
 }

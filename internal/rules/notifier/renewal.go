@@ -1,4 +1,4 @@
-package alerting
+package notifier
 
 import (
 	"context"
@@ -12,13 +12,12 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/util/strutil"
 
-	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/syncutil"
 )
 
 // While the cluster is down, no node can tell which alerts fire, and Alertmanager would resolve them all after
-// alertValidity. So a node that is running renews those that Alertmanager still has, and that nobody has resent.
+// AlertValidity. So a node that is running renews those that Alertmanager still has, and that nobody has resent.
 
 const (
 	renewalInterval = 5 * time.Minute
@@ -33,26 +32,22 @@ const (
 
 // gettableAlert is an alert as Alertmanager's API version 2 lists it.
 type gettableAlert struct {
-	notifier.PostableAlert
+	PostableAlert
 	UpdatedAt time.Time `json:"updatedAt"`
 }
 
-func (d *sender) runRenewals(ctx context.Context) {
+func (s *sender) runRenewals(ctx context.Context) {
 	for syncutil.Sleep(ctx, renewalInterval) {
-		if err := d.renewAlerts(ctx); err != nil && ctx.Err() == nil {
-			d.service.Config.Logger.Error("Renewing the firing alerts failed", "alertmanager", d.name, "err", err)
+		if err := s.renewAlerts(ctx); err != nil && ctx.Err() == nil {
+			s.notifier.config.Logger.Error("Renewing the firing alerts failed", "alertmanager", s.name, "err", err)
 		}
 	}
 }
 
 // needsRenewals also requires the node's own alert, so that a heartbeat alert that is renewed hides no outage.
-func (s *Service) needsRenewals() bool {
-	s.progress.mutex.Lock()
-	stall := s.GetClock().Sub(s.progress.advancedAt)
-	s.progress.mutex.Unlock()
-	s.incomplete.mutex.Lock()
-	defer s.incomplete.mutex.Unlock()
-	return stall >= minRenewalAge && stall < maxRenewalAge && len(s.incomplete.active) > 0
+func (n *Notifier) needsRenewals() bool {
+	outage := n.config.GetOutageDuration()
+	return outage >= minRenewalAge && outage < maxRenewalAge
 }
 
 // isRenewable reports whether a current rule has sent the alert. A rule without a selector is a dead man's switch, and must expire.
@@ -69,17 +64,17 @@ func isRenewable(s *ruleset.Set, listed *gettableAlert) bool {
 }
 
 // renewAlerts decodes Alertmanager's list one alert at a time, because its size has no bound.
-func (d *sender) renewAlerts(ctx context.Context) error {
-	if !d.service.needsRenewals() {
+func (s *sender) renewAlerts(ctx context.Context) error {
+	if !s.notifier.needsRenewals() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, renewalInterval)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, d.endpoint.String(), nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.endpoint.String(), nil)
 	if err != nil {
 		return err
 	}
-	response, err := d.service.httpClient.Do(request)
+	response, err := s.notifier.config.HTTPClient.Do(request)
 	if err != nil {
 		return err
 	}
@@ -87,23 +82,23 @@ func (d *sender) renewAlerts(ctx context.Context) error {
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("list the alerts: status %d", response.StatusCode)
 	}
-	decoder, set, now := json.NewDecoder(response.Body), d.service.GetRuleSet(), d.service.Config.GetClusterTime()
+	decoder, set, now := json.NewDecoder(response.Body), s.notifier.config.GetRuleSet(), s.notifier.config.GetClusterTime()
 	_, err = decoder.Token() // The start of the array.
 	// Once the cluster is back, an evaluator can end an alert of the list.
-	for err == nil && decoder.More() && d.service.needsRenewals() {
-		var batch []notifier.PostableAlert
+	for err == nil && decoder.More() && s.notifier.needsRenewals() {
+		var batch []PostableAlert
 		for len(batch) < renewalBatchSize && decoder.More() {
 			var listed gettableAlert
 			if err := decoder.Decode(&listed); err != nil {
 				return fmt.Errorf("list the alerts: %w", err)
 			} else if listed.EndsAt.After(now) && now.Sub(listed.UpdatedAt) >= minRenewalAge && isRenewable(set, &listed) {
-				listed.EndsAt = now.Add(notifier.AlertValidity).UTC()
+				listed.EndsAt = now.Add(AlertValidity).UTC()
 				batch = append(batch, listed.PostableAlert)
 			}
 		}
 		if len(batch) > 0 {
 			body, _ := json.Marshal(batch) // Label sets and decoded times always marshal.
-			_, err = d.post(ctx, body)
+			_, err = s.postBody(ctx, body)
 		}
 	}
 	return err
