@@ -144,7 +144,9 @@ func verifyRules(t *testing.T, release string) {
 		_ = json.NewDecoder(r.Body).Decode(&alerts) // The node can stop during a request.
 		for _, sent := range alerts {
 			if sent.Name() == "Firing" {
-				lastNotification.Store(sent)
+				restored, err := harness.RestoreTrueTimes(*sent, time.Now().Add(time.Second))
+				assert.NoError(t, err)
+				lastNotification.Store(&restored)
 			}
 		}
 	}))

@@ -24,7 +24,10 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// notification is an alert, and the time at which Alertmanager accepted it.
+// maxClockError bounds the error of a node's estimate of the cluster's clock.
+const maxClockError = time.Second
+
+// notification is an alert with its true times, and the time at which Alertmanager accepted it.
 type notification struct {
 	model.Alert
 	acceptedAt time.Time
@@ -78,6 +81,8 @@ func (a *alertmanager) listNotifications(t *testing.T) (notifications []notifica
 		var alerts []model.Alert
 		require.NoError(t, json.NewDecoder(bytes.NewReader(request.body)).Decode(&alerts))
 		for _, alert := range alerts {
+			alert, err := harness.RestoreTrueTimes(alert, request.acceptedAt.Add(maxClockError))
+			require.NoError(t, err)
 			notifications = append(notifications, notification{alert, request.acceptedAt})
 		}
 	}
@@ -97,6 +102,12 @@ func (a *alertmanager) waitActive(t *testing.T, name string, count int) (alerts 
 		}
 		return err
 	})
+	for i := range alerts {
+		// Alertmanager merges the notifications of an alert, and so can have its true start already.
+		if restored, err := harness.RestoreTrueTimes(alerts[i], time.Now().Add(maxClockError)); err == nil {
+			alerts[i] = restored
+		}
+	}
 	return alerts
 }
 

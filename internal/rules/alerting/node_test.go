@@ -1,6 +1,8 @@
 package alerting
 
 import (
+	"math"
+
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/rules/recording"
@@ -30,6 +32,7 @@ func startNodeWith(f *rulestest.Fixture, directory string, patterns ...string) *
 	recordings := recording.New(node.Environment, f)
 	alerts, err := New(node.Environment, Config{
 		AlertmanagerURLs: node.LoaderConfig.AlertmanagerURLs, ExternalURL: "http://panedb.test", Recordings: recordings, Producers: f, StateTable: f,
+		MaxStartDelay: math.MaxInt64, // The tests compare true times.
 	})
 	require.NoError(f.T, err)
 	node.StartServices(rulestest.Services{

@@ -37,6 +37,8 @@ type Config struct {
 	AlertmanagerURLs []string
 	// ExternalURL is the base of the links in alerts.
 	ExternalURL string
+	// MaxStartDelay is that of notifier.Config.
+	MaxStartDelay time.Duration
 	// HadRulesAtStart reports that the node's own files have rules.
 	HadRulesAtStart bool
 

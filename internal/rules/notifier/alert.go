@@ -72,4 +72,7 @@ type Change struct {
 	External LabelSet
 	// expiresAt is zero until Dispatch has seen the change.
 	expiresAt time.Time
+	// hasShift is false until an Alertmanager has acknowledged the change. In a notification, shift is then that of the previous change.
+	shift    timeShift
+	hasShift bool
 }

@@ -49,26 +49,33 @@ func parseEndpoint(address string) (*url.URL, error) {
 	return endpoint, err
 }
 
-// getPostedTime is Rule.GetReportedTime without the part of QueryOffset that exceeds watermark, since Alertmanager
+// getTrueTime is Rule.GetReportedTime without the part of QueryOffset that exceeds watermark, since Alertmanager
 // takes an alert as firing until its endsAt. The end of a removed rule is no step of its revisions.
-func getPostedTime(rule *ruleset.Rule, stepTime, watermark int64) int64 {
+func getTrueTime(rule *ruleset.Rule, stepTime, watermark int64) int64 {
 	return min(rule.GetReportedTime(stepTime).UnixMilli(), max(stepTime, watermark))
 }
 
 // encodeRequest returns the JSON of the first count alerts of batch: as many as fit maxRequestBytes, and at least one.
 func (n *Notifier) encodeRequest(ctx context.Context, batch []notification, maxAnnotationBytes int) (body []byte, count int) {
 	annotate, builder := n.config.NewAnnotator(ctx, maxAnnotationBytes), labels.NewBuilder(labels.EmptyLabels())
-	link, now, watermark := "", n.config.GetClusterTime(), n.config.GetWatermark()
+	link, now, watermark := "", n.config.GetClusterTime().UnixMilli(), n.config.GetWatermark()
 	for body = []byte{'['}; count < len(batch); count++ {
 		sent := &batch[count]
 		config := &sent.delivery.outbox.config
 		if count == 0 || sent.rule != batch[count-1].rule {
 			link = strings.TrimSuffix(n.config.ExternalURL, "/") + cmp.Or(config.LinkPath, strutil.TableLinkForExpression(sent.rule.Query))
 		}
-		posted := PostableAlert{Labels: sent.buildWithExternal(builder, sent.External), Annotations: annotate(sent.rule, &sent.Alert), GeneratorURL: link}
-		posted.StartsAt, posted.EndsAt = time.UnixMilli(getPostedTime(sent.rule, sent.FiredAt, watermark)).UTC(), now.Add(config.Validity).UTC()
+		trueTimes := firingTimes{startsAt: getTrueTime(sent.rule, sent.FiredAt, watermark)}
 		if sent.isEnd() {
-			posted.EndsAt = time.UnixMilli(getPostedTime(sent.rule, max(sent.ResolvedAt, sent.FiredAt), watermark)).UTC()
+			trueTimes.endsAt = getTrueTime(sent.rule, max(sent.ResolvedAt, sent.FiredAt), watermark)
+		}
+		if sent.sentAt = now; !sent.hasShift {
+			sent.shift, sent.hasShift = sent.shift.addChange(trueTimes, now, n.config.MaxStartDelay.Milliseconds()), true
+		}
+		times := sent.shift.getPostedTimes(trueTimes, sent.isChange())
+		posted := PostableAlert{
+			Labels: sent.buildWithExternal(builder, sent.External), Annotations: addTrueTimes(annotate(sent.rule, &sent.Alert), trueTimes, times),
+			StartsAt: time.UnixMilli(times.startsAt).UTC(), EndsAt: time.UnixMilli(cmp.Or(times.endsAt, now+config.Validity.Milliseconds())).UTC(), GeneratorURL: link,
 		}
 		encoded, _ := json.Marshal(posted) // Label sets and valid times always marshal.
 		if count > 0 && len(body)+len(encoded)+1 > maxRequestBytes {

@@ -27,6 +27,8 @@ type notification struct {
 	delivery *delivery
 	// nextSequence follows the sequence number of a change. It is 0 for a present state.
 	nextSequence uint64
+	// sentAt is the time of its request, in Unix milliseconds.
+	sentAt int64
 }
 
 func (n *notification) isChange() bool { return n.nextSequence != 0 }
@@ -44,6 +46,9 @@ func (d *delivery) skipChanges(endSequence uint64, outcome string) {
 			d.markOutdated(skipped.Key, skipped.isEnd())
 		} else if skipped.isEnd() && !needsEnd {
 			delete(d.outdated, skipped.Key)
+		}
+		if skipped.isEnd() && d.outdated[skipped.Key] && d.outbox.lastSequences[skipped.Key] == sequence {
+			d.outbox.putRecentEnd(*skipped) // TrimEnds may have removed it.
 		}
 	}
 	d.outbox.log.Cursors[d.sender.name] = endSequence
@@ -71,7 +76,11 @@ func (d *delivery) listChanges(rule *ruleset.Rule, limit int) []notification {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for sequence := o.getCursor(d.sender); sequence < o.releasedSequence && len(listed) < limit; sequence++ {
-		listed = append(listed, notification{Change: *o.log.getChange(sequence), rule: rule, delivery: d, nextSequence: sequence + 1})
+		next := *o.log.getChange(sequence)
+		if !next.hasShift {
+			next.shift = o.shifts[next.Key]
+		}
+		listed = append(listed, notification{Change: next, rule: rule, delivery: d, nextSequence: sequence + 1})
 	}
 	return listed
 }
@@ -111,12 +120,15 @@ func (o *Outbox) visitStates(target *sender, keys []serieskey.Hash, visit func(k
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, key := range keys {
-		switch firing, isFiring := firingAlerts[key]; {
+		firing, isFiring := firingAlerts[key]
+		switch ended := o.log.RecentEnds[key]; {
 		case o.hasUnsentChange(target, key):
-		case isFiring && o.log.RecentEnds[key] == nil:
-			visit(key, &Change{Alert: firing, External: o.log.External})
+		case ended != nil:
+			visit(key, &Change{Alert: ended.Alert, External: ended.External, shift: o.shifts[key], hasShift: true})
+		case isFiring:
+			visit(key, &Change{Alert: firing, External: o.log.External, shift: o.shifts[key], hasShift: true})
 		default:
-			visit(key, o.log.RecentEnds[key])
+			visit(key, nil)
 		}
 	}
 }
@@ -132,6 +144,7 @@ func (d *delivery) acknowledge(finished *notification) {
 	delete(d.outdated, finished.Key)
 	delete(d.resends, finished.Key)
 	if finished.isChange() {
+		d.recordShift(finished)
 		o.log.Cursors[d.sender.name], o.isUnsaved = finished.nextSequence, true
 		o.removeAcknowledged()
 	}

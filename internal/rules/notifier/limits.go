@@ -117,7 +117,7 @@ func (o *Outbox) removeOldestEnds(maxBytes int64) {
 	defer o.mutex.Unlock()
 	for _, ended := range slices.SortedFunc(maps.Values(o.log.RecentEnds), func(a, b *Change) int { return cmp.Compare(a.ResolvedAt, b.ResolvedAt) }) {
 		if o.endBytes > maxBytes && !o.hasDelivery(func(pending *delivery) bool { return pending.outdated[ended.Key] }) {
-			o.removeRecentEnd(ended.Key)
+			o.stopResending(ended.Key)
 		}
 	}
 }

@@ -33,6 +33,8 @@ type Config struct {
 	ExternalURL string
 	// AlertBudget is the number of active alerts that the node has memory for.
 	AlertBudget int
+	// MaxStartDelay is the age up to which a start is sent with its true time. It defaults to 25 s.
+	MaxStartDelay time.Duration
 
 	GetRuleSet func() *ruleset.Set
 	// GetClock schedules resends. GetClusterTime is the present time in a request.
@@ -71,6 +73,7 @@ type Notifier struct {
 
 // New returns a Notifier that sends until ctx ends or Close is called.
 func New(ctx context.Context, config Config) *Notifier {
+	config.MaxStartDelay = cmp.Or(config.MaxStartDelay, defaultMaxStartDelay)
 	n, factory := &Notifier{config: config, outboxes: map[string]*Outbox{}}, promauto.With(config.Registerer)
 	n.ctx, n.stop = context.WithCancel(ctx)
 	n.notifications = factory.NewCounterVec(prometheus.CounterOpts{

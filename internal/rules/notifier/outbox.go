@@ -85,6 +85,8 @@ type Outbox struct {
 	isUnsaved              bool
 
 	deliveries map[*sender]*delivery
+	// shifts holds that of the last acknowledged change of each firing or recently ended alert, unless it is zero.
+	shifts map[serieskey.Hash]timeShift
 	// resendAt is zero before the first resend.
 	resendAt time.Time
 }
@@ -92,7 +94,7 @@ type Outbox struct {
 // NewOutbox returns an empty outbox for Notifier.AddOutbox. external is the result of Notifier.GetExternalLabels.
 func NewOutbox(config OutboxConfig, external LabelSet) *Outbox {
 	config.Validity = cmp.Or(config.Validity, AlertValidity)
-	created := &Outbox{config: config, deliveries: map[*sender]*delivery{}}
+	created := &Outbox{config: config, deliveries: map[*sender]*delivery{}, shifts: map[serieskey.Hash]timeShift{}}
 	created.Restore(NewLog(external))
 	return created
 }
@@ -159,9 +161,22 @@ func (o *Outbox) appendChange(changed Alert) {
 	added := Change{Alert: changed, External: o.log.External}
 	o.lastSequences[added.Key] = o.log.GetNextSequence()
 	o.log.Changes, o.changeWeight, o.isUnsaved = append(o.log.Changes, added), o.changeWeight+added.getWeight(), true
-	o.removeRecentEnd(added.Key)
 	if added.isEnd() {
-		o.log.RecentEnds[added.Key], o.endBytes = new(added), o.endBytes+added.getEndBytes()
+		o.putRecentEnd(added)
+	} else {
+		o.removeRecentEnd(added.Key)
+	}
+}
+
+func (o *Outbox) putRecentEnd(ended Change) {
+	o.removeRecentEnd(ended.Key)
+	o.log.RecentEnds[ended.Key], o.endBytes = &ended, o.endBytes+ended.getEndBytes()
+}
+
+// stopResending removes an ended alert that has not fired again.
+func (o *Outbox) stopResending(key serieskey.Hash) {
+	if o.removeRecentEnd(key); o.shifts[key].hasEnded { // Otherwise the unsent end needs the shift of its start.
+		delete(o.shifts, key)
 	}
 }
 

@@ -59,7 +59,7 @@ func (o *Outbox) expireEnds(eventTime int64) {
 	for key, ended := range o.log.RecentEnds {
 		isUnacknowledged := func(pending *delivery) bool { return pending.outdated[key] || pending.resends[key] }
 		if age := eventTime - ended.ResolvedAt; age > AlertValidity.Milliseconds() || age > ResolvedResendPeriod && !o.hasDelivery(isUnacknowledged) {
-			o.removeRecentEnd(key)
+			o.stopResending(key)
 		}
 	}
 }

@@ -60,8 +60,8 @@ type Definition struct {
 	Revisions []Revision `json:"revisions,omitempty"`
 }
 
-// document is the cluster's rule set, as JSON in the metadata log, which checksums it.
-type document struct {
+// Document is the cluster's rule set, as JSON in the metadata log, which checksums it.
+type Document struct {
 	Version int `json:"version"`
 	// Digest identifies the loaded rules and the other fields, whatever the file paths.
 	Digest           string   `json:"digest"`
@@ -77,19 +77,19 @@ type document struct {
 	Start StartDocument `json:"-"`
 }
 
-func newDocument(definitions []Definition, config LoaderConfig) document {
+func newDocument(definitions []Definition, config LoaderConfig) Document {
 	// Without external labels the digest is that of version 1, so an upgrade is no reload.
 	digested := []any{stripDefinitions(definitions), config.AlertmanagerURLs}
 	if len(config.ExternalLabels) > 0 {
 		digested = append(digested, config.ExternalLabels)
 	}
-	return document{
+	return Document{
 		Version: documentVersion, Digest: computeDigest(digested...), Rules: definitions,
 		AlertmanagerURLs: config.AlertmanagerURLs, ExternalLabels: config.ExternalLabels,
 	}
 }
 
-func (d *document) getFilesDigest() string { return computeDigest(stripDefinitions(d.Rules)) }
+func (d *Document) getFilesDigest() string { return computeDigest(stripDefinitions(d.Rules)) }
 
 // stripDefinitions returns definitions without their locations, and without what a load adds.
 func stripDefinitions(definitions []Definition) []Definition {
@@ -103,7 +103,7 @@ func stripDefinitions(definitions []Definition) []Definition {
 }
 
 // decodeDocument returns an empty document if encoded is empty.
-func decodeDocument(encoded []byte) (decoded document, err error) {
+func decodeDocument(encoded []byte) (decoded Document, err error) {
 	if len(encoded) == 0 {
 		return decoded, nil
 	}
@@ -117,7 +117,7 @@ func decodeDocument(encoded []byte) (decoded document, err error) {
 	return decoded, err
 }
 
-func (d *document) setLaterRules(includesAlerts bool) error {
+func (d *Document) setLaterRules(includesAlerts bool) error {
 	set, err := NewSet(*d)
 	if err != nil {
 		return err

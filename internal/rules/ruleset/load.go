@@ -37,7 +37,7 @@ func loadFiles(patterns []string, logger *slog.Logger) ([]Definition, error) {
 		definitions, err = append(definitions, loaded...), errors.Join(err, fileErr)
 	}
 	if err == nil {
-		_, err = NewSet(document{Rules: definitions})
+		_, err = NewSet(Document{Rules: definitions})
 	}
 	if err != nil {
 		return nil, ErrInvalidRules.WithText(err.Error())

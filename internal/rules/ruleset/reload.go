@@ -94,7 +94,7 @@ func (l *Loader) Reload(ctx context.Context) error {
 		err = ErrInvalidRules.Errorf("no file matches --rules %q; to remove their rules, load a file there that holds \"groups: []\"", listUnmatchedPatterns(l.config.Patterns))
 	default:
 		loaded := newDocument(definitions, l.config)
-		err = l.publish(ctx, &loaded, func(*Set) *document { return &loaded })
+		err = l.publish(ctx, &loaded, func(*Set) *Document { return &loaded })
 	}
 	if err != nil {
 		l.reloadSuccessful.Set(0)
@@ -156,7 +156,7 @@ func (l *Loader) PublishAtStart(ctx context.Context) {
 	loaded := initial
 	lastDigest, readErr := os.ReadFile(l.GetDigestPath())
 	lastFilesDigest, _ := os.ReadFile(l.GetFilesDigestPath())
-	getReplacement := func(current *Set) *document {
+	getReplacement := func(current *Set) *Document {
 		if current.Digest != "" && readErr != nil && loaded.Digest != current.Digest {
 			loaded = initial // This start publishes nothing, so the next one must detect a change of the files since initial.
 		}
@@ -195,7 +195,7 @@ func (l *Loader) PublishAtStart(ctx context.Context) {
 // publish requires reloadMutex. It replaces the rule set unless getReplacement returns nil, calls the
 // coordinator only if that is not so for this node's copy, and records that this node has loaded a document.
 // getReplacement can change loaded.
-func (l *Loader) publish(ctx context.Context, loaded *document, getReplacement func(current *Set) *document) error {
+func (l *Loader) publish(ctx context.Context, loaded *Document, getReplacement func(current *Set) *Document) error {
 	if current := l.store.GetRuleSet(); getReplacement(current) != nil {
 		if err := l.replaceRuleSet(ctx, getReplacement); err != nil {
 			return err
@@ -230,7 +230,7 @@ func writeDigestFile(path, digest string) error {
 }
 
 // replaceRuleSet starts again if another node replaces the rule set meanwhile, so that the rules of that set are ended too.
-func (l *Loader) replaceRuleSet(ctx context.Context, getReplacement func(current *Set) *document) error {
+func (l *Loader) replaceRuleSet(ctx context.Context, getReplacement func(current *Set) *Document) error {
 	ctx, cancel := context.WithTimeout(ctx, PublishTimeout)
 	defer cancel()
 	for {
@@ -267,7 +267,7 @@ func (l *Loader) replaceRuleSet(ctx context.Context, getReplacement func(current
 }
 
 // inheritAlertmanagers keeps those of another node if this one has none, since the nodes without any use them.
-func (l *Loader) inheritAlertmanagers(loaded document, current *Set) document {
+func (l *Loader) inheritAlertmanagers(loaded Document, current *Set) Document {
 	source := l.store.documents.LocalNode()
 	if len(loaded.AlertmanagerURLs) == 0 && current.AlertmanagerSource != 0 && current.AlertmanagerSource != source {
 		source, loaded = current.AlertmanagerSource, newDocument(loaded.Rules, LoaderConfig{AlertmanagerURLs: current.AlertmanagerURLs, ExternalLabels: loaded.ExternalLabels})

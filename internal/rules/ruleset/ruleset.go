@@ -84,7 +84,7 @@ type Rule struct {
 
 // Set is one version of the cluster's rules. It is immutable, but for hasEpoch.
 type Set struct {
-	document
+	Document
 	// Generation increases with each rule set that this node installs.
 	Generation uint64
 	// HasEpoch reports that an epoch has been opened and published since then. EpochWaits lets one query ask for it.
@@ -115,8 +115,8 @@ type Recording struct {
 	Since int64
 }
 
-func NewSet(source document) (*Set, error) {
-	set := &Set{document: source, EpochWaits: semaphore.NewWeighted(1), AlertsByID: map[string]*Rule{}, Recordings: map[string]*Recording{}}
+func NewSet(source Document) (*Set, error) {
+	set := &Set{Document: source, EpochWaits: semaphore.NewWeighted(1), AlertsByID: map[string]*Rule{}, Recordings: map[string]*Recording{}}
 	for index, id := range listIDs(source.Rules) {
 		definition := source.Rules[index]
 		compiled, err := NewRule(definition, id, index)

@@ -48,7 +48,7 @@ func (d StartDocument) GetAdoptedWatermark() int64 {
 }
 
 // applyStart applies an encoded StartDocument, which may be empty, to the rules of d.
-func (d *document) applyStart(encoded []byte) error {
+func (d *Document) applyStart(encoded []byte) error {
 	if len(encoded) == 0 {
 		return nil
 	}
@@ -76,13 +76,13 @@ func (s *Set) GetRecordingRules() RecordingRules {
 
 // AdoptRules changes the rule set as if the cluster had run adopted through watermark, and had loaded its own rules then.
 func (s *Store) AdoptRules(ctx context.Context, adopted RecordingRules, watermark int64, now time.Time) error {
-	previous, err := NewSet(document{Rules: adopted.Definitions, OffsetsSince: adopted.OffsetsSince})
+	previous, err := NewSet(Document{Rules: adopted.Definitions, OffsetsSince: adopted.OffsetsSince})
 	for isReplaced := false; err == nil && !isReplaced; {
 		if _, err := s.documents.SyncDocuments(ctx); err != nil {
 			return err
 		}
 		current := s.GetInstalledRuleSet()
-		own := current.Set.document
+		own := current.Set.Document
 		own.Version, own.Rules = documentVersion, slices.Clone(own.Rules[:len(current.Set.CurrentRules)])
 		if err := own.prepareToReplace(previous, watermark, now, func(*Rule) bool { return false }); err != nil {
 			return err

@@ -19,7 +19,7 @@ import (
 // prepareToReplace sets the IDs and times of the rules of d. A rule that continues one of previous
 // keeps its own. Any other of previous ends at the watermark, and stays in the document for as long as its
 // points may have to be stored, or its alerts resolved.
-func (d *document) prepareToReplace(previous *Set, watermark int64, now time.Time, isStored func(ended *Rule) bool) error {
+func (d *Document) prepareToReplace(previous *Set, watermark int64, now time.Time, isStored func(ended *Rule) bool) error {
 	watermark = max(watermark, previous.Start.GetAdoptedWatermark()) // The cluster has none during its restore.
 	if d.OffsetsSince = previous.OffsetsSince; d.OffsetsSince == nil {
 		if d.OffsetsSince = new(int64); previous.findRuleWithIgnoredOffset() != nil {

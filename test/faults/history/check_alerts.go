@@ -5,9 +5,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/promql"
+
+	"panedb/test/harness"
 )
 
 // maxHealthDelay is how soon the rules API must show that a rule fails or waits, in milliseconds.
@@ -47,7 +50,11 @@ type notification struct {
 }
 
 func (c *Checker) addNotifications(alerts []model.Alert) {
-	for _, alert := range alerts {
+	for _, posted := range alerts {
+		alert, err := harness.RestoreTrueTimes(posted, time.UnixMilli(c.event.Time/1000+maxClockSkew))
+		if err != nil {
+			c.reportViolation(RuleFalseNotification, "%v", err)
+		}
 		if alert.Name() == incompleteAlertName {
 			c.addIncompleteAlert(alert)
 		}

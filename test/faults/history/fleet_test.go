@@ -98,6 +98,14 @@ func TestNotificationsMustEqualTheTransitions(t *testing.T) {
 	newAlert := func(startsAt, endsAt int64) model.Alert {
 		return model.Alert{Labels: labelSet, StartsAt: time.UnixMilli(startsAt), EndsAt: time.UnixMilli(endsAt)}
 	}
+	newLateAlert := func(trueEnd, postedEnd int64) model.Alert {
+		alert := newAlert(fleetEnd, postedEnd)
+		formatTime := func(milliseconds int64) model.LabelValue {
+			return model.LabelValue(time.UnixMilli(milliseconds).Format(time.RFC3339))
+		}
+		alert.Annotations = model.LabelSet{"panedb_starts_at": formatTime(start), "panedb_ends_at": formatTime(trueEnd)}
+		return alert
+	}
 	firing, resolved := newAlert(start, fleetEnd+3_600_000), newAlert(start, end)
 	for name, test := range map[string]struct {
 		alerts   []model.Alert
@@ -105,6 +113,9 @@ func TestNotificationsMustEqualTheTransitions(t *testing.T) {
 	}{
 		"in order":        {[]model.Alert{firing, firing, resolved}, nil},
 		"replayed":        {[]model.Alert{firing, resolved, firing, resolved}, nil},
+		"late":            {[]model.Alert{newLateAlert(end, fleetEnd+60_000)}, nil},
+		"late, too short": {[]model.Alert{newLateAlert(end-ruleInterval, fleetEnd+60_000), resolved}, []Rule{RuleFalseNotification}},
+		"late, too long":  {[]model.Alert{newLateAlert(end, fleetEnd+3_600_000), resolved}, []Rule{RuleFalseNotification}},
 		"never resolved":  {[]model.Alert{firing}, []Rule{RuleMissedNotification}},
 		"fired again":     {[]model.Alert{firing, resolved, firing}, []Rule{RuleMissedNotification}},
 		"resolved early":  {[]model.Alert{firing, newAlert(start, end-ruleInterval), resolved}, []Rule{RuleFalseNotification}},

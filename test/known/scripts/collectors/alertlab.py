@@ -36,9 +36,9 @@ def list_transitions(posted_alerts, origin_s, **labels):
     transitions = set()
     for alert in list(posted_alerts):
         if labels.items() <= alert["labels"].items():
-            transitions.add((round(parse_time(alert["startsAt"]) - origin_s), "start"))
-            if parse_time(alert["endsAt"]) <= alert["receivedAt"]:
-                transitions.add((round(parse_time(alert["endsAt"]) - origin_s), "end"))
+            transitions.add((round(parse_time(alert["annotations"].get("panedb_starts_at", alert["startsAt"])) - origin_s), "start"))
+            if parse_time(alert["annotations"].get("panedb_ends_at", alert["endsAt"])) <= alert["receivedAt"]:
+                transitions.add((round(parse_time(alert["annotations"].get("panedb_ends_at", alert["endsAt"])) - origin_s), "end"))
     return sorted(transitions)
 
 

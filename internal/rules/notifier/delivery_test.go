@@ -1,0 +1,222 @@
+package notifier
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyTheRefusedAlertOfARequestIsCounted(t *testing.T) {
+	const hostCount = 500
+	for _, status := range []int{http.StatusBadRequest, http.StatusUnprocessableEntity} {
+		f := newFixture(t, 1, "High")
+		f.alertmanagers[0].getStatus = func(alerts []PostableAlert) int {
+			if slices.ContainsFunc(alerts, func(alert PostableAlert) bool { return alert.Labels.Get("instance") == "123" }) {
+				return status
+			}
+			return http.StatusOK
+		}
+		for host := range hostCount {
+			f.rules[0].toggleAlert(strconv.Itoa(host), 0)
+		}
+		for round := range 2 { // The changes, and then a resend.
+			require.Len(t, f.dispatchAt(60*int64(round)), hostCount-1)
+			require.Equal(t, round+1, f.countOutcome("refused"))
+			require.Equal(t, (round+1)*(hostCount-1), f.countOutcome("sent"))
+		}
+		require.Less(t, f.alertmanagers[0].requestCount, hostCount/2)
+	}
+}
+
+func TestResendOvertakesNoChange(t *testing.T) {
+	f := newFixture(t, 1, "High")
+	f.rules[0].toggleAlert("a", 0)
+	require.Equal(t, []string{"a 0.."}, f.dispatchAt(0))
+	f.alertmanagers[0].setStatus(http.StatusServiceUnavailable)
+	f.seconds.Store(60)
+	f.Dispatch()
+	f.waitUntil(f.getSender(0).isFailing.Load)
+	f.rules[0].toggleAlert("a", 45, 60)
+	retriedCount := f.countOutcome("retried")
+	f.waitUntil(func() bool { return f.countOutcome("retried") > retriedCount }) // No earlier request is in flight.
+	f.alertmanagers[0].setStatus(http.StatusOK)
+	require.Equal(t, []string{"a 0..45", "a 60.."}, f.dispatchAt(60))
+}
+
+// failSecondAlertmanager makes it fail, with outboxes that are always full, after it has acknowledged the starts of "ended" and "continued".
+func failSecondAlertmanager(t *testing.T) *fixture {
+	f := newFixture(t, 2, "High")
+	f.config.AlertBudget = 0
+	f.rules[0].toggleAlert("ended", 0)
+	f.rules[0].toggleAlert("continued", 0)
+	require.Equal(t, f.dispatchAt(0), f.takeDelivered(1))
+	f.alertmanagers[1].setStatus(http.StatusServiceUnavailable)
+	f.rules[0].toggleAlert("ended", 15)
+	f.rules[0].toggleAlert("new", 15)
+	f.dispatchAt(15)
+	f.waitUntil(f.getSender(1).isFailing.Load)
+	return f
+}
+
+// The firings that start and end during the failure are a limit: their number has no bound.
+func TestAlertmanagerThatMissedChangesGetsTheirNetEffect(t *testing.T) {
+	f := failSecondAlertmanager(t)
+	for seconds := int64(30); seconds <= 1800; seconds += 15 {
+		f.rules[0].toggleAlert(fmt.Sprint("brief-", seconds), seconds-15, seconds)
+		f.dispatchAt(seconds)
+		require.LessOrEqual(t, f.rules[0].outbox.CountChanges(), 2)
+	}
+	f.dispatchAt(1800)
+	f.alertmanagers[1].setStatus(http.StatusOK)
+	require.Equal(t, []string{"continued 0..", "ended 0..15", "new 15.."}, f.takeDelivered(1))
+}
+
+func TestNextEvaluatorSendsTheEndsThatAnAlertmanagerMissed(t *testing.T) {
+	f := failSecondAlertmanager(t)
+	f.dispatchAt(900)
+	f.dispatchAt(1800)
+	f.Close()
+	next := newFixture(t, 2, "High")
+	f.rules[0].outbox.Save(func(saved *Log) {
+		require.Empty(t, saved.Changes)
+		next.rules[0].outbox.Restore(*saved)
+	})
+	next.seconds.Store(1800)
+	next.Dispatch()
+	require.Equal(t, []string{"ended 0..15"}, next.takeDelivered(1))
+}
+
+func TestAddedAlertmanagerDropsNoQueuedChange(t *testing.T) {
+	f := newFixture(t, 2, "High")
+	addresses := f.config.AlertmanagerURLs
+	f.config.AlertmanagerURLs, f.set.AlertmanagerURLs = nil, addresses[:1]
+	f.alertmanagers[0].setStatus(http.StatusServiceUnavailable)
+	f.rules[0].toggleAlert("a", 0, 15)
+	f.Dispatch()
+	f.set.AlertmanagerURLs = addresses
+	f.seconds.Store(15)
+	f.Dispatch()
+	f.alertmanagers[0].setStatus(http.StatusOK)
+	for index := range addresses {
+		require.Equal(t, []string{"a 0..", "a 0..15"}, f.takeDelivered(index))
+	}
+}
+
+func TestUnreachableAlertmanagerDoesNotShrinkTheNextRequest(t *testing.T) {
+	f := newFixture(t, 1, "High")
+	f.alertmanagers[0].Close()
+	f.rules[0].toggleAlert("a", 0)
+	f.Dispatch()
+	f.waitUntil(func() bool { return f.countOutcome("retried") > 0 })
+	f.Close()
+	require.Zero(t, f.rules[0].outbox.deliveries[f.getSender(0)].alertLimit)
+}
+
+func TestRedirectThatDropsTheAlertsIsAFailure(t *testing.T) {
+	f := newFixture(t, 1, "High")
+	var status atomic.Int64
+	status.Store(http.StatusMovedPermanently)
+	target := f.alertmanagers[0].URL
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, target, int(status.Load())) }))
+	defer proxy.Close()
+	f.alertmanagers[0].URL, f.config.AlertmanagerURLs = proxy.URL, []string{proxy.URL}
+	f.rules[0].toggleAlert("a", 0)
+	f.Dispatch()
+	f.waitUntil(func() bool { return f.countOutcome("retried") > 0 })
+	status.Store(http.StatusPermanentRedirect)
+	require.Equal(t, []string{"a 0.."}, f.takeDelivered(0))
+}
+
+// A reload has split a rule. The first part has inherited both alerts, and that of "moved" belongs to the second.
+func TestEndResolvesNoEqualAlertOfAnotherRule(t *testing.T) {
+	for _, isEndFirst := range []bool{false, true} {
+		f := newFixture(t, 1, "High", "High")
+		f.rules[0].toggleAlert("ended", 0)
+		f.rules[0].toggleAlert("moved", 0)
+		f.dispatchAt(0)
+		order, expected := []int{1, 0}, []string{"moved 15..", "moved 15.."}
+		if isEndFirst {
+			order, expected = []int{0, 1}, []string{"moved 0..15", "moved 15.."}
+		}
+		for i, index := range order {
+			for _, rule := range f.rules {
+				rule.outbox.ScheduleResend(time.UnixMilli(origin).Add(ResendInterval))
+			}
+			f.rules[index].toggleAlert("moved", 15)
+			require.Equal(t, expected[i:i+1], f.dispatchAt(15))
+		}
+		f.rules[0].toggleAlert("ended", 15)
+		for _, seconds := range []int64{60, 120} {
+			require.Equal(t, []string{"ended 0..15", "moved 15.."}, f.dispatchAt(seconds))
+		}
+		f.rules[1].toggleAlert("moved", 180)
+		f.dispatchAt(180)
+		require.Equal(t, []string{"ended 0..15", "moved 15..180"}, f.dispatchAt(240))
+	}
+}
+
+// A limit: without a running node, only endsAt decides, and Alertmanager cannot tell an outage from a cluster that is gone.
+func TestFiringAlertIsValidForAnHour(t *testing.T) {
+	f := newFixture(t, 1, "High")
+	f.rules[0].toggleAlert("a", 0)
+	f.Dispatch()
+	f.waitForDelivery(0)
+	require.Equal(t, time.UnixMilli(origin).Add(time.Hour).UTC(), f.alertmanagers[0].takeReceived()[0].EndsAt)
+}
+
+func TestSurvivingNodeRenewsTheAlertsThatNobodyResends(t *testing.T) {
+	f := newFixture(t, 1, "High", "Watchdog")
+	target := f.alertmanagers[0]
+	for host := range 2 * renewalBatchSize {
+		f.rules[0].toggleAlert(strconv.Itoa(host), 0)
+	}
+	f.rules[1].toggleAlert("watchdog", 0)
+	f.Dispatch()
+	f.waitForDelivery(0)
+	for _, sent := range target.takeReceived() {
+		target.listed = append(target.listed, gettableAlert{sent, time.UnixMilli(origin)})
+	}
+	expected := target.listed[3].PostableAlert
+	target.listed[0].UpdatedAt = time.UnixMilli(origin).Add(25 * time.Minute)
+	target.listed[1].GeneratorURL = "http://other.test/graph?g0.expr=up"
+	target.listed[2].Labels = labels.FromStrings("alertname", "Other")
+	target.listed[3].EndsAt = time.UnixMilli(origin).Add(2 * maxRenewalAge)
+	renewAfter := func(outage time.Duration) []PostableAlert {
+		f.outage = outage
+		f.seconds.Store(int64(outage.Seconds()))
+		require.NoError(t, f.getSender(0).renewAlerts(t.Context()))
+		return target.takeReceived()
+	}
+
+	require.Empty(t, renewAfter(10*time.Minute))
+	renewed := renewAfter(30 * time.Minute)
+	require.Len(t, renewed, 2*renewalBatchSize-3, "not the recent alert, those of other senders, or the dead man's switch")
+	expected.EndsAt = time.UnixMilli(f.getTime()).Add(AlertValidity).UTC()
+	require.Equal(t, expected, renewed[0])
+	require.Empty(t, renewAfter(maxRenewalAge))
+}
+
+// BenchmarkDelivery sends a start or an end of each alert, including the receiver's decoding.
+func BenchmarkDelivery(b *testing.B) {
+	for _, alertCount := range []int{1000, 100_000} {
+		b.Run(strconv.Itoa(alertCount), func(b *testing.B) {
+			f := newFixture(b, 1, "High")
+			for b.Loop() {
+				for host := range alertCount {
+					f.rules[0].toggleAlert(strconv.Itoa(host), 0)
+				}
+				f.Dispatch()
+				f.waitForDelivery(0)
+				f.alertmanagers[0].received = nil
+			}
+		})
+	}
+}

@@ -1,0 +1,104 @@
+package notifier
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// Alertmanager counts group_wait from startsAt, and notifies only the alerts that are firing when it flushes their group.
+// With its true times, a late start would page before the alerts that inhibit it, or have ended before any flush.
+// So it is sent as starting now, and stays firing for its true duration, as it would have without the delay.
+//
+// No change waits for that. An end is sent at once, because Alertmanager lets only a past endsAt shorten
+// a firing. The alert is then sent again with a future endsAt, and Alertmanager ends it by itself.
+
+const (
+	// StartsAtAnnotation and EndsAtAnnotation hold the true time, in RFC 3339, of a notification that has another startsAt or endsAt.
+	StartsAtAnnotation = "panedb_starts_at"
+	EndsAtAnnotation   = "panedb_ends_at"
+
+	// defaultMaxStartDelay leaves 5 s of Alertmanager's default group_wait for the starts of other nodes.
+	defaultMaxStartDelay = 25 * time.Second
+	// maxLateDuration, in milliseconds, bounds how long a late firing outlasts its end. It is twice the default group_interval.
+	maxLateDuration = 600_000
+)
+
+// timeShift says how the times that Alertmanager has for an alert differ from the true ones.
+// Its times are on the cluster's clock, in Unix milliseconds. The zero value changes none.
+type timeShift struct {
+	// startsAt is when the start of the last firing was sent, if that was late.
+	startsAt int64
+	// firingUntil is when the last of the alert's ended late firings has had its duration.
+	firingUntil int64
+	// hasEnded reports that the last firing has ended.
+	hasEnded bool
+}
+
+// firingTimes is the times of a notification in Unix milliseconds. endsAt is 0 while the alert fires.
+type firingTimes struct{ startsAt, endsAt int64 }
+
+// addChange returns the shift that follows s, for a change with trueTimes that is first sent at now.
+func (s timeShift) addChange(trueTimes firingTimes, now, maxStartDelay int64) timeShift {
+	if s.hasEnded {
+		s.startsAt = 0
+	}
+	s.hasEnded = trueTimes.endsAt != 0
+	switch {
+	case s.hasEnded && s.startsAt != 0:
+		s.firingUntil = max(s.firingUntil, s.startsAt+min(trueTimes.endsAt-trueTimes.startsAt, maxLateDuration))
+	case !s.hasEnded && s.startsAt == 0 && now-trueTimes.startsAt > maxStartDelay:
+		s.startsAt = now
+	case s.startsAt == 0 && s.firingUntil <= now:
+		return timeShift{}
+	}
+	return s
+}
+
+// getPostedTimes returns the times of a change or, unless isChange, of the present state of its alert.
+func (s timeShift) getPostedTimes(trueTimes firingTimes, isChange bool) firingTimes {
+	posted := firingTimes{startsAt: cmp.Or(s.startsAt, trueTimes.startsAt)}
+	if trueTimes.endsAt != 0 {
+		if posted.endsAt = max(trueTimes.endsAt, posted.startsAt); !isChange {
+			posted.endsAt = max(posted.endsAt, s.firingUntil)
+		}
+	}
+	return posted
+}
+
+// addTrueTimes returns annotations with those of trueTimes that differ from posted.
+func addTrueTimes(annotations labels.Labels, trueTimes, posted firingTimes) labels.Labels {
+	if posted == trueTimes {
+		return annotations
+	}
+	texts := annotations.Map() // A labels.Builder would drop the empty ones.
+	if posted.startsAt != trueTimes.startsAt {
+		texts[StartsAtAnnotation] = time.UnixMilli(trueTimes.startsAt).UTC().Format(time.RFC3339Nano)
+	}
+	if posted.endsAt != trueTimes.endsAt {
+		texts[EndsAtAnnotation] = time.UnixMilli(trueTimes.endsAt).UTC().Format(time.RFC3339Nano)
+	}
+	return labels.FromMap(texts)
+}
+
+// recordShift follows the acknowledgment of a change. The first Alertmanager decides its shift for all, so that
+// one that returns from a failure does not page for a firing that its peers have finished. It requires the mutex.
+func (d *delivery) recordShift(sent *notification) {
+	o := d.outbox
+	logged := o.log.getChange(sent.nextSequence - 1)
+	if !logged.hasShift {
+		if logged.hasShift = true; logged.isEnd() == sent.isEnd() { // Otherwise another rule's alert was sent in its place.
+			logged.shift = sent.shift
+		}
+		o.shifts[logged.Key] = logged.shift
+	}
+	isLastEnd := logged.isEnd() && o.lastSequences[logged.Key] == sent.nextSequence-1
+	if isLastEnd && logged.shift.firingUntil > sent.sentAt {
+		o.shifts[logged.Key] = logged.shift
+		o.putRecentEnd(*logged) // It may have expired during a catch-up.
+		d.markOutdated(logged.Key, true)
+	} else if o.shifts[logged.Key] == (timeShift{}) || isLastEnd && o.log.RecentEnds[logged.Key] == nil {
+		delete(o.shifts, logged.Key)
+	}
+}
