@@ -2,7 +2,9 @@ package query
 
 import (
 	"context"
+	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/compiler"
@@ -26,6 +28,8 @@ type CopiedSelector struct {
 type Copier interface {
 	// ListCopiedSelectors returns the samples whose values, with no window function between, give those of the views in read.
 	ListCopiedSelectors(read CopiedSelector) []CopiedSelector
+	// ListStoredSeries is Summaries.ListSeries, but evaluates no view.
+	ListStoredSeries(ctx context.Context, epoch topology.Epoch, selection summary.Selection) ([]labels.Labels, error)
 }
 
 // checkDeltas refuses a plan that reads a delta as the value of a counter.
@@ -67,13 +71,28 @@ func (e *Engine) checkDeltaSeries(ctx context.Context, epoch topology.Epoch, fun
 	if matchers == nil || source.MinTime > source.MaxTime {
 		return nil
 	}
+	listSeries := e.config.Summaries.ListSeries
+	if views, canCopy := e.config.Views.(Copier); canCopy {
+		// A view such as sum_over_time(deltas[1d]) has their label, but not their values.
+		isStored := func(copied CopiedSelector) bool { return !e.namesView(copied.Matchers) }
+		if !isStored(source) && !slices.ContainsFunc(views.ListCopiedSelectors(source), isStored) {
+			return nil
+		}
+		listSeries = views.ListStoredSeries
+	}
 	selection := e.newDeltaSelection(ctx, matchers, source.MinTime, source.MaxTime)
 	selection.Limit = 1
-	series, err := e.config.Summaries.ListSeries(ctx, epoch, selection)
+	series, err := listSeries(ctx, epoch, selection)
 	if err != nil || len(series) == 0 {
 		return err
 	}
 	return ErrDeltaCounter.Errorf("%s would misread the OTLP deltas of %.500s; use sum_over_time, or exclude them with %s=\"\"", function, series[0], topology.TemporalityLabel)
+}
+
+// namesView is false for matchers that can also select other metric names.
+func (e *Engine) namesView(matchers []*labels.Matcher) bool {
+	isName := func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual }
+	return slices.ContainsFunc(matchers, isName) && e.config.Views.IsView(matchers)
 }
 
 func (e *Engine) newDeltaSelection(ctx context.Context, matchers []*labels.Matcher, start, end int64) summary.Selection {

@@ -1,7 +1,13 @@
 package recording
 
 import (
+	"context"
+
+	"github.com/prometheus/prometheus/model/labels"
+
 	"panedb/internal/query"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
 )
 
 // ListCopiedSelectors implements query.Copier.
@@ -10,4 +16,9 @@ func (v Views) ListCopiedSelectors(read query.CopiedSelector) (copied []query.Co
 		copied = append(copied, selector.CopiedSelector)
 	}
 	return copied
+}
+
+// ListStoredSeries implements query.Copier.
+func (v Views) ListStoredSeries(ctx context.Context, epoch topology.Epoch, selection summary.Selection) ([]labels.Labels, error) {
+	return v.service.Config.Summaries.ListSeries(ctx, epoch, selection)
 }

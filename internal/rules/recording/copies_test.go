@@ -92,3 +92,29 @@ func checkRecordedCopies(t *testing.T, writeDelta deltaWriter) {
 		}
 	}
 }
+
+// The deltas are deleted, and the stored points of all three rules have kept their label.
+func TestLabelOfAStoredPointRefusesARateOnlyForACopy(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: copy, expr: sum without (instance) (requests)},
+  {record: summed, expr: 'sum_over_time(requests[1d])'}, {record: scaled, expr: summed * 8}]}]`))
+	names := []string{"copy", "summed", "scaled"}
+	node.Fixture.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames(names...)))
+	for _, name := range names {
+		node.Cluster.Append(labels.FromStrings("__name__", name, topology.TemporalityLabel, topology.DeltaTemporality), startTime-pane, 30)
+	}
+	node.Advance(startTime)
+	for _, name := range names {
+		if _, err := node.Queries.Instant(t.Context(), query.Request{Query: "rate(" + name + "[1m])"}); name == "copy" {
+			require.ErrorIs(t, err, query.ErrDeltaCounter)
+		} else {
+			require.NoError(t, err, name)
+		}
+	}
+}
+
+func TestRuleThatSelectsItsOwnOutputRunsInAClusterWithDeltas(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: own, expr: 'sum(rate({__name__=~"ow.+"}[1m])) or vector(0)'}]}]`))
+	node.Fixture.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames("other")))
+	node.WriteSteps(0, 5)
+	require.Equal(t, []float64{0}, node.QueryAt("own", startTime+5*pane))
+}
