@@ -34,10 +34,11 @@ func Compile(text string, options Options) (*Plan, error) {
 		return nil, err
 	}
 	counterInputs := listCounterInputs(root)
+	keys := IntersectKeys(ListInputs(root, Input{}))
 	propagateMatchers(root)
 	options.PartitionLabel = cmp.Or(options.PartitionLabel, topology.DefaultPartitionLabel)
 	c := compilation{options: options, relabelings: calls, locality: map[parser.Expr]bool{}}
-	plan := &Plan{Text: text, Type: root.Type(), Root: c.compile(root), Level: options.Level, DependsOnSteps: durations.dependsOnSteps}
+	plan := &Plan{Text: text, Type: root.Type(), Root: c.compile(root), Level: options.Level, DependsOnSteps: durations.dependsOnSteps, Keys: keys}
 	plan.CounterInputs = counterInputs
 	if c.err != nil {
 		return nil, ErrInvalidQuery.Errorf("%w", c.err)

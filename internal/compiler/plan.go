@@ -53,6 +53,8 @@ type Plan struct {
 	// IsApproximate reports that the query reads a sketch.
 	IsApproximate bool
 	CounterInputs []CounterInput
+	// Keys is the result of IntersectKeys for the query.
+	Keys LabelNames
 }
 
 // Kind is the kind of a Node.

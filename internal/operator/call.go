@@ -41,6 +41,7 @@ type call struct {
 	// changes is parallel to partitions, if any request has correction steps.
 	changes      []partitionChanges
 	knownChanges sync.Map // from lateChangeKey to a memoized Reader.ListLateChanges
+	keyedSeries  sync.Map // from keyedSeriesKey to a memoized searchInstances
 	// roundingError is the work that roundWork has left for its next result.
 	roundingError workCounter
 	// sharedWork is divided equally among the requests.
@@ -62,6 +63,8 @@ type familyKey struct {
 	steps matrix.Steps
 	// mayReportStale is Request.MayReportStale of a correction.
 	mayReportStale bool
+	// keys identifies Request.Keys.
+	keys identity
 }
 
 // family is the jobs that are evaluated together, shard by shard.
@@ -207,7 +210,7 @@ func (r *Request) isRebuild() bool { return !r.Recurring || r.Steps.Count > maxC
 
 // newSharingKey is equal for the requests that could be one family.
 func (c *call) newSharingKey(x *expression, request *Request) familyKey {
-	key := familyKey{stateKey: stateKey{bases: x.metrics.id, shardKey: x.shardKey.getID()}, steps: request.Steps}
+	key := familyKey{stateKey: stateKey{bases: x.metrics.id, shardKey: x.shardKey.getID()}, steps: request.Steps, keys: request.Keys.GetID()}
 	if key.steps.Count == 1 {
 		key.steps.Interval = 0 // Summaries with different pane widths share the step.
 	}
@@ -227,7 +230,7 @@ func (c *call) newSharingKey(x *expression, request *Request) familyKey {
 // recurring, such as one that differs from a rule only in a threshold. Older steps would add
 // ended series to its shards.
 func (c *call) findCachedFamily(x *expression, request Request) (key familyKey, found bool) {
-	if request.Recurring || request.Steps.Count > maxCachedStepCount || len(c.partitions) == 0 ||
+	if request.Recurring || request.Keys != nil || request.Steps.Count > maxCachedStepCount || len(c.partitions) == 0 ||
 		request.Steps.Start < c.partitions[0].Reader.Epoch().Watermark-maxLookaheadDelay {
 		return familyKey{}, false
 	}

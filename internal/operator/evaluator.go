@@ -17,6 +17,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
 	"panedb/internal/matrix"
+	"panedb/internal/operator/inputs"
 	"panedb/internal/operator/pool"
 	"panedb/internal/store"
 	"panedb/internal/topology"
@@ -61,6 +62,8 @@ type Partition struct {
 	Reader *store.Reader
 	// Previous reads an earlier epoch. Only corrections need it.
 	Previous *store.Reader
+	// Cluster, unless it is nil, saves searches for the instances of other partitions.
+	Cluster *topology.Map
 }
 
 // Request asks for the cells of one summary.
@@ -77,6 +80,8 @@ type Request struct {
 	Partitions []topology.PartitionID
 	// Groups restricts the result to these groups; nil means all.
 	Groups []labels.Labels
+	// Keys restricts the series that are read. It excludes Groups, Recurring and CorrectionSteps.
+	Keys *compiler.KeySet
 	// Recurring says that the summary is requested at every pane close, so its
 	// bindings are worth keeping.
 	Recurring bool
@@ -111,6 +116,7 @@ type Evaluator struct {
 	cache       *bindingCache
 	lateChanges *budget.Cache[lateChangeKey, []store.LateChange]
 	selections  *budget.Cache[selectionKey, *cachedSelection]
+	gapTracker  *inputs.Tracker
 	workers     sync.Pool // of *worker
 	// The tables of queries and of reserved calls are reserved from different accounts.
 	queryTables, reservedTables *budget.Account
@@ -137,6 +143,7 @@ func New(config Config) *Evaluator {
 		reservedTables: config.Budget.NewAccount("evaluation-tables", budget.ClassWrite),
 		cache:          newBindingCache(config.Budget, config.CacheBytes),
 		lateChanges:    budget.NewCache[lateChangeKey, []store.LateChange](config.Budget, "late-changes", config.Budget.GetLimit()/lateChangeCacheDivisor),
+		gapTracker:     inputs.NewTracker(config.Budget),
 		selections:     budget.NewCache[selectionKey, *cachedSelection](config.Budget, "selections", config.Budget.GetLimit()/selectionCacheDivisor),
 	}
 	e.workers.New = func() any { return new(worker) }

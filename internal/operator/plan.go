@@ -134,7 +134,7 @@ func (c *call) planUnits(plan *partitionPlan) []unit {
 	case f.state != nil:
 		return c.planCachedShards(f, partition, plan)
 	}
-	ids := c.selectSeries(f, partition).Expand()
+	ids := c.selectKeyedSeries(f, partition, c.selectSeries(f, partition)).Expand()
 	f.sharedWork.addSelection(0, len(ids), selectionWeight)
 	return newUnits(f.newSharder(f.allSteps.Count).splitSeries(partition.Reader, ids), unit{family: f, partition: partition, steps: f.allSteps})
 }

@@ -25,6 +25,10 @@ type BatchQuery struct {
 	Steps matrix.Steps
 	// IsOneOff marks a query that does not repeat at every pane, so nothing is kept for it.
 	IsOneOff bool
+	// IsRevision marks steps that the caller has evaluated at an earlier epoch.
+	IsRevision bool
+	// Keys restricts the rows of a revision. The query may then succeed where other rows would fail it.
+	Keys *compiler.KeySet
 	// These are as in Request.
 	ignoresViews, readsAllSteps bool
 }
@@ -40,6 +44,7 @@ type batchMember struct {
 	*evaluation
 	plan   *compiler.Plan
 	steps  matrix.Steps
+	keys   *compiler.KeySet
 	result *BatchResult
 }
 
@@ -82,11 +87,15 @@ func (e *Engine) compileBatchMember(ctx context.Context, published topology.Publ
 	request := Request{Query: query.Query, Start: query.Steps.Start, End: query.Steps.End(), Step: query.Steps.Interval}
 	request.At, request.ignoresViews = &published, query.ignoresViews
 	request.isBatched, request.readsAllSteps, request.isOneOff = true, query.readsAllSteps, query.IsOneOff
+	request.isRevision = query.IsRevision
 	plan, err := e.getPlan(request, e.getLevel(query.Query))
 	if err == nil {
 		err = e.checkDeltas(ctx, plan.Plan, published, query.Steps)
 	}
-	member := &batchMember{evaluation: e.newEvaluation(ctx, request, published), plan: plan.Plan, steps: query.Steps, result: result}
+	if err == nil && query.Keys != nil && plan.Keys.Contains(query.Keys.Name) && !plan.ReadsRawSamples() {
+		request.keys = query.Keys
+	}
+	member := &batchMember{keys: query.Keys, evaluation: e.newEvaluation(ctx, request, published), plan: plan.Plan, steps: query.Steps, result: result}
 	result.Err = err
 	switch {
 	case result.Err != nil:
@@ -144,6 +153,9 @@ func (m *batchMember) evaluateResults() error {
 		m.result.Matrix = matrix.New(m.steps, nil)
 	default:
 		m.result.Matrix, err = m.evaluate(m.plan.Root, m.steps)
+	}
+	if err == nil && m.keys != nil {
+		m.result.Matrix = m.keys.SelectRows(m.result.Matrix)
 	}
 	return err
 }

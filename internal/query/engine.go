@@ -33,6 +33,7 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/graph"
 	"panedb/internal/matrix"
+	"panedb/internal/operator/inputs"
 	"panedb/internal/sketch"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
@@ -57,6 +58,8 @@ type Summaries interface {
 	ListSeries(ctx context.Context, epoch topology.Epoch, selection summary.Selection) ([]labels.Labels, error)
 	ListLabelNames(ctx context.Context, epoch topology.Epoch, selection summary.Selection) ([]string, error)
 	ListLabelValues(ctx context.Context, epoch topology.Epoch, name string, selection summary.Selection) ([]string, error)
+	ListChanges(ctx context.Context, epoch topology.Epoch, requests []inputs.ChangeRequest) ([]inputs.MetricChanges, error)
+	ListGaps(ctx context.Context, epoch topology.Epoch, requests []inputs.GapRequest) ([][]inputs.Report, error)
 }
 
 // Views serves the selectors of some metric names in place of Summaries, such

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/graph"
@@ -44,7 +46,7 @@ func (v *evaluation) collectReads(node *compiler.Node, steps matrix.Steps, enclo
 	if steps.Count == 0 {
 		return nil
 	}
-	if enclosing == nil && v.isSubtreeRoot(node, steps) && v.reserveSubtree(node, steps) {
+	if enclosing == nil && !v.request.isRevision && v.isSubtreeRoot(node, steps) && v.reserveSubtree(node, steps) {
 		enclosing = v.beginSubtree(node, steps)
 		v.subtrees[node] = enclosing
 		if enclosing.refresh != nil {
@@ -55,7 +57,7 @@ func (v *evaluation) collectReads(node *compiler.Node, steps matrix.Steps, enclo
 		}
 	}
 	if node.Kind == compiler.KindSummary && (enclosing == nil || enclosing.refresh == nil || enclosing.isDelegated) {
-		v.readIndexes[node] = v.addRead(summary.Read{Summary: node.Summary, Steps: steps, Output: node.Output})
+		v.readIndexes[node] = v.addRead(summary.Read{Summary: node.Summary, Steps: steps, Output: node.Output, IsRevision: v.request.isRevision, Keys: v.request.keys})
 	}
 	if node.IsSumOfWindowSums() { // The two operators are evaluated as one.
 		node = node.Inputs[0]
@@ -76,6 +78,7 @@ type readKey struct {
 	function     cell.Function
 	quantileBits uint64
 	held         summary.HeldSteps
+	keys         xxh3.Uint128
 }
 
 // readSet lists distinct reads. The zero value is empty.
@@ -88,7 +91,7 @@ type readSet struct {
 func (s *readSet) addRead(read summary.Read) int {
 	var encoder wire.Encoder
 	read.Summary.Encode(&encoder)
-	key := readKey{string(encoder.Bytes), read.Steps, read.Output.Function, math.Float64bits(read.Output.Quantile), read.Held}
+	key := readKey{string(encoder.Bytes), read.Steps, read.Output.Function, math.Float64bits(read.Output.Quantile), read.Held, read.Keys.GetID()}
 	if s.indexes == nil {
 		s.indexes = map[readKey]int{}
 	}
@@ -98,6 +101,7 @@ func (s *readSet) addRead(read summary.Read) int {
 		s.indexes[key] = index
 	}
 	s.reads[index].Output.IsUnordered = s.reads[index].Output.IsUnordered && read.Output.IsUnordered
+	s.reads[index].IsRevision = s.reads[index].IsRevision && read.IsRevision
 	return index
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
 )
@@ -50,6 +51,9 @@ type Request struct {
 	isOneOff bool
 	// isBatched marks a member of a batch.
 	isBatched bool
+	// These are passed to every summary.Read of a batched request.
+	isRevision bool
+	keys       *compiler.KeySet
 	// readsAllSteps ignores maintained answers, after graph.ErrNeedsAllSteps.
 	readsAllSteps bool
 	// isForwarded keeps a query from another node on this one.

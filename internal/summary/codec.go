@@ -58,34 +58,18 @@ func decodeEpoch(decoder *wire.Decoder) topology.Epoch {
 	return topology.Epoch{Number: decoder.Uvarint(), Watermark: decoder.Varint()}
 }
 
-// encodeList appends a count and each element.
-func encodeList[T any](encoder *wire.Encoder, list []T, encode func(*wire.Encoder, T)) {
-	encoder.Count(len(list))
-	for _, element := range list {
-		encode(encoder, element)
-	}
-}
-
-// decodeList reads what encodeList wrote. An empty list is nil.
-func decodeList[T any](decoder *wire.Decoder, decode func(*wire.Decoder) T) (list []T) {
-	for count := decoder.Count(); count > 0 && decoder.Err() == nil; count-- {
-		list = append(list, decode(decoder))
-	}
-	return list
-}
-
 func encodeID[ID ~uint32](encoder *wire.Encoder, id ID) { encoder.Uvarint(uint64(id)) }
 
 func decodeID[ID ~uint32](decoder *wire.Decoder) ID { return ID(decoder.Uvarint()) }
 
 func (a assignment) encode(encoder *wire.Encoder) {
-	encodeList(encoder, a.partitions, encodeID)
+	wire.EncodeList(encoder, a.partitions, encodeID)
 	encoder.Varint(int64(a.barrierTimeout))
 	encoder.Byte(byte(a.relayLevel))
 }
 
 func decodeAssignment(decoder *wire.Decoder) assignment {
-	decoded := assignment{partitions: decodeList(decoder, decodeID[topology.PartitionID]), barrierTimeout: time.Duration(decoder.Varint()), relayLevel: int(decoder.Byte())}
+	decoded := assignment{partitions: wire.DecodeList(decoder, decodeID[topology.PartitionID]), barrierTimeout: time.Duration(decoder.Varint()), relayLevel: int(decoder.Byte())}
 	if decoded.relayLevel > maxRelayLevel {
 		decoder.Failf("relay level %d", decoded.relayLevel)
 	}
@@ -167,13 +151,13 @@ func decodeFailures(decoder *wire.Decoder) failures {
 func EncodeMatrix(encoder *wire.Encoder, m *matrix.Matrix) {
 	encodeMatrix(encoder, m, func(pointBytes int) {
 		cell.ReserveBytes(encoder, int(m.MeasureBytes())-8*len(m.Values)+pointBytes)
-		encodeList(encoder, m.Labels, cell.EncodeLabels)
+		wire.EncodeList(encoder, m.Labels, cell.EncodeLabels)
 	})
 }
 
 // DecodeMatrix reads what EncodeMatrix wrote.
 func DecodeMatrix(decoder *wire.Decoder) *matrix.Matrix {
-	return decodeMatrix(decoder, func(decoder *wire.Decoder, m *matrix.Matrix) { m.Labels = decodeList(decoder, cell.DecodeLabels) })
+	return decodeMatrix(decoder, func(decoder *wire.Decoder, m *matrix.Matrix) { m.Labels = wire.DecodeList(decoder, cell.DecodeLabels) })
 }
 
 // encodeMatrixFor is EncodeMatrix for a cell.Receiver that has the labels of the known groups.

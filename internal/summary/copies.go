@@ -87,7 +87,7 @@ func (o *owner) copyTiles(ctx context.Context, sources []topology.NodeID) int64 
 		for sequence := uint64(0); !s.peers.isLocal(sources[i]) && s.peers.isAvailable(sources[i]) && copiedBytes.Load() < s.GetTileBudget()/3; {
 			encoder := newRequestEncoder(ctx)
 			encodeID(encoder, s.config.View.LocalNode())
-			encodeList(encoder, owners, encodeID)
+			wire.EncodeList(encoder, owners, encodeID)
 			encoder.Uvarint(sequence)
 			reply, _ := s.callOwner(ctx, sources[i], copyMethod, encoder.Bytes) // Reads compute what is missing.
 			decoder := wire.NewDecoder(reply)
@@ -107,7 +107,7 @@ func (o *owner) copyTiles(ctx context.Context, sources []topology.NodeID) int64 
 
 func (s *Service) handleCopy(ctx context.Context, request []byte) ([]byte, error) {
 	ctx, decoder := newRequestDecoder(ctx, request)
-	caller, owners, sequence := decodeID[topology.NodeID](decoder), decodeList(decoder, decodeID[topology.NodeID]), decoder.Uvarint()
+	caller, owners, sequence := decodeID[topology.NodeID](decoder), wire.DecodeList(decoder, decodeID[topology.NodeID]), decoder.Uvarint()
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
@@ -21,7 +23,7 @@ import (
 // evaluateMethod evaluates summaries on one node's replicas.
 //
 //	request = header assignment epoch bool(shared) varint(hedge delay) varint(expected bytes)
-//	          uvarint(n) n*text(metric) uvarint(n) n*item n*epoch(previous) n*known
+//	          uvarint(n) n*text(metric) uvarint(n) n*item n*epoch(previous) n*known [keys]
 //	item    = summary steps steps(corrections) partitions bool(recurring) bool(may be stale) varint(max bytes) uvarint(n) n*labels
 //	reply   = failures bounds uvarint(n) n*result
 //	result  = error uint32(size) table 2*( table(removed) table(added) ) steps(stale) counts counts(corrections)
@@ -253,20 +255,52 @@ func (e evaluation) encode(encoder *wire.Encoder, receivers []*cell.Receiver) {
 	encoder.Bool(e.isShared)
 	encoder.Varint(int64(e.hedgeDelay))
 	encoder.Varint(e.expectedBytes)
-	encodeList(encoder, e.metricNames, (*wire.Encoder).Text)
-	encodeList(encoder, e.requests, encodeRequest)
+	wire.EncodeList(encoder, e.metricNames, (*wire.Encoder).Text)
+	wire.EncodeList(encoder, e.requests, encodeRequest)
 	for _, previous := range e.previous {
 		encodeEpoch(encoder, previous)
 	}
 	for _, receiver := range receivers {
 		receiver.EncodeKnownGroups(encoder)
 	}
+	encodeKeys(encoder, e.requests)
+}
+
+// encodeKeys appends nothing unless a request has Keys, which needs topology.ClusterVersion3. Each distinct set is written once.
+//
+//	keys = n*( uvarint(number of the set, or 0) [key set, at its first use] )
+func encodeKeys(encoder *wire.Encoder, requests []operator.Request) {
+	if !slices.ContainsFunc(requests, func(request operator.Request) bool { return request.Keys != nil }) {
+		return
+	}
+	numbers := map[xxh3.Uint128]int{{}: 0}
+	for _, request := range requests {
+		if number, found := numbers[request.Keys.GetID()]; found {
+			encoder.Count(number)
+			continue
+		}
+		number := len(numbers)
+		numbers[request.Keys.ID] = number
+		encoder.Count(number)
+		request.Keys.Encode(encoder)
+	}
+}
+
+func decodeKeys(decoder *wire.Decoder, requests []operator.Request) {
+	sets := []*compiler.KeySet{nil}
+	for i, hasKeys := 0, len(decoder.Rest()) > 0; hasKeys && i < len(requests); i++ {
+		number := min(decoder.Uvarint(), uint64(len(sets)))
+		if number == uint64(len(sets)) {
+			sets = append(sets, compiler.DecodeKeySet(decoder))
+		}
+		requests[i].Keys = sets[number]
+	}
 }
 
 func decodeEvaluation(decoder *wire.Decoder) evaluation {
 	batch := evaluation{
 		epoch: decodeEpoch(decoder), isShared: decoder.Bool(), hedgeDelay: time.Duration(decoder.Varint()), expectedBytes: decoder.Varint(),
-		metricNames: decodeList(decoder, (*wire.Decoder).Text), requests: decodeList(decoder, decodeRequest),
+		metricNames: wire.DecodeList(decoder, (*wire.Decoder).Text), requests: wire.DecodeList(decoder, decodeRequest),
 	}
 	for range batch.requests {
 		batch.previous = append(batch.previous, decodeEpoch(decoder))
@@ -274,6 +308,7 @@ func decodeEvaluation(decoder *wire.Decoder) evaluation {
 	for range batch.requests {
 		batch.knownGroups = append(batch.knownGroups, cell.DecodeKnownGroups(decoder))
 	}
+	decodeKeys(decoder, batch.requests)
 	return batch
 }
 
@@ -281,18 +316,18 @@ func encodeRequest(encoder *wire.Encoder, request operator.Request) {
 	request.Summary.Encode(encoder)
 	cell.EncodeSteps(encoder, request.Steps)
 	cell.EncodeSteps(encoder, request.CorrectionSteps)
-	encodeList(encoder, request.Partitions, encodeID)
+	wire.EncodeList(encoder, request.Partitions, encodeID)
 	encoder.Bool(request.Recurring)
 	encoder.Bool(request.MayReportStale)
 	encoder.Varint(request.MaxBytes)
-	encodeList(encoder, request.Groups, cell.EncodeLabels)
+	wire.EncodeList(encoder, request.Groups, cell.EncodeLabels)
 }
 
 func decodeRequest(decoder *wire.Decoder) operator.Request {
 	return operator.Request{
 		Summary: compiler.DecodeSummary(decoder), Steps: cell.DecodeSteps(decoder), CorrectionSteps: cell.DecodeSteps(decoder),
-		Partitions: decodeList(decoder, decodeID[topology.PartitionID]), Recurring: decoder.Bool(), MayReportStale: decoder.Bool(), MaxBytes: decoder.Varint(),
-		Groups: decodeList(decoder, cell.DecodeLabels),
+		Partitions: wire.DecodeList(decoder, decodeID[topology.PartitionID]), Recurring: decoder.Bool(), MayReportStale: decoder.Bool(), MaxBytes: decoder.Varint(),
+		Groups: wire.DecodeList(decoder, cell.DecodeLabels),
 	}
 }
 

@@ -25,7 +25,7 @@ func (s *Service) openReaders(ctx context.Context, assigned assignment, epoch to
 			readers.failures[id] = err
 		} else {
 			reader.SetInterrupt(ctx.Done()) // Every caller fails once ctx has ended.
-			readers.partitions = append(readers.partitions, operator.Partition{ID: id, Reader: reader})
+			readers.partitions = append(readers.partitions, operator.Partition{ID: id, Reader: reader, Cluster: s.config.View.Map()})
 		}
 	}
 	return readers

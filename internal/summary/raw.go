@@ -154,9 +154,7 @@ func (q *rawQuery[Item]) gatherItems(ctx context.Context, s *Service, request ra
 			if s.peers.isLocal(node) {
 				return q.serve(ctx, s, request, assigned)
 			}
-			return sendAssignment(ctx, s, node, q.method, assigned, request.encode, func(decoder *wire.Decoder) []Item {
-				return decodeList(decoder, q.decode)
-			})
+			return q.askRemoteNode(ctx, s, node, request, assigned)
 		},
 		accept: func(items []Item) error {
 			total.merge(total.items, items)
@@ -169,6 +167,10 @@ func (q *rawQuery[Item]) gatherItems(ctx context.Context, s *Service, request ra
 	}
 	work.Record(ctx, work.Counts{work.SeriesBound: int64(len(total.items)), work.BytesSent: total.bytes})
 	return total.items, missing, nil
+}
+
+func (q *rawQuery[Item]) askRemoteNode(ctx context.Context, s *Service, node topology.NodeID, request rawRequest, assigned assignment) ([]Item, failures, error) {
+	return sendAssignment(ctx, s, node, q.method, assigned, request.encode, func(decoder *wire.Decoder) []Item { return wire.DecodeList(decoder, q.decode) })
 }
 
 // serve answers an assignment from this node's replicas or, as a relay, from other nodes.
@@ -205,7 +207,7 @@ func (q *rawQuery[Item]) register(s *Service) {
 	serve := func(ctx context.Context, request rawRequest, assigned assignment) ([]Item, failures, error) {
 		return q.serve(ctx, s, request, assigned)
 	}
-	encodeItems := func(items []Item, encoder *wire.Encoder) { encodeList(encoder, items, q.encode) }
+	encodeItems := func(items []Item, encoder *wire.Encoder) { wire.EncodeList(encoder, items, q.encode) }
 	s.config.Transport.Handle(q.method, newAssignmentHandler(decodeRawRequest, serve, encodeItems))
 }
 
@@ -217,12 +219,12 @@ func (r rawRequest) encode(encoder *wire.Encoder) {
 	encoder.Varint(r.MaxTime)
 	encoder.Count(max(r.Limit, 0))
 	encoder.Varint(r.MaxBytes)
-	encodeList(encoder, r.MatcherSets, (*wire.Encoder).Matchers)
+	wire.EncodeList(encoder, r.MatcherSets, (*wire.Encoder).Matchers)
 }
 
 func decodeRawRequest(decoder *wire.Decoder) rawRequest {
 	return rawRequest{epoch: decodeEpoch(decoder), labelName: decoder.Text(), maxRank: decoder.Uvarint(), Selection: Selection{
 		MinTime: decoder.Varint(), MaxTime: decoder.Varint(), Limit: int(decoder.Uvarint()), MaxBytes: decoder.Varint(),
-		MatcherSets: decodeList(decoder, (*wire.Decoder).Matchers),
+		MatcherSets: wire.DecodeList(decoder, (*wire.Decoder).Matchers),
 	}}
 }

@@ -86,7 +86,7 @@ func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, 
 		}
 		s.rebuildReads(ctx, unowned)
 		for _, r := range unowned {
-			if !options.isOneOff() {
+			if !options.isOneOff() && !r.IsRevision {
 				s.recordRead(r, false)
 			}
 		}

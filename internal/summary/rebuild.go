@@ -45,6 +45,10 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead) {
 		source, request := r.descriptor, operator.Request{Steps: r.Steps, MaxBytes: getTableLimit(r.options.MaxBytes)}
 		// A cheap read of one instance does not repay cached bindings.
 		request.Recurring = r.options.Recurring || r.isRepeated && (r.partitions == nil || len(s.rankOwners(r.descriptor)) > 0)
+		request.Recurring = request.Recurring && !r.IsRevision
+		if !s.mayHaveLegacyNodes() {
+			request.Keys = r.Keys
+		}
 		if form := r.getPaneForm(r.Steps); form != nil {
 			derivation, _ := r.deriveFrom(*form)
 			source, request.Steps = s.getDescriptor(form.Summary), cell.GetPanes(r.Steps.Start-getReach(derivation), r.Steps.End(), form.PaneWidth)
@@ -109,6 +113,9 @@ func (s *Service) finishRebuild(ctx context.Context, r *activeRead, rebuilt *reb
 		r.result.Matrix, err = history.NewView(cell.Projection{Panes: derivation.Panes}).Read(1, r.Steps, r.Output, math.MaxInt64)
 	} else {
 		r.result.Matrix, err = table.Finalize(r.Output)
+	}
+	if err == nil && r.Keys != nil {
+		r.result.Matrix = r.Keys.SelectRows(r.result.Matrix)
 	}
 	if errors.Is(err, cell.ErrIrregularHistograms) {
 		err = operator.ErrNeedsRawSamples.Errorf("%w", err)

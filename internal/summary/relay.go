@@ -136,7 +136,7 @@ func runFanOut[Reply any](ctx context.Context, s *Service, scope assignment, f *
 		// A relay has no timeout: it tries each replica once, and the root goes on trying.
 		f.relayLevel = scope.relayLevel - 1
 	} else {
-		f.timeout, f.preferLocal = s.config.UnavailableTimeout, scope.partitions != nil && !f.isRecurring && len(f.partitions) <= maxLocalPartitions
+		f.timeout, f.preferLocal = s.config.UnavailableTimeout, f.preferLocal || scope.partitions != nil && !f.isRecurring && len(f.partitions) <= maxLocalPartitions
 		if f.replyBytes > minRelayedBytes && len(cluster.Nodes) > 2*s.peers.tree.radix {
 			f.relayLevel = 1
 		}

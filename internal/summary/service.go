@@ -58,6 +58,8 @@ func New(config Config) *Service {
 	config.Transport.Handle(evaluateMethod, rpc.CatchPanics(newAssignmentHandler(decodeEvaluation, s.serveEvaluation, outcome.encode)))
 	config.Transport.Handle(readMethod, rpc.CatchPanics(s.handleRead))
 	config.Transport.Handle(copyMethod, rpc.CatchPanics(s.handleCopy))
+	changesQuery.register(s)
+	gapsQuery.register(s)
 	samplesQuery.register(s)
 	seriesQuery.register(s)
 	labelsQuery.register(s)

@@ -92,6 +92,10 @@ type Read struct {
 	Steps   matrix.Steps
 	Output  cell.Output
 	Held    HeldSteps
+	// IsRevision marks a rule's read of steps that it has read at an earlier epoch. It leaves no demand and no cached bindings.
+	IsRevision bool
+	// Keys restricts the series that are read. It requires IsRevision and ReadOptions.IsBatch, and a label that each row has from its series.
+	Keys *compiler.KeySet
 }
 
 // HeldSteps says that the caller has the first Count steps of a Read, which may be

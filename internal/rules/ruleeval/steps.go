@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/compiler"
 	"panedb/internal/errid"
 	"panedb/internal/matrix"
 	"panedb/internal/query"
@@ -29,6 +30,9 @@ type Task struct {
 	NeedsSingleSteps bool
 	// IsOneOff reports that the text is not evaluated again soon.
 	IsOneOff bool
+	// These are as in query.BatchQuery.
+	IsRevision bool
+	Keys       *compiler.KeySet
 	// Compact, unless it is nil, is called for each part that succeeds, before further ones are
 	// evaluated. It replaces the Matrix by a smaller one. Its error is transient.
 	Compact func(*Part) error
@@ -126,7 +130,7 @@ func RunTasks(ctx context.Context, engine Engine, published topology.Published, 
 			pending.Parts = splitParts(pending.Parts, pending.NeedsSingleSteps)
 			for i := range pending.Parts {
 				if target := &pending.Parts[i]; target.Matrix == nil && target.Err == nil {
-					queries = append(queries, query.BatchQuery{Query: pending.Text, Steps: target.Steps, IsOneOff: pending.IsOneOff})
+					queries = append(queries, query.BatchQuery{Query: pending.Text, Steps: target.Steps, IsOneOff: pending.IsOneOff, IsRevision: pending.IsRevision, Keys: pending.Keys})
 					targets, owners = append(targets, target), append(owners, pending)
 					if isLarge[pending] {
 						break

@@ -1,0 +1,138 @@
+package inputs
+
+import (
+	"panedb/internal/cell"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+// The enclosing messages carry the version of these forms.
+//
+//	range      = varint(min time) varint(max time)
+//	projection = texts(names) bool(all)
+
+// EncodeChangeRequest appends the wire form of request.
+//
+//	request = uvarint(epoch) varint(watermark) text(metric) projection varint(min time)
+func EncodeChangeRequest(encoder *wire.Encoder, request ChangeRequest) {
+	encoder.Uvarint(request.Since.Number)
+	encoder.Varint(request.Since.Watermark)
+	encoder.Text(request.MetricName)
+	request.Projection.encode(encoder)
+	encoder.Varint(request.MinTime)
+}
+
+// DecodeChangeRequest reads what EncodeChangeRequest wrote.
+func DecodeChangeRequest(decoder *wire.Decoder) ChangeRequest {
+	since := topology.Epoch{Number: decoder.Uvarint(), Watermark: decoder.Varint()}
+	return ChangeRequest{Since: since, MetricName: decoder.Text(), Projection: decodeProjection(decoder), MinTime: decoder.Varint()}
+}
+
+// EncodeMetricChanges appends the wire form of changes.
+//
+//	changes = range(all) uvarint(n) n*( labels range )
+func EncodeMetricChanges(encoder *wire.Encoder, changes MetricChanges) {
+	changes.All.encode(encoder)
+	encoder.Count(len(changes.ByLabels))
+	for projected, times := range changes.ByLabels {
+		cell.EncodeLabels(encoder, projected)
+		times.encode(encoder)
+	}
+}
+
+// DecodeMetricChanges reads what EncodeMetricChanges wrote.
+func DecodeMetricChanges(decoder *wire.Decoder) MetricChanges {
+	changes := MetricChanges{All: decodeRange(decoder)}
+	for count := decoder.Count(); count > 0 && decoder.Err() == nil; count-- {
+		changes.addChange(cell.DecodeLabels(decoder), decodeRange(decoder))
+	}
+	return changes
+}
+
+// EncodeGapRequest appends the wire form of request.
+//
+//	request = source range(window) uvarint(n) n*( projection varint(min end time) bool(counts series) )
+//	source  = uvarint(n) n*matchers varint(history) bool(recorded)
+func EncodeGapRequest(encoder *wire.Encoder, request GapRequest) {
+	request.Source.encode(encoder)
+	request.Window.encode(encoder)
+	wire.EncodeList(encoder, request.Reports, func(encoder *wire.Encoder, report ReportRequest) {
+		report.Projection.encode(encoder)
+		encoder.Varint(report.MinEndTime)
+		encoder.Bool(report.CountsSeries)
+	})
+}
+
+// DecodeGapRequest reads what EncodeGapRequest wrote.
+func DecodeGapRequest(decoder *wire.Decoder) GapRequest {
+	source := Source{Selectors: wire.DecodeList(decoder, (*wire.Decoder).Matchers), History: decoder.Varint(), IsRecorded: decoder.Bool()}
+	if len(source.Selectors) == 0 || source.History < 0 {
+		decoder.Failf("a source has %d selectors and a history of %d ms", len(source.Selectors), source.History)
+	}
+	return GapRequest{Source: source, Window: decodeRange(decoder), Reports: wire.DecodeList(decoder, func(decoder *wire.Decoder) ReportRequest {
+		return ReportRequest{Projection: decodeProjection(decoder), MinEndTime: decoder.Varint(), CountsSeries: decoder.Bool()}
+	})}
+}
+
+// EncodeReports appends the wire form of reports.
+//
+//	reports = uvarint(n) n*( uvarint(series) uvarint(n) n*group )
+//	group   = labels uvarint(series) uvarint(n) n*( varint(due) varint(end) uvarint(series) ) uvarint(n) n*varint(end)
+func EncodeReports(encoder *wire.Encoder, reports []Report) {
+	wire.EncodeList(encoder, reports, func(encoder *wire.Encoder, report Report) {
+		encoder.Count(report.SeriesCount)
+		encoder.Count(len(report.Groups))
+		for projected, group := range report.Groups {
+			cell.EncodeLabels(encoder, projected)
+			encoder.Count(group.SeriesCount)
+			wire.EncodeList(encoder, group.Gaps, encodeGap)
+			wire.EncodeList(encoder, group.Ends, (*wire.Encoder).Varint)
+		}
+	})
+}
+
+// DecodeReports reads what EncodeReports wrote.
+func DecodeReports(decoder *wire.Decoder) []Report {
+	return wire.DecodeList(decoder, func(decoder *wire.Decoder) Report {
+		report := Report{SeriesCount: int(decoder.Uvarint())}
+		for count := decoder.Count(); count > 0 && decoder.Err() == nil; count-- {
+			group := report.getGroup(cell.DecodeLabels(decoder))
+			*group = Group{int(decoder.Uvarint()), wire.DecodeList(decoder, decodeGap), wire.DecodeList(decoder, (*wire.Decoder).Varint)}
+		}
+		return report
+	})
+}
+
+func encodeGap(encoder *wire.Encoder, gap Gap) {
+	encoder.Varint(gap.Due)
+	encoder.Varint(gap.End)
+	encoder.Count(gap.Count)
+}
+
+func decodeGap(decoder *wire.Decoder) Gap {
+	return Gap{decoder.Varint(), decoder.Varint(), int(decoder.Uvarint())}
+}
+
+func (s *Source) encode(encoder *wire.Encoder) {
+	wire.EncodeList(encoder, s.Selectors, (*wire.Encoder).Matchers)
+	encoder.Varint(s.History)
+	encoder.Bool(s.IsRecorded)
+}
+
+func (r TimeRange) encode(encoder *wire.Encoder) {
+	encoder.Varint(r.MinTime)
+	encoder.Varint(r.MaxTime)
+}
+
+func decodeRange(decoder *wire.Decoder) TimeRange {
+	return TimeRange{decoder.Varint(), decoder.Varint()}
+}
+
+func (p Projection) encode(encoder *wire.Encoder) {
+	encoder.Texts(p.Names)
+	encoder.Bool(p.IsAll)
+}
+
+func decodeProjection(decoder *wire.Decoder) Projection {
+	return Projection{decoder.Texts(), decoder.Bool()}
+}

@@ -1,0 +1,172 @@
+package inputs
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// Source is a set of series whose gaps are tracked together.
+type Source struct {
+	// Selectors are alternatives.
+	Selectors [][]*labels.Matcher
+	// History is how far before GapRequest.Window, in milliseconds, samples are read to find the interval of a series.
+	History int64
+	// IsRecorded ignores the series without a sample in GapRequest.Window, such as the stored points of a recording rule.
+	IsRecorded bool
+}
+
+// GapRequest asks for the gaps of a Source.
+type GapRequest struct {
+	Source
+	// Window is the lateness window: from the oldest time that a new sample may have through the watermark.
+	Window  TimeRange
+	Reports []ReportRequest
+}
+
+// ReportRequest asks for one Report.
+type ReportRequest struct {
+	Projection Projection
+	// MinEndTime is the time from which stale markers are reported.
+	MinEndTime int64
+	// CountsSeries asks for Group.SeriesCount, and for the groups without a gap too.
+	CountsSeries bool
+}
+
+// Equal reports whether r and other ask for the same Report.
+func (r ReportRequest) Equal(other ReportRequest) bool {
+	isSameProjection := r.Projection.IsAll == other.Projection.IsAll && slices.Equal(r.Projection.Names, other.Projection.Names)
+	return isSameProjection && r.MinEndTime == other.MinEndTime && r.CountsSeries == other.CountsSeries
+}
+
+// Report describes the series of a Source by their projected labels. The zero value has no series.
+type Report struct {
+	// SeriesCount is the number of series that have recent samples or are overdue.
+	SeriesCount int
+	Groups      map[labels.Labels]*Group
+}
+
+// Group describes some series. The zero value has none.
+type Group struct {
+	SeriesCount int
+	// Gaps is sorted by Due and then by End.
+	Gaps []Gap
+	// Ends holds the sorted, distinct times of stale markers.
+	Ends []int64
+}
+
+// Gap is a time in which Count series lack samples that their intervals predict.
+type Gap struct {
+	// Due is the predicted time of the first missing sample. End is that of the next sample, or 0 if there is none.
+	Due, End int64
+	Count    int
+}
+
+// Merge adds the series of other, with shift added to their times.
+func (g *Group) Merge(other *Group, shift int64) {
+	g.SeriesCount += other.SeriesCount
+	for _, gap := range other.Gaps {
+		gap.Due += shift
+		if gap.End != 0 {
+			gap.End += shift
+		}
+		g.addGap(gap)
+	}
+	for _, end := range other.Ends {
+		g.addEnd(end + shift)
+	}
+}
+
+// addGap and addEnd leave the lists unsorted until Normalize.
+func (g *Group) addGap(gap Gap) {
+	// The series of one scrape are added in turn, each with the same few gaps.
+	const searchLength = 4
+	for i := len(g.Gaps) - 1; i >= max(len(g.Gaps)-searchLength, 0); i-- {
+		if g.Gaps[i].Due == gap.Due && g.Gaps[i].End == gap.End {
+			g.Gaps[i].Count += gap.Count
+			return
+		}
+	}
+	g.Gaps = append(g.Gaps, gap)
+}
+
+func (g *Group) addEnd(time int64) {
+	if len(g.Ends) == 0 || g.Ends[len(g.Ends)-1] != time {
+		g.Ends = append(g.Ends, time)
+	}
+}
+
+// Normalize restores the order of Gaps and Ends after calls of Merge.
+func (g *Group) Normalize() {
+	slices.Sort(g.Ends)
+	g.Ends = slices.Compact(g.Ends)
+	slices.SortFunc(g.Gaps, func(a, b Gap) int { return slices.Compare([]int64{a.Due, a.End}, []int64{b.Due, b.End}) })
+	sorted := g.Gaps
+	g.Gaps = g.Gaps[:0]
+	for _, gap := range sorted {
+		g.addGap(gap)
+	}
+}
+
+// Merge adds the report of other partitions. The lists of its groups are not normalized.
+func (r *Report) Merge(other Report) {
+	r.SeriesCount += other.SeriesCount
+	for projected, group := range other.Groups {
+		r.getGroup(projected).Merge(group, 0)
+	}
+}
+
+func (r *Report) getGroup(projected labels.Labels) *Group {
+	if r.Groups == nil {
+		r.Groups = map[labels.Labels]*Group{}
+	}
+	group := r.Groups[projected]
+	if group == nil {
+		group = &Group{}
+		r.Groups[projected] = group
+	}
+	return group
+}
+
+// isReported reports whether addTimeline would add anything.
+func (t timeline) isReported(window TimeRange, request ReportRequest) bool {
+	return len(t.holes) > 0 || t.isOverdue(window) || len(t.ends) > 0 && t.ends[len(t.ends)-1] >= request.MinEndTime
+}
+
+func (g *Group) addTimeline(series timeline, window TimeRange, request ReportRequest) {
+	for _, missing := range series.holes {
+		g.addGap(Gap{missing.due, missing.end, 1})
+	}
+	if series.isOverdue(window) {
+		g.addGap(Gap{Due: series.getDueTime(), Count: 1})
+	}
+	for _, end := range series.ends {
+		if end >= request.MinEndTime {
+			g.addEnd(end)
+		}
+	}
+}
+
+// isExpired reports that a series has nothing to report, now or later, unless it gets a sample.
+func (r *GapRequest) isExpired(series timeline) bool {
+	return series.lastTime < r.Window.MinTime && (r.IsRecorded || series.getDueTime() < r.Window.MinTime)
+}
+
+// AddSeries adds one series of the Source, given its samples, to reports, which is parallel to Reports.
+func (r *GapRequest) AddSeries(reports []Report, series labels.Labels, timestamps []int64, values []float64, histograms []*histogram.FloatHistogram) {
+	settledTime := r.Window.MinTime - 1
+	added := newTimeline(timestamps, listStaleMarkers(timestamps, values, histograms), settledTime).trimThrough(settledTime)
+	for i := 0; i < len(reports) && !r.isExpired(added); i++ {
+		request := r.Reports[i]
+		if added.isReported(r.Window, request) {
+			reports[i].getGroup(request.Projection.Apply(series)).addTimeline(added, r.Window, request)
+		}
+		if added.interval > 0 {
+			reports[i].SeriesCount++
+		}
+		if added.interval > 0 && request.CountsSeries {
+			reports[i].getGroup(request.Projection.Apply(series)).SeriesCount++
+		}
+	}
+}

@@ -1,0 +1,108 @@
+// Package inputs describes the series that alert conditions read: which have received late
+// samples since an epoch, and which lack samples that should have arrived.
+//
+// # Contract
+//
+// A request is answered for one partition at a time, and the replies of any division of the
+// partitions merge to the same total. A Tracker keeps state between epochs, which saves only time.
+package inputs
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/matrix"
+	"panedb/internal/store"
+)
+
+// TimeRange is an inclusive range of Unix milliseconds.
+type TimeRange struct{ MinTime, MaxTime int64 }
+
+// EmptyRange is the neutral element of TimeRange.Unite.
+var EmptyRange = TimeRange{math.MaxInt64, math.MinInt64}
+
+// IsEmpty reports whether r has no time.
+func (r TimeRange) IsEmpty() bool { return r.MinTime > r.MaxTime }
+
+// Unite returns the shortest range that includes r and other.
+func (r TimeRange) Unite(other TimeRange) TimeRange {
+	return TimeRange{min(r.MinTime, other.MinTime), max(r.MaxTime, other.MaxTime)}
+}
+
+// Intersect returns the times of both ranges, or EmptyRange.
+func (r TimeRange) Intersect(other TimeRange) TimeRange {
+	if common := (TimeRange{max(r.MinTime, other.MinTime), min(r.MaxTime, other.MaxTime)}); !common.IsEmpty() {
+		return common
+	}
+	return EmptyRange
+}
+
+// SelectSteps returns the steps within r.
+func (r TimeRange) SelectSteps(steps matrix.Steps) matrix.Steps {
+	if r.IsEmpty() {
+		return steps.Slice(0, 0)
+	}
+	return steps.Slice(steps.CountThrough(r.MinTime-1), steps.CountThrough(r.MaxTime))
+}
+
+// Overlaps reports whether r and other share a time.
+func (r TimeRange) Overlaps(other TimeRange) bool { return !r.Intersect(other).IsEmpty() }
+
+// Projection selects the labels by which series are reported. The zero value selects none.
+type Projection struct {
+	// Names is sorted.
+	Names []string
+	IsAll bool
+}
+
+// Apply returns the selected labels of series.
+func (p Projection) Apply(series labels.Labels) labels.Labels {
+	if p.IsAll {
+		return series
+	}
+	return series.MatchLabels(true, p.Names...)
+}
+
+// visitSeries calls visit with the selected labels of each series.
+func (p Projection) visitSeries(reader *store.Reader, ids []store.SeriesID, visit func(position int, projected labels.Labels)) {
+	if p.IsAll {
+		for position, id := range ids {
+			visit(position, reader.Labels(id))
+		}
+		return
+	}
+	const batchSeriesCount = 4096
+	var table store.LabelTable
+	builder, projected := labels.NewScratchBuilder(len(p.Names)), labels.EmptyLabels()
+	columns, values, position := make([]store.LabelColumn, len(p.Names)), make([]string, len(p.Names)), 0
+	for batch := range slices.Chunk(ids, batchSeriesCount) {
+		table.Load(reader, batch)
+		for i, name := range p.Names {
+			table.ReadColumn(&columns[i], name)
+		}
+		for row := range batch {
+			isRepeated := true
+			for i, column := range columns {
+				value := column.Values[column.Indexes[row]]
+				isRepeated, values[i] = isRepeated && value == values[i], value
+			}
+			if !isRepeated {
+				projected = p.buildLabels(&builder, values)
+			}
+			visit(position, projected)
+			position++
+		}
+	}
+}
+
+func (p Projection) buildLabels(builder *labels.ScratchBuilder, values []string) labels.Labels {
+	builder.Reset()
+	for i, value := range values {
+		if value != "" {
+			builder.Add(p.Names[i], value)
+		}
+	}
+	return builder.Labels()
+}

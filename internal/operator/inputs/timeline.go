@@ -1,0 +1,98 @@
+package inputs
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/value"
+)
+
+// hole is the Gap of one series behind newer samples.
+type hole struct{ due, end int64 }
+
+// timeline is what the timestamps of a series say about its completeness. Its slices are immutable.
+type timeline struct {
+	lastTime int64
+	// interval predicts the sample after lastTime. It is 0 after a stale marker, and for a single sample.
+	interval int64
+	holes    []hole
+	// ends lists the times of stale markers.
+	ends []int64
+}
+
+// medianLength is the number of intervals whose lower median predicts the next one. A hole,
+// or the short interval at a change of senders, does not move it.
+const medianLength = 5
+
+// isHole reports whether two samples are too far apart for jitter.
+func isHole(distance, interval int64) bool { return interval > 0 && 2*distance > 3*interval }
+
+// newTimeline ignores the holes that end by settledTime. ends lists the timestamps that are stale markers.
+func newTimeline(timestamps, ends []int64, settledTime int64) timeline {
+	last := len(timestamps) - 1
+	result := timeline{lastTime: timestamps[last], ends: ends}
+	if !slices.Contains(ends, result.lastTime) {
+		result.interval = findMedianInterval(timestamps[max(last-medianLength, 0):])
+	}
+	if isRegular(timestamps) {
+		return result
+	}
+	for i, before := range timestamps[:last] {
+		if after := timestamps[i+1]; after > settledTime && !slices.Contains(ends, before) {
+			// Before a series has that many intervals, the later ones count too.
+			first := max(i-medianLength, 0)
+			if interval := findMedianInterval(timestamps[first : min(first+medianLength, last)+1]); isHole(after-before, interval) {
+				result.holes = append(result.holes, hole{before + interval, after})
+			}
+		}
+	}
+	return result
+}
+
+// findMedianInterval takes at most medianLength+1 timestamps. It returns 0 for a single one.
+func findMedianInterval(timestamps []int64) int64 {
+	var buffer [medianLength]int64
+	intervals := buffer[:len(timestamps)-1]
+	for i := range intervals {
+		intervals[i] = timestamps[i+1] - timestamps[i]
+	}
+	slices.Sort(intervals)
+	return buffer[max(len(intervals)-1, 0)/2]
+}
+
+// isRegular reports that no distance between timestamps is a hole, even by the shortest one.
+func isRegular(timestamps []int64) bool {
+	distances := EmptyRange
+	for i, after := range timestamps[1:] {
+		distances = distances.Unite(TimeRange{after - timestamps[i], after - timestamps[i]})
+	}
+	return distances.IsEmpty() || !isHole(distances.MaxTime, distances.MinTime)
+}
+
+func (t timeline) getDueTime() int64 { return t.lastTime + t.interval }
+
+// trimThrough returns t without the holes and ends up to time.
+func (t timeline) trimThrough(time int64) timeline {
+	for len(t.holes) > 0 && t.holes[0].end <= time {
+		t.holes = t.holes[1:]
+	}
+	for len(t.ends) > 0 && t.ends[0] <= time {
+		t.ends = t.ends[1:]
+	}
+	return t
+}
+
+// isOverdue reports that the sample after lastTime is due, and can still be saved.
+func (t timeline) isOverdue(window TimeRange) bool {
+	return t.interval > 0 && t.getDueTime() >= window.MinTime && t.getDueTime() <= window.MaxTime
+}
+
+// listStaleMarkers returns the timestamps of the stale markers of one series. histograms may be nil.
+func listStaleMarkers(timestamps []int64, values []float64, histograms []*histogram.FloatHistogram) (ends []int64) {
+	for i, sample := range values {
+		if value.IsStaleNaN(sample) || histograms != nil && histograms[i] != nil && value.IsStaleNaN(histograms[i].Sum) {
+			ends = append(ends, timestamps[i])
+		}
+	}
+	return ends
+}

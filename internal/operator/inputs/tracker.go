@@ -1,0 +1,266 @@
+package inputs
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/budget"
+	"panedb/internal/compiler"
+	"panedb/internal/store"
+	"panedb/internal/store/runs"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+	"panedb/internal/work"
+)
+
+// Tracker finds the gaps of series in the partitions of one node. It is safe for concurrent use.
+//
+// Nearly all series are regular: evenly spaced, and not overdue. It keeps nothing for them, and
+// confirms at each epoch, from their last few samples, that they still are. It keeps the timelines
+// of the others, and reads a whole lateness window only where the last samples cannot update one.
+type Tracker struct {
+	states *budget.Cache[stateKey, *lockedState]
+}
+
+type stateKey struct {
+	source     xxh3.Uint128
+	instanceID store.InstanceID
+}
+
+type lockedState struct {
+	mutex sync.Mutex
+	sourceState
+}
+
+// trackerCacheDivisor gives the share of the budget for the states of a Tracker.
+const trackerCacheDivisor = 32
+
+// NewTracker returns a Tracker whose states count against memory, which may be nil.
+func NewTracker(memory *budget.Budget) *Tracker {
+	return &Tracker{budget.NewCache[stateKey, *lockedState](memory, "input-gaps", memory.GetLimit()/trackerCacheDivisor)}
+}
+
+// sourceState is the series of one Source in one partition, at epoch. The zero value has none.
+type sourceState struct {
+	epoch             topology.Epoch
+	historyGeneration uint64
+	selections        []*store.Selection
+	// members ascends by ID. Every other series has expired, or has a sample within span before the watermark.
+	members []member
+	// span is how far before the watermark, in milliseconds, the next update reads all series.
+	span int64
+	// liveIDs holds the series that predict a further sample.
+	liveIDs runs.List
+}
+
+// member is consecutive series with one timeline.
+type member struct {
+	runs.Run
+	timeline
+}
+
+// The bounds of sourceState.span. It adapts, so that most series have minRecentSamples in it.
+const (
+	minSpan, initialSpan, maxSpan = 5_000, 40_000, 320_000
+	minRecentSamples              = 3
+)
+
+// AddPartition adds the series of one partition to reports, which is parallel to request.Reports.
+// reader includes the open panes, so that a sample just after the watermark does not count as missing.
+func (t *Tracker) AddPartition(reports []Report, reader *store.Reader, request *GapRequest, checkContext func() error) (work.Counts, error) {
+	var encoder wire.Encoder
+	request.Source.encode(&encoder)
+	key := stateKey{xxh3.Hash128(encoder.Bytes), reader.GetInstanceID()}
+	locked, found := t.states.Get(key)
+	if !found {
+		locked = &lockedState{}
+		t.states.Put(key, locked, 0)
+	}
+	locked.mutex.Lock()
+	defer locked.mutex.Unlock()
+	// A panic or an error leaves the state empty.
+	u := &update{sourceState: locked.sourceState, reader: reader, request: request}
+	locked.sourceState = sourceState{}
+	err := u.advance(topology.Epoch{Number: reader.Epoch().Number, Watermark: request.Window.MaxTime})
+	for i := 0; err == nil && i < len(reports); i++ {
+		u.addToReport(&reports[i], request.Reports[i])
+	}
+	if err = cmp.Or(err, reader.Err(), checkContext()); err == nil {
+		locked.sourceState = u.sourceState
+		t.states.Put(key, locked, u.measureBytes())
+	}
+	return u.counts, err
+}
+
+func (s *sourceState) measureBytes() int64 {
+	const selectionBytes, runBytes, listBytes = 512, 8, 16
+	bytes := runBytes*cap(s.liveIDs) + cap(s.members)*(int(unsafe.Sizeof(member{}))+listBytes)
+	for _, selection := range s.selections {
+		bytes += selectionBytes + 2*runBytes*len(selection.Runs)
+	}
+	return int64(bytes)
+}
+
+// update moves a sourceState to the epoch of reader.
+type update struct {
+	sourceState
+	reader  *store.Reader
+	request *GapRequest
+	counts  work.Counts
+}
+
+func (u *update) advance(epoch topology.Epoch) error {
+	previous := u.sourceState
+	if previous.epoch == epoch {
+		return nil
+	}
+	u.epoch, u.members, u.liveIDs, u.span = epoch, make([]member, 0, len(previous.members)), nil, cmp.Or(u.span, initialSpan)
+	var unknown runs.List
+	var err error
+	if changes, isListed := u.listChanges(previous.epoch); isListed {
+		unknown, err = u.scanRecentSamples(previous, changes)
+	} else {
+		unknown = u.selectSeries(nil, u.request.Window.MinTime-u.request.History)
+	}
+	if err != nil {
+		return err
+	}
+	err = u.scanHistory(unknown.Expand())
+	slices.SortFunc(u.members, func(a, b member) int { return cmp.Compare(a.Start, b.Start) })
+	u.liveIDs = runs.Normalize(u.liveIDs)
+	return err
+}
+
+// listChanges returns the late samples between the two epochs, of which either may be the newer one.
+func (u *update) listChanges(previous topology.Epoch) (changes []store.LateChange, isListed bool) {
+	older, newer := previous, u.epoch
+	if older.Number > newer.Number {
+		older, newer = newer, older
+	}
+	if previous.Number == 0 || u.reader.HistoryGeneration() != u.historyGeneration {
+		u.historyGeneration = u.reader.HistoryGeneration()
+		return nil, false
+	}
+	changes, err := u.reader.ListLateChanges(compiler.FindMetricName(u.request.Selectors[0]), older, newer)
+	minTime := u.request.Window.MinTime - (u.epoch.Watermark - older.Watermark)
+	return slices.DeleteFunc(changes, func(change store.LateChange) bool { return change.MaxTime < minTime }), err == nil
+}
+
+// selectSeries returns at least the series with a sample from minTime on. selections is nil, or parallel to Source.Selectors.
+func (u *update) selectSeries(selections []*store.Selection, minTime int64) runs.List {
+	if selections == nil {
+		selections = u.newSelections()
+	}
+	lists := make([]runs.List, len(selections))
+	for i, selection := range selections {
+		u.reader.UpdateSelection(selection, minTime, math.MaxInt64)
+		lists[i] = selection.Runs
+	}
+	return runs.Unite(lists)
+}
+
+func (u *update) newSelections() (selections []*store.Selection) {
+	for _, matchers := range u.request.Selectors {
+		selections = append(selections, store.NewSelection(matchers))
+	}
+	u.counts[work.IndexSearches] += int64(len(selections))
+	return selections
+}
+
+// addTimeline records the timeline of some series.
+func (u *update) addTimeline(ids runs.Run, added timeline) {
+	if u.request.isExpired(added) {
+		return
+	}
+	if added.interval > 0 {
+		if last := len(u.liveIDs) - 1; last >= 0 && u.liveIDs[last].End == ids.Start {
+			u.liveIDs[last].End = ids.End
+		} else {
+			u.liveIDs = append(u.liveIDs, ids)
+		}
+	}
+	added = added.trimThrough(u.request.Window.MinTime - 1)
+	// The span may be halved before the next update.
+	isRegular := len(added.holes)+len(added.ends) == 0 && added.lastTime >= u.epoch.Watermark-u.span/2 && !added.isOverdue(u.request.Window)
+	if !isRegular {
+		u.members = append(u.members, member{ids, added})
+	}
+}
+
+func (u *update) countBatch(batch *store.Samples) {
+	u.counts[work.BatchesScanned]++
+	u.counts[work.SeriesScanned] += int64(batch.SeriesCount)
+	u.counts[work.SamplesDecoded] += int64(len(batch.Values))
+}
+
+// scanHistory adds the timelines of ids. It reads further back for the series whose samples do not yet give one.
+func (u *update) scanHistory(ids []store.SeriesID) error {
+	const growthFactor = 4
+	window := u.request.Window
+	for history := min(maxSpan, u.request.History); len(ids) > 0; history = min(growthFactor*history, u.request.History) {
+		remaining, next, isLast := []store.SeriesID(nil), 0, history == u.request.History
+		err := u.reader.ScanBatches(ids, window.MinTime-history, math.MaxInt64, func(first int, batch *store.Samples) {
+			u.countBatch(batch)
+			if isLast || batch.Timestamps[0] < window.MinTime && len(batch.Timestamps) > minRecentSamples {
+				remaining, next = append(remaining, ids[next:first]...), first+batch.SeriesCount
+				u.addBatch(ids[first:next], batch)
+			}
+		})
+		if err != nil || isLast {
+			return err
+		}
+		ids = append(remaining, ids[next:]...)
+	}
+	return nil
+}
+
+func (u *update) addBatch(ids []store.SeriesID, batch *store.Samples) {
+	listEnds := func(index int) []int64 {
+		if !batch.MayHaveNaN && batch.Histograms == nil {
+			return nil
+		}
+		return listStaleMarkers(batch.Timestamps, batch.GetValues(index), batch.Histograms)
+	}
+	for first, next := 0, 0; first < len(ids); first = next {
+		ends := listEnds(first)
+		for next++; next < len(ids) && ids[next] == ids[next-1]+1 && slices.Equal(listEnds(next), ends); {
+			next++
+		}
+		u.addTimeline(runs.Run{Start: ids[first], End: ids[next-1] + 1}, newTimeline(batch.Timestamps, ends, u.request.Window.MinTime-1))
+	}
+}
+
+func (u *update) addToReport(report *Report, request ReportRequest) {
+	report.SeriesCount += u.liveIDs.Count()
+	var ids []store.SeriesID
+	var timelines []*timeline
+	for i := range u.members {
+		if current := &u.members[i]; current.isReported(u.request.Window, request) {
+			for id := current.Start; id < current.End; id++ {
+				ids, timelines = append(ids, id), append(timelines, &current.timeline)
+			}
+		}
+	}
+	u.visitGroups(report, request, ids, func(position int, group *Group) { group.addTimeline(*timelines[position], u.request.Window, request) })
+	if request.CountsSeries {
+		u.visitGroups(report, request, u.liveIDs.Expand(), func(_ int, group *Group) { group.SeriesCount++ })
+	}
+}
+
+func (u *update) visitGroups(report *Report, request ReportRequest, ids []store.SeriesID, visit func(position int, group *Group)) {
+	var group *Group
+	var groupLabels labels.Labels
+	request.Projection.visitSeries(u.reader, ids, func(position int, projected labels.Labels) {
+		if group == nil || projected != groupLabels {
+			group, groupLabels = report.getGroup(projected), projected
+		}
+		visit(position, group)
+	})
+	u.counts[work.SeriesBound] += int64(len(ids))
+}

@@ -1,0 +1,61 @@
+package operator
+
+import (
+	"math"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/compiler"
+	"panedb/internal/store/runs"
+	"panedb/internal/topology"
+)
+
+// keyedSeriesKey identifies the series of a compiler.KeySet in one partition.
+type keyedSeriesKey struct {
+	keys      identity
+	partition topology.PartitionID
+}
+
+// selectKeyedSeries returns those of ids that the Request.Keys of f select.
+func (c *call) selectKeyedSeries(f *family, partition *Partition, ids runs.List) (selected runs.List) {
+	keys := f.jobs[0].request.Keys
+	if keys == nil || len(ids) == 0 {
+		return ids
+	}
+	if keys.Name == c.config.PartitionLabel && partition.Cluster != nil && !keys.HasValue("") {
+		// The families of all metrics share the searches of the index.
+		search, _ := c.keyedSeries.LoadOrStore(keyedSeriesKey{keys.ID, partition.ID}, sync.OnceValue(func() runs.List { return c.searchInstances(keys, partition) }))
+		return runs.Intersect(ids, search.(func() runs.List)())
+	}
+	expanded := ids.Expand()
+	f.sharedWork.addSelection(0, len(expanded), lateChangeWeight)
+	visitLabelValues(partition.Reader, expanded, keys.Name, keys.HasValue, func(position int, isSelected bool) {
+		if isSelected {
+			selected = selected.AppendID(expanded[position])
+		}
+	})
+	return selected
+}
+
+// searchInstances returns the series, of any metric, with one of some values of the partition label.
+func (c *call) searchInstances(keys *compiler.KeySet, partition *Partition) runs.List {
+	samples := emptyRange
+	for _, f := range c.families {
+		if f.keys == keys.ID {
+			samples = samples.unite(f.ages.getSampleRange(f.allSteps))
+		}
+	}
+	var lists []runs.List
+	for _, value := range keys.Values {
+		if partition.Cluster.PartitionOfInstance([]byte(value)) == partition.ID {
+			var found runs.List
+			for _, id := range partition.Reader.Select([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, keys.Name, value)}, samples.minTime, math.MaxInt64) {
+				found = found.AppendID(id)
+			}
+			lists = append(lists, found)
+		}
+	}
+	c.sharedWork.addSelection(float64(len(lists)), 0, runWeight)
+	return runs.Unite(lists)
+}

@@ -1,0 +1,193 @@
+package condition
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/compiler"
+	"panedb/internal/operator/inputs"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/topology"
+)
+
+const (
+	// maxSourceSelectors is the most selectors of one metric that are tracked in place of all its series.
+	maxSourceSelectors = 64
+	// The interval of a series is found if it has two samples within twice its longest window, and within these milliseconds.
+	minHistory, maxHistory = 30 * 60_000, 6 * 3600_000
+)
+
+// catalog holds the conditions of one rule set, and what they share. All nodes derive the same
+// sources from a set, whichever rules they evaluate, so a partition tracks each source once.
+type catalog struct {
+	set *ruleset.Set
+
+	mutex    sync.Mutex
+	prepared map[*ruleset.Rule]*preparedCondition
+	// sources is keyed by getSourceKey, and groupings by the text of its fields.
+	sources   map[string]*inputs.Source
+	groupings map[string]*grouping
+}
+
+// preparedCondition is a condition with what it asks of the partitions.
+type preparedCondition struct {
+	*condition
+	// scopeNames lists the labels by which a revision can be restricted.
+	scopeNames []string
+	// groupings is parallel to selectors.
+	groupings []*grouping
+}
+
+// grouping is the series of a selector, by the labels that reach the rows of a condition.
+type grouping struct {
+	selector
+	text       string
+	source     *inputs.Source
+	projection inputs.Projection
+	// keyNames is the sorted Keys.Names, and the metadata labels unless Keys.IsFinite.
+	keyNames []string
+	sizes    atomic.Pointer[groupSizes]
+}
+
+func newCatalog(set *ruleset.Set) *catalog {
+	c := &catalog{set: set, prepared: map[*ruleset.Rule]*preparedCondition{}, sources: map[string]*inputs.Source{}, groupings: map[string]*grouping{}}
+	selectorsBySource := map[string][]selector{}
+	for _, rule := range set.AlertsByID {
+		for _, version := range append(slices.Clip(rule.CompiledRevisions), rule) {
+			for _, member := range newCondition(set, version).selectors {
+				selectorsBySource[member.getSourceKey()] = append(selectorsBySource[member.getSourceKey()], member)
+			}
+		}
+	}
+	for key, selectors := range selectorsBySource {
+		c.sources[key] = newSource(selectors)
+	}
+	return c
+}
+
+func (s selector) getSourceKey() string {
+	if s.metricName != "" {
+		return s.metricName
+	}
+	return formatMatchers(s.Matchers)
+}
+
+func formatMatchers(matchers []*labels.Matcher) string {
+	formatted := parser.VectorSelector{LabelMatchers: matchers}
+	if name := compiler.FindMetricName(matchers); model.LegacyValidation.IsValidMetricName(name) {
+		formatted.Name = name
+	}
+	return formatted.String()
+}
+
+// newSource returns a source with at least the series of selectors, which have one getSourceKey.
+func newSource(selectors []selector) *inputs.Source {
+	source, byText := &inputs.Source{History: minHistory}, map[string][]*labels.Matcher{}
+	wholeMetric := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, selectors[0].metricName)}
+	for _, member := range selectors {
+		matchers := member.Matchers
+		if member.metricName != "" { // A partition would compile each pattern at every epoch.
+			matchers = append(wholeMetric, slices.DeleteFunc(slices.Clone(matchers), func(matcher *labels.Matcher) bool {
+				return matcher.Type != labels.MatchEqual || matcher.Name == model.MetricNameLabel
+			})...)
+		}
+		byText[formatMatchers(matchers)] = matchers
+		source.History, source.IsRecorded = max(source.History, min(2*(member.MaxAge-member.MinAge), maxHistory)), source.IsRecorded || member.isRecorded
+	}
+	if len(byText) > maxSourceSelectors || byText[formatMatchers(wholeMetric)] != nil {
+		byText = map[string][]*labels.Matcher{"": wholeMetric}
+	}
+	for _, text := range slices.Sorted(maps.Keys(byText)) {
+		source.Selectors = append(source.Selectors, byText[text])
+	}
+	return source
+}
+
+// includesSelector reports whether source has every series that matchers, of the same metric, select.
+func includesSelector(source *inputs.Source, matchers []*labels.Matcher) bool {
+	return source != nil && slices.ContainsFunc(source.Selectors, func(tracked []*labels.Matcher) bool {
+		return !slices.ContainsFunc(tracked, func(matcher *labels.Matcher) bool {
+			return matcher.Name != model.MetricNameLabel && !compiler.ContainsMatcher(matchers, matcher)
+		})
+	})
+}
+
+// getCondition accepts the rules of any set, since a reload can overtake an evaluation.
+func (c *catalog) getCondition(rule *ruleset.Rule) *preparedCondition {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.prepared[rule] == nil {
+		prepared := &preparedCondition{condition: newCondition(c.set, rule)}
+		prepared.scopeNames = listScopeNames(prepared.keys)
+		for _, member := range prepared.selectors {
+			prepared.groupings = append(prepared.groupings, c.getGrouping(member))
+		}
+		c.prepared[rule] = prepared
+	}
+	return c.prepared[rule]
+}
+
+// listScopeNames prefers the labels of a producer, because the samples of a scrape are late together.
+func listScopeNames(keys compiler.LabelNames) []string {
+	switch {
+	case keys.Contains(topology.DefaultPartitionLabel):
+		return []string{topology.DefaultPartitionLabel}
+	case keys.IsFinite:
+		return keys.Names
+	case keys.Contains(model.JobLabel):
+		return []string{model.JobLabel}
+	}
+	return nil
+}
+
+// getGrouping requires the mutex.
+func (c *catalog) getGrouping(member selector) *grouping {
+	text := formatMatchers(member.Matchers)
+	key := fmt.Sprintf("%s %q %t %d", text, member.Keys.Names, member.Keys.IsFinite, member.MinAge)
+	if c.groupings[key] != nil {
+		return c.groupings[key]
+	}
+	created := &grouping{selector: member, text: text, source: c.sources[member.getSourceKey()], keyNames: member.Keys.Names}
+	if !includesSelector(created.source, member.Matchers) {
+		created.source = newSource([]selector{member})
+	}
+	if member.Keys.IsFinite {
+		created.projection.Names = member.addMatcherNames(member.Keys.Names)
+	} else {
+		created.projection.IsAll = true
+		created.keyNames = slices.Sorted(slices.Values(append(slices.Clip(member.Keys.Names), model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel)))
+	}
+	c.groupings[key] = created
+	return created
+}
+
+// isImplied reports a matcher that every series of the selector's metric passes.
+func (s selector) isImplied(matcher *labels.Matcher) bool {
+	return matcher.Name == model.MetricNameLabel && s.metricName != "" && matcher.Matches(s.metricName)
+}
+
+// addMatcherNames returns the sorted union of names and the labels that matchSeries reads.
+func (s selector) addMatcherNames(names []string) []string {
+	names = slices.Clone(names)
+	for _, matcher := range s.Matchers {
+		if !s.isImplied(matcher) {
+			names = append(names, matcher.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// matchSeries reports whether the selector matches a series of its metric.
+func (s selector) matchSeries(series labels.Labels) bool {
+	return !slices.ContainsFunc(s.Matchers, func(matcher *labels.Matcher) bool {
+		return !s.isImplied(matcher) && !matcher.Matches(series.Get(matcher.Name))
+	})
+}

@@ -1,0 +1,99 @@
+// Package condition reads what alert rules need of the samples: the rows of their expressions, as
+// changes from an earlier epoch, and the gaps of the series that those rows depend on.
+//
+// # Contract
+//
+// A caller that applies every Update holds, at each step, exactly the rows that an instant query
+// gives at the Update's epoch. The package keeps no rows, so any node can continue from any epoch.
+//
+// A row is evaluated again only if a late sample can reach it: its series passes a selector, its
+// time is in that selector's range, and it equals the row in a label that all operators preserve.
+package condition
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/compiler"
+	"panedb/internal/rules/ruleset"
+)
+
+// condition is the selectors that an alert rule reads, itself or through recording rules. It is immutable.
+type condition struct {
+	selectors []selector
+	// keys is the result of compiler.IntersectKeys.
+	keys compiler.LabelNames
+}
+
+type selector struct {
+	compiler.Input
+	// metricName is empty unless Matchers accept a single one. isRecorded reports that they accept a recorded name.
+	metricName string
+	isRecorded bool
+}
+
+// maxExpandedSelectors bounds the selectors for which each use of a recording rule is followed separately.
+const maxExpandedSelectors = 1000
+
+// expansion lists the selectors of a condition.
+type expansion struct {
+	condition
+	set *ruleset.Set
+	// isEnclosing marks the recording rules that are being expanded, and isUnbounded those that are listed for all rows and times.
+	isEnclosing, isUnbounded map[*ruleset.Rule]bool
+}
+
+func newCondition(set *ruleset.Set, rule *ruleset.Rule) *condition {
+	e := expansion{set: set, isEnclosing: map[*ruleset.Rule]bool{}, isUnbounded: map[*ruleset.Rule]bool{}}
+	e.addSelectors(rule.Tree, compiler.Input{})
+	return &e.condition
+}
+
+// addSelectors adds the selectors of tree, of which reader reads the rows that pass its Matchers.
+func (e *expansion) addSelectors(tree parser.Expr, reader compiler.Input) {
+	readerKeys := reader.Keys
+	reader.Keys = compiler.LabelNames{}
+	for _, input := range compiler.ListInputs(tree, reader) {
+		for _, matcher := range reader.Matchers {
+			if input.Keys.Contains(matcher.Name) && !compiler.ContainsMatcher(input.Matchers, matcher) {
+				input.Matchers = append(slices.Clip(input.Matchers), matcher)
+			}
+		}
+		input.Keys = input.Keys.Intersect(readerKeys)
+		recorders := e.set.FindRecordingRules(input.Matchers)
+		e.selectors = append(e.selectors, selector{input, compiler.FindMetricName(input.Matchers), len(recorders) > 0})
+		e.keys = e.keys.Intersect(input.Keys)
+		for _, recorder := range recorders {
+			if canRecord(recorder, input.Matchers) {
+				e.addRecorder(recorder, input)
+			}
+		}
+	}
+}
+
+func canRecord(recorder *ruleset.Rule, matchers []*labels.Matcher) bool {
+	return !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool {
+		value, isWritten := recorder.Labels[matcher.Name]
+		return isWritten && !matcher.Matches(value)
+	})
+}
+
+func (e *expansion) addRecorder(recorder *ruleset.Rule, reader compiler.Input) {
+	if e.isUnbounded[recorder] {
+		return
+	}
+	if e.isEnclosing[recorder] || len(e.selectors) > maxExpandedSelectors {
+		e.isUnbounded[recorder] = true
+		e.addSelectors(recorder.Tree, compiler.Input{Keys: compiler.LabelNames{IsFinite: true}, MinAge: min(reader.MinAge, 0), MaxAge: compiler.UnboundedAge})
+		return
+	}
+	unwritten := compiler.LabelNames{Names: slices.Collect(maps.Keys(recorder.Labels))}
+	reader.Keys = reader.Keys.Intersect(unwritten)
+	reader.Matchers = slices.DeleteFunc(slices.Clone(reader.Matchers), func(matcher *labels.Matcher) bool { return !unwritten.Contains(matcher.Name) })
+	e.isEnclosing[recorder] = true
+	e.addSelectors(recorder.Tree, reader)
+	e.isEnclosing[recorder] = false
+}

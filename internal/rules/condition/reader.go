@@ -1,0 +1,46 @@
+package condition
+
+import (
+	"context"
+	"sync"
+
+	"panedb/internal/matrix"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/topology"
+	"panedb/internal/work"
+)
+
+// RecordingRules is what conditions need of the recording rules, besides the views that their queries read.
+type RecordingRules interface {
+	// PrefetchChecks prepares, as one batch, the rewrites of the recorded names in tasks.
+	PrefetchChecks(ctx context.Context, published topology.Published, tasks []*ruleeval.Task)
+	// EvaluateSequentially evaluates text at each of steps, with the points that reader may see at that step.
+	EvaluateSequentially(ctx context.Context, published topology.Published, reader *ruleset.Rule, text string, steps matrix.Steps) []ruleeval.Part
+}
+
+// Reader reads the conditions of the alert rules of one Environment. It is safe for concurrent use.
+type Reader struct {
+	environment *ruleeval.Environment
+	recordings  RecordingRules
+	// These count the work of ReadInputs, of listing late samples, and of counting rows. Evaluations count in the caller's meter.
+	InputWork, ChangeWork, CountWork work.Meter
+
+	mutex   sync.Mutex
+	catalog *catalog
+}
+
+// NewReader returns a Reader.
+func NewReader(environment *ruleeval.Environment, recordings RecordingRules) *Reader {
+	return &Reader{environment: environment, recordings: recordings}
+}
+
+// getCatalog returns the catalog of the current rule set.
+func (r *Reader) getCatalog() *catalog {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if set := r.environment.GetRuleSet(); r.catalog == nil || r.catalog.set != set {
+		r.catalog = newCatalog(set)
+	}
+	return r.catalog
+}
