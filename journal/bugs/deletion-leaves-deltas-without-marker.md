@@ -6,10 +6,10 @@
 
 **Cause.** A node caches the markers that it has saved, and learned of a deletion only from a partition in which that had matched a series (04). The markers were deleted before their deltas (05).
 
-**Fix.** The deltas are deleted first, and the markers only once every partition has applied that. A write fence then makes every node purge its cache at its next write. The deltas that arrived in between are deleted last.
+**First fix**, in release 7a90b46. The deltas were deleted first, and the markers only once every partition had applied that. A write fence then made every node purge its cache, and the deltas that had arrived in between were deleted last. That took four commands per partition, of which three counted toward the limit of 128 (erasures/02: about call 50 got 503, against call 120 before). A call that failed after its first step still left deltas without a marker.
 
-**Still open.** If the call fails after its first step, deltas that arrive during it, or in the next minute, can lack a marker until it is repeated (`TestDeltaDuringAnInterruptedDeletionLacksItsMarker` expects that failure). Never deleting markers would close this, but would refuse `rate` for a job that has switched to cumulative values.
+**Fix.** A delta [has a label](../otlp-labels.md#finding-deltas), which no deletion can separate from it. The markers of older deltas are deleted only by a call that names them. That had been rejected, because a job that switches to cumulative values stays refused. But markers now end at the upgrade, so that concerns only earlier ranges, and the error names the series to delete.
 
-**Test.** `TestDeltasAfterADeletionOnAnotherNodeGetMarkers`, `TestRefusedDeletionKeepsDeltaMarkers`, `TestDeltaThatPrecedesTheDeletionOfItsMarkerIsDeleted`.
+**Test.** `TestOnlyADeletionThatNamesMarkersDeletesThem`, `TestDeltasAfterADeletionOnAnotherNodeGetMarkers`, `TestRateIsRefusedExactlyIfItReadsADelta`.
 
-**Cost.** In a cluster with deltas, a deletion by name or job alone takes four commands per partition instead of two, and can count three times toward the limit of 128: in a model's independent test, erasures/02, about call 50 got 503, against about call 120 before. Other clusters need one.
+**Cost.** None: a deletion needs no command for markers.

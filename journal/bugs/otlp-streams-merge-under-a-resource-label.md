@@ -6,14 +6,14 @@
 
 **Cause.** The translator fills a missing or empty label from the resource. The hash of the series had only the point's attributes, and the identity of a delta had none.
 
-**Fix.** The identity of a delta has all attributes but replica labels, so the partition moves the second to the next free millisecond, in any request. An empty attribute still makes no series of its own.
+**First fix**, for deltas. The identity of a delta has all attributes but replica labels, so the partition moves the second to the next free millisecond, in any request. An empty attribute still makes no series of its own.
 
 **Failed attempt.** Stream labels for one of two such counters or gauges in an export moved a stream to another series whenever its sibling started or ended, which gave wrong sums and rates in place of a refusal (a model's independent tests, scopes/01 and scopes/05). It is undone.
 
 **Rejected.** Stream labels for such deltas depend on the export, so one that is resent alone would count twice. The table of names would relabel streams that never collide.
 
-**Still open.** The limits of [deltas of one millisecond](otlp-deltas-in-one-millisecond.md) apply: with a replica label, the second is dropped even if its value differs (scopes/04, an expected failure). Counters and gauges stay in one series, and get `sample-conflict` if their values differ (`TestGaugesThatDifferOnlyInAResourceLabelMerge`).
+**Fix.** An attribute that equals a label of its resource is also kept as `exported_NAME`, [whatever other streams exist](../otlp-labels.md). Counters or gauges that differ only in an empty attribute get `otlp-collision`; such deltas are all saved.
 
-**Test.** `TestDeltasWithEqualTranslatedLabelsCountOnceEach`.
+**Test.** `TestOTLPStreamsKeepSeriesOfTheirOwn`, `TestLabelsOfAPoint`.
 
-**Cost.** The second delta is stored 1 ms later, so a window that ends exactly at its time lacks it, and the next has it. Speed is not measured.
+**Cost.** A collector that copies resource attributes to its points gets each of those labels twice.

@@ -6,7 +6,7 @@
 
 **Cause.** Deltas are stored as sent, under a counter's name, with no mark.
 
-**Fix.** The query is refused, and the deltas are still saved. A right `rate` needs start times, which are not stored; journal/sender-pairs.md has the rejected ways of converting deltas. With the first delta of a name and job in each 5 minutes, a node saves a marker sample. A counter function gets `delta-is-no-counter` if a marker matches it in its range, or in the 5 minutes before. A cluster document says that markers exist, so other clusters read none.
+**First fix**, in release 7a90b46. The query is refused, and the deltas are still saved. A right `rate` needs start times, which are not stored; journal/sender-pairs.md has the rejected ways of converting deltas. With the first delta of a name and job in each 5 minutes, a node saves a marker sample. A counter function gets `delta-is-no-counter` if a marker matches it in its range, or in the 5 minutes before. A cluster document says that markers exist, so other clusters read none.
 
 A temporality label was rejected: it would split every such series at the upgrade. A document with all names would grow with clients' input, and backups would lack it.
 
@@ -16,8 +16,12 @@ A recorded copy of deltas has no marker, and `rate` misread it. The check now fo
 
 The lookup of a marker's series ignored the selector's other matchers, so one delta in a job of a test environment refused `rate` over `{deployment_environment="prod"}` (a model's independent test, agents/01). It now applies them.
 
-**Still open:** deltas that earlier releases stored have no marker (`TestRateMisreadsDeltasWithoutAMarker` expects that failure). Their labels, timestamps and values are those that a counter could have, so no query can tell them apart; dating a later marker back is the failed attempt above. So has a recorded copy whose rule was removed over a day ago, or is in another cluster. A job that mixes temporalities under one name is refused as a whole (`TestRateOverACumulativeSeriesIsRefusedBesideDeltasOfItsJob` expects that failure). A selector that reaches over 256 markers (`TestRateIsRefusedBeyond256DeltaMarkers`), or reads through a recording rule, is refused by name and job alone: recorded points outlive a deletion of the series that the lookup would find.
+Markers still refused a job that mixes temporalities under one name as a whole, and any selector that reached over 256 of them.
 
-**Test.** `TestOpenTelemetryDeltasAddUpOverTime`, `TestRefusedDeltasGetNoMarker`, `TestDeltasAtTheSeriesLimitGetMarkers`, `TestDeletionOfAllDeltasOfAMarkerDeletesIt`, `TestOnlyMarkersOfSelectedSeriesRefuseARate`, `TestRateOverARecordedCopyOfDeltasIsRefused`.
+**Fix.** Deltas [have the label](../otlp-labels.md#finding-deltas) that was rejected above: the upgrade splits their series anyway. A counter function is refused exactly if it reads a sample with that label, also through a subquery or a recording rule. Markers are still read for older deltas, in any number, by name and job: nothing else that was saved tells those from the job's counters.
 
-**Cost.** One series for each name and job. In a cluster with deltas, one read of one partition for each epoch and range; not measured.
+**The limit that remains.** Release f86673b stored five deltas of 30, and an idle counter at 30, as the same labels, timestamps, values and metadata. The first history demands a refusal, and the second a rate of 0. The data directories are equal, so no later release can serve both; refusing both would refuse every counter of that release. The same holds for the stored points of `sum by (job) (x)` once `x` is deleted or expired, or the rule is gone, as in a backup that has only those points: Prometheus's semantics fix their labels and values, whether `x` had deltas or was a counter, so only state outside the saved samples could tell. A copy that keeps the label is refused.
+
+**Test.** `TestRateIsRefusedExactlyIfItReadsADelta`, `TestRateReadsCumulativeSeriesBesideDeltasOfManyJobs` (with the limit), `TestOpenTelemetryDeltasAddUpOverTime`, `TestRateOverARecordedCopyOfDeltasIsRefused`, `TestLabelOfAStoredPointRefusesARateOnlyForACopy`, `TestOnlyMarkersOfSelectedSeriesRefuseARate`.
+
+**Cost.** One search of the index for a counter function over a name that has had deltas. In a cluster with markers, also one read of one partition for each epoch. Neither is measured.
