@@ -187,10 +187,10 @@ func TestFinishedRemovedRuleRepeatsNoStep(t *testing.T) {
 func TestReloadRemovesOldRevisions(t *testing.T) {
 	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("load > 0"))
 	node := startNode(f)
-	for threshold, watermark := range []int64{startTime, startTime + pane, startTime + pane, startTime + ruleset.RevisionLifetime} {
+	for threshold, watermark := range []int64{startTime, startTime + pane, startTime + pane, startTime + topology.MaxLateness + ruleset.MaxReplacementDelay} {
 		node.Advance(watermark)
 		node.ReloadRules(rulestest.FormatAlertRules(fmt.Sprint("load > ", threshold+1)))
 	}
-	expected := []ruleset.Revision{{ReplacedAt: startTime + pane, Expression: "load > 1"}, {ReplacedAt: startTime + ruleset.RevisionLifetime, Expression: "load > 3"}}
+	expected := []ruleset.Revision{{ReplacedAt: startTime + pane, Expression: "load > 1", LaterRules: []string{}}, {ReplacedAt: startTime + topology.MaxLateness + ruleset.MaxReplacementDelay, Expression: "load > 3", LaterRules: []string{}}}
 	require.Equal(t, expected, node.GetRuleSet().Rules[0].Revisions)
 }

@@ -53,8 +53,7 @@ type Definition struct {
 	LoadedAt int64 `json:"loadedAt,omitempty"`
 	// LaterRules holds the points keys of the recording rules that the rule reads, and that
 	// do not precede it. A reload that changes them ends a recording rule, so that its
-	// earlier points stay the same. From topology.ClusterVersion2 on, a recording rule's
-	// also holds such alert rules, as formatLaterAlert prints them.
+	// earlier points stay the same. It also holds such alert rules, as formatLaterAlert prints them.
 	LaterRules []string `json:"laterRules,omitempty"`
 	// Revisions holds the recent earlier definitions of an alert rule, oldest first, from topology.ClusterVersion2 on.
 	Revisions []Revision `json:"revisions,omitempty"`

@@ -37,6 +37,8 @@ type Dependencies struct {
 	IsApproximate bool
 	// Prerequisites holds the alert rules whose state must be saved before a step is evaluated.
 	Prerequisites []Prerequisite
+	// RemovedPrerequisites holds such rules that a reload has removed. They matter only for the steps of their revisions.
+	RemovedPrerequisites []Prerequisite
 }
 
 // WaitsForAllProducers reports that a rule cannot defer the steps of single producers,
@@ -63,7 +65,9 @@ func (s *Set) resolveDependencies() {
 	}
 	order := newPrecedence(s.AllRules)
 	for _, reader := range readers {
-		reader.collectInputs(order)
+		reader.addLaterAlerts(order)
+		reader.collectInputs()
+		s.addRemovedPrerequisites(reader)
 		reader.IsSequential = reader.IsSequential || slices.ContainsFunc(reader.Inputs, func(input *Rule) bool { return s.isInputDelayed(reader, input) })
 		s.hideLaterRules(reader)
 		reader.hideLaterAlerts()
@@ -85,19 +89,37 @@ func (s *Set) findAlertRules(matchers []*labels.Matcher) (found []*Rule) {
 		return nil
 	}
 	for _, candidate := range s.CurrentRules {
-		canMatch := !candidate.IsRecording
-		for name, text := range candidate.AlertLabelTemplates {
-			canMatch = canMatch && (strings.Contains(text, "{{") || CanSelectLabel(matchers, name, text))
-		}
-		if canMatch {
+		if candidate.canHaveAlerts(matchers) {
 			found = append(found, candidate)
 		}
 	}
 	return found
 }
 
+// canHaveAlerts reports whether r is an alert rule whose name and constant labels satisfy matchers.
+func (r *Rule) canHaveAlerts(matchers []*labels.Matcher) bool {
+	canMatch := !r.IsRecording
+	for name, text := range r.AlertLabelTemplates {
+		canMatch = canMatch && (strings.Contains(text, "{{") || CanSelectLabel(matchers, name, text))
+	}
+	return canMatch
+}
+
+func (s *Set) addRemovedPrerequisites(reader *Rule) {
+	var selectors [][]*labels.Matcher
+	for _, current := range reader.ListWithRecordedInputs() {
+		selectors = append(selectors, current.Selectors...)
+	}
+	selectors = slices.DeleteFunc(selectors, func(matchers []*labels.Matcher) bool { return !selectsAlerts(matchers) })
+	for i := 0; len(selectors) > 0 && i < len(s.AllRules); i++ {
+		if removed := s.AllRules[i]; removed.Until != 0 && slices.ContainsFunc(selectors, removed.canHaveAlerts) {
+			reader.RemovedPrerequisites = append(reader.RemovedPrerequisites, Prerequisite{removed, reader.IsRecording || reader.seesStepOf(removed)})
+		}
+	}
+}
+
 // collectInputs follows the rule's inputs through recording rules.
-func (r *Rule) collectInputs(order *precedence) {
+func (r *Rule) collectInputs() {
 	r.Sources, r.ClientSources = map[string][]*labels.Matcher{}, map[string][]*labels.Matcher{}
 	isVisited := map[*Rule]bool{}
 	var visit func(current *Rule)
@@ -124,7 +146,7 @@ func (r *Rule) collectInputs(order *precedence) {
 			if input.IsRecording {
 				visit(input)
 			} else {
-				r.addAlertInput(input, order)
+				r.Prerequisites = append(r.Prerequisites, Prerequisite{input, r.IsRecording || r.seesStepOf(input)})
 			}
 		}
 	}
@@ -173,18 +195,6 @@ func (s *Set) isInputDelayed(reader, input *Rule) bool {
 
 func (r *Rule) hasRecordedInput(name string) bool {
 	return slices.ContainsFunc(r.Inputs, func(input *Rule) bool { return input.IsRecording && input.Name == name })
-}
-
-// addAlertInput also makes a later rule wait for r, which must not see that rule's state at its own step.
-func (r *Rule) addAlertInput(input *Rule, order *precedence) {
-	isEarlier := r.IsRecording || order.precedes(input, r)
-	r.Prerequisites = append(r.Prerequisites, Prerequisite{input, isEarlier})
-	if isEarlier || input == r || r.Until != 0 || r.ReplacedAt != 0 {
-		return
-	}
-	for _, later := range append(slices.Clip(input.CompiledRevisions), input) {
-		later.Prerequisites = append(later.Prerequisites, Prerequisite{r, true})
-	}
 }
 
 func hasPooledQuantile(node parser.Node) bool {
@@ -249,7 +259,7 @@ func (s *Set) listLaterRules(includesAlerts bool) [][]string {
 		for _, input := range reader.Inputs {
 			if input.IsRecording && !order.precedes(input, reader) {
 				isLater[input.PointsKey] = true
-			} else if includesAlerts && reader.IsRecording && !input.IsRecording && !order.precedes(input, reader) {
+			} else if includesAlerts && !input.IsRecording && !order.precedes(input, reader) {
 				isLater[reader.formatLaterAlert(input, order)] = true
 			}
 		}

@@ -12,7 +12,7 @@ import (
 	"panedb/internal/rules/rewrite"
 )
 
-// A recording rule is evaluated after the alert rules that it reads, but must miss the same step of those that follow it.
+// A rule can be evaluated after the alert rules that it reads, but must miss the same step of itself and of those that follow it.
 
 // In Definition.LaterRules, laterAlertPrefix precedes the name of an alert rule, and laterSeriesPrefix a selector of its series.
 const laterAlertPrefix, laterSeriesPrefix = "alert:", "series:"
@@ -39,19 +39,34 @@ func (r *Rule) formatLaterAlert(later *Rule, order *precedence) string {
 	}) {
 		return laterAlertPrefix + later.Name
 	}
-	matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.AlertNameLabel, later.Name)}
-	for _, name := range slices.Sorted(maps.Keys(later.Labels)) {
-		if text := later.Labels[name]; name != model.AlertNameLabel && name != model.MetricNameLabel && !strings.Contains(text, "{{") {
+	return later.formatLaterSeries()
+}
+
+func (r *Rule) formatLaterSeries() string {
+	matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.AlertNameLabel, r.Name)}
+	for _, name := range slices.Sorted(maps.Keys(r.Labels)) {
+		if text := r.Labels[name]; name != model.AlertNameLabel && name != model.MetricNameLabel && !strings.Contains(text, "{{") {
 			matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, name, text))
 		}
 	}
 	return laterSeriesPrefix + FormatSelector(matchers)
 }
 
-// hideLaterAlerts adds offsets to the rule's selectors or, if those cannot hide exactly the same-step series, makes the rule sequential.
-func (r *Rule) hideLaterAlerts() {
-	var names []string
-	var selectors [][]*labels.Matcher
+// addLaterAlerts completes the LaterRules of a current alert rule, which lack the alert rules if a node of cluster version 2 has loaded it.
+func (r *Rule) addLaterAlerts(order *precedence) {
+	if r.IsRecording || r.Until != 0 || r.hasOwnLaterRules {
+		return
+	}
+	for _, input := range r.Inputs {
+		if !input.IsRecording && !order.precedes(input, r) {
+			r.LaterRules = append(slices.Clip(r.LaterRules), r.formatLaterAlert(input, order))
+		}
+	}
+	r.LaterRules = slices.Compact(slices.Sorted(slices.Values(r.LaterRules)))
+}
+
+// parseLaterAlerts returns a selector for each alert rule of LaterRules, and the names of those that have only a name.
+func (r *Rule) parseLaterAlerts() (names []string, selectors [][]*labels.Matcher) {
 	for _, key := range r.LaterRules {
 		if name, isName := strings.CutPrefix(key, laterAlertPrefix); isName {
 			names, selectors = append(names, name), append(selectors, []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.AlertNameLabel, name)})
@@ -60,6 +75,34 @@ func (r *Rule) hideLaterAlerts() {
 			selectors = append(selectors, matchers)
 		}
 	}
+	return names, selectors
+}
+
+// seesStepOf reports whether a step of r reads the same step of an alert rule, directly or through recording
+// rules. It uses LaterRules, and not the present order, so that a reload does not change it for a revision.
+func (r *Rule) seesStepOf(input *Rule) bool {
+	keys := []string{laterAlertPrefix + input.Name, input.formatLaterSeries()}
+	for readers, index := []*Rule{r}, 0; index < len(readers); index++ {
+		reader := readers[index]
+		isLater := slices.ContainsFunc(keys, func(key string) bool {
+			_, found := slices.BinarySearch(reader.LaterRules, key)
+			return found
+		})
+		if !isLater && slices.ContainsFunc(reader.Selectors, func(matchers []*labels.Matcher) bool { return selectsAlerts(matchers) && input.canHaveAlerts(matchers) }) {
+			return input.RuleID != r.RuleID
+		}
+		for _, recorded := range reader.Inputs {
+			if recorded.IsRecording && !reader.IsBefore(recorded) && !slices.Contains(readers, recorded) {
+				readers = append(readers, recorded)
+			}
+		}
+	}
+	return false
+}
+
+// hideLaterAlerts adds offsets to the rule's selectors or, if those cannot hide exactly the same-step series, makes the rule sequential.
+func (r *Rule) hideLaterAlerts() {
+	names, selectors := r.parseLaterAlerts()
 	if len(selectors) == 0 {
 		return
 	}

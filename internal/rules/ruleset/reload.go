@@ -253,7 +253,7 @@ func (l *Loader) replaceRuleSet(ctx context.Context, getReplacement func(current
 			boundary, err := l.config.GetBoundary(ctx, published, ended)
 			return err == nil && boundary >= ended.Recorded.EndTime
 		}
-		if err := loaded.prepareToReplace(current.Set, published.Watermark, l.config.GetClusterTime(), isStored); err != nil {
+		if err := loaded.prepareToReplace(current.Set, published, l.config.GetClusterTime(), isStored); err != nil {
 			return err
 		}
 		encoded, _ := json.Marshal(loaded) // Strings, integers and their containers always marshal.

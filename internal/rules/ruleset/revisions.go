@@ -2,6 +2,7 @@ package ruleset
 
 import (
 	"math"
+	"reflect"
 	"slices"
 	"time"
 
@@ -12,13 +13,8 @@ import (
 // A step of an alert rule uses the definition that was current when the step became due, however
 // late and on whichever node it is evaluated. So the document keeps the recently replaced ones.
 
-// Durations in milliseconds of event time.
-const (
-	// MaxReplacementDelay is how long the steps before a reload can postpone those after it.
-	MaxReplacementDelay = 300_000
-	// RevisionLifetime is the age from which a further reload removes a Revision.
-	RevisionLifetime = topology.MaxLateness + MaxReplacementDelay
-)
+// MaxReplacementDelay is how long, in milliseconds of event time, the steps before a reload can postpone those after it.
+const MaxReplacementDelay = 300_000
 
 // Revision is the fields of a Definition that decide the steps of an alert rule, as they were before a reload.
 type Revision struct {
@@ -30,23 +26,29 @@ type Revision struct {
 	Limit         int           `json:"limit,omitempty"`
 	For           time.Duration `json:"for,omitempty"`
 	KeepFiringFor time.Duration `json:"keepFiringFor,omitempty"`
+	// LaterRules is nil in a revision from a node of cluster version 2, which then has those of the present definition.
+	LaterRules []string `json:"laterRules,omitzero"`
 }
 
 func (d *Definition) getRevision(replacedAt int64) Revision {
-	return Revision{replacedAt, d.Expression, d.Interval, d.QueryOffset, d.Limit, d.For, d.KeepFiringFor}
+	return Revision{replacedAt, d.Expression, d.Interval, d.QueryOffset, d.Limit, d.For, d.KeepFiringFor, append([]string{}, d.LaterRules...)}
 }
 
 func (d Definition) withRevision(revision Revision) Definition {
 	d.Expression, d.Interval, d.QueryOffset, d.Limit = revision.Expression, revision.Interval, revision.QueryOffset, revision.Limit
 	d.For, d.KeepFiringFor, d.Until, d.Revisions = revision.For, revision.KeepFiringFor, 0, nil
+	if revision.LaterRules != nil {
+		d.LaterRules = revision.LaterRules
+	}
 	return d
 }
 
-// inheritRevisions sets the Revisions of an alert rule that continues previous at watermark.
-func (d *Definition) inheritRevisions(previous *Definition, watermark int64) {
-	d.Revisions = slices.DeleteFunc(slices.Clone(previous.Revisions), func(old Revision) bool { return old.ReplacedAt <= watermark-RevisionLifetime })
+// inheritRevisions sets the Revisions of an alert rule that continues previous at an epoch. It omits those whose steps late samples can no longer change.
+func (d *Definition) inheritRevisions(previous *Definition, published topology.Published) {
+	watermark, expiredThrough := published.Watermark, published.Watermark-published.GetLateness()-MaxReplacementDelay
+	d.Revisions = slices.DeleteFunc(slices.Clone(previous.Revisions), func(old Revision) bool { return old.ReplacedAt <= expiredThrough })
 	hasSteps := watermark > 0 && !slices.ContainsFunc(d.Revisions, func(old Revision) bool { return old.ReplacedAt >= watermark })
-	if replaced := previous.getRevision(watermark); hasSteps && replaced != d.getRevision(watermark) {
+	if replaced := previous.getRevision(watermark); hasSteps && !reflect.DeepEqual(replaced, d.getRevision(watermark)) {
 		d.Revisions = append(d.Revisions, replaced)
 	}
 }
@@ -62,7 +64,7 @@ func (r *Rule) compileRevisions() error {
 		if err != nil {
 			return err
 		}
-		compiled.CompiledRevisions = slices.Clip(r.CompiledRevisions)
+		compiled.CompiledRevisions, compiled.hasOwnLaterRules = slices.Clip(r.CompiledRevisions), revision.LaterRules != nil
 		compiled.ReplacedAt, r.CompiledRevisions = revision.ReplacedAt, append(r.CompiledRevisions, compiled)
 	}
 	return nil

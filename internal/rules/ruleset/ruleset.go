@@ -48,6 +48,8 @@ type Rule struct {
 	// CompiledRevisions holds the earlier definitions of an alert rule, oldest first. Each has its Revision.ReplacedAt in ReplacedAt.
 	CompiledRevisions []*Rule
 	ReplacedAt        int64
+	// hasOwnLaterRules reports a revision whose LaterRules are those of its time.
+	hasOwnLaterRules bool
 
 	// Recorded is nil for an alert rule.
 	Recorded *rewrite.Rule

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"slices"
 	"time"
+
+	"panedb/internal/topology"
 )
 
 // StartDocumentKey names the StartDocument.
@@ -84,7 +86,7 @@ func (s *Store) AdoptRules(ctx context.Context, adopted RecordingRules, watermar
 		current := s.GetInstalledRuleSet()
 		own := current.Set.Document
 		own.Version, own.Rules = documentVersion, slices.Clone(own.Rules[:len(current.Set.CurrentRules)])
-		if err := own.prepareToReplace(previous, watermark, now, func(*Rule) bool { return false }); err != nil {
+		if err := own.prepareToReplace(previous, topology.Published{Epoch: topology.Epoch{Watermark: watermark}}, now, func(*Rule) bool { return false }); err != nil {
 			return err
 		}
 		encoded, _ := json.Marshal(own) // Strings, integers and their containers always marshal.

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/cell"
+	"panedb/internal/topology"
 )
 
 // A reload changes no step through its watermark, and interrupts no series or alert that continues.
@@ -19,7 +20,8 @@ import (
 // prepareToReplace sets the IDs and times of the rules of d. A rule that continues one of previous
 // keeps its own. Any other of previous ends at the watermark, and stays in the document for as long as its
 // points may have to be stored, or its alerts resolved.
-func (d *Document) prepareToReplace(previous *Set, watermark int64, now time.Time, isStored func(ended *Rule) bool) error {
+func (d *Document) prepareToReplace(previous *Set, published topology.Published, now time.Time, isStored func(ended *Rule) bool) error {
+	watermark := published.Watermark
 	watermark = max(watermark, previous.Start.GetAdoptedWatermark()) // The cluster has none during its restore.
 	if d.OffsetsSince = previous.OffsetsSince; d.OffsetsSince == nil {
 		if d.OffsetsSince = new(int64); previous.findRuleWithIgnoredOffset() != nil {
@@ -52,7 +54,7 @@ func (d *Document) prepareToReplace(previous *Set, watermark int64, now time.Tim
 			definition.Since, definition.LoadedAt, isKept[unchanged] = unchanged.Since, unchanged.LoadedAt, true
 			definition.LoadWatermark = unchanged.LoadWatermark
 			if !definition.IsRecording {
-				definition.inheritRevisions(&unchanged.Definition, watermark)
+				definition.inheritRevisions(&unchanged.Definition, published)
 			}
 		case !definition.IsRecording:
 			definition.Since = max(0, watermark-definition.QueryOffset.Milliseconds())
