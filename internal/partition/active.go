@@ -7,6 +7,8 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/partition/pair"
+	"panedb/internal/partition/seriespage"
 	"panedb/internal/store"
 )
 
@@ -169,7 +171,7 @@ func (a *activeSeries) publishChanges() {
 	}
 }
 
-func (a *activeSeries) observeWrite(write *writeCommand, outcomes []store.Outcome, hasStaleMarkers bool, senders *senderTable) {
+func (a *activeSeries) observeWrite(write *writeCommand, outcomes []store.Outcome, hasStaleMarkers bool, pairs *pair.Tracker) {
 	a.pagesMutex.Lock()
 	defer a.pagesMutex.Unlock()
 	var firstID store.SeriesID
@@ -177,7 +179,7 @@ func (a *activeSeries) observeWrite(write *writeCommand, outcomes []store.Outcom
 	for index, id := range write.references {
 		isEnded := hasStaleMarkers && write.isStaleMarker(index)
 		// A leader admits the inactive series of a write in parts, until none is left. So a deduplicated value must count.
-		if outcomes[index] != store.Saved && (outcomes[index] != deduplicated || (isEnded && !senders.hasEnded(id))) {
+		if outcomes[index] != store.Saved && (outcomes[index] != deduplicated || (isEnded && !pairs.HasEnded(id))) {
 			continue
 		}
 		if id&^63 != firstID || isEnded {
@@ -215,7 +217,7 @@ func (a *activeSeries) markEnded(id store.SeriesID) {
 }
 
 func (a *activeSeries) getWord(id store.SeriesID) *activeWord {
-	return &getOrCreatePage(&a.pages, id/activePageLength)[id/64%activePageWords]
+	return &seriespage.GetOrCreate(&a.pages, id/activePageLength)[id/64%activePageWords]
 }
 
 // advanceClock starts at most one generation, so an outage expires no series.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"panedb/internal/partition/seriespage"
 	"panedb/internal/wire"
 )
 
@@ -17,7 +18,7 @@ func (a *activeSeries) encode(encoder *wire.Encoder) {
 	encoder.Varint(a.generation)
 	a.counts.encode(encoder)
 	a.baselines.encode(encoder)
-	encodePages(encoder, a.pages, func(page *activePage) {
+	seriespage.Encode(encoder, a.pages, func(page *activePage) {
 		var column [activePageWords]uint64
 		for generation := range activeGenerations {
 			for index := range page {
@@ -33,7 +34,7 @@ func (a *activeSeries) decode(decoder *wire.Decoder) {
 	a.label, a.generation = decoder.Text(), decoder.Varint()
 	a.counts.decode(decoder)
 	a.baselines.decode(decoder)
-	a.pages = decodePages(decoder, activePageLength, func(page *activePage) {
+	a.pages = seriespage.Decode(decoder, activePageLength, func(page *activePage) {
 		var column [activePageWords]uint64
 		for generation := range activeGenerations {
 			decodeRuns(decoder, column[:], 0)

@@ -18,10 +18,7 @@ const (
 	deduplicated = ^store.Outcome(iota)
 	collided     // see WriteResult.Collision
 	ambiguous    // see WriteResult.Ambiguous
-	// In a legacy election, a contested sample is saved unless the series has one within getMinSpacing,
-	// and a handover sample elects its sender, and is then deduplicated.
-	contested
-	handover
+	contested    // see pair.Contested
 )
 
 // applyScratch is the working memory of applyWrites. Replicas share it through a
@@ -34,6 +31,8 @@ type applyScratch struct {
 	outcomes         []store.Outcome
 	producers        []store.ProducerID
 	progress         []watermark.Write
+	// recordedIndexes are the deltas with new records, and redundantIndexes those that another sender has delivered.
+	recordedIndexes, redundantIndexes []int
 }
 
 var applyScratchPool = sync.Pool{New: func() any { return new(applyScratch) }}
@@ -84,6 +83,7 @@ func (r *Replica) applyUnlessFailed(index uint64, commands [][]byte, results []a
 		return err
 	}
 	err := r.applyCommands(commands, results)
+	r.chargeDeltas(r.deltas.GetSizeBytes())
 	if err == nil {
 		err = r.store.Err()
 	} else {
@@ -101,7 +101,9 @@ func (r *Replica) applyUnlessFailed(index uint64, commands [][]byte, results []a
 func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 	decoder := wire.NewDecoder(commands[0])
 	kind := decodeCommandHeader(decoder)
-	r.hasVersion3 = r.hasVersion3 || kind >= firstVersion3Kind
+	if kind >= firstVersion3Kind {
+		r.hasVersion3, r.pairs.HasVersion3 = true, true
+	}
 	switch kind {
 	case kindWrite3, kindWrite, kindSenderWrite, kindLegacyPairWrite, kindLegacyDoublingPairWrite:
 		return r.applyWrites(commands, results)
@@ -117,7 +119,6 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 		r.applyWriteFence(decoder)
 	case kindBarrier3, kindBarrier2, kindLegacyBarrier, kindLegacyShortBarrier:
 		if decoded := decodeBarrier(decoder, kind); decoder.Finish() == nil {
-			r.advanceSenders(decoded)
 			r.applyBarrier(decoded)
 		}
 	case kindAlertState:
@@ -146,15 +147,17 @@ func (r *Replica) applyWrites(commands [][]byte, results []any) error {
 	if err := r.decodeWrites(scratch, commands); err != nil {
 		return err
 	}
-	if write.kind >= kindSenderWrite && len(write.senders) > 0 && !r.senders.isEnabled {
-		r.senders.enable(&r.elections, r.LastBarrier().Watermark)
-	}
-	if endID := r.store.GetNextSeriesID(); r.senders.isEnabled && len(write.senders) > 0 && endID > firstNewID {
-		r.senders.writers.addNewSeries(write, firstNewID, endID)
+	if len(write.senders) > 0 {
+		if write.kind >= kindSenderWrite && !r.pairs.IsStarted() {
+			r.pairs.Start()
+		}
+		if r.pairs.IsStarted() {
+			r.pairs.ObserveNewSeries(firstNewID, write.references, write.senders, write.flags&FromArchive != 0)
+		}
 	}
 	r.saveSamples(scratch)
-	r.saveDueMarkers()
-	r.senders.evictIdleElections(r.LastBarrier().Watermark)
+	r.saveDueSamples()
+	r.pairs.EvictIdleElections()
 	start := 0
 	for position, end := range scratch.ends {
 		if result := r.summarizeOutcomes(write, scratch.outcomes[:end], start); result != nil {
@@ -172,16 +175,11 @@ func (r *Replica) saveSamples(scratch *applyScratch) {
 	clear(scratch.outcomes)
 	scratch.producers = sliceutil.Resize(scratch.producers, len(write.references))
 	r.store.FindProducers(write.references, scratch.producers)
-	if len(write.senders) > 0 && !r.senders.isEnabled {
-		r.elections.classifySamples(write, scratch.producers, scratch.outcomes)
-	}
 	r.instruments.refuseCollisions(write, scratch.outcomes, r.GetOldestAcceptedTime())
-	recordedIndexes := r.assignDeltaTimestamps(write, scratch.outcomes)
-	r.appendSamples(write, scratch.producers, scratch.outcomes)
-	r.deltas.confirmRecords(write, recordedIndexes, scratch.outcomes)
+	r.appendSamples(scratch)
 	hasStaleMarkers := write.mayHaveStaleMarkers()
 	if write.flags&store.Imported == 0 {
-		r.active.observeWrite(write, scratch.outcomes, hasStaleMarkers, &r.senders)
+		r.active.observeWrite(write, scratch.outcomes, hasStaleMarkers, &r.pairs)
 	}
 	r.appliedSamples.Add(uint64(len(write.values)))
 	// Recorded points say nothing about the progress of a producer.
@@ -231,64 +229,6 @@ func (r *Replica) createSeries(scratch *applyScratch, references []uint32, times
 			references[index] = reference - keyCount
 		}
 	}
-}
-
-// appendSamples appends in the order of the command, so that the first of two
-// samples with one series and timestamp stays. It skips those that are deduplicated or refused.
-func (r *Replica) appendSamples(write *writeCommand, producers []store.ProducerID, outcomes []store.Outcome) {
-	r.store.PreloadSamples(write.references, write.timestamps)
-	defer r.store.ReleasePreloadedSamples()
-	start := 0
-	appendFloats := func(end int) {
-		if start < end {
-			r.store.AppendBatch(write.timestamps[start:end], write.references[start:end], write.values[start:end],
-				outcomes[start:end], write.flags)
-		}
-		start = end + 1
-	}
-	appendBefore := func(index int) {
-		appendFloats(index)
-		start = index
-	}
-	count, importedRunEnd := max(len(write.histograms), len(write.senders), len(write.deltas), len(write.instruments)), 0
-	isImport := r.senders.isEnabled && write.flags&FromArchive != 0
-	if isImport {
-		count = len(outcomes)
-	}
-	for index := range count {
-		id := write.references[index]
-		switch {
-		case outcomes[index] == store.Conflict, outcomes[index] == collided:
-		case outcomes[index] == contested:
-			appendBefore(index)
-			outcomes[index] = r.elections.resolveContest(r.store, write, index)
-		case isImport && index == importedRunEnd:
-			var isRedundant bool
-			if importedRunEnd, isRedundant = r.findImportedRun(write, index); isRedundant {
-				appendBefore(index)
-				r.deduplicateImportedRun(id, write.getSender(index), write.timestamps[index:importedRunEnd], outcomes[index:importedRunEnd])
-			}
-		case !isImport && r.senders.isEnabled && write.getSender(index) != 0 && id != store.NoSeries:
-			hasValue := func(minTime, maxTime int64) bool {
-				appendBefore(index)
-				return r.store.HasValue(id, minTime, maxTime)
-			}
-			hasSample := func(minTime, maxTime int64) bool {
-				appendBefore(index)
-				return r.store.HasSample(id, minTime, maxTime)
-			}
-			if !r.electSample(write, index, producers[index], hasValue, hasSample) {
-				outcomes[index] = deduplicated
-			}
-		}
-		if outcomes[index] != store.Saved {
-			appendFloats(index)
-		} else if write.isHistogram(index) {
-			appendFloats(index)
-			outcomes[index] = r.store.AppendHistogram(write.references[index], write.timestamps[index], write.histograms[index], write.flags)
-		}
-	}
-	appendFloats(len(outcomes))
 }
 
 // observeProgress reports each run of saved or too-late samples with one producer and timestamp.

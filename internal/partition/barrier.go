@@ -56,12 +56,14 @@ func (r *Replica) applyBarrier(applied barrier) {
 	if applied.number <= previous.Number {
 		return
 	}
+	r.pairs.PrepareBarrier(applied.request)
+	r.saveDueSamples()
+	r.pairs.ApplyBarrier(applied.request.Watermark, applied.request.Lateness)
 	r.setLateness(applied.request.Lateness)
 	r.active.advanceClock(applied.request.Clock + int64(r.id)*generationStagger)
 	if applied.request.Watermark != previous.Watermark {
-		r.elections.expire(applied.request.Watermark, applied.request.Lateness)
 		r.instruments.expireOwnerships(previous.Watermark, applied.request.Watermark, applied.request.Watermark-applied.request.Lateness)
-		r.deltas.expireRecords(previous.Watermark, applied.request.Watermark, applied.request.Watermark-applied.request.Lateness)
+		r.expireDeltas(previous.Watermark, applied.request.Watermark, applied.request.Watermark-applied.request.Lateness)
 	}
 	if applied.kind >= kindBarrier2 {
 		r.store.LowerRetentionCutoff(applied.retentionCutoff)

@@ -7,7 +7,7 @@ import (
 )
 
 // Writes and deletions are idempotent, but do not commute with each other. A request is sent again
-// when a link fails, and the first copy can arrive after the second was acknowledged. So each copy
+// when a link fails, and the first attempt can arrive after the second was acknowledged. So each attempt
 // states the number of deletions that its sender knew of, and has no effect after a later one.
 //
 //	conditional = deletionCount command          a write of any kind, or a deletion

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/replica"
+	"panedb/internal/store/runs"
 	"panedb/internal/wire"
 )
 
@@ -36,9 +37,16 @@ func (r *Replica) applyDeletion(decoder *wire.Decoder) (hasMatches bool) {
 
 func (r *Replica) deleteSamples(matcherSets [][]*labels.Matcher, minTime, maxTime int64) (hasMatches bool) {
 	if hasMatches = r.store.DeleteSeries(matcherSets, minTime, maxTime); hasMatches {
-		r.senders.observeDeletion(maxTime)
+		r.observeDeletion(r.store.MatchSeries(matcherSets), maxTime)
 	}
 	return hasMatches
+}
+
+// observeDeletion must follow every deletion of samples of ids, none of which is after maxTime.
+func (r *Replica) observeDeletion(ids runs.List, maxTime int64) {
+	if r.pairs.ObserveDeletion(maxTime); r.hasVersion3 {
+		r.deltas.RemoveDeleted(ids, r.store)
+	}
 }
 
 // CheckDeletionCapacity returns an error if command is a deletion that must wait for earlier ones to be compacted.

@@ -1,33 +1,28 @@
 package partition
 
 import (
-	"cmp"
-	"maps"
-	"math"
-	"slices"
-
+	"panedb/internal/partition/delta"
+	"panedb/internal/replica"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
-// The store takes an equal value at a saved timestamp for a resend. Two OTLP deltas of one series can
-// end in one millisecond, so a deltaTable remembers which delta has each of the newest timestamps.
-
 // holdsDeltas is the flag of an encoded write that has a column of DeltaTags.
 const holdsDeltas store.Flags = 1 << 5
 
-// DeltaTag describes a sample that is an OTLP delta, and is 0 for any other.
-type DeltaTag uint64
+const (
+	// deltaSharePercent is the share of a node's memory budget above which its leaders refuse deltas.
+	deltaSharePercent = 20
+	// maxPartitionDeltaBytes keeps a manifest within one peer message.
+	maxPartitionDeltaBytes = 512 << 20
+)
 
-// NewDeltaTag takes a hash of what tells the delta from others of its series, and the milliseconds
-// from its start to its timestamp, which are negative if it has no interval.
-func NewDeltaTag(identity uint64, duration int64) DeltaTag {
-	return DeltaTag(uint64(min(max(duration, -1), math.MaxInt32)+1)<<32 | (1 + identity%math.MaxUint32))
-}
+// DeltaTag describes a sample that is an OTLP delta.
+type DeltaTag = delta.Tag
 
-// getDuration returns -1 for a sample with no interval.
-func (t DeltaTag) getDuration() int64 { return int64(t>>32) - 1 }
+// NewDeltaTag is delta.NewTag.
+func NewDeltaTag(identity uint64, duration int64) DeltaTag { return delta.NewTag(identity, duration) }
 
 func (w *writeCommand) getDeltaTag(index int) DeltaTag {
 	if len(w.deltas) == 0 {
@@ -43,124 +38,96 @@ func addDeltaFlag(flags store.Flags, deltas []DeltaTag) store.Flags {
 	return flags &^ holdsDeltas
 }
 
-// maxDeltaRecords of a series are kept. A delta moves by fewer milliseconds than that.
-const maxDeltaRecords = 8
-
-// deltaRecord is the delta that is saved at timestamp.
-type deltaRecord struct {
-	timestamp int64
-	tag       DeltaTag
-}
-
-// findDeltaRecord returns the position of the first record from timestamp on.
-func findDeltaRecord(records []deltaRecord, timestamp int64) (position int, isEqual bool) {
-	return slices.BinarySearchFunc(records, timestamp, func(record deltaRecord, target int64) int { return cmp.Compare(record.timestamp, target) })
-}
-
-// deltaTable holds the records of the series that have deltas within the lateness window. Only apply uses it.
-type deltaTable struct {
-	records map[store.SeriesID][]deltaRecord // ascending
-}
-
-// assignDeltaTimestamps moves each delta of write whose millisecond has another delta to the next free one, or
-// else sets its outcome to store.Conflict. It returns the indexes of the samples that it has added records for.
-func (r *Replica) assignDeltaTimestamps(write *writeCommand, outcomes []store.Outcome) (recordedIndexes []int) {
-	oldestTime := r.GetOldestAcceptedTime()
-	for index, tag := range write.deltas {
-		id, end := write.references[index], write.timestamps[index]
-		if tag == 0 || id == store.NoSeries || end < oldestTime || outcomes[index] == collided {
-			continue
-		}
-		timestamp, isRecorded, isFound := r.findDeltaTimestamp(id, end, tag, write.getSender(index) != 0)
-		if write.timestamps[index] = timestamp; !isFound {
-			outcomes[index] = store.Conflict
-		} else if isRecorded {
-			recordedIndexes = append(recordedIndexes, index)
-		}
-	}
-	return recordedIndexes
-}
-
-// findDeltaTimestamp adds a record unless the timestamp has one, or is taken by a sample whose record is gone.
-func (r *Replica) findDeltaTimestamp(id store.SeriesID, end int64, tag DeltaTag, hasSender bool) (timestamp int64, isRecorded, isFound bool) {
-	records := r.deltas.records[id]
-	for timestamp = end; timestamp < end+maxDeltaRecords; timestamp++ {
-		switch position, isKnown := findDeltaRecord(records, timestamp); {
-		case isKnown:
-			// Senders that each compute their own deltas can have equal timestamps, and the election handles those.
-			if saved := records[position].tag; uint32(saved) == uint32(tag) || (hasSender && min(saved.getDuration(), tag.getDuration()) >= 0) {
-				return timestamp, false, true
-			}
-		case (position == len(records) && timestamp == end) || !r.store.HasSample(id, timestamp, timestamp):
-			r.deltas.setRecords(id, slices.Insert(records, position, deltaRecord{timestamp, tag}))
-			return timestamp, true, true
-		case timestamp == end:
-			return timestamp, false, true
-		}
-	}
-	return end, false, false
-}
-
-// confirmRecords follows the saving of write. It keeps the newest records of the samples that are new in the store.
-func (t *deltaTable) confirmRecords(write *writeCommand, recordedIndexes []int, outcomes []store.Outcome) {
-	for _, index := range recordedIndexes {
-		if id, own := write.references[index], (deltaRecord{write.timestamps[index], write.deltas[index]}); outcomes[index] != store.Saved {
-			t.setRecords(id, slices.DeleteFunc(t.records[id], func(record deltaRecord) bool { return record == own }))
-		}
-	}
-	for _, index := range recordedIndexes {
-		if records := t.records[write.references[index]]; len(records) > maxDeltaRecords {
-			t.setRecords(write.references[index], slices.Clone(records[len(records)-maxDeltaRecords:]))
-		}
-	}
-}
-
-func (t *deltaTable) setRecords(id store.SeriesID, records []deltaRecord) {
-	switch {
-	case len(records) == 0:
-		delete(t.records, id)
-	case t.records == nil:
-		t.records = map[store.SeriesID][]deltaRecord{id: records}
-	default:
-		t.records[id] = records
-	}
-}
-
-// expireRecords removes, once per lookback, the series that have no record from oldestTime on.
-func (t *deltaTable) expireRecords(previousWatermark, watermark, oldestTime int64) {
-	if watermark/topology.LookbackDelta == previousWatermark/topology.LookbackDelta {
+// placeDelta sets the timestamp at which the delta at index is appended, or else its outcome.
+func (a *appender) placeDelta(index int) {
+	write, oldestTime := a.write, a.replica.GetOldestAcceptedTime()
+	added := delta.Record{Timestamp: write.timestamps[index], Tag: write.deltas[index], Sender: write.getSender(index)}
+	if added.Timestamp < oldestTime {
 		return
 	}
-	previous := t.records
-	t.records = nil // A map does not shrink.
-	for id, records := range previous {
-		if records[len(records)-1].timestamp >= oldestTime {
-			t.setRecords(id, records)
+	record, placement := a.replica.deltas.Place(write.references[index], added, oldestTime)
+	switch {
+	case placement == delta.Full:
+		a.outcomes[index] = store.Conflict
+		return
+	case placement == delta.Added:
+		a.recordedIndexes = append(a.recordedIndexes, index)
+	case record.Sender != added.Sender:
+		a.redundantIndexes = append(a.redundantIndexes, index)
+	}
+	if record.Timestamp != added.Timestamp {
+		a.appendFloatsBefore(index)
+		a.replica.store.ReleasePreloadedSamples() // They cover only the timestamps of the command.
+		write.timestamps[index] = record.Timestamp
+	}
+}
+
+// confirmDeltas follows the last append. It keeps the new records of only the samples that were new to the store.
+func (a *appender) confirmDeltas() {
+	for _, index := range a.recordedIndexes {
+		if a.outcomes[index] != store.Saved {
+			a.replica.deltas.Remove(a.write.references[index], a.write.timestamps[index])
+		}
+	}
+	for _, index := range a.redundantIndexes {
+		if outcome := a.outcomes[index]; outcome == store.Duplicate || outcome == store.Conflict {
+			a.outcomes[index] = deduplicated
 		}
 	}
 }
 
-func (t *deltaTable) isEmpty() bool { return len(t.records) == 0 }
-
-// encode appends: count (id:4 count (timestamp:varint tag:8)*)*, by ID.
-func (t *deltaTable) encode(encoder *wire.Encoder) {
-	encoder.Count(len(t.records))
-	for _, id := range slices.Sorted(maps.Keys(t.records)) {
-		encoder.Uint32(id)
-		encoder.Count(len(t.records[id]))
-		for _, record := range t.records[id] {
-			encoder.Varint(record.timestamp)
-			encoder.Uint64(uint64(record.tag))
+// expireDeltas does its work once per lookback.
+func (r *Replica) expireDeltas(previousWatermark, watermark, oldestTime int64) {
+	if watermark/topology.LookbackDelta != previousWatermark/topology.LookbackDelta {
+		if r.deltas.ExpireSeries(oldestTime); r.hasVersion3 {
+			r.deltas.ExpireRecords(oldestTime)
 		}
 	}
 }
 
-func (t *deltaTable) decode(decoder *wire.Decoder) {
-	for range decoder.Count() {
-		id, records := decoder.Uint32(), make([]deltaRecord, decoder.Count())
-		for index := range records {
-			records[index] = deltaRecord{decoder.Varint(), DeltaTag(decoder.Uint64())}
-		}
-		t.setRecords(id, records)
+// chargeDeltas sets the replica's part of Set.deltaMemory. Only apply, open and Close call it.
+func (r *Replica) chargeDeltas(sizeBytes int) {
+	if difference := int64(sizeBytes) - r.deltaBytes.Load(); difference != 0 {
+		r.deltaBytes.Add(difference)
+		r.set.deltaMemory.Add(difference)
+	}
+}
+
+// CheckDeltaCapacity returns an error if a write has deltas, and the identities of
+// earlier ones have filled their memory. The write is command or, if that is empty, samples.
+func (r *Replica) CheckDeltaCapacity(command []byte, samples *Samples) error {
+	hasDeltas := len(samples.Deltas) > 0
+	if len(command) > 0 {
+		hasDeltas = len(command) > commandHeaderLength && command[1] == kindWrite3 && store.Flags(command[commandHeaderLength])&holdsDeltas != 0
+	}
+	if !hasDeltas {
+		return nil
+	}
+	usedBytes, maxBytes := r.set.deltaMemory.GetUsedBytes(), r.set.config.Memory.GetLimit()/100*deltaSharePercent
+	if usedBytes <= maxBytes && r.deltaBytes.Load() <= maxPartitionDeltaBytes {
+		return nil
+	}
+	return replica.ErrOverloaded.Errorf("the OTLP deltas of the lateness window take %d of at most %d bytes on this node, and %d of at most %d in partition %d; "+
+		"retry later, export less often, raise --memory-limit or lower --max-lateness", usedBytes, maxBytes, r.deltaBytes.Load(), maxPartitionDeltaBytes, r.id)
+}
+
+// deltaSection is the manifestSection of Replica.deltas.
+type deltaSection struct{ replica *Replica }
+
+func (s deltaSection) isEmpty() bool { return s.replica.deltas.GetSizeBytes() == 0 }
+
+func (s deltaSection) encode(encoder *wire.Encoder) {
+	if s.replica.hasVersion3 {
+		s.replica.deltas.Encode(encoder)
+	} else {
+		s.replica.deltas.EncodeLegacy(encoder)
+	}
+}
+
+func (s deltaSection) decode(decoder *wire.Decoder) {
+	if s.replica.hasVersion3 {
+		s.replica.deltas.Decode(decoder)
+	} else {
+		s.replica.deltas.DecodeLegacy(decoder)
 	}
 }

@@ -39,10 +39,10 @@ const (
 func (r *Replica) listSections() map[sectionID]manifestSection {
 	return map[sectionID]manifestSection{
 		sectionDeletionCount: &r.deletions,
-		sectionSenders:       &r.senders,
+		sectionSenders:       pairSection{r},
 		sectionAlertState:    &r.alerts,
 		sectionRegistries:    &r.registries,
-		sectionDeltas:        &r.deltas,
+		sectionDeltas:        deltaSection{r},
 		sectionLongFaults:    longFaultSection{r},
 		sectionInstruments:   &r.instruments,
 	}

@@ -46,7 +46,7 @@ func (r *Replica) applyDeletionFinish(decoder *wire.Decoder) {
 	}
 	if ids, _, pendingMaxTime, wasPending := r.store.FinishDeletion(id); wasPending {
 		if len(ids) > 0 {
-			r.senders.observeDeletion(pendingMaxTime)
+			r.observeDeletion(ids, pendingMaxTime)
 		}
 		r.deleteSamples(matcherSets, minTime, maxTime)
 		r.applyWriteFence(decoder)

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"panedb/internal/partition/delta"
+	"panedb/internal/partition/pair"
 	"panedb/internal/replica"
 	"panedb/internal/store"
 	"panedb/internal/topology"
@@ -32,14 +34,15 @@ type Replica struct {
 	store      *store.Store
 	producers  watermark.Tracker
 	metadata   metadataTable
-	elections  electionTable
-	senders    senderTable
+	pairs      pair.Tracker
 	deletions  deletionCounts
 	active     activeSeries
 	alerts     AlertTable
 	lateness   atomic.Int64
 	registries registryTable
-	deltas     deltaTable
+	deltas     delta.Table
+	// deltaBytes is the replica's part of Set.deltaMemory.
+	deltaBytes atomic.Int64
 	// instruments is empty before topology.ClusterVersion3.
 	instruments instrumentTable
 	// producerCount is the replica's part of Set.producerCount.
@@ -75,7 +78,7 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 		r.metadata.addEntries(DecodeMetadataList(decoder), kindMetadata2)
 		if version > 1 {
 			lateness = decoder.Varint()
-			r.elections.decode(decoder, version)
+			r.pairs.DecodeBase(decoder, version)
 		}
 		if version > 2 {
 			r.active.decode(decoder)
@@ -96,6 +99,9 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 		return nil, err
 	}
 	r.setLateness(lateness)
+	r.pairs.Store, r.pairs.Deltas, r.pairs.HasVersion3 = r.store, &r.deltas, r.hasVersion3
+	r.pairs.SetWindow(r.store.LastBarrier().Watermark, lateness)
+	r.chargeDeltas(r.deltas.GetSizeBytes())
 	r.active.attach(set, r.store)
 	r.publishProducerCount(r.producers.CountProducers())
 	r.state.Store(&readState{lastBarrier: r.store.LastBarrier(), replaced: make(chan struct{})})
@@ -127,7 +133,7 @@ func (r *Replica) Checkpoint() func() (replica.Snapshot, error) {
 	r.producers.Encode(encoder)
 	EncodeMetadataList(encoder, r.metadata.listEntries(""))
 	encoder.Varint(r.GetLateness())
-	r.elections.encode(encoder)
+	r.pairs.EncodeBase(encoder)
 	r.active.encode(encoder)
 	encodeSections(encoder, r.listSections())
 	writeStore := r.store.Checkpoint()
@@ -146,6 +152,7 @@ func (r *Replica) Close() error {
 	r.set.removeReplica(r)
 	r.active.removeAll()
 	r.publishProducerCount(0)
+	r.chargeDeltas(0)
 	r.publishState(r.LastBarrier(), r.newClosedError())
 	return r.store.Close()
 }

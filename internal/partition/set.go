@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/common/model"
 
+	"panedb/internal/budget"
 	"panedb/internal/errid"
 	"panedb/internal/replica"
 	"panedb/internal/store"
@@ -45,6 +46,8 @@ var (
 type Config struct {
 	// Store holds the options of every store. Its OnCorruption is not used.
 	Store store.Options
+	// Memory is charged for the state besides that of the stores.
+	Memory *budget.Budget
 	// SeriesLimitLabel is the label by whose values active series are counted. The default is job.
 	SeriesLimitLabel string
 	Logger           *slog.Logger
@@ -58,6 +61,7 @@ type Set struct {
 	activeCounts  nodeSeriesCounts
 	producerCount atomic.Int64
 	refusals      watermark.RefusalLog
+	deltaMemory   *budget.Account
 
 	mutex    sync.RWMutex
 	replicas map[topology.PartitionID]*Replica
@@ -70,6 +74,7 @@ func NewSet(config Config) *Set {
 	}
 	config.SeriesLimitLabel = cmp.Or(config.SeriesLimitLabel, model.JobLabel)
 	s := &Set{config: config, replicas: map[topology.PartitionID]*Replica{}}
+	s.deltaMemory = config.Memory.NewAccount("delta-identities", budget.ClassWrite)
 	addGauge := func(name, help string, getValue func(store.Stats) int64) {
 		promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},
 			func() float64 { return float64(getValue(s.SumStats())) })

@@ -1,4 +1,4 @@
-package partition
+package pair
 
 import (
 	"cmp"
@@ -32,7 +32,7 @@ func areGapsEqual(first, second int32) bool {
 }
 
 // observeValue records a value of the sender at index.
-func (e *seriesSenders) observeValue(index int, timestamp int64) {
+func (e *election) observeValue(index int, timestamp int64) {
 	sender := &e.senders[index]
 	previousTime := sender.lastTime
 	// After a stale marker, a sender can continue on another schedule.
@@ -63,7 +63,7 @@ func (i *scrapeInterval) shortenInterval(gap int32) {
 	}
 }
 
-func (e *seriesSenders) observeRepeatedGap(index int) {
+func (e *election) observeRepeatedGap(index int) {
 	gap := e.senders[index].gap
 	switch {
 	case areGapsEqual(gap, e.interval):
@@ -79,7 +79,7 @@ func (e *seriesSenders) observeRepeatedGap(index int) {
 }
 
 // isLongerGapShared reports whether the repeated gap of the sender at index is that of all live senders.
-func (e *seriesSenders) isLongerGapShared(index int) bool {
+func (e *election) isLongerGapShared(index int) bool {
 	own, isShared := &e.senders[index], e.repeatCounts[index] >= soleRepeatCount
 	for position, other := range e.listSenders() {
 		switch {

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"panedb/internal/store"
 	"panedb/internal/wire"
 )
 
@@ -29,10 +28,10 @@ func sendFrom(local *Replica, sender SenderID, list ...testSample) int {
 	return 0
 }
 
-func findElection(local *Replica, sample testSample) *election {
-	var ids [1]store.SeriesID
-	local.store.Resolve(newSamples(0, sample).Hashes, ids[:])
-	return &local.elections.pages[ids[0]/electionPageLength].series[ids[0]%electionPageLength]
+func encodeLegacyElections(local *Replica) []byte {
+	var encoder wire.Encoder
+	local.pairs.EncodeBase(&encoder)
+	return encoder.Bytes
 }
 
 // simulateSenders returns the saved samples of a series that sender i+1 scrapes scrapeCounts[i] times
@@ -128,7 +127,7 @@ func TestHandoverSampleIsNotSavedWhenResentAfterACheckpoint(t *testing.T) {
 	require.NoError(t, local.Close())
 
 	restored := openTestReplica(t, directory, snapshot.Manifest)
-	require.Equal(t, local.elections.pages, restored.elections.pages)
+	require.Equal(t, encodeLegacyElections(local), encodeLegacyElections(restored))
 	require.Equal(t, 1, sendFrom(restored, 1, testSample{"a", 45_000, 1}))
 	require.Equal(t, 1, sendFrom(restored, 2, testSample{"a", 32_000, 2}, testSample{"a", 47_000, 2}))
 	require.Equal(t, []testSample{{"a", 0, 1}, {"a", 15_000, 1}, {"a", 30_000, 1}, {"a", 47_000, 2}},
@@ -141,18 +140,6 @@ func TestStandbyFillsConsecutiveGapsOfTheElectedSender(t *testing.T) {
 		testSample{"a", 30_000, 1}, testSample{"a", 70_000, 1}, testSample{"a", 110_000, 1}))
 	require.Zero(t, sendFrom(local, 2, testSample{"a", 80_000, 2}, testSample{"a", 90_000, 2}, testSample{"a", 100_000, 2}))
 	require.Zero(t, sendFrom(local, 2, testSample{"a", 130_000, 2}), "gaps do not delay a takeover")
-}
-
-func TestPairLearnsALongerInterval(t *testing.T) {
-	local := openTestReplica(t, t.TempDir(), nil)
-	require.Zero(t, sendFrom(local, 1, testSample{"a", -30_000, 1}, testSample{"a", -15_000, 1}))
-	for scrape := range int64(200) {
-		deduplicatedCount := sendFrom(local, 1, testSample{"a", scrape * 60_000, 1}) + sendFrom(local, 2, testSample{"a", scrape*60_000 + 30_000, 2})
-		if scrape >= 2 {
-			require.Equal(t, 1, deduplicatedCount, "scrape %d", scrape)
-		}
-	}
-	require.EqualValues(t, 60_000, findElection(local, testSample{instance: "a"}).minInterval)
 }
 
 func TestBacklogsOfAPairFillEachOthersGapsInAnyOrder(t *testing.T) {
@@ -192,28 +179,6 @@ func TestBacklogsOfAPairFillEachOthersGapsInAnyOrder(t *testing.T) {
 	})
 }
 
-func TestConsecutiveTakeoversDeduplicateOneFurtherSample(t *testing.T) {
-	for kind, expectedCount := range map[byte]int{kindLegacyPairWrite: 2, kindLegacyDoublingPairWrite: 16} {
-		local := openTestReplica(t, t.TempDir(), nil)
-		sendFrom(local, 1, testSample{"a", -10_000, 1}, testSample{"a", 0, 1})
-		for takeover, offset := range []int64{30_000, 70_000, 130_000, 400_000} {
-			samples := newSamples(0, testSample{"a", offset, 1})
-			samples.Senders = []SenderID{SenderID(2 - takeover%2)}
-			var encoder WriteEncoder
-			command := encoder.Encode(&samples, encoder.FindNewSeries(local, &samples))
-			command[1] = kind
-			require.Nil(t, applyCommand(local, command))
-		}
-		deduplicatedCount := 0
-		for offset := int64(410_000); offset < 600_000; offset += 10_000 {
-			if findElection(local, testSample{instance: "a"}).classifySample(2, startTime+offset) == deduplicated {
-				deduplicatedCount++
-			}
-		}
-		require.Equal(t, expectedCount, deduplicatedCount, "command kind %d", kind)
-	}
-}
-
 func TestElectionsSurviveACheckpoint(t *testing.T) {
 	directory := t.TempDir()
 	local := openTestReplica(t, directory, nil)
@@ -225,16 +190,14 @@ func TestElectionsSurviveACheckpoint(t *testing.T) {
 	require.NoError(t, local.Close())
 
 	restored := openTestReplica(t, directory, snapshot.Manifest)
-	require.Equal(t, local.elections.pages, restored.elections.pages)
-	require.Equal(t, local.elections.preferred, restored.elections.preferred)
+	require.Equal(t, encodeLegacyElections(local), encodeLegacyElections(restored))
 	require.Equal(t, 2, sendFrom(restored, 1, testSample{"a", 0, 1}, testSample{"a", 50_000, 1}, testSample{"a", 60_000, 1}))
 	require.Equal(t, 1, sendFrom(restored, 2, testSample{"a", 13_000, 2}, testSample{"a", 43_000, 2}))
 	require.Equal(t, []testSample{{"a", 0, 1}, {"a", 10_000, 1}, {"a", 20_000, 1}, {"a", 43_000, 2}, {"a", 53_000, 2}},
 		readSamples(t, restored, applyBarrier(t, restored, 2, 60_000)))
 
 	applyBarrier(t, restored, 3, 660_000)
-	require.Equal(t, []*electionPage{nil}, restored.elections.pages)
-	require.Empty(t, restored.elections.preferred)
+	require.Equal(t, []byte{0, 0}, encodeLegacyElections(restored))
 }
 
 // The file is a manifest without that of its store, after sender 1 has sent 4 samples of one series.
@@ -251,7 +214,7 @@ func TestVersion2ManifestOpens(t *testing.T) {
 	manifest.Blob(storeManifest)
 
 	restored := openTestReplica(t, directory, manifest.Bytes)
-	require.Equal(t, local.elections.pages, restored.elections.pages)
+	require.Equal(t, encodeLegacyElections(local), encodeLegacyElections(restored))
 	var expected, actual wire.Encoder
 	local.producers.Encode(&expected)
 	restored.producers.Encode(&actual)

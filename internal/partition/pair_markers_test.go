@@ -47,7 +47,8 @@ func TestMarkerInABacklogWaitsForTheOtherBacklog(t *testing.T) {
 				p.send(0, test.second...)
 			}
 			p.advanceAfterOutage(outageEnd+105_000, outageEnd)
-			require.Empty(t, p.local.senders.markers.deferred)
+			_, earlyMarkers := p.readSeries()
+			require.Equal(t, test.expected, listOffsets(earlyMarkers))
 			_, markers := p.finishSeries()
 			require.Equal(t, test.expected, listOffsets(markers))
 		})
@@ -63,7 +64,8 @@ func TestMarkerWaitsForASenderThatLags(t *testing.T) {
 			lagging[index].arrivalOffset += lag
 		}
 		p.deliverLive(slices.Concat(lagging, listScrapes(1, 15_000, 0, 0, 20), newMarker(1, 300_000), listScrapes(1, 15_000, 0, 24, 40)), nil)
-		require.Empty(t, p.local.senders.markers.deferred)
+		_, earlyMarkers := p.readSeries()
+		require.Equal(t, expected, listOffsets(earlyMarkers))
 		_, markers := p.finishSeries()
 		require.Equal(t, expected, listOffsets(markers))
 	}
@@ -73,13 +75,13 @@ func TestRepeatedRefusalsDelayAMarkerOnlyOnce(t *testing.T) {
 	p := newPairTest(t)
 	p.deliverLive(slices.Concat(listScrapes(1, 15_000, 0, 0, 6), listScrapes(2, 15_000, 7_000, 0, 6), newMarker(1, 90_000)), nil)
 	for offset := int64(90_000); offset <= 210_000; offset += 15_000 {
-		require.False(t, p.local.senders.findSeries(0).isEnded)
+		require.False(t, p.local.pairs.HasEnded(0))
 		epoch := topology.Epoch{Number: p.local.LastBarrier().Number + 1, Watermark: startTime + offset}
 		request := newDefaultRequest(epoch.Watermark)
 		request.FaultEnd = request.Clock
 		require.Nil(t, applyCommand(p.local, EncodeEpochBarrier(topology.ClusterVersion2, epoch, math.MinInt64, request)))
 	}
-	require.True(t, p.local.senders.findSeries(0).isEnded)
+	require.True(t, p.local.pairs.HasEnded(0))
 }
 
 func TestEndlessFaultsLoseNoMarker(t *testing.T) {

@@ -1,4 +1,4 @@
-package partition
+package pair
 
 import (
 	"math"
@@ -20,7 +20,7 @@ const (
 	senderReturnTimeout = 100_000
 	// Beyond maxDeferredMarkers of a partition, a marker is saved at once.
 	maxDeferredMarkers = 1 << 14
-	// maxSenderLag is the highest value of seriesSenders.lags, in milliseconds.
+	// maxSenderLag is the highest value of election.lags, in milliseconds.
 	maxSenderLag = math.MaxUint8 * topology.PaneWidth
 )
 
@@ -38,8 +38,6 @@ type markerQueue struct {
 	firstClock int64
 	// deferred holds the markers that a value of their own sender already follows.
 	deferred []deferredMarker
-	// due is empty between commands.
-	due writeCommand
 }
 
 func (q *markerQueue) observeBarrier(request watermark.Request) {
@@ -58,13 +56,12 @@ func (q *markerQueue) observeBarrier(request watermark.Request) {
 	}
 }
 
-func (q *markerQueue) addDueMarker(id store.SeriesID, timestamp int64) {
-	due := &q.due
-	due.references, due.timestamps, due.values = append(due.references, id), append(due.timestamps, timestamp), append(due.values, math.Float64frombits(value.StaleNaN))
+func (t *Tracker) addDueMarker(id store.SeriesID, timestamp int64) {
+	t.due = append(t.due, Sample{Series: id, Timestamp: timestamp, Value: math.Float64frombits(value.StaleNaN), IsMarker: true})
 }
 
 // deferMarker reports whether marker has to wait for a sender of series, and is now in the queue.
-func (q *markerQueue) deferMarker(series *seriesSenders, marker deferredMarker) (isDeferred bool) {
+func (q *markerQueue) deferMarker(series *election, marker deferredMarker) (isDeferred bool) {
 	if isDeferred = len(q.deferred) < maxDeferredMarkers && series.awaitsSender(marker.timestamp, q.overdueTime); isDeferred {
 		q.deferred = append(q.deferred, marker)
 	}
@@ -72,7 +69,7 @@ func (q *markerQueue) deferMarker(series *seriesSenders, marker deferredMarker) 
 }
 
 // observeLag precedes a value of the sender at index. A sender lags if another is more than a scrape ahead of it.
-func (e *seriesSenders) observeLag(index int, timestamp, watermark int64) {
+func (e *election) observeLag(index int, timestamp, watermark int64) {
 	if timestamp <= e.senders[index].lastTime {
 		return
 	}
@@ -83,12 +80,12 @@ func (e *seriesSenders) observeLag(index int, timestamp, watermark int64) {
 }
 
 // isSilentAt reports whether the sender at index is overdue at the watermark now, even allowing for its lag.
-func (e *seriesSenders) isSilentAt(index int, now int64) bool {
+func (e *election) isSilentAt(index int, now int64) bool {
 	return e.isOverdueAt(&e.senders[index], now-int64(e.lags[index])*topology.PaneWidth)
 }
 
 // awaitsSender reports whether a sender that is not silent at now has not reached timestamp.
-func (e *seriesSenders) awaitsSender(timestamp, now int64) bool {
+func (e *election) awaitsSender(timestamp, now int64) bool {
 	for index, sender := range e.listSenders() {
 		if !sender.hasEnded() && sender.lastTime < timestamp && !e.isSilentAt(index, now) {
 			return true
@@ -98,28 +95,19 @@ func (e *seriesSenders) awaitsSender(timestamp, now int64) bool {
 }
 
 // resolveDeferredMarkers decides the markers that await no sender, or that precede oldestTime.
-func (r *Replica) resolveDeferredMarkers(oldestTime int64) {
-	queue := &r.senders.markers
+func (t *Tracker) resolveDeferredMarkers(oldestTime int64) {
+	queue := &t.markers
 	queue.deferred = slices.DeleteFunc(queue.deferred, func(marker deferredMarker) bool {
-		if series := r.senders.findSeries(marker.id); series != nil && marker.timestamp >= oldestTime && series.awaitsSender(marker.timestamp, queue.overdueTime) {
+		if series := t.findSeries(marker.id); series != nil && marker.timestamp >= oldestTime && series.awaitsSender(marker.timestamp, queue.overdueTime) {
 			return false
 		}
-		if !r.store.HasValue(marker.id, marker.timestamp, marker.pauseEnd) {
-			queue.addDueMarker(marker.id, marker.timestamp)
+		if !t.Store.HasValue(marker.id, marker.timestamp, marker.pauseEnd) {
+			t.addDueMarker(marker.id, marker.timestamp)
 		}
 		return true
 	})
 	if len(queue.deferred) == 0 {
 		queue.deferred = nil
-	}
-}
-
-// saveDueMarkers applies markerQueue.due as a write without senders.
-func (r *Replica) saveDueMarkers() {
-	if queue := &r.senders.markers; len(queue.due.values) > 0 {
-		scratch := &applyScratch{command: queue.due}
-		queue.due = writeCommand{}
-		r.saveSamples(scratch)
 	}
 }
 

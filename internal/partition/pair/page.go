@@ -1,4 +1,4 @@
-package partition
+package pair
 
 import (
 	"iter"
@@ -7,16 +7,18 @@ import (
 	"slices"
 )
 
-// senderPage holds the elections of electionPageLength series IDs. It is sparse, so that
+const electionPageLength = 128
+
+// electionPage holds the elections of electionPageLength series IDs. It is sparse, so that
 // a long-lived series does not retain memory for the expired series around it.
-type senderPage struct {
+type electionPage struct {
 	// oldestTime is a lower bound of each election's getNewestTime. mayHaveMarker is false only if no marker is pending.
 	oldestTime    int64
 	mayHaveMarker bool
 	// usedBits has a bit for each position with an election. series holds those, by ascending position.
 	usedBits positionBits
-	series   []seriesSenders
-	// evicted is kept until newestEvictedTime, its last sample or scrape deadline, leaves the lateness window; see sender_eviction.go.
+	series   []election
+	// evicted is kept until newestEvictedTime, its last sample or scrape deadline, leaves the lateness window; see eviction.go.
 	evicted           []evictedElections
 	newestEvictedTime int64
 }
@@ -29,7 +31,7 @@ func (b *positionBits) set(position uint32)      { b[position/64] |= 1 << (posit
 func (b *positionBits) clear(position uint32)    { b[position/64] &^= 1 << (position % 64) }
 
 // findIndex returns the index in series that the election at position has, or would have.
-func (p *senderPage) findIndex(position uint32) (index int, isUsed bool) {
+func (p *electionPage) findIndex(position uint32) (index int, isUsed bool) {
 	for _, word := range p.usedBits[:position/64] {
 		index += bits.OnesCount64(word)
 	}
@@ -38,7 +40,7 @@ func (p *senderPage) findIndex(position uint32) (index int, isUsed bool) {
 }
 
 // findElection returns the election at position, or nil.
-func (p *senderPage) findElection(position uint32) *seriesSenders {
+func (p *electionPage) findElection(position uint32) *election {
 	if index, isUsed := p.findIndex(position); isUsed {
 		return &p.series[index]
 	}
@@ -47,7 +49,7 @@ func (p *senderPage) findElection(position uint32) *seriesSenders {
 
 // getOrCreateElection returns a pointer that is valid until the page gains or loses an election.
 // A new election must get a sample that is not older than timestamp.
-func (p *senderPage) getOrCreateElection(position uint32, timestamp int64) *seriesSenders {
+func (p *electionPage) getOrCreateElection(position uint32, timestamp int64) *election {
 	index, isUsed := p.findIndex(position)
 	if !isUsed {
 		if len(p.series) == 0 || timestamp < p.oldestTime {
@@ -56,16 +58,16 @@ func (p *senderPage) getOrCreateElection(position uint32, timestamp int64) *seri
 		p.usedBits.set(position)
 		if count := len(p.series); count == cap(p.series) {
 			// The growth of slices.Insert would exceed electionPageLength.
-			p.series = append(make([]seriesSenders, 0, min(max(2*count, 1), electionPageLength)), p.series...)
+			p.series = append(make([]election, 0, min(max(2*count, 1), electionPageLength)), p.series...)
 		}
-		p.series = slices.Insert(p.series, index, seriesSenders{})
+		p.series = slices.Insert(p.series, index, election{})
 	}
 	return &p.series[index]
 }
 
 // iterateElections yields each election with its position.
-func (p *senderPage) iterateElections() iter.Seq2[uint32, *seriesSenders] {
-	return func(yield func(uint32, *seriesSenders) bool) {
+func (p *electionPage) iterateElections() iter.Seq2[uint32, *election] {
+	return func(yield func(uint32, *election) bool) {
 		index := 0
 		for wordIndex, word := range p.usedBits {
 			for ; word != 0; word &= word - 1 {
@@ -79,18 +81,18 @@ func (p *senderPage) iterateElections() iter.Seq2[uint32, *seriesSenders] {
 }
 
 // expireElections removes the elections that have no sample in the lateness window of watermark, and await none.
-func (p *senderPage) expireElections(watermark, lateness int64) {
+func (p *electionPage) expireElections(watermark, lateness int64) {
 	if p.newestEvictedTime < watermark-lateness {
 		p.evicted = nil
 	}
 	if p.oldestTime < watermark-lateness {
-		p.removeElections(func(_ uint32, series *seriesSenders) bool {
+		p.removeElections(func(_ uint32, series *election) bool {
 			return series.getNewestTime() < watermark-lateness && !series.awaitsScrape(watermark)
 		})
 	}
 }
 
-func (p *senderPage) removeElections(isRemoved func(position uint32, series *seriesSenders) bool) {
+func (p *electionPage) removeElections(isRemoved func(position uint32, series *election) bool) {
 	p.oldestTime = math.MaxInt64
 	keptBits, keptCount := p.usedBits, 0
 	for position, series := range p.iterateElections() {
@@ -102,12 +104,12 @@ func (p *senderPage) removeElections(isRemoved func(position uint32, series *ser
 		}
 	}
 	if keptCount < len(p.series) {
-		p.usedBits, p.series = keptBits, append([]seriesSenders(nil), p.series[:keptCount]...)
+		p.usedBits, p.series = keptBits, append([]election(nil), p.series[:keptCount]...)
 	}
 }
 
 // getNewestTime returns the timestamp of the newest sample of any sender.
-func (e *seriesSenders) getNewestTime() int64 {
+func (e *election) getNewestTime() int64 {
 	newestTime := int64(noTime)
 	for _, sender := range e.listSenders() {
 		newestTime = max(newestTime, sender.getNewestTime())

@@ -12,9 +12,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/store"
+	"panedb/internal/topology"
 )
 
 var staleMarker = math.Float64frombits(value.StaleNaN)
+
+// These equal the constants of package pair.
+const (
+	takeoverDelay        = 6_000
+	assumedInterval      = 20_000
+	minEvictionThreshold = 2048
+)
 
 // delivery is one sample of a sender. Its value is the sender, or a stale marker.
 type delivery struct {
@@ -32,6 +40,7 @@ type pairTest struct {
 	local     *Replica
 	// The series has the instance label and the time origin of its number.
 	seriesNumber, watermarkOffset int64
+	replicaDeltas                 topology.ReplicaDeltas
 }
 
 // pairSpan separates the series of a pairTest in time.
@@ -43,6 +52,11 @@ func newPairTest(t *testing.T) *pairTest {
 }
 
 func (p *pairTest) send(flags store.Flags, list ...delivery) {
+	result := p.applyWrite(flags, list...)
+	require.Zero(p.t, len(result.Refused)+result.Retry.Total)
+}
+
+func (p *pairTest) applyWrite(flags store.Flags, list ...delivery) WriteResult {
 	var converted []testSample
 	var senders []SenderID
 	for _, sent := range list {
@@ -52,7 +66,8 @@ func (p *pairTest) send(flags store.Flags, list ...delivery) {
 		}
 		converted, senders = append(converted, sample), append(senders, sent.sender)
 	}
-	samples := newSamples(flags, converted...)
+	samples := newSamples(flags|UsesVersion3, converted...)
+	samples.ReplicaDeltas = p.replicaDeltas
 	if list[0].delta != 0 {
 		for _, sent := range list {
 			samples.Deltas = append(samples.Deltas, sent.delta)
@@ -63,8 +78,9 @@ func (p *pairTest) send(flags store.Flags, list ...delivery) {
 	}
 	var encoder WriteEncoder
 	if result, ok := applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))).(*WriteResult); ok {
-		require.Zero(p.t, result.TooLate.Total+result.Retry.Total+result.Conflict.Total)
+		return *result
 	}
+	return WriteResult{}
 }
 
 func (p *pairTest) advanceWatermark(offset int64) {
@@ -86,6 +102,13 @@ func (p *pairTest) deliverLive(list []delivery, afterEach func()) {
 // finishSeries returns the saved samples of the series, and starts the next one.
 func (p *pairTest) finishSeries() (values, markers []delivery) {
 	p.advanceWatermark(pairSpan - 3_600_000)
+	values, markers = p.readSeries()
+	p.seriesNumber++
+	return values, markers
+}
+
+// readSeries returns the samples of the series at the last barrier.
+func (p *pairTest) readSeries() (values, markers []delivery) {
 	for _, sample := range readSamples(p.t, p.local, p.local.LastBarrier()) {
 		offset := sample.offset - p.seriesNumber*pairSpan
 		switch {
@@ -96,7 +119,6 @@ func (p *pairTest) finishSeries() (values, markers []delivery) {
 			values = append(values, delivery{sender: SenderID(sample.value), offset: offset})
 		}
 	}
-	p.seriesNumber++
 	return values, markers
 }
 
@@ -204,35 +226,6 @@ func TestRedundantSendersWithFaultsGiveOneSeries(t *testing.T) {
 	}
 }
 
-// It uses an election without a store, so that it can try many orders.
-func TestShuffledBacklogsOfAPairFillEachOthersGaps(t *testing.T) {
-	const scrapeCount = 45
-	for seed := range uint64(30_000) {
-		random := rand.New(rand.NewPCG(seed, 2))
-		interval := []int64{5_000, 10_000, 12_500, 15_000, 60_000}[seed%5]
-		phase := random.Int64N(interval)
-		// Each sender was down for a while.
-		backlog := slices.Concat(listScrapes(1, interval, 0, 0, random.Int64N(11)), listScrapes(1, interval, 0, 21, scrapeCount),
-			listScrapes(2, interval, phase, 0, 30), listScrapes(2, interval, phase, 41, scrapeCount))
-		if seed%7 != 0 {
-			random.Shuffle(len(backlog), func(i, j int) { backlog[i], backlog[j] = backlog[j], backlog[i] })
-		}
-		var election seriesSenders
-		var saved []delivery
-		hasValue := func(minTime, maxTime int64) bool {
-			return slices.ContainsFunc(saved, func(sample delivery) bool { return sample.offset >= minTime && sample.offset <= maxTime })
-		}
-		for _, sent := range append(listScrapes(1, interval, 0, -2, 0), backlog...) {
-			if election.electValue(election.findSender(sent.sender), sent.offset, -1, false, true, hasValue) {
-				saved = append(saved, sent)
-			}
-		}
-		slices.SortFunc(saved, func(a, b delivery) int { return cmp.Compare(a.offset, b.offset) })
-		requireGaps(t, saved, interval*3/4, 3*interval+takeoverDelay, "seed", seed)
-		require.GreaterOrEqual(t, saved[len(saved)-1].offset, (scrapeCount-3)*interval-takeoverDelay, "seed %d", seed)
-	}
-}
-
 func TestSenderWithoutAStandbyLosesNothing(t *testing.T) {
 	random, p := rand.New(rand.NewPCG(1, 3)), newPairTest(t)
 	offsets, markerCount := random.Perm(100_000)[:500], 0
@@ -299,7 +292,7 @@ func TestPairWithPhasesBeyondTheLatenessWindowIsDeduplicated(t *testing.T) {
 				p.advanceWatermark(offset)
 			}
 			p.sendShortSeries(minEvictionThreshold, 300_000, true)
-			require.Zero(t, p.countElections())
+			require.Zero(t, p.local.pairs.CountElections())
 		}
 		p.deliverLive(append(listScrapes(1, interval, 0, 1, 8), listScrapes(2, interval, 840_000, 0, 8)...), nil)
 		values, _ := p.finishSeries()
@@ -427,19 +420,6 @@ func TestImportsOfOneSenderLoseNothing(t *testing.T) {
 	require.Equal(t, 240, len(values))
 }
 
-func TestWriterRunsMergeAndAreBounded(t *testing.T) {
-	const seriesCount = 4 * maxWriterRuns
-	table := writerTable{{0, seriesCount, seriesWriters{sender: 1}}}
-	for _, id := range rand.New(rand.NewPCG(1, 6)).Perm(maxWriterRuns / 2) {
-		table.observeSender(store.SeriesID(id), 2, false)
-	}
-	require.Equal(t, writerTable{{0, maxWriterRuns / 2, seriesWriters{sender: unknownSender}}, {maxWriterRuns / 2, seriesCount, seriesWriters{sender: 1}}}, table)
-	for id := store.SeriesID(0); id < seriesCount; id += 2 {
-		table.observeSender(id, 2, false)
-	}
-	require.Len(t, table, maxWriterRuns)
-}
-
 func TestMarkerInABacklogIsSavedOnlyWhereTheSeriesPaused(t *testing.T) {
 	p := newPairTest(t)
 	for resumedScrape, expected := range map[int64][]int64{28: {142_000}, 10: nil} {
@@ -449,41 +429,4 @@ func TestMarkerInABacklogIsSavedOnlyWhereTheSeriesPaused(t *testing.T) {
 		_, markers := p.finishSeries()
 		require.Equal(t, expected, listOffsets(markers))
 	}
-}
-
-func TestLiveSeriesRetainNoOtherElections(t *testing.T) {
-	const seriesCount, liveStep = 3 * electionPageLength, 50
-	random, p := rand.New(rand.NewPCG(1, 5)), newPairTest(t)
-	sendSamples := func(step int, offset int64) {
-		var list []testSample
-		for _, index := range random.Perm(seriesCount) {
-			if index%step == 0 {
-				list = append(list, testSample{fmt.Sprint(index), offset, 1})
-			}
-		}
-		samples := newSamples(0, list...)
-		samples.Senders = slices.Repeat([]SenderID{1}, len(list))
-		var encoder WriteEncoder
-		require.Nil(t, applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))))
-	}
-	countElections := func() (count int) {
-		for id := range store.SeriesID(2 * seriesCount) {
-			if p.local.senders.findSeries(id) != nil {
-				count++
-			}
-		}
-		return count
-	}
-	sendSamples(1, -60_000)
-	sendSamples(1, 0)
-	p.advanceWatermark(15_000)
-	require.Equal(t, seriesCount, countElections())
-	require.Equal(t, electionPageLength, cap(p.local.senders.pages[1].series))
-	for offset := int64(60_000); offset <= p.local.GetLateness()+120_000; offset += 60_000 {
-		sendSamples(liveStep, offset)
-		p.advanceWatermark(offset)
-	}
-	require.Equal(t, seriesCount/liveStep+1, countElections())
-	p.restart()
-	require.Equal(t, seriesCount/liveStep+1, countElections())
 }

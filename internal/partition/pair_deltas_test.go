@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"panedb/internal/topology"
 )
 
 func newDelta(sender SenderID, start, end, arrivalOffset int64) delivery {
@@ -22,6 +24,7 @@ func (p *pairTest) sendByArrival(list []delivery) {
 
 func TestForwardedDeltasAreSavedOnceEach(t *testing.T) {
 	p := newPairTest(t)
+	p.replicaDeltas = topology.ForwardedDeltas
 	for run := range uint64(400) {
 		seed, hasStartTimes := run/2, run%2 == 0
 		random := rand.New(rand.NewPCG(seed, 7))
@@ -31,9 +34,6 @@ func TestForwardedDeltasAreSavedOnceEach(t *testing.T) {
 		for index := range 30 {
 			start := offset
 			offset += []int64{1, 4_000, 10_000, 10_000}[random.IntN(4)]
-			if !hasStartTimes && index == 15 {
-				offset = start + 10_000 // A close one is the open case of TestPairLosesOneOfTwoCloseDeltasWithoutAStartTime.
-			}
 			expected = append(expected, offset)
 			// The first sender is down for a while, and then the second.
 			for position, isUp := range []bool{index < 10 || index >= 15, index < 20} {
@@ -61,7 +61,7 @@ func TestDisjointDeltasAreSavedFromAnySenderInAnyOrder(t *testing.T) {
 			start := offset + []int64{0, 0, 0, 10_000}[random.IntN(4)]
 			offset = start + []int64{1, 25, 4_000, 10_000}[random.IntN(4)]
 			senderMask := 1 + random.IntN(7)
-			for position := range maxSenders {
+			for position := range 3 {
 				if senderMask>>position&1 != 0 {
 					list = append(list, newDelta(SenderID(1+position), start, offset, offset+random.Int64N(60_000)))
 				}
@@ -75,6 +75,7 @@ func TestDisjointDeltasAreSavedFromAnySenderInAnyOrder(t *testing.T) {
 
 func TestOverlapIsFoundAfterARestart(t *testing.T) {
 	p := newPairTest(t)
+	p.replicaDeltas = topology.IndependentDeltas
 	p.send(0, newDelta(1, 0, 10_000, 0), newDelta(1, 10_000, 20_000, 0))
 	p.restart()
 	p.send(0, newDelta(2, 1, 9_999, 0))
@@ -86,6 +87,7 @@ func TestOverlapIsFoundAfterARestart(t *testing.T) {
 
 func TestDeltasThatReachOneForwarderAreSaved(t *testing.T) {
 	p := newPairTest(t)
+	p.replicaDeltas = topology.ForwardedDeltas
 	for index, senders := range [][]SenderID{{1, 2}, {2, 1}, {1}, {2}, {2}, {1}, {1}, {1}, {2}, {1}, {2}} {
 		for _, sender := range senders {
 			p.send(0, delivery{sender: sender, offset: int64(index) * 10_000, delta: NewDeltaTag(0, -1)})
@@ -98,6 +100,7 @@ func TestDeltasThatReachOneForwarderAreSaved(t *testing.T) {
 func TestDeltasOfIndependentSendersAreElected(t *testing.T) {
 	const exportCount, interval = 40, 15_000
 	p, random := newPairTest(t), rand.New(rand.NewPCG(1, 7))
+	p.replicaDeltas = topology.IndependentDeltas
 	for _, lag := range []int64{0, 2 * interval, -2 * interval} {
 		for _, phase := range []int64{0, 100, 3_000, 7_500, 14_000} {
 			for _, jitter := range []int64{1, 4} {
@@ -131,6 +134,7 @@ func TestDeltasOfIndependentSendersAreElected(t *testing.T) {
 
 func TestValueThatBothSendersForwardIsSaved(t *testing.T) {
 	p := newPairTest(t)
+	p.replicaDeltas = topology.ForwardedDeltas
 	p.deliverLive(append(listScrapes(1, 60_000, 0, 0, 5), listScrapes(2, 60_000, 0, 0, 5)...), nil)
 	p.send(0, delivery{sender: 2, offset: 244_000}, delivery{sender: 1, offset: 244_000})
 	values, _ := p.finishSeries()
@@ -140,6 +144,7 @@ func TestValueThatBothSendersForwardIsSaved(t *testing.T) {
 func TestReorderedBacklogOfIndependentSendersIsElected(t *testing.T) {
 	const exportCount, currentCount, interval = 30, 10, 10_000
 	p := newPairTest(t)
+	p.replicaDeltas = topology.IndependentDeltas
 	for _, duration := range []int64{interval, -1} {
 		var list []delivery
 		for index := range int64(exportCount) {
@@ -164,6 +169,7 @@ func TestReorderedBacklogOfIndependentSendersIsElected(t *testing.T) {
 func TestSparseDeltasOfALaggingIndependentSenderAreElected(t *testing.T) {
 	const deltaCount = 20
 	p := newPairTest(t)
+	p.replicaDeltas = topology.IndependentDeltas
 	for _, lag := range []int64{50_000, 500_000} {
 		for _, phase := range []int64{-3_000, -1, 1, 3_000} {
 			var list []delivery
@@ -181,6 +187,7 @@ func TestSparseDeltasOfALaggingIndependentSenderAreElected(t *testing.T) {
 func TestShuffledDeltasOfAlignedIndependentSendersAreElected(t *testing.T) {
 	const exportCount, interval = 40, 10_000
 	p := newPairTest(t)
+	p.replicaDeltas = topology.IndependentDeltas
 	for seed := range uint64(120) {
 		random := rand.New(rand.NewPCG(seed, 9))
 		maxDelay, hasIntervals := []int64{1, 25_000, 400_000}[seed%3], seed%2 == 0
@@ -206,6 +213,7 @@ func TestShuffledDeltasOfAlignedIndependentSendersAreElected(t *testing.T) {
 
 func TestEmptyIntervalAmongDisjointDeltasIsSaved(t *testing.T) {
 	p := newPairTest(t)
+	p.replicaDeltas = topology.ForwardedDeltas
 	empty := delivery{sender: 2, offset: 20_000, delta: NewDeltaTag(0, -1)}
 	p.send(0, newDelta(1, 0, 10_000, 0), newDelta(1, 10_000, 20_000, 0), empty, empty, newDelta(2, 20_000, 21_000, 0))
 	values, _ := p.finishSeries()
@@ -214,6 +222,7 @@ func TestEmptyIntervalAmongDisjointDeltasIsSaved(t *testing.T) {
 
 func TestReorderedDeltaThatBothSendersForwardIsSaved(t *testing.T) {
 	p := newPairTest(t)
+	p.replicaDeltas = topology.ForwardedDeltas
 	for _, duration := range []int64{10_000, -1} {
 		for index, end := range []int64{0, 10_000, 20_000, 30_000, 40_000, 50_000, 29_000} {
 			for position := range 2 {
@@ -228,6 +237,7 @@ func TestReorderedDeltaThatBothSendersForwardIsSaved(t *testing.T) {
 func TestEmptyDeltaDoesNotDoubleIndependentSenders(t *testing.T) {
 	const exportCount, interval = 24, 10_000
 	p := newPairTest(t)
+	p.replicaDeltas = topology.IndependentDeltas
 	for _, lag := range []int64{0, exportCount * interval} {
 		var list []delivery
 		for index := range int64(exportCount) {
@@ -246,6 +256,7 @@ func TestEmptyDeltaDoesNotDoubleIndependentSenders(t *testing.T) {
 
 func TestDeltaAfterItsEmptySuccessorIsSaved(t *testing.T) {
 	p := newPairTest(t)
+	p.replicaDeltas = topology.ForwardedDeltas
 	empty, next := delivery{sender: 1, offset: 20_000, delta: NewDeltaTag(0, -1)}, newDelta(1, 20_000, 30_000, 0)
 	late := newDelta(2, 10_000, 20_000, 0)
 	for _, order := range [][]delivery{{empty, late, next}, {empty, next, late}} {
@@ -261,6 +272,7 @@ func TestDeltaAfterItsEmptySuccessorIsSaved(t *testing.T) {
 func TestForwardersLoseNoReorderedDeltaAfterACollision(t *testing.T) {
 	const interval, collisionOffset = 10_000, 40_000
 	p := newPairTest(t)
+	p.replicaDeltas = topology.ForwardedDeltas
 	sendDeltas := func(sender SenderID, spans ...[2]int64) {
 		for _, span := range spans {
 			p.send(0, newDelta(sender, span[0], span[1], 0))

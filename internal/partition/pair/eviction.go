@@ -1,4 +1,4 @@
-package partition
+package pair
 
 import (
 	"math"
@@ -15,8 +15,9 @@ import (
 const (
 	// minEvictionThreshold elections of a partition are never evicted.
 	minEvictionThreshold = 2048
-	// unknownSender stands for several senders of one series.
-	unknownSender SenderID = math.MaxUint32
+	// An election is idle after idleGenerationCount generations of generationWidth milliseconds without a sample.
+	idleGenerationCount = 3
+	generationWidth     = 60_000
 )
 
 // evictedElections are those of one page that had one sender.
@@ -30,20 +31,20 @@ func computeEvictionThreshold(electionCount int) int {
 }
 
 // isIdle needs the arrival of the last sample too, because the timestamps of a backlog are old.
-func (e *seriesSenders) isIdle(watermark int64, generation uint8) bool {
+func (e *election) isIdle(watermark int64, generation uint8) bool {
 	_, isPending := e.findPendingMarker()
-	return !isPending && (e.isEnded || (generation-e.generation >= activeGenerations && e.getNewestTime() < watermark-3*int64(e.interval)))
+	return !isPending && (e.isEnded || (generation-e.generation >= idleGenerationCount && e.getNewestTime() < watermark-3*int64(e.interval)))
 }
 
 // advanceGeneration starts at most one generation, so an outage makes no series idle.
-func (t *senderTable) advanceGeneration(clock int64) {
+func (t *Tracker) advanceGeneration(clock int64) {
 	if minute := clock / generationWidth; minute != t.generationMinute {
 		t.generation, t.generationMinute = t.generation+1, minute
 	}
 }
 
-// evictIdleElections follows a write.
-func (t *senderTable) evictIdleElections(watermark int64) {
+// EvictIdleElections follows a write.
+func (t *Tracker) EvictIdleElections() {
 	if t.electionCount <= max(t.evictionThreshold, minEvictionThreshold) {
 		return
 	}
@@ -52,8 +53,8 @@ func (t *senderTable) evictIdleElections(watermark int64) {
 		if page == nil {
 			continue
 		}
-		page.removeElections(func(position uint32, series *seriesSenders) bool {
-			isIdle := series.isIdle(watermark, t.generation)
+		page.removeElections(func(position uint32, series *election) bool {
+			isIdle := series.isIdle(t.watermark, t.generation)
 			if isIdle {
 				page.markEvicted(position, series)
 			}
@@ -64,10 +65,10 @@ func (t *senderTable) evictIdleElections(watermark int64) {
 	t.evictionThreshold = computeEvictionThreshold(t.electionCount)
 }
 
-func (p *senderPage) markEvicted(position uint32, series *seriesSenders) {
+func (p *electionPage) markEvicted(position uint32, series *election) {
 	sender := series.senders[0].id
 	if series.senders[1].id != 0 || series.foreignNewest != noTime {
-		sender = unknownSender
+		sender = SeveralSenders
 	}
 	if newestTime := max(series.getNewestTime(), series.getScrapeDeadline()); len(p.evicted) == 0 || newestTime > p.newestEvictedTime {
 		p.newestEvictedTime = newestTime
@@ -80,7 +81,7 @@ func (p *senderPage) markEvicted(position uint32, series *seriesSenders) {
 }
 
 // findEvictedGroup returns nil unless the election at position is evicted.
-func (p *senderPage) findEvictedGroup(position uint32) *evictedElections {
+func (p *electionPage) findEvictedGroup(position uint32) *evictedElections {
 	for index := range p.evicted {
 		if p.evicted[index].bits.has(position) {
 			return &p.evicted[index]
@@ -91,31 +92,31 @@ func (p *senderPage) findEvictedGroup(position uint32) *evictedElections {
 
 // restoreElection fills the new election of a series if that was evicted. If it had several senders,
 // it elects firstSender, so that only a stored value makes it drop one.
-func (r *Replica) restoreElection(page *senderPage, id store.SeriesID, series *seriesSenders, firstSender SenderID) {
+func (t *Tracker) restoreElection(page *electionPage, id store.SeriesID, series *election, firstSender SenderID) {
 	group := page.findEvictedGroup(id % electionPageLength)
 	if group == nil {
 		return
 	}
 	group.bits.clear(id % electionPageLength)
-	timestamps := r.store.ListTimestamps(id, max(r.GetOldestAcceptedTime(), noTime)-maxScrapeInterval, math.MaxInt64/2)
-	if group.sender == unknownSender {
+	timestamps := t.Store.ListTimestamps(id, t.getOldestTime()-maxScrapeInterval, math.MaxInt64/2)
+	if group.sender == SeveralSenders {
 		series.findSender(firstSender)
 	}
 	sender := &series.senders[series.findSender(group.sender)]
-	for last := len(timestamps) - 1; last >= 0 && !r.store.HasValue(id, timestamps[last], timestamps[last]); last-- {
+	for last := len(timestamps) - 1; last >= 0 && !t.Store.HasValue(id, timestamps[last], timestamps[last]); last-- {
 		sender.markerTime, timestamps = max(sender.markerTime, timestamps[last]), timestamps[:last]
 	}
 	if len(timestamps) > 0 {
 		sender.lastTime = timestamps[len(timestamps)-1]
 	}
 	series.newest, series.isEnded, series.interval = sender.lastTime, sender.hasEnded(), int32(computeMedianGap(timestamps))
-	if group.sender == unknownSender {
+	if group.sender == SeveralSenders {
 		series.foreignNewest = series.newest
 	}
 }
 
 // encodeEvicted appends: newestEvictedTime count (sender:4 bits:16)*.
-func (p *senderPage) encodeEvicted(encoder *wire.Encoder) {
+func (p *electionPage) encodeEvicted(encoder *wire.Encoder) {
 	encoder.Varint(p.newestEvictedTime)
 	encoder.Count(len(p.evicted))
 	for _, group := range p.evicted {
@@ -126,7 +127,7 @@ func (p *senderPage) encodeEvicted(encoder *wire.Encoder) {
 	}
 }
 
-func (p *senderPage) decodeEvicted(decoder *wire.Decoder) {
+func (p *electionPage) decodeEvicted(decoder *wire.Decoder) {
 	p.newestEvictedTime = decoder.Varint()
 	for range decoder.Count() {
 		p.evicted = append(p.evicted, evictedElections{decoder.Uint32(), positionBits{decoder.Uint64(), decoder.Uint64()}})

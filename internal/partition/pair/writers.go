@@ -1,4 +1,4 @@
-package partition
+package pair
 
 import (
 	"slices"
@@ -13,7 +13,7 @@ const maxWriterRuns = 1024
 
 // seriesWriters describes the senders of a series since its creation. The zero value means that they are unknown.
 type seriesWriters struct {
-	// sender is unknownSender if there are several.
+	// sender is SeveralSenders if there are several.
 	sender SenderID
 	// isImported is set if the first sender, and the second if there is one, began with an import.
 	isImported bool
@@ -29,19 +29,19 @@ type writerRun struct {
 // cannot tell a pair from two imports of one sender.
 type writerTable []writerRun
 
-// addNewSeries follows the creation of the series of write from firstID to before endID.
-func (t *writerTable) addNewSeries(write *writeCommand, firstID, endID store.SeriesID) {
-	creators := make([]SenderID, endID-firstID)
-	for index, id := range write.references {
-		if id >= firstID && id < endID {
-			creators[id-firstID] = write.senders[index]
+// ObserveNewSeries follows the creation of the series from firstID on, by a write with the parallel ids and senders.
+func (t *Tracker) ObserveNewSeries(firstID store.SeriesID, ids []store.SeriesID, senders []SenderID, isImport bool) {
+	creators := make([]SenderID, t.Store.GetNextSeriesID()-firstID)
+	for index := 0; index < len(ids) && len(creators) > 0; index++ {
+		if id := ids[index]; id >= firstID && int(id-firstID) < len(creators) {
+			creators[id-firstID] = senders[index]
 		}
 	}
 	for offset, sender := range creators {
 		id := firstID + store.SeriesID(offset)
-		*t = appendWriterRun(*t, writerRun{id, id + 1, seriesWriters{sender, write.flags&FromArchive != 0}})
+		t.writers = appendWriterRun(t.writers, writerRun{id, id + 1, seriesWriters{sender, isImport}})
 	}
-	t.removeOldestRuns()
+	t.writers.removeOldestRuns()
 }
 
 // appendWriterRun omits a run that is empty or has no sender, and merges equal neighbors.
@@ -63,11 +63,11 @@ func (t *writerTable) observeSender(id store.SeriesID, sender SenderID, isImport
 		return writers
 	}
 	run := (*t)[index]
-	if run.sender == sender || run.sender == unknownSender {
+	if run.sender == sender || run.sender == SeveralSenders {
 		return run.seriesWriters
 	}
 	if sender != 0 {
-		writers = seriesWriters{unknownSender, run.isImported && isImport}
+		writers = seriesWriters{SeveralSenders, run.isImported && isImport}
 	}
 	start, end := max(index-1, 0), min(index+2, len(*t))
 	parts := []writerRun{{run.start, id, run.seriesWriters}, {id, id + 1, writers}, {id + 1, run.end, run.seriesWriters}}

@@ -1,4 +1,4 @@
-package partition
+package pair
 
 import (
 	"cmp"
@@ -7,47 +7,37 @@ import (
 	"panedb/internal/store"
 )
 
-// FromArchive is a flag of the Samples of an import or a restore, and needs topology.ClusterVersion2.
-// Their pages arrive in any order, so they take no part in an election. Instead, where a series
-// of redundant senders already has samples, the scrapes of another sender are not saved again.
-const FromArchive store.Flags = 1 << 6
+// The pages of an import or a restore arrive in any order, so they take no part in an election. Instead, where
+// a series of redundant senders already has samples, the scrapes of another sender are not saved again.
 
 // minDoubledCount samples between consecutive stored scrapes show another sender. One can be an irregular scrape.
 const minDoubledCount = 2
 
-// findImportedRun returns the end of the ascending samples of one series and sender from start on,
-// and whether the series can have samples of a redundant sender.
-func (r *Replica) findImportedRun(write *writeCommand, start int) (end int, isRedundant bool) {
-	id, sender := write.references[start], write.getSender(start)
-	end = start + 1
-	for end < len(write.references) && write.references[end] == id && write.getSender(end) == sender && write.timestamps[end] > write.timestamps[end-1] {
-		end++
-	}
-	writers := r.senders.writers.observeSender(id, sender, true)
-	isSole := sender != 0 && writers.sender == sender
-	return end, id != store.NoSeries && !isSole && (sender != 0 || r.senders.hasElection(id))
-}
-
-// deduplicateImportedRun sets the outcomes of the samples that are close to a stored one of another
+// DeduplicateImportedRun returns the indexes of the ascending timestamps that are close to a stored one of another
 // sender. The store has no senders, so that needs evidence: the election has recently heard another sender, or
 // two have imported the series and most of the run is close, or most of the close samples lie between two consecutive
-// stored scrapes. The pages of one sender only adjoin each other or fill each other's gaps. Every earlier sample
-// of the log must be in the store.
-func (r *Replica) deduplicateImportedRun(id store.SeriesID, sender SenderID, timestamps []int64, outcomes []store.Outcome) {
+// stored scrapes. The pages of one sender only adjoin each other or fill each other's gaps.
+// sender is 0 in a restore. flush is that of Elect.
+func (t *Tracker) DeduplicateImportedRun(id store.SeriesID, sender SenderID, timestamps []int64, flush func()) (indexes []int) {
+	writers := t.writers.observeSender(id, sender, true)
+	if isSole := sender != 0 && writers.sender == sender; isSole || (sender == 0 && !t.hasElection(id)) {
+		return nil
+	}
+	flush()
 	first, last := timestamps[0], timestamps[len(timestamps)-1]
 	interval, hasOtherSender := computeMedianGap(timestamps), false
-	if election := r.senders.findSeries(id); election != nil && election.interval != 0 {
+	if election := t.findSeries(id); election != nil && election.interval != 0 {
 		interval = min(cmp.Or(interval, maxScrapeInterval), int64(election.interval))
-		hasOtherSender = first > r.LastBarrier().Watermark-r.GetLateness() &&
+		hasOtherSender = first > t.watermark-t.lateness &&
 			slices.ContainsFunc(election.listSenders(), func(other senderState) bool { return other.id != sender })
 	}
-	writers := r.senders.writers.observeSender(id, sender, true)
-	isPair := sender != 0 && writers.sender == unknownSender
+	writers = t.writers.observeSender(id, sender, true) // The first call may have evicted the series.
+	isPair := sender != 0 && writers.sender == SeveralSenders
 	isImportedPair := isPair && writers.isImported
 	if isImportedPair {
 		interval = cmp.Or(interval, assumedInterval)
 	}
-	stored := r.store.ListTimestamps(id, first-2*interval, last+2*interval)
+	stored := t.Store.ListTimestamps(id, first-2*interval, last+2*interval)
 	interval = min(interval, cmp.Or(computeMedianGap(stored), interval))
 	spacing := interval * 3 / 4
 
@@ -56,7 +46,7 @@ func (r *Replica) deduplicateImportedRun(id store.SeriesID, sender SenderID, tim
 	for index, timestamp := range timestamps {
 		next, isStored := slices.BinarySearch(stored, timestamp)
 		if isStored && isPair {
-			outcomes[index] = deduplicated // Replicas evaluate their rules at equal times, with different results.
+			indexes = append(indexes, index) // Replicas evaluate their rules at equal times, with different results.
 		}
 		hasPrevious, hasNext := next > 0, next < len(stored)
 		if isStored || ((!hasPrevious || timestamp-stored[next-1] > spacing) && (!hasNext || stored[next]-timestamp > spacing)) {
@@ -70,16 +60,15 @@ func (r *Replica) deduplicateImportedRun(id store.SeriesID, sender SenderID, tim
 	}
 	// Every sender of the election differs from that of a restore, whose own last page may be what the run continues.
 	if (hasOtherSender && (sender != 0 || precedesStored)) || (isImportedPair && 2*len(closeIndexes) > len(timestamps)) || (doubledCount >= minDoubledCount && 2*doubledCount > len(closeIndexes)) {
-		for _, index := range closeIndexes {
-			outcomes[index] = deduplicated
-		}
+		indexes = append(indexes, closeIndexes...)
 		// The other sender's next scrape may be in a later page, and would be too few to show anything there.
 		if count := len(closeIndexes); count > 0 && isImportedPair {
 			if next := closeIndexes[count-1] + 1; next == len(timestamps)-1 && timestamps[next]-stored[len(stored)-1] < interval && timestamps[next] > stored[len(stored)-1] {
-				outcomes[next] = deduplicated
+				indexes = append(indexes, next)
 			}
 		}
 	}
+	return indexes
 }
 
 // computeMedianGap returns the median gap of ascending timestamps, at most maxScrapeInterval, or 0 if they have no gap.
@@ -93,11 +82,4 @@ func computeMedianGap(timestamps []int64) int64 {
 	}
 	slices.Sort(gaps)
 	return min(gaps[(len(gaps)-1)/2], maxScrapeInterval)
-}
-
-func (w *writeCommand) getSender(index int) SenderID {
-	if len(w.senders) == 0 {
-		return 0
-	}
-	return w.senders[index]
 }

@@ -1,4 +1,4 @@
-package partition
+package pair
 
 import (
 	"cmp"
@@ -6,18 +6,18 @@ import (
 	"slices"
 )
 
-// Redundant senders scrape the same series, and differ only in a replica label. Each series takes
-// the values of one of them at a time. The election is per series because nothing else shows which
-// senders are redundant: two pairs can share a job, an instance and their replica names. It reads
-// the timestamps of every sender's samples, saved or not, and so follows from the log.
-//
-//   - A value is dropped only if a saved one is within getMinSpacing, or if the elected sender is
-//     about to deliver one.
-//   - A stale marker ends only its sender. The series ends once every sender has ended or is overdue.
-//
-// A standby that scrapes within takeoverDelay after the elected sender could take over only
-// with its third sample after that sender's last. The series is therefore handed over to it
-// while both are alive, which leaves the roles in which the second sample suffices.
+// Durations in milliseconds.
+const (
+	// takeoverDelay is how long after its expected timestamp a sample of the elected
+	// sender is awaited. It exceeds Prometheus's batch_send_deadline.
+	takeoverDelay = 6_000
+	// assumedInterval applies until a series has two samples.
+	assumedInterval = 20_000
+	// handoverCooldown keeps three senders, or jitter, from causing a handover at every scrape.
+	handoverCooldown = 600_000
+	// A delta that is shorter than minExportInterval says nothing about the interval of its sender.
+	minExportInterval = 20
+)
 
 const (
 	// maxSenders of a series are tracked. Another replaces the standby that was heard least recently.
@@ -38,8 +38,8 @@ func (s *senderState) hasEnded() bool { return s.markerTime > s.lastTime }
 
 func (s *senderState) getNewestTime() int64 { return max(s.lastTime, s.markerTime) }
 
-// seriesSenders is the election of one series. The zero value has no sender.
-type seriesSenders struct {
+// election is the election of one series. The zero value has no sender.
+type election struct {
 	// senders has the elected one first, and the unused ones last.
 	senders [maxSenders]senderState
 	// newest is the timestamp of the newest saved value. foreignNewest bounds those of the standbys.
@@ -50,16 +50,14 @@ type seriesSenders struct {
 	lags [maxSenders]uint8
 	// isHandedOver is set if the elected sender replaced a live one. isEnded is set if a stale marker follows newest.
 	isHandedOver, isEnded bool
-	// isForwarded is set while the senders forward the same deltas; see isCopy.
-	isForwarded bool
-	// generation is that of the senderTable at the last sample.
+	// generation is that of the Tracker at the last sample.
 	generation uint8
 }
 
 // valueLookup reports whether the series has a saved sample in [minTime, maxTime] that is no stale marker.
 type valueLookup func(minTime, maxTime int64) bool
 
-func (e *seriesSenders) listSenders() []senderState {
+func (e *election) listSenders() []senderState {
 	count := 0
 	for count < maxSenders && e.senders[count].id != 0 {
 		count++
@@ -68,7 +66,7 @@ func (e *seriesSenders) listSenders() []senderState {
 }
 
 // findSender returns the index of a sender, which it adds if necessary.
-func (e *seriesSenders) findSender(id SenderID) int {
+func (e *election) findSender(id SenderID) int {
 	known := e.listSenders()
 	if index := slices.IndexFunc(known, func(s senderState) bool { return s.id == id }); index >= 0 {
 		return index
@@ -89,24 +87,24 @@ func (e *seriesSenders) findSender(id SenderID) int {
 	return index
 }
 
-func (e *seriesSenders) getInterval() int64 { return cmp.Or(int64(e.interval), assumedInterval) }
+func (e *election) getInterval() int64 { return cmp.Or(int64(e.interval), assumedInterval) }
 
 // getMinSpacing exceeds half an interval, so that no scrape is saved twice and a small
 // offset between the senders' clocks cannot make a counter decrease. It allows for jitter.
-func (e *seriesSenders) getMinSpacing() int64 { return e.getInterval() * 3 / 4 }
+func (e *election) getMinSpacing() int64 { return e.getInterval() * 3 / 4 }
 
 // isOverdueAt reports whether a sender has missed a value before timestamp.
-func (e *seriesSenders) isOverdueAt(sender *senderState, timestamp int64) bool {
+func (e *election) isOverdueAt(sender *senderState, timestamp int64) bool {
 	return timestamp > sender.lastTime+e.getInterval()+takeoverDelay
 }
 
 // electValue reports whether a value of the sender at index is saved. isPreferred is set for the
 // sender that has created the other new series of the producer. duration is that of a delta, or negative.
 // isNewestStored is false if the value at e.newest may be deleted.
-func (e *seriesSenders) electValue(index int, timestamp, duration int64, isPreferred, isNewestStored bool, hasValue valueLookup) (isSaved bool) {
+func (e *election) electValue(index int, timestamp, duration int64, isPreferred, isNewestStored bool, hasValue valueLookup) (isSaved bool) {
 	e.observeValue(index, timestamp)
 	spacing, elected := e.getMinSpacing(), &e.senders[0]
-	if duration >= maxShortDuration { // The gaps of a shuffled backlog, or of a sparse series, overstate the interval.
+	if duration >= minExportInterval { // The gaps of a shuffled backlog, or of a sparse series, overstate the interval.
 		spacing = min(spacing, duration*3/4)
 	}
 	switch {
@@ -132,7 +130,22 @@ func (e *seriesSenders) electValue(index int, timestamp, duration int64, isPrefe
 	return true
 }
 
-func (e *seriesSenders) recordSavedValue(index int, timestamp int64) {
+// isSentByBoth reports whether the series has two senders, and the last value of the one that is not at index is at timestamp.
+func (e *election) isSentByBoth(index int, timestamp int64) bool {
+	return e.senders[1].id != 0 && e.senders[2].id == 0 && e.senders[1-index].lastTime == timestamp && e.senders[1-index].id != SeveralSenders
+}
+
+// acceptForwardedValue replaces electValue for a value that only an equal timestamp can duplicate.
+func (e *election) acceptForwardedValue(index int, timestamp int64, isNewestStored bool, hasValue valueLookup) (isSaved bool) {
+	e.observeValue(index, timestamp)
+	if (timestamp == e.newest && isNewestStored) || (timestamp <= e.newest && hasValue(timestamp, timestamp)) {
+		return false
+	}
+	e.recordSavedValue(index, timestamp)
+	return true
+}
+
+func (e *election) recordSavedValue(index int, timestamp int64) {
 	if index != 0 {
 		e.foreignNewest = max(e.foreignNewest, timestamp)
 	}
@@ -143,7 +156,7 @@ func (e *seriesSenders) recordSavedValue(index int, timestamp int64) {
 
 // isHandoverDue reports whether a standby's value at timestamp closely follows the last or the next
 // scrape of the elected sender. With a shorter interval, each sender could follow the other.
-func (e *seriesSenders) isHandoverDue(timestamp int64) bool {
+func (e *election) isHandoverDue(timestamp int64) bool {
 	interval, delay := int64(e.interval), timestamp-e.senders[0].lastTime
 	if interval <= 2*takeoverDelay || (e.isHandedOver && timestamp <= e.foreignNewest+handoverCooldown) {
 		return false
@@ -152,7 +165,7 @@ func (e *seriesSenders) isHandoverDue(timestamp int64) bool {
 }
 
 // electSender returns the new index of the sender.
-func (e *seriesSenders) electSender(index int, isHandover bool) int {
+func (e *election) electSender(index int, isHandover bool) int {
 	e.senders[0], e.senders[index] = e.senders[index], e.senders[0]
 	e.repeatCounts[0], e.repeatCounts[index] = e.repeatCounts[index], e.repeatCounts[0]
 	e.lags[0], e.lags[index] = e.lags[index], e.lags[0]
@@ -161,13 +174,13 @@ func (e *seriesSenders) electSender(index int, isHandover bool) int {
 }
 
 // getPauseEnd returns the time up to which a value of another sender cancels a stale marker.
-func (e *seriesSenders) getPauseEnd(markerTime int64) int64 {
+func (e *election) getPauseEnd(markerTime int64) int64 {
 	return markerTime + e.getInterval() + takeoverDelay
 }
 
 // observeMarker records a stale marker of the sender at index, and reports whether the sender is alone,
 // or the marker starts a pause between saved values. Otherwise takeDueMarker decides.
-func (e *seriesSenders) observeMarker(index int, timestamp int64, hasValue valueLookup) (isSaved bool) {
+func (e *election) observeMarker(index int, timestamp int64, hasValue valueLookup) (isSaved bool) {
 	sender, isAlone := &e.senders[index], e.senders[1].id == 0
 	if timestamp <= sender.lastTime || timestamp < sender.markerTime {
 		// It arrives out of order, and counts only if the series has paused there.
@@ -179,7 +192,7 @@ func (e *seriesSenders) observeMarker(index int, timestamp int64, hasValue value
 }
 
 // findPendingMarker returns the timestamp of the first unsaved marker that follows the values of all senders.
-func (e *seriesSenders) findPendingMarker() (markerTime int64, isPending bool) {
+func (e *election) findPendingMarker() (markerTime int64, isPending bool) {
 	senders, lastTime := e.listSenders(), e.newest
 	for index := range senders {
 		lastTime = max(lastTime, senders[index].lastTime)
@@ -196,7 +209,7 @@ func (e *seriesSenders) findPendingMarker() (markerTime int64, isPending bool) {
 // takeDueMarker returns the timestamp of the marker that the caller must save, if one is pending and
 // every sender has ended or is silent at now. The last value of an overdue sender holds until
 // just before its next scrape, which may only be late.
-func (e *seriesSenders) takeDueMarker(now int64) (markerTime int64, isDue bool) {
+func (e *election) takeDueMarker(now int64) (markerTime int64, isDue bool) {
 	if markerTime, isDue = e.findPendingMarker(); !isDue {
 		return 0, false
 	}
@@ -215,7 +228,7 @@ func (e *seriesSenders) takeDueMarker(now int64) (markerTime int64, isDue bool) 
 
 // takeMarkerBefore is takeDueMarker before a value at timestamp, which would cancel the marker. A
 // pause of one scrape is left to a sender that may only be late.
-func (e *seriesSenders) takeMarkerBefore(timestamp int64) (markerTime int64, isDue bool) {
+func (e *election) takeMarkerBefore(timestamp int64) (markerTime int64, isDue bool) {
 	if markerTime, isPending := e.findPendingMarker(); !isPending || timestamp <= e.getPauseEnd(markerTime) {
 		return 0, false
 	}

@@ -1,4 +1,5 @@
-package partition
+// Package seriespage keeps state per series in pages of consecutive series IDs. An unused page is nil.
+package seriespage
 
 import (
 	"math"
@@ -6,10 +7,8 @@ import (
 	"panedb/internal/wire"
 )
 
-// State per series is kept in pages of consecutive series IDs. An unused page is nil.
-
-// getOrCreatePage returns (*pages)[index], which it first allocates if needed.
-func getOrCreatePage[Page any](pages *[]*Page, index uint32) *Page {
+// GetOrCreate returns (*pages)[index], which it first allocates if needed.
+func GetOrCreate[Page any](pages *[]*Page, index uint32) *Page {
 	if missing := int(index) + 1 - len(*pages); missing > 0 {
 		*pages = append(*pages, make([]*Page, missing)...)
 	}
@@ -19,8 +18,8 @@ func getOrCreatePage[Page any](pages *[]*Page, index uint32) *Page {
 	return (*pages)[index]
 }
 
-// encodePages appends (pageIndex+1 page)* 0.
-func encodePages[Page any](encoder *wire.Encoder, pages []*Page, encodePage func(*Page)) {
+// Encode appends (pageIndex+1 page)* 0.
+func Encode[Page any](encoder *wire.Encoder, pages []*Page, encodePage func(*Page)) {
 	for index, page := range pages {
 		if page != nil {
 			encoder.Count(index + 1)
@@ -30,13 +29,14 @@ func encodePages[Page any](encoder *wire.Encoder, pages []*Page, encodePage func
 	encoder.Count(0)
 }
 
-func decodePages[Page any](decoder *wire.Decoder, pageLength uint64, decodePage func(*Page)) (pages []*Page) {
+// Decode reads what Encode wrote.
+func Decode[Page any](decoder *wire.Decoder, pageLength uint64, decodePage func(*Page)) (pages []*Page) {
 	for number := decoder.Uvarint(); number != 0; number = decoder.Uvarint() {
 		if number-1 > math.MaxUint32/pageLength {
 			decoder.Failf("page %d of %d series is beyond the last series ID", number-1, pageLength)
 			return nil
 		}
-		decodePage(getOrCreatePage(&pages, uint32(number-1)))
+		decodePage(GetOrCreate(&pages, uint32(number-1)))
 	}
 	return pages
 }

@@ -26,26 +26,17 @@ func (p *pairTest) sendShortSeries(count int, offset int64, hasMarker bool) {
 	require.Nil(p.t, applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))))
 }
 
-func (p *pairTest) countElections() (count int) {
-	for _, page := range p.local.senders.pages {
-		if page != nil {
-			count += len(page.series)
-		}
-	}
-	return count
-}
-
 func TestElectionsOfShortLivedSeriesAreBounded(t *testing.T) {
 	const countPerPane = 500
 	for hasMarker, limit := range map[bool]int{true: minEvictionThreshold, false: countPerPane * 18} {
 		p := newPairTest(t)
 		for offset := int64(0); offset < p.local.GetLateness(); offset += 15_000 {
 			p.sendShortSeries(countPerPane, offset, hasMarker)
-			require.LessOrEqual(t, p.countElections(), limit)
+			require.LessOrEqual(t, p.local.pairs.CountElections(), limit)
 			p.advanceWatermark(offset)
 		}
 		p.finishSeries()
-		require.False(t, slices.ContainsFunc(p.local.senders.pages, func(page *senderPage) bool { return page != nil }))
+		require.Zero(t, p.local.pairs.CountElections())
 	}
 }
 
@@ -56,7 +47,7 @@ func TestElectionOfALateBacklogIsNotEvicted(t *testing.T) {
 		p.send(0, listScrapes(1, 15_000, 0, scrape, scrape+1)...)
 		p.send(0, listScrapes(2, 15_000, 7_000, scrape, scrape+1)...)
 		p.sendShortSeries(minEvictionThreshold, 0, true)
-		require.Equal(t, 1, p.countElections())
+		require.Equal(t, 1, p.local.pairs.CountElections())
 	}
 	values, _ := p.finishSeries()
 	require.Len(t, values, 10)
@@ -69,7 +60,7 @@ func TestEvictedPairLosesNoScrapeOfItsBacklog(t *testing.T) {
 		p.advanceWatermark(offset)
 	}
 	p.sendShortSeries(minEvictionThreshold, 300_000, true)
-	require.Zero(t, p.countElections())
+	require.Zero(t, p.local.pairs.CountElections())
 	p.deliverLive(append(listScrapes(1, 15_000, 0, 5, 10), listScrapes(2, 15_000, 7_000, 5, 10)...), nil)
 	values, _ := p.finishSeries()
 	require.Len(t, values, 10)
@@ -93,7 +84,7 @@ func TestEvictedElectionIsRestored(t *testing.T) {
 			p := newPairTest(t)
 			p.deliverLive(test.before, nil)
 			p.sendShortSeries(minEvictionThreshold, 150_000, true)
-			require.Zero(t, p.countElections())
+			require.Zero(t, p.local.pairs.CountElections())
 			p.restart()
 			p.deliverLive(test.after, nil)
 			values, markers := p.finishSeries()
@@ -115,6 +106,6 @@ func TestRetiredSeriesGetsNoElection(t *testing.T) {
 		applyCommand(p.local, EncodeEpochBarrier(topology.ClusterVersion2, epoch, epoch.Watermark-3_600_000, newDefaultRequest(epoch.Watermark)))
 	}
 	require.Equal(t, 1, applyCommand(p.local, delayed).(*WriteResult).Retry.Total)
-	require.Zero(t, p.local.senders.electionCount)
-	require.Empty(t, p.local.elections.preferred)
+	require.Zero(t, p.local.pairs.CountElections())
+	require.Equal(t, []byte{0, 0}, encodeLegacyElections(p.local), "no preferred sender")
 }

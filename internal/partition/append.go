@@ -1,0 +1,61 @@
+package partition
+
+import "panedb/internal/store"
+
+// appender appends the samples of one write in the order of the command, so that the first of two
+// samples with one series and timestamp stays. It passes consecutive floats to the store together.
+type appender struct {
+	*applyScratch
+	replica *Replica
+	write   *writeCommand
+	// nextIndex is the first sample that has been neither appended nor skipped.
+	nextIndex int
+}
+
+// appendSamples sets the outcomes that are still store.Saved.
+func (r *Replica) appendSamples(scratch *applyScratch) {
+	write := &scratch.command
+	a := appender{applyScratch: scratch, replica: r, write: write}
+	scratch.recordedIndexes, scratch.redundantIndexes = scratch.recordedIndexes[:0], scratch.redundantIndexes[:0]
+	if !r.hasVersion3 {
+		a.prepareLegacyWrite()
+		defer a.trimLegacyDeltas()
+	}
+	r.store.PreloadSamples(write.references, write.timestamps)
+	defer r.store.ReleasePreloadedSamples()
+	count, importedRunEnd := max(len(write.histograms), len(write.senders), len(write.deltas), len(write.instruments)), 0
+	isImport := r.pairs.IsStarted() && write.flags&FromArchive != 0
+	if isImport {
+		count = len(a.outcomes)
+	}
+	for index, id := range write.references[:count] {
+		switch outcome := a.outcomes[index]; {
+		case outcome == contested:
+			a.resolveContest(index)
+		case outcome != store.Saved || id == store.NoSeries:
+		case isImport && index == importedRunEnd:
+			importedRunEnd = a.deduplicateImportedRun(index)
+		case !isImport && r.pairs.IsStarted() && write.getSender(index) != 0:
+			a.electSample(index)
+		}
+		importedRunEnd = max(importedRunEnd, index+1)
+		if r.hasVersion3 && write.getDeltaTag(index) != 0 && a.outcomes[index] == store.Saved && id != store.NoSeries {
+			a.placeDelta(index)
+		}
+		if isSkipped := a.outcomes[index] != store.Saved; isSkipped || write.isHistogram(index) {
+			a.appendFloatsBefore(index)
+			if a.nextIndex++; !isSkipped {
+				a.outcomes[index] = r.store.AppendHistogram(id, write.timestamps[index], write.histograms[index], write.flags)
+			}
+		}
+	}
+	a.appendFloatsBefore(len(a.outcomes))
+	a.confirmDeltas()
+}
+
+func (a *appender) appendFloatsBefore(end int) {
+	if write, start := a.write, a.nextIndex; start < end {
+		a.replica.store.AppendBatch(write.timestamps[start:end], write.references[start:end], write.values[start:end], a.outcomes[start:end], write.flags)
+	}
+	a.nextIndex = end
+}

@@ -1,0 +1,63 @@
+// Package delta gives each OTLP delta of a series a timestamp of its own, and finds it again for a resend.
+//
+// The store takes an equal value at a saved timestamp for a resend, but two deltas can end in one
+// millisecond. So a Table has the identity of every saved delta of the lateness window. Older
+// deltas are refused, and need none.
+package delta
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// MaxShift is the most milliseconds by which a delta is stored after its end.
+const MaxShift = 16
+
+// Tag describes a sample that is a delta, and is 0 for any other.
+type Tag uint64
+
+// NewTag takes a hash of what tells the delta from others of its series, and the milliseconds
+// from its start to its end, which are negative if it has no interval.
+func NewTag(identity uint64, duration int64) Tag {
+	return Tag(1 + identity%math.MaxUint32).WithDuration(duration)
+}
+
+// WithDuration returns a Tag with the same identity.
+func (t Tag) WithDuration(duration int64) Tag {
+	return Tag(min(max(duration, -1), math.MaxInt32)+1)<<32 | Tag(t.getIdentity())
+}
+
+// GetDuration returns -1 for a sample with no interval.
+func (t Tag) GetDuration() int64 { return int64(t>>32) - 1 }
+
+func (t Tag) getIdentity() uint32 { return uint32(t) }
+
+// Record is the delta that is saved at Timestamp.
+type Record struct {
+	Timestamp int64
+	Tag       Tag
+	Sender    uint32 // the pair.SenderID that delivered it first
+	shift     uint8
+}
+
+// GetEnd returns the timestamp that the sender gave the delta.
+func (r *Record) GetEnd() int64 { return r.Timestamp - int64(r.shift) }
+
+// Search returns the index of the first of the ascending records from timestamp on.
+func Search(records []Record, timestamp int64) (index int, isEqual bool) {
+	if count := len(records); count == 0 || records[count-1].Timestamp < timestamp {
+		return count, false
+	}
+	return slices.BinarySearchFunc(records, timestamp, func(record Record, target int64) int { return cmp.Compare(record.Timestamp, target) })
+}
+
+// Find returns the one of the ascending records that has end and the identity of tag, or nil.
+func Find(records []Record, end int64, tag Tag) *Record {
+	for index, _ := Search(records, end); index < len(records) && records[index].Timestamp <= end+MaxShift; index++ {
+		if records[index].Tag.getIdentity() == tag.getIdentity() {
+			return &records[index]
+		}
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package delta
+
+import (
+	"maps"
+	"slices"
+	"unsafe"
+
+	"panedb/internal/store"
+	"panedb/internal/store/runs"
+	"panedb/internal/wire"
+)
+
+const (
+	recordBytes = int(unsafe.Sizeof(Record{}))
+	seriesBytes = 64 // of an entry of Table.records
+)
+
+// Table holds the records of one partition. The zero value is empty. It is not safe for concurrent use.
+type Table struct {
+	// records are ascending. When those before the lateness window are removed depends on
+	// capacities, which differ between replicas, so they must not affect a decision.
+	records   map[store.SeriesID][]Record
+	sizeBytes int
+}
+
+// GetSizeBytes returns the memory of the table.
+func (t *Table) GetSizeBytes() int { return t.sizeBytes }
+
+// ListRecords returns those of a series from minTime on. They are valid until the table changes.
+func (t *Table) ListRecords(id store.SeriesID, minTime int64) []Record {
+	records := t.records[id]
+	first, _ := Search(records, minTime)
+	return records[first:]
+}
+
+// Placement is the result of Table.Place.
+type Placement byte
+
+// The placements.
+const (
+	// Added means that the delta has a new record, which the caller must Remove unless the sample is new to the store.
+	Added Placement = iota
+	// Known means that the delta has a record already.
+	Known
+	// Full means that other deltas have all timestamps up to MaxShift.
+	Full
+)
+
+// Place returns the record at whose Timestamp the caller must append a delta, given one with its end.
+// That must not precede oldestTime, the start of the lateness window. A sample without a
+// record, such as a restored one, may be this delta, so it is left to the store to compare their values.
+func (t *Table) Place(id store.SeriesID, added Record, oldestTime int64) (Record, Placement) {
+	records := t.records[id]
+	if known := Find(records, added.Timestamp, added.Tag); known != nil {
+		return *known, Known
+	}
+	index, _ := Search(records, added.Timestamp)
+	for ; index < len(records) && records[index].Timestamp == added.Timestamp; index++ {
+		if added.shift == MaxShift {
+			return added, Full
+		}
+		added.Timestamp, added.shift = added.Timestamp+1, added.shift+1
+	}
+	if len(records) == cap(records) {
+		expiredCount, _ := Search(records, oldestTime)
+		records, index = cloneWithSlack(records[expiredCount:]), index-expiredCount
+	}
+	t.setRecords(id, slices.Insert(records, index, added))
+	return added, Added
+}
+
+func cloneWithSlack(records []Record) []Record {
+	return append(slices.Grow([]Record(nil), len(records)*5/4+1), records...)
+}
+
+// Remove deletes the record of a series at timestamp.
+func (t *Table) Remove(id store.SeriesID, timestamp int64) {
+	if index, isFound := Search(t.records[id], timestamp); isFound {
+		t.setRecords(id, slices.Delete(t.records[id], index, index+1))
+	}
+}
+
+func (t *Table) setRecords(id store.SeriesID, records []Record) {
+	if previous, isKnown := t.records[id]; isKnown {
+		t.sizeBytes -= seriesBytes + cap(previous)*recordBytes
+	}
+	if len(records) == 0 {
+		delete(t.records, id)
+		return
+	}
+	if t.records == nil {
+		t.records = map[store.SeriesID][]Record{}
+	}
+	t.records[id], t.sizeBytes = records, t.sizeBytes+seriesBytes+cap(records)*recordBytes
+}
+
+// RemoveDeleted follows a deletion from the series ids. It removes the records whose samples are no longer in samples.
+func (t *Table) RemoveDeleted(ids runs.List, samples *store.Store) {
+	for id, records := range t.records {
+		if ids.Contains(id) {
+			stored := samples.ListTimestamps(id, records[0].Timestamp, records[len(records)-1].Timestamp)
+			t.setRecords(id, slices.DeleteFunc(records, func(record Record) bool {
+				_, isStored := slices.BinarySearch(stored, record.Timestamp)
+				return !isStored
+			}))
+		}
+	}
+}
+
+// ExpireSeries removes the series that have no record from oldestTime on.
+func (t *Table) ExpireSeries(oldestTime int64) {
+	previous := t.records
+	*t = Table{} // A map does not shrink.
+	for id, records := range previous {
+		if records[len(records)-1].Timestamp >= oldestTime {
+			t.setRecords(id, records)
+		}
+	}
+}
+
+// ExpireRecords frees the memory of the series of which most records precede oldestTime.
+func (t *Table) ExpireRecords(oldestTime int64) {
+	for id, records := range t.records {
+		if kept := t.ListRecords(id, oldestTime); len(kept) < cap(records)/2 {
+			t.setRecords(id, cloneWithSlack(kept))
+		}
+	}
+}
+
+// Encode appends: count (id:4 count (gap:varint identity:4 duration:varint sender shift:byte)*)*, by ID.
+func (t *Table) Encode(encoder *wire.Encoder) {
+	t.encodeRecords(encoder, func(record, previous Record) {
+		encoder.Varint(record.Timestamp - previous.Timestamp)
+		encoder.Uint32(record.Tag.getIdentity())
+		encoder.Varint(record.Tag.GetDuration())
+		encoder.Uvarint(uint64(record.Sender))
+		encoder.Byte(record.shift)
+	})
+}
+
+// Decode reads what Encode wrote.
+func (t *Table) Decode(decoder *wire.Decoder) {
+	t.decodeRecords(decoder, func(previous Record) Record {
+		return Record{previous.Timestamp + decoder.Varint(), Tag(decoder.Uint32()).WithDuration(decoder.Varint()), uint32(decoder.Uvarint()), decoder.Byte()}
+	})
+}
+
+func (t *Table) encodeRecords(encoder *wire.Encoder, encodeRecord func(record, previous Record)) {
+	encoder.Count(len(t.records))
+	for _, id := range slices.Sorted(maps.Keys(t.records)) {
+		records, previous := t.records[id], Record{}
+		encoder.Uint32(id)
+		encoder.Count(len(records))
+		for _, record := range records {
+			encodeRecord(record, previous)
+			previous = record
+		}
+	}
+}
+
+func (t *Table) decodeRecords(decoder *wire.Decoder, decodeRecord func(previous Record) Record) {
+	for range decoder.Count() {
+		id, records, previous := decoder.Uint32(), make([]Record, decoder.Count()), Record{}
+		for index := range records {
+			records[index] = decodeRecord(previous)
+			previous = records[index]
+		}
+		t.setRecords(id, records)
+	}
+}

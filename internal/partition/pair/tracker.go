@@ -1,0 +1,314 @@
+package pair
+
+import (
+	"cmp"
+	"maps"
+	"math"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"panedb/internal/partition/delta"
+	"panedb/internal/partition/seriespage"
+	"panedb/internal/store"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+)
+
+// SenderID is a hash of the replica labels of a sample, or 0 if it had none.
+type SenderID = uint32
+
+// SeveralSenders stands for two or more senders of one series, whose IDs are not known.
+const SeveralSenders SenderID = math.MaxUint32
+
+// Durations in milliseconds.
+const (
+	// unknownIntervalTimeout is how long an election waits for the second scrape of a sender.
+	unknownIntervalTimeout = 65 * 60_000
+	// newSeriesWindow is how long the new series of a producer prefer one sender.
+	newSeriesWindow = 60_000
+)
+
+// Sample is one sample of a write.
+type Sample struct {
+	Series    store.SeriesID
+	Sender    SenderID
+	Producer  store.ProducerID
+	Timestamp int64
+	Value     float64
+	Histogram *histogram.FloatHistogram // nil for a float
+	// Delta is 0 unless the sample is an OTLP delta. Elect may give it an interval.
+	Delta         delta.Tag
+	ReplicaDeltas topology.ReplicaDeltas
+	IsMarker      bool
+}
+
+// Verdict is the decision on a Sample.
+type Verdict byte
+
+// The verdicts.
+const (
+	Saved Verdict = iota
+	Deduplicated
+	Ambiguous // a delta that needs a topology.ReplicaDeltas
+	Contested // see ResolveContest
+)
+
+// preferredSender is the sender that first created a series of a producer at timestamp.
+type preferredSender struct {
+	timestamp int64
+	sender    SenderID
+}
+
+// Tracker holds the elections of a partition. Its decisions depend only on the sequence of
+// calls. It is not safe for concurrent use. All methods but the codecs need the exported fields.
+type Tracker struct {
+	Store  *store.Store
+	Deltas *delta.Table
+	// HasVersion3 selects the rules of topology.ClusterVersion3.
+	HasVersion3 bool
+
+	isStarted           bool
+	watermark, lateness int64
+	// preferred makes series that start together, such as a histogram's buckets,
+	// elect one sender even if the parts of two senders' scrapes interleave.
+	preferred   map[store.ProducerID]preferredSender
+	legacyPages []*legacyPage
+	due         []Sample        // see TakeDueSamples
+	pages       []*electionPage // by SeriesID / electionPageLength; nil if unused
+	// Idle elections are evicted once electionCount exceeds evictionThreshold.
+	electionCount, evictionThreshold int
+	// generation counts the minutes of the cluster clock that have had a barrier, modulo 256.
+	generation       uint8
+	generationMinute int64
+	markers          markerQueue
+	writers          writerTable
+	// maxDeletedTime bounds each election.newest whose value a deletion may have removed.
+	maxDeletedTime int64
+}
+
+// ObserveDeletion follows a deletion of samples up to maxTime.
+func (t *Tracker) ObserveDeletion(maxTime int64) {
+	for _, page := range t.pages {
+		for index := 0; page != nil && index < len(page.series); index++ {
+			if newest := page.series[index].newest; newest <= maxTime {
+				t.maxDeletedTime = max(t.maxDeletedTime, newest)
+			}
+		}
+	}
+}
+
+func (t *Tracker) getPage(index uint32) *electionPage { return seriespage.GetOrCreate(&t.pages, index) }
+
+// findSeries returns the election of a series, or nil.
+func (t *Tracker) findSeries(id store.SeriesID) *election {
+	if index := int(id / electionPageLength); index < len(t.pages) && t.pages[index] != nil {
+		return t.pages[index].findElection(id % electionPageLength)
+	}
+	return nil
+}
+
+// HasEnded reports whether a series has an election, and a stale marker after its newest saved value.
+func (t *Tracker) HasEnded(id store.SeriesID) bool {
+	series := t.findSeries(id)
+	return series != nil && series.isEnded
+}
+
+// hasElection is true for an evicted election too.
+func (t *Tracker) hasElection(id store.SeriesID) bool {
+	index, position := int(id/electionPageLength), id%electionPageLength
+	return index < len(t.pages) && t.pages[index] != nil && (t.pages[index].usedBits.has(position) || t.pages[index].findEvictedGroup(position) != nil)
+}
+
+// CountElections returns the number of elections that are not evicted.
+func (t *Tracker) CountElections() int { return t.electionCount }
+
+// suggestSender makes the sender of a new series the preferred one of its producer, unless that has one.
+func (t *Tracker) suggestSender(producer store.ProducerID, sender SenderID, timestamp int64) {
+	if t.preferred == nil {
+		t.preferred = map[store.ProducerID]preferredSender{}
+	}
+	if _, hasPreference := t.preferred[producer]; !hasPreference {
+		t.preferred[producer] = preferredSender{timestamp, sender}
+	}
+}
+
+// Elect decides on a sample that has a sender and a series. It calls
+// flush, which must append the earlier samples of the write, before it reads the store.
+func (t *Tracker) Elect(sample *Sample, flush func()) Verdict {
+	id := sample.Series
+	series := t.findSeries(id)
+	if series == nil {
+		if t.Store.IsRetired(id) {
+			// The store answers store.Retry. Whether it still knows the producer depends on each replica's compactions.
+			return Saved
+		}
+		series = t.createElection(sample)
+	}
+	series.generation = t.generation
+	index := series.findSender(sample.Sender)
+	if series.senders[index].getNewestTime() == noTime {
+		t.writers.observeSender(id, sample.Sender, false)
+	}
+	hasValue := func(minTime, maxTime int64) bool {
+		flush()
+		return t.Store.HasValue(id, minTime, maxTime)
+	}
+	var verdict Verdict
+	if sample.IsMarker {
+		if series.isEnded && !t.isNewestStored(series) {
+			flush() // A deletion may have removed the saved marker.
+			series.isEnded = t.Store.HasSample(id, series.newest+1, math.MaxInt64/2)
+		}
+		verdict = t.electMarker(series, index, sample, hasValue)
+	} else {
+		series.observeLag(index, sample.Timestamp, t.watermark)
+		markerTime, hasPaused := series.takeMarkerBefore(sample.Timestamp)
+		verdict = t.electValue(series, index, sample, hasValue)
+		if hasPaused && !t.markers.deferMarker(series, deferredMarker{id, markerTime, min(series.getPauseEnd(markerTime), sample.Timestamp-1)}) {
+			t.addDueMarker(id, markerTime)
+		}
+	}
+	if _, isPending := series.findPendingMarker(); isPending {
+		t.pages[id/electionPageLength].mayHaveMarker = true
+	}
+	return verdict
+}
+
+func (t *Tracker) createElection(first *Sample) *election {
+	page := t.getPage(first.Series / electionPageLength)
+	series := page.getOrCreateElection(first.Series%electionPageLength, first.Timestamp)
+	t.electionCount++
+	t.suggestSender(first.Producer, first.Sender, first.Timestamp)
+	t.restoreElection(page, first.Series, series, first.Sender)
+	return series
+}
+
+// isNewestStored is false if a deletion may have removed the value at series.newest.
+func (t *Tracker) isNewestStored(series *election) bool { return series.newest > t.maxDeletedTime }
+
+func getVerdict(isSaved bool) Verdict {
+	if isSaved {
+		return Saved
+	}
+	return Deduplicated
+}
+
+func (t *Tracker) electMarker(series *election, index int, sample *Sample, hasValue valueLookup) Verdict {
+	marker := deferredMarker{sample.Series, sample.Timestamp, series.getPauseEnd(sample.Timestamp)}
+	isSaved := series.observeMarker(index, marker.timestamp, hasValue) && !t.markers.deferMarker(series, marker)
+	if markerTime, isDue := series.takeDueMarker(t.markers.overdueTime); isDue && markerTime == marker.timestamp {
+		isSaved = true
+	} else if isDue {
+		t.addDueMarker(marker.id, markerTime)
+	}
+	return getVerdict(isSaved)
+}
+
+func (t *Tracker) electValue(series *election, index int, sample *Sample, hasValue valueLookup) Verdict {
+	var isForwarded bool
+	switch {
+	case sample.Delta == 0:
+		isForwarded = series.isSentByBoth(index, sample.Timestamp)
+	case !t.HasVersion3:
+		isForwarded = series.inferForwarding(index, sample.Timestamp, sample.Delta, t.Deltas.ListLegacyRecords(sample.Series), hasValue)
+	case sample.ReplicaDeltas != topology.IndependentDeltas:
+		return t.acceptForwardedDelta(series, index, sample, hasValue)
+	default:
+		series.hasIntervals = series.hasIntervals || sample.Delta.GetDuration() >= 0
+	}
+	if sender := &series.senders[index]; series.isEmptyDelta(sample.Delta) {
+		// Its gap to the previous delta is no export interval, so observeValue must see none.
+		sender.lastTime = max(sender.lastTime, sample.Timestamp)
+	}
+	if isForwarded {
+		return getVerdict(series.acceptForwardedValue(index, sample.Timestamp, t.isNewestStored(series), hasValue))
+	}
+	isPreferred := series.interval == 0 && t.preferred[sample.Producer].sender == sample.Sender
+	return getVerdict(series.electValue(index, sample.Timestamp, sample.Delta.GetDuration(), isPreferred, t.isNewestStored(series), hasValue))
+}
+
+// TakeDueSamples returns the samples that the caller must save after a write or PrepareBarrier. They have no sender.
+func (t *Tracker) TakeDueSamples() (due []Sample) {
+	due, t.due = t.due, nil
+	return due
+}
+
+// PrepareBarrier precedes the barrier of request. It finds the samples that have become due, and forgets old elections.
+func (t *Tracker) PrepareBarrier(request watermark.Request) {
+	if !t.isStarted {
+		return
+	}
+	previousOverdueTime := t.markers.overdueTime
+	t.advanceGeneration(request.Clock)
+	t.markers.observeBarrier(request)
+	t.resolveDeferredMarkers(request.Watermark - request.Lateness)
+	if request.Watermark == t.watermark && t.markers.overdueTime == previousOverdueTime {
+		return
+	}
+	t.electionCount = 0
+	for pageIndex, page := range t.pages {
+		if page == nil {
+			continue
+		}
+		if page.mayHaveMarker {
+			t.takeDueMarkers(pageIndex, request.Watermark, request.Lateness)
+		}
+		page.expireElections(request.Watermark, request.Lateness)
+		t.electionCount += len(page.series)
+		if len(page.series)+len(page.evicted) == 0 {
+			t.pages[pageIndex] = nil
+		}
+	}
+	t.evictionThreshold = min(t.evictionThreshold, computeEvictionThreshold(t.electionCount))
+}
+
+// SetWindow gives a decoded Tracker the lateness window of the last barrier.
+func (t *Tracker) SetWindow(watermark, lateness int64) { t.watermark, t.lateness = watermark, lateness }
+
+// ApplyBarrier follows the saving of the samples that PrepareBarrier has found.
+func (t *Tracker) ApplyBarrier(watermark, lateness int64) {
+	if watermark != t.watermark {
+		t.expireLegacyElections(watermark - lateness)
+		maps.DeleteFunc(t.preferred, func(_ store.ProducerID, entry preferredSender) bool {
+			return entry.timestamp < watermark-newSeriesWindow
+		})
+	}
+	t.SetWindow(watermark, lateness)
+}
+
+// getOldestTime returns the start of the lateness window, or noTime before the first watermark.
+func (t *Tracker) getOldestTime() int64 {
+	if t.watermark == 0 {
+		return noTime
+	}
+	return t.watermark - t.lateness
+}
+
+func (t *Tracker) takeDueMarkers(pageIndex int, watermark, lateness int64) {
+	page := t.pages[pageIndex]
+	page.mayHaveMarker = false
+	for position, series := range page.iterateElections() {
+		now := t.markers.overdueTime
+		if markerTime, isPending := series.findPendingMarker(); !isPending {
+			continue
+		} else if markerTime < watermark-lateness {
+			now, series.lags = watermark, [maxSenders]uint8{} // It is about to be too late.
+		}
+		if markerTime, isDue := series.takeDueMarker(now); isDue {
+			t.addDueMarker(store.SeriesID(pageIndex*electionPageLength)+position, markerTime)
+		} else {
+			page.mayHaveMarker = true
+		}
+	}
+}
+
+// awaitsScrape reports whether the senders may scrape less often than once per lateness window.
+func (e *election) awaitsScrape(watermark int64) bool { return watermark <= e.getScrapeDeadline() }
+
+// getScrapeDeadline returns the time up to which the series can get its next scrape.
+func (e *election) getScrapeDeadline() int64 {
+	if e.isEnded {
+		return noTime
+	}
+	return e.newest + cmp.Or(3*int64(e.interval), unknownIntervalTimeout)
+}
