@@ -12,7 +12,7 @@ func TestClusterFlagsReachTheNodesUnchanged(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for _, flags := range [][]string{{}, {
 		"--placement=rebuild-all", "--summary-memory=0", "--memory-limit=1.5GiB", "--retention-size=2TB", "--query-max-text-bytes=1001",
-		"--retention=1y2d", "--write-timeout=1500ms", "--replace-after=0s", "--partitions=7", "--partition-label=010",
+		"--retention=1y2d", "--write-timeout=1500ms", "--replace-after=0s", "--partitions=7", "--partition-label=010", "--replica-deltas=forwarded",
 		"--external-label=region=eu,us", "--external-label=env=prod", "--log-level=warn", "--log-format=json", "--external-url=https://example.test/a#b",
 		"--rules=rules/*.yaml", "--rules=/etc/with space/[a-c].yml", `--rules=a\,b.yaml,c.yaml`,
 		"--alertmanager-url=http://user:p%40ss@a.test:9093/prefix", "--alertmanager-url=http://[::1]:9093",

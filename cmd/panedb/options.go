@@ -30,15 +30,16 @@ type nodeOptions struct {
 	ExternalLabel   []string `group:"Rules" sep:"none" placeholder:"NAME=VALUE" help:"Label that is added to alerts, and that templates read as $$externalLabels. May be repeated."`
 	ExternalURL     string   `group:"Rules" placeholder:"URL" help:"Base of the links in alerts. Default: the address of the evaluating node."`
 
-	Partitions     int            `group:"Storage" placeholder:"N" help:"Number of partitions. Fixed when the cluster is created. Default: ${partitions}, or more with over 21 initial peers."`
-	Replicas       int            `group:"Storage" default:"${replicas}" help:"Copies of each partition. Fixed when the cluster is created."`
-	PartitionLabel string         `group:"Storage" default:"${partitionLabel}" help:"Label that assigns a series to a partition. Fixed when the cluster is created."`
-	ReplicaLabel   []string       `group:"Storage" default:"${replicaLabels}" help:"Label in which redundant senders differ. It is dropped, and one sender's samples are saved at a time. May be repeated. An empty name turns that off."`
-	MaxLateness    model.Duration `group:"Storage" default:"10m" help:"Lateness window, from 10m to 24h. The longest of any node applies."`
-	Retention      model.Duration `group:"Storage" default:"15d" help:"How long samples are kept."`
-	RetentionSize  byteSize       `group:"Storage" placeholder:"SIZE" help:"Limit on the sample files of each node. Default: none."`
-	EpochRetention model.Duration `group:"Storage" default:"${epochRetention}" help:"How long a superseded epoch stays readable, for backups and slow queries. Expired samples are deleted this much later."`
-	ReplaceAfter   model.Duration `group:"Storage" default:"10m" help:"How long a node is unreachable before its replicas move to other nodes."`
+	Partitions     int                    `group:"Storage" placeholder:"N" help:"Number of partitions. Fixed when the cluster is created. Default: ${partitions}, or more with over 21 initial peers."`
+	Replicas       int                    `group:"Storage" default:"${replicas}" help:"Copies of each partition. Fixed when the cluster is created."`
+	PartitionLabel string                 `group:"Storage" default:"${partitionLabel}" help:"Label that assigns a series to a partition. Fixed when the cluster is created."`
+	ReplicaLabel   []string               `group:"Storage" default:"${replicaLabels}" help:"Label in which redundant senders differ. It is dropped, and one sender's samples are saved at a time. May be repeated. An empty name turns that off."`
+	ReplicaDeltas  topology.ReplicaDeltas `group:"Storage" default:"undeclared" help:"Whether redundant senders relay the same OTLP deltas (forwarded) or each compute their own (independent)."`
+	MaxLateness    model.Duration         `group:"Storage" default:"10m" help:"Lateness window, from 10m to 24h. The longest of any node applies."`
+	Retention      model.Duration         `group:"Storage" default:"15d" help:"How long samples are kept."`
+	RetentionSize  byteSize               `group:"Storage" placeholder:"SIZE" help:"Limit on the sample files of each node. Default: none."`
+	EpochRetention model.Duration         `group:"Storage" default:"${epochRetention}" help:"How long a superseded epoch stays readable, for backups and slow queries. Expired samples are deleted this much later."`
+	ReplaceAfter   model.Duration         `group:"Storage" default:"10m" help:"How long a node is unreachable before its replicas move to other nodes."`
 
 	MemoryLimit              *byteSize      `group:"Limits" placeholder:"SIZE" help:"Memory that each node may use. Default: the cgroup limit or the machine's memory."`
 	RebuildMemory            *byteSize      `group:"Limits" placeholder:"SIZE" help:"Memory for all running queries. Default: what --memory-limit leaves free."`
@@ -108,6 +109,7 @@ func (o nodeOptions) applyTo(config *node.Config) error {
 	config.Cluster.PartitionCount = o.Partitions
 	config.Cluster.ReplicaCount = o.Replicas
 	config.Cluster.PartitionLabel = o.PartitionLabel
+	config.Cluster.ReplicaDeltas = o.ReplicaDeltas
 	config.Cluster.MaxLateness = time.Duration(o.MaxLateness)
 	config.Cluster.Retention = time.Duration(o.Retention)
 	config.Cluster.RetentionBytes = int64(o.RetentionSize)

@@ -66,8 +66,9 @@ type Config struct {
 	RetentionBytes int64
 	// MaxLateness is the lateness window, from 10 minutes, the default, to 24 hours. The longest of any node applies.
 	MaxLateness time.Duration
-	// ReplicaLabels is this node's setting for Service.GetReplicaLabels.
+	// These are this node's settings for Service.GetReplicaLabels and Service.GetReplicaDeltas.
 	ReplicaLabels []string
+	ReplicaDeltas topology.ReplicaDeltas
 	// ReplaceAfter is how long a node is unreachable before its replicas move elsewhere: 10 minutes.
 	ReplaceAfter time.Duration
 

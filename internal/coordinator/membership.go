@@ -155,6 +155,7 @@ func (s *Service) runIdentityWriter() {
 	hasNewPeers := func(current view) bool {
 		saved, catalog := identity.Catalog, current.catalog
 		return saved.ClusterVersion != catalog.ClusterVersion || saved.Documents[replicaLabelsKey].Version != catalog.Documents[replicaLabelsKey].Version ||
+			saved.Documents[replicaDeltasKey].Version != catalog.Documents[replicaDeltasKey].Version ||
 			!slices.Equal(saved.Groups[0].Replicas, catalog.Groups[0].Replicas) || !hasSamePeers(saved, catalog)
 	}
 	saveIdentity := func() error {

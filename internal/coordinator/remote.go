@@ -32,6 +32,7 @@ const (
 	demoteMethod        = "admin.demote"
 	recoverMethod       = "admin.recover"
 	replicaLabelsMethod = "admin.replica-labels"
+	replicaDeltasMethod = "admin.replica-deltas"
 	announceMethod      = "admin.announce"
 )
 
@@ -130,6 +131,7 @@ func (s *Service) registerHandlers() {
 	handle(s, recoverMethod, s.handleRecovery)
 	handle(s, announceMethod, s.handleAnnouncement)
 	handle(s, replicaLabelsMethod, s.handleReplicaLabels)
+	handle(s, replicaDeltasMethod, s.handleReplicaDeltas)
 	handle(s, servingMethod, s.handleServing)
 	handle(s, bootstrap.JoinMethod, s.handleJoin)
 }

@@ -51,6 +51,7 @@ type view struct {
 	catalog       *metadata.Catalog
 	routing       *topology.Map
 	replicaLabels []string
+	replicaDeltas topology.ReplicaDeltas
 }
 
 // Service runs on every node. It implements topology.View, and is safe for concurrent use.
@@ -85,8 +86,8 @@ type Service struct {
 	// because answers depend on the recording rules among them.
 	hasCurrentDocuments atomic.Bool
 	deltas              deltaCache
-	// hasComparedReplicaLabels is set once this node, as the coordinator, has tried to store the members' setting.
-	hasComparedReplicaLabels atomic.Bool
+	// hasComparedSettings is set once this node, as the coordinator, has tried to store the members' settings.
+	hasComparedSettings atomic.Bool
 
 	coordinator  variable[*coordinatorLink]
 	agent        agentHost
@@ -159,7 +160,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.registerHandlers()
 	for _, loop := range []func(){
 		s.runAgent, s.runLeadership, s.runRegistration, s.runAnnouncer, s.runSoleVoterCheck, s.runServingCheck,
-		s.runCatalogPuller, s.runIdentityWriter, s.runUsageMeter, s.runReplicaLabels, s.runClockSampler,
+		s.runCatalogPuller, s.runIdentityWriter, s.runUsageMeter, s.runSettings, s.runClockSampler,
 	} {
 		s.spawn(loop)
 	}
@@ -294,7 +295,11 @@ func (s *Service) installCatalog(derive func(*metadata.Catalog) *metadata.Catalo
 		}
 		s.installDocuments(catalog.Documents)
 		s.logCatalogChange(current.catalog, catalog)
-		return view{catalog: catalog, routing: routing, replicaLabels: s.readReplicaLabels(catalog)}, true
+		return view{
+			catalog: catalog, routing: routing,
+			replicaLabels: readSetting(catalog, replicaLabelsKey, s.config.ReplicaLabels),
+			replicaDeltas: readSetting(catalog, replicaDeltasKey, s.config.ReplicaDeltas),
+		}, true
 	})
 }
 

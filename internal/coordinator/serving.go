@@ -63,7 +63,7 @@ func (s *Service) checkPartitionsServe() error {
 // handleServing returns the reason why the cluster refuses writes or queries, or "".
 func (s *Service) handleServing(ctx context.Context, _ struct{}) (string, error) {
 	health, isCoordinator := s.readDriverHealth(ctx)
-	if !isCoordinator || !s.hasComparedReplicaLabels.Load() {
+	if !isCoordinator || !s.hasComparedSettings.Load() {
 		return "", s.newNotCoordinatorError()
 	}
 	var stopped []int

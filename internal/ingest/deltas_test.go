@@ -18,8 +18,16 @@ import (
 
 const deltaSeries = `{__name__="m", job="shop", otel_scope_name="library", otel_temporality="delta"}`
 
+func startClusterOfForwarders(t *testing.T, nodeCount int) *testCluster {
+	cluster := startCluster(t, clusterOptions{nodeCount: nodeCount, partitionCount: 1})
+	for _, node := range cluster.nodes {
+		node.service.config.GetReplicaDeltas = func() topology.ReplicaDeltas { return topology.ForwardedDeltas }
+	}
+	return cluster
+}
+
 func TestPairThatForwardsTheSameDeltasLosesNone(t *testing.T) {
-	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	cluster := startClusterOfForwarders(t, 1)
 	var expected []string
 	for _, export := range []struct {
 		offset   int64
@@ -36,7 +44,7 @@ func TestPairThatForwardsTheSameDeltasLosesNone(t *testing.T) {
 }
 
 func TestPairLosesNoDeltaThatReachesOneCollector(t *testing.T) {
-	cluster := startCluster(t, clusterOptions{nodeCount: 3, partitionCount: 1})
+	cluster := startClusterOfForwarders(t, 3)
 	var expected []string
 	for index, export := range []struct {
 		start, end, shift int64

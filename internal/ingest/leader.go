@@ -257,7 +257,8 @@ func (s *Service) getLeaderReplica(share *share) (*partition.Replica, error) {
 	if local.IsOverloaded() {
 		return nil, ErrOverloaded.Errorf("the checkpoints of partition %d are not keeping up with its writes", share.partition)
 	}
-	if err := cmp.Or(local.Err(), s.checkFollowerTerm(share), local.CheckDeletionCapacity(share.command)); err != nil {
+	if err := cmp.Or(local.Err(), s.checkFollowerTerm(share), local.CheckDeletionCapacity(share.command),
+		local.CheckDeltaCapacity(share.command, &share.samples)); err != nil {
 		return nil, err
 	}
 	return local, s.config.Host.CheckCapacity(replica.PartitionGroup(share.partition))

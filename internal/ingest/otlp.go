@@ -96,6 +96,9 @@ func (r *request) attachOTLPColumns() {
 	for index := range r.shares {
 		share := &r.shares[index]
 		share.samples.Deltas, share.samples.Instruments = selectElements(r.deltaTags, share.rowIndexes), selectElements(r.instruments, share.rowIndexes)
+		if getMode := r.service.config.GetReplicaDeltas; getMode != nil && r.flags&partition.UsesVersion3 != 0 {
+			share.samples.ReplicaDeltas = getMode()
+		}
 	}
 }
 

@@ -71,6 +71,8 @@ type Config struct {
 	Limits     Limits
 	// GetReplicaLabels, optional, returns the cluster's replica labels, which replace those of Limits.
 	GetReplicaLabels func() []string
+	// GetReplicaDeltas, optional, returns the cluster's setting.
+	GetReplicaDeltas func() topology.ReplicaDeltas
 	// Budget, optional, is the memory of the node.
 	Budget *budget.Budget
 

@@ -115,6 +115,9 @@ func (r *request) countOutcomes(share *share) {
 	if refusals.Add(batch.Collision, result.Collision.Total) {
 		refusals.SetExample(batch.Collision, "%s", r.describeSample(share, result.Collision.FirstIndex))
 	}
+	if refusals.Add(batch.AmbiguousDelta, result.Ambiguous.Total) {
+		refusals.SetExample(batch.AmbiguousDelta, "%s", r.describeSample(share, result.Ambiguous.FirstIndex))
+	}
 	refusedCount, refusedHistograms := 0, 0
 	for _, count := range [...]partition.SampleCount{result.Conflict, result.TooLate, result.Collision, result.Ambiguous} {
 		refusedCount, refusedHistograms = refusedCount+count.Total, refusedHistograms+count.Histograms

@@ -152,7 +152,7 @@ func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err
 
 	n.partitions = partition.NewSet(partition.Config{
 		Store:            store.Options{EpochRetention: n.config.EpochRetention, Memory: store.NewMemory(n.memory)},
-		SeriesLimitLabel: n.config.SeriesLimitLabel, Logger: n.config.Logger, Registerer: n.registry,
+		SeriesLimitLabel: n.config.SeriesLimitLabel, Memory: n.memory, Logger: n.config.Logger, Registerer: n.registry,
 	})
 	config := n.config.Cluster
 	config.EpochRetention, config.Gate = n.config.EpochRetention, &n.gate

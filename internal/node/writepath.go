@@ -21,6 +21,7 @@ func (n *Node) startWritePath() {
 		Registerer: n.registry,
 
 		GetReplicaLabels: n.coordinator.GetReplicaLabels,
+		GetReplicaDeltas: n.coordinator.GetReplicaDeltas,
 		GetClockSpread:   n.coordinator.GetClockSpread,
 	})
 	ctx, cancel := context.WithCancel(context.Background())

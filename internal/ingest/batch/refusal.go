@@ -30,6 +30,7 @@ const (
 	InvalidHistogram
 	Untranslatable
 	Collision
+	AmbiguousDelta
 	ReasonCount
 )
 
@@ -47,6 +48,7 @@ var reasons = [ReasonCount]struct {
 	InvalidHistogram: {errid.Define("invalid-histogram", errid.Invalid), "invalid native histogram"},
 	Untranslatable:   {errid.Define("otlp-untranslatable", errid.Invalid), "the OTLP data point has no Prometheus equivalent"},
 	Collision:        {errid.Define("otlp-collision", errid.Invalid), "another OTLP stream has the same labels, and has written that series within 5 minutes"},
+	AmbiguousDelta:   {errid.Define("replica-delta-ambiguous", errid.Invalid), "the delta may overlap one of another replica; set --replica-deltas to forwarded or independent"},
 }
 
 // ID returns the stable error ID of the reason.
