@@ -78,11 +78,19 @@ func updateReserve(path string, measured usage, limit int64, releaseTimeout time
 	case exists && !isReleased && needsExpiry && isWriteFailing:
 		return true, os.WriteFile(path, metadata.Encode(releaseRecord{measured.diskBytes, measured.freeBytes + size}), disk.FileMode) // It truncates before it writes.
 	case isReleased, exists && targetSize == 0:
-		return false, os.Remove(path)
+		if err := os.Remove(path); err != nil {
+			return false, err
+		}
+		return updateReserve(path, measured, limit, releaseTimeout, isWriteFailing) // It must be refilled before samples take the space.
 	case size > targetSize:
 		return false, os.Truncate(path, targetSize)
 	case size < targetSize && hasRoom:
 		return false, appendRandomBytes(path, min(targetSize-size, minReserveBytes))
+	case limit > 0:
+		// Without any reserve, a full disk could never expire samples.
+		if growth := min(min(targetSize, minReserveBytes)-size, measured.freeBytes-minFreedBytes); growth >= minFreedBytes {
+			return false, appendRandomBytes(path, growth)
+		}
 	}
 	return false, nil
 }

@@ -31,7 +31,7 @@ func TestReserveIsReleasedOnlyForExpiryOnAFullDisk(t *testing.T) {
 		{"full over the limit", 300, 0, 200, true, true, 0},
 		{"expiry is pending", 300, 16, 200, false, true, 0},
 		{"expiry has begun", 290, 26, 200, false, true, 0},
-		{"expired, but others added samples", 210, 26, 200, false, false, absent},
+		{"expired, but others added samples", 210, 26, 200, false, false, 16},
 		{"reserved again", 190, 126, 200, false, false, 16},
 	} {
 		isReleased, err := updateReserve(path, usage{diskBytes: step.filesMiB * mebibyte, freeBytes: step.freeMiB * mebibyte}, step.limitMiB*mebibyte, time.Hour, step.isWriteFailing)
@@ -86,8 +86,7 @@ func TestFreedSpaceEndsTheReleaseWithAFullReserve(t *testing.T) {
 	}
 }
 
-// This is an expected failure, for a known issue in README.md.
-func TestDiskThatFillsAgainAfterAReleaseHasNoReserve(t *testing.T) {
+func TestDiskThatFillsAgainAfterAReleaseCanExpireAgain(t *testing.T) {
 	path := filepath.Join(t.TempDir(), reserveFileName)
 	updateUsage := func(filesMiB, freeMiB int64) bool {
 		isReleased, err := updateReserve(path, usage{diskBytes: filesMiB << 20, freeBytes: freeMiB << 20}, 200<<20, time.Hour, freeMiB == 0)
@@ -97,6 +96,5 @@ func TestDiskThatFillsAgainAfterAReleaseHasNoReserve(t *testing.T) {
 	require.False(t, updateUsage(205, 1000))
 	require.True(t, updateUsage(205, 0))
 	require.False(t, updateUsage(195, 26))
-	require.False(t, updateUsage(196, 25))
-	require.False(t, updateUsage(221, 0), "unexpected pass: the node has released a reserve again, so the bug is fixed")
+	require.True(t, updateUsage(205, 0))
 }
