@@ -15,6 +15,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader. Run `panedb status`."
+      - alert: PanedbGroupsNotSpread
+        expr: max by (job) (panedb_unspread_groups) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups are not spread over the zones, so the loss of one zone can stop them. Run `panedb status`."
       - alert: PanedbReplicaFailed
         expr: panedb_replica_failed_groups > 0 or increase(panedb_replica_checkpoint_failures_total[10m]) > 0
         for: 2m

@@ -73,6 +73,12 @@ func printStatus(status coordinator.Status) {
 			state, member.Replicas, member.Leaders, formatKnown(member.Series, humanize.Comma),
 			formatKnown(member.DiskBytes, formatBytes), formatKnown(member.FreeBytes, formatBytes), member.Release, member.DataDirectory)
 	}
+	if len(status.Zones) > 0 {
+		fmt.Fprintln(table, "\nZONE\tNODES\tREPLICAS\tGROUPS THAT STOP WITHOUT IT")
+	}
+	for _, zone := range status.Zones {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\n", zone.Name, zone.Nodes, zone.Replicas, zone.Majorities)
+	}
 	table.Flush()
 	for _, problem := range status.Problems {
 		fmt.Println("\nProblem:", problem)

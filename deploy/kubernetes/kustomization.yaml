@@ -1,6 +1,6 @@
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
-resources: [statefulset.yaml, services.yaml, disruption-budget.yaml]
+resources: [nodes, services.yaml, disruption-budget.yaml]
 images:
   - name: panedb
     newName: panedb # The repository that you pushed the image to.

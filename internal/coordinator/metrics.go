@@ -37,6 +37,8 @@ func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
 		}
 		return count
 	})
+	addGauge("panedb_unspread_groups", "Raft groups of which one zone holds more replicas than its share.",
+		func() float64 { return float64(countUnspreadGroups(s.getCatalog())) })
 	addGauge("panedb_is_coordinator", "1 if this node leads the metadata group.", func() float64 {
 		if s.IsCoordinator() {
 			return 1

@@ -28,7 +28,7 @@ func listProblems(status Status, health epoch.Health) []string {
 	}
 	problems = append(problems, describeMetadataProblem(status, health))
 	problems = append(problems, listPartitionProblems(status, health)...)
-	problems = append(problems, describeWatermarkProblem(status))
+	problems = append(problems, describeSpreadProblem(status), describeWatermarkProblem(status))
 	return slices.DeleteFunc(problems, func(problem string) bool { return problem == "" })
 }
 

@@ -68,9 +68,9 @@ func (s *Service) checkReplica(status replica.Status, catalog *metadata.Catalog)
 	return nil
 }
 
-// checkJoined fails until, for the first time since the start, every group has a leader, and this
-// node has the replicas that it joined to take over and none that it has left. Otherwise an operator
-// could stop the next node while a replacement is still empty, or restore a second old disk. Later
+// checkJoined fails until, for the first time since the start, every group has a leader, this node's zone
+// has its share of each, and this node has the replicas that it joined to take over and none that it has left. Otherwise an operator
+// could stop the next node or zone while a replacement is still empty, or restore a second old disk. Later
 // moves and elections do not make the node unready.
 func (s *Service) checkJoined(catalog *metadata.Catalog) error {
 	if s.hasJoinedGroups.Load() {
@@ -92,6 +92,9 @@ func (s *Service) checkJoined(catalog *metadata.Catalog) error {
 		if self.State == metadata.Active && isAwaitedCopy(catalog, index, self) {
 			return ErrNotReady.Errorf("%s is being copied", id)
 		}
+	}
+	if err := checkZoneIsFilled(catalog, self); err != nil {
+		return err
 	}
 	s.hasJoinedGroups.Store(true)
 	return nil

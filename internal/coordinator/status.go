@@ -30,6 +30,10 @@ type Status struct {
 	ReplicaCount    int   `json:"replicaCount"`
 	// ExpectedCopies is ReplicaCount, or less if the cluster has never had that many nodes.
 	ExpectedCopies int `json:"expectedCopies"`
+	// UnspreadGroups counts the groups of which a zone holds more than its share, although another zone has a node for that replica.
+	UnspreadGroups int `json:"unspreadGroups"`
+	// Zones is empty unless the nodes have several.
+	Zones []ZoneStatus `json:"zones,omitempty"`
 	// Problems has one sentence per fault, with its remedy. It is empty in a healthy cluster.
 	Problems   []string      `json:"problems"`
 	Nodes      []NodeStatus  `json:"nodes"`
@@ -96,7 +100,7 @@ func buildStatus(catalog *metadata.Catalog, coordinator topology.NodeID, publish
 	for index := 1; index < len(catalog.Groups); index++ {
 		status.Partitions = append(status.Partitions, buildGroupStatus(catalog, index, health))
 	}
-	status.Nodes = buildNodeStatuses(catalog, health)
+	status.Nodes, status.Zones, status.UnspreadGroups = buildNodeStatuses(catalog, health), buildZoneStatuses(catalog), countUnspreadGroups(catalog)
 	// A partition that takes no writes takes no barrier either.
 	status.TakesWrites = !slices.ContainsFunc(status.Partitions, func(partition GroupStatus) bool { return !partition.TakesWrites })
 	status.AnswersQueries = status.TakesWrites && health.ServesEpoch

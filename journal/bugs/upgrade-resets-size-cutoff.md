@@ -5,4 +5,13 @@
 - **Cause:** Cluster version 1 does not record that a size limit has set the cutoff, so version 2 lowered it without the check for free space.
 - **Fix:** A cutoff from version 1 counts as that of a size limit until it next changes.
 - **Test:** `TestUpgradeKeepsTheCutoffOfASizeLimit`.
-- **Cost:** A longer `--retention` that comes with the upgrade admits older samples only once every node is below 70% of its size limit (gaps/04; `TestRetentionRaisedWithTheUpgradeWaitsForFreeSpace` is the expected failure). The fix stays, because that refusal is explicit, and version 1 leaves nothing that tells the two cases apart.
+- **Cost:** A longer `--retention` that comes with the upgrade admits older samples only once every node is below 70% of its size limit (gaps/04; `TestRetentionRaisedWithTheUpgradeWaitsForFreeSpace` tests this limit). The fix stays, because that refusal is explicit, and version 1 leaves nothing that tells the two cases apart.
+
+## Why that cost is a limit
+
+Take two clusters of f86673b with the same writes, each stopped after a checkpoint with one day of samples and its nodes at 80% of `--retention-size`.
+
+1. One ran with `--retention 1d`, and never reached its size limit.
+2. The other ran with `--retention 5d`, and its size limit expired the same samples.
+
+That release saves the cutoff, but neither its flags nor the cause, so both leave the same state. Both restart on a later release with `--retention 5d` and the same size limit, and get an import that is two days old. The documented rule accepts it in the first history, and refuses it in the second, where it would be acknowledged and expire again. No function of the saved state gives both. The refusal is explicit and loses nothing; it ends once every node is below 70%, or `--retention-size` is raised.

@@ -22,3 +22,19 @@ func TestOnlyCopyIsRepairedBeforeItIsBalanced(t *testing.T) {
 		require.Contains(t, move.Desired, topology.NodeID(3), "group %d", move.Group)
 	}
 }
+
+func TestDrainReplacesAnUnreachableMemberFirst(t *testing.T) {
+	for name, test := range map[string]struct {
+		nodeCount         int
+		desired, expected []topology.NodeID
+	}{
+		"at rest":            {5, []topology.NodeID{1, 2, 3}, []topology.NodeID{2, 3, 4}},
+		"during the move":    {5, []topology.NodeID{1, 2, 4}, []topology.NodeID{2, 3, 4}},
+		"with too few nodes": {4, []topology.NodeID{1, 2, 3}, []topology.NodeID{1, 2, 4}},
+	} {
+		cluster := newCluster(3, 1, 1)
+		addNodes(cluster, test.nodeCount-3, 1)
+		cluster.Nodes[0].UnreachableFor, cluster.Nodes[2].Draining, cluster.Groups[1].Desired = 2*abandonMoveAfter, true, test.desired
+		require.Contains(t, ComputePlan(*cluster).Moves, Move{Group: 1, Desired: test.expected}, name)
+	}
+}

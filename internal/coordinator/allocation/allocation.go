@@ -28,11 +28,11 @@ const (
 	// maxMovesPerPlan and maxTransfersPerPlan bound the work of one call.
 	maxMovesPerPlan     = 128
 	maxTransfersPerPlan = 256
-	// abandonMoveAfter is how long a move waits for an unreachable destination.
+	// abandonMoveAfter is how long a move waits for an unreachable destination, and a drain for any unreachable member.
 	abandonMoveAfter = 15 * time.Second
 	// replaceMetadataAfter caps Cluster.ReplaceAfter for the metadata group, which is cheap to move.
 	replaceMetadataAfter = time.Minute
-	// largeClusterSize is the node count from which the metadata group has five voters.
+	// largeClusterSize is the node count from which the metadata group has five voters, unless only three survive the loss of any zone.
 	largeClusterSize = 9
 	// balanceTolerance is the load difference, as a fraction of the mean, that is left alone.
 	balanceTolerance = 0.08
@@ -192,9 +192,11 @@ type planner struct {
 	nodes       []*nodeState
 	byID        map[topology.NodeID]*nodeState
 	activeCount int
-	zoneCount   int // of nodes that can receive replicas
-	needsRepair bool
-	plan        Plan
+	// The receivers are the active nodes that are reachable.
+	receiverCount              int
+	activeZones, receiverZones ZoneCounts
+	needsRepair                bool
+	plan                       Plan
 }
 
 // suspendDrains returns the nodes, with as many draining ones made active as the replica count
@@ -218,18 +220,19 @@ func suspendDrains(cluster Cluster) []Node {
 
 func newPlanner(cluster Cluster) *planner {
 	p := &planner{cluster: cluster, groups: slices.Clone(cluster.Groups), byID: make(map[topology.NodeID]*nodeState, len(cluster.Nodes))}
-	zones := map[string]bool{}
+	p.activeZones, p.receiverZones = ZoneCounts{}, ZoneCounts{}
 	for _, node := range suspendDrains(cluster) {
 		state := &nodeState{Node: node}
 		p.nodes, p.byID[node.ID] = append(p.nodes, state), state
 		if state.isActive() {
 			p.activeCount++
+			p.activeZones[node.Zone]++
 		}
 		if state.canReceive() {
-			zones[node.Zone] = true
+			p.receiverCount++
+			p.receiverZones[node.Zone]++
 		}
 	}
-	p.zoneCount = len(zones)
 
 	// Every partition has a fixed cost, so that empty ones are spread too.
 	fixedLoad := 1.0
@@ -282,7 +285,7 @@ func (p *planner) getReplicaCount(group int) int {
 	switch {
 	case group != 0:
 		return min(p.cluster.ReplicaCount, p.activeCount)
-	case p.activeCount >= largeClusterSize:
+	case p.activeCount >= largeClusterSize && (p.activeZones.canAvoidMajority(5) || !p.activeZones.canAvoidMajority(3)):
 		return 5
 	default:
 		return min(3, p.activeCount)

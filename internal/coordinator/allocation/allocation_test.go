@@ -2,6 +2,7 @@ package allocation
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -170,10 +171,10 @@ func TestRandomClustersConverge(t *testing.T) {
 		leaving.Draining = !leaving.Lost
 		converge(t, cluster)
 
-		availableZones := map[string]bool{}
+		availableZones := ZoneCounts{}
 		for _, node := range cluster.Nodes {
 			if node.ID != leaving.ID {
-				availableZones[node.Zone] = true
+				availableZones[node.Zone]++
 			}
 		}
 		for _, group := range cluster.Groups[1:] {
@@ -185,7 +186,10 @@ func TestRandomClustersConverge(t *testing.T) {
 			require.NotContains(t, group.Replicas, leaving.ID)
 			require.Len(t, zones, min(3, len(availableZones)))
 		}
-		require.Len(t, cluster.Groups[0].Replicas, map[bool]int{false: 3, true: 5}[len(cluster.Nodes)-1 >= largeClusterSize])
+		// Beside two zones of one node each, the third would have three of five voters.
+		zoneSizes := slices.Sorted(maps.Values(availableZones))
+		hasFiveVoters := len(cluster.Nodes)-1 >= largeClusterSize && (len(zoneSizes) != 3 || zoneSizes[1] > 1)
+		require.Len(t, cluster.Groups[0].Replicas, map[bool]int{false: 3, true: 5}[hasFiveVoters])
 	})
 }
 

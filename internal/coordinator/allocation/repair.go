@@ -46,7 +46,9 @@ func (p *planner) isAbandoned(group *Group, id topology.NodeID) bool {
 func (p *planner) dropFromMove(index int, dead topology.NodeID) {
 	group := &p.groups[index]
 	desired := withoutNode(group.Desired, dead)
-	isHealthySource := func(id topology.NodeID) bool { return !slices.Contains(group.Desired, id) && p.byID[id].canReceive() }
+	isHealthySource := func(id topology.NodeID) bool {
+		return !slices.Contains(group.Desired, id) && !p.byID[id].Lost && p.byID[id].UnreachableFor == 0
+	}
 	if source := slices.IndexFunc(group.Replicas, isHealthySource); source >= 0 {
 		desired = append(desired, group.Replicas[source])
 	}
@@ -60,6 +62,11 @@ func (p *planner) findLeavingMember(group int) *nodeState {
 	replaceAfter := p.cluster.ReplaceAfter
 	if group == 0 {
 		replaceAfter = min(replaceAfter, replaceMetadataAfter)
+	}
+	// A draining node keeps its copy until all other members vote, so it would wait for an unreachable one.
+	isDraining := func(id topology.NodeID) bool { return p.byID[id].Draining }
+	if slices.ContainsFunc(p.groups[group].Replicas, isDraining) && p.receiverCount >= p.getReplicaCount(group) {
+		replaceAfter = min(replaceAfter, abandonMoveAfter)
 	}
 	var leaving *nodeState
 	for _, id := range p.groups[group].Desired {
@@ -112,23 +119,6 @@ func (p *planner) findSurplusMember(group int) *nodeState {
 		}
 	}
 	return surplus
-}
-
-// spreadZones moves a replica out of a zone that holds more than its share of the group.
-func (p *planner) spreadZones(group int) {
-	if p.zoneCount < 2 || !p.isHealthy(group) || !p.canStartMove(group) {
-		return
-	}
-	members := p.groups[group].Desired
-	crowded := p.findSurplusMember(group)
-	if p.countInZone(members, crowded.Zone) <= (len(members)+p.zoneCount-1)/p.zoneCount {
-		return
-	}
-	remaining := withoutNode(members, crowded.ID)
-	destination := p.chooseDestination(group, remaining)
-	if destination != nil && p.countInZone(remaining, destination.Zone) < p.countInZone(remaining, crowded.Zone) {
-		p.addMember(group, remaining)
-	}
 }
 
 // isHealthy reports whether a group is at rest on reachable, active nodes.

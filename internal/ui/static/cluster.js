@@ -28,6 +28,12 @@ export async function renderCluster() {
       Epoch: formatCount(status.epoch), ...describeWatermark(status),
     }),
       problems.map((problem) => createMessage("bad", problem))),
+    ...(status.zones ? [createSection("Zones", createTable("zones", status.zones, "No zone is known.", {
+      Zone: (zone) => zone.name,
+      Nodes: (zone) => zone.nodes,
+      Replicas: (zone) => zone.replicas,
+      "Groups that stop without it": (zone) => createText(zone.majorities > 0 && "bad", `${zone.majorities}`),
+    }))] : []),
     createSection("Nodes", createTable("nodes", status.nodes, "No node is known.", {
       Node: (node) => node.id === status.coordinator ? `${node.id} (coordinator)` : node.id,
       "Data directory": (node) => createCode(node.dataDirectory),

@@ -1,0 +1,11 @@
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+resources: [../../kubernetes/nodes]
+nameSuffix: -b
+labels:
+  - {pairs: {panedb/zone: b}, includeSelectors: true}
+patches:
+  - target: {kind: StatefulSet}
+    # Replace zone-b by the name of one of your cluster's zones.
+    patch: |
+      - {op: add, path: /spec/template/spec/nodeSelector, value: {topology.kubernetes.io/zone: zone-b}}
