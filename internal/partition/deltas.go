@@ -45,7 +45,16 @@ func (a *appender) placeDelta(index int) {
 	if added.Timestamp < oldestTime {
 		return
 	}
-	record, placement := a.replica.deltas.Place(write.references[index], added, oldestTime)
+	id, table := write.references[index], &a.replica.deltas
+	record, placement := table.Place(id, added, oldestTime)
+	if placement == delta.Added && record.Timestamp != added.Timestamp {
+		// A new record of this write may be at the timestamp of a restored sample, which can be this delta.
+		table.Remove(id, record.Timestamp)
+		a.appendFloatsBefore(index)
+		a.confirmDeltas()
+		a.recordedIndexes, a.redundantIndexes = a.recordedIndexes[:0], a.redundantIndexes[:0]
+		record, placement = table.Place(id, added, oldestTime)
+	}
 	switch {
 	case placement == delta.Full:
 		a.outcomes[index] = store.Conflict
@@ -62,7 +71,7 @@ func (a *appender) placeDelta(index int) {
 	}
 }
 
-// confirmDeltas follows the last append. It keeps the new records of only the samples that were new to the store.
+// confirmDeltas follows the appending of the placed deltas. It keeps the new records of only the samples that were new to the store.
 func (a *appender) confirmDeltas() {
 	for _, index := range a.recordedIndexes {
 		if a.outcomes[index] != store.Saved {

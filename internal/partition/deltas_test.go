@@ -54,6 +54,9 @@ func TestResentDeltasWithoutRecordsCountOnce(t *testing.T) {
 	require.Equal(t, 1, p.sendDeltas(-1000, 1))
 	require.True(t, deltaSection{p.local}.isEmpty())
 
+	h := deltaHistory{pairTest: p, acknowledged: map[int64]bool{}}
+	require.Equal(t, []int{0}, h.applyDeltas([]testDelta{{1, -2000, -1000}, {0, -2000, -1000}}, nil).Refused)
+
 	// As after a restore of two deltas of one millisecond.
 	require.Nil(t, applySamples(p.local, testSample{"0", 0, 1}, testSample{"0", 1, 1}))
 	require.Zero(t, p.sendDeltas(0, 1, 2)+p.sendDeltas(0, 2, 1)+p.sendDeltas(0, 2))
@@ -86,8 +89,7 @@ type deltaHistory struct {
 	acknowledged  map[int64]bool // by index
 }
 
-// sendDeltas returns the number of ambiguous ones.
-func (h *deltaHistory) sendDeltas(list []testDelta, senders []SenderID) (ambiguousCount int) {
+func (h *deltaHistory) applyDeltas(list []testDelta, senders []SenderID) *WriteResult {
 	var converted []testSample
 	var tags []DeltaTag
 	for _, sent := range list {
@@ -100,7 +102,12 @@ func (h *deltaHistory) sendDeltas(list []testDelta, senders []SenderID) (ambiguo
 	samples, encoder := newSamples(UsesVersion3, converted...), new(WriteEncoder)
 	samples.Deltas, samples.Senders, samples.ReplicaDeltas = tags, senders, h.replicaDeltas
 	result, _ := applyCommand(h.local, encoder.Encode(&samples, encoder.FindNewSeries(h.local, &samples))).(*WriteResult)
-	result = cmp.Or(result, new(WriteResult))
+	return cmp.Or(result, new(WriteResult))
+}
+
+// sendDeltas returns the number of ambiguous ones.
+func (h *deltaHistory) sendDeltas(list []testDelta, senders []SenderID) (ambiguousCount int) {
+	result := h.applyDeltas(list, senders)
 	require.Zero(h.t, result.Conflict.Total+result.TooLate.Total+result.Retry.Total)
 	for index, sent := range list {
 		if !slices.Contains(result.Refused, index) {
