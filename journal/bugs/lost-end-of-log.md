@@ -8,7 +8,7 @@
 
 **Fix.** The file `log-extent` records the first segment and the durable end, after each fsync. A log that is shorter is corrupt. The next segment's number and header keep that evidence for later starts, and an only voter keeps its log until an operator acts. A marker frame after each fsync was rejected, because it vanishes with the segment.
 
-The extent is not synced for each frame, which would double the fsyncs. Damage to frames of the 30 s before a power loss can therefore still pass for a torn write. An old copy of a whole single-node directory cannot be detected.
+At first the extent was not synced for each frame, so damage to the frames of the 30 s before a power loss still passed for a torn write. It is now synced after each frame that has a record of an only voter, before the acknowledgement (`TestOnlyVoterDetectsDamageToItsLastFrameAfterAPowerLoss`). That doubles a single node's fsyncs, which it issues once per flush. The two cannot overlap: an extent that is ahead of a torn frame would turn an ordinary power loss into an error. Groups with peers pay nothing, since I1 covers them. An old copy of a whole single-node directory cannot be detected.
 
 **Test.** `TestEachFileMissingOrDamaged`, `TestDamagedLogIsReportedAfterOtherGroupsHaveWritten`.
 

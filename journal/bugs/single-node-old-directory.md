@@ -1,4 +1,4 @@
-# A single node cannot detect an old copy of its directory (open)
+# A single node cannot detect an old copy of its directory (a limit)
 
 **Found by** reading the code (the rest of KB26).
 
@@ -8,6 +8,6 @@
 
 **Fix.** None is possible with one replica: the start is identical to that after a stop at the time of the copy. Missing and damaged files are detected.
 
-**Test.** `TestSingleNodeServesFromAnOldCopyOfItsDirectory`, an expected failure.
+**Test.** `TestSingleNodeServesFromAnOldCopyOfItsDirectory`. ../limits-of-replication.md has the proof.
 
 **Cost.** None.

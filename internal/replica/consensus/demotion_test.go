@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"panedb/internal/topology"
 )
 
 // runUntil runs until findDifference returns "", which must need no operator.
@@ -33,14 +31,21 @@ func (s *simulator) runUntilAdvanced(nodes []*simulatedNode) {
 	})
 }
 
+// foundGroup starts voterCount nodes and their clients, and runs until all apply entries.
+func (s *simulator) foundGroup(voterCount int) {
+	for range voterCount {
+		s.founders = append(s.founders, s.addNode().id)
+	}
+	s.desired = s.founders
+	s.runClients()
+	s.runUntilAdvanced(s.nodes)
+}
+
 // runDeadVoterHistory keeps one of three voters down while the others restart, together or
 // alone, and one at a time with a disk from before or after the death.
 func (s *simulator) runDeadVoterHistory() {
 	s.lossRate = []float64{0, 0.01, 0.1}[s.random.IntN(3)]
-	s.founders = []topology.NodeID{s.addNode().id, s.addNode().id, s.addNode().id}
-	s.desired = s.founders
-	s.runClients()
-	s.runUntilAdvanced(s.nodes)
+	s.foundGroup(3)
 	for _, n := range s.nodes {
 		n.backup = n.disk.clone()
 		s.runFor(time.Duration(s.random.Int64N(int64(time.Second))))
@@ -77,4 +82,28 @@ func TestSimulationWithADeadVoter(t *testing.T) {
 func TestSimulationWithADeadVoterFailsWithoutDemotion(t *testing.T) {
 	failures, _ := simulateSeeds((*simulator).runDeadVoterHistory, func(g *Group) { clear(g.followers) })
 	require.Len(t, failures, int(*seedCount))
+}
+
+// If the returned replica stood in, the entries that it helped to commit would be lost when the two
+// voters resume, one with an old disk. The simulator's check of applied entries would then fail.
+func TestDemotedReplicaDoesNotStandInForAVoter(t *testing.T) {
+	failures, _ := simulateSeeds(func(s *simulator) {
+		s.foundGroup(3)
+		demoted, absent, restored := s.nodes[0], s.nodes[1], s.nodes[2]
+		demoted.process = nil
+		s.runUntilAdvanced(s.nodes[1:])
+		absent.process, restored.backup = nil, restored.disk.clone()
+		s.start(demoted)
+		s.runFor(time.Second)
+		appliedCount := len(s.applied)
+		if s.runFor(30 * time.Second); len(s.applied) != appliedCount {
+			panic("one voter and a demoted replica have committed entries")
+		}
+		demoted.process = nil
+		s.cutPower(restored)
+		restored.disk = restored.backup.clone()
+		s.start(absent)
+		s.runUntilAdvanced(s.nodes[1:])
+	}, func(*Group) {})
+	require.Empty(t, failures)
 }

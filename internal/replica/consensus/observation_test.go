@@ -14,12 +14,8 @@ import (
 // foundZones founds a group of three or five voters, and splits them into one of three zones and the rest.
 func (s *simulator) foundZones() (faulty, healthy []*simulatedNode) {
 	s.replicaCount = []int{3, 3, 5}[s.random.IntN(3)]
-	for range s.replicaCount {
-		s.founders = append(s.founders, s.addNode().id)
-	}
-	s.desired, s.keepsSources = s.founders, true
-	s.runClients()
-	s.runUntilAdvanced(s.nodes)
+	s.keepsSources = true
+	s.foundGroup(s.replicaCount)
 	faultyZone := max(s.random.IntN(5)-2, 0) // Zone 0 has the first leader.
 	for index, n := range s.nodes {
 		n.backup = n.disk.clone()
