@@ -148,7 +148,7 @@ func (b *Bootstrapper) getIdentity() Identity {
 func (b *Bootstrapper) Establish(ctx context.Context) (identity Identity, err error) {
 	if identity = b.getIdentity(); identity.Node == 0 {
 		identity, err = b.createMembership(ctx, identity)
-	} else if err = identity.Catalog.CheckVersion(b.config.Registration); err == nil {
+	} else if err = identity.Catalog.CheckVersion(b.Describe().Registration); err == nil {
 		err = b.checkSavedIdentity(ctx, identity)
 	}
 	if err != nil {

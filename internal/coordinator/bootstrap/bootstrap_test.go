@@ -244,3 +244,13 @@ func TestNodeOfAnotherArchitectureDoesNotJoin(t *testing.T) {
 	_, err = establish(t, config)
 	require.ErrorIs(t, err, rpc.ErrOtherArchitecture)
 }
+
+func TestDirectoryOfClusterVersion1Opens(t *testing.T) {
+	config := newConfig(t)
+	identity, err := establish(t, config)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, identity.Catalog.GetClusterVersion())
+	config.Registration.MinVersion, config.Registration.MaxVersion = topology.MinClusterVersion, topology.GetMaxClusterVersion()
+	_, err = establish(t, config)
+	require.NoError(t, err)
+}
