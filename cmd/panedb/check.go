@@ -21,7 +21,9 @@ func (c *checkConfigCommand) Run() error {
 	if _, err := newParser(&commands).Parse([]string{"serve", "--config=" + c.File}); err != nil {
 		return fmt.Errorf("%s", err.Error()) // A kong.ParseError would print the usage of serve.
 	}
-	if _, err := commands.Serve.buildConfig(); err != nil {
+	if config, err := commands.Serve.buildConfig(); err != nil {
+		return err
+	} else if _, err := ruleset.Load(config.RulePatterns); err != nil {
 		return err
 	}
 	fmt.Printf("%s is valid\n", c.File)

@@ -13,7 +13,7 @@ import (
 
 // Rules reports and reloads the cluster's rules. *rules.Service implements it.
 type Rules interface {
-	ListRules(context.Context, rules.Filter) ([]rules.GroupStatus, error)
+	ListRules(context.Context, rules.Filter) (rules.RuleList, error)
 	ListAlerts(context.Context) ([]rules.Alert, error)
 	Reload(context.Context) error
 }
@@ -27,8 +27,7 @@ func (s *Server) HandleRules(service Rules) {
 		if p.err != nil {
 			return nil, p.err
 		}
-		groups, err := service.ListRules(r.Context(), filter)
-		return map[string]any{"groups": groups}, err
+		return service.ListRules(r.Context(), filter)
 	})
 	s.HandleData(Read, "GET /api/v1/alerts", func(r *http.Request) (any, error) {
 		alerts, err := service.ListAlerts(r.Context())

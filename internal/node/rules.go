@@ -15,7 +15,7 @@ import (
 	"panedb/internal/rules/ruleset"
 )
 
-// validateRules refuses a bad rule file before the node opens its data.
+// validateRules refuses a bad rule file only if the node is a new cluster of one. Any other cluster may have valid rules to run instead.
 func (c Config) validateRules() error {
 	for _, address := range c.AlertmanagerURLs {
 		if _, err := notifier.ParseHTTPURL(address); err != nil {
@@ -27,6 +27,9 @@ func (c Config) validateRules() error {
 	}
 	if _, err := parseExternalLabels(c.ExternalLabels); err != nil {
 		return err
+	}
+	if entries, _ := os.ReadDir(c.DataDirectory); len(entries)+len(c.Cluster.InitialPeers)+len(c.Cluster.Seeds) > 0 {
+		return nil
 	}
 	_, err := ruleset.Load(c.RulePatterns)
 	return err
@@ -62,6 +65,7 @@ func (n *Node) createRules() (err error) {
 		ExternalURL:      externalURL,
 		ExternalLabels:   externalLabels,
 		Directory:        n.config.DataDirectory,
+		Fail:             n.fail,
 		MemoryLimit:      n.config.MemoryLimit,
 		Budget:           n.memory,
 		Producers:        gate.NewClusterProducers(n.coordinator, n.transport, n.partitions),

@@ -37,8 +37,10 @@ type Config struct {
 	ExternalURL string
 	// ExternalLabels become part of the rule set that this node loads (--external-label).
 	ExternalLabels map[string]string
-	// Directory holds the digest of the rules that this node loaded last.
+	// Directory is the node's data directory.
 	Directory string
+	// Fail stops the node if its rule files are invalid and the cluster has no rule set.
+	Fail func(error)
 
 	// MemoryLimit is the node's --memory-limit, which bounds its active alerts.
 	MemoryLimit int64
@@ -64,6 +66,7 @@ type Service struct {
 	loader       *ruleset.Loader
 	transport    *rpc.Transport
 	statusMemory *budget.Account
+	fail         func(error)
 }
 
 // New loads this node's rule files and returns a Service that is not started.
@@ -72,14 +75,11 @@ func New(config Config) (s *Service, err error) {
 		MemoryLimit: config.MemoryLimit, Budget: config.Budget, GetClusterTime: config.GetClusterTime,
 		Cluster: config.Cluster, Summaries: config.Summaries, Logger: config.Logger, Registerer: config.Registerer,
 	})
-	s = &Service{Service: recording.New(env, config.Producers), transport: config.Transport, statusMemory: config.Budget.NewAccount("alert-lists", budget.ClassRead)}
-	s.loader, err = ruleset.NewLoader(env.Store, ruleset.LoaderConfig{
+	s = &Service{Service: recording.New(env, config.Producers), transport: config.Transport, fail: config.Fail, statusMemory: config.Budget.NewAccount("alert-lists", budget.ClassRead)}
+	s.loader = ruleset.NewLoader(env.Store, ruleset.LoaderConfig{
 		Patterns: config.Patterns, AlertmanagerURLs: config.AlertmanagerURLs, ExternalLabels: config.ExternalLabels, Directory: config.Directory,
 		GetClusterTime: env.GetClusterTime, GetBoundary: s.GetBoundary, Registerer: config.Registerer,
 	})
-	if err != nil {
-		return nil, err
-	}
 	s.alerts, err = alerting.New(env, alerting.Config{
 		AlertmanagerURLs: config.AlertmanagerURLs, ExternalURL: config.ExternalURL, HadRulesAtStart: s.loader.HadRulesAtStart(),
 		Recordings: s.Service, Producers: config.Producers, StateTable: config.StateTable,
@@ -92,9 +92,15 @@ func New(config Config) (s *Service, err error) {
 func (s *Service) Start(engine ruleeval.Engine, appender ruleeval.Appender, reloads <-chan os.Signal) {
 	s.Engine, s.Appender = engine, appender
 	s.transport.Handle(statusMethod, s.handleStatus)
-	s.StartLoops(s.loader.PublishAtStart, func(ctx context.Context) { s.loader.RunReloads(ctx, reloads) })
+	s.StartLoops(s.publishAtStart, func(ctx context.Context) { s.loader.RunReloads(ctx, reloads) })
 	s.alerts.Start()
 	s.StartRecording()
+}
+
+func (s *Service) publishAtStart(ctx context.Context) {
+	if err := s.loader.PublishAtStart(ctx); err != nil {
+		s.fail(err)
+	}
 }
 
 // Reload makes this node's rule files the rule set of the cluster. After an error the running rules stay.

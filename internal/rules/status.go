@@ -21,7 +21,9 @@ import (
 
 const (
 	// statusMethod takes a statusRequest and returns a statusReply, both as JSON.
-	statusMethod  = "rules.status.v1"
+	statusMethod = "rules.status.v1"
+	// loadStatusID is no rule's ID. In a statusReply, it has the error of the node's last load as LastError.
+	loadStatusID  = "#load"
 	statusTimeout = 30 * time.Second
 	// Twice ruleSetTimeout is shorter than the timeout of the UI's requests.
 	ruleSetTimeout = 3 * time.Second
@@ -53,6 +55,19 @@ type GroupStatus struct {
 	LastEvaluation time.Time    `json:"lastEvaluation"`
 }
 
+// LoadError reports a node that could not load its rule files. It runs the cluster's rule set nonetheless.
+type LoadError struct {
+	Node  topology.NodeID `json:"node"`
+	Error string          `json:"error"`
+}
+
+// RuleList is the data of /api/v1/rules.
+type RuleList struct {
+	Groups []GroupStatus `json:"groups"`
+	// LoadErrors covers this node, and those that evaluate any of the rules.
+	LoadErrors []LoadError `json:"loadErrors,omitempty"`
+}
+
 // Filter holds the parameters of /api/v1/rules. An empty field selects everything.
 type Filter struct {
 	// Type is "alert" or "record".
@@ -81,15 +96,15 @@ type statusReply map[string]ruleeval.Evaluation
 // ListRules returns the rule groups of the whole cluster. A rule whose node does
 // not answer has the health "unknown", and the cause as its last error. The memory of the
 // result stays reserved until ctx ends. Without a coordinator, it has the rules that this node last received.
-func (s *Service) ListRules(ctx context.Context, filter Filter) ([]GroupStatus, error) {
+func (s *Service) ListRules(ctx context.Context, filter Filter) (RuleList, error) {
 	if err := s.waitForRuleSet(ctx); err != nil {
-		return nil, err
+		return RuleList{}, err
 	}
 	_ = s.confirmRuleSet(ctx) // The list must be able to report an outage.
 	return s.listInstalledRules(ctx, filter), nil
 }
 
-func (s *Service) listInstalledRules(ctx context.Context, filter Filter) []GroupStatus {
+func (s *Service) listInstalledRules(ctx context.Context, filter Filter) RuleList {
 	owners := s.GetAssignment()
 	selected := slices.DeleteFunc(slices.Clone(owners.Set.CurrentRules), func(candidate *ruleset.Rule) bool { return !filter.matches(candidate) })
 	ids := map[topology.NodeID][]string{s.Config.Cluster.LocalNode(): nil}
@@ -102,12 +117,16 @@ func (s *Service) listInstalledRules(ctx context.Context, filter Filter) []Group
 		owner := owners.GetOwner(definition)
 		groups = appendRuleStatus(groups, definition, owner, replies[owner][definition.RuleID])
 	}
+	var loadErrors []LoadError
 	for _, node := range slices.Sorted(maps.Keys(replies)) {
+		if failed, found := replies[node][loadStatusID]; found {
+			loadErrors = append(loadErrors, LoadError{node, failed.LastError})
+		}
 		if own := replies[node][ruleeval.IncompleteAlertName]; own.State == alerting.StateFiring.String() && filter.matches(alerting.IncompleteRule) {
 			groups = appendRuleStatus(groups, alerting.IncompleteRule, node, own)
 		}
 	}
-	return groups
+	return RuleList{groups, loadErrors}
 }
 
 // waitForRuleSet blocks only after a start, while the node has the documents that it saved earlier.
@@ -137,7 +156,7 @@ func (s *Service) ListAlerts(ctx context.Context) ([]ruleeval.Alert, error) {
 		return nil, err
 	}
 	alerts := []ruleeval.Alert{}
-	for _, group := range s.listInstalledRules(ctx, Filter{Type: "alert"}) {
+	for _, group := range s.listInstalledRules(ctx, Filter{Type: "alert"}).Groups {
 		for _, status := range group.Rules {
 			if status.IsStateUnknown {
 				return nil, alertstore.ErrStateUnavailable.Errorf("the alerts of rule %q are unknown: %s", status.Name, status.LastError)
@@ -216,6 +235,9 @@ func (s *Service) handleStatus(ctx context.Context, encoded []byte) ([]byte, err
 		} else if _, found := reply[id]; !found {
 			reply[id] = ruleeval.Evaluation{IsStateUnknown: true, LastError: "its node has not taken the rule over yet"}
 		}
+	}
+	if err := s.loader.GetLoadError(); err != nil {
+		reply[loadStatusID] = ruleeval.Evaluation{LastError: err.Error()}
 	}
 	return json.Marshal(reply)
 }

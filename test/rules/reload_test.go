@@ -58,6 +58,25 @@ func TestBadFileKeepsTheRunningRules(t *testing.T) {
 		require.Regexp(t, path+":5: .*unclosed left parenthesis", string(output))
 	}
 
+	// The rule set is in the cluster's data, so even a restart of all nodes keeps it.
+	for _, member := range cluster.Nodes {
+		member.Kill()
+	}
+	for _, member := range cluster.Nodes {
+		require.NoError(t, member.Start())
+	}
+	for _, member := range cluster.Nodes {
+		harness.WaitReady(t, member)
+		require.Equal(t, "firing", waitRule(t, member.URL, "FleetLoad").State)
+		var listed rules.RuleList
+		harness.GetData(t, member.URL, "/api/v1/rules", nil, &listed)
+		require.NotEmpty(t, listed.LoadErrors)
+		require.Regexp(t, path+":5: .*unclosed left parenthesis", listed.LoadErrors[0].Error)
+		metrics, err := harness.Send(http.MethodGet, member.URL+"/metrics", "")
+		require.NoError(t, err)
+		require.Contains(t, metrics.Body, "\npanedb_rule_last_reload_successful 0\n")
+	}
+
 	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(loadRules, "FleetLoad", "Renamed", 1)), 0o600))
 	require.Equal(t, http.StatusOK, reload("Authorization", "Bearer "+cluster.AdminToken).Status)
 	waitRule(t, cluster.Nodes[2].URL, "Renamed")

@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -144,18 +142,6 @@ func TestRecordingRuleMissesTheSameStepOfLaterAlerts(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, result.Matrix.Values, name)
 	}
-}
-
-func TestRestartWithOtherFlagsKeepsTheRulesOfAReload(t *testing.T) {
-	f, directory := rulestest.NewFixture(t, `groups: [{name: a, rules: [{alert: Old, expr: up}]}]`), t.TempDir()
-	startNodeWith(f, directory, f.Path)
-	otherPath := filepath.Join(t.TempDir(), "rules.yaml")
-	require.NoError(t, os.WriteFile(otherPath, []byte(`groups: [{name: a, rules: [{alert: New, expr: up}]}]`), 0o600))
-	require.NoError(t, startNodeWith(f, t.TempDir(), otherPath).Reload(t.Context()))
-	f.OtherAlertmanagerURLs = []string{"http://127.0.0.1:1"}
-	set := startNodeWith(f, directory, f.Path).GetRuleSet()
-	require.Equal(t, "New", set.CurrentRules[0].Name)
-	require.Len(t, set.AlertmanagerURLs, 2)
 }
 
 type otherMember struct{ *rulestest.Fixture }

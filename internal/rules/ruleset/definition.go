@@ -69,6 +69,8 @@ type Document struct {
 	AlertmanagerSource topology.NodeID   `json:"alertmanagerSource,omitempty"`
 	ExternalLabels     map[string]string `json:"externalLabels,omitempty"`
 	Rules              []Definition      `json:"rules"`
+	// Loads holds the last load of each node that has changed the rule set, from topology.ClusterVersion3 on.
+	Loads map[topology.NodeID]loadRecord `json:"loads,omitempty"`
 	// OffsetsSince is the time after which recording rules follow their query offsets. While it is nil they
 	// ignore those, as the nodes before topology.ClusterVersion2 do.
 	OffsetsSince *int64 `json:"offsetsSince,omitempty"`

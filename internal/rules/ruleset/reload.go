@@ -3,33 +3,22 @@ package ruleset
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"math/bits"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"panedb/internal/disk"
-	"panedb/internal/retry"
 	"panedb/internal/topology"
 )
 
-const (
-	digestFileName = "rules-digest"
-	// filesDigestFileName holds the digest of the rule files alone.
-	filesDigestFileName = "rule-files-digest"
-	PublishTimeout      = 30 * time.Second
-	// epochsPerTurn is the number of epochs after which twice as many nodes try to publish their rules.
-	epochsPerTurn = 2
-)
-
-var publishRetryPolicy = retry.Policy{MinDelay: time.Second, MaxDelay: 30 * time.Second}
+// PublishTimeout bounds one change of a document.
+const PublishTimeout = 30 * time.Second
 
 // LoaderConfig holds what one node loads into the cluster's rule set.
 type LoaderConfig struct {
@@ -37,7 +26,7 @@ type LoaderConfig struct {
 	Patterns         []string
 	AlertmanagerURLs []string
 	ExternalLabels   map[string]string
-	// Directory holds the digest of the rules that this node loaded last.
+	// Directory is the node's data directory.
 	Directory string
 
 	GetClusterTime func() time.Time
@@ -48,32 +37,40 @@ type LoaderConfig struct {
 
 // Loader makes one node's rule files the rule set of the cluster. It is safe for concurrent use.
 type Loader struct {
-	config           LoaderConfig
-	store            *Store
-	reloadSuccessful prometheus.Gauge
-	// startDefinitions are the rules of this node's files when it started.
+	config LoaderConfig
+	store  *Store
+	// loadErr holds the result of GetLoadError.
+	loadErr atomic.Pointer[error]
+	// startDefinitions are the rules of this node's files when it started, unless those had startErr.
 	startDefinitions []Definition
+	startErr         error
 
 	// reloadMutex serializes the loads of this node, and guards hasLoaded.
 	reloadMutex sync.Mutex
 	hasLoaded   bool
 }
 
-// NewLoader reads this node's rule files.
-func NewLoader(store *Store, config LoaderConfig) (*Loader, error) {
-	definitions, err := loadFiles(config.Patterns, store.logger)
-	if err != nil {
-		return nil, err
-	}
-	reloadSuccessful := promauto.With(config.Registerer).NewGauge(prometheus.GaugeOpts{
-		Name: "panedb_rule_last_reload_successful", Help: "0 if the last reload on this node failed.",
+// NewLoader reads this node's rule files. PublishAtStart decides whether invalid ones stop the node.
+func NewLoader(store *Store, config LoaderConfig) *Loader {
+	l := &Loader{config: config, store: store}
+	l.startDefinitions, l.startErr = loadFiles(config.Patterns, store.logger)
+	l.loadErr.Store(&l.startErr)
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "panedb_rule_last_reload_successful", Help: "0 if the last reload on this node failed, or if it started with invalid rule files.",
+	}, func() float64 {
+		if l.GetLoadError() != nil {
+			return 0
+		}
+		return 1
 	})
-	reloadSuccessful.Set(1)
-	return &Loader{config: config, store: store, reloadSuccessful: reloadSuccessful, startDefinitions: definitions}, nil
+	return l
 }
 
-// HadRulesAtStart reports whether this node's files had any rule when it started.
-func (l *Loader) HadRulesAtStart() bool { return len(l.startDefinitions) > 0 }
+// GetLoadError returns the error of this node's last reload or, if there was none, of its files at the start.
+func (l *Loader) GetLoadError() error { return *l.loadErr.Load() }
+
+// HadRulesAtStart reports whether this node's files had any rule, or were invalid, when it started.
+func (l *Loader) HadRulesAtStart() bool { return len(l.startDefinitions) > 0 || l.startErr != nil }
 
 // Reload makes this node's rule files the rule set of the cluster. After an
 // error the running rules stay.
@@ -96,15 +93,13 @@ func (l *Loader) Reload(ctx context.Context) error {
 		loaded := newDocument(definitions, l.config)
 		err = l.publish(ctx, &loaded, func(*Set) *Document { return &loaded })
 	}
-	if err != nil {
-		l.reloadSuccessful.Set(0)
+	if l.loadErr.Store(&err); err != nil {
 		l.store.logger.Error("Reloading the rule files failed; the running rules stay", "err", err)
-		return err
 	}
-	l.reloadSuccessful.Set(1)
-	return nil
+	return err
 }
 
+// RunReloads reloads the rule files for each signal from reloads, until ctx ends.
 func (l *Loader) RunReloads(ctx context.Context, reloads <-chan os.Signal) {
 	for {
 		select {
@@ -135,104 +130,26 @@ func (l *Loader) lacksFiles(current *Set) bool {
 	})
 }
 
-// PublishAtStart replaces the rule set if the cluster has none, or if this
-// node's files have changed since it last loaded them. So neither a restart nor
-// a new node with old files undoes a reload on another node. Missing files remove no rule.
-func (l *Loader) PublishAtStart(ctx context.Context) {
-	if _, err := os.Stat(l.GetDigestPath()); err != nil && len(l.config.Patterns) == 0 {
-		_ = os.WriteFile(l.GetDigestPath(), nil, 0o600) // It makes a later start with --rules a change. A reload does so too.
-	}
-	if len(l.config.Patterns) == 0 {
-		return
-	}
-	published, err := l.store.documents.WaitPublished(ctx, 0)
-	if err != nil {
-		return
-	} else if l.lacksFiles(l.store.GetRuleSet()) {
-		l.store.logger.Warn("No file matches --rules, so the cluster's rule set stays", "patterns", listUnmatchedPatterns(l.config.Patterns))
-		return
-	}
-	initial := newDocument(l.startDefinitions, l.config)
-	loaded := initial
-	lastDigest, readErr := os.ReadFile(l.GetDigestPath())
-	lastFilesDigest, _ := os.ReadFile(l.GetFilesDigestPath())
-	getReplacement := func(current *Set) *Document {
-		if current.Digest != "" && readErr != nil && loaded.Digest != current.Digest {
-			loaded = initial // This start publishes nothing, so the next one must detect a change of the files since initial.
-		}
-		replacement := loaded
-		if current.Digest != "" && (readErr != nil || string(lastDigest) == loaded.Digest) {
-			return nil
-		} else if current.Digest != "" && string(lastFilesDigest) == loaded.getFilesDigest()+string(lastDigest) { // Only the flags have changed.
-			replacement = newDocument(current.Rules[:len(current.CurrentRules)], l.config)
-		}
-		if replacement.Digest == current.Digest {
-			return nil
-		}
-		return &replacement
-	}
-	// Turns are counted in epochs, so that no further node calls a coordinator that is in trouble.
-	for delay := epochsPerTurn * bits.Len(l.store.CountPrecedingNodes()); delay > 0 && err == nil && getReplacement(l.store.GetRuleSet()) != nil; delay-- {
-		published, err = l.store.documents.WaitPublished(ctx, published.Number)
-	}
-	_ = publishRetryPolicy.Run(ctx, func() (err error) { // It fails only when ctx ends.
-		l.reloadMutex.Lock()
-		defer l.reloadMutex.Unlock()
-		if !l.hasLoaded {
-			// The files can have changed since the start, and another node can have loaded them.
-			if definitions, loadErr := loadFiles(l.config.Patterns, l.store.logger); loadErr == nil && !l.lacksFiles(l.store.GetRuleSet()) {
-				loaded = newDocument(definitions, l.config)
-			}
-			err = l.publish(ctx, &loaded, getReplacement)
-		}
-		if err != nil && ctx.Err() == nil {
-			l.store.logger.Warn("Publishing the rules failed; retrying", "err", err)
-		}
-		return err
-	})
-}
-
-// publish requires reloadMutex. It replaces the rule set unless getReplacement returns nil, calls the
-// coordinator only if that is not so for this node's copy, and records that this node has loaded a document.
-// getReplacement can change loaded.
+// publish requires reloadMutex. It replaces the rule set unless getReplacement returns nil, and
+// records that this node has loaded a document. getReplacement can change loaded.
 func (l *Loader) publish(ctx context.Context, loaded *Document, getReplacement func(current *Set) *Document) error {
+	ctx, cancel := context.WithTimeout(ctx, PublishTimeout)
+	defer cancel()
 	if current := l.store.GetRuleSet(); getReplacement(current) != nil {
-		if err := l.replaceRuleSet(ctx, getReplacement); err != nil {
+		if err := l.replaceRuleSet(ctx, loaded, getReplacement); err != nil {
 			return err
 		}
 	} else if current.Digest != loaded.Digest {
 		l.store.logger.Warn("This node's rule files differ from the cluster's rule set, which stays; reload this node to replace it")
 	}
-	l.hasLoaded = true
-	// This file is first, since it alone keeps a restart after a crash from publishing.
-	if err := writeDigestFile(l.GetDigestPath(), loaded.Digest); err != nil {
-		return err
-	}
-	// The suffix invalidates this file if a downgraded node replaces only the other.
-	return writeDigestFile(l.GetFilesDigestPath(), loaded.getFilesDigest()+loaded.Digest)
-}
-
-// writeDigestFile replaces the file at path. If that fails, as on a full disk, it overwrites the existing block.
-// digest fits in one sector and the file is never emptied, so a crash leaves the old or the new digest.
-func writeDigestFile(path, digest string) error {
-	replaceErr := disk.ReplaceFile(path, []byte(digest), 0o600)
-	if replaceErr == nil {
-		return nil
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return replaceErr
-	}
-	if _, err = file.WriteString(digest); err == nil {
-		err = file.Truncate(int64(len(digest)))
-	}
-	return errors.Join(err, disk.SyncFile(file), file.Close())
+	err := l.recordLoad(ctx, loaded)
+	// A disk that refuses the digest files is not retried.
+	l.hasLoaded = l.hasLoaded || err == nil || !l.hasReplicatedRecords()
+	return err
 }
 
 // replaceRuleSet starts again if another node replaces the rule set meanwhile, so that the rules of that set are ended too.
-func (l *Loader) replaceRuleSet(ctx context.Context, getReplacement func(current *Set) *Document) error {
-	ctx, cancel := context.WithTimeout(ctx, PublishTimeout)
-	defer cancel()
+func (l *Loader) replaceRuleSet(ctx context.Context, loaded *Document, getReplacement func(current *Set) *Document) error {
 	for {
 		published, err := l.store.documents.SyncDocuments(ctx)
 		current := l.store.GetInstalledRuleSet()
@@ -240,27 +157,27 @@ func (l *Loader) replaceRuleSet(ctx context.Context, getReplacement func(current
 		if err != nil || replacement == nil {
 			return err
 		}
-		loaded, ruleCount := l.inheritAlertmanagers(*replacement, current.Set), len(replacement.Rules)
-		if loaded.Digest == current.Set.Digest {
+		next := l.inheritAlertmanagers(*replacement, current.Set)
+		if next.Digest == current.Set.Digest {
 			// The proposal of a failed reload can still be in transit, and must not take effect after this one.
 			if isFenced, err := l.store.documents.ReplaceDocument(ctx, DocumentKey, current.encoded, current.encoded); err != nil || isFenced {
 				return err
 			}
 			continue
 		}
-		loaded.Rules = slices.Clone(loaded.Rules)
+		next.Rules, next.Loads = slices.Clone(next.Rules), l.listLoads(loaded, current.Set)
 		isStored := func(ended *Rule) bool { // After an error, a later reload removes the rule.
 			boundary, err := l.config.GetBoundary(ctx, published, ended)
 			return err == nil && boundary >= ended.Recorded.EndTime
 		}
-		if err := loaded.prepareToReplace(current.Set, published, l.config.GetClusterTime(), isStored); err != nil {
+		if err := next.prepareToReplace(current.Set, published, l.config.GetClusterTime(), isStored); err != nil {
 			return err
 		}
-		encoded, _ := json.Marshal(loaded) // Strings, integers and their containers always marshal.
+		encoded, _ := json.Marshal(next) // Strings, integers and their containers always marshal.
 		if isReplaced, err := l.store.documents.ReplaceDocument(ctx, DocumentKey, current.encoded, encoded); err != nil {
 			return fmt.Errorf("replicate the rule set: %w", err)
 		} else if isReplaced {
-			l.store.logger.Info("Loaded the cluster's rules", "rules", ruleCount, "patterns", l.config.Patterns)
+			l.store.logger.Info("Loaded the cluster's rules", "rules", len(replacement.Rules), "patterns", l.config.Patterns)
 			return nil
 		}
 	}
@@ -274,10 +191,4 @@ func (l *Loader) inheritAlertmanagers(loaded Document, current *Set) Document {
 	}
 	loaded.AlertmanagerSource = source
 	return loaded
-}
-
-func (l *Loader) GetDigestPath() string { return filepath.Join(l.config.Directory, digestFileName) }
-
-func (l *Loader) GetFilesDigestPath() string {
-	return filepath.Join(l.config.Directory, filesDigestFileName)
 }

@@ -62,14 +62,12 @@ func (n *Node) StartServices(services Services) {
 	n.Engine, n.Appender = n.Queries, n.Fixture
 	n.T.Cleanup(n.StopNode)
 	n.ReplaceLoader()
-	n.Loader.PublishAtStart(n.T.Context())
+	require.NoError(n.T, n.Loader.PublishAtStart(n.T.Context()))
 }
 
 // ReplaceLoader applies the changes of LoaderConfig.
 func (n *Node) ReplaceLoader() {
-	var err error
-	n.Loader, err = ruleset.NewLoader(n.Store, n.LoaderConfig)
-	require.NoError(n.T, err)
+	n.Loader = ruleset.NewLoader(n.Store, n.LoaderConfig)
 }
 
 // Reload loads the node's rule files.
