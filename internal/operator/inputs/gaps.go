@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/compiler"
 )
 
 // Source is a set of series whose gaps are tracked together.
@@ -30,14 +32,15 @@ type ReportRequest struct {
 	Projection Projection
 	// MinEndTime is the time from which stale markers are reported.
 	MinEndTime int64
-	// CountsSeries asks for Group.SeriesCount, and for the groups without a gap too.
+	// CountsSeries asks for Group.SeriesCount, and for the groups without a gap too, within CountedKeys.
 	CountsSeries bool
+	CountedKeys  *compiler.KeySet
 }
 
 // Equal reports whether r and other ask for the same Report.
 func (r ReportRequest) Equal(other ReportRequest) bool {
 	isSameProjection := r.Projection.IsAll == other.Projection.IsAll && slices.Equal(r.Projection.Names, other.Projection.Names)
-	return isSameProjection && r.MinEndTime == other.MinEndTime && r.CountsSeries == other.CountsSeries
+	return isSameProjection && r.MinEndTime == other.MinEndTime && r.CountsSeries == other.CountsSeries && r.CountedKeys.GetID() == other.CountedKeys.GetID()
 }
 
 // Report describes the series of a Source by their projected labels. The zero value has no series.
@@ -165,7 +168,7 @@ func (r *GapRequest) AddSeries(reports []Report, series labels.Labels, timestamp
 		if added.interval > 0 {
 			reports[i].SeriesCount++
 		}
-		if added.interval > 0 && request.CountsSeries {
+		if added.interval > 0 && request.CountsSeries && request.CountedKeys.Contains(series) {
 			reports[i].getGroup(request.Projection.Apply(series)).SeriesCount++
 		}
 	}

@@ -249,8 +249,22 @@ func (u *update) addToReport(report *Report, request ReportRequest) {
 	}
 	u.visitGroups(report, request, ids, func(position int, group *Group) { group.addTimeline(*timelines[position], u.request.Window, request) })
 	if request.CountsSeries {
-		u.visitGroups(report, request, u.liveIDs.Expand(), func(_ int, group *Group) { group.SeriesCount++ })
+		u.visitGroups(report, request, u.selectLiveSeries(request.CountedKeys), func(_ int, group *Group) { group.SeriesCount++ })
 	}
+}
+
+func (u *update) selectLiveSeries(keys *compiler.KeySet) (selected []store.SeriesID) {
+	ids := u.liveIDs.Expand()
+	if keys == nil {
+		return ids
+	}
+	Projection{Names: []string{keys.Name}}.visitSeries(u.reader, ids, func(position int, projected labels.Labels) {
+		if keys.Contains(projected) {
+			selected = append(selected, ids[position])
+		}
+	})
+	u.counts[work.SeriesBound] += int64(len(ids))
+	return selected
 }
 
 func (u *update) visitGroups(report *Report, request ReportRequest, ids []store.SeriesID, visit func(position int, group *Group)) {

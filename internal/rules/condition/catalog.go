@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -53,7 +52,7 @@ type grouping struct {
 	projection inputs.Projection
 	// keyNames is the sorted Keys.Names, and the metadata labels unless Keys.IsFinite.
 	keyNames []string
-	sizes    atomic.Pointer[groupSizes]
+	sizes    groupSizes
 }
 
 func newCatalog(set *ruleset.Set) *catalog {

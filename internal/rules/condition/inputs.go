@@ -24,6 +24,8 @@ type InputResult struct {
 // Input is the incomplete series of one selector, within the lateness window.
 type Input struct {
 	Selector string
+	// IsRecorded reports that the selector accepts a recorded name, and IsAlerts that it names the series of alert rules.
+	IsRecorded, IsAlerts bool
 	// These are as in compiler.Input. MinAge has been added to all times of Groups, so that they compare with step times.
 	MinAge, MaxAge, WindowAge int64
 	// Groups holds the groups with a gap or an end. A row depends only on the group with its GetGroupKey.
@@ -34,44 +36,30 @@ type Input struct {
 // Group is the series of a selector that agree in the labels that reach a row.
 type Group struct {
 	Labels labels.Labels
-	// SeriesCount may be minutes old, and is at least that of any Gap. In a group that has
-	// an instance, or under minCountedSeries, it is only that lower bound.
+	// SeriesCount is at least that of any Gap. It is counted in a group with a gap that has been open for
+	// minStalledAge, and less often in a group without an instance that has minLargeSeries.
 	inputs.Group
 }
 
 // Gap is a time in which some series lack samples.
 type Gap = inputs.Gap
 
-const (
-	// minCountedSeries is the size from which a share of a group's series can be negligible.
-	minCountedSeries = 32
-	// Groups are counted again after maxCountAge milliseconds, or once their source has changed by 1/recountDivisor.
-	maxCountAge, recountDivisor = 300_000, 32
-)
-
-// groupSizes holds, by their keys, the sizes of the large groups of a grouping at one watermark.
-type groupSizes struct {
-	watermark         int64
-	sourceSeriesCount int
-	byKey             map[uint64]int
-}
-
 // ReadInputs returns the inputs of each of rules. It reports stale markers from minEndTime on.
 func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, rules []*ruleset.Rule, minEndTime int64) []InputResult {
 	current, groups := r.getCatalog(), map[*grouping]map[uint64]*Group{}
-	var pending []*grouping
+	pending := map[*grouping]*countRequest{}
 	for _, rule := range rules {
 		prepared := current.getCondition(rule)
 		for i, member := range prepared.groupings {
-			if _, isListed := groups[member]; !isListed && !prepared.selectors[i].HasTime {
-				groups[member], pending = nil, append(pending, member)
+			if !prepared.selectors[i].HasTime {
+				pending[member] = nil
 			}
 		}
 	}
 	// A second round counts the groups whose sizes the first has shown to be outdated.
 	for len(pending) > 0 && published.Watermark != 0 {
-		batch := gapBatch{published: published, minEndTime: minEndTime, requestIndexes: map[*inputs.Source]int{}, members: map[reportIndex][]*grouping{}}
-		for _, member := range pending {
+		batch := gapBatch{published: published, minEndTime: minEndTime, counts: pending, requestIndexes: map[*inputs.Source]int{}, members: map[reportIndex][]*grouping{}}
+		for member := range pending {
 			batch.addGrouping(member)
 		}
 		reports, err := r.environment.Config.Summaries.ListGaps(work.WithMeter(ctx, &r.InputWork), published.Epoch, batch.requests)
@@ -85,7 +73,7 @@ func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, r
 		prepared := current.getCondition(rule)
 		for index, member := range prepared.groupings {
 			if ages := prepared.selectors[index]; !ages.HasTime {
-				results[i].Inputs = append(results[i].Inputs, Input{member.text, ages.MinAge, ages.MaxAge, ages.WindowAge, groups[member], member.getGroupKey})
+				results[i].Inputs = append(results[i].Inputs, Input{member.text, member.isRecorded, member.isAlerts(), ages.MinAge, ages.MaxAge, ages.WindowAge, groups[member], member.getGroupKey})
 			}
 		}
 	}
@@ -96,6 +84,7 @@ func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, r
 type gapBatch struct {
 	published      topology.Published
 	minEndTime     int64
+	counts         map[*grouping]*countRequest
 	requests       []inputs.GapRequest
 	requestIndexes map[*inputs.Source]int
 	members        map[reportIndex][]*grouping
@@ -109,10 +98,11 @@ func (b *gapBatch) addGrouping(member *grouping) {
 		window := inputs.TimeRange{MinTime: b.published.GetSettledTime() + 1, MaxTime: b.published.Watermark}
 		b.requests = append(b.requests, inputs.GapRequest{Source: *member.source, Window: window})
 	}
-	sizes := member.sizes.Load()
 	needed := inputs.ReportRequest{Projection: member.projection, MinEndTime: b.minEndTime}
-	needed.CountsSeries = !member.Keys.Contains(topology.DefaultPartitionLabel) && (sizes == nil || b.published.Watermark-sizes.watermark > maxCountAge)
-	if !member.Keys.IsFinite && len(member.Keys.Names) == 0 { // No other series can succeed an ended one in its group.
+	if count := b.counts[member]; count != nil {
+		needed.CountsSeries, needed.CountedKeys = true, count.scope
+	}
+	if member.hasSingleSeries() { // No other series can succeed an ended one in its group.
 		needed.MinEndTime = math.MaxInt64
 	}
 	request := &b.requests[b.requestIndexes[member.source]]
@@ -124,23 +114,30 @@ func (b *gapBatch) addGrouping(member *grouping) {
 }
 
 // acceptReports sets the groups of each grouping. It returns those that must be counted.
-func (b *gapBatch) acceptReports(reports [][]inputs.Report, groups map[*grouping]map[uint64]*Group) (outdated []*grouping) {
+func (b *gapBatch) acceptReports(reports [][]inputs.Report, groups map[*grouping]map[uint64]*Group) map[*grouping]*countRequest {
+	outdated := map[*grouping]*countRequest{}
 	for index, members := range b.members {
-		report, isCounted := reports[index.request][index.report], b.requests[index.request].Reports[index.report].CountsSeries
+		report := reports[index.request][index.report]
 		parts := newLabelIndex(report.Groups)
 		for _, member := range members {
-			sizes := member.sizes.Load()
-			if isCounted {
-				sizes = &groupSizes{b.published.Watermark, report.SeriesCount, member.countSeries(parts)}
-				member.sizes.Store(sizes)
-			} else if sizes != nil && max(report.SeriesCount-sizes.sourceSeriesCount, sizes.sourceSeriesCount-report.SeriesCount) > report.SeriesCount/recountDivisor {
-				member.sizes.Store(nil)
-				outdated = append(outdated, member)
+			count := b.counts[member]
+			if count != nil {
+				member.storeSizes(count, parts, b.published.Watermark, report.SeriesCount)
 			}
-			groups[member] = member.buildGroups(parts, sizes)
+			groups[member] = member.buildGroups(parts)
+			if next := member.setSizes(groups[member], b.published.Watermark, report.SeriesCount); next != nil && count == nil {
+				outdated[member] = next
+			}
 		}
 	}
 	return outdated
+}
+
+// hasSingleSeries reports that every label of a series reaches the rows.
+func (g *grouping) hasSingleSeries() bool { return !g.Keys.IsFinite && len(g.Keys.Names) == 0 }
+
+func (g *grouping) isAlerts() bool {
+	return g.metricName == ruleset.AlertsMetric || g.metricName == ruleset.ForStateMetric
 }
 
 func (g *grouping) getGroupKey(row labels.Labels) uint64 {
@@ -151,20 +148,8 @@ func (g *grouping) getGroupKey(row labels.Labels) uint64 {
 	return xxh3.Hash(row.BytesWithoutLabels(buffer[:0], g.keyNames...))
 }
 
-// countSeries returns groupSizes.byKey.
-func (g *grouping) countSeries(parts *labelIndex[*inputs.Group]) map[uint64]int {
-	all, large := map[uint64]int{}, map[uint64]int{}
-	for series, part := range parts.iterateMatches(g.selector) {
-		key := g.getGroupKey(series)
-		if all[key] += part.SeriesCount; all[key] >= minCountedSeries {
-			large[key] = all[key]
-		}
-	}
-	return large
-}
-
-// buildGroups returns Input.Groups. sizes may be nil.
-func (g *grouping) buildGroups(parts *labelIndex[*inputs.Group], sizes *groupSizes) map[uint64]*Group {
+// buildGroups returns Input.Groups.
+func (g *grouping) buildGroups(parts *labelIndex[*inputs.Group]) map[uint64]*Group {
 	groups := map[uint64]*Group{}
 	for series, part := range parts.iterateMatches(g.selector) {
 		if len(part.Gaps)+len(part.Ends) == 0 {
@@ -176,14 +161,8 @@ func (g *grouping) buildGroups(parts *labelIndex[*inputs.Group], sizes *groupSiz
 		}
 		groups[key].Merge(part, g.MinAge)
 	}
-	for key, group := range groups {
+	for _, group := range groups {
 		group.Normalize()
-		if sizes != nil {
-			group.SeriesCount = sizes.byKey[key]
-		}
-		for _, gap := range group.Gaps {
-			group.SeriesCount = max(group.SeriesCount, gap.Count)
-		}
 	}
 	return groups
 }

@@ -127,7 +127,7 @@ func (c *preparedCondition) planRevisions(request *Request, published topology.P
 		if steps := class.times.SelectSteps(held); hasFailed || len(c.scopeNames) == 0 || request.Rule.IsSequential {
 			whole = whole.Unite(class.times)
 		} else if steps.Count > 0 && whole.Unite(class.times) != whole {
-			revisions = append(revisions, revision{steps, c.chooseScope(class.series)})
+			revisions = append(revisions, revision{steps, chooseScope(c.scopeNames, class.series)})
 		}
 	}
 	if steps := whole.SelectSteps(held); steps.Count > 0 {
@@ -136,10 +136,10 @@ func (c *preparedCondition) planRevisions(request *Request, published topology.P
 	return revisions
 }
 
-// chooseScope returns a scope that includes series, by the label in which they differ most.
-func (c *preparedCondition) chooseScope(series []labels.Labels) (scope *compiler.KeySet) {
+// chooseScope returns a scope that includes series, by the one of names in which they differ most.
+func chooseScope(names []string, series []labels.Labels) (scope *compiler.KeySet) {
 	values := make([]string, len(series))
-	for _, name := range c.scopeNames {
+	for _, name := range names {
 		for i, set := range series {
 			values[i] = set.Get(name)
 		}

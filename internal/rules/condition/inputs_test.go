@@ -1,0 +1,82 @@
+package condition
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/matrix"
+	"panedb/internal/topology"
+)
+
+// describeInputs prints times as steps after startTime.
+func describeInputs(t *testing.T, result InputResult) (texts []string) {
+	require.NoError(t, result.Err)
+	for _, input := range result.Inputs {
+		for key, group := range input.Groups {
+			require.Equal(t, key, input.GetGroupKey(labels.NewBuilder(group.Labels).Set("__name__", "row").Labels()))
+			text := fmt.Sprintf("%s %s of %d:", input.Selector, group.Labels, group.SeriesCount)
+			for _, gap := range group.Gaps {
+				text += fmt.Sprintf(" %d lack %d-%d", gap.Count, (gap.Due-startTime)/pane, max(gap.End-startTime, 0)/pane)
+			}
+			for _, end := range group.Ends {
+				text += fmt.Sprintf(" end %d", (end-startTime)/pane)
+			}
+			texts = append(texts, text)
+		}
+	}
+	slices.Sort(texts)
+	return texts
+}
+
+// writeFleet writes two series of each host through step 20. Host 0 is silent from step 15, host 1 lacks step 10, and host 2 ends at step 12.
+func (n *testNode) writeFleet(hostCount int) {
+	for step := range int64(21) {
+		for host := range hostCount {
+			if host == 0 && step >= 15 || host == 1 && step == 10 || host == 2 && step > 12 {
+				continue
+			}
+			for _, cpu := range []string{"a", "b"} {
+				series := labels.FromStrings("__name__", "load", "instance", fmt.Sprint(host), "cpu", cpu, "zone", fmt.Sprint(host%2))
+				n.Fixture.Cluster.Append(series, startTime+step*pane, map[bool]float64{true: matrix.Absent}[host == 2 && step == 12])
+			}
+		}
+	}
+	n.Publish(startTime + 20*pane)
+}
+
+func TestGapsAreGroupedByTheLabelsThatReachARow(t *testing.T) {
+	expected := map[string][]string{
+		`load{cpu="a"} > 1`:                      {`load{cpu="a"} {cpu="a", instance="0", zone="0"} of 1: 1 lack 15-0`, `load{cpu="a"} {cpu="a", instance="1", zone="1"} of 1: 1 lack 10-11`},
+		`sum by (zone) (load) > 1`:               {`load {zone="0"} of 38: 2 lack 15-0 end 12`, `load {zone="1"} of 40: 2 lack 10-11`},
+		`max by (instance) (load{zone="0"})`:     {`load{zone="0"} {instance="0"} of 2: 2 lack 15-0`, `load{zone="0"} {instance="2"} of 0: end 12`},
+		`absent(load{instance=~"0|3"})`:          {`load{instance=~"0|3"} {} of 4: 2 lack 15-0`},
+		`sum(load{instance="1"} offset -1m)`:     {`load{instance="1"} {} of 2: 2 lack 6-7`},
+		`zone:load{zone="1", source="rule"} > 1`: {`load{zone="1"} {zone="1"} of 40: 2 lack 10-11`},
+		`zone:load{source="other"} > 1`:          nil,
+		`load @ 1700000100 or vector(1)`:         nil,
+	}
+	expressions := slices.Collect(maps.Keys(expected))
+	for _, version := range []topology.ClusterVersion{topology.ClusterVersion2, topology.ClusterVersion3} {
+		n := startNode(t, `  - {record: "zone:load", expr: "sum by (zone) (load)", labels: {source: rule}}`, expressions...)
+		n.Fixture.Cluster.Map.ClusterVersion = version
+		n.writeFleet(40)
+		for i, result := range n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, startTime) {
+			require.Equal(t, expected[expressions[i]], describeInputs(t, result), "%s at version %d", expressions[i], version)
+		}
+	}
+}
+
+func TestGroupsAreCountedAgainWhenTheFleetGrows(t *testing.T) {
+	n := startNode(t, "", `sum(load{zone="1"})`)
+	for _, hostCount := range []int{40, 80} {
+		n.writeFleet(hostCount)
+		result := n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64)[0]
+		require.Equal(t, []string{fmt.Sprintf(`load{zone="1"} {} of %d: 2 lack 10-11`, hostCount)}, describeInputs(t, result))
+	}
+}

@@ -1,0 +1,94 @@
+package condition
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/compiler"
+	"panedb/internal/operator/inputs"
+	"panedb/internal/topology"
+)
+
+// Counting the series of all groups would read every label at every epoch. Sizes matter in only two kinds of group: in a
+// large one, a small share can be negligible, and in a stalled one, it matters whether any series is still current.
+const (
+	// minLargeSeries is the size of the smallest large group.
+	minLargeSeries = 32
+	// Those are counted again after maxLargeAge milliseconds, or once their source has changed by 1/recountDivisor.
+	maxLargeAge, recountDivisor = 300_000, 32
+	// A stalled group has a gap that has been open for minStalledAge milliseconds. Its size is at most that old.
+	minStalledAge = 3 * topology.PaneWidth
+)
+
+// groupSizes holds the sizes of some groups of a grouping. It is safe for concurrent use.
+type groupSizes struct {
+	mutex          sync.Mutex
+	large, stalled census
+}
+
+// census is the sizes of groups, by their keys, at one watermark. It is immutable.
+type census struct {
+	watermark         int64
+	sourceSeriesCount int
+	byKey             map[uint64]int
+}
+
+// countRequest asks for the sizes of the groups in scope, of which those with stalledKeys are stalled.
+type countRequest struct {
+	scope       *compiler.KeySet
+	stalledKeys []uint64
+}
+
+// setSizes sets the SeriesCount of groups. It returns a request if some are outdated.
+func (g *grouping) setSizes(groups map[uint64]*Group, watermark int64, sourceSeriesCount int) *countRequest {
+	g.sizes.mutex.Lock()
+	large, stalled := g.sizes.large, g.sizes.stalled
+	g.sizes.mutex.Unlock()
+	var request countRequest
+	var stalledLabels []labels.Labels
+	isStalledKnown := true
+	for key, group := range groups {
+		group.SeriesCount = large.byKey[key]
+		if slices.ContainsFunc(group.Gaps, func(gap Gap) bool { return gap.End == 0 && gap.Due-g.MinAge <= watermark-minStalledAge }) {
+			request.stalledKeys, stalledLabels = append(request.stalledKeys, key), append(stalledLabels, group.Labels)
+			group.SeriesCount = stalled.byKey[key]
+			isStalledKnown = isStalledKnown && group.SeriesCount > 0 && watermark-stalled.watermark <= minStalledAge
+		}
+		for _, gap := range group.Gaps {
+			group.SeriesCount = max(group.SeriesCount, gap.Count)
+		}
+	}
+	growth := sourceSeriesCount - large.sourceSeriesCount
+	isLargeKnown := watermark-large.watermark <= maxLargeAge && max(growth, -growth) <= sourceSeriesCount/recountDivisor
+	switch {
+	case len(groups) == 0 || g.hasSingleSeries():
+		return nil
+	case !isLargeKnown && !g.Keys.Contains(topology.DefaultPartitionLabel):
+		return &request
+	case !isStalledKnown:
+		request.scope = chooseScope(listScopeNames(g.Keys), stalledLabels)
+		return &request
+	}
+	return nil
+}
+
+// storeSizes takes the answer to request.
+func (g *grouping) storeSizes(request *countRequest, parts *labelIndex[*inputs.Group], watermark int64, sourceSeriesCount int) {
+	all, large, stalled := map[uint64]int{}, map[uint64]int{}, map[uint64]int{}
+	for series, part := range parts.iterateMatches(g.selector) {
+		key := g.getGroupKey(series)
+		if all[key] += part.SeriesCount; all[key] >= minLargeSeries {
+			large[key] = all[key]
+		}
+	}
+	for _, key := range request.stalledKeys {
+		stalled[key] = all[key]
+	}
+	g.sizes.mutex.Lock()
+	defer g.sizes.mutex.Unlock()
+	if g.sizes.stalled = (census{watermark, sourceSeriesCount, stalled}); request.scope == nil {
+		g.sizes.large = census{watermark, sourceSeriesCount, large}
+	}
+}
