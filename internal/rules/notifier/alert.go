@@ -73,6 +73,6 @@ type Change struct {
 	// expiresAt is zero until Dispatch has seen the change.
 	expiresAt time.Time
 	// hasShift is false until an Alertmanager has acknowledged the change. In a notification, shift is then that of the previous change.
-	shift    timeShift
+	shift    TimeShift
 	hasShift bool
 }

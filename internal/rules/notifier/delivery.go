@@ -78,7 +78,7 @@ func (d *delivery) listChanges(rule *ruleset.Rule, limit int) []notification {
 	for sequence := o.getCursor(d.sender); sequence < o.releasedSequence && len(listed) < limit; sequence++ {
 		next := *o.log.getChange(sequence)
 		if !next.hasShift {
-			next.shift = o.shifts[next.Key]
+			next.shift = o.log.Shifts[next.Key]
 		}
 		listed = append(listed, notification{Change: next, rule: rule, delivery: d, nextSequence: sequence + 1})
 	}
@@ -124,9 +124,9 @@ func (o *Outbox) visitStates(target *sender, keys []serieskey.Hash, visit func(k
 		switch ended := o.log.RecentEnds[key]; {
 		case o.hasUnsentChange(target, key):
 		case ended != nil:
-			visit(key, &Change{Alert: ended.Alert, External: ended.External, shift: o.shifts[key], hasShift: true})
+			visit(key, &Change{Alert: ended.Alert, External: ended.External, shift: o.log.Shifts[key], hasShift: true})
 		case isFiring:
-			visit(key, &Change{Alert: firing, External: o.log.External, shift: o.shifts[key], hasShift: true})
+			visit(key, &Change{Alert: firing, External: o.log.External, shift: o.log.Shifts[key], hasShift: true})
 		default:
 			visit(key, nil)
 		}

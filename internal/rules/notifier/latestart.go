@@ -25,43 +25,43 @@ const (
 	maxLateDuration = 600_000
 )
 
-// timeShift says how the times that Alertmanager has for an alert differ from the true ones.
+// TimeShift says how the times that Alertmanager has for an alert differ from the true ones.
 // Its times are on the cluster's clock, in Unix milliseconds. The zero value changes none.
-type timeShift struct {
-	// startsAt is when the start of the last firing was sent, if that was late.
-	startsAt int64
-	// firingUntil is when the last of the alert's ended late firings has had its duration.
-	firingUntil int64
-	// hasEnded reports that the last firing has ended.
-	hasEnded bool
+type TimeShift struct {
+	// StartsAt is when the start of the last firing was sent, if that was late.
+	StartsAt int64
+	// FiringUntil is when the last of the alert's ended late firings has had its duration.
+	FiringUntil int64
+	// HasEnded reports that the last firing has ended.
+	HasEnded bool
 }
 
 // firingTimes is the times of a notification in Unix milliseconds. endsAt is 0 while the alert fires.
 type firingTimes struct{ startsAt, endsAt int64 }
 
 // addChange returns the shift that follows s, for a change with trueTimes that is first sent at now.
-func (s timeShift) addChange(trueTimes firingTimes, now, maxStartDelay int64) timeShift {
-	if s.hasEnded {
-		s.startsAt = 0
+func (s TimeShift) addChange(trueTimes firingTimes, now, maxStartDelay int64) TimeShift {
+	if s.HasEnded {
+		s.StartsAt = 0
 	}
-	s.hasEnded = trueTimes.endsAt != 0
+	s.HasEnded = trueTimes.endsAt != 0
 	switch {
-	case s.hasEnded && s.startsAt != 0:
-		s.firingUntil = max(s.firingUntil, s.startsAt+min(trueTimes.endsAt-trueTimes.startsAt, maxLateDuration))
-	case !s.hasEnded && s.startsAt == 0 && now-trueTimes.startsAt > maxStartDelay:
-		s.startsAt = now
-	case s.startsAt == 0 && s.firingUntil <= now:
-		return timeShift{}
+	case s.HasEnded && s.StartsAt != 0:
+		s.FiringUntil = max(s.FiringUntil, s.StartsAt+min(trueTimes.endsAt-trueTimes.startsAt, maxLateDuration))
+	case !s.HasEnded && s.StartsAt == 0 && now-trueTimes.startsAt > maxStartDelay:
+		s.StartsAt = now
+	case s.StartsAt == 0 && s.FiringUntil <= now:
+		return TimeShift{}
 	}
 	return s
 }
 
 // getPostedTimes returns the times of a change or, unless isChange, of the present state of its alert.
-func (s timeShift) getPostedTimes(trueTimes firingTimes, isChange bool) firingTimes {
-	posted := firingTimes{startsAt: cmp.Or(s.startsAt, trueTimes.startsAt)}
+func (s TimeShift) getPostedTimes(trueTimes firingTimes, isChange bool) firingTimes {
+	posted := firingTimes{startsAt: cmp.Or(s.StartsAt, trueTimes.startsAt)}
 	if trueTimes.endsAt != 0 {
 		if posted.endsAt = max(trueTimes.endsAt, posted.startsAt); !isChange {
-			posted.endsAt = max(posted.endsAt, s.firingUntil)
+			posted.endsAt = max(posted.endsAt, s.FiringUntil)
 		}
 	}
 	return posted
@@ -91,14 +91,14 @@ func (d *delivery) recordShift(sent *notification) {
 		if logged.hasShift = true; logged.isEnd() == sent.isEnd() { // Otherwise another rule's alert was sent in its place.
 			logged.shift = sent.shift
 		}
-		o.shifts[logged.Key] = logged.shift
+		o.log.Shifts[logged.Key] = logged.shift
 	}
 	isLastEnd := logged.isEnd() && o.lastSequences[logged.Key] == sent.nextSequence-1
-	if isLastEnd && logged.shift.firingUntil > sent.sentAt {
-		o.shifts[logged.Key] = logged.shift
+	if isLastEnd && logged.shift.FiringUntil > sent.sentAt {
+		o.log.Shifts[logged.Key] = logged.shift
 		o.putRecentEnd(*logged) // It may have expired during a catch-up.
 		d.markOutdated(logged.Key, true)
-	} else if o.shifts[logged.Key] == (timeShift{}) || isLastEnd && o.log.RecentEnds[logged.Key] == nil {
-		delete(o.shifts, logged.Key)
+	} else if o.log.Shifts[logged.Key] == (TimeShift{}) || isLastEnd && o.log.RecentEnds[logged.Key] == nil {
+		delete(o.log.Shifts, logged.Key)
 	}
 }

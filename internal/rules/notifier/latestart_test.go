@@ -31,7 +31,7 @@ func TestLateFiringLastsForItsTrueDuration(t *testing.T) {
 				require.Equal(t, step.expected, strings.TrimSpace(strings.Join(f.dispatchAt(step.now), "")), "at %d s", step.now)
 			}
 			f.dispatchAt(100_000)
-			require.Empty(t, f.rules[0].outbox.shifts)
+			require.Empty(t, f.rules[0].outbox.log.Shifts)
 		})
 	}
 }
@@ -45,4 +45,17 @@ func TestReturningAlertmanagerRepeatsNoFiringOfItsPeer(t *testing.T) {
 	f.seconds.Store(600)
 	f.alertmanagers[1].setStatus(http.StatusOK)
 	require.Equal(t, []string{"late 105(0)..", "late 105(0)..105(45)", "prompt 90..", "prompt 90..105"}, f.takeDelivered(1))
+}
+
+func TestNextEvaluatorContinuesALateFiring(t *testing.T) {
+	f := newFixture(t, 1, "High")
+	f.rules[0].toggleAlert("ended", 0, 90)
+	f.rules[0].toggleAlert("firing", 0)
+	f.dispatchAt(100)
+	f.Close()
+	next := newFixture(t, 1, "High")
+	f.rules[0].outbox.Save(func(saved *Log) { next.rules[0].outbox.Restore(*saved) })
+	next.rules[0].firing = f.rules[0].firing
+	next.rules[0].toggleAlert("firing", 105)
+	require.Equal(t, []string{"ended 100(0)..190(90)", "firing 100(0)..105", "firing 100(0)..205(105)"}, next.dispatchAt(110))
 }

@@ -45,13 +45,16 @@ type Log struct {
 	Cursors map[string]uint64
 	// RecentEnds holds the ends that are resent, unless their alerts have fired again.
 	RecentEnds map[serieskey.Hash]*Change
+	// Shifts holds that of the last acknowledged change of each firing or recently ended alert, unless it is zero.
+	// An evaluator that restores none resends the true times, which ends a late firing early.
+	Shifts map[serieskey.Hash]TimeShift
 	// External is the external labels of the firing alerts.
 	External LabelSet
 }
 
 // NewLog returns an empty log.
 func NewLog(external LabelSet) Log {
-	return Log{Cursors: map[string]uint64{}, RecentEnds: map[serieskey.Hash]*Change{}, External: external}
+	return Log{Cursors: map[string]uint64{}, RecentEnds: map[serieskey.Hash]*Change{}, Shifts: map[serieskey.Hash]TimeShift{}, External: external}
 }
 
 // GetNextSequence returns the sequence number of the next change.
@@ -85,8 +88,6 @@ type Outbox struct {
 	isUnsaved              bool
 
 	deliveries map[*sender]*delivery
-	// shifts holds that of the last acknowledged change of each firing or recently ended alert, unless it is zero.
-	shifts map[serieskey.Hash]timeShift
 	// resendAt is zero before the first resend.
 	resendAt time.Time
 }
@@ -94,7 +95,7 @@ type Outbox struct {
 // NewOutbox returns an empty outbox for Notifier.AddOutbox. external is the result of Notifier.GetExternalLabels.
 func NewOutbox(config OutboxConfig, external LabelSet) *Outbox {
 	config.Validity = cmp.Or(config.Validity, AlertValidity)
-	created := &Outbox{config: config, deliveries: map[*sender]*delivery{}, shifts: map[serieskey.Hash]timeShift{}}
+	created := &Outbox{config: config, deliveries: map[*sender]*delivery{}}
 	created.Restore(NewLog(external))
 	return created
 }
@@ -175,8 +176,8 @@ func (o *Outbox) putRecentEnd(ended Change) {
 
 // stopResending removes an ended alert that has not fired again.
 func (o *Outbox) stopResending(key serieskey.Hash) {
-	if o.removeRecentEnd(key); o.shifts[key].hasEnded { // Otherwise the unsent end needs the shift of its start.
-		delete(o.shifts, key)
+	if o.removeRecentEnd(key); o.log.Shifts[key].HasEnded { // Otherwise the unsent end needs the shift of its start.
+		delete(o.log.Shifts, key)
 	}
 }
 
