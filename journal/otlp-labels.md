@@ -22,9 +22,9 @@ The service attributes enter the resource hash only if the name has a `/`, or a 
 
 ## What still collides
 
-`a.b` and `a_b`, a gauge and a sum of one name, `1` and `"1"`, an empty and an absent attribute. Each sample carries a fingerprint of what the translation drops, and the partition refuses another fingerprint within the lookback of the series' owner. The fingerprint omits attribute values, so the log holds one run for an instrument. That of a delta omits the attributes, because identities already keep such deltas apart and their sum is right.
+`a.b` and `a_b`, a gauge and a sum of one name, `1` and `"1"`. Each sample carries a fingerprint of what the translation drops, and the partition refuses another fingerprint within the lookback of the series' owner. The fingerprint omits attribute values, so the log holds one run for an instrument. At first it told an empty attribute from an absent one; the fault checker, which adds empty labels at random, found that this broke the rule that they are no part of a series' identity. That of a delta omits the attributes, because identities already keep such deltas apart and their sum is right.
 
-A series holds a list of spans, not one owner: otherwise a saved point would be refused when it is resent after a takeover. By calculation that takes about 70 bytes for each OTLP series, outside the memory budget. Backups of samples lack the table, so after a restore the other stream can win.
+A series holds a list of spans, not one owner: otherwise a saved point would be refused when it is resent after a takeover. The memory budget is charged 80 bytes for each OTLP series, by calculation. Backups of samples lack the table, so after a restore the other stream can win.
 
 ## The upgrade
 

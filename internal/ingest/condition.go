@@ -69,10 +69,6 @@ func (s *Service) broadcastCommand(ctx context.Context, command []byte) error {
 	return request.broadcastCommand(ctx, command)
 }
 
-func (r *request) fenceWrites(ctx context.Context) error {
-	return r.broadcastCommand(ctx, partition.EncodeWriteFence())
-}
-
 func (r *request) broadcastCommand(ctx context.Context, command []byte) error {
 	shares := make([]share, len(r.cluster.Partitions))
 	for id := range shares {

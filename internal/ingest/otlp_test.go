@@ -124,7 +124,6 @@ func TestStreamsWithEqualLabelsNeverShareASeries(t *testing.T) {
 		{Name: "a.b", Attributes: owner.Attributes, Kind: otlptest.CumulativeSum},
 		{Name: "a.b", Attributes: otlptest.Attributes{"x_y": "1"}},
 		{Name: "a.b", Attributes: otlptest.Attributes{"x.y": 1}},
-		{Name: "a.b", Attributes: otlptest.Attributes{"x.y": "1", "z": ""}},
 	} {
 		cluster := startCluster(t, clusterOptions{nodeCount: 2, partitionCount: 1})
 		cluster.nodes[0].savePoints(owner.NewPoint(testNow, 1))
@@ -137,6 +136,13 @@ func TestStreamsWithEqualLabelsNeverShareASeries(t *testing.T) {
 		cluster.nodes[1].savePoints(owner.NewPoint(testNow, 1))
 		require.Equal(t, []string{`{__name__="a_b", x_y="1"} @0 1`, `{__name__="a_b", x_y="1"} @300000 2`}, cluster.readSamples())
 	}
+}
+
+func TestEmptyAttributeEqualsAnAbsentOne(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	absent, empty := otlptest.Stream{Name: "m"}, otlptest.Stream{Name: "m", Attributes: otlptest.Attributes{"a": "", "b": nil}}
+	cluster.nodes[0].savePoints(absent.NewPoint(testNow, 1), empty.NewPoint(testNow, 1), empty.NewPoint(testNow+1, 2))
+	require.Equal(t, []string{`{__name__="m"} @0 1`, `{__name__="m"} @1 2`}, cluster.readSamples())
 }
 
 func TestEachScopeAndVersionHasItsOwnSeries(t *testing.T) {

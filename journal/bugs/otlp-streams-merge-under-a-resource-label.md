@@ -12,7 +12,7 @@
 
 **Rejected.** Stream labels for such deltas depend on the export, so one that is resent alone would count twice. The table of names would relabel streams that never collide.
 
-**Fix.** An attribute that equals a label of its resource is also kept as `exported_NAME`, [whatever other streams exist](../otlp-labels.md). Counters or gauges that differ only in an empty attribute get `otlp-collision`; such deltas are all saved.
+**Fix.** An attribute that equals a label of its resource is also kept as `exported_NAME`, [whatever other streams exist](../otlp-labels.md). An empty attribute equals an absent one, as an empty label does in every protocol; deltas that differ only in one are all saved.
 
 **Test.** `TestOTLPStreamsKeepSeriesOfTheirOwn`, `TestLabelsOfAPoint`.
 

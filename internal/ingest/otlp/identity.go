@@ -45,11 +45,13 @@ func (r *Request) computeFingerprint(p *point) uint64 {
 		return max(fingerprint, 1)
 	}
 	for name, value := range p.data.Attributes().All() {
-		if r.translateName(name).isReplica {
+		// An empty label is no part of the identity of a series.
+		isEmpty := value.Type() == pcommon.ValueTypeEmpty || value.Type() == pcommon.ValueTypeStr && value.Str() == ""
+		if isEmpty || r.translateName(name).isReplica {
 			continue
 		}
 		hash := hashTexts(uint64(value.Type()), name)
-		if text := value.Str(); text == "" || strings.Contains(text, valueSeparator) {
+		if text := value.Str(); strings.Contains(text, valueSeparator) {
 			hash = hashTexts(hash, text)
 		}
 		fingerprint += hash

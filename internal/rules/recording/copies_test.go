@@ -12,7 +12,7 @@ import (
 )
 
 func (n *testNode) markDeltas(name, job string, time int64) {
-	n.Fixture.Documents.Store(topology.DeltaMarkersDocument, []byte{1})
+	n.Documents.Store(topology.DeltaMarkersDocument, []byte{1})
 	n.Cluster.Append(topology.NewDeltaMarker(name, job), time, 1)
 }
 
@@ -23,7 +23,7 @@ type deltaWriter func(node *testNode, name, instance, job string, time int64)
 func runWithEachDeltaFormat(t *testing.T, runTest func(*testing.T, deltaWriter)) {
 	t.Run("label", func(t *testing.T) {
 		runTest(t, func(node *testNode, name, instance, job string, time int64) {
-			node.Fixture.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames(name)))
+			node.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames(name)))
 			node.Cluster.Append(labels.FromStrings("__name__", name, "instance", instance, "job", job, topology.TemporalityLabel, topology.DeltaTemporality), time, 30)
 		})
 	})
@@ -38,10 +38,10 @@ func runWithEachDeltaFormat(t *testing.T, runTest func(*testing.T, deltaWriter))
 func TestOnlyDeltasThatARuleReadsRecompileTheRuleSet(t *testing.T) {
 	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: direct, expr: 'sum(rate(orders[1m]))'}]}]`))
 	previous := node.GetRuleSet()
-	node.Fixture.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames("other")))
+	node.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames("other")))
 	require.Same(t, previous, node.GetRuleSet())
 	require.Empty(t, previous.AllRules[0].GetRisks())
-	node.Fixture.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames("other", "orders")))
+	node.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames("other", "orders")))
 	require.Len(t, node.GetRuleSet().AllRules[0].GetRisks(), 1)
 }
 
@@ -98,7 +98,7 @@ func TestLabelOfAStoredPointRefusesARateOnlyForACopy(t *testing.T) {
 	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: copy, expr: sum without (instance) (requests)},
   {record: summed, expr: 'sum_over_time(requests[1d])'}, {record: scaled, expr: summed * 8}]}]`))
 	names := []string{"copy", "summed", "scaled"}
-	node.Fixture.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames(names...)))
+	node.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames(names...)))
 	for _, name := range names {
 		node.Cluster.Append(labels.FromStrings("__name__", name, topology.TemporalityLabel, topology.DeltaTemporality), startTime-pane, 30)
 	}
@@ -114,7 +114,7 @@ func TestLabelOfAStoredPointRefusesARateOnlyForACopy(t *testing.T) {
 
 func TestRuleThatSelectsItsOwnOutputRunsInAClusterWithDeltas(t *testing.T) {
 	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: own, expr: 'sum(rate({__name__=~"ow.+"}[1m])) or vector(0)'}]}]`))
-	node.Fixture.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames("other")))
+	node.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames("other")))
 	node.WriteSteps(0, 5)
 	require.Equal(t, []float64{0}, node.QueryAt("own", startTime+5*pane))
 }
