@@ -228,12 +228,6 @@ func (o *owner) runTransition(ctx context.Context, move *transition, batch evalu
 	start := time.Now()
 	changes := o.service.evaluate(ctx, batch)
 	o.commitChanges(ctx, batch, move.sets, changes)
-	for i, t := range move.sets {
-		// Retention removes samples with no correction, so the cells that read them go too.
-		if changes.results[i].Err == nil && batch.previous[i].Number < changes.minUnexpiredEpoch {
-			t.history.ExpirePanesBefore(changes.getValidity(t.descriptor).minTime)
-		}
-	}
 	if batch.isShared {
 		o.service.metrics.advanceDuration.Observe(time.Since(start).Seconds())
 	}
@@ -284,6 +278,10 @@ func (o *owner) commitChanges(ctx context.Context, batch evaluation, sets []*til
 		}
 		if updates[i] != nil {
 			sets[i].history.Commit(updates[i])
+		}
+		// Retention removes samples with no correction, so the cells that read them go too.
+		if batch.previous[i].Number < changes.minUnexpiredEpoch {
+			sets[i].history.ExpirePanesBefore(changes.getValidity(sets[i].descriptor).minTime)
 		}
 	})
 }

@@ -84,7 +84,7 @@ func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, 
 			s.readFromOwner(ctx, owned[i])
 			return
 		}
-		s.rebuildReads(ctx, unowned)
+		s.readWithoutOwners(ctx, unowned)
 		for _, r := range unowned {
 			if !options.isOneOff() && !r.IsRevision {
 				s.recordRead(r, false)

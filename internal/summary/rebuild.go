@@ -26,18 +26,20 @@ type rebuildRequest struct {
 	// cost is that of the last rebuild of the summary.
 	cost    time.Duration
 	request operator.Request
-	result  operator.Result
-	bounds  epochBounds
+	// previous is the epoch that the corrections of request start from.
+	previous topology.Epoch
+	result   operator.Result
+	bounds   epochBounds
 }
 
 func (r *rebuildRequest) canJoin(first *rebuildRequest, _ time.Duration) bool {
 	return r.epoch == first.epoch && getCostTier(r.cost) == getCostTier(first.cost)
 }
 
-// rebuildReads computes reads of one epoch from samples, in one fan-out, and keeps no tiles.
-func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead) {
-	start, first := time.Now(), reads[0]
-	if first.options.Recurring {
+// rebuildReads computes reads of one epoch from samples, in one fan-out, and keeps no tiles. The fan-out also answers advances.
+func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead, advances ...*rebuildRequest) {
+	start := time.Now()
+	if len(reads) > 0 && reads[0].options.Recurring {
 		ctx = work.WithOrigin(ctx, work.Origin{IsReserved: true})
 	}
 	requests := make([]*rebuildRequest, len(reads))
@@ -55,12 +57,19 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead) {
 		}
 		requests[i] = &rebuildRequest{descriptor: source, epoch: r.epoch, origin: work.GetOrigin(ctx), cost: time.Duration(r.rebuildCost.Load()), request: request}
 	}
+	if requests = append(requests, advances...); len(requests) == 0 {
+		return
+	}
 	cost, nodeCount := requests[0].cost, time.Duration(s.peers.countNodes())
-	if len(reads) > 1 || first.partitions != nil || cost == 0 || cost > nodeCount*smallRebuildCost {
+	if len(reads) > 1 || len(advances) > 0 || requests[0].partitions != nil || cost == 0 || cost > nodeCount*smallRebuildCost {
 		s.runRebuilds(ctx, requests, nil)
 	} else if err := s.rebuilds.submit(ctx, requests[0], batchOrder{tier: getCostTier(cost), maxWait: nodeCount * rebuildWait}); err != nil {
-		first.result.Err = err
+		reads[0].result.Err = err
 		return
+	}
+	// A node that cannot list the changes of an advance computes no steps.
+	if requests[0].bounds.minListedEpoch > 0 && len(reads) > 0 {
+		s.runRebuilds(ctx, requests[:len(reads)], nil)
 	}
 	runParallel(len(reads), maxConcurrentMerges, func(i int) {
 		if err := panics.CatchCall(func() { s.finishRebuild(ctx, reads[i], requests[i]) }); err != nil {
@@ -73,7 +82,7 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead) {
 func (s *Service) runRebuilds(ctx context.Context, requests []*rebuildRequest, _ func()) {
 	batch, origin := evaluation{epoch: requests[0].epoch, hedgeDelay: readHedgeDelay}, requests[0].origin
 	for _, r := range requests {
-		batch.addRequest(r.descriptor, r.request, topology.Epoch{})
+		batch.addRequest(r.descriptor, r.request, r.previous)
 		origin.IsReserved = origin.IsReserved || r.origin.IsReserved
 		// Other replicas have no cached bindings, and a heavy rebuild is slow on all of them.
 		if r.request.Recurring || getCostTier(r.cost) >= heavyTier {
@@ -120,7 +129,9 @@ func (s *Service) finishRebuild(ctx context.Context, r *activeRead, rebuilt *reb
 	if errors.Is(err, cell.ErrIrregularHistograms) {
 		err = operator.ErrNeedsRawSamples.Errorf("%w", err)
 	}
-	r.result.Err = err
+	if r.result.Err = err; err == nil && r.IsRevision {
+		s.priceRevision(r)
+	}
 }
 
 // setValidity sets the Generation and MinTime of the result, from the read's epoch or a later one.

@@ -26,6 +26,7 @@ type Service struct {
 	replyAccount, reservedReplyAccount *budget.Account
 
 	descriptors  *budget.Cache[compiler.Fingerprint, *descriptor]
+	ruleCells    *budget.Cache[Key, *ruleCells]
 	dictionaries *dictionaryCache
 	rebuilds     batcher[*rebuildRequest]
 	owner        *owner
@@ -45,6 +46,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, tasks: newTaskGroup(), replyAccount: config.Budget.NewAccount("merged-replies", budget.ClassRead),
 		reservedReplyAccount: config.Budget.NewAccount("merged-replies", budget.ClassWrite),
+		ruleCells:            budget.NewCache[Key, *ruleCells](config.Budget, "rule-cells", config.Budget.GetLimit()/ruleCellsDivisor),
 		descriptors:          budget.NewCache[compiler.Fingerprint, *descriptor](config.Budget, "summary-descriptors", descriptorCacheBytes),
 	}
 	s.routing.Store(initialRouting)

@@ -134,18 +134,21 @@ func (r *Report) getGroup(projected labels.Labels) *Group {
 
 // isReported reports whether addTimeline would add anything.
 func (t timeline) isReported(window TimeRange, request ReportRequest) bool {
-	return len(t.holes) > 0 || t.isOverdue(window) || len(t.ends) > 0 && t.ends[len(t.ends)-1] >= request.MinEndTime
+	hasEnd := slices.ContainsFunc(t.ends, func(end int64) bool { return end >= request.MinEndTime && end <= window.MaxTime })
+	return hasEnd || len(t.holes) > 0 && t.holes[0].due <= window.MaxTime || t.isOverdue(window)
 }
 
 func (g *Group) addTimeline(series timeline, window TimeRange, request ReportRequest) {
 	for _, missing := range series.holes {
-		g.addGap(Gap{missing.due, missing.end, 1})
+		if missing.due <= window.MaxTime {
+			g.addGap(Gap{missing.due, missing.end, 1})
+		}
 	}
 	if series.isOverdue(window) {
 		g.addGap(Gap{Due: series.getDueTime(), Count: 1})
 	}
 	for _, end := range series.ends {
-		if end >= request.MinEndTime {
+		if end >= request.MinEndTime && end <= window.MaxTime {
 			g.addEnd(end)
 		}
 	}

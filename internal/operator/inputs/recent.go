@@ -25,22 +25,17 @@ type recentScan struct {
 // scanRecentSamples adds the timelines that follow from those of previous and the recent samples. It returns the other series.
 func (u *update) scanRecentSamples(previous sourceState, changes []store.LateChange) (unknown runs.List, err error) {
 	s := recentScan{update: u, previous: previous.members, changes: changes, previousWatermark: min(previous.epoch.Watermark, u.epoch.Watermark)}
-	if u.selections == nil {
-		u.selections = u.newSelections()
-	}
 	const maxScanSeries = 4096
 	minTime := s.previousWatermark - u.span
-	for ids := range u.selectSeries(u.selections, minTime).IterateBatches(maxScanSeries) {
+	scanned, changed := s.selectScannedSeries(previous.epoch.Watermark == u.epoch.Watermark, minTime)
+	for ids := range scanned.IterateBatches(maxScanSeries) {
 		err := u.reader.ScanBatches(ids, minTime, math.MaxInt64, func(first int, batch *store.Samples) { s.addRecentBatch(ids[first:][:batch.SeriesCount], batch) })
 		if err != nil {
 			return nil, err
 		}
 	}
-	var changed runs.List
-	for _, change := range changes {
-		changed = changed.AppendID(change.ID)
-	}
-	changed = runs.Subtract(changed, s.visited)
+	recentIDs := u.liveIDs
+	u.liveIDs, changed = nil, runs.Subtract(changed, s.visited)
 	for _, old := range previous.members {
 		if old.lastTime < minTime {
 			for _, unchanged := range runs.Subtract(runs.Subtract(runs.List{old.Run}, s.visited), changed) {
@@ -48,8 +43,34 @@ func (u *update) scanRecentSamples(previous sourceState, changes []store.LateCha
 			}
 		}
 	}
-	s.adaptSpan()
+	if previous.epoch.Watermark != u.epoch.Watermark {
+		previous.liveIDs = nil
+		s.adaptSpan()
+	}
+	u.liveIDs = runs.Unite([]runs.List{runs.Subtract(previous.liveIDs, scanned), recentIDs, u.liveIDs})
 	return runs.Unite([]runs.List{s.unknown, changed}), nil
+}
+
+// selectScannedSeries returns the series whose timelines can have changed, and those with late samples.
+// Until the watermark moves, only a late sample makes a regular series irregular.
+func (s *recentScan) selectScannedSeries(isSameWatermark bool, minTime int64) (scanned, changed runs.List) {
+	for _, change := range s.changes {
+		changed = changed.AppendID(change.ID)
+	}
+	matched := make([]runs.List, len(s.request.Selectors))
+	for i, matchers := range s.request.Selectors {
+		matched[i] = s.reader.MatchSeries(matchers, changed)
+	}
+	if changed = runs.Unite(matched); isSameWatermark {
+		for _, old := range s.previous {
+			scanned = scanned.AppendRun(old.Run)
+		}
+		return runs.Unite([]runs.List{scanned, changed}), changed
+	}
+	if s.selections == nil {
+		s.selections = s.newSelections()
+	}
+	return s.selectSeries(s.selections, minTime), changed
 }
 
 func (s *recentScan) addRecentBatch(ids []store.SeriesID, batch *store.Samples) {

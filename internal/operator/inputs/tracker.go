@@ -131,9 +131,11 @@ func (u *update) advance(epoch topology.Epoch) error {
 	if err != nil {
 		return err
 	}
+	recentIDs := u.liveIDs
+	u.liveIDs = nil
 	err = u.scanHistory(unknown.Expand())
 	slices.SortFunc(u.members, func(a, b member) int { return cmp.Compare(a.Start, b.Start) })
-	u.liveIDs = runs.Normalize(u.liveIDs)
+	u.liveIDs = runs.Unite([]runs.List{recentIDs, runs.Normalize(u.liveIDs)})
 	return err
 }
 

@@ -23,19 +23,20 @@ const startTime = 1_800_000_000_000
 
 func newGapRequest(watermark int64) *GapRequest {
 	return &GapRequest{
-		Source:  Source{Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "load")}}, History: 3600_000},
+		Source:  Source{Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "load"), labels.MustNewMatcher(labels.MatchNotEqual, "instance", "7")}}, History: 3600_000},
 		Window:  TimeRange{watermark - topology.MaxLateness, watermark},
 		Reports: []ReportRequest{{Projection: Projection{IsAll: true}, CountsSeries: true}, {Projection: Projection{Names: []string{"instance"}}, MinEndTime: watermark - 60_000}},
 	}
 }
 
 // formatReports rounds Due to seconds, since the jitter in a median depends on the number of its intervals.
-func formatReports(reports []Report) map[string]int {
+func formatReports(reports []Report, hasSizes bool) map[string]int {
 	counts := map[string]int{}
 	for i, report := range reports {
-		counts[fmt.Sprint(i)] = report.SeriesCount
 		for projected, group := range report.Groups {
-			counts[projected.String()] = group.SeriesCount
+			if hasSizes {
+				counts[fmt.Sprint(i)], counts[projected.String()] = report.SeriesCount, group.SeriesCount
+			}
 			for _, gap := range group.Gaps {
 				counts[fmt.Sprint(projected, " gap ", (gap.Due+500)/1000, gap.End)] += gap.Count
 			}
@@ -117,7 +118,8 @@ func generateDeliveries(random *rand.Rand, usualInterval, duration int64) (deliv
 }
 
 // checkEpoch compares the reports of tracker with those of all samples. It returns the number of samples that tracker has decoded.
-func checkEpoch(t *testing.T, tracker *Tracker, partition *store.Store, epoch topology.Epoch) int64 {
+// A series that begins after the watermark may be counted only once the watermark moves.
+func checkEpoch(t *testing.T, tracker *Tracker, partition *store.Store, epoch topology.Epoch, isNewWatermark bool) int64 {
 	reader, err := partition.OpenReader(epoch)
 	require.NoError(t, err)
 	defer reader.Close()
@@ -131,7 +133,7 @@ func checkEpoch(t *testing.T, tracker *Tracker, partition *store.Store, epoch to
 	require.NoError(t, err)
 	var encoder wire.Encoder
 	EncodeReports(&encoder, actual)
-	require.Equal(t, formatReports(expected), formatReports(DecodeReports(wire.NewDecoder(encoder.Bytes))), "at the watermark %d", epoch.Watermark)
+	require.Equal(t, formatReports(expected, isNewWatermark), formatReports(DecodeReports(wire.NewDecoder(encoder.Bytes)), isNewWatermark), "at the watermark %d", epoch.Watermark)
 	return counts[work.SamplesDecoded]
 }
 
@@ -142,6 +144,7 @@ func TestTrackerReportsWhatAllSamplesGive(t *testing.T) {
 		partition, err := store.Open(t.TempDir(), nil, store.Options{})
 		require.NoError(t, err)
 		var epoch topology.Epoch
+		var trackedWatermark int64
 		deliveries := generateDeliveries(random, usualInterval, duration)
 		for now := int64(startTime); now < startTime+duration; now += random.Int64N(25_000) {
 			for ; len(deliveries) > 0 && deliveries[0].arrival <= now; deliveries = deliveries[1:] {
@@ -154,10 +157,12 @@ func TestTrackerReportsWhatAllSamplesGive(t *testing.T) {
 			previous := epoch
 			epoch = topology.Epoch{Number: epoch.Number + 1, Watermark: (now - 5000) / topology.PaneWidth * topology.PaneWidth}
 			partition.ApplyBarrier(epoch)
-			checkEpoch(t, tracker, partition, epoch)
+			checkEpoch(t, tracker, partition, epoch, epoch.Watermark != trackedWatermark)
+			trackedWatermark = epoch.Watermark
 			// The rules of another node are an epoch behind. They get no gap that the newer epoch has settled.
 			if hasSettled := now > startTime+topology.MaxLateness && previous.Watermark < epoch.Watermark; previous.Number > 0 && !hasSettled && random.IntN(5) == 0 {
-				checkEpoch(t, tracker, partition, previous)
+				checkEpoch(t, tracker, partition, previous, false)
+				trackedWatermark = previous.Watermark
 			}
 		}
 		require.NoError(t, partition.Close())
@@ -176,7 +181,7 @@ func TestTrackerReadsFewSamplesOfARegularSeries(t *testing.T) {
 				partition.Append(timestamp, []store.SeriesID{id}, []float64{1}, make([]store.Outcome, 1), 0)
 			}
 			partition.ApplyBarrier(epoch)
-			if decodedCount := checkEpoch(t, tracker, partition, epoch); number >= 30 {
+			if decodedCount := checkEpoch(t, tracker, partition, epoch, true); number >= 30 {
 				require.LessOrEqual(t, decodedCount, topology.PaneWidth/interval+2*minRecentSamples, "interval %d", interval)
 			}
 		}

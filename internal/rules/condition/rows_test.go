@@ -17,6 +17,7 @@ import (
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/store"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 // follower is a caller that applies the updates of one rule.
@@ -213,4 +214,41 @@ func TestUnavailablePartitionGivesNoPatch(t *testing.T) {
 	update := n.reader.ReadRows(t.Context(), n.GetPublished(), []Request{{Rule: n.alerts[0], Steps: matrix.Steps{Start: startTime, Interval: pane, Count: 1}}})[0]
 	require.True(t, ruleeval.IsTransient(update.Err), update.Err)
 	require.Empty(t, update.Patches)
+}
+
+func TestLargeGroupsAreCorrectedWithoutAScanOfTheirSeries(t *testing.T) {
+	const hostCount = 1200
+	n := startNode(t, "", `sum by (zone) (sum_over_time(load[1m])) > 0`, `max(load) > 0`, `topk(2, load)`, `quantile_over_time_by(0.99, load[1m])`)
+	random, followers := rand.New(rand.NewPCG(1, 2)), make([]*follower, len(n.alerts))
+	for i, rule := range n.alerts {
+		followers[i] = newFollower(rule)
+	}
+	writeSample := func(host int, timestamp int64, load float64) {
+		n.Fixture.Cluster.Append(labels.FromStrings("__name__", "load", "instance", fmt.Sprint(host), "zone", fmt.Sprint(host%2)), timestamp, load)
+	}
+	for step := range int64(16) {
+		for host := range hostCount {
+			writeSample(host, startTime+step*pane-5000, float64(host))
+		}
+		// The last host has the maximum, which a late sample may retract.
+		writeSample(hostCount-1-random.IntN(2), startTime+random.Int64N(step+1)*pane-pane-step, 2*hostCount*random.Float64())
+		if step == 6 {
+			n.DeleteSeries(`{instance="1199"}`)
+		}
+		n.Publish(startTime + step*pane)
+		for i, current := range followers {
+			var meter work.Meter
+			steps := matrix.Steps{Start: startTime, Interval: pane, Count: int(step + 1)}
+			update := n.reader.ReadRows(work.WithMeter(t.Context(), &meter), n.GetPublished(), []Request{current.newRequest(steps)})[0]
+			require.NoError(t, update.Err)
+			for _, patch := range update.Patches {
+				current.applyPatch(patch)
+			}
+			current.epoch = n.Epoch()
+			require.Equal(t, n.evaluateAlone(current.rule, steps).steps, current.steps, "%s at step %d", current.rule.Text, step)
+			if i == 0 && step >= 10 {
+				require.Less(t, meter.GetCounts()[work.SeriesBound], int64(hostCount/8), "step %d", step)
+			}
+		}
+	}
 }
