@@ -52,7 +52,7 @@ func DecodeMetricChanges(decoder *wire.Decoder) MetricChanges {
 
 // EncodeGapRequest appends the wire form of request.
 //
-//	request = source range(window) uvarint(n) n*( projection varint(min end time) bool(counts series) bool(has keys) [key set] )
+//	request = source range(window) uvarint(n) n*( projection varint(min end time) uvarint(max groups) bool(counts series) bool(has keys) [key set] )
 //	source  = uvarint(n) n*matchers varint(history) bool(recorded)
 func EncodeGapRequest(encoder *wire.Encoder, request GapRequest) {
 	request.Source.encode(encoder)
@@ -60,6 +60,7 @@ func EncodeGapRequest(encoder *wire.Encoder, request GapRequest) {
 	wire.EncodeList(encoder, request.Reports, func(encoder *wire.Encoder, report ReportRequest) {
 		report.Projection.encode(encoder)
 		encoder.Varint(report.MinEndTime)
+		encoder.Count(report.MaxGroups)
 		encoder.Bool(report.CountsSeries)
 		if encoder.Bool(report.CountedKeys != nil); report.CountedKeys != nil {
 			report.CountedKeys.Encode(encoder)
@@ -74,7 +75,7 @@ func DecodeGapRequest(decoder *wire.Decoder) GapRequest {
 		decoder.Failf("a source has %d selectors and a history of %d ms", len(source.Selectors), source.History)
 	}
 	return GapRequest{Source: source, Window: decodeRange(decoder), Reports: wire.DecodeList(decoder, func(decoder *wire.Decoder) ReportRequest {
-		report := ReportRequest{Projection: decodeProjection(decoder), MinEndTime: decoder.Varint(), CountsSeries: decoder.Bool()}
+		report := ReportRequest{Projection: decodeProjection(decoder), MinEndTime: decoder.Varint(), MaxGroups: int(decoder.Uvarint()), CountsSeries: decoder.Bool()}
 		if decoder.Bool() {
 			report.CountedKeys = compiler.DecodeKeySet(decoder)
 		}

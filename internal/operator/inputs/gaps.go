@@ -32,6 +32,8 @@ type ReportRequest struct {
 	Projection Projection
 	// MinEndTime is the time from which stale markers are reported.
 	MinEndTime int64
+	// MaxGroups, if positive, lets a report omit groups once it has more.
+	MaxGroups int
 	// CountsSeries asks for Group.SeriesCount, and for the groups without a gap too, within CountedKeys.
 	CountsSeries bool
 	CountedKeys  *compiler.KeySet
@@ -40,14 +42,22 @@ type ReportRequest struct {
 // Equal reports whether r and other ask for the same Report.
 func (r ReportRequest) Equal(other ReportRequest) bool {
 	isSameProjection := r.Projection.IsAll == other.Projection.IsAll && slices.Equal(r.Projection.Names, other.Projection.Names)
-	return isSameProjection && r.MinEndTime == other.MinEndTime && r.CountsSeries == other.CountsSeries && r.CountedKeys.GetID() == other.CountedKeys.GetID()
+	isSameCount := r.CountsSeries == other.CountsSeries && r.CountedKeys.GetID() == other.CountedKeys.GetID()
+	return isSameProjection && isSameCount && r.MinEndTime == other.MinEndTime && r.MaxGroups == other.MaxGroups
+}
+
+// IsExceededBy reports that report may lack groups.
+func (r ReportRequest) IsExceededBy(report Report) bool {
+	return r.MaxGroups > 0 && len(report.Groups) > r.MaxGroups
 }
 
 // Report describes the series of a Source by their projected labels. The zero value has no series.
 type Report struct {
 	// SeriesCount is the number of series that have recent samples or are overdue.
 	SeriesCount int
-	Groups      map[labels.Labels]*Group
+	// IncompleteCount is the number of series with a reported gap or end, even if their groups are omitted.
+	IncompleteCount int
+	Groups          map[labels.Labels]*Group
 }
 
 // Group describes some series. The zero value has none.
@@ -114,7 +124,7 @@ func (g *Group) Normalize() {
 
 // Merge adds the report of other partitions. The lists of its groups are not normalized.
 func (r *Report) Merge(other Report) {
-	r.SeriesCount += other.SeriesCount
+	r.SeriesCount, r.IncompleteCount = r.SeriesCount+other.SeriesCount, r.IncompleteCount+other.IncompleteCount
 	for projected, group := range other.Groups {
 		r.getGroup(projected).Merge(group, 0)
 	}
@@ -166,6 +176,7 @@ func (r *GapRequest) AddSeries(reports []Report, series labels.Labels, timestamp
 	for i := 0; i < len(reports) && !r.isExpired(added); i++ {
 		request := r.Reports[i]
 		if added.isReported(r.Window, request) {
+			reports[i].IncompleteCount++
 			reports[i].getGroup(request.Projection.Apply(series)).addTimeline(added, r.Window, request)
 		}
 		if added.interval > 0 {

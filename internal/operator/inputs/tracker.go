@@ -244,12 +244,18 @@ func (u *update) addToReport(report *Report, request ReportRequest) {
 	var timelines []*timeline
 	for i := range u.members {
 		if current := &u.members[i]; current.isReported(u.request.Window, request) {
-			for id := current.Start; id < current.End; id++ {
+			report.IncompleteCount += int(current.End - current.Start)
+			for id := current.Start; id < current.End && !request.IsExceededBy(*report); id++ {
 				ids, timelines = append(ids, id), append(timelines, &current.timeline)
 			}
 		}
 	}
-	u.visitGroups(report, request, ids, func(position int, group *Group) { group.addTimeline(*timelines[position], u.request.Window, request) })
+	const batchSeriesCount = 4096
+	for first := 0; first < len(ids) && !request.IsExceededBy(*report); first += batchSeriesCount {
+		u.visitGroups(report, request, ids[first:min(first+batchSeriesCount, len(ids))], func(position int, group *Group) {
+			group.addTimeline(*timelines[first+position], u.request.Window, request)
+		})
+	}
 	if request.CountsSeries {
 		u.visitGroups(report, request, u.selectLiveSeries(request.CountedKeys), func(_ int, group *Group) { group.SeriesCount++ })
 	}

@@ -1,7 +1,6 @@
 package condition
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -30,7 +29,7 @@ type catalog struct {
 
 	mutex    sync.Mutex
 	prepared map[*ruleset.Rule]*preparedCondition
-	// sources is keyed by getSourceKey, and groupings by the text of its fields.
+	// sources is keyed by getSourceKey, and groupings by getGroupingID.
 	sources   map[string]*inputs.Source
 	groupings map[string]*grouping
 }
@@ -42,17 +41,6 @@ type preparedCondition struct {
 	scopeNames []string
 	// groupings is parallel to selectors.
 	groupings []*grouping
-}
-
-// grouping is the series of a selector, by the labels that reach the rows of a condition.
-type grouping struct {
-	selector
-	text       string
-	source     *inputs.Source
-	projection inputs.Projection
-	// keyNames is the sorted Keys.Names, and the metadata labels unless Keys.IsFinite.
-	keyNames []string
-	sizes    groupSizes
 }
 
 func newCatalog(set *ruleset.Set) *catalog {
@@ -148,23 +136,14 @@ func listScopeNames(keys compiler.LabelNames) []string {
 
 // getGrouping requires the mutex.
 func (c *catalog) getGrouping(member selector) *grouping {
-	text := formatMatchers(member.Matchers)
-	key := fmt.Sprintf("%s %q %t %d", text, member.Keys.Names, member.Keys.IsFinite, member.MinAge)
-	if c.groupings[key] != nil {
-		return c.groupings[key]
+	id, source := member.getGroupingID(), c.sources[member.getSourceKey()]
+	if !includesSelector(source, member.Matchers) {
+		source = newSource([]selector{member})
 	}
-	created := &grouping{selector: member, text: text, source: c.sources[member.getSourceKey()], keyNames: member.Keys.Names}
-	if !includesSelector(created.source, member.Matchers) {
-		created.source = newSource([]selector{member})
+	if c.groupings[id] == nil {
+		c.groupings[id] = newGrouping(member, source)
 	}
-	if member.Keys.IsFinite {
-		created.projection.Names = member.addMatcherNames(member.Keys.Names)
-	} else {
-		created.projection.IsAll = true
-		created.keyNames = slices.Sorted(slices.Values(append(slices.Clip(member.Keys.Names), model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel)))
-	}
-	c.groupings[key] = created
-	return created
+	return c.groupings[id]
 }
 
 // isImplied reports a matcher that every series of the selector's metric passes.

@@ -2,11 +2,11 @@ package condition
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/zeebo/xxh3"
 
 	"panedb/internal/operator/inputs"
 	"panedb/internal/rules/ruleset"
@@ -24,6 +24,8 @@ type InputResult struct {
 // Input is the incomplete series of one selector, within the lateness window.
 type Input struct {
 	Selector string
+	// GroupsID is equal for the inputs, of any rules and epochs, that have the same groups and MinAge.
+	GroupsID string
 	// IsRecorded reports that the selector accepts a recorded name, and IsAlerts that it names the series of alert rules.
 	IsRecorded, IsAlerts bool
 	// These are as in compiler.Input. MinAge has been added to all times of Groups, so that they compare with step times.
@@ -46,123 +48,121 @@ type Gap = inputs.Gap
 
 // ReadInputs returns the inputs of each of rules. It reports stale markers from minEndTime on.
 func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, rules []*ruleset.Rule, minEndTime int64) []InputResult {
-	current, groups := r.getCatalog(), map[*grouping]map[uint64]*Group{}
-	pending := map[*grouping]*countRequest{}
+	current, reads := r.getCatalog(), map[*grouping]*groupingRead{}
 	for _, rule := range rules {
-		prepared := current.getCondition(rule)
-		for i, member := range prepared.groupings {
-			if !prepared.selectors[i].HasTime {
-				pending[member] = nil
-			}
+		for _, member := range current.getCondition(rule).iterateGroupings {
+			reads[member] = &groupingRead{requested: member, grouping: member.getCoarsest()}
 		}
 	}
-	// A second round counts the groups whose sizes the first has shown to be outdated.
-	for len(pending) > 0 && published.Watermark != 0 {
-		batch := gapBatch{published: published, minEndTime: minEndTime, counts: pending, requestIndexes: map[*inputs.Source]int{}, members: map[reportIndex][]*grouping{}}
-		for member := range pending {
-			batch.addGrouping(member)
-		}
+	// Further rounds read coarser groups, and count those whose sizes are outdated.
+	for pending := slices.Collect(maps.Values(reads)); len(pending) > 0 && published.Watermark != 0; {
+		batch := gapBatch{published: published, template: inputs.ReportRequest{MinEndTime: minEndTime, MaxGroups: r.maxGroups}}
+		batch.addReads(pending)
 		reports, err := r.environment.Config.Summaries.ListGaps(work.WithMeter(ctx, &r.InputWork), published.Epoch, batch.requests)
 		if err != nil {
 			return slices.Repeat([]InputResult{{Err: err}}, len(rules))
 		}
-		pending = batch.acceptReports(reports, groups)
+		pending = batch.acceptReports(reports)
 	}
 	results := make([]InputResult, len(rules))
 	for i, rule := range rules {
-		prepared := current.getCondition(rule)
-		for index, member := range prepared.groupings {
-			if ages := prepared.selectors[index]; !ages.HasTime {
-				results[i].Inputs = append(results[i].Inputs, Input{member.text, member.isRecorded, member.isAlerts(), ages.MinAge, ages.MaxAge, ages.WindowAge, groups[member], member.getGroupKey})
-			}
+		for ages, member := range current.getCondition(rule).iterateGroupings {
+			read := reads[member]
+			results[i].Inputs = append(results[i].Inputs, Input{
+				Selector: read.text, GroupsID: read.id, IsRecorded: read.isRecorded, IsAlerts: read.isAlerts(),
+				MinAge: ages.MinAge, MaxAge: ages.MaxAge, WindowAge: ages.WindowAge, Groups: read.groups, GetGroupKey: read.getGroupKey,
+			})
 		}
 	}
 	return results
 }
 
-// gapBatch is the requests for some groupings. Those of one source share a request, and if they can a report.
+// iterateGroupings yields the selectors without a fixed time.
+func (c *preparedCondition) iterateGroupings(yield func(selector, *grouping) bool) {
+	for i, member := range c.selectors {
+		if !member.HasTime && !yield(member, c.groupings[i]) {
+			return
+		}
+	}
+}
+
+// groupingRead is the search for the groups of requested, for which grouping stands.
+type groupingRead struct {
+	*grouping
+	requested *grouping
+	count     *countRequest
+	groups    map[uint64]*Group
+}
+
+// gapBatch is the requests of some reads. Those of one source share a request, and if they can a report.
 type gapBatch struct {
-	published      topology.Published
-	minEndTime     int64
-	counts         map[*grouping]*countRequest
-	requests       []inputs.GapRequest
-	requestIndexes map[*inputs.Source]int
-	members        map[reportIndex][]*grouping
+	published topology.Published
+	template  inputs.ReportRequest
+	requests  []inputs.GapRequest
+	reads     map[reportIndex][]*groupingRead
 }
 
 type reportIndex struct{ request, report int }
 
-func (b *gapBatch) addGrouping(member *grouping) {
-	if _, found := b.requestIndexes[member.source]; !found {
-		b.requestIndexes[member.source] = len(b.requests)
-		window := inputs.TimeRange{MinTime: b.published.GetSettledTime() + 1, MaxTime: b.published.Watermark}
-		b.requests = append(b.requests, inputs.GapRequest{Source: *member.source, Window: window})
-	}
-	needed := inputs.ReportRequest{Projection: member.projection, MinEndTime: b.minEndTime}
-	if count := b.counts[member]; count != nil {
-		needed.CountsSeries, needed.CountedKeys = true, count.scope
-	}
-	if member.hasSingleSeries() { // No other series can succeed an ended one in its group.
-		needed.MinEndTime = math.MaxInt64
-	}
-	request := &b.requests[b.requestIndexes[member.source]]
-	index := reportIndex{b.requestIndexes[member.source], slices.IndexFunc(request.Reports, needed.Equal)}
-	if index.report < 0 {
-		index.report, request.Reports = len(request.Reports), append(request.Reports, needed)
-	}
-	b.members[index] = append(b.members[index], member)
-}
-
-// acceptReports sets the groups of each grouping. It returns those that must be counted.
-func (b *gapBatch) acceptReports(reports [][]inputs.Report, groups map[*grouping]map[uint64]*Group) map[*grouping]*countRequest {
-	outdated := map[*grouping]*countRequest{}
-	for index, members := range b.members {
-		report := reports[index.request][index.report]
-		parts := newLabelIndex(report.Groups)
-		for _, member := range members {
-			count := b.counts[member]
-			if count != nil {
-				member.storeSizes(count, parts, b.published.Watermark, report.SeriesCount)
-			}
-			groups[member] = member.buildGroups(parts)
-			if next := member.setSizes(groups[member], b.published.Watermark, report.SeriesCount); next != nil && count == nil {
-				outdated[member] = next
-			}
+func (b *gapBatch) addReads(reads []*groupingRead) {
+	window := inputs.TimeRange{MinTime: b.published.GetSettledTime() + 1, MaxTime: b.published.Watermark}
+	requestIndexes := map[*inputs.Source]int{}
+	b.reads = map[reportIndex][]*groupingRead{}
+	for _, read := range reads {
+		if _, found := requestIndexes[read.source]; !found {
+			requestIndexes[read.source] = len(b.requests)
+			b.requests = append(b.requests, inputs.GapRequest{Source: *read.source, Window: window})
 		}
+		request, needed := &b.requests[requestIndexes[read.source]], read.newRequest(b.template)
+		index := reportIndex{requestIndexes[read.source], slices.IndexFunc(request.Reports, needed.Equal)}
+		if index.report < 0 {
+			index.report, request.Reports = len(request.Reports), append(request.Reports, needed)
+		}
+		b.reads[index] = append(b.reads[index], read)
 	}
-	return outdated
 }
 
-// hasSingleSeries reports that every label of a series reaches the rows.
-func (g *grouping) hasSingleSeries() bool { return !g.Keys.IsFinite && len(g.Keys.Names) == 0 }
-
-func (g *grouping) isAlerts() bool {
-	return g.metricName == ruleset.AlertsMetric || g.metricName == ruleset.ForStateMetric
-}
-
-func (g *grouping) getGroupKey(row labels.Labels) uint64 {
-	var buffer [256]byte
-	if g.Keys.IsFinite {
-		return xxh3.Hash(row.BytesWithLabels(buffer[:0], g.keyNames...))
+func (r *groupingRead) newRequest(request inputs.ReportRequest) inputs.ReportRequest {
+	if request.Projection = r.projection; r.count != nil {
+		request.CountsSeries, request.CountedKeys = true, r.count.scope
 	}
-	return xxh3.Hash(row.BytesWithoutLabels(buffer[:0], g.keyNames...))
+	if r.count != nil || !r.canOverflow() {
+		request.MaxGroups = 0
+	}
+	if r.requested.hasSingleSeries() { // No other series can succeed an ended one in its row.
+		request.MinEndTime = math.MaxInt64
+	}
+	return request
 }
 
-// buildGroups returns Input.Groups.
-func (g *grouping) buildGroups(parts *labelIndex[*inputs.Group]) map[uint64]*Group {
-	groups := map[uint64]*Group{}
-	for series, part := range parts.iterateMatches(g.selector) {
-		if len(part.Gaps)+len(part.Ends) == 0 {
+// acceptReports returns the reads that need another round.
+func (b *gapBatch) acceptReports(reports [][]inputs.Report) (pending []*groupingRead) {
+	for index, reads := range b.reads {
+		report := reports[index.request][index.report]
+		if b.requests[index.request].Reports[index.report].IsExceededBy(report) {
+			for _, read := range reads {
+				read.beginOverflow(report)
+				read.grouping, pending = read.getCoarsest(), append(pending, read)
+			}
 			continue
 		}
-		key := g.getGroupKey(series)
-		if groups[key] == nil {
-			groups[key] = &Group{Labels: series.MatchLabels(g.Keys.IsFinite, g.keyNames...)}
+		parts := newLabelIndex(report.Groups)
+		for _, read := range reads {
+			if isComplete := read.acceptReport(report, parts, b.published.Watermark); !isComplete {
+				pending = append(pending, read)
+			}
 		}
-		groups[key].Merge(part, g.MinAge)
 	}
-	for _, group := range groups {
-		group.Normalize()
+	return pending
+}
+
+func (r *groupingRead) acceptReport(report inputs.Report, parts *labelIndex[*inputs.Group], watermark int64) (isComplete bool) {
+	isCounted := r.count != nil
+	if isCounted {
+		r.storeSizes(r.count, parts, watermark, report.SeriesCount)
 	}
-	return groups
+	r.requested.endOverflow(report.IncompleteCount)
+	r.groups = r.buildGroups(parts)
+	r.count = r.setSizes(r.groups, watermark, report.SeriesCount)
+	return isCounted || r.count == nil
 }

@@ -80,3 +80,26 @@ func TestGroupsAreCountedAgainWhenTheFleetGrows(t *testing.T) {
 		require.Equal(t, []string{fmt.Sprintf(`load{zone="1"} {} of %d: 2 lack 10-11`, hostCount)}, describeInputs(t, result))
 	}
 }
+
+func TestGroupsAreCoarserWhileTooManyHaveAGap(t *testing.T) {
+	n := startNode(t, "", `load > 1`, `sum by (pod, zone) (load) > 1`)
+	n.reader.maxGroups = 4
+	writeStep := func(step int64, firstPod int) {
+		for pod := firstPod; pod < 8; pod++ {
+			series := labels.FromStrings("__name__", "load", "instance", fmt.Sprint(pod/4), "pod", fmt.Sprint(pod), "zone", "a")
+			n.Fixture.Cluster.Append(series, startTime+step*pane, 1)
+		}
+		n.Publish(startTime + 2*pane)
+	}
+	writeStep(0, 0)
+	writeStep(1, 0)
+	results := n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64)
+	require.Equal(t, []string{`load {instance="0"} of 4: 4 lack 2-0`, `load {instance="1"} of 4: 4 lack 2-0`}, describeInputs(t, results[0]))
+	require.Equal(t, []string{`load {zone="a"} of 8: 8 lack 2-0`}, describeInputs(t, results[1]))
+
+	writeStep(2, 1)
+	n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64)
+	results = n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64)
+	require.Equal(t, []string{`load {instance="0", pod="0", zone="a"} of 1: 1 lack 2-0`}, describeInputs(t, results[0]))
+	require.Equal(t, []string{`load {pod="0", zone="a"} of 1: 1 lack 2-0`}, describeInputs(t, results[1]))
+}

@@ -26,13 +26,16 @@ type Reader struct {
 	// These count the work of ReadInputs, of listing late samples, and of counting rows. Evaluations count in the caller's meter.
 	InputWork, ChangeWork, CountWork work.Meter
 
+	// maxGroups is the number of groups with a gap from which a selector overflows.
+	maxGroups int
+
 	mutex   sync.Mutex
 	catalog *catalog
 }
 
 // NewReader returns a Reader.
 func NewReader(environment *ruleeval.Environment, recordings RecordingRules) *Reader {
-	return &Reader{environment: environment, recordings: recordings}
+	return &Reader{environment: environment, recordings: recordings, maxGroups: 1 << 14}
 }
 
 // getCatalog returns the catalog of the current rule set.
