@@ -163,6 +163,9 @@ func (c *connection) receiveFrame(f frame) {
 		c.transport.registerAccepted(c, connectionKey{address: string(f.payload), lane: f.name})
 	case kindPing:
 		c.queue.pushControl(frame{kind: kindPong})
+		if f.name == faultNotice {
+			c.transport.recordFaultNotice(c)
+		}
 	case kindPong:
 		c.recordPong()
 	}

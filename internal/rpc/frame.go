@@ -29,7 +29,7 @@ const (
 	kindMessage
 	// kindHello opens a connection of a shared lane. Its name is the lane, and its payload the dialer's address.
 	kindHello
-	// kindPing requests a kindPong, which carries only the acknowledgement.
+	// kindPing requests a kindPong, which carries only the acknowledgement. Its name is "" or faultNotice.
 	kindPing
 	kindPong
 	// kindLargeReply has the size u32 of a reply, whose payload follows in frames of kindFragment,
@@ -41,6 +41,9 @@ const (
 	// kindAbort ends the large reply to a canceled call.
 	kindAbort
 )
+
+// faultNotice says that the sender finds the direct link faulty. Release 7a90b46 ignores the name of a ping.
+const faultNotice = "faulty"
 
 // isCounted reports whether frames of the kind are part of the acknowledged count.
 func (k frameKind) isCounted() bool {

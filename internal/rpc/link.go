@@ -9,7 +9,8 @@ import (
 
 // A link is the direct path to a peer, whichever route the connections take. It becomes faulty if
 // it loses packets, or if it fails a check after a stall or a failed dial. It is then checked until
-// it works again, even if nothing else is sent to the peer.
+// it works again, even if nothing else is sent to the peer. A fault may show in one direction only,
+// so the end that finds it tells the other.
 
 const (
 	// A tick starts at most maxLinkChecks checks, of which at most maxHealingChecks are of faulty links.
@@ -18,6 +19,8 @@ const (
 	// A link is slow once slowPongCount consecutive pings of a timed lane have each taken over slowRoundTrip.
 	slowRoundTrip = 200 * time.Millisecond
 	slowPongCount = 10
+	// noticeTicks is how long a ping named faultNotice counts.
+	noticeTicks = 3
 )
 
 // link is the measured state of a link. Transport.mutex guards it.
@@ -29,6 +32,7 @@ type link struct {
 	hasDialFailed bool
 	isChecking    bool
 	nextCheckTick uint64
+	noticeEndTick uint64
 }
 
 // recordCheck applies the result of a check. isStalled tells whether a connection to the peer is still stalled.
@@ -67,11 +71,23 @@ func (t *Transport) CanDial(ctx context.Context, address string) bool {
 	return t.checkPath(ctx, address, "", relayedCheckTimeout) != checkFailed
 }
 
-// IsLinkImpaired reports whether the direct link to a peer is faulty or slow.
+// IsLinkImpaired reports whether the direct link to a peer is slow, or faulty as measured by either end.
 func (t *Transport) IsLinkImpaired(address string) bool {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.slowAddresses[address] || t.links[address] != nil && t.links[address].isFaulty
+	return t.slowAddresses[address] || t.isLinkFaulty(address) || t.links[address] != nil && t.tickCount < t.links[address].noticeEndTick
+}
+
+// isLinkFaulty requires t.mutex.
+func (t *Transport) isLinkFaulty(address string) bool {
+	return t.links[address] != nil && t.links[address].isFaulty
+}
+
+// recordFaultNotice records that the peer of a connection has found the link faulty.
+func (t *Transport) recordFaultNotice(c *connection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.getLink(c.key.address).noticeEndTick = t.tickCount + noticeTicks
 }
 
 func (t *Transport) isLinkLossy(address string) bool {
@@ -128,7 +144,7 @@ func (t *Transport) tickLinks(segments map[string]segmentCounts) {
 			faulty = append(faulty, address)
 		case l.suspectedTick != 0:
 			suspected = append(suspected, address)
-		case l.loss == lossScore{}:
+		case l.loss == lossScore{} && t.tickCount >= l.noticeEndTick:
 			delete(t.links, address)
 		}
 	}

@@ -70,8 +70,10 @@ func (t *Transport) tickConnections() {
 		case c.stalledTicks >= stallTicks:
 			t.suspectLink(key.address)
 			t.startRouteCheck(key.address)
+		case t.lanes[key.lane].IsShared && t.isLinkFaulty(key.address):
+			c.sendPing(faultNotice)
 		case c.stalledTicks == pingTicks, isTimed && (c.slowPongs.Load() > 0 || c.idleTicks == 0 && t.tickCount%timingTicks == 0):
-			c.sendPing()
+			c.sendPing("")
 		}
 	}
 	t.drainingConnections = slices.DeleteFunc(t.drainingConnections, func(c *connection) bool {
@@ -86,9 +88,9 @@ func (t *Transport) tickConnections() {
 }
 
 // sendPing does nothing while a ping is unanswered.
-func (c *connection) sendPing() {
+func (c *connection) sendPing(name string) {
 	if c.pingedAt.CompareAndSwap(nil, new(time.Now())) {
-		c.queue.pushControl(frame{kind: kindPing})
+		c.queue.pushControl(frame{kind: kindPing, name: name})
 	}
 }
 

@@ -122,6 +122,7 @@ func TestPeerThatCannotBeDialedIsReachedInReverse(t *testing.T) {
 			caller, callee := transports[0], transports[1]
 			require.EventuallyWithT(t, func(t *assert.CollectT) { assertEchoes(t, callee, caller) }, time.Minute, 20*time.Millisecond)
 			require.Contains(t, caller.ListFaultyPeers(), callee.Address())
+			require.Eventually(t, func() bool { return callee.IsLinkImpaired(caller.Address()) }, time.Minute, 20*time.Millisecond)
 
 			isHealed.Store(true)
 			require.EventuallyWithT(t, func(t *assert.CollectT) {

@@ -269,7 +269,9 @@ func (t *Transport) getConnection(address, method string) (*connection, error) {
 	}
 	c := t.connections[key]
 	if c == nil && t.routes[address].isReversed {
-		c = t.findAccepted(address, lane)
+		if c = t.findAccepted(address, lane); c != nil && c.key == key {
+			t.connections[key] = c
+		}
 	}
 	if c == nil {
 		c = t.newConnection(t.binding.Load())

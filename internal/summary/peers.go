@@ -116,6 +116,9 @@ func (p *peers) isAvailable(node topology.NodeID) bool {
 	if p.isResponsive(node) {
 		return true
 	}
+	if !p.isAlive(node) && p.transport.IsLinkImpaired(p.getAddress(node)) {
+		return false
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return time.Since(p.getState(node).availableAt) < ownerTimeout
@@ -173,12 +176,17 @@ func (p *peers) watch(ctx context.Context, node topology.NodeID, report func(isR
 	context.AfterFunc(ctx, func() { timer.Stop() })
 }
 
+// getAddress returns "" for a node that is not a member.
+func (p *peers) getAddress(node topology.NodeID) string {
+	if cluster := p.view.Map(); cluster != nil {
+		return cluster.Nodes[node].PeerAddress
+	}
+	return ""
+}
+
 // call runs a method on a node.
 func (p *peers) call(ctx context.Context, node topology.NodeID, method string, request []byte) ([]byte, error) {
-	var address string
-	if cluster := p.view.Map(); cluster != nil {
-		address = cluster.Nodes[node].PeerAddress
-	}
+	address := p.getAddress(node)
 	if address == "" {
 		return nil, rpc.ErrUnreachable.Errorf("node %d is not a member of the cluster", node)
 	}

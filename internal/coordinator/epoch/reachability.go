@@ -73,11 +73,10 @@ func (g linkGraph) findIsolatedNodes(previous map[topology.NodeID]bool) map[topo
 	return isolated
 }
 
-// observeLinks updates d.isolatedNodes. A node stays isolated while it is silent, and one that has
-// just died does not become so.
+// observeLinks updates d.isolatedNodes. Links to dead nodes do not count, but a node stays isolated while it is silent.
 func (d *Driver) observeLinks(now int64) {
 	graph := linkGraph{peers: map[topology.NodeID]map[topology.NodeID]bool{}}
-	isRunning := func(m *member) bool { return m != nil && (!m.isSuspect(now) || d.isolatedNodes[m.id]) }
+	isRunning := func(m *member) bool { return m != nil && (!m.isDead(now) || d.isolatedNodes[m.id]) }
 	for _, member := range d.memberList {
 		for _, id := range member.report.FaultyPeers {
 			if isRunning(member) && isRunning(d.members[id]) {

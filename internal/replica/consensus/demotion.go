@@ -53,7 +53,7 @@ func (g *Group) tickFollowers() {
 	}
 }
 
-// handOverToReach transfers the leadership to a voter that reaches a follower, if this leader does not.
+// handOverToReach transfers the leadership to a healthy voter that reaches a follower, if this leader does not.
 // Otherwise that follower would fall behind, and could not stand in for the leader at once.
 func (g *Group) handOverToReach(id ReplicaID) {
 	state, membership := &g.degradation, g.membership()
@@ -61,7 +61,7 @@ func (g *Group) handOverToReach(id ReplicaID) {
 		return
 	}
 	isTarget := func(node topology.NodeID) bool {
-		return state.peers[node] <= DegradedDelay && g.findAnswer(membership.FindMember(node), id, suspectAnswers) != nil
+		return !g.IsPeerDegraded(node) && g.findAnswer(membership.FindMember(node), id, suspectAnswers) != nil
 	}
 	if g.TransferLeadership(isTarget) {
 		state.nextReachTick = g.ticks + handoverRetryTicks

@@ -124,6 +124,16 @@ func TestLeadershipFollowsReachability(t *testing.T) {
 			reportImpairedLinks(faulty, healthy)
 			s.runUntilStableLeader(healthy)
 		},
+		"only its own zone reaches a voter": func(s *simulator) {
+			faulty, healthy := s.foundZones()
+			reportImpairedLinks(healthy, faulty)
+			for _, n := range healthy {
+				s.blockedLinks[[2]topology.NodeID{faulty[0].id, n.id}] = true
+			}
+			s.runFor(15 * time.Second)
+			clear(s.counts)
+			s.runUntilStableLeader(healthy)
+		},
 		"all links are impaired": func(s *simulator) {
 			s.foundZones()
 			reportImpairedLinks(s.nodes, s.nodes)
