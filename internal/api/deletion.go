@@ -1,16 +1,18 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/http"
+	"strconv"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
 
 // HandleDeletion adds Prometheus's delete_series and clean_tombstones. The second does
 // nothing, because compaction removes deleted samples by itself.
-func (s *Server) HandleDeletion(deleteSeries func(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error) {
+func (s *Server) HandleDeletion(deleteSeries func(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64, isImmediate bool) error) {
 	for _, method := range []string{http.MethodPost, http.MethodPut} {
 		s.handleForm(Admin, method+" /api/v1/admin/tsdb/delete_series", func(e exchange) error {
 			p := parameters{form: e.request.Form}
@@ -21,10 +23,14 @@ func (s *Server) HandleDeletion(deleteSeries func(ctx context.Context, matcherSe
 			if end < start {
 				p.fail("end", `a time that is not before "start"`)
 			}
+			isImmediate, err := strconv.ParseBool(cmp.Or(p.getText("immediate"), "false"))
+			if err != nil {
+				p.fail("immediate", "true or false")
+			}
 			if p.err != nil {
 				return p.err
 			}
-			if err := deleteSeries(e.request.Context(), matcherSets, start, end); err != nil {
+			if err := deleteSeries(e.request.Context(), matcherSets, start, end, isImmediate); err != nil {
 				return err
 			}
 			e.response.WriteHeader(http.StatusNoContent)

@@ -1,5 +1,4 @@
-// Package backfill changes the history of a live cluster: it imports Prometheus blocks and
-// OpenMetrics files, and deletes series.
+// Package backfill imports Prometheus blocks and OpenMetrics files into a live cluster.
 //
 // An import divides its sources into units, and sends each through the replicated write
 // path. A repeated sample is ignored there, so any unit can be sent again; a state file
@@ -61,7 +60,14 @@ func Import(ctx context.Context, client api.Client, options Options, progress *b
 	if err != nil {
 		return result, err
 	}
-	if _, err := checkSources(ctx, units, progress); err != nil {
+	sources, err := checkSources(ctx, units, progress)
+	if err == nil {
+		err = uploader.Begin(ctx, sources, func(visit func(backup.Series) error) error {
+			progress.StartStage("checking the samples", int64(len(units)))
+			return readUnits(ctx, units, progress, func(_ source, series backup.Series) error { return visit(series) })
+		})
+	}
+	if err != nil {
 		return result, err
 	}
 	state, err := readState(options.StateFile, uploader.GetHistoryID())
@@ -69,8 +75,6 @@ func Import(ctx context.Context, client api.Client, options Options, progress *b
 		return result, err
 	}
 	var refusal error
-	// held is the unit of which the uploader still holds a sample.
-	var held finishedUnit
 	oldestTime := int64(math.MaxInt64)
 	result.UnitCount = len(units)
 	progress.StartStage("importing", int64(len(units)))
@@ -80,13 +84,8 @@ func Import(ctx context.Context, client api.Client, options Options, progress *b
 		} else {
 			upload, err := uploader.Upload(ctx, next.read)
 			result.SampleCount, oldestTime = result.SampleCount+upload.SampleCount, min(oldestTime, upload.OldestTime)
-			if finished := (finishedUnit{next.key, upload.OldestTime}); err != nil {
-				held = finishedUnit{}
-			} else {
-				if !upload.IsComplete {
-					finished, held = held, finished
-				}
-				err = state.add(finished)
+			if state.newestTime = max(state.newestTime, upload.NewestTime); err == nil {
+				err = state.add(finishedUnit{next.key, upload.OldestTime})
 			}
 			if err != nil && !errors.Is(err, backup.ErrSamplesRefused) {
 				return result, err
@@ -95,7 +94,7 @@ func Import(ctx context.Context, client api.Client, options Options, progress *b
 		}
 		progress.Done.Add(1)
 	}
-	if err = uploader.Finish(ctx, oldestTime); err != nil && !errors.Is(err, backup.ErrSamplesRefused) {
+	if err = uploader.Finish(ctx, oldestTime, state.newestTime); err != nil && !errors.Is(err, backup.ErrSamplesRefused) {
 		return result, err
 	}
 	if refusal = cmp.Or(refusal, err); refusal != nil {

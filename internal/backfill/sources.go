@@ -10,11 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/backup"
-	"panedb/internal/errid"
 )
-
-// ErrSourcesMerge reports two sources whose samples would become one series.
-var ErrSourcesMerge = errid.Define("import-sources-merge", errid.Invalid)
 
 // tenantLabel is the label of meta.json with the tenant of Mimir or Cortex.
 const tenantLabel = "__org_id__"
@@ -42,10 +38,6 @@ func newSource(directory string, blockLabels, externalLabels map[string]string) 
 	return created
 }
 
-func newMergeError(first, second, reason string) error {
-	return ErrSourcesMerge.Errorf("the sources %s and %s would merge, because %s; import each with its own --external-label", first, second, reason)
-}
-
 // checkSources fails if two sources of units would merge. It returns the names of the labeled sources by their added labels.
 func checkSources(ctx context.Context, units []unit, progress *backup.Progress) (map[string]string, error) {
 	names := map[string]string{}
@@ -55,7 +47,7 @@ func checkSources(ctx context.Context, units []unit, progress *backup.Progress) 
 		}
 		added := labels.FromMap(next.source.addedLabels).WithoutEmpty().String()
 		if other := names[added]; other != "" && other != next.source.name {
-			return nil, newMergeError(other, next.source.name, "the series of both get the labels "+added)
+			return nil, backup.NewMergeError(other, next.source.name, "the series of both get the labels "+added)
 		}
 		names[added] = next.source.name
 	}
@@ -103,7 +95,7 @@ func checkOverlaps(ctx context.Context, units []unit, progress *backup.Progress)
 	})
 	for hash, missing := range expected {
 		if err == nil && len(missing) > 0 {
-			return newMergeError(missing[0].sourceName, missing[0].start.sourceName,
+			return backup.NewMergeError(missing[0].sourceName, missing[0].start.sourceName,
 				fmt.Sprintf("they have different samples of %s at %s", names[hash], time.UnixMilli(missing[0].start.minTime).UTC().Format(time.RFC3339)))
 		}
 	}

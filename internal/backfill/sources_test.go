@@ -57,7 +57,7 @@ func TestDistinctSourcesDoNotMerge(t *testing.T) {
 			units, err := listUnits(t.Context(), Options{Paths: paths, ExternalLabels: test.externalLabels}, new(backup.Progress))
 			require.NoError(t, err)
 			if _, err = checkSources(t.Context(), units, new(backup.Progress)); test.isRefused {
-				require.ErrorIs(t, err, ErrSourcesMerge)
+				require.ErrorIs(t, err, backup.ErrSourcesMerge)
 			} else {
 				require.NoError(t, err)
 			}

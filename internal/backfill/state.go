@@ -15,6 +15,9 @@ import (
 // Lines of another cluster, or from before a deletion or a forced recovery, have another HISTORY-ID and are ignored.
 const stateHeader = "panedb import state, version 1\n"
 
+// newestTimeKey is the KEY of a line that has the newest timestamp so far, instead of a unit's oldest.
+const newestTimeKey = "newest"
+
 type finishedUnit struct {
 	key        string
 	oldestTime int64
@@ -24,6 +27,7 @@ type finishedUnit struct {
 type importState struct {
 	path, historyID, text string
 	oldestTimes           map[string]int64 // by key
+	newestTime            int64
 }
 
 func readState(path, historyID string) (*importState, error) {
@@ -43,6 +47,7 @@ func readState(path, historyID string) (*importState, error) {
 			}
 		}
 	}
+	state.newestTime = state.oldestTimes[newestTimeKey]
 	return state, nil
 }
 
@@ -57,7 +62,7 @@ func (s *importState) add(finished finishedUnit) error {
 		return nil
 	}
 	s.oldestTimes[finished.key] = finished.oldestTime
-	s.text += fmt.Sprintln(s.historyID, finished.oldestTime, finished.key)
+	s.text += fmt.Sprintln(s.historyID, finished.oldestTime, finished.key) + fmt.Sprintln(s.historyID, s.newestTime, newestTimeKey)
 	return disk.ReplaceFile(s.path, []byte(s.text), disk.FileMode)
 }
 

@@ -103,8 +103,8 @@ func (s *session) send(ctx context.Context, method, path string, parameters map[
 }
 
 // openEpoch makes one attempt, so that a wrong address or token fails at once.
-func (s *session) openEpoch(ctx context.Context, minWatermark int64) (info epochInfo, err error) {
-	err = s.client.Call(ctx, http.MethodPost, epochPath, formatIntegers(map[string]int64{"min_watermark": minWatermark}), &info)
+func (s *session) openEpoch(ctx context.Context, parameters map[string]int64) (info epochInfo, err error) {
+	err = s.client.Call(ctx, http.MethodPost, epochPath, formatIntegers(parameters), &info)
 	if err == nil && info.ClusterVersion < topology.ClusterVersion2 {
 		return info, fmt.Errorf("the cluster has not reached version %d; upgrade all its nodes, or run the command of their release", topology.ClusterVersion2)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"os"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"panedb/internal/api"
 	"panedb/internal/disk"
+	"panedb/internal/rules/recording"
 	"panedb/internal/store"
 )
 
@@ -32,97 +34,105 @@ func Create(ctx context.Context, client api.Client, directory string, progress *
 		return Manifest{}, fmt.Errorf("output directory %s is not empty", directory)
 	}
 	s := &session{client, directory, progress}
-	epoch, err := s.openEpoch(ctx, 0)
+	epoch, err := s.openEpoch(ctx, map[string]int64{"min_watermark": 0, "rules": 1})
 	if err != nil {
 		return Manifest{}, err
 	}
 	if err := disk.CreateDirectory(directory); err != nil {
 		return Manifest{}, err
 	}
-	manifest := Manifest{Version: manifestVersion, Epoch: epoch.Epoch, Watermark: epoch.Watermark, LabelSettings: epoch.LabelSettings}
-
-	// These points come first: they are computed, which only a recent epoch allows.
-	progress.StartStage("reading the newest points of recording rules", 1)
-	if manifest.Files, manifest.Warning, err = s.copyRecorded(ctx, epoch); err != nil {
-		return manifest, err
-	}
-	recentStart := epoch.Watermark - epoch.Lateness - recordedMargin + 1
-	progress.StartStage("reading the newest samples", ((epoch.Watermark-recentStart)/sliceWidth+1)*int64(epoch.PartitionCount))
-	var recentFiles []File
-	oldestTime := recentStart
-	for start := recentStart; start <= epoch.Watermark; start += sliceWidth {
-		files, sliceOldestTime, err := s.copySlice(ctx, epoch.PartitionCount, map[string]int64{"epoch": int64(epoch.Epoch)}, start, min(start+sliceWidth-1, epoch.Watermark))
-		if err != nil {
-			return manifest, err
-		}
-		recentFiles, oldestTime = append(recentFiles, files...), min(oldestTime, sliceOldestTime)
-	}
-	openFiles, err := s.copyOpenPanes(ctx, epoch)
+	manifest := Manifest{Version: manifestVersion, Epoch: epoch.Epoch, Watermark: epoch.Watermark, LabelSettings: epoch.LabelSettings, Rules: epoch.Rules}
+	state, err := manifest.decodeRules()
 	if err != nil {
 		return manifest, err
 	}
-	// The oldest slice comes first, because retention removes it first.
-	sliceCount := (recentStart - min(oldestTime, recentStart) + sliceWidth - 1) / sliceWidth
-	progress.StartStage("reading older samples", sliceCount*int64(epoch.PartitionCount))
-	for start := recentStart - sliceCount*sliceWidth; start < recentStart; start += sliceWidth {
-		files, _, err := s.copySlice(ctx, epoch.PartitionCount, map[string]int64{"epoch": 0}, start, start+sliceWidth-1)
-		if err != nil {
-			return manifest, err
+	// Both need the epoch, so slow rules must not delay the samples.
+	var recordedFiles []File
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		recordedFiles, manifest.Warning, err = s.copyRecorded(ctx, epoch)
+		if errors.Is(err, errPointsUnavailable) && len(state.Definitions) > 0 {
+			manifest.Warning, err = "the newest recorded points are omitted, and only a restore into an empty cluster computes them again: "+err.Error(), nil
 		}
-		manifest.Files = append(manifest.Files, files...)
+		return err
+	})
+	group.Go(func() (err error) {
+		manifest.Files, manifest.PendingFiles, err = s.copySamples(ctx, epoch, state.Deletions)
+		progress.StartStage("reading the newest points of recording rules", 1)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return manifest, err
 	}
-	manifest.Files = slices.Concat(manifest.Files, recentFiles, openFiles)
+	manifest.Files = append(recordedFiles, manifest.Files...)
 	return manifest, writeManifest(directory, manifest)
 }
 
-// copyOpenPanes writes the samples after the watermark of epoch.
-func (s *session) copyOpenPanes(ctx context.Context, epoch epochInfo) (files []File, err error) {
+// copySamples returns Manifest.Files, without the unstored points, and Manifest.PendingFiles.
+func (s *session) copySamples(ctx context.Context, epoch epochInfo, deletions []recording.Deletion) (files []File, pendingFiles [][]File, err error) {
 	extent, err := s.fetchExtent(ctx, epoch)
-	start := max(epoch.Watermark+1, extent.OldestTime)
-	if err != nil || start > extent.NewestTime {
-		return nil, err
-	}
-	s.progress.StartStage("reading the samples after the watermark", ((extent.NewestTime-start)/sliceWidth+1)*int64(epoch.PartitionCount))
-	for ; start <= extent.NewestTime; start += sliceWidth {
-		added, _, err := s.copySlice(ctx, epoch.PartitionCount, map[string]int64{"epoch": int64(epoch.Epoch), "watermark": epoch.Watermark}, start, start+sliceWidth-1)
-		if err != nil {
-			return nil, err
+	parameters := map[string]int64{"epoch": int64(epoch.Epoch), "watermark": epoch.Watermark, "pending_id": 0, "last_pending_id": 0}
+	// copyRange writes a file for each slice of [minTime, maxTime] that has samples. It does nothing after an error.
+	copyRange := func(stage string, minTime, maxTime int64) (files []File) {
+		minTime, maxTime = max(minTime, extent.OldestTime), min(maxTime, extent.NewestTime)
+		if minTime <= maxTime {
+			s.progress.StartStage(stage, ((maxTime-minTime)/sliceWidth+1)*int64(epoch.PartitionCount))
 		}
-		files = append(files, added...)
+		for start := minTime; err == nil && start <= maxTime; start += sliceWidth {
+			var added []File
+			added, err = s.copySlice(ctx, epoch.PartitionCount, parameters, start, min(start+sliceWidth-1, maxTime))
+			files = append(files, added...)
+		}
+		return files
 	}
-	return files, nil
+	if len(deletions) > 0 {
+		parameters["last_pending_id"] = int64(deletions[len(deletions)-1].ID)
+	}
+	recentStart := epoch.Watermark - epoch.Lateness - recordedMargin + 1
+	recentFiles := copyRange("reading the newest samples", recentStart, epoch.Watermark)
+	openFiles := copyRange("reading the samples after the watermark", epoch.Watermark+1, math.MaxInt64)
+	for _, pending := range deletions {
+		parameters["pending_id"] = int64(pending.ID)
+		pendingFiles = append(pendingFiles, copyRange("reading the samples of a pending deletion", max(pending.MinTime, pending.PendingFrom), pending.MaxTime))
+	}
+	// The oldest slice comes first, because retention removes it first.
+	parameters["epoch"], parameters["pending_id"] = 0, 0
+	files = slices.Concat(copyRange("reading older samples", math.MinInt64, recentStart-1), recentFiles, openFiles)
+	return files, pendingFiles, err
 }
 
 // copySlice writes the samples of [minTime, maxTime] to at most one file. epochParameters are
-// those of exportPath. oldestTime is at most the cluster's oldest timestamp.
-func (s *session) copySlice(ctx context.Context, partitionCount int, epochParameters map[string]int64, minTime, maxTime int64) (files []File, oldestTime int64, err error) {
-	writer, oldestTimes := newFileWriter(s.directory, minTime), make([]int64, partitionCount)
+// those of exportPath.
+func (s *session) copySlice(ctx context.Context, partitionCount int, epochParameters map[string]int64, minTime, maxTime int64) (files []File, err error) {
+	writer := newFileWriter(s.directory, minTime)
+	if id := epochParameters["pending_id"]; id != 0 {
+		writer.info.Name = fmt.Sprintf("deletion-%d-%s", id, writer.info.Name)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(clientConcurrency)
 	for partition := range partitionCount {
-		group.Go(func() (err error) {
+		group.Go(func() error {
 			defer s.progress.Done.Add(1)
 			parameters := maps.Clone(epochParameters)
 			parameters["partition"] = int64(partition)
-			oldestTimes[partition], err = s.copyPages(ctx, writer, parameters, 0, minTime, maxTime)
-			return err
+			return s.copyPages(ctx, writer, parameters, 0, minTime, maxTime)
 		})
 	}
 	copyErr := group.Wait()
 	files, err = writer.finish()
-	return files, slices.Min(append(oldestTimes, minTime)), errors.Join(copyErr, err)
+	return files, errors.Join(copyErr, err)
 }
 
 // copyPages writes the samples in [minTime, maxTime] of a partition's series from firstID on.
 // It halves a range in which the histograms of a series are too large.
-func (s *session) copyPages(ctx context.Context, writer *fileWriter, parameters map[string]int64, firstID store.SeriesID, minTime, maxTime int64) (oldestTime int64, err error) {
+func (s *session) copyPages(ctx context.Context, writer *fileWriter, parameters map[string]int64, firstID store.SeriesID, minTime, maxTime int64) error {
 	for firstID != store.NoSeries {
 		parameters["first_id"], parameters["min_time"], parameters["max_time"] = int64(firstID), minTime, maxTime
 		reply, err := s.fetchPage(ctx, parameters)
 		if errors.Is(err, store.ErrMemoryLimit) && minTime < maxTime {
 			middle := minTime + (maxTime-minTime)/2
-			if _, err := s.copyPages(ctx, writer, parameters, firstID, minTime, middle); err != nil {
-				return 0, err
+			if err := s.copyPages(ctx, writer, parameters, firstID, minTime, middle); err != nil {
+				return err
 			}
 			minTime = middle + 1
 			continue
@@ -130,11 +140,11 @@ func (s *session) copyPages(ctx context.Context, writer *fileWriter, parameters 
 			err = writer.addPage(reply)
 		}
 		if err != nil {
-			return 0, err
+			return err
 		}
-		firstID, oldestTime = reply.nextID, reply.oldestTime
+		firstID = reply.nextID
 	}
-	return oldestTime, nil
+	return nil
 }
 
 func (s *session) fetchPage(ctx context.Context, parameters map[string]int64) (exportReply, error) {

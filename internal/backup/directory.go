@@ -20,6 +20,7 @@ import (
 	"sync"
 
 	"panedb/internal/disk"
+	"panedb/internal/rules/recording"
 )
 
 // A backup is a directory with one file of pages for each time slice, and a manifest,
@@ -27,6 +28,7 @@ import (
 //
 //	manifest.json         a Manifest
 //	samples-TIME.pages    (size:u32 page)*
+//	deletion-ID-samples-TIME.pages, recorded.pages    likewise
 const (
 	manifestName    = "manifest.json"
 	manifestVersion = 1
@@ -43,7 +45,13 @@ type Manifest struct {
 	Files []File `json:"files"`
 	// FilesSHA256 is the checksum of Files as compact JSON.
 	FilesSHA256 string `json:"filesSha256"`
-	// Warning is set by Create if it has omitted the points of some recording rules.
+	// Rules is a recording.BackupState, or empty in a backup of an earlier release. Earlier releases ignore it and the next two fields.
+	Rules json.RawMessage `json:"rules,omitempty"`
+	// PendingFiles is parallel to the deletions of Rules, and has their samples. Files lacks those.
+	PendingFiles [][]File `json:"pendingFiles,omitempty"`
+	// RulesSHA256 is the checksum of both, as a compact JSON array.
+	RulesSHA256 string `json:"rulesSha256,omitempty"`
+	// Warning is set by Create and Restore.
 	Warning string `json:"-"`
 }
 
@@ -60,7 +68,7 @@ type File struct {
 
 // SumFiles returns the number of samples and the bytes of all files.
 func (m Manifest) SumFiles() (sampleCount, size int64) {
-	for _, file := range m.Files {
+	for _, file := range m.listAllFiles() {
 		sampleCount, size = sampleCount+file.SampleCount, size+file.Size
 	}
 	return sampleCount, size
@@ -74,14 +82,30 @@ func (m Manifest) GetNewestTime() int64 {
 	return slices.MaxFunc(m.Files, func(a, b File) int { return cmp.Compare(a.NewestTime, b.NewestTime) }).NewestTime
 }
 
-func (m Manifest) hashFiles() string {
-	encoded, _ := json.Marshal(m.Files) // Strings and integers cannot fail.
+func (m Manifest) listAllFiles() []File { return append(slices.Concat(m.PendingFiles...), m.Files...) }
+
+func (m Manifest) decodeRules() (state recording.BackupState, err error) {
+	if len(m.Rules) > 0 {
+		err = json.Unmarshal(m.Rules, &state)
+	}
+	return state, err
+}
+
+func (m Manifest) hashRules() string {
+	if len(m.Rules)+len(m.PendingFiles) == 0 {
+		return ""
+	}
+	return hashJSON([]any{m.Rules, m.PendingFiles})
+}
+
+func hashJSON(value any) string {
+	encoded, _ := json.Marshal(value) // Strings and integers cannot fail.
 	return fmt.Sprintf("%x", sha256.Sum256(encoded))
 }
 
 // writeManifest makes the backup durable and complete.
 func writeManifest(directory string, manifest Manifest) error {
-	manifest.FilesSHA256 = manifest.hashFiles()
+	manifest.FilesSHA256, manifest.RulesSHA256 = hashJSON(manifest.Files), manifest.hashRules()
 	content, _ := json.MarshalIndent(manifest, "", "  ") // Strings and integers cannot fail.
 	return disk.ReplaceFile(filepath.Join(directory, manifestName), append(content, '\n'), disk.PrivateFileMode)
 }
@@ -100,10 +124,12 @@ func readManifest(directory string) (manifest Manifest, err error) {
 	if manifest.Version != manifestVersion {
 		return manifest, ErrInvalid.Errorf("%s has version %d, and this release reads version %d", path, manifest.Version, manifestVersion)
 	}
-	if manifest.FilesSHA256 != manifest.hashFiles() {
+	if manifest.FilesSHA256 != hashJSON(manifest.Files) {
 		return manifest, ErrInvalid.Errorf("the list of files in %s fails its checksum", path)
+	} else if manifest.RulesSHA256 != manifest.hashRules() {
+		return manifest, ErrInvalid.Errorf("the rules in %s fail their checksum", path)
 	}
-	for _, file := range manifest.Files {
+	for _, file := range manifest.listAllFiles() {
 		if !filepath.IsLocal(file.Name) {
 			return manifest, ErrInvalid.Errorf("%s lists %q, which is outside the backup", path, file.Name)
 		}
@@ -180,4 +206,9 @@ func readPages(directory string, info File, visit func(page []byte) error) error
 		return ErrInvalid.Errorf("%s fails its checksum", path)
 	}
 	return nil
+}
+
+// readSeries calls visit as decodePage does, for each page of a file.
+func readSeries(directory string, info File, visit func(Series) error) error {
+	return readPages(directory, info, func(page []byte) error { return decodePage(page, visit) })
 }

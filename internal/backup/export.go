@@ -15,7 +15,7 @@ import (
 
 // The messages of exportMethod. The reply is also the body of exportPath's response.
 //
-//	request = version:byte partition epoch watermark firstID minTime maxTime
+//	request = version:byte partition epoch watermark firstID minTime maxTime [pendingID lastPendingID]
 //	reply   = version:byte nextID oldestTime newestTime sampleCount blob(page)
 const (
 	exportMethod  = "backup.export"
@@ -43,6 +43,8 @@ type exportRequest struct {
 	epoch            topology.Epoch
 	firstID          store.SeriesID
 	minTime, maxTime int64
+	// These are the arguments of store.Reader.SelectPendingSamples. They are 0 before topology.ClusterVersion3.
+	pendingID, lastPendingID int64
 }
 
 type exportReply struct {
@@ -81,6 +83,10 @@ func (s *Service) exportFromAnyReplica(ctx context.Context, request exportReques
 	encoder.Uint32(request.firstID)
 	encoder.Varint(request.minTime)
 	encoder.Varint(request.maxTime)
+	if request.lastPendingID != 0 {
+		encoder.Varint(request.pendingID)
+		encoder.Varint(request.lastPendingID)
+	}
 
 	reply, err := anyreplica.Call(ctx, s.config.Coordinator, s.config.Transport, request.partition, exportMethod, encoder.Bytes)
 	if err != nil && !errors.Is(err, store.ErrMemoryLimit) {
@@ -95,6 +101,9 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 	request := exportRequest{
 		partition: topology.PartitionID(decoder.Uint32()), epoch: topology.Epoch{Number: decoder.Uvarint(), Watermark: decoder.Varint()},
 		firstID: decoder.Uint32(), minTime: decoder.Varint(), maxTime: decoder.Varint(),
+	}
+	if len(decoder.Rest()) > 0 {
+		request.pendingID, request.lastPendingID = decoder.Varint(), decoder.Varint()
 	}
 	if err := decoder.Finish(); err != nil {
 		return nil, err
@@ -124,11 +133,11 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 // exportPage returns store.ErrMemoryLimit if the first series needs a shorter time range.
 func exportPage(reader *store.Reader, request exportRequest) (exportReply, error) {
 	reply := exportReply{nextID: store.NoSeries, oldestTime: reader.GetOldestTime(), newestTime: math.MinInt64}
-	ids := reader.Select(nil, request.minTime, request.maxTime)
+	ids, minTime, maxTime := reader.SelectPendingSamples(uint64(request.pendingID), uint64(request.lastPendingID), request.minTime, request.maxTime)
 	start, _ := slices.BinarySearch(ids, request.firstID)
 	encoder := new(pageEncoder)
 	for batch := range slices.Chunk(ids[start:], seriesPerScan) {
-		err := reader.Scan(batch, request.minTime, request.maxTime, func(index int, samples *store.Samples) {
+		err := reader.Scan(batch, minTime, maxTime, func(index int, samples *store.Samples) {
 			isFull := reply.nextID != store.NoSeries || reply.sampleCount >= targetPageSamples || len(encoder.body.Bytes) >= targetPageBytes
 			if isFull || countFittingHistograms(samples.Histograms, maxExportedBytes-len(encoder.body.Bytes)) < len(samples.Histograms) {
 				reply.nextID = min(reply.nextID, batch[index])

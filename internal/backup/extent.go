@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -94,5 +93,5 @@ func (s *session) checkRetention(ctx context.Context, epoch epochInfo, oldestTim
 		return err
 	}
 	return ErrSamplesRefused.Errorf("the samples before %s are older than the cluster's retention, and have expired; raise --retention or --retention-size",
-		time.UnixMilli(extent.RetentionCutoff).UTC().Format(time.RFC3339))
+		formatTime(extent.RetentionCutoff))
 }

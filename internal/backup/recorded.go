@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"panedb/internal/budget"
-	"panedb/internal/rules"
+	"panedb/internal/rules/recording"
 	"panedb/internal/summary"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -28,6 +28,8 @@ const (
 	// omissionPrefix starts the error of a response that is complete but for the names that the error lists.
 	omissionPrefix = "warning: "
 )
+
+var errPointsUnavailable = errors.New("the node cannot compute the recorded points")
 
 // serveRecorded streams the points of recording rules that queries show at an epoch but
 // that are not stored yet. It returns the end of the response:
@@ -52,7 +54,7 @@ func (s *Service) serveRecorded(w http.ResponseWriter, r *http.Request, memory *
 	}
 	if err := s.writeRecorded(r.Context(), stream, published, memory); err != nil {
 		message = err.Error()
-		if errors.Is(err, rules.ErrPointsOmitted) {
+		if errors.Is(err, recording.ErrPointsOmitted) {
 			message = omissionPrefix + message
 		}
 	}
@@ -115,7 +117,7 @@ func (s *Service) writeRecorded(ctx context.Context, stream *replyStream, publis
 		}
 		return nil
 	})
-	if err != nil && !errors.Is(err, rules.ErrPointsOmitted) {
+	if err != nil && !errors.Is(err, recording.ErrPointsOmitted) {
 		return err
 	}
 	return cmp.Or(pages.flush(), err)
@@ -152,7 +154,7 @@ func readRecorded(response io.Reader, visit func(reply []byte) error) (warning s
 	}
 	warning, isOmission := strings.CutPrefix(string(message), omissionPrefix)
 	if warning != "" && !isOmission {
-		return "", fmt.Errorf("read the recorded points: %s", warning)
+		return "", fmt.Errorf("%w: %s", errPointsUnavailable, warning)
 	}
 	return warning, nil
 }

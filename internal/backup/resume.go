@@ -3,11 +3,14 @@ package backup
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/value"
 
-	"panedb/internal/rules"
+	"panedb/internal/ingest/batch"
+	"panedb/internal/rules/recording"
+	"panedb/internal/topology"
 )
 
 // seriesPosition is how far the scan of one series has come.
@@ -27,7 +30,7 @@ func findResumeTime(directory string, files []File, minTime, lateness int64) (in
 		}
 	}
 	scanSeries := func(series Series) error {
-		if !isRestorable(series) || rules.IsAlertMetric(series.Labels.Get(model.MetricNameLabel)) {
+		if !isRestorable(series) || recording.IsAlertMetric(series.Labels.Get(model.MetricNameLabel)) {
 			return nil
 		}
 		hash := series.Labels.Hash()
@@ -54,7 +57,7 @@ func findResumeTime(directory string, files []File, minTime, lateness int64) (in
 		if file.Name == recordedFileName || file.NewestTime < minTime-sliceWidth {
 			continue
 		}
-		if err := readPages(directory, file, func(page []byte) error { return decodePage(page, scanSeries) }); err != nil {
+		if err := readSeries(directory, file, scanSeries); err != nil {
 			return 0, err
 		}
 	}
@@ -64,7 +67,7 @@ func findResumeTime(directory string, files []File, minTime, lateness int64) (in
 	}
 	// No sender continues a recorded series.
 	if index := slices.IndexFunc(files, func(file File) bool { return file.Name == recordedFileName }); index >= 0 {
-		if err := readPages(directory, files[index], func(page []byte) error { return decodePage(page, removeSeries) }); err != nil {
+		if err := readSeries(directory, files[index], removeSeries); err != nil {
 			return 0, err
 		}
 	}
@@ -72,4 +75,52 @@ func findResumeTime(directory string, files []File, minTime, lateness int64) (in
 		addCandidate(position)
 	}
 	return resumeTime, nil
+}
+
+// maxWatermarkAge is how far the watermark of a current cluster can be behind its clock.
+const maxWatermarkAge = int64(time.Minute / time.Millisecond)
+
+// findMaxProgress returns the newest timestamp that may move the watermark. A fast producer must not
+// take it so far that the others cannot resume where the backup ends.
+func findMaxProgress(directory string, manifest Manifest, lateness int64) (int64, error) {
+	maxProgress := manifest.Watermark + max(lateness, topology.MaxLateness)/2
+	if manifest.GetNewestTime()-manifest.Watermark <= batch.MaxClockLead+maxWatermarkAge {
+		return maxProgress, nil
+	}
+	// No fast clock explains this lead, so the source's watermark was behind, and does not show where its senders were.
+	resumeTime, err := findResumeTime(directory, manifest.Files, manifest.Watermark-lateness, lateness)
+	// An idle watermark stops half a lateness window after the pane of the newest progress.
+	return max(maxProgress, min(resumeTime, manifest.GetNewestTime())+max(lateness/2-topology.PaneWidth, 0)), err
+}
+
+// findRestorableRange returns the oldest timestamp that a restore sends, and the newest up to maxTime. The
+// manifest's times include the state of the source's rules, which goes on after the last sample.
+func findRestorableRange(directory string, files []File, maxTime int64) (oldestTime, newestTime int64, err error) {
+	oldestTime, newestTime = math.MaxInt64, math.MinInt64
+	readFile := func(file File) error {
+		return readPages(directory, file, func(page []byte) error {
+			return decodePage(page, func(series Series) error {
+				if !isRestorable(series) {
+					return nil
+				}
+				for _, timestamp := range series.Timestamps {
+					if oldestTime = min(oldestTime, timestamp); timestamp <= maxTime {
+						newestTime = max(newestTime, timestamp)
+					}
+				}
+				return nil
+			})
+		})
+	}
+	for _, file := range files {
+		if err == nil && file.MinTime < oldestTime {
+			err = readFile(file)
+		}
+	}
+	for _, file := range slices.Backward(files) {
+		if err == nil && file.NewestTime > newestTime {
+			err = readFile(file)
+		}
+	}
+	return oldestTime, newestTime, err
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"math"
 	"net/url"
 	"slices"
 
@@ -11,7 +12,7 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/ingest"
 	"panedb/internal/ingest/batch"
-	"panedb/internal/rules"
+	"panedb/internal/rules/recording"
 )
 
 // samplesPerWrite and ingest.Service.GetMaxHistogramPartBytes bound the memory of restoring a page.
@@ -22,41 +23,48 @@ var ErrSamplesRefused = errid.Define("restore-samples-refused", errid.Invalid)
 
 // restoreOptions are the parameters of restorePath.
 type restoreOptions struct {
-	// Only the samples in [minTime, maxTime] are saved.
-	minTime, maxTime int64
-	// historyEnd is the time through which the source has evaluated its rules, or 0 if that is not known yet.
-	historyEnd int64
-	// labelSettings is Manifest.LabelSettings, or 0 in an import.
-	labelSettings int64
-	// isProgress makes the samples count as their producers' progress, which moves the watermark.
-	isProgress bool
+	// labelSettings is Manifest.LabelSettings, and restoreID is recording.Restore.ID. Both are 0 in an import.
+	labelSettings, restoreID int64
+	// skipsHistory is that of an import's recording.ImportPlan.
+	skipsHistory bool
 	// isUnstored marks recorded points that late samples could still change.
 	isUnstored bool
+	legacyOptions
+}
+
+func formatFlag(isSet bool) int64 {
+	if isSet {
+		return 1
+	}
+	return 0
 }
 
 func (o restoreOptions) formatParameters() map[string]int64 {
-	flagValues := map[bool]int64{true: 1}
-	return map[string]int64{
-		"min_time": o.minTime, "max_time": o.maxTime, "history_end": o.historyEnd, "label_settings": o.labelSettings,
-		"progress": flagValues[o.isProgress], "unstored": flagValues[o.isUnstored],
-	}
+	return map[string]int64{"label_settings": o.labelSettings, "restore_id": o.restoreID, "skips_history": formatFlag(o.skipsHistory), "unstored": formatFlag(o.isUnstored)}
 }
 
 func parseRestoreOptions(form url.Values) (options restoreOptions, err error) {
-	var isProgress, isUnstored int64
-	targets := map[string]*int64{"min_time": &options.minTime, "max_time": &options.maxTime, "progress": &isProgress}
-	if form.Has("history_end") { // Earlier releases send none of these.
-		targets["history_end"], targets["unstored"], targets["label_settings"] = &options.historyEnd, &isUnstored, &options.labelSettings
+	if !form.Has("restore_id") {
+		return parseLegacyOptions(form)
 	}
-	err = parseIntegers(form, targets)
-	options.isProgress, options.isUnstored = isProgress != 0, isUnstored != 0
+	var skipsHistory, isUnstored int64
+	err = parseIntegers(form, map[string]*int64{"label_settings": &options.labelSettings, "restore_id": &options.restoreID, "skips_history": &skipsHistory, "unstored": &isUnstored})
+	options.skipsHistory, options.isUnstored, options.minTime, options.maxTime = skipsHistory != 0, isUnstored != 0, math.MinInt64, math.MaxInt64
 	return options, err
+}
+
+// announceWrite precedes each write of samples up to newestTime.
+func (s *Service) announceWrite(ctx context.Context, options restoreOptions, newestTime int64) error {
+	if options.skipsHistory {
+		return s.config.Rules.SkipHistory(ctx, options.historyEnd, newestTime)
+	}
+	return s.config.Rules.RenewRestore(ctx, options.restoreID)
 }
 
 // restorePage saves the samples of page, at any age.
 func (s *Service) restorePage(ctx context.Context, page []byte, options restoreOptions) error {
 	// NewComputedFilter depends on the start of the rules, and on their boundaries.
-	if err := s.config.Rules.SkipHistory(ctx, options.historyEnd, 0); err != nil {
+	if err := s.announceWrite(ctx, options, 0); err != nil {
 		return err
 	}
 	if options.isUnstored {
@@ -65,17 +73,17 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 		}
 	}
 	var refusal error
+	var newestTime int64
 	pending, histogramBytes := make([]ingest.Sample, 0, samplesPerWrite), 0
 	flush := func() error {
 		newest := slices.MaxFunc(pending, func(a, b ingest.Sample) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
-		if err := s.config.Rules.SkipHistory(ctx, options.historyEnd, newest.Timestamp); err != nil {
+		if err := s.announceWrite(ctx, options, newest.Timestamp); err != nil {
+			return err
+		} else if err := s.config.Rules.MarkImportedSamples(ctx, pending); err != nil {
 			return err
 		}
-		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: !options.isProgress, LabelSettings: options.labelSettings})
-		if options.isProgress && isRefusal(err) {
-			// The watermark may already be past the lateness window of these samples.
-			err = s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: true, LabelSettings: options.labelSettings})
-		}
+		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: true, LabelSettings: options.labelSettings})
+		newestTime = max(newestTime, newest.Timestamp)
 		clear(pending)
 		s.config.Memory.WaitForCollection(int64(histogramBytes))
 		pending, histogramBytes = pending[:0], 0
@@ -116,6 +124,9 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 	if err == nil && len(pending) > 0 {
 		err = flush()
 	}
+	if err == nil && options.isProgress {
+		err = s.config.Coordinator.RaiseHistoryEnd(ctx, newestTime)
+	}
 	if err != nil {
 		return err
 	}
@@ -123,7 +134,7 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 }
 
 func isRestorable(series Series) bool {
-	return !rules.IsStateMetric(series.Labels.Get(model.MetricNameLabel))
+	return !recording.IsStateMetric(series.Labels.Get(model.MetricNameLabel))
 }
 
 func isRefusal(err error) bool {

@@ -1,8 +1,8 @@
 // Package backup copies the samples of one epoch to a directory, and restores them
 // into a cluster of any node and partition count.
 //
-// The client drives both directions one page at a time, and the nodes keep no
-// state for it. So any request can be repeated, and any replica can serve it.
+// The client drives both directions one page at a time, and no node keeps state
+// of its own for it. So any request can be repeated, and any replica can serve it.
 //
 // An epoch stays readable for only 10 minutes, but only samples near its watermark
 // can still be added to. Create therefore reads the newest time slice at that
@@ -14,6 +14,7 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/url"
@@ -27,23 +28,31 @@ import (
 	"panedb/internal/ingest"
 	"panedb/internal/partition"
 	"panedb/internal/rpc"
+	"panedb/internal/rules/recording"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
 // The admin endpoints. Their parameters are integers, with times in milliseconds:
 //
-//	POST epoch     min_watermark
+//	POST epoch     min_watermark; optionally rules, which adds the recording.BackupState
 //	POST extent    epoch
-//	GET  export    partition, epoch (0: the published one), first_id, min_time, max_time; watermark, if before max_time
+//	GET  export    partition, epoch (0: the published one), first_id, min_time, max_time; watermark, if before max_time;
+//	               optionally pending_id and last_pending_id, as in store.Reader.SelectPendingSamples
 //	GET  recorded  epoch, watermark, lateness; optionally heartbeat
-//	POST restore   min_time, max_time, progress (1: moves the watermark); optionally history_end, unstored, label_settings; the body is a page
+//	POST plan
+//	POST begin     the body is a beginRequest
+//	POST restore   those of restoreOptions; the body is a page
+//	POST finish    newest_time, skips_history, restore_id
 const (
 	epochPath    = "/api/v1/admin/backup/epoch"
 	extentPath   = "/api/v1/admin/backup/extent"
 	exportPath   = "/api/v1/admin/backup/export"
 	recordedPath = "/api/v1/admin/backup/recorded"
+	planPath     = "/api/v1/admin/backup/plan"
+	beginPath    = "/api/v1/admin/backup/begin"
 	restorePath  = "/api/v1/admin/backup/restore"
+	finishPath   = "/api/v1/admin/backup/finish"
 )
 
 // maxConcurrentPages bounds the pages that a node encodes, and those that it
@@ -64,7 +73,14 @@ type Config struct {
 // Rules is implemented by *rules.Service.
 type Rules interface {
 	VisitUnstoredPoints(context.Context, topology.Published, func([]summary.Series) error) error
+	OpenBackup(context.Context) (topology.Published, recording.BackupState, error)
+	PlanImport(context.Context) (recording.ImportPlan, error)
+	BeginRestore(context.Context, recording.Restore) (isAdopted bool, err error)
+	RestoreDeletion(context.Context, recording.Deletion) error
+	RenewRestore(ctx context.Context, id int64) error
+	FinishRestore(ctx context.Context, id int64) error
 	SkipHistory(ctx context.Context, historyEnd, newestTime int64) error
+	MarkImportedSamples(context.Context, []ingest.Sample) error
 	RefreshBoundaries(context.Context) error
 	NewComputedFilter(context.Context, labels.Labels) (isComputed func(time int64) bool, err error)
 }
@@ -87,6 +103,10 @@ type epochInfo struct {
 	Clock            int64                   `json:"clock"`
 	LabelSettings    int64                   `json:"labelSettings"`
 	RemovedNodeCount int                     `json:"removedNodeCount"`
+	// PlansImports is false for a node of release 7a90b46, which lacks planPath, beginPath and finishPath.
+	PlansImports bool `json:"plansImports"`
+	// Rules is a recording.BackupState.
+	Rules json.RawMessage `json:"rules,omitempty"`
 }
 
 // Register serves the endpoints on server and the peer method on config.Transport.
@@ -96,6 +116,8 @@ func Register(server *api.Server, config Config) {
 	config.Transport.Handle(extentMethod, s.handlePeerExtent)
 	server.HandleData(api.Admin, "POST "+epochPath, s.openEpoch)
 	server.HandleData(api.Admin, "POST "+extentPath, s.readExtent)
+	server.HandleData(api.Admin, "POST "+planPath, func(r *http.Request) (any, error) { return config.Rules.PlanImport(r.Context()) })
+	server.HandleData(api.Admin, "POST "+finishPath, s.serveFinish)
 	handleBytes := func(pattern string, serve func(http.ResponseWriter, *http.Request, *budget.Reservation) ([]byte, error)) {
 		server.Handle(api.Admin, pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			memory := s.memory.NewReservation()
@@ -111,6 +133,7 @@ func Register(server *api.Server, config Config) {
 	}
 	handleBytes("GET "+exportPath, s.serveExport)
 	handleBytes("GET "+recordedPath, s.serveRecorded)
+	handleBytes("POST "+beginPath, s.serveBegin)
 	handleBytes("POST "+restorePath, s.serveRestore)
 }
 
@@ -123,7 +146,13 @@ func (s *Service) openEpoch(r *http.Request) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), requestTimeout/2)
 	defer cancel()
+	var encodedState json.RawMessage
 	published, err := s.config.Coordinator.WaitEpoch(ctx, minWatermark)
+	if err == nil && r.Form.Has("rules") {
+		var state recording.BackupState
+		published, state, err = s.config.Rules.OpenBackup(ctx)
+		encodedState, _ = json.Marshal(state) // Strings, integers and their containers always marshal.
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -131,6 +160,7 @@ func (s *Service) openEpoch(r *http.Request) (any, error) {
 	return epochInfo{
 		published.Number, published.Watermark, len(cluster.Partitions), published.GetLateness(), s.config.Coordinator.ClusterID(),
 		cluster.ClusterVersion, s.config.Coordinator.GetClusterTime().UnixMilli(), s.config.Ingest.HashLabelSettings(), s.config.Coordinator.CountRemovedNodes(),
+		true, encodedState,
 	}, nil
 }
 
@@ -154,6 +184,11 @@ func (s *Service) serveExport(_ http.ResponseWriter, r *http.Request, _ *budget.
 	request.epoch = topology.Epoch{Number: uint64(epochNumber), Watermark: request.maxTime}
 	if r.URL.Query().Has("watermark") {
 		if err := parseIntegers(r.URL.Query(), map[string]*int64{"watermark": &request.epoch.Watermark}); err != nil {
+			return nil, err
+		}
+	}
+	if r.URL.Query().Has("last_pending_id") {
+		if err := parseIntegers(r.URL.Query(), map[string]*int64{"pending_id": &request.pendingID, "last_pending_id": &request.lastPendingID}); err != nil {
 			return nil, err
 		}
 	}

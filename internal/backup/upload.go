@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/api"
@@ -23,20 +22,36 @@ type Uploader struct {
 	session
 	epoch         epochInfo
 	deletionCount uint64
-	// Queries show nothing after the watermark, and imported samples do not move it. So newest holds
-	// back every copy of the newest such sample, and Finish sends it as the progress of its producer.
-	newest Series
+	options       restoreOptions
 }
 
 // NewUploader fails at once for a wrong address or token.
-func NewUploader(ctx context.Context, client api.Client, progress *Progress) (_ *Uploader, err error) {
+func NewUploader(ctx context.Context, client api.Client, progress *Progress) (*Uploader, error) {
 	u := &Uploader{session: session{client: client, progress: progress}}
-	if u.epoch, err = u.openEpoch(ctx, 0); err != nil {
-		return nil, err
-	}
-	extent, err := u.fetchExtent(ctx, u.epoch)
-	u.deletionCount = extent.DeletionCount
+	_, err := u.openEpoch(ctx, map[string]int64{"min_watermark": 0})
 	return u, err
+}
+
+// Begin precedes all other calls. sources holds the names of the labeled sources, by the labels that
+// their series get. readAll visits all series. It is called only if the cluster refuses some now.
+func (u *Uploader) Begin(ctx context.Context, sources map[string]string, readAll func(visit func(Series) error) error) error {
+	epoch, plan, err := u.fetchPlan(ctx)
+	if err != nil {
+		return err
+	}
+	extent, err := u.fetchExtent(ctx, epoch)
+	if err != nil {
+		return err
+	}
+	u.epoch, u.deletionCount, u.options.skipsHistory = epoch, extent.DeletionCount, plan.SkipsHistory
+	refused, err := newRangeMatcher(plan.Refused)
+	if err == nil && len(plan.Refused) > 0 {
+		err = readAll(refused.checkSeries)
+	}
+	if err == nil && len(sources) > 0 {
+		_, err = u.sendBegin(ctx, beginRequest{Sources: sources})
+	}
+	return err
 }
 
 // GetHistoryID identifies the cluster, its deletions and its forced recoveries. Those remove a node or,
@@ -50,37 +65,23 @@ type UploadResult struct {
 	SampleCount int64
 	// OldestTime is math.MaxInt64 if there is no sample.
 	OldestTime int64
-	// IsComplete is false if one sample is saved only by the next such upload or by Finish.
-	IsComplete bool
+	// NewestTime is the newest timestamp that is not too far ahead of the clock to be saved, or 0.
+	NewestTime int64
 }
 
 // Upload saves the series that read visits. After ErrSamplesRefused the other samples are saved.
 func (u *Uploader) Upload(ctx context.Context, read func(visit func(Series) error) error) (UploadResult, error) {
-	result := UploadResult{OldestTime: math.MaxInt64, IsComplete: true}
-	refusal, err := u.sendPages(ctx, restoreOptions{minTime: math.MinInt64, maxTime: math.MaxInt64}, func(send func([]byte) error) error {
+	result := UploadResult{OldestTime: math.MaxInt64}
+	refusal, err := u.sendPages(ctx, u.options, func(send func([]byte) error) error {
 		pages := pageSplitter{emit: func(page exportReply) error { return send(page.page) }}
 		err := read(func(series Series) error {
-			if len(series.Timestamps) == 0 {
-				return nil
+			for _, timestamp := range series.Timestamps {
+				if result.OldestTime = min(result.OldestTime, timestamp); timestamp <= u.epoch.Clock+batch.MaxClockLead {
+					result.NewestTime = max(result.NewestTime, timestamp)
+				}
 			}
-			result.SampleCount, result.OldestTime = result.SampleCount+int64(len(series.Timestamps)), min(result.OldestTime, slices.Min(series.Timestamps))
+			result.SampleCount += int64(len(series.Timestamps))
 			u.progress.SampleCount.Add(int64(len(series.Timestamps)))
-			heldTime, isNewest := u.findHeldTime(series)
-			if isNewest {
-				if err := pages.addSeries(u.newest); err != nil {
-					return err
-				}
-				u.newest, result.IsComplete = Series{Labels: series.Labels}, false
-			} else if len(u.newest.Timestamps) == 0 || !labels.Equal(series.Labels, u.newest.Labels) {
-				return pages.addSeries(series)
-			}
-			for index := slices.Index(series.Timestamps, heldTime); index >= 0; index = slices.Index(series.Timestamps, heldTime) {
-				u.newest.appendSample(series, index)
-				if err := pages.addSeries(series.slice(0, index)); err != nil {
-					return err
-				}
-				series = series.slice(index+1, len(series.Timestamps))
-			}
 			return pages.addSeries(series)
 		})
 		if err != nil {
@@ -91,56 +92,14 @@ func (u *Uploader) Upload(ctx context.Context, read func(visit func(Series) erro
 	return result, cmp.Or(err, refusal)
 }
 
-// findHeldTime returns the timestamp of the sample to hold back, and whether series has a newer
-// one than u.newest. That must be after the watermark, and not too far ahead to be saved.
-func (u *Uploader) findHeldTime(series Series) (heldTime int64, isNewest bool) {
-	heldTime, maxTime := u.epoch.Watermark, u.epoch.Clock+batch.MaxClockLead
-	if len(u.newest.Timestamps) > 0 {
-		heldTime = u.newest.Timestamps[0]
-	}
-	for _, timestamp := range series.Timestamps {
-		if timestamp > heldTime && timestamp <= maxTime {
-			heldTime, isNewest = timestamp, true
-		}
-	}
-	return heldTime, isNewest
-}
-
-// Finish returns when queries show the uploaded samples up to the cluster's clock. It returns
-// ErrSamplesRefused if the sample at oldestTime has expired by then.
-func (u *Uploader) Finish(ctx context.Context, oldestTime int64) error {
-	newestTime := slices.Max(append(u.newest.Timestamps, 0))
-	refusal, err := u.sendPages(ctx, restoreOptions{minTime: math.MinInt64, maxTime: math.MaxInt64, historyEnd: newestTime, isProgress: true}, func(send func([]byte) error) error {
-		pages := pageSplitter{emit: func(page exportReply) error { return send(page.page) }}
-		return errors.Join(pages.addSeries(u.newest), pages.flush())
-	})
+// Finish returns when queries show the samples up to newestTime, or up to the cluster's clock. It
+// returns ErrSamplesRefused if the sample at oldestTime has expired by then.
+func (u *Uploader) Finish(ctx context.Context, oldestTime, newestTime int64) error {
+	epoch, err := u.sendFinish(ctx, u.options, newestTime)
 	if err != nil {
 		return err
 	}
-	if refusal != nil {
-		newestTime = 0 // The refused sample may not have moved the watermark.
-	}
-	epoch, err := u.waitForWatermark(ctx, newestTime)
-	if err := cmp.Or(err, refusal); err != nil {
-		return err
-	}
 	return u.checkRetention(ctx, epoch, oldestTime)
-}
-
-// waitForWatermark waits for an epoch with every sample sent so far, whose watermark has reached
-// newestTime or, if that is earlier, the cluster's clock at the call.
-func (s *session) waitForWatermark(ctx context.Context, newestTime int64) (epoch epochInfo, err error) {
-	s.progress.StartStage("waiting for the watermark", 1)
-	wait := func(minWatermark int64) error {
-		return s.retry(ctx, func(ctx context.Context) (err error) {
-			epoch, err = s.openEpoch(ctx, minWatermark)
-			return err
-		})
-	}
-	if err = wait(0); err == nil && epoch.Watermark < newestTime {
-		err = wait(min(newestTime, epoch.Clock))
-	}
-	return epoch, err
 }
 
 // sendPages saves the pages that produce passes to

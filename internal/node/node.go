@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"panedb/internal/api"
-	"panedb/internal/backfill"
 	"panedb/internal/backup"
 	"panedb/internal/budget"
 	"panedb/internal/buildinfo"
@@ -120,13 +119,14 @@ func (n *Node) start(ctx context.Context) error {
 	}
 	n.startPlacement()
 	n.startWritePath()
+	n.rules.Deleter = n.ingest
 	n.startRules(hangups)
 	n.handleClusterEndpoints()
 	backup.Register(n.server, backup.Config{
 		Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions, Ingest: n.ingest, Rules: n.rules,
 		Memory: n.memory,
 	})
-	backfill.RegisterDeletion(n.server, n.coordinator, n.ingest, n.rules)
+	n.server.HandleDeletion(n.rules.DeleteSeries)
 	cardinality.Register(n.server, cardinality.Config{Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions})
 	n.server.HandleQueryLog(querylog.NewService(queryLog, n.coordinator, n.transport))
 	n.handleProfiles()

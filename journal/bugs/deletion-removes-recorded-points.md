@@ -8,3 +8,5 @@
   - **Still open:** for a rule that is too large for [retained samples](late-sample-misses-points-after-deletion.md), late samples no longer correct the stored points. Its [incomplete](deletion-stores-incomplete-points.md) steps, and the steps of any rule that close after the last pass, are computed without the deleted series. Before cluster version 2 there is no document, so points can still be added.
 - **Test:** `TestDeletionChangesNoRecordedPoint`, `TestDeletionAddsNoRecordedPoint`, `TestDeletionOfARecordedNameRemovesItsUnstoredPoints`, `TestDeletionKeepsTheStepsThatCloseMeanwhile`, `TestDeletionStoresNoPointThatAConcurrentOneHides`, `TestDeletionOfAllSeriesAddsNoRecordedPoint`, `TestDeletionOfATimeRangeChangesNoRecordedValue`, `TestLateSamplesCorrectThePointsThatADeletionSpares`, `TestRecordsOfDeletionsExpire`; the open parts are `TestLateSampleMissesThePointsThatADeletionStored` and `TestDeletionChangesIncompleteRecordedPoints`.
 - **Cost:** A deletion evaluates the affected rules, and fails while it cannot. Every node compiles the rule set again, and gathers the points of the affected steps. With 2 MiB of pending records, such deletions get 503. Not measured.
+
+**Closed** by [one definition of a recorded point](../recorded-points.md), which replaces the mechanisms and expected failures above. Test: `TestRecordedPointsFollowAStepwiseEvaluation`.

@@ -1,4 +1,4 @@
-# An import whose newest sample is refused does not move the watermark (open)
+# An import whose newest sample is refused does not move the watermark
 
 - **Found by:** a model, as a lead that another reproduced on a real node.
 - **Showed as:** the newest sample of an import into a new cluster got `label-too-long`. The command reported that and exited with 1. The other samples were saved, but the watermark stayed 0, so queries were empty.
@@ -9,3 +9,5 @@
   - Validating each candidate first needs a new request, once per series at worst, and misses refusals by the partition.
 - **Remedy:** the samples appear once a sender writes.
 - **Test:** `TestImportWithARefusedNewestSampleIsInvisible` expects the failure.
+
+**Closed** by [one definition of a recorded point](../recorded-points.md), which replaces the mechanisms and expected failures above. Test: `TestImportWithARefusedNewestSampleIsVisible`.

@@ -1,4 +1,4 @@
-# A slow restore omitted the newest recorded points (partly open)
+# A slow restore omitted the newest recorded points
 
 - **Found by:** a model's independent test, restores/04.
 - **Showed:** A restore that took over 5 minutes, into a cluster with a watermark and the rules, lacked the newest recorded points, and exited with 0.
@@ -7,3 +7,5 @@
 - **Test:** `TestSlowRestoreKeepsTheNewestRecordedPoints`, `TestComputedFilterSeesTheBoundaryOfTheCurrentPane`.
 - **Cost:** `recorded.pages` is sent twice, and each of its pages opens an epoch.
 - **Open:** A point that was stored from a part of its inputs stays, and the restore reports `sample-conflict`: `TestSlowRestoreReportsAPointThatWasStoredFromPartialInputs`, an expected failure. A batch that starts before the last input arrives and ends after the second pass is not reported; that race is not reproduced. A full fix must pause the storing of points during a restore.
+
+**Closed** by [one definition of a recorded point](../recorded-points.md), which replaces the mechanisms and expected failures above. Test: `TestSlowRestoreKeepsTheNewestRecordedPoints`.

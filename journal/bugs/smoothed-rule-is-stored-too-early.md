@@ -8,3 +8,5 @@
 - **Still open:** A fixed `@` time after the step. It can be any distance ahead, and points stay computed for only 24 hours, so no wait was tried. A bounded wait was rejected on paper: a distant time would keep the name and its readers at that bound, and their points would still lack the sample. In Prometheus such a step has no sample from that time either.
 - **Test:** `TestStoredPointsIncludeLateSamplesAfterTheirStep`. `TestStoredPointMissesASampleAtALaterFixedTime` is an expected failure.
 - **Cost:** Names with `smoothed` stay computed 5 minutes longer. A deletion of their inputs retains no samples for them, as for negative offsets. Not measured.
+
+**Limit.** A point whose fixed `@` time is over a lateness window after its step lacks the samples of that time. Two histories are equal until the point is stored, and differ in the sample at that time; a stored value is wrong in one of them. Never storing it fails too: the time can be further ahead than the retention, and the point's other inputs expire first. Prometheus's point lacks that sample as well. Test: `TestStoredPointIgnoresASampleAtALaterFixedTime`.

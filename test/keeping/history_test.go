@@ -57,7 +57,7 @@ func TestImportResumesAndGivesANewClusterItsWatermark(t *testing.T) {
 	chunkPath := filepath.Join(writeBlock(t, directory, start+6*hour, start+7*hour), "chunks", "000001")
 	chunks, err := os.ReadFile(chunkPath)
 	require.NoError(t, err)
-	for _, expected := range []string{"checksum mismatch", "An earlier run had finished 2 of 4 units.\nImported 361 samples"} {
+	for _, expected := range []string{"checksum mismatch", "An earlier run had finished 3 of 4 units.\nImported 121 samples"} {
 		chunks[len(chunks)-1] ^= 1
 		require.NoError(t, os.WriteFile(chunkPath, chunks, 0o600))
 		output, _ := runCommand(t, cluster, "import", directory, "--state-file", stateFile)

@@ -283,3 +283,54 @@ func setBackupWatermark(t *testing.T, directory string, watermark int64) {
 	manifest = regexp.MustCompile(`"watermark": \d+`).ReplaceAll(manifest, fmt.Appendf(nil, `"watermark": %d`, watermark))
 	require.NoError(t, os.WriteFile(path, manifest, 0o600))
 }
+
+// The instance of the newest sample exceeds --max-label-value-length.
+func TestImportWithARefusedNewestSampleIsVisible(t *testing.T) {
+	t.Parallel()
+	cluster, startSeconds := startSingleNode(t), time.Now().Add(-time.Hour).Unix()
+	text := fmt.Sprintf("load{instance=\"a\"} 1 %d\nload{instance=%q} 1 %d\n# EOF\n", startSeconds, strings.Repeat("x", 20_000), startSeconds+60)
+	output, err := runImport(t, cluster, harness.WriteFile(t, "history.om", text))
+	require.Error(t, err)
+	require.Contains(t, output, "label-too-long")
+	var vector struct{ Result []any }
+	harness.GetData(t, cluster.URLs()[0], "/api/v1/query", url.Values{"query": {"load"}, "time": {fmt.Sprint(startSeconds)}}, &vector)
+	require.Len(t, vector.Result, 1)
+}
+
+// The backup does not show whether the sender of the series that ends will continue.
+func TestRestoreOfALaggingBackupNamesTheCallThatShowsItsLastSamples(t *testing.T) {
+	t.Parallel()
+	source, target, directory, end := startSingleNode(t), startSingleNode(t), t.TempDir(), new(fleet).startBeforeNow(day).start
+	harness.Import(t, source.URLs()[0], fmt.Sprintf("ended 1 %[1]d\nload 1 %[1]d\nload 1 %d\n", end-hour, end))
+	harness.Query(t, source.URLs()[0], "load", end)
+	requireCommand(t, source, "backup", directory)
+	setBackupWatermark(t, directory, end-hour)
+	path := regexp.MustCompile(`POST (\S+)`).FindStringSubmatch(requireCommand(t, target, "restore", directory))
+	require.NotNil(t, path)
+	harness.Import(t, target.URLs()[0], fmt.Sprintf("ended 1 %d\n", end-hour+minute))
+	reply, err := harness.Send(http.MethodPost, target.URLs()[0]+path[1], "", "Authorization", "Bearer "+target.AdminToken)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, reply.Status, reply.Body)
+	require.EqualValues(t, 2, countLoadSamples(t, target, end))
+}
+
+func TestSecondTenantIsNotImportedIntoTheSeriesOfTheFirst(t *testing.T) {
+	t.Parallel()
+	cluster, start := startSingleNode(t), new(fleet).startBeforeNow(day).start
+	var blocks []string
+	for tenant := range int64(2) {
+		blocks = append(blocks, writeBlock(t, t.TempDir(), start+7000*tenant, start+hour))
+		editFile(t, filepath.Join(blocks[tenant], "meta.json"), func(text string) string {
+			return fmt.Sprintf(`{"thanos": {"labels": {"__org_id__": "%d"}},`, tenant) + text[1:]
+		})
+	}
+	for range 2 {
+		requireImport(t, cluster, blocks[0])
+	}
+	expected := querySum(t, cluster, "count_over_time(load[1d])", start+hour-minute)
+	output, err := runImport(t, cluster, blocks[1])
+	require.Error(t, err)
+	require.Contains(t, output, "import-sources-merge")
+	requireImport(t, cluster, blocks[1], "--external-label", "tenant=1")
+	require.Equal(t, expected, querySum(t, cluster, `count_over_time(load{tenant=""}[1d])`, start+hour-minute))
+}

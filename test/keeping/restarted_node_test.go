@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,7 +37,9 @@ func TestDeletionThroughARestartedNodeKeepsRecordedPoints(t *testing.T) {
 	address := cluster.URLs()[3] + "/api/v1/admin/tsdb/delete_series?" + url.Values{"match[]": {`uptime_seconds_total{instance="h0"}`}}.Encode()
 	require.Eventually(t, func() bool {
 		reply, err := harness.Send(http.MethodPost, address, "", "Authorization", "Bearer "+cluster.AdminToken)
-		return err == nil && reply.Status == http.StatusNoContent
+		return err == nil && (reply.Status == http.StatusNoContent || strings.Contains(reply.Body, "the deletion is committed"))
 	}, 3*time.Minute, time.Millisecond)
+	sender := historySender{t, cluster, hosts.next}
+	sender.advanceUntilDeleted(url.Values{"match[]": {`uptime_seconds_total{instance="h0"}`}})
 	require.Equal(t, expected, harness.Query(t, nodeURL, expression, hosts.next-minute))
 }

@@ -2,12 +2,7 @@ package keeping
 
 import (
 	"fmt"
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -80,91 +75,6 @@ func TestRestoreOverridesNoUnstoredStepOfItsTarget(t *testing.T) {
 	require.Equal(t, map[string]float64{"{}": 11}, harness.Query(t, target.URLs()[0], "sum(total)", end))
 }
 
-// runSlowRestore restores a backup, in which load is 1 for 8 steps and 5 at the last, into a cluster with a watermark. A proxy delays
-// the requests that isDelayed selects until that cluster has stored those steps. It returns the sum of the recorded points.
-func runSlowRestore(t *testing.T, isDelayed func(parameters url.Values) bool) (sum float64, output string, err error) {
-	source, target := startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{}), startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{})
-	targetURL, directory, end := target.URLs()[0], t.TempDir(), time.Now().UnixMilli()/minute*minute-12*hour
-	harness.Import(t, targetURL, fmt.Sprintf("other 1 %d\n", end))
-	harness.Import(t, source.URLs()[0], fmt.Sprintf("load 1 %d\nload 5 %d\n", end-2*minute, end))
-	require.Equal(t, map[string]float64{"{}": 13}, harness.Query(t, source.URLs()[0], "sum_over_time(total[1h])", end))
-	requireCommand(t, source, "backup", directory)
-	harness.Query(t, targetURL, "other", end)
-
-	parsedURL, err := url.Parse(targetURL)
-	require.NoError(t, err)
-	delayed, released := make(chan struct{}), make(chan struct{})
-	reportDelay, release := sync.OnceFunc(func() { close(delayed) }), sync.OnceFunc(func() { close(released) })
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if isDelayed(r.URL.Query()) {
-			reportDelay()
-			<-released
-		}
-		httputil.NewSingleHostReverseProxy(parsedURL).ServeHTTP(w, r)
-	}))
-	defer proxy.Close()
-	defer release()
-	command, exited := newCommand(t, proxy.URL, target.AdminToken, "restore", directory), make(chan struct{})
-	go func() {
-		defer close(exited)
-		text, commandErr := command.CombinedOutput()
-		output, err = string(text), commandErr
-	}()
-	select {
-	case <-delayed:
-	case <-exited:
-		t.Fatalf("no request of the restore was delayed: %v: %s", err, output)
-	}
-	newest := end
-	harness.WaitUntil(t, func() error {
-		newest = min(newest+4*minute, end+10*hour)
-		harness.Import(t, targetURL, fmt.Sprintf("other 1 %d\n", newest))
-		if boundary := harness.Query(t, targetURL, "max(max_over_time(timestamp(panedb_rule_stored)[12h:1m]))", newest)["{}"]; 1000*boundary < float64(end) {
-			return fmt.Errorf("the boundary is %.0f s, expected at least %d s", boundary, end/1000)
-		}
-		return nil
-	})
-	release()
-	<-exited
-	return harness.Query(t, targetURL, "sum_over_time(total[1h])", end)["{}"], output, err
-}
-
-func TestSlowRestoreKeepsTheNewestRecordedPoints(t *testing.T) {
-	t.Parallel()
-	sum, output, err := runSlowRestore(t, func(parameters url.Values) bool { return parameters.Get("unstored") == "0" })
-	require.NoError(t, err, output)
-	require.Equal(t, 13.0, sum)
-}
-
-// This is an expected failure: the last step is stored before the sample with the value 5 is restored.
-func TestSlowRestoreReportsAPointThatWasStoredFromPartialInputs(t *testing.T) {
-	t.Parallel()
-	sum, output, err := runSlowRestore(t, func(parameters url.Values) bool { return parameters.Get("progress") == "1" })
-	require.Error(t, err, output)
-	require.Contains(t, output, "sample-conflict")
-	require.Equal(t, 9.0, sum, "the correct sum is 13")
-}
-
-func TestDeletionKeepsTheNewestRecordedPoints(t *testing.T) {
-	t.Parallel()
-	cluster := startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{})
-	nodeURL, end := cluster.URLs()[0], time.Now().UnixMilli()/minute*minute-minute
-	harness.Import(t, nodeURL, fmt.Sprintf("load 1 %d\n", end-minute))
-	require.Equal(t, map[string]float64{"{}": 5}, harness.Query(t, nodeURL, "count_over_time(total[1h])", end))
-	require.NoError(t, newAdminClient(t, cluster).DeleteSeries(t.Context(), []string{"load"}, time.Time{}, time.Time{}))
-	require.Equal(t, map[string]float64{"{}": 5}, harness.Query(t, nodeURL, "count_over_time(total[1h])", end))
-}
-
-func TestDeletionAddsNoRecordedPoint(t *testing.T) {
-	t.Parallel()
-	cluster := startWithRules(t, "{record: missing, expr: absent(load)}", map[string]any{})
-	nodeURL, end := cluster.URLs()[0], time.Now().UnixMilli()/minute*minute-minute
-	harness.Import(t, nodeURL, fmt.Sprintf("load 1 %d\n", end-minute))
-	require.Empty(t, harness.Query(t, nodeURL, "missing", end))
-	require.NoError(t, newAdminClient(t, cluster).DeleteSeries(t.Context(), []string{"load"}, time.Time{}, time.Time{}))
-	require.Empty(t, harness.Query(t, nodeURL, "missing", end))
-}
-
 func TestBackupWarnsOfARuleOverTheMemoryLimit(t *testing.T) {
 	t.Parallel()
 	source := startWithRules(t, "{record: large, expr: 'quantile_over_time(0.5, load[5m])'}, {record: total, expr: count(small)}", map[string]any{"query-max-memory": "256KiB"})
@@ -190,21 +100,4 @@ func TestRestoreOfAnIdleClusterWithRules(t *testing.T) {
 	requireCommand(t, source, "backup", directory)
 	requireCommand(t, target, "restore", directory)
 	require.Equal(t, map[string]float64{"{}": 1}, harness.Query(t, target.URLs()[0], "count(load)", end-3*minute))
-}
-
-func TestLateSampleCorrectsAPointThatReadsADeletedSeries(t *testing.T) {
-	t.Parallel()
-	cluster := startWithRules(t, "{record: total, expr: sum(load)}", map[string]any{})
-	nodeURL, end := cluster.URLs()[0], time.Now().UnixMilli()/minute*minute-minute
-	harness.Import(t, nodeURL, fmt.Sprintf("load{instance=\"a\"} 1 %d\n", end))
-	require.Equal(t, map[string]float64{"{}": 1}, harness.Query(t, nodeURL, "sum(total)", end))
-	require.NoError(t, newAdminClient(t, cluster).DeleteSeries(t.Context(), []string{"load"}, time.Time{}, time.Time{}))
-	harness.Import(t, nodeURL, fmt.Sprintf("load{instance=\"late\"} 10 %d\n", end))
-	harness.WaitUntil(t, func() error {
-		if sums := harness.Query(t, nodeURL, "sum(load)", end); sums["{}"] != 10 {
-			return fmt.Errorf("sum(load) is %v", sums)
-		}
-		return nil
-	})
-	require.Equal(t, map[string]float64{"{}": 11}, harness.Query(t, nodeURL, "sum(total)", end))
 }

@@ -47,3 +47,16 @@ func TestComputedFilterSeesTheBoundaryOfTheCurrentPane(t *testing.T) {
 	boundary := node.ownedRecordings["r"].boundary
 	require.Equal(t, []bool{false, true}, []bool{isComputed(boundary), isComputed(boundary + pane)})
 }
+
+// A backup has the stored samples too, and must not have two values for one time.
+func TestUnstoredPointsOmitThoseThatAStoredSampleHides(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, sumRule))
+	node.Cluster.Append(labels.FromStrings("__name__", "r"), startTime+pane, 100)
+	node.WriteSteps(0, 2)
+	var times []int64
+	require.NoError(t, node.VisitUnstoredPoints(t.Context(), node.GetPublished(), func(points []summary.Series) error {
+		times = append(times, points[0].Timestamps...)
+		return nil
+	}))
+	require.Equal(t, []int64{startTime, startTime + 2*pane}, times)
+}

@@ -49,6 +49,8 @@ type recordingMarkers struct {
 	failedSteps                                     map[string][]int64
 	// liveTimes holds the result of Recording.getLiveTime, by name.
 	liveTimes map[string]int64
+	// start has the markers that a restored backup stands for.
+	start ruleset.StartDocument
 }
 
 // getStoredTime returns the time through which an epoch holds the points of a name, or 0.
@@ -59,6 +61,9 @@ func (m *recordingMarkers) getStoredTime(name string, epochNumber uint64) int64 
 			return series.Timestamps[i]
 		}
 	}
+	if m.start.IsAdopted {
+		return m.start.Names[name].Boundary
+	}
 	return 0
 }
 
@@ -66,16 +71,25 @@ func (m *recordingMarkers) getStoredTime(name string, epochNumber uint64) int64 
 // load skips any: queries have returned the other points, however long ago.
 func (m *recordingMarkers) getBacklogStart(name string, published topology.Published) int64 {
 	start := published.GetSettledTime() - ruleset.MaxBacklog
-	if storedAt := m.getStoredTime(name, published.Number); storedAt != 0 && storedAt >= m.liveTimes[name] {
+	if storedAt := m.getStoredTime(name, published.Number); storedAt != 0 && !isHistory(m.start, m.liveTimes[name], storedAt) {
 		return min(start, storedAt)
 	}
 	return start
 }
 
 // getLiveTime returns the least boundary of a name whose unstored steps are not those of a history load.
-func getLiveTime(r *ruleset.Recording, published topology.Published) int64 {
+func getLiveTime(start ruleset.StartDocument, r *ruleset.Recording, published topology.Published) int64 {
 	first := slices.MinFunc(r.Rules, func(a, b *ruleset.Rule) int { return cmp.Compare(a.LoadedAt, b.LoadedAt) })
-	return max(0, first.GetHistoryEnd()-published.GetLateness()-maxStoreRange)
+	historyEnd := first.GetHistoryEnd()
+	if start.IsAdopted { // The rules were loaded into this cluster by the restore.
+		historyEnd = max(historyEnd, start.AlertSince-ruleset.HistoryAge.Milliseconds())
+	}
+	return max(0, historyEnd-published.GetLateness()-maxStoreRange)
+}
+
+// isHistory reports whether the steps after boundary may be skipped. The source of a backup has returned those through its watermark.
+func isHistory(start ruleset.StartDocument, liveTime, boundary int64) bool {
+	return boundary < liveTime && boundary >= start.GetAdoptedWatermark()
 }
 
 // getCheckedTime returns the time after which every stored sample of a name is a client's, and has no marker.
@@ -106,14 +120,17 @@ func (m *recordingMarkers) isCurrent(published topology.Published) bool {
 
 // getMarkers reads the markers once per pane.
 func (s *Service) getMarkers(ctx context.Context, published topology.Published) (*recordingMarkers, error) {
-	if markers := s.markers.Load(); markers.isCurrent(published) {
+	isUsable := func(markers *recordingMarkers) bool {
+		return markers.isCurrent(published) && markers.epoch.Number >= min(s.deletions.getValue().BoundaryEpoch, published.Number)
+	}
+	if markers := s.markers.Load(); isUsable(markers) {
 		return markers, nil
 	}
 	if err := s.markerReads.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.markerReads.Release(1)
-	if markers := s.markers.Load(); markers.isCurrent(published) {
+	if markers := s.markers.Load(); isUsable(markers) {
 		return markers, nil
 	}
 	return s.readMarkers(ctx, published)
@@ -143,7 +160,7 @@ func (s *Service) readMarkers(ctx context.Context, published topology.Published)
 // listOverdueKeys returns the RuleLabel of the markers of the names whose boundary can be before minTime, as after a long outage.
 func (m *recordingMarkers) listOverdueKeys(set *ruleset.Set, minTime int64) (keys []string) {
 	for name, recorded := range set.Recordings {
-		if len(m.boundaries[name].Timestamps) == 0 && max(recorded.Since, m.liveTimes[name]) < minTime {
+		if len(m.boundaries[name].Timestamps) == 0 && cmp.Or(m.getStoredTime(name, 0), max(recorded.Since, m.liveTimes[name])) < minTime {
 			keys = append(keys, name)
 			for _, member := range recorded.Rules {
 				keys = append(keys, member.PointsKey)
@@ -156,10 +173,11 @@ func (m *recordingMarkers) listOverdueKeys(set *ruleset.Set, minTime int64) (key
 func newRecordingMarkers(set *ruleset.Set, published topology.Published, stored []summary.Series) *recordingMarkers {
 	markers := &recordingMarkers{
 		epoch: published.Epoch, boundaries: map[string]summary.Series{}, sizes: map[string]summary.Series{}, failedSteps: map[string][]int64{},
-		firstCheckedTimes: map[string]int64{}, checkedTimes: map[string]int64{}, irregularTimes: map[string]int64{}, liveTimes: map[string]int64{},
+		firstCheckedTimes: map[string]int64{}, checkedTimes: map[string]int64{}, irregularTimes: map[string]int64{}, liveTimes: map[string]int64{}, start: set.Start,
 	}
 	for name, recorded := range set.Recordings {
-		markers.liveTimes[name] = getLiveTime(recorded, published)
+		markers.liveTimes[name], markers.irregularTimes[name] = getLiveTime(set.Start, recorded, published), set.Start.Names[name].IrregularTime
+		maps.Copy(markers.failedSteps, set.Start.Names[name].FailedSteps)
 	}
 	for _, series := range stored {
 		switch key := series.Labels.Get(ruleeval.RuleLabel); series.Labels.Get(model.MetricNameLabel) {
@@ -168,7 +186,7 @@ func newRecordingMarkers(set *ruleset.Set, published topology.Published, stored 
 		case sizeMetric:
 			markers.sizes[key] = series
 		case failedMetric:
-			markers.failedSteps[key] = series.Timestamps
+			markers.failedSteps[key] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(markers.failedSteps[key], series.Timestamps))))
 		case checkedMetric:
 			markers.firstCheckedTimes[key], markers.checkedTimes[key] = series.Timestamps[0], ruleeval.GetLastTime(series.Timestamps)
 			for _, value := range series.Values {

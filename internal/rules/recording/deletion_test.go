@@ -6,519 +6,406 @@ import (
 	"math"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
 	"panedb/internal/ingest"
-	"panedb/internal/rules/gate"
+	"panedb/internal/ingest/batch"
+	"panedb/internal/matrix"
+	"panedb/internal/query"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
+	"panedb/internal/store"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
-func newFreezingFixture(t testing.TB, ruleFile string) *rulestest.Fixture {
-	f := rulestest.NewFixture(t, ruleFile)
-	f.FreezesReaders = true
-	return f
+const sumRule = `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`
+
+// storeDeleter implements Deleter as partitions do. observe, unless it is nil, runs before each call and can fail it.
+type storeDeleter struct {
+	*rulestest.Fixture
+	observe func() error
 }
 
-// forEachDeletionMode runs a test with retained samples, and with frozen steps.
-func forEachDeletionMode(t *testing.T, test func(t *testing.T, newFixture func(testing.TB, string) *rulestest.Fixture)) {
-	t.Run("retained", func(t *testing.T) { test(t, rulestest.NewFixture) })
-	t.Run("frozen", func(t *testing.T) { test(t, newFreezingFixture) })
-}
-
-func (n *testNode) keepPoints(matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
-	if n.FreezesReaders {
-		return n.keepRecordedPoints(n.T.Context(), matcherSets, minTime, maxTime, false)
+func (d storeDeleter) visitStores(visit func(*store.Store)) error {
+	if d.observe != nil {
+		if err := d.observe(); err != nil {
+			return err
+		}
 	}
-	return n.KeepRecordedPoints(n.T.Context(), matcherSets, minTime, maxTime)
-}
-
-func (n *testNode) tryDeletion(selectors ...string) error {
-	matcherSets, err := compiler.Parser().ParseMetricSelectors(selectors)
-	require.NoError(n.T, err)
-	matcherSets = n.ExcludeMarkers(matcherSets)
-	if err := n.keepPoints(matcherSets, math.MinInt64, math.MaxInt64); err != nil {
-		return err
+	for _, target := range d.Stores {
+		visit(target)
 	}
-	selectors = nil
-	for _, matchers := range matcherSets {
-		selectors = append(selectors, ruleset.FormatSelector(matchers))
-	}
-	n.DeleteSeries(selectors...)
-	n.Publish(n.Epoch().Watermark)
+	d.DeletionCount.Add(1)
 	return nil
 }
 
-func (n *testNode) deleteKeepingPoints(selectors ...string) {
-	require.NoError(n.T, n.tryDeletion(selectors...))
+func (d storeDeleter) DeleteSeries(_ context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
+	return d.visitStores(func(target *store.Store) { target.DeleteSeries(matcherSets, minTime, maxTime) })
 }
 
-func TestDeletionChangesNoRecordedPoint(t *testing.T) {
-	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *rulestest.Fixture) {
-		node := startNode(newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum by (instance) (load)}, {record: total, expr: sum(load)}, {record: above, expr: r * 2}]}]`))
-		for step := range int64(70) {
-			node.Write("load", "deleted", startTime+step*pane, 10)
-			node.WriteSteps(step, step)
-		}
-		const text = `{__name__=~"r|total|above"} and on () vector(time()) <= 1700001075`
-		expected := node.QueryRange(text)
-		node.deleteKeepingPoints(`load{instance="deleted"}`)
-		for step := int64(70); step < 140; step += 3 {
-			require.Equal(t, expected, node.QueryRange(text), "step %d", step)
-			node.WriteSteps(step, step+2)
-			require.Equal(t, []float64{1, 1}, append(node.QueryAt("sum(r)", startTime+70*pane), node.QueryAt("total", startTime+70*pane)...))
+func (d storeDeleter) BeginDeletion(_ context.Context, id uint64, pendingFrom int64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
+	return d.visitStores(func(target *store.Store) {
+		if target.BeginDeletion(id, matcherSets, max(minTime, pendingFrom), maxTime) {
+			target.DeleteSeries(matcherSets, minTime, min(maxTime, pendingFrom-1))
 		}
 	})
 }
 
-func TestLateSamplesCorrectThePointsThatADeletionSpares(t *testing.T) {
-	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *rulestest.Fixture) {
-		node := startNode(newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum by (instance) (load)}]}]`))
-		node.Write("load", "deleted", startTime, 10)
-		node.Write("load", "late", startTime, 1)
-		node.WriteSteps(0, 8)
-		node.deleteKeepingPoints(`load{instance="deleted"}`)
-		node.Write("load", "late", startTime+pane, 100)
-		node.Publish(node.Epoch().Watermark)
-		require.Equal(t, map[string]float64{"{}": 111}, node.QueryInstant("sum(r)"))
+func (d storeDeleter) FinishDeletion(_ context.Context, id uint64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
+	return d.visitStores(func(target *store.Store) {
+		if _, _, _, wasPending := target.FinishDeletion(id); wasPending {
+			target.DeleteSeries(matcherSets, minTime, maxTime)
+		}
 	})
 }
 
-func TestDeletionStoresNoStepThatLacksMostProducers(t *testing.T) {
-	const rules = `
-  - {record: total, expr: 'sum(count_over_time(load{spare=""}[15s])) or 0 * sum(load)'}
-  - {alert: Low, expr: total < 4}`
-	for _, freezesReaders := range []bool{false, true} {
-		t.Run(fmt.Sprint("freezesReaders=", freezesReaders), func(t *testing.T) {
-			node := startNode(rulestest.NewFixture(t, "groups:\n- name: a\n  rules:"+rules))
-			fleet := node.NewHostFleet(4, node.Advance)
-			node.FreezesReaders = freezesReaders
-			fleet.Cluster.Append(labels.FromStrings("__name__", "load", "instance", "0", "job", "node", "spare", "yes"), startTime+9*pane, 0)
-			fleet.RunPromptly(0, 10)
-			for step := int64(11); step <= 14; step++ {
-				fleet.RunStep(step, func(int) int64 { return 10 })
-			}
-			node.deleteKeepingPoints(`load{spare="yes"}`)
-			fleet.RunPromptly(15, 17)
-			for step := int64(9); step <= 17; step++ {
-				require.Equal(t, []float64{4}, node.QueryAt("total", startTime+step*pane), "step %d", step)
-			}
-			require.Empty(t, node.QueryInstant("count_over_time(ALERTS[1h])"))
-		})
+func (n *testNode) tryDeletion(selector string, minTime, maxTime int64, isImmediate bool) error {
+	matcherSets, err := compiler.Parser().ParseMetricSelectors([]string{selector})
+	require.NoError(n.T, err)
+	return n.Service.DeleteSeries(n.T.Context(), matcherSets, minTime, maxTime, isImmediate)
+}
+
+// commitDeletion reports whether the deletion of all samples of selector is applied.
+func (n *testNode) commitDeletion(selector string) (isApplied bool) {
+	return n.deleteTimeRange(selector, math.MinInt64, math.MaxInt64)
+}
+
+func (n *testNode) deleteTimeRange(selector string, minTime, maxTime int64) (isApplied bool) {
+	err := n.tryDeletion(selector, minTime, maxTime, false)
+	if err != nil {
+		require.ErrorContains(n.T, err, "the deletion is committed;")
+	}
+	return err == nil
+}
+
+// writeUntilApplied continues WriteSteps until no deletion is pending, and returns the last step.
+func (n *testNode) writeUntilApplied() (step int64) {
+	first := (n.Epoch().Watermark - startTime) / pane
+	for step = first; len(n.deletions.getValue().Pending) > 0; n.WriteSteps(step, step) {
+		step++
+		require.Less(n.T, step, first+50, "a deletion takes the lateness window and a few panes")
+	}
+	return step
+}
+
+// Host c is delayed, and a sample of the deleted series arrives after the deletion.
+func TestDeletionKeepsTheShareOfItsSamplesAndSparesLaterOnes(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, sumRule))
+	for step := range int64(100) {
+		node.Write("load", "b", startTime+step*pane-1000, 10)
+		node.WriteSteps(step, step)
+	}
+	require.False(t, node.commitDeletion(`load{instance="b"}`))
+	require.Empty(t, node.QueryAt(`load{instance="b"}`, startTime+10*pane), "no unstored step reads the old samples")
+	node.Write("load", "c", startTime+97*pane, 100)
+	node.Write("load", "b", startTime+98*pane, 1000)
+	node = startNode(node.Fixture)
+	require.False(t, node.commitDeletion(`load{instance="b"}`))
+	last := node.writeUntilApplied()
+	require.True(t, node.commitDeletion(`load{instance="b"}`))
+	for _, steps := range [][2]int64{{last + 1, last + 1}, {last + 2, last + 70}} {
+		node.WriteSteps(steps[0], steps[1])
+		require.Equal(t, []float64{1000}, node.QueryAt(`sum_over_time(load{instance="b"}[1h])`, startTime+last*pane))
+		for step, expected := range map[int64]float64{10: 11, 96: 11, 98: 1101, 99: 111, 100: 1101} {
+			require.Equal(t, []float64{expected}, node.QueryAt("r", startTime+step*pane), "step %d at step %d", step, steps[1])
+		}
+	}
+	require.True(t, node.commitDeletion(`load{instance="b"}`), "after its result, an equal call is a new deletion")
+	require.Empty(t, node.QueryAt(`sum_over_time(load{instance="b"}[1h])`, startTime+last*pane))
+}
+
+func TestDeletionWaitsOnlyIfARuleReadsOrRecordsItsSeries(t *testing.T) {
+	for selector, isApplied := range map[string]bool{
+		"other": true, `{instance="unread"}`: true, `load{instance="missing"}`: true, `load{instance="excluded"}`: true, `r{instance="missing"}`: true,
+		`{instance="a"}`: false, "r": false, `{__name__=~"l.*"}`: false,
+	} {
+		node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'load{instance!="excluded"}'}]}]`))
+		node.Write("other", "unread", startTime, 1)
+		node.Write("load", "excluded", startTime, 1)
+		node.WriteSteps(0, 2)
+		require.Equal(t, isApplied, node.commitDeletion(selector), selector)
+		require.Equal(t, isApplied, len(node.QueryInstant(selector)) == 0, selector)
 	}
 }
 
-func TestImportedSampleAheadOfTheClockSuspendsNoRecordingRule(t *testing.T) {
-	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`))
-	require.NoError(t, node.SkipHistory(t.Context(), startTime+32*pane, 0))
+func TestDeletionRepliesWithoutEvaluatingItsReaders(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, sumRule))
 	node.WriteSteps(0, 2)
-	require.Equal(t, map[string]float64{"{}": 1}, node.QueryInstant("sum(r)"))
+	node.Engine = rulestest.InterceptedEngine{Engine: node.Engine, Intercept: func(context.Context, []query.BatchQuery) error {
+		t.Error("the deletion has evaluated a rule")
+		return nil
+	}}
+	require.False(t, node.commitDeletion(`{instance="a"}`))
 }
 
-func TestDeletionOfAnUnstoredSeriesChangesNoPointOfItsReader(t *testing.T) {
-	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *rulestest.Fixture) {
-		node := startNode(newFixture(t, `groups: [{name: a, rules: [{record: r, expr: max by (instance) (load)}, {record: total, expr: sum(r)}]}]`))
-		node.Write("load", "deleted", startTime, 10)
-		node.WriteSteps(0, 8)
-		node.deleteKeepingPoints(`{instance="deleted"}`)
-		node.WriteSteps(9, 9)
-		require.Equal(t, []float64{11, 1}, append(node.QueryAt("total", startTime+8*pane), node.QueryAt("total", startTime+9*pane)...))
-	})
-}
-
-// Host b is deleted after step 69. Its absence adds points to each rule, and ends a failure or the limit of some.
-func TestDeletionAddsNoRecordedPoint(t *testing.T) {
-	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *rulestest.Fixture) {
-		for name, rules := range map[string]string{
-			"absent":     `rules: [{record: r, expr: 'absent(load{instance="b"})'}, {record: above, expr: r * 2}]`,
-			"unless":     `rules: [{record: r, expr: 'load{instance="a"} unless on () load > 5'}]`,
-			"topk":       `rules: [{record: r, expr: 'topk(1, load)'}]`,
-			"comparison": `rules: [{record: r, expr: sum(load) < 5}]`,
-			"failure":    `rules: [{record: r, expr: load, labels: {instance: all}}, {record: above, expr: count(r)}]`,
-			"limit":      `limit: 1, rules: [{record: r, expr: max by (instance) (load)}]`,
-			"cycle":      `rules: [{record: r, expr: '(above or vector(0)) + count(absent(load{instance="b"}))'}, {record: above, expr: sum(r)}]`,
-			"offset":     `query_offset: 30s, rules: [{record: r, expr: 'topk(1, load)'}]`,
-		} {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				node := startNode(newFixture(t, "groups: [{name: a, "+rules+"}]"))
-				for step := range int64(70) {
-					node.Write("load", "b", startTime+step*pane, 10)
-					node.WriteSteps(step, step)
-				}
-				last := node.GetRuleSet().CurrentRules[0].GetLastVisibleTime(node.GetPublished())
-				text := fmt.Sprintf(`{__name__=~"r|above"} and on () vector(time()) <= %d`, last/1000)
-				expected, expectedCount := node.QueryRange(text), node.QueryAt("sum(count_over_time(r[30m]))", last)
-				node.deleteKeepingPoints(`load{instance="b"}`)
-				for step := int64(70); step < 145; step += 5 {
-					require.Equal(t, expected, node.QueryRange(text), "step %d", step)
-					require.Equal(t, expectedCount, node.QueryAt("sum(count_over_time(r[30m]))", last), "step %d", step)
-					node.WriteSteps(step, step+4)
-					require.Equal(t, []float64{1}, node.QueryAt("sum(r)", last+pane), "step %d", step)
-				}
-				require.Greater(t, node.getStoredTime("r"), last+pane)
-			})
+func TestImmediateDeletionRecomputesTheUnstoredPoints(t *testing.T) {
+	for _, isPending := range []bool{false, true} {
+		node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`))
+		for step := range int64(100) {
+			node.Write("load", "b", startTime+step*pane, 10)
+			node.WriteSteps(step, step)
 		}
-	})
+		if isPending {
+			node.commitDeletion(`load{instance="b"}`)
+		}
+		boundary := node.getStoredTime("r")
+		require.NoError(t, node.tryDeletion(`load{instance="b"}`, math.MinInt64, math.MaxInt64, true))
+		for _, steps := range [][2]int64{{100, 100}, {101, 160}} {
+			node.WriteSteps(steps[0], steps[1])
+			require.Equal(t, []float64{11, 1}, append(node.QueryAt("sum(r)", boundary), node.QueryAt("sum(r)", boundary+pane)...))
+		}
+	}
+}
+
+func TestDeletionIncludesTheStepsAndSeriesThatArriveUntilItBegins(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, sumRule))
+	node.Write("load", "b", startTime, 10)
+	node.WriteSteps(0, 8)
+	node.Deleter = storeDeleter{node.Fixture, sync.OnceValue(func() error {
+		node.Write("load", "c", startTime, 100)
+		node.Publish(startTime + 9*pane)
+		return nil
+	})}
+	node.commitDeletion(`load{instance=~"b|c"}`)
+	node.writeUntilApplied()
+	require.Equal(t, []float64{111, 1}, append(node.QueryAt("r", startTime+9*pane), node.QueryAt("r", startTime+10*pane)...))
+}
+
+func TestAnotherNodeCompletesAnInterruptedDeletion(t *testing.T) {
+	for _, isImmediate := range []bool{false, true} {
+		for failedCall := 1; failedCall <= 2; failedCall++ {
+			f := rulestest.NewFixture(t, sumRule)
+			node, callCount := startNode(f), 0
+			node.Write("other", "b", startTime, 10)
+			node.WriteSteps(0, 8)
+			node.Deleter = storeDeleter{f, func() error {
+				if callCount++; callCount >= failedCall {
+					return context.DeadlineExceeded
+				}
+				return nil
+			}}
+			require.ErrorIs(t, node.tryDeletion(`{instance="b"}`, 0, math.MaxInt64, isImmediate), ErrDeletionPending)
+			node = startNode(f)
+			require.EqualValues(t, 9, node.writeUntilApplied())
+			require.Empty(t, node.QueryInstant("other"))
+		}
+	}
+}
+
+func TestRuleThatIsNeverStoredHoldsOnlyTheDeletion(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}, {record: broken, expr: max(load)}]}]`))
+	node.WriteSteps(0, 8)
+	node.Appender = observedAppender{node.Fixture, func(samples []ingest.Sample) error {
+		if samples[0].Labels.Get("__name__") == "broken" {
+			return batch.ErrRequestTooLarge
+		}
+		return nil
+	}}
+	node.commitDeletion("load")
+	node.WriteSteps(9, 200)
+	require.Greater(t, node.getStoredTime("r"), startTime+120*pane)
+	require.ErrorContains(t, node.tryDeletion("load", math.MinInt64, math.MaxInt64, false), "the points of broken through")
+}
+
+func TestPendingDeletionsAreBounded(t *testing.T) {
+	var state deletionState
+	for index := range int64(maxPendingDeletions) {
+		require.NoError(t, state.addDeletion(Deletion{Selectors: []string{"load"}, MaxTime: index}, 1, 0))
+	}
+	require.NoError(t, state.addDeletion(Deletion{Selectors: []string{"load"}}, 1, 0), "a repeated call")
+	require.ErrorIs(t, state.addDeletion(Deletion{Selectors: []string{"other"}}, 1, 0), ErrDeletionPending)
+}
+
+// Nodes of release 7a90b46 cannot apply a pending deletion.
+func TestDeletionOfAnInputIsRefusedDuringAnUpgrade(t *testing.T) {
+	f := rulestest.NewFixture(t, sumRule)
+	node := startNode(f)
+	node.Write("other", "a", startTime, 1)
+	node.WriteSteps(0, 8)
+	f.Cluster.Map.ClusterVersion = topology.ClusterVersion2
+	require.ErrorContains(t, node.tryDeletion("load", 0, math.MaxInt64, false), "nothing is deleted")
+	require.NoError(t, node.tryDeletion("load", 0, startTime-3600_000, false))
+	require.NoError(t, node.tryDeletion("other", 0, math.MaxInt64, false))
+	require.Equal(t, map[string]float64{"{}": 2}, node.QueryInstant(`count({__name__=~"load|other|r"})`))
+	require.NoError(t, node.tryDeletion("load", 0, math.MaxInt64, true))
+	require.Empty(t, node.QueryInstant("load"))
+	require.Zero(t, *node.deletions.getValue())
+}
+
+// observedAppender calls observe before each Append, which fails with its error.
+type observedAppender struct {
+	ruleeval.Appender
+	observe func([]ingest.Sample) error
+}
+
+func (a observedAppender) Append(ctx context.Context, samples []ingest.Sample, options ingest.AppendOptions) error {
+	if err := a.observe(samples); err != nil {
+		return err
+	}
+	return a.Appender.Append(ctx, samples, options)
 }
 
 func TestDeletionOfARecordedNameRemovesItsUnstoredPoints(t *testing.T) {
-	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *rulestest.Fixture) {
-		node := startNode(newFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}, {record: above, expr: r * 2}, {record: count, expr: (sum(count) or vector(0)) + 1}]}]`))
-		node.WriteSteps(0, 69)
-		node.deleteKeepingPoints(`{__name__=~"r|count"}`)
-		isComputed, err := node.NewComputedFilter(t.Context(), labels.FromStrings("__name__", "r", "instance", "a"))
-		require.NoError(t, err)
-		require.Equal(t, []bool{false, true}, []bool{isComputed(startTime + 69*pane), isComputed(startTime + 70*pane)}, "a restore brings the deleted points back")
-		for step := int64(70); step < 145; step += 5 {
-			node.WriteSteps(step, step+4)
-			require.Equal(t, []float64{float64(step - 65)}, node.QueryAt("count_over_time(r[1h])", node.Epoch().Watermark))
-			require.Equal(t, []float64{float64(step - 65)}, node.QueryAt("count", node.Epoch().Watermark))
-			require.Equal(t, []float64{float64(step + 5)}, node.QueryAt("count_over_time(above[1h])", node.Epoch().Watermark))
-		}
-	})
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}, {record: above, expr: r * 2}, {record: count, expr: (sum(count) or vector(0)) + 1}]}]`))
+	node.WriteSteps(0, 69)
+	node.commitDeletion(`{__name__=~"r|count"}`)
+	for step := node.writeUntilApplied() + 1; step < 180; step += 5 {
+		node.WriteSteps(step, step+4)
+		require.Equal(t, []float64{float64(step - 65)}, node.QueryAt("count_over_time(r[1h])", node.Epoch().Watermark))
+		require.Equal(t, []float64{float64(step - 65)}, node.QueryAt("count", node.Epoch().Watermark))
+		require.Equal(t, []float64{float64(step + 5)}, node.QueryAt("count_over_time(above[1h])", node.Epoch().Watermark))
+	}
 }
 
-func TestDeletionFreezesOnlyCompleteSteps(t *testing.T) {
-	const rules = `
-  - {record: total, expr: 'sum(count_over_time(load[15s]))'}
-  - {record: host, expr: 'sum by (instance) (count_over_time(load[15s]))'}`
+func TestDeletedHostHasNoRecordedSeries(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`))
+	node.Write("load", "caf\ufffd", startTime, 10)
+	node.WriteSteps(0, 8)
+	node.commitDeletion(`{instance="caf\ufffd"}`)
+	last := node.writeUntilApplied()
+	for _, steps := range [][2]int64{{last + 1, last + 1}, {last + 2, 110}} {
+		node.WriteSteps(steps[0], steps[1])
+		instances, err := node.GetCatalog().ListLabelValues(t.Context(), node.Epoch(), "instance", summary.Selection{MatcherSets: [][]*labels.Matcher{{ruleset.NewNameMatcher("r")}}, MaxTime: math.MaxInt64})
+		require.NoError(t, err)
+		require.Equal(t, []string{"a"}, instances)
+	}
+}
+
+// Each case has the results once its deletion is applied, and again once all its steps are stored. Host a has the load 1.
+func TestAnswersAfterADeletion(t *testing.T) {
+	type answer struct {
+		text     string
+		step     int64
+		expected []float64
+	}
+	const copyAndSum = `[{name: a, rules: [{record: r, expr: max by (instance) (load)}, {record: total, expr: sum(r)}]}]`
+	const twoOffsets = `[{name: a, rules: [{record: r, expr: %[1]s}]}, {name: b, query_offset: 1m, rules: [{record: r, expr: %[1]s, labels: {%s}}]}]`
 	for name, test := range map[string]struct {
-		deleted      string
-		lateHost     int
-		total, host0 float64
+		groups, selector string
+		// loads holds those of host b by step. The deletion follows step 12, and a reload of laterGroups if that is not empty.
+		loads            map[int64]float64
+		minStep, maxStep int64
+		laterGroups      string
+		answers          []answer
 	}{
-		"another host is late":     {`load{spare="yes"}`, 1, 4, 3},
-		"its own host is late":     {`load{spare="yes"}`, 0, 4, 1},
-		"the deleted host stopped": {`load{instance="3"}`, 3, 5, 3},
+		"an unstored series and its input": {
+			copyAndSum, `{instance="b"}`, map[int64]float64{0: 10}, 0, 999, "", []answer{{"total", 12, []float64{11}}, {"total", 13, []float64{1}}, {"sum(r)", 12, []float64{1}}},
+		},
+		"a time range": {
+			copyAndSum, `{instance="b"}`, map[int64]float64{0: 0, 1: 1, 2: 2, 3: 3, 4: 4, 5: 5, 6: 6}, 2, 3, "",
+			[]answer{{`count_over_time(r{instance="b"}[1h])`, 6, []float64{5}}, {`sum_over_time(r{instance="b"}[1h])`, 6, []float64{16}}, {"total", 3, []float64{4}}},
+		},
+		"all points, but not their stale marker": {
+			copyAndSum, `r{instance="b"}`, map[int64]float64{0: 10, 5: matrix.Absent}, 0, 4, "", []answer{{"total", 4, []float64{11}}, {"total", 6, []float64{1}}},
+		},
+		"the last points and their stale marker": {
+			copyAndSum, `r{instance="b"}`, map[int64]float64{0: 10, 9: matrix.Absent}, 6, 999, "", []answer{{"sum(r)", 19, []float64{11}}, {"sum(r)", 29, []float64{1}}},
+		},
+		"after a raised interval": {
+			`[{name: a, rules: [{record: r, expr: 'sum(load{instance="b"})'}]}]`, `load{instance="b"}`, map[int64]float64{0: 10}, 0, 999,
+			`[{name: a, interval: 1m, rules: [{record: r, expr: sum by (instance) (load)}]}]`, []answer{{"sum(r)", 15, []float64{10}}, {"sum(r)", 16, []float64{1}}},
+		},
+		"a name with two query offsets": {
+			fmt.Sprintf(twoOffsets, "load", "group: b"), "r", nil, 0, 999, "", []answer{{"count_over_time(r[1h])", 12, []float64{}}, {"sum(r)", 13, []float64{2}}},
+		},
+		"the input of equal rules with two query offsets": {
+			fmt.Sprintf(twoOffsets, "'topk(1, load)'", ""), `load{instance="b"}`, map[int64]float64{0: 10}, 0, 999, "", []answer{{"sum(r)", 12, []float64{10}}, {"sum(r)", 13, []float64{1}}},
+		},
+		"the input of one of two rules with a reader between them": {
+			`[{name: a, rules: [{record: r, expr: 'load > 5'}, {record: total, expr: sum(r)}, {record: r, expr: 'load < 5'}]}]`, `load{instance="b"}`, map[int64]float64{0: 10}, 0, 999, "",
+			[]answer{{"sum(r)", 12, []float64{11}}, {"sum(r)", 13, []float64{1}}, {"total", 14, []float64{1}}},
+		},
+		"all series": {
+			`[{name: a, rules: [{record: missing, expr: absent(load)}]}]`, `{__name__=~".+"}`, nil, -999, 999, "", []answer{{"count_over_time(missing[1h])", 50, []float64{}}},
+		},
+		"the input of a rule that reads alerts": {
+			`[{name: a, rules: [{alert: High, expr: load > 5}, {record: r, expr: (count(ALERTS) or vector(0)) + 10 * count(load)}]}]`, `{__name__=~"panedb_.*|load", instance!="a"}`,
+			map[int64]float64{0: 1, 11: 9, 12: 1}, 0, 999, "", []answer{{"r", 11, []float64{21}}, {"r", 13, []float64{10}}},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			node := startNode(rulestest.NewFixture(t, "groups:\n- name: a\n  rules:"+rules))
-			fleet := node.NewHostFleet(4, node.Advance)
-			node.FreezesReaders = true
-			fleet.RunPromptly(0, 10)
-			for _, disk := range []string{"a", "b"} {
-				fleet.Cluster.Append(labels.FromStrings("__name__", "load", "disk", disk, "instance", "0", "job", "node", "spare", "yes"), startTime+12*pane, 0)
+			t.Parallel()
+			node := startNode(rulestest.NewFixture(t, "groups: "+test.groups))
+			for step, load := range test.loads {
+				node.Write("load", "b", startTime+step*pane, load)
 			}
-			for step := int64(11); step <= 14; step++ {
-				fleet.RunStep(step, func(host int) int64 {
-					if host == test.lateHost {
-						return 10
-					}
-					return step
-				})
+			if node.WriteSteps(0, 12); test.laterGroups != "" {
+				node.ReloadRules("groups: " + test.laterGroups)
 			}
-			node.deleteKeepingPoints(test.deleted)
-			fleet.RunPromptly(15, 17)
-			require.Equal(t, []float64{test.total}, node.QueryAt("total", startTime+12*pane))
-			require.Equal(t, []float64{test.host0}, node.QueryAt(`host{instance="0"}`, startTime+12*pane))
+			require.False(t, node.deleteTimeRange(test.selector, startTime+test.minStep*pane, startTime+test.maxStep*pane))
+			last := node.writeUntilApplied()
+			for _, last = range []int64{last, 120} {
+				node.WriteSteps((node.Epoch().Watermark-startTime)/pane+1, last)
+				for _, answer := range test.answers {
+					require.Equal(t, answer.expected, node.QueryAt(answer.text, startTime+answer.step*pane), "%v at step %d", answer, last)
+				}
+			}
 		})
 	}
-}
-
-func TestRecordsOfDeletionsExpire(t *testing.T) {
-	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *rulestest.Fixture) {
-		node := startNode(newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`))
-		for round := range int64(2) {
-			node.Write("load", "b", startTime+100*round*pane, 10)
-			node.WriteSteps(100*round, 100*round+1)
-			node.deleteKeepingPoints(`load{instance="b"}`)
-			require.Len(t, node.GetRuleSet().CurrentRules[0].Frozen, 1)
-			node.WriteSteps(100*round+2, 100*round+99)
-		}
-	})
-}
-
-func TestRulesSkipTheHistoryOfASecondImport(t *testing.T) {
-	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
-	node := startNode(f)
-	f.Clock.Store(startTime + 200*pane)
-	for _, last := range []int64{59, 119} {
-		for step := last - 59; step <= last; step++ {
-			require.NoError(t, node.SkipHistory(t.Context(), 0, startTime+step*pane))
-			node.Write("load", "a", startTime+step*pane, 1)
-			if last > 59 {
-				node.Advance(startTime + step*pane)
-			}
-		}
-		require.NoError(t, node.SkipHistory(t.Context(), startTime+last*pane, startTime+last*pane))
-		node.Advance(startTime + last*pane)
-	}
-	require.Empty(t, node.QueryInstant("count_over_time(r[1h])"))
-	node.WriteSteps(120, 219)
-	expected := node.QueryRange("r")
-	require.NoError(t, node.SkipHistory(t.Context(), 0, startTime+40*pane))
-	require.Equal(t, expected, node.QueryRange("r"), "older history changes nothing")
-	require.Equal(t, map[string]float64{"{}": 80}, node.QueryInstant("sum(count_over_time(r[20m]))"))
-}
-
-func TestDeletionOfATimeRangeChangesNoRecordedValue(t *testing.T) {
-	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *rulestest.Fixture) {
-		node := startNode(newFixture(t, `groups: [{name: a, rules: [{record: r, expr: max by (instance) (load)}]}]`))
-		node.RunLoads(0, 0, 1, 2, 3, 4, 5)
-		matcherSets := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "instance", "a")}}
-		require.NoError(t, node.keepPoints(matcherSets, startTime+2*pane, startTime+3*pane))
-		for _, target := range node.Stores {
-			target.DeleteSeries(matcherSets, startTime+2*pane, startTime+3*pane)
-		}
-		node.RunLoads(6, 6)
-		require.Equal(t, []float64{5, 16}, append(node.QueryAt("count_over_time(r[1h])", startTime+6*pane), node.QueryAt("sum_over_time(r[1h])", startTime+6*pane)...))
-	})
-}
-
-// A backup has the stored samples too, and must not have two values for one time.
-func TestUnstoredPointsOmitThoseThatAStoredSampleHides(t *testing.T) {
-	node := startNode(newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`))
-	node.Write("load", "b", startTime, 10)
-	node.WriteSteps(0, 2)
-	node.deleteKeepingPoints(`load{instance="b"}`)
-	node.Cluster.Append(labels.FromStrings("__name__", "r"), startTime+4*pane, 100)
-	node.WriteSteps(3, 5)
-	var times []int64
-	require.NoError(t, node.VisitUnstoredPoints(t.Context(), node.GetPublished(), func(points []summary.Series) error {
-		times = append(times, points[0].Timestamps...)
-		return nil
-	}))
-	require.Equal(t, []int64{startTime + 3*pane, startTime + 5*pane}, times)
-}
-
-// faultedMember publishes a fault with the epochs of SyncDocuments.
-type faultedMember struct {
-	*rulestest.Fixture
-	fault topology.Fault
-}
-
-func (m faultedMember) SyncDocuments(ctx context.Context) (topology.Published, error) {
-	published, err := m.Fixture.SyncDocuments(ctx)
-	published.Fault = m.fault
-	return published, err
-}
-
-// No report shows host c, whose first samples the fault has delayed.
-func TestDeletionWaitsForTheRetriesAfterAFault(t *testing.T) {
-	node := startNode(newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`))
-	node.Write("load", "deleted", startTime, 10)
-	node.WriteSteps(0, 8)
-	node.Member.Cluster = faultedMember{node.Fixture, topology.Fault{Watermark: startTime + 6*pane, End: startTime + 8*pane}}
-	require.ErrorIs(t, node.tryDeletion(`load{instance="deleted"}`), errDeletionsPending)
-	node.Write("load", "c", startTime+7*pane, 100)
-	node.AdvanceClock((gate.RetryTimeout - 20) * time.Millisecond)
-	node.GetClusterTime = func() time.Time { return node.AdvanceClock(4 * time.Millisecond) }
-	node.deleteKeepingPoints(`load{instance="deleted"}`)
-	require.Equal(t, []float64{11, 111}, append(node.QueryAt("r", startTime+4*pane), node.QueryAt("r", startTime+7*pane)...))
-}
-
-// R15 gives 111 at the second step. The 101, which lacks the deleted share, is the open bug of TestDeletionChangesIncompleteRecordedPoints.
-func TestDeletionFreezesNoStepThatRecurringFaultsHold(t *testing.T) {
-	node := startNode(newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`))
-	node.Write("load", "deleted", startTime, 10)
-	node.WriteSteps(0, 12)
-	node.Member.Cluster = faultedMember{node.Fixture, topology.Fault{Watermark: startTime - topology.MaxLateness, End: startTime + 12*pane}}
-	node.deleteKeepingPoints(`load{instance="deleted"}`)
-	node.Write("load", "c", startTime+7*pane, 100)
-	node.WriteSteps(13, 13)
-	require.Equal(t, []float64{11, 101}, append(node.QueryAt("r", startTime+4*pane), node.QueryAt("r", startTime+7*pane)...))
-}
-
-func TestDeletionByTheReplacementCharacterKeepsTheRules(t *testing.T) {
-	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
-	node := startNode(f)
-	node.Write("load", "caf\ufffd", startTime, 10)
-	node.WriteSteps(0, 2)
-	node.deleteKeepingPoints(`r{instance="caf\ufffd"}`)
-	require.Equal(t, []float64{1}, startNode(f).QueryAt("sum(r)", startTime+2*pane))
-}
-
-func TestDeletionFreezesNoCombinationOfItsLabels(t *testing.T) {
-	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *rulestest.Fixture) {
-		for _, hostCount := range []int{1, 100} {
-			node := startNode(newFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'sum by (job, code) (requests)'}]}]`))
-			writeRequests := func(job, code string, host int) {
-				node.Cluster.Append(labels.FromStrings("__name__", "requests", "code", code, "instance", fmt.Sprint(host), "job", job, "old", fmt.Sprint(host > 0)), startTime, 1)
-			}
-			for host := 1; host <= hostCount; host++ {
-				writeRequests("web", "500", host)
-				writeRequests("db", "200", host)
-			}
-			node.WriteSteps(0, 2)
-			if hostCount == 1 {
-				node.deleteKeepingPoints(`requests{old="true"}`)
-			} else {
-				node.deleteKeepingPoints(`requests{job="web",code="500"}`, `requests{job="db",code="200"}`)
-			}
-			writeRequests("web", "200", 0)
-			node.WriteSteps(3, 3)
-			require.Equal(t, []float64{1}, node.QueryAt(`r{job="web",code="200"}`, startTime+pane), "%d hosts", hostCount)
-		}
-	})
 }
 
 func TestDeletionKeepsTheMarkersOfRecordingRules(t *testing.T) {
 	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`)
 	node := startNode(f)
 	node.WriteSteps(0, 99)
-	node.DeleteSeries("r")
-	node.deleteKeepingPoints(`{__name__=~"panedb_.*"}`)
+	f.DeleteSeries("r")
+	require.True(t, node.commitDeletion(`{__name__=~"panedb_.*"}`))
 	require.Empty(t, startNode(f).QueryAt("count_over_time(r[1h])", startTime+20*pane))
 }
 
-func TestDeletionOfAllSeriesAddsNoRecordedPoint(t *testing.T) {
-	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *rulestest.Fixture) {
-		node := startNode(newFixture(t, `groups: []`))
-		node.WriteSteps(0, 44)
-		node.ReloadRules(`groups: [{name: a, rules: [{record: missing, expr: absent(load)}]}]`)
-		node.WriteSteps(45, 99)
-		node.deleteKeepingPoints(`{__name__=~".+"}`)
-		for step := int64(100); step < 180; step++ {
-			node.WriteSteps(step, step)
-			require.Empty(t, node.QueryInstant("count_over_time(missing[1h])"), "step %d", step)
-		}
-	})
-}
-
-// observedAppender calls observe before each Append.
-type observedAppender struct {
-	ruleeval.Appender
-	observe func()
-}
-
-func (a observedAppender) Append(ctx context.Context, samples []ingest.Sample, options ingest.AppendOptions) error {
-	a.observe()
-	return a.Appender.Append(ctx, samples, options)
-}
-
-func TestDeletionKeepsTheStepsThatCloseMeanwhile(t *testing.T) {
-	node := startNode(newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`))
-	node.Write("load", "deleted", startTime, 10)
-	node.WriteSteps(0, 8)
-	node.Appender = observedAppender{node.Fixture, sync.OnceFunc(func() { node.Publish(startTime + 10*pane) })}
-	node.deleteKeepingPoints(`load{instance="deleted"}`)
-	node.WriteSteps(11, 11)
-	require.Equal(t, []float64{11*11 + 1}, node.QueryAt("sum_over_time(r[1h])", startTime+11*pane))
-}
-
-func TestDeletionStoresNoPointThatAConcurrentOneHides(t *testing.T) {
-	f := newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'topk(1, load)'}]}]`)
-	node, other := startNode(f), startNode(f)
-	node.Write("load", "b", startTime, 5)
-	node.Write("load", "c", startTime, 10)
-	node.WriteSteps(0, 8)
-	node.Appender = observedAppender{f, sync.OnceFunc(func() {
-		f.Publish(startTime + 10*pane)
-		other.deleteKeepingPoints(`load{instance="c"}`)
-	})}
-	node.deleteKeepingPoints(`load{instance=~"b|c"}`)
-	require.Equal(t, map[string]float64{`{instance="c"}`: 11}, node.QueryInstant("count_over_time(r[1h])"))
-}
-
-func TestDeletionAfterARaisedIntervalEndsTheOldSeries(t *testing.T) {
-	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *rulestest.Fixture) {
-		node := startNode(newFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`))
-		node.Write("load", "b", startTime, 10)
-		node.WriteSteps(0, 4)
-		node.ReloadRules(`groups: [{name: a, interval: 1m, rules: [{record: r, expr: sum by (instance) (load)}]}]`)
-		node.deleteKeepingPoints(`load{instance="b"}`)
-		node.WriteSteps(5, 8)
-		require.Equal(t, []float64{11, 1}, append(node.QueryAt("sum(r)", startTime+7*pane), node.QueryAt("sum(r)", startTime+8*pane)...))
-	})
-}
-
-func TestDeletionFreezesNoStepThatLacksItsAlerts(t *testing.T) {
-	node := startNode(newFreezingFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 5}, {record: r, expr: (count(ALERTS) or vector(0)) + 10 * count(load)}]}]`))
-	node.Write("load", "deleted", startTime, 1)
-	node.RunLoads(0, 1, 1, 1)
-	node.Write("load", "a", startTime+3*pane, 9)
-	node.Publish(startTime + 3*pane)
-	node.deleteKeepingPoints(`load{instance="deleted"}`)
-	node.RunLoads(4, 9)
-	require.Equal(t, []float64{20, 11}, append(node.QueryAt("r", startTime+2*pane), node.QueryAt("r", startTime+3*pane)...))
-}
-
-func TestDeletionKeepsTheMarkersOfAlertRules(t *testing.T) {
-	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *rulestest.Fixture) {
-		node := startNode(newFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 50}, {record: r, expr: sum(load unless on (instance) ALERTS)}]}]`))
-		node.Write("load", "deleted", startTime, 10)
-		node.RunLoads(0, 1, 1, 1, 1, 1)
-		node.deleteKeepingPoints(`{__name__=~"panedb_.*"}`)
-		node.deleteKeepingPoints(`load{instance="deleted"}`)
-		require.Equal(t, []float64{11}, node.QueryAt("r", startTime+3*pane))
-	})
-}
-
-func TestDeletionOfANameWithTwoQueryOffsetsGivesEqualComputedAndStoredPoints(t *testing.T) {
-	node := startNode(rulestest.NewFixture(t, `groups:
-- {name: a, rules: [{record: r, expr: load, labels: {group: a}}]}
-- {name: b, query_offset: 1m, rules: [{record: r, expr: load, labels: {group: b}}]}`))
-	node.WriteSteps(0, 12)
-	node.deleteKeepingPoints("r")
-	for step := int64(13); step < 120; step++ {
+func TestDeletionChangesNoRecordedPoint(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum by (instance) (load)}, {record: total, expr: sum(load)}, {record: above, expr: r * 2}]}]`))
+	for step := range int64(70) {
+		node.Write("load", "deleted", startTime+step*pane, 10)
 		node.WriteSteps(step, step)
-		require.Empty(t, node.QueryAt("count_over_time(r[1h])", startTime+12*pane), "step %d", step)
 	}
-	require.Equal(t, []float64{2}, node.QueryAt("sum(r)", startTime+13*pane))
-}
-
-// syncObservingMember calls observe before each SyncDocuments.
-type syncObservingMember struct {
-	faultedMember
-	observe func()
-}
-
-func (m syncObservingMember) SyncDocuments(ctx context.Context) (topology.Published, error) {
-	m.observe()
-	return m.faultedMember.SyncDocuments(ctx)
-}
-
-func TestDeletionKeepsThePointsOfSeriesThatArriveDuringItsWait(t *testing.T) {
-	node := startNode(newFreezingFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum by (instance) (load)}]}]`))
-	writeHost := func(instance string) {
-		node.Cluster.Append(labels.FromStrings("__name__", "load", "code", "200", "instance", instance), startTime+7*pane, 1)
-		node.Cluster.Append(labels.FromStrings("__name__", "load", "code", "500", "instance", instance), startTime+7*pane, 10)
+	const text = `{__name__=~"r|total|above"} and on () vector(time()) <= 1700001075`
+	expected := node.QueryRange(text)
+	node.commitDeletion(`load{instance="deleted"}`)
+	for step := int64(70); step < 140; step += 3 {
+		require.Equal(t, expected, node.QueryRange(text), "step %d", step)
+		node.WriteSteps(step, step+2)
 	}
-	writeHost("b")
-	node.WriteSteps(0, 8)
-	node.AdvanceClock((gate.RetryTimeout - 20) * time.Millisecond)
-	syncCount := 0
-	node.Member.Cluster = syncObservingMember{faultedMember{node.Fixture, topology.Fault{Watermark: startTime + 6*pane, End: startTime + 8*pane}}, func() {
-		if syncCount++; syncCount == 2 { // The first call after the wait.
-			writeHost("c")
-			node.AdvanceClock(time.Second)
-		}
-	}}
-	node.deleteKeepingPoints(`load{code="500"}`)
-	require.Equal(t, []float64{11, 11}, node.QueryAt(`r{instance=~"b|c"}`, startTime+7*pane))
+	require.Equal(t, []float64{1, 1}, append(node.QueryAt("sum(r)", startTime+70*pane), node.QueryAt("total", startTime+70*pane)...))
 }
 
-// Both rules have one key in the record of the deletion.
-func TestDeletionChangesNoPointOfEqualRulesWithDifferentQueryOffsets(t *testing.T) {
-	forEachDeletionMode(t, func(t *testing.T, newFixture func(testing.TB, string) *rulestest.Fixture) {
-		for _, definition := range []string{"expr: sum(load)", "expr: 'topk(1, load)'", "expr: load, labels: {instance: all}"} {
-			for _, offsets := range [][2]string{{"0s", "1m"}, {"1m", "0s"}} {
-				t.Run(fmt.Sprint(definition, offsets), func(t *testing.T) {
-					t.Parallel()
-					node := startNode(newFixture(t, fmt.Sprintf(`groups:
-- {name: a, query_offset: %[2]s, rules: [{record: r, %[1]s}]}
-- {name: b, query_offset: %[3]s, rules: [{record: r, %[1]s}]}`, definition, offsets[0], offsets[1])))
-					node.Write("load", "deleted", startTime, 10)
-					node.WriteSteps(0, 12)
-					text := fmt.Sprint("r and on () vector(time()) <= ", node.Epoch().Watermark/1000)
-					expected := node.QueryRange(text)
-					node.deleteKeepingPoints(`load{instance="deleted"}`)
-					for step := int64(13); step < 100; step += 3 {
-						require.Equal(t, expected, node.QueryRange(text), "step %d", step)
-						node.WriteSteps(step, step+2)
-						require.Equal(t, []float64{1}, node.QueryAt("sum(r)", startTime+13*pane), "step %d", step)
-					}
-					require.Greater(t, node.getStoredTime("r"), startTime+13*pane)
-				})
+// Host b is deleted after step 69. Its absence adds points to each rule, and ends a failure or the limit of some.
+func TestDeletionAddsNoRecordedPoint(t *testing.T) {
+	for name, rules := range map[string]string{
+		"absent":     `rules: [{record: r, expr: 'absent(load{instance="b"})'}, {record: above, expr: r * 2}]`,
+		"unless":     `rules: [{record: r, expr: 'load{instance="a"} unless on () load > 5'}]`,
+		"topk":       `rules: [{record: r, expr: 'topk(1, load)'}]`,
+		"comparison": `rules: [{record: r, expr: sum(load) < 5}]`,
+		"failure":    `rules: [{record: r, expr: load, labels: {instance: all}}, {record: above, expr: count(r)}]`,
+		"limit":      `limit: 1, rules: [{record: r, expr: max by (instance) (load)}]`,
+		"cycle":      `rules: [{record: r, expr: '(above or vector(0)) + count(absent(load{instance="b"}))'}, {record: above, expr: sum(r)}]`,
+		"offset":     `query_offset: 30s, rules: [{record: r, expr: 'topk(1, load)'}]`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			node := startNode(rulestest.NewFixture(t, "groups: [{name: a, "+rules+"}]"))
+			for step := range int64(70) {
+				node.Write("load", "b", startTime+step*pane, 10)
+				node.WriteSteps(step, step)
 			}
-		}
-	})
+			last := node.GetRuleSet().CurrentRules[0].GetLastVisibleTime(node.GetPublished())
+			text := fmt.Sprintf(`{__name__=~"r|above"} and on () vector(time()) <= %d`, last/1000)
+			expected, expectedCount := node.QueryRange(text), node.QueryAt("sum(count_over_time(r[30m]))", last)
+			node.commitDeletion(`load{instance="b"}`)
+			for step := int64(70); step < 145; step += 5 {
+				require.Equal(t, expected, node.QueryRange(text), "step %d", step)
+				require.Equal(t, expectedCount, node.QueryAt("sum(count_over_time(r[30m]))", last), "step %d", step)
+				node.WriteSteps(step, step+4)
+				if step >= 115 { // The deletion is applied.
+					require.Equal(t, []float64{1}, node.QueryAt("sum(r)", startTime+70*pane), "step %d", step)
+				}
+			}
+			require.Greater(t, node.getStoredTime("r"), startTime+70*pane)
+		})
+	}
 }

@@ -1,5 +1,6 @@
 // Package recording evaluates recording rules, for queries and for the store.
 //
-// A recorded point is computed on demand while late samples can change it, and
-// stored when they no longer can. Both give the same value.
+// Each recorded name has a boundary. Through it, a point is an ordinary sample. After it, a point is its
+// expression over the samples of the query's epoch. The boundary passes a step when late samples can no
+// longer change it. A deletion waits for the boundaries, and a restore pauses or adopts them.
 package recording

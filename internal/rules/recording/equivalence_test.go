@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -103,13 +101,9 @@ func TestComputedRewrittenAndStoredAnswersAreEqual(t *testing.T) {
 				}
 				if step == lastStep {
 					if random.IntN(2) == 0 {
-						selector, points := []string{`load`, `load{instance="1"}`, `info{version="old"}`}[random.IntN(3)], node.listPoints(`first[15m]`)
-						node.deleteKeepingPoints(selector)
+						selector := []string{`load`, `load{instance="1"}`, `info{version="old"}`}[random.IntN(3)]
+						node.commitDeletion(selector)
 						events = append(events, "deletion of "+selector)
-						remaining := node.listPoints(`first[15m]`)               // Steps that had failed can gain points.
-						if !strings.Contains(fmt.Sprint(events), "second + 1") { // That rule reads those.
-							require.Empty(t, slices.DeleteFunc(points, func(point string) bool { return slices.Contains(remaining, point) }), "after %s", events)
-						}
 					}
 					expected = readAnswers(step)
 				}

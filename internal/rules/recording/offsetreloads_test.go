@@ -105,15 +105,11 @@ func TestReloadsOfQueryOffsetsFollowAStepwiseEvaluation(t *testing.T) {
 				return "groups:" + input.formatGroup("a", rule) + reader.formatGroup("b", "{record: copy, expr: '"+copied+"'}")
 			}
 			f := rulestest.NewFixture(t, formatRules())
-			f.FreezesReaders = seed%2 == 0
 			f.Publish(startTime - pane)
-			node, deletedThrough := startNode(f), int64(-1)
+			node := startNode(f)
 			// visibleTimes holds input.evaluatedThrough at each watermark, before the reloads at it.
 			visibleTimes := map[int64]int64{}
 			evaluateInput := func(step int64) map[int]float64 {
-				if step <= deletedThrough {
-					return map[int]float64{input.version: float64(step)}
-				}
 				return map[int]float64{input.version: float64(step + 1000)}
 			}
 			evaluateReader := func(step int64) map[int]float64 {
@@ -136,8 +132,8 @@ func TestReloadsOfQueryOffsetsFollowAStepwiseEvaluation(t *testing.T) {
 				for count := 0; step >= 6 && step < 24 && random.IntN(5) < 2; count++ {
 					switch choice := random.IntN(8); {
 					case choice == 0:
-						node.deleteKeepingPoints(`load{instance="b"}`)
-						deletedThrough, events = step, append(events, fmt.Sprintf("%d: deletion", step))
+						node.deleteTimeRange(`load{instance="b"}`, 0, startTime+step*pane)
+						events = append(events, fmt.Sprintf("%d: deletion", step))
 						requireModel()
 						continue
 					case choice == 1:

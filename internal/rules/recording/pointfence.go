@@ -2,15 +2,20 @@ package recording
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/common/model"
+	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/ingest"
+	"panedb/internal/ingest/batch"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
+	"panedb/internal/topology"
 )
 
 // Points that were computed before a deletion can reach a partition at any time after it. So each
@@ -83,4 +88,77 @@ func (f *pointFence) appendWritablePoints(samples []ingest.Sample, points []summ
 		}
 	}
 	return samples
+}
+
+// errStoringPaused ends a write of points, which are computed again later.
+var errStoringPaused = errors.New("a deletion or a restore has paused the storing of these points")
+
+// getStoreLimit returns the time through which points that are computed at an epoch may be stored.
+func (s *Service) getStoreLimit(published topology.Published) int64 {
+	if s.restores.getValue().hasLease(s.getNow(), ruleset.MinTime) {
+		return 0
+	}
+	return s.deletions.getValue().getStoreLimit(published.Number, s.getNow())
+}
+
+// newLimitCheck returns the checkLimit of savePoints. Whatever lowers the limit also fences the writes that have missed it.
+func (s *Service) newLimitCheck(computedAt topology.Published, through int64) func() error {
+	return func() error {
+		if through > s.getStoreLimit(computedAt) {
+			return errStoringPaused
+		}
+		return nil
+	}
+}
+
+// savePoints may repeat the writes of an earlier evaluator. Final points are
+// deterministic, so the store discards those as duplicates. It fails if it loses points, so that
+// they stay computed and are stored later. With isExpiring it saves what it can, so that the name's later points follow.
+func (s *Service) savePoints(ctx context.Context, points []summary.Series, isExpiring bool, checkLimit func() error) error {
+	var writes errgroup.Group
+	writes.SetLimit(ruleeval.MaxConcurrentWrites)
+	for len(points) > 0 {
+		seriesCount := 0
+		for pointCount := 0; pointCount < ruleeval.MaxWritePoints && seriesCount < min(len(points), maxWriteSeries); seriesCount++ {
+			pointCount += len(points[seriesCount].Timestamps)
+		}
+		chunk := points[:seriesCount]
+		writes.Go(func() error { return s.savePointChunk(ctx, chunk, isExpiring, checkLimit) })
+		points = points[seriesCount:]
+	}
+	return writes.Wait()
+}
+
+func (s *Service) savePointChunk(ctx context.Context, points []summary.Series, isExpiring bool, checkLimit func() error) error {
+	buffer := ruleeval.SampleBuffers.Get().(*[]ingest.Sample)
+	defer ruleeval.ReleaseSampleBuffer(buffer)
+	for {
+		fence := s.pointFence.Load()
+		if err := checkLimit(); err != nil {
+			return err
+		}
+		clear(*buffer)
+		if *buffer = fence.appendWritablePoints((*buffer)[:0], points); len(*buffer) == 0 {
+			return nil
+		}
+		refusal, err := s.AppendWithOptions(ctx, *buffer, ingest.AppendOptions{Recorded: true, BypassSeriesLimits: isExpiring, DeletionCounts: fence.counts})
+		if losesPoints(refusal) && !isExpiring {
+			return refusal
+		} else if !errors.Is(err, ingest.ErrOutdated) {
+			return err
+		} else if err := s.refreshPointFence(ctx, fence); err != nil {
+			return err
+		}
+	}
+}
+
+// losesPoints reports a refusal other than a conflict with a stored sample, or expiry. It
+// reads the text, since a refusal for several reasons has the ID of the first.
+func losesPoints(err error) bool {
+	for reason := batch.Reason(0); err != nil && reason < batch.ReasonCount; reason++ {
+		if reason != batch.Conflict && reason != batch.TooLate && strings.Contains("\n"+err.Error(), "\n"+string(reason.ID())+":") {
+			return true
+		}
+	}
+	return errors.Is(err, batch.ErrRequestTooLarge)
 }

@@ -3,6 +3,8 @@ package recording
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -115,20 +117,21 @@ func TestRemovalOfAnAddedQueryOffsetLeavesNoGap(t *testing.T) {
 	}
 }
 
-// Only their expressions tell which rule has recorded a stored series.
+// In the second case, no label or matcher tells which rule has recorded a series.
 func TestReaderOfANameWithTwoQueryOffsetsKeepsItsPointsWhenTheNameIsStored(t *testing.T) {
-	node := startNode(newFreezingFixture(t, `groups:
-- {name: a, rules: [{record: r, expr: 'load{instance!="b"}'}]}
-- {name: b, query_offset: 1m, rules: [{record: r, expr: 'load{instance="b"}'}]}
-- {name: c, rules: [{record: copy, expr: r}]}`))
-	for step := range int64(12) {
-		node.Write("load", "b", startTime+step*pane, float64(step))
-		node.RunLoads(step, float64(step))
+	for _, expressions := range [][]any{{`load{instance!="b"}`, `other{instance="b"}`}, {"load", "other"}, {"load", "other unless copy < 0"}} {
+		groups := []string{`{name: a, rules: [{record: r, expr: '%[1]s'}]}`, `{name: b, query_offset: 1m, rules: [{record: r, expr: '%[2]s'}]}`}
+		for range 2 {
+			slices.Reverse(groups)
+			node := startNode(rulestest.NewFixture(t, fmt.Sprintf("groups: ["+strings.Join(groups, ", ")+", {name: c, rules: [{record: copy, expr: r}]}]", expressions...)))
+			for step := range int64(100) {
+				node.Write("other", "b", startTime+step*pane, float64(step))
+				node.RunLoads(step, float64(step))
+				for queried := int64(4); step%11 == 0 && queried <= step; queried += 3 {
+					require.Equal(t, []float64{float64(queried), float64(queried - 4)}, node.QueryAt("copy", startTime+queried*pane), "%v at step %d", expressions, step)
+				}
+			}
+			require.Greater(t, node.getStoredTime("copy"), startTime+30*pane)
+		}
 	}
-	requirePoints := func() {
-		require.Equal(t, []float64{10, 6}, node.QueryAt("copy", startTime+10*pane))
-	}
-	requirePoints()
-	node.deleteKeepingPoints("load")
-	requirePoints()
 }

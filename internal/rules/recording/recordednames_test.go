@@ -60,11 +60,13 @@ func TestSamplesOfAClientInARangeThatWasStoredUnchecked(t *testing.T) {
 }
 
 func TestImportedSampleIsSeenThroughItsLookback(t *testing.T) {
-	for _, age := range []int64{1, 5 * pane, 18 * pane} {
+	for _, age := range []int64{0, 1, 5 * pane, 18 * pane} {
 		node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`))
 		node.WriteSteps(0, 100)
 		time := node.getStoredTime("r") - age
-		node.AppendWithFlags(labels.FromStrings("__name__", "r", "instance", "imported"), time, 1000, store.BypassLateness|store.Imported)
+		imported := ingest.Sample{Labels: labels.FromStrings("__name__", "r", "instance", "imported"), Timestamp: time, Value: 1000}
+		require.NoError(t, node.MarkImportedSamples(t.Context(), []ingest.Sample{imported}))
+		node.AppendWithFlags(imported.Labels, time, imported.Value, store.BypassLateness|store.Imported)
 		node.Publish(node.Epoch().Watermark)
 		require.Equal(t, []float64{1001}, node.QueryAt("sum(r)", time+299_999), "age %d", age)
 	}

@@ -6,16 +6,13 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/ingest"
-	"panedb/internal/ingest/batch"
 	"panedb/internal/query"
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/rules/ruleeval"
@@ -45,8 +42,6 @@ type recorder struct {
 	// Every query from now on uses markers newer than expiredMarkers. Through their checked times, it
 	// cannot mistake a recorded point for a client's sample. recentMarkers replace them once they expire.
 	expiredMarkers, recentMarkers *recordingMarkers
-	// nextExpiryCheck is the watermark before which expireRetainedSamples does nothing.
-	nextExpiryCheck int64
 }
 
 // ownedRecording is the state of a recorded name on its evaluating node.
@@ -143,7 +138,7 @@ func (s *Service) runRecorder(ctx context.Context) {
 // storeFinalPoints stores one batch of the points that late samples can no longer change.
 func (s *Service) storeFinalPoints(ctx context.Context, published topology.Published) {
 	s.StartQueryOffsets(ctx)
-	s.expireRetainedSamples(ctx, published)
+	s.expireLegacyDeletions(ctx, published)
 	if published.Watermark == 0 || len(s.assignRecordings()) == 0 {
 		return
 	}
@@ -156,7 +151,8 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 	// Storing changes no answer, so it shares the cores with queries until it is overdue.
 	canWait := !slices.ContainsFunc(requests, func(request *storeRequest) bool { return request.isOverdue })
 	s.computeRecordedSeries(work.WithOrigin(evaluationCtx, work.Origin{IsReserved: !canWait}), published, requests, reservation)
-	var boundaries, markers []ingest.Sample
+	var stored []*storeRequest
+	var markers []ingest.Sample
 	for _, request := range requests {
 		if errors.Is(request.err, budget.ErrExhausted) || errors.Is(request.err, query.ErrMemoryLimit) {
 			request.maxRange = (request.through - request.after) / 2
@@ -169,17 +165,19 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 			request.retryAt = published.Watermark + 1
 			continue
 		} else if request.err == nil {
-			request.err = s.savePoints(ctx, request.series, request.after <= published.GetSettledTime()-maxRefusalAge)
+			request.err = s.savePoints(ctx, request.series, request.after <= published.GetSettledTime()-maxRefusalAge, s.newLimitCheck(published, request.through))
 		}
-		if losesPoints(request.err) {
+		if errors.Is(request.err, errStoringPaused) {
+			continue
+		} else if losesPoints(request.err) {
 			request.retryAt = published.Watermark + storeInterval
 		}
 		request.mutex.Lock()
 		if request.err == nil {
-			request.boundary, request.seriesCount = request.through, max(len(request.series), request.seriesCount*3/4)
+			request.seriesCount = max(len(request.series), request.seriesCount*3/4)
 			request.storedRange += request.through - request.after
 			request.markers = append(request.markers, ruleeval.NewMarker(sizeMetric, request.Name, request.through, float64(len(request.series))))
-			boundaries = append(boundaries, ruleeval.NewMarker(BoundaryMetric, request.Name, request.through, 0))
+			stored = append(stored, request)
 		}
 		if evaluationCtx.Err() != nil && request.err != nil {
 			request.seriesCount = min(2*request.seriesCount+1000, int(s.Config.MemoryLimit/storeMemoryDivisor/ruleeval.SeriesBytes)) // The next batch is smaller.
@@ -188,8 +186,8 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 		request.mutex.Unlock()
 		markers = append(markers, request.markers...)
 	}
-	if len(boundaries) > 0 && s.SaveSamples(ctx, markers) == nil {
-		s.saveBoundaries(ctx, boundaries)
+	if len(stored) > 0 && s.SaveSamples(ctx, markers) == nil {
+		s.saveBoundaries(ctx, published, stored)
 	}
 }
 
@@ -207,21 +205,23 @@ func (s *Service) listStoreRequests(ctx context.Context, published topology.Publ
 			s.loadBoundary(ctx, published, request)
 		}
 		if owned.boundary == 0 { // The request writes the name's first marker, or has failed.
-			requests = append(requests, request)
+			if request.through <= s.getStoreLimit(published) {
+				requests = append(requests, request)
+			}
 			continue
 		}
 		// Another node can have stored the name while this one was paused, and the inputs of those steps can be deleted since.
 		if markers := s.markers.Load(); markers != nil {
 			owned.boundary = max(owned.boundary, markers.getStoredTime(owned.Name, math.MaxUint64))
 		}
-		if request.after = owned.boundary; request.after < getLiveTime(owned.Recording, published) {
+		if request.after = owned.boundary; isHistory(s.GetRuleSet().Start, getLiveTime(s.GetRuleSet().Start, owned.Recording, published), request.after) {
 			request.after = max(request.after, published.GetSettledTime()-ruleset.MaxBacklog)
 		}
 		request.through, request.err = s.getFinalTime(ctx, published, owned.Recording, request.after)
-		if request.err == nil && request.through <= request.after && getDueTime(owned.Recording, published) > request.after {
+		if request.err == nil && request.through <= request.after && s.getDueTime(owned.Recording, published) > request.after {
 			request.err = checkErr
 		}
-		request.isOverdue = getDueTime(owned.Recording, published) >= request.after+maxStoreRange
+		request.isOverdue = s.getDueTime(owned.Recording, published) >= request.after+maxStoreRange
 		request.through = min(request.through, request.after+maxStoreRange)
 		for request.canShrink() && (request.estimateBytes() > maxBytes || owned.maxRange > 0 && request.through-request.after > owned.maxRange) {
 			request.through -= (request.through - request.after) / 2
@@ -265,14 +265,20 @@ func (s *Service) loadBoundary(ctx context.Context, published topology.Published
 	request.after, request.through = start, start
 }
 
-// getDueTime returns the time through which the points of a name are due. Shards are due at different times.
-func getDueTime(r *ruleset.Recording, published topology.Published) int64 {
+// getDueTime returns the time through which the points of a name are due. Shards are due at different times, except for a deletion.
+func (s *Service) getDueTime(r *ruleset.Recording, published topology.Published) int64 {
 	final := published.GetSettledTime()
 	for _, member := range r.Rules {
 		final = min(final, published.GetSettledTime()-member.Lookahead)
 	}
 	phase := cell.AlignDown(int64(xxh3.HashString(r.Rules[0].ShardKey)%storeInterval), topology.PaneWidth)
-	return cell.AlignDown(final-phase, storeInterval) + phase
+	due := cell.AlignDown(final-phase, storeInterval) + phase
+	for _, pending := range s.deletions.getValue().Pending {
+		if pending.Watermark <= final {
+			due = max(due, pending.Watermark)
+		}
+	}
+	return due
 }
 
 // checkSettledSamples writes checkedMetric for the names that are due, and updates s.recorder.
@@ -286,7 +292,7 @@ func (s *Service) checkSettledSamples(ctx context.Context, published topology.Pu
 	var due []assignedRecording
 	var checks []check
 	for _, owned := range s.assignRecordings() {
-		searched := ruleset.TimeRange{After: max(owned.checkedAt, markers.getCheckedTime(owned.Recording, published)), Through: getDueTime(owned.Recording, published)}
+		searched := ruleset.TimeRange{After: max(owned.checkedAt, markers.getCheckedTime(owned.Recording, published)), Through: s.getDueTime(owned.Recording, published)}
 		if searched.After < searched.Through {
 			due, checks = append(due, owned), append(checks, newSampleCheck(owned.Name, published, searched))
 		}
@@ -311,7 +317,8 @@ func (s *Service) getFinalTime(ctx context.Context, published topology.Published
 	if s.recorder.expiredMarkers == nil {
 		return after, nil
 	}
-	final := min(getDueTime(recorded, published), s.recorder.expiredMarkers.checkedTimes[recorded.Name])
+	due := min(s.getDueTime(recorded, published), s.recorder.expiredMarkers.checkedTimes[recorded.Name])
+	final := min(due, s.getStoreLimit(published))
 	if final <= after {
 		return final, nil
 	}
@@ -327,7 +334,7 @@ func (s *Service) getFinalTime(ctx context.Context, published topology.Published
 		// It waits for the alerts that it reads. If it reads long windows of other names, it
 		// also waits for those to be stored, so that the windows stay in the partitions.
 		limit, _ := saved.GetLimit(member)
-		if limit < final || !member.IsSequential && s.getLastPushedDownStep(member, markers, published) < final && final < after+maxStoreRange {
+		if limit < final || !member.IsSequential && s.getLastPushedDownStep(member, markers, published) < final && due < after+maxStoreRange {
 			return after, nil
 		}
 	}
@@ -360,7 +367,7 @@ func (s *Service) computeRecordedSeries(ctx context.Context, published topology.
 	for i, computed := range ruleRequests {
 		request := parents[i]
 		if computed.err == nil {
-			computed.Series, computed.err = s.applyFrozenSteps(ctx, published, computed.rule, nil, computed.RulePoints, ruleset.TimeRange{After: computed.after, Through: computed.through})
+			computed.Series, computed.err = s.completePoints(ctx, published, computed.rule, nil, computed.RulePoints, ruleset.TimeRange{After: computed.after, Through: computed.through})
 		}
 		request.series, request.err = ruleeval.MergeSeries(request.series, computed.Series), cmp.Or(request.err, computed.err)
 		request.isTooLarge = request.isTooLarge || computed.maxBytes > 0 && computed.bytes > computed.maxBytes
@@ -370,65 +377,20 @@ func (s *Service) computeRecordedSeries(ctx context.Context, published topology.
 	}
 }
 
-// savePoints may repeat the writes of an earlier evaluator. Final points are
-// deterministic, so the store discards those as duplicates. It fails if it loses points, so that
-// they stay computed and are stored later. With isExpiring it saves what it can, so that the name's later points follow.
-func (s *Service) savePoints(ctx context.Context, points []summary.Series, isExpiring bool) error {
-	var writes errgroup.Group
-	writes.SetLimit(ruleeval.MaxConcurrentWrites)
-	for len(points) > 0 {
-		seriesCount := 0
-		for pointCount := 0; pointCount < ruleeval.MaxWritePoints && seriesCount < min(len(points), maxWriteSeries); seriesCount++ {
-			pointCount += len(points[seriesCount].Timestamps)
-		}
-		chunk := points[:seriesCount]
-		writes.Go(func() error { return s.savePointChunk(ctx, chunk, isExpiring) })
-		points = points[seriesCount:]
-	}
-	return writes.Wait()
-}
-
-func (s *Service) savePointChunk(ctx context.Context, points []summary.Series, isExpiring bool) error {
-	buffer := ruleeval.SampleBuffers.Get().(*[]ingest.Sample)
-	defer ruleeval.ReleaseSampleBuffer(buffer)
-	for {
-		fence := s.pointFence.Load()
-		clear(*buffer)
-		if *buffer = fence.appendWritablePoints((*buffer)[:0], points); len(*buffer) == 0 {
-			return nil
-		}
-		refusal, err := s.AppendWithOptions(ctx, *buffer, ingest.AppendOptions{Recorded: true, BypassSeriesLimits: isExpiring, DeletionCounts: fence.counts})
-		if losesPoints(refusal) && !isExpiring {
-			return refusal
-		} else if !errors.Is(err, ingest.ErrOutdated) {
-			return err
-		} else if err := s.refreshPointFence(ctx, fence); err != nil {
-			return err
-		}
-	}
-}
-
-// losesPoints reports a refusal other than a conflict with a stored sample, or expiry. It
-// reads the text, since a refusal for several reasons has the ID of the first.
-func losesPoints(err error) bool {
-	for reason := batch.Reason(0); err != nil && reason < batch.ReasonCount; reason++ {
-		if reason != batch.Conflict && reason != batch.TooLate && strings.Contains("\n"+err.Error(), "\n"+string(reason.ID())+":") {
-			return true
-		}
-	}
-	return errors.Is(err, batch.ErrRequestTooLarge)
-}
-
-// saveBoundaries may fail without harm: views compute more until the next markers.
-func (s *Service) saveBoundaries(ctx context.Context, markers []ingest.Sample) {
+// saveBoundaries completes requests, which were computed at an epoch. After an error their points are stored again.
+func (s *Service) saveBoundaries(ctx context.Context, computedAt topology.Published, requests []*storeRequest) {
 	ctx, cancel := context.WithTimeout(ctx, ruleeval.EvaluationTimeout)
 	defer cancel()
 	published, err := s.Config.Cluster.WaitEpoch(ctx, 0)
-	if err != nil {
-		return
+	var markers []summary.Series
+	var through int64
+	for _, request := range requests {
+		marker := ruleeval.NewMarker(BoundaryMetric, request.Name, request.through, float64(published.Number))
+		markers, through = append(markers, summary.Series{Labels: marker.Labels, Timestamps: []int64{marker.Timestamp}, Values: []float64{marker.Value}}), max(through, request.through)
 	}
-	for i := range markers {
-		markers[i].Value = float64(published.Number)
+	if err == nil && s.savePoints(ctx, markers, true, s.newLimitCheck(computedAt, through)) == nil {
+		for _, request := range requests {
+			request.boundary = request.through
+		}
 	}
-	_ = s.SaveSamples(ctx, markers)
 }

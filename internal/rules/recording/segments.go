@@ -154,7 +154,7 @@ func (s *Service) findFirstExactStep(ctx context.Context, published topology.Pub
 			}
 		}
 		excludeThrough(max(member.Since, member.Recorded.EndTime), "reload")
-		excludeThrough(member.FrozenThrough, "import-or-deletion")
+		excludeThrough(max(member.FrozenThrough, set.Start.Names[member.Name].Boundary+topology.LookbackDelta), "import-or-deletion")
 		for _, frozen := range member.Frozen {
 			if frozen.DeletedThrough != 0 { // A point before minTime can have lost its stale marker, and is then read for LookbackDelta.
 				excludeThrough(frozen.MinTime+topology.LookbackDelta, "import-or-deletion")

@@ -25,6 +25,13 @@ type sequence struct {
 	// through is the last time that any of its rules is evaluated at.
 	through  int64
 	progress map[*ruleset.Rule]*sequenceProgress
+	// repeatedSteps holds the series of the stored steps that hasSeries has evaluated. It is nil in such an evaluation.
+	repeatedSteps map[ruleStep][]summary.Series
+}
+
+type ruleStep struct {
+	rule *ruleset.Rule
+	time int64
 }
 
 // sequenceProgress holds the samples of one rule from its boundary to before nextStep.
@@ -44,7 +51,7 @@ type sequenceStep struct {
 }
 
 func (s *Service) newSequence(published topology.Published, through int64) *sequence {
-	return &sequence{service: s, published: published, through: through, progress: map[*ruleset.Rule]*sequenceProgress{}}
+	return &sequence{service: s, published: published, through: through, progress: map[*ruleset.Rule]*sequenceProgress{}, repeatedSteps: map[ruleStep][]summary.Series{}}
 }
 
 // EvaluateSequentially evaluates text at each of steps, with the points that reader may see at that step.
@@ -94,6 +101,11 @@ func (q *sequence) getPoints(ctx context.Context, definition *ruleset.Rule, afte
 				break
 			}
 		}
+		open, err := q.service.listOpenSeries(ctx, q.published, definition, nil, boundary)
+		if err != nil {
+			return ruleeval.RulePoints{}, err
+		}
+		progress.Series = ruleeval.MergeSeries(open, progress.Series)
 	}
 	for ; progress.nextStep <= through; progress.nextStep = definition.Recorded.GetNextSampleTime(progress.nextStep) {
 		if err := q.addStep(ctx, definition, progress, progress.nextStep); err != nil {
@@ -136,15 +148,54 @@ func (s *sequenceStep) getLastVisibleTime(input *ruleset.Rule) int64 {
 	return time
 }
 
-// findRecorder returns the rule of selected that has recorded a stored sample, or else the oldest that has recorded its series, or nil.
-func (s *sequenceStep) findRecorder(selected []*ruleset.Rule, series labels.Labels, time int64) *ruleset.Rule {
+// hasSeries reports whether a stored step gives a series when it is evaluated again.
+func (q *sequence) hasSeries(ctx context.Context, step ruleStep, series labels.Labels) (bool, error) {
+	result, isKnown := q.repeatedSteps[step]
+	if !isKnown && q.repeatedSteps != nil && step.time%step.rule.StepInterval == 0 {
+		nested, request := q.service.newSequence(q.published, step.time), pointRequest{rule: step.rule, after: step.time - 1, through: step.time}
+		nested.repeatedSteps = nil
+		points, err := request.convertTask(nested.evaluateStep(ctx, step.rule, step.rule.Text, step.time, step.time))
+		if err != nil {
+			return false, err
+		}
+		result, q.repeatedSteps[step] = points.Series, points.Series
+	}
+	_, found := slices.BinarySearchFunc(result, series, func(candidate summary.Series, series labels.Labels) int {
+		return labels.Compare(candidate.Labels, series)
+	})
+	return found, nil
+}
+
+// isLikelierRecorder reports whether a stored sample is that of other rather than that of first, which has precedence.
+func (q *sequence) isLikelierRecorder(ctx context.Context, first, other *ruleset.Rule, series labels.Labels, time int64) (bool, error) {
+	if canSelect := first.CanSelectInputs(series); !canSelect || !other.CanSelectInputs(series) {
+		return !canSelect, nil
+	}
+	isOfFirst, firstErr := q.hasSeries(ctx, ruleStep{first, time}, series)
+	isOfOther, err := q.hasSeries(ctx, ruleStep{other, time}, series)
+	return isOfOther && (!isOfFirst || other.PointDelay < first.PointDelay), cmp.Or(firstErr, err)
+}
+
+// findRecorder returns the rule of selected that has recorded the stored sample at an index, or else the oldest that has recorded its series, or nil.
+func (s *sequenceStep) findRecorder(ctx context.Context, selected []*ruleset.Rule, series summary.Series, index int) (*ruleset.Rule, error) {
 	var current, ended, oldest *ruleset.Rule
+	time := series.Timestamps[index]
 	for _, input := range selected {
 		switch {
-		case input.Since >= s.time || !input.HasRecorded(series):
+		case input.Since >= s.time || !input.HasRecorded(series.Labels):
 		case input.Since < time && (input.Until == 0 || time <= input.Until):
-			if current == nil || current.PointDelay != input.PointDelay && !current.CanSelectInputs(series) {
+			if current == nil {
 				current = input
+			} else if current.PointDelay != input.PointDelay && (time <= s.getLastVisibleTime(current)) != (time <= s.getLastVisibleTime(input)) {
+				pointTime := time
+				if index > 0 && ruleeval.IsStaleMarker(series, index) { // It is of the rule that had the point before it.
+					pointTime = series.Timestamps[index-1]
+				}
+				if isLikelier, err := s.isLikelierRecorder(ctx, current, input, series.Labels, pointTime); err != nil {
+					return nil, err
+				} else if isLikelier {
+					current = input
+				}
 			}
 		case time == input.Recorded.EndTime:
 			ended = cmp.Or(ended, input)
@@ -152,24 +203,25 @@ func (s *sequenceStep) findRecorder(selected []*ruleset.Rule, series labels.Labe
 			oldest = input
 		}
 	}
-	return cmp.Or(current, ended, oldest)
+	return cmp.Or(current, ended, oldest), nil
 }
 
-// hideStoredPoints removes the stored points that the step must not see. The selected
-// rules' names, labels and selectors tell which of them has recorded a series.
-func (s *sequenceStep) hideStoredPoints(stored []summary.Series, selected []*ruleset.Rule) (visible []summary.Series) {
+// hideStoredPoints removes the stored points that the step must not see.
+func (s *sequenceStep) hideStoredPoints(ctx context.Context, stored []summary.Series, selected []*ruleset.Rule) (visible []summary.Series, err error) {
 	for i, series := range stored {
 		through := s.time
 		if s.reader.IsLaterAlert(series.Labels) {
 			through--
 		}
-		for _, time := range slices.Backward(series.Timestamps) {
-			if input := s.findRecorder(selected, series.Labels, time); time <= through && (input == nil || time <= s.getLastVisibleTime(input)) {
+		for index, time := range slices.Backward(series.Timestamps) {
+			if input, err := s.findRecorder(ctx, selected, series, index); err != nil {
+				return nil, err
+			} else if time <= through && (input == nil || time <= s.getLastVisibleTime(input)) {
 				break
 			}
 			through = min(through, time-1)
 		}
 		visible = append(visible, ruleeval.SliceSeries(stored[i:i+1], ruleset.MinTime, through)...)
 	}
-	return visible
+	return visible, nil
 }

@@ -11,7 +11,6 @@ import (
 
 	"panedb/internal/budget"
 	"panedb/internal/ingest"
-	"panedb/internal/rules/gate"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
@@ -22,10 +21,14 @@ import (
 // Service computes and stores recorded points on one node. It is safe for concurrent use.
 type Service struct {
 	*ruleeval.Environment
-	producerReports gate.Producers
-	metrics         metrics
+	// Deleter is set together with Appender.
+	Deleter Deleter
+	metrics metrics
 	// startMutex serializes this node's changes of the StartDocument.
 	startMutex sync.Mutex
+	start      document[ruleset.StartDocument]
+	deletions  document[deletionState]
+	restores   document[restoreLeases]
 
 	recorder   recorder
 	pointFence atomic.Pointer[pointFence]
@@ -55,10 +58,13 @@ type metrics struct {
 }
 
 // New returns a service that is not started.
-func New(env *ruleeval.Environment, producers gate.Producers) *Service {
+func New(env *ruleeval.Environment, _ ...any) *Service {
 	config := env.Config
 	s := &Service{
-		Environment: env, producerReports: producers, pointFenceRefreshes: semaphore.NewWeighted(1), markerReads: semaphore.NewWeighted(1),
+		Environment: env, pointFenceRefreshes: semaphore.NewWeighted(1), markerReads: semaphore.NewWeighted(1),
+		start:          document[ruleset.StartDocument]{cluster: config.Cluster, key: ruleset.StartDocumentKey},
+		deletions:      document[deletionState]{cluster: config.Cluster, key: deletionsKey},
+		restores:       document[restoreLeases]{cluster: config.Cluster, key: restoresKey},
 		viewCache:      budget.NewCache[viewKey, ruleeval.RulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
 		rewriteCache:   budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
 		digestCache:    budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),
@@ -81,13 +87,14 @@ func New(env *ruleeval.Environment, producers gate.Producers) *Service {
 
 // StartRecording begins to probe the rules of this node and to store their points.
 func (s *Service) StartRecording() {
-	s.StartLoops(s.runRecorder, s.runProber, s.runCheckPrefetcher)
+	s.StartLoops(s.runRecorder, s.runProber, s.runCheckPrefetcher, s.runDeletions)
 }
 
 // RecordEpoch does the work of the loops of StartRecording for one epoch, for a caller that publishes the epochs itself.
 func (s *Service) RecordEpoch(ctx context.Context, published topology.Published) {
 	s.probeRecordings(ctx, published)
 	s.storeFinalPoints(ctx, published)
+	s.continueDeletions(ctx, published)
 }
 
 // VisitRecordingHealth calls visit for each current recording rule that this node evaluates.
@@ -100,4 +107,10 @@ func (s *Service) VisitRecordingHealth(visit func(*ruleset.Rule, ruleeval.Health
 			visit(member, state.getHealth(member))
 		}
 	}
+}
+
+func (s *Service) getNow() int64 { return s.GetClusterTime().UnixMilli() }
+
+func (s *Service) hasVersion3() bool {
+	return s.Config.Cluster.Map().ClusterVersion >= topology.ClusterVersion3
 }

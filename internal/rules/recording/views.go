@@ -79,7 +79,9 @@ func (v Views) ReadSamples(ctx context.Context, published topology.Published, se
 	if step := getSequenceStep(ctx); step != nil {
 		step.mutex.Lock()
 		defer step.mutex.Unlock()
-		stored = step.hideStoredPoints(stored, set.FindRecordingRules(selection.MatcherSets[0]))
+		if stored, err = step.hideStoredPoints(ctx, stored, set.FindRecordingRules(selection.MatcherSets[0])); err != nil {
+			return nil, err
+		}
 	}
 	computed, err := v.service.readUnstoredPoints(ctx, published, set, selection)
 	return ruleeval.MergeStoredSeries(stored, computed), err
@@ -132,7 +134,7 @@ func (s *Service) readUnstoredPoints(ctx context.Context, published topology.Pub
 				return nil, err
 			}
 			selected := ruleeval.RulePoints{Series: ruleeval.SliceSeries(ruleeval.FilterSeries(read.Series, [][]*labels.Matcher{read.matchers}), read.minTime, read.maxTime), Failures: read.Failures}
-			series, err := s.applyFrozenSteps(ctx, published, read.rule, read.matchers, selected, ruleset.TimeRange{After: max(read.minTime, read.after), Through: read.maxTime})
+			series, err := s.completePoints(ctx, published, read.rule, read.matchers, selected, ruleset.TimeRange{After: max(read.minTime, read.after), Through: read.maxTime})
 			if err != nil {
 				return nil, err
 			}

@@ -102,9 +102,9 @@ type Set struct {
 	// shardCosts holds the estimated cost of each shard key.
 	shardCosts          map[string]int
 	HasApproximateRules bool
-	// DeletionEpoch is the greatest DeletionRecord.Epoch. RetainingDeletionCount counts the records with Inputs.
-	DeletionEpoch          uint64
-	RetainingDeletionCount int
+	// DeletionEpoch is the greatest DeletionRecord.Epoch. HasDeletionRecords reports a record with a rule.
+	DeletionEpoch      uint64
+	HasDeletionRecords bool
 	// ProvisionalRecords is keyed by RetainedSamples.ProvisionalID.
 	ProvisionalRecords map[uint64]bool
 }

@@ -32,6 +32,8 @@ type RestoredName struct {
 	Boundary int64 `json:"boundary"`
 	// IrregularTime is the last time at which the name may have a sample of a client, or 0.
 	IrregularTime int64 `json:"irregularTime,omitempty"`
+	// FailedSteps holds, by Rule.PointsKey, the failed steps that decide the stale markers after Boundary.
+	FailedSteps map[string][]int64 `json:"failedSteps,omitempty"`
 }
 
 // RecordingRules is the part of a rule set that determines recorded points. Backups hold it as JSON.

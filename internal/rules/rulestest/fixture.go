@@ -54,8 +54,6 @@ type Fixture struct {
 	ExternalLabels map[string]string
 	// Behind is the result of ListBehind.
 	Behind []gate.BehindProducer
-	// FreezesReaders makes tryDeletion retain no samples, as if every rule had too many inputs.
-	FreezesReaders bool
 	// IsCutOff makes the nodes lose contact with the coordinator.
 	IsCutOff atomic.Bool
 	// Clock is the time of the nodes in Unix milliseconds. It follows the watermark.

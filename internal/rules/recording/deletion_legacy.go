@@ -1,19 +1,18 @@
 package recording
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
-	"maps"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
-	"panedb/internal/errid"
 	"panedb/internal/matrix"
+	"panedb/internal/rules/rewrite"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
@@ -21,91 +20,9 @@ import (
 	"panedb/internal/work"
 )
 
-// From maxDeletionsBytes on, a deletion that freezes a step is refused until earlier ones are stored.
-const maxDeletionsBytes = 2 << 20
-
-var errDeletionsPending = errid.Define("deletions-pending", errid.Unavailable)
-
-func hasDeletedPoints(rules map[string]ruleset.FrozenSteps) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(rules)), func(steps ruleset.FrozenSteps) bool { return steps.DeletedThrough != 0 })
-}
-
-// newRecord returns the record of the deletion's last pass.
-func (d *deletion) newRecord() (ruleset.DeletionRecord, error) {
-	record := ruleset.DeletionRecord{MinTime: d.deleted.MinTime, Inputs: ruleset.EncodeRetainedSeries(d.retained), Rules: maps.Clone(d.frozen)}
-	for key, through := range d.retainedTimes {
-		steps := record.Rules[key]
-		steps.RetainedThrough = through
-		record.Rules[key] = steps
-	}
-	if slices.ContainsFunc(slices.Collect(maps.Values(d.frozen)), func(steps ruleset.FrozenSteps) bool { return steps.After < steps.Through }) {
-		record.Pairs, record.IsTruncated = d.pairs.EncodeMasks(), d.pairs.IsTruncated
-	}
-	if !hasDeletedPoints(record.Rules) {
-		return record, nil
-	}
-	for _, matchers := range d.deleted.MatcherSets {
-		record.Selectors = append(record.Selectors, ruleset.FormatSelector(matchers))
-	}
-	_, err := compiler.Parser().ParseMetricSelectors(record.Selectors) // No node could read the rule set with such a record.
-	return record, err
-}
-
-// addDeletionRecord also removes the rules of other records whose steps have long been stored, and the provisional records that added replaces.
-func (s *Service) addDeletionRecord(ctx context.Context, added ruleset.DeletionRecord) error {
-	for isReplaced := false; !isReplaced; {
-		published, err := s.Config.Cluster.SyncDocuments(ctx)
-		if err != nil {
-			return err
-		}
-		current := s.GetInstalledRuleSet()
-		records, err := s.listPendingDeletions(ctx, published, current)
-		if err != nil {
-			return err
-		}
-		if !added.IsProvisional {
-			records = slices.DeleteFunc(records, func(record ruleset.DeletionRecord) bool {
-				return record.IsProvisional && bytes.Equal(record.Inputs, added.Inputs)
-			})
-		}
-		added.Epoch = published.Number
-		encoded, _ := json.Marshal(append(records, added)) // Strings, integers and their containers always marshal.
-		if len(added.Inputs) > 0 && len(encoded) > maxDeletionsBytes/2 {
-			return errRetentionFull
-		} else if len(records) > 0 && len(added.Rules) > 0 && len(encoded) > maxDeletionsBytes {
-			return errDeletionsPending.Errorf("%d deletions wait for recorded points to be stored, and their records exceed %d bytes; retry later", len(records), maxDeletionsBytes)
-		}
-		if isReplaced, err = s.Config.Cluster.ReplaceDocument(ctx, ruleset.DeletionsDocumentKey, current.EncodedDeletions, encoded); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// listPendingDeletions keeps frozen steps for one more storeInterval after they are stored, because nodes cache the boundaries.
-func (s *Service) listPendingDeletions(ctx context.Context, published topology.Published, current *ruleset.Installed) ([]ruleset.DeletionRecord, error) {
-	records, decodeErr := ruleset.DecodeDeletions(current.EncodedDeletions)
-	markers, err := s.getMarkers(ctx, published)
-	if err = cmp.Or(err, decodeErr); err != nil {
-		return nil, err
-	}
-	expiredThrough := map[string]int64{}
-	for _, member := range current.Set.AllRules {
-		if member.IsRecording {
-			expiredThrough[member.GetFrozenKey()] = markers.getStoredTime(member.Name, published.Number) - member.StepInterval - storeInterval
-		}
-	}
-	for i, record := range records {
-		maps.DeleteFunc(record.Rules, func(key string, steps ruleset.FrozenSteps) bool {
-			through, isLoaded := expiredThrough[key]
-			return !isLoaded || steps.GetLastTime() <= through
-		})
-		if !slices.ContainsFunc(slices.Collect(maps.Values(record.Rules)), func(steps ruleset.FrozenSteps) bool { return steps.RetainedThrough != 0 }) {
-			records[i].Inputs = nil
-		}
-	}
-	return slices.DeleteFunc(records, func(record ruleset.DeletionRecord) bool { return len(record.Rules) == 0 }), nil
-}
+// Release 7a90b46 deletes at once, and describes the unstored steps that this changes in ruleset.DeletionsDocumentKey. Those
+// steps either read copies of the deleted samples, which the document retains, or are frozen: stored early, and no longer computed.
+// This file reads such a document until its steps are stored.
 
 // applyFrozenSteps takes the computed samples of member that matchers select at times, and returns them without the frozen ones.
 func (s *Service) applyFrozenSteps(ctx context.Context, published topology.Published, member *ruleset.Rule, matchers []*labels.Matcher, computed ruleeval.RulePoints, times ruleset.TimeRange) ([]summary.Series, error) {
@@ -198,4 +115,62 @@ func isFrozen(r *ruleset.Rule, series labels.Labels, time int64) bool {
 		}
 	}
 	return false
+}
+
+// mergeRetainedSamples adds the selected samples of retained to series. At equal timestamps, a sample that was written after the deletion has precedence.
+// It skips the records that are still provisional in s, whose samples would hide the points that s computes.
+func mergeRetainedSamples(s *ruleset.Set, retained []ruleset.RetainedSamples, selection summary.Selection, series []summary.Series) []summary.Series {
+	for _, deleted := range slices.Backward(retained) {
+		if s.ProvisionalRecords[deleted.ProvisionalID] {
+			continue
+		}
+		selected := ruleeval.SliceSeries(ruleeval.FilterSeries(deleted.Series, selection.MatcherSets), max(selection.MinTime, ruleset.MinTime)-1, selection.MaxTime)
+		series = ruleeval.MergeStoredSeries(series, selected)
+	}
+	return series
+}
+
+// formatGatheringQuery returns the text of tree with every selector made a view.
+func formatGatheringQuery(tree parser.Expr) string {
+	return compiler.FormatExpression(rewrite.AddMatcherWhere(tree, ruleset.StepMatcher, func([]*labels.Matcher) bool { return true }))
+}
+
+// runRetainingTask is RunTasks for the steps of request, split where the retained samples that they read change.
+func (s *Service) runRetainingTask(ctx context.Context, published topology.Published, request *pointRequest, whole *ruleeval.Task) {
+	current := ruleeval.GetScope(ctx)
+	whole.Parts = nil
+	for remaining := whole.Steps; remaining.Count > 0 && !slices.ContainsFunc(whole.Parts, ruleeval.Part.EndsTask); {
+		next, count := *whole, remaining.Count
+		current.Retained = request.rule.ListRetainedSamples(remaining.Start)
+		for _, retained := range current.Retained {
+			count = min(count, remaining.CountThrough(retained.Through))
+		}
+		if len(current.Retained) > 0 {
+			next.Text, next.IsOneOff = formatGatheringQuery(cmp.Or(request.restriction, request.rule.Tree)), true
+		}
+		next.Steps, remaining = remaining.Slice(0, count), remaining.Slice(count, remaining.Count)
+		ruleeval.RunTasks(ruleeval.WithScope(ctx, current), s.Engine, published, &next)
+		whole.Parts = append(whole.Parts, next.Parts...)
+	}
+}
+
+// hasLegacyDeletions reports whether the document describes a step that was unstored margin milliseconds of event time ago.
+func hasLegacyDeletions(set *ruleset.Set, markers *recordingMarkers, margin int64) bool {
+	return slices.ContainsFunc(set.AllRules, func(member *ruleset.Rule) bool {
+		return len(member.Frozen) > 0 && member.FrozenThrough+member.StepInterval+margin > markers.getStoredTime(member.Name, markers.epoch.Number)
+	})
+}
+
+// expireLegacyDeletions empties the document, on one node, once no cached boundary needs it. The next epoch repeats it after an error.
+func (s *Service) expireLegacyDeletions(ctx context.Context, published topology.Published) {
+	current := s.GetInstalledRuleSet()
+	if !current.Set.HasDeletionRecords || s.CountPrecedingNodes() > 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, ruleeval.EvaluationTimeout)
+	defer cancel()
+	if markers, err := s.getMarkers(ctx, published); err == nil && !hasLegacyDeletions(current.Set, markers, storeInterval) {
+		encoded, _ := json.Marshal([]ruleset.DeletionRecord{{Epoch: markers.epoch.Number}}) // Integers always marshal.
+		_, _ = s.Config.Cluster.ReplaceDocument(ctx, ruleset.DeletionsDocumentKey, current.EncodedDeletions, encoded)
+	}
 }

@@ -1,7 +1,10 @@
 package ruleset
 
 import (
+	"encoding/binary"
 	"encoding/json"
+	"math"
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -13,6 +16,7 @@ import (
 	"panedb/internal/wire"
 )
 
+// DeletionsDocumentKey names the document that the deletions of release 7a90b46 write.
 const DeletionsDocumentKey = "rules-deletions"
 
 // DeletionRecord is an element of the deletions document, a JSON array.
@@ -25,11 +29,13 @@ type DeletionRecord struct {
 	// Pairs holds the PairSet of the deleted inputs.
 	Pairs       []byte `json:"pairs,omitempty"`
 	IsTruncated bool   `json:"isTruncated,omitempty"`
-	// Inputs holds the deleted samples that the rules with a RetainedThrough read, as EncodeRetainedSeries writes them.
+	// Inputs holds the deleted samples that the rules with a RetainedThrough read:
+	//
+	//	inputs = count (labels count timestampDelta:varint* value:8* histograms)*
 	Inputs []byte `json:"inputs,omitempty"`
 	// IsProvisional marks a record whose deletion has hidden nothing yet. Only an evaluation that spans its replacement reads its Inputs.
 	IsProvisional bool `json:"isProvisional,omitempty"`
-	// Rules is keyed by Rule.GetFrozenKey.
+	// Rules is keyed by Rule.getFrozenKey.
 	Rules map[string]FrozenSteps `json:"rules"`
 }
 
@@ -66,10 +72,10 @@ type RetainedSamples struct {
 
 func (f FrozenSteps) GetLastTime() int64 { return max(f.Through, f.DeletedThrough, f.RetainedThrough) }
 
-// GetFrozenKey is equal for rules that differ only in their query offset. They have equal points, so a deletion applies the latest of their times to all.
-func (r *Rule) GetFrozenKey() string { return r.PointsKey + "@" + strconv.FormatInt(r.LoadedAt, 10) }
+// getFrozenKey is equal for rules that differ only in their query offset. They have equal points, so a deletion applies the latest of their times to all.
+func (r *Rule) getFrozenKey() string { return r.PointsKey + "@" + strconv.FormatInt(r.LoadedAt, 10) }
 
-func DecodeDeletions(encoded []byte) (records []DeletionRecord, err error) {
+func decodeDeletions(encoded []byte) (records []DeletionRecord, err error) {
 	if len(encoded) > 0 {
 		err = json.Unmarshal(encoded, &records)
 	}
@@ -78,14 +84,14 @@ func DecodeDeletions(encoded []byte) (records []DeletionRecord, err error) {
 
 // applyDeletions sets Rule.Frozen and Rule.Retained from the encoded document, before the set is shared.
 func (s *Set) applyDeletions(encoded []byte) error {
-	records, err := DecodeDeletions(encoded)
+	records, err := decodeDeletions(encoded)
 	members := map[string][]*Rule{}
 	for _, member := range s.AllRules {
-		members[member.GetFrozenKey()] = append(members[member.GetFrozenKey()], member)
+		members[member.getFrozenKey()] = append(members[member.getFrozenKey()], member)
 	}
-	s.RetainingDeletionCount, s.ProvisionalRecords = CountRetainingDeletions(records), map[uint64]bool{}
+	s.ProvisionalRecords = map[uint64]bool{}
 	for _, record := range records {
-		s.DeletionEpoch = max(s.DeletionEpoch, record.Epoch)
+		s.DeletionEpoch, s.HasDeletionRecords = max(s.DeletionEpoch, record.Epoch), s.HasDeletionRecords || len(record.Rules) > 0
 		inputs, err := decodeRetainedSeries(record.Inputs)
 		if err != nil {
 			return err
@@ -112,17 +118,6 @@ func (s *Set) applyDeletions(encoded []byte) error {
 	return err
 }
 
-// NewProvisionalRecord returns a record with only the Inputs and each RetainedThrough of r.
-func (r *DeletionRecord) NewProvisionalRecord() DeletionRecord {
-	provisional := DeletionRecord{MinTime: r.MinTime, Inputs: r.Inputs, IsProvisional: true, Rules: map[string]FrozenSteps{}}
-	for key, steps := range r.Rules {
-		if steps.RetainedThrough != 0 {
-			provisional.Rules[key] = FrozenSteps{RetainedThrough: steps.RetainedThrough}
-		}
-	}
-	return provisional
-}
-
 func (f *FrozenRange) HasDeletedTime(time int64) bool {
 	return time >= f.MinTime && time <= f.DeletedThrough
 }
@@ -130,26 +125,6 @@ func (f *FrozenRange) HasDeletedTime(time int64) bool {
 // EndsBefore reports whether time is that of the first step of member after the frozen ones.
 func (f *FrozenRange) EndsBefore(member *Rule, time int64) bool {
 	return f.After < f.Through && time == member.Recorded.GetNextSampleTime(f.Through)
-}
-
-func EncodeRetainedSeries(series []summary.Series) []byte {
-	if len(series) == 0 {
-		return nil
-	}
-	var encoder wire.Encoder
-	encoder.Count(len(series))
-	for _, member := range series {
-		encoder.Labels(member.Labels)
-		encoder.Count(len(member.Timestamps))
-		var previous int64
-		for _, timestamp := range member.Timestamps {
-			encoder.Varint(timestamp - previous)
-			previous = timestamp
-		}
-		encoder.Float64s(member.Values)
-		partition.EncodeHistograms(&encoder, member.Histograms)
-	}
-	return encoder.Bytes
 }
 
 func decodeRetainedSeries(encoded []byte) ([]summary.Series, error) {
@@ -183,11 +158,42 @@ func (r *Rule) ListRetainedSamples(time int64) (retained []RetainedSamples) {
 	return retained
 }
 
-func CountRetainingDeletions(records []DeletionRecord) (count int) {
-	for _, record := range records {
-		if len(record.Inputs) > 0 {
-			count++
+const (
+	// groupCount is the number of bits in each half of a mask.
+	groupCount       = 32
+	encodedPairBytes = 12
+)
+
+// PairSet approximates a set of series by the hashes of their labels. An error only freezes one more series.
+type PairSet struct {
+	// Masks says which series have a label: the low bits by their index, and the high bits by that of the
+	// selector that deletes them. So labels of different series are told apart while either are few.
+	Masks map[uint32]uint64
+	// IsTruncated makes the set contain every series.
+	IsTruncated bool
+}
+
+func hashPair(name, value string) uint32 {
+	return uint32(xxh3.HashStringSeed(value, xxh3.HashString(name)))
+}
+
+// CanSelect reports whether any of selectors can match one of the series.
+func (p PairSet) CanSelect(selectors [][]*labels.Matcher) bool {
+	return slices.ContainsFunc(selectors, func(matchers []*labels.Matcher) bool {
+		mask := uint64(math.MaxUint64)
+		for _, m := range matchers {
+			if m.Type == labels.MatchEqual && m.Value != "" && !p.IsTruncated {
+				mask &= p.Masks[hashPair(m.Name, m.Value)]
+			}
 		}
+		return uint32(mask) != 0 && mask>>groupCount != 0
+	})
+}
+
+func decodePairSet(encoded []byte, isTruncated bool) PairSet {
+	decoded := PairSet{map[uint32]uint64{}, isTruncated}
+	for ; len(encoded) >= encodedPairBytes; encoded = encoded[encodedPairBytes:] {
+		decoded.Masks[binary.LittleEndian.Uint32(encoded)] = binary.LittleEndian.Uint64(encoded[4:])
 	}
-	return count
+	return decoded
 }

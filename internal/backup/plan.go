@@ -1,0 +1,135 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"panedb/internal/budget"
+	"panedb/internal/coordinator"
+	"panedb/internal/errid"
+	"panedb/internal/rules/recording"
+)
+
+// An import or a restore asks for a plan, checks its samples against it, begins, sends its pages, and finishes.
+
+var (
+	// ErrSourcesMerge reports two sources whose samples would become one series.
+	ErrSourcesMerge = errid.Define("import-sources-merge", errid.Invalid)
+	// ErrImportPremature reports a sample in recording.ImportPlan.Refused.
+	ErrImportPremature = errid.Define("import-premature", errid.Invalid)
+)
+
+// sourceKeyPrefix and the labels that an import has added name a document with the name of its source.
+const sourceKeyPrefix = "import-source/"
+
+// NewMergeError describes two sources that an import must not merge.
+func NewMergeError(first, second, reason string) error {
+	return ErrSourcesMerge.Errorf("the sources %s and %s would merge, because %s; import each with its own --external-label", first, second, reason)
+}
+
+// beginRequest is the body of beginPath. It has one field. The reply is a JSON boolean: whether a Restore is adopted.
+type beginRequest struct {
+	// Sources holds the names of an import's sources, by the labels that their series get.
+	Sources  map[string]string   `json:"sources,omitempty"`
+	Restore  *recording.Restore  `json:"restore,omitempty"`
+	Deletion *recording.Deletion `json:"deletion,omitempty"`
+}
+
+func (s *Service) serveBegin(w http.ResponseWriter, r *http.Request, _ *budget.Reservation) (_ []byte, err error) {
+	var request beginRequest
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, coordinator.MaxDocumentBytes)).Decode(&request); err != nil {
+		return nil, ErrInvalid.Errorf("read the request: %w", err)
+	}
+	isAdopted := false
+	switch {
+	case request.Restore != nil:
+		isAdopted, err = s.config.Rules.BeginRestore(r.Context(), *request.Restore)
+	case request.Deletion != nil:
+		err = s.config.Rules.RestoreDeletion(r.Context(), *request.Deletion)
+	default:
+		err = s.registerSources(r.Context(), request.Sources)
+	}
+	return strconv.AppendBool(nil, isAdopted), err
+}
+
+// registerSources fails if an earlier import has given the series of another source the same labels.
+func (s *Service) registerSources(ctx context.Context, sources map[string]string) error {
+	for _, added := range slices.Sorted(maps.Keys(sources)) {
+		for known, _ := s.config.Coordinator.GetDocument(sourceKeyPrefix + added); string(known) != sources[added]; known, _ = s.config.Coordinator.GetDocument(sourceKeyPrefix + added) {
+			if len(known) > 0 {
+				return NewMergeError(string(known)+", of an earlier import,", sources[added], "the series of both get the labels "+added)
+			}
+			isReplaced, err := s.config.Coordinator.ReplaceDocument(ctx, sourceKeyPrefix+added, nil, []byte(sources[added]))
+			if err == nil && !isReplaced {
+				_, err = s.config.Coordinator.SyncDocuments(ctx)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Service) serveFinish(r *http.Request) (any, error) {
+	var newestTime, skipsHistory, restoreID int64
+	err := parseIntegers(r.Form, map[string]*int64{"newest_time": &newestTime, "skips_history": &skipsHistory, "restore_id": &restoreID})
+	if err == nil && skipsHistory != 0 && newestTime > 0 {
+		err = s.config.Rules.SkipHistory(r.Context(), newestTime, newestTime)
+	}
+	if err == nil && restoreID != 0 {
+		err = s.config.Rules.FinishRestore(r.Context(), restoreID)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return nil, s.config.Coordinator.RaiseHistoryEnd(r.Context(), newestTime)
+}
+
+// fetchPlan fails at once for a wrong address or token.
+func (s *session) fetchPlan(ctx context.Context) (epoch epochInfo, plan recording.ImportPlan, err error) {
+	if epoch, err = s.openEpoch(ctx, map[string]int64{"min_watermark": 0}); err == nil && !epoch.PlansImports {
+		err = errors.New("the node runs an earlier release; pass the --url of an upgraded node, or run the command of that release")
+	}
+	if err == nil {
+		err = s.retry(ctx, func(ctx context.Context) error {
+			return s.client.Call(ctx, http.MethodPost, planPath, nil, &plan)
+		})
+	}
+	return epoch, plan, err
+}
+
+func (s *session) sendBegin(ctx context.Context, request beginRequest) (isAdopted bool, err error) {
+	body, _ := json.Marshal(request) // Strings, integers and their containers always marshal.
+	reply, err := s.send(ctx, http.MethodPost, beginPath, nil, body)
+	if err == nil {
+		err = json.Unmarshal(reply, &isAdopted)
+	}
+	return isAdopted, err
+}
+
+// sendFinish returns an epoch with every sample sent so far, whose watermark has reached
+// newestTime or, if that is earlier, the cluster's clock at the call.
+func (s *session) sendFinish(ctx context.Context, options restoreOptions, newestTime int64) (epoch epochInfo, err error) {
+	s.progress.StartStage("waiting for the watermark", 1)
+	wait := func(minWatermark int64) error {
+		return s.retry(ctx, func(ctx context.Context) (err error) {
+			epoch, err = s.openEpoch(ctx, map[string]int64{"min_watermark": minWatermark})
+			return err
+		})
+	}
+	if err := wait(0); err != nil {
+		return epoch, err
+	}
+	parameters := options.formatParameters()
+	parameters["newest_time"] = min(newestTime, epoch.Clock)
+	if _, err = s.send(ctx, http.MethodPost, finishPath, parameters, nil); err == nil && epoch.Watermark < parameters["newest_time"] {
+		err = wait(parameters["newest_time"])
+	}
+	return epoch, err
+}

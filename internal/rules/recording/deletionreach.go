@@ -1,0 +1,158 @@
+package recording
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/compiler"
+	"panedb/internal/rules/rewrite"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+// maxSearchDuration bounds isUnread. Its result only spares a deletion the wait, so heavy rules must not delay the reply.
+const maxSearchDuration = 5 * time.Second
+
+// deletionReach relates a deletion to the unstored steps. It follows from the selectors alone, so no new series invalidates it.
+type deletionReach struct {
+	// matcherSets is the selectors of the deletion without protectedMetrics, and pointSelectors their part for recorded names.
+	matcherSets, pointSelectors [][]*labels.Matcher
+	// minTime is the oldest time at which an unstored step can read or record a selected series.
+	minTime int64
+	// isNear is false if the deletion ends so long before minTime that no node's cached boundaries can matter.
+	isNear bool
+	// readers and recorders hold the rules with such a step through the deletion's watermark.
+	readers, recorders []*ruleset.Rule
+	// isRestoring reports that the cluster has no watermark yet, and so no stored step.
+	isRestoring bool
+}
+
+func (r deletionReach) hasAwaitedRules() bool {
+	return len(r.readers)+len(r.recorders) > 0 || r.isRestoring
+}
+
+func (r deletionReach) listAwaitedNames() (names []string) {
+	for _, member := range slices.Concat(r.readers, r.recorders) {
+		names = append(names, member.Name)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+func (s *Service) findReach(ctx context.Context, published topology.Published, deletion Deletion) (deletionReach, error) {
+	set := s.GetRuleSet()
+	matcherSets, err := compiler.Parser().ParseMetricSelectors(deletion.Selectors)
+	reach := deletionReach{matcherSets: excludeMarkers(set, matcherSets), minTime: math.MaxInt64, isRestoring: published.Watermark == 0}
+	if err != nil || reach.isRestoring {
+		return reach, err
+	}
+	isSelected := map[*ruleset.Rule]bool{}
+	for _, matchers := range reach.matcherSets {
+		var names []string
+		for _, member := range set.FindRecordingRules(matchers) {
+			isSelected[member], names = true, append(names, member.Name)
+		}
+		if len(names) > 0 {
+			reach.pointSelectors = append(reach.pointSelectors, append(slices.Clip(matchers), rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, names)))
+		}
+	}
+	for _, member := range set.AllRules {
+		isReader := member.IsRecording && len(intersectSelectors(member.Selectors, reach.matcherSets)) > 0
+		if !isReader && !isSelected[member] {
+			continue
+		}
+		boundary, err := s.GetBoundary(ctx, published, member)
+		if err != nil {
+			return reach, err
+		}
+		addRule := func(rules *[]*ruleset.Rule, minTime int64) {
+			if member.Recorded.GetNextSampleTime(boundary-maxStoreRange) != math.MaxInt64 {
+				reach.minTime = min(reach.minTime, minTime)
+			}
+			if minTime <= deletion.MaxTime && member.Recorded.GetNextSampleTime(boundary) <= deletion.Watermark {
+				*rules = append(*rules, member)
+			}
+		}
+		if isReader { // The step before the first decides its stale markers.
+			addRule(&reach.readers, member.ClampToLastStep(boundary)-member.StepInterval-member.GetMaxInputAge())
+		}
+		if isSelected[member] {
+			addRule(&reach.recorders, boundary+1)
+		}
+	}
+	reach.isNear = deletion.MaxTime >= reach.minTime-maxStoreRange
+	return reach, nil
+}
+
+// intersectSelectors returns the combinations of two lists of selectors, without those whose matchers contradict each other.
+func intersectSelectors(first, second [][]*labels.Matcher) (combined [][]*labels.Matcher) {
+	contradicts := func(matchers, others []*labels.Matcher) bool {
+		return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
+			return m.Type == labels.MatchEqual && !ruleset.CanSelectLabel(others, m.Name, m.Value)
+		})
+	}
+	for _, left := range first {
+		for _, right := range second {
+			if !contradicts(left, right) && !contradicts(right, left) {
+				combined = append(combined, slices.Concat(left, right))
+			}
+		}
+	}
+	return combined
+}
+
+// isUnread reports that no awaited rule of a deletion that has begun reads or records any of its series. After an error it reports false.
+func (s *Service) isUnread(ctx context.Context, published topology.Published, deletion Deletion, reach deletionReach) bool {
+	ctx, cancel := context.WithTimeout(ctx, maxSearchDuration)
+	defer cancel()
+	selection := summary.Selection{MatcherSets: reach.matcherSets, MinTime: max(deletion.MinTime, deletion.PendingFrom), MaxTime: min(deletion.MaxTime, deletion.Watermark)}
+	names, err := s.Config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, selection)
+	if err != nil || reach.isRestoring {
+		return false
+	}
+	for _, member := range reach.readers {
+		inputs := selection
+		inputs.Limit, inputs.MatcherSets = 1, slices.DeleteFunc(intersectSelectors(member.Selectors, reach.matcherSets), func(matchers []*labels.Matcher) bool {
+			return !rewrite.IsWildcard(matchers) && !slices.Contains(names, compiler.FindMetricName(matchers))
+		})
+		if len(inputs.MatcherSets) == 0 {
+			continue
+		} else if listed, err := s.Config.Summaries.ListSeries(ctx, published.Epoch, inputs); err != nil || len(listed) > 0 {
+			return false
+		}
+	}
+	// An earlier deletion can still add points, as under absent or topk.
+	isEarlier := func(other Deletion) bool { return other.Watermark < deletion.Watermark && other.ID != deletion.ID }
+	if len(reach.recorders) > 0 && slices.ContainsFunc(s.deletions.getValue().Pending, isEarlier) {
+		return false
+	}
+	selection.MatcherSets = reach.pointSelectors
+	points, err := s.readUnstoredPoints(ctx, published, s.GetRuleSet(), selection)
+	return err == nil && len(points) == 0
+}
+
+// protectedMetrics are the markers of the recording rules, and those of the alert rules that they wait for.
+var protectedMetrics = slices.Concat(markerMetrics, []string{ruleeval.EvaluatedMetric, ruleeval.DeferredMetric, ruleeval.DeliveredMetric})
+
+// excludeMarkers returns the selectors of a deletion without protectedMetrics. Without those, stored steps
+// would be computed again, and deleted points would return.
+func excludeMarkers(set *ruleset.Set, matcherSets [][]*labels.Matcher) [][]*labels.Matcher {
+	restricted := slices.Clone(matcherSets)
+	for i, matchers := range matcherSets {
+		canSelect := func(name string) bool {
+			return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
+				return m.Name != ruleeval.RuleLabel && !m.Matches(ruleeval.NewMarker(name, "", 0, 0).Labels.Get(m.Name))
+			})
+		}
+		if len(set.Recordings) > 0 && slices.ContainsFunc(protectedMetrics, canSelect) {
+			restricted[i] = append(slices.Clone(matchers), rewrite.NewSetMatcher(labels.MatchNotRegexp, model.MetricNameLabel, protectedMetrics))
+		}
+	}
+	return restricted
+}

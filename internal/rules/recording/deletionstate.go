@@ -1,0 +1,158 @@
+package recording
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/topology"
+)
+
+// The steps through the watermark of a deletion read its samples, and later steps do not, as in Prometheus. An
+// unstored point exists only as its expression, so those samples stay until the first are stored, and the
+// others are not stored until the samples are gone. Any node can take a deletion through its states:
+//
+//	committed -> HasBegun (every partition has selected its samples) -> IsDue -> applied
+
+const (
+	deletionsKey = "pending-deletions"
+	// maxPendingDeletions and maxPendingBytes, of their selectors, bound the document.
+	maxPendingDeletions = 128
+	maxPendingBytes     = 2 << 20
+	// maxHoldDuration bounds, in milliseconds, how long a deletion keeps settled steps unstored. It can wait for a rule that never succeeds.
+	maxHoldDuration = 2 * maxStoreRange
+	// resultLifetime is how long, in milliseconds, a repeated call gets the result of an applied deletion.
+	resultLifetime = 900_000
+)
+
+// Deletion selects the samples from MinTime to MaxTime, inclusive, that were saved before it began. Backups hold it as JSON.
+type Deletion struct {
+	ID        uint64   `json:"id"`
+	Selectors []string `json:"selectors"`
+	MinTime   int64    `json:"minTime"`
+	MaxTime   int64    `json:"maxTime"`
+	// The samples before PendingFrom are removed when it begins.
+	PendingFrom int64 `json:"pendingFrom"`
+	// Watermark can rise until HasBegun, unless IsRestored.
+	Watermark  int64 `json:"watermark"`
+	HasBegun   bool  `json:"hasBegun,omitempty"`
+	IsDue      bool  `json:"isDue,omitempty"`
+	IsRestored bool  `json:"isRestored,omitempty"`
+	// HeldUntil is the clock from which later steps are stored although it is pending. It is 0 until its own steps can be stored.
+	HeldUntil int64 `json:"heldUntil,omitempty"`
+}
+
+// isInTransit reports that only some partitions may have applied its last command.
+func (d Deletion) isInTransit() bool { return !d.HasBegun || d.IsDue }
+
+// getKey is equal for a call and its repetitions.
+func (d Deletion) getKey() string {
+	return fmt.Sprintf("%x", xxh3.HashString128(fmt.Sprintf("%q %d %d", d.Selectors, d.MinTime, d.MaxTime)).Bytes())
+}
+
+// deletionState is the document deletionsKey. It needs topology.ClusterVersion3.
+type deletionState struct {
+	// Pending ascends by ID.
+	Pending []Deletion `json:"pending,omitempty"`
+	LastID  uint64     `json:"lastId"`
+	// Results holds, by Deletion.getKey, the clock at which deletions were applied that no call has reported yet.
+	Results map[string]int64 `json:"results,omitempty"`
+	// The steps after the boundaries of an epoch before BoundaryEpoch may have lost their inputs.
+	BoundaryEpoch uint64 `json:"boundaryEpoch"`
+	// Epochs before AppliedEpoch may show the samples of a deletion that is no longer pending, or lack those of a finished restore.
+	AppliedEpoch uint64 `json:"appliedEpoch"`
+}
+
+func (s *deletionState) findPending(key string) *Deletion {
+	for i := range s.Pending {
+		if s.Pending[i].getKey() == key {
+			return &s.Pending[i]
+		}
+	}
+	return nil
+}
+
+func (s *deletionState) hasResult(key string, now int64) bool {
+	appliedAt, found := s.Results[key]
+	return found && now < appliedAt+resultLifetime
+}
+
+// addDeletion commits added, whose PendingFrom follows from the boundaries of an epoch, unless it repeats a known deletion.
+func (s *deletionState) addDeletion(added Deletion, epochNumber uint64, now int64) error {
+	if joined := s.findPending(added.getKey()); joined != nil {
+		joined.IsDue = joined.IsDue || added.IsDue
+	} else if !s.hasResult(added.getKey(), now) {
+		// Epoch numbers also rise if a forced recovery loses LastID.
+		s.LastID, s.BoundaryEpoch = max(s.LastID+1, epochNumber), max(s.BoundaryEpoch, epochNumber)
+		added.ID = s.LastID
+		s.Pending = append(s.Pending, added)
+	}
+	if added.IsDue {
+		s.BoundaryEpoch = max(s.BoundaryEpoch, epochNumber)
+	}
+	size := 0
+	for _, pending := range s.Pending {
+		size += len(strings.Join(pending.Selectors, ""))
+	}
+	if len(s.Pending) == 1 && size > maxPendingBytes {
+		return errDeletionTooLarge.Errorf("the selectors of the deletion have %d bytes, the limit is %d; divide them among several calls", size, maxPendingBytes)
+	} else if len(s.Pending) > maxPendingDeletions || size > maxPendingBytes {
+		return ErrDeletionPending.Errorf("nothing is deleted: %d deletions are pending, and the limits are %d and %d bytes of selectors; retry later", len(s.Pending)-1, maxPendingDeletions, maxPendingBytes)
+	}
+	return nil
+}
+
+// deletionProgress is what one node has done for the pending deletions, by their IDs.
+type deletionProgress struct {
+	begun, storable, due, applied []uint64
+	// epoch shows the effects of all.
+	epoch topology.Epoch
+}
+
+// addProgress moves no deletion back, since other nodes can have gone further.
+func (s *deletionState) addProgress(progress deletionProgress, now int64) {
+	results := map[string]int64{}
+	for key, appliedAt := range s.Results {
+		if s.hasResult(key, now) {
+			results[key] = appliedAt
+		}
+	}
+	for i := range s.Pending {
+		pending := &s.Pending[i]
+		if !pending.HasBegun && slices.Contains(progress.begun, pending.ID) {
+			if pending.HasBegun = true; !pending.IsRestored {
+				pending.Watermark = progress.epoch.Watermark
+			}
+		}
+		if pending.HeldUntil == 0 && slices.Contains(progress.storable, pending.ID) {
+			pending.HeldUntil = now + maxHoldDuration
+		}
+		isApplied := slices.Contains(progress.applied, pending.ID)
+		if isApplied || slices.Contains(progress.due, pending.ID) {
+			pending.IsDue, s.BoundaryEpoch = true, max(s.BoundaryEpoch, progress.epoch.Number)
+		}
+		if isApplied {
+			results[pending.getKey()], s.AppliedEpoch = now, max(s.AppliedEpoch, progress.epoch.Number)
+		}
+	}
+	s.Results, s.Pending = results, slices.DeleteFunc(s.Pending, func(pending Deletion) bool { return slices.Contains(progress.applied, pending.ID) })
+}
+
+// getStoreLimit returns the time through which points that are computed at an epoch may be stored.
+func (s *deletionState) getStoreLimit(epochNumber uint64, now int64) int64 {
+	limit := int64(math.MaxInt64)
+	for _, pending := range s.Pending {
+		if pending.IsDue {
+			return 0
+		} else if pending.HeldUntil == 0 || now < pending.HeldUntil {
+			limit = min(limit, pending.Watermark)
+		}
+	}
+	if epochNumber < s.AppliedEpoch {
+		return 0
+	}
+	return limit
+}

@@ -1,0 +1,157 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/cell"
+	"panedb/internal/ingest"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+// SampleRange selects the samples from MinTime to MaxTime, inclusive, that match any of Selectors.
+type SampleRange struct {
+	Selectors []string `json:"selectors"`
+	MinTime   int64    `json:"minTime"`
+	MaxTime   int64    `json:"maxTime"`
+	// Reason says why a range of ImportPlan.Refused is refused, and for how long.
+	Reason string `json:"reason,omitempty"`
+}
+
+// ImportPlan orders an import or a restore with the other changes of recorded points. It holds for the whole run.
+type ImportPlan struct {
+	// SkipsHistory reports that no sender has written yet, so that the run calls SkipHistory.
+	SkipsHistory bool `json:"skipsHistory"`
+	// The run must not start if it has a sample in Refused.
+	Refused []SampleRange `json:"refused"`
+}
+
+// PlanImport precedes an import or a restore.
+func (s *Service) PlanImport(ctx context.Context) (plan ImportPlan, err error) {
+	deletions, published, err := s.deletions.syncValue(ctx)
+	if err != nil || published.Watermark == 0 {
+		return ImportPlan{SkipsHistory: true}, err
+	}
+	for _, pending := range deletions.Pending {
+		if !pending.IsRestored {
+			plan.Refused = append(plan.Refused, SampleRange{
+				pending.Selectors, max(pending.MinTime, pending.PendingFrom), pending.MaxTime, "a pending deletion could remove it; repeat that deletion until it gets 204",
+			})
+		}
+	}
+	set := s.GetRuleSet()
+	if set.Start.AlertSince == 0 {
+		return plan, nil
+	}
+	hasSenders, err := s.hasSenderSamples(ctx, published, set)
+	plan.SkipsHistory = !hasSenders
+	for i := 0; err == nil && hasSenders && i < len(set.RecordedNames); i++ {
+		var boundary int64
+		name := set.RecordedNames[i]
+		if boundary, err = s.getOldestBoundary(ctx, published, set.Recordings[name]); boundary < set.Start.AlertSince {
+			plan.Refused = append(plan.Refused, SampleRange{
+				[]string{ruleset.FormatSelector([]*labels.Matcher{ruleset.NewNameMatcher(name)})}, max(boundary, set.Start.RecordingSince) + 1, set.Start.AlertSince,
+				"the cluster's rules would record those times too; run the command again once they are stored, when the watermark has reached " +
+					formatTime(set.Start.AlertSince+published.GetLateness()+storeInterval),
+			})
+		}
+	}
+	return plan, err
+}
+
+// hasSenderSamples reports whether the cluster knows a producer, or any sample after the imported history is not the output of a rule.
+func (s *Service) hasSenderSamples(ctx context.Context, published topology.Published, set *ruleset.Set) (bool, error) {
+	historyEnd := max(set.Start.RecordingSince, set.Start.RestoredThrough)
+	if published.Producers > 0 || historyEnd >= published.Watermark {
+		return published.Producers > 0, nil
+	}
+	names, err := s.Config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, summary.Selection{MinTime: historyEnd + 1, MaxTime: published.Watermark})
+	return slices.ContainsFunc(names, func(name string) bool {
+		return set.Recordings[name] == nil && !IsStateMetric(name) && !IsAlertMetric(name)
+	}), err
+}
+
+// SkipHistory precedes each write of imported samples, the newest of which is at newestTime. historyEnd is the time through
+// which their source has evaluated its rules, or 0 while that is unknown. A historyEnd that is ahead of the clock counts as now.
+func (s *Service) SkipHistory(ctx context.Context, historyEnd, newestTime int64) error {
+	return s.updateStart(ctx, func(published topology.Published, start *ruleset.StartDocument) error {
+		return s.moveStart(ctx, published, start, historyEnd, newestTime)
+	})
+}
+
+// updateStart does nothing in a cluster that did not begin with an import or a restore.
+func (s *Service) updateStart(ctx context.Context, change func(topology.Published, *ruleset.StartDocument) error) error {
+	s.startMutex.Lock()
+	defer s.startMutex.Unlock()
+	published, err := s.Config.Cluster.WaitPublished(ctx, 0)
+	if err != nil || published.Watermark != 0 && s.start.getValue().AlertSince == 0 {
+		return err
+	}
+	return s.start.updateValue(ctx, func(start *ruleset.StartDocument) error { return change(published, start) })
+}
+
+// moveStart, in a cluster without a watermark, starts the alert rules now, and the recording rules after historyEnd or as if
+// they were loaded now. A later import moves that start past its own samples, as far as those precede the first import.
+func (s *Service) moveStart(ctx context.Context, published topology.Published, start *ruleset.StartDocument, historyEnd, newestTime int64) error {
+	if now := s.getNow(); published.Watermark == 0 {
+		if start.AlertSince == 0 || historyEnd != 0 && historyEnd != start.RecordingSince {
+			*start = ruleset.StartDocument{RecordingSince: min(cmp.Or(historyEnd, now-ruleset.InitialHistory), now), AlertSince: now}
+		}
+		return nil
+	}
+	// The alignment bounds the number of changes, each of which makes every node compile the rules.
+	since := min(cmp.Or(historyEnd, cell.AlignDown(newestTime-1, storeInterval)+storeInterval), start.AlertSince)
+	if since <= start.RecordingSince || historyEnd == 0 && newestTime <= start.RecordingSince {
+		return nil
+	}
+	if err := s.storeAdoptedPoints(published, start.GetAdoptedWatermark()); err != nil {
+		return err
+	}
+	start.RecordingSince, start.Names, start.IsAdopted = since, nil, false
+	return nil
+}
+
+// storeAdoptedPoints keeps the points of a restored backup when the start of the rules moves past them.
+// It outlives its request, since a retry would begin again.
+func (s *Service) storeAdoptedPoints(published topology.Published, through int64) error {
+	err := s.visitPointsThrough(s.Context, published, through, func(points []summary.Series) error {
+		return s.savePoints(s.Context, points, true, func() error { return nil })
+	})
+	if errors.Is(err, ErrPointsOmitted) { // No query has returned those.
+		return nil
+	}
+	return err
+}
+
+// MarkImportedSamples precedes the write of samples. No search would find those under a
+// recorded name at times that are checked already, and so they would count as the rules' own.
+func (s *Service) MarkImportedSamples(ctx context.Context, samples []ingest.Sample) error {
+	set := s.GetRuleSet()
+	published, err := s.Config.Cluster.WaitPublished(ctx, 0)
+	if err != nil || published.Watermark == 0 || len(set.Recordings) == 0 {
+		return err
+	}
+	markers, err := s.getMarkers(ctx, published)
+	var added []ingest.Sample
+	for _, sample := range samples {
+		name := sample.Labels.Get(model.MetricNameLabel)
+		if err != nil || set.Recordings[name] == nil {
+			continue
+		}
+		boundary := markers.getStoredTime(name, math.MaxUint64)
+		isNew := len(added) == 0 || added[len(added)-1].Labels.Get(ruleeval.RuleLabel) != name
+		if isNew && sample.Timestamp > boundary-topology.LookbackDelta && sample.Timestamp <= boundary && markers.irregularTimes[name] < boundary {
+			added = append(added, ruleeval.NewMarker(checkedMetric, name, boundary-1, float64(boundary))) // No search ends off the pane grid.
+		}
+	}
+	return cmp.Or(err, s.SaveSamples(ctx, added))
+}

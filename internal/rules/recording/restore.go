@@ -1,0 +1,195 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/compiler"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/topology"
+)
+
+const (
+	restoresKey = "restores"
+	// leaseDuration is how long, in milliseconds, a restore counts as running after its last request. It exceeds the retries of the command.
+	leaseDuration   = 600_000
+	renewalInterval = 60_000
+)
+
+// restoreLeases is the document restoresKey, by Restore.ID. It holds the restores that have inputs of
+// unstored steps. No step is stored while one runs. It needs topology.ClusterVersion3.
+type restoreLeases map[int64]restoreLease
+
+type restoreLease struct {
+	RenewedAt  int64 `json:"renewedAt"`
+	NewestTime int64 `json:"newestTime"`
+}
+
+// hasLease reports whether a restore with a sample after minTime is running.
+func (l restoreLeases) hasLease(now, minTime int64) bool {
+	for _, lease := range l {
+		if now < lease.RenewedAt+leaseDuration && lease.NewestTime > minTime {
+			return true
+		}
+	}
+	return false
+}
+
+// IsRestoring reports whether the steps of the lateness window may lack samples that a running restore has yet to send.
+func (s *Service) IsRestoring() bool {
+	return s.restores.getValue().hasLease(s.getNow(), s.Config.Cluster.GuessEpoch().GetSettledTime()-topology.LookbackDelta)
+}
+
+// Restore describes one run of a restore.
+type Restore struct {
+	// ID is equal for the runs of one backup.
+	ID int64 `json:"id"`
+	// HistoryEnd is the time through which the source has evaluated its rules. NewestTime is the backup's newest timestamp.
+	HistoryEnd int64 `json:"historyEnd"`
+	NewestTime int64 `json:"newestTime"`
+	// SkipsHistory is that of the run's ImportPlan.
+	SkipsHistory bool        `json:"skipsHistory"`
+	Source       BackupState `json:"source"`
+}
+
+// BeginRestore precedes the first write of a restore. If isAdopted, the cluster computes the unstored points of the
+// source itself. The restore then omits those, and calls RestoreDeletion for each of the source's pending deletions.
+func (s *Service) BeginRestore(ctx context.Context, restore Restore) (isAdopted bool, err error) {
+	if restore.SkipsHistory {
+		err = s.updateStart(ctx, func(published topology.Published, start *ruleset.StartDocument) error {
+			err := s.moveStart(ctx, published, start, restore.HistoryEnd, 0)
+			if start.RestoredThrough = max(start.RestoredThrough, restore.NewestTime); published.Watermark == 0 && s.hasVersion3() {
+				isAdopted = len(restore.Source.Definitions) > 0 && start.RecordingSince == restore.HistoryEnd
+				if start.Names, start.IsAdopted = nil, isAdopted; isAdopted || len(restore.Source.Definitions) == 0 {
+					start.Names = restore.Source.Names
+				}
+			}
+			return err
+		})
+	}
+	if err == nil && isAdopted {
+		err = s.AdoptRules(ctx, restore.Source.RecordingRules, restore.HistoryEnd, s.GetClusterTime())
+	}
+	if err == nil && s.hasVersion3() {
+		err = s.acquireLease(ctx, restore)
+	}
+	return isAdopted, err
+}
+
+func (s *Service) acquireLease(ctx context.Context, restore Restore) error {
+	published, err := s.Config.Cluster.SyncDocuments(ctx)
+	oldestUnstored := published.GetSettledTime()
+	for _, recorded := range s.GetRuleSet().Recordings {
+		if err == nil && published.Watermark != 0 {
+			var boundary int64
+			boundary, err = s.getOldestBoundary(ctx, published, recorded)
+			oldestUnstored = min(oldestUnstored, boundary)
+		}
+	}
+	if err != nil || restore.NewestTime+topology.LookbackDelta <= oldestUnstored {
+		return err
+	}
+	err = s.restores.updateValue(ctx, func(leases *restoreLeases) error {
+		next := restoreLeases{restore.ID: {s.getNow(), restore.NewestTime}}
+		for id, lease := range *leases {
+			if id != restore.ID && s.getNow() < lease.RenewedAt+ruleset.MaxBacklog {
+				next[id] = lease
+			}
+		}
+		*leases = next
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.Appender.FenceWrites(ctx)
+}
+
+// RenewRestore precedes each write of a restore.
+func (s *Service) RenewRestore(ctx context.Context, id int64) error {
+	if len(*s.restores.getValue()) == 0 {
+		return nil
+	}
+	return s.restores.updateValue(ctx, func(leases *restoreLeases) error {
+		if lease, found := (*leases)[id]; found && s.getNow() >= lease.RenewedAt+renewalInterval {
+			(*leases)[id] = restoreLease{s.getNow(), lease.NewestTime}
+		}
+		return nil
+	})
+}
+
+// FinishRestore follows the last write of a restore.
+func (s *Service) FinishRestore(ctx context.Context, id int64) error {
+	leases, published, err := s.restores.syncValue(ctx)
+	if _, found := (*leases)[id]; err != nil || !found {
+		return err
+	}
+	// A node can learn of the end before it has an epoch with all restored samples.
+	err = s.deletions.updateValue(ctx, func(next *deletionState) error {
+		next.AppliedEpoch = max(next.AppliedEpoch, published.Number)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.restores.updateValue(ctx, func(leases *restoreLeases) error {
+		delete(*leases, id)
+		return nil
+	})
+}
+
+// RestoreDeletion makes a deletion of an adopted backup pending, for the samples that are restored so far.
+func (s *Service) RestoreDeletion(ctx context.Context, restored Deletion) error {
+	if _, err := compiler.Parser().ParseMetricSelectors(restored.Selectors); err != nil || !s.GetRuleSet().Start.IsAdopted {
+		return cmp.Or(err, errors.New("the cluster has adopted no backup"))
+	}
+	published, err := s.Config.Cluster.SyncDocuments(ctx)
+	if restored.HasBegun, restored.IsRestored, restored.HeldUntil = false, true, 0; err == nil {
+		err = s.deletions.updateValue(ctx, func(next *deletionState) error { return next.addDeletion(restored, published.Number, s.getNow()) })
+	}
+	for err == nil && slices.ContainsFunc(s.deletions.getValue().Pending, Deletion.isInTransit) {
+		_, err = s.advanceDeletions(ctx)
+	}
+	return err
+}
+
+// RefreshBoundaries makes NewComputedFilter see the boundaries of a new epoch. Cached markers can be a pane old.
+func (s *Service) RefreshBoundaries(ctx context.Context) error {
+	published, err := s.Config.Cluster.WaitEpoch(ctx, 0)
+	if err == nil && published.Watermark != 0 && len(s.GetRuleSet().Recordings) > 0 {
+		_, err = s.readMarkers(ctx, published)
+	}
+	return err
+}
+
+// NewComputedFilter returns a function that reports whether the rules have yet to store the step of a series at a time.
+func (s *Service) NewComputedFilter(ctx context.Context, series labels.Labels) (isComputed func(time int64) bool, err error) {
+	ranges := map[*ruleset.Rule]ruleset.TimeRange{}
+	published, err := s.Config.Cluster.WaitPublished(ctx, 0)
+	if recorded := s.GetRuleSet().Recordings[series.Get(model.MetricNameLabel)]; err == nil && recorded != nil {
+		for _, member := range recorded.Rules {
+			unstored := ruleset.TimeRange{After: member.Since, Through: cmp.Or(member.Recorded.EndTime, ruleset.AllTimes.Through)}
+			if published.Watermark != 0 {
+				if unstored.After, err = s.GetBoundary(ctx, published, member); err != nil {
+					return nil, err
+				}
+			}
+			if unstored.After != 0 && member.HasRecorded(series) {
+				ranges[member] = unstored
+			}
+		}
+	}
+	return func(time int64) bool {
+		for member, unstored := range ranges {
+			if time > unstored.After && time <= unstored.Through && !isFrozen(member, series, time) {
+				return true
+			}
+		}
+		return false
+	}, err
+}
