@@ -51,6 +51,9 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 	}
 	a.appendFloatsBefore(len(a.outcomes))
 	a.confirmDeltas()
+	if isImport && r.hasVersion3 {
+		a.observeArchivedValues()
+	}
 }
 
 func (a *appender) appendFloatsBefore(end int) {

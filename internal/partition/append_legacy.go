@@ -10,8 +10,8 @@ import (
 func (a *appender) prepareLegacyWrite() {
 	r, write := a.replica, a.write
 	for index := 0; index < len(write.senders) && !r.pairs.IsStarted(); index++ {
-		var sample pair.Sample
-		if a.loadSample(&sample, index); sample.Sender != 0 && sample.Series != store.NoSeries {
+		sample := pair.Sample{Producer: a.producers[index]}
+		if a.write.loadSample(&sample, index); sample.Sender != 0 && sample.Series != store.NoSeries {
 			a.outcomes[index] = outcomesByVerdict[r.pairs.ElectLegacy(&sample, write.kind == kindLegacyDoublingPairWrite)]
 		}
 	}
@@ -30,8 +30,8 @@ func (a *appender) prepareLegacyWrite() {
 }
 
 func (a *appender) resolveContest(index int) {
-	var sample pair.Sample
-	a.loadSample(&sample, index)
+	sample := pair.Sample{Producer: a.producers[index]}
+	a.write.loadSample(&sample, index)
 	a.appendFloatsBefore(index)
 	a.outcomes[index] = outcomesByVerdict[a.replica.pairs.ResolveContest(&sample, a.write.kind == kindLegacyDoublingPairWrite)]
 }

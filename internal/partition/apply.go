@@ -45,6 +45,8 @@ const maxCombinedBytes = 16 << 10
 // an error. A batch that mixes hosts gives each partition a few samples, so consecutive writes are
 // combined to overlap their cache misses.
 func (r *Replica) Apply(index uint64, commands [][]byte, results []any) {
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
 	for len(commands) > 0 {
 		count := countCombinableCommands(commands)
 		if err := r.applyUnlessFailed(index, commands[:count], results); err != nil {
@@ -83,7 +85,7 @@ func (r *Replica) applyUnlessFailed(index uint64, commands [][]byte, results []a
 		return err
 	}
 	err := r.applyCommands(commands, results)
-	r.chargeDeltas(r.deltas.GetSizeBytes())
+	r.chargeMemory()
 	if err == nil {
 		err = r.store.Err()
 	} else {

@@ -57,16 +57,20 @@ type writeOptions byte
 const (
 	holdsSenders writeOptions = 1 << iota
 	holdsInstruments
+	holdsRestoredSenders
 	replicaDeltasShift = 6
 )
 
-func newWriteOptions(senders []SenderID, instruments []uint64, replicaDeltas topology.ReplicaDeltas) writeOptions {
+func newWriteOptions(senders []SenderID, instruments []uint64, replicaDeltas topology.ReplicaDeltas, isRestore bool) writeOptions {
 	options := writeOptions(replicaDeltas) << replicaDeltasShift
 	if len(senders) > 0 {
 		options |= holdsSenders
 	}
 	if len(instruments) > 0 {
 		options |= holdsInstruments
+	}
+	if isRestore {
+		options |= holdsRestoredSenders
 	}
 	return options
 }
@@ -90,6 +94,7 @@ type writeCommand struct {
 	deltas        []DeltaTag // likewise
 	instruments   []uint64   // likewise
 	replicaDeltas topology.ReplicaDeltas
+	isRestore     bool
 }
 
 func (w *writeCommand) appendTo(buffer []byte) []byte {
@@ -102,7 +107,7 @@ func (w *writeCommand) appendTo(buffer []byte) []byte {
 	encoder := appendCommandHeader(buffer, kind)
 	encoder.Byte(byte(addDeltaFlag(w.flags, w.deltas)))
 	if kind == kindWrite3 {
-		encoder.Byte(byte(newWriteOptions(w.senders, w.instruments, w.replicaDeltas)))
+		encoder.Byte(byte(newWriteOptions(w.senders, w.instruments, w.replicaDeltas, w.isRestore)))
 	}
 	encodeKeys(encoder, w.keys)
 	encoder.Count(len(w.values))
@@ -136,7 +141,7 @@ func (w *writeCommand) decode(decoder *wire.Decoder, kind byte) {
 	if (kind == kindWrite3) != (w.flags&UsesVersion3 != 0) {
 		decoder.Failf("flags %#x in a write of kind %d", w.flags, kind)
 	}
-	w.replicaDeltas, w.keys = options.getReplicaDeltas(), decodeKeys(decoder)
+	w.replicaDeltas, w.isRestore, w.keys = options.getReplicaDeltas(), options&holdsRestoredSenders != 0, decodeKeys(decoder)
 	start, count := len(w.values), decodeValueCount(decoder)
 	w.values = slices.Grow(w.values, count)[:start+count]
 	w.timestamps = slices.Grow(w.timestamps, count)[:start+count]

@@ -37,7 +37,9 @@ func (r *Replica) applyDeletion(decoder *wire.Decoder) (hasMatches bool) {
 
 func (r *Replica) deleteSamples(matcherSets [][]*labels.Matcher, minTime, maxTime int64) (hasMatches bool) {
 	if hasMatches = r.store.DeleteSeries(matcherSets, minTime, maxTime); hasMatches {
-		r.observeDeletion(r.store.MatchSeries(matcherSets), maxTime)
+		ids := r.store.MatchSeries(matcherSets)
+		r.pairs.DeleteHeldValues(ids, minTime, maxTime)
+		r.observeDeletion(ids, maxTime)
 	}
 	return hasMatches
 }

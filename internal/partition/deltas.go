@@ -94,14 +94,6 @@ func (r *Replica) expireDeltas(previousWatermark, watermark, oldestTime int64) {
 	}
 }
 
-// chargeDeltas sets the replica's part of Set.deltaMemory. Only apply, open and Close call it.
-func (r *Replica) chargeDeltas(sizeBytes int) {
-	if difference := int64(sizeBytes) - r.deltaBytes.Load(); difference != 0 {
-		r.deltaBytes.Add(difference)
-		r.set.deltaMemory.Add(difference)
-	}
-}
-
 // CheckDeltaCapacity returns an error if a write has deltas, and the identities of
 // earlier ones have filled their memory. The write is command or, if that is empty, samples.
 func (r *Replica) CheckDeltaCapacity(command []byte, samples *Samples) error {
@@ -113,11 +105,11 @@ func (r *Replica) CheckDeltaCapacity(command []byte, samples *Samples) error {
 		return nil
 	}
 	usedBytes, maxBytes := r.set.deltaMemory.GetUsedBytes(), r.set.config.Memory.GetLimit()/100*deltaSharePercent
-	if usedBytes <= maxBytes && r.deltaBytes.Load() <= maxPartitionDeltaBytes {
+	if usedBytes <= maxBytes && r.deltaCharge.sizeBytes.Load() <= maxPartitionDeltaBytes {
 		return nil
 	}
 	return replica.ErrOverloaded.Errorf("the OTLP deltas of the lateness window take %d of at most %d bytes on this node, and %d of at most %d in partition %d; "+
-		"retry later, export less often, raise --memory-limit or lower --max-lateness", usedBytes, maxBytes, r.deltaBytes.Load(), maxPartitionDeltaBytes, r.id)
+		"retry later, export less often, raise --memory-limit or lower --max-lateness", usedBytes, maxBytes, r.deltaCharge.sizeBytes.Load(), maxPartitionDeltaBytes, r.id)
 }
 
 // deltaSection is the manifestSection of Replica.deltas.

@@ -34,12 +34,14 @@ const (
 	// The sections below are those of topology.ClusterVersion3.
 
 	sectionInstruments
+	sectionSenders3
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
 	return map[sectionID]manifestSection{
 		sectionDeletionCount: &r.deletions,
 		sectionSenders:       pairSection{r},
+		sectionSenders3:      pairSection3{r},
 		sectionAlertState:    &r.alerts,
 		sectionRegistries:    &r.registries,
 		sectionDeltas:        deltaSection{r},

@@ -41,6 +41,7 @@ type pairTest struct {
 	// The series has the instance label and the time origin of its number.
 	seriesNumber, watermarkOffset int64
 	replicaDeltas                 topology.ReplicaDeltas
+	isRestore                     bool
 }
 
 // pairSpan separates the series of a pairTest in time.
@@ -67,7 +68,7 @@ func (p *pairTest) applyWrite(flags store.Flags, list ...delivery) WriteResult {
 		converted, senders = append(converted, sample), append(senders, sent.sender)
 	}
 	samples := newSamples(flags|UsesVersion3, converted...)
-	samples.ReplicaDeltas = p.replicaDeltas
+	samples.ReplicaDeltas, samples.IsRestore = p.replicaDeltas, p.isRestore && flags&FromArchive != 0
 	if list[0].delta != 0 {
 		for _, sent := range list {
 			samples.Deltas = append(samples.Deltas, sent.delta)

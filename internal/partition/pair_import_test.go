@@ -1,10 +1,12 @@
 package partition
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/partition/pair"
 	"panedb/internal/store"
 )
 
@@ -64,5 +66,44 @@ func TestRestoredDuplicateAheadOfTheWatermarkCountsAsProgress(t *testing.T) {
 			require.Nil(t, applyCommand(local, encoder.Encode(&samples, encoder.FindNewSeries(local, &samples))))
 		}
 		require.Equal(t, test.expectedProducers, local.producers.CountProducers(), "%v", test.sample)
+	}
+}
+
+// The live sender delivers a part of its scrapes before those of the other are restored or imported, and the rest afterwards.
+func TestBacklogDoesNotDoubleArchivedScrapesOfAnotherSender(t *testing.T) {
+	const interval = 10_000
+	p := newPairTest(t)
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 15))
+		p.isRestore = seed%3 != 0
+		p.advanceWatermark(0)
+		start, earlyCount := random.Int64N(12), []int{0, 2 + random.IntN(23)}[random.IntN(2)]
+		archived := listScrapes([]SenderID{1, 1, pair.SeveralSenders}[seed%3], interval, 0, start, 20)
+		live := listScrapes(2, interval, 1+random.Int64N(interval-1), 5, 30)
+		for _, sent := range live[:earlyCount] {
+			p.send(0, sent)
+		}
+		p.send(store.BypassLateness|store.Imported|FromArchive, archived[:len(archived)-6]...)
+		p.send(FromArchive, archived[len(archived)-6:]...)
+		if seed%10 == 0 {
+			p.restart()
+		}
+		p.send(0, live[earlyCount:]...)
+		values, _ := p.finishSeries()
+		requireGaps(t, values, interval*3/4, 2*interval+takeoverDelay, "seed", seed)
+		require.Equal(t, live[len(live)-1].offset, values[len(values)-1].offset, "seed %d", seed)
+	}
+}
+
+func TestIrregularSamplesWithTheSenderOfTheirBackupAllStay(t *testing.T) {
+	p := newPairTest(t)
+	p.isRestore = true
+	for _, sender := range []SenderID{1, pair.SeveralSenders} {
+		p.send(store.BypassLateness|store.Imported|FromArchive, listScrapes(sender, 60_000, 0, 0, 4)...)
+		p.send(FromArchive, delivery{sender: sender, offset: 65_000}, delivery{sender: sender, offset: 115_000})
+		require.Equal(t, []SenderID{sender}, p.local.FindSenders([]store.SeriesID{store.SeriesID(p.seriesNumber)}))
+		p.send(0, listScrapes(1, 60_000, 7_000, 0, 4)...)
+		values, _ := p.finishSeries()
+		require.Len(t, values, map[SenderID]int{1: 10, pair.SeveralSenders: 6}[sender])
 	}
 }

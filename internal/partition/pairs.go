@@ -21,19 +21,19 @@ func (w *writeCommand) getSender(index int) SenderID {
 	return w.senders[index]
 }
 
-func (a *appender) loadSample(sample *pair.Sample, index int) {
-	write := a.write
-	sample.Series, sample.Sender, sample.Producer = write.references[index], write.senders[index], a.producers[index]
-	sample.Timestamp, sample.Value, sample.IsMarker = write.timestamps[index], write.values[index], write.isStaleMarker(index)
-	sample.Delta, sample.ReplicaDeltas = write.getDeltaTag(index), write.replicaDeltas
-	if len(write.histograms) > 0 {
-		sample.Histogram = write.histograms[index]
+// loadSample sets all fields but Producer.
+func (w *writeCommand) loadSample(sample *pair.Sample, index int) {
+	sample.Series, sample.Sender = w.references[index], w.getSender(index)
+	sample.Timestamp, sample.Value, sample.IsMarker = w.timestamps[index], w.values[index], w.isStaleMarker(index)
+	sample.Delta, sample.ReplicaDeltas = w.getDeltaTag(index), w.replicaDeltas
+	if len(w.histograms) > 0 {
+		sample.Histogram = w.histograms[index]
 	}
 }
 
 func (a *appender) electSample(index int) {
-	var sample pair.Sample
-	a.loadSample(&sample, index)
+	sample := pair.Sample{Producer: a.producers[index]}
+	a.write.loadSample(&sample, index)
 	a.outcomes[index] = outcomesByVerdict[a.replica.pairs.Elect(&sample, func() { a.appendFloatsBefore(index) })]
 	if sample.Delta != 0 {
 		a.write.deltas[index] = sample.Delta
@@ -48,25 +48,45 @@ func (a *appender) deduplicateImportedRun(start int) (end int) {
 	for end < len(write.references) && write.references[end] == id && write.getSender(end) == sender && write.timestamps[end] > write.timestamps[end-1] {
 		end++
 	}
-	for _, offset := range a.replica.pairs.DeduplicateImportedRun(id, sender, write.timestamps[start:end], func() { a.appendFloatsBefore(start) }) {
+	flush := func() { a.appendFloatsBefore(start) }
+	for _, offset := range a.replica.pairs.DeduplicateImportedRun(id, sender, write.isRestore, write.timestamps[start:end], flush) {
 		a.outcomes[start+offset] = deduplicated
 	}
 	return end
 }
 
-func (w *writeCommand) appendSample(sample pair.Sample) {
-	w.references, w.timestamps = append(w.references, sample.Series), append(w.timestamps, sample.Timestamp)
-	w.values, w.histograms = append(w.values, sample.Value), append(w.histograms, sample.Histogram)
+// observeArchivedValues follows the last append of an import or a restore.
+func (a *appender) observeArchivedValues() {
+	for index, sender := range a.write.senders {
+		if sender != 0 && a.outcomes[index] == store.Saved && !a.write.isStaleMarker(index) {
+			a.replica.pairs.ObserveArchivedValue(a.write.references[index], sender, a.write.timestamps[index])
+		}
+	}
+}
+
+// FindSenders returns, for each of ids, the sender of its recent samples, pair.SeveralSenders, or 0.
+func (r *Replica) FindSenders(ids []store.SeriesID) []SenderID {
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
+	senders := make([]SenderID, len(ids))
+	for index, id := range ids {
+		senders[index] = r.pairs.FindSender(id)
+	}
+	return senders
+}
+
+func newWriteCommand(samples []pair.Sample) (w writeCommand) {
+	for _, sample := range samples {
+		w.references, w.timestamps = append(w.references, sample.Series), append(w.timestamps, sample.Timestamp)
+		w.values, w.histograms = append(w.values, sample.Value), append(w.histograms, sample.Histogram)
+	}
+	return w
 }
 
 // saveDueSamples applies the due samples of Replica.pairs as a write without senders.
 func (r *Replica) saveDueSamples() {
 	if due := r.pairs.TakeDueSamples(); len(due) > 0 {
-		scratch := new(applyScratch)
-		for _, sample := range due {
-			scratch.command.appendSample(sample)
-		}
-		r.saveSamples(scratch)
+		r.saveSamples(&applyScratch{command: newWriteCommand(due)})
 	}
 }
 
@@ -76,3 +96,25 @@ type pairSection struct{ replica *Replica }
 func (s pairSection) isEmpty() bool                { return !s.replica.pairs.IsStarted() }
 func (s pairSection) encode(encoder *wire.Encoder) { s.replica.pairs.Encode(encoder) }
 func (s pairSection) decode(decoder *wire.Decoder) { s.replica.pairs.Decode(decoder) }
+
+// pairSection3 has the state that topology.ClusterVersion3 adds. It ends with the held values, as a write.
+type pairSection3 struct{ replica *Replica }
+
+func (s pairSection3) isEmpty() bool { return !s.replica.hasVersion3 || !s.replica.pairs.IsStarted() }
+
+func (s pairSection3) encode(encoder *wire.Encoder) {
+	s.replica.pairs.EncodeVersion3(encoder)
+	held := newWriteCommand(s.replica.pairs.ListHeldValues())
+	encoder.Bytes = held.appendTo(encoder.Bytes)
+}
+
+func (s pairSection3) decode(decoder *wire.Decoder) {
+	s.replica.pairs.DecodeVersion3(decoder)
+	var held writeCommand
+	held.decode(decoder, decodeCommandHeader(decoder))
+	for index := range held.values {
+		var sample pair.Sample
+		held.loadSample(&sample, index)
+		s.replica.pairs.RestoreHeldValue(&sample)
+	}
+}

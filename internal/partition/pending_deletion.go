@@ -33,6 +33,7 @@ func (r *Replica) applyDeletionBegin(decoder *wire.Decoder) {
 	id, pendingFrom := decoder.Uvarint(), decoder.Varint()
 	matcherSets, minTime, maxTime := decodeDeletion(decoder)
 	if decoder.Finish() == nil && r.store.BeginDeletion(id, matcherSets, max(minTime, pendingFrom), maxTime) {
+		r.pairs.DeleteHeldValues(r.store.MatchSeries(matcherSets), minTime, maxTime)
 		r.deleteSamples(matcherSets, minTime, min(maxTime, pendingFrom-1))
 		r.applyWriteFence(decoder)
 	}

@@ -3,6 +3,7 @@ package partition
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"panedb/internal/partition/delta"
@@ -28,21 +29,20 @@ const (
 // Replica is the local copy of one partition. It implements
 // replica.StateMachine; its other methods are safe for concurrent use.
 type Replica struct {
-	id         topology.PartitionID
-	set        *Set
-	logger     *slog.Logger
-	store      *store.Store
-	producers  watermark.Tracker
-	metadata   metadataTable
-	pairs      pair.Tracker
-	deletions  deletionCounts
-	active     activeSeries
-	alerts     AlertTable
-	lateness   atomic.Int64
-	registries registryTable
-	deltas     delta.Table
-	// deltaBytes is the replica's part of Set.deltaMemory.
-	deltaBytes atomic.Int64
+	id                      topology.PartitionID
+	set                     *Set
+	logger                  *slog.Logger
+	store                   *store.Store
+	producers               watermark.Tracker
+	metadata                metadataTable
+	pairs                   pair.Tracker
+	deletions               deletionCounts
+	active                  activeSeries
+	alerts                  AlertTable
+	lateness                atomic.Int64
+	registries              registryTable
+	deltas                  delta.Table
+	deltaCharge, heldCharge memoryCharge
 	// instruments is empty before topology.ClusterVersion3.
 	instruments instrumentTable
 	// producerCount is the replica's part of Set.producerCount.
@@ -51,6 +51,8 @@ type Replica struct {
 	// rules apply to commands of every kind. Until then a replica of an older release may apply the same log.
 	hasVersion3 bool
 
+	// applyMutex is held during Apply.
+	applyMutex     sync.Mutex
 	appliedSamples atomic.Uint64
 	lateSamples    atomic.Uint64
 	state          atomic.Pointer[readState]
@@ -101,7 +103,7 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 	r.setLateness(lateness)
 	r.pairs.Store, r.pairs.Deltas, r.pairs.HasVersion3 = r.store, &r.deltas, r.hasVersion3
 	r.pairs.SetWindow(r.store.LastBarrier().Watermark, lateness)
-	r.chargeDeltas(r.deltas.GetSizeBytes())
+	r.chargeMemory()
 	r.active.attach(set, r.store)
 	r.publishProducerCount(r.producers.CountProducers())
 	r.state.Store(&readState{lastBarrier: r.store.LastBarrier(), replaced: make(chan struct{})})
@@ -152,7 +154,8 @@ func (r *Replica) Close() error {
 	r.set.removeReplica(r)
 	r.active.removeAll()
 	r.publishProducerCount(0)
-	r.chargeDeltas(0)
+	r.deltaCharge.setSize(r.set.deltaMemory, 0)
+	r.heldCharge.setSize(r.set.heldMemory, 0)
 	r.publishState(r.LastBarrier(), r.newClosedError())
 	return r.store.Close()
 }

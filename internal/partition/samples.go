@@ -29,6 +29,8 @@ type Samples struct {
 	// Instruments holds the fingerprint of each sample's OTLP instrument, or 0. It needs UsesVersion3, and so does ReplicaDeltas.
 	Instruments   []uint64
 	ReplicaDeltas topology.ReplicaDeltas
+	// IsRestore means that Senders are the result of Replica.FindSenders in the source of a backup. It needs UsesVersion3.
+	IsRestore bool
 	// Keys holds validated series keys. It is needed only for new series; the
 	// other elements are empty.
 	Keys [][]byte
@@ -62,7 +64,7 @@ func (s *Samples) Encode(encoder *wire.Encoder) {
 	encoder.Bytes = buffer
 	EncodeHistograms(encoder, s.Histograms)
 	encodeRuns(encoder, s.Deltas, 0)
-	encoder.Byte(byte(newWriteOptions(s.Senders, s.Instruments, s.ReplicaDeltas)))
+	encoder.Byte(byte(newWriteOptions(s.Senders, s.Instruments, s.ReplicaDeltas, s.IsRestore)))
 	encodeRuns(encoder, s.Senders, 0)
 	encodeRuns(encoder, s.Instruments, 0)
 	encodeKeys(encoder, selectFirsts(s.Keys, distances))
@@ -87,7 +89,7 @@ func (s *Samples) Decode(decoder *wire.Decoder) {
 	options := writeOptions(decoder.Byte())
 	s.Senders = appendOptionalRuns(decoder, s.Senders[:0], count, options&holdsSenders != 0)
 	s.Instruments = appendOptionalRuns(decoder, s.Instruments[:0], count, options&holdsInstruments != 0)
-	s.ReplicaDeltas = options.getReplicaDeltas()
+	s.ReplicaDeltas, s.IsRestore = options.getReplicaDeltas(), options&holdsRestoredSenders != 0
 	s.Keys = decodeKeys(decoder)
 	if s.Keys != nil && len(s.Keys) != seriesCount {
 		decoder.Failf("%d keys for %d series", len(s.Keys), seriesCount)
@@ -133,7 +135,7 @@ func (e *WriteEncoder) Encode(samples *Samples, newSeriesIndexes []int) []byte {
 	e.command = writeCommand{
 		flags: samples.Flags, references: e.ids,
 		timestamps: samples.Timestamps, values: samples.Values, histograms: samples.Histograms, senders: samples.Senders, deltas: samples.Deltas,
-		instruments: samples.Instruments, replicaDeltas: samples.ReplicaDeltas,
+		instruments: samples.Instruments, replicaDeltas: samples.ReplicaDeltas, isRestore: samples.IsRestore,
 	}
 	if len(newSeriesIndexes) > 0 {
 		e.referToKeys(samples, newSeriesIndexes)

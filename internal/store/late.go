@@ -61,7 +61,8 @@ func appendExcept[T any](output, input []T, indexes []int) []T {
 }
 
 // ListLateChanges returns, ascending by ID, the series of a metric with samples at or before
-// from.Watermark that are visible at the epoch to and not at from. It may add those of a metric
+// from.Watermark that are visible at the epoch to and not at from, or that RetractSamples has removed in between.
+// It may add those of a metric
 // whose name has the same hash, and an empty name selects all metrics. to may be newer than the
 // Reader's epoch. The cost follows the listed series.
 func (r *Reader) ListLateChanges(metricName string, from, to topology.Epoch) (_ []LateChange, err error) {
@@ -86,6 +87,7 @@ func (r *Reader) ListLateChanges(metricName string, from, to topology.Epoch) (_ 
 			search.addBlock(block)
 		}
 	}
+	search.addRetractions(r.view)
 	return combineLateRuns(search.runs), nil
 }
 

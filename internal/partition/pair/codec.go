@@ -1,23 +1,29 @@
 package pair
 
 import (
+	"maps"
+	"slices"
+
 	"panedb/internal/partition/seriespage"
+	"panedb/internal/store/runs"
 	"panedb/internal/wire"
 )
 
 // Encode appends the state of a started Tracker. Times are varints, and other unmarked fields uvarints.
 //
-//	senders = (pageIndex+1 oldestTime evicted run*)* 0 evictionThreshold generation:byte generationMinute markers writers maxDeletedTime
+//	senders = (pageIndex+1 oldestTime newestEvictedTime evicted run*)* 0 evictionThreshold generation:byte generationMinute markers writers maxDeletedTime
 //	run     = length senderCount sender* [newest foreignNewest interval priorInterval
 //	          isConfirmed:byte isHandedOver:byte isEnded:byte isForwarded:byte hasShortDeltas:byte hasIntervals:byte hasRepeat:byte hasOverlap:byte generation:byte]
 //	sender  = id:4 gap lastTime markerTime repeatCount:byte lag:byte
 func (t *Tracker) Encode(encoder *wire.Encoder) {
 	seriespage.Encode(encoder, t.pages, func(page *electionPage) {
 		encoder.Varint(page.oldestTime)
-		page.encodeEvicted(encoder)
+		encoder.Varint(page.newestEvictedTime)
+		page.evicted.encode(encoder)
 		var dense [electionPageLength]election
 		for position, series := range page.iterateElections() {
 			dense[position] = *series
+			dense[position].held = heldValue{}
 		}
 		for rest := dense[:]; len(rest) > 0; {
 			length := 1
@@ -65,8 +71,9 @@ func (t *Tracker) Decode(decoder *wire.Decoder) {
 	t.isStarted = true
 	t.pages = seriespage.Decode(decoder, electionPageLength, func(page *electionPage) {
 		oldestTime := decoder.Varint()
-		page.decodeEvicted(decoder)
-		page.mayHaveMarker = true
+		page.newestEvictedTime = decoder.Varint()
+		page.evicted.decode(decoder)
+		page.mayHavePending = true
 		for position := uint64(0); position < electionPageLength; {
 			length, series := decoder.Uvarint(), decodeElection(decoder)
 			if length == 0 || length > electionPageLength-position {
@@ -104,4 +111,28 @@ func decodeElection(decoder *wire.Decoder) (e election) {
 	e.isForwarded, e.hasShortDeltas, e.hasIntervals = decoder.Bool(), decoder.Bool(), decoder.Bool()
 	e.hasRepeat, e.hasOverlap, e.generation = decoder.Bool(), decoder.Bool(), decoder.Byte()
 	return e
+}
+
+// EncodeVersion3 appends the further state of topology.ClusterVersion3, apart from that of ListHeldValues.
+//
+//	state = newestArchivedTime (pageIndex+1 senders)* 0 count (markerTime length seriesIDs)*
+func (t *Tracker) EncodeVersion3(encoder *wire.Encoder) {
+	encoder.Varint(t.newestArchivedTime)
+	seriespage.Encode(encoder, t.archived, func(page *pageSenders) { page.encode(encoder) })
+	encoder.Count(len(t.refutedMarkers))
+	for _, timestamp := range slices.Sorted(maps.Keys(t.refutedMarkers)) {
+		encoder.Varint(timestamp)
+		encoder.Blob(runs.Normalize(slices.Clone(t.refutedMarkers[timestamp])).AppendEncoded(nil))
+	}
+}
+
+// DecodeVersion3 reads what EncodeVersion3 wrote.
+func (t *Tracker) DecodeVersion3(decoder *wire.Decoder) {
+	t.newestArchivedTime = decoder.Varint()
+	t.archived = seriespage.Decode(decoder, electionPageLength, func(page *pageSenders) { page.decode(decoder) })
+	t.refutedMarkers = map[int64][]runs.Run{}
+	for range decoder.Count() {
+		timestamp := decoder.Varint()
+		t.refutedMarkers[timestamp] = runs.Decode(decoder.Blob())
+	}
 }

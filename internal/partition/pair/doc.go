@@ -6,8 +6,9 @@
 // the timestamps of every sender's samples, saved or not, and so follows from the log.
 //
 //   - A value is dropped only if a saved one is within getMinSpacing, or if the elected sender is
-//     about to deliver one.
+//     about to deliver one. If it does not, the newest such value is saved after all.
 //   - A stale marker ends only its sender. The series ends once every sender has ended or is overdue.
+//     If an overdue one had only stalled, the marker is retracted.
 //
 // A standby that scrapes within takeoverDelay after the elected sender could take over only
 // with its third sample after that sender's last. The series is therefore handed over to it

@@ -44,6 +44,7 @@ type election struct {
 	senders [maxSenders]senderState
 	// newest is the timestamp of the newest saved value. foreignNewest bounds those of the standbys.
 	newest, foreignNewest int64
+	held                  heldValue
 	scrapeInterval
 	deltaEvidence
 	// lags has, for each sender, by how many panes its newest value followed the series; see observeLag.

@@ -2,10 +2,8 @@ package pair
 
 import (
 	"math"
-	"slices"
 
 	"panedb/internal/store"
-	"panedb/internal/wire"
 )
 
 // The series limits count only active series, but an election is needed for a whole lateness window.
@@ -20,12 +18,6 @@ const (
 	generationWidth     = 60_000
 )
 
-// evictedElections are those of one page that had one sender.
-type evictedElections struct {
-	sender SenderID
-	bits   positionBits
-}
-
 func computeEvictionThreshold(electionCount int) int {
 	return max(minEvictionThreshold, electionCount*3/2)
 }
@@ -33,7 +25,7 @@ func computeEvictionThreshold(electionCount int) int {
 // isIdle needs the arrival of the last sample too, because the timestamps of a backlog are old.
 func (e *election) isIdle(watermark int64, generation uint8) bool {
 	_, isPending := e.findPendingMarker()
-	return !isPending && (e.isEnded || (generation-e.generation >= idleGenerationCount && e.getNewestTime() < watermark-3*int64(e.interval)))
+	return !isPending && e.held.timestamp == 0 && (e.isEnded || (generation-e.generation >= idleGenerationCount && e.getNewestTime() < watermark-3*int64(e.interval)))
 }
 
 // advanceGeneration starts at most one generation, so an outage makes no series idle.
@@ -65,44 +57,29 @@ func (t *Tracker) EvictIdleElections() {
 	t.evictionThreshold = computeEvictionThreshold(t.electionCount)
 }
 
-func (p *electionPage) markEvicted(position uint32, series *election) {
-	sender := series.senders[0].id
-	if series.senders[1].id != 0 || series.foreignNewest != noTime {
-		sender = SeveralSenders
+// getSavedSender returns the sender of the saved samples, or SeveralSenders.
+func (e *election) getSavedSender() SenderID {
+	if e.senders[1].id != 0 || e.foreignNewest != noTime {
+		return SeveralSenders
 	}
+	return e.senders[0].id
+}
+
+func (p *electionPage) markEvicted(position uint32, series *election) {
 	if newestTime := max(series.getNewestTime(), series.getScrapeDeadline()); len(p.evicted) == 0 || newestTime > p.newestEvictedTime {
 		p.newestEvictedTime = newestTime
 	}
-	index := slices.IndexFunc(p.evicted, func(group evictedElections) bool { return group.sender == sender })
-	if index < 0 {
-		index, p.evicted = len(p.evicted), append(p.evicted, evictedElections{sender: sender})
-	}
-	p.evicted[index].bits.set(position)
+	p.evicted.addSender(position, series.getSavedSender())
 }
 
-// findEvictedGroup returns nil unless the election at position is evicted.
-func (p *electionPage) findEvictedGroup(position uint32) *evictedElections {
-	for index := range p.evicted {
-		if p.evicted[index].bits.has(position) {
-			return &p.evicted[index]
-		}
-	}
-	return nil
-}
-
-// restoreElection fills the new election of a series if that was evicted. If it had several senders,
-// it elects firstSender, so that only a stored value makes it drop one.
-func (t *Tracker) restoreElection(page *electionPage, id store.SeriesID, series *election, firstSender SenderID) {
-	group := page.findEvictedGroup(id % electionPageLength)
-	if group == nil {
-		return
-	}
-	group.bits.clear(id % electionPageLength)
+// restoreElection fills a new election from the samples that savedSender has stored. If that stands
+// for several senders, it elects firstSender, so that only a stored value makes it drop one.
+func (t *Tracker) restoreElection(id store.SeriesID, series *election, savedSender, firstSender SenderID) {
 	timestamps := t.Store.ListTimestamps(id, t.getOldestTime()-maxScrapeInterval, math.MaxInt64/2)
-	if group.sender == SeveralSenders {
+	if savedSender == SeveralSenders {
 		series.findSender(firstSender)
 	}
-	sender := &series.senders[series.findSender(group.sender)]
+	sender := &series.senders[series.findSender(savedSender)]
 	for last := len(timestamps) - 1; last >= 0 && !t.Store.HasValue(id, timestamps[last], timestamps[last]); last-- {
 		sender.markerTime, timestamps = max(sender.markerTime, timestamps[last]), timestamps[:last]
 	}
@@ -110,26 +87,7 @@ func (t *Tracker) restoreElection(page *electionPage, id store.SeriesID, series 
 		sender.lastTime = timestamps[len(timestamps)-1]
 	}
 	series.newest, series.isEnded, series.interval = sender.lastTime, sender.hasEnded(), int32(computeMedianGap(timestamps))
-	if group.sender == SeveralSenders {
+	if savedSender == SeveralSenders {
 		series.foreignNewest = series.newest
-	}
-}
-
-// encodeEvicted appends: newestEvictedTime count (sender:4 bits:16)*.
-func (p *electionPage) encodeEvicted(encoder *wire.Encoder) {
-	encoder.Varint(p.newestEvictedTime)
-	encoder.Count(len(p.evicted))
-	for _, group := range p.evicted {
-		encoder.Uint32(group.sender)
-		for _, word := range group.bits {
-			encoder.Uint64(word)
-		}
-	}
-}
-
-func (p *electionPage) decodeEvicted(decoder *wire.Decoder) {
-	p.newestEvictedTime = decoder.Varint()
-	for range decoder.Count() {
-		p.evicted = append(p.evicted, evictedElections{decoder.Uint32(), positionBits{decoder.Uint64(), decoder.Uint64()}})
 	}
 }

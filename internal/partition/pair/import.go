@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"panedb/internal/partition/seriespage"
 	"panedb/internal/store"
 )
 
@@ -17,19 +18,26 @@ const minDoubledCount = 2
 // sender. The store has no senders, so that needs evidence: the election has recently heard another sender, or
 // two have imported the series and most of the run is close, or most of the close samples lie between two consecutive
 // stored scrapes. The pages of one sender only adjoin each other or fill each other's gaps.
-// sender is 0 in a restore. flush is that of Elect.
-func (t *Tracker) DeduplicateImportedRun(id store.SeriesID, sender SenderID, timestamps []int64, flush func()) (indexes []int) {
+// In a restore, archivedSender is the result of FindSender in the source. flush is that of Elect.
+func (t *Tracker) DeduplicateImportedRun(id store.SeriesID, archivedSender SenderID, isRestore bool, timestamps []int64, flush func()) (indexes []int) {
+	sender := archivedSender
+	if isRestore {
+		sender = 0 // The source has already deduplicated the samples among each other.
+	}
 	writers := t.writers.observeSender(id, sender, true)
-	if isSole := sender != 0 && writers.sender == sender; isSole || (sender == 0 && !t.hasElection(id)) {
+	if isSole := sender != 0 && writers.sender == sender; isSole || (sender == 0 && t.findLiveSender(id) == 0) {
 		return nil
 	}
 	flush()
 	first, last := timestamps[0], timestamps[len(timestamps)-1]
-	interval, hasOtherSender := computeMedianGap(timestamps), false
+	interval, hasOtherSender, otherLastTime := computeMedianGap(timestamps), false, int64(noTime)
 	if election := t.findSeries(id); election != nil && election.interval != 0 {
 		interval = min(cmp.Or(interval, maxScrapeInterval), int64(election.interval))
-		hasOtherSender = first > t.watermark-t.lateness &&
-			slices.ContainsFunc(election.listSenders(), func(other senderState) bool { return other.id != sender })
+		for _, other := range election.listSenders() {
+			if other.id != archivedSender && first > t.watermark-t.lateness {
+				hasOtherSender, otherLastTime = true, max(otherLastTime, other.lastTime)
+			}
+		}
 	}
 	writers = t.writers.observeSender(id, sender, true) // The first call may have evicted the series.
 	isPair := sender != 0 && writers.sender == SeveralSenders
@@ -42,7 +50,7 @@ func (t *Tracker) DeduplicateImportedRun(id store.SeriesID, sender SenderID, tim
 	spacing := interval * 3 / 4
 
 	var closeIndexes []int
-	doubledCount, precedesStored := 0, false
+	doubledCount, adjoinsOther := 0, false
 	for index, timestamp := range timestamps {
 		next, isStored := slices.BinarySearch(stored, timestamp)
 		if isStored && isPair {
@@ -53,13 +61,14 @@ func (t *Tracker) DeduplicateImportedRun(id store.SeriesID, sender SenderID, tim
 			continue
 		}
 		closeIndexes = append(closeIndexes, index)
-		precedesStored = precedesStored || hasNext && stored[next]-timestamp < interval
+		adjoinsOther = adjoinsOther || (hasNext && stored[next]-timestamp < interval) ||
+			(archivedSender != 0 && hasPrevious && stored[next-1] <= otherLastTime)
 		if hasPrevious && hasNext && stored[next]-stored[next-1] < 2*spacing {
 			doubledCount++
 		}
 	}
-	// Every sender of the election differs from that of a restore, whose own last page may be what the run continues.
-	if (hasOtherSender && (sender != 0 || precedesStored)) || (isImportedPair && 2*len(closeIndexes) > len(timestamps)) || (doubledCount >= minDoubledCount && 2*doubledCount > len(closeIndexes)) {
+	// A stored sample before a restored run may be of the same restore, unless a live sender has reached it.
+	if (hasOtherSender && (sender != 0 || adjoinsOther)) || (isImportedPair && 2*len(closeIndexes) > len(timestamps)) || (doubledCount >= minDoubledCount && 2*doubledCount > len(closeIndexes)) {
 		indexes = append(indexes, closeIndexes...)
 		// The other sender's next scrape may be in a later page, and would be too few to show anything there.
 		if count := len(closeIndexes); count > 0 && isImportedPair {
@@ -69,6 +78,29 @@ func (t *Tracker) DeduplicateImportedRun(id store.SeriesID, sender SenderID, tim
 		}
 	}
 	return indexes
+}
+
+// ObserveArchivedValue follows the saving of an imported or restored value
+// that has a sender, so that the backlog of another sender does not double it.
+func (t *Tracker) ObserveArchivedValue(id store.SeriesID, sender SenderID, timestamp int64) {
+	switch series := t.findSeries(id); {
+	case series != nil:
+		index := 0
+		if sender != series.senders[0].id {
+			index = 1
+		}
+		wasEnded := series.isEnded
+		series.recordSavedValue(index, timestamp)
+		if _, precedesMarker := series.findPendingMarker(); precedesMarker {
+			series.isEnded = wasEnded
+		}
+		if timestamp >= series.held.timestamp-series.getMinSpacing() {
+			t.dropHeldValue(id, series)
+		}
+	case timestamp >= t.getOldestTime()-maxScrapeInterval:
+		seriespage.GetOrCreate(&t.archived, id/electionPageLength).addSender(id%electionPageLength, sender)
+		t.newestArchivedTime = max(t.newestArchivedTime, timestamp)
+	}
 }
 
 // computeMedianGap returns the median gap of ascending timestamps, at most maxScrapeInterval, or 0 if they have no gap.

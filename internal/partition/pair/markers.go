@@ -12,7 +12,7 @@ import (
 	"panedb/internal/wire"
 )
 
-// A saved stale marker is final. So the marker of one sender is not saved while another, which has
+// A saved stale marker hides its series at once. So the marker of one sender is not saved while another, which has
 // not reached its time, may still deliver values: until that one is silent at markerQueue.overdueTime.
 
 const (
@@ -57,7 +57,7 @@ func (q *markerQueue) observeBarrier(request watermark.Request) {
 }
 
 func (t *Tracker) addDueMarker(id store.SeriesID, timestamp int64) {
-	t.due = append(t.due, Sample{Series: id, Timestamp: timestamp, Value: math.Float64frombits(value.StaleNaN), IsMarker: true})
+	t.dueMarkers = append(t.dueMarkers, Sample{Series: id, Timestamp: timestamp, Value: math.Float64frombits(value.StaleNaN), IsMarker: true})
 }
 
 // deferMarker reports whether marker has to wait for a sender of series, and is now in the queue.

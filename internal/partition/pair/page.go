@@ -12,14 +12,14 @@ const electionPageLength = 128
 // electionPage holds the elections of electionPageLength series IDs. It is sparse, so that
 // a long-lived series does not retain memory for the expired series around it.
 type electionPage struct {
-	// oldestTime is a lower bound of each election's getNewestTime. mayHaveMarker is false only if no marker is pending.
-	oldestTime    int64
-	mayHaveMarker bool
+	// oldestTime is a lower bound of each election's getNewestTime. mayHavePending is false only if no marker is pending and no value held.
+	oldestTime     int64
+	mayHavePending bool
 	// usedBits has a bit for each position with an election. series holds those, by ascending position.
 	usedBits positionBits
 	series   []election
 	// evicted is kept until newestEvictedTime, its last sample or scrape deadline, leaves the lateness window; see eviction.go.
-	evicted           []evictedElections
+	evicted           pageSenders
 	newestEvictedTime int64
 }
 
@@ -87,7 +87,7 @@ func (p *electionPage) expireElections(watermark, lateness int64) {
 	}
 	if p.oldestTime < watermark-lateness {
 		p.removeElections(func(_ uint32, series *election) bool {
-			return series.getNewestTime() < watermark-lateness && !series.awaitsScrape(watermark)
+			return series.getNewestTime() < watermark-lateness && series.held.timestamp == 0 && !series.awaitsScrape(watermark)
 		})
 	}
 }

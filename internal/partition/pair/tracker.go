@@ -10,6 +10,7 @@ import (
 	"panedb/internal/partition/delta"
 	"panedb/internal/partition/seriespage"
 	"panedb/internal/store"
+	"panedb/internal/store/runs"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
@@ -73,7 +74,6 @@ type Tracker struct {
 	// elect one sender even if the parts of two senders' scrapes interleave.
 	preferred   map[store.ProducerID]preferredSender
 	legacyPages []*legacyPage
-	due         []Sample        // see TakeDueSamples
 	pages       []*electionPage // by SeriesID / electionPageLength; nil if unused
 	// Idle elections are evicted once electionCount exceeds evictionThreshold.
 	electionCount, evictionThreshold int
@@ -84,6 +84,16 @@ type Tracker struct {
 	writers          writerTable
 	// maxDeletedTime bounds each election.newest whose value a deletion may have removed.
 	maxDeletedTime int64
+
+	// archived has the senders of the imported and restored series that have no election, until newestArchivedTime is old.
+	archived           []*pageSenders
+	newestArchivedTime int64
+	heldHistograms     map[store.SeriesID]*histogram.FloatHistogram
+	heldBytes          int
+	refutedMarkers     map[int64][]runs.Run // series by timestamp
+	// These are empty after TakeDueSamples.
+	dueMarkers []Sample
+	released   []releasedValue
 }
 
 // ObserveDeletion follows a deletion of samples up to maxTime.
@@ -101,8 +111,8 @@ func (t *Tracker) getPage(index uint32) *electionPage { return seriespage.GetOrC
 
 // findSeries returns the election of a series, or nil.
 func (t *Tracker) findSeries(id store.SeriesID) *election {
-	if index := int(id / electionPageLength); index < len(t.pages) && t.pages[index] != nil {
-		return t.pages[index].findElection(id % electionPageLength)
+	if page := seriespage.Find(t.pages, id/electionPageLength); page != nil {
+		return page.findElection(id % electionPageLength)
 	}
 	return nil
 }
@@ -113,10 +123,19 @@ func (t *Tracker) HasEnded(id store.SeriesID) bool {
 	return series != nil && series.isEnded
 }
 
-// hasElection is true for an evicted election too.
-func (t *Tracker) hasElection(id store.SeriesID) bool {
-	index, position := int(id/electionPageLength), id%electionPageLength
-	return index < len(t.pages) && t.pages[index] != nil && (t.pages[index].usedBits.has(position) || t.pages[index].findEvictedGroup(position) != nil)
+// findLiveSender is FindSender without the senders of archives.
+func (t *Tracker) findLiveSender(id store.SeriesID) SenderID {
+	if series := t.findSeries(id); series != nil {
+		return series.getSavedSender()
+	} else if page := seriespage.Find(t.pages, id/electionPageLength); page != nil {
+		return page.evicted.getSender(id % electionPageLength)
+	}
+	return 0
+}
+
+// FindSender returns the sender of the recent samples of a series, SeveralSenders, or 0 if they have none.
+func (t *Tracker) FindSender(id store.SeriesID) SenderID {
+	return mergeSenders(t.findLiveSender(id), seriespage.Find(t.archived, id/electionPageLength).getSender(id%electionPageLength))
 }
 
 // CountElections returns the number of elections that are not evicted.
@@ -162,24 +181,31 @@ func (t *Tracker) Elect(sample *Sample, flush func()) Verdict {
 		verdict = t.electMarker(series, index, sample, hasValue)
 	} else {
 		series.observeLag(index, sample.Timestamp, t.watermark)
+		previous := series.senders[index]
 		markerTime, hasPaused := series.takeMarkerBefore(sample.Timestamp)
 		verdict = t.electValue(series, index, sample, hasValue)
+		if t.HasVersion3 && series.senders[1].id != 0 {
+			t.refuteMarkers(series, &previous, sample, verdict, flush)
+		}
 		if hasPaused && !t.markers.deferMarker(series, deferredMarker{id, markerTime, min(series.getPauseEnd(markerTime), sample.Timestamp-1)}) {
 			t.addDueMarker(id, markerTime)
 		}
 	}
 	if _, isPending := series.findPendingMarker(); isPending {
-		t.pages[id/electionPageLength].mayHaveMarker = true
+		t.pages[id/electionPageLength].mayHavePending = true
 	}
 	return verdict
 }
 
 func (t *Tracker) createElection(first *Sample) *election {
-	page := t.getPage(first.Series / electionPageLength)
-	series := page.getOrCreateElection(first.Series%electionPageLength, first.Timestamp)
+	pageIndex, position := first.Series/electionPageLength, first.Series%electionPageLength
+	page := t.getPage(pageIndex)
+	series := page.getOrCreateElection(position, first.Timestamp)
 	t.electionCount++
 	t.suggestSender(first.Producer, first.Sender, first.Timestamp)
-	t.restoreElection(page, first.Series, series, first.Sender)
+	if savedSender := mergeSenders(page.evicted.takeSender(position), seriespage.Find(t.archived, pageIndex).takeSender(position)); savedSender != 0 {
+		t.restoreElection(first.Series, series, savedSender, first.Sender)
+	}
 	return series
 }
 
@@ -220,16 +246,28 @@ func (t *Tracker) electValue(series *election, index int, sample *Sample, hasVal
 		// Its gap to the previous delta is no export interval, so observeValue must see none.
 		sender.lastTime = max(sender.lastTime, sample.Timestamp)
 	}
+	previousTime, previousNewest := series.senders[index].lastTime, series.newest
+	var isSaved bool
 	if isForwarded {
-		return getVerdict(series.acceptForwardedValue(index, sample.Timestamp, t.isNewestStored(series), hasValue))
+		isSaved = series.acceptForwardedValue(index, sample.Timestamp, t.isNewestStored(series), hasValue)
+	} else {
+		isPreferred := series.interval == 0 && t.preferred[sample.Producer].sender == sample.Sender
+		isSaved = series.electValue(index, sample.Timestamp, sample.Delta.GetDuration(), isPreferred, t.isNewestStored(series), hasValue)
 	}
-	isPreferred := series.interval == 0 && t.preferred[sample.Producer].sender == sample.Sender
-	return getVerdict(series.electValue(index, sample.Timestamp, sample.Delta.GetDuration(), isPreferred, t.isNewestStored(series), hasValue))
+	if t.HasVersion3 && sample.Delta == 0 {
+		t.updateHeldValue(series, sample, isSaved, previousTime, previousNewest)
+	}
+	return getVerdict(isSaved)
 }
 
 // TakeDueSamples returns the samples that the caller must save after a write or PrepareBarrier. They have no sender.
 func (t *Tracker) TakeDueSamples() (due []Sample) {
-	due, t.due = t.due, nil
+	for _, released := range t.released {
+		if !t.Store.HasValue(released.Series, released.minTime, released.maxTime) {
+			due = append(due, released.Sample)
+		}
+	}
+	due, t.released, t.dueMarkers = append(due, t.dueMarkers...), nil, nil
 	return due
 }
 
@@ -239,6 +277,10 @@ func (t *Tracker) PrepareBarrier(request watermark.Request) {
 		return
 	}
 	previousOverdueTime := t.markers.overdueTime
+	t.retractMarkers()
+	if t.newestArchivedTime < t.getOldestTime()-maxScrapeInterval {
+		t.archived = nil
+	}
 	t.advanceGeneration(request.Clock)
 	t.markers.observeBarrier(request)
 	t.resolveDeferredMarkers(request.Watermark - request.Lateness)
@@ -250,8 +292,8 @@ func (t *Tracker) PrepareBarrier(request watermark.Request) {
 		if page == nil {
 			continue
 		}
-		if page.mayHaveMarker {
-			t.takeDueMarkers(pageIndex, request.Watermark, request.Lateness)
+		if page.mayHavePending {
+			t.resolvePending(pageIndex, request.Watermark, request.Lateness)
 		}
 		page.expireElections(request.Watermark, request.Lateness)
 		t.electionCount += len(page.series)
@@ -284,21 +326,25 @@ func (t *Tracker) getOldestTime() int64 {
 	return t.watermark - t.lateness
 }
 
-func (t *Tracker) takeDueMarkers(pageIndex int, watermark, lateness int64) {
+// resolvePending decides the held values and the pending markers of a page that are due, or about to be too late.
+func (t *Tracker) resolvePending(pageIndex int, watermark, lateness int64) {
 	page := t.pages[pageIndex]
-	page.mayHaveMarker = false
+	page.mayHavePending = false
 	for position, series := range page.iterateElections() {
-		now := t.markers.overdueTime
-		if markerTime, isPending := series.findPendingMarker(); !isPending {
-			continue
-		} else if markerTime < watermark-lateness {
-			now, series.lags = watermark, [maxSenders]uint8{} // It is about to be too late.
+		id, now := store.SeriesID(pageIndex*electionPageLength)+position, t.markers.overdueTime
+		markerTime, hasMarker := series.findPendingMarker()
+		if heldTime := series.held.timestamp; (hasMarker && markerTime < watermark-lateness) || (heldTime != 0 && heldTime < watermark-lateness) {
+			now, series.lags = watermark, [maxSenders]uint8{}
+			t.resolveHeldValue(id, series, math.MaxInt64)
 		}
-		if markerTime, isDue := series.takeDueMarker(now); isDue {
-			t.addDueMarker(store.SeriesID(pageIndex*electionPageLength)+position, markerTime)
-		} else {
-			page.mayHaveMarker = true
+		t.resolveHeldValue(id, series, now)
+		if hasMarker {
+			if markerTime, isDue := series.takeDueMarker(now); isDue {
+				t.addDueMarker(id, markerTime)
+				hasMarker = false
+			}
 		}
+		page.mayHavePending = page.mayHavePending || hasMarker || series.held.timestamp != 0
 	}
 }
 

@@ -40,3 +40,11 @@ func Decode[Page any](decoder *wire.Decoder, pageLength uint64, decodePage func(
 	}
 	return pages
 }
+
+// Find returns pages[index], or nil.
+func Find[Page any](pages []*Page, index uint32) *Page {
+	if int(index) >= len(pages) {
+		return nil
+	}
+	return pages[index]
+}

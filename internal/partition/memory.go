@@ -1,0 +1,22 @@
+package partition
+
+import (
+	"sync/atomic"
+
+	"panedb/internal/budget"
+)
+
+// memoryCharge is the part of one replica in an account of its Set. Only apply, open and Close change it.
+type memoryCharge struct{ sizeBytes atomic.Int64 }
+
+func (c *memoryCharge) setSize(account *budget.Account, sizeBytes int) {
+	if difference := int64(sizeBytes) - c.sizeBytes.Load(); difference != 0 {
+		c.sizeBytes.Add(difference)
+		account.Add(difference)
+	}
+}
+
+func (r *Replica) chargeMemory() {
+	r.deltaCharge.setSize(r.set.deltaMemory, r.deltas.GetSizeBytes())
+	r.heldCharge.setSize(r.set.heldMemory, r.pairs.GetHeldBytes())
+}
