@@ -1,0 +1,208 @@
+package timeline
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Change is the start or, with ResolvedAt, the end of a firing.
+type Change[L any] struct {
+	Observation[L]
+	ActiveAt, FiredAt, ResolvedAt int64
+	// order ascends among the changes of one alert, and is equal for the changes of one step.
+	order int64
+}
+
+// Transition is the states of an alert before and at a step.
+type Transition struct{ Previous, State State }
+
+// Point is what ALERTS and ALERTS_FOR_STATE must have for one alert at one step.
+type Point[L any] struct {
+	Row[L]
+	Time, ActiveAt int64
+	Transition
+	// Written is the Transition of an earlier Point of the alert and step, or zero.
+	Written Transition
+}
+
+// Effects is the result of Confirm.
+type Effects[L any] struct {
+	// Changes must be sent in order.
+	Changes []Change[L]
+	Points  []Point[L]
+	// ContradictedFrom and ContradictedThrough bound the steps whose earlier Points have proved wrong, or are 0.
+	ContradictedFrom, ContradictedThrough int64
+	// Held is, of the alerts that are active or about to be, the one with the oldest unconfirmed step, or nil.
+	// That step is at HeldStepTime. HeldCount counts those alerts.
+	Held         *Alert[L]
+	HeldStepTime int64
+	HeldCount    int
+}
+
+// Confirm recomputes the alerts whose confirmed steps have changed, and confirms the further steps that
+// listWaits allows. No step through settledTime waits, and those steps are dropped.
+func (t *Timeline[L]) Confirm(settledTime int64, listWaits func(L) []Wait) (effects Effects[L]) {
+	changedAfter := int64(unchanged)
+	for i := range slices.Backward(t.steps) {
+		if step := &t.steps[i]; step.confirmedOutcome != step.getOutcome() {
+			step.confirmedOutcome, changedAfter = step.getOutcome(), step.after
+		}
+	}
+	for _, alert := range t.alerts {
+		if alert.markChanged(changedAfter); alert.changedAfter != unchanged || alert.ConfirmedThrough < t.lastStepTime {
+			pass := confirmation[L]{t, alert, &effects, settledTime, listWaits(alert.Labels)}
+			pass.recomputeSteps()
+			pass.confirmSteps()
+		}
+	}
+	slices.SortStableFunc(effects.Changes, func(a, b Change[L]) int { return cmp.Compare(a.order, b.order) })
+	t.steps = t.steps[len(t.listSteps(t.GetSettledTime(), settledTime)):]
+	for _, alert := range t.alerts {
+		alert.compact(t.GetSettledTime())
+	}
+	t.ForgetEndedAlerts(t.GetSettledTime())
+	return effects
+}
+
+// compact drops what only settled steps need, and the samples of confirmed steps.
+func (a *Alert[L]) compact(settledTime int64) {
+	a.Phases = slices.Delete(a.Phases, 0, findPhase(a.Phases, settledTime))
+	count := 0
+	for _, next := range a.runs {
+		if count > 0 && next.through <= a.ConfirmedThrough && next.through <= a.changedAfter && a.runs[count-1].precedes(&next) {
+			next.after = a.runs[count-1].after
+			a.runs[count-1] = next
+		} else if next.through > settledTime {
+			a.runs[count], count = next, count+1
+		}
+	}
+	if a.runs = slices.Delete(a.runs, count, len(a.runs)); cap(a.runs) > 4*count {
+		a.runs = slices.Clone(a.runs)
+	}
+}
+
+// confirmation is the work of Confirm for one alert.
+type confirmation[L any] struct {
+	*Timeline[L]
+	alert       *Alert[L]
+	effects     *Effects[L]
+	settledTime int64
+	waits       []Wait
+}
+
+// applyStep returns the status that follows previous. A failed step changes nothing, not even an earlier confirmation of it.
+func (c *confirmation[L]) applyStep(previous Status, step *stepState) Status {
+	if step.confirmedOutcome != outcomeFailed {
+		return previous.applyStep(step.Step, c.alert.findRun(step.Time) != nil, step.confirmedOutcome == outcomeOverLimit)
+	} else if confirmed := c.alert.Phases[findPhase(c.alert.Phases, step.Time)]; confirmed.Since == step.Time {
+		return confirmed.Status
+	}
+	return previous
+}
+
+func (c *confirmation[L]) confirmSteps() {
+	alert, steps := c.alert, c.listSteps(c.alert.ConfirmedThrough, c.lastStepTime)
+	for i := range steps {
+		previous, time := alert.GetStatus(), steps[i].Time
+		if c.isHeld(previous, time) {
+			c.recordHold(time)
+			return
+		}
+		next := c.applyStep(previous, &steps[i])
+		if row := alert.findRun(time); row != nil {
+			alert.Observation = alert.observeRun(row, time)
+		}
+		if next.State == Firing && previous.State != Firing {
+			c.addChange(alert.Observation, firing{next.ActiveAt, time, notEnded}, time)
+		} else if next.State != Firing && previous.State == Firing {
+			c.addChange(alert.Observation, firing{previous.ActiveAt, previous.FiredAt, time}, time)
+		}
+		c.addPoint(time, previous, next, Transition{})
+		alert.Phases, alert.ConfirmedThrough = appendPhase(alert.Phases, time, next), time
+	}
+}
+
+func (c *confirmation[L]) recordHold(time int64) {
+	if c.alert.GetStatus().State == Inactive && !c.alert.hasRowAfter(c.alert.ConfirmedThrough) {
+		return
+	}
+	if c.effects.HeldCount++; c.effects.Held == nil || time < c.effects.HeldStepTime {
+		c.effects.Held, c.effects.HeldStepTime = c.alert, time
+	}
+}
+
+// recomputeSteps replaces the phases of the changed steps. It leaves that to a later call while a
+// step whose status would change is held, unless the first changed step is about to be dropped.
+func (c *confirmation[L]) recomputeSteps() {
+	alert := c.alert
+	if alert.changedAfter == unchanged {
+		return
+	}
+	after := max(alert.changedAfter, alert.Phases[0].Since)
+	steps, first := c.listSteps(after, alert.ConfirmedThrough), findPhase(alert.Phases, after)
+	phases := slices.Clone(alert.Phases[:first+1])
+	for i := range steps {
+		previous, time := phases[len(phases)-1].Status, steps[i].Time
+		next := c.applyStep(previous, &steps[i])
+		if next != alert.Phases[findPhase(alert.Phases, time)].Status && steps[0].Time > c.settledTime && c.isHeld(previous, time) {
+			return
+		}
+		phases = appendPhase(phases, time, next)
+	}
+	if !slices.Equal(phases, alert.Phases) {
+		for index, corrected := range listCorrections(listFirings(alert.Phases[first:]), listFirings(phases[first:]), alert.ConfirmedThrough) {
+			seenThrough := corrected.start
+			if corrected.end != notEnded {
+				seenThrough = corrected.end
+			}
+			c.addChange(alert.findObservation(seenThrough), corrected, int64(index))
+		}
+		c.correctPoints(steps, phases)
+	}
+	alert.Observation, alert.Phases, alert.changedAfter = alert.findObservation(alert.ConfirmedThrough), phases, unchanged
+}
+
+// correctPoints adds the points at which phases differs from the alert's.
+func (c *confirmation[L]) correctPoints(steps []stepState, phases []Phase) {
+	for _, step := range steps {
+		getStatuses := func(phases []Phase) (previous, next Status) {
+			return phases[findPhase(phases, step.Time-1)].Status, phases[findPhase(phases, step.Time)].Status
+		}
+		writtenPrevious, written := getStatuses(c.alert.Phases)
+		previous, next := getStatuses(phases)
+		c.addPoint(step.Time, previous, next, Transition{writtenPrevious.State, written.State})
+		hasSamples := written.State != Inactive || writtenPrevious.State != Inactive
+		if hasSamples && (next.State != written.State || next.ActiveAt != written.ActiveAt) {
+			c.effects.ContradictedFrom = min(cmp.Or(c.effects.ContradictedFrom, step.Time), step.Time)
+			c.effects.ContradictedThrough = max(c.effects.ContradictedThrough, step.Time)
+		}
+	}
+}
+
+func (c *confirmation[L]) addPoint(time int64, previous, next Status, written Transition) {
+	if transition := (Transition{previous.State, next.State}); transition != written {
+		c.effects.Points = append(c.effects.Points, Point[L]{c.alert.Row, time, next.ActiveAt, transition, written})
+	}
+}
+
+func (c *confirmation[L]) addChange(observed Observation[L], notified firing, order int64) {
+	added := Change[L]{Observation: observed, ActiveAt: notified.activeAt, FiredAt: notified.start, order: order}
+	if notified.end != notEnded {
+		added.ResolvedAt = notified.end
+	}
+	c.effects.Changes = append(c.effects.Changes, added)
+}
+
+func (a *Alert[L]) observeRun(row *run[L], time int64) Observation[L] {
+	return Observation[L]{Row[L]{a.Key, row.source, row.labels}, row.Sample, min(time, row.through)}
+}
+
+// findObservation returns the alert's last row through a time or, if no step has one, its Observation.
+func (a *Alert[L]) findObservation(through int64) Observation[L] {
+	for i := len(a.runs) - 1; i >= 0; i-- {
+		if a.runs[i].after < through {
+			return a.observeRun(&a.runs[i], through)
+		}
+	}
+	return a.Observation
+}

@@ -1,0 +1,341 @@
+// Package timeline is the state machine of one alert rule. It does no I/O and reads no clock.
+//
+// # Contract
+//
+// A Timeline holds the rows of the rule's steps that late samples can still change. The caller adds steps,
+// replaces rows in any order, and calls Confirm, which returns the notifications and ALERTS points as data.
+//
+// Each alert is confirmed step by step, with Prometheus's transitions, until a step at which its own inputs
+// are overdue. When the rows of a confirmed step change, the alert is recomputed from that step, and the
+// difference is notified. So once no input is overdue, every alert has the state that Prometheus
+// computes from the final rows, and each of its firings has been notified.
+//
+// Times are event times in Unix milliseconds.
+package timeline
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"panedb/internal/serieskey"
+)
+
+// ErrNotRead is the error of a step whose rows have not been set.
+var ErrNotRead = errors.New("the step has not been read")
+
+// Row identifies a row of the rule's result, and the alert that it gives. Labels is opaque to this package.
+type Row[L any] struct {
+	// Key is the hash of the alert's labels, and Source that of the row's.
+	Key, Source serieskey.Hash
+	Labels      L
+}
+
+// Sample is the result of a row at one step.
+type Sample struct {
+	Value     float64
+	Histogram *histogram.FloatHistogram
+}
+
+func (s Sample) isEqual(other Sample) bool {
+	if s.Histogram != nil {
+		return s.Histogram.Equals(other.Histogram)
+	}
+	return other.Histogram == nil && math.Float64bits(s.Value) == math.Float64bits(other.Value)
+}
+
+// Observation is the last row of an alert as of some step, which it had at SeenAt.
+type Observation[L any] struct {
+	Row[L]
+	Sample
+	SeenAt int64
+}
+
+// Alert is one label set of the rule. Its exported fields are its whole saved state. Only a Timeline changes them.
+type Alert[L any] struct {
+	// Observation is as of ConfirmedThrough.
+	Observation[L]
+	// Phases is what has been notified and written for the steps through ConfirmedThrough. It is not empty.
+	// No step through the Since of the first is recomputed.
+	Phases           []Phase
+	ConfirmedThrough int64
+
+	// runs ascends by after. Those of different sources can overlap, which fails the step.
+	runs []run[L]
+	// changedAfter is the time after which confirmed steps may have changed, or unchanged.
+	changedAfter int64
+}
+
+const unchanged = math.MaxInt64
+
+// GetStatus returns the status at ConfirmedThrough.
+func (a *Alert[L]) GetStatus() Status { return a.Phases[len(a.Phases)-1].Status }
+
+// run is a row at the consecutive steps in (after, through]. Its Sample is that of the last, and of all unconfirmed ones.
+type run[L any] struct {
+	after, through int64
+	source         serieskey.Hash
+	labels         L
+	Sample
+}
+
+func (r *run[L]) contains(time int64) bool { return r.after < time && time <= r.through }
+
+// findRun returns nil if the alert has no row at a step.
+func (a *Alert[L]) findRun(time int64) *run[L] {
+	for i := len(a.runs) - 1; i >= 0; i-- {
+		if a.runs[i].contains(time) {
+			return &a.runs[i]
+		}
+	}
+	return nil
+}
+
+func (a *Alert[L]) markChanged(after int64) {
+	if after < a.ConfirmedThrough {
+		a.changedAfter = min(a.changedAfter, after)
+	}
+}
+
+type stepState struct {
+	Step
+	// after is the time of the previous step.
+	after                    int64
+	rowCount, duplicateCount int
+	err                      error
+	// isRestricted reports that err only keeps alerts from starting.
+	isRestricted bool
+	// confirmedOutcome is the outcome at the last call of Confirm.
+	confirmedOutcome outcome
+}
+
+func (s *stepState) getOutcome() outcome {
+	switch {
+	case s.err != nil && !s.isRestricted, s.duplicateCount > 0:
+		return outcomeFailed
+	case s.isRestricted, s.Limit > 0 && s.rowCount > s.Limit:
+		return outcomeOverLimit
+	}
+	return outcomeSucceeded
+}
+
+// Timeline is the steps and alerts of one rule. It is not safe for concurrent use.
+type Timeline[L any] struct {
+	// steps holds the steps that are not settled, in order. lastStepTime stays when its step is.
+	steps        []stepState
+	lastStepTime int64
+	// startTime is the time through which an alert that the Timeline lacks stays inactive.
+	startTime int64
+	alerts    []*Alert[L]
+	byKey     map[serieskey.Hash]*Alert[L]
+	// bySource holds the alert to which each source was last added.
+	bySource map[serieskey.Hash]*Alert[L]
+}
+
+// New returns a Timeline whose steps follow a time.
+func New[L any](after int64) *Timeline[L] {
+	return &Timeline[L]{lastStepTime: after, startTime: after, byKey: map[serieskey.Hash]*Alert[L]{}, bySource: map[serieskey.Hash]*Alert[L]{}}
+}
+
+// GetLastStepTime returns the time of the last step, or the argument of New.
+func (t *Timeline[L]) GetLastStepTime() int64 { return t.lastStepTime }
+
+// GetSettledTime returns the time through which the Timeline holds no step.
+func (t *Timeline[L]) GetSettledTime() int64 {
+	if len(t.steps) == 0 {
+		return t.lastStepTime
+	}
+	return t.steps[0].after
+}
+
+// GetStartTime returns the time through which no further alert can become active.
+func (t *Timeline[L]) GetStartTime() int64 { return t.startTime }
+
+// ListAlerts includes the inactive alerts that are still remembered. The result is valid until the next change.
+func (t *Timeline[L]) ListAlerts() []*Alert[L] { return t.alerts }
+
+// GetAlert returns nil if the Timeline lacks the alert.
+func (t *Timeline[L]) GetAlert(key serieskey.Hash) *Alert[L] { return t.byKey[key] }
+
+// FindRow returns the Row with which a source was last added, if an alert still has it.
+func (t *Timeline[L]) FindRow(source serieskey.Hash) (row Row[L], found bool) {
+	if alert := t.bySource[source]; alert != nil && alert.Source == source {
+		return alert.Row, true
+	}
+	return row, false
+}
+
+// RestoreAlert adds an alert from its exported fields. It is recomputed as the rows of its steps are set.
+func (t *Timeline[L]) RestoreAlert(saved Alert[L]) {
+	saved.changedAfter = unchanged
+	t.alerts, t.byKey[saved.Key] = append(t.alerts, &saved), &saved
+}
+
+// AddStep appends a step with the error ErrNotRead. It ignores one that is not after the last.
+func (t *Timeline[L]) AddStep(step Step) {
+	if step.Time > t.lastStepTime {
+		t.steps, t.lastStepTime = append(t.steps, stepState{Step: step, after: t.lastStepTime, err: ErrNotRead}), step.Time
+	}
+}
+
+// listSteps returns the steps in (after, through].
+func (t *Timeline[L]) listSteps(after, through int64) []stepState {
+	if count := len(t.steps); count > 0 && after == t.steps[count-1].after && through >= t.lastStepTime {
+		return t.steps[count-1:]
+	}
+	countThrough := func(time int64) int {
+		count, _ := slices.BinarySearchFunc(t.steps, time, func(step stepState, time int64) int { return cmp.Or(cmp.Compare(step.Time, time), -1) })
+		return count
+	}
+	return t.steps[countThrough(after):countThrough(max(after, through))]
+}
+
+// ResetSteps removes all rows of the steps from first to last. With an error, the steps fail, and change no alert.
+func (t *Timeline[L]) ResetSteps(first, last int64, err error) {
+	t.RemoveRows(first, last, selectAll)
+	steps := t.listSteps(first-1, last)
+	for i := range steps {
+		steps[i].err, steps[i].isRestricted = err, false
+	}
+}
+
+// RestrictStep treats a step as one over its Limit, because of err.
+func (t *Timeline[L]) RestrictStep(time int64, err error) {
+	if steps := t.listSteps(time-1, time); len(steps) > 0 {
+		steps[0].err, steps[0].isRestricted = err, true
+	}
+}
+
+// RemoveRows removes the rows whose labels are selected from the steps from first to last.
+func (t *Timeline[L]) RemoveRows(first, last int64, isSelected func(L) bool) {
+	steps := t.listSteps(first-1, last)
+	if !slices.ContainsFunc(steps, func(step stepState) bool { return step.rowCount > 0 }) {
+		return
+	}
+	for _, alert := range t.alerts {
+		if slices.ContainsFunc(alert.runs, func(r run[L]) bool { return r.through >= first && r.after < last && isSelected(r.labels) }) {
+			t.removeRuns(alert, steps, isSelected)
+		}
+	}
+}
+
+func selectAll[L any](L) bool { return true }
+
+// removeRuns removes the selected rows of an alert at steps, which is not empty.
+func (t *Timeline[L]) removeRuns(alert *Alert[L], steps []stepState, isSelected func(L) bool) {
+	var kept []run[L]
+	for index, whole := range alert.runs {
+		before, behind := whole, whole
+		before.through, behind.after = max(whole.after, steps[0].after), min(whole.through, steps[len(steps)-1].Time)
+		if before.through >= behind.after || !isSelected(whole.labels) {
+			kept = append(kept, whole)
+			continue
+		}
+		removed := t.listSteps(before.through, behind.after)
+		for i := range removed {
+			hasStep := func(other run[L]) bool { return other.contains(removed[i].Time) }
+			if removed[i].rowCount--; removed[i].duplicateCount > 0 && (slices.ContainsFunc(kept, hasStep) || slices.ContainsFunc(alert.runs[index+1:], hasStep)) {
+				removed[i].duplicateCount--
+			}
+		}
+		alert.markChanged(before.through)
+		for _, part := range [...]run[L]{before, behind} {
+			if part.after < part.through {
+				kept = append(kept, part)
+			}
+		}
+	}
+	slices.SortStableFunc(kept, func(a, b run[L]) int { return cmp.Compare(a.after, b.after) })
+	alert.runs = kept
+}
+
+// AddRow adds a row to a step that lacks its source. It ignores a time that is no step.
+func (t *Timeline[L]) AddRow(time int64, row Row[L], sample Sample) {
+	steps := t.steps[max(0, len(t.steps)-1):]
+	if time != t.lastStepTime {
+		steps = t.listSteps(time-1, time)
+	}
+	alert := t.byKey[row.Key]
+	if len(steps) == 0 || alert == nil && time <= t.startTime {
+		return
+	} else if alert == nil {
+		t.RestoreAlert(Alert[L]{Observation: Observation[L]{Row: row}, Phases: []Phase{{Since: t.startTime}}, ConfirmedThrough: t.startTime})
+		alert = t.alerts[len(t.alerts)-1]
+	}
+	if count := len(alert.runs); count == 0 || alert.runs[count-1].source != row.Source {
+		t.bySource[row.Source] = alert
+	}
+	step := &steps[0]
+	if step.rowCount++; alert.findRun(time) != nil {
+		step.duplicateCount++
+	}
+	alert.markChanged(step.after)
+	index := len(alert.runs)
+	for index > 0 && alert.runs[index-1].after > step.after {
+		index--
+	}
+	if added := (run[L]{step.after, time, row.Source, row.Labels, sample}); index > 0 && alert.runs[index-1].precedes(&added) && alert.runs[index-1].isEqual(sample) {
+		alert.runs[index-1].through = time
+	} else {
+		alert.runs = slices.Insert(alert.runs, index, added)
+	}
+}
+
+// precedes reports that next continues r at the following step.
+func (r *run[L]) precedes(next *run[L]) bool {
+	return r.through == next.after && r.source == next.source
+}
+
+// DuplicateError is the error of a step at which several rows give the alert with Labels.
+type DuplicateError[L any] struct{ Labels L }
+
+func (e DuplicateError[L]) Error() string {
+	return fmt.Sprintf("vector contains metrics with the same labelset after applying alert labels: %v", e.Labels)
+}
+
+// CheckLastStep returns the error that the caller has set for the last step or, otherwise, the error of its rows.
+func (t *Timeline[L]) CheckLastStep() (setErr, rowsErr error) {
+	if len(t.steps) == 0 {
+		return nil, nil
+	}
+	step := &t.steps[len(t.steps)-1]
+	if step.err != nil || step.getOutcome() == outcomeSucceeded {
+		return step.err, nil
+	}
+	for _, alert := range t.alerts {
+		if first := slices.IndexFunc(alert.runs, func(r run[L]) bool { return r.contains(step.Time) }); first >= 0 && &alert.runs[first] != alert.findRun(step.Time) {
+			return nil, DuplicateError[L]{alert.runs[first].labels}
+		}
+	}
+	return nil, fmt.Errorf("exceeded limit of %d with %d alerts", step.Limit, step.rowCount)
+}
+
+// ForgetEndedAlerts frees the alerts that have been inactive since a time. In return, late samples
+// start no further alert through that time, because it could be one that was notified.
+func (t *Timeline[L]) ForgetEndedAlerts(through int64) {
+	t.startTime = max(t.startTime, min(through, t.lastStepTime))
+	count := len(t.alerts)
+	t.alerts = slices.DeleteFunc(t.alerts, func(alert *Alert[L]) bool {
+		last := alert.Phases[len(alert.Phases)-1]
+		if last.State != Inactive || last.Since > t.startTime || alert.changedAfter != unchanged || alert.hasRowAfter(min(t.startTime, alert.ConfirmedThrough)) {
+			return false
+		} else if len(alert.runs) > 0 && len(t.steps) > 0 {
+			t.removeRuns(alert, t.steps, selectAll)
+		}
+		delete(t.byKey, alert.Key)
+		alert.Phases = nil
+		return true
+	})
+	if len(t.alerts) < count {
+		maps.DeleteFunc(t.bySource, func(_ serieskey.Hash, alert *Alert[L]) bool { return alert.Phases == nil })
+	}
+}
+
+func (a *Alert[L]) hasRowAfter(time int64) bool {
+	return slices.ContainsFunc(a.runs, func(r run[L]) bool { return r.through > time })
+}
