@@ -33,7 +33,7 @@ func startNodeWith(f *rulestest.Fixture, directory string, patterns ...string) *
 	node.Member.Cluster = getMember(f, directory)
 	recordings := recording.New(node.Environment, f)
 	alerts, err := alerting.New(node.Environment, alerting.Config{
-		AlertmanagerURLs: node.LoaderConfig.AlertmanagerURLs, ExternalURL: "http://panedb.test", Recordings: recordings, Producers: f, StateTable: f,
+		AlertmanagerURLs: node.LoaderConfig.AlertmanagerURLs, ExternalURL: "http://panedb.test", Recordings: recordings, StateTable: f,
 	})
 	require.NoError(f.T, err)
 	node.StartServices(rulestest.Services{

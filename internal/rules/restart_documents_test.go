@@ -15,6 +15,7 @@ import (
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
+	"panedb/internal/rules/timeline"
 	"panedb/internal/topology"
 )
 
@@ -129,7 +130,7 @@ func TestReloadOfUnchangedFilesOverridesADelayedProposal(t *testing.T) {
 }
 
 func TestRuleWithUnknownAlertsHasAnUnknownState(t *testing.T) {
-	groups := appendRuleStatus(nil, alerting.IncompleteRule, 1, ruleeval.Evaluation{State: alerting.StateInactive.String(), IsStateUnknown: true})
+	groups := appendRuleStatus(nil, alerting.IncompleteRule, 1, ruleeval.Evaluation{State: timeline.Inactive.String(), IsStateUnknown: true})
 	require.True(t, groups[0].Rules[0].IsStateUnknown)
 	require.Equal(t, unknownState, groups[0].Rules[0].State)
 }

@@ -82,7 +82,7 @@ func New(config Config) (s *Service, err error) {
 	})
 	s.alerts, err = alerting.New(env, alerting.Config{
 		AlertmanagerURLs: config.AlertmanagerURLs, ExternalURL: config.ExternalURL, HadRulesAtStart: s.loader.HadRulesAtStart(),
-		Recordings: s.Service, Producers: config.Producers, StateTable: config.StateTable,
+		Recordings: s.Service, IsRestoring: s.Service.IsRestoring, StateTable: config.StateTable,
 	})
 	return s, err
 }

@@ -16,6 +16,7 @@ import (
 	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/rules/timeline"
 	"panedb/internal/topology"
 )
 
@@ -122,7 +123,7 @@ func (s *Service) listInstalledRules(ctx context.Context, filter Filter) RuleLis
 		if failed, found := replies[node][loadStatusID]; found {
 			loadErrors = append(loadErrors, LoadError{node, failed.LastError})
 		}
-		if own := replies[node][ruleeval.IncompleteAlertName]; own.State == alerting.StateFiring.String() && filter.matches(alerting.IncompleteRule) {
+		if own := replies[node][ruleeval.IncompleteAlertName]; own.State == timeline.Firing.String() && filter.matches(alerting.IncompleteRule) {
 			groups = appendRuleStatus(groups, alerting.IncompleteRule, node, own)
 		}
 	}
@@ -171,7 +172,7 @@ func appendRuleStatus(groups []GroupStatus, definition *ruleset.Rule, node topol
 	status := RuleStatus{Type: "recording", Name: definition.Name, Query: definition.Query, Labels: labels.FromMap(definition.Labels), Node: node, Evaluation: evaluation}
 	status.Health = cmp.Or(status.Health, "unknown")
 	if !definition.IsRecording {
-		status.Type, status.State = "alerting", cmp.Or(status.State, alerting.StateInactive.String())
+		status.Type, status.State = "alerting", cmp.Or(status.State, timeline.Inactive.String())
 		if status.IsStateUnknown {
 			status.State = unknownState
 		}

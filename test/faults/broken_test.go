@@ -144,15 +144,15 @@ var brokenBuilds = map[string]brokenBuild{
 		newFleetScenario("cut-link"), history.RuleAvailability,
 	},
 	"rules-never-wait": {
-		newReturnEdit("internal/rules/gate/gate.go", "GetLimit(reader *ruleset.Rule, evaluatedAt int64, published topology.Published) (through int64, cause string)", `g.Lag.epoch.Watermark, ""`),
+		newReturnEdit("internal/rules/timeline/wait.go", "isHeld(previous Status, time int64) bool", "false"),
 		newFleetScenario("none"), history.RuleFalseNotification,
 	},
-	"no-deferred-steps": {
-		newReturnEdit("internal/rules/alerting/deferral.go", "listRanges(state *alertRule, revisions []revisionRange) (ranges []deferredRange)", "nil"),
+	"late-samples-ignored": {
+		newReturnEdit("internal/rules/condition/revisions.go", "needsRevisions(published topology.Published) bool", "false"),
 		newFleetScenario("none"), history.RuleFalseNotification,
 	},
 	"wait-not-reported": {
-		sourceEdit{"internal/rules/ruleeval/health.go", []string{"h.WaitCause = cause", ""}, ""},
+		sourceEdit{"internal/rules/alerting/confirm.go", []string{"state.held = r.describeHeldAlerts(state, &effects)", ""}, ""},
 		newFleetScenario("none", "none"), history.RuleHealthReported,
 	},
 	"both-replicas-saved": {

@@ -46,8 +46,9 @@ type Cluster struct {
 	Engines  []*query.Engine
 	// Reference holds the saved samples.
 	Reference *Reference
-	// Fault is that of the epochs that are published next.
-	Fault topology.Fault
+	// Fault and Lateness are those of the epochs that are published next.
+	Fault    topology.Fault
+	Lateness int64
 	// MaintainedSteps and RebuiltSteps count the summary steps that queries read.
 	// CachedSteps counts the maintained ones that an earlier answer supplied.
 	MaintainedSteps, RebuiltSteps, CachedSteps atomic.Int64
@@ -201,7 +202,7 @@ func (c *Cluster) Publish(watermark int64) {
 		engine.Advance(c.t.Context(), epoch)
 	}
 	c.Reference.Publish(watermark)
-	c.published.Store(&topology.Published{Epoch: epoch, Fault: c.Fault})
+	c.published.Store(&topology.Published{Epoch: epoch, Fault: c.Fault, Lateness: c.Lateness})
 }
 
 // Checkpoint moves the samples of every store from memory to block files.

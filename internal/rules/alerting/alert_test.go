@@ -17,7 +17,7 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/query"
-	"panedb/internal/rules/gate"
+	"panedb/internal/rules/condition"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
@@ -195,7 +195,7 @@ func TestIncompleteEvaluationKeepsTheState(t *testing.T) {
 	require.Contains(t, node.describeIncompleteness(now.Add(2*maxStallDuration)), "stalled")
 }
 
-func TestLateSamplesDoNotRevisePastSteps(t *testing.T) {
+func TestLateSampleEndsTheFiringThatItDisproves(t *testing.T) {
 	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", "for: 30s"))
 	node := startNode(f)
 	f.Write("load", "a", startTime, 2)
@@ -205,7 +205,8 @@ func TestLateSamplesDoNotRevisePastSteps(t *testing.T) {
 	f.Write("load", "a", startTime+pane, 0)
 	node = startNode(f)
 	node.Advance(startTime + 3*pane)
-	require.Equal(t, []string{"a from 2"}, describeSent(node.dispatch()))
+	require.Equal(t, []string{"a from 2", "a from 2 to 2"}, describeSent(node.dispatch()))
+	require.Equal(t, "pending", node.listAlerts()[0].State)
 }
 
 func TestTimerOfANewRuleStartsAtItsLoad(t *testing.T) {
@@ -326,7 +327,7 @@ func TestLargeSavedStateIsRestoredInParts(t *testing.T) {
 	summaries := &smallReadSummaries{Summaries: node.Config.Summaries, maxSeries: 3}
 	node.Config.Summaries = summaries
 	node.Advance(startTime + pane)
-	require.Equal(t, 2, summaries.refusalCount)
+	require.Zero(t, summaries.refusalCount)
 	require.Equal(t, slices.Repeat([]string{"a from 0"}, 20), describeSent(node.dispatch()))
 }
 
@@ -402,19 +403,22 @@ func BenchmarkExpand(b *testing.B) {
 func BenchmarkStep(b *testing.B) {
 	definition, err := ruleset.NewRule(ruleset.Definition{Name: "High", Expression: "load > -1", Labels: map[string]string{"target": "{{ $labels.instance }}"}}, "", 0)
 	require.NoError(b, err)
-	state, result := newDetachedRule(definition), matrix.New(matrix.Steps{Start: time.Now().UnixMilli(), Interval: pane, Count: 1}, nil)
+	node, state := startNode(rulestest.NewFixture(b, "groups: []")), newAlertRule(definition)
+	state.outbox = notifier.NewOutbox(notifier.OutboxConfig{Source: state}, node.notifier.GetExternalLabels())
+	state.start(startTime+pane, nil)
+	result := matrix.New(matrix.Steps{Start: startTime, Interval: pane, Count: 1}, nil)
 	for _, sample := range listHostSamples(60_000) {
 		result.AppendRow(sample.Metric)[0] = sample.F
 	}
-	var observations []observation
-	lag := gate.NewLagReport(topology.Epoch{}, time.Time{}, []gate.BehindProducer{{Job: "node", Instance: "late"}}, nil, 0, gate.RecentFault{})
 	applyPane := func() {
-		result.Steps.Start += pane
-		observations = state.appendObservations(observations[:0], result, 0)
-		require.NoError(b, state.identifyAlerts(observations, result.Steps.Start, &expander{ctx: b.Context(), maxOutputBytes: maxTemplateBytes}, 1<<30))
-		state.applyStep(result.Steps.Start, observations, lag, false)
-		state.finishStep(result.Steps.Start, nil)
+		result.Steps.Start, state.outputs = result.Steps.Start+pane, nil
+		run := node.evaluator.prepareRun(nil, nil, newAdmission(node.alertBudget, map[string]*alertRule{"": state}))
+		run.published.Watermark = result.Steps.Start
+		read := segmentRead{segment: state.segments[0], rows: condition.Update{Patches: []condition.Patch{{Steps: result.Steps, Rows: result}}}}
+		run.evaluateRule(b.Context(), &ruleRead{state, result.Steps, []segmentRead{read}})
+		require.Equal(b, 60_000, state.sizes.alertCount)
 	}
+	node.publications.addWatermark(startTime, time.Now())
 	for applyPane(); b.Loop(); {
 		applyPane()
 	}

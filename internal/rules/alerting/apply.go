@@ -1,142 +1,182 @@
 package alerting
 
 import (
-	"slices"
+	"cmp"
+	"errors"
+	"unique"
 
-	"panedb/internal/ingest"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"panedb/internal/rules/alertstore"
+	"panedb/internal/rules/condition"
+	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/timeline"
 )
 
-// application applies the result of one task to its members.
+// application puts the rows of one ruleRead into the rule's timeline.
 type application struct {
 	*groupRun
-	task      *sharedTask
+	state     *alertRule
 	templates *expander
-	// observations is the buffer of one step.
+	// correctionErr is why rows that late samples have revealed were left out.
+	correctionErr error
+
+	// These are scratch space.
 	observations []observation
+	builder      *labels.Builder
+	buffer       []byte
 }
 
-func (a *application) applyToMembers() {
-	for _, state := range a.task.members {
-		if !a.task.isDeferred && state.lag != a.lag || a.interrupted[state] || state.hasPendingTransaction() {
-			continue // Its deferred steps, or their commit, have failed and must come first.
-		}
-		if state.isHistorySlow && a.task.Steps.Start > max(state.evaluatedAt, state.restoredAt)+state.rule.StepInterval {
-			state.restartPendingAlerts(a.task.Steps.Start)
-		}
-		a.applyToRule(state)
-	}
+// observation is one element of the result of a step.
+type observation struct {
+	alertstore.Row
+	timeline.Sample
 }
 
-// getDeferredAge returns the value of DeferredMetric, or 0 if the rule needs none.
-func (a *application) getDeferredAge(state *alertRule) int64 {
-	if !state.rule.HasProducerLabels || state.rule.WaitsForAllProducers() {
-		return 0
+// applySegments returns a transient error. The next read then repeats what was applied of that segment.
+func (a *application) applySegments(reads []segmentRead) (err error) {
+	for _, read := range reads {
+		read.err = cmp.Or(read.rows.Err, read.overdue.Err)
+		err = cmp.Or(err, read.err)
 	}
-	sets := a.gate.ListSets(state.rule)
-	for _, producer := range a.lag.Sending {
-		if producer.IsDraining || sets.MayReadInstance(producer.Hash, producer.FirstSeen) {
-			return max(0, state.evaluatedAt-producer.CompleteThrough)
-		}
-	}
-	return 0
-}
-
-// applyToRule applies the steps in order, up to the first that may succeed later.
-// A step that fails permanently keeps the alerts as they are.
-func (a *application) applyToRule(state *alertRule) {
-	var err error
-	var points []statePoint
-	evaluatedAt, rowCount, previous := state.evaluatedAt, state.rowCount, max(state.evaluatedAt, state.restoredAt)
-	for _, evaluated := range a.task.Parts {
-		for step := 0; !ruleeval.IsTransient(err) && step < evaluated.Steps.Count; step++ {
-			if evaluatedAt > previous && !a.task.isDeferred && !a.admitted.hasLabelMemory() {
-				break // The ends of the earlier steps come first. The next batch has the rest.
+	for i := 0; err == nil && i < len(reads); i++ {
+		read, through := &reads[i], reads[i].readThrough
+		for _, patch := range read.rows.Patches {
+			count, err := a.applyPatch(read.segment, patch)
+			if read.err = err; err != nil {
+				return err
 			}
-			rowCount, err = a.task.rowCount, evaluated.Err
-			if err == nil {
-				a.observations = state.appendObservations(slices.Grow(a.observations[:0], len(state.active)), evaluated.Matrix, step)
-				rowCount, err = len(a.observations), a.applyStep(state, a.observations, evaluated.Steps.Time(step), &points)
-			}
-			if ruleeval.IsTransient(err) {
+			if through = max(through, patch.Steps.Time(count-1)); count < patch.Steps.Count {
 				break
-			} else if err != nil {
-				a.applyFailedStep(state, evaluated.Steps.Time(step), &points)
-			}
-			evaluatedAt = evaluated.Steps.Time(step)
-			if evaluatedAt > previous {
-				a.observeDelay(state, evaluatedAt)
 			}
 		}
+		read.readThrough, read.epoch = through, a.published.Epoch
+		read.inputs = a.tracker.Update(read.overdue.Inputs, a.moment, a.state.progress)
 	}
+	return err
+}
+
+// applyPatch returns the number of steps that it has applied.
+func (a *application) applyPatch(target *segment, patch condition.Patch) (count int, err error) {
+	state := a.state
 	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	if ruleeval.IsTransient(err) {
-		a.gate.RecordError(err)
-		rowCount = state.rowCount
-	} else if a.task.isDeferred && len(a.revisedTasks) == 0 {
-		state.lag, state.deferredAfter = a.lag, 0
+	state.timeline.RemoveRows(patch.Steps.Start, patch.Steps.End(), func(row *alertstore.Identity) bool {
+		return patch.Scope == nil || patch.Scope.Contains(row.Source.Value())
+	})
+	state.mutex.Unlock()
+	var rows []alertstore.Row
+	if patch.Err == nil {
+		rows = make([]alertstore.Row, patch.Rows.RowCount())
 	}
-	if !a.task.isDeferred || err != nil || ruleeval.IsTransient(state.health.Err) { // A replay does not clear the failure of a newer step.
-		a.UpdateHealth(state.rule, &state.health, a.start, err)
-	}
-	if evaluatedAt > state.evaluatedAt { // Otherwise the steps were deferred ones.
-		a.metrics.skippedSteps.Add(float64(max(0, a.task.Steps.Start-max(state.evaluatedAt, state.restoredAt, state.rule.Since, state.getStepStart())-1) / a.task.Steps.Interval))
-		state.evaluatedAt, state.rowCount = evaluatedAt, rowCount
-	}
-	var markers []ingest.Sample
-	if state.evaluatedAt > previous {
-		markers = append(markers, state.newEvaluatedMarker())
-		if age := a.getDeferredAge(state); age > 0 {
-			markers = append(markers, ruleeval.NewMarker(ruleeval.DeferredMetric, state.rule.RuleID, state.evaluatedAt, float64(age)))
+	for ; count < patch.Steps.Count; count++ {
+		time, stepErr := patch.Steps.Time(count), patch.Err
+		if last := state.timeline.GetLastStepTime(); time > last && last > state.evaluatedAt && !a.admitted.hasLabelMemory() {
+			break // The ends of the earlier steps come first. The next batch has the rest.
+		}
+		if a.observations = a.observations[:0]; stepErr == nil {
+			stepErr = a.identifyRows(patch, count, rows)
+		}
+		if ruleeval.IsTransient(stepErr) {
+			return count, stepErr
+		} else if patch.Scope == nil {
+			a.replaceStep(target.newStep(time), stepErr)
+		} else {
+			a.correctStep(time, stepErr)
 		}
 	}
-	state.addOutput(points, markers...)
-	state.isUnsaved = state.isUnsaved || a.task.isDeferred
+	return count, nil
 }
 
-// isReplay reports a step that the previous evaluator has applied, and saved as series.
-func (a *application) isReplay(state *alertRule, stepTime int64) bool {
-	return stepTime <= state.restoredAt && !a.task.isDeferred
-}
-
-func (a *application) applyFailedStep(state *alertRule, stepTime int64, points *[]statePoint) {
+// replaceStep makes observations, or err, the whole result of a step that has no rows.
+func (a *application) replaceStep(step timeline.Step, err error) {
+	state, rowCount := a.state, len(a.observations)
+	if tooMany, isTooMany := errors.AsType[*condition.TooManyRowsError](err); isTooMany {
+		rowCount, err = tooMany.Count, a.admitted.newLimitError(state, tooMany.Count, step.Time)
+	} else if err == nil {
+		err = a.admitted.reserveAlerts(state, rowCount, step.Time)
+	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	if !a.isReplay(state, stepTime) {
-		state.applyFailedStep(stepTime, a.lag)
-		*points = state.finishStep(stepTime, *points)
+	if state.timeline.AddStep(step); step.Time == state.timeline.GetLastStepTime() {
+		state.rowCount = rowCount
 	}
+	if state.timeline.ResetSteps(step.Time, step.Time, err); err != nil {
+		return
+	}
+	if err = a.admitted.reserveLabels(state, a.observations); err != nil {
+		state.timeline.RestrictStep(step.Time, err)
+	}
+	a.addRows(step.Time, err == nil)
 }
 
-func (a *application) applyStep(state *alertRule, observations []observation, stepTime int64, points *[]statePoint) error {
-	isReplay, isOverLimit := a.isReplay(state, stepTime), state.rule.Limit > 0 && len(observations) > state.rule.Limit
-	if !isReplay && !isOverLimit {
-		growth, err := a.admitted.reserveAlerts(state, len(observations), stepTime)
-		if err != nil {
-			return err
+// correctStep adds observations to the other rows of a step.
+func (a *application) correctStep(time int64, err error) {
+	a.state.mutex.Lock()
+	defer a.state.mutex.Unlock()
+	if err != nil {
+		a.state.timeline.ResetSteps(time, time, err)
+		return
+	}
+	if err = a.admitted.reserveAlerts(a.state, a.state.timeline.CountRows(time)+len(a.observations), time); err == nil {
+		err = a.admitted.reserveLabels(a.state, a.observations)
+	}
+	a.addRows(time, err == nil)
+	a.correctionErr = cmp.Or(a.correctionErr, err)
+}
+
+// addRows requires the rule's mutex.
+func (a *application) addRows(time int64, admitsNewAlerts bool) {
+	for _, observed := range a.observations {
+		if admitsNewAlerts || a.state.timeline.GetAlert(observed.Key) != nil {
+			a.state.timeline.AddRow(time, observed.Row, observed.Sample)
 		}
-		expectedCount := len(state.active) + growth
-		defer func() { a.admitted.addAlerts(state, len(state.active)-expectedCount) }()
 	}
-	if err := state.identifyAlerts(observations, stepTime, a.templates, a.Config.MemoryLimit/labelMemoryDivisor); err != nil {
-		return err
+}
+
+// identifyRows sets observations to the points of one step of patch. rows caches the identity of each of its rows.
+func (a *application) identifyRows(patch condition.Patch, step int, rows []alertstore.Row) (err error) {
+	var added notifier.LabelSet
+	remainingBytes := a.Config.MemoryLimit / labelMemoryDivisor
+	for index, source := range patch.Rows.Labels {
+		if !patch.Rows.HasPoint(index, step) {
+			continue
+		}
+		sample := timeline.Sample{Histogram: patch.Rows.Histogram(index, step)}
+		if sample.Histogram == nil {
+			sample.Value = patch.Rows.Row(index)[step]
+		}
+		if rows[index].Labels == nil && !a.state.rule.HasVolatileLabels {
+			rows[index], _ = a.state.timeline.FindRow(alertstore.HashLabels(source, &a.buffer))
+		}
+		if rows[index].Labels == nil || a.state.rule.HasVolatileLabels {
+			point := promql.Sample{Metric: source, T: patch.Steps.Time(step), F: sample.Value, H: sample.Histogram}
+			if added, err = a.expandLabels(point, added, &remainingBytes); err != nil {
+				return err
+			}
+			rows[index] = alertstore.NewRow(source, added, a.builder, &a.buffer)
+		}
+		a.observations = append(a.observations, observation{rows[index], sample})
 	}
-	var limitErr error
-	if isOverLimit {
-		limitErr = ruleeval.ErrRuleResult.Errorf("exceeded limit of %d with %d alerts", state.rule.Limit, len(observations))
-	} else if !isReplay {
-		limitErr = a.admitted.reserveLabels(state, observations)
+	return nil
+}
+
+// expandLabels returns the labels that the rule adds to a point. Unless they equal previous, they count against *remainingBytes.
+func (a *application) expandLabels(point promql.Sample, previous notifier.LabelSet, remainingBytes *int64) (notifier.LabelSet, error) {
+	rule := a.state.rule
+	expanded := a.templates.expand(rule, rule.AlertLabelTemplates, point)
+	switch {
+	case a.templates.transientErr != nil && rule.HasVolatileLabels:
+		return previous, a.templates.transientErr
+	case previous != (notifier.LabelSet{}) && labels.Equal(expanded, previous.Value()):
+		return previous, nil
+	case expanded.ByteSize() > maxTemplateBytes:
+		return previous, ruleeval.ErrRuleResult.Errorf("the label templates of the alert for %s expand to over %d bytes", point.Metric, maxTemplateBytes)
+	case int64(expanded.ByteSize()) > *remainingBytes:
+		return previous, errAlertLimit.Errorf("the label templates of %d alerts expand to over %d bytes; shorten them, or raise --memory-limit",
+			len(a.observations)+1, a.Config.MemoryLimit/labelMemoryDivisor)
 	}
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	if isReplay {
-		state.restoreValues(stepTime, observations)
-	} else {
-		state.applyStep(stepTime, observations, a.lag, limitErr != nil)
-	}
-	if limitErr == nil && !isReplay { // Otherwise the caller finishes the step as a failed one.
-		*points = state.finishStep(stepTime, *points)
-	}
-	return limitErr
+	*remainingBytes -= int64(expanded.ByteSize())
+	return unique.Make(expanded), nil
 }

@@ -91,15 +91,13 @@ func TestAdmission(t *testing.T) {
 		{"catch-up of a large rule", 6000, 0, 12_000, old, true},
 	} {
 		state := newAlertRule(&ruleset.Rule{Definition: ruleset.Definition{LoadedAt: now}})
-		for _, active := range listFiringAlerts(test.ownCount) {
-			state.active[active.key] = &active
-		}
-		admitted := &admission{budget: 100_000, share: 1000, counts: map[*alertRule]int{}}
-		admitted.addAlerts(state, test.ownCount)
+		state.sizes.alertCount = test.ownCount
+		admitted := &admission{alerts: &quota{budget: 100_000, share: 1000, sizes: map[*alertRule]int{}}}
+		admitted.alerts.growTo(state, test.ownCount)
 		for part := range 100 {
-			admitted.addAlerts(&alertRule{}, (test.otherCount+part)/100)
+			admitted.alerts.growTo(&alertRule{}, (test.otherCount+part)/100)
 		}
-		require.Equal(t, test.isAdmitted, admitted.checkCount(state, test.next, test.stepTime) == nil, test.name)
+		require.Equal(t, test.isAdmitted, admitted.reserveAlerts(state, test.next, test.stepTime) == nil, test.name)
 	}
 }
 

@@ -8,22 +8,22 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"panedb/internal/partition"
 	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/notifier"
+	"panedb/internal/rules/ruleeval"
 	"panedb/internal/syncutil"
 )
 
 const (
 	// commitTimeout is how long the evaluator waits for a transaction. It continues it at the next epoch.
-	commitTimeout      = 10 * time.Second
-	maxConcurrentLoads = 32
+	commitTimeout = 10 * time.Second
 	// claimCheckTimeout exceeds the time after which the fence retires the rules of a node that is cut off.
 	claimCheckTimeout = 7 * time.Second
 	// The high bits of a version identify the evaluator that has written it, and the low versionCountBits count.
 	versionCountBits = 24
+	// afterAllKeys makes a read return only the version.
+	afterAllKeys = "\xff"
 )
 
 // savedTable is what the evaluator knows about a rule's state in the StateTable.
@@ -32,13 +32,13 @@ type savedTable struct {
 	claim            uint64
 	version          uint64
 	transactionCount uint64
-	diff             recordDiff
+	diff             *alertstore.Diff
 	// pending is the transaction whose outcome is unknown. The rule has no step until it is committed.
 	pending *transaction
 }
 
-func newSavedTable(version uint64) *savedTable {
-	return &savedTable{claim: rand.Uint64()>>versionCountBits | 1, version: version}
+func newSavedTable(version uint64, diff *alertstore.Diff) *savedTable {
+	return &savedTable{claim: rand.Uint64()>>versionCountBits | 1, version: version, diff: diff}
 }
 
 // transaction saves a rule's state as it was at one moment.
@@ -59,19 +59,15 @@ func (r *alertRule) hasPendingTransaction() bool { return r.table != nil && r.ta
 // senders and their outputs to the writer. No batch of the rules may run. It releases stateMutex meanwhile.
 func (e *evaluator) saveRules(ctx context.Context, states []*alertRule) {
 	e.trimEndedAlerts(states)
-	lags := lagEncoder{}
 	var unsaved []*alertRule
 	for _, state := range states {
-		if !state.isRestored || state.isRetired.Load() {
+		if !state.isRestored() || state.isRetired.Load() {
 			continue
 		}
 		e.hasNewState = e.hasNewState || state.queuedOutputSequence < state.nextOutputSequence
 		state.mutex.Lock()
 		state.removeWrittenOutputs()
-		if state.table == nil && state.evaluatedAt >= state.restoredAt {
-			state.convertLegacyState()
-		}
-		if state.table != nil && (state.isUnsaved || state.outbox.IsUnsaved() || state.table.pending != nil || state.rule.Until != 0) {
+		if state.isUnsaved || state.outbox.IsUnsaved() || state.table.pending != nil || state.rule.Until != 0 {
 			unsaved = append(unsaved, state)
 		}
 		state.mutex.Unlock()
@@ -80,16 +76,13 @@ func (e *evaluator) saveRules(ctx context.Context, states []*alertRule) {
 	if len(unsaved) == 0 {
 		return
 	}
-	for _, state := range unsaved {
-		lags.addReport(state.lag)
-	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	start := e.start
 	e.runUnlocked(func() {
 		var commits sync.WaitGroup
 		for _, state := range unsaved {
-			commits.Go(func() { e.commitRule(ctx, state, lags, start) })
+			commits.Go(func() { e.commitRule(ctx, state, start) })
 		}
 		commits.Wait()
 	})
@@ -97,11 +90,11 @@ func (e *evaluator) saveRules(ctx context.Context, states []*alertRule) {
 
 // isFinished reports a removed rule with nothing left to send or write. It requires the mutex.
 func (r *alertRule) isFinished() bool {
-	return r.rule.Until != 0 && len(r.active)+len(r.outputs) == 0 && r.outbox.IsEmpty()
+	return r.rule.Until != 0 && r.hasFinalStep && r.sizes.alertCount+len(r.segments)+len(r.outputs) == 0 && r.outbox.IsEmpty()
 }
 
 // beginTransaction returns nil if the table has the present state, and this evaluator has written it.
-func (r *alertRule) beginTransaction(lags lagEncoder) *transaction {
+func (s *Service) beginTransaction(r *alertRule) *transaction {
 	r.mutex.Lock()
 	changes := partition.AlertTransaction{RuleID: r.rule.RuleID, BaseVersion: r.table.version}
 	if !r.isFinished() {
@@ -110,14 +103,14 @@ func (r *alertRule) beginTransaction(lags lagEncoder) *transaction {
 	}
 	changeSequence := r.outbox.Save(func(log *notifier.Log) {
 		if changes.Version != 0 {
-			r.putRecords(&r.table.diff, lags, log)
+			r.table.diff.PutState(s.buildState(r, log), s.Config.Cluster.Map().ClusterVersion)
 		}
 	})
 	begun := &transaction{version: changes.Version, changeSequence: changeSequence, outputSequence: r.nextOutputSequence}
 	isClaimed := r.isClaimed
 	r.isUnsaved = false
 	r.mutex.Unlock()
-	if changes.Records = r.table.diff.finishPass(); changes.Version == 0 {
+	if changes.Records = r.table.diff.FinishPass(); changes.Version == 0 {
 		changes.Records = nil
 	}
 	if changes.Version == changes.BaseVersion || isClaimed && changes.Version != 0 && len(changes.Records) == 0 {
@@ -127,11 +120,34 @@ func (r *alertRule) beginTransaction(lags lagEncoder) *transaction {
 	return begun
 }
 
+// buildState requires the rule's mutex.
+func (s *Service) buildState(r *alertRule, log *notifier.Log) *alertstore.State {
+	header := alertstore.Header{
+		EvaluatedAt: r.evaluatedAt, SettledAt: r.timeline.GetSettledTime(), StartedAt: r.timeline.GetStartTime(), Progress: r.progress,
+		IsHistorySlow: r.isHistorySlow, FinishedAt: r.health.FinishedAt, Duration: r.health.Duration,
+	}
+	header.ReadThrough, header.FailedTimes = r.evaluatedAt-1, r.timeline.ListFailedTimes(0, r.evaluatedAt) // The last step has the alerts' values.
+	for _, next := range r.segments {
+		if r.isUnread(next) {
+			header.ReadThrough = min(header.ReadThrough, next.readThrough)
+		}
+		if header.ReadEpoch.Number == 0 || next.epoch.Number != 0 && next.epoch.Number < header.ReadEpoch.Number {
+			header.ReadEpoch = next.epoch
+		}
+	}
+	if r.health.Err != nil && !ruleeval.IsTransient(r.health.Err) {
+		header.Error = r.health.Err.Error()
+	}
+	return &alertstore.State{
+		Header: header, Alerts: r.timeline.ListAlerts(), Log: log, Outputs: r.outputs, Annotations: s.listAnnotations(r), HasProducerLabels: r.rule.HasProducerLabels,
+	}
+}
+
 // commitRule continues the rule's pending transaction, or begins one. After a conflict, the rule must be restored again.
-func (s *Service) commitRule(ctx context.Context, state *alertRule, lags lagEncoder, start time.Time) {
+func (s *Service) commitRule(ctx context.Context, state *alertRule, start time.Time) {
 	table := state.table
 	if table.pending == nil {
-		if table.pending = state.beginTransaction(lags); table.pending == nil {
+		if table.pending = s.beginTransaction(state); table.pending == nil {
 			return
 		}
 	}
@@ -191,65 +207,8 @@ func (s *Service) checkClaims(ctx context.Context, sources []notifier.Source) {
 	s.checkFence()
 }
 
-// loadRules restores the rules that have state in the table. It returns those that have none.
-func (e *evaluator) loadRules(ctx context.Context, states []*alertRule) (missing []*alertRule) {
-	errs := make([]error, len(states))
-	var loads errgroup.Group
-	loads.SetLimit(maxConcurrentLoads)
-	for i, state := range states {
-		loads.Go(func() error {
-			readCtx, cancel := context.WithTimeout(ctx, commitTimeout)
-			defer cancel()
-			saved, err := alertstore.ReadRecords(readCtx, e.stateTable, state.rule.RuleID)
-			if errs[i] = err; err == nil && saved.Version != 0 {
-				errs[i] = state.loadTable(saved)
-			}
-			return nil
-		})
-	}
-	_ = loads.Wait() // The errors are in errs.
-	for i, state := range states {
-		switch {
-		case errs[i] != nil:
-			e.failRules(states[i:i+1], errs[i])
-			e.restoreAt = e.GetClock().Add(restoreRetryDelay)
-		case state.isRestored:
-			e.gate.RecordFault()
-		default:
-			missing = append(missing, state)
-		}
-	}
-	return missing
-}
-
-// loadTable continues from the previous evaluator's last transaction. The rule sends nothing
-// before its own first one, which makes any further transaction of that evaluator fail.
-func (r *alertRule) loadTable(saved partition.AlertPage) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	previousHealth := r.health
-	if err := r.loadRecords(saved.Records); err != nil {
-		r.resetState()
-		r.health = previousHealth // The header's health would reset FailingSince at each attempt.
-		return fmt.Errorf("read the rule's saved state: %w", err)
-	}
-	r.table, r.isRestored, r.isUnsaved = newSavedTable(saved.Version), true, true
-	r.startedAt = max(r.startedAt, r.rule.Since)
-	lags := lagEncoder{}
-	lags.addReport(r.lag)
-	r.outbox.Save(func(log *notifier.Log) { r.putRecords(&r.table.diff, lags, log) })
-	// A record that this state would put differently, or not at all, is corrected by the first transaction.
-	for _, record := range saved.Records {
-		if key, _ := decodeRecordKey(record.Key); key.kind <= recordLag { // loadRecords has checked the keys.
-			r.table.diff.markRecord(key, 0)
-		}
-	}
-	r.table.diff.finishPass()
-	return nil
-}
-
 // removeWrittenOutputs requires the mutex.
 func (r *alertRule) removeWrittenOutputs() {
 	written := r.writtenOutputSequence.Load()
-	r.outputs = slices.DeleteFunc(r.outputs, func(output ruleOutput) bool { return output.sequence < written })
+	r.outputs = slices.DeleteFunc(r.outputs, func(output alertstore.Output) bool { return output.Sequence < written })
 }

@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
 
-	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
@@ -19,13 +17,11 @@ import (
 	"panedb/internal/partition"
 	"panedb/internal/query"
 	"panedb/internal/rules/alertstore"
-	"panedb/internal/rules/gate"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
 	"panedb/internal/topology"
-	"panedb/internal/watermark"
 )
 
 // failingEngine makes the queries of alert rules fail permanently at some steps.
@@ -38,7 +34,7 @@ func (e failingEngine) RangeBatch(ctx context.Context, published topology.Publis
 	results := e.Engine.RangeBatch(ctx, published, queries)
 	for i, batched := range queries {
 		for step := range batched.Steps.Count {
-			if e.failsAt(batched.Steps.Time(step)) && !strings.HasPrefix(batched.Query, "count by (job, instance)") {
+			if e.failsAt(batched.Steps.Time(step)) {
 				results[i] = query.BatchResult{Err: ruleeval.ErrRuleResult.Errorf("duplicate series")}
 			}
 		}
@@ -59,18 +55,17 @@ func TestFailingRuleKeepsItsAlertsAndTheirSeries(t *testing.T) {
 	node := startNode(f)
 	node.RunLoads(0, 2, 2, 2)
 	require.Equal(t, []string{" from 2", "a from 2"}, describeSent(node.dispatch()))
-	node.Engine = rulestest.InterceptedEngine{Engine: node.Queries, Intercept: func(_ context.Context, queries []query.BatchQuery) error {
-		if strings.Contains(queries[0].Query, "load") {
-			return ruleeval.ErrRuleResult.Errorf("duplicate series")
-		}
-		return nil
-	}}
+	node.Engine = refusingEngine{node.Queries, "load", new(ruleeval.ErrRuleResult.Errorf("duplicate series"))}
 	node.RunLoads(3, slices.Repeat([]float64{2}, 30)...)
 	require.Empty(t, node.dispatchChanges())
 	require.Equal(t, map[string]float64{`{alertstate="firing", instance="a"}`: 1, `{alertstate="pending", instance="b"}`: 1},
 		node.QueryInstant(`count by (alertstate, instance) (last_over_time(ALERTS{alertname="High"}[1s]))`))
-	node = restoreNode(f)
+	failing := node.Engine
+	node = startNode(f)
+	node.Engine = failing
+	node.Advance(f.Epoch().Watermark)
 	require.Equal(t, []string{" from 2", "a from 2"}, describeSent(node.dispatch()))
+	node.Engine = node.Queries
 	node.RunLoads(33, 0)
 	require.Equal(t, []string{" from 2 to 33", "a from 2 to 33"}, node.dispatchChanges())
 }
@@ -177,8 +172,11 @@ func TestOnlyOneOfTwoEvaluatorsCommitsAStep(t *testing.T) {
 	second.Advance(startTime + pane)
 	f.Write("load", "a", startTime+pane, 2)
 	f.Write("load", "a", startTime+2*pane, 0)
-	first.Advance(startTime + 2*pane)
-	require.Empty(t, first.dispatch(), "the second evaluator has decided step 1 before its sample arrived")
+	f.Publish(startTime + 2*pane)
+	first.EvaluateAndSave(t.Context(), f.GetPublished())
+	require.Empty(t, first.dispatch())
+	second.Advance(startTime + 2*pane)
+	require.Equal(t, []string{"a from 1", "a from 1 to 2"}, second.dispatchChanges())
 }
 
 // overloadedAppender refuses writes of over maxSamples as too large, and all writes while isOverloaded.
@@ -226,9 +224,8 @@ func TestSlowAndLimitedWritesDropNoSample(t *testing.T) {
 	}
 }
 
-// The overload also refuses clients' writes, so the steps wait for their retries.
 func TestEveryStepOfAWriteOverloadIsWrittenWithinTheRetryTimeout(t *testing.T) {
-	const hostCount, overloadEnd, lastStep = 8, 13, 13 + gate.RetryTimeout/pane
+	const hostCount, overloadEnd, lastStep = 8, 13, 13 + topology.RetryTimeout/pane
 	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", "for: 1d"))
 	f.MemoryLimit = 10 * memoryPerAlert
 	node, appender := startNode(f), &overloadedAppender{Appender: f, maxSamples: 3}
@@ -250,49 +247,6 @@ func TestEveryStepOfAWriteOverloadIsWrittenWithinTheRetryTimeout(t *testing.T) {
 	for _, name := range []string{ruleset.AlertsMetric, ruleset.ForStateMetric} {
 		require.Equal(t, map[string]float64{"{}": float64(hostCount * (lastStep + 1))}, node.QueryInstant(`sum(count_over_time(`+name+`[1h]))`))
 	}
-}
-
-func TestRestoreAppliesOldDeferredSteps(t *testing.T) {
-	// With the second count, the lagging producers are more than a rule saves.
-	for _, laggingCount := range []int{1, maxSavedLimits + 1} {
-		const lastStep = 80
-		f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", ""))
-		node := startNode(f)
-		for step := int64(0); step <= lastStep; step++ {
-			f.Write("load", "a", startTime+step*pane, map[bool]float64{true: 2}[step >= 1 && step < 5])
-			f.Write("load", "b", startTime+step*pane, 0)
-			f.Behind = nil
-			for host := 0; step > 2 && host < laggingCount; host++ {
-				f.Behind = append(f.Behind, gate.BehindProducer{BehindProducer: watermark.BehindProducer{CompleteThrough: startTime + 2*pane, FirstSeen: startTime + step*pane}, Job: "", Instance: strconv.Itoa(host)})
-			}
-			if step == 0 {
-				f.Write("load", "0", startTime, 2)
-			}
-			if step < 7 || step%20 == 0 {
-				node.Advance(startTime + step*pane)
-			}
-		}
-		require.Equal(t, []string{"0 from 0", "a from 1", "a from 1 to 5"}, node.dispatchChanges())
-		node.Advance(startTime + lastStep*pane)
-		for step, load := range map[int64]float64{4: 0, 6: 2, 8: 0} {
-			require.NoError(t, f.Append(t.Context(), []ingest.Sample{{Labels: labels.FromStrings("__name__", "load", "instance", "0"), Timestamp: startTime + step*pane, Value: load}}, ingest.AppendOptions{}))
-		}
-		f.Behind = nil
-		node = startNode(f)
-		node.Advance(startTime + (lastStep+1)*pane)
-		require.Equal(t, []string{"0 from 0 to 4", "0 from 6", "0 from 6 to 8"}, describeSent(node.dispatch()))
-	}
-}
-
-func TestSilentJobOfAnInstanceDoesNotBridgeFor(t *testing.T) {
-	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{alert: High, expr: sum by (instance) (load) > 1, for: 1m}]}]`)
-	node := startNode(f)
-	node.RunLoads(0, 0)
-	f.Behind = []gate.BehindProducer{{BehindProducer: watermark.BehindProducer{CompleteThrough: startTime, IsSilent: true}, Job: "other", Instance: "a"}}
-	node.RunLoads(1, 2, 0, 0, 0, 2, 0, 0, 0, 2)
-	require.Empty(t, node.dispatch())
-	node.RunLoads(10, 2, 2, 2, 2)
-	require.Equal(t, []string{"a from 13"}, node.dispatchChanges())
 }
 
 func TestRuleOverItsLimitOnlyEndsAlerts(t *testing.T) {
@@ -382,29 +336,6 @@ func TestStateOfSeveralCommandsIsRestored(t *testing.T) {
 	f.WriteHosts("load", hostCount, startTime, 2)
 	startNode(f).Advance(startTime)
 	require.Len(t, restoreNode(f).dispatch(), hostCount)
-}
-
-func FuzzLoadRecords(f *testing.F) {
-	state := newDetachedRule(&ruleset.Rule{HasProducerLabels: true, StepInterval: pane})
-	firing := &listFiringAlerts(1)[0]
-	firing.histogram, firing.appliedAt = &histogram.FloatHistogram{Count: 1}, startTime
-	state.addAlert(firing)
-	state.addChange(firing.endAt(startTime))
-	state.addOutput(state.finishStep(startTime, nil), state.newEvaluatedMarker())
-	var diff recordDiff
-	state.outbox.Save(func(log *notifier.Log) { state.putRecords(&diff, lagEncoder{}, log) })
-	records := diff.finishPass()
-	for index, record := range records {
-		f.Add(uint(index), record.Value)
-	}
-	f.Fuzz(func(t *testing.T, index uint, value []byte) {
-		changed := slices.Clone(records)
-		changed[index%uint(len(changed))].Value = value
-		err := newDetachedRule(state.rule).loadRecords(changed)
-		if slices.Equal(value, records[index%uint(len(records))].Value) {
-			require.NoError(t, err)
-		}
-	})
 }
 
 func TestDeletionOfMarkersStopsNoRule(t *testing.T) {

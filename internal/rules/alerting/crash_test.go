@@ -13,7 +13,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -46,7 +45,7 @@ const (
 	crashStepCount, crashHostCount = 16, 6
 	// The rules are reloaded, and all series of alerts and rules deleted, before these steps.
 	crashReloadStep, crashDeletionStep = 9, 6
-	// The last host is a new producer. It delivers crashJoinStep, and is silent until crashReturnStep.
+	// The last host is a new producer. It delivers two steps, through crashJoinStep, and is silent until crashReturnStep.
 	crashJoinStep, crashReturnStep = 3, 12
 )
 
@@ -141,23 +140,22 @@ func (r *crashRun) restartNode() {
 }
 
 // getLastSent lets the first and the last host lag.
-func (r *crashRun) getLastSent(step int64, host int) (lastSent int64, isSilent bool) {
+func (r *crashRun) getLastSent(step int64, host int) int64 {
 	switch {
 	case r.hasLags && host == 0 && step > 0 && step < crashStepCount-2:
-		return step - int64(r.draw(step, 98, 5)), false
+		return step - int64(r.draw(step, 98, 5))
 	case r.hasLags && host == crashHostCount-1 && step > crashJoinStep && step < crashReturnStep:
-		return crashJoinStep, step >= crashJoinStep+rulestest.SilentSteps
+		return crashJoinStep
 	}
-	return step, false
+	return step
 }
 
 // sendSamples also sends new series: each event lasts one step, and the only restarts are within the lags.
 func (r *crashRun) sendSamples(step int64) {
-	r.Behind = nil
-	r.nextSteps[crashHostCount-1] = max(r.nextSteps[crashHostCount-1], crashJoinStep)
+	r.nextSteps[crashHostCount-1] = max(r.nextSteps[crashHostCount-1], crashJoinStep-1)
 	for host := range crashHostCount {
 		instance := strconv.Itoa(host)
-		lastSent, isSilent := r.getLastSent(step, host)
+		lastSent := r.getLastSent(step, host)
 		for next := &r.nextSteps[host]; *next <= lastSent; *next++ {
 			if host%(crashHostCount-1) == 0 && *next > crashJoinStep {
 				r.Write("restarts", instance, startTime+*next*pane, float64(max(0, crashReloadStep-*next)))
@@ -169,11 +167,6 @@ func (r *crashRun) sendSamples(step int64) {
 				r.Cluster.Append(event, startTime+*next*pane+1, 0)
 			}
 		}
-		if r.nextSteps[host] <= step {
-			producer := newBehindProducer(instance, startTime+r.nextSteps[host]*pane-1, isSilent)
-			producer.FirstSeen = startTime + crashJoinStep*pane*int64(host/(crashHostCount-1))
-			r.Behind = append(r.Behind, producer)
-		}
 	}
 }
 
@@ -183,8 +176,6 @@ func (r *crashRun) runStep(step int64) {
 	r.crash.count, r.crash.takesEffect = 0, !r.crash.takesEffect
 	r.crash.mutex.Unlock()
 	for isFinished := false; !isFinished; {
-		r.node.Advance(startTime + step*pane)
-		r.AdvanceClock(2 * time.Minute) // After a restart, steps wait for lagging producers, and would see more samples.
 		r.node.Advance(startTime + step*pane)
 		r.node.Advance(startTime + step*pane)
 		r.node.dispatchAlerts(r.node.GetClock())
@@ -228,7 +219,7 @@ func runWithCrash(t *testing.T, seed uint64, hasLags bool, crash *crashPoint) (o
 	}
 	afterDeletion := fmt.Sprintf(" and on () vector(time()) >= %d", (startTime+crashDeletionStep*pane)/1000)
 	for _, name := range []string{ruleset.AlertsMetric, ruleset.ForStateMetric} {
-		outcome = append(outcome, run.node.QueryRange("last_over_time("+name+"[1s])"+afterDeletion), run.node.QueryRange(name+`{alertname!~"High|Kept"}`))
+		outcome = slices.Concat(outcome, run.node.listPoints("last_over_time("+name+"[1s])"+afterDeletion), run.node.listPoints(name+`{alertname!~"High|Kept"}`))
 	}
 	slices.Sort(outcome)
 	return slices.Compact(outcome)

@@ -53,7 +53,7 @@ func (s *Service) getDueTime(state *alertRule, stepTime int64) time.Time {
 // observeDelay records that the rule has applied a new step, or that the step has failed permanently.
 func (s *Service) observeDelay(state *alertRule, stepTime int64) {
 	observer := s.metrics.evaluationDelay
-	if stepTime <= state.heldThrough {
+	if stepTime <= state.delayedThrough {
 		observer = s.metrics.heldEvaluationDelay
 	}
 	observer.Observe(s.GetClock().Sub(s.getDueTime(state, stepTime)).Seconds())

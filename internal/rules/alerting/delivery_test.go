@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -341,15 +340,6 @@ func TestNextEvaluatorRepeatsNoDeliveredChange(t *testing.T) {
 	require.Equal(t, []string{"a from 2"}, describeSent(node.dispatch()))
 }
 
-func listFiringAlerts(count int) []alert {
-	alerts := make([]alert, count)
-	for i := range alerts {
-		alerts[i] = *newAlertWithLabels(labels.FromStrings("instance", strconv.Itoa(i)))
-		alerts[i].firedAt, alerts[i].state = startTime, StateFiring
-	}
-	return alerts
-}
-
 // Alertmanager notifies a group when its first late start arrives, so a second request would miss the page.
 func TestLateStartsOfAStepAreInOneRequest(t *testing.T) {
 	const hostCount = 100
@@ -379,7 +369,9 @@ func TestEndedAlertsStayWithinTheBudget(t *testing.T) {
 		require.Len(t, node.dispatchChanges(), int(min(step+1, 2)))
 	}
 	for _, state := range *node.alertRules.Load() {
-		state.outbox.Save(func(log *notifier.Log) { require.LessOrEqual(t, len(log.RecentEnds)+len(state.lastSteps), 16) })
+		state.outbox.Save(func(log *notifier.Log) {
+			require.LessOrEqual(t, len(log.RecentEnds)+len(state.timeline.ListAlerts()), 16)
+		})
 	}
 	f.AdvanceClock(notifier.ResendInterval)
 	require.Contains(t, describeSent(node.dispatch()), "a from 28 to 29")

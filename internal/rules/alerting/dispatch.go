@@ -1,11 +1,12 @@
 package alerting
 
 import (
-	"cmp"
 	"context"
 	"time"
 
+	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/notifier"
+	"panedb/internal/rules/timeline"
 	"panedb/internal/serieskey"
 )
 
@@ -63,34 +64,29 @@ func (s *Service) dispatchAlerts(now time.Time) {
 	s.notifier.Dispatch()
 }
 
-func (r *alertRule) setExternalLabels(external labelSet) {
+func (r *alertRule) setExternalLabels(external notifier.LabelSet) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.hasLegacyState() {
-		return
-	}
 	r.outbox.SetExternalLabels(external, func(yield func(notifier.Alert) bool) {
-		for _, current := range r.active {
-			if current.state == StateFiring && !yield(current.getFiring()) {
+		for alert := range r.iterateAlerts(timeline.Firing) {
+			if !yield(newNotification(alert.Observation, alert.GetStatus().FiredAt, 0)) {
 				return
 			}
 		}
 	}, r.evaluatedAt)
 }
 
-// addChange requires the mutex.
-func (r *alertRule) addChange(changed alert) {
-	if r.hasLegacyState() {
-		r.legacyChanges = append(r.legacyChanges, changed)
-	} else {
-		r.outbox.AddChange(changed.getFiring())
+// addChanges requires the mutex.
+func (r *alertRule) addChanges(changes []timeline.Change[*alertstore.Identity]) {
+	for _, change := range changes {
+		r.outbox.AddChange(newNotification(change.Observation, change.FiredAt, change.ResolvedAt))
 	}
 }
 
-func (a *alert) getFiring() notifier.Alert {
+func newNotification(observed timeline.Observation[*alertstore.Identity], firedAt, resolvedAt int64) notifier.Alert {
 	return notifier.Alert{
-		Key: a.key, AlertLabels: a.alertLabels, Value: a.value, Histogram: a.histogram,
-		SeenAt: cmp.Or(a.seenAt, a.firedAt, a.activeAt), FiredAt: a.firedAt, ResolvedAt: a.resolvedAt,
+		Key: observed.Key, AlertLabels: observed.Labels.AlertLabels, Value: observed.Value, Histogram: observed.Histogram,
+		SeenAt: observed.SeenAt, FiredAt: firedAt, ResolvedAt: resolvedAt,
 	}
 }
 
@@ -100,7 +96,7 @@ func (r *alertRule) GetProgress() notifier.Progress {
 	defer r.mutex.Unlock()
 	return notifier.Progress{
 		Rule: r.rule, EvaluatedAt: r.evaluatedAt, IsClaimed: r.isClaimed, IsRetired: r.isRetired.Load(),
-		PrecedesReplacements: r.health.Err == nil && (!r.isRestored || r.hasLegacyState() || r.rule.Until == 0 || len(r.active) > 0 || r.outbox.HasUnreleasedChanges()),
+		PrecedesReplacements: r.health.Err == nil && (!r.isRestored() || !r.hasFinalStep || r.outbox.HasUnreleasedChanges()),
 	}
 }
 
@@ -108,10 +104,8 @@ func (r *alertRule) GetProgress() notifier.Progress {
 func (r *alertRule) ListFiringKeys() (keys []serieskey.Hash) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for key, current := range r.active {
-		if current.state == StateFiring {
-			keys = append(keys, key)
-		}
+	for alert := range r.iterateAlerts(timeline.Firing) {
+		keys = append(keys, alert.Key)
 	}
 	return keys
 }
@@ -122,8 +116,8 @@ func (r *alertRule) FindFiringAlerts(keys []serieskey.Hash) map[serieskey.Hash]n
 	defer r.mutex.Unlock()
 	found := make(map[serieskey.Hash]notifier.Alert, len(keys))
 	for _, key := range keys {
-		if current := r.active[key]; current != nil && current.state == StateFiring {
-			found[key] = current.getFiring()
+		if alert := r.timeline.GetAlert(key); alert != nil && alert.GetStatus().State == timeline.Firing {
+			found[key] = newNotification(alert.Observation, alert.GetStatus().FiredAt, 0)
 		}
 	}
 	return found

@@ -3,17 +3,16 @@ package alerting
 import (
 	"context"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"panedb/internal/matrix"
-	"panedb/internal/rules/gate"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/rules/waiting"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -26,7 +25,9 @@ const (
 	// maxEpochDuration is how long a catch-up reads one epoch before it continues with the newest.
 	maxEpochDuration = 10 * time.Second
 	// alertBytes approximates the heap of one active alert.
-	alertBytes = 576
+	alertBytes = 640
+	// refreshIdleFactor is the least ratio of idle to busy time between the batches of one pane that have no new step.
+	refreshIdleFactor = 9
 )
 
 // evaluator applies the steps of this node's alert rules.
@@ -39,7 +40,12 @@ type evaluator struct {
 	savedTimes ruleeval.SavedTimes
 	// hasNewState reports that state has been queued since published was opened.
 	hasNewState bool
-	gate        *gate.Gate
+	// moment has the faults through published. restoredEpoch is the first that has all samples of the last restore of a backup.
+	moment        waiting.Moment
+	restoredEpoch uint64
+	tracker       waiting.Tracker
+	// refreshAt is the earliest time of the next batch that only looks for awaited samples.
+	refreshAt time.Time
 	// start is when the present epoch was received.
 	start                   time.Time
 	mainGroup, catchUpGroup ruleGroup
@@ -64,7 +70,7 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	if published.Number > e.published.Number {
 		e.published = published
 	}
-	e.gate.ObserveEpoch(e.published)
+	e.observeFaults()
 	states := slices.Collect(maps.Values(e.assignAlertRules()))
 	e.tableMemory.Set(e.stateTable.CountLocalBytes())
 	if published.Watermark == 0 {
@@ -79,10 +85,9 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	for _, state := range states {
 		state.setExternalLabels(external)
 		if !state.isRunning() {
-			state.selectRevision(e.published.Watermark)
+			state.trimSegments(e.published.Watermark)
 		}
 	}
-	e.resolveEndedRules(ctx, states)
 	e.evaluateDueSteps(ctx, slices.Clone(states))
 	states = slices.DeleteFunc(states, (*alertRule).isRunning)
 	e.saveRules(ctx, states)
@@ -93,17 +98,13 @@ func (e *evaluator) evaluateDueSteps(ctx context.Context, states []*alertRule) {
 	hasEvaluated := false
 	for e.GetClock().Sub(e.start) < maxEpochDuration || !hasEvaluated {
 		states = slices.DeleteFunc(states, func(state *alertRule) bool {
-			return !state.isRestored || state.isRunning() || state.isRetired.Load() || state.hasPendingTransaction() ||
-				state.rule.Until != 0 || !e.hasDueSteps(state) && !state.mayReplayBetweenSteps()
+			return !state.isRestored() || state.isRunning() || state.isRetired.Load() || state.hasPendingTransaction() || e.listDueSteps(state).Count == 0 && !e.needsRefresh(state)
 		})
 		if len(states) == 0 {
 			break
 		}
-		hasSteps, err := e.evaluateNextSteps(ctx, states)
-		if err != nil {
-			e.failRules(slices.DeleteFunc(states, func(state *alertRule) bool { return !e.hasDueSteps(state) }), err)
-			break
-		} else if !hasSteps && !e.updateSavedTimes(ctx, states) {
+		hasSteps := e.evaluateNextSteps(ctx, states)
+		if !hasSteps && !e.updateSavedTimes(ctx, states) {
 			break
 		}
 		hasEvaluated = hasEvaluated || hasSteps
@@ -113,36 +114,39 @@ func (e *evaluator) evaluateDueSteps(ctx context.Context, states []*alertRule) {
 	}
 }
 
-func (e *evaluator) hasDueSteps(state *alertRule) bool {
-	return state.listDueSteps(e.published.Watermark).Count > 0
+func (e *evaluator) listDueSteps(state *alertRule) matrix.Steps {
+	_, steps := state.findDueSteps(e.published.Watermark)
+	return steps
 }
 
-// mayReplayBetweenSteps reports deferred steps that should not wait for the rule's next step, which can be panes away.
-func (r *alertRule) mayReplayBetweenSteps() bool {
-	return r.rule.StepInterval > topology.PaneWidth && r.rule.HasProducerLabels && r.lag != nil && r.lag.DefersSteps(r.appliedAt)
+// needsRefresh reports that a rule must read its earlier steps even without a new one: at each pane,
+// and at each epoch while a notification waits.
+func (e *evaluator) needsRefresh(state *alertRule) bool {
+	if state.needsFinalStep() || slices.ContainsFunc(state.segments, state.isUnread) {
+		return true
+	} else if state.timeline.GetSettledTime() == state.timeline.GetLastStepTime() || state.readEpoch.Number == e.published.Number {
+		return false
+	}
+	return state.readEpoch.Watermark < e.published.Watermark || state.held.hasChange && !e.GetClock().Before(e.refreshAt)
 }
 
 // evaluateNextSteps runs a batch of the main group, and starts one of each other group. It
 // reports whether any rule was allowed a step.
-func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) (hasSteps bool, err error) {
-	gateCtx, cancel := context.WithTimeout(work.WithMeter(ctx, &e.metrics.producerWork), ruleeval.EvaluationTimeout)
-	defer cancel()
-	if err := e.gate.Update(gateCtx, e.published, listRules(slices.Values(states))); err != nil {
-		return false, err
-	}
+func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) (hasSteps bool) {
 	e.skipToNewestEpoch(ctx)
+	e.observeFaults()
 	admitted := newAdmission(e.alertBudget, *e.alertRules.Load())
 	e.changeBacklog, e.outputBacklog = e.notifier.MeasureChanges(), e.measureOutputBacklog()
 	var mainRun *groupRun
 	for group, members := range e.listIdleGroups(states) {
 		run := e.prepareRun(group, members, admitted)
-		group.isRunning = len(run.members) > 0
+		group.isRunning = len(run.reads) > 0
 		hasSteps = hasSteps || group.isRunning
 		if group.isRunning && group == &e.mainGroup {
 			mainRun = run
 		} else if group.isRunning {
-			for _, state := range run.members {
-				state.isolatedGroup = group
+			for _, read := range run.reads {
+				read.state.isolatedGroup = group
 			}
 			e.backgroundRuns.Go(func() {
 				e.stateMutex.Lock()
@@ -152,9 +156,11 @@ func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) 
 		}
 	}
 	if mainRun != nil {
+		start := e.GetClock()
 		mainRun.evaluateGroup(ctx)
+		e.refreshAt = e.GetClock().Add(min(refreshIdleFactor*e.GetClock().Sub(start), ruleeval.MinReportedWait/2))
 	}
-	return hasSteps, nil
+	return hasSteps
 }
 
 // skipToNewestEpoch stays at the watermark. The partitions' caches serve the newest epoch best.
@@ -165,58 +171,52 @@ func (e *evaluator) skipToNewestEpoch(ctx context.Context) {
 }
 
 func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *admission) *groupRun {
-	run := &groupRun{evaluator: e, group: group, published: e.published, lag: e.gate.Lag, start: e.start, admitted: admitted}
-	deferred, stepLimit := newDeferredTasks(e.gate), max(1, min(group.batchSteps, 2*e.alertBudget/(1+admitted.activeCount)))
+	run := &groupRun{evaluator: e, group: group, published: e.published, moment: e.moment, start: e.start, admitted: admitted}
+	maxSteps := max(1, 2*e.alertBudget/(1+admitted.alerts.total))
 	for _, state := range states {
-		if !e.hasDueSteps(state) {
-			if deferred.addSteps(state) {
-				run.members = append(run.members, state)
-			} else {
-				state.lag = e.gate.Lag
-			}
-		} else if steps := e.listAllowedSteps(state, stepLimit); steps.Count > 0 {
-			run.members = append(run.members, state)
-			run.due.addRule(state, sharingKey{expression: state.getSharedExpression(), steps: steps}, nil)
-			if !deferred.addSteps(state) {
-				state.lag = e.gate.Lag
-			}
+		due, steps := state.findDueSteps(e.published.Watermark)
+		if due != nil {
+			e.metrics.skippedSteps.Add(float64(state.skipSteps(due, steps.Start)))
+			steps = e.listAllowedSteps(state, due.definition, steps, min(group.batchSteps, maxSteps))
+		}
+		if steps.Count > 0 || e.needsRefresh(state) && (due == nil || e.describeBacklog(state) == "") {
+			run.reads, state.readEpoch = append(run.reads, state.planRead(due, steps, min(maxReplaySteps, maxSteps), admitted)), e.published.Epoch
 		}
 	}
-	run.deferred, run.prefetchedTasks = deferred.buildTasks()
-	run.revisedTasks = deferred.revised
 	return run
 }
 
-// listAllowedSteps returns at most limit due steps, and records what holds the rule, if anything.
-func (e *evaluator) listAllowedSteps(state *alertRule, limit int) matrix.Steps {
-	steps := state.listDueSteps(e.published.Watermark)
-	through, cause := e.getStepLimit(state)
+// listAllowedSteps returns at most limit of the due steps, and records what holds the rule, if anything.
+func (e *evaluator) listAllowedSteps(state *alertRule, definition *ruleset.Rule, steps matrix.Steps, limit int) matrix.Steps {
+	through, cause := e.getStepLimit(definition)
 	if backlogCause := e.describeBacklog(state); backlogCause != "" {
-		through, cause = max(state.evaluatedAt, state.restoredAt), backlogCause
+		through, cause = state.evaluatedAt, backlogCause
 	}
 	if through >= steps.End() {
 		cause = ""
 	} else {
-		state.heldThrough = steps.End()
+		state.delayedThrough = steps.End()
 	}
 	state.mutex.Lock()
-	since := e.getDueTime(state, steps.Start)
-	if steps.End()-through > topology.PaneWidth && e.GetClock().Sub(since) < ruleeval.MinReportedWait {
-		since = since.Add(-ruleeval.MinReportedWait) // The wait began before this node took the rule over.
-	}
-	state.health.SetWaitCause(cause, since)
+	state.health.SetWaitCause(cause, e.getWaitStart(state, steps.Start))
 	if cause != "" {
 		state.repeatMarker(e.GetClock())
 	}
 	state.mutex.Unlock()
-	if state.restoredAt == 0 && state.rowCount < 0 {
+	if state.rowCount < 0 {
 		limit = 1 // The limit does not reflect this rule's alerts yet.
-	}
-	if state.deferredAfter != 0 && steps.Start <= state.restoredAt {
-		through = state.restoredAt // The deferred steps come between the replayed and the new ones.
 	}
 	steps.Count = min(steps.CountThrough(through), limit)
 	return steps
+}
+
+// getWaitStart returns since when a step has waited.
+func (e *evaluator) getWaitStart(state *alertRule, stepTime int64) time.Time {
+	since := e.getDueTime(state, stepTime)
+	if e.published.Watermark-state.rule.QueryOffset.Milliseconds() > stepTime+topology.PaneWidth && e.GetClock().Sub(since) < ruleeval.MinReportedWait {
+		return since.Add(-ruleeval.MinReportedWait) // The wait began before this node took the rule over.
+	}
+	return since
 }
 
 // describeBacklog returns "" unless the rule must wait for its earlier steps to be delivered or written.
@@ -229,31 +229,6 @@ func (e *evaluator) describeBacklog(state *alertRule) string {
 	return ""
 }
 
-// listDueSteps returns the steps that the rule has yet to evaluate at watermark.
-func (r *alertRule) listDueSteps(watermark int64) matrix.Steps {
-	through := min(watermark-r.rule.QueryOffset.Milliseconds(), r.rule.GetStepEnd())
-	historyRange := maxHistorySteps * r.rule.StepInterval
-	if r.isHistorySlow {
-		historyRange = min(historyRange, (r.rule.For+r.rule.KeepFiringFor).Milliseconds()+2*r.rule.StepInterval)
-	}
-	skippedHistory := max(min(through-historyRange, r.rule.GetHistoryEnd()), r.getStepStart())
-	if len(r.rule.Prerequisites) > 0 {
-		// Rules that wait for each other must agree on their steps, so this skips only what SavedTimes.GetLimit does.
-		_, skippedHistory = r.definition.FindRevisionStep(r.evaluatedAt)
-	}
-	return ruleset.ListSteps(max(r.evaluatedAt, r.rule.Since, skippedHistory, through-max(ruleset.MaxBacklog, r.rule.StepInterval), 0), through, r.rule.StepInterval)
-}
-
-// failRules records an error that keeps the rules from being evaluated at this epoch.
-func (e *evaluator) failRules(states []*alertRule, err error) {
-	e.gate.RecordError(err)
-	for _, state := range states {
-		state.mutex.Lock()
-		e.UpdateHealth(state.rule, &state.health, e.start, err)
-		state.mutex.Unlock()
-	}
-}
-
 // assignAlertRules returns the states of the alert rules that this node evaluates now. A retired state is replaced.
 func (e *evaluator) assignAlertRules() map[string]*alertRule {
 	e.checkFence()
@@ -264,9 +239,8 @@ func (e *evaluator) assignAlertRules() map[string]*alertRule {
 			state = newAlertRule(definition)
 			state.outbox = notifier.NewOutbox(notifier.OutboxConfig{RuleID: id, AlertName: definition.Name, Source: state}, e.notifier.GetExternalLabels())
 			e.notifier.AddOutbox(state.outbox)
-		} else if !state.isRunning() {
-			state.definition, state.revisions = definition, definition.CompiledRevisions
-			state.selectRevision(e.published.Watermark)
+		} else if !state.isRunning() && state.rule != definition {
+			state.setDefinition(definition)
 		}
 		owned[id] = state
 	}
@@ -277,23 +251,4 @@ func (e *evaluator) assignAlertRules() map[string]*alertRule {
 	}
 	e.alertRules.Store(&owned)
 	return owned
-}
-
-// resolveEndedRules ends the alerts of the rules that a reload has removed.
-func (e *evaluator) resolveEndedRules(ctx context.Context, states []*alertRule) {
-	var resolved []*alertRule
-	for _, state := range states {
-		if state.rule.Until != 0 && state.isRestored && (len(state.active) > 0 || state.evaluatedAt < state.restoredAt) {
-			state.resolveAll(e.published.Watermark)
-			resolved = append(resolved, state)
-		}
-	}
-	e.saveRules(ctx, resolved)
-}
-
-func listRules(states iter.Seq[*alertRule]) (rules []*ruleset.Rule) {
-	for state := range states {
-		rules = append(rules, state.rule)
-	}
-	return rules
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"panedb/internal/syncutil"
-	"panedb/internal/topology"
 )
 
 const (
@@ -22,7 +21,6 @@ type fence struct {
 	mutex sync.Mutex
 	// checkedAt is zero unless the checks run periodically.
 	checkedAt time.Time
-	cluster   *topology.Map
 }
 
 func (s *Service) runFence(ctx context.Context) {
@@ -52,21 +50,4 @@ func (s *Service) checkFence() {
 			state.isRetired.Store(true)
 		}
 	}
-	if isCutOff || hasLostNode(s.fence.cluster, owners.ClusterMap) {
-		s.evaluator.gate.RecordFault()
-	}
-	s.fence.cluster = owners.ClusterMap
-}
-
-// hasLostNode reports whether a live node of previous, which may be nil, is not alive in next.
-func hasLostNode(previous, next *topology.Map) bool {
-	if previous == nil || previous == next {
-		return false
-	}
-	for id, node := range previous.Nodes {
-		if node.Alive && !next.Nodes[id].Alive {
-			return true
-		}
-	}
-	return false
 }

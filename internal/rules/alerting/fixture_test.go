@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"time"
-	"unique"
-
-	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/budget"
 	"panedb/internal/rules/notifier"
@@ -74,12 +71,23 @@ func (n *testNode) getEvaluation(name string) (evaluation ruleeval.Evaluation) {
 			evaluation = current.Describe(n.GetClock(), n.progress.describeStall(n.GetClock()))
 		}
 	})
+	for _, state := range *n.alertRules.Load() {
+		if state.rule.Name == name && state.rule.Until == 0 {
+			evaluation = n.describeRule(state)
+		}
+	}
 	return evaluation
 }
 
-// newDetachedRule returns a state whose outbox belongs to no notifier.
-func newDetachedRule(definition *ruleset.Rule) *alertRule {
-	state := newAlertRule(definition)
-	state.outbox = notifier.NewOutbox(notifier.OutboxConfig{Source: state}, unique.Make(labels.EmptyLabels()))
-	return state
+// listPoints is QueryRange with one line for each point.
+func (n *testNode) listPoints(text string) (points []string) {
+	var series string
+	for line := range strings.Lines(n.QueryRange(text) + "\n") {
+		if strings.HasPrefix(line, "{") {
+			series = strings.TrimSpace(line)
+		} else {
+			points = append(points, fmt.Sprint(series, " ", strings.TrimSpace(line), " of ", text))
+		}
+	}
+	return points
 }

@@ -6,17 +6,15 @@ import (
 	"errors"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/budget"
-	"panedb/internal/rules/gate"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/rules/waiting"
 	"panedb/internal/topology"
-	"panedb/internal/work"
 )
 
 // Rules share scans, so they are evaluated together, in the main group. A group that is slow is split into
@@ -49,16 +47,10 @@ type groupRun struct {
 	*evaluator
 	group     *ruleGroup
 	published topology.Published
-	lag       *gate.LagReport
+	moment    waiting.Moment
 	start     time.Time
 	admitted  *admission
-
-	members         []*alertRule
-	due, deferred   taskSet
-	prefetchedTasks []*ruleeval.Task
-	// revisedTasks precede deferred. interrupted holds the rules for which one of them has failed.
-	revisedTasks []*deferredTasks
-	interrupted  map[*alertRule]bool
+	reads     []*ruleRead
 }
 
 // runUnlocked lets other groups use the evaluator while run waits for queries or commits.
@@ -68,31 +60,37 @@ func (e *evaluator) runUnlocked(run func()) {
 	run()
 }
 
-// evaluateGroup applies the deferred steps, and then the due ones.
+// evaluateGroup reads, evaluates and saves the rules, in batches of bounded size.
 func (r *groupRun) evaluateGroup(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, ruleeval.EvaluationTimeout)
 	defer cancel()
-	start, deferredCtx := r.GetClock(), work.WithMeter(ctx, &r.metrics.deferredWork)
+	start := r.GetClock()
 	r.setRunningSince(start)
 	defer r.setRunningSince(time.Time{})
-	var prefetch sync.WaitGroup
-	prefetch.Go(func() { ruleeval.RunTasks(deferredCtx, r.Engine, r.published, r.prefetchedTasks...) })
-	applyDeferredSteps := sync.OnceFunc(func() {
-		r.applyRevisedTasks(deferredCtx)
-		r.runUnlocked(prefetch.Wait)
-		r.runTaskSet(deferredCtx, r.deferred, func() {})
-	})
-	r.runTaskSet(ctx, r.due, applyDeferredSteps)
-	applyDeferredSteps()
-	r.alertMemory.Set(int64(r.admitted.activeCount) * alertBytes)
-	r.group.isRunning = false
-	if len(r.due.tasks) > 0 {
-		r.adaptGroup(r.GetClock().Sub(start))
+	for _, batch := range splitReads(r.reads, r.alertBudget/batchesPerBudget) {
+		r.runUnlocked(func() { r.runReads(ctx, batch) })
+		var evaluations errgroup.Group
+		evaluations.SetLimit(runtime.GOMAXPROCS(0))
+		states := make([]*alertRule, len(batch))
+		for i, read := range batch {
+			states[i] = read.state
+			evaluations.Go(func() error {
+				r.evaluateRule(ctx, read)
+				read.segments = nil
+				return nil
+			})
+		}
+		_ = evaluations.Wait() // Errors are in the health of the rules.
+		r.saveRules(ctx, states)
 	}
+	r.alertMemory.Set(int64(r.admitted.alerts.total) * alertBytes)
+	r.group.isRunning = false
+	r.adaptGroup(r.GetClock().Sub(start))
 }
 
 func (r *groupRun) setRunningSince(since time.Time) {
-	for _, state := range r.members {
+	for _, read := range r.reads {
+		state := read.state
 		state.mutex.Lock()
 		state.health.RunningSince = since
 		state.mutex.Unlock()
@@ -103,23 +101,26 @@ func (r *groupRun) setRunningSince(since time.Time) {
 // so a batch of one old step costs almost as much as one of maxBatchSteps, and may never catch up.
 func (r *groupRun) adaptGroup(duration time.Duration) {
 	stepCount, isHistory, isCatchUp, isTooLarge := 0, false, false, duration >= ruleeval.EvaluationTimeout
-	for _, shared := range r.due.tasks {
-		stepCount, isHistory = max(stepCount, shared.Steps.Count), isHistory || shared.Steps.Start <= shared.loosest.GetHistoryEnd()
-		isCatchUp = isCatchUp || isCatchUpStep(shared.loosest, shared.Steps.Start, r.published.Watermark)
-		isTooLarge = isTooLarge || errors.Is(shared.GetError(), budget.ErrExhausted)
+	for _, read := range r.reads {
+		if steps := read.newSteps; steps.Count > 0 {
+			stepCount, isHistory = max(stepCount, steps.Count), isHistory || steps.Start <= read.state.rule.GetHistoryEnd()
+			isCatchUp = isCatchUp || isCatchUpStep(read.state.rule, steps.Start, r.published.Watermark)
+		}
+		isTooLarge = isTooLarge || errors.Is(read.state.health.Err, budget.ErrExhausted)
 	}
 	if isTooLarge {
 		r.group.batchSteps = max(1, stepCount/4)
 	} else if stepCount == r.group.batchSteps {
 		r.group.batchSteps = min(maxBatchSteps, 4*r.group.batchSteps)
 	}
-	r.group.isSlow = !isHistory && duration > slowStepDuration*time.Duration(stepCount)
+	r.group.isSlow = !isHistory && duration > slowStepDuration*time.Duration(stepCount) && stepCount > 0
 	if isCatchUp {
 		coveredTime := time.Duration(int64(stepCount)*topology.PaneWidth) * time.Millisecond
 		r.group.isSlow = duration > coveredTime // A split repeats scans, so it is only for a group that would never catch up.
 		r.group.resumeAt = r.GetClock().Add(min(duration, coveredTime/minCatchUpSpeed-duration))
 	}
-	for _, state := range r.members {
+	for _, read := range r.reads {
+		state := read.state
 		if duration <= slowStepDuration || r.group == &r.catchUpGroup {
 			state.isolatedGroup = nil
 		}
@@ -142,7 +143,8 @@ func (e *evaluator) listIdleGroups(states []*alertRule) map[*ruleGroup][]*alertR
 	now := e.GetClock()
 	for _, state := range states {
 		group := cmp.Or(state.isolatedGroup, &e.mainGroup)
-		if !group.isSlow && isCatchUpStep(state.rule, state.listDueSteps(e.published.Watermark).Start, e.published.Watermark) {
+		steps := e.listDueSteps(state)
+		if !group.isSlow && steps.Count > 0 && isCatchUpStep(state.rule, steps.Start, e.published.Watermark) {
 			group = cmp.Or(state.isolatedGroup, &e.catchUpGroup)
 		}
 		if !group.isRunning && !now.Before(group.resumeAt) {
@@ -150,7 +152,7 @@ func (e *evaluator) listIdleGroups(states []*alertRule) map[*ruleGroup][]*alertR
 			continue
 		}
 		state.mutex.Lock()
-		if steps := state.listDueSteps(e.published.Watermark); steps.Count > 0 {
+		if steps.Count > 0 {
 			state.health.SetWaitCause(cmp.Or(state.health.WaitCause, "the rule waits for the next batch of a catch-up"), e.getDueTime(state, steps.Start))
 		}
 		state.mutex.Unlock()
@@ -176,34 +178,3 @@ func (e *evaluator) listIdleGroups(states []*alertRule) map[*ruleGroup][]*alertR
 }
 
 func (r *alertRule) isRunning() bool { return r.isolatedGroup != nil && r.isolatedGroup.isRunning }
-
-func (r *groupRun) runTaskSet(ctx context.Context, set taskSet, beforeApply func()) {
-	for tasks := set.tasks; len(tasks) > 0; {
-		r.countRows(ctx, tasks)
-		batch, remaining := takeBatch(tasks, r.admitted, r.alertBudget/batchesPerBudget)
-		var finished, repeated []*sharedTask
-		r.runUnlocked(func() { finished, repeated = r.runBatch(ctx, batch) })
-		beforeApply()
-		r.applyTasks(ctx, finished)
-		var applied []*alertRule
-		for _, shared := range finished {
-			applied = append(applied, shared.members...)
-		}
-		r.saveRules(ctx, applied)
-		tasks = append(remaining, repeated...)
-	}
-}
-
-// applyTasks applies the results of tasks to their members, in parallel.
-func (r *groupRun) applyTasks(ctx context.Context, tasks []*sharedTask) {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, shared := range tasks {
-		group.Go(func() error {
-			applied := application{groupRun: r, task: shared, templates: r.newExpander(ctx)}
-			applied.applyToMembers()
-			return nil
-		})
-	}
-	_ = group.Wait() // Errors are in the health of the rules.
-}

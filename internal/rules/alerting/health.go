@@ -10,8 +10,10 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/rules/timeline"
 )
 
 const (
@@ -111,26 +113,19 @@ func (s *Service) updateIncompleteAlert(description string, now time.Time) {
 	state := s.incomplete
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	state.evaluatedAt = now.UnixMilli()
-	state.health.FinishedAt = now
-	current := newAlertWithLabels(labels.NewBuilder(labels.FromMap(state.rule.Labels)).Set(model.AlertNameLabel, ruleeval.IncompleteAlertName).
-		Set("node", strconv.Itoa(int(s.Config.Cluster.LocalNode()))).Labels())
-	previous := state.active[current.key]
-	if description == "" {
-		s.metrics.incomplete.Set(0)
-		if previous != nil {
-			state.changeState(previous, StateInactive, now.UnixMilli())
-			delete(state.active, previous.key)
-		}
-		return
+	state.evaluatedAt, state.health.FinishedAt = max(now.UnixMilli(), state.evaluatedAt+1), now
+	state.timeline.AddStep(timeline.Step{Time: state.evaluatedAt})
+	state.timeline.ResetSteps(state.evaluatedAt, state.evaluatedAt, nil)
+	if description != "" {
+		described := *state.rule
+		described.Annotations = map[string]string{"summary": "Rule evaluation is incomplete, so alerts keep their last state", "description": ruleset.QuoteTemplate(description)}
+		state.rule = &described
+		set := labels.NewBuilder(labels.FromMap(described.Labels)).Set(model.AlertNameLabel, described.Name).Set("node", strconv.Itoa(int(s.Config.Cluster.LocalNode()))).Labels()
+		state.timeline.AddRow(state.evaluatedAt, alertstore.NewRowOfAlert(set), timeline.Sample{Value: 1})
 	}
-	described := *state.rule
-	described.Annotations = map[string]string{"summary": "Rule evaluation is incomplete, so alerts keep their last state", "description": ruleset.QuoteTemplate(description)}
-	state.rule = &described
-	s.metrics.incomplete.Set(1)
-	if previous == nil {
+	changes := state.timeline.Confirm(state.evaluatedAt, func(*alertstore.Identity) []timeline.Wait { return nil }).Changes
+	if state.addChanges(changes); len(changes) > 0 && description != "" {
 		s.Config.Logger.Warn("Rule evaluation is incomplete", "cause", description)
-		current.value, current.activeAt, state.active[current.key] = 1, now.UnixMilli(), current
-		state.changeState(current, StateFiring, now.UnixMilli())
 	}
+	s.metrics.incomplete.Set(float64(len(state.timeline.ListAlerts())))
 }

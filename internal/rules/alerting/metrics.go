@@ -14,7 +14,7 @@ type metrics struct {
 	skippedSteps                         prometheus.Counter
 	incomplete                           prometheus.Gauge
 
-	alertWork, countWork, deferredWork, producerWork work.Meter
+	alertWork work.Meter
 }
 
 func newMetrics(service *Service) *metrics {
@@ -23,17 +23,23 @@ func newMetrics(service *Service) *metrics {
 		service.visitHealth(func(*ruleset.Rule, ruleeval.Health) { count++ })
 		return count
 	})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "panedb_rules_waiting", Help: "Alert rules of this node whose next step waits for samples or for another rule."}, func() (count float64) {
-		service.visitHealth(func(_ *ruleset.Rule, current ruleeval.Health) {
-			if current.WaitCause != "" {
-				count++
+	addRuleGauge := func(name, help string, count func(*alertRule) int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() (sum float64) {
+			for _, state := range *service.alertRules.Load() {
+				state.mutex.Lock()
+				sum += float64(count(state))
+				state.mutex.Unlock()
 			}
+			return sum
 		})
-		return count
+	}
+	addRuleGauge("panedb_rules_waiting", "Alert rules of this node that wait for samples or for another rule.", func(state *alertRule) int {
+		return min(1, len(state.health.WaitCause)+state.held.count)
 	})
+	addRuleGauge("panedb_alerts_waiting", "Alerts of this node that wait for their overdue inputs.", func(state *alertRule) int { return state.held.count })
 	delays := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "panedb_rule_evaluation_delay_seconds",
-		Help:    "Time from the publication of a watermark until an alert rule has applied its step, by whether the step has waited for samples or for another rule.",
+		Help:    "Time from the publication of a watermark until an alert rule has applied its step, by whether the step has waited for another rule or for a backlog.",
 		Buckets: []float64{0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, 30, 60, 120, 300, 600},
 	}, []string{"waited"})
 	m := &metrics{
@@ -43,6 +49,7 @@ func newMetrics(service *Service) *metrics {
 			Name: "panedb_rule_evaluation_incomplete", Help: "1 while this node raises " + ruleeval.IncompleteAlertName + ".",
 		}),
 	}
-	service.RegisterMeters(map[string]*work.Meter{"alerts": &m.alertWork, "row-counts": &m.countWork, "deferred-steps": &m.deferredWork, "producers": &m.producerWork})
+	reader := service.conditions
+	service.RegisterMeters(map[string]*work.Meter{"alerts": &m.alertWork, "row-counts": &reader.CountWork, "late-samples": &reader.ChangeWork, "overdue-inputs": &reader.InputWork})
 	return m
 }

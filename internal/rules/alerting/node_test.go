@@ -31,7 +31,7 @@ func startNodeWith(f *rulestest.Fixture, directory string, patterns ...string) *
 	node := f.NewNode(directory, patterns...)
 	recordings := recording.New(node.Environment, f)
 	alerts, err := New(node.Environment, Config{
-		AlertmanagerURLs: node.LoaderConfig.AlertmanagerURLs, ExternalURL: "http://panedb.test", Recordings: recordings, Producers: f, StateTable: f,
+		AlertmanagerURLs: node.LoaderConfig.AlertmanagerURLs, ExternalURL: "http://panedb.test", Recordings: recordings, StateTable: f,
 		MaxStartDelay: math.MaxInt64, // The tests compare true times.
 	})
 	require.NoError(f.T, err)

@@ -12,12 +12,12 @@ import (
 )
 
 // getStepLimit returns the last time at which a rule may be evaluated now, and what holds the later steps.
-func (e *evaluator) getStepLimit(state *alertRule) (through int64, cause string) {
-	through, cause = e.gate.GetLimit(state.rule, state.evaluatedAt, e.published)
-	if limit, limiting := e.savedTimes.GetLimit(state.rule); limit < through {
-		through, cause = limit, fmt.Sprintf("the rule waits for the ALERTS series of %s", limiting)
+func (e *evaluator) getStepLimit(definition *ruleset.Rule) (through int64, cause string) {
+	through, limiting := e.savedTimes.GetLimit(definition)
+	if limiting != nil {
+		cause = fmt.Sprintf("the rule waits for the ALERTS series of %s", limiting)
 	}
-	return max(through, state.restoredAt), cause
+	return through, cause
 }
 
 // updateSavedTimes reports whether a newer epoch, which it makes the evaluator's, has the
@@ -25,17 +25,21 @@ func (e *evaluator) getStepLimit(state *alertRule) (through int64, cause string)
 // steps behind, it asks for no epoch before it knows that.
 func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) bool {
 	isHeld := func(times ruleeval.SavedTimes, state *alertRule) bool {
-		limit, _ := times.GetLimit(state.rule)
-		return limit < state.listDueSteps(e.published.Watermark).Start
+		due, steps := state.findDueSteps(e.published.Watermark)
+		if due == nil {
+			return false
+		}
+		limit, _ := times.GetLimit(due.definition)
+		return limit < steps.Start
 	}
 	var held []*alertRule
 	var readers []*ruleset.Rule
 	after, isCatchingUp := int64(math.MaxInt64), false
 	for _, state := range states {
-		steps := state.listDueSteps(e.published.Watermark)
-		if limit, _ := e.gate.GetLimit(state.rule, state.evaluatedAt, e.published); steps.CountThrough(limit) > 0 && isHeld(e.savedTimes, state) {
-			held, readers = append(held, state), append(readers, state.rule)
-			after, isCatchingUp = min(after, state.evaluatedAt), isCatchingUp || steps.CountThrough(limit) > 1
+		if isHeld(e.savedTimes, state) {
+			due, steps := state.findDueSteps(e.published.Watermark)
+			held, readers = append(held, state), append(readers, due.definition)
+			after, isCatchingUp = min(after, state.evaluatedAt), isCatchingUp || steps.Count > 1
 		}
 	}
 	if len(held) == 0 {

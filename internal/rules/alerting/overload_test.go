@@ -3,7 +3,6 @@ package alerting
 import (
 	"context"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -13,11 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/query"
-	"panedb/internal/rules/gate"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/rulestest"
+	"panedb/internal/summary"
 	"panedb/internal/syncutil"
-	"panedb/internal/watermark"
 	"panedb/internal/work"
 )
 
@@ -35,28 +33,6 @@ func TestSlowQueriesMakeNoRuleWait(t *testing.T) {
 			require.Equal(t, startTime+22*pane, state.evaluatedAt)
 		}
 	}
-}
-
-func TestNewProducerIsLookedUpAlone(t *testing.T) {
-	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("sum(load) > 0"))
-	node := startNode(f)
-	engine := node.recordQueries()
-	for host := range gate.MaxRelistedSeries + 1 {
-		f.Write("load", strconv.Itoa(host), startTime, 1)
-	}
-	f.Behind = []gate.BehindProducer{{BehindProducer: watermark.BehindProducer{CompleteThrough: startTime}, Job: "", Instance: "0"}}
-	node.Advance(startTime + pane)
-	for host := 1; host < gate.MaxRelistedSeries/2; host++ {
-		f.Behind = append(f.Behind, gate.BehindProducer{BehindProducer: watermark.BehindProducer{CompleteThrough: startTime}, Job: "", Instance: strconv.Itoa(host)})
-	}
-	for index, instance := range []string{"new0", "new1"} { // They make the producers that are behind a majority.
-		f.Write("load", instance, startTime+pane+1, 1)
-		f.Behind = append(f.Behind, gate.BehindProducer{BehindProducer: watermark.BehindProducer{CompleteThrough: startTime + pane + 1 + int64(index), FirstSeen: startTime + pane + 1}, Job: "", Instance: instance})
-	}
-	engine.queries = nil
-	node.Advance(startTime + 3*pane)
-	require.Equal(t, []string{`count by (job, instance) ({__name__="load",instance=~"new0|new1"})`}, engine.queries)
-	require.Contains(t, node.getEvaluation("R0").LastError, `502 of its 1003 producers, such as job="", instance="new1"`)
 }
 
 func TestSlowRuleDelaysNoOther(t *testing.T) {
@@ -121,7 +97,7 @@ func TestCatchUpIdlesBetweenLargeSharedBatchesAndDelaysNoCurrentRule(t *testing.
 	}
 	node := startNode(f)
 	node.Advance(startTime)
-	f.Behind = []gate.BehindProducer{{BehindProducer: watermark.BehindProducer{CompleteThrough: startTime}, Job: "", Instance: "a"}}
+	node.Engine = refusingEngine{node.Queries, "load", new(summary.ErrIncomplete.Errorf("partition 3 has no replica"))}
 	node.Advance(startTime + 59*pane)
 	const batchDuration = ruleeval.EvaluationTimeout / 2
 	var stepCounts []int
@@ -135,7 +111,6 @@ func TestCatchUpIdlesBetweenLargeSharedBatchesAndDelaysNoCurrentRule(t *testing.
 		}
 		return nil
 	}}
-	f.Behind = nil
 	f.Publish(startTime + 60*pane)
 	node.evaluator.evaluateEpoch(t.Context(), f.GetPublished())
 	evaluatedAt := node.getEvaluation("R2").LastEvaluation
@@ -180,30 +155,6 @@ func TestDelayOfAStepCountsFromItsOwnPublication(t *testing.T) {
 	failure = nil
 	fleet.RunPromptly(3, 3)
 	fleet.RunStep(4, func(int) int64 { return 3 })
-	fleet.RunPromptly(5, 5)
 	require.Equal(t, []float64{0, 30, 15, 0, 0}, delays)
-	require.Equal(t, []float64{15}, heldDelays)
-}
-
-func TestExpiredProducerSetIsListedAgainOnlyIfItCouldHoldAStep(t *testing.T) {
-	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("sum(load) > 0"))
-	node := startNode(f)
-	engine := node.recordQueries()
-	countListings := func(time int64, behindCount int) int {
-		f.Behind, engine.queries = nil, nil
-		for host := range 2 * gate.MaxMatcherValues {
-			f.Write("load", strconv.Itoa(host), time-1, 1)
-			if host < behindCount {
-				f.Behind = append(f.Behind, gate.BehindProducer{BehindProducer: watermark.BehindProducer{CompleteThrough: time - 1}, Job: "", Instance: strconv.Itoa(host)})
-			}
-		}
-		node.Advance(time)
-		return len(slices.DeleteFunc(engine.queries, func(text string) bool { return !strings.Contains(text, "by (job, instance)") }))
-	}
-	require.Equal(t, 1, countListings(startTime, 1))
-	require.Equal(t, 0, countListings(startTime+gate.ProducerSetLifetime, 1))
-	require.Equal(t, 1, countListings(startTime+gate.ProducerSetLifetime+pane, 30))
-	require.Equal(t, 0, countListings(startTime+3*gate.ProducerSetLifetime+pane, 1))
-	node.evaluator.gate.RecordFault()
-	require.Equal(t, 1, countListings(startTime+3*gate.ProducerSetLifetime+2*pane, 1))
+	require.Empty(t, heldDelays, "overdue samples delay no step")
 }

@@ -96,6 +96,9 @@ func TestCatchUpReadsEachPointOfAQueryOffset(t *testing.T) {
 		f.Write("load", "a", startTime+int64(10+step)*pane, value)
 		node.Advance(startTime + int64(10+step)*pane)
 	}
+	for step := int64(13); step <= 22; step++ {
+		f.Write("load", "a", startTime+step*pane, 1)
+	}
 	node.Advance(startTime + 22*pane)
 	require.Equal(t, []string{"a from 14", "a from 14 to 16"}, node.dispatchChanges())
 	require.Equal(t, []float64{1}, node.QueryAt("reader", startTime+10*pane))

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"panedb/internal/rules/gate"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
+	"panedb/internal/summary"
 )
 
 // formatInhibitedRules returns a group with settings, in which Inhibited never has an alert and Escalated has those of Source.
@@ -21,24 +21,20 @@ func formatInhibitedRules(settings string) string {
 }
 
 // holdSpikeAcrossReload returns the names of the alerts of a spike, whose producer is behind until
-// after a reload to ruleFile. With isMinority, the rules without prerequisites defer its steps.
+// after a reload to ruleFile. With isMinority, other producers are current.
 func (n *testNode) holdSpikeAcrossReload(ruleFile string, isMinority bool) (alertNames []string) {
 	for step := range int64(20) {
 		if isMinority {
 			n.WriteHosts("load", 20, startTime+step*pane, 0)
 		}
-		switch step {
-		case 3:
-			n.Behind = []gate.BehindProducer{newBehindProducer("a", startTime+2*pane, false)}
-		case 6:
+		if step == 6 {
 			require.Empty(n.T, n.dispatch())
 			n.ReloadRules(ruleFile)
-			n.Behind = nil
 			for index, load := range []float64{0, 5, 0} {
 				n.Write("load", "a", startTime+int64(3+index)*pane, load)
 			}
 		}
-		if n.Behind == nil {
+		if step < 3 || step >= 6 {
 			n.Write("load", "a", startTime+step*pane, 0)
 		}
 		n.Advance(startTime + step*pane)
@@ -66,11 +62,11 @@ func TestReaderDoesNotWaitForAnAbandonedRevision(t *testing.T) {
 	f := rulestest.NewFixture(t, fmt.Sprintf(rules, "15s"))
 	node := startNode(f)
 	node.RunLoads(0, 0, 0, 0)
-	f.Behind = []gate.BehindProducer{newBehindProducer("a", startTime+2*pane, false)}
+	node.Engine = refusingEngine{node.Queries, "> 9", new(summary.ErrIncomplete.Errorf("partition 3 has no replica"))}
 	node.RunLoads(3, 0, 0, 0)
 	node.ReloadRules(fmt.Sprintf(rules, "1h"))
 	node.RunLoads(6, make([]float64, ruleset.MaxReplacementDelay/pane)...)
-	f.Behind = nil
+	node.Engine = node.Queries
 	node.RunLoads(26, 5)
 	require.Equal(t, []string{"a from 26"}, node.dispatchChanges())
 }
@@ -97,9 +93,8 @@ func TestRemovedRuleDelaysNoLaterStepOfItsReader(t *testing.T) {
 	require.Contains(t, node.dispatchChanges(), "a from 3 to 4")
 }
 
-// An expected failure: the correct result is Escalated and Source.
-func TestReaderRunsAheadOfARemovedRule(t *testing.T) {
+func TestReaderWaitsForARemovedRule(t *testing.T) {
 	rules := formatInhibitedRules("interval: 15s")
 	withoutSource := strings.Replace(rules, "{alert: Source, expr: load > 1},", "", 1)
-	require.Equal(t, []string{"Inhibited", "Source"}, startNode(rulestest.NewFixture(t, rules)).holdSpikeAcrossReload(withoutSource, false))
+	require.Equal(t, []string{"Escalated", "Source"}, startNode(rulestest.NewFixture(t, rules)).holdSpikeAcrossReload(withoutSource, false))
 }

@@ -11,7 +11,6 @@ import (
 
 	"panedb/internal/partition"
 	"panedb/internal/rules/alertstore"
-	"panedb/internal/rules/gate"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
@@ -126,11 +125,11 @@ func TestHeldStepOfALongerIntervalRunsWithItsReaders(t *testing.T) {
 			f := rulestest.NewFixture(t, fmt.Sprintf(rules, "1m", 9))
 			node := startNode(f)
 			node.RunLoads(0, 0, 5, 5, 5)
-			f.Behind = []gate.BehindProducer{newBehindProducer("a", startTime+3*pane, false)}
+			f.IsUnavailable.Store(true)
 			node.RunLoads(4, 10, 5, 5)
 			require.Empty(t, node.dispatchChanges())
 			node.ReloadRules(fmt.Sprintf(rules, "15s", 1))
-			f.Behind = nil
+			f.IsUnavailable.Store(false)
 			node.RunLoads(7, 0)
 			require.Equal(t, []string{"a from 4", "a from 4 to 7"}, node.dispatchChanges())
 		})
@@ -144,11 +143,11 @@ func TestHeldReaderMissesTheSameStepOfALaterRuleWithALongerInterval(t *testing.T
 	f := rulestest.NewFixture(t, fmt.Sprintf(rules, "1m", heldSeconds))
 	node := startNode(f)
 	node.RunLoads(0, 0, 0, 0, 0)
-	f.Behind = []gate.BehindProducer{newBehindProducer("a", startTime+3*pane, false)}
+	f.IsUnavailable.Store(true)
 	node.RunLoads(4, 0, 0)
 	node.ReloadRules(fmt.Sprintf(rules, "15s", heldSeconds))
 	node.RunLoads(6, 0)
-	f.Behind = nil
+	f.IsUnavailable.Store(false)
 	node.RunLoads(7, 0)
 	require.ElementsMatch(t, []string{" from 4", "a from 6"}, node.dispatchChanges())
 }

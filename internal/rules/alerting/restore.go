@@ -4,62 +4,179 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
-	"panedb/internal/summary"
+	"panedb/internal/rules/timeline"
 )
 
 const (
-	// recentStateAge is the age, in milliseconds of event time, within which saved state is
-	// looked for first. Only the rules that have none are looked for within MaxBacklog.
-	recentStateAge = 600_000
-	// maxRestoreBytes bounds one read of the saved state of several rules.
-	maxRestoreBytes = 256 << 20
+	maxConcurrentLoads = 32
+	// recentMarkerAge is the age, in milliseconds of event time, within which the markers of a rule without
+	// saved state are looked for first. Only the rules that have none are looked for within MaxBacklog.
+	recentMarkerAge = 600_000
 	// restoreRetryDelay keeps a failing restore, which asks for an epoch, from being started by that epoch.
 	restoreRetryDelay = 3 * time.Second
 )
 
 // restoreAlertRules reads the saved state of the rules that are new on this node.
 func (e *evaluator) restoreAlertRules(ctx context.Context, states []*alertRule) {
-	pending := slices.DeleteFunc(slices.Clone(states), func(state *alertRule) bool { return state.isRestored })
+	pending := slices.DeleteFunc(slices.Clone(states), (*alertRule).isRestored)
 	if len(pending) == 0 || e.start.Before(e.restoreAt) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, ruleeval.EvaluationTimeout)
 	defer cancel()
-	firstWatermark := e.published.Watermark
-	if err := e.waitForSavedState(ctx); err != nil {
-		e.failRules(pending, err)
+	e.outputQueue.removeRetired()
+	if pending = e.loadRules(ctx, pending); len(pending) == 0 {
 		return
 	}
-	e.checkFence()
-	e.outputQueue.removeRetired()
-	pending = e.loadRules(ctx, pending)
-	for size := len(pending); len(pending) > 0; {
-		chunk := pending[:min(size, len(pending))]
-		saved, err := e.readSavedState(ctx, e.published, chunk)
-		if errors.Is(err, summary.ErrMemoryLimit) && len(chunk) > 1 {
-			size = (len(chunk) + 3) / 4
-			continue
+	if err := e.startRules(ctx, pending); err != nil {
+		e.failRestore(slices.DeleteFunc(pending, (*alertRule).isRestored), err)
+	}
+}
+
+func (e *evaluator) failRestore(states []*alertRule, err error) {
+	e.restoreAt = e.GetClock().Add(restoreRetryDelay)
+	for _, state := range states {
+		state.mutex.Lock()
+		e.UpdateHealth(state.rule, &state.health, e.start, err)
+		state.mutex.Unlock()
+	}
+}
+
+// loadRules restores the rules that have state in the table. It returns those that have none.
+func (e *evaluator) loadRules(ctx context.Context, states []*alertRule) (missing []*alertRule) {
+	errs := make([]error, len(states))
+	var loads errgroup.Group
+	loads.SetLimit(maxConcurrentLoads)
+	for i, state := range states {
+		loads.Go(func() error {
+			errs[i] = e.loadRule(ctx, state)
+			return nil
+		})
+	}
+	_ = loads.Wait() // The errors are in errs.
+	for i, state := range states {
+		if errs[i] != nil {
+			e.failRestore(states[i:i+1], errs[i])
+		} else if !state.isRestored() {
+			missing = append(missing, state)
 		}
-		pending = pending[len(chunk):]
-		if err != nil {
-			e.failRules(chunk, err)
-			e.restoreAt = e.GetClock().Add(restoreRetryDelay)
-			continue
+	}
+	return missing
+}
+
+// loadRule continues from the previous evaluator's last transaction. The rule sends nothing
+// before its own first one, which makes any further transaction of that evaluator fail.
+func (s *Service) loadRule(ctx context.Context, state *alertRule) error {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	page, err := alertstore.ReadRecords(ctx, s.stateTable, state.rule.RuleID)
+	if err != nil || page.Version == 0 {
+		return err
+	}
+	saved, diff, err := alertstore.DecodeState(page.Records)
+	if err != nil {
+		return fmt.Errorf("read the rule's saved state: %w", err)
+	}
+	s.restoreAnnotations(saved.Annotations)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	state.outbox.Restore(*saved.Log)
+	state.restore(saved, newSavedTable(page.Version, diff))
+	return nil
+}
+
+// restore requires the mutex.
+func (r *alertRule) restore(saved *alertstore.State, table *savedTable) {
+	r.table, r.isUnsaved, r.outputs = table, true, saved.Outputs
+	if count := len(r.outputs); count > 0 {
+		r.nextOutputSequence = r.outputs[count-1].Sequence + 1
+	}
+	r.evaluatedAt, r.progress, r.isHistorySlow = saved.EvaluatedAt, saved.Progress, saved.IsHistorySlow
+	if r.health = (ruleeval.Health{FinishedAt: saved.FinishedAt, Duration: saved.Duration}); saved.Error != "" {
+		r.health.Err, r.health.FailingSince = errors.New(saved.Error), saved.FinishedAt
+	}
+	r.timeline = timeline.New[*alertstore.Identity](saved.SettledAt)
+	r.appendSegments(saved.SettledAt)
+	r.restoreSteps(saved)
+	for _, alert := range saved.Alerts {
+		if r.timeline.RestoreAlert(*alert); !alert.HasEnded() && alert.ConfirmedThrough < saved.EvaluatedAt {
+			r.held = heldAlerts{count: r.held.count + 1, cause: "the rule waits with some of its alerts, whose inputs were overdue on its previous node"}
 		}
-		for _, state := range chunk {
-			if found := saved[state.rule.RuleID]; found != nil && !found.IsConverted {
-				state.restore(found)
-				e.gate.RecordFault()
-			} else {
-				state.start(firstWatermark, found)
+	}
+	r.timeline.ForgetEndedAlerts(saved.StartedAt)
+	r.markedThrough = r.timeline.FindStepTime(saved.Progress.AwaitedAfter)
+	if r.measureSizes(); saved.Error == "" && saved.EvaluatedAt > saved.SettledAt {
+		r.rowCount = r.sizes.alertCount
+	}
+}
+
+// restoreSteps adds the steps through evaluatedAt. Outside the segments, those are the steps at which an alert has changed.
+func (r *alertRule) restoreSteps(saved *alertstore.State) {
+	steps := map[int64]timeline.Step{}
+	for _, next := range r.segments {
+		next.readThrough, next.epoch = max(next.After, min(next.Through, saved.ReadThrough)), saved.ReadEpoch
+		for times, i := next.listSteps(next.After, r.evaluatedAt), 0; i < times.Count; i++ {
+			steps[times.Time(i)] = next.newStep(times.Time(i))
+		}
+	}
+	for _, alert := range saved.Alerts {
+		for _, phase := range alert.Phases[1:] {
+			if !slices.ContainsFunc(r.segments, func(next *segment) bool { return next.After < phase.Since && phase.Since <= next.Through }) {
+				steps[phase.Since] = timeline.Step{Time: phase.Since}
 			}
 		}
 	}
+	for _, time := range slices.Sorted(maps.Keys(steps)) {
+		r.timeline.AddStep(steps[time])
+	}
+	r.timeline.AddStep(timeline.Step{Time: r.evaluatedAt})
+	r.timeline.ResetSteps(saved.SettledAt, saved.ReadThrough, nil)
+	for _, time := range saved.FailedTimes {
+		r.timeline.ResetSteps(time, time, timeline.ErrNotRead)
+	}
+	if _, version := ruleeval.FindNextStep(r.rule, r.evaluatedAt-1); version == nil && r.evaluatedAt >= r.rule.Until-r.rule.QueryOffset.Milliseconds() {
+		r.timeline.ResetSteps(r.evaluatedAt, r.evaluatedAt, nil)
+		r.hasFinalStep = true
+	}
+}
+
+// startRules begins the rules that have no state in the table.
+func (e *evaluator) startRules(ctx context.Context, states []*alertRule) error {
+	firstWatermark, markers := e.published.Watermark, map[string]*ruleeval.SavedState{}
+	if err := e.waitForSavedState(ctx); err != nil {
+		return err
+	}
+	for _, age := range []int64{recentMarkerAge, ruleset.MaxBacklog} {
+		var missing []*ruleset.Rule
+		for _, state := range states {
+			if markers[state.rule.RuleID] == nil {
+				missing = append(missing, state.rule)
+			}
+		}
+		found, err := e.ReadEvaluationMarkers(ctx, e.published, missing, e.published.Watermark-age)
+		if err != nil {
+			return err
+		}
+		maps.Copy(markers, found)
+	}
+	for _, state := range states {
+		if found := markers[state.rule.RuleID]; found == nil || found.IsConverted {
+			state.start(firstWatermark, found)
+		} else if err := e.restoreFromSeries(ctx, state, found); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // start begins a rule that has no saved state: at its load or, if the cluster had no watermark then,
@@ -68,14 +185,15 @@ func (e *evaluator) restoreAlertRules(ctx context.Context, states []*alertRule) 
 func (r *alertRule) start(firstWatermark int64, previous *ruleeval.SavedState) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.startedAt = max(cmp.Or(r.rule.Since, firstWatermark-r.rule.QueryOffset.Milliseconds()-1), firstWatermark-r.rule.QueryOffset.Milliseconds()-ruleset.MaxBacklog)
+	firstStepTime := firstWatermark - r.rule.QueryOffset.Milliseconds()
+	after := max(cmp.Or(r.rule.Since, firstStepTime-1), firstStepTime-ruleset.MaxBacklog)
 	if previous != nil {
-		r.startedAt = max(r.rule.Since, previous.EvaluatedAt)
+		after = max(r.rule.Since, previous.EvaluatedAt)
 	}
-	r.table = newSavedTable(0)
-	r.abandonedThrough = r.rule.Until // A removed rule with no state has finished its steps.
-	r.isRestored, r.isUnsaved, r.evaluatedAt = true, true, r.startedAt
-	if previous == nil && r.rule.Until == 0 {
+	r.restore(&alertstore.State{Header: alertstore.Header{EvaluatedAt: after, SettledAt: after, StartedAt: after}}, newSavedTable(0, &alertstore.Diff{}))
+	if r.rule.Until != 0 { // A removed rule with no state has finished its steps.
+		r.segments, r.hasFinalStep = nil, true
+	} else if previous == nil {
 		r.addOutput(nil, r.newEvaluatedMarker())
 	}
 }

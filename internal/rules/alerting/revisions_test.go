@@ -9,14 +9,15 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/budget"
 	"panedb/internal/query"
-	"panedb/internal/rules/gate"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
+	"panedb/internal/store"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
@@ -84,7 +85,7 @@ func TestHeldStepsKeepTheirRulesOnAnotherNode(t *testing.T) {
 	requireEqualOutcomes(t, runFleet(false), runFleet(true))
 }
 
-func TestDeferredStepsKeepTheirRules(t *testing.T) {
+func TestLateStepsKeepTheirRules(t *testing.T) {
 	runFleet := func(t *testing.T, random *rand.Rand) *simulatedFleet {
 		fleet := newEditedFleet(t, formatEditedRules)
 		for step := range int64(50) {
@@ -126,7 +127,7 @@ func (e refusingEngine) RangeBatch(ctx context.Context, published topology.Publi
 }
 
 func TestRevisionIsAbandonedOnlyIfItIsTooCostly(t *testing.T) {
-	for _, isDeferred := range []bool{false, true} {
+	for _, isLate := range []bool{false, true} {
 		for failure, expected := range map[error][]string{
 			summary.ErrIncomplete.Errorf("partition 3 has no replica"):   {"a from 1", "a from 1 to 2"},
 			budget.ErrExhausted.Errorf("the memory budget is exhausted"): nil,
@@ -138,22 +139,20 @@ func TestRevisionIsAbandonedOnlyIfItIsTooCostly(t *testing.T) {
 			failure = nil
 			f.WriteHosts("load", 3, startTime, 0)
 			node.RunLoads(0, 0)
-			if isDeferred {
-				f.Behind = []gate.BehindProducer{newBehindProducer("a", startTime, false)}
-			} else {
+			if !isLate {
 				failure = err
 			}
 			node.Advance(startTime + 2*pane)
 			node.ReloadRules(rulestest.FormatAlertRules("load > 9"))
 			f.Write("load", "a", startTime+pane, 5)
 			f.Write("load", "a", startTime+2*pane, 0)
-			f.Behind, failure = nil, err
+			failure = err
 			node.Advance(startTime + 3*pane)
 			node.Advance(startTime + 4*pane)
-			require.Equal(t, expected == nil, node.getEvaluation("R0").LastError == "", "isDeferred=%t: %v", isDeferred, err)
+			require.Equal(t, expected == nil, node.getEvaluation("R0").LastError == "", "isLate=%t: %v", isLate, err)
 			failure = nil
 			node.Advance(startTime + 5*pane)
-			require.Equal(t, expected, node.dispatchChanges(), "isDeferred=%t: %v", isDeferred, err)
+			require.Equal(t, expected, node.dispatchChanges(), "isLate=%t: %v", isLate, err)
 		}
 	}
 }
@@ -162,13 +161,13 @@ func TestReloadAppliesToAWaitingRuleWithinTheMaximumDelay(t *testing.T) {
 	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("load > 1"))
 	node := startNode(f)
 	node.RunLoads(0, 0)
-	f.Behind = []gate.BehindProducer{newBehindProducer("a", startTime, false)}
+	f.IsUnavailable.Store(true)
 	node.Advance(startTime + pane)
 	node.ReloadRules(rulestest.FormatAlertRules("vector(1)"))
 	node.Advance(startTime + ruleset.MaxReplacementDelay)
 	require.Empty(t, node.dispatchChanges())
 	node.Advance(startTime + pane + ruleset.MaxReplacementDelay)
-	require.Equal(t, []string{" from 1"}, node.dispatchChanges())
+	require.Equal(t, []string{" from 2"}, node.dispatchChanges())
 }
 
 func TestFinishedRemovedRuleRepeatsNoStep(t *testing.T) {
@@ -178,8 +177,8 @@ func TestFinishedRemovedRuleRepeatsNoStep(t *testing.T) {
 	node.ReloadRules(rulestest.FormatAlertRules("load > 1", "errors > 0"))
 	node.RunLoads(2, 0, 0)
 	node.ReloadRules(rulestest.FormatAlertRules("load > 1"))
-	node.RunLoads(4, 0)
-	f.Write("errors", "a", startTime+2*pane, 1)
+	node.RunLoads(4, make([]float64, topology.MaxLateness/pane+3)...)
+	f.AppendWithFlags(labels.FromStrings("__name__", "errors"), startTime+2*pane, 1, store.BypassLateness)
 	f.DeleteSeries(`{__name__=~"panedb_.*"}`)
 	require.Empty(t, restoreNode(f).dispatchChanges())
 }

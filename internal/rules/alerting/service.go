@@ -2,7 +2,6 @@ package alerting
 
 import (
 	"context"
-	"maps"
 	"net/http"
 	"net/url"
 	"sync"
@@ -13,9 +12,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/budget"
-	"panedb/internal/matrix"
 	"panedb/internal/rules/alertstore"
-	"panedb/internal/rules/gate"
+	"panedb/internal/rules/condition"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
@@ -24,10 +22,7 @@ import (
 
 // RecordingRules is all that alert rules need of the recording rules, besides the views that their queries read.
 type RecordingRules interface {
-	// PrefetchChecks prepares, as one batch, the rewrites of the recorded names in tasks.
-	PrefetchChecks(ctx context.Context, published topology.Published, tasks []*ruleeval.Task)
-	// EvaluateSequentially evaluates text at each of steps, with the points that reader may see at that step.
-	EvaluateSequentially(ctx context.Context, published topology.Published, reader *ruleset.Rule, text string, steps matrix.Steps) []ruleeval.Part
+	condition.RecordingRules
 	// VisitRecordingHealth calls visit for each current recording rule that this node evaluates.
 	VisitRecordingHealth(visit func(*ruleset.Rule, ruleeval.Health))
 }
@@ -43,14 +38,17 @@ type Config struct {
 	HadRulesAtStart bool
 
 	Recordings RecordingRules
-	Producers  gate.Producers
-	StateTable alertstore.Table
+	// IsRestoring, unless it is nil, reports that a backup is being restored.
+	IsRestoring func() bool
+	StateTable  alertstore.Table
 }
 
 // Service evaluates the alert rules of one node. It is safe for concurrent use.
 type Service struct {
 	*ruleeval.Environment
 	recordings      RecordingRules
+	conditions      *condition.Reader
+	isRestoring     func() bool
 	stateTable      alertstore.Table
 	externalURL     externalURL
 	hadRulesAtStart bool
@@ -88,7 +86,7 @@ func New(env *ruleeval.Environment, config Config) (*Service, error) {
 	memory := env.Config.Budget
 	s := &Service{
 		Environment: env, recordings: config.Recordings, stateTable: config.StateTable, hadRulesAtStart: config.HadRulesAtStart,
-		externalURL: externalURL{config.ExternalURL, parsedURL},
+		externalURL: externalURL{config.ExternalURL, parsedURL}, conditions: condition.NewReader(env, config.Recordings), isRestoring: config.IsRestoring,
 		alertBudget: int(env.Config.MemoryLimit / memoryPerAlert),
 		httpClient:  notifier.NewHTTPClient(),
 		incomplete:  newAlertRule(IncompleteRule), dispatchRequests: make(chan struct{}, 1),
@@ -97,12 +95,12 @@ func New(env *ruleeval.Environment, config Config) (*Service, error) {
 		alertMemory:     memory.NewAccount("alerts", budget.ClassWrite),
 		tableMemory:     memory.NewAccount("alert-tables", budget.ClassWrite),
 	}
-	listOwnRules := func() []*ruleset.Rule { return listRules(maps.Values(*s.alertRules.Load())) }
 	s.evaluator = evaluator{
 		Service: s, mainGroup: ruleGroup{batchSteps: 1}, catchUpGroup: ruleGroup{batchSteps: maxBatchSteps},
-		savedTimes: ruleeval.SavedTimes{}, gate: gate.New(env, config.Producers, s.publications.getReceiveTime, listOwnRules),
+		savedTimes: ruleeval.SavedTimes{},
 	}
-	s.notifier, s.incomplete.isRestored, s.incomplete.isClaimed = s.newNotifier(config), true, true
+	s.notifier, s.incomplete.isClaimed = s.newNotifier(config), true
+	s.incomplete.isKnownEmpty.Store(true)
 	// No stored series has the cause of the node's own alert, so it links to the UI's list of rules.
 	s.incomplete.outbox = notifier.NewOutbox(notifier.OutboxConfig{
 		RuleID: IncompleteRule.RuleID, AlertName: IncompleteRule.Name, Source: s.incomplete, Validity: incompleteAlertValidity, LinkPath: "/#alerts",
@@ -130,7 +128,7 @@ func (s *Service) Close() {
 func (s *Service) EvaluateAndSave(ctx context.Context, published topology.Published) (hasAdvanced bool) {
 	sumEvaluationTimes := func() (sum int64) {
 		for _, state := range *s.alertRules.Load() {
-			sum += state.evaluatedAt
+			sum += state.evaluatedAt + state.markedThrough
 		}
 		return sum
 	}

@@ -11,7 +11,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/budget"
+	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/timeline"
 )
 
 // A list of alerts takes StatusMemoryFactor times the size of its JSON, in which an alert has alertJSONBytes besides its texts.
@@ -19,17 +21,24 @@ const StatusMemoryFactor, alertJSONBytes = 3, 160
 
 func (r *alertRule) describe(templates *expander, memory *budget.Reservation, excludeAlerts bool, now time.Time, stall string) ruleeval.Evaluation {
 	r.mutex.Lock()
-	evaluation, definition, state := r.health.Describe(now, stall), r.rule, StateInactive
-	var alerts []alert
-	for _, current := range r.active {
-		state = max(state, current.state)
-		if !excludeAlerts && current.state != StateInactive {
-			alerts = append(alerts, *current)
-		} else if excludeAlerts && state == StateFiring {
+	health, definition, state := r.health, r.rule, timeline.Inactive
+	if r.held.count > 0 && (health.WaitCause == "" || r.held.since.Before(health.WaitingSince)) {
+		health.WaitCause, health.WaitingSince = r.held.cause, r.held.since
+	}
+	evaluation := health.Describe(now, stall)
+	type activeAlert struct {
+		timeline.Observation[*alertstore.Identity]
+		timeline.Status
+	}
+	var alerts []activeAlert
+	for alert := range r.iterateAlerts(timeline.Pending) {
+		if state = max(state, alert.GetStatus().State); !excludeAlerts {
+			alerts = append(alerts, activeAlert{alert.Observation, alert.GetStatus()})
+		} else if state == timeline.Firing {
 			break
 		}
 	}
-	if !r.isRestored && !r.isKnownEmpty.Load() {
+	if !r.isRestored() && !r.isKnownEmpty.Load() {
 		evaluation.Health, evaluation.IsStateUnknown, evaluation.LastError = "unknown", true, cmp.Or(evaluation.LastError, "its node is reading its saved state")
 	} else if r.isRetired.Load() {
 		evaluation.Health, evaluation.IsStateUnknown, evaluation.LastError = "unknown", true, "the rule waits, because its node has lost contact with the coordinator"
@@ -40,11 +49,11 @@ func (r *alertRule) describe(templates *expander, memory *budget.Reservation, ex
 	for i := range alerts {
 		current := &alerts[i]
 		described := ruleeval.Alert{
-			Labels: current.Load(builder).Labels(), Annotations: templates.annotate(definition, new(current.getFiring())), State: current.state.String(),
-			ActiveAt: definition.GetReportedTime(current.activeAt), Value: strconv.FormatFloat(current.value, 'e', -1, 64),
+			Labels: current.Labels.Load(builder).Labels(), Annotations: templates.annotate(definition, new(newNotification(current.Observation, current.FiredAt, 0))), State: current.State.String(),
+			ActiveAt: definition.GetReportedTime(current.ActiveAt), Value: strconv.FormatFloat(current.Value, 'e', -1, 64),
 		}
-		if current.keepFiringSince != 0 {
-			described.KeepFiringSince = definition.GetReportedTime(current.keepFiringSince)
+		if current.KeepFiringSince != 0 {
+			described.KeepFiringSince = definition.GetReportedTime(current.KeepFiringSince)
 		}
 		if err := memory.Grow(StatusMemoryFactor * int64(alertJSONBytes+described.Labels.ByteSize()+described.Annotations.ByteSize())); err != nil {
 			memory.Shrink(memory.GetBytes() - previousBytes)

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"panedb/internal/cell"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/rules/ruleset"
@@ -23,34 +22,62 @@ type SavedTimes map[string]*SavedState
 // ReadSavedTimes returns the times of the prerequisites of readers that can matter after a time.
 func (s *Environment) ReadSavedTimes(ctx context.Context, published topology.Published, readers []*ruleset.Rule, after int64) (SavedTimes, error) {
 	var inputs []*ruleset.Rule
+	finished := SavedTimes{}
 	for _, reader := range readers {
-		for _, input := range reader.Prerequisites {
-			inputs = append(inputs, input.Rule)
+		for _, input := range slices.Concat(reader.Prerequisites, reader.RemovedPrerequisites) {
+			// A removed rule writes no further marker, so it holds no reader that has passed it, and none for good.
+			if until := input.Rule.Until; until != 0 && until <= max(after, published.GetSettledTime()) {
+				finished[input.Rule.RuleID] = &SavedState{CompleteThrough: until}
+			} else {
+				inputs = append(inputs, input.Rule)
+			}
 		}
 	}
-	return s.ReadEvaluationMarkers(ctx, published, inputs, after)
+	times, err := s.ReadEvaluationMarkers(ctx, published, inputs, after)
+	maps.Copy(times, finished)
+	return times, err
 }
 
 // GetLimit returns the last time at which the prerequisites of a rule allow a step, and the rule that sets it.
 func (t SavedTimes) GetLimit(reader *ruleset.Rule) (through int64, limiting *ruleset.Rule) {
 	through = math.MaxInt64
-	for _, input := range reader.Prerequisites {
+	for _, input := range slices.Concat(reader.Prerequisites, reader.RemovedPrerequisites) {
 		savedAt := input.Rule.Since
 		if saved := t[input.Rule.RuleID]; saved != nil {
 			savedAt = max(savedAt, saved.CompleteThrough)
 		}
-		revisionStep, savedAt := input.Rule.FindRevisionStep(savedAt)
-		limit := max(revisionStep, cell.AlignDown(savedAt, input.Rule.StepInterval)+input.Rule.StepInterval)
-		if input.IsEarlier {
+		limit, version := FindNextStep(input.Rule, savedAt)
+		if version == nil {
+			continue
+		} else if input.IsEarlier {
 			limit--
 		}
 		// As in Prometheus, a rule does not wait out the larger query offset of another.
-		limit += max(0, (input.Rule.QueryOffset - reader.QueryOffset).Milliseconds())
+		limit += max(0, (version.QueryOffset - reader.QueryOffset).Milliseconds())
 		if limit < through {
 			through, limiting = limit, input.Rule
 		}
 	}
 	return through, limiting
+}
+
+// ListVersions returns the definitions that an alert rule has had lately, in order. Each has the steps through its GetStepEnd.
+func ListVersions(rule *ruleset.Rule) []*ruleset.Rule {
+	if rule.Until != 0 {
+		return rule.CompiledRevisions
+	}
+	return append(slices.Clip(rule.CompiledRevisions), rule)
+}
+
+// FindNextStep returns the first step of an alert rule after a time, and its definition, which is nil if the rule has no further step.
+func FindNextStep(rule *ruleset.Rule, after int64) (stepTime int64, version *ruleset.Rule) {
+	for _, version := range ListVersions(rule) {
+		if steps := version.ListRevisionSteps(after); steps.Count > 0 {
+			return steps.Start, version
+		}
+		after = max(after, version.GetStepEnd())
+	}
+	return 0, nil
 }
 
 // SavedState is what a rule's previous evaluator left in the store.

@@ -37,6 +37,8 @@ type Effects[L any] struct {
 	Held         *Alert[L]
 	HeldStepTime int64
 	HeldCount    int
+	// HasHeldChange reports that the present rows of such an alert give a start or an end.
+	HasHeldChange bool
 }
 
 // Confirm recomputes the alerts whose confirmed steps have changed, and confirms the further steps that
@@ -68,16 +70,16 @@ func (t *Timeline[L]) Confirm(settledTime int64, listWaits func(L) []Wait) (effe
 func (a *Alert[L]) compact(settledTime int64) {
 	a.Phases = slices.Delete(a.Phases, 0, findPhase(a.Phases, settledTime))
 	count := 0
-	for _, next := range a.runs {
-		if count > 0 && next.through <= a.ConfirmedThrough && next.through <= a.changedAfter && a.runs[count-1].precedes(&next) {
-			next.after = a.runs[count-1].after
-			a.runs[count-1] = next
-		} else if next.through > settledTime {
-			a.runs[count], count = next, count+1
+	for _, next := range a.Runs {
+		if count > 0 && next.Through <= a.ConfirmedThrough && next.Through <= a.changedAfter && a.Runs[count-1].precedes(&next) {
+			next.After = a.Runs[count-1].After
+			a.Runs[count-1] = next
+		} else if next.Through > settledTime {
+			a.Runs[count], count = next, count+1
 		}
 	}
-	if a.runs = slices.Delete(a.runs, count, len(a.runs)); cap(a.runs) > 4*count {
-		a.runs = slices.Clone(a.runs)
+	if a.Runs = slices.Delete(a.Runs, count, len(a.Runs)); cap(a.Runs) > 4*count {
+		a.Runs = slices.Clone(a.Runs)
 	}
 }
 
@@ -105,7 +107,7 @@ func (c *confirmation[L]) confirmSteps() {
 	for i := range steps {
 		previous, time := alert.GetStatus(), steps[i].Time
 		if c.isHeld(previous, time) {
-			c.recordHold(time)
+			c.recordHold(steps[i:])
 			return
 		}
 		next := c.applyStep(previous, &steps[i])
@@ -122,12 +124,17 @@ func (c *confirmation[L]) confirmSteps() {
 	}
 }
 
-func (c *confirmation[L]) recordHold(time int64) {
-	if c.alert.GetStatus().State == Inactive && !c.alert.hasRowAfter(c.alert.ConfirmedThrough) {
+func (c *confirmation[L]) recordHold(unconfirmed []stepState) {
+	if c.alert.HasEnded() {
 		return
 	}
-	if c.effects.HeldCount++; c.effects.Held == nil || time < c.effects.HeldStepTime {
-		c.effects.Held, c.effects.HeldStepTime = c.alert, time
+	if c.effects.HeldCount++; c.effects.Held == nil || unconfirmed[0].Time < c.effects.HeldStepTime {
+		c.effects.Held, c.effects.HeldStepTime = c.alert, unconfirmed[0].Time
+	}
+	for i, status := 0, c.alert.GetStatus(); i < len(unconfirmed) && !c.effects.HasHeldChange; i++ {
+		wasFiring := status.State == Firing
+		status = c.applyStep(status, &unconfirmed[i])
+		c.effects.HasHeldChange = wasFiring != (status.State == Firing)
 	}
 }
 
@@ -193,15 +200,15 @@ func (c *confirmation[L]) addChange(observed Observation[L], notified firing, or
 	c.effects.Changes = append(c.effects.Changes, added)
 }
 
-func (a *Alert[L]) observeRun(row *run[L], time int64) Observation[L] {
-	return Observation[L]{Row[L]{a.Key, row.source, row.labels}, row.Sample, min(time, row.through)}
+func (a *Alert[L]) observeRun(row *Run[L], time int64) Observation[L] {
+	return Observation[L]{Row[L]{a.Key, row.Source, row.Labels}, row.Sample, min(time, row.Through)}
 }
 
 // findObservation returns the alert's last row through a time or, if no step has one, its Observation.
 func (a *Alert[L]) findObservation(through int64) Observation[L] {
-	for i := len(a.runs) - 1; i >= 0; i-- {
-		if a.runs[i].after < through {
-			return a.observeRun(&a.runs[i], through)
+	for i := len(a.Runs) - 1; i >= 0; i-- {
+		if a.Runs[i].After < through {
+			return a.observeRun(&a.Runs[i], through)
 		}
 	}
 	return a.Observation

@@ -64,9 +64,9 @@ type Alert[L any] struct {
 	// No step through the Since of the first is recomputed.
 	Phases           []Phase
 	ConfirmedThrough int64
+	// Runs ascends by After. Those of different sources can overlap, which fails the step.
+	Runs []Run[L]
 
-	// runs ascends by after. Those of different sources can overlap, which fails the step.
-	runs []run[L]
 	// changedAfter is the time after which confirmed steps may have changed, or unchanged.
 	changedAfter int64
 }
@@ -76,21 +76,26 @@ const unchanged = math.MaxInt64
 // GetStatus returns the status at ConfirmedThrough.
 func (a *Alert[L]) GetStatus() Status { return a.Phases[len(a.Phases)-1].Status }
 
-// run is a row at the consecutive steps in (after, through]. Its Sample is that of the last, and of all unconfirmed ones.
-type run[L any] struct {
-	after, through int64
-	source         serieskey.Hash
-	labels         L
+// HasEnded reports that the alert is inactive, and has no row at an unconfirmed step.
+func (a *Alert[L]) HasEnded() bool {
+	return a.GetStatus().State == Inactive && !a.hasRowAfter(a.ConfirmedThrough)
+}
+
+// Run is a row at the consecutive steps in (After, Through]. Its Sample is that of the last, and of all unconfirmed ones.
+type Run[L any] struct {
+	After, Through int64
+	Source         serieskey.Hash
+	Labels         L
 	Sample
 }
 
-func (r *run[L]) contains(time int64) bool { return r.after < time && time <= r.through }
+func (r *Run[L]) contains(time int64) bool { return r.After < time && time <= r.Through }
 
 // findRun returns nil if the alert has no row at a step.
-func (a *Alert[L]) findRun(time int64) *run[L] {
-	for i := len(a.runs) - 1; i >= 0; i-- {
-		if a.runs[i].contains(time) {
-			return &a.runs[i]
+func (a *Alert[L]) findRun(time int64) *Run[L] {
+	for i := len(a.Runs) - 1; i >= 0; i-- {
+		if a.Runs[i].contains(time) {
+			return &a.Runs[i]
 		}
 	}
 	return nil
@@ -170,10 +175,22 @@ func (t *Timeline[L]) FindRow(source serieskey.Hash) (row Row[L], found bool) {
 	return row, false
 }
 
-// RestoreAlert adds an alert from its exported fields. It is recomputed as the rows of its steps are set.
+// RestoreAlert adds an alert from its exported fields, once the Timeline has the steps of its Runs.
 func (t *Timeline[L]) RestoreAlert(saved Alert[L]) {
 	saved.changedAfter = unchanged
 	t.alerts, t.byKey[saved.Key] = append(t.alerts, &saved), &saved
+	for index, run := range saved.Runs {
+		t.bySource[run.Source] = &saved
+		for steps, i := t.listSteps(run.After, run.Through), 0; i < len(steps); i++ {
+			if steps[i].rowCount++; hasRowAt(saved.Runs[:index], steps[i].Time) {
+				steps[i].duplicateCount++
+			}
+		}
+	}
+}
+
+func hasRowAt[L any](runs []Run[L], time int64) bool {
+	return slices.ContainsFunc(runs, func(run Run[L]) bool { return run.contains(time) })
 }
 
 // AddStep appends a step with the error ErrNotRead. It ignores one that is not after the last.
@@ -218,7 +235,7 @@ func (t *Timeline[L]) RemoveRows(first, last int64, isSelected func(L) bool) {
 		return
 	}
 	for _, alert := range t.alerts {
-		if slices.ContainsFunc(alert.runs, func(r run[L]) bool { return r.through >= first && r.after < last && isSelected(r.labels) }) {
+		if slices.ContainsFunc(alert.Runs, func(r Run[L]) bool { return r.Through >= first && r.After < last && isSelected(r.Labels) }) {
 			t.removeRuns(alert, steps, isSelected)
 		}
 	}
@@ -228,30 +245,30 @@ func selectAll[L any](L) bool { return true }
 
 // removeRuns removes the selected rows of an alert at steps, which is not empty.
 func (t *Timeline[L]) removeRuns(alert *Alert[L], steps []stepState, isSelected func(L) bool) {
-	var kept []run[L]
-	for index, whole := range alert.runs {
+	var kept []Run[L]
+	for index, whole := range alert.Runs {
 		before, behind := whole, whole
-		before.through, behind.after = max(whole.after, steps[0].after), min(whole.through, steps[len(steps)-1].Time)
-		if before.through >= behind.after || !isSelected(whole.labels) {
+		before.Through, behind.After = max(whole.After, steps[0].after), min(whole.Through, steps[len(steps)-1].Time)
+		if before.Through >= behind.After || !isSelected(whole.Labels) {
 			kept = append(kept, whole)
 			continue
 		}
-		removed := t.listSteps(before.through, behind.after)
+		removed := t.listSteps(before.Through, behind.After)
 		for i := range removed {
-			hasStep := func(other run[L]) bool { return other.contains(removed[i].Time) }
-			if removed[i].rowCount--; removed[i].duplicateCount > 0 && (slices.ContainsFunc(kept, hasStep) || slices.ContainsFunc(alert.runs[index+1:], hasStep)) {
+			time := removed[i].Time
+			if removed[i].rowCount--; removed[i].duplicateCount > 0 && (hasRowAt(kept, time) || hasRowAt(alert.Runs[index+1:], time)) {
 				removed[i].duplicateCount--
 			}
 		}
-		alert.markChanged(before.through)
-		for _, part := range [...]run[L]{before, behind} {
-			if part.after < part.through {
+		alert.markChanged(before.Through)
+		for _, part := range [...]Run[L]{before, behind} {
+			if part.After < part.Through {
 				kept = append(kept, part)
 			}
 		}
 	}
-	slices.SortStableFunc(kept, func(a, b run[L]) int { return cmp.Compare(a.after, b.after) })
-	alert.runs = kept
+	slices.SortStableFunc(kept, func(a, b Run[L]) int { return cmp.Compare(a.After, b.After) })
+	alert.Runs = kept
 }
 
 // AddRow adds a row to a step that lacks its source. It ignores a time that is no step.
@@ -266,8 +283,10 @@ func (t *Timeline[L]) AddRow(time int64, row Row[L], sample Sample) {
 	} else if alert == nil {
 		t.RestoreAlert(Alert[L]{Observation: Observation[L]{Row: row}, Phases: []Phase{{Since: t.startTime}}, ConfirmedThrough: t.startTime})
 		alert = t.alerts[len(t.alerts)-1]
+	} else if alert.GetStatus().State == Inactive {
+		alert.Row = row // Its inputs decide whether the next start waits.
 	}
-	if count := len(alert.runs); count == 0 || alert.runs[count-1].source != row.Source {
+	if count := len(alert.Runs); count == 0 || alert.Runs[count-1].Source != row.Source {
 		t.bySource[row.Source] = alert
 	}
 	step := &steps[0]
@@ -275,20 +294,20 @@ func (t *Timeline[L]) AddRow(time int64, row Row[L], sample Sample) {
 		step.duplicateCount++
 	}
 	alert.markChanged(step.after)
-	index := len(alert.runs)
-	for index > 0 && alert.runs[index-1].after > step.after {
+	index := len(alert.Runs)
+	for index > 0 && alert.Runs[index-1].After > step.after {
 		index--
 	}
-	if added := (run[L]{step.after, time, row.Source, row.Labels, sample}); index > 0 && alert.runs[index-1].precedes(&added) && alert.runs[index-1].isEqual(sample) {
-		alert.runs[index-1].through = time
+	if added := (Run[L]{step.after, time, row.Source, row.Labels, sample}); index > 0 && alert.Runs[index-1].precedes(&added) && alert.Runs[index-1].isEqual(sample) {
+		alert.Runs[index-1].Through = time
 	} else {
-		alert.runs = slices.Insert(alert.runs, index, added)
+		alert.Runs = slices.Insert(alert.Runs, index, added)
 	}
 }
 
 // precedes reports that next continues r at the following step.
-func (r *run[L]) precedes(next *run[L]) bool {
-	return r.through == next.after && r.source == next.source
+func (r *Run[L]) precedes(next *Run[L]) bool {
+	return r.Through == next.After && r.Source == next.Source
 }
 
 // DuplicateError is the error of a step at which several rows give the alert with Labels.
@@ -301,18 +320,44 @@ func (e DuplicateError[L]) Error() string {
 // CheckLastStep returns the error that the caller has set for the last step or, otherwise, the error of its rows.
 func (t *Timeline[L]) CheckLastStep() (setErr, rowsErr error) {
 	if len(t.steps) == 0 {
-		return nil, nil
+		return ErrNotRead, nil
 	}
 	step := &t.steps[len(t.steps)-1]
 	if step.err != nil || step.getOutcome() == outcomeSucceeded {
 		return step.err, nil
 	}
 	for _, alert := range t.alerts {
-		if first := slices.IndexFunc(alert.runs, func(r run[L]) bool { return r.contains(step.Time) }); first >= 0 && &alert.runs[first] != alert.findRun(step.Time) {
-			return nil, DuplicateError[L]{alert.runs[first].labels}
+		if first := slices.IndexFunc(alert.Runs, func(r Run[L]) bool { return r.contains(step.Time) }); first >= 0 && &alert.Runs[first] != alert.findRun(step.Time) {
+			return nil, DuplicateError[L]{alert.Runs[first].Labels}
 		}
 	}
 	return nil, fmt.Errorf("exceeded limit of %d with %d alerts", step.Limit, step.rowCount)
+}
+
+// CountRows returns the number of rows of a step.
+func (t *Timeline[L]) CountRows(time int64) (count int) {
+	for _, step := range t.listSteps(time-1, time) {
+		count += step.rowCount
+	}
+	return count
+}
+
+// ListFailedTimes returns the steps in (after, through] for which the caller has set an error.
+func (t *Timeline[L]) ListFailedTimes(after, through int64) (times []int64) {
+	for _, step := range t.listSteps(after, through) {
+		if step.err != nil {
+			times = append(times, step.Time)
+		}
+	}
+	return times
+}
+
+// FindStepTime returns the last step through a time or, if the Timeline has none, the result of GetSettledTime.
+func (t *Timeline[L]) FindStepTime(through int64) int64 {
+	if later := t.listSteps(through, t.lastStepTime); len(later) > 0 {
+		return later[0].after
+	}
+	return t.lastStepTime
 }
 
 // ForgetEndedAlerts frees the alerts that have been inactive since a time. In return, late samples
@@ -324,7 +369,7 @@ func (t *Timeline[L]) ForgetEndedAlerts(through int64) {
 		last := alert.Phases[len(alert.Phases)-1]
 		if last.State != Inactive || last.Since > t.startTime || alert.changedAfter != unchanged || alert.hasRowAfter(min(t.startTime, alert.ConfirmedThrough)) {
 			return false
-		} else if len(alert.runs) > 0 && len(t.steps) > 0 {
+		} else if len(alert.Runs) > 0 && len(t.steps) > 0 {
 			t.removeRuns(alert, t.steps, selectAll)
 		}
 		delete(t.byKey, alert.Key)
@@ -337,5 +382,5 @@ func (t *Timeline[L]) ForgetEndedAlerts(through int64) {
 }
 
 func (a *Alert[L]) hasRowAfter(time int64) bool {
-	return slices.ContainsFunc(a.runs, func(r run[L]) bool { return r.through > time })
+	return slices.ContainsFunc(a.Runs, func(r Run[L]) bool { return r.Through > time })
 }

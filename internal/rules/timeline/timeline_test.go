@@ -135,11 +135,12 @@ func (h *history) readSteps(timeline *Timeline[int], first, now int, isSelected 
 // failOver returns a Timeline that has only the saved state of previous.
 func (h *history) failOver(previous *Timeline[int], now int) *Timeline[int] {
 	restored := New[int](previous.GetSettledTime())
-	for _, step := range h.steps[:now] {
+	for index, step := range h.steps[:now] {
 		restored.AddStep(step)
+		restored.ResetSteps(step.Time, step.Time, h.getError(index))
 	}
 	for _, alert := range previous.ListAlerts() {
-		restored.RestoreAlert(Alert[int]{Observation: alert.Observation, Phases: slices.Clone(alert.Phases), ConfirmedThrough: alert.ConfirmedThrough})
+		restored.RestoreAlert(Alert[int]{Observation: alert.Observation, Phases: slices.Clone(alert.Phases), ConfirmedThrough: alert.ConfirmedThrough, Runs: slices.Clone(alert.Runs)})
 	}
 	return restored
 }
@@ -150,6 +151,8 @@ func (h *history) runTimeline(t *testing.T, random *rand.Rand, hasWaits bool) (a
 		first := max(0, now-windowSteps)
 		if random.IntN(10) == 0 {
 			timeline = h.failOver(timeline, now)
+		}
+		if random.IntN(10) == 0 {
 			h.readSteps(timeline, first, now-1, nil)
 		}
 		timeline.AddStep(step)

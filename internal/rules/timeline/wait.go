@@ -13,8 +13,8 @@ const (
 	WaitIfActive
 	// WaitIfEnding holds a firing alert that lacks its row. It is for silent inputs.
 	WaitIfEnding
-	// WaitIfRepeating holds an alert that was active before Wait.From, unless its value keeps changing. It is
-	// for inputs that are all silent, whose last samples must not complete a for. A falling rate measures the silence itself.
+	// WaitIfRepeating holds an alert that was active before Wait.From, unless it is pending and its value keeps changing.
+	// It is for inputs that are all silent, whose last samples must not complete a for. A falling rate measures the silence itself.
 	WaitIfRepeating
 )
 
@@ -30,7 +30,7 @@ func (c *confirmation[L]) isHeld(previous Status, time int64) bool {
 		if time < wait.From || time > wait.Through {
 			return false
 		}
-		var nextRow *run[L]
+		var nextRow *Run[L]
 		if later := c.listSteps(time, c.lastStepTime); len(later) > 0 {
 			nextRow = c.alert.findRun(later[0].Time)
 		}
@@ -40,7 +40,7 @@ func (c *confirmation[L]) isHeld(previous Status, time int64) bool {
 		case WaitIfEnding:
 			return previous.State == Firing && row == nil
 		case WaitIfRepeating:
-			return previous.State != Inactive && previous.ActiveAt < wait.From && (row == nil || nextRow == nil || nextRow.isEqual(row.Sample))
+			return previous.State != Inactive && previous.ActiveAt < wait.From && (previous.State == Firing || row == nil || nextRow == nil || nextRow.isEqual(row.Sample))
 		}
 		return true
 	})

@@ -7,20 +7,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/ingest"
-	"panedb/internal/matrix"
+	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
-	"panedb/internal/rules/ruleset"
-	"panedb/internal/serieskey"
+	"panedb/internal/rules/timeline"
 	"panedb/internal/syncutil"
 )
-
-const alertStateLabel = "alertstate"
 
 const (
 	// A write of points has 1/writeMemoryDivisor of Config.MemoryLimit in labels.
@@ -33,96 +29,56 @@ const (
 	maxFlushWait = 5 * time.Second
 )
 
-// statePoint is the state of one alert at one step. It becomes up to two samples
-// of AlertsMetric, from previous and state, and one of ForStateMetric.
-type statePoint struct {
-	key serieskey.Hash
-	alertLabels
-	// series, unless it is empty, labels the sample of AlertsMetric for state.
-	series labels.Labels
-	time   int64
-	// activeSince is the value of ForStateMetric.
-	activeSince     float64
-	previous, state AlertState
-}
-
-func (r *alertRule) newStatePoint(current *alert, stepTime int64) statePoint {
-	point := statePoint{key: current.key, alertLabels: current.alertLabels, time: stepTime, activeSince: matrix.Absent}
-	if current.appliedAt == stepTime {
-		point.previous, point.state = current.savedState, current.state
-	}
-	if point.state != StateInactive {
-		point.activeSince = float64(r.rule.GetReportedTime(current.activeAt).Unix())
-	}
-	return point
-}
-
-// setSeries builds the labels of the point only if they differ from the last ones of its alert.
-func (p *statePoint) setSeries(current *alert) {
-	if p.state != StateInactive && (p.state != p.previous || current.series.IsEmpty()) {
-		current.series = p.buildSeries(labels.NewBuilder(labels.EmptyLabels()), p.state)
-	}
-	p.series = current.series
-}
-
-func (p *statePoint) buildSeries(builder *labels.Builder, state AlertState) labels.Labels {
-	return p.Load(builder).Set(model.MetricNameLabel, ruleset.AlertsMetric).Set(alertStateLabel, state.String()).Labels()
-}
-
-// appendOtherSamples appends the samples of the point besides that of its series.
-func (p *statePoint) appendOtherSamples(samples []ingest.Sample, builder *labels.Builder) []ingest.Sample {
-	if p.previous != p.state && p.previous != StateInactive {
-		samples = append(samples, ingest.Sample{Labels: p.buildSeries(builder, p.previous), Timestamp: p.time, Value: matrix.Absent})
-	}
-	if p.previous != StateInactive || p.state != StateInactive {
-		samples = append(samples, ingest.Sample{Labels: p.Load(builder).Set(model.MetricNameLabel, ruleset.ForStateMetric).Labels(), Timestamp: p.time, Value: p.activeSince})
-	}
-	return samples
-}
-
-// ruleOutput is samples of one rule. Its markers are written after all earlier points of
-// the rule, so a marker proves that the rule's series are complete through its time.
+// ruleOutput is an output of a rule in the writer's queue.
 type ruleOutput struct {
-	state   *alertRule
-	points  []statePoint
-	markers []ingest.Sample
-	// sequence numbers the outputs of state.
-	sequence uint64
+	state *alertRule
+	alertstore.Output
 }
 
-// getSize returns what the output counts toward the backlog.
+// getSize returns what the output counts toward the backlog. The point of an active alert shares its labels.
 func (o *ruleOutput) getSize() int64 {
-	size := int64(len(o.points) + 1)
-	for i := range o.points {
-		size += o.points[i].getExtraWeight()
+	size := int64(len(o.Points) + 1)
+	for i := range o.Points {
+		if o.Points[i].State == timeline.Inactive {
+			size += int64(o.Points[i].GetBytes() / notifier.LabelBytesPerEnd)
+		}
 	}
 	return size
 }
 
 // newEvaluatedMarker requires the mutex.
 func (r *alertRule) newEvaluatedMarker() ingest.Sample {
-	return ruleeval.NewMarker(ruleeval.EvaluatedMetric, r.rule.RuleID, r.evaluatedAt, 0)
+	return ruleeval.NewMarker(ruleeval.EvaluatedMetric, r.rule.RuleID, r.markedThrough, 0)
+}
+
+// takeMarkers returns the markers for a rule that awaits no input of the steps through a time. It requires the mutex.
+func (r *alertRule) takeMarkers(completeThrough int64) (markers []ingest.Sample) {
+	if through := r.timeline.FindStepTime(completeThrough); through > r.markedThrough {
+		r.markedThrough = through
+		markers = append(markers, r.newEvaluatedMarker())
+	}
+	return markers
 }
 
 // repeatMarker writes the marker of a waiting rule again, once in each notifier.ResendInterval. Rules that wait for each
 // other's markers would never continue after a deletion of those. It requires the mutex.
 func (r *alertRule) repeatMarker(now time.Time) {
-	if r.table != nil && len(r.rule.Prerequisites) > 0 && r.queuedPoints.Load() == 0 && min(now.Sub(r.health.WaitingSince), now.Sub(r.markerRepeatedAt)) >= notifier.ResendInterval {
+	if len(r.rule.Prerequisites) > 0 && r.queuedPoints.Load() == 0 && min(now.Sub(r.health.WaitingSince), now.Sub(r.markerRepeatedAt)) >= notifier.ResendInterval {
 		r.markerRepeatedAt = now
 		r.addOutput(nil, r.newEvaluatedMarker())
 	}
 }
 
 // addOutput keeps points and markers until they are written. It requires the mutex.
-func (r *alertRule) addOutput(points []statePoint, markers ...ingest.Sample) {
+func (r *alertRule) addOutput(points []alertstore.Point, markers ...ingest.Sample) {
 	if len(points)+len(markers) == 0 {
 		return
 	}
 	for isLast := false; !isLast; r.nextOutputSequence++ {
 		count := min(len(points), maxOutputPoints)
-		part := ruleOutput{state: r, points: points[:count], sequence: r.nextOutputSequence}
+		part := alertstore.Output{Points: points[:count], Sequence: r.nextOutputSequence}
 		if points, isLast = points[count:], count == len(points); isLast {
-			part.markers = markers
+			part.Markers = markers
 		}
 		r.outputs = append(r.outputs, part)
 	}
@@ -148,8 +104,8 @@ func (s *Service) releaseOutputs(state *alertRule, endSequence uint64) {
 	queue := &s.outputQueue
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	for _, output := range state.outputs {
-		if output.sequence >= state.queuedOutputSequence && output.sequence < endSequence {
+	for _, saved := range state.outputs {
+		if output := (ruleOutput{state, saved}); output.Sequence >= state.queuedOutputSequence && output.Sequence < endSequence {
 			queue.outputs = append(queue.outputs, output)
 			queue.count.Add(1)
 			state.queuedPoints.Add(output.getSize())
@@ -205,7 +161,7 @@ func (s *Service) runOutputWriter(ctx context.Context) {
 		}
 		for _, output := range batch {
 			output.state.queuedPoints.Add(-output.getSize())
-			output.state.writtenOutputSequence.Store(output.sequence + 1)
+			output.state.writtenOutputSequence.Store(output.Sequence + 1)
 		}
 		s.outputQueue.count.Add(-int64(len(batch)))
 		syncutil.Signal(s.outputQueue.hasWritten)
@@ -233,7 +189,7 @@ func (s *Service) writeOutputs(ctx context.Context, batch stateBatch) error {
 func (b stateBatch) splitPoints(maxBytes int) (chunks []stateBatch) {
 	room := 0
 	for _, output := range b {
-		for points := output.points; len(points) > 0; {
+		for points := output.Points; len(points) > 0; {
 			if room <= 0 {
 				chunks, room = append(chunks, nil), max(1, maxBytes)
 			}
@@ -241,7 +197,7 @@ func (b stateBatch) splitPoints(maxBytes int) (chunks []stateBatch) {
 			for ; count < len(points) && room > 0; count++ {
 				room -= pointBytes + points[count].GetBytes()
 			}
-			*last, points = append(*last, ruleOutput{points: points[:count]}), points[count:]
+			*last, points = append(*last, ruleOutput{Output: alertstore.Output{Points: points[:count]}}), points[count:]
 		}
 	}
 	return chunks
@@ -251,18 +207,13 @@ func (b stateBatch) splitPoints(maxBytes int) (chunks []stateBatch) {
 func (b stateBatch) appendSamples(samples []ingest.Sample) []ingest.Sample {
 	builder := labels.NewBuilder(labels.EmptyLabels())
 	for _, output := range b {
-		for _, point := range output.points {
-			if point.state != StateInactive && point.series.IsEmpty() {
-				point.series = point.buildSeries(builder, point.state)
-			}
-			if point.state != StateInactive {
-				samples = append(samples, ingest.Sample{Labels: point.series, Timestamp: point.time, Value: 1})
-			}
+		for _, point := range output.Points {
+			samples = appendStateSample(samples, &point, builder)
 		}
 	}
 	for _, output := range b {
-		for i := range output.points {
-			samples = output.points[i].appendOtherSamples(samples, builder)
+		for i := range output.Points {
+			samples = appendOtherSamples(samples, &output.Points[i], builder)
 		}
 	}
 	return samples
@@ -270,7 +221,7 @@ func (b stateBatch) appendSamples(samples []ingest.Sample) []ingest.Sample {
 
 func (b stateBatch) buildMarkers() (markers []ingest.Sample) {
 	for _, output := range b {
-		markers = append(markers, output.markers...)
+		markers = append(markers, output.Markers...)
 	}
 	return markers
 }

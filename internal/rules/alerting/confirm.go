@@ -1,0 +1,141 @@
+package alerting
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/rules/alertstore"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/rules/timeline"
+	"panedb/internal/rules/waiting"
+)
+
+// heldAlerts describes the alerts of a rule that wait for their inputs.
+type heldAlerts struct {
+	count int
+	cause string
+	since time.Time
+	// hasChange reports that one of them would start or end.
+	hasChange bool
+}
+
+// evaluateRule applies a read, and confirms the steps whose inputs are complete. It can run for several rules at once.
+func (r *groupRun) evaluateRule(ctx context.Context, read *ruleRead) {
+	state := read.state
+	applied := application{groupRun: r, state: state, templates: r.newExpander(ctx), builder: labels.NewBuilder(labels.EmptyLabels())}
+	err := applied.applySegments(read.segments)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if err != nil {
+		r.UpdateHealth(state.rule, &state.health, r.start, err)
+		return
+	}
+	newCount := read.newSteps.CountThrough(state.timeline.GetLastStepTime())
+	for step := range newCount {
+		r.observeDelay(state, read.newSteps.Time(step))
+	}
+	err, rowsErr := state.timeline.CheckLastStep()
+	if rowsErr != nil {
+		err = ruleeval.ErrRuleResult.Errorf("%v", rowsErr)
+	}
+	if errors.Is(err, timeline.ErrNotRead) { // The step is settled, or the previous evaluator's.
+		if err = state.health.Err; ruleeval.IsTransient(err) {
+			err = nil
+		}
+	}
+	if err = cmp.Or(err, applied.correctionErr); newCount > 0 || err != nil || state.health.Err != nil {
+		r.UpdateHealth(state.rule, &state.health, r.start, err)
+	}
+	if state.needsFinalStep() {
+		state.addFinalStep(r.published.Watermark)
+	}
+	r.confirmSteps(state)
+}
+
+// confirmSteps turns the effects of the timeline into changes and outputs, which the next commit releases. It requires the rule's mutex.
+func (r *groupRun) confirmSteps(state *alertRule) {
+	state.evaluatedAt, state.isUnsaved = state.timeline.GetLastStepTime(), true
+	settledTime, completeThrough, waits := r.published.GetSettledTime(), state.evaluatedAt, []timeline.Wait(nil)
+	state.progress = waiting.Progress{AwaitedAfter: r.published.Watermark}
+	for _, next := range state.segments {
+		settledTime = min(settledTime, r.published.GetSettledTime()-next.definition.Lookahead)
+		progress := next.inputs.GetProgress()
+		if state.isUnread(next) {
+			waits = append(waits, timeline.Wait{From: next.readThrough + 1, Through: next.Through, Kind: timeline.WaitAlways})
+			settledTime, progress.AwaitedAfter = min(settledTime, next.readThrough), min(progress.AwaitedAfter, next.readThrough)
+		}
+		if state.progress = state.progress.Merge(progress); progress.AwaitedAfter < next.Through {
+			completeThrough = min(completeThrough, max(progress.AwaitedAfter, next.After))
+		}
+	}
+	state.progress = state.progress.Compact()
+	sharedCount := len(waits)
+	effects := state.timeline.Confirm(settledTime, func(row *alertstore.Identity) []timeline.Wait {
+		waits = waits[:sharedCount]
+		for _, next := range state.segments {
+			waits = next.appendWaits(waits, row)
+		}
+		return waits
+	})
+	state.addChanges(effects.Changes)
+	state.addOutput(state.convertPoints(effects.Points), state.takeMarkers(completeThrough)...)
+	state.held = r.describeHeldAlerts(state, &effects)
+	state.measureSizes()
+}
+
+// appendWaits appends those of the segment's steps.
+func (s *segment) appendWaits(waits []timeline.Wait, row *alertstore.Identity) []timeline.Wait {
+	count := len(waits)
+	waits = s.inputs.AppendWaits(waits, row.Source.Value())
+	for i := count; i < len(waits); i++ {
+		if waits[i].Through = min(waits[i].Through, s.Through); waits[i].Kind != timeline.WaitIfRepeating {
+			waits[i].From = max(waits[i].From, s.After+1)
+		}
+	}
+	return waits
+}
+
+func (r *groupRun) describeHeldAlerts(state *alertRule, effects *timeline.Effects[*alertstore.Identity]) heldAlerts {
+	if effects.Held == nil {
+		return heldAlerts{}
+	}
+	cause := "its node reads the steps of the previous one"
+	for _, next := range state.segments {
+		if next.listSteps(effects.HeldStepTime-1, effects.HeldStepTime).Count > 0 {
+			cause = cmp.Or(next.inputs.DescribeWait(effects.Held.Labels.Source.Value(), effects.HeldStepTime), cause)
+		}
+	}
+	cause = fmt.Sprintf("the rule waits with %d of its alerts, such as %.500s at %s: %s", effects.HeldCount, effects.Held.Labels, formatTime(effects.HeldStepTime), cause)
+	return heldAlerts{effects.HeldCount, cause, r.getWaitStart(state, effects.HeldStepTime), effects.HasHeldChange}
+}
+
+func formatTime(milliseconds int64) string {
+	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339)
+}
+
+// observeFaults sets moment for the evaluator's epoch.
+func (e *evaluator) observeFaults() {
+	hasUnreachableNode := false
+	for _, node := range e.Config.Cluster.Map().Nodes {
+		hasUnreachableNode = hasUnreachableNode || !node.Alive
+	}
+	moment := &e.moment
+	e.tracker.Trim(e.published.GetSettledTime())
+	moment.Epoch, moment.Now = e.published.Epoch, e.GetClusterTime().UnixMilli()
+	moment.Faults.ObserveEpoch(e.published, hasUnreachableNode, moment.Now)
+	if e.isRestoring != nil && e.isRestoring() {
+		e.restoredEpoch = math.MaxUint64
+	} else if e.restoredEpoch == math.MaxUint64 {
+		e.restoredEpoch = e.published.Number + 2 // The next epoch may have been opened before the restore's last write.
+	}
+	if moment.IncompleteFrom = moment.Faults.GetRetryStart(moment.Now); e.published.Number < e.restoredEpoch {
+		moment.IncompleteFrom = ruleset.MinTime
+	}
+}

@@ -1,0 +1,108 @@
+package alerting
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"panedb/internal/matrix"
+	"panedb/internal/rules/condition"
+	"panedb/internal/rules/ruleset"
+)
+
+// maxReplaySteps bounds the steps of a previous evaluator that one batch reads. It covers the default lateness window.
+const maxReplaySteps = 48
+
+// ruleRead is what one batch reads for one rule.
+type ruleRead struct {
+	state *alertRule
+	// newSteps holds the steps that the rule evaluates for the first time.
+	newSteps matrix.Steps
+	segments []segmentRead
+}
+
+// segmentRead brings a segment to the epoch of the batch.
+type segmentRead struct {
+	*segment
+	request condition.Request
+	rows    condition.Update
+	overdue condition.InputResult
+}
+
+// planRead asks for newSteps of the segment due, which may be nil, and for the changes of all steps that were read before.
+// Of the steps of a previous evaluator it reads up to replayLimit per segment.
+func (r *alertRule) planRead(due *segment, newSteps matrix.Steps, replayLimit int, admitted *admission) *ruleRead {
+	planned := &ruleRead{state: r, newSteps: newSteps}
+	for _, next := range r.segments {
+		through := r.evaluatedAt
+		if next == due && newSteps.Count > 0 {
+			through = newSteps.End()
+		}
+		steps := next.listSteps(r.timeline.GetSettledTime(), through)
+		heldCount := steps.CountThrough(next.readThrough)
+		if steps.CountThrough(r.evaluatedAt) > heldCount+replayLimit {
+			steps.Count = heldCount + replayLimit
+		}
+		if steps.Count == 0 {
+			continue
+		}
+		isHistory := steps.Time(heldCount) <= next.definition.GetHistoryEnd()
+		planned.segments = append(planned.segments, segmentRead{segment: next, request: condition.Request{
+			Rule: next.definition, Steps: steps, HeldCount: heldCount, HeldEpoch: next.epoch, FailedTimes: r.timeline.ListFailedTimes(next.After, next.readThrough),
+			MaxRows: admitted.findMaxCount(r, steps.End()), MayBeLarge: isHistory || r.rowCount < 0 || r.rowCount > r.sizes.alertCount && r.health.Err != nil,
+		}})
+	}
+	return planned
+}
+
+// isUnread reports that a segment has steps of a previous evaluator that this one has yet to read.
+func (r *alertRule) isUnread(next *segment) bool {
+	return next.listSteps(max(next.readThrough, r.timeline.GetSettledTime()), r.evaluatedAt).Count > 0
+}
+
+// splitReads returns batches of up to maxRows expected rows, the smallest results first. Rules that can share a query stay together.
+func splitReads(reads []*ruleRead, maxRows int) (batches [][]*ruleRead) {
+	rowCounts := map[string]int{}
+	for _, read := range reads {
+		expected, key := read.state.rowCount, read.state.rule.SharingKey
+		if expected < 0 {
+			expected = maxRows / maxUncountedResults
+		}
+		rowCounts[key] = max(rowCounts[key], expected)
+	}
+	slices.SortFunc(reads, func(a, b *ruleRead) int {
+		first, second := a.state.rule.SharingKey, b.state.rule.SharingKey
+		return cmp.Or(cmp.Compare(rowCounts[first], rowCounts[second]), cmp.Compare(first, second))
+	})
+	total := 0
+	for _, read := range reads {
+		added := rowCounts[read.state.rule.SharingKey]
+		delete(rowCounts, read.state.rule.SharingKey)
+		if len(batches) == 0 || added > 0 && total > 0 && total+added > maxRows {
+			batches, total = append(batches, nil), 0
+		}
+		batches[len(batches)-1], total = append(batches[len(batches)-1], read), total+added
+	}
+	return batches
+}
+
+// runReads sets the results of each segmentRead.
+func (r *groupRun) runReads(ctx context.Context, reads []*ruleRead) {
+	var targets []*segmentRead
+	var requests []condition.Request
+	var rules []*ruleset.Rule
+	for _, read := range reads {
+		for i, next := range read.segments {
+			targets, requests, rules = append(targets, &read.segments[i]), append(requests, next.request), append(rules, next.definition)
+		}
+	}
+	var overdue []condition.InputResult
+	var inputs sync.WaitGroup
+	inputs.Go(func() { overdue = r.conditions.ReadInputs(ctx, r.published, rules, r.moment.GetMinEndTime()) })
+	updates := r.conditions.ReadRows(ctx, r.published, requests)
+	inputs.Wait()
+	for i, target := range targets {
+		target.rows, target.overdue = updates[i], overdue[i]
+	}
+}

@@ -1,0 +1,82 @@
+package alerting
+
+import (
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"panedb/internal/rules/alertstore"
+	"panedb/internal/rules/notifier"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/rules/timeline"
+	"panedb/internal/rules/waiting"
+	"panedb/internal/topology"
+)
+
+// alertRule is the state of one alert rule on its evaluating node.
+type alertRule struct {
+	// mutex guards the fields, and the contents of timeline. Only the evaluator changes
+	// those before outbox, so it reads them without it.
+	mutex sync.Mutex
+	rule  *ruleset.Rule
+	// table is nil until the saved state has been read.
+	table    *savedTable
+	timeline *timeline.Timeline[*alertstore.Identity]
+	// segments divides the steps that are not settled by their definitions, in order. Only the evaluator uses it.
+	segments []*segment
+	// evaluatedAt is the last step as of the last confirmation. hasFinalStep reports that it ends the alerts of a removed rule.
+	evaluatedAt  int64
+	hasFinalStep bool
+	// delayedThrough is the last step that has waited for another rule or for a backlog.
+	delayedThrough int64
+	// readEpoch is that of the last batch with the rule.
+	readEpoch topology.Epoch
+	progress  waiting.Progress
+	held      heldAlerts
+	sizes     ruleSizes
+	// rowCount is the size of the last result, admitted or not; -1 before the first.
+	rowCount int
+
+	// outputs holds, in order, those that may not be written. The writer has been given those before queuedOutputSequence.
+	outputs                                  []alertstore.Output
+	nextOutputSequence, queuedOutputSequence uint64
+	// markedThrough is the time of the last sample of ruleeval.EvaluatedMetric.
+	markedThrough    int64
+	markerRepeatedAt time.Time
+
+	health ruleeval.Health
+	// isHistorySlow restricts the steps of a history load to those that decide the present state.
+	isHistorySlow bool
+	// isolatedGroup is nil for a rule of the main group.
+	isolatedGroup *ruleGroup
+
+	outbox *notifier.Outbox
+	// isUnsaved reports changes since the last transaction began. isClaimed reports that one of this evaluator is committed.
+	isUnsaved, isClaimed bool
+	// The writer has finished the outputs before writtenOutputSequence, and has queuedPoints of the others.
+	writtenOutputSequence atomic.Uint64
+	queuedPoints          atomic.Int64
+	// isKnownEmpty reports that the node has had the rule since before the first watermark, so it has no saved state.
+	isKnownEmpty atomic.Bool
+	// isRetired is set by the fence.
+	isRetired atomic.Bool
+}
+
+func newAlertRule(definition *ruleset.Rule) *alertRule {
+	return &alertRule{rule: definition, timeline: timeline.New[*alertstore.Identity](0), rowCount: -1}
+}
+
+func (r *alertRule) isRestored() bool { return r.table != nil }
+
+// iterateAlerts yields the alerts in at least a state. It requires the mutex.
+func (r *alertRule) iterateAlerts(minState timeline.State) iter.Seq[*alertstore.Alert] {
+	return func(yield func(*alertstore.Alert) bool) {
+		for _, alert := range r.timeline.ListAlerts() {
+			if alert.GetStatus().State >= minState && !yield(alert) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package waiting
+
+import (
+	"math"
+	"slices"
+
+	"panedb/internal/topology"
+)
+
+// Durations in milliseconds.
+const (
+	// faultMargin is how far the timestamp of a sample that a fault delays can be from the fault's published times.
+	faultMargin = topology.PaneWidth
+	// Faults under maxRefusalInterval apart are one refusal of writes. Prometheus retries every 5 s.
+	maxRefusalInterval = 10_000
+	// maxFailoverDuration exceeds the outage that the loss of one node is published as.
+	maxFailoverDuration = 2 * topology.PaneWidth
+)
+
+// span is the times from start to end.
+type span struct{ start, end int64 }
+
+// spans is disjoint, ascending and immutable.
+type spans []span
+
+func (s spans) withSpan(added span) (merged spans) {
+	for index, next := range s {
+		if next.start > added.end {
+			return append(append(merged, added), s[index:]...)
+		} else if next.end < added.start {
+			merged = append(merged, next)
+		} else {
+			added = span{min(added.start, next.start), max(added.end, next.end)}
+		}
+	}
+	return append(merged, added)
+}
+
+func (s spans) withoutSpansBefore(time int64) spans {
+	for len(s) > 0 && s[0].end < time {
+		s = s[1:]
+	}
+	return s
+}
+
+// findSpan returns the zero span if none contains the time.
+func (s spans) findSpan(time int64) span {
+	if index := slices.IndexFunc(s, func(next span) bool { return next.start <= time && time <= next.end }); index >= 0 {
+		return s[index]
+	}
+	return span{}
+}
+
+// Faults is what a node knows about the faults of the cluster that can have delayed samples. Its
+// times are on the cluster clock. The zero value knows nothing, and a copy is independent of its original.
+type Faults struct {
+	// published holds the timestamps of the samples that a published fault can have delayed. delaying
+	// adds the times at which a node was unreachable, because a request to it hangs until its timeout.
+	published, delaying spans
+	// pauses holds the times that count toward no timeout: outages, and uninterrupted refusals of writes.
+	pauses spans
+	// longOutages holds those over maxFailoverDuration.
+	longOutages spans
+	// watermark and faultEnd are those of the last epoch.
+	watermark, faultEnd int64
+}
+
+// ObserveEpoch takes each newest epoch, at the time now.
+func (f *Faults) ObserveEpoch(published topology.Published, hasUnreachableNode bool, now int64) {
+	fault := published.Fault
+	if fault.End > f.faultEnd {
+		delayed := span{max(fault.Watermark, min(f.watermark, fault.End)) - faultMargin, fault.End + faultMargin}
+		f.published, f.delaying = f.published.withSpan(delayed), f.delaying.withSpan(delayed)
+		if fault.End-f.faultEnd < maxRefusalInterval {
+			f.pauses = f.pauses.withSpan(span{f.faultEnd, fault.End})
+		}
+		f.faultEnd = fault.End
+	}
+	for _, outage := range fault.Outages {
+		if outage.End != 0 {
+			f.pauses = f.pauses.withSpan(span{outage.Start, outage.End})
+		}
+		if outage.End-outage.Start > maxFailoverDuration {
+			f.longOutages = f.longOutages.withSpan(span{outage.Start - faultMargin, outage.End})
+		}
+	}
+	if hasUnreachableNode {
+		f.delaying = f.delaying.withSpan(span{published.Watermark - faultMargin, now})
+	}
+	f.watermark = published.Watermark
+	for _, list := range []*spans{&f.published, &f.delaying, &f.pauses, &f.longOutages} {
+		*list = list.withoutSpansBefore(published.GetSettledTime())
+	}
+}
+
+// measureServingTime returns the part of the time from since to now in which senders could write.
+func (f *Faults) measureServingTime(since, now int64) int64 {
+	duration := now - since
+	for _, pause := range f.pauses {
+		duration -= max(0, min(pause.end, now)-max(pause.start, since))
+	}
+	return duration
+}
+
+// GetRetryStart returns the time after which every step that reads samples waits, or math.MaxInt64. After
+// an outage of the whole service, the senders' retries can hold series that no saved sample predicts.
+func (f *Faults) GetRetryStart(now int64) int64 {
+	for _, outage := range f.longOutages {
+		if now-outage.end < Timeout {
+			return outage.start
+		}
+	}
+	return math.MaxInt64
+}

@@ -1,0 +1,162 @@
+package waiting
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"panedb/internal/rules/condition"
+	"panedb/internal/rules/timeline"
+	"panedb/internal/topology"
+)
+
+// gap is the series of a group that lack the same samples.
+type gap struct {
+	condition.Gap
+	// progressAt is the start of their timeout, on the cluster clock, or timedOut.
+	progressAt int64
+	// faultEnd is the end of the fault that has delayed them, or 0.
+	faultEnd int64
+}
+
+func compareGaps(a, b gap) int { return cmp.Or(cmp.Compare(a.Due, b.Due), cmp.Compare(a.End, b.End)) }
+
+// group is the overdue series of one input that can reach one alert. It is immutable.
+type group struct {
+	// gaps ascends.
+	gaps        []gap
+	seriesCount int
+	waits       []timeline.Wait
+	// allSilentSince is the last Due, if every series is silent. Otherwise it is 0.
+	allSilentSince int64
+}
+
+// groupUpdate is what the groups of one input share in one Update.
+type groupUpdate struct {
+	*Moment
+	input *condition.Input
+	// lastWatermark is 0 in the first update.
+	lastWatermark int64
+	resumed       Progress
+}
+
+// trackGroup continues previous, which may be nil.
+func (u *groupUpdate) trackGroup(listed *condition.Group, previous *group) *group {
+	tracked := &group{gaps: make([]gap, len(listed.Gaps)), seriesCount: listed.SeriesCount}
+	for i, next := range listed.Gaps {
+		if tracked.gaps[i].Gap = next; u.input.IsAlerts { // A rule is evaluated before its own sample of a step, and those of later rules.
+			tracked.gaps[i].Due++
+		}
+	}
+	slices.SortFunc(tracked.gaps, compareGaps)
+	if previous == nil {
+		u.setTimers(tracked.gaps, nil)
+	} else {
+		u.setTimers(tracked.gaps, previous.gaps)
+	}
+	isSilent := func(g gap) bool { return g.progressAt == timedOut && g.End == 0 }
+	tracked.addWaits(timeline.WaitAlways, func(g gap) bool { return g.progressAt != timedOut && (g.End == 0 || g.faultEnd != 0) })
+	tracked.addWaits(timeline.WaitIfActive, func(g gap) bool { return g.progressAt != timedOut })
+	tracked.addWaits(timeline.WaitIfEnding, isSilent)
+	for _, end := range listed.Ends {
+		if timestamp := end - u.input.MinAge; !u.input.IsAlerts && u.Faults.published.findSpan(timestamp) != (span{}) && u.Now-timestamp < Timeout {
+			tracked.waits = append(tracked.waits, timeline.Wait{From: end, Through: math.MaxInt64, Kind: timeline.WaitAlways})
+			break
+		}
+	}
+	silentCount := 0
+	for _, next := range tracked.gaps {
+		if isSilent(next) {
+			if silentCount += next.Count; silentCount >= tracked.seriesCount {
+				tracked.allSilentSince = next.Due
+			}
+		}
+	}
+	return tracked
+}
+
+// setTimers continues the timeout of each gap that is unchanged since previous. Any other has just begun,
+// or is what remains of one after late samples. Those of a backlog inherit the fault that has caused it.
+func (u *groupUpdate) setTimers(gaps, previous []gap) {
+	shrunk := gap{Gap: condition.Gap{Due: math.MaxInt64}}
+	for _, old := range previous {
+		if old.faultEnd <= u.Watermark-topology.MaxLateness {
+			continue
+		} else if index, found := slices.BinarySearchFunc(gaps, old, compareGaps); !found || gaps[index].Count < old.Count {
+			shrunk.Due, shrunk.faultEnd = min(shrunk.Due, old.Due), max(shrunk.faultEnd, old.faultEnd)
+		}
+	}
+	for i := range gaps {
+		next := &gaps[i]
+		timestamp := next.Due - u.input.MinAge
+		switch index, found := slices.BinarySearchFunc(previous, *next, compareGaps); {
+		case found && previous[index].Count == next.Count:
+			*next = previous[index]
+		case found && previous[index].faultEnd != 0:
+			next.progressAt, next.faultEnd = u.Now, previous[index].faultEnd
+		case u.lastWatermark == 0:
+			next.progressAt, next.faultEnd = u.resumeTimer(next.Due), u.Faults.delaying.findSpan(timestamp).end
+		case timestamp > u.lastWatermark:
+			next.progressAt, next.faultEnd = u.Now-topology.PaneWidth, u.Faults.delaying.findSpan(timestamp).end
+			next.progressAt = max(next.progressAt, min(timestamp, u.Now))
+		case next.Due >= shrunk.Due-faultMargin: // The prediction of a gap can move when it gets its end.
+			next.progressAt, next.faultEnd = u.Now, shrunk.faultEnd
+		default:
+			next.progressAt = u.Now
+		}
+		// The markers of an alert rule tell its readers when it awaits no input any more.
+		if u.input.IsAlerts || next.progressAt != timedOut && u.Faults.measureServingTime(next.progressAt, u.Now) >= Timeout {
+			next.progressAt = timedOut
+		}
+	}
+}
+
+// addWaits adds the times at which the counted gaps exceed the tolerance.
+func (g *group) addWaits(kind timeline.WaitKind, isCounted func(gap) bool) {
+	type edge struct {
+		time   int64
+		weight int
+	}
+	edges := make([]edge, 0, 8)
+	for _, next := range g.gaps {
+		weight := toleranceDivisor * next.Count
+		if next.faultEnd != 0 {
+			weight += g.seriesCount
+		}
+		if isCounted(next) && next.End == 0 {
+			edges = append(edges, edge{next.Due, weight})
+		} else if isCounted(next) {
+			edges = append(edges, edge{next.Due, weight}, edge{next.End, -weight})
+		}
+	}
+	slices.SortFunc(edges, func(a, b edge) int { return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.weight, b.weight)) })
+	total := 0
+	for _, next := range edges {
+		wasExceeded := total > g.seriesCount
+		if total += next.weight; total > g.seriesCount && !wasExceeded {
+			g.waits = append(g.waits, timeline.Wait{From: next.time, Through: math.MaxInt64, Kind: kind})
+		} else if total <= g.seriesCount && wasExceeded {
+			g.waits[len(g.waits)-1].Through = next.time - 1
+		}
+	}
+}
+
+// countOverdue returns the number of series that lack samples for a step.
+func (g *group) countOverdue(stepTime, windowAge int64) (count int) {
+	for _, next := range g.gaps {
+		if next.Due <= stepTime && (next.End == 0 || next.End+windowAge > stepTime) {
+			count += next.Count
+		}
+	}
+	return min(count, g.seriesCount)
+}
+
+// resumeTimer returns the progressAt of a gap that the Tracker sees in its first update.
+func (u *groupUpdate) resumeTimer(due int64) int64 {
+	if index, found := u.resumed.findTimer(due); found {
+		return u.resumed.Timers[index].ProgressAt
+	} else if due <= u.resumed.AwaitedAfter {
+		return timedOut
+	}
+	return u.Now
+}

@@ -1,0 +1,92 @@
+package waiting
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/rules/condition"
+	"panedb/internal/rules/timeline"
+)
+
+// Inputs is the overdue inputs of one rule at one epoch. It is immutable. The zero value has none.
+type Inputs struct {
+	inputs         []trackedInput
+	incompleteFrom int64
+}
+
+type trackedInput struct {
+	condition.Input
+	*grouping
+}
+
+// findGroup returns an empty group if the row has no overdue series.
+func (i *trackedInput) findGroup(row labels.Labels) *group {
+	if len(i.groups) == 0 {
+		return emptyGroup
+	}
+	return cmp.Or(i.groups[i.GetGroupKey(row)], emptyGroup)
+}
+
+var emptyGroup = &group{}
+
+// appendWaits extends the waits of a group to the steps whose windows contain them.
+func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeline.Wait {
+	for _, wait := range found.waits {
+		if wait.Through != math.MaxInt64 {
+			wait.Through += i.WindowAge
+		}
+		waits = append(waits, wait)
+	}
+	return waits
+}
+
+// GetProgress returns a Progress whose AwaitedAfter is math.MaxInt64 if nothing is awaited.
+func (in Inputs) GetProgress() Progress {
+	progress := Progress{AwaitedAfter: math.MaxInt64}
+	for _, input := range in.inputs {
+		if progress = progress.Merge(input.progress); in.incompleteFrom != math.MaxInt64 {
+			progress.AwaitedAfter = min(progress.AwaitedAfter, in.incompleteFrom+input.MinAge-1)
+		}
+	}
+	return progress
+}
+
+// AppendWaits appends the waits of the alert of a row.
+func (in Inputs) AppendWaits(waits []timeline.Wait, row labels.Labels) []timeline.Wait {
+	allSilentSince, hasCurrentInput := int64(0), false
+	for i := range in.inputs {
+		input := &in.inputs[i]
+		found := input.findGroup(row)
+		waits, allSilentSince = input.appendWaits(waits, found), max(allSilentSince, found.allSilentSince)
+		// A recorded name seldom has series of its own, and its rule's inputs are listed too.
+		hasCurrentInput = hasCurrentInput || found.allSilentSince == 0 && (found != emptyGroup || !input.IsRecorded)
+		if in.incompleteFrom != math.MaxInt64 {
+			waits = append(waits, timeline.Wait{From: in.incompleteFrom + input.MinAge, Through: math.MaxInt64, Kind: timeline.WaitAlways})
+		}
+	}
+	if allSilentSince != 0 && !hasCurrentInput {
+		waits = append(waits, timeline.Wait{From: allSilentSince, Through: math.MaxInt64, Kind: timeline.WaitIfRepeating})
+	}
+	return waits
+}
+
+// DescribeWait returns why the alert of a row can wait at a step, or "".
+func (in Inputs) DescribeWait(row labels.Labels, stepTime int64) string {
+	hasStep := func(wait timeline.Wait) bool { return wait.From <= stepTime && stepTime <= wait.Through }
+	for _, input := range in.inputs {
+		if found := input.findGroup(row); slices.ContainsFunc(input.appendWaits(nil, found), hasStep) {
+			if count := found.countOverdue(stepTime, input.WindowAge); count > 0 {
+				return fmt.Sprintf("%d series of %s are overdue", count, input.Selector)
+			}
+			return fmt.Sprintf("a series of %s has ended during a fault, and its successor can be in a retry", input.Selector)
+		}
+	}
+	if len(in.inputs) > 0 && in.incompleteFrom != math.MaxInt64 {
+		return "senders are retrying after an outage, or a backup is being restored"
+	}
+	return ""
+}

@@ -1,0 +1,105 @@
+// Package waiting decides at which steps an alert waits for its overdue inputs. It does no I/O and reads no clock.
+//
+// # Contract
+//
+// The input series that can reach one alert form a group. A step is awaited while over 2% of the group is
+// overdue, or any series that a fault has delayed, until those have made no progress for Timeout of serving
+// time. A series that has ended during a fault is awaited too, because its successor can be in a retry.
+// Series that are still overdue after that are silent, and hold only what timeline.Wait says.
+package waiting
+
+import (
+	"math"
+	"sync"
+
+	"panedb/internal/rules/condition"
+	"panedb/internal/topology"
+)
+
+const (
+	// Timeout is the serving time, in milliseconds, for which overdue series are awaited without progress.
+	Timeout = topology.RetryTimeout
+	// toleranceDivisor gives the part of a group that holds nothing. A large fleet always has some late scrapes.
+	toleranceDivisor = 50
+	// timedOut is the start of a timer that has expired.
+	timedOut = 0
+)
+
+// Moment is the present of an update.
+type Moment struct {
+	topology.Epoch
+	Faults Faults
+	// Now is the cluster clock.
+	Now int64
+	// IncompleteFrom is the time from which any series, even an unknown one, can lack samples.
+	IncompleteFrom int64
+}
+
+// GetMinEndTime returns the time before which no stale marker makes an alert wait.
+func (m *Moment) GetMinEndTime() int64 {
+	for _, fault := range m.Faults.published {
+		if m.Now-fault.end < Timeout {
+			return fault.start
+		}
+	}
+	return math.MaxInt64
+}
+
+// Tracker follows the overdue series of a node's rules, once for all rules that group them alike.
+// The zero value is ready. It is safe for concurrent use.
+type Tracker struct {
+	// entries maps a condition.Input.GroupsID to its *trackerEntry.
+	entries sync.Map
+}
+
+type trackerEntry struct {
+	mutex  sync.Mutex
+	newest *grouping
+}
+
+// grouping is the groups of an input at one epoch. It is immutable.
+type grouping struct {
+	epoch    topology.Epoch
+	groups   map[uint64]*group
+	progress Progress
+}
+
+// Update takes the inputs of a rule at an epoch. Timeouts that the Tracker lacks continue from resumed.
+func (t *Tracker) Update(inputs []condition.Input, moment Moment, resumed Progress) Inputs {
+	tracked := Inputs{incompleteFrom: moment.IncompleteFrom}
+	for _, input := range inputs {
+		entry, _ := t.entries.LoadOrStore(input.GroupsID, &trackerEntry{newest: &grouping{}})
+		tracked.inputs = append(tracked.inputs, trackedInput{input, entry.(*trackerEntry).update(groupUpdate{Moment: &moment, input: &input, resumed: resumed})})
+	}
+	return tracked
+}
+
+// update keeps no result for an older epoch, at which a slow rule can still be evaluated.
+func (e *trackerEntry) update(update groupUpdate) *grouping {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.newest.epoch == update.Epoch {
+		return e.newest
+	}
+	next := &grouping{epoch: update.Epoch, groups: make(map[uint64]*group, len(update.input.Groups))}
+	update.lastWatermark = e.newest.epoch.Watermark
+	for key, listed := range update.input.Groups {
+		next.groups[key] = update.trackGroup(listed, e.newest.groups[key])
+	}
+	if next.progress = measureProgress(next.groups, update.Now); next.epoch.Number > e.newest.epoch.Number {
+		e.newest = next
+	}
+	return next
+}
+
+// Trim forgets the inputs that have had no update since a watermark.
+func (t *Tracker) Trim(watermark int64) {
+	for id, value := range t.entries.Range {
+		entry := value.(*trackerEntry)
+		entry.mutex.Lock()
+		if entry.newest.epoch.Watermark < watermark {
+			t.entries.Delete(id)
+		}
+		entry.mutex.Unlock()
+	}
+}
