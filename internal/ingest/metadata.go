@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/metadata"
@@ -22,11 +23,16 @@ import (
 //	response = version:byte metadata        see package partition
 const readMetadataMethod = "ingest.read-metadata"
 
+// The response of metadataGenerationsMethod, which needs topology.ClusterVersion3, is: version:byte generation:4*.
+const metadataGenerationsMethod = "ingest.metadata-generations"
+
 const (
 	maxMetadataTextBytes    = 4 << 10 // longer texts are truncated
-	maxMetadataCommandBytes = 4 << 20 // the rest waits for the sender's next request
+	maxMetadataCommandBytes = 4 << 20
 	metadataCacheEntries    = 1 << 17
 	metadataCacheLifetime   = 10 * time.Minute
+	// generationsInterval is how often a node without a replica of the metadata asks for its generations, while it receives metadata.
+	generationsInterval = 5 * time.Second
 	// metadataTimeout bounds one read, and one write that accompanies samples.
 	metadataTimeout = 2 * time.Second
 	// metadataRetryDelay is how long after a failed write requests with samples
@@ -34,25 +40,33 @@ const (
 	metadataRetryDelay = 30 * time.Second
 )
 
-// metadataCache holds the hashes of the entries that this node has saved
-// recently. It is emptied periodically, which restores evicted entries.
+// metadataCache holds the hashes of the entries that this node has saved recently. A hash includes the
+// generation of its family from before the saving, so an entry that was evicted since is saved again.
 type metadataCache struct {
 	mutex     sync.Mutex
 	saved     map[uint64]struct{}
 	clearedAt time.Time
 	failedAt  time.Time
+
+	fetchMutex         sync.Mutex
+	fetchedAt          time.Time
+	fetchedGenerations atomic.Pointer[partition.MetadataGenerations]
 }
 
-func hashMetadata(entry *batch.Metadata, recoveryGeneration uint64) uint64 {
+func hashMetadata(entry *batch.Metadata, generations *partition.MetadataGenerations, recoveryGeneration uint64) uint64 {
 	hash := recoveryGeneration
+	if generations != nil {
+		hash += uint64(generations.GetGeneration(entry.Family)) << 32
+	}
 	for _, text := range [...]string{entry.Family, string(entry.Type), entry.Help, entry.Unit} {
 		hash = xxh3.HashStringSeed(text, hash)
 	}
 	return hash
 }
 
-// selectUnsaved returns copies of the entries that are not in the cache, and their hashes.
-func (c *metadataCache) selectUnsaved(entries []batch.Metadata, recoveryGeneration uint64) (unsaved []partition.MetricMetadata, hashes map[uint64]struct{}) {
+// selectUnsaved returns clones of the entries that are not in the cache, and their hashes. rest does not fit the command.
+func (c *metadataCache) selectUnsaved(entries []batch.Metadata, generations *partition.MetadataGenerations, recoveryGeneration uint64,
+) (unsaved []partition.MetricMetadata, hashes map[uint64]struct{}, rest []batch.Metadata) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if time.Since(c.clearedAt) > metadataCacheLifetime || len(c.saved) > metadataCacheEntries {
@@ -64,9 +78,9 @@ func (c *metadataCache) selectUnsaved(entries []batch.Metadata, recoveryGenerati
 		size += len(text) + 32
 		return text
 	}
-	for index := 0; index < len(entries) && size < maxMetadataCommandBytes; index++ {
-		entry := &entries[index]
-		hash := hashMetadata(entry, recoveryGeneration)
+	for ; len(entries) > 0 && size < maxMetadataCommandBytes; entries = entries[1:] {
+		entry := &entries[0]
+		hash := hashMetadata(entry, generations, recoveryGeneration)
 		if _, isSaved := c.saved[hash]; isSaved {
 			continue
 		}
@@ -81,7 +95,7 @@ func (c *metadataCache) selectUnsaved(entries []batch.Metadata, recoveryGenerati
 			})
 		}
 	}
-	return unsaved, hashes
+	return unsaved, hashes, entries
 }
 
 func (c *metadataCache) recordOutcome(hashes map[uint64]struct{}, err error) {
@@ -109,22 +123,71 @@ func (r *request) saveMetadata(ctx context.Context) error {
 	if len(r.batch.Metadata) == 0 || hasSamples && cache.hasFailedRecently() {
 		return nil
 	}
-	unsaved, hashes := cache.selectUnsaved(r.batch.Metadata, r.cluster.RecoveryGeneration)
-	if len(unsaved) == 0 {
-		return nil
-	}
 	timeout := r.service.config.Limits.Timeout
 	if hasSamples {
 		timeout = min(timeout, metadataTimeout)
 	}
-	err := r.deliverShares(ctx, []share{{partition: partition.MetadataPartition, metadata: unsaved}}, timeout)
-	if ctx.Err() == nil {
-		cache.recordOutcome(hashes, err)
+	generations := r.service.getMetadataGenerations(ctx, r.cluster.ClusterVersion)
+	var err error
+	for entries := r.batch.Metadata; len(entries) > 0 && err == nil; {
+		unsaved, hashes, rest := cache.selectUnsaved(entries, generations, r.cluster.RecoveryGeneration)
+		if entries = rest; len(unsaved) == 0 {
+			break
+		}
+		err = r.deliverShares(ctx, []share{{partition: partition.MetadataPartition, metadata: unsaved}}, timeout)
+		if ctx.Err() == nil {
+			cache.recordOutcome(hashes, err)
+		}
 	}
 	if hasSamples {
 		return nil
 	}
 	return err
+}
+
+// getMetadataGenerations returns those of the local replica, or else the last that the leader has sent, or nil.
+func (s *Service) getMetadataGenerations(ctx context.Context, version topology.ClusterVersion) *partition.MetadataGenerations {
+	if generations := s.config.Partitions.GetMetadataGenerations(); generations != nil {
+		return generations
+	}
+	cache := &s.metadataCache
+	if version >= topology.ClusterVersion3 && cache.fetchMutex.TryLock() {
+		defer cache.fetchMutex.Unlock()
+		if time.Since(cache.fetchedAt) >= generationsInterval {
+			s.fetchMetadataGenerations(ctx)
+			cache.fetchedAt = time.Now()
+		}
+	}
+	return cache.fetchedGenerations.Load()
+}
+
+// fetchMetadataGenerations keeps the last ones if it fails: without a leader, nothing is evicted.
+func (s *Service) fetchMetadataGenerations(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	decoder, err := s.callPeer(ctx, s.config.View.Leader(partition.MetadataPartition), metadataGenerationsMethod, nil)
+	if err != nil {
+		return
+	}
+	generations := new(partition.MetadataGenerations)
+	for index := range generations {
+		generations[index] = decoder.Uint32()
+	}
+	if decoder.Finish() == nil {
+		s.metadataCache.fetchedGenerations.Store(generations)
+	}
+}
+
+func (s *Service) handlePeerMetadataGenerations(context.Context, []byte) ([]byte, error) {
+	generations := s.config.Partitions.GetMetadataGenerations()
+	if generations == nil {
+		return nil, replica.ErrNoReplica.Errorf("this node has no open replica of partition %d", partition.MetadataPartition)
+	}
+	encoder := wire.Encoder{Bytes: []byte{peerVersion}}
+	for _, generation := range generations {
+		encoder.Uint32(generation)
+	}
+	return encoder.Bytes, nil
 }
 
 // ReadMetadata returns the descriptions of one metric family, or of all if

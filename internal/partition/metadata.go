@@ -1,11 +1,9 @@
 package partition
 
 import (
-	"slices"
-	"sync"
-
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/metadata"
+	"github.com/zeebo/xxh3"
 
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -14,13 +12,7 @@ import (
 // MetadataPartition is the partition that holds all metric metadata.
 const MetadataPartition topology.PartitionID = 0
 
-// Bounds of the metadata table. Past one, the oldest entry is evicted. They
-// decide the result of Apply, so they are equal on all replicas.
-const (
-	maxMetadataBytes     = 8 << 20
-	maxVariantsPerFamily = 8 // only in commands of kindLegacyMetadata
-	entryOverheadBytes   = 128
-)
+const entryOverheadBytes = 128
 
 // MetricMetadata is one description of a metric family. Exporters of different
 // versions can give one family several.
@@ -78,72 +70,19 @@ func (r *Replica) ListMetadata(family string) []MetricMetadata {
 	return r.metadata.listEntries(family)
 }
 
-// metadataTable is a bounded set of entries. The zero value is empty.
-type metadataTable struct {
-	mutex     sync.RWMutex
-	queue     []*MetricMetadata            // oldest first
-	families  map[string][]*MetricMetadata // oldest first
-	members   map[MetricMetadata]bool
-	sizeBytes int
-}
+// MetadataGenerations has a number for each group of families, which changes when an entry
+// of one is evicted. The numbers differ between replicas, and after a restart.
+type MetadataGenerations [256]uint32
 
-func (t *metadataTable) hasEntry(entry MetricMetadata) bool {
-	return t.members[entry]
-}
+func getFamilyGroup(family string) byte { return byte(xxh3.HashString(family)) }
 
-func (t *metadataTable) selectMissing(entries []MetricMetadata) []MetricMetadata {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return slices.DeleteFunc(slices.Clone(entries), t.hasEntry)
-}
+// GetGeneration returns the number of a family.
+func (g *MetadataGenerations) GetGeneration(family string) uint32 { return g[getFamilyGroup(family)] }
 
-func (t *metadataTable) addEntries(entries []MetricMetadata, kind byte) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.families == nil {
-		t.families, t.members = map[string][]*MetricMetadata{}, map[MetricMetadata]bool{}
+// GetMetadataGenerations returns those of the local replica, which the caller must not modify, or nil if there is none.
+func (s *Set) GetMetadataGenerations() *MetadataGenerations {
+	if local := s.findReplica(MetadataPartition); local != nil {
+		return local.metadata.generations.Load()
 	}
-	for _, entry := range entries {
-		if t.hasEntry(entry) {
-			continue
-		}
-		if kind == kindLegacyMetadata && len(t.families[entry.Family]) == maxVariantsPerFamily {
-			t.evictOldestVariant(entry.Family)
-		}
-		t.queue, t.members[entry] = append(t.queue, &entry), true
-		t.families[entry.Family] = append(t.families[entry.Family], &entry)
-		for t.sizeBytes += entry.getSize(); t.sizeBytes > maxMetadataBytes; {
-			t.evictOldestVariant(t.queue[0].Family)
-		}
-	}
-}
-
-func (t *metadataTable) evictOldestVariant(family string) {
-	variants := t.families[family]
-	t.sizeBytes -= variants[0].getSize()
-	delete(t.members, *variants[0])
-	if index := slices.Index(t.queue, variants[0]); index == 0 {
-		t.queue[0], t.queue = nil, t.queue[1:]
-	} else {
-		t.queue = slices.Delete(t.queue, index, index+1)
-	}
-	if len(variants) == 1 {
-		delete(t.families, family)
-	} else {
-		variants[0], t.families[family] = nil, variants[1:]
-	}
-}
-
-func (t *metadataTable) listEntries(family string) []MetricMetadata {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	selected := t.queue
-	if family != "" {
-		selected = t.families[family]
-	}
-	entries := make([]MetricMetadata, len(selected))
-	for index, entry := range selected {
-		entries[index] = *entry
-	}
-	return entries
+	return nil
 }

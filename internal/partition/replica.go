@@ -34,7 +34,7 @@ type Replica struct {
 	logger                  *slog.Logger
 	store                   *store.Store
 	producers               watermark.Tracker
-	metadata                metadataTable
+	metadata                *metadataTable
 	pairs                   pair.Tracker
 	deletions               deletionCounts
 	active                  activeSeries
@@ -66,7 +66,7 @@ type readState struct {
 }
 
 func openReplica(set *Set, group replica.GroupID, directory string, manifest []byte) (*Replica, error) {
-	r := &Replica{id: group.Partition(), set: set, logger: set.config.Logger.With("partition", group.Partition())}
+	r := &Replica{id: group.Partition(), set: set, metadata: newMetadataTable(), logger: set.config.Logger.With("partition", group.Partition())}
 	var storeManifest []byte
 	lateness := topology.MaxLateness
 	if manifest != nil {

@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -208,28 +207,6 @@ func TestUnreadableCommandStopsTheReplica(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnreadableCommand)
 	_, err = local.Checkpoint()()
 	require.ErrorIs(t, err, ErrUnreadableCommand)
-}
-
-func TestMetadataTableEvictsTheOldest(t *testing.T) {
-	var table metadataTable
-	newEntry := func(family, help string) []MetricMetadata {
-		return []MetricMetadata{{Family: family, Metadata: metadata.Metadata{Help: help}}}
-	}
-	table.addEntries(newEntry("first", "help"), kindLegacyMetadata)
-	for variant := range maxVariantsPerFamily + 2 {
-		table.addEntries(newEntry("varied", fmt.Sprint(variant)), kindLegacyMetadata)
-	}
-	require.Len(t, table.listEntries(""), 1+maxVariantsPerFamily)
-	require.Equal(t, "2", table.listEntries("varied")[0].Help)
-
-	help := strings.Repeat("x", 4096)
-	for family := range 3000 {
-		table.addEntries(newEntry(fmt.Sprint(family), help), kindLegacyMetadata)
-	}
-	require.Empty(t, table.listEntries("first"))
-	require.Equal(t, newEntry("2999", help), table.listEntries("2999"))
-	require.InDelta(t, maxMetadataBytes-2500, table.sizeBytes, 2500)
-	require.Len(t, table.families, len(table.queue))
 }
 
 func TestLatenessWindowFollowsTheBarriersAndSurvivesACheckpoint(t *testing.T) {
