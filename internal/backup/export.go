@@ -8,6 +8,7 @@ import (
 
 	"panedb/internal/backup/anyreplica"
 	"panedb/internal/errid"
+	"panedb/internal/partition"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -45,6 +46,8 @@ type exportRequest struct {
 	minTime, maxTime int64
 	// These are the arguments of store.Reader.SelectPendingSamples. They are 0 before topology.ClusterVersion3.
 	pendingID, lastPendingID int64
+	// findSenders, optional, is set by the exporting node.
+	findSenders func([]store.SeriesID) []partition.SenderID
 }
 
 type exportReply struct {
@@ -108,6 +111,10 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
+	local, err := s.config.Partitions.Get(request.partition)
+	if err != nil {
+		return nil, err
+	}
 	reader, err := s.config.Partitions.OpenReader(ctx, request.partition, request.epoch)
 	if err != nil {
 		return nil, err
@@ -126,6 +133,11 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 	if err := memory.Grow(pageEncoderBytes); err != nil {
 		return nil, err
 	}
+	// A backlog can double only the samples that are near the lateness window.
+	isRecent := request.maxTime >= request.epoch.Watermark-local.GetLateness()-sliceWidth
+	if isRecent && s.config.Coordinator.Map().ClusterVersion >= topology.ClusterVersion3 {
+		request.findSenders = local.FindSenders
+	}
 	reply, err := exportPage(reader, request)
 	return reply.encode(), err
 }
@@ -135,15 +147,18 @@ func exportPage(reader *store.Reader, request exportRequest) (exportReply, error
 	reply := exportReply{nextID: store.NoSeries, oldestTime: reader.GetOldestTime(), newestTime: math.MinInt64}
 	ids, minTime, maxTime := reader.SelectPendingSamples(uint64(request.pendingID), uint64(request.lastPendingID), request.minTime, request.maxTime)
 	start, _ := slices.BinarySearch(ids, request.firstID)
-	encoder := new(pageEncoder)
+	encoder, senders := &pageEncoder{hasSenders: request.findSenders != nil}, make([]partition.SenderID, seriesPerScan)
 	for batch := range slices.Chunk(ids[start:], seriesPerScan) {
+		if encoder.hasSenders {
+			senders = request.findSenders(batch)
+		}
 		err := reader.Scan(batch, minTime, maxTime, func(index int, samples *store.Samples) {
 			isFull := reply.nextID != store.NoSeries || reply.sampleCount >= targetPageSamples || len(encoder.body.Bytes) >= targetPageBytes
 			if isFull || countFittingHistograms(samples.Histograms, maxExportedBytes-len(encoder.body.Bytes)) < len(samples.Histograms) {
 				reply.nextID = min(reply.nextID, batch[index])
 				return
 			}
-			encoder.addSeries(Series{reader.Labels(batch[index]), samples.Timestamps, samples.Values, samples.Histograms})
+			encoder.addSeries(Series{reader.Labels(batch[index]), samples.Timestamps, samples.Values, samples.Histograms, senders[index]})
 			reply.sampleCount += int64(len(samples.Timestamps))
 			reply.newestTime = max(reply.newestTime, samples.Timestamps[len(samples.Timestamps)-1])
 		})

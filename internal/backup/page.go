@@ -17,12 +17,15 @@ import (
 // A page holds some series of one partition over one time slice:
 //
 //	page   = version:byte zstd(series*)        the zstd frame carries a checksum
-//	series = labels sampleCount blob(timestamp frames) blob(value frames) histograms
+//	series = labels sampleCount [sender] blob(timestamp frames) blob(value frames) histograms
 //
 // The frames are those of package codec. Empty timestamp frames stand for the
 // timestamps of the previous series. docs/storage-formats.md describes the files.
 // Version 1 has no sampleCount, and frames of codec.Version1.
-const pageVersion = 2
+const (
+	pageVersion            = 2
+	pageVersionWithSenders = 3
+)
 
 const (
 	// maxPageBytes bounds a page, compressed or not.
@@ -54,6 +57,8 @@ type Series struct {
 	Timestamps []int64
 	Values     []float64
 	Histograms []*histogram.FloatHistogram
+	// Sender is the result of partition.Replica.FindSenders in the source of a backup.
+	Sender partition.SenderID
 }
 
 func (s Series) slice(start, end int) Series {
@@ -78,11 +83,15 @@ type pageEncoder struct {
 	codec      codec.Encoder
 	frames     []byte
 	timestamps []int64
+	hasSenders bool
 }
 
 func (e *pageEncoder) addSeries(added Series) {
 	e.body.Labels(added.Labels)
 	e.body.Uvarint(uint64(len(added.Timestamps)))
+	if e.hasSenders {
+		e.body.Uvarint(uint64(added.Sender))
+	}
 	e.frames = e.frames[:0]
 	if !slices.Equal(added.Timestamps, e.timestamps) {
 		e.timestamps = append(e.timestamps[:0], added.Timestamps...)
@@ -95,7 +104,11 @@ func (e *pageEncoder) addSeries(added Series) {
 }
 
 func (e *pageEncoder) finish() []byte {
-	return getCompressor().EncodeAll(e.body.Bytes, []byte{pageVersion})
+	version := byte(pageVersion)
+	if e.hasSenders {
+		version = pageVersionWithSenders
+	}
+	return getCompressor().EncodeAll(e.body.Bytes, []byte{version})
 }
 
 // getDecompressedSize returns the most that decodePage decompresses.
@@ -112,6 +125,8 @@ func decodePage(page []byte, visit func(Series) error) error {
 	header, version, frameVersion := wire.NewDecoder(page), byte(pageVersion), codec.CurrentVersion
 	if len(page) > 0 && page[0] == 1 {
 		version, frameVersion = 1, codec.Version1
+	} else if len(page) > 0 && page[0] == pageVersionWithSenders {
+		version = pageVersionWithSenders
 	}
 	header.Version("backup page", version)
 	if header.Err() != nil {
@@ -127,6 +142,9 @@ func decodePage(page []byte, visit func(Series) error) error {
 		sequence := frameSequence{version: frameVersion, maxCount: maxSeriesSamples}
 		if version > 1 {
 			sequence.maxCount = int(min(decoder.Uvarint(), uint64(maxSeriesSamples)))
+		}
+		if version == pageVersionWithSenders {
+			current.Sender = partition.SenderID(decoder.Uvarint())
 		}
 		sequence.frames = decoder.Blob()
 		if len(sequence.frames) > 0 {

@@ -111,7 +111,7 @@ func (s *Service) writeRecorded(ctx context.Context, stream *replyStream, publis
 		}
 		defer memory.Shrink(size)
 		for _, series := range batch {
-			if err := pages.addSeries(Series{series.Labels, series.Timestamps, series.Values, series.Histograms}); err != nil {
+			if err := pages.addSeries(Series{Labels: series.Labels, Timestamps: series.Timestamps, Values: series.Values, Histograms: series.Histograms}); err != nil {
 				return err
 			}
 		}

@@ -107,7 +107,7 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 			if timestamp < options.minTime || timestamp > options.maxTime || isComputed(timestamp) {
 				continue
 			}
-			sample := ingest.Sample{Labels: decoded.Labels, Timestamp: timestamp, Value: decoded.Values[index]}
+			sample := ingest.Sample{Labels: decoded.Labels, Timestamp: timestamp, Value: decoded.Values[index], Sender: decoded.Sender}
 			if decoded.Histograms != nil {
 				sample.Histogram = decoded.Histograms[index]
 			}

@@ -33,6 +33,7 @@ type request struct {
 	cluster     *topology.Map
 	reservation reservation
 	flags       store.Flags
+	isRestore   bool   // see partition.Samples
 	keepsLabels bool   // see AppendOptions
 	body        []byte // as it was sent, if compressed
 	encoding    string // of body
@@ -79,7 +80,7 @@ func (s *Service) startRequest() (*request, error) {
 	r := requestPool.Get().(*request)
 	r.service, r.cluster, r.reservation = s, cluster, reservation{memory: &s.memory}
 	r.flags, r.savedFloats, r.savedHistograms, r.deduplicatedCount = 0, 0, 0, 0
-	r.hasIncompleteBody, r.keepsLabels = false, false
+	r.hasIncompleteBody, r.keepsLabels, r.isRestore = false, false, false
 	r.deletionCounts, r.isOutdated = nil, false
 	clockSpread, isClockConfirmed := s.config.GetClockSpread()
 	r.batch.Reset(cluster, s.config.Now().UnixMilli(), &r.reservation)
@@ -227,6 +228,7 @@ func (r *request) attachSenders() {
 	for index := range r.shares {
 		count := len(r.shares[index].rowIndexes)
 		r.shares[index].samples.Senders, senders = senders[:count], senders[count:]
+		r.shares[index].samples.IsRestore = r.isRestore
 	}
 }
 

@@ -135,6 +135,7 @@ func New(config Config) *Service {
 	s.telemetry = newTelemetry(config.Logger, config.Registerer, &s.memory.usedBytes)
 	config.Transport.Handle(writeMethod, s.handlePeerWrite)
 	config.Transport.Handle(readMetadataMethod, s.handlePeerMetadataRead)
+	config.Transport.Handle(metadataGenerationsMethod, s.handlePeerMetadataGenerations)
 	config.Transport.Handle(countSeriesMethod, s.handlePeerSeriesCount)
 	return s
 }
@@ -145,6 +146,8 @@ type Sample struct {
 	Timestamp int64
 	Value     float64
 	Histogram *histogram.FloatHistogram
+	// Sender is that of a restored series; see partition.Samples.IsRestore.
+	Sender partition.SenderID
 }
 
 // AppendOptions modify an Append.
@@ -208,11 +211,13 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 		request.flags |= partition.FromArchive
 		if differences>>labelSettingBits != 0 {
 			request.batch.SetReplicaLabels(s.config.GetReplicaLabels())
+		} else {
+			request.isRestore = request.cluster.ClusterVersion >= topology.ClusterVersion3
 		}
 	}
 	for empty := request.batch.MarkRows(); ; request.batch.DiscardRows(empty) {
 		length := getPartLength(samples, s.GetMaxHistogramPartBytes())
-		if err := addSamples(&request.batch, samples[:length]); err != nil {
+		if err := request.addSamples(samples[:length]); err != nil {
 			return err
 		}
 		if err := request.saveSamples(ctx); err != nil {
@@ -245,8 +250,8 @@ func getPartLength(samples []Sample, maxBytes int) int {
 	return len(samples)
 }
 
-func addSamples(output *batch.Batch, samples []Sample) error {
-	keyBytes := 0
+func (r *request) addSamples(samples []Sample) error {
+	output, keyBytes := &r.batch, 0
 	for index, sample := range samples {
 		if startsSeries(samples, index) {
 			keyBytes += batch.EstimateKeyBytes(sample.Labels)
@@ -257,6 +262,9 @@ func addSamples(output *batch.Batch, samples []Sample) error {
 	for index, sample := range samples {
 		if startsSeries(samples, index) {
 			series = output.BindLabels(sample.Labels)
+			if r.isRestore && sample.Sender != 0 {
+				series.Sender, output.HasSenders = sample.Sender, true
+			}
 		}
 		if sample.Histogram == nil {
 			output.AddFloat(&series, sample.Timestamp, sample.Value)

@@ -233,6 +233,7 @@ func selectSamples(samples *partition.Samples, indexes []int) partition.Samples 
 		Deltas:        selectElements(samples.Deltas, indexes),
 		Instruments:   selectElements(samples.Instruments, indexes),
 		ReplicaDeltas: samples.ReplicaDeltas,
+		IsRestore:     samples.IsRestore,
 		Keys:          selectElements(samples.Keys, indexes),
 	}
 }
