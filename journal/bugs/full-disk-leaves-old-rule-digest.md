@@ -5,5 +5,5 @@
 - **Cause:** A regression of the [atomic replacement of digests](rule-digest-misleads-restart.md), which needs a free block.
 - **Fix:** If the replacement fails, the digest is overwritten in place, without emptying the file first.
 - **Test:** `TestRestartAfterAReloadOnAFullDiskUndoesNoLaterReload`.
-- **Still open:** A disk that refuses the overwrite too, as a read-only one does, still leaves the old digest. `TestRestartAfterAReloadOnAReadOnlyDiskUndoesALaterReload` is the expected failure.
+- **Later fix:** A read-only disk still left the old digest. From cluster version 3 on, the digest is [committed with the rule set](../rule-loads.md): `TestRestartAfterAnInterruptedReloadUndoesNoLaterReload`.
 - **Cost:** None.

@@ -1,7 +1,8 @@
-# A node without a majority resends no alert for 20 minutes (open)
+# A node without a majority resends no alert for 20 minutes
 
 - **Found by:** a model's independent test, waits/04.
 - **Showed as:** With two of three nodes killed, the third sent only `PanedbRuleEvaluationIncomplete` in 200 s.
 - **Cause:** A node without a coordinator retires its rules, and renews their alerts only after 20 minutes.
-- **Not fixed.** Nothing was built. It cannot tell a stopped majority from a cut, behind which another node may have ended the alert; a resend would then start it again.
-- **Test:** `waits/04` in test/known is the expected failure.
+- **Limit:** An Alertmanager that restarts while most nodes are down lacks the firing alerts until the cluster serves again. It gets the survivor's own alert.
+- **Proof:** An alert fires. In one history, two of three nodes stop, and Alertmanager restarts. In the other, the third node is cut off from them; they end the alert, deliver that and stop; and Alertmanager restarts before the third node's next request. That node sees the same in both: no peer, and an Alertmanager without alerts. The first history needs a resend. In the second, a resend starts a firing that no samples give, and that nobody can end, against A1.
+- **Test:** `TestNodeThatWasCutOffSendsNothingOld`.
