@@ -115,8 +115,11 @@ func (s *Service) continueDeletions(ctx context.Context, published topology.Publ
 	ctx, cancel := context.WithTimeout(ctx, ruleeval.EvaluationTimeout)
 	defer cancel()
 	canAdvance := func(pending Deletion) bool {
+		if pending.isInTransit() || published.GetSettledTime() < min(pending.Watermark, pending.MaxTime) {
+			return pending.isInTransit()
+		}
 		reach, err := s.findReach(ctx, published, pending)
-		return pending.isInTransit() || s.becomesStorable(published, pending) || err == nil && !reach.hasAwaitedRules()
+		return s.becomesStorable(published, pending) || err == nil && !reach.hasAwaitedRules()
 	}
 	for hasAdvanced := slices.ContainsFunc(s.deletions.getValue().Pending, canAdvance); hasAdvanced; {
 		var err error

@@ -409,3 +409,11 @@ func TestDeletionAddsNoRecordedPoint(t *testing.T) {
 		})
 	}
 }
+
+// An expected failure: the correct count is 1, since the last point of host b is exactly 5 minutes old.
+func TestReaderOfALaterRuleSeesAnExpiredPoint(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: early, expr: count(r)}, {record: r, expr: load}]}]`))
+	node.Write("r", "b", startTime, 1)
+	node.WriteSteps(0, 20)
+	require.Equal(t, []float64{2}, node.QueryAt("early", startTime+20*pane))
+}
