@@ -6,3 +6,5 @@
 - **Fix:** The [fence in the log](paused-node-stores-deleted-points.md) covers the writes of every node. A first fix waited for every live node, and missed one that counted as dead.
 - **Test:** `TestDeletionStoresNoPointThatAConcurrentOneHasDeleted`.
 - **Cost:** That of the fence.
+
+**Replaced** by [pending deletions](../recorded-points.md#deletion), which have no retained samples or frozen steps. `TestAnswersAfterADeletion` and `TestRecordedPointsFollowAStepwiseEvaluation` succeed the tests of those.

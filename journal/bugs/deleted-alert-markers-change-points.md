@@ -6,3 +6,5 @@
 - **Fix:** While there are recording rules, a deletion also spares `panedb_rule_evaluated`, `panedb_rule_deferred` and `panedb_rule_delivered`.
 - **Test:** `TestDeletionKeepsTheMarkersOfAlertRules`.
 - **Cost:** Those series cannot be deleted then.
+
+**Replaced** by [pending deletions](../recorded-points.md#deletion), which have no retained samples or frozen steps. `TestAnswersAfterADeletion` and `TestRecordedPointsFollowAStepwiseEvaluation` succeed the tests of those.

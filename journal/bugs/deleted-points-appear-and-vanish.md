@@ -6,3 +6,5 @@
 - **Fix:** All rules of the name get the greatest.
 - **Test:** `TestDeletionOfANameWithTwoQueryOffsetsGivesEqualComputedAndStoredPoints`.
 - **Cost:** The delayed rule's held-back steps in the deleted range are deleted too.
+
+**Replaced** by [pending deletions](../recorded-points.md#deletion), which have no retained samples or frozen steps. `TestAnswersAfterADeletion` and `TestRecordedPointsFollowAStepwiseEvaluation` succeed the tests of those.

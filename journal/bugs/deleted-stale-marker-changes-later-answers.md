@@ -6,3 +6,5 @@
 - **Fix:** Queries read the recorded points until one lookback after the deletion's `start`.
 - **Test:** `TestDeletedStaleMarkerGivesEqualComputedAndStoredAnswers`.
 - **Cost:** Up to 5 more minutes of steps are not pushed down after such a deletion; not measured.
+
+**Replaced** by [pending deletions](../recorded-points.md#deletion), which have no retained samples or frozen steps. `TestAnswersAfterADeletion` and `TestRecordedPointsFollowAStepwiseEvaluation` succeed the tests of those.

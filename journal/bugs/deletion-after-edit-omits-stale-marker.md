@@ -6,3 +6,5 @@
 - **Fix:** The search starts at the rule's own last step.
 - **Test:** `TestDeletionAfterARaisedIntervalEndsTheOldSeries`.
 - **Cost:** None.
+
+**Replaced** by [pending deletions](../recorded-points.md#deletion), which have no retained samples or frozen steps. `TestAnswersAfterADeletion` and `TestRecordedPointsFollowAStepwiseEvaluation` succeed the tests of those.

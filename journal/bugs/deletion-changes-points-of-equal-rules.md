@@ -6,3 +6,5 @@
 - **Fix:** The key gets the latest times and all failed steps. With separate keys, the delayed rule would compute other points for steps that the first has returned.
 - **Test:** `TestDeletionChangesNoPointOfEqualRulesWithDifferentQueryOffsets`.
 - **Cost:** None.
+
+**Replaced** by [pending deletions](../recorded-points.md#deletion), which have no retained samples or frozen steps. `TestAnswersAfterADeletion` and `TestRecordedPointsFollowAStepwiseEvaluation` succeed the tests of those.

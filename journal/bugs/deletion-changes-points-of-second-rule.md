@@ -6,3 +6,5 @@
 - **Fix:** It also computes the unstored series that the deletion matches.
 - **Test:** `TestDeletionOfAnUnstoredSeriesChangesNoPointOfItsReader`.
 - **Cost:** A deletion evaluates the matching part of each recorded name that another rule reads; not measured.
+
+**Replaced** by [pending deletions](../recorded-points.md#deletion), which have no retained samples or frozen steps. `TestAnswersAfterADeletion` and `TestRecordedPointsFollowAStepwiseEvaluation` succeed the tests of those.

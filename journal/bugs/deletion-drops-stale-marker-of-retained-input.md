@@ -6,3 +6,5 @@
 - **Fix:** Only a marker of a step that is evaluated after the deletion is hidden. No retained step reads it.
 - **Test:** `TestDeletionThroughTheLastPointKeepsTheStaleMarkerForReaders`.
 - **Cost:** The field `visibleThrough` in the deletions document of cluster version 2.
+
+**Replaced** by [pending deletions](../recorded-points.md#deletion), which have no retained samples or frozen steps. `TestAnswersAfterADeletion` and `TestRecordedPointsFollowAStepwiseEvaluation` succeed the tests of those.

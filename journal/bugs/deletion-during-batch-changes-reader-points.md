@@ -6,3 +6,5 @@
 - **Fix:** The retained samples are committed first. A second record hides the points, from an epoch that opens after that commit.
 - **Test:** `TestEvaluationThatSpansADeletionReadsTheDeletedPoints`.
 - **Cost:** One more epoch and commit in a deletion that both retains samples and hides points; not measured. That lengthens the last moment of a deletion, in which a step that closes loses the deleted share.
+
+**Replaced** by [pending deletions](../recorded-points.md#deletion), which have no retained samples or frozen steps. `TestAnswersAfterADeletion` and `TestRecordedPointsFollowAStepwiseEvaluation` succeed the tests of those.

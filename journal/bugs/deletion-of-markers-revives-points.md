@@ -6,3 +6,5 @@
 - **Fix:** While there are recording rules, a deletion spares their four marker metrics.
 - **Test:** `TestDeletionKeepsTheMarkersOfRecordingRules`, `TestDeletionOfAllSeriesAddsNoRecordedPoint`.
 - **Cost:** Those metrics leave only by retention.
+
+**Replaced** by [pending deletions](../recorded-points.md#deletion), which have no retained samples or frozen steps. `TestAnswersAfterADeletion` and `TestRecordedPointsFollowAStepwiseEvaluation` succeed the tests of those.

@@ -6,3 +6,5 @@
 - **Fix:** It is escaped, and parsed before it is written.
 - **Test:** `TestDeletionByTheReplacementCharacterKeepsTheRules`.
 - **Cost:** None.
+
+**Replaced** by [pending deletions](../recorded-points.md#deletion), which have no retained samples or frozen steps. `TestAnswersAfterADeletion` and `TestRecordedPointsFollowAStepwiseEvaluation` succeed the tests of those.

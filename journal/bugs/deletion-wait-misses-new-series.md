@@ -6,3 +6,5 @@
 - **Fix:** They are listed again after it.
 - **Test:** `TestDeletionKeepsThePointsOfSeriesThatArriveDuringItsWait`.
 - **Cost:** A second listing after a wait; not measured.
+
+**Replaced** by [pending deletions](../recorded-points.md#deletion), which have no retained samples or frozen steps. `TestAnswersAfterADeletion` and `TestRecordedPointsFollowAStepwiseEvaluation` succeed the tests of those.

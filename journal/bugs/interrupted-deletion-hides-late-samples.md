@@ -6,3 +6,5 @@
 - **Fix:** The first record is provisional, and the second replaces it. Only an evaluation that spans the replacement reads its samples.
 - **Test:** `TestInterruptedDeletionHidesNoLateSampleFromReaders`.
 - **Cost:** One optional field in the records of deletions.
+
+**Replaced** by [pending deletions](../recorded-points.md#deletion), which have no retained samples or frozen steps. `TestAnswersAfterADeletion` and `TestRecordedPointsFollowAStepwiseEvaluation` succeed the tests of those.

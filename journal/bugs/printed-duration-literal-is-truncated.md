@@ -11,3 +11,5 @@
 **Test.** `TestDurationLiteralKeepsItsValue`, `TestDurationLiteralsPrintExactly`.
 
 **Cost.** One more walk of each parsed tree.
+
+**Replaced** by [an exact printer](printer-changes-rare-expressions.md), whose tests cover this case.

@@ -6,3 +6,5 @@
 - **Fix:** It prefers the stored sample, and then that of the newest deletion. Rules beyond the limits of retained samples still follow no late sample.
 - **Test:** `TestReplacementOfADeletedSampleCorrectsTheRecordedPoint`.
 - **Cost:** None.
+
+**Replaced** by [pending deletions](../recorded-points.md#deletion), which have no retained samples or frozen steps. `TestAnswersAfterADeletion` and `TestRecordedPointsFollowAStepwiseEvaluation` succeed the tests of those.
