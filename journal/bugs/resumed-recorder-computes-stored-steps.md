@@ -6,5 +6,3 @@
 - **Fix:** It continues from the later of that and the stored boundary.
 - **Test:** `TestResumedRecorderDoesNotComputeStoredStepsAgain`.
 - **Cost:** None known.
-
-**Replaced** by [pending deletions](../recorded-points.md#deletion), which have no retained samples or frozen steps. `TestAnswersAfterADeletion` and `TestRecordedPointsFollowAStepwiseEvaluation` succeed the tests of those.

@@ -67,7 +67,7 @@ func (d storeDeleter) FinishDeletion(_ context.Context, id uint64, matcherSets [
 func (n *testNode) tryDeletion(selector string, minTime, maxTime int64, isImmediate bool) error {
 	matcherSets, err := compiler.Parser().ParseMetricSelectors([]string{selector})
 	require.NoError(n.T, err)
-	return n.Service.DeleteSeries(n.T.Context(), matcherSets, minTime, maxTime, isImmediate)
+	return n.DeleteSeries(n.T.Context(), matcherSets, minTime, maxTime, isImmediate)
 }
 
 // commitDeletion reports whether the deletion of all samples of selector is applied.
@@ -416,4 +416,16 @@ func TestReaderOfALaterRuleSeesAnExpiredPoint(t *testing.T) {
 	node.Write("r", "b", startTime, 1)
 	node.WriteSteps(0, 20)
 	require.Equal(t, []float64{2}, node.QueryAt("early", startTime+20*pane))
+}
+
+func TestReplacementOfADeletedSampleCorrectsTheRecordedPoint(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, sumRule))
+	node.Write("load", "b", startTime+4*pane, 1000)
+	node.WriteSteps(0, 8)
+	require.NoError(t, node.tryDeletion(`load{instance="b"}`, startTime+4*pane, startTime+4*pane, true))
+	node.Write("load", "b", startTime+4*pane, 2)
+	for _, steps := range [][2]int64{{9, 9}, {10, 120}} {
+		node.WriteSteps(steps[0], steps[1])
+		require.Equal(t, []float64{3}, node.QueryAt("r", startTime+8*pane), "step %d", steps[1])
+	}
 }

@@ -45,18 +45,6 @@ func writeRandomStep(f *rulestest.Fixture, random *rand.Rand, time int64) {
 	}
 }
 
-// listPoints prints each float point of a range selector at the watermark.
-func (n *testNode) listPoints(text string) (points []string) {
-	result, err := n.Queries.Instant(n.T.Context(), query.Request{Query: text})
-	require.NoError(n.T, err)
-	for _, series := range result.Samples {
-		for _, point := range series.Floats {
-			points = append(points, fmt.Sprint(series.Metric, point))
-		}
-	}
-	return points
-}
-
 // Through failures, histograms, clients' samples, imports, reloads, deletions and restarts,
 // a rewritten answer equals the computed one, and storing the points changes neither.
 func TestComputedRewrittenAndStoredAnswersAreEqual(t *testing.T) {

@@ -52,3 +52,15 @@ func TestPointsThatPrecedeADeletionAreNotWrittenAfterIt(t *testing.T) {
 		})
 	}
 }
+
+// The paused node has not noticed that another has stored its name, whose input is deleted afterwards.
+func TestResumedRecorderDoesNotComputeStoredStepsAgain(t *testing.T) {
+	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'absent(load{instance="a"})'}]}]`)
+	paused, other := startNode(f), startNode(f)
+	paused.WriteSteps(0, 8)
+	other.WriteSteps(9, 100)
+	f.DeleteSeries("load")
+	f.DeletionCount.Store(0) // The series of r is in a partition that the deletion has not matched.
+	paused.WriteSteps(101, 110)
+	require.Empty(t, paused.QueryAt("count_over_time(r[5m])", startTime+30*pane))
+}
