@@ -33,3 +33,5 @@ Version 1's writers and dual paths doubled the cases of many changes, so this bu
 Before it opens its replicas, a node probes every member until all answer with a release that supports version 2. Until then it is a stopped node to its peers, and can go back. It then registers with the `MinVersion` of the saved catalog, and `Start` returns once the registrations have raised the version. In between, the node proposes no barrier. The other options were rejected by reading, not built.
 
 `TestClusterVersion1UpgradesOnlyWithAllNodesStopped` and `TestClustersOfEarlierReleasesUpgradeWithAllNodesStopped` run the real old binaries on three nodes under writes.
+
+Raising `MinClusterVersion` at first refused every such directory, because the check of the saved catalog still used the unadjusted registration (`TestDirectoryOfClusterVersion1Opens`).

@@ -23,4 +23,6 @@ The planner moved the partitions with the most active series, since that takes t
 
 Equal history needs 128 moves. A tolerance on the sum of both terms, instead of on the larger, gave 1.32 in the first cell.
 
+On nine real nodes with 8,600 uneven series and an even history of 9.4 MiB, the ratio fell from 3.4 (1.7 to 5.8 MiB) to 1.4 (2.7 to 3.8 MiB), in one run each.
+
 In a young cluster, file sizes mostly show which partitions have taken their first checkpoint. So bytes have their full weight only from 2 KiB per active series (`TestFirstCheckpointsMoveNoReplica`).

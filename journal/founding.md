@@ -21,4 +21,6 @@ The 3 s of listening stay for nodes with peers. They only withhold authority, an
 
 The wait of a used directory is in the sole voter's confirmation, not in the bootstrap. A disk copied during the growth names three members but one voter, which the bootstrap's count of members missed.
 
-**Test.** `TestEveryAcknowledgementIsInTheSurvivingCluster` grows, shrinks, wipes, rolls back and isolates at random, and writes to the isolated side.
+**Test.** `TestEveryAcknowledgementIsInTheSurvivingCluster` grows, shrinks, wipes, rolls back and isolates at random, and writes to the isolated side. 24 seeds pass. With a timeout planted in the founding, 3 of 3 seeds fail; with one in the sole voter's check, 2 of 3.
+
+A node that `panedb init` had founded alone first waited again, as a sole voter, for a second command. A directory that gets its ID in this start cannot be old, so it now skips that check.

@@ -40,6 +40,19 @@ func TestStandaloneNodeAdmitsNoOther(t *testing.T) {
 	require.Len(t, c.nodes[0].getCatalog().Nodes, 1)
 }
 
+func TestOneInitFoundsAClusterOfOneNode(t *testing.T) {
+	t.Parallel()
+	c := &testCluster{TB: t, ctx: t.Context()}
+	node, gate, result := c.addNode(reserveAddress(t)), &bootstrap.Gate{}, make(chan error, 1)
+	node.config.Gate = gate
+	go func() { result <- node.start(c.ctx) }()
+	c.waitUntil(func(t *assert.CollectT) { assert.Error(t, gate.GetReason()) })
+	require.NoError(t, gate.Initialize(c.ctx))
+	require.NoError(t, <-result)
+	defer c.crash(node)
+	c.waitUntilReady(node)
+}
+
 // membershipHistory changes a cluster at three addresses, as an operator who never runs `panedb init`.
 // Between its steps, the running nodes are the members, and all have every write.
 type membershipHistory struct {

@@ -20,7 +20,7 @@ const soleVoterInterval = 20 * time.Millisecond
 // runSoleVoterCheck extends invariant I1 to replicas whose disk names no other voter. Such a disk
 // may be older than the group's growth, so the replica stays silent until a current catalog agrees.
 func (s *Service) runSoleVoterCheck() {
-	hasAskedPeers := false
+	isCatalogCurrent := s.bootstrapper.IsStandalone() || s.bootstrapper.IsNewMember()
 	for {
 		isPending := false
 		for _, status := range s.host.Statuses() {
@@ -33,11 +33,11 @@ func (s *Service) runSoleVoterCheck() {
 				continue
 			}
 			isPending = true
-			if status.Group == replica.MetadataGroup && !hasAskedPeers {
-				hasAskedPeers = s.bootstrapper.IsStandalone() || s.bootstrapper.RetryAttempt(s.ctx, "lead the cluster alone", s.checkCatalogIsCurrent) == nil
+			if status.Group == replica.MetadataGroup && !isCatalogCurrent {
+				isCatalogCurrent = s.bootstrapper.RetryAttempt(s.ctx, "lead the cluster alone", s.checkCatalogIsCurrent) == nil
 			}
 			directive, age := s.agent.getDirective()
-			if (status.Group == replica.MetadataGroup && hasAskedPeers) || (age <= maxDirectiveAge && s.getCatalog().Version >= directive.CatalogVersion) {
+			if (status.Group == replica.MetadataGroup && isCatalogCurrent) || (age <= maxDirectiveAge && s.getCatalog().Version >= directive.CatalogVersion) {
 				s.confirmSoleVoter(status)
 			}
 		}
@@ -61,7 +61,7 @@ func (s *Service) checkCatalogIsCurrent(isForced bool) error {
 	s.callAddresses(members, func(ctx context.Context, address string) {
 		// A member answers probes before it has opened its log, and serves its catalog only afterwards.
 		if err := s.fetchDelta(ctx, address, surveyed, 0); err != nil {
-			fetchError.Store(new(fmt.Errorf("the member at %s has not sent its cluster map: %v", address, err)))
+			fetchError.Store(new(fmt.Errorf("the member at %s has not sent its cluster map: %w", address, err)))
 		}
 	})
 	status, _ := s.host.Status(replica.MetadataGroup)

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -43,7 +44,7 @@ func configureThreeNodes(t *testing.T, directory string) *localcluster.Cluster {
 func waitForInitRemedy(t *testing.T, member *localcluster.Node) {
 	harness.WaitUntil(t, func() error {
 		if reply, err := harness.Send(http.MethodGet, member.URL+"/-/ready", ""); !strings.Contains(reply.Body, "panedb init") {
-			return fmt.Errorf("/-/ready does not name `panedb init`: %q, %v", reply.Body, err)
+			return errors.Join(fmt.Errorf("/-/ready does not name `panedb init`: %q", reply.Body), err)
 		}
 		return nil
 	})

@@ -70,6 +70,7 @@ type Bootstrapper struct {
 	// sortedPeers orders the candidates for founding, so the order of config.InitialPeers may differ between nodes.
 	sortedPeers []string
 	createdAt   time.Time
+	isNewMember bool
 
 	mutex       sync.Mutex
 	identity    Identity
@@ -87,7 +88,7 @@ func New(config Config) (*Bootstrapper, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Bootstrapper{config: config, identity: identity, createdAt: time.Now(), sortedPeers: slices.Compact(slices.Sorted(slices.Values(config.InitialPeers)))}
+	b := &Bootstrapper{config: config, identity: identity, createdAt: time.Now(), isNewMember: identity.Node == 0, sortedPeers: slices.Compact(slices.Sorted(slices.Values(config.InitialPeers)))}
 	config.Transport.Handle(probeMethod, b.handleProbe)
 	return b, nil
 }
@@ -131,6 +132,9 @@ func (b *Bootstrapper) IsStandalone() bool {
 	isOther := func(address string) bool { return address != b.config.Transport.Address() }
 	return len(b.config.Seeds) == 0 && !slices.ContainsFunc(b.sortedPeers, isOther)
 }
+
+// IsNewMember reports whether the data directory had no node ID at the start, and so is no old copy.
+func (b *Bootstrapper) IsNewMember() bool { return b.isNewMember }
 
 // isListening reports whether members that the configuration does not name may not have called this node yet.
 func (b *Bootstrapper) isListening() bool {

@@ -71,7 +71,7 @@ func (g *Gate) setReason(purpose string, cause error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.reason = cause; cause != nil {
-		g.reason = fmt.Errorf("the node waits to %s: %v", purpose, cause)
+		g.reason = fmt.Errorf("the node waits to %s: %w", purpose, cause)
 	}
 }
 

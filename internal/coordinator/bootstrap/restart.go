@@ -70,7 +70,7 @@ func (b *Bootstrapper) SurveyPeers(ctx context.Context, catalog *metadata.Catalo
 	}
 	switch {
 	case err != nil:
-		return members, fmt.Errorf("its data directory may be older than the cluster; start all listed peers or, only if this node is the whole cluster, remove --join and --initial-peers or run `panedb init`: %v", err)
+		return members, fmt.Errorf("its data directory may be older than the cluster; start all listed peers or, only if this node is the whole cluster, remove --join and --initial-peers or run `panedb init`: %w", err)
 	case wasListening:
 		return members, errListening
 	}
