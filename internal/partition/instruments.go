@@ -24,6 +24,9 @@ type instrumentTable struct {
 	ownerships map[store.SeriesID][]ownership
 }
 
+// ownedSeriesBytes covers a slot of the map, and one ownership.
+const ownedSeriesBytes = 80
+
 // refuseCollisions sets the outcome collided. The store handles the samples before oldestTime.
 func (t *instrumentTable) refuseCollisions(write *writeCommand, outcomes []store.Outcome, oldestTime int64) {
 	for index, fingerprint := range write.instruments {

@@ -29,20 +29,20 @@ const (
 // Replica is the local copy of one partition. It implements
 // replica.StateMachine; its other methods are safe for concurrent use.
 type Replica struct {
-	id                      topology.PartitionID
-	set                     *Set
-	logger                  *slog.Logger
-	store                   *store.Store
-	producers               watermark.Tracker
-	metadata                *metadataTable
-	pairs                   pair.Tracker
-	deletions               deletionCounts
-	active                  activeSeries
-	alerts                  AlertTable
-	lateness                atomic.Int64
-	registries              registryTable
-	deltas                  delta.Table
-	deltaCharge, heldCharge memoryCharge
+	id                                        topology.PartitionID
+	set                                       *Set
+	logger                                    *slog.Logger
+	store                                     *store.Store
+	producers                                 watermark.Tracker
+	metadata                                  *metadataTable
+	pairs                                     pair.Tracker
+	deletions                                 deletionCounts
+	active                                    activeSeries
+	alerts                                    AlertTable
+	lateness                                  atomic.Int64
+	registries                                registryTable
+	deltas                                    delta.Table
+	deltaCharge, heldCharge, instrumentCharge memoryCharge
 	// instruments is empty before topology.ClusterVersion3.
 	instruments instrumentTable
 	// producerCount is the replica's part of Set.producerCount.
@@ -156,6 +156,7 @@ func (r *Replica) Close() error {
 	r.publishProducerCount(0)
 	r.deltaCharge.setSize(r.set.deltaMemory, 0)
 	r.heldCharge.setSize(r.set.heldMemory, 0)
+	r.instrumentCharge.setSize(r.set.instrumentMemory, 0)
 	r.publishState(r.LastBarrier(), r.newClosedError())
 	return r.store.Close()
 }

@@ -56,12 +56,12 @@ type Config struct {
 
 // Set holds the open replicas of one node. It is safe for concurrent use.
 type Set struct {
-	config                  Config
-	onCorruption            atomic.Pointer[func(replica.GroupID, error)]
-	activeCounts            nodeSeriesCounts
-	producerCount           atomic.Int64
-	refusals                watermark.RefusalLog
-	deltaMemory, heldMemory *budget.Account
+	config                                    Config
+	onCorruption                              atomic.Pointer[func(replica.GroupID, error)]
+	activeCounts                              nodeSeriesCounts
+	producerCount                             atomic.Int64
+	refusals                                  watermark.RefusalLog
+	deltaMemory, heldMemory, instrumentMemory *budget.Account
 
 	mutex    sync.RWMutex
 	replicas map[topology.PartitionID]*Replica
@@ -75,6 +75,7 @@ func NewSet(config Config) *Set {
 	config.SeriesLimitLabel = cmp.Or(config.SeriesLimitLabel, model.JobLabel)
 	s := &Set{config: config, replicas: map[topology.PartitionID]*Replica{}}
 	s.deltaMemory = config.Memory.NewAccount("delta-identities", budget.ClassWrite)
+	s.instrumentMemory = config.Memory.NewAccount("otlp-instruments", budget.ClassWrite)
 	s.heldMemory = config.Memory.NewAccount("standby-histograms", budget.ClassWrite)
 	addGauge := func(name, help string, getValue func(store.Stats) int64) {
 		promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},
