@@ -41,18 +41,19 @@ func (n *Node) startReadPath() error {
 		return err
 	}
 	n.engine = query.NewEngine(query.Config{
-		Epochs:         n.coordinator,
-		GetClusterTime: n.coordinator.GetClusterTime,
-		Summaries:      n.rules.GetCatalog(),
-		GetDeltaIndex:  func() topology.DeltaIndex { return topology.ReadDeltaIndex(n.coordinator) },
-		Forwarder:      n.summaries,
-		Views:          n.rules.GetViews(),
-		PartitionLabel: n.coordinator.Map().PartitionLabel,
-		Budget:         n.memory,
-		Queue:          n.queue,
-		Limits:         n.config.QueryLimits,
-		Logger:         n.config.Logger,
-		Registerer:     n.registry,
+		Epochs:           n.coordinator,
+		GetClusterTime:   n.coordinator.GetClusterTime,
+		Summaries:        n.rules.GetCatalog(),
+		GetDeltaIndex:    func() topology.DeltaIndex { return topology.ReadDeltaIndex(n.coordinator) },
+		DescribeCoverage: n.rules.DescribeCoverage,
+		Forwarder:        n.summaries,
+		Views:            n.rules.GetViews(),
+		PartitionLabel:   n.coordinator.Map().PartitionLabel,
+		Budget:           n.memory,
+		Queue:            n.queue,
+		Limits:           n.config.QueryLimits,
+		Logger:           n.config.Logger,
+		Registerer:       n.registry,
 	})
 	stopPrefetching := n.engine.StartPrefetching()
 	n.addCloser(func() error {

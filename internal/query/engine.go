@@ -88,6 +88,8 @@ type Config struct {
 	Forwarder Forwarder
 	// GetDeltaIndex, if set, makes counter functions refuse OTLP deltas.
 	GetDeltaIndex func() topology.DeltaIndex
+	// DescribeCoverage, if set, returns where the series that rules write are incomplete for the steps of a client's query.
+	DescribeCoverage func(ctx context.Context, published topology.Published, text string, steps matrix.Steps) (warnings, infos []string, err error)
 	// PartitionLabel defaults to topology.DefaultPartitionLabel.
 	PartitionLabel string
 	Limits         Limits
@@ -264,6 +266,13 @@ func (e *Engine) executeAndTruncate(ctx context.Context, request Request, publis
 	if views, canApproximate := e.config.Views.(Approximator); canApproximate && result.Coverage.QuantileError == 0 && views.IsApproximate(request.Query) {
 		result.Coverage.QuantileError = sketch.RelativeError
 		result.Infos = append(slices.Clone(result.Infos), result.Coverage.describeQuantileError())
+	}
+	if e.config.DescribeCoverage != nil && request.At == nil {
+		warnings, infos, err := e.config.DescribeCoverage(ctx, published, request.Query, steps)
+		if err != nil {
+			return nil, err
+		}
+		result.Warnings, result.Infos = append(slices.Clip(result.Warnings), warnings...), append(slices.Clip(result.Infos), infos...)
 	}
 	result.Samples = truncate(result.Samples, request.Limit, &result.Warnings)
 	if result.Matrix != nil && request.Limit > 0 {

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"panedb/internal/budget"
+	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/rpc"
 	"panedb/internal/rules/alerting"
@@ -26,6 +27,7 @@ import (
 	"panedb/internal/rules/recording"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/topology"
 )
 
 // Config holds the settings and dependencies of a Service.
@@ -95,6 +97,11 @@ func (s *Service) Start(engine ruleeval.Engine, appender ruleeval.Appender, relo
 	s.StartLoops(s.publishAtStart, func(ctx context.Context) { s.loader.RunReloads(ctx, reloads) })
 	s.alerts.Start()
 	s.StartRecording()
+}
+
+// DescribeCoverage is query.Config.DescribeCoverage.
+func (s *Service) DescribeCoverage(ctx context.Context, published topology.Published, text string, steps matrix.Steps) (warnings, infos []string, err error) {
+	return s.alerts.DescribeCoverage(ctx, published, text, steps)
 }
 
 func (s *Service) publishAtStart(ctx context.Context) {

@@ -85,7 +85,7 @@ func (r *groupRun) confirmSteps(state *alertRule) {
 		return waits
 	})
 	state.addChanges(effects.Changes)
-	state.addOutput(state.convertPoints(effects.Points), state.takeMarkers(completeThrough)...)
+	state.addOutput(state.convertPoints(effects.Points), state.takeMarkers(&effects, completeThrough, r.published.Watermark)...)
 	state.held = r.describeHeldAlerts(state, &effects)
 	state.measureSizes()
 }

@@ -51,11 +51,18 @@ func (r *alertRule) newEvaluatedMarker() ingest.Sample {
 	return ruleeval.NewMarker(ruleeval.EvaluatedMetric, r.rule.RuleID, r.markedThrough, 0)
 }
 
-// takeMarkers returns the markers for a rule that awaits no input of the steps through a time. It requires the mutex.
-func (r *alertRule) takeMarkers(completeThrough int64) (markers []ingest.Sample) {
+// takeMarkers returns the markers that follow the points of effects, if no input is awaited through completeThrough. It requires the mutex.
+func (r *alertRule) takeMarkers(effects *timeline.Effects[*alertstore.Identity], completeThrough, watermark int64) (markers []ingest.Sample) {
 	if through := r.timeline.FindStepTime(completeThrough); through > r.markedThrough {
 		r.markedThrough = through
 		markers = append(markers, r.newEvaluatedMarker())
+	}
+	if isHeld := effects.HeldCount > 0 && effects.HeldStepTime <= r.markedThrough; (isHeld || r.isMarkedAsHeld) && watermark > r.heldMarkedAt {
+		r.heldMarkedAt, r.isMarkedAsHeld = watermark, isHeld
+		markers = append(markers, ruleeval.NewMarker(ruleeval.HeldMetric, r.rule.RuleID, watermark, float64(map[bool]int64{true: effects.HeldStepTime}[isHeld])))
+	}
+	for _, time := range effects.ContradictedTimes {
+		markers = append(markers, ruleeval.NewMarker(ruleeval.CorrectedMetric, r.rule.RuleID, time, 1))
 	}
 	return markers
 }

@@ -159,25 +159,35 @@ func (s notificationSet) add(alert notifier.PostableAlert, isResolved bool) {
 
 func newPrometheusRuler(t *testing.T, f *rulestest.Fixture) *prometheusRuler {
 	ruler := &prometheusRuler{storage: teststorage.New(t), sent: notificationSet{}, externalLabels: labels.FromMap(f.ExternalLabels)}
+	ruler.loadRules(t, f.Path)
+	return ruler
+}
+
+// loadRules keeps the state of the groups, by their position.
+func (r *prometheusRuler) loadRules(t *testing.T, path string) {
+	previous := r.groups
+	r.groups = nil
 	address := &url.URL{Scheme: "http", Host: "panedb.test"}
 	manager := promrules.NewManager(&promrules.ManagerOptions{
-		ExternalURL: address, QueryFunc: promrules.EngineQueryFunc(querytest.Prometheus, ruler.storage), Context: t.Context(), Parser: compiler.Parser(),
-		AppendableV2: ruler.storage, Queryable: ruler.storage, Logger: slog.New(slog.DiscardHandler), ResendDelay: 24 * time.Hour,
-		NotifyFunc: promrules.SendAlerts(ruler, address.String()),
+		ExternalURL: address, QueryFunc: promrules.EngineQueryFunc(querytest.Prometheus, r.storage), Context: t.Context(), Parser: compiler.Parser(),
+		AppendableV2: r.storage, Queryable: r.storage, Logger: slog.New(slog.DiscardHandler), ResendDelay: 24 * time.Hour,
+		NotifyFunc: promrules.SendAlerts(r, address.String()),
 	})
-	groups, errs := manager.LoadGroups(time.Duration(pane)*time.Millisecond, ruler.externalLabels, address.String(), nil, false, f.Path)
+	groups, errs := manager.LoadGroups(time.Duration(pane)*time.Millisecond, r.externalLabels, address.String(), nil, false, path)
 	require.Empty(t, errs)
-	definitions, err := ruleset.Load([]string{f.Path})
+	definitions, err := ruleset.Load([]string{path})
 	require.NoError(t, err)
 	for _, definition := range definitions {
-		ruler.groups = slices.Compact(append(ruler.groups, groups[promrules.GroupKey(f.Path, definition.Group)]))
+		r.groups = slices.Compact(append(r.groups, groups[promrules.GroupKey(path, definition.Group)]))
 	}
-	for _, group := range ruler.groups {
+	for index, group := range r.groups {
+		if index < len(previous) {
+			group.CopyState(previous[index])
+		}
 		for _, alerting := range group.AlertingRules() {
 			alerting.SetRestored(true)
 		}
 	}
-	return ruler
 }
 
 // Send implements promrules.Sender.

@@ -19,9 +19,6 @@ import (
 
 const (
 	maxConcurrentLoads = 32
-	// recentMarkerAge is the age, in milliseconds of event time, within which the markers of a rule without
-	// saved state are looked for first. Only the rules that have none are looked for within MaxBacklog.
-	recentMarkerAge = 600_000
 	// restoreRetryDelay keeps a failing restore, which asks for an epoch, from being started by that epoch.
 	restoreRetryDelay = 3 * time.Second
 )
@@ -101,6 +98,7 @@ func (r *alertRule) restore(saved *alertstore.State, table *savedTable) {
 	if count := len(r.outputs); count > 0 {
 		r.nextOutputSequence = r.outputs[count-1].Sequence + 1
 	}
+	r.heldMarkedAt = saved.ReadEpoch.Watermark
 	r.evaluatedAt, r.progress, r.isHistorySlow = saved.EvaluatedAt, saved.Progress, saved.IsHistorySlow
 	if r.health = (ruleeval.Health{FinishedAt: saved.FinishedAt, Duration: saved.Duration}); saved.Error != "" {
 		r.health.Err, r.health.FailingSince = errors.New(saved.Error), saved.FinishedAt
@@ -114,7 +112,7 @@ func (r *alertRule) restore(saved *alertstore.State, table *savedTable) {
 		}
 	}
 	r.timeline.ForgetEndedAlerts(saved.StartedAt)
-	r.markedThrough = r.timeline.FindStepTime(saved.Progress.AwaitedAfter)
+	r.markedThrough, r.isMarkedAsHeld = r.timeline.FindStepTime(saved.Progress.AwaitedAfter), table.version != 0
 	if r.measureSizes(); saved.Error == "" && saved.EvaluatedAt > saved.SettledAt {
 		r.rowCount = r.sizes.alertCount
 	}
@@ -152,22 +150,17 @@ func (r *alertRule) restoreSteps(saved *alertstore.State) {
 
 // startRules begins the rules that have no state in the table.
 func (e *evaluator) startRules(ctx context.Context, states []*alertRule) error {
-	firstWatermark, markers := e.published.Watermark, map[string]*ruleeval.SavedState{}
+	firstWatermark := e.published.Watermark
 	if err := e.waitForSavedState(ctx); err != nil {
 		return err
 	}
-	for _, age := range []int64{recentMarkerAge, ruleset.MaxBacklog} {
-		var missing []*ruleset.Rule
-		for _, state := range states {
-			if markers[state.rule.RuleID] == nil {
-				missing = append(missing, state.rule)
-			}
-		}
-		found, err := e.ReadEvaluationMarkers(ctx, e.published, missing, e.published.Watermark-age)
-		if err != nil {
-			return err
-		}
-		maps.Copy(markers, found)
+	rules := make([]*ruleset.Rule, len(states))
+	for i, state := range states {
+		rules[i] = state.rule
+	}
+	markers, err := e.findEvaluationMarkers(ctx, e.published, rules)
+	if err != nil {
+		return err
 	}
 	for _, state := range states {
 		if found := markers[state.rule.RuleID]; found == nil || found.IsConverted {

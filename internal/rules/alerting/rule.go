@@ -45,6 +45,9 @@ type alertRule struct {
 	// markedThrough is the time of the last sample of ruleeval.EvaluatedMetric.
 	markedThrough    int64
 	markerRepeatedAt time.Time
+	// The last sample of ruleeval.HeldMetric is at heldMarkedAt. isMarkedAsHeld is false only if that is 0, or there is none.
+	heldMarkedAt   int64
+	isMarkedAsHeld bool
 
 	health ruleeval.Health
 	// isHistorySlow restricts the steps of a history load to those that decide the present state.

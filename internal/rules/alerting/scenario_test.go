@@ -185,8 +185,10 @@ func (s *scenario) checkQuery(argument, location string) {
 			}
 		}
 	}
-	if len(result.Warnings) > 0 {
+	warnings, _, err := s.node.DescribeCoverage(s.T.Context(), s.GetPublished(), text, result.Matrix.Steps)
+	require.NoError(s.T, err)
+	if len(warnings) > 0 {
 		actual = append(actual, "incomplete")
 	}
-	require.Equal(s.T, strings.Fields(expected), slices.Compact(actual), "%s: %v", location, result.Warnings)
+	require.Equal(s.T, strings.Fields(expected), slices.Compact(actual), "%s: %v", location, warnings)
 }

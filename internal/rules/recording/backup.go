@@ -86,7 +86,7 @@ func (s *Service) describeEpoch(ctx context.Context, published topology.Publishe
 
 // IsStateMetric reports whether a metric holds the progress of a cluster's rules, which means nothing to another cluster, or later.
 func IsStateMetric(name string) bool {
-	return slices.Contains([]string{BoundaryMetric, sizeMetric, failedMetric, checkedMetric, ruleset.StateMetric, ruleeval.EvaluatedMetric, ruleeval.DeliveredMetric, ruleeval.DeferredMetric}, name)
+	return slices.Contains([]string{BoundaryMetric, sizeMetric, failedMetric, checkedMetric, ruleset.StateMetric, ruleeval.EvaluatedMetric, ruleeval.DeliveredMetric, ruleeval.DeferredMetric, ruleeval.HeldMetric, ruleeval.CorrectedMetric}, name)
 }
 
 // IsAlertMetric reports whether alert rules write a metric. Its series end at the watermark, and no sender continues them.

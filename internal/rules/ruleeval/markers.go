@@ -15,12 +15,16 @@ import (
 const DeliveredMetric = "panedb_rule_delivered"
 
 const (
-	// EvaluatedMetric has a sample at each evaluation of a rule whose samples of AlertsMetric are saved. Its value
+	// EvaluatedMetric has a sample at each step through which a rule awaits no input, once its samples of AlertsMetric are saved. Its value
 	// is 0 if the rule's state is in the StateTable. At cluster version 1 it is the number of steps,
 	// through that one, whose changes Alertmanager may not have.
 	EvaluatedMetric = "panedb_rule_evaluated"
-	// DeferredMetric accompanies a sample of EvaluatedMetric if some steps of the rule are
-	// deferred. Its value is the age, in milliseconds, of the last time that is complete for all sending producers.
+	// HeldMetric has a sample at each pane at which an alert with silent inputs lacks earlier steps. Its value is the time of the first, and then 0.
+	HeldMetric = "panedb_rule_held"
+	// CorrectedMetric has a sample at each step whose samples of AlertsMetric late samples have disproved.
+	CorrectedMetric = "panedb_rule_corrected"
+	// DeferredMetric accompanies a sample of EvaluatedMetric if a node of release 7a90b46 has deferred
+	// some steps of the rule. Its value is the age, in milliseconds, of the last time that is complete for all sending producers.
 	DeferredMetric = "panedb_rule_deferred"
 	RuleLabel      = "panedb_rule"
 )

@@ -89,15 +89,15 @@ func (s *Set) findAlertRules(matchers []*labels.Matcher) (found []*Rule) {
 		return nil
 	}
 	for _, candidate := range s.CurrentRules {
-		if candidate.canHaveAlerts(matchers) {
+		if candidate.CanHaveAlerts(matchers) {
 			found = append(found, candidate)
 		}
 	}
 	return found
 }
 
-// canHaveAlerts reports whether r is an alert rule whose name and constant labels satisfy matchers.
-func (r *Rule) canHaveAlerts(matchers []*labels.Matcher) bool {
+// CanHaveAlerts reports whether r is an alert rule whose name and constant labels satisfy matchers.
+func (r *Rule) CanHaveAlerts(matchers []*labels.Matcher) bool {
 	canMatch := !r.IsRecording
 	for name, text := range r.AlertLabelTemplates {
 		canMatch = canMatch && (strings.Contains(text, "{{") || CanSelectLabel(matchers, name, text))
@@ -112,7 +112,7 @@ func (s *Set) addRemovedPrerequisites(reader *Rule) {
 	}
 	selectors = slices.DeleteFunc(selectors, func(matchers []*labels.Matcher) bool { return !selectsAlerts(matchers) })
 	for i := 0; len(selectors) > 0 && i < len(s.AllRules); i++ {
-		if removed := s.AllRules[i]; removed.Until != 0 && slices.ContainsFunc(selectors, removed.canHaveAlerts) {
+		if removed := s.AllRules[i]; removed.Until != 0 && slices.ContainsFunc(selectors, removed.CanHaveAlerts) {
 			reader.RemovedPrerequisites = append(reader.RemovedPrerequisites, Prerequisite{removed, reader.IsRecording || reader.seesStepOf(removed)})
 		}
 	}

@@ -88,7 +88,7 @@ func (r *Rule) seesStepOf(input *Rule) bool {
 			_, found := slices.BinarySearch(reader.LaterRules, key)
 			return found
 		})
-		if !isLater && slices.ContainsFunc(reader.Selectors, func(matchers []*labels.Matcher) bool { return selectsAlerts(matchers) && input.canHaveAlerts(matchers) }) {
+		if !isLater && slices.ContainsFunc(reader.Selectors, func(matchers []*labels.Matcher) bool { return selectsAlerts(matchers) && input.CanHaveAlerts(matchers) }) {
 			return input.RuleID != r.RuleID
 		}
 		for _, recorded := range reader.Inputs {

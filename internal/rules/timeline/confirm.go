@@ -30,8 +30,8 @@ type Effects[L any] struct {
 	// Changes must be sent in order.
 	Changes []Change[L]
 	Points  []Point[L]
-	// ContradictedFrom and ContradictedThrough bound the steps whose earlier Points have proved wrong, or are 0.
-	ContradictedFrom, ContradictedThrough int64
+	// ContradictedTimes holds, in order, the steps at which earlier Points have proved wrong.
+	ContradictedTimes []int64
 	// Held is, of the alerts that are active or about to be, the one with the oldest unconfirmed step, or nil.
 	// That step is at HeldStepTime. HeldCount counts those alerts.
 	Held         *Alert[L]
@@ -58,6 +58,7 @@ func (t *Timeline[L]) Confirm(settledTime int64, listWaits func(L) []Wait) (effe
 		}
 	}
 	slices.SortStableFunc(effects.Changes, func(a, b Change[L]) int { return cmp.Compare(a.order, b.order) })
+	effects.ContradictedTimes = slices.Compact(slices.Sorted(slices.Values(effects.ContradictedTimes)))
 	t.steps = t.steps[len(t.listSteps(t.GetSettledTime(), settledTime)):]
 	for _, alert := range t.alerts {
 		alert.compact(t.GetSettledTime())
@@ -180,8 +181,7 @@ func (c *confirmation[L]) correctPoints(steps []stepState, phases []Phase) {
 		c.addPoint(step.Time, previous, next, Transition{writtenPrevious.State, written.State})
 		hasSamples := written.State != Inactive || writtenPrevious.State != Inactive
 		if hasSamples && (next.State != written.State || next.ActiveAt != written.ActiveAt) {
-			c.effects.ContradictedFrom = min(cmp.Or(c.effects.ContradictedFrom, step.Time), step.Time)
-			c.effects.ContradictedThrough = max(c.effects.ContradictedThrough, step.Time)
+			c.effects.ContradictedTimes = append(c.effects.ContradictedTimes, step.Time)
 		}
 	}
 }

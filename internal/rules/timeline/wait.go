@@ -8,9 +8,9 @@ type WaitKind uint8
 const (
 	// WaitAlways is for inputs whose timeout has not passed.
 	WaitAlways WaitKind = iota
-	// WaitIfActive holds an alert that is active, or has a row at the step or the next. It is for
-	// inputs that are current again, which must not delay an unrelated later start.
-	WaitIfActive
+	// WaitIfRelated is WaitAlways, unless the alert has a later row whose outcome the step cannot change.
+	// It is for inputs that are current again, and whose gap may never be filled.
+	WaitIfRelated
 	// WaitIfEnding holds a firing alert that lacks its row. It is for silent inputs.
 	WaitIfEnding
 	// WaitIfRepeating holds an alert that was active before Wait.From, unless it is pending and its value keeps changing.
@@ -30,18 +30,37 @@ func (c *confirmation[L]) isHeld(previous Status, time int64) bool {
 		if time < wait.From || time > wait.Through {
 			return false
 		}
-		var nextRow *Run[L]
-		if later := c.listSteps(time, c.lastStepTime); len(later) > 0 {
-			nextRow = c.alert.findRun(later[0].Time)
-		}
 		switch row := c.alert.findRun(time); wait.Kind {
-		case WaitIfActive:
-			return previous.State != Inactive || row != nil || nextRow != nil
+		case WaitIfRelated:
+			return previous.State != Inactive || row != nil || !c.precedesUnrelatedRow(time)
 		case WaitIfEnding:
 			return previous.State == Firing && row == nil
 		case WaitIfRepeating:
-			return previous.State != Inactive && previous.ActiveAt < wait.From && (previous.State == Firing || row == nil || nextRow == nil || nextRow.isEqual(row.Sample))
+			return previous.State != Inactive && previous.ActiveAt < wait.From && (previous.State == Firing || row == nil || !c.changesValue(row, time))
 		}
 		return true
 	})
+}
+
+// precedesUnrelatedRow reports that the alert has a later row, and that a firing at a step would end before it.
+func (c *confirmation[L]) precedesUnrelatedRow(time int64) bool {
+	status := Status{State: Firing}
+	for _, step := range c.listSteps(time, c.lastStepTime) {
+		if c.alert.findRun(step.Time) != nil {
+			return false
+		} else if status = c.applyStep(status, &step); status.State == Inactive {
+			return c.alert.hasRowAfter(step.Time)
+		}
+	}
+	return false
+}
+
+// changesValue reports that the step after a time has a row whose sample differs from that of row.
+func (c *confirmation[L]) changesValue(row *Run[L], time int64) bool {
+	later := c.listSteps(time, c.lastStepTime)
+	if len(later) == 0 {
+		return false
+	}
+	next := c.alert.findRun(later[0].Time)
+	return next != nil && !next.isEqual(row.Sample)
 }

@@ -56,7 +56,7 @@ func (u *groupUpdate) trackGroup(listed *condition.Group, previous *group) *grou
 	}
 	isSilent := func(g gap) bool { return g.progressAt == timedOut && g.End == 0 }
 	tracked.addWaits(timeline.WaitAlways, func(g gap) bool { return g.progressAt != timedOut && (g.End == 0 || g.faultEnd != 0) })
-	tracked.addWaits(timeline.WaitIfActive, func(g gap) bool { return g.progressAt != timedOut })
+	tracked.addWaits(timeline.WaitIfRelated, func(g gap) bool { return g.progressAt != timedOut })
 	tracked.addWaits(timeline.WaitIfEnding, isSilent)
 	for _, end := range listed.Ends {
 		if timestamp := end - u.input.MinAge; !u.input.IsAlerts && u.Faults.published.findSpan(timestamp) != (span{}) && u.Now-timestamp < Timeout {
