@@ -133,13 +133,23 @@ func TestDeletionWaitsOnlyIfARuleReadsOrRecordsItsSeries(t *testing.T) {
 	}
 }
 
+func TestDeletionWaitsForPointsWithALabelThatOnlyARuleWrites(t *testing.T) {
+	for _, rule := range []string{`expr: load, labels: {job: b}`, `expr: 'label_replace(load, "job", "b", "", "")'`, `expr: 'absent(load{job="b"})'`} {
+		node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, `+rule+`}, {record: top, expr: 'topk(1, r)'}]}]`))
+		node.WriteSteps(0, 2)
+		require.False(t, node.commitDeletion(`top{job="b"}`), rule)
+	}
+}
+
 func TestDeletionRepliesWithoutEvaluatingItsReaders(t *testing.T) {
-	node := startNode(rulestest.NewFixture(t, sumRule))
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'topk(1, load)'}]}]`))
+	node.Write("other", "unread", startTime, 1)
 	node.WriteSteps(0, 2)
 	node.Engine = rulestest.InterceptedEngine{Engine: node.Engine, Intercept: func(context.Context, []query.BatchQuery) error {
 		t.Error("the deletion has evaluated a rule")
 		return nil
 	}}
+	require.True(t, node.commitDeletion(`{instance="unread"}`))
 	require.False(t, node.commitDeletion(`{instance="a"}`))
 }
 

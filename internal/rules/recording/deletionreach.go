@@ -132,9 +132,49 @@ func (s *Service) isUnread(ctx context.Context, published topology.Published, de
 	if len(reach.recorders) > 0 && slices.ContainsFunc(s.deletions.getValue().Pending, isEarlier) {
 		return false
 	}
-	selection.MatcherSets = reach.pointSelectors
+	if selection.MatcherSets, err = s.narrowPointSelectors(ctx, published, reach.pointSelectors); err != nil {
+		return false
+	}
 	points, err := s.readUnstoredPoints(ctx, published, s.GetRuleSet(), selection)
 	return err == nil && len(points) == 0
+}
+
+// narrowPointSelectors leaves out, without evaluating them, the rules that cannot pass a matcher because none of their inputs does.
+func (s *Service) narrowPointSelectors(ctx context.Context, published topology.Published, selectors [][]*labels.Matcher) (narrowed [][]*labels.Matcher, err error) {
+	for _, matchers := range selectors {
+		candidates := s.GetRuleSet().FindRecordingRules(matchers)
+		for _, matcher := range matchers {
+			if len(candidates) == 0 || matcher.Name == model.MetricNameLabel || matcher.Matches("") {
+				continue
+			}
+			selection := summary.Selection{MatcherSets: [][]*labels.Matcher{{matcher}}, MinTime: ruleset.MinTime, MaxTime: published.Watermark}
+			names, err := s.Config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, selection)
+			if err != nil {
+				return nil, err
+			}
+			candidates = slices.DeleteFunc(candidates, func(member *ruleset.Rule) bool {
+				return !canPassMatcher(member, matcher, names, map[*ruleset.Rule]bool{})
+			})
+		}
+		for _, member := range candidates {
+			narrowed = append(narrowed, append(slices.Clip(matchers), ruleset.NewNameMatcher(member.Name)))
+		}
+	}
+	return narrowed, nil
+}
+
+// canPassMatcher takes a matcher that needs its label, and the names of the stored series that pass it.
+func canPassMatcher(member *ruleset.Rule, matcher *labels.Matcher, names []string, isVisited map[*ruleset.Rule]bool) bool {
+	if isVisited[member] {
+		return false
+	}
+	isVisited[member] = true
+	readsName := func(matchers []*labels.Matcher) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return ruleset.CanSelectLabel(matchers, model.MetricNameLabel, name) })
+	}
+	return !member.IsRecording || slices.Contains(member.WrittenLabels, matcher.Name) || matcher.Matches(member.Labels[matcher.Name]) ||
+		slices.ContainsFunc(member.Selectors, readsName) ||
+		slices.ContainsFunc(member.Inputs, func(input *ruleset.Rule) bool { return canPassMatcher(input, matcher, names, isVisited) })
 }
 
 // protectedMetrics are the markers of the recording rules, and those of the alert rules that they wait for.
