@@ -68,3 +68,15 @@ The rule decides which samples are saved, and replicas replay from different che
 ## The election of cluster version 2
 
 The sections above describe the election that older logs replay. Independent tests showed that it could not correct a wrong interval, because it saw only its own output. [Its replacement](bugs/pair-election-learns-from-its-output.md) logs every sender's samples, and [treats stale markers apart](bugs/pair-stale-markers.md).
+
+## Repairing the history
+
+The election decides at once, and three known issues were decisions that later samples proved wrong. Storing both replicas would correct all three, but doubles the memory and the scans of every paired series. From cluster version 3, each has a narrow repair instead:
+
+| Wrong decision | Repair | State |
+|---|---|---|
+| A value was dropped for one that never came | [It is held, and saved later](bugs/takeover-with-exporter-timestamps-leaves-a-longer-gap.md) | 16 bytes per series |
+| A marker was saved because a sender was silent | [It is retracted](bugs/outage-lets-one-replica-end-series.md) | None until it happens |
+| A backlog was not compared with restored scrapes | [Backups have the sender](bugs/imports-bypass-pair-deduplication.md) | A bit per restored series |
+
+[Deltas](delta-identities.md) no longer depend on a guess. That page also has the speed of all these changes.

@@ -112,6 +112,16 @@ func TestBacklogOfAStalledSenderRetractsTheMarkersThatItRefutes(t *testing.T) {
 	}
 }
 
+func TestMarkerOfAnEvictedElectionIsRetracted(t *testing.T) {
+	p := newPairTest(t)
+	p.deliverLive(slices.Concat(listScrapes(1, 15_000, 0, 0, 8), listScrapes(2, 15_000, 7_000, 0, 4), newMarker(1, 120_000)), nil)
+	p.sendShortSeries(minEvictionThreshold, 120_000, true)
+	require.Zero(t, p.local.pairs.CountElections())
+	p.send(0, listScrapes(2, 15_000, 7_000, 4, 12)...)
+	_, markers := p.finishSeries()
+	require.Empty(t, markers)
+}
+
 func TestPauseThatBothSendersSawKeepsItsMarker(t *testing.T) {
 	p := newPairTest(t)
 	for seed := range uint64(100) {

@@ -14,8 +14,8 @@ That leaves empty and overlapping intervals, and those of two versions of a scop
 
 At first one job could fill the table (streams/04). Moving each empty interval by 1 ms, for streams/03, doubled every such delta that was resent across an upgrade (a model's independent test, registry/04), and was undone (`TestEmptyIntervalKeepsItsTimestamp`).
 
-**Still open:** an equal delta that arrives after 8 newer ones of its series is taken for a resend, unless both are short. Exact detection needs memory for every delta of the lateness window. Overlapping deltas of one millisecond are refused within one request, and count once from senders with a replica label.
+**What that still lost:** an equal delta that arrived after 8 newer ones, and overlapping deltas of one millisecond from senders with a replica label. [Identities for the whole lateness window, and a declared mode](../delta-identities.md), replace that from cluster version 3.
 
-**Test.** `TestDeltasOfOneMillisecondCountOnceEach`, `TestConsecutiveDeltasGetDistinctTimestampsInAnyRequest`, `TestDistinctDeltasThatEndTogetherCountOnceEach`, `TestEmptyIntervalInTheRequestOfItsPredecessorIsSaved`, `TestDeltasOfOneMillisecondMoveUntilNoneIsFree`, `TestResentDeltasWithoutRecordsCountOnce`. `TestLateOverlappingDeltaOfOneMillisecondCountsOnce` is an expected failure.
+**Test.** `TestDeltasOfOneMillisecondCountOnceEach`, `TestConsecutiveDeltasGetDistinctTimestampsInAnyRequest`, `TestDistinctDeltasThatEndTogetherCountOnceEach`, `TestEmptyIntervalInTheRequestOfItsPredecessorIsSaved`, `TestDeltasOfOneMillisecondMoveUntilNoneIsFree`, `TestResentDeltasWithoutRecordsCountOnce`, `TestEachDeltaOfAPairCountsOnce`.
 
 **Cost.** A request with a short delta first waits for up to 10 commits of one partition, usually one. By calculation, about 220 bytes for each series of deltas, outside the memory budget. A new command kind, peer reply, column of writes and two manifest sections. Speed is not measured.

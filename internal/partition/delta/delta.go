@@ -46,8 +46,10 @@ func (r *Record) GetEnd() int64 { return r.Timestamp - int64(r.shift) }
 
 // Search returns the index of the first of the ascending records from timestamp on.
 func Search(records []Record, timestamp int64) (index int, isEqual bool) {
-	if count := len(records); count == 0 || records[count-1].Timestamp < timestamp {
-		return count, false
+	if last := len(records) - 1; last < 0 || records[last].Timestamp < timestamp {
+		return last + 1, false
+	} else if last == 0 || records[last-1].Timestamp < timestamp {
+		return last, records[last].Timestamp == timestamp
 	}
 	return slices.BinarySearchFunc(records, timestamp, func(record Record, target int64) int { return cmp.Compare(record.Timestamp, target) })
 }

@@ -18,20 +18,27 @@ func (t *Tracker) refuteMarkers(series *election, own *senderState, sample *Samp
 	id, minTime := sample.Series, sample.Timestamp-series.getInterval()-takeoverDelay
 	// takeDueMarker saves a marker up to an interval after the one that was sent.
 	minSentTime := minTime - series.getInterval()
-	hasMarker := func(other senderState) bool {
-		return other.id != own.id && other.id != SeveralSenders && other.markerTime >= minSentTime
+	var markerSender SenderID
+	for index := range series.senders {
+		if other := &series.senders[index]; other.markerTime >= minSentTime && other.id != own.id {
+			markerSender = max(markerSender, other.id)
+		}
 	}
-	if !slices.ContainsFunc(series.listSenders(), hasMarker) {
+	if markerSender == 0 {
 		return
 	}
 	if own.lastTime < sample.Timestamp { // Its previous value has refuted the earlier ones.
 		minTime, minSentTime = max(minTime, own.lastTime), max(minSentTime, own.lastTime)
 	}
-	// The sender may have seen the pause too. Only its newest marker is known, so before that one only a new value counts.
-	if own.markerTime >= minSentTime && (own.markerTime < sample.Timestamp || verdict != Saved || t.Store.HasValue(id, sample.Timestamp, sample.Timestamp)) {
-		return
+	if own.markerTime >= minSentTime && own.markerTime < sample.Timestamp {
+		return // It has seen the pause too.
 	}
 	flush()
+	// A later marker, or an eviction, hides whether it has. A resend must retract nothing, so only a new value then counts.
+	isUncertain := own.markerTime >= sample.Timestamp || markerSender == SeveralSenders
+	if isUncertain && (verdict != Saved || t.Store.HasValue(id, sample.Timestamp, sample.Timestamp)) {
+		return
+	}
 	for _, timestamp := range t.Store.ListTimestamps(id, minTime, sample.Timestamp-1) {
 		if !t.Store.HasValue(id, timestamp, timestamp) {
 			if t.refutedMarkers == nil {
