@@ -38,8 +38,14 @@ A record has 24 bytes and a series 64, with up to a quarter of slack: by calcula
 
 | Writes | 7a90b46 | Now |
 |---|---|---|
-BENCH
-The old table copied each series' records at every delta, which the new one does only when it grows.
+| Plain | 66, 65, 66 | 74, 69, 64 |
+| Plain, an earlier set of runs | 64, 55, 64 | 57, 61, 69 |
+| Pair | 207, 187, 183 | 184, 170, 171 |
+| Pair whose standby's values are all held | 211, 191, 173 | 190, 188, 172 |
+| Deltas | 522, 487, 529 | 353, 331, 329 |
+| Forwarded deltas | 490, 479, 460 | 396, 408, 394 |
+
+The old table copied each series' records at every delta, which the new one does only when it grows. Holding values at first cost about 14 ns. An early exit from the search for pending markers, and a plain comparison in place of `cmp.Or`, together won that back.
 
 ## What remains
 

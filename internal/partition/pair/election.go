@@ -1,7 +1,6 @@
 package pair
 
 import (
-	"cmp"
 	"math"
 	"slices"
 )
@@ -88,7 +87,12 @@ func (e *election) findSender(id SenderID) int {
 	return index
 }
 
-func (e *election) getInterval() int64 { return cmp.Or(int64(e.interval), assumedInterval) }
+func (e *election) getInterval() int64 {
+	if e.interval == 0 {
+		return assumedInterval
+	}
+	return int64(e.interval)
+}
 
 // getMinSpacing exceeds half an interval, so that no scrape is saved twice and a small
 // offset between the senders' clocks cannot make a counter decrease. It allows for jitter.
@@ -194,6 +198,9 @@ func (e *election) observeMarker(index int, timestamp int64, hasValue valueLooku
 
 // findPendingMarker returns the timestamp of the first unsaved marker that follows the values of all senders.
 func (e *election) findPendingMarker() (markerTime int64, isPending bool) {
+	if e.isEnded || max(e.senders[0].markerTime, e.senders[1].markerTime, e.senders[2].markerTime) <= e.newest {
+		return 0, false
+	}
 	senders, lastTime := e.listSenders(), e.newest
 	for index := range senders {
 		lastTime = max(lastTime, senders[index].lastTime)
@@ -204,7 +211,7 @@ func (e *election) findPendingMarker() (markerTime int64, isPending bool) {
 			markerTime = min(markerTime, senders[index].markerTime)
 		}
 	}
-	return markerTime, markerTime != math.MaxInt64 && !e.isEnded
+	return markerTime, markerTime != math.MaxInt64
 }
 
 // takeDueMarker returns the timestamp of the marker that the caller must save, if one is pending and
