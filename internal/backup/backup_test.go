@@ -126,7 +126,7 @@ func FuzzDecodePage(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(body)
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_ = decodePage(getCompressor().EncodeAll(body, []byte{pageVersion}), func(decoded Series) error {
+		_ = decodePage(getCompressor().EncodeAll(body, []byte{pageVersionWithoutSenders}), func(decoded Series) error {
 			require.Len(t, decoded.Values, len(decoded.Timestamps))
 			return nil
 		})

@@ -23,8 +23,8 @@ import (
 // timestamps of the previous series. docs/storage-formats.md describes the files.
 // Version 1 has no sampleCount, and frames of codec.Version1.
 const (
-	pageVersion            = 2
-	pageVersionWithSenders = 3
+	pageVersionWithoutSenders = 2
+	pageVersion               = 3
 )
 
 const (
@@ -104,9 +104,9 @@ func (e *pageEncoder) addSeries(added Series) {
 }
 
 func (e *pageEncoder) finish() []byte {
-	version := byte(pageVersion)
+	version := byte(pageVersionWithoutSenders)
 	if e.hasSenders {
-		version = pageVersionWithSenders
+		version = pageVersion
 	}
 	return getCompressor().EncodeAll(e.body.Bytes, []byte{version})
 }
@@ -122,11 +122,11 @@ func getDecompressedSize(page []byte) int {
 
 // decodePage calls visit for each series, or for its consecutive parts. visit must not keep the slices of a Series.
 func decodePage(page []byte, visit func(Series) error) error {
-	header, version, frameVersion := wire.NewDecoder(page), byte(pageVersion), codec.CurrentVersion
+	header, version, frameVersion := wire.NewDecoder(page), byte(pageVersionWithoutSenders), codec.CurrentVersion
 	if len(page) > 0 && page[0] == 1 {
 		version, frameVersion = 1, codec.Version1
-	} else if len(page) > 0 && page[0] == pageVersionWithSenders {
-		version = pageVersionWithSenders
+	} else if len(page) > 0 && page[0] == pageVersion {
+		version = pageVersion
 	}
 	header.Version("backup page", version)
 	if header.Err() != nil {
@@ -143,7 +143,7 @@ func decodePage(page []byte, visit func(Series) error) error {
 		if version > 1 {
 			sequence.maxCount = int(min(decoder.Uvarint(), uint64(maxSeriesSamples)))
 		}
-		if version == pageVersionWithSenders {
+		if version == pageVersion {
 			current.Sender = partition.SenderID(decoder.Uvarint())
 		}
 		sequence.frames = decoder.Blob()
