@@ -4,7 +4,8 @@
 - **Showed:** A firing alert is valid for an hour, and a node without a coordinator, or without a rule's state, sends none.
 - **Cause:** Such a node cannot know whether another has ended the alert.
 - **Fix:** Alertmanager knows. After 20 minutes without a new pane, a node whose own alert fires lists Alertmanager's alerts every 5 minutes, and renews those of its rules that nobody has sent for 20 minutes. It stops after 24 hours. Rules without a selector are dead man's switches, and still expire.
-- **Limit:** an outage of all nodes, or one whose survivors evaluated no rule and have not restarted. With no sender, only the validity decides, and Alertmanager cannot tell an outage from a cluster that is gone. A validity of 24 hours was rejected: it would delay every heartbeat alert that reads a series, and keep each lost end firing, for that long.
-- **Proof:** Only the `endsAt` of the last request decides. In one history, all nodes stop and return after that time, and the alert should have kept firing. In the other they never return, and it should end. The last request is the same in both, so a finite `endsAt` fails the first, and an infinite one the second.
+- **Second fix:** A survivor that evaluated no rule raised no alert of its own, and so renewed none. The proof below does not cover that case, and with fewer rule shards than nodes, the loss of a majority could page nobody. Now every member of a cluster with rules raises the alert, unless it is being removed. `TestSurvivorWithoutRulesReportsTheOutage` covers it.
+- **Limit:** an outage of all nodes. With no sender, only the validity decides, and Alertmanager cannot tell an outage from a cluster that is gone. A validity of 24 hours was rejected: it would delay every heartbeat alert that reads a series, and keep each lost end firing, for that long.
+- **Proof:** Only the `endsAt` of the last request decides. In one history, all nodes stop and return after that time, and the alert should have kept firing. In the other they never return, and it should end. The last request is the same in both, so a finite `endsAt` fails the first, and an infinite one the second. A model that did not write this proof checked it.
 - **Test:** `TestSurvivingNodeRenewsTheAlertsThatNobodyResends`, with a simulated clock. In one run with Alertmanager 0.25 and two of three nodes stopped, all six alerts were renewed after 25 minutes, and `Watchdog` was not. The limit is `TestFiringAlertIsValidForAnHour`.
 - **Cost:** In such an outage each node reads all of Alertmanager's alerts every 5 minutes, which a proxy must allow. A heartbeat alert that reads a series stays firing, beside the node's own alert.

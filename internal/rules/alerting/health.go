@@ -94,11 +94,20 @@ func (s *Service) describeIncompleteness(now time.Time) string {
 	if failingCount > 0 {
 		return fmt.Sprintf("%d rules are failing or waiting, such as %s", failingCount, description)
 	}
-	// Before its first epoch a node cannot know whether it has rules to evaluate.
-	if ruleCount == 0 && (s.progress.hasEpoch.Load() || !s.hadRulesAtStart && len(s.GetRuleSet().CurrentRules) == 0) {
+	if ruleCount == 0 && !s.reportsOutages() {
 		return ""
 	}
 	return s.progress.describeDelay(now)
+}
+
+// reportsOutages is true for a member of a cluster with rules. Even one that evaluates none can be the only survivor.
+func (s *Service) reportsOutages() bool {
+	hasRules := len(s.GetRuleSet().CurrentRules) > 0
+	if !s.progress.hasEpoch.Load() { // It may not have received the rule set yet.
+		return hasRules || s.hadRulesAtStart
+	}
+	member, isMember := s.Config.Cluster.Map().Nodes[s.Config.Cluster.LocalNode()]
+	return hasRules && isMember && !member.Draining
 }
 
 // IncompleteRule defines the node's own alert. Its state holds a copy with the present annotations.
