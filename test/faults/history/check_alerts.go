@@ -40,6 +40,8 @@ type alertState struct {
 	through  int64
 	// incompleteUntil holds until when each alert named incompleteAlertName fires without a known cause.
 	incompleteUntil map[string]int64
+	// maxPostedEnds holds when each alert's ended firings have had their true durations, counted from their posted starts.
+	maxPostedEnds map[string]int64
 }
 
 type notification struct {
@@ -69,11 +71,20 @@ func (c *Checker) addNotifications(alerts []model.Alert) {
 		if next.validUntil <= next.receivedAt+maxClockSkew {
 			next.time, next.isEnd = next.validUntil, true
 			c.addNotified(next)
+			c.checkPostedEnd(labelSet, posted, alert.EndsAt.Sub(alert.StartsAt))
 		}
 		if previous, found := c.alerts.latest[labelSet]; found && !previous.isEnd && previous.validUntil < next.receivedAt {
 			c.reportViolation(RuleFalseNotification, "%s expired in Alertmanager at %s, while it was firing", labelSet, formatTime(previous.validUntil*1000))
 		}
 		c.alerts.latest[labelSet] = next
+	}
+}
+
+// checkPostedEnd requires that an end is delayed by no more than a start of its alert was.
+func (c *Checker) checkPostedEnd(labelSet string, posted model.Alert, trueDuration time.Duration) {
+	maxEnd := max(c.alerts.maxPostedEnds[labelSet], posted.StartsAt.Add(trueDuration).UnixMilli())
+	if c.alerts.maxPostedEnds[labelSet] = maxEnd; posted.EndsAt.UnixMilli() > maxEnd {
+		c.reportViolation(RuleFalseNotification, "%s has endsAt %s, but its true duration ends at %s", labelSet, formatTime(posted.EndsAt.UnixMicro()), formatTime(maxEnd*1000))
 	}
 }
 

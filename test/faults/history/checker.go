@@ -95,7 +95,7 @@ func NewChecker(log io.Writer) *Checker {
 		Report: Report{Violations: map[Rule]int{}, Writes: map[int]int{}, Queries: map[int]int{}},
 		log:    log, flagged: map[Rule]bool{}, scrapes: map[Scrape]*scrapeState{}, watermarkByEpoch: map[int64]int64{},
 		dataHashes: map[answerKey]uint64{}, MaxPrintedPerRule: 5,
-		alerts: alertState{notified: map[transition]notification{}, latest: map[string]notification{}, incompleteUntil: map[string]int64{}},
+		alerts: alertState{notified: map[transition]notification{}, latest: map[string]notification{}, incompleteUntil: map[string]int64{}, maxPostedEnds: map[string]int64{}},
 	}
 }
 

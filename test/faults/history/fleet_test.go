@@ -116,6 +116,7 @@ func TestNotificationsMustEqualTheTransitions(t *testing.T) {
 		"late":            {[]model.Alert{newLateAlert(end, fleetEnd+60_000)}, nil},
 		"late, too short": {[]model.Alert{newLateAlert(end-ruleInterval, fleetEnd+60_000), resolved}, []Rule{RuleFalseNotification}},
 		"late, too long":  {[]model.Alert{newLateAlert(end, fleetEnd+3_600_000), resolved}, []Rule{RuleFalseNotification}},
+		"late, extended":  {[]model.Alert{newLateAlert(end, fleetEnd+60_001)}, []Rule{RuleFalseNotification}},
 		"never resolved":  {[]model.Alert{firing}, []Rule{RuleMissedNotification}},
 		"fired again":     {[]model.Alert{firing, resolved, firing}, []Rule{RuleMissedNotification}},
 		"resolved early":  {[]model.Alert{firing, newAlert(start, end-ruleInterval), resolved}, []Rule{RuleFalseNotification}},
