@@ -95,6 +95,8 @@ func (s *scenario) runCommand(command, argument, location string) {
 		s.Fault.AddOutage(topology.Outage{Start: s.Fault.Watermark, End: s.Fault.End})
 		s.restartNode()
 		s.runStep(s.parseNumber(first))
+	case "unreachable":
+		s.Cluster.Map.Nodes[2] = topology.Node{ID: 2}
 	case "restart":
 		s.restartNode()
 	case "restoring":

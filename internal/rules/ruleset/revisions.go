@@ -53,6 +53,16 @@ func (d *Definition) inheritRevisions(previous *Definition, published topology.P
 	}
 }
 
+// resumeRemovedRule keeps the steps of a rule that a recent reload has removed, since late samples
+// can still change them. At the steps between the two reloads, the rule has no alerts.
+func (d *Definition) resumeRemovedRule(removed Definition, published topology.Published) {
+	interim, removal := removed, published
+	interim.Expression, interim.KeepFiringFor, interim.LaterRules, removal.Watermark = "vector(0) < 0", 0, nil, removed.Until
+	interim.inheritRevisions(&removed, removal)
+	d.inheritRevisions(&interim, published)
+	d.Since, d.LoadedAt = removed.Since, removed.LoadedAt
+}
+
 // compileRevisions sets revisions. The last one of a removed alert rule has its steps through Until.
 func (r *Rule) compileRevisions() error {
 	revisions := r.Revisions

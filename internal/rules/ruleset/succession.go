@@ -58,6 +58,9 @@ func (d *Document) prepareToReplace(previous *Set, published topology.Published,
 			}
 		case !definition.IsRecording:
 			definition.Since = max(0, watermark-definition.QueryOffset.Milliseconds())
+			if removed := previous.AlertsByID[id]; removed != nil && removed.Until > published.GetSettledTime() {
+				definition.resumeRemovedRule(removed.Definition, published)
+			}
 		case previous.Recordings[definition.Name] != nil:
 			replaced := previous.Recordings[definition.Name]
 			if definition.Since = replaced.getEvaluatedTime(watermark); definition.Since < watermark {
