@@ -155,7 +155,7 @@ func (a *admission) reserveAlerts(state *alertRule, count int, stepTime int64) e
 func (a *admission) reserveLabels(state *alertRule, observations []observation) error {
 	growth := 0
 	for _, observed := range observations {
-		if state.timeline.GetAlert(observed.Key) == nil {
+		if observed.alert == nil && state.timeline.GetAlert(observed.Key) == nil {
 			growth += observed.Labels.GetBytes()
 		}
 	}

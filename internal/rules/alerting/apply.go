@@ -29,9 +29,15 @@ type application struct {
 	buffer       []byte
 }
 
+// identifiedRow is a row of a patch, and its alert if the timeline had that before.
+type identifiedRow struct {
+	alertstore.Row
+	alert *alertstore.Alert
+}
+
 // observation is one element of the result of a step.
 type observation struct {
-	alertstore.Row
+	*identifiedRow
 	timeline.Sample
 }
 
@@ -66,9 +72,9 @@ func (a *application) applyPatch(target *segment, patch condition.Patch) (count 
 		return patch.Scope == nil || patch.Scope.Contains(row.Source.Value())
 	})
 	state.mutex.Unlock()
-	var rows []alertstore.Row
+	var rows []identifiedRow
 	if patch.Err == nil {
-		rows = make([]alertstore.Row, patch.Rows.RowCount())
+		rows, a.observations = a.findAlerts(patch), make([]observation, 0, patch.Rows.RowCount())
 	}
 	for ; count < patch.Steps.Count; count++ {
 		time, stepErr := patch.Steps.Time(count), patch.Err
@@ -129,14 +135,43 @@ func (a *application) correctStep(time int64, err error) {
 // addRows requires the rule's mutex.
 func (a *application) addRows(time int64, admitsNewAlerts bool) {
 	for _, observed := range a.observations {
-		if admitsNewAlerts || a.state.timeline.GetAlert(observed.Key) != nil {
+		if observed.alert != nil {
+			a.state.timeline.AddAlertRow(observed.alert, time, observed.Row, observed.Sample)
+		} else if admitsNewAlerts || a.state.timeline.GetAlert(observed.Key) != nil {
 			a.state.timeline.AddRow(time, observed.Row, observed.Sample)
 		}
 	}
 }
 
+// findAlerts identifies the rows of patch that the timeline knows.
+func (a *application) findAlerts(patch condition.Patch) []identifiedRow {
+	rows, previous := make([]identifiedRow, patch.Rows.RowCount()), a.state.lastAlerts
+	if a.state.rule.HasVolatileLabels {
+		return rows
+	} else if patch.Scope == nil {
+		a.state.lastAlerts = make([]*alertstore.Alert, len(rows))
+	}
+	expectedIndex := 0
+	for index, source := range patch.Rows.Labels {
+		var alert *alertstore.Alert
+		if expectedIndex < len(previous) {
+			alert = previous[expectedIndex]
+		}
+		if alert == nil || alert.IsForgotten() || !labels.Equal(alert.Labels.Source.Value(), source) {
+			alert = a.state.timeline.FindAlert(alertstore.HashLabels(source, &a.buffer))
+		}
+		if alert == nil {
+			continue
+		}
+		if rows[index], expectedIndex = (identifiedRow{alert.Row, alert}), alert.Labels.Index+1; patch.Scope == nil {
+			a.state.lastAlerts[index], alert.Labels.Index = alert, index
+		}
+	}
+	return rows
+}
+
 // identifyRows sets observations to the points of one step of patch. rows caches the identity of each of its rows.
-func (a *application) identifyRows(patch condition.Patch, step int, rows []alertstore.Row) (err error) {
+func (a *application) identifyRows(patch condition.Patch, step int, rows []identifiedRow) (err error) {
 	var added notifier.LabelSet
 	remainingBytes := a.Config.MemoryLimit / labelMemoryDivisor
 	for index, source := range patch.Rows.Labels {
@@ -147,17 +182,14 @@ func (a *application) identifyRows(patch condition.Patch, step int, rows []alert
 		if sample.Histogram == nil {
 			sample.Value = patch.Rows.Row(index)[step]
 		}
-		if rows[index].Labels == nil && !a.state.rule.HasVolatileLabels {
-			rows[index], _ = a.state.timeline.FindRow(alertstore.HashLabels(source, &a.buffer))
-		}
 		if rows[index].Labels == nil || a.state.rule.HasVolatileLabels {
 			point := promql.Sample{Metric: source, T: patch.Steps.Time(step), F: sample.Value, H: sample.Histogram}
 			if added, err = a.expandLabels(point, added, &remainingBytes); err != nil {
 				return err
 			}
-			rows[index] = alertstore.NewRow(source, added, a.builder, &a.buffer)
+			rows[index].Row = alertstore.NewRow(source, added, a.builder, &a.buffer)
 		}
-		a.observations = append(a.observations, observation{rows[index], sample})
+		a.observations = append(a.observations, observation{&rows[index], sample})
 	}
 	return nil
 }

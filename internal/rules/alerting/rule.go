@@ -38,6 +38,9 @@ type alertRule struct {
 	sizes     ruleSizes
 	// rowCount is the size of the last result, admitted or not; -1 before the first.
 	rowCount int
+	// lastAlerts is parallel to the rows of the last whole result, with nil for its new alerts. Results are in label
+	// order, so most rows find their alerts here, without a hash. Only the evaluator uses it.
+	lastAlerts []*alertstore.Alert
 
 	// outputs holds, in order, those that may not be written. The writer has been given those before queuedOutputSequence.
 	outputs                                  []alertstore.Output

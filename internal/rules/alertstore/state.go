@@ -20,6 +20,8 @@ type Identity struct {
 	// Series, unless it is empty, labels the alert's samples of ALERTS in SeriesState. It is not saved.
 	Series      labels.Labels
 	SeriesState timeline.State
+	// Index is the position of the row in the last whole result that had it. It is not saved.
+	Index int
 }
 
 // The types of package timeline, for alerts with an Identity.

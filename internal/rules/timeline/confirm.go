@@ -50,7 +50,10 @@ func (t *Timeline[L]) Confirm(settledTime int64, listWaits func(L) []Wait) (effe
 			step.confirmedOutcome, changedAfter = step.getOutcome(), step.after
 		}
 	}
-	for _, alert := range t.alerts {
+	for index, alert := range t.alerts {
+		if len(effects.Points) == 1 {
+			effects.Points = slices.Grow(effects.Points, min(len(t.alerts)-index, t.CountRows(t.lastStepTime)))
+		}
 		if alert.markChanged(changedAfter); alert.changedAfter != unchanged || alert.ConfirmedThrough < t.lastStepTime {
 			pass := confirmation[L]{t, alert, &effects, settledTime, listWaits(alert.Labels)}
 			pass.recomputeSteps()

@@ -76,6 +76,9 @@ const unchanged = math.MaxInt64
 // GetStatus returns the status at ConfirmedThrough.
 func (a *Alert[L]) GetStatus() Status { return a.Phases[len(a.Phases)-1].Status }
 
+// IsForgotten reports that the Timeline no longer has the alert.
+func (a *Alert[L]) IsForgotten() bool { return a.Phases == nil }
+
 // HasEnded reports that the alert is inactive, and has no row at an unconfirmed step.
 func (a *Alert[L]) HasEnded() bool {
 	return a.GetStatus().State == Inactive && !a.hasRowAfter(a.ConfirmedThrough)
@@ -167,12 +170,12 @@ func (t *Timeline[L]) ListAlerts() []*Alert[L] { return t.alerts }
 // GetAlert returns nil if the Timeline lacks the alert.
 func (t *Timeline[L]) GetAlert(key serieskey.Hash) *Alert[L] { return t.byKey[key] }
 
-// FindRow returns the Row with which a source was last added, if an alert still has it.
-func (t *Timeline[L]) FindRow(source serieskey.Hash) (row Row[L], found bool) {
+// FindAlert returns the alert whose Row has a source, or nil.
+func (t *Timeline[L]) FindAlert(source serieskey.Hash) *Alert[L] {
 	if alert := t.bySource[source]; alert != nil && alert.Source == source {
-		return alert.Row, true
+		return alert
 	}
-	return row, false
+	return nil
 }
 
 // RestoreAlert adds an alert from its exported fields, once the Timeline has the steps of its Runs.
@@ -273,18 +276,26 @@ func (t *Timeline[L]) removeRuns(alert *Alert[L], steps []stepState, isSelected 
 
 // AddRow adds a row to a step that lacks its source. It ignores a time that is no step.
 func (t *Timeline[L]) AddRow(time int64, row Row[L], sample Sample) {
-	steps := t.steps[max(0, len(t.steps)-1):]
-	if time != t.lastStepTime {
-		steps = t.listSteps(time-1, time)
-	}
 	alert := t.byKey[row.Key]
-	if len(steps) == 0 || alert == nil && time <= t.startTime {
+	if alert == nil && time <= t.startTime {
 		return
 	} else if alert == nil {
 		t.RestoreAlert(Alert[L]{Observation: Observation[L]{Row: row}, Phases: []Phase{{Since: t.startTime}}, ConfirmedThrough: t.startTime})
 		alert = t.alerts[len(t.alerts)-1]
 	} else if alert.GetStatus().State == Inactive {
 		alert.Row = row // Its inputs decide whether the next start waits.
+	}
+	t.AddAlertRow(alert, time, row, sample)
+}
+
+// AddAlertRow is AddRow for a row whose alert is known.
+func (t *Timeline[L]) AddAlertRow(alert *Alert[L], time int64, row Row[L], sample Sample) {
+	steps := t.steps[max(0, len(t.steps)-1):]
+	if time != t.lastStepTime {
+		steps = t.listSteps(time-1, time)
+	}
+	if len(steps) == 0 {
+		return
 	}
 	if count := len(alert.Runs); count == 0 || alert.Runs[count-1].Source != row.Source {
 		t.bySource[row.Source] = alert
@@ -377,7 +388,7 @@ func (t *Timeline[L]) ForgetEndedAlerts(through int64) {
 		return true
 	})
 	if len(t.alerts) < count {
-		maps.DeleteFunc(t.bySource, func(_ serieskey.Hash, alert *Alert[L]) bool { return alert.Phases == nil })
+		maps.DeleteFunc(t.bySource, func(_ serieskey.Hash, alert *Alert[L]) bool { return alert.IsForgotten() })
 	}
 }
 
