@@ -16,6 +16,8 @@ const (
 	// A tick starts at most maxLinkChecks checks, of which at most maxHealingChecks are of faulty links.
 	maxLinkChecks    = 12
 	maxHealingChecks = 3
+	// lossyCheckTicks is the time from the last loss to the next check of a lossy link.
+	lossyCheckTicks = 10
 	// A link is slow once slowPongCount consecutive pings of a timed lane have each taken over slowRoundTrip.
 	slowRoundTrip = 200 * time.Millisecond
 	slowPongCount = 10
@@ -39,10 +41,11 @@ type link struct {
 func (l *link) recordCheck(result checkResult, isStalled bool, tick uint64) {
 	l.isChecking, l.nextCheckTick = false, tick+minCheckTicks
 	switch {
-	case l.isFaulty && l.loss.isLossy:
-		l.loss.recordCheck(result == checkPassed)
-		l.isFaulty = l.loss.isLossy
-	case result >= checkPassedWithLoss:
+	case result == checkPassedWithoutLoss:
+		l.isFaulty, l.loss = false, lossScore{}
+	case l.loss.isLossy:
+		l.nextCheckTick = tick + lossyCheckTicks
+	case result == checkPassed:
 		l.isFaulty = false
 	case !isStalled && !l.hasDialFailed: // Only handshakes are slow.
 	case tick < l.suspectedTick+minCheckTicks:
@@ -68,7 +71,7 @@ func (t *Transport) ListFaultyPeers() (addresses []string) {
 
 // CanDial reports whether a new direct connection to a peer works.
 func (t *Transport) CanDial(ctx context.Context, address string) bool {
-	return t.checkPath(ctx, address, "", relayedCheckTimeout) != checkFailed
+	return t.checkPath(ctx, address, "", relayedCheckTimeout, false) != checkFailed
 }
 
 // IsLinkImpaired reports whether the direct link to a peer is slow, or faulty as measured by either end.
@@ -90,10 +93,11 @@ func (t *Transport) recordFaultNotice(c *connection) {
 	t.getLink(c.key.address).noticeEndTick = t.tickCount + noticeTicks
 }
 
-func (t *Transport) isLinkLossy(address string) bool {
+// copyLink returns the present state of a link.
+func (t *Transport) copyLink(address string) link {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.links[address] != nil && t.links[address].loss.isLossy
+	return *cmp.Or(t.links[address], &link{})
 }
 
 // getLink requires t.mutex.
@@ -118,10 +122,17 @@ func (t *Transport) reportFailedLink(address string) {
 	t.suspectLink(address).hasDialFailed = true
 }
 
-// expediteLinkCheck checks a failed link at once, because a new connection shows that the peer runs. It requires t.mutex.
-func (t *Transport) expediteLinkCheck(address string) {
-	if l := t.links[address]; l != nil && l.isFaulty && !l.isChecking && !l.loss.isLossy {
-		t.startLinkCheck(address, l)
+// handleStall has the link and the route of a stalled connection checked. If TCP delivers, the peer is
+// usually short of CPU, and handshakes would prolong that. Only a proxy can hide a cut so. Such stalls
+// therefore get few checks. It requires t.mutex.
+func (t *Transport) handleStall(c *connection) {
+	address := c.key.address
+	if c.segments.isRetransmitting() {
+		t.getLink(address).isFaulty = true
+	}
+	if l := t.links[address]; l != nil && (l.isFaulty || l.suspectedTick != 0) || t.stallLimiter.Allow() {
+		t.suspectLink(address)
+		t.startRouteCheck(address)
 	}
 }
 
@@ -129,7 +140,10 @@ func (t *Transport) expediteLinkCheck(address string) {
 func (t *Transport) tickLinks(segments map[string]segmentCounts) {
 	for address, counts := range segments {
 		if counts.lost > 0 || t.links[address] != nil {
-			t.getLink(address).loss.recordSegments(counts)
+			l := t.getLink(address)
+			if l.loss.recordSegments(counts); l.loss.isLossy && counts.lost > 0 && l.loss.excess >= lossyExcess {
+				l.nextCheckTick = t.tickCount + lossyCheckTicks
+			}
 		}
 	}
 	var suspected, faulty []string
@@ -161,17 +175,18 @@ func (t *Transport) tickLinks(segments map[string]segmentCounts) {
 
 // startLinkCheck requires t.mutex.
 func (t *Transport) startLinkCheck(address string, l *link) {
-	timeout := minDirectCheckTimeout
+	timeout, measuresLoss := minDirectCheckTimeout, l.loss.isLossy
 	if l.isFaulty {
 		timeout = relayedCheckTimeout
 	}
 	l.isChecking = true
 	t.goroutines.Go(func() {
-		result := t.checkPath(t.ctx, address, "", timeout)
+		result := t.checkPath(t.ctx, address, "", timeout, measuresLoss)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		isStalled := slices.ContainsFunc(t.listConnections(address), func(c *connection) bool { return c.stalledTicks >= stallTicks })
-		if l.recordCheck(result, isStalled, t.tickCount); !l.isFaulty && t.routes[address].path != (path{}) {
+		wasFaulty := l.isFaulty
+		if l.recordCheck(result, isStalled, t.tickCount); !l.isFaulty && (wasFaulty || t.routes[address].path != (path{})) {
 			t.setRoute(address, path{}, true)
 		}
 	})

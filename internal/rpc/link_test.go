@@ -3,6 +3,7 @@ package rpc
 import (
 	"math/rand/v2"
 	"net"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -38,16 +39,23 @@ func TestOnlySustainedLossMakesALinkLossy(t *testing.T) {
 	require.False(t, score.isLossy, "after one burst")
 }
 
-func TestLossyLinkHealsAfterConsecutiveCleanChecks(t *testing.T) {
+func TestLossyLinkHealsOnlyByACheckWithoutLoss(t *testing.T) {
 	l := link{isFaulty: true, loss: lossScore{isLossy: true, excess: lossyExcess}}
-	for _, last := range []checkResult{checkFailed, checkPassedWithLoss, checkPassed} {
-		for range cleanCheckCount - 1 {
-			l.recordCheck(checkPassed, false, 0)
-			require.True(t, l.isFaulty)
-		}
-		l.recordCheck(last, false, 0)
-		require.Equal(t, last != checkPassed, l.isFaulty)
+	for _, result := range []checkResult{checkFailed, checkPassed, checkPassedWithoutLoss} {
+		l.recordCheck(result, false, 0)
+		require.Equal(t, result != checkPassedWithoutLoss, l.isFaulty)
 	}
+}
+
+// A stall behind which TCP delivers may be an overloaded peer, whose load each check adds to.
+func TestUnconfirmedStallsOfManyPeersCauseFewChecks(t *testing.T) {
+	transport := listenOnLoopback(t)
+	transport.mutex.Lock()
+	defer transport.mutex.Unlock()
+	for index := range 100 {
+		transport.handleStall(&connection{key: connectionKey{address: strconv.Itoa(index)}})
+	}
+	require.InDelta(t, maxStallCheckBurst, len(transport.links), 1)
 }
 
 func TestFailedCheckNeedsALastingStallOrDialFailure(t *testing.T) {

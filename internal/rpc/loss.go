@@ -18,8 +18,6 @@ const (
 	// maxExcessPerTick, so that a single burst does not suffice.
 	lossyExcess      = 7
 	maxExcessPerTick = 3
-	// It stays lossy until cleanCheckCount consecutive checks have needed no retransmission.
-	cleanCheckCount = 5
 )
 
 // segmentCounts counts TCP segments with data.
@@ -29,21 +27,12 @@ type segmentCounts struct{ sent, lost int32 }
 type lossScore struct {
 	isLossy bool
 	excess  float64
-	// cleanCount is the number of consecutive clean checks while isLossy is set.
-	cleanCount int
 }
 
 func (s *lossScore) recordSegments(counts segmentCounts) {
-	s.excess = max(s.excess+min(float64(counts.lost)-toleratedLossRate*float64(counts.sent), maxExcessPerTick), 0)
+	added := min(float64(counts.lost)-toleratedLossRate*float64(counts.sent), maxExcessPerTick)
+	s.excess = min(max(s.excess+added, 0), lossyExcess)
 	s.isLossy = s.isLossy || s.excess >= lossyExcess
-}
-
-func (s *lossScore) recordCheck(isClean bool) {
-	if s.cleanCount++; !isClean {
-		s.cleanCount = 0
-	} else if s.cleanCount == cleanCheckCount {
-		*s = lossScore{}
-	}
 }
 
 // segmentCounter reads the counts of one socket. The zero value counts nothing.
@@ -61,21 +50,32 @@ func newSegmentCounter(stream net.Conn) (counter segmentCounter) {
 	return counter
 }
 
+// readInfo returns nil unless the socket is open.
+func (c *segmentCounter) readInfo() (info *unix.TCPInfo) {
+	if c.socket != nil {
+		_ = c.socket.Control(func(descriptor uintptr) { // It fails for a closed socket.
+			if read, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = read
+			}
+		})
+	}
+	return info
+}
+
+// isRetransmitting reports whether the oldest unacknowledged segment has timed out repeatedly.
+func (c *segmentCounter) isRetransmitting() bool {
+	info := c.readInfo()
+	return info != nil && info.Retransmits > 1
+}
+
 // takeCounts returns the segments since its last result. Those of a socket that delivers nothing are
 // left for later, because its peer may be down.
-func (c *segmentCounter) takeCounts() (counts segmentCounts) {
-	if c.socket == nil {
-		return counts
+func (c *segmentCounter) takeCounts() segmentCounts {
+	info, previous := c.readInfo(), c.total
+	if info == nil || info.Bytes_acked == c.ackedBytes {
+		return segmentCounts{}
 	}
-	_ = c.socket.Control(func(descriptor uintptr) { // A closed socket counts nothing.
-		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err != nil || info.Bytes_acked == c.ackedBytes {
-			return
-		}
-		// A retransmission that the peer reports as a duplicate was no loss.
-		total := segmentCounts{sent: int32(info.Data_segs_out), lost: int32(info.Total_retrans - info.Dsack_dups)}
-		counts = segmentCounts{sent: total.sent - c.total.sent, lost: total.lost - c.total.lost}
-		c.total, c.ackedBytes = total, info.Bytes_acked
-	})
-	return counts
+	// A retransmission that the peer reports as a duplicate was no loss.
+	c.total, c.ackedBytes = segmentCounts{sent: int32(info.Data_segs_out), lost: int32(info.Total_retrans - info.Dsack_dups)}, info.Bytes_acked
+	return segmentCounts{sent: c.total.sent - previous.sent, lost: c.total.lost - previous.lost}
 }

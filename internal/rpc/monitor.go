@@ -68,8 +68,7 @@ func (t *Transport) tickConnections() {
 			delete(t.connections, key)
 			c.cancel(errIdle)
 		case c.stalledTicks >= stallTicks:
-			t.suspectLink(key.address)
-			t.startRouteCheck(key.address)
+			t.handleStall(c)
 		case t.lanes[key.lane].IsShared && t.isLinkFaulty(key.address):
 			c.sendPing(faultNotice)
 		case c.stalledTicks == pingTicks, isTimed && (c.slowPongs.Load() > 0 || c.idleTicks == 0 && t.tickCount%timingTicks == 0):

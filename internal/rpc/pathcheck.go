@@ -13,6 +13,8 @@ const (
 	// link that drops only large packets still completes handshakes.
 	echoMethod = "route.echo"
 	echoBytes  = 16 << 10
+	// A lossy link has healed once losslessEchoCount consecutive echoes need no retransmission.
+	losslessEchoCount = 10
 
 	relayedCheckTimeout   = 2 * time.Second
 	minDirectCheckTimeout = time.Second
@@ -35,8 +37,8 @@ type checkResult uint8
 const (
 	checkFailed checkResult = iota
 	checkShookHands
-	checkPassedWithLoss
 	checkPassed
+	checkPassedWithoutLoss
 )
 
 func echoRequest(_ context.Context, request []byte) ([]byte, error) { return bytes.Clone(request), nil }
@@ -46,7 +48,7 @@ func echoRequest(_ context.Context, request []byte) ([]byte, error) { return byt
 func (t *Transport) choosePath(address string, directory Directory, current path, hasRecovered func() bool) (path, bool) {
 	startedAt := time.Now()
 	fallback, timeout := path{relay: t.findRelay(address, directory, current.relay)}, relayedCheckTimeout
-	switch isLossy := t.isLinkLossy(address); {
+	switch isLossy := t.copyLink(address).loss.isLossy; {
 	case fallback.relay != "" && (isLossy || current != path{}):
 		return fallback, true
 	case fallback.relay != "":
@@ -59,8 +61,8 @@ func (t *Transport) choosePath(address string, directory Directory, current path
 		return path{relay: current.relay}, false
 	}
 	// The direct path is tried last, so a peer that has just started or resumed is not relayed.
-	switch result := t.checkPath(t.ctx, address, "", timeout); {
-	case result >= checkPassedWithLoss, result == checkShookHands && fallback.isReversed:
+	switch result := t.checkPath(t.ctx, address, "", timeout, false); {
+	case result == checkPassed, result == checkShookHands && fallback.isReversed:
 		return path{}, true
 	case result == checkFailed && fallback.relay != "" && hasRecovered():
 		return path{}, true
@@ -75,7 +77,7 @@ func (t *Transport) findRelay(address string, directory Directory, current strin
 		candidates = append(candidates, current)
 	}
 	for draw := 0; draw < 4*maxRelayCandidates && len(candidates) < maxRelayCandidates; draw++ {
-		if relay := directory.ChooseRelay(address); relay != "" && !slices.Contains(candidates, relay) {
+		if relay := directory.ChooseRelay(address); relay != "" && !slices.Contains(candidates, relay) && !t.copyLink(relay).isFaulty {
 			candidates = append(candidates, relay)
 		}
 	}
@@ -89,7 +91,7 @@ func (t *Transport) findRelay(address string, directory Directory, current strin
 			candidates, nextAttempt = candidates[1:], time.After(relayAttemptDelay)
 			pendingCount++
 			t.goroutines.Go(func() {
-				if t.checkPath(ctx, address, relay, timeout) < checkPassedWithLoss {
+				if t.checkPath(ctx, address, relay, timeout, false) != checkPassed {
 					relay = ""
 				}
 				results <- relay
@@ -107,7 +109,8 @@ func (t *Transport) findRelay(address string, directory Directory, current strin
 }
 
 // checkPath dials a peer, which needs both directions, within timeout, and then has a large frame echoed within twice that.
-func (t *Transport) checkPath(ctx context.Context, address, relay string, timeout time.Duration) checkResult {
+// With measuresLoss it repeats the echo until a segment is lost, up to losslessEchoCount times.
+func (t *Transport) checkPath(ctx context.Context, address, relay string, timeout time.Duration, measuresLoss bool) checkResult {
 	dialContext, cancelDial := context.WithTimeout(ctx, timeout)
 	defer cancelDial()
 	stream, err := t.dialPeer(dialContext, address, relay)
@@ -117,14 +120,18 @@ func (t *Transport) checkPath(ctx context.Context, address, relay string, timeou
 	ctx, cancel := context.WithTimeout(ctx, 2*timeout)
 	defer cancel()
 	context.AfterFunc(ctx, func() { closeSocket(stream) })
-	_, writeError := stream.Write(frame{kind: kindRequest, name: echoMethod, payload: make([]byte, echoBytes)}.appendTo(nil))
-	if _, readError := newFrameReader(stream).readFrame(); errors.Join(writeError, readError) != nil {
-		return checkShookHands
+	request := frame{kind: kindRequest, name: echoMethod, payload: make([]byte, echoBytes)}
+	reader, counter := newFrameReader(stream), newSegmentCounter(stream)
+	for request.callID = range uint64(losslessEchoCount) {
+		_, writeError := stream.Write(request.appendTo(nil))
+		if _, readError := reader.readFrame(); errors.Join(writeError, readError) != nil {
+			return checkShookHands
+		}
+		if !measuresLoss || counter.takeCounts().lost > 0 {
+			return checkPassed
+		}
 	}
-	if counter := newSegmentCounter(stream); counter.takeCounts().lost > 0 {
-		return checkPassedWithLoss
-	}
-	return checkPassed
+	return checkPassedWithoutLoss
 }
 
 // canReachInReverse reports whether a peer answers on a connection that it has dialed.

@@ -39,7 +39,7 @@ func (t *Transport) serveRelay(tunnel *tls.Conn) {
 	t.mutex.RLock()
 	directory := t.directory
 	t.mutex.RUnlock()
-	if err != nil || directory == nil || !directory.IsMember(string(address)) {
+	if err != nil || directory == nil || !directory.IsMember(string(address)) || t.copyLink(string(address)).isFaulty {
 		return
 	}
 	target, err := t.dialLink(ctx, string(address))

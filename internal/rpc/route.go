@@ -3,13 +3,16 @@ package rpc
 import (
 	"errors"
 	"slices"
+	"time"
 )
 
 const (
-	// A route is checked again after minCheckTicks, doubling up to maxCheckTicks while the peer
-	// cannot be reached.
+	// A route is checked again after minCheckTicks, doubling up to maxCheckTicks while it keeps failing.
 	minCheckTicks = 2
-	maxCheckTicks = 8
+	maxCheckTicks = 32
+	// These limit the checks after stalls that TCP does not confirm.
+	stallCheckInterval = 4 * time.Second
+	maxStallCheckBurst = 4
 	// maxChecksPerSecond bounds the handshakes of a node that has lost many peers.
 	maxChecksPerSecond = 5
 )
@@ -27,7 +30,9 @@ type Directory interface {
 // route is the path to a peer that has recently failed. Transport.mutex guards it.
 type route struct {
 	path
-	isChecking bool
+	// isChecking is set during a check, which began at startedTick.
+	isChecking  bool
+	startedTick uint64
 	// hasFailed is set if a dial has failed since the last check.
 	hasFailed bool
 	// The next check can start at checkedTick plus delayTicks.
@@ -77,7 +82,7 @@ func (t *Transport) startRouteCheck(address string) {
 	if directory == nil || r.isChecking || t.tickCount < r.checkedTick+r.delayTicks || t.ctx.Err() != nil || !t.checkLimiter.Allow() {
 		return
 	}
-	r.isChecking = true
+	r.isChecking, r.startedTick = true, t.tickCount
 	t.routes[address] = r
 	connections := t.listConnections(address)
 	for _, c := range connections {
@@ -111,7 +116,8 @@ func (t *Transport) listConnections(address string) (connections []*connection) 
 // setRoute also ends the connections that should not continue on their path. It requires t.mutex.
 func (t *Transport) setRoute(address string, chosen path, isReachable bool) {
 	previous, next := t.routes[address], route{path: chosen, checkedTick: t.tickCount, delayTicks: minCheckTicks}
-	if !isReachable {
+	isDirect := isReachable && chosen == path{}
+	if !isDirect && previous.startedTick <= previous.checkedTick+2*previous.delayTicks+stallTicks {
 		next.delayTicks = min(max(2*previous.delayTicks, minCheckTicks), maxCheckTicks)
 	}
 	hasChanged := chosen != previous.path
@@ -119,7 +125,7 @@ func (t *Transport) setRoute(address string, chosen path, isReachable bool) {
 		t.getLink(address).isFaulty = true
 	}
 	t.routes[address] = next
-	isHealed := hasChanged && isReachable && chosen == path{}
+	isHealed := hasChanged && isDirect
 	switch {
 	case !hasChanged || t.ctx.Err() != nil:
 	case isHealed:

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"panedb/internal/syncutil"
 )
 
 const (
@@ -19,6 +21,7 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// overdueConnectTime is longer than any round trip, and shorter than the first retransmission of a SYN.
 	overdueConnectTime = 800 * time.Millisecond
+	pollDelay          = 300 * time.Millisecond
 	// userTimeout ends a connection whose data stays unacknowledged. Without it,
 	// retransmission backoff keeps a link silent long after a partition heals.
 	userTimeout = 5 * time.Second
@@ -48,7 +51,14 @@ func dialSocket(ctx context.Context, address string) (net.Conn, error) {
 
 // dialLink returns a socket to address. Whatever it is for, a failure or a delay has the link checked.
 func (t *Transport) dialLink(ctx context.Context, address string) (net.Conn, error) {
-	defer time.AfterFunc(overdueConnectTime, func() { t.reportFailedLink(address) }).Stop()
+	pending, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		// After a pause of this process, a single timer would expire before the socket is polled.
+		if syncutil.Sleep(pending, overdueConnectTime-pollDelay) && syncutil.Sleep(pending, pollDelay) {
+			t.reportFailedLink(address)
+		}
+	}()
 	socket, err := t.dial(ctx, address)
 	if err != nil && ctx.Err() == nil {
 		t.reportFailedLink(address)

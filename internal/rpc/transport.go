@@ -104,12 +104,12 @@ type Transport struct {
 	// accepted has the open connections of shared lanes that each peer has dialed, the oldest first.
 	accepted map[string][]*connection
 	// drainingConnections have been replaced, and are closed when their calls have ended.
-	drainingConnections []*connection
-	directory           Directory
-	routes              map[string]route
-	links               map[string]*link
-	checkLimiter        *rate.Limiter
-	tickCount           uint64
+	drainingConnections        []*connection
+	directory                  Directory
+	routes                     map[string]route
+	links                      map[string]*link
+	checkLimiter, stallLimiter *rate.Limiter
+	tickCount                  uint64
 	// overdueAddresses and slowAddresses are the results of the last tick.
 	overdueAddresses, slowAddresses map[string]bool
 }
@@ -139,6 +139,7 @@ func Listen(config Config) (*Transport, error) {
 		accepted:     map[string][]*connection{},
 		routes:       map[string]route{},
 		links:        map[string]*link{},
+		stallLimiter: rate.NewLimiter(rate.Every(stallCheckInterval), maxStallCheckBurst),
 		checkLimiter: rate.NewLimiter(maxChecksPerSecond, 2*maxChecksPerSecond),
 	}
 	_, port, _ := net.SplitHostPort(config.Address) // Listen has parsed it.
@@ -295,7 +296,10 @@ func (t *Transport) registerAccepted(c *connection, key connectionKey) {
 	if current := t.connections[key]; current == nil || !current.isDialed || current.ctx.Err() != nil {
 		t.connections[key] = c
 	}
-	t.expediteLinkCheck(key.address)
+	if r, found := t.routes[key.address]; found && r.path == (path{}) && !t.getLink(key.address).loss.isLossy {
+		r.delayTicks = minCheckTicks // The peer runs, so a route may exist now.
+		t.routes[key.address] = r
+	}
 }
 
 // registerSocket has the packet loss of a direct connection measured.
@@ -303,7 +307,6 @@ func (t *Transport) registerSocket(c *connection, stream net.Conn) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	c.segments = newSegmentCounter(stream)
-	t.expediteLinkCheck(c.key.address)
 }
 
 func (t *Transport) unregisterConnection(c *connection) {
