@@ -40,3 +40,5 @@ A node that stops now first asks the voters of its groups, and has the leaders d
 A crash, or a death after the stop, has no sound remedy. Let B run throughout, A restart and C stay dead. B sees the same if it was cut off, A and C went on without it, and A then came back with an old disk. A token that A leaves with one witness at its stop would prove its disk, but only if that witness is the survivor; it was not built.
 
 A forced recovery can lose entries that tiles already reflect. It therefore always raises the term by at least 65,536, and each replica invalidates derived results at the first entry after such a jump.
+
+The leader no longer decides alone; see partial-failures.md.

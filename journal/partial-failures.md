@@ -1,0 +1,44 @@
+# A zone that fails partly
+
+**Problem.** An independent test on 9 to 72 nodes found that clean kills and cuts of a zone cost 4 s, but partial ones stopped the cluster. A zone that lost 30% of its packets demoted healthy voters, and its death then stopped 7 to 21 of 64 partitions until a forced removal. A zone that could not be dialed kept its leaderships, and healthy nodes acknowledged no write for 43 to 60 s of 60.
+
+Both have one cause: a node judged others by its own links, and one end of a link cannot tell which end is faulty.
+
+## Demotion
+
+| Option | Outcome |
+|---|---|
+| Never demote | Every restart beside a dead node needs an operator |
+| Let the demoted replica stand in | One old disk loses data (limits-of-replication.md) |
+| The coordinator decides | It can be in the faulty zone, and the metadata group needs the same rule |
+| The leader hands over, and its successor demotes if it agrees | Every death costs an election per group, and a transfer restarts a running snapshot |
+| **A quorum of voters probes the suspect** | No zone has a quorum, so a quorum that agrees includes a healthy node |
+
+The first four were rejected on paper. The probe is that of I1, because the only purpose of a demotion is a voter that would not answer it. A voter that is merely behind is therefore no longer demoted. One whose log cannot be written answers probes until its next write, so its own announcement also suffices.
+
+The simulator gives each direction of each link of one zone a loss of 0 to 100%, restarts that zone with old disks, kills it, and then restarts a healthy voter with an old disk. With the leader deciding alone, 225 of 1,000 histories stop. With the quorum, none does.
+
+A leader that does not reach a voter hands over to one that does, so that the voter stays current. The first version accepted a degraded successor. On real nodes the metadata group then went back to the faulty zone twice in 6 s, since only that zone reached its own second voter.
+
+Before cluster version 3 a peer may not read the inquiry, and the leader still decides alone.
+
+## Measuring links
+
+| Evidence | Why |
+|---|---|
+| A failed or overdue dial, also one made for a relay | A firewall that drops only SYNs is otherwise invisible. The relay's dial gives a second zone's view |
+| A stall while TCP retransmits | Needs no further check |
+| Retransmissions over 5%, by a cumulative sum | A lossy link passes a check between its stalls. Delays cannot replace this count, because an overloaded or paused process has them too |
+| Ten consecutive pings over 200 ms | To a slow coordinator all others look slow, so it never marked anybody. This moves only leaderships |
+
+A node that cannot dial is the only one to know. At first only its own handover used that. One partition then stayed with it for over 10 s, because the stalled acknowledgements had degraded a follower too. Now the end that finds a fault tells the other, in the name of a ping.
+
+**Checks caused an outage of their own.** On 72 nodes with four cores, the return of a zone stalled connections, each stall caused handshakes, and those caused more stalls. The cluster had no coordinator two minutes later, with 45% of its CPU in handshakes. Now a stall behind which TCP delivers gets one check per 4 s and node. Searches for relays back off to 16 s and skip faulty links, and a lossy link heals by ten echoes on one connection, not by five connections. These changes were measured only together.
+
+## Who acts
+
+Leadership does not wait for the coordinator, which may be in the faulty zone. Followers use the inquiry: if a quorum has impaired links to the leader, one of them campaigns past the leases. That needs no message from the faulty side. If all links are impaired, nobody reaches a quorum and nothing moves.
+
+Ownership and readiness follow the coordinator, which isolates a node whose faulty links lead into two zones. It reuses `Alive`, which every owner's routing already follows, so no format changed. Self-fencing by active probes was rejected on paper: it costs handshakes in a healthy cluster, and its decision must cross the faulty uplink.
+
+An isolated node still reports and answers probes. The first runs waited for it as an owner, for 10 to 13 s.
