@@ -19,7 +19,7 @@ import (
 
 // DecodeState returns the state that PutState has put as records, which are in key order, and the Diff of a table with those.
 func DecodeState(records []partition.AlertRecord) (*State, *Diff, error) {
-	decoder, diff := stateDecoder{state: &State{Log: new(notifier.NewLog(unique.Make(labels.EmptyLabels())))}, rows: map[serieskey.Hash]Row{}}, &Diff{}
+	decoder, diff := stateDecoder{state: &State{Log: new(notifier.NewLog(unique.Make(labels.EmptyLabels())))}, rows: map[serieskey.Hash]Row{}, legacyKeys: map[serieskey.Hash]bool{}}, &Diff{}
 	for _, record := range records {
 		key, err := decodeRecordKey(record.Key)
 		if err != nil {
@@ -41,6 +41,8 @@ type stateDecoder struct {
 	// rows is keyed by the ID of the labels. They lack their Key.
 	rows   map[serieskey.Hash]Row
 	buffer []byte
+	// legacyKeys holds the alerts of version 1 so far. An active one can also have the lastStep of an earlier end.
+	legacyKeys map[serieskey.Hash]bool
 }
 
 func (d *stateDecoder) decodeRecord(key recordKey) {

@@ -83,7 +83,10 @@ func (d *stateDecoder) decodeLegacyRecord(key recordKey) {
 }
 
 func (d *stateDecoder) addLegacyAlert(row Row, saved snapshot) {
-	if saved.State != timeline.Inactive {
+	if d.legacyKeys[row.Key] {
+		return
+	}
+	if d.legacyKeys[row.Key] = true; saved.State != timeline.Inactive {
 		d.state.SettledAt = min(d.state.SettledAt, saved.confirmedThrough)
 	}
 	d.state.Alerts = append(d.state.Alerts, &Alert{

@@ -89,8 +89,10 @@ func TestLegacyStateRepeatsTheStepsThatMayBeIncomplete(t *testing.T) {
 		state.HasProducerLabels = hasProducerLabels
 		records := encodeState(&Diff{}, state, topology.ClusterVersion2)
 		require.LessOrEqual(t, records[len(records)-1].Key[0], byte(recordOutput), "the last kind of release 7a90b46")
-		decoded, _, err := DecodeState(records)
+		earlierEnd := partition.AlertRecord{Key: recordKey{recordLegacyLastStep, state.Alerts[0].Key}.encode(), Value: []byte{2}}
+		decoded, _, err := DecodeState(append(records, earlierEnd))
 		require.NoError(t, err)
+		require.Len(t, decoded.Alerts, 1, "that release keeps the last step of an alert that is active again")
 		require.Equal(t, expected, []int64{decoded.EvaluatedAt, decoded.StartedAt})
 		require.Equal(t, []timeline.Phase{{Since: 900, Status: state.Alerts[0].GetStatus()}}, decoded.Alerts[0].Phases)
 		require.Equal(t, state.Log.Changes, decoded.Log.Changes)

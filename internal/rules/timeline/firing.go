@@ -49,7 +49,7 @@ func listCorrections(notified, recomputed []firing, through int64) (corrections 
 			notified = notified[1:]
 		}
 		switch {
-		case next.end == notEnded && (len(corrections) > 0 || next.start != open.start):
+		case next.end == notEnded && (len(corrections) > 0 || open.end != notEnded):
 			return append(corrections, next)
 		case next.end == notEnded:
 			return nil

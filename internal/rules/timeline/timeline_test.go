@@ -231,7 +231,7 @@ func TestCorrections(t *testing.T) {
 		"revealed":                        {nil, list(1, 2), list(1, open, 1, 2)},
 		"revealed before the present one": {list(5, open), list(1, 2, 5, open), list(1, open, 1, 2, 5, open)},
 		"moved after its end":             {list(2, 4), list(1, 3), nil},
-		"moved while firing":              {list(2, open), list(1, open), list(1, open)},
+		"moved while firing":              {list(2, open), list(1, open), nil},
 		"ended":                           {list(2, open), list(2, 4), list(2, 4)},
 		"never fired":                     {list(2, open), nil, list(2, 9)},
 		"never ended":                     {list(2, 4), list(2, open), list(2, open)},
