@@ -26,7 +26,11 @@ The scan does not grow with the number of rules. Skipping the values would save 
 ## The interval
 
 The last interval predicts badly: after one hole it is too long, and after a change between two replicas of a sender too short. The lower median of
-the last five survives both. Two samples are a hole if they are over 1.5 intervals apart. The scan includes the open panes, or a sample that
+the last five came next. Random histories broke it with three holes among the five. The second shortest of eight would survive that, but for an exporter that sets
+its own timestamps, such as cAdvisor, about a third of the distances would be holes. So the interval is the shortest distance of which most others are multiples.
+If there is none, the series has no schedule, and the second longest counts.
+
+Two samples are a hole if they are over 1.5 intervals apart. The scan includes the open panes, or a sample that
 jitter puts 5 ms after the watermark would hold its alert for a pane.
 
 ## Group sizes

@@ -84,7 +84,7 @@ func (s *recentScan) addRecentBatch(ids []store.SeriesID, batch *store.Samples) 
 	}
 	var recent timeline
 	if len(timestamps) >= minRecentSamples && isRegular(timestamps) {
-		recent = timeline{lastTime: timestamps[len(timestamps)-1], interval: findMedianInterval(timestamps[max(len(timestamps)-1-medianLength, 0):])}
+		recent = timeline{lastTime: timestamps[len(timestamps)-1], interval: findInterval(timestamps)}
 	}
 	mayHaveEnds := batch.MayHaveNaN || batch.Histograms != nil
 	for first, next := 0, 0; first < len(ids); first = next {

@@ -20,9 +20,8 @@ type timeline struct {
 	ends []int64
 }
 
-// medianLength is the number of intervals whose lower median predicts the next one. A hole,
-// or the short interval at a change of senders, does not move it.
-const medianLength = 5
+// distanceCount is the number of distances between samples from which the interval follows.
+const distanceCount = 8
 
 // isHole reports whether two samples are too far apart for jitter.
 func isHole(distance, interval int64) bool { return interval > 0 && 2*distance > 3*interval }
@@ -32,16 +31,16 @@ func newTimeline(timestamps, ends []int64, settledTime int64) timeline {
 	last := len(timestamps) - 1
 	result := timeline{lastTime: timestamps[last], ends: ends}
 	if !slices.Contains(ends, result.lastTime) {
-		result.interval = findMedianInterval(timestamps[max(last-medianLength, 0):])
+		result.interval = findInterval(timestamps)
 	}
 	if isRegular(timestamps) {
 		return result
 	}
 	for i, before := range timestamps[:last] {
 		if after := timestamps[i+1]; after > settledTime && !slices.Contains(ends, before) {
-			// Before a series has that many intervals, the later ones count too.
-			first := max(i-medianLength, 0)
-			if interval := findMedianInterval(timestamps[first : min(first+medianLength, last)+1]); isHole(after-before, interval) {
+			// Before a series has that many distances, the later ones count too.
+			first := max(i-distanceCount, 0)
+			if interval := findInterval(timestamps[first : min(first+distanceCount, last)+1]); isHole(after-before, interval) {
 				result.holes = append(result.holes, hole{before + interval, after})
 			}
 		}
@@ -49,15 +48,39 @@ func newTimeline(timestamps, ends []int64, settledTime int64) timeline {
 	return result
 }
 
-// findMedianInterval takes at most medianLength+1 timestamps. It returns 0 for a single one.
-func findMedianInterval(timestamps []int64) int64 {
-	var buffer [medianLength]int64
-	intervals := buffer[:len(timestamps)-1]
-	for i := range intervals {
-		intervals[i] = timestamps[i+1] - timestamps[i]
+// findInterval predicts the distance to the sample after timestamps. It returns 0 for a single one.
+//
+// A scrape schedule makes the distances multiples of one interval, however many samples are missing, except at a change of senders.
+// A series without a schedule, such as one whose exporter sets its timestamps, gets its second longest distance.
+func findInterval(timestamps []int64) int64 {
+	var buffer [distanceCount]int64
+	timestamps = timestamps[max(len(timestamps)-1-distanceCount, 0):]
+	distances := buffer[:len(timestamps)-1]
+	for i := range distances {
+		distances[i] = timestamps[i+1] - timestamps[i]
 	}
-	slices.Sort(intervals)
-	return buffer[max(len(intervals)-1, 0)/2]
+	slices.Sort(distances)
+	for _, candidate := range distances {
+		if isSchedule(candidate, distances) {
+			return candidate
+		}
+	}
+	return buffer[max(len(distances)-2, 0)]
+}
+
+// isSchedule reports that three quarters of distances are about multiples of interval. Among more than three, it must also repeat.
+func isSchedule(interval int64, distances []int64) bool {
+	jitter, equalCount, multipleCount := interval/8, 0, 0
+	for _, distance := range distances {
+		switch {
+		case distance < interval:
+		case distance <= interval+jitter:
+			equalCount++
+		case (distance+jitter)%interval <= 2*jitter:
+			multipleCount++
+		}
+	}
+	return 4*(equalCount+multipleCount) >= 3*len(distances) && (equalCount > 1 || len(distances) <= 3)
 }
 
 // isRegular reports that no distance between timestamps is a hole, even by the shortest one.

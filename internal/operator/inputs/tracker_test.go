@@ -29,7 +29,7 @@ func newGapRequest(watermark int64) *GapRequest {
 	}
 }
 
-// formatReports rounds Due to seconds, since the jitter in a median depends on the number of its intervals.
+// formatReports rounds Due to seconds, since the jitter in an interval depends on the number of samples that gave it.
 func formatReports(reports []Report, hasSizes bool) map[string]int {
 	counts := map[string]int{}
 	for i, report := range reports {
@@ -65,6 +65,10 @@ func TestGapsOfOneSeries(t *testing.T) {
 		"hole after the first":       {[]int64{900, 960, 975, 990}, "915-960 "},
 		"hole, and then overdue":     {[]int64{870, 885, 900, 960}, "915-960 975-0 "},
 		"one short interval":         {[]int64{945, 960, 975, 990, 992}, ""},
+		"mostly holes":               {[]int64{950, 955, 965, 975, 980, 990}, "960-965 970-975 985-990 995-0 "},
+		"two changes of senders":     {[]int64{900, 915, 930, 933, 948, 963, 970, 985, 1000}, ""},
+		"no schedule":                {[]int64{730, 749, 790, 814, 861, 878, 911, 937, 975}, ""},
+		"no schedule, and silent":    {[]int64{630, 649, 690, 714, 761, 778, 811, 837, 875}, "916-0 "},
 		"sparse":                     {[]int64{100, 500}, "900-0 "},
 		"sparse and current":         {[]int64{100, 700}, ""},
 		"too late to arrive":         {[]int64{350, 365, 380}, ""},
