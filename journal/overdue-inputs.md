@@ -15,10 +15,10 @@ answer must cost less than evaluating them.
 | Scan the lateness window at every epoch | It is what a first read does: 1.4 s of counted cost on Kubernetes with 8,000 hosts, against 0.22 s for a later one, and 0.7 s for the rules |
 | Keep the last timestamps of every series | Not built: 48 bytes for each run of consecutive IDs, which a sharded sender makes one series long |
 | Note gaps on the write path | Not built: it costs all three replicas and every metric, and a sample that never arrives is no event |
-| **Keep only the irregular series, and confirm the others from their last samples** | Chosen |
+| **Keep the timelines of irregular series, and confirm the others from their last samples** | Chosen |
 
 A gap is a fact about a series, not about a step or a window, so all rules of a metric share one scan, and all nodes one state. The range of the scan
-adapts to the scrape interval, so that most series have three samples before the previous watermark. Until the watermark moves, only irregular and late series are read.
+adapts to the scrape interval, so that most series have a sample before the previous watermark. Until the watermark moves, only irregular and late series are read.
 
 It took 0.73 CPU-seconds a minute on Moraine with 8,000 hosts, against 1.19 for the operators of its 107 rules; on Kubernetes, 0.65 against 1.46 (one run each).
 The scan does not grow with the number of rules. Skipping the values would save about a quarter of it, by the profile, but would hide stale markers, so it was not built.
@@ -42,11 +42,14 @@ group are silent. So large groups are counted every 5 minutes, or when their met
 
 - **Few series are overdue.** At the end of a history load, half of 8,000 hosts were behind. Per-series rules then had 880,000 groups, and a read took 11 s.
   Beyond 16,384 groups, a selector now reports by instance, or without its most diverse label. A row then waits for more than its own series, never for fewer.
+- **Three even samples show a regular series.** With every other sample missing, they are even too, at twice the interval. A regular series now keeps its
+  interval, at 16 bytes for each run of IDs. That also halved the range of the scan.
 - **A late sample outside the window changes nothing.** It can be inside the previous epoch's window, and fill a hole that ends inside the present one. The
   comparison with a full scan found that.
 
 ## Limits
 
 - A series with one sample predicts nothing. Its interval is sought for twice the rule's window before the lateness window: at least 30 minutes, and at most 6 hours.
+- A series without a schedule is read for the whole lateness window at every pane.
 - A label that `label_replace` writes is no key. Rows that differ only in it share one group.
 - Before cluster version 3, the series of partitions without a local replica are gathered raw. Beyond 16 MiB per node and metric they count as complete.

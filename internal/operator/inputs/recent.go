@@ -11,49 +11,42 @@ import (
 // recentScan updates timelines from the last few samples of every series. It visits the series in ascending order.
 type recentScan struct {
 	*update
-	// previous and changes hold the elements from the current series on.
-	previous []member
+	// The lists of previous, and changes, hold the elements from the current series on.
+	previous sourceState
 	changes  []store.LateChange
 	// previousWatermark is the lower one of the two epochs.
 	previousWatermark int64
 	// visited holds the series with a sample in the scan, and unknown those of them whose timeline needs older samples.
 	visited, unknown runs.List
-	// These count the series that have too few samples in the scan, and those that would have with half its span.
-	shortCount, tightCount int
 }
 
 // scanRecentSamples adds the timelines that follow from those of previous and the recent samples. It returns the other series.
 func (u *update) scanRecentSamples(previous sourceState, changes []store.LateChange) (unknown runs.List, err error) {
-	s := recentScan{update: u, previous: previous.members, changes: changes, previousWatermark: min(previous.epoch.Watermark, u.epoch.Watermark)}
 	const maxScanSeries = 4096
-	minTime := s.previousWatermark - u.span
-	scanned, changed := s.selectScannedSeries(previous.epoch.Watermark == u.epoch.Watermark, minTime)
+	s := recentScan{update: u, previous: previous, changes: changes, previousWatermark: min(previous.epoch.Watermark, u.epoch.Watermark)}
+	minTime, changed := s.previousWatermark-previous.span, s.selectChangedSeries()
+	scanned := s.selectScannedSeries(changed, minTime)
 	for ids := range scanned.IterateBatches(maxScanSeries) {
 		err := u.reader.ScanBatches(ids, minTime, math.MaxInt64, func(first int, batch *store.Samples) { s.addRecentBatch(ids[first:][:batch.SeriesCount], batch) })
 		if err != nil {
 			return nil, err
 		}
 	}
-	recentIDs := u.liveIDs
-	u.liveIDs, changed = nil, runs.Subtract(changed, s.visited)
+	changed = runs.Subtract(changed, s.visited)
 	for _, old := range previous.members {
-		if old.lastTime < minTime {
-			for _, unchanged := range runs.Subtract(runs.Subtract(runs.List{old.Run}, s.visited), changed) {
-				u.addTimeline(unchanged, old.timeline)
-			}
+		for _, unchanged := range runs.Subtract(runs.Subtract(runs.List{old.Run}, s.visited), changed) {
+			u.addTimeline(unchanged, old.timeline)
 		}
 	}
-	if previous.epoch.Watermark != u.epoch.Watermark {
-		previous.liveIDs = nil
-		s.adaptSpan()
+	for i := 0; previous.epoch.Watermark == u.epoch.Watermark && i < len(previous.schedules); i++ {
+		for _, unchanged := range runs.Subtract(runs.List{previous.schedules[i].Run}, scanned) {
+			u.schedules = append(u.schedules, schedule{unchanged, previous.schedules[i].interval})
+		}
 	}
-	u.liveIDs = runs.Unite([]runs.List{runs.Subtract(previous.liveIDs, scanned), recentIDs, u.liveIDs})
 	return runs.Unite([]runs.List{s.unknown, changed}), nil
 }
 
-// selectScannedSeries returns the series whose timelines can have changed, and those with late samples.
-// Until the watermark moves, only a late sample makes a regular series irregular.
-func (s *recentScan) selectScannedSeries(isSameWatermark bool, minTime int64) (scanned, changed runs.List) {
+func (s *recentScan) selectChangedSeries() (changed runs.List) {
 	for _, change := range s.changes {
 		changed = changed.AppendID(change.ID)
 	}
@@ -61,41 +54,41 @@ func (s *recentScan) selectScannedSeries(isSameWatermark bool, minTime int64) (s
 	for i, matchers := range s.request.Selectors {
 		matched[i] = s.reader.MatchSeries(matchers, changed)
 	}
-	if changed = runs.Unite(matched); isSameWatermark {
-		for _, old := range s.previous {
+	return runs.Unite(matched)
+}
+
+// selectScannedSeries returns the series whose timelines can have changed. Until the
+// watermark moves, only a late sample makes a regular series irregular.
+func (s *recentScan) selectScannedSeries(changed runs.List, minTime int64) (scanned runs.List) {
+	if s.previous.epoch.Watermark == s.epoch.Watermark {
+		for _, old := range s.previous.members {
 			scanned = scanned.AppendRun(old.Run)
 		}
-		return runs.Unite([]runs.List{scanned, changed}), changed
+		return runs.Unite([]runs.List{scanned, changed})
 	}
 	if s.selections == nil {
 		s.selections = s.newSelections()
 	}
-	return s.selectSeries(s.selections, minTime), changed
+	return s.selectSeries(s.selections, minTime)
 }
 
 func (s *recentScan) addRecentBatch(ids []store.SeriesID, batch *store.Samples) {
 	s.countBatch(batch)
-	timestamps := batch.Timestamps
-	if timestamps[0] <= s.previousWatermark && len(timestamps) < minRecentSamples {
-		s.shortCount += len(ids)
-	}
-	if len(timestamps) <= minRecentSamples || timestamps[len(timestamps)-minRecentSamples] < s.previousWatermark-s.span/2 {
-		s.tightCount += len(ids)
-	}
-	var recent timeline
-	if len(timestamps) >= minRecentSamples && isRegular(timestamps) {
-		recent = timeline{lastTime: timestamps[len(timestamps)-1], interval: findInterval(timestamps)}
-	}
-	mayHaveEnds := batch.MayHaveNaN || batch.Histograms != nil
+	timestamps, mayHaveEnds := batch.Timestamps, batch.MayHaveNaN || batch.Histograms != nil
+	distances := measureDistances(timestamps)
 	for first, next := 0, 0; first < len(ids); first = next {
-		endID := s.seekSeries(ids[first])
+		id, endID := ids[first], s.seekChanges(ids[first])
+		old, known := seekRun(&s.previous.members, id, &endID), seekRun(&s.previous.schedules, id, &endID)
 		for next++; !mayHaveEnds && next < len(ids) && ids[next] == ids[next-1]+1 && ids[next] < endID; {
 			next++
 		}
-		run := runs.Run{Start: ids[first], End: ids[next-1] + 1}
+		var interval int64
+		if known != nil && followsInterval(distances, known.interval) && (!mayHaveEnds || listStaleMarkers(timestamps, batch.GetValues(first), batch.Histograms) == nil) {
+			interval = known.interval
+		}
+		run := runs.Run{Start: id, End: ids[next-1] + 1}
 		s.visited = s.visited.AppendRun(run)
-		isComplete := recent.interval > 0 && (!mayHaveEnds || listStaleMarkers(timestamps, batch.GetValues(first), batch.Histograms) == nil)
-		if updated, isKnown := s.updateTimeline(run.Start, timestamps, recent, isComplete); isKnown {
+		if updated, isKnown := s.updateTimeline(id, old, timestamps, interval); isKnown {
 			s.addTimeline(run, updated)
 		} else {
 			s.unknown = s.unknown.AppendRun(run)
@@ -103,58 +96,54 @@ func (s *recentScan) addRecentBatch(ids []store.SeriesID, batch *store.Samples) 
 	}
 }
 
-// seekSeries drops the elements before id. The series from id up to endID have the same member and changes.
-func (s *recentScan) seekSeries(id store.SeriesID) (endID store.SeriesID) {
-	for len(s.previous) > 0 && s.previous[0].End <= id {
-		s.previous = s.previous[1:]
-	}
+// seekChanges drops the changes before id. The series from id up to endID have changes from the same time, or none.
+func (s *recentScan) seekChanges(id store.SeriesID) (endID store.SeriesID) {
+	const maxRunLength = 256
 	for len(s.changes) > 0 && s.changes[0].ID < id {
 		s.changes = s.changes[1:]
 	}
-	endID = store.NoSeries
-	if len(s.changes) > 0 {
-		endID = s.changes[0].ID
-		for i := 0; s.changes[0].ID == id && i < len(s.changes) && s.changes[i].ID == endID && s.changes[i].MinTime == s.changes[0].MinTime; i++ {
-			endID++
+	if len(s.changes) == 0 {
+		return store.NoSeries
+	}
+	endID = s.changes[0].ID
+	for i, change := range s.changes[:min(len(s.changes), maxRunLength)] {
+		if change.ID != id+store.SeriesID(i) || change.MinTime != s.changes[0].MinTime {
+			break
+		}
+		endID++
+	}
+	return endID
+}
+
+// seekRun drops the elements of list before id, and returns the one with id, or nil. It lowers endID to the first series with another result.
+func seekRun[Element hasRun](list *[]Element, id store.SeriesID, endID *store.SeriesID) *Element {
+	for ; len(*list) > 0; *list = (*list)[1:] {
+		if run := (*list)[0].getRun(); run.Start > id {
+			*endID = min(*endID, run.Start)
+			return nil
+		} else if run.End > id {
+			*endID = min(*endID, run.End)
+			return &(*list)[0]
 		}
 	}
+	return nil
+}
+
+// updateTimeline returns the timeline of the series id, whose samples in the scan have timestamps. old is nil for a
+// regular or new series. interval is 0 unless the samples continue the schedule of the series, without a stale marker.
+func (s *recentScan) updateTimeline(id store.SeriesID, old *member, timestamps []int64, interval int64) (_ timeline, isKnown bool) {
+	updated, isChanged := timeline{lastTime: timestamps[len(timestamps)-1], interval: interval}, len(s.changes) > 0 && s.changes[0].ID == id
 	switch {
-	case len(s.previous) == 0:
-		return endID
-	case s.previous[0].Start > id:
-		return min(endID, s.previous[0].Start)
+	case timestamps[0] > s.previousWatermark || isChanged && s.changes[0].MinTime <= timestamps[0]:
+		return updated, false
+	case old == nil:
+		return updated, interval > 0
+	case !isChanged && old.lastTime == updated.lastTime && old.lastTime <= s.previousWatermark:
+		return old.timeline, true
 	}
-	return min(endID, s.previous[0].End)
-}
-
-// updateTimeline returns the timeline of the series id, whose samples in the scan have timestamps.
-// If isComplete, those have neither a hole nor a stale marker, and give recent.
-func (s *recentScan) updateTimeline(id store.SeriesID, timestamps []int64, recent timeline, isComplete bool) (_ timeline, isKnown bool) {
-	isChanged := len(s.changes) > 0 && s.changes[0].ID == id
-	if isChanged && s.changes[0].MinTime <= timestamps[0] {
-		return timeline{}, false
-	}
-	if len(s.previous) == 0 || s.previous[0].Start > id {
-		return recent, isComplete && timestamps[0] <= s.previousWatermark
-	}
-	old := s.previous[0].timeline
-	if !isChanged && old.lastTime == timestamps[len(timestamps)-1] && old.lastTime <= s.previousWatermark {
-		return old, true
-	}
-	recent.holes, recent.ends = old.holes, old.ends
+	updated.holes, updated.ends = old.holes, old.ends
 	if filled := slices.IndexFunc(old.holes, func(missing hole) bool { return missing.end > timestamps[0] }); filled >= 0 {
-		recent.holes = old.holes[:filled]
+		updated.holes = old.holes[:filled]
 	}
-	return recent, isComplete && timestamps[0] <= min(old.lastTime, s.previousWatermark)
-}
-
-// adaptSpan keeps the share of the series that have too few samples in the scan below a sixteenth.
-func (s *recentScan) adaptSpan() {
-	const shareDivisor = 16
-	switch limit := s.visited.Count() / shareDivisor; {
-	case s.shortCount > limit:
-		s.span = min(s.span+s.span/2, maxSpan)
-	case s.tightCount <= limit/2 && len(s.visited) > 0:
-		s.span = max(s.span/2, minSpan)
-	}
+	return updated, interval > 0
 }

@@ -23,6 +23,9 @@ type timeline struct {
 // distanceCount is the number of distances between samples from which the interval follows.
 const distanceCount = 8
 
+// jitterDivisor gives the part of an interval by which a scheduled sample may be early or late.
+const jitterDivisor = 8
+
 // isHole reports whether two samples are too far apart for jitter.
 func isHole(distance, interval int64) bool { return interval > 0 && 2*distance > 3*interval }
 
@@ -33,7 +36,7 @@ func newTimeline(timestamps, ends []int64, settledTime int64) timeline {
 	if !slices.Contains(ends, result.lastTime) {
 		result.interval = findInterval(timestamps)
 	}
-	if isRegular(timestamps) {
+	if distances := measureDistances(timestamps); distances.IsEmpty() || !isHole(distances.MaxTime, distances.MinTime) {
 		return result
 	}
 	for i, before := range timestamps[:last] {
@@ -70,7 +73,7 @@ func findInterval(timestamps []int64) int64 {
 
 // isSchedule reports that three quarters of distances are about multiples of interval. Among more than three, it must also repeat.
 func isSchedule(interval int64, distances []int64) bool {
-	jitter, equalCount, multipleCount := interval/8, 0, 0
+	jitter, equalCount, multipleCount := interval/jitterDivisor, 0, 0
 	for _, distance := range distances {
 		switch {
 		case distance < interval:
@@ -83,13 +86,18 @@ func isSchedule(interval int64, distances []int64) bool {
 	return 4*(equalCount+multipleCount) >= 3*len(distances) && (equalCount > 1 || len(distances) <= 3)
 }
 
-// isRegular reports that no distance between timestamps is a hole, even by the shortest one.
-func isRegular(timestamps []int64) bool {
+// measureDistances returns the least and the greatest distance between timestamps, or EmptyRange.
+func measureDistances(timestamps []int64) TimeRange {
 	distances := EmptyRange
 	for i, after := range timestamps[1:] {
 		distances = distances.Unite(TimeRange{after - timestamps[i], after - timestamps[i]})
 	}
-	return distances.IsEmpty() || !isHole(distances.MaxTime, distances.MinTime)
+	return distances
+}
+
+// followsInterval reports that distances differ from interval only by jitter.
+func followsInterval(distances TimeRange, interval int64) bool {
+	return distances.MinTime >= interval-interval/jitterDivisor && distances.MaxTime <= interval+interval/jitterDivisor
 }
 
 func (t timeline) getDueTime() int64 { return t.lastTime + t.interval }

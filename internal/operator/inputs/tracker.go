@@ -21,7 +21,7 @@ import (
 
 // Tracker finds the gaps of series in the partitions of one node. It is safe for concurrent use.
 //
-// Nearly all series are regular: evenly spaced, and not overdue. It keeps nothing for them, and
+// Nearly all series are regular: evenly spaced, and not overdue. It keeps only their interval, and
 // confirms at each epoch, from their last few samples, that they still are. It keeps the timelines
 // of the others, and reads a whole lateness window only where the last samples cannot update one.
 type Tracker struct {
@@ -55,21 +55,9 @@ type sourceState struct {
 	members []member
 	// span is how far before the watermark, in milliseconds, the next update reads all series.
 	span int64
-	// liveIDs holds the series that predict a further sample.
-	liveIDs runs.List
+	// schedules ascends by ID, and includes the members that have an interval.
+	schedules []schedule
 }
-
-// member is consecutive series with one timeline.
-type member struct {
-	runs.Run
-	timeline
-}
-
-// The bounds of sourceState.span. It adapts, so that most series have minRecentSamples in it.
-const (
-	minSpan, initialSpan, maxSpan = 5_000, 40_000, 320_000
-	minRecentSamples              = 3
-)
 
 // AddPartition adds the series of one partition to reports, which is parallel to request.Reports.
 // reader includes the open panes, so that a sample just after the watermark does not count as missing.
@@ -100,7 +88,7 @@ func (t *Tracker) AddPartition(reports []Report, reader *store.Reader, request *
 
 func (s *sourceState) measureBytes() int64 {
 	const selectionBytes, runBytes, listBytes = 512, 8, 16
-	bytes := runBytes*cap(s.liveIDs) + cap(s.members)*(int(unsafe.Sizeof(member{}))+listBytes)
+	bytes := cap(s.schedules)*int(unsafe.Sizeof(schedule{})) + cap(s.members)*(int(unsafe.Sizeof(member{}))+listBytes)
 	for _, selection := range s.selections {
 		bytes += selectionBytes + 2*runBytes*len(selection.Runs)
 	}
@@ -120,22 +108,22 @@ func (u *update) advance(epoch topology.Epoch) error {
 	if previous.epoch == epoch {
 		return nil
 	}
-	u.epoch, u.members, u.liveIDs, u.span = epoch, make([]member, 0, len(previous.members)), nil, cmp.Or(u.span, initialSpan)
+	u.epoch, u.members, u.schedules = epoch, nil, make([]schedule, 0, len(previous.schedules)+len(previous.schedules)/16)
+	if previous.epoch.Watermark != epoch.Watermark {
+		u.span = chooseSpan(previous.schedules)
+	}
 	var unknown runs.List
 	var err error
 	if changes, isListed := u.listChanges(previous.epoch); isListed {
 		unknown, err = u.scanRecentSamples(previous, changes)
 	} else {
-		unknown = u.selectSeries(nil, u.request.Window.MinTime-u.request.History)
+		unknown, u.span = u.selectSeries(nil, u.request.Window.MinTime-u.request.History), maxSpan
 	}
 	if err != nil {
 		return err
 	}
-	recentIDs := u.liveIDs
-	u.liveIDs = nil
 	err = u.scanHistory(unknown.Expand())
-	slices.SortFunc(u.members, func(a, b member) int { return cmp.Compare(a.Start, b.Start) })
-	u.liveIDs = runs.Unite([]runs.List{recentIDs, runs.Normalize(u.liveIDs)})
+	u.members, u.schedules = sortRuns(u.members), sortRuns(u.schedules)
 	return err
 }
 
@@ -180,16 +168,13 @@ func (u *update) addTimeline(ids runs.Run, added timeline) {
 	if u.request.isExpired(added) {
 		return
 	}
-	if added.interval > 0 {
-		if last := len(u.liveIDs) - 1; last >= 0 && u.liveIDs[last].End == ids.Start {
-			u.liveIDs[last].End = ids.End
-		} else {
-			u.liveIDs = append(u.liveIDs, ids)
-		}
+	if last := len(u.schedules) - 1; last >= 0 && u.schedules[last].End == ids.Start && u.schedules[last].interval == added.interval {
+		u.schedules[last].End = ids.End
+	} else if added.interval > 0 {
+		u.schedules = append(u.schedules, schedule{ids, added.interval})
 	}
 	added = added.trimThrough(u.request.Window.MinTime - 1)
-	// The span may be halved before the next update.
-	isRegular := len(added.holes)+len(added.ends) == 0 && added.lastTime >= u.epoch.Watermark-u.span/2 && !added.isOverdue(u.request.Window)
+	isRegular := len(added.holes)+len(added.ends) == 0 && added.lastTime >= u.epoch.Watermark-u.span && !added.isOverdue(u.request.Window)
 	if !isRegular {
 		u.members = append(u.members, member{ids, added})
 	}
@@ -209,7 +194,7 @@ func (u *update) scanHistory(ids []store.SeriesID) error {
 		remaining, next, isLast := []store.SeriesID(nil), 0, history == u.request.History
 		err := u.reader.ScanBatches(ids, window.MinTime-history, math.MaxInt64, func(first int, batch *store.Samples) {
 			u.countBatch(batch)
-			if isLast || batch.Timestamps[0] < window.MinTime && len(batch.Timestamps) > minRecentSamples {
+			if isLast || batch.Timestamps[0] < window.MinTime && len(batch.Timestamps) > distanceCount {
 				remaining, next = append(remaining, ids[next:first]...), first+batch.SeriesCount
 				u.addBatch(ids[first:next], batch)
 			}
@@ -239,7 +224,9 @@ func (u *update) addBatch(ids []store.SeriesID, batch *store.Samples) {
 }
 
 func (u *update) addToReport(report *Report, request ReportRequest) {
-	report.SeriesCount += u.liveIDs.Count()
+	for _, known := range u.schedules {
+		report.SeriesCount += int(known.End - known.Start)
+	}
 	var ids []store.SeriesID
 	var timelines []*timeline
 	for i := range u.members {
@@ -262,7 +249,11 @@ func (u *update) addToReport(report *Report, request ReportRequest) {
 }
 
 func (u *update) selectLiveSeries(keys *compiler.KeySet) (selected []store.SeriesID) {
-	ids := u.liveIDs.Expand()
+	var live runs.List
+	for _, known := range u.schedules {
+		live = live.AppendRun(known.Run)
+	}
+	ids := live.Expand()
 	if keys == nil {
 		return ids
 	}

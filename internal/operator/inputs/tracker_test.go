@@ -186,7 +186,7 @@ func TestTrackerReadsFewSamplesOfARegularSeries(t *testing.T) {
 			}
 			partition.ApplyBarrier(epoch)
 			if decodedCount := checkEpoch(t, tracker, partition, epoch, true); number >= 30 {
-				require.LessOrEqual(t, decodedCount, topology.PaneWidth/interval+2*minRecentSamples, "interval %d", interval)
+				require.LessOrEqual(t, decodedCount, topology.PaneWidth/interval+6, "interval %d", interval)
 			}
 		}
 		require.NoError(t, partition.Close())

@@ -1,0 +1,67 @@
+package inputs
+
+import (
+	"math/bits"
+
+	"panedb/internal/store/runs"
+)
+
+// schedule is consecutive series that predict a further sample, after interval.
+type schedule struct {
+	runs.Run
+	interval int64
+}
+
+// member is consecutive series with one timeline.
+type member struct {
+	runs.Run
+	timeline
+}
+
+type hasRun interface{ getRun() runs.Run }
+
+func (s schedule) getRun() runs.Run { return s.Run }
+
+func (m member) getRun() runs.Run { return m.Run }
+
+// sortRuns sorts a concatenation of a few ascending lists.
+func sortRuns[Element hasRun](list []Element) []Element {
+	length := 1
+	for length < len(list) && list[length-1].getRun().Start < list[length].getRun().Start {
+		length++
+	}
+	if length >= len(list) {
+		return list
+	}
+	left, right, merged := list[:length], sortRuns(list[length:]), make([]Element, 0, len(list))
+	for len(left) > 0 && len(right) > 0 {
+		if right[0].getRun().Start < left[0].getRun().Start {
+			left, right = right, left
+		}
+		merged, left = append(merged, left[0]), left[1:]
+	}
+	return append(merged, right...)
+}
+
+// A span is minSpan milliseconds, doubled up to maxSpanDoublings times.
+const (
+	minSpan, maxSpanDoublings = 5_000, 6
+	maxSpan                   = minSpan << maxSpanDoublings
+)
+
+// chooseSpan returns the shortest span that exceeds the intervals of all but a sixteenth of the series, with room for jitter.
+func chooseSpan(schedules []schedule) int64 {
+	const shareDivisor = 16
+	var counts [maxSpanDoublings + 1]int
+	remaining := 0
+	for _, known := range schedules {
+		count := int(known.End - known.Start)
+		counts[min(bits.Len64(uint64((known.interval+known.interval/jitterDivisor)/minSpan)), maxSpanDoublings)] += count
+		remaining += count
+	}
+	doublings := 0
+	for limit := remaining / shareDivisor; remaining-counts[doublings] > limit; doublings++ {
+		remaining -= counts[doublings]
+	}
+	return minSpan << doublings
+}
