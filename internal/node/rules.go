@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"unicode/utf8"
 
+	"panedb/internal/partition"
 	"panedb/internal/rules"
 	"panedb/internal/rules/alertstore"
-	"panedb/internal/rules/gate"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleset"
 )
@@ -59,6 +59,7 @@ func (n *Node) createRules() (err error) {
 	if err != nil {
 		return err
 	}
+	n.transport.Handle(partition.LegacyBehindMethod, n.partitions.HandleLegacyBehindCall)
 	n.rules, err = rules.New(rules.Config{
 		Patterns:         n.config.RulePatterns,
 		AlertmanagerURLs: n.config.AlertmanagerURLs,
@@ -68,7 +69,6 @@ func (n *Node) createRules() (err error) {
 		Fail:             n.fail,
 		MemoryLimit:      n.config.MemoryLimit,
 		Budget:           n.memory,
-		Producers:        gate.NewClusterProducers(n.coordinator, n.transport, n.partitions),
 		StateTable:       alertstore.NewClusterTable(n.coordinator, n.transport, n.coordinator.Host(), n.partitions),
 		Cluster:          n.coordinator,
 		GetClusterTime:   n.coordinator.GetClusterTime,

@@ -1,8 +1,6 @@
 package partition
 
 import (
-	"context"
-
 	"github.com/prometheus/common/model"
 
 	"panedb/internal/store"
@@ -16,24 +14,6 @@ import (
 // EncodeEpochBarrier calls the function of the same name.
 func (*Set) EncodeEpochBarrier(version topology.ClusterVersion, epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte {
 	return EncodeEpochBarrier(version, epoch, retentionCutoff, request)
-}
-
-// ListBehind waits for the barrier of epoch, and returns the producers of which
-// that epoch lacks expected samples, sorted by ID. The result is read-only. Only
-// recent epochs are recorded; an older one gives store.ErrEpochUnavailable.
-func (s *Set) ListBehind(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch) ([]watermark.BehindProducer, error) {
-	local, err := s.Get(partition)
-	if err != nil {
-		return nil, err
-	}
-	if err := local.WaitBarrier(ctx, epoch.Number); err != nil {
-		return nil, err
-	}
-	behind, isRecorded := local.producers.ListBehind(epoch.Number)
-	if !isRecorded {
-		return nil, store.ErrEpochUnavailable.Errorf("partition %d no longer has the producer progress of epoch %d", partition, epoch.Number)
-	}
-	return behind, nil
 }
 
 // Load holds the sizes of a replica, and counters that start at 0 when it is opened.

@@ -31,7 +31,7 @@ func startNode(f *rulestest.Fixture) *rulestest.Node { return startNodeWith(f, f
 func startNodeWith(f *rulestest.Fixture, directory string, patterns ...string) *rulestest.Node {
 	node := f.NewNode(directory, patterns...)
 	node.Member.Cluster = getMember(f, directory)
-	recordings := recording.New(node.Environment, f)
+	recordings := recording.New(node.Environment)
 	alerts, err := alerting.New(node.Environment, alerting.Config{
 		AlertmanagerURLs: node.LoaderConfig.AlertmanagerURLs, ExternalURL: "http://panedb.test", Recordings: recordings, StateTable: f,
 	})

@@ -23,7 +23,6 @@ import (
 	"panedb/internal/rpc"
 	"panedb/internal/rules/alerting"
 	"panedb/internal/rules/alertstore"
-	"panedb/internal/rules/gate"
 	"panedb/internal/rules/recording"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
@@ -52,7 +51,6 @@ type Config struct {
 	GetClusterTime func() time.Time
 
 	Cluster    ruleeval.Cluster
-	Producers  gate.Producers
 	StateTable alertstore.Table
 	Transport  *rpc.Transport
 	Summaries  query.Summaries
@@ -77,7 +75,7 @@ func New(config Config) (s *Service, err error) {
 		MemoryLimit: config.MemoryLimit, Budget: config.Budget, GetClusterTime: config.GetClusterTime,
 		Cluster: config.Cluster, Summaries: config.Summaries, Logger: config.Logger, Registerer: config.Registerer,
 	})
-	s = &Service{Service: recording.New(env, config.Producers), transport: config.Transport, fail: config.Fail, statusMemory: config.Budget.NewAccount("alert-lists", budget.ClassRead)}
+	s = &Service{Service: recording.New(env), transport: config.Transport, fail: config.Fail, statusMemory: config.Budget.NewAccount("alert-lists", budget.ClassRead)}
 	s.loader = ruleset.NewLoader(env.Store, ruleset.LoaderConfig{
 		Patterns: config.Patterns, AlertmanagerURLs: config.AlertmanagerURLs, ExternalLabels: config.ExternalLabels, Directory: config.Directory,
 		GetClusterTime: env.GetClusterTime, GetBoundary: s.GetBoundary, Registerer: config.Registerer,

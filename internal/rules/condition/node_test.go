@@ -32,7 +32,7 @@ func startNode(t testing.TB, recordings string, expressions ...string) *testNode
 	f := rulestest.NewFixture(t, file.String())
 	f.Cluster = querytest.NewCluster(t, querytest.Options{})
 	node := f.NewNode(t.TempDir(), f.Path)
-	service := recording.New(node.Environment, f)
+	service := recording.New(node.Environment)
 	node.StartServices(rulestest.Services{
 		Catalog: service.GetCatalog(), Views: service.GetViews(), GetBoundary: service.GetBoundary, RecordEpoch: service.RecordEpoch,
 		EvaluateAlerts: func(context.Context, topology.Published) bool { return false }, CloseAlerts: func() {},

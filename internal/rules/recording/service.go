@@ -58,7 +58,7 @@ type metrics struct {
 }
 
 // New returns a service that is not started.
-func New(env *ruleeval.Environment, _ ...any) *Service {
+func New(env *ruleeval.Environment) *Service {
 	config := env.Config
 	s := &Service{
 		Environment: env, pointFenceRefreshes: semaphore.NewWeighted(1), markerReads: semaphore.NewWeighted(1),

@@ -205,18 +205,3 @@ func filterRelabeling(call *parser.Call, matcher *labels.Matcher) parser.Expr {
 func CanHaveLabel(vector parser.Expr, name string) bool {
 	return Filter(vector, labels.MustNewMatcher(labels.MatchNotEqual, name, "")) != nil
 }
-
-// FilterAny returns an expression for the rows of a vector that pass one of some
-// matchers, which select disjoint values of one label.
-func FilterAny(vector parser.Expr, matchers []*labels.Matcher) parser.Expr {
-	var parts []parser.Expr
-	for _, matcher := range matchers {
-		if part := Filter(vector, matcher); part != nil {
-			parts = append(parts, part)
-		}
-	}
-	if len(parts) == 0 {
-		return newSetOperation(selectiveRow, parser.LUNLESS, selectiveRow)
-	}
-	return newUnion(parts)
-}

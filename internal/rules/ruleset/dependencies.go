@@ -29,8 +29,6 @@ type Dependencies struct {
 	laterAlerts [][]*labels.Matcher
 	// Sources holds, by their text, the selectors of raw samples in the rule and in the recording rules below it.
 	Sources map[string][]*labels.Matcher
-	// ClientSources adds to sources the selectors of recorded names, under which clients can also send samples.
-	ClientSources map[string][]*labels.Matcher
 	// Lookahead is how far after a step, in milliseconds, negative offsets and smoothed selectors read samples, plus the part of query offsets that exceeds the lateness window.
 	Lookahead int64
 	// IsApproximate reports that the rule, or a recording rule below it, reads a sketch.
@@ -40,10 +38,6 @@ type Dependencies struct {
 	// RemovedPrerequisites holds such rules that a reload has removed. They matter only for the steps of their revisions.
 	RemovedPrerequisites []Prerequisite
 }
-
-// WaitsForAllProducers reports that a rule cannot defer the steps of single producers,
-// because its steps must stay in order with those of other rules.
-func (r *Rule) WaitsForAllProducers() bool { return r.HasProducerLabels && len(r.Prerequisites) > 0 }
 
 // Prerequisite is an alert rule whose steps before a step, or up to it if IsEarlier, come first.
 type Prerequisite struct {
@@ -120,7 +114,7 @@ func (s *Set) addRemovedPrerequisites(reader *Rule) {
 
 // collectInputs follows the rule's inputs through recording rules.
 func (r *Rule) collectInputs() {
-	r.Sources, r.ClientSources = map[string][]*labels.Matcher{}, map[string][]*labels.Matcher{}
+	r.Sources = map[string][]*labels.Matcher{}
 	isVisited := map[*Rule]bool{}
 	var visit func(current *Rule)
 	visit = func(current *Rule) {
@@ -132,10 +126,8 @@ func (r *Rule) collectInputs() {
 			if name == AlertsMetric || name == ForStateMetric {
 				continue
 			}
-			text := (&parser.VectorSelector{LabelMatchers: matchers}).String()
-			r.ClientSources[text] = matchers
 			if !current.hasRecordedInput(name) {
-				r.Sources[text] = matchers
+				r.Sources[(&parser.VectorSelector{LabelMatchers: matchers}).String()] = matchers
 			}
 		}
 		for _, input := range current.Inputs {

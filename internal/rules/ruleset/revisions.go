@@ -88,18 +88,6 @@ func (r *Rule) GetStepEnd() int64 {
 	return r.ReplacedAt - r.QueryOffset.Milliseconds()
 }
 
-// FindRevisionStep returns the first step of the rule's revisions after a time, or 0 if they have none. skippedThrough is
-// after, or the end of the last revision without a step before that. It uses the rule set alone, so all nodes agree on it.
-func (r *Rule) FindRevisionStep(after int64) (stepTime, skippedThrough int64) {
-	for _, revision := range r.CompiledRevisions {
-		if steps := revision.ListRevisionSteps(after); steps.Count > 0 {
-			return steps.Start, after
-		}
-		after = max(after, revision.GetStepEnd())
-	}
-	return 0, after
-}
-
 // ListRevisionSteps returns the steps of a revision after a time.
 func (r *Rule) ListRevisionSteps(after int64) matrix.Steps {
 	return ListSteps(max(after, r.Since), r.GetStepEnd(), r.StepInterval)

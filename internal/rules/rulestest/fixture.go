@@ -26,7 +26,6 @@ import (
 	"panedb/internal/partition"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
-	"panedb/internal/rules/gate"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/serieskey"
@@ -52,8 +51,6 @@ type Fixture struct {
 	IsUnavailable  atomic.Bool
 	MemoryLimit    int64
 	ExternalLabels map[string]string
-	// Behind is the result of ListBehind.
-	Behind []gate.BehindProducer
 	// IsCutOff makes the nodes lose contact with the coordinator.
 	IsCutOff atomic.Bool
 	// Clock is the time of the nodes in Unix milliseconds. It follows the watermark.
@@ -151,10 +148,6 @@ func (f *Fixture) LocalNode() topology.NodeID { return 1 }
 func (f *Fixture) Map() *topology.Map { return f.Cluster.Map }
 
 func (f *Fixture) Leader(topology.PartitionID) topology.NodeID { return 1 }
-
-func (f *Fixture) ListBehind(context.Context, topology.Published) ([]gate.BehindProducer, error) {
-	return slices.Clone(f.Behind), nil
-}
 
 func (f *Fixture) GuessEpoch() topology.Published {
 	if f.IsCutOff.Load() {

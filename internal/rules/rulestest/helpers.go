@@ -10,14 +10,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/query"
-	"panedb/internal/rules/gate"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/topology"
-	"panedb/internal/watermark"
 )
-
-// SilentSteps is the number of panes after which a producer that sends nothing is silent.
-const SilentSteps = 7
 
 const RecordingRules = `groups:
 - name: a
@@ -41,10 +36,9 @@ type MemberView struct {
 type HostFleet struct {
 	*Fixture
 	advance func(watermark int64)
-	// NextSteps holds each host's first unsent step, and HeardSteps the step at which it last sent.
-	NextSteps, HeardSteps []int64
-	requests              []float64
-	IsRecovering          bool
+	// NextSteps holds each host's first unsent step.
+	NextSteps []int64
+	requests  []float64
 }
 
 // InterceptedEngine fails the batches for which intercept returns an error.
@@ -80,25 +74,19 @@ func (v MemberView) Map() *topology.Map { return v.ClusterMap }
 func (f *Fixture) NewHostFleet(hostCount int, advance func(watermark int64)) *HostFleet {
 	return &HostFleet{
 		Fixture: f, advance: advance,
-		NextSteps: make([]int64, hostCount), HeardSteps: make([]int64, hostCount), requests: make([]float64, hostCount),
+		NextSteps: make([]int64, hostCount), requests: make([]float64, hostCount),
 	}
 }
 
 // RunStep closes a pane after each host has sent its steps through getLastSent(host).
 func (s *HostFleet) RunStep(step int64, getLastSent func(host int) int64) {
-	s.Behind = nil
 	for host := range s.NextSteps {
 		instance := strconv.Itoa(host)
 		for next := &s.NextSteps[host]; *next <= min(step, getLastSent(host)); *next++ {
 			level := float64(rand.New(rand.NewPCG(uint64(host), uint64(*next/7))).IntN(3))
-			s.requests[host], s.HeardSteps[host] = s.requests[host]+15*min(level, 1), step
+			s.requests[host] += 15 * min(level, 1)
 			s.Cluster.Append(labels.FromStrings("__name__", "load", "instance", instance, "job", "node"), StartTime+*next*Pane, level)
 			s.Cluster.Append(labels.FromStrings("__name__", "requests", "instance", instance, "job", "node"), StartTime+*next*Pane, s.requests[host])
-		}
-		if s.NextSteps[host] <= step {
-			s.Behind = append(s.Behind, gate.BehindProducer{BehindProducer: watermark.BehindProducer{
-				CompleteThrough: StartTime + s.NextSteps[host]*Pane - 1, IsSilent: step-s.HeardSteps[host] >= SilentSteps, IsRecovering: s.IsRecovering,
-			}, Job: "node", Instance: instance})
 		}
 	}
 	s.advance(StartTime + step*Pane)
