@@ -21,6 +21,8 @@ import (
 const (
 	exportMethod  = "backup.export"
 	exportVersion = 1
+	// wideReplyVersion has a nextID of 8 bytes instead of 4. It is used only for an ID that needs them.
+	wideReplyVersion = 2
 )
 
 const (
@@ -62,8 +64,14 @@ type exportReply struct {
 }
 
 func (r exportReply) encode() []byte {
-	encoder := wire.Encoder{Bytes: []byte{exportVersion}}
-	encoder.Uint32(r.nextID)
+	var encoder wire.Encoder
+	if r.nextID >= store.LegacyEndID && r.nextID != store.NoSeries {
+		encoder.Byte(wideReplyVersion)
+		encoder.Uint64(r.nextID)
+	} else {
+		encoder.Byte(exportVersion)
+		encoder.Uint32(uint32(r.nextID))
+	}
 	encoder.Varint(r.oldestTime)
 	encoder.Varint(r.newestTime)
 	encoder.Varint(r.sampleCount)
@@ -73,8 +81,17 @@ func (r exportReply) encode() []byte {
 
 func decodeExportReply(data []byte) (exportReply, error) {
 	decoder := wire.NewDecoder(data)
-	decoder.Version(exportMethod, exportVersion)
-	reply := exportReply{decoder.Uint32(), decoder.Varint(), decoder.Varint(), decoder.Varint(), decoder.Blob()}
+	nextID := store.NoSeries
+	if len(data) > 0 && data[0] == wideReplyVersion {
+		decoder.Byte()
+		nextID = decoder.Uint64()
+	} else {
+		decoder.Version(exportMethod, exportVersion)
+		if id := store.SeriesID(decoder.Uint32()); id != store.LegacyEndID {
+			nextID = id
+		}
+	}
+	reply := exportReply{nextID, decoder.Varint(), decoder.Varint(), decoder.Varint(), decoder.Blob()}
 	return reply, decoder.Finish()
 }
 
@@ -83,7 +100,7 @@ func (s *Service) exportFromAnyReplica(ctx context.Context, request exportReques
 	encoder.Uint32(uint32(request.partition))
 	encoder.Uvarint(request.epoch.Number)
 	encoder.Varint(request.epoch.Watermark)
-	encoder.Uint32(request.firstID)
+	store.EncodeID(&encoder, request.firstID)
 	encoder.Varint(request.minTime)
 	encoder.Varint(request.maxTime)
 	if request.lastPendingID != 0 {
@@ -103,7 +120,7 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 	decoder.Version(exportMethod, exportVersion)
 	request := exportRequest{
 		partition: topology.PartitionID(decoder.Uint32()), epoch: topology.Epoch{Number: decoder.Uvarint(), Watermark: decoder.Varint()},
-		firstID: decoder.Uint32(), minTime: decoder.Varint(), maxTime: decoder.Varint(),
+		firstID: store.DecodeID(decoder), minTime: decoder.Varint(), maxTime: decoder.Varint(),
 	}
 	if len(decoder.Rest()) > 0 {
 		request.pendingID, request.lastPendingID = decoder.Varint(), decoder.Varint()

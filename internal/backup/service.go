@@ -180,7 +180,7 @@ func (s *Service) serveExport(_ http.ResponseWriter, r *http.Request, _ *budget.
 	if request.maxTime < request.minTime || uint64(request.maxTime-request.minTime) >= uint64(sliceWidth) {
 		return nil, api.ErrInvalidParameter.Errorf(`parameters "min_time" and "max_time" must span 1 to %d ms`, sliceWidth)
 	}
-	request.partition, request.firstID = topology.PartitionID(partitionID), uint32(firstID)
+	request.partition, request.firstID = topology.PartitionID(partitionID), uint64(firstID)
 	request.epoch = topology.Epoch{Number: uint64(epochNumber), Watermark: request.maxTime}
 	if r.URL.Query().Has("watermark") {
 		if err := parseIntegers(r.URL.Query(), map[string]*int64{"watermark": &request.epoch.Watermark}); err != nil {

@@ -114,10 +114,10 @@ func (l *layout) updateShards(reader *store.Reader, s sharder, selected runs.Lis
 
 // measureBytes returns the size without bindings and lookaheads.
 func (l *layout) measureBytes() int64 {
-	const layoutBytes, shardBytes, runBytes, runCopyCount = 512, 128, 8, 3
+	const layoutBytes, shardBytes, runBytes, runCopyCount = 512, 128, 16, 3
 	total := layoutBytes + runBytes*runCopyCount*len(l.members)
 	for _, s := range l.shards {
-		total += shardBytes + 4*(len(s.ids)+len(s.keys))
+		total += shardBytes + 8*len(s.ids) + 4*len(s.keys)
 	}
 	return int64(total)
 }

@@ -148,14 +148,14 @@ func (l *lookaheadScanner) addChangedRows(ids []store.SeriesID) {
 	var rows []runs.Run
 	visitChangedRows(l.newerChanges, ids, func(row int, minTime int64) {
 		if minTime <= l.ends.End() {
-			rows = append(rows, runs.Run{Start: uint32(row), End: uint32(row + 1)})
+			rows = append(rows, runs.Run{Start: uint64(row), End: uint64(row + 1)})
 		}
 	})
 	if rows == nil {
 		return
 	}
 	for _, missing := range l.missing {
-		rows = append(rows, runs.Run{Start: uint32(missing.From), End: uint32(missing.To)})
+		rows = append(rows, runs.Run{Start: uint64(missing.From), End: uint64(missing.To)})
 	}
 	l.missing = l.missing[:0]
 	for _, run := range runs.Normalize(rows) {
@@ -414,7 +414,10 @@ func (l *lookaheadScanner) updateLookahead(cached *cachedLookahead) (*cachedLook
 	}
 	const fixedBytes = 512
 	cached.checkedEpoch, cached.checkedCutoff, cached.generation = l.reader.Epoch(), l.reader.RetentionCutoff(), l.reader.HistoryGeneration()
-	cached.bytes = int64(fixedBytes + cached.Bytes() + 5*len(cached.ids))
+	cached.bytes = int64(fixedBytes + cached.Bytes() + len(cached.idleRestarts))
+	if len(cached.ids) < len(l.shard.ids) { // Otherwise it shares the ids of the shard.
+		cached.bytes += int64(8 * len(cached.ids))
+	}
 	l.shard.lookaheads = append(l.shard.lookaheads, cached)
 	l.call.cache.addLookaheadBytes(cached.bytes)
 	return cached, nil

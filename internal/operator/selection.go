@@ -85,7 +85,7 @@ func (c *call) selectSeries(f *family, partition *Partition) runs.List {
 	ids := updated.updateSeries(partition.Reader, bases, samples)
 	f.sharedWork.addSelection(searchWeight*float64(len(bases.bases)), len(ids), runWeight)
 	if partition.Reader.Err() == nil && c.ctx.Err() == nil {
-		const runBytes, runCopyCount = 8, 2
+		const runBytes, runCopyCount = 16, 2
 		cached.selection = updated
 		cached.size.Store(&selectionSize{ids.Count(), samples})
 		c.selections.Put(key, cached, int64(bases.measureBytes()+runBytes*runCopyCount*len(ids)))

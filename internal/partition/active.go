@@ -8,8 +8,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/partition/pair"
-	"panedb/internal/partition/seriespage"
 	"panedb/internal/store"
+	"panedb/internal/store/sparse"
 )
 
 // A series is active from a saved or deduplicated value until a stale marker that ends it, or until it has had no
@@ -119,8 +119,8 @@ type activeSeries struct {
 	set   *Set
 	store *store.Store
 
-	pages      []*activePage // by SeriesID / activePageLength; nil if empty
-	pagesMutex sync.RWMutex  // held to write pages, or to read them outside apply
+	pages      sparse.Table[activePage] // by SeriesID / activePageLength
+	pagesMutex sync.RWMutex             // held to write pages, or to read them outside apply
 	generation int64
 	// counts is the replica's part of Set.activeCounts, and changes is not yet added to either.
 	counts, changes SeriesCounts
@@ -151,7 +151,7 @@ func (a *activeSeries) findGroup(id store.SeriesID) (group SeriesGroup, isKnown 
 func (a *activeSeries) countSeries(firstID store.SeriesID, mask uint64, change int) (areAllKnown bool) {
 	areAllKnown = true
 	for ; mask != 0; mask &= mask - 1 {
-		group, isKnown := a.findGroup(firstID + uint32(bits.TrailingZeros64(mask)))
+		group, isKnown := a.findGroup(firstID + store.SeriesID(bits.TrailingZeros64(mask)))
 		if isKnown {
 			a.changes.Add(group, change)
 		}
@@ -217,7 +217,7 @@ func (a *activeSeries) markEnded(id store.SeriesID) {
 }
 
 func (a *activeSeries) getWord(id store.SeriesID) *activeWord {
-	return &seriespage.GetOrCreate(&a.pages, id/activePageLength)[id/64%activePageWords]
+	return &a.pages.GetOrCreate(id / activePageLength)[id/64%activePageWords]
 }
 
 // advanceClock starts at most one generation, so an outage expires no series.
@@ -229,22 +229,17 @@ func (a *activeSeries) advanceClock(clock int64) {
 	defer a.pagesMutex.Unlock()
 	a.generation = clock / generationWidth
 	areAllKnown := true
-	for pageIndex, page := range a.pages {
-		if page == nil {
-			continue
-		}
-		for wordIndex := range uint32(activePageWords) {
+	a.pages.DeleteFunc(func(pageIndex uint64, page *activePage) bool {
+		for wordIndex := range store.SeriesID(activePageWords) {
 			word := &page[wordIndex]
 			oldest := word[activeGenerations-1]
 			copy(word[1:], word[:])
 			word[0] = 0
-			isKnown := a.countSeries(uint32(pageIndex)*activePageLength+64*wordIndex, oldest&^word.getActiveBits(), -1)
+			isKnown := a.countSeries(pageIndex*activePageLength+64*wordIndex, oldest&^word.getActiveBits(), -1)
 			areAllKnown = areAllKnown && isKnown
 		}
-		if *page == (activePage{}) {
-			a.pages[pageIndex] = nil
-		}
-	}
+		return *page == activePage{}
+	})
 	a.publishChanges()
 	if !areAllKnown {
 		a.recountSeries()
@@ -266,9 +261,9 @@ func (a *activeSeries) advanceBaselines() {
 // recountSeries replaces the counts, after the labels of an active series were removed.
 func (a *activeSeries) recountSeries() {
 	a.changes.Merge(a.counts, -1)
-	for pageIndex, page := range a.pages {
-		for word := uint32(0); page != nil && word < activePageWords; word++ {
-			a.countSeries(uint32(pageIndex)*activePageLength+64*word, page[word].getActiveBits(), 1)
+	for pageIndex, page := range a.pages.All {
+		for word := store.SeriesID(0); word < activePageWords; word++ {
+			a.countSeries(pageIndex*activePageLength+64*word, page[word].getActiveBits(), 1)
 		}
 	}
 	a.publishChanges()
@@ -291,5 +286,6 @@ func (a *activeSeries) removeAll() {
 	defer a.pagesMutex.Unlock()
 	a.countsMutex.Lock()
 	defer a.countsMutex.Unlock()
-	a.pages, a.counts, a.baselines = nil, SeriesCounts{}, SeriesCounts{}
+	a.pages.Clear()
+	a.counts, a.baselines = SeriesCounts{}, SeriesCounts{}
 }

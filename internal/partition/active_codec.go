@@ -18,7 +18,7 @@ func (a *activeSeries) encode(encoder *wire.Encoder) {
 	encoder.Varint(a.generation)
 	a.counts.encode(encoder)
 	a.baselines.encode(encoder)
-	seriespage.Encode(encoder, a.pages, func(page *activePage) {
+	seriespage.Encode(encoder, &a.pages, func(page *activePage) {
 		var column [activePageWords]uint64
 		for generation := range activeGenerations {
 			for index := range page {
@@ -34,7 +34,7 @@ func (a *activeSeries) decode(decoder *wire.Decoder) {
 	a.label, a.generation = decoder.Text(), decoder.Varint()
 	a.counts.decode(decoder)
 	a.baselines.decode(decoder)
-	a.pages = seriespage.Decode(decoder, activePageLength, func(page *activePage) {
+	seriespage.Decode(decoder, &a.pages, activePageLength, func(page *activePage) {
 		var column [activePageWords]uint64
 		for generation := range activeGenerations {
 			decodeRuns(decoder, column[:], 0)

@@ -105,6 +105,7 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 	kind := decodeCommandHeader(decoder)
 	if kind >= firstVersion3Kind {
 		r.hasVersion3, r.pairs.HasVersion3 = true, true
+		r.store.EnableWideIDs()
 	}
 	switch kind {
 	case kindWrite3, kindWrite, kindSenderWrite, kindLegacyPairWrite, kindLegacyDoublingPairWrite:
@@ -209,10 +210,10 @@ func (r *Replica) decodeWrites(scratch *applyScratch, commands [][]byte) error {
 }
 
 // createSeries creates the series of the last command's keys, and turns its references into IDs.
-func (r *Replica) createSeries(scratch *applyScratch, references []uint32, timestamps []int64) {
+func (r *Replica) createSeries(scratch *applyScratch, references []store.SeriesID, timestamps []int64) {
 	keys := scratch.command.keys
 	scratch.newIDs = sliceutil.Resize(scratch.newIDs, len(keys))
-	keyCount := uint32(len(keys))
+	keyCount := uint64(len(keys))
 	newest := sliceutil.Resize(scratch.newestTimestamps, len(keys))
 	scratch.newestTimestamps = newest
 	for index := range newest {

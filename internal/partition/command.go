@@ -86,7 +86,7 @@ type writeCommand struct {
 	keys  [][]byte
 	// references, timestamps and values are parallel. histograms is empty or
 	// parallel to them, with nil for a float sample.
-	references    []uint32
+	references    []store.SeriesID
 	timestamps    []int64
 	values        []float64
 	histograms    []*histogram.FloatHistogram

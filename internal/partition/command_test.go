@@ -22,10 +22,10 @@ func drawWriteCommand(t *rapid.T) *writeCommand {
 		flags: store.Flags(rapid.IntRange(0, 1).Draw(t, "flags")),
 		keys:  rapid.SliceOfN(rapid.SliceOf(rapid.Byte()), 0, 3).Draw(t, "keys"),
 	}
-	var reference uint32
+	var reference store.SeriesID
 	var timestamp int64
 	for range rapid.IntRange(0, 40).Draw(t, "count") {
-		reference = rapid.OneOf(rapid.Just(reference+1), rapid.Uint32()).Draw(t, "reference")
+		reference = rapid.OneOf(rapid.Just(reference+1), rapid.Uint64()).Draw(t, "reference")
 		timestamp = rapid.OneOf(rapid.Just(timestamp), rapid.Int64()).Draw(t, "timestamp")
 		bits := rapid.OneOf(rapid.Uint64(), rapid.Just(value.StaleNaN)).Draw(t, "bits") << rapid.IntRange(0, 64).Draw(t, "shift")
 		write.references, write.timestamps = append(write.references, reference), append(write.timestamps, timestamp)
@@ -91,7 +91,7 @@ func TestSamplesRoundTrip(t *testing.T) {
 		samples := Samples{Flags: write.flags, Timestamps: write.timestamps, Values: write.values, Histograms: write.histograms, Senders: write.senders}
 		samples.Instruments, samples.ReplicaDeltas = write.instruments, write.replicaDeltas
 		samples.HasRepeats = rapid.Bool().Draw(t, "hasRepeats")
-		seriesCount := rapid.Uint32Min(1).Draw(t, "seriesCount")
+		seriesCount := rapid.Uint64Min(1).Draw(t, "seriesCount")
 		for _, reference := range write.references {
 			reference %= seriesCount
 			key := fmt.Append(nil, reference)
@@ -114,7 +114,7 @@ func TestSamplesRoundTrip(t *testing.T) {
 
 // The log outlives a release, so a change to these bytes needs a new commandVersion.
 func TestWriteCommandFormat(t *testing.T) {
-	write := writeCommand{keys: [][]byte{[]byte("k")}, references: []uint32{5, 6, 0}, timestamps: []int64{7, 7, 7}, values: []float64{1, 0, 2}}
+	write := writeCommand{keys: [][]byte{[]byte("k")}, references: []store.SeriesID{5, 6, 0}, timestamps: []int64{7, 7, 7}, values: []float64{1, 0, 2}}
 	require.Equal(t, []byte{
 		1, 1, 0, // version, kind, flags
 		5, 3, 8, 1, 1, 'k', // keys: one S2 literal

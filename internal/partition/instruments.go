@@ -84,11 +84,11 @@ func (t *instrumentTable) expireOwnerships(previousWatermark, watermark, oldestT
 
 func (t *instrumentTable) isEmpty() bool { return len(t.ownerships) == 0 }
 
-// encode appends: count (id:4 count (fingerprint:8 minTime:varint maxTime:varint)*)*, by ID.
+// encode appends: count (seriesID count (fingerprint:8 minTime:varint maxTime:varint)*)*, by ID.
 func (t *instrumentTable) encode(encoder *wire.Encoder) {
 	encoder.Count(len(t.ownerships))
 	for _, id := range slices.Sorted(maps.Keys(t.ownerships)) {
-		encoder.Uint32(id)
+		store.EncodeID(encoder, id)
 		encoder.Count(len(t.ownerships[id]))
 		for _, span := range t.ownerships[id] {
 			encoder.Uint64(span.fingerprint)
@@ -100,7 +100,7 @@ func (t *instrumentTable) encode(encoder *wire.Encoder) {
 
 func (t *instrumentTable) decode(decoder *wire.Decoder) {
 	for range decoder.Count() {
-		id, spans := decoder.Uint32(), make([]ownership, decoder.Count())
+		id, spans := store.DecodeID(decoder), make([]ownership, decoder.Count())
 		for index := range spans {
 			spans[index] = ownership{decoder.Uint64(), decoder.Varint(), decoder.Varint()}
 		}

@@ -94,7 +94,7 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 		}
 	}
 	options := set.config.Store
-	options.Logger = r.logger
+	options.Logger, options.HasLegacyIDs = r.logger, !r.hasVersion3
 	options.OnCorruption = func(err error) { set.reportCorruption(group, err) }
 	var err error
 	if r.store, err = store.Open(directory, storeManifest, options); err != nil {

@@ -91,9 +91,12 @@ func (s *Samples) isStaleMarker(index int) bool {
 func (a *activeSeries) groupInactiveSeries(ids []store.SeriesID) (indexesByID map[store.SeriesID][]int) {
 	a.pagesMutex.RLock()
 	defer a.pagesMutex.RUnlock()
+	pageIndex, page := store.NoSeries, (*activePage)(nil)
 	for index, id := range ids {
-		page := int(id / activePageLength)
-		if id == store.NoSeries || (page < len(a.pages) && a.pages[page] != nil && a.pages[page][id/64%activePageWords].getActiveBits()>>(id%64)&1 != 0) {
+		if id/activePageLength != pageIndex {
+			pageIndex, page = id/activePageLength, a.pages.Find(id/activePageLength)
+		}
+		if id == store.NoSeries || (page != nil && page[id/64%activePageWords].getActiveBits()>>(id%64)&1 != 0) {
 			continue
 		}
 		if indexesByID == nil {

@@ -157,18 +157,21 @@ func (e *WriteEncoder) EncodeNewSeries(samples *Samples) []byte {
 
 // referToKeys lists each new series once, and turns e.ids into references.
 func (e *WriteEncoder) referToKeys(samples *Samples, newSeriesIndexes []int) {
-	keyIndexes := make(map[serieskey.Hash]uint32, len(newSeriesIndexes))
+	keyIndexes := make(map[serieskey.Hash]uint64, len(newSeriesIndexes))
 	for _, index := range newSeriesIndexes {
 		if _, found := keyIndexes[samples.Hashes[index]]; !found {
-			keyIndexes[samples.Hashes[index]] = uint32(len(e.command.keys))
+			keyIndexes[samples.Hashes[index]] = uint64(len(e.command.keys))
 			e.command.keys = append(e.command.keys, samples.Keys[index])
 		}
+	}
+	if samples.Flags&UsesVersion3 == 0 {
+		e.replaceOverflowingIDs(samples, keyIndexes)
 	}
 	for index, id := range e.ids {
 		if id == store.NoSeries {
 			e.ids[index] = keyIndexes[samples.Hashes[index]]
 		} else {
-			e.ids[index] = id + uint32(len(keyIndexes))
+			e.ids[index] = id + uint64(len(e.command.keys))
 		}
 	}
 }

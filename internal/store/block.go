@@ -15,21 +15,23 @@ import (
 // The sections of a block file. A row is a series. Rows are sorted by metric hash,
 // then ID, so the series of one metric are contiguous.
 const (
-	blockValues     = iota // see rowRun
-	blockRuns              // see runGroup
-	blockTimelines         // distinct timelines: see timelineRecord
-	blockLateRows          // []lateRows, ascending
-	blockLateLists         // distinct lists: | count uvarint | (timestamp varint, tag uvarint) ... |
-	blockMetrics           // []metricEntry, ascending, and a final element
-	blockSpans             // []seriesSpan: the IDs of the rows
-	blockFilter            // []uint64: see locateFilterBit
-	blockSummary           // one blockHeader
-	blockRowHeaders        // []ValueSummary, ascending by row
-	blockRunGroups         // []runGroup, and a final element
+	blockValues         = iota // see rowRun
+	blockRuns                  // see runGroup
+	blockTimelines             // distinct timelines: see timelineRecord
+	blockLateRows              // []lateRows, ascending
+	blockLateLists             // distinct lists: | count uvarint | (timestamp varint, tag uvarint) ... |
+	blockMetrics               // []metricEntry, ascending, and a final element
+	blockSpans                 // []storedSpan: the IDs of the rows
+	blockFilter                // []uint64: see locateFilterBit
+	blockSummary               // one blockHeader
+	blockRowHeaders            // []ValueSummary, ascending by row
+	blockRunGroups             // []runGroup, and a final element
+	blockSpanHighWords         // mapped.HighWords of blockSpans
+	blockGroupHighWords        // mapped.HighWords of blockRunGroups
 	blockSectionCount
 )
 
-var blockFormat = mapped.Format{Magic: "PANEBLK", Version: 3, SectionCount: blockSectionCount}
+var blockFormat = mapped.Format{Magic: "PANEBLK", Version: 4, SectionCount: blockSectionCount}
 
 type blockHeader struct {
 	minTime, maxTime int64
@@ -83,14 +85,15 @@ type block struct {
 	// ageSamples caches Store.getAgeSamples.
 	ageSamples atomic.Pointer[[]int64]
 
-	spans                        mapped.Array[seriesSpan]
-	filter                       mapped.Array[uint64]
-	metrics                      mapped.Array[metricEntry]
-	runGroups                    mapped.Array[runGroup]
-	runRecords                   mapped.Array[byte]
-	lateRows                     mapped.Array[lateRows]
-	headers                      mapped.Array[ValueSummary]
-	timelines, lateLists, values mapped.Array[byte]
+	spans                         mapped.Array[storedSpan]
+	filter                        mapped.Array[uint64]
+	metrics                       mapped.Array[metricEntry]
+	runGroups                     mapped.Array[runGroup]
+	runRecords                    mapped.Array[byte]
+	lateRows                      mapped.Array[lateRows]
+	headers                       mapped.Array[ValueSummary]
+	timelines, lateLists, values  mapped.Array[byte]
+	spanHighWords, groupHighWords mapped.HighWords
 }
 
 func loadBlock(file *mapped.File) *block {
@@ -103,17 +106,20 @@ func loadBlock(file *mapped.File) *block {
 		lateRows:     mapped.GetSection[lateRows](file, blockLateRows),
 		lateLists:    mapped.GetSection[byte](file, blockLateLists),
 		values:       mapped.GetSection[byte](file, blockValues),
-		spans:        mapped.GetSection[seriesSpan](file, blockSpans),
+		spans:        mapped.GetSection[storedSpan](file, blockSpans),
 		runRecords:   mapped.GetSection[byte](file, blockRuns),
 		frameVersion: codec.CurrentVersion,
 	}
 	if file.Version() == blockFormat.Version {
+		b.spanHighWords.Array, b.groupHighWords.Array = mapped.GetSection[uint32](file, blockSpanHighWords), mapped.GetSection[uint32](file, blockGroupHighWords)
+	}
+	if file.Version() >= blockFormatV3.Version {
 		b.runGroups, b.headers = mapped.GetSection[runGroup](file, blockRunGroups), mapped.GetSection[ValueSummary](file, blockRowHeaders)
 	} else {
 		b.loadLegacySections(file)
 	}
 	b.rowCount = b.getFirstRow(int(b.metrics.Get(b.metrics.Len() - 1).start))
-	b.endID = b.spans.Get(b.spans.Len() - 1).End
+	b.endID = b.getSpan(b.seekSpan(b.spans.Len(), NoSeries) - 1).End
 	b.setFile(file)
 	return b
 }

@@ -16,18 +16,18 @@ import (
 //	blockRuns        []legacyRow, and a final element     see legacyRowGroup
 //	blockRunGroups   none                                 []legacyRowGroup, and a final element
 //	blockLateRows    | row u32 | list u32 | for each row
-//	blockSpans       []runs.Run
+//	blockSpans       []runs.NarrowRun
 //	blockRowHeaders  none
 //	blockTimelines   | count uvarint | last timestamp varint | frames |, in both
 var (
 	blockFormatV1 = mapped.Format{Magic: blockFormat.Magic, Version: 1, SectionCount: blockRowHeaders}
-	blockFormatV2 = mapped.Format{Magic: blockFormat.Magic, Version: 2, SectionCount: blockSectionCount}
+	blockFormatV2 = mapped.Format{Magic: blockFormat.Magic, Version: 2, SectionCount: blockSpanHighWords}
 )
 
-type legacyRow struct {
-	id                    SeriesID
-	timeline, valuesStart uint32
-}
+// blockFormatV3 lacks the high words of the IDs. It is written before topology.ClusterVersion3.
+var blockFormatV3 = mapped.Format{Magic: blockFormat.Magic, Version: 3, SectionCount: blockSpanHighWords}
+
+type legacyRow struct{ id, timeline, valuesStart uint32 }
 
 // legacyRowGroup starts legacyGroupLength rows, which are encoded at offset in blockRuns:
 //
@@ -54,8 +54,9 @@ func (b *block) loadLegacySections(file *mapped.File) {
 		return
 	}
 	b.legacy.rows = mapped.GetSection[legacyRow](file, blockRuns)
-	ids, late := mapped.GetSection[runs.Run](file, blockSpans), mapped.GetSection[[2]uint32](file, blockLateRows)
-	b.spans, b.lateRows = mapped.Array[seriesSpan]{Unverified: buildSpans(ids.GetAll(), nil, b.maxTime)}, mapped.Array[lateRows]{}
+	ids, late := mapped.GetSection[runs.NarrowRun](file, blockSpans), mapped.GetSection[[2]uint32](file, blockLateRows)
+	spans, _ := encodeSpans(buildSpans(runs.FromNarrow(ids.GetAll()), nil, b.maxTime))
+	b.spans, b.lateRows = mapped.Array[storedSpan]{Unverified: spans}, mapped.Array[lateRows]{}
 	for _, entry := range late.GetAll() {
 		b.lateRows.Unverified = appendLateRows(b.lateRows.Unverified, lateRows{entry[0], entry[0] + 1, entry[1]})
 	}
@@ -65,7 +66,7 @@ func (b *block) loadLegacySections(file *mapped.File) {
 func (l *legacyRows) readRun(row int) rowRun {
 	if l.rows.Len() > 0 {
 		rows := l.rows.Slice(row, row+2)
-		return rowRun{rows[0].id, uint32(row), 1, rows[0].timeline, rows[0].valuesStart, rows[1].valuesStart}
+		return rowRun{SeriesID(rows[0].id), uint32(row), 1, rows[0].timeline, rows[0].valuesStart, rows[1].valuesStart}
 	}
 	groups := l.groups.Slice(row/legacyGroupLength, row/legacyGroupLength+2)
 	first, data, offset := groups[0].first, l.data.Slice(int(groups[0].offset), int(groups[1].offset)), 0
@@ -81,7 +82,7 @@ func (l *legacyRows) readRun(row int) rowRun {
 		id, timeline = id+1+uint32(idDifference), timeline+uint32(timelineDifference)
 		valuesStart, valuesEnd = valuesEnd, valuesEnd+uint32(header>>1)
 	}
-	return rowRun{id, uint32(row), 1, timeline, valuesStart, valuesEnd}
+	return rowRun{SeriesID(id), uint32(row), 1, timeline, valuesStart, valuesEnd}
 }
 
 // findRun returns the last of the rows [start, end) with at most id, or the first. It tries the row hint first.

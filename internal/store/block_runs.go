@@ -24,9 +24,11 @@ const (
 	maxRunLength   = 64
 	// runGroupLength is the greatest number of runs in a runGroup.
 	runGroupLength = 32
+	// maxIDWidth leaves 11 of the 56 bits of one mapped.ReadBits for the end of the rows.
+	maxIDWidth = 45
 )
 
-func (r *rowRun) contains(id SeriesID) bool { return id-r.id < r.rowCount }
+func (r *rowRun) contains(id SeriesID) bool { return id-r.id < SeriesID(r.rowCount) }
 
 func getRowOffsetsSize(rowCount uint32) uint32 { return ((rowCount-1)*rowOffsetWidth + 7) / 8 }
 
@@ -49,7 +51,7 @@ func (r *rowRun) readPositions(positions []uint32, values []byte, skipCount uint
 //
 // Each field is relative to the member of the group. The next group gives the widths of the two ends.
 type runGroup struct {
-	id                               SeriesID
+	lowID                            uint32 // completed by blockGroupHighWords
 	row, timeline, valuesStart       uint32
 	offset                           uint32
 	runCount, idWidth, timelineWidth uint8
@@ -67,11 +69,12 @@ func (g *runGroup) getLayout(rowEnd, valuesEnd uint32) (layout recordLayout) {
 	return layout
 }
 
-// runTableBuilder builds blockMetrics, blockRunGroups and blockRuns.
+// runTableBuilder builds blockMetrics, blockRunGroups, blockGroupHighWords and blockRuns.
 type runTableBuilder struct {
-	metrics []metricEntry
-	groups  []runGroup
-	records []byte
+	metrics   []metricEntry
+	groups    []runGroup
+	records   []byte
+	highWords mapped.HighWords
 	// pending holds the runs of the next group.
 	pending []rowRun
 }
@@ -79,7 +82,7 @@ type runTableBuilder struct {
 // addRun adds a run whose rows and values follow those of the previous one.
 func (t *runTableBuilder) addRun(metric uint32, run *rowRun) {
 	isNewMetric := len(t.metrics) == 0 || t.metrics[len(t.metrics)-1].metric != metric
-	if len(t.pending) == runGroupLength || (isNewMetric && len(t.pending) > 0) {
+	if len(t.pending) == runGroupLength || (len(t.pending) > 0 && (isNewMetric || run.id-t.pending[0].id >= 1<<maxIDWidth)) {
 		t.finishGroup()
 	}
 	if isNewMetric {
@@ -95,13 +98,13 @@ func (t *runTableBuilder) finishGroup() {
 		minTimeline, maxTimeline = min(minTimeline, t.pending[index].timeline), max(maxTimeline, t.pending[index].timeline)
 	}
 	group := runGroup{
-		id: first.id, row: first.row, timeline: minTimeline, valuesStart: first.valuesStart, offset: uint32(len(t.records)),
-		runCount: uint8(len(t.pending)), idWidth: uint8(bits.Len32(last.id - first.id)), timelineWidth: uint8(bits.Len32(maxTimeline - minTimeline)),
+		lowID: t.highWords.SplitNumber(len(t.groups), first.id), row: first.row, timeline: minTimeline, valuesStart: first.valuesStart, offset: uint32(len(t.records)),
+		runCount: uint8(len(t.pending)), idWidth: uint8(bits.Len64(last.id - first.id)), timelineWidth: uint8(bits.Len32(maxTimeline - minTimeline)),
 	}
 	layout, records := group.getLayout(last.row+last.rowCount, last.valuesEnd), mapped.BitWriter{Bytes: t.records}
 	for index := range t.pending {
 		run := &t.pending[index]
-		records.Write(uint64(run.id-group.id)|uint64(run.row+run.rowCount-group.row-uint32(index+1))<<layout.rowEnd, layout.timeline)
+		records.Write((run.id-first.id)|uint64(run.row+run.rowCount-group.row-uint32(index+1))<<layout.rowEnd, layout.timeline)
 		records.Write(uint64(run.timeline-group.timeline), group.timelineWidth)
 		records.Write(uint64(run.valuesEnd-group.valuesStart), layout.width-layout.valuesEnd)
 	}
@@ -142,7 +145,7 @@ type runCursor struct {
 func (c *runCursor) reset(b *block, metric uint32, id SeriesID) {
 	*c = runCursor{block: b, metric: metric, groupPages: mapped.NewCursor(&b.runGroups), recordPages: mapped.NewCursor(&b.runRecords)}
 	c.start, c.end = b.findMetric(metric)
-	c.groupIndex = c.start + int(uint64(c.end-c.start)*uint64(id)/uint64(b.endID))
+	c.groupIndex = c.start + int(float64(c.end-c.start)*float64(min(id, b.endID))/float64(b.endID))
 	c.groupPages.Prefetch(c.groupIndex, c.groupIndex+2)
 }
 
@@ -159,11 +162,11 @@ func (c *runCursor) seek(id SeriesID) bool {
 			c.run = legacy.findRun(id, c.start, c.end, int(c.run.row)+1)
 			return c.run.contains(id)
 		}
-		groups := c.block.runGroups.Unverified
-		c.loadGroup(searchNear(c.groupIndex+2, c.start+1, c.end, func(index int) bool { return groups[index].id > id }) - 1)
+		groups, highWords := c.block.runGroups.Unverified, &c.block.groupHighWords
+		c.loadGroup(searchNear(c.groupIndex+2, c.start+1, c.end, func(index int) bool { return highWords.JoinNumber(index, groups[index].lowID) > id }) - 1)
 	}
 	records, width, idWidth := c.records, uint64(c.layout.width), c.group.idWidth
-	index, target := c.index+1, uint64(id-c.group.id)
+	index, target := c.index+1, id-c.firstID
 	if index >= int(c.group.runCount) || mapped.ReadBits(records, uint64(index)*width, idWidth) != target {
 		index = 0
 		for count := int(c.group.runCount); count > 1; count -= count / 2 {
@@ -184,9 +187,12 @@ func (c *runCursor) loadGroup(index int) {
 	}
 	c.recordPages.Verify(int(group.offset), int(next.offset))
 	c.group, c.groupIndex, c.layout = *group, index, group.getLayout(next.row, next.valuesStart)
-	c.records, c.firstID, c.idCount = c.block.runRecords.Unverified[group.offset:], group.id, next.id-group.id
+	highWords := &c.block.groupHighWords
+	highWords.VerifyRange(index, index+2)
+	c.records, c.firstID = c.block.runRecords.Unverified[group.offset:], highWords.JoinNumber(index, group.lowID)
+	c.idCount = highWords.JoinNumber(index+1, next.lowID) - c.firstID
 	if index+1 == c.end {
-		c.idCount = NoSeries - group.id
+		c.idCount = NoSeries - c.firstID
 	}
 	c.index, c.run = -1, rowRun{row: group.row, valuesEnd: group.valuesStart}
 }
@@ -196,7 +202,7 @@ func (c *runCursor) readEnds(index int) (id SeriesID, rowEnd, valuesEnd uint32) 
 	layout, offset := c.layout, uint64(index)*uint64(c.layout.width)
 	fields := mapped.ReadBits(c.records, offset, layout.timeline)
 	valuesEnd = uint32(mapped.ReadBits(c.records, offset+uint64(layout.valuesEnd), layout.width-layout.valuesEnd))
-	return c.group.id + uint32(fields&(1<<(layout.rowEnd&63)-1)), c.group.row + uint32(index+1) + uint32(fields>>(layout.rowEnd&63)), c.group.valuesStart + valuesEnd
+	return c.firstID + fields&(1<<(layout.rowEnd&63)-1), c.group.row + uint32(index+1) + uint32(fields>>(layout.rowEnd&63)), c.group.valuesStart + valuesEnd
 }
 
 func (c *runCursor) loadRun(index int) {

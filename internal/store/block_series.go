@@ -14,6 +14,27 @@ type seriesSpan struct {
 	endAge uint32
 }
 
+// storedSpan is a seriesSpan in a file. blockSpanHighWords completes its End. A block has fewer than 2^32 rows.
+type storedSpan struct {
+	runs.NarrowRun
+	endAge uint32
+}
+
+func encodeSpans(spans []seriesSpan) (stored []storedSpan, highWords mapped.HighWords) {
+	stored = make([]storedSpan, len(spans))
+	for index, span := range spans {
+		stored[index] = storedSpan{runs.NarrowRun{Start: uint32(span.Start), End: highWords.SplitNumber(index, span.End)}, span.endAge}
+	}
+	return stored, highWords
+}
+
+// getSpan returns a span that seekSpan has verified.
+func (b *block) getSpan(index int) seriesSpan {
+	stored := b.spans.Unverified[index]
+	end := b.spanHighWords.JoinNumber(index, stored.End)
+	return seriesSpan{runs.Run{Start: end - SeriesID(stored.End-stored.Start), End: end}, stored.endAge}
+}
+
 // endAgeTolerance is how many seconds the true end of a series may precede that of its span.
 // It exceeds the usual scrape intervals, so that series that have not ended share spans.
 const endAgeTolerance = 90
@@ -22,8 +43,9 @@ const endAgeTolerance = 90
 // It searches without checksums; the spans on both sides of the result prove it.
 func (b *block) seekSpan(hint int, id SeriesID) int {
 	spans := b.spans.Unverified
-	index := searchNear(hint, 0, len(spans), func(index int) bool { return spans[index].End > id })
+	index := searchNear(hint, 0, len(spans), func(index int) bool { return b.spanHighWords.JoinNumber(index, spans[index].End) > id })
 	b.spans.SliceWithin(index-1, index+1)
+	b.spanHighWords.VerifyRange(index-1, index+1)
 	return index
 }
 
@@ -34,7 +56,7 @@ func (b *block) findGap(id SeriesID, hint int) (gap runs.Run, spanIndex int) {
 		return runs.Run{Start: b.endID, End: NoSeries}, hint
 	}
 	spanIndex = b.seekSpan(hint, id)
-	return runs.Run{Start: id, End: max(id, b.spans.Get(spanIndex).Start)}, spanIndex
+	return runs.Run{Start: id, End: max(id, b.getSpan(spanIndex).Start)}, spanIndex
 }
 
 // presence selects the result of a filter. Callers ask for the one that is likely short.
@@ -56,7 +78,7 @@ func (b *block) filterSeries(candidates runs.List, minTime int64, kept presence)
 			if span.End <= run.Start {
 				position, span = b.seekSpan(position+1, run.Start), seriesSpan{Run: runs.Run{Start: NoSeries, End: NoSeries}}
 				if position < b.spans.Len() {
-					span = b.spans.Unverified[position]
+					span = b.getSpan(position)
 				}
 				if uint64(span.endAge) > maxEndAge {
 					span.Start = span.End
@@ -85,7 +107,7 @@ func (b *block) listSeries(minTime int64) runs.List {
 		timelines := mapped.NewCursor(&b.timelines)
 		b.visitRuns(0, b.rowCount, func(run rowRun) {
 			if b.readTimeline(&timelines, run.timeline).maxTime < minTime {
-				expired = append(expired, runs.Run{Start: run.id, End: run.id + run.rowCount})
+				expired = append(expired, runs.Run{Start: run.id, End: run.id + SeriesID(run.rowCount)})
 			}
 		})
 	}

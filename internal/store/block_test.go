@@ -100,7 +100,9 @@ func TestRunsOfAllLengthsAreScannedAndMerged(t *testing.T) {
 		require.NoError(t, err)
 		for _, b := range reader.view.blocks {
 			var visited []runs.Run
-			b.visitRuns(0, b.rowCount, func(run rowRun) { visited = append(visited, runs.Run{Start: run.id, End: run.id + run.rowCount}) })
+			b.visitRuns(0, b.rowCount, func(run rowRun) {
+				visited = append(visited, runs.Run{Start: run.id, End: run.id + SeriesID(run.rowCount)})
+			})
 			require.Equal(t, b.listSeries(minTimestamp), runs.Normalize(visited))
 		}
 		changes, err := reader.ListLateChanges("", from, s.epoch)

@@ -67,6 +67,8 @@ type blockBuilder struct {
 type blockBuffers struct {
 	table  runTableBuilder
 	sorter keySorter
+	// ids holds the series of the block in ascending order.
+	ids []SeriesID
 	// pendingRuns are encoded in pendingValues, and are not yet in the file.
 	pendingRuns   []pendingRun
 	pendingValues []byte
@@ -106,12 +108,12 @@ func (b *blockBuffers) release() {
 }
 
 // blockWriteBytesPerSeries estimates the memory of writeBlock.
-const blockWriteBytesPerSeries = 80
+const blockWriteBytesPerSeries = 96
 
 // writeBlock merges the samples in bounds of blocks, or else of frozen heads, into one block
 // of output, without the late tags below minTag. It adds none if no sample remains.
 func (s *Store) writeBlock(output *newFiles, inputs sources, bounds timeRange, minTag, deletionCount uint64) error {
-	writer, err := s.createFile("block", blockFormat)
+	writer, err := s.createFile("block", s.selectFormat(blockFormat, blockFormatV3))
 	if err != nil {
 		return err
 	}
@@ -190,10 +192,11 @@ func (b *blockBuilder) clearPendingRuns() {
 	b.pendingRuns, b.pendingValues, b.pendingHeaders = append(b.pendingRuns[:0], pendingRun{}), b.pendingValues[:0], b.pendingHeaders[:0]
 }
 
-// listMetrics sets b.sorter.keys to the metric and ID of each series, except those that the
+// listMetrics sets b.sorter.keys to the metric and the index in b.ids of each series, except those that the
 // index has dropped. No epoch shows their samples.
 func (b *blockBuilder) listMetrics(source *view, ids runs.List) {
 	keys := slices.Grow(b.sorter.keys[:0], ids.Count())
+	b.ids = slices.Grow(b.ids[:0], ids.Count())
 	metrics := make([]uint32, mergeBatchLength)
 	for batch := range ids.IterateBatches(mergeBatchLength) {
 		for count := 0; len(batch) > 0; batch = batch[max(count, 1):] {
@@ -205,7 +208,7 @@ func (b *blockBuilder) listMetrics(source *view, ids runs.List) {
 				b.emptyRows = append(b.emptyRows, runs.Run{Start: batch[0], End: batch[0] + 1})
 			}
 			for index, id := range batch[:count] {
-				keys = append(keys, newSortKey(metrics[index], id))
+				keys, b.ids = append(keys, newSortKey(metrics[index], uint32(len(b.ids)))), append(b.ids, id)
 			}
 		}
 	}
@@ -216,7 +219,7 @@ func (b *blockBuilder) listMetrics(source *view, ids runs.List) {
 func (b *blockBuilder) encodeRows(keys []sortKey) error {
 	ids, nextIndex := make([]SeriesID, len(keys), mergeBatchLength), 0
 	for index, key := range keys {
-		ids[index] = key.getValue()
+		ids[index] = b.ids[key.getValue()]
 	}
 	addEmptyRows := func(end int) {
 		for _, id := range ids[nextIndex:end] {
@@ -244,7 +247,7 @@ func (b *blockBuilder) encodeBatch(keys []sortKey, batch *scannedSeries) {
 	b.sampleCount += int64(len(keys) * len(batch.Timestamps))
 	if uint64(b.inputMaxTime-lastTime) > endAgeTolerance*1000 {
 		for _, key := range keys {
-			b.ended = appendTimedID(b.ended, key.getValue(), timeRange{lastTime, lastTime})
+			b.ended = appendTimedID(b.ended, b.ids[key.getValue()], timeRange{lastTime, lastTime})
 		}
 	}
 	if b.inputs.hasSkippedValues {
@@ -255,8 +258,8 @@ func (b *blockBuilder) encodeBatch(keys []sortKey, batch *scannedSeries) {
 		b.flushPendingRuns()
 	}
 	for position, key := range keys {
-		id, run := key.getValue(), &b.pendingRuns[len(b.pendingRuns)-1]
-		if len(b.rowOffsets) == 0 || id != run.id+run.rowCount || key.getKey() != run.metric || b.lastTimeline != run.timeline || lateList != run.lateList || batch.histograms != nil {
+		id, run := b.ids[key.getValue()], &b.pendingRuns[len(b.pendingRuns)-1]
+		if len(b.rowOffsets) == 0 || id != run.id+SeriesID(run.rowCount) || key.getKey() != run.metric || b.lastTimeline != run.timeline || lateList != run.lateList || batch.histograms != nil {
 			b.finishRun()
 			b.pendingRuns = sliceutil.Reserve(b.pendingRuns, 1)[:len(b.pendingRuns)+1]
 			run = &b.pendingRuns[len(b.pendingRuns)-1]
@@ -388,19 +391,20 @@ func (b *blockBuilder) internLateList(late []lateSample) uint32 {
 
 func (b *blockBuilder) writeSections(ids runs.List) {
 	b.table.finish()
-	for _, section := range [blockSectionCount][]byte{
-		blockValues:     nil, // writeRun has written them.
-		blockRuns:       b.table.records,
-		blockRunGroups:  mapped.AsBytes(b.table.groups),
-		blockTimelines:  b.timelines,
-		blockLateRows:   mapped.AsBytes(b.lateRows),
-		blockLateLists:  b.lateLists,
-		blockMetrics:    mapped.AsBytes(b.table.metrics),
-		blockSpans:      mapped.AsBytes(buildSpans(ids, b.ended, b.maxTime)),
-		blockFilter:     mapped.AsBytes(b.filter),
-		blockSummary:    mapped.AsBytes([]blockHeader{b.blockHeader}),
-		blockRowHeaders: mapped.AsBytes(b.headers),
-	} {
-		b.writer.EndSection(section)
-	}
+	spans, spanHighWords := encodeSpans(buildSpans(ids, b.ended, b.maxTime))
+	b.writer.EndSections([][]byte{
+		blockValues:         nil, // writeRun has written them.
+		blockRuns:           b.table.records,
+		blockRunGroups:      mapped.AsBytes(b.table.groups),
+		blockTimelines:      b.timelines,
+		blockLateRows:       mapped.AsBytes(b.lateRows),
+		blockLateLists:      b.lateLists,
+		blockMetrics:        mapped.AsBytes(b.table.metrics),
+		blockSpans:          mapped.AsBytes(spans),
+		blockFilter:         mapped.AsBytes(b.filter),
+		blockSummary:        mapped.AsBytes([]blockHeader{b.blockHeader}),
+		blockRowHeaders:     mapped.AsBytes(b.headers),
+		blockSpanHighWords:  mapped.AsBytes(spanHighWords.Unverified),
+		blockGroupHighWords: mapped.AsBytes(b.table.highWords.Unverified),
+	})
 }

@@ -36,7 +36,7 @@ func (b *blockBuilder) streamHistogramRow(key sortKey, timestamps []int64, lateL
 	var frames []byte
 	for part := range slices.Chunk(timestamps, maxMergedHistograms) {
 		reader.reset(b.sources, part[0], part[len(part)-1], math.MaxUint64)
-		b.inputs.setError(reader.scanBatches([]SeriesID{key.getValue()}, func(_ int, batch *scannedSeries) {
+		b.inputs.setError(reader.scanBatches([]SeriesID{b.ids[key.getValue()]}, func(_ int, batch *scannedSeries) {
 			histograms := batch.histograms
 			if histograms == nil {
 				histograms = make([][]byte, len(batch.Values))
@@ -49,5 +49,5 @@ func (b *blockBuilder) streamHistogramRow(key sortKey, timestamps []int64, lateL
 			return
 		}
 	}
-	b.addRun(&pendingRun{id: key.getValue(), metric: key.getKey(), rowCount: 1, timeline: b.lastTimeline, lateList: lateList}, valuesStart)
+	b.addRun(&pendingRun{id: b.ids[key.getValue()], metric: key.getKey(), rowCount: 1, timeline: b.lastTimeline, lateList: lateList}, valuesStart)
 }

@@ -12,7 +12,6 @@ import (
 	"panedb/internal/disk"
 	"panedb/internal/store/arena"
 	"panedb/internal/store/index"
-	"panedb/internal/store/mapped"
 )
 
 const (
@@ -115,8 +114,8 @@ func (s *Store) NeedsCheckpoint() bool {
 	if w.staggerSamples > 0 && s.hasStaggerSamples() && w.head.getUnsharedSize() >= s.options.MinHeadBytes {
 		return true
 	}
-	// Retirement and deletion freeze heads between checkpoints.
-	if len(w.view.heads) >= maxUnsealedParts {
+	// Retirement and deletion freeze heads between checkpoints, and SkipSeriesIDs memtables.
+	if len(w.view.heads) >= maxUnsealedParts || (skipsSeriesIDs && len(w.view.memtables) > 1) {
 		return true
 	}
 	// The search for a duplicate is linear in the head and logarithmic in a block.
@@ -326,11 +325,11 @@ func (s *Store) saveRetiredSet(retired *retiredSet) error {
 	if retired == s.savedRetired {
 		return nil
 	}
-	writer, err := s.createFile("retired", retiredFormat)
+	writer, err := s.createFile("retired", s.selectFormat(retiredFormat, retiredFormatV1))
 	if err != nil {
 		return err
 	}
-	writer.EndSection(mapped.AsBytes(retired.ids))
+	writer.EndSection(encodeRetiredIDs(retired.ids, writer.GetFormat()))
 	file, err := writer.Finish()
 	if err != nil {
 		return err

@@ -109,6 +109,9 @@ func (s *Store) ApplyBarrier(epoch topology.Epoch) {
 		return
 	}
 	s.refreshWriterView()
+	if skipsSeriesIDs {
+		s.skipToNextWrap()
+	}
 	next := barrier{number: epoch.Number, watermark: epoch.Watermark, cutoff: s.writer.pendingCutoff, seriesCount: s.writer.nextID, appliedAt: time.Now()}
 	if last.number > 0 {
 		next.watermark = max(next.watermark, last.watermark)

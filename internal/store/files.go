@@ -11,7 +11,13 @@ import (
 	"panedb/internal/disk"
 	"panedb/internal/store/index"
 	"panedb/internal/store/mapped"
-	"panedb/internal/store/runs"
+)
+
+// The formats that can be read.
+var (
+	segmentFormats = []mapped.Format{index.Format, index.FormatV2, index.FormatV1}
+	blockFormats   = []mapped.Format{blockFormat, blockFormatV3, blockFormatV2, blockFormatV1}
+	retiredFormats = []mapped.Format{retiredFormat, retiredFormatV1}
 )
 
 // storedFile is a mapped block or index segment.
@@ -76,7 +82,7 @@ func (s *Store) openFiles(v *view, names fileNames) (err error) {
 	var converted newFiles
 	defer converted.discard()
 	for _, name := range names.segments {
-		err := s.useFile(name, []mapped.Format{index.Format, index.FormatV1}, func(file *mapped.File) (bool, error) {
+		err := s.useFile(name, segmentFormats, func(file *mapped.File) (bool, error) {
 			if file.Version() == index.FormatV1.Version {
 				return false, s.writeSegment(&converted, []index.Input{index.LoadSegmentV1(file)}, index.Tier{})
 			}
@@ -90,7 +96,7 @@ func (s *Store) openFiles(v *view, names fileNames) (err error) {
 		}
 	}
 	for position, name := range names.blocks {
-		err := s.useFile(name, []mapped.Format{blockFormat, blockFormatV2, blockFormatV1}, func(file *mapped.File) (bool, error) {
+		err := s.useFile(name, blockFormats, func(file *mapped.File) (bool, error) {
 			loaded := loadBlock(file)
 			loaded.listed, loaded.deletionCount = true, names.deletionCounts[position]
 			v.blocks = append(v.blocks, loaded)
@@ -109,9 +115,8 @@ func (s *Store) openFiles(v *view, names fileNames) (err error) {
 		}
 	}
 	if names.retired != "" {
-		err = s.useFile(names.retired, []mapped.Format{retiredFormat}, func(file *mapped.File) (bool, error) {
-			ids := mapped.GetSection[runs.Run](file, 0)
-			v.retired.ids = ids.Clone().Unverified
+		err = s.useFile(names.retired, retiredFormats, func(file *mapped.File) (bool, error) {
+			v.retired.ids = decodeRetiredIDs(file)
 			return false, nil
 		})
 	}

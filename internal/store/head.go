@@ -10,6 +10,7 @@ import (
 	"panedb/internal/store/arena"
 	"panedb/internal/store/cpu"
 	"panedb/internal/store/runs"
+	"panedb/internal/store/sparse"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 	chunkLength = 7
 	// cellPageLength and pageGroupLength are the fan-outs of the table of cells.
 	cellPageLength  = 64
-	pageGroupLength = 1024
+	pageGroupLength = 64
 	groupSpan       = cellPageLength * pageGroupLength
 )
 
@@ -39,10 +40,7 @@ type head struct {
 	// deletionCount is the number of deletions before the head was started.
 	deletionCount uint64
 
-	// groups starts as firstGroups, for the reason that arena.Arena gives.
-	groups           atomic.Pointer[[]atomic.Pointer[pageGroup]]
-	firstGroupsSlice []atomic.Pointer[pageGroup]
-	firstGroups      [32]atomic.Pointer[pageGroup]
+	groups sparse.Table[pageGroup] // by SeriesID / groupSpan
 
 	cellPages arena.Arena[[cellPageLength]atomic.Uint64]
 	nodes     arena.Arena[timelineNode]
@@ -165,8 +163,6 @@ type lateEntry struct {
 
 func (s *Store) newHead(sequence, deletionCount uint64) *head {
 	h := &head{sequence: sequence, deletionCount: deletionCount, maxImportedTime: math.MinInt64}
-	h.firstGroupsSlice = h.firstGroups[:]
-	h.groups.Store(&h.firstGroupsSlice)
 	h.minTime.Store(math.MaxInt64)
 	h.maxTime.Store(math.MinInt64)
 	h.charge.account = s.options.Memory.heads
@@ -197,11 +193,11 @@ func (h *head) getUnsharedSize() int {
 
 // findCell returns the cell of a series, or nil if its page does not exist.
 func (h *head) findCell(id SeriesID) *atomic.Uint64 {
-	groups := *h.groups.Load()
-	if int(id/groupSpan) >= len(groups) || groups[id/groupSpan].Load() == nil {
+	group := h.groups.Find(id / groupSpan)
+	if group == nil {
 		return nil
 	}
-	page := groups[id/groupSpan].Load()[id/cellPageLength%pageGroupLength].Load()
+	page := group[id/cellPageLength%pageGroupLength].Load()
 	if page == 0 {
 		return nil
 	}
@@ -210,22 +206,10 @@ func (h *head) findCell(id SeriesID) *atomic.Uint64 {
 
 // createCell adds the page of a series for which findCell returned nil.
 func (h *head) createCell(id SeriesID) *atomic.Uint64 {
-	groups, index := *h.groups.Load(), int(id/groupSpan)
-	if index >= len(groups) {
-		extended := make([]atomic.Pointer[pageGroup], index+len(h.firstGroups))
-		for position := range groups {
-			extended[position].Store(groups[position].Load())
-		}
-		h.groups.Store(&extended)
-		groups = extended
-	}
-	if groups[index].Load() == nil {
-		groups[index].Store(new(pageGroup))
-	}
 	if h.chunks.Count() == 0 {
 		h.addSharedChunks()
 	}
-	groups[index].Load()[id/cellPageLength%pageGroupLength].Store(h.cellPages.Allocate())
+	h.groups.GetOrCreate(id / groupSpan)[id/cellPageLength%pageGroupLength].Store(h.cellPages.Allocate())
 	return h.findCell(id)
 }
 
@@ -233,15 +217,13 @@ func (h *head) createCell(id SeriesID) *atomic.Uint64 {
 func (h *head) listSeries(minTime int64) runs.List {
 	var list runs.List
 	includesAll := minTime <= h.minTime.Load()
-	groups := *h.groups.Load()
-	for groupIndex := range groups {
-		group := groups[groupIndex].Load()
-		for pageIndex := 0; group != nil && pageIndex < pageGroupLength; pageIndex++ {
+	for groupNumber, group := range h.groups.All {
+		for pageIndex := range pageGroupLength {
 			page := group[pageIndex].Load()
 			if page == 0 {
 				continue
 			}
-			cells, firstID := h.cellPages.Get(page), SeriesID(groupIndex*groupSpan+pageIndex*cellPageLength)
+			cells, firstID := h.cellPages.Get(page), groupNumber*groupSpan+SeriesID(pageIndex*cellPageLength)
 			for index := range cells {
 				if state := cellState(cells[index].Load()); state != 0 && (includesAll || h.nodes.Get(state.getNode()).maxTime >= minTime) {
 					list = list.AppendID(firstID + SeriesID(index))
@@ -272,7 +254,7 @@ func (h *head) filterSeries(candidates runs.List, kept presence) (result runs.Li
 var emptyCells [cellPageLength]atomic.Uint64
 
 // findCells returns, for reading, the cells of up to maxCount series from id on.
-func (h *head) findCells(id SeriesID, maxCount uint32) []atomic.Uint64 {
+func (h *head) findCells(id SeriesID, maxCount uint64) []atomic.Uint64 {
 	count := min(maxCount, cellPageLength-id%cellPageLength)
 	if first := h.findCell(id); first != nil {
 		return unsafe.Slice(first, count)

@@ -73,6 +73,7 @@ type history struct {
 	sent             []sentSample
 	hasDeletions     bool
 	changesRetention bool
+	skipsIDs         bool
 
 	// log holds the writer calls since the durable checkpoint, with their checks.
 	log          []func()
@@ -110,6 +111,17 @@ func TestRandomHistoriesMatchTheModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
 			t.Parallel()
 			newHistory(t, seed).run(900)
+		})
+		t.Run(fmt.Sprint("wide_ids_", seed), func(t *testing.T) {
+			t.Parallel()
+			h := newHistory(t, seed)
+			h.skipsIDs, h.hasPendingDeletions, h.options.HasLegacyIDs = true, seed%5 >= 3, true
+			h.restart()
+			h.run(int(seed%3) * 100)
+			h.options.HasLegacyIDs = false
+			h.store.EnableWideIDs()
+			h.run(600)
+			require.Greater(t, h.model.nextID, LegacyEndID)
 		})
 		if seed%5 >= 2 {
 			t.Run(fmt.Sprint("pending_deletions_", seed), func(t *testing.T) {
@@ -251,6 +263,9 @@ func (h *history) resolveHost(host int) []SeriesID {
 			expected = NoSeries
 		}
 		require.Equal(h.t, expected, ids[index])
+		if !found && h.skipsIDs && h.random.IntN(6) == 0 {
+			h.skipIDs()
+		}
 		if !found || h.random.IntN(50) == 0 {
 			id := h.model.createSeries(set)
 			h.applyAndLog(func() { require.Equal(h.t, id, h.store.CreateSeries(serieskey.Append(nil, set))) })
@@ -301,7 +316,7 @@ func (h *history) appendScattered() {
 		case 1:
 			sample.timestamp += h.random.Int64N(5) - 2
 		case 2:
-			sample.id = SeriesID(h.random.IntN(len(h.model.series) + 2))
+			sample.id = h.model.getID(h.random.IntN(len(h.model.series) + 2))
 		case 3:
 			batch = append(batch, sample)
 		}
@@ -345,8 +360,8 @@ func (h *history) checkHasSample() {
 	if barriers := h.model.barriers; len(barriers) > 0 {
 		cutoff = barriers[len(barriers)-1].cutoff
 	}
-	if int(sample.id) < len(h.model.series) {
-		for timestamp := range h.model.series[sample.id].samples {
+	if series := h.model.findSeries(sample.id); series != nil {
+		for timestamp := range series.samples {
 			expected = expected || timestamp >= max(minTime, cutoff) && timestamp <= maxTime
 		}
 	}
@@ -496,7 +511,7 @@ func (h *history) checkSelector(reader *Reader, selector int, minTime, maxTime i
 	for _, scanned := range [][]SeriesID{ids, h.selections[selector].Runs.Expand()} {
 		require.True(h.t, slices.IsSorted(scanned))
 		if scanned = slices.Clone(scanned); h.random.IntN(3) == 0 {
-			scanned = append(scanned, NoSeries, SeriesID(len(h.model.series)))
+			scanned = append(scanned, NoSeries, h.model.nextID)
 			h.random.Shuffle(len(scanned), reflect.Swapper(scanned))
 		}
 		actual, err := scanSamples(reader, scanned, minTime, maxTime)
@@ -516,7 +531,7 @@ func (h *history) checkSelector(reader *Reader, selector int, minTime, maxTime i
 	table.ReadColumn(&column, "pod")
 	rows, ends := table.ReadRows(nil, []int32{0})
 	for position, id := range exact {
-		set := h.model.series[id].labels
+		set := h.model.findSeries(id).labels
 		require.Equal(h.t, set, reader.Labels(id))
 		require.Equal(h.t, set.Get("pod"), reader.LabelValue(id, "pod"))
 		require.Equal(h.t, set.Get("pod"), column.Values[column.Indexes[position]])

@@ -209,7 +209,7 @@ func (s *lateSearch) addBlock(b *block) {
 			continue
 		}
 		b.visitRuns(firstRow, start, func(run rowRun) {
-			for offset := range run.rowCount {
+			for offset := range SeriesID(run.rowCount) {
 				s.runs = appendTimedID(s.runs, run.id+offset, bounds)
 			}
 		})
@@ -264,9 +264,18 @@ func combineLateRuns(runs []timedRun) []LateChange {
 
 // sortByStart returns a sorted copy of runs.
 func sortByStart(runs []timedRun) []timedRun {
+	runs = sortByStartWord(runs, 0)
+	if slices.ContainsFunc(runs, func(run timedRun) bool { return run.start>>32 != runs[0].start>>32 }) {
+		return sortByStartWord(runs, 32)
+	}
+	return runs
+}
+
+// sortByStartWord returns a copy of runs, stably sorted by the 32 bits of start from shift on.
+func sortByStartWord(runs []timedRun, shift int) []timedRun {
 	sorter, sorted := keySorter{keys: make([]sortKey, len(runs))}, make([]timedRun, len(runs))
 	for index := range runs {
-		sorter.keys[index] = newSortKey(runs[index].start, uint32(index))
+		sorter.keys[index] = newSortKey(uint32(runs[index].start>>shift), uint32(index))
 	}
 	sorter.sortKeys()
 	for index, key := range sorter.keys {

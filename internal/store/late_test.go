@@ -14,11 +14,11 @@ import (
 
 func TestLateRunsCombineIntoOneChangePerSeries(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for idBits := range 32 {
+	for idBits := range 63 {
 		var runs []timedRun
 		expected := map[SeriesID]LateChange{}
 		for range 100 {
-			first, timestamp, ids := random.Uint32()>>(32-idBits), random.Int64N(4), make([]SeriesID, 1+random.IntN(20))
+			first, timestamp, ids := random.Uint64()>>(64-idBits), random.Int64N(4), make([]SeriesID, 1+random.IntN(20))
 			for i := range ids {
 				ids[i] = first + SeriesID(i)
 			}

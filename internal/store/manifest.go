@@ -16,20 +16,20 @@ import (
 
 // A manifest is encoded with package wire:
 //
-//	| version u8 | next ID | pending cutoff | retirement cutoff | retired epoch |
+//	| version u8 | low word of the next ID | pending cutoff | retirement cutoff | retired epoch |
 //	| expired barrier number | barrier count | barrier ... |
 //	| block names | segment names | retired file name | history | pending | XXH3 of all before, u64 |
 //
 //	barrier: | number | watermark | cutoff | series count |, each minus that of the previous barrier
 //	history: | deletion count of each block | deletion count | list of deletions | list of changes | pending change |
 //	         | other settled epoch | last settled epoch | list of (metric hash, settled epoch) |
-//	pending: | last pending ID | (selected at, pending ID, is pending) of each deletion |
+//	pending: | high word of the next ID | last pending ID | (selected at, pending ID, is pending) of each deletion |
 //
-// Version 1 has no history. Version 2 has no pending part, and is written until the first BeginDeletion.
+// Version 1 has no history. Version 2 has no pending part, and is written until the first BeginDeletion or ID of over 32 bits.
 const manifestVersion = 3
 
-// retiredFormat is that of a file with one section: the retired IDs as []runs.Run.
-var retiredFormat = mapped.Format{Magic: "PANERET", Version: 1, SectionCount: 1}
+// retiredFormat is that of a file with one section: the retired IDs as an encoded runs.List.
+var retiredFormat = mapped.Format{Magic: "PANERET", Version: 2, SectionCount: 1}
 
 // fileNames lists the files of a checkpoint. retired is empty if no series is retired.
 type fileNames struct {
@@ -49,12 +49,13 @@ func (n fileNames) listAll() []string {
 
 func encodeManifest(state checkpointState, names fileNames) []byte {
 	var encoder wire.Encoder
-	if state.lastPendingID == 0 {
+	isVersion2 := state.lastPendingID == 0 && state.nextID <= LegacyEndID
+	if isVersion2 {
 		encoder.Byte(2)
 	} else {
 		encoder.Byte(manifestVersion)
 	}
-	encoder.Uint32(state.nextID)
+	encoder.Uint32(uint32(state.nextID))
 	encoder.Varint(state.pendingCutoff)
 	encoder.Varint(state.retirementCutoff)
 	encoder.Uvarint(state.retired.epoch)
@@ -65,14 +66,15 @@ func encodeManifest(state checkpointState, names fileNames) []byte {
 		encoder.Uvarint(next.number - previous.number)
 		encoder.Varint(next.watermark - previous.watermark)
 		encoder.Varint(next.cutoff - previous.cutoff)
-		encoder.Uvarint(uint64(next.seriesCount - previous.seriesCount))
+		encoder.Uvarint(next.seriesCount - previous.seriesCount)
 		previous = next
 	}
 	encoder.Texts(names.blocks)
 	encoder.Texts(names.segments)
 	encoder.Text(names.retired)
 	encodeHistory(&encoder, state, names)
-	if state.lastPendingID != 0 {
+	if !isVersion2 {
+		encoder.Uvarint(state.nextID >> 32)
 		encoder.Uvarint(state.lastPendingID)
 		for _, d := range state.deletions {
 			encoder.Uvarint(d.selectedAt)
@@ -93,7 +95,7 @@ func decodeManifest(manifest []byte) (state checkpointState, names fileNames, er
 	decoder := wire.NewDecoder(manifest[:size])
 	version := min(max(manifest[0], 1), manifestVersion)
 	decoder.Version("store manifest", version)
-	state.nextID = decoder.Uint32()
+	state.nextID = SeriesID(decoder.Uint32())
 	state.pendingCutoff, state.retirementCutoff = decoder.Varint(), decoder.Varint()
 	state.retired = &retiredSet{epoch: decoder.Uvarint()}
 	state.epochs.expiredNumber = decoder.Uvarint()
@@ -102,7 +104,7 @@ func decodeManifest(manifest []byte) (state checkpointState, names fileNames, er
 		next.number += decoder.Uvarint()
 		next.watermark += decoder.Varint()
 		next.cutoff += decoder.Varint()
-		next.seriesCount += SeriesID(decoder.Uvarint())
+		next.seriesCount += decoder.Uvarint()
 		state.epochs.barriers = append(state.epochs.barriers, next)
 	}
 	state.epochs.updateLowestCutoff()
@@ -112,6 +114,7 @@ func decodeManifest(manifest []byte) (state checkpointState, names fileNames, er
 		decodeHistory(decoder, &state, names)
 	}
 	if version > 2 {
+		state.nextID |= decoder.Uvarint() << 32
 		state.lastPendingID = decoder.Uvarint()
 	}
 	for _, d := range state.deletions {

@@ -35,6 +35,7 @@ type modelSample struct {
 }
 
 type modelSeries struct {
+	id        SeriesID
 	labels    labels.Labels
 	samples   map[int64]modelSample
 	deleted   []modelSample
@@ -49,7 +50,8 @@ type modelBarrier struct {
 // model is the specification of a Store: it keeps every sample with its log position.
 type model struct {
 	lateness         int64
-	series           []*modelSeries
+	series           []*modelSeries // ascending by ID
+	nextID           SeriesID
 	idByLabels       map[string]SeriesID
 	barriers         []modelBarrier
 	retirementCutoff int64
@@ -60,11 +62,26 @@ type model struct {
 func (m *model) createSeries(set labels.Labels) SeriesID {
 	id, found := m.idByLabels[set.String()]
 	if !found {
-		id = SeriesID(len(m.series))
+		id, m.nextID = m.nextID, m.nextID+1
 		m.idByLabels[set.String()] = id
-		m.series = append(m.series, &modelSeries{labels: set, samples: map[int64]modelSample{}})
+		m.series = append(m.series, &modelSeries{id: id, labels: set, samples: map[int64]modelSample{}})
 	}
 	return id
+}
+
+func (m *model) findSeries(id SeriesID) *modelSeries {
+	if index, found := slices.BinarySearchFunc(m.series, id, func(s *modelSeries, id SeriesID) int { return cmp.Compare(s.id, id) }); found {
+		return m.series[index]
+	}
+	return nil
+}
+
+// getID returns the ID of m.series[index] or, for a greater index, one that is not yet used.
+func (m *model) getID(index int) SeriesID {
+	if index < len(m.series) {
+		return m.series[index].id
+	}
+	return m.nextID + SeriesID(index-len(m.series))
 }
 
 func (m *model) appendSample(id SeriesID, sample testSample, flags Flags) Outcome {
@@ -75,10 +92,11 @@ func (m *model) appendSample(id SeriesID, sample testSample, flags Flags) Outcom
 	if sample.timestamp < last.cutoff {
 		return TooLate
 	}
-	if int(id) >= len(m.series) || m.series[id].isRetired {
+	series := m.findSeries(id)
+	if series == nil || series.isRetired {
 		return Retry
 	}
-	if stored, found := m.series[id].samples[sample.timestamp]; found {
+	if stored, found := series.samples[sample.timestamp]; found {
 		if stored.testSample == sample {
 			return Duplicate
 		}
@@ -87,7 +105,7 @@ func (m *model) appendSample(id SeriesID, sample testSample, flags Flags) Outcom
 	if flags&BypassLateness == 0 && last.epoch.Watermark-sample.timestamp > m.lateness {
 		return TooLate
 	}
-	m.series[id].samples[sample.timestamp] = modelSample{testSample: sample, barrierCount: len(m.barriers)}
+	series.samples[sample.timestamp] = modelSample{testSample: sample, barrierCount: len(m.barriers)}
 	if flags&Imported != 0 && sample.timestamp <= last.epoch.Watermark {
 		m.addChange(sample.timestamp, sample.timestamp)
 	}
@@ -178,11 +196,11 @@ func (m *model) readSamples(epoch topology.Epoch, matchers []*labels.Matcher, mi
 	barrierIndex, minCutoff, _ := m.findBarrier(epoch)
 	minTime, maxTime = max(minTime, minCutoff), min(maxTime, epoch.Watermark)
 	result := map[SeriesID][]testSample{}
-	for index, series := range m.series {
+	for _, series := range m.series {
 		if !series.matches(matchers) {
 			continue
 		}
-		id := SeriesID(index)
+		id := series.id
 		for timestamp, sample := range series.samples {
 			if sample.barrierCount <= barrierIndex && timestamp >= minTime && timestamp <= maxTime {
 				result[id] = append(result[id], sample.testSample)

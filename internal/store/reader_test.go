@@ -47,7 +47,8 @@ func TestIdleReaderReleasesSealedHeads(t *testing.T) {
 // checkMatchSeries compares MatchSeries with the labels of some IDs, whatever their tier.
 func (h *history) checkMatchSeries(reader *Reader, matchers []*labels.Matcher) {
 	var ids, expected runs.List
-	for id := SeriesID(len(h.sent) % 7); id < SeriesID(len(h.model.series))+7; id += 7 {
+	for index := len(h.sent) % 7; index < len(h.model.series)+7; index += 7 {
+		id := h.model.getID(index)
 		ids = ids.AppendID(id)
 		if series := (modelSeries{labels: reader.Labels(id)}); !series.labels.IsEmpty() && series.matches(matchers) {
 			expected = expected.AppendID(id)

@@ -111,7 +111,8 @@ func (s *Store) retireExpiredSeries(next barrier) {
 	w.sealedScanner.reset(w.view.selectSources(math.MaxUint64), next.cutoff, math.MaxInt64, math.MaxUint64)
 	w.sealedScanner.skipValues = true
 	var remaining runs.List
-	ids := deleted.Expand()
+	// The deletion of LowerRetentionCutoff covers every ID ever used.
+	ids := runs.Subtract(deleted, w.view.retired.ids).Expand()
 	err := w.sealedScanner.scanBatches(ids, func(first int, batch *scannedSeries) {
 		batch.split(func(index int) { remaining = remaining.AppendID(ids[first+index]) })
 	})

@@ -75,11 +75,11 @@ func (c *blockCursor) locate(s *scanner, ids []SeriesID) {
 			// Copying the whole struct would wait for the stores that have just written its fields.
 			extent.run.row, extent.run.rowCount, extent.run.timeline = run.row, run.rowCount, run.timeline
 			extent.run.valuesStart, extent.run.valuesEnd = run.valuesStart, run.valuesEnd
-			extent.skipCount, extent.lateList = id-run.id, late.list
+			extent.skipCount, extent.lateList = uint32(id-run.id), late.list
 			length = min(length, run.rowCount-extent.skipCount)
 		} else {
 			extent.run.timeline, extent.lateList = noTimeline, noLateList
-			length = max(min(length, c.gap.End-id), 1)
+			length = max(uint32(min(SeriesID(length), c.gap.End-id)), 1)
 		}
 		extent.start, extent.end = offset, offset+length
 		offset += length

@@ -35,7 +35,7 @@ func (c *headCursor) reset(source *head, keyBase uint64) {
 func (c *headCursor) findCells(s *scanner, ids []SeriesID) {
 	c.cells = c.cells[:0]
 	for offset := 0; offset < len(ids); {
-		cells := c.head.findCells(ids[offset], uint32(s.consecutiveCounts[offset]))
+		cells := c.head.findCells(ids[offset], uint64(s.consecutiveCounts[offset]))
 		cpu.Prefetch(unsafe.Pointer(&cells[0]), unsafe.Pointer(&cells[len(cells)-1]))
 		c.cells, offset = append(c.cells, cells), offset+len(cells)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // CreateSeries returns the ID of the series with the canonical key, creating it if needed.
-// It returns NoSeries if key is malformed, all IDs have been used or the index is damaged.
+// It returns NoSeries if key is malformed, the index is damaged, or Options.HasLegacyIDs leaves no ID.
 func (s *Store) CreateSeries(key []byte) SeriesID {
 	var ids [1]SeriesID
 	s.CreateSeriesBatch([][]byte{key}, ids[:])
@@ -41,7 +41,7 @@ func (s *Store) CreateSeriesForSamples(keys [][]byte, newestTimestamps []int64, 
 		}
 		w.view.resolve(&index.Lookup{Hashes: hashes[:], IDs: ids, Pending: pending[:len(batch)], VerifiesMisses: true})
 		for position, key := range batch {
-			if ids[position] != NoSeries || w.nextID == NoSeries {
+			if ids[position] != NoSeries || w.nextID >= s.getEndID() {
 				continue
 			}
 			if flags&CreatesNoEmptySeries != 0 {

@@ -78,7 +78,7 @@ func (s *Store) estimateDeletedBytes(current *view, b *block) int64 {
 	defer s.guardFaults(current).finish(nil)
 	var deletedSize, totalSize float64
 	b.visitRuns(0, b.rowCount, func(run rowRun) {
-		deletedCount := runs.Intersect(ids, runs.FromRange(run.id, run.id+run.rowCount)).Count()
+		deletedCount := runs.Intersect(ids, runs.FromRange(run.id, run.id+SeriesID(run.rowCount))).Count()
 		deletedSize, totalSize = deletedSize+float64(run.getSize())*float64(deletedCount)/float64(run.rowCount), totalSize+float64(run.getSize())
 	})
 	return int64(float64(b.file.Size()) * deletedSize / max(totalSize, 1))

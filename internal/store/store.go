@@ -61,6 +61,8 @@ type Store struct {
 	lateness     atomic.Int64
 	activeSeries atomic.Int64
 	overloaded   atomic.Bool
+	// hasLegacyIDs is Options.HasLegacyIDs until EnableWideIDs.
+	hasLegacyIDs atomic.Bool
 	corruption   atomic.Pointer[error]
 
 	// lifetime is canceled by Close.
@@ -148,6 +150,7 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 		directory:  directory, options: options, compactionPhase: rand.Uint64(), epochs: state.epochs, settled: state.settled,
 		savedRetired: state.retired, retiredFileName: names.retired, readers: map[*Reader]struct{}{},
 	}
+	s.hasLegacyIDs.Store(options.HasLegacyIDs && state.nextID <= LegacyEndID)
 	initial := new(view)
 	s.resetView(initial, state)
 	err = s.openFiles(initial, names)

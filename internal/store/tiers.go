@@ -69,7 +69,7 @@ func (s *Store) writeSegment(output *newFiles, inputs []index.Input, tier index.
 		return nil
 	}
 	defer s.options.Memory.chargeWriter(seriesCount * index.WriteBytesPerSeries).release()
-	writer, err := s.createFile("index", index.Format)
+	writer, err := s.createFile("index", s.selectFormat(index.Format, index.FormatV2))
 	if err != nil {
 		return err
 	}

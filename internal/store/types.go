@@ -11,8 +11,9 @@ import (
 
 // SeriesID identifies a series in one partition. IDs are assigned sequentially
 // from 0, are equal on all replicas, survive restarts and are never reused: a
-// label set keeps its ID until retention has removed all of its samples.
-type SeriesID = uint32
+// label set keeps its ID until retention has removed all of its samples. The formats hold
+// IDs below 2^63, which a million new series a second reach after 292,000 years.
+type SeriesID = uint64
 
 // NoSeries is the SeriesID of a label set that the Store does not hold.
 const NoSeries = ^SeriesID(0)
@@ -78,6 +79,8 @@ type Options struct {
 	// MinHeadBytes is the size below which the head never asks for a checkpoint
 	// because of its size. The default is 512 KiB.
 	MinHeadBytes int
+	// HasLegacyIDs limits the IDs and the files to those of release 7a90b46, until EnableWideIDs.
+	HasLegacyIDs bool
 	// Memory is shared by the stores of a node. The default has no limit.
 	Memory *Memory
 	// OnCorruption, if set, is called once, on any goroutine, when the open Store

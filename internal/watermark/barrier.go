@@ -23,7 +23,7 @@ type BehindProducer struct {
 	CompleteThrough int64
 	// FirstSeen is the timestamp of its first sample since it was last untracked, or 0 if unknown.
 	FirstSeen int64
-	Series    uint32 // any one of its series
+	Series    uint64 // any one of its series
 	// IsSilent is set once the producer is overdue by 90 s of serving time. One that may have been a
 	// one-off push is silent from the start, so that it holds no step, and is listed only for those 90 s.
 	IsSilent bool

@@ -70,7 +70,7 @@ func (t *Tracker) Decode(decoder *wire.Decoder) {
 	t.decodeProducers(decoder, func(decoder *wire.Decoder) producer { return decodeProducer(decoder, version) })
 	for range decoder.Count() {
 		t.silent.add(decoder.Uint64(), silentProducer{
-			series: uint32(decoder.Varint()), interval: int32(decoder.Varint()),
+			series: uint64(decoder.Varint()), interval: int32(decoder.Varint()),
 			newest: decoder.Varint(), lastHeard: decoder.Varint(), isRefused: decoder.Bool(),
 		})
 	}
@@ -140,7 +140,7 @@ func (p *producer) encode(encoder *wire.Encoder) {
 
 func decodeProducer(decoder *wire.Decoder, version byte) producer {
 	p := producer{
-		id: decoder.Uint64(), series: uint32(decoder.Varint()), interval: int32(decoder.Varint()), lastGap: int32(decoder.Varint()),
+		id: decoder.Uint64(), series: uint64(decoder.Varint()), interval: int32(decoder.Varint()), lastGap: int32(decoder.Varint()),
 		expectedSamples: uint32(decoder.Varint()), arrivalCount: uint8(decoder.Varint()),
 		isInterrupted: decoder.Bool(), isRefused: decoder.Bool(),
 		lastHeard: decoder.Varint(), heardAt: decoder.Varint(), backlogEnd: decoder.Varint(), retryTimeout: int32(decoder.Varint()),
@@ -159,7 +159,7 @@ func decodeProducer(decoder *wire.Decoder, version byte) producer {
 }
 
 func decodeProducerVersion1(decoder *wire.Decoder) producer {
-	p := newProducer(Write{Producer: decoder.Uint64(), Series: uint32(decoder.Uvarint()), Timestamp: decoder.Varint()}, neverHeard, 0)
+	p := newProducer(Write{Producer: decoder.Uint64(), Series: decoder.Uvarint(), Timestamp: decoder.Varint()}, neverHeard, 0)
 	p.interval, p.lastGap = int32(min(decoder.Uvarint(), maxInterval)), int32(min(decoder.Uvarint(), maxInterval))
 	p.newest.samples, p.newest.staleMarkers, p.expectedSamples = uint32(decoder.Uvarint()), uint32(decoder.Uvarint()), uint32(decoder.Uvarint())
 	p.arrivalCount, p.lastHeard, p.firstSeen = periodicArrivalCount, p.newest.timestamp, 0

@@ -50,7 +50,7 @@ func (f *fleet) addQueueSender(added queueSender) *queueSender {
 
 func (f *fleet) sendQueue(s *queueSender) {
 	for ; s.next+s.delay <= f.clock; s.next += s.interval {
-		for series := range uint32(seriesPerScrape) {
+		for series := range uint64(seriesPerScrape) {
 			write := Write{Producer: s.id, Series: series, Timestamp: s.next, Samples: 1}
 			if s.order == oldestFirst || s.next+s.delay < f.clock-roundTime || !f.attemptWrite(s, write) {
 				s.queue = append(s.queue, write)

@@ -170,7 +170,7 @@ func (f *fleet) send(s *sender) {
 		}
 		for range 2 {
 			arrival := sentAt + f.random.Int64N(s.maxDelay+1)
-			f.inFlight = append(f.inFlight, delayedWrite{arrival, Write{Producer: s.id, Series: uint32(s.id), Timestamp: s.next, Samples: cmp.Or(s.size, scrapeSize) / 2}})
+			f.inFlight = append(f.inFlight, delayedWrite{arrival, Write{Producer: s.id, Series: s.id, Timestamp: s.next, Samples: cmp.Or(s.size, scrapeSize) / 2}})
 		}
 	}
 }

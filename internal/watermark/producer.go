@@ -21,7 +21,7 @@ const (
 // event times is a function of the log.
 type producer struct {
 	id     uint64
-	series uint32
+	series uint64
 
 	newest scrape
 	// settled is the last scrape up to which nothing more is expected, and unsettled holds the scrapes

@@ -16,7 +16,7 @@ const (
 // silentProducer is what remains of a producer that left the lagging window without signing off.
 type silentProducer struct {
 	newest, lastHeard int64
-	series            uint32
+	series            uint64
 	interval          int32
 	isRefused         bool
 }

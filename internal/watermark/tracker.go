@@ -10,7 +10,7 @@ import (
 // as too late. Duplicates and recorded points are not reported.
 type Write struct {
 	Producer     uint64 // hash of (job, instance)
-	Series       uint32 // ID of any one of the series written, from which the labels can be read
+	Series       uint64 // ID of any one of the series written, from which the labels can be read
 	IsRefused    bool
 	Timestamp    int64
 	Samples      uint32 // stale markers included
@@ -19,7 +19,7 @@ type Write struct {
 
 // LaggingProducer is a producer whose next sample was expected at or before the watermark.
 type LaggingProducer struct {
-	Series uint32 `json:"-"`
+	Series uint64 `json:"-"`
 	// Job and Instance are filled in by the partition, from the labels of Series.
 	Job      string `json:"job"`
 	Instance string `json:"instance"`

@@ -276,3 +276,22 @@ func borrowBytes(values []float64) []byte {
 // BorrowString returns data as a string without copying. The string is valid
 // only while data is unchanged.
 func BorrowString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
+// WideUint32 extends a field of Uint32 that never held escape. It appends a value of
+// over 32 bits, and escape itself, as escape and a Uvarint.
+func (e *Encoder) WideUint32(value uint64, escape uint32) {
+	if value>>32 == 0 && uint32(value) != escape {
+		e.Uint32(uint32(value))
+		return
+	}
+	e.Uint32(escape)
+	e.Uvarint(value)
+}
+
+// WideUint32 reads what Encoder.WideUint32 wrote.
+func (d *Decoder) WideUint32(escape uint32) uint64 {
+	if value := d.Uint32(); value != escape {
+		return uint64(value)
+	}
+	return d.Uvarint()
+}

@@ -87,7 +87,7 @@ func (t *Tracker) AddPartition(reports []Report, reader *store.Reader, request *
 }
 
 func (s *sourceState) measureBytes() int64 {
-	const selectionBytes, runBytes, listBytes = 512, 8, 16
+	const selectionBytes, runBytes, listBytes = 512, 16, 16
 	bytes := cap(s.schedules)*int(unsafe.Sizeof(schedule{})) + cap(s.members)*(int(unsafe.Sizeof(member{}))+listBytes)
 	for _, selection := range s.selections {
 		bytes += selectionBytes + 2*runBytes*len(selection.Runs)

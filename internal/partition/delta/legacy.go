@@ -42,7 +42,7 @@ func (t *Table) TrimLegacy(id store.SeriesID) {
 	}
 }
 
-// EncodeLegacy appends: count (id:4 count (timestamp:varint tag:8)*)*, by ID.
+// EncodeLegacy appends: count (seriesID count (timestamp:varint tag:8)*)*, by ID.
 func (t *Table) EncodeLegacy(encoder *wire.Encoder) {
 	t.encodeRecords(encoder, func(record, _ Record) {
 		encoder.Varint(record.Timestamp)

@@ -127,7 +127,7 @@ func (t *Table) ExpireRecords(oldestTime int64) {
 	}
 }
 
-// Encode appends: count (id:4 count (gap:varint identity:4 duration:varint sender shift:byte)*)*, by ID.
+// Encode appends: count (seriesID count (gap:varint identity:4 duration:varint sender shift:byte)*)*, by ID.
 func (t *Table) Encode(encoder *wire.Encoder) {
 	t.encodeRecords(encoder, func(record, previous Record) {
 		encoder.Varint(record.Timestamp - previous.Timestamp)
@@ -149,7 +149,7 @@ func (t *Table) encodeRecords(encoder *wire.Encoder, encodeRecord func(record, p
 	encoder.Count(len(t.records))
 	for _, id := range slices.Sorted(maps.Keys(t.records)) {
 		records, previous := t.records[id], Record{}
-		encoder.Uint32(id)
+		store.EncodeID(encoder, id)
 		encoder.Count(len(records))
 		for _, record := range records {
 			encodeRecord(record, previous)
@@ -160,7 +160,7 @@ func (t *Table) encodeRecords(encoder *wire.Encoder, encodeRecord func(record, p
 
 func (t *Table) decodeRecords(decoder *wire.Decoder, decodeRecord func(previous Record) Record) {
 	for range decoder.Count() {
-		id, records, previous := decoder.Uint32(), make([]Record, decoder.Count()), Record{}
+		id, records, previous := store.DecodeID(decoder), make([]Record, decoder.Count()), Record{}
 		for index := range records {
 			records[index] = decodeRecord(previous)
 			previous = records[index]

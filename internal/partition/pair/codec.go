@@ -16,7 +16,7 @@ import (
 //	          isConfirmed:byte isHandedOver:byte isEnded:byte isForwarded:byte hasShortDeltas:byte hasIntervals:byte hasRepeat:byte hasOverlap:byte generation:byte]
 //	sender  = id:4 gap lastTime markerTime repeatCount:byte lag:byte
 func (t *Tracker) Encode(encoder *wire.Encoder) {
-	seriespage.Encode(encoder, t.pages, func(page *electionPage) {
+	seriespage.Encode(encoder, &t.pages, func(page *electionPage) {
 		encoder.Varint(page.oldestTime)
 		encoder.Varint(page.newestEvictedTime)
 		page.evicted.encode(encoder)
@@ -69,7 +69,7 @@ func (e *election) encode(encoder *wire.Encoder) {
 // Decode reads what Encode wrote.
 func (t *Tracker) Decode(decoder *wire.Decoder) {
 	t.isStarted = true
-	t.pages = seriespage.Decode(decoder, electionPageLength, func(page *electionPage) {
+	seriespage.Decode(decoder, &t.pages, electionPageLength, func(page *electionPage) {
 		oldestTime := decoder.Varint()
 		page.newestEvictedTime = decoder.Varint()
 		page.evicted.decode(decoder)
@@ -82,7 +82,7 @@ func (t *Tracker) Decode(decoder *wire.Decoder) {
 			}
 			for end := position + length; position < end; position++ {
 				if series.senders[0].id != 0 {
-					*page.getOrCreateElection(uint32(position), oldestTime) = series
+					*page.getOrCreateElection(position, oldestTime) = series
 					t.electionCount++
 				}
 			}
@@ -118,7 +118,7 @@ func decodeElection(decoder *wire.Decoder) (e election) {
 //	state = newestArchivedTime (pageIndex+1 senders)* 0 count (markerTime length seriesIDs)*
 func (t *Tracker) EncodeVersion3(encoder *wire.Encoder) {
 	encoder.Varint(t.newestArchivedTime)
-	seriespage.Encode(encoder, t.archived, func(page *pageSenders) { page.encode(encoder) })
+	seriespage.Encode(encoder, &t.archived, func(page *pageSenders) { page.encode(encoder) })
 	encoder.Count(len(t.refutedMarkers))
 	for _, timestamp := range slices.Sorted(maps.Keys(t.refutedMarkers)) {
 		encoder.Varint(timestamp)
@@ -129,7 +129,7 @@ func (t *Tracker) EncodeVersion3(encoder *wire.Encoder) {
 // DecodeVersion3 reads what EncodeVersion3 wrote.
 func (t *Tracker) DecodeVersion3(decoder *wire.Decoder) {
 	t.newestArchivedTime = decoder.Varint()
-	t.archived = seriespage.Decode(decoder, electionPageLength, func(page *pageSenders) { page.decode(decoder) })
+	seriespage.Decode(decoder, &t.archived, electionPageLength, func(page *pageSenders) { page.decode(decoder) })
 	t.refutedMarkers = map[int64][]runs.Run{}
 	for range decoder.Count() {
 		timestamp := decoder.Varint()

@@ -151,7 +151,7 @@ type legacyPage struct {
 // ElectLegacy is Elect for a Tracker that is not started. The caller passes all samples of a write before it saves
 // one. With doublesInterval, each takeover doubles the interval of the series.
 func (t *Tracker) ElectLegacy(sample *Sample, doublesInterval bool) Verdict {
-	page := seriespage.GetOrCreate(&t.legacyPages, sample.Series/electionPageLength)
+	page := t.legacyPages.GetOrCreate(sample.Series / electionPageLength)
 	series := &page.series[sample.Series%electionPageLength]
 	if series.interval == 0 {
 		t.electFirstSender(series, sample.Producer, sample.Sender, sample.Timestamp)
@@ -173,7 +173,7 @@ func (t *Tracker) ElectLegacy(sample *Sample, doublesInterval bool) Verdict {
 
 // ResolveContest decides on a Contested sample. Every earlier sample of the log must be in the store.
 func (t *Tracker) ResolveContest(sample *Sample, doublesInterval bool) Verdict {
-	page := t.legacyPages[sample.Series/electionPageLength]
+	page := t.legacyPages.Find(sample.Series / electionPageLength)
 	series := &page.series[sample.Series%electionPageLength]
 	if spacing := series.getMinSpacing(); t.Store.HasSample(sample.Series, sample.Timestamp-spacing, sample.Timestamp+spacing) {
 		return Deduplicated
@@ -185,10 +185,10 @@ func (t *Tracker) ResolveContest(sample *Sample, doublesInterval bool) Verdict {
 
 // Start precedes the first call of Elect. It continues the elections of ElectLegacy.
 func (t *Tracker) Start() {
-	for pageIndex, page := range t.legacyPages {
-		for position := 0; page != nil && position < electionPageLength; position++ {
+	for pageIndex, page := range t.legacyPages.All {
+		for position := 0; position < electionPageLength; position++ {
 			if previous := &page.series[position]; previous.sender != 0 {
-				series := t.getPage(uint32(pageIndex)).getOrCreateElection(uint32(position), previous.newest)
+				series := t.pages.GetOrCreate(pageIndex).getOrCreateElection(uint64(position), previous.newest)
 				series.senders[series.findSender(previous.sender)].lastTime = previous.newest
 				series.newest, series.foreignNewest = previous.newest, min(max(previous.mixedEnd, noTime), previous.newest)
 				series.interval, series.isHandedOver = previous.minInterval, previous.isHandedOver
@@ -196,7 +196,8 @@ func (t *Tracker) Start() {
 			}
 		}
 	}
-	t.isStarted, t.markers.overdueTime, t.legacyPages = true, t.watermark, nil
+	t.isStarted, t.markers.overdueTime = true, t.watermark
+	t.legacyPages.Clear()
 }
 
 // IsStarted reports whether Start has been called.
@@ -216,11 +217,7 @@ func (t *Tracker) electFirstSender(series *legacyElection, producer store.Produc
 
 // expireLegacyElections forgets the series with no sample from oldestTime on.
 func (t *Tracker) expireLegacyElections(oldestTime int64) {
-	for index, page := range t.legacyPages {
-		if page != nil && page.newest < oldestTime {
-			t.legacyPages[index] = nil
-		}
-	}
+	t.legacyPages.DeleteFunc(func(_ uint64, page *legacyPage) bool { return page.newest < oldestTime })
 }
 
 // EncodeBase appends the preferred senders and the legacy elections, which every manifest has.
@@ -237,7 +234,7 @@ func (t *Tracker) EncodeBase(encoder *wire.Encoder) {
 		encoder.Varint(t.preferred[producer].timestamp)
 		encoder.Uint32(t.preferred[producer].sender)
 	}
-	seriespage.Encode(encoder, t.legacyPages, func(page *legacyPage) { page.encode(encoder) })
+	seriespage.Encode(encoder, &t.legacyPages, func(page *legacyPage) { page.encode(encoder) })
 }
 
 func (p *legacyPage) encode(encoder *wire.Encoder) {
@@ -263,7 +260,7 @@ func (t *Tracker) DecodeBase(decoder *wire.Decoder, version byte) {
 		producer := decoder.Uint64()
 		t.preferred[producer] = preferredSender{timestamp: decoder.Varint(), sender: decoder.Uint32()}
 	}
-	t.legacyPages = seriespage.Decode(decoder, electionPageLength, func(page *legacyPage) { page.decode(decoder, version) })
+	seriespage.Decode(decoder, &t.legacyPages, electionPageLength, func(page *legacyPage) { page.decode(decoder, version) })
 }
 
 func (p *legacyPage) decode(decoder *wire.Decoder, version byte) {

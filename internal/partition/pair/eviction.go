@@ -41,11 +41,8 @@ func (t *Tracker) EvictIdleElections() {
 		return
 	}
 	t.electionCount = 0
-	for _, page := range t.pages {
-		if page == nil {
-			continue
-		}
-		page.removeElections(func(position uint32, series *election) bool {
+	for _, page := range t.pages.All {
+		page.removeElections(func(position uint64, series *election) bool {
 			isIdle := series.isIdle(t.watermark, t.generation)
 			if isIdle {
 				page.markEvicted(position, series)
@@ -65,7 +62,7 @@ func (e *election) getSavedSender() SenderID {
 	return e.senders[0].id
 }
 
-func (p *electionPage) markEvicted(position uint32, series *election) {
+func (p *electionPage) markEvicted(position uint64, series *election) {
 	if newestTime := max(series.getNewestTime(), series.getScrapeDeadline()); len(p.evicted) == 0 || newestTime > p.newestEvictedTime {
 		p.newestEvictedTime = newestTime
 	}

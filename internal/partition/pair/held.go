@@ -51,7 +51,7 @@ func (t *Tracker) holdValue(series *election, sample *Sample) {
 		series.held.valueBits, t.heldHistograms[sample.Series] = value.StaleNaN, sample.Histogram
 		t.heldBytes += sample.Histogram.Size()
 	}
-	t.pages[sample.Series/electionPageLength].mayHavePending = true
+	t.pages.Find(sample.Series / electionPageLength).mayHavePending = true
 }
 
 func (t *Tracker) dropHeldValue(id store.SeriesID, series *election) {
@@ -105,13 +105,13 @@ func (t *Tracker) GetHeldBytes() int { return t.heldBytes }
 
 // ListHeldValues returns them for a checkpoint, by series.
 func (t *Tracker) ListHeldValues() (samples []Sample) {
-	for pageIndex, page := range t.pages {
-		if page == nil || !page.mayHavePending {
+	for pageIndex, page := range t.pages.All {
+		if !page.mayHavePending {
 			continue
 		}
 		for position, series := range page.iterateElections() {
 			if series.held.timestamp != 0 {
-				samples = append(samples, t.getHeldSample(store.SeriesID(pageIndex*electionPageLength)+position, series))
+				samples = append(samples, t.getHeldSample(pageIndex*electionPageLength+position, series))
 			}
 		}
 	}

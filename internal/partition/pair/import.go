@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"panedb/internal/partition/seriespage"
 	"panedb/internal/store"
 )
 
@@ -98,7 +97,7 @@ func (t *Tracker) ObserveArchivedValue(id store.SeriesID, sender SenderID, times
 			t.dropHeldValue(id, series)
 		}
 	case timestamp >= t.getOldestTime()-maxScrapeInterval:
-		seriespage.GetOrCreate(&t.archived, id/electionPageLength).addSender(id%electionPageLength, sender)
+		t.archived.GetOrCreate(id/electionPageLength).addSender(id%electionPageLength, sender)
 		t.newestArchivedTime = max(t.newestArchivedTime, timestamp)
 	}
 }

@@ -111,13 +111,13 @@ func (t *Tracker) resolveDeferredMarkers(oldestTime int64) {
 	}
 }
 
-// encode appends: overdueTime firstClock count (id:4 timestamp pauseEnd)*.
+// encode appends: overdueTime firstClock count (seriesID timestamp pauseEnd)*.
 func (q *markerQueue) encode(encoder *wire.Encoder) {
 	encoder.Varint(q.overdueTime)
 	encoder.Varint(q.firstClock)
 	encoder.Count(len(q.deferred))
 	for _, marker := range q.deferred {
-		encoder.Uint32(marker.id)
+		store.EncodeID(encoder, marker.id)
 		encoder.Varint(marker.timestamp)
 		encoder.Varint(marker.pauseEnd)
 	}
@@ -126,6 +126,6 @@ func (q *markerQueue) encode(encoder *wire.Encoder) {
 func (q *markerQueue) decode(decoder *wire.Decoder) {
 	q.overdueTime, q.firstClock = decoder.Varint(), decoder.Varint()
 	for range decoder.Count() {
-		q.deferred = append(q.deferred, deferredMarker{decoder.Uint32(), decoder.Varint(), decoder.Varint()})
+		q.deferred = append(q.deferred, deferredMarker{store.DecodeID(decoder), decoder.Varint(), decoder.Varint()})
 	}
 }

@@ -26,12 +26,12 @@ type electionPage struct {
 // positionBits is a set of positions in a page.
 type positionBits [electionPageLength / 64]uint64
 
-func (b *positionBits) has(position uint32) bool { return b[position/64]&(1<<(position%64)) != 0 }
-func (b *positionBits) set(position uint32)      { b[position/64] |= 1 << (position % 64) }
-func (b *positionBits) clear(position uint32)    { b[position/64] &^= 1 << (position % 64) }
+func (b *positionBits) has(position uint64) bool { return b[position/64]&(1<<(position%64)) != 0 }
+func (b *positionBits) set(position uint64)      { b[position/64] |= 1 << (position % 64) }
+func (b *positionBits) clear(position uint64)    { b[position/64] &^= 1 << (position % 64) }
 
 // findIndex returns the index in series that the election at position has, or would have.
-func (p *electionPage) findIndex(position uint32) (index int, isUsed bool) {
+func (p *electionPage) findIndex(position uint64) (index int, isUsed bool) {
 	for _, word := range p.usedBits[:position/64] {
 		index += bits.OnesCount64(word)
 	}
@@ -40,7 +40,7 @@ func (p *electionPage) findIndex(position uint32) (index int, isUsed bool) {
 }
 
 // findElection returns the election at position, or nil.
-func (p *electionPage) findElection(position uint32) *election {
+func (p *electionPage) findElection(position uint64) *election {
 	if index, isUsed := p.findIndex(position); isUsed {
 		return &p.series[index]
 	}
@@ -49,7 +49,7 @@ func (p *electionPage) findElection(position uint32) *election {
 
 // getOrCreateElection returns a pointer that is valid until the page gains or loses an election.
 // A new election must get a sample that is not older than timestamp.
-func (p *electionPage) getOrCreateElection(position uint32, timestamp int64) *election {
+func (p *electionPage) getOrCreateElection(position uint64, timestamp int64) *election {
 	index, isUsed := p.findIndex(position)
 	if !isUsed {
 		if len(p.series) == 0 || timestamp < p.oldestTime {
@@ -66,12 +66,12 @@ func (p *electionPage) getOrCreateElection(position uint32, timestamp int64) *el
 }
 
 // iterateElections yields each election with its position.
-func (p *electionPage) iterateElections() iter.Seq2[uint32, *election] {
-	return func(yield func(uint32, *election) bool) {
+func (p *electionPage) iterateElections() iter.Seq2[uint64, *election] {
+	return func(yield func(uint64, *election) bool) {
 		index := 0
 		for wordIndex, word := range p.usedBits {
 			for ; word != 0; word &= word - 1 {
-				if !yield(uint32(64*wordIndex+bits.TrailingZeros64(word)), &p.series[index]) {
+				if !yield(uint64(64*wordIndex+bits.TrailingZeros64(word)), &p.series[index]) {
 					return
 				}
 				index++
@@ -86,13 +86,13 @@ func (p *electionPage) expireElections(watermark, lateness int64) {
 		p.evicted = nil
 	}
 	if p.oldestTime < watermark-lateness {
-		p.removeElections(func(_ uint32, series *election) bool {
+		p.removeElections(func(_ uint64, series *election) bool {
 			return series.getNewestTime() < watermark-lateness && series.held.timestamp == 0 && !series.awaitsScrape(watermark)
 		})
 	}
 }
 
-func (p *electionPage) removeElections(isRemoved func(position uint32, series *election) bool) {
+func (p *electionPage) removeElections(isRemoved func(position uint64, series *election) bool) {
 	p.oldestTime = math.MaxInt64
 	keptBits, keptCount := p.usedBits, 0
 	for position, series := range p.iterateElections() {

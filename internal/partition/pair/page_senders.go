@@ -22,7 +22,7 @@ func mergeSenders(first, second SenderID) SenderID {
 	return max(first, second)
 }
 
-func (p *pageSenders) getSender(position uint32) SenderID {
+func (p *pageSenders) getSender(position uint64) SenderID {
 	for index := 0; p != nil && index < len(*p); index++ {
 		if group := &(*p)[index]; group.bits.has(position) {
 			return group.sender
@@ -32,7 +32,7 @@ func (p *pageSenders) getSender(position uint32) SenderID {
 }
 
 // takeSender is getSender, and then removes it.
-func (p *pageSenders) takeSender(position uint32) SenderID {
+func (p *pageSenders) takeSender(position uint64) SenderID {
 	sender := p.getSender(position)
 	for index := 0; sender != 0 && index < len(*p); index++ {
 		(*p)[index].bits.clear(position)
@@ -41,7 +41,7 @@ func (p *pageSenders) takeSender(position uint32) SenderID {
 }
 
 // addSender merges sender with the one at position.
-func (p *pageSenders) addSender(position uint32, sender SenderID) {
+func (p *pageSenders) addSender(position uint64, sender SenderID) {
 	sender = mergeSenders(p.takeSender(position), sender)
 	index := slices.IndexFunc(*p, func(group senderPositions) bool { return group.sender == sender })
 	if index < 0 {

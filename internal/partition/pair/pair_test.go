@@ -108,7 +108,7 @@ func TestLiveSeriesRetainNoOtherElections(t *testing.T) {
 	sendSamples(1, 0)
 	advanceWatermark(tracker, 15_000)
 	require.Equal(t, seriesCount, countElections())
-	require.Equal(t, electionPageLength, cap(tracker.pages[1].series))
+	require.Equal(t, electionPageLength, cap(tracker.pages.Find(1).series))
 	for offset := int64(60_000); offset <= topology.MaxLateness+120_000; offset += 60_000 {
 		sendSamples(liveStep, offset)
 		advanceWatermark(tracker, offset)
@@ -125,7 +125,7 @@ func TestExpiryLeavesNoState(t *testing.T) {
 	tracker := newTestTracker(t)
 	tracker.ElectLegacy(&Sample{Sender: 1, Timestamp: startTime}, false)
 	advanceWatermark(tracker, 660_000)
-	require.Equal(t, []*legacyPage{nil}, tracker.legacyPages)
+	require.Zero(t, tracker.legacyPages.CountPages())
 	require.Empty(t, tracker.preferred)
 
 	tracker.Start()
@@ -135,7 +135,7 @@ func TestExpiryLeavesNoState(t *testing.T) {
 	tracker.EvictIdleElections()
 	require.Equal(t, minEvictionThreshold/2, tracker.CountElections())
 	advanceWatermark(tracker, 2*unknownIntervalTimeout)
-	require.Equal(t, make([]*electionPage, len(tracker.pages)), tracker.pages)
+	require.Zero(t, tracker.pages.CountPages())
 	require.Empty(t, tracker.preferred)
 }
 
@@ -156,7 +156,7 @@ func TestLegacyElectionLearnsALongerInterval(t *testing.T) {
 			require.Equal(t, 1, savedCount, "scrape %d", scrape)
 		}
 	}
-	require.EqualValues(t, 60_000, tracker.legacyPages[0].series[0].minInterval)
+	require.EqualValues(t, 60_000, tracker.legacyPages.Find(0).series[0].minInterval)
 }
 
 func TestConsecutiveLegacyTakeoversDeduplicateOneFurtherSample(t *testing.T) {
@@ -167,7 +167,7 @@ func TestConsecutiveLegacyTakeoversDeduplicateOneFurtherSample(t *testing.T) {
 		}
 		deduplicatedCount := 0
 		for timestamp := int64(410_000); timestamp < 600_000; timestamp += 10_000 {
-			if tracker.legacyPages[0].series[0].classifySample(2, timestamp) == Deduplicated {
+			if tracker.legacyPages.Find(0).series[0].classifySample(2, timestamp) == Deduplicated {
 				deduplicatedCount++
 			}
 		}

@@ -8,9 +8,9 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"panedb/internal/partition/delta"
-	"panedb/internal/partition/seriespage"
 	"panedb/internal/store"
 	"panedb/internal/store/runs"
+	"panedb/internal/store/sparse"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
@@ -73,8 +73,8 @@ type Tracker struct {
 	// preferred makes series that start together, such as a histogram's buckets,
 	// elect one sender even if the parts of two senders' scrapes interleave.
 	preferred   map[store.ProducerID]preferredSender
-	legacyPages []*legacyPage
-	pages       []*electionPage // by SeriesID / electionPageLength; nil if unused
+	legacyPages sparse.Table[legacyPage]
+	pages       sparse.Table[electionPage] // by SeriesID / electionPageLength
 	// Idle elections are evicted once electionCount exceeds evictionThreshold.
 	electionCount, evictionThreshold int
 	// generation counts the minutes of the cluster clock that have had a barrier, modulo 256.
@@ -86,7 +86,7 @@ type Tracker struct {
 	maxDeletedTime int64
 
 	// archived has the senders of the imported and restored series that have no election, until newestArchivedTime is old.
-	archived           []*pageSenders
+	archived           sparse.Table[pageSenders]
 	newestArchivedTime int64
 	heldHistograms     map[store.SeriesID]*histogram.FloatHistogram
 	heldBytes          int
@@ -98,8 +98,8 @@ type Tracker struct {
 
 // ObserveDeletion follows a deletion of samples up to maxTime.
 func (t *Tracker) ObserveDeletion(maxTime int64) {
-	for _, page := range t.pages {
-		for index := 0; page != nil && index < len(page.series); index++ {
+	for _, page := range t.pages.All {
+		for index := 0; index < len(page.series); index++ {
 			if newest := page.series[index].newest; newest <= maxTime {
 				t.maxDeletedTime = max(t.maxDeletedTime, newest)
 			}
@@ -107,11 +107,9 @@ func (t *Tracker) ObserveDeletion(maxTime int64) {
 	}
 }
 
-func (t *Tracker) getPage(index uint32) *electionPage { return seriespage.GetOrCreate(&t.pages, index) }
-
 // findSeries returns the election of a series, or nil.
 func (t *Tracker) findSeries(id store.SeriesID) *election {
-	if page := seriespage.Find(t.pages, id/electionPageLength); page != nil {
+	if page := t.pages.Find(id / electionPageLength); page != nil {
 		return page.findElection(id % electionPageLength)
 	}
 	return nil
@@ -127,7 +125,7 @@ func (t *Tracker) HasEnded(id store.SeriesID) bool {
 func (t *Tracker) findLiveSender(id store.SeriesID) SenderID {
 	if series := t.findSeries(id); series != nil {
 		return series.getSavedSender()
-	} else if page := seriespage.Find(t.pages, id/electionPageLength); page != nil {
+	} else if page := t.pages.Find(id / electionPageLength); page != nil {
 		return page.evicted.getSender(id % electionPageLength)
 	}
 	return 0
@@ -135,7 +133,7 @@ func (t *Tracker) findLiveSender(id store.SeriesID) SenderID {
 
 // FindSender returns the sender of the recent samples of a series, SeveralSenders, or 0 if they have none.
 func (t *Tracker) FindSender(id store.SeriesID) SenderID {
-	return mergeSenders(t.findLiveSender(id), seriespage.Find(t.archived, id/electionPageLength).getSender(id%electionPageLength))
+	return mergeSenders(t.findLiveSender(id), t.archived.Find(id/electionPageLength).getSender(id%electionPageLength))
 }
 
 // CountElections returns the number of elections that are not evicted.
@@ -192,18 +190,18 @@ func (t *Tracker) Elect(sample *Sample, flush func()) Verdict {
 		}
 	}
 	if _, isPending := series.findPendingMarker(); isPending {
-		t.pages[id/electionPageLength].mayHavePending = true
+		t.pages.Find(id / electionPageLength).mayHavePending = true
 	}
 	return verdict
 }
 
 func (t *Tracker) createElection(first *Sample) *election {
 	pageIndex, position := first.Series/electionPageLength, first.Series%electionPageLength
-	page := t.getPage(pageIndex)
+	page := t.pages.GetOrCreate(pageIndex)
 	series := page.getOrCreateElection(position, first.Timestamp)
 	t.electionCount++
 	t.suggestSender(first.Producer, first.Sender, first.Timestamp)
-	if savedSender := mergeSenders(page.evicted.takeSender(position), seriespage.Find(t.archived, pageIndex).takeSender(position)); savedSender != 0 {
+	if savedSender := mergeSenders(page.evicted.takeSender(position), t.archived.Find(pageIndex).takeSender(position)); savedSender != 0 {
 		t.restoreElection(first.Series, series, savedSender, first.Sender)
 	}
 	return series
@@ -279,7 +277,7 @@ func (t *Tracker) PrepareBarrier(request watermark.Request) {
 	previousOverdueTime := t.markers.overdueTime
 	t.retractMarkers()
 	if t.newestArchivedTime < t.getOldestTime()-maxScrapeInterval {
-		t.archived = nil
+		t.archived.Clear()
 	}
 	t.advanceGeneration(request.Clock)
 	t.markers.observeBarrier(request)
@@ -288,19 +286,14 @@ func (t *Tracker) PrepareBarrier(request watermark.Request) {
 		return
 	}
 	t.electionCount = 0
-	for pageIndex, page := range t.pages {
-		if page == nil {
-			continue
-		}
+	t.pages.DeleteFunc(func(pageIndex uint64, page *electionPage) bool {
 		if page.mayHavePending {
 			t.resolvePending(pageIndex, request.Watermark, request.Lateness)
 		}
 		page.expireElections(request.Watermark, request.Lateness)
 		t.electionCount += len(page.series)
-		if len(page.series)+len(page.evicted) == 0 {
-			t.pages[pageIndex] = nil
-		}
-	}
+		return len(page.series)+len(page.evicted) == 0
+	})
 	t.evictionThreshold = min(t.evictionThreshold, computeEvictionThreshold(t.electionCount))
 }
 
@@ -327,11 +320,11 @@ func (t *Tracker) getOldestTime() int64 {
 }
 
 // resolvePending decides the held values and the pending markers of a page that are due, or about to be too late.
-func (t *Tracker) resolvePending(pageIndex int, watermark, lateness int64) {
-	page := t.pages[pageIndex]
+func (t *Tracker) resolvePending(pageIndex uint64, watermark, lateness int64) {
+	page := t.pages.Find(pageIndex)
 	page.mayHavePending = false
 	for position, series := range page.iterateElections() {
-		id, now := store.SeriesID(pageIndex*electionPageLength)+position, t.markers.overdueTime
+		id, now := pageIndex*electionPageLength+position, t.markers.overdueTime
 		markerTime, hasMarker := series.findPendingMarker()
 		if heldTime := series.held.timestamp; (hasMarker && markerTime < watermark-lateness) || (heldTime != 0 && heldTime < watermark-lateness) {
 			now, series.lags = watermark, [maxSenders]uint8{}

@@ -82,12 +82,12 @@ func (t *writerTable) observeSender(id store.SeriesID, sender SenderID, isImport
 
 func (t *writerTable) removeOldestRuns() { *t = (*t)[max(len(*t)-maxWriterRuns, 0):] }
 
-// encode appends: count (start:4 end:4 sender:4 isImported:byte)*.
+// encode appends: count (start end sender:4 isImported:byte)*.
 func (t *writerTable) encode(encoder *wire.Encoder) {
 	encoder.Count(len(*t))
 	for _, run := range *t {
-		encoder.Uint32(run.start)
-		encoder.Uint32(run.end)
+		store.EncodeID(encoder, run.start)
+		encoder.WideUint32(run.end, 0)
 		encoder.Uint32(run.sender)
 		encoder.Bool(run.isImported)
 	}
@@ -95,6 +95,6 @@ func (t *writerTable) encode(encoder *wire.Encoder) {
 
 func (t *writerTable) decode(decoder *wire.Decoder) {
 	for range decoder.Count() {
-		*t = append(*t, writerRun{decoder.Uint32(), decoder.Uint32(), seriesWriters{decoder.Uint32(), decoder.Bool()}})
+		*t = append(*t, writerRun{store.DecodeID(decoder), decoder.WideUint32(0), seriesWriters{decoder.Uint32(), decoder.Bool()}})
 	}
 }

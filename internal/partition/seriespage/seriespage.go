@@ -1,50 +1,29 @@
-// Package seriespage keeps state per series in pages of consecutive series IDs. An unused page is nil.
+// Package seriespage encodes state per series, which is kept in pages of consecutive series IDs.
 package seriespage
 
 import (
 	"math"
 
+	"panedb/internal/store/sparse"
 	"panedb/internal/wire"
 )
 
-// GetOrCreate returns (*pages)[index], which it first allocates if needed.
-func GetOrCreate[Page any](pages *[]*Page, index uint32) *Page {
-	if missing := int(index) + 1 - len(*pages); missing > 0 {
-		*pages = append(*pages, make([]*Page, missing)...)
+// Encode appends (pageNumber+1 page)* 0.
+func Encode[Page any](encoder *wire.Encoder, pages *sparse.Table[Page], encodePage func(*Page)) {
+	for number, page := range pages.All {
+		encoder.Uvarint(number + 1)
+		encodePage(page)
 	}
-	if (*pages)[index] == nil {
-		(*pages)[index] = new(Page)
-	}
-	return (*pages)[index]
+	encoder.Uvarint(0)
 }
 
-// Encode appends (pageIndex+1 page)* 0.
-func Encode[Page any](encoder *wire.Encoder, pages []*Page, encodePage func(*Page)) {
-	for index, page := range pages {
-		if page != nil {
-			encoder.Count(index + 1)
-			encodePage(page)
-		}
-	}
-	encoder.Count(0)
-}
-
-// Decode reads what Encode wrote.
-func Decode[Page any](decoder *wire.Decoder, pageLength uint64, decodePage func(*Page)) (pages []*Page) {
+// Decode adds to pages what Encode wrote.
+func Decode[Page any](decoder *wire.Decoder, pages *sparse.Table[Page], pageLength uint64, decodePage func(*Page)) {
 	for number := decoder.Uvarint(); number != 0; number = decoder.Uvarint() {
-		if number-1 > math.MaxUint32/pageLength {
+		if number-1 > math.MaxInt64/pageLength {
 			decoder.Failf("page %d of %d series is beyond the last series ID", number-1, pageLength)
-			return nil
+			return
 		}
-		decodePage(GetOrCreate(&pages, uint32(number-1)))
+		decodePage(pages.GetOrCreate(number - 1))
 	}
-	return pages
-}
-
-// Find returns pages[index], or nil.
-func Find[Page any](pages []*Page, index uint32) *Page {
-	if int(index) >= len(pages) {
-		return nil
-	}
-	return pages[index]
 }

@@ -18,8 +18,8 @@ const ResolveBatchLength = 64
 // Lookup is a search for up to ResolveBatchLength series in several parts.
 type Lookup struct {
 	Hashes []serieskey.Hash
-	// IDs has math.MaxUint32 for a series that is unresolved.
-	IDs []uint32
+	// IDs has math.MaxUint64 for a series that is unresolved.
+	IDs []uint64
 	// Pending holds the indexes into Hashes and IDs that are still unresolved.
 	Pending []int32
 	// Retired series are ignored.
@@ -36,8 +36,12 @@ type Lookup struct {
 // all 128 bits and needs no checksum.
 type taggedHash serieskey.Hash
 
-func tagHash(hash serieskey.Hash, id uint32) taggedHash {
-	return taggedHash{Hi: hash.Hi ^ uint64(id), Lo: hash.Lo}
+func tagHash(hash serieskey.Hash, id uint64) taggedHash {
+	return taggedHash{Hi: hash.Hi ^ id, Lo: hash.Lo}
+}
+
+func (h taggedHash) removeTag(id uint64) serieskey.Hash {
+	return serieskey.Hash{Hi: h.Hi ^ id, Lo: h.Lo}
 }
 
 // hashIndex finds the series of a segment or a memtable by their hashes.
@@ -50,11 +54,11 @@ type hashIndex struct {
 }
 
 // matchRow returns the ID of row if it has hash.
-func (x *hashIndex) matchRow(row int, stored taggedHash, hash serieskey.Hash) (id uint32, found bool) {
-	if stored.Lo != hash.Lo || stored.Hi^hash.Hi > math.MaxUint32 {
+func (x *hashIndex) matchRow(row int, stored taggedHash, hash serieskey.Hash) (id uint64, found bool) {
+	if stored.Lo != hash.Lo {
 		return 0, false
 	}
-	id = uint32(stored.Hi ^ hash.Hi)
+	id = stored.Hi ^ hash.Hi
 	actualRow, found := x.findRow(id)
 	return id, found && actualRow == row
 }
@@ -66,17 +70,17 @@ func (x *hashIndex) loadHash(row int) taggedHash {
 	return x.hashes.Get(row)
 }
 
-func (x *hashIndex) getHash(id uint32) serieskey.Hash {
+func (x *hashIndex) getHash(id uint64) serieskey.Hash {
 	row, _ := x.findRow(id)
-	return serieskey.Hash(tagHash(serieskey.Hash(x.loadHash(row)), id))
+	return x.loadHash(row).removeTag(id)
 }
 
 // FindHash returns the series with hash that is not in retired, and its row.
-func (x *hashIndex) FindHash(hash serieskey.Hash, retired runs.List) (id uint32, row int, found bool) {
+func (x *hashIndex) FindHash(hash serieskey.Hash, retired runs.List) (id uint64, row int, found bool) {
 	return x.probe(hash, retired, false)
 }
 
-func (x *hashIndex) probe(hash serieskey.Hash, retired runs.List, verifiesMiss bool) (id uint32, row int, found bool) {
+func (x *hashIndex) probe(hash serieskey.Hash, retired runs.List, verifiesMiss bool) (id uint64, row int, found bool) {
 	table := &x.table
 	slots := table.slots.Unverified
 	slot, fingerprint := table.locate(hash)
@@ -112,7 +116,7 @@ const maxNeighborDistance = 32
 func (x *hashIndex) resolveNeighbors(lookup *Lookup, index, row, direction int) {
 	stored, hashes, ids := x.hashes.Unverified, lookup.Hashes, lookup.IDs
 	var cursor rowCursor
-	for index += direction; uint(index) < uint(len(hashes)) && ids[index] == math.MaxUint32; index += direction {
+	for index += direction; uint(index) < uint(len(hashes)) && ids[index] == math.MaxUint64; index += direction {
 		hash, lastRow := hashes[index], row+direction*maxNeighborDistance
 		for row += direction; uint(row) < uint(len(stored)) && stored[row].Lo != hash.Lo && row != lastRow; {
 			row += direction
@@ -120,7 +124,7 @@ func (x *hashIndex) resolveNeighbors(lookup *Lookup, index, row, direction int) 
 		if uint(row) >= uint(len(stored)) {
 			return
 		}
-		id := uint32(stored[row].Hi ^ hash.Hi)
+		id := stored[row].Hi ^ hash.Hi
 		if stored[row] != tagHash(hash, id) {
 			return
 		}
@@ -140,8 +144,8 @@ func (x *hashIndex) Resolve(lookup *Lookup) {
 	x.findLikelyRows(lookup, &rows)
 	remainingCount := 0
 	for position, index := range lookup.Pending {
-		hash, row, id, found := lookup.Hashes[index], int(rows[position]), uint32(0), false
-		if lookup.IDs[index] != math.MaxUint32 {
+		hash, row, id, found := lookup.Hashes[index], int(rows[position]), uint64(0), false
+		if lookup.IDs[index] != math.MaxUint64 {
 			continue
 		}
 		if uint(row) < uint(len(x.hashes.Unverified)) {
@@ -214,15 +218,14 @@ func newHashTable(rowCount, slotCount int) hashTable {
 	return hashTable{mapped.Array[uint32]{Unverified: make([]uint32, slotCount+1)}, getRowMask(rowCount), uint32(rowCount)}
 }
 
-func (t *hashTable) insert(row int, hash taggedHash) {
-	slot, fingerprint := t.locate(serieskey.Hash(hash))
+func (t *hashTable) insert(row int, hash serieskey.Hash) {
+	slot, fingerprint := t.locate(hash)
 	for t.slots.Unverified[slot] != 0 {
 		slot = t.getNextSlot(slot)
 	}
 	t.slots.Unverified[slot] = fingerprint | uint32(row+1)
 }
 
-// locate does not use the bits of a tag.
 func (t *hashTable) locate(hash serieskey.Hash) (slot int, fingerprint uint32) {
 	high, _ := bits.Mul64(hash.Lo, uint64(len(t.slots.Unverified)))
 	return int(high), uint32(hash.Hi>>32) &^ t.rowMask

@@ -3,6 +3,7 @@ package index
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -34,7 +35,7 @@ func generateValue(random *rand.Rand, nameIndex int) string {
 }
 
 // generateMemtable returns a memtable, and a random subset of its series, which it adds to sets.
-func generateMemtable(random *rand.Rand, firstID uint32, sets map[uint32]labels.Labels) Input {
+func generateMemtable(random *rand.Rand, firstID uint64, sets map[uint64]labels.Labels) Input {
 	memtable, keptPercent := NewMemtable(firstID), 1+random.IntN(150)
 	var ids runs.List
 	for range 1 + random.IntN(1<<random.IntN(13)) {
@@ -52,12 +53,12 @@ func generateMemtable(random *rand.Rand, firstID uint32, sets map[uint32]labels.
 	return Input{memtable, ids}
 }
 
-func checkSegment(t *testing.T, random *rand.Rand, segment *Segment, sets map[uint32]labels.Labels) {
-	ids, all := slices.Sorted(maps.Keys(sets)), runs.FromRange(0, 1<<32-1)
+func checkSegment(t *testing.T, random *rand.Rand, segment *Segment, sets map[uint64]labels.Labels) {
+	ids, all := slices.Sorted(maps.Keys(sets)), runs.FromRange(0, math.MaxUint64)
 	for _, id := range ids {
 		require.True(t, labels.Equal(sets[id], labels.New(segment.AppendLabels(nil, id)...)))
 		hash := serieskey.Sum(serieskey.Append(nil, sets[id]))
-		lookup := Lookup{Hashes: []serieskey.Hash{hash, {Hi: hash.Hi ^ 1, Lo: hash.Lo}}, IDs: []uint32{1<<32 - 1, 1<<32 - 1}, Pending: []int32{0, 1}}
+		lookup := Lookup{Hashes: []serieskey.Hash{hash, {Hi: hash.Hi ^ 1, Lo: hash.Lo}}, IDs: []uint64{math.MaxUint64, math.MaxUint64}, Pending: []int32{0, 1}}
 		segment.Resolve(&lookup)
 		require.True(t, lookup.IDs[0] == id && slices.Equal(lookup.Pending, []int32{1}))
 	}
@@ -68,7 +69,7 @@ func checkSegment(t *testing.T, random *rand.Rand, segment *Segment, sets map[ui
 			value := []string{generateValue(random, nameIndex), generateValue(random, nameIndex), "", ".+", "1.*", "0|3", "|1"}[random.IntN(7)]
 			matchers = append(matchers, labels.MustNewMatcher(labels.MatchType(random.IntN(4)), testNames[nameIndex], value))
 		}
-		expected := slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool {
+		expected := slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool {
 			return slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches(sets[id].Get(matcher.Name)) })
 		})
 		require.Equal(t, expected, Match(segment, matchers, all, nil).Expand(), matchers)
@@ -76,13 +77,13 @@ func checkSegment(t *testing.T, random *rand.Rand, segment *Segment, sets map[ui
 }
 
 func FuzzSegmentsKeepTheirSeriesThroughBothTiers(f *testing.F) {
-	for seed := range uint64(8) {
+	for seed := range uint64(12) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
-		random, sets := rand.New(rand.NewPCG(seed, 1)), map[uint32]labels.Labels{}
+		random, sets := rand.New(rand.NewPCG(seed, 1)), map[uint64]labels.Labels{}
 		var inputs []Input
-		for _, firstID := range []uint32{3, 9000, 1<<32 - 5000}[:1+random.IntN(3)] {
+		for _, firstID := range []uint64{3, 9000, 1<<32 - 5000, 1<<32 - 5, 1<<33 + 3, 1<<63 - 5000}[:1+seed%6] {
 			inputs = append(inputs, generateMemtable(random, firstID, sets))
 		}
 		for _, isArchive := range []bool{false, true, false} {

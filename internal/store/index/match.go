@@ -16,7 +16,7 @@ const postingsBytesPerRow = 8
 
 // candidateSize describes a list of candidates that is not empty.
 type candidateSize struct {
-	firstID            uint32
+	firstID            uint64
 	runCount, rowCount int
 }
 
@@ -154,8 +154,8 @@ func filterRows(part Part, candidates runs.List, name string, accept func(pair u
 }
 
 // IteratePairs yields each of ids, which part must hold, and its pair with name, or NoPair.
-func IteratePairs(part Part, ids runs.List, name string) func(yield func(id, pair uint32) bool) {
-	return func(yield func(id, pair uint32) bool) {
+func IteratePairs(part Part, ids runs.List, name string) func(yield func(id uint64, pair uint32) bool) {
+	return func(yield func(id uint64, pair uint32) bool) {
 		length := min(ids.Count(), 256)
 		pairs, locations := make([]uint32, length), make([]Location, 0, length)
 		for batch := range ids.IterateBatches(length) {

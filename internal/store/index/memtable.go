@@ -52,11 +52,8 @@ type memtablePair struct {
 	runCount                     uint32
 }
 
-// linkedRun has the index in closedRuns of the run before it, if there is one.
-type linkedRun struct {
-	runs.Run
-	previous uint32
-}
+// linkedRun is the rows [start, end), and the index in closedRuns of the run before it, if there is one.
+type linkedRun struct{ start, end, previous uint32 }
 
 // matchedLabel is one label of a key. pair is NoPair unless the previous series has it.
 type matchedLabel struct {
@@ -65,14 +62,14 @@ type matchedLabel struct {
 }
 
 // NewMemtable returns an empty Memtable whose first series gets firstID.
-func NewMemtable(firstID uint32) *Memtable {
+func NewMemtable(firstID uint64) *Memtable {
 	m := &Memtable{pairByHash: map[xxh3.Uint128]uint32{}, nameIndexes: map[string]uint32{}}
 	m.index.bounds, m.index.table = runs.Run{Start: firstID, End: firstID}, newHashTable(0, 0)
 	return m
 }
 
 // GetFirstID returns the ID of the first series.
-func (m *Memtable) GetFirstID() uint32 { return m.index.bounds.Start }
+func (m *Memtable) GetFirstID() uint64 { return m.index.bounds.Start }
 
 // GetSize returns the bytes in use. Only the writer may call it.
 func (m *Memtable) GetSize() int {
@@ -113,7 +110,7 @@ func (m *Memtable) matchLabels(key []byte) bool {
 
 // AddSeries adds a series under the next ID, unless it has one with hash that is not in
 // retired. isValid is false if key is malformed.
-func (m *Memtable) AddSeries(key []byte, hash serieskey.Hash, retired runs.List) (id uint32, isValid bool) {
+func (m *Memtable) AddSeries(key []byte, hash serieskey.Hash, retired runs.List) (id uint64, isValid bool) {
 	if id, _, found := m.index.FindHash(hash, retired); found {
 		return id, true
 	}
@@ -123,19 +120,19 @@ func (m *Memtable) AddSeries(key []byte, hash serieskey.Hash, retired runs.List)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	id = m.index.bounds.End
-	var row memtableRow
+	row, rowIndex := memtableRow{}, uint32(len(m.rows))
 	m.rowPairs = sliceutil.Reserve(m.rowPairs, len(m.matchedLabels))
 	for _, label := range m.matchedLabels {
 		if label.pair == NoPair {
-			label.pair = m.internPair(key[:label.size], id)
+			label.pair = m.internPair(key[:label.size], rowIndex)
 		}
 		pair := &m.pairs[label.pair]
-		if pair.lastRun.End != id {
+		if pair.lastRun.end != rowIndex {
 			m.closedRuns = append(sliceutil.Reserve(m.closedRuns, 1), pair.lastRun)
-			pair.lastRun.Start, pair.lastRun.previous = id, uint32(len(m.closedRuns)-1)
+			pair.lastRun.start, pair.lastRun.previous = rowIndex, uint32(len(m.closedRuns)-1)
 			pair.runCount++
 		}
-		pair.lastRun.End = id + 1
+		pair.lastRun.end = rowIndex + 1
 		switch m.names[pair.name] {
 		case model.MetricNameLabel:
 			row.metric = uint32(pair.valueHash)
@@ -149,26 +146,26 @@ func (m *Memtable) AddSeries(key []byte, hash serieskey.Hash, retired runs.List)
 	}
 	row.pairsEnd = uint32(len(m.rowPairs))
 	m.rows = append(sliceutil.Reserve(m.rows, 1), row)
-	m.addHash(tagHash(hash, id))
+	m.addHash(hash)
 	return id, true
 }
 
-func (m *Memtable) addHash(hash taggedHash) {
+func (m *Memtable) addHash(hash serieskey.Hash) {
 	x := &m.index
 	if count := x.hashes.Len(); 2*(count+1) > x.table.slots.Len() {
 		capacity := max(2*count, 16)
 		x.table = newHashTable(capacity, 2*capacity)
 		for row, stored := range x.hashes.Unverified {
-			x.table.insert(row, stored)
+			x.table.insert(row, stored.removeTag(x.bounds.Start+uint64(row)))
 		}
 	}
 	x.table.insert(x.hashes.Len(), hash)
-	x.hashes.Unverified = append(sliceutil.Reserve(x.hashes.Unverified, 1), hash)
+	x.hashes.Unverified = append(sliceutil.Reserve(x.hashes.Unverified, 1), tagHash(hash, x.bounds.End))
 	x.bounds.End++
 }
 
-// internPair returns the pair with an encoding. A new one starts its postings at id.
-func (m *Memtable) internPair(encoding []byte, id uint32) uint32 {
+// internPair returns the pair with an encoding. A new one starts its postings at rowIndex.
+func (m *Memtable) internPair(encoding []byte, rowIndex uint32) uint32 {
 	hash := xxh3.Hash128(encoding)
 	if pair, found := m.pairByHash[hash]; found {
 		return pair
@@ -183,14 +180,14 @@ func (m *Memtable) internPair(encoding []byte, id uint32) uint32 {
 	m.text = append(sliceutil.Reserve(m.text, len(encoding)), encoding...)
 	m.pairs = append(sliceutil.Reserve(m.pairs, 1), memtablePair{
 		start: start, valueStart: end - uint32(len(value)), end: end, name: nameIndex,
-		valueHash: xxh3.Hash(value), lastRun: linkedRun{Run: runs.Run{Start: id, End: id}}, runCount: 1,
+		valueHash: xxh3.Hash(value), lastRun: linkedRun{start: rowIndex, end: rowIndex}, runCount: 1,
 	})
 	m.pairByHash[hash], m.pairsByName[nameIndex] = pair, append(m.pairsByName[nameIndex], pair)
 	return pair
 }
 
 // getRowPairs returns the pairs of a series, or nil. The caller is the writer or holds the lock.
-func (m *Memtable) getRowPairs(id uint32) []uint32 {
+func (m *Memtable) getRowPairs(id uint64) []uint32 {
 	row, found := m.index.findRow(id)
 	if !found {
 		return nil
@@ -207,17 +204,17 @@ func (m *Memtable) getValue(pair uint32) string {
 }
 
 // readSeries and getHash take no lock: WriteSegment reads only a Memtable that has stopped growing.
-func (m *Memtable) readSeries(rows *PairRows, ids []uint32) { readMemtableRows(m, rows, ids) }
+func (m *Memtable) readSeries(rows *PairRows, ids []uint64) { readMemtableRows(m, rows, ids) }
 
-func readMemtableRows[ID uint32 | Location](m *Memtable, rows *PairRows, ids []ID) {
+func readMemtableRows[ID uint64 | Location](m *Memtable, rows *PairRows, ids []ID) {
 	rows.reset()
 	for _, id := range ids {
-		rows.Pairs = append(rows.Pairs, m.getRowPairs(uint32(id))...)
+		rows.Pairs = append(rows.Pairs, m.getRowPairs(uint64(id))...)
 		rows.finishRow()
 	}
 }
 
-func (m *Memtable) getHash(id uint32) serieskey.Hash { return m.index.getHash(id) }
+func (m *Memtable) getHash(id uint64) serieskey.Hash { return m.index.getHash(id) }
 
 // Resolve completes the pending lookups of the series that it holds.
 func (m *Memtable) Resolve(lookup *Lookup) {
@@ -234,7 +231,7 @@ func (m *Memtable) GetRange() runs.Run {
 }
 
 // Contains implements Part.
-func (m *Memtable) Contains(id uint32) bool { return id >= m.GetFirstID() && id < m.GetRange().End }
+func (m *Memtable) Contains(id uint64) bool { return id >= m.GetFirstID() && id < m.GetRange().End }
 
 // FilterSeries implements Part.
 func (m *Memtable) FilterSeries(candidates runs.List) runs.List {
@@ -242,14 +239,14 @@ func (m *Memtable) FilterSeries(candidates runs.List) runs.List {
 }
 
 // FindMetric implements Part.
-func (m *Memtable) FindMetric(id uint32) (uint32, bool) {
+func (m *Memtable) FindMetric(id uint64) (uint32, bool) {
 	var metrics [1]uint32
-	count := m.FindMetrics([]uint32{id}, metrics[:])
+	count := m.FindMetrics([]uint64{id}, metrics[:])
 	return metrics[0], count > 0
 }
 
 // FindMetrics implements Part.
-func (m *Memtable) FindMetrics(ids, metrics []uint32) int {
+func (m *Memtable) FindMetrics(ids []uint64, metrics []uint32) int {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	rows := findRows(&m.index.idSet, ids, metrics)
@@ -260,7 +257,7 @@ func (m *Memtable) FindMetrics(ids, metrics []uint32) int {
 }
 
 // FindProducers implements Part.
-func (m *Memtable) FindProducers(ids []uint32, producers []uint64) int {
+func (m *Memtable) FindProducers(ids []uint64, producers []uint64) int {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	rows := findRows(&m.index.idSet, ids, producers)
@@ -271,7 +268,7 @@ func (m *Memtable) FindProducers(ids []uint32, producers []uint64) int {
 }
 
 // AppendLabels implements Part.
-func (m *Memtable) AppendLabels(buffer []labels.Label, id uint32) []labels.Label {
+func (m *Memtable) AppendLabels(buffer []labels.Label, id uint64) []labels.Label {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	for _, pair := range m.getRowPairs(id) {
@@ -281,7 +278,7 @@ func (m *Memtable) AppendLabels(buffer []labels.Label, id uint32) []labels.Label
 }
 
 // FindLabelValue implements Part.
-func (m *Memtable) FindLabelValue(id uint32, name string) string {
+func (m *Memtable) FindLabelValue(id uint64, name string) string {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	for _, pair := range m.getRowPairs(id) {
@@ -293,7 +290,7 @@ func (m *Memtable) FindLabelValue(id uint32, name string) string {
 }
 
 // LocateLabels implements Part. The Location of a series is its ID.
-func (m *Memtable) LocateLabels(locations []Location, ids []uint32) []Location {
+func (m *Memtable) LocateLabels(locations []Location, ids []uint64) []Location {
 	bounds := m.GetRange()
 	for ; len(ids) > 0 && ids[0] >= bounds.Start && ids[0] < bounds.End; ids = ids[1:] {
 		locations = append(locations, Location(ids[0]))
@@ -308,7 +305,7 @@ func (m *Memtable) ReadPairs(name string, locations []Location, pairs []uint32) 
 	nameIndex, found := m.nameIndexes[name]
 	position := 0 // of the label in the previous series
 	for index, location := range locations {
-		row := m.getRowPairs(uint32(location))
+		row := m.getRowPairs(uint64(location))
 		if uint(position) >= uint(len(row)) || m.pairs[row[position]].name != nameIndex {
 			position = slices.IndexFunc(row, func(pair uint32) bool { return m.pairs[pair].name == nameIndex })
 		}
@@ -357,13 +354,13 @@ func (m *Memtable) GetPairValue(pair uint32) string {
 func (m *Memtable) GetPostings(pair uint32) runs.List { return m.getPostingsFrom(pair, 0) }
 
 // getPostingsFrom returns the runs of a pair that end after firstID.
-func (m *Memtable) getPostingsFrom(pair, firstID uint32) runs.List {
+func (m *Memtable) getPostingsFrom(pair uint32, firstID uint64) runs.List {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	runCount := int(m.pairs[pair].runCount)
+	runCount, baseID := int(m.pairs[pair].runCount), m.GetFirstID()
 	list := make(runs.List, 0, m.estimateRunCount(pair, firstID))
-	for link := m.pairs[pair].lastRun; link.End > firstID; link = m.closedRuns[link.previous] {
-		list = append(list, link.Run)
+	for link := m.pairs[pair].lastRun; baseID+uint64(link.end) > firstID; link = m.closedRuns[link.previous] {
+		list = append(list, runs.Run{Start: baseID + uint64(link.start), End: baseID + uint64(link.end)})
 		if len(list) == runCount {
 			break
 		}
@@ -373,7 +370,7 @@ func (m *Memtable) getPostingsFrom(pair, firstID uint32) runs.List {
 }
 
 // estimateRunCount returns the likely length of getPostingsFrom. The caller holds the lock.
-func (m *Memtable) estimateRunCount(pair, firstID uint32) int {
+func (m *Memtable) estimateRunCount(pair uint32, firstID uint64) int {
 	return int(m.pairs[pair].runCount) * min(max(int(m.index.bounds.End)-int(firstID), 0), len(m.rows)) / len(m.rows)
 }
 

@@ -33,8 +33,8 @@ type Source interface {
 	GetPostings(pair uint32) runs.List
 
 	// readSeries sets rows to the pairs of ids, which the Source holds.
-	readSeries(rows *PairRows, ids []uint32)
-	getHash(id uint32) serieskey.Hash
+	readSeries(rows *PairRows, ids []uint64)
+	getHash(id uint64) serieskey.Hash
 }
 
 // Part is a Memtable or a Segment. Methods return the zero value for an ID that it lacks.
@@ -42,20 +42,20 @@ type Part interface {
 	Source
 	// GetRange returns bounds of the IDs.
 	GetRange() runs.Run
-	Contains(id uint32) bool
+	Contains(id uint64) bool
 	// FilterSeries returns the candidates that the Part holds.
 	FilterSeries(candidates runs.List) runs.List
 	// FindMetric returns the HashMetricName of a series.
-	FindMetric(id uint32) (metric uint32, found bool)
+	FindMetric(id uint64) (metric uint32, found bool)
 	// FindMetrics is FindMetric for the leading ids that the Part holds. It counts them.
-	FindMetrics(ids, metrics []uint32) int
+	FindMetrics(ids []uint64, metrics []uint32) int
 	// FindProducers sets producers[i] for the leading ids that the Part holds, and counts
 	// them. A producer is a hash of the job and instance labels.
-	FindProducers(ids []uint32, producers []uint64) int
-	AppendLabels(buffer []labels.Label, id uint32) []labels.Label
-	FindLabelValue(id uint32, name string) string
+	FindProducers(ids []uint64, producers []uint64) int
+	AppendLabels(buffer []labels.Label, id uint64) []labels.Label
+	FindLabelValue(id uint64, name string) string
 	// LocateLabels appends, for the leading ids that the Part holds, what ReadPairs needs.
-	LocateLabels(locations []Location, ids []uint32) []Location
+	LocateLabels(locations []Location, ids []uint64) []Location
 	// ReadPairs sets pairs[i] to the pair with name of locations[i], or to NoPair.
 	ReadPairs(name string, locations []Location, pairs []uint32)
 	// ReadRows sets rows to the pairs of each of locations.

@@ -18,27 +18,29 @@ import (
 // then value. A schema is a metric name and a list of label names. The labels of the series
 // of one schema are consecutive records of equal width.
 const (
-	sectionValues       = iota // the bytes of the label values
-	sectionPostings            // for each pair, its encoded runs.List
-	sectionPairs               // []pairEntry by pair, and a final element
-	sectionLabels              // bits: the records of each schema
-	sectionLocations           // bits: for each row, its schema and then its index in the schema
-	sectionRowProducers        // bits: for each row, an index into sectionProducers
-	sectionHashes              // []taggedHash by row; empty in an archive
-	sectionHashSlots           // []uint32: a hashTable
-	sectionIDGroups            // []rankEntry: idSet.groups
-	sectionIDWords             // []rankEntry: idSet.words
-	sectionProducers           // []uint64: the distinct producers
-	sectionSchemas             // []schema
-	sectionFields              // []field of each schema, sorted by name
-	sectionNames               // wire texts: the sorted label names
-	sectionNameStarts          // []uint32 by name: its first pair, and a final element
-	sectionHeader              // one segmentHeader
+	sectionValues         = iota // the bytes of the label values
+	sectionPostings              // for each pair, its encoded runs.List
+	sectionPairs                 // []pairEntry by pair, and a final element
+	sectionLabels                // bits: the records of each schema
+	sectionLocations             // bits: for each row, its schema and then its index in the schema
+	sectionRowProducers          // bits: for each row, an index into sectionProducers
+	sectionHashes                // []taggedHash by row; empty in an archive
+	sectionHashSlots             // []uint32: a hashTable
+	sectionIDGroups              // []rankEntry: idSet.groups
+	sectionIDWords               // []rankEntry: idSet.words
+	sectionProducers             // []uint64: the distinct producers
+	sectionSchemas               // []schema
+	sectionFields                // []field of each schema, sorted by name
+	sectionNames                 // wire texts: the sorted label names
+	sectionNameStarts            // []uint32 by name: its first pair, and a final element
+	sectionHeader                // one segmentHeader
+	sectionIDBounds              // one runs.Run: idSet.bounds
+	sectionIDGroupNumbers        // []uint64: idSet.groupNumbers
 	sectionCount
 )
 
-// Format is that of the files that WriteSegment writes.
-var Format = mapped.Format{Magic: "PANEIDX", Version: 2, SectionCount: sectionCount}
+// Format is the current format of a segment.
+var Format = mapped.Format{Magic: "PANEIDX", Version: 3, SectionCount: sectionCount}
 
 // Tier describes the series of a Segment.
 type Tier struct {
@@ -51,7 +53,8 @@ type Tier struct {
 
 type segmentHeader struct {
 	Tier
-	idBounds                                  runs.Run
+	// legacyIDBounds replaces sectionIDBounds in FormatV2.
+	legacyIDBounds                            runs.NarrowRun
 	rowCount                                  uint32
 	schemaWidth, locationWidth, producerWidth uint8
 	_                                         byte
@@ -112,7 +115,7 @@ func (t *nameTable) ListPairs(name string) (int, func(int) uint32) {
 	return count, func(index int) uint32 { return first + uint32(index) }
 }
 
-// LoadSegment returns the Segment of a file in Format. It reads only the header of an archive.
+// LoadSegment returns the Segment of a file in Format or FormatV2. It reads only the header of an archive.
 func LoadSegment(file *mapped.File) *Segment {
 	getBytes := func(section int) mapped.Array[byte] { return mapped.GetSection[byte](file, section) }
 	header := mapped.GetSection[segmentHeader](file, sectionHeader)
@@ -126,7 +129,14 @@ func LoadSegment(file *mapped.File) *Segment {
 		fields:     mapped.GetSection[field](file, sectionFields),
 		nameStarts: mapped.GetSection[uint32](file, sectionNameStarts),
 	}
-	g.idSet = idSet{g.idBounds, mapped.GetSection[rankEntry](file, sectionIDGroups), mapped.GetSection[rankEntry](file, sectionIDWords), g.IsArchive}
+	g.idSet = idSet{
+		bounds: g.legacyIDBounds.ToWide(), isMapped: g.IsArchive,
+		groups: mapped.GetSection[rankEntry](file, sectionIDGroups), words: mapped.GetSection[rankEntry](file, sectionIDWords),
+	}
+	if file.Version() == Format.Version {
+		bounds := mapped.GetSection[runs.Run](file, sectionIDBounds)
+		g.bounds, g.groupNumbers = bounds.Get(0), mapped.GetSection[uint64](file, sectionIDGroupNumbers)
+	}
 	g.table = hashTable{mapped.GetSection[uint32](file, sectionHashSlots), getRowMask(g.CountSeries()), g.rowCount}
 	g.hashes = mapped.GetSection[taggedHash](file, sectionHashes)
 	if g.IsArchive {
@@ -136,7 +146,8 @@ func LoadSegment(file *mapped.File) *Segment {
 		}
 	} else {
 		// Every write reads these small sections, so copies spare it their checksums.
-		g.groups, g.words, g.producers = g.groups.Clone(), g.words.Clone(), g.producers.Clone()
+		g.groups, g.words, g.groupNumbers, g.producers = g.groups.Clone(), g.words.Clone(), g.groupNumbers.Clone(), g.producers.Clone()
+		g.buildGroupTable()
 	}
 	return g
 }
@@ -145,12 +156,16 @@ func LoadSegment(file *mapped.File) *Segment {
 func (g *Segment) CountSeries() int { return int(g.rowCount) }
 
 // findID is the inverse of findRow.
-func (s *idSet) findID(row int) uint32 {
+func (s *idSet) findID(row int) uint64 {
 	if s.groups.Len() == 0 {
-		return s.bounds.Start + uint32(row)
+		return s.bounds.Start + uint64(row)
 	}
 	wordBit := selectBit(&s.words, row)
-	return s.bounds.Start + uint32(selectBit(&s.groups, wordBit/64)*64+wordBit%64)
+	offset := uint64(selectBit(&s.groups, wordBit/64)*64 + wordBit%64)
+	if s.groupNumbers.Len() > 0 {
+		offset = s.groupNumbers.Get(int(offset/groupSpan))*groupSpan + offset%groupSpan
+	}
+	return s.bounds.Start + offset
 }
 
 // selectBit returns the position of the set bit with a rank.
@@ -163,7 +178,7 @@ func selectBit(entries *mapped.Array[rankEntry], rank int) int {
 	return 64*index + bits.TrailingZeros64(entry.bits)
 }
 
-func (g *Segment) computeHash(id uint32) serieskey.Hash {
+func (g *Segment) computeHash(id uint64) serieskey.Hash {
 	key := make([]byte, 0, 1024)
 	for _, label := range g.AppendLabels(make([]labels.Label, 0, 24), id) {
 		key = serieskey.AppendLabel(key, label.Name, label.Value)
@@ -171,7 +186,7 @@ func (g *Segment) computeHash(id uint32) serieskey.Hash {
 	return serieskey.Sum(key)
 }
 
-func (g *Segment) getHash(id uint32) serieskey.Hash {
+func (g *Segment) getHash(id uint64) serieskey.Hash {
 	if g.IsArchive {
 		return g.computeHash(id)
 	}
@@ -194,14 +209,14 @@ func (g *Segment) splitLocation(location Location) (schemaIndex int, position ui
 }
 
 // FindMetric implements Part.
-func (g *Segment) FindMetric(id uint32) (uint32, bool) {
+func (g *Segment) FindMetric(id uint64) (uint32, bool) {
 	var metrics [1]uint32
-	count := g.FindMetrics([]uint32{id}, metrics[:])
+	count := g.FindMetrics([]uint64{id}, metrics[:])
 	return metrics[0], count > 0
 }
 
 // FindMetrics implements Part.
-func (g *Segment) FindMetrics(ids, metrics []uint32) int {
+func (g *Segment) FindMetrics(ids []uint64, metrics []uint32) int {
 	rows := findRows(&g.idSet, ids, metrics)
 	reader, loadedSchema, metric := mapped.BitReader{Data: &g.locations}, -1, uint32(0)
 	for index, row := range rows {
@@ -215,7 +230,7 @@ func (g *Segment) FindMetrics(ids, metrics []uint32) int {
 
 // FindProducers implements Part. It runs for every written sample and verifies no row: a
 // producer decides only the order of a scan and who counts as lagging, never an answer.
-func (g *Segment) FindProducers(ids []uint32, producers []uint64) int {
+func (g *Segment) FindProducers(ids []uint64, producers []uint64) int {
 	rows := findRows(&g.idSet, ids, producers)
 	count, width, data := len(rows), g.producerWidth, g.rowProducers.Unverified
 	for position, row := range rows {
@@ -243,7 +258,7 @@ func (r *record) getPair(f *field) uint32 {
 }
 
 // findRecord returns a record with no fields for an unknown id.
-func (g *Segment) findRecord(id uint32) record {
+func (g *Segment) findRecord(id uint64) record {
 	row, found := g.findRow(id)
 	if !found {
 		return record{}
@@ -256,13 +271,13 @@ func (g *Segment) findRecord(id uint32) record {
 	return record{g.fields.Slice(int(s.fieldsStart), int(s.fieldsEnd)), data, start % 8}
 }
 
-func (g *Segment) readSeries(rows *PairRows, ids []uint32) {
+func (g *Segment) readSeries(rows *PairRows, ids []uint64) {
 	rows.locations = g.LocateLabels(rows.locations[:0], ids)
 	g.ReadRows(rows, rows.locations)
 }
 
 // AppendLabels implements Part.
-func (g *Segment) AppendLabels(buffer []labels.Label, id uint32) []labels.Label {
+func (g *Segment) AppendLabels(buffer []labels.Label, id uint64) []labels.Label {
 	r, names := g.findRecord(id), g.getNames().names
 	for index := range r.fields {
 		f := &r.fields[index]
@@ -272,7 +287,7 @@ func (g *Segment) AppendLabels(buffer []labels.Label, id uint32) []labels.Label 
 }
 
 // FindLabelValue implements Part.
-func (g *Segment) FindLabelValue(id uint32, name string) string {
+func (g *Segment) FindLabelValue(id uint64, name string) string {
 	r, names := g.findRecord(id), g.getNames().names
 	for index := range r.fields {
 		if f := &r.fields[index]; names[f.name] == name {
@@ -283,7 +298,7 @@ func (g *Segment) FindLabelValue(id uint32, name string) string {
 }
 
 // LocateLabels implements Part.
-func (g *Segment) LocateLabels(locations []Location, ids []uint32) []Location {
+func (g *Segment) LocateLabels(locations []Location, ids []uint64) []Location {
 	first, width := len(locations), uint64(g.locationWidth)
 	locations = slices.Grow(locations, len(ids))
 	rows := findRows(&g.idSet, ids, locations[first:cap(locations)])

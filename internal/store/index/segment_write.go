@@ -51,7 +51,7 @@ type segmentBuilder struct {
 	producers                []uint64
 }
 
-// WriteSegment writes the sections of a file in Format with the series of inputs, of which
+// WriteSegment writes the sections of a file in Format or FormatV2 with the series of inputs, of which
 // there is at least one.
 func WriteSegment(writer *mapped.Writer, inputs []Input, tier Tier) error {
 	b := &segmentBuilder{writer: writer, inputs: slices.DeleteFunc(slices.Clone(inputs), func(input Input) bool { return len(input.IDs) == 0 })}
@@ -60,37 +60,37 @@ func WriteSegment(writer *mapped.Writer, inputs []Input, tier Tier) error {
 		lists = append(lists, input.IDs)
 	}
 	ids := runs.Unite(lists)
-	b.ids = newIDSet(ids)
-	b.segmentHeader = segmentHeader{Tier: tier, idBounds: b.ids.bounds, rowCount: uint32(ids.Count())}
+	b.ids = newIDSet(ids, writer.GetFormat() == Format)
+	b.segmentHeader = segmentHeader{Tier: tier, legacyIDBounds: b.ids.bounds.ToNarrow(), rowCount: uint32(ids.Count())}
 	b.mergePairs()
 	b.findSchemas()
 	labelBits, locations, rowProducers := b.packRows()
 	if size := max(b.valuesSize, len(b.postings)); size > math.MaxUint32 || b.locationWidth > 56 {
 		return fmt.Errorf("an index segment of %d series, with a section of %d bytes, exceeds the format's limits", b.rowCount, size)
 	}
-	hashes, table := b.buildHashes()
+	hashes, table := b.buildHashes(ids)
 	var names wire.Encoder
 	names.Texts(b.names)
-	for _, section := range [sectionCount][]byte{
-		sectionValues:       nil, // mergePairs has written them.
-		sectionPostings:     b.postings,
-		sectionPairs:        mapped.AsBytes(b.pairs),
-		sectionLabels:       labelBits,
-		sectionLocations:    locations,
-		sectionRowProducers: rowProducers,
-		sectionHashes:       mapped.AsBytes(hashes),
-		sectionHashSlots:    mapped.AsBytes(table.slots.Unverified),
-		sectionIDGroups:     mapped.AsBytes(b.ids.groups.Unverified),
-		sectionIDWords:      mapped.AsBytes(b.ids.words.Unverified),
-		sectionProducers:    mapped.AsBytes(b.producers),
-		sectionSchemas:      mapped.AsBytes(b.schemas),
-		sectionFields:       mapped.AsBytes(b.fields),
-		sectionNames:        names.Bytes,
-		sectionNameStarts:   mapped.AsBytes(b.starts),
-		sectionHeader:       mapped.AsBytes([]segmentHeader{b.segmentHeader}),
-	} {
-		writer.EndSection(section)
-	}
+	writer.EndSections([][]byte{
+		sectionValues:         nil, // mergePairs has written them.
+		sectionPostings:       b.postings,
+		sectionPairs:          mapped.AsBytes(b.pairs),
+		sectionLabels:         labelBits,
+		sectionLocations:      locations,
+		sectionRowProducers:   rowProducers,
+		sectionHashes:         mapped.AsBytes(hashes),
+		sectionHashSlots:      mapped.AsBytes(table.slots.Unverified),
+		sectionIDGroups:       mapped.AsBytes(b.ids.groups.Unverified),
+		sectionIDWords:        mapped.AsBytes(b.ids.words.Unverified),
+		sectionProducers:      mapped.AsBytes(b.producers),
+		sectionSchemas:        mapped.AsBytes(b.schemas),
+		sectionFields:         mapped.AsBytes(b.fields),
+		sectionNames:          names.Bytes,
+		sectionNameStarts:     mapped.AsBytes(b.starts),
+		sectionHeader:         mapped.AsBytes([]segmentHeader{b.segmentHeader}),
+		sectionIDBounds:       mapped.AsBytes([]runs.Run{b.ids.bounds}),
+		sectionIDGroupNumbers: mapped.AsBytes(b.ids.groupNumbers.Unverified),
+	})
 	return nil
 }
 
@@ -276,7 +276,7 @@ func packRecord(labelBits []byte, firstBit uint64, fields []field, pairs []uint3
 
 // buildHashes returns no hashes for an archive, whose table is also fuller: it is probed
 // only for series that are new or have returned.
-func (b *segmentBuilder) buildHashes() ([]taggedHash, hashTable) {
+func (b *segmentBuilder) buildHashes(ids runs.List) ([]taggedHash, hashTable) {
 	hashes := make([]taggedHash, b.rowCount)
 	for _, input := range b.inputs {
 		for id := range input.IDs.All {
@@ -289,8 +289,10 @@ func (b *segmentBuilder) buildHashes() ([]taggedHash, hashTable) {
 		stored, slotCount = nil, len(hashes)*4/3
 	}
 	table := newHashTable(len(hashes), slotCount)
-	for row, hash := range hashes {
-		table.insert(row, hash)
+	row := 0
+	for id := range ids.All {
+		table.insert(row, hashes[row].removeTag(id))
+		row++
 	}
 	return stored, table
 }

@@ -121,3 +121,13 @@ func (w *Writer) Abort() {
 	_ = w.file.Close()
 	_ = os.Remove(w.file.Name())
 }
+
+// GetFormat returns the format of the file.
+func (w *Writer) GetFormat() Format { return w.format }
+
+// EndSections calls EndSection for as many of sections as the format has. An older format lacks the last ones.
+func (w *Writer) EndSections(sections [][]byte) {
+	for _, section := range sections[:w.format.SectionCount] {
+		w.EndSection(section)
+	}
+}

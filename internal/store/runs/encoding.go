@@ -11,27 +11,27 @@ import (
 // ChunkLength is the number of runs that IntersectEncoded can skip at once.
 const ChunkLength = 32
 
-// AppendEncoded appends the compressed form of l. All numbers are uvarints:
+// AppendEncoded appends the compressed form of l, whose elements are below 2^63. All numbers are uvarints:
 //
 //	list  = chunk* 0 run*
 //	chunk = size span run*              size in bytes, and span from the end of the previous run to its own
 //	run   = 2*distance+hasLength length?     distance from the previous run; the default length is 1
 func (l List) AppendEncoded(buffer []byte) []byte {
-	var end uint32
+	var end uint64
 	for ; len(l) > ChunkLength; l, end = l[ChunkLength:], l[ChunkLength-1].End {
 		chunk := l[:ChunkLength].appendRuns(make([]byte, 0, 10*ChunkLength), end)
-		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(chunk))), uint64(l[ChunkLength-1].End-end))
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(chunk))), l[ChunkLength-1].End-end)
 		buffer = append(buffer, chunk...)
 	}
 	return l.appendRuns(append(buffer, 0), end)
 }
 
-func (l List) appendRuns(buffer []byte, end uint32) []byte {
+func (l List) appendRuns(buffer []byte, end uint64) []byte {
 	for _, run := range l {
-		if distance := uint64(run.Start-end) << 1; run.End-run.Start == 1 {
+		if distance := (run.Start - end) << 1; run.End-run.Start == 1 {
 			buffer = binary.AppendUvarint(buffer, distance)
 		} else {
-			buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, distance|1), uint64(run.End-run.Start))
+			buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, distance|1), run.End-run.Start)
 		}
 		end = run.End
 	}
@@ -39,7 +39,7 @@ func (l List) appendRuns(buffer []byte, end uint32) []byte {
 }
 
 // Decode is the inverse of AppendEncoded. The caller's checksum must have covered data.
-func Decode(data []byte) List { return IntersectEncoded(List{{0, math.MaxUint32}}, data) }
+func Decode(data []byte) List { return IntersectEncoded(List{{0, math.MaxUint64}}, data) }
 
 // IntersectEncoded is Intersect(l, Decode(data)). It decodes only the chunks that l overlaps.
 func IntersectEncoded(l List, data []byte) List { return IntersectEncodedPrefix(l, data, math.MaxInt) }
@@ -59,7 +59,7 @@ func IntersectEncodedPrefix(l List, data []byte, runCount int) (result List) {
 		if size > 0 {
 			span, offset = codec.ReadUvarint(data, offset)
 			chunkEnd = offset + int(min(size, uint64(len(data)-offset)))
-			if end := run.End + uint32(span); end <= l[0].Start {
+			if end := run.End + span; end <= l[0].Start {
 				run.End, offset = end, chunkEnd
 			}
 		}
@@ -85,12 +85,12 @@ func IntersectEncodedPrefix(l List, data []byte, runCount int) (result List) {
 	return result
 }
 
-func decodeRun(data []byte, offset int, previousEnd uint32) (Run, int) {
+func decodeRun(data []byte, offset int, previousEnd uint64) (Run, int) {
 	distance, offset := codec.ReadUvarint(data, offset)
 	length := uint64(1)
 	if distance&1 != 0 {
 		length, offset = codec.ReadUvarint(data, offset)
 	}
-	start := previousEnd + uint32(distance>>1)
-	return Run{start, start + uint32(length)}, offset
+	start := previousEnd + distance>>1
+	return Run{start, start + length}, offset
 }

@@ -1,4 +1,4 @@
-// Package runs implements sets of uint32 as sorted lists of intervals.
+// Package runs implements sets of uint64 as sorted lists of intervals.
 //
 // The series of one host have consecutive IDs, so postings are short in this form.
 // Intersect and Subtract skip ahead exponentially, so their cost follows the smaller
@@ -13,13 +13,13 @@ import (
 )
 
 // Run is the non-empty interval [Start, End).
-type Run struct{ Start, End uint32 }
+type Run struct{ Start, End uint64 }
 
 // List is an ascending list of runs that neither overlap nor touch.
 type List []Run
 
 // FromRange returns the set [start, end).
-func FromRange(start, end uint32) List {
+func FromRange(start, end uint64) List {
 	if start >= end {
 		return nil
 	}
@@ -37,7 +37,7 @@ func (l List) AppendRun(run Run) List {
 }
 
 // AppendID is AppendRun for one element.
-func (l List) AppendID(id uint32) List { return l.AppendRun(Run{id, id + 1}) }
+func (l List) AppendID(id uint64) List { return l.AppendRun(Run{id, id + 1}) }
 
 // Count returns the number of elements.
 func (l List) Count() int {
@@ -49,7 +49,7 @@ func (l List) Count() int {
 }
 
 // All iterates over the elements in ascending order.
-func (l List) All(yield func(uint32) bool) {
+func (l List) All(yield func(uint64) bool) {
 	for _, run := range l {
 		for id := run.Start; id < run.End; id++ {
 			if !yield(id) {
@@ -60,9 +60,9 @@ func (l List) All(yield func(uint32) bool) {
 }
 
 // IterateBatches yields the elements in ascending order, up to maxLength at a time, in one buffer.
-func (l List) IterateBatches(maxLength int) iter.Seq[[]uint32] {
-	return func(yield func([]uint32) bool) {
-		batch := make([]uint32, 0, maxLength)
+func (l List) IterateBatches(maxLength int) iter.Seq[[]uint64] {
+	return func(yield func([]uint64) bool) {
+		batch := make([]uint64, 0, maxLength)
 		for _, run := range l {
 			for id := run.Start; id < run.End; id++ {
 				if len(batch) == maxLength {
@@ -81,8 +81,8 @@ func (l List) IterateBatches(maxLength int) iter.Seq[[]uint32] {
 }
 
 // Expand returns the elements in ascending order.
-func (l List) Expand() []uint32 {
-	ids := make([]uint32, 0, l.Count())
+func (l List) Expand() []uint64 {
+	ids := make([]uint64, 0, l.Count())
 	for id := range l.All {
 		ids = append(ids, id)
 	}
@@ -90,23 +90,23 @@ func (l List) Expand() []uint32 {
 }
 
 // Contains reports whether id is an element.
-func (l List) Contains(id uint32) bool {
+func (l List) Contains(id uint64) bool {
 	l = l.skipTo(id)
 	return len(l) > 0 && l[0].Start <= id
 }
 
 // FindGap returns the greatest interval from id on that has no element. It is empty
 // if id is an element.
-func (l List) FindGap(id uint32) Run {
+func (l List) FindGap(id uint64) Run {
 	l = l.skipTo(id)
 	if len(l) == 0 {
-		return Run{id, math.MaxUint32}
+		return Run{id, math.MaxUint64}
 	}
 	return Run{id, max(id, l[0].Start)}
 }
 
 // skipTo drops the runs that end at or before id.
-func (l List) skipTo(id uint32) List {
+func (l List) skipTo(id uint64) List {
 	low, high := 0, 1
 	for high <= len(l) && l[high-1].End <= id {
 		low, high = high, 2*high

@@ -10,8 +10,8 @@ import (
 
 const universeSize = 300
 
-func filterUniverse(keep func(id uint32) bool) (list List) {
-	for id := range uint32(universeSize) {
+func filterUniverse(keep func(id uint64) bool) (list List) {
+	for id := range uint64(universeSize) {
 		if keep(id) {
 			list = list.AppendID(id)
 		}
@@ -25,7 +25,7 @@ func generateSet(random *rand.Rand) (members [universeSize]bool, list List) {
 		member = member != (random.IntN(period) == 0)
 		members[id] = member
 	}
-	return members, filterUniverse(func(id uint32) bool { return members[id] })
+	return members, filterUniverse(func(id uint64) bool { return members[id] })
 }
 
 func TestOperationsMatchBooleanArrays(t *testing.T) {
@@ -33,12 +33,12 @@ func TestOperationsMatchBooleanArrays(t *testing.T) {
 	for range 3000 {
 		inA, a := generateSet(random)
 		inB, b := generateSet(random)
-		require.Equal(t, filterUniverse(func(id uint32) bool { return inA[id] && inB[id] }), Intersect(a, b))
-		require.Equal(t, filterUniverse(func(id uint32) bool { return inA[id] && !inB[id] }), Subtract(a, b))
-		require.Equal(t, filterUniverse(func(id uint32) bool { return inA[id] || inB[id] }), Normalize(slices.Concat(a, b)))
+		require.Equal(t, filterUniverse(func(id uint64) bool { return inA[id] && inB[id] }), Intersect(a, b))
+		require.Equal(t, filterUniverse(func(id uint64) bool { return inA[id] && !inB[id] }), Subtract(a, b))
+		require.Equal(t, filterUniverse(func(id uint64) bool { return inA[id] || inB[id] }), Normalize(slices.Concat(a, b)))
 		require.Equal(t, Normalize(slices.Concat(a, b)), Unite([]List{a, nil, b, a}))
 		require.Equal(t, a, filterUniverse(a.Contains))
-		cut := random.Uint32N(universeSize)
+		cut := random.Uint64N(universeSize)
 		require.Equal(t, a, Unite([]List{Intersect(a, FromRange(0, cut)), Subtract(a, FromRange(0, cut))}))
 		require.Equal(t, a, Decode(a.AppendEncoded(nil)))
 		require.Equal(t, Intersect(a, b), IntersectEncoded(a, b.AppendEncoded(nil)))
@@ -48,19 +48,19 @@ func TestOperationsMatchBooleanArrays(t *testing.T) {
 		require.True(t, gap.Start == cut && (gap.End > universeSize || inA[gap.End]))
 		ids := a.Expand()
 		require.Len(t, ids, a.Count())
-		require.Equal(t, a, filterUniverse(func(id uint32) bool { return slices.Contains(ids, id) }))
+		require.Equal(t, a, filterUniverse(func(id uint64) bool { return slices.Contains(ids, id) }))
 	}
 }
 
 // FuzzEncoding takes the gaps and lengths of a list from data, which it also decodes as it is.
 func FuzzEncoding(f *testing.F) {
-	f.Add(slices.Repeat([]byte{0, 200, 3, 0, 255}, 100), uint32(500_000))
-	f.Fuzz(func(t *testing.T, data []byte, start uint32) {
+	f.Add(slices.Repeat([]byte{0, 200, 3, 0, 255}, 100), uint64(500_000))
+	f.Fuzz(func(t *testing.T, data []byte, start uint64) {
 		Decode(data)
 		var list List
-		for end := uint32(0); len(data) > 1 && end < 1<<31; data = data[2:] {
-			first := end + 1 + uint32(data[0])*uint32(data[0])
-			end = first + 1 + uint32(data[1])
+		for end := uint64(0); len(data) > 1 && end < 1<<31; data = data[2:] {
+			first := end + 1 + uint64(data[0])*uint64(data[0])
+			end = first + 1 + uint64(data[1])
 			list = append(list, Run{first, end})
 		}
 		encoded, part := list.AppendEncoded(nil), FromRange(start, start+1<<20)

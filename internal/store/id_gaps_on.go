@@ -1,0 +1,5 @@
+//go:build seriesidgaps
+
+package store
+
+const skipsSeriesIDs = true
