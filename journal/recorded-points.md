@@ -37,12 +37,25 @@ Details that the choice forced:
   result is kept until a call takes it, or for 15 minutes.
 - **The check of selectors alone makes too many calls wait.** Once the partitions have selected the samples, no new
   series can race with a search, so one search decides whether any rule reads or records them. It only shortens the
-  wait, so it gives up after 5 s.
+  wait, so it gives up after 5 s. It first evaluated every rule that could have such a point, and timed out beside 200
+  heavy ones. It now asks the index whether any input of the rule has the label.
 - **Stale markers.** A step ends the series of the step before it, which is computed again, and after a deletion gives
   other series. The first step after a boundary therefore also ends the stored series. An earlier attempt at that ended
   the live series of other rules and of senders. Now only the last of the possible rules does it, if all have their next
   step at one time, and only if no client or import has a sample under the name at that step. In the remaining cases the
   series lasts for the lookback, as after a restart of Prometheus.
+
+Seconds until the reply, beside 200 rules `topk(5, quantile_over_time(q, load[10m]))` over 20,000 series. One node with
+two threads on a shared machine, three alternating runs:
+
+| Deletion | 7a90b46 | Now |
+|---|---|---|
+| A metric that no rule names | 0.03, 0.03, 0.05 | 0.02, 0.03, 0.03 |
+| A job that no rule reads | 12.7, 12.5, 14.7 | 0.36, 0.34, 0.41 |
+| One input series | 22.8, 26.7, 28.7 | 0.30, 0.39, 0.46, as pending |
+
+The old time grew with rules and series, which explains a call that seemed to hang; no endless wait was found. With one
+light rule and current samples, a pending deletion got its 204 after 631 s (one run).
 
 ## Restore
 
@@ -65,10 +78,14 @@ Moving it up to the sender's first sample would still remove the points of the l
 
 ## What the random histories found
 
-`TestRecordedPointsFollowAStepwiseEvaluation` compares with Prometheus's engine, one step at a time. 400 seeds found:
+`TestRecordedPointsFollowAStepwiseEvaluation` compares with Prometheus's engine, one step at a time. 700 seeds found:
 
 - A deletion that found no point of its series got 204, and an earlier pending deletion then added some, under `topk`.
   It now waits behind that one.
 - A series got no stale marker if the steps between a deletion and the boundary had failed, or if the name's first
   stored range ended before its first search for clients' samples.
+- Stored steps were marked as failed if they failed when computed again, for the stale markers of a later step.
 - A [reader of a later rule](bugs/reader-of-a-later-rule-sees-an-expired-point.md) sees a point for 1 ms too long, which has nothing to do with deletions.
+
+Seed 515 still differs, in 3 points. By its events, a deletion with a `start` removed a series' newest points and their
+inputs. Prometheus remembers the series and ends it at the next step. Here nothing does, so the last point before `start` lasts for the lookback.

@@ -166,7 +166,11 @@ var modelQueries = []string{`{__name__=~"load|early|r|total|running"}`, `r{insta
 func TestRecordedPointsFollowAStepwiseEvaluation(t *testing.T) {
 	seedCount, err := strconv.ParseUint(cmp.Or(os.Getenv("PANEDB_TEST_SEEDS"), "10"), 10, 64)
 	require.NoError(t, err)
+	seeds := map[uint64]bool{236: true, 344: true} // Each has found a missing stale marker.
 	for seed := range seedCount {
+		seeds[seed] = true
+	}
+	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			runRandomHistory(t, rand.New(rand.NewPCG(seed, 0)))

@@ -372,7 +372,9 @@ func (s *Service) computeRecordedSeries(ctx context.Context, published topology.
 		request.series, request.err = ruleeval.MergeSeries(request.series, computed.Series), cmp.Or(request.err, computed.err)
 		request.isTooLarge = request.isTooLarge || computed.maxBytes > 0 && computed.bytes > computed.maxBytes
 		for time := range computed.Failures {
-			request.markers = append(request.markers, ruleeval.NewMarker(failedMetric, computed.rule.PointsKey, time, 1))
+			if time > request.after { // Earlier steps are stored, and their inputs can have changed since.
+				request.markers = append(request.markers, ruleeval.NewMarker(failedMetric, computed.rule.PointsKey, time, 1))
+			}
 		}
 	}
 }
