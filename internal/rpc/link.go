@@ -122,6 +122,12 @@ func (t *Transport) reportFailedLink(address string) {
 	t.suspectLink(address).hasDialFailed = true
 }
 
+// isDialOverdue reports whether a connection still waits for a direct dial, of which one has just failed. It requires t.mutex.
+func (t *Transport) isDialOverdue(c *connection) bool {
+	l := t.links[c.key.address]
+	return l != nil && l.hasDialFailed && c.isDialed && c.relay == "" && c.ackedCount == 0 && c.stalledTicks > 0
+}
+
 // handleStall has the link and the route of a stalled connection checked. If TCP delivers, the peer is
 // usually short of CPU, and handshakes would prolong that. Only a proxy can hide a cut so. Such stalls
 // therefore get few checks. It requires t.mutex.

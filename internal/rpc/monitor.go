@@ -67,7 +67,7 @@ func (t *Transport) tickConnections() {
 		case c.isDialed && time.Duration(c.idleTicks)*tickInterval >= idleTimeout:
 			delete(t.connections, key)
 			c.cancel(errIdle)
-		case c.stalledTicks >= stallTicks:
+		case c.stalledTicks >= stallTicks, t.isDialOverdue(c):
 			t.handleStall(c)
 		case t.lanes[key.lane].IsShared && t.isLinkFaulty(key.address):
 			c.sendPing(faultNotice)
@@ -84,6 +84,17 @@ func (t *Transport) tickConnections() {
 	})
 	t.tickLinks(segments)
 	t.tickRoutes()
+}
+
+// pingAllConnections finds the other links that a cut affects, unless it did so recently. Otherwise
+// each step of a request could wait for the stall of another idle connection. It requires t.mutex.
+func (t *Transport) pingAllConnections() {
+	if t.tickCount >= t.nextPingAllTick {
+		t.nextPingAllTick = t.tickCount + maxCheckTicks
+		for _, c := range t.connections {
+			c.sendPing("")
+		}
+	}
 }
 
 // sendPing does nothing while a ping is unanswered.

@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"context"
+	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -88,6 +89,38 @@ func TestCutLinkIsRelayedUntilItHeals(t *testing.T) {
 			}, time.Minute, 50*time.Millisecond)
 		})
 	}
+}
+
+func TestCutLinkHasIdleLinksChecked(t *testing.T) {
+	t.Parallel()
+	var isCut atomic.Bool
+	transports := startMesh(t, 4, func(from, to int, socket net.Conn) (net.Conn, error) {
+		if from == 0 && to < 3 {
+			return discardingSocket{socket, &isCut}, nil
+		}
+		return socket, nil
+	})
+	caller, busy, idle := transports[0], transports[1], transports[2]
+	_, err := caller.Call(t.Context(), idle.Address(), "bulk.echo", nil)
+	require.NoError(t, err)
+	isCut.Store(true)
+	require.Eventually(t, func() bool {
+		caller.Send(busy.Address(), "bulk.message", nil)
+		return slices.Contains(caller.ListFaultyPeers(), idle.Address())
+	}, time.Minute, 50*time.Millisecond)
+}
+
+// discardingSocket sends nothing while isCut is set.
+type discardingSocket struct {
+	net.Conn
+	isCut *atomic.Bool
+}
+
+func (s discardingSocket) Write(data []byte) (int, error) {
+	if s.isCut.Load() {
+		return len(data), nil
+	}
+	return s.Conn.Write(data)
 }
 
 func TestRelayDialsOnlyMembers(t *testing.T) {

@@ -15,6 +15,7 @@ const (
 	maxStallCheckBurst = 4
 	// maxChecksPerSecond bounds the handshakes of a node that has lost many peers.
 	maxChecksPerSecond = 5
+	maxCheckBurst      = maxConcurrentDials
 )
 
 var errRouteChanged = errors.New("the route to the peer has changed")
@@ -134,6 +135,7 @@ func (t *Transport) setRoute(address string, chosen path, isReachable bool) {
 		t.logger.Warn("A peer cannot be dialed; using the connections that it has dialed", "peer", address)
 	case isReachable:
 		t.logger.Warn("The direct link to a peer has failed; using a relay", "peer", address, "relay", chosen.relay)
+		t.pingAllConnections()
 	}
 	for _, c := range t.listConnections(address) {
 		// A shared lane has only small frames, so its stall is no congestion.

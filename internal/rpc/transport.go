@@ -109,7 +109,7 @@ type Transport struct {
 	routes                     map[string]route
 	links                      map[string]*link
 	checkLimiter, stallLimiter *rate.Limiter
-	tickCount                  uint64
+	tickCount, nextPingAllTick uint64
 	// overdueAddresses and slowAddresses are the results of the last tick.
 	overdueAddresses, slowAddresses map[string]bool
 }
@@ -140,7 +140,7 @@ func Listen(config Config) (*Transport, error) {
 		routes:       map[string]route{},
 		links:        map[string]*link{},
 		stallLimiter: rate.NewLimiter(rate.Every(stallCheckInterval), maxStallCheckBurst),
-		checkLimiter: rate.NewLimiter(maxChecksPerSecond, 2*maxChecksPerSecond),
+		checkLimiter: rate.NewLimiter(maxChecksPerSecond, maxCheckBurst),
 	}
 	_, port, _ := net.SplitHostPort(config.Address) // Listen has parsed it.
 	t.hasFixedAddress = t.address != "" || (port != "0" && port != "")
