@@ -101,11 +101,48 @@ func (s *labelSearch) confirmCandidates() {
 	for position, candidate := range s.candidates {
 		s.candidates[position].ids = nil
 		if candidate.pair != index.NoPair {
-			s.candidates[position].ids = s.current.part.IntersectPostings(s.selected, candidate.pair)
+			s.candidates[position].ids = s.dropEndedSeries(s.current.part.IntersectPostings(s.selected, candidate.pair))
 		}
 	}
 	s.removeSampledCandidates()
 	s.candidates = s.candidates[:0]
+}
+
+// dropEndedSeries returns ids without most series that end before the range. Unlike filterByTime it reads
+// the newest time of each series in the heads, which pays only where most series have ended.
+func (s *labelSearch) dropEndedSeries(ids runs.List) runs.List {
+	sampled := []runs.List{sources{blocks: s.reader.sources.blocks}.filterByTime(ids, s.minTime, s.maxTime)}
+	for _, source := range s.reader.sources.heads {
+		sampled = append(sampled, source.selectSeriesSince(ids, s.minTime))
+	}
+	return runs.Unite(sampled)
+}
+
+// selectSeriesSince returns the candidates with a sample in the head at or after minTime.
+func (h *head) selectSeriesSince(candidates runs.List, minTime int64) (selected runs.List) {
+	lastNode, isSelected := uint32(0), false
+	for _, run := range candidates {
+		for id := run.Start; id < run.End; {
+			cells := h.findCells(id, run.End-id)
+			for index := range cells {
+				if node := cellState(cells[index].Load()).getNode(); node != lastNode {
+					lastNode, isSelected = node, node != 0 && h.nodes.Get(node).maxTime >= minTime
+				}
+				if isSelected {
+					selected = selected.AppendID(id)
+				}
+				id++
+			}
+		}
+	}
+	return selected
+}
+
+// acceptsValue reports whether the equality matchers of the label name accept value.
+func (s *labelSearch) acceptsValue(name, value string) bool {
+	return !slices.ContainsFunc(s.matchers, func(matcher *labels.Matcher) bool {
+		return matcher.Name == name && matcher.Type == labels.MatchEqual && matcher.Value != value
+	})
 }
 
 // removeSampledCandidates moves the candidates with a sample to s.found.
@@ -147,7 +184,7 @@ func (s *labelSearch) iterateValues(name string, skipped map[string]bool) func(y
 		}
 		for position := 0; position < pairCount && (!s.isSelected || len(s.selected) > 0); position++ {
 			pair := getPair(position)
-			if value := part.GetPairValue(pair); !skipped[value] {
+			if value := part.GetPairValue(pair); s.acceptsValue(name, value) && !skipped[value] {
 				ids := part.SamplePostings(s.selectSeries(), pair)
 				if len(ids) == 0 {
 					continue

@@ -137,6 +137,7 @@ func (q *rawQuery[Item]) run(ctx context.Context, s *Service, request rawRequest
 	}
 	maxBytes := cmp.Or(request.MaxBytes, defaultMaxBytes)
 	request.MaxBytes = getTableLimit(maxBytes)
+	work.Record(ctx, work.Counts{work.IndexSearches: int64(len(request.MatcherSets) * cmp.Or(len(partitions), len(cluster.Partitions)))})
 	items, missing, err := q.gatherItems(ctx, s, request, assignment{partitions: partitions})
 	if err := cmp.Or(err, missing.toError()); err != nil {
 		return nil, explainLimit(err, "the selection", maxBytes)

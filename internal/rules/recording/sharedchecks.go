@@ -3,6 +3,7 @@ package recording
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -162,12 +163,18 @@ func (s *Service) prefetchSharedChecks(ctx context.Context, published topology.P
 	}
 	ctx, cancel := context.WithTimeout(ctx, ruleeval.EvaluationTimeout)
 	defer cancel()
-	var history sync.WaitGroup
-	defer history.Wait()
+	var reads sync.WaitGroup
+	defer reads.Wait()
 	if s.sharedChecks.historyUsedAt.Load()+prefetchPeriod >= published.Watermark {
-		history.Go(func() { _, _ = s.getHistory(ctx, published) })
+		reads.Go(func() { _, _ = s.getHistory(ctx, published) })
 	}
 	if markers, err := s.getMarkers(ctx, published); err == nil {
-		_, _ = s.runChecks(ctx, published, listChecks(set, markers, published, uses, matrix.Steps{}, ruleeval.Scope{})...)
+		checks := listChecks(set, markers, published, uses, matrix.Steps{}, ruleeval.Scope{})
+		// As a batch, the searches of all names with one range share a fan-out.
+		searches := slices.DeleteFunc(slices.Clone(checks), func(listed check) bool { return listed.rule != nil })
+		reads.Go(func() {
+			_, _ = s.runChecks(ruleeval.WithScope(work.WithMeter(ctx, &s.metrics.checkWork), ruleeval.Scope{IsBatch: true}), published, searches...)
+		})
+		_, _ = s.runChecks(ctx, published, slices.DeleteFunc(checks, func(listed check) bool { return listed.rule == nil })...)
 	}
 }
