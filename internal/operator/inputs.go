@@ -7,13 +7,14 @@ import (
 
 	"panedb/internal/operator/inputs"
 	"panedb/internal/store"
+	"panedb/internal/topology"
 	"panedb/internal/work"
 )
 
 // ListChanges answers each of requests for all partitions together. It calls work.Record.
 func (e *Evaluator) ListChanges(ctx context.Context, partitions []Partition, requests []inputs.ChangeRequest) ([]inputs.MetricChanges, error) {
 	changes := slices.Repeat([]inputs.MetricChanges{inputs.NewMetricChanges()}, len(requests))
-	return changes, e.visitPartitions(ctx, partitions, len(requests), func(index int, reader *store.Reader) (work.Counts, error) {
+	return changes, e.visitPartitions(ctx, partitions, len(requests), func(index int, reader inputs.Reader) (work.Counts, error) {
 		return changes[index].AddPartition(reader, requests[index]), reader.Err()
 	})
 }
@@ -27,18 +28,24 @@ func (e *Evaluator) ListGaps(ctx context.Context, partitions []Partition, reques
 	for i, request := range requests {
 		reports[i] = make([]inputs.Report, len(request.Reports))
 	}
-	return reports, e.visitPartitions(ctx, partitions, len(requests), func(index int, reader *store.Reader) (work.Counts, error) {
+	return reports, e.visitPartitions(ctx, partitions, len(requests), func(index int, reader inputs.Reader) (work.Counts, error) {
 		return e.gapTracker.AddPartition(reports[index], reader, &requests[index], ctx.Err)
 	})
 }
 
+func (e *Evaluator) newInputReader(reader *store.Reader) inputs.Reader {
+	return inputs.Reader{Reader: reader, ListLateChanges: func(metricName string, from, to topology.Epoch) ([]store.LateChange, error) {
+		return e.loadLateChanges(reader, lateChangeKey{reader.GetInstanceID(), metricName, from, to}, new(sharedCounter))
+	}}
+}
+
 // visitPartitions calls visit for each request and partition, as reserved work. Requests run in parallel.
-func (e *Evaluator) visitPartitions(ctx context.Context, partitions []Partition, requestCount int, visit func(index int, reader *store.Reader) (work.Counts, error)) error {
+func (e *Evaluator) visitPartitions(ctx context.Context, partitions []Partition, requestCount int, visit func(index int, reader inputs.Reader) (work.Counts, error)) error {
 	errs := make([]error, requestCount)
 	err := e.newTask(true).Run(ctx, requestCount, func(index int) {
 		for i := 0; i < len(partitions) && errs[index] == nil; i++ {
 			var counts work.Counts
-			counts, errs[index] = visit(index, partitions[i].Reader)
+			counts, errs[index] = visit(index, e.newInputReader(partitions[i].Reader))
 			work.Record(ctx, counts)
 		}
 	})

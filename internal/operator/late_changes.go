@@ -29,19 +29,20 @@ const lateChangeCacheDivisor = 1024
 func (c *call) getLateChanges(reader *store.Reader, key lateChangeKey) ([]store.LateChange, error) {
 	list, found := c.knownChanges.Load(key)
 	if !found {
-		list, _ = c.knownChanges.LoadOrStore(key, sync.OnceValues(func() ([]store.LateChange, error) { return c.loadLateChanges(reader, key) }))
+		list, _ = c.knownChanges.LoadOrStore(key, sync.OnceValues(func() ([]store.LateChange, error) { return c.loadLateChanges(reader, key, &c.sharedWork) }))
 	}
 	return list.(func() ([]store.LateChange, error))()
 }
 
-func (c *call) loadLateChanges(reader *store.Reader, key lateChangeKey) ([]store.LateChange, error) {
-	if changes, found := c.lateChanges.Get(key); found {
+// loadLateChanges shares its result with other calls. It adds the work of a search to counter.
+func (e *Evaluator) loadLateChanges(reader *store.Reader, key lateChangeKey, counter *sharedCounter) ([]store.LateChange, error) {
+	if changes, found := e.lateChanges.Get(key); found {
 		return changes, nil
 	}
 	changes, err := reader.ListLateChanges(key.metricName, key.from, key.to)
-	c.sharedWork.addSelection(0, 1+len(changes), lateChangeWeight)
+	counter.addSelection(0, 1+len(changes), lateChangeWeight)
 	if err == nil && len(changes) > 0 {
-		c.lateChanges.Put(key, changes, int64(len(changes))*int64(unsafe.Sizeof(changes[0])))
+		e.lateChanges.Put(key, changes, int64(len(changes))*int64(unsafe.Sizeof(changes[0])))
 	}
 	return changes, err
 }

@@ -12,8 +12,9 @@ import (
 	"panedb/internal/work"
 )
 
-// maxChangedLabelSets bounds MetricChanges.ByLabels. Evaluating all rows costs less than selecting more.
-const maxChangedLabelSets = 1 << 15
+// maxChangedLabelSets bounds MetricChanges.ByLabels, and a node reads the labels of few changed series
+// beyond maxChangedSeries. Evaluating all rows costs less than selecting more.
+const maxChangedLabelSets, maxChangedSeries = 1 << 15, 1 << 17
 
 // ChangeRequest asks for the samples, up to the watermark of Since, that differ at a later epoch.
 type ChangeRequest struct {
@@ -30,6 +31,8 @@ type MetricChanges struct {
 	// All holds the times at which any series may have changed.
 	All      TimeRange
 	ByLabels map[labels.Labels]TimeRange
+	// seriesCount is the number of changed series in all calls of AddPartition.
+	seriesCount int
 }
 
 // NewMetricChanges returns a MetricChanges without changes.
@@ -75,17 +78,19 @@ func (c *MetricChanges) dropNewerLabelSets() {
 }
 
 // AddPartition adds the changes of one partition, up to the epoch of reader.
-func (c *MetricChanges) AddPartition(reader *store.Reader, request ChangeRequest) work.Counts {
+func (c *MetricChanges) AddPartition(reader Reader, request ChangeRequest) work.Counts {
 	if reader.HistoryGeneration() > request.Since.Number {
 		c.All = TimeRange{math.MinInt64, request.Since.Watermark}
 		return work.Counts{}
 	}
-	changes, err := reader.ListLateChanges(request.MetricName, request.Since, reader.Epoch())
+	changes, err := reader.listChangesFrom(request.MinTime, request.MetricName, request.Since, reader.Epoch())
 	if err != nil { // The replica no longer has that epoch.
 		c.All = c.All.Unite(GetUnlistedRange(request.Since, reader.GetSettledChangeEpoch(request.MetricName)))
 		return work.Counts{}
 	}
-	changes = slices.DeleteFunc(changes, func(change store.LateChange) bool { return change.MaxTime < request.MinTime })
+	if c.seriesCount += len(changes); c.seriesCount > maxChangedSeries {
+		changes = c.moveNewerChanges(changes)
+	}
 	ids := make([]store.SeriesID, len(changes))
 	for i, change := range changes {
 		ids[i] = change.ID
@@ -102,6 +107,23 @@ func (c *MetricChanges) AddPartition(reader *store.Reader, request ChangeRequest
 	})
 	c.addChange(pending, times)
 	return work.Counts{work.SeriesBound: int64(len(ids))}
+}
+
+// moveNewerChanges adds the newer half of changes to All, and returns those that All then does not cover.
+func (c *MetricChanges) moveNewerChanges(changes []store.LateChange) (older []store.LateChange) {
+	minTimes := make([]int64, len(changes))
+	for i, change := range changes {
+		minTimes[i] = change.MinTime
+	}
+	slices.Sort(minTimes)
+	for _, change := range changes {
+		if change.MinTime < min(minTimes[len(minTimes)/2], c.All.MinTime) {
+			older = append(older, change)
+		} else {
+			c.All = c.All.Unite(TimeRange{change.MinTime, change.MaxTime})
+		}
+	}
+	return older
 }
 
 // GetUnlistedRange returns the times of a metric that can have changed after since, given its store.Reader.GetSettledChangeEpoch.

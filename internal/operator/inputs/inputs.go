@@ -15,7 +15,24 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/store"
+	"panedb/internal/topology"
 )
+
+// Reader reads one partition.
+type Reader struct {
+	*store.Reader
+	// ListLateChanges replaces the method. Its result may be shared, and must not be modified.
+	ListLateChanges func(metricName string, from, to topology.Epoch) ([]store.LateChange, error)
+}
+
+// listChangesFrom returns the late changes that reach minTime.
+func (r Reader) listChangesFrom(minTime int64, metricName string, from, to topology.Epoch) ([]store.LateChange, error) {
+	changes, err := r.ListLateChanges(metricName, from, to)
+	if isOlder := func(change store.LateChange) bool { return change.MaxTime < minTime }; slices.ContainsFunc(changes, isOlder) {
+		changes = slices.DeleteFunc(slices.Clone(changes), isOlder)
+	}
+	return changes, err
+}
 
 // TimeRange is an inclusive range of Unix milliseconds.
 type TimeRange struct{ MinTime, MaxTime int64 }
@@ -66,7 +83,7 @@ func (p Projection) Apply(series labels.Labels) labels.Labels {
 }
 
 // visitSeries calls visit with the selected labels of each series.
-func (p Projection) visitSeries(reader *store.Reader, ids []store.SeriesID, visit func(position int, projected labels.Labels)) {
+func (p Projection) visitSeries(reader Reader, ids []store.SeriesID, visit func(position int, projected labels.Labels)) {
 	if p.IsAll {
 		for position, id := range ids {
 			visit(position, reader.Labels(id))
@@ -78,7 +95,7 @@ func (p Projection) visitSeries(reader *store.Reader, ids []store.SeriesID, visi
 	builder, projected := labels.NewScratchBuilder(len(p.Names)), labels.EmptyLabels()
 	columns, values, position := make([]store.LabelColumn, len(p.Names)), make([]string, len(p.Names)), 0
 	for batch := range slices.Chunk(ids, batchSeriesCount) {
-		table.Load(reader, batch)
+		table.Load(reader.Reader, batch)
 		for i, name := range p.Names {
 			table.ReadColumn(&columns[i], name)
 		}

@@ -61,7 +61,7 @@ type sourceState struct {
 
 // AddPartition adds the series of one partition to reports, which is parallel to request.Reports.
 // reader includes the open panes, so that a sample just after the watermark does not count as missing.
-func (t *Tracker) AddPartition(reports []Report, reader *store.Reader, request *GapRequest, checkContext func() error) (work.Counts, error) {
+func (t *Tracker) AddPartition(reports []Report, reader Reader, request *GapRequest, checkContext func() error) (work.Counts, error) {
 	var encoder wire.Encoder
 	request.Source.encode(&encoder)
 	key := stateKey{xxh3.Hash128(encoder.Bytes), reader.GetInstanceID()}
@@ -98,7 +98,7 @@ func (s *sourceState) measureBytes() int64 {
 // update moves a sourceState to the epoch of reader.
 type update struct {
 	sourceState
-	reader  *store.Reader
+	reader  Reader
 	request *GapRequest
 	counts  work.Counts
 }
@@ -137,9 +137,9 @@ func (u *update) listChanges(previous topology.Epoch) (changes []store.LateChang
 		u.historyGeneration = u.reader.HistoryGeneration()
 		return nil, false
 	}
-	changes, err := u.reader.ListLateChanges(compiler.FindMetricName(u.request.Selectors[0]), older, newer)
 	minTime := u.request.Window.MinTime - (u.epoch.Watermark - older.Watermark)
-	return slices.DeleteFunc(changes, func(change store.LateChange) bool { return change.MaxTime < minTime }), err == nil
+	changes, err := u.reader.listChangesFrom(minTime, compiler.FindMetricName(u.request.Selectors[0]), older, newer)
+	return changes, err == nil
 }
 
 // selectSeries returns at least the series with a sample from minTime on. selections is nil, or parallel to Source.Selectors.

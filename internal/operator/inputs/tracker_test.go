@@ -133,7 +133,7 @@ func checkEpoch(t *testing.T, tracker *Tracker, partition *store.Store, epoch to
 	require.NoError(t, reader.Scan(ids, 0, math.MaxInt64, func(index int, samples *store.Samples) {
 		request.AddSeries(expected, reader.Labels(ids[index]), samples.Timestamps, samples.Values, nil)
 	}))
-	counts, err := tracker.AddPartition(actual, reader, request, t.Context().Err)
+	counts, err := tracker.AddPartition(actual, Reader{reader, reader.ListLateChanges}, request, t.Context().Err)
 	require.NoError(t, err)
 	var encoder wire.Encoder
 	EncodeReports(&encoder, actual)
@@ -196,7 +196,7 @@ func TestTrackerReadsFewSamplesOfARegularSeries(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	var request, changes wire.Encoder
 	EncodeGapRequest(&request, *newGapRequest(startTime))
-	EncodeMetricChanges(&changes, MetricChanges{EmptyRange, map[labels.Labels]TimeRange{labels.FromStrings("instance", "a"): {1, 2}}})
+	EncodeMetricChanges(&changes, MetricChanges{All: EmptyRange, ByLabels: map[labels.Labels]TimeRange{labels.FromStrings("instance", "a"): {1, 2}}})
 	f.Add(request.Bytes)
 	f.Add(changes.Bytes)
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -18,8 +18,9 @@ const (
 	minLargeSeries = 32
 	// Those are counted again after maxLargeAge milliseconds, or once their source has changed by 1/recountDivisor.
 	maxLargeAge, recountDivisor = 300_000, 32
-	// A source of minUncountedSeries without a large group has very many groups. It is counted again only after growing by half.
-	minUncountedSeries = 1 << 14
+	// A source of minCostlySeries is counted at most at every other pane. If it has no large group, its groups
+	// are very many, and all are counted again only after it has grown by half.
+	minCostlySeries = 1 << 14
 	// A stalled group has a gap that has been open for minStalledAge milliseconds. Its size is at most that old.
 	minStalledAge = 3 * topology.PaneWidth
 )
@@ -64,11 +65,13 @@ func (g *grouping) setSizes(groups map[uint64]*Group, watermark int64, sourceSer
 	}
 	growth := sourceSeriesCount - large.sourceSeriesCount
 	isLargeKnown := watermark-large.watermark <= maxLargeAge && max(growth, -growth) <= sourceSeriesCount/recountDivisor
-	if len(large.byKey) == 0 && large.sourceSeriesCount > minUncountedSeries {
+	if len(large.byKey) == 0 && large.sourceSeriesCount > minCostlySeries {
 		isLargeKnown = growth <= large.sourceSeriesCount/2
 	}
 	switch {
 	case len(groups) == 0 || g.hasSingleSeries():
+		return nil
+	case sourceSeriesCount > minCostlySeries && watermark-stalled.watermark < minStalledAge-topology.PaneWidth:
 		return nil
 	case !isLargeKnown && !g.Keys.Contains(topology.DefaultPartitionLabel):
 		return &request
