@@ -33,6 +33,9 @@ If there is none, the series has no schedule, and the second longest counts.
 Two samples are a hole if they are over 1.5 intervals apart. The scan includes the open panes, or a sample that
 jitter puts 5 ms after the watermark would hold its alert for a pane.
 
+A stale marker ends a series, except after a failed scrape: the series return with the next one, which a lagging sender may hold. So each partition also
+tracks `up`. While an `up` whose last value is 0 is overdue, the ended series of its `job` and `instance` are too.
+
 ## Group sizes
 
 Counting the series of each group reads every label. Sizes matter only for the tolerance, in groups of over 50 series, and for whether *all* series of a stalled
@@ -52,4 +55,4 @@ group are silent. So large groups are counted every 5 minutes, or when their met
 - A series with one sample predicts nothing. Its interval is sought for twice the rule's window before the lateness window: at least 30 minutes, and at most 6 hours.
 - A series without a schedule is read for the whole lateness window at every pane.
 - A label that `label_replace` writes is no key. Rows that differ only in it share one group.
-- Before cluster version 3, the series of partitions without a local replica are gathered raw. Beyond 16 MiB per node and metric they count as complete.
+- Before cluster version 3, the series of partitions without a local replica are gathered raw. Beyond 16 MiB per node and metric they count as complete, and failed scrapes are not followed there.

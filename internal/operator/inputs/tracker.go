@@ -57,14 +57,40 @@ type sourceState struct {
 	span int64
 	// schedules ascends by ID, and includes the members that have an interval.
 	schedules []schedule
+	// In the state of upSource, failedTargets is that of failedEpoch.
+	failedTargets []failedTarget
+	failedEpoch   topology.Epoch
 }
 
 // AddPartition adds the series of one partition to reports, which is parallel to request.Reports.
 // reader includes the open panes, so that a sample just after the watermark does not count as missing.
 func (t *Tracker) AddPartition(reports []Report, reader Reader, request *GapRequest, checkContext func() error) (work.Counts, error) {
+	targets, series := &update{reader: reader, request: &GapRequest{Source: upSource, Window: request.Window}}, &update{reader: reader, request: request}
+	err := t.runUpdate(targets, checkContext, func() (err error) {
+		if targets.failedEpoch != targets.epoch {
+			targets.failedEpoch = targets.epoch
+			targets.failedTargets, err = targets.listFailedTargets()
+		}
+		return err
+	})
+	if err == nil {
+		err = t.runUpdate(series, checkContext, func() error {
+			members := append(slices.Clip(series.members), series.listReturningSeries(targets.failedTargets)...)
+			for i := range reports {
+				series.addToReport(&reports[i], request.Reports[i], members)
+			}
+			return nil
+		})
+	}
+	series.counts.Add(targets.counts)
+	return series.counts, err
+}
+
+// runUpdate brings the state of u to its epoch, and then calls read, which has it to itself.
+func (t *Tracker) runUpdate(u *update, checkContext, read func() error) error {
 	var encoder wire.Encoder
-	request.Source.encode(&encoder)
-	key := stateKey{xxh3.Hash128(encoder.Bytes), reader.GetInstanceID()}
+	u.request.Source.encode(&encoder)
+	key := stateKey{xxh3.Hash128(encoder.Bytes), u.reader.GetInstanceID()}
 	locked, found := t.states.Get(key)
 	if !found {
 		locked = &lockedState{}
@@ -73,17 +99,16 @@ func (t *Tracker) AddPartition(reports []Report, reader Reader, request *GapRequ
 	locked.mutex.Lock()
 	defer locked.mutex.Unlock()
 	// A panic or an error leaves the state empty.
-	u := &update{sourceState: locked.sourceState, reader: reader, request: request}
-	locked.sourceState = sourceState{}
-	err := u.advance(topology.Epoch{Number: reader.Epoch().Number, Watermark: request.Window.MaxTime})
-	for i := 0; err == nil && i < len(reports); i++ {
-		u.addToReport(&reports[i], request.Reports[i])
+	u.sourceState, locked.sourceState = locked.sourceState, sourceState{}
+	err := u.advance(topology.Epoch{Number: u.reader.Epoch().Number, Watermark: u.request.Window.MaxTime})
+	if err == nil {
+		err = cmp.Or(read(), u.reader.Err(), checkContext())
 	}
-	if err = cmp.Or(err, reader.Err(), checkContext()); err == nil {
+	if err == nil {
 		locked.sourceState = u.sourceState
 		t.states.Put(key, locked, u.measureBytes())
 	}
-	return u.counts, err
+	return err
 }
 
 func (s *sourceState) measureBytes() int64 {
@@ -223,14 +248,14 @@ func (u *update) addBatch(ids []store.SeriesID, batch *store.Samples) {
 	}
 }
 
-func (u *update) addToReport(report *Report, request ReportRequest) {
+func (u *update) addToReport(report *Report, request ReportRequest, members []member) {
 	for _, known := range u.schedules {
 		report.SeriesCount += int(known.End - known.Start)
 	}
 	var ids []store.SeriesID
 	var timelines []*timeline
-	for i := range u.members {
-		if current := &u.members[i]; current.isReported(u.request.Window, request) {
+	for i := range members {
+		if current := &members[i]; current.isReported(u.request.Window, request) {
 			report.IncompleteCount += int(current.End - current.Start)
 			for id := current.Start; id < current.End && !request.IsExceededBy(*report); id++ {
 				ids, timelines = append(ids, id), append(timelines, &current.timeline)

@@ -103,3 +103,19 @@ func TestGroupsAreCoarserWhileTooManyHaveAGap(t *testing.T) {
 	require.Equal(t, []string{`load {instance="0", pod="0", zone="a"} of 1: 1 lack 2-0`}, describeInputs(t, results[0]))
 	require.Equal(t, []string{`load {pod="0", zone="a"} of 1: 1 lack 2-0`}, describeInputs(t, results[1]))
 }
+
+func TestSeriesOfAFailedScrapeAreOverdueWithTheNextOne(t *testing.T) {
+	n := startNode(t, "", `absent_over_time(load[1m])`, `load > 1`)
+	for instance, ups := range map[string][]float64{"lagging": {1, 1, 0}, "down": {1, 1, 0, 0, 0}, "removed": {1, 1, matrix.Absent}, "changed": {1, 1, 1}} {
+		for step, up := range ups {
+			n.Write("up", instance, startTime+int64(step)*pane, up)
+		}
+		for step, load := range []float64{1, 1, matrix.Absent} {
+			n.Write("load", instance, startTime+int64(step)*pane, load)
+		}
+	}
+	n.Publish(startTime + 4*pane)
+	results := n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64)
+	require.Equal(t, []string{`load {} of 1: 1 lack 3-0`}, describeInputs(t, results[0]))
+	require.Equal(t, []string{`load {instance="lagging"} of 1: 1 lack 3-0`}, describeInputs(t, results[1]))
+}
