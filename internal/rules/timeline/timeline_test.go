@@ -208,8 +208,11 @@ func TestUnexpectedRowsGiveTheStateOfPrometheusAndNotifyEveryFiring(t *testing.T
 		require.Equal(t, expected.final, actual.final, "seed %d", seed)
 		require.Equal(t, expected.states, actual.states, "seed %d", seed)
 		for alert, sent := range actual.notifications {
+			require.GreaterOrEqual(t, len(sent), len(expected.notifications[alert]), "seed %d", seed)
 			for _, required := range expected.notifications[alert] {
-				isNotified := func(start firing) bool { return start.end == notEnded && start.start < required.end }
+				// Successive corrections can move a notified firing beyond its first times.
+				required.start, required.end = required.start-2*interval, min(required.end, getStepTime(stepCount))+2*interval
+				isNotified := func(other firing) bool { return other.overlaps(required) && (other.end != notEnded || other == sent[len(sent)-1]) }
 				require.True(t, slices.ContainsFunc(sent, isNotified), "seed %d: %v is not among %v", seed, required, sent)
 			}
 			isFiring := len(sent) > 0 && sent[len(sent)-1].end == notEnded
