@@ -168,6 +168,7 @@ func (h *history) runTimeline(t *testing.T, random *rand.Rand, hasWaits bool) (a
 			}
 			return waits
 		})
+		previous := actual
 		for _, change := range effects.Changes {
 			sent := firing{change.ActiveAt, change.FiredAt, change.ResolvedAt}
 			if sent.end == 0 {
@@ -183,11 +184,29 @@ func (h *history) runTimeline(t *testing.T, random *rand.Rand, hasWaits bool) (a
 			require.Equal(t, *written, point.Written.State)
 			*written = point.State
 		}
+		for alert := range alertCount {
+			requireStartsOfNewFirings(t, previous.states[alert][:], actual.states[alert][:], actual.notifications[alert][len(previous.notifications[alert]):])
+		}
 	}
 	for _, alert := range timeline.ListAlerts() {
 		actual.final[alert.Key.Lo] = alert.GetStatus()
 	}
 	return actual
+}
+
+// requireStartsOfNewFirings requires that sent starts each firing of next at none of whose steps previous was firing.
+func requireStartsOfNewFirings(t *testing.T, previous, next []State, sent []firing) {
+	for first := 0; first < len(next); first++ {
+		end := first
+		for end < len(next) && next[end] == Firing {
+			end++
+		}
+		if end > first && !slices.Contains(previous[first:end], Firing) {
+			isStart := func(other firing) bool { return other.start == getStepTime(first) && other.end == notEnded }
+			require.True(t, slices.ContainsFunc(sent, isStart), "no start at %d among %v", getStepTime(first), sent)
+		}
+		first = max(first, end)
+	}
 }
 
 func TestAwaitedRowsGiveTheNotificationsOfPrometheus(t *testing.T) {
@@ -209,12 +228,6 @@ func TestUnexpectedRowsGiveTheStateOfPrometheusAndNotifyEveryFiring(t *testing.T
 		require.Equal(t, expected.states, actual.states, "seed %d", seed)
 		for alert, sent := range actual.notifications {
 			require.GreaterOrEqual(t, len(sent), len(expected.notifications[alert]), "seed %d", seed)
-			for _, required := range expected.notifications[alert] {
-				// Successive corrections can move a notified firing beyond its first times.
-				required.start, required.end = required.start-2*interval, min(required.end, getStepTime(stepCount))+2*interval
-				isNotified := func(other firing) bool { return other.overlaps(required) && (other.end != notEnded || other == sent[len(sent)-1]) }
-				require.True(t, slices.ContainsFunc(sent, isNotified), "seed %d: %v is not among %v", seed, required, sent)
-			}
 			isFiring := len(sent) > 0 && sent[len(sent)-1].end == notEnded
 			require.Equal(t, expected.final[alert].State == Firing, isFiring, "seed %d: the last of %v", seed, sent)
 		}
