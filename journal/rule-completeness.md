@@ -1,5 +1,7 @@
 # When a step of an alert rule may run
 
+This is the design of release 7a90b46. [Recomputed alerts](recomputed-alerts.md) have replaced it.
+
 ## The problem
 
 The watermark stays within 30 s of the clock however many producers stall, and a step is applied

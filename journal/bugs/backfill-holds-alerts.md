@@ -8,3 +8,7 @@
   - **Still open:** a backfill that begins, or resumes after a pause, within those 10 minutes. The tracker sees only a producer's timestamps and sample counts, which are then those of a lagging queue.
 - **Test:** `TestBackfillIsNoLaggingShard`. The expected failures in test/known are `TestRecentBackfillCountsAsALaggingQueue` and `TestBackfillFromAProducersFirstScrapeCountsAsALaggingQueue`.
 - **Cost:** A queue that starts over 10 minutes behind another of its sender is reported only while its gaps are open, as in earlier releases.
+
+## Closed by [recomputed alerts](../recomputed-alerts.md)
+
+An alert waits only for the series that it reads. The scenario "a backfill of a current producer holds nothing" in `internal/rules/alerting/testdata` replaces the expected failures above.

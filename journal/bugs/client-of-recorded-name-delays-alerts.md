@@ -1,4 +1,4 @@
-# One lagging client of a recorded name delays all its alerts (open)
+# One lagging client of a recorded name delays all its alerts
 
 - **Found by:** a model's independent test, recounts/01.
 - **How it showed:** A rule recorded `instance:load` for 20 current hosts, and one lagging site sent that name itself. The alerts of all hosts waited for that site.
@@ -7,3 +7,7 @@
 - **Why the wait stays:** It makes a right alert late, and `lastError` names the client. Without it, aggregates fire and resolve falsely.
 - **Rejected:** Adding the producers of the recording rule's inputs to the count. The selector's matchers may exclude their points, and they would then outvote the only producers that it reads.
 - **Test:** `TestOneClientOfARecordedNameDelaysTheAlertsOfOtherHosts` and `TestOneClientOfARecordedNameDelaysAnAggregate` are the expected failures.
+
+## Closed by [recomputed alerts](../recomputed-alerts.md)
+
+A client's series holds only the alerts that it can reach. The scenario "a client of a recorded name delays only its own alerts" in `internal/rules/alerting/testdata` replaces the expected failures above.

@@ -1,18 +1,18 @@
-# What waiting cannot fix (open)
+# What waiting cannot fix
 
-- **Found by:** a model's independent test, known-rules/02, known-rules/20, known-rules/29 and steps/07; KB9, KB11, KB12 and KB20.
+- **Found by:** a model's independent test, known-rules/02, 20, 29, 34 and 35, and steps/07.
 
-A notification cannot be withdrawn, and a saved sample cannot change. So where two histories look the same until a deadline and need different outputs by then, one of them is wrong.
+A notification cannot be withdrawn. So where two histories look the same until a deadline and need different notifications by then, one of them is wrong.
+The deadlines are those of the promises: silent inputs hold a start for at most 90 s (A2), and an alert with current inputs does not wait (A4).
+In each case the state is corrected once the samples arrive, and a missed firing is then notified.
 
-| Case | The two histories | Chosen |
-|---|---|---|
-| known-rules/02: the alert of a producer that ends without stale markers stays for 10 minutes | A producer that has ended, and one that is 10 minutes late. A2 forbids resolving the second's alert. Any shorter timeout resolves it at a longer lag | The late end, with its true time |
-| known-rules/29: an instant query of `ALERTS` lacks the alert of a producer that is over 5 minutes late | Its undelivered samples keep the condition, or end it. A sample of `ALERTS` at the present step is wrong for good in one of them (known-rules/28) | No sample yet. `/api/v1/alerts` has the alert. Computing such points at query time from the alert state was not tried |
-| KB9, known-rules/34: an aggregate lacks a minority that lags with no fault of panedb, if it is under a tenth or over 90 s late | The minority's samples change the outcome, or do not. Waiting for all makes every fleet rule as late as the slowest of 60,000 hosts, up to 10 minutes | The step runs. `query_offset` covers a known lag |
-| KB11, known-rules/35: an aggregate lacks a sender that a fault silences for over 90 s of serving time, such as one bound to a dead node | That sender, and one that has ended. A2 requires `absent()` to fire after 90 s | A2. Its own alerts are replayed |
-| steps/07: the last samples of a producer that a fault silences for over 90 s start a false alert | A sender bound to a dead node, and a host that has lost power together with that node. Deferring such starts only while a node is unreachable would delay the pages of a failed zone by 10 minutes, where release f86673b takes 2 | The start |
-| known-rules/20: steps wait up to 90 s after a 503, although every known producer has caught up | The refused client has given up, or is in its backoff with a new series or producer. A request refused for memory is not decoded, a retry can reach another node, and a successful one says nothing of the queue behind it. Ending the wait with the known producers was [the earlier bug](steps-run-before-retries.md) | The timeout, shortened after a brief fault |
-| KB12: Alertmanager resolves alerts after an hour of outage | Nothing runs to renew them. Validity is fixed when an alert is sent, so it bounds both the outage that is covered and the delay of a dead man's switch | An hour |
-| KB20: aggregates are late after a fault | An ordinary late scrape, and a delayed one | Waiting, within the bounds in docs/rules.md. [Measured](../rule-completeness.md#retries-after-a-fault) |
+| Case | The two histories | Chosen | Scenario in `internal/rules/alerting/testdata` |
+|---|---|---|---|
+| A sender is silent for over 90 s, such as one bound to a dead node | It returns with a backlog, or it has died, perhaps with that node. The second needs `absent()`, a low sum or its last high sample to page at 90 s; the first needs no page | The page. Waiting while a node is unreachable would delay the pages of a failed zone by 10 minutes | "a fault that silences a producer for over 90 s looks like its end", "a backlog after the timeout ends the alert that it disproves" |
+| A series ends without a stale marker | It has ended, or it is 10 minutes late. A2 forbids resolving the second's alert, and any shorter timeout resolves it at a longer lag | The late end, with its true time | "silent inputs hold a start for 90 s, and an end for the lateness window" |
+| A delayed write holds the first two samples of a series | While one node is lost, every known input is current, and such a write exists or does not. A4 demands the second's page at once, and the first's aggregate may differ | The page. Only an outage of over 30 s makes all alerts wait | "a revealed firing precedes the present one" |
+| A producer is over 5 minutes late, and `ALERTS` is queried at the present | Its undelivered samples keep the condition, or end it. Any row, and its absence, is wrong in one of them | No row, and a warning. `/api/v1/alerts` has the last confirmed state | "ALERTS says so for a silent producer, also after a failover" |
+| An annotation of a start calls `query` on a partition that is unavailable | That partition holds one value or another. A4 demands the page at once | The error as the text, as in Prometheus, until the next resend | `TestCachedAnnotationDoesNotHideOtherErrors` |
 
-- **Test:** `test/known/scripts/known-rules`: 02, 29, 34 for KB9, and 35 for KB11; `test/known/scripts/steps`: 07.
+The tolerance of 2% is a choice, not such a limit. A fleet of 60,000 hosts always has overdue series, so without it every aggregate
+would be as late as its slowest host, by up to 10 minutes. `query_offset` covers a known lag.

@@ -9,3 +9,5 @@
 - **Cost:** A cache of up to 1/256 of `--memory-limit`.
 
 The cached text first expired after 5 minutes of event time, which is less than one step of a slow group (a model's independent test, recoveries/03). It now lasts for at least one interval: `TestCachedAnnotationOutlastsOneLongInterval`.
+
+From cluster version 3 on, the cached texts are part of the rule's saved state, so they outlast a failover: `TestFailoverKeepsAnAnnotationThatCallsQuery`. A start whose first query fails is [a limit](limits-of-waiting.md).

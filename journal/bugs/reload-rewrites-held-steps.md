@@ -8,3 +8,7 @@
 - **Still open:** A rule that is removed, or gets other labels, drops its deferred steps. Evaluating them would send its starts after the ends that the removal has sent, and after the equal alerts of its replacement; postponing those ends would hold the replacement's pages for all producers. Neither was built.
 - **Test:** `TestReloadChangesNoHeldStep` and `revisions_test.go`. `known-rules/36` in test/known, which now changes a label, is the expected failure.
 - **Cost:** The edit or removal of a rule that waits or catches up takes effect up to 5 minutes later. The rule set has a new optional field; an old definition stays in it until a reload at least 15 minutes later.
+
+## Closed by [recomputed alerts](../recomputed-alerts.md)
+
+A removed or relabeled rule keeps its steps until they are settled. The scenario "a removed rule pages for its lagging producers" in `internal/rules/alerting/testdata` replaces the expected failures above.

@@ -7,3 +7,7 @@
 - **Not tried:** Limits for each rule, from the jobs that its selectors allow. All rules share one report, which also gives their replay ranges and saved state, and a selector with no `job` matcher would not gain.
 - **Test:** `TestSilentJobOfAnInstanceLosesNoTransition`, whose first assertion is the expected failure.
 - **Cost:** `ALERTS` gets the samples of the second incident only at the replay. After 5 minutes, queries and [rules that read `ALERTS`](deferred-alert-leaves-alerts-series.md) lack the alert until then.
+
+## Closed by [recomputed alerts](../recomputed-alerts.md)
+
+An alert waits only for the series that it reads. The scenario "a silent job holds no alert of its instance" in `internal/rules/alerting/testdata` replaces the expected failures above.

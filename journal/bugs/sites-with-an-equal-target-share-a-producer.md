@@ -1,4 +1,4 @@
-# Two sites with an equal `job` and `instance` hide each other's lag (open)
+# Two sites with an equal `job` and `instance` hide each other's lag
 
 **Found by** a model's independent test, collectors/03.
 
@@ -9,3 +9,7 @@
 **Attempts.** Opening a backlog for every gap of a periodic producer fails `TestSeveralScrapePathsAreNotLagging`: healthy producers whose scrapes vary in size then lag. Sample counts do not tell the two apart. A producer that includes external labels would, but remote write does not mark them, and stored state would change; that was not tried.
 
 **Test.** `collectors/03` in `test/known/scripts`, an expected failure.
+
+## Closed by [recomputed alerts](../recomputed-alerts.md)
+
+Alerts wait for series, whatever their producer. The scenario "two sites with one target" in `internal/rules/alerting/testdata` replaces the expected failures above.

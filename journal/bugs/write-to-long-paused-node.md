@@ -7,3 +7,7 @@
   - Failed: counting each round with an unreachable node as a fault. The false alert was gone, but for as long as any node was down, an alert was sent 90 s after its step instead of 0.3 s. In a simulation, one missed scrape of a producer that was 3 minutes late also made the watermark 161 s old instead of 16 s, so instant queries would get 503 with one node down.
   - Not tried: the same wait in the rules alone. It would spare the watermark, but delay every alert as much. A shorter wait would cover only one timeout of one kind of sender.
 - **Test:** `known-rules/37` is the expected failure.
+
+## Closed by [recomputed alerts](../recomputed-alerts.md)
+
+Any series that becomes overdue while a node is unreachable is awaited. The scenario "the tolerance does not apply while a node is unreachable" in `internal/rules/alerting/testdata` replaces the expected failures above.

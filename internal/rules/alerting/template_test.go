@@ -122,3 +122,15 @@ func TestCachedAnnotationDoesNotHideOtherErrors(t *testing.T) {
 		})
 	}
 }
+
+func TestFailoverKeepsAnAnnotationThatCallsQuery(t *testing.T) {
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", `annotations: {load: '{{ query "sum(load)" | first | value }}'}`))
+	node := startNode(f)
+	node.RunLoads(0, 2)
+	require.Len(t, node.dispatch(), 1)
+	node.RunLoads(1, 2)
+	f.IsUnavailable.Store(true)
+	sent := restoreNode(f).dispatch()
+	require.Len(t, sent, 1)
+	require.Equal(t, `{load="2"}`, sent[0].Annotations.String())
+}
