@@ -37,8 +37,8 @@ var hostLags = map[string]int64{"a": 0, "b": 0, "c": 0, "late": 25}
 // alertReceiver records, by alert, its starts and ends in order of arrival. It omits resends of the last,
 // and the changes that a successor sends again because their delivery was not yet committed.
 type alertReceiver struct {
-	mutex    sync.Mutex
-	received map[string][]firing
+	mutex     sync.Mutex
+	received  map[string][]firing
 	firstSeen map[string]time.Time
 }
 

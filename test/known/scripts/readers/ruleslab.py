@@ -1,1 +1,0 @@
-../known-rules/ruleslab.py
