@@ -86,6 +86,8 @@ Moving it up to the sender's first sample would still remove the points of the l
   stored range ended before its first search for clients' samples.
 - Stored steps were marked as failed if they failed when computed again, for the stale markers of a later step.
 - A [reader of a later rule](bugs/reader-of-a-later-rule-sees-an-expired-point.md) sees a point for 1 ms too long, which has nothing to do with deletions.
-
-Seed 515 still differs, in 3 points. By its events, a deletion with a `start` removed a series' newest points and their
-inputs. Prometheus remembers the series and ends it at the next step. Here nothing does, so the last point before `start` lasts for the lookback.
+- A deletion whose `start` was under 5 minutes old removed the newest points of a series and their inputs. Prometheus
+  remembers the series and ends it at the next step. Here nothing did, so the last point before `start` lasted for the
+  lookback (seed 515). Ending every series with a point in the lookback is wrong for one whose stale marker was deleted,
+  and the two cases leave equal samples. So the deletion first writes a sample of `panedb_rule_point`, with a hash of the
+  labels, for each such series. A list in the metadata would have no bound.

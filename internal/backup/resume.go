@@ -30,7 +30,7 @@ func findResumeTime(directory string, files []File, minTime, lateness int64) (in
 		}
 	}
 	scanSeries := func(series Series) error {
-		if !isRestorable(series) || recording.IsAlertMetric(series.Labels.Get(model.MetricNameLabel)) {
+		if recording.IsRuleMetric(series.Labels.Get(model.MetricNameLabel)) {
 			return nil
 		}
 		hash := series.Labels.Hash()

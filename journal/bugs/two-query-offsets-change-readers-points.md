@@ -7,4 +7,4 @@
 - **Test:** `TestReaderOfANameWithTwoQueryOffsetsKeepsItsPointsWhenTheNameIsStored`; the open part is `TestReaderOfTwoIndistinguishableQueryOffsetsChangesWhenTheyAreStored`.
 - **Cost:** None known.
 
-**Closed.** Where labels do not tell, and the offsets give a reader's step different results, the stored step of each candidate is evaluated again. Keeping the name's boundary one offset behind its readers' was rejected: a name in a cycle cannot be behind itself, and a pending deletion needs both at its watermark. If the inputs of those steps have been deleted since, the first rule still counts as their recorder. The test above now has rules that no label tells apart, and a cycle.
+**Closed.** Where labels do not tell, each stored point gets a sample of `panedb_rule_point` that names its offset. Evaluating the stored step of each candidate again was tried first. It failed once the inputs were deleted: a reader's point changed from 25 to 21 (`TestReaderOfANameWithTwoQueryOffsetsKeepsItsPointsWhenTheInputsAreDeleted`). Keeping the name's boundary one offset behind its readers' was rejected: a name in a cycle cannot be behind itself, and a pending deletion needs both at its watermark. The markers double the series of such a name. Points that a node of 7a90b46 stores have none, and count as the first rule's. The test above now has rules that no label tells apart, and a cycle.

@@ -89,9 +89,9 @@ func IsStateMetric(name string) bool {
 	return slices.Contains([]string{BoundaryMetric, sizeMetric, failedMetric, checkedMetric, ruleset.StateMetric, ruleeval.EvaluatedMetric, ruleeval.DeliveredMetric, ruleeval.DeferredMetric, ruleeval.HeldMetric, ruleeval.CorrectedMetric}, name)
 }
 
-// IsAlertMetric reports whether alert rules write a metric. Its series end at the watermark, and no sender continues them.
-func IsAlertMetric(name string) bool {
-	return name == ruleset.AlertsMetric || name == ruleset.ForStateMetric
+// IsRuleMetric reports whether only rules write a metric. Its series end by the watermark, and no sender continues them.
+func IsRuleMetric(name string) bool {
+	return IsStateMetric(name) || name == PointMetric || name == ruleset.AlertsMetric || name == ruleset.ForStateMetric
 }
 
 // VisitUnstoredPoints calls visit with the recorded samples that a query at an epoch sees and the store lacks.

@@ -187,6 +187,9 @@ func (s *Service) sendDeletionCommands(ctx context.Context, published topology.P
 			progress.begun = append(progress.begun, pending.ID)
 			continue
 		}
+		if err := s.markDeletedPoints(ctx, published, pending, reach); err != nil {
+			return progress, err
+		}
 		// The selected points through its watermark were stored after it began.
 		if err := s.Deleter.FinishDeletion(ctx, pending.ID, reach.pointSelectors, max(pending.MinTime, pending.PendingFrom), min(pending.MaxTime, pending.Watermark)); err != nil {
 			return progress, err

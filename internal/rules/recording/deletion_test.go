@@ -316,6 +316,12 @@ func TestAnswersAfterADeletion(t *testing.T) {
 		"the last points and their stale marker": {
 			copyAndSum, `r{instance="b"}`, map[int64]float64{0: 10, 9: matrix.Absent}, 6, 999, "", []answer{{"sum(r)", 19, []float64{11}}, {"sum(r)", 29, []float64{1}}},
 		},
+		"the last points of a live series, and their inputs": {
+			copyAndSum, `{instance="b"}`, map[int64]float64{-15: 10, 4: 10, 12: 10}, 4, 999, "", []answer{{"sum(r)", 12, []float64{11}}, {"sum(r)", 13, []float64{1}}, {"total", 13, []float64{1}}},
+		},
+		"the last points of an ended series, and their inputs": {
+			copyAndSum, `{instance="b"}`, map[int64]float64{-15: 10, 4: 10, 9: matrix.Absent}, 4, 999, "", []answer{{"sum(r)", 13, []float64{11}}, {"sum(r)", 23, []float64{1}}},
+		},
 		"after a raised interval": {
 			`[{name: a, rules: [{record: r, expr: 'sum(load{instance="b"})'}]}]`, `load{instance="b"}`, map[int64]float64{0: 10}, 0, 999,
 			`[{name: a, interval: 1m, rules: [{record: r, expr: sum by (instance) (load)}]}]`, []answer{{"sum(r)", 15, []float64{10}}, {"sum(r)", 16, []float64{1}}},
@@ -420,12 +426,17 @@ func TestDeletionAddsNoRecordedPoint(t *testing.T) {
 	}
 }
 
-// An expected failure: the correct count is 1, since the last point of host b is exactly 5 minutes old.
-func TestReaderOfALaterRuleSeesAnExpiredPoint(t *testing.T) {
-	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: early, expr: count(r)}, {record: r, expr: load}]}]`))
-	node.Write("r", "b", startTime, 1)
-	node.WriteSteps(0, 20)
-	require.Equal(t, []float64{2}, node.QueryAt("early", startTime+20*pane))
+// The last point of host b is exactly 5 minutes old at step 20.
+func TestReaderOfALaterRuleSeesNoExpiredPoint(t *testing.T) {
+	for expression, expected := range map[string][]float64{
+		"count(r)": {2, 1}, "time() - min(timestamp((r)))": {285, 15}, `absent(r{instance="b"}) and on (instance) other`: {1},
+	} {
+		node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: early, expr: '`+expression+`'}, {record: r, expr: load}]}]`))
+		node.Write("r", "b", startTime, 1)
+		node.Write("other", "b", startTime+pane, 1)
+		node.WriteSteps(0, 20)
+		require.Equal(t, expected, append(node.QueryAt("early", startTime+19*pane), node.QueryAt("early", startTime+20*pane)...), expression)
+	}
 }
 
 func TestReplacementOfADeletedSampleCorrectsTheRecordedPoint(t *testing.T) {

@@ -178,7 +178,7 @@ func canPassMatcher(member *ruleset.Rule, matcher *labels.Matcher, names []strin
 }
 
 // protectedMetrics are the markers of the recording rules, and those of the alert rules that they wait for.
-var protectedMetrics = slices.Concat(markerMetrics, []string{ruleeval.EvaluatedMetric, ruleeval.DeferredMetric, ruleeval.DeliveredMetric})
+var protectedMetrics = slices.Concat(markerMetrics, []string{PointMetric, ruleeval.EvaluatedMetric, ruleeval.DeferredMetric, ruleeval.DeliveredMetric})
 
 // excludeMarkers returns the selectors of a deletion without protectedMetrics. Without those, stored steps
 // would be computed again, and deleted points would return.
@@ -187,7 +187,7 @@ func excludeMarkers(set *ruleset.Set, matcherSets [][]*labels.Matcher) [][]*labe
 	for i, matchers := range matcherSets {
 		canSelect := func(name string) bool {
 			return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
-				return m.Name != ruleeval.RuleLabel && !m.Matches(ruleeval.NewMarker(name, "", 0, 0).Labels.Get(m.Name))
+				return m.Name != ruleeval.RuleLabel && m.Name != seriesLabel && !m.Matches(ruleeval.NewMarker(name, "", 0, 0).Labels.Get(m.Name))
 			})
 		}
 		if len(set.Recordings) > 0 && slices.ContainsFunc(protectedMetrics, canSelect) {

@@ -76,7 +76,7 @@ func (s *Service) hasSenderSamples(ctx context.Context, published topology.Publi
 	}
 	names, err := s.Config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, summary.Selection{MinTime: historyEnd + 1, MaxTime: published.Watermark})
 	return slices.ContainsFunc(names, func(name string) bool {
-		return set.Recordings[name] == nil && !IsStateMetric(name) && !IsAlertMetric(name)
+		return set.Recordings[name] == nil && !IsRuleMetric(name)
 	}), err
 }
 

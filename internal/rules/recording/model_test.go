@@ -58,7 +58,7 @@ var modelNames, modelExpressions = []string{"early", "r", "total", "running"}, [
 }
 
 func listModelExpressions(expression string) []string {
-	return []string{"sum(count_over_time(r[1m]))", expression, "floor(max(r))", "(running + 1) % 7 and on (instance) r or group by (instance) (r)"}
+	return []string{"(sum(count_over_time(r[1m])) or vector(0)) + 100 * count(r)", expression, "floor(max(r))", "(running + 1) % 7 and on (instance) r or group by (instance) (r)"}
 }
 
 func formatModelRules(expression string) string {
@@ -166,7 +166,7 @@ var modelQueries = []string{`{__name__=~"load|early|r|total|running"}`, `r{insta
 func TestRecordedPointsFollowAStepwiseEvaluation(t *testing.T) {
 	seedCount, err := strconv.ParseUint(cmp.Or(os.Getenv("PANEDB_TEST_SEEDS"), "10"), 10, 64)
 	require.NoError(t, err)
-	seeds := map[uint64]bool{236: true, 344: true} // Each has found a missing stale marker.
+	seeds := map[uint64]bool{236: true, 344: true, 515: true} // Each has found a missing stale marker.
 	for seed := range seedCount {
 		seeds[seed] = true
 	}

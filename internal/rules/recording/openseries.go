@@ -43,13 +43,22 @@ func (s *Service) listOpenSeries(ctx context.Context, published topology.Publish
 	if !hasStoredStep || lastStep > max(history.changedThrough, restored.Boundary) || lastStep <= markers.irregularTimes[member.Name] {
 		return nil, nil
 	}
-	stored, err := s.Config.Summaries.ReadSamples(ctx, published.Epoch, summary.Selection{
+	isDeleted, err := s.readPointMarkers(ctx, published, member.Name, lastStep)
+	if err != nil {
+		return nil, err
+	}
+	selection := summary.Selection{
 		MatcherSets: [][]*labels.Matcher{append(slices.Clip(matchers), ruleset.NewNameMatcher(member.Name))},
 		MinTime:     lastStep, MaxTime: boundary, IsForRules: work.GetOrigin(ctx).IsReserved,
-	})
+	}
+	if len(isDeleted) > 0 {
+		selection.MinTime -= topology.LookbackDelta
+	}
+	stored, err := s.Config.Summaries.ReadSamples(ctx, published.Epoch, selection)
 	for _, series := range stored {
 		last := len(series.Timestamps) - 1
-		if last >= 0 && series.Timestamps[last] == lastStep && !ruleeval.IsStaleMarker(series, last) && isLastRecorder(recorded, member, series.Labels, boundary) {
+		if last >= 0 && (series.Timestamps[last] == lastStep || isDeleted[hashSeries(series.Labels)]) &&
+			!ruleeval.IsStaleMarker(series, last) && isLastRecorder(recorded, member, series.Labels, boundary) {
 			open = append(open, summary.Series{Labels: series.Labels, Timestamps: []int64{lastStep}, Values: []float64{0}})
 		}
 	}

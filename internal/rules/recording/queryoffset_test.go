@@ -135,3 +135,25 @@ func TestReaderOfANameWithTwoQueryOffsetsKeepsItsPointsWhenTheNameIsStored(t *te
 		}
 	}
 }
+
+// The deletion waits for r, but not for its reader, whose unstored steps then read stored points without inputs.
+func TestReaderOfANameWithTwoQueryOffsetsKeepsItsPointsWhenTheInputsAreDeleted(t *testing.T) {
+	groups := []string{`{name: a, rules: [{record: r, expr: load}]}`, `{name: b, query_offset: 1m, rules: [{record: r, expr: other}]}`}
+	for range 2 {
+		slices.Reverse(groups)
+		ruleFile := "groups: [" + strings.Join(groups, ", ") + ", {name: c, rules: [{record: copy, expr: r or missing offset -5m}]}]"
+		source := startNode(rulestest.NewFixture(t, ruleFile))
+		for step := range int64(30) {
+			source.Write("other", "b", startTime+step*pane, float64(step))
+			source.RunLoads(step, float64(step))
+		}
+		require.False(t, source.commitDeletion(`{__name__=~"load|other"}`))
+		last := source.writeUntilApplied()
+		require.Less(t, source.getStoredTime("copy"), startTime+25*pane)
+		for _, node := range []*testNode{source.restoreBackup(ruleFile, startTime+last*pane), source} {
+			require.Equal(t, []float64{25, 21}, node.QueryAt("copy", startTime+25*pane))
+			node.WriteSteps(last+1, last+60)
+			require.Equal(t, []float64{25, 21}, node.QueryAt("copy", startTime+25*pane))
+		}
+	}
+}

@@ -125,7 +125,8 @@ type storeRequest struct {
 	// isTooLarge reports that the estimate was far too low, and that a shorter range can be tried.
 	isTooLarge bool
 
-	series []summary.Series
+	// pointMarkers precede series.
+	series, pointMarkers []summary.Series
 	// markers precede the boundary.
 	markers []ingest.Sample
 	err     error
@@ -165,6 +166,9 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 			request.retryAt = published.Watermark + 1
 			continue
 		} else if request.err == nil {
+			request.err = s.savePointMarkers(ctx, request.pointMarkers, s.newLimitCheck(published, request.through))
+		}
+		if request.err == nil {
 			request.err = s.savePoints(ctx, request.series, request.after <= published.GetSettledTime()-maxRefusalAge, s.newLimitCheck(published, request.through))
 		}
 		if errors.Is(request.err, errStoringPaused) {
@@ -370,6 +374,7 @@ func (s *Service) computeRecordedSeries(ctx context.Context, published topology.
 			computed.Series, computed.err = s.completePoints(ctx, published, computed.rule, nil, computed.RulePoints, ruleset.TimeRange{After: computed.after, Through: computed.through})
 		}
 		request.series, request.err = ruleeval.MergeSeries(request.series, computed.Series), cmp.Or(request.err, computed.err)
+		request.pointMarkers = append(request.pointMarkers, listDelayMarkers(request.Recording, computed.rule, computed.Series, request.after)...)
 		request.isTooLarge = request.isTooLarge || computed.maxBytes > 0 && computed.bytes > computed.maxBytes
 		for time := range computed.Failures {
 			if time > request.after { // Earlier steps are stored, and their inputs can have changed since.

@@ -25,8 +25,8 @@ type sequence struct {
 	// through is the last time that any of its rules is evaluated at.
 	through  int64
 	progress map[*ruleset.Rule]*sequenceProgress
-	// repeatedSteps holds the series of the stored steps that hasSeries has evaluated. It is nil in such an evaluation.
-	repeatedSteps map[ruleStep][]summary.Series
+	// markedSeries caches the results of readPointMarkers.
+	markedSeries map[ruleStep]map[string]bool
 }
 
 type ruleStep struct {
@@ -51,7 +51,7 @@ type sequenceStep struct {
 }
 
 func (s *Service) newSequence(published topology.Published, through int64) *sequence {
-	return &sequence{service: s, published: published, through: through, progress: map[*ruleset.Rule]*sequenceProgress{}, repeatedSteps: map[ruleStep][]summary.Series{}}
+	return &sequence{service: s, published: published, through: through, progress: map[*ruleset.Rule]*sequenceProgress{}, markedSeries: map[ruleStep]map[string]bool{}}
 }
 
 // EvaluateSequentially evaluates text at each of steps, with the points that reader may see at that step.
@@ -148,22 +148,16 @@ func (s *sequenceStep) getLastVisibleTime(input *ruleset.Rule) int64 {
 	return time
 }
 
-// hasSeries reports whether a stored step gives a series when it is evaluated again.
+// hasSeries reports whether listDelayMarkers has marked a series at a stored step.
 func (q *sequence) hasSeries(ctx context.Context, step ruleStep, series labels.Labels) (bool, error) {
-	result, isKnown := q.repeatedSteps[step]
-	if !isKnown && q.repeatedSteps != nil && step.time%step.rule.StepInterval == 0 {
-		nested, request := q.service.newSequence(q.published, step.time), pointRequest{rule: step.rule, after: step.time - 1, through: step.time}
-		nested.repeatedSteps = nil
-		points, err := request.convertTask(nested.evaluateStep(ctx, step.rule, step.rule.Text, step.time, step.time))
+	if q.markedSeries[step] == nil {
+		hashes, err := q.service.readPointMarkers(ctx, q.published, getDelayKey(step.rule), step.time)
 		if err != nil {
 			return false, err
 		}
-		result, q.repeatedSteps[step] = points.Series, points.Series
+		q.markedSeries[step] = hashes
 	}
-	_, found := slices.BinarySearchFunc(result, series, func(candidate summary.Series, series labels.Labels) int {
-		return labels.Compare(candidate.Labels, series)
-	})
-	return found, nil
+	return q.markedSeries[step][hashSeries(series)], nil
 }
 
 // isLikelierRecorder reports whether a stored sample is that of other rather than that of first, which has precedence.

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/compiler"
+	"panedb/internal/topology"
 )
 
 // Visibility says whether a selector of a rule sees the points at the rule's own step.
@@ -29,34 +30,47 @@ var extrapolatingFunctions = []string{"rate", "increase", "delta"}
 // ExcludeCurrentStep ends the windows of the Hidden selectors just before the step.
 //
 //	before: avg_over_time(r[1h]) + r
-//	after:  avg_over_time(r[59m59s999ms] offset 1ms) + r offset 1ms
+//	after:  avg_over_time(r[59m59s999ms] offset 1ms) + (r offset 1ms and last_over_time(r[4m59s999ms] offset 1ms))
 //
 // It returns nil if some selector cannot be rewritten without changing its result.
 func ExcludeCurrentStep(expression parser.Expr, getVisibility func([]*labels.Matcher) Visibility) parser.Expr {
 	isExact := true
+	shiftSelector := func(selector *parser.VectorSelector, mayShift bool) *parser.VectorSelector {
+		visibility := getVisibility(selector.LabelMatchers)
+		isPlain := selector.Timestamp == nil && selector.StartOrEnd == 0 && selector.OriginalOffsetExpr == nil && !selector.Anchored && !selector.Smoothed
+		if visibility == Visible || isPlain && selector.OriginalOffset > 0 {
+			return selector
+		}
+		isExact = isExact && mayShift && isPlain && selector.OriginalOffset == 0 && visibility == Hidden
+		shifted := *selector
+		shifted.OriginalOffset = time.Millisecond
+		return &shifted
+	}
 	var exclude func(expression parser.Expr, mayShift bool) parser.Expr
 	exclude = func(expression parser.Expr, mayShift bool) parser.Expr {
 		switch node := expression.(type) {
 		case *parser.VectorSelector:
-			visibility := getVisibility(node.LabelMatchers)
-			isPlain := node.Timestamp == nil && node.StartOrEnd == 0 && node.OriginalOffsetExpr == nil && !node.Anchored && !node.Smoothed
-			if visibility == Visible || isPlain && node.OriginalOffset > 0 {
-				return node
+			if shifted := shiftSelector(node, mayShift); shifted != node {
+				return restoreLookbackStart(shifted, shifted)
 			}
-			isExact = isExact && mayShift && isPlain && node.OriginalOffset == 0 && visibility == Hidden
-			shifted := *node
-			shifted.OriginalOffset = time.Millisecond
-			return &shifted
 		case *parser.MatrixSelector:
-			shifted := exclude(node.VectorSelector, mayShift && node.RangeExpr == nil && node.Range > time.Millisecond)
-			if shifted == node.VectorSelector {
-				return node
+			if shifted := shiftSelector(getSelector(node), mayShift && node.RangeExpr == nil && node.Range > time.Millisecond); shifted != node.VectorSelector {
+				return &parser.MatrixSelector{VectorSelector: shifted, Range: node.Range - time.Millisecond}
 			}
-			return &parser.MatrixSelector{VectorSelector: shifted, Range: node.Range - time.Millisecond}
 		case *parser.SubqueryExpr:
 			mayShift = false
 		case *parser.Call:
 			mayShift = mayShift && !slices.Contains(extrapolatingFunctions, node.Func.Name)
+			// These two functions treat a selector unlike any other operand.
+			if node.Func.Name != "absent" && node.Func.Name != "timestamp" || getSelector(node.Args[0]) == nil {
+				break
+			}
+			selector := getSelector(node.Args[0])
+			if shifted := shiftSelector(selector, mayShift); shifted != selector && node.Func.Name == "absent" {
+				return exclude(newAbsenceTest(node, selector), mayShift)
+			} else if shifted != selector {
+				return restoreLookbackStart(newCall(node.Func.Name, shifted), shifted)
+			}
 		}
 		return replaceOperands(expression, func(operand parser.Expr) parser.Expr { return exclude(operand, mayShift) })
 	}
@@ -67,11 +81,17 @@ func ExcludeCurrentStep(expression parser.Expr, getVisibility func([]*labels.Mat
 	return nil
 }
 
+// restoreLookbackStart removes the rows of vector whose sample is within the lookback only because of the offset of shifted.
+func restoreLookbackStart(vector parser.Expr, shifted *parser.VectorSelector) parser.Expr {
+	window := &parser.MatrixSelector{VectorSelector: shifted, Range: time.Duration(topology.LookbackDelta)*time.Millisecond - shifted.OriginalOffset}
+	return newSetOperation(vector, parser.LAND, newCall("last_over_time", window))
+}
+
 // ExcludeCurrentValues is ExcludeCurrentStep for the series of metricNames whose label has one of values.
 // canSelect reports whether a selector can match any of those series.
 //
 //	before: count(ALERTS)
-//	after:  count(ALERTS{alertname!~"A"} or ALERTS{alertname=~"A"} offset 1ms)
+//	after:  count(ALERTS{alertname!~"A"} or ALERTS{alertname=~"A"} offset 1ms and ...)
 func ExcludeCurrentValues(expression parser.Expr, metricNames []string, label string, values []string, canSelect func([]*labels.Matcher) bool) parser.Expr {
 	hidden := NewSetMatcher(labels.MatchRegexp, label, values)
 	isHidden := func(matchers []*labels.Matcher) bool {

@@ -229,9 +229,7 @@ func (s *Set) hideLaterRules(reader *Rule) {
 		switch {
 		case !slices.ContainsFunc(selected, reader.IsBefore):
 			return rewrite.Visible
-		case rewrite.IsWildcard(matchers),
-			// The offset would extend the lookback to the previous point.
-			slices.ContainsFunc(selected, func(input *Rule) bool { return !reader.IsBefore(input) || input.StepInterval >= topology.LookbackDelta }):
+		case rewrite.IsWildcard(matchers), slices.ContainsFunc(selected, func(input *Rule) bool { return !reader.IsBefore(input) }):
 			return rewrite.Mixed
 		}
 		return rewrite.Hidden
