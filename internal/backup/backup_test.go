@@ -139,6 +139,8 @@ func TestPagesCoverEverySeriesOnceAtTheirEpoch(t *testing.T) {
 	require.NoError(t, err)
 	defer source.Close()
 	ids, values, outcomes := make([]store.SeriesID, seriesCount), make([]float64, seriesCount), make([]store.Outcome, seriesCount)
+	// The second page starts below store.LegacyEndID, and the third at it.
+	source.SkipSeriesIDs(store.LegacyEndID - 2*(targetPageSamples/scrapeCount+1))
 	for index := range ids {
 		ids[index], values[index] = source.CreateSeries(serieskey.Append(nil, labels.FromStrings("index", strconv.Itoa(index)))), float64(index)
 	}

@@ -24,6 +24,7 @@ import (
 )
 
 var benchmarkHosts = flag.Int("hosts", 940, "size of the benchmarks' fleets; the default is one partition at full size")
+var benchmarkIDGap = flag.Uint64("id-gap", 0, "IDs to skip after every 500 series, as if those were the survivors of churn")
 
 const (
 	// The stores hold equal data and are used in turn, so that none stays in the CPU cache.
@@ -140,6 +141,9 @@ func (f *benchmarkFleet) createMissingSeries(batch *benchmarkBatch) {
 	ids := make([]SeriesID, len(keys))
 	for _, store := range f.stores {
 		store.CreateSeriesBatch(keys, ids)
+		if *benchmarkIDGap > 0 && store.writer.nextID-store.writer.memtable.GetFirstID() >= 500 {
+			store.SkipSeriesIDs(store.writer.nextID + *benchmarkIDGap)
+		}
 	}
 	for index, id := range batch.ids {
 		if id == NoSeries {

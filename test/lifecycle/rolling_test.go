@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -25,10 +26,10 @@ func buildNextRelease(t *testing.T) string {
 	return buildWithFlags(t, fmt.Sprintf("-X panedb/internal/buildinfo.Version=next -X panedb/internal/topology.maxClusterVersion=%d", topology.GetMaxClusterVersion()+1))
 }
 
-// buildWithFlags returns this release, built with the flags of the linker.
-func buildWithFlags(t *testing.T, flags string) string {
+// buildWithFlags returns this release, built with the flags of the linker and further arguments of go build.
+func buildWithFlags(t *testing.T, flags string, arguments ...string) string {
 	path := filepath.Join(t.TempDir(), "panedb")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-ldflags", flags, "-o", path, "panedb/cmd/panedb").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", slices.Concat([]string{"build", "-ldflags", flags, "-o", path}, arguments, []string{"panedb/cmd/panedb"})...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return path
 }
@@ -36,18 +37,24 @@ func buildWithFlags(t *testing.T, flags string) string {
 // previousRelease is the commit from which nodes upgrade one at a time.
 const previousRelease = "7a90b46"
 
-func buildRelease(t *testing.T, commit string) string {
+// buildRelease returns the binary of commit, after edits of its source.
+func buildRelease(t *testing.T, commit string, edits ...func(t *testing.T, sourceDirectory string)) string {
 	directory := t.TempDir()
 	archive, path := filepath.Join(directory, "source.tar"), filepath.Join(directory, "panedb")
 	if output, err := exec.CommandContext(t.Context(), "git", "-C", "../..", "archive", "--output", archive, commit).CombinedOutput(); err != nil {
 		t.Skipf("the repository's history lacks commit %s: %v: %s", commit, err, output)
 	}
-	for _, arguments := range [][]string{{"tar", "-xf", archive}, {"go", "build", "-trimpath", "-buildvcs=false", "-o", path, "./cmd/panedb"}} {
+	runCommand := func(arguments ...string) {
 		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 		command.Dir = directory
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	}
+	runCommand("tar", "-xf", archive)
+	for _, edit := range edits {
+		edit(t, directory)
+	}
+	runCommand("go", "build", "-trimpath", "-buildvcs=false", "-o", path, "./cmd/panedb")
 	return path
 }
 
