@@ -48,9 +48,10 @@ func (t *Tracker) ApplyBarrier(number uint64, request Request) {
 	if request.Watermark != t.watermark {
 		t.expireProducers(request)
 	}
+	elapsed := max(request.Clock-t.clock, 0)
 	t.clock, t.watermark = request.Clock, request.Watermark
 
-	record := epochRecord{firstNumber: number, lastNumber: number, clock: request.Clock, behind: t.updateProducers(request)}
+	record := epochRecord{firstNumber: number, lastNumber: number, clock: request.Clock, behind: t.updateProducers(request, elapsed)}
 	t.isInHistory = request.LiveWatermark == 0
 	if count := len(t.epochs); count > 0 {
 		last := t.epochs[count-1]
@@ -100,7 +101,7 @@ func (t *Tracker) ListBehind(epochNumber uint64) (behind []BehindProducer, isRec
 }
 
 // updateProducers returns the producers that are behind the watermark of request.
-func (t *Tracker) updateProducers(request Request) (behind []BehindProducer) {
+func (t *Tracker) updateProducers(request Request, elapsed int64) (behind []BehindProducer) {
 	for index := range t.producers {
 		p := &t.producers[index]
 		p.dropFutureScrape(request.Clock)
@@ -108,17 +109,14 @@ func (t *Tracker) updateProducers(request Request) (behind []BehindProducer) {
 		if request.LiveWatermark == 0 || t.isInHistory {
 			p.settleHistory(request.Watermark, t.servingTime)
 		} else if p.isPeriodic() && p.isLagging(request.Watermark) {
-			p.extendBacklog(request.Clock, request.Clock-p.getDueTime())
+			p.laggingEnd = request.Clock
 		}
-		if p.isInterrupted && p.hasBacklog() && p.lastHeard < p.backlogEnd {
-			p.backlogEnd = request.Clock // Its sender's backoff delays the scrapes after the fault too.
-		}
-		p.settleScrapes(t.servingTime)
-		p.hasOwnGap = p.hasOwnGap && p.hasGap() && !p.isInterrupted
-		if !p.hasBacklog() || t.servingTime >= p.recoveryEnd {
+		p.updateBacklog(request, elapsed, t.servingTime)
+		p.closeExpiredGaps(request, t.servingTime)
+		if !p.hasDelayedSamples() || t.servingTime >= p.recoveryEnd {
 			p.recoveryEnd = 0
 		}
-		isSilent, isKnownToContinue := p.getSilence(t.servingTime) >= silenceTimeout, p.isPeriodic() || p.hasBacklog()
+		isSilent, isKnownToContinue := p.getSilence(t.servingTime) >= silenceTimeout, p.isPeriodic() || p.hasDelayedSamples()
 		if completeTime := min(p.getReportedCompleteTime(t.servingTime), p.followLaggingShard(t.servingTime)); completeTime < request.Watermark && (isKnownToContinue || !isSilent) {
 			behind = append(behind, BehindProducer{
 				Producer: p.id, Series: p.series, CompleteThrough: completeTime, FirstSeen: p.firstSeen,

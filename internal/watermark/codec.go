@@ -18,6 +18,7 @@ import (
 //	scrape   = timestamp heardAt samples staleMarkers awaitedSince
 //	silent   = id series interval newest lastHeard isRefused
 //
+// Only earlier releases read retryTimeout.
 // Version 2 lacks awaitedSince.
 // Version 1 is: version count (id series newest interval lastGap samples staleMarkers expectedSamples)*.
 //
@@ -128,7 +129,7 @@ func (p *producer) encode(encoder *wire.Encoder) {
 	encodeVarints(encoder, int64(p.series), int64(p.interval), int64(p.lastGap), int64(p.expectedSamples), int64(p.arrivalCount))
 	encoder.Bool(p.isInterrupted)
 	encoder.Bool(p.isRefused)
-	encodeVarints(encoder, p.lastHeard, p.heardAt, p.backlogEnd, int64(p.retryTimeout), p.steppedTo, p.steppedAt, p.recoveryEnd, p.firstSeen)
+	encodeVarints(encoder, p.lastHeard, p.heardAt, p.backlogEnd, silenceTimeout, p.steppedTo, p.steppedAt, p.recoveryEnd, p.firstSeen)
 	encodeVarints(encoder, p.steps[:]...)
 	p.newest.encode(encoder)
 	p.settled.encode(encoder)
@@ -143,9 +144,11 @@ func decodeProducer(decoder *wire.Decoder, version byte) producer {
 		id: decoder.Uint64(), series: uint64(decoder.Varint()), interval: int32(decoder.Varint()), lastGap: int32(decoder.Varint()),
 		expectedSamples: uint32(decoder.Varint()), arrivalCount: uint8(decoder.Varint()),
 		isInterrupted: decoder.Bool(), isRefused: decoder.Bool(),
-		lastHeard: decoder.Varint(), heardAt: decoder.Varint(), backlogEnd: decoder.Varint(), retryTimeout: int32(decoder.Varint()),
-		steppedTo: decoder.Varint(), steppedAt: decoder.Varint(), recoveryEnd: decoder.Varint(), firstSeen: decoder.Varint(),
+		lastHeard: decoder.Varint(), heardAt: decoder.Varint(), backlogEnd: decoder.Varint(),
 	}
+	decoder.Varint() // retryTimeout
+	p.steppedTo, p.steppedAt, p.recoveryEnd, p.firstSeen = decoder.Varint(), decoder.Varint(), decoder.Varint(), decoder.Varint()
+	p.isAwaited = p.isInterrupted
 	for index := range p.steps {
 		p.steps[index] = int32(decoder.Varint())
 	}
@@ -154,6 +157,10 @@ func decodeProducer(decoder *wire.Decoder, version byte) producer {
 		p.unsettled = append(p.unsettled, decodeScrape(decoder, version))
 	}
 	p.updateLongStep()
+	for index := range len(p.unsettled) + 1 {
+		previous, s := p.getScrape(index-1), p.getScrape(index)
+		s.isOnSchedule = p.isOnSchedule(s.timestamp-previous.timestamp, s.heardAt-previous.heardAt)
+	}
 	p.resetArrivals(neverHeard)
 	return p
 }

@@ -34,7 +34,7 @@ func (p *producer) hasRecurringGaps() bool {
 // getReportedCompleteTime is getCompleteTime, except for a producer with gaps of its own, such as an exporter that sets
 // its timestamps. Unless it follows a fault, a gap that is no larger than those counts only while its scrape is arriving.
 func (p *producer) getReportedCompleteTime(servingTime int64) int64 {
-	if !p.hasRecurringGaps() || p.isInterrupted || p.recoveryEnd != 0 || !p.hasBacklog() || !p.hasGap() {
+	if !p.hasRecurringGaps() || p.isInterrupted || p.recoveryEnd != 0 || !p.hasDelayedSamples() || !p.hasGap() {
 		return p.getCompleteTime()
 	}
 	maxLength, previous := max(int64(p.expiredGaps.maxLength), p.getPeriod())*3/2, p.settled.timestamp
@@ -52,4 +52,26 @@ func (p *producer) getReportedCompleteTime(servingTime int64) int64 {
 		}
 		previous = next.timestamp
 	}
+}
+
+// getCompleteTime returns the timestamp up to which all expected samples have arrived.
+func (p *producer) getCompleteTime() int64 {
+	switch {
+	case p.hasDelayedSamples() && p.hasGap():
+		next := p.newest
+		if len(p.unsettled) > 0 {
+			next = p.unsettled[0]
+		}
+		return min(p.settled.timestamp+int64(p.interval), next.timestamp) - 1
+	case !p.isExpected():
+		return Unbounded
+	case p.hasDelayedSamples():
+		return p.newest.timestamp + int64(p.interval) - 1
+	}
+	return p.getDueTime() - 1
+}
+
+// hasDelayedSamples reports whether a gap may be filled: it is part of a backlog, or the producer was lagging.
+func (p *producer) hasDelayedSamples() bool {
+	return p.settled.timestamp < max(p.backlogEnd, p.laggingEnd)
 }

@@ -100,10 +100,10 @@ func (t *Tracker) trackFaults(request Request) {
 	case request.Watermark == 0 || (t.clock == 0 && request.LiveWatermark == 0):
 	case served < elapsed:
 		t.recordOutage(request, elapsed-served)
-		t.recordFault(request, 0)
+		t.recordFault(request, served, 0)
 	case request.FaultEnd >= t.clock-sameScrapeSpan:
 		t.outageLength = 0
-		t.recordFault(request, max(request.Clock-request.FaultEnd, 0))
+		t.recordFault(request, served, max(request.Clock-request.FaultEnd, 0))
 	case elapsed > 0:
 		t.outageLength = 0
 	}
@@ -126,7 +126,7 @@ func (t *Tracker) recordOutage(request Request, length int64) {
 		if !p.isExpected() || p.getSilence(t.servingTime) >= silenceTimeout || t.servingTime-p.newest.heardAt >= p.getPeriod()+silenceTimeout {
 			continue
 		}
-		p.extendBacklog(request.Clock, silenceTimeout)
+		p.laggingEnd = request.Clock
 		p.heardAt = max(p.heardAt-length, t.servingTime-p.getPeriod())
 		if p.getCompleteTime() >= lastWatermark-outageDetectionLag || p.recoveryEnd != 0 {
 			p.recoveryEnd = t.servingTime + max(t.outageLength, laggingWindow)
@@ -135,8 +135,8 @@ func (t *Tracker) recordOutage(request Request, length int64) {
 }
 
 // recordFault protects every producer that may have tried to send, for a fault that ended age ago.
-func (t *Tracker) recordFault(request Request, age int64) {
-	faultTime, historyTimeout, isMostlyServing := t.servingTime-age, t.getHistoryTimeout(request), t.isMostlyServing(request.Clock)
+func (t *Tracker) recordFault(request Request, served, age int64) {
+	faultTime, historyTimeout := t.servingTime-age, t.getHistoryTimeout(request)
 	faultStart := t.clock
 	if len(t.faultHolds) > 0 {
 		faultStart = t.faultHolds[0].floor
@@ -146,14 +146,12 @@ func (t *Tracker) recordFault(request Request, age int64) {
 		if request.LiveWatermark == 0 {
 			p.isInterrupted = p.isInterrupted || faultTime-p.newest.heardAt < historyTimeout
 		} else if p.isExpected() && p.mayReturn(faultTime) {
-			p.isInterrupted = true
+			p.recordFault(request.Clock, t.servingTime, served, request.Clock-t.clock-served)
 			if request.Clock-age-faultStart > catchUpAge {
 				p.longFaultEnd = request.Clock - age
 			}
-			p.extendBacklog(max(request.Clock-age, p.backlogEnd), silenceTimeout)
-			if !p.hasOwnExpiringGap(request, t.servingTime, isMostlyServing) {
-				p.restartGapTimeouts(faultTime)
-			}
+		} else {
+			p.hasMissedReturn = true
 		}
 	}
 	added := faultHold{floor: max(cmp.Or(t.watermark, request.LiveWatermark), t.clock-catchUpAge), endsAt: faultTime + maxFaultHold}
@@ -167,14 +165,6 @@ func (t *Tracker) recordFault(request Request, age int64) {
 // getLastFaultTime returns a serving time. It requires a faultHold.
 func (t *Tracker) getLastFaultTime() int64 {
 	return t.faultHolds[len(t.faultHolds)-1].endsAt - maxFaultHold
-}
-
-// isFirstRetry reports whether a new scrape of p ends its sender's backoff after the last fault. The
-// backoff has used up the timeouts of the older gaps, although nothing could arrive in it. While the cluster isMostlyServing,
-// a scrape that is merely late explains the silence better.
-func (t *Tracker) isFirstRetry(p *producer) bool {
-	return p.isInterrupted && len(t.faultHolds) > 0 && p.newest.heardAt <= t.getLastFaultTime() && p.getSilence(t.servingTime) > overdueAfter &&
-		!t.isMostlyServing(t.clock)
 }
 
 // isMostlyServing reports whether the outages since the oldest faultHold were short, and took at most a quarter of the time.
@@ -198,5 +188,6 @@ func (t *Tracker) expireFaultHolds(clock int64) {
 	for index := 0; expiredThrough != 0 && index < len(t.producers); index++ {
 		p := &t.producers[index]
 		p.isInterrupted = p.isInterrupted && p.lastHeard > expiredThrough
+		p.isAwaited = p.isAwaited && p.isInterrupted
 	}
 }

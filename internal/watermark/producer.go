@@ -25,12 +25,11 @@ type producer struct {
 
 	newest scrape
 	// settled is the last scrape up to which nothing more is expected, and unsettled holds the scrapes
-	// between it and newest, ascending. See backlog.go.
+	// between it and newest, ascending. See gaps.go.
 	settled   scrape
 	unsettled []scrape
-	// Samples up to backlogEnd were delayed, so a gap among them stays open for retryTimeout.
-	backlogEnd   int64
-	retryTimeout int32
+	// backlogEnd is the last timestamp that a fault may have delayed. See backlog.go.
+	backlogEnd int64
 	// recoveryEnd, if not 0, is the serving time until which the backlog is attributed to an outage.
 	recoveryEnd  int64
 	firstSeen    int64 // event time
@@ -57,12 +56,14 @@ type producer struct {
 	steps      [8]int32
 
 	// Not in checkpoints.
-	hasArrivedLate    bool          // the newest scrape was not after the watermark
-	hasOwnGap         bool          // the oldest gap is a silence that outlasted the time to return, and no fault or backlog has followed
-	longGapWriteCount uint8         // see extendGapTimeouts
-	creditedAt        int64         // serving time, or 0 until the first write after a fault; see extendGapTimeouts
-	laggingShard      *laggingShard // nil unless older scrapes have just been written
-	expiredGaps       expiredGaps
+	hasArrivedLate  bool          // the newest scrape was not after the watermark
+	hasMissedReturn bool          // it was silent for longer than its time to return after a fault, and the gap is open
+	isAwaited       bool          // it has not written since the last fault
+	credit          int32         // see creditBacklogWrite
+	creditedAt      int64         // serving time of the last write of a backlog
+	laggingEnd      int64         // cluster clock at which it was last lagging
+	laggingShard    *laggingShard // nil unless older scrapes have just been written
+	expiredGaps     expiredGaps
 
 	lagTrend lagTrend
 
@@ -104,14 +105,14 @@ func (p *producer) resetArrivals(now int64) {
 func (p *producer) observe(write Write, entry uint32, now, servingTime int64) {
 	timestamp := write.Timestamp
 	if timestamp >= p.newest.timestamp+sameScrapeSpan {
-		isPartial := p.hasBacklog() && 2*max(p.newest.samples, write.Samples) <= p.settled.samples-p.settled.staleMarkers
-		p.startScrape(write, entry, now, servingTime)
 		// The first series of a backlog that arrives series by series starts new scrapes.
-		if isInLongGap := p.isInterrupted && p.isInLongGap(timestamp) && p.wasQueued(timestamp, servingTime); isInLongGap || isPartial {
-			p.extendGapTimeouts(write, servingTime, isInLongGap)
+		isPartial := p.hasBacklog() && 2*max(p.newest.samples, write.Samples) <= p.getScrapeSize()
+		p.startScrape(write, entry, now, servingTime)
+		if isPartial && !p.newest.isOnSchedule {
+			p.creditBacklogWrite(write, len(p.unsettled)-1, p.measureGap(len(p.unsettled), write.Samples), servingTime)
 		}
-	} else if p.creditedAt != 0 && timestamp > p.newest.timestamp-sameScrapeSpan && servingTime-p.newest.heardAt >= 2*batchDeadline {
-		p.creditedAt = servingTime // The rest of the newest scrape has waited in the backlog, so its sender was not idle.
+	} else if timestamp > p.newest.timestamp-sameScrapeSpan && p.hasBacklog() && servingTime-p.newest.heardAt >= minGapTimeout {
+		p.creditBacklogWrite(write, len(p.unsettled), p.measureGap(len(p.unsettled), p.newest.samples), servingTime) // The rest of the newest scrape was queued.
 	}
 	if timestamp > p.newest.timestamp-sameScrapeSpan {
 		p.newest.add(write, servingTime)
@@ -168,8 +169,6 @@ func (p *producer) dropFutureScrape(clock int64) {
 // recordHeard ends or shortens the silence for a write at timestamp.
 func (p *producer) recordHeard(timestamp, servingTime int64, followsFault bool) {
 	switch {
-	case timestamp <= p.settled.timestamp-sameScrapeSpan:
-		return // A late sample of a settled span does not show that the producer goes on.
 	case p.getSilence(servingTime) >= maxHoldTimeout && p.isInterrupted:
 		p.heardAt = servingTime // Repeated faults have kept it away.
 	case p.getSilence(servingTime) >= maxHoldTimeout || followsFault:
@@ -180,9 +179,10 @@ func (p *producer) recordHeard(timestamp, servingTime int64, followsFault bool) 
 }
 
 func (p *producer) startScrape(write Write, entry uint32, now, servingTime int64) {
+	step := write.Timestamp - p.newest.timestamp
 	p.retireNewest()
 	p.lagTrend.recordScrape(write.Timestamp, now)
-	p.learnInterval(write.Timestamp-p.newest.timestamp, servingTime-p.newest.heardAt)
+	p.learnInterval(step, servingTime-p.newest.heardAt)
 	if drift := (write.Timestamp - p.anchor) - (now - p.anchorArrival); max(drift, -drift) > steadyMaxDrift {
 		p.anchor, p.anchorArrival = write.Timestamp, now
 	}
@@ -194,7 +194,7 @@ func (p *producer) startScrape(write Write, entry uint32, now, servingTime int64
 	copy(p.earlierSamples[1:], p.earlierSamples[:])
 	p.earlierSamples[0] = p.expectedSamples
 	p.previous, p.expectedSamples = p.newest.timestamp, p.newest.samples-p.newest.staleMarkers
-	p.newest = scrape{timestamp: write.Timestamp}
+	p.newest = scrape{timestamp: write.Timestamp, isOnSchedule: p.isOnSchedule(step, int64(p.arrivalGap))}
 }
 
 // learnInterval takes the event time and the serving time between two scrapes.
@@ -319,7 +319,7 @@ func (p *producer) isOverdue(now int64) bool {
 // to send, or Unbounded if there is none. historyTimeout is that of Tracker.getHistoryTimeout.
 func (p *producer) getHold(request Request, now, servingTime, historyTimeout int64) int64 {
 	mayRetry := (p.hasBacklog() || p.isInterrupted) && p.mayReturn(servingTime)
-	if mayRetry && p.hasBacklog() && p.hasGap() && !p.hasOwnGap {
+	if mayRetry && p.hasBacklog() && p.hasGap() {
 		return p.getNextScrapeLimit(request, p.settled)
 	}
 	// Several senders can share one producer, so the watermark stays below the oldest recent write.
@@ -347,7 +347,10 @@ func (p *producer) getHold(request Request, now, servingTime, historyTimeout int
 	case p.isSignedOff() || (!isSending && !mayRetry):
 		return hold
 	case p.hasConstantDelay(now):
-		return min(hold, max(p.newest.timestamp+request.Lateness, nextLimit)) // It is on schedule, so it needs no margin.
+		nextLimit = max(p.newest.timestamp+request.Lateness, nextLimit) // It is on schedule, so it needs no margin.
+	}
+	if request.LiveWatermark != 0 && request.FaultEnd == 0 && !mayRetry && !p.isOutsideWindow(request, p.newest) && !p.lagTrend.isIncreasing() {
+		nextLimit = max(nextLimit, request.Clock) // Nothing delays it, so this matters only if its partition fails next.
 	}
 	return min(hold, nextLimit)
 }

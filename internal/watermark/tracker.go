@@ -89,13 +89,11 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 	}
 	isNewScrape := p.newest.samples == 0 || write.Timestamp >= p.newest.timestamp+sameScrapeSpan
 	hasRestarted := isNewScrape && p.isSignedOff() && !p.hasGap() && len(t.faultHolds) == 0
-	if isNewScrape && !p.mayReturn(t.servingTime) {
-		p.hasOwnGap, p.longGapWriteCount = true, 0
+	// A late sample of a settled span does not show that the producer goes on.
+	if write.Timestamp > p.settled.timestamp-sameScrapeSpan {
+		p.recordReturn(t.servingTime)
+		p.recordHeard(write.Timestamp, t.servingTime, len(t.faultHolds) > 0)
 	}
-	if isNewScrape && t.isFirstRetry(p) {
-		p.restartGapTimeouts(t.servingTime)
-	}
-	p.recordHeard(write.Timestamp, t.servingTime, len(t.faultHolds) > 0)
 	p.observe(write, t.entryCount, now, t.servingTime)
 	p.trackTrailingSender(write.Timestamp, t.watermark, now)
 	if hasRestarted {
