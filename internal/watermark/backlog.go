@@ -29,6 +29,16 @@ func (p *producer) recordFault(clock, servingTime, served, outage int64) {
 	p.extendGapTimeouts(spent+max(outage-overdueAfter, 0), servingTime)
 }
 
+// startBacklogAt is called when a producer that began during a fault sends a scrape before its first. Nothing
+// shows when it began, so its gap starts at faultStart.
+func (p *producer) startBacklogAt(faultStart, servingTime int64) {
+	if p.settled.awaitedSince = servingTime; p.settled.timestamp != p.newest.timestamp {
+		p.insertUnsettled(0, p.settled)
+	}
+	p.extendBacklog(p.firstSeen)
+	p.settled.timestamp, p.firstSeen = faultStart, faultStart
+}
+
 // updateBacklog is called at each barrier, elapsed after the previous one. The backlog grows until the sender
 // returns, and then for as long as its oldest samples are outside the lateness window when they arrive.
 func (p *producer) updateBacklog(request Request, elapsed, servingTime int64) {

@@ -1,6 +1,7 @@
 package watermark
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -85,6 +86,19 @@ func TestShortFaultsDoNotHoldTheWatermarkForSendersThatHaveDelivered(t *testing.
 	}
 }
 
+// waitForRecovery is called when the last backlog has arrived. A late scrape with an interval of
+// a minute delivers that much at once, so it is a backlog that gains on the clock too.
+func (f *fleet) waitForRecovery() {
+	deadline := f.clock + maxRecoveryTime
+	f.run(maxRecoveryTime - maxHoldTimeout)
+	for _, late := range slices.SortedFunc(slices.Values(f.inFlight), func(a, b delayedWrite) int { return cmp.Compare(a.arrival, b.arrival) }) {
+		if f.senders[late.write.Producer].interval == minute && late.arrival < deadline {
+			deadline = max(deadline, late.arrival+maxHoldTimeout)
+		}
+	}
+	f.run(deadline - f.clock)
+}
+
 // No sample that a fault has delayed may be refused. The watermark must be current from
 // maxRecoveryTime after the last fault and the last backlog, whatever the other producers do.
 func TestRandomHistoriesMeetTheContract(t *testing.T) {
@@ -122,7 +136,7 @@ func TestRandomHistoriesMeetTheContract(t *testing.T) {
 				f.run(roundTime)
 				require.Less(t, f.runUntil(12*hour, f.hasDrained), 12*hour)
 				t.Logf("at %d s: every backlog has arrived", f.getNow()/second)
-				f.run(maxRecoveryTime)
+				f.waitForRecovery()
 				for f.maxAge = 0; f.random.IntN(10) > 0; f.run(minute) {
 					f.disturbProducer(pickRandom(f.random, disturbed...))
 				}
@@ -154,4 +168,30 @@ func TestQueueThatIsBehindTheOthersKeepsItsHold(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Its current scrapes arrive at once, and its backlog beside them at about the clock's rate.
+func TestBacklogOfAProducerThatBeganDuringAnOutageIsAccepted(t *testing.T) {
+	t.Parallel()
+	for _, order := range []deliveryOrder{oldestFirst, newestFirst} {
+		f := newLiveFleet(8)
+		f.addQueueSender(queueSender{id: 100, interval: 5 * second, order: order, rate: 1.05, backoff: second})
+		f.stopCluster(12 * minute)
+		t.Run(fmt.Sprint(order), f.requireRecovery)
+	}
+}
+
+// The gap of its absence has left the lateness window when the outage begins.
+func TestOutageDoesNotHoldTheWatermarkForAReturnedProducer(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(8)
+	s := f.addSenders(1, sender{interval: 5 * second, next: f.clock, speed: 1000})[0]
+	f.run(minute)
+	s.next += 570 * second
+	f.run(10 * minute)
+	f.stopCluster(minute)
+	f.run(10 * second)
+	f.maxAge = 0
+	f.run(5 * minute)
+	require.LessOrEqual(t, f.maxAge, 30*second)
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var backlogSeedCount = flag.Int("seeds", 100, "number of seeds of TestNoFaultCountsAgainstASender")
+var backlogSeedCount = flag.Int("seeds", 100, "number of seeds of the tests of random faults")
 
 type deliveryOrder int
 
@@ -139,7 +139,7 @@ func (f *fleet) injectRandomFault(t *testing.T) {
 
 func TestNoFaultCountsAgainstASender(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{499, 930, 1979, 5392, 5552, 5844, 6078, 6803, 8648, 9253, 9512} // Each has shown a bug.
+	seeds := []uint64{499, 930, 1979, 3448, 5392, 5552, 5844, 6078, 6803, 8263, 8648, 9253, 9512, 15431, 18033, 18595} // Each has shown a bug.
 	for seed := range uint64(*backlogSeedCount) {
 		seeds = append(seeds, seed)
 	}
@@ -173,7 +173,7 @@ func TestNoFaultCountsAgainstASender(t *testing.T) {
 
 func TestBacklogSlowerThanTheClockIsAccepted(t *testing.T) {
 	t.Parallel()
-	for _, order := range []deliveryOrder{newestFirst, seriesBySeries} {
+	for _, order := range []deliveryOrder{newestFirst, seriesBySeries, randomOrder} {
 		for _, rate := range []float64{0.5, 0.1} {
 			for _, outage := range []int64{3 * minute, 13 * minute, 25 * minute} {
 				t.Run(fmt.Sprint(order, rate, outage), func(t *testing.T) {

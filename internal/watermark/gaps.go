@@ -136,9 +136,6 @@ func (p *producer) closeExpiredGaps(request Request, servingTime int64) {
 		servingTime = p.getLastWriteTime()
 	}
 	for p.settleContiguousScrapes(); p.settled.timestamp != p.newest.timestamp && p.hasExpiredGap(request, servingTime); p.settleContiguousScrapes() {
-		if len(p.unsettled) > 0 {
-			p.recordExpiredGap(p.unsettled[0])
-		}
 		p.settleNextScrape()
 	}
 }

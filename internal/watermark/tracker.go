@@ -53,6 +53,7 @@ type trackerState struct {
 	longOutageAt     int64 // cluster clock in the last outage of over maxBarrierGap
 	faultHolds       []faultHold
 	epochs           []epochRecord
+	isListingStopped bool // see StopListingProducers; not in checkpoints
 	isInHistory      bool // the cluster had never been current; not in checkpoints
 }
 
@@ -89,6 +90,9 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 	}
 	isNewScrape := p.newest.samples == 0 || write.Timestamp >= p.newest.timestamp+sameScrapeSpan
 	hasRestarted := isNewScrape && p.isSignedOff() && !p.hasGap() && len(t.faultHolds) == 0
+	if len(t.faultHolds) > 0 && !t.isInHistory && t.faultHolds[0].floor < write.Timestamp && write.Timestamp < p.firstSeen-maxExporterTimestampAge {
+		p.startBacklogAt(t.faultHolds[0].floor, t.servingTime)
+	}
 	// A late sample of a settled span does not show that the producer goes on.
 	if write.Timestamp > p.settled.timestamp-sameScrapeSpan {
 		p.recordReturn(t.servingTime)

@@ -2,7 +2,6 @@ package watermark
 
 import (
 	"math"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,36 +48,14 @@ func TestEpochRecordsExpireByAgeAndSize(t *testing.T) {
 	}
 }
 
-// isBehindAfterScrapes reports whether a producer that has sent scrapeSeconds on time is behind at endSeconds.
-func isBehindAfterScrapes(endSeconds int64, scrapeSeconds ...int64) bool {
-	var tracker Tracker
-	for seconds := int64(0); seconds <= endSeconds; seconds += 15 {
-		now := 1_800_000_000_000 + seconds*1000
-		if slices.Contains(scrapeSeconds, seconds) {
-			tracker.Observe(seconds*1000, []Write{{Timestamp: now, Samples: 1}})
-		}
-		tracker.ApplyBarrier(uint64(seconds), Request{Clock: now, Watermark: now, LiveWatermark: now, Lateness: 600_000, ServingFor: math.MaxInt64})
-	}
-	behind, _ := tracker.ListBehind(uint64(endSeconds))
-	return len(behind) > 0
-}
-
-// An expected failure: the producer with an interval of 6 minutes is behind too.
-func TestProducerWithALongIntervalNeverLags(t *testing.T) {
-	require.True(t, isBehindAfterScrapes(960+75, 0, 240, 480, 720))
-	require.False(t, isBehindAfterScrapes(1440+75, 0, 360, 720, 1080))
-}
-
-// An expected failure: the producer is also behind if it has ended only 1 of its 4 series.
-func TestOneStaleMarkerSignsOffALiveProducer(t *testing.T) {
-	for markerCount, behindCount := range map[uint32]int{0: 1, 1: 0} {
-		l := newPartitionLog()
-		l.run(minute, l.sendEvery10Seconds)
-		l.run(10*second, nil)
-		l.Observe(l.request.Clock-startClock, []Write{{Producer: 1, Timestamp: l.request.Clock, Samples: 1, StaleMarkers: markerCount}})
-		l.run(70*second, nil)
-		require.Len(t, l.listBehind(), behindCount, "markerCount=%d", markerCount)
-	}
+func TestStoppedListingKeepsNoRecords(t *testing.T) {
+	l := newPartitionLog()
+	l.run(minute, l.sendEvery10Seconds)
+	l.run(minute, nil)
+	require.Len(t, l.listBehind(), 1)
+	l.StopListingProducers()
+	l.run(second, nil)
+	require.Empty(t, l.epochs)
 }
 
 func TestReplicasOfANodeShareTheMemoryForEpochRecords(t *testing.T) {

@@ -1,0 +1,118 @@
+package watermark
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Each test shows a limit that journal/watermark-limits.md proves.
+
+// Its only URL is a node that is down for 12 minutes.
+func TestSenderThatOutlastsItsTimeToReturnIsRefused(t *testing.T) {
+	t.Parallel()
+	for downtime, refusedCount := range map[int64]int{9 * minute: 0, 12 * minute: 1} {
+		f := newLiveFleet(8)
+		f.senders[0].resumeAt = f.clock + downtime
+		f.machine.recordFault(f.getNow())
+		f.run(15 * minute)
+		require.Len(t, f.refusedIDs, refusedCount)
+		require.LessOrEqual(t, f.maxAge, 30*second)
+	}
+}
+
+func TestUnseenSeriesHasOnlyTheTimeToReturn(t *testing.T) {
+	t.Parallel()
+	for delay, refusedCount := range map[int64]int{90 * second: 0, 2 * minute: 1} {
+		f := newLiveFleet(8)
+		write := Write{Producer: 0, Series: 1000, Timestamp: f.clock + minute, Samples: 1}
+		f.stopCluster(20 * minute)
+		f.run(delay)
+		f.save(write)
+		require.Len(t, f.refusedIDs, refusedCount)
+	}
+}
+
+// A sender is cut off from a healthy cluster for 575 s, and one of its two queues retries later.
+func TestQueueThatRetriesOutsideTheWindowIsRefused(t *testing.T) {
+	t.Parallel()
+	for backoff, refusedCount := range map[int64]int{20 * second: 0, minute: 1} {
+		f := newLiveFleet(8)
+		queues := f.addSenders(2, sender{interval: 5 * second, next: f.clock, speed: 100})
+		queues[1].id, queues[1].next = queues[0].id, queues[0].next
+		f.run(minute)
+		queues[0].resumeAt, queues[1].resumeAt = f.clock+575*second, f.clock+575*second+backoff
+		f.run(15 * minute)
+		require.Len(t, f.refusedIDs, refusedCount)
+		require.LessOrEqual(t, f.maxAge, 30*second)
+	}
+}
+
+// The producer has an interval of 60 s and a delay of 540 s. Its sender retries 90 s after an outage of 20 s.
+func TestScrapeOfADelayedProducerIsProtectedOnlyNearItsSchedule(t *testing.T) {
+	t.Parallel()
+	for step, refusedCount := range map[int64]int{minute: 0, 10 * second: 1} {
+		f := newLiveFleet(8)
+		for range 6 {
+			f.run(minute)
+			f.save(Write{Producer: 100, Timestamp: f.clock - 9*minute, Samples: 1})
+		}
+		next := f.clock - 9*minute + step
+		f.run(5 * second)
+		f.stopCluster(20 * second)
+		f.run(90 * second)
+		f.save(Write{Producer: 100, Timestamp: next, Samples: 1})
+		require.Len(t, f.refusedIDs, refusedCount)
+	}
+}
+
+func TestSecondSenderOfHistoryMustStartInTime(t *testing.T) {
+	t.Parallel()
+	for delay, refusedCount := range map[int64]int{4 * second: 0, minute: 1} {
+		f := newFleet()
+		f.addSenders(2, sender{interval: 15 * second, next: startClock - 2*hour, speed: 1000})[1].resumeAt = startClock + delay
+		f.run(2 * minute)
+		require.Len(t, f.refusedIDs, refusedCount)
+	}
+}
+
+// No sender returns, so no sample contradicts the clock.
+func TestFastClockAtARestartEqualsADowntime(t *testing.T) {
+	t.Parallel()
+	restart := func(downtime, clockError int64) int64 {
+		f := newLiveFleet(8)
+		f.senders, f.inFlight, f.clockError = nil, nil, clockError
+		f.stopCluster(downtime)
+		f.run(3 * minute)
+		return f.getWatermark()
+	}
+	require.Equal(t, startClock+hour+6*minute, restart(hour+minute, 0))
+	require.Equal(t, startClock+hour+6*minute, restart(minute, hour))
+}
+
+// Every retry of the sender meets one of the outages, so nothing shows that it exists.
+func TestCrashLoopHoldsTheWatermarkForAnUnknownSender(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(8)
+	write := Write{Producer: 100, Timestamp: f.clock, Samples: 1}
+	for range 30 {
+		f.stopCluster(20 * second)
+		f.run(10 * second)
+	}
+	require.Greater(t, f.getAge(), 5*minute)
+	f.save(write)
+	f.requireRecovery(t)
+}
+
+// Scrapes from the outage arrive after it at a third of the clock's rate, and hold the watermark for part of the time.
+func TestManyLateScrapesProlongARecovery(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(8)
+	f.addSenders(60, sender{interval: 5 * second, next: f.clock, speed: 10_000, lateShare: 0.3})
+	f.run(2 * minute)
+	f.stopCluster(20 * minute)
+	recoveryTime := f.runUntil(hour, func() bool { return f.getAge() < 30*second })
+	t.Logf("current after %d s", recoveryTime/second)
+	require.Greater(t, recoveryTime, int64(silenceTimeout))
+	require.Less(t, recoveryTime, maxRecoveryTime)
+}
