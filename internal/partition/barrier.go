@@ -70,7 +70,11 @@ func (r *Replica) applyBarrier(applied barrier) {
 	}
 	r.store.SetRetentionCutoff(applied.retentionCutoff)
 	r.store.ApplyBarrier(topology.Epoch{Number: applied.number, Watermark: applied.request.Watermark})
-	r.producers.SetReplicaCount(r.set.countReplicas())
+	if r.hasVersion3 {
+		r.producers.StopListingProducers()
+	} else {
+		r.producers.SetReplicaCount(r.set.countReplicas())
+	}
 	r.producers.ApplyBarrier(applied.number, applied.request)
 	r.publishProducerCount(r.producers.CountProducers())
 	r.publishState(r.store.LastBarrier(), nil)
