@@ -85,6 +85,10 @@ an answer would no longer be a function of one epoch, and would fail during a fa
 That explains a find in 7a90b46, where `ALERTS` kept `pending` for steps that should have been firing, without proving it: a scrape that is later than the timeout gives
 exactly that. The firing is now notified and added, and the `pending` samples are reported.
 
+A rule's markers stop at its first awaited alert, so one lagging host delayed every alert of a rule that reads `ALERTS`. A reader now asks the rule's node which
+alerts are awaited, and uses the markers if it gets no answer. Two options were rejected without being built: a marker per awaited group adds series during
+a fault, and expanding the inputs of the other rule needs both evaluators at one epoch.
+
 ## Cost of a step
 
 One step of 60,000 firing alerts, without its query and commit, on a loaded machine, three runs each:

@@ -82,7 +82,7 @@ func New(config Config) (s *Service, err error) {
 	})
 	s.alerts, err = alerting.New(env, alerting.Config{
 		AlertmanagerURLs: config.AlertmanagerURLs, ExternalURL: config.ExternalURL, HadRulesAtStart: s.loader.HadRulesAtStart(),
-		Recordings: s.Service, IsRestoring: s.Service.IsRestoring, StateTable: config.StateTable,
+		Recordings: s.Service, IsRestoring: s.IsRestoring, Transport: config.Transport, StateTable: config.StateTable,
 	})
 	return s, err
 }
@@ -92,6 +92,7 @@ func New(config Config) (s *Service, err error) {
 func (s *Service) Start(engine ruleeval.Engine, appender ruleeval.Appender, reloads <-chan os.Signal) {
 	s.Engine, s.Appender = engine, appender
 	s.transport.Handle(statusMethod, s.handleStatus)
+	s.transport.Handle(alerting.WrittenStepsMethod, s.alerts.HandleWrittenSteps)
 	s.StartLoops(s.publishAtStart, func(ctx context.Context) { s.loader.RunReloads(ctx, reloads) })
 	s.alerts.Start()
 	s.StartRecording()

@@ -163,7 +163,7 @@ func TestOverloadedShardIsSplitAndKeepsItsTimers(t *testing.T) {
 func TestSplitDocumentVersions(t *testing.T) {
 	node := startNode(rulestest.NewFixture(t, "groups: []"))
 	for encoded, expectedCount := range map[string]int{`{"partCount":4}`: 4, `{"version":1,"partCount":8}`: 8, `{"version":2,"partCount":8}`: 1} {
-		node.Fixture.Documents.Store(ruleset.SplitDocumentPrefix+"load", []byte(encoded))
+		node.Documents.Store(ruleset.SplitDocumentPrefix+"load", []byte(encoded))
 		current, isReadable := node.GetSplit("load")
 		require.Equal(t, expectedCount, current.PartCount, encoded)
 		require.Equal(t, expectedCount > 1, isReadable, encoded)

@@ -63,17 +63,26 @@ func (r *groupRun) evaluateRule(ctx context.Context, read *ruleRead) {
 func (r *groupRun) confirmSteps(state *alertRule) {
 	state.evaluatedAt, state.isUnsaved = state.timeline.GetLastStepTime(), true
 	settledTime, completeThrough, waits := r.published.GetSettledTime(), state.evaluatedAt, []timeline.Wait(nil)
+	confirmed := confirmedSteps{through: min(state.evaluatedAt, state.readable.getAwaitedTime()-1)}
 	state.progress = waiting.Progress{AwaitedAfter: r.published.Watermark}
 	for _, next := range state.segments {
 		settledTime = min(settledTime, r.published.GetSettledTime()-next.definition.Lookahead)
-		progress := next.inputs.GetProgress()
+		knownThrough := next.readableThrough
 		if state.isUnread(next) {
-			waits = append(waits, timeline.Wait{From: next.readThrough + 1, Through: next.Through, Kind: timeline.WaitAlways})
-			settledTime, progress.AwaitedAfter = min(settledTime, next.readThrough), min(progress.AwaitedAfter, next.readThrough)
+			settledTime, knownThrough = min(settledTime, next.readThrough), min(knownThrough, next.readThrough)
 		}
+		if knownThrough < state.evaluatedAt && next.listSteps(knownThrough, state.evaluatedAt).Count > 0 {
+			waits = append(waits, timeline.Wait{From: max(knownThrough, next.After) + 1, Through: next.Through, Kind: timeline.WaitAlways})
+			confirmed.through = min(confirmed.through, max(knownThrough, next.After))
+		}
+		progress := next.inputs.GetProgress()
 		if state.progress = state.progress.Merge(progress); progress.AwaitedAfter < next.Through {
 			completeThrough = min(completeThrough, max(progress.AwaitedAfter, next.After))
 		}
+		confirmed.inputs = append(confirmed.inputs, next.inputs)
+	}
+	if completeThrough = min(completeThrough, confirmed.through); completeThrough < state.evaluatedAt {
+		state.progress.AwaitedAfter = min(state.progress.AwaitedAfter, completeThrough)
 	}
 	state.progress = state.progress.Compact()
 	sharedCount := len(waits)
@@ -82,10 +91,16 @@ func (r *groupRun) confirmSteps(state *alertRule) {
 		for _, next := range state.segments {
 			waits = next.appendWaits(waits, row)
 		}
+		for _, awaited := range state.readable.awaited {
+			waits = awaited.AppendWaits(waits, row.Source.Value())
+		}
 		return waits
 	})
 	state.addChanges(effects.Changes)
 	state.addOutput(state.convertPoints(effects.Points), state.takeMarkers(&effects, completeThrough, r.published.Watermark)...)
+	confirmed.outputSequence = state.nextOutputSequence
+	state.confirmed = append(state.confirmed, confirmed)
+	state.trimConfirmedSteps()
 	state.held = r.describeHeldAlerts(state, &effects)
 	state.measureSizes()
 }
@@ -106,7 +121,7 @@ func (r *groupRun) describeHeldAlerts(state *alertRule, effects *timeline.Effect
 	if effects.Held == nil {
 		return heldAlerts{}
 	}
-	cause := "its node reads the steps of the previous one"
+	cause := "ALERTS that it reads are not written yet, or its node has just taken it over"
 	for _, next := range state.segments {
 		if next.listSteps(effects.HeldStepTime-1, effects.HeldStepTime).Count > 0 {
 			cause = cmp.Or(next.inputs.DescribeWait(effects.Held.Labels.Source.Value(), effects.HeldStepTime), cause)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
@@ -95,10 +96,7 @@ func (s *Service) findSelectedRules(text string, steps matrix.Steps) (rules []*r
 	if err != nil {
 		return nil, read // The compiler reports the error.
 	}
-	inputs := slices.DeleteFunc(compiler.ListInputs(tree, compiler.Input{}), func(input compiler.Input) bool {
-		canSelect := func(name string) bool { return ruleset.CanSelectLabel(input.Matchers, model.MetricNameLabel, name) }
-		return !canSelect(ruleset.AlertsMetric) && !canSelect(ruleset.ForStateMetric)
-	})
+	inputs := listAlertInputs(tree)
 	read = ruleset.TimeRange{After: math.MaxInt64, Through: math.MinInt64}
 	for _, input := range inputs {
 		first, last := steps.Start, steps.End()
@@ -113,6 +111,14 @@ func (s *Service) findSelectedRules(text string, steps matrix.Steps) (rules []*r
 		}
 	}
 	return rules, read
+}
+
+// listAlertInputs returns the selectors of tree that can read the series of alert rules.
+func listAlertInputs(tree parser.Expr) []compiler.Input {
+	return slices.DeleteFunc(compiler.ListInputs(tree, compiler.Input{}), func(input compiler.Input) bool {
+		canSelect := func(name string) bool { return ruleset.CanSelectLabel(input.Matchers, model.MetricNameLabel, name) }
+		return !canSelect(ruleset.AlertsMetric) && !canSelect(ruleset.ForStateMetric)
+	})
 }
 
 // findFirstMissingStep returns math.MaxInt64 if a rule with those markers has written all its due steps for all alerts.

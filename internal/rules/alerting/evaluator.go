@@ -98,7 +98,7 @@ func (e *evaluator) evaluateDueSteps(ctx context.Context, states []*alertRule) {
 	hasEvaluated := false
 	for e.GetClock().Sub(e.start) < maxEpochDuration || !hasEvaluated {
 		states = slices.DeleteFunc(states, func(state *alertRule) bool {
-			return !state.isRestored() || state.isRunning() || state.isRetired.Load() || state.hasPendingTransaction() || e.listDueSteps(state).Count == 0 && !e.needsRefresh(state)
+			return !state.isRestored() || state.isRunning() || state.isRetired.Load() || state.hasPendingTransaction() || !e.hasWork(state)
 		})
 		if len(states) == 0 {
 			break
@@ -109,9 +109,13 @@ func (e *evaluator) evaluateDueSteps(ctx context.Context, states []*alertRule) {
 		}
 		hasEvaluated = hasEvaluated || hasSteps
 		states = slices.DeleteFunc(states, func(state *alertRule) bool {
-			return state.isRunning() || hasSteps && ruleeval.IsTransient(state.health.Err)
+			return state.isRunning() || hasSteps && slices.ContainsFunc(state.segments, func(next *segment) bool { return next.err != nil })
 		})
 	}
+}
+
+func (e *evaluator) hasWork(state *alertRule) bool {
+	return e.listDueSteps(state).Count > 0 || e.needsRefresh(state) || e.waitsForPrerequisites(state)
 }
 
 func (e *evaluator) listDueSteps(state *alertRule) matrix.Steps {
@@ -180,6 +184,9 @@ func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *
 			steps = e.listAllowedSteps(state, due.definition, steps, min(group.batchSteps, maxSteps))
 		}
 		if steps.Count > 0 || e.needsRefresh(state) && (due == nil || e.describeBacklog(state) == "") {
+			for _, next := range state.segments {
+				next.readableThrough, _ = e.getStepLimit(state, next.definition)
+			}
 			run.reads, state.readEpoch = append(run.reads, state.planRead(due, steps, min(maxReplaySteps, maxSteps), admitted)), e.published.Epoch
 		}
 	}
@@ -188,7 +195,7 @@ func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *
 
 // listAllowedSteps returns at most limit of the due steps, and records what holds the rule, if anything.
 func (e *evaluator) listAllowedSteps(state *alertRule, definition *ruleset.Rule, steps matrix.Steps, limit int) matrix.Steps {
-	through, cause := e.getStepLimit(definition)
+	through, cause := e.getStepLimit(state, definition)
 	if backlogCause := e.describeBacklog(state); backlogCause != "" {
 		through, cause = state.evaluatedAt, backlogCause
 	}

@@ -6,43 +6,60 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/topology"
 )
 
 // getStepLimit returns the last time at which a rule may be evaluated now, and what holds the later steps.
-func (e *evaluator) getStepLimit(definition *ruleset.Rule) (through int64, cause string) {
-	through, limiting := e.savedTimes.GetLimit(definition)
+func (e *evaluator) getStepLimit(state *alertRule, definition *ruleset.Rule) (through int64, cause string) {
+	through, limiting := state.readable.getLimit(e.savedTimes, definition)
 	if limiting != nil {
 		cause = fmt.Sprintf("the rule waits for the ALERTS series of %s", limiting)
 	}
 	return through, cause
 }
 
-// updateSavedTimes reports whether a newer epoch, which it makes the evaluator's, has the
-// prerequisites of the next step of a rule that they held. Unless such a rule is several
-// steps behind, it asks for no epoch before it knows that.
-func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) bool {
-	isHeld := func(times ruleeval.SavedTimes, state *alertRule) bool {
-		due, steps := state.findDueSteps(e.published.Watermark)
-		if due == nil {
-			return false
-		}
-		limit, _ := times.GetLimit(due.definition)
-		return limit < steps.Start
+// getLimit is SavedTimes.GetLimit, by markers if the prerequisites have not been asked.
+func (r readableSteps) getLimit(markers ruleeval.SavedTimes, definition *ruleset.Rule) (through int64, limiting *ruleset.Rule) {
+	if r.times == nil {
+		return markers.GetLimit(definition)
 	}
-	var held []*alertRule
+	return r.times.GetLimit(definition)
+}
+
+// isAdvancedBy reports whether a rule could run or confirm a further step if its prerequisites allowed the steps
+// through the result of getLimit. A list of awaited alerts is outdated after a pane in any case.
+func (e *evaluator) isAdvancedBy(state *alertRule, getLimit func(*ruleset.Rule) int64) bool {
+	return len(state.readable.awaited) > 0 && state.readable.watermark < e.published.Watermark || slices.ContainsFunc(state.segments, func(next *segment) bool {
+		limit, limiting := state.readable.getLimit(e.savedTimes, next.definition)
+		dueThrough := e.published.Watermark - next.definition.QueryOffset.Milliseconds()
+		return limiting != nil && next.listSteps(max(limit, state.timeline.GetSettledTime()), min(dueThrough, getLimit(next.definition))).Count > 0
+	})
+}
+
+func (e *evaluator) waitsForPrerequisites(state *alertRule) bool {
+	return e.isAdvancedBy(state, func(*ruleset.Rule) int64 { return math.MaxInt64 })
+}
+
+// updateSavedTimes reports whether a newer epoch, which it makes the evaluator's, has the prerequisites
+// for which a rule waits. Unless such a rule is several steps behind, it asks for no epoch before it knows that.
+func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) bool {
+	readable := map[*alertRule]*readableSteps{}
 	var readers []*ruleset.Rule
 	after, isCatchingUp := int64(math.MaxInt64), false
 	for _, state := range states {
-		if isHeld(e.savedTimes, state) {
-			due, steps := state.findDueSteps(e.published.Watermark)
-			held, readers = append(held, state), append(readers, due.definition)
-			after, isCatchingUp = min(after, state.evaluatedAt), isCatchingUp || steps.Count > 1
+		if !e.waitsForPrerequisites(state) {
+			continue
 		}
+		for _, next := range state.segments {
+			readers = append(readers, next.definition)
+		}
+		readable[state], after, isCatchingUp = &readableSteps{}, min(after, state.markedThrough), isCatchingUp || e.listDueSteps(state).Count > 1
 	}
-	if len(held) == 0 {
+	if len(readable) == 0 {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, ruleeval.EvaluationTimeout)
@@ -51,14 +68,31 @@ func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) b
 		return false
 	}
 	times, err := e.ReadSavedTimes(ctx, e.published, readers, after)
-	if err != nil || !slices.ContainsFunc(held, func(state *alertRule) bool { return !isHeld(times, state) }) {
+	if err != nil {
 		return false // The rules keep reporting what they wait for.
 	}
+	var calls sync.WaitGroup
+	for state, asked := range readable {
+		if _, canAsk := findReaderKeys(state.rule); canAsk {
+			calls.Go(func() { *asked = e.askPrerequisites(ctx, state, times) })
+		}
+	}
+	calls.Wait()
+	maps.DeleteFunc(readable, func(state *alertRule, asked *readableSteps) bool {
+		return !e.isAdvancedBy(state, func(definition *ruleset.Rule) int64 {
+			limit, _ := asked.getLimit(times, definition)
+			return limit
+		})
+	})
 	// Barriers reach partitions at different moments, so only the next epoch surely has the samples that precede the markers.
-	if e.waitForSavedState(ctx) != nil {
+	if len(readable) == 0 || e.waitForSavedState(ctx) != nil {
 		return false
 	}
 	maps.Copy(e.savedTimes, times)
+	for state, asked := range readable {
+		asked.watermark = e.published.Watermark
+		state.readable, state.readEpoch = *asked, topology.Epoch{}
+	}
 	return true
 }
 

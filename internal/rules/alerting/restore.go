@@ -112,7 +112,7 @@ func (r *alertRule) restore(saved *alertstore.State, table *savedTable) {
 		}
 	}
 	r.timeline.ForgetEndedAlerts(saved.StartedAt)
-	r.markedThrough, r.isMarkedAsHeld = r.timeline.FindStepTime(saved.Progress.AwaitedAfter), table.version != 0
+	r.markedThrough, r.isMarkedAsHeld = saved.SettledAt, table.version != 0
 	if r.measureSizes(); saved.Error == "" && saved.EvaluatedAt > saved.SettledAt {
 		r.rowCount = r.sizes.alertCount
 	}

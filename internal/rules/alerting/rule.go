@@ -42,6 +42,10 @@ type alertRule struct {
 	// order, so most rows find their alerts here, without a hash. Only the evaluator uses it.
 	lastAlerts []*alertstore.Alert
 
+	// readable is for the rule as a reader of ALERTS, and confirmed, in order, for its own readers.
+	readable  readableSteps
+	confirmed []confirmedSteps
+
 	// outputs holds, in order, those that may not be written. The writer has been given those before queuedOutputSequence.
 	outputs                                  []alertstore.Output
 	nextOutputSequence, queuedOutputSequence uint64

@@ -22,6 +22,8 @@ type segment struct {
 	readThrough int64
 	epoch       topology.Epoch
 	inputs      waiting.Inputs
+	// readableThrough is the time through which the epoch of the last batch has the ALERTS that the steps read.
+	readableThrough int64
 	// err is that of the last read. followsGap reports skipped steps before the first.
 	err        error
 	followsGap bool
@@ -53,6 +55,7 @@ func (r *alertRule) setDefinition(rule *ruleset.Rule) {
 	if rule.Query != r.rule.Query {
 		r.rowCount = -1
 	}
+	r.readable = readableSteps{}
 	r.rule, r.hasFinalStep = rule, r.hasFinalStep && rule.Until == r.rule.Until
 	if !r.isRestored() || r.hasFinalStep {
 		return

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/budget"
+	"panedb/internal/rpc"
 	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/condition"
 	"panedb/internal/rules/notifier"
@@ -40,7 +41,9 @@ type Config struct {
 	Recordings RecordingRules
 	// IsRestoring, unless it is nil, reports that a backup is being restored.
 	IsRestoring func() bool
-	StateTable  alertstore.Table
+	// Transport may be nil on a single node.
+	Transport  *rpc.Transport
+	StateTable alertstore.Table
 }
 
 // Service evaluates the alert rules of one node. It is safe for concurrent use.
@@ -49,6 +52,7 @@ type Service struct {
 	recordings      RecordingRules
 	conditions      *condition.Reader
 	isRestoring     func() bool
+	transport       *rpc.Transport
 	stateTable      alertstore.Table
 	externalURL     externalURL
 	hadRulesAtStart bool
@@ -86,7 +90,7 @@ func New(env *ruleeval.Environment, config Config) (*Service, error) {
 	memory := env.Config.Budget
 	s := &Service{
 		Environment: env, recordings: config.Recordings, stateTable: config.StateTable, hadRulesAtStart: config.HadRulesAtStart,
-		externalURL: externalURL{config.ExternalURL, parsedURL}, conditions: condition.NewReader(env, config.Recordings), isRestoring: config.IsRestoring,
+		externalURL: externalURL{config.ExternalURL, parsedURL}, conditions: condition.NewReader(env, config.Recordings), isRestoring: config.IsRestoring, transport: config.Transport,
 		alertBudget: int(env.Config.MemoryLimit / memoryPerAlert),
 		httpClient:  notifier.NewHTTPClient(),
 		incomplete:  newAlertRule(IncompleteRule), dispatchRequests: make(chan struct{}, 1),

@@ -23,8 +23,6 @@ import (
 
 const (
 	templateVariables = "{{$labels := .Labels}}{{$externalLabels := .ExternalLabels}}{{$externalURL := .ExternalURL}}{{$value := .Value}}"
-	// outputSeparator is invalid UTF-8, so no label contains it.
-	outputSeparator = "\xff"
 	// templateTimeout bounds the queries of the templates that one expander runs.
 	templateTimeout = 20 * time.Second
 	// maxTemplateBytes bounds the output of one template for one alert. A longer one ends in truncationMark.

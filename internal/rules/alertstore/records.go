@@ -107,7 +107,7 @@ func (d *Diff) PutState(state *State, version topology.ClusterVersion) {
 
 func (d *Diff) putAlerts(state *State) {
 	d.putRecord(recordKey{kind: recordHeader}, func(encoder *wire.Encoder) {
-		state.Header.encode(encoder, recordsVersion, state.Log)
+		state.encode(encoder, recordsVersion, state.Log)
 		encodeTimes(encoder, state.Progress.AwaitedAfter, state.ReadThrough, state.ReadEpoch.Watermark)
 		encoder.Uvarint(state.ReadEpoch.Number)
 		encoder.Count(len(state.FailedTimes))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/compiler"
 	"panedb/internal/operator/inputs"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/topology"
@@ -30,6 +31,8 @@ type Input struct {
 	IsRecorded, IsAlerts bool
 	// These are as in compiler.Input. MinAge has been added to all times of Groups, so that they compare with step times.
 	MinAge, MaxAge, WindowAge int64
+	// Keys holds the labels by which Groups differ.
+	Keys compiler.LabelNames
 	// Groups holds the groups with a gap or an end. A row depends only on the group with its GetGroupKey.
 	Groups      map[uint64]*Group
 	GetGroupKey func(row labels.Labels) uint64
@@ -70,7 +73,7 @@ func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, r
 			read := reads[member]
 			results[i].Inputs = append(results[i].Inputs, Input{
 				Selector: read.text, GroupsID: read.id, IsRecorded: read.isRecorded, IsAlerts: read.isAlerts(),
-				MinAge: ages.MinAge, MaxAge: ages.MaxAge, WindowAge: ages.WindowAge, Groups: read.groups, GetGroupKey: read.getGroupKey,
+				MinAge: ages.MinAge, MaxAge: ages.MaxAge, WindowAge: ages.WindowAge, Keys: read.Keys, Groups: read.groups, GetGroupKey: read.getGroupKey,
 			})
 		}
 	}
