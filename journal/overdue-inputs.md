@@ -47,12 +47,14 @@ group are silent. So large groups are counted every 5 minutes, or when their met
   Beyond 16,384 groups, a selector now reports by instance, or without its most diverse label. A row then waits for more than its own series, never for fewer.
 - **Three even samples show a regular series.** With every other sample missing, they are even too, at twice the interval. A regular series now keeps its
   interval, at 16 bytes for each run of IDs. That also halved the range of the scan.
+- **One sample predicts nothing.** A new pod is pending in its first scrape. If its sender then lagged, `for: 30s` completed on the lookback, in 2 of 7 runs with faults.
+  Such a series now has the usual interval of its metric. The price is that a single pushed sample of a periodic metric counts as a silent series.
 - **A late sample outside the window changes nothing.** It can be inside the previous epoch's window, and fill a hole that ends inside the present one. The
   comparison with a full scan found that.
 
 ## Limits
 
-- A series with one sample predicts nothing. Its interval is sought for twice the rule's window before the lateness window: at least 30 minutes, and at most 6 hours.
+- The interval of a series is sought for twice the rule's window before the lateness window: at least 30 minutes, and at most 6 hours.
 - A series without a schedule is read for the whole lateness window at every pane.
 - A label that `label_replace` writes is no key. Rows that differ only in it share one group.
 - Before cluster version 3, the series of partitions without a local replica are gathered raw. Beyond 16 MiB per node and metric they count as complete, and failed scrapes are not followed there.

@@ -52,11 +52,12 @@ func DecodeMetricChanges(decoder *wire.Decoder) MetricChanges {
 
 // EncodeGapRequest appends the wire form of request.
 //
-//	request = source range(window) uvarint(n) n*( projection varint(min end time) uvarint(max groups) bool(counts series) bool(has keys) [key set] )
+//	request = source range(window) varint(default interval) uvarint(n) n*( projection varint(min end time) uvarint(max groups) bool(counts series) bool(has keys) [key set] )
 //	source  = uvarint(n) n*matchers varint(history) bool(recorded)
 func EncodeGapRequest(encoder *wire.Encoder, request GapRequest) {
 	request.Source.encode(encoder)
 	request.Window.encode(encoder)
+	encoder.Varint(request.DefaultInterval)
 	wire.EncodeList(encoder, request.Reports, func(encoder *wire.Encoder, report ReportRequest) {
 		report.Projection.encode(encoder)
 		encoder.Varint(report.MinEndTime)
@@ -74,7 +75,7 @@ func DecodeGapRequest(decoder *wire.Decoder) GapRequest {
 	if len(source.Selectors) == 0 || source.History < 0 {
 		decoder.Failf("a source has %d selectors and a history of %d ms", len(source.Selectors), source.History)
 	}
-	return GapRequest{Source: source, Window: decodeRange(decoder), Reports: wire.DecodeList(decoder, func(decoder *wire.Decoder) ReportRequest {
+	return GapRequest{Source: source, Window: decodeRange(decoder), DefaultInterval: decoder.Varint(), Reports: wire.DecodeList(decoder, func(decoder *wire.Decoder) ReportRequest {
 		report := ReportRequest{Projection: decodeProjection(decoder), MinEndTime: decoder.Varint(), MaxGroups: int(decoder.Uvarint()), CountsSeries: decoder.Bool()}
 		if decoder.Bool() {
 			report.CountedKeys = compiler.DecodeKeySet(decoder)
@@ -85,11 +86,14 @@ func DecodeGapRequest(decoder *wire.Decoder) GapRequest {
 
 // EncodeReports appends the wire form of reports.
 //
-//	reports = uvarint(n) n*( uvarint(series) uvarint(n) n*group )
+//	reports = uvarint(n) n*( uvarint(series) varint(interval) uvarint(its weight) uvarint(incomplete series) uvarint(n) n*group )
 //	group   = labels uvarint(series) uvarint(n) n*( varint(due) varint(end) uvarint(series) ) uvarint(n) n*varint(end)
 func EncodeReports(encoder *wire.Encoder, reports []Report) {
 	wire.EncodeList(encoder, reports, func(encoder *wire.Encoder, report Report) {
 		encoder.Count(report.SeriesCount)
+		encoder.Varint(report.Interval)
+		encoder.Count(report.IntervalWeight)
+		encoder.Count(report.IncompleteCount)
 		encoder.Count(len(report.Groups))
 		for projected, group := range report.Groups {
 			cell.EncodeLabels(encoder, projected)
@@ -103,7 +107,7 @@ func EncodeReports(encoder *wire.Encoder, reports []Report) {
 // DecodeReports reads what EncodeReports wrote.
 func DecodeReports(decoder *wire.Decoder) []Report {
 	return wire.DecodeList(decoder, func(decoder *wire.Decoder) Report {
-		report := Report{SeriesCount: int(decoder.Uvarint())}
+		report := Report{SeriesCount: int(decoder.Uvarint()), Interval: decoder.Varint(), IntervalWeight: int(decoder.Uvarint()), IncompleteCount: int(decoder.Uvarint())}
 		for count := decoder.Count(); count > 0 && decoder.Err() == nil; count-- {
 			group := report.getGroup(cell.DecodeLabels(decoder))
 			*group = Group{int(decoder.Uvarint()), wire.DecodeList(decoder, decodeGap), wire.DecodeList(decoder, (*wire.Decoder).Varint)}

@@ -23,8 +23,10 @@ type Source struct {
 type GapRequest struct {
 	Source
 	// Window is the lateness window: from the oldest time that a new sample may have through the watermark.
-	Window  TimeRange
-	Reports []ReportRequest
+	Window TimeRange
+	// DefaultInterval, unless it is 0, predicts the second sample of a series.
+	DefaultInterval int64
+	Reports         []ReportRequest
 }
 
 // ReportRequest asks for one Report.
@@ -55,6 +57,9 @@ func (r ReportRequest) IsExceededBy(report Report) bool {
 type Report struct {
 	// SeriesCount is the number of series that have recent samples or are overdue.
 	SeriesCount int
+	// Interval is that of most series in the partition with the most series, whose number is IntervalWeight.
+	Interval       int64
+	IntervalWeight int
 	// IncompleteCount is the number of series with a reported gap or end, even if their groups are omitted.
 	IncompleteCount int
 	Groups          map[labels.Labels]*Group
@@ -125,9 +130,24 @@ func (g *Group) Normalize() {
 // Merge adds the report of other partitions. The lists of its groups are not normalized.
 func (r *Report) Merge(other Report) {
 	r.SeriesCount, r.IncompleteCount = r.SeriesCount+other.SeriesCount, r.IncompleteCount+other.IncompleteCount
+	r.addInterval(other.Interval, other.IntervalWeight)
 	for projected, group := range other.Groups {
 		r.getGroup(projected).Merge(group, 0)
 	}
+}
+
+func (r *Report) addInterval(interval int64, weight int) {
+	if weight > r.IntervalWeight || weight == r.IntervalWeight && interval > r.Interval {
+		r.Interval, r.IntervalWeight = interval, weight
+	}
+}
+
+// UpdateInterval returns Interval, or previous if that differs only by jitter.
+func (r *Report) UpdateInterval(previous int64) int64 {
+	if followsInterval(TimeRange{r.Interval, r.Interval}, previous) {
+		return previous
+	}
+	return r.Interval
 }
 
 func (r *Report) getGroup(projected labels.Labels) *Group {
@@ -173,7 +193,17 @@ func (r *GapRequest) isExpired(series timeline) bool {
 func (r *GapRequest) AddSeries(reports []Report, series labels.Labels, timestamps []int64, values []float64, histograms []*histogram.FloatHistogram) {
 	settledTime := r.Window.MinTime - 1
 	added := newTimeline(timestamps, listStaleMarkers(timestamps, values, histograms), settledTime).trimThrough(settledTime)
-	for i := 0; i < len(reports) && !r.isExpired(added); i++ {
+	if r.isExpired(added) {
+		return
+	}
+	isSingleSample := added.isSingleSample()
+	if isSingleSample {
+		added.interval = r.DefaultInterval
+	}
+	for i := range reports {
+		if added.interval > 0 && !isSingleSample {
+			reports[i].addInterval(added.interval, 1)
+		}
 		request := r.Reports[i]
 		if added.isReported(r.Window, request) {
 			reports[i].IncompleteCount++

@@ -2,6 +2,7 @@ package inputs
 
 import (
 	"math/bits"
+	"slices"
 
 	"panedb/internal/store/runs"
 )
@@ -64,4 +65,21 @@ func chooseSpan(schedules []schedule) int64 {
 		remaining -= counts[doublings]
 	}
 	return minSpan << doublings
+}
+
+// findCommonInterval returns the median interval of a sample of schedules, or 0 if there are none.
+func findCommonInterval(schedules []schedule) int64 {
+	var intervals [9]int64
+	for i := 0; i < len(intervals) && len(schedules) > 0; i++ {
+		intervals[i] = schedules[i*len(schedules)/len(intervals)].interval
+	}
+	slices.Sort(intervals[:])
+	return intervals[len(intervals)/2]
+}
+
+func countSeries[Element hasRun](list []Element) (count int) {
+	for _, element := range list {
+		count += int(element.getRun().End - element.getRun().Start)
+	}
+	return count
 }

@@ -75,9 +75,9 @@ func (t *Tracker) AddPartition(reports []Report, reader Reader, request *GapRequ
 	})
 	if err == nil {
 		err = t.runUpdate(series, checkContext, func() error {
-			members := append(slices.Clip(series.members), series.listReturningSeries(targets.failedTargets)...)
+			presumed := append(series.listReturningSeries(targets.failedTargets), series.listNewSeries()...)
 			for i := range reports {
-				series.addToReport(&reports[i], request.Reports[i], members)
+				series.addToReport(&reports[i], request.Reports[i], presumed)
 			}
 			return nil
 		})
@@ -200,7 +200,7 @@ func (u *update) addTimeline(ids runs.Run, added timeline) {
 	}
 	added = added.trimThrough(u.request.Window.MinTime - 1)
 	isRegular := len(added.holes)+len(added.ends) == 0 && added.lastTime >= u.epoch.Watermark-u.span && !added.isOverdue(u.request.Window)
-	if !isRegular {
+	if !isRegular || added.isSingleSample() {
 		u.members = append(u.members, member{ids, added})
 	}
 }
@@ -248,10 +248,21 @@ func (u *update) addBatch(ids []store.SeriesID, batch *store.Samples) {
 	}
 }
 
-func (u *update) addToReport(report *Report, request ReportRequest, members []member) {
-	for _, known := range u.schedules {
-		report.SeriesCount += int(known.End - known.Start)
+// listNewSeries returns the series with a single sample, with the timelines that GapRequest.DefaultInterval predicts.
+func (u *update) listNewSeries() (added []member) {
+	for _, current := range u.members {
+		if current.isSingleSample() && u.request.DefaultInterval > 0 {
+			added = append(added, member{current.Run, timeline{lastTime: current.lastTime, interval: u.request.DefaultInterval}})
+		}
 	}
+	return added
+}
+
+// addToReport takes the timelines of the series whose own samples predict none.
+func (u *update) addToReport(report *Report, request ReportRequest, presumed []member) {
+	members, scheduledCount := append(slices.Clip(u.members), presumed...), countSeries(u.schedules)
+	report.SeriesCount += scheduledCount + countSeries(presumed)
+	report.addInterval(findCommonInterval(u.schedules), scheduledCount)
 	var ids []store.SeriesID
 	var timelines []*timeline
 	for i := range members {
@@ -269,16 +280,21 @@ func (u *update) addToReport(report *Report, request ReportRequest, members []me
 		})
 	}
 	if request.CountsSeries {
-		u.visitGroups(report, request, u.selectLiveSeries(request.CountedKeys), func(_ int, group *Group) { group.SeriesCount++ })
+		schedules := slices.Clone(u.schedules)
+		for _, added := range presumed {
+			schedules = append(schedules, schedule{added.Run, added.interval})
+		}
+		u.visitGroups(report, request, u.selectLiveSeries(schedules, request.CountedKeys), func(_ int, group *Group) { group.SeriesCount++ })
 	}
 }
 
-func (u *update) selectLiveSeries(keys *compiler.KeySet) (selected []store.SeriesID) {
-	var live runs.List
-	for _, known := range u.schedules {
-		live = live.AppendRun(known.Run)
+func (u *update) selectLiveSeries(schedules []schedule, keys *compiler.KeySet) (selected []store.SeriesID) {
+	var ids []store.SeriesID
+	for _, known := range schedules {
+		for id := known.Start; id < known.End; id++ {
+			ids = append(ids, id)
+		}
 	}
-	ids := live.Expand()
 	if keys == nil {
 		return ids
 	}

@@ -23,9 +23,10 @@ const startTime = 1_800_000_000_000
 
 func newGapRequest(watermark int64) *GapRequest {
 	return &GapRequest{
-		Source:  Source{Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "load"), labels.MustNewMatcher(labels.MatchNotEqual, "instance", "7")}}, History: 3600_000},
-		Window:  TimeRange{watermark - topology.MaxLateness, watermark},
-		Reports: []ReportRequest{{Projection: Projection{IsAll: true}, CountsSeries: true}, {Projection: Projection{Names: []string{"instance"}}, MinEndTime: watermark - 60_000}},
+		Source:          Source{Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "load"), labels.MustNewMatcher(labels.MatchNotEqual, "instance", "7")}}, History: 3600_000},
+		DefaultInterval: 20_000,
+		Window:          TimeRange{watermark - topology.MaxLateness, watermark},
+		Reports:         []ReportRequest{{Projection: Projection{IsAll: true}, CountsSeries: true}, {Projection: Projection{Names: []string{"instance"}}, MinEndTime: watermark - 60_000}},
 	}
 }
 
@@ -33,6 +34,7 @@ func newGapRequest(watermark int64) *GapRequest {
 func formatReports(reports []Report, hasSizes bool) map[string]int {
 	counts := map[string]int{}
 	for i, report := range reports {
+		counts[fmt.Sprint(i, " incomplete")] = report.IncompleteCount
 		for projected, group := range report.Groups {
 			if hasSizes {
 				counts[fmt.Sprint(i)], counts[projected.String()] = report.SeriesCount, group.SeriesCount
@@ -57,7 +59,7 @@ func TestGapsOfOneSeries(t *testing.T) {
 		"current":                    {[]int64{960, 975, 990}, ""},
 		"due at the watermark":       {[]int64{955, 970, 985}, "1000-0 "},
 		"jitter past the watermark":  {[]int64{955, 970, 985, 1001}, ""},
-		"one sample":                 {[]int64{900}, ""},
+		"one sample":                 {[]int64{900}, "920-0 "},
 		"ended":                      {[]int64{870, 885, -900}, ""},
 		"ended and returned":         {[]int64{870, 885, -900, 975, 990}, ""},
 		"hole before a stale marker": {[]int64{840, 855, 870, -900}, "885-900 "},

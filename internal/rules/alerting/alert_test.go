@@ -375,6 +375,7 @@ func TestTemplates(t *testing.T) {
 	require.Regexp(t, "^<error expanding template: [^%]+>$", alerts[1].Annotations.Get("broken"))
 
 	f.Write("load", "a", startTime+pane, 2500)
+	f.Write("load", "b", startTime+pane, 3000)
 	node.Advance(startTime + pane)
 	alerts = node.listAlerts()
 	require.Equal(t, "page", alerts[0].Labels.Get("severity"))

@@ -14,6 +14,7 @@ import (
 
 	"panedb/internal/ingest"
 	"panedb/internal/ingest/batch"
+	"panedb/internal/matrix"
 	"panedb/internal/partition"
 	"panedb/internal/query"
 	"panedb/internal/rules/alertstore"
@@ -51,7 +52,10 @@ func restoreNode(f *rulestest.Fixture) *testNode {
 
 func TestFailingRuleKeepsItsAlertsAndTheirSeries(t *testing.T) {
 	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{alert: High, expr: load > 1, for: 30s}, {alert: Count, expr: 'count(ALERTS{alertname="High"}) == 2'}]}]`)
-	f.Write("load", "b", startTime+2*pane, 2)
+	for step := int64(2); step <= 20; step++ {
+		f.Write("load", "b", startTime+step*pane, 2)
+	}
+	f.Write("load", "b", startTime+21*pane, matrix.Absent)
 	node := startNode(f)
 	node.RunLoads(0, 2, 2, 2)
 	require.Equal(t, []string{" from 2", "a from 2"}, describeSent(node.dispatch()))
@@ -88,7 +92,9 @@ func TestChangedForRevisesNoSavedAlert(t *testing.T) {
 	failing := rulestest.NewReceiver(t)
 	failing.SetStatus(http.StatusServiceUnavailable)
 	f.OtherAlertmanagerURLs = []string{failing.AlertmanagerURL}
-	f.Write("load", "b", startTime, 2)
+	for step := range int64(5) {
+		f.Write("load", "b", startTime+step*pane, 2)
+	}
 	node := startNodeWith(f, directory, f.Path)
 	node.RunLoads(0, 2, 2, 0)
 	require.Equal(t, []string{"b from 2"}, describeSent(node.dispatch()))
@@ -290,8 +296,8 @@ func TestUpgradeConvertsTheSavedSeries(t *testing.T) {
 	node := startNode(f)
 	for step := range int64(4) {
 		f.Write("load", "a", startTime+step*pane, 2)
+		f.Write("load", "b", startTime+(3+step)*pane, 3)
 	}
-	f.Write("load", "b", startTime+3*pane, 3)
 	f.SetStatus(http.StatusServiceUnavailable)
 	node.writeLegacyState(3, map[string]int64{"a": 0, "b": 3})
 	node.RunLoads(4, 2)

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -30,8 +31,14 @@ type catalog struct {
 	mutex    sync.Mutex
 	prepared map[*ruleset.Rule]*preparedCondition
 	// sources is keyed by getSourceKey, and groupings by getGroupingID.
-	sources   map[string]*inputs.Source
+	sources   map[string]*trackedSource
 	groupings map[string]*grouping
+}
+
+type trackedSource struct {
+	inputs.Source
+	// interval is the next inputs.GapRequest.DefaultInterval.
+	interval atomic.Int64
 }
 
 // preparedCondition is a condition with what it asks of the partitions.
@@ -44,7 +51,7 @@ type preparedCondition struct {
 }
 
 func newCatalog(set *ruleset.Set) *catalog {
-	c := &catalog{set: set, prepared: map[*ruleset.Rule]*preparedCondition{}, sources: map[string]*inputs.Source{}, groupings: map[string]*grouping{}}
+	c := &catalog{set: set, prepared: map[*ruleset.Rule]*preparedCondition{}, sources: map[string]*trackedSource{}, groupings: map[string]*grouping{}}
 	selectorsBySource := map[string][]selector{}
 	for _, rule := range set.AlertsByID {
 		for _, version := range append(slices.Clip(rule.CompiledRevisions), rule) {
@@ -75,8 +82,8 @@ func formatMatchers(matchers []*labels.Matcher) string {
 }
 
 // newSource returns a source with at least the series of selectors, which have one getSourceKey.
-func newSource(selectors []selector) *inputs.Source {
-	source, byText := &inputs.Source{History: minHistory}, map[string][]*labels.Matcher{}
+func newSource(selectors []selector) *trackedSource {
+	source, byText := &trackedSource{Source: inputs.Source{History: minHistory}}, map[string][]*labels.Matcher{}
 	wholeMetric := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, selectors[0].metricName)}
 	for _, member := range selectors {
 		matchers := member.Matchers
@@ -98,7 +105,7 @@ func newSource(selectors []selector) *inputs.Source {
 }
 
 // includesSelector reports whether source has every series that matchers, of the same metric, select.
-func includesSelector(source *inputs.Source, matchers []*labels.Matcher) bool {
+func includesSelector(source *trackedSource, matchers []*labels.Matcher) bool {
 	return source != nil && slices.ContainsFunc(source.Selectors, func(tracked []*labels.Matcher) bool {
 		return !slices.ContainsFunc(tracked, func(matcher *labels.Matcher) bool {
 			return matcher.Name != model.MetricNameLabel && !compiler.ContainsMatcher(matchers, matcher)

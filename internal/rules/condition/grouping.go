@@ -20,7 +20,7 @@ import (
 type grouping struct {
 	selector
 	text, id   string
-	source     *inputs.Source
+	source     *trackedSource
 	projection inputs.Projection
 	// keyNames is the sorted Keys.Names, and the metadata labels unless Keys.IsFinite.
 	keyNames []string
@@ -41,7 +41,7 @@ func (s selector) getGroupingID() string {
 	return fmt.Sprintf("%s %q %t %d", formatMatchers(s.Matchers), s.Keys.Names, s.Keys.IsFinite, s.MinAge)
 }
 
-func newGrouping(member selector, source *inputs.Source) *grouping {
+func newGrouping(member selector, source *trackedSource) *grouping {
 	created := &grouping{selector: member, text: formatMatchers(member.Matchers), id: member.getGroupingID(), source: source, keyNames: member.Keys.Names}
 	if member.Keys.IsFinite {
 		created.projection.Names = member.addMatcherNames(member.Keys.Names)

@@ -57,7 +57,7 @@ func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, r
 			reads[member] = &groupingRead{requested: member, grouping: member.getCoarsest()}
 		}
 	}
-	// Further rounds read coarser groups, and count those whose sizes are outdated.
+	// Further rounds apply the first interval of a source, read coarser groups, and count those whose sizes are outdated.
 	for pending := slices.Collect(maps.Values(reads)); len(pending) > 0 && published.Watermark != 0; {
 		batch := gapBatch{published: published, template: inputs.ReportRequest{MinEndTime: minEndTime, MaxGroups: r.maxGroups}}
 		batch.addReads(pending)
@@ -109,12 +109,12 @@ type reportIndex struct{ request, report int }
 
 func (b *gapBatch) addReads(reads []*groupingRead) {
 	window := inputs.TimeRange{MinTime: b.published.GetSettledTime() + 1, MaxTime: b.published.Watermark}
-	requestIndexes := map[*inputs.Source]int{}
+	requestIndexes := map[*trackedSource]int{}
 	b.reads = map[reportIndex][]*groupingRead{}
 	for _, read := range reads {
 		if _, found := requestIndexes[read.source]; !found {
 			requestIndexes[read.source] = len(b.requests)
-			b.requests = append(b.requests, inputs.GapRequest{Source: *read.source, Window: window})
+			b.requests = append(b.requests, inputs.GapRequest{Source: read.source.Source, Window: window, DefaultInterval: read.source.interval.Load()})
 		}
 		request, needed := &b.requests[requestIndexes[read.source]], read.newRequest(b.template)
 		index := reportIndex{requestIndexes[read.source], slices.IndexFunc(request.Reports, needed.Equal)}
@@ -151,7 +151,7 @@ func (b *gapBatch) acceptReports(reports [][]inputs.Report) (pending []*grouping
 		}
 		parts := newLabelIndex(report.Groups)
 		for _, read := range reads {
-			if isComplete := read.acceptReport(report, parts, b.published.Watermark); !isComplete {
+			if isComplete := read.acceptReport(&b.requests[index.request], report, parts); !isComplete {
 				pending = append(pending, read)
 			}
 		}
@@ -159,8 +159,13 @@ func (b *gapBatch) acceptReports(reports [][]inputs.Report) (pending []*grouping
 	return pending
 }
 
-func (r *groupingRead) acceptReport(report inputs.Report, parts *labelIndex[*inputs.Group], watermark int64) (isComplete bool) {
-	isCounted := r.count != nil
+func (r *groupingRead) acceptReport(request *inputs.GapRequest, report inputs.Report, parts *labelIndex[*inputs.Group]) (isComplete bool) {
+	if report.Interval > 0 {
+		if r.source.interval.Store(report.UpdateInterval(request.DefaultInterval)); request.DefaultInterval == 0 {
+			return false
+		}
+	}
+	isCounted, watermark := r.count != nil, request.Window.MaxTime
 	if isCounted {
 		r.storeSizes(r.count, parts, watermark, report.SeriesCount)
 	}

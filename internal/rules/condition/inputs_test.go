@@ -119,3 +119,16 @@ func TestSeriesOfAFailedScrapeAreOverdueWithTheNextOne(t *testing.T) {
 	require.Equal(t, []string{`load {} of 1: 1 lack 3-0`}, describeInputs(t, results[0]))
 	require.Equal(t, []string{`load {instance="lagging"} of 1: 1 lack 3-0`}, describeInputs(t, results[1]))
 }
+
+func TestSeriesWithOneSampleHasTheIntervalOfItsMetric(t *testing.T) {
+	n := startNode(t, "", `sum(load)`, `pushed`)
+	for step := range int64(6) {
+		n.Write("load", "old", startTime+2*step*pane, 1)
+	}
+	n.Write("load", "new", startTime+3*pane, 1)
+	n.Write("pushed", "new", startTime+3*pane, 1)
+	n.Publish(startTime + 10*pane)
+	results := n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64)
+	require.Equal(t, []string{`load {} of 2: 1 lack 5-0`}, describeInputs(t, results[0]))
+	require.Empty(t, describeInputs(t, results[1]))
+}
