@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/store/runs"
+	"panedb/internal/topology"
 )
 
 // MatchSeries returns the series that DeleteSeries would select. It is a writer method.
@@ -12,28 +13,33 @@ func (s *Store) MatchSeries(matcherSets [][]*labels.Matcher) runs.List {
 	return s.matchAllSeries(matcherSets)
 }
 
-// RetractSamples removes the samples of ids at timestamp, from the epoch of the next barrier on. Like
+// MaxRetractionSpan bounds maxTime - minTime of RetractSamples.
+const MaxRetractionSpan = topology.PaneWidth
+
+// RetractSamples removes the samples of ids in [minTime, maxTime], from the epoch of the next barrier on. Like
 // a late sample, and unlike a deletion, that is no change of history: ListLateChanges has it. It is a writer method.
-func (s *Store) RetractSamples(ids runs.List, timestamp int64) {
+func (s *Store) RetractSamples(ids runs.List, minTime, maxTime int64) {
 	s.refreshWriterView()
 	w := &s.writer
 	defer s.guardFaults(w.view).finish(nil)
-	if s.prepareStep(timestamp, 0, false).isSettled {
+	if s.prepareStep(minTime, 0, false).isSettled {
 		for id := range ids.All {
 			metric, _ := w.view.findMetric(id)
 			w.settledMetrics[metric] = true
 		}
 	}
 	previousChange := w.pendingChange
-	s.addDeletion(ids, timestamp, timestamp)
+	s.addDeletion(ids, minTime, maxTime)
 	w.pendingChange = previousChange
 }
 
-// addRetractions may add a deletion of one timestamp too.
+// addRetractions may add a deletion of at most MaxRetractionSpan too.
 func (s *lateSearch) addRetractions(v *view) {
 	for _, d := range v.deletions {
 		bounds := emptyTimeRange
-		if s.extendIfMatching(&bounds, lateSample{d.minTime, d.tag}); bounds == emptyTimeRange || d.maxTime != d.minTime {
+		s.extendIfMatching(&bounds, lateSample{min(max(d.minTime, s.minTime), d.maxTime), d.tag})
+		s.extendIfMatching(&bounds, lateSample{max(min(d.maxTime, s.maxTime), d.minTime), d.tag})
+		if bounds == emptyTimeRange || d.maxTime-d.minTime > MaxRetractionSpan {
 			continue
 		}
 		for id := range d.ids.All {

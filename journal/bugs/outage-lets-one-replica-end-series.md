@@ -11,10 +11,22 @@
 
 With no fault of panedb, replica b sends nothing for over an interval, and a scrape of a fails.
 
-**Until b's values arrive, no system can be right.** In one history b is dead, so the series has ended, and its alerts must resolve. In the other b has stalled, and the series goes on. The system has received the same bytes at the same times, and answers within 30 s. Waiting a lateness window for every dead replica is wrong in the first history for 5 minutes.
+**Until b's values arrive, no system can be right.** In one history b is dead, so the series has ended, and its alerts must resolve. In the other b has stalled, and the series goes on. The system has received the same bytes at the same times, and answers within 30 s. Waiting a lateness window for every dead replica is wrong in the first history for 5 minutes. A model that did not write this proof checked it.
 
-**Afterwards it can.** That was thought impossible, because a deletion drops every tile and is limited to 128 per `--epoch-retention`. But a correction already subtracts a series' old result and adds its new one, so it does not care whether a sample came or went. From cluster version 3, a value within an interval plus 6 s after another sender's marker retracts it, as it would have cancelled it on time. The store writes a tombstone for that timestamp, and lists it as a late change. Without that listing, `TestHistoryOfAPair` reads a stale tile. A barrier adds at most 16 tombstones to a partition, one for each failed scrape, because every scan reads their list.
+**Afterwards it can.** That was thought impossible, because a deletion drops every tile and is limited to 128 per `--epoch-retention`. But a correction already subtracts a series' old result and adds its new one, so it does not care whether a sample came or went. From cluster version 3, a value within an interval plus 6 s after another sender's marker retracts it, as it would have cancelled it on time. The store writes a tombstone, and lists it as a late change. Without that listing, `TestHistoryOfAPair` reads a stale tile.
 
-**Failed attempt:** a sender with a later marker of its own retracted nothing, since it may have seen the pause too. The third shuffled backlog of `TestBacklogOfAStalledSenderRetractsTheMarkersThatItRefutes` then kept its marker. Such a sender now retracts with a value that is newly saved, which a resend never is (`TestPauseThatBothSendersSawKeepsItsMarker`).
+### Which values retract
 
-**Still open:** if the pause is so short that b's value in it is deduplicated, and that value arrives after a later marker of b or after the eviction of the election, the marker stays. Telling it from a resend needs every marker of every sender in the lateness window. `TestShortPauseStaysIfTheStalledReplicaReordersItsBacklog` expects that failure.
+The first version knew only each sender's newest marker. Behind a later one, or after an eviction, it could not tell a backlog from a resend, so only a newly saved value retracted. That left short pauses in place. A model's independent test also found the opposite error, with no reordering: b returned from a long pause just after one failed scrape of a, and removed a marker that both had sent.
+
+Each page of 128 series now lists the pauses of the lateness window: sender, marker, first value after it, and a bit for each series. An entry takes 40 bytes, and the series of a scrape share it. A value that ends a pause of its sender retracts nothing; any other does, however often it is sent. A list for each series was rejected on paper: at about 100 bytes it would undo the eviction of ended series.
+
+Deduplicated values are not kept. So a marker that arrives after later values of its own sender is taken for a pause of one scrape, and is saved if the others had paused too. Taking it to last until the sender's newest value failed 3 of 60 seeds of `TestOnlyPausesOfBothSendersSurviveABacklogInAnyOrder`, and an interval plus 6 s failed 2. The first version fails 25; this one passed 1,500.
+
+Backups lack the list, so a restored marker is never retracted. Nor is one from before cluster version 3.
+
+### Many targets
+
+Every scan reads the list of tombstones, so a barrier at first added at most 16 to a partition, one for each timestamp. But each target has a timestamp of its own. With 2,000 targets on 4 partitions and two failed scrapes, a sum that should be 10,000 was 6,550 after 75 s, even with `min_watermark`; P3 allows 30 s.
+
+One tombstone now covers all markers of a time range in which their series have no other sample, and the next barrier applies them all (`TestOneBarrierRetractsTheMarkersOfAllTargets`).

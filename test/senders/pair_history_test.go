@@ -81,6 +81,17 @@ func TestHistoryOfAPair(t *testing.T) {
 			require.Equal(t, 11, h.countSteps(150))
 			require.Equal(t, 1, h.countSeries(93))
 		},
+		"backlog behind a later marker of its replica": func(t *testing.T, h pairHistory) {
+			h.send("a", "", 1, 0, 15, 30, 45)
+			h.send("b", "", 1, 7, 22, 37, 52)
+			h.send("a", "", 1, 60, 75)
+			h.send("a", "", staleMarker, 90)
+			h.send("a", "", 1, 105, 120, 135)
+			require.Zero(t, h.countSeries(93))
+			h.send("b", "", staleMarker, 157)
+			h.send("b", "", 1, 67, 82, 97, 112, 127, 142)
+			require.Equal(t, []int{1, 0}, []int{h.countSeries(93), h.countSeries(160)})
+		},
 		"label change between the scrapes": func(t *testing.T, h pairHistory) {
 			h.send("a", "1", 1, -245, -65, 115)
 			h.send("b", "1", 1, -68, 112, 292)

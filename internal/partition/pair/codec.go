@@ -115,10 +115,11 @@ func decodeElection(decoder *wire.Decoder) (e election) {
 
 // EncodeVersion3 appends the further state of topology.ClusterVersion3, apart from that of ListHeldValues.
 //
-//	state = newestArchivedTime (pageIndex+1 senders)* 0 count (markerTime length seriesIDs)*
+//	state = newestArchivedTime (pageIndex+1 senders)* 0 (pageIndex+1 pauses)* 0 count (markerTime length seriesIDs)*
 func (t *Tracker) EncodeVersion3(encoder *wire.Encoder) {
 	encoder.Varint(t.newestArchivedTime)
 	seriespage.Encode(encoder, &t.archived, func(page *pageSenders) { page.encode(encoder) })
+	seriespage.Encode(encoder, &t.pages, func(page *electionPage) { page.pauses.encode(encoder) })
 	encoder.Count(len(t.refutedMarkers))
 	for _, timestamp := range slices.Sorted(maps.Keys(t.refutedMarkers)) {
 		encoder.Varint(timestamp)
@@ -130,6 +131,10 @@ func (t *Tracker) EncodeVersion3(encoder *wire.Encoder) {
 func (t *Tracker) DecodeVersion3(decoder *wire.Decoder) {
 	t.newestArchivedTime = decoder.Varint()
 	seriespage.Decode(decoder, &t.archived, electionPageLength, func(page *pageSenders) { page.decode(decoder) })
+	seriespage.Decode(decoder, &t.pages, electionPageLength, func(page *electionPage) {
+		page.pauses = decodePauses(decoder)
+		t.pauseCount += len(page.pauses)
+	})
 	t.refutedMarkers = map[int64][]runs.Run{}
 	for range decoder.Count() {
 		timestamp := decoder.Varint()

@@ -100,8 +100,8 @@ func (t *Tracker) DeleteHeldValues(ids runs.List, minTime, maxTime int64) {
 	}
 }
 
-// GetHeldBytes returns the memory of the held histograms.
-func (t *Tracker) GetHeldBytes() int { return t.heldBytes }
+// GetHeldBytes returns the memory of the held histograms and of the pauses.
+func (t *Tracker) GetHeldBytes() int { return t.heldBytes + t.pauseCount*pauseBytes }
 
 // ListHeldValues returns them for a checkpoint, by series.
 func (t *Tracker) ListHeldValues() (samples []Sample) {

@@ -21,6 +21,7 @@ type electionPage struct {
 	// evicted is kept until newestEvictedTime, its last sample or scrape deadline, leaves the lateness window; see eviction.go.
 	evicted           pageSenders
 	newestEvictedTime int64
+	pauses            pauseList
 }
 
 // positionBits is a set of positions in a page.
@@ -82,6 +83,7 @@ func (p *electionPage) iterateElections() iter.Seq2[uint64, *election] {
 
 // expireElections removes the elections that have no sample in the lateness window of watermark, and await none.
 func (p *electionPage) expireElections(watermark, lateness int64) {
+	p.expirePauses(watermark - lateness)
 	if p.newestEvictedTime < watermark-lateness {
 		p.evicted = nil
 	}

@@ -54,15 +54,23 @@ func (p *pageSenders) addSender(position uint64, sender SenderID) {
 func (p *pageSenders) encode(encoder *wire.Encoder) {
 	encoder.Count(len(*p))
 	for _, group := range *p {
-		encoder.Uint32(group.sender)
-		for _, word := range group.bits {
-			encoder.Uint64(word)
-		}
+		group.encode(encoder)
 	}
+}
+
+func (s senderPositions) encode(encoder *wire.Encoder) {
+	encoder.Uint32(s.sender)
+	for _, word := range s.bits {
+		encoder.Uint64(word)
+	}
+}
+
+func decodeSenderPositions(decoder *wire.Decoder) senderPositions {
+	return senderPositions{decoder.Uint32(), positionBits{decoder.Uint64(), decoder.Uint64()}}
 }
 
 func (p *pageSenders) decode(decoder *wire.Decoder) {
 	for range decoder.Count() {
-		*p = append(*p, senderPositions{decoder.Uint32(), positionBits{decoder.Uint64(), decoder.Uint64()}})
+		*p = append(*p, decodeSenderPositions(decoder))
 	}
 }

@@ -4,67 +4,92 @@ import (
 	"maps"
 	"slices"
 
+	"panedb/internal/store"
 	"panedb/internal/store/runs"
 )
 
 // A sender that stalls looks dead, so the stale marker of another is saved. If its values then
 // show that the series went on, the marker is retracted: the history is as if they had been on time.
 
-// maxRetractionsPerBarrier bounds the tombstones that a barrier adds to the store, one for each timestamp.
-const maxRetractionsPerBarrier = 16
-
-// refuteMarkers finds the saved markers that a value cancels. own is the state of its sender before its election.
-func (t *Tracker) refuteMarkers(series *election, own *senderState, sample *Sample, verdict Verdict, flush func()) {
-	id, minTime := sample.Series, sample.Timestamp-series.getInterval()-takeoverDelay
-	// takeDueMarker saves a marker up to an interval after the one that was sent.
-	minSentTime := minTime - series.getInterval()
-	var markerSender SenderID
-	for index := range series.senders {
-		if other := &series.senders[index]; other.markerTime >= minSentTime && other.id != own.id {
-			markerSender = max(markerSender, other.id)
+// refuteMarkers finds the saved markers that a value cancels. One that ends a pause of its
+// own sender cancels none. own is the state of that sender before the election of the value.
+func (t *Tracker) refuteMarkers(series *election, own *senderState, sample *Sample, flush func()) {
+	id, timestamp := sample.Series, sample.Timestamp
+	page, position := t.pages.Find(id/electionPageLength), id%electionPageLength
+	if len(page.pauses) == 0 && !own.hasEnded() {
+		return
+	}
+	// The sender has had the series from previousTime to timestamp.
+	previousTime := int64(noTime)
+	if own.lastTime < timestamp {
+		previousTime = own.lastTime
+	}
+	last, hasPaused := page.pauses.selectRange(previousTime, timestamp).findLastPause(position, own.id)
+	if !hasPaused && own.hasEnded() && own.markerTime < timestamp { // The pause is older than the list.
+		last, hasPaused = pause{markerTime: own.markerTime, resumeTime: notResumed, sender: own.id}, true
+	}
+	if hasPaused {
+		if timestamp < last.resumeTime { // The value that seemed to end the pause follows this one.
+			timestamp, last.resumeTime = last.resumeTime, timestamp
+			t.setPause(page, position, last)
+		}
+		previousTime = last.resumeTime
+		if _, hasNextPause := page.pauses.selectRange(previousTime, timestamp).findLastPause(position, own.id); hasNextPause || timestamp == notResumed {
+			return
 		}
 	}
-	if markerSender == 0 {
+	minTime := max(timestamp-series.getInterval()-takeoverDelay, previousTime)
+	isForeign := func(known pause) bool { return known.sender != own.id && known.bits.has(position) }
+	// takeDueMarker saves a marker up to an interval after the one that was sent.
+	if minTime == timestamp || !slices.ContainsFunc(page.pauses.selectRange(minTime-series.getInterval(), timestamp), isForeign) {
 		return
-	}
-	if own.lastTime < sample.Timestamp { // Its previous value has refuted the earlier ones.
-		minTime, minSentTime = max(minTime, own.lastTime), max(minSentTime, own.lastTime)
-	}
-	if own.markerTime >= minSentTime && own.markerTime < sample.Timestamp {
-		return // It has seen the pause too.
 	}
 	flush()
-	// A later marker, or an eviction, hides whether it has. A resend must retract nothing, so only a new value then counts.
-	isUncertain := own.markerTime >= sample.Timestamp || markerSender == SeveralSenders
-	if isUncertain && (verdict != Saved || t.Store.HasValue(id, sample.Timestamp, sample.Timestamp)) {
-		return
-	}
-	for _, timestamp := range t.Store.ListTimestamps(id, minTime, sample.Timestamp-1) {
-		if !t.Store.HasValue(id, timestamp, timestamp) {
+	for _, markerTime := range t.Store.ListTimestamps(id, minTime, timestamp-1) {
+		if !t.Store.HasValue(id, markerTime, markerTime) {
 			if t.refutedMarkers == nil {
 				t.refutedMarkers = map[int64][]runs.Run{}
 			}
-			t.refutedMarkers[timestamp] = append(t.refutedMarkers[timestamp], runs.Run{Start: id, End: id + 1})
-			series.isEnded = series.isEnded && timestamp < series.newest
+			t.refutedMarkers[markerTime] = append(t.refutedMarkers[markerTime], runs.Run{Start: id, End: id + 1})
+			series.isEnded = series.isEnded && markerTime < series.newest
 		}
 	}
 }
 
-// retractMarkers removes the oldest refuted markers from the store, as far as they are within the lateness window.
-func (t *Tracker) retractMarkers() {
-	if len(t.refutedMarkers) == 0 {
-		return
-	}
-	maps.DeleteFunc(t.refutedMarkers, func(timestamp int64, _ []runs.Run) bool { return timestamp < t.getOldestTime() })
-	timestamps := slices.Sorted(maps.Keys(t.refutedMarkers))
-	for _, timestamp := range timestamps[:min(len(timestamps), maxRetractionsPerBarrier)] {
-		var ids runs.List
+// retraction is one tombstone. From minTime to before endTime, each of ids has no sample but a refuted marker, at most at maxTime.
+type retraction struct {
+	ids                       []runs.Run
+	minTime, maxTime, endTime int64
+}
+
+// listRetractions covers the refuted markers of the lateness window with few tombstones: each
+// target has a timestamp of its own, and every scan reads the list of tombstones.
+func (t *Tracker) listRetractions() (list []retraction) {
+	for _, timestamp := range slices.Sorted(maps.Keys(t.refutedMarkers)) {
 		for id := range runs.Normalize(t.refutedMarkers[timestamp]).All {
-			if !t.Store.HasValue(id, timestamp, timestamp) { // A deletion and a write may have replaced the marker.
-				ids = ids.AppendID(id)
+			stored := t.Store.ListTimestamps(id, timestamp-store.MaxRetractionSpan, timestamp+store.MaxRetractionSpan)
+			index, isStored := slices.BinarySearch(stored, timestamp)
+			// A deletion and a write may have replaced the marker.
+			if !isStored || timestamp < t.getOldestTime() || t.Store.HasValue(id, timestamp, timestamp) {
+				continue
+			}
+			if len(list) == 0 || timestamp >= list[len(list)-1].endTime || index > 0 && stored[index-1] >= list[len(list)-1].minTime {
+				list = append(list, retraction{minTime: timestamp, endTime: timestamp + store.MaxRetractionSpan})
+			}
+			last := &list[len(list)-1]
+			last.ids, last.maxTime = append(last.ids, runs.Run{Start: id, End: id + 1}), timestamp
+			if index+1 < len(stored) {
+				last.endTime = min(last.endTime, stored[index+1])
 			}
 		}
-		t.Store.RetractSamples(ids, timestamp)
-		delete(t.refutedMarkers, timestamp)
 	}
+	return list
+}
+
+// retractMarkers removes the refuted markers from the store.
+func (t *Tracker) retractMarkers() {
+	for _, tombstone := range t.listRetractions() {
+		t.Store.RetractSamples(runs.Normalize(tombstone.ids), tombstone.minTime, tombstone.maxTime)
+	}
+	t.refutedMarkers = nil
 }

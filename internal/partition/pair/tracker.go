@@ -90,6 +90,7 @@ type Tracker struct {
 	newestArchivedTime int64
 	heldHistograms     map[store.SeriesID]*histogram.FloatHistogram
 	heldBytes          int
+	pauseCount         int
 	refutedMarkers     map[int64][]runs.Run // series by timestamp
 	// These are empty after TakeDueSamples.
 	dueMarkers []Sample
@@ -182,8 +183,8 @@ func (t *Tracker) Elect(sample *Sample, flush func()) Verdict {
 		previous := series.senders[index]
 		markerTime, hasPaused := series.takeMarkerBefore(sample.Timestamp)
 		verdict = t.electValue(series, index, sample, hasValue)
-		if t.HasVersion3 && series.senders[1].id != 0 {
-			t.refuteMarkers(series, &previous, sample, verdict, flush)
+		if t.HasVersion3 && (series.senders[1].id != 0 || previous.hasEnded()) {
+			t.refuteMarkers(series, &previous, sample, flush)
 		}
 		if hasPaused && !t.markers.deferMarker(series, deferredMarker{id, markerTime, min(series.getPauseEnd(markerTime), sample.Timestamp-1)}) {
 			t.addDueMarker(id, markerTime)
@@ -219,7 +220,8 @@ func getVerdict(isSaved bool) Verdict {
 
 func (t *Tracker) electMarker(series *election, index int, sample *Sample, hasValue valueLookup) Verdict {
 	marker := deferredMarker{sample.Series, sample.Timestamp, series.getPauseEnd(sample.Timestamp)}
-	isSaved := series.observeMarker(index, marker.timestamp, hasValue) && !t.markers.deferMarker(series, marker)
+	isShared := t.HasVersion3 && t.recordMarker(series, index, sample)
+	isSaved := series.observeMarker(index, marker.timestamp, hasValue) && !t.markers.deferMarker(series, marker) || isShared
 	if markerTime, isDue := series.takeDueMarker(t.markers.overdueTime); isDue && markerTime == marker.timestamp {
 		isSaved = true
 	} else if isDue {
@@ -285,14 +287,14 @@ func (t *Tracker) PrepareBarrier(request watermark.Request) {
 	if request.Watermark == t.watermark && t.markers.overdueTime == previousOverdueTime {
 		return
 	}
-	t.electionCount = 0
+	t.electionCount, t.pauseCount = 0, 0
 	t.pages.DeleteFunc(func(pageIndex uint64, page *electionPage) bool {
 		if page.mayHavePending {
 			t.resolvePending(pageIndex, request.Watermark, request.Lateness)
 		}
 		page.expireElections(request.Watermark, request.Lateness)
-		t.electionCount += len(page.series)
-		return len(page.series)+len(page.evicted) == 0
+		t.electionCount, t.pauseCount = t.electionCount+len(page.series), t.pauseCount+len(page.pauses)
+		return len(page.series)+len(page.evicted)+len(page.pauses) == 0
 	})
 	t.evictionThreshold = min(t.evictionThreshold, computeEvictionThreshold(t.electionCount))
 }
