@@ -45,14 +45,24 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 		if isSkipped := a.outcomes[index] != store.Saved; isSkipped || write.isHistogram(index) {
 			a.appendFloatsBefore(index)
 			if a.nextIndex++; !isSkipped {
-				a.outcomes[index] = r.store.AppendHistogram(id, write.timestamps[index], write.histograms[index], write.flags)
+				a.appendSampleAt(index, write.timestamps[index])
 			}
 		}
 	}
 	a.appendFloatsBefore(len(a.outcomes))
-	a.confirmDeltas()
+	if a.confirmDeltas(); r.hasVersion3 {
+		a.findMovedDeltas()
+	}
 	if isImport && r.hasVersion3 {
 		a.observeArchivedValues()
+	}
+}
+
+func (a *appender) appendSampleAt(index int, timestamp int64) {
+	if write, end := a.write, index+1; write.isHistogram(index) {
+		a.outcomes[index] = a.replica.store.AppendHistogram(write.references[index], timestamp, write.histograms[index], write.flags)
+	} else {
+		a.replica.store.AppendBatch([]int64{timestamp}, write.references[index:end], write.values[index:end], a.outcomes[index:end], write.flags)
 	}
 }
 

@@ -85,6 +85,27 @@ func (a *appender) confirmDeltas() {
 	}
 }
 
+// findMovedDeltas follows confirmDeltas. A restored or expired delta has no record, so its resend
+// conflicts if it was moved. It is a duplicate if one of the consecutive samples from its end on has its value.
+func (a *appender) findMovedDeltas() {
+	r, write := a.replica, a.write
+	for index, tag := range write.deltas {
+		if tag == 0 || a.outcomes[index] != store.Conflict {
+			continue
+		}
+		r.store.ReleasePreloadedSamples()
+		id, end := write.references[index], write.timestamps[index]
+		records := r.deltas.ListRecords(id, r.GetOldestAcceptedTime())
+		for timestamp := end; timestamp <= end+delta.MaxShift && a.outcomes[index] == store.Conflict; timestamp++ {
+			position, isRecorded := delta.Search(records, timestamp)
+			if isRecorded && records[position].Tag != tag || !r.store.HasSample(id, timestamp, timestamp) {
+				break
+			}
+			a.appendSampleAt(index, timestamp)
+		}
+	}
+}
+
 // expireDeltas does its work once per lookback.
 func (r *Replica) expireDeltas(previousWatermark, watermark, oldestTime int64) {
 	if watermark/topology.LookbackDelta != previousWatermark/topology.LookbackDelta {

@@ -245,3 +245,20 @@ func TestDeltasAreRefusedWhileTheirIdentitiesExceedTheirMemory(t *testing.T) {
 	require.NoError(t, machine.Close())
 	require.Zero(t, p.local.set.deltaMemory.GetUsedBytes())
 }
+
+func TestResendOfAMovedDeltaIsAcknowledgedWithoutItsRecord(t *testing.T) {
+	sent := []testDelta{{1, -1000, 0}, {2, -1000, 0}, {3, -1000, 0}, {4, 0, 4}}
+	for _, isRestored := range []bool{false, true} {
+		h := deltaHistory{pairTest: newPairTest(t), acknowledged: map[int64]bool{}}
+		if isRestored {
+			require.Nil(t, applySamples(h.local, testSample{"0", 0, 1}, testSample{"0", 1, 2}, testSample{"0", 2, 3}, testSample{"0", 4, 4}))
+		} else {
+			h.sendDeltas(sent, nil)
+			h.advanceWatermark(2 * topology.MaxLateness)
+		}
+		h.sendDeltas(sent, nil)
+		// No delta moves past a free millisecond.
+		require.Equal(t, []int{0, 1}, h.applyDeltas([]testDelta{{4, -1000, 0}, {5, -1000, 0}}, nil).Refused)
+		require.Len(t, h.checkSamples(0), len(sent))
+	}
+}
