@@ -19,4 +19,6 @@
 
 The server has received the same bytes, so it answers one of them wrongly. Start times do not help: B starts after A's point in both. Release 7a90b46 chose history 1, and then had to move B to another series when A returned, which was this bug. History 2 needs no later correction, and is what PromQL does for every series that stops without a stale marker.
 
-**Test.** `TestOTLPStreamsKeepSeriesOfTheirOwn`, with the limit.
+A model that did not write this proof checked it, and added two points. The table covers only queries before A's next point is due. For later ones, let A's further exports be lost in history 2: the bytes stay equal. And history 2 is impossible for a new version of a component of the Collector, so those [keep their series](../otlp-labels.md#which-labels).
+
+**Test.** `TestUpgradeOfACollectorContinuesItsSeries`; `TestOTLPStreamsKeepSeriesOfTheirOwn`, with the limit.

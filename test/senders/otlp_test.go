@@ -53,6 +53,25 @@ func TestOTLPStreamsKeepSeriesOfTheirOwn(t *testing.T) {
 	}
 }
 
+// The two collectors of a pair are upgraded a minute apart.
+func TestUpgradeOfACollectorContinuesItsSeries(t *testing.T) {
+	t.Parallel()
+	nodeURL, start := harness.StartCluster(t, 1, map[string]any{"partitions": 2}).URLs()[0], time.Now().Add(-5*time.Minute).UnixMilli()
+	for export := range int64(24) {
+		replica, version := export%2, "0.100.0"
+		if export >= 6+6*replica {
+			version = "0.101.0"
+		}
+		for _, name := range []string{"otelcol/redisreceiver", "github.com/open-telemetry/opentelemetry-collector-contrib/receiver/nginxreceiver"} {
+			stream := otlptest.Stream{Name: "connections", Resource: otlptest.Attributes{"prometheus_replica": replica}, Scope: otlptest.Scope{Name: name, Version: version}}
+			harness.Export(t, nodeURL, stream.NewPoint(start+10_000*export, 15))
+		}
+	}
+	for _, expression := range []string{`min_over_time(sum(connections)[4m:1s])`, `max_over_time(sum(connections)[4m:1s])`} {
+		require.Equal(t, map[string]float64{"{}": 30}, harness.Query(t, nodeURL, expression, start+240_000), expression)
+	}
+}
+
 func TestRateReadsCumulativeSeriesBesideDeltasOfManyJobs(t *testing.T) {
 	t.Parallel()
 	nodeURL, end := harness.StartCluster(t, 1, map[string]any{"partitions": 2}).URLs()[0], time.Now().Add(-time.Minute).UnixMilli()

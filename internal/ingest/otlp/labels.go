@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -41,9 +42,18 @@ func newScope(source pmetric.ScopeMetrics) *scope {
 	return s
 }
 
+// isCollectorComponent reports whether the scope is a part of the OpenTelemetry Collector. Its version
+// is then that of the binary, so no process has two, and an upgrade changes it but not the resources.
+func (s *scope) isCollectorComponent() bool {
+	return strings.HasPrefix(s.Name(), "github.com/open-telemetry/opentelemetry-collector-contrib/") || strings.HasPrefix(s.Name(), "otelcol/")
+}
+
 // addLabels does not depend on the order of the attributes.
 func (s *scope) addLabels(target map[string]string) {
-	target[scopeNameLabel], target[scopeVersionLabel], target[scopeSchemaURLLabel] = s.Name(), s.Version(), s.schemaURL
+	target[scopeNameLabel] = s.Name()
+	if !s.isCollectorComponent() {
+		target[scopeVersionLabel], target[scopeSchemaURLLabel] = s.Version(), s.schemaURL
+	}
 	var attributes []labels.Label
 	for name, value := range s.Attributes().All() {
 		attributes = append(attributes, labels.Label{Name: name, Value: value.AsString()})
