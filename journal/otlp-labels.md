@@ -16,7 +16,9 @@ The registry of timestamps had that flaw too. A job filled its 16,384 entries, a
 | The whole scope; end the series of the old version when a new one appears | That is the guess again, and series without `instance` would need a write to another partition |
 | **The whole scope** | Chosen. It loses no point, and has the label names of Prometheus's `promote_scope_metadata` |
 
-Only the last was built. Its price is that a new version overlaps the old series for the lookback, where 7a90b46 continued it; a pair of collectors with different versions counts twice meanwhile. An application usually changes its resource at a release anyway. A collector does not, and can drop the label with `extra_label=otel_scope_version=`.
+Only the last was built. Its price is that a new version overlaps the old series for the lookback, where 7a90b46 continued it. An application usually changes its resource at a release anyway.
+
+A collector does not. Each of its upgrades doubled every sum for 5 minutes, and a pair counted twice for as long as its versions differed. But the Collector's receivers give their scopes the version of the binary, so the reason for the label, two versions in one process, cannot occur. Scopes with the Collector's two name prefixes therefore have no version and no schema URL. That is still a function of the point. Two collectors with equal resources and no replica label now merge whatever their versions, as they must if those are equal. Components of other vendors keep the label, unless `extra_label=otel_scope_version=` removes it.
 
 The service attributes enter the resource hash only if the name has a `/`, or a namespace has no name. Hashing whenever either has a `/` is not needed: the last slash of `job` then decides, and fewer series change.
 
@@ -40,6 +42,11 @@ The plan was to delete the registries. They had to stay, in the files named `leg
 The time is 11 minutes after version 3, because a point 10 minutes ahead of the clock may already have old labels. A node that has not heard of it accepts only points up to 11 minutes after it last confirmed version 2, so an isolated node answers 503 rather than use the wrong labels.
 
 A gateway cannot know which point of a stream is the first after the switch. So every point of the next 5 minutes adds a stale marker to its old series, at its own time and in the same request; that needs no state and no order. Markers at the switch time itself would leave a gap of one export interval. The markers have no sender, since a pair's marker would wait for the other replica. A marker is dropped if its request continues that series. If a stream without a scope name shares old labels with a named one in other requests, it can have gaps or conflicts in those 5 minutes.
+
+A model's independent tests found two faults of the switch.
+
+- **A limit on active series refused the first export**, all 40 points at a limit of 40, because a leader admits new series before it applies the markers of the same command. Such a request is now saved a second time (`TestSuccessorsNeedNoFreeSeriesAtTheLabelSwitch`). Saving the markers first would add a commit to every request, and an epoch between the two could lack both series. A concurrent request can still take the freed capacity.
+- **A forced recovery lost the time.** With five nodes, a metadata voter that had missed the upgrade, and all survivors restarted, the cluster chose a second time, and the old labels returned. Each node now saves that document in its identity file, from which a recovery restores it; so are the names of deltas (`TestForcedRecoveryKeepsTheDocumentsThatIdentifySeries`).
 
 1,800 random requests of colliding streams gave the same 18,878 samples on 7a90b46 and on the rewritten legacy code; 6,553 of them had stream labels. That code also keeps the bugs above until the switch. The hint that a restore gave the registry was deleted.
 

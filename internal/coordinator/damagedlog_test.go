@@ -150,3 +150,25 @@ func TestForcedRecoveryOfALogContinuesWithoutALostJoiningNode(t *testing.T) {
 	c.waitUntilReady(node)
 	c.writeToAll()
 }
+
+func TestForcedRecoveryKeepsTheDocumentsThatIdentifySeries(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	node := c.nodes[0]
+	for _, key := range []string{topology.LabelSwitchDocument, topology.DeltaNamesDocument, topology.DeltaMarkersDocument} {
+		require.NoError(t, node.PutDocument(c.ctx, key, []byte{1}))
+		c.waitUntil(func(t *assert.CollectT) {
+			data, _ := os.ReadFile(filepath.Join(node.config.Directory, "identity"))
+			saved, err := metadata.Decode[bootstrap.Identity](data)
+			require.NoError(t, err)
+			assert.Contains(t, saved.Catalog.Documents, key)
+		})
+		c.crash(node)
+		require.NoError(t, os.RemoveAll(filepath.Join(bootstrap.ReplicaDirectory(node.config.Directory), "wal")))
+		c.start(node)
+		_, err := node.RecoverDamagedLog(c.ctx, nil, true)
+		require.NoError(t, err)
+		c.waitUntilReady(node)
+		require.Equal(t, []byte{1}, node.state.get().Catalog.Documents[key].Value, key)
+	}
+}

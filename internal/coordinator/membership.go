@@ -149,13 +149,16 @@ func hasSamePeers(first, second *metadata.Catalog) bool {
 	return maps.EqualFunc(first.Nodes, second.Nodes, func(a, b metadata.Node) bool { return a.Registration == b.Registration && a.State == b.State })
 }
 
+// seriesDocumentKeys name the documents that decide the labels or the meaning of stored series. A forced recovery restores them from the identity file.
+var seriesDocumentKeys = []string{replicaLabelsKey, replicaDeltasKey, topology.LabelSwitchDocument, topology.DeltaNamesDocument, topology.DeltaMarkersDocument}
+
 // runIdentityWriter saves the catalog whenever a restart would need it to find the peers or to identify series.
 func (s *Service) runIdentityWriter() {
 	identity := s.identity
 	hasNewPeers := func(current view) bool {
 		saved, catalog := identity.Catalog, current.catalog
-		return saved.ClusterVersion != catalog.ClusterVersion || saved.Documents[replicaLabelsKey].Version != catalog.Documents[replicaLabelsKey].Version ||
-			saved.Documents[replicaDeltasKey].Version != catalog.Documents[replicaDeltasKey].Version ||
+		hasChanged := func(key string) bool { return saved.Documents[key].Version != catalog.Documents[key].Version }
+		return saved.ClusterVersion != catalog.ClusterVersion || slices.ContainsFunc(seriesDocumentKeys, hasChanged) ||
 			!slices.Equal(saved.Groups[0].Replicas, catalog.Groups[0].Replicas) || !hasSamePeers(saved, catalog)
 	}
 	saveIdentity := func() error {

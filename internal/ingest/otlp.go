@@ -67,7 +67,7 @@ func (r *request) savePoints(ctx context.Context, points []otlp.PointRows) (refu
 			r.instruments = fillRows(r.instruments, rowCount, point, point.Fingerprint)
 		}
 	}
-	if err := r.saveSamples(ctx); err != nil {
+	if err := r.saveSuccessors(ctx, points); err != nil {
 		return 0, err
 	}
 	if err := r.locateRefusedRows(ctx); err != nil {

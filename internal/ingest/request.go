@@ -51,8 +51,7 @@ type request struct {
 	// keyMutex serializes attachKeys and evictBuffer, which the concurrent attempts of a round call.
 	keyMutex sync.Mutex
 
-	savedFloats, savedHistograms int
-	deduplicatedCount            int // part of the saved counts
+	savedCounts
 
 	isClockConfirmed bool
 
@@ -70,6 +69,11 @@ type request struct {
 	commands        []byte // of the shares that local followers have resolved
 }
 
+type savedCounts struct {
+	savedFloats, savedHistograms int
+	deduplicatedCount            int // part of the saved counts
+}
+
 var requestPool = sync.Pool{New: func() any { return new(request) }}
 
 func (s *Service) startRequest() (*request, error) {
@@ -79,7 +83,7 @@ func (s *Service) startRequest() (*request, error) {
 	}
 	r := requestPool.Get().(*request)
 	r.service, r.cluster, r.reservation = s, cluster, reservation{memory: &s.memory}
-	r.flags, r.savedFloats, r.savedHistograms, r.deduplicatedCount = 0, 0, 0, 0
+	r.flags, r.savedCounts = 0, savedCounts{}
 	r.hasIncompleteBody, r.keepsLabels, r.isRestore = false, false, false
 	r.deletionCounts, r.isOutdated = nil, false
 	clockSpread, isClockConfirmed := s.config.GetClockSpread()

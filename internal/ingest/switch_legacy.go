@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -15,9 +16,6 @@ import (
 // No node may have given the old labels to a later point. So the time is chosen once, labelSwitchDelay
 // after a moment at topology.ClusterVersion3, and a node that has not heard of it accepts points only
 // up to labelSwitchDelay after a moment at which the cluster had an earlier version.
-
-// labelSwitchDocument holds that time, in decimal Unix milliseconds.
-const labelSwitchDocument = "otlp-label-switch"
 
 // labelSwitchDelay exceeds batch.MaxClockLead. It is a string so that a test of upgrades can set it, with -ldflags -X.
 var labelSwitchDelay = "11m"
@@ -49,9 +47,23 @@ func (r *request) applyLabelSwitch(ctx context.Context, parsed *otlp.Request, ex
 	return parsed.ApplyLabelSwitch(ctx, switchTime, r.newOTLPRegistry(extraLabels))
 }
 
+// saveSuccessors is saveSamples for points that may end their old series. A limit on active series
+// counts those until their markers are saved, so the rows are saved again if it has refused some.
+func (r *request) saveSuccessors(ctx context.Context, points []otlp.PointRows) error {
+	refusals, counts := r.batch.Refusals, r.savedCounts
+	err := r.saveSamples(ctx)
+	if err != nil || r.batch.Refusals.Counts[batch.TooManySeries] == refusals.Counts[batch.TooManySeries] ||
+		!slices.ContainsFunc(points, func(point otlp.PointRows) bool { return point.IsSuccessor }) {
+		return err
+	}
+	r.batch.Refusals, r.savedCounts = refusals, counts
+	clear(r.isRowRefused)
+	return r.saveSamples(ctx)
+}
+
 // getLabelSwitchTime returns math.MaxInt64 unless isChosen.
 func (s *Service) getLabelSwitchTime() (switchTime int64, isChosen bool) {
-	document, _ := s.config.Documents.GetDocument(labelSwitchDocument)
+	document, _ := s.config.Documents.GetDocument(topology.LabelSwitchDocument)
 	switchTime, err := strconv.ParseInt(string(document), 10, 64)
 	if err != nil {
 		return math.MaxInt64, false
@@ -75,7 +87,7 @@ func (s *Service) updateLabelSwitch(ctx context.Context) error {
 	if !isClockConfirmed {
 		return ErrUnavailable.Errorf("no coordinator has confirmed the clock of this node yet")
 	}
-	return s.updateDocument(ctx, labelSwitchDocument, func(previous []byte) []byte {
+	return s.updateDocument(ctx, topology.LabelSwitchDocument, func(previous []byte) []byte {
 		if previous != nil {
 			return previous
 		}

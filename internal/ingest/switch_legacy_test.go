@@ -26,7 +26,7 @@ func startMixedCluster(t testing.TB, options clusterOptions) *testCluster {
 // finishUpgrade schedules the label switch for testNow+offset.
 func (c *testCluster) finishUpgrade(offset int64) {
 	c.layout.ClusterVersion = topology.ClusterVersion3
-	c.documents.values[labelSwitchDocument] = fmt.Append(nil, testNow+offset)
+	c.documents.values[topology.LabelSwitchDocument] = fmt.Append(nil, testNow+offset)
 }
 
 // sumLiveSeries is sum(name) at timestamp.
@@ -149,4 +149,21 @@ func TestLabelSwitchFollowsEveryPointWithOldLabels(t *testing.T) {
 	require.NoError(t, isolated.updateLabelSwitch(t.Context()))
 	laterTime, _ := isolated.getLabelSwitchTime()
 	require.Equal(t, switchTime, laterTime)
+}
+
+func TestSuccessorsNeedNoFreeSeriesAtTheLabelSwitch(t *testing.T) {
+	const limit = 40
+	cluster := startMixedCluster(t, clusterOptions{nodeCount: 1, partitionCount: 2, limits: Limits{MaxSeriesPerValue: limit}})
+	cluster.finishUpgrade(10_000)
+	sendExport := func(offset int64, streamCount int) (rejectedCount int) {
+		var points []otlptest.Point
+		for index := range streamCount {
+			stream := otlptest.Stream{Resource: otlptest.Attributes{"service.name": "shop"}, Name: "m", Kind: otlptest.DeltaSum, Attributes: otlptest.Attributes{"route": index}}
+			points = append(points, stream.NewPoint(testNow+offset, 1))
+		}
+		rejectedCount, _ = cluster.nodes[0].sendPoints(points...)
+		return rejectedCount
+	}
+	require.Equal(t, []int{0, 0, 1}, []int{sendExport(0, limit), sendExport(15_000, limit), sendExport(30_000, limit+1)})
+	require.EqualValues(t, limit, sumLiveSeries(cluster.listSamples(), "m", testNow+15_000))
 }

@@ -23,6 +23,9 @@ const (
 // DeltaMarkersDocument is the key of a document that exists once the cluster has had a marker.
 const DeltaMarkersDocument = "otlp-deltas"
 
+// LabelSwitchDocument holds the time from which the OTLP points of an upgraded cluster have their new labels, in decimal Unix milliseconds.
+const LabelSwitchDocument = "otlp-label-switch"
+
 // deltaMarkerLabels maps a label of a delta to the label of its marker that has the same value.
 var deltaMarkerLabels = map[string]string{model.MetricNameLabel: DeltaMarkerNameLabel, model.JobLabel: DeltaMarkerJobLabel}
 

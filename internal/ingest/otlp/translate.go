@@ -51,8 +51,10 @@ type PointRows struct {
 	Fingerprint uint64
 	// IsLegacy is set if the rows have the labels of release 7a90b46.
 	IsLegacy bool
-	IsDelta  bool
-	Delta    Delta
+	// IsSuccessor is set if the batch also has stale markers for those labels.
+	IsSuccessor bool
+	IsDelta     bool
+	Delta       Delta
 }
 
 // Translate adds the samples to the batch in parts that fit its memory, sets extraLabels on them, and calls
@@ -130,7 +132,7 @@ func (t *translation) allocatePart(points []point) {
 }
 
 func (t *translation) translatePoint(ctx context.Context, p *point) (hasRows bool) {
-	rows := PointRows{Fingerprint: t.computeFingerprint(p), IsDelta: p.isDelta}
+	rows := PointRows{Fingerprint: t.computeFingerprint(p), IsDelta: p.isDelta, IsSuccessor: p.legacy != nil}
 	if p.isDelta {
 		rows.Delta = p.describeDelta(t.hashPointAttributes(p.data.Attributes()))
 	}
