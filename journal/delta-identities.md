@@ -28,6 +28,8 @@ Two bugs shaped it.
 - **A resend doubled after a deletion.** The search stopped at the first free millisecond, which a deletion could open before a moved delta. It now reads all 17, and a deletion removes the records whose samples are gone.
 - **A resend doubled after a restore.** The first build wrote a record, and removed it at the end of the command if the store had refused the sample. In between, a restored delta of that millisecond saw the record and moved. The property test of the OTLP path found it. Records are now confirmed before any delta moves.
 
+A moved delta had no record after the lateness window or a restore, so its resend met another value and was refused, although it was saved. It is now compared with the consecutive samples from its end on (`TestResendOfAMovedDeltaIsAcknowledgedWithoutItsRecord`). Comparing all 17 milliseconds would acknowledge, and drop, a late delta whose value a nearby one has.
+
 When an expired record is freed depends on slice capacities, which differ after a restart. So no decision reads a record before the window. Overlaps with older and with restored deltas are found from their ends in the store.
 
 ## Cost
@@ -49,7 +51,7 @@ The old table copied each series' records at every delta, which the new one does
 
 ## What remains
 
-Backups have no identities. A new delta with the millisecond and the value of a restored one counts as its resend, and one with another value gets `sample-conflict`. The same holds before the lateness window, where the first case is acknowledged instead of refused.
+Backups have no identities. A new delta with the millisecond and the value of a restored one counts as its resend, and one with another value gets `sample-conflict`. That is an [open bug](bugs/backups-lack-the-state-of-senders.md). Before the lateness window, a delta is a plain sample: one with the millisecond and the value of a saved one is its resend.
 
 The inference and the table of 8 stay in files named `legacy`, because replicas of 7a90b46 apply the same log until the cluster reaches version 3. `TestLogsOfOlderClusterVersionsGiveTheSameSamples` compares 40 random logs with a digest that the code of 7a90b46 gave.
 
