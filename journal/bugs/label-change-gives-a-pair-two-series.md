@@ -18,4 +18,4 @@ Each case is one sequence of requests with two explanations. In the first, the t
 
 In the first case b's next scrape decides, and the history is then corrected from a's marker on. In the others no later request differs, so storing both replicas would not help: their union has both series too. Reading one replica at a time, for all series, avoids the overlap, but then loses the other series in the second explanation. A prototype of such a lease dropped all samples of one of two sites with equal `job` and `instance`.
 
-`TestHistoryOfAPair` has all three cases.
+`TestHistoryOfAPair` has all three cases. A model that did not write this proof checked it.

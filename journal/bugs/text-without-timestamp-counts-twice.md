@@ -13,7 +13,7 @@
 | 1 | The reply was lost, and the client resent its measurement | One sample |
 | 2 | The reply arrived, and the client measured 1 again | Two samples |
 
-The server sends and receives the same bytes at the same times, so it fails one of the two. It serves history 2, since the other choice loses acknowledged samples of every constant gauge.
+The server sends and receives the same bytes at the same times, so it fails one of the two. It serves history 2, since the other choice loses acknowledged samples of every constant gauge. A model that did not write this proof checked it.
 
 **Rejected.** Refusing every such line satisfies P1, but breaks each sender that omits timestamps, which the format allows. Refusing only a repeated body refuses constant gauges. An idempotency key needs a change of the client, and a timestamp already is such a key.
 

@@ -14,4 +14,4 @@ Take two clusters of f86673b with the same writes, each stopped after a checkpoi
 1. One ran with `--retention 1d`, and never reached its size limit.
 2. The other ran with `--retention 5d`, and its size limit expired the same samples.
 
-That release saves the cutoff, but neither its flags nor the cause, so both leave the same state. Both restart on a later release with `--retention 5d` and the same size limit, and get an import that is two days old. The documented rule accepts it in the first history, and refuses it in the second, where it would be acknowledged and expire again. No function of the saved state gives both. The refusal is explicit and loses nothing; it ends once every node is below 70%, or `--retention-size` is raised.
+That release saves the cutoff, but neither its flags nor the cause, so both leave the same state. Both restart on a later release with `--retention 5d` and the same size limit, and get an import that is two days old. The documented rule accepts it in the first history, and refuses it in the second, where it would be acknowledged and expire again. No function of the saved state gives both. The refusal is explicit and loses nothing; it ends once every node is below 70%, or `--retention-size` is raised. A model that did not write this proof checked it.
