@@ -37,3 +37,13 @@ the advances of their summaries.
   misses stale markers, so the search now [lists names](bugs/recorded-name-hides-stored-samples.md).
 - **Reserved reads are fast.** The read of the history generation was a reserved fan-out. In one goroutine profile at full size, 86
   queries waited for it. It is now an ordinary read.
+- **The search for names is cheap.** It counted 0.02 s, and took 52 CPU-seconds: 18% of a three-node cluster with panels. Each search sampled the postings of every
+  metric name, and then scanned the stored points of its own, in every partition and at every epoch. Queries with `min_watermark` open about eight epochs a pane.
+
+## A cheaper search
+
+| Option | Outcome |
+|---|---|
+| Partitions note clients' samples under recorded names, and report them with the barrier | Not built. Each replica would look up the metric of every sample, the notes need a manifest section, and a name that a reload adds needs the search anyway |
+| Read one name's postings, and each series' newest time instead of its samples; one fan-out for all names | Built. From 2.27 to 1.46 CPU-seconds a minute, on one node with 12,000 Kubernetes hosts and their panels (one run each) |
+| Also search a range once, and at later epochs only list the late samples of the name | Chosen. The store already logs those by metric |

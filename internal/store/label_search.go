@@ -37,6 +37,9 @@ func (r *Reader) LabelNames(matchers []*labels.Matcher, minTime, maxTime int64, 
 // LabelValues is LabelNames for the values of one label.
 func (r *Reader) LabelValues(name string, matchers []*labels.Matcher, minTime, maxTime int64, known map[string]bool) ([]string, error) {
 	s := labelSearch{reader: r, matchers: matchers, minTime: minTime, maxTime: maxTime, known: known}
+	if pinned := slices.IndexFunc(matchers, func(m *labels.Matcher) bool { return m.Name == name && m.Type == labels.MatchEqual && m.Value != "" }); pinned >= 0 {
+		return s.searchValue(matchers[pinned].Value)
+	}
 	return s.searchParts(func() {
 		for candidate := range s.iterateValues(name, known) {
 			s.candidates = append(s.candidates, candidate)
@@ -101,21 +104,28 @@ func (s *labelSearch) confirmCandidates() {
 	for position, candidate := range s.candidates {
 		s.candidates[position].ids = nil
 		if candidate.pair != index.NoPair {
-			s.candidates[position].ids = s.dropEndedSeries(s.current.part.IntersectPostings(s.selected, candidate.pair))
+			s.candidates[position].ids = s.current.part.IntersectPostings(s.selected, candidate.pair)
 		}
 	}
 	s.removeSampledCandidates()
 	s.candidates = s.candidates[:0]
 }
 
-// dropEndedSeries returns ids without most series that end before the range. Unlike filterByTime it reads
-// the newest time of each series in the heads, which pays only where most series have ended.
-func (s *labelSearch) dropEndedSeries(ids runs.List) runs.List {
+// searchValue is the search for a label that the matchers restrict to one value. It serves to prove that a metric has no recent
+// sample, so unlike filterByTime it reads the newest time of each series in the heads.
+func (s *labelSearch) searchValue(value string) (_ []string, err error) {
+	defer s.reader.guardFaults().finish(&err)
+	if s.known[value] {
+		return nil, nil
+	}
+	ids := s.reader.matchSeries(s.reader.listParts(s.minTime, s.maxTime), s.matchers)
 	sampled := []runs.List{sources{blocks: s.reader.sources.blocks}.filterByTime(ids, s.minTime, s.maxTime)}
 	for _, source := range s.reader.sources.heads {
 		sampled = append(sampled, source.selectSeriesSince(ids, s.minTime))
 	}
-	return runs.Unite(sampled)
+	s.candidates = []labelCandidate{{text: value, ids: runs.Unite(sampled)}}
+	s.removeSampledCandidates()
+	return s.found, s.err
 }
 
 // selectSeriesSince returns the candidates with a sample in the head at or after minTime.
@@ -136,13 +146,6 @@ func (h *head) selectSeriesSince(candidates runs.List, minTime int64) (selected 
 		}
 	}
 	return selected
-}
-
-// acceptsValue reports whether the equality matchers of the label name accept value.
-func (s *labelSearch) acceptsValue(name, value string) bool {
-	return !slices.ContainsFunc(s.matchers, func(matcher *labels.Matcher) bool {
-		return matcher.Name == name && matcher.Type == labels.MatchEqual && matcher.Value != value
-	})
 }
 
 // removeSampledCandidates moves the candidates with a sample to s.found.
@@ -184,7 +187,7 @@ func (s *labelSearch) iterateValues(name string, skipped map[string]bool) func(y
 		}
 		for position := 0; position < pairCount && (!s.isSelected || len(s.selected) > 0); position++ {
 			pair := getPair(position)
-			if value := part.GetPairValue(pair); s.acceptsValue(name, value) && !skipped[value] {
+			if value := part.GetPairValue(pair); !skipped[value] {
 				ids := part.SamplePostings(s.selectSeries(), pair)
 				if len(ids) == 0 {
 					continue

@@ -5,17 +5,11 @@ import (
 	"context"
 	"slices"
 
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
-	"golang.org/x/sync/errgroup"
-
 	"panedb/internal/matrix"
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
-	"panedb/internal/summary"
 	"panedb/internal/topology"
-	"panedb/internal/work"
 )
 
 // A selector of a recorded name differs from the restricted expression of its rule at the steps
@@ -150,35 +144,6 @@ func (s *Service) evaluateChecks(ctx context.Context, engine ruleeval.Engine, pu
 		s.checkCache.Put(checks[i], times[i], checkBytes+8*int64(len(times[i])))
 	}
 	return times, nil
-}
-
-// searchSamples answers the runs that have no rule, with one read per range. It asks the
-// partitions for names, since no PromQL function shows a stale marker.
-func (s *Service) searchSamples(ctx context.Context, published topology.Published, runs []checkRun) error {
-	runsByRange := map[matrix.Steps][]*checkRun{}
-	for i := range runs {
-		if runs[i].rule == nil {
-			runsByRange[runs[i].steps] = append(runsByRange[runs[i].steps], &runs[i])
-		}
-	}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentChecks)
-	for steps, members := range runsByRange {
-		selection := summary.Selection{MinTime: steps.Start - steps.Interval + 1, MaxTime: steps.Start, IsForRules: work.GetOrigin(ctx).IsReserved}
-		for _, member := range members {
-			selection.MatcherSets = append(selection.MatcherSets, []*labels.Matcher{ruleset.NewNameMatcher(member.name)})
-		}
-		group.Go(func() error {
-			names, err := s.Config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, selection)
-			for _, member := range members {
-				if slices.Contains(names, member.name) {
-					member.times = []int64{steps.Start}
-				}
-			}
-			return err
-		})
-	}
-	return group.Wait()
 }
 
 // checkRun is the evaluation of one check.

@@ -38,12 +38,14 @@ type Service struct {
 	history             historyCache
 	markers             atomic.Pointer[recordingMarkers]
 	// markerReads lets one query at a time read the markers.
-	markerReads             *semaphore.Weighted
-	viewCache               *budget.Cache[viewKey, ruleeval.RulePoints]
-	rewriteCache            *budget.Cache[rewriteKey, *parsedQuery]
-	windowEndCache          *budget.Cache[digestKey, []summary.Series]
-	digestCache             *budget.Cache[digestKey, digestSet]
-	checkCache              *budget.Cache[check, []int64]
+	markerReads    *semaphore.Weighted
+	viewCache      *budget.Cache[viewKey, ruleeval.RulePoints]
+	rewriteCache   *budget.Cache[rewriteKey, *parsedQuery]
+	windowEndCache *budget.Cache[digestKey, []summary.Series]
+	digestCache    *budget.Cache[digestKey, digestSet]
+	checkCache     *budget.Cache[check, []int64]
+	// emptyRanges holds the last epoch at which a search found no sample.
+	emptyRanges             *budget.Cache[searchKey, topology.Epoch]
 	startCache              *budget.Cache[startKey, int64]
 	pointMemory, viewMemory *budget.Account
 
@@ -70,6 +72,7 @@ func New(env *ruleeval.Environment) *Service {
 		digestCache:    budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),
 		windowEndCache: budget.NewCache[digestKey, []summary.Series](config.Budget, "rule-window-ends", config.MemoryLimit/128),
 		checkCache:     budget.NewCache[check, []int64](config.Budget, "rule-checks", config.MemoryLimit/1024),
+		emptyRanges:    budget.NewCache[searchKey, topology.Epoch](config.Budget, "rule-checks", config.MemoryLimit/1024),
 		startCache:     budget.NewCache[startKey, int64](config.Budget, "rule-starts", startCacheBytes),
 		pointMemory:    config.Budget.NewAccount("recorded-points", budget.ClassWrite),
 		viewMemory:     config.Budget.NewAccount("rule-view-reads", budget.ClassRead),
