@@ -1,6 +1,7 @@
 package alerting
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -115,6 +116,9 @@ func (e *evaluator) evaluateDueSteps(ctx context.Context, states []*alertRule) {
 }
 
 func (e *evaluator) hasWork(state *alertRule) bool {
+	if cmp.Or(cmp.Compare(e.published.Watermark, state.minEpoch.Watermark), cmp.Compare(e.published.Number, state.minEpoch.Number)) < 0 {
+		return false
+	}
 	return e.listDueSteps(state).Count > 0 || e.needsRefresh(state) || e.waitsForPrerequisites(state)
 }
 

@@ -15,6 +15,7 @@ import (
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/timeline"
+	"panedb/internal/topology"
 )
 
 const (
@@ -89,6 +90,9 @@ func (s *Service) loadRule(ctx context.Context, state *alertRule) error {
 	defer state.mutex.Unlock()
 	state.outbox.Restore(*saved.Log)
 	state.restore(saved, newSavedTable(page.Version, diff))
+	if state.minEpoch = saved.ReadEpoch; saved.EvaluatedAt > saved.ReadEpoch.Watermark {
+		state.minEpoch = topology.Epoch{Watermark: saved.EvaluatedAt}
+	}
 	return nil
 }
 

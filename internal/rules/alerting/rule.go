@@ -31,11 +31,12 @@ type alertRule struct {
 	hasFinalStep bool
 	// delayedThrough is the last step that has waited for another rule or for a backlog.
 	delayedThrough int64
-	// readEpoch is that of the last batch with the rule.
-	readEpoch topology.Epoch
-	progress  waiting.Progress
-	held      heldAlerts
-	sizes     ruleSizes
+	// readEpoch is that of the last batch with the rule. One before minEpoch lacks samples that the saved state reflects.
+	readEpoch, minEpoch topology.Epoch
+
+	progress waiting.Progress
+	held     heldAlerts
+	sizes    ruleSizes
 	// rowCount is the size of the last result, admitted or not; -1 before the first.
 	rowCount int
 	// lastAlerts is parallel to the rows of the last whole result, with nil for its new alerts. Results are in label
