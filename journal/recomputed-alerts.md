@@ -76,6 +76,13 @@ and after a failover it could be the first to initialize the shared timers.
 
 Old nodes assign rules to upgraded ones too, so the work cannot be left to them. Upgraded nodes run the new evaluator and write the old records.
 A real upgrade found that 7a90b46 keeps the last step of an earlier end beside an active alert. Both were loaded, and the alert ended and started again.
+For a rule without producer labels, those records have one time for all alerts. An old node repeated a firing that had been notified beyond it, so before
+cluster version 3 all alerts of such a rule wait together, as they did in 7a90b46.
+
+## Failover
+
+A node that returned after 77 s read a rule's newer state before it received a new epoch. It read the saved steps again at its old epoch, found no rows, and
+ended firing alerts. The simulated failovers had always used the newest epoch. A restored rule now waits for the epoch of its state.
 
 ## `ALERTS`
 

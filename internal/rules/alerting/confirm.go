@@ -85,6 +85,10 @@ func (r *groupRun) confirmSteps(state *alertRule) {
 		state.progress.AwaitedAfter = min(state.progress.AwaitedAfter, completeThrough)
 	}
 	state.progress = state.progress.Compact()
+	if after := state.progress.AwaitedAfter; after < state.evaluatedAt && alertstore.RepeatsAwaitedSteps(state.rule.HasProducerLabels, r.Config.Cluster.Map().ClusterVersion) {
+		waits = append(waits, timeline.Wait{From: after + 1, Through: math.MaxInt64, Kind: timeline.WaitAlways})
+		completeThrough, confirmed.through = min(completeThrough, after), min(confirmed.through, after)
+	}
 	sharedCount := len(waits)
 	effects := state.timeline.Confirm(settledTime, func(row *alertstore.Identity) []timeline.Wait {
 		waits = waits[:sharedCount]

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/rules/timeline"
+	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
@@ -20,6 +21,11 @@ const legacyRecordsVersion = 1
 
 // legacyLastStepAge is how long, in milliseconds, that release keeps a lastStep.
 const legacyLastStepAge = 900_000
+
+// RepeatsAwaitedSteps reports that the next evaluator can notify again, for all alerts of a rule, the steps after its Progress.AwaitedAfter.
+func RepeatsAwaitedSteps(hasProducerLabels bool, version topology.ClusterVersion) bool {
+	return !hasProducerLabels && version < topology.ClusterVersion3
+}
 
 // putLegacyAlerts is putAlerts.
 func (d *Diff) putLegacyAlerts(state *State) {
