@@ -136,7 +136,7 @@ func (t *Tracker) recordOutage(request Request, length int64) {
 
 // recordFault protects every producer that may have tried to send, for a fault that ended age ago.
 func (t *Tracker) recordFault(request Request, served, age int64) {
-	faultTime, historyTimeout := t.servingTime-age, t.getHistoryTimeout(request)
+	faultTime := t.servingTime - age
 	faultStart := t.clock
 	if len(t.faultHolds) > 0 {
 		faultStart = t.faultHolds[0].floor
@@ -144,7 +144,7 @@ func (t *Tracker) recordFault(request Request, served, age int64) {
 	for index := range t.producers {
 		p := &t.producers[index]
 		if request.LiveWatermark == 0 {
-			p.isInterrupted = p.isInterrupted || faultTime-p.newest.heardAt < historyTimeout
+			p.isInterrupted = p.isInterrupted || faultTime-p.newest.heardAt < maxHoldTimeout
 		} else if p.isExpected() && p.mayReturn(faultTime) {
 			p.recordFault(request.Clock, t.servingTime, served, request.Clock-t.clock-served)
 			if request.Clock-age-faultStart > catchUpAge {

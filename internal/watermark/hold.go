@@ -1,43 +1,53 @@
 package watermark
 
 // getHold returns the highest watermark that accepts every sample that the producer may be about
-// to send, or Unbounded if there is none. historyTimeout is that of Tracker.getHistoryTimeout.
-func (p *producer) getHold(request Request, now, servingTime, historyTimeout int64) int64 {
+// to send, or Unbounded if there is none.
+func (p *producer) getHold(request Request, now, servingTime int64) int64 {
 	mayRetry := (p.hasBacklog() || p.isInterrupted) && p.mayReturn(servingTime)
 	if mayRetry && p.hasBacklog() && p.hasGap() {
 		return p.getNextScrapeLimit(request, p.settled)
 	}
-	// Several senders can share one producer, so the watermark stays below the oldest recent write.
-	// A write that is already late, or that no watermark can refuse, is not part of a backlog.
-	isSteady, silence, hold := p.isSteady(now), now-p.lastArrival, int64(Unbounded)
-	if low := min(p.low, p.priorLow); !isSteady && silence < lowWindow && low > request.Watermark && low < request.Clock-request.Lateness {
-		hold = low - 1
-	} else if p.trailing != 0 && now-p.trailingArrival < maxHoldTimeout && request.LiveWatermark == 0 {
-		hold = request.getRefusalLimit(p.trailing)
-	}
-	var isSending bool
-	if request.LiveWatermark == 0 {
-		// A steady producer has a slow clock, which must not keep a new cluster in the past.
-		isSending = !isSteady && (silence < min(max(minHoldTimeout, 2*int64(p.arrivalGap)), maxHoldTimeout) ||
-			(p.isPeriodic() && servingTime-p.newest.heardAt < historyTimeout))
-	} else {
-		// Log replay renews the arrival times, but not lastHeard.
-		isSending = max(now-p.scrapeArrival, request.Clock-p.lastHeard) < minHoldTimeout || (p.isPeriodic() && p.mayReturn(servingTime))
+	hold := p.getSharedHold(request, now)
+	if p.isSignedOff() || (!mayRetry && !p.isSending(request, now, servingTime)) {
+		return hold
 	}
 	nextLimit := request.getRefusalLimit(p.newest.timestamp)
 	if !p.hasGap() && request.LiveWatermark != 0 {
 		nextLimit = p.getNextScrapeLimit(request, p.newest)
 	}
-	switch {
-	case p.isSignedOff() || (!isSending && !mayRetry):
-		return hold
-	case p.hasConstantDelay(now):
+	if p.hasConstantDelay(now) {
 		nextLimit = max(p.newest.timestamp+request.Lateness, nextLimit) // It is on schedule, so it needs no margin.
 	}
 	if request.LiveWatermark != 0 && request.FaultEnd == 0 && !mayRetry && !p.isOutsideWindow(request, p.newest) && !p.lagTrend.isIncreasing() {
 		nextLimit = max(nextLimit, request.Clock) // Nothing delays it, so this matters only if its partition fails next.
 	}
 	return min(hold, nextLimit)
+}
+
+// getSharedHold keeps the watermark below the oldest recent write, since several senders can share one producer.
+// A write that is already late, or that no watermark can refuse, is not part of a backlog.
+func (p *producer) getSharedHold(request Request, now int64) int64 {
+	switch low := min(p.low, p.priorLow); {
+	case !p.isSteady(now) && now-p.lastArrival < lowWindow && low > request.Watermark && low < request.Clock-request.Lateness:
+		return low - 1
+	case p.trailing != 0 && now-p.trailingArrival < maxHoldTimeout && request.LiveWatermark == 0:
+		return request.getRefusalLimit(p.trailing)
+	}
+	return Unbounded
+}
+
+func (p *producer) isSending(request Request, now, servingTime int64) bool {
+	if request.LiveWatermark == 0 {
+		// A steady producer has a slow clock, which must not keep a new cluster in the past.
+		return !p.isSteady(now) && (now-p.lastArrival < p.getHistoryTimeout() || (p.isPeriodic() && servingTime-p.newest.heardAt < maxHoldTimeout))
+	}
+	// Log replay renews the arrival times, but not lastHeard.
+	return max(now-p.scrapeArrival, request.Clock-p.lastHeard) < minHoldTimeout || (p.isPeriodic() && p.mayReturn(servingTime))
+}
+
+// getHistoryTimeout returns the pause that any sender of history may make.
+func (p *producer) getHistoryTimeout() int64 {
+	return min(max(minHoldTimeout, 2*int64(p.arrivalGap)), maxHoldTimeout)
 }
 
 // getNextScrapeLimit returns the highest watermark that accepts the scrape after last.

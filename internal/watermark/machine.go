@@ -184,12 +184,16 @@ func getFleetTarget(progress *Progress, clock int64) (target, median int64) {
 }
 
 // trackBacklog renews the protection of backlogs that a fault has delayed, while the fleet as a whole is behind,
-// and while the slowest sender gains on the clock. One that never will must not hold a live cluster for good.
+// and while the slowest sender gains on the clock. One that never will must not hold a current fleet for good.
 func (m *Machine) trackBacklog(observation Observation, median int64) {
 	// The age is negative for a hold that is ahead of the clock, whose sender may still need it for its next scrape.
 	holdAge := observation.Clock - min(observation.Progress.hold, observation.Clock+m.config.Lateness/2)
 	isGaining := holdAge < m.holdAge-batchDeadline
-	if isGaining || !m.isCatchingUp || median < observation.Clock-catchUpAge || m.isDelayedByFault(observation) {
+	isProtected := median < observation.Clock-catchUpAge || m.isDelayedByFault(observation)
+	if m.state.LiveWatermark == 0 {
+		isProtected = !observation.Progress.hasCurrentMajority(observation.Clock) || m.faults.isOpen // All history precedes the last fault.
+	}
+	if isGaining || !m.isCatchingUp || isProtected {
 		m.backlogAt, m.holdAge = observation.Now, holdAge
 	}
 }
@@ -197,7 +201,7 @@ func (m *Machine) trackBacklog(observation Observation, median int64) {
 // getBacklogLimit returns the highest watermark at which no backlog in transit is refused.
 func (m *Machine) getBacklogLimit(observation Observation, median int64) int64 {
 	progress := &observation.Progress
-	hasTimedOut := m.state.LiveWatermark != 0 && observation.Now-m.backlogAt > m.config.Lateness
+	hasTimedOut := observation.Now-m.backlogAt > m.config.Lateness
 	if !progress.hasSamples || hasTimedOut {
 		return Unbounded
 	}

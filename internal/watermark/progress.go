@@ -126,6 +126,16 @@ func (p *Progress) isMostlyCurrent() bool {
 	return 2*p.Lagging <= p.Producers && (len(p.buckets) > 0 || p.Producers == 0)
 }
 
+// hasCurrentMajority reports whether over half of the producers are sending samples of the last catchUpAge.
+func (p *Progress) hasCurrentMajority(clock int64) bool {
+	return 2*(p.countActive(Unbounded)-p.countActive(clock-catchUpAge)) > p.Producers
+}
+
+// HasCurrentSamples reports whether any producer has a sample of the last minute before clock.
+func (p *Progress) HasCurrentSamples(clock int64) bool {
+	return p.hasSamples && p.newest >= clock-catchUpAge
+}
+
 // getFrontierAtRank returns a lower bound of the frontier with the given rank, counted from 0.
 func (p *Progress) getFrontierAtRank(rank int) int64 {
 	for _, b := range p.buckets {
@@ -137,7 +147,7 @@ func (p *Progress) getFrontierAtRank(rank int) int64 {
 	return Unbounded
 }
 
-func (p *Progress) addProducer(added *producer, request Request, now, servingTime, historyTimeout int64) {
+func (p *Progress) addProducer(added *producer, request Request, now, servingTime int64) {
 	backlog := int64(Unbounded)
 	if !added.isSignedOff() {
 		p.Producers++
@@ -157,10 +167,14 @@ func (p *Progress) addProducer(added *producer, request Request, now, servingTim
 		}
 	}
 	var slow SlowProducers
-	if added.isSlow(request) {
+	if request.LiveWatermark == 0 {
+		if added.hasStoppedInHistory(now) {
+			slow = SlowProducers{Count: 1, OtherHold: added.getSharedHold(request, now)}
+		}
+	} else if added.isSlow(request) {
 		slow = SlowProducers{Count: 1, OtherHold: Unbounded}
 	}
-	p.includeBounds(added.newest.timestamp, backlog, added.getHold(request, now, servingTime, historyTimeout), slow)
+	p.includeBounds(added.newest.timestamp, backlog, added.getHold(request, now, servingTime), slow)
 }
 
 // isActive reports whether the next pane should wait for the producer. One that is already behind

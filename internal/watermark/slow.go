@@ -41,6 +41,12 @@ func (p *producer) isSlow(request Request) bool {
 	return hasConstantLag || p.lagTrend.isIncreasing()
 }
 
+// hasStoppedInHistory replaces isSlow in a cluster that has never been current. Late samples of a
+// producer that has ended do not show that it continues.
+func (p *producer) hasStoppedInHistory(now int64) bool {
+	return !p.isInterrupted && now-p.scrapeArrival >= p.getHistoryTimeout()
+}
+
 // SlowProducers summarizes the slow producers of a Progress. It is zero if there are none.
 type SlowProducers struct {
 	Count int
@@ -80,7 +86,11 @@ func (m *Machine) getEffectiveHold(observation Observation, median int64) int64 
 	if isFleetBehind || (m.faults.isOpen && timer.timeout != 0) || observation.Refusals.HasSlowWrite || holdAge < timer.holdAge-batchDeadline {
 		timer.expiresAt, timer.holdAge = now+timer.timeout, holdAge
 	}
-	if now <= timer.expiresAt || m.state.LiveWatermark == 0 || !progress.hasSamples {
+	isAwaited := now <= timer.expiresAt
+	if m.state.LiveWatermark == 0 {
+		isAwaited = !progress.hasCurrentMajority(clock) || now-m.delayedAt < minHoldTimeout
+	}
+	if isAwaited || !progress.hasSamples {
 		return progress.hold
 	}
 	return progress.getHoldWithoutSlowProducers()

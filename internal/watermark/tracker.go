@@ -175,31 +175,15 @@ func (t *Tracker) Progress(request Request, now int64) Progress {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	progress := Progress{Silent: len(t.silent), isStalled: t.clock != 0 && request.Clock-t.clock > maxBarrierGap}
-	historyTimeout := t.getHistoryTimeout(request)
 	for index := range t.producers {
 		if p := &t.producers[index]; p.isTracked(request) {
-			progress.addProducer(p, request, now, t.servingTime, historyTimeout)
+			progress.addProducer(p, request, now, t.servingTime)
 		}
 	}
 	for _, hold := range t.faultHolds {
 		progress.includeBounds(0, Unbounded, request.getRefusalLimit(hold.floor), SlowProducers{})
 	}
 	return progress
-}
-
-// getHistoryTimeout returns how long a cluster that has never been current waits for a silent
-// producer. Once most producers are current, the others have probably ended within the history.
-func (t *Tracker) getHistoryTimeout(request Request) int64 {
-	currentCount := 0
-	for index := 0; request.LiveWatermark == 0 && index < len(t.producers); index++ {
-		if t.producers[index].newest.timestamp >= request.Clock-catchUpAge {
-			currentCount++
-		}
-	}
-	if 2*currentCount > len(t.producers) {
-		return minHoldTimeout
-	}
-	return maxHoldTimeout
 }
 
 // ListLagging returns up to limit lagging or silent producers, the furthest behind first.

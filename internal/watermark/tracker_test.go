@@ -260,7 +260,7 @@ func TestOneLateScrapeOfASilentProducerIsNoBacklog(t *testing.T) {
 		}
 		l.request.Clock += minute
 		l.run(second, nil)
-		require.Equal(t, expectedHold, l.producers[0].getHold(l.request, l.request.Clock-startClock, l.servingTime, maxHoldTimeout), "%d scrapes", scrapeCount)
+		require.Equal(t, expectedHold, l.producers[0].getHold(l.request, l.request.Clock-startClock, l.servingTime), "%d scrapes", scrapeCount)
 	}
 }
 
