@@ -130,7 +130,7 @@ func describePartitionProblem(partition GroupStatus, expectedCopies int, health 
 func describeWatermarkProblem(status Status) string {
 	switch age := time.Duration(status.Clock-status.Watermark) * time.Millisecond; {
 	case status.Watermark != 0 && age > maxWatermarkAge:
-		return fmt.Sprintf("the watermark is %s behind the clock; producers are sending history or a backlog, a partition cannot take writes, or no sample has confirmed a jump of the clock", age.Round(time.Second))
+		return fmt.Sprintf("the watermark is %s behind the clock; producers are sending history or a backlog, a partition cannot take writes, or no sample has confirmed a jump of the clock; POST /api/v1/admin/watermark ends the wait and refuses the older samples", age.Round(time.Second))
 	case age < -maxWatermarkAge:
 		return fmt.Sprintf("the watermark is %s ahead of the clock; the clock is slow now, or was fast earlier", -age.Round(time.Second))
 	}

@@ -2,9 +2,11 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"strconv"
 
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/replica"
 )
 
 // RaiseHistoryEnd makes the watermark cover the imported or restored samples up to newestTime, or up to the
@@ -16,6 +18,26 @@ func (s *Service) RaiseHistoryEnd(ctx context.Context, newestTime int64) error {
 // AdvanceWatermark closes the panes that end by target and by the clock, whatever senders still have to send.
 func (s *Service) AdvanceWatermark(ctx context.Context, target int64) error {
 	return s.raiseTimeDocument(ctx, metadata.MinWatermarkKey, target)
+}
+
+// IsHistoryEnding reports whether the cluster's first current watermark is about to be published, or has just been.
+// A node without partitions learns that only from the coordinator.
+func (s *Service) IsHistoryEnding() bool {
+	directive, age := s.agent.getDirective()
+	if age >= maxDirectiveAge {
+		return false
+	}
+	request := directive.Request
+	if request.LiveWatermark != 0 {
+		return request.IsCurrent(request.Watermark)
+	}
+	return slices.ContainsFunc(s.host.Statuses(), func(status replica.Status) bool {
+		if status.Group == replica.MetadataGroup {
+			return false
+		}
+		progress := s.config.Partitions.Progress(status.Group.Partition(), request)
+		return progress.HasCurrentSamples(request)
+	})
 }
 
 func (s *Service) raiseTimeDocument(ctx context.Context, key string, target int64) error {

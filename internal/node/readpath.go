@@ -43,6 +43,7 @@ func (n *Node) startReadPath() error {
 	n.engine = query.NewEngine(query.Config{
 		Epochs:           n.coordinator,
 		GetClusterTime:   n.coordinator.GetClusterTime,
+		IsHistoryEnding:  n.coordinator.IsHistoryEnding,
 		Summaries:        n.rules.GetCatalog(),
 		GetDeltaIndex:    func() topology.DeltaIndex { return topology.ReadDeltaIndex(n.coordinator) },
 		DescribeCoverage: n.rules.DescribeCoverage,

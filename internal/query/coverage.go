@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -24,6 +25,20 @@ func (e *Engine) describeOldWatermark(published topology.Published, requested in
 	}
 	age := (time.Duration(now-watermark) * time.Millisecond).Round(time.Second)
 	return fmt.Sprintf("the watermark %s is %s behind the clock", formatTime(watermark), age)
+}
+
+// historyEndTimeout exceeds the 20 s for which the watermark waits for producers that have ended within a history.
+const historyEndTimeout = 30 * time.Second
+
+// waitForEndOfHistory reports whether the watermark has followed the senders of a new cluster to about now.
+func (e *Engine) waitForEndOfHistory(ctx context.Context, now int64) bool {
+	if e.config.IsHistoryEnding == nil || !e.config.IsHistoryEnding() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, historyEndTimeout)
+	defer cancel()
+	_, err := e.config.Epochs.WaitEpoch(ctx, now-maxWatermarkAge.Milliseconds())
+	return err == nil
 }
 
 // listInfos returns the facts of c that Grafana must show to its user.

@@ -90,6 +90,8 @@ type Config struct {
 	GetDeltaIndex func() topology.DeltaIndex
 	// DescribeCoverage, if set, returns where the series that rules write are incomplete for the steps of a client's query.
 	DescribeCoverage func(ctx context.Context, published topology.Published, text string, steps matrix.Steps) (warnings, infos []string, err error)
+	// IsHistoryEnding, if set, reports whether the senders of a new cluster have reached the present.
+	IsHistoryEnding func() bool
 	// PartitionLabel defaults to topology.DefaultPartitionLabel.
 	PartitionLabel string
 	Limits         Limits
@@ -161,9 +163,14 @@ func (e *Engine) Instant(ctx context.Context, request Request) (result *Result, 
 		return nil, err
 	}
 	now := e.config.GetClusterTime().UnixMilli()
-	return runAtEpoch(ctx, e, &request.Consistency, func(ctx context.Context, published topology.Published) (*Result, error) {
+	execute := func(ctx context.Context, published topology.Published) (*Result, error) {
 		return e.executeInstant(ctx, request, published, now)
-	})
+	}
+	result, err = runAtEpoch(ctx, e, &request.Consistency, execute)
+	if errors.Is(err, ErrWatermarkBehind) && e.waitForEndOfHistory(ctx, now) {
+		return runAtEpoch(ctx, e, &request.Consistency, execute)
+	}
+	return result, err
 }
 
 // executeInstant evaluates the requested time, or the watermark if that is earlier.
@@ -173,7 +180,8 @@ func (e *Engine) executeInstant(ctx context.Context, request Request, published 
 		requested, evaluated = *request.Time, min(*request.Time, evaluated)
 	}
 	if text := e.describeOldWatermark(published, requested); text != "" && request.At == nil {
-		return nil, ErrWatermarkBehind.Errorf("the answer would be incomplete: %s; query a time up to the watermark, or retry later", text)
+		return nil, ErrWatermarkBehind.Errorf("the answer would be incomplete: %s; query a time up to the watermark, or retry later. "+
+			"If it waits for senders that will not catch up, POST /api/v1/admin/watermark ends that wait and refuses their old samples", text)
 	}
 	request.Start = max(evaluated, -maxTime)
 	request.End = request.Start

@@ -98,6 +98,15 @@ func TestOldWatermark(t *testing.T) {
 	require.Contains(t, requireData(t, engine, request, `{} => 600 @[600000]`).Warnings[0], "the answer is incomplete")
 }
 
+func TestWaitForTheEndOfHistoryEndsWithTheRefusal(t *testing.T) {
+	engine := newEngine(newSmallCluster(t), func(config *query.Config) {
+		config.Now, config.IsHistoryEnding = time.Now, func() bool { return true }
+	})
+	_, err := engine.Instant(t.Context(), query.Request{Query: `max(clock)`, Consistency: query.Consistency{Timeout: time.Second}})
+	require.ErrorIs(t, err, query.ErrWatermarkBehind)
+	require.ErrorContains(t, err, "POST /api/v1/admin/watermark")
+}
+
 func TestNewClusterGivesEmptyAnswers(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1})
 	cluster.Append(newLabels("x", "a"), 0, 1)

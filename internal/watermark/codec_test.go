@@ -79,3 +79,15 @@ func BenchmarkProgressOf60000Producers(b *testing.B) {
 		tracker.Progress(request, 63*second)
 	}
 }
+
+func BenchmarkScrapeAndBarrierOf60000Producers(b *testing.B) {
+	var tracker Tracker
+	writes := make([]Write, 60_000)
+	for clock := startClock; b.Loop(); clock += paneWidth {
+		for id := range writes {
+			writes[id] = Write{Producer: uint64(id), Timestamp: clock, Samples: scrapeSize}
+		}
+		tracker.Observe(clock-startClock, writes)
+		tracker.ApplyBarrier(uint64(clock), Request{Clock: clock, Watermark: clock, LiveWatermark: clock, Lateness: lateness, ServingFor: hour})
+	}
+}

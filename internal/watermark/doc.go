@@ -14,7 +14,8 @@
 //     equal on all replicas of a partition and survives restarts.
 //
 // A fault is any time in which panedb may have been unable to take a sender's samples; see fault.go.
-// An outage is a fault in which a partition takes no writes.
+// An outage is a fault in which a partition takes no writes. gaps.go finds the samples that are missing,
+// backlog.go those that a fault may have delayed, and hold.go the watermark that still accepts them.
 //
 // docs/epochs.md states the rules.
 package watermark

@@ -13,7 +13,7 @@ type Request struct {
 	LiveWatermark int64 // see State
 	Lateness      int64 // width of the lateness window
 	ServingFor    int64 // time for which every partition has been able to take writes
-	// FaultEnd is the clock at the last fault, or 0 if there is no recent one or the cluster version is 1.
+	// FaultEnd is the clock at the last fault, or 0 if there is no recent one.
 	FaultEnd int64
 }
 
@@ -23,13 +23,16 @@ func (r Request) getRefusalLimit(timestamp int64) int64 {
 	return timestamp + r.Lateness - r.Lateness/20
 }
 
+// IsCurrent reports whether timestamp is at most catchUpAge old.
+func (r Request) IsCurrent(timestamp int64) bool { return timestamp >= r.Clock-catchUpAge }
+
 // Progress summarizes a set of producers. The zero value is the summary of none, and Merge is
 // commutative and associative, so reports can be combined in any order.
 type Progress struct {
 	Producers int // with a sample in the lateness window, and not signed off
 	Lagging   int // those of Producers that are behind the watermark
 	Silent    int // no longer in Producers, and last heard within a day
-	// Slow is not part of Encode, because cluster version 1 lacks it.
+	// Slow is encoded by the enclosing message.
 	Slow SlowProducers
 
 	// isStalled is set if a partition has committed no barrier for maxBarrierGap.
@@ -126,14 +129,16 @@ func (p *Progress) isMostlyCurrent() bool {
 	return 2*p.Lagging <= p.Producers && (len(p.buckets) > 0 || p.Producers == 0)
 }
 
-// hasCurrentMajority reports whether over half of the producers are sending samples of the last catchUpAge.
+// hasCurrentMajority reports whether more producers are sending current samples than are sending older ones or lag.
+// Those that stopped after the watermark do not count, since the churn of a long history can exceed the fleet.
 func (p *Progress) hasCurrentMajority(clock int64) bool {
-	return 2*(p.countActive(Unbounded)-p.countActive(clock-catchUpAge)) > p.Producers
+	behindCount := p.countActive(clock - catchUpAge)
+	return p.countActive(Unbounded)-behindCount > behindCount+p.Lagging
 }
 
-// HasCurrentSamples reports whether any producer has a sample of the last minute before clock.
-func (p *Progress) HasCurrentSamples(clock int64) bool {
-	return p.hasSamples && p.newest >= clock-catchUpAge
+// HasCurrentSamples reports whether any producer has a sample that is current for request.
+func (p *Progress) HasCurrentSamples(request Request) bool {
+	return p.hasSamples && request.IsCurrent(p.newest)
 }
 
 // getFrontierAtRank returns a lower bound of the frontier with the given rank, counted from 0.
