@@ -24,7 +24,7 @@ Alertmanager counts `group_wait` from `startsAt`, and pages only what fires when
 - A start is late from 25 s on, which leaves 5 s of the default `group_wait` for the starts of other nodes.
 - A firing outlasts its end by at most 10 minutes, twice the default `group_interval`. Without the bound, the catch-up of a long outage would show, and inhibit with, hours of a condition that is over.
 - The firings of one alert overlap, and the latest deadline holds. So the backlog of an alert that flaps drains at one request per change.
-- The first Alertmanager that acknowledges a change decides its times for all. With times of its own, one that returned from a failure would page again for everything that its peers had finished.
+- The first Alertmanager that acknowledges a change decides its times for all. With times of its own, one that returned from a failure would page again for everything that its peers had finished. At first that decision did not survive a takeover: with two clustered Alertmanagers, one failing, the next evaluator shifted the old starts again, and some alerts then kept that `startsAt` for all later firings. It now follows from the saved cursors, and needs no saved field.
 - A request has each alert at most once, so nothing depends on the order within it.
 
 The costs: a late start now waits `group_wait`, as a prompt one does, and a late firing that is shorter than that pages nobody, as a prompt one does not. Between the two requests of a late end, the alert is resolved for one round trip. A receiver other than Alertmanager must read the annotations for the true times.

@@ -102,3 +102,18 @@ func (d *delivery) recordShift(sent *notification) {
 		delete(o.log.Shifts, logged.Key)
 	}
 }
+
+// restoreShifts keeps the changes that some Alertmanager has acknowledged from being shifted again for another. Only
+// the shift of an alert's last such change is saved, so the earlier ones, which that one supersedes, get their true times.
+func (l *Log) restoreShifts() {
+	acknowledged, isSuperseded := l.FirstSequence, keySet{}
+	for _, cursor := range l.Cursors {
+		acknowledged = max(acknowledged, min(cursor, l.GetNextSequence()))
+	}
+	for ; acknowledged > l.FirstSequence; acknowledged-- {
+		logged := l.getChange(acknowledged - 1)
+		if logged.hasShift = true; !isSuperseded[logged.Key] {
+			logged.shift, isSuperseded[logged.Key] = l.Shifts[logged.Key], true
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -58,4 +59,31 @@ func TestNextEvaluatorContinuesALateFiring(t *testing.T) {
 	next.rules[0].firing = f.rules[0].firing
 	next.rules[0].toggleAlert("firing", 105)
 	require.Equal(t, []string{"ended 100(0)..190(90)", "firing 100(0)..105", "firing 100(0)..205(105)"}, next.dispatchAt(110))
+}
+
+func TestNextEvaluatorRepeatsNoFiringThatAnAlertmanagerHasFinished(t *testing.T) {
+	f := newFixture(t, 2, "High")
+	f.alertmanagers[1].setStatus(http.StatusServiceUnavailable)
+	f.rules[0].toggleAlert("firing", 0)
+	f.rules[0].toggleAlert("prompt", 90, 105)
+	f.dispatchAt(105)
+	f.Close()
+	next := newFixture(t, 2, "High")
+	next.seconds.Store(600)
+	next.rules[0].outbox.ScheduleResend(time.UnixMilli(origin).Add(time.Hour))
+	next.Dispatch()
+	names := map[string]string{f.getSender(0).name: next.getSender(0).name, f.getSender(1).name: next.getSender(1).name}
+	next.rules[0].outbox.Release(f.rules[0].outbox.Save(func(saved *Log) {
+		restored := *saved
+		restored.Changes, restored.Cursors = nil, map[string]uint64{}
+		for _, logged := range saved.Changes { // Only the exported fields are saved.
+			restored.Changes = append(restored.Changes, Change{Alert: logged.Alert, External: logged.External})
+		}
+		for name, cursor := range saved.Cursors {
+			restored.Cursors[names[name]] = cursor
+		}
+		next.rules[0].outbox.Restore(restored)
+	}))
+	next.Dispatch()
+	require.Equal(t, []string{"firing 105(0)..", "prompt 90..", "prompt 90..105"}, next.takeDelivered(1))
 }

@@ -109,6 +109,7 @@ func (o *Outbox) Restore(saved Log) {
 		o.lastSequences[saved.Changes[i].Key] = saved.FirstSequence + uint64(i)
 		o.changeWeight += saved.Changes[i].getWeight()
 	}
+	o.log.restoreShifts()
 	for _, ended := range saved.RecentEnds {
 		o.endBytes += ended.getEndBytes()
 	}
