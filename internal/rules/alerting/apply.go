@@ -3,6 +3,7 @@ package alerting
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"unique"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -49,6 +50,7 @@ func (a *application) applySegments(reads []segmentRead) (err error) {
 	}
 	for i := 0; err == nil && i < len(reads); i++ {
 		read, through := &reads[i], reads[i].readThrough
+		read.keepDeletedRows(a.conditions.ListDeletedRows(read.request))
 		for _, patch := range read.rows.Patches {
 			count, err := a.applyPatch(read.segment, patch)
 			if read.err = err; err != nil {
@@ -67,11 +69,7 @@ func (a *application) applySegments(reads []segmentRead) (err error) {
 // applyPatch returns the number of steps that it has applied.
 func (a *application) applyPatch(target *segment, patch condition.Patch) (count int, err error) {
 	state := a.state
-	state.mutex.Lock()
-	state.timeline.RemoveRows(patch.Steps.Start, patch.Steps.End(), func(row *alertstore.Identity) bool {
-		return patch.Scope == nil || patch.Scope.Contains(row.Source.Value())
-	})
-	state.mutex.Unlock()
+	a.removeRows(target, patch)
 	var rows []identifiedRow
 	if patch.Err == nil {
 		rows, a.observations = a.findAlerts(patch), make([]observation, 0, patch.Rows.RowCount())
@@ -86,6 +84,9 @@ func (a *application) applyPatch(target *segment, patch condition.Patch) (count 
 		}
 		if ruleeval.IsTransient(stepErr) {
 			return count, stepErr
+		} else if stepErr == nil && target.hasKeptRows(time) && len(state.timeline.ListFailedTimes(time-1, time)) == 0 {
+			a.observations = slices.DeleteFunc(a.observations, func(row observation) bool { return target.isRowKept(time, row.Labels.Source.Value()) })
+			a.correctStep(time, nil)
 		} else if patch.Scope == nil {
 			a.replaceStep(target.newStep(time), stepErr)
 		} else {
@@ -93,6 +94,21 @@ func (a *application) applyPatch(target *segment, patch condition.Patch) (count 
 		}
 	}
 	return count, nil
+}
+
+// removeRows removes the rows that patch replaces.
+func (a *application) removeRows(target *segment, patch condition.Patch) {
+	a.state.mutex.Lock()
+	defer a.state.mutex.Unlock()
+	for first, end := 0, 0; first < patch.Steps.Count; first = end {
+		time := patch.Steps.Time(first)
+		if end = patch.Steps.Count; len(target.keptRows) > 0 {
+			end = first + 1
+		}
+		a.state.timeline.RemoveRows(time, patch.Steps.Time(end-1), func(row *alertstore.Identity) bool {
+			return (patch.Scope == nil || patch.Scope.Contains(row.Source.Value())) && !target.isRowKept(time, row.Source.Value())
+		})
+	}
 }
 
 // replaceStep makes observations, or err, the whole result of a step that has no rows.

@@ -30,6 +30,7 @@ func startNode(f *rulestest.Fixture) *testNode { return startNodeWith(f, f.T.Tem
 func startNodeWith(f *rulestest.Fixture, directory string, patterns ...string) *testNode {
 	node := f.NewNode(directory, patterns...)
 	recordings := recording.New(node.Environment)
+	recordings.Deleter = rulestest.StoreDeleter{Fixture: f}
 	alerts, err := New(node.Environment, Config{
 		AlertmanagerURLs: node.LoaderConfig.AlertmanagerURLs, ExternalURL: "http://panedb.test", Recordings: recordings, StateTable: f,
 		MaxStartDelay: math.MaxInt64, // The tests compare true times.

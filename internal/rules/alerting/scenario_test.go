@@ -97,6 +97,12 @@ func (s *scenario) runCommand(command, argument, location string) {
 		s.runStep(s.parseNumber(first))
 	case "unreachable":
 		s.Cluster.Map.Nodes[2] = topology.Node{ID: 2}
+	case "delete":
+		matcherSets, err := compiler.Parser().ParseMetricSelectors([]string{rest})
+		require.NoError(s.T, err)
+		if err = s.node.recordingService.DeleteSeries(s.T.Context(), matcherSets, 0, startTime+s.parseNumber(first)*pane, false); err != nil {
+			require.ErrorContains(s.T, err, "the deletion is committed;", location)
+		}
 	case "restart":
 		s.restartNode()
 	case "restoring":

@@ -22,6 +22,7 @@ type segment struct {
 	readThrough int64
 	epoch       topology.Epoch
 	inputs      waiting.Inputs
+	keptRows    []keptRows
 	// readableThrough is the time through which the epoch of the last batch has the ALERTS that the steps read.
 	readableThrough int64
 	// err is that of the last read. followsGap reports skipped steps before the first.

@@ -17,6 +17,8 @@ type RecordingRules interface {
 	PrefetchChecks(ctx context.Context, published topology.Published, tasks []*ruleeval.Task)
 	// EvaluateSequentially evaluates text at each of steps, with the points that reader may see at that step.
 	EvaluateSequentially(ctx context.Context, published topology.Published, reader *ruleset.Rule, text string, steps matrix.Steps) []ruleeval.Part
+	// ListRecentDeletions returns the deletions whose samples an unsettled step can have read.
+	ListRecentDeletions() []ruleeval.RecentDeletion
 }
 
 // Reader reads the conditions of the alert rules of one Environment. It is safe for concurrent use.

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/errid"
-	"panedb/internal/ingest"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/topology"
@@ -54,7 +53,7 @@ func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matc
 	isRepeated, canWait := state.findPending(key) != nil || state.hasResult(key, s.getNow()), s.hasVersion3()
 	switch {
 	case !isRepeated && (!reach.isNear || isImmediate && !canWait):
-		return s.deleteDirectly(ctx, reach.matcherSets, minTime, maxTime)
+		return s.sendLoggedCommand(ctx, added.Selectors, added.MinTime, added.MaxTime, func() error { return s.deleteDirectly(ctx, reach.matcherSets, minTime, maxTime) })
 	case !canWait:
 		return ErrDeletionPending.Errorf("nothing is deleted: recording rules can read these samples, and the cluster is being upgraded; " +
 			"finish the upgrade, call a node of the earlier release, or pass an earlier end or immediate=true")
@@ -70,7 +69,7 @@ func (s *Service) deleteDirectly(ctx context.Context, matcherSets [][]*labels.Ma
 	if err := s.Deleter.DeleteSeries(ctx, matcherSets, minTime, maxTime); err != nil {
 		return err
 	} else if _, err := s.Config.Cluster.WaitEpoch(ctx, 0); err != nil {
-		return ingest.ErrUnavailable.Errorf("the samples are deleted, but no epoch confirms that queries omit them; repeat the call: %w", err)
+		return newUnconfirmedError(err)
 	}
 	return nil
 }
@@ -181,7 +180,9 @@ func (s *Service) sendDeletionCommands(ctx context.Context, published topology.P
 		if err != nil {
 			return progress, err
 		} else if !pending.HasBegun {
-			if err := s.Deleter.BeginDeletion(ctx, pending.ID, pending.PendingFrom, reach.matcherSets, pending.MinTime, pending.MaxTime); err != nil {
+			if err := s.sendLoggedCommand(ctx, pending.Selectors, pending.MinTime, min(pending.MaxTime, pending.PendingFrom-1), func() error {
+				return s.Deleter.BeginDeletion(ctx, pending.ID, pending.PendingFrom, reach.matcherSets, pending.MinTime, pending.MaxTime)
+			}); err != nil {
 				return progress, err
 			}
 			progress.begun = append(progress.begun, pending.ID)
@@ -190,8 +191,10 @@ func (s *Service) sendDeletionCommands(ctx context.Context, published topology.P
 		if err := s.markDeletedPoints(ctx, published, pending, reach); err != nil {
 			return progress, err
 		}
-		// The selected points through its watermark were stored after it began.
-		if err := s.Deleter.FinishDeletion(ctx, pending.ID, reach.pointSelectors, max(pending.MinTime, pending.PendingFrom), min(pending.MaxTime, pending.Watermark)); err != nil {
+		// The selected points through its watermark were stored after it began. Its samples include those of the panes that were open then.
+		if err := s.sendLoggedCommand(ctx, pending.Selectors, pending.MinTime, min(pending.MaxTime, pending.Watermark+2*topology.PaneWidth), func() error {
+			return s.Deleter.FinishDeletion(ctx, pending.ID, reach.pointSelectors, max(pending.MinTime, pending.PendingFrom), min(pending.MaxTime, pending.Watermark))
+		}); err != nil {
 			return progress, err
 		}
 		progress.applied = append(progress.applied, pending.ID)

@@ -18,51 +18,11 @@ import (
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
-	"panedb/internal/store"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
 const sumRule = `groups: [{name: a, rules: [{record: r, expr: sum(load)}]}]`
-
-// storeDeleter implements Deleter as partitions do. observe, unless it is nil, runs before each call and can fail it.
-type storeDeleter struct {
-	*rulestest.Fixture
-	observe func() error
-}
-
-func (d storeDeleter) visitStores(visit func(*store.Store)) error {
-	if d.observe != nil {
-		if err := d.observe(); err != nil {
-			return err
-		}
-	}
-	for _, target := range d.Stores {
-		visit(target)
-	}
-	d.DeletionCount.Add(1)
-	return nil
-}
-
-func (d storeDeleter) DeleteSeries(_ context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
-	return d.visitStores(func(target *store.Store) { target.DeleteSeries(matcherSets, minTime, maxTime) })
-}
-
-func (d storeDeleter) BeginDeletion(_ context.Context, id uint64, pendingFrom int64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
-	return d.visitStores(func(target *store.Store) {
-		if target.BeginDeletion(id, matcherSets, max(minTime, pendingFrom), maxTime) {
-			target.DeleteSeries(matcherSets, minTime, min(maxTime, pendingFrom-1))
-		}
-	})
-}
-
-func (d storeDeleter) FinishDeletion(_ context.Context, id uint64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
-	return d.visitStores(func(target *store.Store) {
-		if _, _, _, wasPending := target.FinishDeletion(id); wasPending {
-			target.DeleteSeries(matcherSets, minTime, maxTime)
-		}
-	})
-}
 
 func (n *testNode) tryDeletion(selector string, minTime, maxTime int64, isImmediate bool) error {
 	matcherSets, err := compiler.Parser().ParseMetricSelectors([]string{selector})
@@ -176,7 +136,7 @@ func TestDeletionIncludesTheStepsAndSeriesThatArriveUntilItBegins(t *testing.T) 
 	node := startNode(rulestest.NewFixture(t, sumRule))
 	node.Write("load", "b", startTime, 10)
 	node.WriteSteps(0, 8)
-	node.Deleter = storeDeleter{node.Fixture, sync.OnceValue(func() error {
+	node.Deleter = rulestest.StoreDeleter{Fixture: node.Fixture, Observe: sync.OnceValue(func() error {
 		node.Write("load", "c", startTime, 100)
 		node.Publish(startTime + 9*pane)
 		return nil
@@ -193,7 +153,7 @@ func TestAnotherNodeCompletesAnInterruptedDeletion(t *testing.T) {
 			node, callCount := startNode(f), 0
 			node.Write("other", "b", startTime, 10)
 			node.WriteSteps(0, 8)
-			node.Deleter = storeDeleter{f, func() error {
+			node.Deleter = rulestest.StoreDeleter{Fixture: f, Observe: func() error {
 				if callCount++; callCount >= failedCall {
 					return context.DeadlineExceeded
 				}

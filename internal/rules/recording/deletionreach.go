@@ -63,7 +63,7 @@ func (s *Service) findReach(ctx context.Context, published topology.Published, d
 		}
 	}
 	for _, member := range set.AllRules {
-		isReader := member.IsRecording && len(intersectSelectors(member.Selectors, reach.matcherSets)) > 0
+		isReader := member.IsRecording && len(ruleset.IntersectSelectors(member.Selectors, reach.matcherSets)) > 0
 		if !isReader && !isSelected[member] {
 			continue
 		}
@@ -90,23 +90,6 @@ func (s *Service) findReach(ctx context.Context, published topology.Published, d
 	return reach, nil
 }
 
-// intersectSelectors returns the combinations of two lists of selectors, without those whose matchers contradict each other.
-func intersectSelectors(first, second [][]*labels.Matcher) (combined [][]*labels.Matcher) {
-	contradicts := func(matchers, others []*labels.Matcher) bool {
-		return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
-			return m.Type == labels.MatchEqual && !ruleset.CanSelectLabel(others, m.Name, m.Value)
-		})
-	}
-	for _, left := range first {
-		for _, right := range second {
-			if !contradicts(left, right) && !contradicts(right, left) {
-				combined = append(combined, slices.Concat(left, right))
-			}
-		}
-	}
-	return combined
-}
-
 // isUnread reports that no awaited rule of a deletion that has begun reads or records any of its series. After an error it reports false.
 func (s *Service) isUnread(ctx context.Context, published topology.Published, deletion Deletion, reach deletionReach) bool {
 	ctx, cancel := context.WithTimeout(ctx, maxSearchDuration)
@@ -118,7 +101,7 @@ func (s *Service) isUnread(ctx context.Context, published topology.Published, de
 	}
 	for _, member := range reach.readers {
 		inputs := selection
-		inputs.Limit, inputs.MatcherSets = 1, slices.DeleteFunc(intersectSelectors(member.Selectors, reach.matcherSets), func(matchers []*labels.Matcher) bool {
+		inputs.Limit, inputs.MatcherSets = 1, slices.DeleteFunc(ruleset.IntersectSelectors(member.Selectors, reach.matcherSets), func(matchers []*labels.Matcher) bool {
 			return !rewrite.IsWildcard(matchers) && !slices.Contains(names, compiler.FindMetricName(matchers))
 		})
 		if len(inputs.MatcherSets) == 0 {

@@ -22,7 +22,7 @@ func startNode(f *rulestest.Fixture) *testNode { return startNodeWith(f, f.T.Tem
 func startNodeWith(f *rulestest.Fixture, directory string, patterns ...string) *testNode {
 	node := f.NewNode(directory, patterns...)
 	recordings := New(node.Environment)
-	recordings.Deleter = storeDeleter{Fixture: f}
+	recordings.Deleter = rulestest.StoreDeleter{Fixture: f}
 	alerts, err := alerting.New(node.Environment, alerting.Config{
 		AlertmanagerURLs: node.LoaderConfig.AlertmanagerURLs, ExternalURL: "http://panedb.test", Recordings: recordings, StateTable: f,
 	})

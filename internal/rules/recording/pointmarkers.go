@@ -90,7 +90,7 @@ func (s *Service) markDeletedPoints(ctx context.Context, published topology.Publ
 	}
 	var markers []summary.Series
 	for _, name := range s.GetRuleSet().RecordedNames {
-		matcherSets := intersectSelectors(reach.pointSelectors, [][]*labels.Matcher{{ruleset.NewNameMatcher(name)}})
+		matcherSets := ruleset.IntersectSelectors(reach.pointSelectors, [][]*labels.Matcher{{ruleset.NewNameMatcher(name)}})
 		if len(matcherSets) == 0 {
 			continue
 		}

@@ -25,10 +25,11 @@ type Service struct {
 	Deleter Deleter
 	metrics metrics
 	// startMutex serializes this node's changes of the StartDocument.
-	startMutex sync.Mutex
-	start      document[ruleset.StartDocument]
-	deletions  document[deletionState]
-	restores   document[restoreLeases]
+	startMutex  sync.Mutex
+	start       document[ruleset.StartDocument]
+	deletions   document[deletionState]
+	deletionLog document[deletionLog]
+	restores    document[restoreLeases]
 
 	recorder   recorder
 	pointFence atomic.Pointer[pointFence]
@@ -66,6 +67,7 @@ func New(env *ruleeval.Environment) *Service {
 		Environment: env, pointFenceRefreshes: semaphore.NewWeighted(1), markerReads: semaphore.NewWeighted(1),
 		start:          document[ruleset.StartDocument]{cluster: config.Cluster, key: ruleset.StartDocumentKey},
 		deletions:      document[deletionState]{cluster: config.Cluster, key: deletionsKey},
+		deletionLog:    document[deletionLog]{cluster: config.Cluster, key: deletionLogKey},
 		restores:       document[restoreLeases]{cluster: config.Cluster, key: restoresKey},
 		viewCache:      budget.NewCache[viewKey, ruleeval.RulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
 		rewriteCache:   budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),

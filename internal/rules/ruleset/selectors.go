@@ -72,3 +72,20 @@ func MatchesAny(matcherSets [][]*labels.Matcher, getValue func(name string) stri
 		return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(getValue(m.Name)) })
 	})
 }
+
+// IntersectSelectors returns the combinations of two lists of selectors, without those whose matchers contradict each other.
+func IntersectSelectors(first, second [][]*labels.Matcher) (combined [][]*labels.Matcher) {
+	contradicts := func(matchers, others []*labels.Matcher) bool {
+		return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
+			return m.Type == labels.MatchEqual && !CanSelectLabel(others, m.Name, m.Value)
+		})
+	}
+	for _, left := range first {
+		for _, right := range second {
+			if !contradicts(left, right) && !contradicts(right, left) {
+				combined = append(combined, slices.Concat(left, right))
+			}
+		}
+	}
+	return combined
+}

@@ -1,0 +1,94 @@
+package recording
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+
+	"panedb/internal/compiler"
+	"panedb/internal/ingest"
+	"panedb/internal/rules/ruleeval"
+)
+
+// Alert rules evaluate a step again when its samples change, and must not do so because of a deletion. So each
+// command that removes samples is logged before any epoch shows it, and stays until its steps are settled.
+
+const (
+	deletionLogKey = "recent-deletions"
+	// maxLoggedBytes bounds the selectors of the log, and maxPendingDeletions its entries.
+	maxLoggedBytes = 256 << 10
+)
+
+// deletionLog is the document deletionLogKey. It needs topology.ClusterVersion3.
+type deletionLog struct {
+	// No step after the Watermark of an entry has read its samples. One without Selectors stands for any series.
+	Entries []Deletion `json:"entries"`
+
+	parseOnce sync.Once
+	parsed    []ruleeval.RecentDeletion
+}
+
+// ListRecentDeletions returns the deletions whose samples an unsettled step can have read. The caller must not modify them.
+func (s *Service) ListRecentDeletions() []ruleeval.RecentDeletion {
+	log := s.deletionLog.getValue()
+	log.parseOnce.Do(func() {
+		for _, entry := range log.Entries {
+			matcherSets, _ := compiler.Parser().ParseMetricSelectors(entry.Selectors) // ruleset.FormatSelector has printed them.
+			log.parsed = append(log.parsed, ruleeval.RecentDeletion{
+				ID: entry.ID, MatcherSets: matcherSets, MinTime: entry.MinTime, MaxTime: entry.MaxTime, Watermark: entry.Watermark,
+			})
+		}
+	})
+	return log.parsed
+}
+
+// putEntry replaces an entry with the ID and key of added. Beyond the limits, it merges the oldest entries.
+func (l *deletionLog) putEntry(added Deletion, settledTime int64) {
+	l.Entries = append(slices.DeleteFunc(l.Entries, func(entry Deletion) bool {
+		return entry.Watermark <= settledTime || entry.ID == added.ID && entry.getKey() == added.getKey()
+	}), added)
+	size := 0
+	for index, merged := range slices.Backward(l.Entries) {
+		if size += len(strings.Join(merged.Selectors, "")); size > maxLoggedBytes || len(l.Entries)-index > maxPendingDeletions {
+			for _, older := range l.Entries[:index] {
+				merged.MinTime, merged.MaxTime, merged.Watermark = min(merged.MinTime, older.MinTime), max(merged.MaxTime, older.MaxTime), max(merged.Watermark, older.Watermark)
+			}
+			merged.Selectors = nil
+			l.Entries = slices.Replace(l.Entries, 0, index+1, merged)
+			return
+		}
+	}
+}
+
+// sendLoggedCommand calls sendCommand, which removes the samples of selectors from minTime to maxTime.
+func (s *Service) sendLoggedCommand(ctx context.Context, selectors []string, minTime, maxTime int64, sendCommand func() error) error {
+	if len(s.GetRuleSet().AlertsByID) == 0 || !s.hasVersion3() {
+		return sendCommand()
+	}
+	published, err := s.Config.Cluster.SyncDocuments(ctx)
+	if err != nil {
+		return err
+	}
+	// The first Watermark stays if this node fails.
+	entry := Deletion{ID: published.Number, Selectors: selectors, MinTime: minTime, MaxTime: maxTime, Watermark: published.Watermark + deletionTimeout.Milliseconds()}
+	putEntry := func(next *deletionLog) error {
+		next.putEntry(entry, published.GetSettledTime())
+		return nil
+	}
+	if err := s.deletionLog.updateValue(ctx, putEntry); err != nil {
+		return err
+	} else if _, err := s.Config.Cluster.SyncDocuments(ctx); err != nil {
+		return err
+	} else if err := sendCommand(); err != nil {
+		return err
+	} else if published, err = s.Config.Cluster.WaitEpoch(ctx, 0); err != nil {
+		return newUnconfirmedError(err)
+	}
+	entry.Watermark = published.Watermark
+	return s.deletionLog.updateValue(ctx, putEntry)
+}
+
+func newUnconfirmedError(err error) error {
+	return ingest.ErrUnavailable.Errorf("the samples are deleted, but no epoch confirms that queries omit them; repeat the call: %w", err)
+}

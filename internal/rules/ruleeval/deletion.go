@@ -1,0 +1,12 @@
+package ruleeval
+
+import "github.com/prometheus/prometheus/model/labels"
+
+// RecentDeletion is the removal of the samples from MinTime to MaxTime, inclusive, which the steps through Watermark can have read.
+type RecentDeletion struct {
+	// ID is the number of an epoch just before it.
+	ID uint64
+	// MatcherSets is empty if it can have selected any series.
+	MatcherSets                 [][]*labels.Matcher
+	MinTime, MaxTime, Watermark int64
+}
