@@ -155,7 +155,7 @@ func (t *Transport) tickLinks(segments map[string]segmentCounts) {
 	var suspected, faulty []string
 	for address, l := range t.links {
 		l.isFaulty = l.isFaulty || l.loss.isLossy
-		if l.loss.isLossy && t.routes[address].relay == "" {
+		if l.loss.isLossy && segments[address].lost > 0 && t.routes[address].relay == "" {
 			t.startRouteCheck(address)
 		}
 		switch {

@@ -44,12 +44,12 @@ const (
 func echoRequest(_ context.Context, request []byte) ([]byte, error) { return bytes.Clone(request), nil }
 
 // choosePath returns the path to a peer after current has failed, and false if none works.
-// hasRecovered reports progress on current.
-func (t *Transport) choosePath(address string, directory Directory, current path, hasRecovered func() bool) (path, bool) {
+// isCut is set if TCP has shown that the direct path fails. hasRecovered reports progress on current.
+func (t *Transport) choosePath(address string, directory Directory, current path, isCut bool, hasRecovered func() bool) (path, bool) {
 	startedAt := time.Now()
 	fallback, timeout := path{relay: t.findRelay(address, directory, current.relay)}, relayedCheckTimeout
 	switch isLossy := t.copyLink(address).loss.isLossy; {
-	case fallback.relay != "" && (isLossy || current != path{}):
+	case fallback.relay != "" && (isCut || isLossy || current != path{}):
 		return fallback, true
 	case fallback.relay != "":
 		timeout = min(max(minDirectCheckTimeout, 2*time.Since(startedAt)), relayedCheckTimeout)

@@ -89,13 +89,14 @@ func (t *Transport) startRouteCheck(address string) {
 	for _, c := range connections {
 		c.ackedCountAtCheck = c.queue.ackedCount.Load()
 	}
+	isCut := slices.ContainsFunc(connections, func(c *connection) bool { return c.segments.isRetransmitting() })
 	// Established connections can work while new ones do not, so the stalled ones decide.
 	connections = slices.DeleteFunc(connections, func(c *connection) bool { return !c.isDialed || c.stalledTicks < pingTicks })
 	hasRecovered := func() bool {
 		return slices.ContainsFunc(connections, func(c *connection) bool { return c.queue.ackedCount.Load() != c.ackedCountAtCheck })
 	}
 	t.goroutines.Go(func() {
-		chosen, isReachable := t.choosePath(address, directory, r.path, hasRecovered)
+		chosen, isReachable := t.choosePath(address, directory, r.path, isCut, hasRecovered)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		if t.routes[address].path == r.path { // Otherwise the link has healed meanwhile.

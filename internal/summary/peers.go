@@ -170,7 +170,7 @@ func (p *peers) watch(ctx context.Context, node topology.NodeID, report func(isR
 	timer := time.AfterFunc(interval, func() {
 		// Thousands of reads can wait for a scan, so a long call checks less often.
 		for start, isRunning := time.Now(), ctx.Err() == nil; isRunning; isRunning = syncutil.Sleep(ctx, min(max(interval, time.Since(start)/8), maxProbeInterval)) {
-			report(p.isLocal(node) || p.probe(node) && p.isAlive(node))
+			report(p.isLocal(node) || p.isAlive(node) && p.probe(node))
 		}
 	})
 	context.AfterFunc(ctx, func() { timer.Stop() })

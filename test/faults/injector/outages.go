@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"panedb/test/faults/workload"
 )
 
@@ -150,12 +152,18 @@ func (i *injector) restartBesideDeadNode() error {
 
 // waitServing waits until each of nodes serves.
 func (i *injector) waitServing(nodes []*node) error {
-	return i.waitUntil(func(ctx context.Context) error {
-		if index := slices.IndexFunc(nodes, func(n *node) bool { return !i.load.IsServing(ctx, n.URL) }); index >= 0 {
-			return fmt.Errorf("%v does not serve during the fault", nodes[index])
-		}
-		return nil
-	})
+	var probes errgroup.Group
+	for _, n := range nodes {
+		probes.Go(func() error {
+			return i.waitUntil(func(ctx context.Context) error {
+				if !i.load.IsServing(ctx, n.URL) {
+					return fmt.Errorf("%v does not serve during the fault", n)
+				}
+				return nil
+			})
+		})
+	}
+	return probes.Wait()
 }
 
 // selectNextExecutable makes later starts run Config.NextExecutable, if that is set.
