@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 )
@@ -72,6 +73,23 @@ func TestValueThatEndsALongPauseRetractsNoMarker(t *testing.T) {
 		_, markers := p.finishSeries()
 		require.Equal(t, []int64{lastFailure * 15_000}, listOffsets(markers))
 	}
+}
+
+func TestBacklogDuringAPendingDeletionRetractsAMarkerAndSurvives(t *testing.T) {
+	p, matcherSets := newPairTest(t), [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "instance", "0")}}
+	p.deliverLive(append(listAttempts(1, 0, 0, 9, 8), listAttempts(2, 7_000, 0, 4)...), nil)
+	require.Nil(t, applyCommand(p.local, EncodeDeletionBegin(1, startTime, matcherSets, startTime, startTime+300_000)))
+	p.send(0, listAttempts(2, 7_000, 4, 10)...)
+	p.advanceWatermark(150_000)
+	values, markers := p.readSeries()
+	require.Len(t, values, 10)
+	require.Empty(t, markers)
+
+	p.restart()
+	require.Nil(t, applyCommand(p.local, EncodeDeletionFinish(1, nil, 0, 0)))
+	values, markers = p.finishSeries()
+	require.Equal(t, []int64{127_000, 142_000}, listOffsets(values))
+	require.Empty(t, markers)
 }
 
 func TestOneBarrierRetractsTheMarkersOfAllTargets(t *testing.T) {

@@ -20,7 +20,9 @@ Markers still refused a job that mixes temporalities under one name as a whole, 
 
 **Fix.** Deltas [have the label](../otlp-labels.md#finding-deltas) that was rejected above: the upgrade splits their series anyway. A counter function is refused exactly if it reads a sample with that label, also through a subquery or a recording rule. Markers are still read for older deltas, in any number, by name and job: nothing else that was saved tells those from the job's counters.
 
-**The limit that remains.** Release f86673b stored five deltas of 30, and an idle counter at 30, as the same labels, timestamps, values and metadata. The first history demands a refusal, and the second a rate of 0. The data directories are equal, so no later release can serve both; refusing both would refuse every counter of that release. The same holds for the stored points of `sum by (job) (x)` once `x` is deleted or expired, or the rule is gone, as in a backup that has only those points: Prometheus's semantics fix their labels and values, whether `x` had deltas or was a counter, so only state outside the saved samples could tell. A copy that keeps the label is refused.
+**The limit that remains.** Release f86673b stored five deltas of 30, and an idle counter at 30, as the same labels, timestamps, values and metadata. The first history demands a refusal, and the second a rate of 0. The data directories are equal, so no later release can serve both; refusing both would refuse every counter of that release. A model that did not write this proof checked it.
+
+**Still open.** `rate` also misreads the stored points of `sum by (job) (x)` once `x` is deleted or expired, or the rule is gone, as in a backup that has only those points. That was listed as a limit, since the points equal those of a counter's sum. But the cluster saw the deltas when it stored the points, and could have recorded that beside them. A copy that keeps the label is refused. `TestRateMisreadsARecordedSumOfDeletedDeltas` expects the failure.
 
 **Test.** `TestRateIsRefusedExactlyIfItReadsADelta`, `TestRateReadsCumulativeSeriesBesideDeltasOfManyJobs` (with the limit), `TestOpenTelemetryDeltasAddUpOverTime`, `TestRateOverARecordedCopyOfDeltasIsRefused`, `TestLabelOfAStoredPointRefusesARateOnlyForACopy`, `TestOnlyMarkersOfSelectedSeriesRefuseARate`.
 

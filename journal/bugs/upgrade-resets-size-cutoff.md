@@ -15,3 +15,7 @@ Take two clusters of f86673b with the same writes, each stopped after a checkpoi
 2. The other ran with `--retention 5d`, and its size limit expired the same samples.
 
 That release saves the cutoff, but neither its flags nor the cause, so both leave the same state. Both restart on a later release with `--retention 5d` and the same size limit, and get an import that is two days old. The documented rule accepts it in the first history, and refuses it in the second, where it would be acknowledged and expire again. No function of the saved state gives both. The refusal is explicit and loses nothing; it ends once every node is below 70%, or `--retention-size` is raised. A model that did not write this proof checked it.
+
+## A report that was not reproduced
+
+One earlier run saw 22% more samples expire at the restart of the first upgraded node. Four rolling upgrades from 7a90b46, on three or four nodes at their size limit, expired no further sample at any restart. Three control runs without an upgrade expired at most 0.3% more. A possible cause, not confirmed: a stop writes the newest samples to files, which can cross the limit, and one expiry of whole blocks frees up to 30% of it.

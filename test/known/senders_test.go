@@ -1,8 +1,10 @@
 package known
 
 import (
+	"errors"
 	"math"
 	"net/http"
+	"net/url"
 	"os/exec"
 	"testing"
 	"time"
@@ -46,6 +48,32 @@ func TestRestoreForgetsTheStateOfSenders(t *testing.T) {
 		require.Equal(t, values.correct, harness.Query(t, sourceURL, expression, start+33_000)["{}"], expression)
 		expectBug(t, values.correct, values.known, harness.Query(t, clusters[1].URLs()[0], expression, start+33_000)["{}"])
 	}
+}
+
+func TestRateMisreadsARecordedSumOfDeletedDeltas(t *testing.T) {
+	t.Parallel()
+	rules := harness.WriteFile(t, "rules.yaml", `groups: [{name: a, interval: 15s, rules: [{record: total, expr: sum(orders)}]}]`)
+	cluster := harness.StartCluster(t, 1, map[string]any{"partitions": 1, "rules": []string{rules}})
+	nodeURL, start := cluster.URLs()[0], time.Now().Add(-time.Hour).UnixMilli()
+	for minute := range int64(60) {
+		if harness.Export(t, nodeURL, otlptest.Stream{Name: "orders", Kind: otlptest.DeltaSum}.NewPoint(start+minute*60_000, 30)); minute == 0 {
+			harness.Query(t, nodeURL, "orders", start-15_000)
+		}
+	}
+	getRateStatus := func() int {
+		form := url.Values{"query": {"rate(total[2m])"}, "time": {harness.FormatTime(start + 600_000)}, "min_watermark": {harness.FormatTime(start + 3_000_000)}}
+		return harness.SendUntilAvailable(t, http.MethodGet, nodeURL+"/api/v1/query?"+form.Encode(), "").Status
+	}
+	require.Equal(t, http.StatusUnprocessableEntity, getRateStatus())
+	harness.WaitUntil(t, func() error {
+		reply, err := harness.Send(http.MethodPost, nodeURL+"/api/v1/admin/tsdb/delete_series?match[]=orders&end="+harness.FormatTime(start+900_000), "", "Authorization", "Bearer "+cluster.AdminToken)
+		if err == nil && reply.Status != http.StatusNoContent {
+			return errors.New(reply.Body)
+		}
+		return err
+	})
+	require.Len(t, harness.Query(t, nodeURL, "total", start+600_000), 1)
+	expectBug(t, http.StatusUnprocessableEntity, http.StatusOK, getRateStatus())
 }
 
 // sendLoad writes the series load for a replica.
