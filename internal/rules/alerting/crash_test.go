@@ -45,7 +45,7 @@ const (
 	crashStepCount, crashHostCount = 16, 6
 	// The rules are reloaded, and all series of alerts and rules deleted, before these steps.
 	crashReloadStep, crashDeletionStep = 9, 6
-	// The last host is a new producer. It delivers two steps, through crashJoinStep, and is silent until crashReturnStep.
+	// The last host is a new producer. It delivers crashJoinStep, and is silent until crashReturnStep.
 	crashJoinStep, crashReturnStep = 3, 12
 )
 
@@ -152,7 +152,7 @@ func (r *crashRun) getLastSent(step int64, host int) int64 {
 
 // sendSamples also sends new series: each event lasts one step, and the only restarts are within the lags.
 func (r *crashRun) sendSamples(step int64) {
-	r.nextSteps[crashHostCount-1] = max(r.nextSteps[crashHostCount-1], crashJoinStep-1)
+	r.nextSteps[crashHostCount-1] = max(r.nextSteps[crashHostCount-1], crashJoinStep)
 	for host := range crashHostCount {
 		instance := strconv.Itoa(host)
 		lastSent := r.getLastSent(step, host)

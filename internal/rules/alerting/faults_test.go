@@ -241,8 +241,6 @@ func (s *faultSimulation) runFault(kind faultKind, duration int64, random *rand.
 // TestFaultsChangeNoNotification has hosts and series that first appear during faults, and shards that are delayed alone.
 // Only a long outage makes an aggregate wait for series that it has never had, so other faults are compared without those.
 func TestFaultsChangeNoNotification(t *testing.T) {
-	const faultCount, faultPeriod = 2, 240_000
-	const firstFault, end = startTime + 60_000, startTime + 60_000 + faultCount*faultPeriod + 120_000
 	seeds := []uint64{1084, 1223, 2111, 2591} // Each has shown a bug.
 	for seed := range uint64(*faultSeedCount) {
 		seeds = append(seeds, seed)
@@ -250,35 +248,43 @@ func TestFaultsChangeNoNotification(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 1))
-			isLongOutage := seed%3 == 0
-			hostStarts, ignoredNames := make([]int64, 6), regexp.MustCompile("Events|NoEvent")
-			if isLongOutage {
-				hostStarts[4], hostStarts[5], ignoredNames = firstFault+15_000, firstFault+faultPeriod+15_000, regexp.MustCompile("None")
+			hostStarts := []int64{0, 0, 0, 0, firstFault + 15_000, firstFault + faultPeriod + 15_000}
+			if seed%3 == 0 {
+				compareFaultHistory(t, seed, hostStarts, true, "None")
 			}
-			expected, actual := newFaultSimulation(t, seed, hostStarts), newFaultSimulation(t, seed, hostStarts)
-			expected.runUntil(end)
-			for index := range int64(faultCount) {
-				kind := (faultKind(seed) + faultKind(index)) % faultKindCount
-				maxSeconds := map[faultKind]int64{faultOutage: 120, faultPausedNode: 120, faultOverload: 40, faultLeaderless: 120}[kind]
-				actual.runUntil(firstFault + index*faultPeriod + 1000*random.Int64N(15))
-				if isLongOutage {
-					actual.runFault([]faultKind{faultOutage, faultLeaderless}[index], 1000*(35+random.Int64N(85)), random)
-				} else {
-					actual.runFault(kind, 1000*(3+random.Int64N(maxSeconds-3)), random)
-				}
-			}
-			actual.runUntil(end)
-			require.Greater(t, len(expected.sent), 30)
-			listCompared := func(s *faultSimulation) []string {
-				return slices.DeleteFunc(slices.Sorted(maps.Keys(s.sent)), ignoredNames.MatchString)
-			}
-			require.Equal(t, listCompared(expected), listCompared(actual))
-			selector := map[bool]string{true: "ALERTS", false: `ALERTS{alertname!~".*Event.*"}`}[isLongOutage]
-			require.Equal(t, expected.node.QueryRange(selector), actual.node.QueryRange(selector))
-			require.Zero(t, expected.maxDelay, "no step waits without a fault")
+			compareFaultHistory(t, seed, hostStarts, false, "Events|NoEvent|Traffic|ManyHigh")
+			compareFaultHistory(t, seed, make([]int64, len(hostStarts)), false, "Events|NoEvent")
 		})
 	}
+}
+
+const faultCount, faultPeriod, firstFault = 2, 240_000, startTime + 60_000
+
+// compareFaultHistory compares a history with and without faults, except for the alerts whose names match ignoredNames.
+func compareFaultHistory(t *testing.T, seed uint64, hostStarts []int64, isLongOutage bool, ignoredNames string) {
+	const end = firstFault + faultCount*faultPeriod + 120_000
+	random := rand.New(rand.NewPCG(seed, 1))
+	expected, actual := newFaultSimulation(t, seed, hostStarts), newFaultSimulation(t, seed, hostStarts)
+	expected.runUntil(end)
+	for index := range int64(faultCount) {
+		kind := (faultKind(seed) + faultKind(index)) % faultKindCount
+		maxSeconds := map[faultKind]int64{faultOutage: 120, faultPausedNode: 120, faultOverload: 40, faultLeaderless: 120}[kind]
+		actual.runUntil(firstFault + index*faultPeriod + 1000*random.Int64N(15))
+		if isLongOutage {
+			actual.runFault([]faultKind{faultOutage, faultLeaderless}[index], 1000*(35+random.Int64N(85)), random)
+		} else {
+			actual.runFault(kind, 1000*(3+random.Int64N(maxSeconds-3)), random)
+		}
+	}
+	actual.runUntil(end)
+	require.Greater(t, len(expected.sent), 30)
+	listCompared := func(s *faultSimulation) []string {
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(s.sent)), regexp.MustCompile(ignoredNames).MatchString)
+	}
+	require.Equal(t, listCompared(expected), listCompared(actual))
+	selector := fmt.Sprintf("ALERTS{alertname!~%q}", ignoredNames)
+	require.Equal(t, expected.node.QueryRange(selector), actual.node.QueryRange(selector))
+	require.Zero(t, expected.maxDelay, "no step waits without a fault")
 }
 
 func TestRepeatedFaultsKeepWaitsBounded(t *testing.T) {
