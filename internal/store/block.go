@@ -71,6 +71,7 @@ type lateSample struct {
 
 // block is an immutable set of compressed samples in a mapped file. Its methods panic as
 // mapped.Array does. A search of a sorted section verifies only the neighbors of its result.
+// overlaps, filterSeries, visitRuns and blockCursor.reset map the file; other methods need that done.
 type block struct {
 	storedFile
 	blockHeader
@@ -96,7 +97,7 @@ type block struct {
 	spanHighWords, groupHighWords mapped.HighWords
 }
 
-func loadBlock(file *mapped.File) *block {
+func (s *Store) loadBlock(file *mapped.File) *block {
 	summary := mapped.GetSection[blockHeader](file, blockSummary)
 	b := &block{
 		blockHeader:  summary.Get(0),
@@ -121,6 +122,7 @@ func loadBlock(file *mapped.File) *block {
 	b.rowCount = b.getFirstRow(int(b.metrics.Get(b.metrics.Len() - 1).start))
 	b.endID = b.getSpan(b.seekSpan(b.spans.Len(), NoSeries) - 1).End
 	b.setFile(file)
+	file.MakeEvictable(&s.evictableFiles)
 	return b
 }
 
@@ -181,6 +183,7 @@ func locateFilterBit(timestamp int64, wordCount int) (word int, mask uint64) {
 }
 
 func (b *block) mayContainTimestamp(timestamp int64) bool {
+	b.file.Map()
 	word, mask := locateFilterBit(timestamp, b.filter.Len())
 	return b.filter.Get(word)&mask != 0
 }

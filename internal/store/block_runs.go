@@ -236,6 +236,7 @@ func (b *block) getFirstRow(start int) int {
 
 // visitRuns calls visit for each run that starts in the rows [start, end).
 func (b *block) visitRuns(start, end int, visit func(rowRun)) {
+	b.file.Map()
 	if b.legacy != nil {
 		for row := start; row < end; row++ {
 			visit(b.legacy.readRun(row))

@@ -70,6 +70,10 @@ const (
 // filterSeries returns the candidates that may have a sample at or after minTime, or the
 // others. For minTimestamp it is exact.
 func (b *block) filterSeries(candidates runs.List, minTime int64, kept presence) (result runs.List) {
+	if len(candidates) == 0 {
+		return nil
+	}
+	b.file.Map()
 	maxEndAge := uint64(b.maxTime-min(minTime, b.maxTime)) / 1000
 	var span seriesSpan
 	position := -1

@@ -149,7 +149,7 @@ func (s *Store) writeBlock(output *newFiles, inputs sources, bounds timeRange, m
 	builder.writeSections(runs.Subtract(ids, runs.Normalize(builder.emptyRows)))
 	file, err := output.finishFile(writer)
 	if err == nil {
-		written := loadBlock(file)
+		written := s.loadBlock(file)
 		written.deletionCount, output.blocks = deletionCount, append(output.blocks, written)
 	}
 	return err

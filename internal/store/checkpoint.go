@@ -275,9 +275,7 @@ func (s *Store) sealHeads(state checkpointState, limit horizon) error {
 			return err
 		}
 	}
-	s.updateView(func(next *view) {
-		next.blocks = slices.DeleteFunc(next.blocks, func(b *block) bool { return b.maxTime < limit.cutoff })
-	})
+	s.dropExpiredBlocks(limit.cutoff)
 	return nil
 }
 

@@ -16,7 +16,7 @@ const (
 	// smallBlockBytes. Retention deletes whole blocks.
 	maxBlockSpan    = int64(36 * time.Hour / time.Millisecond)
 	smallBlockBytes = 256 << 10
-	// Each block is a memory mapping, of which Linux allows 65,530 by default. While a store has more than
+	// A long read searches, and may have to map, each block. While a store has more than
 	// targetBlockCount blocks, as after a year, its oldest merge up to maxArchivedBlockSpan.
 	targetBlockCount     = 256
 	maxArchivedBlockSpan = 64 * maxBlockSpan
@@ -160,6 +160,9 @@ func (s *Store) mergeBlocks(source *view, inputs []*block, limit horizon) error 
 	err := s.writeBlock(&output, sources{source, inputs, nil, limit.deletions}, timeRange{limit.cutoff, math.MaxInt64},
 		limit.minTag, max(inputs[0].deletionCount, limit.deletionCount))
 	if err == nil {
+		for _, input := range inputs {
+			input.file.Pin()
+		}
 		s.updateView(func(next *view) {
 			next.blocks = slices.DeleteFunc(next.blocks, func(b *block) bool { return slices.Contains(inputs, b) })
 			output.moveTo(next)

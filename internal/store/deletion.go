@@ -112,8 +112,7 @@ func (s *Store) freezeHeadIfDeleted(timestamps []int64, stride int, ids []Series
 	}
 }
 
-// maxDeletionBlocks bounds the blocks that recent deletions keep apart. Each is a memory mapping,
-// of which a process has 65,530 by default.
+// maxDeletionBlocks bounds the blocks that recent deletions keep apart. A read searches each of them.
 const maxDeletionBlocks = 128
 
 // HasTooManyDeletions reports that the caller should refuse deletions before they enter the log,

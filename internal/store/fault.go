@@ -12,7 +12,7 @@ import (
 //
 //	defer s.guardFaults(v).finish(&err)
 //
-// and no mapped memory leaves the package.
+// and no mapped memory leaves the package. Until finish, no file of the Store is evicted.
 type faultGuard struct {
 	store *Store
 	// view is nil for the current view.
@@ -23,6 +23,7 @@ type faultGuard struct {
 }
 
 func (s *Store) guardFaults(v *view) faultGuard {
+	s.evictableFiles.Acquire()
 	return faultGuard{s, v, debug.SetPanicOnFault(true), nil}
 }
 
@@ -36,6 +37,7 @@ func (r *Reader) guardFaults() faultGuard {
 // finish recovers from a panic that a damaged file caused, and sets *result, unless
 // result is nil. Any other panic continues.
 func (g faultGuard) finish(result *error) {
+	g.store.evictableFiles.Release()
 	debug.SetPanicOnFault(g.wasPanicOnFault)
 	if g.reader != nil {
 		defer g.reader.mutex.RUnlock()

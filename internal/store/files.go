@@ -79,6 +79,8 @@ const eagerVerificationBytes = 4 << 20
 // openFiles adds the files of a checkpoint to v, and fills v.retired.ids. After an
 // error, v holds those that were opened.
 func (s *Store) openFiles(v *view, names fileNames) (err error) {
+	s.evictableFiles.Acquire()
+	defer s.evictableFiles.Release()
 	var converted newFiles
 	defer converted.discard()
 	for _, name := range names.segments {
@@ -86,7 +88,7 @@ func (s *Store) openFiles(v *view, names fileNames) (err error) {
 			if file.Version() == index.FormatV1.Version {
 				return false, s.writeSegment(&converted, []index.Input{index.LoadSegmentV1(file)}, index.Tier{})
 			}
-			loaded := loadSegment(file)
+			loaded := s.loadSegment(file)
 			loaded.listed = true
 			v.addSegment(loaded)
 			return true, nil
@@ -97,7 +99,7 @@ func (s *Store) openFiles(v *view, names fileNames) (err error) {
 	}
 	for position, name := range names.blocks {
 		err := s.useFile(name, blockFormats, func(file *mapped.File) (bool, error) {
-			loaded := loadBlock(file)
+			loaded := s.loadBlock(file)
 			loaded.listed, loaded.deletionCount = true, names.deletionCounts[position]
 			v.blocks = append(v.blocks, loaded)
 			return true, nil

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/store/mapped"
 	"panedb/internal/topology"
 )
 
@@ -151,6 +152,9 @@ func newHistory(t *testing.T, seed uint64) *history {
 	if seed%2 == 1 {
 		h.options.EpochRetention = time.Nanosecond
 	}
+	if seed%3 != 1 {
+		h.options.mappings = mapped.NewCache(0)
+	}
 	for _, matchers := range testSelectors {
 		h.selections = append(h.selections, NewSelection(matchers))
 	}
@@ -161,6 +165,7 @@ func newHistory(t *testing.T, seed uint64) *history {
 
 func (h *history) run(operationCount int) {
 	for range operationCount {
+		h.evictFiles()
 		switch choice := h.random.IntN(100); {
 		case choice < 2 && h.hasDeletions:
 			h.deleteSeries()
@@ -193,6 +198,7 @@ func (h *history) run(operationCount int) {
 }
 
 func (h *history) applyAndLog(call func()) {
+	h.evictFiles()
 	call()
 	h.log = append(h.log, call)
 }
@@ -473,6 +479,7 @@ func (h *history) checkRead() {
 	generation := h.model.getHistoryGeneration(epoch.Number)
 	require.Equal(h.t, generation, reader.HistoryGeneration())
 	hasChanged := generation > from.Number
+	h.evictFiles()
 	changes, err := reader.ListLateChanges("", from, epoch)
 	if !hasChanged && (h.options.EpochRetention == 0 || !errors.Is(err, ErrEpochUnavailable)) {
 		require.NoError(h.t, err)
@@ -490,6 +497,7 @@ func (h *history) checkMetricChanges(reader *Reader, from topology.Epoch, allCha
 	}
 	delete(expectedByName, "")
 	for name, expected := range expectedByName {
+		h.evictFiles()
 		changes, err := reader.ListLateChanges(name, from, reader.Epoch())
 		require.NoError(h.t, err)
 		require.Equal(h.t, expected, changes)
@@ -499,8 +507,11 @@ func (h *history) checkMetricChanges(reader *Reader, from topology.Epoch, allCha
 func (h *history) checkSelector(reader *Reader, selector int, minTime, maxTime int64) {
 	matchers := testSelectors[selector]
 	expected := h.model.readSamples(reader.Epoch(), matchers, minTime, maxTime)
+	h.evictFiles()
 	ids := reader.Select(matchers, minTime, maxTime)
+	h.evictFiles()
 	reader.UpdateSelection(h.selections[selector], minTime, maxTime)
+	h.evictFiles()
 	h.checkMatchSeries(reader, matchers)
 	_, _, maxCutoff := h.model.findBarrier(reader.Epoch())
 	if slices.ContainsFunc(slices.Collect(maps.Values(expected)), func(samples []testSample) bool { return samples[0].timestamp < maxCutoff }) {
@@ -514,6 +525,7 @@ func (h *history) checkSelector(reader *Reader, selector int, minTime, maxTime i
 			scanned = append(scanned, NoSeries, h.model.nextID)
 			h.random.Shuffle(len(scanned), reflect.Swapper(scanned))
 		}
+		h.evictFiles()
 		actual, err := scanSamples(reader, scanned, minTime, maxTime)
 		require.NoError(h.t, err)
 		if !maps.EqualFunc(expected, actual, slices.Equal) {
@@ -521,16 +533,21 @@ func (h *history) checkSelector(reader *Reader, selector int, minTime, maxTime i
 		}
 	}
 
+	h.evictFiles()
 	exact, err := reader.SelectExact(matchers, minTime, maxTime)
 	require.NoError(h.t, err)
 	require.Equal(h.t, slices.AppendSeq([]SeriesID{}, slices.Values(slices.Sorted(maps.Keys(expected)))), exact)
 	names, pods := map[string]bool{}, map[string]bool{}
 	var table LabelTable
 	var column LabelColumn
+	h.evictFiles()
 	table.Load(reader, exact)
+	h.evictFiles()
 	table.ReadColumn(&column, "pod")
+	h.evictFiles()
 	rows, ends := table.ReadRows(nil, []int32{0})
 	for position, id := range exact {
+		h.evictFiles()
 		set := h.model.findSeries(id).labels
 		require.Equal(h.t, set, reader.Labels(id))
 		require.Equal(h.t, set.Get("pod"), reader.LabelValue(id, "pod"))
@@ -540,9 +557,11 @@ func (h *history) checkSelector(reader *Reader, selector int, minTime, maxTime i
 		pods[set.Get("pod")] = true
 	}
 	delete(pods, "")
+	h.evictFiles()
 	actualNames, err := reader.LabelNames(matchers, minTime, maxTime, map[string]bool{})
 	require.NoError(h.t, err)
 	require.Equal(h.t, slices.Sorted(maps.Keys(names)), actualNames)
+	h.evictFiles()
 	actualPods, err := reader.LabelValues("pod", matchers, minTime, maxTime, map[string]bool{})
 	require.NoError(h.t, err)
 	require.Equal(h.t, slices.Sorted(maps.Keys(pods)), actualPods)

@@ -142,6 +142,7 @@ func (t *LabelTable) readSpans(column *LabelColumn, name string) {
 		if span.part == nil {
 			fill(t.pairs, index.NoPair)
 		} else {
+			span.part.Map()
 			span.part.ReadPairs(name, t.locations[span.from:span.to], t.pairs)
 		}
 		t.newPairs, t.newIndexes = t.newPairs[:0], t.newIndexes[:0]
@@ -224,6 +225,7 @@ func (t *LabelTable) appendRows(outputRows *[]labels.Label, outputEnds *[]int32)
 		// The buffers of one batch fit the L1 cache.
 		const batchLength = 64
 		for locations := range slices.Chunk(t.locations[span.from:span.to], batchLength) {
+			span.part.Map()
 			span.part.ReadRows(&t.rows, locations)
 			t.findLabels(span.part, firstNumber+span.partIndex)
 			for _, end := range t.rows.Ends {

@@ -188,6 +188,7 @@ func (s *lateSearch) addLinkedEntries(h *head, reference uint32) {
 }
 
 func (s *lateSearch) addBlock(b *block) {
+	b.file.Map()
 	boundsByList := map[uint32]timeRange{}
 	start, end := 0, b.rowCount
 	if s.hasMetric {

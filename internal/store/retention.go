@@ -57,6 +57,17 @@ func (s *Store) LowerRetentionCutoff(cutoff int64) {
 	w.pendingCutoff, w.retirementCutoff = cutoff, cutoff
 }
 
+// dropExpiredBlocks removes the blocks that end before cutoff. Those that cannot be pinned
+// for older views, as when a year expires at once, make the next checkpoint due.
+func (s *Store) dropExpiredBlocks(cutoff int64) {
+	current := s.acquireView()
+	defer current.release()
+	expired := slices.DeleteFunc(slices.Clone(current.blocks), func(b *block) bool { return b.maxTime >= cutoff || !b.file.TryPin() })
+	s.updateView(func(next *view) {
+		next.blocks = slices.DeleteFunc(next.blocks, func(b *block) bool { return slices.Contains(expired, b) })
+	})
+}
+
 // trimDivisor gives the part of a block that must have expired before it is rewritten.
 const trimDivisor = 8
 

@@ -51,6 +51,7 @@ type rowExtent struct {
 const noTimeline = ^uint32(0)
 
 func (c *blockCursor) reset(source *block, keyBase uint64) {
+	source.file.Map()
 	c.block, c.keyBase, c.gap, c.spanIndex = source, keyBase, runs.Run{}, 0
 	c.cache.reset(source.deletionCount)
 }

@@ -71,6 +71,7 @@ func (v *view) listParts(ids runs.Run, minTime int64) []partSeries {
 	parts, list := make([]partSeries, 0, 8), runs.FromRange(ids.Start, ids.End)
 	add := func(part index.Part) {
 		if bounds := part.GetRange(); max(bounds.Start, ids.Start) < min(bounds.End, ids.End) {
+			part.Map()
 			parts = append(parts, partSeries{part, list})
 		}
 	}
@@ -89,6 +90,7 @@ func (v *view) listParts(ids runs.Run, minTime int64) []partSeries {
 func (v *view) appendReturnedParts(parts []partSeries, ids runs.Run) []partSeries {
 	for _, h := range v.heads {
 		for _, returned := range v.listReturnedSeries(h) {
+			returned.part.Map()
 			parts = append(parts, partSeries{returned.part, runs.Intersect(returned.ids, runs.FromRange(ids.Start, ids.End))})
 		}
 	}

@@ -158,6 +158,7 @@ func (v *view) resolve(lookup *index.Lookup) {
 	}
 	lookup.Retired = v.retired.ids
 	for position := len(v.archives) - 1; position >= 0 && len(lookup.Pending) > 0; position-- {
+		v.archives[position].Map()
 		v.archives[position].Resolve(lookup)
 	}
 }

@@ -70,6 +70,9 @@ type Store struct {
 	cancel     context.CancelFunc
 	background sync.WaitGroup
 
+	// evictableFiles holds the blocks and the archives.
+	evictableFiles mapped.Group
+
 	// verified is reset at the start of each read, merge and search by the writer. It is
 	// last because it is large.
 	verified mapped.VerifiedPages
@@ -151,6 +154,7 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 		savedRetired: state.retired, retiredFileName: names.retired, readers: map[*Reader]struct{}{},
 	}
 	s.hasLegacyIDs.Store(options.HasLegacyIDs && state.nextID <= LegacyEndID)
+	s.evictableFiles.Cache = cmp.Or(options.mappings, mapped.GetProcessCache())
 	initial := new(view)
 	s.resetView(initial, state)
 	err = s.openFiles(initial, names)
@@ -191,11 +195,18 @@ func (s *Store) Close() error {
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
 	s.background.Wait()
+	last := s.acquireView()
+	defer last.release()
 	s.updateView(func(next *view) {
 		s.resetView(next, checkpointState{retired: &retiredSet{}})
 	})
 	s.writer.nextID = 0
 	s.refreshWriterView()
+	for _, stored := range last.listFiles() {
+		if last.references.Load() > 1 || stored.references.Load() > 1 { // A reader may outlive the directory.
+			stored.file.Pin()
+		}
+	}
 	return nil
 }
 
@@ -242,7 +253,7 @@ func (s *Store) acquireView() *view {
 }
 
 // updateView replaces the current view by a copy that change has modified, and
-// deletes the unlisted files that change has removed.
+// deletes the unlisted files that change has removed. The caller must pin the listed ones, as older views may still read them.
 func (s *Store) updateView(change func(next *view)) {
 	s.mutex.Lock()
 	previous := s.current.Load()
@@ -262,6 +273,7 @@ func (s *Store) updateView(change func(next *view)) {
 		delete(obsolete, file)
 	}
 	for file := range obsolete {
+		file.file.Pin()
 		if err := os.Remove(file.file.Path()); err != nil && !errors.Is(err, os.ErrNotExist) {
 			s.options.Logger.Warn("cannot delete an obsolete file", "error", err)
 		}

@@ -40,9 +40,13 @@ type segment struct {
 	*index.Segment
 }
 
-func loadSegment(file *mapped.File) *segment {
+// loadSegment leaves an active segment mapped, because every write reads it.
+func (s *Store) loadSegment(file *mapped.File) *segment {
 	loaded := &segment{Segment: index.LoadSegment(file)}
 	loaded.setFile(file)
+	if loaded.IsArchive {
+		file.MakeEvictable(&s.evictableFiles)
+	}
 	return loaded
 }
 
@@ -79,7 +83,7 @@ func (s *Store) writeSegment(output *newFiles, inputs []index.Input, tier index.
 	}
 	file, err := output.finishFile(writer)
 	if err == nil {
-		output.segments = append(output.segments, loadSegment(file))
+		output.segments = append(output.segments, s.loadSegment(file))
 	}
 	return err
 }
@@ -98,6 +102,7 @@ func (v *view) findArchivedSeries(ids runs.List) (found []partSeries) {
 	for position := len(v.archives) - 1; position >= 0 && len(ids) > 0; position-- {
 		archive := v.archives[position].Segment
 		if held := archive.FilterSeries(ids); len(held) > 0 {
+			archive.Map()
 			found, ids = append(found, partSeries{archive, held}), runs.Subtract(ids, held)
 		}
 	}
@@ -228,6 +233,7 @@ func (s *Store) mergeSegments(plan segmentMerge, retiredIDs runs.List) error {
 	}
 	tier := plan.inputs[0].Tier
 	for _, input := range plan.inputs {
+		input.Map()
 		tier.MinEndTime, tier.MaxEndTime = min(tier.MinEndTime, input.MinEndTime), max(tier.MaxEndTime, input.MaxEndTime)
 	}
 	var output newFiles
@@ -247,6 +253,9 @@ func (s *Store) mergeSegments(plan segmentMerge, retiredIDs runs.List) error {
 	// A series that was sealed again since the plan must stay active.
 	if err := s.writeSegment(&output, selectInputs(returned), index.Tier{}); err != nil {
 		return err
+	}
+	for _, input := range plan.inputs {
+		input.file.Pin()
 	}
 	s.updateView(func(next *view) {
 		isInput := func(g *segment) bool { return slices.Contains(plan.inputs, g) }

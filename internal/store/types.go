@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"panedb/internal/errid"
+	"panedb/internal/store/mapped"
 )
 
 // SeriesID identifies a series in one partition. IDs are assigned sequentially
@@ -88,6 +89,9 @@ type Options struct {
 	OnCorruption func(error)
 	// Logger receives compaction failures. The default discards them.
 	Logger *slog.Logger
+
+	// mappings is mapped.GetProcessCache by default.
+	mappings *mapped.Cache
 }
 
 // Samples are the samples of one series in a scan, or of a batch of series with the

@@ -25,7 +25,7 @@ func (r *resource) release() {
 }
 
 // view is an immutable list of the parts of a Store. Only the last head and the
-// last memtable grow. A view keeps its parts mapped until it is released.
+// last memtable grow. A view keeps its parts open until it is released.
 type view struct {
 	resource
 
@@ -146,6 +146,7 @@ func (v *view) findIndexPart(id SeriesID) index.Part {
 	}
 	for _, archive := range slices.Backward(v.archives) {
 		if archive.Contains(id) {
+			archive.Map()
 			return archive.Segment
 		}
 	}

@@ -19,8 +19,8 @@ type idSet struct {
 	groupNumbers mapped.Array[uint64]
 	// groupTable, if not nil, spares a sparse set on the heap the search of groupNumbers.
 	groupTable *sparse.Table[rankEntry]
-	// isMapped is false if the arrays are on the heap.
-	isMapped bool
+	// file is nil if the arrays are on the heap.
+	file *mapped.File
 }
 
 // rankEntry is 64 bits of a bitmap, and the number of set bits before them.
@@ -108,7 +108,7 @@ func (s *idSet) seekGroup(minNumber uint64, minIndex int) (index int, number uin
 func (s *idSet) findWord(offset uint64) rankEntry {
 	var group *rankEntry
 	switch {
-	case s.isMapped:
+	case s.file != nil:
 		return s.findMappedWord(offset)
 	case s.groupTable == nil:
 		group = &s.groups.Unverified[offset/groupSpan]
@@ -124,6 +124,7 @@ func (s *idSet) findWord(offset uint64) rankEntry {
 }
 
 func (s *idSet) findMappedWord(offset uint64) rankEntry {
+	s.Map()
 	groupIndex, number := s.seekGroup(offset/groupSpan, 0)
 	if index, found := s.groups.Get(groupIndex).findRank(offset / 64); found && number == offset/groupSpan {
 		return s.words.Get(index)
@@ -179,6 +180,13 @@ func findRows[Row ~uint32 | ~uint64](s *idSet, ids []uint64, buffer []Row) []Row
 	return buffer[:len(ids)]
 }
 
+// Map implements Part.
+func (s *idSet) Map() {
+	if s.file != nil {
+		s.file.Map()
+	}
+}
+
 // GetRange implements Part.
 func (s *idSet) GetRange() runs.Run { return s.bounds }
 
@@ -191,9 +199,10 @@ func (s *idSet) Contains(id uint64) bool {
 // FilterSeries implements Part.
 func (s *idSet) FilterSeries(candidates runs.List) (result runs.List) {
 	candidates = runs.Intersect(candidates, runs.List{s.bounds})
-	if s.groups.Len() == 0 {
+	if s.groups.Len() == 0 || len(candidates) == 0 {
 		return candidates
 	}
+	s.Map()
 	groupIndex := 0
 	for len(candidates) > 0 {
 		var number uint64

@@ -415,6 +415,9 @@ func (m *Memtable) GetPairName(pair uint32) string {
 	return m.names[m.pairs[pair].name]
 }
 
+// Map implements Part.
+func (m *Memtable) Map() {}
+
 // PrefetchValues implements Part.
 func (m *Memtable) PrefetchValues([]uint32) {}
 

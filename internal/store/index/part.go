@@ -40,6 +40,8 @@ type Source interface {
 // Part is a Memtable or a Segment. Methods return the zero value for an ID that it lacks.
 type Part interface {
 	Source
+	// Map is mapped.File.Map for an archive. It must precede every method but GetRange, Contains and FilterSeries.
+	Map()
 	// GetRange returns bounds of the IDs.
 	GetRange() runs.Run
 	Contains(id uint64) bool

@@ -130,7 +130,7 @@ func LoadSegment(file *mapped.File) *Segment {
 		nameStarts: mapped.GetSection[uint32](file, sectionNameStarts),
 	}
 	g.idSet = idSet{
-		bounds: g.legacyIDBounds.ToWide(), isMapped: g.IsArchive,
+		bounds: g.legacyIDBounds.ToWide(),
 		groups: mapped.GetSection[rankEntry](file, sectionIDGroups), words: mapped.GetSection[rankEntry](file, sectionIDWords),
 	}
 	if file.Version() == Format.Version {
@@ -140,6 +140,7 @@ func LoadSegment(file *mapped.File) *Segment {
 	g.table = hashTable{mapped.GetSection[uint32](file, sectionHashSlots), getRowMask(g.CountSeries()), g.rowCount}
 	g.hashes = mapped.GetSection[taggedHash](file, sectionHashes)
 	if g.IsArchive {
+		g.file = file
 		g.loadArchivedHash = func(row int) taggedHash {
 			id := g.findID(row)
 			return tagHash(g.computeHash(id), id)

@@ -1,5 +1,5 @@
 // Package mapped writes immutable, checksummed files of sections, and reads them
-// through a memory mapping that holds no file descriptor.
+// through a memory mapping that holds no file descriptor. A Cache bounds the number of mappings.
 //
 //	| header | section | ... | page checksums | section table | trailer |
 //
@@ -18,6 +18,7 @@
 package mapped
 
 import (
+	"container/list"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -66,6 +68,12 @@ type File struct {
 	// key is random. It identifies the file in verified.
 	key      uint64
 	verified *VerifiedPages
+
+	// group is nil unless the file is evictable. element is not nil while Cache.files holds it.
+	group     *Group
+	element   *list.Element
+	isEvicted atomic.Bool
+	isPinned  bool
 }
 
 type extent struct{ offset, size uint64 }
@@ -180,6 +188,9 @@ func (f *File) CatchDamage(read func() error) (err error) {
 
 // Close unmaps the file and invalidates its sections.
 func (f *File) Close() {
+	if f.group != nil {
+		f.leaveCache()
+	}
 	_ = unix.Munmap(f.data) // It fails only for a slice that Mmap did not return.
 }
 

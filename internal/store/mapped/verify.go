@@ -69,6 +69,7 @@ func (f *File) ReleasePages() {
 func (f *File) VerifyAll() error {
 	defer f.ReleasePages()
 	return f.CatchDamage(func() error {
+		f.Map()
 		f.verifyPages(0, uintptr(len(f.checksums)-1))
 		return nil
 	})

@@ -1,0 +1,134 @@
+package store
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/store/mapped"
+)
+
+// evictFiles makes the next call map every file that it reads, if the history has a cache without room.
+func (h *history) evictFiles() { h.store.evictableFiles.Cache.EvictExcessFiles() }
+
+const scrapesPerBlock = 100
+
+// loadLongBlocks writes blocks that are too large and too long to merge.
+func (s *testStore) loadLongBlocks(blockCount int) {
+	const seriesCount = 200
+	random, timestamp := rand.New(rand.NewPCG(1, 2)), testStartTime
+	ids, values, outcomes := make([]SeriesID, seriesCount), make([]float64, seriesCount), make([]Outcome, seriesCount)
+	for number := range ids {
+		ids[number] = s.CreateSeries(getNumberedKey(number))
+	}
+	for range blockCount {
+		for range scrapesPerBlock {
+			for index := range values {
+				values[index] = random.NormFloat64()
+			}
+			timestamp += maxBlockSpan / scrapesPerBlock
+			s.Append(timestamp, ids, values, outcomes, 0)
+		}
+		s.advance(timestamp)
+		s.checkpoint()
+	}
+}
+
+func countSeriesSamples(t testing.TB, reader *Reader) int {
+	samples, err := scanSamples(reader, []SeriesID{7}, 0, math.MaxInt64)
+	require.NoError(t, err)
+	return len(samples[7])
+}
+
+// The replicas share their files, which saves disk and no mappings.
+func TestManyReplicasWithAYearOfHistoryStayWithinTheMappingLimit(t *testing.T) {
+	if runtime.GOOS != "linux" || testing.Short() {
+		t.Skip("needs /proc/self/maps, and opens 76,800 files")
+	}
+	const replicaCount, blockCount, defaultMaxMapCount = 300, 256, 65_530
+	source, options := openTestStore(t, Options{}), Options{mappings: mapped.NewCache(defaultMaxMapCount / 4)}
+	source.loadLongBlocks(blockCount)
+	var readers []*Reader
+	for range replicaCount {
+		replica, err := Open(source.directory, source.manifest, options)
+		require.NoError(t, err)
+		defer replica.Close()
+		reader, err := replica.OpenReader(source.epoch)
+		require.NoError(t, err)
+		defer reader.Close()
+		readers = append(readers, reader)
+	}
+	for _, reader := range readers {
+		require.Equal(t, blockCount*scrapesPerBlock, countSeriesSamples(t, reader))
+	}
+	mappings, err := os.ReadFile("/proc/self/maps")
+	require.NoError(t, err)
+	mappingCount := strings.Count(string(mappings), "\n")
+	t.Logf("the process has %d mappings", mappingCount)
+	require.Less(t, mappingCount, defaultMaxMapCount/2)
+}
+
+func TestReaderOutlivesTheDeletionOfEvictedFiles(t *testing.T) {
+	const blockCount = 6
+	for name, removeFiles := range map[string]func(s *testStore){
+		"expiry": func(s *testStore) {
+			s.SetRetentionCutoff(s.epoch.Watermark + 1)
+			for range 3 {
+				s.advance(s.epoch.Watermark)
+			}
+			s.checkpoint()
+			require.Equal(t, blockCount-3, s.Stats().BlockCount, "the pins of expired blocks are bounded")
+			require.True(t, s.NeedsCheckpoint())
+		},
+		"close": func(s *testStore) {
+			require.NoError(t, s.Close())
+			require.NoError(t, os.RemoveAll(s.directory))
+		},
+	} {
+		s := openTestStore(t, Options{EpochRetention: time.Nanosecond, mappings: mapped.NewCache(2)})
+		s.loadLongBlocks(blockCount)
+		s.background.Wait()
+		s.evictableFiles.Cache.EvictExcessFiles()
+		reader, err := s.OpenReader(s.epoch)
+		require.NoError(t, err)
+		removeFiles(s)
+		s.evictableFiles.Cache.EvictExcessFiles()
+		require.Equal(t, blockCount*scrapesPerBlock, countSeriesSamples(t, reader), name)
+		reader.Close()
+	}
+}
+
+func TestMissingEvictedFileIsCorruption(t *testing.T) {
+	s := openTestStore(t, Options{mappings: mapped.NewCache(0)})
+	s.loadLongBlocks(1)
+	s.background.Wait()
+	s.evictableFiles.Cache.EvictExcessFiles()
+	require.NoError(t, os.Remove(filepath.Join(s.directory, s.current.Load().blocks[0].getName())))
+	require.False(t, s.HasSample(7, 0, math.MaxInt64))
+	require.ErrorIs(t, s.Err(), ErrCorrupt)
+}
+
+// BenchmarkYearOfBlocks reads one series from 256 blocks that are mapped, or evicted.
+func BenchmarkYearOfBlocks(b *testing.B) {
+	for _, maxCount := range []int{targetBlockCount, 0} {
+		b.Run(fmt.Sprint("mappings=", maxCount), func(b *testing.B) {
+			s := openTestStore(b, Options{mappings: mapped.NewCache(maxCount)})
+			s.loadLongBlocks(targetBlockCount)
+			reader, err := s.OpenReader(s.epoch)
+			require.NoError(b, err)
+			defer reader.Close()
+			for b.Loop() {
+				s.evictableFiles.Cache.EvictExcessFiles()
+				require.NoError(b, reader.Scan([]SeriesID{7}, 0, math.MaxInt64, func(int, *Samples) {}))
+			}
+		})
+	}
+}
