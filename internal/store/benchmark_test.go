@@ -173,7 +173,7 @@ func (f *benchmarkFleet) applyBatches(batches []*benchmarkBatch, watermark int64
 	for _, store := range f.stores {
 		store.ApplyBarrier(f.epoch)
 		store.writer.staggerSamples = 0
-		if store.NeedsCheckpoint() {
+		if store.NeedsCheckpoint() || len(store.writer.view.memtables) > maxUnsealedParts {
 			// Compaction is held back until the seal has been measured.
 			store.background.Wait()
 			store.isCompacting = true

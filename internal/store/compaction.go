@@ -77,7 +77,9 @@ func (s *Store) mergeNext(current *view, limit horizon, watermark int64) (hasMer
 	if plan := planSegmentMerge(current, limit.retiredIDs, watermark); len(plan.inputs) > 0 {
 		return true, s.mergeSegments(plan, limit.retiredIDs)
 	}
-	if blocks := planBlockMerge(current.blocks, limit, s.compactionPhase, watermark); len(blocks) > 0 {
+	// A merge of the blocks that dropExpiredBlocks has left would pin them without a bound.
+	retained := slices.DeleteFunc(slices.Clone(current.blocks), func(b *block) bool { return b.maxTime < limit.cutoff })
+	if blocks := planBlockMerge(retained, limit, s.compactionPhase, watermark); len(blocks) > 0 {
 		return true, s.mergeBlocks(current, blocks, limit)
 	}
 	return false, nil

@@ -85,6 +85,7 @@ func TestReaderOutlivesTheDeletionOfEvictedFiles(t *testing.T) {
 				s.advance(s.epoch.Watermark)
 			}
 			s.checkpoint()
+			s.background.Wait()
 			require.Equal(t, blockCount-3, s.Stats().BlockCount, "the pins of expired blocks are bounded")
 			require.True(t, s.NeedsCheckpoint())
 		},
