@@ -39,7 +39,7 @@ func (s *lateSearch) addRetractions(v *view) {
 		bounds := emptyTimeRange
 		s.extendIfMatching(&bounds, lateSample{min(max(d.minTime, s.minTime), d.maxTime), d.tag})
 		s.extendIfMatching(&bounds, lateSample{max(min(d.maxTime, s.maxTime), d.minTime), d.tag})
-		if bounds == emptyTimeRange || d.maxTime-d.minTime > MaxRetractionSpan {
+		if d.isPending || bounds == emptyTimeRange || d.maxTime-d.minTime > MaxRetractionSpan {
 			continue
 		}
 		for id := range d.ids.All {
