@@ -5,4 +5,4 @@
 - **Cause:** blocks merged only up to 36 hours.
 - **Fix:** while a partition has over 256 blocks, its oldest merge up to a sixteenth of its history, 96 days or 1 GiB. They expire in eighths, as imported blocks do.
 - **Test:** `TestBlockCountIsBoundedOverYears`.
-- **Cost:** such blocks are rewritten as they merge and expire. A partition that already has more blocks merges them after the upgrade, and keeps the inputs until its next checkpoint. Not measured. A node with over 200 replicas and a year of history can still reach the limit.
+- **Cost:** such blocks are rewritten as they merge and expire. A partition that already has more blocks merges them after the upgrade, and keeps the inputs until its next checkpoint. Not measured. The mappings of a process got [their own bound](many-replicas-exhaust-mappings.md) later.
