@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -37,16 +38,16 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func (o clientOptions) getStatus(ctx context.Context) (status coordinator.Status, err error) {
+func (o clientOptions) getStatus(ctx context.Context) (status node.Status, err error) {
 	err = o.call(ctx, http.MethodGet, node.StatusPath, nil, &status)
 	return status, err
 }
 
-func printStatus(status coordinator.Status) {
+func printStatus(status node.Status) {
 	watermark := "none, no sample has arrived"
 	if status.Watermark != 0 {
 		age := time.Duration(status.Clock-status.Watermark) * time.Millisecond
-		watermark = fmt.Sprintf("%s (%s behind the clock)", time.UnixMilli(status.Watermark).UTC().Format(time.RFC3339), age.Round(time.Second))
+		watermark = fmt.Sprintf("%s (%s behind the clock)", formatTimestamp(status.Watermark), age.Round(time.Second))
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Cluster\t%s, %d partitions, replica count %d, version %d\n", status.ClusterID, len(status.Partitions), status.ReplicaCount, status.ClusterVersion)
@@ -80,6 +81,16 @@ func printStatus(status coordinator.Status) {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\n", zone.Name, zone.Nodes, zone.Replicas, zone.Majorities)
 	}
 	table.Flush()
+	for _, deletion := range status.PendingDeletions {
+		fmt.Printf("\nPending deletion: %.200s waits until the recorded points through %s are stored\n", strings.Join(deletion.Selectors, ", "), formatTimestamp(deletion.Watermark))
+	}
+	for _, restore := range status.Restores {
+		state := "is running"
+		if restore.IsAbandoned {
+			state = "is abandoned, and its samples are incomplete; run it again"
+		}
+		fmt.Printf("\nRestore: that of the backup up to %s, last seen at %s, %s\n", formatTimestamp(restore.NewestTime), formatTimestamp(restore.RenewedAt), state)
+	}
 	for _, problem := range status.Problems {
 		fmt.Println("\nProblem:", problem)
 	}
@@ -90,4 +101,8 @@ func formatKnown(size *int64, format func(int64) string) string {
 		return "unknown"
 	}
 	return format(*size)
+}
+
+func formatTimestamp(milliseconds int64) string {
+	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339)
 }

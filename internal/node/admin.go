@@ -6,6 +6,8 @@ import (
 	"strconv"
 
 	"panedb/internal/api"
+	"panedb/internal/coordinator"
+	"panedb/internal/rules/recording"
 	"panedb/internal/topology"
 )
 
@@ -21,6 +23,12 @@ const (
 
 const maxListedProducers = 500
 
+// Status is the reply of StatusPath.
+type Status struct {
+	coordinator.Status
+	recording.Operations
+}
+
 // handleInit registers the only endpoint that a node serves before it has started.
 func (n *Node) handleInit() {
 	n.server.HandleData(api.Admin, "POST "+InitPath, func(r *http.Request) (any, error) {
@@ -30,7 +38,7 @@ func (n *Node) handleInit() {
 
 func (n *Node) handleClusterEndpoints() {
 	n.server.HandleData(api.Read, "GET "+StatusPath, func(r *http.Request) (any, error) {
-		return n.coordinator.Status(r.Context()), nil
+		return Status{n.coordinator.Status(r.Context()), n.rules.ListOperations()}, nil
 	})
 	n.server.HandleData(api.Read, "GET "+LaggingPath, func(r *http.Request) (any, error) {
 		return n.coordinator.ListLaggingProducers(r.Context(), maxListedProducers)

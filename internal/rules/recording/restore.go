@@ -21,19 +21,22 @@ const (
 	renewalInterval = 60_000
 )
 
-// restoreLeases is the document restoresKey, by Restore.ID. It holds the restores that have inputs of
-// unstored steps. No step is stored while one runs. It needs topology.ClusterVersion3.
+// restoreLeases is the document restoresKey. It holds the unfinished restores, by Restore.ID, and needs topology.ClusterVersion3.
 type restoreLeases map[int64]restoreLease
 
 type restoreLease struct {
 	RenewedAt  int64 `json:"renewedAt"`
 	NewestTime int64 `json:"newestTime"`
+	// IsSettled reports that the restore has no input of an unstored step. No step is stored while any other runs.
+	IsSettled bool `json:"isSettled,omitempty"`
 }
 
-// hasLease reports whether a restore with a sample after minTime is running.
+func (l restoreLease) isRunning(now int64) bool { return now < l.RenewedAt+leaseDuration }
+
+// hasLease reports whether an unsettled restore with a sample after minTime is running.
 func (l restoreLeases) hasLease(now, minTime int64) bool {
 	for _, lease := range l {
-		if now < lease.RenewedAt+leaseDuration && lease.NewestTime > minTime {
+		if lease.isRunning(now) && !lease.IsSettled && lease.NewestTime > minTime {
 			return true
 		}
 	}
@@ -91,11 +94,12 @@ func (s *Service) acquireLease(ctx context.Context, restore Restore) error {
 			oldestUnstored = min(oldestUnstored, boundary)
 		}
 	}
-	if err != nil || restore.NewestTime+topology.LookbackDelta <= oldestUnstored {
+	if err != nil {
 		return err
 	}
+	isSettled := restore.NewestTime+topology.LookbackDelta <= oldestUnstored
 	err = s.restores.updateValue(ctx, func(leases *restoreLeases) error {
-		next := restoreLeases{restore.ID: {s.getNow(), restore.NewestTime}}
+		next := restoreLeases{restore.ID: {s.getNow(), restore.NewestTime, isSettled}}
 		for id, lease := range *leases {
 			if id != restore.ID && s.getNow() < lease.RenewedAt+ruleset.MaxBacklog {
 				next[id] = lease
@@ -104,7 +108,7 @@ func (s *Service) acquireLease(ctx context.Context, restore Restore) error {
 		*leases = next
 		return nil
 	})
-	if err != nil {
+	if err != nil || isSettled {
 		return err
 	}
 	return s.Appender.FenceWrites(ctx)
@@ -117,7 +121,7 @@ func (s *Service) RenewRestore(ctx context.Context, id int64) error {
 	}
 	return s.restores.updateValue(ctx, func(leases *restoreLeases) error {
 		if lease, found := (*leases)[id]; found && s.getNow() >= lease.RenewedAt+renewalInterval {
-			(*leases)[id] = restoreLease{s.getNow(), lease.NewestTime}
+			(*leases)[id] = restoreLease{s.getNow(), lease.NewestTime, lease.IsSettled}
 		}
 		return nil
 	})

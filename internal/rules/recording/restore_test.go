@@ -90,7 +90,7 @@ func TestNoStepIsStoredWhileARestoreRuns(t *testing.T) {
 		node.WriteSteps(0, 8)
 		_, err := node.BeginRestore(t.Context(), Restore{ID: 1, NewestTime: startTime - ruleset.MaxBacklog})
 		require.NoError(t, err)
-		require.Empty(t, *node.restores.getValue(), "no unstored step is in the range of that backup")
+		require.Positive(t, node.getStoreLimit(node.GetPublished()), "no unstored step is in the range of that backup")
 		_, err = node.BeginRestore(t.Context(), Restore{ID: 2, NewestTime: startTime + 8*pane})
 		require.NoError(t, err)
 		for step := int64(9); step < 100; step++ {
@@ -98,10 +98,18 @@ func TestNoStepIsStoredWhileARestoreRuns(t *testing.T) {
 			require.NoError(t, node.RenewRestore(t.Context(), 2))
 		}
 		node.AppendWithFlags(labels.FromStrings("__name__", "load"), startTime, 10, store.BypassLateness|store.Imported)
+		listAbandonedFlags := func() (flags []bool) {
+			for _, restore := range node.ListOperations().Restores {
+				flags = append(flags, restore.IsAbandoned)
+			}
+			return flags
+		}
+		require.Equal(t, []bool{true, false}, listAbandonedFlags())
 		if !isAbandoned {
 			require.NoError(t, node.FinishRestore(t.Context(), 2))
 		}
 		node.WriteSteps(100, 145)
+		require.Equal(t, map[bool][]bool{false: {true}, true: {true, true}}[isAbandoned], listAbandonedFlags())
 		require.Greater(t, node.getStoredTime("r"), startTime+60*pane)
 		require.Equal(t, []float64{11}, node.QueryAt("r", startTime))
 	}
