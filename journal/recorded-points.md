@@ -39,6 +39,12 @@ Details that the choice forced:
   series can race with a search, so one search decides whether any rule reads or records them. It only shortens the
   wait, so it gives up after 5 s. It first evaluated every rule that could have such a point, and timed out beside 200
   heavy ones. It now asks the index whether any input of the rule has the label.
+- **Metrics that no rule reads go at once.** With one start time for a whole deletion, a rule over `load[30d]` kept 30 days
+  of every metric of `{instance="b"}` visible during the wait. The commit now adds a second deletion of the other metrics,
+  which is due at once. An ordinary deletion in its place would remove later writes if another node repeated it.
+- **A watermark that stands still holds the deletion.** Without senders, a current watermark follows the clock, and the
+  call got 204 after 660 s. One that was 2 hours old stopped after 5 minutes, because its senders may continue. Storing
+  those steps early would lose their corrections, so the reply names the call that moves the watermark.
 - **Stale markers.** A step ends the series of the step before it, which is computed again, and after a deletion gives
   other series. The first step after a boundary therefore also ends the stored series. An earlier attempt at that ended
   the live series of other rules and of senders. Now only the last of the possible rules does it, if all have their next

@@ -88,7 +88,7 @@ func (s *Service) serveFinish(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.config.Coordinator.RaiseHistoryEnd(r.Context(), newestTime)
+	return nil, s.raiseHistoryEnd(r.Context(), newestTime)
 }
 
 // fetchPlan fails at once for a wrong address or token.

@@ -125,7 +125,7 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 		err = flush()
 	}
 	if err == nil && options.isProgress {
-		err = s.config.Coordinator.RaiseHistoryEnd(ctx, newestTime)
+		err = s.raiseHistoryEnd(ctx, newestTime)
 	}
 	if err != nil {
 		return err

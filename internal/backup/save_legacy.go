@@ -1,6 +1,17 @@
 package backup
 
-import "net/url"
+import (
+	"context"
+	"net/url"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/ingest"
+	"panedb/internal/matrix"
+	"panedb/internal/rules/recording"
+	"panedb/internal/topology"
+)
 
 // legacyOptions are sent only by the commands of release 7a90b46 and earlier, which call neither beginPath nor finishPath.
 type legacyOptions struct {
@@ -21,4 +32,18 @@ func parseLegacyOptions(form url.Values) (options restoreOptions, err error) {
 	err = parseIntegers(form, targets)
 	options.skipsHistory, options.isProgress, options.isUnstored = true, isProgress != 0, isUnstored != 0
 	return options, err
+}
+
+// raiseHistoryEnd also reaches a coordinator of release 7a90b46, whose watermark follows only the samples of senders.
+// So it writes a stale marker as a sender, of a series that no rule reads and no restore copies.
+func (s *Service) raiseHistoryEnd(ctx context.Context, newestTime int64) error {
+	if s.config.Coordinator.Map().ClusterVersion < topology.ClusterVersion3 && newestTime > s.config.Coordinator.GuessEpoch().Watermark {
+		marker := ingest.Sample{
+			Labels: labels.FromStrings(model.MetricNameLabel, recording.SizeMetric), Timestamp: min(newestTime, s.config.Coordinator.GetClusterTime().UnixMilli()), Value: matrix.Absent,
+		}
+		if err := s.config.Ingest.Append(ctx, []ingest.Sample{marker}, ingest.AppendOptions{BypassSeriesLimits: true}); err != nil && !isRefusal(err) {
+			return err
+		}
+	}
+	return s.config.Coordinator.RaiseHistoryEnd(ctx, newestTime)
 }

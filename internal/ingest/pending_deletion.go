@@ -17,3 +17,8 @@ func (s *Service) BeginDeletion(ctx context.Context, id uint64, pendingFrom int6
 func (s *Service) FinishDeletion(ctx context.Context, id uint64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
 	return s.broadcastCommand(ctx, partition.EncodeDeletionFinish(id, matcherSets, minTime, maxTime))
 }
+
+// SweepDeletions returns once every partition has applied partition.EncodeDeletionSweep. It needs topology.ClusterVersion3.
+func (s *Service) SweepDeletions(ctx context.Context, lastID uint64, keptIDs []uint64) error {
+	return s.broadcastCommand(ctx, partition.EncodeDeletionSweep(lastID, keptIDs))
+}

@@ -118,6 +118,8 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 		r.applyDeletionBegin(decoder)
 	case kindDeletionFinish:
 		r.applyDeletionFinish(decoder)
+	case kindDeletionSweep:
+		r.applyDeletionSweep(decoder)
 	case kindWriteFence:
 		r.applyWriteFence(decoder)
 	case kindBarrier3, kindBarrier2, kindLegacyBarrier, kindLegacyShortBarrier:

@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/replica"
@@ -54,6 +56,8 @@ func (r *Replica) observeDeletion(ids runs.List, maxTime int64) {
 // CheckDeletionCapacity returns an error if command is a deletion that must wait for earlier ones to be compacted.
 func (r *Replica) CheckDeletionCapacity(command []byte) error {
 	if len(command) < commandHeaderLength || command[1] != kindDeletion && command[1] != kindDeletionBegin || !r.store.HasTooManyDeletions() {
+		return nil
+	} else if command[1] == kindDeletionBegin && slices.Contains(r.store.ListPendingDeletions(), wire.NewDecoder(command[commandHeaderLength:]).Uvarint()) {
 		return nil
 	}
 	return replica.ErrOverloaded.Errorf("partition %d has had too many deletions of series that are still written within --epoch-retention; "+

@@ -26,6 +26,7 @@ const (
 	kindMetadata3
 	kindDeletionBegin
 	kindDeletionFinish
+	kindDeletionSweep
 )
 
 const firstVersion3Kind = kindWrite3

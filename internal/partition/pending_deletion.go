@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/wire"
@@ -11,6 +13,7 @@ import (
 //
 //	deletionBegin  = id pendingFrom matcherSets minTime maxTime
 //	deletionFinish = id matcherSets minTime maxTime
+//	deletionSweep  = lastID count keptID*
 
 // EncodeDeletionBegin returns the command of EncodeDeletion, except that the
 // selected samples from pendingFrom on stay until the command of EncodeDeletionFinish.
@@ -29,6 +32,17 @@ func EncodeDeletionFinish(id uint64, matcherSets [][]*labels.Matcher, minTime, m
 	return append(encoder.Bytes, EncodeDeletion(matcherSets, minTime, maxTime)[commandHeaderLength:]...)
 }
 
+// EncodeDeletionSweep returns the command that removes the samples of every pending deletion through lastID, except keptIDs.
+func EncodeDeletionSweep(lastID uint64, keptIDs []uint64) []byte {
+	encoder := appendCommandHeader(nil, kindDeletionSweep)
+	encoder.Uvarint(lastID)
+	encoder.Count(len(keptIDs))
+	for _, id := range keptIDs {
+		encoder.Uvarint(id)
+	}
+	return encoder.Bytes
+}
+
 func (r *Replica) applyDeletionBegin(decoder *wire.Decoder) {
 	id, pendingFrom := decoder.Uvarint(), decoder.Varint()
 	matcherSets, minTime, maxTime := decodeDeletion(decoder)
@@ -42,14 +56,31 @@ func (r *Replica) applyDeletionBegin(decoder *wire.Decoder) {
 func (r *Replica) applyDeletionFinish(decoder *wire.Decoder) {
 	id := decoder.Uvarint()
 	matcherSets, minTime, maxTime := decodeDeletion(decoder)
-	if decoder.Finish() != nil {
-		return
-	}
-	if ids, _, pendingMaxTime, wasPending := r.store.FinishDeletion(id); wasPending {
-		if len(ids) > 0 {
-			r.observeDeletion(ids, pendingMaxTime)
-		}
+	if decoder.Finish() == nil && r.finishDeletion(id) {
 		r.deleteSamples(matcherSets, minTime, maxTime)
 		r.applyWriteFence(decoder)
 	}
+}
+
+func (r *Replica) applyDeletionSweep(decoder *wire.Decoder) {
+	lastID, keptIDs := decoder.Uvarint(), make([]uint64, decoder.Count())
+	for index := range keptIDs {
+		keptIDs[index] = decoder.Uvarint()
+	}
+	if decoder.Finish() != nil {
+		return
+	}
+	for _, id := range r.store.ListPendingDeletions() {
+		if id <= lastID && !slices.Contains(keptIDs, id) && r.finishDeletion(id) {
+			r.applyWriteFence(decoder)
+		}
+	}
+}
+
+func (r *Replica) finishDeletion(id uint64) (wasPending bool) {
+	ids, _, maxTime, wasPending := r.store.FinishDeletion(id)
+	if len(ids) > 0 {
+		r.observeDeletion(ids, maxTime)
+	}
+	return wasPending
 }

@@ -31,3 +31,15 @@ func TestPendingDeletionAppliesOnceAndSparesLaterWrites(t *testing.T) {
 	}
 	require.Equal(t, []testSample{{"a", 2, 1}, {"a", 4, 1}, {"a", 6, 2}}, readSamples(t, local, applyBarrier(t, local, 2, 10)))
 }
+
+func TestDeletionSweepSparesKeptAndLaterDeletions(t *testing.T) {
+	local := openTestReplica(t, t.TempDir(), nil)
+	all := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".+")}}
+	applyCommand(local, encodeSamples(local, 0, testSample{"a", 1, 1}, testSample{"a", 2, 1}, testSample{"a", 3, 1}))
+	for id := int64(1); id <= 3; id++ {
+		require.Nil(t, applyCommand(local, EncodeDeletionBegin(uint64(id), 0, all, startTime+id, startTime+id)))
+	}
+	require.Nil(t, applyCommand(local, EncodeDeletionSweep(2, []uint64{1})))
+	require.Equal(t, []testSample{{"a", 1, 1}, {"a", 3, 1}}, readSamples(t, local, applyBarrier(t, local, 1, 10)))
+	require.Equal(t, []uint64{1, 3}, local.store.ListPendingDeletions())
+}

@@ -45,6 +45,16 @@ func (s *Store) FinishDeletion(id uint64) (ids runs.List, minTime, maxTime int64
 	return pending.ids, pending.minTime, pending.maxTime, true
 }
 
+// ListPendingDeletions returns the IDs of those that have begun and not finished.
+func (s *Store) ListPendingDeletions() (ids []uint64) {
+	for _, d := range s.current.Load().deletions {
+		if d.isPending {
+			ids = append(ids, d.pendingID)
+		}
+	}
+	return ids
+}
+
 // countSettled returns the greatest deletionCount that a merged block may have, of a Store with deletionCount,
 // if every readable epoch has at least minTag. No other tombstone may have selected its samples by then.
 func (l deletionList) countSettled(deletionCount, minTag uint64) uint64 {

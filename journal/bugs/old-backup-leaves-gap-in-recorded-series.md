@@ -16,3 +16,5 @@
 - A backup has pages of version 1 and no unstored point. Either 0.1.0 omitted them, and they must be computed, or b936e8a had none, and none may be added.
 
 So such points are restored as samples, and a backup of 0.1.0 is filled for at most 15 minutes. Tests: the one above, and `TestNamesOfABackupWithUnstoredPointsEndAtItsWatermark`.
+
+A model that did not write this proof checked it.

@@ -9,3 +9,5 @@
 - **Cost:** the restore of such a backup reads its newest files once more, with a map entry per series. A backup does not show whether a sender will continue. So if a series has ended for good without a marker, the later samples are saved, but show only once senders move the watermark.
 
 **Limit.** Two sources write the same backup: in one, the series that ends without a stale marker has ended for good, and in the other its sender is behind and continues after the restore. The first demands a watermark at the newest sample, and the second one that still accepts that sender. Moving the watermark cannot be undone and loses samples, while waiting loses none. So the restore waits, and prints the call that moves it. Tests: `TestRestoreOfALaggingBackupNamesTheCallThatShowsItsLastSamples`, `TestHistoryLoadContinuesAfterARestoreWithACurrentSample`.
+
+A model that did not write this proof checked it.

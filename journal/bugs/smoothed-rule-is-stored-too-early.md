@@ -10,3 +10,5 @@
 - **Cost:** Names with `smoothed` stay computed 5 minutes longer. A deletion of their inputs retains no samples for them, as for negative offsets. Not measured.
 
 **Limit.** A point whose fixed `@` time is over a lateness window after its step lacks the samples of that time. Two histories are equal until the point is stored, and differ in the sample at that time; a stored value is wrong in one of them. Never storing it fails too: the time can be further ahead than the retention, and the point's other inputs expire first. Prometheus's point lacks that sample as well. Test: `TestStoredPointIgnoresASampleAtALaterFixedTime`.
+
+A model that did not write this proof checked it. It proves a limit only for a time beyond the retention: for a nearer one, a system could wait. That case is no wrong answer, because a rule means the same as in Prometheus, whose step never has a later sample.

@@ -74,3 +74,57 @@ func TestImmediateDeletionWaitsForNoRule(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, sendDeletion(t, cluster, url.Values{"match[]": {`{job="b"}`}, "immediate": {"true"}}).Status)
 	require.Equal(t, 2.0, querySum(t, cluster, `{__name__=~"total|load|unread"}`, end))
 }
+
+// startWithStoredPoints returns a cluster with an hour of samples, whose points of total are partly stored.
+func startWithStoredPoints(t *testing.T) (cluster *localcluster.Cluster, end int64) {
+	cluster, end = startWithRules(t, totalRule, map[string]any{"placement": "maintain-all"}), time.Now().UnixMilli()/minute*minute-12*hour
+	var text string
+	for timestamp := end - hour; timestamp <= end; timestamp += 15_000 {
+		text += fmt.Sprintf("load{instance=\"a\",source=\"1\"} 1 %[1]d\nload{instance=\"a\",source=\"2\"} 2 %[1]d\n", timestamp)
+	}
+	harness.Import(t, cluster.URLs()[0], text)
+	harness.WaitUntil(t, func() error {
+		if querySum(t, cluster, "count_over_time(panedb_rule_stored[16m])", end) == 0 {
+			return errors.New("the settled points are not stored")
+		}
+		return nil
+	})
+	return cluster, end
+}
+
+func TestDeletionOfAnInputRemovesNoRecordedPoint(t *testing.T) {
+	t.Parallel()
+	cluster, end := startWithStoredPoints(t)
+	deletion := url.Values{"match[]": {"load"}}
+	commitDeletion(t, cluster, deletion)
+	require.Equal(t, 3*240.0, querySum(t, cluster, "sum_over_time(total[1h])", end))
+	(&historySender{t, cluster, end}).advanceUntilDeleted(deletion)
+	require.Equal(t, 3*240.0, querySum(t, cluster, "sum_over_time(total[1h])", end))
+	require.Zero(t, querySum(t, cluster, "count_over_time(load[2h])", end))
+}
+
+// Each deletion invalidates the maintained answers.
+func TestRepeatedQueriesForRangeVectorsSurviveDeletions(t *testing.T) {
+	t.Parallel()
+	cluster, end := startWithStoredPoints(t)
+	for round := range int64(40) {
+		now := end + round/4*15_000
+		if round%4 == 0 {
+			harness.Import(t, cluster.URLs()[0], fmt.Sprintf("load{instance=\"a\",source=\"1\"} 1 %[1]d\nload{instance=\"a\",source=\"2\"} 2 %[1]d\n", now))
+			require.Equal(t, 3.0, querySum(t, cluster, "total", now))
+		}
+		if start := now - 1300_000; round%10 == 9 {
+			deletion := url.Values{"match[]": {`{source="2"}`}, "start": {harness.FormatTime(start)}, "end": {harness.FormatTime(start + 10_000)}, "immediate": {"true"}}
+			require.Equal(t, http.StatusNoContent, sendDeletion(t, cluster, deletion).Status)
+		}
+		for expression, expected := range map[string]int{
+			"total[30m]": http.StatusOK, "(sum(load) * 3)[30m:15s]": http.StatusOK, `label_replace(load, "source", "", "", "")[4m:15s]`: http.StatusUnprocessableEntity,
+		} {
+			for _, age := range []int64{0, 30_000, 77_000} {
+				form := url.Values{"query": {expression}, "time": {harness.FormatTime(now - age)}}
+				reply := harness.SendUntilAvailable(t, http.MethodGet, cluster.URLs()[0]+"/api/v1/query?"+form.Encode(), "")
+				require.Equal(t, expected, reply.Status, reply.Body)
+			}
+		}
+	}
+}

@@ -6,8 +6,10 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -117,6 +119,41 @@ func TestSlowRestoreKeepsTheNewestRecordedPoints(t *testing.T) {
 	require.NoError(t, <-exited)
 	sender.advanceUntilStored(end)
 	require.Equal(t, 13.0, querySum(t, target, "sum_over_time(total[1h])", end))
+}
+
+// Each run is killed one request later than the one before it, until one succeeds.
+func TestRestoreWithAPendingDeletionSurvivesEveryInterruption(t *testing.T) {
+	t.Parallel()
+	source, end := startWithTwoHosts(t, 1, totalRule)
+	commitDeletion(t, source, hostDeletion)
+	harness.Import(t, source.URLs()[0], fmt.Sprintf(`load{instance="b"} 1000 %d`, end-minute))
+	target, directory := startWithRules(t, totalRule, map[string]any{}), t.TempDir()
+	requireCommand(t, source, "backup", directory)
+	targetURL, err := url.Parse(target.URLs()[0])
+	require.NoError(t, err)
+	var statusOutput string
+	for limit, isComplete := int64(1), false; !isComplete; limit++ {
+		require.Less(t, limit, int64(40))
+		var requestCount atomic.Int64
+		started := make(chan *os.Process, 1)
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if requestCount.Add(1) == limit {
+				_ = (<-started).Kill() // Wait reports the outcome.
+				panic(http.ErrAbortHandler)
+			}
+			httputil.NewSingleHostReverseProxy(targetURL).ServeHTTP(w, r)
+		}))
+		command := newCommand(t, proxy.URL, target.AdminToken, "restore", directory)
+		require.NoError(t, command.Start())
+		started <- command.Process
+		isComplete = command.Wait() == nil
+		proxy.Close()
+		statusOutput += readStatus(t, target)
+	}
+	require.Regexp(t, `Restore: .* is running`, statusOutput)
+	require.NotContains(t, readStatus(t, target), "Restore:")
+	(&historySender{t, target, end}).advanceUntilDeleted(hostDeletion)
+	require.Equal(t, []float64{11, 1001}, []float64{querySum(t, target, "total", end), querySum(t, target, "sum_over_time(load[1h])", end)})
 }
 
 // historySender moves the watermark of a cluster that is hours behind the clock.

@@ -55,11 +55,13 @@ func TestRecordedPointsSurviveDeletionsAndBackupsAcrossTheUpgrade(t *testing.T) 
 	requireSums(cluster, 11)
 	requireSums(copyCluster(harness.Executable, harness.Executable), 11)
 	requireSums(copyCluster(previous, harness.Executable), 11)
+	requireSums(copyCluster(harness.Executable, previous), 11)
 
 	upgradeNode(1)
 	upgradeNode(2)
 	require.Contains(t, deleteHost(2, "b").Body, "the deletion is committed")
-	requireSums(copyCluster(harness.Executable, previous), 1)
+	requireSums(copyCluster(harness.Executable, harness.Executable), 11) // The deletion is pending there too.
+	requireSums(copyCluster(previous, harness.Executable), 11)
 	newestTime := end
 	harness.WaitUntil(t, func() error {
 		newestTime = min(newestTime+240_000, end+10*3600_000)

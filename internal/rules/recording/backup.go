@@ -34,7 +34,7 @@ func (s *Service) OpenBackup(ctx context.Context) (topology.Published, BackupSta
 	for {
 		set := s.GetRuleSet()
 		deletions, published, err := s.deletions.syncValue(ctx)
-		if err == nil && slices.ContainsFunc(deletions.Pending, Deletion.isInTransit) {
+		if err == nil && (s.needsRepair(deletions) || slices.ContainsFunc(deletions.Pending, Deletion.isInTransit)) {
 			_, err = s.advanceDeletions(ctx)
 		} else if err == nil && s.GetRuleSet() == set {
 			state, err := s.describeEpoch(ctx, published, set, deletions.Pending)
@@ -86,7 +86,7 @@ func (s *Service) describeEpoch(ctx context.Context, published topology.Publishe
 
 // IsStateMetric reports whether a metric holds the progress of a cluster's rules, which means nothing to another cluster, or later.
 func IsStateMetric(name string) bool {
-	return slices.Contains([]string{BoundaryMetric, sizeMetric, failedMetric, checkedMetric, ruleset.StateMetric, ruleeval.EvaluatedMetric, ruleeval.DeliveredMetric, ruleeval.DeferredMetric, ruleeval.HeldMetric, ruleeval.CorrectedMetric}, name)
+	return slices.Contains([]string{BoundaryMetric, SizeMetric, failedMetric, checkedMetric, ruleset.StateMetric, ruleeval.EvaluatedMetric, ruleeval.DeliveredMetric, ruleeval.DeferredMetric, ruleeval.HeldMetric, ruleeval.CorrectedMetric}, name)
 }
 
 // IsRuleMetric reports whether only rules write a metric. Its series end by the watermark, and no sender continues them.

@@ -24,8 +24,8 @@ const (
 	// barriers reach partitions at different moments, so an earlier epoch can hold
 	// this sample without them.
 	BoundaryMetric = "panedb_rule_stored"
-	// sizeMetric accompanies BoundaryMetric with the number of series that were stored.
-	sizeMetric = "panedb_rule_series"
+	// SizeMetric accompanies BoundaryMetric with the number of series that were stored.
+	SizeMetric = "panedb_rule_series"
 	// failedMetric has a sample at each stored step that failed, of the recording rule whose points key is its RuleLabel.
 	failedMetric = "panedb_rule_failed"
 	// checkedMetric has a sample at each settled time through which a recorded name has been searched for
@@ -37,7 +37,7 @@ const (
 	startCacheBytes = 1 << 20
 )
 
-var markerMetrics = []string{checkedMetric, failedMetric, sizeMetric, BoundaryMetric}
+var markerMetrics = []string{checkedMetric, failedMetric, SizeMetric, BoundaryMetric}
 
 // recordingMarkers is the marker series of all recorded names at one epoch. It is
 // immutable, and gives valid boundaries for any other epoch too.
@@ -183,7 +183,7 @@ func newRecordingMarkers(set *ruleset.Set, published topology.Published, stored 
 		switch key := series.Labels.Get(ruleeval.RuleLabel); series.Labels.Get(model.MetricNameLabel) {
 		case BoundaryMetric:
 			markers.boundaries[key] = series
-		case sizeMetric:
+		case SizeMetric:
 			markers.sizes[key] = series
 		case failedMetric:
 			markers.failedSteps[key] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(markers.failedSteps[key], series.Timestamps))))

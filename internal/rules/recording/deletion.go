@@ -28,6 +28,7 @@ type Deleter interface {
 	DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error
 	BeginDeletion(ctx context.Context, id uint64, pendingFrom int64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error
 	FinishDeletion(ctx context.Context, id uint64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error
+	SweepDeletions(ctx context.Context, lastID uint64, keptIDs []uint64) error
 }
 
 // DeleteSeries deletes the samples and the recorded points from minTime to maxTime, inclusive, that match any of
@@ -50,16 +51,18 @@ func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matc
 	if err != nil {
 		return err
 	}
+	added.PendingFrom, added.CommittedAt = reach.minTime, s.getNow()
 	isRepeated, canWait := state.findPending(key) != nil || state.hasResult(key, s.getNow()), s.hasVersion3()
 	switch {
-	case !isRepeated && (!reach.isNear || isImmediate && !canWait):
+	case !isRepeated && (!reach.isNear || !canWait && (isImmediate || s.isUnread(ctx, published, added, reach))):
 		return s.sendLoggedCommand(ctx, added.Selectors, added.MinTime, added.MaxTime, func() error { return s.deleteDirectly(ctx, reach.matcherSets, minTime, maxTime) })
 	case !canWait:
 		return ErrDeletionPending.Errorf("nothing is deleted: recording rules can read these samples, and the cluster is being upgraded; " +
 			"finish the upgrade, call a node of the earlier release, or pass an earlier end or immediate=true")
 	}
-	added.PendingFrom = reach.minTime
-	if err := s.deletions.updateValue(ctx, func(next *deletionState) error { return next.addDeletion(added, published.Number, s.getNow()) }); err != nil {
+	if err := s.deletions.updateValue(ctx, func(next *deletionState) error {
+		return next.addWithUnreadPart(added, reach.listUnreadSelectors(), published.Number, s.getNow())
+	}); err != nil {
 		return err
 	}
 	return s.reportDeletion(ctx, key)
@@ -92,10 +95,15 @@ func (s *Service) reportDeletion(ctx context.Context, key string) error {
 	if err = cmp.Or(err, epochErr, reachErr); err != nil {
 		return ErrDeletionPending.Errorf("the deletion is committed, but not applied yet; repeat the call: %v", err)
 	}
-	return ErrDeletionPending.Errorf("the deletion is committed; its samples from %s on stay until the points of %.500s through %s are stored, "+
-		"which takes at least %s more; repeat the call until it gets 204, or pass immediate=true to recompute those points without the samples",
+	minWatermark, remedy := reach.getMinWatermark(*pending, published), ""
+	if published.Watermark < minWatermark && minWatermark <= s.getNow() {
+		remedy = "; the watermark is behind the clock, so if no sender will continue, POST /api/v1/admin/watermark?time=" + formatTime(minWatermark)
+	}
+	return ErrDeletionPending.Errorf("the deletion is committed; the cluster finishes it by itself, but the samples that rules can read, from %s on, stay "+
+		"until the points of %.500s through %s are stored, for which the watermark must advance by up to %s%s; "+
+		"repeat the call until it gets 204, or pass immediate=true to recompute those points without the samples",
 		formatTime(max(pending.PendingFrom, pending.MinTime, 0)), strings.Join(reach.listAwaitedNames(), ", "), formatTime(pending.Watermark),
-		time.Duration(max(pending.Watermark-published.GetSettledTime(), 0))*time.Millisecond)
+		time.Duration(max(minWatermark-published.Watermark, 0))*time.Millisecond, remedy)
 }
 
 func formatTime(milliseconds int64) string {
@@ -108,7 +116,8 @@ func (s *Service) runDeletions(ctx context.Context) {
 
 // continueDeletions advances the pending deletions on one node. The next epoch repeats it after an error.
 func (s *Service) continueDeletions(ctx context.Context, published topology.Published) {
-	if len(s.deletions.getValue().Pending) == 0 || s.CountPrecedingNodes() > 0 {
+	needsRepair := s.needsRepair(s.deletions.getValue())
+	if len(s.deletions.getValue().Pending) == 0 && !needsRepair || s.CountPrecedingNodes() > 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, ruleeval.EvaluationTimeout)
@@ -120,7 +129,7 @@ func (s *Service) continueDeletions(ctx context.Context, published topology.Publ
 		reach, err := s.findReach(ctx, published, pending)
 		return s.becomesStorable(published, pending) || err == nil && !reach.hasAwaitedRules()
 	}
-	for hasAdvanced := slices.ContainsFunc(s.deletions.getValue().Pending, canAdvance); hasAdvanced; {
+	for hasAdvanced := needsRepair || slices.ContainsFunc(s.deletions.getValue().Pending, canAdvance); hasAdvanced; {
 		var err error
 		if hasAdvanced, err = s.advanceDeletions(ctx); err != nil && s.Context.Err() == nil {
 			s.Config.Logger.Warn("A pending deletion did not advance, and is retried", "err", err)
@@ -138,6 +147,9 @@ func (s *Service) advanceDeletions(ctx context.Context) (hasAdvanced bool, err e
 	state, published, err := s.deletions.syncValue(ctx)
 	if err != nil {
 		return false, err
+	} else if s.needsRepair(state) {
+		err = s.repairDeletions(ctx, published)
+		return err == nil, err
 	}
 	progress, sendErr := s.sendDeletionCommands(ctx, published, state.Pending)
 	if len(progress.begun)+len(progress.applied) > 0 {

@@ -93,6 +93,24 @@ func TestDeletionWaitsOnlyIfARuleReadsOrRecordsItsSeries(t *testing.T) {
 	}
 }
 
+func TestPendingDeletionRemovesUnreadMetricsAtOnce(t *testing.T) {
+	for selector, expected := range map[string]float64{"load": 10, `{__name__=~"l.*"}`: 10, `{instance="b"}`: 11} {
+		node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'sum(`+selector+`)'}]}]`))
+		for round := range int64(2) { // The second deletion is equal to the first.
+			node.Write("load", "b", startTime+50*round*pane, 10)
+			node.Write("other", "b", startTime+50*round*pane, 1)
+			node.WriteSteps(50*round, 50*round)
+			require.False(t, node.commitDeletion(`{instance="b"}`))
+			require.Equal(t, map[string]float64{"{}": expected}, node.QueryInstant(`sum({instance="b"})`), selector)
+			node.Write("other", "b", startTime+50*round*pane-1, 100)
+			require.False(t, node.commitDeletion(`{instance="b"}`))
+			node.writeUntilApplied()
+			require.True(t, node.commitDeletion(`{instance="b"}`))
+			require.Equal(t, map[string]float64{"{}": 100}, node.QueryInstant(`sum(last_over_time({instance="b"}[1h]))`), selector)
+		}
+	}
+}
+
 func TestDeletionWaitsForPointsWithALabelThatOnlyARuleWrites(t *testing.T) {
 	for _, rule := range []string{`expr: load, labels: {job: b}`, `expr: 'label_replace(load, "job", "b", "", "")'`, `expr: 'absent(load{job="b"})'`} {
 		node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, `+rule+`}, {record: top, expr: 'topk(1, r)'}]}]`))
@@ -196,8 +214,11 @@ func TestDeletionOfAnInputIsRefusedDuringAnUpgrade(t *testing.T) {
 	f := rulestest.NewFixture(t, sumRule)
 	node := startNode(f)
 	node.Write("other", "a", startTime, 1)
+	node.Write("other", "unread", startTime, 1)
 	node.WriteSteps(0, 8)
 	f.Cluster.Map.ClusterVersion = topology.ClusterVersion2
+	require.True(t, node.commitDeletion(`{instance="unread"}`))
+	require.Empty(t, node.QueryInstant(`{instance="unread"}`))
 	require.ErrorContains(t, node.tryDeletion("load", 0, math.MaxInt64, false), "nothing is deleted")
 	require.NoError(t, node.tryDeletion("load", 0, startTime-3600_000, false))
 	require.NoError(t, node.tryDeletion("other", 0, math.MaxInt64, false))

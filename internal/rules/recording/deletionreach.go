@@ -3,12 +3,15 @@ package recording
 import (
 	"context"
 	"math"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/rules/ruleeval"
@@ -43,6 +46,58 @@ func (r deletionReach) listAwaitedNames() (names []string) {
 		names = append(names, member.Name)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// listUnreadSelectors returns the part of matcherSets whose metrics no awaited rule reads or records, or nil if no rule is awaited.
+func (r deletionReach) listUnreadSelectors() (selectors []string) {
+	var awaited [][]*labels.Matcher
+	for _, member := range r.readers {
+		awaited = append(awaited, member.Selectors...)
+	}
+	for _, member := range r.recorders {
+		awaited = append(awaited, []*labels.Matcher{ruleset.NewNameMatcher(member.Name)})
+	}
+	for index := 0; len(awaited) > 0 && index < len(r.matcherSets); index++ {
+		if unread := excludeMetrics(r.matcherSets[index], awaited); unread != nil {
+			selectors = append(selectors, ruleset.FormatSelector(unread))
+		}
+	}
+	return selectors
+}
+
+// excludeMetrics returns matchers without the metrics in which they intersect any of selectors, or nil if it finds no other metric.
+func excludeMetrics(matchers []*labels.Matcher, selectors [][]*labels.Matcher) []*labels.Matcher {
+	// The empty pattern excludes no metric, and gives the result a key that differs from that of matchers.
+	patterns := []string{""}
+	for _, selector := range selectors {
+		if len(ruleset.IntersectSelectors([][]*labels.Matcher{matchers}, [][]*labels.Matcher{selector})) == 0 {
+			continue
+		}
+		index := slices.IndexFunc(selector, func(m *labels.Matcher) bool {
+			return m.Name == model.MetricNameLabel && (m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp)
+		})
+		if index < 0 || !rewrite.IsWildcard(matchers) {
+			return nil
+		} else if selector[index].Type == labels.MatchEqual {
+			patterns = append(patterns, regexp.QuoteMeta(selector[index].Value))
+		} else {
+			patterns = append(patterns, "(?:"+selector[index].Value+")")
+		}
+	}
+	excluded, err := labels.NewMatcher(labels.MatchNotRegexp, model.MetricNameLabel, strings.Join(slices.Compact(slices.Sorted(slices.Values(patterns))), "|"))
+	if err != nil {
+		return nil
+	}
+	return append(slices.Clip(matchers), excluded)
+}
+
+// getMinWatermark returns the first watermark at which the awaited rules can be stored through that of deletion.
+func (r deletionReach) getMinWatermark(deletion Deletion, published topology.Published) int64 {
+	var lookahead int64
+	for _, member := range slices.Concat(r.readers, r.recorders) {
+		lookahead = max(lookahead, member.Lookahead)
+	}
+	return cell.AlignDown(deletion.Watermark+lookahead+published.GetLateness(), topology.PaneWidth) + topology.PaneWidth
 }
 
 func (s *Service) findReach(ctx context.Context, published topology.Published, deletion Deletion) (deletionReach, error) {

@@ -36,6 +36,8 @@ type Deletion struct {
 	MaxTime   int64    `json:"maxTime"`
 	// The samples before PendingFrom are removed when it begins.
 	PendingFrom int64 `json:"pendingFrom"`
+	// CommittedAt is the clock at its first call.
+	CommittedAt int64 `json:"committedAt,omitempty"`
 	// Watermark can rise until HasBegun, unless IsRestored.
 	Watermark  int64 `json:"watermark"`
 	HasBegun   bool  `json:"hasBegun,omitempty"`
@@ -64,6 +66,8 @@ type deletionState struct {
 	BoundaryEpoch uint64 `json:"boundaryEpoch"`
 	// Epochs before AppliedEpoch may show the samples of a deletion that is no longer pending, or lack those of a finished restore.
 	AppliedEpoch uint64 `json:"appliedEpoch"`
+	// RecoveryGeneration is that of the topology.Map at the last repairDeletions.
+	RecoveryGeneration uint64 `json:"recoveryGeneration,omitempty"`
 }
 
 func (s *deletionState) findPending(key string) *Deletion {
@@ -103,6 +107,20 @@ func (s *deletionState) addDeletion(added Deletion, epochNumber uint64, now int6
 		return ErrDeletionPending.Errorf("nothing is deleted: %d deletions are pending, and the limits are %d and %d bytes of selectors; retry later", len(s.Pending)-1, maxPendingDeletions, maxPendingBytes)
 	}
 	return nil
+}
+
+// addWithUnreadPart is addDeletion. If the limits allow it, a new deletion follows one of unreadSelectors, which waits for nothing.
+func (s *deletionState) addWithUnreadPart(added Deletion, unreadSelectors []string, epochNumber uint64, now int64) error {
+	if len(unreadSelectors) > 0 && !added.IsDue && s.findPending(added.getKey()) == nil && !s.hasResult(added.getKey(), now) {
+		next, unread := *s, added
+		unread.Selectors, unread.PendingFrom, unread.IsDue = unreadSelectors, math.MaxInt64, true
+		delete(s.Results, unread.getKey())
+		if next.addDeletion(unread, epochNumber, now) == nil && next.addDeletion(added, epochNumber, now) == nil {
+			*s = next
+			return nil
+		}
+	}
+	return s.addDeletion(added, epochNumber, now)
 }
 
 // deletionProgress is what one node has done for the pending deletions, by their IDs.

@@ -84,7 +84,7 @@ func (o *ownedRecording) needsSeriesCount() bool {
 	return o.seriesCount == 0 && o.storedRange <= ruleset.InitialHistory
 }
 
-// restoreSize continues from the samples of sizeMetric, so that a new evaluator need not evaluate the name to size its batches.
+// restoreSize continues from the samples of SizeMetric, so that a new evaluator need not evaluate the name to size its batches.
 func (o *ownedRecording) restoreSize(sizes summary.Series) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -180,7 +180,7 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 		if request.err == nil {
 			request.seriesCount = max(len(request.series), request.seriesCount*3/4)
 			request.storedRange += request.through - request.after
-			request.markers = append(request.markers, ruleeval.NewMarker(sizeMetric, request.Name, request.through, float64(len(request.series))))
+			request.markers = append(request.markers, ruleeval.NewMarker(SizeMetric, request.Name, request.through, float64(len(request.series))))
 			stored = append(stored, request)
 		}
 		if evaluationCtx.Err() != nil && request.err != nil {

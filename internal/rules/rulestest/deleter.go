@@ -2,6 +2,7 @@ package rulestest
 
 import (
 	"context"
+	"errors"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -45,4 +46,9 @@ func (d StoreDeleter) FinishDeletion(_ context.Context, id uint64, matcherSets [
 			target.DeleteSeries(matcherSets, minTime, maxTime)
 		}
 	})
+}
+
+// SweepDeletions fails, since a Fixture has no forced recovery.
+func (d StoreDeleter) SweepDeletions(context.Context, uint64, []uint64) error {
+	return errors.ErrUnsupported
 }

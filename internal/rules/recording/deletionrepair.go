@@ -1,0 +1,50 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+
+	"panedb/internal/topology"
+)
+
+// A forced recovery can take a partition, or the deletionState, back to before a command that the other has.
+
+func (s *Service) needsRepair(state *deletionState) bool {
+	return s.hasVersion3() && state.RecoveryGeneration != s.Config.Cluster.Map().RecoveryGeneration
+}
+
+// repairDeletions makes exactly the deletions of the deletionState pending in every partition. Any other has been committed, and so is applied.
+func (s *Service) repairDeletions(ctx context.Context, published topology.Published) error {
+	var state deletionState
+	generation := s.Config.Cluster.Map().RecoveryGeneration
+	err := s.deletions.updateValue(ctx, func(next *deletionState) error {
+		next.LastID = max(next.LastID, published.Number) // Every lost ID is at most that, and every later one exceeds it.
+		state = *next
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var keptIDs []uint64
+	for _, pending := range state.Pending {
+		if keptIDs = append(keptIDs, pending.ID); !pending.HasBegun {
+			continue
+		}
+		reach, err := s.findReach(ctx, published, pending)
+		if err != nil {
+			return err
+		}
+		// The partition may have saved samples since its recovery. Only their timestamps tell them from the selected ones.
+		maxTime := min(pending.MaxTime, cmp.Or(pending.CommittedAt, pending.Watermark))
+		if err := s.Deleter.BeginDeletion(ctx, pending.ID, pending.PendingFrom, reach.matcherSets, pending.MinTime, maxTime); err != nil {
+			return err
+		}
+	}
+	if err := s.Deleter.SweepDeletions(ctx, state.LastID, keptIDs); err != nil {
+		return err
+	}
+	return s.deletions.updateValue(ctx, func(next *deletionState) error {
+		next.RecoveryGeneration = generation
+		return nil
+	})
+}
