@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/topology"
 	"panedb/test/harness"
 )
 
@@ -50,6 +51,9 @@ func TestDashboardAlertsAndDocsNameExistingMetrics(t *testing.T) {
 	metricName := regexp.MustCompile(`\b(panedb|process|go)_\w+`)
 	for _, path := range []string{"deploy/panedb-dashboard.json", "deploy/panedb-alerts.yaml", "docs/monitoring.md", "docs/runbook.md"} {
 		for _, name := range metricName.FindAllString(readFile(t, "../../"+path), -1) {
+			if name == topology.DeltaMarkerMetric { // A stored series, which no node exposes.
+				continue
+			}
 			assert.True(t, regexp.MustCompile(`(?m)^(# TYPE )?`+name+`[ {]`).MatchString(metrics), "%s names %s", path, name)
 		}
 	}
