@@ -16,13 +16,13 @@ func (p *producer) hasBacklog() bool { return p.settled.timestamp < p.backlogEnd
 
 func (p *producer) extendBacklog(timestamp int64) { p.backlogEnd = max(p.backlogEnd, timestamp) }
 
-// getLastWriteTime returns a serving time.
-func (p *producer) getLastWriteTime() int64 { return max(p.newest.heardAt, p.creditedAt) }
-
 // recordFault starts or extends the backlog. Since the previous barrier, the partition has served for served, and not for outage.
-func (p *producer) recordFault(clock, servingTime, served, outage int64) {
+func (p *producer) recordFault(request Request, servingTime, served, outage int64) {
+	if p.hasMissedReturn {
+		p.closeExpiredGaps(request, servingTime) // The gap of its absence may be outside the lateness window.
+	}
 	p.isInterrupted, p.isAwaited = true, true
-	p.extendBacklog(min(p.steppedTo+servingTime-served-p.steppedAt, clock))
+	p.extendBacklog(min(p.steppedTo+servingTime-served-p.steppedAt, request.Clock))
 	// The fault may have interrupted a backlog that was arriving. A long outage is a silence, whatever the producer's interval.
 	spent := min(max(int64(p.credit), 0), servingTime-p.getScrape(0).awaitedSince)
 	p.credit, p.creditedAt = p.credit-int32(spent), min(p.creditedAt+spent, servingTime)
@@ -61,7 +61,8 @@ func (p *producer) isSendingOutsideWindow(request Request, since int64) bool {
 	if p.hasGap() && p.isNextInTime(p.settled, p.getScrape(0).timestamp) && p.settled.heardAt >= since {
 		position, keepsUp = p.settled, true
 	}
-	return position.heardAt >= since && p.isOutsideWindow(request, position) && ((p.hasBacklog() && keepsUp) || !p.isPeriodic() || p.lagTrend.isIncreasing())
+	isCatchingUp := keepsUp && (p.hasBacklog() || !request.IsCurrent(request.Watermark))
+	return position.heardAt >= since && p.isOutsideWindow(request, position) && (isCatchingUp || p.lagTrend.isIncreasing())
 }
 
 // isOutsideWindow reports whether only a hold could have admitted s at the last write, which was up to overdueAfter after lastHeard.
@@ -69,13 +70,14 @@ func (p *producer) isOutsideWindow(request Request, s scrape) bool {
 	return s.timestamp < p.lastHeard+overdueAfter-request.Lateness
 }
 
-// recordReturn is called before a write. If that is the first after a fault, and overdue, the sender was in backoff.
+// recordReturn follows recordHeard, for a write to the newest scrape or a newer one. If that is the first after a fault, and
+// overdue, the sender was in backoff.
 func (p *producer) recordReturn(servingTime int64) {
-	if !p.isAwaited {
+	if !p.isAwaited || p.getSilence(servingTime) >= maxHoldTimeout { // One late scrape is no return.
 		return
 	}
 	p.isAwaited = false
-	if silence := servingTime - p.getLastWriteTime(); servingTime-p.newest.heardAt > p.getPeriod()+overdueAfter {
+	if silence := servingTime - p.newest.heardAt; silence > p.getPeriod()+overdueAfter {
 		p.extendGapTimeouts(silence, servingTime)
 		p.creditedAt = servingTime
 	}
@@ -100,6 +102,7 @@ func (p *producer) creditBacklogWrite(write Write, index int, gapLength, serving
 	pause := servingTime - max(p.creditedAt, p.getScrape(index).awaitedSince)
 	if 0 < pause && pause <= credit {
 		p.extendGapTimeouts(pause, servingTime)
+		p.heardAt = min(p.heardAt+pause, servingTime)
 	}
 	p.credit, p.creditedAt = int32(min(max(credit-pause, 0), maxCredit)), servingTime
 }

@@ -120,6 +120,7 @@ func (t *Tracker) decodeProducers(decoder *wire.Decoder, decode func(*wire.Decod
 			decoder.Failf("producer %#x appears twice", p.id)
 			return
 		}
+		p.isAwaited, p.hasMissedReturn = p.isInterrupted, !p.mayReturn(t.servingTime)
 		t.addProducer(p)
 	}
 }
@@ -148,7 +149,6 @@ func decodeProducer(decoder *wire.Decoder, version byte) producer {
 	}
 	decoder.Varint() // retryTimeout
 	p.steppedTo, p.steppedAt, p.recoveryEnd, p.firstSeen = decoder.Varint(), decoder.Varint(), decoder.Varint(), decoder.Varint()
-	p.isAwaited = p.isInterrupted
 	for index := range p.steps {
 		p.steps[index] = int32(decoder.Varint())
 	}

@@ -86,6 +86,24 @@ func TestShortFaultsDoNotHoldTheWatermarkForSendersThatHaveDelivered(t *testing.
 	}
 }
 
+// The producers leave without stale markers, as when the partition label of their series changes. Their late scrapes still arrive.
+func TestShortFaultsDoNotHoldTheWatermarkForProducersThatHaveLeft(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		f := newLiveFleet(16)
+		f.random = rand.New(rand.NewPCG(seed, 0))
+		leaving := f.addSenders(6, sender{interval: pickRandom(f.random, second, 5*second), next: f.clock, speed: 1000, lateShare: 0.2})
+		f.run(4 * minute)
+		for index := range 50 {
+			if f.injectShortFault(); index < len(leaving) {
+				leaving[index].next += pickRandom(f.random, 5*minute, 10*minute, hour)
+			}
+			f.run(31 * second)
+		}
+		require.LessOrEqual(t, f.maxAge, minute, "seed %d", seed)
+	}
+}
+
 // waitForRecovery is called when the last backlog has arrived. A late scrape with an interval of
 // a minute delivers that much at once, so it is a backlog that gains on the clock too.
 func (f *fleet) waitForRecovery() {

@@ -56,6 +56,8 @@ const (
 	// within the lateness window, so a dead producer delays the watermark by at most the outages,
 	// and not at all if they are short and rare; see Tracker.isMostlyServing.
 	maxFaultHold = 540_000
+	// maxBackoffTime is the silence that short faults explain: three retries in a row have met one.
+	maxBackoffTime = 3 * silenceTimeout
 	// maxBarrierGap is the time without a barrier that counts as an outage of a partition. It exceeds
 	// the coordinator's longest wait for owners; Request.ServingFor reveals shorter outages.
 	maxBarrierGap = 30_000

@@ -146,7 +146,7 @@ func (t *Tracker) recordFault(request Request, served, age int64) {
 		if request.LiveWatermark == 0 {
 			p.isInterrupted = p.isInterrupted || faultTime-p.newest.heardAt < maxHoldTimeout
 		} else if p.isExpected() && p.mayReturn(faultTime) {
-			p.recordFault(request.Clock, t.servingTime, served, request.Clock-t.clock-served)
+			p.recordFault(request, t.servingTime, served, request.Clock-t.clock-served)
 			if request.Clock-age-faultStart > catchUpAge {
 				p.longFaultEnd = request.Clock - age
 			}
@@ -187,7 +187,8 @@ func (t *Tracker) expireFaultHolds(clock int64) {
 	t.faultHolds = slices.DeleteFunc(t.faultHolds, func(hold faultHold) bool { return hold.endsAt <= t.servingTime || hold.floor <= expiredThrough })
 	for index := 0; expiredThrough != 0 && index < len(t.producers); index++ {
 		p := &t.producers[index]
-		p.isInterrupted = p.isInterrupted && p.lastHeard > expiredThrough
+		isAbsent := p.backlogEnd-p.newest.timestamp >= maxFaultHold && p.getSilence(t.servingTime) >= maxBackoffTime
+		p.isInterrupted = p.isInterrupted && expiredThrough != Unbounded && !isAbsent
 		p.isAwaited = p.isAwaited && p.isInterrupted
 	}
 }

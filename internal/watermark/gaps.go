@@ -132,8 +132,8 @@ func (p *producer) settleContiguousScrapes() (hasMoved bool) {
 
 // closeExpiredGaps is called at each barrier.
 func (p *producer) closeExpiredGaps(request Request, servingTime int64) {
-	if p.isAwaited && p.mayReturn(servingTime) {
-		servingTime = p.getLastWriteTime()
+	if p.isAwaited && max(p.getSilence(servingTime), servingTime-p.newest.heardAt-p.getPeriod()) < maxBackoffTime {
+		servingTime = p.newest.heardAt
 	}
 	for p.settleContiguousScrapes(); p.settled.timestamp != p.newest.timestamp && p.hasExpiredGap(request, servingTime); p.settleContiguousScrapes() {
 		p.settleNextScrape()

@@ -18,7 +18,9 @@ func (p *producer) getHold(request Request, now, servingTime int64) int64 {
 	if p.hasConstantDelay(now) {
 		nextLimit = max(p.newest.timestamp+request.Lateness, nextLimit) // It is on schedule, so it needs no margin.
 	}
-	if request.LiveWatermark != 0 && request.FaultEnd == 0 && !mayRetry && !p.isOutsideWindow(request, p.newest) && !p.lagTrend.isIncreasing() {
+	isCatchingUp := p.isOutsideWindow(request, p.newest) && (p.backlogEnd != 0 || !request.IsCurrent(request.Watermark))
+	isDelayed := request.FaultEnd != 0 || mayRetry || p.lagTrend.isIncreasing() || isCatchingUp
+	if request.LiveWatermark != 0 && !isDelayed {
 		nextLimit = max(nextLimit, request.Clock) // Nothing delays it, so this matters only if its partition fails next.
 	}
 	return min(hold, nextLimit)

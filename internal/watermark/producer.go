@@ -58,7 +58,7 @@ type producer struct {
 	// Not in checkpoints.
 	hasArrivedLate  bool  // the newest scrape was not after the watermark
 	hasMissedReturn bool  // it was silent for longer than its time to return after a fault, and the gap is open
-	isAwaited       bool  // it has not written since the last fault
+	isAwaited       bool  // it has sent no current scrape since the last fault
 	credit          int32 // see creditBacklogWrite
 	creditedAt      int64 // serving time of the last write of a backlog
 	laggingEnd      int64 // cluster clock at which it was last lagging
@@ -164,9 +164,9 @@ func (p *producer) dropFutureScrape(clock int64) {
 }
 
 // recordHeard ends or shortens the silence for a write at timestamp.
-func (p *producer) recordHeard(timestamp, servingTime int64, followsFault bool) {
+func (p *producer) recordHeard(timestamp, servingTime int64, followsFault, isMostlyServing bool) {
 	switch {
-	case p.getSilence(servingTime) >= maxHoldTimeout && p.isInterrupted:
+	case p.getSilence(servingTime) >= maxHoldTimeout && p.isInterrupted && !isMostlyServing:
 		p.heardAt = servingTime // Repeated faults have kept it away.
 	case p.getSilence(servingTime) >= maxHoldTimeout || followsFault:
 		p.heardAt = min(p.heardAt+max(resumptionFactor*(timestamp-p.newest.timestamp), p.getPeriod()), servingTime)

@@ -93,10 +93,10 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 	if len(t.faultHolds) > 0 && !t.isInHistory && t.faultHolds[0].floor < write.Timestamp && write.Timestamp < p.firstSeen-maxExporterTimestampAge {
 		p.startBacklogAt(t.faultHolds[0].floor, t.servingTime)
 	}
-	// A late sample of a settled span does not show that the producer goes on.
-	if write.Timestamp > p.settled.timestamp-sameScrapeSpan {
+	// An older write shows that the producer goes on only as part of a backlog that is arriving.
+	if write.Timestamp > p.newest.timestamp-sameScrapeSpan {
+		p.recordHeard(write.Timestamp, t.servingTime, len(t.faultHolds) > 0, t.isMostlyServing(t.clock))
 		p.recordReturn(t.servingTime)
-		p.recordHeard(write.Timestamp, t.servingTime, len(t.faultHolds) > 0)
 	}
 	p.observe(write, t.entryCount, now, t.servingTime)
 	p.trackTrailingSender(write.Timestamp, t.watermark, now)
