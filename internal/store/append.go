@@ -109,7 +109,7 @@ func (s *Store) hasSealedSamples(ids []SeriesID, minTime, maxTime int64) bool {
 	fill(recent[:], NoSeries)
 	var unordered []runs.Run
 	for _, id := range ids {
-		if slot := uint64(id) * hashMultiplier >> 56; recent[slot] != id && id != NoSeries {
+		if slot := id * hashMultiplier >> 56; recent[slot] != id && id != NoSeries {
 			recent[slot], unordered = id, append(unordered, runs.Run{Start: id, End: id + 1})
 		}
 	}

@@ -42,10 +42,9 @@ func (s *testStore) loadLongBlocks(blockCount int) {
 	}
 }
 
-func countSeriesSamples(t testing.TB, reader *Reader) int {
-	samples, err := scanSamples(reader, []SeriesID{7}, 0, math.MaxInt64)
-	require.NoError(t, err)
-	return len(samples[7])
+func countSeriesSamples(t *testing.T, reader *Reader) (count int) {
+	require.NoError(t, reader.Scan([]SeriesID{7}, 0, math.MaxInt64, func(_ int, samples *Samples) { count += len(samples.Values) }))
+	return count
 }
 
 // The replicas share their files, which saves disk and no mappings.

@@ -70,7 +70,7 @@ func groupFrequentSeries(ids []SeriesID, timestamps []int64) (frequent map[Serie
 		return nil
 	}
 	var counts [4096]uint8
-	getCount := func(id SeriesID) *uint8 { return &counts[uint64(id)*hashMultiplier>>52] }
+	getCount := func(id SeriesID) *uint8 { return &counts[id*hashMultiplier>>52] }
 	for _, id := range ids {
 		if count := getCount(id); *count < minPreloadCount {
 			*count++

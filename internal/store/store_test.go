@@ -53,7 +53,7 @@ func (s *testStore) createHost(instance string, seriesCount int) []SeriesID {
 
 // computeValue is a noisy gauge that tests can recompute.
 func computeValue(id SeriesID, timestamp int64) float64 {
-	return float64((uint64(id) + 1) * uint64(timestamp) * hashMultiplier >> 56)
+	return float64((id + 1) * uint64(timestamp) * hashMultiplier >> 56)
 }
 
 func (s *testStore) appendScrape(timestamp int64, ids []SeriesID, expected Outcome) {

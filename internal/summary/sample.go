@@ -90,7 +90,7 @@ func gatherSampledSeries(partition operator.Partition, request rawRequest, colle
 	var key [8]byte
 	oldestTime := partition.Reader.GetOldestTime()
 	for _, id := range ids {
-		binary.LittleEndian.PutUint64(key[:], uint64(id)^uint64(partition.ID)<<40)
+		binary.LittleEndian.PutUint64(key[:], id^uint64(partition.ID)<<40)
 		series := sampledSeries{rank: xxh3.Hash(key[:]), oldestTime: oldestTime}
 		if series.rank > maxRank || collected.isPastLimit(series) {
 			continue
