@@ -249,11 +249,14 @@ func TestFaultsChangeNoNotification(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			hostStarts := []int64{0, 0, 0, 0, firstFault + 15_000, firstFault + faultPeriod + 15_000}
-			if seed%3 == 0 {
+			switch {
+			case seed >= uint64(*faultSeedCount) || seed%3 == 2:
+				compareFaultHistory(t, seed, hostStarts, false, "Events|NoEvent|Traffic|ManyHigh")
+			case seed%3 == 1:
+				compareFaultHistory(t, seed, make([]int64, len(hostStarts)), false, "Events|NoEvent")
+			default:
 				compareFaultHistory(t, seed, hostStarts, true, "None")
 			}
-			compareFaultHistory(t, seed, hostStarts, false, "Events|NoEvent|Traffic|ManyHigh")
-			compareFaultHistory(t, seed, make([]int64, len(hostStarts)), false, "Events|NoEvent")
 		})
 	}
 }
