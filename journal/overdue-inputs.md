@@ -56,5 +56,5 @@ group are silent. So large groups are counted every 5 minutes, or when their met
 
 - The interval of a series is sought for twice the rule's window before the lateness window: at least 30 minutes, and at most 6 hours.
 - A series without a schedule is read for the whole lateness window at every pane.
-- A label that `label_replace` writes is no key. Rows that differ only in it share one group.
+- A label that a join adds is no key of the other side, and neither is the result of two relabelings in turn. Rows that differ only in such a label share one group.
 - Before cluster version 3, the series of partitions without a local replica are gathered raw. Beyond 16 MiB per node and metric they count as complete, and failed scrapes are not followed there.

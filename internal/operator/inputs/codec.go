@@ -55,7 +55,7 @@ func DecodeMetricChanges(decoder *wire.Decoder) MetricChanges {
 //	request = source range(window) varint(default interval) uvarint(n) n*( projection varint(min end time) uvarint(max groups) bool(counts series) bool(has keys) [key set] )
 //	source  = uvarint(n) n*matchers varint(history) bool(recorded)
 func EncodeGapRequest(encoder *wire.Encoder, request GapRequest) {
-	request.Source.encode(encoder)
+	request.encodeSource(encoder)
 	request.Window.encode(encoder)
 	encoder.Varint(request.DefaultInterval)
 	wire.EncodeList(encoder, request.Reports, func(encoder *wire.Encoder, report ReportRequest) {
@@ -126,7 +126,7 @@ func decodeGap(decoder *wire.Decoder) Gap {
 	return Gap{decoder.Varint(), decoder.Varint(), int(decoder.Uvarint())}
 }
 
-func (s *Source) encode(encoder *wire.Encoder) {
+func (s *Source) encodeSource(encoder *wire.Encoder) {
 	wire.EncodeList(encoder, s.Selectors, (*wire.Encoder).Matchers)
 	encoder.Varint(s.History)
 	encoder.Bool(s.IsRecorded)

@@ -89,7 +89,7 @@ func (t *Tracker) AddPartition(reports []Report, reader Reader, request *GapRequ
 // runUpdate brings the state of u to its epoch, and then calls read, which has it to itself.
 func (t *Tracker) runUpdate(u *update, checkContext, read func() error) error {
 	var encoder wire.Encoder
-	u.request.Source.encode(&encoder)
+	u.request.encodeSource(&encoder)
 	key := stateKey{xxh3.Hash128(encoder.Bytes), u.reader.GetInstanceID()}
 	locked, found := t.states.Get(key)
 	if !found {

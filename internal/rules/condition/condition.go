@@ -54,15 +54,13 @@ func newCondition(set *ruleset.Set, rule *ruleset.Rule) *condition {
 
 // addSelectors adds the selectors of tree, of which reader reads the rows that pass its Matchers.
 func (e *expansion) addSelectors(tree parser.Expr, reader compiler.Input) {
-	readerKeys := reader.Keys
-	reader.Keys = compiler.LabelNames{}
-	for _, input := range compiler.ListInputs(tree, reader) {
+	ownInputs := compiler.ListInputs(tree, compiler.Input{})
+	for i, input := range compiler.ListInputs(tree, reader) {
 		for _, matcher := range reader.Matchers {
-			if input.Keys.Contains(matcher.Name) && !compiler.ContainsMatcher(input.Matchers, matcher) {
+			if ownInputs[i].Keys.Contains(matcher.Name) && !compiler.ContainsMatcher(input.Matchers, matcher) {
 				input.Matchers = append(slices.Clip(input.Matchers), matcher)
 			}
 		}
-		input.Keys = input.Keys.Intersect(readerKeys)
 		recorders := e.set.FindRecordingRules(input.Matchers)
 		e.selectors = append(e.selectors, selector{input, compiler.FindMetricName(input.Matchers), len(recorders) > 0})
 		e.keys = e.keys.Intersect(input.Keys)
@@ -91,7 +89,8 @@ func (e *expansion) addRecorder(recorder *ruleset.Rule, reader compiler.Input) {
 		return
 	}
 	unwritten := compiler.LabelNames{Names: slices.Collect(maps.Keys(recorder.Labels))}
-	reader.Keys = reader.Keys.Intersect(unwritten)
+	reader = reader.RestrictKeys(unwritten)
+	reader.DerivedKeys = slices.DeleteFunc(reader.DerivedKeys, func(key compiler.DerivedKey) bool { return !unwritten.Contains(key.Name) })
 	reader.Matchers = slices.DeleteFunc(slices.Clone(reader.Matchers), func(matcher *labels.Matcher) bool { return !unwritten.Contains(matcher.Name) })
 	e.isEnclosing[recorder] = true
 	e.addSelectors(recorder.Tree, reader)

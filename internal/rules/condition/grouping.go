@@ -12,6 +12,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/operator/inputs"
+	"panedb/internal/operator/vector"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/topology"
 )
@@ -19,10 +20,11 @@ import (
 // grouping is the series of a selector, by some of the labels that reach the rows of a condition.
 type grouping struct {
 	selector
-	text, id   string
-	source     *trackedSource
-	projection inputs.Projection
-	// keyNames is the sorted Keys.Names, and the metadata labels unless Keys.IsFinite.
+	text, id    string
+	source      *trackedSource
+	projection  inputs.Projection
+	derivations []derivation
+	// keyNames is the sorted labels of a group if Keys.IsFinite, and otherwise those that a group lacks.
 	keyNames []string
 	sizes    groupSizes
 	// overflow is nil unless too many groups have a gap.
@@ -38,18 +40,50 @@ type overflow struct {
 }
 
 func (s selector) getGroupingID() string {
-	return fmt.Sprintf("%s %q %t %d", formatMatchers(s.Matchers), s.Keys.Names, s.Keys.IsFinite, s.MinAge)
+	return fmt.Sprintf("%s %q %t %#v %d", formatMatchers(s.Matchers), s.Keys.Names, s.Keys.IsFinite, s.DerivedKeys, s.MinAge)
 }
 
 func newGrouping(member selector, source *trackedSource) *grouping {
-	created := &grouping{selector: member, text: formatMatchers(member.Matchers), id: member.getGroupingID(), source: source, keyNames: member.Keys.Names}
-	if member.Keys.IsFinite {
-		created.projection.Names = member.addMatcherNames(member.Keys.Names)
-	} else {
-		created.projection.IsAll = true
-		created.keyNames = slices.Sorted(slices.Values(append(slices.Clip(member.Keys.Names), model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel)))
+	created := &grouping{selector: member, text: formatMatchers(member.Matchers), id: member.getGroupingID(), source: source}
+	var derivedNames, sourceNames []string
+	for _, key := range member.DerivedKeys {
+		if transform, err := vector.NewRelabeling(key.Function, key.Texts); err == nil { // The evaluation reports the error.
+			created.derivations = append(created.derivations, derivation{key, transform})
+			derivedNames, sourceNames = append(derivedNames, key.Name), append(sourceNames, key.Sources...)
+		}
 	}
+	if member.Keys.IsFinite {
+		created.keyNames = slices.Concat(member.Keys.Names, derivedNames)
+		created.projection.Names = member.addMatcherNames(slices.Concat(created.keyNames, sourceNames))
+	} else {
+		excluded := slices.DeleteFunc(slices.Clone(member.Keys.Names), func(name string) bool { return slices.Contains(derivedNames, name) })
+		created.keyNames, created.projection.IsAll = append(excluded, model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel), true
+	}
+	slices.Sort(created.keyNames)
 	return created
+}
+
+type derivation struct {
+	compiler.DerivedKey
+	transform vector.Transform
+}
+
+// addDerivedKeys returns series with the labels that relabelings give to its rows.
+func (g *grouping) addDerivedKeys(series labels.Labels) labels.Labels {
+	if len(g.derivations) == 0 {
+		return series
+	}
+	builder := labels.NewBuilder(series)
+	for _, derived := range g.derivations {
+		var operand []labels.Label
+		series.Range(func(label labels.Label) {
+			if label.Name != derived.Name || derived.HasOwnValue {
+				operand = append(operand, label)
+			}
+		})
+		builder.Set(derived.Name, vector.GetLabel(derived.transform(operand), derived.Name))
+	}
+	return builder.Labels()
 }
 
 // getCoarsest returns the grouping that stands for g at present.
@@ -62,7 +96,7 @@ func (g *grouping) getCoarsest() *grouping {
 
 // canOverflow is false for a single group, and for one group per instance.
 func (g *grouping) canOverflow() bool {
-	return !g.Keys.IsFinite || slices.ContainsFunc(g.Keys.Names, func(name string) bool { return name != topology.DefaultPartitionLabel })
+	return !g.Keys.IsFinite || len(g.DerivedKeys) > 0 || slices.ContainsFunc(g.Keys.Names, func(name string) bool { return name != topology.DefaultPartitionLabel })
 }
 
 // beginOverflow keeps only the instance of the keys, or else drops the one with most values in a truncated report.
@@ -79,7 +113,7 @@ func (g *grouping) beginOverflow(report inputs.Report) {
 		kept.Names = slices.Collect(maps.Keys(names))
 	}
 	coarser := g.selector
-	coarser.Keys = g.Keys.Intersect(kept)
+	coarser.Keys, coarser.DerivedKeys = g.Keys.Intersect(kept), nil
 	g.overflow.Store(&overflow{newGrouping(coarser, g.source), report.IncompleteCount})
 }
 
@@ -114,6 +148,7 @@ func (g *grouping) buildGroups(parts *labelIndex[*inputs.Group]) map[uint64]*Gro
 		if len(part.Gaps)+len(part.Ends) == 0 {
 			continue
 		}
+		series = g.addDerivedKeys(series)
 		key := g.getGroupKey(series)
 		if groups[key] == nil {
 			groups[key] = &Group{Labels: series.MatchLabels(g.Keys.IsFinite, g.keyNames...)}

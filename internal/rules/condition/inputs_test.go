@@ -43,7 +43,7 @@ func (n *testNode) writeFleet(hostCount int) {
 			}
 			for _, cpu := range []string{"a", "b"} {
 				series := labels.FromStrings("__name__", "load", "instance", fmt.Sprint(host), "cpu", cpu, "zone", fmt.Sprint(host%2))
-				n.Fixture.Cluster.Append(series, startTime+step*pane, map[bool]float64{true: matrix.Absent}[host == 2 && step == 12])
+				n.Cluster.Append(series, startTime+step*pane, map[bool]float64{true: matrix.Absent}[host == 2 && step == 12])
 			}
 		}
 	}
@@ -52,19 +52,21 @@ func (n *testNode) writeFleet(hostCount int) {
 
 func TestGapsAreGroupedByTheLabelsThatReachARow(t *testing.T) {
 	expected := map[string][]string{
-		`load{cpu="a"} > 1`:                      {`load{cpu="a"} {cpu="a", instance="0", zone="0"} of 1: 1 lack 15-0`, `load{cpu="a"} {cpu="a", instance="1", zone="1"} of 1: 1 lack 10-11`},
-		`sum by (zone) (load) > 1`:               {`load {zone="0"} of 38: 2 lack 15-0 end 12`, `load {zone="1"} of 40: 2 lack 10-11`},
-		`max by (instance) (load{zone="0"})`:     {`load{zone="0"} {instance="0"} of 2: 2 lack 15-0`, `load{zone="0"} {instance="2"} of 0: end 12`},
-		`absent(load{instance=~"0|3"})`:          {`load{instance=~"0|3"} {} of 4: 2 lack 15-0`},
-		`sum(load{instance="1"} offset -1m)`:     {`load{instance="1"} {} of 2: 2 lack 6-7`},
-		`zone:load{zone="1", source="rule"} > 1`: {`load{zone="1"} {zone="1"} of 40: 2 lack 10-11`},
-		`zone:load{source="other"} > 1`:          nil,
-		`load @ 1700000100 or vector(1)`:         nil,
+		`load{cpu="a"} > 1`:                                                      {`load{cpu="a"} {cpu="a", instance="0", zone="0"} of 1: 1 lack 15-0`, `load{cpu="a"} {cpu="a", instance="1", zone="1"} of 1: 1 lack 10-11`},
+		`sum by (zone) (load) > 1`:                                               {`load {zone="0"} of 38: 2 lack 15-0 end 12`, `load {zone="1"} of 40: 2 lack 10-11`},
+		`max by (instance) (load{zone="0"})`:                                     {`load{zone="0"} {instance="0"} of 2: 2 lack 15-0`, `load{zone="0"} {instance="2"} of 0: end 12`},
+		`absent(load{instance=~"0|3"})`:                                          {`load{instance=~"0|3"} {} of 4: 2 lack 15-0`},
+		`sum(load{instance="1"} offset -1m)`:                                     {`load{instance="1"} {} of 2: 2 lack 6-7`},
+		`zone:load{zone="1", source="rule"} > 1`:                                 {`load{zone="1"} {zone="1"} of 40: 2 lack 10-11`},
+		`sum by (host) (label_replace(load, "host", "h$1", "instance", "(.*)"))`: {`load {host="h0"} of 2: 2 lack 15-0`, `load {host="h1"} of 2: 2 lack 10-11`, `load {host="h2"} of 0: end 12`},
+		`label_join(max by (instance) (load{zone="1"}), "instance", "-", "instance", "instance")`: {`load{zone="1"} {instance="1-1"} of 2: 2 lack 10-11`},
+		`zone:load{source="other"} > 1`:  nil,
+		`load @ 1700000100 or vector(1)`: nil,
 	}
 	expressions := slices.Collect(maps.Keys(expected))
 	for _, version := range []topology.ClusterVersion{topology.ClusterVersion2, topology.ClusterVersion3} {
 		n := startNode(t, `  - {record: "zone:load", expr: "sum by (zone) (load)", labels: {source: rule}}`, expressions...)
-		n.Fixture.Cluster.Map.ClusterVersion = version
+		n.Cluster.Map.ClusterVersion = version
 		n.writeFleet(40)
 		for i, result := range n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, startTime) {
 			require.Equal(t, expected[expressions[i]], describeInputs(t, result), "%s at version %d", expressions[i], version)
@@ -87,7 +89,7 @@ func TestGroupsAreCoarserWhileTooManyHaveAGap(t *testing.T) {
 	writeStep := func(step int64, firstPod int) {
 		for pod := firstPod; pod < 8; pod++ {
 			series := labels.FromStrings("__name__", "load", "instance", fmt.Sprint(pod/4), "pod", fmt.Sprint(pod), "zone", "a")
-			n.Fixture.Cluster.Append(series, startTime+step*pane, 1)
+			n.Cluster.Append(series, startTime+step*pane, 1)
 		}
 		n.Publish(startTime + 2*pane)
 	}
@@ -131,4 +133,12 @@ func TestSeriesWithOneSampleHasTheIntervalOfItsMetric(t *testing.T) {
 	results := n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64)
 	require.Equal(t, []string{`load {} of 2: 1 lack 5-0`}, describeInputs(t, results[0]))
 	require.Empty(t, describeInputs(t, results[1]))
+}
+
+// This is an expected failure: the right group of load is that of the row's node alone.
+func TestRowsThatDifferOnlyInAJoinedLabelShareOneGroup(t *testing.T) {
+	n := startNode(t, "", `sum by (node) (load{zone="1"} * on (instance) group_left (node) info)`)
+	n.writeFleet(40)
+	result := n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64)[0]
+	require.Equal(t, []string{`load{zone="1"} {} of 40: 2 lack 10-11`}, describeInputs(t, result))
 }

@@ -117,7 +117,7 @@ func checkHistory(t *testing.T, seed uint64, version topology.ClusterVersion) {
 		}
 	}
 	n := startNode(t, historyRecordings, expressions...)
-	n.Fixture.Cluster.Map.ClusterVersion = version
+	n.Cluster.Map.ClusterVersion = version
 	var followers []*follower
 	for _, rule := range n.alerts {
 		followers = append(followers, newFollower(rule))
@@ -224,7 +224,7 @@ func TestLargeGroupsAreCorrectedWithoutAScanOfTheirSeries(t *testing.T) {
 		followers[i] = newFollower(rule)
 	}
 	writeSample := func(host int, timestamp int64, load float64) {
-		n.Fixture.Cluster.Append(labels.FromStrings("__name__", "load", "instance", fmt.Sprint(host), "zone", fmt.Sprint(host%2)), timestamp, load)
+		n.Cluster.Append(labels.FromStrings("__name__", "load", "instance", fmt.Sprint(host), "zone", fmt.Sprint(host%2)), timestamp, load)
 	}
 	for step := range int64(16) {
 		for host := range hostCount {

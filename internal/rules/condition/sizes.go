@@ -86,7 +86,7 @@ func (g *grouping) setSizes(groups map[uint64]*Group, watermark int64, sourceSer
 func (g *grouping) storeSizes(request *countRequest, parts *labelIndex[*inputs.Group], watermark int64, sourceSeriesCount int) {
 	all, large, stalled := map[uint64]int{}, map[uint64]int{}, map[uint64]int{}
 	for series, part := range parts.iterateMatches(g.selector) {
-		key := g.getGroupKey(series)
+		key := g.getGroupKey(g.addDerivedKeys(series))
 		if all[key] += part.SeriesCount; all[key] >= minLargeSeries {
 			large[key] = all[key]
 		}
