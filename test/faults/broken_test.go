@@ -156,7 +156,7 @@ var brokenBuilds = map[string]brokenBuild{
 		newFleetScenario("none", "none"), history.RuleHealthReported,
 	},
 	"both-replicas-saved": {
-		newReturnEdit("internal/partition/sender_table.go", "producer store.ProducerID, hasValue, hasSample valueLookup) (isSaved bool)", "true"),
+		newReturnEdit("internal/partition/pair/tracker.go", "Elect(sample *Sample, flush func()) Verdict", "Saved"),
 		newFleetScenario(), history.RuleReplicaPair,
 	},
 }

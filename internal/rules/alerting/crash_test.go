@@ -246,7 +246,7 @@ func TestCrashAtAnyWriteOrSendChangesNothing(t *testing.T) {
 		require.Equal(t, listLagIndependent(runWithCrash(t, seed, false, &crashPoint{index: -1})), lagged, "seed %d", seed)
 		for index := range undisturbed.maxCount {
 			t.Run(fmt.Sprint("seed ", seed, " operation ", index), func(t *testing.T) {
-				t.Parallel()
+				sampleSubtest(t)
 				require.Equal(t, expected, runWithCrash(t, seed, true, &crashPoint{index: index, takesEffect: index%2 == 0}))
 			})
 		}

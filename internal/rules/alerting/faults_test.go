@@ -247,7 +247,7 @@ func TestFaultsChangeNoNotification(t *testing.T) {
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
+			sampleSubtest(t)
 			hostStarts := []int64{0, 0, 0, 0, firstFault + 15_000, firstFault + faultPeriod + 15_000}
 			switch {
 			case seed >= uint64(*faultSeedCount) || seed%3 == 2:

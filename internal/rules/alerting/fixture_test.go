@@ -2,7 +2,9 @@ package alerting
 
 import (
 	"fmt"
+	"hash/crc32"
 	"strings"
+	"testing"
 	"time"
 
 	"panedb/internal/budget"
@@ -90,4 +92,15 @@ func (n *testNode) listPoints(text string) (points []string) {
 		}
 	}
 	return points
+}
+
+// subtestDivisor exceeds 1 under the race detector, which makes a history about ten times slower.
+var subtestDivisor uint32 = 1
+
+// sampleSubtest runs about one in subtestDivisor of its callers in parallel, and skips the others.
+func sampleSubtest(t *testing.T) {
+	if crc32.ChecksumIEEE([]byte(t.Name()))%subtestDivisor != 0 {
+		t.Skip("runs only without -race")
+	}
+	t.Parallel()
 }

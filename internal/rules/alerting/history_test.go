@@ -167,13 +167,13 @@ func (h *randomHistory) requireFinalState(t *testing.T) {
 func TestRandomHistoriesGiveTheAlertsOfPrometheus(t *testing.T) {
 	for seed := range uint64(*historySeedCount) {
 		t.Run(fmt.Sprint("within the timeout, seed ", seed), func(t *testing.T) {
-			t.Parallel()
+			sampleSubtest(t)
 			h := runRandomHistory(t, seed, 4, topology.ClusterVersion2+topology.ClusterVersion(seed%2))
 			require.Equal(t, slices.Sorted(maps.Keys(h.ruler.sent)), slices.Sorted(maps.Keys(h.sent)))
 			compareQuery(t, h.node, h.ruler, query.Request{Query: `{__name__=~"ALERTS.*"}`, Start: startTime, End: h.Epoch().Watermark, Step: pane})
 		})
 		t.Run(fmt.Sprint("within the lateness window, seed ", seed), func(t *testing.T) {
-			t.Parallel()
+			sampleSubtest(t)
 			h := runRandomHistory(t, seed, 38, topology.ClusterVersion3)
 			h.requireFinalState(t)
 			notified := h.sent.listFirings()

@@ -216,7 +216,7 @@ func TestRulesMeanTheSameAsInPrometheus(t *testing.T) {
 	for name, file := range comparedRuleFiles {
 		for _, isDisturbed := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " disturbed ", isDisturbed), func(t *testing.T) {
-				t.Parallel()
+				sampleSubtest(t)
 				compareWithPrometheus(t, file.content, append([]string{"ALERTS", "ALERTS_FOR_STATE"}, file.queries...), isDisturbed)
 			})
 		}

@@ -1,0 +1,5 @@
+//go:build race
+
+package alerting
+
+func init() { subtestDivisor = 8 }
