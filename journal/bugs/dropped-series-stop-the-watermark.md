@@ -7,3 +7,5 @@
   - **Still open:** recurring faults keep one gap of a delayed producer open for 9 minutes, so the watermark stands once, for about its delay, or twice that after dropped series. Late scrapes can cost about 20 s in the same way. Its gap is at the end of the lateness window, where a 503 can make a real backlog too late, and [senders' data ranks first](minority-holds-watermark.md).
 - **Test:** `TestRecurringFaultsDoNotHoldTheWatermarkForDroppedSeries`; `TestRecurringFaultsHoldTheWatermarkForTheGapOfADelayedProducer` in test/known is the expected failure.
 - **Cost:** None measured: the same seeds of `TestNoFaultCountsAgainstASender` pass, of 30,000.
+
+**Later.** The holds [were replaced](../watermark-holds.md). What was open here is fixed there, or is [a limit](../watermark-limits.md), and its tests are in `internal/watermark`.

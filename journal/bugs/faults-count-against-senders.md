@@ -13,3 +13,5 @@
   - Seven of 10,000 seeds of the property test [had other causes](slow-backlog-of-a-long-interval-times-out.md).
 - **Test:** `TestNoFaultCountsAgainstASender` (38 of its 100 seeds fail without the fix; `-seeds 3000` passes), the other tests of `fault_test.go` and `refusal_test.go` in internal/watermark, and `refusal_test.go` in internal/ingest.
 - **Cost:** After any downtime over the lateness window the watermark needs 100 s, even with no known sender. In a crash loop it lags by the downtime of the last 10 minutes. A backlog holds it until it has arrived, unless its sender is [slow](slow-producer-holds-watermark.md). While 503s continue, a gap of a producer stays open for 9 minutes. Epoch rounds have version 5, and barriers one more field, from cluster version 2 on. CPU not measured.
+
+**Later.** The holds [were replaced](../watermark-holds.md). What was open here is fixed there, or is [a limit](../watermark-limits.md), and its tests are in `internal/watermark`.

@@ -13,3 +13,5 @@
 **Test.** `TestEpochRecordsExpireByAgeAndSize` in `internal/watermark`; its case "large records" shows the limit.
 
 The first fix had no limit for the node: with 512 replicas and 12,000 lagging producers, a node exceeded its 256 MiB by 3 MiB and refused writes (a model's independent test, gaps/05). Over 64 replicas now share 32 MiB: `TestReplicasOfANodeShareTheMemoryForEpochRecords`.
+
+**Later.** From cluster version 3 on, alert rules [read their own inputs](../overdue-inputs.md), and replicas keep no such records: `TestStoppedListingKeepsNoRecords`.

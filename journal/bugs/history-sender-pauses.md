@@ -9,3 +9,5 @@
   - **Still open:** a pause of over 20 s beside a current majority; a sender that starts over 5 s after the first. Nothing shows that it exists, and any longer wait delays every first answer and fails for a later start. Also one that runs at the clock's rate, which is the trace of a slow clock.
 - **Test:** `TestSlowerSenderOfHistoryMayPause` in internal/watermark; the open part is `TestLateSenderOfHistoryIsRefused` in test/known.
 - **Cost:** A producer that ends within the history without stale markers delays the watermark by 100 s instead of 20 s, unless most producers are current.
+
+**Later.** The holds [were replaced](../watermark-holds.md). What was open here is fixed there, or is [a limit](../watermark-limits.md), and its tests are in `internal/watermark`.

@@ -6,3 +6,5 @@
 - **Fix:** Eight consecutive writes into the gap restore its hold. A few late scrapes of a returning producer do not. With no fault since the gap began, the sender has only the lateness window, as before.
 - **Test:** `TestBacklogThatSpansAFaultIsAcceptedAfterALateReturn`.
 - **Cost:** The watermark waits for such a backlog.
+
+**Later.** The holds [were replaced](../watermark-holds.md). What was open here is fixed there, or is [a limit](../watermark-limits.md), and its tests are in `internal/watermark`.

@@ -10,3 +10,5 @@
   - **Still open**, as an expected failure in test/known: in watermark/03 the watermark stands from 9.5 to about 22 minutes after the first refusal. Each outage restarts that time. Without that hold, the senders to a few overloaded partitions would lose their samples. `TestOneRefusedRequestStopsTheWatermark`. A search for a trigger without a fault or an overload found none: on three nodes of 512 MiB, oversized, malformed, old and future writes, OTLP deltas and writes at the series limit all got a final reply at once.
 - **Test:** `TestDelayedProducerWithALongIntervalDoesNotHoldTheWatermarkAfterAFault`, `TestRefusalsKeepTheGapOfABacklogInProgressOpen`, `TestRecurringFaultsDoNotHoldTheWatermarkForARebootedHost`, `TestBacklogOfASendersOwnPauseIsAcceptedDuringRecurringFaults`, `TestBlockedRequestHoldsTheWatermarkOnlyWhileItIsProtected` and `TestBlockedFleetIsProtectedWithoutATimeout`.
 - **Cost:** A minority that is refused for over 20 minutes without a break loses its oldest samples. While its request is given up, other refused requests have only the 9 minutes of repeated faults. Reports of cluster version 2 have one more flag.
+
+**Later.** The holds [were replaced](../watermark-holds.md). What was open here is fixed there, or is [a limit](../watermark-limits.md), and its tests are in `internal/watermark`.

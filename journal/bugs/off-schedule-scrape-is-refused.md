@@ -9,3 +9,5 @@
   - **Still open:** after a shorter fault, such a scrape is refused if the producer's delay, the fault and the backoff together exceed the lateness window.
 - **Test:** `TestOffScheduleScrapeOfADelayedProducerIsAcceptedAfterLongFaults`. `TestOffScheduleScrapeOfADelayedProducerIsRefusedAfterAShortFault` in test/known is the expected failure.
 - **Cost:** After long faults, a delayed producer can hold the watermark up to one interval further back. 8 bytes per producer.
+
+**Later.** The open part is [a limit](../watermark-limits.md), with a test that replaces the expected failure.

@@ -13,3 +13,5 @@
 **Test.** `TestCurrentTimestampInSecondsIsRefused`; `TestFirstSenderThatNeverCatchesUpHoldsANewCluster` is an expected failure.
 
 **Cost.** Text cannot carry real samples of 173 seconds of January 1970.
+
+**Later.** The holds [were replaced](../watermark-holds.md). What was open here is fixed there, or is [a limit](../watermark-limits.md), and its tests are in `internal/watermark`.

@@ -7,3 +7,5 @@
   - Failed: dropping a short gap when it is about to hold the watermark. `TestNoFaultCountsAgainstASender` lost samples in 17 more of 10,000 seeds.
 - **Test:** `TestProducerThatReturnsLongAfterAFaultDoesNotHoldTheWatermark` and `TestProducerThatEndedLateInHistoryIsNotAwaitedAfterAFault`.
 - **Cost:** A sender that returns after more than its 100 s, with a backlog that is not in time order, is awaited only once [that is arriving](late-return-loses-unordered-backlog.md).
+
+**Later.** The holds [were replaced](../watermark-holds.md). What was open here is fixed there, or is [a limit](../watermark-limits.md), and its tests are in `internal/watermark`.

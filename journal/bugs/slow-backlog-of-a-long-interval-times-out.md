@@ -8,3 +8,5 @@
   - **Still open:** 5 of 30,000 seeds lose samples (22 failed before). In 15431, 18033 and 18595, crash loops and overload go on for over 20 minutes, and pass the 9 minutes of serving time for which faults keep a gap open. In 12031 and 16717, 24 minutes of 503s pass the [limit of 20](minority-holds-watermark.md). Without those bounds, a dead producer or one bad request would stop the watermark for good. Seed 19016 loses nothing, but its sender needs over the test's 12 hours.
 - **Test:** Those seeds always run; `TestSmallerScrapesOfADelayedProducerAreNoBacklog`. `TestSlowSenderWithALongBackoffLosesSamples` in test/known is the expected failure, with 15431.
 - **Cost:** A gap that is never filled can stay open for its sender's backoff longer.
+
+**Later.** The holds [were replaced](../watermark-holds.md). What was open here is fixed there, or is [a limit](../watermark-limits.md), and its tests are in `internal/watermark`.

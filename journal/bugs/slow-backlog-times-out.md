@@ -8,3 +8,5 @@
   - **Still open:** random order at under the clock's rate. Its last part is the same trace as a producer with that share of late scrapes, for which the watermark must be current within 180 s. The same holds for a slow backlog of many short gaps. A series that began during the fault leaves no gap, and has only the 100 s (`TestBacklogOfASeriesThatBeganDuringAnOutageIsRefused`).
 - **Test:** `TestBacklogSlowerThanTheClockIsAccepted` in internal/watermark; the open part is `TestSlowBacklogInRandomOrderIsRefused` in test/known.
 - **Cost:** The watermark waits for as long as such a backlog arrives.
+
+**Later.** The holds [were replaced](../watermark-holds.md). What was open here is fixed there, or is [a limit](../watermark-limits.md), and its tests are in `internal/watermark`.

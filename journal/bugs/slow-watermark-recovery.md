@@ -10,3 +10,5 @@
   - **Still open:** the 100 s are the senders' time to return. Without stale markers, releasing the gap of a returned producer would refuse a real backlog.
 - **Test:** `TestProducerThatSignedOffLeavesNoGap` and `TestOrdinaryGapsDoNotProlongAnOutage` in internal/watermark; the open parts are `TestShortOutageHoldsTheWatermarkForAReturnedProducer` and `TestLateScrapesProlongARecovery` in test/known.
 - **Cost:** Every fault now causes the wait for a returned producer, not only an outage of a minute.
+
+**Later.** The holds [were replaced](../watermark-holds.md). What was open here is fixed there, or is [a limit](../watermark-limits.md), and its tests are in `internal/watermark`.

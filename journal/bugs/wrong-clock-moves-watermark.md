@@ -7,3 +7,5 @@
   - **Still open:** a fast clock at a restart with no sender for 100 s, or senders that share the wrong time. Both have the inputs of a real downtime, after which the watermark must reach the clock, and it cannot go back. Also a slow clock among two nodes, unless it is behind the watermark (`TestSlowClockAmongTwoNodesDelaysTheWatermark` in internal/coordinator/simulation).
 - **Test:** `TestProducersContradictAClockThatIsFastAfterARestart` in internal/watermark; the open part is `TestFastClockAtARestartMovesTheWatermarkIntoTheFuture` in test/known.
 - **Cost:** If all senders stop in the middle of a backlog, the watermark returns to the clock after 10 minutes instead of 100 s.
+
+**Later.** The open part is [a limit](../watermark-limits.md), with a test that replaces the expected failure.
