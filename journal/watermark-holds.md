@@ -34,7 +34,7 @@ A backlog in random order is now accepted at a tenth of the clock's rate, and se
 
 ## What failed
 
-- **The first version passed the simulation, and stood for over 200 s on real nodes.** The checker has a producer that leaves a partition while its late scrapes still arrive, and each counted as its return. With that added, the simulation showed 656 s. An older write now counts only as part of an arriving backlog, which gave 148 s and more. Measuring the absence in event time, and not taking one late scrape for a return, gave at most 44 s in 30 seeds. REALRUN
+- **The first version passed the simulation, and stood for over 200 s on real nodes.** The checker has a producer that leaves a partition while its late scrapes still arrive, and each counted as its return. With that added, the simulation showed 656 s. An older write now counts only as part of an arriving backlog, which gave 148 s and more. Measuring the absence in event time, and not taking one late scrape for a return, gave at most 44 s in 30 seeds.
 - **Reporting no hold for a producer that nothing delays.** The coordinator needs the last hold of a partition that then fails. It is reported, but never below the clock.
 - **Ending a catch-up once the hold reaches the clock.** The hold of a sender at 1.05 times the clock's rate is a sawtooth, so it lost its last minute.
 - **Extending a backlog to the end of a gap that starts in it.** Exporters with their own timestamps extended it for good.

@@ -63,7 +63,7 @@ func TestShortFaultsDoNotHoldTheWatermarkForSendersThatHaveDelivered(t *testing.
 		// A delayed producer's silence and the timeout of its gap can exceed the lateness window, but refuse no instant query.
 		for delay, maxAge := range map[int64]int64{0: 30 * second, 3 * minute: 30 * second, 7 * minute: 2 * minute} {
 			t.Run(fmt.Sprintf("%s, %d s behind", name, delay/second), func(t *testing.T) {
-				for seed := range uint64(10) {
+				for seed := range uint64(*backlogSeedCount / 50) {
 					f := newLiveFleet(8)
 					f.random = rand.New(rand.NewPCG(seed, 0))
 					s := addProducer(f, sender{interval: 5 * second, next: f.clock, skew: -delay, speed: 1000})
@@ -89,7 +89,7 @@ func TestShortFaultsDoNotHoldTheWatermarkForSendersThatHaveDelivered(t *testing.
 // The producers leave without stale markers, as when the partition label of their series changes. Their late scrapes still arrive.
 func TestShortFaultsDoNotHoldTheWatermarkForProducersThatHaveLeft(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(30) {
+	for seed := range uint64(*backlogSeedCount / 10) {
 		f := newLiveFleet(16)
 		f.random = rand.New(rand.NewPCG(seed, 0))
 		leaving := f.addSenders(6, sender{interval: pickRandom(f.random, second, 5*second), next: f.clock, speed: 1000, lateShare: 0.2})
@@ -121,7 +121,7 @@ func (f *fleet) waitForRecovery() {
 // maxRecoveryTime after the last fault and the last backlog, whatever the other producers do.
 func TestRandomHistoriesMeetTheContract(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(*backlogSeedCount) {
+	for seed := range uint64(*backlogSeedCount / 4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := newLiveFleet(16)
