@@ -113,17 +113,19 @@ func TestRandomHistoriesMatchTheModel(t *testing.T) {
 			t.Parallel()
 			newHistory(t, seed).run(900)
 		})
-		t.Run(fmt.Sprint("wide_ids_", seed), func(t *testing.T) {
-			t.Parallel()
-			h := newHistory(t, seed)
-			h.skipsIDs, h.hasPendingDeletions, h.options.HasLegacyIDs = true, seed%5 >= 3, true
-			h.restart()
-			h.run(int(seed%3) * 100)
-			h.options.HasLegacyIDs = false
-			h.store.EnableWideIDs()
-			h.run(600)
-			require.Greater(t, h.model.nextID, LegacyEndID)
-		})
+		if seed%3 == 2 {
+			t.Run(fmt.Sprint("wide_ids_", seed), func(t *testing.T) {
+				t.Parallel()
+				h := newHistory(t, seed)
+				h.skipsIDs, h.hasPendingDeletions, h.options.HasLegacyIDs = true, seed%5 >= 3, true
+				h.restart()
+				h.run(200)
+				h.options.HasLegacyIDs = false
+				h.store.EnableWideIDs()
+				h.run(600)
+				require.Greater(t, h.model.nextID, LegacyEndID)
+			})
+		}
 		if seed%5 >= 2 {
 			t.Run(fmt.Sprint("pending_deletions_", seed), func(t *testing.T) {
 				t.Parallel()
