@@ -148,6 +148,7 @@ func (s *session) copyPages(ctx context.Context, writer *fileWriter, parameters 
 }
 
 func (s *session) fetchPage(ctx context.Context, parameters map[string]int64) (exportReply, error) {
+	parameters["senders"] = 1
 	body, err := s.send(ctx, http.MethodGet, exportPath, parameters, nil)
 	if err != nil {
 		return exportReply{}, err

@@ -16,7 +16,7 @@ import (
 
 // The messages of exportMethod. The reply is also the body of exportPath's response.
 //
-//	request = version:byte partition epoch watermark firstID minTime maxTime [pendingID lastPendingID]
+//	request = version:byte partition epoch watermark firstID minTime maxTime [pendingID lastPendingID [omitsSenders:byte]]
 //	reply   = version:byte nextID oldestTime newestTime sampleCount blob(page)
 const (
 	exportMethod  = "backup.export"
@@ -48,6 +48,8 @@ type exportRequest struct {
 	minTime, maxTime int64
 	// These are the arguments of store.Reader.SelectPendingSamples. They are 0 before topology.ClusterVersion3.
 	pendingID, lastPendingID int64
+	// omitsSenders is set for the command of release 7a90b46, which cannot read them.
+	omitsSenders bool
 	// findSenders, optional, is set by the exporting node.
 	findSenders func([]store.SeriesID) []partition.SenderID
 }
@@ -103,9 +105,12 @@ func (s *Service) exportFromAnyReplica(ctx context.Context, request exportReques
 	store.EncodeID(&encoder, request.firstID)
 	encoder.Varint(request.minTime)
 	encoder.Varint(request.maxTime)
-	if request.lastPendingID != 0 {
+	if request.lastPendingID != 0 || request.omitsSenders {
 		encoder.Varint(request.pendingID)
 		encoder.Varint(request.lastPendingID)
+	}
+	if request.omitsSenders {
+		encoder.Bool(true)
 	}
 
 	reply, err := anyreplica.Call(ctx, s.config.Coordinator, s.config.Transport, request.partition, exportMethod, encoder.Bytes)
@@ -125,6 +130,7 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 	if len(decoder.Rest()) > 0 {
 		request.pendingID, request.lastPendingID = decoder.Varint(), decoder.Varint()
 	}
+	request.omitsSenders = len(decoder.Rest()) > 0 && decoder.Bool()
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
@@ -152,7 +158,7 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 	}
 	// A backlog can double only the samples that are near the lateness window.
 	isRecent := request.maxTime >= request.epoch.Watermark-local.GetLateness()-sliceWidth
-	if isRecent && s.config.Coordinator.Map().ClusterVersion >= topology.ClusterVersion3 {
+	if isRecent && !request.omitsSenders && s.config.Coordinator.Map().ClusterVersion >= topology.ClusterVersion3 {
 		request.findSenders = local.FindSenders
 	}
 	reply, err := exportPage(reader, request)

@@ -38,7 +38,7 @@ import (
 //	POST epoch     min_watermark; optionally rules, which adds the recording.BackupState
 //	POST extent    epoch
 //	GET  export    partition, epoch (0: the published one), first_id, min_time, max_time; watermark, if before max_time;
-//	               optionally pending_id and last_pending_id, as in store.Reader.SelectPendingSamples
+//	               optionally senders, which allows pages with them, and pending_id and last_pending_id, as in store.Reader.SelectPendingSamples
 //	GET  recorded  epoch, watermark, lateness; optionally heartbeat
 //	POST plan
 //	POST begin     the body is a beginRequest
@@ -192,6 +192,7 @@ func (s *Service) serveExport(_ http.ResponseWriter, r *http.Request, _ *budget.
 			return nil, err
 		}
 	}
+	request.omitsSenders = !r.URL.Query().Has("senders") && s.config.Coordinator.Map().ClusterVersion >= topology.ClusterVersion3
 	if epochNumber == 0 {
 		published, err := s.config.Coordinator.ReadEpoch(r.Context())
 		if err != nil {

@@ -2,10 +2,8 @@ package keeping
 
 import (
 	"fmt"
-	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,9 +43,7 @@ func TestResentMetadataIsSavedAfterAForcedRecovery(t *testing.T) {
 	cluster.Nodes[0].Kill()
 	cluster.Nodes[1].Kill()
 	require.NoError(t, survivor.Start())
-	adminURL := strings.Replace(gatewayURL, "//", "//admin:"+cluster.AdminToken+"@", 1)
-	reply := harness.SendUntilAvailable(t, http.MethodPost, adminURL+"/api/v1/admin/nodes/force_remove?node=1&node=2&confirm=true", "")
-	require.Equal(t, http.StatusOK, reply.Status, reply.Body)
+	requireAdminCall(t, selectNodes(cluster, 2, 3), "/api/v1/admin/nodes/force_remove?node=1&node=2&confirm=true")
 	harness.WaitReady(t, survivor)
 	harness.Import(t, gatewayURL, "other 1\n")
 	require.Zero(t, countFamilies())

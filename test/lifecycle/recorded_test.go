@@ -60,8 +60,8 @@ func TestRecordedPointsSurviveDeletionsAndBackupsAcrossTheUpgrade(t *testing.T) 
 	upgradeNode(1)
 	upgradeNode(2)
 	require.Contains(t, deleteHost(2, "b").Body, "the deletion is committed")
-	requireSums(copyCluster(harness.Executable, harness.Executable), 11) // The deletion is pending there too.
-	requireSums(copyCluster(previous, harness.Executable), 11)
+	requireSums(copyCluster(harness.Executable, harness.Executable), 1)
+	requireSums(copyCluster(previous, previous), 11)
 	newestTime := end
 	harness.WaitUntil(t, func() error {
 		newestTime = min(newestTime+240_000, end+10*3600_000)

@@ -50,7 +50,7 @@ func writeRandomStep(f *rulestest.Fixture, random *rand.Rand, time int64) {
 func TestComputedRewrittenAndStoredAnswersAreEqual(t *testing.T) {
 	const lastStep = 59
 	texts := []string{`first`, `second`, `sum(second)`, `first{instance="1"}`, `second{instance="0"}`, `count_over_time(second[3m])`, `count(count_over_time(first[5m]))`, `count({__name__=~"first|load"})`}
-	for seed := range uint64(8) {
+	for seed := range scaleSeedCount(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))

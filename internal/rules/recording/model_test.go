@@ -167,7 +167,7 @@ func TestRecordedPointsFollowAStepwiseEvaluation(t *testing.T) {
 	seedCount, err := strconv.ParseUint(cmp.Or(os.Getenv("PANEDB_TEST_SEEDS"), "10"), 10, 64)
 	require.NoError(t, err)
 	seeds := map[uint64]bool{236: true, 344: true, 515: true} // Each has found a missing stale marker.
-	for seed := range seedCount {
+	for seed := range scaleSeedCount(seedCount) {
 		seeds[seed] = true
 	}
 	for seed := range seeds {

@@ -1,6 +1,9 @@
 package recording
 
 import (
+	"runtime/debug"
+	"slices"
+
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/rules/alerting"
@@ -32,4 +35,12 @@ func startNodeWith(f *rulestest.Fixture, directory string, patterns ...string) *
 		EvaluateAlerts: alerts.EvaluateAndSave, RecordEpoch: recordings.RecordEpoch, CloseAlerts: alerts.Close,
 	})
 	return &testNode{node, node.Environment, recordings}
+}
+
+// scaleSeedCount returns fewer seeds under the race detector. Seeds vary the data, and not the goroutines.
+func scaleSeedCount(count uint64) uint64 {
+	if info, found := debug.ReadBuildInfo(); found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return 1 + count/12
+	}
+	return count
 }

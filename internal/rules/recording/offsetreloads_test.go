@@ -89,7 +89,7 @@ func (g *offsetGroup) requirePoints(node *testNode, name, history string) {
 // Through changed offsets, labels and intervals, removals and deletions, a name and its reader have
 // the model's points when they are new, while they are computed, and once they are stored.
 func TestReloadsOfQueryOffsetsFollowAStepwiseEvaluation(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range scaleSeedCount(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))

@@ -26,7 +26,7 @@ import (
 // Through late samples, skipped publications and failovers, a recorded name
 // equals its expression at every step, on both sides of the boundary.
 func TestRecordedSeriesEqualTheirExpressions(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range scaleSeedCount(3) {
 		f, random := rulestest.NewFixture(t, rulestest.RecordingRules), rand.New(rand.NewPCG(seed, 0))
 		node, late := startNode(f), map[int64][]func(){}
 		for step := range int64(130) {

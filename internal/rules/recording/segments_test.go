@@ -65,7 +65,7 @@ type unrewrittenViews struct{ query.Views }
 
 func TestRewriteChangesNoAnswer(t *testing.T) {
 	const duration = 900_000
-	for seed := range uint64(60) {
+	for seed := range scaleSeedCount(60) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))

@@ -85,7 +85,7 @@ func (g *modelGroup) editRandomly(random *rand.Rand) {
 // Through edits, swaps, changed intervals and restarts, each step has the model's
 // value when it is new, while it is computed or rewritten, and once it is stored.
 func TestReloadsFollowAStepwiseEvaluation(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range scaleSeedCount(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
