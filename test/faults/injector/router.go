@@ -25,7 +25,7 @@ const (
 
 func isInRouterNamespace() bool { return os.Getenv(namespaceVariable) == strconv.Itoa(os.Getpid()) }
 
-// EnterRouterNamespace executes this program again in a new network namespace, so that no interface or
+// EnterRouterNamespace executes this program again in new network and mount namespaces, so that no interface, mount or
 // rule of the machine changes. It returns nil in that execution. A run with zones requires it.
 func EnterRouterNamespace() error {
 	if isInRouterNamespace() {
@@ -38,7 +38,7 @@ func EnterRouterNamespace() error {
 	if err := os.Setenv(namespaceVariable, strconv.Itoa(os.Getpid())); err != nil {
 		return err
 	}
-	return syscall.Exec(path, slices.Concat([]string{"unshare", "--net", "--map-root-user"}, os.Args), os.Environ())
+	return syscall.Exec(path, slices.Concat([]string{"unshare", "--net", "--mount", "--map-root-user"}, os.Args), os.Environ())
 }
 
 // getIP returns the address of a node behind the router.
