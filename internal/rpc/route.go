@@ -13,9 +13,10 @@ const (
 	// These limit the checks after stalls that TCP does not confirm.
 	stallCheckInterval = 4 * time.Second
 	maxStallCheckBurst = 4
-	// maxChecksPerSecond bounds the handshakes of a node that has lost many peers.
-	maxChecksPerSecond = 5
-	maxCheckBurst      = maxConcurrentDials
+	// These bound the handshakes of a node that has lost many peers. A check that finds the first relay
+	// of a link without loss does not count, so a cut between two zones is relayed quickly.
+	maxChecksPerSecond = 1
+	maxCheckBurst      = 8
 )
 
 var errRouteChanged = errors.New("the route to the peer has changed")
@@ -136,7 +137,10 @@ func (t *Transport) setRoute(address string, chosen path, isReachable bool) {
 		t.logger.Warn("A peer cannot be dialed; using the connections that it has dialed", "peer", address)
 	case isReachable:
 		t.logger.Warn("The direct link to a peer has failed; using a relay", "peer", address, "relay", chosen.relay)
-		t.pingAllConnections()
+		if previous.relay == "" && !t.links[address].loss.isLossy {
+			t.checkLimiter.AllowN(time.Now(), -1) // returns the token
+			t.pingAllConnections()
+		}
 	}
 	for _, c := range t.listConnections(address) {
 		// A shared lane has only small frames, so its stall is no congestion.

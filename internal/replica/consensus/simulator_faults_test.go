@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("seeds", 50, "number of histories that the simulator runs")
+	seedCount = flag.Uint64("seeds", defaultSeedCount, "number of histories that the simulator runs")
 	firstSeed = flag.Uint64("first-seed", 1, "seed of the first history; with -seeds=1 a failure prints its trace")
 )
 
@@ -440,6 +440,9 @@ func TestSimulationIsDeterministic(t *testing.T) {
 
 // TestSimulationFailsWithoutI1 shows that the checks can fail, and that I1 is needed.
 func TestSimulationFailsWithoutI1(t *testing.T) {
+	if *seedCount < 50 {
+		t.Skip("needs -seeds=50, since only a tenth of the histories fail without the vote floor")
+	}
 	variants := map[string]func(*Group){
 		"no rule": func(g *Group) { g.recovery.isSilent, g.recovery.reports = false, nil },
 		"no vote floor": func(g *Group) {
