@@ -30,3 +30,5 @@ Backups lack the list, so a restored marker is never retracted. Nor is one from 
 Every scan reads the list of tombstones, so a barrier at first added at most 16 to a partition, one for each timestamp. But each target has a timestamp of its own. With 2,000 targets on 4 partitions and two failed scrapes, a sum that should be 10,000 was 6,550 after 75 s, even with `min_watermark`; P3 allows 30 s.
 
 One tombstone now covers all markers of a time range in which their series have no other sample, and the next barrier applies them all (`TestOneBarrierRetractsTheMarkersOfAllTargets`). The same run was then right at its first query, under `maintain-all` and `rebuild-all`.
+
+A second lookup of the page made `BenchmarkApply/pair` 4% slower. With one, three alternating runs gave 169 to 176 ns per sample, against 171 to 195 before the list. That benchmark sends no markers.

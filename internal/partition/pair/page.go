@@ -40,8 +40,11 @@ func (p *electionPage) findIndex(position uint64) (index int, isUsed bool) {
 	return index + bits.OnesCount64(word&(bit-1)), word&bit != 0
 }
 
-// findElection returns the election at position, or nil.
+// findElection returns the election at position, or nil. p can be nil.
 func (p *electionPage) findElection(position uint64) *election {
+	if p == nil {
+		return nil
+	}
 	if index, isUsed := p.findIndex(position); isUsed {
 		return &p.series[index]
 	}

@@ -13,12 +13,8 @@ import (
 
 // refuteMarkers finds the saved markers that a value cancels. One that ends a pause of its
 // own sender cancels none. own is the state of that sender before the election of the value.
-func (t *Tracker) refuteMarkers(series *election, own *senderState, sample *Sample, flush func()) {
-	id, timestamp := sample.Series, sample.Timestamp
-	page, position := t.pages.Find(id/electionPageLength), id%electionPageLength
-	if len(page.pauses) == 0 && !own.hasEnded() {
-		return
-	}
+func (t *Tracker) refuteMarkers(page *electionPage, series *election, own *senderState, sample *Sample, flush func()) {
+	id, position, timestamp := sample.Series, sample.Series%electionPageLength, sample.Timestamp
 	// The sender has had the series from previousTime to timestamp.
 	previousTime := int64(noTime)
 	if own.lastTime < timestamp {

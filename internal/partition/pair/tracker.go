@@ -110,10 +110,7 @@ func (t *Tracker) ObserveDeletion(maxTime int64) {
 
 // findSeries returns the election of a series, or nil.
 func (t *Tracker) findSeries(id store.SeriesID) *election {
-	if page := t.pages.Find(id / electionPageLength); page != nil {
-		return page.findElection(id % electionPageLength)
-	}
-	return nil
+	return t.pages.Find(id / electionPageLength).findElection(id % electionPageLength)
 }
 
 // HasEnded reports whether a series has an election, and a stale marker after its newest saved value.
@@ -154,13 +151,15 @@ func (t *Tracker) suggestSender(producer store.ProducerID, sender SenderID, time
 // flush, which must append the earlier samples of the write, before it reads the store.
 func (t *Tracker) Elect(sample *Sample, flush func()) Verdict {
 	id := sample.Series
-	series := t.findSeries(id)
+	page := t.pages.Find(id / electionPageLength)
+	series := page.findElection(id % electionPageLength)
 	if series == nil {
 		if t.Store.IsRetired(id) {
 			// The store answers store.Retry. Whether it still knows the producer depends on each replica's compactions.
 			return Saved
 		}
-		series = t.createElection(sample)
+		page = t.pages.GetOrCreate(id / electionPageLength)
+		series = t.createElection(page, sample)
 	}
 	series.generation = t.generation
 	index := series.findSender(sample.Sender)
@@ -183,8 +182,8 @@ func (t *Tracker) Elect(sample *Sample, flush func()) Verdict {
 		previous := series.senders[index]
 		markerTime, hasPaused := series.takeMarkerBefore(sample.Timestamp)
 		verdict = t.electValue(series, index, sample, hasValue)
-		if t.HasVersion3 && (series.senders[1].id != 0 || previous.hasEnded()) {
-			t.refuteMarkers(series, &previous, sample, flush)
+		if t.HasVersion3 && (len(page.pauses) > 0 && series.senders[1].id != 0 || previous.hasEnded()) {
+			t.refuteMarkers(page, series, &previous, sample, flush)
 		}
 		if hasPaused && !t.markers.deferMarker(series, deferredMarker{id, markerTime, min(series.getPauseEnd(markerTime), sample.Timestamp-1)}) {
 			t.addDueMarker(id, markerTime)
@@ -196,9 +195,8 @@ func (t *Tracker) Elect(sample *Sample, flush func()) Verdict {
 	return verdict
 }
 
-func (t *Tracker) createElection(first *Sample) *election {
+func (t *Tracker) createElection(page *electionPage, first *Sample) *election {
 	pageIndex, position := first.Series/electionPageLength, first.Series%electionPageLength
-	page := t.pages.GetOrCreate(pageIndex)
 	series := page.getOrCreateElection(position, first.Timestamp)
 	t.electionCount++
 	t.suggestSender(first.Producer, first.Sender, first.Timestamp)
