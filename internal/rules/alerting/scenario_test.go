@@ -100,7 +100,7 @@ func (s *scenario) runCommand(command, argument, location string) {
 	case "delete":
 		matcherSets, err := compiler.Parser().ParseMetricSelectors([]string{rest})
 		require.NoError(s.T, err)
-		if err = s.node.recordingService.DeleteSeries(s.T.Context(), matcherSets, 0, startTime+s.parseNumber(first)*pane, false); err != nil {
+		if err = s.node.DeleteSeries(s.T.Context(), matcherSets, 0, startTime+s.parseNumber(first)*pane, false); err != nil {
 			require.ErrorContains(s.T, err, "the deletion is committed;", location)
 		}
 	case "restart":
