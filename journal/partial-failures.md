@@ -42,3 +42,20 @@ Leadership does not wait for the coordinator, which may be in the faulty zone. F
 Ownership and readiness follow the coordinator, which isolates a node whose faulty links lead into two zones. It reuses `Alive`, which every owner's routing already follows, so no format changed. Self-fencing by active probes was rejected on paper: it costs handshakes in a healthy cluster, and its decision must cross the faulty uplink.
 
 An isolated node still reports and answers probes. The first runs waited for it as an owner, for 10 to 13 s.
+
+A leader that could not dial reached one follower in reverse, and the other not at all. Only the first had an impaired link, so no quorum replaced it, and its partition was away for 9 s. A silent leader now counts as an impaired one.
+
+## Runs
+
+`faultcheck --zones` ran on a machine that other work kept at load averages of 110 to 790 on 32 cores. Interruptions are the longest time in which a node of a healthy zone completed no write and no query of a new epoch. No run lost a sample or gave a wrong answer.
+
+| Nodes | Build | Interruptions |
+|---|---|---|
+| 72 | After the limits on checks | Ten faults, one of each kind: 3.5 to 8.7 s |
+| 9 | That one and the next; two runs | 67 faults under 9 s. Then both had 12 to 15 s in the same minute, while fsyncs took over 2 s in all zones |
+| 72 | All idle links are pinged after a cut; bursts of 32 searches for relays | Three runs failed, with up to 19 s. Healthy nodes were silent for over 2 s; where measured, all 72 shared four cores |
+| 72 | Bursts of 8, and a search that finds a relay is free | 14 s with starved nodes again; 11.7 s from the leader above |
+
+The larger burst was a wrong guess: it was meant for a cut between two zones, but it also multiplied the useless handshakes when a zone fails. The load varied too much to measure either change by itself.
+
+With 0.25 s of round trip to the coordinator of three nodes, release 7a90b46 left it the metadata group and 5 of 12 partitions after 20 s. It now leads none.

@@ -134,10 +134,10 @@ func (g *Group) tickLeaderLink() {
 }
 
 // replaceImpairedLeader campaigns as after a transfer, which overrides the leases, if a quorum has
-// impaired links to the leader and would vote for this replica's log.
+// impaired or silent links to the leader and would vote for this replica's log.
 func (g *Group) replaceImpairedLeader() {
 	isSupporter := func(voter ReplicaID) bool {
-		report := g.findAnswer(voter, g.leader, linkIsImpaired)
+		report := g.findAnswer(voter, g.leader, linkIsImpaired|suspectIsSilent)
 		return voter == g.id() || report != nil && report.Term == g.state.term && !g.state.lastPosition().Less(report.Last)
 	}
 	if g.shouldReplaceLeader() && g.membership().hasQuorum(isSupporter) {

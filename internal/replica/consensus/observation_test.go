@@ -134,6 +134,18 @@ func TestLeadershipFollowsReachability(t *testing.T) {
 			clear(s.counts)
 			s.runUntilStableLeader(healthy)
 		},
+		"one link is impaired, and the other silent": func(s *simulator) {
+			s.foundGroup(3)
+			reportImpairedLinks(s.nodes[:1], s.nodes[1:])
+			reportImpairedLinks(s.nodes[1:2], s.nodes[:1])
+			s.blockedLinks[[2]topology.NodeID{1, 3}] = true
+			s.runUntil(func() string {
+				if s.nodes[0].process.group.isLeader() {
+					return "node 1 still leads"
+				}
+				return ""
+			})
+		},
 		"all links are impaired": func(s *simulator) {
 			s.foundZones()
 			reportImpairedLinks(s.nodes, s.nodes)
