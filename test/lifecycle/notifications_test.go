@@ -67,20 +67,20 @@ func TestUndeliveredNotificationsSurviveARollback(t *testing.T) {
 			harness.WaitReady(t, member)
 		}
 	}
-	waitForStep := func(step int64) {
+	waitForEachRule := func(expression string, step int64) {
 		require.EventuallyWithT(t, func(collector *assert.CollectT) {
-			var data struct{ Result []any }
-			parameters := url.Values{"query": {"timestamp(panedb_rule_evaluated) == time()"}, "time": {fmt.Sprint((start + step*pane) / 1000)}}
-			harness.GetData(t, cluster.Nodes[2].URL, "/api/v1/query", parameters, &data)
-			assert.Len(collector, data.Result, ruleCount)
+			parameters := url.Values{"query": {expression}, "time": {fmt.Sprint((start + step*pane) / 1000)}}
+			reply, err := harness.Send(http.MethodGet, cluster.Nodes[2].URL+"/api/v1/query?"+parameters.Encode(), "")
+			require.NoError(collector, err)
+			assert.Equal(collector, ruleCount, strings.Count(reply.Body, `"metric"`), "step %d: %s", step, reply.Body)
 		}, 4*time.Minute, 200*time.Millisecond)
 	}
 
 	restartTwoNodes(harness.Executable)
 	importValues(0, 0, 0, 0)
-	waitForStep(2)
+	waitForEachRule("timestamp(panedb_rule_evaluated) == time()", 2)
 	importValues(3, 1, 1, 0, 0, 0, 0)
-	waitForStep(5)
+	waitForEachRule("ALERTS offset 15s unless ALERTS", 5) // A batch of steps has a marker only at its last.
 	restartTwoNodes(previous)
 	isWorking.Store(true)
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
