@@ -33,8 +33,8 @@ If there is none, the series has no schedule, and the second longest counts.
 Two samples are a hole if they are over 1.5 intervals apart. The scan includes the open panes, or a sample that
 jitter puts 5 ms after the watermark would hold its alert for a pane.
 
-A stale marker ends a series, except after a failed scrape: the series return with the next one, which a lagging sender may hold. So each partition also
-tracks `up`. While an `up` whose last value is 0 is overdue, the ended series of its `job` and `instance` are too.
+A stale marker ends a series, but a lagging sender may hold the scrape with which it returns, as all series do after a failed one. So each partition also
+tracks `up`. While an `up` is overdue, the ended series of its `job` and `instance` are too. The first version required an `up` of 0, and missed single series that return.
 
 ## Group sizes
 
@@ -57,4 +57,4 @@ group are silent. So large groups are counted every 5 minutes, or when their met
 - The interval of a series is sought for twice the rule's window before the lateness window: at least 30 minutes, and at most 6 hours.
 - A series without a schedule is read for the whole lateness window at every pane.
 - A label that a join adds is no key of the other side, and neither is the result of two relabelings in turn. Rows that differ only in such a label share one group.
-- Before cluster version 3, the series of partitions without a local replica are gathered raw. Beyond 16 MiB per node and metric they count as complete, and failed scrapes are not followed there.
+- Before cluster version 3, the series of partitions without a local replica are gathered raw. Beyond 16 MiB per node and metric they count as complete, and `up` is not followed there.

@@ -57,25 +57,24 @@ type sourceState struct {
 	span int64
 	// schedules ascends by ID, and includes the members that have an interval.
 	schedules []schedule
-	// In the state of upSource, failedTargets is that of failedEpoch.
-	failedTargets []failedTarget
-	failedEpoch   topology.Epoch
+	// In the state of upSource, overdueTargets is that of targetsEpoch.
+	overdueTargets []overdueTarget
+	targetsEpoch   topology.Epoch
 }
 
 // AddPartition adds the series of one partition to reports, which is parallel to request.Reports.
 // reader includes the open panes, so that a sample just after the watermark does not count as missing.
 func (t *Tracker) AddPartition(reports []Report, reader Reader, request *GapRequest, checkContext func() error) (work.Counts, error) {
 	targets, series := &update{reader: reader, request: &GapRequest{Source: upSource, Window: request.Window}}, &update{reader: reader, request: request}
-	err := t.runUpdate(targets, checkContext, func() (err error) {
-		if targets.failedEpoch != targets.epoch {
-			targets.failedEpoch = targets.epoch
-			targets.failedTargets, err = targets.listFailedTargets()
+	err := t.runUpdate(targets, checkContext, func() error {
+		if targets.targetsEpoch != targets.epoch {
+			targets.overdueTargets, targets.targetsEpoch = targets.listOverdueTargets(), targets.epoch
 		}
-		return err
+		return nil
 	})
 	if err == nil {
 		err = t.runUpdate(series, checkContext, func() error {
-			presumed := append(series.listReturningSeries(targets.failedTargets), series.listNewSeries()...)
+			presumed := append(series.listReturningSeries(targets.overdueTargets), series.listNewSeries()...)
 			for i := range reports {
 				series.addToReport(&reports[i], request.Reports[i], presumed)
 			}

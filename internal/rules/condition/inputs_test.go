@@ -106,7 +106,7 @@ func TestGroupsAreCoarserWhileTooManyHaveAGap(t *testing.T) {
 	require.Equal(t, []string{`load {pod="0", zone="a"} of 1: 1 lack 2-0`}, describeInputs(t, results[1]))
 }
 
-func TestSeriesOfAFailedScrapeAreOverdueWithTheNextOne(t *testing.T) {
+func TestEndedSeriesAreOverdueWithTheNextScrapeOfTheirTarget(t *testing.T) {
 	n := startNode(t, "", `absent_over_time(load[1m])`, `load > 1`)
 	for instance, ups := range map[string][]float64{"lagging": {1, 1, 0}, "down": {1, 1, 0, 0, 0}, "removed": {1, 1, matrix.Absent}, "changed": {1, 1, 1}} {
 		for step, up := range ups {
@@ -118,8 +118,8 @@ func TestSeriesOfAFailedScrapeAreOverdueWithTheNextOne(t *testing.T) {
 	}
 	n.Publish(startTime + 4*pane)
 	results := n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64)
-	require.Equal(t, []string{`load {} of 1: 1 lack 3-0`}, describeInputs(t, results[0]))
-	require.Equal(t, []string{`load {instance="lagging"} of 1: 1 lack 3-0`}, describeInputs(t, results[1]))
+	require.Equal(t, []string{`load {} of 2: 2 lack 3-0`}, describeInputs(t, results[0]))
+	require.Equal(t, []string{`load {instance="changed"} of 1: 1 lack 3-0`, `load {instance="lagging"} of 1: 1 lack 3-0`}, describeInputs(t, results[1]))
 }
 
 func TestSeriesWithOneSampleHasTheIntervalOfItsMetric(t *testing.T) {

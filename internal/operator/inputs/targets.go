@@ -11,19 +11,19 @@ import (
 	"panedb/internal/work"
 )
 
-// A failed scrape ends all series of a target with stale markers, and sets its up to 0. They return with the next
-// successful scrape. So while that up is overdue, the ended series are overdue too.
+// A series with a stale marker can return with any later scrape of its target, as all do after a failed one.
+// So while the target's up is overdue, its ended series are overdue too.
 
 var upSource = Source{Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "up")}}, History: maxSpan}
 
-// failedTarget is the series of a producer whose next scrape, after a failed one, is overdue.
-type failedTarget struct {
+// overdueTarget is the series of a producer whose next scrape is overdue.
+type overdueTarget struct {
 	ids runs.List
 	due int64
 }
 
-// listFailedTargets requires the state of upSource.
-func (u *update) listFailedTargets() (targets []failedTarget, err error) {
+// listOverdueTargets requires the state of upSource.
+func (u *update) listOverdueTargets() (targets []overdueTarget) {
 	var ids []store.SeriesID
 	var dueTimes []int64
 	for _, current := range u.members {
@@ -31,29 +31,23 @@ func (u *update) listFailedTargets() (targets []failedTarget, err error) {
 			ids, dueTimes = append(ids, id), append(dueTimes, current.getDueTime())
 		}
 	}
-	minTime, failed := u.request.Window.MinTime, []int(nil)
-	err = u.reader.Scan(ids, minTime, math.MaxInt64, func(index int, samples *store.Samples) {
-		if u.countBatch(samples); samples.Values[len(samples.Values)-1] == 0 {
-			failed = append(failed, index)
-		}
-	})
-	for _, index := range failed {
-		target, up := failedTarget{due: dueTimes[index]}, u.reader.Labels(ids[index])
+	for index := range ids {
+		target, up := overdueTarget{due: dueTimes[index]}, u.reader.Labels(ids[index])
 		var matchers []*labels.Matcher
 		for _, name := range []string{model.InstanceLabel, model.JobLabel} {
 			matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, name, up.Get(name)))
 		}
-		for _, id := range u.reader.Select(matchers, minTime, math.MaxInt64) {
+		for _, id := range u.reader.Select(matchers, u.request.Window.MinTime, math.MaxInt64) {
 			target.ids = target.ids.AppendID(id)
 		}
 		targets = append(targets, target)
 	}
 	u.counts[work.IndexSearches] += int64(len(targets))
-	return targets, err
+	return targets
 }
 
 // listReturningSeries returns the ended series of targets, with the timelines that their next scrapes predict.
-func (u *update) listReturningSeries(targets []failedTarget) (returning []member) {
+func (u *update) listReturningSeries(targets []overdueTarget) (returning []member) {
 	var ended runs.List
 	for i := 0; len(targets) > 0 && i < len(u.members); i++ {
 		if current := &u.members[i]; current.interval == 0 && len(current.ends) > 0 {
