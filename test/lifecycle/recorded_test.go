@@ -62,10 +62,10 @@ func TestRecordedPointsSurviveDeletionsAndBackupsAcrossTheUpgrade(t *testing.T) 
 	require.Contains(t, deleteHost(2, "b").Body, "the deletion is committed")
 	requireSums(copyCluster(harness.Executable, harness.Executable), 1)
 	requireSums(copyCluster(previous, previous), 11)
-	newestTime := end
+	// After the restarts, the watermark would wait for the senders.
+	_, err := harness.Send(http.MethodPost, cluster.URLs()[0]+"/api/v1/admin/watermark?time="+harness.FormatTime(end+1800_000), "", "Authorization", "Bearer "+cluster.AdminToken)
+	require.NoError(t, err)
 	harness.WaitUntil(t, func() error {
-		newestTime = min(newestTime+240_000, end+10*3600_000)
-		harness.Import(t, cluster.URLs()[0], fmt.Sprintf("other 1 %d\n", newestTime))
 		if reply := deleteHost(0, "b"); reply.Status != http.StatusNoContent {
 			return errors.New(reply.Body)
 		}
