@@ -1,9 +1,9 @@
 # A series that returns in a backlog is not awaited
 
-- **Found by:** a model's independent test. One host lagged by up to 150 s, and each of its series ended and returned at random. One run of 7 minutes had one false end.
+- **Found by:** a model's independent test. One host lagged by up to 150 s, and each of its series ended and returned at random. Each of two runs of 7 minutes, with one seed, had a false end.
 - **Cause:** A stale marker predicts no further sample, so later steps of the series' alert are confirmed while its producer is still behind.
-  A window then loses its last sample, and the alert ends. The backlog starts it again. That run's samples were not kept, so the cause is inferred from its times.
+  A window then loses its last sample, and the alert ends. The backlog starts it again. The samples were not kept, so the cause is inferred from the times of one run.
   7a90b46 waited for the whole producer.
-- **Open.** Only the series of a target whose last `up` is 0 are awaited. Doing so for every overdue `up` costs an index search per lagging target and epoch,
-  which was not measured, and does not help a producer without `up`. Following any overdue series of the instance would let one series without a stale marker hold all its ended ones.
+- **Open.** An ended series is awaited while its target's `up` is overdue, which does not help a producer without `up`. Following any overdue series of the instance would let
+  one series without a stale marker hold all its ended ones. Requiring all its live series to be overdue avoids that, at an index search per lagging producer, selector and epoch, which is not measured.
 - **Test:** "known issue: an ended series that returns in its lagging producer's backlog is not awaited" in `internal/rules/alerting/testdata`.
