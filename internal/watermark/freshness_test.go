@@ -231,3 +231,16 @@ func TestRecurringFaultsDoNotHoldTheWatermarkForDroppedSeries(t *testing.T) {
 		}
 	}
 }
+
+func TestAbsenceThatBeganInHistoryCountsInEventTime(t *testing.T) {
+	t.Parallel()
+	f := newFleet()
+	f.addSenders(12, sender{interval: 5 * second, next: startClock - hour, speed: 1000})[0].end = startClock - 75*second
+	f.run(10 * second)
+	f.resetStatistics()
+	for range 25 {
+		f.machine.recordFault(f.getNow())
+		f.run(30 * second)
+	}
+	require.LessOrEqual(t, f.maxAge, 30*second)
+}

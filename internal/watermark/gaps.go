@@ -180,4 +180,5 @@ func (p *producer) measureGap(index int, sampleCount uint32) int64 {
 func (p *producer) settleHistory(watermark, servingTime int64) {
 	p.settled, p.unsettled = p.newest, nil
 	p.heardAt = min(p.heardAt, servingTime-(watermark-p.newest.timestamp))
+	p.steppedAt = min(p.steppedAt, p.heardAt)
 }
