@@ -30,11 +30,12 @@ Oldest watermark in simulated runs of 34 short faults. One producer misses scrap
 | Has series whose timestamps are 45 s older | 742 s | 30 s | 1,582 s | 120 s |
 | Has three scrape paths | 39 s | 30 s | 663 s | 120 s |
 
-A backlog in random order is now accepted at a tenth of the clock's rate, and seeds 15431, 18033 and 18595 of `TestNoFaultCountsAgainstASender` lose nothing. With 30% late scrapes, recovery from 20 minutes of outage took 174 s in one seed; earlier runs took 202 to 281 s.
+A backlog in random order is now accepted at 0.4 times the clock's rate, and seeds 15431, 18033 and 18595 of `TestNoFaultCountsAgainstASender` lose nothing. With 30% late scrapes, recovery from 20 minutes of outage took 174 s in one seed; earlier runs took 202 to 281 s.
 
 ## What failed
 
-- **The first version passed the simulation, and stood for over 200 s on real nodes.** The checker has a producer that leaves a partition while its late scrapes still arrive, and each counted as its return. With that added, the simulation showed 656 s. An older write now counts only as part of an arriving backlog, which gave 148 s and more. Measuring the absence in event time, and not taking one late scrape for a return, gave at most 44 s in 30 seeds.
+- **The first version passed the simulation, and stood for over 200 s on real nodes.** The checker has a producer that leaves a partition while its late scrapes still arrive, and each counted as its return. With that added, the simulation showed 656 s. An older write now counts only as part of an arriving backlog, which gave 148 s and more. Measuring the absence in event time, and not taking one late scrape for a return, gave at most 44 s in 30 seeds. The real run then peaked at 61 s, which a simulated absence that began within the history matched (62 s, now under 30 s).
+- **Keeping the credit of a burst.** After a real outage of 12 minutes, the reordered backlog left 95 s of credit, which covered the pauses between the late scrapes that followed. The watermark was current after about 245 s, with a limit of 180 s. I first blamed reordered scrapes that looked like a long gap, which changed nothing in a replay of the record. With 10 s of credit for short gaps, the replay fell from 272 to 122 s.
 - **Reporting no hold for a producer that nothing delays.** The coordinator needs the last hold of a partition that then fails. It is reported, but never below the clock.
 - **Ending a catch-up once the hold reaches the clock.** The hold of a sender at 1.05 times the clock's rate is a sawtooth, so it lost its last minute.
 - **Extending a backlog to the end of a gap that starts in it.** Exporters with their own timestamps extended it for good.

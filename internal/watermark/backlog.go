@@ -9,6 +9,9 @@ package watermark
 // minBacklogScrapes is the number of consecutive late scrapes that chance does not explain.
 const minBacklogScrapes = 8
 
+// maxBatchCredit bounds the credit that writes into short gaps leave, or a burst would cover the late scrapes after it.
+const maxBatchCredit = 2 * batchDeadline
+
 // maxExporterTimestampAge is how far an exporter's own timestamps, such as cAdvisor's, precede their scrape.
 const maxExporterTimestampAge = 20_000
 
@@ -90,19 +93,20 @@ func (p *producer) creditBacklogWrite(write Write, index int, gapLength, serving
 	if p.hasBacklog() && write.Timestamp > p.backlogEnd+p.getPeriod() {
 		return
 	}
-	weight, maxCredit := p.getPeriod(), int64(maxGapTimeout)
+	weight, maxCredit := p.getPeriod(), max(p.getPeriod(), maxBatchCredit)
 	if gapLength > min(minBacklogScrapes*weight, maxGapTimeout+2*weight) {
-		weight, maxCredit = gapLength, min(gapLength, maxCredit)
+		weight, maxCredit = gapLength, min(gapLength, maxGapTimeout)
 		if p.hasMissedReturn && p.credit > 0 {
 			p.extendBacklog(p.getScrape(index).timestamp)
 		}
 	}
 	scrapeSize := int64(max(p.getScrapeSize(), write.Samples))
-	credit := int64(p.credit) + (weight*int64(write.Samples)+scrapeSize-1)/scrapeSize
+	credit := min(int64(p.credit), maxCredit) + (weight*int64(write.Samples)+scrapeSize-1)/scrapeSize
 	pause := servingTime - max(p.creditedAt, p.getScrape(index).awaitedSince)
-	if 0 < pause && pause <= credit {
-		p.extendGapTimeouts(pause, servingTime)
-		p.heardAt = min(p.heardAt+pause, servingTime)
+	// What a batch delivers beyond maxCredit covers the pause before it.
+	if restored := max(pause, credit-maxCredit); 0 < restored && pause <= credit {
+		p.extendGapTimeouts(restored, servingTime)
+		p.heardAt = min(p.heardAt+restored, servingTime)
 	}
 	p.credit, p.creditedAt = int32(min(max(credit-pause, 0), maxCredit)), servingTime
 }

@@ -213,3 +213,16 @@ func TestOutageDoesNotHoldTheWatermarkForAReturnedProducer(t *testing.T) {
 	f.run(5 * minute)
 	require.LessOrEqual(t, f.maxAge, 30*second)
 }
+
+func TestReorderedBurstDoesNotCoverTheLateScrapesAfterIt(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(8)
+	senders := f.addSenders(60, sender{interval: 5 * second, next: f.clock, speed: 10_000, lateShare: 0.15})
+	f.run(2 * minute)
+	f.stopCluster(12 * minute)
+	for _, s := range senders {
+		f.send(s)
+	}
+	f.random.Shuffle(len(f.inFlight), func(a, b int) { f.inFlight[a], f.inFlight[b] = f.inFlight[b], f.inFlight[a] })
+	require.Less(t, f.runUntil(hour, func() bool { return f.getAge() < 30*second }), 160*second)
+}

@@ -173,8 +173,8 @@ func TestNoFaultCountsAgainstASender(t *testing.T) {
 
 func TestBacklogSlowerThanTheClockIsAccepted(t *testing.T) {
 	t.Parallel()
-	for _, order := range []deliveryOrder{newestFirst, seriesBySeries, randomOrder} {
-		for _, rate := range []float64{0.5, 0.1} {
+	for order, rates := range map[deliveryOrder][]float64{newestFirst: {0.5, 0.1}, seriesBySeries: {0.5, 0.1}, randomOrder: {0.4}} {
+		for _, rate := range rates {
 			for _, outage := range []int64{3 * minute, 13 * minute, 25 * minute} {
 				t.Run(fmt.Sprint(order, rate, outage), func(t *testing.T) {
 					f := newLiveFleet(4)

@@ -160,16 +160,16 @@ func (p *producer) extendGapTimeouts(duration, servingTime int64) {
 }
 
 // measureGap returns the event time that the gap at index spanned when it appeared. That includes the adjacent
-// scrapes that have arrived after a newer one, and those that have at most sampleCount samples.
+// scrapes that have arrived later than the reordering of a burst explains, and those that have at most sampleCount samples.
 func (p *producer) measureGap(index int, sampleCount uint32) int64 {
 	end, heardAt := p.newest.timestamp, p.newest.heardAt
 	for current, s := range slices.Backward(p.unsettled) {
 		switch {
-		case !s.isOnSchedule && (s.samples <= sampleCount || s.heardAt > heardAt):
+		case !s.isOnSchedule && (s.samples <= sampleCount || s.heardAt >= heardAt+minGapTimeout):
 		case current < index:
 			return end - s.timestamp
 		default:
-			end, heardAt = s.timestamp, s.heardAt
+			end, heardAt = s.timestamp, min(heardAt, s.heardAt)
 		}
 	}
 	return end - p.settled.timestamp
