@@ -136,9 +136,10 @@ func TestLeadershipFollowsReachability(t *testing.T) {
 		},
 		"one link is impaired, and the other silent": func(s *simulator) {
 			s.foundGroup(3)
+			s.blockedLinks[[2]topology.NodeID{1, 3}], s.blockedLinks[[2]topology.NodeID{3, 1}] = true, true
+			s.runFor(time.Second)
 			reportImpairedLinks(s.nodes[:1], s.nodes[1:])
 			reportImpairedLinks(s.nodes[1:2], s.nodes[:1])
-			s.blockedLinks[[2]topology.NodeID{1, 3}] = true
 			s.runUntil(func() string {
 				if s.nodes[0].process.group.isLeader() {
 					return "node 1 still leads"
