@@ -55,7 +55,9 @@ A leader that could not dial reached one follower in reverse, and the other not 
 | 9 | That one and the next; two runs | 67 faults under 9 s. Then both had 12 to 15 s in the same minute, while fsyncs took over 2 s in all zones |
 | 72 | All idle links are pinged after a cut; bursts of 32 searches for relays | Three runs failed, with up to 19 s. Healthy nodes were silent for over 2 s; where measured, all 72 shared four cores |
 | 72 | Bursts of 8, and a search that finds a relay is free | 14 s with starved nodes again; 11.7 s from the leader above |
+| 72 | With a silent leader replaced | Eight faults took 3.2 to 8.5 s. The return of a zone took 12.3 s with starved nodes, and 30% loss just after it 11.0 s |
+| 9 | Before the last two changes, with data on tmpfs | The first 32 faults of an hour: at most 5.9 s |
 
-The larger burst was a wrong guess: it was meant for a cut between two zones, but it also multiplied the useless handshakes when a zone fails. The load varied too much to measure either change by itself.
+The larger burst was a wrong guess: it was meant for a cut between two zones, but it also multiplied the useless handshakes when a zone fails. The load varied too much to measure either change by itself. The handshakes when a zone returns, and those of relays that cross the same lossy uplink, are still to be reduced.
 
 With 0.25 s of round trip to the coordinator of three nodes, release 7a90b46 left it the metadata group and 5 of 12 partitions after 20 s. It now leads none.
