@@ -45,6 +45,19 @@ The first runs shared their cores with a test, which probably explains their slo
 A node that cannot list the changes since an epoch computes no steps of that request either, since an advance has no use for them. Mixed with
 ordinary rebuilds, that would have given empty tables after a deletion. The rebuilds are repeated in that case.
 
+## Against 7a90b46
+
+One node with 3,000 hosts and 100 rules, on 4 cores that other tests shared. The builds alternated three times. b7c73cf2 has many other changes, so the totals do not isolate this one.
+
+| | 7a90b46 | b7c73cf2 |
+|---|---|---|
+| Kubernetes with panels: CPU-seconds in 60 s | 18.9, 18.3, 19.6 | 17.8, 16.5, 16.9 |
+| Anonymous MiB at the end | 1,165, 1,154, 1,100 | 1,290, 1,167, 1,053 |
+| Moraine without panels: CPU-seconds | 8.1, 8.2, 7.9 | 9.0, 8.9, 8.9 |
+| Anonymous MiB | 499, 510, 486 | 507, 507, 473 |
+
+Moraine costs 11% more. Its rules rarely deferred a step, and ignored the late samples of aggregates. The search for gaps is about 0.4 s of the difference.
+
 ## Limits
 
 - A rule without a common key, such as `avg by (workload)` over a join that adds `workload`, is evaluated whole at the changed steps.

@@ -6,4 +6,6 @@
   7a90b46 waited for the whole producer.
 - **Open.** An ended series is awaited while its target's `up` is overdue, which does not help a producer without `up`. Following any overdue series of the instance would let
   one series without a stale marker hold all its ended ones. Requiring all its live series to be overdue avoids that, at an index search per lagging producer, selector and epoch, which is not measured.
+- **Tried:** That requirement, per metric. The scenario then passed, but `TestRulesMeanTheSameAsInPrometheus/alerts_disturbed_true` failed in 9 of 30 runs, against none without it.
+  The one failure that was read had `ALERTS` samples that Prometheus lacks. It was not traced, so the change was dropped. A longer wait alone should change no sample.
 - **Test:** "known issue: an ended series that returns in its lagging producer's backlog is not awaited" in `internal/rules/alerting/testdata`.
