@@ -149,7 +149,7 @@ func (r *Replica) Checkpoint() func() (replica.Snapshot, error) {
 	}
 }
 
-// Close implements replica.StateMachine. Open readers stay valid.
+// Close implements replica.StateMachine. For open readers, see store.Store.Close.
 func (r *Replica) Close() error {
 	r.set.removeReplica(r)
 	r.active.removeAll()

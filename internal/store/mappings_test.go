@@ -59,7 +59,6 @@ func TestManyReplicasWithAYearOfHistoryStayWithinTheMappingLimit(t *testing.T) {
 	for range replicaCount {
 		replica, err := Open(source.directory, source.manifest, options)
 		require.NoError(t, err)
-		defer replica.Close()
 		reader, err := replica.OpenReader(source.epoch)
 		require.NoError(t, err)
 		defer reader.Close()
@@ -68,42 +67,63 @@ func TestManyReplicasWithAYearOfHistoryStayWithinTheMappingLimit(t *testing.T) {
 	for _, reader := range readers {
 		require.Equal(t, blockCount*scrapesPerBlock, countSeriesSamples(t, reader))
 	}
+	require.Less(t, countMappings(t, "\n"), defaultMaxMapCount/2)
+	for _, reader := range readers {
+		require.NoError(t, reader.store.Close())
+	}
+	require.Less(t, countMappings(t, "\n"), defaultMaxMapCount/2)
+}
+
+// countMappings counts the occurrences of text in /proc/self/maps.
+func countMappings(t *testing.T, text string) int {
 	mappings, err := os.ReadFile("/proc/self/maps")
 	require.NoError(t, err)
-	mappingCount := strings.Count(string(mappings), "\n")
-	t.Logf("the process has %d mappings", mappingCount)
-	require.Less(t, mappingCount, defaultMaxMapCount/2)
+	return strings.Count(string(mappings), text)
+}
+
+// openEvictedBlocks returns a store with a limit of two mappings, and a reader of its blockCount blocks.
+func openEvictedBlocks(t *testing.T, blockCount int) (*testStore, *Reader) {
+	s := openTestStore(t, Options{
+		EpochRetention: time.Nanosecond, mappings: mapped.NewCache(2),
+		OnCorruption: func(err error) { t.Errorf("OnCorruption was called with %v", err) },
+	})
+	s.loadLongBlocks(blockCount)
+	s.background.Wait()
+	s.evictableFiles.Cache.EvictExcessFiles()
+	reader, err := s.OpenReader(s.epoch)
+	require.NoError(t, err)
+	t.Cleanup(reader.Close)
+	return s, reader
 }
 
 func TestReaderOutlivesTheDeletionOfEvictedFiles(t *testing.T) {
 	const blockCount = 6
-	for name, removeFiles := range map[string]func(s *testStore){
-		"expiry": func(s *testStore) {
-			s.SetRetentionCutoff(s.epoch.Watermark + 1)
-			for range 3 {
-				s.advance(s.epoch.Watermark)
-			}
-			s.checkpoint()
-			s.background.Wait()
-			require.Equal(t, blockCount-3, s.Stats().BlockCount, "the pins of expired blocks are bounded")
-			require.True(t, s.NeedsCheckpoint())
-		},
-		"close": func(s *testStore) {
-			require.NoError(t, s.Close())
-			require.NoError(t, os.RemoveAll(s.directory))
-		},
-	} {
-		s := openTestStore(t, Options{EpochRetention: time.Nanosecond, mappings: mapped.NewCache(2)})
-		s.loadLongBlocks(blockCount)
-		s.background.Wait()
-		s.evictableFiles.Cache.EvictExcessFiles()
-		reader, err := s.OpenReader(s.epoch)
-		require.NoError(t, err)
-		removeFiles(s)
-		s.evictableFiles.Cache.EvictExcessFiles()
-		require.Equal(t, blockCount*scrapesPerBlock, countSeriesSamples(t, reader), name)
-		reader.Close()
+	s, reader := openEvictedBlocks(t, blockCount)
+	s.SetRetentionCutoff(s.epoch.Watermark + 1)
+	for range 3 {
+		s.advance(s.epoch.Watermark)
 	}
+	s.checkpoint()
+	require.Equal(t, blockCount-3, s.Stats().BlockCount, "the pins of expired blocks are bounded")
+	require.True(t, s.NeedsCheckpoint())
+	s.evictableFiles.Cache.EvictExcessFiles()
+	require.Equal(t, blockCount*scrapesPerBlock, countSeriesSamples(t, reader))
+}
+
+func TestReaderOfAClosedStoreStaysWithinTheMappingLimit(t *testing.T) {
+	const blockCount = 6
+	s, reader := openEvictedBlocks(t, blockCount)
+	require.NoError(t, s.Close())
+	require.Equal(t, blockCount*scrapesPerBlock, countSeriesSamples(t, reader))
+	s.evictableFiles.Cache.EvictExcessFiles()
+	if runtime.GOOS == "linux" {
+		require.Equal(t, 3, countMappings(t, s.directory), "two blocks and the active segment")
+	}
+
+	require.NoError(t, os.RemoveAll(s.directory))
+	_, err := scanSamples(reader, []SeriesID{7}, 0, math.MaxInt64)
+	require.ErrorIs(t, err, ErrClosed)
+	require.ErrorIs(t, reader.Err(), ErrClosed)
 }
 
 func TestMissingEvictedFileIsCorruption(t *testing.T) {

@@ -110,7 +110,7 @@ func (v *view) selectSources(epochNumber uint64) sources {
 	return selected
 }
 
-// Err returns ErrCorrupt if any result of the Reader may be incomplete. It is valid after Close.
+// Err returns ErrCorrupt or ErrClosed if any result of the Reader may be incomplete. It is valid after Close.
 func (r *Reader) Err() error { return r.store.Err() }
 
 // Close releases the Reader. No other method may be running or be called afterwards.

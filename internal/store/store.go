@@ -184,7 +184,8 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 }
 
 // Close stops background work and deletes the files that no checkpoint has
-// listed. Open readers stay valid until they are closed.
+// listed. Open readers stay valid, but fail with ErrClosed if they need an evicted file that
+// the caller has deleted. Pins would have no bound, since a stopping node closes all its stores.
 func (s *Store) Close() error {
 	s.mutex.Lock()
 	if s.lifetime.Err() == nil {
@@ -195,18 +196,11 @@ func (s *Store) Close() error {
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
 	s.background.Wait()
-	last := s.acquireView()
-	defer last.release()
 	s.updateView(func(next *view) {
 		s.resetView(next, checkpointState{retired: &retiredSet{}})
 	})
 	s.writer.nextID = 0
 	s.refreshWriterView()
-	for _, stored := range last.listFiles() {
-		if last.references.Load() > 1 || stored.references.Load() > 1 { // A reader may outlive the directory.
-			stored.file.Pin()
-		}
-	}
 	return nil
 }
 
@@ -216,6 +210,7 @@ func (s *Store) SetLateness(milliseconds int64) { s.lateness.Store(milliseconds)
 
 // Err returns the ErrCorrupt that the Store has met, or nil. After it, outcomes
 // may differ from those of other replicas, and Checkpoint and OpenReader fail.
+// A read that fails after Close gives ErrClosed instead.
 func (s *Store) Err() error {
 	if err := s.corruption.Load(); err != nil {
 		return *err
@@ -229,7 +224,15 @@ func (s *Store) recordError(err error) error {
 		return nil
 	}
 	classified := classifyError(err)
-	if errors.Is(classified, ErrCorrupt) && s.corruption.CompareAndSwap(nil, &classified) && s.options.OnCorruption != nil {
+	if !errors.Is(classified, ErrCorrupt) {
+		return classified
+	}
+	// After Close a missing file is no damage, and OnCorruption would be attributed to the next Store.
+	isClosed := s.lifetime.Err() != nil
+	if isClosed {
+		classified = ErrClosed.Errorf("the store in %s was closed during a read: %v", s.directory, err)
+	}
+	if s.corruption.CompareAndSwap(nil, &classified) && !isClosed && s.options.OnCorruption != nil {
 		s.options.OnCorruption(classified)
 	}
 	return classified
