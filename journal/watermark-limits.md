@@ -26,7 +26,7 @@ In each row the first history has a delayed sample that a current watermark woul
 |---|---|---|
 | A request gets 503 for 12 minutes, and is then accepted | It is never accepted | `TestBlockedRequestHoldsTheWatermarkOnlyWhileItIsProtected` in `refusal_test.go` |
 | In a crash loop, every retry of a sender meets an outage | All senders have delivered | `TestCrashLoopHoldsTheWatermarkForAnUnknownSender` |
-| A delayed producer is silent, or has a gap, after a fault, because its sender is in backoff | It has stopped, or missed those scrapes | `TestShortFaultsDoNotHoldTheWatermarkForSendersThatHaveDelivered` in `contract_test.go` |
+| A delayed producer is silent, or has a gap, after a fault, because its sender is in backoff | It has stopped, or missed those scrapes | `TestRepeatedFaultsHoldTheWatermarkForADelayedProducerThatStopped`; `TestShortFaultsDoNotHoldTheWatermarkForSendersThatHaveDelivered` in `contract_test.go` |
 | The rest of a backlog arrives in random order | A third of all scrapes are late | `TestManyLateScrapesProlongARecovery` |
 | A sender of history pauses | Its producers have ended without stale markers | `TestProducersThatEndedWithinHistoryYieldToACurrentMajority` in `target_test.go` |
 
@@ -36,3 +36,5 @@ The proofs show that some wait is needed, and that any bound on it loses a sampl
 
 - **Most clocks are an hour fast at a restart, and no sender writes.** A real downtime of an hour gives the same inputs, and then the watermark must reach the clock. It cannot go back (P2). `TestFastClockAtARestartEqualsADowntime`.
 - **Two nodes run, and one clock is 4 minutes slow.** The other being 4 minutes fast, with senders that share its time, gives the same inputs. Following the later clock would put the watermark in the future, which cannot be undone; the earlier one costs only freshness. `TestSlowClockAmongTwoNodesDelaysTheWatermark` in `internal/coordinator/simulation`.
+
+A model that did not write this proof checked it.

@@ -116,3 +116,23 @@ func TestManyLateScrapesProlongARecovery(t *testing.T) {
 	require.Greater(t, recoveryTime, int64(silenceTimeout))
 	require.Less(t, recoveryTime, maxRecoveryTime)
 }
+
+// The watermark stands for about the producer's delay, since each retry of its sender may have met a fault.
+func TestRepeatedFaultsHoldTheWatermarkForADelayedProducerThatStopped(t *testing.T) {
+	t.Parallel()
+	for _, hasStopped := range []bool{false, true} {
+		f := newLiveFleet(8)
+		s := f.addSenders(1, sender{interval: 5 * second, next: f.clock, skew: -7 * minute, speed: 1000})[0]
+		f.run(4 * minute)
+		if s.resumeAt = f.clock + 8*minute; hasStopped {
+			s.end = s.next - 1
+		}
+		for range 17 {
+			f.stopCluster(5 * second)
+			f.run(30 * second)
+		}
+		require.Greater(t, f.maxAge, 5*minute)
+		require.Less(t, f.maxAge, 8*minute)
+		f.requireRecovery(t)
+	}
+}
