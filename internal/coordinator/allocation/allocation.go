@@ -174,9 +174,10 @@ func (n *nodeState) weighLeaderLoad(addedLoad float64) float64 {
 	return (n.leaderLoad + addedLoad) / n.ShedLevel.GetLeaderWeight()
 }
 
-// getDestinationCost orders the nodes of equally used zones as destinations.
-func (n *nodeState) getDestinationCost() float64 {
-	if n.HasSlowStorage {
+// getDestinationCost orders the nodes of equally used zones as destinations. An owner or gateway joins
+// the metadata group, and so changes its role, only if the spread over zones requires it.
+func (n *nodeState) getDestinationCost(group int) float64 {
+	if n.HasSlowStorage || (group == 0 && n.Role.IsDedicated()) {
 		return math.Inf(1)
 	}
 	return n.getUsage()
@@ -314,7 +315,7 @@ func (p *planner) countInZone(members []topology.NodeID, zone string) int {
 
 // canJoin reports whether node may become a further member of a group.
 func (p *planner) canJoin(node *nodeState, group int, members []topology.NodeID) bool {
-	fitsRole := !node.Role.IsDedicated() || (group != 0 && !node.holdsNoPartition && p.hasLeaderCandidate(members))
+	fitsRole := group == 0 || !node.Role.IsDedicated() || (!node.holdsNoPartition && p.hasLeaderCandidate(members))
 	return fitsRole && node.canReceive() && !node.HasStorageFault && !slices.Contains(members, node.ID)
 }
 
@@ -328,11 +329,11 @@ func (p *planner) chooseDestination(group int, members []topology.NodeID) *nodeS
 	}
 	for index := range p.nodes {
 		node := p.nodes[(index+offset)%len(p.nodes)]
-		if (best != nil && bestZoneCount == 0 && node.getDestinationCost() >= best.getDestinationCost()) || !p.canJoin(node, group, members) {
+		if (best != nil && bestZoneCount == 0 && node.getDestinationCost(group) >= best.getDestinationCost(group)) || !p.canJoin(node, group, members) {
 			continue
 		}
 		zoneCount := p.countInZone(members, node.Zone)
-		if best == nil || zoneCount < bestZoneCount || (zoneCount == bestZoneCount && node.getDestinationCost() < best.getDestinationCost()) {
+		if best == nil || zoneCount < bestZoneCount || (zoneCount == bestZoneCount && node.getDestinationCost(group) < best.getDestinationCost(group)) {
 			best, bestZoneCount = node, zoneCount
 		}
 	}

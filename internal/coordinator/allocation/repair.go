@@ -107,14 +107,18 @@ func (p *planner) addMember(group int, members []topology.NodeID) {
 }
 
 // findSurplusMember returns the member whose removal costs least: unreachable, then in the most
-// used zone, then most loaded.
+// used zone, then dedicated, so that a leader candidate remains, then most loaded.
 func (p *planner) findSurplusMember(group int) *nodeState {
 	members := p.groups[group].Desired
 	surplus := p.byID[members[0]]
 	for _, id := range members[1:] {
 		node := p.byID[id]
 		zoneExcess := p.countInZone(members, node.Zone) - p.countInZone(members, surplus.Zone)
-		if surplus.UnreachableFor == 0 && (node.UnreachableFor != 0 || zoneExcess > 0 || (zoneExcess == 0 && node.load > surplus.load)) {
+		isBusier := node.load > surplus.load
+		if node.Role.IsDedicated() != surplus.Role.IsDedicated() {
+			isBusier = node.Role.IsDedicated()
+		}
+		if surplus.UnreachableFor == 0 && (node.UnreachableFor != 0 || zoneExcess > 0 || (zoneExcess == 0 && isBusier)) {
 			surplus = node
 		}
 	}
