@@ -26,10 +26,24 @@ func (p *producer) recordFault(request Request, servingTime, served, outage int6
 	}
 	p.isInterrupted, p.isAwaited = true, true
 	p.extendBacklog(min(p.steppedTo+servingTime-served-p.steppedAt, request.Clock))
+	if p.hasBacklog() {
+		p.restartRetriedGaps(request, servingTime)
+	}
 	// The fault may have interrupted a backlog that was arriving. A long outage is a silence, whatever the producer's interval.
 	spent := min(max(int64(p.credit), 0), servingTime-p.getScrape(0).awaitedSince)
 	p.credit, p.creditedAt = p.credit-int32(spent), min(p.creditedAt+spent, servingTime)
 	p.extendGapTimeouts(spent+max(outage-overdueAfter, 0), servingTime)
+}
+
+// restartRetriedGaps is called for a fault. If a sender is still catching up from outside the lateness window, a recent
+// gap may be a block whose retry has met the fault, and the faultHold does not reach back that far.
+func (p *producer) restartRetriedGaps(request Request, servingTime int64) {
+	for index := range len(p.unsettled) + 1 {
+		s := p.getScrape(index)
+		if age := servingTime - s.heardAt; age < maxBackoffTime && request.getRefusalLimit(s.timestamp)+age < p.lastHeard {
+			s.awaitedSince = servingTime
+		}
+	}
 }
 
 // startBacklogAt is called when a producer that began during a fault sends a scrape before its first. Nothing

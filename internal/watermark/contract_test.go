@@ -226,3 +226,23 @@ func TestReorderedBurstDoesNotCoverTheLateScrapesAfterIt(t *testing.T) {
 	f.random.Shuffle(len(f.inFlight), func(a, b int) { f.inFlight[a], f.inFlight[b] = f.inFlight[b], f.inFlight[a] })
 	require.Less(t, f.runUntil(hour, func() bool { return f.getAge() < 30*second }), 160*second)
 }
+
+// The sender is catching up from outside the lateness window, and three retries of one block each meet a restart.
+func TestRetriedBlockOfABacklogIsAccepted(t *testing.T) {
+	t.Parallel()
+	for _, speed := range []float64{1.15, 2, 5} {
+		f := newLiveFleet(8)
+		s := f.addSenders(1, sender{interval: 5 * second, next: f.clock, speed: speed})[0]
+		f.run(40 * second)
+		f.stopCluster(30 * minute)
+		f.run(115 * second)
+		block := Write{Producer: s.id, Timestamp: s.next, Samples: scrapeSize}
+		s.next += s.interval
+		for range 3 {
+			f.stopCluster(3 * second)
+			f.run(57 * second)
+		}
+		f.save(block)
+		require.Empty(t, f.refusedIDs, "speed %v", speed)
+	}
+}
