@@ -7,7 +7,7 @@ Each case has two histories that give the running nodes the same disks and the s
 1. The node stops at time t. It starts again later.
 2. Its disk is copied at t. It runs, acknowledges sample e, and stops. It starts from the copy at the same later time.
 
-History 1 demands service, and history 2 forbids an answer without e. `TestSingleNodeServesFromAnOldCopyOfItsDirectory`.
+History 1 demands service, and history 2 forbids an answer without e. `TestSingleNodeServesFromAnOldCopyOfItsDirectory`. A model that did not write this proof checked it.
 
 Damage to the end of that node's log was once counted as part of this limit. It is none: a second fsync tells it from a torn write (bugs/lost-end-of-log.md).
 
@@ -16,18 +16,20 @@ Damage to the end of that node's log was once counted as part of this limit. It 
 1. All three nodes stop at t, and start again later.
 2. The disks of A and B are copied at t. While C stays down, A and B acknowledge e, as a majority must. Both are restored from the copies, and all three start.
 
-No byte of e is left, and no node can tell that it existed. `TestTwoOldDisksLoseASample`. If A and B are destroyed instead, C cannot tell whether they had acknowledged anything without it. It waits, and a forced removal is the operator's decision to continue; the command first says what can be lost. `TestForcedRemovalOfAMajorityLosesASample`.
+No byte of e is left, and no node can tell that it existed. `TestTwoOldDisksLoseASample`. If A and B are destroyed instead, C cannot tell whether they had acknowledged anything without it. It waits, and a forced removal is the operator's decision to continue; the command first says what can be lost. `TestForcedRemovalOfAMajorityLosesASample`. A model that did not write this proof checked it. It assumes that only the group's three nodes store e.
 
-## A restart beside a voter that has just died
+## A restart beside a voter that has just died, on three nodes
 
 This includes a power loss from which one node does not return.
 
 1. At t, C dies and A crashes. A restarts with its current disk.
 2. At t, A's disk is copied, and A and C are cut off from all other nodes. They are a majority, and acknowledge e. C dies, and A restarts from the copy.
 
-Resuming in history 1 loses e to one old disk in history 2. The argument holds for any cluster size, as long as a majority of a group acknowledges by itself. `TestMajorityWaitsForTheNodeThatMissesTheReturnFromAPowerLoss` runs history 2.
+Resuming in history 1 loses e to one old disk in history 2. `TestMajorityWaitsForTheNodeThatMissesTheReturnFromAPowerLoss` runs history 2. A model that did not write this proof checked it.
 
 Once A and B have agreed that C is dead, history 2 is impossible from later copies, and B exposes an earlier copy. That agreement is the demotion.
+
+**This proof needs the three nodes to be the whole cluster**, although it first claimed any size. Among more nodes, A and C are no majority, and no promise makes them acknowledge e. A system could acknowledge without B only after a majority of the cluster has recorded that B is behind. That record tells the histories apart: without it, B has every entry, and the group can resume. That is not built, and remains a known issue.
 
 ## A second failure before a returned node votes again, on three nodes
 

@@ -1,4 +1,4 @@
-# A restart beside a node that has just died stops their groups (a limit)
+# A restart beside a node that has just died stops their groups (a limit on three nodes, open on more)
 
 **Found by** the project's fault checker (KB5).
 
@@ -13,6 +13,6 @@
 
 A and B have the same disks and messages in both. So a rule that resumes in the first loses an acknowledged entry in the second. Acknowledged data ranks above availability.
 
-**Test.** `TestMajorityWaitsForTheNodeThatMissesTheReturnFromAPowerLoss`. See also ../limits-of-replication.md.
+**Test.** `TestMajorityWaitsForTheNodeThatMissesTheReturnFromAPowerLoss`. A larger cluster could do better (../limits-of-replication.md); `TestRestartedReplicaWaitsForADeadOneBesideAWorkingCoordinator` is its expected failure.
 
 **Cost.** None.
