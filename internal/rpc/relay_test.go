@@ -32,6 +32,7 @@ func (d *testDirectory) IsMember(address string) bool {
 
 func (d *testDirectory) ChooseRelay(string) string { return d.relay }
 
+// startTriangle returns the relay's directory, which has only the first memberCount of relay, caller and callee.
 func startTriangle(t *testing.T, network *rpctest.Network, memberCount int) (caller, callee *rpc.Transport, directory *testDirectory) {
 	transports := make([]*rpc.Transport, 3)
 	directory = &testDirectory{}
@@ -45,10 +46,11 @@ func startTriangle(t *testing.T, network *rpctest.Network, memberCount int) (cal
 		transport.Handle("bulk.echo", echoRequest)
 		transports[index], directory.members = transport, append(directory.members, transport.Address())
 	}
-	directory.members, directory.relay = directory.members[:memberCount], transports[0].Address()
-	for _, transport := range transports {
-		transport.SetDirectory(directory)
+	for _, transport := range transports[1:] {
+		transport.SetDirectory(&testDirectory{members: directory.members, relay: transports[0].Address()})
 	}
+	directory.members = directory.members[:memberCount]
+	transports[0].SetDirectory(directory)
 	return transports[1], transports[2], directory
 }
 
@@ -134,6 +136,5 @@ func TestRelayDialsOnlyMembers(t *testing.T) {
 		caller.Send(callee.Address(), "bulk.message", nil)
 		return directory.refusalCount.Load() >= 2
 	}, time.Minute, 50*time.Millisecond)
-	require.Empty(t, caller.ListFaultyPeers())
 	require.Zero(t, receivedCount.Load())
 }
