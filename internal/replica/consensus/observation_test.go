@@ -60,6 +60,7 @@ func (s *simulator) runPartialFailureHistory() {
 	for _, n := range faulty {
 		n.process, n.isLost = nil, true
 	}
+	s.runFor(time.Second) // A learner can still be promoted for activeTicks after its death.
 	s.runUntilAdvanced(healthy)
 	restored := healthy[s.random.IntN(len(healthy))]
 	s.cutPower(restored)
@@ -180,4 +181,21 @@ func TestSimulationWithRandomlyImpairedLinks(t *testing.T) {
 		s.runHistory()
 	}, func(*Group) {})
 	require.Empty(t, failures)
+}
+
+// An old disk can name an old cluster version, so the replicas of a group can disagree about
+// hasLegacyPeers. Here a suspect is silent after one missed probe, so witnesses often confirm falsely.
+func TestSimulationWithFalseConfirmationsAndMixedVersions(t *testing.T) {
+	failures, totals := simulateSeeds((*simulator).runHistory, func(g *Group) {
+		g.SetLegacyPeers(g.config.Node == 1)
+		for _, s := range g.suspects {
+			if g.ticks-s.heardTick > probeTicks && g.ticks >= silenceTicks {
+				s.heardTick = g.ticks - silenceTicks
+			}
+		}
+		expireStallTimeouts(g)
+	})
+	t.Logf("%d of %d histories failed; totals: %v", len(failures), *seedCount, totals)
+	require.Empty(t, failures)
+	require.NotZero(t, totals["demotions"])
 }

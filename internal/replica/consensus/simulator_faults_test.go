@@ -413,15 +413,19 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
+func expireStallTimeouts(g *Group) {
+	for id, progress := range g.followers {
+		if progress.stalledTicks > 0 {
+			g.followers[id] = followerProgress{progress.matchIndex, stallTicks}
+		}
+	}
+}
+
 // Few faults of a history last for stallTicks, so here a voter is demoted at its first stalled check, unconfirmed.
 func TestSimulationWithFrequentDemotions(t *testing.T) {
 	failures, totals := simulateSeeds((*simulator).runHistory, func(g *Group) {
 		g.SetLegacyPeers(true)
-		for id, progress := range g.followers {
-			if progress.stalledTicks > 0 {
-				g.followers[id] = followerProgress{progress.matchIndex, stallTicks}
-			}
-		}
+		expireStallTimeouts(g)
 	})
 	t.Logf("%d of %d histories failed; totals: %v", len(failures), *seedCount, totals)
 	for seed, failure := range failures {
