@@ -236,13 +236,32 @@ func TestRetriedBlockOfABacklogIsAccepted(t *testing.T) {
 		f.run(40 * second)
 		f.stopCluster(30 * minute)
 		f.run(115 * second)
-		block := Write{Producer: s.id, Timestamp: s.next, Samples: scrapeSize}
-		s.next += s.interval
-		for range 3 {
-			f.stopCluster(3 * second)
-			f.run(57 * second)
-		}
-		f.save(block)
+		f.retryBlock(s, 3)
 		require.Empty(t, f.refusedIDs, "speed %v", speed)
 	}
+}
+
+// An expected failure: the block must also be accepted after two restarts. Its sender is under 9 minutes behind at the first.
+func TestRetriedBlockNearTheEndOfTheWindowIsRefused(t *testing.T) {
+	t.Parallel()
+	for restartCount, refusedCount := range map[int]int{1: 0, 2: 1} {
+		f := newLiveFleet(8)
+		s := f.addSenders(1, sender{interval: 5 * second, next: f.clock, speed: 1.15})[0]
+		f.run(40 * second)
+		f.stopCluster(9 * minute)
+		f.run(115 * second)
+		f.retryBlock(s, restartCount)
+		require.Len(t, f.refusedIDs, refusedCount)
+	}
+}
+
+// retryBlock sends the next scrape of s through another queue, which retries every minute and meets restartCount restarts.
+func (f *fleet) retryBlock(s *sender, restartCount int) {
+	block := Write{Producer: s.id, Timestamp: s.next, Samples: scrapeSize}
+	s.next += s.interval
+	for range restartCount {
+		f.stopCluster(3 * second)
+		f.run(57 * second)
+	}
+	f.save(block)
 }
