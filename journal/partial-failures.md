@@ -56,7 +56,7 @@ A leader that could not dial reached one follower in reverse, and the other not 
 | 72 | All idle links are pinged after a cut; bursts of 32 searches for relays | Three runs failed, with up to 19 s. Healthy nodes were silent for over 2 s; where measured, all 72 shared four cores |
 | 72 | Bursts of 8, and a search that finds a relay is free | 14 s with starved nodes again; 11.7 s from the leader above |
 | 72 | With a silent leader replaced | Eight faults took 3.2 to 8.5 s. The return of a zone took 12.3 s with starved nodes, and 30% loss just after it 11.0 s |
-| 9 | Before the last two changes, with data on tmpfs | The first 32 faults of an hour: at most 5.9 s |
+| 9 | Before the last two changes, with data on tmpfs | The first 32 faults of an hour: at most 5.9 s. The run then failed: 3 minutes after a half cut, the watermark was 2 minutes old. The build lacked the last fixes of the watermark |
 
 The larger burst was a wrong guess: it was meant for a cut between two zones, but it also multiplied the useless handshakes when a zone fails. The load varied too much to measure either change by itself. The handshakes when a zone returns, and those of relays that cross the same lossy uplink, are still to be reduced.
 
