@@ -1,0 +1,64 @@
+package tenant_test
+
+import (
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/serieskey"
+	"panedb/internal/tenant"
+	"panedb/internal/wire"
+)
+
+func TestParseRefusesInvalidNames(t *testing.T) {
+	for _, name := range []string{"", ".", "..", "a|b", "a/b", "a b", "a\n", "é", strings.Repeat("a", 151)} {
+		_, err := tenant.Parse(name)
+		require.Error(t, err, "%q", name)
+	}
+	require.Equal(t, tenant.Anonymous, tenant.MustParse("anonymous"))
+	require.Equal(t, "Team-1_(a).b", tenant.MustParse("Team-1_(a).b").String())
+}
+
+func TestAnonymousChangesNoBytes(t *testing.T) {
+	var encoder wire.Encoder
+	tenant.Anonymous.Encode(&encoder)
+	require.Empty(t, encoder.Bytes)
+	require.Empty(t, tenant.Anonymous.AppendLabel(nil))
+	require.Zero(t, tenant.Anonymous.Hash())
+	require.Equal(t, "up", tenant.Anonymous.QualifyName("up"))
+}
+
+func TestLabelFollowsEveryClientLabel(t *testing.T) {
+	require.False(t, utf8.ValidString(tenant.Label))
+	require.Greater(t, tenant.Label, strings.Repeat(string(utf8.MaxRune), 4))
+	require.Equal(t, "a", string(serieskey.FindValue(tenant.MustParse("a").AppendLabel(nil), tenant.Label)))
+}
+
+func TestWireFormPrecedesAnyVarint(t *testing.T) {
+	for _, id := range []tenant.ID{tenant.Anonymous, tenant.MustParse("a")} {
+		for _, number := range []uint64{0, 1, 127, 128, 256, 1 << 14, 1 << 63} {
+			var encoder wire.Encoder
+			id.Encode(&encoder)
+			encoder.Uvarint(number)
+			id.Encode(&encoder)
+			decoder := wire.NewDecoder(encoder.Bytes)
+			require.Equal(t, []any{id, number, id}, []any{tenant.Decode(decoder), decoder.Uvarint(), tenant.Decode(decoder)})
+			require.NoError(t, decoder.Finish())
+		}
+	}
+}
+
+func TestZeroIDIsNeverAnonymous(t *testing.T) {
+	var id tenant.ID
+	require.ErrorIs(t, id.Validate(), tenant.ErrMissing)
+	require.Panics(t, func() { id.AppendLabel(nil) })
+	require.NotZero(t, id.Hash())
+	require.NotEqual(t, "up", id.QualifyName("up"))
+	var encoder wire.Encoder
+	id.Encode(&encoder)
+	decoder := wire.NewDecoder(encoder.Bytes)
+	tenant.Decode(decoder)
+	require.ErrorIs(t, decoder.Err(), wire.ErrMalformed)
+}
