@@ -21,8 +21,11 @@ const ClusterVersion2 ClusterVersion = 2
 // that name this constant.
 const ClusterVersion3 ClusterVersion = 3
 
+// ClusterVersion4 adds the command kinds, disk formats and peer calls that name this constant.
+const ClusterVersion4 ClusterVersion = 4
+
 // maxClusterVersion is a string so that a test of upgrades can set it, with -ldflags -X.
-var maxClusterVersion = "3"
+var maxClusterVersion = "4"
 
 // GetMaxClusterVersion returns the newest version that this build can run at.
 func GetMaxClusterVersion() ClusterVersion {

@@ -143,7 +143,7 @@ func TestRollingUpgradeLosesAndRepeatsNoPage(t *testing.T) {
 			waitForPages()
 		}
 	}
-	require.Equal(t, topology.ClusterVersion3, getClusterVersion(t, cluster.Nodes[0]))
+	require.Equal(t, topology.GetMaxClusterVersion(), getClusterVersion(t, cluster.Nodes[0]))
 	receiver.mutex.Lock()
 	defer receiver.mutex.Unlock()
 	require.Len(t, receiver.received, clockMetricCount*(len(hostLags)+2))
