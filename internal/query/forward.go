@@ -11,6 +11,7 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
+	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
@@ -62,7 +63,7 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Res
 	if id := decoder.Text(); id != "" {
 		return nil, errid.ID(id).WithText(decoder.Text())
 	}
-	result.Matrix, result.Warnings, result.Infos = summary.DecodeMatrix(decoder), decodeTexts(decoder), decodeTexts(decoder)
+	result.Matrix, result.Warnings, result.Infos = fanout.DecodeMatrix(decoder), decodeTexts(decoder), decodeTexts(decoder)
 	if decoder.Finish() != nil {
 		return nil, nil
 	} else if result.Matrix == nil {
@@ -115,7 +116,7 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 	switch {
 	case err == nil:
 		encoder.Text("")
-		summary.EncodeMatrix(&encoder, result.Matrix)
+		fanout.EncodeMatrix(&encoder, result.Matrix)
 		encodeTexts(&encoder, result.Warnings)
 		encodeTexts(&encoder, result.Infos)
 	case isFinalError(err):

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"panedb/internal/cell"
+	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
 	"panedb/internal/panics"
@@ -19,8 +20,6 @@ import (
 const (
 	// failureDelay separates the attempts of background work that could not read every partition.
 	failureDelay = 200 * time.Millisecond
-	// maxConcurrentMerges bounds the goroutines that merge the tables of one evaluation.
-	maxConcurrentMerges = 4
 	// maxKeptPanes bounds how far behind the watermark an advance keeps panes, whatever times reads have
 	// asked for. It is within the steps that peers decode. Reads compute older panes again.
 	maxKeptPanes = 1 << 20
@@ -130,22 +129,22 @@ func (o *owner) startTransitions() {
 }
 
 func (o *owner) startTransition(move *transition) {
-	batch := evaluation{epoch: move.target}
+	batch := fanout.Evaluation{Epoch: move.target}
 	if move.lane == laneMain && move.target.Number > o.mainEpoch {
-		batch.isShared, o.mainEpoch = true, move.target.Number
+		batch.IsShared, o.mainEpoch = true, move.target.Number
 		if !o.isOverloaded() {
-			batch.hedgeDelay = advanceHedgeDelay
+			batch.HedgeDelay = fanout.AdvanceHedgeDelay
 		}
 	}
 	for _, t := range move.sets {
 		t.transition = move
-		batch.addRequest(t.descriptor, o.newAdvanceRequest(t, move), t.epoch)
+		addRequest(&batch, t.descriptor, o.newAdvanceRequest(t, move), t.epoch)
 		if len(t.waiters) > 0 {
 			t.notifyWaiters(nil) // The reads of skipped epochs restart now, in time for the target.
 		}
 	}
 	o.isLaneBusy[move.lane] = true
-	o.service.tasks.start(func(ctx context.Context) {
+	o.service.tasks.Start(func(ctx context.Context) {
 		o.runTransition(work.WithOrigin(ctx, work.Origin{IsReserved: true, IsAdvance: true}), move, batch)
 	})
 }
@@ -153,7 +152,7 @@ func (o *owner) startTransition(move *transition) {
 func (o *owner) newAdvanceRequest(t *tileSet, move *transition) operator.Request {
 	// Cached bindings and lookaheads cover whole metrics. A large set would never catch up without them.
 	isRecurring := move.lane == laneMain || move.lane == laneHeavy && t.isLive()
-	request := operator.Request{Recurring: isRecurring, MayReportStale: true, MaxBytes: o.service.config.SummaryMemory + defaultMaxBytes}
+	request := operator.Request{Recurring: isRecurring, MayReportStale: true, MaxBytes: o.service.config.SummaryMemory + fanout.DefaultMaxBytes}
 	// The reads that are using the set keep their epoch and their oldest panes.
 	oldest := t.epoch
 	for waiter := range t.waiters {
@@ -194,7 +193,7 @@ func (o *owner) startMerge(target, source *tileSet) {
 	target.isMerging, source.supersededAt = true, time.Now()
 	// Reads of later epochs already count on the panes that target is about to have.
 	target.panes = uniteRuns(target.panes, source.panes)
-	o.service.tasks.start(func(context.Context) {
+	o.service.tasks.Start(func(context.Context) {
 		err := panics.CatchCall(func() { target.history.Absorb(source.history) })
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
@@ -221,18 +220,18 @@ func uniteRuns(a, b []matrix.Steps) (united []matrix.Steps) {
 
 // runTransition pulls the new panes and the corrections of sets, with one request
 // per node, and commits them (I7).
-func (o *owner) runTransition(ctx context.Context, move *transition, batch evaluation) {
+func (o *owner) runTransition(ctx context.Context, move *transition, batch fanout.Evaluation) {
 	if move.lane == laneMain {
 		defer o.service.config.Queue.BeginAdvance()()
 	}
 	start := time.Now()
-	changes := o.service.evaluate(ctx, batch)
+	changes := o.service.Evaluate(ctx, batch)
 	o.commitChanges(ctx, batch, move.sets, changes)
-	if batch.isShared {
+	if batch.IsShared {
 		o.service.metrics.advanceDuration.Observe(time.Since(start).Seconds())
 	}
 	o.service.config.Logger.Debug("Advanced tiles", "lane", move.lane, "epoch", move.target.Number, "sets", len(move.sets),
-		"cost", changes.getCost().Seconds(), "elapsed", time.Since(start).Seconds())
+		"cost", changes.GetCost().Seconds(), "elapsed", time.Since(start).Seconds())
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.finishTransition(move, batch, changes) {
@@ -251,19 +250,19 @@ func getSettledTime(epoch topology.Epoch, d *descriptor) int64 {
 }
 
 // commitChanges applies changes to sets, and records the failures in its results.
-func (o *owner) commitChanges(ctx context.Context, batch evaluation, sets []*tileSet, changes outcome) {
-	results, updates := changes.results, make([]*cell.Update, len(sets))
+func (o *owner) commitChanges(ctx context.Context, batch fanout.Evaluation, sets []*tileSet, changes fanout.Outcome) {
+	results, updates := changes.Results, make([]*cell.Update, len(sets))
 	recomputed := o.recomputeCells(ctx, batch, results, func(i int, request *operator.Request) {
-		if batch.previous[i].Number >= changes.minListedEpoch {
+		if batch.Previous[i].Number >= changes.MinListedEpoch {
 			request.Steps = findStaleSteps(results[i])
 		}
 	})
 	updateResults(results, func(i int) {
-		switch t, watched, result := sets[i], batch.requests[i].CorrectionSteps, results[i]; {
-		case batch.previous[i].Number < changes.minListedEpoch || watched.Count == 0:
-			t.history.Rebase(batch.epoch, getSettledTime(batch.previous[i], t.descriptor), changes.getValidity(t.descriptor).changeEpoch)
+		switch t, watched, result := sets[i], batch.Requests[i].CorrectionSteps, results[i]; {
+		case batch.Previous[i].Number < changes.MinListedEpoch || watched.Count == 0:
+			t.history.Rebase(batch.Epoch, getSettledTime(batch.Previous[i], t.descriptor), getValidity(changes.Bounds, t.descriptor).changeEpoch)
 		default:
-			updates[i] = t.history.Prepare(batch.epoch, cell.Delta{Watched: watched, Appended: result.Table, Corrections: result.Corrections, Recomputed: recomputed[i]})
+			updates[i] = t.history.Prepare(batch.Epoch, cell.Delta{Watched: watched, Appended: result.Table, Corrections: result.Corrections, Recomputed: recomputed[i]})
 		}
 	})
 	// A correction may have retracted the extreme of a min, max or top-k cell.
@@ -280,15 +279,15 @@ func (o *owner) commitChanges(ctx context.Context, batch evaluation, sets []*til
 			sets[i].history.Commit(updates[i])
 		}
 		// Retention removes samples with no correction, so the cells that read them go too.
-		if batch.previous[i].Number < changes.minUnexpiredEpoch {
-			sets[i].history.ExpirePanesBefore(changes.getValidity(sets[i].descriptor).minTime)
+		if batch.Previous[i].Number < changes.MinUnexpiredEpoch {
+			sets[i].history.ExpirePanesBefore(getValidity(changes.Bounds, sets[i].descriptor).minTime)
 		}
 	})
 }
 
 // updateResults calls update, in parallel, for each result that has not failed. A panic fails that result, whose tiles are then dropped.
 func updateResults(results []operator.Result, update func(i int)) {
-	runParallel(len(results), maxConcurrentMerges, func(i int) {
+	syncutil.RunParallel(len(results), fanout.MaxConcurrentMerges, func(i int) {
 		if results[i].Err == nil {
 			results[i].Err = panics.CatchCall(func() { update(i) })
 		}
@@ -301,7 +300,7 @@ func findStaleSteps(result operator.Result) matrix.Steps {
 	for _, part := range result.Corrections {
 		for _, table := range []*cell.Table{part.Removed, part.Added} {
 			if steps.Count > 0 && table != nil {
-				steps = uniteSteps(steps, table.Steps())
+				steps = fanout.UniteSteps(steps, table.Steps())
 			}
 		}
 	}
@@ -310,24 +309,24 @@ func findStaleSteps(result operator.Result) matrix.Steps {
 
 // recomputeCells evaluates, at the epoch of an advance, the steps and groups that
 // selectCells sets for each result that has not failed.
-func (o *owner) recomputeCells(ctx context.Context, advance evaluation, results []operator.Result, selectCells func(i int, request *operator.Request)) []*cell.Table {
-	batch, tables := evaluation{epoch: advance.epoch, hedgeDelay: advance.hedgeDelay}, make([]*cell.Table, len(results))
+func (o *owner) recomputeCells(ctx context.Context, advance fanout.Evaluation, results []operator.Result, selectCells func(i int, request *operator.Request)) []*cell.Table {
+	batch, tables := fanout.Evaluation{Epoch: advance.Epoch, HedgeDelay: advance.HedgeDelay}, make([]*cell.Table, len(results))
 	var indexes []int
-	for i, request := range advance.requests {
+	for i, request := range advance.Requests {
 		if results[i].Err != nil {
 			continue
 		}
 		request.Steps.Count, request.CorrectionSteps.Count = 0, 0
 		selectCells(i, &request)
 		if request.Steps.Count > 0 {
-			batch.requests, batch.previous, indexes = append(batch.requests, request), append(batch.previous, topology.Epoch{}), append(indexes, i)
+			batch.Requests, batch.Previous, indexes = append(batch.Requests, request), append(batch.Previous, topology.Epoch{}), append(indexes, i)
 		}
 	}
 	if len(indexes) == 0 {
 		return tables
 	}
 	o.service.metrics.repairs.Add(float64(len(indexes)))
-	for position, result := range o.service.evaluate(ctx, batch).results {
+	for position, result := range o.service.Evaluate(ctx, batch).Results {
 		i := indexes[position]
 		results[i].CorrectionWork.Add(result.Work)
 		tables[i], results[i].Err = result.Table, result.Err
@@ -337,18 +336,18 @@ func (o *owner) recomputeCells(ctx context.Context, advance evaluation, results 
 
 // finishTransition publishes the outcome for each set, and reports whether any should be retried.
 // It requires o.mutex.
-func (o *owner) finishTransition(move *transition, batch evaluation, changes outcome) (isStalled bool) {
+func (o *owner) finishTransition(move *transition, batch fanout.Evaluation, changes fanout.Outcome) (isStalled bool) {
 	for i, t := range move.sets {
-		request, result := batch.requests[i], changes.results[i]
+		request, result := batch.Requests[i], changes.Results[i]
 		t.transition = nil
 		t.publishState(result.Err)
 		switch {
 		case result.Err == nil:
-			t.setValidity(changes.getValidity(t.descriptor))
+			t.setValidity(getValidity(changes.Bounds, t.descriptor))
 			t.costs.addAdvance(request, result)
 			o.service.metrics.paneCost.Add(result.Work.GetCost().Seconds())
 			o.service.metrics.correctionCost.Add(result.CorrectionWork.GetCost().Seconds())
-		case isTransient(result.Err):
+		case fanout.IsTransient(result.Err):
 			t.failedEpoch, isStalled = o.newestEpoch.Number, true
 			if move.lane == laneMain {
 				o.mainEpoch = min(o.mainEpoch, t.epoch.Number) // The set stays current.

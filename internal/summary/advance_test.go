@@ -8,6 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/fanout"
+	"panedb/internal/fanout/fanouttest"
 	"panedb/internal/matrix"
 
 	"panedb/internal/cell"
@@ -25,12 +27,12 @@ func (o *owner) countWaiters() (count int) {
 }
 
 func TestSetThatIsBehindVisitsOnlyTheEpochsThatReadsCannotSkip(t *testing.T) {
-	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(load)`)
+	c, summary := newTestCluster(t, nil), fanouttest.CompileSummary(t, `sum(load)`)
 	c.maintain(2, 10, summary)
-	first, released, node := c.epoch.Number, make(chan struct{}), c.nodes[1]
+	first, released, node := c.Epoch.Number, make(chan struct{}), c.nodes[1]
 	fillCost := testutil.ToFloat64(node.metrics.fillCost)
 	var visited sync.Map
-	c.setHook(func(_ context.Context, _ topology.PartitionID, epoch topology.Epoch) error {
+	c.SetHook(func(_ context.Context, _ topology.PartitionID, epoch topology.Epoch) error {
 		visited.Store(epoch.Number-first, true)
 		<-released
 		return nil
@@ -38,11 +40,11 @@ func TestSetThatIsBehindVisitsOnlyTheEpochsThatReadsCannotSkip(t *testing.T) {
 	var running sync.WaitGroup
 	results, epochs := make([]Result, 5), make([]topology.Epoch, 5)
 	for i := range results {
-		c.applyBarrier(1)
-		epochs[i] = c.epoch
-		read := Read{Summary: summary, Steps: c.getLastSteps(5)}
+		c.ApplyBarrier(1)
+		epochs[i] = c.Epoch
+		read := Read{Summary: summary, Steps: c.GetLastSteps(5)}
 		running.Go(func() { results[i] = c.nodes[0].readWithOptions(epochs[i], read, ReadOptions{MayRestart: i != 2}) })
-		waitUntil(t, func() bool {
+		fanouttest.WaitUntil(t, func() bool {
 			_, isStarted := visited.Load(uint64(1))
 			return isStarted && node.owner.countWaiters() == i+1
 		})
@@ -58,26 +60,26 @@ func TestSetThatIsBehindVisitsOnlyTheEpochsThatReadsCannotSkip(t *testing.T) {
 			requireConstant(t, results[i], 0, 276)
 		}
 	}
-	late := node.readWithOptions(epochs[3], Read{Summary: summary, Steps: c.getLastSteps(5).Slice(0, 4)}, ReadOptions{MayRestart: true})
+	late := node.readWithOptions(epochs[3], Read{Summary: summary, Steps: c.GetLastSteps(5).Slice(0, 4)}, ReadOptions{MayRestart: true})
 	require.ErrorIs(t, late.Err, ErrEpochSkipped)
 	require.Equal(t, fillCost, testutil.ToFloat64(node.metrics.fillCost))
 }
 
 func TestOneEvaluationCorrectsEachRequestFromItsOwnEpoch(t *testing.T) {
 	c := newTestCluster(t, nil)
-	d, watched := c.nodes[0].getDescriptor(compileSummary(t, `sum(sum_over_time(load[15s]))`)), c.getLastSteps(1)
+	d, watched := c.nodes[0].getDescriptor(fanouttest.CompileSummary(t, `sum(sum_over_time(load[15s]))`)), c.GetLastSteps(1)
 	var previous []topology.Epoch
 	for host := range 3 {
-		previous = append(previous, c.epoch)
-		c.append(newHostSeries("load", 100+host), c.epoch.Watermark, 1000)
-		c.applyBarrier(0)
+		previous = append(previous, c.Epoch)
+		c.Append(fanouttest.NewHostSeries("load", 100+host), c.Epoch.Watermark, 1000)
+		c.ApplyBarrier(0)
 	}
-	c.applyBarrier(1)
-	batch := evaluation{epoch: c.epoch}
+	c.ApplyBarrier(1)
+	batch := fanout.Evaluation{Epoch: c.Epoch}
 	for _, epoch := range previous {
-		batch.addRequest(d, operator.Request{Steps: c.getLastSteps(1), CorrectionSteps: watched, MaxBytes: defaultMaxBytes}, epoch)
+		addRequest(&batch, d, operator.Request{Steps: c.GetLastSteps(1), CorrectionSteps: watched, MaxBytes: fanout.DefaultMaxBytes}, epoch)
 	}
-	for i, result := range c.nodes[0].evaluate(t.Context(), batch).results {
+	for i, result := range c.nodes[0].Evaluate(t.Context(), batch).Results {
 		require.NoError(t, result.Err)
 		require.Equal(t, 276.0, sumCells(t, result.Table))
 		require.Equal(t, float64(1000*(3-i)), sumCells(t, result.Corrections[0].Added)+sumCells(t, result.Corrections[1].Added))
@@ -97,26 +99,26 @@ func sumCells(t *testing.T, table *cell.Table) (sum float64) {
 }
 
 func TestAdvanceWaitsForAHeavySetThatIsBehind(t *testing.T) {
-	c, current, behind := newTestCluster(t, nil), compileSummary(t, `sum(load)`), compileSummary(t, `max(load)`)
+	c, current, behind := newTestCluster(t, nil), fanouttest.CompileSummary(t, `sum(load)`), fanouttest.CompileSummary(t, `max(load)`)
 	c.maintain(2, 10, current)
 	c.nodes[1].SetPolicy(sharingPolicy{source: Source{behind, paneWidth}})
-	requireConstant(t, c.nodes[0].readLast(behind, 10), 10, testHostCount-1)
+	requireConstant(t, c.nodes[0].readLast(behind, 10), 10, fanouttest.HostCount-1)
 	for range 4 {
 		c.closePanes(1)
 	}
 	c.nodes[1].SetPlan(newPlan(10, current, behind))
 	c.closePanes(1)
 	for _, status := range c.nodes[1].ListStatuses() {
-		require.Equal(t, c.epoch.Number, status.Epoch)
+		require.Equal(t, c.Epoch.Number, status.Epoch)
 	}
 }
 
 func TestFullyHeldReadDoesNotRestart(t *testing.T) {
-	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(load)`)
+	c, summary := newTestCluster(t, nil), fanouttest.CompileSummary(t, `sum(load)`)
 	c.maintain(2, 10, summary)
-	read := Read{Summary: summary, Steps: c.getLastSteps(10), Held: HeldSteps{Count: 10, Epoch: c.epoch.Number}}
+	read := Read{Summary: summary, Steps: c.GetLastSteps(10), Held: HeldSteps{Count: 10, Epoch: c.Epoch.Number}}
 	c.closePanes(0)
-	earlier := c.epoch
+	earlier := c.Epoch
 	c.closePanes(0)
 	c.closePanes(0)
 	result := c.nodes[0].readWithOptions(earlier, read, ReadOptions{MayRestart: true})
@@ -125,25 +127,25 @@ func TestFullyHeldReadDoesNotRestart(t *testing.T) {
 }
 
 func TestStepHeldFromASkippedEpochIsReadAgain(t *testing.T) {
-	c, summary := newTestCluster(t, nil), compileSummary(t, `sum(load)`)
+	c, summary := newTestCluster(t, nil), fanouttest.CompileSummary(t, `sum(load)`)
 	c.setOwners(2)
 	requireConstant(t, c.nodes[0].readLast(summary, 2), 2, 276)
-	held := HeldSteps{Count: 2, Epoch: c.epoch.Number, NewestEpoch: c.epoch.Number + 1}
+	held := HeldSteps{Count: 2, Epoch: c.Epoch.Number, NewestEpoch: c.Epoch.Number + 1}
 	// The second sample reverts the first, so the transition over both epochs has no correction.
 	for i, value := range []float64{1000, 4} {
-		c.append(newHostSeries("load", 4), c.epoch.Watermark-10+int64(i), value)
-		c.applyBarrier(0)
+		c.Append(fanouttest.NewHostSeries("load", 4), c.Epoch.Watermark-10+int64(i), value)
+		c.ApplyBarrier(0)
 	}
-	result := c.nodes[0].readWithOptions(c.epoch, Read{Summary: summary, Steps: c.getLastSteps(2), Held: held}, ReadOptions{MayRestart: true})
+	result := c.nodes[0].readWithOptions(c.Epoch, Read{Summary: summary, Steps: c.GetLastSteps(2), Held: held}, ReadOptions{MayRestart: true})
 	requireConstant(t, result, 0, 276)
-	require.Equal(t, c.epoch.Watermark, result.Matrix.Steps.End())
+	require.Equal(t, c.Epoch.Watermark, result.Matrix.Steps.End())
 }
 
 // A new set can skip the epoch of its read while that read still waits for the rest of its batch.
 func TestReadRestartsInsteadOfRepeatingItsScan(t *testing.T) {
 	c := newTestCluster(t, nil)
-	node, steps := c.nodes[0], c.getLastSteps(10)
-	read := node.newActiveRead(c.epoch, Read{Summary: compileSummary(t, `sum(load)`), Steps: steps}, ReadOptions{MayRestart: true})
+	node, steps := c.nodes[0], c.GetLastSteps(10)
+	read := node.newActiveRead(c.Epoch, Read{Summary: fanouttest.CompileSummary(t, `sum(load)`), Steps: steps}, ReadOptions{MayRestart: true})
 	c.closePanes(0)
 	c.closePanes(0)
 	reader := &tileReader{owner: node.owner, activeRead: read}
@@ -153,13 +155,13 @@ func TestReadRestartsInsteadOfRepeatingItsScan(t *testing.T) {
 }
 
 func TestReadOfAnOldTimeDemotesNothing(t *testing.T) {
-	c, read, other := newTestCluster(t, nil), compileSummary(t, `sum(load)`), compileSummary(t, `max(load)`)
+	c, read, other := newTestCluster(t, nil), fanouttest.CompileSummary(t, `sum(load)`), fanouttest.CompileSummary(t, `max(load)`)
 	c.maintain(2, 10, read, other)
-	old := matrix.Steps{Start: c.epoch.Watermark - (1<<25)*paneWidth, Interval: paneWidth, Count: 1}
+	old := matrix.Steps{Start: c.Epoch.Watermark - (1<<25)*paneWidth, Interval: paneWidth, Count: 1}
 	for range 2 {
-		require.NoError(t, c.nodes[0].readAt(c.epoch, Read{Summary: read, Steps: old}).Err)
+		require.NoError(t, c.nodes[0].readAt(c.Epoch, Read{Summary: read, Steps: old}).Err)
 		c.closePanes(1)
 	}
 	require.Equal(t, []State{StateWarm, StateWarm}, listStates(c.nodes[1]))
-	requireConstant(t, c.nodes[0].readLast(other, 5), 0, testHostCount-1)
+	requireConstant(t, c.nodes[0].readLast(other, 5), 0, fanouttest.HostCount-1)
 }

@@ -7,6 +7,9 @@ import (
 	"sort"
 	"sync"
 	"time"
+
+	"panedb/internal/fanout"
+	"panedb/internal/syncutil"
 )
 
 // costTier groups costs within a factor of 16, so that no work waits for far slower work.
@@ -42,7 +45,7 @@ type batchable[Request any] interface {
 // batcher starts one batch of each tier at a time: the first waiting request of the tier, and
 // all that can join it. A request to an idle tier runs at once, and batches grow with the load.
 type batcher[Request batchable[Request]] struct {
-	tasks *taskGroup
+	tasks *syncutil.TaskGroup
 	// run may call allowNext once it leaves cores idle. The next batch of the tier then overlaps its end.
 	run func(ctx context.Context, requests []Request, allowNext func())
 
@@ -77,8 +80,8 @@ func (b *batcher[Request]) submit(ctx context.Context, request Request, order ba
 		select {
 		case <-member.done:
 			return nil
-		case <-b.tasks.ctx.Done():
-			return errClosed
+		case <-b.tasks.GetContext().Done():
+			return fanout.ErrClosed
 		case <-ctx.Done():
 			b.removeMember(member)
 			return ctx.Err()
@@ -138,7 +141,7 @@ func (b *batcher[Request]) startRunner(tier costTier) {
 	const maxRunners = 2
 	if b.runnerCounts[tier] < maxRunners && b.findFirst(tier) >= 0 {
 		b.runnerCounts[tier]++
-		b.tasks.start(func(ctx context.Context) { b.runBatches(ctx, tier) })
+		b.tasks.Start(func(ctx context.Context) { b.runBatches(ctx, tier) })
 	}
 }
 

@@ -6,11 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/budget"
+	"panedb/internal/fanout/fanouttest"
 )
 
 func TestSummariesGiveWayToALastingNeedOfWrites(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.Budget = budget.New(1 << 30) })
-	summary, node := compileSummary(t, `sum by (service) (load)`), c.nodes[1]
+	summary, node := fanouttest.CompileSummary(t, `sum by (service) (load)`), c.nodes[1]
 	c.maintain(2, 10, summary)
 	passInterval := func() {
 		node.capacity.mutex.Lock()
@@ -21,7 +22,7 @@ func TestSummariesGiveWayToALastingNeedOfWrites(t *testing.T) {
 		node.owner.enforceBudget()
 	}
 	// A summary is warm at the end of its fill, but only the next dispatch charges its tiles to the budget.
-	waitUntil(t, func() bool { return node.owner.liveAccount.GetUsedBytes() == node.ListStatuses()[0].Bytes })
+	fanouttest.WaitUntil(t, func() bool { return node.owner.liveAccount.GetUsedBytes() == node.ListStatuses()[0].Bytes })
 	series := node.config.Budget.NewAccount("series", budget.ClassWrite)
 	series.Add(series.GetFreeBytes())
 	passInterval()
@@ -37,7 +38,7 @@ func TestSummariesGiveWayToALastingNeedOfWrites(t *testing.T) {
 
 func TestSummariesGiveWayToRuntimeOverheadAtOnce(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.Budget = budget.New(1 << 30) })
-	summary, node := compileSummary(t, `sum by (service) (load)`), c.nodes[1]
+	summary, node := fanouttest.CompileSummary(t, `sum by (service) (load)`), c.nodes[1]
 	c.maintain(2, 10, summary)
 	node.config.Budget.SetOverheadBytes(1 << 30)
 	node.owner.mutex.Lock()

@@ -1,89 +1,49 @@
 package summary
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
+	"panedb/internal/fanout/fanouttest"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
-	"panedb/internal/rpc"
-	"panedb/internal/rpc/rpctest"
-	"panedb/internal/serieskey"
-	"panedb/internal/store"
 	"panedb/internal/topology"
 )
 
-const (
-	paneWidth     = topology.PaneWidth
-	testStartTime = 1000 * paneWidth
-	testHostCount = 24
-)
+const paneWidth = topology.PaneWidth
 
-// testCluster is three nodes with two replicas of each of eight partitions. The
-// replicas of a partition share one store.
+// testCluster runs a Service on each node.
 type testCluster struct {
-	t      testing.TB
-	layout *topology.Map
-	stores []*store.Store
-	nodes  []*testNode
-	epoch  topology.Epoch
+	*fanouttest.Cluster
+	t     testing.TB
+	nodes []*testNode
 }
 
 type testNode struct {
 	*Service
-	cluster   *testCluster
-	transport *rpc.Transport
-	// beforeOpen, if set, can block or fail the node's OpenReader calls.
-	beforeOpen atomic.Pointer[openHook]
-	openCount  atomic.Int64
+	*fanouttest.Node
+	cluster *testCluster
 }
 
-type openHook func(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch) error
-
-func (n *testNode) OpenReader(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch) (*store.Reader, error) {
-	n.openCount.Add(1)
-	if hook := n.beforeOpen.Load(); hook != nil {
-		if err := (*hook)(ctx, partition, epoch); err != nil {
-			return nil, err
-		}
-	}
-	return n.cluster.stores[partition].OpenReader(epoch)
-}
-
-// newTestCluster starts a cluster with 40 panes of samples.
+// newTestCluster starts three nodes with eight partitions and 40 panes of samples.
 func newTestCluster(t testing.TB, configure func(*Config)) *testCluster {
 	return newSizedCluster(t, 3, 8, configure)
 }
 
 func newSizedCluster(t testing.TB, nodeCount, partitionCount int, configure func(*Config)) *testCluster {
-	c := &testCluster{t: t, epoch: topology.Epoch{Watermark: testStartTime}}
-	var addresses []string
-	for range nodeCount {
-		node := &testNode{cluster: c, transport: rpctest.NewTransport(t)}
-		c.nodes, addresses = append(c.nodes, node), append(addresses, node.transport.Address())
-	}
-	c.layout = topology.NewStaticMap(addresses, partitionCount, 2)
-	for range c.layout.Partitions {
-		partition, err := store.Open(t.TempDir(), nil, store.Options{})
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, partition.Close()) })
-		c.stores = append(c.stores, partition)
-	}
-	for i, node := range c.nodes {
+	c := &testCluster{Cluster: fanouttest.NewCluster(t, nodeCount, partitionCount), t: t}
+	for i, replicas := range c.Nodes {
+		node := &testNode{Node: replicas, cluster: c}
+		c.nodes = append(c.nodes, node)
 		config := Config{
-			View: topology.StaticView{Node: topology.NodeID(i + 1), Cluster: c.layout}, Transport: node.transport,
+			View: topology.StaticView{Node: topology.NodeID(i + 1), Cluster: c.Layout}, Transport: node.Transport,
 			Partitions: node, Evaluator: operator.New(operator.Config{}), SummaryMemory: 1 << 30,
 		}
 		if configure != nil {
@@ -97,41 +57,12 @@ func newSizedCluster(t testing.TB, nodeCount, partitionCount int, configure func
 	return c
 }
 
-func newHostSeries(metric string, host int) labels.Labels {
-	return labels.FromStrings("__name__", metric, "instance", fmt.Sprintf("host-%02d", host), "service", strconv.Itoa(host%3), "zone", strconv.Itoa(host%2))
-}
-
-func (c *testCluster) append(series labels.Labels, timestamp int64, value float64) {
-	c.appendWithFlags(series, timestamp, value, 0)
-}
-
-func (c *testCluster) appendWithFlags(series labels.Labels, timestamp int64, value float64, flags store.Flags) {
-	partition, outcomes := c.stores[c.layout.PartitionOfLabels(series)], make([]store.Outcome, 1)
-	partition.Append(timestamp, []store.SeriesID{partition.CreateSeries(serieskey.Append(nil, series))}, []float64{value}, outcomes, flags)
-	require.Equal(c.t, store.Saved, outcomes[0])
-}
-
-// applyBarrier appends paneCount panes in which the gauge "load" of each host
-// is its index, and ends an epoch without telling the services.
-func (c *testCluster) applyBarrier(paneCount int) {
-	for range paneCount {
-		c.epoch.Watermark += paneWidth
-		for host := range testHostCount {
-			c.append(newHostSeries("load", host), c.epoch.Watermark-5000, float64(host))
-		}
-	}
-	c.epoch.Number++
-	for _, partition := range c.stores {
-		partition.ApplyBarrier(c.epoch)
-	}
-}
-
 // closePanes is applyBarrier followed by Advance on every node.
 func (c *testCluster) closePanes(paneCount int) {
-	c.applyBarrier(paneCount)
+	c.ApplyBarrier(paneCount)
 	var advances sync.WaitGroup
 	for _, node := range c.nodes {
-		advances.Go(func() { node.Advance(c.t.Context(), c.epoch) })
+		advances.Go(func() { node.Advance(c.t.Context(), c.Epoch) })
 	}
 	advances.Wait()
 }
@@ -166,24 +97,11 @@ func (c *testCluster) requireRebuildEquals(epoch topology.Epoch, read Read, actu
 	requireSameMatrix(c.t, expected.result.Matrix, actual.Matrix, read.Summary.String())
 }
 
-// disableHedges keeps a slow reply or a failed probe from causing a second request, which countOpens would count.
-func (c *testCluster) disableHedges() {
-	future := time.Now().Add(time.Hour)
-	for _, node := range c.nodes {
-		node.peers.mutex.Lock()
-		for id := range c.layout.Nodes {
-			state := node.peers.getState(id)
-			state.probedAt, state.readHedges.hedgeAfter, state.recurringHedges.hedgeAfter = future, future, future
-		}
-		node.peers.mutex.Unlock()
-	}
-}
-
 // waitWarm repeats the routing, as the placement service does, since that resumes suspended fills.
 func (c *testCluster) waitWarm() {
 	for _, node := range c.nodes {
 		routedAt := time.Now()
-		waitUntil(c.t, func() bool {
+		fanouttest.WaitUntil(c.t, func() bool {
 			if time.Since(routedAt) > time.Second {
 				node.SetRouting(*node.routing.Load())
 				routedAt = time.Now()
@@ -191,42 +109,6 @@ func (c *testCluster) waitWarm() {
 			return !slices.Contains(listStates(node), StateWarming)
 		})
 	}
-}
-
-func (c *testCluster) setHook(hook openHook) {
-	for _, node := range c.nodes {
-		if hook == nil {
-			node.beforeOpen.Store(nil)
-		} else {
-			node.beforeOpen.Store(&hook)
-		}
-	}
-}
-
-// blockOpens blocks every OpenReader call until the returned function is called.
-func (c *testCluster) blockOpens() (unblock func()) {
-	released := make(chan struct{})
-	c.setHook(func(context.Context, topology.PartitionID, topology.Epoch) error {
-		<-released
-		return nil
-	})
-	unblock = sync.OnceFunc(func() { close(released) })
-	c.t.Cleanup(unblock)
-	return unblock
-}
-
-var errReplicaDown = errors.New("the replica is down")
-
-func (c *testCluster) countOpens() (count int64) {
-	for _, node := range c.nodes {
-		count += node.openCount.Swap(0)
-	}
-	return count
-}
-
-// getLastSteps returns the newest count panes.
-func (c *testCluster) getLastSteps(count int) matrix.Steps {
-	return matrix.Steps{Start: c.epoch.Watermark - int64(count-1)*paneWidth, Interval: paneWidth, Count: count}
 }
 
 func (n *testNode) readAt(epoch topology.Epoch, read Read) Result {
@@ -239,15 +121,7 @@ func (n *testNode) readWithOptions(epoch topology.Epoch, read Read, options Read
 
 // readLast reads the newest count panes of a summary.
 func (n *testNode) readLast(summary compiler.Summary, count int) Result {
-	return n.readAt(n.cluster.epoch, Read{Summary: summary, Steps: n.cluster.getLastSteps(count)})
-}
-
-// compileSummary returns the only summary of a query.
-func compileSummary(t testing.TB, text string) compiler.Summary {
-	plan, err := compiler.Compile(text, compiler.Options{})
-	require.NoError(t, err)
-	require.Len(t, plan.ListSummaries(), 1)
-	return plan.ListSummaries()[0]
+	return n.readAt(n.cluster.Epoch, Read{Summary: summary, Steps: n.cluster.GetLastSteps(count)})
 }
 
 // requireConstant checks that row i of a result is values[i] at every step.
@@ -255,12 +129,7 @@ func requireConstant(t testing.TB, result Result, rebuiltSteps int, values ...fl
 	t.Helper()
 	require.NoError(t, result.Err)
 	require.Equal(t, rebuiltSteps, result.RebuiltSteps)
-	require.Len(t, result.Matrix.Labels, len(values))
-	for row, expected := range values {
-		for _, actual := range result.Matrix.Row(row) {
-			require.Equal(t, expected, actual)
-		}
-	}
+	fanouttest.RequireConstantRows(t, result.Matrix, values...)
 }
 
 func requireSameMatrix(t testing.TB, expected, actual *matrix.Matrix, message string) {
@@ -272,18 +141,9 @@ func requireSameMatrix(t testing.TB, expected, actual *matrix.Matrix, message st
 	}
 }
 
-func waitUntil(t testing.TB, condition func() bool) {
-	t.Helper()
-	require.Eventually(t, condition, 30*time.Second, 2*time.Millisecond)
-}
-
 func listStates(node *testNode) (states []State) {
 	for _, status := range node.ListStatuses() {
 		states = append(states, status.State)
 	}
 	return states
-}
-
-func withLabel(series labels.Labels, name, value string) labels.Labels {
-	return labels.NewBuilder(series).Set(name, value).Labels()
 }

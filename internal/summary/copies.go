@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -45,7 +46,7 @@ func (o *owner) runCopyLoop(ctx context.Context) {
 		}
 		routing := *s.routing.Load()
 		isUnchanged := slices.Equal(routing.Owners, previous.Owners) && maps.Equal(routing.Weights, previous.Weights) && maps.Equal(routing.Assignments, previous.Assignments)
-		if slices.ContainsFunc(routing.Owners, s.peers.isLocal) && (!isUnchanged || time.Since(copiedAt) > copyInterval) {
+		if slices.ContainsFunc(routing.Owners, s.IsLocal) && (!isUnchanged || time.Since(copiedAt) > copyInterval) {
 			timer := time.AfterFunc(firstCopyTimeout, markCopied)
 			if o.copyTiles(ctx, slices.Compact(slices.Sorted(slices.Values(slices.Concat(routing.Owners, previous.Owners))))) > 0 {
 				syncutil.Sleep(ctx, settleTime)
@@ -83,13 +84,13 @@ func (o *owner) copyTiles(ctx context.Context, sources []topology.NodeID) int64 
 	s := o.service
 	owners := s.listAvailable(s.routing.Load().Owners)
 	var copiedBytes atomic.Int64
-	runParallel(len(sources), maxConcurrentMerges, func(i int) {
-		for sequence := uint64(0); !s.peers.isLocal(sources[i]) && s.peers.isAvailable(sources[i]) && copiedBytes.Load() < s.GetTileBudget()/3; {
-			encoder := newRequestEncoder(ctx)
-			encodeID(encoder, s.config.View.LocalNode())
-			wire.EncodeList(encoder, owners, encodeID)
+	syncutil.RunParallel(len(sources), fanout.MaxConcurrentMerges, func(i int) {
+		for sequence := uint64(0); !s.IsLocal(sources[i]) && s.IsAvailable(sources[i]) && copiedBytes.Load() < s.GetTileBudget()/3; {
+			encoder := fanout.NewRequestEncoder(ctx)
+			fanout.EncodeID(encoder, s.config.View.LocalNode())
+			wire.EncodeList(encoder, owners, fanout.EncodeID)
 			encoder.Uvarint(sequence)
-			reply, _ := s.callOwner(ctx, sources[i], copyMethod, encoder.Bytes) // Reads compute what is missing.
+			reply, _ := s.CallOwner(ctx, sources[i], copyMethod, encoder.Bytes) // Reads compute what is missing.
 			decoder := wire.NewDecoder(reply)
 			for len(decoder.Rest()) > 0 && decoder.Err() == nil {
 				sequence = decoder.Uvarint()
@@ -106,8 +107,8 @@ func (o *owner) copyTiles(ctx context.Context, sources []topology.NodeID) int64 
 }
 
 func (s *Service) handleCopy(ctx context.Context, request []byte) ([]byte, error) {
-	ctx, decoder := newRequestDecoder(ctx, request)
-	caller, owners, sequence := decodeID[topology.NodeID](decoder), wire.DecodeList(decoder, decodeID[topology.NodeID]), decoder.Uvarint()
+	ctx, decoder := fanout.NewRequestDecoder(ctx, request)
+	caller, owners, sequence := fanout.DecodeID[topology.NodeID](decoder), wire.DecodeList(decoder, fanout.DecodeID[topology.NodeID]), decoder.Uvarint()
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
@@ -135,7 +136,7 @@ func (o *owner) listEntriesToCopy(caller topology.NodeID, owners []topology.Node
 			return true
 		}
 		ranked := o.service.routing.Load().rankNodes(e.descriptor, slices.Clone(owners))
-		isSuccessor := len(ranked) > 1 && o.service.peers.isLocal(ranked[0]) && ranked[1] == caller
+		isSuccessor := len(ranked) > 1 && o.service.IsLocal(ranked[0]) && ranked[1] == caller
 		isCopied := ranked[0] == caller || isSuccessor && !isOverloaded && e.tier >= heavyTier && o.getIdleTimeout(e) == idleTimeout
 		return !isCopied
 	})

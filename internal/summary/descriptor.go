@@ -12,6 +12,7 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
+	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
 )
@@ -67,7 +68,7 @@ func (s *Service) getDescriptor(summary compiler.Summary) *descriptor {
 	cluster := s.config.View.Map()
 	d := &descriptor{summary: summary, fingerprint: fingerprint, metricNames: summary.MetricNames(), paneForm: findPaneForm(summary)}
 	pinnedValues, _ := summary.PinnedValues(cluster.PartitionLabel)
-	d.partitions, d.scanKey = listPartitions(cluster, pinnedValues), strings.Join(slices.Concat(d.metricNames, pinnedValues), " ")
+	d.partitions, d.scanKey = fanout.ListPartitions(cluster, pinnedValues), strings.Join(slices.Concat(d.metricNames, pinnedValues), " ")
 	d.family = family{summary.Family(), d.scanKey}
 	d.minSampleAge, d.maxSampleAge = getSampleAges(summary)
 	for _, selector := range summary.Selectors() {
@@ -85,7 +86,7 @@ func (s *Service) getDescriptor(summary compiler.Summary) *descriptor {
 func getSampleAges(summary compiler.Summary) (minAge, maxAge int64) {
 	tree, err := summary.ParseLocal()
 	if err != nil {
-		return 0, 0 // The evaluation reports the error.
+		return 0, 0 // The fanout.Evaluation reports the error.
 	}
 	parser.Inspect(tree, func(node parser.Node, path []parser.Node) error {
 		if selector, isSelector := node.(*parser.VectorSelector); isSelector {

@@ -18,6 +18,7 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/disk"
+	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -168,7 +169,7 @@ func (f *tileFiles) loadTiles(ctx context.Context) {
 	sources := slices.Collect(maps.Values(namesBySource))
 	keys, loaded := make([]Key, len(sources)), make([][]tileFile, len(sources))
 	var loadedBytes atomic.Int64
-	runParallel(len(sources), maxConcurrentMerges, func(i int) {
+	syncutil.RunParallel(len(sources), fanout.MaxConcurrentMerges, func(i int) {
 		if ctx.Err() != nil || loadedBytes.Load() > config.SummaryMemory {
 			return
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/fanout/fanouttest"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 )
@@ -31,12 +32,14 @@ func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
 		areFilesUsed bool
 	}{
 		planFirstCase: {func(*testCluster, *Config) {}, true},
-		"late sample": {func(c *testCluster, _ *Config) { c.append(newHostSeries("load", 1), c.epoch.Watermark-39*paneWidth, 7) }, true},
+		"late sample": {func(c *testCluster, _ *Config) {
+			c.Append(fanouttest.NewHostSeries("load", 1), c.Epoch.Watermark-39*paneWidth, 7)
+		}, true},
 		"old sample of another metric": {func(c *testCluster, _ *Config) {
-			c.appendWithFlags(newHostSeries("other", 1), c.epoch.Watermark-150*paneWidth, 7, store.BypassLateness)
+			c.AppendWithFlags(fanouttest.NewHostSeries("other", 1), c.Epoch.Watermark-150*paneWidth, 7, store.BypassLateness)
 		}, true},
 		"old sample": {func(c *testCluster, _ *Config) {
-			c.appendWithFlags(newHostSeries("load", 1), c.epoch.Watermark-150*paneWidth, 7, store.BypassLateness)
+			c.AppendWithFlags(fanouttest.NewHostSeries("load", 1), c.Epoch.Watermark-150*paneWidth, 7, store.BypassLateness)
 		}, true},
 		"epoch that the cluster has not reached": {func(c *testCluster, config *Config) {
 			damageFiles(func(data []byte) []byte {
@@ -49,9 +52,9 @@ func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
 			})(c, config)
 		}, false},
 		expiredCase: {func(c *testCluster, _ *Config) {
-			saved := c.epoch
-			c.append(newHostSeries("load", 1), c.epoch.Watermark-39*paneWidth, 7)
-			c.setHook(func(_ context.Context, _ topology.PartitionID, epoch topology.Epoch) error {
+			saved := c.Epoch
+			c.Append(fanouttest.NewHostSeries("load", 1), c.Epoch.Watermark-39*paneWidth, 7)
+			c.SetHook(func(_ context.Context, _ topology.PartitionID, epoch topology.Epoch) error {
 				if epoch == saved {
 					return store.ErrEpochUnavailable
 				}
@@ -66,7 +69,7 @@ func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
 		}), false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, summary := newSizedCluster(t, 2, 4, nil), compileSummary(t, `sum by (service) (load)`)
+			c, summary := newSizedCluster(t, 2, 4, nil), fanouttest.CompileSummary(t, `sum by (service) (load)`)
 			c.closePanes(stepCount)
 			c.maintain(2, stepCount, summary)
 			node := c.nodes[1]
@@ -79,14 +82,14 @@ func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
 			node.Service = New(config)
 			t.Cleanup(node.Close)
 			if name == planFirstCase {
-				require.NoError(t, node.owner.waitLoaded(t.Context(), c.epoch))
+				require.NoError(t, node.owner.waitLoaded(t.Context(), c.Epoch))
 				node.SetPlan(Plan{})
 			}
 			c.setOwners(2)
-			c.applyBarrier(1)
-			read := Read{Summary: summary, Steps: c.getLastSteps(stepCount)}
-			result := c.nodes[0].readAt(c.epoch, read)
-			c.requireRebuildEquals(c.epoch, read, result)
+			c.ApplyBarrier(1)
+			read := Read{Summary: summary, Steps: c.GetLastSteps(stepCount)}
+			result := c.nodes[0].readAt(c.Epoch, read)
+			c.requireRebuildEquals(c.Epoch, read, result)
 			switch {
 			case name == expiredCase:
 				require.EqualValues(t, store.SettledAge/paneWidth+2, result.RebuiltSteps)
@@ -101,7 +104,7 @@ func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
 
 func TestTileFilesShrinkWithTheFreeSpace(t *testing.T) {
 	c := newSizedCluster(t, 2, 4, nil)
-	valuable, other := compileSummary(t, `sum by (service) (load)`), compileSummary(t, `max by (service) (load)`)
+	valuable, other := fanouttest.CompileSummary(t, `sum by (service) (load)`), fanouttest.CompileSummary(t, `max by (service) (load)`)
 	c.maintain(2, 10, valuable, other)
 	node := c.nodes[1]
 	node.Close()

@@ -4,14 +4,17 @@ import (
 	"testing"
 	"time"
 
+	"panedb/internal/fanout"
+	"panedb/internal/fanout/fanouttest"
+
 	"github.com/stretchr/testify/require"
 )
 
 func TestSetThatAReadHoldsCountsAsRequiredMemory(t *testing.T) {
-	c, summary := newTestCluster(t, nil), compileSummary(t, `sum by (service) (load)`)
+	c, summary := newTestCluster(t, nil), fanouttest.CompileSummary(t, `sum by (service) (load)`)
 	c.setOwners(2)
 	o := c.nodes[1].owner
-	read := c.nodes[1].newActiveRead(c.epoch, Read{Summary: summary, Steps: c.getLastSteps(10)}, ReadOptions{MaxBytes: defaultMaxBytes})
+	read := c.nodes[1].newActiveRead(c.Epoch, Read{Summary: summary, Steps: c.GetLastSteps(10)}, ReadOptions{MaxBytes: fanout.DefaultMaxBytes})
 	run, err := o.acquireSet(t.Context(), read, read.Steps, nil)
 	require.NoError(t, err)
 	countRequiredBytes := func() int64 {

@@ -9,6 +9,7 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
+	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
 	"panedb/internal/panics"
@@ -94,7 +95,7 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 	if usage.PaneWidth == 0 || request.origin.IsReserved || !o.canFillPanes(usage.Steps, 0, usage.PaneWidth) {
 		return nil
 	}
-	request.maxBytes = getTableLimit(r.options.MaxBytes)
+	request.maxBytes = fanout.GetTableLimit(r.options.MaxBytes)
 	request.cost, request.bytes = o.service.getPolicy().EstimateScan(ctx, r.epoch, *usage)
 	if o.findSet(request) || !r.isRepeated && request.cost < o.service.routing.Load().MinTileCost {
 		return nil
@@ -205,7 +206,7 @@ func (o *owner) isOverloaded() bool {
 	return o.backlog.wasCongested() || o.service.config.Queue.IsSaturated()
 }
 
-func (o *owner) countCores() int { return o.service.config.CoreCount * o.service.peers.countNodes() }
+func (o *owner) countCores() int { return o.service.config.CoreCount * o.service.CountNodes() }
 
 func (o *owner) isShortScan(cost time.Duration) bool {
 	return cost > 0 && cost < time.Duration(o.countCores())*shortScanTime
@@ -296,7 +297,7 @@ func uniteFills(fills []*fill) (united []*fill) {
 
 // createSet requires o.mutex.
 func (f *fill) createSet(epoch topology.Epoch) {
-	f.set = f.entry.addSet(cell.NewHistory(getSpec(f.entry.summary), f.entry.paneWidth, max(f.panes.Count, f.entry.retainedPanes), epoch))
+	f.set = f.entry.addSet(cell.NewHistory(fanout.GetSpec(f.entry.summary), f.entry.paneWidth, max(f.panes.Count, f.entry.retainedPanes), epoch))
 	f.set.panes, f.set.isFilling = []matrix.Steps{f.panes}, true
 }
 
@@ -309,29 +310,29 @@ func (f *fill) isHeavy() bool {
 // It calls onReply, unless that is nil, whenever a node has finished its part.
 func (o *owner) computeFills(ctx context.Context, epoch topology.Epoch, fills []*fill, onReply func()) {
 	for len(fills) > 0 {
-		batch := evaluation{epoch: epoch, onReply: onReply}
-		if o.service.peers.countNodes() >= minHedgingNodeCount || !slices.ContainsFunc(fills, (*fill).isHeavy) && !o.isOverloaded() {
-			batch.hedgeDelay = readHedgeDelay
+		batch := fanout.Evaluation{Epoch: epoch, OnReply: onReply}
+		if o.service.CountNodes() >= minHedgingNodeCount || !slices.ContainsFunc(fills, (*fill).isHeavy) && !o.isOverloaded() {
+			batch.HedgeDelay = fanout.ReadHedgeDelay
 		}
 		for _, f := range fills {
-			if len(batch.requests) > 0 && batch.expectedBytes+f.bytes > o.getFillBytes() {
+			if len(batch.Requests) > 0 && batch.ExpectedBytes+f.bytes > o.getFillBytes() {
 				break
 			}
-			batch.expectedBytes += f.bytes
-			batch.addRequest(f.entry.descriptor, operator.Request{Steps: f.panes, MaxBytes: f.maxBytes}, topology.Epoch{})
+			batch.ExpectedBytes += f.bytes
+			addRequest(&batch, f.entry.descriptor, operator.Request{Steps: f.panes, MaxBytes: f.maxBytes}, topology.Epoch{})
 		}
 		start := time.Now()
-		merged := o.service.evaluate(ctx, batch)
-		for i, f := range fills[:len(batch.requests)] {
+		merged := o.service.Evaluate(ctx, batch)
+		for i, f := range fills[:len(batch.Requests)] {
 			o.service.config.Logger.Debug("Computed missing tiles", "summary", f.entry.summary, "panes", f.panes, "reads", len(f.requests),
-				"index", i, "cost", merged.results[i].Work.GetCost().Seconds(), "elapsed", time.Since(start).Seconds(), "err", merged.results[i].Err)
+				"index", i, "cost", merged.Results[i].Work.GetCost().Seconds(), "elapsed", time.Since(start).Seconds(), "err", merged.Results[i].Err)
 		}
-		runParallel(len(batch.requests), maxConcurrentMerges, func(i int) { o.finishFill(fills[i], epoch, merged.results[i], merged.epochBounds) })
-		fills = fills[len(batch.requests):]
+		syncutil.RunParallel(len(batch.Requests), fanout.MaxConcurrentMerges, func(i int) { o.finishFill(fills[i], epoch, merged.Results[i], merged.Bounds) })
+		fills = fills[len(batch.Requests):]
 	}
 }
 
-func (o *owner) finishFill(f *fill, epoch topology.Epoch, result operator.Result, bounds epochBounds) {
+func (o *owner) finishFill(f *fill, epoch topology.Epoch, result operator.Result, bounds fanout.Bounds) {
 	t := f.set
 	if result.Err == nil {
 		result.Err = panics.CatchCall(func() { t.history.Load(result.Table, epoch.Number) })
@@ -349,10 +350,10 @@ func (o *owner) finishFill(f *fill, epoch topology.Epoch, result operator.Result
 	t.costs.Fills += result.Work.GetCost()
 	t.isFilling = false
 	if result.Err == nil {
-		t.setValidity(bounds.getValidity(t.descriptor))
+		t.setValidity(getValidity(bounds, t.descriptor))
 	}
 	t.publishState(result.Err)
-	if isTransient(result.Err) {
+	if fanout.IsTransient(result.Err) {
 		t.remove()
 	} else if result.Err != nil {
 		o.demoteEntry(t.entry, result.Err)

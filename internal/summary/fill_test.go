@@ -12,6 +12,9 @@ import (
 
 	"panedb/internal/budget"
 	"panedb/internal/compiler"
+	"panedb/internal/fanout"
+	"panedb/internal/fanout/fanouttest"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -31,7 +34,7 @@ func (p sharingPolicy) ChooseSources(usages []Usage) []Source {
 }
 
 func TestFirstReadLeavesTilesThatThePlanKeeps(t *testing.T) {
-	c, summary := newTestCluster(t, nil), compileSummary(t, `sum by (service) (load)`)
+	c, summary := newTestCluster(t, nil), fanouttest.CompileSummary(t, `sum by (service) (load)`)
 	c.setOwners(2)
 	requireConstant(t, c.nodes[0].readLast(summary, 10), 10, sumsByService...)
 	c.closePanes(2)
@@ -43,50 +46,50 @@ func TestFirstReadLeavesTilesThatThePlanKeeps(t *testing.T) {
 }
 
 func TestScanOutlivesItsReadAndServesOthers(t *testing.T) {
-	c, shared := newTestCluster(t, nil), compileSummary(t, `sum by (service, zone) (load)`)
+	c, shared := newTestCluster(t, nil), fanouttest.CompileSummary(t, `sum by (service, zone) (load)`)
 	c.setOwners(2)
 	c.nodes[1].SetPolicy(sharingPolicy{source: Source{shared, paneWidth}})
-	unblock := c.blockOpens()
+	unblock := c.BlockOpens()
 	ctx, cancel := context.WithCancel(t.Context())
 	canceled := make(chan Result)
 	go func() {
-		canceled <- c.nodes[0].Read(ctx, c.epoch, []Read{{Summary: shared, Steps: c.getLastSteps(10)}}, ReadOptions{})[0]
+		canceled <- c.nodes[0].Read(ctx, c.Epoch, []Read{{Summary: shared, Steps: c.GetLastSteps(10)}}, ReadOptions{})[0]
 	}()
-	waitUntil(t, func() bool { return len(c.nodes[1].ListStatuses()) > 0 })
+	fanouttest.WaitUntil(t, func() bool { return len(c.nodes[1].ListStatuses()) > 0 })
 	cancel()
 	require.ErrorIs(t, (<-canceled).Err, context.Canceled)
-	c.applyBarrier(0)
+	c.ApplyBarrier(0)
 	unblock()
-	waitUntil(t, func() bool { return c.nodes[1].ListStatuses()[0].Bytes > 0 })
-	requireConstant(t, c.nodes[2].readLast(compileSummary(t, `sum by (service) (load)`), 10), 0, sumsByService...)
-	requireConstant(t, c.nodes[2].readLast(compileSummary(t, `sum(load{zone="1"})`), 10), 0, 144)
+	fanouttest.WaitUntil(t, func() bool { return c.nodes[1].ListStatuses()[0].Bytes > 0 })
+	requireConstant(t, c.nodes[2].readLast(fanouttest.CompileSummary(t, `sum by (service) (load)`), 10), 0, sumsByService...)
+	requireConstant(t, c.nodes[2].readLast(fanouttest.CompileSummary(t, `sum(load{zone="1"})`), 10), 0, 144)
 }
 
 func TestReservedReadDoesNotWaitForTheScanOfAPanel(t *testing.T) {
-	c, summary := newTestCluster(t, nil), compileSummary(t, `sum by (service) (load)`)
+	c, summary := newTestCluster(t, nil), fanouttest.CompileSummary(t, `sum by (service) (load)`)
 	c.setOwners(2)
 	released, panel := make(chan struct{}), make(chan Result)
-	c.setHook(func(ctx context.Context, _ topology.PartitionID, _ topology.Epoch) error {
+	c.SetHook(func(ctx context.Context, _ topology.PartitionID, _ topology.Epoch) error {
 		if !work.GetOrigin(ctx).IsReserved {
 			<-released
 		}
 		return nil
 	})
 	go func() { panel <- c.nodes[0].readLast(summary, 10) }()
-	waitUntil(t, func() bool { return c.nodes[1].owner.countWaiters() == 1 })
+	fanouttest.WaitUntil(t, func() bool { return c.nodes[1].owner.countWaiters() == 1 })
 	ctx := work.WithOrigin(t.Context(), work.Origin{IsReserved: true})
-	reserved := c.nodes[0].Read(ctx, c.epoch, []Read{{Summary: summary, Steps: c.getLastSteps(10)}}, ReadOptions{})[0]
+	reserved := c.nodes[0].Read(ctx, c.Epoch, []Read{{Summary: summary, Steps: c.GetLastSteps(10)}}, ReadOptions{})[0]
 	close(released)
 	requireConstant(t, reserved, 10, sumsByService...)
 	requireConstant(t, <-panel, 10, sumsByService...)
 }
 
 func TestRequestOutsideABatchJoinsItsSet(t *testing.T) {
-	c, summary := newTestCluster(t, nil), compileSummary(t, `sum by (service) (load)`)
+	c, summary := newTestCluster(t, nil), fanouttest.CompileSummary(t, `sum by (service) (load)`)
 	c.setOwners(2)
 	o := c.nodes[1].owner
-	read := c.nodes[1].newActiveRead(c.epoch, Read{Summary: summary, Steps: c.getLastSteps(10)}, ReadOptions{})
-	first := fillRequest{descriptor: read.descriptor, readEpoch: read.getReadEpoch(), usage: read.describe(read.Steps), maxBytes: defaultMaxBytes}
+	read := c.nodes[1].newActiveRead(c.Epoch, Read{Summary: summary, Steps: c.GetLastSteps(10)}, ReadOptions{})
+	first := fillRequest{descriptor: read.descriptor, readEpoch: read.getReadEpoch(), usage: read.describe(read.Steps), maxBytes: fanout.DefaultMaxBytes}
 	second := first
 	o.fills.waiting = []*batchMember[*fillRequest]{{request: &second, done: make(chan struct{})}}
 	o.runFills(t.Context(), []*fillRequest{&first}, nil)
@@ -96,8 +99,8 @@ func TestRequestOutsideABatchJoinsItsSet(t *testing.T) {
 
 func TestWaitingReadsOfAMetricShareTheNextScan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tasks, batches := newTaskGroup(), make(chan []*fillRequest, 4)
-		defer tasks.stop()
+		tasks, batches := syncutil.NewTaskGroup(), make(chan []*fillRequest, 4)
+		defer tasks.Stop()
 		b := batcher[*fillRequest]{tasks: tasks, run: func(_ context.Context, requests []*fillRequest, _ func()) {
 			batches <- requests
 			time.Sleep(time.Second)
@@ -120,8 +123,8 @@ func TestWaitingReadsOfAMetricShareTheNextScan(t *testing.T) {
 
 func TestAtMostOneBatchOverlapsTheEndOfAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tasks, start, startTimes := newTaskGroup(), time.Now(), make([]time.Duration, 3)
-		defer tasks.stop()
+		tasks, start, startTimes := syncutil.NewTaskGroup(), time.Now(), make([]time.Duration, 3)
+		defer tasks.Stop()
 		b := batcher[*rebuildRequest]{tasks: tasks, run: func(_ context.Context, requests []*rebuildRequest, allowNext func()) {
 			startTimes[requests[0].epoch.Number] = time.Since(start)
 			time.Sleep(time.Second)
@@ -142,8 +145,8 @@ func TestAtMostOneBatchOverlapsTheEndOfAnother(t *testing.T) {
 
 func TestRebuildRunsAloneIfTheRunningBatchExceedsMaxWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tasks, blocked, second := newTaskGroup(), &rebuildRequest{}, &rebuildRequest{}
-		defer tasks.stop()
+		tasks, blocked, second := syncutil.NewTaskGroup(), &rebuildRequest{}, &rebuildRequest{}
+		defer tasks.Stop()
 		var served []*rebuildRequest
 		b := batcher[*rebuildRequest]{tasks: tasks, run: func(ctx context.Context, requests []*rebuildRequest, _ func()) {
 			if requests[0] == blocked {
@@ -205,7 +208,7 @@ func TestReadOfManyEmptyPanesKeepsNoTiles(t *testing.T) {
 	c := newTestCluster(t, func(config *Config) { config.Budget = budget.New(64 << 20) })
 	c.setOwners(1)
 	for range 2 {
-		result := c.nodes[0].readLast(compileSummary(t, `sum(unknown)`), 100_000)
+		result := c.nodes[0].readLast(fanouttest.CompileSummary(t, `sum(unknown)`), 100_000)
 		require.NoError(t, result.Err)
 		require.Equal(t, 100_000, result.RebuiltSteps)
 	}

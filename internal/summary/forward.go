@@ -24,26 +24,9 @@ func (s *Service) Forward(ctx context.Context, reads []Read, request []byte) []b
 	for i := 0; i < len(reads) && owner == 0; i++ {
 		owner = s.FindOwner(reads[i].Summary)
 	}
-	if owner == 0 || s.peers.isLocal(owner) {
+	if owner == 0 || s.IsLocal(owner) {
 		return nil
 	}
-	reply, _ := s.callOwner(ctx, owner, forwardMethod, request)
+	reply, _ := s.CallOwner(ctx, owner, forwardMethod, request)
 	return reply
-}
-
-// callOwner is peers.call, and fails once the node is no longer available.
-func (s *Service) callOwner(ctx context.Context, owner topology.NodeID, method string, request []byte) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	s.peers.watch(ctx, owner, func(bool) {
-		if !s.peers.isAvailable(owner) {
-			cancel()
-		}
-	})
-	reply, err := s.peers.call(ctx, owner, method, request)
-	if err != nil {
-		s.config.Logger.Debug("A call to the owner of a summary failed", "owner", owner, "method", method, "err", err)
-		return nil, err
-	}
-	return reply, nil
 }

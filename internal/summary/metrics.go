@@ -6,10 +6,10 @@ import (
 )
 
 type metrics struct {
-	maintainedReads, partialReads, rebuiltReads               prometheus.Counter
-	rebuildCost, fillCost, paneCost, correctionCost           prometheus.Counter
-	demotions, repairs, joinedAdvances, wonHedges, lostHedges prometheus.Counter
-	rebuildDuration, advanceDuration                          prometheus.Histogram
+	maintainedReads, partialReads, rebuiltReads     prometheus.Counter
+	rebuildCost, fillCost, paneCost, correctionCost prometheus.Counter
+	demotions, repairs                              prometheus.Counter
+	rebuildDuration, advanceDuration                prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
@@ -36,9 +36,6 @@ func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
 			Name: "panedb_summaries", Help: "Summaries that this node owns, by state.", ConstLabels: prometheus.Labels{"state": string(state)},
 		}, func() float64 { return s.owner.countEntries(state) })
 	}
-	hedges := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "panedb_summary_hedges_total", Help: "Slow calls repeated on other replicas, by whether those were much faster.",
-	}, []string{"outcome"})
 	return &metrics{
 		maintainedReads: reads.WithLabelValues("maintained"),
 		partialReads:    reads.WithLabelValues("mixed"),
@@ -47,9 +44,6 @@ func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
 		fillCost:        cpu.WithLabelValues("fill"),
 		paneCost:        cpu.WithLabelValues("pane"),
 		correctionCost:  cpu.WithLabelValues("correction"),
-		joinedAdvances:  newCounter("panedb_summary_joined_advances_total", "Owners' requests to this node that shared the evaluation of another owner's."),
-		wonHedges:       hedges.WithLabelValues("won"),
-		lostHedges:      hedges.WithLabelValues("lost"),
 		demotions:       newCounter("panedb_summary_demotions_total", "Maintained summaries that failed or exceeded the memory budget."),
 		repairs:         newCounter("panedb_summary_repairs_total", "Advances of a summary that recomputed cells instead of correcting them."),
 		rebuildDuration: newDuration("panedb_summary_rebuild_duration_seconds", "Duration of rebuilds and of scans for missing tiles, admission included."),

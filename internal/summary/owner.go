@@ -12,6 +12,7 @@ import (
 	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
+	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -182,8 +183,8 @@ func (o *owner) waitFor(ctx context.Context, done <-chan struct{}) error {
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-o.service.tasks.ctx.Done():
-		return errClosed
+	case <-o.service.tasks.GetContext().Done():
+		return fanout.ErrClosed
 	}
 }
 

@@ -86,7 +86,7 @@ func (s *Service) rankOwners(d *descriptor) []topology.NodeID {
 }
 
 func (s *Service) listAvailable(nodes []topology.NodeID) []topology.NodeID {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return !s.peers.isAvailable(node) })
+	return slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return !s.IsAvailable(node) })
 }
 
 // FindOwner returns the node that holds the tiles of a summary, or 0 if its reads are rebuilt.

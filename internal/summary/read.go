@@ -10,7 +10,9 @@ import (
 	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
+	"panedb/internal/fanout"
 	"panedb/internal/matrix"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 	"panedb/internal/work"
@@ -44,7 +46,7 @@ type activeRead struct {
 }
 
 func (s *Service) newActiveRead(epoch topology.Epoch, read Read, options ReadOptions) *activeRead {
-	options.MaxBytes = cmp.Or(options.MaxBytes, defaultMaxBytes)
+	options.MaxBytes = cmp.Or(options.MaxBytes, fanout.DefaultMaxBytes)
 	d := s.getDescriptor(read.Summary)
 	return &activeRead{Read: read, descriptor: d, epoch: epoch, options: options, isRepeated: !options.isOneOff() && d.wasReadRecently() || options.Recurring}
 }
@@ -64,7 +66,7 @@ func (o ReadOptions) isOneOff() bool { return o.IsBatch && !o.Recurring }
 // Read returns one Result per Read, at epoch.
 func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, options ReadOptions) []Result {
 	if s.config.View.Map() == nil {
-		return slices.Repeat([]Result{{Err: errNotJoined}}, len(reads))
+		return slices.Repeat([]Result{{Err: fanout.ErrNotJoined}}, len(reads))
 	}
 	var all, owned, unowned []*activeRead
 	for _, read := range reads {
@@ -79,7 +81,7 @@ func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, 
 			owned = append(owned, r)
 		}
 	}
-	runParallel(len(owned)+min(len(unowned), 1), maxConcurrentReads, func(i int) {
+	syncutil.RunParallel(len(owned)+min(len(unowned), 1), maxConcurrentReads, func(i int) {
 		if i < len(owned) {
 			s.readFromOwner(ctx, owned[i])
 			return
@@ -94,7 +96,7 @@ func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, 
 	results := make([]Result, len(reads))
 	for i, r := range all {
 		results[i] = r.result
-		results[i].Err = s.outages.explainDeadline(r.result.Err, r.partitions)
+		results[i].Err = s.ExplainDeadline(r.result.Err, r.partitions)
 		work.Record(ctx, r.counts)
 	}
 	return results
@@ -114,7 +116,7 @@ func (s *Service) recordRead(r *activeRead, isOwned bool) {
 	} else {
 		usage.RebuiltSteps = 0
 	}
-	if r.result.Err == nil || isTransient(r.result.Err) {
+	if r.result.Err == nil || fanout.IsTransient(r.result.Err) {
 		s.getPolicy().RecordRead(usage)
 	}
 }
@@ -122,7 +124,7 @@ func (s *Service) recordRead(r *activeRead, isOwned bool) {
 // readFromOwner asks the owners in turn, and rebuilds the read if none answers.
 func (s *Service) readFromOwner(ctx context.Context, r *activeRead) {
 	for _, owner := range s.rankOwners(r.descriptor) {
-		if s.peers.isLocal(owner) {
+		if s.IsLocal(owner) {
 			if !s.owner.waitUntilReady() {
 				continue
 			}
@@ -134,7 +136,7 @@ func (s *Service) readFromOwner(ctx context.Context, r *activeRead) {
 			return
 		}
 		// A canceled or refused read must not become a demand of the next owner, which would duplicate the tiles.
-		if ctx.Err() != nil || isTransient(err) && !isRetryable(err) {
+		if ctx.Err() != nil || fanout.IsTransient(err) && !fanout.IsRetryable(err) {
 			r.result.Err = cmp.Or(ctx.Err(), err)
 			return
 		}
@@ -144,9 +146,9 @@ func (s *Service) readFromOwner(ctx context.Context, r *activeRead) {
 
 // readRemotely sets the result of r, unless the call fails.
 func (s *Service) readRemotely(ctx context.Context, owner topology.NodeID, r *activeRead) error {
-	encoder := newRequestEncoder(ctx)
+	encoder := fanout.NewRequestEncoder(ctx)
 	r.summary.Encode(encoder)
-	encodeEpoch(encoder, r.epoch)
+	fanout.EncodeEpoch(encoder, r.epoch)
 	cell.EncodeSteps(encoder, r.Steps)
 	encoder.Byte(byte(r.Output.Function))
 	encoder.Float64(r.Output.Quantile)
@@ -157,15 +159,15 @@ func (s *Service) readRemotely(ctx context.Context, owner topology.NodeID, r *ac
 	encoder.Varint(r.options.MaxBytes)
 	encoder.Varint(r.options.PendingTime)
 	encoder.Bool(r.options.MayRestart)
-	receiver := s.dictionaries.getDictionary(getDictionaryKey(r.summary)).NewReceiver(uint32(owner))
+	receiver := s.NewReceiver(r.summary, owner)
 	receiver.EncodeKnownGroups(encoder)
-	reply, err := s.callOwner(ctx, owner, readMethod, encoder.Bytes)
+	reply, err := s.CallOwner(ctx, owner, readMethod, encoder.Bytes)
 	if err != nil {
 		return err
 	}
 	decoder := wire.NewDecoder(reply)
 	result := Result{
-		Err: decodeError(decoder), Matrix: decodeMatrix(decoder, receiver.DecodeRows), Changed: decodeMatrix(decoder, receiver.DecodeRows),
+		Err: fanout.DecodeError(decoder), Matrix: fanout.DecodeMatrixWith(decoder, receiver.DecodeRows), Changed: fanout.DecodeMatrixWith(decoder, receiver.DecodeRows),
 		Generation: decoder.Uvarint(), MinTime: decoder.Varint(), RebuiltSteps: int(decoder.Uvarint()),
 	}
 	counts := work.DecodeCounts(decoder)
@@ -178,34 +180,34 @@ func (s *Service) readRemotely(ctx context.Context, owner topology.NodeID, r *ac
 }
 
 func decodeRead(decoder *wire.Decoder) (topology.Epoch, Read, ReadOptions) {
-	summary, epoch := compiler.DecodeSummary(decoder), decodeEpoch(decoder)
+	summary, epoch := compiler.DecodeSummary(decoder), fanout.DecodeEpoch(decoder)
 	read := Read{Summary: summary, Steps: cell.DecodeSteps(decoder), Output: cell.Output{Function: cell.Function(decoder.Byte()), Quantile: decoder.Float64(), IsUnordered: decoder.Bool()}}
 	read.Held = HeldSteps{Count: int(min(decoder.Uvarint(), uint64(read.Steps.Count))), Epoch: decoder.Uvarint(), NewestEpoch: decoder.Uvarint()}
 	return epoch, read, ReadOptions{MaxBytes: decoder.Varint(), PendingTime: decoder.Varint(), MayRestart: decoder.Bool()}
 }
 
 func (s *Service) handleRead(ctx context.Context, request []byte) ([]byte, error) {
-	ctx, decoder := newRequestDecoder(ctx, request)
+	ctx, decoder := fanout.NewRequestDecoder(ctx, request)
 	epoch, read, options := decodeRead(decoder)
 	knownGroups := cell.DecodeKnownGroups(decoder)
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
 	if s.config.View.Map() == nil {
-		return nil, errNotJoined
+		return nil, fanout.ErrNotJoined
 	}
 	if !s.owner.waitUntilReady() {
 		return nil, errCopying
 	}
 	r := s.newActiveRead(epoch, read, options)
 	s.owner.serveRead(ctx, r)
-	if s.tasks.ctx.Err() != nil {
-		return nil, errClosed
+	if s.tasks.GetContext().Err() != nil {
+		return nil, fanout.ErrClosed
 	}
 	var encoder wire.Encoder
-	encodeError(&encoder, r.result.Err)
-	encodeMatrixFor(&encoder, r.result.Matrix, knownGroups)
-	encodeMatrixFor(&encoder, r.result.Changed, knownGroups)
+	fanout.EncodeError(&encoder, r.result.Err)
+	fanout.EncodeMatrixFor(&encoder, r.result.Matrix, knownGroups)
+	fanout.EncodeMatrixFor(&encoder, r.result.Changed, knownGroups)
 	encoder.Uvarint(r.result.Generation)
 	encoder.Varint(r.result.MinTime)
 	encoder.Count(r.result.RebuiltSteps)

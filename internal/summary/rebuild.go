@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"panedb/internal/cell"
+	"panedb/internal/fanout"
 	"panedb/internal/operator"
 	"panedb/internal/panics"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -29,7 +31,7 @@ type rebuildRequest struct {
 	// previous is the epoch that the corrections of request start from.
 	previous topology.Epoch
 	result   operator.Result
-	bounds   epochBounds
+	bounds   fanout.Bounds
 }
 
 func (r *rebuildRequest) canJoin(first *rebuildRequest, _ time.Duration) bool {
@@ -44,11 +46,11 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead, advance
 	}
 	requests := make([]*rebuildRequest, len(reads))
 	for i, r := range reads {
-		source, request := r.descriptor, operator.Request{Steps: r.Steps, MaxBytes: getTableLimit(r.options.MaxBytes)}
+		source, request := r.descriptor, operator.Request{Steps: r.Steps, MaxBytes: fanout.GetTableLimit(r.options.MaxBytes)}
 		// A cheap read of one instance does not repay cached bindings.
 		request.Recurring = r.options.Recurring || r.isRepeated && (r.partitions == nil || len(s.rankOwners(r.descriptor)) > 0)
 		request.Recurring = request.Recurring && !r.IsRevision
-		if !s.mayHaveLegacyNodes() {
+		if !s.MayHaveLegacyNodes() {
 			request.Keys = r.Keys
 		}
 		if form := r.getPaneForm(r.Steps); form != nil {
@@ -60,7 +62,7 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead, advance
 	if requests = append(requests, advances...); len(requests) == 0 {
 		return
 	}
-	cost, nodeCount := requests[0].cost, time.Duration(s.peers.countNodes())
+	cost, nodeCount := requests[0].cost, time.Duration(s.CountNodes())
 	if len(reads) > 1 || len(advances) > 0 || requests[0].partitions != nil || cost == 0 || cost > nodeCount*smallRebuildCost {
 		s.runRebuilds(ctx, requests, nil)
 	} else if err := s.rebuilds.submit(ctx, requests[0], batchOrder{tier: getCostTier(cost), maxWait: nodeCount * rebuildWait}); err != nil {
@@ -68,10 +70,10 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead, advance
 		return
 	}
 	// A node that cannot list the changes of an advance computes no steps.
-	if requests[0].bounds.minListedEpoch > 0 && len(reads) > 0 {
+	if requests[0].bounds.MinListedEpoch > 0 && len(reads) > 0 {
 		s.runRebuilds(ctx, requests[:len(reads)], nil)
 	}
-	runParallel(len(reads), maxConcurrentMerges, func(i int) {
+	syncutil.RunParallel(len(reads), fanout.MaxConcurrentMerges, func(i int) {
 		if err := panics.CatchCall(func() { s.finishRebuild(ctx, reads[i], requests[i]) }); err != nil {
 			reads[i].result = Result{Err: err}
 		}
@@ -80,21 +82,21 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead, advance
 }
 
 func (s *Service) runRebuilds(ctx context.Context, requests []*rebuildRequest, _ func()) {
-	batch, origin := evaluation{epoch: requests[0].epoch, hedgeDelay: readHedgeDelay}, requests[0].origin
+	batch, origin := fanout.Evaluation{Epoch: requests[0].epoch, HedgeDelay: fanout.ReadHedgeDelay}, requests[0].origin
 	for _, r := range requests {
-		batch.addRequest(r.descriptor, r.request, r.previous)
+		addRequest(&batch, r.descriptor, r.request, r.previous)
 		origin.IsReserved = origin.IsReserved || r.origin.IsReserved
 		// Other replicas have no cached bindings, and a heavy rebuild is slow on all of them.
 		if r.request.Recurring || getCostTier(r.cost) >= heavyTier {
-			batch.hedgeDelay = 0
+			batch.HedgeDelay = 0
 		}
 	}
 	if s.config.Queue.IsSaturated() {
-		batch.hedgeDelay = 0
+		batch.HedgeDelay = 0
 	}
-	merged := s.evaluate(work.WithOrigin(ctx, origin), batch)
+	merged := s.Evaluate(work.WithOrigin(ctx, origin), batch)
 	for i, r := range requests {
-		r.result, r.bounds = merged.results[i], merged.epochBounds
+		r.result, r.bounds = merged.Results[i], merged.Bounds
 	}
 }
 
@@ -104,12 +106,12 @@ func (s *Service) finishRebuild(ctx context.Context, r *activeRead, rebuilt *reb
 	r.counts.Add(rebuilt.result.Work)
 	s.metrics.rebuildCost.Add(rebuilt.result.Work.GetCost().Seconds())
 	if err != nil {
-		r.result.Err = explainLimit(err, r.summary.String(), r.options.MaxBytes)
+		r.result.Err = fanout.ExplainLimit(err, r.summary.String(), r.options.MaxBytes)
 		return
 	}
 	r.rebuildCost.Store(int64(rebuilt.result.Work.GetCost()))
-	r.setValidity(rebuilt.bounds.getValidity(r.descriptor))
-	memory := s.newReservation(ctx)
+	r.setValidity(getValidity(rebuilt.bounds, r.descriptor))
+	memory := s.NewReservation(ctx)
 	defer memory.Close()
 	r.result.Err = memory.Grow(int64(table.Bytes()) + cell.EmptyPaneBytes*int64(table.Steps().Count) + 8*int64(table.GroupCount())*int64(r.Steps.Count))
 	if r.result.Err != nil {
@@ -140,22 +142,4 @@ func (r *activeRead) setValidity(v validity) {
 	if v.changeEpoch <= r.epoch.Number {
 		r.result.Generation = v.changeEpoch + 1
 	}
-}
-
-// defaultMaxBytes is the default of ReadOptions.MaxBytes.
-const defaultMaxBytes = 2 << 30
-
-// getTableLimit returns the size limit of one table, which coexists with the matrix made from it.
-func getTableLimit(maxBytes int64) int64 { return maxBytes / 2 }
-
-// errOverLimit reports a result over its limit. explainLimit completes it.
-var errOverLimit = ErrMemoryLimit.Errorf("the result exceeds its memory limit")
-
-// explainLimit replaces a limit error by one that names the limit and its flag.
-func explainLimit(err error, subject string, maxBytes int64) error {
-	if !errors.Is(err, ErrMemoryLimit) {
-		return err
-	}
-	return ErrMemoryLimit.Errorf("%s needs more memory than --query-max-memory=%d allows one read; select fewer series, "+
-		"aggregate them, or use a shorter range or a longer step", subject, maxBytes)
 }

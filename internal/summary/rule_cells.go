@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"panedb/internal/cell"
+	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
 	"panedb/internal/topology"
@@ -98,7 +99,7 @@ func (s *Service) readWithoutOwners(ctx context.Context, reads []*activeRead) {
 func (u *cellsUse) newAdvance() *rebuildRequest {
 	r := u.reads[0]
 	advance := &rebuildRequest{descriptor: r.descriptor, epoch: r.epoch, origin: work.Origin{IsReserved: true}}
-	advance.request = operator.Request{MayReportStale: true, MaxBytes: getTableLimit(r.options.MaxBytes)}
+	advance.request = operator.Request{MayReportStale: true, MaxBytes: fanout.GetTableLimit(r.options.MaxBytes)}
 	if u.history == nil {
 		advance.request.Steps, _ = r.getKeptPanes()
 	} else if previous := u.history.Epoch(); previous.Number < r.epoch.Number {
@@ -110,45 +111,45 @@ func (u *cellsUse) newAdvance() *rebuildRequest {
 
 // commitCells applies the results of advances, and returns them with the errors and the work of that.
 func (s *Service) commitCells(ctx context.Context, uses []*cellsUse, advances []*rebuildRequest) []operator.Result {
-	batch, changes := evaluation{epoch: advances[0].epoch}, outcome{epochBounds: advances[0].bounds}
+	batch, changes := fanout.Evaluation{Epoch: advances[0].epoch}, fanout.Outcome{Bounds: advances[0].bounds}
 	var corrected []*tileSet
 	for i, advance := range advances {
 		if table := advance.result.Table; uses[i].history == nil && advance.result.Err == nil {
-			uses[i].history = cell.NewHistory(table.Spec(), table.Steps().Interval, table.Steps().Count, batch.epoch)
-			uses[i].history.Load(table, batch.epoch.Number)
+			uses[i].history = cell.NewHistory(table.Spec(), table.Steps().Interval, table.Steps().Count, batch.Epoch)
+			uses[i].history.Load(table, batch.Epoch.Number)
 		} else if advance.previous.Number != 0 {
-			batch.addRequest(advance.descriptor, advance.request, advance.previous)
-			changes.results, corrected = append(changes.results, advance.result), append(corrected, &tileSet{entry: &entry{descriptor: advance.descriptor}, history: uses[i].history})
+			addRequest(&batch, advance.descriptor, advance.request, advance.previous)
+			changes.Results, corrected = append(changes.Results, advance.result), append(corrected, &tileSet{entry: &entry{descriptor: advance.descriptor}, history: uses[i].history})
 		}
 	}
 	s.owner.commitChanges(ctx, batch, corrected, changes)
 	results := make([]operator.Result, len(advances))
 	for i, advance := range advances {
 		if results[i] = advance.result; advance.previous.Number != 0 {
-			results[i], changes.results = changes.results[0], changes.results[1:]
+			results[i], changes.Results = changes.Results[0], changes.Results[1:]
 		}
 	}
 	return results
 }
 
 // serveCells sets the results of the reads of use, given that of its advance. It returns the reads that need a rebuild.
-func (s *Service) serveCells(use *cellsUse, advanced operator.Result, bounds epochBounds) []*activeRead {
+func (s *Service) serveCells(use *cellsUse, advanced operator.Result, bounds fanout.Bounds) []*activeRead {
 	key := use.reads[0].getCellsKey()
 	use.reads[0].counts.Add(advanced.Work)
 	use.reads[0].counts.Add(advanced.CorrectionWork)
 	for i, r := range use.reads {
-		if isTransient(advanced.Err) {
+		if fanout.IsTransient(advanced.Err) {
 			r.result.Err = advanced.Err
 			continue
 		} else if advanced.Err == nil {
-			r.result.Matrix, _ = use.history.NewView(cell.Projection{}).Read(r.epoch.Number, r.Steps, r.getOutput(), getTableLimit(r.options.MaxBytes))
+			r.result.Matrix, _ = use.history.NewView(cell.Projection{}).Read(r.epoch.Number, r.Steps, r.getOutput(), fanout.GetTableLimit(r.options.MaxBytes))
 		}
 		if r.result.Matrix == nil || r.result.Matrix.Steps.Count < r.Steps.Count {
 			s.ruleCells.Remove(key)
 			return use.reads[i:]
 		}
 		r.result.Matrix = r.Keys.SelectRows(r.result.Matrix)
-		r.setValidity(bounds.getValidity(r.descriptor))
+		r.setValidity(getValidity(bounds, r.descriptor))
 	}
 	if use.history != nil {
 		currentBytes, undoBytes := use.history.Bytes()

@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
+	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/panics"
 	"panedb/internal/syncutil"
@@ -26,7 +27,7 @@ type selectedSet struct {
 // serveRead sets the result of r. It takes each step from exactly one source (I8):
 // existing tiles, then tiles that it computes, or else a rebuild.
 func (o *owner) serveRead(ctx context.Context, r *activeRead) {
-	r.memory = o.service.newReservation(ctx)
+	r.memory = o.service.NewReservation(ctx)
 	defer r.memory.Close()
 	// No tile lies past the watermark.
 	closedCount := r.Steps.CountThrough(r.epoch.Watermark)
@@ -89,7 +90,7 @@ func (r *tileReader) acquireRuns(ctx context.Context) (runs []acquiredRun) {
 		r.addRemainders(steps, run.steps)
 		rowCount, _ := run.getView(r.descriptor).CountGroups()
 		runs = append(runs, run)
-		r.result.Err = r.memory.Grow(min(8*int64(rowCount)*int64(run.steps.Count), getTableLimit(r.options.MaxBytes)))
+		r.result.Err = r.memory.Grow(min(8*int64(rowCount)*int64(run.steps.Count), fanout.GetTableLimit(r.options.MaxBytes)))
 	}
 	return runs
 }
@@ -136,7 +137,7 @@ func (r *tileReader) readRun(ctx context.Context, run acquiredRun) {
 // handleFailure finds another source for the steps of run, or fails the read. err is nil if the set did not cover them.
 func (r *tileReader) handleFailure(run acquiredRun, err error) {
 	switch {
-	case isTransient(err):
+	case fanout.IsTransient(err):
 		r.result.Err = err
 	case err == nil && r.owner.canRestart(r.activeRead):
 		r.result.Err = ErrEpochSkipped // The set has no version of the epoch.
@@ -163,8 +164,8 @@ func (s *Service) rebuildSteps(ctx context.Context, r *activeRead, steps matrix.
 }
 
 func (r *activeRead) joinParts(steps matrix.Steps, parts []*matrix.Matrix) {
-	if r.result.Err == nil && matrix.ExceedsBytes(steps, parts, getTableLimit(r.options.MaxBytes)) {
-		r.result.Err = explainLimit(errOverLimit, r.summary.String(), r.options.MaxBytes)
+	if r.result.Err == nil && matrix.ExceedsBytes(steps, parts, fanout.GetTableLimit(r.options.MaxBytes)) {
+		r.result.Err = fanout.ExplainLimit(fanout.ErrOverLimit, r.summary.String(), r.options.MaxBytes)
 	}
 	if r.result.Err != nil {
 		r.result = Result{Err: r.result.Err}

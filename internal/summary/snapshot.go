@@ -6,6 +6,7 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
+	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -27,7 +28,7 @@ type snapshot struct {
 
 func (s snapshot) encode(encoder *wire.Encoder) {
 	s.summary.Encode(encoder)
-	encodeEpoch(encoder, s.epoch)
+	fanout.EncodeEpoch(encoder, s.epoch)
 	encoder.Uvarint(s.validity.changeEpoch)
 	encoder.Varint(s.validity.minTime)
 	encoder.Varint(s.maxAge)
@@ -38,7 +39,7 @@ func (s snapshot) encode(encoder *wire.Encoder) {
 
 func decodeSnapshot(decoder *wire.Decoder) snapshot {
 	s := snapshot{
-		summary: compiler.DecodeSummary(decoder), epoch: decodeEpoch(decoder), validity: validity{decoder.Uvarint(), decoder.Varint()},
+		summary: compiler.DecodeSummary(decoder), epoch: fanout.DecodeEpoch(decoder), validity: validity{decoder.Uvarint(), decoder.Varint()},
 		maxAge: decoder.Varint(), fillCost: time.Duration(decoder.Varint()), tier: min(costTier(decoder.Byte()), tierCount-1), table: cell.DecodeTable(decoder),
 	}
 	if s.table == nil || s.table.Steps().Count == 0 || s.epoch.Number == 0 {

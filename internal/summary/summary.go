@@ -3,13 +3,9 @@
 //
 // # Contract
 //
-// Every node runs one Service, in three roles: it reads for local queries,
-// evaluates its partition replicas for other nodes, and owns the tiles of the
-// summaries that the Routing hashes to it.
+// Every node runs one Service, in two roles: it reads for local queries, and owns the
+// tiles of the summaries that the Routing hashes to it. Package fanout reads the partitions.
 //
-//   - Every fan-out uses exactly one reply for each partition, or fails with an
-//     error that names the missing partitions. Any replica gives the same bytes,
-//     so requests are retried and hedged.
 //   - An owner moves a summary from one epoch to another atomically, and keeps
 //     recent epochs readable (invariant I7).
 //   - Each step of a read comes from exactly one source: tiles that cover the
@@ -20,22 +16,19 @@
 package summary
 
 import (
-	"context"
 	"log/slog"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
+	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
 	"panedb/internal/rpc"
-	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -43,22 +36,12 @@ import (
 // The refusals of this package.
 var (
 	// ErrIncomplete reports partitions that no replica could read at the epoch.
-	ErrIncomplete = errid.Define("partitions-unavailable", errid.Unavailable)
+	ErrIncomplete = fanout.ErrIncomplete
 	// ErrMemoryLimit reports a read that needs more memory than it may use.
-	ErrMemoryLimit = errid.Define("query-memory-limit", errid.Limit)
+	ErrMemoryLimit = fanout.ErrMemoryLimit
 	// ErrEpochSkipped reports tiles that skip the epoch of a read with ReadOptions.MayRestart, because a later one is published.
 	ErrEpochSkipped = errid.Define("epoch-skipped", errid.Unavailable)
-
-	errNotJoined = ErrIncomplete.Errorf("this node has not joined a cluster yet")
-	errClosed    = ErrIncomplete.Errorf("this node is shutting down")
 )
-
-// Partitions gives access to this node's replicas. *partition.Set implements it.
-type Partitions interface {
-	// OpenReader waits until the replica has applied the barrier of epoch. If it
-	// has, OpenReader succeeds even though ctx has ended.
-	OpenReader(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch) (*store.Reader, error)
-}
 
 // Config holds the dependencies and settings of a Service. The zero value of a
 // setting selects its default.
@@ -79,8 +62,7 @@ type Config struct {
 	// SummaryMemory is the budget, in bytes, of this node's tiles and upper graph
 	// nodes (--summary-memory). It has no default: with 0, none fits.
 	SummaryMemory int64
-	// UnavailableTimeout is how long a read retries a partition that no replica
-	// can serve before it fails with ErrIncomplete. The default is 10 s.
+	// UnavailableTimeout is that of fanout.Config.
 	UnavailableTimeout time.Duration
 	Logger             *slog.Logger
 	Registerer         prometheus.Registerer
@@ -142,24 +124,14 @@ type Result struct {
 	Err          error
 }
 
-// Selection identifies raw series: those that match any of the matcher sets,
-// or all series if there are no sets, within an inclusive time range.
-type Selection struct {
-	MatcherSets      [][]*labels.Matcher
-	MinTime, MaxTime int64
-	// Limit, if positive, keeps only that many results, the first in sort order.
-	Limit int
-	// MaxBytes is as in ReadOptions.
-	MaxBytes int64
-	// IsForRules admits the read ahead of dashboards.
-	IsForRules bool
-}
-
-// Series holds the raw samples of one series, stale markers included.
-type Series struct {
-	Labels     labels.Labels
-	Timestamps []int64
-	Values     []float64
-	// Histograms is nil, or parallel to Timestamps with nil for a float sample.
-	Histograms []*histogram.FloatHistogram
-}
+// The types of the raw reads, which a Service passes to package fanout.
+type (
+	// Partitions gives access to this node's replicas.
+	Partitions = fanout.Partitions
+	// Selection identifies raw series.
+	Selection = fanout.Selection
+	// Series holds the raw samples of one series.
+	Series = fanout.Series
+	// SeriesSample is a uniform sample of some series.
+	SeriesSample = fanout.SeriesSample
+)

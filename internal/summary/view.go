@@ -9,6 +9,7 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
+	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/work"
 )
@@ -48,7 +49,7 @@ func (o *owner) readSteps(ctx context.Context, r *activeRead, s selectedSet, ste
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	part, _ := view.Read(r.epoch.Number, steps, r.getOutput(), getTableLimit(r.options.MaxBytes))
+	part, _ := view.Read(r.epoch.Number, steps, r.getOutput(), fanout.GetTableLimit(r.options.MaxBytes))
 	if part == nil {
 		return nil, nil
 	}

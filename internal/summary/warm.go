@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"panedb/internal/cell"
+	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -43,7 +44,7 @@ func (o *owner) startPlannedFills() {
 	var due []*fill
 	for _, e := range o.planned {
 		if !e.isFilling() && o.getState(e) == StateWarming {
-			due = append(due, &fill{source: e.descriptor, entry: e, panes: o.findMissingPanes(e), maxBytes: o.service.config.SummaryMemory + defaultMaxBytes})
+			due = append(due, &fill{source: e.descriptor, entry: e, panes: o.findMissingPanes(e), maxBytes: o.service.config.SummaryMemory + fanout.DefaultMaxBytes})
 		}
 	}
 	if len(due) == 0 {
@@ -54,7 +55,7 @@ func (o *owner) startPlannedFills() {
 	for _, f := range fills {
 		f.createSet(epoch)
 	}
-	o.isFillingPlan = o.service.tasks.start(func(ctx context.Context) { o.runPlannedFills(ctx, epoch, fills) })
+	o.isFillingPlan = o.service.tasks.Start(func(ctx context.Context) { o.runPlannedFills(ctx, epoch, fills) })
 }
 
 // runPlannedFills acquires o.mutex.

@@ -1,4 +1,4 @@
-package summary
+package fanout
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"panedb/internal/panics"
+	"panedb/internal/syncutil"
 	"panedb/internal/work"
 )
 
@@ -27,9 +28,9 @@ const maxArrivalAge = 16
 // It expects as many requests as the previous epoch had for the same partitions,
 // so a single owner, a hedge and a request for other partitions do not wait.
 type coalescer struct {
-	tasks    *taskGroup
+	tasks    *syncutil.TaskGroup
 	timeout  time.Duration
-	evaluate func(context.Context, evaluation, assignment) (outcome, failures, error)
+	evaluate func(context.Context, Evaluation, assignment) (Outcome, failures, error)
 
 	// joinedCount counts the requests that joined an evaluation of another.
 	joinedCount prometheus.Counter
@@ -50,7 +51,7 @@ type arrivals struct {
 // sharedEvaluation is one evaluation for several callers.
 type sharedEvaluation struct {
 	assigned assignment
-	batches  []evaluation
+	batches  []Evaluation
 	// isComplete is closed when no more batches are expected, and isDone after the fields below are set.
 	isComplete, isDone chan struct{}
 	// callerCount counts the callers that still wait. The last to leave calls cancel.
@@ -58,13 +59,13 @@ type sharedEvaluation struct {
 	cancel      context.CancelFunc
 
 	// outcomes is parallel to batches.
-	outcomes []outcome
+	outcomes []Outcome
 	failed   failures
 	err      error
 }
 
 // evaluateShared has the result of c.evaluate.
-func (c *coalescer) evaluateShared(ctx context.Context, batch evaluation, assigned assignment) (outcome, failures, error) {
+func (c *coalescer) evaluateShared(ctx context.Context, batch Evaluation, assigned assignment) (Outcome, failures, error) {
 	shared, index := c.joinEvaluation(batch, assigned)
 	if shared == nil {
 		return c.evaluate(ctx, batch, assigned)
@@ -73,22 +74,22 @@ func (c *coalescer) evaluateShared(ctx context.Context, batch evaluation, assign
 	select {
 	case <-shared.isDone:
 		if shared.err != nil {
-			return outcome{}, nil, shared.err
+			return Outcome{}, nil, shared.err
 		}
 		return shared.outcomes[index], maps.Clone(shared.failed), nil
 	case <-ctx.Done():
-		return outcome{}, nil, ctx.Err()
+		return Outcome{}, nil, ctx.Err()
 	}
 }
 
 // joinEvaluation returns the evaluation that includes batch and the index of batch in it, or nil.
-func (c *coalescer) joinEvaluation(batch evaluation, assigned assignment) (*sharedEvaluation, int) {
-	if !batch.isShared {
+func (c *coalescer) joinEvaluation(batch Evaluation, assigned assignment) (*sharedEvaluation, int) {
+	if !batch.IsShared {
 		return nil, 0
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	counted := c.countArrival(fmt.Sprint(slices.Sorted(slices.Values(assigned.partitions))), batch.epoch.Number)
+	counted := c.countArrival(fmt.Sprint(slices.Sorted(slices.Values(assigned.partitions))), batch.Epoch.Number)
 	if counted == nil {
 		return nil, 0
 	}
@@ -100,7 +101,7 @@ func (c *coalescer) joinEvaluation(batch evaluation, assigned assignment) (*shar
 		close(shared.isComplete)
 		counted.open = nil
 	}
-	if shared == nil || len(shared.batches) > 0 && shared.batches[0].epoch != batch.epoch {
+	if shared == nil || len(shared.batches) > 0 && shared.batches[0].Epoch != batch.Epoch {
 		return nil, 0
 	}
 	shared.batches, shared.callerCount = append(shared.batches, batch), shared.callerCount+1
@@ -126,9 +127,9 @@ func (c *coalescer) countArrival(key string, epochNumber uint64) *arrivals {
 
 // startEvaluation returns nil if the Service has closed. It requires c.mutex.
 func (c *coalescer) startEvaluation(counted *arrivals, assigned assignment) *sharedEvaluation {
-	ctx, cancel := context.WithCancel(work.WithOrigin(c.tasks.ctx, work.Origin{IsReserved: true, IsAdvance: true}))
+	ctx, cancel := context.WithCancel(work.WithOrigin(c.tasks.GetContext(), work.Origin{IsReserved: true, IsAdvance: true}))
 	shared := &sharedEvaluation{assigned: assigned, isComplete: make(chan struct{}), isDone: make(chan struct{}), cancel: cancel}
-	if !c.tasks.start(func(context.Context) { c.runEvaluation(ctx, counted, shared) }) {
+	if !c.tasks.Start(func(context.Context) { c.runEvaluation(ctx, counted, shared) }) {
 		cancel()
 		return nil
 	}
@@ -163,24 +164,24 @@ func (c *coalescer) runEvaluation(ctx context.Context, counted *arrivals, shared
 	}
 	c.mutex.Unlock()
 	c.joinedCount.Add(float64(len(shared.batches) - 1))
-	united := evaluation{epoch: shared.batches[0].epoch}
+	united := Evaluation{Epoch: shared.batches[0].Epoch}
 	for _, batch := range shared.batches {
-		united.requests, united.previous = append(united.requests, batch.requests...), append(united.previous, batch.previous...)
-		united.addMetricNames(batch.metricNames)
+		united.Requests, united.Previous = append(united.Requests, batch.Requests...), append(united.Previous, batch.Previous...)
+		united.AddMetricNames(batch.MetricNames)
 	}
-	var whole outcome
+	var whole Outcome
 	var failed failures
 	err := panics.Catch(func() (err error) {
 		whole, failed, err = c.evaluate(ctx, united, shared.assigned)
 		return err
 	})
-	if err != nil && c.tasks.ctx.Err() != nil {
-		err = errClosed
+	if err != nil && c.tasks.GetContext().Err() != nil {
+		err = ErrClosed
 	}
 	shared.failed, shared.err = failed, err
 	for i := 0; i < len(shared.batches) && err == nil; i++ {
-		part, count := whole, len(shared.batches[i].requests)
-		part.results, whole.results = whole.results[:count], whole.results[count:]
+		part, count := whole, len(shared.batches[i].Requests)
+		part.Results, whole.Results = whole.Results[:count], whole.Results[count:]
 		shared.outcomes = append(shared.outcomes, part)
 	}
 }

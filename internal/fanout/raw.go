@@ -1,4 +1,4 @@
-package summary
+package fanout
 
 import (
 	"cmp"
@@ -62,13 +62,13 @@ type collector[Item any] struct {
 
 // newCollector returns an empty collector. The caller closes its memory.
 func (q *rawQuery[Item]) newCollector(ctx context.Context, s *Service, request *rawRequest) *collector[Item] {
-	return &collector[Item]{query: q, request: request, memory: s.newReservation(ctx), checkContext: ctx.Err}
+	return &collector[Item]{query: q, request: request, memory: s.NewReservation(ctx), checkContext: ctx.Err}
 }
 
 // checkLimits sets c.err, and reports whether it is nil.
 func (c *collector[Item]) checkLimits() bool {
 	if c.bytes > c.request.MaxBytes {
-		c.err = errOverLimit
+		c.err = ErrOverLimit
 	} else if c.err == nil && c.bytes > c.memory.GetBytes() {
 		c.err = c.memory.Grow(c.bytes + c.bytes/8 - c.memory.GetBytes())
 	}
@@ -126,21 +126,21 @@ func (c *collector[Item]) merge(left, right []Item) {
 func (q *rawQuery[Item]) run(ctx context.Context, s *Service, request rawRequest) ([]Item, error) {
 	cluster := s.config.View.Map()
 	if cluster == nil {
-		return nil, errNotJoined
+		return nil, ErrNotJoined
 	}
 	if len(request.MatcherSets) == 0 {
 		request.MatcherSets = [][]*labels.Matcher{nil}
 	}
-	partitions := listPartitions(cluster, compiler.UnitePinnedValues(request.MatcherSets, cluster.PartitionLabel))
+	partitions := ListPartitions(cluster, compiler.UnitePinnedValues(request.MatcherSets, cluster.PartitionLabel))
 	if request.IsForRules {
 		ctx = work.WithOrigin(ctx, work.Origin{IsReserved: true})
 	}
-	maxBytes := cmp.Or(request.MaxBytes, defaultMaxBytes)
-	request.MaxBytes = getTableLimit(maxBytes)
+	maxBytes := cmp.Or(request.MaxBytes, DefaultMaxBytes)
+	request.MaxBytes = GetTableLimit(maxBytes)
 	work.Record(ctx, work.Counts{work.IndexSearches: int64(len(request.MatcherSets) * cmp.Or(len(partitions), len(cluster.Partitions)))})
 	items, missing, err := q.gatherItems(ctx, s, request, assignment{partitions: partitions})
 	if err := cmp.Or(err, missing.toError()); err != nil {
-		return nil, explainLimit(err, "the selection", maxBytes)
+		return nil, ExplainLimit(err, "the selection", maxBytes)
 	}
 	return items, nil
 }
@@ -150,7 +150,7 @@ func (q *rawQuery[Item]) gatherItems(ctx context.Context, s *Service, request ra
 	total := q.newCollector(ctx, s, &request)
 	defer total.memory.Close()
 	missing, err := runFanOut(ctx, s, scope, &fanOut[[]Item]{
-		hedgeDelay: readHedgeDelay,
+		hedgeDelay: ReadHedgeDelay,
 		call: func(ctx context.Context, node topology.NodeID, assigned assignment) ([]Item, failures, error) {
 			if s.peers.isLocal(node) {
 				return q.serve(ctx, s, request, assigned)
@@ -213,7 +213,7 @@ func (q *rawQuery[Item]) register(s *Service) {
 }
 
 func (r rawRequest) encode(encoder *wire.Encoder) {
-	encodeEpoch(encoder, r.epoch)
+	EncodeEpoch(encoder, r.epoch)
 	encoder.Text(r.labelName)
 	encoder.Uvarint(r.maxRank)
 	encoder.Varint(r.MinTime)
@@ -224,7 +224,7 @@ func (r rawRequest) encode(encoder *wire.Encoder) {
 }
 
 func decodeRawRequest(decoder *wire.Decoder) rawRequest {
-	return rawRequest{epoch: decodeEpoch(decoder), labelName: decoder.Text(), maxRank: decoder.Uvarint(), Selection: Selection{
+	return rawRequest{epoch: DecodeEpoch(decoder), labelName: decoder.Text(), maxRank: decoder.Uvarint(), Selection: Selection{
 		MinTime: decoder.Varint(), MaxTime: decoder.Varint(), Limit: int(decoder.Uvarint()), MaxBytes: decoder.Varint(),
 		MatcherSets: wire.DecodeList(decoder, (*wire.Decoder).Matchers),
 	}}

@@ -1,4 +1,4 @@
-package summary
+package fanout
 
 import (
 	"slices"
@@ -22,7 +22,7 @@ const (
 )
 
 // The least time before a slow call of a read, and of an advance, is hedged.
-const readHedgeDelay, advanceHedgeDelay = 100 * time.Millisecond, 500 * time.Millisecond
+const ReadHedgeDelay, AdvanceHedgeDelay = 100 * time.Millisecond, 500 * time.Millisecond
 
 // hedge is the repetition of one attempt on other replicas.
 type hedge struct {

@@ -1,4 +1,4 @@
-package summary
+package fanout
 
 import (
 	"cmp"
@@ -64,34 +64,34 @@ func closePrevious(partitions []operator.Partition) {
 
 // evaluateLocally evaluates a batch on this node's replicas. Corrections need one call of the
 // Evaluator for each previous epoch. The first call also computes all steps, so that they share their scans.
-func (s *Service) evaluateLocally(ctx context.Context, batch evaluation, assigned assignment) (outcome, failures, error) {
-	readers := s.openReaders(ctx, assigned, batch.epoch)
+func (s *Service) evaluateLocally(ctx context.Context, batch Evaluation, assigned assignment) (Outcome, failures, error) {
+	readers := s.openReaders(ctx, assigned, batch.Epoch)
 	defer readers.close()
-	local := outcome{results: make([]operator.Result, len(batch.requests)), epochBounds: readEpochBounds(readers.partitions, batch.metricNames)}
-	newestFirst := slices.SortedFunc(slices.Values(batch.previous), func(a, b topology.Epoch) int { return cmp.Compare(b.Number, a.Number) })
+	local := Outcome{Results: make([]operator.Result, len(batch.Requests)), Bounds: readEpochBounds(readers.partitions, batch.MetricNames)}
+	newestFirst := slices.SortedFunc(slices.Values(batch.Previous), func(a, b topology.Epoch) int { return cmp.Compare(b.Number, a.Number) })
 	for i, previous := range slices.Compact(newestFirst) {
 		partitions, isListed := s.openPrevious(ctx, readers.partitions, previous)
 		local.addPrevious(partitions, previous.Number, isListed)
-		if previous.Number >= local.minListedEpoch {
-			s.evaluateSince(ctx, partitions, batch, previous, i == 0, local.results)
+		if previous.Number >= local.MinListedEpoch {
+			s.evaluateSince(ctx, partitions, batch, previous, i == 0, local.Results)
 		}
 		closePrevious(partitions)
 	}
-	for _, result := range local.results {
+	for _, result := range local.Results {
 		// A fault of this replica is not the summary's result.
-		if result.Err != nil && isRetryable(result.Err) {
-			return outcome{}, nil, result.Err
+		if result.Err != nil && IsRetryable(result.Err) {
+			return Outcome{}, nil, result.Err
 		}
 	}
 	return local, readers.failures, nil
 }
 
 // evaluateSince adds to results the corrections of the requests that start from previous and, with includesSteps, the steps of all.
-func (s *Service) evaluateSince(ctx context.Context, partitions []operator.Partition, batch evaluation, previous topology.Epoch, includesSteps bool, results []operator.Result) {
+func (s *Service) evaluateSince(ctx context.Context, partitions []operator.Partition, batch Evaluation, previous topology.Epoch, includesSteps bool, results []operator.Result) {
 	var requests []operator.Request
 	var indexes []int
-	for i, request := range batch.requests {
-		if batch.previous[i] != previous {
+	for i, request := range batch.Requests {
+		if batch.Previous[i] != previous {
 			request.CorrectionSteps.Count = 0
 		}
 		if !includesSteps {

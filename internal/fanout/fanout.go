@@ -1,4 +1,4 @@
-package summary
+package fanout
 
 import (
 	"context"
@@ -294,7 +294,7 @@ func (f *fanOut[Reply]) handleEvent(event attemptEvent[Reply]) error {
 		return nil
 	}
 	f.endAttempt(source)
-	if event.err != nil && !isRetryable(event.err) {
+	if event.err != nil && !IsRetryable(event.err) {
 		return event.err
 	}
 	if event.err == nil {
@@ -357,15 +357,15 @@ func (f *fanOut[Reply]) endAttempt(ended *attempt) {
 	}
 }
 
-// isTransient reports whether a later attempt may succeed.
-func isTransient(err error) bool {
+// IsTransient reports whether a later attempt may succeed.
+func IsTransient(err error) bool {
 	_, kind := errid.From(err)
 	return err != nil && (kind == errid.Unavailable || kind == errid.Canceled || kind == errid.Timeout)
 }
 
-// isRetryable reports whether another replica should be asked. That would only spread an overload.
-func isRetryable(err error) bool {
-	return isTransient(err) && !errors.Is(err, work.ErrOverloaded) && !errors.Is(err, budget.ErrExhausted)
+// IsRetryable reports whether another replica should be asked. That would only spread an overload.
+func IsRetryable(err error) bool {
+	return IsTransient(err) && !errors.Is(err, work.ErrOverloaded) && !errors.Is(err, budget.ErrExhausted)
 }
 
 // restrict returns the failures among partitions. nil means all partitions.

@@ -1,10 +1,11 @@
-package summary
+package fanout
 
 import (
 	"context"
 	"slices"
 	"strings"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/cell"
@@ -159,4 +160,26 @@ func decodeSeries(decoder *wire.Decoder) Series {
 	decoder.Float64s(series.Values)
 	series.Histograms = decodeHistograms(decoder, len(series.Timestamps))
 	return series
+}
+
+// Selection identifies raw series: those that match any of the matcher sets,
+// or all series if there are no sets, within an inclusive time range.
+type Selection struct {
+	MatcherSets      [][]*labels.Matcher
+	MinTime, MaxTime int64
+	// Limit, if positive, keeps only that many results, the first in sort order.
+	Limit int
+	// MaxBytes limits the memory of the read (--query-max-memory). The default is DefaultMaxBytes.
+	MaxBytes int64
+	// IsForRules admits the read ahead of dashboards.
+	IsForRules bool
+}
+
+// Series holds the raw samples of one series, stale markers included.
+type Series struct {
+	Labels     labels.Labels
+	Timestamps []int64
+	Values     []float64
+	// Histograms is nil, or parallel to Timestamps with nil for a float sample.
+	Histograms []*histogram.FloatHistogram
 }

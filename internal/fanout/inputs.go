@@ -1,4 +1,4 @@
-package summary
+package fanout
 
 import (
 	"cmp"
@@ -77,7 +77,7 @@ func (q *inputQuery[Request, Reply]) run(ctx context.Context, s *Service, batch 
 // gatherReplies merges the replies of the partitions of scope.
 func (q *inputQuery[Request, Reply]) gatherReplies(ctx context.Context, s *Service, batch inputBatch[Request], scope assignment) (total inputReplies[Reply], _ failures, _ error) {
 	missing, err := runFanOut(ctx, s, scope, &fanOut[inputReplies[Reply]]{
-		preferLocal: s.mayHaveLegacyNodes(),
+		preferLocal: s.MayHaveLegacyNodes(),
 		call: func(ctx context.Context, node topology.NodeID, assigned assignment) (inputReplies[Reply], failures, error) {
 			return q.askNode(ctx, s, node, batch, assigned)
 		},
@@ -97,12 +97,12 @@ func (q *inputQuery[Request, Reply]) gatherReplies(ctx context.Context, s *Servi
 func (q *inputQuery[Request, Reply]) askNode(ctx context.Context, s *Service, node topology.NodeID, batch inputBatch[Request], assigned assignment) (inputReplies[Reply], failures, error) {
 	if s.peers.isLocal(node) {
 		return q.serveBatch(ctx, s, batch, assigned)
-	} else if s.mayHaveLegacyNodes() {
+	} else if s.MayHaveLegacyNodes() {
 		replies, failed, err := q.askLegacyNode(s, ctx, node, batch, assigned)
 		return inputReplies[Reply]{replies: replies}, failed, err
 	}
 	encodeBatch := func(encoder *wire.Encoder) {
-		encodeEpoch(encoder, batch.epoch)
+		EncodeEpoch(encoder, batch.epoch)
 		wire.EncodeList(encoder, batch.requests, q.encodeRequest)
 	}
 	return sendAssignment(ctx, s, node, q.method, assigned, encodeBatch, func(decoder *wire.Decoder) inputReplies[Reply] {
@@ -128,7 +128,7 @@ func (q *inputQuery[Request, Reply]) serveBatch(ctx context.Context, s *Service,
 
 func (q *inputQuery[Request, Reply]) register(s *Service) {
 	decodeBatch := func(decoder *wire.Decoder) inputBatch[Request] {
-		return inputBatch[Request]{decodeEpoch(decoder), wire.DecodeList(decoder, q.decodeRequest)}
+		return inputBatch[Request]{DecodeEpoch(decoder), wire.DecodeList(decoder, q.decodeRequest)}
 	}
 	serveBatch := func(ctx context.Context, batch inputBatch[Request], assigned assignment) (inputReplies[Reply], failures, error) {
 		return q.serveBatch(ctx, s, batch, assigned)

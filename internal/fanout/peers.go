@@ -1,4 +1,4 @@
-package summary
+package fanout
 
 import (
 	"context"
@@ -37,7 +37,7 @@ const (
 type peers struct {
 	view      topology.View
 	transport *rpc.Transport
-	tasks     *taskGroup
+	tasks     *syncutil.TaskGroup
 	metrics   *metrics
 	tree      treeShape
 
@@ -58,7 +58,7 @@ type peerState struct {
 	readHedges, recurringHedges hedgeRecord
 }
 
-func newPeers(view topology.View, transport *rpc.Transport, tasks *taskGroup, metrics *metrics) *peers {
+func newPeers(view topology.View, transport *rpc.Transport, tasks *syncutil.TaskGroup, metrics *metrics) *peers {
 	transport.ConfigureLane("probe", rpc.Lane{IsShared: true})
 	transport.Handle(probeMethod, func(context.Context, []byte) ([]byte, error) { return nil, nil })
 	return &peers{view: view, transport: transport, tasks: tasks, metrics: metrics, tree: defaultTreeShape, states: map[topology.NodeID]*peerState{}}
@@ -134,7 +134,7 @@ func (p *peers) startProbe(node topology.NodeID, state *peerState) {
 	if time.Since(state.repliedAt) > coldPeerAge && p.usesRelays() {
 		timeout = coldProbeTimeout
 	}
-	isStarted := p.tasks.start(func(ctx context.Context) {
+	isStarted := p.tasks.Start(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		_, err := p.call(ctx, node, probeMethod, nil)

@@ -1,4 +1,4 @@
-package summary
+package fanout
 
 import (
 	"context"
@@ -35,41 +35,45 @@ import (
 //	histograms = false | true, and per point blob(remote-write 1.0 Histogram), empty for a float
 const protocolVersion = 5
 
-// newRequestEncoder writes the header, with the work.Origin of ctx.
-func newRequestEncoder(ctx context.Context) *wire.Encoder {
+// NewRequestEncoder writes the header, with the work.Origin of ctx.
+func NewRequestEncoder(ctx context.Context) *wire.Encoder {
 	encoder := &wire.Encoder{Bytes: []byte{protocolVersion}}
 	work.GetOrigin(ctx).Encode(encoder)
 	return encoder
 }
 
-// newRequestDecoder reads the header, and returns a context with its work.Origin.
-func newRequestDecoder(ctx context.Context, request []byte) (context.Context, *wire.Decoder) {
+// NewRequestDecoder reads the header, and returns a context with its work.Origin.
+func NewRequestDecoder(ctx context.Context, request []byte) (context.Context, *wire.Decoder) {
 	decoder := wire.NewDecoder(request)
 	decoder.Version("summary request", protocolVersion)
 	return work.WithOrigin(ctx, work.DecodeOrigin(decoder)), decoder
 }
 
-func encodeEpoch(encoder *wire.Encoder, epoch topology.Epoch) {
+// EncodeEpoch appends an epoch.
+func EncodeEpoch(encoder *wire.Encoder, epoch topology.Epoch) {
 	encoder.Uvarint(epoch.Number)
 	encoder.Varint(epoch.Watermark)
 }
 
-func decodeEpoch(decoder *wire.Decoder) topology.Epoch {
+// DecodeEpoch reads what EncodeEpoch wrote.
+func DecodeEpoch(decoder *wire.Decoder) topology.Epoch {
 	return topology.Epoch{Number: decoder.Uvarint(), Watermark: decoder.Varint()}
 }
 
-func encodeID[ID ~uint32](encoder *wire.Encoder, id ID) { encoder.Uvarint(uint64(id)) }
+// EncodeID appends the ID of a node or partition.
+func EncodeID[ID ~uint32](encoder *wire.Encoder, id ID) { encoder.Uvarint(uint64(id)) }
 
-func decodeID[ID ~uint32](decoder *wire.Decoder) ID { return ID(decoder.Uvarint()) }
+// DecodeID reads what EncodeID wrote.
+func DecodeID[ID ~uint32](decoder *wire.Decoder) ID { return ID(decoder.Uvarint()) }
 
 func (a assignment) encode(encoder *wire.Encoder) {
-	wire.EncodeList(encoder, a.partitions, encodeID)
+	wire.EncodeList(encoder, a.partitions, EncodeID)
 	encoder.Varint(int64(a.barrierTimeout))
 	encoder.Byte(byte(a.relayLevel))
 }
 
 func decodeAssignment(decoder *wire.Decoder) assignment {
-	decoded := assignment{partitions: wire.DecodeList(decoder, decodeID[topology.PartitionID]), barrierTimeout: time.Duration(decoder.Varint()), relayLevel: int(decoder.Byte())}
+	decoded := assignment{partitions: wire.DecodeList(decoder, DecodeID[topology.PartitionID]), barrierTimeout: time.Duration(decoder.Varint()), relayLevel: int(decoder.Byte())}
 	if decoded.relayLevel > maxRelayLevel {
 		decoder.Failf("relay level %d", decoded.relayLevel)
 	}
@@ -80,7 +84,7 @@ func decodeAssignment(decoder *wire.Decoder) assignment {
 func sendAssignment[Reply any](ctx context.Context, s *Service, node topology.NodeID, method string, assigned assignment,
 	encodeRequest func(*wire.Encoder), decodeReply func(*wire.Decoder) Reply,
 ) (reply Reply, failed failures, err error) {
-	encoder := newRequestEncoder(ctx)
+	encoder := NewRequestEncoder(ctx)
 	assigned.encode(encoder)
 	encodeRequest(encoder)
 	data, err := s.peers.call(ctx, node, method, encoder.Bytes)
@@ -97,7 +101,7 @@ func newAssignmentHandler[Request, Reply any](decodeRequest func(*wire.Decoder) 
 	serve func(context.Context, Request, assignment) (Reply, failures, error), encodeReply func(Reply, *wire.Encoder),
 ) rpc.Handler {
 	return func(ctx context.Context, data []byte) ([]byte, error) {
-		ctx, decoder := newRequestDecoder(ctx, data)
+		ctx, decoder := NewRequestDecoder(ctx, data)
 		assigned, request := decodeAssignment(decoder), decodeRequest(decoder)
 		if err := decoder.Finish(); err != nil {
 			return nil, err
@@ -113,7 +117,8 @@ func newAssignmentHandler[Request, Reply any](decodeRequest func(*wire.Decoder) 
 	}
 }
 
-func encodeError(encoder *wire.Encoder, err error) {
+// EncodeError appends an error, which may be nil, with its ID.
+func EncodeError(encoder *wire.Encoder, err error) {
 	if err == nil {
 		encoder.Text("")
 		return
@@ -123,7 +128,8 @@ func encodeError(encoder *wire.Encoder, err error) {
 	encoder.Text(err.Error())
 }
 
-func decodeError(decoder *wire.Decoder) error {
+// DecodeError reads what EncodeError wrote.
+func DecodeError(decoder *wire.Decoder) error {
 	if id := errid.ID(decoder.Text()); id != "" {
 		return id.WithText(decoder.Text())
 	}
@@ -133,16 +139,16 @@ func decodeError(decoder *wire.Decoder) error {
 func (f failures) encode(encoder *wire.Encoder) {
 	encoder.Count(len(f))
 	for partition, cause := range f {
-		encodeID(encoder, partition)
-		encodeError(encoder, cause)
+		EncodeID(encoder, partition)
+		EncodeError(encoder, cause)
 	}
 }
 
 func decodeFailures(decoder *wire.Decoder) failures {
 	result := failures{}
 	for range decoder.Count() {
-		partition := decodeID[topology.PartitionID](decoder)
-		result[partition] = decodeError(decoder)
+		partition := DecodeID[topology.PartitionID](decoder)
+		result[partition] = DecodeError(decoder)
 	}
 	return result
 }
@@ -157,11 +163,11 @@ func EncodeMatrix(encoder *wire.Encoder, m *matrix.Matrix) {
 
 // DecodeMatrix reads what EncodeMatrix wrote.
 func DecodeMatrix(decoder *wire.Decoder) *matrix.Matrix {
-	return decodeMatrix(decoder, func(decoder *wire.Decoder, m *matrix.Matrix) { m.Labels = wire.DecodeList(decoder, cell.DecodeLabels) })
+	return DecodeMatrixWith(decoder, func(decoder *wire.Decoder, m *matrix.Matrix) { m.Labels = wire.DecodeList(decoder, cell.DecodeLabels) })
 }
 
-// encodeMatrixFor is EncodeMatrix for a cell.Receiver that has the labels of the known groups.
-func encodeMatrixFor(encoder *wire.Encoder, m *matrix.Matrix, known cell.KnownGroups) {
+// EncodeMatrixFor is EncodeMatrix for a cell.Receiver that has the labels of the known groups.
+func EncodeMatrixFor(encoder *wire.Encoder, m *matrix.Matrix, known cell.KnownGroups) {
 	encodeMatrix(encoder, m, func(pointBytes int) { cell.EncodeRows(encoder, m, known, pointBytes) })
 }
 
@@ -175,7 +181,8 @@ func encodeMatrix(encoder *wire.Encoder, m *matrix.Matrix, encodeRows func(point
 	}
 }
 
-func decodeMatrix(decoder *wire.Decoder, decodeRows func(*wire.Decoder, *matrix.Matrix)) *matrix.Matrix {
+// DecodeMatrixWith reads a matrix whose labels decodeRows reads.
+func DecodeMatrixWith(decoder *wire.Decoder, decodeRows func(*wire.Decoder, *matrix.Matrix)) *matrix.Matrix {
 	if !decoder.Bool() {
 		return nil
 	}

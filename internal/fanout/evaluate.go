@@ -1,4 +1,4 @@
-package summary
+package fanout
 
 import (
 	"cmp"
@@ -15,6 +15,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
 	"panedb/internal/panics"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 	"panedb/internal/work"
@@ -29,86 +30,85 @@ import (
 //	result  = error uint32(size) table 2*( table(removed) table(added) ) steps(stale) counts counts(corrections)
 const evaluateMethod = "summary.evaluate"
 
+// MaxConcurrentMerges bounds the goroutines that merge the tables of one evaluation.
+const MaxConcurrentMerges = 4
+
 // maxLocalPartitions is the largest read that prefers local replicas to leaders.
 const maxLocalPartitions = 4
 
-// evaluation is a batch of requests at one epoch.
-type evaluation struct {
-	epoch topology.Epoch
-	// isShared marks the main advance of an owner, which a node joins with those of the others.
-	isShared bool
-	// hedgeDelay is that of fanOut.
-	hedgeDelay time.Duration
-	// expectedBytes, unless it is 0, predicts the size of all tables together.
-	expectedBytes int64
-	requests      []operator.Request
-	// previous is parallel to requests. It has the epoch that corrections start from, or the epoch 0.
-	previous []topology.Epoch
-	// metricNames lists, in order, the metrics for epochBounds.changeEpochs.
-	metricNames []string
+// Evaluation is a batch of requests at one epoch.
+type Evaluation struct {
+	Epoch topology.Epoch
+	// IsShared marks the main advance of an owner, which a node joins with those of the others.
+	IsShared bool
+	// HedgeDelay is that of fanOut.
+	HedgeDelay time.Duration
+	// ExpectedBytes, unless it is 0, predicts the size of all tables together.
+	ExpectedBytes int64
+	Requests      []operator.Request
+	// Previous is parallel to requests. It has the epoch that corrections start from, or the epoch 0.
+	Previous []topology.Epoch
+	// MetricNames lists, in order, the metrics for Bounds.ChangeEpochs.
+	MetricNames []string
 	// knownGroups is parallel to requests if they are from another node.
 	knownGroups []cell.KnownGroups
-	// onReply, unless it is nil, is called for each accepted reply. It is not sent.
-	onReply func()
+	// OnReply, unless it is nil, is called for each accepted reply. It is not sent.
+	OnReply func()
 }
 
-// addRequest sets the summary and the partitions of request, and appends it.
-func (e *evaluation) addRequest(d *descriptor, request operator.Request, previous topology.Epoch) {
-	request.Summary, request.Partitions = d.summary, d.partitions
-	e.requests, e.previous = append(e.requests, request), append(e.previous, previous)
-	e.addMetricNames(d.metricNames)
-}
-
-func (e *evaluation) addMetricNames(names []string) {
+// AddMetricNames adds names to MetricNames.
+func (e *Evaluation) AddMetricNames(names []string) {
 	for _, name := range names {
-		if index, found := slices.BinarySearch(e.metricNames, name); !found {
-			e.metricNames = slices.Insert(e.metricNames, index, name)
+		if index, found := slices.BinarySearch(e.MetricNames, name); !found {
+			e.MetricNames = slices.Insert(e.MetricNames, index, name)
 		}
 	}
 }
 
-// outcome answers an evaluation for some or all partitions.
-type outcome struct {
-	// results has one element per request.
-	results []operator.Result
+// Outcome answers an evaluation for some or all partitions.
+type Outcome struct {
+	// Results has one element per request.
+	Results []operator.Result
 	// encodedTables is nil or parallel to results. A table of another node's reply stays
 	// encoded here, in place of Result.Table, until it is merged.
 	encodedTables [][]byte
 	// knownGroups is that of the evaluation. receivers is parallel to results on the node that merges them.
 	knownGroups []cell.KnownGroups
 	receivers   []*cell.Receiver
-	epochBounds
+	Bounds
 }
 
-func (o outcome) getCost() (cost time.Duration) {
-	for _, result := range o.results {
+// GetCost returns the cost of all counted work.
+func (o Outcome) GetCost() (cost time.Duration) {
+	for _, result := range o.Results {
 		cost += result.Work.GetCost() + result.CorrectionWork.GetCost()
 	}
 	return cost
 }
 
-// evaluate returns the merged outcome of all partitions.
-func (s *Service) evaluate(ctx context.Context, batch evaluation) outcome {
+// Evaluate returns the merged outcome of all partitions.
+func (s *Service) Evaluate(ctx context.Context, batch Evaluation) Outcome {
 	merged, missing, err := s.gatherOutcomes(ctx, batch, assignment{partitions: batch.listPartitions()})
-	for i, request := range batch.requests {
-		total := &merged.results[i]
+	for i, request := range batch.Requests {
+		total := &merged.Results[i]
 		total.Err = cmp.Or(total.Err, err, missing.restrict(request.Partitions).toError())
 		if total.Err != nil {
 			total.Table, total.Corrections = nil, cell.Corrections{}
 		} else if total.Table == nil {
-			total.Table = cell.NewTable(getSpec(request.Summary), request.Steps)
+			total.Table = cell.NewTable(GetSpec(request.Summary), request.Steps)
 		}
 	}
 	return merged
 }
 
-func getSpec(summary compiler.Summary) cell.Spec {
+// GetSpec returns the kind of the cells of summary.
+func GetSpec(summary compiler.Summary) cell.Spec {
 	return cell.Spec{Merge: summary.Merge, K: summary.K}
 }
 
 // listPartitions returns the partitions that any request reads, or nil for all.
-func (e evaluation) listPartitions() (partitions []topology.PartitionID) {
-	for _, request := range e.requests {
+func (e Evaluation) listPartitions() (partitions []topology.PartitionID) {
+	for _, request := range e.Requests {
 		if request.Partitions == nil {
 			return nil
 		}
@@ -121,14 +121,14 @@ func (e evaluation) listPartitions() (partitions []topology.PartitionID) {
 var errAllFailed = errors.New("every request has failed")
 
 // gatherOutcomes merges the outcomes of the partitions of scope.
-func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, scope assignment) (outcome, failures, error) {
-	merged, memory := outcome{results: make([]operator.Result, len(batch.requests)), epochBounds: newEpochBounds()}, s.newReservation(ctx)
+func (s *Service) gatherOutcomes(ctx context.Context, batch Evaluation, scope assignment) (Outcome, failures, error) {
+	merged, memory := Outcome{Results: make([]operator.Result, len(batch.Requests)), Bounds: newEpochBounds()}, s.NewReservation(ctx)
 	defer memory.Close()
-	dictionaries := s.dictionaries.listDictionaries(batch.requests)
-	missing, err := runFanOut(ctx, s, scope, &fanOut[outcome]{
-		replyBytes: batch.expectedBytes, hedgeDelay: batch.hedgeDelay,
-		isRecurring: slices.ContainsFunc(batch.requests, func(request operator.Request) bool { return request.Recurring }),
-		call: func(ctx context.Context, node topology.NodeID, assigned assignment) (part outcome, failed failures, err error) {
+	dictionaries := s.dictionaries.listDictionaries(batch.Requests)
+	missing, err := runFanOut(ctx, s, scope, &fanOut[Outcome]{
+		replyBytes: batch.ExpectedBytes, hedgeDelay: batch.HedgeDelay,
+		isRecurring: slices.ContainsFunc(batch.Requests, func(request operator.Request) bool { return request.Recurring }),
+		call: func(ctx context.Context, node topology.NodeID, assigned assignment) (part Outcome, failed failures, err error) {
 			receivers := newReceivers(dictionaries, node)
 			if s.peers.isLocal(node) {
 				part, failed, err = s.serveEvaluation(ctx, batch, assigned)
@@ -138,13 +138,13 @@ func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, scope as
 			part.receivers = receivers
 			return part, failed, err
 		},
-		accept: func(part outcome) error {
-			if batch.onReply != nil {
-				batch.onReply()
+		accept: func(part Outcome) error {
+			if batch.OnReply != nil {
+				batch.OnReply()
 			}
-			merged.merge(part.epochBounds)
-			bytes := mergeResults(merged.results, part, batch.requests)
-			if !slices.ContainsFunc(merged.results, func(r operator.Result) bool { return r.Err == nil }) {
+			merged.merge(part.Bounds)
+			bytes := mergeResults(merged.Results, part, batch.Requests)
+			if !slices.ContainsFunc(merged.Results, func(r operator.Result) bool { return r.Err == nil }) {
 				return errAllFailed
 			}
 			return memory.Grow(max(bytes-memory.GetBytes(), 0))
@@ -157,10 +157,10 @@ func (s *Service) gatherOutcomes(ctx context.Context, batch evaluation, scope as
 }
 
 // serveEvaluation answers an assignment from this node's replicas or, as a relay, from other nodes.
-func (s *Service) serveEvaluation(ctx context.Context, batch evaluation, assigned assignment) (served outcome, failed failures, err error) {
+func (s *Service) serveEvaluation(ctx context.Context, batch Evaluation, assigned assignment) (served Outcome, failed failures, err error) {
 	switch {
 	case s.config.View.Map() == nil:
-		err = errNotJoined
+		err = ErrNotJoined
 	case assigned.relayLevel == 0:
 		served, failed, err = s.coalescer.evaluateShared(ctx, batch, assigned)
 	default:
@@ -170,9 +170,9 @@ func (s *Service) serveEvaluation(ctx context.Context, batch evaluation, assigne
 	return served, failed, err
 }
 
-// listPartitions returns the partitions that hold the given values of the
+// ListPartitions returns the partitions that hold the given values of the
 // partition label, or nil, which means all, if there are no values.
-func listPartitions(cluster *topology.Map, pinnedValues []string) (partitions []topology.PartitionID) {
+func ListPartitions(cluster *topology.Map, pinnedValues []string) (partitions []topology.PartitionID) {
 	for _, value := range pinnedValues {
 		partitions = append(partitions, cluster.PartitionOfInstance([]byte(value)))
 	}
@@ -181,9 +181,9 @@ func listPartitions(cluster *topology.Map, pinnedValues []string) (partitions []
 }
 
 // mergeResults returns the size of the merged tables.
-func mergeResults(totals []operator.Result, part outcome, requests []operator.Request) (bytes int64) {
-	runParallel(len(totals), maxConcurrentMerges, func(i int) {
-		total, rest := &totals[i], part.results[i]
+func mergeResults(totals []operator.Result, part Outcome, requests []operator.Request) (bytes int64) {
+	syncutil.RunParallel(len(totals), MaxConcurrentMerges, func(i int) {
+		total, rest := &totals[i], part.Results[i]
 		err := panics.CatchCall(func() {
 			if total.Err == nil && rest.Err == nil && part.receivers[i] != nil {
 				total.Table, total.Err = part.mergeTable(total.Table, i)
@@ -204,9 +204,9 @@ func mergeResults(totals []operator.Result, part outcome, requests []operator.Re
 }
 
 // mergeTable returns the merge of total and the table of the result with the index i.
-func (o outcome) mergeTable(total *cell.Table, i int) (*cell.Table, error) {
+func (o Outcome) mergeTable(total *cell.Table, i int) (*cell.Table, error) {
 	if o.encodedTables == nil {
-		return o.receivers[i].MergeTable(total, o.results[i].Table), nil
+		return o.receivers[i].MergeTable(total, o.Results[i].Table), nil
 	}
 	decoder := wire.NewDecoder(o.encodedTables[i])
 	return o.receivers[i].MergeEncoded(total, decoder), decoder.Finish()
@@ -219,15 +219,15 @@ func mergeResult(total *operator.Result, part operator.Result, maxBytes int64) {
 	if total.Err != nil {
 		return
 	}
-	total.Table, total.StaleSteps = cell.MergeTables(total.Table, part.Table), uniteSteps(total.StaleSteps, part.StaleSteps)
+	total.Table, total.StaleSteps = cell.MergeTables(total.Table, part.Table), UniteSteps(total.StaleSteps, part.StaleSteps)
 	total.Corrections.Merge(part.Corrections)
 	if total.Table != nil && int64(total.Table.Bytes()) > maxBytes {
-		total.Table, total.Err = nil, errOverLimit
+		total.Table, total.Err = nil, ErrOverLimit
 	}
 }
 
-// uniteSteps is matrix.Steps.Unite for steps that may be empty.
-func uniteSteps(a, b matrix.Steps) matrix.Steps {
+// UniteSteps is matrix.Steps.Unite for steps that may be empty.
+func UniteSteps(a, b matrix.Steps) matrix.Steps {
 	switch {
 	case a.Count == 0:
 		return b
@@ -237,33 +237,33 @@ func uniteSteps(a, b matrix.Steps) matrix.Steps {
 	return a.Unite(b)
 }
 
-func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, batch evaluation, assigned assignment, receivers []*cell.Receiver) (outcome, failures, error) {
+func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, batch Evaluation, assigned assignment, receivers []*cell.Receiver) (Outcome, failures, error) {
 	encodeBatch := func(encoder *wire.Encoder) { batch.encode(encoder, receivers) }
-	return sendAssignment(ctx, s, node, evaluateMethod, assigned, encodeBatch, func(decoder *wire.Decoder) outcome {
+	return sendAssignment(ctx, s, node, evaluateMethod, assigned, encodeBatch, func(decoder *wire.Decoder) Outcome {
 		remote := decodeOutcome(decoder)
-		if len(remote.results) != len(batch.requests) {
-			decoder.Failf("node %d returned %d results for %d requests", node, len(remote.results), len(batch.requests))
-		} else if len(remote.results) > 0 {
-			remote.results[0].Work[work.Calls]++
+		if len(remote.Results) != len(batch.Requests) {
+			decoder.Failf("node %d returned %d results for %d requests", node, len(remote.Results), len(batch.Requests))
+		} else if len(remote.Results) > 0 {
+			remote.Results[0].Work[work.Calls]++
 		}
 		return remote
 	})
 }
 
-func (e evaluation) encode(encoder *wire.Encoder, receivers []*cell.Receiver) {
-	encodeEpoch(encoder, e.epoch)
-	encoder.Bool(e.isShared)
-	encoder.Varint(int64(e.hedgeDelay))
-	encoder.Varint(e.expectedBytes)
-	wire.EncodeList(encoder, e.metricNames, (*wire.Encoder).Text)
-	wire.EncodeList(encoder, e.requests, encodeRequest)
-	for _, previous := range e.previous {
-		encodeEpoch(encoder, previous)
+func (e Evaluation) encode(encoder *wire.Encoder, receivers []*cell.Receiver) {
+	EncodeEpoch(encoder, e.Epoch)
+	encoder.Bool(e.IsShared)
+	encoder.Varint(int64(e.HedgeDelay))
+	encoder.Varint(e.ExpectedBytes)
+	wire.EncodeList(encoder, e.MetricNames, (*wire.Encoder).Text)
+	wire.EncodeList(encoder, e.Requests, encodeRequest)
+	for _, previous := range e.Previous {
+		EncodeEpoch(encoder, previous)
 	}
 	for _, receiver := range receivers {
 		receiver.EncodeKnownGroups(encoder)
 	}
-	encodeKeys(encoder, e.requests)
+	encodeKeys(encoder, e.Requests)
 }
 
 // encodeKeys appends nothing unless a request has Keys, which needs topology.ClusterVersion3. Each distinct set is written once.
@@ -297,18 +297,18 @@ func decodeKeys(decoder *wire.Decoder, requests []operator.Request) {
 	}
 }
 
-func decodeEvaluation(decoder *wire.Decoder) evaluation {
-	batch := evaluation{
-		epoch: decodeEpoch(decoder), isShared: decoder.Bool(), hedgeDelay: time.Duration(decoder.Varint()), expectedBytes: decoder.Varint(),
-		metricNames: wire.DecodeList(decoder, (*wire.Decoder).Text), requests: wire.DecodeList(decoder, decodeRequest),
+func decodeEvaluation(decoder *wire.Decoder) Evaluation {
+	batch := Evaluation{
+		Epoch: DecodeEpoch(decoder), IsShared: decoder.Bool(), HedgeDelay: time.Duration(decoder.Varint()), ExpectedBytes: decoder.Varint(),
+		MetricNames: wire.DecodeList(decoder, (*wire.Decoder).Text), Requests: wire.DecodeList(decoder, decodeRequest),
 	}
-	for range batch.requests {
-		batch.previous = append(batch.previous, decodeEpoch(decoder))
+	for range batch.Requests {
+		batch.Previous = append(batch.Previous, DecodeEpoch(decoder))
 	}
-	for range batch.requests {
+	for range batch.Requests {
 		batch.knownGroups = append(batch.knownGroups, cell.DecodeKnownGroups(decoder))
 	}
-	decodeKeys(decoder, batch.requests)
+	decodeKeys(decoder, batch.Requests)
 	return batch
 }
 
@@ -316,7 +316,7 @@ func encodeRequest(encoder *wire.Encoder, request operator.Request) {
 	request.Summary.Encode(encoder)
 	cell.EncodeSteps(encoder, request.Steps)
 	cell.EncodeSteps(encoder, request.CorrectionSteps)
-	wire.EncodeList(encoder, request.Partitions, encodeID)
+	wire.EncodeList(encoder, request.Partitions, EncodeID)
 	encoder.Bool(request.Recurring)
 	encoder.Bool(request.MayReportStale)
 	encoder.Varint(request.MaxBytes)
@@ -326,30 +326,30 @@ func encodeRequest(encoder *wire.Encoder, request operator.Request) {
 func decodeRequest(decoder *wire.Decoder) operator.Request {
 	return operator.Request{
 		Summary: compiler.DecodeSummary(decoder), Steps: cell.DecodeSteps(decoder), CorrectionSteps: cell.DecodeSteps(decoder),
-		Partitions: wire.DecodeList(decoder, decodeID[topology.PartitionID]), Recurring: decoder.Bool(), MayReportStale: decoder.Bool(), MaxBytes: decoder.Varint(),
+		Partitions: wire.DecodeList(decoder, DecodeID[topology.PartitionID]), Recurring: decoder.Bool(), MayReportStale: decoder.Bool(), MaxBytes: decoder.Varint(),
 		Groups: wire.DecodeList(decoder, cell.DecodeLabels),
 	}
 }
 
-func (o outcome) encode(encoder *wire.Encoder) {
-	o.epochBounds.encode(encoder)
-	encoder.Count(len(o.results))
-	for i, result := range o.results {
+func (o Outcome) encode(encoder *wire.Encoder) {
+	o.Bounds.encode(encoder)
+	encoder.Count(len(o.Results))
+	for i, result := range o.Results {
 		encodeResult(encoder, result, o.knownGroups[i])
 	}
 }
 
-func decodeOutcome(decoder *wire.Decoder) outcome {
-	decoded := outcome{epochBounds: decodeEpochBounds(decoder)}
+func decodeOutcome(decoder *wire.Decoder) Outcome {
+	decoded := Outcome{Bounds: decodeEpochBounds(decoder)}
 	for count := decoder.Count(); count > 0 && decoder.Err() == nil; count-- {
 		result, encodedTable := decodeResult(decoder)
-		decoded.results, decoded.encodedTables = append(decoded.results, result), append(decoded.encodedTables, encodedTable)
+		decoded.Results, decoded.encodedTables = append(decoded.Results, result), append(decoded.encodedTables, encodedTable)
 	}
 	return decoded
 }
 
 func encodeResult(encoder *wire.Encoder, result operator.Result, knownGroups cell.KnownGroups) {
-	encodeError(encoder, result.Err)
+	EncodeError(encoder, result.Err)
 	encoder.Uint32(0)
 	tableStart := len(encoder.Bytes)
 	result.Table.EncodeFor(encoder, knownGroups)
@@ -364,7 +364,7 @@ func encodeResult(encoder *wire.Encoder, result operator.Result, knownGroups cel
 }
 
 func decodeResult(decoder *wire.Decoder) (result operator.Result, encodedTable []byte) {
-	result.Err = decodeError(decoder)
+	result.Err = DecodeError(decoder)
 	encodedTable = decoder.Next(int(decoder.Uint32()))
 	result.Corrections, result.StaleSteps = cell.DecodeCorrections(decoder), cell.DecodeSteps(decoder)
 	result.Work, result.CorrectionWork = work.DecodeCounts(decoder), work.DecodeCounts(decoder)

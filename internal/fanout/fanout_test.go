@@ -1,4 +1,4 @@
-package summary
+package fanout
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/errid"
+	"panedb/internal/fanout/fanouttest"
 	"panedb/internal/rpc"
 	"panedb/internal/rpc/rpctest"
 	"panedb/internal/syncutil"
@@ -36,11 +37,11 @@ func newTestFanOut(t *testing.T, silentNode int, accepted *partitionList) *fanOu
 		})
 		transports, addresses = append(transports, transport), append(addresses, transport.Address())
 	}
-	tasks := newTaskGroup()
-	t.Cleanup(tasks.stop)
+	tasks := syncutil.NewTaskGroup()
+	t.Cleanup(tasks.Stop)
 	view := topology.StaticView{Node: 1, Cluster: topology.NewStaticMap(addresses, 16, 3)}
 	f := &fanOut[partitionList]{
-		peers:   &peers{view: view, transport: transports[0], tasks: tasks, metrics: newMetrics(nil, nil), tree: defaultTreeShape, states: map[topology.NodeID]*peerState{}},
+		peers:   &peers{view: view, transport: transports[0], tasks: tasks, metrics: newMetrics(nil), tree: defaultTreeShape, states: map[topology.NodeID]*peerState{}},
 		outages: &outages{}, timeout: time.Minute,
 		accept: func(reply partitionList) error {
 			*accepted = append(*accepted, reply...)
@@ -114,7 +115,7 @@ func TestFanOutAcceptsEachPartitionOnceUnderFaults(t *testing.T) {
 				}
 				reply = slices.Clone(assigned.partitions)
 				if failedIndex < len(reply) {
-					failed = failures{reply[failedIndex]: errReplicaDown}
+					failed = failures{reply[failedIndex]: fanouttest.ErrReplicaDown}
 					reply = slices.Delete(reply, failedIndex, failedIndex+1)
 				}
 				return reply, failed, nil
@@ -187,7 +188,7 @@ func TestHedgeOutcomesTellSlowNodeFromHeavyPartition(t *testing.T) {
 
 func TestRepliesDoNotKeepADeadOwnerAvailable(t *testing.T) {
 	c := newTestCluster(t, nil)
-	layout := *c.layout
+	layout := *c.Layout
 	layout.Nodes = maps.Clone(layout.Nodes)
 	dead := layout.Nodes[2]
 	dead.Alive = false

@@ -1,4 +1,4 @@
-package summary
+package fanout
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 
 	"panedb/internal/budget"
 	"panedb/internal/cell"
+	"panedb/internal/fanout/fanouttest"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
 	"panedb/internal/topology"
@@ -31,41 +32,29 @@ func newTreeCluster(t *testing.T) *testCluster {
 func TestRelaysReadEachPartitionOnce(t *testing.T) {
 	c := newTreeCluster(t)
 	c.disableHedges()
-	summary := compileSummary(t, "sum by (zone) (load)")
+	summary := fanouttest.CompileSummary(t, "sum by (zone) (load)")
 	for _, node := range c.nodes {
 		requireConstant(t, node.readLast(summary, 5), 5, 132, 144)
-		require.EqualValues(t, 24, c.countOpens())
+		require.EqualValues(t, 24, c.CountOpens())
 	}
-	values, err := c.nodes[0].ListLabelValues(t.Context(), c.epoch, "instance", Selection{
-		MatcherSets: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "zone", "1")}}, MaxTime: c.epoch.Watermark,
+	values, err := c.nodes[0].ListLabelValues(t.Context(), c.Epoch, "instance", Selection{
+		MatcherSets: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "zone", "1")}}, MaxTime: c.Epoch.Watermark,
 	})
 	require.NoError(t, err)
-	require.Len(t, values, testHostCount/2)
-}
-
-func TestRelaysCarryPanesAndCorrections(t *testing.T) {
-	c := newTreeCluster(t)
-	summary := compileSummary(t, "sum by (zone) (load)")
-	c.maintain(7, 20, summary)
-	c.append(newHostSeries("load", 23), c.epoch.Watermark-1000, 1023)
-	c.closePanes(1)
-	result := c.nodes[0].readLast(summary, 3)
-	require.NoError(t, result.Err)
-	require.Zero(t, result.RebuiltSteps)
-	require.Equal(t, []float64{144, 1144, 144}, result.Matrix.Row(1))
+	require.Len(t, values, fanouttest.HostCount/2)
 }
 
 func TestRelaysSurviveAnyClosedNodeAndNameMissingPartitions(t *testing.T) {
-	summary := compileSummary(t, "sum by (zone) (load)")
+	summary := fanouttest.CompileSummary(t, "sum by (zone) (load)")
 	for closed := 1; closed < 12; closed++ {
 		c := newTreeCluster(t)
-		require.NoError(t, c.nodes[closed].transport.Close())
+		require.NoError(t, c.nodes[closed].Transport.Close())
 		requireConstant(t, c.nodes[0].readLast(summary, 5), 5, 132, 144)
 	}
 	c := newTreeCluster(t)
-	c.setHook(func(_ context.Context, partition topology.PartitionID, _ topology.Epoch) error {
+	c.SetHook(func(_ context.Context, partition topology.PartitionID, _ topology.Epoch) error {
 		if partition == 9 {
-			return errReplicaDown
+			return fanouttest.ErrReplicaDown
 		}
 		return nil
 	})
@@ -99,14 +88,13 @@ func BenchmarkMergeAtRoot(b *testing.B) {
 			c := newTestCluster(b, nil)
 			for group := range shape.groupCount {
 				for pane := range int64(241) {
-					c.append(labels.FromStrings("__name__", "bucket", "instance", "host", "group", fmt.Sprint(group)), c.epoch.Watermark+(pane+1)*paneWidth, 0.1)
+					c.Append(labels.FromStrings("__name__", "bucket", "instance", "host", "group", fmt.Sprint(group)), c.Epoch.Watermark+(pane+1)*paneWidth, 0.1)
 				}
 			}
-			c.applyBarrier(241)
-			batch := evaluation{epoch: c.epoch}
-			batch.addRequest(c.nodes[0].getDescriptor(compileSummary(b, "sum by (group) (bucket)")), operator.Request{Steps: c.getLastSteps(241), MaxBytes: 1 << 30}, topology.Epoch{})
+			c.ApplyBarrier(241)
+			batch := c.newEvaluation(fanouttest.CompileSummary(b, "sum by (group) (bucket)"), c.GetLastSteps(241))
 			var reply wire.Encoder
-			c.nodes[0].evaluate(b.Context(), batch).results[0].Table.Encode(&reply)
+			c.nodes[0].Evaluate(b.Context(), batch).Results[0].Table.Encode(&reply)
 			for b.Loop() {
 				var total *cell.Table
 				dictionary := cell.NewDictionary()
@@ -126,14 +114,11 @@ func TestLargeRepliesAreMergedThroughRelays(t *testing.T) {
 	for _, node := range c.nodes {
 		node.peers.tree.radix = 2
 	}
-	steps := matrix.Steps{Start: c.epoch.Watermark - 50_000, Interval: 1, Count: 50_000}
-	batch := evaluation{epoch: c.epoch, expectedBytes: 1 << 30}
-	batch.addRequest(c.nodes[0].getDescriptor(compileSummary(t, "sum by (zone) (load)")), operator.Request{Steps: steps, MaxBytes: 1 << 30}, topology.Epoch{})
-	result := c.nodes[0].evaluate(t.Context(), batch).results[0]
-	require.NoError(t, result.Err)
-	finalized, err := result.Table.Finalize(cell.Output{})
-	requireConstant(t, Result{Matrix: finalized, Err: err}, 0, 132, 144)
-	require.EqualValues(t, 12, c.countOpens())
+	steps := matrix.Steps{Start: c.Epoch.Watermark - 50_000, Interval: 1, Count: 50_000}
+	batch := c.newEvaluation(fanouttest.CompileSummary(t, "sum by (zone) (load)"), steps)
+	batch.ExpectedBytes = 1 << 30
+	requireConstant(t, c.nodes[0].Evaluate(t.Context(), batch).Results[0], steps.Count, 132, 144)
+	require.EqualValues(t, 12, c.CountOpens())
 }
 
 func TestFanOutHedgesAroundRelayThatAnswersOnlyProbes(t *testing.T) {
@@ -161,4 +146,16 @@ func TestFanOutHedgesAroundRelayThatAnswersOnlyProbes(t *testing.T) {
 	require.NotZero(t, slowRelay.Load())
 	require.Len(t, accepted, 24)
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(accepted))), 24)
+}
+
+func TestRelaysCarryPanesAndCorrections(t *testing.T) {
+	c := newTreeCluster(t)
+	previous, watched := c.Epoch, c.GetLastSteps(1)
+	c.Append(fanouttest.NewHostSeries("load", 99), c.Epoch.Watermark-1000, 1000)
+	c.ApplyBarrier(1)
+	batch := c.newEvaluation(fanouttest.CompileSummary(t, "sum(load)"), c.GetLastSteps(1))
+	batch.Previous[0], batch.Requests[0].CorrectionSteps = previous, watched
+	result := c.nodes[6].Evaluate(t.Context(), batch).Results[0]
+	requireConstant(t, result, 1, 1276)
+	requireConstant(t, operator.Result{Table: cell.MergeTables(result.Corrections[0].Added, result.Corrections[1].Added)}, 1, 1000)
 }

@@ -1,4 +1,4 @@
-package summary
+package fanout
 
 import (
 	"cmp"
@@ -116,7 +116,7 @@ func (f *fanOut[Reply]) listBranches(assigned map[topology.NodeID][]topology.Par
 func runFanOut[Reply any](ctx context.Context, s *Service, scope assignment, f *fanOut[Reply]) (failures, error) {
 	cluster := s.config.View.Map()
 	if cluster == nil {
-		return nil, errNotJoined
+		return nil, ErrNotJoined
 	}
 	f.partitions = slices.Compact(slices.Sorted(slices.Values(scope.partitions)))
 	for partition := 0; scope.partitions == nil && partition < len(cluster.Partitions); partition++ {

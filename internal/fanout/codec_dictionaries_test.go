@@ -1,4 +1,4 @@
-package summary
+package fanout
 
 import (
 	"testing"
@@ -8,11 +8,12 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
+	"panedb/internal/fanout/fanouttest"
 	"panedb/internal/matrix"
 )
 
 func TestOnlyWindowsShareADictionary(t *testing.T) {
-	getKey := func(text string) compiler.Fingerprint { return getDictionaryKey(compileSummary(t, text)) }
+	getKey := func(text string) compiler.Fingerprint { return getDictionaryKey(fanouttest.CompileSummary(t, text)) }
 	key := getKey(`sum by (pod) (rate(x{code=~"[45].."}[5m]))`)
 	require.Equal(t, key, getKey(`sum by (pod) (rate(x{code=~"[45].."}[1h]))`))
 	require.NotEqual(t, key, getKey(`sum by (pod) (rate(x{code=~"[23].."}[5m]))`))
@@ -24,7 +25,7 @@ func TestDictionaryIsReplacedOnceAThirdIsUnusedOrMemoryIsShort(t *testing.T) {
 	receiveHosts := func(from, to int) *cell.Dictionary {
 		dictionary, table := cache.getDictionary(1), cell.NewTable(cell.Spec{}, matrix.Steps{Interval: 1, Count: 1})
 		for host := from; host < to; host++ {
-			table.Add(table.AppendGroups(newHostSeries("load", host)), 0, 1)
+			table.Add(table.AppendGroups(fanouttest.NewHostSeries("load", host)), 0, 1)
 		}
 		dictionary.NewReceiver(1).MergeTable(nil, table)
 		cache.entries[1].checkAt = time.Time{}

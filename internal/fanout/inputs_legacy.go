@@ -1,4 +1,4 @@
-package summary
+package fanout
 
 import (
 	"context"
@@ -14,21 +14,22 @@ import (
 // maxLegacySampleBytes bounds the samples that one node sends for one inputs.GapRequest.
 const maxLegacySampleBytes = 16 << 20
 
-func (s *Service) mayHaveLegacyNodes() bool {
+// MayHaveLegacyNodes reports a cluster before topology.ClusterVersion3.
+func (s *Service) MayHaveLegacyNodes() bool {
 	cluster := s.config.View.Map()
 	return cluster == nil || cluster.ClusterVersion < topology.ClusterVersion3
 }
 
 // listLegacyChanges reports every series as changed, at the times that the bounds of an empty evaluation allow.
 func (s *Service) listLegacyChanges(ctx context.Context, node topology.NodeID, batch inputBatch[inputs.ChangeRequest], assigned assignment) ([]inputs.MetricChanges, failures, error) {
-	empty := evaluation{epoch: batch.epoch}
+	empty := Evaluation{Epoch: batch.epoch}
 	for _, request := range batch.requests {
-		empty.addMetricNames([]string{request.MetricName})
+		empty.AddMetricNames([]string{request.MetricName})
 	}
 	bounds, failed, err := s.evaluateRemotely(ctx, node, empty, assigned, nil)
 	changes := make([]inputs.MetricChanges, len(batch.requests))
 	for i, request := range batch.requests {
-		changes[i].All = inputs.GetUnlistedRange(request.Since, bounds.changeEpochs[request.MetricName])
+		changes[i].All = inputs.GetUnlistedRange(request.Since, bounds.ChangeEpochs[request.MetricName])
 	}
 	return changes, failed, err
 }
