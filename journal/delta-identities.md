@@ -51,7 +51,7 @@ The old table copied each series' records at every delta, which the new one does
 
 ## What remains
 
-Backups have no identities. A new delta with the millisecond and the value of a restored one counts as its resend, and one with another value gets `sample-conflict`. That is an [open bug](bugs/backups-lack-the-state-of-senders.md). Before the lateness window, a delta is a plain sample: one with the millisecond and the value of a saved one is its resend.
+Backups [have the identities](restored-sender-state.md). Before the lateness window, a delta is a plain sample: one with the millisecond and the value of a saved one is its resend.
 
 The inference and the table of 8 stay in files named `legacy`, because replicas of 7a90b46 apply the same log until the cluster reaches version 3. `TestLogsOfOlderClusterVersionsGiveTheSameSamples` compares 40 random logs with a digest that the code of 7a90b46 gave.
 

@@ -15,8 +15,10 @@ import (
 
 	"panedb/internal/api"
 	"panedb/internal/disk"
+	"panedb/internal/partition"
 	"panedb/internal/rules/recording"
 	"panedb/internal/store"
+	"panedb/internal/topology"
 )
 
 const (
@@ -57,7 +59,7 @@ func Create(ctx context.Context, client api.Client, directory string, progress *
 		return err
 	})
 	group.Go(func() (err error) {
-		manifest.Files, manifest.PendingFiles, err = s.copySamples(ctx, epoch, state.Deletions)
+		manifest.Files, manifest.StateFiles, manifest.PendingFiles, err = s.copySamples(ctx, epoch, state.Deletions)
 		progress.StartStage("reading the newest points of recording rules", 1)
 		return err
 	})
@@ -68,8 +70,8 @@ func Create(ctx context.Context, client api.Client, directory string, progress *
 	return manifest, writeManifest(directory, manifest)
 }
 
-// copySamples returns Manifest.Files, without the unstored points, and Manifest.PendingFiles.
-func (s *session) copySamples(ctx context.Context, epoch epochInfo, deletions []recording.Deletion) (files []File, pendingFiles [][]File, err error) {
+// copySamples returns Manifest.Files, without the unstored points, Manifest.StateFiles and Manifest.PendingFiles.
+func (s *session) copySamples(ctx context.Context, epoch epochInfo, deletions []recording.Deletion) (files, stateFiles []File, pendingFiles [][]File, err error) {
 	extent, err := s.fetchExtent(ctx, epoch)
 	parameters := map[string]int64{"epoch": int64(epoch.Epoch), "watermark": epoch.Watermark, "pending_id": 0, "last_pending_id": 0}
 	// copyRange writes a file for each slice of [minTime, maxTime] that has samples. It does nothing after an error.
@@ -91,6 +93,9 @@ func (s *session) copySamples(ctx context.Context, epoch epochInfo, deletions []
 	recentStart := epoch.Watermark - epoch.Lateness - recordedMargin + 1
 	recentFiles := copyRange("reading the newest samples", recentStart, epoch.Watermark)
 	openFiles := copyRange("reading the samples after the watermark", epoch.Watermark+1, math.MaxInt64)
+	if err == nil && epoch.ClusterVersion >= topology.ClusterVersion4 && extent.NewestTime >= recentStart-sliceWidth {
+		stateFiles, err = s.copySenderStates(ctx, epoch, parameters, recentStart-sliceWidth, extent.NewestTime)
+	}
 	for _, pending := range deletions {
 		parameters["pending_id"] = int64(pending.ID)
 		pendingFiles = append(pendingFiles, copyRange("reading the samples of a pending deletion", max(pending.MinTime, pending.PendingFrom), pending.MaxTime))
@@ -98,7 +103,7 @@ func (s *session) copySamples(ctx context.Context, epoch epochInfo, deletions []
 	// The oldest slice comes first, because retention removes it first.
 	parameters["epoch"], parameters["pending_id"] = 0, 0
 	files = slices.Concat(copyRange("reading older samples", math.MinInt64, recentStart-1), recentFiles, openFiles)
-	return files, pendingFiles, err
+	return files, stateFiles, pendingFiles, err
 }
 
 // copySlice writes the samples of [minTime, maxTime] to at most one file. epochParameters are
@@ -107,6 +112,8 @@ func (s *session) copySlice(ctx context.Context, partitionCount int, epochParame
 	writer := newFileWriter(s.directory, minTime)
 	if id := epochParameters["pending_id"]; id != 0 {
 		writer.info.Name = fmt.Sprintf("deletion-%d-%s", id, writer.info.Name)
+	} else if part := epochParameters["state_part"]; part != 0 {
+		writer.info.Name = stateFileNames[partition.StatePart(part)]
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(clientConcurrency)
@@ -159,7 +166,9 @@ func (s *session) fetchPage(ctx context.Context, parameters map[string]int64) (e
 // decodeVerifiedReply also decodes the page, so that a backup holds only pages that can be restored.
 func decodeVerifiedReply(body []byte) (exportReply, error) {
 	reply, err := decodeExportReply(body)
-	if err == nil && reply.sampleCount > 0 {
+	if err == nil && isStatePage(reply.page) {
+		_, err = decodeStatePage(reply.page)
+	} else if err == nil && reply.sampleCount > 0 {
 		err = decodePage(reply.page, func(Series) error { return nil })
 	}
 	return reply, err

@@ -29,6 +29,7 @@ import (
 //	manifest.json         a Manifest
 //	samples-TIME.pages    (size:u32 page)*
 //	deletion-ID-samples-TIME.pages, recorded.pages    likewise
+//	identities.pages, elections.pages                 likewise, with state pages
 const (
 	manifestName    = "manifest.json"
 	manifestVersion = 1
@@ -51,6 +52,9 @@ type Manifest struct {
 	PendingFiles [][]File `json:"pendingFiles,omitempty"`
 	// RulesSHA256 is the checksum of both, as a compact JSON array.
 	RulesSHA256 string `json:"rulesSha256,omitempty"`
+	// StateFiles has the sender state, and StateSHA256 is its checksum. Releases before topology.ClusterVersion4 ignore both.
+	StateFiles  []File `json:"stateFiles,omitempty"`
+	StateSHA256 string `json:"stateSha256,omitempty"`
 	// Warning is set by Create and Restore.
 	Warning string `json:"-"`
 }
@@ -82,7 +86,18 @@ func (m Manifest) GetNewestTime() int64 {
 	return slices.MaxFunc(m.Files, func(a, b File) int { return cmp.Compare(a.NewestTime, b.NewestTime) }).NewestTime
 }
 
-func (m Manifest) listAllFiles() []File { return append(slices.Concat(m.PendingFiles...), m.Files...) }
+func (m Manifest) listSampleFiles() []File {
+	return append(slices.Concat(m.PendingFiles...), m.Files...)
+}
+
+func (m Manifest) listAllFiles() []File { return append(m.listSampleFiles(), m.StateFiles...) }
+
+func (m Manifest) hashState() string {
+	if len(m.StateFiles) == 0 {
+		return ""
+	}
+	return hashJSON(m.StateFiles)
+}
 
 func (m Manifest) decodeRules() (state recording.BackupState, err error) {
 	if len(m.Rules) > 0 {
@@ -105,7 +120,7 @@ func hashJSON(value any) string {
 
 // writeManifest makes the backup durable and complete.
 func writeManifest(directory string, manifest Manifest) error {
-	manifest.FilesSHA256, manifest.RulesSHA256 = hashJSON(manifest.Files), manifest.hashRules()
+	manifest.FilesSHA256, manifest.RulesSHA256, manifest.StateSHA256 = hashJSON(manifest.Files), manifest.hashRules(), manifest.hashState()
 	content, _ := json.MarshalIndent(manifest, "", "  ") // Strings and integers cannot fail.
 	return disk.ReplaceFile(filepath.Join(directory, manifestName), append(content, '\n'), disk.PrivateFileMode)
 }
@@ -124,7 +139,7 @@ func readManifest(directory string) (manifest Manifest, err error) {
 	if manifest.Version != manifestVersion {
 		return manifest, ErrInvalid.Errorf("%s has version %d, and this release reads version %d", path, manifest.Version, manifestVersion)
 	}
-	if manifest.FilesSHA256 != hashJSON(manifest.Files) {
+	if manifest.FilesSHA256 != hashJSON(manifest.Files) || manifest.StateSHA256 != manifest.hashState() {
 		return manifest, ErrInvalid.Errorf("the list of files in %s fails its checksum", path)
 	} else if manifest.RulesSHA256 != manifest.hashRules() {
 		return manifest, ErrInvalid.Errorf("the rules in %s fail their checksum", path)

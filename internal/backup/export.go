@@ -16,7 +16,7 @@ import (
 
 // The messages of exportMethod. The reply is also the body of exportPath's response.
 //
-//	request = version:byte partition epoch watermark firstID minTime maxTime [pendingID lastPendingID [omitsSenders:byte]]
+//	request = version:byte partition epoch watermark firstID minTime maxTime [pendingID lastPendingID [omitsSenders:byte [statePart:byte]]]
 //	reply   = version:byte nextID oldestTime newestTime sampleCount blob(page)
 const (
 	exportMethod  = "backup.export"
@@ -50,6 +50,8 @@ type exportRequest struct {
 	pendingID, lastPendingID int64
 	// omitsSenders is set for the command of release 7a90b46, which cannot read them.
 	omitsSenders bool
+	// statePart, unless it is 0, asks for a state page. It needs topology.ClusterVersion4.
+	statePart partition.StatePart
 	// findSenders, optional, is set by the exporting node.
 	findSenders func([]store.SeriesID) []partition.SenderID
 }
@@ -105,12 +107,15 @@ func (s *Service) exportFromAnyReplica(ctx context.Context, request exportReques
 	store.EncodeID(&encoder, request.firstID)
 	encoder.Varint(request.minTime)
 	encoder.Varint(request.maxTime)
-	if request.lastPendingID != 0 || request.omitsSenders {
+	if request.lastPendingID != 0 || request.omitsSenders || request.statePart != 0 {
 		encoder.Varint(request.pendingID)
 		encoder.Varint(request.lastPendingID)
 	}
-	if request.omitsSenders {
-		encoder.Bool(true)
+	if request.omitsSenders || request.statePart != 0 {
+		encoder.Bool(request.omitsSenders)
+	}
+	if request.statePart != 0 {
+		encoder.Byte(byte(request.statePart))
 	}
 
 	reply, err := anyreplica.Call(ctx, s.config.Coordinator, s.config.Transport, request.partition, exportMethod, encoder.Bytes)
@@ -131,6 +136,9 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 		request.pendingID, request.lastPendingID = decoder.Varint(), decoder.Varint()
 	}
 	request.omitsSenders = len(decoder.Rest()) > 0 && decoder.Bool()
+	if len(decoder.Rest()) > 0 {
+		request.statePart = partition.StatePart(decoder.Byte())
+	}
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
@@ -155,6 +163,10 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 	defer memory.Close()
 	if err := memory.Grow(pageEncoderBytes); err != nil {
 		return nil, err
+	}
+	if request.statePart != 0 {
+		reply, err := exportStatePage(reader, local, request)
+		return reply.encode(), err
 	}
 	// A backlog can double only the samples that are near the lateness window.
 	isRecent := request.maxTime >= request.epoch.Watermark-local.GetLateness()-sliceWidth

@@ -120,6 +120,15 @@ func getDecompressedSize(page []byte) int {
 	return int(min(max(header.FrameContentSize, minSize), maxPageBytes))
 }
 
+// decompressPage returns what follows the version of a page.
+func decompressPage(page []byte) ([]byte, error) {
+	body, err := getDecompressor().DecodeAll(page[1:], make([]byte, 0, getDecompressedSize(page)))
+	if err != nil {
+		return nil, ErrInvalid.Errorf("decompress a backup page: %w", err)
+	}
+	return body, nil
+}
+
 // decodePage calls visit for each series, or for its consecutive parts. visit must not keep the slices of a Series.
 func decodePage(page []byte, visit func(Series) error) error {
 	header, version, frameVersion := wire.NewDecoder(page), byte(pageVersionWithoutSenders), codec.CurrentVersion
@@ -132,9 +141,9 @@ func decodePage(page []byte, visit func(Series) error) error {
 	if header.Err() != nil {
 		return ErrInvalid.Errorf("%w", header.Err())
 	}
-	body, err := getDecompressor().DecodeAll(header.Rest(), make([]byte, 0, getDecompressedSize(page)))
+	body, err := decompressPage(page)
 	if err != nil {
-		return ErrInvalid.Errorf("decompress a backup page: %w", err)
+		return err
 	}
 	var current Series
 	for decoder := wire.NewDecoder(body); len(decoder.Rest()) > 0; {

@@ -12,6 +12,7 @@ import (
 
 	"panedb/internal/api"
 	"panedb/internal/ingest/batch"
+	"panedb/internal/partition"
 	"panedb/internal/rules/recording"
 	"panedb/internal/topology"
 )
@@ -42,6 +43,8 @@ type restoreRun struct {
 	manifest Manifest
 	request  recording.Restore
 	options  restoreOptions
+	// stateFiles is the result of selectStateFiles.
+	stateFiles []File
 	// refusal is one ErrSamplesRefused, or nil.
 	refusal error
 }
@@ -72,17 +75,21 @@ func (r *restoreRun) restoreSamples(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	oldestTime, newestTime, err := findRestorableRange(r.directory, r.manifest.listAllFiles(), maxProgress)
+	oldestTime, newestTime, err := findRestorableRange(r.directory, r.manifest.listSampleFiles(), maxProgress)
 	if err != nil || oldestTime == math.MaxInt64 {
 		return err
 	}
 	// A backup of an earlier release states no settings. Its labels stay, since the cluster may store the same series.
 	r.options = restoreOptions{labelSettings: cmp.Or(r.manifest.LabelSettings, epoch.LabelSettings), restoreID: int64(xxh3.HashString(r.manifest.FilesSHA256) | 1)}
+	if r.stateFiles, err = selectStateFiles(r.manifest, epoch); err != nil {
+		return err
+	}
 	isAdopted, err := r.beginRestore(ctx, plan)
 	if err == nil && isAdopted {
-		err = r.sendAdoptedFiles(ctx)
-	} else if err == nil {
-		err = r.sendFiles(ctx, "restoring", r.manifest.Files, r.request.Source.DeletedPoints)
+		err = r.sendPendingDeletions(ctx)
+	}
+	if err == nil {
+		err = r.sendSeries(ctx, isAdopted)
 	}
 	if err != nil {
 		return err
@@ -112,8 +119,8 @@ func (r *restoreRun) beginRestore(ctx context.Context, plan recording.ImportPlan
 	return r.sendBegin(ctx, beginRequest{Restore: &r.request})
 }
 
-// sendAdoptedFiles makes each deletion pending when the cluster has exactly the samples that it selects.
-func (r *restoreRun) sendAdoptedFiles(ctx context.Context) error {
+// sendPendingDeletions makes each deletion pending when the cluster has exactly the samples that it selects.
+func (r *restoreRun) sendPendingDeletions(ctx context.Context) error {
 	for index, files := range r.manifest.PendingFiles {
 		if err := r.sendFiles(ctx, "restoring a pending deletion", files, nil); err != nil {
 			return err
@@ -121,7 +128,21 @@ func (r *restoreRun) sendAdoptedFiles(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.sendFiles(ctx, "restoring", slices.DeleteFunc(slices.Clone(r.manifest.Files), func(file File) bool { return file.Name == recordedFileName }), nil)
+	return nil
+}
+
+// sendSeries restores the samples that no pending deletion selects, and their sender state.
+func (r *restoreRun) sendSeries(ctx context.Context, isAdopted bool) error {
+	files, omitted := r.manifest.Files, r.request.Source.DeletedPoints
+	if isAdopted {
+		files, omitted = slices.DeleteFunc(slices.Clone(files), func(file File) bool { return file.Name == recordedFileName }), nil
+	}
+	if err := r.sendSenderStates(ctx, partition.Identities); err != nil {
+		return err
+	} else if err := r.sendFiles(ctx, "restoring", files, omitted); err != nil {
+		return err
+	}
+	return r.sendSenderStates(ctx, partition.Elections)
 }
 
 // sendFiles restores the samples of files that are in none of omittedRanges.

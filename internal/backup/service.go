@@ -38,7 +38,8 @@ import (
 //	POST epoch     min_watermark; optionally rules, which adds the recording.BackupState
 //	POST extent    epoch
 //	GET  export    partition, epoch (0: the published one), first_id, min_time, max_time; watermark, if before max_time;
-//	               optionally senders, which allows pages with them, and pending_id and last_pending_id, as in store.Reader.SelectPendingSamples
+//	               optionally senders, which allows pages with them, and pending_id and last_pending_id, as in store.Reader.SelectPendingSamples;
+//	               optionally state_part, a partition.StatePart, for state pages
 //	GET  recorded  epoch, watermark, lateness; optionally heartbeat
 //	POST plan
 //	POST begin     the body is a beginRequest
@@ -177,7 +178,13 @@ func (s *Service) serveExport(_ http.ResponseWriter, r *http.Request, _ *budget.
 	if count := len(s.config.Coordinator.Map().Partitions); partitionID < 0 || partitionID >= int64(count) {
 		return nil, api.ErrInvalidParameter.Errorf(`invalid parameter "partition": got %d, expected 0 to %d`, partitionID, count-1)
 	}
-	if request.maxTime < request.minTime || uint64(request.maxTime-request.minTime) >= uint64(sliceWidth) {
+	if r.URL.Query().Has("state_part") {
+		var part int64
+		err := parseIntegers(r.URL.Query(), map[string]*int64{"state_part": &part})
+		if request.statePart = partition.StatePart(part); err != nil || stateFileNames[request.statePart] == "" {
+			return nil, api.ErrInvalidParameter.Errorf(`invalid parameter "state_part": expected %d or %d`, partition.Identities, partition.Elections)
+		}
+	} else if request.maxTime < request.minTime || uint64(request.maxTime-request.minTime) >= uint64(sliceWidth) {
 		return nil, api.ErrInvalidParameter.Errorf(`parameters "min_time" and "max_time" must span 1 to %d ms`, sliceWidth)
 	}
 	request.partition, request.firstID = topology.PartitionID(partitionID), uint64(firstID)
@@ -226,6 +233,9 @@ func (s *Service) serveRestore(_ http.ResponseWriter, r *http.Request, memory *b
 	// Decoding copies the labels of the decompressed page.
 	if err := memory.Grow(2 * int64(getDecompressedSize(page))); err != nil {
 		return nil, err
+	}
+	if isStatePage(page) {
+		return nil, s.restoreStatePage(r.Context(), page, options)
 	}
 	return nil, s.restorePage(r.Context(), page, options)
 }

@@ -191,30 +191,7 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 	}
 	defer request.release()
 	request.acquireBuffer()
-	request.deletionCounts = options.DeletionCounts
-	if options.Recorded {
-		request.flags = store.BypassLateness
-	}
-	if options.Imported {
-		request.flags = store.BypassLateness | store.Imported
-	}
-	if options.BypassSeriesLimits {
-		request.flags |= store.BypassSeriesLimits
-	}
-	isFromArchive := !options.Recorded || options.Imported
-	var differences int64 = -1
-	if options.LabelSettings != 0 {
-		differences = options.LabelSettings ^ s.HashLabelSettings()
-	}
-	request.keepsLabels = differences&(1<<labelSettingBits-1) == 0 || !isFromArchive // Queries have already returned the output of rules.
-	if isFromArchive {
-		request.flags |= partition.FromArchive
-		if differences>>labelSettingBits != 0 {
-			request.batch.SetReplicaLabels(s.config.GetReplicaLabels())
-		} else {
-			request.isRestore = request.cluster.ClusterVersion >= topology.ClusterVersion3
-		}
-	}
+	request.applyOptions(options)
 	for empty := request.batch.MarkRows(); ; request.batch.DiscardRows(empty) {
 		length := getPartLength(samples, s.GetMaxHistogramPartBytes())
 		if err := request.addSamples(samples[:length]); err != nil {
@@ -227,6 +204,33 @@ func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOp
 		}
 		if samples = samples[length:]; len(samples) == 0 {
 			return request.batch.Refusals.Err()
+		}
+	}
+}
+
+func (r *request) applyOptions(options AppendOptions) {
+	r.deletionCounts = options.DeletionCounts
+	if options.Recorded {
+		r.flags = store.BypassLateness
+	}
+	if options.Imported {
+		r.flags = store.BypassLateness | store.Imported
+	}
+	if options.BypassSeriesLimits {
+		r.flags |= store.BypassSeriesLimits
+	}
+	isFromArchive := !options.Recorded || options.Imported
+	var differences int64 = -1
+	if options.LabelSettings != 0 {
+		differences = options.LabelSettings ^ r.service.HashLabelSettings()
+	}
+	r.keepsLabels = differences&(1<<labelSettingBits-1) == 0 || !isFromArchive // Queries have already returned the output of rules.
+	if isFromArchive {
+		r.flags |= partition.FromArchive
+		if differences>>labelSettingBits != 0 {
+			r.batch.SetReplicaLabels(r.service.config.GetReplicaLabels())
+		} else {
+			r.isRestore = r.cluster.ClusterVersion >= topology.ClusterVersion3
 		}
 	}
 }

@@ -168,10 +168,7 @@ func (r *request) attachKeys(share *share) {
 	r.keyMutex.Lock()
 	defer r.keyMutex.Unlock()
 	samples, refusals := &share.samples, &r.batch.Refusals
-	labelLimits := r.service.config.Limits.getLabelLimits()
-	if r.keepsLabels {
-		labelLimits = batch.FormatLabelLimits
-	}
+	labelLimits := r.getLabelLimits()
 	if len(samples.Keys) == 0 {
 		samples.Keys = make([][]byte, len(samples.Hashes))
 	}
@@ -248,4 +245,11 @@ func selectElements[T any, Index int | uint32](column []T, indexes []Index) []T 
 		selected[position] = column[index]
 	}
 	return selected
+}
+
+func (r *request) getLabelLimits() batch.LabelLimits {
+	if r.keepsLabels {
+		return batch.FormatLabelLimits
+	}
+	return r.service.config.Limits.getLabelLimits()
 }

@@ -25,7 +25,8 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 	defer r.store.ReleasePreloadedSamples()
 	count, importedRunEnd := max(len(write.histograms), len(write.senders), len(write.deltas), len(write.instruments)), 0
 	isImport := r.pairs.IsStarted() && write.flags&FromArchive != 0
-	if isImport {
+	mayHaveRestoredDeltas := write.flags&FromArchive != 0 && r.deltas.GetSizeBytes() > 0
+	if isImport || mayHaveRestoredDeltas {
 		count = len(a.outcomes)
 	}
 	for index, id := range write.references[:count] {
@@ -41,6 +42,8 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 		importedRunEnd = max(importedRunEnd, index+1)
 		if r.hasVersion3 && write.getDeltaTag(index) != 0 && a.outcomes[index] == store.Saved && id != store.NoSeries {
 			a.placeDelta(index)
+		} else if mayHaveRestoredDeltas {
+			a.placeRestoredDelta(index)
 		}
 		if isSkipped := a.outcomes[index] != store.Saved; isSkipped || write.isHistogram(index) {
 			a.appendFloatsBefore(index)

@@ -120,6 +120,8 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 		r.applyDeletionFinish(decoder)
 	case kindDeletionSweep:
 		r.applyDeletionSweep(decoder)
+	case kindStateRestore:
+		r.applyStateRestore(decoder)
 	case kindWriteFence:
 		r.applyWriteFence(decoder)
 	case kindBarrier3, kindBarrier2, kindLegacyBarrier, kindLegacyShortBarrier:

@@ -64,10 +64,14 @@ func (a *appender) placeDelta(index int) {
 	case record.Sender != added.Sender:
 		a.redundantIndexes = append(a.redundantIndexes, index)
 	}
-	if record.Timestamp != added.Timestamp {
+	a.moveSample(index, record.Timestamp)
+}
+
+func (a *appender) moveSample(index int, timestamp int64) {
+	if timestamp != a.write.timestamps[index] {
 		a.appendFloatsBefore(index)
 		a.replica.store.ReleasePreloadedSamples() // They cover only the timestamps of the command.
-		write.timestamps[index] = record.Timestamp
+		a.write.timestamps[index] = timestamp
 	}
 }
 
@@ -122,7 +126,7 @@ func (r *Replica) CheckDeltaCapacity(command []byte, samples *Samples) error {
 	if len(command) > 0 {
 		hasDeltas = len(command) > commandHeaderLength && command[1] == kindWrite3 && store.Flags(command[commandHeaderLength])&holdsDeltas != 0
 	}
-	if !hasDeltas {
+	if isRestore := len(command) >= commandHeaderLength && command[1] == kindStateRestore; !hasDeltas && !isRestore {
 		return nil
 	}
 	usedBytes, maxBytes := r.set.deltaMemory.GetUsedBytes(), r.set.config.Memory.GetLimit()/100*deltaSharePercent

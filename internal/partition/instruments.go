@@ -89,21 +89,26 @@ func (t *instrumentTable) encode(encoder *wire.Encoder) {
 	encoder.Count(len(t.ownerships))
 	for _, id := range slices.Sorted(maps.Keys(t.ownerships)) {
 		store.EncodeID(encoder, id)
-		encoder.Count(len(t.ownerships[id]))
-		for _, span := range t.ownerships[id] {
-			encoder.Uint64(span.fingerprint)
-			encoder.Varint(span.minTime)
-			encoder.Varint(span.maxTime)
-		}
+		encodeOwnerships(encoder, t.ownerships[id])
 	}
 }
 
 func (t *instrumentTable) decode(decoder *wire.Decoder) {
 	for range decoder.Count() {
-		id, spans := store.DecodeID(decoder), make([]ownership, decoder.Count())
-		for index := range spans {
-			spans[index] = ownership{decoder.Uint64(), decoder.Varint(), decoder.Varint()}
-		}
-		t.setOwnerships(id, spans)
+		t.setOwnerships(store.DecodeID(decoder), decodeOwnerships(decoder))
 	}
+}
+
+func encodeOwnerships(encoder *wire.Encoder, spans []ownership) {
+	wire.EncodeList(encoder, spans, func(encoder *wire.Encoder, span ownership) {
+		encoder.Uint64(span.fingerprint)
+		encoder.Varint(span.minTime)
+		encoder.Varint(span.maxTime)
+	})
+}
+
+func decodeOwnerships(decoder *wire.Decoder) []ownership {
+	return wire.DecodeList(decoder, func(decoder *wire.Decoder) ownership {
+		return ownership{decoder.Uint64(), decoder.Varint(), decoder.Varint()}
+	})
 }

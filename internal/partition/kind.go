@@ -27,6 +27,10 @@ const (
 	kindDeletionBegin
 	kindDeletionFinish
 	kindDeletionSweep
+
+	// The kinds below are proposed only from topology.ClusterVersion4 on.
+
+	kindStateRestore
 )
 
 const firstVersion3Kind = kindWrite3

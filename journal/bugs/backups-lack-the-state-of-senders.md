@@ -1,7 +1,8 @@
-# Backups lack the state of senders (open)
+# Backups lacked the state of senders
 
 - **Found by:** a model's independent test.
-- **Shows as:** a backup is restored within the lateness window, and the senders then deliver their backlogs. A new delta with the millisecond and the value of a restored one is acknowledged and lost. The second of two colliding OTLP streams is saved in the series of the first, which is then refused. A stalled replica's values do not retract a restored stale marker.
-- **Cause:** a backup has samples, and the sender of each series. The [identities of deltas](../delta-identities.md), the [owners of series](../otlp-labels.md#what-still-collides) and the [pauses of senders](outage-lets-one-replica-end-series.md#which-values-retract) are only in a partition's checkpoint.
-- **No limit:** the source handles all three, so a backup of checkpoints would too. Backups that exist cannot be repaired: treating every delta as new would double each resend, which is far more common.
-- **Test:** `TestRestoreForgetsTheStateOfSenders` expects the failures, with the source as its control.
+- **Showed:** a backup was restored within the lateness window, and the senders then delivered their backlogs. A new delta with the millisecond and the value of a restored one was acknowledged and lost. The second of two colliding OTLP streams was saved in the series of the first, which was then refused. A stalled replica's values did not retract a restored stale marker.
+- **Cause:** a backup had samples, and the sender of each series. The identities of deltas, the owners of series and the [pauses of senders](outage-lets-one-replica-end-series.md#which-values-retract) were only in a partition's checkpoint.
+- **Fix:** [backups hold that state](../restored-sender-state.md), from cluster version 4.
+- **Limit:** older backups cannot be repaired. A resend and a new delta with the same value meet equal restored bytes, and the first must not count while the second must.
+- **Test:** `TestRestoreKeepsTheStateOfSenders`.

@@ -39,6 +39,8 @@ type Record struct {
 	Tag       Tag
 	Sender    uint32 // the pair.SenderID that delivered it first
 	shift     uint8
+	// sourceShift is 1 plus the shift in the source of a backup, or 0 if the delta is not restored.
+	sourceShift uint8
 }
 
 // GetEnd returns the timestamp that the sender gave the delta.

@@ -44,7 +44,7 @@ func (t *Table) TrimLegacy(id store.SeriesID) {
 
 // EncodeLegacy appends: count (seriesID count (timestamp:varint tag:8)*)*, by ID.
 func (t *Table) EncodeLegacy(encoder *wire.Encoder) {
-	t.encodeRecords(encoder, func(record, _ Record) {
+	t.encodeSeries(encoder, func(encoder *wire.Encoder, record, _ Record) {
 		encoder.Varint(record.Timestamp)
 		encoder.Uint64(uint64(record.Tag))
 	})
@@ -52,5 +52,7 @@ func (t *Table) EncodeLegacy(encoder *wire.Encoder) {
 
 // DecodeLegacy reads what EncodeLegacy wrote.
 func (t *Table) DecodeLegacy(decoder *wire.Decoder) {
-	t.decodeRecords(decoder, func(Record) Record { return Record{Timestamp: decoder.Varint(), Tag: Tag(decoder.Uint64())} })
+	t.decodeSeries(decoder, func(decoder *wire.Decoder, _ Record) Record {
+		return Record{Timestamp: decoder.Varint(), Tag: Tag(decoder.Uint64())}
+	})
 }

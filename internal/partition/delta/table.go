@@ -127,44 +127,74 @@ func (t *Table) ExpireRecords(oldestTime int64) {
 	}
 }
 
-// Encode appends: count (seriesID count (gap:varint identity:4 duration:varint sender shift:byte)*)*, by ID.
-func (t *Table) Encode(encoder *wire.Encoder) {
-	t.encodeRecords(encoder, func(record, previous Record) {
-		encoder.Varint(record.Timestamp - previous.Timestamp)
-		encoder.Uint32(record.Tag.getIdentity())
-		encoder.Varint(record.Tag.GetDuration())
-		encoder.Uvarint(uint64(record.Sender))
-		encoder.Byte(record.shift)
-	})
-}
+// Encode appends: count (seriesID records)*, by ID.
+func (t *Table) Encode(encoder *wire.Encoder) { t.encodeSeries(encoder, encodeRecord) }
 
 // Decode reads what Encode wrote.
-func (t *Table) Decode(decoder *wire.Decoder) {
-	t.decodeRecords(decoder, func(previous Record) Record {
-		return Record{previous.Timestamp + decoder.Varint(), Tag(decoder.Uint32()).WithDuration(decoder.Varint()), uint32(decoder.Uvarint()), decoder.Byte()}
-	})
+func (t *Table) Decode(decoder *wire.Decoder) { t.decodeSeries(decoder, decodeRecord) }
+
+// EncodeRecords appends: count (gap:varint identity:4 duration:varint sender shifts)*.
+func EncodeRecords(encoder *wire.Encoder, records []Record) {
+	encodeList(encoder, records, encodeRecord)
 }
 
-func (t *Table) encodeRecords(encoder *wire.Encoder, encodeRecord func(record, previous Record)) {
-	encoder.Count(len(t.records))
-	for _, id := range slices.Sorted(maps.Keys(t.records)) {
-		records, previous := t.records[id], Record{}
-		store.EncodeID(encoder, id)
-		encoder.Count(len(records))
-		for _, record := range records {
-			encodeRecord(record, previous)
-			previous = record
-		}
+// DecodeRecords reads what EncodeRecords wrote.
+func DecodeRecords(decoder *wire.Decoder) []Record { return decodeList(decoder, decodeRecord) }
+
+// shiftBits of shifts are Record.shift. The others are Record.sourceShift, which is 0 before topology.ClusterVersion4.
+const shiftBits = 5
+
+func encodeRecord(encoder *wire.Encoder, record, previous Record) {
+	encoder.Varint(record.Timestamp - previous.Timestamp)
+	encoder.Uint32(record.Tag.getIdentity())
+	encoder.Varint(record.Tag.GetDuration())
+	encoder.Uvarint(uint64(record.Sender))
+	encoder.Uvarint(uint64(record.sourceShift)<<shiftBits | uint64(record.shift))
+}
+
+func decodeRecord(decoder *wire.Decoder, previous Record) Record {
+	record := Record{Timestamp: previous.Timestamp + decoder.Varint(), Tag: Tag(decoder.Uint32()).WithDuration(decoder.Varint()), Sender: uint32(decoder.Uvarint())}
+	shifts := decoder.Uvarint()
+	record.shift, record.sourceShift = uint8(shifts%(1<<shiftBits)), uint8(shifts>>shiftBits)
+	if record.shift > MaxShift {
+		decoder.Failf("a delta is shifted by %d ms, over the limit of %d", record.shift, MaxShift)
+	}
+	return record
+}
+
+type (
+	recordEncoder func(encoder *wire.Encoder, record, previous Record)
+	recordDecoder func(decoder *wire.Decoder, previous Record) Record
+)
+
+func encodeList(encoder *wire.Encoder, records []Record, encode recordEncoder) {
+	encoder.Count(len(records))
+	var previous Record
+	for _, record := range records {
+		encode(encoder, record, previous)
+		previous = record
 	}
 }
 
-func (t *Table) decodeRecords(decoder *wire.Decoder, decodeRecord func(previous Record) Record) {
+func decodeList(decoder *wire.Decoder, decode recordDecoder) []Record {
+	records, previous := make([]Record, decoder.Count()), Record{}
+	for index := range records {
+		records[index] = decode(decoder, previous)
+		previous = records[index]
+	}
+	return records
+}
+
+func (t *Table) encodeSeries(encoder *wire.Encoder, encode recordEncoder) {
+	encoder.Count(len(t.records))
+	for _, id := range slices.Sorted(maps.Keys(t.records)) {
+		store.EncodeID(encoder, id)
+		encodeList(encoder, t.records[id], encode)
+	}
+}
+
+func (t *Table) decodeSeries(decoder *wire.Decoder, decode recordDecoder) {
 	for range decoder.Count() {
-		id, records, previous := store.DecodeID(decoder), make([]Record, decoder.Count()), Record{}
-		for index := range records {
-			records[index] = decodeRecord(previous)
-			previous = records[index]
-		}
-		t.setRecords(id, records)
+		t.setRecords(store.DecodeID(decoder), decodeList(decoder, decode))
 	}
 }

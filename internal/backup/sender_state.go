@@ -1,0 +1,108 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"panedb/internal/ingest"
+	"panedb/internal/partition"
+	"panedb/internal/store"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+// A state page holds one partition.StatePart of some series. Like their samples, it names them by their labels:
+//
+//	page = version:byte zstd((labels blob(state))*)
+const statePageVersion = 4
+
+// targetStatePageBytes bounds the command that restores a page.
+const targetStatePageBytes = 1 << 20
+
+var stateFileNames = map[partition.StatePart]string{partition.Identities: "identities.pages", partition.Elections: "elections.pages"}
+
+func isStatePage(page []byte) bool { return len(page) > 0 && page[0] == statePageVersion }
+
+// exportStatePage is exportPage for the sender state. The sampleCount of its reply counts series.
+func exportStatePage(reader *store.Reader, local *partition.Replica, request exportRequest) (exportReply, error) {
+	reply, ids := exportReply{nextID: store.NoSeries}, reader.Select(nil, request.minTime, request.maxTime)
+	start, _ := slices.BinarySearch(ids, request.firstID)
+	var body wire.Encoder
+	for batch := range slices.Chunk(ids[start:], seriesPerScan) {
+		for index, state := range local.ExportSenderStates(request.statePart, batch) {
+			if len(body.Bytes) >= targetStatePageBytes {
+				reply.nextID = min(reply.nextID, batch[index])
+			} else if state != nil {
+				body.Labels(reader.Labels(batch[index]))
+				body.Blob(state)
+				reply.sampleCount++
+			}
+		}
+		if reply.nextID != store.NoSeries {
+			break
+		}
+	}
+	reply.page = getCompressor().EncodeAll(body.Bytes, []byte{statePageVersion})
+	return reply, reader.Err()
+}
+
+func decodeStatePage(page []byte) (states []ingest.SenderState, err error) {
+	body, err := decompressPage(page)
+	for decoder := wire.NewDecoder(body); err == nil && len(decoder.Rest()) > 0; {
+		state := ingest.SenderState{Labels: decoder.Labels(), Encoded: decoder.Blob()}
+		if err := errors.Join(decoder.Err(), partition.ValidateSenderState(state.Encoded)); err != nil {
+			return nil, ErrInvalid.Errorf("decode a page of sender state: %w", err)
+		}
+		states = append(states, state)
+	}
+	return states, err
+}
+
+func (s *Service) restoreStatePage(ctx context.Context, page []byte, options restoreOptions) error {
+	states, err := decodeStatePage(page)
+	if err != nil {
+		return err
+	} else if version := s.config.Coordinator.Map().ClusterVersion; version < topology.ClusterVersion4 {
+		return ingest.ErrUnavailable.Errorf("the sender state needs cluster version %d, and this node is at %d", topology.ClusterVersion4, version)
+	} else if err := s.announceWrite(ctx, options, 0); err != nil {
+		return err
+	}
+	return s.config.Ingest.RestoreSenderStates(ctx, states, options.labelSettings)
+}
+
+// copySenderStates returns Manifest.StateFiles, for the series with samples in [minTime, maxTime]. It must follow
+// the copying of those samples: the state is the present one, and may cover more samples than the backup, but no fewer.
+func (s *session) copySenderStates(ctx context.Context, epoch epochInfo, epochParameters map[string]int64, minTime, maxTime int64) (files []File, err error) {
+	s.progress.StartStage("reading the state of senders", int64(len(stateFileNames)*epoch.PartitionCount))
+	parameters := maps.Clone(epochParameters)
+	for _, part := range slices.Sorted(maps.Keys(stateFileNames)) {
+		parameters["state_part"] = int64(part)
+		added, err := s.copySlice(ctx, epoch.PartitionCount, parameters, minTime, maxTime)
+		if err != nil {
+			return nil, err
+		}
+		for _, file := range added {
+			files = append(files, File{Name: file.Name, Size: file.Size, SHA256: file.SHA256})
+		}
+	}
+	return files, nil
+}
+
+// selectStateFiles returns those that can still affect a sample that the cluster accepts.
+func selectStateFiles(manifest Manifest, epoch epochInfo) ([]File, error) {
+	if len(manifest.StateFiles) == 0 || manifest.GetNewestTime() < epoch.Watermark-epoch.Lateness-sliceWidth {
+		return nil, nil
+	} else if epoch.ClusterVersion < topology.ClusterVersion4 {
+		return nil, fmt.Errorf("nothing is sent: the backup has recent state of OTLP senders or pairs, which needs cluster version %d, and the cluster is at %d; upgrade all its nodes",
+			topology.ClusterVersion4, epoch.ClusterVersion)
+	}
+	return manifest.StateFiles, nil
+}
+
+func (r *restoreRun) sendSenderStates(ctx context.Context, part partition.StatePart) error {
+	files := slices.DeleteFunc(slices.Clone(r.stateFiles), func(file File) bool { return file.Name != stateFileNames[part] })
+	return r.sendFiles(ctx, "restoring the state of senders", files, nil)
+}

@@ -1,0 +1,47 @@
+package ingest
+
+import (
+	"context"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/partition"
+	"panedb/internal/topology"
+)
+
+// SenderState is a result of partition.Replica.ExportSenderStates, with its series.
+type SenderState struct {
+	Labels  labels.Labels
+	Encoded []byte
+}
+
+// RestoreSenderStates gives validated states to the series that an Append with labelSettings gives the samples
+// of their labels. It skips the labels that Append refuses. It needs topology.ClusterVersion4. A retry is safe.
+func (s *Service) RestoreSenderStates(ctx context.Context, states []SenderState, labelSettings int64) error {
+	request, err := s.startRequest()
+	if err != nil {
+		return err
+	}
+	defer request.release()
+	request.acquireBuffer()
+	request.applyOptions(AppendOptions{Imported: true, LabelSettings: labelSettings})
+	output := &request.batch
+	keys, encoded := map[topology.PartitionID][][]byte{}, map[topology.PartitionID][][]byte{}
+	for _, state := range states {
+		rowIndex := len(output.Rows)
+		if err := request.addSamples([]Sample{{Labels: state.Labels, Timestamp: output.Now}}); err != nil {
+			return err
+		} else if rowIndex == len(output.Rows) {
+			continue
+		}
+		row := &output.Rows[rowIndex]
+		if _, err := request.getLabelLimits().ValidateKey(output.GetKey(row)); err == nil {
+			keys[row.Partition], encoded[row.Partition] = append(keys[row.Partition], output.GetKey(row)), append(encoded[row.Partition], state.Encoded)
+		}
+	}
+	var shares []share
+	for id := range keys {
+		shares = append(shares, share{partition: id, command: partition.EncodeStateRestore(s.config.GetReplicaDeltas(), keys[id], encoded[id])})
+	}
+	return request.deliverShares(ctx, shares, s.config.Limits.Timeout)
+}
