@@ -3,6 +3,7 @@
 // It starts one server at a time on loopback, with an empty data directory, and takes it through
 // the same stages: history, live writes, writes and queries, single requests, restart, compaction
 // and series creation. CPU and memory come from /proc and include a server's helper processes.
+// The long-range workload has its own stages: history, requests, restart, and the requests again.
 // Each server's Result is saved, so that one server can be measured again without the others.
 package bench
 
@@ -42,6 +43,8 @@ type Config struct {
 	RecordingRules  bool   `default:"true" negatable:"" help:"Give the other servers recording rules, and rewrite their queries to read them. With Kubernetes, every server evaluates the workload's own rules instead."`
 	OutputDirectory string `default:"bench-results" type:"path" placeholder:"DIR" help:"Directory for results, logs and, during a run, data. Results of the same settings in it join the table."`
 
+	Port int `help:"Loopback port of each server. Default: a free one."`
+
 	Settings `embed:""`
 
 	// Progress receives progress lines. It must not be nil.
@@ -50,7 +53,7 @@ type Config struct {
 
 // Settings must be equal for two results to be comparable.
 type Settings struct {
-	Workload   string        `default:"moraine-real-clients" enum:"moraine-real-clients,moraine,kubernetes" help:"The fleet and its queries (${enum})."`
+	Workload   string        `default:"moraine-real-clients" enum:"moraine-real-clients,moraine,kubernetes,long-range" help:"The fleet and its queries (${enum})."`
 	PodChurn   float64       `default:"0.3" help:"Fraction of the Kubernetes pods replaced per hour."`
 	Hosts      int           `default:"3000" help:"Number of hosts. Panels and alert queries scale with it."`
 	Seed       uint64        `default:"1" help:"Seed of the fleet and the query mix."`
@@ -62,6 +65,8 @@ type Settings struct {
 	WritesOnly time.Duration `default:"2m" help:"Measured time of live writes with no queries and no rules."`
 	Warmup     time.Duration `default:"1m" help:"Time under full load before measuring."`
 	Duration   time.Duration `default:"3m" help:"Measured time under full load."`
+
+	LongRangeSettings `embed:""`
 }
 
 // Result holds the measurements of one server.
@@ -94,6 +99,9 @@ func Run(ctx context.Context, config Config) ([]Result, error) {
 	}
 	if config.hasOwnRules() && (!config.RecordingRules || config.VictoriaMetrics != "" && config.Vmalert == "") {
 		return nil, errors.New("the panels of --workload kubernetes read recording rules: omit --no-recording-rules, and give --vmalert with --victoria-metrics")
+	}
+	if err := config.applyLongRange(); err != nil {
+		return nil, err
 	}
 	if err := os.MkdirAll(config.OutputDirectory, 0o755); err != nil {
 		return nil, err

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -52,6 +53,8 @@ type instance struct {
 type usage struct {
 	time                                      time.Time
 	cpuSeconds, residentBytes, anonymousBytes float64
+	// readBytes came from system calls, so it omits mapped files.
+	readBytes float64
 }
 
 func (u usage) getCoresSince(start usage) float64 {
@@ -70,7 +73,9 @@ func pickAddress() (string, error) {
 // newInstance creates the instance's directory and log. The caller must call close.
 func newInstance(config *Config, s server) (i *instance, err error) {
 	i = &instance{config: config, server: s}
-	if i.address, err = pickAddress(); err != nil {
+	if config.Port != 0 {
+		i.address = fmt.Sprint("127.0.0.1:", config.Port)
+	} else if i.address, err = pickAddress(); err != nil {
 		return nil, err
 	}
 	if i.log, err = os.Create(filepath.Join(config.OutputDirectory, s.name+".log")); err != nil {
@@ -136,7 +141,7 @@ func (i *instance) stopHelper() { i.helper.stop(0) }
 func (i *instance) start(ctx context.Context) error {
 	arguments, err := i.server.configure(i)
 	if err == nil {
-		err = i.startProcess(&i.main, i.server.binary, arguments)
+		err = i.startProcess(&i.main, i.server.binary, append(arguments, i.listLongRangeFlags()...))
 	}
 	if err != nil {
 		return err
@@ -173,17 +178,30 @@ func (i *instance) readUsage() usage {
 		if err != nil {
 			continue
 		}
-		stat, _ := entry.Stat()
+		counters, _ := entry.IO()
 		status, _ := entry.NewStatus()
-		total.cpuSeconds += stat.CPUTime()
+		total.cpuSeconds += readCPUSeconds(entry.PID)
+		total.readBytes += float64(counters.RChar)
 		total.residentBytes += float64(status.VmRSS)
 		total.anonymousBytes += float64(status.RssAnon)
 	}
 	return total
 }
 
+// readCPUSeconds reads the CPU clock of a process, as clock_getcpuclockid(3) names it on Linux.
+// /proc counts in ticks of 10 ms, which is more than many requests take.
+func readCPUSeconds(pid int) float64 {
+	var elapsed unix.Timespec
+	_ = unix.ClockGettime(int32(^pid<<3|2), &elapsed) // It fails only if the process has ended.
+	return time.Duration(elapsed.Nano()).Seconds()
+}
+
 // waitUntilIdle returns once background work has ended, or after timeout.
 func (i *instance) waitUntilIdle(ctx context.Context, timeout time.Duration) {
+	i.waitForIdleInterval(ctx, idleInterval, timeout)
+}
+
+func (i *instance) waitForIdleInterval(ctx context.Context, interval, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
@@ -191,7 +209,7 @@ func (i *instance) waitUntilIdle(ctx context.Context, timeout time.Duration) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(idleInterval):
+		case <-time.After(interval):
 		}
 		if i.readUsage().getCoresSince(start) < idleCores {
 			return

@@ -35,7 +35,11 @@ func measureServer(ctx context.Context, config *Config, s server) (_ Result, err
 	}
 	defer func() { err = errors.Join(err, i.close()) }()
 	m := &measurement{instance: i, result: Result{Name: s.name, Time: time.Now(), Settings: config.Settings, RecordingRules: s.setRules != nil}}
-	for _, stage := range []func(context.Context) error{i.start, m.measureWorkload, m.measureRequests, m.measureRestart, m.measureDisk, m.measureCreation} {
+	stages := []func(context.Context) error{i.start, m.measureWorkload, m.measureRequests, m.measureRestart, m.measureDisk, m.measureCreation}
+	if config.Workload == LongRange {
+		stages = append(stages[:1], m.measureLongRange)
+	}
+	for _, stage := range stages {
 		if err := errors.Join(stage(ctx), ctx.Err()); err != nil {
 			return Result{}, err
 		}

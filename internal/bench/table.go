@@ -29,6 +29,9 @@ func FormatTable(results []Result) string {
 		fmt.Fprintf(&text, "| %s |\n", strings.Join(formatCells(results, name), " | "))
 	}
 	s := results[0].Settings
+	if s.Workload == LongRange {
+		return text.String() + summarizeLongRange(results)
+	}
 	fmt.Fprintf(&text, "\n%d hosts, %s of history, %s senders, %d cores, %s measured. A missed query counts as the 30s timeout.\n",
 		s.Hosts, s.History, s.Sender, s.Cores, s.Duration)
 	text.WriteString("Only panedb syncs a write to disk before it acknowledges it.\n")

@@ -3,11 +3,9 @@ package loadgen
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -15,9 +13,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
 
 	"panedb/internal/loadgen/report"
 	"panedb/internal/syncutil"
@@ -184,58 +179,15 @@ func (c *client) sendQuery(ctx context.Context, request queryRequest, keepBody b
 	return response, err
 }
 
-// jsonPoint is a [seconds, "value"] pair.
-type jsonPoint promql.FPoint
-
-func (p *jsonPoint) UnmarshalJSON(data []byte) error {
-	var seconds float64
-	var text string
-	err := json.Unmarshal(data, &[2]any{&seconds, &text})
-	if err == nil {
-		p.T = int64(math.Round(seconds * 1000))
-		p.F, err = strconv.ParseFloat(text, 64)
+// NewWriter returns a function that sends a remote-write body to the server at target, with the
+// retries of a run. The function is safe for concurrent use.
+func NewWriter(target string) func(ctx context.Context, body []byte) error {
+	config := DefaultConfig()
+	config.Targets = []string{target}
+	e := &environment{config: &config, client: newClient(&config), recorder: newRecorder(nil), abort: func(error) {}}
+	e.recorder.beginSpan(PhaseLoad)
+	return func(ctx context.Context, body []byte) error {
+		_, err := e.writeWithRetries(ctx, body)
+		return err
 	}
-	return err
-}
-
-// errNotSeries marks a scalar or string result.
-var errNotSeries = errors.New("result is not a vector or matrix")
-
-// decodeRows parses the body of a vector or matrix result.
-func decodeRows(body []byte) (promql.Matrix, error) {
-	var envelope struct {
-		Status string
-		Data   struct {
-			ResultType string
-			Result     json.RawMessage
-		}
-	}
-	if err := json.Unmarshal(body, &envelope); err != nil {
-		return nil, err
-	}
-	if envelope.Status != "success" {
-		return nil, fmt.Errorf("status is %q in a 2xx reply", envelope.Status)
-	}
-	if envelope.Data.ResultType == "scalar" || envelope.Data.ResultType == "string" {
-		return nil, errNotSeries
-	}
-	var result []struct {
-		Metric map[string]string
-		Value  *jsonPoint
-		Values []jsonPoint
-	}
-	if err := json.Unmarshal(envelope.Data.Result, &result); err != nil {
-		return nil, err
-	}
-	rows := make(promql.Matrix, len(result))
-	for i, row := range result {
-		if row.Value != nil {
-			row.Values = append(row.Values, *row.Value)
-		}
-		rows[i].Metric = labels.FromMap(row.Metric)
-		for _, point := range row.Values {
-			rows[i].Floats = append(rows[i].Floats, promql.FPoint(point))
-		}
-	}
-	return rows, nil
 }

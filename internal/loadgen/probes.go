@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql"
 
+	"panedb/internal/loadgen/checker"
 	"panedb/internal/loadgen/report"
 	"panedb/internal/syncutil"
 )
@@ -60,7 +61,7 @@ func (e *environment) queryRows(ctx context.Context, request queryRequest) (prom
 	if err != nil {
 		return nil, err
 	}
-	return decodeRows(response.body)
+	return checker.DecodeRows(response.body)
 }
 
 // exchangeProgress publishes this shard's progress as samples and reads that of the others, so
@@ -186,7 +187,7 @@ func (e *environment) measureCorrection(ctx context.Context, metric string) (tim
 	request := queryRequest{text, paneEnd, paneEnd, paneWidth}
 	for time.Since(acknowledged) < lateProbeTimeout {
 		if response, err := e.runQuery(ctx, request, time.Now(), true); err == nil {
-			rows, _ := decodeRows(response.body) // A malformed body does not show the sample.
+			rows, _ := checker.DecodeRows(response.body) // A malformed body does not show the sample.
 			if len(rows) == 1 && len(rows[0].Floats) == 1 && int64(rows[0].Floats[0].F) >= value {
 				break
 			}

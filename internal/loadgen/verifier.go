@@ -91,7 +91,7 @@ func (v *verifier) checkAll(ctx context.Context) {
 // checkOlderInstant repeats an instant query at older times, because recent samples leave nothing
 // certain about the present: first just before those samples, then before the lateness window.
 func (v *verifier) checkOlderInstant(ctx context.Context, answer sampledAnswer) {
-	rows, _ := decodeRows(answer.response.body) // checkAnswer has reported a malformed body.
+	rows, _ := checker.DecodeRows(answer.response.body) // checkAnswer has reported a malformed body.
 	key := requeryKey{answer.class, len(rows) > 0}
 	if time.Since(v.lastRequery[key]) < requeryInterval {
 		return
@@ -157,8 +157,8 @@ func (v *verifier) checkAnswer(ctx context.Context, answer sampledAnswer) bool {
 
 func (v *verifier) compareAnswer(ctx context.Context, sampled sampledAnswer) (checker.Result, error) {
 	request, response := sampled.request, sampled.response
-	rows, err := decodeRows(response.body)
-	isScalar := errors.Is(err, errNotSeries)
+	rows, err := checker.DecodeRows(response.body)
+	isScalar := errors.Is(err, checker.ErrNotSeries)
 	if err != nil && !isScalar {
 		return checker.Result{Mismatch: "malformed body: " + err.Error()}, nil
 	}

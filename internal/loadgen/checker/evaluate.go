@@ -162,6 +162,14 @@ type generatedSeries struct{ series *fleet.Series }
 func (s generatedSeries) Labels() labels.Labels { return s.series.Labels }
 
 func (s generatedSeries) Iterator(previous chunkenc.Iterator) chunkenc.Iterator {
+	if s.series.IsHistogram() {
+		timestamps, histograms := s.series.AppendHistograms(nil, nil)
+		points := make([]promql.HPoint, len(histograms))
+		for index, h := range histograms {
+			points[index] = promql.HPoint{T: timestamps[index], H: h.ToFloat(nil)}
+		}
+		return promql.NewStorageSeries(promql.Series{Histograms: points}).Iterator(previous)
+	}
 	it, ok := previous.(*sampleIterator)
 	if !ok {
 		it = &sampleIterator{}

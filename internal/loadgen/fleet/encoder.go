@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+
+	"github.com/klauspost/compress/s2"
 )
 
 // WholeScrape is the Segment.Queue value that selects every series of a scrape.
@@ -24,6 +26,8 @@ type Segment struct {
 type partTemplates struct {
 	first, following *template
 	staleMarkers     *template
+	// histograms holds the native histograms. Their size varies, so only its labels are used.
+	histograms *template
 }
 
 // Encoder builds snappy-compressed remote-write 1.0 requests. It is safe for concurrent use.
@@ -38,9 +42,13 @@ func NewEncoder(f *Fleet, queueCount int) *Encoder {
 	for i := range f.Targets {
 		example := &f.Targets[i]
 		for queue := len(e.parts[example.layout.index]) - 1; queue < queueCount; queue++ {
-			var all, inPod []int
+			var all, inPod, histograms []int
 			for slotIndex := range example.layout.slots {
 				if queue != WholeScrape && int(Hash(f.Seed, uint64(slotIndex))%uint64(queueCount)) != queue {
+					continue
+				}
+				if example.layout.models[slotIndex].kind == nativeHistogramKind {
+					histograms = append(histograms, slotIndex)
 					continue
 				}
 				all = append(all, slotIndex)
@@ -49,7 +57,7 @@ func NewEncoder(f *Fleet, queueCount int) *Encoder {
 				}
 			}
 			e.parts[example.layout.index] = append(e.parts[example.layout.index], partTemplates{
-				newTemplate(example, all, false), newTemplate(example, all, true), newTemplate(example, inPod, false),
+				newTemplate(example, all, false), newTemplate(example, all, true), newTemplate(example, inPod, false), newTemplate(example, histograms, false),
 			})
 		}
 	}
@@ -71,6 +79,7 @@ func (e *Encoder) EncodeRequest(buffer []byte, segments []Segment) (grown, body 
 	buffer = append(buffer[:0], header[:]...)
 	uncompressedSize := 0
 	var previous *partTemplates
+	var histograms bulkWriter
 	for segment := range e.orderByLayout(segments) {
 		part := &e.parts[segment.Target.layout.index][segment.Queue+1]
 		scrape := e.fleet.GetScrape(segment.Target, segment.Number)
@@ -88,6 +97,16 @@ func (e *Encoder) EncodeRequest(buffer []byte, segments []Segment) (grown, body 
 			sampleCount += len(part.staleMarkers.slotIndexes)
 			previous = nil
 		}
+		if len(part.histograms.slotIndexes) > 0 {
+			histograms.appendScrapes(part.histograms, []Scrape{scrape})
+		}
+	}
+	if histograms.sampleCount > 0 {
+		block := s2.EncodeSnappy(nil, histograms.output)
+		_, blockHeaderSize := binary.Uvarint(block)
+		buffer = append(buffer, block[blockHeaderSize:]...)
+		uncompressedSize += len(histograms.output)
+		sampleCount += histograms.sampleCount
 	}
 	headerSize := binary.PutUvarint(header[:], uint64(uncompressedSize))
 	body = buffer[len(header)-headerSize:]

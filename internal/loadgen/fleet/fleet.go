@@ -39,6 +39,9 @@ type Config struct {
 	// IsKubernetes selects clusters with 500 series per unit of Hosts. They ignore SeriesPerHost,
 	// ExporterSeries and Interval.
 	IsKubernetes bool
+	// IsLongRange selects hosts of LongRangeSeriesPerHost series, scraped every minute, of which two
+	// thirds are replaced daily. It ignores the same fields.
+	IsLongRange bool
 	// PodChurn is the fraction of the Kubernetes pods that is replaced per hour.
 	PodChurn float64
 	// CustomSeries, if not nil, replaces the series of each Moraine host; see addCustomTargets.
@@ -108,6 +111,8 @@ func New(config Config) (*Fleet, error) {
 		return nil, fmt.Errorf("pod churn %g is outside 0 to %d", config.PodChurn, maxPodChurn)
 	case config.IsKubernetes:
 		return newKubernetes(config), nil
+	case config.IsLongRange:
+		return newLongRange(config), nil
 	case config.SeriesPerHost < 1 || config.SeriesPerHost > MaxSeriesPerHost:
 		return nil, fmt.Errorf("series per host %d is outside 1 to %d", config.SeriesPerHost, MaxSeriesPerHost)
 	case config.ExporterSeries < 0 || config.ExporterSeries > 100_000*exporterPartSeries:

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -148,13 +149,22 @@ func (t *Target) buildLabels(builder *labels.ScratchBuilder, slotIndex int, gene
 
 // AppendSamples appends the samples of the series in time order, stale markers included.
 func (s Series) AppendSamples(timestamps []int64, values []float64) ([]int64, []float64) {
-	for i := range s.scrapes {
-		scrape := &s.scrapes[i]
-		switch {
-		case !scrape.target.layout.inPod[s.slotIndex] || scrape.generation == s.generation:
-			timestamps, values = append(timestamps, scrape.Timestamp), append(values, scrape.computeValue(s.slotIndex, -1, 0))
+	return appendSeriesValues(s, timestamps, values, staleMarker, func(scrape *Scrape, slotIndex int) float64 { return scrape.computeValue(slotIndex, -1, 0) })
+}
+
+func appendSeriesValues[V any](s Series, timestamps []int64, values []V, staleValue V, computeValue func(*Scrape, int) V) ([]int64, []V) {
+	first, inPod := 0, s.scrapes[0].target.layout.inPod[s.slotIndex]
+	if inPod {
+		first = sort.Search(len(s.scrapes), func(i int) bool { return s.scrapes[i].generation >= s.generation })
+	}
+	for i := first; i < len(s.scrapes); i++ {
+		switch scrape := &s.scrapes[i]; {
+		case !inPod || scrape.generation == s.generation:
+			timestamps, values = append(timestamps, scrape.Timestamp), append(values, computeValue(scrape, s.slotIndex))
 		case scrape.replacesPod && scrape.generation == s.generation+1:
-			timestamps, values = append(timestamps, scrape.Timestamp), append(values, staleMarker)
+			return append(timestamps, scrape.Timestamp), append(values, staleValue)
+		default:
+			return timestamps, values
 		}
 	}
 	return timestamps, values

@@ -22,6 +22,7 @@ const (
 	runningKind  // 0 in a pod's first scrape, then 1.
 	restartCountKind
 	replicaCountKind
+	nativeHistogramKind
 )
 
 // fault is the defect of a degraded host. It scales some series past the alert thresholds.
@@ -86,6 +87,15 @@ func (f *Fleet) GetScrape(target *Target, number int64) Scrape {
 		hostWork:    work - target.accumulateWork(number-hostAge),
 		podWork:     work - target.accumulateWork(number-podAge%target.restartPeriod),
 	}
+}
+
+// ListScrapes returns the scrapes of target numbered first to last.
+func (f *Fleet) ListScrapes(target *Target, first, last int64) []Scrape {
+	scrapes := make([]Scrape, 0, max(0, last-first+1))
+	for number := first; number <= last; number++ {
+		scrapes = append(scrapes, f.GetScrape(target, number))
+	}
+	return scrapes
 }
 
 // computeJitter leaves half of the scrapes on time, delays most others by a few milliseconds and
