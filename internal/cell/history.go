@@ -21,9 +21,9 @@ import (
 // One goroutine at a time calls Load, Absorb, Rebase, or Prepare and then Commit. The
 // other methods are concurrent, and see each Commit entirely or not at all.
 type History struct {
-	spec      Spec
-	paneWidth int64
-	tilePanes int
+	spec             Spec
+	paneWidth, phase int64
+	tilePanes        int
 	// keptEpoch, unless it is 0, is the number of an epoch that must stay readable.
 	keptEpoch atomic.Uint64
 
@@ -64,8 +64,13 @@ type patchRun struct {
 
 // NewHistory returns a History at epoch that holds no pane. expectedPanes only sizes its tiles.
 func NewHistory(spec Spec, paneWidth int64, expectedPanes int, epoch topology.Epoch) *History {
+	return Grid{PaneWidth: paneWidth}.NewHistory(spec, expectedPanes, epoch)
+}
+
+// NewHistory is like the function NewHistory, for panes with a phase.
+func (g Grid) NewHistory(spec Spec, expectedPanes int, epoch topology.Epoch) *History {
 	return &History{
-		spec: spec, paneWidth: paneWidth, tilePanes: chooseTilePanes(expectedPanes),
+		spec: spec, paneWidth: g.PaneWidth, phase: g.Phase, tilePanes: chooseTilePanes(expectedPanes),
 		versions: []version{{epoch: epoch}}, dictionary: NewDictionary(),
 	}
 }
@@ -103,7 +108,7 @@ func (h *History) listPanes() []matrix.Steps {
 	if len(h.tiles) == 0 {
 		return nil
 	}
-	return h.listHeld(GetPanes(h.tiles[0].start, h.tiles[len(h.tiles)-1].start+h.GetTileWidth()-1, h.paneWidth), math.MaxUint64)
+	return h.listHeld(h.getGrid().GetPanes(h.tiles[0].start, h.tiles[len(h.tiles)-1].start+h.GetTileWidth()-1), math.MaxUint64)
 }
 
 // CountRows returns the largest number of groups in one tile.
@@ -125,7 +130,7 @@ func (h *History) Load(table *Table, epoch uint64) {
 		h.adoptDictionary(table.dictionary)
 	}
 	table = h.dictionary.convertTable(table)
-	panes := GetPanes(table.steps.Start, table.steps.End(), h.paneWidth)
+	panes := h.getGrid().GetPanes(table.steps.Start, table.steps.End())
 	from := 0
 	for _, held := range h.listHeld(panes, math.MaxUint64) {
 		h.addPanes(table, panes.Slice(from, panes.CountThrough(held.Start-1)), epoch)

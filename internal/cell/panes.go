@@ -33,8 +33,38 @@ func AlignDown(time, paneWidth int64) int64 { return time - floorModulo(time, pa
 
 // GetPanes returns the panes in the inclusive range of times, which may be none.
 func GetPanes(minTime, maxTime, paneWidth int64) matrix.Steps {
-	start := -AlignDown(-minTime, paneWidth)
-	return matrix.Steps{Start: start, Interval: paneWidth, Count: max(int((AlignDown(maxTime, paneWidth)-start)/paneWidth)+1, 0)}
+	return Grid{PaneWidth: paneWidth}.GetPanes(minTime, maxTime)
+}
+
+// Grid is the times Phase + n*PaneWidth, in milliseconds, with 0 <= Phase < PaneWidth.
+type Grid struct{ PaneWidth, Phase int64 }
+
+// GetGrid returns the Grid of which steps are consecutive panes.
+func GetGrid(steps matrix.Steps) Grid {
+	return Grid{steps.Interval, floorModulo(steps.Start, steps.Interval)}
+}
+
+// AlignDown returns the time of the last pane at or before time.
+func (g Grid) AlignDown(time int64) int64 {
+	return time - floorModulo(time%g.PaneWidth-g.Phase, g.PaneWidth)
+}
+
+// GetPanes returns the panes in the inclusive range of times, which may be none.
+func (g Grid) GetPanes(minTime, maxTime int64) matrix.Steps {
+	start := minTime + floorModulo(g.Phase-minTime%g.PaneWidth, g.PaneWidth)
+	return matrix.Steps{Start: start, Interval: g.PaneWidth, Count: max(int((g.AlignDown(maxTime)-start)/g.PaneWidth)+1, 0)}
+}
+
+// Includes reports whether every step is the time of a pane.
+func (g Grid) Includes(steps matrix.Steps) bool {
+	steps.Start -= g.Phase
+	return IsAligned(steps, g.PaneWidth)
+}
+
+func (h *History) getGrid() Grid { return Grid{h.paneWidth, h.phase} }
+
+func (h *History) getTileStart(time int64) int64 {
+	return Grid{h.GetTileWidth(), h.phase}.AlignDown(time)
 }
 
 // GetTileWidth returns the time that one tile spans, in milliseconds.
@@ -42,7 +72,7 @@ func (h *History) GetTileWidth() int64 { return h.paneWidth * int64(h.tilePanes)
 
 // findTile returns the index that the tile of time has or would have.
 func (h *History) findTile(time int64) (index int, found bool) {
-	return slices.BinarySearchFunc(h.tiles, AlignDown(time, h.GetTileWidth()), func(t *tile, start int64) int { return cmp.Compare(t.start, start) })
+	return slices.BinarySearchFunc(h.tiles, h.getTileStart(time), func(t *tile, start int64) int { return cmp.Compare(t.start, start) })
 }
 
 // listSegments divides aligned steps among the existing tiles.
@@ -66,7 +96,7 @@ func (h *History) listSegments(steps matrix.Steps) (segments []segment) {
 
 // createTiles makes sure that all panes have a tile.
 func (h *History) createTiles(panes matrix.Steps) {
-	for start := AlignDown(panes.Start, h.GetTileWidth()); start <= panes.End(); start += h.GetTileWidth() {
+	for start := h.getTileStart(panes.Start); start <= panes.End(); start += h.GetTileWidth() {
 		if index, found := h.findTile(start); !found {
 			h.tiles = slices.Insert(h.tiles, index, newTile(h.spec, start, h.tilePanes))
 		}

@@ -46,7 +46,7 @@ func newRowReader(view *View, selected *selection, epoch uint64, steps matrix.St
 	}
 	r.sourceSteps, r.sourceStride = steps, r.stepStride
 	if view.projection.Panes > 1 {
-		r.sourceSteps, r.sourceStride = GetPanes(steps.Start-view.getReach(), steps.End(), h.paneWidth), 1
+		r.sourceSteps, r.sourceStride = h.getGrid().GetPanes(steps.Start-view.getReach(), steps.End()), 1
 	}
 	r.segments = h.listSegments(r.sourceSteps)
 	return r

@@ -83,8 +83,8 @@ func (h *History) SplitSteps(target topology.Epoch, maxAge int64) (watched, appe
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	watermark := h.getEpoch().Watermark
-	watched = GetPanes(watermark-maxAge-h.paneWidth, watermark, h.paneWidth)
-	appended = GetPanes(max(watermark+1, target.Watermark-maxAge-h.paneWidth), target.Watermark, h.paneWidth)
+	watched = h.getGrid().GetPanes(watermark-maxAge-h.paneWidth, watermark)
+	appended = h.getGrid().GetPanes(max(watermark+1, target.Watermark-maxAge-h.paneWidth), target.Watermark)
 	if len(h.listHeld(watched.Slice(watched.Count-1, watched.Count), math.MaxUint64)) == 0 {
 		appended.Count = 0
 	}
@@ -238,7 +238,7 @@ func (u *Update) recordChange(steps matrix.Steps, held []matrix.Steps) {
 func (u *Update) addChange(number int32, steps matrix.Steps, held []matrix.Steps) (index int, part matrix.Steps) {
 	u.recordChange(steps, held)
 	if len(held) > 0 {
-		part = GetPanes(max(steps.Start, held[0].Start), min(steps.End(), held[len(held)-1].End()), u.watched.Interval)
+		part = GetGrid(u.watched).GetPanes(max(steps.Start, held[0].Start), min(steps.End(), held[len(held)-1].End()))
 	}
 	if part.Count == 0 {
 		return 0, part
@@ -282,7 +282,7 @@ func (u *Update) ListDirty() (groups []labels.Labels, steps matrix.Steps) {
 		}
 		start, end = min(start, dirty.time), max(end, dirty.time)
 	}
-	return groups, GetPanes(start, end, u.watched.Interval)
+	return groups, GetGrid(u.watched).GetPanes(start, end)
 }
 
 // Repair replaces the dirty cells by those of rebuilt, which has the steps from
@@ -311,7 +311,7 @@ func (h *History) Commit(update *Update) {
 	h.changes = append(h.changes[max(len(h.changes)+1-maxChanges, 0):], update.change)
 	if table := update.appended; table != nil && table.steps.Count > 0 {
 		h.adoptDictionary(table.dictionary)
-		h.addPanes(h.dictionary.convertTable(table), GetPanes(table.steps.Start, table.steps.End(), h.paneWidth), update.epoch.Number)
+		h.addPanes(h.dictionary.convertTable(table), h.getGrid().GetPanes(table.steps.Start, table.steps.End()), update.epoch.Number)
 	}
 	h.dropPanesBefore(update.watched.Start)
 	h.dictionary.recordUsage(len(h.numbers))

@@ -49,10 +49,10 @@ func (h *History) findVersion(epoch uint64) int {
 // findCovered returns the last contiguous part of steps that an epoch covers. It requires a read lock.
 func (v *View) findCovered(epoch uint64, steps matrix.Steps) matrix.Steps {
 	h := v.history
-	if h.findVersion(epoch) < 0 || !IsAligned(steps, h.paneWidth) {
+	if h.findVersion(epoch) < 0 || !h.getGrid().Includes(steps) {
 		return matrix.Steps{}
 	}
-	for _, held := range slices.Backward(h.listHeld(GetPanes(steps.Start-v.getReach(), steps.End(), h.paneWidth), epoch)) {
+	for _, held := range slices.Backward(h.listHeld(h.getGrid().GetPanes(steps.Start-v.getReach(), steps.End()), epoch)) {
 		if from, to := steps.CountThrough(held.Start+v.getReach()-1), steps.CountThrough(held.End()); from < to {
 			return steps.Slice(from, to)
 		}
@@ -92,7 +92,7 @@ func (v *View) ReadChangedRows(since, newest, epoch uint64, steps matrix.Steps, 
 	h := v.history
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	if h.findVersion(epoch) < 0 || !IsAligned(steps, h.paneWidth) || since > epoch || since < epoch && (len(h.changes) == 0 || h.changes[0].from > since) {
+	if h.findVersion(epoch) < 0 || !h.getGrid().Includes(steps) || since > epoch || since < epoch && (len(h.changes) == 0 || h.changes[0].from > since) {
 		return 0, nil
 	}
 	start, minTime := steps.Start-v.getReach(), int64(math.MaxInt64)
