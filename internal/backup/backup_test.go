@@ -24,6 +24,7 @@ import (
 	"panedb/internal/serieskey"
 	"panedb/internal/store"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -150,7 +151,7 @@ func TestPagesCoverEverySeriesOnceAtTheirEpoch(t *testing.T) {
 	epoch := topology.Epoch{Number: 1, Watermark: 1000 * scrapeCount}
 	source.ApplyBarrier(epoch)
 	source.Append(1500, ids, values, outcomes, 0)
-	reader, err := source.OpenReader(epoch)
+	reader, err := source.OpenReader(epoch, tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
 

@@ -10,6 +10,7 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/partition"
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -146,7 +147,7 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	reader, err := s.config.Partitions.OpenReader(ctx, request.partition, request.epoch)
+	reader, err := s.config.Partitions.OpenReader(ctx, request.partition, request.epoch, tenant.Anonymous)
 	if err != nil {
 		return nil, err
 	}

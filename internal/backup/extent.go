@@ -9,6 +9,7 @@ import (
 
 	"panedb/internal/backup/anyreplica"
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -65,7 +66,7 @@ func (s *Service) handlePeerExtent(ctx context.Context, data []byte) ([]byte, er
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
-	reader, err := s.config.Partitions.OpenReader(ctx, id, epoch)
+	reader, err := s.config.Partitions.OpenReader(ctx, id, epoch, tenant.Anonymous)
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/partition"
 	"panedb/internal/rpc"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -121,7 +122,7 @@ func (s *service) countPartition(ctx context.Context, request []byte) ([]byte, e
 		return nil, err
 	}
 	defer s.countSlots.Release(1)
-	reader, err := s.config.Partitions.OpenReader(ctx, id, epoch)
+	reader, err := s.config.Partitions.OpenReader(ctx, id, epoch, tenant.Anonymous)
 	if err != nil {
 		return nil, err
 	}

@@ -47,7 +47,7 @@ func Compile(text string, options Options) (*Plan, error) {
 		markHistogramStatistics(root, text)
 	}
 	trimRows(plan.Root, nil)
-	assignIDs(plan.Root)
+	assignIDs(plan.Root, options.Tenant)
 	plan.IsApproximate, plan.ReadsSamples = c.isApproximate, len(listSelectors(root)) > 0
 	return plan, nil
 }
@@ -163,7 +163,7 @@ func (c *compilation) pushDown(expression parser.Expr) *Node {
 		}
 	}
 	if isVector(expression) && c.isLocal(expression) && reducesData(expression) {
-		return newSummaryNode(expression, Summary{Local: formatNormal(expression)})
+		return c.newSummaryNode(expression, Summary{Local: formatNormal(expression)})
 	}
 	return nil
 }
@@ -205,7 +205,7 @@ func (c *compilation) pushDownAggregation(aggregation *parser.AggregateExpr) *No
 			// the summary from being tiled by panes, whose counts are not series counts.
 			summary.Local += " * 1"
 		}
-		node := newSummaryNode(aggregation, summary)
+		node := c.newSummaryNode(aggregation, summary)
 		node.Output.Function = finalized.output
 		return node
 	}
@@ -221,7 +221,7 @@ func (c *compilation) pushDownAggregation(aggregation *parser.AggregateExpr) *No
 		summary.Merge = MergeBottomK
 	}
 	// The final operator selects the same rows again, and orders them.
-	return newOperatorNode(aggregation, newSummaryNode(aggregation, summary), c.compile(aggregation.Param))
+	return newOperatorNode(aggregation, c.newSummaryNode(aggregation, summary), c.compile(aggregation.Param))
 }
 
 // pushDownAbsent counts inside the partitions, instead of gathering the rows.
@@ -233,7 +233,7 @@ func (c *compilation) pushDownAbsent(call *parser.Call) *Node {
 	if call.Func.Name == "absent_over_time" {
 		local = "last_over_time(" + local + ")" // It keeps names, so series cannot collide.
 	}
-	count := newSummaryNode(UnwrapParentheses(call.Args[0]), Summary{Local: local, Merge: MergeCount})
+	count := c.newSummaryNode(UnwrapParentheses(call.Args[0]), Summary{Local: local, Merge: MergeCount})
 	count.Output.Function = cell.OutputCount
 	return newOperatorNode(call, count)
 }
@@ -255,11 +255,12 @@ func (c *compilation) pushDownPooledQuantile(call *parser.Call) *Node {
 	if !c.isLocal(call.Args[1]) {
 		return nil
 	}
-	node := newSummaryNode(call, Summary{Local: formatNormal(call.Args[1]), Merge: MergeSketch, Grouping: sortDistinct(grouping)})
+	node := c.newSummaryNode(call, Summary{Local: formatNormal(call.Args[1]), Merge: MergeSketch, Grouping: sortDistinct(grouping)})
 	node.Output = cell.Output{Function: cell.OutputQuantile, Quantile: quantile}
 	return node
 }
 
-func newSummaryNode(expression parser.Expr, summary Summary) *Node {
+func (c *compilation) newSummaryNode(expression parser.Expr, summary Summary) *Node {
+	summary.Tenant = c.options.Tenant
 	return &Node{Kind: KindSummary, Expression: expression, Summary: summary, Annotations: listAnnotations(expression)}
 }

@@ -11,13 +11,14 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/query/querytest"
+	"panedb/internal/tenant"
 	"panedb/internal/wire"
 )
 
 // compileSummary returns the first summary of a query.
 func compileSummary(t testing.TB, text string) compiler.Summary {
 	t.Helper()
-	plan, err := compiler.Compile(text, compiler.Options{})
+	plan, err := compiler.Compile(text, compiler.Options{Tenant: tenant.Anonymous})
 	require.NoError(t, err)
 	require.NotEmpty(t, plan.ListSummaries(), text)
 	return plan.ListSummaries()[0]
@@ -72,7 +73,7 @@ func TestCut(t *testing.T) {
 		{text: `max_over_time(sum(x)[5m:1m])`, expected: `operator max_over_time; subquery [5m:1m]; summary sum(x)`},
 		{text: `sum(view:a / x)`, expected: `operator sum; operator /; raw-samples view:a; summary x`},
 	} {
-		plan, err := compiler.Compile(test.text, compiler.Options{Level: test.level, IsView: func(matchers []*labels.Matcher) bool { return compiler.FindMetricName(matchers) == "view:a" }})
+		plan, err := compiler.Compile(test.text, compiler.Options{Tenant: tenant.Anonymous, Level: test.level, IsView: func(matchers []*labels.Matcher) bool { return compiler.FindMetricName(matchers) == "view:a" }})
 		require.NoError(t, err)
 		var lines []string
 		for line := range strings.Lines(plan.Explain().String()) {
@@ -83,10 +84,10 @@ func TestCut(t *testing.T) {
 }
 
 func TestCompileUsesPartitionLabelAndSteps(t *testing.T) {
-	plan, err := compiler.Compile(`rate(x[2 * step()]) / on (host) y`, compiler.Options{PartitionLabel: "host", Step: time.Minute})
+	plan, err := compiler.Compile(`rate(x[2 * step()]) / on (host) y`, compiler.Options{Tenant: tenant.Anonymous, PartitionLabel: "host", Step: time.Minute})
 	require.NoError(t, err)
 	require.True(t, plan.DependsOnSteps)
-	require.Equal(t, []compiler.Summary{{Local: `rate(x[2m]) / on (host) y`}}, plan.ListSummaries())
+	require.Equal(t, []compiler.Summary{{Tenant: tenant.Anonymous, Local: `rate(x[2m]) / on (host) y`}}, plan.ListSummaries())
 }
 
 func TestCompileRefusesInvalidText(t *testing.T) {
@@ -98,7 +99,7 @@ func TestCompileRefusesInvalidText(t *testing.T) {
 		`quantile_over_time_by(0.5, x[1m], "")`:  "invalid label name",
 		`quantile_over_time_by(0.5, x, "label")`: "expected type range vector",
 	} {
-		_, err := compiler.Compile(text, compiler.Options{})
+		_, err := compiler.Compile(text, compiler.Options{Tenant: tenant.Anonymous})
 		require.ErrorIs(t, err, compiler.ErrInvalidQuery, text)
 		require.ErrorContains(t, err, expected)
 	}
@@ -202,7 +203,7 @@ func TestMetadataPartitionLabelKeepsOtherPartitionsApart(t *testing.T) {
 		`max(sum by (__name__) (rate(a[5m])))`:         {`sum by (__name__) (rate(a[5m]))`},
 		`rate(a[5m]) and on (__name__) rate(b[5m])`:    {`rate(a[5m])`, `rate(b[5m])`},
 	} {
-		plan, err := compiler.Compile(text, compiler.Options{PartitionLabel: "__name__"})
+		plan, err := compiler.Compile(text, compiler.Options{Tenant: tenant.Anonymous, PartitionLabel: "__name__"})
 		require.NoError(t, err)
 		var actual []string
 		for _, summary := range plan.ListSummaries() {

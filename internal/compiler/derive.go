@@ -79,7 +79,7 @@ func Derive(needed, maintained Summary) (derivation Derivation, isDerivable bool
 
 func findDerivation(needed, maintained Summary) (Derivation, bool) {
 	regroup, ok := deriveRollUp(needed, maintained)
-	if !ok || !servesMerge(maintained.Merge, needed.Merge) {
+	if !ok || needed.Tenant != maintained.Tenant || !servesMerge(maintained.Merge, needed.Merge) {
 		return Derivation{}, false
 	}
 	neededTree, neededErr := needed.ParseLocal()
@@ -139,7 +139,7 @@ func (s Summary) Family() Fingerprint {
 		}
 		tree = inner
 	}
-	family := Summary{Local: formatShape(tree, window), Merge: s.Merge}
+	family := Summary{Tenant: s.Tenant, Local: formatShape(tree, window), Merge: s.Merge}
 	if s.Merge == MergeCount {
 		family.Merge = MergeSum
 	}

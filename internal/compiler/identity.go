@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"math"
 
+	"panedb/internal/tenant"
+
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/zeebo/xxh3"
 )
 
-// NodeID is equal for nodes, of any plans, that apply the same operators to the same summaries.
+// NodeID is equal for nodes, of any plans of one tenant, that apply the same operators to the same summaries.
 type NodeID [16]byte
 
 // NewNodeID returns the ID of the described operator over inputs.
@@ -21,12 +23,12 @@ func NewNodeID(description string, inputs ...NodeID) NodeID {
 }
 
 // assignIDs sets the ID of every node of a tree.
-func assignIDs(node *Node) NodeID {
+func assignIDs(node *Node, tenantID tenant.ID) NodeID {
 	inputs := make([]NodeID, len(node.Inputs))
 	for i, input := range node.Inputs {
-		inputs[i] = assignIDs(input)
+		inputs[i] = assignIDs(input, tenantID)
 	}
-	node.ID = NewNodeID(fmt.Sprint(node.Kind, node.Shift, describeNode(node)), inputs...)
+	node.ID = NewNodeID(tenantID.QualifyName(fmt.Sprint(node.Kind, node.Shift, describeNode(node))), inputs...)
 	return node.ID
 }
 

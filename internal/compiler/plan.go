@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/cell"
+	"panedb/internal/tenant"
 )
 
 // Level says how much of a query is evaluated inside partitions. Every level
@@ -27,6 +28,8 @@ const (
 
 // Options are the inputs of Compile besides the text.
 type Options struct {
+	// Tenant is that of every summary. A plan without one can be inspected, but not evaluated.
+	Tenant tenant.ID
 	// PartitionLabel defaults to topology.DefaultPartitionLabel.
 	PartitionLabel string
 	Level          Level

@@ -12,6 +12,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -82,7 +83,7 @@ func TestCandidates(t *testing.T) {
 		`quantile_over_time_by(0.5, x{s="a"}[1m])`: {`sketch by (s) (x[1m])`, `sketch(x{s="a"}[15s])`, `sketch by (s) (x[15s])`},
 		`sum(x{s="a"} / on (instance) y)`:          nil,
 	} {
-		plan, err := compiler.Compile(text, compiler.Options{})
+		plan, err := compiler.Compile(text, compiler.Options{Tenant: tenant.Anonymous})
 		require.NoError(t, err)
 		require.Equal(t, expected, plan.Explain().Candidates, text)
 	}

@@ -61,5 +61,5 @@ func removeThreshold(needed Summary, tree parser.Expr) []Summary {
 	if threshold == nil || needed.Merge != MergeRows {
 		return nil
 	}
-	return []Summary{{Local: formatNormal(operand), Grouping: needed.Grouping}}
+	return []Summary{{Tenant: needed.Tenant, Local: formatNormal(operand), Grouping: needed.Grouping}}
 }

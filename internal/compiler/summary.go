@@ -13,6 +13,7 @@ import (
 
 	"panedb/internal/budget"
 	"panedb/internal/cell"
+	"panedb/internal/tenant"
 	"panedb/internal/wire"
 )
 
@@ -50,6 +51,8 @@ const RestLabel = "__rest__"
 // Summary is the unit of evaluation and of placement: a local expression, and
 // the way its rows are grouped and merged. Treat it as immutable.
 type Summary struct {
+	// Tenant owns the series that Local reads.
+	Tenant tenant.ID
 	// Local is the normal form of a PromQL expression that never combines series
 	// with different values of the partition label. See local.go for its grammar.
 	Local string
@@ -78,7 +81,7 @@ func (s Summary) Fingerprint() Fingerprint {
 
 // Equal reports whether s and other are the same summary.
 func (s Summary) Equal(other Summary) bool {
-	return s.Local == other.Local && s.Merge == other.Merge && s.Without == other.Without &&
+	return s.Tenant == other.Tenant && s.Local == other.Local && s.Merge == other.Merge && s.Without == other.Without &&
 		s.K == other.K && slices.Equal(s.Grouping, other.Grouping)
 }
 
@@ -103,8 +106,9 @@ func (s Summary) String() string {
 
 // Encode appends the wire form of s. The enclosing message carries the version.
 //
-//	| local: text | merge: byte | grouping: texts | without: bool | k: uvarint |
+//	| tenant | local: text | merge: byte | grouping: texts | without: bool | k: uvarint |
 func (s Summary) Encode(encoder *wire.Encoder) {
+	s.Tenant.Encode(encoder)
 	encoder.Text(s.Local)
 	encoder.Byte(byte(s.Merge))
 	encoder.Texts(s.Grouping)
@@ -114,7 +118,7 @@ func (s Summary) Encode(encoder *wire.Encoder) {
 
 // DecodeSummary reads what Encode wrote. Errors are recorded in decoder.
 func DecodeSummary(decoder *wire.Decoder) Summary {
-	s := Summary{Local: decoder.Text(), Merge: Merge(decoder.Byte()), Grouping: decoder.Texts(), Without: decoder.Bool()}
+	s := Summary{Tenant: tenant.Decode(decoder), Local: decoder.Text(), Merge: Merge(decoder.Byte()), Grouping: decoder.Texts(), Without: decoder.Bool()}
 	k := decoder.Uvarint()
 	if !s.Merge.IsValid() || k > maxK {
 		decoder.Failf("summary has merge function %d and k %d", uint8(s.Merge), k)

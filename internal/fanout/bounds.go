@@ -16,7 +16,7 @@ type Bounds struct {
 	// These are bounds on the numbers of the previous epochs of an evaluation. From MinUnexpiredEpoch on, RetentionCutoff
 	// hides no sample that they showed. From MinListedEpoch on, every partition can list the changes since them.
 	MinUnexpiredEpoch, MinListedEpoch uint64
-	// ChangeEpochs has, by metric name, the nonzero store.Reader.GetSettledChangeEpoch.
+	// ChangeEpochs has, by the tenant.ID.QualifyName of a metric, the nonzero store.Reader.GetSettledChangeEpoch.
 	ChangeEpochs map[string]uint64
 }
 
@@ -27,7 +27,7 @@ func readEpochBounds(partitions []operator.Partition, metricNames []string) Boun
 	for _, partition := range partitions {
 		bounds.RetentionCutoff = max(bounds.RetentionCutoff, partition.Reader.RetentionCutoff())
 		for _, name := range metricNames {
-			bounds.addChangeEpoch(name, partition.Reader.GetSettledChangeEpoch(name))
+			bounds.addChangeEpoch(partition.Reader.GetTenant().QualifyName(name), partition.Reader.GetSettledChangeEpoch(name))
 		}
 	}
 	return bounds

@@ -7,24 +7,25 @@ import (
 	"panedb/internal/operator"
 	"panedb/internal/operator/inputs"
 	"panedb/internal/rpc"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 	"panedb/internal/work"
 )
 
 // ListChanges answers each of requests at epoch.
-func (s *Service) ListChanges(ctx context.Context, epoch topology.Epoch, requests []inputs.ChangeRequest) ([]inputs.MetricChanges, error) {
-	return changesQuery.run(ctx, s, inputBatch[inputs.ChangeRequest]{epoch, requests})
+func (s *Service) ListChanges(ctx context.Context, epoch topology.Epoch, tenantID tenant.ID, requests []inputs.ChangeRequest) ([]inputs.MetricChanges, error) {
+	return changesQuery.run(ctx, s, inputBatch[inputs.ChangeRequest]{epoch, tenantID, requests})
 }
 
 // ListGaps answers each of requests at epoch. The groups are not normalized.
-func (s *Service) ListGaps(ctx context.Context, epoch topology.Epoch, requests []inputs.GapRequest) ([][]inputs.Report, error) {
-	return gapsQuery.run(ctx, s, inputBatch[inputs.GapRequest]{epoch, requests})
+func (s *Service) ListGaps(ctx context.Context, epoch topology.Epoch, tenantID tenant.ID, requests []inputs.GapRequest) ([][]inputs.Report, error) {
+	return gapsQuery.run(ctx, s, inputBatch[inputs.GapRequest]{epoch, tenantID, requests})
 }
 
 // inputQuery is a kind of request of package inputs. It is sent from topology.ClusterVersion3 on.
 //
-//	request = header assignment epoch uvarint(n) n*request
+//	request = header assignment epoch tenant uvarint(n) n*request
 //	reply   = failures uvarint(n) n*reply counts
 type inputQuery[Request, Reply any] struct {
 	method   string
@@ -56,6 +57,7 @@ func mergeReports(total *[]inputs.Report, part []inputs.Report) {
 
 type inputBatch[Request any] struct {
 	epoch    topology.Epoch
+	tenant   tenant.ID
 	requests []Request
 }
 
@@ -103,6 +105,7 @@ func (q *inputQuery[Request, Reply]) askNode(ctx context.Context, s *Service, no
 	}
 	encodeBatch := func(encoder *wire.Encoder) {
 		EncodeEpoch(encoder, batch.epoch)
+		batch.tenant.Encode(encoder)
 		wire.EncodeList(encoder, batch.requests, q.encodeRequest)
 	}
 	return sendAssignment(ctx, s, node, q.method, assigned, encodeBatch, func(decoder *wire.Decoder) inputReplies[Reply] {
@@ -119,7 +122,7 @@ func (q *inputQuery[Request, Reply]) serveBatch(ctx context.Context, s *Service,
 	if assigned.relayLevel > 0 {
 		return q.gatherReplies(ctx, s, batch, assigned)
 	}
-	readers := s.openReaders(ctx, assigned, batch.epoch)
+	readers := s.openReaders(ctx, assigned, batch.epoch, batch.tenant)
 	defer readers.close()
 	var meter work.Meter
 	replies, err := q.evaluate(s.config.Evaluator, work.WithMeter(ctx, &meter), readers.partitions, batch.requests)
@@ -128,7 +131,7 @@ func (q *inputQuery[Request, Reply]) serveBatch(ctx context.Context, s *Service,
 
 func (q *inputQuery[Request, Reply]) register(s *Service) {
 	decodeBatch := func(decoder *wire.Decoder) inputBatch[Request] {
-		return inputBatch[Request]{DecodeEpoch(decoder), wire.DecodeList(decoder, q.decodeRequest)}
+		return inputBatch[Request]{DecodeEpoch(decoder), tenant.Decode(decoder), wire.DecodeList(decoder, q.decodeRequest)}
 	}
 	serveBatch := func(ctx context.Context, batch inputBatch[Request], assigned assignment) (inputReplies[Reply], failures, error) {
 		return q.serveBatch(ctx, s, batch, assigned)

@@ -38,7 +38,7 @@ func (s *Service) listLegacyChanges(ctx context.Context, node topology.NodeID, b
 func (s *Service) listLegacyGaps(ctx context.Context, node topology.NodeID, batch inputBatch[inputs.GapRequest], assigned assignment) ([][]inputs.Report, failures, error) {
 	reports := make([][]inputs.Report, len(batch.requests))
 	for i, request := range batch.requests {
-		selection := Selection{MatcherSets: request.Selectors, MinTime: request.Window.MinTime - request.History, MaxTime: request.Window.MaxTime, MaxBytes: maxLegacySampleBytes}
+		selection := Selection{Tenant: batch.tenant, MatcherSets: request.Selectors, MinTime: request.Window.MinTime - request.History, MaxTime: request.Window.MaxTime, MaxBytes: maxLegacySampleBytes}
 		selected, failed, err := samplesQuery.askRemoteNode(ctx, s, node, rawRequest{Selection: selection, epoch: batch.epoch}, assigned)
 		if err == nil {
 			err = failed.toError()

@@ -3,9 +3,12 @@ package fanout
 import (
 	"cmp"
 	"context"
+	"errors"
+	"maps"
 	"slices"
 
 	"panedb/internal/operator"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -15,13 +18,13 @@ type replicaReaders struct {
 	failures   failures
 }
 
-// openReaders opens the assigned partitions at epoch.
-func (s *Service) openReaders(ctx context.Context, assigned assignment, epoch topology.Epoch) *replicaReaders {
+// openReaders opens the assigned partitions of a tenant at epoch.
+func (s *Service) openReaders(ctx context.Context, assigned assignment, epoch topology.Epoch, tenantID tenant.ID) *replicaReaders {
 	readers := &replicaReaders{failures: failures{}}
 	barrierContext, cancel := context.WithTimeout(ctx, assigned.barrierTimeout)
 	defer cancel()
 	for _, id := range assigned.partitions {
-		if reader, err := s.config.Partitions.OpenReader(barrierContext, id, epoch); err != nil {
+		if reader, err := s.config.Partitions.OpenReader(barrierContext, id, epoch, tenantID); err != nil {
 			readers.failures[id] = err
 		} else {
 			reader.SetInterrupt(ctx.Done()) // Every caller fails once ctx has ended.
@@ -45,7 +48,7 @@ func (s *Service) openPrevious(ctx context.Context, partitions []operator.Partit
 		if opened[i].Reader.HistoryGeneration() > previous.Number {
 			return opened, false
 		}
-		reader, err := s.config.Partitions.OpenReader(ctx, opened[i].ID, previous)
+		reader, err := s.config.Partitions.OpenReader(ctx, opened[i].ID, previous, opened[i].Reader.GetTenant())
 		if err != nil {
 			return opened, false
 		}
@@ -62,10 +65,49 @@ func closePrevious(partitions []operator.Partition) {
 	}
 }
 
-// evaluateLocally evaluates a batch on this node's replicas. Corrections need one call of the
-// Evaluator for each previous epoch. The first call also computes all steps, so that they share their scans.
+// evaluateLocally evaluates a batch on this node's replicas, one tenant at a time.
 func (s *Service) evaluateLocally(ctx context.Context, batch Evaluation, assigned assignment) (Outcome, failures, error) {
-	readers := s.openReaders(ctx, assigned, batch.Epoch)
+	first := tenant.Anonymous // listLegacyChanges sends no requests.
+	if len(batch.Requests) > 0 {
+		first = batch.Requests[0].Summary.Tenant
+	}
+	if !slices.ContainsFunc(batch.Requests, func(request operator.Request) bool { return request.Summary.Tenant != first }) {
+		return s.evaluateTenant(ctx, batch, assigned, first)
+	}
+	indexesByTenant := map[tenant.ID][]int{}
+	for i, request := range batch.Requests {
+		indexesByTenant[request.Summary.Tenant] = append(indexesByTenant[request.Summary.Tenant], i)
+	}
+	total := Outcome{Results: make([]operator.Result, len(batch.Requests)), Bounds: readEpochBounds(nil, nil)}
+	var totalFailures failures
+	for tenantID, indexes := range indexesByTenant {
+		part := Evaluation{Epoch: batch.Epoch, MetricNames: batch.MetricNames}
+		for _, i := range indexes {
+			part.Requests, part.Previous = append(part.Requests, batch.Requests[i]), append(part.Previous, batch.Previous[i])
+		}
+		local, failed, err := s.evaluateTenant(ctx, part, assigned, tenantID)
+		if err != nil {
+			return Outcome{}, nil, err
+		}
+		// All results of a reply cover the same partitions.
+		if totalFailures == nil {
+			totalFailures = failed
+			assigned.partitions = slices.DeleteFunc(slices.Clone(assigned.partitions), func(id topology.PartitionID) bool { return failed[id] != nil })
+		} else if len(failed) > 0 {
+			return Outcome{}, nil, errors.Join(slices.Collect(maps.Values(failed))...)
+		}
+		total.merge(local.Bounds)
+		for position, i := range indexes {
+			total.Results[i] = local.Results[position]
+		}
+	}
+	return total, totalFailures, nil
+}
+
+// evaluateTenant evaluates a batch whose requests have one tenant. Corrections need one call of the
+// Evaluator for each previous epoch. The first call also computes all steps, so that they share their scans.
+func (s *Service) evaluateTenant(ctx context.Context, batch Evaluation, assigned assignment, tenantID tenant.ID) (Outcome, failures, error) {
+	readers := s.openReaders(ctx, assigned, batch.Epoch, tenantID)
 	defer readers.close()
 	local := Outcome{Results: make([]operator.Result, len(batch.Requests)), Bounds: readEpochBounds(readers.partitions, batch.MetricNames)}
 	newestFirst := slices.SortedFunc(slices.Values(batch.Previous), func(a, b topology.Epoch) int { return cmp.Compare(b.Number, a.Number) })

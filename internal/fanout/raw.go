@@ -12,6 +12,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/operator"
 	"panedb/internal/panics"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 	"panedb/internal/work"
@@ -21,7 +22,7 @@ import (
 // which comes straight from the store.
 //
 //	request = header assignment epoch text(label name) uvarint(max rank) varint(min time) varint(max time)
-//	          uvarint(limit) varint(max bytes) uvarint(n) n*matchers
+//	          uvarint(limit) varint(max bytes) uvarint(n) n*matchers tenant
 //	reply   = failures uvarint(n) n*item
 type rawQuery[Item any] struct {
 	method string
@@ -183,7 +184,7 @@ func (q *rawQuery[Item]) serve(ctx context.Context, s *Service, request rawReque
 }
 
 func (q *rawQuery[Item]) gatherLocally(ctx context.Context, s *Service, request rawRequest, assigned assignment) ([]Item, failures, error) {
-	readers := s.openReaders(ctx, assigned, request.epoch)
+	readers := s.openReaders(ctx, assigned, request.epoch, request.Tenant)
 	defer readers.close()
 	// The size of the result is unknown until the index has been read.
 	ticket, err := s.config.Queue.Admit(ctx, time.Duration(len(readers.partitions))*time.Millisecond)
@@ -221,11 +222,12 @@ func (r rawRequest) encode(encoder *wire.Encoder) {
 	encoder.Count(max(r.Limit, 0))
 	encoder.Varint(r.MaxBytes)
 	wire.EncodeList(encoder, r.MatcherSets, (*wire.Encoder).Matchers)
+	r.Tenant.Encode(encoder)
 }
 
 func decodeRawRequest(decoder *wire.Decoder) rawRequest {
 	return rawRequest{epoch: DecodeEpoch(decoder), labelName: decoder.Text(), maxRank: decoder.Uvarint(), Selection: Selection{
 		MinTime: decoder.Varint(), MaxTime: decoder.Varint(), Limit: int(decoder.Uvarint()), MaxBytes: decoder.Varint(),
-		MatcherSets: wire.DecodeList(decoder, (*wire.Decoder).Matchers),
+		MatcherSets: wire.DecodeList(decoder, (*wire.Decoder).Matchers), Tenant: tenant.Decode(decoder),
 	}}
 }

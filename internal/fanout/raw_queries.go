@@ -11,6 +11,7 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/operator"
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -165,6 +166,7 @@ func decodeSeries(decoder *wire.Decoder) Series {
 // Selection identifies raw series: those that match any of the matcher sets,
 // or all series if there are no sets, within an inclusive time range.
 type Selection struct {
+	Tenant           tenant.ID
 	MatcherSets      [][]*labels.Matcher
 	MinTime, MaxTime int64
 	// Limit, if positive, keeps only that many results, the first in sort order.

@@ -17,6 +17,7 @@ import (
 	"panedb/internal/fanout/fanouttest"
 	"panedb/internal/serieskey"
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -41,7 +42,7 @@ func TestSampleEstimatesTheSeriesCount(t *testing.T) {
 		c.Append(fanouttest.WithLabel(fanouttest.NewHostSeries("load", 0), "pod", strconv.Itoa(pod)), c.Epoch.Watermark+1, 1)
 	}
 	c.ApplyBarrier(1)
-	selection := Selection{MinTime: c.Epoch.Watermark - paneWidth, MaxTime: c.Epoch.Watermark, Limit: 1000}
+	selection := Selection{Tenant: tenant.Anonymous, MinTime: c.Epoch.Watermark - paneWidth, MaxTime: c.Epoch.Watermark, Limit: 1000}
 	sample, err := c.nodes[1].SampleSeries(t.Context(), c.Epoch, selection)
 	require.NoError(t, err)
 	require.Len(t, sample.Series, 1000)
@@ -65,7 +66,7 @@ func TestRawReads(t *testing.T) {
 		return []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, name, expression)}
 	}
 	for _, node := range c.nodes {
-		selection := Selection{MatcherSets: [][]*labels.Matcher{newSet("instance", "host-05|host-06"), newSet("instance", "host-05")}, MinTime: time, MaxTime: math.MaxInt64}
+		selection := Selection{Tenant: tenant.Anonymous, MatcherSets: [][]*labels.Matcher{newSet("instance", "host-05|host-06"), newSet("instance", "host-05")}, MinTime: time, MaxTime: math.MaxInt64}
 		series, err := node.ReadSamples(t.Context(), c.Epoch, selection)
 		require.NoError(t, err)
 		require.Len(t, series, 3)
@@ -74,15 +75,15 @@ func TestRawReads(t *testing.T) {
 		require.Nil(t, series[2].Histograms[0])
 		require.True(t, sample.Equals(series[2].Histograms[1]))
 
-		selection = Selection{MatcherSets: [][]*labels.Matcher{newSet("service", "1"), newSet("zone", "1")}, MaxTime: math.MaxInt64, Limit: 3}
+		selection = Selection{Tenant: tenant.Anonymous, MatcherSets: [][]*labels.Matcher{newSet("service", "1"), newSet("zone", "1")}, MaxTime: math.MaxInt64, Limit: 3}
 		sets, err := node.ListSeries(t.Context(), c.Epoch, selection)
 		require.NoError(t, err)
 		require.Equal(t, []labels.Labels{fanouttest.NewHostSeries("load", 1), fanouttest.NewHostSeries("load", 3), fanouttest.NewHostSeries("load", 4)}, sets)
 
-		names, err := node.ListLabelNames(t.Context(), c.Epoch, Selection{MaxTime: math.MaxInt64})
+		names, err := node.ListLabelNames(t.Context(), c.Epoch, Selection{Tenant: tenant.Anonymous, MaxTime: math.MaxInt64})
 		require.NoError(t, err)
 		require.Equal(t, []string{"__name__", "instance", "service", "zone"}, names)
-		values, err := node.ListLabelValues(t.Context(), c.Epoch, "__name__", Selection{MaxTime: time - 1})
+		values, err := node.ListLabelValues(t.Context(), c.Epoch, "__name__", Selection{Tenant: tenant.Anonymous, MaxTime: time - 1})
 		require.NoError(t, err)
 		require.Equal(t, []string{"load"}, values)
 	}

@@ -16,6 +16,7 @@ import (
 	"panedb/internal/fanout/fanouttest"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -38,7 +39,7 @@ func TestRelaysReadEachPartitionOnce(t *testing.T) {
 		require.EqualValues(t, 24, c.CountOpens())
 	}
 	values, err := c.nodes[0].ListLabelValues(t.Context(), c.Epoch, "instance", Selection{
-		MatcherSets: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "zone", "1")}}, MaxTime: c.Epoch.Watermark,
+		Tenant: tenant.Anonymous, MatcherSets: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "zone", "1")}}, MaxTime: c.Epoch.Watermark,
 	})
 	require.NoError(t, err)
 	require.Len(t, values, fanouttest.HostCount/2)

@@ -24,6 +24,7 @@ import (
 	"panedb/internal/rpc"
 	"panedb/internal/store"
 	"panedb/internal/syncutil"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -43,7 +44,7 @@ var (
 type Partitions interface {
 	// OpenReader waits until the replica has applied the barrier of epoch. If it
 	// has, OpenReader succeeds even though ctx has ended.
-	OpenReader(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch) (*store.Reader, error)
+	OpenReader(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch, tenantID tenant.ID) (*store.Reader, error)
 }
 
 // Config holds the dependencies and settings of a Service. The zero value of a setting selects its default.

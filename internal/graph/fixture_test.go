@@ -14,6 +14,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -162,7 +163,7 @@ type placement struct {
 func (p placement) ShareMemory(int64) (int64, float64) { return p.limit, p.coresPerByte }
 
 func (f *fleet) newEngine(limit int64, coresPerByte float64) *query.Engine {
-	return query.NewEngine(query.Config{Epochs: f, Limits: f.limits, Summaries: placement{f, limit, coresPerByte}, Now: func() time.Time { return time.UnixMilli(f.epoch.Watermark) }})
+	return query.NewEngine(query.Config{Tenant: tenant.Anonymous, Epochs: f, Limits: f.limits, Summaries: placement{f, limit, coresPerByte}, Now: func() time.Time { return time.UnixMilli(f.epoch.Watermark) }})
 }
 
 // newRequest returns an instant query if step is 0.

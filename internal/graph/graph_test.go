@@ -17,6 +17,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
+	"panedb/internal/tenant"
 )
 
 const joinQuery = `sum by (node) (usage * on (namespace, pod) group_left (node) topk by (namespace, pod) (1, max by (namespace, pod, node) (+info)))`
@@ -187,7 +188,7 @@ func TestAnswersShareNodesAndExpire(t *testing.T) {
 func TestNodesReturnWhenMemoryIsCheaper(t *testing.T) {
 	f := newFleet(rand.New(rand.NewPCG(1, 8)), 500, 140)
 	prices := &placement{f, math.MaxInt64, 1e-7}
-	engine := query.NewEngine(query.Config{Epochs: f, Summaries: prices, Now: func() time.Time { return time.UnixMilli(f.epoch.Watermark) }})
+	engine := query.NewEngine(query.Config{Tenant: tenant.Anonymous, Epochs: f, Summaries: prices, Now: func() time.Time { return time.UnixMilli(f.epoch.Watermark) }})
 	f.publishEpoch(100, 0, 1)
 	for _, expectedNodeCount := range []int{0, 2} {
 		for range 12 {

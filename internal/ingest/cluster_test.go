@@ -22,6 +22,7 @@ import (
 	"panedb/internal/rpc"
 	"panedb/internal/rpc/rpctest"
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
@@ -187,7 +188,7 @@ func (c *testCluster) listSamples() (all []Sample) {
 
 func (n *testNode) readPartition(id topology.PartitionID) (list []Sample) {
 	t, epoch := n.cluster.t, n.cluster.epoch
-	reader, err := n.partitions.OpenReader(t.Context(), id, epoch)
+	reader, err := n.partitions.OpenReader(t.Context(), id, epoch, tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
 	ids := reader.Select([]*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".+")}, 0, epoch.Watermark)

@@ -7,6 +7,7 @@ import (
 	"panedb/internal/operator"
 	"panedb/internal/query"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -41,6 +42,7 @@ func (n *Node) startReadPath() error {
 		return err
 	}
 	n.engine = query.NewEngine(query.Config{
+		Tenant:           tenant.Anonymous,
 		Epochs:           n.coordinator,
 		GetClusterTime:   n.coordinator.GetClusterTime,
 		IsHistoryEnding:  n.coordinator.IsHistoryEnding,

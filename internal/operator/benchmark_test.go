@@ -22,6 +22,7 @@ import (
 	"panedb/internal/operator"
 	"panedb/internal/serieskey"
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -200,10 +201,10 @@ func measureCalls(b *testing.B, evaluator *operator.Evaluator, partition operato
 
 // measureColdCalls measures calls at the last epoch, after it has emptied the CPU caches.
 func (p *partitionBenchmark) measureColdCalls(b *testing.B, evaluator *operator.Evaluator, calls ...[]operator.Request) measurement {
-	reader, err := p.store.OpenReader(p.epochs[len(p.epochs)-1])
+	reader, err := p.store.OpenReader(p.epochs[len(p.epochs)-1], tenant.Anonymous)
 	require.NoError(b, err)
 	defer reader.Close()
-	previous, err := p.store.OpenReader(p.epochs[len(p.epochs)-2])
+	previous, err := p.store.OpenReader(p.epochs[len(p.epochs)-2], tenant.Anonymous)
 	require.NoError(b, err)
 	defer previous.Close()
 	for i := 0; i < len(p.evicting); i += 64 {
@@ -221,7 +222,7 @@ func (p *partitionBenchmark) listSummaries(b *testing.B, isShared bool, classes 
 		if !slices.Contains(classes, panel.Class) {
 			continue
 		}
-		plan, err := compiler.Compile(panel.Text, compiler.Options{})
+		plan, err := compiler.Compile(panel.Text, compiler.Options{Tenant: tenant.Anonymous})
 		require.NoError(b, err)
 		for _, summary := range plan.ListSummaries() {
 			if candidates := compiler.Candidates(summary); isShared && summary.Merge != cell.Rows {
@@ -284,7 +285,7 @@ func (p *partitionBenchmark) runInstantQueries(b *testing.B, isRecurring bool) {
 }
 
 func compileSummaries(b *testing.B, query string) []compiler.Summary {
-	plan, err := compiler.Compile(query, compiler.Options{})
+	plan, err := compiler.Compile(query, compiler.Options{Tenant: tenant.Anonymous})
 	require.NoError(b, err)
 	return plan.ListSummaries()
 }

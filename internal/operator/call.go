@@ -210,7 +210,7 @@ func (r *Request) isRebuild() bool { return !r.Recurring || r.Steps.Count > maxC
 
 // newSharingKey is equal for the requests that could be one family.
 func (c *call) newSharingKey(x *expression, request *Request) familyKey {
-	key := familyKey{stateKey: stateKey{bases: x.metrics.id, shardKey: x.shardKey.getID()}, steps: request.Steps, keys: request.Keys.GetID()}
+	key := familyKey{stateKey: stateKey{tenant: request.Summary.Tenant, bases: x.metrics.id, shardKey: x.shardKey.getID()}, steps: request.Steps, keys: request.Keys.GetID()}
 	if key.steps.Count == 1 {
 		key.steps.Interval = 0 // Summaries with different pane widths share the step.
 	}
@@ -302,7 +302,7 @@ func (c *call) addCorrectionJobs(x *expression, request *Request, result *Result
 }
 
 func (c *call) addJob(j *job, bases baseSet, key familyKey) {
-	key.bases, key.shardKey = bases.id, j.shardKey.getID()
+	key.tenant, key.bases, key.shardKey = j.request.Summary.Tenant, bases.id, j.shardKey.getID()
 	f := c.familiesByKey[key]
 	if f == nil {
 		f = &family{familyKey: key, program: newProgram(bases, key.mode == recurringMode), allSteps: j.steps, ages: emptyAges}

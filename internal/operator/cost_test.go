@@ -11,6 +11,7 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/operator"
+	"panedb/internal/tenant"
 	"panedb/internal/work"
 )
 
@@ -49,7 +50,7 @@ func TestBusyQueueRefusesQueriesButNotReservedCalls(t *testing.T) {
 	ticket, err := queue.Admit(t.Context(), time.Hour)
 	require.NoError(t, err)
 	defer ticket.Release()
-	reader, err := f.Stores[0].OpenReader(f.Epoch())
+	reader, err := f.Stores[0].OpenReader(f.Epoch(), tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
 	evaluate := func(ctx context.Context) error {

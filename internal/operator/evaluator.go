@@ -180,7 +180,7 @@ func (e *Evaluator) registerMetrics(factory promauto.Factory) {
 func (e *Evaluator) Close() { e.cache.close() }
 
 // EvaluateRequests returns one Result per request. A request that fails does not
-// affect the others. The readers are not used after it returns.
+// affect the others. All requests and readers have one tenant. The readers are not used after it returns.
 //
 // Unless the work.Origin of ctx is reserved, the call selects its series and then waits
 // in Config.Queue, which may fail every request with work.ErrOverloaded. It does not

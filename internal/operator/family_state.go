@@ -8,10 +8,12 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 )
 
 // stateKey identifies the families that can share shards.
 type stateKey struct {
+	tenant          tenant.ID
 	bases, shardKey identity
 	// ageClass separates the families that read old samples, and so many ended series.
 	ageClass int

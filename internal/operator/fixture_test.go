@@ -14,6 +14,7 @@ import (
 	"panedb/internal/operator"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -42,12 +43,12 @@ func newFixture(t *testing.T, partitionCount int, config operator.Config) *fixtu
 func (f *fixture) evaluateAt(requests []operator.Request, epoch topology.Epoch, previous ...topology.Epoch) []operator.Result {
 	partitions := make([]operator.Partition, len(f.Stores))
 	for i, partition := range f.Stores {
-		reader, err := partition.OpenReader(epoch)
+		reader, err := partition.OpenReader(epoch, tenant.Anonymous)
 		require.NoError(f.t, err)
 		defer reader.Close()
 		partitions[i] = operator.Partition{ID: topology.PartitionID(i), Reader: reader}
 		for _, earlier := range previous {
-			partitions[i].Previous, err = partition.OpenReader(earlier)
+			partitions[i].Previous, err = partition.OpenReader(earlier, tenant.Anonymous)
 			require.NoError(f.t, err)
 			defer partitions[i].Previous.Close()
 		}

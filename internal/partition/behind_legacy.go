@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 	"panedb/internal/wire"
@@ -49,7 +50,7 @@ func (s *Set) encodeBehindProducers(ctx context.Context, partition topology.Part
 	if len(producers) == 0 {
 		return nil, err
 	}
-	reader, err := s.OpenReader(ctx, partition, epoch)
+	reader, err := s.OpenReader(ctx, partition, epoch, tenant.Anonymous)
 	if err != nil {
 		return nil, err
 	}

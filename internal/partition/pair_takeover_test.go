@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 )
 
 // Both senders have the timestamps of the exporter, and the first stops.
@@ -61,7 +62,7 @@ func TestHeldHistogramIsSavedUnlessDeleted(t *testing.T) {
 		p.advanceWatermark(60_000)
 		require.Zero(t, p.local.set.heldMemory.GetUsedBytes())
 
-		reader, err := p.local.store.OpenReader(p.local.LastBarrier())
+		reader, err := p.local.store.OpenReader(p.local.LastBarrier(), tenant.Anonymous)
 		require.NoError(t, err)
 		var sums []int64
 		require.NoError(t, reader.Scan([]store.SeriesID{0}, 0, math.MaxInt64, func(_ int, samples *store.Samples) {

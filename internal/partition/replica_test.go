@@ -17,6 +17,7 @@ import (
 	"panedb/internal/replica"
 	"panedb/internal/serieskey"
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
@@ -76,7 +77,7 @@ func applyBarrier(t *testing.T, local *Replica, number uint64, offset int64) top
 }
 
 func readSamples(t *testing.T, local *Replica, epoch topology.Epoch) []testSample {
-	reader, err := local.set.OpenReader(t.Context(), testPartition, epoch)
+	reader, err := local.set.OpenReader(t.Context(), testPartition, epoch, tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
 	var list []testSample
@@ -170,7 +171,7 @@ func TestBarrierOfTheFirstReleaseApplies(t *testing.T) {
 	local := openTestReplica(t, t.TempDir(), nil)
 	require.Nil(t, applyCommand(local, []byte{1, 2, 9, 60, 20}))
 	require.Equal(t, topology.Epoch{Number: 9, Watermark: 30}, local.LastBarrier())
-	reader, err := local.set.OpenReader(t.Context(), testPartition, local.LastBarrier())
+	reader, err := local.set.OpenReader(t.Context(), testPartition, local.LastBarrier(), tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
 	require.EqualValues(t, 10, reader.RetentionCutoff())
@@ -194,7 +195,7 @@ func TestWaitBarrier(t *testing.T) {
 	require.NoError(t, <-results)
 	require.NoError(t, local.Close())
 	require.ErrorIs(t, <-results, replica.ErrNoReplica)
-	_, err := local.set.OpenReader(t.Context(), testPartition, epoch)
+	_, err := local.set.OpenReader(t.Context(), testPartition, epoch, tenant.Anonymous)
 	require.ErrorIs(t, err, replica.ErrNoReplica)
 }
 
@@ -203,7 +204,7 @@ func TestUnreadableCommandStopsTheReplica(t *testing.T) {
 	epoch := applyBarrier(t, local, 1, 0)
 	require.ErrorIs(t, applyCommand(local, []byte{commandVersion + 1, kindWrite}).(error), ErrUnreadableCommand)
 	require.ErrorIs(t, applySamples(local, testSample{"a", 1, 1}).(error), ErrUnreadableCommand)
-	_, err := local.set.OpenReader(t.Context(), testPartition, epoch)
+	_, err := local.set.OpenReader(t.Context(), testPartition, epoch, tenant.Anonymous)
 	require.ErrorIs(t, err, ErrUnreadableCommand)
 	_, err = local.Checkpoint()()
 	require.ErrorIs(t, err, ErrUnreadableCommand)

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
@@ -68,7 +69,7 @@ func (s *Set) ListLagging(partition topology.PartitionID, request watermark.Requ
 	if local == nil {
 		return nil
 	}
-	reader, err := local.store.OpenReader(local.LastBarrier())
+	reader, err := local.store.OpenReader(local.LastBarrier(), tenant.Anonymous)
 	if err != nil {
 		return nil
 	}

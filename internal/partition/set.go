@@ -29,6 +29,7 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/replica"
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
@@ -178,9 +179,9 @@ func (s *Set) SumStats() store.Stats {
 }
 
 // OpenReader waits until the local replica has applied the barrier of epoch,
-// and opens a reader at that epoch. The caller closes it. If the barrier is
+// and opens a reader of tenantID at that epoch. The caller closes it. If the barrier is
 // applied already, it succeeds even if ctx has ended.
-func (s *Set) OpenReader(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch) (*store.Reader, error) {
+func (s *Set) OpenReader(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch, tenantID tenant.ID) (*store.Reader, error) {
 	local, err := s.Get(partition)
 	if err != nil {
 		return nil, err
@@ -188,5 +189,5 @@ func (s *Set) OpenReader(ctx context.Context, partition topology.PartitionID, ep
 	if err := local.WaitBarrier(ctx, epoch.Number); err != nil {
 		return nil, err
 	}
-	return local.store.OpenReader(epoch)
+	return local.store.OpenReader(epoch, tenantID)
 }

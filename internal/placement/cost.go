@@ -88,7 +88,7 @@ func (e *estimator) getProfile(target compiler.Summary) *profile {
 	p := &profile{summary: target, fingerprint: fingerprint}
 	_, p.isPinned = target.PinnedValues(e.partitionLabel)
 	for i, selector := range target.Selectors() {
-		p.populations = append(p.populations, findPopulation(selector.LabelMatchers, e.partitionLabel))
+		p.populations = append(p.populations, findPopulation(target.Tenant, selector.LabelMatchers, e.partitionLabel))
 		p.scanKey += p.populations[i].key
 	}
 	p.listGeneralizations = sync.OnceValue(func() (list []generalization) {

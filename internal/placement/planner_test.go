@@ -16,6 +16,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/operator"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -52,7 +53,7 @@ func newTestPlanner(t *testing.T) *testPlanner {
 
 // describePanel returns a read of one hour.
 func (p *testPlanner) describePanel(text string, step int64) summary.Usage {
-	plan, err := compiler.Compile(text, compiler.Options{})
+	plan, err := compiler.Compile(text, compiler.Options{Tenant: tenant.Anonymous})
 	require.NoError(p, err)
 	usage := assumeDemand(plan.ListSummaries()[0]).last
 	usage.PaneWidth, usage.Steps = step, cell.GetPanes(0, usage.MaxAge, step)

@@ -239,7 +239,7 @@ func (p *problem) priceDemand(d *pricedDemand, sharingCount float64) {
 // rollsUpTo is a fast sufficient condition for compiler.Derive on equal local expressions.
 func rollsUpTo(source, target compiler.Summary) bool {
 	isMissing := func(name string) bool { return !slices.Contains(source.Grouping, name) }
-	return source.Equal(target) ||
+	return source.Equal(target) || source.Tenant == target.Tenant &&
 		source.Merge == target.Merge && source.K >= target.K && !source.Without && !target.Without && !slices.ContainsFunc(target.Grouping, isMissing)
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -153,17 +154,18 @@ func estimateDistinctCount(sample []uint64, weight float64) float64 {
 // part of it that a selector pins.
 type population struct {
 	key      string
+	tenant   tenant.ID
 	matchers []*labels.Matcher
 }
 
-func findPopulation(matchers []*labels.Matcher, partitionLabel string) population {
+func findPopulation(tenantID tenant.ID, matchers []*labels.Matcher, partitionLabel string) population {
 	_, isPinned := compiler.FindPinnedValues(matchers, partitionLabel)
 	if compiler.FindMetricName(matchers) != "" {
 		matchers = slices.DeleteFunc(slices.Clone(matchers), func(matcher *labels.Matcher) bool {
 			return matcher.Name != model.MetricNameLabel && (!isPinned || matcher.Name != partitionLabel)
 		})
 	}
-	return population{fmt.Sprint(matchers), matchers}
+	return population{tenantID.QualifyName(fmt.Sprint(matchers)), tenantID, matchers}
 }
 
 func (s *statistics) isCurrent() bool { return time.Since(s.sampledAt) < s.lifetime }
@@ -214,6 +216,7 @@ func (e *estimator) samplePopulation(ctx context.Context, epoch topology.Epoch, 
 	// With the origin of its read, a sample would wait behind all scans of that shape. Reserved
 	// work also goes to the leaders, whose connections are open.
 	return e.summaries.SampleSeries(work.WithOrigin(ctx, work.Origin{IsReserved: true}), epoch, summary.Selection{
+		Tenant:      p.tenant,
 		MatcherSets: [][]*labels.Matcher{p.matchers}, MinTime: minTime - activeTime.Milliseconds(), MaxTime: epoch.Watermark, Limit: sampleSize,
 	})
 }

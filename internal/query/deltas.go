@@ -97,6 +97,7 @@ func (e *Engine) namesView(matchers []*labels.Matcher) bool {
 
 func (e *Engine) newDeltaSelection(ctx context.Context, matchers []*labels.Matcher, start, end int64) summary.Selection {
 	return summary.Selection{
+		Tenant:      e.config.Tenant,
 		MatcherSets: [][]*labels.Matcher{matchers}, MinTime: start, MaxTime: end,
 		MaxBytes: e.config.Limits.MaxMemoryBytes, IsForRules: work.GetOrigin(ctx).IsReserved,
 	}

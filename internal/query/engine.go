@@ -36,6 +36,7 @@ import (
 	"panedb/internal/operator/inputs"
 	"panedb/internal/sketch"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -58,8 +59,8 @@ type Summaries interface {
 	ListSeries(ctx context.Context, epoch topology.Epoch, selection summary.Selection) ([]labels.Labels, error)
 	ListLabelNames(ctx context.Context, epoch topology.Epoch, selection summary.Selection) ([]string, error)
 	ListLabelValues(ctx context.Context, epoch topology.Epoch, name string, selection summary.Selection) ([]string, error)
-	ListChanges(ctx context.Context, epoch topology.Epoch, requests []inputs.ChangeRequest) ([]inputs.MetricChanges, error)
-	ListGaps(ctx context.Context, epoch topology.Epoch, requests []inputs.GapRequest) ([][]inputs.Report, error)
+	ListChanges(ctx context.Context, epoch topology.Epoch, tenantID tenant.ID, requests []inputs.ChangeRequest) ([]inputs.MetricChanges, error)
+	ListGaps(ctx context.Context, epoch topology.Epoch, tenantID tenant.ID, requests []inputs.GapRequest) ([][]inputs.Report, error)
 }
 
 // Views serves the selectors of some metric names in place of Summaries, such
@@ -81,6 +82,8 @@ type Approximator interface {
 
 // Config holds the dependencies and settings of an Engine.
 type Config struct {
+	// Tenant owns everything that the Engine reads and caches. Engines of several tenants may share Summaries.
+	Tenant    tenant.ID
 	Epochs    Epochs
 	Summaries Summaries
 	// Views and Forwarder may be nil.

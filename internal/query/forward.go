@@ -14,6 +14,7 @@ import (
 	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 	"panedb/internal/work"
@@ -23,7 +24,7 @@ import (
 // should exist once in the cluster. So a query is evaluated on the home node of its
 // summaries, at the same epoch (journal/query-forwarding.md).
 //
-//	request = version text(query) varint(start) varint(end) varint(step) varint(lookback delta)
+//	request = version tenant text(query) varint(start) varint(end) varint(step) varint(lookback delta)
 //	          varint(span) varint(timeout in ns) steps uvarint(epoch) varint(watermark) varint(producers)
 //	          varint(lagging producers) bool(ignores views) bool(is prefix) bool(may restart) prefix
 //	prefix  = text(query) uvarint(steps) varint(exact from)
@@ -53,7 +54,7 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Res
 		request.Timeout = time.Until(deadline)
 	}
 	start := time.Now()
-	reply := forwarder.Forward(v.ctx, reads, encodeForwarded(request, steps, v.published))
+	reply := forwarder.Forward(v.ctx, reads, encodeForwarded(v.engine.config.Tenant, request, steps, v.published))
 	if reply == nil {
 		return nil, nil
 	}
@@ -98,7 +99,7 @@ func isFinalError(err error) bool {
 
 // ServeForwarded evaluates a query for another node, which counts the request.
 func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error) {
-	request, steps, published, err := decodeForwarded(data)
+	request, steps, published, err := decodeForwarded(e.config.Tenant, data)
 	if err != nil {
 		return nil, err
 	}
@@ -129,8 +130,9 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 	return encoder.Bytes, nil
 }
 
-func encodeForwarded(request Request, steps matrix.Steps, published topology.Published) []byte {
+func encodeForwarded(tenantID tenant.ID, request Request, steps matrix.Steps, published topology.Published) []byte {
 	encoder := wire.Encoder{Bytes: append(make([]byte, 0, len(request.Query)+64), forwardVersion)}
+	tenantID.Encode(&encoder)
 	encoder.Text(request.Query)
 	for _, number := range []int64{request.Start, request.End, request.Step, request.LookbackDelta, request.span, int64(request.Timeout)} {
 		encoder.Varint(number)
@@ -149,9 +151,12 @@ func encodeForwarded(request Request, steps matrix.Steps, published topology.Pub
 	return encoder.Bytes
 }
 
-func decodeForwarded(data []byte) (request Request, steps matrix.Steps, published topology.Published, err error) {
+func decodeForwarded(expectedTenant tenant.ID, data []byte) (request Request, steps matrix.Steps, published topology.Published, err error) {
 	decoder := wire.NewDecoder(data)
 	decoder.Version("forwarded query", forwardVersion)
+	if tenantID := tenant.Decode(decoder); tenantID != expectedTenant {
+		decoder.Failf("a query of tenant %q was forwarded to the engine of tenant %q", tenantID, expectedTenant)
+	}
 	request = Request{
 		Query: decoder.Text(), Start: decoder.Varint(), End: decoder.Varint(), Step: decoder.Varint(), LookbackDelta: decoder.Varint(),
 		span: decoder.Varint(), isForwarded: true,

@@ -50,6 +50,7 @@ func (e *Engine) executeMetadata(ctx context.Context, request MetadataRequest, p
 	result.Infos = result.Coverage.listInfos()
 	minTime, maxTime := getMetadataRange(request, published.Watermark)
 	selection := summary.Selection{
+		Tenant:      e.config.Tenant,
 		MatcherSets: request.Selectors,
 		MinTime:     minTime,
 		MaxTime:     maxTime,

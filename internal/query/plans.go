@@ -142,6 +142,7 @@ func (e *Engine) getPlan(request Request, level compiler.Level) (plan preparedPl
 		return cached, nil
 	}
 	options := compiler.Options{
+		Tenant:            e.config.Tenant,
 		PartitionLabel:    e.config.PartitionLabel,
 		Level:             level,
 		HasCustomLookback: key.hasCustomLookback,

@@ -83,6 +83,7 @@ func (v *evaluation) getSelection(node *compiler.Node, steps matrix.Steps) summa
 	minTime, maxTime := v.getSampleRange(node, steps)
 	selector, _ := v.getSelector(node)
 	return summary.Selection{
+		Tenant:      v.engine.config.Tenant,
 		MatcherSets: [][]*labels.Matcher{selector.LabelMatchers},
 		MinTime:     minTime,
 		MaxTime:     min(maxTime, v.published.Watermark),

@@ -20,6 +20,7 @@ import (
 
 	"panedb/internal/loadgen/fleet"
 	"panedb/internal/serieskey"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -285,7 +286,7 @@ func (f *benchmarkFleet) measureScans(stage string, selectors [][]*labels.Matche
 	minTime, count := f.epoch.Watermark-minutes*minute, 0
 	selected := map[*labels.Matcher][]SeriesID{}
 	run := func(store *Store) {
-		reader, err := store.OpenReader(f.epoch)
+		reader, err := store.OpenReader(f.epoch, tenant.Anonymous)
 		require.NoError(f.b, err)
 		defer reader.Close()
 		for _, matchers := range selectors {

@@ -14,6 +14,7 @@ import (
 
 	"panedb/internal/serieskey"
 	"panedb/internal/store/runs"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -54,7 +55,7 @@ func (s *testStore) loadRunsOfAllLengths(hostCount int, scrapeCount int64) (time
 // requireRandomScans compares scans of random series, orders and ranges with timestamps.
 func (s *testStore) requireRandomScans(timestamps [][]int64) {
 	random := rand.New(rand.NewPCG(5, 6))
-	reader, err := s.OpenReader(s.epoch)
+	reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 	require.NoError(s.t, err)
 	defer reader.Close()
 	for range 60 {
@@ -96,7 +97,7 @@ func TestRunsOfAllLengthsAreScannedAndMerged(t *testing.T) {
 	require.NotEmpty(t, expected)
 	for range 2 {
 		s.requireRandomScans(timestamps)
-		reader, err := s.OpenReader(s.epoch)
+		reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 		require.NoError(t, err)
 		for _, b := range reader.view.blocks {
 			var visited []runs.Run

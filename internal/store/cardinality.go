@@ -16,7 +16,7 @@ func (r *Reader) CountSeriesByLabel(minTime, maxTime int64, visit func(name, val
 			continue
 		}
 		remaining = runs.Subtract(remaining, ids)
-		for _, name := range part.ListNames() {
+		for _, name := range listVisibleNames(part) {
 			pairCount, getPair := part.ListPairs(name)
 			for position := range pairCount {
 				if count := part.IntersectPostings(ids, getPair(position)).Count(); count > 0 {

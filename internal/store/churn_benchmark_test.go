@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/tenant"
 )
 
 // loadPods writes 200 pods of 100 series, of which 30% are replaced each hour at random. The last
@@ -52,7 +53,7 @@ func BenchmarkChurn(b *testing.B) {
 			for _, minutes := range []int64{5, 60} {
 				b.Run(fmt.Sprintf("%s/%dm/%dd", name, minutes, dayCount), func(b *testing.B) {
 					for b.Loop() {
-						reader, err := s.OpenReader(s.epoch)
+						reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 						require.NoError(b, err)
 						require.NoError(b, read(reader, s.epoch.Watermark-minutes*minute, s.epoch.Watermark))
 						reader.Close()

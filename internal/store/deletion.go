@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/store/runs"
+	"panedb/internal/tenant"
 )
 
 // deletion is a tombstone. It hides samples in the blocks and heads that are older than
@@ -137,7 +138,7 @@ func (s *Store) matchAllSeries(matcherSets [][]*labels.Matcher) runs.List {
 	s.verified.Reset()
 	var matched []runs.List
 	for _, matchers := range matcherSets {
-		matched = append(matched, matchParts(w.view.listParts(runs.Run{End: w.nextID}, minTimestamp), matchers))
+		matched = append(matched, matchParts(w.view.listParts(runs.Run{End: w.nextID}, minTimestamp), tenant.Anonymous, matchers, nil))
 	}
 	return runs.Subtract(runs.Unite(matched), w.view.retired.ids)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/tenant"
 )
 
 func TestUnreadablePageIsReportedAsCorruption(t *testing.T) {
@@ -33,7 +34,7 @@ func TestUnreadablePageIsReportedAsCorruption(t *testing.T) {
 
 // readEverything calls each method of a new Reader, and returns the results as text.
 func (s *testStore) readEverything() (string, error) {
-	reader, err := s.OpenReader(s.epoch)
+	reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 	if err != nil {
 		return "", err
 	}
@@ -146,7 +147,7 @@ func (s *testStore) rewriteAllFiles() {
 func TestEveryMethodSurvivesUnreadableFiles(t *testing.T) {
 	s := openTestStore(t, Options{})
 	s.loadChurningHosts()
-	reader, err := s.OpenReader(s.epoch)
+	reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
 	kept := reader.AppendLabels(nil, 0)

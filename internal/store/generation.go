@@ -107,7 +107,7 @@ func (r *Reader) GetSettledChangeEpoch(metricName string) uint64 {
 	changes := &r.store.settled
 	number := changes.lastEpoch
 	if metricName != "" {
-		number = max(changes.epochByMetric[index.HashMetricName(metricName)], changes.otherEpoch)
+		number = max(changes.epochByMetric[index.HashMetricName(r.tenant, metricName)], changes.otherEpoch)
 	}
 	return max(min(number, r.epoch.Number), r.HistoryGeneration())
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 
+	"panedb/internal/tenant"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -26,7 +28,7 @@ func TestConstantSeriesReuseChunks(t *testing.T) {
 		}
 		require.Equal(t, test.chunkCount, s.writer.head.chunks.Count()-countBefore, "%v", test)
 		s.advance(sampleCount)
-		reader, err := s.OpenReader(s.epoch)
+		reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 		require.NoError(t, err)
 		actual, err := scanSamples(reader, ids, 0, sampleCount)
 		reader.Close()

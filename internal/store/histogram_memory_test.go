@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/budget"
+	"panedb/internal/tenant"
 )
 
 // appendWideHistograms appends histograms of 8 KiB at the timestamps [start, end), and a float at every 700th.
@@ -72,7 +73,7 @@ func checkMergeOfHistograms(t *testing.T, wideIndex int) {
 	require.Less(t, probe.maxBytes, baseBytes+20<<20)
 
 	s.advance(blockCount * blockLength)
-	reader, err := s.OpenReader(s.epoch)
+	reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
 	require.Equal(t, 1, s.Stats().BlockCount)
@@ -99,7 +100,7 @@ func TestReadReservesTheHistogramsOfASeries(t *testing.T) {
 	s.checkpoint()
 	s.advance(length)
 	s.background.Wait() // The sealed head is released after the writer's next call.
-	reader, err := s.OpenReader(s.epoch)
+	reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
 	reads := s.options.Memory.reads

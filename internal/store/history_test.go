@@ -21,6 +21,7 @@ import (
 
 	"panedb/internal/serieskey"
 	"panedb/internal/store/mapped"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -459,7 +460,7 @@ func (h *history) checkRead() {
 	}
 	age := h.random.IntN(min(len(h.epochs), 1<<h.random.IntN(7)))
 	epoch := h.epochs[len(h.epochs)-1-age]
-	reader, err := h.store.OpenReader(epoch)
+	reader, err := h.store.OpenReader(epoch, tenant.Anonymous)
 	if h.options.EpochRetention != 0 && age > 0 && errors.Is(err, ErrEpochUnavailable) {
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"panedb/internal/serieskey"
 	"panedb/internal/store/index"
 	"panedb/internal/store/mapped"
+	"panedb/internal/tenant"
 )
 
 // skipIDs continues after a gap of any size, or where the low 32 bits wrap or repeat those of the first series.
@@ -78,7 +79,7 @@ func TestSizesDoNotFollowTheIDsEverUsed(t *testing.T) {
 		headBytes := s.Stats().HeadBytes
 		s.advance(testStartTime)
 		s.checkpoint()
-		reader, err := s.OpenReader(s.epoch)
+		reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 		require.NoError(t, err)
 		defer reader.Close()
 		require.Equal(t, ids, reader.Select(nil, 0, math.MaxInt64))

@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/loadgen/fleet"
 	"panedb/internal/serieskey"
+	"panedb/internal/tenant"
 )
 
 // BenchmarkKubernetesIndex reports the CPU time of index reads in one partition of the
@@ -43,7 +44,7 @@ func measureIndexReads(b *testing.B, s *testStore, namespace string) {
 			for index := 0; index < len(evicting); index += 64 {
 				evicting[index]++
 			}
-			reader, err := s.OpenReader(s.epoch)
+			reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 			require.NoError(b, err)
 			var count int
 			elapsed := measureCPU(unit, func() { count = read(reader) })

@@ -8,6 +8,7 @@ import (
 
 	"panedb/internal/store/index"
 	"panedb/internal/store/runs"
+	"panedb/internal/tenant"
 )
 
 // valueBatchLength is the number of label values whose series share one scan.
@@ -18,7 +19,7 @@ const valueBatchLength = 1024
 func (r *Reader) LabelNames(matchers []*labels.Matcher, minTime, maxTime int64, known map[string]bool) ([]string, error) {
 	s := labelSearch{reader: r, matchers: matchers, minTime: minTime, maxTime: maxTime, known: known}
 	return s.searchParts(func() {
-		for _, name := range s.current.part.ListNames() {
+		for _, name := range listVisibleNames(s.current.part) {
 			if known[name] {
 				continue
 			}
@@ -37,6 +38,9 @@ func (r *Reader) LabelNames(matchers []*labels.Matcher, minTime, maxTime int64, 
 // LabelValues is LabelNames for the values of one label.
 func (r *Reader) LabelValues(name string, matchers []*labels.Matcher, minTime, maxTime int64, known map[string]bool) ([]string, error) {
 	s := labelSearch{reader: r, matchers: matchers, minTime: minTime, maxTime: maxTime, known: known}
+	if name == tenant.Label {
+		return nil, nil
+	}
 	if pinned := slices.IndexFunc(matchers, func(m *labels.Matcher) bool { return m.Name == name && m.Type == labels.MatchEqual && m.Value != "" }); pinned >= 0 {
 		return s.searchValue(matchers[pinned].Value)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/sliceutil"
 	"panedb/internal/store/index"
+	"panedb/internal/tenant"
 )
 
 // Labels returns the labels of a series; empty for an unknown id.
@@ -17,7 +18,7 @@ func (r *Reader) Labels(id SeriesID) labels.Labels {
 		// Only the default implementation copies the strings.
 		return labels.New(r.AppendLabels(buffer, id)...)
 	}
-	return labels.New(r.view.borrowLabels(buffer, id)...)
+	return labels.New(r.hideTenantLabel(r.view.borrowLabels(buffer, id), 0)...)
 }
 
 // borrowLabels appends labels whose values point into mapped files. It calls concrete
@@ -36,7 +37,7 @@ func (v *view) borrowLabels(buffer []labels.Label, id SeriesID) []labels.Label {
 func (r *Reader) AppendLabels(buffer []labels.Label, id SeriesID) (result []labels.Label) {
 	result = buffer
 	defer r.guardFaults().finish(nil)
-	extended := r.view.borrowLabels(buffer, id)
+	extended := r.hideTenantLabel(r.view.borrowLabels(buffer, id), len(buffer))
 	added, size := extended[len(buffer):], 0
 	for _, label := range added {
 		size += len(label.Value)
@@ -126,7 +127,7 @@ func (t *LabelTable) Clear() {
 // ReadColumn reads one label of each series, with "" for a missing one. It reuses the buffers of column.
 func (t *LabelTable) ReadColumn(column *LabelColumn, name string) {
 	column.Values, column.Indexes = column.Values[:0], slices.Grow(column.Indexes[:0], t.seriesCount)
-	if t.seriesCount > 0 {
+	if t.seriesCount > 0 && name != tenant.Label {
 		t.readSpans(column, name)
 	}
 	for len(column.Indexes) < t.seriesCount {
@@ -227,6 +228,9 @@ func (t *LabelTable) appendRows(outputRows *[]labels.Label, outputEnds *[]int32)
 		for locations := range slices.Chunk(t.locations[span.from:span.to], batchLength) {
 			span.part.Map()
 			span.part.ReadRows(&t.rows, locations)
+			if t.reader.tenant != tenant.Anonymous {
+				t.rows.RemoveLastPairs()
+			}
 			t.findLabels(span.part, firstNumber+span.partIndex)
 			for _, end := range t.rows.Ends {
 				ends = append(ends, int32(len(rows))+end)

@@ -67,7 +67,7 @@ func appendExcept[T any](output, input []T, indexes []int) []T {
 // Reader's epoch. The cost follows the listed series.
 func (r *Reader) ListLateChanges(metricName string, from, to topology.Epoch) (_ []LateChange, err error) {
 	if to.Number > r.epoch.Number {
-		r, err = r.store.OpenReader(to)
+		r, err = r.store.OpenReader(to, r.tenant)
 		if err != nil {
 			return nil, err
 		}
@@ -77,7 +77,7 @@ func (r *Reader) ListLateChanges(metricName string, from, to topology.Epoch) (_ 
 	if r.expiredNumber > 0 && from.Number <= r.expiredNumber {
 		return nil, ErrEpochUnavailable.Errorf("epoch %d is older than the oldest readable epoch %d", from.Number, r.expiredNumber+1)
 	}
-	search := lateSearch{minTag: max(from.Number, 1), endTag: to.Number, metric: index.HashMetricName(metricName), hasMetric: metricName != ""}
+	search := lateSearch{minTag: max(from.Number, 1), endTag: to.Number, metric: index.HashMetricName(r.tenant, metricName), hasMetric: metricName != ""}
 	search.minTime, search.maxTime = r.clampRange(r.barrier.cutoff, from.Watermark)
 	for _, head := range r.view.heads {
 		search.addHead(r.view, head)
@@ -88,7 +88,7 @@ func (r *Reader) ListLateChanges(metricName string, from, to topology.Epoch) (_ 
 		}
 	}
 	search.addRetractions(r.view)
-	return combineLateRuns(search.runs), nil
+	return r.keepTenantChanges(combineLateRuns(search.runs)), nil
 }
 
 // lateSearch collects the series with a sample in a time range and a tag in [minTag, endTag).

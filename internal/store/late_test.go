@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 
+	"panedb/internal/tenant"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -54,7 +56,7 @@ func BenchmarkLateChanges(b *testing.B) {
 	s.advance(from.Watermark)
 	for _, source := range []string{"head", "block"} {
 		b.Run(source, func(b *testing.B) {
-			reader, err := s.OpenReader(s.epoch)
+			reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 			require.NoError(b, err)
 			defer reader.Close()
 			for b.Loop() {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/store/mapped"
+	"panedb/internal/tenant"
 )
 
 // evictFiles makes the next call map every file that it reads, if the history has a cache without room.
@@ -59,7 +60,7 @@ func TestManyReplicasWithAYearOfHistoryStayWithinTheMappingLimit(t *testing.T) {
 	for range replicaCount {
 		replica, err := Open(source.directory, source.manifest, options)
 		require.NoError(t, err)
-		reader, err := replica.OpenReader(source.epoch)
+		reader, err := replica.OpenReader(source.epoch, tenant.Anonymous)
 		require.NoError(t, err)
 		defer reader.Close()
 		readers = append(readers, reader)
@@ -90,7 +91,7 @@ func openEvictedBlocks(t *testing.T, blockCount int) (*testStore, *Reader) {
 	s.loadLongBlocks(blockCount)
 	s.background.Wait()
 	s.evictableFiles.Cache.EvictExcessFiles()
-	reader, err := s.OpenReader(s.epoch)
+	reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 	require.NoError(t, err)
 	t.Cleanup(reader.Close)
 	return s, reader
@@ -142,7 +143,7 @@ func BenchmarkYearOfBlocks(b *testing.B) {
 		b.Run(fmt.Sprint("mappings=", maxCount), func(b *testing.B) {
 			s := openTestStore(b, Options{mappings: mapped.NewCache(maxCount)})
 			s.loadLongBlocks(targetBlockCount)
-			reader, err := s.OpenReader(s.epoch)
+			reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 			require.NoError(b, err)
 			defer reader.Close()
 			for b.Loop() {

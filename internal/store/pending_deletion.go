@@ -89,5 +89,5 @@ func (r *Reader) SelectPendingSamples(id, lastID uint64, minTime, maxTime int64)
 	case selected == nil:
 		return nil, minTime, maxTime
 	}
-	return runs.Intersect(selected.ids, runs.FromRange(0, r.barrier.seriesCount)).Expand(), max(minTime, selected.minTime), min(maxTime, selected.maxTime)
+	return r.MatchSeries(nil, runs.Intersect(selected.ids, runs.FromRange(0, r.barrier.seriesCount))).Expand(), max(minTime, selected.minTime), min(maxTime, selected.maxTime)
 }

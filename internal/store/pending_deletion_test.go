@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"panedb/internal/tenant"
+
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 )
@@ -73,7 +75,7 @@ func TestReaderSeparatesTheSamplesOfPendingDeletions(t *testing.T) {
 	s.advance(20)
 	epoch := s.LastBarrier()
 	listTimestamps := func(id uint64) (timestamps []int64) {
-		reader, err := s.OpenReader(epoch)
+		reader, err := s.OpenReader(epoch, tenant.Anonymous)
 		require.NoError(t, err)
 		defer reader.Close()
 		selected, minTime, maxTime := reader.SelectPendingSamples(id, 2, 0, 100)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"panedb/internal/tenant"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -26,7 +28,7 @@ func TestPiecesConcatenateToTheScan(t *testing.T) {
 		}
 	}
 	s.advance(testStartTime + stepCount*minute)
-	reader, err := s.OpenReader(s.epoch)
+	reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
 	headerCount := 0

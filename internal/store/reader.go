@@ -9,16 +9,18 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"panedb/internal/sliceutil"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
-// Reader reads one epoch. It is safe for concurrent use. Time ranges are inclusive.
+// Reader reads one epoch of one tenant. It is safe for concurrent use. Time ranges are inclusive.
 // Between its calls it follows the Store to new heads and files, until its epoch expires.
 //
 // A method that has no error result returns an empty result if it meets a damaged
 // file. Call Err before trusting such results.
 type Reader struct {
-	store *Store
+	store  *Store
+	tenant tenant.ID
 	// mutex guards view, sources and expiredNumber. Calls share it, also recursively,
 	// so it is acquired exclusively only with TryLock.
 	mutex sync.RWMutex
@@ -47,10 +49,13 @@ type Reader struct {
 // that take matchers are undefined, and UpdateSelection changes nothing. Call it before any other method.
 func (r *Reader) SetInterrupt(interrupt <-chan struct{}) { r.interrupt = interrupt }
 
-// OpenReader opens a view of exactly the samples of epoch: those appended before
+// OpenReader opens a view of exactly the samples of tenantID at epoch: those appended before
 // the first barrier with at least its number, from that barrier's retention
 // cutoff up to epoch.Watermark.
-func (s *Store) OpenReader(epoch topology.Epoch) (*Reader, error) {
+func (s *Store) OpenReader(epoch topology.Epoch, tenantID tenant.ID) (*Reader, error) {
+	if err := tenantID.Validate(); err != nil {
+		return nil, err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.checkUsable(); err != nil {
@@ -62,7 +67,7 @@ func (s *Store) OpenReader(epoch topology.Epoch) (*Reader, error) {
 	}
 	s.verified.Reset()
 	current := s.current.Load()
-	reader := &Reader{store: s, changes: s.epochs.changes, minCutoff: minCutoff, epoch: epoch, barrier: found, retired: current.retired}
+	reader := &Reader{store: s, tenant: tenantID, changes: s.epochs.changes, minCutoff: minCutoff, epoch: epoch, barrier: found, retired: current.retired}
 	reader.setView(current)
 	s.readers[reader] = struct{}{}
 	if epoch.Number < current.retired.epoch {
@@ -127,8 +132,8 @@ func (r *Reader) Close() {
 // Epoch returns the epoch of the Reader.
 func (r *Reader) Epoch() topology.Epoch { return r.epoch }
 
-// GetInstanceID returns the InstanceID of the Reader's Store.
-func (r *Reader) GetInstanceID() InstanceID { return r.store.instanceID }
+// GetInstanceID returns the InstanceID of the Reader's Store and tenant.
+func (r *Reader) GetInstanceID() InstanceID { return InstanceID{r.store.openNumber, r.tenant} }
 
 // RetentionCutoff returns the oldest timestamp that the epoch shows, or math.MinInt64. If the
 // log lacks the epoch's barrier this is an upper bound, and a scan that depends on it fails.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/store/runs"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -16,7 +17,7 @@ func TestIdleReaderReleasesSealedHeads(t *testing.T) {
 	s.appendScrape(1, ids, Saved)
 	s.advance(2)
 	sealed := s.writer.head
-	reader, err := s.OpenReader(s.epoch)
+	reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
 	s.appendScrape(2, ids, Saved)
@@ -68,7 +69,7 @@ func TestInvalidatedHistoryHasTheGenerationOfTheNextBarrier(t *testing.T) {
 	s.epoch.Number = 8
 	for range 2 {
 		s.advance(testStartTime)
-		reader, err := s.OpenReader(s.epoch)
+		reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 		require.NoError(t, err)
 		require.Equal(t, uint64(9), reader.HistoryGeneration())
 		reader.Close()
@@ -89,7 +90,7 @@ func TestEpochsSkippedAfterAnInvalidationAreUnreadable(t *testing.T) {
 	for range 2 {
 		var unreadableNumbers []uint64
 		for number := uint64(1); number <= 11; number++ {
-			if reader, err := s.OpenReader(topology.Epoch{Number: number, Watermark: testStartTime}); err == nil {
+			if reader, err := s.OpenReader(topology.Epoch{Number: number, Watermark: testStartTime}, tenant.Anonymous); err == nil {
 				reader.Close()
 			} else {
 				require.ErrorIs(t, err, ErrEpochUnavailable)

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/store/runs"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -23,7 +24,7 @@ func TestRetractionIsALateChangeAndNoChangeOfHistory(t *testing.T) {
 	s.reopen()
 	s.requireSampleCount(7)
 
-	reader, err := s.OpenReader(s.LastBarrier())
+	reader, err := s.OpenReader(s.LastBarrier(), tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
 	require.Zero(t, reader.HistoryGeneration())

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"panedb/internal/tenant"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -30,7 +32,7 @@ func TestInterleavedSeriesFormBatches(t *testing.T) {
 	}
 	added := s.createHost("added", 20)
 	s.advance(1000 * scrapeCount)
-	reader, err := s.OpenReader(s.epoch)
+	reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
 

@@ -8,6 +8,7 @@ import (
 
 	"panedb/internal/store/index"
 	"panedb/internal/store/runs"
+	"panedb/internal/tenant"
 )
 
 // Select returns, ascending, the matching series that may have samples in the
@@ -34,7 +35,7 @@ func (r *Reader) MatchSeries(matchers []*labels.Matcher, ids runs.List) runs.Lis
 	for position := range parts {
 		parts[position].ids = ids
 	}
-	return matchPartsUntil(append(parts, r.view.findArchivedSeries(ids)...), matchers, r.interrupt)
+	return matchParts(append(parts, r.view.findArchivedSeries(ids)...), r.tenant, matchers, r.interrupt)
 }
 
 func (r *Reader) selectRuns(matchers []*labels.Matcher, minTime, maxTime int64) runs.List {
@@ -97,22 +98,18 @@ func (v *view) appendReturnedParts(parts []partSeries, ids runs.Run) []partSerie
 	return parts
 }
 
-func matchParts(parts []partSeries, matchers []*labels.Matcher) runs.List {
-	return matchPartsUntil(parts, matchers, nil)
-}
-
-// matchPartsUntil has an undefined result once interrupt is closed.
-func matchPartsUntil(parts []partSeries, matchers []*labels.Matcher, interrupt <-chan struct{}) runs.List {
+// matchParts has an undefined result once interrupt is closed.
+func matchParts(parts []partSeries, tenantID tenant.ID, matchers []*labels.Matcher, interrupt <-chan struct{}) runs.List {
 	lists := make([]runs.List, len(parts))
 	for position, candidates := range parts {
-		lists[position] = index.Match(candidates.part, matchers, candidates.ids, interrupt)
+		lists[position] = matchTenantSeries(candidates, tenantID, matchers, interrupt)
 	}
 	return runs.Unite(lists)
 }
 
 // matchSeries returns the matching series of parts that are not retired.
 func (r *Reader) matchSeries(parts []partSeries, matchers []*labels.Matcher) runs.List {
-	return runs.Subtract(matchPartsUntil(parts, matchers, r.interrupt), r.retired.ids)
+	return runs.Subtract(matchParts(parts, r.tenant, matchers, r.interrupt), r.retired.ids)
 }
 
 // filterByTime is sources.filterByTime for the part of the range that the epoch shows.
@@ -181,7 +178,7 @@ func (r *Reader) MayHaveLabels(names []string, minTime, maxTime int64) bool {
 	return slices.ContainsFunc(r.listParts(minTime, maxTime), func(candidates partSeries) bool {
 		return slices.ContainsFunc(names, func(name string) bool {
 			pairCount, _ := candidates.part.ListPairs(name)
-			return pairCount > 0
+			return pairCount > 0 && name != tenant.Label
 		})
 	})
 }

@@ -16,7 +16,7 @@ import (
 // before UpdateSelection checks it again.
 const maxSelectionSlack = uint64(3 * time.Minute / time.Millisecond)
 
-// Selection caches the result of Select between readers of one Store (see InstanceID),
+// Selection caches the result of Select between readers of one Store and tenant (see InstanceID),
 // in any order of epochs. It is not safe for concurrent use.
 type Selection struct {
 	// Runs is the result of the last UpdateSelection. It is immutable, and replaced by a change.

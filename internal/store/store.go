@@ -15,6 +15,7 @@ import (
 
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -23,7 +24,7 @@ type Store struct {
 	// hasNewAgeSamples is set from the sampling of a block until the next barrier.
 	hasNewAgeSamples atomic.Bool
 
-	instanceID InstanceID
+	openNumber uint64
 	directory  string
 	options    Options
 	// compactionPhase is random. It staggers the merges of the partitions.
@@ -78,11 +79,14 @@ type Store struct {
 	verified mapped.VerifiedPages
 }
 
-// InstanceID identifies one call of Open in this process. It is the key of any cache that holds series IDs and
+// InstanceID identifies one tenant of one call of Open in this process. It is the key of any cache that holds series IDs and
 // can outlive a Store: after a forced recovery, the next Store of a partition may assign the same IDs to other series.
-type InstanceID uint64
+type InstanceID struct {
+	openNumber uint64
+	tenant     tenant.ID
+}
 
-var lastInstanceID atomic.Uint64
+var lastOpenNumber atomic.Uint64
 
 // writerState is used only by the writer methods.
 type writerState struct {
@@ -149,7 +153,7 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 		}
 	}
 	s := &Store{
-		instanceID: InstanceID(lastInstanceID.Add(1)),
+		openNumber: lastOpenNumber.Add(1),
 		directory:  directory, options: options, compactionPhase: rand.Uint64(), epochs: state.epochs, settled: state.settled,
 		savedRetired: state.retired, retiredFileName: names.retired, readers: map[*Reader]struct{}{},
 	}

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -99,7 +100,7 @@ func (s *testStore) reopen() {
 
 // countSamples counts the samples of an epoch and checks them against computeValue.
 func countSamples(source *Store, epoch topology.Epoch) (count int, err error) {
-	reader, err := source.OpenReader(epoch)
+	reader, err := source.OpenReader(epoch, tenant.Anonymous)
 	if err != nil {
 		return 0, err
 	}
@@ -148,7 +149,7 @@ func TestUnavailableEpochsAreErrors(t *testing.T) {
 		s.advance(number)
 	}
 	for _, epoch := range []topology.Epoch{{}, {Number: 1}, {Number: s.epoch.Number + 1}, {Number: 5, Watermark: 5}} {
-		_, err := s.OpenReader(epoch)
+		_, err := s.OpenReader(epoch, tenant.Anonymous)
 		require.ErrorIs(t, err, ErrEpochUnavailable)
 	}
 	_, err := countSamples(s.Store, topology.Epoch{Number: 2, Watermark: 1})
@@ -264,7 +265,7 @@ func TestReaderOutlivesTheStore(t *testing.T) {
 	s.checkpoint()
 	s.appendScrape(2, ids, Saved)
 	s.advance(2)
-	reader, err := s.OpenReader(s.epoch)
+	reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
 	write := s.Checkpoint()
@@ -276,7 +277,7 @@ func TestReaderOutlivesTheStore(t *testing.T) {
 	require.Len(t, samples[0], 2)
 	_, _, err = write()
 	require.ErrorIs(t, err, ErrClosed)
-	_, err = s.OpenReader(s.epoch)
+	_, err = s.OpenReader(s.epoch, tenant.Anonymous)
 	require.ErrorIs(t, err, ErrClosed)
 }
 

@@ -11,13 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/budget"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
 func TestRecentReadsSkipEndedSeriesAndFindReturnedOnes(t *testing.T) {
 	s := openTestStore(t, Options{})
 	selectRecent := func() (ids []SeriesID, searchedCount int) {
-		reader, err := s.OpenReader(s.epoch)
+		reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 		require.NoError(t, err)
 		defer reader.Close()
 		for _, searched := range reader.listParts(s.epoch.Watermark-minute, math.MaxInt64) {
@@ -99,7 +100,7 @@ func TestSettledChangesAreTrackedByMetric(t *testing.T) {
 	s.reopen()
 	s.advance(testStartTime)
 	s.advance(testStartTime)
-	reader, err := s.OpenReader(s.epoch)
+	reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
 	for name, expected := range map[string]uint64{"metric_0": 0, "metric_1": 2, "": 2} {

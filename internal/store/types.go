@@ -19,7 +19,7 @@ type SeriesID = uint64
 // NoSeries is the SeriesID of a label set that the Store does not hold.
 const NoSeries = ^SeriesID(0)
 
-// ProducerID is a 64-bit hash of the job and instance labels of a series.
+// ProducerID is a 64-bit hash of the tenant and the job and instance labels of a series.
 type ProducerID = uint64
 
 // Outcome is the result of appending one sample.

@@ -68,7 +68,7 @@ func (s *Service) getDescriptor(summary compiler.Summary) *descriptor {
 	cluster := s.config.View.Map()
 	d := &descriptor{summary: summary, fingerprint: fingerprint, metricNames: summary.MetricNames(), paneForm: findPaneForm(summary)}
 	pinnedValues, _ := summary.PinnedValues(cluster.PartitionLabel)
-	d.partitions, d.scanKey = fanout.ListPartitions(cluster, pinnedValues), strings.Join(slices.Concat(d.metricNames, pinnedValues), " ")
+	d.partitions, d.scanKey = fanout.ListPartitions(cluster, pinnedValues), summary.Tenant.QualifyName(strings.Join(slices.Concat(d.metricNames, pinnedValues), " "))
 	d.family = family{summary.Family(), d.scanKey}
 	d.minSampleAge, d.maxSampleAge = getSampleAges(summary)
 	for _, selector := range summary.Selectors() {

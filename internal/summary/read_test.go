@@ -12,6 +12,7 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/fanout/fanouttest"
 	"panedb/internal/matrix"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -51,7 +52,7 @@ func TestUnavailablePartitionRefusesOnlyTheReadsThatNeedIt(t *testing.T) {
 	require.ErrorContains(t, results[0].Err, "no replica can read partitions "+string(rune('0'+lost))+";")
 	require.ErrorContains(t, results[0].Err, fanouttest.ErrReplicaDown.Error())
 	requireConstant(t, results[1], 3, 7)
-	_, err := c.nodes[0].ListLabelNames(t.Context(), c.Epoch, Selection{MaxTime: math.MaxInt64})
+	_, err := c.nodes[0].ListLabelNames(t.Context(), c.Epoch, Selection{Tenant: tenant.Anonymous, MaxTime: math.MaxInt64})
 	require.ErrorIs(t, err, ErrIncomplete)
 }
 
@@ -68,7 +69,7 @@ func TestLargeReadsNameTheirLimit(t *testing.T) {
 	read.Steps.Interval, read.Steps.Count = 10, 10_000
 	require.ErrorIs(t, c.nodes[0].readAt(c.Epoch, read).Err, budget.ErrExhausted)
 
-	_, err := c.nodes[0].ReadSamples(t.Context(), c.Epoch, Selection{MaxTime: math.MaxInt64, MaxBytes: 10_000})
+	_, err := c.nodes[0].ReadSamples(t.Context(), c.Epoch, Selection{Tenant: tenant.Anonymous, MaxTime: math.MaxInt64, MaxBytes: 10_000})
 	require.ErrorContains(t, err, "--query-max-memory=10000")
 }
 

@@ -16,7 +16,7 @@ type validity struct {
 func getValidity(b fanout.Bounds, d *descriptor) validity {
 	result := validity{minTime: b.RetentionCutoff + d.maxSampleAge}
 	for _, name := range d.metricNames {
-		result.changeEpoch = max(result.changeEpoch, b.ChangeEpochs[name])
+		result.changeEpoch = max(result.changeEpoch, b.ChangeEpochs[d.summary.Tenant.QualifyName(name)])
 	}
 	return result
 }

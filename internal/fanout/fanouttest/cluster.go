@@ -20,6 +20,7 @@ import (
 	"panedb/internal/rpc/rpctest"
 	"panedb/internal/serieskey"
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -71,14 +72,14 @@ func NewCluster(t testing.TB, nodeCount, partitionCount int) *Cluster {
 type OpenHook func(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch) error
 
 // OpenReader implements fanout.Partitions.
-func (n *Node) OpenReader(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch) (*store.Reader, error) {
+func (n *Node) OpenReader(ctx context.Context, partition topology.PartitionID, epoch topology.Epoch, tenantID tenant.ID) (*store.Reader, error) {
 	n.openCount.Add(1)
 	if hook := n.BeforeOpen.Load(); hook != nil {
 		if err := (*hook)(ctx, partition, epoch); err != nil {
 			return nil, err
 		}
 	}
-	return n.cluster.Stores[partition].OpenReader(epoch)
+	return n.cluster.Stores[partition].OpenReader(epoch, tenantID)
 }
 
 // NewHostSeries returns the labels of a host's series.
@@ -154,7 +155,7 @@ func (c *Cluster) GetLastSteps(count int) matrix.Steps {
 
 // CompileSummary returns the only summary of a query.
 func CompileSummary(t testing.TB, text string) compiler.Summary {
-	plan, err := compiler.Compile(text, compiler.Options{})
+	plan, err := compiler.Compile(text, compiler.Options{Tenant: tenant.Anonymous})
 	require.NoError(t, err)
 	require.Len(t, plan.ListSummaries(), 1)
 	return plan.ListSummaries()[0]

@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/serieskey"
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -33,7 +34,7 @@ func TestChangesThatAreNotListedCoverAllSeries(t *testing.T) {
 		partition.Append(startTime-age, []store.SeriesID{id}, []float64{1}, make([]store.Outcome, 1), 0)
 	}
 	partition.ApplyBarrier(topology.Epoch{Number: 2, Watermark: startTime})
-	reader, err := partition.OpenReader(partition.LastBarrier())
+	reader, err := partition.OpenReader(partition.LastBarrier(), tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
 

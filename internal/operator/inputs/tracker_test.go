@@ -14,6 +14,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/serieskey"
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 	"panedb/internal/work"
@@ -126,7 +127,7 @@ func generateDeliveries(random *rand.Rand, usualInterval, duration int64) (deliv
 // checkEpoch compares the reports of tracker with those of all samples. It returns the number of samples that tracker has decoded.
 // A series that begins after the watermark may be counted only once the watermark moves.
 func checkEpoch(t *testing.T, tracker *Tracker, partition *store.Store, epoch topology.Epoch, isNewWatermark bool) int64 {
-	reader, err := partition.OpenReader(epoch)
+	reader, err := partition.OpenReader(epoch, tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
 	reader.IncludeOpenPanes()

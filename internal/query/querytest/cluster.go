@@ -28,6 +28,7 @@ import (
 	"panedb/internal/serieskey"
 	"panedb/internal/store"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -104,6 +105,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 // the watermark.
 func (c *Cluster) NewConfig(node int) query.Config {
 	return query.Config{
+		Tenant:    tenant.Anonymous,
 		Epochs:    c,
 		Summaries: countingSummaries{c.Services[node], c},
 		Forwarder: countingForwarder{c.Services[node], c},
@@ -122,8 +124,8 @@ func (c *Cluster) NewEngineAtLevel(level compiler.Level) *query.Engine {
 }
 
 // OpenReader implements summary.Partitions.
-func (c *Cluster) OpenReader(_ context.Context, partition topology.PartitionID, epoch topology.Epoch) (*store.Reader, error) {
-	return c.Stores[partition].OpenReader(epoch)
+func (c *Cluster) OpenReader(_ context.Context, partition topology.PartitionID, epoch topology.Epoch, tenantID tenant.ID) (*store.Reader, error) {
+	return c.Stores[partition].OpenReader(epoch, tenantID)
 }
 
 // ReadEpoch implements query.Epochs.
@@ -275,7 +277,7 @@ func ListSummaries(texts ...string) []compiler.Summary {
 	var summaries []compiler.Summary
 	for _, text := range texts {
 		for _, level := range []compiler.Level{compiler.LevelInstance, compiler.LevelSeries} {
-			if plan, err := compiler.Compile(text, compiler.Options{Level: level}); err == nil {
+			if plan, err := compiler.Compile(text, compiler.Options{Tenant: tenant.Anonymous, Level: level}); err == nil {
 				summaries = append(summaries, plan.ListSummaries()...)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/operator/inputs"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -61,7 +62,7 @@ func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, r
 	for pending := slices.Collect(maps.Values(reads)); len(pending) > 0 && published.Watermark != 0; {
 		batch := gapBatch{published: published, template: inputs.ReportRequest{MinEndTime: minEndTime, MaxGroups: r.maxGroups}}
 		batch.addReads(pending)
-		reports, err := r.environment.Config.Summaries.ListGaps(work.WithMeter(ctx, &r.InputWork), published.Epoch, batch.requests)
+		reports, err := r.environment.Config.Summaries.ListGaps(work.WithMeter(ctx, &r.InputWork), published.Epoch, tenant.Anonymous, batch.requests)
 		if err != nil {
 			return slices.Repeat([]InputResult{{Err: err}}, len(rules))
 		}

@@ -11,6 +11,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/inputs"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -73,7 +74,7 @@ func (r *Reader) listChanges(ctx context.Context, published topology.Published, 
 			requests[i].MinTime = key.since.Watermark - published.GetLateness()
 		}
 	}
-	replies, err := r.environment.Config.Summaries.ListChanges(work.WithMeter(ctx, &r.ChangeWork), published.Epoch, requests)
+	replies, err := r.environment.Config.Summaries.ListChanges(work.WithMeter(ctx, &r.ChangeWork), published.Epoch, tenant.Anonymous, requests)
 	changes := make(map[changeKey]metricChanges, len(replies))
 	for i, reply := range replies {
 		changes[keys[i]] = metricChanges{reply.All, newLabelIndex(reply.ByLabels)}

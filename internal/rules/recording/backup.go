@@ -14,6 +14,7 @@ import (
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -139,7 +140,7 @@ func (s *Service) getOldestBoundary(ctx context.Context, published topology.Publ
 func (s *Service) visitPointsOfName(ctx context.Context, published topology.Published, set *ruleset.Set, recorded *ruleset.Recording, through int64, visit func([]summary.Series) error) error {
 	after, err := s.getOldestBoundary(ctx, published, recorded)
 	for length := int64(maxStoreRange); err == nil && after < through; {
-		selection := summary.Selection{MatcherSets: [][]*labels.Matcher{{ruleset.NewNameMatcher(recorded.Name)}}, MinTime: after + 1, MaxTime: min(after+length, through)}
+		selection := summary.Selection{Tenant: tenant.Anonymous, MatcherSets: [][]*labels.Matcher{{ruleset.NewNameMatcher(recorded.Name)}}, MinTime: after + 1, MaxTime: min(after+length, through)}
 		var points []summary.Series
 		if points, err = s.readUnstoredPoints(ctx, published, set, selection); err == nil && len(points) > 0 {
 			var stored []summary.Series

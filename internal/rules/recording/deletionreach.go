@@ -17,6 +17,7 @@ import (
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -149,7 +150,7 @@ func (s *Service) findReach(ctx context.Context, published topology.Published, d
 func (s *Service) isUnread(ctx context.Context, published topology.Published, deletion Deletion, reach deletionReach) bool {
 	ctx, cancel := context.WithTimeout(ctx, maxSearchDuration)
 	defer cancel()
-	selection := summary.Selection{MatcherSets: reach.matcherSets, MinTime: max(deletion.MinTime, deletion.PendingFrom), MaxTime: min(deletion.MaxTime, deletion.Watermark)}
+	selection := summary.Selection{Tenant: tenant.Anonymous, MatcherSets: reach.matcherSets, MinTime: max(deletion.MinTime, deletion.PendingFrom), MaxTime: min(deletion.MaxTime, deletion.Watermark)}
 	names, err := s.Config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, selection)
 	if err != nil || reach.isRestoring {
 		return false
@@ -185,7 +186,7 @@ func (s *Service) narrowPointSelectors(ctx context.Context, published topology.P
 			if len(candidates) == 0 || matcher.Name == model.MetricNameLabel || matcher.Matches("") {
 				continue
 			}
-			selection := summary.Selection{MatcherSets: [][]*labels.Matcher{{matcher}}, MinTime: ruleset.MinTime, MaxTime: published.Watermark}
+			selection := summary.Selection{Tenant: tenant.Anonymous, MatcherSets: [][]*labels.Matcher{{matcher}}, MinTime: ruleset.MinTime, MaxTime: published.Watermark}
 			names, err := s.Config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, selection)
 			if err != nil {
 				return nil, err

@@ -15,6 +15,7 @@ import (
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -74,7 +75,7 @@ func (s *Service) hasSenderSamples(ctx context.Context, published topology.Publi
 	if published.Producers > 0 || historyEnd >= published.Watermark {
 		return published.Producers > 0, nil
 	}
-	names, err := s.Config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, summary.Selection{MinTime: historyEnd + 1, MaxTime: published.Watermark})
+	names, err := s.Config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, summary.Selection{Tenant: tenant.Anonymous, MinTime: historyEnd + 1, MaxTime: published.Watermark})
 	return slices.ContainsFunc(names, func(name string) bool {
 		return set.Recordings[name] == nil && !IsRuleMetric(name)
 	}), err

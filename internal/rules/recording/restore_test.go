@@ -10,6 +10,7 @@ import (
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 )
 
 // restoreBackup does what package backup does for a backup of n, and returns the node of a new cluster.
@@ -23,7 +24,7 @@ func (n *testNode) restoreBackup(ruleFile string, clock int64) *testNode {
 	require.True(n.T, isAdopted)
 	copySamples := func(pendingID uint64) {
 		for _, source := range n.Stores {
-			reader, err := source.OpenReader(published.Epoch)
+			reader, err := source.OpenReader(published.Epoch, tenant.Anonymous)
 			require.NoError(n.T, err)
 			ids, minTime, maxTime := reader.SelectPendingSamples(pendingID, math.MaxUint64, 0, published.Watermark)
 			require.NoError(n.T, reader.Scan(ids, minTime, maxTime, func(index int, samples *store.Samples) {

@@ -12,6 +12,7 @@ import (
 	"panedb/internal/operator/inputs"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -41,7 +42,7 @@ func (s *Service) searchSamples(ctx context.Context, published topology.Publishe
 			searched = append(searched, &runs[i])
 		}
 	}
-	changes, err := s.Config.Summaries.ListChanges(ctx, published.Epoch, requests)
+	changes, err := s.Config.Summaries.ListChanges(ctx, published.Epoch, tenant.Anonymous, requests)
 	if err != nil {
 		return err
 	}
@@ -72,7 +73,7 @@ func (s *Service) searchPartitions(ctx context.Context, published topology.Publi
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentChecks)
 	for steps, members := range runsByRange {
-		selection := summary.Selection{MinTime: steps.Start - steps.Interval + 1, MaxTime: steps.Start, IsForRules: work.GetOrigin(ctx).IsReserved}
+		selection := summary.Selection{Tenant: tenant.Anonymous, MinTime: steps.Start - steps.Interval + 1, MaxTime: steps.Start, IsForRules: work.GetOrigin(ctx).IsReserved}
 		for _, member := range members {
 			selection.MatcherSets = append(selection.MatcherSets, []*labels.Matcher{ruleset.NewNameMatcher(member.name)})
 		}

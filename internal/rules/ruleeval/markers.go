@@ -8,6 +8,7 @@ import (
 
 	"panedb/internal/ingest"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -35,7 +36,7 @@ func NewMarker(metric, key string, time int64, value float64) ingest.Sample {
 
 // NewSelection selects stored samples from a time on.
 func NewSelection(published topology.Published, from int64, matchers ...*labels.Matcher) summary.Selection {
-	return summary.Selection{MatcherSets: [][]*labels.Matcher{matchers}, MinTime: from, MaxTime: published.Watermark, IsForRules: true}
+	return summary.Selection{Tenant: tenant.Anonymous, MatcherSets: [][]*labels.Matcher{matchers}, MinTime: from, MaxTime: published.Watermark, IsForRules: true}
 }
 
 func (s *Environment) ReadSeries(ctx context.Context, published topology.Published, from int64, matchers ...*labels.Matcher) ([]summary.Series, error) {

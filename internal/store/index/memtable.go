@@ -13,6 +13,7 @@ import (
 	"panedb/internal/serieskey"
 	"panedb/internal/sliceutil"
 	"panedb/internal/store/runs"
+	"panedb/internal/tenant"
 	"panedb/internal/wire"
 )
 
@@ -140,6 +141,9 @@ func (m *Memtable) AddSeries(key []byte, hash serieskey.Hash, retired runs.List)
 			row.producer += combineProducer(0, pair.valueHash)
 		case model.JobLabel:
 			row.producer += combineProducer(pair.valueHash, 0)
+		case tenant.Label:
+			row.metric += uint32(mixTenantHash(pair.valueHash))
+			row.producer += mixTenantHash(pair.valueHash)
 		}
 		m.rowPairs = append(m.rowPairs, label.pair)
 		key = key[label.size:]

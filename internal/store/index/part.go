@@ -17,6 +17,7 @@ import (
 
 	"panedb/internal/serieskey"
 	"panedb/internal/store/runs"
+	"panedb/internal/tenant"
 )
 
 // NoPair stands for a missing label.
@@ -52,7 +53,7 @@ type Part interface {
 	// FindMetrics is FindMetric for the leading ids that the Part holds. It counts them.
 	FindMetrics(ids []uint64, metrics []uint32) int
 	// FindProducers sets producers[i] for the leading ids that the Part holds, and counts
-	// them. A producer is a hash of the job and instance labels.
+	// them. A producer is a hash of the tenant, job and instance labels.
 	FindProducers(ids []uint64, producers []uint64) int
 	AppendLabels(buffer []labels.Label, id uint64) []labels.Label
 	FindLabelValue(id uint64, name string) string
@@ -92,8 +93,23 @@ type PairRows struct {
 func (r *PairRows) reset()     { r.Pairs, r.Ends = r.Pairs[:0], r.Ends[:0] }
 func (r *PairRows) finishRow() { r.Ends = append(r.Ends, int32(len(r.Pairs))) }
 
+// RemoveLastPairs removes the last pair of each series.
+func (r *PairRows) RemoveLastPairs() {
+	kept, start := r.Pairs[:0], int32(0)
+	for row, end := range r.Ends {
+		kept = append(kept, r.Pairs[start:max(start, end-1)]...)
+		r.Ends[row], start = int32(len(kept)), end
+	}
+	r.Pairs = kept
+}
+
 // HashMetricName returns the hash that groups the rows of a block. A collision is harmless.
-func HashMetricName(name string) uint32 { return uint32(xxh3.HashString(name)) }
+func HashMetricName(tenantID tenant.ID, name string) uint32 {
+	return uint32(xxh3.HashString(name) + mixTenantHash(tenantID.Hash()))
+}
+
+// mixTenantHash returns what a tenant adds to the hashes of metrics and producers. It maps 0 to 0.
+func mixTenantHash(tenantHash uint64) uint64 { return tenantHash * 0xbf58476d1ce4e5b9 }
 
 // HashProducer returns the producer of the series with a canonical key.
 func HashProducer(key []byte) uint64 {
@@ -103,7 +119,7 @@ func HashProducer(key []byte) uint64 {
 		}
 		return 0
 	}
-	return combineProducer(hashValue(model.JobLabel), hashValue(model.InstanceLabel))
+	return combineProducer(hashValue(model.JobLabel), hashValue(model.InstanceLabel)) + mixTenantHash(hashValue(tenant.Label))
 }
 
 // combineProducer takes the hashes of two label values, or 0 for a missing label.

@@ -14,6 +14,7 @@ import (
 	"panedb/internal/sliceutil"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
+	"panedb/internal/tenant"
 	"panedb/internal/wire"
 )
 
@@ -178,12 +179,13 @@ func (b *segmentBuilder) findSchemas() {
 	metricName, _, _ := b.findPairs(model.MetricNameLabel)
 	jobName, _, _ := b.findPairs(model.JobLabel)
 	instanceName, _, _ := b.findPairs(model.InstanceLabel)
+	tenantName, _, _ := b.findPairs(tenant.Label)
 	b.rowSchemas, b.rowProducers = make([]uint32, b.rowCount), make([]uint32, b.rowCount)
 	schemaByKey, indexByProducer := map[string]uint32{}, map[uint64]uint32{}
 	var key, previousKey []byte
 	var schemaIndex, producerIndex uint32
 	b.visitRows(func(row int, pairs []uint32) {
-		var metricHash, jobHash, instanceHash uint64
+		var metricHash, jobHash, instanceHash, tenantHash uint64
 		key, previousKey = previousKey[:0], key
 		for _, pair := range pairs {
 			switch int(b.pairNames[pair]) {
@@ -193,6 +195,9 @@ func (b *segmentBuilder) findSchemas() {
 				jobHash = b.valueHashes[pair]
 			case instanceName:
 				instanceHash = b.valueHashes[pair]
+			case tenantName:
+				tenantHash = mixTenantHash(b.valueHashes[pair])
+				metricHash += tenantHash
 			}
 			key = binary.LittleEndian.AppendUint32(key, b.pairNames[pair])
 		}
@@ -205,7 +210,7 @@ func (b *segmentBuilder) findSchemas() {
 				schemaByKey[string(key)] = schemaIndex
 			}
 		}
-		if producer := combineProducer(jobHash, instanceHash); len(b.producers) == 0 || b.producers[producerIndex] != producer {
+		if producer := combineProducer(jobHash, instanceHash) + tenantHash; len(b.producers) == 0 || b.producers[producerIndex] != producer {
 			var found bool
 			producerIndex, found = indexByProducer[producer]
 			if !found {

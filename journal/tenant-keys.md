@@ -1,0 +1,46 @@
+# The tenant in the keys
+
+## Problem
+
+Teams are to share a cluster, and each must see exactly what a private cluster would show. One cache key without the tenant is a leak. Tiles are about to be stored on disk, where a wrong key would last, so the keys come before the feature. No request can name a tenant yet.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Add a matcher to each query | No. `liftMatchers` and `reduceMatchers` remove matchers to share tiles and scans, and a visible label changes vector matching and `absent` |
+| Partitions for each tenant | No. It multiplies the Raft groups |
+| A hidden label `__tenant__` | No. Earlier releases accept that name from clients, so stored series would change their owner at the upgrade. It also sorts into the middle of a key |
+| A hidden label `\xfftenant` | Chosen |
+
+The name is not valid UTF-8. Every release refuses to create a series with such a label, so nothing stored collides with it, and `__tenant__` stays an ordinary label. It sorts after every valid name: a writer appends it to the client's bytes, and a reader drops the last label. A matcher or a grouping that names it finds no such label.
+
+`anonymous` has no label, adds 0 to the hashes of metrics and producers, and has no bytes on the wire. Another tenant is written after an overlong varint, which no encoder produces. So fingerprints, files and messages are as before, with no new version. The zero value of the type is none of these: a reader refuses it, and so does the decoder of a peer.
+
+For `anonymous`, a selection costs one more lookup of a label name in each index part. It adds a matcher only in a part that has the label.
+
+## Caches
+
+| Cache | Has the tenant through |
+|---|---|
+| Selections, late changes, layouts (shards, bindings, lookaheads, digests), input gaps | `store.InstanceID` |
+| Family states and their group dictionaries | `stateKey.tenant` |
+| Compiled expressions, descriptors, tiles and their files and copies, views, rule cells, reply dictionaries, profiles, demands | `Fingerprint` |
+| Families of tiles, shared fills, owners' shards | `Family` and `scanKey`; `Derive` and `rollsUpTo` also compare tenants |
+| Graph nodes, answers and candidates | `NodeID` |
+| Statistics and calibrations of placement | The key of a population |
+| Change epochs of a metric | The hash of the metric; `QualifyName` in replies |
+| Plans, levels, delta names, restricted texts | Each tenant has its own `query.Engine` |
+| Syntax trees, regular expressions | Not needed: they are functions of a text |
+
+One evaluation may carry summaries of several tenants, as an advance does. The node that serves it opens readers for each in turn.
+
+## What the feature still needs
+
+- **Writes.** `Batch.BindKey` must append the label, and **refuse a key that already has it**. Labels are validated only when a series is created, so an anonymous client could otherwise hash to another tenant's existing series. Route by the labels without it, and exempt it from validation and label limits.
+- **Commands that still mean `anonymous`:** deletion, retraction and `Store.MatchSeries` need the tenant in the log. Pairs, delta names, OTLP state, metric metadata and series limits need it in their keys.
+- **Callers that pass `anonymous`:** the engine of a node, rules, backup, cardinality and the list of lagging producers. A backup of samples would skip other tenants.
+- **Engines.** A node needs one for each tenant, with shared metrics and one memory limit for their graphs, and must dispatch forwarded queries by their tenant. An engine refuses another tenant's.
+- **A version gate.** A node of an earlier release cannot decode a tenant, and would show its series to everyone.
+- **Shared bounds.** An import or a deletion invalidates results by partition, and `GetOldestTime` covers all tenants. Both cost only time, but `explain` shows prices that depend on them.
+- The header, `a|b`, tokens, limits, fairness, the query log, placement's status, the UI and the ruler API.
