@@ -85,8 +85,10 @@ func (r *restoreRun) restoreSamples(ctx context.Context) error {
 		return err
 	}
 	isAdopted, err := r.beginRestore(ctx, plan)
-	if err == nil && isAdopted {
-		err = r.sendPendingDeletions(ctx)
+	if err == nil && plan.Adoption.RestoreID == r.options.restoreID {
+		err = r.sendPendingDeletions(ctx, plan.Adoption.LastDeletionID)
+	} else if err == nil && isAdopted {
+		err = r.sendPendingDeletions(ctx, 0)
 	}
 	if err == nil {
 		err = r.sendSeries(ctx, isAdopted)
@@ -119,12 +121,16 @@ func (r *restoreRun) beginRestore(ctx context.Context, plan recording.ImportPlan
 	return r.sendBegin(ctx, beginRequest{Restore: &r.request})
 }
 
-// sendPendingDeletions makes each deletion pending when the cluster has exactly the samples that it selects.
-func (r *restoreRun) sendPendingDeletions(ctx context.Context) error {
+// sendPendingDeletions makes each deletion after lastID pending when the cluster has exactly the samples that it selects.
+func (r *restoreRun) sendPendingDeletions(ctx context.Context, lastID uint64) error {
 	for index, files := range r.manifest.PendingFiles {
-		if err := r.sendFiles(ctx, "restoring a pending deletion", files, nil); err != nil {
+		deletion := r.request.Source.Deletions[index]
+		deletion.NewestTime = Manifest{Files: files, Watermark: min(deletion.Watermark, deletion.MaxTime)}.GetNewestTime()
+		if deletion.ID <= lastID {
+			continue
+		} else if err := r.sendFiles(ctx, "restoring a pending deletion", files, nil); err != nil {
 			return err
-		} else if _, err := r.sendBegin(ctx, beginRequest{Deletion: &r.request.Source.Deletions[index]}); err != nil {
+		} else if _, err := r.sendBegin(ctx, beginRequest{Deletion: &deletion}); err != nil {
 			return err
 		}
 	}

@@ -193,7 +193,7 @@ func (s *Service) sendDeletionCommands(ctx context.Context, published topology.P
 			return progress, err
 		} else if !pending.HasBegun {
 			if err := s.sendLoggedCommand(ctx, pending.Selectors, pending.MinTime, min(pending.MaxTime, pending.PendingFrom-1), func() error {
-				return s.Deleter.BeginDeletion(ctx, pending.ID, pending.PendingFrom, reach.matcherSets, pending.MinTime, pending.MaxTime)
+				return s.Deleter.BeginDeletion(ctx, pending.ID, pending.PendingFrom, reach.matcherSets, pending.MinTime, cmp.Or(pending.NewestTime, pending.MaxTime))
 			}); err != nil {
 				return progress, err
 			}

@@ -35,7 +35,7 @@ func (s *Service) repairDeletions(ctx context.Context, published topology.Publis
 			return err
 		}
 		// The partition may have saved samples since its recovery. Only their timestamps tell them from the selected ones.
-		maxTime := min(pending.MaxTime, cmp.Or(pending.CommittedAt, pending.Watermark))
+		maxTime := min(pending.MaxTime, cmp.Or(pending.NewestTime, pending.CommittedAt, pending.Watermark))
 		if err := s.Deleter.BeginDeletion(ctx, pending.ID, pending.PendingFrom, reach.matcherSets, pending.MinTime, maxTime); err != nil {
 			return err
 		}

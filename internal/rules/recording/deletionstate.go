@@ -43,6 +43,8 @@ type Deletion struct {
 	HasBegun   bool  `json:"hasBegun,omitempty"`
 	IsDue      bool  `json:"isDue,omitempty"`
 	IsRestored bool  `json:"isRestored,omitempty"`
+	// NewestTime, unless it is 0, is the newest sample of a restored deletion. It selects no later one, which a sender has written.
+	NewestTime int64 `json:"newestTime,omitempty"`
 	// HeldUntil is the clock from which later steps are stored although it is pending. It is 0 until its own steps can be stored.
 	HeldUntil int64 `json:"heldUntil,omitempty"`
 }
@@ -66,6 +68,8 @@ type deletionState struct {
 	BoundaryEpoch uint64 `json:"boundaryEpoch"`
 	// Epochs before AppliedEpoch may show the samples of a deletion that is no longer pending, or lack those of a finished restore.
 	AppliedEpoch uint64 `json:"appliedEpoch"`
+	// Adoption changes in one commit with Pending.
+	Adoption Adoption `json:"adoption,omitzero"`
 	// RecoveryGeneration is that of the topology.Map at the last repairDeletions.
 	RecoveryGeneration uint64 `json:"recoveryGeneration,omitempty"`
 }

@@ -34,14 +34,17 @@ type ImportPlan struct {
 	SkipsHistory bool `json:"skipsHistory"`
 	// The run must not start if it has a sample in Refused.
 	Refused []SampleRange `json:"refused"`
+	// Adoption lets another run of an adopted restore continue with its pending deletions.
+	Adoption Adoption `json:"adoption,omitzero"`
 }
 
 // PlanImport precedes an import or a restore.
 func (s *Service) PlanImport(ctx context.Context) (plan ImportPlan, err error) {
 	deletions, published, err := s.deletions.syncValue(ctx)
 	if err != nil || published.Watermark == 0 {
-		return ImportPlan{SkipsHistory: true}, err
+		return ImportPlan{SkipsHistory: true, Adoption: deletions.Adoption}, err
 	}
+	plan.Adoption = deletions.Adoption
 	for _, pending := range deletions.Pending {
 		if !pending.IsRestored {
 			plan.Refused = append(plan.Refused, SampleRange{

@@ -60,6 +60,13 @@ type Restore struct {
 	Source       BackupState `json:"source"`
 }
 
+// Adoption describes the unfinished restore that a cluster has adopted. That may have sent samples of
+// the source's deletions after LastDeletionID, so a later run must restore those deletions, even if it is not adopted.
+type Adoption struct {
+	RestoreID      int64  `json:"restoreId"`
+	LastDeletionID uint64 `json:"lastDeletionId"`
+}
+
 // BeginRestore precedes the first write of a restore. If isAdopted, the cluster computes the unstored points of the
 // source itself. The restore then omits those, and calls RestoreDeletion for each of the source's pending deletions.
 func (s *Service) BeginRestore(ctx context.Context, restore Restore) (isAdopted bool, err error) {
@@ -77,6 +84,14 @@ func (s *Service) BeginRestore(ctx context.Context, restore Restore) (isAdopted 
 	}
 	if err == nil && isAdopted {
 		err = s.AdoptRules(ctx, restore.Source.RecordingRules, restore.HistoryEnd, s.GetClusterTime())
+	}
+	if err == nil && isAdopted && len(restore.Source.Deletions) > 0 {
+		err = s.deletions.updateValue(ctx, func(next *deletionState) error {
+			if next.Adoption.RestoreID != restore.ID {
+				next.Adoption = Adoption{RestoreID: restore.ID}
+			}
+			return nil
+		})
 	}
 	if err == nil && s.hasVersion3() {
 		err = s.acquireLease(ctx, restore)
@@ -136,6 +151,9 @@ func (s *Service) FinishRestore(ctx context.Context, id int64) error {
 	// A node can learn of the end before it has an epoch with all restored samples.
 	err = s.deletions.updateValue(ctx, func(next *deletionState) error {
 		next.AppliedEpoch = max(next.AppliedEpoch, published.Number)
+		if next.Adoption.RestoreID == id {
+			next.Adoption = Adoption{}
+		}
 		return nil
 	})
 	if err != nil {
@@ -149,13 +167,20 @@ func (s *Service) FinishRestore(ctx context.Context, id int64) error {
 
 // RestoreDeletion makes a deletion of an adopted backup pending, for the samples that are restored so far.
 func (s *Service) RestoreDeletion(ctx context.Context, restored Deletion) error {
-	if _, err := compiler.Parser().ParseMetricSelectors(restored.Selectors); err != nil || !s.GetRuleSet().Start.IsAdopted {
+	state, published, err := s.deletions.syncValue(ctx)
+	if err != nil {
+		return err
+	} else if _, err := compiler.Parser().ParseMetricSelectors(restored.Selectors); err != nil || !s.GetRuleSet().Start.IsAdopted && state.Adoption.RestoreID == 0 {
 		return cmp.Or(err, errors.New("the cluster has adopted no backup"))
 	}
-	published, err := s.Config.Cluster.SyncDocuments(ctx)
-	if restored.HasBegun, restored.IsRestored, restored.HeldUntil = false, true, 0; err == nil {
-		err = s.deletions.updateValue(ctx, func(next *deletionState) error { return next.addDeletion(restored, published.Number, s.getNow()) })
-	}
+	restored.HasBegun, restored.IsRestored, restored.HeldUntil = false, true, 0
+	err = s.deletions.updateValue(ctx, func(next *deletionState) error {
+		if next.Adoption.RestoreID != 0 && restored.ID <= next.Adoption.LastDeletionID {
+			return nil
+		}
+		next.Adoption.LastDeletionID = restored.ID
+		return next.addDeletion(restored, published.Number, s.getNow())
+	})
 	for err == nil && slices.ContainsFunc(s.deletions.getValue().Pending, Deletion.isInTransit) {
 		_, err = s.advanceDeletions(ctx)
 	}
