@@ -31,9 +31,22 @@ func verifyPairAndDeltas(t *testing.T, nodeURL string, lastScrape int) {
 }
 
 // verifyDeletions covers a deletion before the last checkpoint, whose recorded points were stored,
-// and one in the write-ahead log, whose recorded points were not. Both keep those points.
-func verifyDeletions(t *testing.T, nodeURL string) {
+// and one in the write-ahead log, whose recorded points were not. Both keep those points. The second is pending
+// in release 67b4063, so the samples of other series take the watermark past the lateness window.
+func verifyDeletions(t *testing.T, nodeURL, release string) {
 	expectedSum := sumIntegers(0, fixtureLastScrape) - sumIntegers(100, 199) - sumIntegers(963, 966)
+	if release == "67b4063" {
+		requireScalar(t, expectedSum+sumIntegers(963, 966), nodeURL, `sum(sum_over_time(obsolete[1d]))`, fixtureLastScrape)
+		for scrape := fixtureLastScrape + 1; scrape < fixtureLastScrape+30; scrape++ {
+			writeRequests(t, nodeURL, scrape)
+		}
+		harness.WaitUntil(t, func() error {
+			if sum := harness.Query(t, nodeURL, `sum(sum_over_time(obsolete[1d]))`, getFixtureScrapeTime(fixtureLastScrape))["{}"]; sum > expectedSum {
+				return fmt.Errorf("got the sum %g, expected %g", sum, expectedSum)
+			}
+			return nil
+		})
+	}
 	requireScalar(t, expectedSum, nodeURL, `sum(sum_over_time(obsolete[1d]))`, fixtureLastScrape)
 	for _, scrape := range []int{150, 965} {
 		requireScalar(t, float64(scrape), nodeURL, `sum(obsolete:sum)`, scrape)
@@ -64,27 +77,35 @@ func writePairAndDeltas(t *testing.T, nodeURL string, scrape int) {
 	require.NotContains(t, reply.Body, "rejectedDataPoints")
 }
 
-func TestBackupOf7a90b46KeepsPairsDeltasAndDeletions(t *testing.T) {
-	t.Parallel()
-	nodeURL := restoreArchive(t, "7a90b46")
-	verifyPairAndDeltas(t, nodeURL, fixtureLastScrape)
-	verifyDeletions(t, nodeURL)
+func writeRequests(t *testing.T, nodeURL string, scrape int) {
+	for host := range fixtureHostCount {
+		harness.Import(t, nodeURL, fmt.Sprintf(`requests_total{instance="h%d"} 9000 %d`, host, getFixtureScrapeTime(scrape)))
+	}
 }
 
-func TestDataDirectoryOf7a90b46KeepsPairsDeltasAndDeletions(t *testing.T) {
-	t.Parallel()
-	nodeURL := startOnArchive(t, "7a90b46")
-	verifyPairAndDeltas(t, nodeURL, fixtureLastScrape)
-	verifyDeletions(t, nodeURL)
+func TestBackupsOfEarlierReleasesKeepPairsDeltasAndDeletions(t *testing.T) {
+	runForEachRelease(t, "7a90b46", func(t *testing.T, release string) {
+		nodeURL := restoreArchive(t, release)
+		verifyPairAndDeltas(t, nodeURL, fixtureLastScrape)
+		verifyDeletions(t, nodeURL, release)
+	})
+}
 
-	// The first two are resends, of a scrape in the checkpoint and of one in the log.
-	const nextScrape = fixtureLastScrape + 1
-	for _, scrape := range []int{958, 968, nextScrape} {
-		writePairAndDeltas(t, nodeURL, scrape)
-	}
-	for host := range fixtureHostCount {
-		harness.Import(t, nodeURL, fmt.Sprintf(`requests_total{instance="h%d"} 9000 %d`, host, getFixtureScrapeTime(nextScrape)))
-	}
-	verifyPairAndDeltas(t, nodeURL, nextScrape)
-	verifyDeletions(t, nodeURL)
+func TestDataDirectoriesOfEarlierReleasesKeepPairsDeltasAndDeletions(t *testing.T) {
+	runForEachRelease(t, "7a90b46", func(t *testing.T, release string) {
+		nodeURL := startOnArchive(t, release)
+		verifyPairAndDeltas(t, nodeURL, fixtureLastScrape)
+		if release == "7a90b46" {
+			verifyDeletions(t, nodeURL, release)
+		}
+
+		// The first two are resends, of a scrape in the checkpoint and of one in the log.
+		const nextScrape = fixtureLastScrape + 1
+		for _, scrape := range []int{958, 968, nextScrape} {
+			writePairAndDeltas(t, nodeURL, scrape)
+		}
+		writeRequests(t, nodeURL, nextScrape)
+		verifyPairAndDeltas(t, nodeURL, nextScrape)
+		verifyDeletions(t, nodeURL, release)
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -27,10 +28,11 @@ const (
 
 func getFixtureScrapeTime(scrape int) int64 { return 1_704_067_200_000 + 30_000*int64(scrape) }
 
-// runForEachRelease runs test with the name of each release in the archives of testdata.
-func runForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
+// runForEachRelease runs test with the name of each release in the archives of testdata, from oldest on.
+func runForEachRelease(t *testing.T, oldest string, test func(t *testing.T, release string)) {
 	t.Parallel()
-	for _, release := range []string{"0.1.0", "b936e8a", "f86673b", "7a90b46"} {
+	releases := []string{"0.1.0", "b936e8a", "f86673b", "7a90b46", "67b4063"}
+	for _, release := range releases[slices.Index(releases, oldest):] {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			test(t, release)
@@ -103,7 +105,7 @@ func verifyFixtureHistograms(t *testing.T, nodeURL string) {
 }
 
 func TestBackupOfEachReleaseRestores(t *testing.T) {
-	runForEachRelease(t, func(t *testing.T, release string) {
+	runForEachRelease(t, "0.1.0", func(t *testing.T, release string) {
 		nodeURL := restoreArchive(t, release)
 		verifyFixtureFloats(t, nodeURL)
 		verifyFixtureHistograms(t, nodeURL)
@@ -111,7 +113,7 @@ func TestBackupOfEachReleaseRestores(t *testing.T) {
 }
 
 func TestDataDirectoryOfEachReleaseGivesExactAnswers(t *testing.T) {
-	runForEachRelease(t, verifyDataDirectory)
+	runForEachRelease(t, "0.1.0", verifyDataDirectory)
 }
 
 func verifyDataDirectory(t *testing.T, release string) {
@@ -135,7 +137,9 @@ func verifyDataDirectory(t *testing.T, release string) {
 		harness.Query(t, nodeURL, `count_over_time(requests_total{instance="h1"}[1d])`, nextTime))
 }
 
-func TestRulesOfEachReleaseKeepTheirPointsAndAlerts(t *testing.T) { runForEachRelease(t, verifyRules) }
+func TestRulesOfEachReleaseKeepTheirPointsAndAlerts(t *testing.T) {
+	runForEachRelease(t, "0.1.0", verifyRules)
+}
 
 func verifyRules(t *testing.T, release string) {
 	var lastNotification atomic.Pointer[model.Alert]

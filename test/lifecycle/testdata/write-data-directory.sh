@@ -71,9 +71,10 @@ write_deltas() {
   done
 }
 
+# Returns when the deletion is applied or, from release 67b4063 on, pending.
 delete_scrapes() {
-  send_request -H "Authorization: Bearer $(cat data/admin-token)" "$url/api/v1/admin/tsdb/delete_series" \
-    --data "match[]=obsolete&start=$((start + 30 * $1))&end=$((start + 30 * $2))"
+  curl --silent --write-out 'status %{http_code}' -H "Authorization: Bearer $(cat data/admin-token)" "$url/api/v1/admin/tsdb/delete_series" \
+    --data "match[]=obsolete&start=$((start + 30 * $1))&end=$((start + 30 * $2))" | grep -E 'status 204|the deletion is committed;' > /dev/null
 }
 
 # Each 80 minutes seal a block in every partition, and the blocks are compacted.
