@@ -11,8 +11,10 @@ import (
 )
 
 // HandleDeletion adds Prometheus's delete_series and clean_tombstones. The second does
-// nothing, because compaction removes deleted samples by itself.
-func (s *Server) HandleDeletion(deleteSeries func(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64, isImmediate bool) error) {
+// nothing, because compaction removes deleted samples by itself. An error of deleteSeries is replaced by the result of fallback.
+func (s *Server) HandleDeletion(deleteSeries func(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64, isImmediate bool) error,
+	fallback func(*http.Request, error) error,
+) {
 	for _, method := range []string{http.MethodPost, http.MethodPut} {
 		s.handleForm(Admin, method+" /api/v1/admin/tsdb/delete_series", func(e exchange) error {
 			p := parameters{form: e.request.Form}
@@ -31,7 +33,9 @@ func (s *Server) HandleDeletion(deleteSeries func(ctx context.Context, matcherSe
 				return p.err
 			}
 			if err := deleteSeries(e.request.Context(), matcherSets, start, end, isImmediate); err != nil {
-				return err
+				if err := fallback(e.request, err); err != nil {
+					return err
+				}
 			}
 			e.response.WriteHeader(http.StatusNoContent)
 			return nil

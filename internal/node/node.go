@@ -126,7 +126,7 @@ func (n *Node) start(ctx context.Context) error {
 		Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions, Ingest: n.ingest, Rules: n.rules,
 		Memory: n.memory,
 	})
-	n.server.HandleDeletion(n.rules.DeleteSeries)
+	n.server.HandleDeletion(n.rules.DeleteSeries, n.forwardDeletion)
 	cardinality.Register(n.server, cardinality.Config{Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions})
 	n.server.HandleQueryLog(querylog.NewService(queryLog, n.coordinator, n.transport))
 	n.handleProfiles()

@@ -57,8 +57,8 @@ func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matc
 	case !isRepeated && (!reach.isNear || !canWait && (isImmediate || s.isUnread(ctx, published, added, reach))):
 		return s.sendLoggedCommand(ctx, added.Selectors, added.MinTime, added.MaxTime, func() error { return s.deleteDirectly(ctx, reach.matcherSets, minTime, maxTime) })
 	case !canWait:
-		return ErrDeletionPending.Errorf("nothing is deleted: recording rules can read these samples, and the cluster is being upgraded; " +
-			"finish the upgrade, call a node of the earlier release, or pass an earlier end or immediate=true")
+		return ErrDeletionPending.Errorf("nothing is deleted: recording rules can read these samples, and %w; "+
+			"finish the upgrade, call a node of the earlier release, or pass an earlier end or immediate=true", ErrUpgradeInProgress)
 	}
 	if err := s.deletions.updateValue(ctx, func(next *deletionState) error {
 		return next.addWithUnreadPart(added, reach.listUnreadSelectors(), published.Number, s.getNow())

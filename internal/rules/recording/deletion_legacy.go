@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -24,6 +25,9 @@ import (
 // Release 7a90b46 deletes at once, and describes the unstored steps that this changes in ruleset.DeletionsDocumentKey. Those
 // steps either read copies of the deleted samples, which the document retains, or are frozen: stored early, and no longer computed.
 // This file reads such a document until its steps are stored.
+
+// ErrUpgradeInProgress is wrapped by the refusal of a deletion that only a node of release 7a90b46 can apply now.
+var ErrUpgradeInProgress = errors.New("the cluster is being upgraded")
 
 // applyFrozenSteps takes the computed samples of member that matchers select at times, and returns them without the frozen ones.
 func (s *Service) applyFrozenSteps(ctx context.Context, published topology.Published, member *ruleset.Rule, matchers []*labels.Matcher, computed ruleeval.RulePoints, times ruleset.TimeRange) ([]summary.Series, error) {
