@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"panedb/internal/loadgen/otlp"
 	"panedb/internal/loadgen/report"
 	"panedb/internal/syncutil"
 )
@@ -96,16 +97,31 @@ func (c *client) sendRequest(ctx context.Context, server int, method, path strin
 	return response.Header, size, err
 }
 
-// writeWithRetries sends a remote-write request as Prometheus does: it retries network errors and
+// writeProtocol is the path and the header of a write request.
+type writeProtocol struct {
+	path   string
+	header http.Header
+}
+
+var (
+	remoteWriteProtocol = writeProtocol{"/api/v1/write", http.Header{
+		"Content-Encoding": {"snappy"}, "Content-Type": {"application/x-protobuf"}, "X-Prometheus-Remote-Write-Version": {"0.1.0"},
+	}}
+	otlpProtocol = writeProtocol{"/api/v1/otlp/v1/metrics", http.Header{"Content-Encoding": {"gzip"}, "Content-Type": {"application/x-protobuf"}}}
+)
+
+// writeWithRetries sends a write request as Prometheus does: it retries network errors and
 // 5xx replies until ctx ends, and returns any other refusal. A refusal that no write can avoid
 // aborts the run.
-func (e *environment) writeWithRetries(ctx context.Context, body []byte) (retried bool, err error) {
+func (e *environment) writeWithRetries(ctx context.Context, protocol writeProtocol, body []byte) (retried bool, err error) {
 	for backoff := minBackoff; ; backoff, retried = min(2*backoff, maxBackoff), true {
 		attemptContext, cancel := context.WithTimeout(ctx, e.config.WriteTimeout)
-		_, _, err = e.client.sendRequest(attemptContext, e.client.pickServer(), http.MethodPost, "/api/v1/write", http.Header{
-			"Content-Encoding": {"snappy"}, "Content-Type": {"application/x-protobuf"}, "X-Prometheus-Remote-Write-Version": {"0.1.0"},
-		}, body, io.Discard)
+		var reply bytes.Buffer
+		_, _, err = e.client.sendRequest(attemptContext, e.client.pickServer(), http.MethodPost, protocol.path, protocol.header.Clone(), body, &reply)
 		cancel()
+		if err == nil && protocol.path == otlpProtocol.path {
+			return retried, otlp.CheckReply(reply.Bytes())
+		}
 		if err == nil || ctx.Err() != nil {
 			return retried, err
 		}
@@ -115,7 +131,7 @@ func (e *environment) writeWithRetries(ctx context.Context, body []byte) (retrie
 			case status == http.StatusBadRequest || status == http.StatusTooManyRequests:
 				return retried, err
 			case status/100 != 5:
-				e.abort(fmt.Errorf("the server does not accept remote write: %w", err))
+				e.abort(fmt.Errorf("the server does not accept remote write or OTLP at %s: %w", protocol.path, err))
 				return retried, err
 			}
 			delay = max(delay, refusal.retryAfter)
@@ -187,7 +203,7 @@ func NewWriter(target string) func(ctx context.Context, body []byte) error {
 	e := &environment{config: &config, client: newClient(&config), recorder: newRecorder(nil), abort: func(error) {}}
 	e.recorder.beginSpan(PhaseLoad)
 	return func(ctx context.Context, body []byte) error {
-		_, err := e.writeWithRetries(ctx, body)
+		_, err := e.writeWithRetries(ctx, remoteWriteProtocol, body)
 		return err
 	}
 }

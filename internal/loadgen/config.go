@@ -37,21 +37,26 @@ const (
 	Kubernetes         = "kubernetes"
 )
 
+// OTLP is the value of Config.Protocol that replaces remote write.
+const OTLP = "otlp"
+
 // Workload determines the fleet and the query mix. The struct tags are its command-line flags.
 type Workload struct {
-	Name            string          `name:"workload" default:"moraine-real-clients" enum:"moraine-real-clients,moraine,kubernetes" help:"The fleet and its queries (${enum})."`
-	Seed            uint64          `default:"1" help:"Seed of the fleet, its samples and the query mix."`
-	Hosts           int             `default:"600" help:"Size of the fleet, in hosts of 500 series. Full size is 60000."`
-	PodChurn        float64         `default:"0.3" help:"Fraction of the Kubernetes pods replaced per hour. High churn is 2.5."`
-	SeriesPerHost   int             `default:"500" help:"Series per Moraine host. The built-in queries need at least 60."`
-	ExporterSeries  int             `default:"-1" help:"Series of Moraine's large exporter; -1 scales with the fleet."`
-	ScrapeInterval  time.Duration   `default:"20s" help:"Moraine's scrape interval."`
-	Panels          int             `default:"-1" help:"Number of panels; -1 scales with --hosts."`
-	Alerts          int             `default:"-1" help:"Number of alert rules; -1 scales with --hosts."`
-	QuerySeed       uint64          `help:"If not 0, the seed of an alternative query mix, with other popular windows and templates."`
-	QueriesFile     string          `placeholder:"FILE" help:"Query templates to use instead of the built-in ones, one per line."`
-	OtherSteps      []time.Duration `default:"30s,1m,2m" help:"With --workload moraine, the steps of the 15% of dashboards that do not use 15s."`
-	PooledQuantiles bool            `help:"Add quantile_over_time_by panels, which only panedb answers."`
+	Name             string          `name:"workload" default:"moraine-real-clients" enum:"moraine-real-clients,moraine,kubernetes" help:"The fleet and its queries (${enum})."`
+	Seed             uint64          `default:"1" help:"Seed of the fleet, its samples and the query mix."`
+	Hosts            int             `default:"600" help:"Size of the fleet, in hosts of 500 series. Full size is 60000."`
+	Fleets           int             `help:"If not 0, this many fleets of --hosts, each with its own seed, fleet label, panels and rules, plus a tenth of one fleet's panels and rules across all of them."`
+	NativeHistograms bool            `help:"Add a native histogram beside each classic request histogram, and its quantile panels."`
+	PodChurn         float64         `default:"0.3" help:"Fraction of the Kubernetes pods replaced per hour. High churn is 2.5."`
+	SeriesPerHost    int             `default:"500" help:"Series per Moraine host. The built-in queries need at least 60."`
+	ExporterSeries   int             `default:"-1" help:"Series of Moraine's large exporter; -1 scales with the fleet."`
+	ScrapeInterval   time.Duration   `default:"20s" help:"Moraine's scrape interval."`
+	Panels           int             `default:"-1" help:"Number of panels; -1 scales with --hosts."`
+	Alerts           int             `default:"-1" help:"Number of alert rules; -1 scales with --hosts."`
+	QuerySeed        uint64          `help:"If not 0, the seed of an alternative query mix, with other popular windows and templates."`
+	QueriesFile      string          `placeholder:"FILE" help:"Query templates to use instead of the built-in ones, one per line."`
+	OtherSteps       []time.Duration `default:"30s,1m,2m" help:"With --workload moraine, the steps of the 15% of dashboards that do not use 15s."`
+	PooledQuantiles  bool            `help:"Add quantile_over_time_by panels, which only panedb answers."`
 }
 
 // Config describes a run. The struct tags are its command-line flags; start from DefaultConfig.
@@ -67,7 +72,9 @@ type Config struct {
 	Duration    time.Duration `default:"10m" help:"Measured time of a steady run; 0 runs until interrupted."`
 	Progress    time.Duration `default:"10s" help:"Interval between progress lines."`
 
-	Sender string `default:"auto" enum:"auto,per-host,batched,mixed" help:"One request per scrape, 2000-sample batches, or half of the hosts each (${enum}). auto is batched for Kubernetes, else mixed."`
+	Sender   string `default:"auto" enum:"auto,per-host,batched,mixed" help:"One request per scrape, 2000-sample batches, or half of the hosts each (${enum}). auto is batched for Kubernetes, else mixed."`
+	Pairs    bool   `help:"Send every scrape from two senders that differ in prometheus_replica."`
+	Protocol string `default:"remote-write" enum:"remote-write,otlp" help:"Protocol of the scrapes (${enum}). --bulk-history always uses remote write."`
 	// BulkHistory cuts the request bytes of the history to about a third. It is off because the load
 	// figures then describe neither live sender style; turn it on when the network or the generator
 	// limits the load rate (journal/workloads.md).
@@ -215,6 +222,9 @@ func (c *Config) validate() error {
 // Build returns the workload's fleet and initial query mix, whose panels name the pods that exist
 // at queryTime. The rules do not depend on queryTime.
 func (w Workload) Build(queryTime time.Time) (*fleet.Fleet, *querymix.Mix, error) {
+	if w.Fleets > 0 && w.PooledQuantiles {
+		return nil, nil, errors.New("--fleets cannot restrict the panels of --pooled-quantiles to one fleet; omit one of the flags")
+	}
 	scale := func(count, full, minimum int) int {
 		if count >= 0 {
 			return count
@@ -223,7 +233,7 @@ func (w Workload) Build(queryTime time.Time) (*fleet.Fleet, *querymix.Mix, error
 	}
 	f, err := fleet.New(fleet.Config{
 		Seed: w.Seed, Hosts: w.Hosts, SeriesPerHost: w.SeriesPerHost, Interval: w.ScrapeInterval.Milliseconds(),
-		IsKubernetes: w.Name == Kubernetes, PodChurn: w.PodChurn,
+		IsKubernetes: w.Name == Kubernetes, PodChurn: w.PodChurn, MemberCount: w.Fleets, HasNativeHistograms: w.NativeHistograms,
 		ExporterSeries: scale(w.ExporterSeries, fullExporterSeries*w.SeriesPerHost/fullSeriesPerHost, 1),
 	})
 	if err != nil {

@@ -51,7 +51,7 @@ func (e *environment) writeOwnSamples(ctx context.Context, timestamp int64, name
 	}
 	encoded, err := request.Marshal()
 	if err == nil {
-		_, err = e.writeWithRetries(ctx, snappy.Encode(nil, encoded))
+		_, err = e.writeWithRetries(ctx, remoteWriteProtocol, snappy.Encode(nil, encoded))
 	}
 	return err
 }

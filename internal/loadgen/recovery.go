@@ -26,7 +26,7 @@ func getLatencyTarget(class querymix.Class, isFirstSeen bool) time.Duration {
 	switch {
 	case !isFirstSeen:
 		return report.RepeatedQueryTarget
-	case class == querymix.Fleet || class == querymix.Alert:
+	case class == querymix.Fleet || class == querymix.Alert || class == querymix.Global:
 		return firstSeenFleetTarget
 	}
 	return firstSeenTarget

@@ -10,7 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"panedb/internal/loadgen/fleet"
+	"panedb/internal/loadgen/otlp"
 	"panedb/internal/loadgen/report"
 )
 
@@ -35,6 +38,7 @@ const (
 	minRequestQueue = 1 << 10
 	// seriesPerServer is the size of the Prometheus servers that a pausing sender simulates.
 	seriesPerServer = 500_000
+	replicaLabel    = "prometheus_replica"
 )
 
 // writeRequest is one request before it is encoded.
@@ -77,8 +81,9 @@ type cycleEntry struct {
 // path: history is a backlog.
 type sender struct {
 	*environment
-	encoder  *fleet.Encoder
-	requests *sendLedger
+	encoder     *fleet.Encoder
+	otlpEncoder *otlp.Encoder
+	requests    *sendLedger
 	// isPausing marks the sender that the pause scenario stops. It has many queues with one worker
 	// each, as Prometheus's shards do, so a series never has two on-time requests in flight.
 	isPausing    bool
@@ -100,12 +105,20 @@ type sender struct {
 	batches []writeRequest
 }
 
-// newSenders divides this shard's targets between a sender that pauses and one that does not. It
+// newSenders returns the senders of each replica: two with Config.Pairs, else one.
+func newSenders(e *environment) []*sender {
+	if !e.config.Pairs {
+		return newReplicaSenders(e)
+	}
+	return append(newReplicaSenders(e, labels.Label{Name: replicaLabel, Value: "a"}), newReplicaSenders(e, labels.Label{Name: replicaLabel, Value: "b"})...)
+}
+
+// newReplicaSenders divides this shard's targets between a sender that pauses and one that does not. It
 // omits a sender that has no target.
-func newSenders(e *environment) (senders []*sender) {
-	encoder := fleet.NewEncoder(e.fleet, batchQueues)
+func newReplicaSenders(e *environment, externalLabels ...labels.Label) (senders []*sender) {
+	encoder, otlpEncoder := fleet.NewEncoder(e.fleet, batchQueues, externalLabels...), otlp.NewEncoder(e.fleet, labels.New(externalLabels...))
 	for _, isPausing := range []bool{false, true} {
-		s := &sender{environment: e, encoder: encoder, isPausing: isPausing, cycleStart: e.schedule.historyStart / e.fleet.Interval * e.fleet.Interval}
+		s := &sender{environment: e, encoder: encoder, otlpEncoder: otlpEncoder, isPausing: isPausing, cycleStart: e.schedule.historyStart / e.fleet.Interval * e.fleet.Interval}
 		seriesCount := s.buildCycle()
 		if seriesCount == 0 {
 			continue
@@ -261,6 +274,10 @@ func (s *sender) dispatchDelivery(ctx context.Context, d delivery) {
 		s.addToBatch(ctx, 0, segment, d.due)
 	case !isLate && s.isBatched(d.target):
 		server := d.target.Sender / s.config.Shard.Count % (len(s.batches) / batchQueues)
+		if s.config.Protocol == OTLP { // A collector batches whole scrapes.
+			s.addToBatch(ctx, server*batchQueues+d.target.Index%batchQueues, segment, d.due)
+			return
+		}
 		for segment.Queue = range batchQueues {
 			s.addToBatch(ctx, server*batchQueues+segment.Queue, segment, d.due)
 		}
@@ -363,9 +380,13 @@ func (s *sender) sendRequest(ctx context.Context, request writeRequest) {
 		defer func() { <-s.bulkSlots }()
 	}
 	buffer := encodeBuffers.Get().(*[]byte)
+	protocol, encodeRequest := remoteWriteProtocol, s.encoder.EncodeRequest
+	if s.config.Protocol == OTLP && request.segments[0].ScrapeCount == 0 {
+		protocol, encodeRequest = otlpProtocol, s.otlpEncoder.EncodeRequest
+	}
 	var body []byte
-	*buffer, body, request.sampleCount = s.encoder.EncodeRequest(*buffer, request.segments)
-	retried, err := s.writeWithRetries(ctx, body)
+	*buffer, body, request.sampleCount = encodeRequest(*buffer, request.segments)
+	retried, err := s.writeWithRetries(ctx, protocol, body)
 	if ctx.Err() != nil {
 		s.recordUnfinished(request)
 		return

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,12 +50,13 @@ type verifier struct {
 }
 
 func newVerifier(e *environment, recordingRules []querymix.Rule) (*verifier, error) {
+	classes := append(slices.Clone(querymix.Classes), querymix.Global)
 	v := &verifier{
 		environment: e, checker: checker.New(e.fleet, e.config.CheckSeries, e.config.Seed+uint64(e.config.Shard.Index)),
-		reserved: map[querymix.Class]*atomic.Bool{}, answers: make(chan sampledAnswer, len(querymix.Classes)),
+		reserved: map[querymix.Class]*atomic.Bool{}, answers: make(chan sampledAnswer, len(classes)),
 		lastRequery: map[requeryKey]time.Time{}, recordingRules: recordingRules,
 	}
-	for _, class := range querymix.Classes {
+	for _, class := range classes {
 		v.reserved[class] = &atomic.Bool{}
 	}
 	return v, v.checker.AddRecordingRules(recordingRules)

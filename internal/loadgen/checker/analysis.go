@@ -126,7 +126,7 @@ func (c *Checker) addSelector(p *plan, node *parser.VectorSelector, path []parse
 		return nil
 	}
 	p.recordedReach = max(p.recordedReach, reach)
-	for _, rule := range rules {
+	for _, rule := range c.listRules(node.Name, matchers) {
 		if err := c.collectSelectors(p, rule.expression, c.listInheritedMatchers(rule, matchers), reach); err != nil {
 			return err
 		}

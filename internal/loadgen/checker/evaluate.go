@@ -83,7 +83,7 @@ func (e evaluation) selectSeriesSet(ctx context.Context, hints *storage.SelectHi
 	}
 	// planQuery has verified that every selector has a metric name.
 	name := matchers[slices.IndexFunc(matchers, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel })].Value
-	for _, rule := range e.checker.rules[name] {
+	for _, rule := range e.checker.listRules(name, matchers) {
 		recorded, err := e.selectRecorded(ctx, rule, hints, matchers)
 		if err != nil {
 			return storage.ErrSeriesSet(err)

@@ -39,6 +39,13 @@ func (c *Checker) AddRecordingRules(rules []querymix.Rule) error {
 	return nil
 }
 
+// listRules returns the rules of a recorded name whose own labels contradict none of matchers.
+func (c *Checker) listRules(name string, matchers []*labels.Matcher) []recordingRule {
+	return slices.DeleteFunc(slices.Clone(c.rules[name]), func(rule recordingRule) bool {
+		return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return rule.labels.Has(m.Name) && !m.Matches(rule.labels.Get(m.Name)) })
+	})
+}
+
 func (c *Checker) isRuleSplitBy(rule recordingRule, name string) bool {
 	return !rule.labels.Has(name) && c.isSplitBy(rule.expression, name)
 }

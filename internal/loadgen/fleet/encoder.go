@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/prometheus/prometheus/model/labels"
 )
 
 // WholeScrape is the Segment.Queue value that selects every series of a scrape.
@@ -37,11 +39,15 @@ type Encoder struct {
 }
 
 // NewEncoder compiles the fleet's templates for whole scrapes and for queueCount send queues.
-func NewEncoder(f *Fleet, queueCount int) *Encoder {
+// Every series gets externalLabels too.
+func NewEncoder(f *Fleet, queueCount int, externalLabels ...labels.Label) *Encoder {
 	e := &Encoder{fleet: f, parts: make([][]partTemplates, len(f.layouts))}
 	for i := range f.Targets {
-		example := &f.Targets[i]
-		for queue := len(e.parts[example.layout.index]) - 1; queue < queueCount; queue++ {
+		if e.parts[f.Targets[i].layout.index] != nil {
+			continue
+		}
+		example := f.Targets[i].withLabels(externalLabels)
+		for queue := WholeScrape; queue < queueCount; queue++ {
 			var all, inPod, histograms []int
 			for slotIndex := range example.layout.slots {
 				if queue != WholeScrape && int(Hash(f.Seed, uint64(slotIndex))%uint64(queueCount)) != queue {
@@ -64,9 +70,22 @@ func NewEncoder(f *Fleet, queueCount int) *Encoder {
 	return e
 }
 
+// withLabels returns a copy of t whose series also have added.
+func (t Target) withLabels(added []labels.Label) *Target {
+	l := *t.layout
+	t.layout, l.slots = &l, slices.Clone(l.slots)
+	for index := range l.slots {
+		for _, label := range added {
+			l.slots[index] = l.slots[index].withLabel(label.Name, label.Value)
+		}
+	}
+	return &t
+}
+
 // CountSamples returns the number of samples in segment, not counting stale markers.
 func (e *Encoder) CountSamples(segment Segment) int {
-	return max(1, segment.ScrapeCount) * len(e.parts[segment.Target.layout.index][segment.Queue+1].first.slotIndexes)
+	part := &e.parts[segment.Target.layout.index][segment.Queue+1]
+	return max(1, segment.ScrapeCount) * (len(part.first.slotIndexes) + len(part.histograms.slotIndexes))
 }
 
 // EncodeRequest encodes segments into buffer, which it overwrites and may grow. body is a part of

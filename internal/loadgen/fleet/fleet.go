@@ -46,6 +46,13 @@ type Config struct {
 	PodChurn float64
 	// CustomSeries, if not nil, replaces the series of each Moraine host; see addCustomTargets.
 	CustomSeries []labels.Labels
+	// HasNativeHistograms adds a series of NativeHistogramMetric beside each classic request histogram.
+	HasNativeHistograms bool
+	// MemberCount, if not 0, makes the fleet the union of that many, each with its own seed and MemberLabel.
+	MemberCount int
+
+	memberIndex int
+	memberName  string
 }
 
 // Fleet is the set of scrape targets.
@@ -61,6 +68,8 @@ type Fleet struct {
 	Regions  []string
 	// GroupLabels lists the labels by which targets may be divided; see Selector.HasGroupKey.
 	GroupLabels []string
+	// Members share Targets with their union, which has no Services, Clusters, Regions or pods of its own.
+	Members []*Fleet
 
 	layouts []*layout
 	// pods holds the index of one target of each Kubernetes pod.
@@ -109,6 +118,10 @@ func New(config Config) (*Fleet, error) {
 		return nil, fmt.Errorf("host count %d is outside 1 to %d", config.Hosts, MaxHosts)
 	case !(config.PodChurn >= 0 && config.PodChurn <= maxPodChurn):
 		return nil, fmt.Errorf("pod churn %g is outside 0 to %d", config.PodChurn, maxPodChurn)
+	case config.MemberCount < 0 || config.MemberCount > MaxMembers:
+		return nil, fmt.Errorf("fleet count %d is outside 0 to %d", config.MemberCount, MaxMembers)
+	case config.MemberCount > 0:
+		return newUnion(config)
 	case config.IsKubernetes:
 		return newKubernetes(config), nil
 	case config.IsLongRange:

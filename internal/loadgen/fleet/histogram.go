@@ -28,8 +28,17 @@ var nativeBucketShares = func() (shares [nativeBucketCount]float64) {
 	return shares
 }()
 
-func (l *slotList) addNativeHistogram(pairs ...string) {
-	l.addSeries(NativeHistogramMetric, model{kind: nativeHistogramKind, level: 20}, pairs...)
+var nativeHistogramModel = model{kind: nativeHistogramKind, level: 20}
+
+// appendNativeHistograms appends a slot with the labels of each classic request histogram in slots.
+func appendNativeHistograms(slots []slot) []slot {
+	for _, s := range slots {
+		if s.getPattern("__name__") == "http_request_duration_seconds_count" {
+			s.model = nativeHistogramModel
+			slots = append(slots, s.withLabel("__name__", NativeHistogramMetric))
+		}
+	}
+	return slots
 }
 
 // computeHistogram returns the value of a slot of nativeHistogramKind, which restarts with its pod.

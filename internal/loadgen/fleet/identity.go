@@ -21,6 +21,7 @@ const (
 	nodeAddressField
 	exporterAddressField
 	replicaSetField
+	memberField
 	// The remaining fields change when the pod is replaced.
 	podHashField
 	podSuffixField
@@ -30,8 +31,9 @@ const (
 	sidecarIDField
 	sandboxIDField
 
-	fieldCount       = iota
-	storedFieldCount = 10 // The fields before podHashField.
+	fieldCount        = iota
+	storedFieldCount  = 11 // The fields before podHashField.
+	firstPodFieldSalt = 10
 )
 
 // identity holds the fields of a host, node, deployment or pod. A pod's identity also stands for
@@ -99,7 +101,7 @@ func (i *identity) appendField(destination []byte, field byte, generation int64)
 		}
 		return destination
 	}
-	return appendHex(destination, Hash(key, uint64(field)), 4)
+	return appendHex(destination, Hash(key, uint64(field-storedFieldCount+firstPodFieldSalt)), 4)
 }
 
 func appendBase32(destination []byte, bits uint64, width int) []byte {

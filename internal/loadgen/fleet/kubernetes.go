@@ -169,7 +169,7 @@ func (b *kubernetesBuilder) listReplicas(cluster *identity, podCount int) []repl
 
 func (b *kubernetesBuilder) addNode(cluster *identity, index int, replicas []replica, state Target) {
 	key := Hash(Hash(b.Seed, 4), uint64(index))
-	address := string(appendAddress([]byte("10"), uint64(index)))
+	address := string(appendAddress([]byte("10"), uint64(b.memberIndex*b.MachineCount+index)))
 	fields := []string{nodeAddressField, address, nodeField, "ip-" + strings.ReplaceAll(address, ".", "-") + ".compute.internal"}
 	node := newPermanentSubject(cluster.withFields(fields...).withFields(serviceField, "node-exporter-"+string(appendBase32(nil, key, 5))), index)
 	node.identity.key, node.fault = key, pickFault(index)
@@ -192,7 +192,7 @@ func (b *kubernetesBuilder) addNode(cluster *identity, index int, replicas []rep
 // mean of PodChurn. One pod in 20 also restarts.
 func (b *kubernetesBuilder) addPod(r replica, nodeIndex int, nodeFields []string) subject {
 	i := r.identity.withFields(nodeFields...)
-	i.key, i.replica, i.podIndex = Hash(i.key, uint64(r.number)+16), uint64(r.number), uint64(len(b.pods))
+	i.key, i.replica, i.podIndex = Hash(i.key, uint64(r.number)+16), uint64(r.number), uint64(b.memberIndex*b.MachineCount*podsPerNode+len(b.pods))
 	ratePerHour := b.PodChurn * (0.2 + float64(2.4*math.Pow(ToUnit(Hash(i.key, 2)), 2)))
 	pod := subject{identity: i, sender: nodeIndex, traffic: r.traffic, fault: pickFault(len(b.pods))}
 	pod.lifetime = int64(math.Round(min(maxPodLifetime, millisecondsPerHour/ratePerHour) / longInterval))

@@ -23,6 +23,14 @@ func (s slot) getPattern(name string) string {
 	return ""
 }
 
+// withLabel returns a copy of s in which the label name has pattern.
+func (s slot) withLabel(name, pattern string) slot {
+	s.labels = slices.DeleteFunc(slices.Clone(s.labels), func(l label) bool { return l.name == name })
+	index, _ := slices.BinarySearchFunc(s.labels, name, func(l label, name string) int { return strings.Compare(l.name, name) })
+	s.labels = slices.Insert(s.labels, index, label{name, pattern})
+	return s
+}
+
 // layout is the list of series that a class of targets exposes.
 type layout struct {
 	index  int // In Fleet.layouts.
@@ -34,6 +42,12 @@ type layout struct {
 }
 
 func (f *Fleet) addLayout(slots []slot) *layout {
+	if f.HasNativeHistograms {
+		slots = appendNativeHistograms(slots)
+	}
+	for index := 0; f.memberName != "" && index < len(slots); index++ {
+		slots[index] = slots[index].withLabel(MemberLabel, memberField)
+	}
 	l := &layout{index: len(f.layouts), slots: slots}
 	for _, s := range slots {
 		inPod := slices.ContainsFunc(s.labels, func(l label) bool { return hasPodField(l.pattern) })

@@ -89,7 +89,7 @@ func listLongRangePodSlots() []slot {
 			list.addSeries("http_request_duration_seconds_sum", newCounter(0.6).withDivisor(1000).withTraffic())
 		}, "handler", handler)
 	}
-	list.addNativeHistogram()
+	list.addSeries(NativeHistogramMetric, nativeHistogramModel)
 	list.addSeries("process_cpu_seconds_total", newCounter(0.4).withDivisor(100))
 	list.addSeries("process_start_time_seconds", model{kind: podStartKind, level: 1})
 	list.addMetrics("process_", "virtual_memory_bytes resident_memory_bytes", newGauge(1<<30, 0.2).withMultiplier(4096))

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -57,6 +58,9 @@ func (f *Fleet) addMoraineTarget(t Target) {
 	f.Targets = append(f.Targets, t)
 }
 
+// getDomain keeps the instances of different members distinct.
+func (f *Fleet) getDomain() string { return cmp.Or(f.memberName, "moraine") + ".internal" }
+
 func (f *Fleet) addHosts(l *layout) {
 	for index := range f.Hosts {
 		key := Hash(Hash(f.Seed, 1), uint64(index))
@@ -67,7 +71,7 @@ func (f *Fleet) addHosts(l *layout) {
 			Phase: int64(Hash(key, 2) % uint64(f.Interval)), layout: l, key: key, timestampKey: Hash(key, 3), fault: pickFault(index),
 			traffic: math.Exp2(4*ToUnit(Hash(f.Seed, uint64(service)+100)) - 2),
 			identity: identity{key: key}.withFields(
-				instanceField, fmt.Sprintf("host-%06d.moraine.internal:9100", index), serviceField, f.Services[service],
+				instanceField, fmt.Sprintf("host-%06d.%s:9100", index, f.getDomain()), serviceField, f.Services[service],
 				clusterField, f.Clusters[cluster], zoneField, region+string(rune('a'+Hash(key, 4)%3)), regionField, region),
 		})
 	}
@@ -82,7 +86,7 @@ func (f *Fleet) addExporter(l *layout) {
 			Phase: int64(exporterKey % uint64(f.Interval)), SendDelay: int64(part * exporterSendDuration / partCount), IsExporterPart: true,
 			layout: l, key: key, timestampKey: exporterKey, traffic: 1,
 			identity: identity{key: key}.withFields(
-				instanceField, "kube-state-metrics.moraine.internal:8080", serviceField, "kube-state", clusterField, f.Clusters[0],
+				instanceField, "kube-state-metrics."+f.getDomain()+":8080", serviceField, "kube-state", clusterField, f.Clusters[0],
 				zoneField, regions[0]+"a", regionField, regions[0], namespaceField, fmt.Sprintf("team-%05d", part)),
 		})
 	}

@@ -22,9 +22,11 @@ const (
 	Service Class = "service"
 	Fleet   Class = "fleet"
 	Alert   Class = "alert"
+	// Global holds the panels and rules across all of many fleets.
+	Global Class = "global"
 )
 
-// Classes lists every class in report order.
+// Classes lists the classes of one fleet in report order.
 var Classes = []Class{Host, Service, Fleet, Alert}
 
 const (
@@ -60,6 +62,8 @@ type Dashboard struct {
 	Panels []Panel
 	// templates is parallel to Panels, and has no placeholders but the dashboard's variables.
 	templates []string
+	// source is the mix that drew the dashboard, and that draws its changes.
+	source *Mix
 }
 
 // Config describes a mix.
@@ -99,6 +103,13 @@ type Mix struct {
 
 // New generates the initial dashboards and alert rules.
 func New(f *fleet.Fleet, config Config) *Mix {
+	if len(f.Members) > 0 {
+		return newUnionMix(f, config)
+	}
+	return newMix(f, config)
+}
+
+func newMix(f *fleet.Fleet, config Config) *Mix {
 	m := &Mix{Time: config.Time, config: config, fleet: f, random: rand.New(rand.NewPCG(config.Seed, 1)), seen: map[string]bool{}}
 	switch {
 	case config.Templates != nil:
@@ -108,9 +119,12 @@ func New(f *fleet.Fleet, config Config) *Mix {
 	default:
 		m.config.Templates = listMoraineTemplates(config)
 	}
+	if f.HasNativeHistograms {
+		m.config.Templates = addNativeTemplates(m.config.Templates)
+	}
 	m.chooseWindows()
 	var classes []Class
-	for _, class := range []Class{Host, Service, Fleet, Host, Service} {
+	for _, class := range []Class{Host, Service, Fleet, Host, Service, Global} {
 		if len(m.config.Templates[class]) > 0 {
 			classes = append(classes, class)
 		}
@@ -125,7 +139,7 @@ func New(f *fleet.Fleet, config Config) *Mix {
 		// A small mix has every basic recording rule, so those may displace only a third of its alerts.
 		for i := range max(config.Alerts-len(m.RecordingRules), config.Alerts*2/3) - len(m.Alerts) {
 			text := m.drawUnseenText(func(attempt int) string {
-				return m.drawVariables().Replace(m.expandParameters(templates[i%len(templates)], m.drawWindow(attempt)))
+				return m.drawVariables()(m.expandParameters(templates[i%len(templates)], m.drawWindow(attempt)))
 			})
 			alert := Panel{Class: Alert, Text: text}
 			if config.HasRealClients && (i/2+i/len(templates))%2 == 1 { // Each template gets both delays.
@@ -152,11 +166,20 @@ func (m *Mix) chooseWindows() {
 	}
 }
 
-// drawVariables returns the values of a dashboard's variables.
-func (m *Mix) drawVariables() *strings.Replacer {
-	if m.fleet.IsKubernetes {
-		return m.drawKubernetesVariables()
+// drawVariables draws the values of a dashboard's variables, and returns a function that substitutes them.
+func (m *Mix) drawVariables() func(template string) string {
+	values := strings.NewReplacer()
+	switch {
+	case len(m.fleet.Members) > 0: // globalTemplates have no variables.
+	case m.fleet.IsKubernetes:
+		values = m.drawKubernetesVariables()
+	default:
+		values = m.drawMoraineVariables()
 	}
+	return func(template string) string { return m.restrictToMember(values.Replace(template)) }
+}
+
+func (m *Mix) drawMoraineVariables() *strings.Replacer {
 	instance := m.fleet.Targets[m.random.IntN(m.fleet.Hosts)].Label("instance")
 	service, filter := m.fleet.Services[m.fleet.PickService(m.random.Float64())], `env="production"`
 	switch region := m.fleet.Regions[m.random.IntN(len(m.fleet.Regions))]; m.random.IntN(8) {
@@ -215,7 +238,7 @@ func (m *Mix) drawTimeRange() (step, length time.Duration) {
 
 func (m *Mix) drawDashboard(class Class, size int, unseen bool) Dashboard {
 	step, length := m.drawTimeRange()
-	dashboard, variables, templates := Dashboard{Class: class}, m.drawVariables(), m.config.Templates[class]
+	dashboard, expandVariables, templates := Dashboard{Class: class, source: m}, m.drawVariables(), m.config.Templates[class]
 	order := m.random.Perm(len(templates))
 	for i := range size {
 		template := templates[order[i%len(order)]]
@@ -223,7 +246,7 @@ func (m *Mix) drawDashboard(class Class, size int, unseen bool) Dashboard {
 			template = templates[(m.random.IntN(1+m.random.IntN(len(templates)))+int(m.config.Seed%1000))%len(templates)]
 		}
 		template = m.expandParameters(template, m.drawWindow(0))
-		panel := Panel{Class: class, Text: variables.Replace(template)}
+		panel := Panel{Class: class, Text: expandVariables(template)}
 		if unseen && m.seen[panel.Text] {
 			template, panel.Text = m.drawUnseenPanel(class)
 		}
@@ -240,27 +263,33 @@ func (m *Mix) drawUnseenPanel(class Class) (template, text string) {
 	templates := m.config.Templates[class]
 	text = m.drawUnseenText(func(attempt int) string {
 		template = templates[m.random.IntN(len(templates))]
-		variables := m.drawVariables()
+		expandVariables := m.drawVariables()
 		template = m.expandParameters(template, m.drawWindow(attempt))
-		return variables.Replace(template)
+		return expandVariables(template)
 	})
 	return template, text
+}
+
+// getSource returns the mix that drew dashboard, set to m.Time.
+func (m *Mix) getSource(dashboard Dashboard) *Mix {
+	dashboard.source.Time = m.Time
+	return dashboard.source
 }
 
 // ReplacePanel gives a random panel a query text that the mix has never had.
 func (m *Mix) ReplacePanel() {
 	dashboard := m.Dashboards[m.random.IntN(len(m.Dashboards))]
 	index := m.random.IntN(len(dashboard.Panels))
-	dashboard.templates[index], dashboard.Panels[index].Text = m.drawUnseenPanel(dashboard.Class)
+	dashboard.templates[index], dashboard.Panels[index].Text = m.getSource(dashboard).drawUnseenPanel(dashboard.Class)
 }
 
 // ChangeVariables draws the variables of a random dashboard again, as a viewer does who selects
 // another host or namespace.
 func (m *Mix) ChangeVariables() {
 	dashboard := m.Dashboards[m.random.IntN(len(m.Dashboards))]
-	variables := m.drawVariables()
+	expandVariables := m.getSource(dashboard).drawVariables()
 	for index, template := range dashboard.templates {
-		text := variables.Replace(template)
+		text := expandVariables(template)
 		dashboard.Panels[index].Text, m.seen[text] = text, true
 	}
 }
@@ -269,6 +298,6 @@ func (m *Mix) ChangeVariables() {
 func (m *Mix) ReplaceDashboards(fraction float64) {
 	for _, index := range m.random.Perm(len(m.Dashboards))[:int(fraction*float64(len(m.Dashboards))+0.5)] {
 		old := m.Dashboards[index]
-		m.Dashboards[index] = m.drawDashboard(old.Class, len(old.Panels), true)
+		m.Dashboards[index] = m.getSource(old).drawDashboard(old.Class, len(old.Panels), true)
 	}
 }

@@ -70,3 +70,19 @@ func BuildExpensivePanel(seed uint64, number int) Panel {
 	text := fmt.Sprintf(expensiveTemplates[number%len(expensiveTemplates)], fmt.Sprintf(`instance!~".*%03d[.:].*|%x"`, hash%1000, hash), 300+hash>>32%1500)
 	return Panel{Class: Fleet, Text: text, Step: RefreshInterval, Range: time.Hour}
 }
+
+// addNativeTemplates returns templates with a native counterpart of each panel over the classic request histogram.
+func addNativeTemplates(templates Templates) Templates {
+	const classic = "http_request_duration_seconds_bucket"
+	toNative := strings.NewReplacer(classic, fleet.NativeHistogramMetric, "(le, ", "(", ", le)", ")", " by (le) ", "")
+	extended := Templates{}
+	for class, list := range templates {
+		for _, template := range list {
+			extended[class] = append(extended[class], template)
+			if class != Alert && strings.Contains(template, "histogram_quantile(") && strings.Contains(template, classic) {
+				extended[class] = append(extended[class], toNative.Replace(template))
+			}
+		}
+	}
+	return extended
+}

@@ -168,6 +168,11 @@ type Workload struct {
 	Warmup    string  `json:"warmup"`
 	StartTime int64   `json:"start_time_ms"`
 	Shards    int     `json:"shards"`
+	// Fleets is 0 for one fleet without a fleet label. Hosts is the size of each.
+	Fleets              int  `json:"fleets,omitempty"`
+	HasPairs            bool `json:"pairs,omitempty"`
+	UsesOTLP            bool `json:"otlp,omitempty"`
+	HasNativeHistograms bool `json:"native_histograms,omitempty"`
 }
 
 // Report is the result of a run.

@@ -67,16 +67,32 @@ func (s Span) FormatLine() string {
 	return line.String()
 }
 
+func (w Workload) formatName() string {
+	if w.PodChurn > 0 {
+		w.Name += fmt.Sprintf(" with pod churn %g", w.PodChurn)
+	}
+	if w.HasNativeHistograms {
+		w.Name += ", native histograms"
+	}
+	if w.HasPairs {
+		w.Name += ", pairs"
+	}
+	if w.UsesOTLP {
+		w.Name += ", OTLP"
+	}
+	if w.Fleets > 0 {
+		w.Name += fmt.Sprintf(", %d fleets", w.Fleets)
+	}
+	return w.Name
+}
+
 // FormatText returns the report for a terminal.
 func (r *Report) FormatText() string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	w, load, measured := r.Workload, r.Load, r.Measured
-	if w.PodChurn > 0 {
-		w.Name += fmt.Sprintf(" with pod churn %g", w.PodChurn)
-	}
 	fmt.Fprintf(table, "Workload: %s, %d hosts, %d series, %d panels, %d alert queries, %s senders, seed %d, scenario %s, %d of %d shards\n",
-		w.Name, w.Hosts, w.Series, w.Panels, w.Alerts, w.Sender, w.Seed, w.Scenario, len(r.ShardIndexes), w.Shards)
+		w.formatName(), w.Hosts, w.Series, w.Panels, w.Alerts, w.Sender, w.Seed, w.Scenario, len(r.ShardIndexes), w.Shards)
 	fmt.Fprintf(table, "History: %s, %d samples in %.1f s: %.0f samples/s, %.0f per server CPU-second, %.0f per generator CPU-second, %d requests refused\n",
 		w.History, load.Counters[Samples], load.Seconds, divide(load.Counters[Samples], load.Seconds),
 		divide(load.Counters[Samples], load.SumServers().Cores*load.Seconds),
