@@ -1,24 +1,26 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"time"
 
+	"panedb/internal/bench"
 	"panedb/internal/loadgen"
 	"panedb/internal/loadgen/report"
 )
 
 type loadgenCommand struct {
-	Run    loadgenRunCommand    `cmd:"" default:"withargs" help:"Send the workload and report the results (the default)."`
-	Rules  loadgenRulesCommand  `cmd:"" help:"Write the workload's alert rules, recording rules and queries to files."`
-	Shapes loadgenShapesCommand `cmd:"" help:"Time each distinct shape of the queries in a file, on generated series that they select."`
-	Merge  loadgenMergeCommand  `cmd:"" help:"Merge the JSON reports of the shards of one run, over the measured time or another range."`
+	Run     loadgenRunCommand     `cmd:"" default:"withargs" help:"Send the workload and report the results (the default)."`
+	Cluster loadgenClusterCommand `cmd:"" help:"Start a cluster on this machine, send it the workload, and optionally restart or kill its nodes."`
+	Rules   loadgenRulesCommand   `cmd:"" help:"Write the workload's alert rules, recording rules and queries to files."`
+	Shapes  loadgenShapesCommand  `cmd:"" help:"Time each distinct shape of the queries in a file, on generated series that they select."`
+	Merge   loadgenMergeCommand   `cmd:"" help:"Merge the JSON reports of the shards of one run, over the measured time or another range."`
 }
 
 type reportFlags struct {
@@ -53,10 +55,34 @@ func (c *loadgenRunCommand) runAndReport(run func(loadgen.Config) (*report.Repor
 		fmt.Fprintln(os.Stderr, interval.End.Format(time.TimeOnly), interval.FormatLine())
 	}
 	result, err := run(c.Config)
+	if result == nil {
+		return err
+	}
+	return errors.Join(err, c.Report.writeReport(result))
+}
+
+type loadgenClusterCommand struct {
+	Cluster bench.ClusterConfig `embed:""`
+	Flags   loadgenRunCommand   `embed:""`
+}
+
+func (c *loadgenClusterCommand) Run(ctx context.Context) error {
+	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	return c.Report.writeReport(result)
+	c.Cluster.Panedb = cmp.Or(c.Cluster.Panedb, executable)
+	directory, err := os.MkdirTemp("", "panedb-loadgen-")
+	if err != nil {
+		return err
+	}
+	err = c.Flags.runAndReport(func(config loadgen.Config) (*report.Report, error) {
+		return bench.RunCluster(ctx, c.Cluster, config, directory)
+	})
+	if err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w; the nodes' logs and data are kept in %s", err, directory)
+	}
+	return errors.Join(err, os.RemoveAll(directory))
 }
 
 type loadgenShapesCommand struct {
@@ -70,20 +96,11 @@ func (c *loadgenShapesCommand) Run(ctx context.Context) error {
 
 type loadgenRulesCommand struct {
 	Workload        loadgen.Workload `embed:""`
-	OutputDirectory string           `required:"" placeholder:"DIR" help:"Directory for alerts.yaml, recording.yaml, alerts-recorded.yaml and queries.jsonl."`
+	OutputDirectory string           `required:"" placeholder:"DIR" help:"Directory for alerts.yaml, recording.yaml, alerts-recorded.yaml, page-probes.yaml and queries.jsonl."`
 }
 
 func (c *loadgenRulesCommand) Run() error {
-	_, mix, err := c.Workload.Build(time.Now())
-	if err != nil {
-		return err
-	}
-	files, err := mix.MarshalFiles()
-	err = errors.Join(err, os.MkdirAll(c.OutputDirectory, 0o755))
-	for name, content := range files {
-		err = errors.Join(err, os.WriteFile(filepath.Join(c.OutputDirectory, name), content, 0o644))
-	}
-	return err
+	return c.Workload.WriteRuleFiles(c.OutputDirectory)
 }
 
 type loadgenMergeCommand struct {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -93,6 +94,8 @@ type Config struct {
 	AlertQueries    bool          `default:"true" negatable:"" help:"Run the alert rules as instant queries. Turn it off if the server evaluates the rule file, as it always does for Kubernetes."`
 	Gzip            bool          `default:"true" negatable:"" help:"Accept gzip-compressed answers, as Grafana does."`
 	UseRecordings   bool          `help:"Rewrite queries to read the recording rules of 'loadgen rules'."`
+
+	AlertmanagerListen string `placeholder:"HOST:PORT" help:"Receive the servers' alerts here, and report the delay of pages. The servers need it as --alertmanager-url, and page-probes.yaml."`
 
 	CheckCores   float64       `default:"0.25" help:"Cores, at most 1, to spend on checking answers; 0 disables the checks."`
 	CheckSeries  int           `default:"400000" help:"Maximum number of series that one check reads."`
@@ -217,6 +220,20 @@ func (c *Config) validate() error {
 	require(c.BulkSpan >= time.Minute && c.BulkSpan <= 5*time.Minute, "--bulk-span %s is outside 1m to 5m", c.BulkSpan)
 	require(c.HistorySpeed > 1, "--history-speed %g must exceed 1", c.HistorySpeed)
 	return errors.Join(problems...)
+}
+
+// WriteRuleFiles writes the files of querymix.Mix.MarshalFiles, and creates outputDirectory if needed.
+func (w Workload) WriteRuleFiles(outputDirectory string) error {
+	_, mix, err := w.Build(time.Now())
+	if err != nil {
+		return err
+	}
+	files, err := mix.MarshalFiles()
+	err = errors.Join(err, os.MkdirAll(outputDirectory, 0o755))
+	for name, content := range files {
+		err = errors.Join(err, os.WriteFile(filepath.Join(outputDirectory, name), content, 0o644))
+	}
+	return err
 }
 
 // Build returns the workload's fleet and initial query mix, whose panels name the pods that exist

@@ -132,6 +132,9 @@ func (e *environment) pollWatermark(ctx context.Context) {
 			m.GetHistogram(report.WatermarkAge).Observe(response.ended.Sub(time.UnixMilli(response.watermark)))
 			m.Maxima[report.LaggingProducers] = max(m.Maxima[report.LaggingProducers], body.Coverage.LaggingProducers)
 		})
+		if e.pages != nil {
+			e.pages.observeWatermark(response.watermark, response.sent)
+		}
 		e.recordPublications(previous, response.watermark, response.ended)
 		previous = max(previous, response.watermark)
 	}

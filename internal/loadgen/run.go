@@ -51,7 +51,8 @@ type environment struct {
 	client     *client
 	recorder   *recorder
 	levels     *levelTracker
-	shapeTimer *shapeTimer // Nil unless shapes are timed.
+	shapeTimer *shapeTimer   // Nil unless shapes are timed.
+	pages      *pageReceiver // Nil without Config.AlertmanagerListen.
 	// liveFrom is the earliest scheduled time of a write whose latency is recorded; 0 while history loads.
 	liveFrom atomic.Int64
 	// watermark is the highest that any answer has stated.
@@ -113,6 +114,12 @@ func runWorkload(ctx context.Context, config Config, f *fleet.Fleet, mix *querym
 	phases, err := r.listPhases()
 	if err != nil {
 		return nil, err
+	}
+	if config.AlertmanagerListen != "" {
+		e.pages = newPageReceiver(e.recorder)
+		if err := e.pages.listenForPages(ctx, config.AlertmanagerListen, &r.goroutines); err != nil {
+			return nil, err
+		}
 	}
 	r.executePhases(ctx, phases)
 	cancel()

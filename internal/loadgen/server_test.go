@@ -81,6 +81,7 @@ func (s *fakeServer) RoundTrip(request *http.Request) (*http.Response, error) {
 		seconds := time.Since(s.start).Seconds()
 		fmt.Fprintf(response, "process_cpu_seconds_total %g\nprocess_resident_memory_bytes 2e+09\npanedb_process_anonymous_memory_bytes 1e+09\n", seconds/2)
 		fmt.Fprintf(response, "panedb_process_disk_written_bytes_total %g\n", 1000*seconds)
+		fmt.Fprintf(response, "panedb_rule_cost_seconds_total{work=%q} %g\npanedb_rule_cost_seconds_total{work=%q} %g\n", "first", 7+seconds/100, "second", seconds/50)
 	case request.URL.Path == "/api/v1/write":
 		if err = s.storeSamples(request); errors.Is(err, errDeferred) {
 			response.WriteHeader(http.StatusServiceUnavailable)

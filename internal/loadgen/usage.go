@@ -21,7 +21,7 @@ const metricsTimeout = 2 * time.Second
 type reading struct {
 	report.Reading
 	// These hold each server's own last figure, or -1 before its first reply.
-	reportedCPUSeconds, reportedDiskBytes []float64
+	reportedCPUSeconds, reportedDiskBytes, reportedRuleSeconds []float64
 }
 
 func getOwnCPUSeconds() float64 {
@@ -38,8 +38,10 @@ func (e *environment) takeReading(ctx context.Context, previous reading) reading
 	current := reading{report.Reading{
 		Time: time.Now(), GeneratorCPUSeconds: getOwnCPUSeconds(),
 		CPUSeconds: make([]float64, count), ResidentBytes: make([]float64, count), AnonymousBytes: make([]float64, count),
-		DiskBytes: make([]float64, count),
-	}, slices.Repeat([]float64{-1}, count), slices.Repeat([]float64{-1}, count)}
+		DiskBytes: make([]float64, count), RuleSeconds: make([]float64, count),
+	}, slices.Repeat([]float64{-1}, count), slices.Repeat([]float64{-1}, count), slices.Repeat([]float64{-1}, count)}
+	copy(current.RuleSeconds, previous.RuleSeconds)
+	copy(current.reportedRuleSeconds, previous.reportedRuleSeconds)
 	copy(current.DiskBytes, previous.DiskBytes)
 	copy(current.reportedDiskBytes, previous.reportedDiskBytes)
 	copy(current.CPUSeconds, previous.CPUSeconds)
@@ -61,13 +63,16 @@ func (e *environment) takeReading(ctx context.Context, previous reading) reading
 }
 
 func (r *reading) parseMetrics(server int, exposition string) {
+	ruleSeconds := 0.0
 	for line := range strings.Lines(exposition) {
 		name, text, _ := strings.Cut(strings.TrimSpace(line), " ")
 		value, err := strconv.ParseFloat(text, 64)
 		if err != nil {
 			continue
 		}
-		switch name {
+		switch family, _, _ := strings.Cut(name, "{"); family {
+		case "panedb_rule_cost_seconds_total":
+			ruleSeconds += value
 		case "process_resident_memory_bytes":
 			r.ResidentBytes[server] = value
 		case "panedb_process_anonymous_memory_bytes", "process_resident_memory_anon_bytes":
@@ -78,6 +83,7 @@ func (r *reading) parseMetrics(server int, exposition string) {
 			accumulateCounter(&r.DiskBytes[server], &r.reportedDiskBytes[server], value)
 		}
 	}
+	accumulateCounter(&r.RuleSeconds[server], &r.reportedRuleSeconds[server], ruleSeconds)
 }
 
 // accumulateCounter adds to total what a server's counter has gained since it was reported last.

@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -57,6 +58,8 @@ type Node struct {
 	Directory   string
 	// Executable is the binary that the next Start runs.
 	Executable string
+	// CommandPrefix, if not empty, is a command such as taskset that replaces itself with Executable.
+	CommandPrefix []string
 
 	process   *os.Process
 	exited    chan struct{}
@@ -198,7 +201,8 @@ func (n *Node) Start() error {
 		return err
 	}
 	defer log.Close()
-	command := exec.Command(n.Executable, "serve", "--config", n.ConfigPath())
+	arguments := slices.Concat(n.CommandPrefix, []string{n.Executable, "serve", "--config", n.ConfigPath()})
+	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr = log, log
 	if err := command.Start(); err != nil {
 		return err

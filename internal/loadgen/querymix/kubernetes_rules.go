@@ -40,8 +40,8 @@ func (m *Mix) addBurnRateRules(namespace string) {
 	}
 	if m.config.Alerts > 0 {
 		m.Alerts = append(m.Alerts,
-			Panel{Class: Alert, Text: formatCondition("1h", "5m", 14.4) + " or " + formatCondition("6h", "30m", 6)},
-			Panel{Class: Alert, Text: formatCondition("1d", "2h", 3) + " or " + formatCondition("3d", "6h", 1)})
+			Panel{Class: Alert, Text: m.restrictToMember(formatCondition("1h", "5m", 14.4) + " or " + formatCondition("6h", "30m", 6))},
+			Panel{Class: Alert, Text: m.restrictToMember(formatCondition("1d", "2h", 3) + " or " + formatCondition("3d", "6h", 1))})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -15,6 +16,9 @@ import (
 )
 
 const rulesPerGroup = 20
+
+// PageProbeAlert names the probe alerts, of which one begins to fire at every step that has samples.
+const PageProbeAlert = "PageProbe"
 
 // Rule is an entry of a Prometheus rule file. Its interval is RefreshInterval.
 type Rule struct {
@@ -46,19 +50,21 @@ func marshalGroups(groups []group) ([]byte, error) {
 }
 
 // MarshalFiles returns, by file name, the mix's rules, the derived recording rules, the mix's rules
-// rewritten to read those, and a list of every query in both forms.
+// rewritten to read those, the page probes, and a list of every query in both forms.
 func (m *Mix) MarshalFiles() (map[string][]byte, error) {
 	recording := m.PlanRecording()
 	alerts, alertsErr := m.marshalAlertRules(func(text string) string { return text })
 	recordedAlerts, recordedAlertsErr := m.marshalAlertRules(recording.Rewrite)
 	recordingRules, recordingErr := recording.marshalRules()
-	err := errors.Join(alertsErr, recordedAlertsErr, recordingErr)
+	pageProbes, pageProbesErr := marshalPageProbes()
+	err := errors.Join(alertsErr, recordedAlertsErr, recordingErr, pageProbesErr)
 	var queries bytes.Buffer
 	encoder := json.NewEncoder(&queries)
 	encoder.SetEscapeHTML(false)
-	for _, panel := range m.ListPanels() {
+	panels := m.ListPanels()
+	for index, panel := range panels {
 		kind := "panel"
-		if panel.Class == Alert {
+		if index >= len(panels)-len(m.Alerts) {
 			kind = "alert"
 		}
 		err = errors.Join(err, encoder.Encode(map[string]any{
@@ -71,7 +77,20 @@ func (m *Mix) MarshalFiles() (map[string][]byte, error) {
 	}
 	return map[string][]byte{
 		"alerts.yaml": alerts, "recording.yaml": recordingRules, "alerts-recorded.yaml": recordedAlerts, "queries.jsonl": queries.Bytes(),
+		"page-probes.yaml": pageProbes,
 	}, nil
+}
+
+func marshalPageProbes() ([]byte, error) {
+	const period = 4 * RefreshInterval
+	var rules []Rule
+	for phase := time.Duration(0); phase < period; phase += RefreshInterval {
+		rules = append(rules, Rule{
+			Alert: PageProbeAlert, Labels: map[string]string{"phase": phase.String()},
+			Expr: fmt.Sprintf("count(node_load1) and on () vector(time()) %% %g == %g", period.Seconds(), phase.Seconds()),
+		})
+	}
+	return marshalGroups(groupRules("page-probes", rules, len(rules)))
 }
 
 func (m *Mix) marshalAlertRules(rewrite func(string) string) ([]byte, error) {

@@ -19,6 +19,9 @@ const (
 	WatermarkAge    = "watermark.age"
 	PanePublication = "watermark.pane_end_to_publication"
 	LateCorrection  = "late_sample.correction"
+	// These hold the first notification of each firing, in the span of the step at which it began.
+	PublicationToPage = "page.publication_to_page"
+	StepToPage        = "page.step_to_page"
 	// PausedWriteLatency replaces WriteLatency for the senders that the pause scenario stops.
 	PausedWriteLatency = "write.acknowledgement_of_pausing_senders"
 	// These hold the overload scenario's queries by outcome. No other figure includes them.
@@ -41,6 +44,7 @@ const (
 	UnfinishedQueries = "query.unfinished"
 	UnfinishedWrites  = "write.unfinished_requests"
 	ResponseBytes     = "query.response_bytes"
+	MissingPages      = "page.missing_probes"
 	WrongAnswers      = "check.wrong_answers"
 )
 
@@ -102,6 +106,8 @@ type Server struct {
 	AnonymousBytes float64 `json:"anonymous_bytes"`
 	// DiskBytes is what the server wrote to storage, or 0 if it does not report that.
 	DiskBytes float64 `json:"disk_bytes"`
+	// RuleSeconds is the counted cost of the server's rules, or 0 if it does not report that.
+	RuleSeconds float64 `json:"rule_seconds,omitempty"`
 }
 
 // Usage is the resource use of the servers and the generator over a span of time.
@@ -119,6 +125,7 @@ func (u Usage) SumServers() Server {
 		total.ResidentBytes += server.ResidentBytes
 		total.AnonymousBytes += server.AnonymousBytes
 		total.DiskBytes += server.DiskBytes
+		total.RuleSeconds += server.RuleSeconds
 	}
 	return total
 }
@@ -135,7 +142,8 @@ func (u *Usage) merge(other Usage) {
 		}
 		known := u.Servers[index]
 		u.Servers[index] = Server{server.URL, max(known.Cores, server.Cores),
-			max(known.ResidentBytes, server.ResidentBytes), max(known.AnonymousBytes, server.AnonymousBytes), max(known.DiskBytes, server.DiskBytes)}
+			max(known.ResidentBytes, server.ResidentBytes), max(known.AnonymousBytes, server.AnonymousBytes), max(known.DiskBytes, server.DiskBytes),
+			max(known.RuleSeconds, server.RuleSeconds)}
 	}
 }
 
@@ -187,6 +195,9 @@ type Report struct {
 	Measured     Span  `json:"measured"`
 	// Phases splits Measured by scenario phase. It is empty for a steady run.
 	Phases []Span `json:"phases"`
+	// Events and Intervals are set by AddEvents.
+	Events    []Event `json:"events,omitempty"`
+	Intervals []Span  `json:"intervals,omitempty"`
 	// Checks counts the checker's work over the whole run, warm-up included.
 	Checks map[string]int64 `json:"checks"`
 	// Scenario holds the results of the cold start and of the scenario, which merge by maximum.

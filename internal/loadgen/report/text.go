@@ -103,6 +103,9 @@ func (r *Report) FormatText() string {
 		measured.Counters[WriteRetries], measured.Counters[RefusedRequests], measured.Counters[UnfinishedWrites], measured.Maxima[BacklogSeconds])
 	fmt.Fprintf(table, "Queries: %d, of which %d missed (%.3f%%) and %d were cut off by the end of the run\n", measured.Counters[Queries], measured.Counters[MissedQueries],
 		100*divide(measured.Counters[MissedQueries], float64(measured.Counters[Queries])), measured.Counters[UnfinishedQueries])
+	if pages := measured.Latencies[StepToPage]; pages != nil {
+		fmt.Fprintf(table, "Pages: %d, of which %d are probes that never arrived\n", pages.Count, measured.Counters[MissingPages])
+	}
 
 	fmt.Fprint(table, "\nLatency\tcount\tp50 ms\tp99 ms\tmax ms\n")
 	for _, name := range slices.Sorted(maps.Keys(measured.Latencies)) {
@@ -121,6 +124,7 @@ func (r *Report) FormatText() string {
 	for _, name := range slices.Sorted(maps.Keys(r.Scenario)) {
 		fmt.Fprintf(table, "%s\t%.1f\n", name, r.Scenario[name])
 	}
+	r.writeIntervals(table)
 	r.writeShapes(table)
 	_ = table.Flush() // A strings.Builder does not fail.
 	for _, example := range r.Errors {
@@ -138,5 +142,8 @@ func (r *Report) writeResources(table *tabwriter.Writer) {
 	copies := float64(r.Workload.Series * r.Workload.Replicas)
 	fmt.Fprintf(table, "Bytes per series copy (%d per series): %.0f resident, %.0f anonymous\n",
 		r.Workload.Replicas, divide(total.ResidentBytes, copies), divide(total.AnonymousBytes, copies))
+	if total.RuleSeconds > 0 {
+		fmt.Fprintf(table, "Rules: %.3f counted seconds, %.4f cores\n", total.RuleSeconds, divide(total.RuleSeconds, r.Measured.Seconds))
+	}
 	fmt.Fprintf(table, "Generator: %.2f cores\n", r.Measured.GeneratorCores)
 }

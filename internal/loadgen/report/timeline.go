@@ -16,9 +16,10 @@ const maxTimelineAge = 6 * time.Hour
 type Reading struct {
 	Time                time.Time `json:"time"`
 	GeneratorCPUSeconds float64   `json:"generator_cpu_seconds"`
-	// CPUSeconds and DiskBytes accumulate across restarts, from the server's first reply.
+	// CPUSeconds, DiskBytes and RuleSeconds accumulate across restarts, from the server's first reply.
 	CPUSeconds     []float64 `json:"cpu_seconds"`
 	DiskBytes      []float64 `json:"disk_bytes"`
+	RuleSeconds    []float64 `json:"rule_seconds"`
 	ResidentBytes  []float64 `json:"resident_bytes"`
 	AnonymousBytes []float64 `json:"anonymous_bytes"`
 }
@@ -38,6 +39,9 @@ func (u *Usage) Extend(urls []string, first, last Reading) {
 		}
 		if i < min(len(first.DiskBytes), len(last.DiskBytes)) { // An older report has none.
 			u.Servers[i].DiskBytes = last.DiskBytes[i] - first.DiskBytes[i]
+		}
+		if i < min(len(first.RuleSeconds), len(last.RuleSeconds)) {
+			u.Servers[i].RuleSeconds = last.RuleSeconds[i] - first.RuleSeconds[i]
 		}
 	}
 }
@@ -105,7 +109,7 @@ func (r *Report) Restrict(from, until time.Time) error {
 		return errors.New("the report has no timeline: pass the shards' own reports, not a merged one")
 	}
 	if from.IsZero() {
-		from = r.Measured.End.Add(-time.Duration(r.Measured.Seconds * float64(time.Second)))
+		from = r.Measured.getStart()
 	}
 	if until.IsZero() {
 		until = r.Measured.End
