@@ -33,7 +33,7 @@ func TestLocalClusterRunChecksOTLPAndReportsItsEvent(t *testing.T) {
 	t.Parallel()
 	queries := harness.WriteFile(t, "queries.txt", `histogram_quantile(0.99, sum by (le) (rate(http_request_duration_seconds_bucket[$window])))`)
 	output := runCommand(t, "loadgen cluster --nodes=1 --node-cores=2 --node-memory=1GiB --node-option=partitions=2 --event=restart-all --event-delay=0s "+
-		"--hosts=2 --series-per-host=60 --exporter-series=0 --fleets=2 --protocol=otlp --native-histograms --history=5m --warmup=2s --duration=15s --refresh=1s --visibility=1s --late=0 --reordered=0",
+		"--hosts=2 --series-per-host=60 --exporter-series=0 --fleets=2 --protocol=otlp --native-histograms --history=5m --warmup=2s --duration=33s --refresh=1s",
 		"--queries-file="+queries, fmt.Sprint("--base-port=", harness.ReservePorts(t)))
 	require.Regexp(t, `check.fleet.strict_points +[1-9]`, output)
 	require.Regexp(t, `(?s)stop all nodes.*start.*ready`, output)
