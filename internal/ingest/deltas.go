@@ -16,20 +16,27 @@ import (
 
 // A metric name is in the cluster's topology.DeltaNames before it has a series of deltas, whatever writes that.
 
-// appendUnindexedName appends the metric name of key, if that is a series of deltas whose name the cluster lacks.
+// appendUnindexedName appends the names that the cluster lacks for key: that of a series of deltas,
+// or those of a marker with topology.DeltaPointLabel and of its point.
 func (s *Service) appendUnindexedName(names []string, key []byte) []string {
-	if s.config.Documents == nil || !bytes.Contains(key, encodedDeltaLabel) {
+	if s.config.Documents == nil || !bytes.Contains(key, encodedDeltaLabel) &&
+		(!bytes.HasPrefix(key, encodedPointMarkerName) || serieskey.FindValue(key, topology.DeltaPointLabel) == nil) {
 		return names
 	}
 	indexed, _ := s.config.Documents.GetDocument(topology.DeltaNamesDocument)
-	name := wire.BorrowString(serieskey.FindValue(key, model.MetricNameLabel))
-	if topology.DeltaNames(indexed).MayContain(name) || len(names) > 0 && names[len(names)-1] == name {
-		return names
+	for _, label := range [...]string{model.MetricNameLabel, topology.DeltaPointLabel} {
+		name := wire.BorrowString(serieskey.FindValue(key, label))
+		if name != "" && !topology.DeltaNames(indexed).MayContain(name) && (len(names) == 0 || names[len(names)-1] != name) {
+			names = append(names, strings.Clone(name))
+		}
 	}
-	return append(names, strings.Clone(name))
+	return names
 }
 
-var encodedDeltaLabel = serieskey.AppendLabel(nil, topology.TemporalityLabel, topology.DeltaTemporality)
+var (
+	encodedDeltaLabel      = serieskey.AppendLabel(nil, topology.TemporalityLabel, topology.DeltaTemporality)
+	encodedPointMarkerName = serieskey.AppendLabel(nil, model.MetricNameLabel, topology.PointMarkerMetric)
+)
 
 // listUnindexedNames examines the keys that the replyNewSeries of share asks for.
 func (r *request) listUnindexedNames(share *share) (names []string) {

@@ -34,11 +34,7 @@ type Copier interface {
 
 // checkDeltas refuses a plan that reads a delta as the value of a counter.
 func (e *Engine) checkDeltas(ctx context.Context, plan *compiler.Plan, published topology.Published, steps matrix.Steps) error {
-	if len(plan.CounterInputs) == 0 || steps.Count == 0 || published.Watermark == 0 || e.config.GetDeltaIndex == nil {
-		return nil
-	}
-	deltas := e.config.GetDeltaIndex()
-	if deltas.IsEmpty() {
+	if len(plan.CounterInputs) == 0 || steps.Count == 0 || published.Watermark == 0 {
 		return nil
 	}
 	for _, input := range plan.CounterInputs {
@@ -48,21 +44,61 @@ func (e *Engine) checkDeltas(ctx context.Context, plan *compiler.Plan, published
 			end = start
 		}
 		first, last := start-input.Lookback+1, min(end-input.Offset, published.Watermark)
-		sources := []CopiedSelector{{Matchers: input.Matchers, MinTime: first, MaxTime: last}}
-		if views, canCopy := e.config.Views.(Copier); canCopy {
-			sources = append(sources, views.ListCopiedSelectors(sources[0])...)
-		}
-		for index, source := range sources {
-			err := e.checkDeltaSeries(ctx, published.Epoch, input.Function, source, deltas.Names)
-			if err == nil && deltas.HasMarkers {
-				err = e.checkDeltaMarkers(ctx, published.Epoch, input.Function, source, index > 0)
-			}
-			if err != nil {
-				return err
-			}
+		if err := e.CheckCounterInput(ctx, published.Epoch, input.Function, CopiedSelector{Matchers: input.Matchers, MinTime: first, MaxTime: last}); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// CheckCounterInput returns ErrDeltaCounter, which names function, if read selects a delta, or a recorded point whose value comes from one.
+func (e *Engine) CheckCounterInput(ctx context.Context, epoch topology.Epoch, function string, read CopiedSelector) error {
+	if e.config.GetDeltaIndex == nil {
+		return nil
+	}
+	deltas, sources := e.config.GetDeltaIndex(), []CopiedSelector{read}
+	if deltas.IsEmpty() {
+		return nil
+	} else if views, canCopy := e.config.Views.(Copier); canCopy {
+		sources = append(sources, views.ListCopiedSelectors(read)...)
+	}
+	for index, source := range sources {
+		err := e.checkDeltaSeries(ctx, epoch, function, source, deltas.Names)
+		if err == nil {
+			err = e.checkDeltaPoints(ctx, epoch, function, source, deltas.Names)
+		}
+		if err == nil && deltas.HasMarkers {
+			err = e.checkDeltaMarkers(ctx, epoch, function, source, index > 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkDeltaPoints returns ErrDeltaCounter if source selects a stored series that has a marker with topology.DeltaPointLabel in its range.
+func (e *Engine) checkDeltaPoints(ctx context.Context, epoch topology.Epoch, function string, source CopiedSelector, names topology.DeltaNames) error {
+	matchers := names.SelectDeltaPointMarkers(source.Matchers)
+	views, canCopy := e.config.Views.(Copier)
+	if matchers == nil || !canCopy || source.MinTime > source.MaxTime {
+		return nil
+	}
+	markers, err := views.ListStoredSeries(ctx, epoch, e.newDeltaSelection(ctx, matchers, source.MinTime, source.MaxTime))
+	if err != nil || len(markers) == 0 {
+		return err
+	}
+	isMarked := make(map[string]bool, len(markers))
+	for _, marker := range markers {
+		isMarked[marker.Get(topology.PointSeriesLabel)] = true
+	}
+	listed, err := views.ListStoredSeries(ctx, epoch, e.newDeltaSelection(ctx, source.Matchers, source.MinTime, source.MaxTime))
+	for _, series := range listed {
+		if isMarked[topology.HashSeries(series)] {
+			return ErrDeltaCounter.Errorf("%s would misread %.500s, which a rule has recorded from OTLP deltas; use sum_over_time over those", function, series)
+		}
+	}
+	return err
 }
 
 // checkDeltaSeries returns ErrDeltaCounter if source selects a sample of a series with topology.TemporalityLabel.

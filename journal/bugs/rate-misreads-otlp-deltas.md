@@ -22,7 +22,13 @@ Markers still refused a job that mixes temporalities under one name as a whole, 
 
 **The limit that remains.** Release f86673b stored five deltas of 30, and an idle counter at 30, as the same labels, timestamps, values and metadata. The first history demands a refusal, and the second a rate of 0. The data directories are equal, so no later release can serve both; refusing both would refuse every counter of that release. A model that did not write this proof checked it.
 
-**Still open.** `rate` also misreads the stored points of `sum by (job) (x)` once `x` is deleted or expired, or the rule is gone, as in a backup that has only those points. That was listed as a limit, since the points equal those of a counter's sum. But the cluster saw the deltas when it stored the points, and could have recorded that beside them. A copy that keeps the label is refused. `TestRateMisreadsARecordedSumOfDeletedDeltas` expects the failure.
+**Stored aggregates.** `rate` still misread the stored points of `sum by (job) (x)` once `x` was deleted or expired, or the rule was gone, as in a backup that has only those points. That was first listed as a limit, but the cluster sees the deltas when it stores the points. It now runs the query's own check then, and saves a sample of `panedb_rule_point` before each point that fails it. A backup does so for its unstored points too.
+
+- Giving such points the temporality label would change what the rule records.
+- A marker per name would refuse the cumulative jobs under it, and one with the point's own labels would show in `{job="x"}`. So it has a hash of them, like the other markers of points.
+- One check per series would be a fan-out each. It runs only if the rule has both deltas and other inputs, and then halves the range of a series that has both.
+
+A query compares the markers and the series of its whole range. So it is also refused if a marked point was deleted, and the series has another sample in that range. Points that 67b4063 stored have no marker, and fall under the limit above once their deltas are gone. Tests: `TestRateOverAStoredAggregateOfDeltasStaysRefusedWithoutThem`, `TestRateOverARecordedSumOfDeltasIsRefusedWithoutTheDeltasOrTheRule`.
 
 **Test.** `TestRateIsRefusedExactlyIfItReadsADelta`, `TestRateReadsCumulativeSeriesBesideDeltasOfManyJobs` (with the limit), `TestOpenTelemetryDeltasAddUpOverTime`, `TestRateOverARecordedCopyOfDeltasIsRefused`, `TestLabelOfAStoredPointRefusesARateOnlyForACopy`, `TestOnlyMarkersOfSelectedSeriesRefuseARate`.
 

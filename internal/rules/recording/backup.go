@@ -147,8 +147,12 @@ func (s *Service) visitPointsOfName(ctx context.Context, published topology.Publ
 			stored, err = s.Config.Summaries.ReadSamples(ctx, published.Epoch, selection)
 			points = ruleeval.RemoveStoredSamples(points, stored)
 		}
+		var markers []summary.Series
 		if err == nil && len(points) > 0 {
-			err = visit(points)
+			markers, err = s.listDeltaMarkers(ctx, published.Epoch, recorded.Name, points, ruleset.TimeRange{After: after, Through: selection.MaxTime})
+		}
+		if err == nil && len(points) > 0 {
+			err = visit(append(markers, points...))
 		}
 		if errors.Is(err, budget.ErrExhausted) && length > topology.PaneWidth {
 			length, err = length/2, nil

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"math"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -117,4 +118,39 @@ func TestRuleThatSelectsItsOwnOutputRunsInAClusterWithDeltas(t *testing.T) {
 	node.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames("other")))
 	node.WriteSteps(0, 5)
 	require.Equal(t, []float64{0}, node.QueryAt("own", startTime+5*pane))
+}
+
+// The job "shop" has deltas from step 30 on, and the job "bank" never has any.
+func TestRateOverAStoredAggregateOfDeltasStaysRefusedWithoutThem(t *testing.T) {
+	runWithEachDeltaFormat(t, func(t *testing.T, writeDelta deltaWriter) {
+		node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: total, expr: sum by (job) (orders)}, {record: scaled, expr: total * 8},
+  {record: counted, expr: count(orders)}]}]`))
+		for step := range int64(130) {
+			if step < 50 {
+				node.Cluster.Append(labels.FromStrings("__name__", "orders", "instance", "a", "job", "bank"), startTime+step*pane, float64(step))
+				node.Cluster.Append(labels.FromStrings("__name__", "orders", "instance", "a", "job", "shop"), startTime+step*pane, float64(step))
+			}
+			if step >= 30 && step < 50 {
+				writeDelta(node, "orders", "b", "shop", startTime+step*pane)
+			}
+			node.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames("orders", "total", "scaled", "counted", PointMetric)))
+			node.WriteSteps(step, step)
+		}
+		for _, isDeleted := range []bool{false, true} {
+			if isDeleted {
+				require.NoError(t, node.tryDeletion(`{__name__=~"orders|`+topology.DeltaMarkerMetric+`"}`, 0, math.MaxInt64, true))
+			}
+			for text, refusedFrom := range map[string]int64{"total": 30, `scaled{job="shop"}`: 30, `total{job="bank"}`: 50, `scaled{job="bank"}`: 50, "counted": 50} {
+				for _, step := range []int64{29, 30, 49} {
+					time := startTime + step*pane
+					_, err := node.Queries.Range(t.Context(), query.Request{Query: "rate(" + text + "[1m])", Start: time, End: time, Step: pane})
+					if step >= refusedFrom {
+						require.ErrorIs(t, err, query.ErrDeltaCounter, "%s at step %d, isDeleted %t", text, step, isDeleted)
+					} else {
+						require.NoError(t, err, "%s at step %d, isDeleted %t", text, step, isDeleted)
+					}
+				}
+			}
+		}
+	})
 }

@@ -104,7 +104,7 @@ func (r deletionReach) getMinWatermark(deletion Deletion, published topology.Pub
 func (s *Service) findReach(ctx context.Context, published topology.Published, deletion Deletion) (deletionReach, error) {
 	set := s.GetRuleSet()
 	matcherSets, err := compiler.Parser().ParseMetricSelectors(deletion.Selectors)
-	reach := deletionReach{matcherSets: excludeMarkers(set, matcherSets), minTime: math.MaxInt64, isRestoring: published.Watermark == 0}
+	reach := deletionReach{matcherSets: s.excludeMarkers(set, matcherSets), minTime: math.MaxInt64, isRestoring: published.Watermark == 0}
 	if err != nil || reach.isRestoring {
 		return reach, err
 	}
@@ -221,15 +221,17 @@ var protectedMetrics = slices.Concat(markerMetrics, []string{PointMetric, ruleev
 
 // excludeMarkers returns the selectors of a deletion without protectedMetrics. Without those, stored steps
 // would be computed again, and deleted points would return.
-func excludeMarkers(set *ruleset.Set, matcherSets [][]*labels.Matcher) [][]*labels.Matcher {
+func (s *Service) excludeMarkers(set *ruleset.Set, matcherSets [][]*labels.Matcher) [][]*labels.Matcher {
 	restricted := slices.Clone(matcherSets)
+	hasMarkers := len(set.Recordings) > 0 || topology.ReadDeltaIndex(s.Config.Cluster).Names.MayContain(PointMetric)
 	for i, matchers := range matcherSets {
 		canSelect := func(name string) bool {
 			return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
-				return m.Name != ruleeval.RuleLabel && m.Name != seriesLabel && !m.Matches(ruleeval.NewMarker(name, "", 0, 0).Labels.Get(m.Name))
+				return m.Name != ruleeval.RuleLabel && m.Name != topology.PointSeriesLabel && m.Name != topology.DeltaPointLabel &&
+					!m.Matches(ruleeval.NewMarker(name, "", 0, 0).Labels.Get(m.Name))
 			})
 		}
-		if len(set.Recordings) > 0 && slices.ContainsFunc(protectedMetrics, canSelect) {
+		if hasMarkers && slices.ContainsFunc(protectedMetrics, canSelect) {
 			restricted[i] = append(slices.Clone(matchers), rewrite.NewSetMatcher(labels.MatchNotRegexp, model.MetricNameLabel, protectedMetrics))
 		}
 	}

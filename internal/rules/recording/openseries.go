@@ -59,7 +59,7 @@ func (s *Service) listOpenSeries(ctx context.Context, published topology.Publish
 	stored, err := s.Config.Summaries.ReadSamples(ctx, published.Epoch, selection)
 	for _, series := range stored {
 		last := len(series.Timestamps) - 1
-		if last >= 0 && (series.Timestamps[last] == lastStep || isDeleted[hashSeries(series.Labels)]) &&
+		if last >= 0 && (series.Timestamps[last] == lastStep || isDeleted[topology.HashSeries(series.Labels)]) &&
 			!ruleeval.IsStaleMarker(series, last) && isLastRecorder(recorded, member, series.Labels, boundary) {
 			open = append(open, summary.Series{Labels: series.Labels, Timestamps: []int64{lastStep}, Values: []float64{0}})
 		}

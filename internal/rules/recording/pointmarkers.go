@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/zeebo/xxh3"
 
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
@@ -17,26 +16,18 @@ import (
 	"panedb/internal/work"
 )
 
-const (
-	// PointMetric has a sample for each stored point of which later steps need a fact that the samples do not hold. If its
-	// RuleLabel is a result of getDelayKey, that is the query offset of the point. If it is a recorded name, the point was
-	// the newest of its series, and is deleted. Backups hold these samples.
-	PointMetric = "panedb_rule_point"
-	// seriesLabel has the result of hashSeries.
-	seriesLabel = "panedb_series"
-)
-
-func hashSeries(series labels.Labels) string {
-	return fmt.Sprintf("%x", xxh3.HashString128(series.String()).Bytes())
-}
+// PointMetric has a sample for each stored point of which later steps need a fact that the samples do not hold. If its
+// RuleLabel is a result of getDelayKey, that is the query offset of the point. If it is a recorded name, the point was
+// the newest of its series, and is deleted. See also listDeltaMarkers. Backups hold these samples.
+const PointMetric = topology.PointMarkerMetric
 
 func getDelayKey(member *ruleset.Rule) string {
 	return fmt.Sprintf("%s offset %dms", member.Name, member.PointDelay)
 }
 
 // newPointMarkers returns a sample for each point of series, but none for a stale marker.
-func newPointMarkers(key string, series summary.Series) summary.Series {
-	markers := summary.Series{Labels: labels.FromStrings(model.MetricNameLabel, PointMetric, ruleeval.RuleLabel, key, seriesLabel, hashSeries(series.Labels))}
+func newPointMarkers(keyLabel, key string, series summary.Series) summary.Series {
+	markers := summary.Series{Labels: labels.FromStrings(model.MetricNameLabel, PointMetric, keyLabel, key, topology.PointSeriesLabel, topology.HashSeries(series.Labels))}
 	for index, time := range series.Timestamps {
 		if !ruleeval.IsStaleMarker(series, index) {
 			ruleeval.AppendSample(&markers, time, 1, nil)
@@ -54,7 +45,7 @@ func (s *Service) readPointMarkers(ctx context.Context, published topology.Publi
 	})
 	hashes := map[string]bool{}
 	for _, series := range markers {
-		hashes[series.Labels.Get(seriesLabel)] = len(series.Timestamps) > 0
+		hashes[series.Labels.Get(topology.PointSeriesLabel)] = len(series.Timestamps) > 0
 	}
 	return hashes, err
 }
@@ -77,7 +68,7 @@ func listDelayMarkers(recorded *ruleset.Recording, member *ruleset.Rule, points 
 		if slices.ContainsFunc(others, func(other *ruleset.Rule) bool {
 			return other.HasRecorded(series.Labels) && other.CanSelectInputs(series.Labels)
 		}) {
-			markers = append(markers, newPointMarkers(getDelayKey(member), series))
+			markers = append(markers, newPointMarkers(ruleeval.RuleLabel, getDelayKey(member), series))
 		}
 	}
 	return markers
@@ -102,7 +93,7 @@ func (s *Service) markDeletedPoints(ctx context.Context, published topology.Publ
 		}
 		for index, series := range stored {
 			if newest := ruleeval.GetLastTime(series.Timestamps); newest >= deletion.MinTime && newest <= deletion.MaxTime && series.Timestamps[0] < deletion.MinTime {
-				markers = append(markers, newPointMarkers(name, ruleeval.SliceSeries(stored[index:index+1], newest-1, newest)[0]))
+				markers = append(markers, newPointMarkers(ruleeval.RuleLabel, name, ruleeval.SliceSeries(stored[index:index+1], newest-1, newest)[0]))
 			}
 		}
 	}

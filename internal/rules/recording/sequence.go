@@ -157,7 +157,7 @@ func (q *sequence) hasSeries(ctx context.Context, step ruleStep, series labels.L
 		}
 		q.markedSeries[step] = hashes
 	}
-	return q.markedSeries[step][hashSeries(series)], nil
+	return q.markedSeries[step][topology.HashSeries(series)], nil
 }
 
 // isLikelierRecorder reports whether a stored sample is that of other rather than that of first, which has precedence.

@@ -36,6 +36,7 @@ type Engine interface {
 	Instant(context.Context, query.Request) (*query.Result, error)
 	Range(context.Context, query.Request) (*query.Result, error)
 	RangeBatch(context.Context, topology.Published, []query.BatchQuery) []query.BatchResult
+	CheckCounterInput(ctx context.Context, epoch topology.Epoch, function string, read query.CopiedSelector) error
 }
 
 // Appender saves samples. *ingest.Service implements it.

@@ -81,7 +81,8 @@ func (s *Set) listCounterSources(member *Rule) (sources []counterSource) {
 // readsNewDeltas reports whether current gives a recording rule a risk that previous does not.
 func (s *Set) readsNewDeltas(previous, current topology.DeltaNames) bool {
 	isNew := func(source counterSource) bool {
-		return previous.SelectDeltas(source.Matchers) == nil && current.SelectDeltas(source.Matchers) != nil
+		return previous.SelectDeltas(source.Matchers) == nil && current.SelectDeltas(source.Matchers) != nil ||
+			previous.SelectDeltaPointMarkers(source.Matchers) == nil && current.SelectDeltaPointMarkers(source.Matchers) != nil
 	}
 	return slices.ContainsFunc(s.AllRules, func(member *Rule) bool {
 		return member.IsRecording && slices.ContainsFunc(s.listCounterSources(member), isNew)
@@ -105,6 +106,9 @@ func (s *Set) ListDeltaRisks(member *Rule, deltas topology.DeltaIndex) (risks []
 	}
 	for _, source := range s.listCounterSources(member) {
 		if matchers := deltas.Names.SelectDeltas(source.Matchers); matchers != nil {
+			addRisk(source, matchers)
+		}
+		if matchers := deltas.Names.SelectDeltaPointMarkers(source.Matchers); matchers != nil {
 			addRisk(source, matchers)
 		}
 		if deltas.HasMarkers {
