@@ -34,7 +34,7 @@ func buildWithFlags(t *testing.T, flags string, arguments ...string) string {
 	return path
 }
 
-// previousRelease is the commit from which nodes upgrade one at a time.
+// previousRelease is the oldest commit from which nodes upgrade one at a time.
 const previousRelease = "7a90b46"
 
 // buildRelease returns the binary of commit, after edits of its source.
@@ -61,39 +61,60 @@ func buildRelease(t *testing.T, commit string, edits ...func(t *testing.T, sourc
 func TestRollingUpgradeFailsNoWriteAndIsReversibleUntilItsLastNode(t *testing.T) {
 	t.Parallel()
 	next := buildNextRelease(t)
-	verifyRollingUpgrade(t, harness.StartCluster(t, 3, nil), harness.Executable, next, topology.GetMaxClusterVersion())
+	verifyRollingUpgrade(t, release{harness.Executable, topology.GetMaxClusterVersion()}, release{next, topology.GetMaxClusterVersion() + 1})
 }
 
-func TestRollingUpgradeFromThePreviousRelease(t *testing.T) {
+func TestRollingUpgradeFromEachSupportedRelease(t *testing.T) {
 	t.Parallel()
-	previous := buildRelease(t, previousRelease)
-	verifyRollingUpgrade(t, harness.StartClusterOf(t, previous, 3, nil), previous, harness.Executable, topology.ClusterVersion2)
+	for commit, version := range map[string]topology.ClusterVersion{previousRelease: topology.ClusterVersion2, "67b4063": topology.ClusterVersion3} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			previous := buildRelease(t, commit)
+			t.Run("writes", func(t *testing.T) {
+				verifyRollingUpgrade(t, release{previous, version}, release{harness.Executable, topology.GetMaxClusterVersion()})
+			})
+			t.Run("senders and rules", func(t *testing.T) { verifyUpgradeOfSendersAndRules(t, previous, version) })
+		})
+	}
 }
 
-// verifyRollingUpgrade takes a cluster that runs previous, at version, to next and the version after it.
-func verifyRollingUpgrade(t *testing.T, cluster *localcluster.Cluster, previous, next string, version topology.ClusterVersion) {
-	var serving atomic.Int64
-	load := startWriteLoad(t, func() []string { return []string{cluster.Nodes[serving.Load()].URL} })
+// release is a binary, and the highest cluster version that it supports.
+type release struct {
+	executable string
+	version    topology.ClusterVersion
+}
+
+// upgradeNodes restarts one node at a time, and takes one back to previous halfway. beforeRestart gets the index of a node that stays up.
+func upgradeNodes(t *testing.T, cluster *localcluster.Cluster, previous, next release, beforeRestart func(servingIndex int64), afterRestart func(*localcluster.Node)) {
 	for _, step := range []struct {
 		index           int
-		executable      string
-		expectedVersion topology.ClusterVersion
-	}{{0, next, version}, {1, next, version}, {0, previous, version}, {2, next, version}, {0, next, version + 1}} {
+		started, oldest release
+	}{{0, next, previous}, {1, next, previous}, {0, previous, previous}, {2, next, previous}, {0, next, next}} {
 		member := cluster.Nodes[step.index]
-		serving.Store(int64(step.index+1) % 3)
-		load.waitProgress(t)
-		restartWith(t, member, step.executable)
+		beforeRestart(int64(step.index+1) % 3)
+		restartWith(t, member, step.started.executable)
 		harness.WaitReady(t, member)
-		require.Equal(t, step.expectedVersion, getClusterVersion(t, member))
+		require.Equal(t, step.oldest.version, getClusterVersion(t, member))
+		afterRestart(member)
 	}
+}
+
+func verifyRollingUpgrade(t *testing.T, previous, next release) {
+	var serving atomic.Int64
+	cluster := harness.StartClusterOf(t, previous.executable, 3, nil)
+	load := startWriteLoad(t, func() []string { return []string{cluster.Nodes[serving.Load()].URL} })
+	upgradeNodes(t, cluster, previous, next, func(servingIndex int64) {
+		serving.Store(servingIndex)
+		load.waitProgress(t)
+	}, func(*localcluster.Node) {})
 	load.stopAndVerify(t, cluster.URLs())
 	require.Zero(t, load.failureCount.Load())
 
 	member := cluster.Nodes[1]
-	restartWith(t, member, previous)
+	restartWith(t, member, previous.executable)
 	err := member.WaitExit()
 	require.ErrorIs(t, err, localcluster.ErrNodeFailed)
-	require.ErrorContains(t, err, fmt.Sprintf("the cluster has moved to version %d", version+1))
+	require.ErrorContains(t, err, fmt.Sprintf("the cluster has moved to version %d", next.version))
 }
 
 func TestClusterVersion1UpgradesOnlyWithAllNodesStopped(t *testing.T) {

@@ -39,6 +39,7 @@ func verifyDeletions(t *testing.T, nodeURL, release string) {
 		requireScalar(t, expectedSum+sumIntegers(963, 966), nodeURL, `sum(sum_over_time(obsolete[1d]))`, fixtureLastScrape)
 		for scrape := fixtureLastScrape + 1; scrape < fixtureLastScrape+30; scrape++ {
 			writeRequests(t, nodeURL, scrape)
+			harness.Import(t, nodeURL, fmt.Sprint("other 1 ", getFixtureScrapeTime(scrape))) // It has the producer of the histograms.
 		}
 		harness.WaitUntil(t, func() error {
 			if sum := harness.Query(t, nodeURL, `sum(sum_over_time(obsolete[1d]))`, getFixtureScrapeTime(fixtureLastScrape))["{}"]; sum > expectedSum {
