@@ -19,6 +19,7 @@ import (
 type agentHost struct {
 	wake             chan struct{}
 	hasReplicaChange atomic.Bool
+	watched          epoch.WatchHistory
 
 	mutex     sync.Mutex
 	machine   epoch.Agent
@@ -61,6 +62,7 @@ func (s *Service) receiveDirective(payload []byte) {
 	case directive.To != s.identity.Node:
 		return
 	}
+	s.agent.watched.Add(directive.Watched)
 	if directive.Delta != nil {
 		if delta, err := metadata.Decode[metadata.Delta](directive.Delta); err == nil {
 			s.installDelta(delta)

@@ -24,6 +24,8 @@ type Partitions interface {
 	EncodeEpochBarrier(version topology.ClusterVersion, epoch topology.Epoch, retentionCutoff int64, request watermark.Request) []byte
 	// Progress returns the report of the local replica's Tracker, or the zero value.
 	Progress(partition topology.PartitionID, request watermark.Request) watermark.Progress
+	// MergeWatchedTimes adds a partition to times, and reports false if its local replica has none for the epoch.
+	MergeWatchedTimes(times *topology.WatchedTimes, partition topology.PartitionID, epochNumber uint64) bool
 	// GetRefusalLog returns the node's log of the writes that it could not take.
 	GetRefusalLog() *watermark.RefusalLog
 	// ListLagging returns up to limit lagging producers of the local replica, with their labels.

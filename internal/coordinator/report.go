@@ -29,6 +29,9 @@ func (s *Service) fillReport(report *epoch.Report, request watermark.Request, st
 		report.Groups[index].Barrier = s.agent.machine.GetBarrier(report.Groups[index].Group)
 	}
 	s.agent.mutex.Unlock()
+	if catalog.GetClusterVersion() >= topology.ClusterVersion4 {
+		s.addWatchedTimes(report)
+	}
 	report.Clock = time.Now().UnixMilli()
 }
 

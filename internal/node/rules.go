@@ -12,6 +12,7 @@ import (
 	"panedb/internal/rules"
 	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/notifier"
+	"panedb/internal/rules/recording"
 	"panedb/internal/rules/ruleset"
 )
 
@@ -82,6 +83,7 @@ func (n *Node) createRules() (err error) {
 
 // startRules evaluates the rules, and reloads them for each signal from hangups.
 func (n *Node) startRules(hangups <-chan os.Signal) {
+	n.rules.Watch = recording.Watch{SetList: n.partitions.WatchMetrics, GetTimes: n.coordinator.GetWatchedTimes}
 	n.rules.Start(n.engine, n.ingest, hangups)
 	n.addCloser(n.rules.Close)
 	n.server.HandleRules(n.rules)

@@ -59,6 +59,9 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 	if isImport && r.hasVersion3 {
 		a.observeArchivedValues()
 	}
+	if isOfRule := write.flags&(store.BypassLateness|store.Imported) == store.BypassLateness; !isOfRule {
+		r.watcher.ObserveSamples(r.store, write.references, write.timestamps, scratch.outcomes)
+	}
 }
 
 func (a *appender) appendSampleAt(index int, timestamp int64) {

@@ -70,6 +70,7 @@ func (r *Replica) applyBarrier(applied barrier) {
 	}
 	r.store.SetRetentionCutoff(applied.retentionCutoff)
 	r.store.ApplyBarrier(topology.Epoch{Number: applied.number, Watermark: applied.request.Watermark})
+	r.watcher.ApplyBarrier(r.store, r.set.watchList.Load(), applied.request.Watermark-applied.request.Lateness)
 	if r.hasVersion3 {
 		r.producers.StopListingProducers()
 	} else {

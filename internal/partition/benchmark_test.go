@@ -3,6 +3,7 @@ package partition
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,6 +24,7 @@ func BenchmarkApply(b *testing.B) {
 		isDelta bool
 	}{
 		{"plain", []int64{0}, false},
+		{"plain with recording rules", []int64{0}, false},
 		{"pair", []int64{0, 7_000}, false},
 		{"pair with held values", []int64{0, 13_000}, false},
 		{"deltas", []int64{0}, true},
@@ -39,6 +41,9 @@ func BenchmarkApply(b *testing.B) {
 				machine, err := NewSet(Config{}).Open(replica.PartitionGroup(testPartition), b.TempDir(), nil)
 				require.NoError(b, err)
 				local := machine.(*Replica)
+				if strings.HasSuffix(test.name, "recording rules") {
+					local.set.WatchMetrics(&topology.WatchList{Digest: 1, Names: map[uint32][]string{1: {"recorded"}}})
+				}
 				applyTimed := func(command []byte) {
 					start := time.Now()
 					applyCommand(local, command)

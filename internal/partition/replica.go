@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"panedb/internal/partition/delta"
+	"panedb/internal/partition/metricwatch"
 	"panedb/internal/partition/pair"
 	"panedb/internal/replica"
 	"panedb/internal/store"
@@ -38,6 +39,7 @@ type Replica struct {
 	pairs                                     pair.Tracker
 	deletions                                 deletionCounts
 	active                                    activeSeries
+	watcher                                   metricwatch.Watcher
 	alerts                                    AlertTable
 	lateness                                  atomic.Int64
 	registries                                registryTable

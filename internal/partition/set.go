@@ -61,6 +61,7 @@ type Set struct {
 	onCorruption                              atomic.Pointer[func(replica.GroupID, error)]
 	activeCounts                              nodeSeriesCounts
 	producerCount                             atomic.Int64
+	watchList                                 atomic.Pointer[topology.WatchList]
 	refusals                                  watermark.RefusalLog
 	deltaMemory, heldMemory, instrumentMemory *budget.Account
 

@@ -100,6 +100,13 @@ func (s *Store) FindProducers(ids []SeriesID, producers []ProducerID) {
 	s.writer.view.findProducers(ids, producers)
 }
 
+// FindMetric returns the index.HashMetricName of a series, or 0 for an unknown one. It is a writer method.
+func (s *Store) FindMetric(id SeriesID) uint32 {
+	defer s.guardFaults(s.writer.view).finish(nil)
+	metric, _ := s.writer.view.findMetric(id)
+	return metric
+}
+
 func (v *view) findProducers(ids []SeriesID, producers []ProducerID) {
 	for position := 0; position < len(ids); {
 		count := 1

@@ -21,8 +21,8 @@ func newMessageEncoder(buffer []byte, hasFaultFields bool) *wire.Encoder {
 }
 
 func newMessageDecoder(name string, data []byte) (decoder *wire.Decoder, hasFaultFields bool) {
-	if len(data) > 0 && data[0] == faultMessageVersion {
-		return wire.NewDecoder(data[1:]), true
+	if len(data) > 0 && (data[0]&^watchMessageFlag == messageVersion || data[0]&^watchMessageFlag == faultMessageVersion) {
+		return wire.NewDecoder(data[1:]), data[0]&^watchMessageFlag == faultMessageVersion
 	}
 	decoder = wire.NewDecoder(data)
 	decoder.Version(name, messageVersion)
@@ -61,6 +61,8 @@ type Directive struct {
 	// Delta is an encoded metadata.Delta, if the node is known to be behind.
 	Delta     []byte
 	Transfers []Transfer
+	// Watched is that of the newest epoch for which all partitions have reported it, or nil.
+	Watched *topology.WatchedTimes
 }
 
 // UncalibratedClock is the ClockSpread of a coordinator that has not yet compared its clock with others.
@@ -107,6 +109,9 @@ type Report struct {
 	Refusals watermark.Refusals
 	// Groups lists the groups that the node leads, and those in which it waits for other nodes.
 	Groups []GroupReport
+	// Watched, unless it is nil, covers the partitions of WatchedGroups.
+	Watched       *topology.WatchedTimes
+	WatchedGroups []int
 }
 
 // Condition is the state of a node's replicas, disk and links.
@@ -162,6 +167,7 @@ func (d *Directive) Encode(buffer []byte) []byte {
 		encoder.Varint(d.Request.FaultEnd)
 		encoder.Varint(d.ClockSpread)
 	}
+	encodeWatchedTimes(encoder, len(buffer), d.Watched, nil)
 	return encoder.Bytes
 }
 
@@ -184,6 +190,7 @@ func DecodeDirective(data []byte) (Directive, error) {
 	if isExtended {
 		d.Request.FaultEnd, d.ClockSpread = decoder.Varint(), decoder.Varint()
 	}
+	d.Watched, _ = decodeWatchedTimes(decoder, data)
 	return d, decoder.Finish()
 }
 
@@ -224,6 +231,7 @@ func (r *Report) Encode(buffer []byte) []byte {
 		encoder.Varint(int64(r.Progress.Slow.Count))
 		encoder.Varint(r.Progress.Slow.OtherHold)
 	}
+	encodeWatchedTimes(encoder, len(buffer), r.Watched, r.WatchedGroups)
 	return encoder.Bytes
 }
 
@@ -253,6 +261,7 @@ func DecodeReport(data []byte) (Report, error) {
 		r.Refusals = watermark.Refusals{IsRecent: decoder.Bool(), HasNewRequest: decoder.Bool(), HasSlowWrite: decoder.Bool(), Oldest: decoder.Varint(), Duration: decoder.Varint()}
 		r.Progress.Slow = watermark.SlowProducers{Count: int(decoder.Varint()), OtherHold: decoder.Varint()}
 	}
+	r.Watched, r.WatchedGroups = decodeWatchedTimes(decoder, data)
 	return r, decoder.Finish()
 }
 

@@ -81,6 +81,7 @@ func (m *member) hasRecentReport(now int64) bool {
 }
 
 type roundState struct {
+	watch      watchState
 	members    map[topology.NodeID]*member
 	memberList []*member // sorted by ID
 
@@ -166,6 +167,7 @@ func (d *Driver) Receive(report Report, now int64) {
 	if report.Advanced >= d.advance.Number {
 		delete(d.awaitedOwners, member.id)
 	}
+	d.receiveWatchedTimes(&report)
 	for _, group := range report.Groups {
 		if group.Group < len(d.groups) {
 			d.receiveGroup(member.id, group, now)
@@ -197,7 +199,7 @@ func (d *Driver) newDirective() Directive {
 	request.Lateness = max(d.opened.Lateness, topology.MaxLateness)
 	return Directive{
 		ClusterID: d.catalog.ClusterID, CoordinatorAddress: d.config.Address, Term: d.config.Term, Round: d.round,
-		Request: request, Opened: d.opened, Advance: d.advance, Published: d.published, CatalogVersion: d.announcedVersion,
+		Request: request, Opened: d.opened, Advance: d.advance, Published: d.published, CatalogVersion: d.announcedVersion, Watched: d.watch.complete,
 	}
 }
 

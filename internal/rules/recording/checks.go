@@ -81,7 +81,7 @@ func (s *Service) runChecks(ctx context.Context, published topology.Published, c
 	var missing []check
 	missingIndexes := map[check]int{}
 	for i, requested := range checks {
-		if _, isListed := missingIndexes[requested]; isListed || requested.steps.Count == 0 {
+		if _, isListed := missingIndexes[requested]; isListed || requested.steps.Count == 0 || s.isKnownEmpty(requested) {
 			continue
 		}
 		var isCached bool

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/matrix"
-	"panedb/internal/operator/inputs"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
 	"panedb/internal/tenant"
@@ -25,42 +24,25 @@ type searchKey struct {
 
 func (c check) getSearchKey() searchKey { return searchKey{c.name, c.steps} }
 
-func (c check) getSearchedRange() inputs.TimeRange {
-	return inputs.TimeRange{MinTime: c.steps.Start - c.steps.Interval + 1, MaxTime: c.steps.Start}
-}
-
-// searchSamples answers the runs that have no rule. A range that was empty at an earlier epoch is searched again only if a late sample is in it.
+// searchSamples answers the runs that have no rule. A range that had a sample at any epoch counts as having one, which changes no answer.
 func (s *Service) searchSamples(ctx context.Context, published topology.Published, runs []checkRun) error {
-	var searched, repeated []*checkRun
-	var requests []inputs.ChangeRequest
+	var searched []*checkRun
 	for i, run := range runs {
 		if run.rule != nil {
 			continue
-		} else if since, found := s.emptyRanges.Get(run.getSearchKey()); found && since.Number < published.Number {
-			repeated, requests = append(repeated, &runs[i]), append(requests, inputs.ChangeRequest{Since: since, MetricName: run.name, MinTime: run.getSearchedRange().MinTime})
+		} else if _, isWritten := s.writtenRanges.Get(run.getSearchKey()); isWritten {
+			runs[i].times = []int64{run.steps.Start}
 		} else {
 			searched = append(searched, &runs[i])
 		}
 	}
-	changes, err := s.Config.Summaries.ListChanges(ctx, published.Epoch, tenant.Anonymous, requests)
-	if err != nil {
-		return err
-	}
-	all := slices.Concat(searched, repeated)
-	for i, run := range repeated {
-		if changes[i].Overlaps(run.getSearchedRange()) {
-			searched = append(searched, run)
+	err := s.searchPartitions(ctx, published, searched)
+	for _, run := range searched {
+		if len(run.times) > 0 {
+			s.writtenRanges.Put(run.getSearchKey(), struct{}{}, checkBytes)
 		}
 	}
-	if err := s.searchPartitions(ctx, published, searched); err != nil {
-		return err
-	}
-	for _, run := range all {
-		if len(run.times) == 0 {
-			s.emptyRanges.Put(run.getSearchKey(), published.Epoch, checkBytes)
-		}
-	}
-	return nil
+	return err
 }
 
 // searchPartitions answers runs with one read per range. It asks the

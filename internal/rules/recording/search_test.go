@@ -9,7 +9,9 @@ import (
 	"panedb/internal/query"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
+	"panedb/internal/store/index"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -23,23 +25,33 @@ func (c *searchCounter) ListLabelValues(ctx context.Context, epoch topology.Epoc
 	return c.Summaries.ListLabelValues(ctx, epoch, name, selection)
 }
 
-func TestEmptyRangeIsSearchedAgainOnlyAfterALateSampleInIt(t *testing.T) {
-	node := startNode(rulestest.NewFixture(t, rulestest.RecordingRules))
-	node.Publish(startTime + 4*pane)
-	searches := &searchCounter{Summaries: node.Config.Summaries}
-	node.Config.Summaries = searches
-	hasSample := func() bool {
-		node.Publish(startTime + 4*pane)
-		runs := []checkRun{{check: newSampleCheck("shared", node.GetPublished(), ruleset.TimeRange{After: startTime, Through: startTime + 2*pane})}}
-		require.NoError(t, node.searchSamples(t.Context(), node.GetPublished(), runs))
-		return len(runs[0].times) > 0
+func TestPartitionsAreSearchedOnlyIfTheirReportsAllowASample(t *testing.T) {
+	list, metric := newWatchList([]string{"shared"}), index.HashMetricName(tenant.Anonymous, "shared")
+	for name, test := range map[string]struct {
+		times               *topology.WatchedTimes
+		hasSample           bool
+		expectedSearchCount int
+	}{
+		"no sample":     {&topology.WatchedTimes{Digest: list.Digest}, false, 0},
+		"older sample":  {&topology.WatchedTimes{Digest: list.Digest, NewestTimes: map[uint32]int64{metric: startTime}}, false, 0},
+		"sample":        {&topology.WatchedTimes{Digest: list.Digest, NewestTimes: map[uint32]int64{metric: startTime + 1}}, true, 1},
+		"no report":     {nil, false, 2},
+		"another list":  {&topology.WatchedTimes{Digest: list.Digest + 2}, false, 2},
+		"shorter range": {&topology.WatchedTimes{Digest: list.Digest, MinTime: startTime + 1}, false, 2},
+	} {
+		node := startNode(rulestest.NewFixture(t, rulestest.RecordingRules))
+		if test.hasSample {
+			node.Write("shared", "client", startTime+1, 1)
+		}
+		searches := &searchCounter{Summaries: node.Config.Summaries}
+		node.Config.Summaries, node.Watch.GetTimes = searches, func(uint64) *topology.WatchedTimes { return test.times }
+		node.watchList.Store(list)
+		for range 2 {
+			node.Publish(startTime + 4*pane)
+			times, err := node.runChecks(t.Context(), node.GetPublished(), newSampleCheck("shared", node.GetPublished(), ruleset.TimeRange{After: startTime, Through: startTime + 2*pane}))
+			require.NoError(t, err)
+			require.Equal(t, test.hasSample, len(times[0]) > 0, name)
+		}
+		require.Equal(t, test.expectedSearchCount, searches.count, name)
 	}
-	require.False(t, hasSample())
-	node.Write("shared", "client", startTime+3*pane, 1)
-	node.Write("load", "a", startTime+pane, 1)
-	require.False(t, hasSample())
-	require.Equal(t, 1, searches.count)
-	node.Write("shared", "client", startTime+pane, 1)
-	require.True(t, hasSample())
-	require.True(t, hasSample())
 }

@@ -23,7 +23,10 @@ type Service struct {
 	*ruleeval.Environment
 	// Deleter is set together with Appender.
 	Deleter Deleter
-	metrics metrics
+	// Watch, optional, is set before StartRecording.
+	Watch     Watch
+	watchList atomic.Pointer[topology.WatchList]
+	metrics   metrics
 	// startMutex serializes this node's changes of the StartDocument.
 	startMutex  sync.Mutex
 	start       document[ruleset.StartDocument]
@@ -45,8 +48,8 @@ type Service struct {
 	windowEndCache *budget.Cache[digestKey, []summary.Series]
 	digestCache    *budget.Cache[digestKey, digestSet]
 	checkCache     *budget.Cache[check, []int64]
-	// emptyRanges holds the last epoch at which a search found no sample.
-	emptyRanges             *budget.Cache[searchKey, topology.Epoch]
+	// writtenRanges holds the ranges in which a search has found a sample.
+	writtenRanges           *budget.Cache[searchKey, struct{}]
 	startCache              *budget.Cache[startKey, int64]
 	pointMemory, viewMemory *budget.Account
 
@@ -74,7 +77,7 @@ func New(env *ruleeval.Environment) *Service {
 		digestCache:    budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),
 		windowEndCache: budget.NewCache[digestKey, []summary.Series](config.Budget, "rule-window-ends", config.MemoryLimit/128),
 		checkCache:     budget.NewCache[check, []int64](config.Budget, "rule-checks", config.MemoryLimit/1024),
-		emptyRanges:    budget.NewCache[searchKey, topology.Epoch](config.Budget, "rule-checks", config.MemoryLimit/1024),
+		writtenRanges:  budget.NewCache[searchKey, struct{}](config.Budget, "rule-checks", config.MemoryLimit/1024),
 		startCache:     budget.NewCache[startKey, int64](config.Budget, "rule-starts", startCacheBytes),
 		pointMemory:    config.Budget.NewAccount("recorded-points", budget.ClassWrite),
 		viewMemory:     config.Budget.NewAccount("rule-view-reads", budget.ClassRead),
@@ -92,7 +95,7 @@ func New(env *ruleeval.Environment) *Service {
 
 // StartRecording begins to probe the rules of this node and to store their points.
 func (s *Service) StartRecording() {
-	s.StartLoops(s.runRecorder, s.runProber, s.runCheckPrefetcher, s.runDeletions)
+	s.StartLoops(s.runRecorder, s.runProber, s.runCheckPrefetcher, s.runDeletions, s.runWatch)
 }
 
 // RecordEpoch does the work of the loops of StartRecording for one epoch, for a caller that publishes the epochs itself.

@@ -1,0 +1,7 @@
+package coordinator
+
+import "panedb/internal/topology"
+
+func (*fakePartitions) MergeWatchedTimes(*topology.WatchedTimes, topology.PartitionID, uint64) bool {
+	return false
+}

@@ -1,0 +1,126 @@
+// Package metricwatch keeps the newest timestamp that clients have written to each metric of a topology.WatchList, in one replica.
+//
+// Its state is not replicated, and decides no command. A replica that opens, or gets another list, starts from the samples in its store.
+package metricwatch
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"sync"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/store"
+	"panedb/internal/store/sparse"
+	"panedb/internal/tenant"
+	"panedb/internal/topology"
+)
+
+// Durations in milliseconds of event time.
+const (
+	// coveredSpan is how far before the lateness window samples are reported. A recorded name is searched once per lookback up to there.
+	coveredSpan = 3 * topology.LookbackDelta
+	// resetInterval bounds how long ended series keep their bits.
+	resetInterval = 3_600_000
+)
+
+const pageLength = 4096
+
+// page has a bit for each of pageLength series.
+type page [pageLength / 64]uint64
+
+// Watcher is empty at its zero value. Only the writer of the store calls its methods, except MergeInto.
+type Watcher struct {
+	list *topology.WatchList
+	// unlisted marks the series whose metric is known not to be in list.
+	unlisted sparse.Table[page]
+
+	mutex sync.Mutex
+	times topology.WatchedTimes
+}
+
+// ObserveSamples follows the appending of samples that no rule has written. The slices are parallel.
+func (w *Watcher) ObserveSamples(samples *store.Store, ids []store.SeriesID, timestamps []int64, outcomes []store.Outcome) {
+	if w.list == nil {
+		return
+	}
+	var current *page
+	pageNumber := uint64(math.MaxUint64)
+	for index, id := range ids {
+		if outcomes[index] != store.Saved {
+			continue
+		} else if id/pageLength != pageNumber {
+			pageNumber, current = id/pageLength, w.unlisted.GetOrCreate(id/pageLength)
+		}
+		word, bit := &current[id%pageLength/64], uint64(1)<<(id%64)
+		if *word&bit != 0 {
+			continue
+		} else if metric := samples.FindMetric(id); w.list.Names[metric] == nil {
+			*word |= bit
+		} else {
+			w.mutex.Lock()
+			w.times.AddSample(metric, timestamps[index])
+			w.mutex.Unlock()
+		}
+	}
+}
+
+// ApplyBarrier follows that of the store. The lateness window then starts at settledTime. list may be nil.
+func (w *Watcher) ApplyBarrier(samples *store.Store, list *topology.WatchList, settledTime int64) {
+	times, minTime := w.times, settledTime-coveredSpan
+	if list != w.list || minTime/resetInterval > times.MinTime/resetInterval {
+		w.unlisted.Clear()
+	}
+	if list != w.list {
+		var err error
+		w.list = list
+		if times, err = readTimes(samples, list, settledTime); err != nil { // The store reports its own failure.
+			w.list, times = nil, topology.WatchedTimes{}
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	times.EpochNumber, times.MinTime = samples.LastBarrier().Number, max(times.MinTime, minTime)
+	maps.DeleteFunc(times.NewestTimes, func(_ uint32, time int64) bool { return time <= times.MinTime })
+	w.times = times
+}
+
+// readTimes counts every stored sample as a client's. That excludes no less from a
+// search than before, since rules store their points only in ranges that are searched already.
+func readTimes(samples *store.Store, list *topology.WatchList, settledTime int64) (times topology.WatchedTimes, err error) {
+	if list == nil {
+		return times, nil
+	}
+	reader, err := samples.OpenReader(samples.LastBarrier(), tenant.Anonymous)
+	if err != nil {
+		return times, err
+	}
+	defer reader.Close()
+	reader.IncludeOpenPanes()
+	times = topology.WatchedTimes{Digest: list.Digest, MinTime: settledTime - coveredSpan, NewestTimes: map[uint32]int64{}}
+	for metric, names := range list.Names {
+		for _, name := range names {
+			matchers, hasSample := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name)}, false
+			for after, through := settledTime, int64(math.MaxInt64/2); err == nil && !hasSample && after >= times.MinTime; after, through = after-topology.LookbackDelta, after {
+				err = reader.Scan(reader.Select(matchers, after+1, through), after+1, through, func(_ int, scanned *store.Samples) {
+					hasSample = true
+					times.AddSample(metric, scanned.Timestamps[len(scanned.Timestamps)-1])
+				})
+			}
+		}
+	}
+	return times, cmp.Or(err, reader.Err())
+}
+
+// MergeInto adds the partition to the times of an epoch. It reports false unless that is the epoch of the last barrier, and there is a list.
+func (w *Watcher) MergeInto(merged *topology.WatchedTimes, epochNumber uint64) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.times.Digest == 0 || w.times.EpochNumber != epochNumber {
+		return false
+	}
+	merged.Merge(&w.times)
+	return true
+}
