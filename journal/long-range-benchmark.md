@@ -27,4 +27,4 @@ One run of 3,000 active series and 30 days, on 2 cores of a busy machine. The 18
 | Fleet p99, CPU-ms: classic; native | 159; 4,770 | 1,970; 2,110 | |
 | Bytes per sample: after a clean stop; written | 10.8; 14.5 | 2.5; 2.7 | |
 
-The native p99 reads 40 buckets per pod and the classic one 24, so a native bucket costs panedb 18 times as much. The default size of 30,000 series has not been run.
+The native p99 reads 40 buckets per pod and the classic one 24, so a native bucket costs panedb 18 times as much. The default of 30,000 series was run for 7 days only, on panedb alone: 3 minutes on 3 cores, with every answer right.

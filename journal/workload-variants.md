@@ -9,7 +9,7 @@ The targets name many fleets, pairs of senders, OTLP and the delay of pages, and
 | One run per fleet, each on its own machine | Not built: no run could check a query across fleets, and a fleet could not be split |
 | One fleet that is the union of all, divided by the existing shards | Chosen: the senders, the ledger and the merge of reports are unchanged |
 
-The price is that every shard builds every fleet. For 33 of full size, `loadgen rules` took 41 s and 8.9 GiB on Kubernetes, and 14 s and 2.2 GiB on Moraine. One shard of 2,000 of that Moraine, 1.02 billion series in all, ran against one node. A whole run of that size has not been tried. There, a group of most global queries exceeds the default `--check-series`.
+The price is that every shard builds every fleet. For 33 of full size, `loadgen rules` took 41 s and 8.9 GiB on Kubernetes, and 14 s and 2.2 GiB on Moraine. One shard of 2,000 of that Moraine, 1.02 billion series in all, ran against one node. Three shards of 33 small Kubernetes fleets, 397,000 series in all, had no miss and no wrong answer. A whole run of full size has not been tried. There, a group of most global queries exceeds the default `--check-series`.
 
 - The `fleet` label is a field of the templates, so all fleets share one set. Adding the field renumbered the later ones, which salt the container IDs; a test now pins the requests of existing seeds.
 - Instances differ between fleets. Otherwise 33 exporters of a million series would share one partition and one producer.
