@@ -9,4 +9,4 @@
 
 ## Closed by [recomputed alerts](../recomputed-alerts.md)
 
-An aggregate waits while over 2% of its series are overdue, or any that a fault has delayed, and for as long as they advance. The rest is [a limit](limits-of-waiting.md). The scenario "2% of a group hold nothing, and more do" in `internal/rules/alerting/testdata` replaces the expected failures above.
+An aggregate waits while over 2% of its series are overdue, or any that a fault has delayed, and for as long as they advance. The rest is [a limit](limits-of-waiting.md). The scenario "2% of a group hold no start, and more do" in `internal/rules/alerting/testdata` replaces the expected failures above.

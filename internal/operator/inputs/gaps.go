@@ -168,14 +168,14 @@ func (t timeline) isReported(window TimeRange, request ReportRequest) bool {
 	return hasEnd || len(t.holes) > 0 && t.holes[0].due <= window.MaxTime || t.isOverdue(window)
 }
 
-func (g *Group) addTimeline(series timeline, window TimeRange, request ReportRequest) {
+func (g *Group) addTimeline(series timeline, count int, window TimeRange, request ReportRequest) {
 	for _, missing := range series.holes {
 		if missing.due <= window.MaxTime {
-			g.addGap(Gap{missing.due, missing.end, 1})
+			g.addGap(Gap{missing.due, missing.end, count})
 		}
 	}
 	if series.isOverdue(window) {
-		g.addGap(Gap{Due: series.getDueTime(), Count: 1})
+		g.addGap(Gap{Due: series.getDueTime(), Count: count})
 	}
 	for _, end := range series.ends {
 		if end >= request.MinEndTime && end <= window.MaxTime {
@@ -207,7 +207,7 @@ func (r *GapRequest) AddSeries(reports []Report, series labels.Labels, timestamp
 		request := r.Reports[i]
 		if added.isReported(r.Window, request) {
 			reports[i].IncompleteCount++
-			reports[i].getGroup(request.Projection.Apply(series)).addTimeline(added, r.Window, request)
+			reports[i].getGroup(request.Projection.Apply(series)).addTimeline(added, 1, r.Window, request)
 		}
 		if added.interval > 0 {
 			reports[i].SeriesCount++

@@ -82,6 +82,9 @@ func (p Projection) Apply(series labels.Labels) labels.Labels {
 	return series.MatchLabels(true, p.Names...)
 }
 
+// batchSeriesCount is the number of series whose labels are read together.
+const batchSeriesCount = 4096
+
 // visitSeries calls visit with the selected labels of each series.
 func (p Projection) visitSeries(reader Reader, ids []store.SeriesID, visit func(position int, projected labels.Labels)) {
 	if p.IsAll {
@@ -90,7 +93,6 @@ func (p Projection) visitSeries(reader Reader, ids []store.SeriesID, visit func(
 		}
 		return
 	}
-	const batchSeriesCount = 4096
 	var table store.LabelTable
 	builder, projected := labels.NewScratchBuilder(len(p.Names)), labels.EmptyLabels()
 	columns, values, position := make([]store.LabelColumn, len(p.Names)), make([]string, len(p.Names)), 0

@@ -46,11 +46,15 @@ func (u *update) scanRecentSamples(previous sourceState, changes []store.LateCha
 	return runs.Unite([]runs.List{s.unknown, changed}), nil
 }
 
-func (s *recentScan) selectChangedSeries() (changed runs.List) {
-	for _, change := range s.changes {
+func listChangedSeries(changes []store.LateChange) (changed runs.List) {
+	for _, change := range changes {
 		changed = changed.AppendID(change.ID)
 	}
-	matched := make([]runs.List, len(s.request.Selectors))
+	return changed
+}
+
+func (s *recentScan) selectChangedSeries() runs.List {
+	changed, matched := listChangedSeries(s.changes), make([]runs.List, len(s.request.Selectors))
 	for i, matchers := range s.request.Selectors {
 		matched[i] = s.reader.MatchSeries(matchers, changed)
 	}

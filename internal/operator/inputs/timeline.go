@@ -102,6 +102,8 @@ func followsInterval(distances TimeRange, interval int64) bool {
 
 func (t timeline) isSingleSample() bool { return t.interval == 0 && len(t.ends) == 0 }
 
+func (t timeline) hasEnded() bool { return t.interval == 0 && len(t.ends) > 0 }
+
 func (t timeline) getDueTime() int64 { return t.lastTime + t.interval }
 
 // trimThrough returns t without the holes and ends up to time.

@@ -57,39 +57,49 @@ type sourceState struct {
 	span int64
 	// schedules ascends by ID, and includes the members that have an interval.
 	schedules []schedule
-	// In the state of upSource, overdueTargets is that of targetsEpoch.
-	overdueTargets []overdueTarget
-	targetsEpoch   topology.Epoch
+	// ended divides endedIDs, the series whose last sample is a stale marker. returning holds those that are overdue.
+	ended     []endedSeries
+	endedIDs  runs.List
+	returning []member
+	// targets is set in the state of upSource.
+	targets targets
 }
 
 // AddPartition adds the series of one partition to reports, which is parallel to request.Reports.
 // reader includes the open panes, so that a sample just after the watermark does not count as missing.
 func (t *Tracker) AddPartition(reports []Report, reader Reader, request *GapRequest, checkContext func() error) (work.Counts, error) {
-	targets, series := &update{reader: reader, request: &GapRequest{Source: upSource, Window: request.Window}}, &update{reader: reader, request: request}
-	err := t.runUpdate(targets, checkContext, func() error {
-		if targets.targetsEpoch != targets.epoch {
-			targets.overdueTargets, targets.targetsEpoch = targets.listOverdueTargets(), targets.epoch
+	up, series := &update{reader: reader, request: &GapRequest{Source: upSource, Window: request.Window}}, &update{reader: reader, request: request}
+	err := t.runUpdate(up, checkContext, func(hasAdvanced bool) error {
+		if hasAdvanced {
+			up.targets = targets{up.listDueTimes(), up.selectEndedSeries()}
 		}
 		return nil
 	})
 	if err == nil {
-		err = t.runUpdate(series, checkContext, func() error {
-			presumed := append(series.listReturningSeries(targets.overdueTargets), series.listNewSeries()...)
+		err = t.runUpdate(series, checkContext, func(hasAdvanced bool) (err error) {
+			if hasAdvanced {
+				series.returning, err = series.listReturningSeries(up.targets)
+			}
+			presumed := append(series.listNewSeries(), series.returning...)
 			for i := range reports {
 				series.addToReport(&reports[i], request.Reports[i], presumed)
 			}
-			return nil
+			return err
 		})
 	}
-	series.counts.Add(targets.counts)
+	series.counts.Add(up.counts)
 	return series.counts, err
 }
 
-// runUpdate brings the state of u to its epoch, and then calls read, which has it to itself.
-func (t *Tracker) runUpdate(u *update, checkContext, read func() error) error {
+func (u *update) getStateKey() stateKey {
 	var encoder wire.Encoder
 	u.request.encodeSource(&encoder)
-	key := stateKey{xxh3.Hash128(encoder.Bytes), u.reader.GetInstanceID()}
+	return stateKey{xxh3.Hash128(encoder.Bytes), u.reader.GetInstanceID()}
+}
+
+// runUpdate brings the state of u to its epoch, and then calls read, which has it to itself.
+func (t *Tracker) runUpdate(u *update, checkContext func() error, read func(hasAdvanced bool) error) error {
+	key := u.getStateKey()
 	locked, found := t.states.Get(key)
 	if !found {
 		locked = &lockedState{}
@@ -99,9 +109,11 @@ func (t *Tracker) runUpdate(u *update, checkContext, read func() error) error {
 	defer locked.mutex.Unlock()
 	// A panic or an error leaves the state empty.
 	u.sourceState, locked.sourceState = locked.sourceState, sourceState{}
-	err := u.advance(topology.Epoch{Number: u.reader.Epoch().Number, Watermark: u.request.Window.MaxTime})
+	epoch := topology.Epoch{Number: u.reader.Epoch().Number, Watermark: u.request.Window.MaxTime}
+	hasAdvanced := u.epoch != epoch
+	err := u.advance(epoch)
 	if err == nil {
-		err = cmp.Or(read(), u.reader.Err(), checkContext())
+		err = cmp.Or(read(hasAdvanced), u.reader.Err(), checkContext())
 	}
 	if err == nil {
 		locked.sourceState = u.sourceState
@@ -125,6 +137,9 @@ type update struct {
 	reader  Reader
 	request *GapRequest
 	counts  work.Counts
+	// changes lists the late samples between changedSince and the other of the two epochs, if the store has that list.
+	changes      []store.LateChange
+	changedSince topology.Epoch
 }
 
 func (u *update) advance(epoch topology.Epoch) error {
@@ -163,6 +178,7 @@ func (u *update) listChanges(previous topology.Epoch) (changes []store.LateChang
 	}
 	minTime := u.request.Window.MinTime - (u.epoch.Watermark - older.Watermark)
 	changes, err := u.reader.listChangesFrom(minTime, compiler.FindMetricName(u.request.Selectors[0]), older, newer)
+	u.changes, u.changedSince = changes, older
 	return changes, err == nil
 }
 
@@ -259,23 +275,18 @@ func (u *update) listNewSeries() (added []member) {
 
 // addToReport takes the timelines of the series whose own samples predict none.
 func (u *update) addToReport(report *Report, request ReportRequest, presumed []member) {
-	members, scheduledCount := append(slices.Clip(u.members), presumed...), countSeries(u.schedules)
+	scheduledCount := countSeries(u.schedules)
 	report.SeriesCount += scheduledCount + countSeries(presumed)
 	report.addInterval(findCommonInterval(u.schedules), scheduledCount)
-	var ids []store.SeriesID
-	var timelines []*timeline
-	for i := range members {
-		if current := &members[i]; current.isReported(u.request.Window, request) {
-			report.IncompleteCount += int(current.End - current.Start)
-			for id := current.Start; id < current.End && !request.IsExceededBy(*report); id++ {
-				ids, timelines = append(ids, id), append(timelines, &current.timeline)
+	for _, members := range [...][]member{u.members, presumed} {
+		u.visitMembers(request.Projection, members, func(current *member) bool {
+			isReported := current.isReported(u.request.Window, request)
+			if isReported {
+				report.IncompleteCount += int(current.End - current.Start)
 			}
-		}
-	}
-	const batchSeriesCount = 4096
-	for first := 0; first < len(ids) && !request.IsExceededBy(*report); first += batchSeriesCount {
-		u.visitGroups(report, request, ids[first:min(first+batchSeriesCount, len(ids))], func(position int, group *Group) {
-			group.addTimeline(*timelines[first+position], u.request.Window, request)
+			return isReported && !request.IsExceededBy(*report)
+		}, func(part member, projected labels.Labels) {
+			report.getGroup(projected).addTimeline(part.timeline, int(part.End-part.Start), u.request.Window, request)
 		})
 	}
 	if request.CountsSeries {
@@ -283,7 +294,47 @@ func (u *update) addToReport(report *Report, request ReportRequest, presumed []m
 		for _, added := range presumed {
 			schedules = append(schedules, schedule{added.Run, added.interval})
 		}
-		u.visitGroups(report, request, u.selectLiveSeries(schedules, request.CountedKeys), func(_ int, group *Group) { group.SeriesCount++ })
+		u.countGroups(report, request, u.selectLiveSeries(schedules, request.CountedKeys))
+	}
+}
+
+// visitMembers divides the selected members into runs of series with equal projected labels.
+func (u *update) visitMembers(projection Projection, members []member, isSelected func(*member) bool, visit func(part member, projected labels.Labels)) {
+	var ids []store.SeriesID
+	var parts []member
+	flushParts := func() {
+		var part member
+		var partLabels labels.Labels
+		remaining := parts
+		projection.visitSeries(u.reader, ids, func(position int, projected labels.Labels) {
+			if part.Start < part.End && projected != partLabels {
+				visit(part, partLabels)
+				part.Start = part.End
+			}
+			if part.Start == part.End {
+				part, partLabels = member{runs.Run{Start: ids[position]}, remaining[0].timeline}, projected
+			}
+			if part.End = ids[position] + 1; part.End == remaining[0].End {
+				visit(part, partLabels)
+				part.Start, remaining = part.End, remaining[1:]
+			}
+		})
+		u.counts[work.SeriesBound] += int64(len(ids))
+		ids, parts = ids[:0], parts[:0]
+	}
+	for i := range members {
+		if !isSelected(&members[i]) {
+			continue
+		}
+		for id := members[i].Start; id < members[i].End; id++ {
+			ids = append(ids, id)
+		}
+		if parts = append(parts, members[i]); len(ids) >= batchSeriesCount {
+			flushParts()
+		}
+	}
+	if len(ids) > 0 {
+		flushParts()
 	}
 }
 
@@ -306,14 +357,14 @@ func (u *update) selectLiveSeries(schedules []schedule, keys *compiler.KeySet) (
 	return selected
 }
 
-func (u *update) visitGroups(report *Report, request ReportRequest, ids []store.SeriesID, visit func(position int, group *Group)) {
+func (u *update) countGroups(report *Report, request ReportRequest, ids []store.SeriesID) {
 	var group *Group
 	var groupLabels labels.Labels
-	request.Projection.visitSeries(u.reader, ids, func(position int, projected labels.Labels) {
+	request.Projection.visitSeries(u.reader, ids, func(_ int, projected labels.Labels) {
 		if group == nil || projected != groupLabels {
 			group, groupLabels = report.getGroup(projected), projected
 		}
-		visit(position, group)
+		group.SeriesCount++
 	})
 	u.counts[work.SeriesBound] += int64(len(ids))
 }

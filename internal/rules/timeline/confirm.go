@@ -55,7 +55,7 @@ func (t *Timeline[L]) Confirm(settledTime int64, listWaits func(L) []Wait) (effe
 			effects.Points = slices.Grow(effects.Points, min(len(t.alerts)-index, t.CountRows(t.lastStepTime)))
 		}
 		if alert.markChanged(changedAfter); alert.changedAfter != unchanged || alert.ConfirmedThrough < t.lastStepTime {
-			pass := confirmation[L]{t, alert, &effects, settledTime, listWaits(alert.Labels)}
+			pass := confirmation[L]{Timeline: t, alert: alert, effects: &effects, settledTime: settledTime, waits: listWaits(alert.Labels)}
 			pass.recomputeSteps()
 			pass.confirmSteps()
 		}
@@ -90,10 +90,11 @@ func (a *Alert[L]) compact(settledTime int64) {
 // confirmation is the work of Confirm for one alert.
 type confirmation[L any] struct {
 	*Timeline[L]
-	alert       *Alert[L]
-	effects     *Effects[L]
-	settledTime int64
-	waits       []Wait
+	alert         *Alert[L]
+	effects       *Effects[L]
+	settledTime   int64
+	waits         []Wait
+	isHoldCounted bool
 }
 
 // applyStep returns the status that follows previous. A failed step changes nothing, not even an earlier confirmation of it.
@@ -128,13 +129,22 @@ func (c *confirmation[L]) confirmSteps() {
 	}
 }
 
+// countHold ignores all calls but the first, which has the oldest step.
+func (c *confirmation[L]) countHold(stepTime int64) {
+	if c.isHoldCounted {
+		return
+	}
+	c.isHoldCounted = true
+	if c.effects.HeldCount++; c.effects.Held == nil || stepTime < c.effects.HeldStepTime {
+		c.effects.Held, c.effects.HeldStepTime = c.alert, stepTime
+	}
+}
+
 func (c *confirmation[L]) recordHold(unconfirmed []stepState) {
 	if c.alert.HasEnded() {
 		return
 	}
-	if c.effects.HeldCount++; c.effects.Held == nil || unconfirmed[0].Time < c.effects.HeldStepTime {
-		c.effects.Held, c.effects.HeldStepTime = c.alert, unconfirmed[0].Time
-	}
+	c.countHold(unconfirmed[0].Time)
 	for i, status := 0, c.alert.GetStatus(); i < len(unconfirmed) && !c.effects.HasHeldChange; i++ {
 		wasFiring := status.State == Firing
 		status = c.applyStep(status, &unconfirmed[i])
@@ -156,6 +166,7 @@ func (c *confirmation[L]) recomputeSteps() {
 		previous, time := phases[len(phases)-1].Status, steps[i].Time
 		next := c.applyStep(previous, &steps[i])
 		if next != alert.Phases[findPhase(alert.Phases, time)].Status && steps[0].Time > c.settledTime && c.isHeld(previous, time) {
+			c.countHold(steps[0].Time)
 			return
 		}
 		phases = appendPhase(phases, time, next)

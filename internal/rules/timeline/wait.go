@@ -11,7 +11,7 @@ const (
 	// WaitIfRelated is WaitAlways, unless the alert has a later row whose outcome the step cannot change.
 	// It is for inputs that are current again, and whose gap may never be filled.
 	WaitIfRelated
-	// WaitIfEnding holds a firing alert that lacks its row. It is for silent inputs.
+	// WaitIfEnding holds a firing alert that lacks its row. It is for silent inputs, and for those within the tolerance.
 	WaitIfEnding
 	// WaitIfRepeating holds an alert that was active before Wait.From, unless it is pending and its value keeps changing.
 	// It is for inputs that are all silent, whose last samples must not complete a for. A falling rate measures the silence itself.

@@ -57,7 +57,7 @@ func (u *groupUpdate) trackGroup(listed *condition.Group, previous *group) *grou
 	isSilent := func(g gap) bool { return g.progressAt == timedOut && g.End == 0 }
 	tracked.addWaits(timeline.WaitAlways, func(g gap) bool { return g.progressAt != timedOut && (g.End == 0 || g.faultEnd != 0) })
 	tracked.addWaits(timeline.WaitIfRelated, func(g gap) bool { return g.progressAt != timedOut })
-	tracked.addWaits(timeline.WaitIfEnding, isSilent)
+	tracked.addWaits(timeline.WaitIfEnding, func(g gap) bool { return g.progressAt != timedOut || g.End == 0 })
 	for _, end := range listed.Ends {
 		if timestamp := end - u.input.MinAge; !u.input.IsAlerts && u.Faults.published.findSpan(timestamp) != (span{}) && u.Now-timestamp < Timeout {
 			tracked.waits = append(tracked.waits, timeline.Wait{From: end, Through: math.MaxInt64, Kind: timeline.WaitAlways})
@@ -111,7 +111,7 @@ func (u *groupUpdate) setTimers(gaps, previous []gap) {
 	}
 }
 
-// addWaits adds the times at which the counted gaps exceed the tolerance.
+// addWaits adds the times at which the counted gaps exceed the tolerance. An end has none, since a single series can be what keeps an aggregate firing.
 func (g *group) addWaits(kind timeline.WaitKind, isCounted func(gap) bool) {
 	type edge struct {
 		time   int64
@@ -120,7 +120,7 @@ func (g *group) addWaits(kind timeline.WaitKind, isCounted func(gap) bool) {
 	edges := make([]edge, 0, 8)
 	for _, next := range g.gaps {
 		weight := toleranceDivisor * next.Count
-		if next.faultEnd != 0 {
+		if next.faultEnd != 0 || kind == timeline.WaitIfEnding {
 			weight += g.seriesCount
 		}
 		if isCounted(next) && next.End == 0 {

@@ -6,6 +6,7 @@
 // overdue, or any series that a fault has delayed, until those have made no progress for Timeout of serving
 // time. A series that has ended during a fault is awaited too, because its successor can be in a retry.
 // Series that are still overdue after that are silent, and hold only what timeline.Wait says.
+// The end of a firing waits for every overdue series.
 package waiting
 
 import (
