@@ -10,6 +10,7 @@ import (
 	"panedb/internal/partition/pair"
 	"panedb/internal/store"
 	"panedb/internal/store/sparse"
+	"panedb/internal/topology"
 )
 
 // A series is active from a saved or deduplicated value until a stale marker that ends it, or until it has had no
@@ -101,13 +102,17 @@ func (r *Replica) AddActiveSeries(sums []int, groups []SeriesGroup) {
 // GetSeriesLimitLabel returns the name of the label whose values are the groups.
 func (s *Set) GetSeriesLimitLabel() string { return s.config.SeriesLimitLabel }
 
-// activeWord holds a bit for each of 64 series and each generation, the newest generation first.
-type activeWord [activeGenerations]uint64
+// activeWord holds a bit for each of 64 series in each field.
+type activeWord struct {
+	generations [activeGenerations]uint64 // the newest first
+	// unlisted marks series whose metric is not watched, in the cache line that each write loads anyway. No checkpoint has it.
+	unlisted uint64
+}
 
 type activePage [activePageWords]activeWord
 
 func (w *activeWord) getActiveBits() (active uint64) {
-	for _, generation := range w {
+	for _, generation := range w.generations {
 		active |= generation
 	}
 	return active
@@ -122,6 +127,7 @@ type activeSeries struct {
 	pages      sparse.Table[activePage] // by SeriesID / activePageLength
 	pagesMutex sync.RWMutex             // held to write pages, or to read them outside apply
 	generation int64
+	watchList  *topology.WatchList // that of activeWord.unlisted
 	// counts is the replica's part of Set.activeCounts, and changes is not yet added to either.
 	counts, changes SeriesCounts
 	countsMutex     sync.Mutex   // held to write counts, or to read it outside apply
@@ -205,14 +211,14 @@ func (a *activeSeries) markActive(firstID store.SeriesID, mask uint64) {
 	if added := mask &^ word.getActiveBits(); added != 0 {
 		a.countSeries(firstID, added, 1)
 	}
-	word[0] |= mask
+	word.generations[0] |= mask
 }
 
 func (a *activeSeries) markEnded(id store.SeriesID) {
 	word, mask := a.getWord(id), uint64(1)<<(id%64)
 	a.countSeries(id&^63, mask&word.getActiveBits(), -1)
-	for generation := range word {
-		word[generation] &^= mask
+	for generation := range word.generations {
+		word.generations[generation] &^= mask
 	}
 }
 
@@ -232,9 +238,10 @@ func (a *activeSeries) advanceClock(clock int64) {
 	a.pages.DeleteFunc(func(pageIndex uint64, page *activePage) bool {
 		for wordIndex := range store.SeriesID(activePageWords) {
 			word := &page[wordIndex]
-			oldest := word[activeGenerations-1]
-			copy(word[1:], word[:])
-			word[0] = 0
+			oldest := word.generations[activeGenerations-1]
+			copy(word.generations[1:], word.generations[:])
+			word.generations[0] = 0
+			word.unlisted &= word.getActiveBits()
 			isKnown := a.countSeries(pageIndex*activePageLength+64*wordIndex, oldest&^word.getActiveBits(), -1)
 			areAllKnown = areAllKnown && isKnown
 		}

@@ -22,7 +22,7 @@ func (a *activeSeries) encode(encoder *wire.Encoder) {
 		var column [activePageWords]uint64
 		for generation := range activeGenerations {
 			for index := range page {
-				column[index] = page[index][generation]
+				column[index] = page[index].generations[generation]
 			}
 			encodeRuns(encoder, column[:], 0)
 		}
@@ -39,7 +39,7 @@ func (a *activeSeries) decode(decoder *wire.Decoder) {
 		for generation := range activeGenerations {
 			decodeRuns(decoder, column[:], 0)
 			for index := range page {
-				page[index][generation] = column[index]
+				page[index].generations[generation] = column[index]
 			}
 		}
 	})

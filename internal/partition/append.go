@@ -60,7 +60,7 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 		a.observeArchivedValues()
 	}
 	if isOfRule := write.flags&(store.BypassLateness|store.Imported) == store.BypassLateness; !isOfRule {
-		r.watcher.ObserveSamples(r.store, write.references, write.timestamps, scratch.outcomes)
+		r.watchSamples(write, scratch.outcomes)
 	}
 }
 

@@ -13,56 +13,43 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/store"
-	"panedb/internal/store/sparse"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
-// Durations in milliseconds of event time.
-const (
-	// coveredSpan is how far before the lateness window samples are reported. A recorded name is searched once per lookback up to there.
-	coveredSpan = 3 * topology.LookbackDelta
-	// resetInterval bounds how long ended series keep their bits.
-	resetInterval = 3_600_000
-)
-
-const pageLength = 4096
-
-// page has a bit for each of pageLength series.
-type page [pageLength / 64]uint64
+// coveredSpan is how far before the lateness window samples are reported, in milliseconds. The recorder of a name searches the older ones.
+const coveredSpan = 3 * topology.LookbackDelta
 
 // Watcher is empty at its zero value. Only the writer of the store calls its methods, except MergeInto.
 type Watcher struct {
 	list *topology.WatchList
-	// unlisted marks the series whose metric is known not to be in list.
-	unlisted sparse.Table[page]
 
 	mutex sync.Mutex
 	times topology.WatchedTimes
 }
 
+// GetList returns that of the last barrier, or nil.
+func (w *Watcher) GetList() *topology.WatchList { return w.list }
+
+// IsListed reports whether the metric of a series is in the list. It and ObserveSamples need one.
+func (w *Watcher) IsListed(samples *store.Store, id store.SeriesID) bool {
+	return w.list.Names[samples.FindMetric(id)] != nil
+}
+
 // ObserveSamples follows the appending of samples that no rule has written. The slices are parallel.
 func (w *Watcher) ObserveSamples(samples *store.Store, ids []store.SeriesID, timestamps []int64, outcomes []store.Outcome) {
-	if w.list == nil {
-		return
-	}
-	var current *page
-	pageNumber := uint64(math.MaxUint64)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	lastID, metric, isListed := store.NoSeries, uint32(0), false
 	for index, id := range ids {
 		if outcomes[index] != store.Saved {
 			continue
-		} else if id/pageLength != pageNumber {
-			pageNumber, current = id/pageLength, w.unlisted.GetOrCreate(id/pageLength)
+		} else if id != lastID {
+			lastID, metric = id, samples.FindMetric(id)
+			isListed = w.list.Names[metric] != nil
 		}
-		word, bit := &current[id%pageLength/64], uint64(1)<<(id%64)
-		if *word&bit != 0 {
-			continue
-		} else if metric := samples.FindMetric(id); w.list.Names[metric] == nil {
-			*word |= bit
-		} else {
-			w.mutex.Lock()
+		if isListed {
 			w.times.AddSample(metric, timestamps[index])
-			w.mutex.Unlock()
 		}
 	}
 }
@@ -70,9 +57,6 @@ func (w *Watcher) ObserveSamples(samples *store.Store, ids []store.SeriesID, tim
 // ApplyBarrier follows that of the store. The lateness window then starts at settledTime. list may be nil.
 func (w *Watcher) ApplyBarrier(samples *store.Store, list *topology.WatchList, settledTime int64) {
 	times, minTime := w.times, settledTime-coveredSpan
-	if list != w.list || minTime/resetInterval > times.MinTime/resetInterval {
-		w.unlisted.Clear()
-	}
 	if list != w.list {
 		var err error
 		w.list = list
@@ -87,8 +71,8 @@ func (w *Watcher) ApplyBarrier(samples *store.Store, list *topology.WatchList, s
 	w.times = times
 }
 
-// readTimes counts every stored sample as a client's. That excludes no less from a
-// search than before, since rules store their points only in ranges that are searched already.
+// readTimes counts every stored sample as a client's. That causes no search, since
+// rules store their points only in ranges that queries no longer search.
 func readTimes(samples *store.Store, list *topology.WatchList, settledTime int64) (times topology.WatchedTimes, err error) {
 	if list == nil {
 		return times, nil

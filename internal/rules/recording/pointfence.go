@@ -71,6 +71,11 @@ func (s *Service) refreshPointFence(ctx context.Context, outdated *pointFence) e
 
 // appendWritablePoints appends to samples the points that are neither deleted nor stored already.
 func (f *pointFence) appendWritablePoints(samples []ingest.Sample, points []summary.Series) []ingest.Sample {
+	pointCount := 0
+	for _, series := range points {
+		pointCount += len(series.Timestamps)
+	}
+	samples = slices.Grow(samples, pointCount)
 	for _, series := range points {
 		name := series.Labels.Get(model.MetricNameLabel)
 		storedTime, hasBoundary := f.storedTimes[name]
