@@ -40,7 +40,9 @@ func (r *Replica) ExportSenderStates(part StatePart, ids []store.SeriesID) [][]b
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
 	states := make([][]byte, len(ids))
-	if part == Elections {
+	if part == Elections && !r.pairs.IsStarted() {
+		return states
+	} else if part == Elections {
 		for index, state := range r.pairs.ExportStates(ids) {
 			states[index] = encodeElection(&state)
 		}
