@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/matrix"
+	"panedb/internal/operator/order"
 	"panedb/internal/operator/vector"
 )
 
@@ -17,7 +18,7 @@ import (
 type quantileOperator struct {
 	grouping
 	quantile float64
-	keys     []vector.OrderKey
+	keys     []order.Key
 }
 
 // bandRadius is the number of ranks that a quantileState keeps on each side of the quantile.
@@ -31,20 +32,20 @@ func (o *quantileOperator) evaluateGroup(group int32, update *stepUpdate) (group
 	members := o.listGroupMembers(group, update)
 	o.keys = o.keys[:0]
 	for _, member := range members {
-		o.keys = append(o.keys, vector.NewOrderKey(member.point))
+		o.keys = append(o.keys, order.NewKey(member.point))
 	}
 	switch {
 	case len(o.keys) == 0:
 		update.output.setPoint(group, matrix.Absent)
 		return nil, nil
 	case len(o.keys) < largeGroupSize:
-		update.output.setPoint(group, vector.ComputeQuantile(o.quantile, o.keys))
+		update.output.setPoint(group, order.ComputeQuantile(o.quantile, o.keys))
 		return nil, nil
 	}
-	rank, weight := vector.LocateQuantile(o.quantile, len(o.keys))
+	rank, weight := order.LocateQuantile(o.quantile, len(o.keys))
 	from, to := max(rank-bandRadius, 0), min(rank+bandRadius, len(o.keys))
-	vector.SortRange(o.keys, from, to)
-	update.output.setPoint(group, vector.InterpolateRanks(o.keys[rank:], weight))
+	order.SortRange(o.keys, from, to)
+	update.output.setPoint(group, order.InterpolateRanks(o.keys[rank:], weight))
 	return &quantileState{quantile: o.quantile, count: len(o.keys), firstRank: from, band: slices.Clone(o.keys[from:to])}, nil
 }
 
@@ -54,30 +55,30 @@ type quantileState struct {
 	quantile         float64
 	count, firstRank int
 	// band is sorted and not empty.
-	band []vector.OrderKey
+	band []order.Key
 }
 
 func (s *quantileState) applyChanges(changes []change, update *stepUpdate) bool {
 	for _, change := range changes {
 		if isPresent(change.newPoint) {
-			s.insertKey(vector.NewOrderKey(change.newPoint))
+			s.insertKey(order.NewKey(change.newPoint))
 		}
 		if isPresent(change.oldPoint) {
-			s.removeKey(vector.NewOrderKey(change.oldPoint))
+			s.removeKey(order.NewKey(change.oldPoint))
 		}
 		if len(s.band) == 0 || len(s.band) > 4*bandRadius {
 			return false
 		}
 	}
-	rank, weight := vector.LocateQuantile(s.quantile, s.count)
+	rank, weight := order.LocateQuantile(s.quantile, s.count)
 	if rank < s.firstRank || rank+int(math.Ceil(weight)) >= s.firstRank+len(s.band) {
 		return false
 	}
-	update.output.setPoint(changes[0].group, vector.InterpolateRanks(s.band[rank-s.firstRank:], weight))
+	update.output.setPoint(changes[0].group, order.InterpolateRanks(s.band[rank-s.firstRank:], weight))
 	return true
 }
 
-func (s *quantileState) insertKey(key vector.OrderKey) {
+func (s *quantileState) insertKey(key order.Key) {
 	hasLowestRank, hasHighestRank := s.firstRank == 0, s.firstRank+len(s.band) == s.count
 	index, _ := slices.BinarySearch(s.band, key)
 	if key < s.band[0] && !hasLowestRank {
@@ -88,7 +89,7 @@ func (s *quantileState) insertKey(key vector.OrderKey) {
 	s.count++
 }
 
-func (s *quantileState) removeKey(key vector.OrderKey) {
+func (s *quantileState) removeKey(key order.Key) {
 	if index, found := slices.BinarySearch(s.band, key); found {
 		s.band = slices.Delete(s.band, index, index+1)
 	} else if index == 0 {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"panedb/internal/operator/order"
 	"panedb/internal/operator/vector"
 )
 
@@ -13,7 +14,7 @@ type rankOperator struct {
 	k            int
 	isDescending bool
 	order        labelOrder
-	keys         []vector.OrderKey
+	keys         []order.Key
 }
 
 func (o *rankOperator) getRows() vector.Rows { return o.output.input }
@@ -23,13 +24,13 @@ func (o *rankOperator) updateStep(step *stepState, inputs []*column) error {
 }
 
 // getKey is lower for a better point. The two zeros tie, and NaN is last.
-func (o *rankOperator) getKey(point float64) vector.OrderKey {
+func (o *rankOperator) getKey(point float64) order.Key {
 	if point == 0 {
 		point = 0
 	} else if !o.isDescending {
 		point = -point
 	}
-	return ^vector.NewOrderKey(point)
+	return ^order.NewKey(point)
 }
 
 func (o *rankOperator) evaluateGroup(group int32, update *stepUpdate) (groupState, error) {
@@ -39,7 +40,7 @@ func (o *rankOperator) evaluateGroup(group int32, update *stepUpdate) (groupStat
 		update.output.selectMembers(update.inputs[0], members...)
 		return nil, nil
 	}
-	threshold := o.findKey(members, o.k, func(member member) vector.OrderKey { return o.getKey(member.point) })
+	threshold := o.findKey(members, o.k, func(member member) order.Key { return o.getKey(member.point) })
 	tied, freeCount := members[:0], o.k
 	for _, member := range members {
 		if key := o.getKey(member.point); key < threshold {
@@ -57,19 +58,19 @@ func (o *rankOperator) evaluateGroup(group int32, update *stepUpdate) (groupStat
 }
 
 // findKey returns the highest of the count lowest keys of members.
-func (o *rankOperator) findKey(members []member, count int, getKey func(member) vector.OrderKey) vector.OrderKey {
+func (o *rankOperator) findKey(members []member, count int, getKey func(member) order.Key) order.Key {
 	// The buffer is reduced to the lowest keys whenever it is full, so most keys fail one comparison.
-	keys, limit, capacity := o.keys[:0], vector.OrderKey(math.MaxUint64), 2*count+largeGroupSize
+	keys, limit, capacity := o.keys[:0], order.Key(math.MaxUint64), 2*count+largeGroupSize
 	for _, member := range members {
 		if key := getKey(member); key < limit || len(keys) < count {
 			keys = append(keys, key)
 		}
 		if len(keys) == capacity {
-			vector.SortRange(keys, count-1, count)
+			order.SortRange(keys, count-1, count)
 			keys, limit = keys[:count], keys[count-1]
 		}
 	}
-	vector.SortRange(keys, count-1, count)
+	order.SortRange(keys, count-1, count)
 	o.keys = keys
 	return keys[count-1]
 }
@@ -83,7 +84,7 @@ func (o *rankOperator) selectLowestLabels(tied []member, count int) []member {
 		return tied[:count]
 	}
 	ranks := o.order.getRanks(o.output.input, tied)
-	lastRank := o.findKey(tied, count, func(member member) vector.OrderKey { return vector.OrderKey(ranks[member.row]) })
+	lastRank := o.findKey(tied, count, func(member member) order.Key { return order.Key(ranks[member.row]) })
 	return slices.DeleteFunc(tied, func(member member) bool { return ranks[member.row] > int32(lastRank) })
 }
 
@@ -95,7 +96,7 @@ func (o *rankOperator) measureBytes() int64 {
 // A point that stays on its side leaves the selection as it is.
 type rankState struct {
 	operator  *rankOperator
-	threshold vector.OrderKey
+	threshold order.Key
 }
 
 func (s *rankState) applyChanges(changes []change, update *stepUpdate) bool {

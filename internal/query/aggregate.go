@@ -14,6 +14,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
 	"panedb/internal/matrix"
+	"panedb/internal/operator/order"
 	"panedb/internal/operator/vector"
 )
 
@@ -51,13 +52,13 @@ func (v *evaluation) applyAggregation(node *compiler.Node, inputs []*matrix.Matr
 	case parser.QUANTILE:
 		quantiles := inputs[1].Values
 		v.checkQuantiles(quantiles, node.Inputs[1].Expression)
-		var keys []vector.OrderKey
+		var keys []order.Key
 		return reduceGroups(aggregation, input, func(step int, values []float64) float64 {
 			keys = keys[:0]
 			for _, value := range values {
-				keys = append(keys, vector.NewOrderKey(value))
+				keys = append(keys, order.NewKey(value))
 			}
-			return vector.ComputeQuantile(quantiles[step], keys)
+			return order.ComputeQuantile(quantiles[step], keys)
 		}), nil
 	case parser.STDVAR:
 		return reduceGroups(aggregation, input, func(_ int, values []float64) float64 { return computeVariance(values) }), nil

@@ -4,34 +4,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"testing"
+
+	"panedb/internal/operator/order"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 )
-
-func TestSortRangeEqualsFullSort(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 2000 {
-		keys, distinctCount := make([]OrderKey, 1+random.IntN(600)), 1<<random.IntN(12)
-		for i := range keys {
-			keys[i] = NewOrderKey(float64(random.IntN(distinctCount) - 5))
-		}
-		from := random.IntN(len(keys))
-		to, expected := from+1+random.IntN(min(len(keys)-from, 100)), slices.Sorted(slices.Values(keys))
-		SortRange(keys, from, to)
-		require.Equal(t, expected[from:to], keys[from:to])
-	}
-}
-
-func TestOrderKeys(t *testing.T) {
-	values := []float64{math.NaN(), math.Inf(-1), -1, math.Copysign(0, -1), 0, 5e-324, 1, math.Inf(1)}
-	for i, value := range values {
-		require.Equal(t, math.Float64bits(value), math.Float64bits(NewOrderKey(value).getValue()))
-		require.True(t, i == 0 || NewOrderKey(values[i-1]) < NewOrderKey(value))
-	}
-}
 
 func TestBucketQuantileEqualsPrometheus(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
@@ -47,7 +26,7 @@ func TestBucketQuantileEqualsPrometheus(t *testing.T) {
 		quantile := 1.2*random.Float64() - 0.1
 		expected, isRepaired, _, minBound, maxBound, maxDeficit := promql.BucketQuantile(quantile, reference)
 		actual, repair := ComputeBucketQuantile(quantile, buckets)
-		if NewOrderKey(expected) != NewOrderKey(actual) {
+		if order.NewKey(expected) != order.NewKey(actual) {
 			require.NotEqual(t, "amd64", runtime.GOARCH, "expected %v, actual %v", expected, actual)
 			require.InDelta(t, expected, actual, 1e-12)
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"panedb/internal/matrix"
+	"panedb/internal/operator/order"
 	"panedb/internal/sliceutil"
 )
 
@@ -75,55 +76,64 @@ func (k *Kernel) evaluateExtremes(values, output []float64) {
 	}
 }
 
-// evaluateQuantiles keeps the window sorted while it slides.
+// evaluateQuantiles selects the two ranks of each window in linear time. While windows move by
+// only a few samples, it keeps them sorted instead.
 func (k *Kernel) evaluateQuantiles(values, output []float64) {
-	sorted := k.scratch[:0]
+	// keys is the sorted samples in [start, end), unless that range is empty.
+	keys, quantile := k.keys[:0], k.spec.Parameter
 	var start, end int32
 	for step := range output {
-		if k.isInterrupted(step) {
-			output[step] = matrix.Absent
+		from, to := k.from[step], k.to[step]
+		if from == to || k.isInterrupted(step) {
+			output[step], end = matrix.Absent, start
 			continue
 		}
-		from, to := k.from[step], k.to[step]
-		if changeCount := from - start + to - end; 2*changeCount > to-from || changeCount > 256 {
-			sorted = sorted[:0]
-			for _, value := range values[from:to] {
-				sorted = append(sorted, encodeKey(value, 0))
+		if isValid := quantile >= 0 && quantile <= 1; !isValid {
+			output[step] = order.ComputeInvalidQuantile(quantile)
+			continue
+		}
+		rank, weight := order.LocateQuantile(quantile, int(to-from))
+		if start < end {
+			keys = slideKeys(keys, values[start:from], values[end:to])
+		} else {
+			keys = sliceutil.Resize(keys, int(to-from))
+			for i, value := range values[from:to] {
+				keys[i] = order.NewKey(value)
 			}
-			slices.Sort(sorted)
-			start, end = from, to
 		}
-		for ; end < to; end++ {
-			key := encodeKey(values[end], 0)
-			index, _ := slices.BinarySearch(sorted, key)
-			sorted = slices.Insert(sorted, index, key)
+		isSliding := k.isNextWindowNear(step)
+		if start == end && isSliding {
+			slices.Sort(keys)
+		} else if start == end {
+			order.SortRange(keys, rank, rank+2)
 		}
-		for ; start < from; start++ {
-			index, _ := slices.BinarySearch(sorted, encodeKey(values[start], 0))
-			sorted = slices.Delete(sorted, index, index+1)
+		if start, end = from, from; isSliding {
+			end = to
 		}
-		output[step] = interpolateQuantile(k.spec.Parameter, sorted)
+		output[step] = order.InterpolateRanks(keys[rank:], weight)
 	}
-	k.scratch = sorted
+	k.keys = keys
 }
 
-func interpolateQuantile(quantile float64, sorted []int64) float64 {
-	switch {
-	case len(sorted) == 0:
-		return matrix.Absent
-	case math.IsNaN(quantile):
-		return math.NaN()
-	case quantile < 0:
-		return math.Inf(-1)
-	case quantile > 1:
-		return math.Inf(1)
+// isNextWindowNear reports whether updating the sorted window of step for the next step costs less than a selection.
+func (k *Kernel) isNextWindowNear(step int) bool {
+	// A search costs as much as selecting among searchCost samples, and a move 1/maxChangeCount of a whole selection.
+	const searchCost, maxChangeCount = 4, 64
+	if step+1 == len(k.from) {
+		return false
 	}
-	rank := float64(quantile * (float64(len(sorted)) - 1))
-	index := int(rank)
-	lower, upper := decodeKey(sorted[index], 0), decodeKey(sorted[min(index+1, len(sorted)-1)], 0)
-	weight := rank - math.Floor(rank)
-	if weight == 0 {
-		return lower
+	changeCount := k.from[step+1] - k.from[step] + k.to[step+1] - k.to[step]
+	return changeCount <= min((k.to[step]-k.from[step])/searchCost, maxChangeCount)
+}
+
+func slideKeys(sorted []order.Key, removed, added []float64) []order.Key {
+	for _, value := range added {
+		index, _ := slices.BinarySearch(sorted, order.NewKey(value))
+		sorted = slices.Insert(sorted, index, order.NewKey(value))
 	}
-	return float64(lower*(1-weight)) + float64(upper*weight)
+	for _, value := range removed {
+		index, _ := slices.BinarySearch(sorted, order.NewKey(value))
+		sorted = slices.Delete(sorted, index, index+1)
+	}
+	return sorted
 }

@@ -152,3 +152,19 @@ func findDecreaseAVX512(values []float64) int
 
 //go:noescape
 func reduceKeysAVX512(values []float64, inversion int64) int64
+
+// sumLaneVectors sets lanes.sums, for windows of which some have samples. It reports whether it ran.
+func sumLaneVectors(lanes *laneWindows, input *samples, isRegression bool) bool {
+	if useVectors && isRegression {
+		sumRegressionsAVX512(lanes, &input.timestamps[0], &input.values[0], 1000)
+	} else if useVectors {
+		sumDeviationsAVX512(lanes, &input.values[0])
+	}
+	return useVectors
+}
+
+//go:noescape
+func sumRegressionsAVX512(lanes *laneWindows, timestamps *int64, values *float64, divisor float64)
+
+//go:noescape
+func sumDeviationsAVX512(lanes *laneWindows, values *float64)

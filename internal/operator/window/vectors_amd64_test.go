@@ -16,7 +16,7 @@ func TestVectorKernelsEqualPortableKernels(t *testing.T) {
 	defer func() { useVectors, useAVX2 = hasAVX512, true }()
 	random := rand.New(rand.NewPCG(3, 3))
 	for range 20000 {
-		c := generateCase(random, Rate, Rate, Increase, Delta, Minimum, Maximum)
+		c := generateCase(random, Rate, Rate, Increase, Delta, Minimum, Maximum, Derivative, PredictLinear, StandardDeviation, StandardVariance)
 		useVectors, useAVX2 = false, false
 		expected := c.evaluate()
 		useAVX2 = true

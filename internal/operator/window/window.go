@@ -18,6 +18,7 @@ import (
 	"math/bits"
 
 	"panedb/internal/matrix"
+	"panedb/internal/operator/order"
 	"panedb/internal/sliceutil"
 	"panedb/internal/syncutil"
 )
@@ -111,6 +112,8 @@ type Kernel struct {
 	timeSums      []timeSums
 
 	scratch []int64
+	keys    []order.Key
+	lanes   laneWindows
 	point   [1]float64
 }
 
@@ -160,6 +163,8 @@ func (k *Kernel) Evaluate(series *Series, output []float64) {
 		k.evaluateTransitions(series.live.values, output)
 	case Quantile:
 		k.evaluateQuantiles(series.live.values, output)
+	case Derivative, PredictLinear, StandardDeviation, StandardVariance:
+		k.evaluateMoments(&series.live, output)
 	default:
 		k.evaluateEachWindow(&series.live, output)
 	}

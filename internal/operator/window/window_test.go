@@ -174,3 +174,24 @@ func BenchmarkKernel(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkLongWindows evaluates a week of 60 s samples at steps of 10 minutes.
+func BenchmarkLongWindows(b *testing.B) {
+	random, c := rand.New(rand.NewPCG(1, 1)), testCase{steps: matrix.Steps{Start: 24 * 3600_000, Interval: 600_000, Count: 1008}}
+	for i := range int64(8 * 1440) {
+		c.timestamps, c.values = append(c.timestamps, i*60_000+random.Int64N(200)), append(c.values, float64(random.IntN(2)*random.IntN(1e6)))
+	}
+	for _, name := range []string{"predict_linear", "stddev_over_time", "quantile_over_time", "changes"} {
+		for _, minutes := range []int64{10, 60, 1440} {
+			b.Run(fmt.Sprintf("%s/%dm", name, minutes), func(b *testing.B) {
+				c.spec = Spec{Function: functionsByName[name], Width: minutes * 60_000, Parameter: 0.9}
+				kernel, series := c.prepare(c.steps)
+				output := make([]float64, c.steps.Count)
+				for b.Loop() {
+					kernel.Evaluate(series, output)
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(output)), "ns/step")
+			})
+		}
+	}
+}
