@@ -122,7 +122,7 @@ func (h *History) CountRows() (count int) {
 }
 
 // Load adds the panes of table that h does not hold. The table has consecutive panes,
-// and is from the epoch with the given number: that of h, unless Rebase follows.
+// and is from the epoch with the given number, which is that of h.
 func (h *History) Load(table *Table, epoch uint64) {
 	h.mutex.Lock()
 	defer h.finishWrite()
@@ -290,17 +290,12 @@ func (h *History) dropPanesBefore(minTime int64) {
 	}
 }
 
-// Rebase moves h to target without corrections. It keeps the panes through maxTime whose
-// cells are from an epoch between the numbers minEpoch and that of target.
-func (h *History) Rebase(target topology.Epoch, maxTime int64, minEpoch uint64) {
+// Rebase moves h to target without corrections. It keeps the panes for whose time isValid is true.
+func (h *History) Rebase(target topology.Epoch, isValid func(time int64) bool) {
 	h.mutex.Lock()
 	defer h.finishWrite()
-	current := h.getEpoch().Number
 	h.versions, h.changes = []version{{epoch: target}}, nil
-	h.dropPanes(func(time int64, heldSince uint64) bool {
-		epoch := max(heldSince, current)
-		return time > min(maxTime, target.Watermark) || epoch < minEpoch || epoch > target.Number
-	})
+	h.dropPanes(func(time int64, _ uint64) bool { return time > target.Watermark || !isValid(time) })
 }
 
 // removeDeadGroups renumbers the groups if over an eighth of them have no cell at any readable epoch.

@@ -214,14 +214,12 @@ func TestShortLivedGroupsTakeCellsOnlyInTheirTiles(t *testing.T) {
 	require.Equal(t, slices.Repeat([]float64{groupsPerPane}, maxTilePanes), result.Values)
 }
 
-func TestRebaseKeepsOnlyPanesThatNoLaterEpochChanged(t *testing.T) {
-	spec, history := Spec{Merge: Sum}, NewHistory(Spec{Merge: Sum}, testPaneWidth, 10, topology.Epoch{})
-	panes := matrix.Steps{Interval: testPaneWidth, Count: 12}
-	for i, epoch := range []uint64{4, 5, 10, 6} {
-		history.Load(NewTable(spec, panes.Slice(3*i, 3*i+3)), epoch)
-	}
-	history.Rebase(topology.Epoch{Number: 9, Watermark: panes.End()}, panes.Time(10), 5)
-	require.Equal(t, []matrix.Steps{panes.Slice(3, 6), panes.Slice(9, 11)}, history.ListPanes())
+func TestRebaseKeepsOnlyValidPanesThroughTheWatermark(t *testing.T) {
+	panes := matrix.Steps{Start: 7, Interval: testPaneWidth, Count: 12}
+	history := GetGrid(panes).NewHistory(Spec{Merge: Sum}, 10, topology.Epoch{Number: 4})
+	history.Load(NewTable(Spec{Merge: Sum}, panes), 4)
+	history.Rebase(topology.Epoch{Number: 9, Watermark: panes.Time(10)}, func(time int64) bool { return time != panes.Time(3) })
+	require.Equal(t, []matrix.Steps{panes.Slice(0, 3), panes.Slice(4, 11)}, history.ListPanes())
 }
 
 func TestCorrectionIsDirtyOnlyIfTheExtremeIsUnknown(t *testing.T) {

@@ -3,21 +3,31 @@ package fanout
 import (
 	"math"
 
+	"panedb/internal/changelist"
+	"panedb/internal/compiler"
 	"panedb/internal/operator"
+	"panedb/internal/tenant"
+	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
 // Bounds says what, besides listed late samples, has changed in some partitions up to an epoch.
 //
-//	bounds = varint(retention cutoff) uvarint(min unexpired epoch) uvarint(min listed epoch) uvarint(n) n*( text(metric) uvarint(epoch) )
+//	bounds = varint(retention cutoff) uvarint(min unexpired epoch) uvarint(min listed epoch) legacy epochs
+//	changes = version(1 byte) uvarint(rewrite epoch) uvarint(n) n*( text(metric) list )
 type Bounds struct {
 	// RetentionCutoff is the latest time before which a partition hides samples.
 	RetentionCutoff int64
 	// These are bounds on the numbers of the previous epochs of an evaluation. From MinUnexpiredEpoch on, RetentionCutoff
 	// hides no sample that they showed. From MinListedEpoch on, every partition can list the changes since them.
 	MinUnexpiredEpoch, MinListedEpoch uint64
-	// ChangeEpochs has, by the tenant.ID.QualifyName of a metric, the nonzero store.Reader.GetSettledChangeEpoch.
-	ChangeEpochs map[string]uint64
+	// Changes has, by the tenant.ID.QualifyName of a metric, its store.Reader.ListChanges. A request
+	// gets no corrections if one of its metrics has a rewrite after its previous epoch.
+	Changes map[string]changelist.List
+	// RewriteEpoch is the store.Reader.HistoryGeneration.
+	RewriteEpoch uint64
+	// legacyEpochs, unless it is nil, is sent in place of those two.
+	legacyEpochs map[string]uint64
 }
 
 func newEpochBounds() Bounds { return Bounds{RetentionCutoff: math.MinInt64} }
@@ -26,8 +36,11 @@ func readEpochBounds(partitions []operator.Partition, metricNames []string) Boun
 	bounds := newEpochBounds()
 	for _, partition := range partitions {
 		bounds.RetentionCutoff = max(bounds.RetentionCutoff, partition.Reader.RetentionCutoff())
+		bounds.RewriteEpoch = max(bounds.RewriteEpoch, partition.Reader.HistoryGeneration())
 		for _, name := range metricNames {
-			bounds.addChangeEpoch(partition.Reader.GetTenant().QualifyName(name), partition.Reader.GetSettledChangeEpoch(name))
+			if changes := partition.Reader.ListChanges(name); len(changes) > 0 {
+				bounds.addChanges(partition.Reader.GetTenant().QualifyName(name), changes)
+			}
 		}
 	}
 	return bounds
@@ -46,21 +59,32 @@ func (b *Bounds) addPrevious(partitions []operator.Partition, number uint64, isL
 	}
 }
 
-func (b *Bounds) addChangeEpoch(metricName string, epoch uint64) {
-	if epoch <= b.ChangeEpochs[metricName] {
-		return
+func (b *Bounds) addChanges(qualifiedName string, changes changelist.List) {
+	if b.Changes == nil {
+		b.Changes = map[string]changelist.List{}
 	}
-	if b.ChangeEpochs == nil {
-		b.ChangeEpochs = map[string]uint64{}
+	b.Changes[qualifiedName] = b.Changes[qualifiedName].Add(changes...)
+}
+
+// ListChanges returns the changes of some metrics of a tenant.
+func (b *Bounds) ListChanges(tenantID tenant.ID, metricNames []string) (changes changelist.List) {
+	for i := 0; i < len(metricNames) && len(b.Changes) > 0; i++ {
+		changes = changes.Add(b.Changes[tenantID.QualifyName(metricNames[i])]...)
 	}
-	b.ChangeEpochs[metricName] = epoch
+	return changes
+}
+
+// HasRewrite reports whether a request for summary that starts from previous gets no corrections.
+func (b *Bounds) HasRewrite(summary compiler.Summary, previous topology.Epoch) bool {
+	return b.RewriteEpoch > previous.Number && b.ListChanges(summary.Tenant, summary.MetricNames()).GetRewriteEpoch() > previous.Number
 }
 
 func (b *Bounds) merge(other Bounds) {
 	b.RetentionCutoff = max(b.RetentionCutoff, other.RetentionCutoff)
 	b.MinUnexpiredEpoch, b.MinListedEpoch = max(b.MinUnexpiredEpoch, other.MinUnexpiredEpoch), max(b.MinListedEpoch, other.MinListedEpoch)
-	for name, epoch := range other.ChangeEpochs {
-		b.addChangeEpoch(name, epoch)
+	b.RewriteEpoch = max(b.RewriteEpoch, other.RewriteEpoch)
+	for name, changes := range other.Changes {
+		b.addChanges(name, changes)
 	}
 }
 
@@ -68,17 +92,38 @@ func (b *Bounds) encode(encoder *wire.Encoder) {
 	encoder.Varint(b.RetentionCutoff)
 	encoder.Uvarint(b.MinUnexpiredEpoch)
 	encoder.Uvarint(b.MinListedEpoch)
-	encoder.Count(len(b.ChangeEpochs))
-	for name, epoch := range b.ChangeEpochs {
-		encoder.Text(name)
-		encoder.Uvarint(epoch)
-	}
+	b.encodeLegacyEpochs(encoder)
 }
 
 func decodeEpochBounds(decoder *wire.Decoder) Bounds {
 	bounds := Bounds{RetentionCutoff: decoder.Varint(), MinUnexpiredEpoch: decoder.Uvarint(), MinListedEpoch: decoder.Uvarint()}
-	for range decoder.Count() {
-		bounds.addChangeEpoch(decoder.Text(), decoder.Uvarint())
-	}
+	bounds.decodeLegacyEpochs(decoder)
 	return bounds
+}
+
+// changesVersion begins the changes, which end a reply from topology.ClusterVersion4 on.
+const changesVersion = 1
+
+func (b *Bounds) encodeChanges(encoder *wire.Encoder) {
+	if b.legacyEpochs != nil {
+		return
+	}
+	encoder.Byte(changesVersion)
+	encoder.Uvarint(b.RewriteEpoch)
+	encoder.Count(len(b.Changes))
+	for name, changes := range b.Changes {
+		encoder.Text(name)
+		changes.Encode(encoder)
+	}
+}
+
+func (b *Bounds) decodeChanges(decoder *wire.Decoder) {
+	if len(decoder.Rest()) == 0 {
+		return
+	}
+	decoder.Version("list of changes", changesVersion)
+	b.RewriteEpoch = decoder.Uvarint()
+	for range decoder.Count() {
+		b.addChanges(decoder.Text(), changelist.DecodeList(decoder))
+	}
 }

@@ -26,7 +26,7 @@ import (
 //	request = header assignment epoch bool(shared) varint(hedge delay) varint(expected bytes)
 //	          uvarint(n) n*text(metric) uvarint(n) n*item n*epoch(previous) n*known [keys]
 //	item    = summary steps steps(corrections) partitions bool(recurring) bool(may be stale) varint(max bytes) uvarint(n) n*labels
-//	reply   = failures bounds uvarint(n) n*result
+//	reply   = failures bounds uvarint(n) n*result [changes]
 //	result  = error uint32(size) table 2*( table(removed) table(added) ) steps(stale) counts counts(corrections)
 const evaluateMethod = "summary.evaluate"
 
@@ -48,7 +48,7 @@ type Evaluation struct {
 	Requests      []operator.Request
 	// Previous is parallel to requests. It has the epoch that corrections start from, or the epoch 0.
 	Previous []topology.Epoch
-	// MetricNames lists, in order, the metrics for Bounds.ChangeEpochs.
+	// MetricNames lists, in order, the metrics for Bounds.Changes.
 	MetricNames []string
 	// knownGroups is parallel to requests if they are from another node.
 	knownGroups []cell.KnownGroups
@@ -165,6 +165,9 @@ func (s *Service) serveEvaluation(ctx context.Context, batch Evaluation, assigne
 		served, failed, err = s.coalescer.evaluateShared(ctx, batch, assigned)
 	default:
 		served, failed, err = s.gatherOutcomes(ctx, batch, assigned)
+	}
+	if err == nil && s.config.View.Map().ClusterVersion < topology.ClusterVersion4 {
+		served.convertToLegacy(batch)
 	}
 	served.knownGroups = batch.knownGroups
 	return served, failed, err
@@ -337,6 +340,7 @@ func (o Outcome) encode(encoder *wire.Encoder) {
 	for i, result := range o.Results {
 		encodeResult(encoder, result, o.knownGroups[i])
 	}
+	o.encodeChanges(encoder)
 }
 
 func decodeOutcome(decoder *wire.Decoder) Outcome {
@@ -345,6 +349,7 @@ func decodeOutcome(decoder *wire.Decoder) Outcome {
 		result, encodedTable := decodeResult(decoder)
 		decoded.Results, decoded.encodedTables = append(decoded.Results, result), append(decoded.encodedTables, encodedTable)
 	}
+	decoded.decodeChanges(decoder)
 	return decoded
 }
 

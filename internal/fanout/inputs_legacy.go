@@ -29,7 +29,7 @@ func (s *Service) listLegacyChanges(ctx context.Context, node topology.NodeID, b
 	bounds, failed, err := s.evaluateRemotely(ctx, node, empty, assigned, nil)
 	changes := make([]inputs.MetricChanges, len(batch.requests))
 	for i, request := range batch.requests {
-		changes[i].All = inputs.GetUnlistedRange(request.Since, bounds.ChangeEpochs[request.MetricName])
+		changes[i].All = inputs.GetUnlistedRange(request.Since, bounds.Changes[request.MetricName].GetLastEpoch())
 	}
 	return changes, failed, err
 }

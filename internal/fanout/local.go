@@ -41,13 +41,10 @@ func (r *replicaReaders) close() {
 }
 
 // openPrevious returns a copy of partitions with readers at an earlier epoch, which the caller passes to closePrevious.
-// isListed is false if the changes since that epoch cannot be listed: it has expired, or history has been rewritten.
+// isListed is false if that epoch is no longer readable.
 func (s *Service) openPrevious(ctx context.Context, partitions []operator.Partition, previous topology.Epoch) (opened []operator.Partition, isListed bool) {
 	opened = slices.Clone(partitions)
 	for i := 0; i < len(opened) && previous.Number != 0; i++ {
-		if opened[i].Reader.HistoryGeneration() > previous.Number {
-			return opened, false
-		}
 		reader, err := s.config.Partitions.OpenReader(ctx, opened[i].ID, previous, opened[i].Reader.GetTenant())
 		if err != nil {
 			return opened, false
@@ -115,7 +112,7 @@ func (s *Service) evaluateTenant(ctx context.Context, batch Evaluation, assigned
 		partitions, isListed := s.openPrevious(ctx, readers.partitions, previous)
 		local.addPrevious(partitions, previous.Number, isListed)
 		if previous.Number >= local.MinListedEpoch {
-			s.evaluateSince(ctx, partitions, batch, previous, i == 0, local.Results)
+			s.evaluateSince(ctx, partitions, batch, previous, i == 0, local)
 		}
 		closePrevious(partitions)
 	}
@@ -128,12 +125,12 @@ func (s *Service) evaluateTenant(ctx context.Context, batch Evaluation, assigned
 	return local, readers.failures, nil
 }
 
-// evaluateSince adds to results the corrections of the requests that start from previous and, with includesSteps, the steps of all.
-func (s *Service) evaluateSince(ctx context.Context, partitions []operator.Partition, batch Evaluation, previous topology.Epoch, includesSteps bool, results []operator.Result) {
+// evaluateSince adds to local the corrections of the requests that start from previous and, with includesSteps, the steps of all.
+func (s *Service) evaluateSince(ctx context.Context, partitions []operator.Partition, batch Evaluation, previous topology.Epoch, includesSteps bool, local Outcome) {
 	var requests []operator.Request
 	var indexes []int
 	for i, request := range batch.Requests {
-		if batch.Previous[i] != previous {
+		if batch.Previous[i] != previous || request.CorrectionSteps.Count > 0 && local.HasRewrite(request.Summary, previous) {
 			request.CorrectionSteps.Count = 0
 		}
 		if !includesSteps {
@@ -144,6 +141,6 @@ func (s *Service) evaluateSince(ctx context.Context, partitions []operator.Parti
 		}
 	}
 	for position, result := range s.config.Evaluator.EvaluateRequests(ctx, partitions, requests) {
-		mergeResult(&results[indexes[position]], result, requests[position].MaxBytes)
+		mergeResult(&local.Results[indexes[position]], result, requests[position].MaxBytes)
 	}
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/changelist"
+	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/summary"
@@ -27,7 +29,7 @@ type fleet struct {
 	random          *rand.Rand
 	epoch           topology.Epoch
 	limits          query.Limits
-	generation      uint64
+	changes         changelist.List
 	// metrics holds the series of each name, in label order.
 	metrics        map[string][]*series
 	readPointCount atomic.Int64
@@ -54,7 +56,7 @@ func (s *series) hasPoint(steps matrix.Steps) bool {
 
 // newFleet returns podCount pods, of which a third start and a third end within paneCount panes.
 func newFleet(random *rand.Rand, podCount, paneCount int) *fleet {
-	f := &fleet{random: random, generation: 1, metrics: map[string][]*series{}}
+	f := &fleet{random: random, metrics: map[string][]*series{}}
 	for pod := range podCount {
 		from, to := max(random.IntN(3*paneCount)-2*paneCount, 0), min(random.IntN(3*paneCount), paneCount)
 		addSeries := func(name string, from, to int, getPoint func() float64, pairs ...string) {
@@ -134,9 +136,9 @@ func (f *fleet) Read(_ context.Context, _ topology.Epoch, reads []summary.Read, 
 	for _, read := range reads {
 		name, steps := read.Summary.Local, read.Steps
 		results = append(results, summary.Result{
-			Matrix:     f.readPoints(read, steps.Slice(read.Held.Count, steps.Count), func(member *series) bool { return member.hasPoint(steps.Slice(read.Held.Count, steps.Count)) }),
-			Changed:    f.readPoints(read, steps.Slice(0, read.Held.Count), func(member *series) bool { return member.changedEpoch > read.Held.Epoch }),
-			Generation: f.generation,
+			Matrix:   f.readPoints(read, steps.Slice(read.Held.Count, steps.Count), func(member *series) bool { return member.hasPoint(steps.Slice(read.Held.Count, steps.Count)) }),
+			Changed:  f.readPoints(read, steps.Slice(0, read.Held.Count), func(member *series) bool { return member.changedEpoch > read.Held.Epoch }),
+			Validity: summary.Validity{IsKnown: true, Changes: f.changes},
 		})
 		f.readPointCount.Add(int64(len(f.metrics[name])*(steps.Count-read.Held.Count) + len(results[len(results)-1].Changed.Values)))
 	}
@@ -159,6 +161,8 @@ type placement struct {
 	limit        int64
 	coresPerByte float64
 }
+
+func (placement) LocateTiles(compiler.Summary) summary.TileLocation { return summary.TileLocation{} }
 
 func (p placement) ShareMemory(int64) (int64, float64) { return p.limit, p.coresPerByte }
 

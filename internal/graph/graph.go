@@ -46,6 +46,7 @@ type Summaries interface {
 	Read(ctx context.Context, epoch topology.Epoch, reads []summary.Read, options summary.ReadOptions) []summary.Result
 	// ShareMemory returns the bytes that the graph may hold, and the cores that each must save.
 	ShareMemory(graphBytes int64) (limit int64, coresPerByte float64)
+	LocateTiles(home compiler.Summary) summary.TileLocation
 }
 
 // Config holds the dependencies of a Graph. Budget, Queue and Registerer may be nil.
@@ -103,6 +104,8 @@ type Request struct {
 	ExactFrom int64
 	// ReadCost, for BeginAnswer, is the counted work of reading all steps of the summaries.
 	ReadCost time.Duration
+	// stored, unless it is nil, has the first steps from the tile store.
+	stored *version
 }
 
 // answerKey is equal for the refreshes of one panel or rule.
@@ -122,6 +125,8 @@ func (r Request) getKey() answerKey {
 // answer is one maintained result.
 type answer struct {
 	key answerKey
+	// home is the Request.findHome.
+	home *compiler.Summary
 	// version has the newest epoch so far. Until a request gets that epoch, olderVersion may have the published one.
 	version, olderVersion atomic.Pointer[version]
 	// computing has an element while a Refresh evaluates nodes.
@@ -134,8 +139,10 @@ type answer struct {
 	usage            usage
 	history          arrivalHistory
 	prefetchDuration time.Duration
-	// readCost is that of the first refresh.
-	readCost time.Duration
+	// stepReadCost is the Request.ReadCost of the first refresh, per step.
+	stepReadCost time.Duration
+	// savedSteps are in the tile store, or on their way.
+	savedSteps matrix.Steps
 	// nodes lists the distinct nodes, with the root last. It is nil since detachedAt.
 	// detachedValue is then the value of the last temporary ones.
 	nodes         []*node
@@ -184,17 +191,21 @@ func New(config Config) *Graph {
 // call addRead, which returns the index of a read's result, for what has changed.
 func (g *Graph) BeginRefresh(request Request, addRead func(summary.Read) int) *Refresh {
 	g.mutex.Lock()
-	hasAnswer := g.answers[request.getKey()] != nil && !request.IsOneOff
+	existing := g.answers[request.getKey()]
+	hasAnswer := existing != nil && !request.IsOneOff
 	hasLargeSource := !hasAnswer && g.hasLargeSource(request.Plan)
 	g.mutex.Unlock()
-	if !hasAnswer {
+	if !hasAnswer || existing.version.Load() == emptyVersion {
+		request.stored = g.loadVersion(request)
+	}
+	if !hasAnswer && request.stored == nil {
 		// The size of a new source is unknown, and only the graph shares its read.
 		mayShareReads := hasLargeSource || request.FetchesSources && g.acceptsAnswer(request.getKey())
 		if request.Plan.Kind == compiler.KindSummary || !mayShareReads {
 			return nil
 		}
 	}
-	return g.beginRequest(g.registerRequest(request, usage{}), request, false, addRead)
+	return g.beginRequest(g.registerRequest(request, usage{}, hasAnswer || request.stored == nil || g.acceptsAnswer(request.getKey())), request, false, addRead)
 }
 
 // BeginAnswer is called after all steps of the plan's summaries have been read, as inputs.
@@ -205,20 +216,24 @@ func (g *Graph) BeginAnswer(request Request, inputs []summary.Result, findRead f
 	if !isChosen {
 		return nil
 	}
-	return g.beginRequest(g.registerRequest(request, previous), request, true, findRead)
+	return g.beginRequest(g.registerRequest(request, previous, true), request, true, findRead)
 }
 
-// registerRequest returns the answer of request. A new one begins with the usage previous.
-func (g *Graph) registerRequest(request Request, previous usage) *answer {
+// registerRequest returns the answer of request. A new one begins with the usage previous, and stays only if isKept.
+func (g *Graph) registerRequest(request Request, previous usage, isKept bool) *answer {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	requested := g.answers[request.getKey()]
 	if requested == nil || request.IsOneOff {
-		requested = &answer{key: request.getKey(), usage: previous, prefetchDuration: maxPrefetchLead, computing: make(chan struct{}, 1)}
+		requested = &answer{key: request.getKey(), home: request.findHome(), usage: previous, prefetchDuration: maxPrefetchLead, computing: make(chan struct{}, 1)}
 		requested.version.Store(emptyVersion)
 	}
-	if !request.IsOneOff {
+	if isKept && !request.IsOneOff {
 		g.answers[requested.key] = requested
+	}
+	if request.stored != nil {
+		newest := request.stored.tiles[len(request.stored.tiles)-1]
+		requested.savedSteps, requested.stepReadCost = request.stored.points.Steps, newest.Cost/time.Duration(newest.Steps.Count)
 	}
 	g.recordRequest(requested, request)
 	return requested
@@ -235,12 +250,15 @@ func (g *Graph) PrependSteps(request Request, points *matrix.Matrix) {
 	if extended == nil || points.Histograms != nil {
 		return
 	}
-	if current := extended.version.Load(); current.startsBy(request.Steps) && current.points.Steps.End() >= request.Steps.End() && current.confirmedSince <= request.Epoch.Number {
+	if current := extended.version.Load(); current.startsBy(request.Steps) && current.points.Steps.End() >= request.Steps.End() && current.confirms(request.Epoch.Number, points.Steps) {
 		held, next := current.points.Steps, *current
 		held = held.Slice(held.CountThrough(points.Steps.End()), held.Count)
 		next.points = matrix.Concatenate(points.Steps.Unite(held), []*matrix.Matrix{points, current.points.SelectSteps(held)})
 		next.bytes += next.points.MeasureBytes() - current.points.MeasureBytes()
 		extended.version.CompareAndSwap(current, &next)
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.scheduleSave(extended, &next, saveInterval)
 	}
 }
 
@@ -311,6 +329,7 @@ func (g *Graph) detachNodes(user *answer) {
 
 // removeAnswer requires the mutex. It may be called again.
 func (g *Graph) removeAnswer(removed *answer) {
+	g.scheduleSave(removed, removed.version.Load(), 1)
 	g.detachNodes(removed)
 	delete(g.answers, removed.key)
 	g.account.Release(removed.countedBytes)
@@ -348,13 +367,17 @@ func (g *Graph) finishRefresh(run *Refresh, next *version, err error, isRebuilt 
 			finished.hasSlowInputs = isRebuilt
 		}
 		if run.IsFirst() {
-			finished.readCost = run.request.ReadCost
+			finished.stepReadCost = run.request.ReadCost / time.Duration(run.request.Steps.Count)
 		}
 		if finished.nodes == nil && next != nil {
 			finished.detachedValue = finished.estimateNodeValue(run.nodes)
 		}
 		g.countBytes(finished)
 	}
+	if run.IsFirst() {
+		run.answer.savedSteps = matrix.Steps{}
+	}
+	g.scheduleSave(run.answer, cmp.Or(next, emptyVersion), saveInterval)
 	g.mutex.Unlock()
 	if g.account.GetUsedBytes() > g.limit.Load() {
 		g.selectAnswers(g.shareMemory())

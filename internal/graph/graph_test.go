@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/changelist"
 	"panedb/internal/graph"
 	"panedb/internal/matrix"
 	"panedb/internal/query"
@@ -78,7 +79,7 @@ func TestRandomHistory(t *testing.T) {
 			for f.epoch.Watermark < (paneCount-4)*pane && !t.Failed() {
 				maxAge := 40
 				if random.IntN(15) == 0 {
-					maxAge, f.generation = 80, f.generation+1
+					maxAge, f.changes = 80, f.changes.Add(changelist.NewUnknownChange(f.epoch.Number+1))
 				}
 				f.publishEpoch([]int{0, 1, 1, 3}[random.IntN(4)], []int{0, 5, 40, 40, 1000}[random.IntN(5)], maxAge)
 				ample.Advance(t.Context(), f.epoch)

@@ -69,7 +69,7 @@ func (u usage) isIdle(now time.Time) bool {
 func (g *Graph) recordRequest(requested *answer, request Request) {
 	requested.usage.recordRequest(g.config.Now())
 	requested.lastRequest = request
-	requested.lastRequest.Plan = nil
+	requested.lastRequest.Plan, requested.lastRequest.stored = nil, nil
 	if older := requested.olderVersion.Load(); older != nil && older.epoch.Number < request.Epoch.Number {
 		requested.olderVersion.Store(nil)
 	}
@@ -87,7 +87,7 @@ func (g *Graph) chooseCandidate(request Request, inputs []summary.Result) (previ
 	rowCount, pointCount, isConfirmable := 0, 0, request.Steps.Count > 1
 	for _, input := range inputs {
 		rowCount, pointCount = rowCount+input.Matrix.RowCount(), pointCount+len(input.Matrix.Values)
-		isConfirmable = isConfirmable && input.Generation != 0
+		isConfirmable = isConfirmable && input.IsKnown
 	}
 	key, now := request.getKey(), g.config.Now()
 	hasOperators := request.Plan.Kind != compiler.KindSummary
@@ -126,7 +126,7 @@ func (a *answer) countSettledSteps() int64 {
 
 // estimateSteps returns the cost of reading and evaluating that many steps.
 func (a *answer) estimateSteps(count int64) time.Duration {
-	return work.Counts{work.CellsMerged: cellsPerPoint * a.rowCount * count}.GetCost() + a.readCost*time.Duration(count)/time.Duration(a.lastRequest.Steps.Count)
+	return work.Counts{work.CellsMerged: cellsPerPoint * a.rowCount * count}.GetCost() + a.stepReadCost*time.Duration(count)
 }
 
 func (a *answer) convertToCores(costPerRequest time.Duration) float64 {

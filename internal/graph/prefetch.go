@@ -31,7 +31,7 @@ type prefetcher struct {
 	nextAdvance chan struct{}
 }
 
-// StartPrefetching enables prefetches until stop is called, which waits for them.
+// StartPrefetching enables prefetches until stop is called, which waits for them and calls SaveAnswers.
 func (g *Graph) StartPrefetching() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	g.mutex.Lock()
@@ -43,6 +43,7 @@ func (g *Graph) StartPrefetching() (stop func()) {
 		g.mutex.Unlock()
 		cancel()
 		g.prefetcher.running.Wait()
+		g.SaveAnswers()
 	}
 }
 

@@ -1,16 +1,19 @@
 package graph
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/changelist"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/vector"
 	"panedb/internal/summary"
+	"panedb/internal/tilestore"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -33,12 +36,12 @@ type version struct {
 	points *matrix.Matrix
 	notes  []Note
 	order  rowOrder
-	// generations has one element per sourceRead. It is nil if the summaries cannot
-	// confirm the settled steps of points.
-	generations []uint64
-	// confirmedSince is the number of the oldest epoch whose settled steps are known to be unchanged.
-	confirmedSince uint64
-	bytes          int64
+	// With isConfirmable, no step reads expired samples, and changes has all settled steps that have changed up to epoch.
+	isConfirmable bool
+	changes       changelist.List
+	// tiles lists the origins of a version from the tile store, which has no epoch of its own.
+	tiles []tilestore.Tile
+	bytes int64
 }
 
 var emptyVersion = &version{points: &matrix.Matrix{}}
@@ -78,7 +81,7 @@ type tableKey struct {
 }
 
 func (g *Graph) newRefresh(answer *answer, nodes []*node, request Request, readsAllSteps bool, addRead func(summary.Read) int) *Refresh {
-	r := &Refresh{graph: g, answer: answer, nodes: nodes, root: nodes[len(nodes)-1], request: request, previous: answer.findVersion(request), tables: map[tableKey]table{}}
+	r := &Refresh{graph: g, answer: answer, nodes: nodes, root: nodes[len(nodes)-1], request: request, previous: cmp.Or(request.stored, answer.findVersion(request)), tables: map[tableKey]table{}}
 	steps, held := request.Steps, r.previous.points.Steps
 	r.isDelegated = g.config.Now().UnixNano() < answer.delegatedUntil.Load()
 	switch {
@@ -87,9 +90,9 @@ func (g *Graph) newRefresh(answer *answer, nodes []*node, request Request, reads
 	case r.previous.coversRequest(request):
 		r.settledCount, r.isDelegated = steps.Count, false
 		return r
-	case r.previous.generations != nil:
+	case r.previous.isConfirmable:
 		settledTime := topology.GetSettledTime(min(r.previous.epoch.Watermark, request.Epoch.Watermark))
-		// The last step is always read, for the generations.
+		// The last step is always read, for the changes.
 		r.settledCount = min(steps.CountThrough(min(settledTime, held.End())), steps.Count-1)
 	}
 	r.listSources(r.root, r.getStepRequest(r.settledCount, steps.Count))
@@ -186,7 +189,7 @@ func (r *Refresh) Finish(ctx context.Context, results []summary.Result) (*matrix
 	if r.settledCount > 0 {
 		settled := steps.Slice(0, r.settledCount)
 		parts = append(parts, r.previous.points.SelectSteps(settled))
-		r.notes = slices.DeleteFunc(slices.Clone(r.previous.notes), func(note Note) bool { return note.Time < settled.Start || note.Time > settled.End() })
+		r.notes = selectNotes(r.previous.notes, settled)
 		r.graph.metrics.reusedSteps.Add(float64(r.settledCount))
 	}
 	if r.settledCount == steps.Count {
@@ -211,7 +214,7 @@ func (r *Refresh) getStoredVersion(next *version) *version {
 		return nil
 	}
 	stored, held, steps := *next, r.previous.points.Steps, r.request.Steps
-	if r.request.Span > 0 && held.Count > 0 && r.previous.epoch == next.epoch && held.End()+steps.Interval == steps.Start && slices.Equal(r.previous.generations, next.generations) {
+	if r.request.Span > 0 && held.Count > 0 && r.previous.epoch == next.epoch && held.End()+steps.Interval == steps.Start && r.previous.isConfirmable == next.isConfirmable {
 		points, err := r.concatenateParts(held.Unite(steps), r.previous.points, next.points)
 		if err == nil { // Otherwise the query fails when it joins its slices.
 			stored.points, stored.notes = points, slices.Concat(r.previous.notes, next.notes)
@@ -283,28 +286,32 @@ func (r *Refresh) newLimitError(steps matrix.Steps) error {
 
 // beginVersion returns a version without points, unless the settled steps have changed.
 func (r *Refresh) beginVersion() (*version, error) {
-	next := &version{epoch: r.request.Epoch, order: r.previous.order, generations: r.listGenerations()}
-	if r.settledCount > 0 && !slices.Equal(next.generations, r.previous.generations) {
+	next := &version{epoch: r.request.Epoch, order: r.previous.order, isConfirmable: true}
+	for _, read := range r.reads {
+		next.isConfirmable = next.isConfirmable && read.stamp.IsKnown && read.stamp.MinTime <= r.request.Steps.Start-r.root.reach
+		changes := read.stamp.Changes.ConvertToSteps(0, r.root.reach)
+		if r.request.Variant != 0 { // The prefix reads other metrics, with unknown windows.
+			changes = changes.ConvertToSteps(0, changelist.MaxTime/2).Add(changelist.NewUnknownChange(read.stamp.RewriteEpoch))
+		}
+		next.changes = next.changes.Add(changes...)
+	}
+	settled := r.request.Steps.Slice(0, r.settledCount)
+	switch {
+	case r.settledCount == 0:
+	case r.previous.tiles != nil:
+		if !r.confirmTiles(next) {
+			return nil, ErrNeedsAllSteps
+		}
+	case !next.isConfirmable || !next.confirms(r.previous.epoch.Number, settled) && !r.previous.confirms(next.epoch.Number, settled):
 		r.answer.version.CompareAndSwap(r.previous, emptyVersion)
 		return nil, ErrNeedsAllSteps
-	}
-	next.confirmedSince = next.epoch.Number
-	if next.generations != nil && slices.Equal(next.generations, r.previous.generations) {
-		next.confirmedSince = min(r.previous.confirmedSince, next.epoch.Number)
 	}
 	return next, nil
 }
 
-// listGenerations returns version.generations.
-func (r *Refresh) listGenerations() []uint64 {
-	generations := make([]uint64, len(r.reads))
-	for i, read := range r.reads {
-		if read.stamp.generation == 0 || read.stamp.minTime > r.request.Steps.Start-r.root.reach {
-			return nil
-		}
-		generations[i] = read.stamp.generation
-	}
-	return generations
+// confirms reports whether steps that were settled at the epoch with that number are equal at the epoch of v, apart from retention.
+func (v *version) confirms(epoch uint64, steps matrix.Steps) bool {
+	return epoch == v.epoch.Number || epoch < v.epoch.Number && v.isConfirmable && !v.changes.HasChange(epoch, v.epoch.Number, steps.Start, steps.End())
 }
 
 func (r *Refresh) evaluateNode(ctx context.Context, current *node, request stepRequest) (result table, err error) {

@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/operator/vector"
+	"panedb/internal/summary"
 )
 
 // source is a copy of the recent steps of one finalized summary, wherever that is
@@ -46,8 +47,8 @@ type columnVersion struct {
 
 // readStamp describes the summary.Result that a column came from.
 type readStamp struct {
-	epoch, generation uint64
-	minTime           int64
+	epoch uint64
+	summary.Validity
 }
 
 func newSource() *source {

@@ -97,13 +97,13 @@ func (r *sourceRead) measureResults(results []summary.Result) {
 	}
 }
 
-// acceptStamp takes the generation of the results. It reports false if they have histograms.
+// acceptStamp takes the validity of the results. It reports false if they have histograms.
 func (r *sourceRead) acceptStamp(results []summary.Result, epoch uint64) (hasOnlyFloats bool) {
 	hasOnlyFloats = true
 	for _, index := range r.readIndexes {
 		result := results[index]
 		hasOnlyFloats = hasOnlyFloats && result.Matrix.Histograms == nil && (result.Changed == nil || result.Changed.Histograms == nil)
-		r.stamp = &readStamp{epoch, result.Generation, result.MinTime}
+		r.stamp = &readStamp{epoch, result.Validity}
 		r.isRebuilt = r.isRebuilt || result.RebuiltSteps > 0
 		r.node.rowCount.CompareAndSwap(0, int64(result.Matrix.RowCount()))
 	}

@@ -151,7 +151,7 @@ func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err
 	n.addCloser(n.transport.Close)
 
 	n.partitions = partition.NewSet(partition.Config{
-		Store:            store.Options{EpochRetention: n.config.EpochRetention, Memory: store.NewMemory(n.memory)},
+		Store:            store.Options{EpochRetention: n.config.EpochRetention, Memory: store.NewMemory(n.memory), NeedsLegacyManifest: n.mayPrecedeVersion4},
 		SeriesLimitLabel: n.config.SeriesLimitLabel, Memory: n.memory, Logger: n.config.Logger, Registerer: n.registry,
 	})
 	config := n.config.Cluster

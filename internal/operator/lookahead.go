@@ -48,7 +48,7 @@ type cachedLookahead struct {
 	checkedEpoch              topology.Epoch
 	// checkedCutoff is the retention cutoff of checkedEpoch. ListLateChanges omits older samples.
 	checkedCutoff int64
-	// generation is its Reader.HistoryGeneration. ListLateChanges omits imports and deletions.
+	// generation is its Reader.GetRewriteEpoch. ListLateChanges omits imports and deletions.
 	generation uint64
 	// widthUses has, for each width, the last window end that was requested.
 	widthUses []widthUse
@@ -299,7 +299,7 @@ func (l *lookaheadScanner) prepareLookahead(source sourceKey, ids []store.Series
 func (l *lookaheadScanner) servesOlderEpoch(cached *cachedLookahead) bool {
 	_, through, _ := cached.GetRange()
 	return l.ends.End() <= through && l.ends.End() <= cached.checkedEpoch.Watermark &&
-		cached.generation == l.reader.HistoryGeneration() && (cached.checkedCutoff == l.reader.RetentionCutoff() || !l.readsBefore(cached.checkedCutoff))
+		cached.generation == l.reader.GetRewriteEpoch(cached.source.name) && (cached.checkedCutoff == l.reader.RetentionCutoff() || !l.readsBefore(cached.checkedCutoff))
 }
 
 // findRows sets l.rows and marks them as used. It reports whether cached has all of ids.
@@ -413,7 +413,7 @@ func (l *lookaheadScanner) updateLookahead(cached *cachedLookahead) (*cachedLook
 		return nil, err
 	}
 	const fixedBytes = 512
-	cached.checkedEpoch, cached.checkedCutoff, cached.generation = l.reader.Epoch(), l.reader.RetentionCutoff(), l.reader.HistoryGeneration()
+	cached.checkedEpoch, cached.checkedCutoff, cached.generation = l.reader.Epoch(), l.reader.RetentionCutoff(), l.reader.GetRewriteEpoch(cached.source.name)
 	cached.bytes = int64(fixedBytes + cached.Bytes() + len(cached.idleRestarts))
 	if len(cached.ids) < len(l.shard.ids) { // Otherwise it shares the ids of the shard.
 		cached.bytes += int64(8 * len(cached.ids))
@@ -429,7 +429,7 @@ func (l *lookaheadScanner) invalidateChangedRows(cached *cachedLookahead) {
 		return
 	}
 	changes, err := l.call.getLateChanges(l.reader, lateChangeKey{l.reader.GetInstanceID(), cached.source.name, cached.checkedEpoch, l.reader.Epoch()})
-	if err != nil || cached.generation != l.reader.HistoryGeneration() {
+	if err != nil || cached.generation != l.reader.GetRewriteEpoch(cached.source.name) {
 		for row := range cached.ids {
 			cached.Invalidate(row, math.MinInt64)
 		}

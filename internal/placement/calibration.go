@@ -108,8 +108,8 @@ func (p *problem) calibrate(statuses []summary.Status) {
 			continue
 		}
 		status := &statuses[i]
-		_, measuredSize := p.getSizes(live, status.Placement.PaneWidth)
-		formulas, measured := p.applyFormulas(live, measuredSize, grid{status.Placement.PaneWidth, status.HeldPanes}), measureQuantities(status)
+		_, measuredSize := p.getSizes(live, status.Placement.GetGrid())
+		formulas, measured := p.applyFormulas(live, measuredSize, grid{paneWidth: status.Placement.PaneWidth, paneCount: status.HeldPanes}), measureQuantities(status)
 		for q := range quantityCount {
 			if key := getCalibrationKey(live, q); measured[q] > 0 {
 				p.observations[key] = append(p.observations[key], observation{status, formulas[q], measured[q]})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"panedb/internal/budget"
+	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/store"
 	"panedb/internal/summary"
@@ -29,24 +30,26 @@ const (
 	maxRetainedPanes = 1 << 16
 )
 
-// grid is a pane width in milliseconds and a number of panes.
+// grid is a cell.Grid and a number of panes.
 type grid struct {
-	paneWidth int64
-	paneCount int
+	paneWidth, phase int64
+	paneCount        int
 }
+
+func (g grid) getPanes() cell.Grid { return cell.Grid{PaneWidth: g.paneWidth, Phase: g.phase} }
 
 func (g grid) getHistory() int64 { return g.paneWidth * int64(g.paneCount) }
 
 // covers reports whether cells on g include those on other.
 func (g grid) covers(other grid) bool {
-	return other.paneWidth%g.paneWidth == 0 && g.getHistory() >= other.getHistory()
+	return other.paneWidth%g.paneWidth == 0 && other.phase%g.paneWidth == g.phase && g.getHistory() >= other.getHistory()
 }
 
 // newGrid rounds the pane count up by at most 1/8, so that similar reads share a grid.
-func newGrid(paneWidth, history int64) grid {
+func newGrid(paneWidth, phase, history int64) grid {
 	count := max(int(min((history+paneWidth-1)/paneWidth, 2*maxRetainedPanes)), minRetainedPanes)
 	unit := max(1<<max(bits.Len(uint(count))-4, 0), minRetainedPanes)
-	return grid{paneWidth, (count + unit - 1) / unit * unit}
+	return grid{paneWidth, phase % paneWidth, (count + unit - 1) / unit * unit}
 }
 
 // findGrid returns the live panes that would serve a read, or the zero grid if none can.
@@ -54,7 +57,7 @@ func findGrid(usage summary.Usage) grid {
 	if !usage.IsOwned || usage.PaneWidth == 0 {
 		return grid{}
 	}
-	g := newGrid(usage.PaneWidth, usage.MaxAge+usage.PaneWidth)
+	g := newGrid(usage.PaneWidth, usage.Phase, usage.MaxAge+usage.PaneWidth)
 	if usage.IsIncremental {
 		// The reader fetches again the unsettled panes, and those that have settled since its last read.
 		g.paneCount = min(g.paneCount, int(store.SettledAge/g.paneWidth)+3)
@@ -173,7 +176,7 @@ func (s *demandSet) listActive(now time.Time) []demand {
 	}
 	s.mutex.Unlock()
 	slices.SortFunc(keys, func(a, b demandKey) int {
-		return cmp.Or(cmp.Compare(a.fingerprint, b.fingerprint), cmp.Compare(a.paneWidth, b.paneWidth), a.paneCount-b.paneCount)
+		return cmp.Or(cmp.Compare(a.fingerprint, b.fingerprint), cmp.Compare(a.paneWidth, b.paneWidth), cmp.Compare(a.phase, b.phase), a.paneCount-b.paneCount)
 	})
 	active := make([]demand, len(keys))
 	for i, key := range keys {

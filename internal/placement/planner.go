@@ -87,7 +87,7 @@ func listScanStatuses(statuses []summary.Status) map[string][]summary.Status {
 func (e *estimator) chooseSources(usages []summary.Usage, statusesByLocal map[string][]summary.Status, maxBytes int64, bytePrice float64) []summary.Source {
 	demands, locals := make([]demand, len(usages)), map[string]bool{}
 	for i, usage := range usages {
-		demands[i] = demand{last: usage, grid: newGrid(usage.PaneWidth, usage.Steps.End()-usage.Steps.Start+usage.PaneWidth)}
+		demands[i] = demand{last: usage, grid: newGrid(usage.PaneWidth, usage.Phase, usage.Steps.End()-usage.Steps.Start+usage.PaneWidth)}
 		for _, general := range e.getProfile(usage.Summary).listGeneralizations() {
 			locals[general.summary.Local] = true
 		}

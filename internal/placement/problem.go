@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/placement/solver"
 	"panedb/internal/summary"
@@ -200,11 +201,11 @@ func (e *estimator) listWideForms(lifted *profile) (forms []compiler.Summary) {
 // getSizes returns the size that prices a summary, and that of its existing tiles, if there are any.
 // The first stays the estimate unless that is far off: the estimates of similar summaries
 // have the same bias, so a measured one would always be replaced by one that is not.
-func (p *problem) getSizes(target *profile, paneWidth int64) (priced, measured size) {
+func (p *problem) getSizes(target *profile, panes cell.Grid) (priced, measured size) {
 	const maxBias = 3
 	priced = p.getSize(target)
 	measured = priced
-	if status := p.statuses[summary.Key{Fingerprint: target.fingerprint, PaneWidth: paneWidth}]; hasTiles(status) {
+	if status := p.statuses[summary.Key{Fingerprint: target.fingerprint, Grid: panes}]; hasTiles(status) {
 		measured.groupCount = float64(max(status.GroupCount, 1))
 	}
 	if ratio := measured.groupCount / priced.groupCount; max(ratio, 1/ratio) > maxBias {
@@ -215,14 +216,14 @@ func (p *problem) getSizes(target *profile, paneWidth int64) (priced, measured s
 
 // priceDemand prices the rebuilds of d, and adds it to the readers of every proposal that it derives from.
 func (p *problem) priceDemand(d *pricedDemand, sharingCount float64) {
-	d.size, _ = p.getSizes(d.profile, d.paneWidth)
-	d.cost = p.estimateScan(d.profile, d.size, grid{d.last.Steps.Interval, d.last.Steps.Count})
+	d.size, _ = p.getSizes(d.profile, d.getPanes())
+	d.cost = p.estimateScan(d.profile, d.size, grid{paneWidth: d.last.Steps.Interval, paneCount: d.last.Steps.Count})
 	_, scanCost := p.estimatePane(d.profile, d.size, d.paneWidth)
 	d.scanCores = p.calibration.getLine(d.profile, paneSeconds).slope * scanCost * 1000 / float64(d.paneWidth) / sharingCount
 	for _, general := range d.listGeneralizations() {
 		sourceGrid := d.grid
 		if width := general.derivation.PaneWidth; general.derivation.Panes > 1 {
-			sourceGrid = newGrid(width, d.getHistory()+int64(general.derivation.Panes-1)*width)
+			sourceGrid = newGrid(width, d.phase, d.getHistory()+int64(general.derivation.Panes-1)*width)
 		}
 		if d.paneWidth%sourceGrid.paneWidth != 0 || sourceGrid.paneCount > maxRetainedPanes {
 			continue
@@ -248,8 +249,9 @@ func (p *problem) addCandidates(proposed *proposal, horizon time.Duration) {
 	for _, r := range proposed.readers {
 		p.addCandidate(proposed, r.sourceGrid, horizon)
 		for _, width := range []int64{r.sourceGrid.paneWidth, topology.PaneWidth} {
-			if status := p.statuses[summary.Key{Fingerprint: proposed.fingerprint, PaneWidth: width}]; status != nil && status.Placement.RetainedPanes > 0 {
-				p.addCandidate(proposed, grid{width, status.Placement.RetainedPanes}, horizon)
+			panes := cell.Grid{PaneWidth: width, Phase: r.sourceGrid.phase % width}
+			if status := p.statuses[summary.Key{Fingerprint: proposed.fingerprint, Grid: panes}]; status != nil && status.Placement.RetainedPanes > 0 {
+				p.addCandidate(proposed, grid{width, panes.Phase, status.Placement.RetainedPanes}, horizon)
 			}
 		}
 	}
@@ -257,7 +259,7 @@ func (p *problem) addCandidates(proposed *proposal, horizon time.Duration) {
 	exact := proposed.candidates
 	for _, fine := range exact {
 		for _, coarse := range exact {
-			longer := grid{fine.paneWidth, int(coarse.getHistory() / fine.paneWidth)}
+			longer := grid{fine.paneWidth, fine.phase, int(coarse.getHistory() / fine.paneWidth)}
 			if longer.covers(coarse.grid) && longer.paneCount > fine.paneCount && longer.paneCount <= fine.paneCount*3/2 {
 				p.addCandidate(proposed, longer, horizon)
 			}
@@ -280,12 +282,12 @@ func (p *problem) addCandidates(proposed *proposal, horizon time.Duration) {
 }
 
 func (p *problem) addCandidate(proposed *proposal, g grid, horizon time.Duration) {
-	status := p.statuses[summary.Key{Fingerprint: proposed.fingerprint, PaneWidth: g.paneWidth}]
+	status := p.statuses[summary.Key{Fingerprint: proposed.fingerprint, Grid: g.getPanes()}]
 	if status != nil && status.State == summary.StateDemoted || slices.ContainsFunc(proposed.candidates, func(c *candidate) bool { return c.grid == g }) {
 		return
 	}
 	c := &candidate{profile: proposed.profile, grid: g, index: len(p.candidates), status: status}
-	c.size, _ = p.getSizes(c.profile, g.paneWidth)
+	c.size, _ = p.getSizes(c.profile, g.getPanes())
 	ownCost, _ := p.estimatePane(c.profile, c.size, g.paneWidth)
 	marginal := applySizeFormulas(c.profile, c.size, g.paneCount)
 	marginal[paneSeconds], marginal[correctionCores] = ownCost, ownCost
@@ -338,5 +340,5 @@ func (p *problem) listChosen() []*candidate {
 }
 
 func (c *candidate) getSource() summary.Source {
-	return summary.Source{Summary: c.summary, PaneWidth: c.paneWidth}
+	return summary.Source{Summary: c.summary, PaneWidth: c.paneWidth, Phase: c.phase}
 }

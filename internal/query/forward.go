@@ -12,6 +12,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
 	"panedb/internal/fanout"
+	"panedb/internal/graph"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
 	"panedb/internal/tenant"
@@ -80,12 +81,7 @@ func appendHomeReads(reads []summary.Read, node *compiler.Node, steps matrix.Ste
 	if node.Kind == compiler.KindSummary {
 		return append(reads, summary.Read{Summary: node.Summary, Steps: steps})
 	}
-	inputs := node.Inputs
-	join, isBinary := node.Expression.(*parser.BinaryExpr)
-	if isBinary && len(inputs) == 2 && join.VectorMatching != nil && join.VectorMatching.Card == parser.CardOneToMany {
-		inputs = []*compiler.Node{inputs[1], inputs[0]}
-	}
-	for _, input := range inputs {
+	for _, input := range graph.ListInputsBySize(node) {
 		reads = appendHomeReads(reads, input, steps)
 	}
 	return reads

@@ -48,6 +48,9 @@ func (e *Engine) Advance(ctx context.Context, epoch topology.Epoch) {
 // before closing Config.Summaries.
 func (e *Engine) StartPrefetching() (stop func()) { return e.graph.StartPrefetching() }
 
+// SaveAnswers passes the settled steps of the maintained answers to the tile store.
+func (e *Engine) SaveAnswers() { e.graph.SaveAnswers() }
+
 // GetGraphSize describes the answers that this node maintains.
 func (e *Engine) GetGraphSize() graph.Size { return e.graph.GetSize() }
 

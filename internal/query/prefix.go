@@ -57,7 +57,7 @@ func (e *Engine) executeWithPrefix(ctx context.Context, request Request, publish
 }
 
 // canConfirmPrefix reports whether expansion reads every partition that original does. The
-// generations of its summaries then change with each import or deletion that affects the prefix.
+// validity of its summaries then has each import or deletion that affects the prefix.
 func (e *Engine) canConfirmPrefix(expansion, original string) bool {
 	expandedPlan, err := e.getPlan(Request{Query: expansion, ignoresViews: true}, e.getLevel(expansion))
 	if err != nil || expandedPlan.getPinnedValues() == nil {

@@ -236,11 +236,10 @@ func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encod
 		head.addLateEntry(id, step.parent, step.child)
 	}
 	if timestamp := step.key.timestamp; step.changesHistory {
-		w.pendingChange.extend(timestamp, timestamp)
+		s.recordChange(id, timestamp, timestamp, true)
 		head.maxImportedTime = max(head.maxImportedTime, timestamp)
-	} else if step.isSettled && (id != w.lastSettledID || len(w.settledMetrics) == 0) {
-		metric, _ := w.view.findMetric(id)
-		w.settledMetrics[metric], w.lastSettledID = true, id
+	} else if step.isSettled {
+		s.recordChange(id, timestamp, timestamp, false)
 	}
 	return Saved
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
@@ -38,10 +37,9 @@ type checkpointState struct {
 	epochs                          epochHistory
 	pendingCutoff, retirementCutoff int64
 	retired                         *retiredSet
-	settled                         settledChanges
 	deletions                       deletionList
 	deletionCount, lastPendingID    uint64
-	pendingChange                   historyChange
+	hasPendingLoss, isVersion4      bool
 }
 
 // getActiveSeries estimates the number of series that receive samples.
@@ -147,11 +145,12 @@ func (s *Store) Checkpoint() func() (manifest []byte, files []string, err error)
 	state := checkpointState{
 		sequence: w.checkpointSequence, nextID: w.nextID, epochs: s.epochs,
 		pendingCutoff: w.pendingCutoff, retirementCutoff: w.retirementCutoff, retired: w.view.retired,
-		deletions: w.view.deletions, deletionCount: w.deletionCount, lastPendingID: w.lastPendingID, pendingChange: w.pendingChange,
+		deletions: w.view.deletions, deletionCount: w.deletionCount, lastPendingID: w.lastPendingID, hasPendingLoss: w.changes.hasLoss,
 	}
-	state.settled = s.settled
-	state.settled.epochByMetric = maps.Clone(s.settled.epochByMetric)
-	state.settled.add(w.settledMetrics, s.epochs.getLast().number+1)
+	state.epochs.changes = s.epochs.changes.Clone()
+	w.changes.addTo(&state.epochs.changes)
+	w.hasManifest4 = w.hasManifest4 || !s.needsLegacyManifest()
+	state.isVersion4 = w.hasManifest4
 	return func() ([]byte, []string, error) {
 		manifest, files, err := s.writeCheckpoint(state)
 		return manifest, files, s.recordError(err)

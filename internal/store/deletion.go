@@ -69,12 +69,12 @@ func (l deletionList) affectsBlock(b *block) bool {
 // any series matches, with or without samples in the range.
 func (s *Store) DeleteSeries(matcherSets [][]*labels.Matcher, minTime, maxTime int64) (hasMatches bool) {
 	s.refreshWriterView()
-	return s.addDeletion(s.matchAllSeries(matcherSets), minTime, maxTime)
+	return s.addDeletion(s.matchAllSeries(matcherSets), minTime, maxTime, true)
 }
 
-func (s *Store) addDeletion(ids runs.List, minTime, maxTime int64) (isAdded bool) {
+func (s *Store) addDeletion(ids runs.List, minTime, maxTime int64, isRewrite bool) (isAdded bool) {
 	if isAdded = len(ids) > 0 && max(minTime, minDeletedTime) <= min(maxTime, maxDeletedTime); isAdded {
-		s.addTombstone(deletion{ids: ids, minTime: minTime, maxTime: maxTime})
+		s.addTombstone(deletion{ids: ids, minTime: minTime, maxTime: maxTime}, isRewrite)
 	}
 	return isAdded
 }
@@ -83,13 +83,15 @@ func (s *Store) addDeletion(ids runs.List, minTime, maxTime int64) (isAdded bool
 const minDeletedTime, maxDeletedTime = math.MinInt64 / 2, math.MaxInt64 / 2
 
 // addTombstone sets the sequence and the tag of added, and its selectedAt if that is 0.
-func (s *Store) addTombstone(added deletion) {
+func (s *Store) addTombstone(added deletion, isRewrite bool) {
 	w := &s.writer
 	w.deletionCount++
 	added.sequence, added.selectedAt, added.tag = w.deletionCount, cmp.Or(added.selectedAt, w.deletionCount), s.epochs.getLast().number
 	added.minTime, added.maxTime = max(added.minTime, minDeletedTime), min(added.maxTime, maxDeletedTime)
 	if !added.isPending { // A pending one keeps its range, because the newest timestamp on disk differs between replicas.
-		w.pendingChange.extend(added.minTime, added.maxTime)
+		if isRewrite {
+			s.recordChanges(added.ids, added.minTime, added.maxTime, true)
+		}
 		// A tombstone that ends at the newest sample does not cover the next scrape.
 		added.maxTime = min(added.maxTime, max(added.minTime, w.view.sealedMaxTime, w.head.maxTime.Load()))
 	}

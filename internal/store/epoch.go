@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"panedb/internal/changelist"
 	"panedb/internal/topology"
 )
 
@@ -25,12 +26,12 @@ type barrier struct {
 }
 
 // epochHistory holds the barriers of the readable epochs. Its slice is only
-// appended to and trimmed at the front, so a copy is a snapshot.
+// appended to and trimmed at the front, so a copy is a snapshot, except of changes.
 type epochHistory struct {
 	barriers []barrier
 	// expiredNumber is the number of the newest barrier that was dropped.
 	expiredNumber uint64
-	changes       historyChanges
+	changes       changelist.Index
 	// lowestCutoff is that of any of barriers.
 	lowestCutoff int64
 }
@@ -96,7 +97,7 @@ func (h *epochHistory) find(epoch topology.Epoch) (found barrier, minCutoff int6
 	if index > 0 {
 		previous = h.barriers[index-1]
 	}
-	if h.changes.hasInvalidation(previous.number, found.number) {
+	if h.hasLoss(previous.number, found.number) {
 		return found, 0, ErrEpochUnavailable.Errorf("a forced recovery may have lost samples of epoch %d; the next readable epoch is %d", epoch.Number, found.number)
 	}
 	return found, previous.cutoff, nil
@@ -118,10 +119,7 @@ func (s *Store) ApplyBarrier(epoch topology.Epoch) {
 	}
 	s.retireExpiredSeries(next)
 	s.mutex.Lock()
-	s.epochs.changes = s.epochs.changes.add(s.writer.pendingChange, last.number, next.number)
-	s.writer.pendingChange = noHistoryChange
-	s.settled.add(s.writer.settledMetrics, last.number+1)
-	clear(s.writer.settledMetrics)
+	s.commitChanges(next.number)
 	s.epochs.add(next, s.options.EpochRetention)
 	s.writer.isTrimDue = s.hasBlockToTrim()
 	s.mutex.Unlock()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/changelist"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
 	"panedb/internal/wire"
@@ -21,12 +22,12 @@ import (
 //	| block names | segment names | retired file name | history | pending | XXH3 of all before, u64 |
 //
 //	barrier: | number | watermark | cutoff | series count |, each minus that of the previous barrier
-//	history: | deletion count of each block | deletion count | list of deletions | list of changes | pending change |
-//	         | other settled epoch | last settled epoch | list of (metric hash, settled epoch) |
+//	history: | deletion count of each block | deletion count | list of deletions | changelist.Index | has pending loss |
 //	pending: | high word of the next ID | last pending ID | (selected at, pending ID, is pending) of each deletion |
 //
 // Version 1 has no history. Version 2 has no pending part, and is written until the first BeginDeletion or ID of over 32 bits.
-const manifestVersion = 3
+// Versions 2 and 3 have the changes of changes_legacy.go, and are written before topology.ClusterVersion4.
+const manifestVersion = 4
 
 // retiredFormat is that of a file with one section: the retired IDs as an encoded runs.List.
 var retiredFormat = mapped.Format{Magic: "PANERET", Version: 2, SectionCount: 1}
@@ -49,11 +50,14 @@ func (n fileNames) listAll() []string {
 
 func encodeManifest(state checkpointState, names fileNames) []byte {
 	var encoder wire.Encoder
-	isVersion2 := state.lastPendingID == 0 && state.nextID <= LegacyEndID
-	if isVersion2 {
+	isVersion2 := !state.isVersion4 && state.lastPendingID == 0 && state.nextID <= LegacyEndID
+	switch {
+	case isVersion2:
 		encoder.Byte(2)
-	} else {
+	case state.isVersion4:
 		encoder.Byte(manifestVersion)
+	default:
+		encoder.Byte(3)
 	}
 	encoder.Uint32(uint32(state.nextID))
 	encoder.Varint(state.pendingCutoff)
@@ -109,7 +113,7 @@ func decodeManifest(manifest []byte) (state checkpointState, names fileNames, er
 	}
 	state.epochs.updateLowestCutoff()
 	names = fileNames{blocks: decoder.Texts(), segments: decoder.Texts(), retired: decoder.Text()}
-	names.deletionCounts, state.pendingChange = make([]uint64, len(names.blocks)), noHistoryChange
+	names.deletionCounts, state.isVersion4 = make([]uint64, len(names.blocks)), version > 3
 	if version > 1 {
 		decodeHistory(decoder, &state, names)
 	}
@@ -146,20 +150,12 @@ func encodeHistory(encoder *wire.Encoder, state checkpointState, names fileNames
 		encoder.Varint(d.maxTime)
 		encoder.Blob(d.ids.AppendEncoded(nil))
 	}
-	encoder.Count(len(state.epochs.changes))
-	for _, change := range append(slices.Clone(state.epochs.changes), state.pendingChange) {
-		encoder.Uvarint(change.firstTag)
-		encoder.Uvarint(change.lastTag)
-		encoder.Varint(change.minTime)
-		encoder.Varint(change.maxTime)
+	if !state.isVersion4 {
+		encodeLegacyChanges(encoder, state)
+		return
 	}
-	encoder.Uvarint(state.settled.otherEpoch)
-	encoder.Uvarint(state.settled.lastEpoch)
-	encoder.Count(len(state.settled.epochByMetric))
-	for metric, number := range state.settled.epochByMetric {
-		encoder.Uint32(metric)
-		encoder.Uvarint(number)
-	}
+	state.epochs.changes.Encode(encoder)
+	encoder.Bool(state.hasPendingLoss)
 }
 
 func decodeHistory(decoder *wire.Decoder, state *checkpointState, names fileNames) {
@@ -172,16 +168,9 @@ func decodeHistory(decoder *wire.Decoder, state *checkpointState, names fileName
 			sequence: decoder.Uvarint(), tag: decoder.Uvarint(), minTime: decoder.Varint(), maxTime: decoder.Varint(), ids: runs.Decode(decoder.Blob()),
 		})
 	}
-	decodeChange := func() historyChange {
-		return historyChange{decoder.Uvarint(), decoder.Uvarint(), timeRange{decoder.Varint(), decoder.Varint()}}
+	if !state.isVersion4 {
+		decodeLegacyChanges(decoder, state)
+		return
 	}
-	for range decoder.Count() {
-		state.epochs.changes = append(state.epochs.changes, decodeChange())
-	}
-	state.pendingChange = decodeChange()
-	state.settled = settledChanges{map[uint32]uint64{}, decoder.Uvarint(), decoder.Uvarint()}
-	for range decoder.Count() {
-		metric := decoder.Uint32()
-		state.settled.epochByMetric[metric] = decoder.Uvarint()
-	}
+	state.epochs.changes, state.hasPendingLoss = changelist.DecodeIndex(decoder), decoder.Bool()
 }

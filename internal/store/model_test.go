@@ -56,7 +56,7 @@ type model struct {
 	barriers         []modelBarrier
 	retirementCutoff int64
 	// changes has one element for each imported sample and each deletion.
-	changes []historyChange
+	changes []uint64
 }
 
 func (m *model) createSeries(set labels.Labels) SeriesID {
@@ -107,23 +107,23 @@ func (m *model) appendSample(id SeriesID, sample testSample, flags Flags) Outcom
 	}
 	series.samples[sample.timestamp] = modelSample{testSample: sample, barrierCount: len(m.barriers)}
 	if flags&Imported != 0 && sample.timestamp <= last.epoch.Watermark {
-		m.addChange(sample.timestamp, sample.timestamp)
+		m.addChange()
 	}
 	return Saved
 }
 
-func (m *model) addChange(minTime, maxTime int64) {
+func (m *model) addChange() {
 	var tag uint64
 	if len(m.barriers) > 0 {
 		tag = m.barriers[len(m.barriers)-1].epoch.Number
 	}
-	m.changes = append(m.changes, historyChange{tag, tag, timeRange{minTime, maxTime}})
+	m.changes = append(m.changes, tag)
 }
 
 func (m *model) getHistoryGeneration(epochNumber uint64) (generation uint64) {
-	for _, change := range m.changes {
-		if change.lastTag < epochNumber {
-			generation = change.lastTag + 1
+	for _, tag := range m.changes {
+		if tag < epochNumber {
+			generation = tag + 1
 		}
 	}
 	return generation
@@ -138,7 +138,7 @@ func (m *model) deleteSeries(matchers []*labels.Matcher, minTime, maxTime int64)
 		if series.isRetired || !series.matches(matchers) {
 			continue
 		}
-		m.addChange(minTime, maxTime)
+		m.addChange()
 		m.deleteSamples(series, minTime, maxTime)
 	}
 }
@@ -168,7 +168,7 @@ func (m *model) findBarrier(epoch topology.Epoch) (index int, minCutoff, maxCuto
 func (m *model) applyBarrier(epoch topology.Epoch, cutoff int64) {
 	if count := len(m.barriers); count > 0 && cutoff < m.barriers[count-1].cutoff {
 		if len(m.series) > 0 {
-			m.addChange(math.MinInt64, m.barriers[count-1].cutoff-1)
+			m.addChange()
 		}
 		for _, series := range m.series {
 			m.deleteSamples(series, math.MinInt64, m.barriers[count-1].cutoff-1)

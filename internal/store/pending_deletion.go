@@ -20,7 +20,7 @@ func (s *Store) BeginDeletion(id uint64, matcherSets [][]*labels.Matcher, minTim
 	}
 	s.refreshWriterView()
 	s.writer.lastPendingID = id
-	s.addTombstone(deletion{pendingID: id, isPending: true, ids: s.matchAllSeries(matcherSets), minTime: minTime, maxTime: maxTime})
+	s.addTombstone(deletion{pendingID: id, isPending: true, ids: s.matchAllSeries(matcherSets), minTime: minTime, maxTime: maxTime}, false)
 	return true
 }
 
@@ -36,7 +36,7 @@ func (s *Store) FinishDeletion(id uint64) (ids runs.List, minTime, maxTime int64
 	pending := *s.writer.view.deletions[index]
 	if len(pending.ids) > 0 && pending.minTime <= pending.maxTime {
 		pending.isPending = false
-		s.addTombstone(pending)
+		s.addTombstone(pending, true)
 	}
 	s.updateView(func(next *view) {
 		next.deletions = slices.DeleteFunc(slices.Clone(next.deletions), isSelected)

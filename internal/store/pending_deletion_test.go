@@ -53,7 +53,7 @@ func (h *history) beginOrFinishDeletion(matchers []*labels.Matcher, minTime, max
 
 func (m *model) finishDeletion(finished *modelDeletion) {
 	for series, timestamps := range finished.timestamps {
-		m.addChange(finished.minTime, finished.maxTime)
+		m.addChange()
 		for _, time := range timestamps {
 			// A sample that replaces one of another deletion is a later write.
 			if !slices.ContainsFunc(series.deleted[finished.deletedCounts[series]:], func(sample modelSample) bool { return sample.timestamp == time }) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"panedb/internal/changelist"
 	"panedb/internal/sliceutil"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -31,7 +32,7 @@ type Reader struct {
 	sources sources
 	// addedDeletions is set by SelectPendingSamples.
 	addedDeletions deletionList
-	changes        historyChanges
+	rewrites       changelist.List
 	// The epoch's retention cutoff is between minCutoff and barrier.cutoff.
 	minCutoff int64
 	epoch     topology.Epoch
@@ -67,7 +68,7 @@ func (s *Store) OpenReader(epoch topology.Epoch, tenantID tenant.ID) (*Reader, e
 	}
 	s.verified.Reset()
 	current := s.current.Load()
-	reader := &Reader{store: s, tenant: tenantID, changes: s.epochs.changes, minCutoff: minCutoff, epoch: epoch, barrier: found, retired: current.retired}
+	reader := &Reader{store: s, tenant: tenantID, rewrites: s.epochs.changes.ListRewrites(), minCutoff: minCutoff, epoch: epoch, barrier: found, retired: current.retired}
 	reader.setView(current)
 	s.readers[reader] = struct{}{}
 	if epoch.Number < current.retired.epoch {

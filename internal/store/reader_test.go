@@ -82,7 +82,7 @@ func TestEpochsSkippedAfterAnInvalidationAreUnreadable(t *testing.T) {
 		if number == 2 || number == 8 {
 			s.InvalidateHistory()
 		} else {
-			s.writer.pendingChange.extend(testStartTime, testStartTime) // An import or a deletion.
+			s.recordChange(NoSeries, testStartTime, testStartTime, true) // An import or a deletion.
 		}
 		s.epoch.Number = number - 1
 		s.advance(testStartTime)

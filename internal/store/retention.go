@@ -53,7 +53,7 @@ func (s *Store) LowerRetentionCutoff(cutoff int64) {
 	}
 	s.refreshWriterView()
 	// Retired series are included: their samples would otherwise count as within retention again.
-	s.addDeletion(runs.FromRange(0, w.nextID), minTimestamp, w.pendingCutoff-1)
+	s.addDeletion(runs.FromRange(0, w.nextID), minTimestamp, w.pendingCutoff-1, true)
 	w.pendingCutoff, w.retirementCutoff = cutoff, cutoff
 }
 

@@ -20,17 +20,9 @@ const MaxRetractionSpan = topology.PaneWidth
 // a late sample, and unlike a deletion, that is no change of history: ListLateChanges has it. It is a writer method.
 func (s *Store) RetractSamples(ids runs.List, minTime, maxTime int64) {
 	s.refreshWriterView()
-	w := &s.writer
-	defer s.guardFaults(w.view).finish(nil)
-	if s.prepareStep(minTime, 0, false).isSettled {
-		for id := range ids.All {
-			metric, _ := w.view.findMetric(id)
-			w.settledMetrics[metric] = true
-		}
+	if s.addDeletion(ids, minTime, maxTime, false) && s.prepareStep(minTime, 0, false).isSettled {
+		s.recordChanges(ids, minTime, maxTime, false)
 	}
-	previousChange := w.pendingChange
-	s.addDeletion(ids, minTime, maxTime)
-	w.pendingChange = previousChange
 }
 
 // addRetractions may add a deletion of at most MaxRetractionSpan too.

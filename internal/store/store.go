@@ -36,8 +36,7 @@ type Store struct {
 	current atomic.Pointer[view]
 	readers map[*Reader]struct{}
 	// epochs and settled are changed only by the writer, which may read them without the mutex.
-	epochs  epochHistory
-	settled settledChanges
+	epochs epochHistory
 	// horizon is what compaction may discard, as of the last checkpoint.
 	horizon      horizon
 	isCompacting bool
@@ -107,12 +106,9 @@ type writerState struct {
 	deletedIDs runs.List
 	// isTrimDue is the result of hasBlockToTrim at the last barrier, unless a checkpoint has followed.
 	isTrimDue bool
-	// pendingChange covers the imports and deletions since the last barrier.
-	pendingChange historyChange
-	// settledMetrics holds the metrics with a sample over SettledAge late since the last barrier.
-	settledMetrics map[uint32]bool
-	// lastSettledID is the series that added to settledMetrics last.
-	lastSettledID SeriesID
+	changes   pendingChanges
+	// hasManifest4 is set once the Store has had a manifest of version 4.
+	hasManifest4 bool
 	// sealedScanner looks for duplicates in blocks and frozen heads.
 	sealedScanner scanner
 	// preloaded is nil, or replaces the search for duplicates of some series.
@@ -144,7 +140,7 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 		options.Memory = NewMemory(nil)
 	}
 
-	state := checkpointState{pendingCutoff: math.MinInt64, retirementCutoff: math.MinInt64, retired: &retiredSet{}, pendingChange: noHistoryChange}
+	state := checkpointState{pendingCutoff: math.MinInt64, retirementCutoff: math.MinInt64, retired: &retiredSet{}}
 	var names fileNames
 	var err error
 	if len(manifest) > 0 {
@@ -154,7 +150,7 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 	}
 	s := &Store{
 		openNumber: lastOpenNumber.Add(1),
-		directory:  directory, options: options, compactionPhase: rand.Uint64(), epochs: state.epochs, settled: state.settled,
+		directory:  directory, options: options, compactionPhase: rand.Uint64(), epochs: state.epochs,
 		savedRetired: state.retired, retiredFileName: names.retired, readers: map[*Reader]struct{}{},
 	}
 	s.hasLegacyIDs.Store(options.HasLegacyIDs && state.nextID <= LegacyEndID)
@@ -176,7 +172,7 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 	s.horizon = s.horizon.advance(state)
 	s.writer = writerState{
 		nextID: state.nextID, pendingCutoff: state.pendingCutoff, retirementCutoff: state.retirementCutoff,
-		deletionCount: state.deletionCount, lastPendingID: state.lastPendingID, pendingChange: state.pendingChange, settledMetrics: map[uint32]bool{},
+		deletionCount: state.deletionCount, lastPendingID: state.lastPendingID, changes: pendingChanges{hasLoss: state.hasPendingLoss}, hasManifest4: state.isVersion4,
 		checkpointWatermark: state.epochs.getLast().watermark,
 		staggerSamples:      getStaggerSamples(rand.Float64()), headStartedAt: time.Now(),
 	}

@@ -104,7 +104,7 @@ func TestSettledChangesAreTrackedByMetric(t *testing.T) {
 	require.NoError(t, err)
 	defer reader.Close()
 	for name, expected := range map[string]uint64{"metric_0": 0, "metric_1": 2, "": 2} {
-		require.Equal(t, expected, reader.GetSettledChangeEpoch(name), name)
+		require.Equal(t, expected, reader.ListChanges(name).GetLastEpoch(), name)
 	}
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -46,7 +47,7 @@ const (
 	// BypassLateness accepts a sample of any age within retention.
 	BypassLateness Flags = 1 << iota
 	// Imported makes a saved sample at or before the watermark a change of history:
-	// see Reader.HistoryGeneration. Set it together with BypassLateness.
+	// see Reader.ListChanges. Set it together with BypassLateness.
 	Imported
 	// BypassSeriesLimits makes a leader admit new series at any count of active ones. No replica acts on it.
 	BypassSeriesLimits
@@ -82,6 +83,8 @@ type Options struct {
 	MinHeadBytes int
 	// HasLegacyIDs limits the IDs and the files to those of release 7a90b46, until EnableWideIDs.
 	HasLegacyIDs bool
+	// NeedsLegacyManifest, if set, reports that the cluster may be before topology.ClusterVersion4.
+	NeedsLegacyManifest func() bool
 	// Memory is shared by the stores of a node. The default has no limit.
 	Memory *Memory
 	// OnCorruption, if set, is called once, on any goroutine, when the open Store
@@ -148,4 +151,15 @@ type Stats struct {
 	// BlockCount and BlockSamples count the block files and their samples.
 	BlockCount   int
 	BlockSamples int64
+}
+
+// timeRange is inclusive. It is empty if minTime > maxTime.
+type timeRange struct{ minTime, maxTime int64 }
+
+const minTimestamp = math.MinInt64
+
+var emptyTimeRange = timeRange{math.MaxInt64, minTimestamp}
+
+func (r *timeRange) extend(minTime, maxTime int64) {
+	r.minTime, r.maxTime = min(r.minTime, minTime), max(r.maxTime, maxTime)
 }

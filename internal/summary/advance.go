@@ -96,7 +96,7 @@ func (o *owner) chooseLane(t *tileSet, target topology.Epoch) lane {
 	switch {
 	case o.isCurrent(t):
 		return laneMain
-	case t.tier >= heavyTier && cell.AlignDown(target.Watermark, t.paneWidth) > t.epoch.Watermark:
+	case t.tier >= heavyTier && t.AlignDown(target.Watermark) > t.epoch.Watermark:
 		return laneHeavy
 	}
 	return laneLight
@@ -161,7 +161,7 @@ func (o *owner) newAdvanceRequest(t *tileSet, move *transition) operator.Request
 	t.history.KeepEpoch(oldest.Number)
 	if t.epoch.Watermark <= move.target.Watermark {
 		maxAge := max(t.maxAge, t.getRetainedAge()) + t.epoch.Watermark - oldest.Watermark
-		request.CorrectionSteps, request.Steps = t.history.SplitSteps(move.target, min(maxAge, maxKeptPanes*t.paneWidth))
+		request.CorrectionSteps, request.Steps = t.history.SplitSteps(move.target, min(maxAge, maxKeptPanes*t.PaneWidth))
 	}
 	return request
 }
@@ -244,7 +244,7 @@ func (o *owner) runTransition(ctx context.Context, move *transition, batch fanou
 	syncutil.Signal(o.wake)
 }
 
-// getSettledTime returns the time of the last cell whose changes after epoch raise its validity.changeEpoch.
+// getSettledTime returns the time of the last cell whose changes after epoch are all in its Validity.
 func getSettledTime(epoch topology.Epoch, d *descriptor) int64 {
 	return epoch.Watermark - store.SettledAge - 1 + d.minSampleAge
 }
@@ -259,8 +259,11 @@ func (o *owner) commitChanges(ctx context.Context, batch fanout.Evaluation, sets
 	})
 	updateResults(results, func(i int) {
 		switch t, watched, result := sets[i], batch.Requests[i].CorrectionSteps, results[i]; {
-		case batch.Previous[i].Number < changes.MinListedEpoch || watched.Count == 0:
-			t.history.Rebase(batch.Epoch, getSettledTime(batch.Previous[i], t.descriptor), getValidity(changes.Bounds, t.descriptor).changeEpoch)
+		case batch.Previous[i].Number < changes.MinListedEpoch || watched.Count == 0 || changes.HasRewrite(t.summary, batch.Previous[i]):
+			validity, settledTime := getValidity(changes.Bounds, t.descriptor), getSettledTime(batch.Previous[i], t.descriptor)
+			t.history.Rebase(batch.Epoch, func(time int64) bool {
+				return time <= settledTime && !validity.Changes.HasChange(batch.Previous[i].Number, batch.Epoch.Number, time, time)
+			})
 		default:
 			updates[i] = t.history.Prepare(batch.Epoch, cell.Delta{Watched: watched, Appended: result.Table, Corrections: result.Corrections, Recomputed: recomputed[i]})
 		}
@@ -280,7 +283,7 @@ func (o *owner) commitChanges(ctx context.Context, batch fanout.Evaluation, sets
 		}
 		// Retention removes samples with no correction, so the cells that read them go too.
 		if batch.Previous[i].Number < changes.MinUnexpiredEpoch {
-			sets[i].history.ExpirePanesBefore(getValidity(changes.Bounds, sets[i].descriptor).minTime)
+			sets[i].history.ExpirePanesBefore(getValidity(changes.Bounds, sets[i].descriptor).MinTime)
 		}
 	})
 }

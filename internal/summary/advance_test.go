@@ -101,7 +101,7 @@ func sumCells(t *testing.T, table *cell.Table) (sum float64) {
 func TestAdvanceWaitsForAHeavySetThatIsBehind(t *testing.T) {
 	c, current, behind := newTestCluster(t, nil), fanouttest.CompileSummary(t, `sum(load)`), fanouttest.CompileSummary(t, `max(load)`)
 	c.maintain(2, 10, current)
-	c.nodes[1].SetPolicy(sharingPolicy{source: Source{behind, paneWidth}})
+	c.nodes[1].SetPolicy(sharingPolicy{source: Source{behind, paneWidth, 0}})
 	requireConstant(t, c.nodes[0].readLast(behind, 10), 10, fanouttest.HostCount-1)
 	for range 4 {
 		c.closePanes(1)

@@ -69,7 +69,7 @@ func (c *testCluster) closePanes(paneCount int) {
 
 func newPlan(retainedPanes int, summaries ...compiler.Summary) (plan Plan) {
 	for _, summary := range summaries {
-		plan.Placements = append(plan.Placements, Placement{Source{summary, paneWidth}, retainedPanes})
+		plan.Placements = append(plan.Placements, Placement{Source{summary, paneWidth, 0}, retainedPanes})
 	}
 	return plan
 }

@@ -110,7 +110,7 @@ func findPaneForm(summary compiler.Summary) *Source {
 	for _, candidate := range compiler.Candidates(summary) {
 		derivation, isDerivable := compiler.Derive(summary, candidate)
 		if isDerivable && derivation.Panes > 1 && len(derivation.Filter) == 0 && !derivation.Regroup {
-			return &Source{candidate, derivation.PaneWidth}
+			return &Source{candidate, derivation.PaneWidth, 0}
 		}
 	}
 	return nil
@@ -148,19 +148,23 @@ func (d *descriptor) wasReadRecently() bool {
 	return time.Now().UnixNano()-d.lastReadTime.Load() < int64(idleTimeout)
 }
 
-// getPaneWidth returns the width of the tiles that suit steps, or 0 if they lie on no grid.
+// chooseGrid returns the panes that suit steps, or the zero Grid if other reads are unlikely to share any.
 // A single step follows the watermark, so it needs a pane wherever the watermark can be.
-func getPaneWidth(steps matrix.Steps) int64 {
+func chooseGrid(steps matrix.Steps) cell.Grid {
 	const maxPanesPerStep = 4
 	interval := steps.Interval
 	if steps.Count == 1 {
 		interval = topology.PaneWidth
 	}
+	// Grafana aligns steps to the viewer's time zone, whose offset is whole minutes.
+	if grid := cell.GetGrid(steps); steps.Count > 1 && interval%1000 == 0 && grid.Phase%time.Minute.Milliseconds() == 0 {
+		return grid
+	}
 	for paneCount := int64(1); paneCount <= maxPanesPerStep; paneCount++ {
 		width := interval / paneCount
 		if width*paneCount == interval && steps.Start%width == 0 && width%1000 == 0 && (paneCount == 1 || width >= topology.PaneWidth) {
-			return width
+			return cell.Grid{PaneWidth: width}
 		}
 	}
-	return 0
+	return cell.Grid{}
 }

@@ -11,14 +11,13 @@ import (
 
 // removeExpired removes the sets and entries that nothing uses any more.
 func (o *owner) removeExpired(now time.Time) {
-	routing := o.service.routing.Load()
-	isOwnerless := routing != initialRouting && len(routing.Owners) == 0
+	isOwnerless := o.service.isOwnerless()
 	for key, e := range o.entries {
 		e.isInUse = !isOwnerless && e.hasRepeated && now.Sub(e.readAt) < useTime
 		isIdle := !e.isLive() && (isOwnerless || now.Sub(e.readAt) > o.getIdleTimeout(e))
 		for _, t := range slices.Backward(e.sets) {
 			if len(t.waiters) == 0 && (isIdle || t.isSuperseded() && now.Sub(t.supersededAt) > supersededTime) {
-				t.remove()
+				o.evictSet(t)
 			}
 		}
 		if now.Sub(e.failedAt) > demotionTime {
@@ -70,7 +69,7 @@ func (o *owner) enforceBudget() {
 		for _, t := range e.sets {
 			if excess > 0 && !t.isPinned() {
 				excess -= t.bytes
-				t.history.DropPanesBefore(t.epoch.Watermark - e.getRetainedAge() - e.paneWidth)
+				t.history.DropPanesBefore(t.epoch.Watermark - e.getRetainedAge() - e.PaneWidth)
 				t.publishState(nil)
 				excess += t.bytes
 			}
@@ -113,7 +112,7 @@ func (o *owner) evictCachedSets(bytes int64) (freedBytes int64) {
 		}
 		freedBytes += t.bytes
 		if len(t.waiters) == 0 && !t.isFilling {
-			t.remove()
+			o.evictSet(t)
 		}
 	}
 	return freedBytes

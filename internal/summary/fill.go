@@ -47,10 +47,10 @@ type fillRequest struct {
 	// o.mutex guards these. The request is among the waiters of selected, unless it was abandoned before.
 	selected    selectedSet
 	isAbandoned bool
-	// isScanned reports that selected was created for the request.
-	isScanned bool
-	counts    work.Counts
-	err       error
+	// isScanned reports that selected was created for the request by a scan, and isLoaded from the tile store.
+	isScanned, isLoaded bool
+	counts              work.Counts
+	err                 error
 }
 
 func (r *fillRequest) getTier() costTier { return getCostTier(r.cost) }
@@ -218,7 +218,7 @@ func (o *owner) newFill(ctx context.Context, epoch topology.Epoch, r *fillReques
 		source = *form
 	}
 	derivation, isDerivable := r.deriveFrom(source)
-	if !isDerivable || !o.canFillPanes(r.usage.Steps, getReach(derivation), source.PaneWidth) {
+	if !isDerivable || !source.GetGrid().Includes(r.usage.Steps) || !o.canFillPanes(r.usage.Steps, getReach(derivation), source.PaneWidth) {
 		source, derivation = r.usage.Source, compiler.Derivation{}
 	}
 	// Only a set that holds the newest pane gets later ones.
@@ -226,9 +226,9 @@ func (o *owner) newFill(ctx context.Context, epoch topology.Epoch, r *fillReques
 	if steps.End()+max(min(steps.Interval, steps.End()-steps.Start), source.PaneWidth) <= r.epoch.Watermark {
 		end = min(end, steps.End())
 	}
-	end = cell.AlignDown(end, source.PaneWidth)
+	end = source.GetGrid().AlignDown(end)
 	f := &fill{
-		source: o.service.getDescriptor(source.Summary), panes: cell.GetPanes(min(steps.Start-getReach(derivation), end), end, source.PaneWidth),
+		source: o.service.getDescriptor(source.Summary), panes: source.GetGrid().GetPanes(min(steps.Start-getReach(derivation), end), end),
 		maxBytes: r.maxBytes, requests: map[*fillRequest]compiler.Derivation{r: derivation},
 	}
 	o.estimateFill(ctx, epoch, f)
@@ -239,7 +239,7 @@ func (o *owner) newFill(ctx context.Context, epoch topology.Epoch, r *fillReques
 }
 
 func (o *owner) estimateFill(ctx context.Context, epoch topology.Epoch, f *fill) (cost time.Duration) {
-	cost, f.bytes = o.service.getPolicy().EstimateScan(ctx, epoch, Usage{Source: Source{f.source.summary, f.panes.Interval}, Steps: f.panes})
+	cost, f.bytes = o.service.getPolicy().EstimateScan(ctx, epoch, Usage{Source: NewSource(f.source.summary, cell.GetGrid(f.panes)), Steps: f.panes})
 	f.tier, f.bytes = getCostTier(cost), f.bytes+int64(f.panes.Count)*cell.EmptyPaneBytes
 	return cost
 }
@@ -252,7 +252,7 @@ func (o *owner) planFills(ctx context.Context, epoch topology.Epoch, requests []
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, f := range fills {
-		f.entry = o.addEntry(f.source, f.panes.Interval)
+		f.entry = o.addEntry(f.source, cell.GetGrid(f.panes))
 	}
 	fills = uniteFills(slices.DeleteFunc(fills, func(f *fill) bool { return f.entry.failure != nil }))
 	for _, f := range fills {
@@ -276,7 +276,7 @@ func uniteFills(fills []*fill) (united []*fill) {
 	rangeIndexes := make([]int, len(fills))
 	for i, f := range fills {
 		index := slices.IndexFunc(ranges, func(r matrix.Steps) bool {
-			return r.Interval == f.panes.Interval && r.Unite(f.panes).Count <= 2*f.panes.Count
+			return cell.GetGrid(r) == cell.GetGrid(f.panes) && r.Unite(f.panes).Count <= 2*f.panes.Count
 		})
 		if index < 0 {
 			index, ranges = len(ranges), append(ranges, f.panes)
@@ -297,7 +297,7 @@ func uniteFills(fills []*fill) (united []*fill) {
 
 // createSet requires o.mutex.
 func (f *fill) createSet(epoch topology.Epoch) {
-	f.set = f.entry.addSet(cell.NewHistory(fanout.GetSpec(f.entry.summary), f.entry.paneWidth, max(f.panes.Count, f.entry.retainedPanes), epoch))
+	f.set = f.entry.addSet(f.entry.NewHistory(fanout.GetSpec(f.entry.summary), max(f.panes.Count, f.entry.retainedPanes), epoch))
 	f.set.panes, f.set.isFilling = []matrix.Steps{f.panes}, true
 }
 
@@ -362,7 +362,7 @@ func (o *owner) finishFill(f *fill, epoch topology.Epoch, result operator.Result
 
 // The rest of this file requires o.mutex.
 
-func (t *tileSet) setValidity(v validity) { t.validity, t.minTime = v, max(t.minTime, v.minTime) }
+func (t *tileSet) setValidity(v Validity) { t.validity, t.minTime = v, max(t.minTime, v.MinTime) }
 
 func (e *entry) isFilling() bool {
 	return slices.ContainsFunc(e.sets, func(t *tileSet) bool { return t.isFilling })

@@ -48,7 +48,7 @@ func TestFirstReadLeavesTilesThatThePlanKeeps(t *testing.T) {
 func TestScanOutlivesItsReadAndServesOthers(t *testing.T) {
 	c, shared := newTestCluster(t, nil), fanouttest.CompileSummary(t, `sum by (service, zone) (load)`)
 	c.setOwners(2)
-	c.nodes[1].SetPolicy(sharingPolicy{source: Source{shared, paneWidth}})
+	c.nodes[1].SetPolicy(sharingPolicy{source: Source{shared, paneWidth, 0}})
 	unblock := c.BlockOpens()
 	ctx, cancel := context.WithCancel(t.Context())
 	canceled := make(chan Result)

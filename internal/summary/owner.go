@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
@@ -36,6 +38,8 @@ type owner struct {
 	service *Service
 	fills   batcher[*fillRequest]
 	backlog backlog
+	// loadLocks serialize the loads from the tile store, by the hash of a family.
+	loadLocks [16]*semaphore.Weighted
 	// wake asks for a call of dispatch. routingSet follows each SetRouting.
 	wake, routingSet chan struct{}
 	// These are closed once the tile files, and the first copies from other owners, have been read.
@@ -65,8 +69,8 @@ type owner struct {
 // entry is one Source on its owner.
 type entry struct {
 	*descriptor
-	paneWidth int64
-	sequence  uint64
+	cell.Grid
+	sequence uint64
 	// sets usually has one element. Each scan adds one, which is absorbed once it has caught up.
 	sets      []*tileSet
 	isRemoved atomic.Bool
@@ -77,6 +81,8 @@ type entry struct {
 	hasRepeated, isInUse bool
 	// isRestored reports tiles from a snapshot that no read has used yet.
 	isRestored bool
+	// hasSearchedStore reports that the missing panes of the plan were not in the tile store.
+	hasSearchedStore bool
 	// tier is that of the most expensive read that has computed tiles.
 	tier costTier
 	// failure stops scans until demotionTime after failedAt.
@@ -85,7 +91,7 @@ type entry struct {
 	// maxAge is the history that reads have asked for, in milliseconds, most recently at maxAgeAt.
 	maxAge           int64
 	maxAgeAt, readAt time.Time
-	// minTime is the newest validity.minTime.
+	// minTime is the newest Validity.MinTime.
 	minTime int64
 	costs   Costs
 }
@@ -100,7 +106,7 @@ type tileSet struct {
 	// epoch and panes are those of history, or those that it is being filled with.
 	epoch      topology.Epoch
 	panes      []matrix.Steps
-	validity   validity
+	validity   Validity
 	bytes      int64
 	groupCount int
 	// firstEpoch is the number of the epoch at which the set was created.
@@ -132,6 +138,9 @@ func newOwner(s *Service) *owner {
 	o := &owner{
 		service: s, wake: make(chan struct{}, 1), routingSet: make(chan struct{}, 1), isLoaded: make(chan struct{}), isCopied: make(chan struct{}),
 		entries: map[Key]*entry{}, families: map[family][]*entry{}, dispatched: make(chan struct{}),
+	}
+	for i := range o.loadLocks {
+		o.loadLocks[i] = semaphore.NewWeighted(1)
 	}
 	o.fills.tasks, o.fills.run = s.tasks, o.runFills
 	o.liveAccount = s.config.Budget.NewAccount("live-tiles", budget.ClassWrite)
@@ -230,18 +239,18 @@ func (o *owner) iterateSets(yield func(*tileSet) bool) {
 	}
 }
 
-// addEntry returns the entry of a summary at a pane width, which it creates if necessary.
-func (o *owner) addEntry(d *descriptor, paneWidth int64) *entry {
-	key := Key{d.fingerprint, paneWidth}
+// addEntry returns the entry of a summary on a grid, which it creates if necessary.
+func (o *owner) addEntry(d *descriptor, grid cell.Grid) *entry {
+	key := Key{d.fingerprint, grid}
 	if o.entries[key] == nil {
 		o.sequence++
-		o.entries[key] = &entry{descriptor: d, paneWidth: paneWidth, sequence: o.sequence, readAt: time.Now(), minTime: math.MinInt64}
+		o.entries[key] = &entry{descriptor: d, Grid: grid, sequence: o.sequence, readAt: time.Now(), minTime: math.MinInt64}
 		o.families[d.family] = append(o.families[d.family], o.entries[key])
 	}
 	return o.entries[key]
 }
 
-func (e *entry) getSource() Source { return Source{e.summary, e.paneWidth} }
+func (e *entry) getSource() Source { return NewSource(e.summary, e.Grid) }
 
 func (e *entry) isLive() bool { return e.retainedPanes > 0 || e.isInUse }
 
@@ -259,12 +268,12 @@ func (o *owner) getIdleTimeout(e *entry) time.Duration {
 func (o *owner) markAge(e *entry, maxAge int64, now time.Time) {
 	timeout := o.getIdleTimeout(e)
 	e.readAt = now
-	if maxAge >= e.maxAge-e.paneWidth || timeout < idleTimeout && now.Sub(e.maxAgeAt) > timeout {
-		e.maxAge, e.maxAgeAt = maxAge+e.paneWidth, now
+	if maxAge >= e.maxAge-e.PaneWidth || timeout < idleTimeout && now.Sub(e.maxAgeAt) > timeout {
+		e.maxAge, e.maxAgeAt = maxAge+e.PaneWidth, now
 	}
 }
 
-func (e *entry) getRetainedAge() int64 { return int64(e.retainedPanes) * e.paneWidth }
+func (e *entry) getRetainedAge() int64 { return int64(e.retainedPanes) * e.PaneWidth }
 
 func (e *entry) addSet(history *cell.History) *tileSet {
 	epoch := history.Epoch()

@@ -179,7 +179,7 @@ func TestReplacedSummaryAdvancesForAsLongAsItIsRead(t *testing.T) {
 	c.waitWarm()
 	o := c.nodes[1].owner
 	o.mutex.Lock()
-	o.entries[Source{old, paneWidth}.Key()].readAt = time.Now().Add(-useTime)
+	o.entries[Source{old, paneWidth, 0}.Key()].readAt = time.Now().Add(-useTime)
 	o.mutex.Unlock()
 	c.closePanes(1)
 	require.Equal(t, []State{StateCached, StateWarm}, listStates(c.nodes[1]))
@@ -243,12 +243,12 @@ func TestHeldStepsGetOnlyTheChangedRows(t *testing.T) {
 	require.Equal(t, c.GetLastSteps(1), second.Matrix.Steps)
 	require.Equal(t, []labels.Labels{labels.FromStrings("service", "1")}, second.Changed.Labels)
 	require.Equal(t, []float64{1092, 92}, second.Changed.Values)
-	require.NotZero(t, first.Generation)
-	require.Equal(t, first.Generation, second.Generation)
+	require.True(t, first.IsKnown)
+	require.Empty(t, second.Changes)
 
 	c.AppendWithFlags(fanouttest.NewHostSeries("load", 4), c.Epoch.Watermark-50*paneWidth, 1, store.BypassLateness)
 	c.closePanes(0)
-	require.NotEqual(t, first.Generation, c.nodes[0].readLast(summary, 10).Generation)
+	require.Len(t, c.nodes[0].readLast(summary, 10).Changes, 1)
 }
 
 func TestBacklogOfLateSamplesIsRecomputed(t *testing.T) {

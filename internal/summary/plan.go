@@ -4,27 +4,35 @@ import (
 	"context"
 	"time"
 
+	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
 
-// Source is a summary on a grid of panes that are aligned to the Unix epoch.
+// Source is a summary on a cell.Grid.
 type Source struct {
-	Summary compiler.Summary
-	// PaneWidth is in milliseconds.
-	PaneWidth int64
+	Summary          compiler.Summary
+	PaneWidth, Phase int64
 }
+
+// NewSource returns the Source of summary on grid.
+func NewSource(summary compiler.Summary, grid cell.Grid) Source {
+	return Source{summary, grid.PaneWidth, grid.Phase}
+}
+
+// GetGrid returns the times of the panes.
+func (s Source) GetGrid() cell.Grid { return cell.Grid{PaneWidth: s.PaneWidth, Phase: s.Phase} }
 
 // Key identifies a Source.
 type Key struct {
 	Fingerprint compiler.Fingerprint
-	PaneWidth   int64
+	cell.Grid
 }
 
 // Key returns the identity of s.
-func (s Source) Key() Key { return Key{s.Summary.Fingerprint(), s.PaneWidth} }
+func (s Source) Key() Key { return Key{s.Summary.Fingerprint(), s.GetGrid()} }
 
 // Placement is the decision to keep the newest panes of a Source live.
 type Placement struct {
@@ -101,7 +109,7 @@ func (s *Service) SetPlan(plan Plan) {
 	}
 	o.planned, o.coresPerByte = nil, plan.CoresPerByte
 	for i, placement := range plan.Placements {
-		e := o.addEntry(descriptors[i], placement.PaneWidth)
+		e := o.addEntry(descriptors[i], placement.GetGrid())
 		if e.retainedPanes == 0 {
 			o.planned = append(o.planned, e)
 		}

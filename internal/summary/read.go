@@ -9,6 +9,7 @@ import (
 
 	"panedb/internal/budget"
 	"panedb/internal/cell"
+	"panedb/internal/changelist"
 	"panedb/internal/compiler"
 	"panedb/internal/fanout"
 	"panedb/internal/matrix"
@@ -23,8 +24,12 @@ import (
 //
 //	request = header summary epoch steps function(1 byte) float64(quantile) bool(unordered) uvarint(held steps)
 //	          uvarint(their oldest epoch) uvarint(their newest) varint(max bytes) varint(pending time) bool(may restart) known
-//	reply   = error matrix matrix(changed) uvarint(generation) varint(min time) uvarint(rebuilt steps) counts
+//	reply   = error matrix matrix(changed) uvarint(generation) varint(min time) uvarint(rebuilt steps) counts [validity]
+//	validity = version(1 byte) bool(known) list uvarint(rewrite epoch) uvarint(stored steps)
 const readMethod = "owner.read"
+
+// validityVersion is sent from topology.ClusterVersion4 on.
+const validityVersion = 1
 
 // maxConcurrentReads bounds the owner calls of one call of Read.
 const maxConcurrentReads = 16
@@ -54,7 +59,7 @@ func (s *Service) newActiveRead(epoch topology.Epoch, read Read, options ReadOpt
 // describe returns the Usage of some steps of the read.
 func (r *activeRead) describe(steps matrix.Steps) Usage {
 	return Usage{
-		Source: Source{r.summary, getPaneWidth(r.Steps)}, Steps: steps, MaxAge: r.epoch.Watermark + r.options.PendingTime - steps.Start,
+		Source: NewSource(r.summary, chooseGrid(r.Steps)), Steps: steps, MaxAge: r.epoch.Watermark + r.options.PendingTime - steps.Start,
 		IsRule: r.options.Recurring, IsIncremental: r.Held.Count > 0, RebuiltSteps: r.result.RebuiltSteps, Work: r.counts,
 	}
 }
@@ -168,9 +173,16 @@ func (s *Service) readRemotely(ctx context.Context, owner topology.NodeID, r *ac
 	decoder := wire.NewDecoder(reply)
 	result := Result{
 		Err: fanout.DecodeError(decoder), Matrix: fanout.DecodeMatrixWith(decoder, receiver.DecodeRows), Changed: fanout.DecodeMatrixWith(decoder, receiver.DecodeRows),
-		Generation: decoder.Uvarint(), MinTime: decoder.Varint(), RebuiltSteps: int(decoder.Uvarint()),
 	}
+	generation, minTime := decoder.Uvarint(), decoder.Varint()
+	result.MinTime, result.RebuiltSteps = minTime, int(decoder.Uvarint())
 	counts := work.DecodeCounts(decoder)
+	if len(decoder.Rest()) > 0 {
+		decoder.Version("validity", validityVersion)
+		result.Validity, result.StoredSteps = Validity{decoder.Bool(), changelist.DecodeList(decoder), decoder.Uvarint(), minTime}, int(decoder.Uvarint())
+	} else if generation > 0 {
+		result.Validity = newCoarseValidity(generation-1, minTime)
+	}
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
@@ -208,9 +220,16 @@ func (s *Service) handleRead(ctx context.Context, request []byte) ([]byte, error
 	fanout.EncodeError(&encoder, r.result.Err)
 	fanout.EncodeMatrixFor(&encoder, r.result.Matrix, knownGroups)
 	fanout.EncodeMatrixFor(&encoder, r.result.Changed, knownGroups)
-	encoder.Uvarint(r.result.Generation)
+	encoder.Uvarint(r.result.GetGeneration(epoch))
 	encoder.Varint(r.result.MinTime)
 	encoder.Count(r.result.RebuiltSteps)
 	r.counts.Encode(&encoder)
+	if s.config.View.Map().ClusterVersion >= topology.ClusterVersion4 {
+		encoder.Byte(validityVersion)
+		encoder.Bool(r.result.IsKnown)
+		r.result.Changes.Encode(&encoder)
+		encoder.Uvarint(r.result.RewriteEpoch)
+		encoder.Count(r.result.StoredSteps)
+	}
 	return encoder.Bytes, nil
 }

@@ -12,6 +12,7 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/fanout/fanouttest"
 	"panedb/internal/matrix"
+	"panedb/internal/store"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -96,19 +97,33 @@ func TestSketchRebuildFromPanesEqualsSingleWindows(t *testing.T) {
 	requireSameMatrix(t, matrix.Concatenate(read.Steps, parts), result.Matrix, "windows")
 }
 
-func TestGetPaneWidth(t *testing.T) {
-	for steps, expected := range map[matrix.Steps]int64{
-		{Start: 120_000, Interval: 60_000, Count: 5}: 60_000,
-		{Start: 135_000, Interval: 60_000, Count: 5}: 15_000,
-		{Start: 120_000, Interval: 20_000, Count: 5}: 20_000,
-		{Start: 120_000, Interval: 1, Count: 1}:      15_000,
-		{Start: 120_123, Interval: 15_000, Count: 5}: 0,
+func TestChooseGrid(t *testing.T) {
+	for steps, expected := range map[matrix.Steps]cell.Grid{
+		{Start: 120_000, Interval: 60_000, Count: 5}:         {PaneWidth: 60_000},
+		{Start: 135_000, Interval: 60_000, Count: 5}:         {PaneWidth: 15_000},
+		{Start: 120_000, Interval: 20_000, Count: 5}:         {PaneWidth: 20_000},
+		{Start: 120_000, Interval: 1, Count: 1}:              {PaneWidth: 15_000},
+		{Start: -20_700_000, Interval: 86_400_000, Count: 5}: {PaneWidth: 86_400_000, Phase: 65_700_000},
+		{Start: 120_123, Interval: 15_000, Count: 5}:         {},
 	} {
-		require.Equal(t, expected, getPaneWidth(steps), "%+v", steps)
+		require.Equal(t, expected, chooseGrid(steps), "%+v", steps)
 	}
 }
 
 func FuzzDecodeRead(f *testing.F) {
 	f.Add([]byte{1, 0, 2, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0})
 	f.Fuzz(func(_ *testing.T, data []byte) { decodeRead(wire.NewDecoder(data)) })
+}
+
+func TestRemoteReadHasTheValidityOfALocalOne(t *testing.T) {
+	c, summary := newTestCluster(t, nil), fanouttest.CompileSummary(t, `sum(load)`)
+	c.setOwners(2)
+	c.closePanes(20)
+	c.AppendWithFlags(fanouttest.NewHostSeries("load", 4), c.Epoch.Watermark-50*paneWidth, 1, store.BypassLateness|store.Imported)
+	c.Stores[0].SetRetentionCutoff(fanouttest.StartTime)
+	c.closePanes(1)
+	local := c.nodes[1].readLast(summary, 5).Validity
+	require.EqualValues(t, fanouttest.StartTime+topology.LookbackDelta, local.MinTime)
+	require.Len(t, local.Changes, 1)
+	require.Equal(t, local, c.nodes[0].readLast(summary, 5).Validity)
 }

@@ -110,7 +110,7 @@ func (s *Service) finishRebuild(ctx context.Context, r *activeRead, rebuilt *reb
 		return
 	}
 	r.rebuildCost.Store(int64(rebuilt.result.Work.GetCost()))
-	r.setValidity(getValidity(rebuilt.bounds, r.descriptor))
+	r.result.Validity = getValidity(rebuilt.bounds, r.descriptor)
 	memory := s.NewReservation(ctx)
 	defer memory.Close()
 	r.result.Err = memory.Grow(int64(table.Bytes()) + cell.EmptyPaneBytes*int64(table.Steps().Count) + 8*int64(table.GroupCount())*int64(r.Steps.Count))
@@ -133,13 +133,5 @@ func (s *Service) finishRebuild(ctx context.Context, r *activeRead, rebuilt *reb
 	}
 	if r.result.Err = err; err == nil && r.IsRevision {
 		s.priceRevision(r)
-	}
-}
-
-// setValidity sets the Generation and MinTime of the result, from the read's epoch or a later one.
-func (r *activeRead) setValidity(v validity) {
-	r.result.MinTime = v.minTime
-	if v.changeEpoch <= r.epoch.Number {
-		r.result.Generation = v.changeEpoch + 1
 	}
 }

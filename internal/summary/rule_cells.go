@@ -35,7 +35,7 @@ type cellsUse struct {
 	reads []*activeRead
 }
 
-func (r *activeRead) getCellsKey() Key { return Key{r.fingerprint, r.Steps.Interval} }
+func (r *activeRead) getCellsKey() Key { return Key{r.fingerprint, cell.GetGrid(r.Steps)} }
 
 // getKeptPanes returns the panes of the read's ruleCells, and whether they include its steps.
 func (r *activeRead) getKeptPanes() (panes matrix.Steps, isCovered bool) {
@@ -149,7 +149,7 @@ func (s *Service) serveCells(use *cellsUse, advanced operator.Result, bounds fan
 			return use.reads[i:]
 		}
 		r.result.Matrix = r.Keys.SelectRows(r.result.Matrix)
-		r.setValidity(getValidity(bounds, r.descriptor))
+		r.result.Validity = getValidity(bounds, r.descriptor)
 	}
 	if use.history != nil {
 		currentBytes, undoBytes := use.history.Bytes()

@@ -66,8 +66,8 @@ type tileReader struct {
 type acquiredRun struct {
 	selectedSet
 	steps matrix.Steps
-	// isComputed reports that no existing set did.
-	isComputed bool
+	// isComputed reports that no existing set did, and isLoaded that this one is from the tile store.
+	isComputed, isLoaded bool
 }
 
 // acquireRuns empties pending, and reserves the memory of the points. The caller passes each run to readRun.
@@ -131,6 +131,8 @@ func (r *tileReader) readRun(ctx context.Context, run acquiredRun) {
 	r.addRemainders(run.steps, part.Steps)
 	if run.isComputed {
 		r.result.RebuiltSteps += part.Steps.Count
+	} else if run.isLoaded {
+		r.result.StoredSteps += part.Steps.Count
 	}
 }
 
@@ -159,7 +161,7 @@ func (s *Service) rebuildSteps(ctx context.Context, r *activeRead, steps matrix.
 	s.rebuildReads(ctx, []*activeRead{part})
 	r.counts.Add(part.counts)
 	r.result.RebuiltSteps += steps.Count
-	r.result.Generation, r.result.MinTime, r.result.Err = part.result.Generation, part.result.MinTime, part.result.Err
+	r.result.Validity, r.result.Err = part.result.Validity, part.result.Err
 	return part.result.Matrix
 }
 
@@ -190,18 +192,20 @@ func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Step
 	o.selectSet(request, routes)
 	if request.selected.tileSet == nil {
 		o.mutex.Unlock()
-		err = o.requestFill(ctx, r, request)
+		if !o.findStoredSet(ctx, request, routes) {
+			err = o.requestFill(ctx, r, request)
+		}
 		o.mutex.Lock()
 	}
 	selected := request.selected
-	run = acquiredRun{selected, steps, request.isScanned || selected.tileSet == nil}
+	run = acquiredRun{selected, steps, request.isScanned || selected.tileSet == nil, request.isLoaded}
 	request.isAbandoned = true
 	if selected.tileSet != nil && err == nil {
 		o.markAge(selected.entry, r.describe(r.Steps).MaxAge+getReach(selected.derivation), time.Now())
 		err = o.waitReadable(ctx, selected.tileSet, request.readEpoch)
 	}
 	if selected.tileSet != nil && err == nil {
-		r.setValidity(selected.validity)
+		r.result.Validity = selected.validity
 		r.result.MinTime += getReach(selected.derivation) // A step merges that many earlier panes.
 		r.counts.Add(request.counts)
 	}
@@ -323,12 +327,12 @@ func countTrue(condition bool) int {
 // findCovered predicts the last part [from, to) of steps that the set covers once it has reached epoch.
 func (t *tileSet) findCovered(epoch topology.Epoch, steps matrix.Steps, reach int64) (from, to int) {
 	isBehind := t.epoch.Number < epoch.Number
-	if !cell.IsAligned(steps, t.paneWidth) || isBehind && t.isSuperseded() {
+	if !t.Includes(steps) || isBehind && t.isSuperseded() {
 		return 0, 0
 	}
 	for _, run := range slices.Backward(t.panes) {
 		end := run.End()
-		if isBehind && end+t.paneWidth > t.epoch.Watermark {
+		if isBehind && end+t.PaneWidth > t.epoch.Watermark {
 			end = epoch.Watermark
 		}
 		if from, to = steps.CountThrough(run.Start+reach-1), steps.CountThrough(end); from < to {

@@ -2,6 +2,7 @@ package summary
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"runtime"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"panedb/internal/operator"
 	"panedb/internal/rpc"
 	"panedb/internal/syncutil"
+	"panedb/internal/tilestore"
 )
 
 // Service is one node's part of the read path. It is safe for concurrent use.
@@ -25,6 +27,8 @@ type Service struct {
 	ruleCells   *budget.Cache[Key, *ruleCells]
 	rebuilds    batcher[*rebuildRequest]
 	owner       *owner
+	// store is nil without Config.Directory.
+	store *tilestore.Store
 
 	routing    atomic.Pointer[Routing]
 	policy     atomic.Pointer[Policy]
@@ -51,21 +55,34 @@ func New(config Config) *Service {
 	s.owner = newOwner(s)
 	s.metrics = newMetrics(config.Registerer, s)
 
+	if config.Directory != "" {
+		s.store = tilestore.Open(tilestore.Config{
+			Directory: config.Directory, ClusterID: config.ClusterID, Transport: config.Transport, CallPeer: s.CallOwner,
+			Budget: config.Budget, Logger: config.Logger, Registerer: config.Registerer,
+		})
+		tiles := s.store.SelectTiles(func(tilestore.Tile) bool { return true })
+		s.tasks.Start(func(ctx context.Context) { s.owner.loadTails(ctx, tiles) })
+		s.tasks.Start(s.runSaveLoop)
+	} else {
+		close(s.owner.isLoaded)
+	}
 	config.Transport.Handle(readMethod, rpc.CatchPanics(s.handleRead))
 	config.Transport.Handle(copyMethod, rpc.CatchPanics(s.handleCopy))
 	s.tasks.Start(s.owner.runDispatchLoop)
 	s.tasks.Start(s.owner.runCopyLoop)
-	if config.Directory != "" {
-		s.tasks.Start(newTileFiles(s.owner).run)
-	} else {
-		close(s.owner.isLoaded)
-	}
 	return s
 }
 
-// Close stops all background work and fails the reads that depend on it. The
+// Close saves the tiles, stops all background work and fails the reads that depend on it. The
 // transport's handlers keep serving this node's replicas until it is closed.
 func (s *Service) Close() {
+	if s.store != nil && s.tasks.GetContext().Err() == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), finalSaveTimeout)
+		defer cancel()
+		s.store.Flush(ctx) // The answers come first, since they are worth most.
+		s.owner.saveSets(ctx)
+		s.store.Close(ctx)
+	}
 	s.tasks.Stop()
 	s.Service.Close()
 }

@@ -19,7 +19,7 @@ import (
 type snapshot struct {
 	summary  compiler.Summary
 	epoch    topology.Epoch
-	validity validity
+	validity Validity
 	maxAge   int64
 	fillCost time.Duration
 	tier     costTier
@@ -29,8 +29,8 @@ type snapshot struct {
 func (s snapshot) encode(encoder *wire.Encoder) {
 	s.summary.Encode(encoder)
 	fanout.EncodeEpoch(encoder, s.epoch)
-	encoder.Uvarint(s.validity.changeEpoch)
-	encoder.Varint(s.validity.minTime)
+	encoder.Uvarint(s.validity.getLastEpoch())
+	encoder.Varint(s.validity.MinTime)
 	encoder.Varint(s.maxAge)
 	encoder.Varint(int64(s.fillCost))
 	encoder.Byte(byte(s.tier))
@@ -39,7 +39,7 @@ func (s snapshot) encode(encoder *wire.Encoder) {
 
 func decodeSnapshot(decoder *wire.Decoder) snapshot {
 	s := snapshot{
-		summary: compiler.DecodeSummary(decoder), epoch: fanout.DecodeEpoch(decoder), validity: validity{decoder.Uvarint(), decoder.Varint()},
+		summary: compiler.DecodeSummary(decoder), epoch: fanout.DecodeEpoch(decoder), validity: newCoarseValidity(decoder.Uvarint(), decoder.Varint()),
 		maxAge: decoder.Varint(), fillCost: time.Duration(decoder.Varint()), tier: min(costTier(decoder.Byte()), tierCount-1), table: cell.DecodeTable(decoder),
 	}
 	if s.table == nil || s.table.Steps().Count == 0 || s.epoch.Number == 0 {
@@ -95,14 +95,14 @@ func (o *owner) takeSnapshot(e *entry, selectPanes func(*exportedSet) matrix.Ste
 // sets of the entry, unless those are live, and advances from its first read on. It returns the added bytes.
 func (o *owner) restoreSet(snapshots ...snapshot) int64 {
 	newest := snapshots[0]
-	d, paneWidth := o.service.getDescriptor(newest.summary), newest.table.Steps().Interval
-	history := cell.NewHistory(newest.table.Spec(), paneWidth, int(newest.maxAge/paneWidth), newest.epoch)
+	d, grid := o.service.getDescriptor(newest.summary), cell.GetGrid(newest.table.Steps())
+	history := grid.NewHistory(newest.table.Spec(), int(newest.maxAge/grid.PaneWidth), newest.epoch)
 	for _, part := range snapshots {
 		history.Load(part.table, newest.epoch.Number)
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	e := o.addEntry(d, paneWidth)
+	e := o.addEntry(d, grid)
 	if e.isLive() && !e.isFilling() && len(e.sets) > 0 {
 		return 0
 	}
@@ -115,7 +115,7 @@ func (o *owner) restoreSet(snapshots ...snapshot) int64 {
 	t.setValidity(newest.validity)
 	e.isRestored, e.tier, e.costs.Fills = true, max(e.tier, newest.tier), max(e.costs.Fills, newest.fillCost)
 	t.publishState(nil)
-	o.markAge(e, newest.maxAge-paneWidth, time.Now())
+	o.markAge(e, newest.maxAge-grid.PaneWidth, time.Now())
 	syncutil.Signal(o.wake)
 	return t.bytes
 }

@@ -12,7 +12,7 @@
 //     step at the read's epoch, or a rebuild (invariant I8). Routing, Plan and Policy
 //     therefore change the cost of a read, never its result.
 //
-// Tiles on disk are only a cache. A lost tile is recomputed.
+// Settled tiles are also kept in a tilestore.Store. A lost or outdated one is recomputed.
 package summary
 
 import (
@@ -56,7 +56,7 @@ type Config struct {
 	Queue  *work.Queue
 	// CoreCount is the number of cores of a node. The default is GOMAXPROCS.
 	CoreCount int
-	// Directory, unless it is empty, holds the tile files of the cluster with ClusterID.
+	// Directory, unless it is empty, holds the tile store of the cluster with ClusterID.
 	Directory, ClusterID string
 
 	// SummaryMemory is the budget, in bytes, of this node's tiles and upper graph
@@ -115,13 +115,13 @@ type Result struct {
 	// Changed, unless it is nil, has the rows that may have changed since Read.Held.Epoch,
 	// empty ones included, at the changed steps before those of Matrix.
 	Changed *matrix.Matrix
-	// If two results of one summary have the same Generation, and it is not 0, its steps
-	// from the later MinTime through the earlier settled time are equal at both epochs.
-	Generation uint64
-	MinTime    int64
+	// Validity is from the epoch of the read, or a later one.
+	Validity
 	// RebuiltSteps is the number of steps that the read computed from samples.
 	RebuiltSteps int
-	Err          error
+	// StoredSteps is the number of steps that it loaded from disk.
+	StoredSteps int
+	Err         error
 }
 
 // The types of the raw reads, which a Service passes to package fanout.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"panedb/internal/cell"
 	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/syncutil"
@@ -18,7 +17,7 @@ import (
 // findMissingPanes returns the newest run of retained panes that no set of an entry will cover.
 func (o *owner) findMissingPanes(e *entry) matrix.Steps {
 	epoch := o.newestEpoch
-	panes := cell.GetPanes(max(epoch.Watermark-e.getRetainedAge()+1, e.minTime), epoch.Watermark, e.paneWidth)
+	panes := e.GetPanes(max(epoch.Watermark-e.getRetainedAge()+1, e.minTime), epoch.Watermark)
 	for {
 		start, end := 0, panes.Count
 		for _, t := range e.sets {
@@ -52,10 +51,31 @@ func (o *owner) startPlannedFills() {
 	}
 	epoch, scanKey := o.newestEpoch, due[0].entry.scanKey
 	fills := uniteFills(slices.DeleteFunc(due, func(f *fill) bool { return f.entry.scanKey != scanKey }))
+	if o.startPlannedLoads(epoch, fills) {
+		return
+	}
 	for _, f := range fills {
+		f.entry.hasSearchedStore = false
 		f.createSet(epoch)
 	}
 	o.isFillingPlan = o.service.tasks.Start(func(ctx context.Context) { o.runPlannedFills(ctx, epoch, fills) })
+}
+
+// startPlannedLoads reports whether the tile store has panes of fills. It then loads those, once before each scan.
+func (o *owner) startPlannedLoads(epoch topology.Epoch, fills []*fill) bool {
+	stored := slices.DeleteFunc(slices.Clone(fills), func(f *fill) bool {
+		return o.service.store == nil || f.entry.hasSearchedStore || len(o.service.store.ListTiles(f.entry.getSource().getStoredGrid(), f.panes)) == 0
+	})
+	for _, f := range stored {
+		f.entry.hasSearchedStore = true
+	}
+	o.isFillingPlan = len(stored) > 0 && o.service.tasks.Start(func(ctx context.Context) {
+		for _, f := range stored {
+			o.loadSet(ctx, epoch, f.entry.getSource(), f.panes, func(*tileSet) bool { return true })
+		}
+		o.finishPlannedFills()
+	})
+	return o.isFillingPlan
 }
 
 // runPlannedFills acquires o.mutex.
@@ -75,6 +95,10 @@ func (o *owner) runPlannedFills(ctx context.Context, epoch topology.Epoch, fills
 		pause = max(pause, time.Second)
 	}
 	syncutil.Sleep(ctx, pause)
+	o.finishPlannedFills()
+}
+
+func (o *owner) finishPlannedFills() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.isFillingPlan = false

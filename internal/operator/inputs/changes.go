@@ -84,13 +84,13 @@ func (c *MetricChanges) dropNewerLabelSets() {
 
 // AddPartition adds the changes of one partition, up to the epoch of reader.
 func (c *MetricChanges) AddPartition(reader Reader, request ChangeRequest) work.Counts {
-	if reader.HistoryGeneration() > request.Since.Number {
+	if reader.GetRewriteEpoch(request.MetricName) > request.Since.Number {
 		c.All = TimeRange{math.MinInt64, request.Since.Watermark}
 		return work.Counts{}
 	}
 	changes, err := reader.listChangesFrom(request.MinTime, request.MetricName, request.Since, reader.Epoch())
 	if err != nil { // The replica no longer has that epoch.
-		c.All = c.All.Unite(GetUnlistedRange(request.Since, reader.GetSettledChangeEpoch(request.MetricName)))
+		c.All = c.All.Unite(GetUnlistedRange(request.Since, reader.ListChanges(request.MetricName).GetLastEpoch()))
 		return work.Counts{}
 	}
 	if c.seriesCount += len(changes); c.seriesCount > maxChangedSeries {
@@ -131,7 +131,7 @@ func (c *MetricChanges) moveNewerChanges(changes []store.LateChange) (older []st
 	return older
 }
 
-// GetUnlistedRange returns the times of a metric that can have changed after since, given its store.Reader.GetSettledChangeEpoch.
+// GetUnlistedRange returns the times of a metric that can have changed after since, given the last epoch of its store.Reader.ListChanges.
 func GetUnlistedRange(since topology.Epoch, settledChangeEpoch uint64) TimeRange {
 	if settledChangeEpoch > since.Number {
 		return TimeRange{math.MinInt64, since.Watermark}

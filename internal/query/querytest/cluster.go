@@ -33,7 +33,10 @@ import (
 )
 
 // Options size a Cluster. The defaults are 3 nodes and 8 partitions.
-type Options struct{ NodeCount, PartitionCount int }
+type Options struct {
+	NodeCount, PartitionCount int
+	HasTileStores             bool
+}
 
 // Cluster is the nodes and their data. Queries may run concurrently with each
 // other and with the other methods, which one goroutine at a time may call.
@@ -51,8 +54,8 @@ type Cluster struct {
 	Fault    topology.Fault
 	Lateness int64
 	// MaintainedSteps and RebuiltSteps count the summary steps that queries read.
-	// CachedSteps counts the maintained ones that an earlier answer supplied.
-	MaintainedSteps, RebuiltSteps, CachedSteps atomic.Int64
+	// CachedSteps counts the maintained ones that an earlier answer supplied, and StoredSteps those from disk.
+	MaintainedSteps, RebuiltSteps, CachedSteps, StoredSteps atomic.Int64
 	// ForwardedQueries counts the queries that an owner evaluated for another node.
 	ForwardedQueries atomic.Int64
 
@@ -62,6 +65,11 @@ type Cluster struct {
 	rotationCount uint64
 	routing       summary.Routing
 	registries    prometheus.Gatherers
+	configs       []summary.Config
+	// storesMutex guards the elements of Stores against OpenReader.
+	storesMutex      sync.RWMutex
+	storeDirectories []string
+	checkpoints      []checkpoint
 }
 
 // NewCluster starts an empty Cluster, whose watermark is 0, until the test ends.
@@ -73,32 +81,35 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		transports, addresses = append(transports, transport), append(addresses, transport.Address())
 	}
 	c := &Cluster{t: t, Map: topology.NewStaticMap(addresses, cmp.Or(options.PartitionCount, 8), 2), Reference: NewReference()}
-	for range c.Map.Partitions {
-		partition, err := store.Open(t.TempDir(), nil, store.Options{})
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, partition.Close()) })
-		c.Stores = append(c.Stores, partition)
+	count := len(c.Map.Partitions)
+	c.Stores, c.storeDirectories, c.checkpoints = make([]*store.Store, count), make([]string, count), make([]checkpoint, count)
+	for index := range count {
+		c.openStore(index)
 	}
+	c.Services, c.Engines = make([]*summary.Service, len(transports)), make([]*query.Engine, len(transports))
 	for node, transport := range transports {
 		registry := prometheus.NewRegistry()
-		c.registries = append(c.registries, registry)
-		evaluator := operator.New(operator.Config{Registerer: registry})
-		t.Cleanup(evaluator.Close)
-		service := summary.New(summary.Config{
-			View:          topology.StaticView{Node: topology.NodeID(node + 1), Cluster: c.Map},
-			Transport:     transport,
-			Partitions:    c,
-			Evaluator:     evaluator,
-			SummaryMemory: 1 << 30,
-		})
-		t.Cleanup(service.Close)
-		c.Services = append(c.Services, service)
-		c.Engines = append(c.Engines, query.NewEngine(c.NewConfig(node)))
-		service.HandleForwarded(c.Engines[node].ServeForwarded)
+		config := summary.Config{
+			View: topology.StaticView{Node: topology.NodeID(node + 1), Cluster: c.Map}, Transport: transport, Partitions: c,
+			Evaluator: operator.New(operator.Config{Registerer: registry}), SummaryMemory: 1 << 30,
+		}
+		if options.HasTileStores {
+			config.Directory = t.TempDir()
+		}
+		t.Cleanup(config.Evaluator.Close)
+		c.registries, c.configs = append(c.registries, registry), append(c.configs, config)
+		c.startNode(node)
+		t.Cleanup(func() { c.Services[node].Close() })
 	}
 	c.published.Store(&topology.Published{})
 	c.Publish(0)
 	return c
+}
+
+func (c *Cluster) startNode(node int) {
+	c.Services[node] = summary.New(c.configs[node])
+	c.Engines[node] = query.NewEngine(c.NewConfig(node))
+	c.Services[node].HandleForwarded(c.Engines[node].ServeForwarded)
 }
 
 // NewConfig returns the configuration of a node's engine. Its clock is 5 s past
@@ -125,6 +136,8 @@ func (c *Cluster) NewEngineAtLevel(level compiler.Level) *query.Engine {
 
 // OpenReader implements summary.Partitions.
 func (c *Cluster) OpenReader(_ context.Context, partition topology.PartitionID, epoch topology.Epoch, tenantID tenant.ID) (*store.Reader, error) {
+	c.storesMutex.RLock()
+	defer c.storesMutex.RUnlock()
 	return c.Stores[partition].OpenReader(epoch, tenantID)
 }
 
@@ -303,6 +316,7 @@ func (s countingSummaries) Read(ctx context.Context, epoch topology.Epoch, reads
 	for i, result := range results {
 		if result.Err == nil {
 			s.cluster.CachedSteps.Add(int64(reads[i].Steps.Count - result.Matrix.Steps.Count))
+			s.cluster.StoredSteps.Add(int64(result.StoredSteps))
 			s.cluster.RebuiltSteps.Add(int64(result.RebuiltSteps))
 			s.cluster.MaintainedSteps.Add(int64(reads[i].Steps.Count - result.RebuiltSteps))
 		}

@@ -69,8 +69,8 @@ func (s *Service) readHistory(ctx context.Context, published topology.Published)
 	}
 	read := summary.Read{Summary: plan.Root.Summary, Output: plan.Root.Output, Steps: matrix.Steps{Start: published.Watermark, Interval: topology.PaneWidth, Count: 1}}
 	result := s.Config.Summaries.Read(ctx, published.Epoch, []summary.Read{read}, summary.ReadOptions{})[0]
-	state := &historyState{epochNumber: published.Number, generation: result.Generation, minTime: result.MinTime}
-	if result.Generation != 1 {
+	state := &historyState{epochNumber: published.Number, generation: result.GetGeneration(published.Epoch), minTime: result.MinTime}
+	if state.generation != 1 {
 		state.changedThrough = published.GetSettledTime()
 	}
 	return state, result.Err

@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/fanout/fanouttest"
 	"panedb/internal/store"
+	"panedb/internal/tilestore"
 	"panedb/internal/topology"
 )
 
@@ -41,15 +42,14 @@ func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
 		"old sample": {func(c *testCluster, _ *Config) {
 			c.AppendWithFlags(fanouttest.NewHostSeries("load", 1), c.Epoch.Watermark-150*paneWidth, 7, store.BypassLateness)
 		}, true},
-		"epoch that the cluster has not reached": {func(c *testCluster, config *Config) {
-			damageFiles(func(data []byte) []byte {
-				decoded, err := decodeTile("", data)
-				require.NoError(t, err)
-				decoded.epoch.Number += 10
-				name := describeTileFile(c.nodes[0].getDescriptor(decoded.summary), decoded, nil).name
-				require.NoError(t, os.WriteFile(filepath.Join(config.Directory, name), encodeTile("", decoded), 0o600))
-				return nil
-			})(c, config)
+		"epoch that the cluster has not reached": {func(_ *testCluster, config *Config) {
+			files := tilestore.Open(tilestore.Config{Directory: config.Directory, Transport: config.Transport})
+			defer files.Close(t.Context())
+			for _, tile := range files.SelectTiles(func(tilestore.Tile) bool { return true }) {
+				payload := files.Read(tile)
+				tile.Epoch += 10
+				files.Write(tile, payload)
+			}
 		}, false},
 		expiredCase: {func(c *testCluster, _ *Config) {
 			saved := c.Epoch
@@ -69,13 +69,11 @@ func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
 		}), false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, summary := newSizedCluster(t, 2, 4, nil), fanouttest.CompileSummary(t, `sum by (service) (load)`)
+			c, summary := newSizedCluster(t, 2, 4, func(config *Config) { config.Directory = t.TempDir() }), fanouttest.CompileSummary(t, `sum by (service) (load)`)
 			c.closePanes(stepCount)
 			c.maintain(2, stepCount, summary)
 			node := c.nodes[1]
 			node.Close()
-			node.config.Directory = t.TempDir()
-			require.NoError(t, newTileFiles(node.owner).saveTiles(t.Context()))
 
 			config := node.config
 			test.change(c, &config)
@@ -93,6 +91,8 @@ func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
 			switch {
 			case name == expiredCase:
 				require.EqualValues(t, store.SettledAge/paneWidth+2, result.RebuiltSteps)
+			case name == "old sample":
+				require.EqualValues(t, topology.LookbackDelta/paneWidth+1, result.RebuiltSteps)
 			case test.areFilesUsed:
 				require.Zero(t, result.RebuiltSteps)
 			default:
@@ -100,24 +100,4 @@ func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestTileFilesShrinkWithTheFreeSpace(t *testing.T) {
-	c := newSizedCluster(t, 2, 4, nil)
-	valuable, other := fanouttest.CompileSummary(t, `sum by (service) (load)`), fanouttest.CompileSummary(t, `max by (service) (load)`)
-	c.maintain(2, 10, valuable, other)
-	node := c.nodes[1]
-	node.Close()
-	node.config.Directory = t.TempDir()
-	files := newTileFiles(node.owner)
-	saveWithFreeBytes := func(freeBytes int64) (fileCount int) {
-		files.getFreeBytes = func(string) (int64, error) { return freeBytes, nil }
-		require.NoError(t, files.saveTiles(t.Context()))
-		entries, err := os.ReadDir(node.config.Directory)
-		require.NoError(t, err)
-		return len(entries)
-	}
-	require.Equal(t, 2, saveWithFreeBytes(1<<30))
-	require.Zero(t, saveWithFreeBytes(0))
-	require.Equal(t, 2, saveWithFreeBytes(1<<30))
 }
