@@ -3,6 +3,8 @@ package compiler
 import (
 	"strings"
 
+	"panedb/internal/literalset"
+
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -38,7 +40,7 @@ func splitFilter(expression parser.Expr) (parser.Expr, *labels.Matcher) {
 	if mark.Type == labels.MatchNotEqual {
 		matchType = labels.MatchNotRegexp
 	}
-	matcher, _ := labels.NewMatcher(matchType, getString(call.Args[3]), getString(call.Args[4])) // label_replace reports an error.
+	matcher, _ := literalset.NewMatcher(matchType, getString(call.Args[3]), getString(call.Args[4])) // label_replace reports an error.
 	return call.Args[0], matcher
 }
 

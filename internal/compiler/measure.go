@@ -4,6 +4,8 @@ import (
 	"regexp/syntax"
 	"strings"
 
+	"panedb/internal/literalset"
+
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
@@ -21,17 +23,35 @@ type TextSize struct {
 	// PatternSize approximates the instructions of the regular expressions of all
 	// matchers. Counting stops above MaxPatternSize.
 	PatternSize int
+	// SetBytes is the memory of the patterns that are long lists of literals. They have no instructions.
+	SetBytes int
 	// Shape is equal for texts that differ only in strings and numbers.
 	Shape uint64
 }
 
-// MaxPatternSize bounds TextSize.PatternSize. A list of 20,000 host names is within it.
+// MaxPatternSize bounds TextSize.PatternSize.
 const MaxPatternSize = 1 << 20
 
 // EstimateBytes returns the approximate size of the syntax tree and its plan.
 func (s TextSize) EstimateBytes() int64 {
 	const baseBytes, tokenBytes, instructionBytes = 1024, 128, 128
-	return baseBytes + 4*int64(s.Length) + tokenBytes*int64(s.TokenCount) + instructionBytes*int64(s.PatternSize)
+	return baseBytes + 4*int64(s.Length) + tokenBytes*int64(s.TokenCount) + instructionBytes*int64(s.PatternSize) + int64(s.SetBytes)
+}
+
+// EstimatePatternBytes returns the approximate size of a matcher with a regular expression.
+func EstimatePatternBytes(pattern string) int64 {
+	var size TextSize
+	size.addPattern(pattern)
+	return size.EstimateBytes()
+}
+
+func (s *TextSize) addPattern(pattern string) {
+	const valueBytes = 40
+	if count := literalset.CountValues(pattern); count > 0 {
+		s.SetBytes += 2*len(pattern) + valueBytes*count
+	} else {
+		s.PatternSize += measurePattern(pattern)
+	}
 }
 
 // MeasureText returns the size of text, which need not be valid.
@@ -53,7 +73,7 @@ func MeasureText(text string) TextSize {
 			levels[len(levels)-1].operatorCount++
 		case (previous.Typ == parser.EQL_REGEX || previous.Typ == parser.NEQ_REGEX) && size.PatternSize <= MaxPatternSize:
 			pattern, _ := strutil.Unquote(item.Val) // The parser reports an invalid string.
-			size.PatternSize += measurePattern(pattern)
+			size.addPattern(pattern)
 		}
 		if item.Typ != parser.STRING && item.Typ != parser.NUMBER {
 			size.Shape = xxh3.HashStringSeed(item.Val, size.Shape)
@@ -105,7 +125,7 @@ func countInstructions(tree *syntax.Regexp) int {
 // IsCostlyMatcher reports a regular expression that can take milliseconds for one value. Only code
 // that checks its deadline between values may evaluate it. A long list of alternatives is not costly.
 func IsCostlyMatcher(matcher *labels.Matcher) bool {
-	return (matcher.Type == labels.MatchRegexp || matcher.Type == labels.MatchNotRegexp) && isCostlyPattern(matcher.Value)
+	return (matcher.Type == labels.MatchRegexp || matcher.Type == labels.MatchNotRegexp) && isCostlyPattern(matcher.Value) && literalset.CountValues(matcher.Value) == 0
 }
 
 func isCostlyPattern(pattern string) bool {

@@ -1,6 +1,7 @@
 package compiler
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/util/strutil"
 
 	"panedb/internal/budget"
+	"panedb/internal/literalset"
 )
 
 // PooledQuantileFunction is panedb's one extension to PromQL.
@@ -33,11 +35,52 @@ func newParser() parser.Parser {
 
 // Parser returns the parser of panedb's dialect: stable PromQL and
 // PooledQuantileFunction.
-func Parser() parser.Parser { return promQLParser }
+func Parser() parser.Parser { return sharingParser{promQLParser} }
+
+// sharingParser compiles each long pattern once, and a long list of literals as a set.
+type sharingParser struct{ parser.Parser }
+
+func (sharingParser) ParseExpr(text string) (parser.Expr, error) { return parseExpression(text) }
+
+func (p sharingParser) ParseMetricSelector(text string) ([]*labels.Matcher, error) {
+	substituted, compiled := replaceLongPatterns(text)
+	matchers, err := p.Parser.ParseMetricSelector(substituted)
+	if err != nil {
+		return nil, explainSyntaxError(err, text, p.Parser.ParseMetricSelector)
+	}
+	sharePatterns(matchers, compiled)
+	return matchers, nil
+}
+
+func (p sharingParser) ParseMetricSelectors(texts []string) (selectors [][]*labels.Matcher, _ error) {
+	for _, text := range texts {
+		matchers, err := p.ParseMetricSelector(text)
+		if err != nil {
+			return nil, err
+		}
+		selectors = append(selectors, matchers)
+	}
+	return selectors, nil
+}
+
+// explainSyntaxError makes an error of the result of replaceLongPatterns refer to text. It parses
+// text itself only if that compiles no long list.
+func explainSyntaxError[T any](err error, text string, parse func(string) (T, error)) error {
+	if MeasureText(text).SetBytes == 0 {
+		if _, originalErr := parse(text); originalErr != nil {
+			return originalErr
+		}
+	}
+	list, _ := errors.AsType[parser.ParseErrors](err)
+	for i := range list {
+		list[i].Query = text
+	}
+	return err
+}
 
 // regexMatchers holds recent matchers, by their pattern. One that was compiled takes about
 // 10 KB, and occurs in the trees of many summaries and their candidates.
-var regexMatchers = budget.NewCache[string, *labels.Matcher](nil, "regex-matchers", 8<<20)
+var regexMatchers = budget.NewCache[string, *labels.Matcher](nil, "regex-matchers", 16<<20)
 
 // placeholderLength is the length from which a pattern is not left to the parser, which would compile it again.
 const placeholderLength = 16
@@ -47,35 +90,40 @@ func parseExpression(text string) (parser.Expr, error) {
 	substituted, compiled := replaceLongPatterns(text)
 	root, err := promQLParser.ParseExpr(substituted)
 	if err != nil {
-		return promQLParser.ParseExpr(text) // The error quotes the text.
+		return nil, explainSyntaxError(err, text, promQLParser.ParseExpr)
 	}
 	for _, selector := range listSelectors(root) {
-		for _, matcher := range selector.LabelMatchers {
-			if matcher.Type == labels.MatchEqual || matcher.Type == labels.MatchNotEqual {
-				continue
-			}
-			shared, found := regexMatchers.Get(matcher.Value)
-			if len(compiled) > 0 && len(matcher.Value) == placeholderLength {
-				index, _ := strconv.Atoi(matcher.Value[1:])
-				shared = compiled[index]
-			} else if !found {
-				shared = cacheMatcher(new(*matcher))
-			}
-			matchType, name := matcher.Type, matcher.Name
-			*matcher = *shared
-			matcher.Type, matcher.Name = matchType, name
-		}
+		sharePatterns(selector.LabelMatchers, compiled)
 	}
 	return root, nil
 }
 
+// sharePatterns replaces the patterns of matchers by cached ones, and placeholders by the elements of compiled.
+func sharePatterns(matchers, compiled []*labels.Matcher) {
+	for _, matcher := range matchers {
+		if matcher.Type == labels.MatchEqual || matcher.Type == labels.MatchNotEqual {
+			continue
+		}
+		shared, found := regexMatchers.Get(matcher.Value)
+		if len(compiled) > 0 && len(matcher.Value) == placeholderLength {
+			index, _ := strconv.Atoi(matcher.Value[1:])
+			shared = compiled[index]
+		} else if !found {
+			shared = cacheMatcher(new(*matcher))
+		}
+		matchType, name := matcher.Type, matcher.Name
+		*matcher = *shared
+		matcher.Type, matcher.Name = matchType, name
+	}
+}
+
 func cacheMatcher(matcher *labels.Matcher) *labels.Matcher {
-	regexMatchers.Put(matcher.Value, matcher, TextSize{PatternSize: measurePattern(matcher.Value)}.EstimateBytes())
+	regexMatchers.Put(matcher.Value, matcher, EstimatePatternBytes(matcher.Value))
 	return matcher
 }
 
-// replaceLongPatterns replaces every pattern of at least placeholderLength by its index in compiled, or none
-// if one is invalid. A placeholder keeps all positions, and matches the empty value if its pattern does.
+// replaceLongPatterns replaces every pattern of at least placeholderLength by its index in compiled, except
+// invalid ones. A placeholder keeps all positions, and matches the empty value if its pattern does.
 func replaceLongPatterns(text string) (_ string, compiled []*labels.Matcher) {
 	if !strings.Contains(text, "~") {
 		return text, nil
@@ -96,9 +144,9 @@ func replaceLongPatterns(text string) (_ string, compiled []*labels.Matcher) {
 		}
 		matcher, found := regexMatchers.Get(pattern)
 		if !found {
-			created, err := labels.NewMatcher(labels.MatchRegexp, "", strings.Clone(pattern))
+			created, err := literalset.NewMatcher(labels.MatchRegexp, "", strings.Clone(pattern))
 			if err != nil {
-				return text, nil
+				continue // The parser reports it.
 			}
 			matcher = cacheMatcher(created)
 		}
@@ -171,7 +219,7 @@ func ResolveInstantOffset(expression *parser.DurationExpr, literal time.Duration
 // be added whatever their schemas. Prometheus marks a second tree, because it
 // also rewrites that tree for one time range.
 func markHistogramStatistics(root parser.Expr, text string) {
-	marked, err := promQLParser.ParseExpr(text)
+	marked, err := parseExpression(text)
 	if err != nil {
 		return
 	}

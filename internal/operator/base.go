@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -12,12 +13,15 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/compiler"
+	"panedb/internal/literalset"
 )
 
 // baseSet is the selectors whose series, together, are the series of a family.
 type baseSet struct {
 	id    identity
 	bases [][]*labels.Matcher
+	// getBytes memoizes measureBytes.
+	getBytes func() int
 }
 
 func newBaseSet(selectors [][]*labels.Matcher) baseSet {
@@ -30,6 +34,7 @@ func newBaseSet(selectors [][]*labels.Matcher) baseSet {
 	for _, text := range texts {
 		set.bases = append(set.bases, byText[text])
 	}
+	set.getBytes = sync.OnceValue(set.measureBytes)
 	return set
 }
 
@@ -85,11 +90,13 @@ func (s baseSet) addMatchers(extra []*labels.Matcher) baseSet {
 
 // measureBytes returns about the memory of a selection of s without series, compiled patterns included.
 func (s baseSet) measureBytes() (total int) {
-	const baseBytes, patternBytesPerCharacter = 512, 64
+	const baseBytes = 512
 	for _, base := range s.bases {
 		total += baseBytes
 		for _, matcher := range base {
-			total += len(matcher.Value) + patternBytesPerCharacter*len(matcher.GetRegexString())
+			if total += len(matcher.Value); matcher.GetRegexString() != "" {
+				total += int(compiler.EstimatePatternBytes(matcher.Value))
+			}
 		}
 	}
 	return total
@@ -105,7 +112,7 @@ func appendSetMatcher(matchers []*labels.Matcher, name string, values map[string
 	for i, text := range texts {
 		texts[i] = regexp.QuoteMeta(text)
 	}
-	if matcher, err := labels.NewMatcher(labels.MatchRegexp, name, strings.Join(texts, "|")); err == nil {
+	if matcher, err := literalset.NewMatcher(labels.MatchRegexp, name, strings.Join(texts, "|")); err == nil {
 		return append(matchers, matcher)
 	}
 	return matchers

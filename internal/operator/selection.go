@@ -88,7 +88,7 @@ func (c *call) selectSeries(f *family, partition *Partition) runs.List {
 		const runBytes, runCopyCount = 16, 2
 		cached.selection = updated
 		cached.size.Store(&selectionSize{ids.Count(), samples})
-		c.selections.Put(key, cached, int64(bases.measureBytes()+runBytes*runCopyCount*len(ids)))
+		c.selections.Put(key, cached, int64(bases.getBytes()+runBytes*runCopyCount*len(ids)))
 	}
 	return ids
 }

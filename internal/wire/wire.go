@@ -13,6 +13,8 @@ import (
 	"math"
 	"unsafe"
 
+	"panedb/internal/literalset"
+
 	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/sys/cpu"
 )
@@ -258,7 +260,7 @@ func (d *Decoder) Matchers() []*labels.Matcher {
 			d.Failf("matcher type %d", int(matchType))
 			return nil
 		}
-		matcher, err := labels.NewMatcher(matchType, name, value)
+		matcher, err := literalset.NewMatcher(matchType, name, value)
 		if err != nil {
 			d.Failf("matcher on %q: %v", name, err)
 			return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/compiler"
+	"panedb/internal/literalset"
 )
 
 // maxMatcherCount bounds the matchers that Intersect creates.
@@ -39,7 +40,7 @@ func NewFilter(selectors [][]*labels.Matcher) Filter {
 			return selectors
 		}
 	}
-	merged, err := labels.NewMatcher(labels.MatchRegexp, selectors[0][0].Name, strings.Join(patterns, "|"))
+	merged, err := literalset.NewMatcher(labels.MatchRegexp, selectors[0][0].Name, strings.Join(patterns, "|"))
 	if err != nil {
 		return selectors
 	}
