@@ -62,13 +62,13 @@ type labelSearch struct {
 	matchers         []*labels.Matcher
 	minTime, maxTime int64
 	known            map[string]bool
-	// selected is, if isSelected, the matching series of current that may have samples.
-	current    partSeries
-	selected   runs.List
-	isSelected bool
-	candidates []labelCandidate
-	found      []string
-	err        error
+	// selected is, if isSelected, the matching series of current. If isFiltered, it has only those that may have samples.
+	current                partSeries
+	selected               runs.List
+	isSelected, isFiltered bool
+	candidates             []labelCandidate
+	found                  []string
+	err                    error
 }
 
 // labelCandidate is a text, which may point into a mapped file, and some of its series.
@@ -83,7 +83,7 @@ type labelCandidate struct {
 func (s *labelSearch) searchParts(search func()) (_ []string, err error) {
 	defer s.reader.guardFaults().finish(&err)
 	for _, part := range s.reader.listParts(s.minTime, s.maxTime) {
-		s.current, s.isSelected = part, false
+		s.current, s.isSelected, s.isFiltered = part, false, false
 		search()
 	}
 	if s.err != nil {
@@ -96,7 +96,7 @@ func (s *labelSearch) searchParts(search func()) (_ []string, err error) {
 // selectSeries runs only for a part with a text that is not yet known.
 func (s *labelSearch) selectSeries() runs.List {
 	if !s.isSelected {
-		s.selected, s.isSelected = s.reader.filterByTime(s.reader.matchSeries([]partSeries{s.current}, s.matchers), s.minTime, s.maxTime), true
+		s.selected, s.isSelected = s.reader.matchSeries([]partSeries{s.current}, s.matchers), true
 	}
 	return s.selected
 }
@@ -105,6 +105,9 @@ func (s *labelSearch) selectSeries() runs.List {
 // series of those that remain.
 func (s *labelSearch) confirmCandidates() {
 	s.removeSampledCandidates()
+	if len(s.candidates) > 0 && !s.isFiltered {
+		s.selected, s.isFiltered = s.reader.filterByTime(s.selected, s.minTime, s.maxTime), true
+	}
 	for position, candidate := range s.candidates {
 		s.candidates[position].ids = nil
 		if candidate.pair != index.NoPair {

@@ -21,7 +21,7 @@ func (r *Reader) Select(matchers []*labels.Matcher, minTime, maxTime int64) []Se
 // SelectExact is Select without the series that have no sample in the range.
 func (r *Reader) SelectExact(matchers []*labels.Matcher, minTime, maxTime int64) (_ []SeriesID, err error) {
 	defer r.guardFaults().finish(&err)
-	selected, err := r.keepSampled(r.selectRuns(matchers, minTime, maxTime), minTime, maxTime)
+	selected, err := r.keepSampled(r.matchSeries(r.listParts(minTime, maxTime), matchers), minTime, maxTime)
 	return selected.Expand(), err
 }
 
@@ -153,7 +153,7 @@ func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs
 	if len(uncertain) == 0 {
 		return candidates, nil
 	}
-	ids := uncertain.Expand()
+	ids := r.sources.filterByTime(uncertain, minTime, maxTime).Expand()
 	var confirmed runs.List
 	confirm := func(first int, batch *Samples) {
 		for _, id := range ids[first:][:batch.SeriesCount] {
