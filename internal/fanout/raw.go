@@ -12,6 +12,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/operator"
 	"panedb/internal/panics"
+	"panedb/internal/store"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -23,6 +24,7 @@ import (
 //
 //	request = header assignment epoch text(label name) uvarint(max rank) varint(min time) varint(max time)
 //	          uvarint(limit) varint(max bytes) uvarint(n) n*matchers tenant
+//	          [varint(window width) varint(window interval)], from topology.ClusterVersion4 on
 //	reply   = failures uvarint(n) n*item
 type rawQuery[Item any] struct {
 	method string
@@ -129,6 +131,9 @@ func (q *rawQuery[Item]) run(ctx context.Context, s *Service, request rawRequest
 	if cluster == nil {
 		return nil, ErrNotJoined
 	}
+	if cluster.ClusterVersion < topology.ClusterVersion4 {
+		request.Stride = store.Stride{}
+	}
 	if len(request.MatcherSets) == 0 {
 		request.MatcherSets = [][]*labels.Matcher{nil}
 	}
@@ -223,11 +228,19 @@ func (r rawRequest) encode(encoder *wire.Encoder) {
 	encoder.Varint(r.MaxBytes)
 	wire.EncodeList(encoder, r.MatcherSets, (*wire.Encoder).Matchers)
 	r.Tenant.Encode(encoder)
+	if r.Stride != (store.Stride{}) {
+		encoder.Varint(r.Stride.Width)
+		encoder.Varint(r.Stride.Interval)
+	}
 }
 
 func decodeRawRequest(decoder *wire.Decoder) rawRequest {
-	return rawRequest{epoch: DecodeEpoch(decoder), labelName: decoder.Text(), maxRank: decoder.Uvarint(), Selection: Selection{
+	request := rawRequest{epoch: DecodeEpoch(decoder), labelName: decoder.Text(), maxRank: decoder.Uvarint(), Selection: Selection{
 		MinTime: decoder.Varint(), MaxTime: decoder.Varint(), Limit: int(decoder.Uvarint()), MaxBytes: decoder.Varint(),
 		MatcherSets: wire.DecodeList(decoder, (*wire.Decoder).Matchers), Tenant: tenant.Decode(decoder),
 	}}
+	if len(decoder.Rest()) > 0 {
+		request.Stride = store.Stride{Width: decoder.Varint(), Interval: decoder.Varint()}
+	}
+	return request
 }

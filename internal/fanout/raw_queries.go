@@ -109,7 +109,7 @@ func gatherSamples(partition operator.Partition, request rawRequest, collected *
 	slices.Sort(ids)
 	isAccepting := true
 	for chunk := range slices.Chunk(slices.Compact(ids), seriesPerScan) {
-		err := reader.Scan(chunk, request.MinTime, request.MaxTime, func(index int, samples *store.Samples) {
+		err := reader.ScanWindows(chunk, request.MinTime, request.MaxTime, request.Stride, func(index int, samples *store.Samples) {
 			isAccepting = isAccepting && collected.add(Series{
 				Labels: reader.Labels(chunk[index]), Timestamps: slices.Clone(samples.Timestamps),
 				Values: slices.Clone(samples.Values), Histograms: slices.Clone(samples.Histograms),
@@ -169,6 +169,8 @@ type Selection struct {
 	Tenant           tenant.ID
 	MatcherSets      [][]*labels.Matcher
 	MinTime, MaxTime int64
+	// Stride allows ReadSamples to omit the samples between its windows.
+	Stride store.Stride
 	// Limit, if positive, keeps only that many results, the first in sort order.
 	Limit int
 	// MaxBytes limits the memory of the read (--query-max-memory). The default is DefaultMaxBytes.

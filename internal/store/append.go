@@ -94,7 +94,7 @@ func (s *Store) appendFloats(timestamps []int64, stride int, ids []SeriesID, val
 }
 
 func (v *view) getSealedSources() sources {
-	return sources{v, v.blocks, v.heads[:len(v.heads)-1], v.deletions}
+	return sources{index: v, blocks: v.blocks, heads: v.heads[:len(v.heads)-1], deletions: v.deletions}
 }
 
 // hasSealedSamples is false only if no block or frozen head has a sample of ids in the range.

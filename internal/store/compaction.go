@@ -159,7 +159,7 @@ func canMergeBlocks(group []*block, watermark, spanLimit int64) bool {
 func (s *Store) mergeBlocks(source *view, inputs []*block, limit horizon) error {
 	var output newFiles
 	defer output.discard()
-	err := s.writeBlock(&output, sources{source, inputs, nil, limit.deletions}, timeRange{limit.cutoff, math.MaxInt64},
+	err := s.writeBlock(&output, sources{index: source, blocks: inputs, deletions: limit.deletions}, timeRange{limit.cutoff, math.MaxInt64},
 		limit.minTag, max(inputs[0].deletionCount, limit.deletionCount))
 	if err == nil {
 		for _, input := range inputs {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/encoding"
 	"github.com/prometheus/prometheus/tsdb/record"
 
+	"panedb/internal/store/codec"
 	"panedb/internal/wire"
 )
 
@@ -78,20 +79,27 @@ func encodeHistogramFrame(values []float64, histograms [][]byte) []byte {
 	return getCompressor().EncodeAll(encoder.Bytes, nil)
 }
 
-// decodeHistogramFrame fills values and histograms from the samples after the first skipCount.
-func decodeHistogramFrame(payload []byte, skipCount int, values []float64, histograms [][]byte) error {
+// decodeHistogramFrame fills values and histograms from the samples in ranges.
+func decodeHistogramFrame(payload []byte, ranges []codec.Range, values []float64, histograms [][]byte) error {
 	data, err := getDecompressor().DecodeAll(payload, nil)
 	if err != nil {
 		return fmt.Errorf("histogram frame: %w", err)
 	}
 	decoder := wire.NewDecoder(data)
-	for index := -skipCount; index < len(values); index++ {
+	for index, count := 0, 0; count < len(values); index++ {
 		value, encoded := 0.0, decoder.Blob()
 		if len(encoded) == 0 {
 			value, encoded = decoder.Float64(), nil
 		}
-		if index >= 0 {
-			values[index], histograms[index] = value, encoded
+		if index == ranges[0].To {
+			ranges = ranges[1:]
+		}
+		if index >= ranges[0].From {
+			if 2*len(values) < codec.MaxFrameLength { // A few samples must not retain their frame.
+				encoded = bytes.Clone(encoded)
+			}
+			values[count], histograms[count] = value, encoded
+			count++
 		}
 	}
 	return decoder.Err()

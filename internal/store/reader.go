@@ -108,7 +108,7 @@ func (s *Store) moveIdleReaders() (replaced []*view) {
 // left out: the epoch shows none of their samples, which may repeat deleted timestamps.
 func (v *view) selectSources(epochNumber uint64) sources {
 	visible, later := v.deletions.split(epochNumber)
-	selected := sources{v, v.blocks, v.heads, visible}
+	selected := sources{index: v, blocks: v.blocks, heads: v.heads, deletions: visible}
 	if len(later) > 0 {
 		selected.blocks = slices.DeleteFunc(slices.Clone(v.blocks), func(b *block) bool { return b.deletionCount >= later[0].sequence })
 		selected.heads = slices.DeleteFunc(slices.Clone(v.heads), func(h *head) bool { return h.deletionCount >= later[0].sequence })

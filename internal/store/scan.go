@@ -30,6 +30,8 @@ type sources struct {
 	blocks    []*block
 	heads     []*head
 	deletions deletionList
+	// filter applies only to blocks.
+	filter windowFilter
 }
 
 // scanner reads series from blocks and heads and merges them. Queries, duplicate
@@ -38,6 +40,7 @@ type scanner struct {
 	index            *view
 	minTime, maxTime int64
 	minTag           uint64
+	filter           windowFilter
 	// skipValues leaves Values and histograms undefined.
 	skipValues bool
 	// skipsLongHistogramRows leaves them undefined for a series with histograms in a block and over
@@ -78,8 +81,9 @@ type timelineWindow struct {
 	// deletionCount is that of the source.
 	deletionCount uint64
 
-	// skipCount is, in a block, the number of samples before the window, of totalCount.
-	skipCount, totalCount int
+	// ranges locates, in a block, the samples of the window among totalCount.
+	ranges     []codec.Range
+	totalCount int
 
 	// spans locates, in a head, the values, newest first.
 	spans []chunkSpan
@@ -113,6 +117,7 @@ func (c *windowCache) reset(deletionCount uint64) {
 // reset selects the sources that overlap [minTime, maxTime].
 func (s *scanner) reset(inputs sources, minTime, maxTime int64, minTag uint64) {
 	s.index, s.minTime, s.maxTime, s.minTag, s.skipValues, s.err = inputs.index, minTime, maxTime, minTag, false, nil
+	s.filter = inputs.filter
 	s.deletions.reset(inputs.deletions, minTime, maxTime)
 	s.blocks, s.heads, s.merged.keys = s.blocks[:0], s.heads[:0], s.merged.keys[:0]
 	for _, source := range inputs.blocks {

@@ -213,7 +213,7 @@ func (c *blockCursor) readValues(s *scanner, offset, column int) int {
 		positions := s.positions[:s.batch.SeriesCount]
 		c.readPositions(positions, uint32(offset))
 		s.decoder.SetInput(b.frameVersion, b.values.Unverified, positions, window.totalCount)
-		mayHaveNaN, err = s.decoder.DecodeFloats(window.skipCount, window.skipCount+length, s.values[column:], len(s.batch.Timestamps))
+		mayHaveNaN, err = s.decoder.DecodeRanges(window.ranges, s.values[column:], len(s.batch.Timestamps))
 	}
 	s.batch.MayHaveNaN = s.batch.MayHaveNaN || mayHaveNaN
 	if err != nil {
@@ -267,21 +267,23 @@ func (c *blockCursor) loadWindow(s *scanner, window *timelineWindow, timeline ui
 	if b.minTime < s.minTime {
 		start, _ = slices.BinarySearch(window.buffer[:end], s.minTime)
 	}
-	window.timestamps, window.skipCount = window.buffer[start:end], window.totalCount-record.count+start
+	window.timestamps, window.ranges = s.filter.selectSamples(window.buffer[start:end], window.totalCount-record.count+start, window.ranges[:0])
 }
 
 // decodeHistogramFrames fills values and histograms with the current window of a row. It stops
 // at an error of s, such as a lack of memory.
 func (c *blockCursor) decodeHistogramFrames(s *scanner, frames []byte, values []float64, histograms [][]byte) (err error) {
 	var frame codec.Frame
+	var selected []codec.Range
+	ranges := c.window.ranges
 	for start := 0; len(values) > 0 && err == nil && s.err == nil; start += frame.Count {
 		frames, err = frame.Parse(c.block.frameVersion, frames, c.window.totalCount-start)
 		if err != nil || !frame.IsOpaque {
 			return codec.ErrMalformed
 		}
-		skipCount := max(c.window.skipCount-start, 0)
-		if count := min(frame.Count-skipCount, len(values)); count > 0 {
-			err = decodeHistogramFrame(frame.Payload, skipCount, values[:count], histograms)
+		var count int
+		if selected, ranges, count = codec.CutRanges(selected[:0], ranges, start, start+frame.Count); count > 0 {
+			err = decodeHistogramFrame(frame.Payload, selected, values[:count], histograms)
 			s.setError(s.histogramMemory.addBytes(sumLengths(histograms[:count])))
 			values, histograms = values[count:], histograms[count:]
 		}

@@ -10,6 +10,9 @@ type BatchDecoder struct {
 	length  int
 	frame   Frame
 	scratch [MaxFrameLength]int64
+	// These are the buffers of DecodeRanges.
+	selected    []Range
+	frameValues []float64
 }
 
 // batchJob describes the decoding of one frame of each sequence.
