@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/runs"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -101,10 +102,10 @@ func TestRunsOfAllLengthsAreScannedAndMerged(t *testing.T) {
 		require.NoError(t, err)
 		for _, b := range reader.view.blocks {
 			var visited []runs.Run
-			b.visitRuns(0, b.rowCount, func(run rowRun) {
-				visited = append(visited, runs.Run{Start: run.id, End: run.id + SeriesID(run.rowCount)})
+			b.VisitRuns(0, b.RowCount, func(run blockfile.RowRun) {
+				visited = append(visited, runs.Run{Start: run.ID, End: run.ID + SeriesID(run.RowCount)})
 			})
-			require.Equal(t, b.listSeries(minTimestamp), runs.Normalize(visited))
+			require.Equal(t, b.ListSeries(minTimestamp), runs.Normalize(visited))
 		}
 		changes, err := reader.ListLateChanges("", from, s.epoch)
 		reader.Close()
@@ -131,7 +132,7 @@ func openTestData(t *testing.T, name string) *testStore {
 // testdata/version2 holds loadRunsOfAllLengths(5, 30) in blocks of version 2.
 func TestVersion2BlocksAreReadAndRewritten(t *testing.T) {
 	s, timestamps := openTestData(t, "version2"), openTestStore(t, Options{}).loadRunsOfAllLengths(5, 30)
-	for _, version := range []byte{2, blockFormat.Version} {
+	for _, version := range []byte{2, blockfile.Format.Version} {
 		for _, b := range s.current.Load().blocks {
 			require.Equal(t, version, b.file.Version())
 		}

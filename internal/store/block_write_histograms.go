@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -15,7 +16,7 @@ const maxMergedHistograms = 4 * codec.MaxFrameLength
 const garbageBytesPerCheck = 1 << 20
 
 // encodeHistogramFrames appends the frames of samples of which any may be a histogram.
-func (b *blockBuilder) encodeHistogramFrames(output []byte, values []float64, histograms [][]byte) []byte {
+func (b *blockMerge) encodeHistogramFrames(output []byte, values []float64, histograms [][]byte) []byte {
 	for start := 0; start < len(values); start += codec.MaxFrameLength {
 		end := min(start+codec.MaxFrameLength, len(values))
 		output = codec.AppendOpaque(output, encodeHistogramFrame(values[start:end], histograms[start:end]))
@@ -28,26 +29,28 @@ func (b *blockBuilder) encodeHistogramFrames(output []byte, values []float64, hi
 	return output
 }
 
-// streamHistogramRow writes a series whose values b.inputs has skipped, a few frames at a time.
-func (b *blockBuilder) streamHistogramRow(key sortKey, timestamps []int64, lateList uint32) {
-	b.flushPendingRuns()
-	b.hasHistograms = true
-	reader, valuesStart := new(scanner), b.flushedSize
-	var frames []byte
-	for part := range slices.Chunk(timestamps, maxMergedHistograms) {
-		reader.reset(b.sources, part[0], part[len(part)-1], math.MaxUint64)
-		b.inputs.setError(reader.scanBatches([]SeriesID{b.ids[key.getValue()]}, func(_ int, batch *scannedSeries) {
-			histograms := batch.histograms
-			if histograms == nil {
-				histograms = make([][]byte, len(batch.Values))
-			}
-			frames = b.encodeHistogramFrames(frames[:0], batch.Values, histograms)
-			b.writer.Append(frames)
-			b.flushedSize += len(frames)
-		}))
-		if b.inputs.err != nil {
+// iterateHistogramFrames yields the frames of a series. If b.inputs has skipped its values, it reads a few frames at a time.
+func (b *blockMerge) iterateHistogramFrames(id SeriesID, series *scannedSeries) iter.Seq[[]byte] {
+	encodeFrames := func(_ int, batch *scannedSeries) {
+		histograms := batch.histograms
+		if histograms == nil {
+			histograms = make([][]byte, len(batch.Values))
+		}
+		b.frames = b.encodeHistogramFrames(b.frames[:0], batch.Values, histograms)
+	}
+	return func(yield func([]byte) bool) {
+		if !b.inputs.hasSkippedValues {
+			encodeFrames(0, series)
+			yield(b.frames)
 			return
 		}
+		reader := new(scanner)
+		for part := range slices.Chunk(series.Timestamps, maxMergedHistograms) {
+			reader.reset(b.sources, part[0], part[len(part)-1], math.MaxUint64)
+			b.inputs.setError(reader.scanBatches([]SeriesID{id}, encodeFrames))
+			if b.inputs.err != nil || !yield(b.frames) {
+				return
+			}
+		}
 	}
-	b.addRun(&pendingRun{id: b.ids[key.getValue()], metric: key.getKey(), rowCount: 1, timeline: b.lastTimeline, lateList: lateList}, valuesStart)
 }

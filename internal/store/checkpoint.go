@@ -241,7 +241,7 @@ func (s *Store) releaseOldPages(watermark int64) {
 	current := s.acquireView()
 	defer current.release()
 	for _, b := range current.blocks {
-		if b.maxTime < watermark-recentWidth {
+		if b.MaxTime < watermark-recentWidth {
 			b.file.ReleasePages()
 		}
 	}

@@ -78,7 +78,7 @@ func (s *Store) mergeNext(current *view, limit horizon, watermark int64) (hasMer
 		return true, s.mergeSegments(plan, limit.retiredIDs)
 	}
 	// A merge of the blocks that dropExpiredBlocks has left would pin them without a bound.
-	retained := slices.DeleteFunc(slices.Clone(current.blocks), func(b *block) bool { return b.maxTime < limit.cutoff })
+	retained := slices.DeleteFunc(slices.Clone(current.blocks), func(b *block) bool { return b.MaxTime < limit.cutoff })
 	if blocks := planBlockMerge(retained, limit, s.compactionPhase, watermark); len(blocks) > 0 {
 		return true, s.mergeBlocks(current, blocks, limit)
 	}
@@ -111,7 +111,7 @@ func getBlockSpanLimit(watermark, cutoff int64) int64 {
 func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int64) []*block {
 	var topLevel uint32
 	for _, member := range blocks {
-		topLevel = max(topLevel, member.level)
+		topLevel = max(topLevel, member.Level)
 	}
 	// Only blocks that need the same deletions can merge.
 	type class struct {
@@ -120,12 +120,12 @@ func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int6
 	}
 	spanLimit := getBlockSpanLimit(watermark, limit.cutoff)
 	if len(blocks) > targetBlockCount {
-		spanLimit = max(spanLimit, min((watermark-blocks[0].minTime)/16, maxArchivedBlockSpan))
+		spanLimit = max(spanLimit, min((watermark-blocks[0].MinTime)/16, maxArchivedBlockSpan))
 	}
 	groups := map[class][]*block{}
 	for _, member := range blocks {
-		fanIn, key := blockFanIn, class{member.level, max(member.deletionCount, limit.deletionCount)}
-		if member.level == topLevel {
+		fanIn, key := blockFanIn, class{member.Level, max(member.deletionCount, limit.deletionCount)}
+		if member.Level == topLevel {
 			fanIn = 2 + int(phase>>(2*topLevel)%blockFanIn)
 		}
 		group := append(groups[key], member)
@@ -138,7 +138,7 @@ func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int6
 		groups[key] = group
 	}
 	needsRewrite := func(b *block) bool {
-		return limit.deletions.affectsBlock(b) || b.needsTrimming(watermark, limit.cutoff) || (b.legacy != nil && watermark-b.maxTime < recentWidth)
+		return limit.deletions.affectsBlock(b) || b.needsTrimming(watermark, limit.cutoff) || (b.Legacy != nil && watermark-b.MaxTime < recentWidth)
 	}
 	if index := slices.IndexFunc(blocks, needsRewrite); index >= 0 {
 		return blocks[index : index+1]
@@ -147,9 +147,9 @@ func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int6
 }
 
 func canMergeBlocks(group []*block, watermark, spanLimit int64) bool {
-	size, minTime, maxTime := int64(0), group[0].minTime, group[0].maxTime
+	size, minTime, maxTime := int64(0), group[0].MinTime, group[0].MaxTime
 	for _, member := range group {
-		size, minTime, maxTime = size+member.file.Size(), min(minTime, member.minTime), max(maxTime, member.maxTime)
+		size, minTime, maxTime = size+member.file.Size(), min(minTime, member.MinTime), max(maxTime, member.MaxTime)
 	}
 	span, isRecent := uint64(maxTime-minTime), max(watermark-maxTime, maxTime-watermark) < recentWidth
 	return size <= smallBlockBytes ||

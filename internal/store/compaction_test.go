@@ -24,9 +24,9 @@ func TestBlockCountIsBoundedOverYears(t *testing.T) {
 	var blocks []*block
 	addBlock := func(minTime, maxTime int64, level uint32) {
 		added := &block{}
-		added.file, added.minTime, added.maxTime, added.level = file, minTime, maxTime, level
+		added.file, added.MinTime, added.MaxTime, added.Level = file, minTime, maxTime, level
 		blocks = append(blocks, added)
-		slices.SortFunc(blocks, func(a, b *block) int { return cmp.Compare(a.maxTime, b.maxTime) })
+		slices.SortFunc(blocks, func(a, b *block) int { return cmp.Compare(a.MaxTime, b.MaxTime) })
 	}
 	limit := horizon{cutoff: math.MinInt64}
 	for watermark := width; watermark < 10*730*width; watermark += width {
@@ -34,7 +34,7 @@ func TestBlockCountIsBoundedOverYears(t *testing.T) {
 		for inputs := planBlockMerge(blocks, limit, math.MaxUint64, watermark); inputs != nil; inputs = planBlockMerge(blocks, limit, math.MaxUint64, watermark) {
 			require.Greater(t, len(blocks), targetBlockCount, "four blocks exceed maxBlockSpan")
 			blocks = slices.DeleteFunc(slices.Clone(blocks), func(b *block) bool { return slices.Contains(inputs, b) })
-			addBlock(inputs[0].minTime, inputs[len(inputs)-1].maxTime, inputs[0].level+1)
+			addBlock(inputs[0].MinTime, inputs[len(inputs)-1].MaxTime, inputs[0].Level+1)
 		}
 		require.LessOrEqual(t, len(blocks), targetBlockCount, "after %d days", watermark/width/2)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/runs"
 	"panedb/internal/tenant"
 )
@@ -59,8 +60,8 @@ func (l deletionList) listSeries(deletionCount uint64, minTime, maxTime int64) r
 
 // affectsBlock is false only if l hides no sample of b.
 func (l deletionList) affectsBlock(b *block) bool {
-	ids := l.listSeries(b.deletionCount, b.minTime, b.maxTime)
-	return len(ids) > 0 && len(b.filterSeries(ids, minTimestamp, presentSeries)) > 0
+	ids := l.listSeries(b.deletionCount, b.MinTime, b.MaxTime)
+	return len(ids) > 0 && len(b.FilterSeries(ids, minTimestamp, blockfile.PresentSeries)) > 0
 }
 
 // DeleteSeries removes the stored samples in [minTime, maxTime] of the series that match

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"panedb/internal/disk"
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/index"
 	"panedb/internal/store/mapped"
 )
@@ -16,7 +17,6 @@ import (
 // The formats that can be read.
 var (
 	segmentFormats = []mapped.Format{index.Format, index.FormatV2, index.FormatV1}
-	blockFormats   = []mapped.Format{blockFormat, blockFormatV3, blockFormatV2, blockFormatV1}
 	retiredFormats = []mapped.Format{retiredFormat, retiredFormatV1}
 )
 
@@ -98,7 +98,7 @@ func (s *Store) openFiles(v *view, names fileNames) (err error) {
 		}
 	}
 	for position, name := range names.blocks {
-		err := s.useFile(name, blockFormats, func(file *mapped.File) (bool, error) {
+		err := s.useFile(name, blockfile.Formats, func(file *mapped.File) (bool, error) {
 			loaded := s.loadBlock(file)
 			loaded.listed, loaded.deletionCount = true, names.deletionCounts[position]
 			v.blocks = append(v.blocks, loaded)

@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"panedb/internal/store/arena"
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/cpu"
 	"panedb/internal/store/runs"
 	"panedb/internal/store/sparse"
@@ -235,12 +236,12 @@ func (h *head) listSeries(minTime int64) runs.List {
 }
 
 // filterSeries returns the candidates that have a sample in the head, or the others.
-func (h *head) filterSeries(candidates runs.List, kept presence) (result runs.List) {
+func (h *head) filterSeries(candidates runs.List, kept blockfile.Presence) (result runs.List) {
 	for _, run := range candidates {
 		for id := run.Start; id < run.End; {
 			cells := h.findCells(id, run.End-id)
 			for index := range cells {
-				if presence(cells[index].Load() != 0) == kept {
+				if blockfile.Presence(cells[index].Load() != 0) == kept {
 					result = result.AppendID(id)
 				}
 				id++

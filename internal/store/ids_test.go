@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/index"
 	"panedb/internal/store/mapped"
 	"panedb/internal/tenant"
@@ -48,7 +49,7 @@ func TestStoreAtTheLastLegacyIDContinuesWithWideIDs(t *testing.T) {
 	require.EqualValues(t, 2, manifest[0])
 	require.Len(t, names, 3)
 	for _, name := range names {
-		file, err := mapped.Open(filepath.Join(directory, name), new(mapped.VerifiedPages), blockFormatV3, index.FormatV2, retiredFormatV1)
+		file, err := mapped.Open(filepath.Join(directory, name), new(mapped.VerifiedPages), blockfile.FormatV3, index.FormatV2, retiredFormatV1)
 		require.NoError(t, err)
 		file.Close()
 	}

@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 
 	"panedb/internal/sliceutil"
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/index"
+	"panedb/internal/store/radix"
 	"panedb/internal/topology"
 )
 
@@ -17,7 +19,7 @@ type lateFilter struct {
 	// visible.Timestamps are the timestamps of sourceToken without hidden, and
 	// hiddenIndexes lists, ascending, where those were.
 	sourceToken   uint64
-	hidden        []lateSample
+	hidden        []blockfile.LateSample
 	hiddenIndexes []int
 }
 
@@ -27,7 +29,7 @@ func (f *lateFilter) hideLateSamples(batch *scannedSeries) *scannedSeries {
 	if batch.Token != f.sourceToken || !slices.Equal(batch.late, f.hidden) {
 		f.sourceToken, f.hidden, f.hiddenIndexes = batch.Token, append(f.hidden[:0], batch.late...), f.hiddenIndexes[:0]
 		for _, sample := range batch.late {
-			if index, found := slices.BinarySearch(batch.Timestamps, sample.timestamp); found {
+			if index, found := slices.BinarySearch(batch.Timestamps, sample.Timestamp); found {
 				f.hiddenIndexes = append(f.hiddenIndexes, index)
 			}
 		}
@@ -83,7 +85,7 @@ func (r *Reader) ListLateChanges(metricName string, from, to topology.Epoch) (_ 
 		search.addHead(r.view, head)
 	}
 	for _, block := range r.view.blocks {
-		if block.maxTag >= search.minTag {
+		if block.MaxTag >= search.minTag {
 			search.addBlock(block)
 		}
 	}
@@ -101,9 +103,9 @@ type lateSearch struct {
 	runs      []timedRun
 }
 
-func (s *lateSearch) extendIfMatching(bounds *timeRange, sample lateSample) {
-	if sample.tag >= s.minTag && sample.tag < s.endTag && sample.timestamp >= s.minTime && sample.timestamp <= s.maxTime {
-		bounds.extend(sample.timestamp, sample.timestamp)
+func (s *lateSearch) extendIfMatching(bounds *timeRange, sample blockfile.LateSample) {
+	if sample.Tag >= s.minTag && sample.Tag < s.endTag && sample.Timestamp >= s.minTime && sample.Timestamp <= s.maxTime {
+		bounds.extend(sample.Timestamp, sample.Timestamp)
 	}
 }
 
@@ -178,7 +180,7 @@ func (s *lateSearch) addLinkedEntries(h *head, reference uint32) {
 			first, last, bounds = entry.node, newest, emptyTimeRange
 			for ; newest != node.parent; newest = h.nodes.Get(newest).parent {
 				key := h.nodes.Get(newest).sampleKey
-				s.extendIfMatching(&bounds, lateSample{key.timestamp, key.getTag()})
+				s.extendIfMatching(&bounds, blockfile.LateSample{Timestamp: key.timestamp, Tag: key.getTag()})
 			}
 		}
 		if bounds != emptyTimeRange {
@@ -190,28 +192,28 @@ func (s *lateSearch) addLinkedEntries(h *head, reference uint32) {
 func (s *lateSearch) addBlock(b *block) {
 	b.file.Map()
 	boundsByList := map[uint32]timeRange{}
-	start, end := 0, b.rowCount
+	start, end := 0, b.RowCount
 	if s.hasMetric {
-		start, end = b.findMetricRows(s.metric)
+		start, end = b.FindMetricRows(s.metric)
 	}
 	for start < end {
-		late, firstRow := b.findLateRows(uint32(start)), start
-		start = min(int(late.end), end)
-		if late.list == noLateList {
+		late, firstRow := b.FindLateRows(uint32(start)), start
+		start = min(int(late.End), end)
+		if late.List == blockfile.NoLateList {
 			continue
 		}
-		bounds, found := boundsByList[late.list]
+		bounds, found := boundsByList[late.List]
 		if !found {
 			bounds = emptyTimeRange
-			b.visitLateList(late.list, s.minTag, func(sample lateSample) { s.extendIfMatching(&bounds, sample) })
-			boundsByList[late.list] = bounds
+			b.VisitLateList(late.List, s.minTag, func(sample blockfile.LateSample) { s.extendIfMatching(&bounds, sample) })
+			boundsByList[late.List] = bounds
 		}
 		if bounds == emptyTimeRange {
 			continue
 		}
-		b.visitRuns(firstRow, start, func(run rowRun) {
-			for offset := range SeriesID(run.rowCount) {
-				s.runs = appendTimedID(s.runs, run.id+offset, bounds)
+		b.VisitRuns(firstRow, start, func(run blockfile.RowRun) {
+			for offset := range SeriesID(run.RowCount) {
+				s.runs = appendTimedID(s.runs, run.ID+offset, bounds)
 			}
 		})
 	}
@@ -274,13 +276,13 @@ func sortByStart(runs []timedRun) []timedRun {
 
 // sortByStartWord returns a copy of runs, stably sorted by the 32 bits of start from shift on.
 func sortByStartWord(runs []timedRun, shift int) []timedRun {
-	sorter, sorted := keySorter{keys: make([]sortKey, len(runs))}, make([]timedRun, len(runs))
+	sorter, sorted := radix.Sorter{Keys: make([]radix.Key, len(runs))}, make([]timedRun, len(runs))
 	for index := range runs {
-		sorter.keys[index] = newSortKey(uint32(runs[index].start>>shift), uint32(index))
+		sorter.Keys[index] = radix.NewKey(uint32(runs[index].start>>shift), uint32(index))
 	}
-	sorter.sortKeys()
-	for index, key := range sorter.keys {
-		sorted[index] = runs[key.getValue()]
+	sorter.SortKeys()
+	for index, key := range sorter.Keys {
+		sorted[index] = runs[key.GetValue()]
 	}
 	return sorted
 }

@@ -6,45 +6,16 @@ import (
 	"slices"
 	"sort"
 
+	"panedb/internal/store/blockfile"
+
 	"github.com/prometheus/prometheus/model/histogram"
-
-	"panedb/internal/exactsum"
 )
-
-// minHeaderSamples is the length from which a row of a block has a header. A header then
-// adds at most 0.07 bytes a sample, and under 0.02 in the large blocks that hold most of them.
-const minHeaderSamples = 768
 
 // RowHeader summarizes the samples of one series in one block. They are floats and not NaN.
 type RowHeader struct {
 	Count               int
 	FirstTime, LastTime int64
-	ValueSummary
-}
-
-// ValueSummary is the part of a RowHeader that a block stores.
-type ValueSummary struct {
-	// Min and Max order -0 before +0.
-	First, Last, Min, Max float64
-	// SumHigh and SumLow are the result of exactsum.AddToWords, if IsSumExact.
-	SumHigh, SumLow             float64
-	IsNonDecreasing, IsSumExact bool
-	_                           [2]byte
-	row                         uint32
-}
-
-// summarizeValues returns false if values holds a NaN.
-func summarizeValues(values []float64) (summary ValueSummary, isValid bool) {
-	summary = ValueSummary{First: values[0], Last: values[0], Min: values[0], Max: values[0], IsNonDecreasing: true}
-	for _, value := range values {
-		if math.IsNaN(value) {
-			return summary, false
-		}
-		summary.Min, summary.Max = min(summary.Min, value), max(summary.Max, value)
-		summary.IsNonDecreasing, summary.Last = summary.IsNonDecreasing && value >= summary.Last, value
-	}
-	summary.SumHigh, summary.SumLow, summary.IsSumExact = exactsum.AddToWords(0, 0, values)
-	return summary, true
+	blockfile.ValueSummary
 }
 
 // ScanPieces is Scan for long ranges. It gives each series in pieces, in time order; the pieces
@@ -55,7 +26,7 @@ func (r *Reader) ScanPieces(ids []SeriesID, minTime, maxTime int64,
 ) (err error) {
 	defer r.guardFaults().finish(&err)
 	blocks := slices.DeleteFunc(slices.Clone(r.sources.blocks), func(b *block) bool {
-		return b.headers.Len() == 0 || !r.showsWholeBlock(b, minTime, maxTime) || b.maxTime == math.MaxInt64
+		return b.Headers.Len() == 0 || !r.showsWholeBlock(b, minTime, maxTime) || b.MaxTime == math.MaxInt64
 	})
 	if len(blocks) == 0 {
 		return r.Scan(ids, minTime, maxTime, visitSamples)
@@ -100,7 +71,7 @@ func (p *pieceScan) visitBlock(b *block) {
 	p.loadHeaders(b)
 	others := p.reader.sources
 	others.blocks = slices.DeleteFunc(slices.Clone(others.blocks), func(other *block) bool { return other == b })
-	p.setError(p.reader.scanVisible(others, p.ids, b.minTime, b.maxTime, true, func(first int, batch *Samples) {
+	p.setError(p.reader.scanVisible(others, p.ids, b.MinTime, b.MaxTime, true, func(first int, batch *Samples) {
 		for position := first; position < first+batch.SeriesCount; position++ {
 			header := &p.headers[position]
 			if next, _ := slices.BinarySearch(batch.Timestamps, header.FirstTime); next < len(batch.Timestamps) && batch.Timestamps[next] <= header.LastTime {
@@ -131,19 +102,19 @@ func (p *pieceScan) loadHeaders(b *block) {
 	p.locator.selectMetric(p.ids[0])
 	p.locator.locate(p.ids)
 	clear(p.headers[:len(p.ids)])
-	cursor, summaries, next := &p.locator.blocks[0], b.headers.Unverified, 0
+	cursor, summaries, next := &p.locator.blocks[0], b.Headers.Unverified, 0
 	for _, extent := range cursor.extents {
-		if extent.run.timeline == noTimeline {
+		if extent.run.Timeline == noTimeline {
 			continue
 		}
-		record := b.readTimeline(&cursor.timelinePages, extent.run.timeline)
-		firstTime, _ := b.readFirstTimestamp(record)
+		record := b.ReadTimeline(&cursor.timelinePages, extent.run.Timeline)
+		firstTime, _ := b.ReadFirstTimestamp(record)
 		for position := extent.start; position < extent.end; position++ {
-			row := extent.run.row + extent.skipCount + position - extent.start
-			next = searchNear(next+1, 0, len(summaries), func(index int) bool { return summaries[index].row >= row })
+			row := extent.run.Row + extent.skipCount + position - extent.start
+			next = blockfile.SearchNear(next+1, 0, len(summaries), func(index int) bool { return summaries[index].Row >= row })
 			// A header that damage hides from the search only causes its row to be decoded.
-			if next < len(summaries) && summaries[next].row == row {
-				p.headers[position] = RowHeader{record.count, firstTime, record.maxTime, b.headers.Get(next)}
+			if next < len(summaries) && summaries[next].Row == row {
+				p.headers[position] = RowHeader{record.Count, firstTime, record.MaxTime, b.Headers.Get(next)}
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"panedb/internal/store/blockfile"
 	"panedb/internal/tenant"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,7 @@ func TestPiecesConcatenateToTheScan(t *testing.T) {
 	s, random := openTestStore(t, Options{}), rand.New(rand.NewPCG(1, 2))
 	s.isCompacting = true // The blocks stay as they are sealed.
 	ids := s.createHost("host", 300)
-	const stepCount = 3*minHeaderSamples + 50
+	const stepCount = 3*blockfile.MinHeaderSamples + 50
 	for step := range int64(stepCount) {
 		now := testStartTime + step*minute
 		s.appendScrape(now, ids[:300-step/40], Saved)
@@ -23,7 +24,7 @@ func TestPiecesConcatenateToTheScan(t *testing.T) {
 			value := []float64{1, math.NaN()}[random.IntN(2)]
 			s.Append(now-random.Int64N(step)*minute-1, []SeriesID{SeriesID(random.IntN(300))}, []float64{value}, make([]Outcome, 1), BypassLateness)
 		}
-		if step%minHeaderSamples == minHeaderSamples-1 {
+		if step%blockfile.MinHeaderSamples == blockfile.MinHeaderSamples-1 {
 			s.checkpoint()
 		}
 	}
@@ -53,9 +54,9 @@ func TestPiecesConcatenateToTheScan(t *testing.T) {
 				sum += value
 			}
 			headerCount++
-			require.Equal(t, RowHeader{len(values), timestamps[0], timestamps[len(values)-1], ValueSummary{
+			require.Equal(t, RowHeader{len(values), timestamps[0], timestamps[len(values)-1], blockfile.ValueSummary{
 				First: values[0], Last: values[len(values)-1], Min: slices.Min(values), Max: slices.Max(values),
-				SumHigh: sum, IsSumExact: true, IsNonDecreasing: slices.IsSorted(values), row: header.row,
+				SumHigh: sum, IsSumExact: true, IsNonDecreasing: slices.IsSorted(values), Row: header.Row,
 			}}, *header)
 			return true
 		}, func(index int, samples *Samples) {

@@ -147,7 +147,7 @@ func (r *Reader) GetOldestTime() int64 {
 	defer r.mutex.RUnlock()
 	oldest := int64(math.MaxInt64)
 	for _, block := range r.view.blocks {
-		oldest = min(oldest, block.minTime)
+		oldest = min(oldest, block.MinTime)
 	}
 	for _, head := range r.view.heads {
 		oldest = min(oldest, head.minTime.Load())

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/runs"
 )
 
@@ -62,7 +63,7 @@ func (s *Store) LowerRetentionCutoff(cutoff int64) {
 func (s *Store) dropExpiredBlocks(cutoff int64) {
 	current := s.acquireView()
 	defer current.release()
-	expired := slices.DeleteFunc(slices.Clone(current.blocks), func(b *block) bool { return b.maxTime >= cutoff || !b.file.TryPin() })
+	expired := slices.DeleteFunc(slices.Clone(current.blocks), func(b *block) bool { return b.MaxTime >= cutoff || !b.file.TryPin() })
 	s.updateView(func(next *view) {
 		next.blocks = slices.DeleteFunc(next.blocks, func(b *block) bool { return slices.Contains(expired, b) })
 	})
@@ -78,8 +79,8 @@ func (b *block) needsTrimming(watermark, cutoff int64) bool {
 	if samples := b.ageSamples.Load(); samples != nil {
 		return getTrimTime(*samples) < cutoff
 	}
-	span := uint64(b.maxTime - b.minTime)
-	return b.minTime < cutoff && span > uint64(getBlockSpanLimit(watermark, b.minTime)) && uint64(cutoff-b.minTime) > span/trimDivisor
+	span := uint64(b.MaxTime - b.MinTime)
+	return b.MinTime < cutoff && span > uint64(getBlockSpanLimit(watermark, b.MinTime)) && uint64(cutoff-b.MinTime) > span/trimDivisor
 }
 
 // getTrimTime returns the timestamp whose expiry causes the rewrite of a block with ageSamples.
@@ -115,7 +116,7 @@ func (s *Store) retireExpiredSeries(next barrier) {
 		expired = runs.Subtract(expired, head.listSeries(next.cutoff))
 	}
 	for _, block := range w.view.blocks {
-		expired = runs.Subtract(expired, block.listSeries(next.cutoff))
+		expired = runs.Subtract(expired, block.ListSeries(next.cutoff))
 	}
 	// Replicas apply a deletion to their files at different times, so its series are scanned.
 	deleted := w.view.deletions.listSeries(0, next.cutoff, math.MaxInt64)
@@ -135,7 +136,7 @@ func (s *Store) retireExpiredSeries(next barrier) {
 		return
 	}
 	// Appends check the retired set only for a series that is not in the head.
-	if added := runs.Subtract(expired, w.view.retired.ids); !slices.Equal(w.head.filterSeries(added, absentSeries), added) {
+	if added := runs.Subtract(expired, w.view.retired.ids); !slices.Equal(w.head.filterSeries(added, blockfile.AbsentSeries), added) {
 		s.freezeHead()
 	}
 	s.updateView(func(updated *view) { updated.retired = &retiredSet{epoch: next.number, ids: expired} })

@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/runs"
 	"panedb/internal/topology"
 )
@@ -29,8 +30,8 @@ func (s *Store) RetractSamples(ids runs.List, minTime, maxTime int64) {
 func (s *lateSearch) addRetractions(v *view) {
 	for _, d := range v.deletions {
 		bounds := emptyTimeRange
-		s.extendIfMatching(&bounds, lateSample{min(max(d.minTime, s.minTime), d.maxTime), d.tag})
-		s.extendIfMatching(&bounds, lateSample{max(min(d.maxTime, s.maxTime), d.minTime), d.tag})
+		s.extendIfMatching(&bounds, blockfile.LateSample{Timestamp: min(max(d.minTime, s.minTime), d.maxTime), Tag: d.tag})
+		s.extendIfMatching(&bounds, blockfile.LateSample{Timestamp: max(min(d.maxTime, s.maxTime), d.minTime), Tag: d.tag})
 		if d.isPending || bounds == emptyTimeRange || d.maxTime-d.minTime > MaxRetractionSpan {
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"panedb/internal/sliceutil"
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/codec"
 )
 
@@ -21,7 +22,7 @@ type scannedSeries struct {
 	// histograms is nil, or holds the encoded histograms parallel to Timestamps.
 	histograms [][]byte
 	// late holds the samples with a tag of at least scanner.minTag, in no order.
-	late []lateSample
+	late []blockfile.LateSample
 }
 
 // sources are the inputs of a scan, and the deletions to apply to them. index resolves metrics.
@@ -89,7 +90,7 @@ type timelineWindow struct {
 	spans []chunkSpan
 	// histogramIndexes and late describe the special samples of a head.
 	histogramIndexes []int
-	late             []lateSample
+	late             []blockfile.LateSample
 }
 
 // windowCache holds the most recently used windows of one source. Neighboring
@@ -121,7 +122,7 @@ func (s *scanner) reset(inputs sources, minTime, maxTime int64, minTag uint64) {
 	s.deletions.reset(inputs.deletions, minTime, maxTime)
 	s.blocks, s.heads, s.merged.keys = s.blocks[:0], s.heads[:0], s.merged.keys[:0]
 	for _, source := range inputs.blocks {
-		if minTime <= maxTime && source.overlaps(minTime, maxTime) {
+		if minTime <= maxTime && source.Overlaps(minTime, maxTime) {
 			s.blocks = slices.Grow(s.blocks, 1)[:len(s.blocks)+1]
 			s.blocks[len(s.blocks)-1].reset(source, uint64(len(s.blocks))<<32)
 		}
@@ -166,7 +167,7 @@ func (s *scanner) selectMetric(id SeriesID) {
 	metric, _ := s.index.findMetric(id)
 	for index := range s.blocks {
 		b := s.blocks[index].block
-		b.metrics.Prefetch(b.estimateMetricIndex(metric), b.estimateMetricIndex(metric)+1)
+		b.Metrics.Prefetch(b.EstimateMetricIndex(metric), b.EstimateMetricIndex(metric)+1)
 	}
 	for index := range s.blocks {
 		s.blocks[index].startScan(metric, id)
@@ -270,7 +271,7 @@ func (s *scanner) readValues(offset int) {
 // hasHistogramRow reports whether a block has histograms of the selected batch.
 func (s *scanner) hasHistogramRow() bool {
 	for index := range s.blocks {
-		if c := &s.blocks[index]; c.window != nil && c.block.hasHistograms && c.hasHistogramRow(&c.extents[c.current].run) {
+		if c := &s.blocks[index]; c.window != nil && c.block.HasHistograms && c.hasHistogramRow(&c.extents[c.current].run) {
 			return true
 		}
 	}

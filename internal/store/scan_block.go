@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"panedb/internal/sliceutil"
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/codec"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
@@ -27,7 +28,7 @@ type blockCursor struct {
 	extents                  []rowExtent
 	current, prefetchedCount int
 	// metrics has a cursor for each recent metric, because a join alternates between a few.
-	metrics                        [4]runCursor
+	metrics                        [4]blockfile.RunCursor
 	metricCount, recentMetricIndex uint
 	// gap holds IDs that the block is known to lack. It precedes the span with spanIndex.
 	gap       runs.Run
@@ -45,7 +46,7 @@ type rowExtent struct {
 	start, end, skipCount uint32
 	// lateList is noLateList if the scanner lists no late sample of the rows.
 	lateList uint32
-	run      rowRun
+	run      blockfile.RowRun
 }
 
 const noTimeline = ^uint32(0)
@@ -59,27 +60,27 @@ func (c *blockCursor) reset(source *block, keyBase uint64) {
 // startScan selects the metric of the first series. It forgets the verified pages, so
 // that a merge trusts a page only for one of its scans.
 func (c *blockCursor) startScan(metric uint32, id SeriesID) {
-	c.valuePages, c.timelinePages, c.metricCount = mapped.NewCursor(&c.block.values), mapped.NewCursor(&c.block.timelines), 0
+	c.valuePages, c.timelinePages, c.metricCount = mapped.NewCursor(&c.block.Values), mapped.NewCursor(&c.block.Timelines), 0
 	c.addMetric(metric, id)
 }
 
 // locate sets the extents of ids.
 func (c *blockCursor) locate(s *scanner, ids []SeriesID) {
-	extents, count, late := sliceutil.Resize(c.extents, len(ids)), 0, lateRows{list: noLateList}
+	extents, count, late := sliceutil.Resize(c.extents, len(ids)), 0, blockfile.LateRows{List: blockfile.NoLateList}
 	for offset := uint32(0); int(offset) < len(ids); count++ {
 		id, extent := ids[offset], &extents[count]
 		length := uint32(s.consecutiveCounts[offset])
 		if run := c.findRun(s, id, &s.metrics[offset]); run != nil {
-			if c.block.maxTag >= s.minTag && (run.row < late.start || run.row >= late.end) {
-				late = c.block.findLateRows(run.row)
+			if c.block.MaxTag >= s.minTag && (run.Row < late.Start || run.Row >= late.End) {
+				late = c.block.FindLateRows(run.Row)
 			}
 			// Copying the whole struct would wait for the stores that have just written its fields.
-			extent.run.row, extent.run.rowCount, extent.run.timeline = run.row, run.rowCount, run.timeline
-			extent.run.valuesStart, extent.run.valuesEnd = run.valuesStart, run.valuesEnd
-			extent.skipCount, extent.lateList = uint32(id-run.id), late.list
-			length = min(length, run.rowCount-extent.skipCount)
+			extent.run.Row, extent.run.RowCount, extent.run.Timeline = run.Row, run.RowCount, run.Timeline
+			extent.run.ValuesStart, extent.run.ValuesEnd = run.ValuesStart, run.ValuesEnd
+			extent.skipCount, extent.lateList = uint32(id-run.ID), late.List
+			length = min(length, run.RowCount-extent.skipCount)
 		} else {
-			extent.run.timeline, extent.lateList = noTimeline, noLateList
+			extent.run.Timeline, extent.lateList = noTimeline, blockfile.NoLateList
 			length = max(uint32(min(SeriesID(length), c.gap.End-id)), 1)
 		}
 		extent.start, extent.end = offset, offset+length
@@ -90,7 +91,7 @@ func (c *blockCursor) locate(s *scanner, ids []SeriesID) {
 }
 
 // findRun returns the run of id, or nil with id in c.gap. The blocks of a scan share metric.
-func (c *blockCursor) findRun(s *scanner, id SeriesID, metric *knownMetric) *rowRun {
+func (c *blockCursor) findRun(s *scanner, id SeriesID, metric *knownMetric) *blockfile.RowRun {
 	if id >= c.gap.Start && id < c.gap.End {
 		return nil
 	}
@@ -100,12 +101,12 @@ func (c *blockCursor) findRun(s *scanner, id SeriesID, metric *knownMetric) *row
 			c.recentMetricIndex = (c.recentMetricIndex + 1) % min(c.metricCount, uint(len(c.metrics)))
 		}
 		cursor := &c.metrics[c.recentMetricIndex]
-		if (!metric.isKnown || metric.hash == cursor.metric) && id < c.block.endID && cursor.seek(id) {
-			metric.hash, metric.isKnown = cursor.metric, true
-			return &cursor.run
+		if (!metric.isKnown || metric.hash == cursor.Metric) && id < c.block.EndID && cursor.Seek(id) {
+			metric.hash, metric.isKnown = cursor.Metric, true
+			return &cursor.Run
 		}
 	}
-	c.gap, c.spanIndex = c.block.findGap(id, c.spanIndex)
+	c.gap, c.spanIndex = c.block.FindGap(id, c.spanIndex)
 	if id < c.gap.End || id == NoSeries {
 		return nil
 	}
@@ -118,17 +119,17 @@ func (c *blockCursor) findRun(s *scanner, id SeriesID, metric *knownMetric) *row
 		return nil
 	}
 	cursor := c.addMetric(metric.hash, id)
-	if !cursor.seek(id) {
+	if !cursor.Seek(id) {
 		panic(c.block.file.Errorf("the row of series %d is missing", id))
 	}
-	return &cursor.run
+	return &cursor.Run
 }
 
 // addMetric replaces the oldest element of c.metrics.
-func (c *blockCursor) addMetric(metric uint32, id SeriesID) *runCursor {
+func (c *blockCursor) addMetric(metric uint32, id SeriesID) *blockfile.RunCursor {
 	c.recentMetricIndex, c.metricCount = c.metricCount%uint(len(c.metrics)), c.metricCount+1
 	cursor := &c.metrics[c.recentMetricIndex]
-	cursor.reset(c.block, metric, id)
+	cursor.Reset(&c.block.Block, metric, id)
 	return cursor
 }
 
@@ -137,12 +138,12 @@ func (c *blockCursor) addMetric(metric uint32, id SeriesID) *runCursor {
 func (c *blockCursor) prefetchRows(s *scanner, offset int) {
 	for ; c.prefetchedCount < len(c.extents) && int(c.extents[c.prefetchedCount].start) < offset+prefetchedSeriesCount; c.prefetchedCount++ {
 		run := &c.extents[c.prefetchedCount].run
-		if run.timeline == noTimeline {
+		if run.Timeline == noTimeline {
 			continue
 		}
-		c.timelinePages.Prefetch(int(run.timeline), int(run.timeline)+timelinePrefetchBytes)
+		c.timelinePages.Prefetch(int(run.Timeline), int(run.Timeline)+timelinePrefetchBytes)
 		if !s.skipValues {
-			c.valuePages.Prefetch(int(run.valuesStart), min(int(run.valuesEnd), int(run.valuesStart)+maxValuePrefetchBytes))
+			c.valuePages.Prefetch(int(run.ValuesStart), min(int(run.ValuesEnd), int(run.ValuesStart)+maxValuePrefetchBytes))
 		}
 	}
 }
@@ -154,15 +155,15 @@ func (c *blockCursor) selectWindow(s *scanner, offset int) {
 	}
 	extent := &c.extents[c.current]
 	c.window = nil
-	if extent.run.timeline == noTimeline {
+	if extent.run.Timeline == noTimeline {
 		return
 	}
-	window, found := c.cache.find(c.keyBase | uint64(extent.run.timeline))
+	window, found := c.cache.find(c.keyBase | uint64(extent.run.Timeline))
 	if !found {
-		c.loadWindow(s, window, extent.run.timeline)
+		c.loadWindow(s, window, extent.run.Timeline)
 	}
 	c.window = s.addWindow(window)
-	if c.window != nil && extent.lateList != noLateList {
+	if c.window != nil && extent.lateList != blockfile.NoLateList {
 		c.readLateSamples(s, extent.lateList)
 	}
 	if c.window == nil || s.skipValues {
@@ -172,10 +173,10 @@ func (c *blockCursor) selectWindow(s *scanner, offset int) {
 
 // countSimilar returns how many series from offset on, up to limit, can be one batch.
 func (c *blockCursor) countSimilar(s *scanner, offset, limit int) int {
-	first, readsHistograms := &c.extents[c.current], c.window != nil && c.block.hasHistograms && !s.skipValues
+	first, readsHistograms := &c.extents[c.current], c.window != nil && c.block.HasHistograms && !s.skipValues
 	for index := c.current; ; index++ {
 		extent := &c.extents[index]
-		if extent.run.timeline != first.run.timeline || extent.lateList != first.lateList || (readsHistograms && c.hasHistogramRow(&extent.run)) {
+		if extent.run.Timeline != first.run.Timeline || extent.lateList != first.lateList || (readsHistograms && c.hasHistogramRow(&extent.run)) {
 			return max(int(extent.start)-offset, 1)
 		}
 		if int(extent.end) >= offset+limit {
@@ -184,17 +185,17 @@ func (c *blockCursor) countSimilar(s *scanner, offset, limit int) int {
 	}
 }
 
-func (c *blockCursor) hasHistogramRow(run *rowRun) bool {
-	if run.rowCount > 1 {
+func (c *blockCursor) hasHistogramRow(run *blockfile.RowRun) bool {
+	if run.RowCount > 1 {
 		return false
 	}
 	var frame codec.Frame
-	_, err := frame.Parse(c.block.frameVersion, c.getFrames(run), c.window.totalCount)
+	_, err := frame.Parse(c.block.FrameVersion, c.getFrames(run), c.window.totalCount)
 	return err == nil && frame.IsOpaque
 }
 
-func (c *blockCursor) getFrames(run *rowRun) []byte {
-	return c.valuePages.Slice(int(run.valuesStart), int(run.valuesEnd))
+func (c *blockCursor) getFrames(run *blockfile.RowRun) []byte {
+	return c.valuePages.Slice(int(run.ValuesStart), int(run.ValuesEnd))
 }
 
 // readValues fills the scanner's values from column on, and returns the number of columns.
@@ -207,17 +208,17 @@ func (c *blockCursor) readValues(s *scanner, offset, column int) int {
 	c.prefetchRows(s, offset+s.batch.SeriesCount)
 	var err error
 	mayHaveNaN := true
-	if b.hasHistograms && c.hasHistogramRow(first) {
+	if b.HasHistograms && c.hasHistogramRow(first) {
 		err = c.decodeHistogramFrames(s, c.getFrames(first), s.values[column:][:length], s.getHistograms()[column:])
 	} else {
 		positions := s.positions[:s.batch.SeriesCount]
 		c.readPositions(positions, uint32(offset))
-		s.decoder.SetInput(b.frameVersion, b.values.Unverified, positions, window.totalCount)
+		s.decoder.SetInput(b.FrameVersion, b.Values.Unverified, positions, window.totalCount)
 		mayHaveNaN, err = s.decoder.DecodeRanges(window.ranges, s.values[column:], len(s.batch.Timestamps))
 	}
 	s.batch.MayHaveNaN = s.batch.MayHaveNaN || mayHaveNaN
 	if err != nil {
-		s.setError(b.file.Errorf("one of %d rows from %d on: %v", s.batch.SeriesCount, first.row, err))
+		s.setError(b.file.Errorf("one of %d rows from %d on: %v", s.batch.SeriesCount, first.Row, err))
 	}
 	return length
 }
@@ -227,18 +228,18 @@ func (c *blockCursor) readPositions(positions []uint32, offset uint32) {
 	for index := c.current; len(positions) > 0; index++ {
 		extent := &c.extents[index]
 		run, count := &extent.run, min(extent.end-offset, uint32(len(positions)))
-		c.valuePages.Verify(int(run.valuesStart), int(run.valuesEnd))
-		positions[0] = run.valuesStart
-		if run.rowCount > 1 {
-			run.readPositions(positions[:count], c.block.values.Unverified, extent.skipCount+offset-extent.start)
+		c.valuePages.Verify(int(run.ValuesStart), int(run.ValuesEnd))
+		positions[0] = run.ValuesStart
+		if run.RowCount > 1 {
+			run.ReadPositions(positions[:count], c.block.Values.Unverified, extent.skipCount+offset-extent.start)
 		}
 		positions, offset = positions[count:], offset+count
 	}
 }
 
 func (c *blockCursor) readLateSamples(s *scanner, list uint32) {
-	c.block.visitLateList(list, s.minTag, func(sample lateSample) {
-		if sample.timestamp >= s.minTime && sample.timestamp <= s.maxTime {
+	c.block.VisitLateList(list, s.minTag, func(sample blockfile.LateSample) {
+		if sample.Timestamp >= s.minTime && sample.Timestamp <= s.maxTime {
 			s.batch.late = append(s.batch.late, sample)
 		}
 	})
@@ -246,28 +247,28 @@ func (c *blockCursor) readLateSamples(s *scanner, list uint32) {
 
 func (c *blockCursor) loadWindow(s *scanner, window *timelineWindow, timeline uint32) {
 	b := c.block
-	record := b.readTimeline(&c.timelinePages, timeline)
-	window.key, window.timestamps, window.totalCount = c.keyBase|uint64(timeline), window.timestamps[:0], record.count
-	if record.maxTime < s.minTime {
+	record := b.ReadTimeline(&c.timelinePages, timeline)
+	window.key, window.timestamps, window.totalCount = c.keyBase|uint64(timeline), window.timestamps[:0], record.Count
+	if record.MaxTime < s.minTime {
 		return
 	}
 	// Decoding one frame takes no longer than skipping it.
-	if record.count > 2*codec.MaxFrameLength && s.minTime > b.minTime {
-		record = b.skipTimelineFrames(record, s.minTime)
+	if record.Count > 2*codec.MaxFrameLength && s.minTime > b.MinTime {
+		record = b.SkipTimelineFrames(record, s.minTime)
 	}
-	window.buffer, s.positions[0] = sliceutil.Resize(window.buffer, record.count), record.frames
+	window.buffer, s.positions[0] = sliceutil.Resize(window.buffer, record.Count), record.Frames
 	start, end := 0, 0
-	for ; end < record.count && (end == 0 || window.buffer[end-1] < s.maxTime); end = min(end+codec.MaxFrameLength, record.count) {
-		s.decoder.SetInput(b.frameVersion, b.timelines.Unverified, s.positions[:1], record.count-end)
-		b.requireValidTimeline(record, s.decoder.DecodeIntegers(window.buffer[end:min(end+codec.MaxFrameLength, record.count)]))
+	for ; end < record.Count && (end == 0 || window.buffer[end-1] < s.maxTime); end = min(end+codec.MaxFrameLength, record.Count) {
+		s.decoder.SetInput(b.FrameVersion, b.Timelines.Unverified, s.positions[:1], record.Count-end)
+		b.RequireValidTimeline(record, s.decoder.DecodeIntegers(window.buffer[end:min(end+codec.MaxFrameLength, record.Count)]))
 	}
-	if record.maxTime > s.maxTime {
+	if record.MaxTime > s.maxTime {
 		end, _ = slices.BinarySearch(window.buffer[:end], s.maxTime+1)
 	}
-	if b.minTime < s.minTime {
+	if b.MinTime < s.minTime {
 		start, _ = slices.BinarySearch(window.buffer[:end], s.minTime)
 	}
-	window.timestamps, window.ranges = s.filter.selectSamples(window.buffer[start:end], window.totalCount-record.count+start, window.ranges[:0])
+	window.timestamps, window.ranges = s.filter.selectSamples(window.buffer[start:end], window.totalCount-record.Count+start, window.ranges[:0])
 }
 
 // decodeHistogramFrames fills values and histograms with the current window of a row. It stops
@@ -277,7 +278,7 @@ func (c *blockCursor) decodeHistogramFrames(s *scanner, frames []byte, values []
 	var selected []codec.Range
 	ranges := c.window.ranges
 	for start := 0; len(values) > 0 && err == nil && s.err == nil; start += frame.Count {
-		frames, err = frame.Parse(c.block.frameVersion, frames, c.window.totalCount-start)
+		frames, err = frame.Parse(c.block.FrameVersion, frames, c.window.totalCount-start)
 		if err != nil || !frame.IsOpaque {
 			return codec.ErrMalformed
 		}

@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/sliceutil"
 	"panedb/internal/store/arena"
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/cpu"
 )
 
@@ -212,7 +213,7 @@ func (c *headCursor) loadWindow(s *scanner, window *timelineWindow, last uint32)
 			window.histogramIndexes = append(window.histogramIndexes, index)
 		}
 		if node.getTag() >= s.minTag {
-			window.late = append(window.late, lateSample{node.timestamp, node.getTag()})
+			window.late = append(window.late, blockfile.LateSample{Timestamp: node.timestamp, Tag: node.getTag()})
 		}
 	}
 }

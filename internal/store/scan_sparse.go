@@ -1,6 +1,7 @@
 package store
 
 import (
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/codec"
 	"panedb/internal/store/runs"
 )
@@ -69,13 +70,13 @@ func (r *Reader) VisitPresence(ids runs.List, minTime, maxTime int64, visit func
 	defer r.guardFaults().finish(nil)
 	minTime, maxTime = r.clampRange(minTime, maxTime)
 	for _, b := range r.sources.blocks {
-		if b.overlaps(minTime, maxTime) {
-			visit(b.filterSeries(ids, minTime, presentSeries), max(b.minTime, minTime), min(b.maxTime, maxTime))
+		if b.Overlaps(minTime, maxTime) {
+			visit(b.FilterSeries(ids, minTime, blockfile.PresentSeries), max(b.MinTime, minTime), min(b.MaxTime, maxTime))
 		}
 	}
 	for _, h := range r.sources.heads {
 		if h.overlaps(minTime, maxTime) {
-			visit(h.filterSeries(ids, presentSeries), max(h.minTime.Load(), minTime), maxTime)
+			visit(h.filterSeries(ids, blockfile.PresentSeries), max(h.minTime.Load(), minTime), maxTime)
 		}
 	}
 }

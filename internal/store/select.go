@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/index"
 	"panedb/internal/store/runs"
 	"panedb/internal/tenant"
@@ -55,8 +56,8 @@ func (r *Reader) listParts(minTime, maxTime int64) []partSeries {
 	// IDs ascend with time, so an old range excludes the newer parts.
 	var endID SeriesID
 	for _, block := range r.view.blocks {
-		if block.overlaps(minTime, maxTime) {
-			endID = max(endID, block.endID)
+		if block.Overlaps(minTime, maxTime) {
+			endID = max(endID, block.EndID)
 		}
 	}
 	if slices.ContainsFunc(r.view.heads, func(h *head) bool { return h.overlaps(minTime, maxTime) }) {
@@ -129,13 +130,13 @@ func (s sources) findAbsentSeries(candidates runs.List, minTime, maxTime int64) 
 		return candidates
 	}
 	for _, block := range slices.Backward(s.blocks) {
-		if len(candidates) > 0 && block.overlaps(minTime, maxTime) {
-			candidates = block.filterSeries(candidates, minTime, absentSeries)
+		if len(candidates) > 0 && block.Overlaps(minTime, maxTime) {
+			candidates = block.FilterSeries(candidates, minTime, blockfile.AbsentSeries)
 		}
 	}
 	for _, head := range s.heads {
 		if head.overlaps(minTime, maxTime) {
-			candidates = head.filterSeries(candidates, absentSeries)
+			candidates = head.filterSeries(candidates, blockfile.AbsentSeries)
 		}
 	}
 	return candidates
@@ -147,7 +148,7 @@ func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs
 	uncertain := candidates
 	for _, block := range slices.Backward(r.sources.blocks) {
 		if len(uncertain) > 0 && r.showsWholeBlock(block, minTime, maxTime) {
-			uncertain = block.filterSeries(uncertain, minTimestamp, absentSeries)
+			uncertain = block.FilterSeries(uncertain, minTimestamp, blockfile.AbsentSeries)
 		}
 	}
 	if len(uncertain) == 0 {
@@ -168,8 +169,8 @@ func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs
 
 // showsWholeBlock reports whether every sample of b is in the range and in the epoch.
 func (r *Reader) showsWholeBlock(b *block, minTime, maxTime int64) bool {
-	return b.minTime >= max(minTime, r.barrier.cutoff) && b.maxTime <= min(maxTime, r.epoch.Watermark) &&
-		b.maxTag < r.epoch.Number && !r.sources.deletions.affectsBlock(b)
+	return b.MinTime >= max(minTime, r.barrier.cutoff) && b.MaxTime <= min(maxTime, r.epoch.Watermark) &&
+		b.MaxTag < r.epoch.Number && !r.sources.deletions.affectsBlock(b)
 }
 
 // MayHaveLabels is false if no series with a sample in the range has any of names. It reads no postings.

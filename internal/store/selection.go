@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/runs"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -103,13 +104,13 @@ func (s *Selection) findSampledSeries(v *view, checkedRange timeRange) runs.List
 	minTime, maxTime := s.selectedRange.minTime, s.selectedRange.maxTime
 	isRepeated := s.viewVersion == v.version && minTime == checkedRange.minTime && minTime <= checkedRange.maxTime
 	for _, b := range v.blocks {
-		if len(s.absent) > 0 && b.overlaps(minTime, maxTime) && (!isRepeated || !b.overlaps(minTime, checkedRange.maxTime)) {
-			sampled = append(sampled, b.filterSeries(s.absent, minTime, presentSeries))
+		if len(s.absent) > 0 && b.Overlaps(minTime, maxTime) && (!isRepeated || !b.Overlaps(minTime, checkedRange.maxTime)) {
+			sampled = append(sampled, b.FilterSeries(s.absent, minTime, blockfile.PresentSeries))
 		}
 	}
 	for _, h := range v.heads {
 		if len(s.absent) > 0 && h.overlaps(minTime, maxTime) {
-			sampled = append(sampled, h.filterSeries(s.absent, presentSeries))
+			sampled = append(sampled, h.filterSeries(s.absent, blockfile.PresentSeries))
 		}
 	}
 	return runs.Unite(sampled)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
 )
@@ -41,16 +42,16 @@ func CutoffForSize(stores []*Store, maxBytes int64) int64 {
 		}
 		if len(current.blocks) > 0 {
 			// An import into a new cluster precedes the first watermark.
-			maxCutoff = max(maxCutoff, cmp.Or(watermark, current.blocks[len(current.blocks)-1].maxTime)-s.lateness.Load())
+			maxCutoff = max(maxCutoff, cmp.Or(watermark, current.blocks[len(current.blocks)-1].MaxTime)-s.lateness.Load())
 		}
 	}
 	parts := make([]timedBytes, len(blocks))
 	for index, b := range blocks {
-		parts[index] = timedBytes{b.maxTime, float64(b.size)}
+		parts[index] = timedBytes{b.MaxTime, float64(b.size)}
 	}
 	// Whole blocks expire without a rewrite, which is preferred if that costs at most a quarter of maxBytes more.
 	maxCutoff = min(maxCutoff, findCutoff(parts, excessBytes))
-	blocks = slices.DeleteFunc(blocks, func(b storedBlock) bool { return b.minTime >= maxCutoff })
+	blocks = slices.DeleteFunc(blocks, func(b storedBlock) bool { return b.MinTime >= maxCutoff })
 	var affectedBytes int64
 	for _, b := range blocks {
 		affectedBytes += b.size
@@ -71,21 +72,18 @@ func CutoffForSize(stores []*Store, maxBytes int64) int64 {
 // estimateDeletedBytes returns the bytes of the series of b that have a deletion which compaction
 // has yet to apply. It errs high for a deletion of a time range, because expiry cannot be undone.
 func (s *Store) estimateDeletedBytes(current *view, b *block) int64 {
-	ids := current.deletions.listSeries(b.deletionCount, b.minTime, b.maxTime)
+	ids := current.deletions.listSeries(b.deletionCount, b.MinTime, b.MaxTime)
 	if len(ids) == 0 {
 		return 0
 	}
 	defer s.guardFaults(current).finish(nil)
 	var deletedSize, totalSize float64
-	b.visitRuns(0, b.rowCount, func(run rowRun) {
-		deletedCount := runs.Intersect(ids, runs.FromRange(run.id, run.id+SeriesID(run.rowCount))).Count()
-		deletedSize, totalSize = deletedSize+float64(run.getSize())*float64(deletedCount)/float64(run.rowCount), totalSize+float64(run.getSize())
+	b.VisitRuns(0, b.RowCount, func(run blockfile.RowRun) {
+		deletedCount := runs.Intersect(ids, runs.FromRange(run.ID, run.ID+SeriesID(run.RowCount))).Count()
+		deletedSize, totalSize = deletedSize+float64(run.GetSize())*float64(deletedCount)/float64(run.RowCount), totalSize+float64(run.GetSize())
 	})
 	return int64(float64(b.file.Size()) * deletedSize / max(totalSize, 1))
 }
-
-// getSize returns the approximate bytes of the run in its block.
-func (r rowRun) getSize() int64 { return int64(r.valuesEnd-r.valuesStart) + int64(r.rowCount) }
 
 // divideIndexBytes returns, for each block, the index bytes of the series that end in it, and those
 // of the series that no longer have samples. Retirement and compaction free both some time after the blocks.
@@ -103,7 +101,7 @@ func (s *Store) divideIndexBytes(current *view) (byBlock []int64, expiredBytes i
 		remaining = runs.Subtract(remaining, h.listSeries(minTimestamp))
 	}
 	for position, b := range slices.Backward(current.blocks) {
-		ended := b.filterSeries(remaining, minTimestamp, presentSeries)
+		ended := b.FilterSeries(remaining, minTimestamp, blockfile.PresentSeries)
 		byBlock[position], remaining = int64(seriesBytes*float64(ended.Count())), runs.Subtract(remaining, ended)
 	}
 	return byBlock, int64(seriesBytes * float64(remaining.Count()))
@@ -133,15 +131,15 @@ func (s *Store) getAgeSamples(current *view, b *block) []int64 {
 	}
 	defer s.guardFaults(current).finish(nil)
 	var totalSize, visitedSize int64
-	b.visitRuns(0, b.rowCount, func(run rowRun) { totalSize += run.getSize() })
+	b.VisitRuns(0, b.RowCount, func(run blockfile.RowRun) { totalSize += run.GetSize() })
 	samples := make([]int64, 0, ageSampleCount)
-	reader, cursor := &scanner{minTime: minTimestamp, maxTime: math.MaxInt64}, blockCursor{block: b, timelinePages: mapped.NewCursor(&b.timelines)}
+	reader, cursor := &scanner{minTime: minTimestamp, maxTime: math.MaxInt64}, blockCursor{block: b, timelinePages: mapped.NewCursor(&b.Timelines)}
 	var window timelineWindow
-	b.visitRuns(0, b.rowCount, func(run rowRun) {
-		visitedSize += run.getSize()
+	b.VisitRuns(0, b.RowCount, func(run blockfile.RowRun) {
+		visitedSize += run.GetSize()
 		for int64(len(samples)) < ageSampleCount*visitedSize/totalSize {
-			if len(samples) == 0 || window.key != uint64(run.timeline) {
-				cursor.loadWindow(reader, &window, run.timeline)
+			if len(samples) == 0 || window.key != uint64(run.Timeline) {
+				cursor.loadWindow(reader, &window, run.Timeline)
 			}
 			// Multiples of the golden ratio are evenly spread over the timeline, whatever their number.
 			fraction := uint64(len(samples)+1) * hashMultiplier >> 32

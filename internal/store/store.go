@@ -319,7 +319,7 @@ func (s *Store) Stats() Stats {
 	}
 	for _, block := range current.blocks {
 		stats.BlockBytes += block.file.Size()
-		stats.BlockSamples += block.sampleCount
+		stats.BlockSamples += block.SampleCount
 	}
 	for _, segment := range slices.Concat(current.segments, current.archives) {
 		stats.IndexBytes += segment.file.Size()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/index"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
@@ -148,8 +149,8 @@ func (s *Store) activateSeries(output *newFiles) (err error) {
 func listBlockSeries(blocks []*block, minTime int64) runs.List {
 	var lists []runs.List
 	for _, b := range blocks {
-		if b.maxTime >= minTime {
-			lists = append(lists, b.filterSeries(allSeries, minTime, presentSeries))
+		if b.MaxTime >= minTime {
+			lists = append(lists, b.FilterSeries(allSeries, minTime, blockfile.PresentSeries))
 		}
 	}
 	return runs.Unite(lists)
@@ -175,7 +176,7 @@ func planSegmentMerge(v *view, retiredIDs runs.List, watermark int64) segmentMer
 		ids := runs.Unite(lists)
 		ended := runs.Subtract(ids, live)
 		for _, h := range v.heads {
-			ended = h.filterSeries(ended, absentSeries)
+			ended = h.filterSeries(ended, blockfile.AbsentSeries)
 		}
 		if rewriteDivisor*ended.Count() < ids.Count() {
 			return nil

@@ -163,3 +163,6 @@ var emptyTimeRange = timeRange{math.MaxInt64, minTimestamp}
 func (r *timeRange) extend(minTime, maxTime int64) {
 	r.minTime, r.maxTime = min(r.minTime, minTime), max(r.maxTime, maxTime)
 }
+
+// hashMultiplier is 2^64 divided by the golden ratio.
+const hashMultiplier = 0x9e3779b97f4a7c15

@@ -87,10 +87,10 @@ func (v *view) clone() *view {
 
 // activate derives the lookup fields, retains the parts and takes the first reference.
 func (v *view) activate() *view {
-	slices.SortStableFunc(v.blocks, func(a, b *block) int { return cmp.Compare(a.maxTime, b.maxTime) })
+	slices.SortStableFunc(v.blocks, func(a, b *block) int { return cmp.Compare(a.MaxTime, b.MaxTime) })
 	v.sealedMaxTime, v.firstBlockEnd = math.MinInt64, math.MaxInt64
 	for _, block := range v.blocks {
-		v.sealedMaxTime, v.firstBlockEnd = max(v.sealedMaxTime, block.maxTime), min(v.firstBlockEnd, block.maxTime)
+		v.sealedMaxTime, v.firstBlockEnd = max(v.sealedMaxTime, block.MaxTime), min(v.firstBlockEnd, block.MaxTime)
 	}
 	for _, head := range v.heads[:len(v.heads)-1] {
 		v.sealedMaxTime = max(v.sealedMaxTime, head.maxTime.Load())

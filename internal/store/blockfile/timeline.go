@@ -1,4 +1,4 @@
-package store
+package blockfile
 
 import (
 	"encoding/binary"
@@ -11,10 +11,10 @@ import (
 //
 //	| size of the rest uvarint | count uvarint | last timestamp i64 | codec frames |
 type timelineRecord struct {
-	count   int
-	maxTime int64
-	// frames is the offset of the first frame.
-	frames uint32
+	Count   int
+	MaxTime int64
+	// Frames is the offset of the first frame.
+	Frames uint32
 }
 
 // appendTimeline appends the record of timestamps. It overwrites *scratch.
@@ -24,12 +24,12 @@ func appendTimeline(output []byte, scratch *[]byte, encoder *codec.Encoder, time
 	return append(binary.AppendUvarint(output, uint64(len(*scratch))), *scratch...)
 }
 
-// readTimeline returns the record at offset. cursor reads b.timelines.
-func (b *block) readTimeline(cursor *mapped.Cursor[byte], offset uint32) timelineRecord {
-	if b.legacy != nil {
+// ReadTimeline returns the record at offset. cursor reads b.timelines.
+func (b *Block) ReadTimeline(cursor *mapped.Cursor[byte], offset uint32) timelineRecord {
+	if b.Legacy != nil {
 		return b.readLegacyTimeline(cursor, offset)
 	}
-	data := b.timelines.Unverified
+	data := b.Timelines.Unverified
 	size, position := codec.ReadUvarint(data, int(offset))
 	cursor.Verify(int(offset), position+int(min(size, uint64(len(data)-position))))
 	count, position := codec.ReadUvarint(data, position)
@@ -37,25 +37,25 @@ func (b *block) readTimeline(cursor *mapped.Cursor[byte], offset uint32) timelin
 }
 
 // parseTimelineFrame sets frame to the first frame of record, and returns the other frames.
-func (b *block) parseTimelineFrame(frame *codec.Frame, record timelineRecord) timelineRecord {
-	rest, err := frame.Parse(b.frameVersion, b.timelines.Unverified[record.frames:], record.count)
-	b.requireValidTimeline(record, err)
-	return timelineRecord{record.count - frame.Count, record.maxTime, uint32(b.timelines.Len() - len(rest))}
+func (b *Block) parseTimelineFrame(frame *codec.Frame, record timelineRecord) timelineRecord {
+	rest, err := frame.Parse(b.FrameVersion, b.Timelines.Unverified[record.Frames:], record.Count)
+	b.RequireValidTimeline(record, err)
+	return timelineRecord{record.Count - frame.Count, record.MaxTime, uint32(b.Timelines.Len() - len(rest))}
 }
 
-// readFirstTimestamp also returns the frames of record after the first.
-func (b *block) readFirstTimestamp(record timelineRecord) (timestamp int64, rest timelineRecord) {
+// ReadFirstTimestamp also returns the frames of record after the first.
+func (b *Block) ReadFirstTimestamp(record timelineRecord) (timestamp int64, rest timelineRecord) {
 	var frame codec.Frame
 	var first [1]int64
 	rest = b.parseTimelineFrame(&frame, record)
-	b.requireValidTimeline(record, frame.DecodeIntegers(first[:]))
+	b.RequireValidTimeline(record, frame.DecodeIntegers(first[:]))
 	return first[0], rest
 }
 
-// skipTimelineFrames returns record without the frames that precede one that starts at or before minTime.
-func (b *block) skipTimelineFrames(record timelineRecord, minTime int64) timelineRecord {
-	for next := b.parseTimelineFrame(new(codec.Frame), record); next.count > 0; {
-		timestamp, rest := b.readFirstTimestamp(next)
+// SkipTimelineFrames returns record without the frames that precede one that starts at or before MinTime.
+func (b *Block) SkipTimelineFrames(record timelineRecord, minTime int64) timelineRecord {
+	for next := b.parseTimelineFrame(new(codec.Frame), record); next.Count > 0; {
+		timestamp, rest := b.ReadFirstTimestamp(next)
 		if timestamp > minTime {
 			break
 		}
@@ -64,8 +64,8 @@ func (b *block) skipTimelineFrames(record timelineRecord, minTime int64) timelin
 	return record
 }
 
-func (b *block) requireValidTimeline(record timelineRecord, err error) {
+func (b *Block) RequireValidTimeline(record timelineRecord, err error) {
 	if err != nil {
-		panic(b.file.Errorf("the timeline frame at offset %d: %v", record.frames, err))
+		panic(b.file.Errorf("the timeline frame at offset %d: %v", record.Frames, err))
 	}
 }

@@ -1,4 +1,4 @@
-package store
+package blockfile
 
 import (
 	"encoding/binary"
@@ -20,12 +20,12 @@ import (
 //	blockRowHeaders  none
 //	blockTimelines   | count uvarint | last timestamp varint | frames |, in both
 var (
-	blockFormatV1 = mapped.Format{Magic: blockFormat.Magic, Version: 1, SectionCount: blockRowHeaders}
-	blockFormatV2 = mapped.Format{Magic: blockFormat.Magic, Version: 2, SectionCount: blockSpanHighWords}
+	blockFormatV1 = mapped.Format{Magic: Format.Magic, Version: 1, SectionCount: blockRowHeaders}
+	blockFormatV2 = mapped.Format{Magic: Format.Magic, Version: 2, SectionCount: blockSpanHighWords}
 )
 
-// blockFormatV3 lacks the high words of the IDs. It is written before topology.ClusterVersion3.
-var blockFormatV3 = mapped.Format{Magic: blockFormat.Magic, Version: 3, SectionCount: blockSpanHighWords}
+// FormatV3 lacks the high words of the IDs. It is written before topology.ClusterVersion3.
+var FormatV3 = mapped.Format{Magic: Format.Magic, Version: 3, SectionCount: blockSpanHighWords}
 
 type legacyRow struct{ id, timeline, valuesStart uint32 }
 
@@ -46,27 +46,27 @@ type legacyRows struct {
 	data   mapped.Array[byte]
 }
 
-func (b *block) loadLegacySections(file *mapped.File) {
-	b.frameVersion, b.legacy = codec.Version1, &legacyRows{data: b.runRecords}
+func (b *Block) loadLegacySections(file *mapped.File) {
+	b.FrameVersion, b.Legacy = codec.Version1, &legacyRows{data: b.runRecords}
 	if file.Version() == blockFormatV2.Version {
-		b.legacy.groups = mapped.GetSection[legacyRowGroup](file, blockRunGroups)
-		b.headers = mapped.GetSection[ValueSummary](file, blockRowHeaders)
+		b.Legacy.groups = mapped.GetSection[legacyRowGroup](file, blockRunGroups)
+		b.Headers = mapped.GetSection[ValueSummary](file, blockRowHeaders)
 		return
 	}
-	b.legacy.rows = mapped.GetSection[legacyRow](file, blockRuns)
+	b.Legacy.rows = mapped.GetSection[legacyRow](file, blockRuns)
 	ids, late := mapped.GetSection[runs.NarrowRun](file, blockSpans), mapped.GetSection[[2]uint32](file, blockLateRows)
-	spans, _ := encodeSpans(buildSpans(runs.FromNarrow(ids.GetAll()), nil, b.maxTime))
-	b.spans, b.lateRows = mapped.Array[storedSpan]{Unverified: spans}, mapped.Array[lateRows]{}
+	spans, _ := encodeSpans(buildSpans(runs.FromNarrow(ids.GetAll()), nil, b.MaxTime))
+	b.spans, b.lateRows = mapped.Array[storedSpan]{Unverified: spans}, mapped.Array[LateRows]{}
 	for _, entry := range late.GetAll() {
-		b.lateRows.Unverified = appendLateRows(b.lateRows.Unverified, lateRows{entry[0], entry[0] + 1, entry[1]})
+		b.lateRows.Unverified = appendLateRows(b.lateRows.Unverified, LateRows{entry[0], entry[0] + 1, entry[1]})
 	}
 }
 
 // readRun returns a verified row.
-func (l *legacyRows) readRun(row int) rowRun {
+func (l *legacyRows) readRun(row int) RowRun {
 	if l.rows.Len() > 0 {
 		rows := l.rows.Slice(row, row+2)
-		return rowRun{SeriesID(rows[0].id), uint32(row), 1, rows[0].timeline, rows[0].valuesStart, rows[1].valuesStart}
+		return RowRun{uint64(rows[0].id), uint32(row), 1, rows[0].timeline, rows[0].valuesStart, rows[1].valuesStart}
 	}
 	groups := l.groups.Slice(row/legacyGroupLength, row/legacyGroupLength+2)
 	first, data, offset := groups[0].first, l.data.Slice(int(groups[0].offset), int(groups[1].offset)), 0
@@ -82,37 +82,37 @@ func (l *legacyRows) readRun(row int) rowRun {
 		id, timeline = id+1+uint32(idDifference), timeline+uint32(timelineDifference)
 		valuesStart, valuesEnd = valuesEnd, valuesEnd+uint32(header>>1)
 	}
-	return rowRun{SeriesID(id), uint32(row), 1, timeline, valuesStart, valuesEnd}
+	return RowRun{uint64(id), uint32(row), 1, timeline, valuesStart, valuesEnd}
 }
 
 // findRun returns the last of the rows [start, end) with at most id, or the first. It tries the row hint first.
-func (l *legacyRows) findRun(id SeriesID, start, end, hint int) rowRun {
+func (l *legacyRows) findRun(id uint64, start, end, hint int) RowRun {
 	if hint >= start && hint < end {
-		if run := l.readRun(hint); run.id == id {
+		if run := l.readRun(hint); run.ID == id {
 			return run
 		}
 	}
 	// The first row of a group is the cheapest to read.
 	for _, step := range []int{legacyGroupLength, 1} {
 		first := start - start%step
-		count := sort.Search((end-1-first)/step, func(index int) bool { return l.readRun(first+(index+1)*step).id > id })
+		count := sort.Search((end-1-first)/step, func(index int) bool { return l.readRun(first+(index+1)*step).ID > id })
 		start, end = max(start, first+count*step), min(end, first+(count+1)*step)
 	}
 	return l.readRun(start)
 }
 
-// readLegacyTimeline is readTimeline for a record without a size. Damage to a frame that it has
+// readLegacyTimeline is ReadTimeline for a record without a size. Damage to a frame that it has
 // parsed is within the range that it then verifies.
-func (b *block) readLegacyTimeline(cursor *mapped.Cursor[byte], offset uint32) timelineRecord {
-	data := b.timelines.SliceWithin(int(offset), int(offset)+2*binary.MaxVarintLen64)
+func (b *Block) readLegacyTimeline(cursor *mapped.Cursor[byte], offset uint32) timelineRecord {
+	data := b.Timelines.SliceWithin(int(offset), int(offset)+2*binary.MaxVarintLen64)
 	count, size := codec.ReadUvarint(data, 0)
 	maxTime, size := codec.ReadVarint(data, size)
-	record := timelineRecord{count: int(count), maxTime: maxTime, frames: offset + uint32(size)}
+	record := timelineRecord{Count: int(count), MaxTime: maxTime, Frames: offset + uint32(size)}
 	var frame codec.Frame
 	rest := record
-	for rest.count > 0 {
+	for rest.Count > 0 {
 		rest = b.parseTimelineFrame(&frame, rest)
 	}
-	cursor.Verify(int(offset), int(rest.frames))
+	cursor.Verify(int(offset), int(rest.Frames))
 	return record
 }
