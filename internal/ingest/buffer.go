@@ -32,12 +32,14 @@ func (r *request) allowEviction(bodySize int) {
 	r.isEvictable = r.isRestorable && !r.batch.HasSenders && len(r.batch.Buffer) == bodySize && bodySize <= maxSegmentBytes && len(r.batch.Metadata) == 0
 }
 
-// evictBuffer releases the buffer before the request waits, unless a key refers to it.
-// Its memory stays reserved.
+// keyDemandRequests is for how many requests after one that needed its keys no buffer is evicted.
+// Under churn most requests need some, and would be decompressed twice.
+const keyDemandRequests = 4
+
+// evictBuffer releases the buffer before the request waits, unless a key refers to it or
+// is likely to. Its memory stays reserved.
 func (r *request) evictBuffer() {
-	r.keyMutex.Lock()
-	defer r.keyMutex.Unlock()
-	if r.isEvictable {
+	if r.isEvictable && r.service.keyDemand.Add(-1) < 0 {
 		r.evictedBytes = len(r.batch.Buffer)
 		r.releaseBuffer()
 	}
@@ -46,8 +48,10 @@ func (r *request) evictBuffer() {
 // restoreBuffer undoes evictBuffer, for the key of a new or refused series. The
 // body has been decompressed once, so that cannot fail.
 func (r *request) restoreBuffer() {
-	r.isEvictable = false
-	if r.pooledBuffer != nil {
+	if r.isEvictable || r.pooledBuffer == nil {
+		r.service.keyDemand.Store(keyDemandRequests)
+	}
+	if r.isEvictable = false; r.pooledBuffer != nil {
 		return
 	}
 	r.acquireBuffer()

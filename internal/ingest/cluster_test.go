@@ -48,6 +48,10 @@ type testNode struct {
 	droppedCount        atomic.Int64
 	enqueuedCount       atomic.Int64
 	enqueuedBytes       atomic.Int64
+	// stalledGroup, unless 0, has the effect of dropsCommands on one group.
+	stalledGroup atomic.Uint32
+	// While holdsRound is set, requests wait for a call of finishRound.
+	holdsRound atomic.Bool
 	// While isOverloaded is set, CheckCapacity fails.
 	isOverloaded atomic.Bool
 	refusedCount atomic.Int64
@@ -65,7 +69,7 @@ func (n *testNode) CheckCapacity(group replica.GroupID) error {
 }
 
 func (n *testNode) Enqueue(group replica.GroupID, command []byte, done func(any, error)) error {
-	if n.dropsCommands.Load() {
+	if n.dropsCommands.Load() || n.stalledGroup.Load() == uint32(group) {
 		n.lastDroppedCallback.Store(new(done))
 		n.droppedCount.Add(1)
 		return nil
@@ -125,6 +129,13 @@ func startCluster(t testing.TB, options clusterOptions) *testCluster {
 			Limits: options.limits, Logger: options.logger, Documents: &c.documents,
 			Now: func() time.Time { return time.UnixMilli(testNow) },
 		})
+		admitArrival := node.service.admitArrival
+		node.service.admitArrival = func() time.Duration {
+			if node.holdsRound.Load() {
+				return time.Hour
+			}
+			return admitArrival()
+		}
 	}
 	for _, node := range c.nodes {
 		for id, members := range c.layout.Partitions {

@@ -1,8 +1,8 @@
 package ingest
 
 import (
-	"context"
 	"sync"
+	"time"
 )
 
 // completion is the outcome of one command.
@@ -30,7 +30,7 @@ type completionSet struct {
 var completionSetPool = sync.Pool{New: func() any { return &completionSet{allDone: make(chan struct{}, 1)} }}
 
 // acquireCompletionSet returns a set with at least count callbacks. The caller
-// must call wait.
+// must call release.
 func acquireCompletionSet(count int) *completionSet {
 	set := completionSetPool.Get().(*completionSet)
 	for index := len(set.callbacks); index < count; index++ {
@@ -59,33 +59,37 @@ func (c *completionSet) setExpectedCount(count int) {
 	c.isComplete = c.pendingCount == 0
 }
 
-// waitUntilComplete reports whether all expected callbacks have run before canceled is closed.
-func (c *completionSet) waitUntilComplete(canceled <-chan struct{}) bool {
+// waitUntilComplete reports whether all expected callbacks have run before canceled is closed or timeout expires.
+func (c *completionSet) waitUntilComplete(canceled <-chan struct{}, timeout <-chan time.Time) bool {
 	if len(c.allDone) > 0 {
-		canceled = nil
+		canceled, timeout = nil, nil
 	}
 	if !c.isComplete {
 		select {
 		case <-c.allDone:
 			c.isComplete = true
 		case <-canceled:
+		case <-timeout:
 		}
 	}
 	return c.isComplete
 }
 
-// wait waits until all expected callbacks have run or ctx ends, and passes the
-// completions so far to visit. The set must not be used afterwards.
-func (c *completionSet) wait(ctx context.Context, visit func(index int, outcome completion)) {
-	isComplete := c.waitUntilComplete(ctx.Done())
+// takeCompletions passes the completions since its last call to visit.
+func (c *completionSet) takeCompletions(visit func(index int, outcome completion)) {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for index, outcome := range c.completions {
 		if outcome.isDone {
+			c.completions[index] = completion{}
 			visit(index, outcome)
 		}
 	}
-	c.mutex.Unlock()
-	if isComplete { // Otherwise callbacks can still run.
+}
+
+// release ends the use of the set.
+func (c *completionSet) release() {
+	if c.isComplete { // Otherwise callbacks can still run.
 		completionSetPool.Put(c)
 	}
 }

@@ -10,7 +10,9 @@ import (
 func collectResults(ctx context.Context, set *completionSet, expectedCount int) map[int]any {
 	results := map[int]any{}
 	set.setExpectedCount(expectedCount)
-	set.wait(ctx, func(index int, outcome completion) { results[index] = outcome.result })
+	set.waitUntilComplete(ctx.Done(), nil)
+	set.takeCompletions(func(index int, outcome completion) { results[index] = outcome.result })
+	set.release()
 	return results
 }
 

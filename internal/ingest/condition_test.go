@@ -31,15 +31,12 @@ func (c *testCluster) recordPeerRequests() (listRequests func() []peerRequest) {
 	var mutex sync.Mutex
 	var requests []peerRequest
 	for _, sender := range c.nodes {
-		for _, target := range c.nodes {
-			outbox := sender.service.getOutbox(target.id)
-			call := outbox.call
-			outbox.call = func(ctx context.Context, request []byte) (*wire.Decoder, error) {
-				mutex.Lock()
-				requests = append(requests, peerRequest{target, slices.Clone(request)})
-				mutex.Unlock()
-				return call(ctx, request)
-			}
+		call := sender.service.callWrite
+		sender.service.callWrite = func(ctx context.Context, target topology.NodeID, request []byte) (*wire.Decoder, error) {
+			mutex.Lock()
+			requests = append(requests, peerRequest{c.nodes[target-1], slices.Clone(request)})
+			mutex.Unlock()
+			return call(ctx, target, request)
 		}
 	}
 	return func() []peerRequest {

@@ -1,7 +1,7 @@
 package ingest
 
 import (
-	"context"
+	"slices"
 
 	"panedb/internal/partition"
 	"panedb/internal/replica"
@@ -23,37 +23,36 @@ func (s *Service) checkFollowerTerm(share *share) error {
 	return nil
 }
 
-// resolveOnFollowers prepares the shares whose targets lead a local replica. It returns the
-// shares that must be sent, which it moves to the front; the others have their replies.
-func (r *request) resolveOnFollowers(ctx context.Context, shares []*share) []*share {
-	var encoder *partition.WriteEncoder
-	r.commands = r.commands[:0]
-	sentCount := 0
-	for index, share := range shares {
-		local, term := r.service.findFollower(share)
-		if local != nil && encoder == nil {
-			encoder = r.service.acquireEncoder(ctx)
-			defer r.service.releaseEncoder(encoder)
-		}
-		if share.followerTerm != 0 {
-			share.command, share.followerTerm = nil, 0
-		}
-		if local == nil || encoder == nil || r.resolveShare(encoder, local, term, share) {
-			shares[sentCount], shares[index] = share, shares[sentCount]
-			sentCount++
-		}
+// resolveOnFollower replaces the samples of a share by their command, if its target leads a local
+// replica. It returns false if that replica lacks series, and the reply of the share asks for their keys.
+func (d *delivery) resolveOnFollower(share *share) (mustBeSent bool) {
+	local, term := d.findFollower(share)
+	if local == nil {
+		return true
 	}
-	return shares[:sentCount]
+	encoder := d.service.acquireEncoder(d.ctx)
+	if encoder == nil {
+		return true
+	}
+	defer d.service.releaseEncoder(encoder)
+	if _, isResolved := resolveSamples(encoder, local, share); !isResolved {
+		return share.reply.kind != replyNewSeries // If the local replica has failed, the leader resolves the share.
+	}
+	start := len(d.commands)
+	d.commands = append(d.commands, encoder.Encode(&share.samples, nil)...)
+	share.command, share.followerTerm = d.commands[start:], term
+	return true
 }
 
 // findFollower returns the local replica that can resolve a share and its Raft term, or nil. After
 // a failed attempt the leader resolves the share, because the replica may have been the cause.
-func (s *Service) findFollower(share *share) (local *partition.Replica, term uint64) {
-	if len(share.rowIndexes) == 0 || len(share.samples.Keys) > 0 || share.route.lastErr != nil || share.route.target == s.config.View.LocalNode() {
+func (d *delivery) findFollower(share *share) (local *partition.Replica, term uint64) {
+	s, hasFailed := d.service, func(part member) bool { return part.share.route.lastErr != nil }
+	if len(share.samples.Values) == 0 || len(share.samples.Keys) > 0 || d.target == s.config.View.LocalNode() || slices.ContainsFunc(share.members, hasFailed) {
 		return nil, 0
 	}
 	status, _ := s.config.Host.Status(replica.PartitionGroup(share.partition))
-	if !status.CaughtUp || status.Leader != share.route.target || status.Err != nil {
+	if !status.CaughtUp || status.Leader != d.target || status.Err != nil {
 		return nil, 0
 	}
 	local, err := s.config.Partitions.Get(share.partition)
@@ -61,19 +60,4 @@ func (s *Service) findFollower(share *share) (local *partition.Replica, term uin
 		return nil, 0
 	}
 	return local, status.Term
-}
-
-func (r *request) resolveShare(encoder *partition.WriteEncoder, local *partition.Replica, term uint64, share *share) (mustBeSent bool) {
-	if _, isResolved := resolveSamples(encoder, local, share); !isResolved {
-		if share.reply.kind == replyNewSeries {
-			return r.supplyKeys(share)
-		}
-		// The local replica has failed, so the leader resolves the share.
-		share.reply = shareReply{err: errNotConfirmed}
-		return true
-	}
-	start := len(r.commands)
-	r.commands = append(r.commands, encoder.Encode(&share.samples, nil)...)
-	share.command, share.followerTerm = r.commands[start:], term
-	return true
 }

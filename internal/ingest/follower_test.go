@@ -21,10 +21,10 @@ func (n *testNode) resolveSeries(t *testing.T, leader *testNode, series ...promp
 	require.NoError(t, remotewrite.DecodeV1(&request.batch))
 	request.orderRows()
 	request.splitSegment(request.order)
-	resolved := &request.shares[0]
-	resolved.route.target = leader.id
-	require.Len(t, request.resolveOnFollowers(t.Context(), []*share{resolved}), 1)
-	return resolved
+	request.shares[0].request = request
+	prepared := (&delivery{service: n.service, target: leader.id, ctx: t.Context(), deliveryBuffers: new(deliveryBuffers)}).prepareShares([]*share{&request.shares[0]})
+	require.Len(t, prepared, 1)
+	return prepared[0]
 }
 
 // startFollowedPartition returns a cluster that holds series, and whose first node leads.
@@ -58,7 +58,7 @@ func TestLeaderRefusesSeriesIDsOfAnotherTerm(t *testing.T) {
 	outdated := follower.resolveSeries(t, leader, newSeries(2, 2, "__name__", "a"))
 	outdated.followerTerm++
 
-	require.NoError(t, follower.service.forwardShares(t.Context(), leader.id, []*share{current, outdated}, nil))
+	follower.sendMessage(t, leader, messageHeader{kind: messageStep}, []*share{current, outdated}, nil)
 	require.ErrorIs(t, outdated.reply.err, ErrUnavailable)
 	require.Equal(t, []string{`{__name__="a"} @0 1`, `{__name__="a"} @1 2`}, cluster.readSamples())
 }

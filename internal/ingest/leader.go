@@ -6,7 +6,9 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
+	"panedb/internal/ingest/pacing"
 	"panedb/internal/panics"
 	"panedb/internal/partition"
 	"panedb/internal/replica"
@@ -26,21 +28,38 @@ type proposal struct {
 	shares        []*share
 	completions   *completionSet
 	enqueuedCount int
+	startedAt     time.Time
+	// needsKeys is set if a share has a replyNewSeries.
+	needsKeys bool
 }
 
-// proposeShares proposes each share to the local replica. supplyKeys, if not nil,
-// resolves a replyNewSeries at once. The caller must call wait on the result.
-func (s *Service) proposeShares(ctx context.Context, shares []*share, supplyKeys func(*share) bool) proposal {
-	for _, share := range shares {
-		share.reply = shareReply{err: errNotConfirmed}
-	}
-	started := proposal{service: s, shares: shares, completions: acquireCompletionSet(len(shares))}
+// proposeShares proposes each share to the local replica, after at most flushDelay. The result must be added to a session.
+func (s *Service) proposeShares(ctx context.Context, shares []*share, flushDelay time.Duration) *proposal {
+	started := &proposal{service: s, shares: shares, completions: acquireCompletionSet(len(shares)), startedAt: time.Now()}
 	if encoder := s.acquireEncoder(ctx); encoder != nil {
-		started.enqueueVerified(ctx, started.enqueueShares(encoder, supplyKeys))
+		unverified := started.enqueueShares(encoder)
+		if started.scheduleFlush(flushDelay); len(unverified) > 0 {
+			started.enqueueVerified(ctx, unverified)
+			started.scheduleFlush(flushDelay)
+		}
 		failBlockedShares(shares, s.config.View.LocalNode())
+	} else {
+		for _, share := range shares {
+			share.reply = shareReply{err: errNotConfirmed}
+		}
 	}
 	started.completions.setExpectedCount(started.enqueuedCount)
 	return started
+}
+
+// scheduleFlush leaves time for the keys that the reply asks for, which then join the same flush.
+func (p *proposal) scheduleFlush(delay time.Duration) {
+	if delay -= time.Since(p.startedAt); p.needsKeys {
+		delay = max(delay, pacing.GatherTime)
+	}
+	if p.enqueuedCount > 0 {
+		p.service.config.Host.ScheduleFlush(max(delay, 0))
+	}
 }
 
 // acquireEncoder waits for a prepare slot. It returns nil if ctx ends first.
@@ -60,25 +79,31 @@ func (s *Service) releaseEncoder(encoder *partition.WriteEncoder) {
 	}
 }
 
-// wait replaces each replyInFlight whose command completes before ctx ends.
-func (p proposal) wait(ctx context.Context) {
-	p.completions.wait(ctx, func(index int, completed completion) { p.service.setCompletion(p.shares[index], completed) })
+// collectReplies replaces each replyInFlight whose command has completed, or all if isLast is set. It reports whether one remains.
+func (p *proposal) collectReplies(isLast bool) (isInFlight bool) {
+	p.completions.takeCompletions(func(index int, completed completion) { p.service.setCompletion(p.shares[index], completed) })
 	for _, share := range p.shares {
+		if share.reply.kind == replyInFlight && !isLast {
+			isInFlight = true
+			continue
+		}
+		if share.reply.kind == replyInFlight {
+			share.reply = shareReply{err: errNotConfirmed}
+		}
 		p.service.seriesQuota.releaseClaim(share.claim)
 		share.claim = nil
 	}
+	return isInFlight
 }
 
 // enqueueShares releases encoder. It returns, by the index of their
 // shares, the commands whose claims must be verified first.
-func (p *proposal) enqueueShares(encoder *partition.WriteEncoder, supplyKeys func(*share) bool) (unverified map[int][]byte) {
+func (p *proposal) enqueueShares(encoder *partition.WriteEncoder) (unverified map[int][]byte) {
 	s := p.service
 	defer s.releaseEncoder(encoder)
 	for index, share := range p.shares {
 		command := s.prepareCommand(encoder, share)
-		if share.reply.kind == replyNewSeries && supplyKeys != nil && supplyKeys(share) {
-			command = s.prepareCommand(encoder, share)
-		}
+		p.needsKeys = p.needsKeys || share.reply.kind == replyNewSeries
 		switch {
 		case command == nil:
 		case share.claim == nil || !share.claim.needsVerification:

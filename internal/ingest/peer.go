@@ -2,11 +2,11 @@ package ingest
 
 import (
 	"context"
-	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"panedb/internal/ingest/pacing"
 	"panedb/internal/partition"
 	"panedb/internal/rpc"
 	"panedb/internal/topology"
@@ -15,12 +15,12 @@ import (
 
 // The messages of writeMethod. Unmarked integers are uvarints.
 //
-//	request      = version:byte (length message)*
-//	message      = isSecond:byte ticket count share* [condition*]
+//	request      = version:byte (length message)*             several only from releases before topology.ClusterVersion4
+//	message      = kind:byte [delayedCount] ticket count share* [condition*]
 //	condition    = isSet:byte deletionCount                   one for each share, unless none is set
 //	share        = partition (length command followerTerm | 0 samples metadata)
-//	response     = version:byte (length ticket reply*)*       one reply for each share, and then for each
-//	                                                          share of the message that got the ticket
+//	response     = version:byte (length ticket reply*)*       one reply for each share of the session, those
+//	                                                          of the newest message first
 const (
 	writeMethod = "ingest.write"
 	peerVersion = 3
@@ -29,41 +29,46 @@ const (
 // peerExpansion is the memory of a forwarded write for each byte of its message.
 const peerExpansion = 4
 
-// sharedCallTimeout is how long the messages of one call wait for each other. The incomplete
-// ones then get tickets, so that a stalled partition delays no other.
-const sharedCallTimeout = 100 * time.Millisecond
+// maxDelayedCount bounds messageHeader.delayedCount. Pacing needs no more to tell that writes are dense.
+const maxDelayedCount = 16
+
+type messageKind byte
+
+const (
+	// A session before topology.ClusterVersion4 has at most two messages, and its replies lack the outcomes of single samples.
+	messageLegacyFirst messageKind = iota
+	messageLegacyLast
+	// messageStep is any message of a session, from topology.ClusterVersion4 on.
+	messageStep
+)
+
+type messageHeader struct {
+	kind messageKind
+	// delayedCount is the number of requests in the message if they have waited for the end of a round, or else 0.
+	delayedCount int
+	ticket       uint64 // 0 in the first message of a session
+}
+
+// getNextKind returns the kind of the message that follows the response with h.ticket.
+func (h messageHeader) getNextKind() messageKind {
+	switch {
+	case h.kind == messageStep:
+		return messageStep
+	case h.ticket != 0:
+		return messageLegacyLast
+	}
+	return messageLegacyFirst
+}
 
 var messageEncoderPool = sync.Pool{New: func() any { return new(wire.Encoder) }}
 
-// forwardShares sends shares to a peer and sets their replies. If the peer asks for keys,
-// a second message brings those of supplyKeys; see continuation.go.
-func (s *Service) forwardShares(ctx context.Context, peer topology.NodeID, shares []*share, supplyKeys func(*share) bool) error {
-	ticket, err := s.exchangeShares(ctx, peer, messageHeader{}, shares, nil)
-	if err != nil {
-		return err
+// encodeRequest sets request to that of one message.
+func encodeRequest(request *wire.Encoder, header messageHeader, shares []*share) {
+	encoder := messageEncoderPool.Get().(*wire.Encoder)
+	defer messageEncoderPool.Put(encoder)
+	if encoder.Bytes = append(encoder.Bytes[:0], byte(header.kind)); header.kind == messageStep {
+		encoder.Count(header.delayedCount)
 	}
-	var keyed []*share
-	for _, share := range shares {
-		if share.reply.kind == replyNewSeries && supplyKeys(share) {
-			keyed = append(keyed, share)
-		}
-	}
-	if ticket == 0 {
-		shares = nil
-	}
-	if len(keyed)+len(shares) > 0 {
-		_, err = s.exchangeShares(ctx, peer, messageHeader{isSecond: true, ticket: ticket}, keyed, shares)
-	}
-	return err
-}
-
-type messageHeader struct {
-	isSecond bool
-	ticket   uint64 // 0 if no command of the first message is in flight
-}
-
-func encodeMessage(encoder *wire.Encoder, header messageHeader, shares []*share) {
-	encoder.Bool(header.isSecond)
 	encoder.Uvarint(header.ticket)
 	encoder.Count(len(shares))
 	for _, share := range shares {
@@ -82,31 +87,19 @@ func encodeMessage(encoder *wire.Encoder, header messageHeader, shares []*share)
 			encoder.Uvarint(share.condition.deletionCount)
 		}
 	}
+	request.Bytes = append(request.Bytes[:0], peerVersion)
+	request.Blob(encoder.Bytes)
 }
 
-// exchangeShares sends one message. earlier holds the shares of the message that got header.ticket.
-func (s *Service) exchangeShares(ctx context.Context, peer topology.NodeID, header messageHeader, shares, earlier []*share) (ticket uint64, err error) {
-	encoder := messageEncoderPool.Get().(*wire.Encoder)
-	defer messageEncoderPool.Put(encoder)
-	encoder.Bytes = encoder.Bytes[:0]
-	encodeMessage(encoder, header, shares)
-	// A request for keys must not wait for the commit of other messages.
-	mayLackKeys := func(share *share) bool { return len(share.command) == 0 && len(share.samples.Keys) == 0 }
-	response, err := s.getOutbox(peer).exchangeMessage(ctx, encoder.Bytes, !header.isSecond && !slices.ContainsFunc(shares, mayLackKeys))
-	if err != nil {
+// decodeResponse sets the replies of shares from the response to one message.
+func decodeResponse(response *wire.Decoder, shares []*share) (ticket uint64, err error) {
+	decoder := wire.NewDecoder(response.Blob())
+	if err := response.Finish(); err != nil {
 		return 0, err
 	}
-	decoder := wire.NewDecoder(response)
 	ticket = decoder.Uvarint()
 	for _, share := range shares {
 		share.reply = decodeReply(decoder, share.getIndexLimit())
-	}
-	for _, share := range earlier {
-		if share.reply.kind == replyInFlight && !slices.Contains(shares, share) {
-			share.reply = decodeReply(decoder, share.getIndexLimit())
-		} else {
-			decodeReply(decoder, math.MaxInt)
-		}
 	}
 	return ticket, decoder.Finish()
 }
@@ -126,28 +119,33 @@ func (s *Service) callPeer(ctx context.Context, peer topology.NodeID, method str
 	return decoder, nil
 }
 
-// receivedShares holds the decoded shares of one message, for reuse.
-type receivedShares struct {
-	header messageHeader
+// peerSession is the session of another node's delivery. It is reused.
+type peerSession struct {
+	session
+	header messageHeader // of the last message
+	pool   sharePool
+	// shares has the shares of all messages, in the order of their replies.
 	shares []*share
-	// earlier is the proposal of header.ticket, or nil.
-	earlier *proposal
-	started proposal
 }
 
-var receivedSharesPool = sync.Pool{New: func() any { return new(receivedShares) }}
+var peerSessionPool = sync.Pool{New: func() any { return new(peerSession) }}
 
-func (r *receivedShares) decodeMessage(message []byte) error {
-	decoder := wire.NewDecoder(message)
-	r.header = messageHeader{isSecond: decoder.Bool(), ticket: decoder.Uvarint()}
-	count := decoder.Count()
-	r.shares = r.shares[:0]
-	for index := 0; index < count && decoder.Err() == nil; index++ {
-		r.shares = slices.Grow(r.shares, 1)[:index+1]
-		if r.shares[index] == nil {
-			r.shares[index] = new(share)
-		}
-		share := r.shares[index]
+func decodeMessageHeader(decoder *wire.Decoder) (header messageHeader) {
+	switch header.kind = messageKind(decoder.Byte()); {
+	case header.kind == messageStep:
+		header.delayedCount = int(min(decoder.Uvarint(), maxDelayedCount))
+	case header.kind > messageStep:
+		decoder.Failf("unknown message kind %d", header.kind)
+	}
+	header.ticket = decoder.Uvarint()
+	return header
+}
+
+// decodeShares reads the rest of a message.
+func (p *sharePool) decodeShares(decoder *wire.Decoder) ([]*share, error) {
+	start := len(*p)
+	for count := decoder.Count(); count > 0 && decoder.Err() == nil; count-- {
+		share := p.acquireShare()
 		share.partition, share.command, share.followerTerm = topology.PartitionID(decoder.Uvarint()), decoder.Blob(), 0
 		if len(share.command) > 0 {
 			share.followerTerm = decoder.Uvarint()
@@ -156,14 +154,14 @@ func (r *receivedShares) decodeMessage(message []byte) error {
 		share.samples.Decode(decoder)
 		share.metadata = partition.DecodeMetadataList(decoder)
 	}
-	hasConditions := len(decoder.Rest()) > 0
-	for _, share := range r.shares {
+	shares, hasConditions := slices.Clip((*p)[start:]), len(decoder.Rest()) > 0
+	for _, share := range shares {
 		share.condition = condition{}
 		if hasConditions {
 			share.condition = condition{isSet: decoder.Bool(), deletionCount: decoder.Uvarint()}
 		}
 	}
-	return decoder.Finish()
+	return shares, decoder.Finish()
 }
 
 func (s *Service) handlePeerWrite(ctx context.Context, request []byte) ([]byte, error) {
@@ -174,81 +172,86 @@ func (s *Service) handlePeerWrite(ctx context.Context, request []byte) ([]byte, 
 	defer release()
 	decoder := wire.NewDecoder(request)
 	decoder.Version(writeMethod, peerVersion)
-	var messages []*receivedShares
+	var sessions []*peerSession
 	for len(decoder.Rest()) > 0 && decoder.Err() == nil {
-		received, err := s.receiveMessage(decoder.Blob())
+		received, err := s.receiveMessage(ctx, decoder.Blob())
 		if err != nil {
+			for _, abandoned := range sessions {
+				abandoned.collectReplies(true)
+			}
 			return nil, err
 		}
-		messages = append(messages, received)
+		sessions = append(sessions, received)
 	}
-	for _, received := range messages {
-		received.started = s.proposeShares(ctx, received.shares, nil)
-	}
-	var timeout <-chan struct{}
-	if len(messages) > 1 {
-		sharedContext, cancel := context.WithTimeout(ctx, sharedCallTimeout)
-		defer cancel()
-		timeout = sharedContext.Done()
-	}
-	response, replies := wire.Encoder{Bytes: []byte{peerVersion}}, messageEncoderPool.Get().(*wire.Encoder)
-	defer messageEncoderPool.Put(replies)
-	for _, received := range messages {
-		replies.Bytes = replies.Bytes[:0]
-		if received.needsKeys() || timeout != nil && !received.started.completions.waitUntilComplete(timeout) {
-			s.replyWithTicket(replies, received)
-		} else {
-			received.replyWithOutcomes(ctx, replies)
-		}
-		response.Blob(replies.Bytes)
+	response := wire.Encoder{Bytes: []byte{peerVersion}}
+	for _, received := range sessions {
+		received.wait(ctx, received.header.kind)
+		s.answerMessage(&response, received, ctx.Err() != nil)
 	}
 	return response.Bytes, decoder.Finish()
 }
 
-func (s *Service) receiveMessage(message []byte) (*receivedShares, error) {
-	received := receivedSharesPool.Get().(*receivedShares)
-	if err := received.decodeMessage(message); err != nil {
+// receiveMessage proposes the shares of a message, and returns its session.
+func (s *Service) receiveMessage(ctx context.Context, message []byte) (*peerSession, error) {
+	decoder := wire.NewDecoder(message)
+	header := decodeMessageHeader(decoder)
+	var received *peerSession
+	if header.ticket == 0 {
+		received = peerSessionPool.Get().(*peerSession)
+	} else if received = s.sessions.take(header.ticket); received == nil {
+		return nil, ErrUnavailable.Errorf("the leader no longer has the outcome of the write")
+	}
+	shares, err := received.pool.decodeShares(decoder)
+	if err != nil {
+		received.collectReplies(true)
 		return nil, err
 	}
-	if ticket := received.header.ticket; ticket != 0 {
-		received.earlier = s.continuations.take(ticket)
-		if received.earlier == nil {
-			return nil, ErrUnavailable.Errorf("the leader no longer has the outcome of the write")
-		}
-	}
+	received.header, received.shares = header, append(shares, received.shares...)
+	received.addProposal(s.proposeShares(ctx, shares, s.getForwardedFlushDelay(header)))
 	return received, nil
 }
 
-// needsKeys reports whether the sender can bring keys while other shares of the message commit.
-func (r *receivedShares) needsKeys() bool {
-	lacksKeys := func(share *share) bool { return share.reply.kind == replyNewSeries }
-	return !r.header.isSecond && r.started.enqueuedCount > 0 && slices.ContainsFunc(r.shares, lacksKeys)
+// getForwardedFlushDelay returns how long the commands of a peer's message wait for others.
+func (s *Service) getForwardedFlushDelay(header messageHeader) time.Duration {
+	if header.delayedCount > 0 || header.ticket != 0 {
+		s.pacer.CountArrivals(s.readRoundClock(), header.delayedCount)
+		return pacing.GatherTime
+	}
+	if delay := s.admitArrival(); delay > 0 {
+		return delay + pacing.GatherTime
+	}
+	return 0
 }
 
-func (s *Service) replyWithTicket(encoder *wire.Encoder, received *receivedShares) {
-	// The replies can change once the ticket exists.
-	var replies wire.Encoder
+// getLocalFlushDelay is getForwardedFlushDelay for a delivery of this node.
+func (s *Service) getLocalFlushDelay(isDelayed bool) time.Duration {
+	if isDelayed && len(s.config.View.Map().Nodes) > 1 {
+		return pacing.GatherTime
+	}
+	return 0
+}
+
+// answerMessage appends the response to the last message of received, which it passes on.
+func (s *Service) answerMessage(response *wire.Encoder, received *peerSession, isLast bool) {
+	isInFlight, replies := received.collectReplies(isLast), messageEncoderPool.Get().(*wire.Encoder)
+	defer messageEncoderPool.Put(replies)
+	replies.Bytes = replies.Bytes[:0]
 	for _, share := range received.shares {
-		encodeReply(&replies, &share.reply)
+		if received.header.kind != messageStep {
+			share.reply.result.Outcomes = nil
+		}
+		encodeReply(replies, &share.reply)
+		// The memory of the request is no longer reserved.
+		share.samples.Keys, share.samples.Histograms, share.metadata, share.command = nil, nil, nil, nil
 	}
-	encoder.Uvarint(s.continuations.add(&received.started, s.config.Limits.Timeout))
-	encoder.Bytes = append(encoder.Bytes, replies.Bytes...)
-}
-
-// replyWithOutcomes returns r to its pool.
-func (r *receivedShares) replyWithOutcomes(ctx context.Context, encoder *wire.Encoder) {
-	r.started.wait(ctx)
-	shares := r.shares
-	if r.earlier != nil {
-		r.earlier.wait(ctx)
-		shares = slices.Concat(shares, r.earlier.shares)
-		defer receivedSharesPool.Put(&receivedShares{shares: r.earlier.shares})
+	var ticket wire.Encoder
+	if isInFlight {
+		ticket.Uvarint(s.sessions.add(received, s.config.Limits.Timeout))
+	} else {
+		ticket.Uvarint(0)
+		*received = peerSession{pool: received.pool[:0]}
+		peerSessionPool.Put(received)
 	}
-	encoder.Uvarint(0)
-	for _, share := range shares {
-		encodeReply(encoder, &share.reply)
-		share.samples.Keys, share.samples.Histograms, share.metadata, share.command, share.reply = nil, nil, nil, nil, shareReply{}
-	}
-	*r = receivedShares{shares: r.shares}
-	receivedSharesPool.Put(r)
+	replies.Bytes = slices.Insert(replies.Bytes, 0, ticket.Bytes...)
+	response.Blob(replies.Bytes)
 }

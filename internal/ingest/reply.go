@@ -12,9 +12,10 @@ import (
 //
 //	reply        = kind:byte [failed | applied | newSeries | overLimit | outdated | registered]
 //	failed       = errorID errorText leaderHint
-//	applied      = level:byte [watermark:varint lateness:varint deduplicated counts counts counts [counts counts refused]]
+//	applied      = level:byte [watermark:varint lateness:varint deduplicated counts counts counts [counts counts refused [outcomes]]]
 //	counts       = total histograms firstIndex                          conflict, too late, retry, collision, ambiguous
 //	refused      = count indexDelta*
+//	outcomes     = (delta:varint runLength)*                            equal outcomes
 //	newSeries    = 0 0 count indexDelta*                                release 7a90b46 sends two varints that nothing reads
 //	overLimit    = length explanation count indexDelta*
 //	outdated     = deletionCount                                        only for a share with a condition
@@ -24,11 +25,14 @@ import (
 const (
 	levelAllSaved byte = iota
 	levelCounts
-	levelIndexes // from topology.ClusterVersion3 on
+	levelIndexes  // from topology.ClusterVersion3 on
+	levelOutcomes // in the response to a messageStep
 )
 
 func getReplyLevel(result *partition.WriteResult) byte {
 	switch none := (partition.SampleCount{}); {
+	case len(result.Outcomes) > 0:
+		return levelOutcomes
 	case len(result.Refused) > 0 || result.Collision != none || result.Ambiguous != none:
 		return levelIndexes
 	case result.Deduplicated != 0 || result.Watermark|result.Lateness != 0 || result.Conflict != none || result.TooLate != none || result.Retry != none:
@@ -70,6 +74,7 @@ func encodeReply(encoder *wire.Encoder, reply *shareReply) {
 		if level >= levelIndexes {
 			encodeIndexes(encoder, reply.result.Refused)
 		}
+		reply.result.EncodeOutcomes(encoder)
 	case replyNewSeries:
 		encoder.Varint(0)
 		encoder.Varint(0)
@@ -127,6 +132,9 @@ func decodeReply(decoder *wire.Decoder, sampleCount int) shareReply {
 		}
 		if level >= levelIndexes {
 			reply.result.Refused = decodeIndexes()
+		}
+		if level >= levelOutcomes {
+			reply.result.DecodeOutcomes(decoder, sampleCount)
 		}
 	case replyNewSeries:
 		_, _ = decoder.Varint(), decoder.Varint()

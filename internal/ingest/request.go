@@ -48,7 +48,10 @@ type request struct {
 	receivedAt        int64 // monotonic time at which the body had arrived
 	hasIncompleteBody bool
 
-	// keyMutex serializes attachKeys and evictBuffer, which the concurrent attempts of a round call.
+	// ctx is that of the current attempt, and unanswered counts its shares that have no reply.
+	ctx        context.Context
+	unanswered sync.WaitGroup
+	// keyMutex serializes the use of keys by the concurrent deliveries of an attempt.
 	keyMutex sync.Mutex
 
 	savedCounts
@@ -66,7 +69,6 @@ type request struct {
 	columns         partition.Samples
 	shares          []share
 	partitionCursor []uint32
-	commands        []byte // of the shares that local followers have resolved
 }
 
 type savedCounts struct {
@@ -98,7 +100,7 @@ func (r *request) release() {
 	r.reservation.release()
 	if isReusable {
 		clear(r.shares)
-		r.service, r.cluster, r.reservation = nil, nil, reservation{}
+		r.service, r.cluster, r.ctx, r.reservation = nil, nil, nil, reservation{}
 		r.batch.Reset(nil, 0, nil)
 		requestPool.Put(r)
 	}

@@ -5,16 +5,11 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"panedb/internal/retry"
 	"panedb/internal/topology"
 )
-
-// leaderCheckInterval is how often an unanswered attempt checks for a new leader.
-const leaderCheckInterval = 100 * time.Millisecond
 
 var (
 	deliveryPolicy   = retry.Policy{MinDelay: 5 * time.Millisecond, MaxDelay: 160 * time.Millisecond}
@@ -52,7 +47,8 @@ func (r *request) attemptDelivery(ctx context.Context, pending []*share) []*shar
 		for _, share := range pending {
 			r.chooseTarget(share)
 		}
-		r.sendToTargets(ctx, r.resolveOnFollowers(ctx, pending))
+		r.evictBuffer()
+		r.submitShares(ctx, pending)
 		r.indexNewSeries(ctx, pending)
 		pending = slices.DeleteFunc(pending, func(share *share) bool { return !r.processReply(share) })
 		hasFailure = r.recordFailures(ctx, pending)
@@ -119,49 +115,6 @@ func (r *request) chooseTarget(share *share) {
 	}
 }
 
-// sendToTargets makes one attempt for each share, with one message for each
-// target, and returns when every share has a reply.
-func (r *request) sendToTargets(ctx context.Context, shares []*share) {
-	slices.SortFunc(shares, func(left, right *share) int { return cmp.Compare(left.route.target, right.route.target) })
-	var attempts sync.WaitGroup
-	var inline []*share // The local target if there is one: its series are in this CPU's cache.
-	for len(shares) > 0 {
-		length := 1
-		for length < len(shares) && shares[length].route.target == shares[0].route.target {
-			length++
-		}
-		group := shares[:length]
-		shares = shares[length:]
-		if inline == nil && (len(shares) == 0 || group[0].route.target == r.service.config.View.LocalNode()) {
-			inline = group
-		} else {
-			attempts.Go(func() { r.sendToTarget(ctx, group, func() {}) })
-		}
-	}
-	if inline != nil {
-		r.sendToTarget(ctx, inline, r.evictBuffer)
-	}
-	attempts.Wait()
-}
-
-func (r *request) sendToTarget(ctx context.Context, shares []*share, beforeWait func()) {
-	service, target := r.service, shares[0].route.target
-	ctx, stop := service.watchLeaders(ctx, shares)
-	defer stop()
-	if target == service.config.View.LocalNode() {
-		started := service.proposeShares(ctx, shares, r.supplyKeys)
-		beforeWait()
-		started.wait(ctx)
-		return
-	}
-	beforeWait()
-	if err := service.forwardShares(ctx, target, shares, r.supplyKeys); err != nil {
-		for _, share := range shares {
-			share.reply = shareReply{err: err}
-		}
-	}
-}
-
 // supplyKeys answers a replyNewSeries within the attempt. If no sample remains, it
 // completes the share. It leaves the reply to processReply if indexNewSeries must come first.
 func (r *request) supplyKeys(share *share) (mustBeSent bool) {
@@ -173,37 +126,4 @@ func (r *request) supplyKeys(share *share) (mustBeSent bool) {
 		share.reply = shareReply{kind: replyApplied}
 	}
 	return len(share.rowIndexes) > 0
-}
-
-// watchLeaders returns a context that ends once the View names a new leader for
-// one of the shares. A paused or unreachable target gives no error of its own.
-func (s *Service) watchLeaders(ctx context.Context, shares []*share) (context.Context, context.CancelFunc) {
-	// The check can outlive the shares, which are reused.
-	type assignment struct {
-		partition topology.PartitionID
-		leader    topology.NodeID
-	}
-	target, assignments := shares[0].route.target, make([]assignment, len(shares))
-	for index, share := range shares {
-		assignments[index] = assignment{share.partition, share.route.presumedLeader}
-	}
-	hasNewLeader := func(previous assignment) bool {
-		leader := s.config.View.Leader(previous.partition)
-		return leader != 0 && leader != target && leader != previous.leader
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	var timer atomic.Pointer[time.Timer]
-	var checkLeaders func()
-	checkLeaders = func() {
-		if ctx.Err() != nil || slices.ContainsFunc(assignments, hasNewLeader) {
-			cancel()
-		} else {
-			timer.Store(time.AfterFunc(leaderCheckInterval, checkLeaders))
-		}
-	}
-	timer.Store(time.AfterFunc(leaderCheckInterval, checkLeaders))
-	return ctx, func() {
-		cancel()
-		timer.Load().Stop()
-	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"panedb/internal/partition"
 	"panedb/internal/replica"
+	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -93,6 +94,9 @@ func drawReply(t *rapid.T) shareReply {
 			*count = partition.SampleCount{Total: indexes.Draw(t, "total"), Histograms: indexes.Draw(t, "histograms"), FirstIndex: indexes.Draw(t, "first")}
 		}
 		reply.result.Refused = slices.Sorted(slices.Values(rapid.SliceOfNDistinct(indexes, 0, 2, rapid.ID).Draw(t, "refused")))
+		if rapid.Bool().Draw(t, "hasOutcomes") {
+			reply.result.Outcomes = rapid.SliceOfN(rapid.Map(rapid.Byte(), func(code byte) store.Outcome { return store.Outcome(code) }), 100, 100).Draw(t, "outcomes")
+		}
 		reply.result.Deduplicated = indexes.Draw(t, "deduplicated")
 		reply.result.Watermark, reply.result.Lateness = rapid.Int64().Draw(t, "watermark"), rapid.Int64().Draw(t, "lateness")
 	case replyOutdated:
@@ -126,11 +130,13 @@ func FuzzPeerMessages(f *testing.F) {
 	}
 	f.Add(append([]byte{0, 0, 1, 7, 0, 0, 1, 1, 0x40, 2, 1}, make([]byte, 21)...))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		var received receivedShares
-		if received.decodeMessage(message) != nil {
-			received.shares = nil
+		decoder := wire.NewDecoder(message)
+		decodeMessageHeader(decoder)
+		shares, err := new(sharePool).decodeShares(decoder)
+		if err != nil {
+			shares = nil
 		}
-		for _, share := range received.shares {
+		for _, share := range shares {
 			require.Len(t, share.samples.Hashes, len(share.samples.Values))
 			require.Len(t, share.samples.Timestamps, len(share.samples.Values))
 		}
@@ -166,7 +172,7 @@ func TestKeysAreSentWhileTheOtherSharesCommit(t *testing.T) {
 	conflicting, _ := newFleetScrape(20, 0, 2)
 	requireReply(t, receiver.writeSeries(append(conflicting, newSeries(0, 1, "__name__", "new"))...), http.StatusBadRequest, 1, 0, "sample-conflict: 20 refused")
 	requireReply(t, receiver.writeSeries(append(known, newSeries(0, 1, "job", "unnamed"))...), http.StatusBadRequest, 20, 0, "invalid-labels: 1 refused")
-	require.Empty(t, leader.service.continuations.byTicket)
+	require.Empty(t, leader.service.sessions.byTicket)
 
 	for _, node := range cluster.nodes {
 		node.dropsCommands.Store(true)

@@ -1,10 +1,10 @@
 // Package ingest accepts writes on any node and saves them on the leaders of
 // their partitions.
 //
-// A request is decompressed and decoded into a batch.Batch, split into one share
-// per partition, and sent in one message per leader node. A share names its
-// series by hash. The leader resolves the hashes, asks for the keys of new
-// series, proposes one command, and replies when that command is applied.
+// A request is decompressed and decoded into a batch.Batch, and split into one share per partition.
+// At the end of a round (package pacing), the shares of all requests are combined by partition, and
+// sent in one message per leader node. A share names its series by hash. A replica resolves the hashes
+// and asks for the keys of new series. The leader proposes one command, and replies when that is applied.
 //
 // A write succeeds only when every sample is committed or was saved before.
 // Applying a sample twice changes nothing, so a share is sent again after any
@@ -19,7 +19,6 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,11 +32,13 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/otlp"
+	"panedb/internal/ingest/pacing"
 	"panedb/internal/partition"
 	"panedb/internal/replica"
 	"panedb/internal/rpc"
 	"panedb/internal/store"
 	"panedb/internal/topology"
+	"panedb/internal/wire"
 )
 
 // The refusals of a whole request, apart from those of package batch.
@@ -57,6 +58,7 @@ var DefaultReplicaLabels = []string{"prometheus_replica", "__replica__"}
 type Host interface {
 	CheckCapacity(group replica.GroupID) error
 	Enqueue(group replica.GroupID, command []byte, done func(result any, err error)) error
+	ScheduleFlush(delay time.Duration)
 	ReadIndex(ctx context.Context, group replica.GroupID) (uint64, error)
 	Leader(group replica.GroupID) topology.NodeID
 	Status(group replica.GroupID) (replica.Status, bool)
@@ -97,12 +99,18 @@ type Service struct {
 	// creation of series, which thousands of runnable readers would starve.
 	prepareSlots   chan struct{}
 	seriesQuota    *seriesQuota
-	continuations  continuations
-	outboxes       sync.Map // topology.NodeID to *outbox
+	sessions       sessionTable
+	pacer          pacing.Pacer
+	round          roundQueue
 	deletionCounts knownDeletionCounts
 	metadataCache  metadataCache
 	zstdDecoders   zstdDecoders
 	telemetry      *telemetry
+	// keyDemand is the number of requests that will not evict their buffers, if positive.
+	keyDemand atomic.Int64
+	// Tests replace admitArrival, which returns the delay of a request, and callWrite, which calls writeMethod.
+	admitArrival func() time.Duration
+	callWrite    func(ctx context.Context, peer topology.NodeID, request []byte) (*wire.Decoder, error)
 	// documentLock serializes updateDocument, since all but one of concurrent replacements fail.
 	documentLock chan struct{}
 
@@ -129,6 +137,10 @@ func New(config Config) *Service {
 	s := &Service{config: config, zstdDecoders: newZstdDecoders(config.Limits), documentLock: make(chan struct{}, 1)}
 	s.deltaMarkers, _ = lru.New[uint64, cachedDeltaMarker](maxCachedDeltaMarkers) // The size is valid.
 	s.registrations, _ = lru.New[registrationCacheKey, cachedRegistration](maxCachedRegistrations)
+	s.admitArrival = func() time.Duration { return s.pacer.AdmitArrival(s.readRoundClock()) }
+	s.callWrite = func(ctx context.Context, peer topology.NodeID, request []byte) (*wire.Decoder, error) {
+		return s.callPeer(ctx, peer, writeMethod, request)
+	}
 	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
 	s.seriesQuota = newSeriesQuota(config.Limits, config.Partitions)
 	s.memory.initialize(config.Limits.MaxInFlightBytes, config.Budget.NewAccount("writes", budget.ClassWrite))

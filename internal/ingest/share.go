@@ -32,12 +32,16 @@ type share struct {
 	// The fields below exist only on the node that received the request.
 	rowIndexes []uint32 // parallel to samples; indexes of batch.Rows
 	route      route
+	request    *request
+	class      shareClass
+	// members is set instead of the fields above in a share that a delivery sends.
+	members []member
 	// registrationCount is that of a command of partition.EncodeRegistrations.
 	registrationCount int
 }
 
 // getIndexLimit bounds the indexes of a reply.
-func (s *share) getIndexLimit() int { return max(len(s.rowIndexes), s.registrationCount) }
+func (s *share) getIndexLimit() int { return max(len(s.samples.Values), s.registrationCount) }
 
 type replyKind byte
 
@@ -97,10 +101,7 @@ func (r *request) processReply(share *share) (isPending bool) {
 		return !r.isOutdated
 	case replyRegistered:
 		return false
-	case replyInFlight:
-		share.reply = shareReply{err: errNotConfirmed}
-		return true
-	case replyFailed, replyDeferred:
+	case replyFailed, replyDeferred, replyInFlight:
 		return true
 	}
 	return len(share.rowIndexes) > 0

@@ -3,8 +3,10 @@ package partition
 import (
 	"bytes"
 	"math"
+	"slices"
 	"sync"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
 
 	"panedb/internal/sliceutil"
@@ -167,7 +169,9 @@ func (r *Replica) applyWrites(commands [][]byte, results []any) error {
 	r.pairs.EvictIdleElections()
 	start := 0
 	for position, end := range scratch.ends {
-		if result := r.summarizeOutcomes(write, scratch.outcomes[:end], start); result != nil {
+		outcomes := scratch.outcomes[start:end]
+		if result := summarizeOutcomes(outcomes, write.histograms[min(start, len(write.histograms)):], write.kind == kindWrite3); result != nil {
+			result.Watermark, result.Lateness, result.Outcomes = r.LastBarrier().Watermark, r.GetLateness(), slices.Clone(outcomes)
 			results[position] = result
 		}
 		start = end
@@ -295,32 +299,32 @@ func (w *writeCommand) isStaleMarker(index int) bool {
 	return value.IsStaleNaN(w.values[index])
 }
 
-// summarizeOutcomes returns the result of the command whose samples have outcomes[start:].
-func (r *Replica) summarizeOutcomes(write *writeCommand, outcomes []store.Outcome, start int) *WriteResult {
+// summarizeOutcomes returns the counts of the result of one write, or nil. histograms is empty, or at least as long as outcomes.
+func summarizeOutcomes(outcomes []store.Outcome, histograms []*histogram.FloatHistogram, listsRefused bool) *WriteResult {
 	var result *WriteResult
-	for index, outcome := range outcomes[start:] {
+	for index, outcome := range outcomes {
 		if outcome == store.Saved || outcome == store.Duplicate {
 			continue
 		}
 		if result == nil {
-			result = &WriteResult{Watermark: r.LastBarrier().Watermark, Lateness: r.GetLateness()}
+			result = &WriteResult{}
 		}
-		if write.kind == kindWrite3 && outcome != deduplicated && outcome != store.Retry {
+		if listsRefused && outcome != deduplicated && outcome != store.Retry {
 			result.Refused = append(result.Refused, index)
 		}
-		switch outcome {
+		switch isHistogram := len(histograms) > 0 && histograms[index] != nil; outcome {
 		case deduplicated:
 			result.Deduplicated++
 		case store.Conflict:
-			result.Conflict.addSample(index, write.isHistogram(start+index))
+			result.Conflict.addSample(index, isHistogram)
 		case collided:
-			result.Collision.addSample(index, write.isHistogram(start+index))
+			result.Collision.addSample(index, isHistogram)
 		case ambiguous:
-			result.Ambiguous.addSample(index, write.isHistogram(start+index))
+			result.Ambiguous.addSample(index, isHistogram)
 		case store.TooLate:
-			result.TooLate.addSample(index, write.isHistogram(start+index))
+			result.TooLate.addSample(index, isHistogram)
 		default:
-			result.Retry.addSample(index, write.isHistogram(start+index))
+			result.Retry.addSample(index, isHistogram)
 		}
 	}
 	return result

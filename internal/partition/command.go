@@ -170,7 +170,7 @@ func appendOptionalRuns[T ~uint64 | uint32](decoder *wire.Decoder, column []T, c
 }
 
 // encodeRuns appends numbers as runs in which each one is the previous plus step.
-func encodeRuns[T int64 | ~uint64 | uint32](encoder *wire.Encoder, numbers []T, step T) {
+func encodeRuns[T int64 | ~uint64 | uint32 | store.Outcome](encoder *wire.Encoder, numbers []T, step T) {
 	var previous T
 	for start := 0; start < len(numbers); {
 		end := start + 1
@@ -184,7 +184,7 @@ func encodeRuns[T int64 | ~uint64 | uint32](encoder *wire.Encoder, numbers []T, 
 }
 
 // decodeRuns fills numbers.
-func decodeRuns[T int64 | ~uint64 | uint32](decoder *wire.Decoder, numbers []T, step T) {
+func decodeRuns[T int64 | ~uint64 | uint32 | store.Outcome](decoder *wire.Decoder, numbers []T, step T) {
 	var previous T
 	data, offset := decoder.Rest(), 0
 	for len(numbers) > 0 {

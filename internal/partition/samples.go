@@ -203,6 +203,8 @@ type WriteResult struct {
 	Collision, Ambiguous SampleCount
 	// Refused has, for Samples with UsesVersion3, the ascending indexes of all counted samples but those of Retry.
 	Refused []int
+	// Outcomes has the outcome of each sample, for SelectPart.
+	Outcomes []store.Outcome
 	// Deduplicated counts the samples of standby senders.
 	Deduplicated int
 	// Watermark and Lateness define the window that a too-late sample is outside of.

@@ -80,7 +80,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h.metrics, h.memory = newMetrics(h), config.Budget.NewAccount("replication", budget.ClassWrite)
 	h.writer.wake = make(chan struct{}, 1)
-	h.flusher.wake = make(chan struct{}, 1)
+	h.flusher.timer = time.NewTimer(0)
 	h.startNetwork()
 	h.startSnapshotService()
 	h.update(func() {

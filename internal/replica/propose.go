@@ -93,15 +93,15 @@ func (h *Host) Propose(ctx context.Context, id GroupID, command []byte) (any, er
 
 // Enqueue is the asynchronous form of Propose, for bulk traffic. It copies the
 // command and never blocks. All commands that are pending for a group at the
-// next flush become one log entry, in the order of the calls. Flushes are
-// immediate when the host is idle or many bytes wait, and otherwise paced.
+// next flush become one log entry, in the order of the calls. That flush follows
+// ScheduleFlush, or Config.FlushInterval, or is immediate once many bytes wait.
 //
 // If Enqueue returns nil, done is called exactly once, on a goroutine of the
 // host, with the result of Apply or an error as for Propose. It must not block.
 func (h *Host) Enqueue(id GroupID, command []byte, done func(result any, err error)) error {
 	_, cost, err := h.enqueue(id, command, false, done)
 	if err == nil {
-		h.flusher.notify(cost)
+		h.addQueuedBytes(cost)
 	}
 	return err
 }

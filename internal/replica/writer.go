@@ -63,7 +63,8 @@ func (w *logWriter) takeFrame(frame []wal.Record) []wal.Record {
 
 func (h *Host) runWriter() {
 	var frame []wal.Record
-	for h.update(func() { h.finishFrame(frame); frame = h.writer.takeFrame(frame) }) {
+	hasPeers := false
+	for h.update(func() { h.finishFrame(frame); frame, hasPeers = h.writer.takeFrame(frame), len(h.network.peers) > 0 }) {
 		if len(frame) > 0 {
 			h.writeFrame(frame)
 			continue
@@ -71,6 +72,9 @@ func (h *Host) runWriter() {
 		select {
 		case <-h.ctx.Done():
 		case <-h.writer.wake:
+		}
+		if hasPeers {
+			time.Sleep(h.flusher.getLogDelay())
 		}
 	}
 }

@@ -1,0 +1,45 @@
+package pacing
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const origin = 1_800_000_000 * time.Second
+
+// measureDelayedShare returns the share of random arrivals at a rate that are delayed.
+func measureDelayedShare(t *testing.T, arrivalsPerSecond float64, forwardedPerArrival int) float64 {
+	const arrivalCount = 20_000
+	var pacer Pacer
+	random, now, delayedCount := rand.New(rand.NewPCG(1, 2)), origin, 0
+	for range arrivalCount {
+		now += time.Duration(random.ExpFloat64() / arrivalsPerSecond * float64(time.Second))
+		pacer.CountArrivals(now, forwardedPerArrival)
+		if delay := pacer.AdmitArrival(now); delay > 0 {
+			require.LessOrEqual(t, delay, Interval)
+			require.Zero(t, (now+delay)%Interval)
+			delayedCount++
+		}
+	}
+	return float64(delayedCount) / arrivalCount
+}
+
+func TestOnlyDenseArrivalsWaitForTheEndOfTheRound(t *testing.T) {
+	require.Zero(t, measureDelayedShare(t, 15, 0))
+	require.Greater(t, measureDelayedShare(t, 100, 0), 0.97)
+	require.Greater(t, measureDelayedShare(t, 400, 0), 0.97)
+	require.Greater(t, measureDelayedShare(t, 15, 10), 0.97, "the requests of other gateways count")
+}
+
+func TestSenderThatWaitsForEachReplyIsSeldomDelayed(t *testing.T) {
+	const requestCount, roundTrip = 10_000, 3 * time.Millisecond
+	var pacer Pacer
+	now := origin
+	for range requestCount {
+		now += pacer.AdmitArrival(now) + roundTrip
+	}
+	require.Less(t, now-origin, requestCount*roundTrip*5/4)
+}
