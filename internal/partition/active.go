@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/partition/metricwatch"
 	"panedb/internal/partition/pair"
 	"panedb/internal/store"
 	"panedb/internal/store/sparse"
@@ -128,6 +129,9 @@ type activeSeries struct {
 	pagesMutex sync.RWMutex             // held to write pages, or to read them outside apply
 	generation int64
 	watchList  *topology.WatchList // that of activeWord.unlisted
+	// watcher is nil unless it must see the current write if that has a series of its list, as hasListedSeries reports.
+	watcher         *metricwatch.Watcher
+	hasListedSeries bool
 	// counts is the replica's part of Set.activeCounts, and changes is not yet added to either.
 	counts, changes SeriesCounts
 	countsMutex     sync.Mutex   // held to write counts, or to read it outside apply
@@ -200,6 +204,9 @@ func (a *activeSeries) observeWrite(write *writeCommand, outcomes []store.Outcom
 	}
 	a.markActive(firstID, mask)
 	a.publishChanges()
+	if a.hasListedSeries {
+		a.watcher.ObserveSamples(a.store, write.references, write.timestamps, outcomes)
+	}
 }
 
 // markActive adds the series firstID+i of each bit i of mask. firstID is a multiple of 64.
@@ -212,6 +219,7 @@ func (a *activeSeries) markActive(firstID store.SeriesID, mask uint64) {
 		a.countSeries(firstID, added, 1)
 	}
 	word.generations[0] |= mask
+	a.findListedSeries(word, firstID, mask)
 }
 
 func (a *activeSeries) markEnded(id store.SeriesID) {
@@ -220,6 +228,7 @@ func (a *activeSeries) markEnded(id store.SeriesID) {
 	for generation := range word.generations {
 		word.generations[generation] &^= mask
 	}
+	a.findListedSeries(word, id&^63, mask)
 }
 
 func (a *activeSeries) getWord(id store.SeriesID) *activeWord {

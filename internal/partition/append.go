@@ -59,9 +59,7 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 	if isImport && r.hasVersion3 {
 		a.observeArchivedValues()
 	}
-	if isOfRule := write.flags&(store.BypassLateness|store.Imported) == store.BypassLateness; !isOfRule {
-		r.watchSamples(write, scratch.outcomes)
-	}
+	r.watchSamples(write, scratch.outcomes)
 }
 
 func (a *appender) appendSampleAt(index int, timestamp int64) {

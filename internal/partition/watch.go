@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"math/bits"
+
 	"panedb/internal/store"
 	"panedb/internal/topology"
 )
@@ -14,40 +16,38 @@ func (s *Set) MergeWatchedTimes(times *topology.WatchedTimes, partition topology
 	return local != nil && local.Err() == nil && local.watcher.MergeInto(times, epochNumber)
 }
 
-// watchSamples follows the appending of a write that is not a rule's.
+// watchSamples follows the appending of a write. activeSeries.observeWrite, which visits the same words, continues it for all but imports.
 func (r *Replica) watchSamples(write *writeCommand, outcomes []store.Outcome) {
-	if r.watcher.GetList() != nil && (write.flags&store.Imported != 0 || r.hasListedSeries(write.references, outcomes)) {
+	a, list := &r.active, r.watcher.GetList()
+	a.watcher, a.hasListedSeries = nil, false
+	switch {
+	case list == nil:
+	case write.flags&store.Imported != 0:
 		r.watcher.ObserveSamples(r.store, write.references, write.timestamps, outcomes)
+	case write.flags&store.BypassLateness == 0: // Any other is a rule's.
+		if a.watcher = &r.watcher; list != a.watchList {
+			a.setWatchList(list)
+		}
 	}
 }
 
-// hasListedSeries reports whether a saved sample has a watched metric. It looks up that of an active series only once.
-func (r *Replica) hasListedSeries(ids []store.SeriesID, outcomes []store.Outcome) bool {
-	a := &r.active
+func (a *activeSeries) setWatchList(list *topology.WatchList) {
 	a.pagesMutex.Lock()
 	defer a.pagesMutex.Unlock()
-	if list := r.watcher.GetList(); list != a.watchList {
-		a.watchList = list
-		for _, page := range a.pages.All {
-			for index := range page {
-				page[index].unlisted = 0
-			}
+	a.watchList = list
+	for _, page := range a.pages.All {
+		for index := range page {
+			page[index].unlisted = 0
 		}
 	}
-	var word *activeWord
-	firstID := store.NoSeries
-	for index, id := range ids {
-		if outcomes[index] != store.Saved {
-			continue
-		} else if id&^63 != firstID {
-			firstID, word = id&^63, a.getWord(id)
-		}
-		if bit := uint64(1) << (id % 64); word.unlisted&bit == 0 {
-			if r.watcher.IsListed(r.store, id) {
-				return true
-			}
-			word.unlisted |= bit
+}
+
+// findListedSeries updates hasListedSeries, for the arguments of markActive and their word.
+func (a *activeSeries) findListedSeries(word *activeWord, firstID store.SeriesID, mask uint64) {
+	for mask &^= word.unlisted; mask != 0 && a.watcher != nil && !a.hasListedSeries; mask &= mask - 1 {
+		offset := bits.TrailingZeros64(mask)
+		if a.hasListedSeries = a.watcher.IsListed(a.store, firstID+store.SeriesID(offset)); !a.hasListedSeries {
+			word.unlisted |= 1 << offset
 		}
 	}
-	return false
 }
