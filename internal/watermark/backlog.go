@@ -25,25 +25,15 @@ func (p *producer) recordFault(request Request, servingTime, served, outage int6
 		p.closeExpiredGaps(request, servingTime) // The gap of its absence may be outside the lateness window.
 	}
 	p.isInterrupted, p.isAwaited = true, true
-	p.extendBacklog(min(p.steppedTo+servingTime-served-p.steppedAt, request.Clock))
-	if p.hasBacklog() {
-		p.restartRetriedGaps(request, servingTime)
+	p.catchUp.faultTime += served + outage
+	if !p.catchUp.hasFailed(request) {
+		p.extendBacklog(min(p.steppedTo+servingTime-served-p.steppedAt, request.Clock))
+		p.renewCatchUpGaps(servingTime)
 	}
 	// The fault may have interrupted a backlog that was arriving. A long outage is a silence, whatever the producer's interval.
 	spent := min(max(int64(p.credit), 0), servingTime-p.getScrape(0).awaitedSince)
 	p.credit, p.creditedAt = p.credit-int32(spent), min(p.creditedAt+spent, servingTime)
 	p.extendGapTimeouts(spent+max(outage-overdueAfter, 0), servingTime)
-}
-
-// restartRetriedGaps is called for a fault. If a sender is still catching up from outside the lateness window, a recent
-// gap may be a block whose retry has met the fault, and the faultHold does not reach back that far.
-func (p *producer) restartRetriedGaps(request Request, servingTime int64) {
-	for index := range len(p.unsettled) + 1 {
-		s := p.getScrape(index)
-		if age := servingTime - s.heardAt; age < maxBackoffTime && request.getRefusalLimit(s.timestamp)+age < p.lastHeard {
-			s.awaitedSince = servingTime
-		}
-	}
 }
 
 // startBacklogAt is called when a producer that began during a fault sends a scrape before its first. Nothing
@@ -57,34 +47,19 @@ func (p *producer) startBacklogAt(faultStart, servingTime int64) {
 }
 
 // updateBacklog is called at each barrier, elapsed after the previous one. The backlog grows until the sender
-// returns, and then for as long as its oldest samples are outside the lateness window when they arrive.
+// returns, and then for as long as it catches up.
 func (p *producer) updateBacklog(request Request, elapsed, servingTime int64) {
 	switch {
 	case !p.mayReturn(servingTime):
 		p.hasMissedReturn, p.backlogEnd = p.hasMissedReturn || p.hasBacklog(), 0
 		return
+	case p.catchUp.hasFailed(request):
 	case p.isAwaited:
 		p.extendBacklog(min(p.backlogEnd+elapsed, request.Clock))
-	case p.isSendingOutsideWindow(request, servingTime-elapsed):
-		p.extendBacklog(p.newest.timestamp + 1)
+	case p.catchUp.isActive():
+		p.extendBacklog(p.catchUp.end + 1)
 	}
 	p.hasMissedReturn = p.hasMissedReturn && p.hasGap()
-}
-
-// isSendingOutsideWindow reports whether the producer's slowest queue has continued in order outside the lateness window, at
-// or after the serving time since. A scrape that is merely late does not count.
-func (p *producer) isSendingOutsideWindow(request Request, since int64) bool {
-	position, keepsUp := p.newest, int64(p.arrivalGap) <= p.getPeriod()+overdueAfter
-	if p.hasGap() && p.isNextInTime(p.settled, p.getScrape(0).timestamp) && p.settled.heardAt >= since {
-		position, keepsUp = p.settled, true
-	}
-	isCatchingUp := keepsUp && (p.hasBacklog() || !request.IsCurrent(request.Watermark))
-	return position.heardAt >= since && p.isOutsideWindow(request, position) && (isCatchingUp || p.lagTrend.isIncreasing())
-}
-
-// isOutsideWindow reports whether only a hold could have admitted s at the last write, which was up to overdueAfter after lastHeard.
-func (p *producer) isOutsideWindow(request Request, s scrape) bool {
-	return s.timestamp < p.lastHeard+overdueAfter-request.Lateness
 }
 
 // recordReturn follows recordHeard, for a write to the newest scrape or a newer one. If that is the first after a fault, and

@@ -23,8 +23,11 @@ func (t *Tracker) updateProducer(p *producer, request Request, elapsed int64) {
 	p.recordStep(t.servingTime)
 	if request.LiveWatermark == 0 || t.isInHistory {
 		p.settleHistory(request.Watermark, t.servingTime)
-	} else if p.isPeriodic() && p.isLagging(request.Watermark) {
-		p.laggingEnd = request.Clock
+	} else {
+		p.measureLag(request, t.longOutageAt)
+		if p.isPeriodic() && p.isLagging(request.Watermark) {
+			p.laggingEnd = request.Clock
+		}
 	}
 	p.updateBacklog(request, elapsed, t.servingTime)
 	p.closeExpiredGaps(request, t.servingTime)
@@ -40,7 +43,7 @@ func (t *Tracker) expireProducers(request Request) {
 	for index := len(t.producers) - 1; index >= 0; index-- {
 		p := &t.producers[index]
 		isSending := !p.isSignedOff() && p.mayReturn(t.servingTime)
-		if p.newest.timestamp >= request.Watermark-laggingWindow || (isSending && (p.isTracked(request) || p.recoveryEnd != 0 || p.lagTrend.isIncreasing())) {
+		if p.newest.timestamp >= request.Watermark-laggingWindow || (isSending && (p.isTracked(request) || p.recoveryEnd != 0 || p.catchUp.hasFailed(request))) {
 			continue
 		}
 		if p.isExpected() && p.isPeriodic() {

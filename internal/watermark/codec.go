@@ -113,6 +113,36 @@ func (t *Tracker) DecodeLongFaults(decoder *wire.Decoder) {
 	}
 }
 
+// EncodeCatchUps appends the state of catchup.go. Only checkpoints of cluster version 4 have it.
+//
+//	catchUps = count (id position lag faultTime usualLag lowestLag timeLeft end)*
+func (t *Tracker) EncodeCatchUps(encoder *wire.Encoder) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	encoder.Count(len(t.producers))
+	for index := range t.producers {
+		c := &t.producers[index].catchUp
+		encoder.Uint64(t.producers[index].id)
+		encodeVarints(encoder, c.position, c.lag, c.faultTime, c.usualLag, c.lowestLag, c.timeLeft, c.end)
+	}
+}
+
+// DecodeCatchUps must follow Decode. Errors are left in decoder.
+func (t *Tracker) DecodeCatchUps(decoder *wire.Decoder) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for range decoder.Count() {
+		index, found := t.indexes[decoder.Uint64()]
+		decoded := catchUp{
+			position: decoder.Varint(), lag: decoder.Varint(), faultTime: decoder.Varint(), usualLag: decoder.Varint(),
+			lowestLag: decoder.Varint(), timeLeft: decoder.Varint(), end: decoder.Varint(),
+		}
+		if found {
+			t.producers[index].catchUp = decoded
+		}
+	}
+}
+
 func (t *Tracker) decodeProducers(decoder *wire.Decoder, decode func(*wire.Decoder) producer) {
 	for range decoder.Count() {
 		p := decode(decoder)
@@ -121,6 +151,7 @@ func (t *Tracker) decodeProducers(decoder *wire.Decoder, decode func(*wire.Decod
 			return
 		}
 		p.isAwaited, p.hasMissedReturn = p.isInterrupted, !p.mayReturn(t.servingTime)
+		p.assumeCatchUp()
 		t.addProducer(p)
 	}
 }

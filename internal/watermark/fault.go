@@ -162,6 +162,18 @@ func (t *Tracker) recordFault(request Request, served, age int64) {
 	}
 }
 
+// getFaultStart returns the watermark at the start of the current faults, or Unbounded. Writes can precede
+// the first barrier after an outage, which a savedTimestamp far ahead of the last barrier then reveals.
+func (t *Tracker) getFaultStart(savedTimestamp int64) int64 {
+	switch {
+	case len(t.faultHolds) > 0:
+		return t.faultHolds[0].floor
+	case t.watermark != 0 && isFuture(savedTimestamp, t.clock):
+		return t.watermark
+	}
+	return Unbounded
+}
+
 // getLastFaultTime returns a serving time. It requires a faultHold.
 func (t *Tracker) getLastFaultTime() int64 {
 	return t.faultHolds[len(t.faultHolds)-1].endsAt - maxFaultHold

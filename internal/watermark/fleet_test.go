@@ -30,9 +30,11 @@ type sender struct {
 	size     uint32 // of a scrape; 0 is scrapeSize
 	// lateShare of the scrapes are sent with those of up to 12 minutes later.
 	lateShare float64
-	speed     float64
-	credit    float64 // event time that the sender may still send; speed refills it
-	resumeAt  int64   // the sender is silent before this clock
+	// moveInterval, if not 0, is the lifetime of its series. They then continue as a random one of 64 producers, without stale markers.
+	moveInterval, movesAt int64
+	speed                 float64
+	credit                float64 // event time that the sender may still send; speed refills it
+	resumeAt              int64   // the sender is silent before this clock
 }
 
 type delayedWrite struct {
@@ -55,6 +57,8 @@ type fleet struct {
 	refusals     RefusalLog
 	// hidesOutage makes the leader of a partition that is down report it as serving.
 	hidesOutage bool
+	// hasLegacyNodes is set for a cluster version below 4.
+	hasLegacyNodes bool
 	// clockError is the cluster clock minus the true time.
 	clockError int64
 	// See Observation.
@@ -144,9 +148,13 @@ func (f *fleet) stopCluster(duration int64) {
 // restoreTrackers replaces each tracker with its checkpoint.
 func (f *fleet) restoreTrackers() {
 	for i := range f.trackers {
-		var longFaults wire.Encoder
+		var longFaults, catchUps wire.Encoder
+		f.trackers[i].EncodeCatchUps(&catchUps)
 		f.trackers[i].EncodeLongFaults(&longFaults)
 		f.trackers[i].Decode(encodeTracker(&f.trackers[i]))
+		if !f.hasLegacyNodes {
+			f.trackers[i].DecodeCatchUps(wire.NewDecoder(catchUps.Bytes))
+		}
 		if len(longFaults.Bytes) > 0 {
 			f.trackers[i].DecodeLongFaults(wire.NewDecoder(longFaults.Bytes))
 		}
@@ -160,6 +168,9 @@ func (f *fleet) send(s *sender) {
 	s.credit = min(s.credit, float64(s.interval)) + s.speed*roundTime
 	for ; s.next-s.skew <= f.clock && (s.end == 0 || s.next <= s.end) && s.credit >= float64(s.interval); s.next += s.interval {
 		s.credit -= float64(s.interval)
+		if s.moveInterval != 0 && s.next >= s.movesAt {
+			s.id, s.movesAt = 1000+f.random.Uint64N(64), cmp.Or(s.movesAt, s.next-f.random.Int64N(s.moveInterval))+s.moveInterval
+		}
 		sentAt := s.next - s.skew
 		if s.lateShare > 0 && f.random.Float64() < s.lateShare {
 			delay := f.random.Int64N(12 * minute)
@@ -201,7 +212,7 @@ func (f *fleet) runRound() {
 	}
 	f.maxAge = max(f.maxAge, f.getAge())
 	state := f.machine.Observe(Observation{
-		HistoryEnd: f.historyEnd, MinWatermark: f.minWatermark,
+		HistoryEnd: f.historyEnd, MinWatermark: f.minWatermark, HasLegacyReports: f.hasLegacyNodes,
 		Now: f.getNow(), Clock: request.Clock, Progress: f.progress, Refusals: f.refusals.Summarize(request, f.getNow()), Serving: f.hidesOutage || f.isDown == [4]bool{},
 	})
 	if state.Watermark < request.Watermark || state.Watermark > request.Clock || state.Watermark%paneWidth != 0 {

@@ -4,7 +4,7 @@ package watermark
 // to send, or Unbounded if there is none.
 func (p *producer) getHold(request Request, now, servingTime int64) int64 {
 	mayRetry := (p.hasBacklog() || p.isInterrupted) && p.mayReturn(servingTime)
-	if mayRetry && p.hasBacklog() && p.hasGap() {
+	if p.hasHoldingGap(request) && p.mayReturn(servingTime) {
 		return p.getNextScrapeLimit(request, p.settled)
 	}
 	hold := p.getSharedHold(request, now)
@@ -18,12 +18,12 @@ func (p *producer) getHold(request Request, now, servingTime int64) int64 {
 	if p.hasConstantDelay(now) {
 		nextLimit = max(p.newest.timestamp+request.Lateness, nextLimit) // It is on schedule, so it needs no margin.
 	}
-	isCatchingUp := p.isOutsideWindow(request, p.newest) && (p.backlogEnd != 0 || !request.IsCurrent(request.Watermark))
-	isDelayed := request.FaultEnd != 0 || mayRetry || p.lagTrend.isIncreasing() || isCatchingUp
-	if request.LiveWatermark != 0 && !isDelayed {
-		nextLimit = max(nextLimit, request.Clock) // Nothing delays it, so this matters only if its partition fails next.
-	}
 	return min(hold, nextLimit)
+}
+
+// hasHoldingGap reports whether a sample is missing from a backlog, or from a producer that only a hold admits.
+func (p *producer) hasHoldingGap(request Request) bool {
+	return (p.hasBacklog() || p.catchUp.hasFailed(request)) && p.hasGap()
 }
 
 // getSharedHold keeps the watermark below the oldest recent write, since several senders can share one producer.

@@ -28,6 +28,8 @@ type Observation struct {
 	HistoryEnd int64
 	// MinWatermark, if not 0, overrides every wait for senders up to that time.
 	MinWatermark int64
+	// HasLegacyReports is set before cluster version 4. Earlier releases report a producer as slow even if faults are the cause.
+	HasLegacyReports bool
 }
 
 const (
@@ -44,9 +46,10 @@ type Machine struct {
 	config Config
 	state  State
 
-	isCatchingUp  bool
-	faults        faultWindow
-	slowHoldTimer slowHoldTimer
+	isCatchingUp bool
+	faults       faultWindow
+	congestion   congestion
+	wait         Wait
 	// isBlockingSender is set during an outage that only refusals reveal.
 	isBlockingSender bool
 	// servingHold is the lowest hold when every partition last reported.
@@ -80,7 +83,7 @@ type Machine struct {
 // NewMachine returns a Machine that continues from state at monotonic time now.
 func NewMachine(config Config, state State, now int64) *Machine {
 	m := &Machine{
-		config: config, state: state, offset: state.Watermark - now, maxClockLead: maxUnconfirmedDowntime,
+		config: config, state: state, wait: WaitPartitions, offset: state.Watermark - now, maxClockLead: maxUnconfirmedDowntime,
 		observedAt: now, servingSince: now, emptyAt: now, newestAt: now, backlogAt: now,
 		partitionsServingSince: now, sampledAt: neverHeard, delayedAt: neverHeard, servingHold: state.Watermark,
 	}
@@ -150,14 +153,17 @@ func (m *Machine) Observe(observation Observation) State {
 	m.trackBacklog(observation, median)
 	backlogLimit := m.getBacklogLimit(observation, median)
 	m.isCatchingUp = m.isCatchingUp || m.isDelayedByFault(observation) || !m.isCurrent(clock)
+	lowest := limit{target, WaitScrapes}
 	if m.isCatchingUp {
-		target = min(target, backlogLimit)
+		lowest.lowerTo(backlogLimit, m.getBacklogWait(progress))
 	}
-	target = min(target, m.getHistoryLimit(now, clock), m.getOutageLimit(observation), m.getClockJumpLimit(now, clock))
+	lowest.lowerTo(m.getHistoryLimit(now, clock), WaitHistory)
+	lowest.lowerTo(m.getOutageLimit(observation), WaitPartitions)
+	lowest.lowerTo(m.getClockJumpLimit(now, clock), WaitClockJump)
 	if oldest := observation.Refusals.Oldest; oldest != 0 {
-		target = min(target, oldest+m.config.Lateness)
+		lowest.lowerTo(oldest+m.config.Lateness, WaitRefusedRequest)
 	}
-	m.state.Watermark = max(m.state.Watermark, floorTo(target, m.config.PaneWidth))
+	m.state.Watermark, m.wait = max(m.state.Watermark, floorTo(lowest.watermark, m.config.PaneWidth)), lowest.wait
 	m.offset = max(m.offset, m.state.Watermark-now)
 
 	// Holds apply during faults and catch-ups, so a catch-up lasts while a backlog is about to need one.

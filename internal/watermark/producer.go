@@ -30,6 +30,7 @@ type producer struct {
 	unsettled []scrape
 	// backlogEnd is the last timestamp that a fault may have delayed. See backlog.go.
 	backlogEnd int64
+	catchUp    catchUp
 	// recoveryEnd, if not 0, is the serving time until which the backlog is attributed to an outage.
 	recoveryEnd  int64
 	firstSeen    int64 // event time
@@ -62,8 +63,6 @@ type producer struct {
 	credit          int32 // see creditBacklogWrite
 	creditedAt      int64 // serving time of the last write of a backlog
 	laggingEnd      int64 // cluster clock at which it was last lagging
-
-	lagTrend lagTrend
 
 	// Event times.
 	// droppedFuture is the last timestamp that dropFutureScrape dropped, and droppedAfter the scrape before it.
@@ -178,7 +177,6 @@ func (p *producer) recordHeard(timestamp, servingTime int64, followsFault, isMos
 func (p *producer) startScrape(write Write, entry uint32, now, servingTime int64) {
 	step := write.Timestamp - p.newest.timestamp
 	p.retireNewest()
-	p.lagTrend.recordScrape(write.Timestamp, now)
 	p.learnInterval(step, servingTime-p.newest.heardAt)
 	if drift := (write.Timestamp - p.anchor) - (now - p.anchorArrival); max(drift, -drift) > steadyMaxDrift {
 		p.anchor, p.anchorArrival = write.Timestamp, now

@@ -23,6 +23,9 @@ func (r Request) getRefusalLimit(timestamp int64) int64 {
 	return timestamp + r.Lateness - r.Lateness/20
 }
 
+// getMaxUnprotectedLag returns the highest lag at which a producer needs no hold.
+func (r Request) getMaxUnprotectedLag() int64 { return r.Lateness - overdueAfter }
+
 // IsCurrent reports whether timestamp is at most catchUpAge old.
 func (r Request) IsCurrent(timestamp int64) bool { return timestamp >= r.Clock-catchUpAge }
 
@@ -152,7 +155,8 @@ func (p *Progress) getFrontierAtRank(rank int) int64 {
 	return Unbounded
 }
 
-func (p *Progress) addProducer(added *producer, request Request, now, servingTime int64) {
+// addProducer takes hasUnrecordedFault, which is set for a fault after the last barrier.
+func (p *Progress) addProducer(added *producer, request Request, now, servingTime int64, hasUnrecordedFault bool) {
 	backlog := int64(Unbounded)
 	if !added.isSignedOff() {
 		p.Producers++
@@ -171,15 +175,16 @@ func (p *Progress) addProducer(added *producer, request Request, now, servingTim
 			}
 		}
 	}
+	hold := added.getHold(request, now, servingTime)
 	var slow SlowProducers
 	if request.LiveWatermark == 0 {
 		if added.hasStoppedInHistory(now) {
 			slow = SlowProducers{Count: 1, OtherHold: added.getSharedHold(request, now)}
 		}
-	} else if added.isSlow(request) {
+	} else if hold != Unbounded && !hasUnrecordedFault && added.isSlow(request) {
 		slow = SlowProducers{Count: 1, OtherHold: Unbounded}
 	}
-	p.includeBounds(added.newest.timestamp, backlog, added.getHold(request, now, servingTime), slow)
+	p.includeBounds(added.newest.timestamp, backlog, hold, slow)
 }
 
 // isActive reports whether the next pane should wait for the producer. One that is already behind

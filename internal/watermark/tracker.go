@@ -17,7 +17,7 @@ type Write struct {
 	StaleMarkers uint32
 }
 
-// LaggingProducer is a producer whose next sample was expected at or before the watermark.
+// LaggingProducer is a producer whose next sample was expected at or before the watermark, or that holds the watermark.
 type LaggingProducer struct {
 	Series uint64 `json:"-"`
 	// Job and Instance are filled in by the partition, from the labels of Series.
@@ -29,6 +29,8 @@ type LaggingProducer struct {
 	LastHeard int64 `json:"lastHeard"`
 	// IsRefused is set if that write was too late.
 	IsRefused bool `json:"isRefused"`
+	// AwaitedAfter, if not 0, is the timestamp after which an old watermark waits for its samples.
+	AwaitedAfter int64 `json:"awaitedAfter,omitempty"`
 }
 
 // Tracker records the progress of one partition's producers. The zero value is ready for use, and
@@ -90,8 +92,10 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 	}
 	isNewScrape := p.newest.samples == 0 || write.Timestamp >= p.newest.timestamp+sameScrapeSpan
 	hasRestarted := isNewScrape && p.isSignedOff() && !p.hasGap() && len(t.faultHolds) == 0
-	if len(t.faultHolds) > 0 && !t.isInHistory && t.faultHolds[0].floor < write.Timestamp && write.Timestamp < p.firstSeen-maxExporterTimestampAge {
-		p.startBacklogAt(t.faultHolds[0].floor, t.servingTime)
+	if !t.isInHistory && write.Timestamp < p.firstSeen-maxExporterTimestampAge {
+		if faultStart := t.getFaultStart(p.firstSeen); faultStart < write.Timestamp {
+			p.startBacklogAt(faultStart, t.servingTime)
+		}
 	}
 	// An older write shows that the producer goes on only as part of a backlog that is arriving.
 	if write.Timestamp > p.newest.timestamp-sameScrapeSpan {
@@ -177,7 +181,7 @@ func (t *Tracker) Progress(request Request, now int64) Progress {
 	progress := Progress{Silent: len(t.silent), isStalled: t.clock != 0 && request.Clock-t.clock > maxBarrierGap}
 	for index := range t.producers {
 		if p := &t.producers[index]; p.isTracked(request) {
-			progress.addProducer(p, request, now, t.servingTime)
+			progress.addProducer(p, request, now, t.servingTime, request.FaultEnd > t.clock)
 		}
 	}
 	for _, hold := range t.faultHolds {
@@ -191,8 +195,10 @@ func (t *Tracker) ListLagging(request Request, limit int) []LaggingProducer {
 	t.mutex.Lock()
 	var lagging []LaggingProducer
 	for index := range t.producers {
-		if p := &t.producers[index]; p.isLagging(request.Watermark) {
+		p := &t.producers[index]
+		if awaitedAfter := t.getAwaitedTime(p, request); awaitedAfter != 0 || p.isLagging(request.Watermark) {
 			lagging = append(lagging, p.summarize().describe())
+			lagging[len(lagging)-1].AwaitedAfter = awaitedAfter
 		}
 	}
 	for _, entry := range t.silent {
@@ -200,6 +206,20 @@ func (t *Tracker) ListLagging(request Request, limit int) []LaggingProducer {
 	}
 	t.mutex.Unlock()
 	return TruncateLagging(lagging, limit)
+}
+
+// getAwaitedTime returns LaggingProducer.AwaitedAfter, as of the last barrier.
+func (t *Tracker) getAwaitedTime(p *producer, request Request) int64 {
+	if request.Clock = t.clock; !t.isInHistory {
+		request.LiveWatermark = request.Watermark
+	}
+	if request.IsCurrent(request.Watermark) || !p.isTracked(request) || p.getHold(request, MonotonicNow(), t.servingTime) >= request.Watermark+lagTolerance {
+		return 0
+	}
+	if p.hasHoldingGap(request) {
+		return p.settled.timestamp
+	}
+	return p.newest.timestamp
 }
 
 func (p *producer) summarize() silentProducer {
@@ -211,11 +231,13 @@ func (s silentProducer) describe() LaggingProducer {
 }
 
 // TruncateLagging keeps up to limit entries of lagging, the furthest behind first. Producers that have
-// stopped are soon the furthest behind, so half are those whose last write was the most delayed.
+// stopped are soon the furthest behind, so half are those that hold the watermark, or whose last write was the most delayed.
 func TruncateLagging(lagging []LaggingProducer, limit int) []LaggingProducer {
 	limit = min(max(limit, 0), len(lagging))
 	sortByNewest(lagging)
-	slices.SortStableFunc(lagging, func(a, b LaggingProducer) int { return cmp.Compare(b.LastHeard-b.Newest, a.LastHeard-a.Newest) })
+	slices.SortStableFunc(lagging, func(a, b LaggingProducer) int {
+		return cmp.Or(cmp.Compare(b.AwaitedAfter, a.AwaitedAfter), cmp.Compare(b.LastHeard-b.Newest, a.LastHeard-a.Newest))
+	})
 	sortByNewest(lagging[limit/2:])
 	sortByNewest(lagging[:limit])
 	return lagging[:limit]
