@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/replica"
 	"panedb/internal/topology"
+	"panedb/internal/watermark"
 )
 
 // Status reports a watermark older than maxWatermarkAge and a clock off by over maxClockSkew.
@@ -130,7 +132,8 @@ func describePartitionProblem(partition GroupStatus, expectedCopies int, health 
 func describeWatermarkProblem(status Status) string {
 	switch age := time.Duration(status.Clock-status.Watermark) * time.Millisecond; {
 	case status.Watermark != 0 && age > maxWatermarkAge:
-		return fmt.Sprintf("the watermark is %s behind the clock; producers are sending history or a backlog, a partition cannot take writes, or no sample has confirmed a jump of the clock; POST /api/v1/admin/watermark ends the wait and refuses the older samples", age.Round(time.Second))
+		return fmt.Sprintf("the watermark is %s behind the clock, and waits for %s; /api/v1/status/lagging_producers marks awaited producers with awaitedAfter; "+
+			"POST /api/v1/admin/watermark ends the wait and refuses the older samples", age.Round(time.Second), cmp.Or(status.WatermarkWait, watermark.WaitPartitions).Describe())
 	case age < -maxWatermarkAge:
 		return fmt.Sprintf("the watermark is %s ahead of the clock; the clock is slow now, or was fast earlier", -age.Round(time.Second))
 	}

@@ -6,6 +6,7 @@ import (
 	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/topology"
+	"panedb/internal/watermark"
 )
 
 // Status is the coordinator's view of the cluster. Times are Unix milliseconds.
@@ -24,6 +25,8 @@ type Status struct {
 	Clock            int64           `json:"clock"`
 	Producers        int             `json:"producers"`
 	LaggingProducers int             `json:"laggingProducers"`
+	// WatermarkWait is what limits the watermark. It is empty if no coordinator is reachable.
+	WatermarkWait watermark.Wait `json:"watermarkWait,omitempty"`
 	// SilentProducers were last heard, or last accepted, between the lateness window and a day ago.
 	SilentProducers int   `json:"silentProducers"`
 	Lateness        int64 `json:"lateness"`
@@ -93,7 +96,7 @@ type Recovery struct {
 func buildStatus(catalog *metadata.Catalog, coordinator topology.NodeID, published Published, health epoch.Health) Status {
 	status := Status{
 		ClusterID: catalog.ClusterID, ClusterVersion: catalog.GetClusterVersion(), Coordinator: coordinator,
-		Epoch: published.Number, Watermark: published.Watermark, Clock: health.Clock, Lateness: published.GetLateness(),
+		Epoch: published.Number, Watermark: published.Watermark, WatermarkWait: health.WatermarkWait, Clock: health.Clock, Lateness: published.GetLateness(),
 		Producers: published.Producers, LaggingProducers: published.LaggingProducers, SilentProducers: health.SilentProducers,
 		ReplicaCount: catalog.ReplicaCount, ExpectedCopies: countExpectedCopies(catalog), Metadata: buildGroupStatus(catalog, 0, health),
 	}

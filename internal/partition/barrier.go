@@ -14,6 +14,8 @@ type barrier struct {
 	number          uint64
 	retentionCutoff int64
 	request         watermark.Request
+	// clusterVersion is 0 before topology.ClusterVersion4. Earlier releases stop at a barrier that has it.
+	clusterVersion topology.ClusterVersion
 }
 
 // EncodeEpochBarrier returns the command that ends an epoch. From that epoch on,
@@ -32,6 +34,9 @@ func EncodeEpochBarrier(version topology.ClusterVersion, epoch topology.Epoch, r
 	request.Watermark = epoch.Watermark
 	request.Encode(encoder)
 	encoder.Varint(request.FaultEnd)
+	if version >= topology.ClusterVersion4 {
+		encoder.Uvarint(uint64(version))
+	}
 	return encoder.Bytes
 }
 
@@ -48,6 +53,9 @@ func decodeBarrier(decoder *wire.Decoder, kind byte) barrier {
 	if kind >= kindBarrier2 && len(decoder.Rest()) > 0 {
 		decoded.request.FaultEnd = decoder.Varint()
 	}
+	if kind >= kindBarrier3 && len(decoder.Rest()) > 0 {
+		decoded.clusterVersion = topology.ClusterVersion(decoder.Uvarint())
+	}
 	return decoded
 }
 
@@ -56,6 +64,7 @@ func (r *Replica) applyBarrier(applied barrier) {
 	if applied.number <= previous.Number {
 		return
 	}
+	r.hasVersion4 = r.hasVersion4 || applied.clusterVersion >= topology.ClusterVersion4
 	r.pairs.PrepareBarrier(applied.request)
 	r.saveDueSamples()
 	r.pairs.ApplyBarrier(applied.request.Watermark, applied.request.Lateness)

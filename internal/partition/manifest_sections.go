@@ -35,6 +35,10 @@ const (
 
 	sectionInstruments
 	sectionSenders3
+
+	// The sections below are those of topology.ClusterVersion4.
+
+	sectionCatchUps
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
@@ -46,6 +50,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionRegistries:    &r.registries,
 		sectionDeltas:        deltaSection{r},
 		sectionLongFaults:    longFaultSection{r},
+		sectionCatchUps:      catchUpSection{r},
 		sectionInstruments:   &r.instruments,
 	}
 }

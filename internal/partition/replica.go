@@ -52,6 +52,8 @@ type Replica struct {
 	// hasVersion3 is set once the log has had a command of topology.ClusterVersion3. From then on that version's
 	// rules apply to commands of every kind. Until then a replica of an older release may apply the same log.
 	hasVersion3 bool
+	// hasVersion4 is set once the log has had a barrier of topology.ClusterVersion4. sectionCatchUps saves it.
+	hasVersion4 bool
 
 	// applyMutex is held during Apply.
 	applyMutex     sync.Mutex

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"panedb/internal/topology"
+	"panedb/internal/watermark"
 )
 
 // UnknownSize is a count of series or bytes that has not been measured.
@@ -15,6 +16,7 @@ type Health struct {
 	// ServesEpoch is set if the published epoch is fresh enough for queries.
 	ServesEpoch     bool
 	SilentProducers int
+	WatermarkWait   watermark.Wait
 	// Nodes has the nodes that have reported recently.
 	Nodes  map[topology.NodeID]NodeHealth
 	Groups []GroupHealth // indexed by group ID
@@ -60,5 +62,6 @@ func (d *Driver) GetHealth(now int64) Health {
 		health.Groups = append(health.Groups, described)
 	}
 	health.Groups[0].IsServing, health.SilentProducers = health.ServesEpoch, d.silentCount
+	health.WatermarkWait = d.machine.GetWait()
 	return health
 }

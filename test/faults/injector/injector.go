@@ -17,8 +17,11 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"panedb/internal/api"
 	"panedb/internal/coordinator"
+	"panedb/internal/watermark"
 	"panedb/test/faults/history"
 	"panedb/test/faults/workload"
 )
@@ -175,9 +178,13 @@ func (i *injector) healFaults() error {
 
 // waitHealthy waits until every member is ready, and the status shows no problem and no move.
 func (i *injector) waitHealthy() error {
+	tracing := rate.Sometimes{Interval: 10 * time.Second}
 	return i.waitUntil(func(ctx context.Context) error {
 		readyError := i.waitReady(ctx)
 		status, err := i.getStatus()
+		if status.Watermark != 0 && status.Clock-status.Watermark > time.Minute.Milliseconds() {
+			tracing.Do(func() { i.recordWatermarkWait(ctx) })
+		}
 		if err != nil || readyError != nil || len(status.Problems) > 0 {
 			return errors.Join(err, readyError, fmt.Errorf("problems: %q", status.Problems))
 		}
@@ -188,6 +195,17 @@ func (i *injector) waitHealthy() error {
 		}
 		return nil
 	})
+}
+
+// recordWatermarkWait notes what an old watermark waits for, and one producer that holds it.
+func (i *injector) recordWatermarkWait(ctx context.Context) {
+	client, status, err := i.findAdminClient()
+	var producers []watermark.LaggingProducer
+	if err != nil || i.recorder.Load() == nil || client.Call(ctx, http.MethodGet, "/api/v1/status/lagging_producers", nil, &producers) != nil {
+		return
+	}
+	producers = slices.DeleteFunc(producers, func(producer watermark.LaggingProducer) bool { return producer.AwaitedAfter == 0 })
+	i.recordStep("the watermark is %d s old, and waits for %s: %+v", (status.Clock-status.Watermark)/1000, status.WatermarkWait, producers[:min(len(producers), 1)])
 }
 
 // waitUntil calls check until it returns nil, or returns its last error after the convergence timeout.

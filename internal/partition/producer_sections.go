@@ -18,3 +18,15 @@ func (s longFaultSection) encode(encoder *wire.Encoder) {
 func (s longFaultSection) decode(decoder *wire.Decoder) {
 	s.replica.producers.DecodeLongFaults(decoder)
 }
+
+// catchUpSection is present in every checkpoint of a replica with hasVersion4.
+type catchUpSection struct{ replica *Replica }
+
+func (s catchUpSection) isEmpty() bool { return !s.replica.hasVersion4 }
+
+func (s catchUpSection) encode(encoder *wire.Encoder) { s.replica.producers.EncodeCatchUps(encoder) }
+
+func (s catchUpSection) decode(decoder *wire.Decoder) {
+	s.replica.hasVersion4 = true
+	s.replica.producers.DecodeCatchUps(decoder)
+}
