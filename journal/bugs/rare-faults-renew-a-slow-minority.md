@@ -4,6 +4,5 @@
   With no further fault the watermark was current within 20 minutes. With one momentary fault every 8 minutes it was 300 or 1,410 s old after 90 minutes. 7a90b46 gives the same figures.
 - **Cause:** Each fault restarts both timeouts of a lateness window. `getEffectiveHold` measures a fault's length from the watermark, so every fault is long once that is old.
   `trackBacklog` renews while the hold precedes the last fault, which is always so for a sender that is further behind than the time between faults. A new coordinator restarts both too.
-- **Open.** It is no limit: a producer that has gained nothing in an hour differs from a backlog. Measuring the fault's true length would cover neither the second timeout nor a new coordinator.
-  A fix must count the serving time without a gain across faults, and must not drop a sender that gains slowly and loses a backoff at each. `POST /api/v1/admin/watermark` ends the wait.
-- **Test:** `TestRareFaultsRenewTheHoldOfASlowMinority` in test/known is the expected failure.
+- **Fix:** Partitions [count each producer's time without a gain](../catch-ups.md), across faults, restarts and coordinators. It applies from cluster version 4.
+- **Test:** `TestRecurringFaultsDoNotRenewTheHoldOfASlowMinority` and `TestSenderThatGainsOnlyBetweenFaultsIsNotAbandoned` in `internal/watermark`.

@@ -10,8 +10,8 @@ import (
 	"panedb/internal/wire"
 )
 
-func TestCheckpointKeepsLongFaults(t *testing.T) {
-	for _, version := range []topology.ClusterVersion{topology.ClusterVersion2, topology.ClusterVersion3} {
+func TestCheckpointKeepsLongFaultsAndCatchUps(t *testing.T) {
+	for _, version := range []topology.ClusterVersion{topology.ClusterVersion2, topology.ClusterVersion3, topology.ClusterVersion4} {
 		directory := t.TempDir()
 		local := openTestReplica(t, directory, nil)
 		for _, offset := range []int64{-120_000, -60_000, 0} {
@@ -30,7 +30,13 @@ func TestCheckpointKeepsLongFaults(t *testing.T) {
 		decoder := wire.NewDecoder(expected.Bytes)
 		require.Equal(t, startTime+200_000, decoder.Varint(), "the end of the outage")
 		require.Equal(t, 1, decoder.Count(), "the delayed producers")
-		openTestReplica(t, directory, snapshot.Manifest).producers.EncodeLongFaults(&actual)
+		restored := openTestReplica(t, directory, snapshot.Manifest)
+		restored.producers.EncodeLongFaults(&actual)
+		require.Equal(t, version == topology.ClusterVersion4, restored.hasVersion4, "earlier releases refuse sectionCatchUps")
+		if restored.hasVersion4 {
+			local.producers.EncodeCatchUps(&expected)
+			restored.producers.EncodeCatchUps(&actual)
+		}
 		require.Equal(t, expected.Bytes, actual.Bytes)
 	}
 }
