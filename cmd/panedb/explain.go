@@ -19,18 +19,27 @@ import (
 type explainCommand struct {
 	Query  string        `arg:"" help:"A PromQL expression."`
 	Client clientOptions `embed:""`
+	Range  string        `help:"Also run the query over this range, such as 1h, and say where its steps came from."`
+	Step   string        `default:"15s" help:"The step of that run."`
 	JSON   bool          `help:"Print the explanation as JSON."`
 }
 
 func (c *explainCommand) Run(ctx context.Context) error {
 	var explanation placement.Explanation
-	if err := c.Client.call(ctx, http.MethodGet, node.ExplainPath, url.Values{"query": {c.Query}}, &explanation); err != nil {
+	parameters := url.Values{"query": {c.Query}}
+	if c.Range != "" {
+		parameters["range"], parameters["step"] = []string{c.Range}, []string{c.Step}
+	}
+	if err := c.Client.call(ctx, http.MethodGet, node.ExplainPath, parameters, &explanation); err != nil {
 		return err
 	}
 	if c.JSON {
 		return printJSON(explanation)
 	}
 	fmt.Print(explanation.Graph)
+	if steps := explanation.Steps; steps != nil {
+		fmt.Printf("\nSteps of this run: %d from memory, %d from disk, %d from samples\n", steps.Memory, steps.Disk, steps.Samples)
+	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	for _, decision := range explanation.Decisions {
 		printDecision(table, decision)

@@ -194,6 +194,7 @@ func (r *Refresh) Finish(ctx context.Context, results []summary.Result) (*matrix
 	}
 	if r.settledCount == steps.Count {
 		r.graph.metrics.countRefresh(r, true)
+		r.recordSettledSteps(ctx)
 		return parts[0], r.notes, nil
 	}
 	next, err := r.computeVersion(ctx, results, parts)
@@ -204,7 +205,16 @@ func (r *Refresh) Finish(ctx context.Context, results []summary.Result) (*matrix
 	} else if err != nil {
 		return nil, nil, err
 	}
+	r.recordSettledSteps(ctx)
 	return next.points, next.notes, nil
+}
+
+func (r *Refresh) recordSettledSteps(ctx context.Context) {
+	if count := r.settledCount * max(len(r.reads), 1); r.previous.tiles != nil {
+		summary.RecordSteps(ctx, summary.StepSources{Disk: count})
+	} else {
+		summary.RecordSteps(ctx, summary.StepSources{Memory: count})
+	}
 }
 
 // getStoredVersion returns what the answer keeps after computing next, which may be nil.

@@ -2,11 +2,18 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"strconv"
+	"time"
+
+	"github.com/prometheus/common/model"
 
 	"panedb/internal/api"
+	"panedb/internal/cell"
 	"panedb/internal/placement"
+	"panedb/internal/query"
+	"panedb/internal/summary"
 )
 
 // The paths of the placement endpoints.
@@ -42,7 +49,25 @@ func (n *Node) startPlacement() {
 			if err != nil {
 				return nil, err
 			}
-			return service.Explain(r.Context(), plan)
+			explanation, err := service.Explain(r.Context(), plan)
+			if err == nil && r.Form.Has("range") && !n.mayPrecedeVersion4() {
+				explanation.Steps, err = n.countSteps(r, n.engine)
+			}
+			return explanation, err
 		})
 	}
+}
+
+// countSteps runs the query of r over its range, up to the watermark.
+func (n *Node) countSteps(r *http.Request, engine *query.Engine) (_ *summary.StepSources, err error) {
+	length, lengthErr := model.ParseDuration(r.Form.Get("range"))
+	step, stepErr := model.ParseDuration(cmp.Or(r.Form.Get("step"), "15s"))
+	if lengthErr != nil || stepErr != nil || step == 0 {
+		return nil, api.ErrInvalidParameter.Errorf(`invalid parameters "range" and "step": got %.100q and %.100q, expected positive durations such as 1h and 15s`, r.Form.Get("range"), r.Form.Get("step"))
+	}
+	request := query.Request{Query: r.Form.Get("query"), Step: time.Duration(step).Milliseconds()}
+	request.End = cell.AlignDown(n.coordinator.GuessEpoch().Watermark, request.Step)
+	request.Start = request.End - time.Duration(length).Milliseconds()
+	sources := summary.CountSteps(r.Context(), func(ctx context.Context) { _, err = engine.Range(ctx, request) })
+	return &sources, err
 }

@@ -18,6 +18,8 @@ import (
 type Explanation struct {
 	Graph     compiler.Explanation `json:"graph"`
 	Decisions []Decision           `json:"decisions"`
+	// Steps describes one run of the query, if the request had a range.
+	Steps *summary.StepSources `json:"steps,omitempty"`
 }
 
 // Decision is the placement of one summary for the reads on one pane grid.

@@ -276,3 +276,5 @@ func TestMeasuredSummariesCalibrateTheOthersOfTheirMetric(t *testing.T) {
 		require.InEpsilon(t, c.Measured.CorrectionCores, c.Predicted.CorrectionCores, 0.1, c.Summary)
 	}
 }
+
+func (testFleet) CountStoredPanes(summary.Placement) int { return 0 }

@@ -10,6 +10,7 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/placement/solver"
+	"panedb/internal/store"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
@@ -300,10 +301,15 @@ func (p *problem) addCandidate(proposed *proposal, g grid, horizon time.Duration
 	cost := c.UpkeepCores + placementOverhead + minCoresPerByte*float64(c.Bytes)
 	c.Bytes = c.correctBytes()
 	priced := solver.Candidate{Cost: cost, EntryCost: c.WarmUpCPU / horizon.Seconds(), Bytes: c.Bytes}
+	presentCount := 0
+	if g.getHistory() > 2*store.SettledAge {
+		presentCount = p.summaries.CountStoredPanes(summary.Placement{Source: c.getSource(), RetainedPanes: g.paneCount})
+	}
 	if status != nil {
 		priced.IsCurrent = status.Placement.RetainedPanes == g.paneCount
-		priced.EntryCost *= max(1-float64(max(status.HeldPanes, status.Placement.RetainedPanes))/float64(g.paneCount), 0)
+		presentCount = max(presentCount, status.HeldPanes, status.Placement.RetainedPanes)
 	}
+	priced.EntryCost *= max(1-float64(presentCount)/float64(g.paneCount), 0)
 	if proposed.isWide && c.size.seriesCount >= c.size.groupCount*slices.Min(wideSeriesPerGroup[:]) {
 		priced.Cost, priced.EntryCost = priced.Cost*(1-wideDiscount), priced.EntryCost*(1-wideDiscount)
 	}

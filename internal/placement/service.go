@@ -58,6 +58,7 @@ type Summaries interface {
 	SetPlan(summary.Plan)
 	FindOwner(compiler.Summary) topology.NodeID
 	GetTileBudget() int64
+	CountStoredPanes(summary.Placement) int
 	ListStatuses() []summary.Status
 	SampleSeries(ctx context.Context, epoch topology.Epoch, selection summary.Selection) (summary.SeriesSample, error)
 }

@@ -35,6 +35,9 @@ import (
 // A reply without a matrix stands for summary.ErrEpochSkipped.
 const forwardVersion = 4
 
+// From topology.ClusterVersion4 on, a request may end with stepCountsVersion. Its result then ends with the summary.StepSources.
+const stepCountsVersion = 1
+
 // Forwarder reaches the home nodes of queries. *summary.Service implements it.
 type Forwarder interface {
 	// Forward returns the reply of ServeForwarded on the home node of reads, or nil if
@@ -55,6 +58,7 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Res
 		request.Timeout = time.Until(deadline)
 	}
 	start := time.Now()
+	request.countsSteps = summary.IsCountingSteps(v.ctx)
 	reply := forwarder.Forward(v.ctx, reads, encodeForwarded(v.engine.config.Tenant, request, steps, v.published))
 	if reply == nil {
 		return nil, nil
@@ -66,6 +70,9 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Res
 		return nil, errid.ID(id).WithText(decoder.Text())
 	}
 	result.Matrix, result.Warnings, result.Infos = fanout.DecodeMatrix(decoder), decodeTexts(decoder), decodeTexts(decoder)
+	if request.countsSteps {
+		summary.RecordSteps(v.ctx, summary.StepSources{Memory: int(decoder.Uvarint()), Disk: int(decoder.Uvarint()), Samples: int(decoder.Uvarint())})
+	}
 	if decoder.Finish() != nil {
 		return nil, nil
 	} else if result.Matrix == nil {
@@ -103,7 +110,14 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 	var trace Trace
 	ctx, cancel := context.WithTimeout(WithTrace(work.WithMeter(ctx, &meter), &trace), request.Timeout)
 	defer cancel()
-	result, err := e.executeText(ctx, request, published, steps)
+	var result *Result
+	var sources summary.StepSources
+	execute := func(ctx context.Context) { result, err = e.executeText(ctx, request, published, steps) }
+	if request.countsSteps {
+		sources = summary.CountSteps(ctx, execute)
+	} else {
+		execute(ctx)
+	}
 	if errors.Is(err, summary.ErrEpochSkipped) {
 		result, err = &Result{}, nil
 	}
@@ -116,6 +130,11 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 		fanout.EncodeMatrix(&encoder, result.Matrix)
 		encodeTexts(&encoder, result.Warnings)
 		encodeTexts(&encoder, result.Infos)
+		if request.countsSteps {
+			encoder.Count(sources.Memory)
+			encoder.Count(sources.Disk)
+			encoder.Count(sources.Samples)
+		}
 	case isFinalError(err):
 		id, _ := errid.From(err)
 		encoder.Text(string(id))
@@ -144,6 +163,9 @@ func encodeForwarded(tenantID tenant.ID, request Request, steps matrix.Steps, pu
 	encoder.Text(request.prefix.query)
 	encoder.Count(request.prefix.stepCount)
 	encoder.Varint(request.prefix.exactFrom)
+	if request.countsSteps {
+		encoder.Byte(stepCountsVersion)
+	}
 	return encoder.Bytes
 }
 
@@ -163,6 +185,9 @@ func decodeForwarded(expectedTenant tenant.ID, data []byte) (request Request, st
 	published.Producers, published.LaggingProducers = int(decoder.Varint()), int(decoder.Varint())
 	request.ignoresViews, request.isPrefix, request.mayRestart = decoder.Bool(), decoder.Bool(), decoder.Bool()
 	request.prefix = prefix{decoder.Text(), int(min(decoder.Uvarint(), uint64(steps.Count))), decoder.Varint()}
+	if request.countsSteps = len(decoder.Rest()) > 0; request.countsSteps {
+		decoder.Version("step counts", stepCountsVersion)
+	}
 	return request, steps, published, decoder.Finish()
 }
 

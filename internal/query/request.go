@@ -58,6 +58,8 @@ type Request struct {
 	readsAllSteps bool
 	// isForwarded keeps a query from another node on this one.
 	isForwarded bool
+	// countsSteps asks the home node for its summary.StepSources.
+	countsSteps bool
 }
 
 func (r Request) getLookbackDelta() int64 {

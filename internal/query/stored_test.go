@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ import (
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/store"
+	"panedb/internal/summary"
 )
 
 const (
@@ -78,18 +80,18 @@ func (h *storedHistory) scrape(count int) {
 	h.Publish(time)
 }
 
-// checkPanel returns the number of summary steps that the owners computed from samples.
-func (h *storedHistory) checkPanel(panel storedPanel) (scannedCount int64) {
+// checkPanel returns where the steps of the checked answer came from.
+func (h *storedHistory) checkPanel(panel storedPanel) summary.StepSources {
 	end := cell.Grid{PaneWidth: panel.step, Phase: panel.phase}.AlignDown(h.Epoch().Watermark - panel.age)
 	request := query.Request{Query: panel.text, Start: end - panel.length, End: end, Step: panel.step}
 	expected, err := h.Engines[2].Range(h.t.Context(), request)
 	require.NoError(h.t, err)
-	h.RebuiltSteps.Store(0)
-	actual, err := h.Engines[h.random.IntN(2)].Range(h.t.Context(), request)
+	var actual *query.Result
+	sources := summary.CountSteps(h.t.Context(), func(ctx context.Context) { actual, err = h.Engines[h.random.IntN(2)].Range(ctx, request) })
 	require.NoError(h.t, err)
 	requireSameData(h.t, expected, actual, fmt.Sprintf("%+v at epoch %+v", panel, h.Epoch()))
 	require.Equal(h.t, expected.Infos, actual.Infos, panel.text)
-	return h.RebuiltSteps.Load()
+	return sources
 }
 
 func (h *storedHistory) deleteSamples(metric string, minTime, maxTime int64) {
@@ -180,6 +182,7 @@ func TestStoredTilesGiveTheBytesOfARebuild(t *testing.T) {
 		for index := range h.Stores {
 			h.ReopenPartition(index)
 		}
+		diskStepCount := 0
 		for range 40 {
 			for range random.IntN(3) {
 				h.changeSamples()
@@ -188,11 +191,11 @@ func TestStoredTilesGiveTheBytesOfARebuild(t *testing.T) {
 			h.scrape([]int{0, 1, 1, 2, 5, 25}[random.IntN(6)])
 			for _, panel := range storedPanels {
 				for range random.IntN(3) {
-					h.checkPanel(panel)
+					diskStepCount += h.checkPanel(panel).Disk
 				}
 			}
 		}
-		require.Positive(t, h.StoredSteps.Load())
+		require.Positive(t, diskStepCount)
 	})
 }
 
@@ -235,7 +238,7 @@ func TestNoSettledStepIsScannedAgain(t *testing.T) {
 				event(h)
 				h.scrape(0)
 				for _, panel := range panels {
-					require.LessOrEqual(t, h.checkPanel(panel), store.SettledAge/panel.step+1, panel.text)
+					require.LessOrEqual(t, int64(h.checkPanel(panel).Samples), store.SettledAge/panel.step+1, panel.text)
 				}
 			})
 		}
@@ -247,7 +250,7 @@ func TestDeletionCostsOtherMetricsNoScan(t *testing.T) {
 	for round := range 4 {
 		h.deleteSamples("memory", h.Epoch().Watermark-30*storedMinute, h.Epoch().Watermark)
 		h.scrape(1)
-		require.Equal(t, round == 0, h.checkPanel(storedPanels[0]) > 0)
+		require.Equal(t, round == 0, h.checkPanel(storedPanels[0]).Samples > 0)
 	}
 }
 

@@ -103,6 +103,9 @@ func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, 
 		results[i] = r.result
 		results[i].Err = s.ExplainDeadline(r.result.Err, r.partitions)
 		work.Record(ctx, r.counts)
+		if r.result.Err == nil {
+			RecordSteps(ctx, StepSources{r.Steps.Count - r.result.StoredSteps - r.result.RebuiltSteps, r.result.StoredSteps, r.result.RebuiltSteps})
+		}
 	}
 	return results
 }

@@ -186,3 +186,18 @@ func (s *Service) isOwnerless() bool {
 	routing := s.routing.Load()
 	return routing != initialRouting && len(routing.Owners) == 0
 }
+
+// CountStoredPanes returns how many of the retained panes the tile store has. Some may be outdated.
+func (s *Service) CountStoredPanes(placement Placement) (count int) {
+	if s.store == nil {
+		return 0
+	}
+	s.owner.mutex.Lock()
+	watermark := s.owner.newestEpoch.Watermark
+	s.owner.mutex.Unlock()
+	panes := placement.GetGrid().GetPanes(watermark-int64(placement.RetainedPanes)*placement.PaneWidth+1, watermark)
+	for _, tile := range s.store.ListTiles(placement.getStoredGrid(), panes) {
+		count += panes.CountThrough(tile.Steps.End()) - panes.CountThrough(tile.Steps.Start-1)
+	}
+	return count
+}

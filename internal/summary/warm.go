@@ -91,9 +91,11 @@ func (o *owner) runPlannedFills(ctx context.Context, epoch topology.Epoch, fills
 	o.computeFills(work.WithOrigin(ctx, work.Origin{IsReserved: o.isShortScan(totalCost)}), epoch, fills, nil)
 	// These scans take at most half of the time.
 	pause := time.Since(start)
-	if len(fills[0].set.history.ListPanes()) == 0 {
+	o.mutex.Lock()
+	if len(fills[0].set.panes) == 0 && fills[0].entry.failure == nil { // It is due again.
 		pause = max(pause, time.Second)
 	}
+	o.mutex.Unlock()
 	syncutil.Sleep(ctx, pause)
 	o.finishPlannedFills()
 }

@@ -54,8 +54,8 @@ type Cluster struct {
 	Fault    topology.Fault
 	Lateness int64
 	// MaintainedSteps and RebuiltSteps count the summary steps that queries read.
-	// CachedSteps counts the maintained ones that an earlier answer supplied, and StoredSteps those from disk.
-	MaintainedSteps, RebuiltSteps, CachedSteps, StoredSteps atomic.Int64
+	// CachedSteps counts the maintained ones that an earlier answer supplied.
+	MaintainedSteps, RebuiltSteps, CachedSteps atomic.Int64
 	// ForwardedQueries counts the queries that an owner evaluated for another node.
 	ForwardedQueries atomic.Int64
 
@@ -316,7 +316,6 @@ func (s countingSummaries) Read(ctx context.Context, epoch topology.Epoch, reads
 	for i, result := range results {
 		if result.Err == nil {
 			s.cluster.CachedSteps.Add(int64(reads[i].Steps.Count - result.Matrix.Steps.Count))
-			s.cluster.StoredSteps.Add(int64(result.StoredSteps))
 			s.cluster.RebuiltSteps.Add(int64(result.RebuiltSteps))
 			s.cluster.MaintainedSteps.Add(int64(reads[i].Steps.Count - result.RebuiltSteps))
 		}
