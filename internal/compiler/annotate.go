@@ -19,7 +19,7 @@ func listAnnotations(expression parser.Expr) []func() error {
 		position := UnwrapParentheses(call.Args[0]).PositionRange()
 		switch call.Func.Name {
 		case "rate", "increase":
-			if name := FindMetricName(listSelectors(call)[0].LabelMatchers); !MayBeCounter(name) {
+			if name, _ := findResultName(call.Args[0]); !MayBeCounter(name) {
 				constructors = append(constructors, func() error { return annotations.NewPossibleNonCounterInfo(name, position) })
 			}
 		case "quantile_over_time", PooledQuantileFunction:

@@ -39,7 +39,7 @@ func Compile(text string, options Options) (*Plan, error) {
 	options.PartitionLabel = cmp.Or(options.PartitionLabel, topology.DefaultPartitionLabel)
 	c := compilation{options: options, relabelings: calls, locality: map[parser.Expr]bool{}}
 	plan := &Plan{Text: text, Type: root.Type(), Root: c.compile(root), Level: options.Level, DependsOnSteps: durations.dependsOnSteps, Keys: keys}
-	plan.CounterInputs = counterInputs
+	plan.CounterInputs, plan.HasSubqueries, plan.PushesSubqueries = counterInputs, c.hasSubqueries, options.PushesSubqueries
 	if c.err != nil {
 		return nil, ErrInvalidQuery.Errorf("%w", c.err)
 	}
@@ -58,6 +58,7 @@ type compilation struct {
 	relabelings   relabelings
 	locality      map[parser.Expr]bool
 	isApproximate bool
+	hasSubqueries bool
 	err           error
 }
 
@@ -72,6 +73,7 @@ func (c *compilation) compile(expression parser.Expr) *Node {
 	case *parser.MatrixSelector:
 		return &Node{Kind: KindRangeSelector, Expression: node, Shift: getShift(node)}
 	case *parser.SubqueryExpr:
+		c.hasSubqueries = true
 		return &Node{Kind: KindSubquery, Expression: node, Shift: getShift(node), Inputs: []*Node{c.compile(node.Expr)}}
 	case *parser.Call:
 		if selector := getDoublyShiftedTimestamp(node); selector != nil {
@@ -252,7 +254,7 @@ func (c *compilation) pushDownPooledQuantile(call *parser.Call) *Node {
 	if !isConstant {
 		c.err = fmt.Errorf("the first argument of %s must be a number, not %s", PooledQuantileFunction, call.Args[0])
 	}
-	if !c.isLocal(call.Args[1]) {
+	if !c.isLocal(call.Args[1]) || isSubquery(call.Args[1]) {
 		return nil
 	}
 	node := c.newSummaryNode(call, Summary{Local: formatNormal(call.Args[1]), Merge: MergeSketch, Grouping: sortDistinct(grouping)})

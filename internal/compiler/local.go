@@ -12,8 +12,9 @@ import (
 
 // The grammar of Summary.Local. The operator package evaluates all of it.
 //
-//	vector: selector [offset d]                  d > 0; never @, never a subquery
+//	vector: selector [offset d]                  d > 0; never @
 //	      | window(selector[d] [offset d])       windowFunctions; other arguments are scalars without time()
+//	      | window(vector[d:d] [offset d])       only with Options.PushesSubqueries
 //	      | point(vector, scalar...)             pointFunctions
 //	      | -vector | vector op scalar | scalar op vector
 //	  and, at LevelInstance only:
@@ -83,6 +84,9 @@ func (c *compilation) isLocalOperator(expression parser.Expr) bool {
 		return !c.options.HasCustomLookback && c.isLocalSelector(node)
 	case *parser.MatrixSelector:
 		return node.Range > 0 && node.Range%time.Millisecond == 0 && c.isLocalSelector(node.VectorSelector.(*parser.VectorSelector))
+	case *parser.SubqueryExpr:
+		return c.options.PushesSubqueries && node.Range > 0 && node.Range%time.Millisecond == 0 && node.OriginalOffset%time.Millisecond == 0 &&
+			getShift(node) == Shift{} && c.isLocal(node.Expr)
 	case *parser.BinaryExpr:
 		return !IsTrimOperator(node.Op) &&
 			(!isJoin(node) || combinesSeries && matchesOn(node.VectorMatching, c.options.PartitionLabel))
@@ -96,7 +100,7 @@ func (c *compilation) isLocalOperator(expression parser.Expr) bool {
 		case "label_replace", "label_join":
 			return combinesSeries && getString(node.Args[1]) != c.options.PartitionLabel && !c.relabelings.isCostly[node] && isValidRelabeling(node)
 		default:
-			return len(node.Args) > 0 && (windowFunctions[name] && !slices.ContainsFunc(node.Args, callsTime) || pointFunctions[name])
+			return len(node.Args) > 0 && (windowFunctions[name] && !slices.ContainsFunc(node.Args, callsTime) && hasStaticAnnotations(node) || pointFunctions[name])
 		}
 	}
 	return false

@@ -50,6 +50,10 @@ func (p *printer) writeExpression(expression parser.Expr) {
 		p.writeSelector(node, 0)
 	case *parser.MatrixSelector:
 		p.writeSelector(node.VectorSelector.(*parser.VectorSelector), node.Range)
+	case *parser.SubqueryExpr:
+		p.writeArguments(node.Expr)
+		p.write("[", model.Duration(node.Range).String(), ":", model.Duration(time.Duration(NewSubquery(node).Step)*time.Millisecond).String(), "]")
+		p.writeOffset(node.OriginalOffset)
 	case *parser.UnaryExpr:
 		p.write("-")
 		p.writeOperand(node.Expr)
@@ -175,8 +179,12 @@ func (p *printer) writeSelector(selector *parser.VectorSelector, window time.Dur
 		}
 		p.write("[", model.Duration(window).String(), "]")
 	}
-	if selector.OriginalOffset != 0 {
-		p.write(" offset ", model.Duration(selector.OriginalOffset).String())
+	p.writeOffset(selector.OriginalOffset)
+}
+
+func (p *printer) writeOffset(offset time.Duration) {
+	if offset != 0 {
+		p.write(" offset ", model.Duration(offset).String())
 	}
 }
 

@@ -38,6 +38,9 @@ type Options struct {
 	// HasCustomLookback makes instant selectors KindSelector nodes, because
 	// partitions know only the default lookback delta.
 	HasCustomLookback bool
+	// PushesSubqueries makes a subquery of a local expression local. It then needs no memory for its
+	// points, but each read computes them all again. It requires topology.ClusterVersion4.
+	PushesSubqueries bool
 	// IsView, if not nil, reports the selectors that partitions must not evaluate.
 	// They become KindSelector and KindRangeSelector nodes.
 	IsView func(matchers []*labels.Matcher) bool
@@ -51,6 +54,8 @@ type Plan struct {
 	Level Level
 	// DependsOnSteps reports that the plan used Options.Step or Options.Range.
 	DependsOnSteps bool
+	// HasSubqueries reports a KindSubquery node. PushesSubqueries is that of the Options.
+	HasSubqueries, PushesSubqueries bool
 	// ReadsSamples reports that the query has a selector.
 	ReadsSamples bool
 	// IsApproximate reports that the query reads a sketch.

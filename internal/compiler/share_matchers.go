@@ -131,6 +131,8 @@ func (l lifting) getEffect(expression parser.Expr) effect {
 		}
 	case *parser.MatrixSelector:
 		return l.getEffect(node.VectorSelector)
+	case *parser.SubqueryExpr:
+		return l.getEffect(node.Expr)
 	case *parser.BinaryExpr:
 		if isJoin(node) {
 			return l.getJoinEffect(node)

@@ -42,21 +42,22 @@ func (n *Node) startReadPath() error {
 		return err
 	}
 	n.engine = query.NewEngine(query.Config{
-		Tenant:           tenant.Anonymous,
-		Epochs:           n.coordinator,
-		GetClusterTime:   n.coordinator.GetClusterTime,
-		IsHistoryEnding:  n.coordinator.IsHistoryEnding,
-		Summaries:        n.rules.GetCatalog(),
-		GetDeltaIndex:    func() topology.DeltaIndex { return topology.ReadDeltaIndex(n.coordinator) },
-		DescribeCoverage: n.rules.DescribeCoverage,
-		Forwarder:        n.summaries,
-		Views:            n.rules.GetViews(),
-		PartitionLabel:   n.coordinator.Map().PartitionLabel,
-		Budget:           n.memory,
-		Queue:            n.queue,
-		Limits:           n.config.QueryLimits,
-		Logger:           n.config.Logger,
-		Registerer:       n.registry,
+		Tenant:            tenant.Anonymous,
+		Epochs:            n.coordinator,
+		GetClusterTime:    n.coordinator.GetClusterTime,
+		GetClusterVersion: func() topology.ClusterVersion { return n.coordinator.Map().ClusterVersion },
+		IsHistoryEnding:   n.coordinator.IsHistoryEnding,
+		Summaries:         n.rules.GetCatalog(),
+		GetDeltaIndex:     func() topology.DeltaIndex { return topology.ReadDeltaIndex(n.coordinator) },
+		DescribeCoverage:  n.rules.DescribeCoverage,
+		Forwarder:         n.summaries,
+		Views:             n.rules.GetViews(),
+		PartitionLabel:    n.coordinator.Map().PartitionLabel,
+		Budget:            n.memory,
+		Queue:             n.queue,
+		Limits:            n.config.QueryLimits,
+		Logger:            n.config.Logger,
+		Registerer:        n.registry,
 	})
 	stopPrefetching := n.engine.StartPrefetching()
 	n.addCloser(func() error {

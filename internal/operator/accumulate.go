@@ -265,7 +265,7 @@ func (w *worker) addSketches(j *job, s *sink, u *unit, reader *store.Reader, ste
 func (w *worker) scanSeries(reader *store.Reader, spec window.Spec, cost window.Cost, steps matrix.Steps, visit func(row int, samples *store.Samples)) error {
 	var size window.ScanSize
 	minTime, maxTime := spec.GetSampleRange(steps)
-	err := reader.Scan(w.ids, minTime, maxTime, func(row int, samples *store.Samples) {
+	err := reader.ScanWindows(w.ids, minTime, maxTime, store.Stride{Width: spec.Width, Interval: steps.Interval}, func(row int, samples *store.Samples) {
 		size.AddSeries(samples)
 		visit(row, samples)
 	})

@@ -65,6 +65,8 @@ type familyKey struct {
 	mayReportStale bool
 	// keys identifies Request.Keys.
 	keys identity
+	// hasSubquery keeps the small shards of subqueries from other jobs.
+	hasSubquery bool
 }
 
 // family is the jobs that are evaluated together, shard by shard.
@@ -75,6 +77,8 @@ type family struct {
 	// allSteps includes the steps of every job.
 	allSteps matrix.Steps
 	ages     ageRange
+	// subqueryRoots has the roots of the jobs with a subquery.
+	subqueryRoots []*node
 	// passPointCount bounds series times steps of one pass.
 	passPointCount int
 	state          *familyState // nil unless mode is recurringMode and the cache has room
@@ -93,6 +97,8 @@ type unit struct {
 	partition *Partition
 	shard     *shard
 	steps     matrix.Steps
+	// lifetime is that of the cohort, or nil.
+	lifetime *timeRange
 	// changes is parallel to shard.ids in a per-series correction, else nil.
 	changes []store.LateChange
 	// isRepeated says that a recent pane close of the family read the partition on this node too.
@@ -206,7 +212,9 @@ func (c *call) releaseResources() {
 }
 
 // isRebuild reports whether r is evaluated without cached shards.
-func (r *Request) isRebuild() bool { return !r.Recurring || r.Steps.Count > maxCachedStepCount }
+func (r *Request) isRebuild(x *expression) bool {
+	return !r.Recurring || r.Steps.Count > maxCachedStepCount || x.hasSubquery
+}
 
 // newSharingKey is equal for the requests that could be one family.
 func (c *call) newSharingKey(x *expression, request *Request) familyKey {
@@ -215,7 +223,7 @@ func (c *call) newSharingKey(x *expression, request *Request) familyKey {
 		key.steps.Interval = 0 // Summaries with different pane widths share the step.
 	}
 	oldestAge := emptyAges.include(x.leaves).maxAge
-	if !request.isRebuild() && len(c.partitions) > 0 {
+	if !request.isRebuild(x) && len(c.partitions) > 0 {
 		key.mode = recurringMode
 		// A short delay does not count, or a window near a bound would alternate between two classes.
 		if delay := c.partitions[0].Reader.Epoch().Watermark - request.Steps.Start; delay > window.MaxShortWidth/4 {
@@ -230,7 +238,7 @@ func (c *call) newSharingKey(x *expression, request *Request) familyKey {
 // recurring, such as one that differs from a rule only in a threshold. Older steps would add
 // ended series to its shards.
 func (c *call) findCachedFamily(x *expression, request Request) (key familyKey, found bool) {
-	if request.Recurring || request.Keys != nil || request.Steps.Count > maxCachedStepCount || len(c.partitions) == 0 ||
+	if request.Recurring || x.hasSubquery || request.Keys != nil || request.Steps.Count > maxCachedStepCount || len(c.partitions) == 0 ||
 		request.Steps.Start < c.partitions[0].Reader.Epoch().Watermark-maxLookaheadDelay {
 		return familyKey{}, false
 	}
@@ -302,6 +310,7 @@ func (c *call) addCorrectionJobs(x *expression, request *Request, result *Result
 }
 
 func (c *call) addJob(j *job, bases baseSet, key familyKey) {
+	key.hasSubquery = j.hasSubquery
 	key.tenant, key.bases, key.shardKey = j.request.Summary.Tenant, bases.id, j.shardKey.getID()
 	f := c.familiesByKey[key]
 	if f == nil {
@@ -315,7 +324,10 @@ func (c *call) addJob(j *job, bases baseSet, key familyKey) {
 	f.ages, f.isRecurring = f.ages.include(j.leaves), f.isRecurring || j.request.Recurring
 	// A sketch reads raw samples in a scan of its own, so it has no node.
 	if j.spec.Merge != cell.Sketch {
-		j.rootIndex = f.program.addNode(j.root)
+		j.rootIndex = f.program.addNode(&f.program.stage, j.root)
+	}
+	if j.hasSubquery {
+		f.subqueryRoots = append(f.subqueryRoots, j.root)
 	}
 	j.rowsIndex = f.program.addShape(j.root.shape)
 	j.groupsIndex = f.program.addShape(j.groups)

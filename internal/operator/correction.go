@@ -46,7 +46,7 @@ func (c *call) planCorrections(f *family, partitionIndex int) (units []unit) {
 	if f.jobs[0].shardKey == nil { // then there is one base
 		for _, class := range f.splitByStepCount(changes, steps) {
 			classSteps := f.ages.selectAffected(steps, getChangedRange(class))
-			for chunk := range slices.Chunk(class, f.newSharder(max(classSteps.Count, 1)).targetSize) {
+			for chunk := range slices.Chunk(class, f.newSharder(f.countPoints(classSteps, f.ages.getSampleRange(steps))).targetSize) {
 				affected := f.ages.selectAffected(steps, getChangedRange(chunk))
 				units = append(units, unit{family: f, partition: partition, shard: &shard{ids: listChangedSeries(chunk)}, steps: affected, changes: chunk})
 			}
@@ -103,7 +103,7 @@ func (f *family) planKeyedCorrections(partition *Partition, changes []store.Late
 		}
 	}
 	for class := 1; class < len(classes); class++ {
-		for _, packed := range f.newSharder(1 << class).packShards(&classes[class]) {
+		for _, packed := range f.newSharder(f.countPoints(matrix.Steps{Start: steps.Start, Interval: steps.Interval, Count: 1 << class}, f.ages.getSampleRange(steps))).packShards(&classes[class]) {
 			samples := emptyRange
 			for _, hash := range slices.Compact(slices.Clone(packed.keys)) {
 				samples = samples.unite(changedRanges[hash])

@@ -51,13 +51,15 @@ const (
 	unroundedWeight = 25
 	// comparisonWeight is for comparing a point at two epochs.
 	comparisonWeight = 1
+	// subqueryWeight is for computing and aggregating a point of a subquery.
+	subqueryWeight = 4
 )
 
 // correctionWeight is the cost of correcting a series over that of computing the same steps:
 // it is evaluated at two epochs, and each changed point is added to two tables.
 const correctionWeight = 3
 
-var nodeWeights = [...]float64{leafNode: 0, relabelNode: 0, functionNode: 5, scalarNode: 1, binaryNode: 2, aggregateNode: 1.5}
+var nodeWeights = [...]float64{leafNode: 0, relabelNode: 0, functionNode: 5, scalarNode: 1, binaryNode: 2, aggregateNode: 1.5, subqueryNode: 0}
 
 // getMergeWeight returns the weight of adding a point to the cells of a summary.
 func getMergeWeight(merge cell.Merge, stepCount int) float64 {
@@ -217,6 +219,9 @@ func (x *expression) predictWork(steps matrix.Steps, seriesCount int, isCached b
 			c.addLabelWork(rowCount*len(n.inputs), labelSetWeight)
 		}
 	})
+	if x.hasSubquery {
+		c.addPoints(rowCount*x.root.countPoints(steps, emptyAges.include(x.leaves).getSampleRange(steps)), subqueryWeight)
+	}
 	c.addPoints(rowCount*steps.Count, getMergeWeight(x.spec.Merge, steps.Count))
 	c[work.OperatorCalls] += jobWeight + float64(seriesCount*steps.Count/shardPointCount)*(unitWeight+storeCallWeight)
 	if !isCached {
@@ -234,6 +239,6 @@ func (e *Evaluator) EstimateWork(request Request, seriesCount int, oldestTime in
 	if err != nil || request.Steps.Count == 0 {
 		return work.Counts{}, err
 	}
-	counter := x.predictWork(request.Steps, seriesCount, !request.isRebuild(), timeRange{oldestTime, math.MaxInt64})
+	counter := x.predictWork(request.Steps, seriesCount, !request.isRebuild(x), timeRange{oldestTime, math.MaxInt64})
 	return counter.toCounts(), nil
 }

@@ -21,7 +21,7 @@ import (
 
 // rejectsDuplicates is false for such an aggregation.
 func (x *expression) rejectsDuplicates() bool {
-	return x.shardKey != nil || slices.Contains([]cell.Merge{cell.Rows, cell.TopK, cell.BottomK}, x.spec.Merge)
+	return x.shardKey != nil || x.hasSubquery || slices.Contains([]cell.Merge{cell.Rows, cell.TopK, cell.BottomK}, x.spec.Merge)
 }
 
 var typeAndUnitLabels = []string{model.MetricTypeLabel, model.MetricUnitLabel}

@@ -98,7 +98,7 @@ func TestErrorsAffectOnlyTheirRequest(t *testing.T) {
 		{`sum(m)`, operator.ErrNotLocal},
 		{`m + on (code) n`, operator.ErrNotLocal},
 		{`m @ 1`, operator.ErrNotLocal},
-		{`rate(m[1m:])`, operator.ErrNotLocal},
+		{`rate(m[1m:] @ 1)`, operator.ErrNotLocal},
 		{`label_join(m, "instance", "", "code")`, operator.ErrNotLocal},
 	}
 	for _, isRecurring := range []bool{false, true} {

@@ -23,6 +23,7 @@ const (
 	scalarNode                    // vector op scalar
 	binaryNode                    // vector op vector
 	aggregateNode                 // an inner aggregation
+	subqueryNode                  // a window function of a subquery
 )
 
 // node is one operator of a compiled expression. It is immutable.
@@ -35,6 +36,9 @@ type node struct {
 	window window.Spec
 	// isUnrounded makes a sum_over_time leaf report its residuals.
 	isUnrounded bool
+	// ages is set for a leaf. It is relative to the steps of the whole expression.
+	ages     ageRange
+	subquery compiler.Subquery
 
 	function     string
 	operation    vector.Operation // also holds the operator of an aggregation
@@ -67,6 +71,7 @@ type expression struct {
 	shardKey *shardKey
 	// combinesSeries is set if series without the partition label cannot be evaluated.
 	combinesSeries bool
+	hasSubquery    bool
 	// nodeCount counts the nodes that allocate points.
 	nodeCount int
 	// dropsSingleName is set if any node is taken to be one-to-one. See duplicates.go.
@@ -174,11 +179,14 @@ func (c *expressionCompiler) compileLeaf(selector *parser.VectorSelector, spec w
 	spec.Offset = selector.OriginalOffset.Milliseconds()
 	leaf := &node{shape: newSelectShape(selector.LabelMatchers), window: spec, isUnrounded: isUnrounded}
 	leaf.id = newIdentity("leaf %v %t %x", spec, isUnrounded, leaf.shape.id)
-	c.leaves = append(c.leaves, leaf)
+	leaf.ages, c.leaves = leaf.getAges(), append(c.leaves, leaf)
 	return leaf, nil
 }
 
 func (c *expressionCompiler) compileRange(tree parser.Expr, spec window.Spec, isUnrounded bool) (*node, error) {
+	if subquery, found := compiler.UnwrapParentheses(tree).(*parser.SubqueryExpr); found {
+		return c.compileSubquery(subquery, spec, isUnrounded)
+	}
 	selector, found := compiler.UnwrapParentheses(tree).(*parser.MatrixSelector)
 	if !found {
 		return nil, newNotLocalError(tree)

@@ -136,7 +136,9 @@ func (g generator) generateLocal(depth int) string {
 		return g.generateLeaf()
 	}
 	input := "(" + g.generateLocal(g.Random.IntN(depth)) + ")"
-	switch g.Random.IntN(7) {
+	switch g.Random.IntN(8) {
+	case 7:
+		return fmt.Sprintf(g.pick("count_over_time(%s[2m:20s])", "last_over_time(%s[1m:7s] offset 50s)", "delta(%s[3m:])", "changes(%s[90s:15s])"), input)
 	case 0:
 		return fmt.Sprintf(g.pick("-%s", "abs%s", "sqrt%s", "ln%s", "sgn%s", "round(%s, 0.3)", "round%s", "clamp(%s, 1, 4)", "clamp(%s, 4, 1)",
 			"clamp_min(%s, time() %% 7)", "clamp_max(%s, 2)", "timestamp(%s + 1)", "deg%s", "%s ^ 2", "%s atan2 3",

@@ -28,28 +28,45 @@ type nodeResult struct {
 // pass evaluates the nodes of a program over one shard, at one epoch.
 type pass struct {
 	*binder
-	steps               matrix.Steps
-	lacksPartitionLabel bool
-	scanner             scanner
-	results             []nodeResult
+	steps       matrix.Steps
+	stage       *stage
+	unit        *unit
+	epochReader *store.Reader
+	scanner     scanner
+	results     []nodeResult
 	// shared lasts for the pass, and temporary for one job. Reusing the memory of
 	// the previous job keeps hundreds of thresholds within the L1 cache.
 	shared, temporary vector.Arena
 	scalars           [][]float64
+
+	// These evaluate subqueries.
+	nested     *pass
+	timestamps []int64
+	kernel     window.Kernel
+	series     window.Series
 }
 
-func (p *pass) start(b *binder, reader *store.Reader, steps matrix.Steps, lacksPartitionLabel bool) {
-	p.binder, p.steps, p.lacksPartitionLabel = b, steps, lacksPartitionLabel
+func (p *pass) start(b *binder, nodes *stage, u *unit, reader *store.Reader, steps matrix.Steps) {
+	p.binder, p.stage, p.unit, p.epochReader, p.steps = b, nodes, u, reader, steps
 	p.shared.Reset()
-	p.results = sliceutil.Resize(p.results, len(b.program.nodes))
+	p.results = sliceutil.Resize(p.results, len(nodes.nodes))
 	clear(p.results)
-	p.scanner.scanSources(b, reader, steps, &p.shared)
+	p.scanner.scanSources(b, nodes, reader, steps, &p.shared)
+}
+
+// detachUnit drops the references to the call, and returns the size of the arenas.
+func (p *pass) detachUnit() (arenaBytes int) {
+	for ; p != nil; p = p.nested {
+		p.stage, p.unit, p.epochReader = nil, nil, nil
+		arenaBytes += p.shared.Bytes() + p.temporary.Bytes()
+	}
+	return arenaBytes
 }
 
 // evaluateJob returns the rows of a job, valid until the next job is evaluated.
 func (p *pass) evaluateJob(j *job) (value, error) {
 	p.temporary.Reset()
-	return p.evaluateNode(j.rootIndex, p.lacksPartitionLabel && j.combinesSeries)
+	return p.evaluateNode(j.rootIndex, j.combinesSeries && p.unit.shard.lacksPartitionLabel())
 }
 
 func newGatherError() error {
@@ -58,13 +75,13 @@ func newGatherError() error {
 
 // evaluateNode fails with ErrNeedsGather if mustBeEmpty is set and a leaf has a point.
 func (p *pass) evaluateNode(index int, mustBeEmpty bool) (value, error) {
-	n, result := &p.program.nodes[index], &p.results[index]
+	n, result := &p.stage.nodes[index], &p.results[index]
 	if result.isDone && !mustBeEmpty {
 		return result.value, result.err
 	}
 	var inputs [2]value
 	var err error
-	for i := 0; i < len(n.inputs) && err == nil; i++ {
+	for i := 0; i < len(n.inputs) && n.nested == nil && err == nil; i++ {
 		inputs[i], err = p.evaluateNode(n.inputIndexes[i], mustBeEmpty)
 	}
 	if err != nil {
@@ -75,7 +92,7 @@ func (p *pass) evaluateNode(index int, mustBeEmpty bool) (value, error) {
 		arena = &p.shared
 	}
 	p.work.addPoints(len(inputs[0].Values), nodeWeights[n.kind])
-	output, err := p.applyOperator(n, inputs[0], inputs[1], arena)
+	output, err := p.applyOperator(n, inputs[0], inputs[1], mustBeEmpty, arena)
 	if err == nil && mustBeEmpty && vector.FindPoint(output.Values) < len(output.Values) {
 		return value{}, newGatherError()
 	}
@@ -86,10 +103,12 @@ func (p *pass) evaluateNode(index int, mustBeEmpty bool) (value, error) {
 	return output, err
 }
 
-func (p *pass) applyOperator(n *programNode, left, right value, arena *vector.Arena) (value, error) {
+func (p *pass) applyOperator(n *programNode, left, right value, mustBeEmpty bool, arena *vector.Arena) (value, error) {
 	switch n.kind {
 	case leafNode:
-		return p.scanner.readLeaf(p.binder, n, p.steps.Count, arena)
+		return p.scanner.readLeaf(p.binder, p.stage, n, p.steps.Count, arena)
+	case subqueryNode:
+		return p.applySubquery(n, mustBeEmpty, arena)
 	case functionNode:
 		return value{Points: vector.ApplyFunction(n.function, left.Points, p.steps, p.evaluateScalars(n.scalars), arena)}, nil
 	case scalarNode:

@@ -134,9 +134,9 @@ func (c *call) planUnits(plan *partitionPlan) []unit {
 	case f.state != nil:
 		return c.planCachedShards(f, partition, plan)
 	}
-	ids := c.selectKeyedSeries(f, partition, c.selectSeries(f, partition)).Expand()
-	f.sharedWork.addSelection(0, len(ids), selectionWeight)
-	return newUnits(f.newSharder(f.allSteps.Count).splitSeries(partition.Reader, ids), unit{family: f, partition: partition, steps: f.allSteps})
+	selected := c.selectKeyedSeries(f, partition, c.selectSeries(f, partition))
+	f.sharedWork.addSelection(0, selected.Count(), selectionWeight)
+	return f.planCohorts(partition, selected)
 }
 
 func (c *call) planCachedShards(f *family, partition *Partition, plan *partitionPlan) []unit {

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -11,24 +12,31 @@ import (
 // program is the expressions of one family, with equal parts merged. Its
 // elements refer to each other by index.
 type program struct {
-	nodes   []programNode
-	shapes  []programShape
-	sources []source
-	columns []column
+	stage
+	shapes []programShape
 	// slotCount bounds programShape.slot.
 	slotCount int
 
 	// separateLookaheads gives each lookahead a source, which has only the series that need it.
-	separateLookaheads        bool
-	bases                     baseSet
-	nodeIndexes, shapeIndexes map[identity]int
+	separateLookaheads bool
+	bases              baseSet
+	shapeIndexes       map[identity]int
+}
+
+// stage is the nodes that are evaluated at the same steps: those of the family, or of one subquery.
+type stage struct {
+	nodes       []programNode
+	sources     []source
+	columns     []column
+	nodeIndexes map[identity]int
 }
 
 type programNode struct {
 	*node
 	inputIndexes [2]int
 	shapeIndex   int
-	columnIndex  int // for a leaf
+	columnIndex  int    // for a leaf
+	nested       *stage // holds the input of a subquery
 	// isShared is set if the result must outlive the job that computes it.
 	isShared bool
 }
@@ -68,7 +76,7 @@ type column struct {
 }
 
 func newProgram(bases baseSet, separateLookaheads bool) *program {
-	return &program{bases: bases, separateLookaheads: separateLookaheads, nodeIndexes: map[identity]int{}, shapeIndexes: map[identity]int{}}
+	return &program{bases: bases, separateLookaheads: separateLookaheads, stage: stage{nodeIndexes: map[identity]int{}}, shapeIndexes: map[identity]int{}}
 }
 
 func (p *program) addShape(s *shape) int {
@@ -90,29 +98,32 @@ func (p *program) addShape(s *shape) int {
 	return added.slot
 }
 
-func (p *program) addNode(n *node) int {
-	if index, found := p.nodeIndexes[n.id]; found {
-		p.markShared(index)
+func (p *program) addNode(target *stage, n *node) int {
+	if index, found := target.nodeIndexes[n.id]; found {
+		target.markShared(index)
 		return index
 	}
 	added := programNode{node: n, shapeIndex: p.addShape(n.shape)}
+	if n.kind == subqueryNode {
+		added.nested = &stage{nodeIndexes: map[identity]int{}}
+	}
 	for i, input := range n.inputs {
-		added.inputIndexes[i] = p.addNode(input)
+		added.inputIndexes[i] = p.addNode(cmp.Or(added.nested, target), input)
 	}
 	if n.kind == leafNode {
-		added.columnIndex = p.addColumn(n, added.shapeIndex)
+		added.columnIndex = target.addColumn(n, added.shapeIndex, p.separateLookaheads)
 	}
-	p.nodeIndexes[n.id] = len(p.nodes)
-	p.nodes = append(p.nodes, added)
-	return len(p.nodes) - 1
+	target.nodeIndexes[n.id] = len(target.nodes)
+	target.nodes = append(target.nodes, added)
+	return len(target.nodes) - 1
 }
 
 // markShared also marks the input of a relabeling, whose result may be its input.
-func (p *program) markShared(index int) {
-	n := &p.nodes[index]
+func (g *stage) markShared(index int) {
+	n := &g.nodes[index]
 	n.isShared = true
 	if n.kind == relabelNode {
-		p.markShared(n.inputIndexes[0])
+		g.markShared(n.inputIndexes[0])
 	}
 }
 
@@ -123,27 +134,27 @@ func appendDistinct(indexes []int, index int) []int {
 	return append(indexes, index)
 }
 
-func (p *program) addColumn(leaf *node, selector int) int {
+func (g *stage) addColumn(leaf *node, selector int, separateLookaheads bool) int {
 	key := sourceKey{name: leaf.shape.name, offset: leaf.window.Offset}
 	if leaf.shape.hasMixedNames {
 		key.selector = leaf.shape.id
 	}
-	if p.separateLookaheads {
+	if separateLookaheads {
 		key.lookahead = leaf.window.GetLookaheadKey()
 	}
-	sourceIndex := slices.IndexFunc(p.sources, func(s source) bool { return s.key == key })
+	sourceIndex := slices.IndexFunc(g.sources, func(s source) bool { return s.key == key })
 	if sourceIndex < 0 {
-		sourceIndex = len(p.sources)
-		p.sources = append(p.sources, source{key: key})
+		sourceIndex = len(g.sources)
+		g.sources = append(g.sources, source{key: key})
 	}
-	s := &p.sources[sourceIndex]
-	position := slices.IndexFunc(s.columns, func(index int) bool { return p.columns[index].spec == leaf.window })
+	s := &g.sources[sourceIndex]
+	position := slices.IndexFunc(s.columns, func(index int) bool { return g.columns[index].spec == leaf.window })
 	if position < 0 {
 		position = len(s.columns)
-		s.columns = append(s.columns, len(p.columns))
-		p.columns = append(p.columns, column{spec: leaf.window, sourceIndex: sourceIndex})
+		s.columns = append(s.columns, len(g.columns))
+		g.columns = append(g.columns, column{spec: leaf.window, sourceIndex: sourceIndex})
 	}
-	c := &p.columns[s.columns[position]]
+	c := &g.columns[s.columns[position]]
 	c.isUnrounded = c.isUnrounded || leaf.isUnrounded
 	c.selectors, s.selectors = appendDistinct(c.selectors, selector), appendDistinct(s.selectors, selector)
 	return s.columns[position]

@@ -59,8 +59,7 @@ type scanner struct {
 	lookahead lookaheadScanner
 }
 
-func (s *scanner) scanSources(b *binder, reader *store.Reader, steps matrix.Steps, arena *vector.Arena) {
-	p := b.program
+func (s *scanner) scanSources(b *binder, p *stage, reader *store.Reader, steps matrix.Steps, arena *vector.Arena) {
 	s.work, s.lookahead.work = b.work, b.work
 	s.sources, s.columns = sliceutil.Resize(s.sources, len(p.sources)), sliceutil.Resize(s.columns, len(p.columns))
 	for i := range p.sources {
@@ -122,7 +121,7 @@ func (s *scanner) scanRows(reader *store.Reader, steps matrix.Steps, rows window
 	}
 	s.nextRow = rows.From
 	var size window.ScanSize
-	err := reader.ScanBatches(s.current.ids[rows.From:rows.To], samples.minTime, samples.maxTime, func(first int, batch *store.Samples) {
+	err := reader.ScanWindowBatches(s.current.ids[rows.From:rows.To], samples.minTime, samples.maxTime, getFloatStride(samples, steps), func(first int, batch *store.Samples) {
 		size.AddBatch(batch)
 		s.visitBatch(rows.From+first, batch)
 	})
@@ -134,6 +133,17 @@ func (s *scanner) scanRows(reader *store.Reader, steps matrix.Steps, rows window
 	}
 	s.skipRows(rows.To)
 	return err
+}
+
+// getFloatStride returns the windows of steps within samples, or the zero value if
+// decoding the floats between them is faster than skipping them.
+func getFloatStride(samples timeRange, steps matrix.Steps) store.Stride {
+	const minGap, minGapRatio = 15 * 60_000, 3
+	width := samples.getLength() - (steps.End() - steps.Start)
+	if steps.Count == 1 || steps.Interval-width < max(minGap, minGapRatio*width) {
+		return store.Stride{}
+	}
+	return store.Stride{Width: width, Interval: steps.Interval}
 }
 
 // collectRows sets ids to the series of any of the selectors.
@@ -269,12 +279,12 @@ func newHistogramError() error {
 }
 
 // readLeaf returns the rows of a leaf from its column.
-func (s *scanner) readLeaf(b *binder, leaf *programNode, stepCount int, arena *vector.Arena) (value, error) {
+func (s *scanner) readLeaf(b *binder, p *stage, leaf *programNode, stepCount int, arena *vector.Arena) (value, error) {
 	bound, c := b.getBinding(leaf.shapeIndex), &s.columns[leaf.columnIndex]
 	if bound.rowCount == 0 {
 		return value{Points: vector.Points{StepCount: stepCount}}, nil
 	}
-	source := &s.sources[b.program.columns[leaf.columnIndex].sourceIndex]
+	source := &s.sources[p.columns[leaf.columnIndex].sourceIndex]
 	if source.err != nil {
 		return value{}, source.err
 	}

@@ -15,6 +15,7 @@ const (
 	shardPointCount = 64 << 10
 	// maxShardSeries bounds a shard with few steps.
 	maxShardSeries = 2048
+	minShardSeries = 8
 	// maxKeyedShardSeries is the same for a shard with a shardKey that is bound often: for
 	// each call, or whenever one of its keys gains a series.
 	maxKeyedShardSeries = 512
@@ -63,7 +64,6 @@ type sharder struct {
 
 // newSharder returns the sharder for evaluating stepCount steps.
 func (f *family) newSharder(stepCount int) sharder {
-	const minShardSeries = 8
 	pointCount := shardPointCount
 	if f.mode == rebuildMode {
 		// All columns are computed before any is read.

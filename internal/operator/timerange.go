@@ -49,7 +49,7 @@ func (a ageRange) unite(other ageRange) ageRange {
 
 func (a ageRange) include(leaves []*node) ageRange {
 	for _, leaf := range leaves {
-		a = a.unite(ageRange{leaf.window.Offset, leaf.window.Offset + leaf.window.Width - 1})
+		a = a.unite(leaf.ages)
 	}
 	return a
 }

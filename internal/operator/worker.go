@@ -77,7 +77,7 @@ func (c *call) runUnit(u *unit) {
 	}
 	c.cache.checkReader(u.partition.Reader)
 	w.detachShard()
-	if w.current.shared.Bytes()+w.current.temporary.Bytes() <= maxRetainedBytes {
+	if w.current.detachUnit()+w.previous.detachUnit() <= maxRetainedBytes {
 		c.workers.Put(w)
 	}
 }
@@ -118,9 +118,7 @@ func (w *worker) evaluateShard(c *call, u *unit) {
 		u.family.sharedWork.add(w.binder.work)
 		return
 	}
-	// A kernel takes about as much for each step as this many series.
-	const kernelSeriesCount = 8
-	passStepCount := max(u.family.passPointCount/(len(u.shard.ids)+kernelSeriesCount), 1)
+	passStepCount := u.getPassStepCount()
 	for from := 0; from < u.steps.Count && c.ctx.Err() == nil; from += passStepCount {
 		w.evaluateJobs(u, u.steps.Slice(from, min(from+passStepCount, u.steps.Count)))
 	}
@@ -132,6 +130,12 @@ func (w *worker) evaluateShard(c *call, u *unit) {
 		j.seriesCount += active.seriesCount
 		j.countMutex.Unlock()
 	}
+}
+
+func (u *unit) getPassStepCount() int {
+	// A kernel takes about as much for each step as this many series.
+	const kernelSeriesCount = 8
+	return max(u.family.passPointCount/(len(u.shard.ids)+kernelSeriesCount), 1)
 }
 
 // getPassPointCount returns the series times steps of one pass of f. The pass holds that many points
@@ -148,9 +152,9 @@ func (c *call) getPassPointCount(f *family) int {
 
 func (w *worker) startPasses(u *unit, steps matrix.Steps) {
 	w.fixed.source, w.difference.node = nil, nil
-	w.current.start(&w.binder, u.partition.Reader, steps, u.shard.lacksPartitionLabel())
+	w.current.start(&w.binder, &u.family.program.stage, u, u.partition.Reader, steps)
 	if u.family.mode == correctionMode {
-		w.previous.start(&w.binder, u.partition.Previous, steps, u.shard.lacksPartitionLabel())
+		w.previous.start(&w.binder, &u.family.program.stage, u, u.partition.Previous, steps)
 	}
 }
 

@@ -70,8 +70,7 @@ func (e *Engine) executeBatch(ctx context.Context, published topology.Published,
 		evaluateBatchMembers(members)
 		var repeated []int
 		for i, member := range members {
-			if level := getRequiredLevel(member.result.Err); member.plan != nil && level > member.plan.Level {
-				e.rememberLevel(member.request.Query, level)
+			if member.plan != nil && member.result.Err != nil && e.revisePlan(member.request.Query, member.plan, member.result.Err) {
 				repeated = append(repeated, pending[i])
 			} else if errors.Is(member.result.Err, graph.ErrNeedsAllSteps) {
 				queries[pending[i]].readsAllSteps = true
@@ -88,7 +87,7 @@ func (e *Engine) compileBatchMember(ctx context.Context, published topology.Publ
 	request.At, request.ignoresViews = &published, query.ignoresViews
 	request.isBatched, request.readsAllSteps, request.isOneOff = true, query.readsAllSteps, query.IsOneOff
 	request.isRevision = query.IsRevision
-	plan, err := e.getPlan(request, e.getLevel(query.Query))
+	plan, err := e.choosePlan(request, e.getLevel(query.Query), published, query.Steps)
 	if err == nil {
 		err = e.checkDeltas(ctx, plan.Plan, published, query.Steps)
 	}

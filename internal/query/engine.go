@@ -93,6 +93,8 @@ type Config struct {
 	GetDeltaIndex func() topology.DeltaIndex
 	// DescribeCoverage, if set, returns where the series that rules write are incomplete for the steps of a client's query.
 	DescribeCoverage func(ctx context.Context, published topology.Published, text string, steps matrix.Steps) (warnings, infos []string, err error)
+	// GetClusterVersion, if set, excludes the plans that older nodes cannot evaluate.
+	GetClusterVersion func() topology.ClusterVersion
 	// IsHistoryEnding, if set, reports whether the senders of a new cluster have reached the present.
 	IsHistoryEnding func() bool
 	// PartitionLabel defaults to topology.DefaultPartitionLabel.
@@ -295,8 +297,8 @@ func (e *Engine) executeAndTruncate(ctx context.Context, request Request, publis
 // executeText evaluates request.Query, and compiles it again at a later level for
 // as long as the partitions ask for one.
 func (e *Engine) executeText(ctx context.Context, request Request, published topology.Published, steps matrix.Steps) (*Result, error) {
-	for level := e.getLevel(request.Query); ; e.rememberLevel(request.Query, level) {
-		plan, err := e.getPlan(request, level)
+	for level := e.getLevel(request.Query); ; {
+		plan, err := e.choosePlan(request, level, published, steps)
 		if err == nil {
 			err = e.checkDeltas(ctx, plan.Plan, published, steps)
 		}
@@ -304,10 +306,10 @@ func (e *Engine) executeText(ctx context.Context, request Request, published top
 			return nil, err
 		}
 		result, err := e.evaluatePlan(withShape(ctx, plan.shape), request, plan, published, steps)
-		level = getRequiredLevel(err)
-		if level <= plan.Level {
+		if err == nil || !e.revisePlan(request.Query, plan.Plan, err) {
 			return result, err
 		}
+		level = max(level, getRequiredLevel(err))
 	}
 }
 

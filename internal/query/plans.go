@@ -35,6 +35,7 @@ type planKey struct {
 	level                           compiler.Level
 	viewsVersion                    uint64
 	ignoresViews, hasCustomLookback bool
+	pushesSubqueries                bool
 }
 
 // preparedPlan is a plan and the shape of its text.
@@ -46,8 +47,9 @@ type preparedPlan struct {
 }
 
 type rememberedLevel struct {
-	level  compiler.Level
-	expiry time.Time
+	level            compiler.Level
+	pushesSubqueries bool
+	expiry           time.Time
 }
 
 // maxExplainedSummaries bounds the summaries whose candidates one explanation prices.
@@ -132,6 +134,7 @@ func (e *Engine) getViewsVersion() uint64 {
 
 func (e *Engine) getPlan(request Request, level compiler.Level) (plan preparedPlan, err error) {
 	key := planKey{text: request.Query, level: level, ignoresViews: request.ignoresViews, hasCustomLookback: request.getLookbackDelta() != topology.LookbackDelta}
+	key.pushesSubqueries = request.pushesSubqueries
 	limits := e.config.Limits
 	if request.ignoresViews { // The client's own text was within these two.
 		limits.MaxTextBytes, limits.MaxDepth = math.MaxInt, math.MaxInt
@@ -146,6 +149,7 @@ func (e *Engine) getPlan(request Request, level compiler.Level) (plan preparedPl
 		PartitionLabel:    e.config.PartitionLabel,
 		Level:             level,
 		HasCustomLookback: key.hasCustomLookback,
+		PushesSubqueries:  key.pushesSubqueries,
 		Step:              time.Duration(request.Step) * time.Millisecond,
 		Range:             time.Duration(request.End-request.Start) * time.Millisecond,
 	}
@@ -181,14 +185,12 @@ func getRequiredLevel(err error) compiler.Level {
 	return compiler.LevelInstance
 }
 
-func (e *Engine) getLevel(text string) compiler.Level {
-	if remembered, found := e.levels.Get(text); found && e.config.Now().Before(remembered.expiry) {
-		return remembered.level
-	}
-	return compiler.LevelInstance
-}
+func (e *Engine) getLevel(text string) compiler.Level { return e.recallLevel(text).level }
 
-func (e *Engine) rememberLevel(text string, level compiler.Level) {
-	e.metrics.levelChanges.Inc()
-	e.levels.Put(text, rememberedLevel{level, e.config.Now().Add(levelLifetime)}, int64(len(text)))
+// recallLevel returns the zero value unless revisePlan has recently changed the plan of text.
+func (e *Engine) recallLevel(text string) rememberedLevel {
+	if remembered, found := e.levels.Get(text); found && e.config.Now().Before(remembered.expiry) {
+		return remembered
+	}
+	return rememberedLevel{}
 }

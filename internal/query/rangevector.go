@@ -11,6 +11,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
+	"panedb/internal/store"
 	"panedb/internal/summary"
 )
 
@@ -57,6 +58,9 @@ func (v *evaluation) readSamples(node *compiler.Node, steps matrix.Steps) ([]sum
 	selection := v.getSelection(node, steps)
 	if v.published.Watermark == 0 || selection.MaxTime < selection.MinTime {
 		return nil, nil
+	}
+	if minTime, maxTime := v.getSampleRange(node, steps.Slice(0, 1)); maxTime < selection.MaxTime && !v.isView(selection.MatcherSets[0]) {
+		selection.Stride = store.Stride{Width: maxTime - minTime + 1, Interval: steps.Interval}
 	}
 	samples, err := v.readSelection(selection)
 	if err != nil {

@@ -21,24 +21,27 @@ import (
 // listReads sets v.reads to the summaries that root needs.
 func (v *evaluation) listReads(root *compiler.Node, steps matrix.Steps) error {
 	v.readIndexes, v.subtrees, v.subtreeBytes, v.fetching = map[*compiler.Node]int{}, map[*compiler.Node]*subtree{}, 0, nil
-	if err := v.checkSubquerySteps(root, steps); err != nil {
+	if _, err := v.checkSubquerySteps(root, steps); err != nil {
 		return err
 	}
 	return v.collectReads(root, steps, nil)
 }
 
 // checkSubquerySteps applies Limits.MaxSteps to all subqueries of node, before anything is allocated or registered for them.
-func (v *evaluation) checkSubquerySteps(node *compiler.Node, steps matrix.Steps) error {
+// It returns the longest time that the steps of one span.
+func (v *evaluation) checkSubquerySteps(node *compiler.Node, steps matrix.Steps) (span int64, err error) {
 	if steps.Count == 0 {
-		return nil
+		return 0, nil
 	}
-	steps, err := v.getInputSteps(node, steps)
-	for _, input := range node.Inputs {
-		if err == nil {
-			err = v.checkSubquerySteps(input, steps)
-		}
+	if steps, err = v.getInputSteps(node, steps); node.Kind == compiler.KindSubquery {
+		span = steps.End() - steps.Start
 	}
-	return err
+	for i := 0; i < len(node.Inputs) && err == nil; i++ {
+		var inputSpan int64
+		inputSpan, err = v.checkSubquerySteps(node.Inputs[i], steps)
+		span = max(span, inputSpan)
+	}
+	return span, err
 }
 
 // collectReads adds the reads of node. enclosing is the subtree that node belongs to, or nil.

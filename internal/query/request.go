@@ -56,6 +56,8 @@ type Request struct {
 	keys       *compiler.KeySet
 	// readsAllSteps ignores maintained answers, after graph.ErrNeedsAllSteps.
 	readsAllSteps bool
+	// pushesSubqueries is set by choosePlan.
+	pushesSubqueries bool
 	// isForwarded keeps a query from another node on this one.
 	isForwarded bool
 	// countsSteps asks the home node for its summary.StepSources.

@@ -10,11 +10,16 @@ import (
 )
 
 // A range whose inputs do not fit in memory is evaluated in slices of time. Each refusal
-// divides their length by sliceDivisor, while that leaves minSliceLength steps.
+// divides their length by sliceDivisor, while that leaves minSliceLength steps or they span minDividedSpan milliseconds.
 const (
 	sliceDivisor   = 4
 	minSliceLength = 8
+	minDividedSpan = 3600_000
 )
+
+func isMemoryError(err error) bool {
+	return errors.Is(err, ErrMemoryLimit) || errors.Is(err, budget.ErrExhausted)
+}
 
 // evaluateSlices returns the value of a scalar or vector root.
 func (v *evaluation) evaluateSlices(root *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
@@ -23,7 +28,7 @@ func (v *evaluation) evaluateSlices(root *compiler.Node, steps matrix.Steps) (*m
 		slice := steps.Slice(from, min(from+length, steps.Count))
 		part, err := evaluateRoot(v, root, slice, v.evaluate)
 		switch {
-		case (errors.Is(err, ErrMemoryLimit) || errors.Is(err, budget.ErrExhausted)) && length >= sliceDivisor*minSliceLength:
+		case isMemoryError(err) && (length >= sliceDivisor*minSliceLength || int64(length-1)*steps.Interval >= minDividedSpan):
 			length = (length + sliceDivisor - 1) / sliceDivisor
 		case err != nil || slice == steps:
 			return part, err

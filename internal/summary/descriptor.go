@@ -96,6 +96,11 @@ func getSampleAges(summary compiler.Summary) (minAge, maxAge int64) {
 					width = window.Range.Milliseconds()
 				}
 			}
+			for _, ancestor := range path {
+				if subquery, isSubquery := ancestor.(*parser.SubqueryExpr); isSubquery {
+					width += (subquery.Range + subquery.OriginalOffset).Milliseconds()
+				}
+			}
 			minAge, maxAge = min(minAge, offset), max(maxAge, width+offset)
 		}
 		return nil

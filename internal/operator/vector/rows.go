@@ -20,6 +20,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/errid"
+	"panedb/internal/matrix"
 )
 
 // The errors of this package.
@@ -141,4 +142,13 @@ func (x *LabelIndex) Insert(hash xxh3.Uint128) int32 {
 		*slot = int32(len(x.hashes))
 	}
 	return *slot - 1
+}
+
+// FindPointRange returns the shortest range [from, to) that holds all points of a row.
+func FindPointRange(points []float64) (from, to int) {
+	from, to = FindPoint(points), len(points)
+	for to > from && matrix.IsAbsent(points[to-1]) {
+		to--
+	}
+	return from, to
 }

@@ -1,0 +1,99 @@
+package operator
+
+import (
+	"math/bits"
+	"slices"
+
+	"panedb/internal/store"
+	"panedb/internal/store/runs"
+)
+
+// Over a long range most series live for a small part of it. Series with similar lifetimes form a
+// cohort, whose shards are evaluated only at the steps that can read their samples.
+
+// minCohortLength, in milliseconds, is about the resolution of the lifetimes that blocks give.
+const minCohortLength = 4 * 3600_000
+
+type cohort struct {
+	ids      []store.SeriesID
+	lifetime timeRange
+}
+
+// findLifetimes bounds, within samples, the timestamps of each of ids, which are those of selected.
+func findLifetimes(reader *store.Reader, selected runs.List, ids []store.SeriesID, samples timeRange) []timeRange {
+	lifetimes := slices.Repeat([]timeRange{emptyRange}, len(ids))
+	reader.VisitPresence(selected, samples.minTime, samples.maxTime, func(present runs.List, minTime, maxTime int64) {
+		position := 0
+		for _, run := range present {
+			skipCount, _ := slices.BinarySearch(ids[position:], run.Start)
+			for position += skipCount; position < len(ids) && ids[position] < run.End; position++ {
+				lifetimes[position] = lifetimes[position].unite(timeRange{minTime, maxTime})
+			}
+		}
+	})
+	return lifetimes
+}
+
+// listCohorts divides the selected series of a family without cached shards. Series with one key stay together.
+func (f *family) listCohorts(reader *store.Reader, selected runs.List) []cohort {
+	ids, samples := selected.Expand(), f.ages.getSampleRange(f.allSteps)
+	if len(ids) == 0 || samples.getLength() < 2*minCohortLength {
+		return []cohort{{ids, samples}}
+	}
+	lifetimes := findLifetimes(reader, selected, ids, samples)
+	cohorts := groupByLifetime(ids, lifetimes)
+	key := f.jobs[0].shardKey
+	if key == nil || len(cohorts) <= 1 {
+		return cohorts
+	}
+	f.sharedWork.addSelection(0, len(ids), key.getWeight())
+	numbers, counts := numberKeys(key.hashSeries(reader, ids))
+	keyLifetimes := slices.Repeat([]timeRange{emptyRange}, len(counts))
+	for position, number := range numbers {
+		keyLifetimes[number] = keyLifetimes[number].unite(lifetimes[position])
+	}
+	for position, number := range numbers {
+		lifetimes[position] = keyLifetimes[number]
+	}
+	return groupByLifetime(ids, lifetimes)
+}
+
+// groupByLifetime returns cohorts that live at most three times as long as any member, or as minCohortLength.
+func groupByLifetime(ids []store.SeriesID, lifetimes []timeRange) (cohorts []cohort) {
+	indexes, index := map[[2]int64]int{}, 0
+	for position, lifetime := range lifetimes {
+		if lifetime.isEmpty() {
+			continue
+		}
+		if position == 0 || lifetime != lifetimes[position-1] {
+			level := int64(bits.Len64(uint64(max(lifetime.getLength(), minCohortLength)))) - 1
+			class, found := [2]int64{level, lifetime.minTime >> level}, false
+			if index, found = indexes[class]; !found {
+				index, cohorts = len(cohorts), append(cohorts, cohort{lifetime: lifetime})
+				indexes[class] = index
+			}
+			cohorts[index].lifetime = cohorts[index].lifetime.unite(lifetime)
+		}
+		cohorts[index].ids = append(cohorts[index].ids, ids[position])
+	}
+	return cohorts
+}
+
+// planCohorts returns the units of a family without cached shards.
+func (f *family) planCohorts(partition *Partition, selected runs.List) (units []unit) {
+	for _, members := range f.listCohorts(partition.Reader, selected) {
+		if steps := f.ages.selectAffected(f.allSteps, members.lifetime); steps.Count > 0 {
+			shards := f.newSharder(f.countPoints(steps, members.lifetime)).splitSeries(partition.Reader, members.ids)
+			units = append(units, newUnits(shards, unit{family: f, partition: partition, steps: steps, lifetime: &members.lifetime})...)
+		}
+	}
+	return units
+}
+
+// getLifetime bounds the timestamps of the samples that u reads.
+func (u *unit) getLifetime() timeRange {
+	if u.lifetime == nil {
+		return u.family.ages.getSampleRange(u.steps)
+	}
+	return *u.lifetime
+}

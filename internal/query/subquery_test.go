@@ -1,0 +1,63 @@
+package query_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/compiler"
+	"panedb/internal/query"
+	"panedb/internal/query/querytest"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+// refusingSummaries fails its first read for lack of memory, and counts the later reads of pushed subqueries.
+type refusingSummaries struct {
+	query.Summaries
+	hasRefused  atomic.Bool
+	pushedCount *atomic.Int64
+}
+
+func (s *refusingSummaries) Read(ctx context.Context, epoch topology.Epoch, reads []summary.Read, options summary.ReadOptions) []summary.Result {
+	if !s.hasRefused.Swap(true) {
+		return slices.Repeat([]summary.Result{{Err: query.ErrMemoryLimit.Errorf("injected")}}, len(reads))
+	}
+	if slices.ContainsFunc(reads, func(read summary.Read) bool { return strings.Contains(read.Summary.Local, ")[") }) {
+		s.pushedCount.Add(1)
+	}
+	return s.Summaries.Read(ctx, epoch, reads, options)
+}
+
+func TestPushedSubqueriesEqualRawEvaluation(t *testing.T) {
+	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
+		cluster, generator := newLoadedCluster(t, random), querytest.Generator{Random: random}
+		pickText := func(choices ...string) string { return choices[random.IntN(len(choices))] }
+		var pushedCount atomic.Int64
+		for range 500 {
+			text := generator.GenerateVector(random.IntN(3))
+			for range 1 + random.IntN(4)/3 {
+				text = fmt.Sprintf("(%s)[%s]%s", text, pickText("2m:15s", "5m:", "61s:7s", "10s:1m"), pickText("", "", " offset 37s", " offset -20s", " @ start()"))
+				text = fmt.Sprintf(pickText("max_over_time(%s)", "sum_over_time(%s)", "avg_over_time(%s)", "rate(%s)", "last_over_time(%s)",
+					"predict_linear(%s, 60)", "quantile_over_time(0.7, %s)", "count_over_time(%s)", "absent_over_time(%s)"), text)
+			}
+			request := query.Request{Query: fmt.Sprintf(pickText("%s", "%s", "sum by (service) (%s)", "avg(%s)", "topk(2, %s)"), text)}
+			if end := cluster.Epoch().Watermark; random.IntN(2) == 0 {
+				request.Start, request.End, request.Step = end-600_777, end, 45_000
+			}
+			if plan, err := cluster.Engines[0].Compile(t.Context(), request.Query); err != nil || len(plan.ListSummaries()) == 0 {
+				continue
+			}
+			config := cluster.NewConfig(0)
+			config.Forwarder, config.Summaries = nil, &refusingSummaries{Summaries: config.Summaries, pushedCount: &pushedCount}
+			requireSameAnswer(t, request, cluster.NewEngineAtLevel(compiler.LevelRaw), query.NewEngine(config))
+		}
+		require.Greater(t, pushedCount.Load(), int64(100))
+	})
+}
