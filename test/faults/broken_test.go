@@ -136,7 +136,7 @@ var brokenBuilds = map[string]brokenBuild{
 		newWitnessScenario("none", "none"), history.RuleRecomputation,
 	},
 	"wrong-tile-cells": {
-		sourceEdit{"internal/summary/disk.go", []string{"all = append(all, decoded)", "again, _ := decodeTile(s.config.ClusterID, data); decoded.table.Merge(again.table); all = append(all, decoded)"}, ""},
+		sourceEdit{"internal/summary/tails.go", []string{"loadedBytes.Add(", "tail.table.Merge(decodeSnapshot(wire.NewDecoder(o.service.store.Read(tiles[i]))).table); loadedBytes.Add("}, ""},
 		newWitnessScenario("none", "tiles-missing"), history.RuleCountedOnce,
 	},
 	"no-relay": {
