@@ -15,9 +15,6 @@ import (
 // mergeBatchLength is the number of series between two checks for cancellation.
 const mergeBatchLength = 1024
 
-// blockWriteBytesPerSeries estimates the memory of writeBlock.
-const blockWriteBytesPerSeries = 96
-
 // block is a file of samples in a view.
 type block struct {
 	storedFile
@@ -51,7 +48,7 @@ type blockMerge struct {
 // writeBlock merges the samples in bounds of blocks, or else of frozen heads, into one block
 // of output, without the late tags below minTag. It adds none if no sample remains.
 func (s *Store) writeBlock(output *newFiles, inputs sources, bounds timeRange, minTag, deletionCount uint64) error {
-	writer, err := s.createFile("block", s.selectFormat(blockfile.Format, blockfile.FormatV3))
+	writer, err := s.createFile("block", s.selectBlockFormat())
 	if err != nil {
 		return err
 	}
@@ -60,6 +57,7 @@ func (s *Store) writeBlock(output *newFiles, inputs sources, bounds timeRange, m
 	lists := []runs.List{listBlockSeries(inputs.blocks, minTimestamp)}
 	for _, input := range inputs.blocks {
 		total.SampleCount, total.MaxTime = total.SampleCount+input.SampleCount, max(total.MaxTime, input.MaxTime)
+		total.SampleBytes += input.Values.Len() + input.Timelines.Len()
 		total.Level = max(total.Level, input.Level+uint32(min(len(inputs.blocks)-1, 1)))
 	}
 	for _, input := range inputs.heads {
@@ -68,7 +66,7 @@ func (s *Store) writeBlock(output *newFiles, inputs sources, bounds timeRange, m
 	}
 	ids := runs.Unite(lists)
 	total.SeriesCount = ids.Count()
-	defer s.options.Memory.chargeWriter(total.SeriesCount * blockWriteBytesPerSeries).release()
+	defer s.options.Memory.chargeWriter(total.EstimateMemory()).release()
 	merge := &blockMerge{Builder: blockfile.NewBuilder(writer, total), memory: s.options.Memory, sources: inputs}
 	defer merge.Release()
 	merge.inputs.reset(inputs, bounds.minTime, bounds.maxTime, minTag)

@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 
+	"panedb/internal/store/blockfile"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
 	"panedb/internal/wire"
@@ -58,3 +59,11 @@ func EncodeID(encoder *wire.Encoder, id SeriesID) { encoder.WideUint32(id, math.
 
 // DecodeID reads what EncodeID wrote.
 func DecodeID(decoder *wire.Decoder) SeriesID { return decoder.WideUint32(math.MaxUint32) }
+
+// selectBlockFormat returns the newest format that every node of the cluster can read.
+func (s *Store) selectBlockFormat() mapped.Format {
+	if s.needsLegacyManifest() {
+		return s.selectFormat(blockfile.FormatV4, blockfile.FormatV3)
+	}
+	return s.selectFormat(blockfile.Format, blockfile.FormatV3)
+}

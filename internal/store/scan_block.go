@@ -186,12 +186,7 @@ func (c *blockCursor) countSimilar(s *scanner, offset, limit int) int {
 }
 
 func (c *blockCursor) hasHistogramRow(run *blockfile.RowRun) bool {
-	if run.RowCount > 1 {
-		return false
-	}
-	var frame codec.Frame
-	_, err := frame.Parse(c.block.FrameVersion, c.getFrames(run), c.window.totalCount)
-	return err == nil && frame.IsOpaque
+	return c.block.HasHistogramRow(&c.valuePages, run, c.window.totalCount)
 }
 
 func (c *blockCursor) getFrames(run *blockfile.RowRun) []byte {

@@ -21,24 +21,25 @@ import (
 const (
 	blockValues         = iota // see RowRun
 	blockRuns                  // see runGroup
-	blockTimelines             // distinct timelines: see timelineRecord
+	blockTimelines             // distinct timelines: see TimelineRecord
 	blockLateRows              // []LateRows, ascending
 	blockLateLists             // distinct lists: | count uvarint | (timestamp varint, tag uvarint) ... |
 	blockMetrics               // []metricEntry, ascending, and a final element
 	blockSpans                 // []storedSpan: the IDs of the rows
 	blockFilter                // []uint64: see locateFilterBit
 	blockSummary               // one blockHeader
-	blockRowHeaders            // []ValueSummary, ascending by row
+	blockRollupRows            // []rollupRow, ascending by row
 	blockRunGroups             // []runGroup, and a final element
 	blockSpanHighWords         // mapped.HighWords of blockSpans
 	blockGroupHighWords        // mapped.HighWords of blockRunGroups
+	blockRollups               // see rollupRow
 	blockSectionCount
 )
 
-var Format = mapped.Format{Magic: "PANEBLK", Version: 4, SectionCount: blockSectionCount}
+var Format = mapped.Format{Magic: "PANEBLK", Version: 5, SectionCount: blockSectionCount}
 
 // Formats lists the formats that can be read.
-var Formats = []mapped.Format{Format, FormatV3, blockFormatV2, blockFormatV1}
+var Formats = []mapped.Format{Format, FormatV4, FormatV3, blockFormatV2, blockFormatV1}
 
 type blockHeader struct {
 	MinTime, MaxTime int64
@@ -95,7 +96,9 @@ type Block struct {
 	runGroups                     mapped.Array[runGroup]
 	runRecords                    mapped.Array[byte]
 	lateRows                      mapped.Array[LateRows]
-	Headers                       mapped.Array[ValueSummary]
+	legacyHeaders                 mapped.Array[legacyHeader]
+	rollupRows                    mapped.Array[rollupRow]
+	rollups                       mapped.Array[byte]
 	Timelines, lateLists, Values  mapped.Array[byte]
 	spanHighWords, groupHighWords mapped.HighWords
 }
@@ -117,10 +120,15 @@ func Load(file *mapped.File) Block {
 		FrameVersion: codec.CurrentVersion,
 	}
 	if file.Version() == Format.Version {
+		b.rollupRows, b.rollups = mapped.GetSection[rollupRow](file, blockRollupRows), mapped.GetSection[byte](file, blockRollups)
+	} else if file.Version() >= blockFormatV2.Version {
+		b.legacyHeaders = mapped.GetSection[legacyHeader](file, blockRollupRows)
+	}
+	if file.Version() >= FormatV4.Version {
 		b.spanHighWords.Array, b.groupHighWords.Array = mapped.GetSection[uint32](file, blockSpanHighWords), mapped.GetSection[uint32](file, blockGroupHighWords)
 	}
 	if file.Version() >= FormatV3.Version {
-		b.runGroups, b.Headers = mapped.GetSection[runGroup](file, blockRunGroups), mapped.GetSection[ValueSummary](file, blockRowHeaders)
+		b.runGroups = mapped.GetSection[runGroup](file, blockRunGroups)
 	} else {
 		b.loadLegacySections(file)
 	}
@@ -142,7 +150,7 @@ func (b *Block) EstimateMetricIndex(metric uint32) int {
 // findMetric returns the metricEntry.start of a metric and of the next one, or an empty range.
 func (b *Block) findMetric(metric uint32) (start, end int) {
 	entries := b.Metrics.Unverified
-	index := SearchNear(b.EstimateMetricIndex(metric), 0, len(entries)-1, func(index int) bool { return entries[index].metric >= metric })
+	index := searchNear(b.EstimateMetricIndex(metric), 0, len(entries)-1, func(index int) bool { return entries[index].metric >= metric })
 	b.Metrics.SliceWithin(index-1, index+2)
 	if index == len(entries)-1 || entries[index].metric != metric {
 		return 0, 0

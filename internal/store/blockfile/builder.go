@@ -25,6 +25,8 @@ const maxPendingBytes = 64 << 10
 
 // BuilderInput describes the sources of a block. The rows may have fewer samples and series.
 type BuilderInput struct {
+	// SampleBytes is the size of the values and timelines in source blocks.
+	SampleBytes          int
 	SampleCount, MaxTime int64
 	SeriesCount          int
 	Level                uint32
@@ -39,7 +41,7 @@ type Builder struct {
 	input                BuilderInput
 	rowCount             uint32
 	lateRows             []LateRows
-	headers              []ValueSummary
+	rollups              rollupWriter
 	filter               []uint64
 	timelines, lateLists []byte
 	// ended holds the series that end well before input.MaxTime.
@@ -59,8 +61,7 @@ type Builder struct {
 	timelineScratch    []byte
 
 	// rowOffsets has the offset of each row of the last of pendingRuns. It is empty once that is finished.
-	rowOffsets     []uint16
-	pendingHeaders []ValueSummary
+	rowOffsets []uint16
 }
 
 // NewBuilder starts a block. The caller must call Release.
@@ -100,18 +101,33 @@ func (b *Builder) AddRow(metric uint32, id uint64, values []float64) {
 	}
 	valuesStart := b.pendingRuns[len(b.pendingRuns)-2].valuesEnd
 	b.rowOffsets = append(b.rowOffsets, uint16(len(b.pendingValues)-valuesStart))
+	rowStart := len(b.pendingValues)
 	b.pendingValues = b.encoder.AppendFloats(sliceutil.Reserve(b.pendingValues, codec.MaxFrameSize), values)
-	if len(values) >= MinHeaderSamples {
-		if summary, isValid := summarizeValues(values); isValid {
-			summary.Row = run.rowCount
-			b.pendingHeaders = append(b.pendingHeaders, summary)
-		}
+	if len(values) >= MinRollupRowLength && b.writer.GetFormat() == Format {
+		b.addRollups(run.rowCount, values, len(b.pendingValues)-rowStart)
 	}
 	b.shareEqualFrames(valuesStart)
 	run.rowCount++
 	if run.rowCount == maxRunLength || len(b.pendingValues)-valuesStart >= 1<<rowOffsetWidth {
 		b.finishRun()
 	}
+}
+
+// addRollups gives the last row a share of the rollups' bytes: half by its size, and half by its samples, so that constant rows have some.
+func (b *Builder) addRollups(row uint32, values []float64, size int) {
+	if b.input.SampleBytes > 0 {
+		size = (size + int(int64(b.input.SampleBytes)*int64(len(values))/b.input.SampleCount)) / 2
+	}
+	b.rollups.addPendingRow(&b.encoder, row, b.timestamps, values, size/rollupSizeDivisor)
+}
+
+// EstimateMemory returns the bytes that a Builder needs.
+func (i BuilderInput) EstimateMemory() int {
+	const bytesPerSeries = 96
+	if i.SampleCount < int64(i.SeriesCount)*MinRollupRowLength/2 {
+		return i.SeriesCount * bytesPerSeries
+	}
+	return i.SeriesCount*bytesPerSeries + i.SampleBytes/rollupSizeDivisor
 }
 
 // AddHistogramRow adds a series whose frames are from codec.AppendOpaque.
@@ -176,7 +192,7 @@ type pendingRun struct {
 	valuesEnd                            int
 	id                                   uint64
 	metric, rowCount, timeline, lateList uint32
-	headersEnd                           uint32
+	rollupsEnd                           uint32
 }
 
 // idleBlockBuffers lets seals and merges reuse buffers until the next garbage collection.
@@ -216,7 +232,8 @@ func (b *Builder) flushPendingRuns() {
 
 // clearPendingRuns leaves one empty run, at which the first real one starts.
 func (b *Builder) clearPendingRuns() {
-	b.pendingRuns, b.pendingValues, b.pendingHeaders = append(b.pendingRuns[:0], pendingRun{}), b.pendingValues[:0], b.pendingHeaders[:0]
+	b.pendingRuns, b.pendingValues = append(b.pendingRuns[:0], pendingRun{}), b.pendingValues[:0]
+	b.rollups.pendingRows, b.rollups.pendingRecords = b.rollups.pendingRows[:0], b.rollups.pendingRecords[:0]
 }
 
 // shareEqualFrames gives the last row the offset of the one before it if their frames are equal,
@@ -238,7 +255,7 @@ func (b *Builder) finishRun() {
 		b.pendingValues = offsets.Finish()
 	}
 	run := &b.pendingRuns[len(b.pendingRuns)-1]
-	run.valuesEnd, run.headersEnd, b.rowOffsets = len(b.pendingValues), uint32(len(b.pendingHeaders)), b.rowOffsets[:0]
+	run.valuesEnd, run.rollupsEnd, b.rowOffsets = len(b.pendingValues), uint32(len(b.rollups.pendingRows)), b.rowOffsets[:0]
 }
 
 func (b *Builder) writeRunsByMetric() {
@@ -261,10 +278,7 @@ func (b *Builder) writeRunsByMetric() {
 func (b *Builder) writeRun(index uint32) {
 	previous, pending := &b.pendingRuns[index-1], &b.pendingRuns[index]
 	values := b.pendingValues[previous.valuesEnd:pending.valuesEnd]
-	for _, summary := range b.pendingHeaders[previous.headersEnd:pending.headersEnd] {
-		summary.Row += b.rowCount
-		b.headers = append(b.headers, summary)
-	}
+	b.rollups.movePendingRows(previous.rollupsEnd, pending.rollupsEnd, b.rowCount)
 	b.writer.Append(values)
 	b.flushedSize += len(values)
 	b.addRun(pending, b.flushedSize-len(values))
@@ -336,7 +350,8 @@ func (b *Builder) WriteSections(ids runs.List) error {
 		blockSpans:          mapped.AsBytes(spans),
 		blockFilter:         mapped.AsBytes(b.filter),
 		blockSummary:        mapped.AsBytes([]blockHeader{b.blockHeader}),
-		blockRowHeaders:     mapped.AsBytes(b.headers),
+		blockRollupRows:     mapped.AsBytes(b.rollups.rows),
+		blockRollups:        b.rollups.records,
 		blockSpanHighWords:  mapped.AsBytes(spanHighWords.Unverified),
 		blockGroupHighWords: mapped.AsBytes(b.table.highWords.Unverified),
 	})

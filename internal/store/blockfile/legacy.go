@@ -17,10 +17,10 @@ import (
 //	blockRunGroups   none                                 []legacyRowGroup, and a final element
 //	blockLateRows    | row u32 | list u32 | for each row
 //	blockSpans       []runs.NarrowRun
-//	blockRowHeaders  none
+//	blockRollupRows  none
 //	blockTimelines   | count uvarint | last timestamp varint | frames |, in both
 var (
-	blockFormatV1 = mapped.Format{Magic: Format.Magic, Version: 1, SectionCount: blockRowHeaders}
+	blockFormatV1 = mapped.Format{Magic: Format.Magic, Version: 1, SectionCount: blockRollupRows}
 	blockFormatV2 = mapped.Format{Magic: Format.Magic, Version: 2, SectionCount: blockSpanHighWords}
 )
 
@@ -50,7 +50,6 @@ func (b *Block) loadLegacySections(file *mapped.File) {
 	b.FrameVersion, b.Legacy = codec.Version1, &legacyRows{data: b.runRecords}
 	if file.Version() == blockFormatV2.Version {
 		b.Legacy.groups = mapped.GetSection[legacyRowGroup](file, blockRunGroups)
-		b.Headers = mapped.GetSection[ValueSummary](file, blockRowHeaders)
 		return
 	}
 	b.Legacy.rows = mapped.GetSection[legacyRow](file, blockRuns)
@@ -103,11 +102,11 @@ func (l *legacyRows) findRun(id uint64, start, end, hint int) RowRun {
 
 // readLegacyTimeline is ReadTimeline for a record without a size. Damage to a frame that it has
 // parsed is within the range that it then verifies.
-func (b *Block) readLegacyTimeline(cursor *mapped.Cursor[byte], offset uint32) timelineRecord {
+func (b *Block) readLegacyTimeline(cursor *mapped.Cursor[byte], offset uint32) TimelineRecord {
 	data := b.Timelines.SliceWithin(int(offset), int(offset)+2*binary.MaxVarintLen64)
 	count, size := codec.ReadUvarint(data, 0)
 	maxTime, size := codec.ReadVarint(data, size)
-	record := timelineRecord{Count: int(count), MaxTime: maxTime, Frames: offset + uint32(size)}
+	record := TimelineRecord{Count: int(count), MaxTime: maxTime, Frames: offset + uint32(size)}
 	var frame codec.Frame
 	rest := record
 	for rest.Count > 0 {
@@ -115,4 +114,36 @@ func (b *Block) readLegacyTimeline(cursor *mapped.Cursor[byte], offset uint32) t
 	}
 	cursor.Verify(int(offset), int(rest.Frames))
 	return record
+}
+
+// FormatV4 has []legacyHeader in place of blockRollupRows, as do versions 2 and 3, and no blockRollups.
+// It is written, without headers, before topology.ClusterVersion4.
+var FormatV4 = mapped.Format{Magic: Format.Magic, Version: 4, SectionCount: blockRollups}
+
+// legacyHeader is one Rollup of a whole row without NaN.
+type legacyHeader struct {
+	first, last, min, max, sumHigh, sumLow float64
+	isNonDecreasing, isSumExact            bool
+	_                                      [2]byte
+	row                                    uint32
+}
+
+func (r *RollupReader) readLegacyHeader(row uint32) []Rollup {
+	headers := r.block.legacyHeaders.Unverified
+	index := searchNear(len(headers)*int(row)/r.block.RowCount, 0, len(headers), func(index int) bool { return headers[index].row >= row })
+	if index == len(headers) || headers[index].row != row {
+		return nil
+	}
+	h := r.block.legacyHeaders.Get(index)
+	firstTime, _ := r.block.ReadFirstTimestamp(r.timeline)
+	r.rollups = append(r.rollups[:0], Rollup{
+		Count: r.timeline.Count, FirstTime: firstTime, LastTime: r.timeline.MaxTime, First: h.first, Last: h.last, Min: h.min, Max: h.max,
+		SumHigh: h.sumHigh, SumLow: h.sumLow, IsNonDecreasing: h.isNonDecreasing, IsSumExact: h.isSumExact,
+	})
+	return r.rollups
+}
+
+// LacksRollups reports a block of long rows that was written without rollups or headers.
+func (b *Block) LacksRollups() bool {
+	return b.file.Version() < Format.Version && !b.HasRollups() && b.SampleCount >= 2*MinRollupRowLength*int64(b.RowCount)
 }

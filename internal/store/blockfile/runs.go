@@ -164,7 +164,7 @@ func (c *RunCursor) Seek(id uint64) bool {
 			return c.Run.contains(id)
 		}
 		groups, highWords := c.block.runGroups.Unverified, &c.block.groupHighWords
-		c.loadGroup(SearchNear(c.groupIndex+2, c.start+1, c.end, func(index int) bool { return highWords.JoinNumber(index, groups[index].lowID) > id }) - 1)
+		c.loadGroup(searchNear(c.groupIndex+2, c.start+1, c.end, func(index int) bool { return highWords.JoinNumber(index, groups[index].lowID) > id }) - 1)
 	}
 	records, width, idWidth := c.records, uint64(c.layout.width), c.group.idWidth
 	index, target := c.index+1, id-c.firstID
@@ -245,7 +245,7 @@ func (b *Block) VisitRuns(start, end int, visit func(RowRun)) {
 		return
 	}
 	c, groups := RunCursor{block: b, groupPages: mapped.NewCursor(&b.runGroups), recordPages: mapped.NewCursor(&b.runRecords)}, b.runGroups.Unverified
-	c.loadGroup(SearchNear(len(groups)*start/b.RowCount, 1, len(groups)-1, func(index int) bool { return int(groups[index].row) > start }) - 1)
+	c.loadGroup(searchNear(len(groups)*start/b.RowCount, 1, len(groups)-1, func(index int) bool { return int(groups[index].row) > start }) - 1)
 	for int(c.Run.Row+c.Run.RowCount) < end {
 		if c.index+1 == int(c.group.runCount) {
 			c.loadGroup(c.groupIndex + 1)

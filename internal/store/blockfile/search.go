@@ -1,8 +1,8 @@
 package blockfile
 
-// SearchNear returns the first index in [start, end) for which isAfter is true, or end. Its
+// searchNear returns the first index in [start, end) for which isAfter is true, or end. Its
 // cost follows the logarithm of the distance from hint.
-func SearchNear(hint, start, end int, isAfter func(index int) bool) int {
+func searchNear(hint, start, end int, isAfter func(index int) bool) int {
 	for step := 1; start < end; step = min(2*step, end-start) {
 		hint = min(max(hint, start), end-1)
 		if isAfter(hint) {

@@ -45,7 +45,7 @@ const endAgeTolerance = 90
 // It searches without checksums; the spans on both sides of the result prove it.
 func (b *Block) seekSpan(hint int, id uint64) int {
 	spans := b.spans.Unverified
-	index := SearchNear(hint, 0, len(spans), func(index int) bool { return b.spanHighWords.JoinNumber(index, spans[index].End) > id })
+	index := searchNear(hint, 0, len(spans), func(index int) bool { return b.spanHighWords.JoinNumber(index, spans[index].End) > id })
 	b.spans.SliceWithin(index-1, index+1)
 	b.spanHighWords.VerifyRange(index-1, index+1)
 	return index
