@@ -113,7 +113,7 @@ type WriteEncoder struct {
 // too many.
 func (e *WriteEncoder) FindNewSeries(replica *Replica, samples *Samples) (indexes []int) {
 	e.ids = sliceutil.Resize(e.ids, len(samples.Hashes))
-	replica.store.Resolve(samples.Hashes, e.ids)
+	replica.store.Resolve(samples.Hashes, samples.Keys, e.ids)
 	if replica.store.Err() != nil {
 		// A key is valid for a known series too, so the other replicas still apply the write.
 		for index := range e.ids {

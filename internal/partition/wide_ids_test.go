@@ -51,7 +51,7 @@ func runChurnLog(t *testing.T, seed uint64, skipsIDs bool) (answers []any) {
 		answers = append(answers, fmt.Sprint(readSamples(t, local, epoch)), lagging, local.active.counts.Total, local.pairs.CountElections(), local.store.Stats().IndexedSeries)
 		for range 20 {
 			samples, ids := generateChurnWrite(random, step), make([]store.SeriesID, 1)
-			if local.store.Resolve(samples.Hashes, ids); skipsIDs && ids[0] == store.NoSeries {
+			if local.store.Resolve(samples.Hashes, samples.Keys, ids); skipsIDs && ids[0] == store.NoSeries {
 				local.store.SkipSeriesIDs(((local.store.GetNextSeriesID()+2)>>32+1)<<32 - uint64(step%3))
 			}
 			answers = append(answers, local.FindSenders(ids), applyResolved(local, samples))

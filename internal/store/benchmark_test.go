@@ -164,7 +164,7 @@ func (f *benchmarkFleet) applyBatches(batches []*benchmarkBatch, watermark int64
 			}
 		})
 	}
-	measure("resolve", f.stores, func(store *Store, batch *benchmarkBatch) { store.Resolve(batch.hashes, batch.ids) })
+	measure("resolve", f.stores, func(store *Store, batch *benchmarkBatch) { store.Resolve(batch.hashes, nil, batch.ids) })
 	measure("create", f.stores[:1], func(_ *Store, batch *benchmarkBatch) { f.createMissingSeries(batch) })
 	measure("producers", f.stores, func(store *Store, batch *benchmarkBatch) { store.FindProducers(batch.ids, producers) })
 	measure("append", f.stores, func(store *Store, batch *benchmarkBatch) {

@@ -116,7 +116,7 @@ func TestBitFlipAfterTheFirstReadNeverChangesAResult(t *testing.T) {
 		case 1:
 			for index := range 200 {
 				key, resolved := newTestKey(fmt.Sprint("host-", index/40), index%40), []SeriesID{0}
-				s.Resolve([]serieskey.Hash{serieskey.Sum(key)}, resolved)
+				s.Resolve([]serieskey.Hash{serieskey.Sum(key)}, [][]byte{key}, resolved)
 				require.Contains(t, []SeriesID{SeriesID(index), NoSeries}, resolved[0])
 				require.True(t, s.CreateSeries(key) == SeriesID(index) || s.Err() != nil)
 			}
@@ -164,6 +164,6 @@ func TestEveryMethodSurvivesUnreadableFiles(t *testing.T) {
 	require.Equal(t, []Outcome{Retry}, outcomes)
 	require.Zero(t, s.ProducerOf(0))
 	require.Equal(t, NoSeries, s.CreateSeries(newTestKey("new", 0)))
-	s.Resolve([]serieskey.Hash{{}}, ids)
+	s.Resolve([]serieskey.Hash{{}}, nil, ids)
 	require.Equal(t, []SeriesID{NoSeries}, ids)
 }

@@ -265,7 +265,11 @@ func (h *history) resolveHost(host int) []SeriesID {
 		sets, hashes = append(sets, builder.Labels()), append(hashes, serieskey.Sum(serieskey.Append(nil, builder.Labels())))
 	}
 	ids := make([]SeriesID, len(sets))
-	h.store.Resolve(hashes, ids)
+	keys := make([][]byte, len(sets))
+	for index, set := range sets {
+		keys[index] = serieskey.Append(nil, set)
+	}
+	h.store.Resolve(hashes, keys, ids)
 	for index, set := range sets {
 		expected, found := h.model.idByLabels[set.String()]
 		if !found {

@@ -149,7 +149,7 @@ func (s *testStore) measureCreation(b *testing.B) {
 			hashes[index] = serieskey.Sum(key)
 		}
 		start := time.Now()
-		s.Resolve(hashes, ids)
+		s.Resolve(hashes, nil, ids)
 		lookupEnd := time.Now()
 		s.CreateSeriesBatch(keys, ids)
 		lookupTime, creationTime = lookupTime+lookupEnd.Sub(start), creationTime+time.Since(lookupEnd)

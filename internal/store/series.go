@@ -39,7 +39,7 @@ func (s *Store) CreateSeriesForSamples(keys [][]byte, newestTimestamps []int64, 
 		for position, key := range batch {
 			hashes[position], pending[position] = serieskey.Sum(key), int32(position)
 		}
-		w.view.resolve(&index.Lookup{Hashes: hashes[:], IDs: ids, Pending: pending[:len(batch)], VerifiesMisses: true})
+		w.view.resolve(&index.Lookup{Hashes: hashes[:], IDs: ids, Pending: pending[:len(batch)], VerifiesMisses: true}, batch)
 		for position, key := range batch {
 			if ids[position] != NoSeries || w.nextID >= s.getEndID() {
 				continue
@@ -125,7 +125,10 @@ var searchStrides = [...]int{128, 8, 1}
 // Resolve sets ids[i] to the series with hashes[i], or to NoSeries. It predicts
 // consecutive IDs and overlaps cache misses, so pass whole batches. A damaged
 // index can give NoSeries for a series that exists, but never a wrong ID.
-func (s *Store) Resolve(hashes []serieskey.Hash, ids []SeriesID) {
+//
+// keys is empty, or parallel to hashes with nil for an unknown key. An archived series, which has
+// had no sample for half an hour, is found only with its key.
+func (s *Store) Resolve(hashes []serieskey.Hash, keys [][]byte, ids []SeriesID) {
 	current := s.acquireView()
 	defer current.release()
 	fill(ids[:len(hashes)], NoSeries)
@@ -140,7 +143,7 @@ func (s *Store) Resolve(hashes []serieskey.Hash, ids []SeriesID) {
 					lookup.Pending = append(lookup.Pending, int32(position))
 				}
 			}
-			current.resolve(&lookup)
+			current.resolve(&lookup, keys)
 		}
 	}
 }
@@ -155,7 +158,7 @@ func (v *view) getActiveRetiredIDs() runs.List {
 }
 
 // resolve searches the parts, those most likely to hold a written series first.
-func (v *view) resolve(lookup *index.Lookup) {
+func (v *view) resolve(lookup *index.Lookup, keys [][]byte) {
 	lookup.Retired = v.getActiveRetiredIDs()
 	for position := 0; position < len(v.activeSegments) && len(lookup.Pending) > 0; position++ {
 		v.activeSegments[position].Resolve(lookup)
@@ -163,9 +166,35 @@ func (v *view) resolve(lookup *index.Lookup) {
 	for position := 0; position < len(v.memtables) && len(lookup.Pending) > 0; position++ {
 		v.memtables[position].Resolve(lookup)
 	}
+	if len(lookup.Pending) > 0 && len(v.archives) > 0 {
+		v.resolveArchived(lookup, keys)
+	}
+}
+
+// resolveArchived searches all archives for the series that have a key. For the others it searches those
+// from which a series has just returned, so that its next samples need no key.
+func (v *view) resolveArchived(lookup *index.Lookup, keys [][]byte) {
+	hasKeys := false
+	lookup.Pending = slices.DeleteFunc(lookup.Pending, func(position int32) bool {
+		if len(keys) == 0 || len(keys[position]) == 0 {
+			return false
+		}
+		mayBeArchived := v.archiveFilter.MayHold(keys[position])
+		hasKeys = hasKeys || mayBeArchived
+		return !mayBeArchived
+	})
 	lookup.Retired = v.retired.ids
-	for position := len(v.archives) - 1; position >= 0 && len(lookup.Pending) > 0; position-- {
-		v.archives[position].Map()
-		v.archives[position].Resolve(lookup)
+	for _, archive := range slices.Backward(v.archives) {
+		pendingCount := len(lookup.Pending)
+		if pendingCount == 0 {
+			return
+		}
+		if hasKeys || archive.returnEndSequence.Load() > v.heads[0].sequence {
+			archive.Map()
+			archive.Resolve(lookup)
+		}
+		if len(lookup.Pending) < pendingCount {
+			archive.returnEndSequence.Store(v.heads[len(v.heads)-1].sequence + 1)
+		}
 	}
 }

@@ -177,32 +177,33 @@ func TestLatenessBoundaryAndOldDuplicates(t *testing.T) {
 
 func TestResolveAndProducersInAnyOrder(t *testing.T) {
 	s := openTestStore(t, Options{})
-	var hashes []serieskey.Hash
+	var keys [][]byte
 	for host, seriesCount := range []int{70_000, 3000, 200, 200} {
 		s.background.Wait()
 		s.checkpoint()
 		s.createHost(fmt.Sprint(host), seriesCount)
 		require.Equal(t, seriesCount >= maxMemtableSeries, s.NeedsCheckpoint())
 		for index := range seriesCount {
-			hashes = append(hashes, serieskey.Sum(newTestKey(fmt.Sprint(host), index)))
+			keys = append(keys, newTestKey(fmt.Sprint(host), index))
 		}
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, jumpPeriod := range []int{1, 5, 500} {
 		var batch []serieskey.Hash
+		var batchKeys [][]byte
 		var expected []SeriesID
 		for id := 0; len(batch) < 5000; id++ {
 			if random.IntN(jumpPeriod) == 0 {
 				id = 65_000 + random.IntN(9000)
 			}
-			if id < len(hashes) {
-				batch, expected = append(batch, hashes[id]), append(expected, SeriesID(id))
+			if id < len(keys) {
+				batch, batchKeys, expected = append(batch, serieskey.Sum(keys[id])), append(batchKeys, keys[id]), append(expected, SeriesID(id))
 			} else {
-				batch, expected = append(batch, serieskey.Hash{Lo: uint64(id)}), append(expected, NoSeries)
+				batch, batchKeys, expected = append(batch, serieskey.Hash{Lo: uint64(id)}), append(batchKeys, nil), append(expected, NoSeries)
 			}
 		}
 		ids, producers := make([]SeriesID, len(batch)), make([]ProducerID, len(batch))
-		s.Resolve(batch, ids)
+		s.Resolve(batch, batchKeys, ids)
 		require.Equal(t, expected, ids)
 		s.FindProducers(ids, producers)
 		for index, id := range ids {
@@ -231,7 +232,7 @@ func TestReadersSeeTheirEpochWhileTheWriterRuns(t *testing.T) {
 				if count, err := countSamples(s.Store, expected.epoch); err != nil || count != expected.sampleCount {
 					return fmt.Errorf("epoch %d has %d samples, expected %d, error %w", expected.epoch.Number, count, expected.sampleCount, err)
 				}
-				if s.Resolve(hashes, ids); expected.sampleCount > 0 && (ids[0] != 0 || s.Stats().IndexedSeries == 0) {
+				if s.Resolve(hashes, nil, ids); expected.sampleCount > 0 && (ids[0] != 0 || s.Stats().IndexedSeries == 0) {
 					return fmt.Errorf("the first series resolves to %d", ids[0])
 				}
 			}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"panedb/internal/store/blockfile"
@@ -39,6 +40,8 @@ var allSeries = runs.FromRange(0, NoSeries)
 type segment struct {
 	storedFile
 	*index.Segment
+	// returnEndSequence follows the sequence of the last head into which a series of an archive has returned.
+	returnEndSequence atomic.Uint64
 }
 
 // loadSegment leaves an active segment mapped, because every write reads it.

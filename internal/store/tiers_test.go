@@ -3,6 +3,8 @@ package store
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/budget"
+	"panedb/internal/serieskey"
+	"panedb/internal/store/runs"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
@@ -122,4 +126,35 @@ func TestLongLabelsStayWithinTheBudget(t *testing.T) {
 	s.background.Wait()
 	require.False(t, s.Overloaded())
 	require.Equal(t, limit.GetLimit(), limit.GetFreeBytes(budget.ClassWrite))
+}
+
+func TestArchivedSeriesKeepTheirIDsAndNewOnesSkipTheArchives(t *testing.T) {
+	s, random := openTestStore(t, Options{}), rand.New(rand.NewPCG(1, 2))
+	pods, ids := [][][]byte{}, make([]SeriesID, seriesPerPod)
+	for hour := range int64(24) {
+		pods = append(pods, listPodKeys(random))
+		// Each pod is proven absent from the archives before it enters one.
+		s.CreateSeriesBatch(pods[hour], ids)
+		s.appendScrape(testStartTime+hour*60*minute, ids, Saved)
+		s.advance(testStartTime + hour*60*minute)
+		s.checkpoint()
+		s.background.Wait()
+	}
+	require.Greater(t, len(s.current.Load().archives), 2)
+	for range 500 {
+		require.False(t, slices.ContainsFunc(listPodKeys(random), s.current.Load().archiveFilter.MayHold))
+	}
+	for pod, keys := range pods {
+		var hashes []serieskey.Hash
+		for _, key := range keys {
+			hashes = append(hashes, serieskey.Sum(key))
+		}
+		expected := runs.FromRange(SeriesID(pod*seriesPerPod), SeriesID((pod+1)*seriesPerPod)).Expand()
+		for _, knownKeys := range [][][]byte{keys, nil} {
+			s.Resolve(hashes, knownKeys, ids)
+			require.Equal(t, expected, ids)
+		}
+		s.CreateSeriesBatch(keys, ids)
+		require.Equal(t, expected, ids)
+	}
 }

@@ -45,6 +45,8 @@ type view struct {
 	deletionCount uint64
 
 	// The remaining fields are derived by activate.
+	// archiveFilter is shared by the views with the same archives.
+	archiveFilter *index.ArchiveFilter
 	// hasRetiredSeries is true if the active tier may still hold a retired series.
 	hasRetiredSeries bool
 	// sealedMaxTime is the newest timestamp outside the last head.
@@ -81,7 +83,7 @@ func (v *view) clone() *view {
 	return &view{
 		blocks: slices.Clone(v.blocks), heads: slices.Clone(v.heads),
 		segments: slices.Clone(v.segments), memtables: slices.Clone(v.memtables), retired: v.retired, deletions: v.deletions, deletionCount: v.deletionCount,
-		archives: slices.Clone(v.archives), version: lastViewVersion.Add(1), tierVersion: v.tierVersion, activationVersion: v.activationVersion,
+		archives: slices.Clone(v.archives), archiveFilter: v.archiveFilter, version: lastViewVersion.Add(1), tierVersion: v.tierVersion, activationVersion: v.activationVersion,
 	}
 }
 
@@ -100,6 +102,12 @@ func (v *view) activate() *view {
 	v.firstMemtableID, v.activeSegments = v.memtables[0].GetFirstID(), v.activeSegmentArray[:0]
 	for _, active := range v.segments {
 		v.activeSegments = append(v.activeSegments, active.Segment)
+	}
+	if v.archiveFilter == nil || !slices.EqualFunc(v.archives, v.archiveFilter.Archives, func(a *segment, b *index.Segment) bool { return a.Segment == b }) {
+		v.archiveFilter = new(index.ArchiveFilter)
+		for _, archive := range v.archives {
+			v.archiveFilter.Archives = append(v.archiveFilter.Archives, archive.Segment)
+		}
 	}
 	v.hasRetiredSeries = runs.Overlap(v.retired.ids, runs.FromRange(v.firstMemtableID, NoSeries)) ||
 		slices.ContainsFunc(v.segments, func(g *segment) bool { return len(g.FilterSeries(v.retired.ids)) > 0 })
