@@ -5,21 +5,28 @@ import (
 	"runtime"
 	"slices"
 	"time"
+
+	"panedb/internal/store/blockfile"
 )
 
 const (
-	// blockFanIn blocks of one level merge into one of the next.
-	blockFanIn = 4
+	// blockFanIn blocks of one level merge into one of the next. Most queries read the recent
+	// ones, and a short row is slow to decode, so only recentFanIn of those do.
+	blockFanIn, recentFanIn = 8, 4
+	// minFinalFanIn blocks merge if the limits allow no more.
+	minFinalFanIn = 3
 	// maxMergedBytes keeps a merged file far below the format's 4 GiB sections.
 	maxMergedBytes = 1 << 30
 	// maxBlockSpan limits the time range of a merged block, unless it is below
 	// smallBlockBytes. Retention deletes whole blocks.
-	maxBlockSpan    = int64(36 * time.Hour / time.Millisecond)
+	maxBlockSpan    = int64(7 * 24 * time.Hour / time.Millisecond)
 	smallBlockBytes = 256 << 10
+	// maxRowLength limits the mean samples of a row, 36 hours at 15 s, since a read of any verifies them all.
+	maxRowLength = 8640
 	// A long read searches, and may have to map, each block. While a store has more than
 	// targetBlockCount blocks, as after a year, its oldest merge up to maxArchivedBlockSpan.
 	targetBlockCount     = 256
-	maxArchivedBlockSpan = 64 * maxBlockSpan
+	maxArchivedBlockSpan = 14 * maxBlockSpan
 	// recentWidth is the range that most queries read. A read verifies whole rows, so
 	// blocks in that range stay short.
 	recentWidth = int64(70 * time.Minute / time.Millisecond)
@@ -82,6 +89,9 @@ func (s *Store) mergeNext(current *view, limit horizon, watermark int64) (hasMer
 	if blocks := planBlockMerge(retained, limit, s.compactionPhase, watermark); len(blocks) > 0 {
 		return true, s.mergeBlocks(current, blocks, limit)
 	}
+	if index := slices.IndexFunc(retained, (*block).LacksRollups); index >= 0 && s.selectBlockFormat() == blockfile.Format {
+		return true, s.mergeBlocks(current, retained[index:index+1], limit)
+	}
 	return false, nil
 }
 
@@ -94,18 +104,19 @@ func (s *Store) stopCompaction(planned *view) bool {
 	return s.isCompacting
 }
 
-// getBlockSpanLimit keeps blocks within a quarter of the retention.
+// getBlockSpanLimit keeps blocks within an eighth of the retention or, up to 36 hours, a quarter.
 func getBlockSpanLimit(watermark, cutoff int64) int64 {
 	if cutoff == math.MinInt64 {
 		return maxBlockSpan
 	}
-	return min(max((watermark-cutoff)/4, maxCheckpointAge), maxBlockSpan)
+	retention := watermark - cutoff
+	return min(max(retention/8, min(retention/4, (36*time.Hour).Milliseconds()), maxCheckpointAge), maxBlockSpan)
 }
 
-// planBlockMerge returns the oldest blockFanIn neighbors in time of one level within the
+// planBlockMerge returns the oldest neighbors in time of one level within the
 // limits, or else one block with deleted or many expired samples that no epoch shows, or a recent one of an older format.
 //
-// The first merge of a level takes 2 to 5 blocks, chosen by two bits of phase.
+// The first merge of a level takes from 2 blocks to one more than usual, chosen by three bits of phase.
 // Otherwise all partitions would merge in the same minutes, and the inputs, which
 // stay on disk until the next checkpoint, would double the node's disk use.
 func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int64) []*block {
@@ -118,22 +129,32 @@ func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int6
 		level         uint32
 		deletionCount uint64
 	}
-	spanLimit := getBlockSpanLimit(watermark, limit.cutoff)
+	limits := mergeLimits{watermark, getBlockSpanLimit(watermark, limit.cutoff), maxRowLength}
 	if len(blocks) > targetBlockCount {
-		spanLimit = max(spanLimit, min((watermark-blocks[0].MinTime)/16, maxArchivedBlockSpan))
+		limits.span, limits.rowLength = max(limits.span, min((watermark-blocks[0].MinTime)/16, maxArchivedBlockSpan)), math.MaxInt64
 	}
 	groups := map[class][]*block{}
 	for _, member := range blocks {
-		fanIn, key := blockFanIn, class{member.Level, max(member.deletionCount, limit.deletionCount)}
-		if member.Level == topLevel {
-			fanIn = 2 + int(phase>>(2*topLevel)%blockFanIn)
+		getFanIn := func(usual int) int {
+			if member.Level == topLevel {
+				return 2 + int(phase>>(3*topLevel)%uint64(usual))
+			}
+			return usual
 		}
+		key := class{member.Level, max(member.deletionCount, limit.deletionCount)}
 		group := append(groups[key], member)
-		if len(group) == fanIn {
-			if canMergeBlocks(group, watermark, spanLimit) {
-				return group
+		for len(group) > 1 && !limits.allowMerge(group) {
+			if len(group) > minFinalFanIn && limits.isDue(group[:len(group)-1]) {
+				return group[:len(group)-1]
 			}
 			group = group[1:]
+		}
+		fanIn := getFanIn(blockFanIn)
+		if limits.isRecent(member) {
+			fanIn = getFanIn(recentFanIn)
+		}
+		if len(group) >= fanIn && limits.isDue(group[len(group)-fanIn:]) {
+			return group[len(group)-fanIn:]
 		}
 		groups[key] = group
 	}
@@ -146,14 +167,30 @@ func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int6
 	return nil
 }
 
-func canMergeBlocks(group []*block, watermark, spanLimit int64) bool {
-	size, minTime, maxTime := int64(0), group[0].MinTime, group[0].MaxTime
+// mergeLimits bound the result of a merge of blocks, which ascend by MaxTime.
+type mergeLimits struct{ watermark, span, rowLength int64 }
+
+func measureBlocks(group []*block) (size, rowLength int64, span uint64) {
 	for _, member := range group {
-		size, minTime, maxTime = size+member.file.Size(), min(minTime, member.MinTime), max(maxTime, member.MaxTime)
+		size, rowLength = size+member.file.Size(), rowLength+member.SampleCount/int64(member.RowCount)
+		span = max(span, uint64(group[len(group)-1].MaxTime-member.MinTime))
 	}
-	span, isRecent := uint64(maxTime-minTime), max(watermark-maxTime, maxTime-watermark) < recentWidth
-	return size <= smallBlockBytes ||
-		(size <= maxMergedBytes && span <= uint64(spanLimit) && (!isRecent || span <= uint64(2*recentWidth)))
+	return size, rowLength, span
+}
+
+func (l mergeLimits) allowMerge(group []*block) bool {
+	size, rowLength, span := measureBlocks(group)
+	return size <= smallBlockBytes || size <= maxMergedBytes && span <= uint64(l.span) && rowLength <= l.rowLength
+}
+
+func (l mergeLimits) isRecent(b *block) bool {
+	return max(l.watermark-b.MaxTime, b.MaxTime-l.watermark) < recentWidth
+}
+
+// isDue postpones a merge that would give a long recent block.
+func (l mergeLimits) isDue(group []*block) bool {
+	_, _, span := measureBlocks(group)
+	return !l.isRecent(group[len(group)-1]) || span <= uint64(2*recentWidth)
 }
 
 func (s *Store) mergeBlocks(source *view, inputs []*block, limit horizon) error {
