@@ -146,8 +146,9 @@ func (s sources) findAbsentSeries(candidates runs.List, minTime, maxTime int64) 
 func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs.List, error) {
 	minTime, maxTime = r.clampRange(minTime, maxTime)
 	uncertain := candidates
-	for _, block := range slices.Backward(r.sources.blocks) {
-		if len(uncertain) > 0 && r.showsWholeBlock(block, minTime, maxTime) {
+	// IDs ascend with time, so the first block that reaches a series most likely has it.
+	for _, block := range r.sources.blocks {
+		if len(uncertain) > 0 && uncertain[0].Start < block.EndID && r.showsWholeBlock(block, minTime, maxTime) {
 			uncertain = block.FilterSeries(uncertain, minTimestamp, blockfile.AbsentSeries)
 		}
 	}
