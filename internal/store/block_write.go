@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"panedb/internal/store/blockfile"
+	"panedb/internal/store/histogramframe"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/radix"
 	"panedb/internal/store/runs"
@@ -41,8 +42,9 @@ type blockMerge struct {
 	// emptyRows holds, in no order, the series that had only expired samples.
 	emptyRows []runs.Run
 	// garbageBytes is the size of the histograms encoded since the last wait for the collector.
-	garbageBytes int
-	frames       []byte
+	garbageBytes  int
+	frame, frames []byte
+	appendFrame   func([]byte, []float64, [][]byte) []byte
 }
 
 // writeBlock merges the samples in bounds of blocks, or else of frozen heads, into one block
@@ -69,6 +71,9 @@ func (s *Store) writeBlock(output *newFiles, inputs sources, bounds timeRange, m
 	defer s.options.Memory.chargeWriter(total.EstimateMemory()).release()
 	merge := &blockMerge{Builder: blockfile.NewBuilder(writer, total), memory: s.options.Memory, sources: inputs}
 	defer merge.Release()
+	if merge.appendFrame = histogramframe.Append; writer.GetFormat() != blockfile.Format {
+		merge.appendFrame = histogramframe.AppendCompressed
+	}
 	merge.inputs.reset(inputs, bounds.minTime, bounds.maxTime, minTag)
 	merge.inputs.skipsLongHistogramRows = true
 	if err := merge.addSeries(s.lifetime, ids, total.IsIDOrder); err != nil {

@@ -19,7 +19,8 @@ const garbageBytesPerCheck = 1 << 20
 func (b *blockMerge) encodeHistogramFrames(output []byte, values []float64, histograms [][]byte) []byte {
 	for start := 0; start < len(values); start += codec.MaxFrameLength {
 		end := min(start+codec.MaxFrameLength, len(values))
-		output = codec.AppendOpaque(output, encodeHistogramFrame(values[start:end], histograms[start:end]))
+		b.frame = b.appendFrame(b.frame[:0], values[start:end], histograms[start:end])
+		output = codec.AppendOpaque(output, b.frame)
 	}
 	// The decompressed frames of blocks are garbage from here on. A checkpoint has none, and writes wait for it.
 	if b.garbageBytes += sumLengths(histograms); b.garbageBytes >= garbageBytesPerCheck && len(b.sources.blocks) > 0 {

@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/changelist"
 	"panedb/internal/sliceutil"
+	"panedb/internal/store/histogramframe"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
@@ -167,6 +168,7 @@ func (r *Reader) clampRange(minTime, maxTime int64) (int64, int64) {
 type readerScan struct {
 	scanner
 	lateFilter lateFilter
+	splitter   histogramframe.Splitter
 	histograms []*histogram.FloatHistogram
 }
 
@@ -178,6 +180,7 @@ func (s *readerScan) release() {
 	s.deletions.visible.histograms, s.deletions.visible.Histograms = nil, nil
 	s.lateFilter.visible.histograms, s.lateFilter.visible.Histograms = nil, nil
 	s.histogramMemory.release()
+	s.splitter.Release()
 	scanPool.Put(s)
 }
 
@@ -198,7 +201,20 @@ func (r *Reader) ScanBatches(ids []SeriesID, minTime, maxTime int64, visit func(
 	return r.scanVisible(r.sources, ids, minTime, maxTime, false, visit)
 }
 
-func (r *Reader) scanVisible(inputs sources, ids []SeriesID, minTime, maxTime int64, skipValues bool, visit func(int, *Samples)) (err error) {
+func (r *Reader) scanVisible(inputs sources, ids []SeriesID, minTime, maxTime int64, skipValues bool, visit func(int, *Samples)) error {
+	return r.scanEncoded(inputs, ids, minTime, maxTime, skipValues, func(state *readerScan, index int, series *scannedSeries) {
+		series.Histograms = nil
+		if series.histograms != nil {
+			series.Histograms = state.decodeHistograms(series.histograms)
+		}
+		if state.err == nil {
+			visit(index, &series.Samples)
+		}
+	})
+}
+
+// scanEncoded is scanVisible without Samples.Histograms.
+func (r *Reader) scanEncoded(inputs sources, ids []SeriesID, minTime, maxTime int64, skipValues bool, visit func(*readerScan, int, *scannedSeries)) (err error) {
 	defer r.guardFaults().finish(&err)
 	state := scanPool.Get().(*readerScan)
 	state.histogramMemory.memory = r.store.options.Memory
@@ -218,12 +234,8 @@ func (r *Reader) scanVisible(inputs sources, ids []SeriesID, minTime, maxTime in
 			state.setError(ErrEpochUnavailable.Errorf("the log has no barrier for epoch %d, so it is unknown whether the sample at %d has expired",
 				r.epoch.Number, series.Timestamps[0]))
 		}
-		series.Histograms = nil
-		if series.histograms != nil {
-			series.Histograms = state.decodeHistograms(series.histograms)
-		}
 		if state.err == nil {
-			visit(index, &series.Samples)
+			visit(state, index, series)
 		}
 	}))
 }

@@ -6,6 +6,7 @@ import (
 	"panedb/internal/sliceutil"
 	"panedb/internal/store/blockfile"
 	"panedb/internal/store/codec"
+	"panedb/internal/store/histogramframe"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
 )
@@ -279,7 +280,7 @@ func (c *blockCursor) decodeHistogramFrames(s *scanner, frames []byte, values []
 		}
 		var count int
 		if selected, ranges, count = codec.CutRanges(selected[:0], ranges, start, start+frame.Count); count > 0 {
-			err = decodeHistogramFrame(frame.Payload, selected, values[:count], histograms)
+			err = histogramframe.Decode(frame.Payload, selected, values[:count], histograms)
 			s.setError(s.histogramMemory.addBytes(sumLengths(histograms[:count])))
 			values, histograms = values[count:], histograms[count:]
 		}

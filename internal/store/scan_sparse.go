@@ -14,11 +14,16 @@ type Stride struct{ Width, Interval int64 }
 func (r *Reader) ScanWindowBatches(ids []SeriesID, minTime, maxTime int64, stride Stride, visit func(first int, batch *Samples)) error {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
+	return r.scanVisible(r.selectWindows(minTime, stride), ids, minTime, maxTime, false, visit)
+}
+
+// selectWindows requires the mutex.
+func (r *Reader) selectWindows(minTime int64, stride Stride) sources {
 	inputs := r.sources
 	if stride.Width > 0 && stride.Width < stride.Interval {
 		inputs.filter = windowFilter{stride, minTime}
 	}
-	return r.scanVisible(inputs, ids, minTime, maxTime, false, visit)
+	return inputs
 }
 
 // ScanWindows is ScanWindowBatches for one series at a time.

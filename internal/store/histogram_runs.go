@@ -1,0 +1,50 @@
+package store
+
+import (
+	"github.com/prometheus/prometheus/model/histogram"
+)
+
+// HistogramRun is consecutive samples of one series: floats, or histograms that differ only in their counts and sums.
+type HistogramRun struct {
+	// Layout is the first histogram, or nil for floats. The visitor may keep it.
+	Layout *histogram.FloatHistogram
+	Count  int
+	// Values has columns of Count values: the floats, or the count, the sum, the zero count, the positive and
+	// the negative buckets. A stale marker is a float, or a histogram with such a sum.
+	Values []float64
+}
+
+// ScanHistogramRuns is ScanWindows without a decoded histogram for each sample. How samples are
+// divided into runs is unspecified. The slices are read-only and valid until visit returns.
+func (r *Reader) ScanHistogramRuns(ids []SeriesID, minTime, maxTime int64, stride Stride, visit func(index int, timestamps []int64, runs []HistogramRun)) error {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	var runs []HistogramRun
+	return r.scanEncoded(r.selectWindows(minTime, stride), ids, minTime, maxTime, false, func(state *readerScan, first int, batch *scannedSeries) {
+		if batch.histograms == nil {
+			for index := range batch.SeriesCount {
+				runs = append(runs[:0], HistogramRun{Count: len(batch.Timestamps), Values: batch.GetValues(index)})
+				visit(first+index, batch.Timestamps, runs)
+			}
+		} else if runs = state.appendRuns(runs[:0], batch); state.err == nil {
+			visit(first, batch.Timestamps, runs)
+		}
+	})
+}
+
+func (s *readerScan) appendRuns(runs []HistogramRun, series *scannedSeries) []HistogramRun {
+	if s.setError(s.histogramMemory.addBytes(sumLengths(series.histograms))); s.err != nil {
+		return nil
+	}
+	split, err := s.splitter.SplitSamples(series.Values, series.histograms)
+	s.setError(err)
+	for _, run := range split {
+		var layout *histogram.FloatHistogram
+		if run.First != nil {
+			layout, err = decodeHistogram(run.First)
+			s.setError(err)
+		}
+		runs = append(runs, HistogramRun{layout, run.Count, run.Values})
+	}
+	return runs
+}
