@@ -27,6 +27,9 @@ const (
 	labelSetWeight       = 0.7  // reading, transforming and hashing all its labels
 )
 
+// rollupWeight is for reading one rollup, in work.SeriesScanned.
+const rollupWeight = 0.7
+
 // cachedSearchWeight is for updating a cached selection, in work.IndexSearches.
 const cachedSearchWeight = 0.2
 
@@ -142,10 +145,10 @@ func (c *workCounter) addPoints(pointCount int, weight float64) {
 }
 
 func (c *workCounter) addScan(size window.ScanSize) {
-	if size.SeriesCount > 0 {
+	if size.SeriesCount+size.RollupCount > 0 {
 		c[work.OperatorCalls] += storeCallWeight
 	}
-	c[work.SeriesScanned] += float64(size.SeriesCount)
+	c[work.SeriesScanned] += float64(size.SeriesCount) + rollupWeight*float64(size.RollupCount)
 	c[work.BatchesScanned] += float64(size.BatchCount)
 	c[work.SamplesDecoded] += float64(size.SampleCount + 2*size.TimestampCount)
 }
@@ -177,9 +180,8 @@ func (c *workCounter) addTable(table *cell.Table) {
 // An estimate assumes this interval between samples, in milliseconds, and this many series in a batch.
 const assumedScrapeInterval, assumedBatchLength = 20_000, 6
 
-// Block headers do not cover assumedEdgeLength milliseconds of a long window, nor the
-// 1/assumedResetDivisor of its blocks that hold a counter reset.
-const assumedEdgeLength, assumedResetDivisor = 24 * 3600_000, 8
+// Rollups of assumedRollupWidth milliseconds cover a long window, except for assumedEdgeLength.
+const assumedEdgeLength, assumedRollupWidth = 8 * 3600_000, 3600_000
 
 // predictScan returns the size of a scan of seriesCount series over a time range.
 func predictScan(seriesCount int, samples timeRange) window.ScanSize {
@@ -199,7 +201,8 @@ func (x *expression) predictLeaves(steps matrix.Steps, seriesCount int, isCached
 			c.addReplay(seriesCount, seriesCount/assumedBatchLength, steps.Count)
 			continue
 		} else if leaf.window.GetLookaheadKey().PrefersEdges(steps, samples.minTime+leaf.window.Offset) {
-			samples.minTime = max(samples.minTime, samples.maxTime-assumedEdgeLength-samples.getLength()/assumedResetDivisor)
+			c.addScan(window.ScanSize{RollupCount: seriesCount * int(max(samples.getLength()-assumedEdgeLength, 0)/assumedRollupWidth)})
+			samples.minTime = max(samples.minTime, samples.maxTime-assumedEdgeLength)
 		}
 		size := predictScan(seriesCount, samples)
 		c.addScan(size)

@@ -6,7 +6,9 @@ import "panedb/internal/store"
 // which are decoded once for all of them.
 type ScanSize struct {
 	SeriesCount, SampleCount, BatchCount, TimestampCount int
-	lastToken                                            uint64
+	// RollupCount counts the rollups that were offered in place of samples.
+	RollupCount int
+	lastToken   uint64
 }
 
 // AddSeries counts one series of a scan that splits its batches.

@@ -144,7 +144,7 @@ func (r *Recorder) computeDigests(reader *store.Reader, ids []store.SeriesID, di
 	}
 	kind, target := r.target.key.Kind, r.target.long.target
 	return reader.ScanPieces(missingIDs, target.from+1, target.to, func(index int, header *store.RowHeader) bool {
-		r.scanned.SeriesCount++
+		r.scanned.RollupCount++
 		return missing[index].appendHeader(kind, header)
 	}, func(index int, piece *store.Samples) {
 		r.scanned.AddSeries(piece)

@@ -118,7 +118,7 @@ func (b *Builder) addRollups(row uint32, values []float64, size int) {
 	if b.input.SampleBytes > 0 {
 		size = (size + int(int64(b.input.SampleBytes)*int64(len(values))/b.input.SampleCount)) / 2
 	}
-	b.rollups.addPendingRow(&b.encoder, row, b.timestamps, values, size/rollupSizeDivisor)
+	b.rollups.addPendingRow(&b.encoder, row, b.timestamps, values, max(size/rollupSizeDivisor, minRollupAllowance))
 }
 
 // EstimateMemory returns the bytes that a Builder needs.

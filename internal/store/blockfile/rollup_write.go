@@ -18,9 +18,10 @@ const (
 	MinRollupRowLength = 384
 	// minRollupLength is the mean number of samples below which decoding them is about as fast.
 	minRollupLength = 160
-	// The rollups of a block take at most 1/rollupSizeDivisor of the bytes of its samples.
-	rollupSizeDivisor = 6
-	rollupRowSize     = 8
+	// The rollups of a block take at most 1/rollupSizeDivisor of the bytes of its samples, but
+	// any row may have minRollupAllowance, which is about one rollup.
+	rollupSizeDivisor, minRollupAllowance = 6, 64
+	rollupRowSize                         = 8
 	// An interval with at most maxSplitDecreases is split at them, so the rollups of a counter show each reset.
 	maxSplitDecreases = 2
 )
