@@ -3,8 +3,9 @@
 // It connects its subpackages for one rule set, and reports the status of the rules of all nodes. Each
 // subpackage opens with its contract, and imports only those in later lines:
 //
-//	alerting, recording
-//	gate
+//	alerting, alertviews
+//	alertseries
+//	recording, condition
 //	ruleeval, notifier
 //	ruleset, alertstore
 package rules
@@ -23,6 +24,7 @@ import (
 	"panedb/internal/rpc"
 	"panedb/internal/rules/alerting"
 	"panedb/internal/rules/alertstore"
+	"panedb/internal/rules/alertviews"
 	"panedb/internal/rules/recording"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
@@ -96,6 +98,11 @@ func (s *Service) Start(engine ruleeval.Engine, appender ruleeval.Appender, relo
 	s.StartLoops(s.publishAtStart, func(ctx context.Context) { s.loader.RunReloads(ctx, reloads) })
 	s.alerts.Start()
 	s.StartRecording()
+}
+
+// GetViews returns the views of the recording rules and of the series of alerts.
+func (s *Service) GetViews() query.Views {
+	return alertviews.Views{Views: s.Service.GetViews(), Environment: s.Environment}
 }
 
 // DescribeCoverage is query.Config.DescribeCoverage.

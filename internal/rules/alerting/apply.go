@@ -50,6 +50,7 @@ func (a *application) applySegments(reads []segmentRead) (err error) {
 	}
 	for i := 0; err == nil && i < len(reads); i++ {
 		read, through := &reads[i], reads[i].readThrough
+		a.keepStepsBeforeDeletion(read)
 		read.keepDeletedRows(a.conditions.ListDeletedRows(read.request))
 		for _, patch := range read.rows.Patches {
 			count, err := a.applyPatch(read.segment, patch)

@@ -84,7 +84,7 @@ func TestRestoreKeepsAnAlertstateLabel(t *testing.T) {
 	node.RunLoads(2, 2)
 	actual := node.dispatch()
 	require.Equal(t, describeSent(expected), describeSent(actual))
-	require.Equal(t, "firing", actual[0].Labels.Get(alertStateLabel))
+	require.Equal(t, "firing", actual[0].Labels.Get(ruleset.AlertStateLabel))
 }
 
 func TestChangedForRevisesNoSavedAlert(t *testing.T) {

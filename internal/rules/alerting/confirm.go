@@ -63,7 +63,7 @@ func (r *groupRun) evaluateRule(ctx context.Context, read *ruleRead) {
 func (r *groupRun) confirmSteps(state *alertRule) {
 	state.evaluatedAt, state.isUnsaved = state.timeline.GetLastStepTime(), true
 	settledTime, completeThrough, waits := r.published.GetSettledTime(), state.evaluatedAt, []timeline.Wait(nil)
-	confirmed := confirmedSteps{through: min(state.evaluatedAt, state.readable.getAwaitedTime()-1)}
+	confirmed := confirmedSteps{through: state.evaluatedAt, awaited: state.readable.awaited}
 	state.progress = waiting.Progress{AwaitedAfter: r.published.Watermark}
 	for _, next := range state.segments {
 		settledTime = min(settledTime, r.published.GetSettledTime()-next.definition.Lookahead)
@@ -81,7 +81,7 @@ func (r *groupRun) confirmSteps(state *alertRule) {
 		}
 		confirmed.inputs = append(confirmed.inputs, next.inputs)
 	}
-	if completeThrough = min(completeThrough, confirmed.through); completeThrough < state.evaluatedAt {
+	if completeThrough = min(completeThrough, confirmed.through, confirmed.awaited.GetFirstTime()-1); completeThrough < state.evaluatedAt {
 		state.progress.AwaitedAfter = min(state.progress.AwaitedAfter, completeThrough)
 	}
 	state.progress = state.progress.Compact()
@@ -95,9 +95,7 @@ func (r *groupRun) confirmSteps(state *alertRule) {
 		for _, next := range state.segments {
 			waits = next.appendWaits(waits, row)
 		}
-		for _, awaited := range state.readable.awaited {
-			waits = awaited.AppendWaits(waits, row.Source.Value())
-		}
+		waits = state.readable.awaited.AppendWaits(waits, row.Source.Value())
 		return waits
 	})
 	state.addChanges(effects.Changes)

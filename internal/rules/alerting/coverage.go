@@ -6,14 +6,10 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
-
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
+	"panedb/internal/rules/alertseries"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
@@ -56,20 +52,21 @@ func (s *Service) DescribeCoverage(ctx context.Context, published topology.Publi
 	if err != nil {
 		return nil, nil, err
 	}
-	held, err := s.readMarkers(ctx, published, ruleeval.HeldMetric, ruleset.TimeRange{After: published.GetSettledTime(), Through: published.Watermark})
+	held, err := alertseries.ReadMarkers(ctx, s.Environment, published, ruleeval.HeldMetric, ruleset.TimeRange{After: published.GetSettledTime(), Through: published.Watermark})
 	if err != nil {
 		return nil, nil, err
 	}
-	corrected, err := s.readMarkers(ctx, published, ruleeval.CorrectedMetric, read)
-	var missing, disproved affectedSteps
+	// The correction of the step at the watermark is saved after it.
+	corrected, err := alertseries.ReadMarkers(ctx, s.Environment, published, ruleeval.CorrectedMetric, ruleset.TimeRange{After: published.Watermark - 1, Through: published.Watermark})
+	var missing affectedSteps
 	for _, rule := range running {
 		if first := findFirstMissingStep(rule, evaluated[rule.RuleID], held[rule.RuleID], published); first <= min(read.Through, published.Watermark) {
 			missing.addStep(rule, first)
 		}
 	}
 	for _, rule := range rules {
-		for _, time := range corrected[rule.RuleID].Timestamps {
-			disproved.addStep(rule, time)
+		if len(corrected[rule.RuleID].Timestamps) > 0 && read.Through >= published.Watermark {
+			missing.addStep(rule, published.Watermark)
 		}
 	}
 	if missing.rule != nil {
@@ -80,23 +77,15 @@ func (s *Service) DescribeCoverage(ctx context.Context, published topology.Publi
 			warnings = append(warnings, "the answer is incomplete: "+message)
 		}
 	}
-	if disproved.rule != nil {
-		warnings = append(warnings, fmt.Sprintf("the ALERTS series of %s have samples from %s to %s that late samples have since disproved",
-			disproved.formatRules(), formatTime(disproved.first), formatTime(disproved.last)))
-	}
 	return warnings, infos, err
 }
 
 // findSelectedRules returns the alert rules whose series a query can read, and the times of the samples that decide its steps.
 func (s *Service) findSelectedRules(text string, steps matrix.Steps) (rules []*ruleset.Rule, read ruleset.TimeRange) {
-	if steps.Count == 0 || !strings.Contains(text, "ALERT") && !strings.Contains(text, model.AlertNameLabel) { // Other queries are not parsed again.
+	inputs := slices.DeleteFunc(alertseries.ListSelectors(text), func(input compiler.Input) bool { return !ruleset.CanSelectAlerts(input.Matchers) })
+	if steps.Count == 0 || len(inputs) == 0 {
 		return nil, read
 	}
-	tree, err := compiler.Parser().ParseExpr(text)
-	if err != nil {
-		return nil, read // The compiler reports the error.
-	}
-	inputs := listAlertInputs(tree)
 	read = ruleset.TimeRange{After: math.MaxInt64, Through: math.MinInt64}
 	for _, input := range inputs {
 		first, last := steps.Start, steps.End()
@@ -113,14 +102,6 @@ func (s *Service) findSelectedRules(text string, steps matrix.Steps) (rules []*r
 	return rules, read
 }
 
-// listAlertInputs returns the selectors of tree that can read the series of alert rules.
-func listAlertInputs(tree parser.Expr) []compiler.Input {
-	return slices.DeleteFunc(compiler.ListInputs(tree, compiler.Input{}), func(input compiler.Input) bool {
-		canSelect := func(name string) bool { return ruleset.CanSelectLabel(input.Matchers, model.MetricNameLabel, name) }
-		return !canSelect(ruleset.AlertsMetric) && !canSelect(ruleset.ForStateMetric)
-	})
-}
-
 // findFirstMissingStep returns math.MaxInt64 if a rule with those markers has written all its due steps for all alerts.
 func findFirstMissingStep(rule *ruleset.Rule, evaluated *ruleeval.SavedState, held summary.Series, published topology.Published) int64 {
 	first, writtenThrough := int64(math.MaxInt64), max(rule.Since, published.Watermark-ruleset.MaxBacklog)
@@ -134,18 +115,6 @@ func findFirstMissingStep(rule *ruleset.Rule, evaluated *ruleeval.SavedState, he
 		first = min(first, int64(held.Values[count-1]))
 	}
 	return first
-}
-
-// readMarkers returns the series of a metric by the ID of their rule.
-func (s *Service) readMarkers(ctx context.Context, published topology.Published, metric string, times ruleset.TimeRange) (map[string]summary.Series, error) {
-	selection := ruleeval.NewSelection(published, times.After+1, ruleset.NewNameMatcher(metric), labels.MustNewMatcher(labels.MatchEqual, model.InstanceLabel, ""))
-	selection.MaxTime = min(selection.MaxTime, times.Through)
-	allSeries, err := s.Config.Summaries.ReadSamples(ctx, published.Epoch, selection)
-	byRule := map[string]summary.Series{}
-	for _, series := range allSeries {
-		byRule[series.Labels.Get(ruleeval.RuleLabel)] = series
-	}
-	return byRule, err
 }
 
 // findEvaluationMarkers reads older markers only for the rules that have no recent ones.

@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/rules/rulestest"
 	"panedb/internal/store"
@@ -178,23 +177,15 @@ func TestRandomHistoriesGiveTheAlertsOfPrometheus(t *testing.T) {
 			h.requireFinalState(t)
 			notified := h.sent.listFirings()
 			for alert, firings := range h.ruler.sent.listFirings() {
-				if strings.Contains(alert, "Medium") {
-					continue // It reads the samples of ALERTS that were disproved.
-				}
 				for start, end := range firings {
+					if strings.Contains(alert, "Medium") { // One correction can move its start and the next its end, which is still one page.
+						start, end = start-1, max(end, end+1)
+					}
 					overlaps := func(other int64) bool { return other < end && start < notified[alert][other] }
 					require.True(t, slices.ContainsFunc(slices.Collect(maps.Keys(notified[alert])), overlaps), "%s from %d to %d is not among %v", alert, start, end, notified[alert])
 				}
 			}
-			for time := startTime; time <= h.Epoch().Watermark; time += pane {
-				for _, name := range []string{"High", "Kept", "Fleet"} {
-					text := fmt.Sprintf("ALERTS{alertname=%q}", name)
-					warnings, _, err := h.node.DescribeCoverage(t.Context(), h.GetPublished(), text, matrix.Steps{Start: time, Interval: pane, Count: 1})
-					if require.NoError(t, err); len(warnings) == 0 {
-						compareQuery(t, h.node, h.ruler, query.Request{Query: text, Time: &time})
-					}
-				}
-			}
+			compareQuery(t, h.node, h.ruler, query.Request{Query: `{__name__=~"ALERTS.*"}`, Start: startTime, End: h.Epoch().Watermark, Step: pane})
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/rules/alertviews"
 	"panedb/internal/rules/recording"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/rulestest"
@@ -37,7 +38,7 @@ func startNodeWith(f *rulestest.Fixture, directory string, patterns ...string) *
 	})
 	require.NoError(f.T, err)
 	node.StartServices(rulestest.Services{
-		Catalog: recordings.GetCatalog(), Views: recordings.GetViews(), GetBoundary: recordings.GetBoundary,
+		Catalog: recordings.GetCatalog(), Views: alertviews.Views{Views: recordings.GetViews(), Environment: node.Environment}, GetBoundary: recordings.GetBoundary,
 		EvaluateAlerts: alerts.EvaluateAndSave, RecordEpoch: recordings.RecordEpoch, CloseAlerts: alerts.Close,
 	})
 	return &testNode{node, node.Environment, alerts, recordings}

@@ -31,9 +31,9 @@ func (r readableSteps) getLimit(markers ruleeval.SavedTimes, definition *ruleset
 }
 
 // isAdvancedBy reports whether a rule could run or confirm a further step if its prerequisites allowed the steps
-// through the result of getLimit. A list of awaited alerts is outdated after a pane in any case.
+// through the result of getLimit.
 func (e *evaluator) isAdvancedBy(state *alertRule, getLimit func(*ruleset.Rule) int64) bool {
-	return len(state.readable.awaited) > 0 && state.readable.watermark < e.published.Watermark || slices.ContainsFunc(state.segments, func(next *segment) bool {
+	return slices.ContainsFunc(state.segments, func(next *segment) bool {
 		limit, limiting := state.readable.getLimit(e.savedTimes, next.definition)
 		dueThrough := e.published.Watermark - next.definition.QueryOffset.Milliseconds()
 		return limiting != nil && next.listSteps(max(limit, state.timeline.GetSettledTime()), min(dueThrough, getLimit(next.definition))).Count > 0
@@ -41,7 +41,7 @@ func (e *evaluator) isAdvancedBy(state *alertRule, getLimit func(*ruleset.Rule) 
 }
 
 func (e *evaluator) waitsForPrerequisites(state *alertRule) bool {
-	return e.isAdvancedBy(state, func(*ruleset.Rule) int64 { return math.MaxInt64 })
+	return len(state.readable.awaited) > 0 || e.isAdvancedBy(state, func(*ruleset.Rule) int64 { return math.MaxInt64 })
 }
 
 // updateSavedTimes reports whether a newer epoch, which it makes the evaluator's, has the prerequisites
@@ -73,13 +73,13 @@ func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) b
 	}
 	var calls sync.WaitGroup
 	for state, asked := range readable {
-		if _, canAsk := findReaderKeys(state.rule); canAsk {
-			calls.Go(func() { *asked = e.askPrerequisites(ctx, state, times) })
+		if keys := e.conditions.FindAlertKeys(state.rule); !keys.IsFinite || len(keys.Names) > 0 {
+			calls.Go(func() { *asked = e.askPrerequisites(ctx, state, keys, times) })
 		}
 	}
 	calls.Wait()
 	maps.DeleteFunc(readable, func(state *alertRule, asked *readableSteps) bool {
-		return !e.isAdvancedBy(state, func(definition *ruleset.Rule) int64 {
+		return !state.readable.awaited.IsAdvancedBy(asked.awaited) && !e.isAdvancedBy(state, func(definition *ruleset.Rule) int64 {
 			limit, _ := asked.getLimit(times, definition)
 			return limit
 		})
@@ -90,7 +90,6 @@ func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) b
 	}
 	maps.Copy(e.savedTimes, times)
 	for state, asked := range readable {
-		asked.watermark = e.published.Watermark
 		state.readable, state.readEpoch = *asked, topology.Epoch{}
 	}
 	return true

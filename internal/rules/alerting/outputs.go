@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/ingest"
+	"panedb/internal/matrix"
+	"panedb/internal/rules/alertseries"
 	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
@@ -44,6 +46,22 @@ func (o *ruleOutput) getSize() int64 {
 		}
 	}
 	return size
+}
+
+// convertPoints builds the labels of a point only if they differ from the last ones of its alert. It requires the mutex.
+func (r *alertRule) convertPoints(points []timeline.Point[*alertstore.Identity]) []alertstore.Point {
+	converted, builder := make([]alertstore.Point, len(points)), labels.NewBuilder(labels.EmptyLabels())
+	for i, point := range points {
+		row := point.Labels
+		converted[i] = alertstore.Point{Key: point.Key, AlertLabels: row.AlertLabels, Time: point.Time, ActiveSince: matrix.Absent, Transition: point.Transition}
+		if point.State == timeline.Inactive {
+			continue
+		} else if row.SeriesState != point.State {
+			row.Series, row.SeriesState = alertseries.BuildStateSeries(row.AlertLabels, point.State, builder), point.State
+		}
+		converted[i].Series, converted[i].ActiveSince = row.Series, float64(r.rule.GetReportedTime(point.ActiveAt).Unix())
+	}
+	return converted
 }
 
 // newEvaluatedMarker requires the mutex.
@@ -176,6 +194,10 @@ func (s *Service) runOutputWriter(ctx context.Context) {
 }
 
 func (s *Service) writeOutputs(ctx context.Context, batch stateBatch) error {
+	batch, err := s.writeCorrections(ctx, batch)
+	if err != nil {
+		return err
+	}
 	var writes errgroup.Group
 	writes.SetLimit(ruleeval.MaxConcurrentWrites)
 	for _, chunk := range batch.splitPoints(int(min(s.Config.MemoryLimit/writeMemoryDivisor, ruleeval.MaxWritePoints*pointBytes))) {
@@ -215,12 +237,12 @@ func (b stateBatch) appendSamples(samples []ingest.Sample) []ingest.Sample {
 	builder := labels.NewBuilder(labels.EmptyLabels())
 	for _, output := range b {
 		for _, point := range output.Points {
-			samples = appendStateSample(samples, &point, builder)
+			samples = alertseries.AppendStateSample(samples, &point, builder)
 		}
 	}
 	for _, output := range b {
 		for i := range output.Points {
-			samples = appendOtherSamples(samples, &output.Points[i], builder)
+			samples = alertseries.AppendOtherSamples(samples, &output.Points[i], builder)
 		}
 	}
 	return samples

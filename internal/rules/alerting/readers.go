@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -21,24 +20,25 @@ import (
 // The markers of a rule stop at its first awaited alert, so one lagging host would delay every alert of its readers.
 // A reader whose rows depend only on alerts with some equal labels therefore asks the rule's node which alerts are
 // awaited. It then runs all written steps, and holds only its matching alerts. Without an answer, the markers decide.
+//
+// A rule that reads its own alerts asks itself. A held alert of it then advances by one step for each answer.
 
 const (
-	// WrittenStepsMethod takes a writtenStepsRequest and returns a writtenStepsReply, both as JSON. It needs topology.ClusterVersion3.
-	WrittenStepsMethod  = "rules.written-steps.v1"
+	// WrittenStepsMethod takes a writtenStepsRequest and returns a writtenStepsReply, both as JSON. It needs topology.ClusterVersion4.
+	WrittenStepsMethod  = "rules.written-steps.v2"
 	writtenStepsTimeout = time.Second
-	// maxAskedRules bounds the calls of one reader at each step.
-	maxAskedRules = 32
 )
 
 type writtenStepsRequest struct {
-	RuleID string
-	Keys   compiler.LabelNames
+	// IsEarlier holds ruleset.Prerequisite.IsEarlier by rule ID.
+	IsEarlier map[string]bool
+	Keys      compiler.LabelNames
 }
 
-// writtenStepsReply says that the rule's steps through a time are written for all alerts but Awaited. It is zero if that is unknown.
+// writtenStepsReply says, by rule ID, through which time the steps are written for all alerts but those that hold the reader's Awaited.
 type writtenStepsReply struct {
-	Through int64
-	Awaited []waiting.AwaitedAlerts
+	Through map[string]int64
+	Awaited waiting.AwaitedSet
 }
 
 // confirmedSteps is what a writtenStepsReply follows from, once the rule's outputs before outputSequence are written.
@@ -46,42 +46,13 @@ type confirmedSteps struct {
 	outputSequence uint64
 	through        int64
 	inputs         []waiting.Inputs
+	awaited        waiting.AwaitedSet
 }
 
-// readableSteps is the replies of a reader's prerequisites, which hold for the epochs since one with a watermark.
+// readableSteps is the replies of a reader's prerequisites.
 type readableSteps struct {
-	watermark int64
-	times     ruleeval.SavedTimes
-	awaited   []waiting.AwaitedAlerts
-}
-
-// getAwaitedTime returns the first time at which any alert is awaited.
-func (r readableSteps) getAwaitedTime() int64 {
-	first := int64(math.MaxInt64)
-	for _, awaited := range r.awaited {
-		for _, time := range awaited.FirstTimes {
-			first = min(first, time)
-		}
-	}
-	return first
-}
-
-// findReaderKeys returns the labels in which each row of a rule equals the alerts that it depends on. canAsk is
-// false if there are none, or if the rule reads its own alerts, whose steps must then be confirmed one by one.
-func findReaderKeys(rule *ruleset.Rule) (keys compiler.LabelNames, canAsk bool) {
-	for _, version := range ruleeval.ListVersions(rule) {
-		prerequisites := slices.Concat(version.Prerequisites, version.RemovedPrerequisites)
-		if len(prerequisites) == 0 {
-			continue
-		}
-		readsItself := slices.ContainsFunc(prerequisites, func(input ruleset.Prerequisite) bool { return input.Rule.RuleID == rule.RuleID })
-		readsIndirectly := slices.ContainsFunc(version.Inputs, func(input *ruleset.Rule) bool { return input.IsRecording && len(input.Prerequisites) > 0 })
-		if canAsk = !readsItself && !readsIndirectly && len(prerequisites) <= maxAskedRules; !canAsk {
-			return keys, false
-		}
-		keys = keys.Intersect(compiler.IntersectKeys(listAlertInputs(version.Tree)))
-	}
-	return keys, canAsk && (!keys.IsFinite || len(keys.Names) > 0)
+	times   ruleeval.SavedTimes
+	awaited waiting.AwaitedSet
 }
 
 // trimConfirmedSteps drops those before the last that is written. It requires the mutex.
@@ -100,59 +71,81 @@ func (s *Service) HandleWrittenSteps(_ context.Context, encoded []byte) ([]byte,
 	return json.Marshal(s.describeWrittenSteps(request))
 }
 
-func (s *Service) describeWrittenSteps(request writtenStepsRequest) (reply writtenStepsReply) {
-	state := (*s.alertRules.Load())[request.RuleID]
-	if state == nil {
-		return reply
-	}
-	var written confirmedSteps
-	state.mutex.Lock()
-	if state.trimConfirmedSteps(); len(state.confirmed) > 0 && state.confirmed[0].outputSequence <= state.writtenOutputSequence.Load() {
-		written = state.confirmed[0]
-	}
-	addedNames := slices.AppendSeq([]string{model.AlertNameLabel, alertStateLabel}, maps.Keys(state.rule.Labels))
-	state.mutex.Unlock()
-	reply.Through = written.through
-	for _, inputs := range written.inputs {
-		reply.Awaited = append(reply.Awaited, inputs.ListAwaitedAlerts(request.Keys.Intersect(compiler.LabelNames{Names: addedNames}))...)
+func (s *Service) describeWrittenSteps(request writtenStepsRequest) writtenStepsReply {
+	reply := writtenStepsReply{Through: map[string]int64{}}
+	for id, isEarlier := range request.IsEarlier {
+		if state := (*s.alertRules.Load())[id]; state != nil {
+			reply.Through[id] = state.addAwaitedAlerts(&reply.Awaited, request.Keys, isEarlier)
+		}
 	}
 	return reply
 }
 
-// askPrerequisites uses markers for each prerequisite of a reader whose node gives no later answer.
-func (e *evaluator) askPrerequisites(ctx context.Context, reader *alertRule, markers ruleeval.SavedTimes) readableSteps {
-	ctx, cancel := context.WithTimeout(ctx, writtenStepsTimeout)
-	defer cancel()
-	keys, _ := findReaderKeys(reader.rule)
-	replies := map[string]*writtenStepsReply{}
-	var calls sync.WaitGroup
-	for _, next := range reader.segments {
-		for _, input := range slices.Concat(next.definition.Prerequisites, next.definition.RemovedPrerequisites) {
-			if reply := new(writtenStepsReply); replies[input.Rule.RuleID] == nil {
-				replies[input.Rule.RuleID] = reply
-				calls.Go(func() { *reply = e.askWrittenSteps(ctx, input.Rule, keys) })
-			}
+// addAwaitedAlerts returns the time through which the steps of the rule's other alerts are written, or 0.
+func (r *alertRule) addAwaitedAlerts(awaited *waiting.AwaitedSet, keys compiler.LabelNames, isEarlier bool) (through int64) {
+	var written confirmedSteps
+	r.mutex.Lock()
+	if r.trimConfirmedSteps(); len(r.confirmed) > 0 && r.confirmed[0].outputSequence <= r.writtenOutputSequence.Load() {
+		written = r.confirmed[0]
+	}
+	rule := r.rule
+	r.mutex.Unlock()
+	getReaderTime := func(time int64) int64 {
+		switch stepTime, version := ruleeval.FindNextStep(rule, max(time-1, rule.Since)); {
+		case version == nil || stepTime > written.through:
+			return math.MaxInt64
+		case isEarlier:
+			return stepTime
+		default:
+			return stepTime + 1
 		}
 	}
-	calls.Wait()
-	readable := readableSteps{times: maps.Clone(markers)}
-	for id, reply := range replies {
-		if markers[id] == nil || reply.Through > markers[id].CompleteThrough {
-			readable.times[id], readable.awaited = &ruleeval.SavedState{CompleteThrough: reply.Through}, append(readable.awaited, reply.Awaited...)
+	keys = keys.Intersect(compiler.LabelNames{Names: slices.AppendSeq([]string{model.AlertNameLabel, ruleset.AlertStateLabel}, maps.Keys(rule.Labels))})
+	awaited.AddSet(written.awaited, keys, getReaderTime)
+	for _, inputs := range written.inputs {
+		awaited.AddSet(inputs.ListAwaitedAlerts(), keys, getReaderTime)
+	}
+	return written.through
+}
+
+// askPrerequisites uses markers for each prerequisite of a reader whose node gives no later answer.
+func (e *evaluator) askPrerequisites(ctx context.Context, reader *alertRule, keys compiler.LabelNames, markers ruleeval.SavedTimes) readableSteps {
+	ctx, cancel := context.WithTimeout(ctx, writtenStepsTimeout)
+	defer cancel()
+	owners, requests := e.GetAssignment(), map[topology.NodeID]writtenStepsRequest{}
+	for _, next := range reader.segments {
+		for _, input := range slices.Concat(next.definition.Prerequisites, next.definition.RemovedPrerequisites) {
+			owner, id := owners.GetOwner(input.Rule), input.Rule.RuleID
+			if _, found := requests[owner]; !found {
+				requests[owner] = writtenStepsRequest{map[string]bool{}, keys}
+			}
+			requests[owner].IsEarlier[id] = requests[owner].IsEarlier[id] || input.IsEarlier
 		}
+	}
+	replies := make(chan writtenStepsReply, len(requests))
+	for owner, request := range requests {
+		go func() { replies <- e.askWrittenSteps(ctx, owners.ClusterMap, owner, request) }()
+	}
+	readable := readableSteps{times: maps.Clone(markers)}
+	for range requests {
+		reply := <-replies
+		for id, through := range reply.Through {
+			if markers[id] == nil || through > markers[id].CompleteThrough {
+				readable.times[id] = &ruleeval.SavedState{CompleteThrough: through}
+			}
+		}
+		readable.awaited.AddSet(reply.Awaited, keys, func(time int64) int64 { return time })
 	}
 	return readable
 }
 
 // askWrittenSteps returns the zero reply after any error.
-func (s *Service) askWrittenSteps(ctx context.Context, rule *ruleset.Rule, keys compiler.LabelNames) (reply writtenStepsReply) {
-	owners, request := s.GetAssignment(), writtenStepsRequest{rule.RuleID, keys}
-	owner := owners.ClusterMap.Nodes[owners.GetOwner(rule)]
-	if owner.ID == s.Config.Cluster.LocalNode() || s.transport == nil || owners.ClusterMap.ClusterVersion < topology.ClusterVersion3 {
+func (s *Service) askWrittenSteps(ctx context.Context, cluster *topology.Map, owner topology.NodeID, request writtenStepsRequest) (reply writtenStepsReply) {
+	if owner == s.Config.Cluster.LocalNode() || s.transport == nil || cluster.ClusterVersion < topology.ClusterVersion4 {
 		return s.describeWrittenSteps(request)
 	}
 	encoded, _ := json.Marshal(request) // Strings always marshal.
-	if encoded, err := s.transport.Call(ctx, owner.PeerAddress, WrittenStepsMethod, encoded); err != nil || json.Unmarshal(encoded, &reply) != nil {
+	if encoded, err := s.transport.Call(ctx, cluster.Nodes[owner].PeerAddress, WrittenStepsMethod, encoded); err != nil || json.Unmarshal(encoded, &reply) != nil {
 		return writtenStepsReply{}
 	}
 	return reply

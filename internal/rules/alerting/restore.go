@@ -108,6 +108,7 @@ func (r *alertRule) restore(saved *alertstore.State, table *savedTable) {
 		r.health.Err, r.health.FailingSince = errors.New(saved.Error), saved.FinishedAt
 	}
 	r.timeline = timeline.New[*alertstore.Identity](saved.SettledAt)
+	r.timeline.AssumeContradictions(saved.EvaluatedAt)
 	r.appendSegments(saved.SettledAt)
 	r.restoreSteps(saved)
 	for _, alert := range saved.Alerts {

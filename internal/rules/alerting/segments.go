@@ -23,6 +23,8 @@ type segment struct {
 	epoch       topology.Epoch
 	inputs      waiting.Inputs
 	keptRows    []keptRows
+	// hasLegacyEpoch reports that epoch was read before topology.ClusterVersion3.
+	hasLegacyEpoch bool
 	// readableThrough is the time through which the epoch of the last batch has the ALERTS that the steps read.
 	readableThrough int64
 	// err is that of the last read. followsGap reports skipped steps before the first.

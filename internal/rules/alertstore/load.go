@@ -155,15 +155,10 @@ func (d *stateDecoder) decodeChange() notifier.Change {
 
 func (d *stateDecoder) decodeOutput(sequence uint64) Output {
 	output := Output{Sequence: sequence}
-	decodeStates := func() (state, written timeline.State) {
-		both := d.Byte()
-		return d.checkState(both % (1 << writtenStateShift)), d.checkState(both >> writtenStateShift)
-	}
 	for range d.Count() {
 		row := d.decodeRow(d.decodeAlertKey())
 		point := Point{Key: row.Key, AlertLabels: row.Labels.AlertLabels, Time: d.Varint(), ActiveSince: d.Float64()}
-		point.Previous, point.Written.Previous = decodeStates()
-		point.State, point.Written.State = decodeStates()
+		point.Previous, point.State = d.checkState(d.Byte()&outputStateMask), d.checkState(d.Byte()&outputStateMask)
 		output.Points = append(output.Points, point)
 	}
 	for range d.Count() {

@@ -37,7 +37,7 @@ import (
 // An alert's key and sourceHash give the ID of its labels, which are saved once however many records have them.
 // A timeline has 0 for a time that equals evaluatedAt, so it is not written while the alert only stays active.
 // Its sample can then be old, until the next evaluator reads the last step again.
-// The high 4 bits of the states in an output are those of Point.Written.
+// The high 4 bits of the states in an output are ignored.
 const recordsVersion = 2
 
 // recordKind values are in the table, and never change. A load needs the records in this order.
@@ -57,7 +57,7 @@ const (
 	recordShift
 )
 
-const writtenStateShift = 4
+const outputStateMask = 0x0f
 
 type recordKey struct {
 	kind recordKind
@@ -101,7 +101,7 @@ func (d *Diff) PutState(state *State, version topology.ClusterVersion) {
 		for i := range output.Points {
 			d.putLabels(output.Points[i].Key, &output.Points[i].AlertLabels)
 		}
-		d.putLazyRecord(newSequenceKey(recordOutput, output.Sequence), 0, func(encoder *wire.Encoder) { output.encode(encoder, isLegacy) })
+		d.putLazyRecord(newSequenceKey(recordOutput, output.Sequence), 0, output.encode)
 	}
 }
 
@@ -226,19 +226,16 @@ func (s snapshot) encode(encoder *wire.Encoder) {
 	encodeSample(encoder, s.Sample)
 }
 
-func (o *Output) encode(encoder *wire.Encoder, isLegacy bool) {
+func (o *Output) encode(encoder *wire.Encoder) {
 	encoder.Count(len(o.Points))
 	for i := range o.Points {
-		point, written := &o.Points[i], o.Points[i].Written
-		if isLegacy {
-			written = timeline.Transition{}
-		}
+		point := &o.Points[i]
 		encodeAlertKey(encoder, point.Key)
 		encoder.Uint64(point.SourceHash)
 		encoder.Varint(point.Time)
 		encoder.Float64(point.ActiveSince)
-		encoder.Byte(byte(written.Previous<<writtenStateShift | point.Previous))
-		encoder.Byte(byte(written.State<<writtenStateShift | point.State))
+		encoder.Byte(byte(point.Previous))
+		encoder.Byte(byte(point.State))
 	}
 	encoder.Count(len(o.Markers))
 	for _, marker := range o.Markers {

@@ -43,7 +43,7 @@ func drawState(random *rand.Rand) *State {
 	log.Changes, log.FirstSequence, log.Cursors["first"], log.RecentEnds[row.Key] = []notifier.Change{ended}, 5, 6, &ended
 	log.Shifts[row.Key] = notifier.TimeShift{StartsAt: drawTime(), FiringUntil: drawTime(), HasEnded: true}
 	point := Point{Key: row.Key, AlertLabels: row.Labels.AlertLabels, Time: 900, ActiveSince: 0.7}
-	point.State, point.Written.Previous = timeline.State(random.IntN(3)), timeline.State(random.IntN(3))
+	point.State, point.Previous = timeline.State(random.IntN(3)), timeline.State(random.IntN(3))
 	return &State{
 		Header: Header{
 			EvaluatedAt: drawTime(), SettledAt: 50, StartedAt: 100, ReadThrough: drawTime(), ReadEpoch: topology.Epoch{Number: random.Uint64(), Watermark: 1100},

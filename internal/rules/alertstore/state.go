@@ -77,9 +77,7 @@ type Point struct {
 	Time   int64
 	// ActiveSince is the value of ALERTS_FOR_STATE.
 	ActiveSince float64
-	// Transition and Written are those of a timeline.Point.
 	timeline.Transition
-	Written timeline.Transition
 }
 
 // Output is samples of one rule that may not be written yet. Its Markers are written after all

@@ -33,6 +33,8 @@ type selector struct {
 	// metricName is empty unless Matchers accept a single one. isRecorded reports that they accept a recorded name.
 	metricName string
 	isRecorded bool
+	// readsAlerts is the result of ruleset.NamesAlerts.
+	readsAlerts bool
 }
 
 // maxExpandedSelectors bounds the selectors for which each use of a recording rule is followed separately.
@@ -62,7 +64,7 @@ func (e *expansion) addSelectors(tree parser.Expr, reader compiler.Input) {
 			}
 		}
 		recorders := e.set.FindRecordingRules(input.Matchers)
-		e.selectors = append(e.selectors, selector{input, compiler.FindMetricName(input.Matchers), len(recorders) > 0})
+		e.selectors = append(e.selectors, selector{input, compiler.FindMetricName(input.Matchers), len(recorders) > 0, ruleset.NamesAlerts(input.Matchers)})
 		e.keys = e.keys.Intersect(input.Keys)
 		for _, recorder := range recorders {
 			if canRecord(recorder, input.Matchers) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
@@ -48,4 +49,16 @@ func (r *Reader) getCatalog() *catalog {
 		r.catalog = newCatalog(set)
 	}
 	return r.catalog
+}
+
+// FindAlertKeys returns the labels in which each row of a rule, in any of its versions, equals the alerts that it depends on.
+func (r *Reader) FindAlertKeys(rule *ruleset.Rule) (keys compiler.LabelNames) {
+	for _, version := range ruleeval.ListVersions(rule) {
+		for _, member := range r.getCatalog().getCondition(version).selectors {
+			if ruleset.CanSelectAlerts(member.Matchers) {
+				keys = keys.Intersect(member.Keys)
+			}
+		}
+	}
+	return keys
 }

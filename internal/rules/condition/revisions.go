@@ -11,6 +11,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/inputs"
+	"panedb/internal/rules/ruleset"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
@@ -38,8 +39,8 @@ func (r *Request) needsRevisions(published topology.Published) bool {
 	return r.HeldCount > 0 && r.HeldEpoch != published.Epoch
 }
 
-// listRevisions returns the revisions of each of requests.
-func (r *Reader) listRevisions(ctx context.Context, published topology.Published, requests []Request) ([][]revision, error) {
+// listRevisions returns the revisions of each of requests, and sets MayFollowDeletion in updates.
+func (r *Reader) listRevisions(ctx context.Context, published topology.Published, requests []Request, updates []Update) ([][]revision, error) {
 	current, conditions, revisions := r.getCatalog(), make([]*preparedCondition, len(requests)), make([][]revision, len(requests))
 	names := map[changeKey][]string{}
 	for i, request := range requests {
@@ -59,6 +60,7 @@ func (r *Reader) listRevisions(ctx context.Context, published topology.Published
 	for i := 0; err == nil && i < len(requests); i++ {
 		if conditions[i] != nil {
 			revisions[i] = conditions[i].planRevisions(&requests[i], published, changes)
+			updates[i].MayFollowDeletion = conditions[i].mayFollowDeletion(requests[i].HeldEpoch, changes)
 		}
 	}
 	return revisions, err
@@ -85,7 +87,10 @@ func (r *Reader) listChanges(ctx context.Context, published topology.Published, 
 // getAffectedTimes returns the times of the steps at which the selector reads any time of samples.
 func (s selector) getAffectedTimes(samples inputs.TimeRange) inputs.TimeRange {
 	allTimes := inputs.TimeRange{MinTime: -compiler.UnboundedAge, MaxTime: compiler.UnboundedAge}
-	switch samples = samples.Intersect(allTimes); {
+	if samples = samples.Intersect(allTimes); s.readsAlerts && !samples.IsEmpty() {
+		samples.MinTime -= ruleset.MaxCorrectionDelay
+	}
+	switch {
 	case s.HasTime && samples.Overlaps(inputs.TimeRange{MinTime: s.Time - s.MaxAge, MaxTime: s.Time - s.MinAge}):
 		return allTimes
 	case s.HasTime || samples.IsEmpty():

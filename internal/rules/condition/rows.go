@@ -33,6 +33,8 @@ type Update struct {
 	// Patches has those of held steps first, and then one without a Scope for each run of new steps, in order.
 	// Where two overlap, they agree. No Patch with a Scope has an Err, or a step that has failed.
 	Patches []Patch
+	// MayFollowDeletion is false if no input has been deleted since Request.HeldEpoch.
+	MayFollowDeletion bool
 	// Err is transient. There are then no Patches.
 	Err error
 }
@@ -57,11 +59,11 @@ func (e *TooManyRowsError) Error() string {
 // ReadRows returns an Update for each of requests. It evaluates them as one batch of reserved work.
 func (r *Reader) ReadRows(ctx context.Context, published topology.Published, requests []Request) []Update {
 	ctx = ruleeval.WithScope(ruleeval.WithReservedCapacity(ctx), ruleeval.Scope{IsStrict: true})
-	revisions, err := r.listRevisions(ctx, published, requests)
+	updates, pending := make([]Update, len(requests)), taskSet{}
+	revisions, err := r.listRevisions(ctx, published, requests, updates)
 	if err != nil {
 		return slices.Repeat([]Update{{Err: err}}, len(requests))
 	}
-	updates, pending := make([]Update, len(requests)), taskSet{}
 	for i := range requests {
 		current := member{&requests[i], &updates[i]}
 		for _, revised := range revisions[i] {

@@ -22,7 +22,7 @@ const (
 	EvaluatedMetric = "panedb_rule_evaluated"
 	// HeldMetric has a sample at each pane at which an alert with silent inputs lacks earlier steps. Its value is the time of the first, and then 0.
 	HeldMetric = "panedb_rule_held"
-	// CorrectedMetric has a sample at each step whose samples of AlertsMetric late samples have disproved.
+	// CorrectedMetric has a sample at each step whose samples of AlertsMetric may have corrections, as package alertseries describes.
 	CorrectedMetric = "panedb_rule_corrected"
 	// DeferredMetric accompanies a sample of EvaluatedMetric if a node of release 7a90b46 has deferred
 	// some steps of the rule. Its value is the age, in milliseconds, of the last time that is complete for all sending producers.

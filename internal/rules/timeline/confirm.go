@@ -16,13 +16,11 @@ type Change[L any] struct {
 // Transition is the states of an alert before and at a step.
 type Transition struct{ Previous, State State }
 
-// Point is what ALERTS and ALERTS_FOR_STATE must have for one alert at one step.
+// Point is what ALERTS and ALERTS_FOR_STATE must have for one alert at one step. It replaces any earlier one.
 type Point[L any] struct {
 	Row[L]
 	Time, ActiveAt int64
 	Transition
-	// Written is the Transition of an earlier Point of the alert and step, or zero.
-	Written Transition
 }
 
 // Effects is the result of Confirm.
@@ -30,7 +28,7 @@ type Effects[L any] struct {
 	// Changes must be sent in order.
 	Changes []Change[L]
 	Points  []Point[L]
-	// ContradictedTimes holds, in order, the steps at which earlier Points have proved wrong.
+	// ContradictedTimes holds, in order, the steps at which Points may contradict earlier ones.
 	ContradictedTimes []int64
 	// Held is, of the alerts that are active or about to be, the one with the oldest unconfirmed step, or nil.
 	// That step is at HeldStepTime. HeldCount counts those alerts.
@@ -62,6 +60,9 @@ func (t *Timeline[L]) Confirm(settledTime int64, listWaits func(L) []Wait) (effe
 	}
 	slices.SortStableFunc(effects.Changes, func(a, b Change[L]) int { return cmp.Compare(a.order, b.order) })
 	effects.ContradictedTimes = slices.Compact(slices.Sorted(slices.Values(effects.ContradictedTimes)))
+	for _, time := range effects.ContradictedTimes {
+		t.AssumeContradictions(time)
+	}
 	t.steps = t.steps[len(t.listSteps(t.GetSettledTime(), settledTime)):]
 	for _, alert := range t.alerts {
 		alert.compact(t.GetSettledTime())
@@ -124,7 +125,9 @@ func (c *confirmation[L]) confirmSteps() {
 		} else if next.State != Firing && previous.State == Firing {
 			c.addChange(alert.Observation, firing{previous.ActiveAt, previous.FiredAt, time}, time)
 		}
-		c.addPoint(time, previous, next, Transition{})
+		if previous.State != Inactive || next.State != Inactive {
+			c.addPoint(time, previous, next)
+		}
 		alert.Phases, alert.ConfirmedThrough = appendPhase(alert.Phases, time, next), time
 	}
 }
@@ -186,24 +189,28 @@ func (c *confirmation[L]) recomputeSteps() {
 
 // correctPoints adds the points at which phases differs from the alert's.
 func (c *confirmation[L]) correctPoints(steps []stepState, phases []Phase) {
-	for _, step := range steps {
+	for i := range steps {
+		step := &steps[i]
 		getStatuses := func(phases []Phase) (previous, next Status) {
 			return phases[findPhase(phases, step.Time-1)].Status, phases[findPhase(phases, step.Time)].Status
 		}
 		writtenPrevious, written := getStatuses(c.alert.Phases)
 		previous, next := getStatuses(phases)
-		c.addPoint(step.Time, previous, next, Transition{writtenPrevious.State, written.State})
-		hasSamples := written.State != Inactive || writtenPrevious.State != Inactive
-		if hasSamples && (next.State != written.State || next.ActiveAt != written.ActiveAt) {
+		isChanged := next.State != written.State || next.ActiveAt != written.ActiveAt
+		if isChanged || previous.State != writtenPrevious.State {
+			c.addPoint(step.Time, previous, next)
+		}
+		if isChanged && (written.State != Inactive || writtenPrevious.State != Inactive) {
 			c.effects.ContradictedTimes = append(c.effects.ContradictedTimes, step.Time)
 		}
 	}
 }
 
-func (c *confirmation[L]) addPoint(time int64, previous, next Status, written Transition) {
-	if transition := (Transition{previous.State, next.State}); transition != written {
-		c.effects.Points = append(c.effects.Points, Point[L]{c.alert.Row, time, next.ActiveAt, transition, written})
+func (c *confirmation[L]) addPoint(time int64, previous, next Status) {
+	if time <= c.contradictedThrough { // A correction can have ended the alert there.
+		c.effects.ContradictedTimes = append(c.effects.ContradictedTimes, time)
 	}
+	c.effects.Points = append(c.effects.Points, Point[L]{c.alert.Row, time, next.ActiveAt, Transition{previous.State, next.State}})
 }
 
 func (c *confirmation[L]) addChange(observed Observation[L], notified firing, order int64) {

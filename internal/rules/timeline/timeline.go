@@ -139,8 +139,10 @@ type Timeline[L any] struct {
 	lastStepTime int64
 	// startTime is the time through which an alert that the Timeline lacks stays inactive.
 	startTime int64
-	alerts    []*Alert[L]
-	byKey     map[serieskey.Hash]*Alert[L]
+	// No step after contradictedThrough has been in Effects.ContradictedTimes.
+	contradictedThrough int64
+	alerts              []*Alert[L]
+	byKey               map[serieskey.Hash]*Alert[L]
 	// bySource holds the alert to which each source was last added.
 	bySource map[serieskey.Hash]*Alert[L]
 }
@@ -148,6 +150,11 @@ type Timeline[L any] struct {
 // New returns a Timeline whose steps follow a time.
 func New[L any](after int64) *Timeline[L] {
 	return &Timeline[L]{lastStepTime: after, startTime: after, byKey: map[serieskey.Hash]*Alert[L]{}, bySource: map[serieskey.Hash]*Alert[L]{}}
+}
+
+// AssumeContradictions declares that the steps through a time can have been in the Effects.ContradictedTimes of another Timeline.
+func (t *Timeline[L]) AssumeContradictions(through int64) {
+	t.contradictedThrough = max(t.contradictedThrough, through)
 }
 
 // GetLastStepTime returns the time of the last step, or the argument of New.
@@ -369,6 +376,14 @@ func (t *Timeline[L]) FindStepTime(through int64) int64 {
 		return later[0].after
 	}
 	return t.lastStepTime
+}
+
+// FinalizeConfirmedSteps keeps every confirmed step from being recomputed. No further alert starts through completeThrough.
+func (t *Timeline[L]) FinalizeConfirmedSteps(completeThrough int64) {
+	t.startTime = max(t.startTime, min(completeThrough, t.lastStepTime))
+	for _, alert := range t.alerts {
+		alert.Phases = []Phase{{alert.ConfirmedThrough, alert.GetStatus()}}
+	}
 }
 
 // ForgetEndedAlerts frees the alerts that have been inactive since a time. In return, late samples

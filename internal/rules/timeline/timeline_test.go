@@ -181,7 +181,9 @@ func (h *history) runTimeline(t *testing.T, random *rand.Rand, hasWaits bool) (a
 		}
 		for _, point := range effects.Points {
 			written := &actual.states[point.Key.Lo][(point.Time-startTime)/interval-1]
-			require.Equal(t, *written, point.Written.State)
+			if *written != Inactive && *written != point.State {
+				require.Contains(t, effects.ContradictedTimes, point.Time)
+			}
 			*written = point.State
 		}
 		for alert := range alertCount {

@@ -1,8 +1,8 @@
 package waiting
 
 import (
-	"cmp"
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
@@ -11,11 +11,17 @@ import (
 	"panedb/internal/rules/timeline"
 )
 
-// AwaitedAlerts is the alerts of a rule, active or not, that await an input. It is for a rule that reads their ALERTS, on any node.
+// AwaitedAlerts is the alerts of a rule, active or not, whose steps are not confirmed. It is for a rule that reads their ALERTS, on any node.
 type AwaitedAlerts struct {
-	// FirstTimes holds the first awaited time by the hash of an alert's labels among Keys.
-	Keys       compiler.LabelNames
-	FirstTimes map[uint64]int64
+	// Groups is keyed by the hash of an alert's labels among Keys.
+	Keys   compiler.LabelNames
+	Groups map[uint64]AwaitedGroup
+}
+
+// AwaitedGroup is the alerts with Labels, which wait from FirstTime on.
+type AwaitedGroup struct {
+	Labels    labels.Labels
+	FirstTime int64
 }
 
 func (a AwaitedAlerts) hashKeys(set labels.Labels) (hash uint64) {
@@ -27,37 +33,90 @@ func (a AwaitedAlerts) hashKeys(set labels.Labels) (hash uint64) {
 	return hash
 }
 
-func (a AwaitedAlerts) addTime(set labels.Labels, time int64) {
-	hash := a.hashKeys(set)
-	a.FirstTimes[hash] = min(cmp.Or(a.FirstTimes[hash], time), time)
+// AwaitedSet holds AwaitedAlerts with distinct Keys.
+type AwaitedSet []AwaitedAlerts
+
+func (s AwaitedSet) findKeys(keys compiler.LabelNames) (index int) {
+	return slices.IndexFunc(s, func(a AwaitedAlerts) bool {
+		return a.Keys.IsFinite == keys.IsFinite && slices.Equal(a.Keys.Names, keys.Names)
+	})
 }
 
-// AppendWaits appends the wait of a row of the reader, if it has one.
-func (a AwaitedAlerts) AppendWaits(waits []timeline.Wait, row labels.Labels) []timeline.Wait {
-	if time, found := a.FirstTimes[a.hashKeys(row)]; found {
-		return append(waits, timeline.Wait{From: time, Through: math.MaxInt64, Kind: timeline.WaitAlways})
+// AddGroup makes the alerts wait that equal added in the labels keys.
+func (s *AwaitedSet) AddGroup(keys compiler.LabelNames, added AwaitedGroup) {
+	index := s.findKeys(keys)
+	if index < 0 {
+		index, *s = len(*s), append(*s, AwaitedAlerts{keys, map[uint64]AwaitedGroup{}})
+	}
+	awaited := (*s)[index]
+	hash := awaited.hashKeys(added.Labels)
+	if known, found := awaited.Groups[hash]; !found || added.FirstTime < known.FirstTime {
+		awaited.Groups[hash] = AwaitedGroup{added.Labels.MatchLabels(keys.IsFinite, keys.Names...), added.FirstTime}
+	}
+}
+
+// AddSet adds the groups of other, by their labels among keys. getTime maps their times, and omits a group with math.MaxInt64.
+func (s *AwaitedSet) AddSet(other AwaitedSet, keys compiler.LabelNames, getTime func(int64) int64) {
+	for _, awaited := range other {
+		common := keys.Intersect(awaited.Keys)
+		for _, added := range awaited.Groups {
+			if added.FirstTime = getTime(added.FirstTime); added.FirstTime != math.MaxInt64 {
+				s.AddGroup(common, added)
+			}
+		}
+	}
+}
+
+// GetFirstTime returns the first time at which any alert waits, or math.MaxInt64.
+func (s AwaitedSet) GetFirstTime() int64 {
+	first := int64(math.MaxInt64)
+	for _, awaited := range s {
+		for _, listed := range awaited.Groups {
+			first = min(first, listed.FirstTime)
+		}
+	}
+	return first
+}
+
+// IsAdvancedBy reports whether any group of s waits only later in next, or not at all.
+func (s AwaitedSet) IsAdvancedBy(next AwaitedSet) bool {
+	for _, awaited := range s {
+		index := next.findKeys(awaited.Keys)
+		if index < 0 {
+			return true
+		}
+		for hash, listed := range awaited.Groups {
+			if later, found := next[index].Groups[hash]; !found || later.FirstTime > listed.FirstTime {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// AppendWaits appends the waits of a row of the reader.
+func (s AwaitedSet) AppendWaits(waits []timeline.Wait, row labels.Labels) []timeline.Wait {
+	for _, awaited := range s {
+		if listed, found := awaited.Groups[awaited.hashKeys(row)]; found {
+			waits = append(waits, timeline.Wait{From: listed.FirstTime, Through: math.MaxInt64, Kind: timeline.WaitAlways})
+		}
 	}
 	return waits
 }
 
-// ListAwaitedAlerts distinguishes alerts only by the labels among keys.
-func (in Inputs) ListAwaitedAlerts(keys compiler.LabelNames) (lists []AwaitedAlerts) {
+// ListAwaitedAlerts returns the alerts that can start once their overdue inputs arrive.
+func (in Inputs) ListAwaitedAlerts() (set AwaitedSet) {
 	for _, input := range in.inputs {
-		awaited := AwaitedAlerts{keys.Intersect(input.Keys), map[uint64]int64{}}
 		if in.incompleteFrom != math.MaxInt64 {
-			awaited.Keys = compiler.LabelNames{IsFinite: true}
-			awaited.addTime(labels.EmptyLabels(), in.incompleteFrom+input.MinAge)
+			set.AddGroup(compiler.LabelNames{IsFinite: true}, AwaitedGroup{FirstTime: in.incompleteFrom + input.MinAge})
 		}
 		for key, tracked := range input.groups {
 			for _, wait := range tracked.waits {
 				if listed := input.Groups[key]; listed != nil && wait.Kind != timeline.WaitIfEnding {
-					awaited.addTime(listed.Labels, wait.From)
+					set.AddGroup(input.Keys, AwaitedGroup{listed.Labels, wait.From})
 				}
 			}
 		}
-		if len(awaited.FirstTimes) > 0 {
-			lists = append(lists, awaited)
-		}
 	}
-	return lists
+	return set
 }

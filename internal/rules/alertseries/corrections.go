@@ -1,0 +1,109 @@
+package alertseries
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/ingest"
+	"panedb/internal/matrix"
+	"panedb/internal/operator/inputs"
+	"panedb/internal/rules/alertstore"
+	"panedb/internal/rules/rewrite"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/rules/timeline"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+var nameMatcher = rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{ruleset.AlertsMetric, ruleset.ForStateMetric})
+
+// ListCorrections returns the samples that make queries see points, of which no two have one alert and time.
+// published must have all earlier samples of their steps.
+func ListCorrections(ctx context.Context, env *ruleeval.Environment, published topology.Published, points []alertstore.Point) (samples []ingest.Sample, err error) {
+	builder, times := labels.NewBuilder(labels.EmptyLabels()), inputs.EmptyRange
+	var names, instances []string
+	for i := range points {
+		alert := points[i].Load(builder)
+		names, instances = append(names, alert.Get(model.AlertNameLabel)), append(instances, alert.Get(model.InstanceLabel))
+		times = times.Unite(inputs.TimeRange{MinTime: points[i].Time, MaxTime: points[i].Time + ruleset.MaxCorrectionDelay})
+	}
+	newMatcher := func(name string, values []string) *labels.Matcher {
+		return rewrite.NewSetMatcher(labels.MatchRegexp, name, slices.Compact(slices.Sorted(slices.Values(values))))
+	}
+	selection := ruleeval.NewSelection(published, times.MinTime, nameMatcher, newMatcher(model.AlertNameLabel, names), newMatcher(model.InstanceLabel, instances))
+	selection.MaxTime = min(selection.MaxTime, times.MaxTime)
+	stored, err := env.Config.Summaries.ReadSamples(ctx, published.Epoch, selection)
+	if err != nil {
+		return nil, err
+	}
+	// Alerts that differ only in their own label alertstate share their series, in which a value precedes a stale marker.
+	type sampleKey struct {
+		series labels.Labels
+		time   int64
+	}
+	isListed := map[sampleKey]bool{}
+	required, optional := listExpectedSamples(points, builder)
+	for index, expected := range slices.Concat(required, optional) {
+		if key := (sampleKey{expected.Labels, expected.Timestamp}); !isListed[key] {
+			samples, isListed[key] = appendCorrection(samples, stored, expected, index < len(required)), true
+		}
+	}
+	return samples, nil
+}
+
+// listExpectedSamples returns the samples of points, and a stale marker for each series that their alerts can have.
+func listExpectedSamples(points []alertstore.Point, builder *labels.Builder) (required, optional []ingest.Sample) {
+	for i := range points {
+		required = AppendStateSample(required, &points[i], builder)
+	}
+	for _, point := range points {
+		required = AppendOtherSamples(required, &point, builder)
+		point.State, point.ActiveSince = timeline.Inactive, matrix.Absent
+		for _, point.Previous = range [...]timeline.State{timeline.Pending, timeline.Firing} {
+			optional = AppendOtherSamples(optional, &point, builder)
+		}
+	}
+	return required, optional
+}
+
+// appendCorrection appends expected, unless stored gives it. One that is not required is a stale marker that only replaces a value.
+func appendCorrection(samples []ingest.Sample, stored []summary.Series, expected ingest.Sample, isRequired bool) []ingest.Sample {
+	var series summary.Series
+	if index, found := slices.BinarySearchFunc(stored, expected.Labels, func(s summary.Series, set labels.Labels) int { return labels.Compare(s.Labels, set) }); found {
+		series = stored[index]
+	}
+	if first, found := slices.BinarySearch(series.Timestamps, expected.Timestamp); found {
+		last := findLastCorrection(series.Timestamps, first)
+		expected.Timestamp, isRequired = series.Timestamps[last]+1, math.Float64bits(series.Values[last]) != math.Float64bits(expected.Value)
+	}
+	if isRequired {
+		return append(samples, expected)
+	}
+	return samples
+}
+
+// findLastCorrection returns the index of the sample that replaces the one at index, or index.
+func findLastCorrection(timestamps []int64, index int) int {
+	for index+1 < len(timestamps) && timestamps[index+1] == timestamps[index]+1 {
+		index++
+	}
+	return index
+}
+
+// ApplyCorrections returns the samples that queries see. It modifies no slice of stored.
+func ApplyCorrections(stored summary.Series) summary.Series {
+	if !nameMatcher.Matches(stored.Labels.Get(model.MetricNameLabel)) {
+		return stored
+	}
+	corrected := summary.Series{Labels: stored.Labels}
+	for first, last := 0, 0; first < len(stored.Timestamps); first = last + 1 {
+		last = findLastCorrection(stored.Timestamps, first)
+		ruleeval.AppendSample(&corrected, stored.Timestamps[first], stored.Values[last], ruleeval.GetHistogram(stored, last))
+	}
+	return corrected
+}

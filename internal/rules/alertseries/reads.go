@@ -1,0 +1,39 @@
+package alertseries
+
+import (
+	"context"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/compiler"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+// ListSelectors returns the selectors of a query, or none if it cannot name the series of alerts. Such a query is not parsed again.
+func ListSelectors(text string) []compiler.Input {
+	if !strings.Contains(text, "ALERT") && !strings.Contains(text, model.AlertNameLabel) && !strings.Contains(text, ruleset.AlertStateLabel) {
+		return nil
+	}
+	tree, err := compiler.Parser().ParseExpr(text)
+	if err != nil {
+		return nil // The compiler reports the error.
+	}
+	return compiler.ListInputs(tree, compiler.Input{})
+}
+
+// ReadMarkers returns the series of a metric by the ID of their rule.
+func ReadMarkers(ctx context.Context, env *ruleeval.Environment, published topology.Published, metric string, times ruleset.TimeRange) (map[string]summary.Series, error) {
+	selection := ruleeval.NewSelection(published, times.After+1, ruleset.NewNameMatcher(metric), labels.MustNewMatcher(labels.MatchEqual, model.InstanceLabel, ""))
+	selection.MaxTime = min(selection.MaxTime, times.Through)
+	allSeries, err := env.Config.Summaries.ReadSamples(ctx, published.Epoch, selection)
+	byRule := map[string]summary.Series{}
+	for _, series := range allSeries {
+		byRule[series.Labels.Get(ruleeval.RuleLabel)] = series
+	}
+	return byRule, err
+}

@@ -1,0 +1,27 @@
+package ruleset
+
+import (
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+const (
+	// AlertStateLabel holds the state of an alert in its series of AlertsMetric.
+	AlertStateLabel = "alertstate"
+	// MaxCorrectionDelay bounds how many milliseconds after its step a corrected sample of an alert is saved.
+	MaxCorrectionDelay = 500
+)
+
+// CanSelectAlerts reports whether matchers accept AlertsMetric or ForStateMetric.
+func CanSelectAlerts(matchers []*labels.Matcher) bool {
+	return slices.ContainsFunc(alertMetrics, func(name string) bool { return CanSelectLabel(matchers, model.MetricNameLabel, name) })
+}
+
+// NamesAlerts reports whether matchers ask for the series of alerts, by their metric or by a label that only they have.
+func NamesAlerts(matchers []*labels.Matcher) bool {
+	return CanSelectAlerts(matchers) && (selectsAlerts(matchers) || slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool {
+		return (matcher.Name == model.AlertNameLabel || matcher.Name == AlertStateLabel) && !matcher.Matches("")
+	}))
+}
