@@ -21,8 +21,8 @@ type Input struct {
 	Matchers []*labels.Matcher
 	// Keys holds labels in which a row equals every series that it depends on.
 	Keys LabelNames
-	// DerivedKeys holds further labels of a row, which a relabeling computes from those of each such series.
-	DerivedKeys []DerivedKey
+	// Path holds the operators above the selector, from the outermost.
+	Path []PathStep
 	// An evaluation at the time t reads samples from t-MaxAge through t-MinAge. With HasTime, Time replaces t.
 	MinAge, MaxAge int64
 	HasTime        bool
@@ -31,36 +31,31 @@ type Input struct {
 	WindowAge int64
 }
 
-// DerivedKey is a call of label_replace or label_join whose Sources are unchanged labels of the series.
-type DerivedKey struct {
-	Function, Name string
-	// Texts holds the string arguments.
-	Texts, Sources []string
-	// HasOwnValue reports that the label Name of the series reaches the call too.
-	HasOwnValue bool
+// PathStep is an operator, and its operand that contains a selector. Both are nil for the labels of a recording rule.
+type PathStep struct {
+	Operator, Operand parser.Expr
+	// Kept holds the labels in which a row of Operator equals the rows of Operand that it depends on.
+	Kept LabelNames
+	// MinAge is the Input.MinAge of the rows of Operator.
+	MinAge int64
 }
 
-func newDerivedKey(call *parser.Call) DerivedKey {
-	key := DerivedKey{Function: call.Func.Name, Name: getString(call.Args[1]), HasOwnValue: true}
+// GetRelabeling returns the name and the string arguments of label_replace or label_join, and "" for any other operator.
+func (s PathStep) GetRelabeling() (function string, texts []string) {
+	call, isCall := s.Operator.(*parser.Call)
+	if !isCall || !isRelabeling(call) {
+		return "", nil
+	}
 	for _, argument := range call.Args[1:] {
-		key.Texts = append(key.Texts, getString(argument))
+		texts = append(texts, getString(argument))
 	}
-	if key.Sources = key.Texts[2:]; key.Function == "label_replace" {
-		key.Sources = key.Sources[:1]
-	}
-	return key
+	return call.Func.Name, texts
 }
 
-// RestrictKeys returns i for the operand of an operator that preserves only the labels kept.
-func (i Input) RestrictKeys(kept LabelNames) Input {
-	derived := i.DerivedKeys
-	i.Keys, i.DerivedKeys = i.Keys.Intersect(kept), nil
-	for _, key := range derived {
-		if isEvery(key.Sources, kept.Contains) {
-			key.HasOwnValue = key.HasOwnValue && kept.Contains(key.Name)
-			i.DerivedKeys = append(i.DerivedKeys, key)
-		}
-	}
+// AddStep returns i for the operand of step.
+func (i Input) AddStep(step PathStep) Input {
+	step.MinAge = i.MinAge
+	i.Keys, i.Path = i.Keys.Intersect(step.Kept), append(slices.Clip(i.Path), step)
 	return i
 }
 
@@ -86,6 +81,22 @@ func (n LabelNames) Intersect(other LabelNames) LabelNames {
 	}
 	isMissing := func(name string) bool { return !n.Contains(name) || !other.Contains(name) }
 	return LabelNames{Names: slices.DeleteFunc(sortDistinct(slices.Concat(n.Names, other.Names)), isMissing), IsFinite: true}
+}
+
+// Invert returns the names that are no members.
+func (n LabelNames) Invert() LabelNames { return LabelNames{n.Names, !n.IsFinite} }
+
+// Unite returns the members of either set.
+func (n LabelNames) Unite(other LabelNames) LabelNames {
+	return n.Invert().Intersect(other.Invert()).Invert()
+}
+
+// IsEmpty reports whether n has no member.
+func (n LabelNames) IsEmpty() bool { return n.IsFinite && !slices.ContainsFunc(n.Names, n.Contains) }
+
+// SelectLabels returns the labels of set whose names are members.
+func (n LabelNames) SelectLabels(set labels.Labels) labels.Labels {
+	return set.MatchLabels(n.IsFinite, n.Names...).DropReserved(schema.IsMetadataLabel)
 }
 
 // ListInputs returns an Input for each selector of expression. reader describes how the rows
@@ -114,30 +125,9 @@ func appendInputs(inputs []Input, expression parser.Expr, reader Input) []Input 
 		return appendInputs(inputs, node.Expr, reader.applyWindow(getShift(node), offset.Milliseconds(), width.Milliseconds()))
 	}
 	for _, operand := range listOperands(expression) {
-		operandReader := reader.RestrictKeys(findOperandKeys(expression, operand))
-		// If its pattern does not match, label_replace keeps a value that this operator has written.
-		operandReader.DerivedKeys = slices.DeleteFunc(operandReader.DerivedKeys, func(key DerivedKey) bool { return writesLabel(expression, key.Name) })
-		if call, isCall := expression.(*parser.Call); isCall && isRelabeling(call) {
-			if key := newDerivedKey(call); reader.Keys.Contains(key.Name) && isEvery(key.Sources, LabelNames{}.Contains) {
-				operandReader.DerivedKeys = append(operandReader.DerivedKeys, key)
-			}
-		}
-		inputs = appendInputs(inputs, operand, operandReader)
+		inputs = appendInputs(inputs, operand, reader.AddStep(PathStep{Operator: expression, Operand: operand, Kept: findOperandKeys(expression, operand)}))
 	}
 	return inputs
-}
-
-func writesLabel(operator parser.Expr, name string) bool {
-	switch node := operator.(type) {
-	case *parser.AggregateExpr:
-		isSelection := node.Op == parser.TOPK || node.Op == parser.BOTTOMK
-		return node.Op == parser.COUNT_VALUES && getString(node.Param) == name || isSelection && !keepsLabel(node.Grouping, node.Without, name)
-	case *parser.BinaryExpr: // The value may be that of the other side.
-		return isJoin(node) && node.VectorMatching.Card != parser.CardOneToOne && !matchesOn(node.VectorMatching, name)
-	case *parser.Call:
-		return isRelabeling(node) && getString(node.Args[1]) == name
-	}
-	return false
 }
 
 func (i Input) applySelector(selector *parser.VectorSelector, width, lookback int64) Input {
@@ -155,12 +145,12 @@ func (i Input) applySelector(selector *parser.VectorSelector, width, lookback in
 func (i Input) applyWindow(shift Shift, offset, width int64) Input {
 	switch {
 	case shift.HasTime:
-		i = Input{Keys: i.Keys, DerivedKeys: i.DerivedKeys, HasTime: true, Time: min(max(shift.Time, -UnboundedAge), UnboundedAge)}
+		i = Input{Keys: i.Keys, Path: i.Path, HasTime: true, Time: min(max(shift.Time, -UnboundedAge), UnboundedAge)}
 	case shift.Anchor != 0:
 		// It is the time of the enclosing query or of a recording rule's step, whatever subqueries lie between.
 		i.MinAge, i.MaxAge, i.WindowAge = min(i.MinAge, 0), max(i.MaxAge, 0), max(i.WindowAge, 0)
 		if i.HasTime {
-			i = Input{Keys: i.Keys, DerivedKeys: i.DerivedKeys, MinAge: -UnboundedAge, MaxAge: UnboundedAge, WindowAge: UnboundedAge}
+			i = Input{Keys: i.Keys, Path: i.Path, MinAge: -UnboundedAge, MaxAge: UnboundedAge, WindowAge: UnboundedAge}
 		}
 	}
 	i.MinAge, i.MaxAge, i.WindowAge = i.MinAge+offset, i.MaxAge+offset+width, i.WindowAge+offset+width

@@ -84,9 +84,10 @@ func (c *MetricChanges) dropNewerLabelSets() {
 
 // AddPartition adds the changes of one partition, up to the epoch of reader.
 func (c *MetricChanges) AddPartition(reader Reader, request ChangeRequest) work.Counts {
-	if reader.GetRewriteEpoch(request.MetricName) > request.Since.Number {
-		c.All = TimeRange{math.MinInt64, request.Since.Watermark}
-		return work.Counts{}
+	for _, change := range reader.ListChanges(request.MetricName).SelectAfter(request.Since.Number) {
+		if change.IsRewrite {
+			c.All = c.All.Unite(TimeRange{change.MinTime, change.MaxTime}.Intersect(TimeRange{math.MinInt64, request.Since.Watermark}))
+		}
 	}
 	changes, err := reader.listChangesFrom(request.MinTime, request.MetricName, request.Since, reader.Epoch())
 	if err != nil { // The replica no longer has that epoch.

@@ -1,6 +1,7 @@
 package inputs
 
 import (
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -94,6 +95,18 @@ func (g *Group) Merge(other *Group, shift int64) {
 	for _, end := range other.Ends {
 		g.addEnd(end + shift)
 	}
+}
+
+// GetFirstTime returns the time of the first gap or end, or math.MaxInt64.
+func (g *Group) GetFirstTime() int64 {
+	first := int64(math.MaxInt64)
+	for _, gap := range g.Gaps {
+		first = min(first, gap.Due)
+	}
+	for _, end := range g.Ends {
+		first = min(first, end)
+	}
+	return first
 }
 
 // addGap and addEnd leave the lists unsorted until Normalize.

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/budget"
+	"panedb/internal/changelist"
 	"panedb/internal/compiler"
 	"panedb/internal/store"
 	"panedb/internal/store/runs"
@@ -48,9 +49,9 @@ func NewTracker(memory *budget.Budget) *Tracker {
 
 // sourceState is the series of one Source in one partition, at epoch. The zero value has none.
 type sourceState struct {
-	epoch             topology.Epoch
-	historyGeneration uint64
-	selections        []*store.Selection
+	epoch        topology.Epoch
+	rewriteEpoch uint64
+	selections   []*store.Selection
 	// members ascends by ID. Every other series has expired, or has a sample within span before the watermark.
 	members []member
 	// span is how far before the watermark, in milliseconds, the next update reads all series.
@@ -172,14 +173,23 @@ func (u *update) listChanges(previous topology.Epoch) (changes []store.LateChang
 	if older.Number > newer.Number {
 		older, newer = newer, older
 	}
-	if previous.Number == 0 || u.reader.HistoryGeneration() != u.historyGeneration {
-		u.historyGeneration = u.reader.HistoryGeneration()
+	metricName := compiler.FindMetricName(u.request.Selectors[0])
+	if isRewritten := u.updateRewriteEpoch(metricName); isRewritten || previous.Number == 0 {
 		return nil, false
 	}
 	minTime := u.request.Window.MinTime - (u.epoch.Watermark - older.Watermark)
-	changes, err := u.reader.listChangesFrom(minTime, compiler.FindMetricName(u.request.Selectors[0]), older, newer)
+	changes, err := u.reader.listChangesFrom(minTime, metricName, older, newer)
 	u.changes, u.changedSince = changes, older
 	return changes, err == nil
+}
+
+// updateRewriteEpoch reports whether the two epochs differ by an import, deletion or loss of samples that the state follows from.
+func (u *update) updateRewriteEpoch(metricName string) (isRewritten bool) {
+	changes, previous := u.reader.ListChanges(metricName), u.rewriteEpoch
+	u.rewriteEpoch = changes.GetRewriteEpoch()
+	return u.rewriteEpoch < previous || slices.ContainsFunc(changes.SelectAfter(previous), func(change changelist.Change) bool {
+		return change.IsRewrite && change.MaxTime >= u.request.Window.MinTime-u.request.History
+	})
 }
 
 // selectSeries returns at least the series with a sample from minTime on. selections is nil, or parallel to Source.Selectors.

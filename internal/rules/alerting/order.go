@@ -73,7 +73,7 @@ func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) b
 	}
 	var calls sync.WaitGroup
 	for state, asked := range readable {
-		if keys := e.conditions.FindAlertKeys(state.rule); !keys.IsFinite || len(keys.Names) > 0 {
+		if keys := e.conditions.FindAlertKeys(state.rule); !keys.IsEmpty() {
 			calls.Go(func() { *asked = e.askPrerequisites(ctx, state, keys, times) })
 		}
 	}

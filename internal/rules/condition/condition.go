@@ -87,12 +87,12 @@ func (e *expansion) addRecorder(recorder *ruleset.Rule, reader compiler.Input) {
 	}
 	if e.isEnclosing[recorder] || len(e.selectors) > maxExpandedSelectors {
 		e.isUnbounded[recorder] = true
-		e.addSelectors(recorder.Tree, compiler.Input{Keys: compiler.LabelNames{IsFinite: true}, MinAge: min(reader.MinAge, 0), MaxAge: compiler.UnboundedAge})
+		unbounded := compiler.Input{MinAge: min(reader.MinAge, 0), MaxAge: compiler.UnboundedAge}
+		e.addSelectors(recorder.Tree, unbounded.AddStep(compiler.PathStep{Kept: compiler.LabelNames{IsFinite: true}}))
 		return
 	}
 	unwritten := compiler.LabelNames{Names: slices.Collect(maps.Keys(recorder.Labels))}
-	reader = reader.RestrictKeys(unwritten)
-	reader.DerivedKeys = slices.DeleteFunc(reader.DerivedKeys, func(key compiler.DerivedKey) bool { return !unwritten.Contains(key.Name) })
+	reader = reader.AddStep(compiler.PathStep{Kept: unwritten})
 	reader.Matchers = slices.DeleteFunc(slices.Clone(reader.Matchers), func(matcher *labels.Matcher) bool { return !unwritten.Contains(matcher.Name) })
 	e.isEnclosing[recorder] = true
 	e.addSelectors(recorder.Tree, reader)

@@ -12,7 +12,6 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/operator/inputs"
-	"panedb/internal/operator/vector"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/topology"
 )
@@ -20,11 +19,11 @@ import (
 // grouping is the series of a selector, by some of the labels that reach the rows of a condition.
 type grouping struct {
 	selector
-	text, id    string
-	source      *trackedSource
-	projection  inputs.Projection
-	derivations []derivation
-	// keyNames is the sorted labels of a group if Keys.IsFinite, and otherwise those that a group lacks.
+	text, id   string
+	source     *trackedSource
+	projection inputs.Projection
+	route
+	// keyNames is the sorted labels of a group if keys.IsFinite, and otherwise those that a group lacks.
 	keyNames []string
 	sizes    groupSizes
 	// overflow is nil unless too many groups have a gap.
@@ -40,50 +39,19 @@ type overflow struct {
 }
 
 func (s selector) getGroupingID() string {
-	return fmt.Sprintf("%s %q %t %#v %d", formatMatchers(s.Matchers), s.Keys.Names, s.Keys.IsFinite, s.DerivedKeys, s.MinAge)
+	return fmt.Sprintf("%s %s %d", formatMatchers(s.Matchers), newRoute(s.Input), s.MinAge)
 }
 
 func newGrouping(member selector, source *trackedSource) *grouping {
-	created := &grouping{selector: member, text: formatMatchers(member.Matchers), id: member.getGroupingID(), source: source}
-	var derivedNames, sourceNames []string
-	for _, key := range member.DerivedKeys {
-		if transform, err := vector.NewRelabeling(key.Function, key.Texts); err == nil { // The evaluation reports the error.
-			created.derivations = append(created.derivations, derivation{key, transform})
-			derivedNames, sourceNames = append(derivedNames, key.Name), append(sourceNames, key.Sources...)
-		}
+	created := &grouping{selector: member, text: formatMatchers(member.Matchers), id: member.getGroupingID(), source: source, route: newRoute(member.Input)}
+	if created.projection.IsAll = !created.sources.IsFinite; !created.projection.IsAll {
+		created.projection.Names = member.addMatcherNames(created.sources.Names)
 	}
-	if member.Keys.IsFinite {
-		created.keyNames = slices.Concat(member.Keys.Names, derivedNames)
-		created.projection.Names = member.addMatcherNames(slices.Concat(created.keyNames, sourceNames))
-	} else {
-		excluded := slices.DeleteFunc(slices.Clone(member.Keys.Names), func(name string) bool { return slices.Contains(derivedNames, name) })
-		created.keyNames, created.projection.IsAll = append(excluded, model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel), true
+	if created.keyNames = slices.Clone(created.keys.Names); !created.keys.IsFinite {
+		created.keyNames = append(created.keyNames, model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel)
 	}
 	slices.Sort(created.keyNames)
 	return created
-}
-
-type derivation struct {
-	compiler.DerivedKey
-	transform vector.Transform
-}
-
-// addDerivedKeys returns series with the labels that relabelings give to its rows.
-func (g *grouping) addDerivedKeys(series labels.Labels) labels.Labels {
-	if len(g.derivations) == 0 {
-		return series
-	}
-	builder := labels.NewBuilder(series)
-	for _, derived := range g.derivations {
-		var operand []labels.Label
-		series.Range(func(label labels.Label) {
-			if label.Name != derived.Name || derived.HasOwnValue {
-				operand = append(operand, label)
-			}
-		})
-		builder.Set(derived.Name, vector.GetLabel(derived.transform(operand), derived.Name))
-	}
-	return builder.Labels()
 }
 
 // getCoarsest returns the grouping that stands for g at present.
@@ -96,7 +64,7 @@ func (g *grouping) getCoarsest() *grouping {
 
 // canOverflow is false for a single group, and for one group per instance.
 func (g *grouping) canOverflow() bool {
-	return !g.Keys.IsFinite || len(g.DerivedKeys) > 0 || slices.ContainsFunc(g.Keys.Names, func(name string) bool { return name != topology.DefaultPartitionLabel })
+	return !g.Keys.IsFinite || len(g.stages) > 0 || slices.ContainsFunc(g.Keys.Names, func(name string) bool { return name != topology.DefaultPartitionLabel })
 }
 
 // beginOverflow keeps only the instance of the keys, or else drops the one with most values in a truncated report.
@@ -105,16 +73,21 @@ func (g *grouping) beginOverflow(report inputs.Report) {
 	if !g.Keys.Contains(topology.DefaultPartitionLabel) {
 		series, names := slices.Collect(maps.Keys(report.Groups)), map[string]bool{}
 		for _, set := range series {
-			set.MatchLabels(g.Keys.IsFinite, g.keyNames...).Range(func(label labels.Label) { names[label.Name] = true })
+			g.Keys.SelectLabels(set).Range(func(label labels.Label) { names[label.Name] = true })
 		}
 		if dropped := chooseScope(slices.Sorted(maps.Keys(names)), series); dropped != nil {
 			delete(names, dropped.Name)
 		}
 		kept.Names = slices.Collect(maps.Keys(names))
 	}
+	g.setOverflow(kept, report.IncompleteCount)
+}
+
+// setOverflow groups the series by their own labels among kept.
+func (g *grouping) setOverflow(kept compiler.LabelNames, incompleteCount int) {
 	coarser := g.selector
-	coarser.Keys, coarser.DerivedKeys = g.Keys.Intersect(kept), nil
-	g.overflow.Store(&overflow{newGrouping(coarser, g.source), report.IncompleteCount})
+	coarser.Keys, coarser.Path = g.Keys.Intersect(kept), nil
+	g.overflow.Store(&overflow{newGrouping(coarser, g.source), incompleteCount})
 }
 
 // endOverflow takes effect at the next read.
@@ -135,25 +108,24 @@ func (g *grouping) isAlerts() bool {
 
 func (g *grouping) getGroupKey(row labels.Labels) uint64 {
 	var buffer [256]byte
-	if g.Keys.IsFinite {
+	if g.keys.IsFinite {
 		return xxh3.Hash(row.BytesWithLabels(buffer[:0], g.keyNames...))
 	}
 	return xxh3.Hash(row.BytesWithoutLabels(buffer[:0], g.keyNames...))
 }
 
 // buildGroups returns Input.Groups, without their sizes.
-func (g *grouping) buildGroups(parts *labelIndex[*inputs.Group]) map[uint64]*Group {
+func (g *grouping) buildGroups(parts []seriesPart) map[uint64]*Group {
 	groups := map[uint64]*Group{}
-	for series, part := range parts.iterateMatches(g.selector) {
-		if len(part.Gaps)+len(part.Ends) == 0 {
+	for _, part := range parts {
+		if len(part.value.Gaps)+len(part.value.Ends) == 0 {
 			continue
 		}
-		series = g.addDerivedKeys(series)
-		key := g.getGroupKey(series)
+		key := g.getGroupKey(part.labels)
 		if groups[key] == nil {
-			groups[key] = &Group{Labels: series.MatchLabels(g.Keys.IsFinite, g.keyNames...)}
+			groups[key] = &Group{Labels: part.labels}
 		}
-		groups[key].Merge(part, g.MinAge)
+		groups[key].Merge(part.value, g.MinAge)
 	}
 	for _, group := range groups {
 		group.Normalize()

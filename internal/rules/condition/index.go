@@ -1,8 +1,6 @@
 package condition
 
 import (
-	"iter"
-
 	"github.com/prometheus/prometheus/model/labels"
 )
 
@@ -26,8 +24,8 @@ func newLabelIndex[Value any](values map[labels.Labels]Value) *labelIndex[Value]
 	return index
 }
 
-// iterateMatches yields, in no order, the entries that member matches.
-func (x *labelIndex[Value]) iterateMatches(member selector) iter.Seq2[labels.Labels, Value] {
+// listMatches returns, in no order, the entries that member matches.
+func (x *labelIndex[Value]) listMatches(member selector) (matches []labeledValue[Value]) {
 	candidates := x.entries
 	for _, matcher := range member.Matchers {
 		if matcher.Type == labels.MatchEqual && !member.isImplied(matcher) {
@@ -36,13 +34,12 @@ func (x *labelIndex[Value]) iterateMatches(member selector) iter.Seq2[labels.Lab
 			}
 		}
 	}
-	return func(yield func(labels.Labels, Value) bool) {
-		for _, entry := range candidates {
-			if member.matchSeries(entry.labels) && !yield(entry.labels, entry.value) {
-				return
-			}
+	for _, entry := range candidates {
+		if member.matchSeries(entry.labels) {
+			matches = append(matches, entry)
 		}
 	}
+	return matches
 }
 
 func (x *labelIndex[Value]) getPostings(name string) map[string][]labeledValue[Value] {

@@ -7,9 +7,11 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/compiler"
 	"panedb/internal/operator/inputs"
+	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -41,6 +43,7 @@ type Input struct {
 
 // Group is the series of a selector that agree in the labels that reach a row.
 type Group struct {
+	// Labels can have others than Input.Keys too.
 	Labels labels.Labels
 	// SeriesCount is at least that of any Gap. It is counted in a group with a gap that has been open for
 	// minStalledAge, and less often in a group without an instance that has minLargeSeries.
@@ -52,6 +55,7 @@ type Gap = inputs.Gap
 
 // ReadInputs returns the inputs of each of rules. It reports stale markers from minEndTime on.
 func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, rules []*ruleset.Rule, minEndTime int64) []InputResult {
+	ctx = work.WithMeter(ctx, &r.InputWork)
 	current, reads := r.getCatalog(), map[*grouping]*groupingRead{}
 	for _, rule := range rules {
 		for _, member := range current.getCondition(rule).iterateGroupings {
@@ -62,11 +66,13 @@ func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, r
 	for pending := slices.Collect(maps.Values(reads)); len(pending) > 0 && published.Watermark != 0; {
 		batch := gapBatch{published: published, template: inputs.ReportRequest{MinEndTime: minEndTime, MaxGroups: r.maxGroups}}
 		batch.addReads(pending)
-		reports, err := r.environment.Config.Summaries.ListGaps(work.WithMeter(ctx, &r.InputWork), published.Epoch, tenant.Anonymous, batch.requests)
+		reports, err := r.environment.Config.Summaries.ListGaps(ctx, published.Epoch, tenant.Anonymous, batch.requests)
+		if err == nil {
+			pending, err = batch.acceptReports(reports, r.newRowEvaluator(ctx, published))
+		}
 		if err != nil {
 			return slices.Repeat([]InputResult{{Err: err}}, len(rules))
 		}
-		pending = batch.acceptReports(reports)
 	}
 	results := make([]InputResult, len(rules))
 	for i, rule := range rules {
@@ -74,7 +80,7 @@ func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, r
 			read := reads[member]
 			results[i].Inputs = append(results[i].Inputs, Input{
 				Selector: read.text, GroupsID: read.id, IsRecorded: read.isRecorded, IsAlerts: read.isAlerts(),
-				MinAge: ages.MinAge, MaxAge: ages.MaxAge, WindowAge: ages.WindowAge, Keys: read.Keys, Groups: read.groups, GetGroupKey: read.getGroupKey,
+				MinAge: ages.MinAge, MaxAge: ages.MaxAge, WindowAge: ages.WindowAge, Keys: read.keys, Groups: read.groups, GetGroupKey: read.getGroupKey,
 			})
 		}
 	}
@@ -93,9 +99,10 @@ func (c *preparedCondition) iterateGroupings(yield func(selector, *grouping) boo
 // groupingRead is the search for the groups of requested, for which grouping stands.
 type groupingRead struct {
 	*grouping
-	requested *grouping
-	count     *countRequest
-	groups    map[uint64]*Group
+	requested  *grouping
+	count      *countRequest
+	groups     map[uint64]*Group
+	isComplete bool
 }
 
 // gapBatch is the requests of some reads. Those of one source share a request, and if they can a report.
@@ -139,32 +146,47 @@ func (r *groupingRead) newRequest(request inputs.ReportRequest) inputs.ReportReq
 	return request
 }
 
+// maxConcurrentRoutes bounds the lookups of one gapBatch that run at once.
+const maxConcurrentRoutes = 16
+
 // acceptReports returns the reads that need another round.
-func (b *gapBatch) acceptReports(reports [][]inputs.Report) (pending []*groupingRead) {
+func (b *gapBatch) acceptReports(reports [][]inputs.Report, evaluate evaluateRows) (pending []*groupingRead, _ error) {
+	var accepts errgroup.Group
+	accepts.SetLimit(maxConcurrentRoutes)
 	for index, reads := range b.reads {
-		report := reports[index.request][index.report]
-		if b.requests[index.request].Reports[index.report].IsExceededBy(report) {
+		request, report := &b.requests[index.request], reports[index.request][index.report]
+		pending = append(pending, reads...)
+		if request.Reports[index.report].IsExceededBy(report) {
 			for _, read := range reads {
 				read.beginOverflow(report)
-				read.grouping, pending = read.getCoarsest(), append(pending, read)
+				read.grouping = read.getCoarsest()
 			}
 			continue
 		}
 		parts := newLabelIndex(report.Groups)
 		for _, read := range reads {
-			if isComplete := read.acceptReport(&b.requests[index.request], report, parts); !isComplete {
-				pending = append(pending, read)
-			}
+			matched := parts.listMatches(read.selector)
+			accepts.Go(func() error { return read.acceptReport(request, report, matched, evaluate) })
 		}
 	}
-	return pending
+	err := accepts.Wait()
+	return slices.DeleteFunc(pending, func(read *groupingRead) bool { return read.isComplete }), err
 }
 
-func (r *groupingRead) acceptReport(request *inputs.GapRequest, report inputs.Report, parts *labelIndex[*inputs.Group]) (isComplete bool) {
+// acceptReport returns a transient error.
+func (r *groupingRead) acceptReport(request *inputs.GapRequest, report inputs.Report, parts []seriesPart, evaluate evaluateRows) error {
 	if report.Interval > 0 {
 		if r.source.interval.Store(report.UpdateInterval(request.DefaultInterval)); request.DefaultInterval == 0 {
-			return false
+			return nil
 		}
+	}
+	parts, err := r.routeParts(parts, evaluate)
+	if ruleeval.IsTransient(err) {
+		return err
+	} else if err != nil { // The rows of a failed lookup share a group, in this read.
+		r.setOverflow(r.Keys, math.MaxInt)
+		r.grouping, r.count = r.getCoarsest(), nil
+		return nil
 	}
 	isCounted, watermark := r.count != nil, request.Window.MaxTime
 	if isCounted {
@@ -173,5 +195,6 @@ func (r *groupingRead) acceptReport(request *inputs.GapRequest, report inputs.Re
 	r.requested.endOverflow(report.IncompleteCount)
 	r.groups = r.buildGroups(parts)
 	r.count = r.setSizes(r.groups, watermark, report.SeriesCount)
-	return isCounted || r.count == nil
+	r.isComplete = isCounted || r.count == nil
+	return nil
 }

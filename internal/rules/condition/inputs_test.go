@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/matrix"
@@ -20,7 +21,7 @@ func describeInputs(t *testing.T, result InputResult) (texts []string) {
 	for _, input := range result.Inputs {
 		for key, group := range input.Groups {
 			require.Equal(t, key, input.GetGroupKey(labels.NewBuilder(group.Labels).Set("__name__", "row").Labels()))
-			text := fmt.Sprintf("%s %s of %d:", input.Selector, group.Labels, group.SeriesCount)
+			text := fmt.Sprintf("%s %s of %d:", input.Selector, input.Keys.SelectLabels(group.Labels), group.SeriesCount)
 			for _, gap := range group.Gaps {
 				text += fmt.Sprintf(" %d lack %d-%d", gap.Count, (gap.Due-startTime)/pane, max(gap.End-startTime, 0)/pane)
 			}
@@ -135,10 +136,29 @@ func TestSeriesWithOneSampleHasTheIntervalOfItsMetric(t *testing.T) {
 	require.Empty(t, describeInputs(t, results[1]))
 }
 
-// This is an expected failure: the right group of load is that of the row's node alone.
-func TestRowsThatDifferOnlyInAJoinedLabelShareOneGroup(t *testing.T) {
-	n := startNode(t, "", `sum by (node) (load{zone="1"} * on (instance) group_left (node) info)`)
+func TestGapsAreGroupedByTheLabelsThatJoinsAdd(t *testing.T) {
+	expected := map[string][]string{
+		`sum by (node) (load{zone="1"} * on (instance) group_left (node) info)`:                                     {`load{zone="1"} {node="n0"} of 2: 2 lack 10-11`},
+		`sum by (node) (max by (instance) (load{zone="1"}) * on (instance) group_right () info)`:                    {`load{zone="1"} {node="n0"} of 2: 2 lack 10-11`},
+		`sum by (node) (info unless on (instance) load{zone="1"})`:                                                  {`load{zone="1"} {node="n0"} of 2: 2 lack 10-11`},
+		`sum by (zone) (info * on (instance) group_left (zone) load{cpu="a"})`:                                      {`load{cpu="a"} {zone="0"} of 19: 1 lack 15-0`, `load{cpu="a"} {zone="1"} of 1: 1 lack 10-11`},
+		`sum by (rack) (load{zone="1"} * on (instance) group_left (node) info * on (node) group_left (rack) racks)`: {`load{zone="1"} {rack="r0"} of 2: 2 lack 10-11`},
+		`sum by (b) (label_join(label_join(load{zone="1"}, "a", "", "instance"), "b", "-", "a", "zone"))`:           {`load{zone="1"} {b="1-1"} of 2: 2 lack 10-11`},
+		`sum by (node) (load{zone="1"} * on (instance) group_left (node) info{node="n1"})`:                          nil,
+		// The lookup fails, because its rows are duplicates.
+		`sum by (node) (load{zone="1"} * on (instance) group_left (node) label_replace(info, "instance", "1", "", ""))`: {`load{zone="1"} {} of 40: 2 lack 10-11`},
+	}
+	expressions := slices.Collect(maps.Keys(expected))
+	n := startNode(t, "", expressions...)
+	for step := range int64(21) {
+		for host := range 40 {
+			node := fmt.Sprint("n", host/4)
+			n.Cluster.Append(labels.FromStrings("__name__", "info", "instance", fmt.Sprint(host), "node", node), startTime+step*pane, 1)
+			n.Cluster.Append(labels.FromStrings("__name__", "racks", "node", node, "rack", fmt.Sprint("r", host/8)), startTime+step*pane, 1)
+		}
+	}
 	n.writeFleet(40)
-	result := n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64)[0]
-	require.Equal(t, []string{`load{zone="1"} {} of 40: 2 lack 10-11`}, describeInputs(t, result))
+	for i, result := range n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64) {
+		assert.Equal(t, expected[expressions[i]], describeInputs(t, result), expressions[i])
+	}
 }

@@ -120,10 +120,10 @@ func (c *preparedCondition) planRevisions(request *Request, published topology.P
 		for _, samples := range []inputs.TimeRange{changed.all, {MinTime: request.HeldEpoch.Watermark + 1, MaxTime: published.Watermark}} {
 			whole = whole.Unite(member.getAffectedTimes(samples).Intersect(heldTimes))
 		}
-		for series, samples := range changed.byLabels.iterateMatches(member) {
-			if times := member.getAffectedTimes(samples).Intersect(heldTimes); !times.IsEmpty() {
+		for _, change := range changed.byLabels.listMatches(member) {
+			if times := member.getAffectedTimes(change.value).Intersect(heldTimes); !times.IsEmpty() {
 				index, _ := slices.BinarySearch(classAges[:], request.HeldEpoch.Watermark-times.MinTime)
-				classes[index] = changeClass{classes[index].times.Unite(times), append(classes[index].series, series)}
+				classes[index] = changeClass{classes[index].times.Unite(times), append(classes[index].series, change.labels)}
 			}
 		}
 	}

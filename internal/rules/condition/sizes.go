@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/compiler"
-	"panedb/internal/operator/inputs"
 	"panedb/internal/topology"
 )
 
@@ -83,11 +82,11 @@ func (g *grouping) setSizes(groups map[uint64]*Group, watermark int64, sourceSer
 }
 
 // storeSizes takes the answer to request.
-func (g *grouping) storeSizes(request *countRequest, parts *labelIndex[*inputs.Group], watermark int64, sourceSeriesCount int) {
+func (g *grouping) storeSizes(request *countRequest, parts []seriesPart, watermark int64, sourceSeriesCount int) {
 	all, large, stalled := map[uint64]int{}, map[uint64]int{}, map[uint64]int{}
-	for series, part := range parts.iterateMatches(g.selector) {
-		key := g.getGroupKey(g.addDerivedKeys(series))
-		if all[key] += part.SeriesCount; all[key] >= minLargeSeries {
+	for _, part := range parts {
+		key := g.getGroupKey(part.labels)
+		if all[key] += part.value.SeriesCount; all[key] >= minLargeSeries {
 			large[key] = all[key]
 		}
 	}

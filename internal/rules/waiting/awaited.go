@@ -51,7 +51,7 @@ func (s *AwaitedSet) AddGroup(keys compiler.LabelNames, added AwaitedGroup) {
 	awaited := (*s)[index]
 	hash := awaited.hashKeys(added.Labels)
 	if known, found := awaited.Groups[hash]; !found || added.FirstTime < known.FirstTime {
-		awaited.Groups[hash] = AwaitedGroup{added.Labels.MatchLabels(keys.IsFinite, keys.Names...), added.FirstTime}
+		awaited.Groups[hash] = AwaitedGroup{keys.SelectLabels(added.Labels), added.FirstTime}
 	}
 }
 
