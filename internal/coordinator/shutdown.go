@@ -16,6 +16,8 @@ const (
 	demotionTimeout      = 6 * time.Second
 	handoverTimeout      = time.Second
 	demotionPollInterval = 100 * time.Millisecond
+	// compactionTimeout bounds the start of the checkpoints of Close. The next start replays what they have not covered.
+	compactionTimeout = 10 * time.Second
 )
 
 // Close hands over this node's leaderships and closes the replica host, but not the transport.
@@ -30,6 +32,7 @@ func (s *Service) Close() error {
 	s.cancel()
 	s.spawnMutex.Unlock()
 	s.goroutines.Wait()
+	s.host.CompactLog(compactionTimeout)
 	return s.host.Close()
 }
 

@@ -58,6 +58,7 @@ type Host struct {
 	network         network
 	checkpointCount int
 	storage         storageState
+	retention       retentionState
 }
 
 // Open restarts the replicas in config.Directory. It opens their state machines

@@ -20,6 +20,8 @@ type logWriter struct {
 	wake    chan struct{}
 	records []wal.Record
 	isIdle  bool
+	// needsNewSegment is set until the writer has tried to start a segment.
+	needsNewSegment bool
 	// finishedSegment is the last segment at the time of the last finished write.
 	finishedSegment uint32
 	// isWriting is set during the write of a frame, which has lasted for pendingTicks.
@@ -34,7 +36,7 @@ func (w *logWriter) enqueue(id GroupID, record consensus.Record) {
 }
 
 func (w *logWriter) flush() {
-	if w.isIdle && len(w.records) > 0 {
+	if w.isIdle && (len(w.records) > 0 || w.needsNewSegment) {
 		w.isIdle = false
 		syncutil.Signal(w.wake)
 	}
@@ -63,10 +65,22 @@ func (w *logWriter) takeFrame(frame []wal.Record) []wal.Record {
 
 func (h *Host) runWriter() {
 	var frame []wal.Record
-	hasPeers := false
-	for h.update(func() { h.finishFrame(frame); frame, hasPeers = h.writer.takeFrame(frame), len(h.network.peers) > 0 }) {
+	var hasPeers, startsSegment bool
+	takeWork := func() {
+		h.finishFrame(frame)
+		h.writer.needsNewSegment = h.writer.needsNewSegment && !startsSegment
+		frame, hasPeers, startsSegment = h.writer.takeFrame(frame), len(h.network.peers) > 0, h.writer.needsNewSegment
+	}
+	for h.update(takeWork) {
+		if startsSegment {
+			if err := h.log.StartSegment(); err != nil {
+				h.config.Logger.Warn("Starting a segment of the write-ahead log failed", "err", err)
+			}
+		}
 		if len(frame) > 0 {
 			h.writeFrame(frame)
+		}
+		if len(frame) > 0 || startsSegment {
 			continue
 		}
 		select {

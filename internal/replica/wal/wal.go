@@ -84,22 +84,16 @@ func (l *Log) segmentPath(number uint32) string {
 // Location of every entry. All payloads must be in memory. After an error the
 // same records may be written again.
 func (l *Log) Write(records []Record) error {
-	segment := l.getLastSegment()
-	if !l.isWritable || segment.Size >= l.options.SegmentBytes {
-		l.isWritable = false
-		previous := segment.Segment
-		if l.missingEnd.Number > previous.Number {
-			previous = l.missingEnd // The gap remains as evidence for the next Open.
-		}
-		var err error
-		if segment, err = l.createSegment(previous); err != nil {
+	if !l.isWritable || l.getLastSegment().Size >= l.options.SegmentBytes {
+		if err := l.StartSegment(); err != nil {
 			return err
 		}
 	}
+	segment := l.getLastSegment()
 	l.buffer = encodeFrame(l.buffer[:0], segment.Segment, nil, records)
 	err := l.writeFrame(segment, l.buffer)
 	if err == nil {
-		err = l.extent.update(func(e *extent) { e.firstSegment, e.end = cmp.Or(e.firstSegment, segment.Number), segment.Segment })
+		err = l.extendExtent(segment)
 	}
 	l.isWritable = err == nil
 	if cap(l.buffer) > maxReusedBufferBytes {
@@ -111,6 +105,24 @@ func (l *Log) Write(records []Record) error {
 		}
 	}
 	return err
+}
+
+// StartSegment ends the last segment, so that Release can delete it. It follows the rules of Write.
+func (l *Log) StartSegment() error {
+	previous := l.getLastSegment().Segment
+	if l.missingEnd.Number > previous.Number {
+		previous = l.missingEnd // The gap remains as evidence for the next Open.
+	}
+	segment, err := l.createSegment(previous)
+	if err == nil {
+		err = l.extendExtent(segment)
+	}
+	l.isWritable = err == nil
+	return err
+}
+
+func (l *Log) extendExtent(last *segmentFile) error {
+	return l.extent.update(func(e *extent) { e.firstSegment, e.end = cmp.Or(e.firstSegment, last.Number), last.Segment })
 }
 
 // SyncExtent makes damage to the frames so far detectable after a power loss too. Without it, damage
