@@ -159,6 +159,12 @@ func (h *storedHistory) damageFiles(directory string) {
 	}
 }
 
+func (h *storedHistory) reopenPartitions() {
+	for index := range h.Stores {
+		h.ReopenPartition(index)
+	}
+}
+
 func (h *storedHistory) disturbNode() {
 	switch node := h.random.IntN(2); h.random.IntN(10) {
 	case 0, 1:
@@ -172,16 +178,14 @@ func (h *storedHistory) disturbNode() {
 	case 6:
 		h.SaveTiles(node)
 	case 7:
-		h.ReopenPartition(h.random.IntN(len(h.Stores)))
+		h.reopenPartitions()
 	}
 }
 
 func TestStoredTilesGiveTheBytesOfARebuild(t *testing.T) {
 	forEachSeed(t, 3, func(t *testing.T, random *rand.Rand) {
 		h := newStoredHistory(t, random)
-		for index := range h.Stores {
-			h.ReopenPartition(index)
-		}
+		h.reopenPartitions()
 		diskStepCount := 0
 		for range 40 {
 			for range random.IntN(3) {
@@ -217,9 +221,7 @@ func TestNoSettledStepIsScannedAgain(t *testing.T) {
 		"deletion of another metric and of earlier times": func(h *storedHistory) {
 			h.deleteSamples("other", h.Epoch().Watermark-30*storedMinute, h.Epoch().Watermark)
 			h.deleteSamples("load", querytest.HistoryStart, querytest.HistoryStart+100_000)
-			for index := range h.Stores {
-				h.ReopenPartition(index)
-			}
+			h.reopenPartitions()
 			restartAll(h)
 		},
 	} {
@@ -267,4 +269,22 @@ func TestStoredAnswerShowsNoExpiredSample(t *testing.T) {
 	h.RestartNode(1, nil)
 	h.scrape(5)
 	h.checkPanel(storedPanels[0])
+}
+
+// Two ranges of one panel share their tiles, and the shorter does not see the deletion.
+func TestStoredShorterRangeRenewsNoChangedStep(t *testing.T) {
+	h := newStoredHistory(t, rand.New(rand.NewPCG(1, 1)))
+	for range 4 {
+		for _, panel := range storedPanels[:2] {
+			for range 3 {
+				h.scrape(1)
+				h.checkPanel(panel)
+			}
+			h.RestartNode(0, nil)
+			h.RestartNode(1, nil)
+			if panel == storedPanels[0] {
+				h.deleteSamples("load", h.Epoch().Watermark-21*storedMinute, h.Epoch().Watermark-20*storedMinute)
+			}
+		}
+	}
 }

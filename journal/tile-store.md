@@ -1,0 +1,40 @@
+# Settled results are files on two nodes, checked against one list of changes
+
+## Problem
+
+The older steps of a repeated panel existed only in the memory of its answer, so a restart, a failover or a few idle minutes
+scanned them again. Validity was one number: deleting 100 s of one metric dropped the tiles of all.
+
+## Validity
+
+Each partition lists imports, deletions, losses and samples over 10 minutes late as (epochs, time range), by tenant and metric.
+Every evaluation returns the lists of its metrics, so checking a stored answer costs no call: the read of its newest steps confirms
+the older ones. Nothing is invalidated by a message, so a node that was down or a file that comes back needs no special case.
+
+| Choice | Why |
+|---|---|
+| A list has 12 entries. Overflow merges the neighbors that span the fewest epochs for their age | A recorded metric gets settled samples every few minutes. Merging the two oldest would blame every tile over an hour old |
+| An import or deletion drops the unsettled cells of its metric, and the settled ones that it overlaps | Recomputing in place would unite the range with recent corrections, up to 30 days, inside an advance |
+| A partition keeps 16,384 entries; the older half then counts for all metrics | It bounds the manifest |
+| Retention is compared separately | It moves at every epoch. Lowering the cutoff is a deletion already |
+
+An answer that begins with stored points of a recorded name still ends at a rewrite of any metric, because the recording rules
+do not yet say which metrics its first steps read.
+
+## Storage
+
+These follow from reasoning; the alternatives were not built.
+
+| Choice | Alternative | Why |
+|---|---|---|
+| One unsynced file per 64 steps, with its key, epoch and cost in the name | A log with an index | A start lists one directory, and eviction frees space at once |
+| Answer steps as well as cells | Cells only | A top-k over pods has 20 rows and its cells have 15,000. Loading such cells costs about as much as scanning |
+| The owner pushes to the second owner, and a miss asks it for 100 ms | Either alone | A push serves a death, and a fetch a node that returns or gains a shard |
+| Cells load on a miss | At the start | The store may be far larger than memory |
+| Whole-minute phases get tiles | Any phase | A client that sends `now` has a new phase in every request |
+
+## The test
+
+`TestStoredTilesGiveTheBytesOfARebuild` runs random histories of scrapes, late samples, imports, deletions, retractions, retention, forced
+recoveries that lose samples, kills, and damaged and old files. Its first run found a real bug: a read on another node lost the retention
+time, so a stored answer showed expired samples.
