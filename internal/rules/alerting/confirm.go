@@ -90,7 +90,7 @@ func (r *groupRun) confirmSteps(state *alertRule) {
 		completeThrough, confirmed.through = min(completeThrough, after), min(confirmed.through, after)
 	}
 	sharedCount := len(waits)
-	effects := state.timeline.Confirm(settledTime, func(row *alertstore.Identity) []timeline.Wait {
+	effects := state.timeline.Confirm(max(settledTime, state.skippedThrough), func(row *alertstore.Identity) []timeline.Wait {
 		waits = waits[:sharedCount]
 		for _, next := range state.segments {
 			waits = next.appendWaits(waits, row)

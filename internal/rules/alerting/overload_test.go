@@ -90,6 +90,29 @@ func TestSlowHistoryIsFollowedOnlyAsFarAsTheStateNeeds(t *testing.T) {
 	require.Equal(t, []string{"a from 99"}, node.dispatchChanges())
 }
 
+func TestNextEvaluatorReadsNoStepThatAHistoryLoadHasSkipped(t *testing.T) {
+	for _, hasFailover := range []bool{false, true} {
+		f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{alert: High, expr: 'max(load) > 0', for: 1m}]}]`)
+		f.AdvanceClock(time.Hour)
+		node := startNode(f)
+		for step := range int64(104) {
+			f.Write("load", "a", startTime+step*pane, map[bool]float64{true: 1}[step >= 70 && step < 80 || step >= 90])
+		}
+		node.Advance(startTime)
+		for _, state := range *node.alertRules.Load() {
+			state.isHistorySlow = true
+		}
+		node.Advance(startTime + 100*pane)
+		require.Equal(t, []string{" from 99"}, node.dispatchChanges())
+		if node.Advance(startTime + 101*pane); hasFailover {
+			node = startNode(f)
+		}
+		f.Write("load", "a", startTime+65*pane+1, 0)
+		node.Advance(startTime + 102*pane)
+		require.Empty(t, node.dispatchChanges(), "hasFailover %t", hasFailover)
+	}
+}
+
 func TestCatchUpIdlesBetweenLargeSharedBatchesAndDelaysNoCurrentRule(t *testing.T) {
 	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("load > 0", "sum(load) > 0", "vector(1)"))
 	for step := range int64(61) {

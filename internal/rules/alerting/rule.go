@@ -29,6 +29,8 @@ type alertRule struct {
 	// evaluatedAt is the last step as of the last confirmation. hasFinalStep reports that it ends the alerts of a removed rule.
 	evaluatedAt  int64
 	hasFinalStep bool
+	// skippedThrough is the last step that was too old to evaluate.
+	skippedThrough int64
 	// delayedThrough is the last step that has waited for another rule or for a backlog.
 	delayedThrough int64
 	// readEpoch is that of the last batch with the rule. One before minEpoch lacks samples that the saved state reflects.

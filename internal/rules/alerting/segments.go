@@ -27,9 +27,8 @@ type segment struct {
 	hasLegacyEpoch bool
 	// readableThrough is the time through which the epoch of the last batch has the ALERTS that the steps read.
 	readableThrough int64
-	// err is that of the last read. followsGap reports skipped steps before the first.
-	err        error
-	followsGap bool
+	// err is that of the last read.
+	err error
 }
 
 // listSteps returns the segment's steps in (after, through].
@@ -38,10 +37,7 @@ func (s *segment) listSteps(after, through int64) matrix.Steps {
 }
 
 func (s *segment) newStep(time int64) timeline.Step {
-	return timeline.Step{
-		Time: time, For: s.definition.For.Milliseconds(), KeepFiringFor: s.definition.KeepFiringFor.Milliseconds(), Limit: s.definition.Limit,
-		FollowsGap: s.followsGap && time-s.After <= s.definition.StepInterval,
-	}
+	return timeline.Step{Time: time, For: s.definition.For.Milliseconds(), KeepFiringFor: s.definition.KeepFiringFor.Milliseconds(), Limit: s.definition.Limit}
 }
 
 func haveEqualSteps(a, b *ruleset.Rule) bool {
@@ -137,12 +133,16 @@ func (r *alertRule) findDueSteps(watermark int64) (*segment, matrix.Steps) {
 }
 
 // skipSteps starts a segment again just before the step at a time, unless that is its next. It returns the number of skipped steps.
+// Those are settled at the next confirmation, since another evaluator would take them for steps without rows.
 func (r *alertRule) skipSteps(next *segment, stepTime int64) int {
-	count := next.listSteps(r.evaluatedAt, stepTime-1).Count
-	if count > 0 {
-		next.After, next.readThrough, next.followsGap = stepTime-1, stepTime-1, r.isHistorySlow
+	skipped := next.listSteps(r.evaluatedAt, stepTime-1)
+	if skipped.Count > 0 {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		next.After, next.readThrough, r.skippedThrough = stepTime-1, stepTime-1, skipped.End()
+		r.timeline.AddStep(timeline.Step{Time: skipped.End(), EndsPendingAlerts: r.isHistorySlow})
 	}
-	return count
+	return skipped.Count
 }
 
 // needsFinalStep reports a removed rule that has evaluated all its steps, and has yet to end its alerts.

@@ -102,6 +102,8 @@ type confirmation[L any] struct {
 func (c *confirmation[L]) applyStep(previous Status, step *stepState) Status {
 	if step.confirmedOutcome != outcomeFailed {
 		return previous.applyStep(step.Step, c.alert.findRun(step.Time) != nil, step.confirmedOutcome == outcomeOverLimit)
+	} else if step.EndsPendingAlerts && previous.State == Pending {
+		return Status{}
 	} else if confirmed := c.alert.Phases[findPhase(c.alert.Phases, step.Time)]; confirmed.Since == step.Time {
 		return confirmed.Status
 	}

@@ -30,8 +30,8 @@ type Step struct {
 	For, KeepFiringFor int64
 	// A step with more rows than a positive Limit only ends alerts.
 	Limit int
-	// FollowsGap reports skipped steps before this one, at which the condition of a pending alert may not have held.
-	FollowsGap bool
+	// EndsPendingAlerts marks a failed step that stands for skipped ones, at which the condition of a pending alert may not have held.
+	EndsPendingAlerts bool
 }
 
 // outcome says how far the rows of a step count.
@@ -49,7 +49,7 @@ func (s Status) applyStep(step Step, hasRow, isOverLimit bool) Status {
 	case hasRow && isOverLimit:
 		s.KeepFiringSince = 0
 		return s
-	case hasRow && (s.State == Inactive || s.State == Pending && step.FollowsGap):
+	case hasRow && s.State == Inactive:
 		s = Status{State: Pending, ActiveAt: step.Time}
 	case hasRow:
 		s.KeepFiringSince = 0
