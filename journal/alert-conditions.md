@@ -61,5 +61,5 @@ Moraine costs 11% more. Its rules rarely deferred a step, and ignored the late s
 ## Limits
 
 - A rule without a common key, such as `avg by (workload)` over a join that adds `workload`, is evaluated whole at the changed steps.
-- An import or a deletion evaluates the whole window of every rule again. A list of changes by metric would narrow that.
+- An import or a deletion evaluates all rows again, at the steps that read its metric and times.
 - Before cluster version 3, a partition without a replica on the evaluating node counts as changed throughout the last 10 minutes.

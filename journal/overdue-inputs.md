@@ -35,6 +35,21 @@ jitter puts 5 ms after the watermark would hold its alert for a pane.
 
 A stale marker ends a series, but a lagging sender may hold the scrape with which it returns, as all series do after a failed one. So each partition also
 tracks `up`. While an `up` is overdue, the ended series of its `job` and `instance` are too. The first version required an `up` of 0, and missed single series that return.
+[Further evidence](bugs/returning-series-is-not-awaited.md) covers a producer without `up`, and one of several queues.
+
+## Labels that joins add
+
+In `sum by (node) (x * on (instance) group_left (node) info)`, no label of `x` reaches a row. All its series were one group, so a lagging host held every alert or none.
+
+| Option | Outcome |
+|---|---|
+| No tolerance for such a group | Rejected: one late scrape of the fleet would hold every start |
+| Look the labels up in the index of the other metric | Rejected: kube-prometheus's `workload` is the result of a relabeling and a second join |
+| The rows of the join itself | Rejected: they vanish when `x` lags |
+| **Evaluate the other operand, for the overdue series alone** | Chosen. It starts at the last complete step, since that operand can lag too |
+
+A *route* passes the labels of an overdue series through the relabelings and lookups above its selector. It replaces the keys that a single relabeling derived, and so covers chains of both, either side of a join,
+`and` and `unless`. A join whose matching labels reach the rows needs no lookup. A series without a partner at any of those steps holds nothing. If a lookup fails, the rows share a group.
 
 ## Group sizes
 
@@ -56,5 +71,4 @@ group are silent. So large groups are counted every 5 minutes, or when their met
 
 - The interval of a series is sought for twice the rule's window before the lateness window: at least 30 minutes, and at most 6 hours.
 - A series without a schedule is read for the whole lateness window at every pane.
-- A label that a join adds is no key of the other side, and neither is the result of two relabelings in turn. Rows that differ only in such a label share one group.
 - Before cluster version 3, the series of partitions without a local replica are gathered raw. Beyond 16 MiB per node and metric they count as complete, and `up` is not followed there.

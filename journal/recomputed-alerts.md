@@ -87,10 +87,10 @@ ended firing alerts. The simulated failovers had always used the newest epoch. A
 ## `ALERTS`
 
 It stays stored samples, written once a step is confirmed. Serving its last 10 minutes from the evaluators would make every correction visible, but
-an answer would no longer be a function of one epoch, and would fail during a failover. So a query is told which steps are missing, and which ones late samples have disproved.
+an answer would no longer be a function of one epoch, and would fail during a failover. So a query is told which steps are missing, and [corrections](corrected-alert-series.md) replace the samples that late ones have disproved.
 
 That explains a find in 7a90b46, where `ALERTS` kept `pending` for steps that should have been firing, without proving it: a scrape that is later than the timeout gives
-exactly that. The firing is now notified and added, and the `pending` samples are reported.
+exactly that. The firing is now notified and added, and the `pending` samples are corrected.
 
 A rule's markers stop at its first awaited alert, so one lagging host delayed every alert of a rule that reads `ALERTS`. A reader now asks the rule's node which
 alerts are awaited, and uses the markers if it gets no answer. Two options were rejected without being built: a marker per awaited group adds series during

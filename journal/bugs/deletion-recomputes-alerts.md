@@ -13,4 +13,7 @@
 | List the deleted series in the partitions | Exact, but every evaluator would have to save that list for its successor |
 
 - **Test:** `internal/rules/alerting/testdata/deletions.txt`.
-- **Cost:** With alert rules, a deletion takes two more commits and three more epochs. A kept row ignores later late samples at those steps: a deletion by `job` keeps every row of a `sum by (service)` over that metric. An evaluator that takes a rule over after the deletion does not know which rows were waiting, and keeps those too. The log needs cluster version 3, so a deletion during the upgrade still recomputes the alerts of upgraded nodes.
+- **Cost:** With alert rules, a deletion takes two more commits and three more epochs. A kept row ignores later late samples at those steps: a deletion by `job` keeps every row of a `sum by (service)` over that metric. An evaluator that takes a rule over after the deletion does not know which rows were waiting, and keeps those too.
+
+A node of 7a90b46 logs no deletion, so before cluster version 3 one shows only as a change of a whole metric. The confirmed steps of the rules that read it then become final,
+as they are in that release. That is saved with the alerts. Logging the deletion after the fact was rejected: it adds a commit to the path of a page, and knows no selector either.

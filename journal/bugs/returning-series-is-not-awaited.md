@@ -1,12 +1,16 @@
-# A series that returns in a backlog is not awaited
+# A series that returned in a backlog was not awaited
 
 - **Found by:** a model's independent test. One host lagged by up to 150 s, and each of its series ended and returned at random. Each of two runs of 7 minutes, with one seed, had a false end.
-- **Cause:** A stale marker predicts no further sample, so later steps of the series' alert are confirmed while its producer is still behind.
-  A window then loses its last sample, and the alert ends. The backlog starts it again.
-  7a90b46 waited for the whole producer. A minimal run on a real node confirmed that: it has a false end, and none with 7a90b46, without the lag, or with an `up` that lags too.
-  If another queue delivers `up` on time, both versions have the false end.
-- **Open.** An ended series is awaited while its target's `up` is overdue, which does not help a producer without `up`. Following any overdue series of the instance would let
-  one series without a stale marker hold all its ended ones. Requiring all its live series to be overdue avoids that, at an index search per lagging producer, selector and epoch, which is not measured.
-- **Tried:** That requirement, per metric. The scenario then passed, but `TestRulesMeanTheSameAsInPrometheus/alerts_disturbed_true` failed in 9 of 30 runs, against none without it.
-  The one failure that was read had `ALERTS` samples that Prometheus lacks. It was not traced, so the change was dropped. A longer wait alone should change no sample.
-- **Test:** "known issue: an ended series that returns in its lagging producer's backlog is not awaited" in `internal/rules/alerting/testdata`.
+- **Cause:** A stale marker predicts no further sample, so later steps were confirmed while the producer was still behind, unless its `up` lagged too. A window then lost its last sample. 7a90b46 waited for the whole producer.
+- **Fix:** An ended series is overdue while anything saved shows that its next scrapes are delayed:
+
+| Evidence | Covers | Why no wider |
+|---|---|---|
+| The producer's `up` is overdue | A sender with one queue | |
+| Another of its series of the metric has become overdue since the marker | One of several queues | A series that was silent before the marker would hold all that end later |
+| It has no `up`, and one of up to 32 series of any metric has become overdue since its newest sample | The only series of its metric | In Kubernetes, most kubelets have an ended series at any time, but all have `up` |
+| The marker was late, within 90 s, and no continuing `up` came with it | A queue with no other series of the producer | After a backlog, every pod that ended in it would hold its aggregates for 10 minutes |
+
+- **The suspected second bug** was none. An earlier attempt failed the comparison with Prometheus in 9 of 30 runs. `ALERTS` series have the `job` and `instance` of a producer, and are always written late, so an ended alert counted as a series in a backlog and held its reader. The new rules fail that test in 12 of 12 runs with those series, and in none of 30 without them.
+- **Test:** `internal/rules/alerting/testdata/returning.txt`.
+- **Cost:** One index search for each producer with new markers. A target whose last scrape is late holds its small aggregates for 90 s. Only the replica that saw the marker arrive knows that it was late. Without any evidence it is [a limit](limits-of-waiting.md).
