@@ -12,9 +12,9 @@ import (
 const (
 	// blockFanIn blocks of one level merge into one of the next. Most queries read the recent
 	// ones, and a short row is slow to decode, so only recentFanIn of those do.
-	blockFanIn, recentFanIn = 8, 4
+	blockFanIn, recentFanIn = 16, 4
 	// minFinalFanIn blocks merge if the limits allow no more.
-	minFinalFanIn = 3
+	minFinalFanIn = 5
 	// maxMergedBytes keeps a merged file far below the format's 4 GiB sections.
 	maxMergedBytes = 1 << 30
 	// maxBlockSpan limits the time range of a merged block, unless it is below
@@ -116,7 +116,7 @@ func getBlockSpanLimit(watermark, cutoff int64) int64 {
 // planBlockMerge returns the oldest neighbors in time of one level within the
 // limits, or else one block with deleted or many expired samples that no epoch shows, or a recent one of an older format.
 //
-// The first merge of a level takes from 2 blocks to one more than usual, chosen by three bits of phase.
+// The first merge of a level takes from 2 blocks to one more than usual, chosen by four bits of phase.
 // Otherwise all partitions would merge in the same minutes, and the inputs, which
 // stay on disk until the next checkpoint, would double the node's disk use.
 func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int64) []*block {
@@ -137,7 +137,7 @@ func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int6
 	for _, member := range blocks {
 		getFanIn := func(usual int) int {
 			if member.Level == topLevel {
-				return 2 + int(phase>>(3*topLevel)%uint64(usual))
+				return 2 + int(phase>>(4*topLevel)%uint64(usual))
 			}
 			return usual
 		}

@@ -33,7 +33,7 @@ func TestBlockCountIsBoundedOverYears(t *testing.T) {
 	for watermark := width; watermark < 10*730*width; watermark += width {
 		addBlock(watermark-width, watermark-1, 1)
 		for inputs := planBlockMerge(blocks, limit, math.MaxUint64, watermark); inputs != nil; inputs = planBlockMerge(blocks, limit, math.MaxUint64, watermark) {
-			require.Greater(t, len(blocks), targetBlockCount, "three blocks exceed maxRowLength")
+			require.Greater(t, len(blocks), targetBlockCount, "five blocks exceed maxRowLength")
 			blocks = slices.DeleteFunc(slices.Clone(blocks), func(b *block) bool { return slices.Contains(inputs, b) })
 			addBlock(inputs[0].MinTime, inputs[len(inputs)-1].MaxTime, inputs[0].Level+1)
 		}

@@ -102,6 +102,7 @@ func BenchmarkMonth(b *testing.B) {
 				func(_ int, header *RowHeader) bool { return header.IsNonDecreasing || kind == "gauge" }, func(int, *Samples) {})
 		})
 	}
+	s.measureRead(b, "last-day", "metric_0", day, scanSelection)
 	s.measureRead(b, "old-hour", "metric_0", 20*day, func(reader *Reader, matchers []*labels.Matcher, minTime, _ int64) error {
 		minTime += rand.Int64N(10 * day)
 		return scanSelection(reader, matchers, minTime, minTime+60*minute)
