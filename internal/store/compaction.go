@@ -12,7 +12,7 @@ import (
 const (
 	// blockFanIn blocks of one level merge into one of the next. Most queries read the recent
 	// ones, and a short row is slow to decode, so only recentFanIn of those do.
-	blockFanIn, recentFanIn = 16, 4
+	blockFanIn, recentFanIn = 12, 4
 	// minFinalFanIn blocks merge if the limits allow no more.
 	minFinalFanIn = 5
 	// maxMergedBytes keeps a merged file far below the format's 4 GiB sections.
@@ -190,7 +190,7 @@ func (l mergeLimits) isRecent(b *block) bool {
 // isDue postpones a merge that would give a long recent block.
 func (l mergeLimits) isDue(group []*block) bool {
 	_, _, span := measureBlocks(group)
-	return !l.isRecent(group[len(group)-1]) || span <= uint64(2*recentWidth)
+	return !l.isRecent(group[len(group)-1]) || span <= uint64(3*recentWidth/2)
 }
 
 func (s *Store) mergeBlocks(source *view, inputs []*block, limit horizon) error {
