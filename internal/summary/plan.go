@@ -118,14 +118,18 @@ func (s *Service) SetPlan(plan Plan) {
 	o.dispatch()
 }
 
+// The graph takes at most 1/graphShareDivisor of the memory of summaries.
+const graphShareDivisor = 2
+
 // ShareMemory records the bytes of the node's upper graph nodes. It returns how many
 // they may take, and the CPU cores that each byte must save.
 func (s *Service) ShareMemory(graphBytes int64) (limit int64, coresPerByte float64) {
-	s.graphBytes.Store(graphBytes)
+	// The graph drops its excess at once, so that must not demote tiles.
+	s.graphBytes.Store(min(graphBytes, s.config.SummaryMemory/graphShareDivisor))
 	s.owner.mutex.Lock()
 	defer s.owner.mutex.Unlock()
 	if len(s.routing.Load().Owners) > 0 {
-		limit = s.getMemoryLimit() / 2
+		limit = s.getMemoryLimit() / graphShareDivisor
 	}
 	return limit, s.owner.coresPerByte
 }

@@ -18,7 +18,7 @@ import (
 func (o *owner) findMissingPanes(e *entry) matrix.Steps {
 	epoch := o.newestEpoch
 	panes := e.GetPanes(max(epoch.Watermark-e.getRetainedAge()+1, e.minTime), epoch.Watermark)
-	for {
+	for retainedCount := panes.Count; ; {
 		start, end := 0, panes.Count
 		for _, t := range e.sets {
 			if from, to := t.findCovered(epoch, panes, 0); to == panes.Count && !t.isSuperseded() {
@@ -28,6 +28,10 @@ func (o *owner) findMissingPanes(e *entry) matrix.Steps {
 			}
 		}
 		if end == panes.Count {
+			// A set gains these within a minute, and with its windows a scan of them costs nearly as much as one of all.
+			if int64(end)*e.PaneWidth <= time.Minute.Milliseconds() && end < retainedCount && panes.End() <= getSettledTime(epoch, e.descriptor) {
+				start = end
+			}
 			return panes.Slice(start, end)
 		}
 		panes.Count = end
