@@ -33,3 +33,10 @@ func (a *TextArena) CopyText(text string) string {
 	*a = append(*a, text...)
 	return unsafe.String(unsafe.SliceData((*a)[len(*a)-len(text):]), len(text))
 }
+
+// Fill sets every element to value.
+func Fill[T any](elements []T, value T) {
+	for index := range elements {
+		elements[index] = value
+	}
+}

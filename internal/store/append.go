@@ -4,20 +4,17 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/prometheus/prometheus/model/histogram"
 
-	"panedb/internal/store/cpu"
+	"panedb/internal/sliceutil"
 	"panedb/internal/store/runs"
+	"panedb/internal/store/source"
 )
-
-// appendBatchLength is the number of samples whose cache misses are overlapped.
-const appendBatchLength = 64
 
 // appendStep caches the decisions that consecutive samples of one timestamp share.
 type appendStep struct {
-	key sampleKey
+	key source.SampleKey
 	// isExpired refuses every sample; isTooLate refuses only new ones.
 	isExpired, isTooLate      bool
 	changesHistory, isSettled bool
@@ -28,7 +25,7 @@ type appendStep struct {
 	// the node that already has the timestamp, or nil; child is the node to move
 	// to, or 0 if not yet known; and slot is the index of the value in its chunk.
 	parent      uint32
-	existing    *timelineNode
+	existing    *source.TimelineNode
 	child, slot uint32
 	// isRepeatable is true if a series at parent needs no further check.
 	isRepeatable bool
@@ -53,7 +50,7 @@ func (s *Store) AppendHistogram(id SeriesID, timestamp int64, value *histogram.F
 	defer s.guardFaults(s.writer.view).finish(nil)
 	defer s.publishLoad()
 	step := s.prepareStep(timestamp, flags, true)
-	step.key.attributes |= 1
+	step.key.Attributes |= 1
 	return s.appendSample(&step, id, 0, encodeHistogram(value))
 }
 
@@ -64,25 +61,25 @@ func (s *Store) appendFloats(timestamps []int64, stride int, ids []SeriesID, val
 	}
 	s.refreshWriterView()
 	s.freezeHeadIfDeleted(timestamps, stride, ids)
-	fill(outcomes[:len(ids)], Retry)
+	sliceutil.Fill(outcomes[:len(ids)], Retry)
 	defer s.guardFaults(s.writer.view).finish(nil)
 	head := s.writer.head
 	s.writer.hasResetPages = false
 	searchesSealed := flags&BypassLateness == 0 || stride == 0 ||
 		s.hasSealedSamples(ids, slices.Min(timestamps[:len(ids)]), slices.Max(timestamps[:len(ids)]))
 	step := s.prepareStep(timestamps[0], flags, searchesSealed)
-	var cells [appendBatchLength]*atomic.Uint64
-	for start := 0; start < len(ids); start += appendBatchLength {
-		batch := ids[start:min(start+appendBatchLength, len(ids))]
-		head.prefetchForAppend(batch, &cells)
+	var cells [source.AppendBatchLength]*atomic.Uint64
+	for start := 0; start < len(ids); start += source.AppendBatchLength {
+		batch := ids[start:min(start+source.AppendBatchLength, len(ids))]
+		head.PrefetchForAppend(batch, &cells)
 		for offset, cell := range cells[:len(batch)] {
 			index := start + offset
-			if timestamp := timestamps[index*stride]; timestamp != step.key.timestamp {
+			if timestamp := timestamps[index*stride]; timestamp != step.key.Timestamp {
 				step = s.prepareStep(timestamp, flags, searchesSealed)
 			}
 			if step.isRepeatable && cell != nil {
-				if state := cellState(cell.Load()); state.getNode() == step.parent {
-					head.addValue(cell, state, step.child, step.slot, values[index])
+				if state := source.CellState(cell.Load()); state.GetNode() == step.parent {
+					head.AddValue(cell, state, step.child, step.slot, values[index])
 					outcomes[index] = Saved
 					continue
 				}
@@ -93,8 +90,8 @@ func (s *Store) appendFloats(timestamps []int64, stride int, ids []SeriesID, val
 	s.publishLoad()
 }
 
-func (v *view) getSealedSources() sources {
-	return sources{index: v, blocks: v.blocks, heads: v.heads[:len(v.heads)-1], deletions: v.deletions}
+func (v *view) getSealedSources() source.Set {
+	return source.Set{Index: v, Blocks: v.blocks, Heads: v.heads[:len(v.heads)-1], Deletions: v.deletions}
 }
 
 // hasSealedSamples is false only if no block or frozen head has a sample of ids in the range.
@@ -106,7 +103,7 @@ func (s *Store) hasSealedSamples(ids []SeriesID, minTime, maxTime int64) bool {
 	}
 	s.verified.Reset()
 	var recent [256]SeriesID
-	fill(recent[:], NoSeries)
+	sliceutil.Fill(recent[:], NoSeries)
 	var unordered []runs.Run
 	for _, id := range ids {
 		if slot := id * hashMultiplier >> 56; recent[slot] != id && id != NoSeries {
@@ -114,61 +111,26 @@ func (s *Store) hasSealedSamples(ids []SeriesID, minTime, maxTime int64) bool {
 		}
 	}
 	sealed := current.getSealedSources()
-	found, err := s.findAnySample(sealed, sealed.filterByTime(runs.Normalize(unordered), minTime, maxTime).Expand(), minTime, maxTime)
+	found, err := s.findAnySample(sealed, sealed.FilterByTime(runs.Normalize(unordered), minTime, maxTime).Expand(), minTime, maxTime)
 	return found || err != nil
 }
 
 // findAnySample reports whether inputs hold a sample of ids in the range. It uses the writer's scanner.
-func (s *Store) findAnySample(inputs sources, ids []SeriesID, minTime, maxTime int64) (found bool, err error) {
+func (s *Store) findAnySample(inputs source.Set, ids []SeriesID, minTime, maxTime int64) (found bool, err error) {
 	scanner := &s.writer.sealedScanner
 	s.verified.Reset()
-	scanner.reset(inputs, minTime, maxTime, math.MaxUint64)
-	scanner.skipValues = true
-	err = scanner.scanBatches(ids, func(int, *scannedSeries) { found = true })
+	scanner.Reset(inputs, minTime, maxTime, math.MaxUint64)
+	scanner.SkipValues = true
+	err = scanner.ScanBatches(ids, func(int, *source.Batch) { found = true })
 	return found, err
-}
-
-// prefetchForAppend finds the cells of ids and starts to load them, their nodes and their
-// chunks. It takes each step for all series in turn, so that their cache misses overlap.
-func (h *head) prefetchForAppend(ids []SeriesID, cells *[appendBatchLength]*atomic.Uint64) {
-	var page *atomic.Uint64
-	for index, id := range ids {
-		if index == 0 || id/cellPageLength != ids[index-1]/cellPageLength {
-			page = h.findCell(id - id%cellPageLength)
-		}
-		cells[index] = nil
-		if page != nil {
-			cells[index] = &unsafe.Slice(page, cellPageLength)[id%cellPageLength]
-		}
-	}
-	cpu.PrefetchAll(cells[:len(ids)])
-	var chunkBuffer [appendBatchLength]*valueChunk
-	var nodeBuffer [appendBatchLength]*timelineNode
-	chunks, nodes, previous := chunkBuffer[:0], nodeBuffer[:0], uint32(0)
-	for _, cell := range cells[:len(ids)] {
-		if cell == nil || cell.Load() == 0 {
-			continue
-		}
-		state := cellState(cell.Load())
-		chunks = append(chunks, h.chunks.Get(state.getChunk()))
-		if state.getNode() != previous {
-			previous, nodes = state.getNode(), append(nodes, h.nodes.Get(state.getNode()))
-		}
-	}
-	cpu.PrefetchAll(nodes)
-	cpu.PrefetchAll(chunks)
-	for index, node := range nodes {
-		nodes[index] = h.nodes.Get(node.firstChild)
-	}
-	cpu.PrefetchAll(nodes)
 }
 
 // prepareStep decides, from the last barrier, how samples at timestamp are treated.
 func (s *Store) prepareStep(timestamp int64, flags Flags, searchesSealed bool) appendStep {
 	w, last := &s.writer, s.epochs.getLast()
-	step := appendStep{key: sampleKey{timestamp: timestamp}, isExpired: timestamp < last.cutoff}
+	step := appendStep{key: source.SampleKey{Timestamp: timestamp}, isExpired: timestamp < last.cutoff}
 	if last.number > 0 && timestamp <= last.watermark {
-		step.key.attributes = last.number << 1
+		step.key.Attributes = last.number << 1
 		step.changesHistory = flags&Imported != 0
 		step.isSettled = uint64(last.watermark-timestamp) > uint64(SettledAge)
 		step.isTooLate = flags&BypassLateness == 0 && uint64(last.watermark-timestamp) > uint64(s.lateness.Load())
@@ -178,8 +140,8 @@ func (s *Store) prepareStep(timestamp int64, flags Flags, searchesSealed bool) a
 			s.verified.Reset()
 			w.hasResetPages = true
 		}
-		w.sealedScanner.reset(w.view.getSealedSources(), timestamp, timestamp, math.MaxUint64)
-		step.mayBeSealed = w.sealedScanner.hasSources()
+		w.sealedScanner.Reset(w.view.getSealedSources(), timestamp, timestamp, math.MaxUint64)
+		step.mayBeSealed = w.sealedScanner.HasSources()
 	}
 	return step
 }
@@ -191,22 +153,22 @@ func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encod
 		return TooLate
 	}
 	head := w.head
-	var state cellState
-	cell := head.findCell(id)
+	var state source.CellState
+	cell := head.FindCell(id)
 	if cell != nil {
-		state = cellState(cell.Load())
+		state = source.CellState(cell.Load())
 	}
 	if state == 0 && (id >= w.nextID || w.view.retired.contains(id)) {
 		return Retry
 	}
 	if preloaded, isPreloaded := w.preloaded[id]; isPreloaded {
-		if stored, found := preloaded[step.key.timestamp]; found {
+		if stored, found := preloaded[step.key.Timestamp]; found {
 			return compareSamples(stored.value, stored.histogram, value, encoded)
 		}
 		if preloaded != nil && !step.isTooLate {
-			preloaded[step.key.timestamp] = storedSample{value, encoded}
+			preloaded[step.key.Timestamp] = storedSample{value, encoded}
 		}
-		step.moveTo(state.getNode(), nil)
+		step.moveTo(state.GetNode(), nil)
 	} else if outcome := s.findStoredSample(step, id, state, value, encoded); outcome != Saved {
 		return outcome
 	}
@@ -215,29 +177,29 @@ func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encod
 	}
 
 	if step.child == 0 {
-		step.child = head.extendTimeline(step.parent, step.key)
-		step.slot = head.nodes.Get(step.child).position % chunkLength
-		step.isRepeatable = step.parent != 0 && step.key.attributes == 0 && !step.mayBeSealed && w.preloaded == nil
+		step.child = head.ExtendTimeline(step.parent, step.key)
+		step.slot = head.Nodes.Get(step.child).Position % source.ChunkLength
+		step.isRepeatable = step.parent != 0 && step.key.Attributes == 0 && !step.mayBeSealed && w.preloaded == nil
 	}
 	if cell == nil {
-		cell = head.createCell(id)
+		cell = head.CreateCell(id)
 	}
 	if state == 0 {
-		head.seriesCount++
+		head.SeriesCount++
 	}
 	if encoded != nil {
-		value = head.addHistogram(encoded)
+		value = head.AddHistogram(encoded)
 	}
-	head.addValue(cell, state, step.child, step.slot, value)
+	head.AddValue(cell, state, step.child, step.slot, value)
 	if state == 0 && len(w.view.archives) > 0 && !w.view.isActive(id) {
-		head.returnCount.Add(1)
+		head.ReturnCount.Add(1)
 	}
-	if step.key.getTag() != 0 {
-		head.addLateEntry(id, step.parent, step.child)
+	if step.key.GetTag() != 0 {
+		head.AddLateEntry(id, step.parent, step.child)
 	}
-	if timestamp := step.key.timestamp; step.changesHistory {
+	if timestamp := step.key.Timestamp; step.changesHistory {
 		s.recordChange(id, timestamp, timestamp, true)
-		head.maxImportedTime = max(head.maxImportedTime, timestamp)
+		head.MaxImportedTime = max(head.MaxImportedTime, timestamp)
 	} else if step.isSettled {
 		s.recordChange(id, timestamp, timestamp, false)
 	}
@@ -245,21 +207,21 @@ func (s *Store) appendSample(step *appendStep, id SeriesID, value float64, encod
 }
 
 // moveTo makes the step one of a series at another node.
-func (step *appendStep) moveTo(parent uint32, existing *timelineNode) {
+func (step *appendStep) moveTo(parent uint32, existing *source.TimelineNode) {
 	step.parent, step.existing, step.child, step.isRepeatable = parent, existing, 0, false
 }
 
 // findStoredSample compares a sample with the stored one. It returns Saved if there is none.
-func (s *Store) findStoredSample(step *appendStep, id SeriesID, state cellState, value float64, encoded []byte) Outcome {
+func (s *Store) findStoredSample(step *appendStep, id SeriesID, state source.CellState, value float64, encoded []byte) Outcome {
 	head := s.writer.head
-	if parent := state.getNode(); parent != step.parent {
-		step.moveTo(parent, head.findTimestamp(parent, step.key.timestamp))
+	if parent := state.GetNode(); parent != step.parent {
+		step.moveTo(parent, head.FindTimestamp(parent, step.key.Timestamp))
 	}
 	switch {
-	case step.existing != nil && step.existing.isHistogram():
-		return compareSamples(0, head.getHistogram(head.loadValue(state, step.existing)), value, encoded)
+	case step.existing != nil && step.existing.IsHistogram():
+		return compareSamples(0, head.GetHistogram(head.LoadValue(state, step.existing)), value, encoded)
 	case step.existing != nil:
-		return compareSamples(head.loadValue(state, step.existing), nil, value, encoded)
+		return compareSamples(head.LoadValue(state, step.existing), nil, value, encoded)
 	case step.mayBeSealed:
 		return s.findSealedSample(id, value, encoded)
 	}
@@ -270,10 +232,10 @@ func (s *Store) findStoredSample(step *appendStep, id SeriesID, state cellState,
 // returns Saved if there is none.
 func (s *Store) findSealedSample(id SeriesID, value float64, encoded []byte) Outcome {
 	outcome := Saved
-	err := s.writer.sealedScanner.scanBatches([]SeriesID{id}, func(_ int, stored *scannedSeries) {
+	err := s.writer.sealedScanner.ScanBatches([]SeriesID{id}, func(_ int, stored *source.Batch) {
 		var storedHistogram []byte
-		if stored.histograms != nil {
-			storedHistogram = stored.histograms[0]
+		if stored.EncodedHistograms != nil {
+			storedHistogram = stored.EncodedHistograms[0]
 		}
 		outcome = compareSamples(stored.Values[0], storedHistogram, value, encoded)
 	})

@@ -227,7 +227,7 @@ func BenchmarkPartition(b *testing.B) {
 			stats, oldest := f.stores[0].Stats(), f.stores[0].current.Load().blocks[0]
 			b.ReportMetric(float64(stats.HeadBytes)/float64(f.seriesCount), "head-B/series")
 			b.ReportMetric(float64(stats.IndexBytes)/float64(stats.IndexedSeries), "index-B/series")
-			b.ReportMetric(float64(oldest.file.Size())/float64(oldest.SampleCount), "block-B/sample")
+			b.ReportMetric(float64(oldest.File.Size())/float64(oldest.SampleCount), "block-B/sample")
 			b.ReportMetric(float64(stats.BlockBytes)/float64(stats.BlockSamples), "all-blocks-B/sample")
 			f.measureReads()
 			f.measureOpen()

@@ -92,7 +92,7 @@ func TestRunsOfAllLengthsAreScannedAndMerged(t *testing.T) {
 			return (timestamp-testStartTime)%1000 < 500 || timestamp > from.Watermark || timestamp < from.Watermark-2500
 		})
 		if len(late) > 0 {
-			expected = append(expected, LateChange{SeriesID(id), slices.Min(late), slices.Max(late)})
+			expected = append(expected, LateChange{ID: SeriesID(id), MinTime: slices.Min(late), MaxTime: slices.Max(late)})
 		}
 	}
 	require.NotEmpty(t, expected)
@@ -134,7 +134,7 @@ func TestVersion2BlocksAreReadAndRewritten(t *testing.T) {
 	s, timestamps := openTestData(t, "version2"), openTestStore(t, Options{}).loadRunsOfAllLengths(5, 30)
 	for _, version := range []byte{2, blockfile.Format.Version} {
 		for _, b := range s.current.Load().blocks {
-			require.Equal(t, version, b.file.Version())
+			require.Equal(t, version, b.File.Version())
 		}
 		s.requireRandomScans(timestamps)
 		s.checkpoint()

@@ -4,31 +4,21 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync/atomic"
 
 	"panedb/internal/store/blockfile"
 	"panedb/internal/store/histogramframe"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/radix"
 	"panedb/internal/store/runs"
+	"panedb/internal/store/source"
 )
 
 // mergeBatchLength is the number of series between two checks for cancellation.
 const mergeBatchLength = 1024
 
-// block is a file of samples in a view.
-type block struct {
-	storedFile
-	blockfile.Block
-	// deletionCount is the number of deletions that the block does not need. It is in the manifest.
-	deletionCount uint64
-	// ageSamples caches Store.getAgeSamples.
-	ageSamples atomic.Pointer[[]int64]
-}
-
-func (s *Store) loadBlock(file *mapped.File) *block {
-	b := &block{Block: blockfile.Load(file)}
-	b.setFile(file)
+func (s *Store) loadBlock(file *mapped.File) *source.Block {
+	b := &source.Block{Block: blockfile.Load(file)}
+	b.SetFile(file)
 	file.MakeEvictable(&s.evictableFiles)
 	return b
 }
@@ -37,8 +27,8 @@ func (s *Store) loadBlock(file *mapped.File) *block {
 type blockMerge struct {
 	*blockfile.Builder
 	memory  *Memory
-	sources sources
-	inputs  scanner
+	sources source.Set
+	inputs  source.Scanner
 	// emptyRows holds, in no order, the series that had only expired samples.
 	emptyRows []runs.Run
 	// garbageBytes is the size of the histograms encoded since the last wait for the collector.
@@ -49,33 +39,33 @@ type blockMerge struct {
 
 // writeBlock merges the samples in bounds of blocks, or else of frozen heads, into one block
 // of output, without the late tags below minTag. It adds none if no sample remains.
-func (s *Store) writeBlock(output *newFiles, inputs sources, bounds timeRange, minTag, deletionCount uint64) error {
+func (s *Store) writeBlock(output *newFiles, inputs source.Set, bounds source.TimeRange, minTag, deletionCount uint64) error {
 	writer, err := s.createFile("block", s.selectBlockFormat())
 	if err != nil {
 		return err
 	}
 	defer writer.Abort()
-	total := blockfile.BuilderInput{MaxTime: minTimestamp, IsIDOrder: len(inputs.heads) > 0}
-	lists := []runs.List{listBlockSeries(inputs.blocks, minTimestamp)}
-	for _, input := range inputs.blocks {
+	total := blockfile.BuilderInput{MaxTime: minTimestamp, IsIDOrder: len(inputs.Heads) > 0}
+	lists := []runs.List{listBlockSeries(inputs.Blocks, minTimestamp)}
+	for _, input := range inputs.Blocks {
 		total.SampleCount, total.MaxTime = total.SampleCount+input.SampleCount, max(total.MaxTime, input.MaxTime)
 		total.SampleBytes += input.Values.Len() + input.Timelines.Len()
-		total.Level = max(total.Level, input.Level+uint32(min(len(inputs.blocks)-1, 1)))
+		total.Level = max(total.Level, input.Level+uint32(min(len(inputs.Blocks)-1, 1)))
 	}
-	for _, input := range inputs.heads {
-		lists, total.SampleCount = append(lists, input.listSeries(minTimestamp)), total.SampleCount+int64(input.sampleCount)
-		total.MaxTime = max(total.MaxTime, min(input.maxTime.Load(), bounds.maxTime))
+	for _, input := range inputs.Heads {
+		lists, total.SampleCount = append(lists, input.ListSeries(minTimestamp)), total.SampleCount+int64(input.SampleCount)
+		total.MaxTime = max(total.MaxTime, min(input.MaxTime.Load(), bounds.MaxTime))
 	}
 	ids := runs.Unite(lists)
 	total.SeriesCount = ids.Count()
-	defer s.options.Memory.chargeWriter(total.EstimateMemory()).release()
+	defer s.options.Memory.chargeWriter(total.EstimateMemory()).Release()
 	merge := &blockMerge{Builder: blockfile.NewBuilder(writer, total), memory: s.options.Memory, sources: inputs}
 	defer merge.Release()
 	if merge.appendFrame = histogramframe.Append; writer.GetFormat() != blockfile.Format {
 		merge.appendFrame = histogramframe.AppendCompressed
 	}
-	merge.inputs.reset(inputs, bounds.minTime, bounds.maxTime, minTag)
-	merge.inputs.skipsLongHistogramRows = true
+	merge.inputs.Reset(inputs, bounds.MinTime, bounds.MaxTime, minTag)
+	merge.inputs.SkipsLongHistogramRows = true
 	if err := merge.addSeries(s.lifetime, ids, total.IsIDOrder); err != nil {
 		return err
 	}
@@ -88,14 +78,14 @@ func (s *Store) writeBlock(output *newFiles, inputs sources, bounds timeRange, m
 	file, err := output.finishFile(writer)
 	if err == nil {
 		written := s.loadBlock(file)
-		written.deletionCount, output.blocks = deletionCount, append(output.blocks, written)
+		written.DeletionCount, output.blocks = deletionCount, append(output.blocks, written)
 	}
 	return err
 }
 
 // addSeries adds all rows. It reads its inputs in their memory order: heads by ID, and blocks by metric.
 func (b *blockMerge) addSeries(ctx context.Context, ids runs.List, isIDOrder bool) error {
-	b.listMetrics(b.sources.index, ids)
+	b.listMetrics(b.sources.Index.(*view), ids)
 	if !isIDOrder {
 		b.Sorter.SortKeys()
 	}
@@ -109,14 +99,14 @@ func (b *blockMerge) addSeries(ctx context.Context, ids runs.List, isIDOrder boo
 
 // listMetrics sets b.Sorter.Keys to the metric and the index in b.IDs of each series, except those that the
 // index has dropped. No epoch shows their samples.
-func (b *blockMerge) listMetrics(source *view, ids runs.List) {
+func (b *blockMerge) listMetrics(current *view, ids runs.List) {
 	keys := slices.Grow(b.Sorter.Keys[:0], ids.Count())
 	b.IDs = slices.Grow(b.IDs[:0], ids.Count())
 	metrics := make([]uint32, mergeBatchLength)
 	for batch := range ids.IterateBatches(mergeBatchLength) {
 		for count := 0; len(batch) > 0; batch = batch[max(count, 1):] {
 			count = 0
-			if part := source.findIndexPart(batch[0]); part != nil {
+			if part := current.findIndexPart(batch[0]); part != nil {
 				count = part.FindMetrics(batch, metrics)
 			}
 			if count == 0 {
@@ -141,7 +131,7 @@ func (b *blockMerge) encodeRows(keys []radix.Key) error {
 			b.emptyRows = append(b.emptyRows, runs.Run{Start: id, End: id + 1})
 		}
 	}
-	err := b.inputs.scanBatches(ids, func(first int, batch *scannedSeries) {
+	err := b.inputs.ScanBatches(ids, func(first int, batch *source.Batch) {
 		addEmptyRows(first)
 		nextIndex = first + batch.SeriesCount
 		b.encodeBatch(keys[first:nextIndex], batch)
@@ -150,9 +140,9 @@ func (b *blockMerge) encodeRows(keys []radix.Key) error {
 	return err
 }
 
-func (b *blockMerge) encodeBatch(keys []radix.Key, batch *scannedSeries) {
-	b.SetTimeline(batch.Timestamps, batch.Token, batch.late)
-	if b.inputs.hasSkippedValues || batch.histograms != nil {
+func (b *blockMerge) encodeBatch(keys []radix.Key, batch *source.Batch) {
+	b.SetTimeline(batch.Timestamps, batch.Token, batch.Late)
+	if b.inputs.HasSkippedValues || batch.EncodedHistograms != nil {
 		b.AddHistogramRow(keys[0].GetKey(), b.IDs[keys[0].GetValue()], b.iterateHistogramFrames(b.IDs[keys[0].GetValue()], batch))
 		return
 	}

@@ -6,11 +6,8 @@ import (
 	"slices"
 
 	"panedb/internal/store/codec"
+	"panedb/internal/store/source"
 )
-
-// maxMergedHistograms is the number of native histograms of one series that a merge holds at once.
-// Decompressed, the histograms of one row can take far more memory than a node has.
-const maxMergedHistograms = 4 * codec.MaxFrameLength
 
 // garbageBytesPerCheck keeps a merge from measuring the memory of the process for each short row.
 const garbageBytesPerCheck = 1 << 20
@@ -23,7 +20,7 @@ func (b *blockMerge) encodeHistogramFrames(output []byte, values []float64, hist
 		output = codec.AppendOpaque(output, b.frame)
 	}
 	// The decompressed frames of blocks are garbage from here on. A checkpoint has none, and writes wait for it.
-	if b.garbageBytes += sumLengths(histograms); b.garbageBytes >= garbageBytesPerCheck && len(b.sources.blocks) > 0 {
+	if b.garbageBytes += source.SumLengths(histograms); b.garbageBytes >= garbageBytesPerCheck && len(b.sources.Blocks) > 0 {
 		b.memory.budget.WaitForCollection(int64(b.garbageBytes))
 		b.garbageBytes = 0
 	}
@@ -31,25 +28,25 @@ func (b *blockMerge) encodeHistogramFrames(output []byte, values []float64, hist
 }
 
 // iterateHistogramFrames yields the frames of a series. If b.inputs has skipped its values, it reads a few frames at a time.
-func (b *blockMerge) iterateHistogramFrames(id SeriesID, series *scannedSeries) iter.Seq[[]byte] {
-	encodeFrames := func(_ int, batch *scannedSeries) {
-		histograms := batch.histograms
+func (b *blockMerge) iterateHistogramFrames(id SeriesID, series *source.Batch) iter.Seq[[]byte] {
+	encodeFrames := func(_ int, batch *source.Batch) {
+		histograms := batch.EncodedHistograms
 		if histograms == nil {
 			histograms = make([][]byte, len(batch.Values))
 		}
 		b.frames = b.encodeHistogramFrames(b.frames[:0], batch.Values, histograms)
 	}
 	return func(yield func([]byte) bool) {
-		if !b.inputs.hasSkippedValues {
+		if !b.inputs.HasSkippedValues {
 			encodeFrames(0, series)
 			yield(b.frames)
 			return
 		}
-		reader := new(scanner)
-		for part := range slices.Chunk(series.Timestamps, maxMergedHistograms) {
-			reader.reset(b.sources, part[0], part[len(part)-1], math.MaxUint64)
-			b.inputs.setError(reader.scanBatches([]SeriesID{id}, encodeFrames))
-			if b.inputs.err != nil || !yield(b.frames) {
+		reader := new(source.Scanner)
+		for part := range slices.Chunk(series.Timestamps, source.MaxMergedHistograms) {
+			reader.Reset(b.sources, part[0], part[len(part)-1], math.MaxUint64)
+			b.inputs.SetError(reader.ScanBatches([]SeriesID{id}, encodeFrames))
+			if b.inputs.Err != nil || !yield(b.frames) {
 				return
 			}
 		}

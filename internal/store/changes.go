@@ -28,7 +28,7 @@ func (s *Store) recordChange(id SeriesID, minTime, maxTime int64, isRewrite bool
 	p, epoch := &s.writer.changes, s.epochs.getLast().number+1
 	change := changelist.Change{FirstEpoch: epoch, LastEpoch: epoch, MinTime: minTime, MaxTime: maxTime, IsRewrite: isRewrite}
 	if p.last == nil || id != p.lastID {
-		metric, found := s.writer.view.findMetric(id)
+		metric, found := s.writer.view.FindMetric(id)
 		if !found {
 			p.common = p.common.Add(change)
 			return true

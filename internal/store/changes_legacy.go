@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"panedb/internal/changelist"
+	"panedb/internal/store/source"
 	"panedb/internal/wire"
 )
 
@@ -15,19 +16,19 @@ import (
 
 // encodeLegacyChanges widens the late samples to all metrics.
 func encodeLegacyChanges(encoder *wire.Encoder, state checkpointState) {
-	encodeRewrite := func(firstTag, lastTag uint64, times timeRange) {
+	encodeRewrite := func(firstTag, lastTag uint64, times source.TimeRange) {
 		encoder.Uvarint(firstTag)
 		encoder.Uvarint(lastTag)
-		encoder.Varint(times.minTime)
-		encoder.Varint(times.maxTime)
+		encoder.Varint(times.MinTime)
+		encoder.Varint(times.MaxTime)
 	}
 	wire.EncodeList(encoder, state.epochs.changes.ListRewrites(), func(_ *wire.Encoder, change changelist.Change) {
-		encodeRewrite(change.FirstEpoch-1, change.LastEpoch-1, timeRange{change.MinTime, change.MaxTime})
+		encodeRewrite(change.FirstEpoch-1, change.LastEpoch-1, source.TimeRange{MinTime: change.MinTime, MaxTime: change.MaxTime})
 	})
 	if state.hasPendingLoss {
-		encodeRewrite(0, math.MaxUint64, timeRange{minTimestamp, math.MaxInt64})
+		encodeRewrite(0, math.MaxUint64, source.TimeRange{MinTime: minTimestamp, MaxTime: math.MaxInt64})
 	} else {
-		encodeRewrite(0, 0, emptyTimeRange)
+		encodeRewrite(0, 0, source.EmptyTimeRange)
 	}
 	lastEpoch := state.epochs.changes.ListAll().GetLastEpoch()
 	encoder.Uvarint(lastEpoch)

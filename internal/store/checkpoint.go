@@ -11,6 +11,7 @@ import (
 	"panedb/internal/disk"
 	"panedb/internal/store/arena"
 	"panedb/internal/store/index"
+	"panedb/internal/store/source"
 )
 
 const (
@@ -37,14 +38,14 @@ type checkpointState struct {
 	epochs                          epochHistory
 	pendingCutoff, retirementCutoff int64
 	retired                         *retiredSet
-	deletions                       deletionList
+	deletions                       source.DeletionList
 	deletionCount, lastPendingID    uint64
 	hasPendingLoss, isVersion4      bool
 }
 
 // getActiveSeries estimates the number of series that receive samples.
 func (s *Store) getActiveSeries() int {
-	return max(s.writer.head.seriesCount, int(s.sealedActiveSeries.Load()))
+	return max(s.writer.head.SeriesCount, int(s.sealedActiveSeries.Load()))
 }
 
 // activeWidth exceeds the usual scrape intervals.
@@ -54,7 +55,7 @@ const activeWidth = int64(2 * time.Minute / time.Millisecond)
 // many samples of each series at once is full before it has seen all series.
 func (s *Store) countSealedActiveSeries(watermark int64) {
 	current := s.acquireView()
-	defer current.release()
+	defer current.Release()
 	defer s.guardFaults(current).finish(nil)
 	now := max(current.sealedMaxTime, minTimestamp+activeWidth)
 	if watermark != 0 {
@@ -67,11 +68,11 @@ func (s *Store) countSealedActiveSeries(watermark int64) {
 // because those of all stores take too much of the node's memory.
 func (s *Store) hasReached(level loadLevel) bool {
 	w, memory, factor := &s.writer, s.options.Memory, 1+int(level)
-	headSize, memtableSize, seriesCount := w.head.getUnsharedSize(), w.memtable.charge.size, s.getActiveSeries()
-	isHeadFull := 8*w.head.chunkCount >= factor*chunksPerSeriesEighths*seriesCount || headSize >= factor*min(maxBytesPerSeries*seriesCount, maxHeadBytes)
+	headSize, memtableSize, seriesCount := w.head.GetUnsharedSize(), w.memtable.charge.Size, s.getActiveSeries()
+	isHeadFull := 8*w.head.ChunkCount >= factor*chunksPerSeriesEighths*seriesCount || headSize >= factor*min(maxBytesPerSeries*seriesCount, maxHeadBytes)
 	isMemtableFull := int(w.nextID-w.memtable.GetFirstID()) >= maxMemtableSeries<<(2*level) || memtableSize >= maxMemtableBytes<<(2*level)
 	minHeadSize := s.options.MinHeadBytes << (3 * level)
-	if w.head.maxImportedTime != minTimestamp {
+	if w.head.MaxImportedTime != minTimestamp {
 		minHeadSize *= 8 // An import would otherwise cause several checkpoints a second.
 	}
 	return (isHeadFull && headSize >= minHeadSize) || isMemtableFull ||
@@ -82,9 +83,9 @@ func (s *Store) hasReached(level loadLevel) bool {
 // publishLoad updates what Stats and Overloaded read.
 func (s *Store) publishLoad() {
 	w := &s.writer
-	if size := int64(w.head.getSize()); size != w.head.publishedSize.Load() {
-		w.head.publishedSize.Store(size)
-		w.head.charge.setSize(int(size))
+	if size := int64(w.head.GetSize()); size != w.head.PublishedSize.Load() {
+		w.head.PublishedSize.Store(size)
+		w.head.Charge.SetSize(int(size))
 	}
 	if count := int64(s.getActiveSeries()); count != s.activeSeries.Load() {
 		s.activeSeries.Store(count)
@@ -109,7 +110,7 @@ func (s *Store) NeedsCheckpoint() bool {
 	if s.hasReached(levelFull) || s.epochs.getLast().watermark-w.checkpointWatermark >= maxCheckpointAge {
 		return true
 	}
-	if w.staggerSamples > 0 && s.hasStaggerSamples() && w.head.getUnsharedSize() >= s.options.MinHeadBytes {
+	if w.staggerSamples > 0 && s.hasStaggerSamples() && w.head.GetUnsharedSize() >= s.options.MinHeadBytes {
 		return true
 	}
 	// Retirement and deletion freeze heads between checkpoints, and SkipSeriesIDs memtables.
@@ -117,7 +118,7 @@ func (s *Store) NeedsCheckpoint() bool {
 		return true
 	}
 	// The search for a duplicate is linear in the head and logarithmic in a block.
-	if w.head.searchSteps > 1<<24+64*w.head.sampleCount {
+	if w.head.SearchSteps > 1<<24+64*w.head.SampleCount {
 		return true
 	}
 	// A busy store releases the inputs of a compaction at its next regular checkpoint.
@@ -158,7 +159,7 @@ func (s *Store) Checkpoint() func() (manifest []byte, files []string, err error)
 }
 
 func (s *Store) hasStaggerSamples() bool {
-	return float64(s.writer.head.sampleCount) >= max(s.writer.staggerSamples*float64(s.getActiveSeries()), 1)
+	return float64(s.writer.head.SampleCount) >= max(s.writer.staggerSamples*float64(s.getActiveSeries()), 1)
 }
 
 // staggerNextHead keeps a limit that the sealed head has not reached. It draws another if the
@@ -167,7 +168,7 @@ func (s *Store) staggerNextHead() {
 	w, now := &s.writer, time.Now()
 	if s.hasStaggerSamples() {
 		isInBurst := s.options.Memory.seals.recordSeal(w.headStartedAt, now)
-		isLate := w.staggerSamples > 0 && float64(w.head.sampleCount) > (w.staggerSamples+1)*float64(s.getActiveSeries())
+		isLate := w.staggerSamples > 0 && float64(w.head.SampleCount) > (w.staggerSamples+1)*float64(s.getActiveSeries())
 		w.staggerSamples = 0
 		if isInBurst || isLate {
 			w.staggerSamples = getStaggerSamples(rand.Float64())
@@ -181,14 +182,14 @@ func (s *Store) freezeHead() {
 	w := &s.writer
 	frozen := w.head
 	s.sealedActiveSeries.Store(int64(s.getActiveSeries()))
-	frozen.branches, w.deletedIDs = nil, nil
-	started := s.newHead(w.checkpointSequence, w.deletionCount)
+	frozen.Branches, w.deletedIDs = nil, nil
+	started := source.NewHead(s.options.Memory.heads, w.checkpointSequence, w.deletionCount)
 	if s.options.Memory.allowsHugePages() {
-		started.cellPages.StartsHuge = frozen.cellPages.Size() >= arena.HugeThreshold
-		started.chunks.StartsHuge = frozen.chunks.Size() >= arena.HugeThreshold
+		started.CellPages.StartsHuge = frozen.CellPages.Size() >= arena.HugeThreshold
+		started.Chunks.StartsHuge = frozen.Chunks.Size() >= arena.HugeThreshold
 	}
 	s.updateView(func(next *view) {
-		if frozen.sampleCount == 0 {
+		if frozen.SampleCount == 0 {
 			next.heads = next.heads[:len(next.heads)-1]
 		}
 		next.heads = append(next.heads, started)
@@ -239,10 +240,10 @@ func (s *Store) writeCheckpoint(state checkpointState) (manifest []byte, files [
 // releaseOldPages keeps the blocks that only long queries read from accumulating in the resident set.
 func (s *Store) releaseOldPages(watermark int64) {
 	current := s.acquireView()
-	defer current.release()
+	defer current.Release()
 	for _, b := range current.blocks {
 		if b.MaxTime < watermark-recentWidth {
-			b.file.ReleasePages()
+			b.File.ReleasePages()
 		}
 	}
 }
@@ -269,7 +270,7 @@ func (s *Store) flushMemtables(state checkpointState) error {
 
 // sealHeads replaces the heads of a checkpoint by blocks, and drops expired blocks.
 func (s *Store) sealHeads(state checkpointState, limit horizon) error {
-	for s.current.Load().heads[0].sequence < state.sequence {
+	for s.current.Load().heads[0].Sequence < state.sequence {
 		if err := s.sealOldestHeads(state, limit); err != nil {
 			return err
 		}
@@ -282,13 +283,13 @@ func (s *Store) sealHeads(state checkpointState, limit horizon) error {
 // get a block of their own, so that no block spans from their time to the present.
 func (s *Store) sealOldestHeads(state checkpointState, limit horizon) (err error) {
 	current := s.acquireView()
-	defer current.release()
+	defer current.Release()
 	defer s.guardFaults(current).finish(&err)
-	deletionCount := current.heads[0].deletionCount
-	count := slices.IndexFunc(current.heads, func(h *head) bool { return h.sequence >= state.sequence || h.deletionCount != deletionCount })
+	deletionCount := current.heads[0].DeletionCount
+	count := slices.IndexFunc(current.heads, func(h *source.Head) bool { return h.Sequence >= state.sequence || h.DeletionCount != deletionCount })
 	ends := []int64{math.MinInt64, math.MaxInt64}
 	for _, frozen := range current.heads[:count] {
-		ends[0] = max(ends[0], frozen.maxImportedTime)
+		ends[0] = max(ends[0], frozen.MaxImportedTime)
 	}
 	var output newFiles
 	defer output.discard()
@@ -297,7 +298,7 @@ func (s *Store) sealOldestHeads(state checkpointState, limit horizon) (err error
 		if end <= start {
 			continue
 		}
-		if err := s.writeBlock(&output, sources{index: current, heads: current.heads[:count]}, timeRange{start, end}, limit.minTag, deletionCount); err != nil {
+		if err := s.writeBlock(&output, source.Set{Index: current, Heads: current.heads[:count]}, source.TimeRange{MinTime: start, MaxTime: end}, limit.minTag, deletionCount); err != nil {
 			return err
 		}
 		start = end + 1
@@ -345,11 +346,11 @@ func (s *Store) listCheckpointFiles(limit horizon) fileNames {
 	s.compactedAt.Store(nil)
 	current, names := s.current.Load(), fileNames{retired: s.retiredFileName}
 	for _, block := range current.blocks {
-		block.listed, names.blocks = true, append(names.blocks, block.getName())
-		names.deletionCounts = append(names.deletionCounts, block.deletionCount)
+		block.Listed, names.blocks = true, append(names.blocks, block.GetName())
+		names.deletionCounts = append(names.deletionCounts, block.DeletionCount)
 	}
 	for _, segment := range slices.Concat(current.segments, current.archives) {
-		segment.listed, names.segments = true, append(names.segments, segment.getName())
+		segment.Listed, names.segments = true, append(names.segments, segment.GetName())
 	}
 	return names
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"panedb/internal/store/blockfile"
+	"panedb/internal/store/source"
 )
 
 const (
@@ -61,9 +62,9 @@ func (s *Store) compactOnce() bool {
 	}
 	s.mutex.Lock()
 	current, limit, watermark := s.current.Load(), s.horizon, s.epochs.getLast().watermark
-	current.retain()
+	current.Retain()
 	s.mutex.Unlock()
-	defer current.release()
+	defer current.Release()
 
 	hasMerged, err := s.mergeNext(current, limit, watermark)
 	if !hasMerged && err == nil {
@@ -85,11 +86,11 @@ func (s *Store) mergeNext(current *view, limit horizon, watermark int64) (hasMer
 		return true, s.mergeSegments(plan, limit.retiredIDs)
 	}
 	// A merge of the blocks that dropExpiredBlocks has left would pin them without a bound.
-	retained := slices.DeleteFunc(slices.Clone(current.blocks), func(b *block) bool { return b.MaxTime < limit.cutoff })
+	retained := slices.DeleteFunc(slices.Clone(current.blocks), func(b *source.Block) bool { return b.MaxTime < limit.cutoff })
 	if blocks := planBlockMerge(retained, limit, s.compactionPhase, watermark); len(blocks) > 0 {
 		return true, s.mergeBlocks(current, blocks, limit)
 	}
-	if index := slices.IndexFunc(retained, (*block).LacksRollups); index >= 0 && s.selectBlockFormat() == blockfile.Format {
+	if index := slices.IndexFunc(retained, (*source.Block).LacksRollups); index >= 0 && s.selectBlockFormat() == blockfile.Format {
 		return true, s.mergeBlocks(current, retained[index:index+1], limit)
 	}
 	return false, nil
@@ -119,7 +120,7 @@ func getBlockSpanLimit(watermark, cutoff int64) int64 {
 // The first merge of a level takes from 2 blocks to one more than usual, chosen by four bits of phase.
 // Otherwise all partitions would merge in the same minutes, and the inputs, which
 // stay on disk until the next checkpoint, would double the node's disk use.
-func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int64) []*block {
+func planBlockMerge(blocks []*source.Block, limit horizon, phase uint64, watermark int64) []*source.Block {
 	var topLevel uint32
 	for _, member := range blocks {
 		topLevel = max(topLevel, member.Level)
@@ -133,7 +134,7 @@ func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int6
 	if len(blocks) > targetBlockCount {
 		limits.span, limits.rowLength = max(limits.span, min((watermark-blocks[0].MinTime)/16, maxArchivedBlockSpan)), math.MaxInt64
 	}
-	groups := map[class][]*block{}
+	groups := map[class][]*source.Block{}
 	for _, member := range blocks {
 		getFanIn := func(usual int) int {
 			if member.Level == topLevel {
@@ -141,7 +142,7 @@ func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int6
 			}
 			return usual
 		}
-		key := class{member.Level, max(member.deletionCount, limit.deletionCount)}
+		key := class{member.Level, max(member.DeletionCount, limit.deletionCount)}
 		group := append(groups[key], member)
 		for len(group) > 1 && !limits.allowMerge(group) {
 			if len(group) > minFinalFanIn && limits.isDue(group[:len(group)-1]) {
@@ -158,8 +159,8 @@ func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int6
 		}
 		groups[key] = group
 	}
-	needsRewrite := func(b *block) bool {
-		return limit.deletions.affectsBlock(b) || b.needsTrimming(watermark, limit.cutoff) || (b.Legacy != nil && watermark-b.MaxTime < recentWidth)
+	needsRewrite := func(b *source.Block) bool {
+		return limit.deletions.AffectsBlock(b) || needsTrimming(b, watermark, limit.cutoff) || (b.Legacy != nil && watermark-b.MaxTime < recentWidth)
 	}
 	if index := slices.IndexFunc(blocks, needsRewrite); index >= 0 {
 		return blocks[index : index+1]
@@ -170,40 +171,40 @@ func planBlockMerge(blocks []*block, limit horizon, phase uint64, watermark int6
 // mergeLimits bound the result of a merge of blocks, which ascend by MaxTime.
 type mergeLimits struct{ watermark, span, rowLength int64 }
 
-func measureBlocks(group []*block) (size, rowLength int64, span uint64) {
+func measureBlocks(group []*source.Block) (size, rowLength int64, span uint64) {
 	for _, member := range group {
-		size, rowLength = size+member.file.Size(), rowLength+member.SampleCount/int64(member.RowCount)
+		size, rowLength = size+member.File.Size(), rowLength+member.SampleCount/int64(member.RowCount)
 		span = max(span, uint64(group[len(group)-1].MaxTime-member.MinTime))
 	}
 	return size, rowLength, span
 }
 
-func (l mergeLimits) allowMerge(group []*block) bool {
+func (l mergeLimits) allowMerge(group []*source.Block) bool {
 	size, rowLength, span := measureBlocks(group)
 	return size <= smallBlockBytes || size <= maxMergedBytes && span <= uint64(l.span) && rowLength <= l.rowLength
 }
 
-func (l mergeLimits) isRecent(b *block) bool {
+func (l mergeLimits) isRecent(b *source.Block) bool {
 	return max(l.watermark-b.MaxTime, b.MaxTime-l.watermark) < recentWidth
 }
 
 // isDue postpones a merge that would give a long recent block.
-func (l mergeLimits) isDue(group []*block) bool {
+func (l mergeLimits) isDue(group []*source.Block) bool {
 	_, _, span := measureBlocks(group)
 	return !l.isRecent(group[len(group)-1]) || span <= uint64(3*recentWidth/2)
 }
 
-func (s *Store) mergeBlocks(source *view, inputs []*block, limit horizon) error {
+func (s *Store) mergeBlocks(current *view, inputs []*source.Block, limit horizon) error {
 	var output newFiles
 	defer output.discard()
-	err := s.writeBlock(&output, sources{index: source, blocks: inputs, deletions: limit.deletions}, timeRange{limit.cutoff, math.MaxInt64},
-		limit.minTag, max(inputs[0].deletionCount, limit.deletionCount))
+	err := s.writeBlock(&output, source.Set{Index: current, Blocks: inputs, Deletions: limit.deletions}, source.TimeRange{MinTime: limit.cutoff, MaxTime: math.MaxInt64},
+		limit.minTag, max(inputs[0].DeletionCount, limit.deletionCount))
 	if err == nil {
 		for _, input := range inputs {
-			input.file.Pin()
+			input.File.Pin()
 		}
 		s.updateView(func(next *view) {
-			next.blocks = slices.DeleteFunc(next.blocks, func(b *block) bool { return slices.Contains(inputs, b) })
+			next.blocks = slices.DeleteFunc(next.blocks, func(b *source.Block) bool { return slices.Contains(inputs, b) })
 			output.moveTo(next)
 		})
 	}

@@ -22,7 +22,7 @@ func (r *Reader) GetExtent() Extent {
 	defer r.mutex.RUnlock()
 	extent.NewestTime, extent.DeletionCount = r.view.sealedMaxTime, r.view.deletionCount
 	for _, head := range r.view.heads {
-		extent.NewestTime = max(extent.NewestTime, head.maxTime.Load())
+		extent.NewestTime = max(extent.NewestTime, head.MaxTime.Load())
 	}
 	return extent
 }

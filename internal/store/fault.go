@@ -48,7 +48,7 @@ func (g faultGuard) finish(result *error) {
 	}
 	if g.view == nil {
 		g.view = g.store.acquireView()
-		defer g.view.release()
+		defer g.view.Release()
 	}
 	err := g.store.recordError(g.view.findDamage(cause))
 	if err == nil {
@@ -62,7 +62,7 @@ func (g faultGuard) finish(result *error) {
 // findDamage returns the mapped.ErrInvalid that explains a panic, or nil.
 func (v *view) findDamage(cause any) error {
 	for _, stored := range v.listFiles() {
-		if err := stored.file.ExplainPanic(cause); err != nil {
+		if err := stored.File.ExplainPanic(cause); err != nil {
 			return err
 		}
 	}

@@ -135,7 +135,7 @@ func TestBitFlipAfterTheFirstReadNeverChangesAResult(t *testing.T) {
 // rewriteAllFiles compacts every file. A failure is left in Err.
 func (s *testStore) rewriteAllFiles() {
 	current := s.acquireView()
-	defer current.release()
+	defer current.Release()
 	defer s.guardFaults(current).finish(nil)
 	s.verified.Reset()
 	_ = s.recordError(s.mergeBlocks(current, current.blocks, s.horizon))

@@ -12,6 +12,7 @@ import (
 	"panedb/internal/store/blockfile"
 	"panedb/internal/store/index"
 	"panedb/internal/store/mapped"
+	"panedb/internal/store/source"
 )
 
 // The formats that can be read.
@@ -19,19 +20,6 @@ var (
 	segmentFormats = []mapped.Format{index.Format, index.FormatV2, index.FormatV1}
 	retiredFormats = []mapped.Format{retiredFormat, retiredFormatV1}
 )
-
-// storedFile is a mapped block or index segment.
-type storedFile struct {
-	resource
-	file *mapped.File
-	// listed is true once a checkpoint has listed the file, which passes the duty
-	// to delete it to the caller. Store.mutex guards it.
-	listed bool
-}
-
-func (f *storedFile) setFile(file *mapped.File) { f.file, f.free = file, file.Close }
-
-func (f *storedFile) getName() string { return filepath.Base(f.file.Path()) }
 
 // createFile starts a file under a random name, so that the files of a peer's
 // checkpoint can share the directory.
@@ -45,7 +33,7 @@ func (s *Store) createFile(extension string, format mapped.Format) (*mapped.Writ
 // newFiles holds written files until a view takes all of them at once.
 type newFiles struct {
 	files    []*mapped.File
-	blocks   []*block
+	blocks   []*source.Block
 	segments []*segment
 }
 
@@ -89,7 +77,7 @@ func (s *Store) openFiles(v *view, names fileNames) (err error) {
 				return false, s.writeSegment(&converted, []index.Input{index.LoadSegmentV1(file)}, index.Tier{})
 			}
 			loaded := s.loadSegment(file)
-			loaded.listed = true
+			loaded.Listed = true
 			v.addSegment(loaded)
 			return true, nil
 		})
@@ -100,7 +88,7 @@ func (s *Store) openFiles(v *view, names fileNames) (err error) {
 	for position, name := range names.blocks {
 		err := s.useFile(name, blockfile.Formats, func(file *mapped.File) (bool, error) {
 			loaded := s.loadBlock(file)
-			loaded.listed, loaded.deletionCount = true, names.deletionCounts[position]
+			loaded.Listed, loaded.DeletionCount = true, names.deletionCounts[position]
 			v.blocks = append(v.blocks, loaded)
 			return true, nil
 		})
@@ -109,10 +97,10 @@ func (s *Store) openFiles(v *view, names fileNames) (err error) {
 		}
 	}
 	files := v.listFiles()
-	slices.SortFunc(files, func(a, b *storedFile) int { return int(a.file.Size() - b.file.Size()) })
-	for size := int64(0); len(files) > 0 && size+files[0].file.Size() <= eagerVerificationBytes; files = files[1:] {
-		size += files[0].file.Size()
-		if err := files[0].file.VerifyAll(); err != nil {
+	slices.SortFunc(files, func(a, b *source.StoredFile) int { return int(a.File.Size() - b.File.Size()) })
+	for size := int64(0); len(files) > 0 && size+files[0].File.Size() <= eagerVerificationBytes; files = files[1:] {
+		size += files[0].File.Size()
+		if err := files[0].File.VerifyAll(); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"panedb/internal/store/source"
 	"panedb/internal/tenant"
 
 	"github.com/stretchr/testify/require"
@@ -11,12 +12,12 @@ import (
 
 func TestConstantSeriesReuseChunks(t *testing.T) {
 	s := openTestStore(t, Options{})
-	const sampleCount = 3 * chunkLength
+	const sampleCount = 3 * source.ChunkLength
 	for index, test := range []struct {
 		constant, changed       float64
 		changeIndex, chunkCount int
 	}{{0, 0, 0, 0}, {1, 1, 0, 0}, {5, 5, 0, 1}, {math.NaN(), math.NaN(), 0, 1}, {0, math.Copysign(0, -1), 20, 1}, {1, 0, 3, 3}, {5, 6, 7, 3}, {5, 6, 14, 2}, {5, 6, 16, 2}} {
-		ids, countBefore := []SeriesID{s.CreateSeries(newTestKey("host", index))}, max(s.writer.head.chunks.Count(), oneChunk)
+		ids, countBefore := []SeriesID{s.CreateSeries(newTestKey("host", index))}, max(s.writer.head.Chunks.Count(), source.OneChunk)
 		var expected []testSample
 		for position := range sampleCount {
 			value := test.constant
@@ -26,7 +27,7 @@ func TestConstantSeriesReuseChunks(t *testing.T) {
 			s.Append(int64(position), ids, []float64{value}, make([]Outcome, 1), 0)
 			expected = append(expected, testSample{int64(position), math.Float64bits(value), false})
 		}
-		require.Equal(t, test.chunkCount, s.writer.head.chunks.Count()-countBefore, "%v", test)
+		require.Equal(t, test.chunkCount, s.writer.head.Chunks.Count()-countBefore, "%v", test)
 		s.advance(sampleCount)
 		reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 		require.NoError(t, err)
@@ -38,10 +39,10 @@ func TestConstantSeriesReuseChunks(t *testing.T) {
 }
 
 func TestHeadFindsCellsOfAllIDs(t *testing.T) {
-	h, ids := openTestStore(t, Options{}).writer.head, []SeriesID{3, groupSpan, 40 * groupSpan, NoSeries - 1}
+	h, ids := openTestStore(t, Options{}).writer.head, []SeriesID{3, source.GroupSpan, 40 * source.GroupSpan, NoSeries - 1}
 	for _, id := range ids {
-		require.Nil(t, h.findCell(id))
-		h.addValue(h.createCell(id), 0, h.extendTimeline(0, sampleKey{}), 0, 2)
+		require.Nil(t, h.FindCell(id))
+		h.AddValue(h.CreateCell(id), 0, h.ExtendTimeline(0, source.SampleKey{}), 0, 2)
 	}
-	require.Equal(t, ids, h.listSeries(minTimestamp).Expand())
+	require.Equal(t, ids, h.ListSeries(minTimestamp).Expand())
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/budget"
+	"panedb/internal/store/source"
 	"panedb/internal/tenant"
 )
 
@@ -66,7 +67,7 @@ func checkMergeOfHistograms(t *testing.T, wideIndex int) {
 	probe := &liveHeapProbe{Context: s.lifetime}
 	require.NoError(t, probe.Err())
 	baseBytes, current := probe.maxBytes, s.acquireView()
-	defer current.release()
+	defer current.Release()
 	s.lifetime = probe
 	require.NoError(t, s.mergeBlocks(current, current.blocks, s.horizon))
 	s.lifetime = probe.Context
@@ -114,7 +115,7 @@ func TestReadReservesTheHistogramsOfASeries(t *testing.T) {
 }
 
 func TestMergeOfHistogramsWaitsForTheCollector(t *testing.T) {
-	for _, blockLength := range []int64{maxMergedHistograms / 4, 2 * maxMergedHistograms} {
+	for _, blockLength := range []int64{source.MaxMergedHistograms / 4, 2 * source.MaxMergedHistograms} {
 		var collectionCount atomic.Int64
 		limit := budget.New(1 << 30)
 		limit.HeapGuard = &budget.HeapGuard{MaxBytes: 1, MeasureBytes: func() int64 { return 2 }, Collect: func() { collectionCount.Add(1) }}
@@ -129,7 +130,7 @@ func TestMergeOfHistogramsWaitsForTheCollector(t *testing.T) {
 		require.Zero(t, collectionCount.Load(), "a checkpoint frees memory, and must not wait")
 		current := s.acquireView()
 		require.NoError(t, s.mergeBlocks(current, current.blocks, s.horizon))
-		current.release()
-		require.GreaterOrEqual(t, collectionCount.Load(), max(2*blockLength/maxMergedHistograms, 1))
+		current.Release()
+		require.GreaterOrEqual(t, collectionCount.Load(), max(2*blockLength/source.MaxMergedHistograms, 1))
 	}
 }

@@ -2,6 +2,8 @@ package store
 
 import (
 	"github.com/prometheus/prometheus/model/histogram"
+
+	"panedb/internal/store/source"
 )
 
 // HistogramRun is consecutive samples of one series: floats, or histograms that differ only in their counts and sums.
@@ -20,29 +22,29 @@ func (r *Reader) ScanHistogramRuns(ids []SeriesID, minTime, maxTime int64, strid
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	var runs []HistogramRun
-	return r.scanEncoded(r.selectWindows(minTime, stride), ids, minTime, maxTime, false, func(state *readerScan, first int, batch *scannedSeries) {
-		if batch.histograms == nil {
+	return r.scanEncoded(r.selectWindows(minTime, stride), ids, minTime, maxTime, false, func(state *readerScan, first int, batch *source.Batch) {
+		if batch.EncodedHistograms == nil {
 			for index := range batch.SeriesCount {
 				runs = append(runs[:0], HistogramRun{Count: len(batch.Timestamps), Values: batch.GetValues(index)})
 				visit(first+index, batch.Timestamps, runs)
 			}
-		} else if runs = state.appendRuns(runs[:0], batch); state.err == nil {
+		} else if runs = state.appendRuns(runs[:0], batch); state.Err == nil {
 			visit(first, batch.Timestamps, runs)
 		}
 	})
 }
 
-func (s *readerScan) appendRuns(runs []HistogramRun, series *scannedSeries) []HistogramRun {
-	if s.setError(s.histogramMemory.addBytes(sumLengths(series.histograms))); s.err != nil {
+func (s *readerScan) appendRuns(runs []HistogramRun, series *source.Batch) []HistogramRun {
+	if s.SetError(s.HistogramMemory.AddBytes(source.SumLengths(series.EncodedHistograms))); s.Err != nil {
 		return nil
 	}
-	split, err := s.splitter.SplitSamples(series.Values, series.histograms)
-	s.setError(err)
+	split, err := s.splitter.SplitSamples(series.Values, series.EncodedHistograms)
+	s.SetError(err)
 	for _, run := range split {
 		var layout *histogram.FloatHistogram
 		if run.First != nil {
 			layout, err = decodeHistogram(run.First)
-			s.setError(err)
+			s.SetError(err)
 		}
 		runs = append(runs, HistogramRun{layout, run.Count, run.Values})
 	}

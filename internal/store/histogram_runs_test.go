@@ -33,7 +33,7 @@ func TestHistogramRunsMatchTheScanInHeadsAndBothBlockFormats(t *testing.T) {
 	reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()
-	require.Equal(t, []byte{blockfile.FormatV4.Version, blockfile.Format.Version}, []byte{reader.view.blocks[0].file.Version(), reader.view.blocks[1].file.Version()})
+	require.Equal(t, []byte{blockfile.FormatV4.Version, blockfile.Format.Version}, []byte{reader.view.blocks[0].File.Version(), reader.view.blocks[1].File.Version()})
 	for _, stride := range []Stride{{}, {Width: 5 * minute, Interval: 60 * minute}} {
 		var expected, actual [][]float64
 		require.NoError(t, reader.ScanWindows(ids, testStartTime+minute, math.MaxInt64, stride, func(index int, samples *Samples) {

@@ -8,6 +8,7 @@ import (
 
 	"panedb/internal/store/index"
 	"panedb/internal/store/runs"
+	"panedb/internal/store/source"
 	"panedb/internal/tenant"
 )
 
@@ -126,33 +127,13 @@ func (s *labelSearch) searchValue(value string) (_ []string, err error) {
 		return nil, nil
 	}
 	ids := s.reader.matchSeries(s.reader.listParts(s.minTime, s.maxTime), s.matchers)
-	sampled := []runs.List{sources{blocks: s.reader.sources.blocks}.filterByTime(ids, s.minTime, s.maxTime)}
-	for _, source := range s.reader.sources.heads {
-		sampled = append(sampled, source.selectSeriesSince(ids, s.minTime))
+	sampled := []runs.List{source.Set{Blocks: s.reader.sources.Blocks}.FilterByTime(ids, s.minTime, s.maxTime)}
+	for _, source := range s.reader.sources.Heads {
+		sampled = append(sampled, source.SelectSeriesSince(ids, s.minTime))
 	}
 	s.candidates = []labelCandidate{{text: value, ids: runs.Unite(sampled)}}
 	s.removeSampledCandidates()
 	return s.found, s.err
-}
-
-// selectSeriesSince returns the candidates with a sample in the head at or after minTime.
-func (h *head) selectSeriesSince(candidates runs.List, minTime int64) (selected runs.List) {
-	lastNode, isSelected := uint32(0), false
-	for _, run := range candidates {
-		for id := run.Start; id < run.End; {
-			cells := h.findCells(id, run.End-id)
-			for index := range cells {
-				if node := cellState(cells[index].Load()).getNode(); node != lastNode {
-					lastNode, isSelected = node, node != 0 && h.nodes.Get(node).maxTime >= minTime
-				}
-				if isSelected {
-					selected = selected.AppendID(id)
-				}
-				id++
-			}
-		}
-	}
-	return selected
 }
 
 // removeSampledCandidates moves the candidates with a sample to s.found.

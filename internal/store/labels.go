@@ -141,7 +141,7 @@ func (t *LabelTable) readSpans(column *LabelColumn, name string) {
 	for _, span := range t.spans {
 		t.pairs = sliceutil.Resize(t.pairs, span.to-span.from)
 		if span.part == nil {
-			fill(t.pairs, index.NoPair)
+			sliceutil.Fill(t.pairs, index.NoPair)
 		} else {
 			span.part.Map()
 			span.part.ReadPairs(name, t.locations[span.from:span.to], t.pairs)

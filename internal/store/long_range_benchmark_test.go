@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/sliceutil"
 	"panedb/internal/tenant"
 )
 
@@ -38,7 +39,7 @@ func (s *testStore) loadHistory(podCount int, duration, interval, lifetime int64
 			now, ids := testStartTime+age+int64(slot), pods[slot][:]
 			isReplaced := slot%3 > 0 && age > 0 && (age+lifetime*int64(slot)/int64(podCount))%lifetime < interval
 			if isReplaced {
-				fill(values, math.Float64frombits(value.StaleNaN))
+				sliceutil.Fill(values, math.Float64frombits(value.StaleNaN))
 				s.Append(now, ids, values, outcomes, 0)
 			}
 			if isReplaced || age == 0 {

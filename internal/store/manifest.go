@@ -12,6 +12,7 @@ import (
 	"panedb/internal/changelist"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
+	"panedb/internal/store/source"
 	"panedb/internal/wire"
 )
 
@@ -81,9 +82,9 @@ func encodeManifest(state checkpointState, names fileNames) []byte {
 		encoder.Uvarint(state.nextID >> 32)
 		encoder.Uvarint(state.lastPendingID)
 		for _, d := range state.deletions {
-			encoder.Uvarint(d.selectedAt)
-			encoder.Uvarint(d.pendingID)
-			encoder.Bool(d.isPending)
+			encoder.Uvarint(d.SelectedAt)
+			encoder.Uvarint(d.PendingID)
+			encoder.Bool(d.IsPending)
 		}
 	}
 	encoder.Uint64(xxh3.Hash(encoder.Bytes))
@@ -122,8 +123,8 @@ func decodeManifest(manifest []byte) (state checkpointState, names fileNames, er
 		state.lastPendingID = decoder.Uvarint()
 	}
 	for _, d := range state.deletions {
-		if d.selectedAt = d.sequence; version > 2 {
-			d.selectedAt, d.pendingID, d.isPending = decoder.Uvarint(), decoder.Uvarint(), decoder.Bool()
+		if d.SelectedAt = d.Sequence; version > 2 {
+			d.SelectedAt, d.PendingID, d.IsPending = decoder.Uvarint(), decoder.Uvarint(), decoder.Bool()
 		}
 	}
 	for _, name := range names.listAll() {
@@ -144,11 +145,11 @@ func encodeHistory(encoder *wire.Encoder, state checkpointState, names fileNames
 	encoder.Uvarint(state.deletionCount)
 	encoder.Count(len(state.deletions))
 	for _, d := range state.deletions {
-		encoder.Uvarint(d.sequence)
-		encoder.Uvarint(d.tag)
-		encoder.Varint(d.minTime)
-		encoder.Varint(d.maxTime)
-		encoder.Blob(d.ids.AppendEncoded(nil))
+		encoder.Uvarint(d.Sequence)
+		encoder.Uvarint(d.Tag)
+		encoder.Varint(d.MinTime)
+		encoder.Varint(d.MaxTime)
+		encoder.Blob(d.IDs.AppendEncoded(nil))
 	}
 	if !state.isVersion4 {
 		encodeLegacyChanges(encoder, state)
@@ -164,8 +165,8 @@ func decodeHistory(decoder *wire.Decoder, state *checkpointState, names fileName
 	}
 	state.deletionCount = decoder.Uvarint()
 	for range decoder.Count() {
-		state.deletions = append(state.deletions, &deletion{
-			sequence: decoder.Uvarint(), tag: decoder.Uvarint(), minTime: decoder.Varint(), maxTime: decoder.Varint(), ids: runs.Decode(decoder.Blob()),
+		state.deletions = append(state.deletions, &source.Deletion{
+			Sequence: decoder.Uvarint(), Tag: decoder.Uvarint(), MinTime: decoder.Varint(), MaxTime: decoder.Varint(), IDs: runs.Decode(decoder.Blob()),
 		})
 	}
 	if !state.isVersion4 {

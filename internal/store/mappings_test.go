@@ -132,7 +132,7 @@ func TestMissingEvictedFileIsCorruption(t *testing.T) {
 	s.loadLongBlocks(1)
 	s.background.Wait()
 	s.evictableFiles.Cache.EvictExcessFiles()
-	require.NoError(t, os.Remove(filepath.Join(s.directory, s.current.Load().blocks[0].getName())))
+	require.NoError(t, os.Remove(filepath.Join(s.directory, s.current.Load().blocks[0].GetName())))
 	require.False(t, s.HasSample(7, 0, math.MaxInt64))
 	require.ErrorIs(t, s.Err(), ErrCorrupt)
 }

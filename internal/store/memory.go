@@ -3,6 +3,7 @@ package store
 import (
 	"panedb/internal/budget"
 	"panedb/internal/store/arena"
+	"panedb/internal/store/source"
 )
 
 // Memory counts what the stores of one node take from its budget, and staggers their seals.
@@ -44,8 +45,8 @@ func (m *Memory) exceedsShare(account *budget.Account, percent int64) bool {
 // Overloaded. It is a writer method.
 func (s *Store) IsTooLargeForBacklog() bool {
 	w, memory := &s.writer, s.options.Memory
-	return w.head.getUnsharedSize() >= s.options.MinHeadBytes && memory.exceedsShare(memory.heads, headSharePercent[levelOverloaded]/2) ||
-		w.memtable.charge.size >= s.options.MinHeadBytes && memory.exceedsShare(memory.memtables, memtableSharePercent[levelOverloaded]/2)
+	return w.head.GetUnsharedSize() >= s.options.MinHeadBytes && memory.exceedsShare(memory.heads, headSharePercent[levelOverloaded]/2) ||
+		w.memtable.charge.Size >= s.options.MinHeadBytes && memory.exceedsShare(memory.memtables, memtableSharePercent[levelOverloaded]/2)
 }
 
 // allowsHugePages reports whether every head may start with two huge pages, whose unused part
@@ -57,28 +58,8 @@ func (m *Memory) allowsHugePages() bool {
 }
 
 // chargeWriter counts the buffers of a file that is being written.
-func (m *Memory) chargeWriter(size int) *memoryCharge {
-	charge := &memoryCharge{account: m.writers}
-	charge.setSize(size)
+func (m *Memory) chargeWriter(size int) *source.MemoryCharge {
+	charge := &source.MemoryCharge{Account: m.writers}
+	charge.SetSize(size)
 	return charge
 }
-
-// memoryCharge is the share of one structure in an account. The log has already accepted
-// what it holds, so it cannot be refused.
-type memoryCharge struct {
-	account           *budget.Account
-	size, chargedSize int
-}
-
-// chargeStep keeps most appends from writing to the budget, which all stores share.
-const chargeStep = 32 << 10
-
-func (c *memoryCharge) setSize(size int) {
-	c.size = size
-	if difference := size/chargeStep*chargeStep - c.chargedSize; difference != 0 {
-		c.account.Add(int64(difference))
-		c.chargedSize += difference
-	}
-}
-
-func (c *memoryCharge) release() { c.setSize(0) }

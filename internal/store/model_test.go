@@ -222,7 +222,7 @@ func (m *model) listLateChanges(from, to topology.Epoch) (changes []LateChange) 
 	for _, id := range slices.Sorted(maps.Keys(after)) {
 		added := slices.DeleteFunc(after[id], func(sample testSample) bool { return slices.Contains(before[id], sample) })
 		if len(added) > 0 {
-			changes = append(changes, LateChange{id, added[0].timestamp, added[len(added)-1].timestamp})
+			changes = append(changes, LateChange{ID: id, MinTime: added[0].timestamp, MaxTime: added[len(added)-1].timestamp})
 		}
 	}
 	return changes

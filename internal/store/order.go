@@ -1,5 +1,7 @@
 package store
 
+import "panedb/internal/store/source"
+
 // maxProducerIDGap is the greatest distance between IDs that GroupByProducer brings
 // together. Series that were created further apart rarely have the same timestamps.
 const maxProducerIDGap = 1 << 16
@@ -22,12 +24,12 @@ func (r *Reader) GroupByProducer(ids []SeriesID) (grouped []SeriesID) {
 		lastID      SeriesID
 		partPlusOne int32
 	}
-	isInterleaved, producers := false, make([]ProducerID, min(len(ids), locatedLength))
+	isInterleaved, producers := false, make([]ProducerID, min(len(ids), source.LocatedLength))
 	for index, id := range ids {
-		if index%locatedLength == 0 {
-			r.view.findProducers(ids[index:min(index+locatedLength, len(ids))], producers)
+		if index%source.LocatedLength == 0 {
+			r.view.findProducers(ids[index:min(index+source.LocatedLength, len(ids))], producers)
 		}
-		producer := producers[index%locatedLength]
+		producer := producers[index%source.LocatedLength]
 		entry := &recent[uint8(producer)]
 		isKnown := entry.partPlusOne > 0 && entry.producer == producer && id-entry.lastID <= maxProducerIDGap
 		entry.producer, entry.lastID = producer, id

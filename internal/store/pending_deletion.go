@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/store/runs"
+	"panedb/internal/store/source"
 )
 
 // A pending deletion selects its samples at one point of the log, and removes them at a later one. In between
@@ -20,7 +21,7 @@ func (s *Store) BeginDeletion(id uint64, matcherSets [][]*labels.Matcher, minTim
 	}
 	s.refreshWriterView()
 	s.writer.lastPendingID = id
-	s.addTombstone(deletion{pendingID: id, isPending: true, ids: s.matchAllSeries(matcherSets), minTime: minTime, maxTime: maxTime}, false)
+	s.addTombstone(source.Deletion{PendingID: id, IsPending: true, IDs: s.matchAllSeries(matcherSets), MinTime: minTime, MaxTime: maxTime}, false)
 	return true
 }
 
@@ -28,60 +29,49 @@ func (s *Store) BeginDeletion(id uint64, matcherSets [][]*labels.Matcher, minTim
 // time range. It is a writer method. wasPending is false for an unknown id, and for a repeated call.
 func (s *Store) FinishDeletion(id uint64) (ids runs.List, minTime, maxTime int64, wasPending bool) {
 	s.refreshWriterView()
-	isSelected := func(d *deletion) bool { return d.isPending && d.pendingID == id }
+	isSelected := func(d *source.Deletion) bool { return d.IsPending && d.PendingID == id }
 	index := slices.IndexFunc(s.writer.view.deletions, isSelected)
 	if index < 0 {
 		return nil, 0, 0, false
 	}
 	pending := *s.writer.view.deletions[index]
-	if len(pending.ids) > 0 && pending.minTime <= pending.maxTime {
-		pending.isPending = false
+	if len(pending.IDs) > 0 && pending.MinTime <= pending.MaxTime {
+		pending.IsPending = false
 		s.addTombstone(pending, true)
 	}
 	s.updateView(func(next *view) {
 		next.deletions = slices.DeleteFunc(slices.Clone(next.deletions), isSelected)
 	})
 	s.refreshWriterView()
-	return pending.ids, pending.minTime, pending.maxTime, true
+	return pending.IDs, pending.MinTime, pending.MaxTime, true
 }
 
 // ListPendingDeletions returns the IDs of those that have begun and not finished.
 func (s *Store) ListPendingDeletions() (ids []uint64) {
 	for _, d := range s.current.Load().deletions {
-		if d.isPending {
-			ids = append(ids, d.pendingID)
+		if d.IsPending {
+			ids = append(ids, d.PendingID)
 		}
 	}
 	return ids
-}
-
-// countSettled returns the greatest deletionCount that a merged block may have, of a Store with deletionCount,
-// if every readable epoch has at least minTag. No other tombstone may have selected its samples by then.
-func (l deletionList) countSettled(deletionCount, minTag uint64) uint64 {
-	for _, d := range l {
-		if d.tag >= minTag || d.isPending && len(d.ids) > 0 {
-			deletionCount = min(deletionCount, d.selectedAt-1)
-		}
-	}
-	return deletionCount
 }
 
 // SelectPendingSamples makes the Reader show only the samples of which the deletion id is the first to be pending or,
 // if id is 0, those without a pending deletion. Only the deletions through lastID count. It must precede every read.
 // It returns the series and the part of [minTime, maxTime] to which scans must be limited.
 func (r *Reader) SelectPendingSamples(id, lastID uint64, minTime, maxTime int64) (_ []SeriesID, _, _ int64) {
-	var selected *deletion
+	var selected *source.Deletion
 	r.store.mutex.Lock()
 	for _, d := range r.view.deletions {
-		if d.pendingID != 0 && d.pendingID <= cmp.Or(id, lastID) && (d.isPending || d.tag >= r.epoch.Number) {
+		if d.PendingID != 0 && d.PendingID <= cmp.Or(id, lastID) && (d.IsPending || d.Tag >= r.epoch.Number) {
 			applied := *d
-			if applied.isPending = false; d.pendingID == id {
-				applied.isInverted, selected = true, &applied
+			if applied.IsPending = false; d.PendingID == id {
+				applied.IsInverted, selected = true, &applied
 			}
 			r.addedDeletions = append(r.addedDeletions, &applied)
 		}
 	}
-	r.sources.deletions = slices.Concat(r.sources.deletions, r.addedDeletions)
+	r.sources.Deletions = slices.Concat(r.sources.Deletions, r.addedDeletions)
 	r.store.mutex.Unlock()
 	switch {
 	case id == 0:
@@ -89,5 +79,5 @@ func (r *Reader) SelectPendingSamples(id, lastID uint64, minTime, maxTime int64)
 	case selected == nil:
 		return nil, minTime, maxTime
 	}
-	return r.MatchSeries(nil, runs.Intersect(selected.ids, runs.FromRange(0, r.barrier.seriesCount))).Expand(), max(minTime, selected.minTime), min(maxTime, selected.maxTime)
+	return r.MatchSeries(nil, runs.Intersect(selected.IDs, runs.FromRange(0, r.barrier.seriesCount))).Expand(), max(minTime, selected.MinTime), min(maxTime, selected.MaxTime)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"panedb/internal/store/source"
 	"panedb/internal/tenant"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -19,7 +20,7 @@ type pendingDeletionModel struct {
 }
 
 type modelDeletion struct {
-	timeRange
+	source.TimeRange
 	// deletedCounts holds the length of modelSeries.deleted, and timestamps the selected samples, at the start.
 	deletedCounts map[*modelSeries]int
 	timestamps    map[*modelSeries][]int64
@@ -39,7 +40,7 @@ func (h *history) beginOrFinishDeletion(matchers []*labels.Matcher, minTime, max
 		})
 		return
 	}
-	added := &modelDeletion{timeRange{minTime, maxTime}, map[*modelSeries]int{}, map[*modelSeries][]int64{}}
+	added := &modelDeletion{source.TimeRange{MinTime: minTime, MaxTime: maxTime}, map[*modelSeries]int{}, map[*modelSeries][]int64{}}
 	for _, series := range h.model.series {
 		if !series.isRetired && series.matches(matchers) {
 			added.deletedCounts[series] = len(series.deleted)

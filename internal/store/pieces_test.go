@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/store/source"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
@@ -114,9 +115,9 @@ func TestPiecesConcatenateToTheScan(t *testing.T) {
 				s.advance(now)
 			}
 		}
-		s.requirePiecesMatchScan(random, s.epoch, append(slices.Repeat([]SeriesID{NoSeries}, locatedLength-5), ids...), minTimestamp, math.MaxInt64)
+		s.requirePiecesMatchScan(random, s.epoch, append(slices.Repeat([]SeriesID{NoSeries}, source.LocatedLength-5), ids...), minTimestamp, math.MaxInt64)
 		for _, b := range s.current.Load().blocks {
-			require.LessOrEqual(t, int64(b.GetRollupSize()), b.file.Size()/6)
+			require.LessOrEqual(t, int64(b.GetRollupSize()), b.File.Size()/6)
 		}
 	}
 	require.Greater(t, offeredCount, totalCount/3)

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"panedb/internal/store/source"
 )
 
 // The search for one duplicate is linear in the samples that a head or a block has of the series.
@@ -36,16 +38,16 @@ func (s *Store) PreloadSamples(ids []SeriesID, timestamps []int64) {
 	s.refreshWriterView()
 	w := &s.writer
 	defer s.guardFaults(w.view).finish(nil)
-	var reader *scanner
+	var reader *source.Scanner
 	for id, sent := range frequent {
 		if len(sent) < minPreloadCount || id >= w.nextID || (slices.IsSorted(sent) && sent[0] > w.getMaxTime(id)) {
 			continue
 		}
 		if reader == nil {
-			reader, w.preloaded = new(scanner), map[SeriesID]preloadedSeries{}
+			reader, w.preloaded = new(source.Scanner), map[SeriesID]preloadedSeries{}
 			s.verified.Reset()
 		}
-		loaded, err := reader.preloadSeries(w.view.selectSources(math.MaxUint64), id, sent)
+		loaded, err := preloadSeries(reader, w.view.selectSources(math.MaxUint64), id, sent)
 		if s.recordError(err) != nil {
 			return
 		}
@@ -58,8 +60,8 @@ func (s *Store) ReleasePreloadedSamples() { s.writer.preloaded = nil }
 
 // getMaxTime returns an upper bound of the stored timestamps of a series.
 func (w *writerState) getMaxTime(id SeriesID) int64 {
-	if cell := w.head.findCell(id); cell != nil && cell.Load() != 0 {
-		return max(w.view.sealedMaxTime, w.head.nodes.Get(cellState(cell.Load()).getNode()).maxTime)
+	if cell := w.head.FindCell(id); cell != nil && cell.Load() != 0 {
+		return max(w.view.sealedMaxTime, w.head.Nodes.Get(source.CellState(cell.Load()).GetNode()).MaxTime)
 	}
 	return w.view.sealedMaxTime
 }
@@ -87,7 +89,7 @@ func groupFrequentSeries(ids []SeriesID, timestamps []int64) (frequent map[Serie
 }
 
 // preloadSeries overwrites sent.
-func (s *scanner) preloadSeries(inputs sources, id SeriesID, sent []int64) (preloadedSeries, error) {
+func preloadSeries(s *source.Scanner, inputs source.Set, id SeriesID, sent []int64) (preloadedSeries, error) {
 	slices.Sort(sent)
 	loaded, remaining := preloadedSeries{}, slices.Compact(sent)
 	hasRepeats := len(remaining) < len(sent)
@@ -96,9 +98,9 @@ func (s *scanner) preloadSeries(inputs sources, id SeriesID, sent []int64) (prel
 		for count < len(remaining) && uint64(remaining[count]-remaining[0]) <= maxPreloadSpan {
 			count++
 		}
-		groups, err := s.findStoredTimestamps(inputs, id, remaining[:count])
+		groups, err := findStoredTimestamps(s, inputs, id, remaining[:count])
 		for ; err == nil && len(groups) > 0; groups = groups[1:] {
-			err = s.loadStoredSamples(inputs, id, groups[0], loaded)
+			err = loadStoredSamples(s, inputs, id, groups[0], loaded)
 		}
 		if err != nil {
 			return nil, err
@@ -113,10 +115,10 @@ func (s *scanner) preloadSeries(inputs sources, id SeriesID, sent []int64) (prel
 
 // findStoredTimestamps returns those of the ascending timestamps at which the series has a sample,
 // in groups that each span at most maxPreloadValues stored samples.
-func (s *scanner) findStoredTimestamps(inputs sources, id SeriesID, timestamps []int64) (groups [][]int64, err error) {
-	s.reset(inputs, timestamps[0], timestamps[len(timestamps)-1], math.MaxUint64)
-	s.skipValues = true
-	err = s.scanBatches([]SeriesID{id}, func(_ int, stored *scannedSeries) {
+func findStoredTimestamps(s *source.Scanner, inputs source.Set, id SeriesID, timestamps []int64) (groups [][]int64, err error) {
+	s.Reset(inputs, timestamps[0], timestamps[len(timestamps)-1], math.MaxUint64)
+	s.SkipValues = true
+	err = s.ScanBatches([]SeriesID{id}, func(_ int, stored *source.Batch) {
 		groupEnd := 0
 		for _, timestamp := range timestamps {
 			if index, found := slices.BinarySearch(stored.Timestamps, timestamp); found {
@@ -131,14 +133,14 @@ func (s *scanner) findStoredTimestamps(inputs sources, id SeriesID, timestamps [
 }
 
 // loadStoredSamples adds the samples at timestamps, which ascend and are all stored, to loaded.
-func (s *scanner) loadStoredSamples(inputs sources, id SeriesID, timestamps []int64, loaded preloadedSeries) error {
-	s.reset(inputs, timestamps[0], timestamps[len(timestamps)-1], math.MaxUint64)
-	return s.scanBatches([]SeriesID{id}, func(_ int, stored *scannedSeries) {
+func loadStoredSamples(s *source.Scanner, inputs source.Set, id SeriesID, timestamps []int64, loaded preloadedSeries) error {
+	s.Reset(inputs, timestamps[0], timestamps[len(timestamps)-1], math.MaxUint64)
+	return s.ScanBatches([]SeriesID{id}, func(_ int, stored *source.Batch) {
 		for _, timestamp := range timestamps {
 			index, _ := slices.BinarySearch(stored.Timestamps, timestamp)
 			sample := storedSample{value: stored.Values[index]}
-			if stored.histograms != nil {
-				sample.histogram = bytes.Clone(stored.histograms[index])
+			if stored.EncodedHistograms != nil {
+				sample.histogram = bytes.Clone(stored.EncodedHistograms[index])
 			}
 			loaded[timestamp] = sample
 		}

@@ -23,7 +23,7 @@ func TestSearchForDuplicatesIsNotQuadratic(t *testing.T) {
 			s.ReleasePreloadedSamples()
 			require.Equal(t, []Outcome{expected}, slices.Compact(slices.Clone(outcomes)))
 		}
-		require.Less(t, s.writer.head.searchSteps, pageLength*pageCount)
+		require.Less(t, s.writer.head.SearchSteps, pageLength*pageCount)
 	}
 	sendPages(Saved)
 	sendPages(Duplicate)

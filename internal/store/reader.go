@@ -11,6 +11,7 @@ import (
 	"panedb/internal/changelist"
 	"panedb/internal/sliceutil"
 	"panedb/internal/store/histogramframe"
+	"panedb/internal/store/source"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
@@ -30,9 +31,9 @@ type Reader struct {
 	labelTableCount atomic.Int32
 	view            *view
 	// sources holds the parts of view that the epoch can show.
-	sources sources
+	sources source.Set
 	// addedDeletions is set by SelectPendingSamples.
-	addedDeletions deletionList
+	addedDeletions source.DeletionList
 	rewrites       changelist.List
 	// The epoch's retention cutoff is between minCutoff and barrier.cutoff.
 	minCutoff int64
@@ -80,9 +81,9 @@ func (s *Store) OpenReader(epoch topology.Epoch, tenantID tenant.ID) (*Reader, e
 
 // setView requires Store.mutex.
 func (r *Reader) setView(current *view) {
-	current.retain()
+	current.Retain()
 	r.view, r.sources, r.expiredNumber = current, current.selectSources(r.epoch.Number), r.store.epochs.expiredNumber
-	r.sources.deletions = append(slices.Clip(r.sources.deletions), r.addedDeletions...)
+	r.sources.Deletions = append(slices.Clip(r.sources.Deletions), r.addedDeletions...)
 }
 
 // moveIdleReaders gives the current view to the readers that could be opened again and are
@@ -107,12 +108,12 @@ func (s *Store) moveIdleReaders() (replaced []*view) {
 
 // selectSources returns the sources of an epoch. Those that follow a later deletion are
 // left out: the epoch shows none of their samples, which may repeat deleted timestamps.
-func (v *view) selectSources(epochNumber uint64) sources {
-	visible, later := v.deletions.split(epochNumber)
-	selected := sources{index: v, blocks: v.blocks, heads: v.heads, deletions: visible}
+func (v *view) selectSources(epochNumber uint64) source.Set {
+	visible, later := v.deletions.Split(epochNumber)
+	selected := source.Set{Index: v, Blocks: v.blocks, Heads: v.heads, Deletions: visible}
 	if len(later) > 0 {
-		selected.blocks = slices.DeleteFunc(slices.Clone(v.blocks), func(b *block) bool { return b.deletionCount >= later[0].sequence })
-		selected.heads = slices.DeleteFunc(slices.Clone(v.heads), func(h *head) bool { return h.deletionCount >= later[0].sequence })
+		selected.Blocks = slices.DeleteFunc(slices.Clone(v.blocks), func(b *source.Block) bool { return b.DeletionCount >= later[0].Sequence })
+		selected.Heads = slices.DeleteFunc(slices.Clone(v.heads), func(h *source.Head) bool { return h.DeletionCount >= later[0].Sequence })
 	}
 	return selected
 }
@@ -126,7 +127,7 @@ func (r *Reader) Close() {
 		r.store.mutex.Lock()
 		delete(r.store.readers, r)
 		r.store.mutex.Unlock()
-		r.view.release()
+		r.view.Release()
 		r.view = nil
 	}
 }
@@ -151,7 +152,7 @@ func (r *Reader) GetOldestTime() int64 {
 		oldest = min(oldest, block.MinTime)
 	}
 	for _, head := range r.view.heads {
-		oldest = min(oldest, head.minTime.Load())
+		oldest = min(oldest, head.MinTime.Load())
 	}
 	return max(oldest, r.minCutoff)
 }
@@ -166,8 +167,8 @@ func (r *Reader) clampRange(minTime, maxTime int64) (int64, int64) {
 
 // readerScan holds the buffers of one Reader.Scan.
 type readerScan struct {
-	scanner
-	lateFilter lateFilter
+	source.Scanner
+	lateFilter source.LateFilter
 	splitter   histogramframe.Splitter
 	histograms []*histogram.FloatHistogram
 }
@@ -176,10 +177,10 @@ var scanPool = sync.Pool{New: func() any { return new(readerScan) }}
 
 // release returns s to its pool, without the histograms of its last series.
 func (s *readerScan) release() {
-	s.histograms, s.batch.histograms, s.batch.Histograms = nil, nil, nil
-	s.deletions.visible.histograms, s.deletions.visible.Histograms = nil, nil
-	s.lateFilter.visible.histograms, s.lateFilter.visible.Histograms = nil, nil
-	s.histogramMemory.release()
+	s.histograms, s.Batch.EncodedHistograms, s.Batch.Histograms = nil, nil, nil
+	s.Deletions.Visible.EncodedHistograms, s.Deletions.Visible.Histograms = nil, nil
+	s.lateFilter.Visible.EncodedHistograms, s.lateFilter.Visible.Histograms = nil, nil
+	s.HistogramMemory.Release()
 	s.splitter.Release()
 	scanPool.Put(s)
 }
@@ -189,7 +190,7 @@ func (s *readerScan) release() {
 // fastest. After an error, the caller must discard what was visited.
 func (r *Reader) Scan(ids []SeriesID, minTime, maxTime int64, visit func(index int, samples *Samples)) error {
 	return r.ScanBatches(ids, minTime, maxTime, func(first int, batch *Samples) {
-		batch.split(func(index int) { visit(first+index, batch) })
+		batch.Split(func(index int) { visit(first+index, batch) })
 	})
 }
 
@@ -201,40 +202,40 @@ func (r *Reader) ScanBatches(ids []SeriesID, minTime, maxTime int64, visit func(
 	return r.scanVisible(r.sources, ids, minTime, maxTime, false, visit)
 }
 
-func (r *Reader) scanVisible(inputs sources, ids []SeriesID, minTime, maxTime int64, skipValues bool, visit func(int, *Samples)) error {
-	return r.scanEncoded(inputs, ids, minTime, maxTime, skipValues, func(state *readerScan, index int, series *scannedSeries) {
+func (r *Reader) scanVisible(inputs source.Set, ids []SeriesID, minTime, maxTime int64, skipValues bool, visit func(int, *Samples)) error {
+	return r.scanEncoded(inputs, ids, minTime, maxTime, skipValues, func(state *readerScan, index int, series *source.Batch) {
 		series.Histograms = nil
-		if series.histograms != nil {
-			series.Histograms = state.decodeHistograms(series.histograms)
+		if series.EncodedHistograms != nil {
+			series.Histograms = state.decodeHistograms(series.EncodedHistograms)
 		}
-		if state.err == nil {
+		if state.Err == nil {
 			visit(index, &series.Samples)
 		}
 	})
 }
 
 // scanEncoded is scanVisible without Samples.Histograms.
-func (r *Reader) scanEncoded(inputs sources, ids []SeriesID, minTime, maxTime int64, skipValues bool, visit func(*readerScan, int, *scannedSeries)) (err error) {
+func (r *Reader) scanEncoded(inputs source.Set, ids []SeriesID, minTime, maxTime int64, skipValues bool, visit func(*readerScan, int, *source.Batch)) (err error) {
 	defer r.guardFaults().finish(&err)
 	state := scanPool.Get().(*readerScan)
-	state.histogramMemory.memory = r.store.options.Memory
+	state.HistogramMemory.Account, state.HistogramMemory.Budget = r.store.options.Memory.reads, r.store.options.Memory.budget
 	defer state.release()
 	minTime, maxTime = r.clampRange(minTime, maxTime)
-	state.reset(inputs, minTime, maxTime, r.epoch.Number)
-	state.skipValues, state.lateFilter.sourceToken = skipValues, 0
-	state.setError(r.Err())
-	return r.store.recordError(state.scanBatches(ids, func(index int, series *scannedSeries) {
-		if len(series.late) > 0 {
-			series = state.lateFilter.hideLateSamples(series)
+	state.Reset(inputs, minTime, maxTime, r.epoch.Number)
+	state.SkipValues, state.lateFilter.SourceToken = skipValues, 0
+	state.SetError(r.Err())
+	return r.store.recordError(state.ScanBatches(ids, func(index int, series *source.Batch) {
+		if len(series.Late) > 0 {
+			series = state.lateFilter.HideLateSamples(series)
 			if len(series.Timestamps) == 0 {
 				return
 			}
 		}
 		if series.Timestamps[0] < r.barrier.cutoff {
-			state.setError(ErrEpochUnavailable.Errorf("the log has no barrier for epoch %d, so it is unknown whether the sample at %d has expired",
+			state.SetError(ErrEpochUnavailable.Errorf("the log has no barrier for epoch %d, so it is unknown whether the sample at %d has expired",
 				r.epoch.Number, series.Timestamps[0]))
 		}
-		if state.err == nil {
+		if state.Err == nil {
 			visit(state, index, series)
 		}
 	}))
@@ -242,8 +243,8 @@ func (r *Reader) scanEncoded(inputs sources, ids []SeriesID, minTime, maxTime in
 
 // decodeHistograms returns nil if every element of encoded is nil.
 func (s *readerScan) decodeHistograms(encoded [][]byte) (decoded []*histogram.FloatHistogram) {
-	s.setError(s.histogramMemory.addBytes(sumLengths(encoded) + decodedHistogramOverhead*len(encoded)))
-	if s.err != nil {
+	s.SetError(s.HistogramMemory.AddBytes(source.SumLengths(encoded) + source.DecodedHistogramOverhead*len(encoded)))
+	if s.Err != nil {
 		return nil
 	}
 	s.histograms = sliceutil.Resize(s.histograms, len(encoded))
@@ -251,7 +252,7 @@ func (s *readerScan) decodeHistograms(encoded [][]byte) (decoded []*histogram.Fl
 	for index, data := range encoded {
 		if data != nil {
 			value, err := decodeHistogram(data)
-			s.setError(err)
+			s.SetError(err)
 			s.histograms[index], decoded = value, s.histograms
 		}
 	}

@@ -25,7 +25,7 @@ func TestIdleReaderReleasesSealedHeads(t *testing.T) {
 		s.checkpoint()
 		s.refreshWriterView()
 		s.background.Wait()
-		return sealed.references.Load()
+		return sealed.References.Load()
 	}
 
 	visitCount := 0

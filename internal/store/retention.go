@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/store/blockfile"
 	"panedb/internal/store/runs"
+	"panedb/internal/store/source"
 )
 
 // minRetirementInterval is the least advance of the cutoff between two searches
@@ -23,15 +24,15 @@ type horizon struct {
 	// retiredIDs holds the series that the index may drop.
 	retiredIDs runs.List
 	// deletions are visible at every readable epoch. They are those with a selectedAt up to deletionCount.
-	deletions     deletionList
+	deletions     source.DeletionList
 	deletionCount uint64
 }
 
 // advance returns the horizon at a checkpoint.
 func (h horizon) advance(state checkpointState) horizon {
 	h.cutoff, h.minTag = state.epochs.getOldestCutoff(), state.epochs.expiredNumber+1
-	h.deletionCount = state.deletions.countSettled(state.deletionCount, h.minTag)
-	h.deletions = slices.DeleteFunc(slices.Clone(state.deletions), func(d *deletion) bool { return d.selectedAt > h.deletionCount })
+	h.deletionCount = state.deletions.CountSettled(state.deletionCount, h.minTag)
+	h.deletions = slices.DeleteFunc(slices.Clone(state.deletions), func(d *source.Deletion) bool { return d.SelectedAt > h.deletionCount })
 	if len(state.epochs.barriers) > 0 && state.retired.epoch <= state.epochs.barriers[0].number {
 		h.retiredIDs = state.retired.ids
 	}
@@ -62,10 +63,10 @@ func (s *Store) LowerRetentionCutoff(cutoff int64) {
 // for older views, as when a year expires at once, make the next checkpoint due.
 func (s *Store) dropExpiredBlocks(cutoff int64) {
 	current := s.acquireView()
-	defer current.release()
-	expired := slices.DeleteFunc(slices.Clone(current.blocks), func(b *block) bool { return b.MaxTime >= cutoff || !b.file.TryPin() })
+	defer current.Release()
+	expired := slices.DeleteFunc(slices.Clone(current.blocks), func(b *source.Block) bool { return b.MaxTime >= cutoff || !b.File.TryPin() })
 	s.updateView(func(next *view) {
-		next.blocks = slices.DeleteFunc(next.blocks, func(b *block) bool { return slices.Contains(expired, b) })
+		next.blocks = slices.DeleteFunc(next.blocks, func(b *source.Block) bool { return slices.Contains(expired, b) })
 	})
 }
 
@@ -75,8 +76,8 @@ const trimDivisor = 8
 // needsTrimming reports whether b is rewritten without its expired samples. Most blocks expire only
 // as a whole. The exceptions are those that a size limit has sampled, and those that span more
 // than merges allow, as imported ones do.
-func (b *block) needsTrimming(watermark, cutoff int64) bool {
-	if samples := b.ageSamples.Load(); samples != nil {
+func needsTrimming(b *source.Block, watermark, cutoff int64) bool {
+	if samples := b.AgeSamples.Load(); samples != nil {
 		return getTrimTime(*samples) < cutoff
 	}
 	span := uint64(b.MaxTime - b.MinTime)
@@ -92,8 +93,8 @@ func (s *Store) hasBlockToTrim() bool {
 	watermark, cutoff := s.epochs.getLast().watermark, s.epochs.getOldestCutoff()
 	// Sampling can make a block due under a cutoff that compaction has already seen.
 	isNewlySampled := s.hasNewAgeSamples.Swap(false)
-	return slices.ContainsFunc(s.writer.view.blocks, func(b *block) bool {
-		return b.needsTrimming(watermark, cutoff) && (isNewlySampled || !b.needsTrimming(watermark, s.horizon.cutoff))
+	return slices.ContainsFunc(s.writer.view.blocks, func(b *source.Block) bool {
+		return needsTrimming(b, watermark, cutoff) && (isNewlySampled || !needsTrimming(b, watermark, s.horizon.cutoff))
 	})
 }
 
@@ -113,20 +114,20 @@ func (s *Store) retireExpiredSeries(next barrier) {
 	s.verified.Reset()
 	expired := runs.FromRange(0, w.nextID)
 	for _, head := range w.view.heads {
-		expired = runs.Subtract(expired, head.listSeries(next.cutoff))
+		expired = runs.Subtract(expired, head.ListSeries(next.cutoff))
 	}
 	for _, block := range w.view.blocks {
 		expired = runs.Subtract(expired, block.ListSeries(next.cutoff))
 	}
 	// Replicas apply a deletion to their files at different times, so its series are scanned.
-	deleted := w.view.deletions.listSeries(0, next.cutoff, math.MaxInt64)
-	w.sealedScanner.reset(w.view.selectSources(math.MaxUint64), next.cutoff, math.MaxInt64, math.MaxUint64)
-	w.sealedScanner.skipValues = true
+	deleted := w.view.deletions.ListSeries(0, next.cutoff, math.MaxInt64)
+	w.sealedScanner.Reset(w.view.selectSources(math.MaxUint64), next.cutoff, math.MaxInt64, math.MaxUint64)
+	w.sealedScanner.SkipValues = true
 	var remaining runs.List
 	// The deletion of LowerRetentionCutoff covers every ID ever used.
 	ids := runs.Subtract(deleted, w.view.retired.ids).Expand()
-	err := w.sealedScanner.scanBatches(ids, func(first int, batch *scannedSeries) {
-		batch.split(func(index int) { remaining = remaining.AppendID(ids[first+index]) })
+	err := w.sealedScanner.ScanBatches(ids, func(first int, batch *source.Batch) {
+		batch.Split(func(index int) { remaining = remaining.AppendID(ids[first+index]) })
 	})
 	if s.recordError(err) != nil {
 		return
@@ -136,7 +137,7 @@ func (s *Store) retireExpiredSeries(next barrier) {
 		return
 	}
 	// Appends check the retired set only for a series that is not in the head.
-	if added := runs.Subtract(expired, w.view.retired.ids); !slices.Equal(w.head.filterSeries(added, blockfile.AbsentSeries), added) {
+	if added := runs.Subtract(expired, w.view.retired.ids); !slices.Equal(w.head.FilterSeries(added, blockfile.AbsentSeries), added) {
 		s.freezeHead()
 	}
 	s.updateView(func(updated *view) { updated.retired = &retiredSet{epoch: next.number, ids: expired} })

@@ -28,7 +28,7 @@ func TestRetractionIsALateChangeAndNoChangeOfHistory(t *testing.T) {
 	require.NoError(t, err)
 	defer reader.Close()
 	require.Zero(t, reader.HistoryGeneration())
-	for from, expected := range map[topology.Epoch][]LateChange{before: {{ids[1], 2, 3}}, reader.Epoch(): nil} {
+	for from, expected := range map[topology.Epoch][]LateChange{before: {{ID: ids[1], MinTime: 2, MaxTime: 3}}, reader.Epoch(): nil} {
 		changes, err := reader.ListLateChanges(reader.Labels(ids[1]).Get("__name__"), from, reader.Epoch())
 		require.NoError(t, err)
 		require.Equal(t, expected, changes)

@@ -9,6 +9,7 @@ import (
 	"panedb/internal/store/blockfile"
 	"panedb/internal/store/index"
 	"panedb/internal/store/runs"
+	"panedb/internal/store/source"
 	"panedb/internal/tenant"
 )
 
@@ -60,7 +61,7 @@ func (r *Reader) listParts(minTime, maxTime int64) []partSeries {
 			endID = max(endID, block.EndID)
 		}
 	}
-	if slices.ContainsFunc(r.view.heads, func(h *head) bool { return h.overlaps(minTime, maxTime) }) {
+	if slices.ContainsFunc(r.view.heads, func(h *source.Head) bool { return h.Overlaps(minTime, maxTime) }) {
 		endID = NoSeries
 	}
 	ids := runs.Run{End: min(endID, r.barrier.seriesCount)}
@@ -116,30 +117,7 @@ func (r *Reader) matchSeries(parts []partSeries, matchers []*labels.Matcher) run
 // filterByTime is sources.filterByTime for the part of the range that the epoch shows.
 func (r *Reader) filterByTime(candidates runs.List, minTime, maxTime int64) runs.List {
 	minTime, maxTime = r.clampRange(minTime, maxTime)
-	return r.sources.filterByTime(candidates, minTime, maxTime)
-}
-
-// filterByTime returns the candidates that a block or a head may hold in the range.
-func (s sources) filterByTime(candidates runs.List, minTime, maxTime int64) runs.List {
-	return runs.Subtract(candidates, s.findAbsentSeries(candidates, minTime, maxTime))
-}
-
-// findAbsentSeries returns the other candidates.
-func (s sources) findAbsentSeries(candidates runs.List, minTime, maxTime int64) runs.List {
-	if minTime > maxTime {
-		return candidates
-	}
-	for _, block := range slices.Backward(s.blocks) {
-		if len(candidates) > 0 && block.Overlaps(minTime, maxTime) {
-			candidates = block.FilterSeries(candidates, minTime, blockfile.AbsentSeries)
-		}
-	}
-	for _, head := range s.heads {
-		if head.overlaps(minTime, maxTime) {
-			candidates = head.filterSeries(candidates, blockfile.AbsentSeries)
-		}
-	}
-	return candidates
+	return r.sources.FilterByTime(candidates, minTime, maxTime)
 }
 
 // keepSampled returns the candidates that have a sample in the range.
@@ -147,7 +125,7 @@ func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs
 	minTime, maxTime = r.clampRange(minTime, maxTime)
 	uncertain := candidates
 	// IDs ascend with time, so the first block that reaches a series most likely has it.
-	for _, block := range r.sources.blocks {
+	for _, block := range r.sources.Blocks {
 		if len(uncertain) > 0 && uncertain[0].Start < block.EndID && r.showsWholeBlock(block, minTime, maxTime) {
 			uncertain = block.FilterSeries(uncertain, minTimestamp, blockfile.AbsentSeries)
 		}
@@ -155,7 +133,7 @@ func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs
 	if len(uncertain) == 0 {
 		return candidates, nil
 	}
-	ids := r.sources.filterByTime(uncertain, minTime, maxTime).Expand()
+	ids := r.sources.FilterByTime(uncertain, minTime, maxTime).Expand()
 	var confirmed runs.List
 	confirm := func(first int, batch *Samples) {
 		for _, id := range ids[first:][:batch.SeriesCount] {
@@ -169,9 +147,9 @@ func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs
 }
 
 // showsWholeBlock reports whether every sample of b is in the range and in the epoch.
-func (r *Reader) showsWholeBlock(b *block, minTime, maxTime int64) bool {
+func (r *Reader) showsWholeBlock(b *source.Block, minTime, maxTime int64) bool {
 	return b.MinTime >= max(minTime, r.barrier.cutoff) && b.MaxTime <= min(maxTime, r.epoch.Watermark) &&
-		b.MaxTag < r.epoch.Number && !r.sources.deletions.affectsBlock(b)
+		b.MaxTag < r.epoch.Number && !r.sources.Deletions.AffectsBlock(b)
 }
 
 // MayHaveLabels is false if no series with a sample in the range has any of names. It reads no postings.

@@ -9,6 +9,7 @@ import (
 
 	"panedb/internal/store/blockfile"
 	"panedb/internal/store/runs"
+	"panedb/internal/store/source"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
@@ -33,7 +34,7 @@ type Selection struct {
 	activationVersion, retiredEpoch uint64
 	// The series of Runs were selected for parts of selectedRange. Those of absent have no
 	// sample in it at epoch, which was read from the view with these versions.
-	selectedRange            timeRange
+	selectedRange            source.TimeRange
 	epoch                    topology.Epoch
 	viewVersion, tierVersion uint64
 }
@@ -47,7 +48,7 @@ func NewSelection(matchers []*labels.Matcher) *Selection { return &Selection{mat
 func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) (hasChanged bool) {
 	defer r.guardFaults().finish(nil)
 	minTime, maxTime = r.clampRange(minTime, maxTime)
-	s, v, requested := *selection, r.view, timeRange{minTime, maxTime}
+	s, v, requested := *selection, r.view, source.TimeRange{MinTime: minTime, MaxTime: maxTime}
 	if s.activationVersion != v.activationVersion || s.retiredEpoch != r.retired.epoch || minTime < s.matchedMinTime {
 		s = Selection{matchers: s.matchers, matchedMinTime: minTimestamp, activationVersion: v.activationVersion, retiredEpoch: r.retired.epoch, selectedRange: requested}
 	}
@@ -57,9 +58,9 @@ func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) (
 	// unchecked holds the matching series that are in neither list.
 	var unchecked runs.List
 	checkedRange := s.selectedRange
-	s.selectedRange.extend(minTime, maxTime)
+	s.selectedRange.Extend(minTime, maxTime)
 	hasLaterSeries := len(s.Runs) > 0 && s.Runs[len(s.Runs)-1].End > r.barrier.seriesCount
-	if hasLaterSeries || uint64(minTime-s.selectedRange.minTime) > maxSelectionSlack || uint64(s.selectedRange.maxTime-maxTime) > maxSelectionSlack {
+	if hasLaterSeries || uint64(minTime-s.selectedRange.MinTime) > maxSelectionSlack || uint64(s.selectedRange.MaxTime-maxTime) > maxSelectionSlack {
 		unchecked = runs.Unite([]runs.List{s.Runs, s.absent})
 		s.Runs, s.absent, s.selectedRange = nil, nil, requested
 	} else if s.epoch == r.epoch && checkedRange == s.selectedRange {
@@ -75,7 +76,7 @@ func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) (
 	if syncutil.IsClosed(r.interrupt) {
 		return false
 	}
-	absent := v.selectSources(math.MaxUint64).findAbsentSeries(unchecked, s.selectedRange.minTime, s.selectedRange.maxTime)
+	absent := v.selectSources(math.MaxUint64).FindAbsentSeries(unchecked, s.selectedRange.MinTime, s.selectedRange.MaxTime)
 	sampled = runs.Unite([]runs.List{sampled, runs.Subtract(unchecked, absent)})
 	s.Runs, s.absent = runs.Unite([]runs.List{s.Runs, sampled}), runs.Unite([]runs.List{runs.Subtract(s.absent, sampled), absent})
 	s.matchedEnd, s.epoch, s.viewVersion = r.barrier.seriesCount, r.epoch, v.version
@@ -99,18 +100,18 @@ func (s *Selection) dropArchivedSeries(v *view, minTime int64) {
 
 // findSampledSeries returns the series of s.absent that may now have a sample in s.selectedRange.
 // It skips the blocks that were searched for checkedRange with the same result.
-func (s *Selection) findSampledSeries(v *view, checkedRange timeRange) runs.List {
+func (s *Selection) findSampledSeries(v *view, checkedRange source.TimeRange) runs.List {
 	var sampled []runs.List
-	minTime, maxTime := s.selectedRange.minTime, s.selectedRange.maxTime
-	isRepeated := s.viewVersion == v.version && minTime == checkedRange.minTime && minTime <= checkedRange.maxTime
+	minTime, maxTime := s.selectedRange.MinTime, s.selectedRange.MaxTime
+	isRepeated := s.viewVersion == v.version && minTime == checkedRange.MinTime && minTime <= checkedRange.MaxTime
 	for _, b := range v.blocks {
-		if len(s.absent) > 0 && b.Overlaps(minTime, maxTime) && (!isRepeated || !b.Overlaps(minTime, checkedRange.maxTime)) {
+		if len(s.absent) > 0 && b.Overlaps(minTime, maxTime) && (!isRepeated || !b.Overlaps(minTime, checkedRange.MaxTime)) {
 			sampled = append(sampled, b.FilterSeries(s.absent, minTime, blockfile.PresentSeries))
 		}
 	}
 	for _, h := range v.heads {
-		if len(s.absent) > 0 && h.overlaps(minTime, maxTime) {
-			sampled = append(sampled, h.filterSeries(s.absent, blockfile.PresentSeries))
+		if len(s.absent) > 0 && h.Overlaps(minTime, maxTime) {
+			sampled = append(sampled, h.FilterSeries(s.absent, blockfile.PresentSeries))
 		}
 	}
 	return runs.Unite(sampled)

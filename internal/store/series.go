@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/sliceutil"
 	"panedb/internal/store/index"
 	"panedb/internal/store/runs"
 )
@@ -29,7 +30,7 @@ func (s *Store) CreateSeriesBatch(keys [][]byte, ids []SeriesID) {
 func (s *Store) CreateSeriesForSamples(keys [][]byte, newestTimestamps []int64, flags Flags, ids []SeriesID) {
 	s.refreshWriterView()
 	w := &s.writer
-	fill(ids[:len(keys)], NoSeries)
+	sliceutil.Fill(ids[:len(keys)], NoSeries)
 	defer s.guardFaults(w.view).finish(nil)
 	s.verified.Reset()
 	var hashes [index.ResolveBatchLength]serieskey.Hash
@@ -55,18 +56,12 @@ func (s *Store) CreateSeriesForSamples(keys [][]byte, newestTimestamps []int64, 
 		}
 		ids, start = ids[len(batch):], start+len(batch)
 	}
-	w.memtable.charge.setSize(w.memtable.GetSize())
+	w.memtable.charge.SetSize(w.memtable.GetSize())
 	s.publishLoad()
 }
 
 // GetNextSeriesID returns the ID of the next new series. It is a writer method.
 func (s *Store) GetNextSeriesID() SeriesID { return s.writer.nextID }
-
-func fill[T any](elements []T, value T) {
-	for position := range elements {
-		elements[position] = value
-	}
-}
 
 // FindLabelValue returns one label of a series, or "". isKnown is false for an unknown or
 // retired id. It is a writer method.
@@ -103,7 +98,7 @@ func (s *Store) FindProducers(ids []SeriesID, producers []ProducerID) {
 // FindMetric returns the index.HashMetricName of a series, or 0 for an unknown one. It is a writer method.
 func (s *Store) FindMetric(id SeriesID) uint32 {
 	defer s.guardFaults(s.writer.view).finish(nil)
-	metric, _ := s.writer.view.findMetric(id)
+	metric, _ := s.writer.view.FindMetric(id)
 	return metric
 }
 
@@ -130,8 +125,8 @@ var searchStrides = [...]int{128, 8, 1}
 // had no sample for half an hour, is found only with its key.
 func (s *Store) Resolve(hashes []serieskey.Hash, keys [][]byte, ids []SeriesID) {
 	current := s.acquireView()
-	defer current.release()
-	fill(ids[:len(hashes)], NoSeries)
+	defer current.Release()
+	sliceutil.Fill(ids[:len(hashes)], NoSeries)
 	defer s.guardFaults(current).finish(nil)
 	var pending [index.ResolveBatchLength]int32
 	lookup := index.Lookup{Hashes: hashes, IDs: ids}
@@ -189,12 +184,12 @@ func (v *view) resolveArchived(lookup *index.Lookup, keys [][]byte) {
 		if pendingCount == 0 {
 			return
 		}
-		if hasKeys || archive.returnEndSequence.Load() > v.heads[0].sequence {
+		if hasKeys || archive.returnEndSequence.Load() > v.heads[0].Sequence {
 			archive.Map()
 			archive.Resolve(lookup)
 		}
 		if len(lookup.Pending) < pendingCount {
-			archive.returnEndSequence.Store(v.heads[len(v.heads)-1].sequence + 1)
+			archive.returnEndSequence.Store(v.heads[len(v.heads)-1].Sequence + 1)
 		}
 	}
 }

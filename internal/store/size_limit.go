@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"panedb/internal/store/blockfile"
-	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
+	"panedb/internal/store/source"
 )
 
 // ageSampleCount is the number of timestamps that describe how the bytes of a block are distributed in time.
@@ -18,7 +18,7 @@ const ageSampleCount = 512
 // window, so that writes keep being accepted.
 func CutoffForSize(stores []*Store, maxBytes int64) int64 {
 	type storedBlock struct {
-		*block
+		*source.Block
 		store *Store
 		view  *view
 		// size includes the index of the series that end in the block.
@@ -28,17 +28,17 @@ func CutoffForSize(stores []*Store, maxBytes int64) int64 {
 	excessBytes, maxCutoff := -maxBytes, int64(math.MinInt64)
 	for _, s := range stores {
 		current := s.acquireView()
-		defer current.release()
+		defer current.Release()
 		watermark := s.LastBarrier().Watermark
 		for _, file := range current.listFiles() {
-			excessBytes += file.file.Size()
+			excessBytes += file.File.Size()
 		}
 		indexBytes, expiredIndexBytes := s.divideIndexBytes(current)
 		excessBytes -= expiredIndexBytes
 		for position, b := range current.blocks {
 			deletedBytes := s.estimateDeletedBytes(current, b)
 			excessBytes -= deletedBytes
-			blocks = append(blocks, storedBlock{b, s, current, b.file.Size() - deletedBytes + indexBytes[position]})
+			blocks = append(blocks, storedBlock{b, s, current, b.File.Size() - deletedBytes + indexBytes[position]})
 		}
 		if len(current.blocks) > 0 {
 			// An import into a new cluster precedes the first watermark.
@@ -61,7 +61,7 @@ func CutoffForSize(stores []*Store, maxBytes int64) int64 {
 	}
 	parts = parts[:0]
 	for _, b := range blocks {
-		samples := b.store.getAgeSamples(b.view, b.block)
+		samples := b.store.getAgeSamples(b.view, b.Block)
 		for _, timestamp := range samples {
 			parts = append(parts, timedBytes{max(timestamp, getTrimTime(samples)), float64(b.size) / ageSampleCount})
 		}
@@ -71,8 +71,8 @@ func CutoffForSize(stores []*Store, maxBytes int64) int64 {
 
 // estimateDeletedBytes returns the bytes of the series of b that have a deletion which compaction
 // has yet to apply. It errs high for a deletion of a time range, because expiry cannot be undone.
-func (s *Store) estimateDeletedBytes(current *view, b *block) int64 {
-	ids := current.deletions.listSeries(b.deletionCount, b.MinTime, b.MaxTime)
+func (s *Store) estimateDeletedBytes(current *view, b *source.Block) int64 {
+	ids := current.deletions.ListSeries(b.DeletionCount, b.MinTime, b.MaxTime)
 	if len(ids) == 0 {
 		return 0
 	}
@@ -82,7 +82,7 @@ func (s *Store) estimateDeletedBytes(current *view, b *block) int64 {
 		deletedCount := runs.Intersect(ids, runs.FromRange(run.ID, run.ID+SeriesID(run.RowCount))).Count()
 		deletedSize, totalSize = deletedSize+float64(run.GetSize())*float64(deletedCount)/float64(run.RowCount), totalSize+float64(run.GetSize())
 	})
-	return int64(float64(b.file.Size()) * deletedSize / max(totalSize, 1))
+	return int64(float64(b.File.Size()) * deletedSize / max(totalSize, 1))
 }
 
 // divideIndexBytes returns, for each block, the index bytes of the series that end in it, and those
@@ -93,12 +93,12 @@ func (s *Store) divideIndexBytes(current *view) (byBlock []int64, expiredBytes i
 	var lists []runs.List
 	var size int64
 	for _, member := range slices.Concat(current.segments, current.archives) {
-		lists, size = append(lists, member.FilterSeries(allSeries)), size+member.file.Size()
+		lists, size = append(lists, member.FilterSeries(allSeries)), size+member.File.Size()
 	}
 	remaining := runs.Unite(lists)
 	seriesBytes := float64(size) / float64(max(remaining.Count(), 1))
 	for _, h := range current.heads {
-		remaining = runs.Subtract(remaining, h.listSeries(minTimestamp))
+		remaining = runs.Subtract(remaining, h.ListSeries(minTimestamp))
 	}
 	for position, b := range slices.Backward(current.blocks) {
 		ended := b.FilterSeries(remaining, minTimestamp, blockfile.PresentSeries)
@@ -125,29 +125,13 @@ func findCutoff(parts []timedBytes, excessBytes int64) int64 {
 
 // getAgeSamples returns ageSampleCount ascending timestamps of b, each of which stands for an equal part of
 // its bytes. It returns nil if b is damaged. An imported block can span years, and unevenly.
-func (s *Store) getAgeSamples(current *view, b *block) []int64 {
-	if cached := b.ageSamples.Load(); cached != nil {
+func (s *Store) getAgeSamples(current *view, b *source.Block) []int64 {
+	if cached := b.AgeSamples.Load(); cached != nil {
 		return *cached
 	}
 	defer s.guardFaults(current).finish(nil)
-	var totalSize, visitedSize int64
-	b.VisitRuns(0, b.RowCount, func(run blockfile.RowRun) { totalSize += run.GetSize() })
-	samples := make([]int64, 0, ageSampleCount)
-	reader, cursor := &scanner{minTime: minTimestamp, maxTime: math.MaxInt64}, blockCursor{block: b, timelinePages: mapped.NewCursor(&b.Timelines)}
-	var window timelineWindow
-	b.VisitRuns(0, b.RowCount, func(run blockfile.RowRun) {
-		visitedSize += run.GetSize()
-		for int64(len(samples)) < ageSampleCount*visitedSize/totalSize {
-			if len(samples) == 0 || window.key != uint64(run.Timeline) {
-				cursor.loadWindow(reader, &window, run.Timeline)
-			}
-			// Multiples of the golden ratio are evenly spread over the timeline, whatever their number.
-			fraction := uint64(len(samples)+1) * hashMultiplier >> 32
-			samples = append(samples, window.timestamps[fraction*uint64(len(window.timestamps))>>32])
-		}
-	})
-	slices.Sort(samples)
-	b.ageSamples.Store(&samples)
+	samples := b.SampleTimestamps(ageSampleCount)
+	b.AgeSamples.Store(&samples)
 	s.hasNewAgeSamples.Store(true)
 	return samples
 }

@@ -3,6 +3,8 @@ package store
 import (
 	"sync"
 	"time"
+
+	"panedb/internal/store/source"
 )
 
 // sealSchedule spreads the seals of a node's stores over time. Their heads fill at one rate,
@@ -37,6 +39,6 @@ func (s *sealSchedule) recordSeal(startedAt, now time.Time) (isInBurst bool) {
 
 // getStaggerSamples maps a random fraction in [0, 1) to a writerState.staggerSamples.
 func getStaggerSamples(fraction float64) float64 {
-	const minSamples, fullSamples = 2, 2 * chunkLength
+	const minSamples, fullSamples = 2, 2 * source.ChunkLength
 	return minSamples + fraction*(fullSamples-minSamples)
 }

@@ -7,12 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"panedb/internal/store/source"
+
 	"github.com/stretchr/testify/require"
 )
 
 // The stores start in phase. A full head takes one second for each sample of a series.
 func TestSealsOfSynchronizedStoresSpreadOut(t *testing.T) {
-	const storeCount, lifetime, lastCycle = 64, 2 * chunkLength * time.Second, 5
+	const storeCount, lifetime, lastCycle = 64, 2 * source.ChunkLength * time.Second, 5
 	for seed := range uint64(50) {
 		random, schedule := rand.New(rand.NewPCG(seed, 0)), sealSchedule{storeCount: storeCount}
 		var origin time.Time

@@ -15,6 +15,7 @@ import (
 
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
+	"panedb/internal/store/source"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
@@ -91,7 +92,7 @@ var lastOpenNumber atomic.Uint64
 type writerState struct {
 	// view is a reference to a recent view, so that appends take no lock.
 	view     *view
-	head     *head
+	head     *source.Head
 	memtable *memtable
 	// nextID is the ID of the next new series.
 	nextID SeriesID
@@ -110,7 +111,7 @@ type writerState struct {
 	// hasManifest4 is set once the Store has had a manifest of version 4.
 	hasManifest4 bool
 	// sealedScanner looks for duplicates in blocks and frozen heads.
-	sealedScanner scanner
+	sealedScanner source.Scanner
 	// preloaded is nil, or replaces the search for duplicates of some series.
 	preloaded map[SeriesID]preloadedSeries
 	// hasResetPages is true once the current append call has reset Store.verified.
@@ -160,10 +161,10 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 	err = s.openFiles(initial, names)
 	initial.activate()
 	if err != nil {
-		initial.release()
+		initial.Release()
 		return nil, classifyError(err)
 	}
-	if slices.ContainsFunc(initial.segments, func(g *segment) bool { return !g.listed }) {
+	if slices.ContainsFunc(initial.segments, func(g *segment) bool { return !g.Listed }) {
 		s.compactedAt.Store(new(time.Time)) // A checkpoint is due, to release the files that were converted.
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
@@ -251,7 +252,7 @@ func (s *Store) acquireView() *view {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := s.current.Load()
-	current.retain()
+	current.Retain()
 	return current
 }
 
@@ -263,9 +264,9 @@ func (s *Store) updateView(change func(next *view)) {
 	next := previous.clone()
 	change(next)
 	s.current.Store(next.activate())
-	obsolete := map[*storedFile]bool{}
+	obsolete := map[*source.StoredFile]bool{}
 	for _, file := range previous.listFiles() {
-		if !file.listed {
+		if !file.Listed {
 			obsolete[file] = true
 		}
 	}
@@ -276,13 +277,13 @@ func (s *Store) updateView(change func(next *view)) {
 		delete(obsolete, file)
 	}
 	for file := range obsolete {
-		file.file.Pin()
-		if err := os.Remove(file.file.Path()); err != nil && !errors.Is(err, os.ErrNotExist) {
+		file.File.Pin()
+		if err := os.Remove(file.File.Path()); err != nil && !errors.Is(err, os.ErrNotExist) {
 			s.options.Logger.Warn("cannot delete an obsolete file", "error", err)
 		}
 	}
 	for _, old := range replaced {
-		old.release()
+		old.Release()
 	}
 }
 
@@ -297,13 +298,13 @@ func (s *Store) refreshWriterView() {
 	if previous != nil {
 		// The last appends checked their series against the previous tiers.
 		if previous.tierVersion != w.view.tierVersion {
-			w.head.returnCount.Add(1)
+			w.head.ReturnCount.Add(1)
 		}
 		// Unmapping a sealed head takes milliseconds, so the writer does not wait for it.
 		if s.lifetime.Err() == nil {
-			s.background.Go(previous.release)
+			s.background.Go(previous.Release)
 		} else {
-			previous.release()
+			previous.Release()
 		}
 	}
 	w.head, w.memtable = w.view.heads[len(w.view.heads)-1], w.view.memtables[len(w.view.memtables)-1]
@@ -312,17 +313,17 @@ func (s *Store) refreshWriterView() {
 // Stats returns the current sizes.
 func (s *Store) Stats() Stats {
 	current := s.acquireView()
-	defer current.release()
+	defer current.Release()
 	stats := Stats{ActiveSeries: int(s.activeSeries.Load()), BlockCount: len(current.blocks)}
 	for _, head := range current.heads {
-		stats.HeadBytes += head.publishedSize.Load()
+		stats.HeadBytes += head.PublishedSize.Load()
 	}
 	for _, block := range current.blocks {
-		stats.BlockBytes += block.file.Size()
+		stats.BlockBytes += block.File.Size()
 		stats.BlockSamples += block.SampleCount
 	}
 	for _, segment := range slices.Concat(current.segments, current.archives) {
-		stats.IndexBytes += segment.file.Size()
+		stats.IndexBytes += segment.File.Size()
 	}
 	stats.IndexedSeries = int(current.memtables[len(current.memtables)-1].GetRange().End) - current.retired.ids.Count()
 	return stats

@@ -9,6 +9,7 @@ import (
 	"panedb/internal/store/index"
 	"panedb/internal/store/mapped"
 	"panedb/internal/store/runs"
+	"panedb/internal/store/source"
 )
 
 // The index has two tiers. The active tier, the segments and memtables, holds the series
@@ -38,7 +39,7 @@ var allSeries = runs.FromRange(0, NoSeries)
 
 // segment is an index segment, active or archived, and its file.
 type segment struct {
-	storedFile
+	source.StoredFile
 	*index.Segment
 	// returnEndSequence follows the sequence of the last head into which a series of an archive has returned.
 	returnEndSequence atomic.Uint64
@@ -47,7 +48,7 @@ type segment struct {
 // loadSegment leaves an active segment mapped, because every write reads it.
 func (s *Store) loadSegment(file *mapped.File) *segment {
 	loaded := &segment{Segment: index.LoadSegment(file)}
-	loaded.setFile(file)
+	loaded.SetFile(file)
 	if loaded.IsArchive {
 		file.MakeEvictable(&s.evictableFiles)
 	}
@@ -56,14 +57,14 @@ func (s *Store) loadSegment(file *mapped.File) *segment {
 
 // memtable indexes the series created since a checkpoint.
 type memtable struct {
-	resource
+	source.Resource
 	*index.Memtable
-	charge memoryCharge
+	charge source.MemoryCharge
 }
 
 func (s *Store) newMemtable(firstID SeriesID) *memtable {
-	m := &memtable{Memtable: index.NewMemtable(firstID), charge: memoryCharge{account: s.options.Memory.memtables}}
-	m.free = m.charge.release
+	m := &memtable{Memtable: index.NewMemtable(firstID), charge: source.MemoryCharge{Account: s.options.Memory.memtables}}
+	m.Free = m.charge.Release
 	return m
 }
 
@@ -76,7 +77,7 @@ func (s *Store) writeSegment(output *newFiles, inputs []index.Input, tier index.
 	if seriesCount == 0 {
 		return nil
 	}
-	defer s.options.Memory.chargeWriter(seriesCount * index.WriteBytesPerSeries).release()
+	defer s.options.Memory.chargeWriter(seriesCount * index.WriteBytesPerSeries).Release()
 	writer, err := s.createFile("index", s.selectFormat(index.Format, index.FormatV2))
 	if err != nil {
 		return err
@@ -120,14 +121,15 @@ type returnedSeries struct {
 }
 
 // listReturnedSeries returns the series of h that are only in archives.
-func (v *view) listReturnedSeries(h *head) []partSeries {
+func (v *view) listReturnedSeries(h *source.Head) []partSeries {
 	if len(v.archives) == 0 {
 		return nil
 	}
-	cached, returnCount := h.returned.Load(), h.returnCount.Load()
+	cached, _ := h.Returned.Load().(*returnedSeries)
+	returnCount := h.ReturnCount.Load()
 	if cached == nil || cached.tierVersion != v.tierVersion || cached.returnCount != returnCount {
-		cached = &returnedSeries{v.tierVersion, returnCount, v.findArchivedSeries(h.listSeries(minTimestamp))}
-		h.returned.Store(cached)
+		cached = &returnedSeries{v.tierVersion, returnCount, v.findArchivedSeries(h.ListSeries(minTimestamp))}
+		h.Returned.Store(cached)
 	}
 	return cached.parts
 }
@@ -136,7 +138,7 @@ func (v *view) listReturnedSeries(h *head) []partSeries {
 // in archives. The caller holds tierMutex until it has installed output.
 func (s *Store) activateSeries(output *newFiles) (err error) {
 	current := s.acquireView()
-	defer current.release()
+	defer current.Release()
 	defer s.guardFaults(current).finish(&err)
 	if len(current.archives) == 0 {
 		return nil
@@ -149,7 +151,7 @@ func (s *Store) activateSeries(output *newFiles) (err error) {
 }
 
 // listBlockSeries returns the series that may have a sample at or after minTime in blocks.
-func listBlockSeries(blocks []*block, minTime int64) runs.List {
+func listBlockSeries(blocks []*source.Block, minTime int64) runs.List {
 	var lists []runs.List
 	for _, b := range blocks {
 		if b.MaxTime >= minTime {
@@ -179,7 +181,7 @@ func planSegmentMerge(v *view, retiredIDs runs.List, watermark int64) segmentMer
 		ids := runs.Unite(lists)
 		ended := runs.Subtract(ids, live)
 		for _, h := range v.heads {
-			ended = h.filterSeries(ended, blockfile.AbsentSeries)
+			ended = h.FilterSeries(ended, blockfile.AbsentSeries)
 		}
 		if rewriteDivisor*ended.Count() < ids.Count() {
 			return nil
@@ -210,14 +212,14 @@ func planSegmentMerge(v *view, retiredIDs runs.List, watermark int64) segmentMer
 func findSimilarSegments(segments []*segment, sizeRatio float64, watermark int64) []*segment {
 	for end := len(segments); end > 1; end-- {
 		start, last := end-1, segments[end-1]
-		seriesCount, size := last.CountSeries(), last.file.Size()
+		seriesCount, size := last.CountSeries(), last.File.Size()
 		for ; start > 0; start-- {
 			previous := segments[start-1]
 			if float64(previous.CountSeries()) > sizeRatio*float64(seriesCount) || previous.CountSeries()+seriesCount > maxMergedSeries ||
-				previous.file.Size()+size > maxMergedBytes/4 || (last.IsArchive && last.MaxEndTime-previous.MinEndTime > watermark-last.MaxEndTime) {
+				previous.File.Size()+size > maxMergedBytes/4 || (last.IsArchive && last.MaxEndTime-previous.MinEndTime > watermark-last.MaxEndTime) {
 				break
 			}
-			seriesCount, size = seriesCount+previous.CountSeries(), size+previous.file.Size()
+			seriesCount, size = seriesCount+previous.CountSeries(), size+previous.File.Size()
 		}
 		if end-start > 1 {
 			return segments[start:end]
@@ -259,7 +261,7 @@ func (s *Store) mergeSegments(plan segmentMerge, retiredIDs runs.List) error {
 		return err
 	}
 	for _, input := range plan.inputs {
-		input.file.Pin()
+		input.File.Pin()
 	}
 	s.updateView(func(next *view) {
 		isInput := func(g *segment) bool { return slices.Contains(plan.inputs, g) }
@@ -275,7 +277,7 @@ func (s *Store) mergeSegments(plan segmentMerge, retiredIDs runs.List) error {
 // filterSealedSeries returns the ids that may now have a sample at or after minTime in a block.
 func (s *Store) filterSealedSeries(ids runs.List, minTime int64) (_ runs.List, err error) {
 	current := s.acquireView()
-	defer current.release()
+	defer current.Release()
 	defer s.guardFaults(current).finish(&err)
 	return runs.Intersect(ids, listBlockSeries(current.blocks, minTime)), nil
 }

@@ -5,10 +5,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/prometheus/prometheus/model/histogram"
-
 	"panedb/internal/errid"
 	"panedb/internal/store/mapped"
+	"panedb/internal/store/source"
 )
 
 // SeriesID identifies a series in one partition. IDs are assigned sequentially
@@ -97,47 +96,6 @@ type Options struct {
 	mappings *mapped.Cache
 }
 
-// Samples are the samples of one series in a scan, or of a batch of series with the
-// same timestamps. The slices are read-only and valid until the visitor returns.
-type Samples struct {
-	// SeriesCount is 1 in Reader.Scan, and if Histograms is not nil.
-	SeriesCount int
-	// Timestamps is strictly ascending and never empty.
-	Timestamps []int64
-	// Values has one value per timestamp, for each series in turn. It includes
-	// stale markers. A histogram sample has the value 0.
-	Values []float64
-	// Histograms is nil if every sample is a float. Otherwise it is parallel to
-	// Timestamps, with nil for a float sample. The visitor may keep the elements.
-	Histograms []*histogram.FloatHistogram
-	// Token is nonzero. Within one scan, equal tokens imply equal Timestamps.
-	Token uint64
-	// MayHaveNaN is false only if Values holds no NaN, and so no stale marker.
-	MayHaveNaN bool
-}
-
-// GetValues returns the values of one series of a batch.
-func (s *Samples) GetValues(index int) []float64 {
-	return s.Values[index*len(s.Timestamps):][:len(s.Timestamps)]
-}
-
-// split calls visit while s holds, in turn, each single series of the batch.
-func (s *Samples) split(visit func(index int)) {
-	values, count, length := s.Values, s.SeriesCount, len(s.Timestamps)
-	s.SeriesCount = 1
-	for index := range count {
-		s.Values = values[index*length:][:length]
-		visit(index)
-	}
-	s.Values, s.SeriesCount = values, count
-}
-
-// LateChange is the time range of the late samples of one series.
-type LateChange struct {
-	ID               SeriesID
-	MinTime, MaxTime int64
-}
-
 // Stats describe the size of a Store. They differ between replicas.
 type Stats struct {
 	// ActiveSeries estimates the number of series that receive samples.
@@ -153,16 +111,20 @@ type Stats struct {
 	BlockSamples int64
 }
 
-// timeRange is inclusive. It is empty if minTime > maxTime.
-type timeRange struct{ minTime, maxTime int64 }
-
 const minTimestamp = math.MinInt64
-
-var emptyTimeRange = timeRange{math.MaxInt64, minTimestamp}
-
-func (r *timeRange) extend(minTime, maxTime int64) {
-	r.minTime, r.maxTime = min(r.minTime, minTime), max(r.maxTime, maxTime)
-}
 
 // hashMultiplier is 2^64 divided by the golden ratio.
 const hashMultiplier = 0x9e3779b97f4a7c15
+
+// The results and arguments of scans.
+type (
+	Samples    = source.Samples
+	LateChange = source.LateChange
+	Stride     = source.Stride
+)
+
+// MaxRetractionSpan bounds maxTime - minTime of RetractSamples.
+const MaxRetractionSpan = source.MaxRetractionSpan
+
+// ErrMemoryLimit reports native histograms of one series that do not fit the node's memory.
+var ErrMemoryLimit = source.ErrMemoryLimit

@@ -8,31 +8,18 @@ import (
 
 	"panedb/internal/store/index"
 	"panedb/internal/store/runs"
+	"panedb/internal/store/source"
 )
-
-// resource counts the views that use a head or a file, and frees it after the last.
-type resource struct {
-	references atomic.Int32
-	free       func()
-}
-
-func (r *resource) retain() { r.references.Add(1) }
-
-func (r *resource) release() {
-	if r.references.Add(-1) == 0 {
-		r.free()
-	}
-}
 
 // view is an immutable list of the parts of a Store. Only the last head and the
 // last memtable grow. A view keeps its parts open until it is released.
 type view struct {
-	resource
+	source.Resource
 
 	// blocks ascend by maxTime, and heads are in creation order. They may overlap in time,
 	// but no two of them hold an undeleted sample of one series at one timestamp.
-	blocks []*block
-	heads  []*head
+	blocks []*source.Block
+	heads  []*source.Head
 	// segments descend by size, memtables ascend by ID and archives by MaxEndTime: see tiers.go.
 	segments, archives []*segment
 	memtables          []*memtable
@@ -40,7 +27,7 @@ type view struct {
 	// changed the archives or activated a series, and activationVersion counts only the latter.
 	version, tierVersion, activationVersion uint64
 	retired                                 *retiredSet
-	deletions                               deletionList
+	deletions                               source.DeletionList
 	// deletionCount includes the deletions that have been dropped.
 	deletionCount uint64
 
@@ -65,7 +52,7 @@ var lastViewVersion atomic.Uint64
 func (s *Store) resetView(v *view, state checkpointState) {
 	version := lastViewVersion.Add(1)
 	*v = view{
-		heads: []*head{s.newHead(0, state.deletionCount)}, memtables: []*memtable{s.newMemtable(state.nextID)},
+		heads: []*source.Head{source.NewHead(s.options.Memory.heads, 0, state.deletionCount)}, memtables: []*memtable{s.newMemtable(state.nextID)},
 		retired: state.retired, deletions: state.deletions, deletionCount: state.deletionCount, version: version, tierVersion: version, activationVersion: version,
 	}
 }
@@ -89,13 +76,13 @@ func (v *view) clone() *view {
 
 // activate derives the lookup fields, retains the parts and takes the first reference.
 func (v *view) activate() *view {
-	slices.SortStableFunc(v.blocks, func(a, b *block) int { return cmp.Compare(a.MaxTime, b.MaxTime) })
+	slices.SortStableFunc(v.blocks, func(a, b *source.Block) int { return cmp.Compare(a.MaxTime, b.MaxTime) })
 	v.sealedMaxTime, v.firstBlockEnd = math.MinInt64, math.MaxInt64
 	for _, block := range v.blocks {
 		v.sealedMaxTime, v.firstBlockEnd = max(v.sealedMaxTime, block.MaxTime), min(v.firstBlockEnd, block.MaxTime)
 	}
 	for _, head := range v.heads[:len(v.heads)-1] {
-		v.sealedMaxTime = max(v.sealedMaxTime, head.maxTime.Load())
+		v.sealedMaxTime = max(v.sealedMaxTime, head.MaxTime.Load())
 	}
 	slices.SortStableFunc(v.segments, func(a, b *segment) int { return cmp.Compare(b.CountSeries(), a.CountSeries()) })
 	slices.SortStableFunc(v.archives, func(a, b *segment) int { return cmp.Compare(a.MaxEndTime, b.MaxEndTime) })
@@ -111,31 +98,31 @@ func (v *view) activate() *view {
 	}
 	v.hasRetiredSeries = runs.Overlap(v.retired.ids, runs.FromRange(v.firstMemtableID, NoSeries)) ||
 		slices.ContainsFunc(v.segments, func(g *segment) bool { return len(g.FilterSeries(v.retired.ids)) > 0 })
-	v.visitResources((*resource).retain)
-	v.free = func() { v.visitResources((*resource).release) }
-	v.retain()
+	v.visitResources((*source.Resource).Retain)
+	v.Free = func() { v.visitResources((*source.Resource).Release) }
+	v.Retain()
 	return v
 }
 
-func (v *view) visitResources(visit func(*resource)) {
+func (v *view) visitResources(visit func(*source.Resource)) {
 	for _, head := range v.heads {
-		visit(&head.resource)
+		visit(&head.Resource)
 	}
 	for _, memtable := range v.memtables {
-		visit(&memtable.resource)
+		visit(&memtable.Resource)
 	}
 	for _, file := range v.listFiles() {
-		visit(&file.resource)
+		visit(&file.Resource)
 	}
 }
 
-func (v *view) listFiles() []*storedFile {
-	files := make([]*storedFile, 0, len(v.blocks)+len(v.segments))
+func (v *view) listFiles() []*source.StoredFile {
+	files := make([]*source.StoredFile, 0, len(v.blocks)+len(v.segments))
 	for _, block := range v.blocks {
-		files = append(files, &block.storedFile)
+		files = append(files, &block.StoredFile)
 	}
 	for _, segment := range slices.Concat(v.segments, v.archives) {
-		files = append(files, &segment.storedFile)
+		files = append(files, &segment.StoredFile)
 	}
 	return files
 }
@@ -161,8 +148,8 @@ func (v *view) findIndexPart(id SeriesID) index.Part {
 	return nil
 }
 
-// findMetric returns the metric hash of a series.
-func (v *view) findMetric(id SeriesID) (metric uint32, found bool) {
+// FindMetric returns the metric hash of a series.
+func (v *view) FindMetric(id SeriesID) (metric uint32, found bool) {
 	if part := v.findIndexPart(id); part != nil {
 		return part.FindMetric(id)
 	}

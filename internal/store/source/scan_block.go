@@ -1,4 +1,4 @@
-package store
+package source
 
 import (
 	"slices"
@@ -21,7 +21,7 @@ const (
 
 // blockCursor reads one block for a scanner.
 type blockCursor struct {
-	block *block
+	block *Block
 	// keyBase makes the window keys of this source distinct.
 	keyBase uint64
 	// extents divides the located series. The current batch starts in extents[current],
@@ -52,21 +52,21 @@ type rowExtent struct {
 
 const noTimeline = ^uint32(0)
 
-func (c *blockCursor) reset(source *block, keyBase uint64) {
-	source.file.Map()
+func (c *blockCursor) reset(source *Block, keyBase uint64) {
+	source.File.Map()
 	c.block, c.keyBase, c.gap, c.spanIndex = source, keyBase, runs.Run{}, 0
-	c.cache.reset(source.deletionCount)
+	c.cache.reset(source.DeletionCount)
 }
 
 // startScan selects the metric of the first series. It forgets the verified pages, so
 // that a merge trusts a page only for one of its scans.
-func (c *blockCursor) startScan(metric uint32, id SeriesID) {
+func (c *blockCursor) startScan(metric uint32, id uint64) {
 	c.valuePages, c.timelinePages, c.metricCount = mapped.NewCursor(&c.block.Values), mapped.NewCursor(&c.block.Timelines), 0
 	c.addMetric(metric, id)
 }
 
 // locate sets the extents of ids.
-func (c *blockCursor) locate(s *scanner, ids []SeriesID) {
+func (c *blockCursor) locate(s *Scanner, ids []uint64) {
 	extents, count, late := sliceutil.Resize(c.extents, len(ids)), 0, blockfile.LateRows{List: blockfile.NoLateList}
 	for offset := uint32(0); int(offset) < len(ids); count++ {
 		id, extent := ids[offset], &extents[count]
@@ -82,7 +82,7 @@ func (c *blockCursor) locate(s *scanner, ids []SeriesID) {
 			length = min(length, run.RowCount-extent.skipCount)
 		} else {
 			extent.run.Timeline, extent.lateList = noTimeline, blockfile.NoLateList
-			length = max(uint32(min(SeriesID(length), c.gap.End-id)), 1)
+			length = max(uint32(min(uint64(length), c.gap.End-id)), 1)
 		}
 		extent.start, extent.end = offset, offset+length
 		offset += length
@@ -92,7 +92,7 @@ func (c *blockCursor) locate(s *scanner, ids []SeriesID) {
 }
 
 // findRun returns the run of id, or nil with id in c.gap. The blocks of a scan share metric.
-func (c *blockCursor) findRun(s *scanner, id SeriesID, metric *knownMetric) *blockfile.RowRun {
+func (c *blockCursor) findRun(s *Scanner, id uint64, metric *knownMetric) *blockfile.RowRun {
 	if id >= c.gap.Start && id < c.gap.End {
 		return nil
 	}
@@ -108,11 +108,11 @@ func (c *blockCursor) findRun(s *scanner, id SeriesID, metric *knownMetric) *blo
 		}
 	}
 	c.gap, c.spanIndex = c.block.FindGap(id, c.spanIndex)
-	if id < c.gap.End || id == NoSeries {
+	if id < c.gap.End || id == noSeries {
 		return nil
 	}
 	if !metric.isKnown {
-		metric.hash, metric.isKnown = s.index.findMetric(id)
+		metric.hash, metric.isKnown = s.index.FindMetric(id)
 	}
 	// The index drops a series only once no epoch shows its samples.
 	if !metric.isKnown {
@@ -121,13 +121,13 @@ func (c *blockCursor) findRun(s *scanner, id SeriesID, metric *knownMetric) *blo
 	}
 	cursor := c.addMetric(metric.hash, id)
 	if !cursor.Seek(id) {
-		panic(c.block.file.Errorf("the row of series %d is missing", id))
+		panic(c.block.File.Errorf("the row of series %d is missing", id))
 	}
 	return &cursor.Run
 }
 
 // addMetric replaces the oldest element of c.metrics.
-func (c *blockCursor) addMetric(metric uint32, id SeriesID) *blockfile.RunCursor {
+func (c *blockCursor) addMetric(metric uint32, id uint64) *blockfile.RunCursor {
 	c.recentMetricIndex, c.metricCount = c.metricCount%uint(len(c.metrics)), c.metricCount+1
 	cursor := &c.metrics[c.recentMetricIndex]
 	cursor.Reset(&c.block.Block, metric, id)
@@ -136,21 +136,21 @@ func (c *blockCursor) addMetric(metric uint32, id SeriesID) *blockfile.RunCursor
 
 // prefetchRows starts to load the timelines and values of the located series that follow
 // those before offset. The hardware prefetcher stops at the end of a 4 KiB page.
-func (c *blockCursor) prefetchRows(s *scanner, offset int) {
+func (c *blockCursor) prefetchRows(s *Scanner, offset int) {
 	for ; c.prefetchedCount < len(c.extents) && int(c.extents[c.prefetchedCount].start) < offset+prefetchedSeriesCount; c.prefetchedCount++ {
 		run := &c.extents[c.prefetchedCount].run
 		if run.Timeline == noTimeline {
 			continue
 		}
 		c.timelinePages.Prefetch(int(run.Timeline), int(run.Timeline)+timelinePrefetchBytes)
-		if !s.skipValues {
+		if !s.SkipValues {
 			c.valuePages.Prefetch(int(run.ValuesStart), min(int(run.ValuesEnd), int(run.ValuesStart)+maxValuePrefetchBytes))
 		}
 	}
 }
 
 // selectWindow adds the window of a located series to the scanner's batch.
-func (c *blockCursor) selectWindow(s *scanner, offset int) {
+func (c *blockCursor) selectWindow(s *Scanner, offset int) {
 	for int(c.extents[c.current].end) <= offset {
 		c.current++
 	}
@@ -167,14 +167,14 @@ func (c *blockCursor) selectWindow(s *scanner, offset int) {
 	if c.window != nil && extent.lateList != blockfile.NoLateList {
 		c.readLateSamples(s, extent.lateList)
 	}
-	if c.window == nil || s.skipValues {
+	if c.window == nil || s.SkipValues {
 		c.prefetchRows(s, offset)
 	}
 }
 
 // countSimilar returns how many series from offset on, up to limit, can be one batch.
-func (c *blockCursor) countSimilar(s *scanner, offset, limit int) int {
-	first, readsHistograms := &c.extents[c.current], c.window != nil && c.block.HasHistograms && !s.skipValues
+func (c *blockCursor) countSimilar(s *Scanner, offset, limit int) int {
+	first, readsHistograms := &c.extents[c.current], c.window != nil && c.block.HasHistograms && !s.SkipValues
 	for index := c.current; ; index++ {
 		extent := &c.extents[index]
 		if extent.run.Timeline != first.run.Timeline || extent.lateList != first.lateList || (readsHistograms && c.hasHistogramRow(&extent.run)) {
@@ -195,26 +195,26 @@ func (c *blockCursor) getFrames(run *blockfile.RowRun) []byte {
 }
 
 // readValues fills the scanner's values from column on, and returns the number of columns.
-func (c *blockCursor) readValues(s *scanner, offset, column int) int {
+func (c *blockCursor) readValues(s *Scanner, offset, column int) int {
 	b, window := c.block, c.window
 	if window == nil {
 		return 0
 	}
 	first, length := &c.extents[c.current].run, len(window.timestamps)
-	c.prefetchRows(s, offset+s.batch.SeriesCount)
+	c.prefetchRows(s, offset+s.Batch.SeriesCount)
 	var err error
 	mayHaveNaN := true
 	if b.HasHistograms && c.hasHistogramRow(first) {
 		err = c.decodeHistogramFrames(s, c.getFrames(first), s.values[column:][:length], s.getHistograms()[column:])
 	} else {
-		positions := s.positions[:s.batch.SeriesCount]
+		positions := s.positions[:s.Batch.SeriesCount]
 		c.readPositions(positions, uint32(offset))
 		s.decoder.SetInput(b.FrameVersion, b.Values.Unverified, positions, window.totalCount)
-		mayHaveNaN, err = s.decoder.DecodeRanges(window.ranges, s.values[column:], len(s.batch.Timestamps))
+		mayHaveNaN, err = s.decoder.DecodeRanges(window.ranges, s.values[column:], len(s.Batch.Timestamps))
 	}
-	s.batch.MayHaveNaN = s.batch.MayHaveNaN || mayHaveNaN
+	s.Batch.MayHaveNaN = s.Batch.MayHaveNaN || mayHaveNaN
 	if err != nil {
-		s.setError(b.file.Errorf("one of %d rows from %d on: %v", s.batch.SeriesCount, first.Row, err))
+		s.SetError(b.File.Errorf("one of %d rows from %d on: %v", s.Batch.SeriesCount, first.Row, err))
 	}
 	return length
 }
@@ -233,15 +233,15 @@ func (c *blockCursor) readPositions(positions []uint32, offset uint32) {
 	}
 }
 
-func (c *blockCursor) readLateSamples(s *scanner, list uint32) {
+func (c *blockCursor) readLateSamples(s *Scanner, list uint32) {
 	c.block.VisitLateList(list, s.minTag, func(sample blockfile.LateSample) {
 		if sample.Timestamp >= s.minTime && sample.Timestamp <= s.maxTime {
-			s.batch.late = append(s.batch.late, sample)
+			s.Batch.Late = append(s.Batch.Late, sample)
 		}
 	})
 }
 
-func (c *blockCursor) loadWindow(s *scanner, window *timelineWindow, timeline uint32) {
+func (c *blockCursor) loadWindow(s *Scanner, window *timelineWindow, timeline uint32) {
 	b := c.block
 	record := b.ReadTimeline(&c.timelinePages, timeline)
 	window.key, window.timestamps, window.totalCount = c.keyBase|uint64(timeline), window.timestamps[:0], record.Count
@@ -269,11 +269,11 @@ func (c *blockCursor) loadWindow(s *scanner, window *timelineWindow, timeline ui
 
 // decodeHistogramFrames fills values and histograms with the current window of a row. It stops
 // at an error of s, such as a lack of memory.
-func (c *blockCursor) decodeHistogramFrames(s *scanner, frames []byte, values []float64, histograms [][]byte) (err error) {
+func (c *blockCursor) decodeHistogramFrames(s *Scanner, frames []byte, values []float64, histograms [][]byte) (err error) {
 	var frame codec.Frame
 	var selected []codec.Range
 	ranges := c.window.ranges
-	for start := 0; len(values) > 0 && err == nil && s.err == nil; start += frame.Count {
+	for start := 0; len(values) > 0 && err == nil && s.Err == nil; start += frame.Count {
 		frames, err = frame.Parse(c.block.FrameVersion, frames, c.window.totalCount-start)
 		if err != nil || !frame.IsOpaque {
 			return codec.ErrMalformed
@@ -281,7 +281,7 @@ func (c *blockCursor) decodeHistogramFrames(s *scanner, frames []byte, values []
 		var count int
 		if selected, ranges, count = codec.CutRanges(selected[:0], ranges, start, start+frame.Count); count > 0 {
 			err = histogramframe.Decode(frame.Payload, selected, values[:count], histograms)
-			s.setError(s.histogramMemory.addBytes(sumLengths(histograms[:count])))
+			s.SetError(s.HistogramMemory.AddBytes(SumLengths(histograms[:count])))
 			values, histograms = values[count:], histograms[count:]
 		}
 	}

@@ -1,4 +1,4 @@
-package store
+package source
 
 import (
 	"slices"
@@ -13,27 +13,27 @@ import (
 
 // headCursor reads one head for a scanner.
 type headCursor struct {
-	head *head
+	head *Head
 	// keyBase makes the window keys of this source distinct.
 	keyBase uint64
 	// cells holds the cells of the located series, and states their content.
 	cells  [][]atomic.Uint64
-	states [locatedLength]cellState
+	states [LocatedLength]CellState
 	cache  windowCache
 	// window is that of the current batch, or nil if it has no sample here.
 	window *timelineWindow
-	nodes  []*timelineNode
-	// references is scratch space for one node or chunk per located series.
-	references [locatedLength]uint32
+	nodes  []*TimelineNode
+	// References is scratch space for one node or chunk per located series.
+	references [LocatedLength]uint32
 }
 
-func (c *headCursor) reset(source *head, keyBase uint64) {
+func (c *headCursor) reset(source *Head, keyBase uint64) {
 	c.head, c.keyBase = source, keyBase
-	c.cache.reset(source.deletionCount)
+	c.cache.reset(source.DeletionCount)
 }
 
 // findCells sets c.cells, and starts to load them.
-func (c *headCursor) findCells(s *scanner, ids []SeriesID) {
+func (c *headCursor) findCells(s *Scanner, ids []uint64) {
 	c.cells = c.cells[:0]
 	for offset := 0; offset < len(ids); {
 		cells := c.head.findCells(ids[offset], uint64(s.consecutiveCounts[offset]))
@@ -43,24 +43,24 @@ func (c *headCursor) findCells(s *scanner, ids []SeriesID) {
 }
 
 // loadCells sets c.states, and prefetches their nodes and chunks.
-func (c *headCursor) loadCells(s *scanner) {
+func (c *headCursor) loadCells(s *Scanner) {
 	states, references := c.states[:0], c.references[:0]
 	var previous uint32
 	for _, cells := range c.cells {
 		for index := range cells {
-			state := cellState(cells[index].Load())
+			state := CellState(cells[index].Load())
 			states = append(states, state)
-			if state.getNode() != previous && state != 0 {
-				previous, references = state.getNode(), append(references, state.getNode())
+			if state.GetNode() != previous && state != 0 {
+				previous, references = state.GetNode(), append(references, state.GetNode())
 			}
 		}
 	}
 	if len(references) == 0 {
 		return
 	}
-	nodes, chunks, chunkReferences := c.head.nodes.GetView(), c.head.chunks.GetView(), s.positions[:0]
+	nodes, chunks, chunkReferences := c.head.Nodes.GetView(), c.head.Chunks.GetView(), s.positions[:0]
 	nodes.Prefetch(references)
-	if !s.skipValues {
+	if !s.SkipValues {
 		for _, state := range states {
 			chunkReferences = append(chunkReferences, state.getChunk())
 		}
@@ -74,18 +74,18 @@ func (c *headCursor) loadCells(s *scanner) {
 	}
 }
 
-// prefetchTimelines follows all sequences back to minTime together, so that their cache
+// prefetchTimelines follows all sequences back to MinTime together, so that their cache
 // misses overlap. It overwrites references, and reports whether many have passed the start of a chunk.
-func prefetchTimelines(nodes arena.View[timelineNode], references []uint32, minTime int64) (needsPreviousChunks bool) {
+func prefetchTimelines(nodes arena.View[TimelineNode], references []uint32, minTime int64) (needsPreviousChunks bool) {
 	// Longer sequences would evict their own nodes.
-	const maxLength = 4 * chunkLength
+	const maxLength = 4 * ChunkLength
 	sequenceCount, passedCount := len(references), 0
 	for length := 0; len(references) > 0 && length < maxLength; length++ {
 		parents := references[:0]
 		for _, reference := range references {
-			if node := nodes.Get(reference); node.parent != 0 && node.maxTime >= minTime {
+			if node := nodes.Get(reference); node.parent != 0 && node.MaxTime >= minTime {
 				parents = append(parents, node.parent)
-				if node.position%chunkLength == 0 {
+				if node.Position%ChunkLength == 0 {
 					passedCount++
 				}
 			}
@@ -97,8 +97,8 @@ func prefetchTimelines(nodes arena.View[timelineNode], references []uint32, minT
 }
 
 // selectWindow adds the window of a located series to the scanner's batch.
-func (c *headCursor) selectWindow(s *scanner, offset int) {
-	node := c.states[offset].getNode()
+func (c *headCursor) selectWindow(s *Scanner, offset int) {
+	node := c.states[offset].GetNode()
 	c.window = nil
 	if node == 0 {
 		return
@@ -109,7 +109,7 @@ func (c *headCursor) selectWindow(s *scanner, offset int) {
 	}
 	c.window = s.addWindow(window)
 	if len(window.late) > 0 {
-		s.batch.late = append(s.batch.late, window.late...)
+		s.Batch.Late = append(s.Batch.Late, window.late...)
 	}
 }
 
@@ -120,7 +120,7 @@ func (c *headCursor) countSimilar(offset, limit int) int {
 	}
 	states := c.states[offset:][:limit]
 	for count, state := range states {
-		if state.getNode() != states[0].getNode() {
+		if state.GetNode() != states[0].GetNode() {
 			return count
 		}
 	}
@@ -128,22 +128,22 @@ func (c *headCursor) countSimilar(offset, limit int) int {
 }
 
 // readValues fills the scanner's values from column on, and returns the number of columns.
-func (c *headCursor) readValues(s *scanner, offset, column int) int {
-	window, stride := c.window, len(s.batch.Timestamps)
+func (c *headCursor) readValues(s *Scanner, offset, column int) int {
+	window, stride := c.window, len(s.Batch.Timestamps)
 	if window == nil {
 		return 0
 	}
-	references, output := c.references[:s.batch.SeriesCount], s.values[column:]
+	references, output := c.references[:s.Batch.SeriesCount], s.values[column:]
 	for index := range references {
 		references[index] = c.states[offset+index].getChunk()
 	}
 	for _, span := range window.spans {
 		if c.copySpan(output[span.index:], stride, references, span) {
-			s.batch.MayHaveNaN = true
+			s.Batch.MayHaveNaN = true
 		}
 	}
 	for _, index := range window.histogramIndexes {
-		s.getHistograms()[column+index] = c.head.getHistogram(output[index])
+		s.getHistograms()[column+index] = c.head.GetHistogram(output[index])
 		output[index] = 0
 	}
 	return len(window.timestamps)
@@ -153,13 +153,13 @@ func (c *headCursor) readValues(s *scanner, offset, column int) int {
 type chunkSpan struct {
 	// skipCount is the number of chunks back from that of the previous span, or from the newest.
 	skipCount, slot, length uint32
-	// index is that of the first value in the window.
+	// Index is that of the first value in the window.
 	index int32
 }
 
 // copySpan moves each reference to the chunk of span, and copies the values.
 func (c *headCursor) copySpan(output []float64, stride int, references []uint32, span chunkSpan) (mayHaveNaN bool) {
-	chunks := c.head.chunks.GetView()
+	chunks := c.head.Chunks.GetView()
 	for range span.skipCount {
 		for index, reference := range references {
 			references[index] = chunks.Get(reference).previous
@@ -174,17 +174,17 @@ func (c *headCursor) copySpan(output []float64, stride int, references []uint32,
 }
 
 // loadWindow collects the samples in range from the sequence that ends at last.
-func (c *headCursor) loadWindow(s *scanner, window *timelineWindow, last uint32) {
+func (c *headCursor) loadWindow(s *Scanner, window *timelineWindow, last uint32) {
 	window.key, window.spans, window.histogramIndexes, window.late = c.keyBase|uint64(last), window.spans[:0], window.histogramIndexes[:0], window.late[:0]
-	view, nodes, isSorted, hasAttributes := c.head.nodes.GetView(), c.nodes[:0], true, false
+	view, nodes, isSorted, hasAttributes := c.head.Nodes.GetView(), c.nodes[:0], true, false
 	for reference := last; reference != 0; {
 		node := view.Get(reference)
-		if node.maxTime < s.minTime {
+		if node.MaxTime < s.minTime {
 			break
 		}
-		if node.timestamp >= s.minTime && node.timestamp <= s.maxTime {
-			isSorted = isSorted && node.timestamp == node.maxTime
-			hasAttributes = hasAttributes || node.attributes != 0
+		if node.Timestamp >= s.minTime && node.Timestamp <= s.maxTime {
+			isSorted = isSorted && node.Timestamp == node.MaxTime
+			hasAttributes = hasAttributes || node.Attributes != 0
 			nodes = append(nodes, node)
 		}
 		reference = node.parent
@@ -192,33 +192,33 @@ func (c *headCursor) loadWindow(s *scanner, window *timelineWindow, last uint32)
 	c.nodes = nodes
 	window.timestamps = sliceutil.Resize(window.timestamps, len(nodes))
 	for i, node := range nodes {
-		window.timestamps[len(nodes)-1-i] = node.timestamp
+		window.timestamps[len(nodes)-1-i] = node.Timestamp
 	}
 	if !isSorted {
 		slices.Sort(window.timestamps)
 	}
-	chunk := view.Get(last).position / chunkLength
-	if len(nodes) > 0 && isSorted && !hasAttributes && int(nodes[0].position-nodes[len(nodes)-1].position) == len(nodes)-1 {
-		window.addConsecutiveValues(chunk, nodes[0].position)
+	chunk := view.Get(last).Position / ChunkLength
+	if len(nodes) > 0 && isSorted && !hasAttributes && int(nodes[0].Position-nodes[len(nodes)-1].Position) == len(nodes)-1 {
+		window.addConsecutiveValues(chunk, nodes[0].Position)
 		return
 	}
 	for i, node := range nodes {
 		index := len(nodes) - 1 - i
 		if !isSorted {
-			index, _ = slices.BinarySearch(window.timestamps, node.timestamp)
+			index, _ = slices.BinarySearch(window.timestamps, node.Timestamp)
 		}
-		window.addValue(chunkSpan{chunk - node.position/chunkLength, node.position % chunkLength, 1, int32(index)})
-		chunk = node.position / chunkLength
-		if node.isHistogram() {
+		window.addValue(chunkSpan{chunk - node.Position/ChunkLength, node.Position % ChunkLength, 1, int32(index)})
+		chunk = node.Position / ChunkLength
+		if node.IsHistogram() {
 			window.histogramIndexes = append(window.histogramIndexes, index)
 		}
-		if node.getTag() >= s.minTag {
-			window.late = append(window.late, blockfile.LateSample{Timestamp: node.timestamp, Tag: node.getTag()})
+		if node.GetTag() >= s.minTag {
+			window.late = append(window.late, blockfile.LateSample{Timestamp: node.Timestamp, Tag: node.GetTag()})
 		}
 	}
 }
 
-// addValue adds a span of one value, which arrived before those of the other spans.
+// AddValue adds a span of one value, which arrived before those of the other spans.
 func (w *timelineWindow) addValue(value chunkSpan) {
 	if len(w.spans) > 0 && value.skipCount == 0 {
 		if last := &w.spans[len(w.spans)-1]; last.slot == value.slot+1 && last.index == value.index+1 {
@@ -233,9 +233,9 @@ func (w *timelineWindow) addValue(value chunkSpan) {
 // lastPosition. chunk is the number of the newest chunk.
 func (w *timelineWindow) addConsecutiveValues(chunk, lastPosition uint32) {
 	for count := uint32(len(w.timestamps)); count > 0; {
-		length := min(count, lastPosition%chunkLength+1)
+		length := min(count, lastPosition%ChunkLength+1)
 		count -= length
-		w.spans = append(w.spans, chunkSpan{chunk - lastPosition/chunkLength, lastPosition%chunkLength + 1 - length, length, int32(count)})
-		chunk, lastPosition = lastPosition/chunkLength, lastPosition-length
+		w.spans = append(w.spans, chunkSpan{chunk - lastPosition/ChunkLength, lastPosition%ChunkLength + 1 - length, length, int32(count)})
+		chunk, lastPosition = lastPosition/ChunkLength, lastPosition-length
 	}
 }

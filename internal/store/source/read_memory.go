@@ -1,4 +1,4 @@
-package store
+package source
 
 import (
 	"panedb/internal/budget"
@@ -11,42 +11,43 @@ var ErrMemoryLimit = errid.Define("query-memory-limit", errid.Limit)
 const (
 	// unreservedHistogramBytes is within the buffers that each worker is allowed.
 	unreservedHistogramBytes = 4 << 20
-	// decodedHistogramOverhead is what a decoded histogram takes beyond its encoding.
-	decodedHistogramOverhead = 256
+	// DecodedHistogramOverhead is what a decoded histogram takes beyond its encoding.
+	DecodedHistogramOverhead = 256
 )
 
-// histogramMemory reserves the memory of the native histograms of the series that a scan is at.
+// HistogramMemory reserves the memory of the native histograms of the series that a scan is at.
 // The zero value has no limit.
 type histogramMemory struct {
-	memory      *Memory
+	Account     *budget.Account
+	Budget      *budget.Budget
 	reservation *budget.Reservation
 	seriesBytes int64
 }
 
-func (m *histogramMemory) addBytes(size int) error {
+func (m *histogramMemory) AddBytes(size int) error {
 	m.seriesBytes += int64(size)
-	if m.memory == nil || m.seriesBytes <= unreservedHistogramBytes {
+	if m.Account == nil || m.seriesBytes <= unreservedHistogramBytes {
 		return nil
 	}
 	if m.reservation == nil {
-		m.reservation = m.memory.reads.NewReservation()
+		m.reservation = m.Account.NewReservation()
 	}
 	err := m.reservation.Grow(max(m.seriesBytes-m.reservation.GetBytes(), 0))
 	// A retry cannot help a series that would not fit a mostly idle node.
-	if limit := m.memory.budget.GetLimit(); err != nil && m.seriesBytes > limit/4 {
+	if limit := m.Budget.GetLimit(); err != nil && m.seriesBytes > limit/4 {
 		return ErrMemoryLimit.Errorf("the native histograms of one series do not fit the node's memory budget of %d bytes (--memory-limit); select a shorter time range", limit)
 	}
 	return err
 }
 
-func (m *histogramMemory) release() {
+func (m *histogramMemory) Release() {
 	if m.reservation != nil {
 		m.reservation.Close()
 	}
 	*m = histogramMemory{}
 }
 
-func sumLengths(histograms [][]byte) (size int) {
+func SumLengths(histograms [][]byte) (size int) {
 	for _, encoded := range histograms {
 		size += len(encoded)
 	}

@@ -1,4 +1,4 @@
-package store
+package source
 
 import (
 	"slices"
@@ -9,63 +9,53 @@ import (
 )
 
 const (
-	// locatedLength is the number of series whose cache misses are overlapped.
-	locatedLength = 256
+	// LocatedLength is the number of series whose cache misses are overlapped.
+	LocatedLength = 256
 	// maxBatchValueCount keeps the values of a batch of several series in the L1 cache.
 	maxBatchValueCount = 4096
 )
 
-// scannedSeries holds the samples of one batch from all sources, whatever their
+// Batch holds the samples of one batch from all sources, whatever their
 // late tags. Samples.Histograms is not set. A series with histograms is a batch by itself.
-type scannedSeries struct {
+type Batch struct {
 	Samples
-	// histograms is nil, or holds the encoded histograms parallel to Timestamps.
-	histograms [][]byte
-	// late holds the samples with a tag of at least scanner.minTag, in no order.
-	late []blockfile.LateSample
+	// EncodedHistograms is nil, or holds the encoded histograms parallel to Timestamps.
+	EncodedHistograms [][]byte
+	// Late holds the samples with a tag of at least Scanner.MinTag, in no order.
+	Late []blockfile.LateSample
 }
 
-// sources are the inputs of a scan, and the deletions to apply to them. index resolves metrics.
-type sources struct {
-	index     *view
-	blocks    []*block
-	heads     []*head
-	deletions deletionList
-	// filter applies only to blocks.
-	filter windowFilter
-}
-
-// scanner reads series from blocks and heads and merges them. Queries, duplicate
+// Scanner reads series from blocks and heads and merges them. Queries, duplicate
 // checks, sealing and compaction all read through it. The zero value is ready for reset.
-type scanner struct {
-	index            *view
+type Scanner struct {
+	index            MetricFinder
 	minTime, maxTime int64
 	minTag           uint64
-	filter           windowFilter
-	// skipValues leaves Values and histograms undefined.
-	skipValues bool
-	// skipsLongHistogramRows leaves them undefined for a series with histograms in a block and over
-	// maxMergedHistograms samples. hasSkippedValues is set for such a batch.
-	skipsLongHistogramRows, hasSkippedValues bool
-	histogramMemory                          histogramMemory
+	filter           WindowFilter
+	// SkipValues leaves Values and histograms undefined.
+	SkipValues bool
+	// SkipsLongHistogramRows leaves them undefined for a series with histograms in a block and over
+	// MaxMergedHistograms samples. HasSkippedValues is set for such a batch.
+	SkipsLongHistogramRows, HasSkippedValues bool
+	HistogramMemory                          histogramMemory
 	blocks                                   []blockCursor
 	heads                                    []headCursor
-	deletions                                deletionFilter
-	err                                      error
+	Deletions                                deletionFilter
+	Err                                      error
 
-	batch scannedSeries
+	Batch Batch
 	// windows holds the non-empty windows of the current batch, in source order.
 	windows []*timelineWindow
 	merged  mergedTimeline
 	// values holds each series of the batch in source order.
 	values, sortedValues []float64
 	decoder              codec.BatchDecoder
-	positions            [locatedLength]uint32
+	positions            [LocatedLength]uint32
 
 	// For each located series, consecutiveCounts has the number of consecutive IDs from it
 	// on, and metrics what a block has found out about it.
-	consecutiveCounts [locatedLength]uint16
-	metrics           [locatedLength]knownMetric
+	consecutiveCounts [LocatedLength]uint16
+	metrics           [LocatedLength]knownMetric
 }
 
 type knownMetric struct {
@@ -79,7 +69,7 @@ type timelineWindow struct {
 	key        uint64
 	timestamps []int64
 	buffer     []int64
-	// deletionCount is that of the source.
+	// DeletionCount is that of the source.
 	deletionCount uint64
 
 	// ranges locates, in a block, the samples of the window among totalCount.
@@ -115,56 +105,56 @@ func (c *windowCache) reset(deletionCount uint64) {
 	}
 }
 
-// reset selects the sources that overlap [minTime, maxTime].
-func (s *scanner) reset(inputs sources, minTime, maxTime int64, minTag uint64) {
-	s.index, s.minTime, s.maxTime, s.minTag, s.skipValues, s.err = inputs.index, minTime, maxTime, minTag, false, nil
-	s.filter = inputs.filter
-	s.deletions.reset(inputs.deletions, minTime, maxTime)
+// Reset selects the sources that overlap [MinTime, MaxTime].
+func (s *Scanner) Reset(inputs Set, minTime, maxTime int64, minTag uint64) {
+	s.index, s.minTime, s.maxTime, s.minTag, s.SkipValues, s.Err = inputs.Index, minTime, maxTime, minTag, false, nil
+	s.filter = inputs.Filter
+	s.Deletions.reset(inputs.Deletions, minTime, maxTime)
 	s.blocks, s.heads, s.merged.keys = s.blocks[:0], s.heads[:0], s.merged.keys[:0]
-	for _, source := range inputs.blocks {
+	for _, source := range inputs.Blocks {
 		if minTime <= maxTime && source.Overlaps(minTime, maxTime) {
 			s.blocks = slices.Grow(s.blocks, 1)[:len(s.blocks)+1]
 			s.blocks[len(s.blocks)-1].reset(source, uint64(len(s.blocks))<<32)
 		}
 	}
-	for _, source := range inputs.heads {
-		if minTime <= maxTime && source.overlaps(minTime, maxTime) {
+	for _, source := range inputs.Heads {
+		if minTime <= maxTime && source.Overlaps(minTime, maxTime) {
 			s.heads = slices.Grow(s.heads, 1)[:len(s.heads)+1]
 			s.heads[len(s.heads)-1].reset(source, uint64(len(s.blocks)+len(s.heads))<<32)
 		}
 	}
 }
 
-func (s *scanner) hasSources() bool { return len(s.blocks)+len(s.heads) > 0 }
+func (s *Scanner) HasSources() bool { return len(s.blocks)+len(s.heads) > 0 }
 
-func (s *scanner) setError(err error) {
-	if err != nil && s.err == nil {
-		s.err = err
+func (s *Scanner) SetError(err error) {
+	if err != nil && s.Err == nil {
+		s.Err = err
 	}
 }
 
-// scanBatches calls visit for the series with samples in the range. A batch is the series
+// ScanBatches calls visit for the series with samples in the range. A batch is the series
 // from ids[first] on that have the same timestamps.
-func (s *scanner) scanBatches(ids []SeriesID, visit func(first int, batch *scannedSeries)) error {
-	if len(ids) > 0 && len(s.blocks) > 0 && s.err == nil {
+func (s *Scanner) ScanBatches(ids []uint64, visit func(first int, batch *Batch)) error {
+	if len(ids) > 0 && len(s.blocks) > 0 && s.Err == nil {
 		s.selectMetric(ids[0])
 	}
-	for start := 0; start < len(ids) && s.err == nil && s.hasSources(); start += locatedLength {
-		located := ids[start:min(start+locatedLength, len(ids))]
+	for start := 0; start < len(ids) && s.Err == nil && s.HasSources(); start += LocatedLength {
+		located := ids[start:min(start+LocatedLength, len(ids))]
 		s.locate(located)
-		for offset := 0; offset < len(located) && s.err == nil; offset += s.batch.SeriesCount {
-			if batch := s.readBatch(located, offset); batch != nil && len(batch.Timestamps) > 0 && s.err == nil {
+		for offset := 0; offset < len(located) && s.Err == nil; offset += s.Batch.SeriesCount {
+			if batch := s.readBatch(located, offset); batch != nil && len(batch.Timestamps) > 0 && s.Err == nil {
 				visit(start+offset, batch)
 			}
 		}
 	}
-	return s.err
+	return s.Err
 }
 
 // selectMetric leaves each block with only the metric of id. It takes each step in all blocks
 // in turn, so that their cache misses overlap.
-func (s *scanner) selectMetric(id SeriesID) {
-	metric, _ := s.index.findMetric(id)
+func (s *Scanner) selectMetric(id uint64) {
+	metric, _ := s.index.FindMetric(id)
 	for index := range s.blocks {
 		b := s.blocks[index].block
 		b.Metrics.Prefetch(b.EstimateMetricIndex(metric), b.EstimateMetricIndex(metric)+1)
@@ -174,9 +164,9 @@ func (s *scanner) selectMetric(id SeriesID) {
 	}
 }
 
-// locate finds up to locatedLength series in every source. The cells of the heads load during the search of the blocks.
-func (s *scanner) locate(ids []SeriesID) {
-	count, nextID := uint16(0), NoSeries
+// locate finds up to LocatedLength series in every source. The cells of the heads load during the search of the blocks.
+func (s *Scanner) locate(ids []uint64) {
+	count, nextID := uint16(0), noSeries
 	for index := len(ids) - 1; index >= 0; index-- {
 		if ids[index]+1 != nextID {
 			count = 0
@@ -197,26 +187,26 @@ func (s *scanner) locate(ids []SeriesID) {
 }
 
 // readBatch returns the batch that starts at located[offset], or nil if no source has it.
-func (s *scanner) readBatch(located []SeriesID, offset int) *scannedSeries {
+func (s *Scanner) readBatch(located []uint64, offset int) *Batch {
 	s.selectBatch(offset, len(located)-offset)
-	if len(s.windows) == 0 || s.err != nil {
+	if len(s.windows) == 0 || s.Err != nil {
 		return nil
 	}
-	if len(s.deletions.candidates) > 0 {
-		s.batch.SeriesCount = s.deletions.selectDeletions(located[offset:][:s.batch.SeriesCount])
+	if len(s.Deletions.candidates) > 0 {
+		s.Batch.SeriesCount = s.Deletions.selectDeletions(located[offset:][:s.Batch.SeriesCount])
 	}
 	s.readValues(offset)
-	if len(s.deletions.matching) > 0 {
+	if len(s.Deletions.matching) > 0 {
 		return s.hideDeletedSamples()
 	}
-	return &s.batch
+	return &s.Batch
 }
 
 // selectBatch sets the windows, timestamps and length of the batch that starts at
 // offset in the located series and has at most limit of them.
-func (s *scanner) selectBatch(offset, limit int) {
-	batch := &s.batch
-	batch.histograms, batch.late, batch.MayHaveNaN = nil, batch.late[:0], false
+func (s *Scanner) selectBatch(offset, limit int) {
+	batch := &s.Batch
+	batch.EncodedHistograms, batch.Late, batch.MayHaveNaN = nil, batch.Late[:0], false
 	s.windows = s.windows[:0]
 	for index := range s.blocks {
 		s.blocks[index].selectWindow(s, offset)
@@ -243,15 +233,15 @@ func (s *scanner) selectBatch(offset, limit int) {
 }
 
 // readValues sets the values of the selected batch, one source at a time.
-func (s *scanner) readValues(offset int) {
-	batch := &s.batch
+func (s *Scanner) readValues(offset int) {
+	batch := &s.Batch
 	s.values = sliceutil.Resize(s.values, batch.SeriesCount*len(batch.Timestamps))
 	batch.Values = s.values
-	s.hasSkippedValues = s.skipsLongHistogramRows && len(batch.Timestamps) > maxMergedHistograms && s.hasHistogramRow()
-	if s.skipValues || s.hasSkippedValues {
+	s.HasSkippedValues = s.SkipsLongHistogramRows && len(batch.Timestamps) > MaxMergedHistograms && s.hasHistogramRow()
+	if s.SkipValues || s.HasSkippedValues {
 		return
 	}
-	s.histogramMemory.seriesBytes = 0
+	s.HistogramMemory.seriesBytes = 0
 	column := 0
 	for index := range s.blocks {
 		column += s.blocks[index].readValues(s, offset, column)
@@ -262,14 +252,14 @@ func (s *scanner) readValues(offset int) {
 	if order := s.merged.order; len(order) > 0 {
 		s.sortedValues = permute(s.sortedValues, s.values, order)
 		batch.Values = s.sortedValues
-		if batch.histograms != nil {
-			batch.histograms = permute(nil, batch.histograms, order)
+		if batch.EncodedHistograms != nil {
+			batch.EncodedHistograms = permute(nil, batch.EncodedHistograms, order)
 		}
 	}
 }
 
 // hasHistogramRow reports whether a block has histograms of the selected batch.
-func (s *scanner) hasHistogramRow() bool {
+func (s *Scanner) hasHistogramRow() bool {
 	for index := range s.blocks {
 		if c := &s.blocks[index]; c.window != nil && c.block.HasHistograms && c.hasHistogramRow(&c.extents[c.current].run) {
 			return true
@@ -279,7 +269,7 @@ func (s *scanner) hasHistogramRow() bool {
 }
 
 // addWindow adds window to the batch and returns it, or returns nil if it is empty.
-func (s *scanner) addWindow(window *timelineWindow) *timelineWindow {
+func (s *Scanner) addWindow(window *timelineWindow) *timelineWindow {
 	if len(window.timestamps) == 0 {
 		return nil
 	}
@@ -288,11 +278,11 @@ func (s *scanner) addWindow(window *timelineWindow) *timelineWindow {
 }
 
 // getHistograms returns the histograms of a batch of one series, in source order.
-func (s *scanner) getHistograms() [][]byte {
-	if s.batch.histograms == nil {
-		s.batch.histograms = make([][]byte, len(s.values))
+func (s *Scanner) getHistograms() [][]byte {
+	if s.Batch.EncodedHistograms == nil {
+		s.Batch.EncodedHistograms = make([][]byte, len(s.values))
 	}
-	return s.batch.histograms
+	return s.Batch.EncodedHistograms
 }
 
 // mergedTimeline is the union of the windows of a series.
@@ -363,3 +353,7 @@ func permute[T any](output, input []T, order []int32) []T {
 	}
 	return output
 }
+
+// MaxMergedHistograms is the number of native histograms of one series that a merge holds at once.
+// Decompressed, the histograms of one row can take far more memory than a node has.
+const MaxMergedHistograms = 4 * codec.MaxFrameLength
