@@ -44,6 +44,50 @@ the advances of their summaries.
 
 | Option | Outcome |
 |---|---|
-| Partitions note clients' samples under recorded names, and report them with the barrier | Not built. Each replica would look up the metric of every sample, the notes need a manifest section, and a name that a reload adds needs the search anyway |
+| Partitions note clients' samples under recorded names, and report them with the barrier | Not built then; see below. Each replica would look up the metric of every sample, the notes need a manifest section, and a name that a reload adds needs the search anyway |
 | Read one name's postings, and each series' newest time instead of its samples; one fan-out for all names | Built. From 2.27 to 1.46 CPU-seconds a minute, on one node with 12,000 Kubernetes hosts and their panels (one run each) |
-| Also search a range once, and at later epochs only list the late samples of the name | Chosen. The store already logs those by metric |
+| Also search a range once, and at later epochs only list the late samples of the name | In release 67b4063, and since replaced. The store already logs those by metric |
+
+## Reports with the barrier
+
+Listing late samples was still a fan-out from every node at every epoch, so the calls grew with the square of the nodes. Now a
+replica keeps the newest time that a client has written under each recorded name, its leader reports that with the barrier, and
+the directive that starts the advance carries the merged result. The three objections above fell:
+
+- **No manifest section.** The list of names is local, and identified by a digest. A replica that opens, or gets another list,
+  reads the newest stored sample of each name. It need not know who wrote that, since rules store points only in ranges that
+  queries no longer search.
+- **No search after a reload**, for the same reason.
+- **No lookup per sample.** One bit says that a series has another metric.
+
+The result is not committed with the epoch, because the advance needs it earlier. So the search remains where a node has no report:
+while versions are mixed, at an epoch that missed a barrier, and at one that is over 32 epochs old. It also confirms a reported
+sample, once per pane, since names are compared by a hash of 32 bits. The recorder still searches each name once per 5 minutes.
+
+Where that bit is kept decided the gain. A command has a few samples, so its cost is cache misses:
+
+| Bit | Added CPU-seconds in the profile |
+|---|---|
+| In a bitmap of its own ("Report clients' samples under recorded names with the barrier") | 0.56, as much as the search (one run of 120 s) |
+| Beside the bits of active series, in a pass of its own ("Keep the bits of unwatched series beside those of active ones") | 0.27 (one run of 120 s) |
+| There, in the pass that marks active series | 0.06, 0.10, 0.04 |
+
+Kubernetes with 2,000 hosts, its 31 recording rules and its panels, on three nodes. 25 minutes of history, 90 s of warm-up, then
+110 s. Both builds ran at the same time on four cores of a shared machine, with three seeds. No answer was wrong.
+
+| | Before | After |
+|---|---|---|
+| Peer calls for labels and for changes, with those of alerts | 844, 882, 866 | 58, 58, 58 |
+| Counted seconds of checks | 2.31, 2.59, 2.72 | 0.02, 0.02, 0.02 |
+| CPU-seconds of those calls in the partitions, by the profile | 0.43, 0.52, 0.43 | 0.06, 0.03, 0.01 |
+| CPU-seconds of the nodes | 53.9, 50.4, 46.9 | 53.9, 49.1, 45.3 |
+
+**Wrong guess:** that the counted seconds were the gain. They were five times the search's share of the profile. The full size, and
+wider clusters, are not measured.
+
+## What recording rules cost besides
+
+In those runs, evaluating the points to store counted 0.6 s, and the probes 0.06 s. Sending the points took 0.15 to 0.18 CPU-seconds
+and 3.5% of all allocated bytes, most of that by growing a buffer that the collector had taken from its pool. Sizing it first
+lowered the bytes from 1,183, 1,112 and 1,128 MB to 540, 584 and 578 MB for a whole run, and the time to 0.11 to 0.12 s. The column "After"
+includes that change. The application of the points on the replicas was not told apart from that of other writes.

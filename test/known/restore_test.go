@@ -1,0 +1,27 @@
+package known
+
+import (
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/ingest/otlp/otlptest"
+	"panedb/test/harness"
+)
+
+func TestRestoreMergesAStreamWithOneThatWroteBeforeIt(t *testing.T) {
+	t.Parallel()
+	directory, start := t.TempDir(), time.Now().Add(-5*time.Minute).UnixMilli()
+	var nodeURL string
+	for index, command := range []string{"backup", "restore"} {
+		cluster := harness.StartCluster(t, 1, map[string]any{"partitions": 1})
+		nodeURL = cluster.URLs()[0]
+		harness.Export(t, nodeURL, otlptest.Stream{Name: []string{"a.b", "a_b"}[index]}.NewPoint(start+1000*int64(index), 1))
+		harness.Query(t, nodeURL, "a_b", start+1000)
+		output, err := exec.CommandContext(t.Context(), harness.Executable, command, "--url", nodeURL, "--token-file", harness.WriteFile(t, "token", cluster.AdminToken), directory).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	expectBug(t, 1.0, 2.0, harness.Query(t, nodeURL, "sum(count_over_time(a_b[5m]))", start+1000)["{}"])
+}
