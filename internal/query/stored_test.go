@@ -271,20 +271,20 @@ func TestStoredAnswerShowsNoExpiredSample(t *testing.T) {
 	h.checkPanel(storedPanels[0])
 }
 
-// Two ranges of one panel share their tiles, and the shorter does not see the deletion.
+// Two ranges of one panel share their tiles, and the shorter does not see the deletion. The rounds cover every offset in a tile.
 func TestStoredShorterRangeRenewsNoChangedStep(t *testing.T) {
-	h := newStoredHistory(t, rand.New(rand.NewPCG(1, 1)))
-	for range 4 {
-		for _, panel := range storedPanels[:2] {
-			for range 3 {
-				h.scrape(1)
-				h.checkPanel(panel)
-			}
-			h.RestartNode(0, nil)
-			h.RestartNode(1, nil)
-			if panel == storedPanels[0] {
-				h.deleteSamples("load", h.Epoch().Watermark-21*storedMinute, h.Epoch().Watermark-20*storedMinute)
-			}
+	h, longer, shorter := newStoredHistory(t, rand.New(rand.NewPCG(1, 1))), storedPanels[0], storedPanels[1]
+	h.SetOwners(1)
+	for range 9 {
+		for range 3 {
+			h.scrape(1)
+			h.checkPanel(longer)
+			h.checkPanel(shorter)
 		}
+		h.SaveTiles(0)
+		h.deleteSamples("load", h.Epoch().Watermark-21*storedMinute, h.Epoch().Watermark-20*storedMinute)
+		h.scrape(1)
+		h.checkPanel(shorter)
+		h.RestartNode(0, nil)
 	}
 }
