@@ -83,10 +83,10 @@ func (s *testStore) requirePiecesMatchScan(random *rand.Rand, epoch topology.Epo
 
 func TestPiecesConcatenateToTheScan(t *testing.T) {
 	var offeredCount, totalCount int
-	for seed := range uint64(8) {
+	for seed := range uint64(16) {
 		s, random := openTestStore(t, Options{EpochRetention: []time.Duration{time.Hour, time.Nanosecond}[seed%2]}), rand.New(rand.NewPCG(seed, 2))
 		ids, counters, outcomes := s.createHost("host", 12), make([]float64, 12), make([]Outcome, 1)
-		start, interval := []int64{testStartTime, -1000 * minute}[seed/4], minute>>random.IntN(3)
+		start, interval := []int64{testStartTime, -1000 * minute}[seed/4%2], minute>>random.IntN(3)
 		for step := int64(1); step <= 4000; step++ {
 			now := start + step*interval
 			for _, id := range ids[:12-step/1000] {
@@ -121,4 +121,23 @@ func TestPiecesConcatenateToTheScan(t *testing.T) {
 		}
 	}
 	require.Greater(t, offeredCount, totalCount/3)
+}
+
+// testdata/version4 has one block of version 4, with headers for its two rows of 800 samples.
+func TestPiecesIncludeOlderBlockFormats(t *testing.T) {
+	for name, headerSampleCount := range map[string]int{"version2": 0, "version4": 1600} {
+		s, random, ids := openTestData(t, name), rand.New(rand.NewPCG(1, 2)), []SeriesID{0, 1, 2}
+		s.isCompacting = true // The blocks stay as they are.
+		for step := range int64(1000) {
+			s.appendScrape(s.epoch.Watermark+(step+1)*minute, ids, Saved)
+		}
+		s.advance(s.epoch.Watermark + 1000*minute)
+		s.checkpoint()
+		for range 10 {
+			offeredCount, totalCount := s.requirePiecesMatchScan(random, s.epoch, ids, 0, math.MaxInt64)
+			require.Equal(t, 3000+headerSampleCount, offeredCount, name)
+			require.Greater(t, totalCount, offeredCount, name)
+			s.requirePiecesMatchScan(random, s.epoch, ids, testStartTime+random.Int64N(minute), math.MaxInt64)
+		}
+	}
 }
