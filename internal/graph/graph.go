@@ -104,6 +104,10 @@ type Request struct {
 	ExactFrom int64
 	// ReadCost, for BeginAnswer, is the counted work of reading all steps of the summaries.
 	ReadCost time.Duration
+	// Query is nil unless this node evaluates the request for the whole cluster. Pattern
+	// is nil unless the request only repeats those of another node.
+	Query   Query
+	Pattern *Pattern
 	// stored, unless it is nil, has the first steps from the tile store.
 	stored *version
 }

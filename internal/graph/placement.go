@@ -67,12 +67,16 @@ func (u usage) isIdle(now time.Time) bool {
 
 // recordRequest requires the mutex.
 func (g *Graph) recordRequest(requested *answer, request Request) {
-	requested.usage.recordRequest(g.config.Now())
 	requested.lastRequest = request
-	requested.lastRequest.Plan, requested.lastRequest.stored = nil, nil
+	requested.lastRequest.Plan, requested.lastRequest.stored, requested.lastRequest.Pattern = nil, nil, nil
 	if older := requested.olderVersion.Load(); older != nil && older.epoch.Number < request.Epoch.Number {
 		requested.olderVersion.Store(nil)
 	}
+	if request.Pattern != nil {
+		g.restorePattern(requested, request.Pattern)
+		return
+	}
+	requested.usage.recordRequest(g.config.Now())
 	g.schedulePrefetch(requested)
 }
 
@@ -105,7 +109,7 @@ func (g *Graph) chooseCandidate(request Request, inputs []summary.Result) (previ
 	previous = known.usage
 	known.usage.recordRequest(now)
 	g.candidates.Put(key, known, candidateBytes)
-	mayRepeat := canPrefetch && g.expectsRepeats() || request.IsRule || pointCount >= expensivePointCount || now.Sub(previous.requestedAt) <= maxInterval
+	mayRepeat := canPrefetch && g.expectsRepeats() || request.Pattern != nil || request.IsRule || pointCount >= expensivePointCount || now.Sub(previous.requestedAt) <= maxInterval
 	return previous, isLarge || mayRepeat && g.acceptsAnswer(key)
 }
 

@@ -63,11 +63,14 @@ func (g *Graph) schedulePrefetch(requested *answer) {
 	if g.prefetcher.ctx == nil || !last.canPrefetch() {
 		return
 	}
-	next := g.prefetcher.predictArrival(&requested.history, arrival{time.Now(), last.Steps.Start})
-	if next.period == 0 {
-		return
+	if next := g.prefetcher.predictArrival(&requested.history, arrival{time.Now(), last.Steps.Start}); next.period != 0 {
+		g.startPrefetchTimer(requested, next)
 	}
-	lead := min(periodTolerance+2*requested.prefetchDuration, maxPrefetchLead)
+}
+
+// startPrefetchTimer expects the next request in next.period. It requires the mutex.
+func (g *Graph) startPrefetchTimer(requested *answer, next prediction) {
+	last, lead := requested.lastRequest, min(periodTolerance+2*requested.prefetchDuration, maxPrefetchLead)
 	time.AfterFunc(next.period-lead, func() {
 		// If the last request has failed or is still running, a prefetch would only add to an overload.
 		if requested.version.Load().epoch.Number >= last.Epoch.Number && (!next.isSpeculative || g.expectsRepeats()) {
