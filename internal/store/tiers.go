@@ -33,6 +33,8 @@ const (
 	activeSizeRatio, archiveSizeRatio = 4.0, 1.5
 	// maxMergedSeries bounds the memory of a segment merge.
 	maxMergedSeries = 2 << 20
+	// Archives merge up to smallArchiveSeries whatever their sizes and ages: a read spends more on each file than on so few series.
+	smallArchiveSeries = 4096
 )
 
 var allSeries = runs.FromRange(0, NoSeries)
@@ -215,8 +217,9 @@ func findSimilarSegments(segments []*segment, sizeRatio float64, watermark int64
 		seriesCount, size := last.CountSeries(), last.File.Size()
 		for ; start > 0; start-- {
 			previous := segments[start-1]
-			if float64(previous.CountSeries()) > sizeRatio*float64(seriesCount) || previous.CountSeries()+seriesCount > maxMergedSeries ||
-				previous.File.Size()+size > maxMergedBytes/4 || (last.IsArchive && last.MaxEndTime-previous.MinEndTime > watermark-last.MaxEndTime) {
+			isSmall := last.IsArchive && previous.CountSeries()+seriesCount <= smallArchiveSeries
+			if !isSmall && (float64(previous.CountSeries()) > sizeRatio*float64(seriesCount) || previous.CountSeries()+seriesCount > maxMergedSeries ||
+				previous.File.Size()+size > maxMergedBytes/4 || (last.IsArchive && last.MaxEndTime-previous.MinEndTime > watermark-last.MaxEndTime)) {
 				break
 			}
 			seriesCount, size = seriesCount+previous.CountSeries(), size+previous.File.Size()

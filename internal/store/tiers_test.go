@@ -132,10 +132,12 @@ func TestArchivedSeriesKeepTheirIDsAndNewOnesSkipTheArchives(t *testing.T) {
 	s, random := openTestStore(t, Options{}), rand.New(rand.NewPCG(1, 2))
 	pods, ids := [][][]byte{}, make([]SeriesID, seriesPerPod)
 	for hour := range int64(24) {
-		pods = append(pods, listPodKeys(random))
-		// Each pod is proven absent from the archives before it enters one.
-		s.CreateSeriesBatch(pods[hour], ids)
-		s.appendScrape(testStartTime+hour*60*minute, ids, Saved)
+		for range 30 {
+			pods = append(pods, listPodKeys(random))
+			// Each pod is proven absent from the archives before it enters one.
+			s.CreateSeriesBatch(pods[len(pods)-1], ids)
+			s.appendScrape(testStartTime+hour*60*minute, ids, Saved)
+		}
 		s.advance(testStartTime + hour*60*minute)
 		s.checkpoint()
 		s.background.Wait()
