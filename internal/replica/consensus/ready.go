@@ -94,9 +94,26 @@ func (g *Group) maySend(m *pb.Message) bool {
 	return !isCommitNotice || min(m.GetIndex(), m.GetCommit()) <= g.urgentIndex
 }
 
+// withholdCommitIndex leaves it to the next heartbeat to tell a follower that small entries are committed, unless
+// they are urgent. The follower then applies several together, with fewer cache misses and thread wake-ups.
+func (g *Group) withholdCommitIndex(m *pb.Message) {
+	if m.GetType() != pb.MsgApp || len(m.Entries) == 0 || m.GetIndex() < g.state.base.Index || m.GetIndex() > g.state.lastIndex() {
+		return
+	}
+	// The append that passes a multiple of limit has the commit index, which bounds a follower's backlog.
+	start, end := g.state.offsetAt(m.GetIndex()), g.state.offsetAt(m.GetIndex())
+	for _, entry := range m.Entries {
+		end += uint64(len(entry.Data))
+	}
+	if limit := g.config.BufferBytes / 16; start/limit == end/limit {
+		m.Commit = new(min(m.GetCommit(), g.urgentIndex))
+	}
+}
+
 func (g *Group) wrapRaftMessage(m *pb.Message) Message {
 	message := Message{Kind: KindRaft, From: ReplicaID(m.GetFrom()), To: ReplicaID(m.GetTo()), Raft: m}
 	g.announceDegradation(m)
+	g.withholdCommitIndex(m)
 	for _, entry := range m.Entries {
 		if isPlaceholder(entry.Data) {
 			message.unloaded = append(message.unloaded, g.state.getEntry(entry.GetIndex()))
