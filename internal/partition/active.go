@@ -2,6 +2,7 @@ package partition
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/prometheus/common/model"
@@ -10,6 +11,7 @@ import (
 	"panedb/internal/partition/metricwatch"
 	"panedb/internal/partition/pair"
 	"panedb/internal/store"
+	"panedb/internal/store/cpu"
 	"panedb/internal/store/sparse"
 	"panedb/internal/topology"
 )
@@ -206,6 +208,19 @@ func (a *activeSeries) observeWrite(write *writeCommand, outcomes []store.Outcom
 	a.publishChanges()
 	if a.hasListedSeries {
 		a.watcher.ObserveSamples(a.store, write.references, write.timestamps, outcomes)
+	}
+}
+
+// prefetchWords starts to load the words of ids. Outside apply it requires pagesMutex.
+func (a *activeSeries) prefetchWords(ids []store.SeriesID) {
+	var words [64]*activeWord
+	for batch := range slices.Chunk(ids, len(words)) {
+		for index, id := range batch {
+			if page := a.pages.Find(id / activePageLength); page != nil {
+				words[index] = &page[id/64%activePageWords]
+			}
+		}
+		cpu.PrefetchAll(words[:len(batch)])
 	}
 }
 

@@ -26,13 +26,13 @@ const (
 // applyScratch is the working memory of applyWrites. Replicas share it through a
 // pool, which keeps it in the CPU cache.
 type applyScratch struct {
-	command          writeCommand
-	ends             []int   // the sample count after each command
-	newestTimestamps []int64 // of each key
-	newIDs           []store.SeriesID
-	outcomes         []store.Outcome
-	producers        []store.ProducerID
-	progress         []watermark.Write
+	command           writeCommand
+	ends              []int   // the sample count after each command
+	newestTimestamps  []int64 // of each key
+	newIDs, runStarts []store.SeriesID
+	outcomes          []store.Outcome
+	producers         []store.ProducerID
+	progress          []watermark.Write
 	// recordedIndexes are the deltas with new records, and redundantIndexes those that another sender has delivered.
 	recordedIndexes, redundantIndexes []int
 }
@@ -185,6 +185,9 @@ func (r *Replica) saveSamples(scratch *applyScratch) {
 	scratch.outcomes = sliceutil.Resize(scratch.outcomes, len(write.values))
 	clear(scratch.outcomes)
 	scratch.producers = sliceutil.Resize(scratch.producers, len(write.references))
+	scratch.runStarts = store.AppendRunStarts(scratch.runStarts[:0], write.references)
+	r.active.prefetchWords(scratch.runStarts)
+	r.store.PrefetchRuns(scratch.runStarts)
 	r.store.FindProducers(write.references, scratch.producers)
 	r.instruments.refuseCollisions(write, scratch.outcomes, r.GetOldestAcceptedTime())
 	r.appendSamples(scratch)

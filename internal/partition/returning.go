@@ -37,7 +37,8 @@ func (e *WriteEncoder) FindReturningSeries(replica *Replica, samples *Samples) (
 		return found
 	}
 	oldestTime := replica.GetOldestAcceptedTime()
-	for id, seriesIndexes := range replica.active.groupInactiveSeries(e.ids) {
+	e.runStarts = store.AppendRunStarts(e.runStarts[:0], e.ids)
+	for id, seriesIndexes := range replica.active.groupInactiveSeries(e.ids, e.runStarts) {
 		candidates := slices.DeleteFunc(slices.Clone(seriesIndexes), func(index int) bool {
 			return samples.Timestamps[index] < oldestTime || samples.isStaleMarker(index)
 		})
@@ -88,9 +89,10 @@ func (s *Samples) isStaleMarker(index int) bool {
 }
 
 // groupInactiveSeries returns, for each known series of ids that is not active, its indexes in ids.
-func (a *activeSeries) groupInactiveSeries(ids []store.SeriesID) (indexesByID map[store.SeriesID][]int) {
+func (a *activeSeries) groupInactiveSeries(ids, runStarts []store.SeriesID) (indexesByID map[store.SeriesID][]int) {
 	a.pagesMutex.RLock()
 	defer a.pagesMutex.RUnlock()
+	a.prefetchWords(runStarts)
 	pageIndex, page := store.NoSeries, (*activePage)(nil)
 	for index, id := range ids {
 		if id/activePageLength != pageIndex {
