@@ -101,6 +101,11 @@ func (t *translation) setLabelSource(source labelSource) {
 		added[topology.TemporalityLabel] = topology.DeltaTemporality
 	}
 	maps.DeleteFunc(added, func(_, value string) bool { return value == "" })
+	t.sourceLabels = t.sourceLabels[:0]
+	for name, value := range added {
+		t.sourceLabels = append(t.sourceLabels, labels.Label{Name: name, Value: value})
+	}
+	slices.SortFunc(t.sourceLabels, func(left, right labels.Label) int { return cmp.Compare(left.Name, right.Name) })
 }
 
 // setLabels prepares the translation of p. Its labels depend on nothing but its resource, its scope and itself.

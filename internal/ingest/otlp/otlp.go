@@ -52,6 +52,8 @@ type Request struct {
 	points      []point
 	memoryLimit int64
 	names       map[string]translatedName // by attribute
+	// usesOnlyTranslator is set by the test that compares plain points with the translator.
+	usesOnlyTranslator bool
 }
 
 // Parse parses the request in output.Buffer. memoryLimit is the most that output can hold.

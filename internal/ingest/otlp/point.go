@@ -20,11 +20,11 @@ const nanosecondsPerMillisecond = 1_000_000
 
 // instrument is one Metric message.
 type instrument struct {
-	resource    *resource
-	scope       *scope
-	metric      pmetric.Metric
-	isDelta     bool
-	hasMetadata bool // set once the batch has it
+	resource   *resource
+	scope      *scope
+	metric     pmetric.Metric
+	isDelta    bool
+	familyName string // set once the batch has the metadata
 	// hash covers scope.hash, and the name, unit and type.
 	hash uint64
 }

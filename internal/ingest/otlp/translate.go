@@ -89,11 +89,12 @@ func (r *Request) Translate(ctx context.Context, extraLabels map[string]string, 
 			t.part, t.usedBytes = t.part[:0], p.sizeBytes
 			t.allocatePart(r.points[index:])
 		}
-		p.moveTo(getInputMetric(t.input))
-		if p.legacy != nil {
-			t.translateLegacyPoint(ctx, p)
-		} else {
-			t.translatePoint(ctx, p)
+		if r.usesOnlyTranslator || !t.translatePlainPoint(ctx, p) {
+			if p.moveTo(getInputMetric(t.input)); p.legacy != nil {
+				t.translateLegacyPoint(ctx, p)
+			} else {
+				t.translatePoint(ctx, p)
+			}
 		}
 		if err := cmp.Or(r.output.Err(), ctx.Err()); err != nil {
 			return err
@@ -111,6 +112,9 @@ type translation struct {
 	settings    prometheusremotewrite.Settings
 	labelSource labelSource
 	current     *point
+	// sourceLabels has the labels of labelSource, sorted.
+	sourceLabels []labels.Label
+	layout       labelLayout
 
 	part                 []PointRows
 	usedBytes, partBytes int // the estimated memory of the part, and its limit
@@ -132,18 +136,27 @@ func (t *translation) allocatePart(points []point) {
 }
 
 func (t *translation) translatePoint(ctx context.Context, p *point) (hasRows bool) {
-	rows := PointRows{Fingerprint: t.computeFingerprint(p), IsDelta: p.isDelta, IsSuccessor: p.legacy != nil}
+	rows := t.describePoint(p, t.computeFingerprint(p))
+	t.setLabels(p)
+	return t.addPointRows(ctx, p, rows)
+}
+
+func (t *translation) describePoint(p *point, fingerprint uint64) PointRows {
+	rows := PointRows{Fingerprint: fingerprint, IsDelta: p.isDelta, IsSuccessor: p.legacy != nil}
 	if p.isDelta {
 		rows.Delta = p.describeDelta(t.hashPointAttributes(p.data.Attributes()))
 	}
-	t.setLabels(p)
-	return t.addPointRows(ctx, p, rows)
+	return rows
 }
 
 // addPointRows completes rows and adds them to the part, or counts p as rejected.
 func (t *translation) addPointRows(ctx context.Context, p *point, rows PointRows) (hasRows bool) {
 	rows.Start = len(t.output.Rows)
-	err := t.addSamples(ctx, p)
+	return t.finishPoint(ctx, p, rows, t.addSamples(ctx, p))
+}
+
+// finishPoint follows the last sample of p, or the error of its translation.
+func (t *translation) finishPoint(ctx context.Context, p *point, rows PointRows, err error) (hasRows bool) {
 	rows.End = len(t.output.Rows)
 	switch {
 	case err != nil:
@@ -167,9 +180,10 @@ func (t *translation) addSamples(ctx context.Context, p *point) error {
 func (t *translation) Append(
 	_ storage.SeriesRef, set labels.Labels, _, _ int64, value float64, sample *histogram.Histogram, _ *histogram.FloatHistogram, options storage.AppendV2Options,
 ) (storage.SeriesRef, error) {
-	if !t.current.hasMetadata {
-		t.current.hasMetadata = true
-		t.output.AddMetadata(options.MetricFamilyName, options.Metadata)
+	if t.current.familyName == "" {
+		named := family{options.MetricFamilyName, options.Metadata}
+		t.setFamily(t.current.instrument, named)
+		cacheFamily(t.current.getFamilyKey(), named)
 	}
 	series := t.output.BindLabels(set)
 	if sample == nil {
