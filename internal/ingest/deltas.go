@@ -19,7 +19,7 @@ import (
 // appendUnindexedName appends the names that the cluster lacks for key: that of a series of deltas,
 // or those of a marker with topology.DeltaPointLabel and of its point.
 func (s *Service) appendUnindexedName(names []string, key []byte) []string {
-	if s.config.Documents == nil || !bytes.Contains(key, encodedDeltaLabel) &&
+	if s.config.Documents == nil || !hasDeltaLabel(key) &&
 		(!bytes.HasPrefix(key, encodedPointMarkerName) || serieskey.FindValue(key, topology.DeltaPointLabel) == nil) {
 		return names
 	}
@@ -38,12 +38,23 @@ var (
 	encodedPointMarkerName = serieskey.AppendLabel(nil, model.MetricNameLabel, topology.PointMarkerMetric)
 )
 
+// deltaLabelSuffix starts with a byte that is rare in keys. Every label has the first byte of encodedDeltaLabel twice.
+var deltaLabelSuffix = encodedDeltaLabel[bytes.IndexByte(encodedDeltaLabel, 'y'):]
+
+func hasDeltaLabel(key []byte) bool {
+	return bytes.Contains(key, deltaLabelSuffix) && bytes.Contains(key, encodedDeltaLabel)
+}
+
 // listUnindexedNames examines the keys that the replyNewSeries of share asks for.
 func (r *request) listUnindexedNames(share *share) (names []string) {
 	r.keyMutex.Lock()
 	defer r.keyMutex.Unlock()
+	isExamined := make([]bool, len(share.rowIndexes))
 	for _, index := range share.reply.indexes {
-		names = r.service.appendUnindexedName(names, r.getKey(share, index))
+		if earlier := share.samples.FindEarlierSample(index); earlier < 0 || !isExamined[earlier] {
+			names = r.service.appendUnindexedName(names, r.getKey(share, index))
+		}
+		isExamined[index] = true
 	}
 	return names
 }

@@ -71,16 +71,27 @@ func (q *seriesQuota) getGroup(key []byte) partition.SeriesGroup {
 	return partition.GetSeriesGroup(wire.BorrowString(serieskey.FindValue(key, q.partitions.GetSeriesLimitLabel())))
 }
 
+// listGroups returns the group of each of the samples at indexes.
+func (q *seriesQuota) listGroups(samples *partition.Samples, indexes []int) []partition.SeriesGroup {
+	groups, byIndex := make([]partition.SeriesGroup, len(indexes)), make([]partition.SeriesGroup, len(samples.Keys))
+	for position, index := range indexes {
+		if earlier := samples.FindEarlierSample(index); earlier >= 0 && byIndex[earlier] != 0 {
+			byIndex[index] = byIndex[earlier]
+		} else {
+			byIndex[index] = q.getGroup(samples.Keys[index])
+		}
+		groups[position] = byIndex[index]
+	}
+	return groups
+}
+
 // admitSeries decides on the samples at resolved.pausedIndexes, or if there are none on those at resolved.countedIndexes.
 func (q *seriesQuota) admitSeries(id topology.PartitionID, samples *partition.Samples, resolved resolution, replicaCount int) admission {
 	indexes, added := resolved.countedIndexes, &claim{partition: id, isPaused: len(resolved.pausedIndexes) > 0}
 	if added.isPaused {
 		indexes = resolved.pausedIndexes
 	}
-	groups, isAdmitted := make([]partition.SeriesGroup, len(indexes)), make(map[serieskey.Hash]bool, len(indexes))
-	for position, index := range indexes {
-		groups[position] = q.getGroup(samples.Keys[index])
-	}
+	groups, isAdmitted := q.listGroups(samples, indexes), make(map[serieskey.Hash]bool, min(len(indexes), 2048))
 	result := admission{admittedIndexes: make([]int, 0, len(indexes))}
 	var refusal admission
 	q.mutex.Lock()

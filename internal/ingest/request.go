@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 
@@ -143,18 +142,33 @@ func (r *request) orderRows() {
 		return
 	}
 	// A counting sort, which is stable: the first of two conflicting samples stays first.
-	cursors := map[int64]uint32{}
+	// Consecutive series mostly have the same timestamps, so the bucket of a row mostly follows that of the previous one.
+	var timestamps []int64
+	var cursors []uint32
+	buckets, bucketByTimestamp, bucket := sliceutil.Resize(r.rowIndexes, len(rows)), map[int64]uint32{}, uint32(0)
 	for index := range rows {
-		cursors[rows[index].Timestamp]++
+		timestamp, found := rows[index].Timestamp, true
+		if bucket++; int(bucket) >= len(timestamps) || timestamps[bucket] != timestamp {
+			bucket, found = bucketByTimestamp[timestamp]
+		}
+		if !found {
+			bucket = uint32(len(timestamps))
+			bucketByTimestamp[timestamp], timestamps, cursors = bucket, append(timestamps, timestamp), append(cursors, 0)
+		}
+		buckets[index] = bucket
+		cursors[bucket]++
 	}
 	var offset uint32
-	for _, timestamp := range slices.Sorted(maps.Keys(cursors)) {
-		cursors[timestamp], offset = offset, offset+cursors[timestamp]
+	slices.Sort(timestamps)
+	for _, timestamp := range timestamps {
+		bucket = bucketByTimestamp[timestamp]
+		cursors[bucket], offset = offset, offset+cursors[bucket]
 	}
-	for index := range rows {
-		cursor := cursors[rows[index].Timestamp]
-		r.order[cursor], cursors[rows[index].Timestamp] = uint32(index), cursor+1
+	for index, bucket := range buckets {
+		r.order[cursors[bucket]] = uint32(index)
+		cursors[bucket]++
 	}
+	r.rowIndexes = buckets
 }
 
 // getSegmentLength returns how many of the rows fit in one segment: at least one.

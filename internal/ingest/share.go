@@ -7,7 +7,6 @@ import (
 
 	"panedb/internal/ingest/batch"
 	"panedb/internal/partition"
-	"panedb/internal/serieskey"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 )
@@ -174,16 +173,15 @@ func (r *request) attachKeys(share *share) {
 		samples.Keys = make([][]byte, len(samples.Hashes))
 	}
 	var refused []int
-	validHashes := map[serieskey.Hash]bool{}
+	isValid := make([]bool, len(samples.Hashes))
 	for _, index := range share.reply.indexes {
-		samples.Keys[index] = r.getKey(share, index)
-		if validHashes[samples.Hashes[index]] {
+		if earlier := samples.FindEarlierSample(index); earlier >= 0 && isValid[earlier] {
+			samples.Keys[index], isValid[index] = samples.Keys[earlier], true
 			continue
 		}
+		samples.Keys[index] = r.getKey(share, index)
 		reason, err := labelLimits.ValidateKey(samples.Keys[index])
-		if samples.HasRepeats {
-			validHashes[samples.Hashes[index]] = err == nil
-		}
+		isValid[index] = err == nil
 		if err != nil {
 			refused = append(refused, index)
 			if refusals.Add(reason, 1) {

@@ -9,6 +9,22 @@ import (
 // hash and the key only for the first. Each other sample has the distance to an earlier
 // one of its series, which is constant from scrape to scrape and so forms runs.
 
+// getRepeatDistances returns the distances, or nil without HasRepeats. Hashes must not change afterwards.
+func (s *Samples) getRepeatDistances() []uint32 {
+	if s.distances == nil && s.HasRepeats {
+		s.distances = findRepeatDistances(s.Hashes)
+	}
+	return s.distances
+}
+
+// FindEarlierSample returns the index of an earlier sample of the series at index, or -1 if none is known.
+func (s *Samples) FindEarlierSample(index int) int {
+	if distances := s.getRepeatDistances(); len(distances) > 0 && distances[index] != 0 {
+		return index - int(distances[index])
+	}
+	return -1
+}
+
 // findRepeatDistances returns a distance for each sample: 0 for the first of a series.
 func findRepeatDistances(hashes []serieskey.Hash) []uint32 {
 	distances, firstIndexes := make([]uint32, len(hashes)), map[serieskey.Hash]int{}

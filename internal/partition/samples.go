@@ -36,6 +36,9 @@ type Samples struct {
 	Keys [][]byte
 	// HasRepeats is a hint that series have several samples. They must then have equal Keys.
 	HasRepeats bool
+
+	// distances caches getRepeatDistances.
+	distances []uint32
 }
 
 // Encode appends the samples, with the columns encoded as in a write command:
@@ -50,10 +53,7 @@ func (s *Samples) Encode(encoder *wire.Encoder) {
 	encoder.Count(len(s.Values))
 	encoder.Bytes = appendValues(encoder.Bytes, s.Values)
 	encodeRuns(encoder, s.Timestamps, 0)
-	var distances []uint32
-	if s.HasRepeats {
-		distances = findRepeatDistances(s.Hashes)
-	}
+	distances := s.getRepeatDistances()
 	encoder.Bool(s.HasRepeats)
 	encodeRuns(encoder, distances, 0)
 	hashes := selectFirsts(s.Hashes, distances)
@@ -78,6 +78,7 @@ func (s *Samples) Decode(decoder *wire.Decoder) {
 	decodeValues(decoder, s.Values)
 	decodeRuns(decoder, s.Timestamps, 0)
 	distances := appendOptionalRuns[uint32](decoder, nil, count, decoder.Bool())
+	s.distances = distances
 	seriesCount := countFirsts(decoder, distances, count)
 	data := decoder.Next(hashBytes * seriesCount)
 	for index := range len(data) / hashBytes {
@@ -157,19 +158,25 @@ func (e *WriteEncoder) EncodeNewSeries(samples *Samples) []byte {
 
 // referToKeys lists each new series once, and turns e.ids into references.
 func (e *WriteEncoder) referToKeys(samples *Samples, newSeriesIndexes []int) {
-	keyIndexes := make(map[serieskey.Hash]uint64, len(newSeriesIndexes))
+	keyIndexes, references := make(map[serieskey.Hash]uint64, min(len(newSeriesIndexes), 2048)), make([]uint64, len(e.ids))
 	for _, index := range newSeriesIndexes {
-		if _, found := keyIndexes[samples.Hashes[index]]; !found {
-			keyIndexes[samples.Hashes[index]] = uint64(len(e.command.keys))
-			e.command.keys = append(e.command.keys, samples.Keys[index])
+		if earlier := samples.FindEarlierSample(index); earlier >= 0 && e.ids[earlier] == store.NoSeries {
+			references[index] = references[earlier]
+			continue
 		}
+		keyIndex, found := keyIndexes[samples.Hashes[index]]
+		if !found {
+			keyIndex = uint64(len(e.command.keys))
+			keyIndexes[samples.Hashes[index]], e.command.keys = keyIndex, append(e.command.keys, samples.Keys[index])
+		}
+		references[index] = keyIndex
 	}
 	if samples.Flags&UsesVersion3 == 0 {
-		e.replaceOverflowingIDs(samples, keyIndexes)
+		e.replaceOverflowingIDs(references)
 	}
 	for index, id := range e.ids {
 		if id == store.NoSeries {
-			e.ids[index] = keyIndexes[samples.Hashes[index]]
+			e.ids[index] = references[index]
 		} else {
 			e.ids[index] = id + uint64(len(e.command.keys))
 		}

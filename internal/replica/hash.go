@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/zeebo/xxh3"
@@ -14,6 +15,8 @@ import (
 )
 
 const hashChunkBytes = 256 << 10
+
+var hashBufferPool = sync.Pool{New: func() any { return new(disk.NewAlignedBuffer(hashChunkBytes)) }}
 
 var errFileChecksum = errors.New("fails its checksum")
 
@@ -60,7 +63,9 @@ func hashChunks(open func(path string) (*os.File, error), path string, afterChun
 	}
 	defer file.Close()
 	info, err := file.Stat()
-	hasher, buffer, total := xxh3.New(), disk.NewAlignedBuffer(hashChunkBytes), int64(0)
+	pooled := hashBufferPool.Get().(*[]byte)
+	defer hashBufferPool.Put(pooled)
+	hasher, buffer, total := xxh3.New(), *pooled, int64(0)
 	// An uncached read at the end of a file may be refused as unaligned, so the size ends the loop.
 	for err == nil && total < info.Size() {
 		var size int
