@@ -92,13 +92,15 @@ func readSamples(t *testing.T, local *Replica, epoch topology.Epoch) []testSampl
 
 func TestApplyDecidesDuplicatesThenConflictsThenLateness(t *testing.T) {
 	local := openTestReplica(t, t.TempDir(), nil)
-	require.Equal(t, &WriteResult{Conflict: SampleCount{Total: 1, FirstIndex: 3}, Lateness: topology.MaxLateness},
+	require.Equal(t, &WriteResult{Conflict: SampleCount{Total: 1, FirstIndex: 3}, Lateness: topology.MaxLateness,
+		Outcomes: []store.Outcome{store.Saved, store.Saved, store.Duplicate, store.Conflict}},
 		applySamples(local, testSample{"a", 2, 20}, testSample{"a", 1, 10}, testSample{"a", 2, 20}, testSample{"a", 1, 11}))
 	const offset = 3_600_000
 	first := applyBarrier(t, local, 1, offset)
 	require.Nil(t, applySamples(local, testSample{"a", 1, 10}))
 	require.Equal(t,
-		&WriteResult{Conflict: SampleCount{Total: 1, FirstIndex: 1}, TooLate: SampleCount{Total: 2, FirstIndex: 2}, Watermark: first.Watermark, Lateness: topology.MaxLateness},
+		&WriteResult{Conflict: SampleCount{Total: 1, FirstIndex: 1}, TooLate: SampleCount{Total: 2, FirstIndex: 2}, Watermark: first.Watermark, Lateness: topology.MaxLateness,
+			Outcomes: []store.Outcome{store.Saved, store.Conflict, store.TooLate, store.TooLate}},
 		applySamples(local, testSample{"b", offset - topology.MaxLateness, 1}, testSample{"a", 2, 21},
 			testSample{"a", 3, 30}, testSample{"b", offset - topology.MaxLateness - 1, 1}))
 	require.Nil(t, applyCommand(local, encodeSamples(local, store.BypassLateness, testSample{"a", 4, 40})))
@@ -220,7 +222,7 @@ func TestLatenessWindowFollowsTheBarriersAndSurvivesACheckpoint(t *testing.T) {
 	require.NoError(t, local.Close())
 
 	restored := openTestReplica(t, directory, snapshot.Manifest)
-	require.Equal(t, &WriteResult{TooLate: SampleCount{Total: 1, FirstIndex: 1}, Watermark: startTime, Lateness: hour},
+	require.Equal(t, &WriteResult{TooLate: SampleCount{Total: 1, FirstIndex: 1}, Watermark: startTime, Lateness: hour, Outcomes: []store.Outcome{store.Saved, store.TooLate}},
 		applySamples(restored, testSample{"a", -hour, 1}, testSample{"a", -hour - 1, 2}))
 	applyBarrier(t, restored, 2, 0)
 	require.NotNil(t, applySamples(restored, testSample{"a", -hour + 1, 3}))
