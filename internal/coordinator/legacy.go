@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"panedb/internal/coordinator/metadata"
 	"panedb/internal/topology"
 )
 
@@ -43,4 +44,17 @@ func (s *Service) waitForSupportedVersion(ctx context.Context) error {
 		}
 		s.logger.Warn("waiting to upgrade the cluster", "reason", errLegacyVersion)
 	}
+}
+
+// listLegacyPeers returns the members that run a release from before topology.ClusterVersion3.
+func listLegacyPeers(catalog *metadata.Catalog) (ids []topology.NodeID) {
+	if catalog.GetClusterVersion() >= topology.ClusterVersion3 {
+		return nil
+	}
+	for id, node := range catalog.Nodes {
+		if node.MaxVersion < topology.ClusterVersion3 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }

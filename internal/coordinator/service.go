@@ -198,7 +198,7 @@ func (s *Service) openHost() (err error) {
 		ResolveAddress: s.resolveAddress, Factory: s.openStateMachine, OnChange: s.handleReplicaChange, GetReplicaCount: s.getReplicaCount,
 		Logger: s.logger, Registerer: s.config.Registerer, TickInterval: s.config.TickInterval, Budget: s.config.Budget,
 		RequiresSoleVoterConfirmation: true, ExtentPath: filepath.Join(s.config.Directory, replica.ExtentFileName), VerifyFile: store.VerifyFile,
-		HasClusterVersion3:       func() bool { return s.getCatalog().GetClusterVersion() >= topology.ClusterVersion3 },
+		ListLegacyPeers:          func() []topology.NodeID { return listLegacyPeers(s.getCatalog()) },
 		GetMetadataTimeoutFactor: func() uint64 { return 1 + uint64(len(s.Map().Nodes)/nodesPerElectionTimeout) },
 	})
 	if err != nil {

@@ -42,8 +42,8 @@ type Config struct {
 	// field of its Status other than the indexes changed. It must not block; of
 	// the Host's methods it may call only Status, Statuses and Leader.
 	OnChange func(GroupID)
-	// HasClusterVersion3, optional, reports whether every node can read consensus.KindInquiry. It must not block or call the Host.
-	HasClusterVersion3 func() bool
+	// ListLegacyPeers, optional, returns the nodes that cannot read consensus.KindInquiry. It must not block or call the Host.
+	ListLegacyPeers func() []topology.NodeID
 	// RequiresSoleVoterConfirmation makes a replica whose disk names no other voter wait for ConfirmSoleVoter.
 	RequiresSoleVoterConfirmation bool
 	// Budget, optional, is charged for pending commands and cached entries, and scales their limits.
@@ -80,8 +80,8 @@ func (c *Config) setDefaults() {
 	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 256<<20)
 	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, 8<<20)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, time.Hour)
-	if c.HasClusterVersion3 == nil {
-		c.HasClusterVersion3 = func() bool { return true }
+	if c.ListLegacyPeers == nil {
+		c.ListLegacyPeers = func() []topology.NodeID { return nil }
 	}
 	if c.OnChange == nil {
 		c.OnChange = func(GroupID) {}

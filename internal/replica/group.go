@@ -111,7 +111,7 @@ func (g *group) tick() {
 		g.repair(*cause, false)
 	}
 	g.protocol.SetReplicaCount(g.host.config.GetReplicaCount(g.id))
-	g.protocol.SetLegacyPeers(g.host.network.hasLegacyPeers)
+	g.protocol.SetLegacyPeers(g.host.network.legacyPeers)
 	g.protocol.SetImpairedPeers(g.host.network.impairedPeers)
 	g.protocol.SetDelay(g.host.storage.delay)
 	g.touch().Tick()

@@ -32,9 +32,9 @@ type network struct {
 	header     []byte
 	peers      map[topology.NodeID]*peer
 	dirtyPeers []*peer
-	// impairedPeers and hasLegacyPeers are passed to each group at each tick.
-	impairedPeers  []topology.NodeID
-	hasLegacyPeers bool
+	// impairedPeers and legacyPeers are passed to each group at each tick.
+	impairedPeers []topology.NodeID
+	legacyPeers   []topology.NodeID
 	// isCongested is set by a message of congestionMethod, without the mutex.
 	isCongested atomic.Bool
 }
@@ -139,7 +139,7 @@ func (n *network) flush() {
 }
 
 func (n *network) tick() {
-	n.impairedPeers, n.hasLegacyPeers = nil, !n.host.config.HasClusterVersion3()
+	n.impairedPeers, n.legacyPeers = nil, n.host.config.ListLegacyPeers()
 	for _, p := range n.peers {
 		if p.isLinkImpaired = n.host.config.Transport.IsLinkImpaired(n.getAddress(p)); p.isLinkImpaired {
 			n.impairedPeers = append(n.impairedPeers, p.node)

@@ -71,8 +71,10 @@ func (g *Group) handOverToReach(id ReplicaID) {
 // isFaultConfirmed reports whether a voter has announced its own failure, or a quorum cannot get the
 // report from it that a restart needs.
 func (g *Group) isFaultConfirmed(membership Membership, id ReplicaID) bool {
-	isWitness := func(voter ReplicaID) bool { return voter == g.id() || g.findAnswer(voter, id, suspectIsSilent) != nil }
-	return g.hasLegacyPeers || g.degradation.peers[id.Node()] == ineligibleDelay || membership.hasQuorum(isWitness)
+	isWitness := func(voter ReplicaID) bool {
+		return voter == g.id() || g.isLegacyPeer(voter) || g.findAnswer(voter, id, suspectIsSilent) != nil
+	}
+	return g.degradation.peers[id.Node()] == ineligibleDelay || membership.hasQuorum(isWitness)
 }
 
 // findDemotableVoter returns a stalled, faulty voter without which the group has a current quorum, or 0.

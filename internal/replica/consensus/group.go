@@ -81,9 +81,9 @@ type Group struct {
 	// followers is empty unless this replica leads.
 	followers map[ReplicaID]followerProgress
 	// suspects and impairedPeers belong to observation.go.
-	suspects       []*suspect
-	impairedPeers  []topology.NodeID
-	hasLegacyPeers bool
+	suspects      []*suspect
+	impairedPeers []topology.NodeID
+	legacyPeers   []topology.NodeID
 	// replicaCount and ackedIndexes, which is empty unless this replica leads, belong to copies.go.
 	replicaCount int
 	ackedIndexes map[ReplicaID]uint64

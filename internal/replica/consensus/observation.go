@@ -90,12 +90,9 @@ func (g *Group) getObservation(id ReplicaID) (observation Observation) {
 
 // sendInquiries asks the other voters for their Observation of a voter.
 func (g *Group) sendInquiries(id ReplicaID) {
-	if g.hasLegacyPeers {
-		return
-	}
 	g.addSuspect(id)
 	for _, voter := range g.membership().listVotersWithout(id) {
-		if voter != g.id() {
+		if voter != g.id() && !g.isLegacyPeer(voter) {
 			inquiry := g.newControl(KindInquiry, voter, g.ticks)
 			inquiry.Suspect = id
 			g.sendWhenDurable(inquiry)

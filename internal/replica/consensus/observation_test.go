@@ -11,6 +11,14 @@ import (
 	"panedb/internal/topology"
 )
 
+// allSimulatedNodes has more IDs than any history uses.
+var allSimulatedNodes = func() (ids []topology.NodeID) {
+	for id := range topology.NodeID(256) {
+		ids = append(ids, id)
+	}
+	return ids
+}()
+
 // foundZones founds a group of three or five voters, and splits them into one of three zones and the rest.
 func (s *simulator) foundZones() (faulty, healthy []*simulatedNode) {
 	s.replicaCount = []int{3, 3, 5}[s.random.IntN(3)]
@@ -60,8 +68,10 @@ func (s *simulator) runPartialFailureHistory() {
 	for _, n := range faulty {
 		n.process, n.isLost = nil, true
 	}
-	s.runFor(time.Second) // A learner can still be promoted for activeTicks after its death.
-	s.runUntilAdvanced(healthy)
+	// A restart beside a voter that has just died is a separate limit. The restart follows as soon as there can be none.
+	for s.runUntilAdvanced(healthy); mayPromoteDeadLearner(healthy, faulty); {
+		s.runUntilAdvanced(healthy)
+	}
 	restored := healthy[s.random.IntN(len(healthy))]
 	s.cutPower(restored)
 	restored.disk = restored.backup.clone()
@@ -74,6 +84,18 @@ func (s *simulator) runPartialFailureHistory() {
 	s.runUntilAdvanced(s.nodes)
 }
 
+// mayPromoteDeadLearner reports whether the promotion of a dead node is pending, or a leader has heard it within activeTicks and it is current.
+func mayPromoteDeadLearner(healthy, dead []*simulatedNode) bool {
+	return slices.ContainsFunc(healthy, func(n *simulatedNode) bool {
+		g := n.process.group
+		candidates := ListNodes(g.getPendingMembership().Voters)
+		if g.isLeader() {
+			candidates = append(candidates, ListNodes(g.listCurrentMembers())...)
+		}
+		return slices.ContainsFunc(dead, func(other *simulatedNode) bool { return slices.Contains(candidates, other.id) })
+	})
+}
+
 func TestPartialFailureOfAZoneAndItsDeathStopNoGroup(t *testing.T) {
 	failures, totals := simulateSeeds((*simulator).runPartialFailureHistory, func(*Group) {})
 	t.Logf("%d of %d histories failed; totals: %v", len(failures), *seedCount, totals)
@@ -81,7 +103,7 @@ func TestPartialFailureOfAZoneAndItsDeathStopNoGroup(t *testing.T) {
 }
 
 func TestPartialFailureStopsAGroupWhoseLeaderDemotesAlone(t *testing.T) {
-	failures, _ := simulateSeeds((*simulator).runPartialFailureHistory, func(g *Group) { g.SetLegacyPeers(true) })
+	failures, _ := simulateSeeds((*simulator).runPartialFailureHistory, func(g *Group) { g.SetLegacyPeers(allSimulatedNodes) })
 	t.Logf("%d of %d histories failed", len(failures), *seedCount)
 	require.NotEmpty(t, failures)
 }
@@ -117,6 +139,19 @@ func TestLeadershipFollowsReachability(t *testing.T) {
 	for name, runHistory := range map[string]func(*simulator){
 		"only the healthy zones measure the fault": func(s *simulator) {
 			faulty, healthy := s.foundZones()
+			reportImpairedLinks(healthy, faulty)
+			s.runUntilStableLeader(healthy)
+		},
+		"the faulty zone runs a release without inquiries": func(s *simulator) {
+			faulty, healthy := s.foundZones()
+			var legacyPeers []topology.NodeID
+			for _, n := range faulty {
+				legacyPeers = append(legacyPeers, n.id)
+				n.process.group.SetLegacyPeers(allSimulatedNodes)
+			}
+			for _, n := range healthy {
+				n.process.group.SetLegacyPeers(legacyPeers)
+			}
 			reportImpairedLinks(healthy, faulty)
 			s.runUntilStableLeader(healthy)
 		},
@@ -184,10 +219,12 @@ func TestSimulationWithRandomlyImpairedLinks(t *testing.T) {
 }
 
 // An old disk can name an old cluster version, so the replicas of a group can disagree about
-// hasLegacyPeers. Here a suspect is silent after one missed probe, so witnesses often confirm falsely.
+// legacyPeers. Here a suspect is silent after one missed probe, so witnesses often confirm falsely.
 func TestSimulationWithFalseConfirmationsAndMixedVersions(t *testing.T) {
 	failures, totals := simulateSeeds((*simulator).runHistory, func(g *Group) {
-		g.SetLegacyPeers(g.config.Node == 1)
+		if g.config.Node == 1 {
+			g.SetLegacyPeers(allSimulatedNodes)
+		}
 		for _, s := range g.suspects {
 			if g.ticks-s.heardTick > probeTicks && g.ticks >= silenceTicks {
 				s.heardTick = g.ticks - silenceTicks

@@ -424,7 +424,7 @@ func expireStallTimeouts(g *Group) {
 // Few faults of a history last for stallTicks, so here a voter is demoted at its first stalled check, unconfirmed.
 func TestSimulationWithFrequentDemotions(t *testing.T) {
 	failures, totals := simulateSeeds((*simulator).runHistory, func(g *Group) {
-		g.SetLegacyPeers(true)
+		g.SetLegacyPeers(allSimulatedNodes)
 		expireStallTimeouts(g)
 	})
 	t.Logf("%d of %d histories failed; totals: %v", len(failures), *seedCount, totals)
