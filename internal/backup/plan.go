@@ -10,7 +10,7 @@ import (
 	"strconv"
 
 	"panedb/internal/budget"
-	"panedb/internal/coordinator"
+	"panedb/internal/coordinator/documents"
 	"panedb/internal/errid"
 	"panedb/internal/rules/recording"
 )
@@ -42,7 +42,7 @@ type beginRequest struct {
 
 func (s *Service) serveBegin(w http.ResponseWriter, r *http.Request, _ *budget.Reservation) (_ []byte, err error) {
 	var request beginRequest
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, coordinator.MaxDocumentBytes)).Decode(&request); err != nil {
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, documents.MaxBytes)).Decode(&request); err != nil {
 		return nil, ErrInvalid.Errorf("read the request: %w", err)
 	}
 	isAdopted := false

@@ -71,10 +71,10 @@ func (s *Service) receiveDirective(payload []byte) {
 	s.agent.run(func(machine *epoch.Agent, now int64) {
 		if machine.Receive(directive, now) {
 			s.setCoordinator(directive.CoordinatorAddress)
-			s.announcedVersion.update(func(version uint64) (uint64, bool) {
+			s.announcedVersion.Update(func(version uint64) (uint64, bool) {
 				return directive.CatalogVersion, directive.CatalogVersion != version
 			})
-			s.announcedEpoch.update(func(number uint64) (uint64, bool) {
+			s.announcedEpoch.Update(func(number uint64) (uint64, bool) {
 				if directive.Opened.Number > number {
 					s.openedVersion.Store(directive.CatalogVersion)
 				}

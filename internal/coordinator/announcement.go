@@ -133,7 +133,7 @@ func (s *Service) handleAnnouncement(ctx context.Context, request announcement) 
 
 // runAnnouncer sends announcements while the catalog has another address for this node, or no coordinator calls it.
 func (s *Service) runAnnouncer() {
-	for s.checkMember() == nil {
+	for s.CheckMember() == nil {
 		catalog := s.getCatalog()
 		var contacts []string
 		_, age := s.agent.getDirective()

@@ -22,6 +22,7 @@ import (
 	"panedb/internal/replica"
 	"panedb/internal/rpc"
 	"panedb/internal/rpc/rpctest"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
@@ -65,7 +66,7 @@ type fakeState struct {
 }
 
 type fakePartition struct {
-	state   variable[fakeState]
+	state   syncutil.Variable[fakeState]
 	tracker watermark.Tracker
 }
 
@@ -77,7 +78,7 @@ func (p *fakePartition) Apply(_ uint64, commands [][]byte, results []any) {
 
 func (p *fakePartition) applyCommand(data []byte) any {
 	command, err := metadata.Decode[fakeCommand](data)
-	state := p.state.get()
+	state := p.state.Get()
 	if command.Barrier.Number == 0 {
 		state.WriteCount++
 		p.tracker.Observe(watermark.MonotonicNow(), []watermark.Write{command.Write})
@@ -87,20 +88,20 @@ func (p *fakePartition) applyCommand(data []byte) any {
 			state.FirstBarrierAfterLoss = command.Barrier.Number
 		}
 	}
-	p.state.set(state)
+	p.state.Set(state)
 	return err
 }
 
 func (p *fakePartition) ObserveLoss() {
-	state := p.state.get()
+	state := p.state.Get()
 	state.HasLoss = true
-	p.state.set(state)
+	p.state.Set(state)
 }
 
 func (p *fakePartition) NeedsCheckpoint() bool { return false }
 
 func (p *fakePartition) Checkpoint() func() (replica.Snapshot, error) {
-	manifest := metadata.Encode(p.state.get())
+	manifest := metadata.Encode(p.state.Get())
 	return func() (replica.Snapshot, error) { return replica.Snapshot{Manifest: manifest}, nil }
 }
 
@@ -123,7 +124,7 @@ func (f *fakePartitions) Open(group replica.GroupID, _ string, manifest []byte) 
 		if err != nil {
 			return nil, err
 		}
-		opened.state.set(state)
+		opened.state.Set(state)
 	}
 	f.replicas.Store(group.Partition(), opened)
 	return opened, nil
@@ -343,7 +344,7 @@ func (c *testCluster) requireWriteCount(count int) {
 			if !node.Map().HasReplica(partition, node.LocalNode()) {
 				continue
 			}
-			state, err := node.partitions.get(partition).state.waitUntil(c.ctx, func(state fakeState) bool { return state.Barrier.Number >= published.Number })
+			state, err := node.partitions.get(partition).state.WaitUntil(c.ctx, func(state fakeState) bool { return state.Barrier.Number >= published.Number })
 			require.NoError(c, err)
 			require.GreaterOrEqual(c, state.CutWriteCount, count, "node %d, partition %d", node.LocalNode(), partition)
 		}
@@ -355,7 +356,7 @@ func (c *testCluster) requireLoss(expected bool) {
 	c.Helper()
 	for _, node := range c.listRunning() {
 		for partition := range topology.PartitionID(testPartitionCount) {
-			require.Equal(c, expected, node.partitions.get(partition).state.get().HasLoss, "node %d, partition %d", node.LocalNode(), partition)
+			require.Equal(c, expected, node.partitions.get(partition).state.Get().HasLoss, "node %d, partition %d", node.LocalNode(), partition)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"panedb/internal/coordinator/membership"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/replica"
 	"panedb/internal/topology"
@@ -32,7 +33,7 @@ func (s *Service) RecoverDamagedLog(ctx context.Context, barriers []topology.Epo
 		return recovery, metadata.ErrMembership.Errorf("no replica on node %d waits for a forced recovery of its log; to remove lost nodes, give their IDs", s.identity.Node)
 	}
 	if len(partitions) > 0 {
-		recovery.Risks = append(recovery.Risks, fmt.Sprintf("the acknowledged samples and deletions of %s are lost from the damage on", describePartitions(partitions)))
+		recovery.Risks = append(recovery.Risks, fmt.Sprintf("the acknowledged samples and deletions of %s are lost from the damage on", membership.DescribePartitions(partitions)))
 	}
 	// Every other node must report first, since one may know that the group has grown.
 	var nodes []topology.NodeID
@@ -42,7 +43,7 @@ func (s *Service) RecoverDamagedLog(ctx context.Context, barriers []topology.Epo
 		}
 	}
 	if len(nodes) > 0 {
-		recovery.Risks = append(recovery.Risks, fmt.Sprintf("the groups resume only once nodes %s have answered; if one is lost, run the command again with its ID", formatNodes(nodes, ", ")))
+		recovery.Risks = append(recovery.Risks, fmt.Sprintf("the groups resume only once nodes %s have answered; if one is lost, run the command again with its ID", membership.FormatNodes(nodes, ", ")))
 	}
 	if !confirm {
 		return recovery, nil

@@ -169,6 +169,6 @@ func TestForcedRecoveryKeepsTheDocumentsThatIdentifySeries(t *testing.T) {
 		_, err := node.RecoverDamagedLog(c.ctx, nil, true)
 		require.NoError(t, err)
 		c.waitUntilReady(node)
-		require.Equal(t, []byte{1}, node.state.get().Catalog.Documents[key].Value, key)
+		require.Equal(t, []byte{1}, node.state.Get().Catalog.Documents[key].Value, key)
 	}
 }

@@ -62,7 +62,7 @@ func (s *Service) handleDelta(ctx context.Context, data []byte) ([]byte, error) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, parentWaitTimeout)
 	defer cancel()
-	current, err := s.view.waitUntil(ctx, func(current view) bool { return current.catalog.Version >= request.MinVersion })
+	current, err := s.view.WaitUntil(ctx, func(current view) bool { return current.catalog.Version >= request.MinVersion })
 	if err != nil {
 		return nil, err
 	}
@@ -73,10 +73,10 @@ func (s *Service) handleDelta(ctx context.Context, data []byte) ([]byte, error) 
 func (s *Service) runCatalogPuller() {
 	for failureCount := 0; ; {
 		isAhead := func(version uint64) bool { return version > s.getCatalog().Version }
-		if _, err := s.announcedVersion.waitUntil(s.ctx, isAhead); err != nil || !syncutil.Sleep(s.ctx, pullDelay) {
+		if _, err := s.announcedVersion.WaitUntil(s.ctx, isAhead); err != nil || !syncutil.Sleep(s.ctx, pullDelay) {
 			return
 		}
-		catalog, version := s.getCatalog(), s.announcedVersion.get()
+		catalog, version := s.getCatalog(), s.announcedVersion.Get()
 		if catalog.Version >= version {
 			failureCount = 0
 		} else if err := s.pullDelta(catalog, version, failureCount); err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/disk"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -24,7 +25,7 @@ type epochRecord struct {
 type epochFile struct {
 	path       string
 	writeMutex sync.Mutex
-	record     variable[epochRecord]
+	record     syncutil.Variable[epochRecord]
 }
 
 // load leaves the record empty if the file is missing or damaged, since the log normally holds the same.
@@ -32,7 +33,7 @@ func (f *epochFile) load(directory string) {
 	f.path = filepath.Join(directory, epochFileName)
 	data, _ := os.ReadFile(f.path)
 	if record, err := metadata.Decode[epochRecord](data); err == nil {
-		f.record.set(record)
+		f.record.Set(record)
 	}
 }
 
@@ -40,19 +41,19 @@ func (f *epochFile) load(directory string) {
 func (f *epochFile) raise(minimum epochRecord) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
-	previous := f.record.get()
+	previous := f.record.Get()
 	next := epochRecord{Newest: mergeEpochs(previous.Newest, minimum.Newest), MinNumber: max(previous.MinNumber, minimum.MinNumber)}
 	if next == previous {
 		return nil
 	}
-	f.record.set(next)
+	f.record.Set(next)
 	return disk.ReplaceFile(f.path, metadata.Encode(next), disk.FileMode)
 }
 
 // saveEpoch stores an epoch that the only voter is about to publish. Further epochs with the same
 // watermark are within the gap that SkipAhead leaves, up to half of it.
 func (s *Service) saveEpoch(next topology.Epoch) {
-	saved := s.epochFile.record.get().Newest
+	saved := s.epochFile.record.Get().Newest
 	if next.Watermark <= saved.Watermark && next.Number < saved.Number+metadata.SkippedVersions/2 {
 		return
 	}
@@ -70,5 +71,5 @@ func (s *Service) scheduleSkipAhead() error {
 
 // mustSkipAhead reports whether a forced recovery, perhaps before a restart, still awaits its metadata.Command.SkipAhead.
 func (s *Service) mustSkipAhead() bool {
-	return s.state.get().Opened.Number < s.epochFile.record.get().MinNumber
+	return s.state.Get().Opened.Number < s.epochFile.record.Get().MinNumber
 }

@@ -45,7 +45,7 @@ type epochBatch struct {
 
 // ReadEpoch returns the newest published epoch, linearizably. It was opened at most epoch.MaxAge before.
 func (s *Service) ReadEpoch(ctx context.Context) (Published, error) {
-	if err := s.checkMember(); err != nil {
+	if err := s.CheckMember(); err != nil {
 		return Published{}, err
 	}
 	published, err := s.readEpochBatched(ctx)
@@ -67,7 +67,7 @@ func (s *Service) ReadEpoch(ctx context.Context) (Published, error) {
 // isFollowingCoordinator reports whether the node has had current documents, and has received the
 // directives and the documents up to an epoch. A removed node can still read epochs, but gets no directive or document.
 func (s *Service) isFollowingCoordinator(published Published) bool {
-	return s.hasCurrentDocuments.Load() && s.announcedEpoch.get() >= published.Number && s.getCatalog().Version >= s.openedVersion.Load()
+	return s.hasCurrentDocuments.Load() && s.announcedEpoch.Get() >= published.Number && s.getCatalog().Version >= s.openedVersion.Load()
 }
 
 func (s *Service) readEpochBatched(ctx context.Context) (Published, error) {
@@ -131,16 +131,16 @@ func (s *Service) readEpochOnce() (Published, error) {
 // this node knows. Its number is 0 if the node has not heard from a coordinator lately, or still
 // has the documents of its previous run.
 func (s *Service) GuessEpoch() Published {
-	if _, age := s.agent.getDirective(); age > maxDirectiveAge || !s.hasCurrentDocuments.Load() {
+	if _, age := s.agent.getDirective(); age > epoch.MaxDirectiveAge || !s.hasCurrentDocuments.Load() {
 		return Published{}
 	}
-	return s.published.get()
+	return s.published.Get()
 }
 
 // WaitEpoch returns an epoch that was opened after the call and has at least minWatermark. So it
 // holds every sample that was acknowledged before the call.
 func (s *Service) WaitEpoch(ctx context.Context, minWatermark int64) (published Published, err error) {
-	if err := s.checkMember(); err != nil {
+	if err := s.CheckMember(); err != nil {
 		return Published{}, err
 	}
 	request := wire.Encoder{Bytes: []byte{epochCallVersion}}
@@ -149,8 +149,8 @@ func (s *Service) WaitEpoch(ctx context.Context, minWatermark int64) (published 
 		published, err = s.decodeEpochReply(s.callCoordinatorOnce(ctx, waitEpochMethod, request.Bytes))
 		return err
 	})
-	if _, age := s.agent.getDirective(); errors.Is(err, ErrNoCoordinator) && age < maxDirectiveAge {
-		if current := s.published.get().Watermark; current < minWatermark {
+	if _, age := s.agent.getDirective(); errors.Is(err, ErrNoCoordinator) && age < epoch.MaxDirectiveAge {
+		if current := s.published.Get().Watermark; current < minWatermark {
 			err = ErrWatermarkNotReached.Errorf("the timeout passed with the watermark at %s, before min_watermark %s", formatTime(current), formatTime(minWatermark))
 		}
 	}
@@ -182,7 +182,7 @@ func (s *Service) WaitPublished(ctx context.Context, afterNumber uint64) (Publis
 			return Published{}, cmp.Or(ctx.Err(), err)
 		}
 	}
-	return s.published.waitUntil(ctx, func(published Published) bool { return published.Number > afterNumber })
+	return s.published.WaitUntil(ctx, func(published Published) bool { return published.Number > afterNumber })
 }
 
 func (s *Service) decodeEpochReply(reply []byte, err error) (Published, error) {
@@ -223,7 +223,7 @@ func (s *Service) serveEpoch(ctx context.Context, getCondition func(*leaderTerm,
 	if _, err := s.host.ReadIndex(ctx, replica.MetadataGroup); err != nil {
 		return nil, err
 	}
-	published, err := s.waitFreshEpoch(ctx, term, getCondition(term, s.state.get()))
+	published, err := s.waitFreshEpoch(ctx, term, getCondition(term, s.state.Get()))
 	if err != nil {
 		return nil, err
 	}
@@ -235,7 +235,7 @@ func (s *Service) serveEpoch(ctx context.Context, getCondition func(*leaderTerm,
 // waitFreshEpoch returns the first applied epoch that is fresh and satisfies an optional condition.
 func (s *Service) waitFreshEpoch(ctx context.Context, term *leaderTerm, condition func(Published) bool) (Published, error) {
 	for {
-		state, stateChanged := s.state.watch()
+		state, stateChanged := s.state.Watch()
 		if s.isFresh(state.Published.Number) && (condition == nil || condition(state.Published)) {
 			return state.Published, nil
 		}
@@ -264,4 +264,30 @@ func (s *Service) isFresh(number uint64) bool {
 		}
 	}
 	return false
+}
+
+// SyncDocuments returns once GetDocument reflects every PutDocument that had succeeded, on any node,
+// before the call. Its result is an epoch that was opened after the call.
+func (s *Service) SyncDocuments(ctx context.Context) (Published, error) {
+	published, err := s.WaitEpoch(ctx, 0)
+	if err != nil {
+		return published, err
+	}
+	return published, s.waitDocuments(ctx, published.Number)
+}
+
+// waitDocuments waits until the local documents are at least those at the opening of an epoch. The
+// epoch alone does not imply that: a directive may only announce a catalog, which is then pulled.
+func (s *Service) waitDocuments(ctx context.Context, epochNumber uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
+	defer cancel()
+	_, err := s.announcedEpoch.WaitUntil(ctx, func(number uint64) bool { return number >= epochNumber })
+	if version := s.announcedVersion.Get(); err == nil {
+		_, err = s.view.WaitUntil(ctx, func(current view) bool { return current.catalog.Version >= version })
+	}
+	if err != nil {
+		return cmp.Or(s.CheckMember(), ErrNotReady.Errorf("node %d has not received the rules and the cluster map of epoch %d: %w", s.identity.Node, epochNumber, err))
+	}
+	s.hasCurrentDocuments.Store(true)
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/coordinator/documents"
 	"panedb/internal/coordinator/epoch"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -41,7 +42,7 @@ func TestSingleNodePublishesHistoryAndRestartsAtANewAddress(t *testing.T) {
 	lagging, err := node.ListLaggingProducers(c.ctx, 10)
 	require.NoError(t, err)
 	require.Equal(t, []watermark.LaggingProducer{{Newest: end - 80_000, Interval: 10_000}}, lagging)
-	c.waitUntil(func(t *assert.CollectT) { assert.Equal(t, sizeCutoff, node.partitions.get(5).state.get().Cutoff) })
+	c.waitUntil(func(t *assert.CollectT) { assert.Equal(t, sizeCutoff, node.partitions.get(5).state.Get().Cutoff) })
 
 	ctx, cancel := context.WithTimeout(c.ctx, 100*time.Millisecond)
 	defer cancel()
@@ -139,7 +140,7 @@ func TestDocumentsReachEveryNode(t *testing.T) {
 			}
 		})
 	}
-	require.ErrorIs(t, c.nodes[0].PutDocument(c.ctx, "plan", make([]byte, MaxDocumentBytes+1)), ErrDocumentTooLarge)
+	require.ErrorIs(t, c.nodes[0].PutDocument(c.ctx, "plan", make([]byte, documents.MaxBytes+1)), documents.ErrTooLarge)
 }
 
 // A node outside the metadata group restarts without documents, and pulls them only after a directive.

@@ -102,7 +102,7 @@ func (h *membershipHistory) verifyMembers(clusterID string) {
 		h.acknowledgedCounts[partition]++
 		for _, node := range h.listRunning() {
 			// A write whose outcome was unknown has been repeated.
-			require.GreaterOrEqual(h, node.partitions.get(topology.PartitionID(partition)).state.get().WriteCount, h.acknowledgedCounts[partition])
+			require.GreaterOrEqual(h, node.partitions.get(topology.PartitionID(partition)).state.Get().WriteCount, h.acknowledgedCounts[partition])
 		}
 	}
 }

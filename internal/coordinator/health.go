@@ -28,7 +28,7 @@ func (s *Service) Status(ctx context.Context) Status {
 		return status
 	}
 	catalog := s.getCatalog()
-	status := buildStatus(catalog, 0, s.published.get(), s.surveyHealth(ctx, catalog))
+	status := buildStatus(catalog, 0, s.published.Get(), s.surveyHealth(ctx, catalog))
 	if reason := s.config.Gate.GetReason(); reason != nil {
 		status.Problems = slices.Insert(status.Problems, 0, reason.Error())
 	}
@@ -40,7 +40,7 @@ func (s *Service) handleStatus(ctx context.Context, _ struct{}) (Status, error) 
 	if !isCoordinator {
 		return Status{}, s.newNotCoordinatorError()
 	}
-	return buildStatus(s.getCatalog(), s.identity.Node, s.state.get().Published, health), nil
+	return buildStatus(s.getCatalog(), s.identity.Node, s.state.Get().Published, health), nil
 }
 
 // inspection is the reply of inspectMethod.
@@ -52,7 +52,7 @@ type inspection struct {
 
 func (s *Service) handleInspection(context.Context, struct{}) (inspection, error) {
 	statuses, catalog := s.host.Statuses(), s.getCatalog()
-	return inspection{Node: s.identity.Node, Condition: s.getCondition(statuses, catalog), Groups: describeGroups(statuses, catalog, s.usage.get())}, nil
+	return inspection{Node: s.identity.Node, Condition: s.getCondition(statuses, catalog), Groups: describeGroups(statuses, catalog, s.usage.Get())}, nil
 }
 
 // surveyHealth asks every node for what it would report to a coordinator.

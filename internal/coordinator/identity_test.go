@@ -50,7 +50,7 @@ func (c *testCluster) requireEqualReplicas(writeCount int) {
 	c.requireWriteCount(writeCount)
 	for _, node := range c.listRunning() {
 		for partition := range topology.PartitionID(testPartitionCount) {
-			require.Equal(c, writeCount, node.partitions.get(partition).state.get().WriteCount, "node %d, partition %d", node.LocalNode(), partition)
+			require.Equal(c, writeCount, node.partitions.get(partition).state.Get().WriteCount, "node %d, partition %d", node.LocalNode(), partition)
 		}
 	}
 }
@@ -287,5 +287,5 @@ func TestForcedRemovalKeepsTheSurvivorsEpoch(t *testing.T) {
 
 	_, err = observer.ForceRemoveNodes(c.ctx, voters[1:], true)
 	require.NoError(t, err)
-	require.GreaterOrEqual(t, outdated.state.get().Opened.Watermark, before.Watermark)
+	require.GreaterOrEqual(t, outdated.state.Get().Opened.Watermark, before.Watermark)
 }

@@ -21,7 +21,7 @@ type laggingRequest struct {
 
 // ListLaggingProducers returns up to limit lagging producers, the furthest behind first.
 func (s *Service) ListLaggingProducers(ctx context.Context, limit int) ([]watermark.LaggingProducer, error) {
-	routing, current := s.Map(), s.published.get().Watermark
+	routing, current := s.Map(), s.published.Get().Watermark
 	partitionsByLeader := map[topology.NodeID][]topology.PartitionID{}
 	for index := range routing.Partitions {
 		leader := s.Leader(topology.PartitionID(index))
@@ -51,7 +51,7 @@ func (s *Service) ListLaggingProducers(ctx context.Context, limit int) ([]waterm
 }
 
 func (s *Service) handleLagging(_ context.Context, request laggingRequest) (lagging []watermark.LaggingProducer, _ error) {
-	query := watermark.Request{Watermark: request.Watermark, Lateness: s.published.get().GetLateness()}
+	query := watermark.Request{Watermark: request.Watermark, Lateness: s.published.Get().GetLateness()}
 	for _, partition := range request.Partitions {
 		if _, found := s.host.Status(replica.PartitionGroup(partition)); !found {
 			return nil, replica.ErrNoReplica.Errorf("node %d has no replica of partition %d", s.identity.Node, partition)

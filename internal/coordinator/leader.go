@@ -84,7 +84,7 @@ func (s *Service) runTerm(number uint64) error {
 		return err
 	}
 	s.logger.Info("became the coordinator", "term", number)
-	state := s.state.get()
+	state := s.state.Get()
 	driver := epoch.NewDriver(epoch.Config{
 		Address: s.config.Transport.Address(), Term: number, FirstRound: s.leadership.nextRound,
 		Retention: s.config.Retention, ReplaceAfter: s.config.ReplaceAfter, MaxPushedBytes: maxPushedBytes,
@@ -113,7 +113,7 @@ func (s *Service) runDriver(term *leaderTerm, driver *epoch.Driver, openedNumber
 	defer timer.Stop()
 	var buffer []byte
 	for {
-		state, stateChanged := s.state.watch()
+		state, stateChanged := s.state.Watch()
 		if state.Opened.Number >= openedNumber+metadata.SkippedVersions {
 			term.fail(errors.New("a forced recovery has skipped epoch numbers"))
 			return

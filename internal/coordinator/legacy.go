@@ -34,12 +34,12 @@ func (s *Service) waitForUpgradedMembers(ctx context.Context) error {
 func (s *Service) waitForSupportedVersion(ctx context.Context) error {
 	for {
 		waitContext, cancel := context.WithTimeout(ctx, coordinatorTimeout)
-		_, err := s.view.waitUntil(waitContext, func(current view) bool { return current.catalog.GetClusterVersion() >= topology.MinClusterVersion })
+		_, err := s.view.WaitUntil(waitContext, func(current view) bool { return current.catalog.GetClusterVersion() >= topology.MinClusterVersion })
 		cancel()
 		if err == nil {
 			return nil
 		}
-		if err := cmp.Or(ctx.Err(), s.checkMember()); err != nil {
+		if err := cmp.Or(ctx.Err(), s.CheckMember()); err != nil {
 			return err
 		}
 		s.logger.Warn("waiting to upgrade the cluster", "reason", errLegacyVersion)

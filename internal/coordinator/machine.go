@@ -54,7 +54,7 @@ func (m *metadataMachine) applyCommand(data []byte) error {
 func (m *metadataMachine) setState(state metadata.State) {
 	m.state = state
 	m.service.installCatalog(func(*metadata.Catalog) *metadata.Catalog { return state.Catalog })
-	m.service.state.set(state)
+	m.service.state.Set(state)
 	m.service.installPublished(state.Published)
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/coordinator/bootstrap"
+	"panedb/internal/coordinator/membership"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/topology"
 )
@@ -129,7 +130,7 @@ func TestForcedRemovalRestartsStuckGroups(t *testing.T) {
 			survivors := slices.DeleteFunc(c.listRunning(), func(node *testNode) bool { return slices.Contains(scenario.lost, node.LocalNode()) })
 			c.crash(c.nodes...)
 			c.start(survivors...)
-			expectedCommand := "panedb node remove --force " + formatNodes(scenario.lost, " ")
+			expectedCommand := "panedb node remove --force " + membership.FormatNodes(scenario.lost, " ")
 			c.waitUntil(func(t *assert.CollectT) { assert.ErrorContains(t, survivor.Ready(), expectedCommand) })
 			require.Contains(t, strings.Join(survivor.Status(c.ctx).Problems, "\n"), expectedCommand)
 

@@ -22,13 +22,13 @@ func newMetrics(registerer prometheus.Registerer, s *Service) *metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
 	}
 	addGauge("panedb_epoch", "Number of the newest published epoch known to this node.",
-		func() float64 { return float64(s.published.get().Number) })
+		func() float64 { return float64(s.published.Get().Number) })
 	addGauge("panedb_watermark_timestamp_seconds", "Watermark of the newest published epoch known to this node.",
-		func() float64 { return float64(s.published.get().Watermark) / 1000 })
+		func() float64 { return float64(s.published.Get().Watermark) / 1000 })
 	addGauge("panedb_producers", "Producers with a sample in the lateness window.",
-		func() float64 { return float64(s.published.get().Producers) })
+		func() float64 { return float64(s.published.Get().Producers) })
 	addGauge("panedb_lagging_producers", "Producers that are behind the watermark.",
-		func() float64 { return float64(s.published.get().LaggingProducers) })
+		func() float64 { return float64(s.published.Get().LaggingProducers) })
 	addGauge("panedb_unreachable_nodes", "Members that do not answer the coordinator.", func() (count float64) {
 		for _, node := range s.getCatalog().Nodes {
 			if !node.Alive && node.State != metadata.Lost {

@@ -9,18 +9,17 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"panedb/internal/coordinator/clusterclock"
 	"panedb/internal/coordinator/epoch"
+	"panedb/internal/coordinator/membership"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/replica"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
 
-// Status reports a watermark older than maxWatermarkAge and a clock off by over maxClockSkew.
-const (
-	maxWatermarkAge = time.Minute
-	maxClockSkew    = 5 * time.Second
-)
+// maxWatermarkAge is the age from which Status reports the watermark.
+const maxWatermarkAge = time.Minute
 
 // listProblems returns the causes, and then their effects.
 func listProblems(status Status, health epoch.Health) []string {
@@ -59,10 +58,10 @@ func describeNodeProblem(node NodeStatus, health epoch.Health) string {
 	case len(soft.UnreadyGroups) > 0:
 		return fmt.Sprintf("%s has %d replicas that are catching up or being repaired; its /-/ready names the cause", name, len(soft.UnreadyGroups))
 	case len(runningPeers) > 0:
-		return fmt.Sprintf("%s has a faulty link to node %s, and may reach it only through a third node or on incoming connections; repair the network link", name, formatNodes(runningPeers, " and node "))
+		return fmt.Sprintf("%s has a faulty link to node %s, and may reach it only through a third node or on incoming connections; repair the network link", name, membership.FormatNodes(runningPeers, " and node "))
 	case soft.Slow:
 		return name + " answers slowly, so it leads no partitions; check its CPU, disk and network"
-	case skew.Abs() > maxClockSkew:
+	case skew.Abs() > clusterclock.MaxSkew:
 		return fmt.Sprintf("the clock of node %d differs from the cluster's by %s; synchronize it", node.ID, skew.Round(time.Second))
 	}
 	return ""
@@ -80,9 +79,9 @@ func describeMetadataProblem(status Status, health epoch.Health) string {
 	group := status.Metadata
 	switch awaited := listUnreachable(group.WaitingFor, health); {
 	case len(awaited) > 0 && !health.ServesEpoch:
-		return "no query is answered: " + describeWait("the metadata group", awaited)
+		return "no query is answered: " + membership.DescribeWait("the metadata group", awaited)
 	case !health.ServesEpoch:
-		return fmt.Sprintf("no query is answered, because no coordinator publishes epochs; a majority of nodes %s must be reachable and able to write", formatNodes(group.Replicas, ", "))
+		return fmt.Sprintf("no query is answered, because no coordinator publishes epochs; a majority of nodes %s must be reachable and able to write", membership.FormatNodes(group.Replicas, ", "))
 	case len(group.Missing) > 0:
 		return fmt.Sprintf("the metadata group has %d of %d copies", group.Copies, len(group.Replicas))
 	}
@@ -107,7 +106,7 @@ func listPartitionProblems(status Status, health epoch.Health) (problems []strin
 	}
 	delete(indexesByProblem, "")
 	for _, problem := range slices.Sorted(maps.Keys(indexesByProblem)) {
-		problems = append(problems, describePartitions(indexesByProblem[problem])+": "+problem)
+		problems = append(problems, membership.DescribePartitions(indexesByProblem[problem])+": "+problem)
 	}
 	return problems
 }
@@ -116,7 +115,7 @@ func describePartitionProblem(partition GroupStatus, expectedCopies int, health 
 	copies := fmt.Sprintf("%d of %d copies", partition.Copies, expectedCopies)
 	switch awaited := listUnreachable(partition.WaitingFor, health); {
 	case !partition.TakesWrites && len(awaited) > 0:
-		return describeWait("writes and queries", awaited)
+		return membership.DescribeWait("writes and queries", awaited)
 	case !partition.TakesWrites:
 		return "writes and queries are refused, with " + copies + "; a majority of the replicas must be reachable and able to write"
 	case partition.Copies >= expectedCopies:
@@ -138,17 +137,4 @@ func describeWatermarkProblem(status Status) string {
 		return fmt.Sprintf("the watermark is %s ahead of the clock; the clock is slow now, or was fast earlier", -age.Round(time.Second))
 	}
 	return ""
-}
-
-// describePartitions names a few partitions and counts the rest.
-func describePartitions(indexes []int) string {
-	const maxNamed = 8
-	switch {
-	case len(indexes) == 1:
-		return fmt.Sprintf("partition %d", indexes[0])
-	case len(indexes) <= maxNamed:
-		return fmt.Sprintf("partitions %v", indexes)
-	default:
-		return fmt.Sprintf("partitions %v and %d more", indexes[:maxNamed], len(indexes)-maxNamed)
-	}
 }

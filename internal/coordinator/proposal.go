@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"panedb/internal/coordinator/membership"
 	"panedb/internal/coordinator/metadata"
-	"panedb/internal/replica"
 	"panedb/internal/retry"
 	"panedb/internal/topology"
 )
@@ -72,13 +72,13 @@ func (s *Service) handleProposal(ctx context.Context, request proposal) (proposa
 	if err != nil && !isOutdated {
 		return proposalReply{}, err
 	}
-	return proposalReply{Delta: s.state.get().Catalog.GetDelta(request.CatalogVersion), IsOutdated: isOutdated}, nil
+	return proposalReply{Delta: s.state.Get().Catalog.GetDelta(request.CatalogVersion), IsOutdated: isOutdated}, nil
 }
 
 // checkCommand refuses a change of the membership that is unsafe in the nodes' present condition,
 // of which the replicated state has only a delayed and partial record.
 func (s *Service) checkCommand(ctx context.Context, command metadata.Command) error {
-	state := s.state.get()
+	state := s.state.Get()
 	next, err := state.Apply(command)
 	if errors.Is(err, metadata.ErrStaleCommand) {
 		return err
@@ -89,7 +89,7 @@ func (s *Service) checkCommand(ctx context.Context, command metadata.Command) er
 	}
 	if command.Join != nil {
 		// A removed node that still runs forwards joins too.
-		if err := s.checkAdmission(*command.Join); err != nil {
+		if err := s.CheckAdmission(*command.Join); err != nil {
 			return err
 		}
 	}
@@ -98,7 +98,7 @@ func (s *Service) checkCommand(ctx context.Context, command metadata.Command) er
 		case node.State:
 			err = s.bootstrapper.CheckDuplicate(ctx, node, changed.PeerAddress)
 		case metadata.Draining:
-			err = retryCheck(ctx, func() error { return checkDrain(s.getCatalog(), id) })
+			err = retryCheck(ctx, func() error { return membership.CheckDrain(s.getCatalog(), id) })
 		case metadata.Lost:
 			err = retryCheck(ctx, func() error { return s.checkRemoval(ctx, id) })
 		}
@@ -115,21 +115,6 @@ func retryCheck(ctx context.Context, check func() error) error {
 	return retry.Policy{MinDelay: checkRetryDelay}.Run(ctx, check)
 }
 
-// checkDrain returns an error unless enough reachable nodes remain to take the replicas of a node.
-func checkDrain(catalog *metadata.Catalog, drained topology.NodeID) error {
-	remainingCount := 0
-	for id, node := range catalog.Nodes {
-		if id != drained && node.State == metadata.Active && node.Alive {
-			remainingCount++
-		}
-	}
-	if remainingCount < catalog.ReplicaCount {
-		return metadata.ErrMembership.Errorf("draining node %d would leave %d reachable nodes for %d replicas; restart the unreachable ones, or add a node first",
-			drained, remainingCount, catalog.ReplicaCount)
-	}
-	return nil
-}
-
 // checkRemoval asks the replicas of a node's groups, and returns an error unless the node is
 // stopped and each of those groups works without it.
 func (s *Service) checkRemoval(ctx context.Context, removed topology.NodeID) error {
@@ -141,15 +126,6 @@ func (s *Service) checkRemoval(ctx context.Context, removed topology.NodeID) err
 		}
 	}
 	slices.Sort(peers)
-	replies := listOwnReplies(callNodes[recoveryReply](ctx, s, slices.Compact(peers), recoverMethod, recoveryRequest{Lost: lost}))
-	if _, isRunning := replies[removed]; isRunning {
-		return metadata.ErrMembership.Errorf("node %d is running and holds replicas; run `panedb node drain %[1]d` and wait until it is drained", removed)
-	}
-	for index, group := range mergeReplies(catalog, replies) {
-		silent := slices.DeleteFunc(slices.Clone(group.Voters), func(id topology.NodeID) bool { return replies[id].Node == id })
-		if slices.Contains(group.Replicas, removed) && (group.IsStuck || !hasMajorityWithout(group.Voters, silent)) {
-			return metadata.ErrMembership.Errorf("%s", describeWait(replica.GroupID(index).String(), slices.Compact(slices.Sorted(slices.Values(append(silent, removed))))))
-		}
-	}
-	return nil
+	replies := listOwnReplies(callNodes[membership.Survey](ctx, s, slices.Compact(peers), recoverMethod, recoveryRequest{Lost: lost}))
+	return membership.CheckRemoval(catalog, removed, replies)
 }

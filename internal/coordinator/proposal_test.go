@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/coordinator/bootstrap"
+	"panedb/internal/coordinator/membership"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/rpc"
 	"panedb/internal/topology"
@@ -77,18 +78,18 @@ func TestDelayedRegistrationUndoesNoLaterOne(t *testing.T) {
 	c.start(node)
 	c.waitUntil(func(t *assert.CollectT) { assert.Equal(t, "later", member.getCatalog().Nodes[3].Zone) })
 	c.crash(node)
-	_, err := member.handleJoin(c.ctx, delayed)
+	_, err := member.HandleJoin(c.ctx, delayed)
 	require.NoError(t, err)
 	require.Equal(t, "later", member.getCatalog().Nodes[3].Zone)
 }
 
 func TestDrainNeedsEnoughReachableNodes(t *testing.T) {
 	catalog, _ := newHealthyCluster(4)
-	require.NoError(t, checkDrain(catalog, 3))
+	require.NoError(t, membership.CheckDrain(catalog, 3))
 	state, err := metadata.NewState(catalog).Apply(metadata.Command{Update: &metadata.Update{Alive: map[topology.NodeID]bool{4: false}}})
 	require.NoError(t, err)
-	require.ErrorIs(t, checkDrain(state.Catalog, 3), metadata.ErrMembership)
-	require.NoError(t, checkDrain(state.Catalog, 4))
+	require.ErrorIs(t, membership.CheckDrain(state.Catalog, 3), metadata.ErrMembership)
+	require.NoError(t, membership.CheckDrain(state.Catalog, 4))
 }
 
 // The first node returns as a learner, so two of three replicas run, but only one of two voters.

@@ -42,7 +42,7 @@ type quorumReply struct {
 // readEpochFromQuorum fails as soon as one node disagrees with the coordinator,
 // since a reply that could outvote it may never come.
 func (s *Service) readEpochFromQuorum(ctx context.Context) (Published, error) {
-	link, catalog := s.coordinator.get(), s.getCatalog()
+	link, catalog := s.coordinator.Get(), s.getCatalog()
 	ctx, cancel := withCancelFrom(ctx, link.ctx)
 	defer cancel()
 	status, _ := s.host.Status(replica.MetadataGroup)

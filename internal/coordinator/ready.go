@@ -4,18 +4,22 @@ import (
 	"errors"
 	"slices"
 
+	"panedb/internal/coordinator/epoch"
+	"panedb/internal/coordinator/membership"
 	"panedb/internal/coordinator/metadata"
-	"panedb/internal/errid"
 	"panedb/internal/replica"
 	"panedb/internal/topology"
 )
 
-// ErrNotReady means that the node cannot yet take writes and answer queries.
-var ErrNotReady = errid.Define("not-ready", errid.Unavailable)
+// The errors of the subpackages that callers of a Service test for.
+var (
+	ErrNotReady      = metadata.ErrNotReady
+	ErrNoCoordinator = metadata.ErrNoCoordinator
+)
 
 // Ready returns nil once the node can take writes and answer queries, or the reason why not.
 func (s *Service) Ready() error {
-	if err := s.checkMember(); err != nil {
+	if err := s.CheckMember(); err != nil {
 		return err
 	}
 	directive, age := s.agent.getDirective()
@@ -29,13 +33,13 @@ func (s *Service) Ready() error {
 	switch storageError := s.host.CheckStorage(); {
 	case storageError != nil && !errors.Is(storageError, replica.ErrStorageSlow): // All disks may be slow.
 		return ErrNotReady.Errorf("%v", storageError)
-	case age > maxDirectiveAge:
+	case age > epoch.MaxDirectiveAge:
 		return ErrNotReady.Errorf("%s", s.explainCoordinator())
 	case directive.Published.Number == 0:
 		return ErrNotReady.Errorf("the coordinator has not published an epoch yet")
-	case s.getClockOffsets() == nil:
+	case !s.HasClusterTime():
 		return ErrNotReady.Errorf("the coordinator has not compared the nodes' clocks yet")
-	case catalog.Version < directive.CatalogVersion || !s.isRegistered():
+	case catalog.Version < directive.CatalogVersion || !s.IsRegistered():
 		if !s.hasJoinedGroups.Load() {
 			return ErrNotReady.Errorf("the node's copy of the cluster map is not current yet")
 		}
@@ -48,7 +52,7 @@ func (s *Service) Ready() error {
 	if err := s.checkJoined(catalog); err != nil {
 		return err
 	}
-	if err := s.servingFault.get(); err != nil {
+	if err := s.servingFault.Get(); err != nil {
 		return ErrNotReady.Errorf("%v", err)
 	}
 	return nil
@@ -61,7 +65,7 @@ func (s *Service) checkReplica(status replica.Status, catalog *metadata.Catalog)
 	case status.Err != nil:
 		return ErrNotReady.Errorf("the replica of %s failed: %v", status.Group, status.Err)
 	case status.Recovering && len(status.WaitingFor) > 0:
-		return ErrNotReady.Errorf("%s", describeWait(status.Group.String(), status.WaitingFor))
+		return ErrNotReady.Errorf("%s", membership.DescribeWait(status.Group.String(), status.WaitingFor))
 	case !status.CaughtUp || slices.Contains(status.Learners, self):
 		return ErrNotReady.Errorf("the replica of %s is catching up", status.Group)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/coordinator/epoch"
+	"panedb/internal/coordinator/membership"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -65,9 +66,9 @@ func TestForcedRemovalWaitsForASlowConfirmation(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	slow := c.getNode(2).Service
-	handle(slow, recoverMethod, func(ctx context.Context, request recoveryRequest) (recoveryReply, error) {
+	handle(slow, recoverMethod, func(ctx context.Context, request recoveryRequest) (membership.Survey, error) {
 		if request.Confirm && !syncutil.Sleep(ctx, inspectionTimeout+time.Second) {
-			return recoveryReply{}, ctx.Err()
+			return membership.Survey{}, ctx.Err()
 		}
 		return slow.handleRecovery(ctx, request)
 	})
@@ -94,7 +95,7 @@ func TestForcedRecoveryRepeatsNoBarrierOfTheLostReplicas(t *testing.T) {
 	require.NoError(t, err)
 	for partition := range topology.PartitionID(testPartitionCount) {
 		state := &survivor.partitions.get(partition).state
-		c.waitUntil(func(t *assert.CollectT) { assert.NotZero(t, state.get().FirstBarrierAfterLoss) })
-		require.Greater(t, state.get().FirstBarrierAfterLoss, directive.Opened.Number, "partition %d", partition)
+		c.waitUntil(func(t *assert.CollectT) { assert.NotZero(t, state.Get().FirstBarrierAfterLoss) })
+		require.Greater(t, state.Get().FirstBarrierAfterLoss, directive.Opened.Number, "partition %d", partition)
 	}
 }

@@ -3,18 +3,15 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"panedb/internal/coordinator/bootstrap"
+	"panedb/internal/coordinator/membership"
 	"panedb/internal/coordinator/metadata"
-	"panedb/internal/errid"
 	"panedb/internal/replica"
 	"panedb/internal/retry"
 	"panedb/internal/rpc"
-	"panedb/internal/topology"
 )
 
 // The rpc methods. Rounds and epoch reads use the control lane, which is the only lasting connection
@@ -44,9 +41,6 @@ const (
 	adminIdleTimeout = 30 * time.Second
 )
 
-// ErrNoCoordinator means that no node could act as the coordinator in time.
-var ErrNoCoordinator = errid.Define("no-coordinator", errid.Unavailable)
-
 // coordinatorLink is the presumed coordinator. Its context ends when another one is known, which
 // cancels the calls that a paused or disconnected coordinator would never answer.
 type coordinatorLink struct {
@@ -62,7 +56,7 @@ func newCoordinatorLink(ctx context.Context, address string) *coordinatorLink {
 }
 
 func (s *Service) setCoordinator(address string) {
-	s.coordinator.update(func(current *coordinatorLink) (*coordinatorLink, bool) {
+	s.coordinator.Update(func(current *coordinatorLink) (*coordinatorLink, bool) {
 		if current.address == address {
 			return current, false
 		}
@@ -72,7 +66,7 @@ func (s *Service) setCoordinator(address string) {
 }
 
 // CoordinatorAddress returns the peer address of the presumed coordinator, or "".
-func (s *Service) CoordinatorAddress() string { return s.coordinator.get().address }
+func (s *Service) CoordinatorAddress() string { return s.coordinator.Get().address }
 
 func configureLanes(transport *rpc.Transport) {
 	transport.ConfigureLane("control", rpc.Lane{IsShared: true})
@@ -133,7 +127,7 @@ func (s *Service) registerHandlers() {
 	handle(s, replicaLabelsMethod, s.handleReplicaLabels)
 	handle(s, replicaDeltasMethod, s.handleReplicaDeltas)
 	handle(s, servingMethod, s.handleServing)
-	handle(s, bootstrap.JoinMethod, s.handleJoin)
+	handle(s, bootstrap.JoinMethod, s.HandleJoin)
 }
 
 // send sends a one-way message or, if address is this node's, passes it to receive.
@@ -170,7 +164,7 @@ func decodeReply[Reply any](data []byte, err error) (reply Reply, _ error) {
 
 // callCoordinatorOnce calls the presumed coordinator.
 func (s *Service) callCoordinatorOnce(ctx context.Context, method string, request []byte) ([]byte, error) {
-	link := s.coordinator.get()
+	link := s.coordinator.Get()
 	if link.address == "" {
 		return nil, errors.New("no coordinator has contacted this node")
 	}
@@ -198,13 +192,13 @@ func (s *Service) retryCall(ctx context.Context, attempt func() error) error {
 	policy := retry.Policy{MinDelay: retryDelay, MaxDelay: time.Duration(len(s.getCatalog().Nodes)) * time.Millisecond}
 	err := policy.Run(runContext, func() error {
 		err := attempt()
-		if isInvalid(err) {
+		if metadata.IsInvalid(err) {
 			return retry.MarkPermanent(err)
 		}
 		return err
 	})
 	switch {
-	case err == nil || isInvalid(err):
+	case err == nil || metadata.IsInvalid(err):
 		return err
 	case s.ctx.Err() != nil:
 		return replica.ErrClosed.Errorf("node %d is stopping", s.identity.Node)
@@ -215,31 +209,13 @@ func (s *Service) retryCall(ctx context.Context, attempt func() error) error {
 	}
 }
 
-func isInvalid(err error) bool {
-	_, kind := errid.From(err)
-	return err != nil && kind == errid.Invalid
-}
-
 // explainCoordinator says what this node knows about a coordinator that does not answer.
 func (s *Service) explainCoordinator() string {
 	if reason := s.config.Gate.GetReason(); reason != nil {
 		return reason.Error()
 	}
 	if status, found := s.host.Status(replica.MetadataGroup); found && len(status.WaitingFor) > 0 {
-		return describeWait("the metadata group", status.WaitingFor)
+		return membership.DescribeWait("the metadata group", status.WaitingFor)
 	}
-	return "no coordinator answered; a majority of the metadata group, nodes " + formatNodes(s.getCatalog().Groups[0].Replicas, ", ") + ", must be reachable"
-}
-
-func describeWait(subject string, nodes []topology.NodeID) string {
-	return fmt.Sprintf("%s cannot proceed without node %s; restart it, or free space if its disk is full; only if its disk is lost, run `panedb node remove --force %s`, which can lose acknowledged samples",
-		subject, formatNodes(nodes, " and node "), formatNodes(nodes, " "))
-}
-
-func formatNodes(nodes []topology.NodeID, separator string) string {
-	names := make([]string, len(nodes))
-	for index, node := range nodes {
-		names[index] = fmt.Sprint(node)
-	}
-	return strings.Join(names, separator)
+	return "no coordinator answered; a majority of the metadata group, nodes " + membership.FormatNodes(s.getCatalog().Groups[0].Replicas, ", ") + ", must be reachable"
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func (s *Service) fillReport(report *epoch.Report, request watermark.Request, statuses []replica.Status, catalog *metadata.Catalog) {
-	usage := s.usage.get()
+	usage := s.usage.Get()
 	report.ClusterID, report.Node, report.CatalogVersion = catalog.ClusterID, s.identity.Node, catalog.Version
 	report.Condition, report.SizeCutoff, report.RequestRate = s.getCondition(statuses, catalog), usage.sizeCutoff, usage.requestRate
 	report.Retention, report.Lateness = s.config.Retention.Milliseconds(), s.config.MaxLateness.Milliseconds()
@@ -36,7 +36,7 @@ func (s *Service) fillReport(report *epoch.Report, request watermark.Request, st
 }
 
 func (s *Service) getCondition(statuses []replica.Status, catalog *metadata.Catalog) epoch.Condition {
-	usage := s.usage.get()
+	usage := s.usage.Get()
 	condition := epoch.Condition{DiskBytes: usage.diskBytes, FreeBytes: usage.freeBytes}
 	if err := s.host.CheckStorage(); err != nil {
 		condition.StorageFault = err.Error()

@@ -3,10 +3,14 @@
 // A [Service] runs on every node. The one that leads the metadata Raft group is the coordinator.
 // This package connects pure state machines to Raft, the network and the clock:
 //
-//	bootstrap   node identity; founding and joining
-//	metadata    the replicated state and its commands
-//	epoch       the coordinator's rounds (Driver) and each node's part in them (Agent)
-//	allocation  which nodes hold and lead each group
+//	bootstrap     node identity; founding and joining
+//	membership    registration; the checks of a removal
+//	metadata      the replicated state and its commands
+//	documents     named values that every node has
+//	epoch         the coordinator's rounds (Driver) and each node's part in them (Agent)
+//	allocation    which nodes hold and lead each group
+//	clusterclock  the cluster's time on each node
+//	diskspace     the size limit, and the reserve for expiry
 //
 // docs/epochs.md and docs/cluster.md describe the protocol and its operation.
 package coordinator
@@ -25,7 +29,10 @@ import (
 
 	"panedb/internal/buildinfo"
 	"panedb/internal/coordinator/bootstrap"
+	"panedb/internal/coordinator/clusterclock"
+	"panedb/internal/coordinator/documents"
 	"panedb/internal/coordinator/epoch"
+	"panedb/internal/coordinator/membership"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/replica"
 	"panedb/internal/store"
@@ -56,6 +63,10 @@ type view struct {
 
 // Service runs on every node. It implements topology.View, and is safe for concurrent use.
 type Service struct {
+	*membership.Member
+	*documents.Store
+	*clusterclock.Clock
+
 	config       Config
 	logger       *slog.Logger
 	metrics      *metrics
@@ -72,14 +83,13 @@ type Service struct {
 
 	// view is the newest catalog from any source. state is that of the local replica of the
 	// metadata group, if there is one.
-	view      variable[view]
-	state     variable[metadata.State]
-	published variable[Published]
-	documents variable[map[string]metadata.Document]
+	view      syncutil.Variable[view]
+	state     syncutil.Variable[metadata.State]
+	published syncutil.Variable[Published]
 	// announcedVersion and announcedEpoch are the catalog version and the opened epoch of the newest
 	// directive. They are set in that order.
-	announcedVersion variable[uint64]
-	announcedEpoch   variable[uint64]
+	announcedVersion syncutil.Variable[uint64]
+	announcedEpoch   syncutil.Variable[uint64]
 	// openedVersion is the catalog version of the first directive that announced announcedEpoch, and is set before that.
 	openedVersion atomic.Uint64
 	// A node starts with old documents, or none. It returns no epoch until they have been current,
@@ -89,21 +99,19 @@ type Service struct {
 	// hasComparedSettings is set once this node, as the coordinator, has tried to store the members' settings.
 	hasComparedSettings atomic.Bool
 
-	coordinator  variable[*coordinatorLink]
+	coordinator  syncutil.Variable[*coordinatorLink]
 	agent        agentHost
 	leadership   leadership
 	epochFile    epochFile
-	clock        clusterClock
 	epochBatcher epochBatcher
-	usage        variable[usage]
+	usage        syncutil.Variable[usage]
 	requestCount atomic.Int64 // since the last usage
 
 	addresses     addressBook
 	soleVoterWake chan struct{} // the status of a replica changed
 
-	hasJoinedGroups atomic.Bool     // see checkJoined
-	servingFault    variable[error] // see runServingCheck
-	fault           variable[error] // why this node can never become ready
+	hasJoinedGroups atomic.Bool              // see checkJoined
+	servingFault    syncutil.Variable[error] // see runServingCheck
 }
 
 // Start opens the node's identity, or blocks until it has founded or joined a cluster, and then
@@ -134,13 +142,16 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{config: config, logger: config.Logger, bootstrapper: bootstrapper, soleVoterWake: make(chan struct{}, 1)}
-	s.servingFault.set(errServingUnchecked)
+	s.Store = documents.NewStore(documents.Config{GetCatalog: s.getCatalog, SubmitCommand: s.submitCommand, SendProposal: s.sendProposal, Timeout: coordinatorTimeout})
+	s.Clock = clusterclock.New(s.agent.getDirective)
+	s.servingFault.Set(errServingUnchecked)
 	s.epochFile.load(config.Directory)
 	s.agent.wake, s.leadership.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
-	s.coordinator.set(newCoordinatorLink(s.ctx, ""))
-	s.usage.set(usage{diskBytes: epoch.UnknownSize, freeBytes: epoch.UnknownSize})
+	s.coordinator.Set(newCoordinatorLink(s.ctx, ""))
+	s.usage.Set(usage{diskBytes: epoch.UnknownSize, freeBytes: epoch.UnknownSize})
 	if s.identity, err = bootstrapper.Establish(ctx); err == nil {
+		s.Member = s.newMember()
 		s.installCatalog(func(*metadata.Catalog) *metadata.Catalog { return s.identity.Catalog })
 		err = s.checkSuccessor(ctx)
 	}
@@ -159,10 +170,13 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	s.isStarted.Store(true)
 	s.registerHandlers()
 	for _, loop := range []func(){
-		s.runAgent, s.runLeadership, s.runRegistration, s.runAnnouncer, s.runSoleVoterCheck, s.runServingCheck,
-		s.runCatalogPuller, s.runIdentityWriter, s.runUsageMeter, s.runSettings, s.runClockSampler,
+		s.runAgent, s.runLeadership, s.runAnnouncer, s.runSoleVoterCheck, s.runServingCheck,
+		s.runCatalogPuller, s.runUsageMeter, s.runSettings,
 	} {
 		s.spawn(loop)
+	}
+	for _, loop := range []func(context.Context){s.RunRegistration, s.RunIdentityWriter, s.RunSampler} {
+		s.spawn(func() { loop(s.ctx) })
 	}
 	if err := s.waitForSupportedVersion(ctx); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -261,7 +275,7 @@ func (s *Service) ClusterID() string { return s.identity.Founding.ClusterID }
 func (s *Service) LocalNode() topology.NodeID { return s.identity.Node }
 
 // Map implements topology.View. It is never nil.
-func (s *Service) Map() *topology.Map { return s.view.get().routing }
+func (s *Service) Map() *topology.Map { return s.view.Get().routing }
 
 // Leader implements topology.View. The local replica knows of a new leader first; other nodes use
 // the last reported one or, if it is down, any live replica, which can name the leader.
@@ -278,11 +292,11 @@ func (s *Service) Leader(partition topology.PartitionID) topology.NodeID {
 	return placement.Leader
 }
 
-func (s *Service) getCatalog() *metadata.Catalog { return s.view.get().catalog }
+func (s *Service) getCatalog() *metadata.Catalog { return s.view.Get().catalog }
 
 // installCatalog replaces the view with derive(current catalog), if that is newer.
 func (s *Service) installCatalog(derive func(*metadata.Catalog) *metadata.Catalog) {
-	s.view.update(func(current view) (view, bool) {
+	s.view.Update(func(current view) (view, bool) {
 		catalog := derive(current.catalog)
 		if current.catalog != nil && catalog.Version <= current.catalog.Version {
 			return current, false
@@ -293,7 +307,7 @@ func (s *Service) installCatalog(derive func(*metadata.Catalog) *metadata.Catalo
 			self.PeerAddress = s.config.Transport.Address()
 			routing.Nodes[self.ID] = self
 		}
-		s.installDocuments(catalog.Documents)
+		s.InstallDocuments(catalog.Documents)
 		s.logCatalogChange(current.catalog, catalog)
 		return view{
 			catalog: catalog, routing: routing,
@@ -315,5 +329,5 @@ func (s *Service) logCatalogChange(previous, catalog *metadata.Catalog) {
 }
 
 func (s *Service) installPublished(published Published) {
-	s.published.update(func(current Published) (Published, bool) { return published, published.Number > current.Number })
+	s.published.Update(func(current Published) (Published, bool) { return published, published.Number > current.Number })
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"panedb/internal/coordinator/membership"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -42,7 +43,7 @@ func (s *Service) runServingCheck() {
 		}
 		interval += time.Duration(len(s.getCatalog().Nodes)) * servingSpacing
 		if err == nil || time.Since(succeededAt) > maxServingGap+interval {
-			s.servingFault.set(err)
+			s.servingFault.Set(err)
 		}
 		if !syncutil.Sleep(s.ctx, interval) {
 			return
@@ -74,7 +75,7 @@ func (s *Service) handleServing(ctx context.Context, _ struct{}) (string, error)
 	}
 	switch {
 	case len(stopped) > 0:
-		return fmt.Sprintf("writes and queries are refused because of %s; `panedb status` names the cause", describePartitions(stopped)), nil
+		return fmt.Sprintf("writes and queries are refused because of %s; `panedb status` names the cause", membership.DescribePartitions(stopped)), nil
 	case !health.ServesEpoch:
 		return "the coordinator has not published a recent epoch", nil
 	}

@@ -53,10 +53,10 @@ func readSetting[Value any](catalog *metadata.Catalog, documentKey string, ownVa
 }
 
 // GetReplicaDeltas returns the cluster's --replica-deltas.
-func (s *Service) GetReplicaDeltas() topology.ReplicaDeltas { return s.view.get().replicaDeltas }
+func (s *Service) GetReplicaDeltas() topology.ReplicaDeltas { return s.view.Get().replicaDeltas }
 
 // GetReplicaLabels returns the cluster's replica labels, which the caller must not modify.
-func (s *Service) GetReplicaLabels() []string { return s.view.get().replicaLabels }
+func (s *Service) GetReplicaLabels() []string { return s.view.Get().replicaLabels }
 
 // normalizeLabels returns the distinct, non-empty names in order. The result is not nil.
 func normalizeLabels(names []string) []string {
@@ -93,7 +93,7 @@ func (s *Service) runSettings() {
 		}
 		for index, setting := range settings {
 			stored, isStored := s.getCatalog().Documents[setting.documentKey]
-			if isStored && !bytes.Equal(stored.Value, setting.ownValue) && s.servingFault.get() == nil {
+			if isStored && !bytes.Equal(stored.Value, setting.ownValue) && s.servingFault.Get() == nil {
 				logLimits[index].Do(func() {
 					s.logger.Warn("this node's "+setting.flag+" applies once all members run with it", "flag", string(setting.ownValue), "cluster", string(stored.Value))
 				})

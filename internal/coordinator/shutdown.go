@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"panedb/internal/coordinator/membership"
 	"panedb/internal/replica"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -49,10 +50,10 @@ func (s *Service) demoteUnreachableVoters() {
 	}
 	var unreachable []topology.NodeID
 	canDemote := func(status replica.Status) bool {
-		return !status.Recovering && len(listSurvivors(status.Voters, unreachable)) < len(status.Voters) && hasMajorityWithout(status.Voters, unreachable)
+		return !status.Recovering && len(membership.ListSurvivors(status.Voters, unreachable)) < len(status.Voters) && membership.HasMajorityWithout(status.Voters, unreachable)
 	}
 	for isWaiting := true; isWaiting; {
-		asked := listSurvivors(slices.Collect(maps.Keys(isVoter)), unreachable)
+		asked := membership.ListSurvivors(slices.Collect(maps.Keys(isVoter)), unreachable)
 		replies := callNodes[topology.NodeID](ctx, s, asked, demoteMethod, unreachable)
 		unreachable = append(unreachable, slices.DeleteFunc(asked, func(id topology.NodeID) bool { return replies[id] == id })...)
 		if !slices.ContainsFunc(s.host.Statuses(), canDemote) {

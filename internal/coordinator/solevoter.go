@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"panedb/internal/coordinator/epoch"
+	"panedb/internal/coordinator/membership"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/replica"
 	"panedb/internal/syncutil"
@@ -25,7 +27,7 @@ func (s *Service) runSoleVoterCheck() {
 		isPending := false
 		for _, status := range s.host.Statuses() {
 			if status.HasForked {
-				s.fault.set(metadata.ErrMembership.Errorf("node %d ran %s alone from an old data directory while it was cut off from its cluster, which lacks the writes that it acknowledged meanwhile; restart it, and its peers repair it",
+				s.SetFault(metadata.ErrMembership.Errorf("node %d ran %s alone from an old data directory while it was cut off from its cluster, which lacks the writes that it acknowledged meanwhile; restart it, and its peers repair it",
 					s.identity.Node, status.Group))
 				return
 			}
@@ -37,7 +39,7 @@ func (s *Service) runSoleVoterCheck() {
 				isCatalogCurrent = s.bootstrapper.RetryAttempt(s.ctx, "lead the cluster alone", s.checkCatalogIsCurrent) == nil
 			}
 			directive, age := s.agent.getDirective()
-			if (status.Group == replica.MetadataGroup && isCatalogCurrent) || (age <= maxDirectiveAge && s.getCatalog().Version >= directive.CatalogVersion) {
+			if (status.Group == replica.MetadataGroup && isCatalogCurrent) || (age <= epoch.MaxDirectiveAge && s.getCatalog().Version >= directive.CatalogVersion) {
 				s.confirmSoleVoter(status)
 			}
 		}
@@ -70,7 +72,7 @@ func (s *Service) checkCatalogIsCurrent(isForced bool) error {
 		return nil
 	case fetchError.Load() != nil:
 		return *fetchError.Load()
-	case !hasSamePeers(surveyed, catalog):
+	case !membership.HasSamePeers(surveyed, catalog):
 		return errors.New("a newer cluster map names further peers")
 	case isForced:
 		return nil

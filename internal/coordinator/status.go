@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"panedb/internal/coordinator/epoch"
+	"panedb/internal/coordinator/membership"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
@@ -85,13 +86,7 @@ type GroupStatus struct {
 }
 
 // Recovery describes what ForceRemoveNodes does or would do.
-type Recovery struct {
-	// Groups names the groups that have a replica on a lost node.
-	Groups []string `json:"groups"`
-	// Risks has one sentence per kind of data that may be lost. It is empty if none can be.
-	Risks   []string `json:"risks"`
-	Applied bool     `json:"applied"`
-}
+type Recovery = membership.Recovery
 
 func buildStatus(catalog *metadata.Catalog, coordinator topology.NodeID, published Published, health epoch.Health) Status {
 	status := Status{

@@ -1,15 +1,18 @@
 package coordinator
 
 import (
+	"errors"
 	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"panedb/internal/coordinator/diskspace"
 	"panedb/internal/coordinator/epoch"
 	"panedb/internal/disk"
 	"panedb/internal/replica"
 	"panedb/internal/syncutil"
+	"panedb/internal/topology"
 )
 
 const usageInterval = 5 * time.Second
@@ -30,15 +33,23 @@ type groupUsage struct{ series, diskBytes int64 }
 func (s *Service) CountClientRequest() { s.requestCount.Add(1) }
 
 func (s *Service) runUsageMeter() {
-	limiter := loadSizeLimiter(s.config.Directory)
+	space := newSpaceManager(s.config, s.identity.Node)
 	previousCPUTime := getCPUTime()
 	for isRunning := true; isRunning; isRunning = syncutil.Sleep(s.ctx, usageInterval) {
-		measured, cpuTime := s.measureUsage(s.host.Statuses(), limiter), getCPUTime()
+		measured, cpuTime := s.measureUsage(s.host.Statuses(), space), getCPUTime()
 		measured.cpuPercent = min(int64(100*(cpuTime-previousCPUTime)/usageInterval)/coreCount, 100)
 		previousCPUTime = cpuTime
-		s.usage.set(measured)
-		s.maintainReserve(measured)
+		s.usage.Set(measured)
+		isWriteFailing := errors.Is(s.host.CheckStorage(), replica.ErrStorageFailed)
+		s.host.SetLowOnSpace(space.MaintainReserve(diskspace.Usage{DiskBytes: measured.diskBytes, FreeBytes: measured.freeBytes}, isWriteFailing))
 	}
+}
+
+func newSpaceManager(config Config, node topology.NodeID) *diskspace.Manager {
+	return diskspace.NewManager(diskspace.Config{
+		Directory: config.Directory, Node: node, RetentionBytes: config.RetentionBytes, EpochRetention: config.EpochRetention,
+		CutoffForSize: config.Partitions.CutoffForSize, Logger: config.Logger,
+	})
 }
 
 // coreCount is read before the node raises GOMAXPROCS above it.
@@ -51,7 +62,7 @@ func getCPUTime() time.Duration {
 }
 
 // measureUsage leaves out of usage.groups the replicas that have not caught up.
-func (s *Service) measureUsage(statuses []replica.Status, limiter *sizeLimiter) usage {
+func (s *Service) measureUsage(statuses []replica.Status, space *diskspace.Manager) usage {
 	measured := usage{groups: map[replica.GroupID]groupUsage{}, freeBytes: epoch.UnknownSize, requestRate: s.requestCount.Swap(0) / int64(usageInterval/time.Second)}
 	for _, status := range statuses {
 		if status.Group == replica.MetadataGroup {
@@ -67,7 +78,11 @@ func (s *Service) measureUsage(statuses []replica.Status, limiter *sizeLimiter) 
 			delete(measured.groups, status.Group)
 		}
 	}
-	measured.sizeCutoff = s.computeSizeCutoff(limiter, measured.diskBytes, replicaCount, len(measured.groups) == replicaCount)
+	catalog := s.getCatalog()
+	if version := s.announcedVersion.Get(); version == 0 || catalog.Version < version {
+		catalog = nil
+	}
+	measured.sizeCutoff = space.ComputeSizeCutoff(catalog, measured.diskBytes, replicaCount, len(measured.groups) == replicaCount)
 	if freeBytes, err := disk.GetFreeBytes(s.config.Directory); err == nil {
 		measured.freeBytes = freeBytes
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/replica"
 )
@@ -24,7 +25,7 @@ func (s *Service) AdvanceWatermark(ctx context.Context, target int64) error {
 // A node without partitions learns that only from the coordinator.
 func (s *Service) IsHistoryEnding() bool {
 	directive, age := s.agent.getDirective()
-	if age >= maxDirectiveAge {
+	if age >= epoch.MaxDirectiveAge {
 		return false
 	}
 	request := directive.Request

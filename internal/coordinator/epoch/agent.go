@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/topology"
@@ -20,6 +21,9 @@ const (
 	// go back after a forced recovery.
 	coordinatorTimeout = 5_000
 )
+
+// MaxDirectiveAge is the silence after which a node considers itself out of contact.
+const MaxDirectiveAge = coordinatorTimeout * time.Millisecond
 
 // NoWake is the WakeAt of an Agent that needs no Step until its next input.
 const NoWake = math.MaxInt64

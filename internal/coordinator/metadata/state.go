@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
 	"panedb/internal/errid"
@@ -315,3 +316,6 @@ func (c *Catalog) checkRemoval(node Node) error {
 	}
 	return nil
 }
+
+// ProposalSender commits a command unless its target has changed after the catalog version seenVersion.
+type ProposalSender func(ctx context.Context, command Command, seenVersion uint64) (isOutdated bool, err error)

@@ -1,4 +1,4 @@
-package coordinator
+package diskspace
 
 import (
 	"slices"
@@ -9,7 +9,6 @@ import (
 
 	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
-	"panedb/internal/replica"
 	"panedb/internal/topology"
 )
 
@@ -53,39 +52,22 @@ func TestReplicasOfAMissingMemberDoNotCountTowardTheSizeLimit(t *testing.T) {
 	requireLimit(900, newSizeCatalog(3, removed), time.Hour)
 }
 
-// newSizeService returns node 1, whose fake replicas have 1,000 bytes each, and whose expiry would cut at time 77.
-func newSizeService(directory string, limit int64, catalog *metadata.Catalog) *Service {
-	s := &Service{config: Config{Directory: directory, Partitions: &fakePartitions{sizeCutoff: 77}, RetentionBytes: limit}}
-	s.identity.Node, catalog.Version = 1, 1
-	s.view.set(view{catalog: catalog})
-	s.announcedVersion.set(1)
-	return s
-}
-
-func TestReplicaThatCatchesUpLeavesNoRoomForOlderSamples(t *testing.T) {
-	s := newSizeService(t.TempDir(), 1<<20, newSizeCatalog(3, metadata.Node{State: metadata.Lost}))
-	for isCaughtUp, expectedCutoff := range map[bool]int64{true: 0, false: epoch.NearSizeLimit} {
-		measured := s.measureUsage([]replica.Status{{Group: 1, CaughtUp: true}, {Group: 2, CaughtUp: isCaughtUp}}, loadSizeLimiter(s.config.Directory))
-		require.Equal(t, expectedCutoff, measured.sizeCutoff)
-		require.EqualValues(t, 2000, measured.diskBytes)
-		_, isReported := measured.groups[2]
-		require.Equal(t, isCaughtUp, isReported)
-	}
+// newTestManager returns that of node 1, whose expiry would cut at time 77.
+func newTestManager(directory string, limit int64) *Manager {
+	return NewManager(Config{Directory: directory, Node: 1, RetentionBytes: limit, CutoffForSize: func(int64) int64 { return 77 }})
 }
 
 func TestRestartWithSurplusReplicasExpiresNothing(t *testing.T) {
 	directory := t.TempDir()
 	alive, removed := metadata.Node{State: metadata.Active, Alive: true}, metadata.Node{State: metadata.Lost}
-	measureAtStart := func(s *Service, heldCount int) int64 {
-		return s.computeSizeCutoff(loadSizeLimiter(directory), int64(1000*heldCount), heldCount, true)
+	measureAtStart := func(limit int64, catalog *metadata.Catalog, heldCount int) int64 {
+		return newTestManager(directory, limit).ComputeSizeCutoff(catalog, int64(1000*heldCount), heldCount, true)
 	}
-	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(newSizeService(directory, 10_000, newSizeCatalog(4, alive)), 9))
-	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(newSizeService(directory, 10_000, newSizeCatalog(4, alive)), 12), "the catalog is from before the moves")
-	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(newSizeService(directory, 10_000, newSizeCatalog(3, removed)), 12), "the member was just removed")
-	overLimit := newSizeService(directory, 8000, newSizeCatalog(4, alive))
-	require.EqualValues(t, 77, measureAtStart(overLimit, 9))
-	overLimit.announcedVersion.set(0)
-	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(overLimit, 9), "no coordinator has confirmed the catalog")
+	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(10_000, newSizeCatalog(4, alive), 9))
+	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(10_000, newSizeCatalog(4, alive), 12), "the catalog is from before the moves")
+	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(10_000, newSizeCatalog(3, removed), 12), "the member was just removed")
+	require.EqualValues(t, 77, measureAtStart(8000, newSizeCatalog(4, alive), 9))
+	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(8000, nil, 9), "no coordinator has confirmed the catalog")
 }
 
 // newCountCatalog gives node 1 ownCount of 36 replicas, and nodes 2 to 4 the others.
@@ -128,7 +110,7 @@ func TestEachGainOfReplicasRaisesTheSizeLimitForOneHour(t *testing.T) {
 func TestSizeLimitAppliesToAJoiningNode(t *testing.T) {
 	directory := t.TempDir()
 	computeCutoff := func(heldCount int, diskBytes int64) int64 {
-		return newSizeService(directory, 10_000, newCountCatalog(heldCount)).computeSizeCutoff(loadSizeLimiter(directory), diskBytes, heldCount, true)
+		return newTestManager(directory, 10_000).ComputeSizeCutoff(newCountCatalog(heldCount), diskBytes, heldCount, true)
 	}
 	require.Zero(t, computeCutoff(0, 0))
 	require.Zero(t, computeCutoff(2, 2000))

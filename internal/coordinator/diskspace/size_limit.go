@@ -1,4 +1,4 @@
-package coordinator
+package diskspace
 
 import (
 	"bytes"
@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/disk"
 	"panedb/internal/topology"
@@ -121,30 +120,4 @@ func (l *sizeLimiter) scaleLimit(limit int64, heldCount int, catalog *metadata.C
 	}
 	baseCount := l.base.addCount(ownCount)
 	return int64(min(float64(limit)*max(float64(heldCount)/max(baseCount, 1), 1), math.MaxInt64/100))
-}
-
-// computeSizeCutoff returns the SizeCutoff of a node whose heldCount replicas have diskBytes.
-// isComplete is false while a replica may lack files.
-func (s *Service) computeSizeCutoff(limiter *sizeLimiter, diskBytes int64, heldCount int, isComplete bool) int64 {
-	if s.config.RetentionBytes == 0 {
-		return 0
-	}
-	if heldCount == 0 {
-		limiter.base.FillTimeout = surplusReplicaTimeout // Its first replicas are no surplus.
-	}
-	catalog := s.getCatalog()
-	if version := s.announcedVersion.get(); version == 0 || catalog.Version < version {
-		return epoch.NearSizeLimit // The node starts with a catalog that may be from before any move.
-	}
-	limit := limiter.scaleLimit(s.config.RetentionBytes, heldCount, catalog, s.identity.Node, time.Now())
-	if err := limiter.saveBase(); err != nil {
-		s.logger.Warn("cannot save the replica count to which --retention-size applies", "err", err)
-	}
-	switch {
-	case diskBytes > limit:
-		return max(s.config.Partitions.CutoffForSize(limit-limit/sizeMarginDivisor), epoch.NearSizeLimit)
-	case diskBytes > s.config.RetentionBytes/100*nearSizeLimitPercent || !isComplete:
-		return epoch.NearSizeLimit
-	}
-	return 0
 }

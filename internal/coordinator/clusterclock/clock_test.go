@@ -1,4 +1,4 @@
-package coordinator
+package clusterclock
 
 import (
 	"testing"
@@ -11,21 +11,21 @@ import (
 )
 
 func TestClusterTimeReplacesAWrongClock(t *testing.T) {
-	var s Service
+	var directive epoch.Directive
+	c := New(func() (epoch.Directive, time.Duration) { return directive, 0 })
 	requireSkew := func(expected time.Duration) {
 		t.Helper()
-		require.WithinDuration(t, time.Now().Add(expected), s.GetClusterTime(), time.Minute)
+		require.WithinDuration(t, time.Now().Add(expected), c.GetClusterTime(), time.Minute)
 	}
 	round := uint64(0)
 	receiveDirective := func(skew time.Duration) {
 		round++
-		directive := epoch.Directive{Term: 1, Round: round, Request: watermark.Request{Clock: time.Now().Add(skew).UnixMilli()}}
-		require.True(t, s.agent.machine.Receive(directive, watermark.MonotonicNow()))
+		directive = epoch.Directive{Term: 1, Round: round, Request: watermark.Request{Clock: time.Now().Add(skew).UnixMilli()}}
 	}
 	sampleDirectives := func(skew time.Duration, count int) {
 		for range count {
 			receiveDirective(skew)
-			s.clock.observe(*s.sampleClock())
+			c.observe(*c.sampleClock())
 		}
 	}
 	requireSkew(0)
@@ -48,27 +48,29 @@ func TestClusterTimeOutlastsASuspensionAndAStepBack(t *testing.T) {
 		"suspension": {clockOffsets{monotonic: current - jump}, 0},
 		"step back":  {clockOffsets{monotonic: current + jump}, jump * time.Millisecond},
 	} {
-		var s Service
-		s.clock.observe(test.sample)
-		require.WithinDuration(t, time.Now().Add(test.expectedSkew), s.GetClusterTime(), time.Minute, name)
-		spread, isConfirmed := s.GetClockSpread()
+		var directive epoch.Directive
+		c := New(func() (epoch.Directive, time.Duration) { return directive, 0 })
+		c.observe(test.sample)
+		require.WithinDuration(t, time.Now().Add(test.expectedSkew), c.GetClusterTime(), time.Minute, name)
+		spread, isConfirmed := c.GetClockSpread()
 		require.Equal(t, -jump*time.Millisecond, spread.Round(time.Minute), name)
 		require.False(t, isConfirmed, name)
 	}
 }
 
 func TestOnlyACalibratedDirectiveConfirmsTheClock(t *testing.T) {
-	var s Service
+	var directive epoch.Directive
+	c := New(func() (epoch.Directive, time.Duration) { return directive, 0 })
 	for round, test := range []struct {
 		spread         int64
 		expectedSpread time.Duration
 		isConfirmed    bool
 	}{{epoch.UncalibratedClock, 0, false}, {1_200_000, 20 * time.Minute, true}, {30, 0, true}} {
-		directive := epoch.Directive{Term: 1, Round: uint64(round + 1), Request: watermark.Request{Clock: time.Now().UnixMilli()}, ClockSpread: test.spread}
-		directive, err := epoch.DecodeDirective(directive.Encode(nil))
+		directive = epoch.Directive{Term: 1, Round: uint64(round + 1), Request: watermark.Request{Clock: time.Now().UnixMilli()}, ClockSpread: test.spread}
+		var err error
+		directive, err = epoch.DecodeDirective(directive.Encode(nil))
 		require.NoError(t, err)
-		require.True(t, s.agent.machine.Receive(directive, watermark.MonotonicNow()))
-		spread, isConfirmed := s.GetClockSpread()
+		spread, isConfirmed := c.GetClockSpread()
 		require.Equal(t, []any{test.expectedSpread, test.isConfirmed}, []any{spread, isConfirmed})
 	}
 }

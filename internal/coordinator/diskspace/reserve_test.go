@@ -1,4 +1,4 @@
-package coordinator
+package diskspace
 
 import (
 	"os"
@@ -34,7 +34,7 @@ func TestReserveIsReleasedOnlyForExpiryOnAFullDisk(t *testing.T) {
 		{"expired, but others added samples", 210, 26, 200, false, false, 16},
 		{"reserved again", 190, 126, 200, false, false, 16},
 	} {
-		isReleased, err := updateReserve(path, usage{diskBytes: step.filesMiB * mebibyte, freeBytes: step.freeMiB * mebibyte}, step.limitMiB*mebibyte, time.Hour, step.isWriteFailing)
+		isReleased, err := updateReserve(path, Usage{DiskBytes: step.filesMiB * mebibyte, FreeBytes: step.freeMiB * mebibyte}, step.limitMiB*mebibyte, time.Hour, step.isWriteFailing)
 		require.NoError(t, err, step.name)
 		require.Equal(t, step.expectRelease, isReleased, step.name)
 		sizeMiB := int64(absent)
@@ -46,7 +46,7 @@ func TestReserveIsReleasedOnlyForExpiryOnAFullDisk(t *testing.T) {
 }
 
 func TestReleaseOfTheReserveEndsIfNothingExpires(t *testing.T) {
-	path, measured := filepath.Join(t.TempDir(), reserveFileName), usage{diskBytes: 300 << 20}
+	path, measured := filepath.Join(t.TempDir(), reserveFileName), Usage{DiskBytes: 300 << 20}
 	require.NoError(t, appendRandomBytes(path, 1<<10))
 	for _, expected := range []bool{true, false} {
 		isReleased, err := updateReserve(path, measured, 200<<20, time.Hour, expected)
@@ -72,7 +72,7 @@ func TestFreedSpaceEndsTheReleaseWithAFullReserve(t *testing.T) {
 	} {
 		path := filepath.Join(t.TempDir(), reserveFileName)
 		requireRelease := func(expected bool, filesMiB, freeMiB int64, isWriteFailing bool) {
-			isReleased, err := updateReserve(path, usage{diskBytes: filesMiB * mebibyte, freeBytes: freeMiB * mebibyte}, 200*mebibyte, time.Hour, isWriteFailing)
+			isReleased, err := updateReserve(path, Usage{DiskBytes: filesMiB * mebibyte, FreeBytes: freeMiB * mebibyte}, 200*mebibyte, time.Hour, isWriteFailing)
 			require.NoError(t, err, name)
 			require.Equal(t, expected, isReleased, name)
 			info, err := os.Stat(path)
@@ -89,7 +89,7 @@ func TestFreedSpaceEndsTheReleaseWithAFullReserve(t *testing.T) {
 func TestDiskThatFillsAgainAfterAReleaseCanExpireAgain(t *testing.T) {
 	path := filepath.Join(t.TempDir(), reserveFileName)
 	updateUsage := func(filesMiB, freeMiB int64) bool {
-		isReleased, err := updateReserve(path, usage{diskBytes: filesMiB << 20, freeBytes: freeMiB << 20}, 200<<20, time.Hour, freeMiB == 0)
+		isReleased, err := updateReserve(path, Usage{DiskBytes: filesMiB << 20, FreeBytes: freeMiB << 20}, 200<<20, time.Hour, freeMiB == 0)
 		require.NoError(t, err)
 		return isReleased
 	}

@@ -1,4 +1,4 @@
-package coordinator
+package diskspace
 
 import (
 	"crypto/rand"
@@ -6,12 +6,10 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/disk"
-	"panedb/internal/replica"
 )
 
 // Expiry needs space before it frees any: the cutoff is a log entry, and a checkpoint deletes the files
@@ -50,7 +48,7 @@ func computeReserveBytes(diskBytes int64) int64 {
 
 // updateReserve makes one step towards the size that the file at path should have. It reports whether the reserve
 // is released for expiry. limit is Config.RetentionBytes, and isWriteFailing tells whether the log or a checkpoint cannot be written.
-func updateReserve(path string, measured usage, limit int64, releaseTimeout time.Duration, isWriteFailing bool) (isReleased bool, err error) {
+func updateReserve(path string, measured Usage, limit int64, releaseTimeout time.Duration, isWriteFailing bool) (isReleased bool, err error) {
 	var size int64
 	info, err := os.Stat(path)
 	if err == nil {
@@ -58,9 +56,9 @@ func updateReserve(path string, measured usage, limit int64, releaseTimeout time
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	targetSize := computeReserveBytes(measured.diskBytes)
-	hasRoom := measured.freeBytes >= 2*targetSize
-	needsExpiry := limit > 0 && measured.diskBytes > limit && !hasRoom
+	targetSize := computeReserveBytes(measured.DiskBytes)
+	hasRoom := measured.FreeBytes >= 2*targetSize
+	needsExpiry := limit > 0 && measured.DiskBytes > limit && !hasRoom
 	exists := info != nil
 	isReleased = exists && size <= maxReleasedFileBytes
 	var release releaseRecord
@@ -68,15 +66,15 @@ func updateReserve(path string, measured usage, limit int64, releaseTimeout time
 		release = readReleaseRecord(path)
 	}
 	switch {
-	case isReleased && needsExpiry && time.Since(info.ModTime()) < releaseTimeout && measured.diskBytes-limit > (release.DiskBytes-limit)/2:
+	case isReleased && needsExpiry && time.Since(info.ModTime()) < releaseTimeout && measured.DiskBytes-limit > (release.DiskBytes-limit)/2:
 		// Expiry does not change the sum of diskBytes and freeBytes.
-		freedBytes := measured.diskBytes + measured.freeBytes - release.DiskBytes - release.FreeBytes
-		if min(freedBytes, measured.freeBytes-targetSize) < minFreedBytes {
+		freedBytes := measured.DiskBytes + measured.FreeBytes - release.DiskBytes - release.FreeBytes
+		if min(freedBytes, measured.FreeBytes-targetSize) < minFreedBytes {
 			return true, nil
 		}
 		return false, appendRandomBytes(path, targetSize-size)
 	case exists && !isReleased && needsExpiry && isWriteFailing:
-		return true, os.WriteFile(path, metadata.Encode(releaseRecord{measured.diskBytes, measured.freeBytes + size}), disk.FileMode) // It truncates before it writes.
+		return true, os.WriteFile(path, metadata.Encode(releaseRecord{measured.DiskBytes, measured.FreeBytes + size}), disk.FileMode) // It truncates before it writes.
 	case isReleased, exists && targetSize == 0:
 		if err := os.Remove(path); err != nil {
 			return false, err
@@ -88,7 +86,7 @@ func updateReserve(path string, measured usage, limit int64, releaseTimeout time
 		return false, appendRandomBytes(path, min(targetSize-size, minReserveBytes))
 	case limit > 0:
 		// Without any reserve, a full disk could never expire samples.
-		if growth := min(min(targetSize, minReserveBytes)-size, measured.freeBytes-minFreedBytes); growth >= minFreedBytes {
+		if growth := min(min(targetSize, minReserveBytes)-size, measured.FreeBytes-minFreedBytes); growth >= minFreedBytes {
 			return false, appendRandomBytes(path, growth)
 		}
 	}
@@ -110,13 +108,4 @@ func appendRandomBytes(path string, count int64) error {
 	}
 	_, err = io.CopyN(file, rand.Reader, count)
 	return errors.Join(err, file.Close())
-}
-
-func (s *Service) maintainReserve(measured usage) {
-	isWriteFailing := errors.Is(s.host.CheckStorage(), replica.ErrStorageFailed)
-	isReleased, err := updateReserve(filepath.Join(s.config.Directory, reserveFileName), measured, s.config.RetentionBytes, 2*s.config.EpochRetention+releaseMargin, isWriteFailing)
-	if err != nil {
-		s.logger.Warn("cannot resize the disk space that is reserved for expiry", "err", err)
-	}
-	s.host.SetLowOnSpace(isReleased)
 }

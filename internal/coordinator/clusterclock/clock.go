@@ -1,6 +1,8 @@
-package coordinator
+// Package clusterclock gives a node the cluster's time, so that one wrong clock has no effect.
+package clusterclock
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -8,6 +10,9 @@ import (
 	"panedb/internal/syncutil"
 	"panedb/internal/watermark"
 )
+
+// MaxSkew is how far a node's clock may differ from the cluster's, and still be used.
+const MaxSkew = 5 * time.Second
 
 const (
 	clockSampleInterval = time.Second
@@ -24,17 +29,23 @@ func (o *clockOffsets) getEstimates(local time.Time) (byWall, byMonotonic int64)
 	return local.UnixMilli() + o.wall, watermark.MonotonicNow() + o.monotonic
 }
 
-// clusterClock estimates the clock of the directives, which is the median of the nodes' clocks. It takes
+// Clock estimates the clock of the directives, which is the median of the nodes' clocks. It takes
 // the latest of the recent samples and of both offsets: a delayed directive can only make the time
 // seem earlier, and a time that is too early refuses samples for good.
-type clusterClock struct {
+type Clock struct {
+	getDirective func() (directive epoch.Directive, age time.Duration)
 	// offsets is nil before the first sample.
 	offsets atomic.Pointer[clockOffsets]
 	// samples belongs to the caller of observe.
 	samples []clockOffsets
 }
 
-func (c *clusterClock) observe(latest clockOffsets) {
+// New returns a Clock that reads the node's newest directive from getDirective.
+func New(getDirective func() (directive epoch.Directive, age time.Duration)) *Clock {
+	return &Clock{getDirective: getDirective}
+}
+
+func (c *Clock) observe(latest clockOffsets) {
 	c.samples = append(c.samples[max(len(c.samples)+1-clockSampleCount, 0):], latest)
 	for _, sample := range c.samples {
 		latest = clockOffsets{max(latest.wall, sample.wall), max(latest.monotonic, sample.monotonic), latest.spread}
@@ -43,40 +54,41 @@ func (c *clusterClock) observe(latest clockOffsets) {
 }
 
 // sampleClock returns nil if the node has no recent directive with a calibrated clock.
-func (s *Service) sampleClock() *clockOffsets {
-	directive, age := s.agent.getDirective()
-	if age > maxDirectiveAge || directive.Request.Clock == 0 || directive.ClockSpread == epoch.UncalibratedClock {
+func (c *Clock) sampleClock() *clockOffsets {
+	directive, age := c.getDirective()
+	if age > epoch.MaxDirectiveAge || directive.Request.Clock == 0 || directive.ClockSpread == epoch.UncalibratedClock {
 		return nil
 	}
 	clock := directive.Request.Clock + age.Milliseconds()
 	return &clockOffsets{clock - time.Now().UnixMilli(), clock - watermark.MonotonicNow(), directive.ClockSpread}
 }
 
-func (s *Service) runClockSampler() {
-	for syncutil.Sleep(s.ctx, clockSampleInterval) {
-		if sample := s.sampleClock(); sample != nil {
-			s.clock.observe(*sample)
+// RunSampler compares the clocks until ctx ends.
+func (c *Clock) RunSampler(ctx context.Context) {
+	for syncutil.Sleep(ctx, clockSampleInterval) {
+		if sample := c.sampleClock(); sample != nil {
+			c.observe(*sample)
 		}
 	}
 }
 
 // getClockOffsets returns nil until the node has had a directive to compare its clocks with.
-func (s *Service) getClockOffsets() *clockOffsets {
-	if offsets := s.clock.offsets.Load(); offsets != nil {
+func (c *Clock) getClockOffsets() *clockOffsets {
+	if offsets := c.offsets.Load(); offsets != nil {
 		return offsets
 	}
-	return s.sampleClock()
+	return c.sampleClock()
 }
 
-// GetClusterTime returns the node's time or, if that is off by over maxClockSkew, the cluster's. So
+// GetClusterTime returns the node's time or, if that is off by over MaxSkew, the cluster's. So
 // one wrong clock changes no reply and no notification.
-func (s *Service) GetClusterTime() time.Time {
-	offsets, local := s.getClockOffsets(), time.Now()
+func (c *Clock) GetClusterTime() time.Time {
+	offsets, local := c.getClockOffsets(), time.Now()
 	if offsets == nil {
 		return local
 	}
 	estimate := time.UnixMilli(max(offsets.getEstimates(local)))
-	if local.Sub(estimate).Abs() > maxClockSkew {
+	if local.Sub(estimate).Abs() > MaxSkew {
 		return estimate
 	}
 	return local
@@ -86,17 +98,20 @@ func (s *Service) GetClusterTime() time.Time {
 // time. isConfirmed is false before the first directive, and after a step of the node's clock or a
 // suspension, until later directives have shown which of the two it was. Then the spread is negative,
 // and leads to the earlier of the two possible times.
-func (s *Service) GetClockSpread() (spread time.Duration, isConfirmed bool) {
-	offsets := s.getClockOffsets()
+func (c *Clock) GetClockSpread() (spread time.Duration, isConfirmed bool) {
+	offsets := c.getClockOffsets()
 	if offsets == nil {
 		return 0, false
 	}
 	byWall, byMonotonic := offsets.getEstimates(time.Now())
-	if difference := (time.Duration(byWall-byMonotonic) * time.Millisecond).Abs(); difference > maxClockSkew {
+	if difference := (time.Duration(byWall-byMonotonic) * time.Millisecond).Abs(); difference > MaxSkew {
 		return -difference, false
 	}
-	if spread = time.Duration(offsets.spread) * time.Millisecond; spread > maxClockSkew {
+	if spread = time.Duration(offsets.spread) * time.Millisecond; spread > MaxSkew {
 		return spread, true
 	}
 	return 0, true
 }
+
+// HasClusterTime reports whether the node has compared its clocks with a directive.
+func (c *Clock) HasClusterTime() bool { return c.getClockOffsets() != nil }
