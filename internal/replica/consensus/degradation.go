@@ -109,6 +109,7 @@ func (g *Group) tickDegradation() {
 		}
 	}
 	if healthyCount < membership.quorumSize() {
+		g.handOverToLegacyPeer()
 		return
 	}
 	if g.ticks != state.deadlineTick {

@@ -72,7 +72,7 @@ func (g *Group) handOverToReach(id ReplicaID) {
 // report from it that a restart needs.
 func (g *Group) isFaultConfirmed(membership Membership, id ReplicaID) bool {
 	isWitness := func(voter ReplicaID) bool {
-		return voter == g.id() || g.isLegacyPeer(voter) || g.findAnswer(voter, id, suspectIsSilent) != nil
+		return voter == g.id() || g.isLegacyWitness(voter) || g.findAnswer(voter, id, suspectIsSilent) != nil
 	}
 	return g.degradation.peers[id.Node()] == ineligibleDelay || membership.hasQuorum(isWitness)
 }
