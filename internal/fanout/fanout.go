@@ -48,9 +48,9 @@ type fanOut[Reply any] struct {
 	peers      *peers
 	outages    *outages
 	partitions []topology.PartitionID
-	// preferLocal picks a local replica over the leader.
+	// preferLocal picks a local replica over the evaluator.
 	preferLocal bool
-	// preferZone picks a replica in this node's zone over the leader, unless its node is dedicated to another job.
+	// preferZone picks a replica in this node's zone over the evaluator, unless its node is dedicated to another job.
 	preferZone bool
 	// isRecurring marks advances and rules, for which a replica keeps caches.
 	isRecurring bool
@@ -199,7 +199,7 @@ func (f *fanOut[Reply]) chooseReplica(partition topology.PartitionID, replicas [
 	var best topology.NodeID
 	var bestPenalty int
 	for i := range replicas {
-		// Rotating by partition spreads a dead leader's partitions over the others.
+		// Rotating by partition spreads a dead node's partitions over the others.
 		node := replicas[(i+int(partition))%len(replicas)]
 		if slices.ContainsFunc(state.attempts, func(running *attempt) bool { return running.node == node }) {
 			continue
@@ -225,20 +225,25 @@ func (f *fanOut[Reply]) chooseReplica(partition topology.PartitionID, replicas [
 	return best
 }
 
-// choosePreferredReplica returns by default the leader, whose series bindings stay cached.
+// choosePreferredReplica returns by default the evaluator, whose series bindings stay cached.
 func (f *fanOut[Reply]) choosePreferredReplica(partition topology.PartitionID, replicas []topology.NodeID) topology.NodeID {
-	local, leader := f.peers.view.LocalNode(), f.peers.view.Leader(partition)
-	if f.preferLocal && slices.Contains(replicas, local) {
+	local, nodes := f.peers.view.LocalNode(), f.peers.view.Map().Nodes
+	if f.preferLocal && slices.Contains(replicas, local) && nodes[local].TakesWork(uint64(partition), topology.CurrentStage) {
 		return local
 	}
+	evaluator := f.peers.findEvaluator(partition, topology.CurrentStage)
+	if f.peers.isLagging(replicaKey{partition, evaluator}) {
+		evaluator = f.peers.view.Leader(partition)
+	}
 	if f.preferZone {
-		nodes := f.peers.view.Map().Nodes
-		isInZone := func(node topology.NodeID) bool { return nodes[node].Zone == nodes[local].Zone }
-		if index := slices.IndexFunc(replicas, isInZone); index >= 0 && !isInZone(leader) && !nodes[replicas[index]].Role.IsDedicated() {
+		isInZone := func(node topology.NodeID) bool {
+			return nodes[node].Zone == nodes[local].Zone && nodes[node].TakesWork(uint64(partition), topology.CurrentStage)
+		}
+		if index := slices.IndexFunc(replicas, isInZone); index >= 0 && !isInZone(evaluator) && !nodes[replicas[index]].Role.IsDedicated() {
 			return replicas[index]
 		}
 	}
-	return leader
+	return evaluator
 }
 
 func (f *fanOut[Reply]) startAttempt(ctx context.Context, cluster *topology.Map, next branch) {
@@ -254,7 +259,9 @@ func (f *fanOut[Reply]) startAttempt(ctx context.Context, cluster *topology.Map,
 			continue
 		}
 		state.tried = append(state.tried, next.node)
-		if len(state.tried) < len(cluster.Partitions[partition].Replicas) {
+		// Recurring work costs far more on a replica without its caches.
+		hasCaches := f.isRecurring && next.node == cluster.Partitions[partition].Evaluator
+		if len(state.tried) < len(cluster.Partitions[partition].Replicas) && !hasCaches {
 			assigned.barrierTimeout = firstBarrierTimeout
 		}
 	}
@@ -317,6 +324,7 @@ func (f *fanOut[Reply]) handleEvent(event attemptEvent[Reply]) error {
 		if event.err == nil {
 			// The replicas have failed, so another relay would not help.
 			state.relayCount = maxRelayAttempts
+			f.peers.markLagging(replicaKey{partition, source.node})
 		}
 		if len(state.tried) >= len(cluster.Partitions[partition].Replicas) {
 			state.retryAt = time.Now().Add(retryInterval)

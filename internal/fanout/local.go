@@ -64,6 +64,7 @@ func closePrevious(partitions []operator.Partition) {
 
 // evaluateLocally evaluates a batch on this node's replicas, one tenant at a time.
 func (s *Service) evaluateLocally(ctx context.Context, batch Evaluation, assigned assignment) (Outcome, failures, error) {
+	s.recurring.addBatch(batch)
 	first := tenant.Anonymous // listLegacyChanges sends no requests.
 	if len(batch.Requests) > 0 {
 		first = batch.Requests[0].Summary.Tenant

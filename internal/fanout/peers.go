@@ -43,6 +43,8 @@ type peers struct {
 
 	mutex  sync.Mutex
 	states map[topology.NodeID]*peerState
+	// laggedAt has the last time at which a replica could not read an epoch.
+	laggedAt map[replicaKey]time.Time
 }
 
 type peerState struct {

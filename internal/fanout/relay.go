@@ -127,8 +127,8 @@ func runFanOut[Reply any](ctx context.Context, s *Service, scope assignment, f *
 		f.maxAttempts = int(max(s.config.Budget.GetLimit()/replyMemoryDivisor/f.replyBytes, minLargeAttempts))
 	}
 	// One zone holds every partition on a third of the nodes, so it sends a third of the
-	// tables. Recurring work stays on the leaders, where all callers share its scans and caches.
-	// So do reads that ask few nodes anyway, because writes keep the paths to the leaders established.
+	// tables. Recurring work stays on the evaluators, where all callers share its scans and caches.
+	// So do reads that ask few nodes anyway, because the paths to those are established.
 	f.isRelay = scope.relayLevel > 0
 	asksMostNodes := (f.isRelay || scope.partitions == nil) && 2*len(cluster.Partitions) > len(cluster.Nodes)
 	f.preferZone = s.peers.usesRelays() && !f.isRecurring && asksMostNodes

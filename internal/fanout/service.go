@@ -26,6 +26,7 @@ import (
 	"panedb/internal/syncutil"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
+	"panedb/internal/wire"
 	"panedb/internal/work"
 )
 
@@ -74,6 +75,7 @@ type Service struct {
 	replyAccount, reservedReplyAccount *budget.Account
 	dictionaries                       *dictionaryCache
 	coalescer                          *coalescer
+	recurring                          recurringRequests
 }
 
 type metrics struct {
@@ -103,11 +105,13 @@ func New(config Config) *Service {
 		replyAccount:         config.Budget.NewAccount("merged-replies", budget.ClassRead),
 		reservedReplyAccount: config.Budget.NewAccount("merged-replies", budget.ClassWrite),
 	}
+	s.recurring.requests = map[recurringKey]recurringRequest{}
 	counters := newMetrics(config.Registerer)
 	s.peers = newPeers(config.View, config.Transport, s.tasks, counters)
 	s.coalescer = &coalescer{tasks: s.tasks, timeout: coalesceTimeout, evaluate: s.evaluateLocally, joinedCount: counters.joinedAdvances, arrivals: map[string]*arrivals{}}
 
 	config.Transport.Handle(evaluateMethod, rpc.CatchPanics(newAssignmentHandler(decodeEvaluation, s.serveEvaluation, Outcome.encode)))
+	config.Transport.Handle(warmMethod, rpc.CatchPanics(newAssignmentHandler(decodeWarmRequest, s.serveEvaluation, func(Outcome, *wire.Encoder) {})))
 	changesQuery.register(s)
 	gapsQuery.register(s)
 	samplesQuery.register(s)

@@ -19,7 +19,10 @@ import (
 	"panedb/internal/ingest"
 )
 
-var errStarting = errors.New("the node is opening its replicas")
+var (
+	errStarting = errors.New("the node is opening its replicas")
+	errStopping = errors.New("the node is stopping")
+)
 
 // validateListener refuses to expose the client listener without credentials.
 func (c Config) validateListener() error {
@@ -112,8 +115,16 @@ func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request, listenAddress n
 	}
 }
 
+// checkReady requires n.started.
+func (n *Node) checkReady() error {
+	if n.isStopping.Load() {
+		return errStopping
+	}
+	return cmp.Or(n.coordinator.Ready(), n.handover.Ready())
+}
+
 func (n *Node) serveReady(w http.ResponseWriter, _ *http.Request) {
-	if err := n.coordinator.Ready(); err != nil {
+	if err := n.checkReady(); err != nil {
 		n.server.WriteError(w, coordinator.ErrNotReady.Errorf("%w", err))
 		return
 	}

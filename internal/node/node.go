@@ -22,8 +22,10 @@ import (
 	"panedb/internal/cardinality"
 	"panedb/internal/coordinator"
 	"panedb/internal/coordinator/bootstrap"
+	"panedb/internal/handover"
 	"panedb/internal/ingest"
 	"panedb/internal/partition"
+	"panedb/internal/placement"
 	"panedb/internal/query"
 	"panedb/internal/querylog"
 	"panedb/internal/rpc"
@@ -36,7 +38,7 @@ import (
 )
 
 // drainTimeout is how long running client requests may take after a stop signal. It leaves 10 s
-// of the supervisor's 45 s for the handover.
+// of the supervisor's 45 s for the leadership transfers and the last saves.
 const drainTimeout = 35 * time.Second
 
 // shutdownFaultDelay is how long a stopping node may refuse connections before it reports a fault.
@@ -57,6 +59,8 @@ type Node struct {
 	gate    bootstrap.Gate
 	// started is set once every field below is assigned and every endpoint registered.
 	started atomic.Bool
+	// isStopping ends the readiness. The node still serves while it hands its work over.
+	isStopping atomic.Bool
 
 	server      *api.Server
 	httpServer  *http.Server
@@ -67,10 +71,12 @@ type Node struct {
 	engine      *query.Engine
 	ingest      *ingest.Service
 	rules       *rules.Service
+	placement   *placement.Service
+	handover    *handover.Service
 }
 
-// Run runs a node until ctx ends or the node fails. It then lets the running
-// requests finish and hands the node's leaderships over.
+// Run runs a node until ctx ends or the node fails. It then hands the node's derived
+// work over, lets the running requests finish, and transfers its leaderships.
 func Run(ctx context.Context, config Config) error {
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -118,6 +124,7 @@ func (n *Node) start(ctx context.Context) error {
 		return err
 	}
 	n.startPlacement()
+	n.startHandover()
 	n.startWritePath()
 	n.rules.Deleter = n.ingest
 	n.startRules(hangups)
@@ -170,12 +177,16 @@ func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err
 }
 
 func (n *Node) stop() error {
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	n.isStopping.Store(true)
+	if n.started.Load() && n.coordinator.Ready() == nil {
+		n.handover.HandOver(ctx, handoverTimeout)
+	}
 	if n.partitions != nil {
 		defer time.AfterFunc(shutdownFaultDelay, n.partitions.GetRefusalLog().RecordShutdown).Stop()
 	}
 	if n.httpServer != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
-		defer cancel()
 		if n.httpServer.Shutdown(ctx) != nil {
 			n.httpServer.Close()
 		}

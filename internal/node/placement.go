@@ -29,6 +29,7 @@ func (n *Node) startPlacement() {
 		Mode: placement.Mode(n.config.Placement), Budget: n.memory,
 		Logger: n.config.Logger, Registerer: n.registry,
 	})
+	n.placement = service
 	n.addCloser(func() error {
 		service.Close()
 		return nil

@@ -142,6 +142,11 @@ func newDemandSet(memory *budget.Budget) *demandSet {
 }
 
 func (s *demandSet) addRead(usage summary.Usage, now time.Time) {
+	s.updateDemand(usage, now, func(d *demand) { d.addRead(usage, now) })
+}
+
+// updateDemand calls update for the demand of usage, which it creates if there is memory.
+func (s *demandSet) updateDemand(usage summary.Usage, now time.Time, update func(*demand)) {
 	key := demandKey{usage.Summary.Fingerprint(), findGrid(usage), usage.IsRule}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -154,7 +159,7 @@ func (s *demandSet) addRead(usage summary.Usage, now time.Time) {
 		s.demands[key] = d
 	}
 	wasPlanned := d.isActive(now) && d.needsLiveTail()
-	d.addRead(usage, now)
+	update(d)
 	if key.paneWidth > 0 && !wasPlanned && d.needsLiveTail() {
 		s.isChanged.Store(true)
 	}

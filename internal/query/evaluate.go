@@ -23,6 +23,10 @@ import (
 // evaluation is one run of one plan. It first reads all summaries in one call,
 // and then evaluates the final operators from the leaves up.
 type evaluation struct {
+	// homeQuery and pattern are those of graph.Request.
+	homeQuery graph.Query
+	pattern   *graph.Pattern
+
 	engine *Engine
 	ctx    context.Context
 	// request has Start and End set, for an instant query too, whose Step is 0.

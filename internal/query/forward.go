@@ -49,7 +49,7 @@ type Forwarder interface {
 // nor an error, the query must run on this node.
 func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Result, error) {
 	forwarder, request := v.engine.config.Forwarder, v.request
-	if forwarder == nil || request.isForwarded || request.At != nil || !plan.ReadsSamples || steps.Count == 0 ||
+	if forwarder == nil || request.At != nil || !plan.ReadsSamples || steps.Count == 0 ||
 		plan.Type != parser.ValueTypeVector || plan.ReadsRawSamples() {
 		return nil, nil
 	}
@@ -59,8 +59,16 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Res
 	}
 	start := time.Now()
 	request.countsSteps = summary.IsCountingSteps(v.ctx)
-	reply := forwarder.Forward(v.ctx, reads, encodeForwarded(v.engine.config.Tenant, request, steps, v.published))
+	var reply []byte
+	encoded := encodeForwarded(v.engine.config.Tenant, request, steps, v.published)
+	if !request.isForwarded {
+		reply = forwarder.Forward(v.ctx, reads, encoded)
+	}
 	if reply == nil {
+		if len(reads) > 0 && !request.isPrefix {
+			v.homeQuery = &homeQuery{reads[0].Summary, encoded}
+			v.pattern, _ = v.ctx.Value(patternKey{}).(*graph.Pattern)
+		}
 		return nil, nil
 	}
 	result, decoder := v.newResult(plan, steps), wire.NewDecoder(reply)

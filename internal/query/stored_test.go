@@ -185,22 +185,27 @@ func (h *storedHistory) disturbNode() {
 func TestStoredTilesGiveTheBytesOfARebuild(t *testing.T) {
 	forEachSeed(t, 3, func(t *testing.T, random *rand.Rand) {
 		h := newStoredHistory(t, random)
-		h.reopenPartitions()
-		diskStepCount := 0
-		for range 40 {
+		h.checkRandomHistory(h.disturbNode)
+	})
+}
+
+func (h *storedHistory) checkRandomHistory(disturbNodes func()) {
+	random := h.random
+	h.reopenPartitions()
+	diskStepCount := 0
+	for range 40 {
+		for range random.IntN(3) {
+			h.changeSamples()
+		}
+		disturbNodes()
+		h.scrape([]int{0, 1, 1, 2, 5, 25}[random.IntN(6)])
+		for _, panel := range storedPanels {
 			for range random.IntN(3) {
-				h.changeSamples()
-			}
-			h.disturbNode()
-			h.scrape([]int{0, 1, 1, 2, 5, 25}[random.IntN(6)])
-			for _, panel := range storedPanels {
-				for range random.IntN(3) {
-					diskStepCount += h.checkPanel(panel).Disk
-				}
+				diskStepCount += h.checkPanel(panel).Disk
 			}
 		}
-		require.Positive(t, diskStepCount)
-	})
+	}
+	require.Positive(h.t, diskStepCount)
 }
 
 func TestNoSettledStepIsScannedAgain(t *testing.T) {

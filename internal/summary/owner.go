@@ -17,6 +17,7 @@ import (
 	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/syncutil"
+	"panedb/internal/tilestore"
 	"panedb/internal/topology"
 )
 
@@ -38,12 +39,12 @@ type owner struct {
 	service *Service
 	fills   batcher[*fillRequest]
 	backlog backlog
-	// loadLocks serialize the loads from the tile store, by the hash of a family.
+	// loadLocks serialize the loads from the tile store, by the hash of a family or a Shard.
 	loadLocks [16]*semaphore.Weighted
-	// wake asks for a call of dispatch. routingSet follows each SetRouting.
-	wake, routingSet chan struct{}
-	// These are closed once the tile files, and the first copies from other owners, have been read.
-	isLoaded, isCopied chan struct{}
+	// wake asks for a call of dispatch.
+	wake chan struct{}
+	// isLoaded is closed once the tile store may be read.
+	isLoaded chan struct{}
 	// liveAccount holds the bytes of the tiles that the plan or a read needs, and cacheAccount those of all others.
 	liveAccount, cacheAccount *budget.Account
 
@@ -53,6 +54,8 @@ type owner struct {
 	// families lists the entries by ascending sequence.
 	families map[family][]*entry
 	sequence uint64
+	// tailEpochs has the newest epoch of the tails that this process has saved or loaded.
+	tailEpochs map[tilestore.Grid]uint64
 	// planned is in the order of the Plan.
 	planned      []*entry
 	coresPerByte float64
@@ -136,7 +139,7 @@ type setEvent struct {
 
 func newOwner(s *Service) *owner {
 	o := &owner{
-		service: s, wake: make(chan struct{}, 1), routingSet: make(chan struct{}, 1), isLoaded: make(chan struct{}), isCopied: make(chan struct{}),
+		service: s, wake: make(chan struct{}, 1), isLoaded: make(chan struct{}), tailEpochs: map[tilestore.Grid]uint64{},
 		entries: map[Key]*entry{}, families: map[family][]*entry{}, dispatched: make(chan struct{}),
 	}
 	for i := range o.loadLocks {

@@ -36,7 +36,6 @@ var initialRouting = &Routing{}
 // SetRouting replaces the Routing. With no owners, the node drops its tiles.
 func (s *Service) SetRouting(routing Routing) {
 	s.routing.Store(&routing)
-	syncutil.Signal(s.owner.routingSet)
 	syncutil.Signal(s.owner.wake)
 }
 
@@ -77,12 +76,12 @@ func (r *Routing) rankNodes(d *descriptor, nodes []topology.NodeID) []topology.N
 }
 
 // rankOwners returns the available owners of a summary, or none if its reads are rebuilt.
-func (s *Service) rankOwners(d *descriptor) []topology.NodeID {
+func (s *Service) rankOwners(d *descriptor, stage topology.Stage) []topology.NodeID {
 	routing := s.routing.Load()
 	if d.partitions != nil && time.Duration(d.rebuildCost.Load()) < routing.MinTileCost {
 		return nil
 	}
-	return routing.rankNodes(d, s.listAvailable(routing.Owners))
+	return s.config.View.Map().DeferWithholdingNodes(routing.rankNodes(d, s.listAvailable(routing.Owners)), uint64(routing.getShard(d)), stage)
 }
 
 func (s *Service) listAvailable(nodes []topology.NodeID) []topology.NodeID {
@@ -91,8 +90,13 @@ func (s *Service) listAvailable(nodes []topology.NodeID) []topology.NodeID {
 
 // FindOwner returns the node that holds the tiles of a summary, or 0 if its reads are rebuilt.
 func (s *Service) FindOwner(summary compiler.Summary) topology.NodeID {
+	return s.FindOwnerAt(summary, topology.CurrentStage)
+}
+
+// FindOwnerAt is FindOwner for any topology.Stage.
+func (s *Service) FindOwnerAt(summary compiler.Summary, stage topology.Stage) topology.NodeID {
 	if s.config.View.Map() == nil {
 		return 0
 	}
-	return append(s.rankOwners(s.getDescriptor(summary)), 0)[0]
+	return append(s.rankOwners(s.getDescriptor(summary), stage), 0)[0]
 }

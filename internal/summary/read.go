@@ -80,7 +80,7 @@ func (s *Service) Read(ctx context.Context, epoch topology.Epoch, reads []Read, 
 		switch {
 		case read.Steps.Count == 0:
 			r.result.Matrix = matrix.New(read.Steps, nil)
-		case options.Recurring || options.IsBatch || len(s.rankOwners(r.descriptor)) == 0:
+		case options.Recurring || options.IsBatch || len(s.rankOwners(r.descriptor, topology.GetStage(ctx))) == 0:
 			unowned = append(unowned, r)
 		default:
 			owned = append(owned, r)
@@ -131,11 +131,8 @@ func (s *Service) recordRead(r *activeRead, isOwned bool) {
 
 // readFromOwner asks the owners in turn, and rebuilds the read if none answers.
 func (s *Service) readFromOwner(ctx context.Context, r *activeRead) {
-	for _, owner := range s.rankOwners(r.descriptor) {
+	for _, owner := range s.rankOwners(r.descriptor, topology.GetStage(ctx)) {
 		if s.IsLocal(owner) {
-			if !s.owner.waitUntilReady() {
-				continue
-			}
 			s.owner.serveRead(ctx, r)
 			return
 		}
@@ -210,9 +207,6 @@ func (s *Service) handleRead(ctx context.Context, request []byte) ([]byte, error
 	}
 	if s.config.View.Map() == nil {
 		return nil, fanout.ErrNotJoined
-	}
-	if !s.owner.waitUntilReady() {
-		return nil, errCopying
 	}
 	r := s.newActiveRead(epoch, read, options)
 	s.owner.serveRead(ctx, r)

@@ -48,7 +48,7 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead, advance
 	for i, r := range reads {
 		source, request := r.descriptor, operator.Request{Steps: r.Steps, MaxBytes: fanout.GetTableLimit(r.options.MaxBytes)}
 		// A cheap read of one instance does not repay cached bindings.
-		request.Recurring = r.options.Recurring || r.isRepeated && (r.partitions == nil || len(s.rankOwners(r.descriptor)) > 0)
+		request.Recurring = r.options.Recurring || r.isRepeated && (r.partitions == nil || len(s.rankOwners(r.descriptor, topology.CurrentStage)) > 0)
 		request.Recurring = request.Recurring && !r.IsRevision
 		if !s.MayHaveLegacyNodes() {
 			request.Keys = r.Keys

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"panedb/internal/cell"
+	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/syncutil"
 	"panedb/internal/tilestore"
@@ -14,7 +15,6 @@ import (
 
 const (
 	// A save is followed by a pause of saveDutyFactor times its duration, within these bounds.
-	// The partitions can list the changes since the epoch of a live tail for store.DefaultEpochRetention.
 	saveDutyFactor, minSaveInterval, maxSaveInterval = 300, 30 * time.Second, 4 * time.Minute
 	// finalSaveTimeout bounds the delay of a shutdown.
 	finalSaveTimeout = 5 * time.Second
@@ -31,13 +31,13 @@ func (s *Service) runSaveLoop(ctx context.Context) {
 // SaveTiles brings the tile store and its copies on other nodes up to date, unless ctx ends first.
 func (s *Service) SaveTiles(ctx context.Context) {
 	if s.store != nil {
+		s.SaveTails(ctx, func(summary compiler.Summary) bool { return s.IsLocal(s.FindOwner(summary)) })
 		s.owner.saveSets(ctx)
 		s.store.Flush(ctx)
 	}
 }
 
 func (o *owner) saveSets(ctx context.Context) {
-	o.saveTails(ctx)
 	var saves []func(context.Context)
 	o.mutex.Lock()
 	for t := range o.iterateSets {

@@ -14,6 +14,7 @@ import (
 	"panedb/internal/rpc"
 	"panedb/internal/syncutil"
 	"panedb/internal/tilestore"
+	"panedb/internal/topology"
 )
 
 // Service is one node's part of the read path. It is safe for concurrent use.
@@ -61,15 +62,13 @@ func New(config Config) *Service {
 			Budget: config.Budget, Logger: config.Logger, Registerer: config.Registerer,
 		})
 		tiles := s.store.SelectTiles(func(tilestore.Tile) bool { return true })
-		s.tasks.Start(func(ctx context.Context) { s.owner.loadTails(ctx, tiles) })
+		s.tasks.Start(func(ctx context.Context) { s.owner.removeFutureTiles(ctx, tiles) })
 		s.tasks.Start(s.runSaveLoop)
 	} else {
 		close(s.owner.isLoaded)
 	}
 	config.Transport.Handle(readMethod, rpc.CatchPanics(s.handleRead))
-	config.Transport.Handle(copyMethod, rpc.CatchPanics(s.handleCopy))
 	s.tasks.Start(s.owner.runDispatchLoop)
-	s.tasks.Start(s.owner.runCopyLoop)
 	return s
 }
 
@@ -80,7 +79,7 @@ func (s *Service) Close() {
 		ctx, cancel := context.WithTimeout(context.Background(), finalSaveTimeout)
 		defer cancel()
 		s.store.Flush(ctx) // The answers come first, since they are worth most.
-		s.owner.saveSets(ctx)
+		s.SaveTiles(ctx)
 		s.store.Close(ctx)
 	}
 	s.tasks.Stop()
@@ -89,3 +88,13 @@ func (s *Service) Close() {
 
 // GetEvaluator returns Config.Evaluator.
 func (s *Service) GetEvaluator() *operator.Evaluator { return s.config.Evaluator }
+
+// GetTileStore returns nil without Config.Directory.
+func (s *Service) GetTileStore() *tilestore.Store { return s.store }
+
+// GetNewestEpoch returns the newest epoch that an advance or a read has had.
+func (s *Service) GetNewestEpoch() topology.Epoch {
+	s.owner.mutex.Lock()
+	defer s.owner.mutex.Unlock()
+	return s.owner.newestEpoch
+}

@@ -13,7 +13,7 @@ import (
 	"panedb/internal/wire"
 )
 
-// snapshot is consecutive panes of a tile set at one epoch, for another owner or for a file.
+// snapshot is consecutive panes of a tile set at one epoch.
 //
 //	snapshot = summary epoch uvarint(change epoch) varint(min time) varint(max age) varint(fill cost) byte(tier) table
 type snapshot struct {

@@ -26,7 +26,7 @@ const minStoredPanes = 6
 type TileLocation struct {
 	// Store is that of this node. It is nil if no result is stored.
 	Store *tilestore.Store
-	// Peer is the first other owner, or 0.
+	// Peer is the first other owner at topology.TargetStage, or 0.
 	Peer topology.NodeID
 	// IsOwned is false for a summary that is too cheap to have an owner.
 	IsOwned bool
@@ -38,7 +38,7 @@ func (s *Service) LocateTiles(summary compiler.Summary) TileLocation {
 	if s.store == nil || cluster == nil || s.isOwnerless() {
 		return TileLocation{}
 	}
-	owners := s.rankOwners(s.getDescriptor(summary))
+	owners := s.rankOwners(s.getDescriptor(summary), topology.TargetStage)
 	location := TileLocation{Store: s.store, IsOwned: len(owners) > 0}
 	if others := slices.DeleteFunc(owners, s.IsLocal); len(others) > 0 && cluster.ClusterVersion >= topology.ClusterVersion4 {
 		location.Peer = others[0]
@@ -68,6 +68,9 @@ func (r *fillRequest) listSources(routes []route) (sources []Source) {
 
 // findStoredSet assigns request a set with some of its steps from the tile store, if that has any.
 func (o *owner) findStoredSet(ctx context.Context, request *fillRequest, routes []route) (isAssigned bool) {
+	if request.usage.PaneWidth > 0 && o.loadTails(ctx, request.descriptor, request.epoch.Watermark) && o.findSet(request) {
+		return true
+	}
 	settled := request.usage.Steps.Slice(0, request.usage.Steps.CountThrough(getSettledTime(request.epoch, request.descriptor)))
 	if settled.Count < minStoredPanes || request.usage.PaneWidth == 0 || len(request.excluded) > 0 || request.origin.IsReserved {
 		return false

@@ -2,7 +2,6 @@ package tilestore
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"panedb/internal/cell"
@@ -13,9 +12,6 @@ import (
 
 // StepsPerTile is the number of consecutive steps that share a Key.
 const StepsPerTile = 64
-
-// TailIndex is the Key.Index of the live tail of a Grid, which may have any steps.
-const TailIndex = math.MaxInt64
 
 // Grid identifies the results of one expression at the times Phase + n*Interval.
 type Grid struct {

@@ -141,11 +141,11 @@ func (s *Store) findEntry(key Key) (position int, found bool) {
 	return slices.BinarySearchFunc(s.entries[key.Grid], key.Index, func(e *entry, index int64) int { return cmp.Compare(e.Index, index) })
 }
 
-// listEntries returns the entries with any time from the first of steps to the last, without the tail. It requires the mutex.
+// listEntries returns the entries with any time from the first of steps to the last. It requires the mutex.
 func (s *Store) listEntries(grid Grid, steps matrix.Steps) (overlapping []*entry) {
 	now := time.Now().Unix()
 	for _, e := range s.entries[grid] {
-		if steps.Count > 0 && e.Index != TailIndex && e.Steps.Start <= steps.End() && e.Steps.End() >= steps.Start {
+		if steps.Count > 0 && e.Steps.Start <= steps.End() && e.Steps.End() >= steps.Start {
 			overlapping, e.usedAt = append(overlapping, e), now
 		}
 	}

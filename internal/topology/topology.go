@@ -133,12 +133,15 @@ type Node struct {
 	Draining      bool
 	Role          Role
 	ShedLevel     ShedLevel
+	WithheldSlots WithheldSlots
 }
 
 // Partition lists the nodes that hold one partition.
 type Partition struct {
 	Replicas []NodeID
 	Leader   NodeID // the last leader reported to the coordinator; only a hint
+	// Evaluator is the replica that serves reads while it is up. 0 stands for the leader.
+	Evaluator NodeID
 }
 
 // Map is one immutable version of the membership and the replica placement.

@@ -212,6 +212,7 @@ func (c *Catalog) BuildMap() *topology.Map {
 		result.Nodes[node.ID] = topology.Node{
 			ID: node.ID, PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress,
 			Zone: node.Zone, Alive: node.Alive, Draining: node.State != Active, Role: node.Role, ShedLevel: node.ShedLevel,
+			WithheldSlots: topology.DecodeWithheldSlots(c.Documents[topology.FormatSlotsKey(node.ID)].Value),
 		}
 	}
 	for _, node := range c.Nodes {
@@ -234,6 +235,9 @@ func (c *Catalog) BuildMap() *topology.Map {
 			partition.Leader = 0
 		}
 		result.Partitions[index] = partition
+	}
+	if result.ClusterVersion >= topology.ClusterVersion4 { // Earlier releases evaluate on the leaders.
+		result.AssignEvaluators()
 	}
 	return result
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
+	"panedb/internal/handover"
 	"panedb/internal/operator"
 	"panedb/internal/query"
 	"panedb/internal/rpc"
@@ -45,9 +46,10 @@ type Cluster struct {
 	Map *topology.Map
 	// Stores has one store per partition, which its replicas share.
 	Stores []*store.Store
-	// Services and Engines have one element per node; node i has the ID i+1.
-	Services []*summary.Service
-	Engines  []*query.Engine
+	// These have one element per node; node i has the ID i+1.
+	Services  []*summary.Service
+	Engines   []*query.Engine
+	Handovers []*handover.Service
 	// Reference holds the saved samples.
 	Reference *Reference
 	// Fault and Lateness are those of the epochs that are published next.
@@ -60,6 +62,8 @@ type Cluster struct {
 	ForwardedQueries atomic.Int64
 
 	published atomic.Pointer[topology.Published]
+	// changedMap replaces Map once a node has withheld slots.
+	changedMap atomic.Pointer[topology.Map]
 	// openedNumber is the number of the newest epoch that has barriers.
 	openedNumber  uint64
 	rotationCount uint64
@@ -87,10 +91,11 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		c.openStore(index)
 	}
 	c.Services, c.Engines = make([]*summary.Service, len(transports)), make([]*query.Engine, len(transports))
+	c.Handovers = make([]*handover.Service, len(transports))
 	for node, transport := range transports {
 		registry := prometheus.NewRegistry()
 		config := summary.Config{
-			View: topology.StaticView{Node: topology.NodeID(node + 1), Cluster: c.Map}, Transport: transport, Partitions: c,
+			View: c.getMember(node), Transport: transport, Partitions: c,
 			Evaluator: operator.New(operator.Config{Registerer: registry}), SummaryMemory: 1 << 30,
 		}
 		if options.HasTileStores {
@@ -110,6 +115,7 @@ func (c *Cluster) startNode(node int) {
 	c.Services[node] = summary.New(c.configs[node])
 	c.Engines[node] = query.NewEngine(c.NewConfig(node))
 	c.Services[node].HandleForwarded(c.Engines[node].ServeForwarded)
+	c.Handovers[node] = c.newHandover(node)
 }
 
 // NewConfig returns the configuration of a node's engine. Its clock is 5 s past

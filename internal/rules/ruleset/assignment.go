@@ -64,18 +64,23 @@ func listParts(costs, partCounts map[string]int) (parts []ShardPart) {
 }
 
 // newAssignment balances the estimated cost over the members, and then moves the
-// parts of the dead ones. So a failure moves no other rule.
+// parts of those that are dead, stopping or returning. So a failure moves no other rule.
 func newAssignment(set *Set, cluster *topology.Map, partCounts map[string]int) *Assignment {
 	parts, owners, loads := listParts(set.shardCosts, partCounts), map[ShardPart]topology.NodeID{}, map[topology.NodeID]int{}
+	isSuited := func(node topology.Node) bool { return !node.Draining && node.Role.CanOwn() }
+	isServing := func(node topology.Node) bool { return node.Alive }
+	if slices.ContainsFunc(slices.Collect(maps.Values(cluster.Nodes)), func(node topology.Node) bool { return isSuited(node) && node.HasWholeShare() }) {
+		isServing = topology.Node.HasWholeShare
+	}
 	for _, isEligible := range []func(topology.Node) bool{
-		func(node topology.Node) bool { return !node.Draining && node.Role.CanOwn() },
-		func(node topology.Node) bool { return !node.Draining && node.Role.CanOwn() && node.Alive },
+		isSuited,
+		func(node topology.Node) bool { return isSuited(node) && isServing(node) },
 		func(node topology.Node) bool { return !node.Draining && node.Alive },
 		func(node topology.Node) bool { return node.Alive },
 	} {
 		candidates := slices.DeleteFunc(slices.Collect(maps.Values(cluster.Nodes)), func(node topology.Node) bool { return !isEligible(node) })
 		for _, part := range parts {
-			if len(candidates) > 0 && !cluster.Nodes[owners[part]].Alive {
+			if len(candidates) > 0 && !isServing(cluster.Nodes[owners[part]]) {
 				owners[part] = selectLeastLoaded(candidates, loads, part.ShardKey)
 				loads[owners[part]] += set.shardCosts[part.ShardKey]
 			}
