@@ -29,6 +29,7 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 	if isImport || mayHaveRestoredDeltas {
 		count = len(a.outcomes)
 	}
+	r.pairs.PrefetchElections(write.references[:len(write.senders)])
 	for index, id := range write.references[:count] {
 		switch outcome := a.outcomes[index]; {
 		case outcome == contested:

@@ -1,10 +1,12 @@
 package partition
 
 import (
-	"maps"
 	"slices"
+	"unsafe"
 
 	"panedb/internal/store"
+	"panedb/internal/store/cpu"
+	"panedb/internal/store/sparse"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -18,17 +20,54 @@ type ownership struct {
 	minTime, maxTime int64
 }
 
-// instrumentTable holds the ownerships that can still refuse a sample. Only apply uses it.
+// instrumentTable holds the ownerships that can still refuse a sample. Only apply uses it. Those of a
+// series are ascending, and at least topology.LookbackDelta apart.
 type instrumentTable struct {
-	// ownerships are ascending, and at least topology.LookbackDelta apart.
-	ownerships map[store.SeriesID][]ownership
+	// pages has each series with one ownership, by SeriesID / ownershipPageLength, and changed those with several.
+	pages   sparse.Table[ownershipPage]
+	changed map[store.SeriesID][]ownership
 }
 
-// ownedSeriesBytes covers a slot of the map, and one ownership.
-const ownedSeriesBytes = 80
+const (
+	ownershipPageLength = 8
+	// These sizes include the slots of their tables.
+	ownershipPageBytes, changedSeriesBytes = int(unsafe.Sizeof(ownershipPage{})) + 64, 128
+)
+
+// ownershipPage has the fingerprint 0 for a series that it does not hold.
+type ownershipPage [ownershipPageLength]ownership
+
+func (t *instrumentTable) getSizeBytes() int {
+	return t.pages.CountPages()*ownershipPageBytes + len(t.changed)*changedSeriesBytes
+}
+
+// getOwnerships returns elements that can be changed in place.
+func (t *instrumentTable) getOwnerships(id store.SeriesID) []ownership {
+	if page, index := t.pages.Find(id/ownershipPageLength), id%ownershipPageLength; page != nil && page[index].fingerprint != 0 {
+		return page[index : index+1 : index+1]
+	}
+	return t.changed[id]
+}
+
+// iterateSeries yields each series with its ownerships, by ascending ID. A series of changed has a page too.
+func (t *instrumentTable) iterateSeries(yield func(store.SeriesID, []ownership) bool) {
+	for number := range t.pages.All {
+		for id := number * ownershipPageLength; id < (number+1)*ownershipPageLength; id++ {
+			if spans := t.getOwnerships(id); len(spans) > 0 && !yield(id, spans) {
+				return
+			}
+		}
+	}
+}
 
 // refuseCollisions sets the outcome collided. The store handles the samples before oldestTime.
 func (t *instrumentTable) refuseCollisions(write *writeCommand, outcomes []store.Outcome, oldestTime int64) {
+	for _, id := range write.references[:len(write.instruments)] {
+		if page := t.pages.Find(id / ownershipPageLength); page != nil {
+			span := &page[id%ownershipPageLength]
+			cpu.Prefetch(unsafe.Pointer(span), unsafe.Pointer(&span.maxTime))
+		}
+	}
 	for index, fingerprint := range write.instruments {
 		id, timestamp := write.references[index], write.timestamps[index]
 		if fingerprint != 0 && id != store.NoSeries && timestamp >= oldestTime && !t.admitSample(id, fingerprint, timestamp) {
@@ -39,7 +78,7 @@ func (t *instrumentTable) refuseCollisions(write *writeCommand, outcomes []store
 
 // admitSample changes nothing if it returns false.
 func (t *instrumentTable) admitSample(id store.SeriesID, fingerprint uint64, timestamp int64) bool {
-	spans := t.ownerships[id]
+	spans := t.getOwnerships(id)
 	next := len(spans)
 	for next > 0 && spans[next-1].minTime > timestamp {
 		next--
@@ -62,10 +101,15 @@ func (t *instrumentTable) admitSample(id store.SeriesID, fingerprint uint64, tim
 }
 
 func (t *instrumentTable) setOwnerships(id store.SeriesID, spans []ownership) {
-	if t.ownerships == nil {
-		t.ownerships = map[store.SeriesID][]ownership{}
+	only := &t.pages.GetOrCreate(id / ownershipPageLength)[id%ownershipPageLength]
+	if len(spans) == 1 {
+		*only = spans[0]
+		return
 	}
-	t.ownerships[id] = spans
+	if t.changed == nil {
+		t.changed = map[store.SeriesID][]ownership{}
+	}
+	*only, t.changed[id] = ownership{}, spans
 }
 
 // expireOwnerships removes, once per lookback, those that can refuse no sample from oldestTime on.
@@ -73,23 +117,35 @@ func (t *instrumentTable) expireOwnerships(previousWatermark, watermark, oldestT
 	if watermark/topology.LookbackDelta == previousWatermark/topology.LookbackDelta {
 		return
 	}
-	previous := t.ownerships
-	t.ownerships = nil // A map does not shrink.
-	for id, spans := range previous {
+	type ownedSeries struct {
+		id    store.SeriesID
+		spans []ownership
+	}
+	var kept []ownedSeries
+	for id, spans := range t.iterateSeries {
 		if spans = slices.DeleteFunc(spans, func(span ownership) bool { return span.maxTime+topology.LookbackDelta <= oldestTime }); len(spans) > 0 {
-			t.setOwnerships(id, spans)
+			kept = append(kept, ownedSeries{id, spans})
 		}
+	}
+	t.pages.Clear()
+	t.changed = nil
+	for _, series := range kept {
+		t.setOwnerships(series.id, series.spans)
 	}
 }
 
-func (t *instrumentTable) isEmpty() bool { return len(t.ownerships) == 0 }
+func (t *instrumentTable) isEmpty() bool { return t.pages.CountPages() == 0 }
 
 // encode appends: count (seriesID count (fingerprint:8 minTime:varint maxTime:varint)*)*, by ID.
 func (t *instrumentTable) encode(encoder *wire.Encoder) {
-	encoder.Count(len(t.ownerships))
-	for _, id := range slices.Sorted(maps.Keys(t.ownerships)) {
+	count := 0
+	for range t.iterateSeries {
+		count++
+	}
+	encoder.Count(count)
+	for id, spans := range t.iterateSeries {
 		store.EncodeID(encoder, id)
-		encodeOwnerships(encoder, t.ownerships[id])
+		encodeOwnerships(encoder, spans)
 	}
 }
 

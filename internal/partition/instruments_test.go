@@ -48,7 +48,7 @@ func TestOwnershipSurvivesACheckpointAndExpires(t *testing.T) {
 	require.Zero(t, local.set.instrumentMemory.GetUsedBytes())
 
 	local = openTestReplica(t, directory, snapshot.Manifest)
-	require.EqualValues(t, ownedSeriesBytes, local.set.instrumentMemory.GetUsedBytes())
+	require.EqualValues(t, ownershipPageBytes, local.set.instrumentMemory.GetUsedBytes())
 	require.Equal(t, SampleCount{Total: 1}, applyPoint(2, topology.LookbackDelta).(*WriteResult).Collision)
 	epoch := applyBarrier(t, local, 2, 2*topology.LookbackDelta+topology.MaxLateness)
 	require.Equal(t, []testSample{{"a", 1000, 1}}, readSamples(t, local, epoch))

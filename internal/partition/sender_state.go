@@ -49,7 +49,7 @@ func (r *Replica) ExportSenderStates(part StatePart, ids []store.SeriesID) [][]b
 		return states
 	}
 	for index, id := range ids {
-		if spans, records := r.instruments.ownerships[id], r.deltas.ListRecords(id, math.MinInt64); len(spans)+len(records) > 0 {
+		if spans, records := r.instruments.getOwnerships(id), r.deltas.ListRecords(id, math.MinInt64); len(spans)+len(records) > 0 {
 			encoder := wire.Encoder{Bytes: []byte{byte(Identities)}}
 			encodeOwnerships(&encoder, spans)
 			delta.EncodeRecords(&encoder, records)

@@ -207,6 +207,29 @@ func (b *Batch) BindLabels(set labels.Labels) Series {
 	return b.bindLastKey(offset, serieskey.FindValue(b.Buffer[offset:], b.PartitionLabel()), slices.ContainsFunc(b.replicaLabels, set.Has))
 }
 
+// BindSortedLabels is BindLabels for a list that is sorted by name. It ignores labels with empty values.
+func (b *Batch) BindSortedLabels(list []labels.Label) Series {
+	size := 0
+	for _, label := range list {
+		size += len(label.Name) + len(label.Value) + 2 + shortLabelOverhead
+	}
+	if !b.Charge(size) {
+		return Series{}
+	}
+	offset, hasReplicaLabel := len(b.Buffer), false
+	var instance Span
+	for _, label := range list {
+		if label.Value == "" {
+			continue
+		}
+		b.Buffer, hasReplicaLabel = serieskey.AppendLabel(b.Buffer, label.Name, label.Value), hasReplicaLabel || slices.Contains(b.replicaLabels, label.Name)
+		if label.Name == b.PartitionLabel() {
+			instance = Span{uint32(len(b.Buffer) - len(label.Value)), uint32(len(label.Value))}
+		}
+	}
+	return b.bindLastKey(offset, instance.getBytes(b.Buffer), hasReplicaLabel)
+}
+
 // bindLastKey returns the series whose key is Buffer[offset:].
 func (b *Batch) bindLastKey(offset int, instance []byte, hasReplicaLabel bool) (series Series) {
 	if hasReplicaLabel {

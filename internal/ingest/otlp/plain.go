@@ -69,9 +69,6 @@ type labelLayout struct {
 	// fingerprint is that of the points of instrument whose attributes are all texts without a valueSeparator.
 	instrument  *instrument
 	fingerprint uint64
-
-	builder labels.ScratchBuilder
-	set     labels.Labels
 }
 
 // updateLayout makes t.layout that of attributes and t.labelSource.
@@ -142,22 +139,10 @@ func (t *translation) translatePlainPoint(ctx context.Context, p *point) (isPlai
 	}
 	rows := t.describePoint(p, l.fingerprint)
 	rows.Start = len(t.output.Rows)
-	series := t.output.BindLabels(l.buildLabels())
+	series := t.output.BindSortedLabels(l.labels)
 	t.output.AddFloat(&series, p.timestamp, getNumber(data))
 	t.finishPoint(ctx, p, rows, nil)
 	return true
-}
-
-// buildLabels returns a set that is valid until the next call.
-func (l *labelLayout) buildLabels() labels.Labels {
-	l.builder.Reset()
-	for _, label := range l.labels {
-		if label.Value != "" {
-			l.builder.Add(label.Name, label.Value)
-		}
-	}
-	l.builder.Overwrite(&l.set)
-	return l.set
 }
 
 func getNumber(data pmetric.NumberDataPoint) float64 {
