@@ -21,5 +21,6 @@ func addSpareProcessors() (workerCount int) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(coreCount + min(max(coreCount*3/4, minAddedProcessors), maxAddedProcessors))
 	}
-	return max(coreCount-1, 1)
+	// Leaving a core to writes would halve the speed of queries on two, and the workers yield to writes anyway.
+	return max(coreCount-1, min(coreCount, 2))
 }

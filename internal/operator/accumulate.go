@@ -267,6 +267,7 @@ func (w *worker) scanSeries(reader *store.Reader, spec window.Spec, cost window.
 	minTime, maxTime := spec.GetSampleRange(steps)
 	err := reader.ScanWindows(w.ids, minTime, maxTime, store.Stride{Width: spec.Width, Interval: steps.Interval}, func(row int, samples *store.Samples) {
 		size.AddSeries(samples)
+		w.binder.progress.row, w.binder.progress.rowCount = row, len(w.ids)
 		visit(row, samples)
 	})
 	w.binder.work.addScan(size)

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/operator/vector"
+	"panedb/internal/operator/window"
 	"panedb/internal/store"
 	"panedb/internal/syncutil"
 	"panedb/internal/work"
@@ -73,6 +74,7 @@ type binder struct {
 	selectors indexedSelectors
 	// interrupt is closed when the call has failed. Selectors and kernels then stop, with undefined results.
 	interrupt <-chan struct{}
+	progress  rowProgress
 	// The bindings have grown by addedBytes, and the dictionaries by addedGroupBytes.
 	addedBytes, addedGroupBytes int64
 	// work counts for the job that is being evaluated. Between jobs it is sharedWork.
@@ -95,6 +97,21 @@ type binder struct {
 	// singleReadCount counts the label sets that were read one by one.
 	singleReadCount int
 	isMatched       []bool
+}
+
+// rowProgress is the part of a call that one pass is, and the row that a kernel is at.
+type rowProgress struct {
+	work.Part
+	row, rowCount int
+	reportRow     func(fraction float64)
+}
+
+// attachKernel makes kernel stop with the call, and report its progress.
+func (b *binder) attachKernel(kernel *window.Kernel) {
+	if p := &b.progress; p.reportRow == nil {
+		p.reportRow = func(fraction float64) { p.ReportProgress((float64(p.row) + fraction) / float64(p.rowCount)) }
+	}
+	kernel.Interrupt, kernel.ReportProgress = b.interrupt, b.progress.reportRow
 }
 
 // shapeRows is the vector.Rows of one shape.
@@ -120,6 +137,7 @@ func (b *binder) attach(p *program, reader *store.Reader, ids []store.SeriesID, 
 // detach drops every reference to the reader and to its labels.
 func (b *binder) detach() {
 	b.program, b.reader, b.ids, b.bindings, b.selectors, b.interrupt = nil, nil, nil, nil, nil, nil
+	b.progress.Part = work.Part{}
 	clear(b.buffer[:cap(b.buffer)])
 	for _, column := range b.labelColumns {
 		clear(column.Values)

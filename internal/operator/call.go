@@ -14,6 +14,7 @@ import (
 	"panedb/internal/operator/window"
 	"panedb/internal/store"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 const (
@@ -33,7 +34,10 @@ type call struct {
 	tableAccount *budget.Account
 	partitions   []Partition
 
-	jobs          []*job
+	jobs []*job
+	// progress is set while units run. totalWeight is the sum of their weights.
+	progress      *work.Progress
+	totalWeight   float64
 	families      []*family
 	familiesByKey map[familyKey]*family
 	// widestSelectors lets a request share the scan of one whose series include its own.
@@ -106,6 +110,11 @@ type unit struct {
 	selectors  indexedSelectors
 }
 
+// getWeight returns the relative cost of some steps of u.
+func (u *unit) getWeight(steps matrix.Steps) float64 {
+	return float64(len(u.shard.ids)*steps.Count) * u.family.jobs[0].scanWeight / float64(u.family.jobs[0].steps.Count)
+}
+
 // addStepJobs adds a job for the steps of each request, and returns their expressions, with nil for a failure.
 func (c *call) addStepJobs(requests []Request, results []Result) []*expression {
 	c.familiesByKey, c.widestSelectors = map[familyKey]*family{}, map[familyKey][]baseSet{}
@@ -170,8 +179,15 @@ func (c *call) runPlans(plans []partitionPlan) error {
 		return err
 	}
 	units = c.dropExpensiveCorrections(units)
-	err = c.task.Run(c.ctx, len(units), func(index int) {
-		c.runLabeled(units[index].family, func() { c.runUnit(&units[index]) })
+	for i := range units {
+		c.totalWeight += units[i].getWeight(units[i].steps)
+	}
+	err = work.RunWithProgress(c.ctx, min(c.config.Workers, len(units)), func(ctx context.Context, progress *work.Progress) error {
+		defer func(parent context.Context) { c.ctx = parent }(c.ctx)
+		c.ctx, c.progress = ctx, progress
+		return c.task.Run(ctx, len(units), func(index int) {
+			c.runLabeled(units[index].family, func() { c.runUnit(&units[index]) })
+		})
 	})
 	if err != nil {
 		return err

@@ -55,12 +55,13 @@ type scanner struct {
 	indexes                  []int32
 
 	work      *workCounter
+	progress  *rowProgress
 	counters  *[scanCauseCount]prometheus.Counter
 	lookahead lookaheadScanner
 }
 
 func (s *scanner) scanSources(b *binder, p *stage, reader *store.Reader, steps matrix.Steps, arena *vector.Arena) {
-	s.work, s.lookahead.work = b.work, b.work
+	s.work, s.lookahead.work, s.progress = b.work, b.work, &b.progress
 	s.sources, s.columns = sliceutil.Resize(s.sources, len(p.sources)), sliceutil.Resize(s.columns, len(p.columns))
 	for i := range p.sources {
 		s.current = &s.sources[i]
@@ -209,7 +210,7 @@ func (c *columnScan) prepare(b *binder, spec *column, source *sourceScan, steps 
 		}
 	}
 	c.kernel.Reset(spec.spec, steps)
-	c.kernel.Interrupt = b.interrupt
+	b.attachKernel(&c.kernel)
 	c.points = vector.Points{Values: arena.Allocate(len(source.ids) * steps.Count), StepCount: steps.Count}
 	c.isUnrounded, c.residuals = spec.isUnrounded, window.Residuals{}
 	if c.isUnrounded {
@@ -259,6 +260,7 @@ func (c *columnScan) extrapolateBatch(firstRow int, batch *store.Samples) {
 
 // evaluateRow sets one row of the active columns from s.series.
 func (s *scanner) evaluateRow(row int) {
+	s.progress.row, s.progress.rowCount = row, len(s.current.ids)
 	for _, c := range s.active {
 		switch {
 		case c.isBatchExtrapolated:

@@ -123,9 +123,10 @@ func (p *pass) applySubquery(n *programNode, mustBeEmpty bool, arena *vector.Are
 		p.timestamps[step] = steps.Time(step)
 	}
 	p.kernel.Reset(n.window, p.steps)
-	p.kernel.Interrupt = p.interrupt
+	p.attachKernel(&p.kernel)
 	for row := range rowCount {
 		points := input.Row(row)
+		p.progress.row, p.progress.rowCount = row, rowCount
 		from, to := vector.FindPointRange(points)
 		if from == to {
 			continue

@@ -50,7 +50,8 @@ type activeJob struct {
 
 func (c *call) runUnit(u *unit) {
 	w := c.workers.Get().(*worker)
-	w.binder.interrupt, w.kernel.Interrupt = c.ctx.Done(), c.ctx.Done()
+	w.binder.interrupt = c.ctx.Done()
+	w.binder.attachKernel(&w.kernel)
 	w.current.scanner.lookahead.uncachedCause, w.previous.scanner.lookahead.uncachedCause = u.family.getUncachedCause(), causeCorrection
 	w.current.scanner.counters, w.previous.scanner.counters = &c.scannedSeries, &c.scannedSeries
 	if u.family.state != nil && u.shard.isKnownTo(u.partition.Reader) {
@@ -120,7 +121,10 @@ func (w *worker) evaluateShard(c *call, u *unit) {
 	}
 	passStepCount := u.getPassStepCount()
 	for from := 0; from < u.steps.Count && c.ctx.Err() == nil; from += passStepCount {
-		w.evaluateJobs(u, u.steps.Slice(from, min(from+passStepCount, u.steps.Count)))
+		steps := u.steps.Slice(from, min(from+passStepCount, u.steps.Count))
+		w.binder.progress.Part = c.progress.BeginPart(u.getWeight(steps) / c.totalWeight)
+		w.evaluateJobs(u, steps)
+		w.binder.progress.ReportProgress(1)
 	}
 	for i := range w.jobs {
 		active, j := &w.jobs[i], w.jobs[i].job

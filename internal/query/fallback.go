@@ -87,8 +87,8 @@ func (v *evaluation) applyWindowFallback(node *compiler.Node, inputs []*matrix.M
 		return v.applyFallback(node, inputs, samples, steps)
 	}
 	var parts []*matrix.Matrix
-	for from, length := 0, max(maxVisitCount/sampleCount, 1); from < steps.Count; from += length {
-		slice, sliceInputs := steps.Slice(from, min(from+length, steps.Count)), make([]*matrix.Matrix, len(inputs))
+	err := v.visitSlices(steps, func(remaining matrix.Steps) (int, error) {
+		slice, sliceInputs := remaining.Slice(0, min(max(maxVisitCount/sampleCount, 1), remaining.Count)), make([]*matrix.Matrix, len(inputs))
 		for i, input := range inputs {
 			if input != nil {
 				sliceInputs[i] = input.SelectSteps(slice)
@@ -96,13 +96,14 @@ func (v *evaluation) applyWindowFallback(node *compiler.Node, inputs []*matrix.M
 		}
 		minTime, maxTime := v.getSampleRange(rangeNode, slice)
 		part, err := v.applyFallback(node, sliceInputs, selectTimeRange(samples, minTime, maxTime), slice)
-		if err == nil {
-			err = v.reserveMemory(part.MeasureBytes())
-		}
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
 		parts = append(parts, part.SortRows())
+		return slice.Count, v.reserveMemory(part.MeasureBytes())
+	})
+	if err != nil {
+		return nil, err
 	}
 	return v.engine.concatenateParts(steps, parts)
 }

@@ -174,6 +174,22 @@ func TestLongLoopsEndAtTheTimeout(t *testing.T) {
 	}
 }
 
+// Each query visits over 10^11 samples.
+func TestQueryThatCannotFinishIsRefusedBeforeItsTimeout(t *testing.T) {
+	const stepCount = 200_000
+	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 1})
+	for i := range int64(6 * stepCount) {
+		cluster.Append(newLabels("dense", fmt.Sprint(i%6)), watermark-stepCount+i/6, float64(i%7))
+	}
+	cluster.Publish(watermark)
+	for _, text := range []string{`deriv(dense[200s])`, `stddev_over_time(dense[200s:2ms])`, `predict_linear(dense[200s], time())`} {
+		request := query.Request{Query: text, Start: watermark - stepCount, End: watermark, Step: 1, Consistency: query.Consistency{Timeout: 10 * time.Second}}
+		_, err := cluster.Engines[0].Range(t.Context(), request)
+		require.ErrorIs(t, err, work.ErrOverloaded, text)
+		require.NotContains(t, err.Error(), "did not finish within", text)
+	}
+}
+
 // An interrupted match must leave no incomplete selection or binding in a cache.
 func TestInterruptedMatchChangesNoLaterAnswer(t *testing.T) {
 	const seriesCount = 500

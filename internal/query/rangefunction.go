@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"panedb/internal/operator/vector"
 	"panedb/internal/operator/window"
 	"panedb/internal/summary"
+	"panedb/internal/work"
 )
 
 // This file evaluates the selectors and range-vector functions that are not
@@ -162,19 +164,23 @@ func (v *evaluation) annotateWindow(spec window.Spec, node *compiler.Node, metri
 
 // visitSeries calls visit with the float samples of each series that has any.
 func (v *evaluation) visitSeries(spec window.Spec, samples []summary.Series, steps matrix.Steps, visit func(row int, kernel *window.Kernel, series *window.Series)) error {
-	kernel := window.Kernel{Interrupt: v.ctx.Done()}
-	var series window.Series
-	kernel.Reset(spec, steps)
-	for row := range samples {
-		if floats := dropHistogramSamples(samples[row]); len(floats.Timestamps) > 0 {
-			series.Reset(floats.Timestamps, floats.Values, 0, true)
-			visit(row, &kernel, &series)
+	return work.RunWithProgress(v.ctx, 1, func(ctx context.Context, progress *work.Progress) error {
+		var series window.Series
+		var finishedCount, sampleCount float64
+		part, totalCount := progress.BeginPart(1), float64(countSamples(samples))
+		kernel := window.Kernel{Interrupt: ctx.Done(), ReportProgress: func(fraction float64) {
+			part.ReportProgress((finishedCount + fraction*sampleCount) / totalCount)
+		}}
+		kernel.Reset(spec, steps)
+		for row := 0; row < len(samples) && ctx.Err() == nil; row++ {
+			finishedCount, sampleCount = finishedCount+sampleCount, float64(len(samples[row].Timestamps))
+			if floats := dropHistogramSamples(samples[row]); len(floats.Timestamps) > 0 {
+				series.Reset(floats.Timestamps, floats.Values, 0, true)
+				visit(row, &kernel, &series)
+			}
 		}
-		if err := v.ctx.Err(); err != nil {
-			return err
-		}
-	}
-	return nil
+		return ctx.Err()
+	})
 }
 
 // poolWindows merges the floats in the windows of rangeNode, across the series

@@ -102,6 +102,9 @@ func convertSamples(samples []summary.Series, isSelected sampleFilter) promql.Ma
 	for row, series := range samples {
 		result := &converted[row]
 		result.Metric = series.Labels
+		if series.Histograms == nil {
+			result.Floats = make([]promql.FPoint, 0, len(series.Timestamps))
+		}
 		for i, timestamp := range series.Timestamps {
 			var histogramValue *histogram.FloatHistogram
 			if series.Histograms != nil {

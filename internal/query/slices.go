@@ -1,12 +1,14 @@
 package query
 
 import (
+	"context"
 	"errors"
 
 	"panedb/internal/budget"
 	"panedb/internal/compiler"
 	"panedb/internal/graph"
 	"panedb/internal/matrix"
+	"panedb/internal/work"
 )
 
 // A range whose inputs do not fit in memory is evaluated in slices of time. Each refusal
@@ -21,25 +23,56 @@ func isMemoryError(err error) bool {
 	return errors.Is(err, ErrMemoryLimit) || errors.Is(err, budget.ErrExhausted)
 }
 
+// visitSlices calls visit with the steps that remain, until there are none or they cannot
+// finish in time. visit returns how many of them it has finished.
+func (v *evaluation) visitSlices(steps matrix.Steps, visit func(remaining matrix.Steps) (int, error)) error {
+	return work.RunWithProgress(v.ctx, 1, func(ctx context.Context, progress *work.Progress) error {
+		for from := 0; from < steps.Count && ctx.Err() == nil; {
+			part := progress.BeginPart(1)
+			count, err := visit(steps.Slice(from, steps.Count))
+			if err != nil {
+				return err
+			}
+			from += count
+			part.ReportProgress(float64(count) / float64(steps.Count))
+		}
+		return ctx.Err()
+	})
+}
+
+// divideSlice returns the length to try after err in a slice of length steps, or 0 to fail.
+func divideSlice(err error, length int, interval int64) int {
+	if !isMemoryError(err) || length < sliceDivisor*minSliceLength && int64(length-1)*interval < minDividedSpan {
+		return 0
+	}
+	return (length + sliceDivisor - 1) / sliceDivisor
+}
+
 // evaluateSlices returns the value of a scalar or vector root.
 func (v *evaluation) evaluateSlices(root *compiler.Node, steps matrix.Steps) (*matrix.Matrix, error) {
+	whole, err := evaluateRoot(v, root, steps, v.evaluate)
+	length := divideSlice(err, steps.Count, steps.Interval)
+	if length == 0 {
+		return whole, err
+	}
 	var parts []*matrix.Matrix
-	for from, length := 0, steps.Count; from < steps.Count; {
-		slice := steps.Slice(from, min(from+length, steps.Count))
+	err = v.visitSlices(steps, func(remaining matrix.Steps) (int, error) {
+		slice := remaining.Slice(0, min(length, remaining.Count))
 		part, err := evaluateRoot(v, root, slice, v.evaluate)
-		switch {
-		case isMemoryError(err) && (length >= sliceDivisor*minSliceLength || int64(length-1)*steps.Interval >= minDividedSpan):
-			length = (length + sliceDivisor - 1) / sliceDivisor
-		case err != nil || slice == steps:
-			return part, err
+		switch divided := divideSlice(err, length, steps.Interval); {
+		case divided > 0:
+			length = divided
+			return 0, nil
+		case err != nil:
+			return 0, err
 		case getMatrixBytes(part.RowCount(), steps.Count) > v.engine.config.Limits.MaxMemoryBytes:
-			return nil, v.engine.config.Limits.newMemoryError()
-		default:
-			if err := v.reserveMemory(part.MeasureBytes()); err != nil {
-				return nil, err
-			}
-			parts, from = append(parts, part), from+slice.Count
+			return 0, v.engine.config.Limits.newMemoryError()
 		}
+		parts = append(parts, part)
+		return slice.Count, v.reserveMemory(part.MeasureBytes())
+	})
+	if err != nil {
+		return nil, err
 	}
 	if err := v.checkMemory(getMatrixBytes(len(matrix.UniteRows(parts)), steps.Count)); err != nil {
 		return nil, err

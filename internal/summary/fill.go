@@ -112,7 +112,12 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 		}
 		r.admission = admitted
 	}
-	if err := o.fills.submit(ctx, request, r.admission.getOrder(request)); err != nil {
+	err := work.RunWithProgress(ctx, 1, func(ctx context.Context, progress *work.Progress) error {
+		part := progress.BeginPart(1)
+		defer part.ReportProgress(float64(usage.Steps.Count) / float64(stepCount))
+		return o.fills.submit(ctx, request, r.admission.getOrder(request))
+	})
+	if err != nil {
 		return err
 	}
 	if request.err == nil && usage.Steps.Count == stepCount {

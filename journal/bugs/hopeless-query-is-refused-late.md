@@ -1,10 +1,11 @@
-# A query that cannot finish may get its 503 only at its timeout (open)
+# A query that cannot finish got its 503 only at its timeout (fixed)
 
 - **Found by:** a review of the journal (KB36).
-- **Shows as:** Of 1,200 expensive queries in 30 s on two cores, 198 were answered, 1,001 refused (p99 29 ms, at most 6 s), and one reached its client's timeout. On an idle node, a query that needs minutes runs until its timeout.
-- **Cause:** Only waiting jobs are refused, by a prediction. Reads that share scans may wait 30 s, which is also the usual timeout of a client, and each slice of a range is admitted by itself.
-- **Fix:** None tried. A job's cost is only an estimate, so refusing one that could start at once would refuse queries that can finish.
+- **Showed as:** On an idle node, a query that needed minutes ran until its timeout.
+- **Cause:** Only waiting jobs were refused, by an estimate. Each slice of a range was admitted by itself.
+- **Rejected:** Refusing by the estimate. It assumes a scrape interval and no churn, so it can be 100 times too high.
+- **Fix:** `work.Progress` extrapolates a job's own speed. Window kernels, shards, slices of a range or of the fallback engine, and the parts of a split scan for tiles report to it.
+  After 250 ms, or 1/32 of the remaining time, a job is refused if it needs over twice that time. The observation grows with the timeout, because the first series may be much denser than the others.
 - **What is a limit:** a query that can still finish at time t may lose its cores, or a peer, just after t. Until t the two histories are equal, and one demands an answer. So some 503s must come at the timeout.
-- **What is not:** the test's query needs far more CPU than its timeout on an idle node, which its own progress would show. That needs progress reports from the window kernels,
-  on partitions too, and from the fallback engine. They were not built.
-- **Test:** `TestQueryThatCannotFinishIsRefusedOnlyAtItsTimeout` in test/known, an expected failure.
+- **What remains:** a query that needs between one and two timeouts. A scan for tiles, which is sized to about 3 s a core and whose result is kept, is judged only when it ends.
+- **Test:** `TestQueryThatCannotFinishIsRefusedBeforeItsTimeout` in internal/query, and the same on a real node in test/guards.

@@ -96,6 +96,9 @@ type Kernel struct {
 	// Once Interrupt, which may be nil, is closed, the functions whose time is steps times
 	// window length stop early. Their results are then undefined.
 	Interrupt <-chan struct{}
+	// ReportProgress, unless nil, gets the finished fraction of the current series while those functions run.
+	ReportProgress  func(fraction float64)
+	unreportedCount int
 
 	spec  Spec
 	steps matrix.Steps
@@ -186,7 +189,22 @@ func (k *Kernel) VisitWindows(series *Series, visit func(step int, values []floa
 // isInterrupted checks Interrupt before a long window. Short ones cost about as much as their points, which are bounded by memory.
 func (k *Kernel) isInterrupted(step int) bool {
 	const minSampleCount = 64
-	return k.to[step]-k.from[step] >= minSampleCount && syncutil.IsClosed(k.Interrupt)
+	return k.to[step]-k.from[step] >= minSampleCount && k.checkProgress(step)
+}
+
+func (k *Kernel) checkProgress(step int) (isInterrupted bool) {
+	const samplesPerReport = 1 << 23
+	if k.unreportedCount += int(k.to[step] - k.from[step]); k.unreportedCount >= samplesPerReport && k.ReportProgress != nil {
+		var finishedCount, totalCount int
+		for i, from := range k.from {
+			if totalCount += int(k.to[i] - from); i < step {
+				finishedCount = totalCount
+			}
+		}
+		k.unreportedCount = 0
+		k.ReportProgress(float64(finishedCount) / float64(totalCount))
+	}
+	return syncutil.IsClosed(k.Interrupt)
 }
 
 func (k *Kernel) locateWindows(input *samples) {
