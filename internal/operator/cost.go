@@ -80,7 +80,7 @@ func getMergeWeight(merge cell.Merge, stepCount int) float64 {
 // The work of adding windows to sketches, and of rates of native histograms.
 var (
 	sketchCost        = window.Cost{PerStep: 70, PerWindowSample: 30}
-	histogramRateCost = window.Cost{PerStep: 1000, PerSample: 500, PerWindowSample: 50}
+	histogramRateCost = window.Cost{PerStep: 500, PerSample: 60}
 )
 
 // workCounter is work.Counts with fractions, since shared work is divided among jobs.

@@ -59,7 +59,7 @@ type scalar struct {
 	isConstant bool
 }
 
-// expression is a compiled summary. It is immutable, except for lastBases.
+// expression is a compiled summary. It is immutable, except for its atomic fields.
 type expression struct {
 	summary compiler.Summary
 	spec    cell.Spec
@@ -81,7 +81,9 @@ type expression struct {
 	selectors, widest, metrics baseSet
 	// summedRate is not nil if the expression can read native histograms.
 	summedRate *parser.Call
-	lastBases  atomic.Pointer[sharedBases]
+	// readsHistograms says that the last shard had some. The next then skips the scan for floats.
+	readsHistograms atomic.Bool
+	lastBases       atomic.Pointer[sharedBases]
 }
 
 // getExpression compiles a summary, or finds it in the cache.

@@ -2,28 +2,23 @@ package operator
 
 import (
 	"cmp"
-	"context"
+	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
-	promvalue "github.com/prometheus/prometheus/model/value"
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/util/annotations"
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/nativehistogram"
 	"panedb/internal/operator/window"
-	"panedb/internal/panics"
 	"panedb/internal/store"
 )
 
 // This file sums rate, increase and delta over native histograms: the form that
-// nearly every query on them has. Prometheus's own function computes each window,
-// as it does for raw samples, so both give the same bits. Any other expression,
-// and any window that Prometheus annotates, fails with ErrNeedsRawSamples.
+// nearly every query on them has. Any other expression, and any window that Prometheus
+// annotates, fails with ErrNeedsRawSamples.
 
 // findSummedRate returns the call at the root of a summary if addHistogramRates
 // can evaluate it, or nil.
@@ -51,80 +46,42 @@ func (w *worker) addHistogramRates(j *job, call *parser.Call, s *sink, u *unit, 
 	resolver, firstStep := w.newGroupResolver(j, a), j.steps.CountThrough(steps.Start)-1
 	points := make([]float64, steps.Count)
 	w.kernel.Reset(spec, steps)
+	w.histogramKernel.Reset(call, spec, steps)
 	var err error
-	scanErr := w.scanSeries(reader, spec, histogramRateCost, steps, func(row int, samples *store.Samples) {
+	var size window.ScanSize
+	hasHistograms := false
+	minTime, maxTime := spec.GetSampleRange(steps)
+	scanErr := reader.ScanHistogramRuns(w.ids, minTime, maxTime, store.Stride{Width: spec.Width, Interval: steps.Interval}, func(row int, timestamps []int64, runs []store.HistogramRun) {
 		var group int32
 		if err == nil {
 			group, err = resolver.resolveGroup(row)
 		}
+		size.SeriesCount, size.BatchCount, size.SampleCount = size.SeriesCount+1, size.BatchCount+1, size.SampleCount+len(timestamps)
 		switch {
 		case err != nil || group < 0:
-		case samples.Histograms == nil:
-			w.series.Reset(samples.Timestamps, samples.Values, samples.Token, samples.MayHaveNaN)
+		case slices.ContainsFunc(runs, func(run store.HistogramRun) bool { return run.Layout != nil }):
+			hasHistograms = true
+			err = w.histogramKernel.VisitRates(j.call.ctx, timestamps, runs, func(step int, point *histogram.FloatHistogram) error {
+				a.table.AddHistogram(int(group), firstStep+step, point)
+				return j.checkGrowth(a, len(point.PositiveBuckets)+len(point.NegativeBuckets))
+			})
+		default:
+			var values []float64
+			for _, run := range runs {
+				values = append(values, run.Values...)
+			}
+			w.series.Reset(timestamps, values, 0, true)
 			w.kernel.Evaluate(&w.series, points)
 			a.table.AddRange(int(group), firstStep, points)
-		default:
-			err = visitHistogramRates(j.call.ctx, call, spec, samples, steps, func(step int, point promql.Sample) error {
-				a.table.AddHistogram(int(group), firstStep+step, point.H)
-				return j.checkGrowth(a, len(point.H.PositiveBuckets)+len(point.H.NegativeBuckets))
-			})
 		}
 	})
+	if size.SeriesCount > 0 {
+		j.readsHistograms.Store(hasHistograms)
+	}
+	w.binder.work.addScan(size)
+	w.binder.work.addKernel(histogramRateCost, spec.Width, steps.Count, size, getStoredRange(reader, timeRange{minTime, maxTime}), 1)
+	if errors.Is(err, nativehistogram.ErrUnsupported) {
+		err = newHistogramError()
+	}
 	return cmp.Or(scanErr, err, j.checkMemory(a))
-}
-
-// visitHistogramRates calls visit with each point of call over one series.
-func visitHistogramRates(ctx context.Context, call *parser.Call, spec window.Spec, samples *store.Samples, steps matrix.Steps, visit func(step int, point promql.Sample) error) error {
-	var all []promql.HPoint
-	var previous *histogram.FloatHistogram
-	for i, sample := range samples.Histograms {
-		if sample == nil && !promvalue.IsStaleNaN(samples.Values[i]) {
-			return newHistogramError()
-		}
-		if sample != nil && !promvalue.IsStaleNaN(sample.Sum) {
-			previous = matrix.NormalizeHistogram(sample, previous)
-			all = append(all, promql.HPoint{T: samples.Timestamps[i], H: previous})
-		}
-	}
-	// The offset is applied here, because the engine has not prepared call.
-	arguments := parser.Expressions{&parser.MatrixSelector{
-		VectorSelector: &parser.VectorSelector{}, Range: compiler.UnwrapParentheses(call.Args[0]).(*parser.MatrixSelector).Range,
-	}}
-	function, input, helper := promql.FunctionCalls[call.Func.Name], promql.Matrix{{}}, &promql.EvalNodeHelper{}
-	from, to, needsAlignment := 0, 0, nativehistogram.NeedsAlignment(samples.Histograms)
-	for step := range steps.Count {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		helper.Ts, helper.Out = steps.Time(step)-spec.Offset, helper.Out[:0]
-		for to < len(all) && all[to].T <= helper.Ts {
-			to++
-		}
-		for from < to && all[from].T <= helper.Ts-spec.Width {
-			from++
-		}
-		input[0].Histograms = all[from:to]
-		var result promql.Vector
-		var notes annotations.Annotations
-		// Over raw samples, a panic of the library fails only its own query.
-		err := panics.CatchCall(func() {
-			if result, notes = function(nil, input, arguments, helper); !needsAlignment || len(result) == 0 {
-				return
-			}
-			if input[0].Histograms = nativehistogram.AlignWindow(all[from:to], result[0].H); input[0].Histograms != nil {
-				result, _ = function(nil, input, arguments, helper)
-			}
-		})
-		if err != nil || len(notes) > 0 {
-			return newHistogramError()
-		}
-		helper.Out = result
-		if len(result) == 0 {
-			continue
-		}
-		if err := visit(step, result[0]); err != nil {
-			return err
-		}
-	}
-	return nil
 }

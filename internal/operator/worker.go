@@ -7,6 +7,7 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
+	"panedb/internal/operator/nativehistogram"
 	"panedb/internal/operator/window"
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
@@ -30,13 +31,16 @@ type worker struct {
 	privateBindings   []*binding
 	jobs              []activeJob
 
-	groups     []int32
-	fixed      fixedTerms
-	difference difference
-	sum        exactsum.Sum
-	kernel     window.Kernel
-	series     window.Series
-	ids        []store.SeriesID
+	groups          []int32
+	fixed           fixedTerms
+	difference      difference
+	sum             exactsum.Sum
+	kernel          window.Kernel
+	series          window.Series
+	histogramKernel nativehistogram.RateKernel
+	// hasPasses is false if every job of the current steps scans the shard itself.
+	hasPasses bool
+	ids       []store.SeriesID
 	// These are the lists of listGroupRows.
 	firstRows, nextRows, groupRows []int32
 }
@@ -156,6 +160,10 @@ func (c *call) getPassPointCount(f *family) int {
 
 func (w *worker) startPasses(u *unit, steps matrix.Steps) {
 	w.fixed.source, w.difference.node = nil, nil
+	w.hasPasses = slices.ContainsFunc(w.jobs, func(j activeJob) bool { return !j.readsHistograms.Load() })
+	if !w.hasPasses {
+		return
+	}
 	w.current.start(&w.binder, &u.family.program.stage, u, u.partition.Reader, steps)
 	if u.family.mode == correctionMode {
 		w.previous.start(&w.binder, &u.family.program.stage, u, u.partition.Previous, steps)
@@ -202,8 +210,12 @@ func (w *worker) evaluateJob(j *job, u *unit, steps matrix.Steps) error {
 		}
 		return w.addSketches(j, &j.removed, u, u.partition.Previous, own)
 	}
-	after, err := w.current.evaluateJob(j)
-	if call := j.summedRate; call != nil && errors.Is(err, ErrNeedsRawSamples) {
+	var after value
+	var err error
+	if w.hasPasses {
+		after, err = w.current.evaluateJob(j)
+	}
+	if call := j.summedRate; !w.hasPasses || call != nil && errors.Is(err, ErrNeedsRawSamples) {
 		if err := w.addHistogramRates(j, call, &j.added, u, u.partition.Reader, own); err != nil || !j.isCorrection {
 			return err
 		}

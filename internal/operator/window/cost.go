@@ -50,7 +50,7 @@ func (f Function) GetCost() Cost {
 	case Quantile:
 		return Cost{PerStep: 35, PerSample: 20}
 	case Derivative, PredictLinear, StandardDeviation, StandardVariance:
-		return Cost{PerStep: 10, PerWindowSample: 7}
+		return Cost{PerStep: 10, PerSample: 5, PerWindowSample: 1}
 	}
 	return Cost{PerStep: 1.5}
 }

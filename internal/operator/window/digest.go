@@ -88,7 +88,7 @@ func (d *digest) appendSamples(kind LookaheadKind, added samples) {
 	d.appendBounds(kind, count, added.getSample(0), added.getSample(count-1))
 	switch kind {
 	case counterKind:
-		for index := findDecrease(added.values); index < count; index += findDecrease(added.values[index:]) {
+		for index := FindDecrease(added.values); index < count; index += FindDecrease(added.values[index:]) {
 			d.appendReset(added.timestamps[index], added.values[index-1])
 		}
 	case sumKind:

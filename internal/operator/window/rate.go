@@ -91,12 +91,27 @@ func isNearZero(first, increase, sampled, toStart float64) bool {
 // extrapolateCounter returns the result for a counter that starts at first and
 // grows by increase within the window.
 func (x extension) extrapolateCounter(first, increase, divisor float64) float64 {
+	return increase * x.computeCounterFactor(first, increase, divisor)
+}
+
+func (x extension) computeCounterFactor(first, increase, divisor float64) float64 {
 	if increase > 0 && first >= 0 {
 		if toZero := float64(x.sampled * (first / increase)); toZero < x.toStart {
-			return increase * ((x.sampled + toZero + x.toEnd) / x.sampled / divisor)
+			return (x.sampled + toZero + x.toEnd) / x.sampled / divisor
 		}
 	}
-	return increase * x.factor
+	return x.factor
+}
+
+// ComputeFactor returns the multiplier of the increase of one window, which ends at end and has
+// at least two timestamps, for a function that IsExtrapolated. first is its first value.
+func (s *Spec) ComputeFactor(timestamps []int64, end int64, first, increase float64) float64 {
+	last, divisor := len(timestamps)-1, s.getRateDivisor()
+	x := newExtension(end-s.Width, timestamps[0], timestamps[last], end, int32(last), divisor)
+	if s.Function == Delta {
+		return x.factor
+	}
+	return x.computeCounterFactor(first, increase, divisor)
 }
 
 // extrapolate is extrapolateCounter with a shorter path for a counter that is far from zero.

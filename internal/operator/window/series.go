@@ -81,14 +81,14 @@ func (s *Series) getResets() []int32 {
 func (s *Series) findResets() {
 	s.hasResets, s.resets = true, s.resets[:0]
 	values := s.live.values
-	for index := findDecrease(values); index < len(values); index += findDecrease(values[index:]) {
+	for index := FindDecrease(values); index < len(values); index += FindDecrease(values[index:]) {
 		s.resets = append(s.resets, int32(index))
 	}
 }
 
-// findDecrease returns the index of the first value that is below its
+// FindDecrease returns the index of the first value that is below its
 // predecessor, or len(values).
-func findDecrease(values []float64) int {
+func FindDecrease(values []float64) int {
 	for i := skipNonDecreasing(values); i < len(values); i++ {
 		if values[i] < values[i-1] {
 			return i
