@@ -14,6 +14,9 @@ import (
 // minCohortLength, in milliseconds, is about the resolution of the lifetimes that blocks give.
 const minCohortLength = 4 * 3600_000
 
+// With fewer than minCohortStepCount steps, the further shards of cohorts cost more than absent points.
+const minCohortStepCount = 64
+
 type cohort struct {
 	ids      []store.SeriesID
 	lifetime timeRange
@@ -37,7 +40,7 @@ func findLifetimes(reader *store.Reader, selected runs.List, ids []store.SeriesI
 // listCohorts divides the selected series of a family without cached shards. Series with one key stay together.
 func (f *family) listCohorts(reader *store.Reader, selected runs.List) []cohort {
 	ids, samples := selected.Expand(), f.ages.getSampleRange(f.allSteps)
-	if len(ids) == 0 || samples.getLength() < 2*minCohortLength {
+	if len(ids) == 0 || samples.getLength() < 2*minCohortLength || f.countPoints(f.allSteps, samples) < minCohortStepCount {
 		return []cohort{{ids, samples}}
 	}
 	lifetimes := findLifetimes(reader, selected, ids, samples)

@@ -180,9 +180,6 @@ func (c *workCounter) addTable(table *cell.Table) {
 // An estimate assumes this interval between samples, in milliseconds, and this many series in a batch.
 const assumedScrapeInterval, assumedBatchLength = 20_000, 6
 
-// Rollups of assumedRollupWidth milliseconds cover a long window, except for assumedEdgeLength.
-const assumedEdgeLength, assumedRollupWidth = 8 * 3600_000, 3600_000
-
 // predictScan returns the size of a scan of seriesCount series over a time range.
 func predictScan(seriesCount int, samples timeRange) window.ScanSize {
 	length, batchCount := int(samples.getLength()/assumedScrapeInterval)+1, (seriesCount+assumedBatchLength-1)/assumedBatchLength
@@ -200,9 +197,9 @@ func (x *expression) predictLeaves(steps matrix.Steps, seriesCount int, isCached
 			c.addScan(predictScan(seriesCount, getStepRange(steps)))
 			c.addReplay(seriesCount, seriesCount/assumedBatchLength, steps.Count)
 			continue
-		} else if leaf.window.GetLookaheadKey().PrefersEdges(steps, samples.minTime+leaf.window.Offset) {
-			c.addScan(window.ScanSize{RollupCount: seriesCount * int(max(samples.getLength()-assumedEdgeLength, 0)/assumedRollupWidth)})
-			samples.minTime = max(samples.minTime, samples.maxTime-assumedEdgeLength)
+		} else if edgeLength, isFaster := leaf.window.PredictEdgeLength(steps, samples.getLength()); isFaster {
+			c.addScan(window.ScanSize{RollupCount: seriesCount * int((samples.getLength()-edgeLength)/window.RollupWidth)})
+			samples.minTime = samples.maxTime - edgeLength
 		}
 		size := predictScan(seriesCount, samples)
 		c.addScan(size)

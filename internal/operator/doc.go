@@ -31,11 +31,17 @@
 //     sample, 8 for full-precision floats, and twice that for sums. A late sample records
 //     the series of its scrape again (lookahead.go).
 //   - A digest stands for the interior of a window over 80 minutes, and slides with
-//     it. A first read builds it from block headers (window/long.go).
+//     it. It is built from rollups (window/long.go).
 //
 // Lookaheads serve selectors, timestamp, rate, increase, delta, irate, idelta, and sum, avg, count, min, max,
 // first, last and present_over_time. Other functions, native histograms, sums over NaN
 // or infinity, and digests with over 512 resets scan whole windows.
+//
+// # Long ranges
+//
+// Series with similar lifetimes share shards, which have only their live steps (cohort.go). Scans skip
+// the samples between windows, and read rollups where no window edge divides them (window/condense.go).
+// A subquery is a nested pass over its shard (subquery.go).
 //
 // # Corrections
 //

@@ -186,14 +186,7 @@ func (l *lookaheadScanner) findLookahead(key window.LookaheadKey, source sourceK
 			return &cached.Lookahead, nil
 		}
 	}
-	if key.LongWidth == 0 || !key.PrefersEdges(l.ends, l.reader.GetOldestTime()) {
-		return nil, nil
-	}
-	// A lookahead for one evaluation reads the interior of its windows from the headers of blocks.
-	single := window.NewLookahead(key, len(ids))
-	single.Restart([]int64{key.LongWidth}, l.ends.Start, l.ends.End(), l.reader.RetentionCutoff())
-	l.rows = appendSequence(l.rows[:0], len(ids))
-	return single, l.recorder.Update(single, l.reader, ids, l.ends.Start, l.ends.End())
+	return nil, nil
 }
 
 // isRetained reports whether cutoff hides nothing of short windows, or leaves long ones long.

@@ -46,7 +46,9 @@ type scanner struct {
 	sources []sourceScan
 	columns []columnScan
 
-	series window.Series
+	series    window.Series
+	condenser window.Condenser
+	kernels   []*window.Kernel
 	// needed holds the columns of the current source that any job reads, and active those being evaluated.
 	// unserved holds those that no lookahead serves.
 	needed, active, unserved []*columnScan
@@ -122,7 +124,12 @@ func (s *scanner) scanRows(reader *store.Reader, steps matrix.Steps, rows window
 	}
 	s.nextRow = rows.From
 	var size window.ScanSize
-	err := reader.ScanWindowBatches(s.current.ids[rows.From:rows.To], samples.minTime, samples.maxTime, getFloatStride(samples, steps), func(first int, batch *store.Samples) {
+	condensedCount, err := s.condenseRows(reader, steps, rows, samples, &size)
+	if err != nil {
+		return err
+	}
+	rows.From += condensedCount
+	err = reader.ScanWindowBatches(s.current.ids[rows.From:rows.To], samples.minTime, samples.maxTime, getFloatStride(samples, steps), func(first int, batch *store.Samples) {
 		size.AddBatch(batch)
 		s.visitBatch(rows.From+first, batch)
 	})
@@ -134,6 +141,26 @@ func (s *scanner) scanRows(reader *store.Reader, steps matrix.Steps, rows window
 	}
 	s.skipRows(rows.To)
 	return err
+}
+
+// condenseRows evaluates the first count of rows from rollups, as far as that is faster.
+func (s *scanner) condenseRows(reader *store.Reader, steps matrix.Steps, rows window.RowRange, samples timeRange, size *window.ScanSize) (count int, err error) {
+	s.kernels = s.kernels[:0]
+	for _, c := range s.active {
+		if _, isFaster := c.kernel.GetSpec().PredictEdgeLength(steps, samples.getLength()); !isFaster {
+			return 0, nil
+		}
+		s.kernels, c.isBatchExtrapolated = append(s.kernels, &c.kernel), false
+	}
+	count, err = s.condenser.ScanSeries(reader, s.current.ids[rows.From:rows.To], samples.minTime, samples.maxTime, s.kernels, size, func(row int, series *window.Series) {
+		s.skipRows(rows.From + row)
+		s.nextRow = rows.From + row + 1
+		s.evaluateRow(rows.From+row, series)
+	})
+	for _, kernel := range s.kernels {
+		kernel.ForgetTokens()
+	}
+	return count, err
 }
 
 // getFloatStride returns the windows of steps within samples, or the zero value if
@@ -244,7 +271,7 @@ func (s *scanner) visitBatch(firstRow int, batch *store.Samples) {
 	}
 	for index := range batch.SeriesCount {
 		s.series.Reset(batch.Timestamps, batch.GetValues(index), batch.Token, batch.MayHaveNaN)
-		s.evaluateRow(firstRow + index)
+		s.evaluateRow(firstRow+index, &s.series)
 	}
 }
 
@@ -258,20 +285,20 @@ func (c *columnScan) extrapolateBatch(firstRow int, batch *store.Samples) {
 	}
 }
 
-// evaluateRow sets one row of the active columns from s.series.
-func (s *scanner) evaluateRow(row int) {
+// evaluateRow sets one row of the active columns from series.
+func (s *scanner) evaluateRow(row int, series *window.Series) {
 	s.progress.row, s.progress.rowCount = row, len(s.current.ids)
 	for _, c := range s.active {
 		switch {
 		case c.isBatchExtrapolated:
-			c.kernel.RepairResets(&s.series, c.points.Row(row))
+			c.kernel.RepairResets(series, c.points.Row(row))
 		case len(c.isNeeded) > 0 && !c.isNeeded[row]:
 		case c.isUnrounded:
-			c.kernel.EvaluateUnrounded(&s.series, c.points.Row(row), &c.residuals, row*c.points.StepCount)
+			c.kernel.EvaluateUnrounded(series, c.points.Row(row), &c.residuals, row*c.points.StepCount)
 		case c.points.StepCount == 1:
-			c.points.Values[row] = c.kernel.EvaluateStep(&s.series)
+			c.points.Values[row] = c.kernel.EvaluateStep(series)
 		default:
-			c.kernel.Evaluate(&s.series, c.points.Row(row))
+			c.kernel.Evaluate(series, c.points.Row(row))
 		}
 	}
 }

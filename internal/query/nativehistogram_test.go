@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"strconv"
@@ -170,4 +171,58 @@ func TestHistogramWithAnEmptySpanIsEvaluated(t *testing.T) {
 		require.NoError(t, err, text)
 		require.InDelta(t, expectedCount, result.Matrix.Histogram(0, 0).Count, 0, text)
 	}
+}
+
+// generateHistogramSeries returns a function that gives the next sample: mostly a counter whose buckets appear one by one.
+func generateHistogramSeries(random *rand.Rand, hints ...histogram.CounterResetHint) func() *histogram.FloatHistogram {
+	current := &histogram.FloatHistogram{
+		Schema: 1, ZeroThreshold: 0.5, PositiveSpans: []histogram.Span{{Length: 12}}, PositiveBuckets: make([]float64, 12),
+		NegativeSpans: []histogram.Span{{Offset: 1, Length: 2}}, NegativeBuckets: make([]float64, 2),
+	}
+	return func() *histogram.FloatHistogram {
+		switch random.IntN(150) {
+		case 0:
+			return &histogram.FloatHistogram{Sum: math.Float64frombits(value.StaleNaN)}
+		case 1, 2, 3:
+			current.Mul(0)
+		case 4, 5: // A reset that only one bucket shows.
+			current.PositiveBuckets[0], current.PositiveBuckets[1] = 0, current.PositiveBuckets[0]+current.PositiveBuckets[1]
+		case 6:
+			current.Schema = random.Int32N(3)
+		}
+		for _, count := range []*float64{&current.PositiveBuckets[random.IntN(1+random.IntN(12))], &current.NegativeBuckets[random.IntN(2)], &current.ZeroCount} {
+			increase := 0.1 * float64(random.IntN(3))
+			*count, current.Count, current.Sum = *count+increase, current.Count+increase, current.Sum+random.NormFloat64()
+		}
+		current.CounterResetHint = hints[random.IntN(len(hints))]
+		return current.Copy().Compact(0)
+	}
+}
+
+func TestRatesOfHistogramColumnsEqualRawEvaluation(t *testing.T) {
+	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
+		const scrapeCount, end = 700, querytest.HistoryStart + 700*topology.PaneWidth
+		cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: 2})
+		for host := range 6 {
+			for name, generateSample := range map[string]func() *histogram.FloatHistogram{
+				"native": generateHistogramSeries(random, histogram.UnknownCounterReset, histogram.NotCounterReset, histogram.CounterReset),
+				"gauge":  generateHistogramSeries(rand.New(rand.NewPCG(random.Uint64(), 1)), histogram.GaugeType),
+			} {
+				for scrape := range int64(scrapeCount) {
+					cluster.AppendHistogram(newLabels(name, strconv.Itoa(host)), querytest.HistoryStart+scrape*topology.PaneWidth+int64(host), generateSample())
+				}
+			}
+			if host == 3 {
+				cluster.Checkpoint()
+			}
+		}
+		cluster.Publish(end)
+		for range 40 {
+			width := []string{"31s", "2m", "17m", "2h"}[random.IntN(4)]
+			call := fmt.Sprintf([]string{"rate(native[%s])", "increase(native[%s] offset 7s)", "delta(gauge[%s])"}[random.IntN(3)], width)
+			request := query.Request{Query: "sum by (instance) (" + call + ")", Start: querytest.HistoryStart + random.Int64N(60_000), End: end, Step: 100_000 << random.IntN(6)}
+			requireSameAnswer(t, request, cluster.NewEngineAtLevel(compiler.LevelRaw), cluster.Engines[0])
+		}
+		require.Positive(t, cluster.RebuiltSteps.Load())
+	})
 }

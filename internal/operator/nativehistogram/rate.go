@@ -85,7 +85,7 @@ func (k *RateKernel) loadSeries(timestamps []int64, runs []store.HistogramRun) e
 			return ErrUnsupported
 		}
 		for offset := 0; run.Layout != nil && offset < run.Count; {
-			count := slices.IndexFunc(run.Values[sumColumn*run.Count:][offset:run.Count], matrix.IsAbsent)
+			count := window.FindStaleMarker(run.Values[sumColumn*run.Count:][offset:run.Count])
 			if count < 0 {
 				count = run.Count - offset
 			}

@@ -138,3 +138,26 @@ done:
 	MOVQ CX, ret+24(FP)
 	VZEROUPPER
 	RET
+
+// func skipUnequalAVX2(values []float64, bits uint64) int
+TEXT ·skipUnequalAVX2(SB), NOSPLIT, $0-40
+	MOVQ         values_base+0(FP), SI
+	MOVQ         values_len+8(FP), DX
+	VBROADCASTSD bits+24(FP), Y0
+	ANDQ         $-8, DX
+	XORQ         CX, CX
+
+next:
+	VPCMPEQQ (SI)(CX*8), Y0, Y1
+	VPCMPEQQ 32(SI)(CX*8), Y0, Y2
+	VPOR     Y1, Y2, Y1
+	VPTEST   Y1, Y1
+	JNE      done
+	ADDQ     $8, CX
+	CMPQ     CX, DX
+	JLT      next
+
+done:
+	MOVQ CX, ret+32(FP)
+	VZEROUPPER
+	RET

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"unsafe"
-
-	"panedb/internal/matrix"
 )
 
 // maxLookaheadWidth bounds the widths of a Lookahead, and the time that it serves, so
@@ -52,19 +50,6 @@ func (s Spec) GetLookaheadKey() LookaheadKey {
 	default:
 		return LookaheadKey{Kind: kind}
 	}
-}
-
-// PrefersEdges reports whether a new Lookahead evaluates the windows with the given ends
-// faster than a scan of all their samples, of which none is before oldestTime.
-func (k LookaheadKey) PrefersEdges(ends matrix.Steps, oldestTime int64) bool {
-	// Shorter ranges hold few blocks with headers. maxSpan bounds the memory of the edges.
-	const minLength, maxSpan = 8 * 3600_000, 24 * 3600_000
-	length, span := min(k.LongWidth, ends.Start-min(oldestTime, ends.Start)), ends.End()-ends.Start
-	if k.Kind >= sumKind {
-		// Each step aggregates the samples since the first again.
-		span *= int64(1 + ends.Count/8)
-	}
-	return length >= max(minLength, 8*span) && span <= maxSpan
 }
 
 // Lookahead holds what the windows that end within the next few panes need from

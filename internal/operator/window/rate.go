@@ -36,15 +36,15 @@ func (s *Spec) getRateDivisor() float64 {
 
 // computeFactors fills the extrapolation of the steps, except those with
 // fewer than two samples.
-func (k *Kernel) computeFactors(timestamps []int64) {
-	e := &k.extrapolation
+func (k *Kernel) computeFactors(input *samples) {
+	e, timestamps := &k.extrapolation, input.timestamps
 	for step, from := range k.from {
-		gapCount := k.to[step] - from - 1
+		gapCount := input.countSamples(from, k.to[step]) - 1
 		if gapCount < 1 {
 			continue
 		}
 		end := k.steps.Time(step) - k.spec.Offset
-		x := newExtension(end-k.spec.Width, timestamps[from], timestamps[from+gapCount], end, gapCount, e.divisor)
+		x := newExtension(end-k.spec.Width, timestamps[from], timestamps[k.to[step]-1], end, gapCount, e.divisor)
 		e.sampled[step], e.toStart[step], e.toEnd[step], e.factor[step] = x.sampled, x.toStart, x.toEnd, x.factor
 	}
 }

@@ -44,7 +44,7 @@ func (k *Kernel) evaluateEachWindow(input *samples, output []float64) {
 		}
 		switch function {
 		case Count:
-			point = float64(to - from)
+			point = float64(input.countSamples(from, to))
 		case Present:
 			point = 1
 		case First:

@@ -1,8 +1,6 @@
 package window
 
 import (
-	"slices"
-
 	"panedb/internal/matrix"
 )
 
@@ -10,6 +8,8 @@ type samples struct {
 	timestamps []int64
 	values     []float64
 	token      uint64
+	// ordinals is nil, or has the number of samples before each, where some stand for many.
+	ordinals []int32
 }
 
 func (s samples) getSample(index int) timedValue {
@@ -42,19 +42,29 @@ type Series struct {
 func (s *Series) Reset(timestamps []int64, values []float64, token uint64, mayHaveStaleMarkers bool) {
 	s.all.timestamps, s.all.values, s.all.token = timestamps, values, token
 	s.live.timestamps, s.live.values, s.live.token = timestamps, values, token
-	s.hasResets, s.hasPrefixSums = false, false
+	s.hasResets, s.hasPrefixSums, s.live.ordinals = false, false, nil
 	if !mayHaveStaleMarkers {
 		return
 	}
-	if index := slices.IndexFunc(values, matrix.IsAbsent); index >= 0 && index == len(values)-1 {
+	if index := FindStaleMarker(values); index >= 0 && index == len(values)-1 {
 		// The series of a scrape mostly end together, so they still share a token.
-		s.live = samples{timestamps[:index], values[:index], 0}
+		s.live = samples{timestamps: timestamps[:index], values: values[:index]}
 		if token != 0 {
 			s.live.token = token ^ endedTokenBit
 		}
 	} else if index >= 0 {
 		s.removeStaleMarkers()
 	}
+}
+
+// FindStaleMarker returns the index of the first stale marker, or -1.
+func FindStaleMarker(values []float64) int {
+	for index := skipLiveVectors(values); index < len(values); index++ {
+		if matrix.IsAbsent(values[index]) {
+			return index
+		}
+	}
+	return -1
 }
 
 // endedTokenBit marks a token's timestamps without the last. The tokens of a scan

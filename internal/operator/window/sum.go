@@ -92,7 +92,7 @@ func (k *Kernel) evaluateSums(series *Series, output, lows []float64, residuals 
 		prefixes.compute(series.live.values)
 	}
 	if !prefixes.isExact {
-		k.evaluateWideSums(series.live.values, output, lows, residuals)
+		k.evaluateWideSums(&series.live, output, lows, residuals)
 		return
 	}
 	isAverage := k.spec.Function == Average
@@ -103,7 +103,7 @@ func (k *Kernel) evaluateSums(series *Series, output, lows []float64, residuals 
 		case from == to:
 			sum, residual = matrix.Absent, matrix.Absent
 		case isAverage:
-			sum = exactsum.DivideWords(sum, residual, int64(to-from))
+			sum = exactsum.DivideWords(sum, residual, int64(series.live.countSamples(from, to)))
 		}
 		output[step] = sum
 		if lows != nil {
@@ -113,7 +113,8 @@ func (k *Kernel) evaluateSums(series *Series, output, lows []float64, residuals 
 }
 
 // evaluateWideSums slides an accumulator over values that prefixSums cannot hold.
-func (k *Kernel) evaluateWideSums(values, output, lows []float64, residuals *Residuals) {
+func (k *Kernel) evaluateWideSums(input *samples, output, lows []float64, residuals *Residuals) {
+	values := input.values
 	if residuals != nil {
 		values = slices.Clone(values)
 		matrix.FillAbsent(lows)
@@ -135,7 +136,7 @@ func (k *Kernel) evaluateWideSums(values, output, lows []float64, residuals *Res
 		case from == to:
 			output[step] = matrix.Absent
 		case k.spec.Function == Average:
-			output[step] = sum.Mean(int64(to - from))
+			output[step] = sum.Mean(int64(input.countSamples(from, to)))
 		default:
 			output[step] = sum.Round()
 		}

@@ -168,3 +168,14 @@ func sumRegressionsAVX512(lanes *laneWindows, timestamps *int64, values *float64
 
 //go:noescape
 func sumDeviationsAVX512(lanes *laneWindows, values *float64)
+
+// skipLiveVectors returns an index before which there is no stale marker.
+func skipLiveVectors(values []float64) int {
+	if !useAVX2 || len(values) < laneCount {
+		return 0
+	}
+	return skipUnequalAVX2(values, matrix.AbsentBits)
+}
+
+//go:noescape
+func skipUnequalAVX2(values []float64, bits uint64) int

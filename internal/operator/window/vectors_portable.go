@@ -26,3 +26,5 @@ func packColumnVectors(_ []int32, _, _ []float64, _, _, _ float64) (isExact, has
 func (x *extension) extrapolateRowVectors(_, _, _ []float64, _ float64) int { return 0 }
 
 func sumLaneVectors(*laneWindows, *samples, bool) bool { return false }
+
+func skipLiveVectors([]float64) int { return 0 }

@@ -222,8 +222,8 @@ func (k *Kernel) computeBounds(input *samples) {
 	if k.shift < len(k.from) {
 		copy(k.from[k.shift:], k.to)
 	}
-	if k.spec.Function.IsExtrapolated() && !k.computeFactorVectors(timestamps) {
-		k.computeFactors(timestamps)
+	if k.spec.Function.IsExtrapolated() && (input.ordinals != nil || !k.computeFactorVectors(timestamps)) {
+		k.computeFactors(input)
 	}
 	if k.spec.Function == Derivative || k.spec.Function == PredictLinear {
 		k.timeSums = sliceutil.Resize(k.timeSums, len(k.from))
