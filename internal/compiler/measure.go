@@ -23,8 +23,8 @@ type TextSize struct {
 	// PatternSize approximates the instructions of the regular expressions of all
 	// matchers. Counting stops above MaxPatternSize.
 	PatternSize int
-	// SetBytes is the memory of the patterns that are long lists of literals. They have no instructions.
-	SetBytes int
+	// SetLength is the text of the patterns that are long lists of literals, and SetBytes their memory. They have no instructions.
+	SetLength, SetBytes int
 	// Shape is equal for texts that differ only in strings and numbers.
 	Shape uint64
 }
@@ -48,6 +48,7 @@ func EstimatePatternBytes(pattern string) int64 {
 func (s *TextSize) addPattern(pattern string) {
 	const valueBytes = 40
 	if count := literalset.CountValues(pattern); count > 0 {
+		s.SetLength += len(pattern)
 		s.SetBytes += 2*len(pattern) + valueBytes*count
 	} else {
 		s.PatternSize += measurePattern(pattern)

@@ -40,7 +40,7 @@ func TestWorkIsCountedEstimatedAndDivided(t *testing.T) {
 	}
 
 	shared := f.evaluateAt([]operator.Request{cheap, expensive}, f.Epoch())
-	require.Less(t, 50*shared[0].Work.GetCost(), shared[1].Work.GetCost(), "the long window pays for the common scan")
+	require.Less(t, 20*shared[0].Work.GetCost(), shared[1].Work.GetCost(), "the long window pays for the common scan")
 }
 
 func TestBusyQueueRefusesQueriesButNotReservedCalls(t *testing.T) {

@@ -50,13 +50,18 @@ func (l Limits) withDefaults() Limits {
 // interrupted, and takes a few nanoseconds for each.
 const maxParseWork = 1 << 25
 
+// A long list of literals is cheap to parse, so only 1/setLengthDivisor of it counts toward MaxTextBytes.
+const setLengthDivisor = 16
+
 // checkText returns the size of a text that is safe to parse.
 func (l Limits) checkText(text string) (compiler.TextSize, error) {
-	if len(text) > l.MaxTextBytes {
-		return compiler.TextSize{}, ErrTextLimit.Errorf("the query text has %d bytes, over the limit of %d; shorten it or raise --query-max-text-bytes", len(text), l.MaxTextBytes)
+	size := compiler.TextSize{Length: len(text)}
+	if size.Length/setLengthDivisor <= l.MaxTextBytes {
+		size = compiler.MeasureText(text)
 	}
-	size := compiler.MeasureText(text)
 	switch {
+	case size.Length-size.SetLength+size.SetLength/setLengthDivisor > l.MaxTextBytes:
+		return size, ErrTextLimit.Errorf("the query text has %d bytes, over the limit of %d; shorten it or raise --query-max-text-bytes", len(text), l.MaxTextBytes)
 	case size.Depth > l.MaxDepth:
 		return size, ErrDepthLimit.Errorf("the query nests %d levels of operators and parentheses, over the limit of %d; simplify it or raise --query-max-depth", size.Depth, l.MaxDepth)
 	case size.TokenCount*size.Depth > maxParseWork:

@@ -21,17 +21,20 @@ var useAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasFMA
 const minStepCount = 4
 
 // computeFactorVectors is computeFactors. It reports whether it ran.
-func (k *Kernel) computeFactorVectors(timestamps []int64) bool {
+func (k *Kernel) computeFactorVectors(input *samples) bool {
 	if !useVectors || len(k.from) < minStepCount {
 		return false
 	}
-	k.padBounds()
+	k.padBounds() // extrapolateAVX512 needs that too.
+	if input.ordinals != nil {
+		return false
+	}
 	var ends [laneCount]int64
 	for lane := range ends {
 		ends[lane] = k.steps.Time(lane) - k.spec.Offset
 	}
 	constants := [...]float64{1000, gapTolerance, 0.5}
-	computeFactorsAVX512(k, timestamps, len(k.from), &ends, laneCount*k.steps.Interval, k.spec.Width, &constants)
+	computeFactorsAVX512(k, input.timestamps, len(k.from), &ends, laneCount*k.steps.Interval, k.spec.Width, &constants)
 	return true
 }
 

@@ -5,7 +5,7 @@ package window
 // These functions process a prefix of their input with vector instructions, and
 // return where the portable code continues. See vectors_amd64.go.
 
-func (k *Kernel) computeFactorVectors([]int64) bool { return false }
+func (k *Kernel) computeFactorVectors(*samples) bool { return false }
 
 func (k *Kernel) extrapolateVectors(_ []float64, _ int, _ []int32, _, _ int, _ []float64) bool {
 	return false

@@ -222,7 +222,7 @@ func (k *Kernel) computeBounds(input *samples) {
 	if k.shift < len(k.from) {
 		copy(k.from[k.shift:], k.to)
 	}
-	if k.spec.Function.IsExtrapolated() && (input.ordinals != nil || !k.computeFactorVectors(timestamps)) {
+	if k.spec.Function.IsExtrapolated() && !k.computeFactorVectors(input) {
 		k.computeFactors(input)
 	}
 	if k.spec.Function == Derivative || k.spec.Function == PredictLinear {

@@ -195,3 +195,17 @@ func BenchmarkLongWindows(b *testing.B) {
 		}
 	}
 }
+
+// One kernel serves all cases, so that none may depend on what an earlier one has left in its buffers.
+func TestOrdinalsOfEverySampleChangeNothing(t *testing.T) {
+	random, kernel := rand.New(rand.NewPCG(5, 5)), new(Kernel)
+	for range 10000 {
+		c := generateCase(random, Rate, Increase, Delta, Average, Count)
+		_, series := c.prepare(c.steps)
+		series.live.numberSamples(len(series.live.values))
+		kernel.Reset(c.spec, c.steps)
+		actual := make([]float64, c.steps.Count)
+		kernel.Evaluate(series, actual)
+		requireEqualPoints(t, c, c.evaluate(), actual)
+	}
+}
