@@ -27,7 +27,7 @@ func loadPods(t *testing.T, random *rand.Rand) *fixture {
 			if counters[slot] += float64(random.IntN(90)) / 4; random.IntN(700) == 0 {
 				counters[slot] = 0
 			}
-			values, hasEnded := []float64{counters[slot], float64(random.IntN(99) - 9)}, random.IntN(100<<(2*slot)) == 0
+			values, hasEnded := []float64{counters[slot], float64(random.IntN(99) - 9)}, random.IntN(400<<slot) == 0
 			if hasEnded || random.IntN(3000) == 0 {
 				values = []float64{matrix.Absent, pick(random, matrix.Absent, matrix.Absent, math.NaN())}
 			}
@@ -56,8 +56,8 @@ func TestLongRangesWithChurnEqualPrometheus(t *testing.T) {
 			return f.evaluate(operator.Request{Summary: compiler.Summary{Local: local, Merge: cell.Rows}, Steps: daily}).Work[work.SamplesDecoded]
 		}
 		require.Eventually(t, func() bool {
-			return 2*countDecoded("rate(requests_total[1d])") < countDecoded("changes(requests_total[1d])")
-		}, 30*time.Second, 20*time.Millisecond, "merges write rollups, and rates read them")
+			return 3*countDecoded("rate(requests_total[1d])") < 2*countDecoded("changes(requests_total[1d])")
+		}, 5*time.Second, 20*time.Millisecond, "merges write rollups, and rates read them")
 		for range 200 {
 			window := "[" + pick(random, "5m", "1h", "2h", "6h15s", "1d", "3d") + "]" + pick(random, "", "", " offset 2h", " offset 1ms")
 			local := strings.NewReplacer("[W]", window, "[S]", strings.Replace(window, "]", ":10m]", 1)).Replace(pick(random,

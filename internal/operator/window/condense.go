@@ -6,6 +6,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
+	"panedb/internal/store/blockfile"
 )
 
 // A rollup that no edge of a window divides is read as two substitute samples with its bounds and
@@ -118,7 +119,8 @@ func (c *Condenser) readChunk(reader *store.Reader, ids []store.SeriesID, minTim
 			row.numberSamples(len(c.series.live.values))
 		}
 	})
-	return keptCount, condensingFactor*keptCount <= totalCount, err
+	// A short series has no rollups, which says nothing of the others.
+	return keptCount, condensingFactor*(keptCount-len(ids)*blockfile.MinRollupRowLength) <= totalCount, err
 }
 
 // numberSamples gives ordinals to the samples that lack one, which stand for count samples.
