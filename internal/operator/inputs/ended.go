@@ -56,7 +56,7 @@ type targets struct {
 // listDueTimes returns, by producer, the times since which its series are overdue.
 func (u *update) listDueTimes() map[labels.Labels][]int64 {
 	dueTimes := map[labels.Labels][]int64{}
-	u.visitMembers(producerProjection, u.members, func(current *member) bool { return current.isOverdue(u.request.Window) }, func(part member, producer labels.Labels) {
+	u.visitMembers(&labelCache{projection: producerProjection}, u.members, func(current *member) bool { return current.isOverdue(u.request.Window) }, func(part member, producer labels.Labels) {
 		if times := dueTimes[producer]; !slices.Contains(times, part.getDueTime()) {
 			dueTimes[producer] = append(times, part.getDueTime())
 		}
@@ -91,7 +91,7 @@ func (u *update) updateEndedSeries(endedTargets runs.List) {
 	}
 	u.ended = slices.DeleteFunc(u.ended, func(series endedSeries) bool { return len(series.ids) == 0 })
 	first := len(u.ended)
-	u.visitMembers(producerProjection, added, func(*member) bool { return true }, func(part member, producer labels.Labels) {
+	u.visitMembers(&labelCache{projection: producerProjection}, added, func(*member) bool { return true }, func(part member, producer labels.Labels) {
 		if last := len(u.ended) - 1; last >= first && u.ended[last].producer == producer && u.ended[last].endTime == part.lastTime {
 			u.ended[last].ids = u.ended[last].ids.AppendRun(part.Run)
 		} else {

@@ -44,9 +44,8 @@ type ReportRequest struct {
 
 // Equal reports whether r and other ask for the same Report.
 func (r ReportRequest) Equal(other ReportRequest) bool {
-	isSameProjection := r.Projection.IsAll == other.Projection.IsAll && slices.Equal(r.Projection.Names, other.Projection.Names)
 	isSameCount := r.CountsSeries == other.CountsSeries && r.CountedKeys.GetID() == other.CountedKeys.GetID()
-	return isSameProjection && isSameCount && r.MinEndTime == other.MinEndTime && r.MaxGroups == other.MaxGroups
+	return r.Projection.equal(other.Projection) && isSameCount && r.MinEndTime == other.MinEndTime && r.MaxGroups == other.MaxGroups
 }
 
 // IsExceededBy reports that report may lack groups.
@@ -140,12 +139,19 @@ func (g *Group) Normalize() {
 	}
 }
 
-// Merge adds the report of other partitions. The lists of its groups are not normalized.
+// Merge adds the report of other partitions, and takes its groups over. The lists of its groups are not normalized.
 func (r *Report) Merge(other Report) {
 	r.SeriesCount, r.IncompleteCount = r.SeriesCount+other.SeriesCount, r.IncompleteCount+other.IncompleteCount
 	r.addInterval(other.Interval, other.IntervalWeight)
+	if len(other.Groups) > len(r.Groups) {
+		r.Groups, other.Groups = other.Groups, r.Groups
+	}
 	for projected, group := range other.Groups {
-		r.getGroup(projected).Merge(group, 0)
+		if known := r.Groups[projected]; known != nil {
+			known.Merge(group, 0)
+		} else {
+			r.Groups[projected] = group
+		}
 	}
 }
 

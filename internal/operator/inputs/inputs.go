@@ -10,6 +10,7 @@ package inputs
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -74,6 +75,10 @@ type Projection struct {
 	IsAll bool
 }
 
+func (p Projection) equal(other Projection) bool {
+	return p.IsAll == other.IsAll && slices.Equal(p.Names, other.Names)
+}
+
 // Apply returns the selected labels of series.
 func (p Projection) Apply(series labels.Labels) labels.Labels {
 	if p.IsAll {
@@ -85,15 +90,19 @@ func (p Projection) Apply(series labels.Labels) labels.Labels {
 // batchSeriesCount is the number of series whose labels are read together.
 const batchSeriesCount = 4096
 
+var labelTables = sync.Pool{New: func() any { return new(store.LabelTable) }}
+
 // visitSeries calls visit with the selected labels of each series.
 func (p Projection) visitSeries(reader Reader, ids []store.SeriesID, visit func(position int, projected labels.Labels)) {
-	if p.IsAll {
+	if p.IsAll || len(ids) == 0 {
 		for position, id := range ids {
 			visit(position, reader.Labels(id))
 		}
 		return
 	}
-	var table store.LabelTable
+	table := labelTables.Get().(*store.LabelTable)
+	defer labelTables.Put(table)
+	defer table.Clear()
 	builder, projected := labels.NewScratchBuilder(len(p.Names)), labels.EmptyLabels()
 	columns, values, position := make([]store.LabelColumn, len(p.Names)), make([]string, len(p.Names)), 0
 	for batch := range slices.Chunk(ids, batchSeriesCount) {

@@ -26,22 +26,22 @@ func (s schedule) getRun() runs.Run { return s.Run }
 func (m member) getRun() runs.Run { return m.Run }
 
 // sortRuns sorts a concatenation of a few ascending lists.
-func sortRuns[Element hasRun](list []Element) []Element {
+func sortRuns[Element hasRun](list []Element) {
 	length := 1
 	for length < len(list) && list[length-1].getRun().Start < list[length].getRun().Start {
 		length++
 	}
 	if length >= len(list) {
-		return list
+		return
 	}
-	left, right, merged := list[:length], sortRuns(list[length:]), make([]Element, 0, len(list))
-	for len(left) > 0 && len(right) > 0 {
-		if right[0].getRun().Start < left[0].getRun().Start {
-			left, right = right, left
+	right := slices.Clone(list[length:])
+	for sortRuns(right); len(right) > 0; {
+		if last := len(right) - 1; length > 0 && list[length-1].getRun().Start > right[last].getRun().Start {
+			list[length+last], length = list[length-1], length-1
+		} else {
+			list[length+last], right = right[last], right[:last]
 		}
-		merged, left = append(merged, left[0]), left[1:]
 	}
-	return append(merged, right...)
 }
 
 // A span is minSpan milliseconds, doubled up to maxSpanDoublings times.

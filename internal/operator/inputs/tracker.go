@@ -59,9 +59,10 @@ type sourceState struct {
 	// schedules ascends by ID, and includes the members that have an interval.
 	schedules []schedule
 	// ended divides endedIDs, the series whose last sample is a stale marker. returning holds those that are overdue.
-	ended     []endedSeries
-	endedIDs  runs.List
-	returning []member
+	ended       []endedSeries
+	endedIDs    runs.List
+	returning   []member
+	labelCaches []*labelCache
 	// targets is set in the state of upSource.
 	targets targets
 }
@@ -82,6 +83,7 @@ func (t *Tracker) AddPartition(reports []Report, reader Reader, request *GapRequ
 				series.returning, err = series.listReturningSeries(up.targets)
 			}
 			presumed := append(series.listNewSeries(), series.returning...)
+			slices.SortFunc(presumed, func(a, b member) int { return cmp.Compare(a.Start, b.Start) })
 			for i := range reports {
 				series.addToReport(&reports[i], request.Reports[i], presumed)
 			}
@@ -124,12 +126,15 @@ func (t *Tracker) runUpdate(u *update, checkContext func() error, read func(hasA
 }
 
 func (s *sourceState) measureBytes() int64 {
-	const selectionBytes, runBytes, listBytes = 512, 16, 16
+	const selectionBytes, runBytes, listBytes, endedBytes = 512, 16, 16, 160
 	bytes := cap(s.schedules)*int(unsafe.Sizeof(schedule{})) + cap(s.members)*(int(unsafe.Sizeof(member{}))+listBytes)
 	for _, selection := range s.selections {
 		bytes += selectionBytes + 2*runBytes*len(selection.Runs)
 	}
-	return int64(bytes)
+	for _, cache := range s.labelCaches {
+		bytes += cache.measureBytes()
+	}
+	return int64(bytes + cap(s.ended)*endedBytes)
 }
 
 // update moves a sourceState to the epoch of reader.
@@ -148,7 +153,7 @@ func (u *update) advance(epoch topology.Epoch) error {
 	if previous.epoch == epoch {
 		return nil
 	}
-	u.epoch, u.members, u.schedules = epoch, nil, make([]schedule, 0, len(previous.schedules)+len(previous.schedules)/16)
+	u.epoch, u.members, u.schedules = epoch, make([]member, 0, len(previous.members)+len(previous.members)/8), make([]schedule, 0, len(previous.schedules)+len(previous.schedules)/16)
 	if previous.epoch.Watermark != epoch.Watermark {
 		u.span = chooseSpan(previous.schedules)
 	}
@@ -163,7 +168,8 @@ func (u *update) advance(epoch topology.Epoch) error {
 		return err
 	}
 	err = u.scanHistory(unknown.Expand())
-	u.members, u.schedules = sortRuns(u.members), sortRuns(u.schedules)
+	sortRuns(u.members)
+	sortRuns(u.schedules)
 	return err
 }
 
@@ -288,16 +294,23 @@ func (u *update) addToReport(report *Report, request ReportRequest, presumed []m
 	scheduledCount := countSeries(u.schedules)
 	report.SeriesCount += scheduledCount + countSeries(presumed)
 	report.addInterval(findCommonInterval(u.schedules), scheduledCount)
-	for _, members := range [...][]member{u.members, presumed} {
-		u.visitMembers(request.Projection, members, func(current *member) bool {
-			isReported := current.isReported(u.request.Window, request)
-			if isReported {
-				report.IncompleteCount += int(current.End - current.Start)
-			}
-			return isReported && !request.IsExceededBy(*report)
-		}, func(part member, projected labels.Labels) {
+	isReported := func(current *member) bool {
+		if !current.isReported(u.request.Window, request) {
+			return false
+		}
+		report.IncompleteCount += int(current.End - current.Start)
+		return !request.IsExceededBy(*report)
+	}
+	addPart := func(part member, projected labels.Labels) {
+		if !request.IsExceededBy(*report) {
 			report.getGroup(projected).addTimeline(part.timeline, int(part.End-part.Start), u.request.Window, request)
-		})
+		}
+	}
+	cache := u.getLabelCache(request.Projection)
+	u.visitMembers(cache, u.members, isReported, addPart)
+	u.visitMembers(&labelCache{projection: request.Projection}, presumed, isReported, addPart)
+	if request.IsExceededBy(*report) { // The next request has another projection.
+		cache.parts, cache.labelBytes = nil, 0
 	}
 	if request.CountsSeries {
 		schedules := slices.Clone(u.schedules)
@@ -305,46 +318,6 @@ func (u *update) addToReport(report *Report, request ReportRequest, presumed []m
 			schedules = append(schedules, schedule{added.Run, added.interval})
 		}
 		u.countGroups(report, request, u.selectLiveSeries(schedules, request.CountedKeys))
-	}
-}
-
-// visitMembers divides the selected members into runs of series with equal projected labels.
-func (u *update) visitMembers(projection Projection, members []member, isSelected func(*member) bool, visit func(part member, projected labels.Labels)) {
-	var ids []store.SeriesID
-	var parts []member
-	flushParts := func() {
-		var part member
-		var partLabels labels.Labels
-		remaining := parts
-		projection.visitSeries(u.reader, ids, func(position int, projected labels.Labels) {
-			if part.Start < part.End && projected != partLabels {
-				visit(part, partLabels)
-				part.Start = part.End
-			}
-			if part.Start == part.End {
-				part, partLabels = member{runs.Run{Start: ids[position]}, remaining[0].timeline}, projected
-			}
-			if part.End = ids[position] + 1; part.End == remaining[0].End {
-				visit(part, partLabels)
-				part.Start, remaining = part.End, remaining[1:]
-			}
-		})
-		u.counts[work.SeriesBound] += int64(len(ids))
-		ids, parts = ids[:0], parts[:0]
-	}
-	for i := range members {
-		if !isSelected(&members[i]) {
-			continue
-		}
-		for id := members[i].Start; id < members[i].End; id++ {
-			ids = append(ids, id)
-		}
-		if parts = append(parts, members[i]); len(ids) >= batchSeriesCount {
-			flushParts()
-		}
-	}
-	if len(ids) > 0 {
-		flushParts()
 	}
 }
 

@@ -141,6 +141,7 @@ func checkEpoch(t *testing.T, tracker *Tracker, partition *store.Store, epoch to
 	// The samples of one series do not say whether it can return. The alert scenarios check that list.
 	ended := update{reader: Reader{Reader: reader}, request: request}
 	state, _ := tracker.states.Get(ended.getStateKey())
+	slices.SortFunc(state.returning, func(a, b member) int { return cmp.Compare(a.Start, b.Start) })
 	for i := range expected {
 		ended.addToReport(&expected[i], request.Reports[i], state.returning)
 	}

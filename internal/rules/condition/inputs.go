@@ -180,7 +180,7 @@ func (r *groupingRead) acceptReport(request *inputs.GapRequest, report inputs.Re
 			return nil
 		}
 	}
-	parts, err := r.routeParts(parts, evaluate)
+	parts, err := r.routeParts(parts, request.Window.MaxTime, evaluate)
 	if ruleeval.IsTransient(err) {
 		return err
 	} else if err != nil { // The rows of a failed lookup share a group, in this read.

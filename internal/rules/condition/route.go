@@ -3,7 +3,10 @@ package condition
 import (
 	"context"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -36,6 +39,16 @@ type stage struct {
 	id string
 	// lookupAge is the least age, in milliseconds, of a sample at a step of the join that reads it.
 	lookupAge int64
+	last      *atomic.Pointer[lookupResult]
+}
+
+// givenLabels holds the sets of labels that a stage gives, by those that it reads.
+type givenLabels map[labels.Labels]map[labels.Labels]bool
+
+// lookupResult is what the lookups of a stage have found through watermark, for the series that were incomplete then. It is immutable.
+type lookupResult struct {
+	watermark int64
+	found     givenLabels
 }
 
 func newRoute(input compiler.Input) route {
@@ -115,8 +128,9 @@ func listLookups(step compiler.PathStep, known compiler.LabelNames, input compil
 	included, kept := compiler.LabelNames{Names: matching.Include, IsFinite: true}.Intersect(matched.Invert()), known.Intersect(step.Kept)
 	addLookup := func(operand parser.Expr, given compiler.LabelNames) {
 		text := compiler.FormatExpression(operand)
-		lookups = append(lookups, stage{kept: kept, read: read, given: given, lookupText: text, id: text, lookupAge: input.MinAge - step.MinAge})
-		kept = kept.Unite(given)
+		added := stage{kept: kept, read: read, given: given, lookupText: text, id: text, lookupAge: input.MinAge - step.MinAge, last: new(atomic.Pointer[lookupResult])}
+		added.last.Store(&lookupResult{})
+		lookups, kept = append(lookups, added), kept.Unite(given)
 	}
 	if !included.IsEmpty() {
 		addLookup(one, included)
@@ -142,10 +156,10 @@ type seriesPart = labeledValue[*inputs.Group]
 type evaluateRows func(text string, scope *compiler.KeySet, from int64) ([]labels.Labels, error)
 
 // routeParts returns each of parts once for each row that it can reach, with at least the labels keys of that row.
-func (r route) routeParts(parts []seriesPart, evaluate evaluateRows) ([]seriesPart, error) {
+func (r route) routeParts(parts []seriesPart, watermark int64, evaluate evaluateRows) ([]seriesPart, error) {
 	builder := labels.NewBuilder(labels.EmptyLabels())
 	for _, current := range r.stages {
-		found, err := current.findGivenLabels(parts, evaluate)
+		found, err := current.findGivenLabels(parts, watermark, evaluate)
 		if err != nil {
 			return nil, err
 		}
@@ -164,37 +178,45 @@ func (r route) routeParts(parts []seriesPart, evaluate evaluateRows) ([]seriesPa
 }
 
 // findGivenLabels returns the sets of given labels by the labels read, at least for parts.
-func (s stage) findGivenLabels(parts []seriesPart, evaluate evaluateRows) (map[labels.Labels]map[labels.Labels]bool, error) {
-	found := map[labels.Labels]map[labels.Labels]bool{}
+func (s stage) findGivenLabels(parts []seriesPart, watermark int64, evaluate evaluateRows) (givenLabels, error) {
+	found := givenLabels{}
 	addLabels := func(read, given labels.Labels) {
 		if found[read] == nil {
 			found[read] = map[labels.Labels]bool{}
 		}
 		found[read][s.given.SelectLabels(given)] = true
 	}
-	var complete, incomplete []labels.Labels
-	firstDue := int64(compiler.UnboundedAge)
-	for _, part := range parts {
-		switch read, group := s.read.SelectLabels(s.kept.SelectLabels(part.labels)), part.value; {
-		case s.transform != nil:
+	if s.transform != nil {
+		for _, part := range parts {
 			var operand []labels.Label
+			read := s.selectReadLabels(part)
 			read.Range(func(label labels.Label) { operand = append(operand, label) })
 			addLabels(read, labels.New(s.transform(operand)...))
-		case len(group.Gaps)+len(group.Ends) == 0:
-			complete = append(complete, read)
-		default:
-			incomplete, firstDue = append(incomplete, read), min(firstDue, group.GetFirstTime())
 		}
+		return found, nil
 	}
-	// The other operand can lag too, so its rows count from the last step that was complete.
-	for _, lookup := range []struct {
-		from int64
-		sets []labels.Labels
-	}{{firstDue + s.lookupAge - topology.PaneWidth, incomplete}, {compiler.UnboundedAge, complete}} {
-		if len(lookup.sets) == 0 {
+	// The other operand can lag too, so its rows count from the last step that was complete. Only a new gap needs the earlier steps.
+	var current, older []labels.Labels
+	last, next, from := s.last.Load(), &lookupResult{watermark, givenLabels{}}, watermark
+	for _, part := range parts {
+		read, firstTime := s.selectReadLabels(part), part.value.GetFirstTime()
+		if firstTime == math.MaxInt64 {
+			current = append(current, read)
 			continue
 		}
-		rows, err := evaluate(s.lookupText, chooseScope(listScopeNames(s.read), lookup.sets), lookup.from)
+		firstTime += s.lookupAge - topology.PaneWidth
+		if known, isKnown := last.found[read]; isKnown {
+			found[read], firstTime = maps.Clone(known), max(firstTime, last.watermark+1)
+		}
+		if next.found[read] = nil; firstTime <= watermark || last.found[read] == nil {
+			older, from = append(older, read), min(from, firstTime)
+		}
+	}
+	for index, sets := range [...][]labels.Labels{older, current} {
+		if len(sets) == 0 {
+			continue
+		}
+		rows, err := evaluate(s.lookupText, chooseScope(listScopeNames(s.read), sets), [...]int64{from, watermark}[index])
 		if err != nil {
 			return nil, err
 		}
@@ -202,7 +224,15 @@ func (s stage) findGivenLabels(parts []seriesPart, evaluate evaluateRows) (map[l
 			addLabels(s.read.SelectLabels(row), row)
 		}
 	}
+	for read := range next.found {
+		next.found[read] = found[read]
+	}
+	s.last.Store(next)
 	return found, nil
+}
+
+func (s stage) selectReadLabels(part seriesPart) labels.Labels {
+	return s.read.SelectLabels(s.kept.SelectLabels(part.labels))
 }
 
 // newRowEvaluator returns the evaluateRows of an epoch.

@@ -42,6 +42,11 @@ type groupUpdate struct {
 
 // trackGroup continues previous, which may be nil.
 func (u *groupUpdate) trackGroup(listed *condition.Group, previous *group) *group {
+	// Most groups have one hole, which stays for the lateness window after its timeout.
+	isFinal := func(old gap, next condition.Gap) bool { return old.progressAt == timedOut && old.Gap == next }
+	if previous != nil && len(previous.waits)+len(listed.Ends) == 0 && slices.EqualFunc(previous.gaps, listed.Gaps, isFinal) {
+		return previous
+	}
 	tracked := &group{gaps: make([]gap, len(listed.Gaps)), seriesCount: listed.SeriesCount}
 	for i, next := range listed.Gaps {
 		if tracked.gaps[i].Gap = next; u.input.IsAlerts { // A rule is evaluated before its own sample of a step, and those of later rules.
