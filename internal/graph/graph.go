@@ -64,9 +64,9 @@ type Config struct {
 
 // Graph holds the maintained answers of one node. It is safe for concurrent use.
 type Graph struct {
-	config  Config
-	metrics *metrics
-	account *budget.Account
+	config                Config
+	metrics               *metrics
+	account, leaseAccount *budget.Account
 	// candidates holds the requests that have no answer.
 	candidates *budget.Cache[answerKey, candidate]
 	// watermark is that of the last Advance, and limit the last result of shareMemory.
@@ -128,7 +128,8 @@ func (r Request) getKey() answerKey {
 
 // answer is one maintained result.
 type answer struct {
-	key answerKey
+	key  answerKey
+	plan *compiler.Node
 	// home is the Request.findHome.
 	home *compiler.Summary
 	// version has the newest epoch so far. Until a request gets that epoch, olderVersion may have the published one.
@@ -154,7 +155,9 @@ type answer struct {
 	detachedValue float64
 	// rowCount is the total of all nodes at the last refresh, and sourceRowCount that of the sources.
 	rowCount, sourceRowCount int64
-	isMeasured               bool
+	// nodeBytes is the size of those nodes.
+	nodeBytes  int64
+	isMeasured bool
 	// hasSlowInputs reports that the last refresh computed summaries from raw samples, or
 	// that Advance could not read them in time.
 	hasSlowInputs bool
@@ -186,6 +189,7 @@ func New(config Config) *Graph {
 	g.candidates = budget.NewCache[answerKey, candidate](config.Budget, "graph-candidates", config.Budget.GetLimit()/256)
 	// ShareMemory bounds it. As a cache it would give way to tiles that are far less valuable.
 	g.account = config.Budget.NewAccount("graph", budget.ClassRead)
+	g.leaseAccount = config.Budget.NewAccount("graph-leases", budget.ClassRead)
 	g.prefetcher.nextAdvance = make(chan struct{})
 	g.metrics = newMetrics(config.Registerer, g)
 	return g
@@ -229,7 +233,7 @@ func (g *Graph) registerRequest(request Request, previous usage, isKept bool) *a
 	defer g.mutex.Unlock()
 	requested := g.answers[request.getKey()]
 	if requested == nil || request.IsOneOff {
-		requested = &answer{key: request.getKey(), home: request.findHome(), usage: previous, prefetchDuration: maxPrefetchLead, computing: make(chan struct{}, 1)}
+		requested = &answer{key: request.getKey(), plan: request.Plan, home: request.findHome(), usage: previous, prefetchDuration: maxPrefetchLead, computing: make(chan struct{}, 1)}
 		requested.version.Store(emptyVersion)
 	}
 	if isKept && !request.IsOneOff {
@@ -294,6 +298,21 @@ func (g *Graph) beginRequest(requested *answer, request Request, readsAllSteps b
 func (g *Graph) placeNodes(user *answer, root *node) (nodes []*node) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	nodes = g.listSharedNodes(root)
+	now := g.config.Now()
+	mayAttach := user.detachedAt.IsZero() || now.Sub(user.detachedAt) > rejectionTime && user.detachedValue > g.minValue
+	if mayAttach && now.UnixNano() >= user.delegatedUntil.Load() && user.nodes == nil && g.answers[user.key] == user {
+		user.nodes = nodes
+		for _, member := range nodes {
+			member.answerCount++
+			g.nodes[member.id] = member
+		}
+	}
+	return nodes
+}
+
+// listSharedNodes returns the distinct nodes of a built tree, with existing ones in place of their equals. It requires the mutex.
+func (g *Graph) listSharedNodes(root *node) (nodes []*node) {
 	listed := map[compiler.NodeID]*node{}
 	var listNode func(built *node) *node
 	listNode = func(built *node) *node {
@@ -307,15 +326,6 @@ func (g *Graph) placeNodes(user *answer, root *node) (nodes []*node) {
 		return listed[built.id]
 	}
 	listNode(root)
-	now := g.config.Now()
-	mayAttach := user.detachedAt.IsZero() || now.Sub(user.detachedAt) > rejectionTime && user.detachedValue > g.minValue
-	if mayAttach && now.UnixNano() >= user.delegatedUntil.Load() && user.nodes == nil && g.answers[user.key] == user {
-		user.nodes = nodes
-		for _, member := range nodes {
-			member.answerCount++
-			g.nodes[member.id] = member
-		}
-	}
 	return nodes
 }
 
@@ -323,10 +333,7 @@ func (g *Graph) placeNodes(user *answer, root *node) (nodes []*node) {
 func (g *Graph) detachNodes(user *answer) {
 	for _, member := range user.nodes {
 		member.answerCount--
-		if member.answerCount == 0 {
-			delete(g.nodes, member.id)
-			g.account.Release(member.countedBytes)
-		}
+		g.removeIfUnused(member)
 	}
 	user.nodes = nil
 }
@@ -361,7 +368,7 @@ func (g *Graph) finishRefresh(run *Refresh, next *version, err error, isRebuilt 
 	g.mutex.Lock()
 	if finished := run.answer; g.answers[finished.key] == finished {
 		finished.rowCount, finished.sourceRowCount = countRows(run.nodes)
-		finished.isMeasured = true
+		finished.isMeasured, finished.nodeBytes = true, sumNodeBytes(run.nodes)
 		if errors.Is(err, errUnsupported) {
 			g.detachNodes(finished)
 			finished.delegatedUntil.Store(g.config.Now().Add(rejectionTime).UnixNano())

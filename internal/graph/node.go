@@ -38,8 +38,8 @@ type node struct {
 	rowCount, bytes atomic.Int64
 
 	// Graph.mutex guards these.
-	answerCount  int
-	countedBytes int64
+	answerCount, leaseCount int
+	countedBytes            int64
 }
 
 // nodeOverheadBytes approximates a node and its empty operator.
@@ -160,4 +160,11 @@ func countRows(nodes []*node) (rowCount, sourceRowCount int64) {
 		}
 	}
 	return rowCount, sourceRowCount
+}
+
+func sumNodeBytes(nodes []*node) (bytes int64) {
+	for _, member := range nodes {
+		bytes += nodeOverheadBytes + member.bytes.Load()
+	}
+	return bytes
 }

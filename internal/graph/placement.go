@@ -140,6 +140,11 @@ func (a *answer) convertToCores(costPerRequest time.Duration) float64 {
 	return costPerRequest.Seconds() / cmp.Or(a.usage.interval, assumedInterval).Seconds()
 }
 
+// estimateNodeCost returns what a refresh on new nodes costs more than one on kept ones.
+func (a *answer) estimateNodeCost() time.Duration {
+	return work.Counts{work.SeriesBound: labelPassCount * a.rowCount}.GetCost() + a.estimateSteps(int64(a.lastRequest.Steps.Count-1)-a.countSettledSteps())
+}
+
 // estimateNodeValue returns the cores that the nodes of an answer save per byte: the
 // label work and the unsettled steps. The new step counts if it can be prefetched.
 func (a *answer) estimateNodeValue(nodes []*node) float64 {
@@ -151,7 +156,7 @@ func (a *answer) estimateNodeValue(nodes []*node) float64 {
 		}
 		bytes += (nodeOverheadBytes + member.bytes.Load()) / int64(userCount)
 	}
-	saved := work.Counts{work.SeriesBound: labelPassCount * a.rowCount}.GetCost() + a.estimateSteps(int64(a.lastRequest.Steps.Count-1)-a.countSettledSteps())
+	saved := a.estimateNodeCost()
 	if a.lastRequest.canPrefetch() {
 		saved += a.estimateSteps(1) + prefetchBenefit
 	}
@@ -159,10 +164,14 @@ func (a *answer) estimateNodeValue(nodes []*node) float64 {
 }
 
 // estimateResultValue returns the cores that the kept result saves per byte: the settled
-// steps, and the memory that its summaries would need for them.
+// steps, the memory that its summaries would need for them, and the wait that a prefetch spares.
 func (a *answer) estimateResultValue(coresPerByte float64) float64 {
 	count := a.countSettledSteps()
-	return (a.convertToCores(a.estimateSteps(count)) + coresPerByte*float64(8*a.sourceRowCount*count)) / float64(a.countedBytes)
+	saved := a.estimateSteps(count)
+	if a.lastRequest.canPrefetch() {
+		saved += prefetchBenefit + max(a.estimateNodeCost()-slowRefreshCost, 0)
+	}
+	return (a.convertToCores(saved) + coresPerByte*float64(8*a.sourceRowCount*count)) / float64(a.countedBytes)
 }
 
 // selectAnswers drops idle answers, whatever is not worth its price, and then the least
@@ -214,7 +223,7 @@ func (g *Graph) listParts(now time.Time, coresPerByte float64) []answerPart {
 		g.countBytes(current)
 		if !current.isMeasured { // Its first refresh has not ended, so only the limit can drop it.
 			current.rowCount, current.sourceRowCount = countRows(current.nodes)
-			parts = append(parts, answerPart{current, true, max(current.estimateNodeValue(current.nodes), coresPerByte)})
+			parts = append(parts, answerPart{current, current.nodes == nil, max(current.estimateNodeValue(current.nodes), coresPerByte)})
 			continue
 		}
 		resultValue := current.estimateResultValue(coresPerByte)

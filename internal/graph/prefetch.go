@@ -101,17 +101,23 @@ func (g *Graph) runPrefetch(ctx context.Context, expected *answer, last Request,
 	ctx, cancel := context.WithTimeout(ctx, lead+prefetchTimeout)
 	defer cancel()
 	due := time.After(lead)
+	leased, release := g.leaseNodes(expected)
+	if leased != nil {
+		defer time.AfterFunc(periodTolerance, release)
+	}
 	for epoch, isPublished := g.config.GuessEpoch(), true; epoch.Number != 0 && !g.config.Queue.IsSaturated(); isPublished = false {
-		if err := g.prefetchEpoch(ctx, expected, last, stride, epoch, summary.ReadOptions{MayRestart: isPublished}); err != nil {
+		if err := g.prefetchEpoch(ctx, expected, leased, last, stride, epoch, summary.ReadOptions{MayRestart: isPublished}); err != nil {
 			return
 		}
 		epoch = g.waitForEpochAfter(ctx, epoch, due)
 	}
 }
 
-func (g *Graph) prefetchEpoch(ctx context.Context, expected *answer, last Request, stride int64, epoch topology.Epoch, options summary.ReadOptions) error {
+func (g *Graph) prefetchEpoch(ctx context.Context, expected *answer, nodes []*node, last Request, stride int64, epoch topology.Epoch, options summary.ReadOptions) error {
 	g.mutex.Lock()
-	nodes := expected.nodes
+	if nodes == nil {
+		nodes = expected.nodes
+	}
 	if last.Span > 0 { // The kept result may begin after the range of an earlier viewer.
 		last = expected.lastRequest
 	}
@@ -129,7 +135,10 @@ func (g *Graph) prefetchEpoch(ctx context.Context, expected *answer, last Reques
 	g.metrics.prefetches.Inc()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	expected.prefetchDuration = max(time.Since(start), expected.prefetchDuration/2)
+	if options.MayRestart { // This is the first epoch of a prefetch.
+		expected.prefetchDuration /= 2
+	}
+	expected.prefetchDuration = max(time.Since(start), expected.prefetchDuration)
 	return err
 }
 

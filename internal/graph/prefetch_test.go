@@ -1,6 +1,7 @@
 package graph_test
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -15,11 +16,12 @@ import (
 
 func TestPeriodicRequestsReadNothing(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		step, delay int64
+		step, delay, limit int64
 		// gaps are those between the viewers, and add up to the period.
 		gaps []time.Duration
 	}{
 		"range":            {step: pane, gaps: []time.Duration{15 * time.Second}},
+		"leased nodes":     {step: pane, limit: 256 << 10, gaps: []time.Duration{15 * time.Second}},
 		"long step":        {step: 4 * pane, gaps: []time.Duration{15 * time.Second}},
 		"three viewers":    {step: pane, gaps: []time.Duration{4500 * time.Millisecond, 4500 * time.Millisecond, 6 * time.Second}},
 		"instant":          {gaps: []time.Duration{15 * time.Second}},
@@ -29,7 +31,7 @@ func TestPeriodicRequestsReadNothing(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const learningPeriodCount, epochLead = 4, 20 * time.Millisecond
 				f := newFleet(rand.New(rand.NewPCG(1, 9)), 400, 120)
-				reference, engine := f.newEngine(0, 0), f.newEngine(math.MaxInt64, 0)
+				reference, engine := f.newEngine(0, 0), f.newEngine(cmp.Or(testCase.limit, math.MaxInt64), 0)
 				defer engine.StartPrefetching()()
 				advance := func(paneCount int, pause time.Duration) {
 					f.publishEpoch(paneCount, 5, 40)
@@ -51,6 +53,11 @@ func TestPeriodicRequestsReadNothing(t *testing.T) {
 						}
 						require.Equal(t, querytest.FormatData(querytest.Run(t.Context(), reference, request)), actual)
 					}
+				}
+				if testCase.limit > 0 {
+					advance(0, time.Second)
+					require.Zero(t, engine.GetGraphSize().NodeCount)
+					require.LessOrEqual(t, engine.GetGraphSize().Bytes, testCase.limit)
 				}
 				advance(0, time.Minute)
 				f.readPointCount.Store(0)

@@ -1,0 +1,1 @@
+# With little summary memory, keep results and lease the rest
