@@ -7,6 +7,10 @@ import (
 	"time"
 )
 
+// leaseTime is how long tiles that exceed the budget stay after a read. The other panels of a dashboard,
+// and the request after a prefetch, then need no second scan.
+const leaseTime = 1500 * time.Millisecond
+
 // The functions of this file require o.mutex.
 
 // removeExpired removes the sets and entries that nothing uses any more.
@@ -64,7 +68,7 @@ func (o *owner) enforceBudget() {
 		return
 	}
 	defer o.countBytes()
-	excess -= o.evictCachedSets(excess)
+	excess -= o.evictCachedSets(excess, leaseTime)
 	for _, e := range slices.Backward(o.planned) {
 		for _, t := range e.sets {
 			if excess > 0 && !t.isPinned() {
@@ -100,8 +104,8 @@ func (e *entry) getBytes() (bytes int64) {
 }
 
 // evictCachedSets removes sets outside the plan, least recently read first, and returns
-// their bytes. Those that reads wait for come last, and are counted but stay until they are read.
-func (o *owner) evictCachedSets(bytes int64) (freedBytes int64) {
+// their bytes. Those that reads wait for come last, and are counted but stay until minIdleTime after they are read.
+func (o *owner) evictCachedSets(bytes int64, minIdleTime time.Duration) (freedBytes int64) {
 	victims := slices.DeleteFunc(slices.Collect(o.iterateSets), func(t *tileSet) bool { return !t.isEvictable() })
 	slices.SortFunc(victims, func(a, b *tileSet) int {
 		return cmp.Or(len(a.waiters)-len(b.waiters), b.supersededAt.Compare(a.supersededAt), a.readAt.Compare(b.readAt))
@@ -111,7 +115,7 @@ func (o *owner) evictCachedSets(bytes int64) (freedBytes int64) {
 			break
 		}
 		freedBytes += t.bytes
-		if len(t.waiters) == 0 && !t.isFilling {
+		if len(t.waiters) == 0 && !t.isFilling && (t.isSuperseded() || time.Since(t.readAt) >= minIdleTime) {
 			o.evictSet(t)
 		}
 	}

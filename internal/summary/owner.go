@@ -150,7 +150,7 @@ func newOwner(s *Service) *owner {
 	o.cacheAccount = s.config.Budget.NewCacheAccount("cached-tiles", func(bytes int64) {
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
-		o.evictCachedSets(bytes)
+		o.evictCachedSets(bytes, 0)
 		o.countBytes()
 	})
 	return o
