@@ -11,7 +11,6 @@ import (
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/errid"
 	"panedb/internal/replica"
-	"panedb/internal/watermark"
 	"panedb/internal/wire"
 )
 
@@ -236,11 +235,13 @@ func (s *Service) serveEpoch(ctx context.Context, getCondition func(*leaderTerm,
 func (s *Service) waitFreshEpoch(ctx context.Context, term *leaderTerm, condition func(Published) bool) (Published, error) {
 	for {
 		state, stateChanged := s.state.Watch()
+		_, freshnessChanged := s.leadership.inheritedFreshness.Watch()
 		if s.isFresh(state.Published.Number) && (condition == nil || condition(state.Published)) {
 			return state.Published, nil
 		}
 		select {
 		case <-stateChanged:
+		case <-freshnessChanged:
 		case <-term.ctx.Done():
 			return Published{}, s.newNotCoordinatorError()
 		case <-ctx.Done():
@@ -251,19 +252,6 @@ func (s *Service) waitFreshEpoch(ctx context.Context, term *leaderTerm, conditio
 
 func (s *Service) newNotCoordinatorError() error {
 	return ErrNoCoordinator.Errorf("node %d is not the coordinator", s.identity.Node)
-}
-
-// isFresh enforces invariant I3. Only the process that opened an epoch can bound its age without
-// comparing clocks, so a new coordinator publishes before it serves.
-func (s *Service) isFresh(number uint64) bool {
-	if recent := s.leadership.freshness.Load(); recent != nil {
-		for _, freshness := range recent {
-			if freshness.Number == number && number != 0 {
-				return watermark.MonotonicNow()-freshness.OpenedAt <= epoch.MaxAge
-			}
-		}
-	}
-	return false
 }
 
 // SyncDocuments returns once GetDocument reflects every PutDocument that had succeeded, on any node,

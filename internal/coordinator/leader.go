@@ -32,6 +32,8 @@ type leadership struct {
 	term atomic.Pointer[leaderTerm]
 	// freshness covers the last two epochs that this process proposed to publish, the newer first.
 	freshness atomic.Pointer[[2]epoch.Freshness]
+	// inheritedFreshness covers the last epoch of the previous coordinator.
+	inheritedFreshness syncutil.Variable[[]epoch.Freshness]
 	// nextRound keeps round numbers increasing across the Drivers of one term.
 	nextRound uint64
 }
@@ -64,7 +66,8 @@ func (s *Service) runLeadership() {
 	for s.ctx.Err() == nil {
 		if status, _ := s.host.Status(replica.MetadataGroup); status.IsLeader {
 			err := s.runTerm(status.Term)
-			if syncutil.Sleep(s.ctx, restartDelay) {
+			// The return of a voter begins a new term, during which readers of the epoch wait.
+			if next, _ := s.host.Status(replica.MetadataGroup); next.Term != status.Term || !next.IsLeader || syncutil.Sleep(s.ctx, restartDelay) {
 				s.logger.Info("stopped coordinating", "term", status.Term, "reason", err)
 			}
 			continue
@@ -85,6 +88,8 @@ func (s *Service) runTerm(number uint64) error {
 	}
 	s.logger.Info("became the coordinator", "term", number)
 	state := s.state.Get()
+	previousAddress := s.CoordinatorAddress()
+	s.spawn(func() { s.inheritFreshness(term.ctx, previousAddress, state.Published.Number) })
 	driver := epoch.NewDriver(epoch.Config{
 		Address: s.config.Transport.Address(), Term: number, FirstRound: s.leadership.nextRound,
 		Retention: s.config.Retention, ReplaceAfter: s.config.ReplaceAfter, MaxPushedBytes: maxPushedBytes,

@@ -22,6 +22,7 @@ const (
 	readEpochMethod     = "control.read-epoch"
 	waitEpochMethod     = "control.wait-epoch"
 	servingMethod       = "control.serving"
+	epochAgesMethod     = "control.epoch-ages"
 	inspectMethod       = "admin.inspect"
 	proposeMethod       = "admin.propose"
 	statusMethod        = "admin.status"
@@ -126,6 +127,7 @@ func (s *Service) registerHandlers() {
 	handle(s, announceMethod, s.handleAnnouncement)
 	handle(s, replicaLabelsMethod, s.handleReplicaLabels)
 	handle(s, replicaDeltasMethod, s.handleReplicaDeltas)
+	handle(s, epochAgesMethod, s.handleEpochAges)
 	handle(s, servingMethod, s.handleServing)
 	handle(s, bootstrap.JoinMethod, s.HandleJoin)
 }
