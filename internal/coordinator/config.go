@@ -49,6 +49,8 @@ type Config struct {
 	InitialPeers []string
 	// Gate, optional, reports why the node waits for its peers, and ends that wait. It works before Start returns.
 	Gate *bootstrap.Gate
+	// SetView, optional, is called by Start once LocalNode and Map work, which is before the replicas are opened.
+	SetView func(topology.View)
 	// EpochRetention is how long the files of expired samples stay.
 	EpochRetention time.Duration
 	// Seeds lists peer addresses of an existing cluster to join.

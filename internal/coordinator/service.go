@@ -155,6 +155,9 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 		s.installCatalog(func(*metadata.Catalog) *metadata.Catalog { return s.identity.Catalog })
 		err = s.checkSuccessor(ctx)
 	}
+	if err == nil && config.SetView != nil {
+		config.SetView(s)
+	}
 	if err == nil {
 		err = s.waitForUpgradedMembers(ctx)
 	}

@@ -115,18 +115,19 @@ func (s *Service) TakeShare(ctx context.Context) error {
 var errNoSuccessor = errors.New("no other node takes work")
 
 // HandOver moves all of this node's work to others, and warms them for at most timeout. It precedes the node's stop.
-func (s *Service) HandOver(ctx context.Context, timeout time.Duration) {
+func (s *Service) HandOver(ctx context.Context, timeout time.Duration) (hasSuccessors bool) {
 	s.shareTask.Stop()
 	start := time.Now()
 	if err := s.moveSlots(ctx, topology.SlotCount, timeout, s.warmSuccessors); err != nil {
 		s.config.Logger.Debug("Stopping without a handover", "err", err)
-		return
+		return false
 	}
 	// The peers have nothing to prepare, but reply only once they route by the new map.
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	s.preparePeers(ctx)
 	s.config.Logger.Info("Handed this node's share of the queries and rules over", "duration", time.Since(start).Round(time.Millisecond))
+	return true
 }
 
 // moveSlots makes target the number of withheld slots, after a call of warm.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -87,8 +88,8 @@ func (n *Node) startHTTP(listener net.Listener) {
 	}()
 }
 
-// serveHTTP answers the health checks itself, and refuses other requests with a
-// status that clients retry until every endpoint is registered.
+// serveHTTP answers the health checks itself. While the node starts or closes, it passes
+// other requests to a peer, or refuses them with a status that clients retry.
 func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request, listenAddress net.Addr) {
 	if err := n.config.checkClientCertificate(r.TLS); err != nil {
 		n.config.Logger.Debug("Closing a client connection", "client", r.RemoteAddr, "err", err)
@@ -97,8 +98,12 @@ func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request, listenAddress n
 	defer api.LimitCompletion(w)
 	path := r.URL.Path
 	isWrite, err := isWritePath(path), n.config.checkCredentials(listenAddress, r.TLS != nil)
-	if err == nil && !n.started.Load() && path != InitPath {
-		err = coordinator.ErrNotReady.Errorf("%w", cmp.Or(n.gate.GetReason(), errStarting))
+	if err == nil && path != InitPath {
+		if err = n.beginRequest(); err == nil {
+			defer n.endRequest()
+		} else if n.proxyRequest(w, r) {
+			return
+		}
 	}
 	switch {
 	case path == "/-/healthy":
@@ -113,6 +118,43 @@ func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request, listenAddress n
 	default:
 		n.server.WriteError(w, err)
 	}
+}
+
+// beginRequest admits a request to this node's services. Unless it fails, the caller calls endRequest.
+func (n *Node) beginRequest() error {
+	if !n.started.Load() {
+		return coordinator.ErrNotReady.Errorf("%w", cmp.Or(n.gate.GetReason(), errStarting))
+	} else if !n.requests.TryRLock() {
+		return coordinator.ErrNotReady.Errorf("%w", errStopping)
+	}
+	return nil
+}
+
+func (n *Node) endRequest() { n.requests.RUnlock() }
+
+// drainRequests makes beginRequest fail, and reports whether the running requests have ended before ctx.
+func (n *Node) drainRequests(ctx context.Context) bool {
+	isDrained := make(chan struct{})
+	go func() {
+		n.requests.Lock()
+		close(isDrained)
+	}()
+	select {
+	case <-isDrained:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// closeListener aborts the requests that still run at n.drainDeadline. It may be called again.
+func (n *Node) closeListener() error {
+	ctx, cancel := context.WithDeadline(context.Background(), n.drainDeadline)
+	defer cancel()
+	if n.httpServer != nil && n.httpServer.Shutdown(ctx) != nil {
+		n.httpServer.Close()
+	}
+	return nil
 }
 
 // checkReady requires n.started.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,7 @@ import (
 	"panedb/internal/rules"
 	"panedb/internal/store"
 	"panedb/internal/summary"
+	"panedb/internal/topology"
 	"panedb/internal/ui"
 	"panedb/internal/work"
 )
@@ -61,6 +63,12 @@ type Node struct {
 	started atomic.Bool
 	// isStopping ends the readiness. The node still serves while it hands its work over.
 	isStopping atomic.Bool
+	// requests is read-locked by each request that this node serves itself, and locked for good when it stops doing so.
+	requests sync.RWMutex
+	// view is set once transport is, and the node knows its peers.
+	view atomic.Pointer[topology.View]
+	// drainDeadline is drainTimeout after the stop signal.
+	drainDeadline time.Time
 
 	server      *api.Server
 	httpServer  *http.Server
@@ -156,6 +164,8 @@ func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err
 		return err
 	}
 	n.addCloser(n.transport.Close)
+	n.addCloser(n.closeListener) // Proxied requests need the transport.
+	n.transport.Handle(proxyMethod, rpc.CatchPanics(n.serveProxied))
 
 	n.partitions = partition.NewSet(partition.Config{
 		Store:            store.Options{EpochRetention: n.config.EpochRetention, Memory: store.NewMemory(n.memory), NeedsLegacyManifest: n.mayPrecedeVersion4},
@@ -164,6 +174,7 @@ func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err
 	config := n.config.Cluster
 	config.EpochRetention, config.Gate = n.config.EpochRetention, &n.gate
 	config.Directory, config.ClientAddress = n.config.DataDirectory, n.getClientAddress(listenAddress)
+	config.SetView = func(view topology.View) { n.view.Store(&view) }
 	config.ReplicaLabels = n.config.WriteLimits.ReplicaLabels
 	config.Transport, config.Partitions, config.Advance = n.transport, n.partitions, n.advanceSummaries
 	config.Budget, config.Logger, config.Registerer = n.memory, n.config.Logger, n.registry
@@ -177,21 +188,18 @@ func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err
 }
 
 func (n *Node) stop() error {
-	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	n.drainDeadline = time.Now().Add(drainTimeout)
+	ctx, cancel := context.WithDeadline(context.Background(), n.drainDeadline)
 	defer cancel()
 	n.isStopping.Store(true)
-	if n.started.Load() && n.coordinator.Ready() == nil {
-		n.handover.HandOver(ctx, handoverTimeout)
-	}
+	hasSuccessors := n.started.Load() && n.coordinator.Ready() == nil && n.handover.HandOver(ctx, handoverTimeout)
 	if n.partitions != nil {
 		defer time.AfterFunc(shutdownFaultDelay, n.partitions.GetRefusalLog().RecordShutdown).Stop()
 	}
-	if n.httpServer != nil {
-		if n.httpServer.Shutdown(ctx) != nil {
-			n.httpServer.Close()
-		}
-	}
 	var errs []error
+	if !hasSuccessors || !n.drainRequests(ctx) {
+		errs = append(errs, n.closeListener())
+	}
 	for _, closer := range slices.Backward(n.closers) {
 		errs = append(errs, closer())
 	}

@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"regexp"
+	"slices"
+	"time"
+
+	"panedb/internal/api"
+	"panedb/internal/topology"
+)
+
+// proxyMethod, from topology.ClusterVersion4 on, carries a request of api.Server.ProxyRequest.
+const proxyMethod = "proxy.request"
+
+// A request is offered to maxProxyAttempts nodes, and refused after proxyTimeout.
+const maxProxyAttempts, proxyTimeout = 3, 10 * time.Second
+
+var proxiedReadPath = regexp.MustCompile(`^/api/v1/(query|query_range|series|labels|label/[^/]+/values|metadata|rules|alerts)$`)
+
+// proxyRequest reports whether another node has answered a write or a read.
+func (n *Node) proxyRequest(w http.ResponseWriter, r *http.Request) bool {
+	view, role := n.view.Load(), api.Read
+	if isWritePath(r.URL.Path) {
+		role = api.Write
+	} else if !proxiedReadPath.MatchString(r.URL.Path) {
+		return false
+	}
+	if view == nil || (*view).Map().ClusterVersion < topology.ClusterVersion4 {
+		return false
+	}
+	// The saved map of a starting node does not say which peers are up.
+	peers := slices.DeleteFunc(slices.Collect(maps.Values((*view).Map().Nodes)), func(node topology.Node) bool { return node.ID == (*view).LocalNode() })
+	return len(peers) > 0 && n.server.ProxyRequest(role, w, r, func(ctx context.Context, request []byte) (reply []byte, err error) {
+		ctx, cancel := context.WithTimeout(ctx, proxyTimeout)
+		defer cancel()
+		for _, index := range rand.Perm(len(peers))[:min(len(peers), maxProxyAttempts)] {
+			if reply, err = n.transport.Call(ctx, peers[index].PeerAddress, proxyMethod, request); err == nil {
+				break
+			}
+		}
+		return reply, err
+	})
+}
+
+func (n *Node) serveProxied(ctx context.Context, request []byte) ([]byte, error) {
+	if err := n.beginRequest(); err != nil {
+		return nil, err
+	}
+	defer n.endRequest()
+	if err := n.coordinator.Ready(); err != nil {
+		return nil, err
+	}
+	return n.server.ServeProxied(ctx, request)
+}
