@@ -78,13 +78,14 @@ func (p *producer) measureLag(request Request, longOutageAt int64) {
 	if hasBacklog {
 		c.lowestLag += min(max(lag-c.lag, -delay), delay)
 	}
+	isPushedOut := delay > 0 && c.lag <= request.getMaxUnprotectedLag() && lag > request.getMaxUnprotectedLag()
 	c.position, c.lag = position, lag
 	switch {
 	case !c.isActive():
 		p.startCatchUpIfDisplaced(request, min(elapsed-c.faultTime, maxHoldTimeout))
-	case lag <= min(c.usualLag+lagTolerance/2, request.getMaxUnprotectedLag()):
+	case lag <= min(c.usualLag+lagTolerance/2, max(c.usualLag, request.getMaxUnprotectedLag())):
 		c.stop()
-	case lag < c.lowestLag-minGain:
+	case lag < c.lowestLag-minGain || isPushedOut:
 		c.start(c.usualLag, catchUpTimeout)
 		hasBacklog = true
 	case elapsed-delay >= c.timeLeft:
@@ -113,7 +114,7 @@ func (p *producer) startCatchUpIfDisplaced(request Request, returnTime int64) {
 	switch {
 	case setback < -lagTolerance:
 		c.start(0, catchUpTimeout)
-	case c.usualLag <= maxLag && (setback > lagTolerance || (isPushedOut && c.position < p.longFaultEnd)):
+	case setback > lagTolerance && c.usualLag <= request.Lateness+lagTolerance, c.usualLag <= maxLag && isPushedOut && c.position < p.longFaultEnd:
 		c.start(c.usualLag, catchUpTimeout-returnTime)
 	case c.usualLag <= maxLag && isPushedOut:
 		c.start(c.usualLag, catchUpTimeout*setback/lagTolerance)

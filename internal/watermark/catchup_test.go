@@ -2,6 +2,7 @@ package watermark
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -137,5 +138,70 @@ func TestSenderThatGainsOnlyBetweenFaultsIsNotAbandoned(t *testing.T) {
 				f.requireRecovery(t)
 			})
 		}
+	}
+}
+
+// The sender's delay has grown by a minute, and stayed so for nearly catchUpTimeout.
+func TestOutageGivesTheWholeTimeoutAfterAnEarlierSetback(t *testing.T) {
+	t.Parallel()
+	for _, steadyTime := range []int64{5 * minute, 600 * second, 620 * second, 680 * second} {
+		f := newLiveFleet(4)
+		s := f.addQueueSender(queueSender{id: 100, interval: 5 * second, rate: 1.05, backoff: second})
+		f.run(minute)
+		s.delay = minute
+		f.run(minute + steadyTime)
+		f.stopCluster(12 * minute)
+		t.Run(fmt.Sprint(steadyTime), f.requireRecovery)
+	}
+}
+
+func TestSenderAtTheEndOfTheWindowCatchesUpAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []int64{585 * second, 593 * second, 598 * second} {
+		f := newLiveFleet(4)
+		f.addQueueSender(queueSender{id: 100, interval: 5 * second, delay: delay, rate: 1.5, backoff: second})
+		f.run(15 * minute)
+		require.Empty(t, f.refusedIDs)
+		f.stopCluster(12 * minute)
+		f.run(roundTime)
+		require.Less(t, f.runUntil(hour, f.hasDrained), hour)
+		assert.Empty(t, f.refusedIDs, "delay of %d s", delay/second)
+	}
+}
+
+// Between faults, senders change their delay and pause within the lateness window, so faults meet every state of a catchUp.
+func TestNoFaultCountsAgainstASenderWhoseLagVaries(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*backlogSeedCount / 4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := newLiveFleet(6)
+			f.random = rand.New(rand.NewPCG(seed, 3))
+			s := f.addQueueSender(queueSender{
+				id: 100, interval: pickRandom(f.random, 5*second, 15*second, minute),
+				rate: pickRandom(f.random, 1.05, 1.3, 3), backoff: pickRandom(f.random, second, 30*second, 89*second),
+			})
+			t.Logf("%+v", *s)
+			f.run(4 * minute)
+			for range 6 {
+				switch action := f.random.IntN(4); {
+				case action == 0 && f.hasDrained():
+					s.delay = pickRandom(f.random, 0, 20*second, minute, 4*minute, 7*minute)
+					t.Logf("at %d s: delay of %d s", f.getNow()/second, s.delay/second)
+					f.run(s.delay + 2*s.interval)
+				case action == 1 && f.hasDrained() && s.delay <= minute:
+					s.retryAt = f.clock + pickRandom(f.random, 40*second, 3*minute, 7*minute)
+					t.Logf("at %d s: pause of %d s", f.getNow()/second, (s.retryAt-f.clock)/second)
+					f.run(s.retryAt - f.clock + 2*s.interval)
+				default:
+					f.injectRandomFault(t)
+					f.run(maxHoldTimeout)
+				}
+				f.run(f.random.Int64N(catchUpTimeout))
+			}
+			f.run(2 * catchUpTimeout)
+			s.rate = 10
+			f.requireRecovery(t)
+		})
 	}
 }
