@@ -15,3 +15,22 @@ end this. They spare the settled steps, but the slow panels are per-pod ones who
 | Tiles over the budget left as soon as they were read, so the next panel of the dashboard scanned again | They stay for 1.5 s |
 
 Leased memory is outside `--summary-memory`, like that of a running query, and inside `--memory-limit`.
+
+## Measurements
+
+Kubernetes, 3,000 hosts, one node on shared cores, 65 minutes of history, 2 measured minutes. One run each, with no wrong answer. Other work
+on the same cores differed between the runs, so only large differences count. `maintain-all` holds 164 MB with seed 7, and 216 to 277 MB with seed 11.
+
+| Seed | Version | Budget, MB | Repeated p99: fleet, service, host (ms) | Cores | Anonymous GiB |
+|---|---|---|---|---|---|
+| 7 | Before the tile store | 41 | 268, 108, 44 | 0.282 | 1.07 |
+| 7 | Tile store | 41 | 675, 115, 41 | 0.285 | 0.98 |
+| 7 | And the first two changes | 41 | 64, 24, 32 | 0.270 | 1.00 |
+| 11 | The same, on busy cores | 41 | 1,264, 299, 1,046 | 0.351 | 1.23 |
+| 11 | And leased nodes, at the same time | 41 | 124, 86, 347 | 0.304 | 1.15 |
+| 11 | And leased tiles | 41 | 43, 103, 50 | 0.319 | 1.15 |
+| 11 | A quarter for the graph instead of half; not kept | 41 | 80, 58, 84 | 0.322 | 1.18 |
+| 11 | `maintain-all` | | 13, 10, 24 | 0.263 | 1.30 |
+
+The goal of 25 ms at 1.05 times the cores is not met. Leases hide work and save none. That needs smaller tails: labels were the largest
+part of the heap, and a source still copies its tiles.

@@ -38,3 +38,21 @@ These follow from reasoning; the alternatives were not built.
 `TestStoredTilesGiveTheBytesOfARebuild` runs random histories of scrapes, late samples, imports, deletions, retractions, retention, forced
 recoveries that lose samples, kills, and damaged and old files. Its first run found a real bug: a read on another node lost the retention
 time, so a stored answer showed expired samples.
+
+Of 13 planted bugs, such as an ignored window, subquery range, retention time or loss, the histories first caught 11. A checkpoint without its pending
+changes needed more frequent restarts of stores. A short range that renews changed steps of a longer one needed a test of its own.
+
+## Measurements
+
+Kubernetes, 600 hosts and 600 panels, 3 nodes on 4 shared cores, 65 minutes of history. No answer was wrong.
+
+| | Before | With the store |
+|---|---|---|
+| Counted CPU-seconds of scans for tiles in the 30 s after all nodes restart, three seeds | 2.45, 2.02, 2.56 | 0.69, 0.71, 0.93 |
+| Steady cores, one run | 0.268 | 0.272 |
+
+The store took 2.6% of one node's profile, with 15 times the usual panels per host. The scans that remain after a restart were not traced; they
+include new panels, and the tails of summaries outside the plan.
+
+Once a cluster has had any import or deletion, a node presumes at its start that this has just happened. That changes the key of
+every answer over a recorded name, so those find only their stored cells. The recording rules should take the time from the list of changes.
