@@ -52,3 +52,5 @@ Frames of whole histograms under zstd were most of the node's blocks. A bucket i
 | Decode, ns | 440 | 190 |
 
 The node's blocks and index went from about 355 to 220 MB, with rollups. All its writes, most of which are the log, went from 14.6 to 12.3 bytes a sample.
+
+`ScanHistogramRuns` first rebuilt each encoded histogram from the columns and transposed it back, so that one path served all filters. That became most of a p99. Columns now pass straight through unless a tombstone, a late tag or an overlap applies. With 1,500 active series and 7 days, in three alternating runs, the p99 panel went from 124 to 164 CPU-ms to 61 to 91, and the instant p99 from 124 to 142 to 36 to 60.

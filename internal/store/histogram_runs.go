@@ -22,7 +22,7 @@ func (r *Reader) ScanHistogramRuns(ids []SeriesID, minTime, maxTime int64, strid
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	var runs []HistogramRun
-	return r.scanEncoded(r.selectWindows(minTime, stride), ids, minTime, maxTime, false, func(state *readerScan, first int, batch *source.Batch) {
+	return r.scanEncoded(r.selectWindows(minTime, stride), ids, minTime, maxTime, false, true, func(state *readerScan, first int, batch *source.Batch) {
 		if batch.EncodedHistograms == nil {
 			for index := range batch.SeriesCount {
 				runs = append(runs[:0], HistogramRun{Count: len(batch.Timestamps), Values: batch.GetValues(index)})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/store/blockfile"
@@ -16,20 +17,24 @@ func TestHistogramRunsMatchTheScanInHeadsAndBothBlockFormats(t *testing.T) {
 	isLegacy := true
 	s, random := openTestStore(t, Options{NeedsLegacyManifest: func() bool { return isLegacy }}), rand.New(rand.NewPCG(1, 2))
 	s.isCompacting = true // The blocks stay as they are sealed.
-	ids := s.createHost("host", 4)
+	ids := s.createHost("host", 7)
 	for step := range int64(1100) {
-		for _, id := range ids[:2-random.IntN(50)/49] {
+		for _, id := range slices.Concat(ids[:2-random.IntN(50)/49], ids[4:]) {
 			sample := newTestHistogram(random.Uint64() >> 2)
 			sample.Schema, sample.PositiveBuckets[0] = int32(step/90%4), float64(step)
 			require.Equal(t, Saved, s.AppendHistogram(id, testStartTime+step*minute, sample, 0))
 		}
-		s.Append(testStartTime+step*minute, ids, []float64{1, 2, 3, float64(random.IntN(1000))}, make([]Outcome, 4), 0)
+		s.Append(testStartTime+step*minute, ids[:4], []float64{1, 2, 3, float64(random.IntN(1000))}, make([]Outcome, 4), 0)
 		if step == 800 || step == 1050 {
 			s.checkpoint()
 			isLegacy = false
 		}
 	}
-	s.advance(testStartTime + 1100*minute)
+	// The last three series have a deletion, a sample out of order and a hidden late sample.
+	s.DeleteSeries([][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "index", "4")}}, testStartTime+900*minute, testStartTime+910*minute)
+	s.AppendHistogram(ids[5], testStartTime+900*minute+1, newTestHistogram(1), 0)
+	s.advance(testStartTime + 1101*minute)
+	require.Equal(t, Saved, s.AppendHistogram(ids[6], testStartTime+1100*minute, newTestHistogram(1), 0))
 	reader, err := s.OpenReader(s.epoch, tenant.Anonymous)
 	require.NoError(t, err)
 	defer reader.Close()

@@ -203,7 +203,7 @@ func (r *Reader) ScanBatches(ids []SeriesID, minTime, maxTime int64, visit func(
 }
 
 func (r *Reader) scanVisible(inputs source.Set, ids []SeriesID, minTime, maxTime int64, skipValues bool, visit func(int, *Samples)) error {
-	return r.scanEncoded(inputs, ids, minTime, maxTime, skipValues, func(state *readerScan, index int, series *source.Batch) {
+	return r.scanEncoded(inputs, ids, minTime, maxTime, skipValues, false, func(state *readerScan, index int, series *source.Batch) {
 		series.Histograms = nil
 		if series.EncodedHistograms != nil {
 			series.Histograms = state.decodeHistograms(series.EncodedHistograms)
@@ -215,7 +215,7 @@ func (r *Reader) scanVisible(inputs source.Set, ids []SeriesID, minTime, maxTime
 }
 
 // scanEncoded is scanVisible without Samples.Histograms.
-func (r *Reader) scanEncoded(inputs source.Set, ids []SeriesID, minTime, maxTime int64, skipValues bool, visit func(*readerScan, int, *source.Batch)) (err error) {
+func (r *Reader) scanEncoded(inputs source.Set, ids []SeriesID, minTime, maxTime int64, skipValues, usesSplitter bool, visit func(*readerScan, int, *source.Batch)) (err error) {
 	defer r.guardFaults().finish(&err)
 	state := scanPool.Get().(*readerScan)
 	state.HistogramMemory.Account, state.HistogramMemory.Budget = r.store.options.Memory.reads, r.store.options.Memory.budget
@@ -223,6 +223,9 @@ func (r *Reader) scanEncoded(inputs source.Set, ids []SeriesID, minTime, maxTime
 	minTime, maxTime = r.clampRange(minTime, maxTime)
 	state.Reset(inputs, minTime, maxTime, r.epoch.Number)
 	state.SkipValues, state.lateFilter.SourceToken = skipValues, 0
+	if usesSplitter {
+		state.Splitter = &state.splitter
+	}
 	state.SetError(r.Err())
 	return r.store.recordError(state.ScanBatches(ids, func(index int, series *source.Batch) {
 		if len(series.Late) > 0 {

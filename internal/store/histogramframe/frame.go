@@ -107,30 +107,61 @@ func Append(output []byte, values []float64, histograms [][]byte) []byte {
 	return encoder.Bytes
 }
 
+// HasColumns reports whether Splitter.AddFrame can read frame.
+func HasColumns(frame []byte) bool { return len(frame) > 0 && frame[0] == columnsTag }
+
 // Decode fills values and histograms with the samples of a frame in the ascending, non-empty ranges.
 func Decode(frame []byte, ranges []codec.Range, values []float64, histograms [][]byte) error {
-	if len(frame) == 0 || frame[0] != columnsTag {
+	if !HasColumns(frame) {
 		return decodeCompressed(frame, ranges, values, histograms)
 	}
+	return visitSelectedRuns(frame, ranges, func(c *frameCoder, run *Run, columnIndexes []int, count int) {
+		c.copySamples(run, columnIndexes, values[:count], histograms[:count])
+		values, histograms = values[count:], histograms[count:]
+	})
+}
+
+// AddFrame is Decode for the samples from start on of the next SplitSamples. It copies their columns
+// without encoding each, and returns their bytes. Its calls must ascend.
+func (s *Splitter) AddFrame(frame []byte, ranges []codec.Range, start int) (size int, err error) {
+	err = visitSelectedRuns(frame, ranges, func(c *frameCoder, run *Run, columnIndexes []int, count int) {
+		values := s.allocateValues(count * len(columnIndexes))[:0]
+		for _, index := range columnIndexes {
+			for _, part := range c.selected {
+				values = append(values, c.columns[c.positions[index]:][part.From:part.To]...)
+			}
+		}
+		var first [1][]byte
+		c.selected = append(c.selected[:0], codec.Range{From: c.selected[0].From, To: c.selected[0].From + 1})
+		c.copySamples(run, columnIndexes, make([]float64, 1), first[:])
+		s.decoded = append(s.decoded, Run{First: first[0], Count: count, Values: values, start: start})
+		start, size = start+count, size+floatSize*len(values)
+	})
+	return size, err
+}
+
+// visitSelectedRuns calls visit for each run of a frame that has count samples in ranges. They are in c.selected.
+func visitSelectedRuns(frame []byte, ranges []codec.Range, visit func(c *frameCoder, run *Run, columnIndexes []int, count int)) error {
 	c := coderPool.Get().(*frameCoder)
 	defer c.release()
 	if err := c.decodeColumns(frame); err != nil {
 		return err
 	}
 	indexes, start := c.columnIndexes, 0
-	for _, run := range c.runs {
+	for position := range c.runs {
+		run := &c.runs[position]
 		var count int
 		c.selected, ranges, count = codec.CutRanges(c.selected[:0], ranges, start, start+run.Count)
 		runIndexes := indexes[:max(run.layout.countFloats(), 1)]
 		if count > 0 {
-			c.copySamples(&run, runIndexes, values[:count], histograms[:count])
+			visit(c, run, runIndexes, count)
 		}
 		for _, index := range runIndexes {
 			c.positions[index] += run.Count
 		}
-		indexes, start, values, histograms = indexes[len(runIndexes):], start+run.Count, values[count:], histograms[count:]
+		indexes, start = indexes[len(runIndexes):], start+run.Count
 	}
-	if len(values) > 0 {
+	if len(ranges) > 0 {
 		return codec.ErrMalformed
 	}
 	return nil

@@ -50,6 +50,13 @@ func generateSamples(random *rand.Rand, count, changePeriod int) (values []float
 	return values, histograms, rows
 }
 
+func countSamples(runs []Run) (count int) {
+	for _, run := range runs {
+		count += run.Count
+	}
+	return count
+}
+
 func TestFramesAndRunsKeepEveryBit(t *testing.T) {
 	random, countByTag := rand.New(rand.NewPCG(1, 2)), map[byte]int{}
 	for range 500 {
@@ -70,7 +77,16 @@ func TestFramesAndRunsKeepEveryBit(t *testing.T) {
 			require.Equal(t, histograms[index], decoded[position])
 			require.Equal(t, math.Float64bits(values[index]), math.Float64bits(decodedValues[position]))
 		}
-		runs, err := new(Splitter).SplitSamples(values, histograms)
+		var splitter Splitter
+		if HasColumns(frame) { // The selected samples follow all samples, as columns.
+			_, err := splitter.AddFrame(frame, ranges, len(values))
+			require.NoError(t, err)
+			for _, index := range indexes {
+				values, histograms, rows = append(values, 0), append(histograms, nil), append(rows, rows[index])
+			}
+		}
+		expectedFirsts := slices.Concat(histograms[:len(histograms)-countSamples(splitter.decoded)], decoded)
+		runs, err := splitter.SplitSamples(values, histograms)
 		require.NoError(t, err)
 		for _, run := range runs {
 			require.Len(t, run.Values, run.Count*len(rows[0]))
@@ -79,7 +95,8 @@ func TestFramesAndRunsKeepEveryBit(t *testing.T) {
 					t.Fatalf("value %d of a run is %v, expected %v", index, actual, expected)
 				}
 			}
-			rows = rows[run.Count:]
+			require.Equal(t, expectedFirsts[0], run.First)
+			rows, expectedFirsts = rows[run.Count:], expectedFirsts[run.Count:]
 		}
 		require.Empty(t, rows)
 	}
@@ -117,6 +134,7 @@ func BenchmarkFrame(b *testing.B) {
 	}
 	b.Run("split", func(b *testing.B) {
 		for splitter := new(Splitter); b.Loop(); {
+			splitter.Reset()
 			_, _ = splitter.SplitSamples(values, histograms)
 		}
 	})

@@ -14,7 +14,6 @@ import (
 	"encoding/binary"
 	"math"
 
-	"panedb/internal/sliceutil"
 	"panedb/internal/store/codec"
 	"panedb/internal/wire"
 )
@@ -110,25 +109,49 @@ type Run struct {
 	// Values has columns of Count values: the floats, or the count, the sum, the zero count, the positive and the negative buckets.
 	Values []float64
 	layout layout
+	// start is the index of the first sample of a run from AddFrame.
+	start int
 }
 
 // Splitter divides samples into runs. The zero value is ready for use.
 type Splitter struct {
-	runs    []Run
+	runs []Run
+	// decoded holds the runs of AddFrame.
+	decoded []Run
 	values  []float64
 	offsets []int
 }
 
-// SplitSamples returns runs that are valid until the next call. It fails for a malformed encoding.
-func (s *Splitter) SplitSamples(values []float64, histograms [][]byte) (_ []Run, err error) {
-	size := 0
-	for _, encoded := range histograms {
-		size += len(encoded)
+// Reset starts another series, and invalidates the runs.
+func (s *Splitter) Reset() {
+	clear(s.runs)
+	clear(s.decoded)
+	s.runs, s.decoded, s.values = s.runs[:0], s.decoded[:0], s.values[:0]
+}
+
+// allocateValues leaves its earlier results valid.
+func (s *Splitter) allocateValues(count int) []float64 {
+	if cap(s.values)-len(s.values) < count {
+		s.values = make([]float64, 0, max(count, min(2*cap(s.values), maxKeptValues)))
 	}
-	s.runs, s.values = s.runs[:0], sliceutil.Resize(s.values, size/floatSize)
-	free := s.values
+	s.values = s.values[:len(s.values)+count]
+	return s.values[len(s.values)-count:]
+}
+
+// SplitSamples returns runs that are valid until Reset, which must precede the next call. It ignores
+// the samples that AddFrame has supplied. It fails for a malformed encoding.
+func (s *Splitter) SplitSamples(values []float64, histograms [][]byte) (_ []Run, err error) {
+	decoded := s.decoded
 	for start := 0; start < len(values); start += s.runs[len(s.runs)-1].Count {
-		samples := histograms[start:min(start+codec.MaxFrameLength, len(values))]
+		end := len(values)
+		if len(decoded) > 0 {
+			end = decoded[0].start
+		}
+		if start == end {
+			s.runs, decoded = append(s.runs, decoded[0]), decoded[1:]
+			continue
+		}
+		samples := histograms[start:min(start+codec.MaxFrameLength, end)]
 		run := Run{First: samples[0], Count: 1}
 		if run.First != nil {
 			if run.layout, err = parseLayout(run.First, floatSize, len(run.First), nil); err != nil {
@@ -139,7 +162,7 @@ func (s *Splitter) SplitSamples(values []float64, histograms [][]byte) (_ []Run,
 			run.Count++
 		}
 		if run.Values = values[start:][:run.Count]; run.First != nil {
-			run.Values, free = free[:run.Count*run.layout.countFloats()], free[run.Count*run.layout.countFloats():]
+			run.Values = s.allocateValues(run.Count * run.layout.countFloats())
 			s.offsets = run.layout.appendOffsets(s.offsets[:0])
 			for row, encoded := range samples[:run.Count] {
 				for column, offset := range s.offsets {
@@ -152,13 +175,12 @@ func (s *Splitter) SplitSamples(values []float64, histograms [][]byte) (_ []Run,
 	return s.runs, nil
 }
 
-// Release drops the references to the samples, and a buffer that is too large to keep.
+// maxKeptValues is the size of the largest buffer that is reused.
+const maxKeptValues = 1 << 18
+
+// Release is Reset, and drops a buffer that is too large to keep.
 func (s *Splitter) Release() {
-	const maxKeptValues = 1 << 18
-	if len(s.runs) > 0 {
-		clear(s.runs[:cap(s.runs)])
-	}
-	if s.runs = s.runs[:0]; cap(s.values) > maxKeptValues {
+	if s.Reset(); cap(s.values) > maxKeptValues {
 		s.values = nil
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"panedb/internal/sliceutil"
 	"panedb/internal/store/blockfile"
 	"panedb/internal/store/codec"
+	"panedb/internal/store/histogramframe"
 )
 
 const (
@@ -42,6 +43,10 @@ type Scanner struct {
 	heads                                    []headCursor
 	Deletions                                deletionFilter
 	Err                                      error
+
+	// Splitter, unless it is nil, is reset for each batch. It takes the frames of columns of a batch whose samples
+	// need no filter or sort, and those samples are undefined in the batch.
+	Splitter *histogramframe.Splitter
 
 	Batch Batch
 	// windows holds the non-empty windows of the current batch, in source order.
@@ -108,7 +113,7 @@ func (c *windowCache) reset(deletionCount uint64) {
 // Reset selects the sources that overlap [MinTime, MaxTime].
 func (s *Scanner) Reset(inputs Set, minTime, maxTime int64, minTag uint64) {
 	s.index, s.minTime, s.maxTime, s.minTag, s.SkipValues, s.Err = inputs.Index, minTime, maxTime, minTag, false, nil
-	s.filter = inputs.Filter
+	s.filter, s.Splitter = inputs.Filter, nil
 	s.Deletions.reset(inputs.Deletions, minTime, maxTime)
 	s.blocks, s.heads, s.merged.keys = s.blocks[:0], s.heads[:0], s.merged.keys[:0]
 	for _, source := range inputs.Blocks {
@@ -242,6 +247,9 @@ func (s *Scanner) readValues(offset int) {
 		return
 	}
 	s.HistogramMemory.seriesBytes = 0
+	if s.Splitter != nil {
+		s.Splitter.Reset()
+	}
 	column := 0
 	for index := range s.blocks {
 		column += s.blocks[index].readValues(s, offset, column)

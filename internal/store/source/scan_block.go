@@ -205,7 +205,7 @@ func (c *blockCursor) readValues(s *Scanner, offset, column int) int {
 	var err error
 	mayHaveNaN := true
 	if b.HasHistograms && c.hasHistogramRow(first) {
-		err = c.decodeHistogramFrames(s, c.getFrames(first), s.values[column:][:length], s.getHistograms()[column:])
+		err = c.decodeHistogramFrames(s, c.getFrames(first), column, s.values[column:][:length], s.getHistograms()[column:])
 	} else {
 		positions := s.positions[:s.Batch.SeriesCount]
 		c.readPositions(positions, uint32(offset))
@@ -269,7 +269,7 @@ func (c *blockCursor) loadWindow(s *Scanner, window *timelineWindow, timeline ui
 
 // decodeHistogramFrames fills values and histograms with the current window of a row. It stops
 // at an error of s, such as a lack of memory.
-func (c *blockCursor) decodeHistogramFrames(s *Scanner, frames []byte, values []float64, histograms [][]byte) (err error) {
+func (c *blockCursor) decodeHistogramFrames(s *Scanner, frames []byte, column int, values []float64, histograms [][]byte) (err error) {
 	var frame codec.Frame
 	var selected []codec.Range
 	ranges := c.window.ranges
@@ -280,8 +280,15 @@ func (c *blockCursor) decodeHistogramFrames(s *Scanner, frames []byte, values []
 		}
 		var count int
 		if selected, ranges, count = codec.CutRanges(selected[:0], ranges, start, start+frame.Count); count > 0 {
-			err = histogramframe.Decode(frame.Payload, selected, values[:count], histograms)
-			s.SetError(s.HistogramMemory.AddBytes(SumLengths(histograms[:count])))
+			if s.Splitter != nil && histogramframe.HasColumns(frame.Payload) && len(s.merged.order)+len(s.Batch.Late)+len(s.Deletions.matching) == 0 {
+				var size int
+				size, err = s.Splitter.AddFrame(frame.Payload, selected, column)
+				s.SetError(s.HistogramMemory.AddBytes(size))
+			} else {
+				err = histogramframe.Decode(frame.Payload, selected, values[:count], histograms)
+				s.SetError(s.HistogramMemory.AddBytes(SumLengths(histograms[:count])))
+			}
+			column += count
 			values, histograms = values[count:], histograms[count:]
 		}
 	}
