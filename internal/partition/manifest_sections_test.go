@@ -40,7 +40,7 @@ func TestManifestVersionRisesWithTheFirstCommandOfClusterVersion3(t *testing.T) 
 	for index, step := range []struct {
 		flags           store.Flags
 		expectedVersion byte
-	}{{0, manifestVersionOfClusterVersion2}, {UsesVersion3, manifestVersion}, {0, manifestVersion}} {
+	}{{0, manifestVersionOfClusterVersion2}, {UsesVersion3, manifestVersionOfClusterVersion3}, {0, manifestVersionOfClusterVersion3}} {
 		require.Nil(t, applyCommand(p.local, encodeSamples(p.local, step.flags, testSample{"a", int64(index), 1})))
 		p.restart()
 		snapshot, err := p.local.Checkpoint()()

@@ -22,8 +22,10 @@ import (
 //
 // Version 1 lacks lateness, elections, activeSeries and sections, version 2 the last two, and
 // version 3 sections. Version 5 is version 4 with Replica.hasVersion3, so older releases refuse it.
+// Version 6 is written with Replica.hasVersion4: its delta records can have the shift of a restore.
 const (
-	manifestVersion                  = 5
+	manifestVersion                  = 6
+	manifestVersionOfClusterVersion3 = 5
 	manifestVersionOfClusterVersion2 = 4
 )
 
@@ -133,8 +135,10 @@ func (r *Replica) Checkpoint() func() (replica.Snapshot, error) {
 		return func() (replica.Snapshot, error) { return replica.Snapshot{}, err }
 	}
 	encoder := &wire.Encoder{Bytes: []byte{manifestVersionOfClusterVersion2}}
-	if r.hasVersion3 {
+	if r.hasVersion4 {
 		encoder.Bytes[0] = manifestVersion
+	} else if r.hasVersion3 {
+		encoder.Bytes[0] = manifestVersionOfClusterVersion3
 	}
 	r.producers.Encode(encoder)
 	EncodeMetadataList(encoder, r.metadata.listEntries(""))
