@@ -9,6 +9,8 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/matrix"
+	"panedb/internal/operator/dictionary"
+	"panedb/internal/operator/local"
 	"panedb/internal/operator/vector"
 	"panedb/internal/operator/window"
 	"panedb/internal/sliceutil"
@@ -22,7 +24,7 @@ const memoryCheckInterval = 256
 
 // addRows adds the rows of a job, which have the given steps, to a sink.
 func (w *worker) addRows(j *job, s *sink, rows value, steps matrix.Steps) error {
-	w.binder.work.addPoints(len(rows.Values), getMergeWeight(j.spec.Merge, steps.Count))
+	w.binder.work.addPoints(len(rows.Values), getMergeWeight(j.Spec.Merge, steps.Count))
 	first := vector.FindPoint(rows.Values)
 	if first == len(rows.Values) {
 		return nil
@@ -30,7 +32,7 @@ func (w *worker) addRows(j *job, s *sink, rows value, steps matrix.Steps) error 
 	firstStep := j.steps.CountThrough(steps.Start) - 1
 	if w.usesSharedTable(j, rows) {
 		return s.shared.addRows(w, j, rows, firstStep)
-	} else if j.spec.Merge == cell.Rows {
+	} else if j.Spec.Merge == cell.Rows {
 		return w.appendSurvivors(j, s, rows, first, firstStep)
 	}
 	w.binder.getBinding(j.groupsIndex) // Other units must not wait for this label work.
@@ -94,10 +96,12 @@ func (w *worker) newGroupResolver(j *job, a *accumulator) groupResolver {
 	return groupResolver{j, a, numbers}
 }
 
-func (j *job) getDictionary() *dictionary { return j.family.program.shapes[j.groupsIndex].dictionary }
+func (j *job) getDictionary() *dictionary.Dictionary {
+	return j.family.program.shapes[j.groupsIndex].dictionary
+}
 
 // countGroups returns the size of the dictionary of the job's grouping, as far as shards are bound.
-func (j *job) countGroups() int { return len(j.getDictionary().listGroups().entries) }
+func (j *job) countGroups() int { return len(j.getDictionary().ListGroups().Entries) }
 
 // extendTo appends zeros up to length. The first allocation has room for the groups that churn
 // adds to a cached dictionary. Later ones double, since the dictionary is then still being filled.
@@ -157,7 +161,7 @@ func (w *worker) resolveGroups(j *job, a *accumulator, rows value) (err error) {
 
 func (w *worker) addToGroups(j *job, table *cell.Table, rows value, firstStep int) {
 	switch {
-	case j.spec.Merge == cell.TopK || j.spec.Merge == cell.BottomK:
+	case j.Spec.Merge == cell.TopK || j.Spec.Merge == cell.BottomK:
 		row := 0
 		getLabels := func() labels.Labels { return w.binder.copyLabels(j.rowsIndex, row) }
 		for ; row < len(w.groups); row++ {
@@ -168,7 +172,7 @@ func (w *worker) addToGroups(j *job, table *cell.Table, rows value, firstStep in
 	case rows.hasResiduals():
 		w.binder.work.addPoints(len(rows.Values), unroundedWeight)
 		w.addUnrounded(table, rows, firstStep)
-	case j.spec.Merge == cell.Sum && rows.StepCount > maxFixedStepCount:
+	case j.Spec.Merge == cell.Sum && rows.StepCount > maxFixedStepCount:
 		for group, groupRows := range w.listGroupRows(table.GroupCount()) {
 			table.AddGroupRows(group, groupRows, firstStep, rows.StepCount, rows.Values)
 		}
@@ -223,14 +227,14 @@ func (w *worker) addUnrounded(table *cell.Table, rows value, firstStep int) {
 // addSketches adds the raw samples in the windows of steps to a sink. In a
 // correction it adds only the windows that hold a late sample of their series.
 func (w *worker) addSketches(j *job, s *sink, u *unit, reader *store.Reader, steps matrix.Steps) error {
-	selector, spec := w.binder.getBinding(j.rowsIndex), j.root.window
+	selector, spec := w.binder.getBinding(j.rowsIndex), j.Root.Window
 	w.ids = w.ids[:0]
 	for row := range selector.rowCount {
 		w.ids = append(w.ids, u.shard.ids[selector.getPosition(row)])
 	}
 	a := s.acquireAccumulator(j, w)
 	defer s.releaseAccumulator(a)
-	resolver, ages := w.newGroupResolver(j, a), emptyAges.include(j.leaves)
+	resolver, ages := w.newGroupResolver(j, a), local.EmptyAges.Include(j.Leaves)
 	firstStep := j.steps.CountThrough(steps.Start) - 1
 	w.kernel.Reset(spec, steps)
 	var err error
@@ -245,14 +249,14 @@ func (w *worker) addSketches(j *job, s *sink, u *unit, reader *store.Reader, ste
 		if err != nil || group < 0 {
 			return
 		}
-		affected := getStepRange(steps)
+		affected := local.GetStepRange(steps)
 		if u.changes != nil {
 			position := selector.getPosition(row)
-			affected = getStepRange(ages.selectAffected(steps, getChangedRange(u.changes[position:position+1])))
+			affected = local.GetStepRange(ages.SelectAffected(steps, getChangedRange(u.changes[position:position+1])))
 		}
 		w.series.Reset(samples.Timestamps, samples.Values, samples.Token, samples.MayHaveNaN)
 		w.kernel.VisitWindows(&w.series, func(step int, values []float64) {
-			if time := steps.Time(step); err == nil && time >= affected.minTime && time <= affected.maxTime {
+			if time := steps.Time(step); err == nil && time >= affected.MinTime && time <= affected.MaxTime {
 				a.table.AddSamples(int(group), firstStep+step, values)
 				err = j.checkGrowth(a, len(values))
 			}
@@ -271,6 +275,6 @@ func (w *worker) scanSeries(reader *store.Reader, spec window.Spec, cost window.
 		visit(row, samples)
 	})
 	w.binder.work.addScan(size)
-	w.binder.work.addKernel(cost, spec.Width, steps.Count, size, getStoredRange(reader, timeRange{minTime, maxTime}), 1)
+	w.binder.work.addKernel(cost, spec.Width, steps.Count, size, local.GetStoredRange(reader, local.TimeRange{MinTime: minTime, MaxTime: maxTime}), 1)
 	return err
 }

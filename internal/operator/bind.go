@@ -3,6 +3,8 @@ package operator
 import (
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/operator/dictionary"
+	"panedb/internal/operator/local"
 	"panedb/internal/operator/vector"
 	"panedb/internal/operator/window"
 	"panedb/internal/store"
@@ -20,7 +22,7 @@ type binding struct {
 	// number plus one, or 0 until the row is first returned.
 	indexes       []int32
 	narrowNumbers []uint16
-	dictionary    *dictionary
+	dictionary    *dictionary.Dictionary
 	mapping       vector.Mapping
 	binary        vector.Binding
 	err           error
@@ -83,9 +85,9 @@ type binder struct {
 
 	rows               []shapeRows
 	buffer             []labels.Label
-	hashes             []identity
+	hashes             []local.Identity
 	builder            labels.ScratchBuilder
-	newGroups          newGroups
+	newGroups          dictionary.NewGroups
 	encodedLabels      []byte
 	hasher             vector.Hasher
 	labelTable         store.LabelTable
@@ -150,16 +152,16 @@ func (b *binder) detach() {
 // readLabels is vector.Rows.ReadLabels for a shape.
 func (b *binder) readLabels(buffer []labels.Label, shapeIndex, row int) []labels.Label {
 	s, bound := &b.program.shapes[shapeIndex], b.getBinding(shapeIndex)
-	switch s.kind {
-	case selectShape:
+	switch s.Kind {
+	case local.SelectShape:
 		return b.appendSeriesLabels(buffer[:0], bound.getPosition(row))
-	case binaryShape:
+	case local.BinaryShape:
 		return bound.binary.ReadLabels(buffer, row, &b.rows[s.inputIndexes[0]], &b.rows[s.inputIndexes[1]])
 	}
-	if s.storedNames != nil {
+	if s.StoredNames != nil {
 		return b.readStoredLabels(buffer, s, bound.mapping.FirstInput(row))
 	}
-	return s.transform(b.readLabels(buffer, s.inputIndexes[0], bound.mapping.FirstInput(row)))
+	return s.Transform(b.readLabels(buffer, s.inputIndexes[0], bound.mapping.FirstInput(row)))
 }
 
 // copyLabels returns the labels of a row in memory of their own.
@@ -180,8 +182,8 @@ func (b *binder) bindShape(shapeIndex int) *binding {
 	s := &b.program.shapes[shapeIndex]
 	b.work[work.OperatorCalls] += shapeWeight
 	var bound *binding
-	switch s.kind {
-	case selectShape:
+	switch s.Kind {
+	case local.SelectShape:
 		if matchSeries := b.selectors[shapeIndex]; matchSeries != nil {
 			bound = b.bindSeries(matchSeries())
 		} else {
@@ -190,13 +192,13 @@ func (b *binder) bindShape(shapeIndex int) *binding {
 		if syncutil.IsClosed(b.interrupt) {
 			return emptyBinding // It is not kept, and evaluateShard starts no pass.
 		}
-	case relabelShape:
+	case local.RelabelShape:
 		bound = b.bindRelabel(s)
-	case binaryShape:
+	case local.BinaryShape:
 		bound = b.bindBinary(s)
-	case groupShape:
+	case local.GroupShape:
 		bound = b.bindGroups(shapeIndex)
-	case resultShape:
+	case local.ResultShape:
 		bound = b.bindResults(s)
 	}
 	if bound.rowCount == 0 && bound.err == nil && bound.binary == nil && bound.dictionary == nil {
@@ -209,20 +211,20 @@ func (b *binder) bindShape(shapeIndex int) *binding {
 
 func (b *binder) bindRelabel(s *programShape) *binding {
 	input := &b.rows[s.inputIndexes[0]]
-	if s.isOneToOne() || input.RowCount() <= 1 {
+	if s.IsOneToOne() || input.RowCount() <= 1 {
 		return getIdentityBinding(input.RowCount())
 	}
 	var mapping vector.Mapping
-	if s.storedNames != nil {
+	if s.StoredNames != nil {
 		mapping = vector.BindMapping(storedRows{b, s}, vector.KeepAll)
 	} else {
-		mapping = vector.BindMapping(input, s.transform)
+		mapping = vector.BindMapping(input, s.Transform)
 	}
 	return &binding{rowCount: mapping.OutputCount, mapping: mapping}
 }
 
 func (b *binder) bindBinary(s *programShape) *binding {
-	binary, err := vector.BindBinary(s.operation, s.matching, &b.rows[s.inputIndexes[0]], &b.rows[s.inputIndexes[1]])
+	binary, err := vector.BindBinary(s.Operation, s.Matching, &b.rows[s.inputIndexes[0]], &b.rows[s.inputIndexes[1]])
 	if err != nil {
 		return &binding{err: err}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"panedb/internal/budget"
+	"panedb/internal/operator/local"
 	"panedb/internal/store"
 )
 
@@ -93,7 +94,7 @@ func (c *bindingCache) acquireState(key stateKey, p *program) *familyState {
 	c.mutex.Lock()
 	state := c.states[key]
 	if state == nil && !c.isClosed && c.getFreeBytes() > 0 {
-		state = &familyState{layouts: map[store.InstanceID]*layout{}, slots: map[identity]*shapeSlot{}}
+		state = &familyState{layouts: map[store.InstanceID]*layout{}, slots: map[local.Identity]*shapeSlot{}}
 		c.states[key] = state
 	}
 	if state == nil {
@@ -107,7 +108,7 @@ func (c *bindingCache) acquireState(key stateKey, p *program) *familyState {
 }
 
 // canShareBindings reports whether the state for key has bindings of rows, and ample room for more groupings of them.
-func (c *bindingCache) canShareBindings(key stateKey, rows *shape) bool {
+func (c *bindingCache) canShareBindings(key stateKey, rows *local.Shape) bool {
 	c.mutex.Lock()
 	state := c.states[key]
 	c.mutex.Unlock()
@@ -116,7 +117,7 @@ func (c *bindingCache) canShareBindings(key stateKey, rows *shape) bool {
 	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	return state.slots[rows.id] != nil
+	return state.slots[rows.ID] != nil
 }
 
 func (c *bindingCache) releaseState(state *familyState, p *program) {

@@ -11,6 +11,7 @@ import (
 	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/matrix"
+	"panedb/internal/operator/local"
 	"panedb/internal/operator/window"
 	"panedb/internal/store"
 	"panedb/internal/topology"
@@ -41,7 +42,7 @@ type call struct {
 	families      []*family
 	familiesByKey map[familyKey]*family
 	// widestSelectors lets a request share the scan of one whose series include its own.
-	widestSelectors map[familyKey][]baseSet
+	widestSelectors map[familyKey][]local.BaseSet
 	// changes is parallel to partitions, if any request has correction steps.
 	changes      []partitionChanges
 	knownChanges sync.Map // from lateChangeKey to a memoized Reader.ListLateChanges
@@ -68,7 +69,7 @@ type familyKey struct {
 	// mayReportStale is Request.MayReportStale of a correction.
 	mayReportStale bool
 	// keys identifies Request.Keys.
-	keys identity
+	keys local.Identity
 	// hasSubquery keeps the small shards of subqueries from other jobs.
 	hasSubquery bool
 }
@@ -80,9 +81,9 @@ type family struct {
 	jobs    []*job
 	// allSteps includes the steps of every job.
 	allSteps matrix.Steps
-	ages     ageRange
+	ages     local.AgeRange
 	// subqueryRoots has the roots of the jobs with a subquery.
-	subqueryRoots []*node
+	subqueryRoots []*local.Node
 	// passPointCount bounds series times steps of one pass.
 	passPointCount int
 	state          *familyState // nil unless mode is recurringMode and the cache has room
@@ -102,7 +103,7 @@ type unit struct {
 	shard     *shard
 	steps     matrix.Steps
 	// lifetime is that of the cohort, or nil.
-	lifetime *timeRange
+	lifetime *local.TimeRange
 	// changes is parallel to shard.ids in a per-series correction, else nil.
 	changes []store.LateChange
 	// isRepeated says that a recent pane close of the family read the partition on this node too.
@@ -117,7 +118,7 @@ func (u *unit) getWeight(steps matrix.Steps) float64 {
 
 // addStepJobs adds a job for the steps of each request, and returns their expressions, with nil for a failure.
 func (c *call) addStepJobs(requests []Request, results []Result) []*expression {
-	c.familiesByKey, c.widestSelectors = map[familyKey]*family{}, map[familyKey][]baseSet{}
+	c.familiesByKey, c.widestSelectors = map[familyKey]*family{}, map[familyKey][]local.BaseSet{}
 	expressions, isAdded := make([]*expression, len(requests)), make([]bool, len(requests))
 	for i := range requests {
 		expressions[i], results[i].Err = c.getExpression(requests[i].Summary)
@@ -127,7 +128,7 @@ func (c *call) addStepJobs(requests []Request, results []Result) []*expression {
 		var key familyKey
 		key, isAdded[i] = c.findCachedFamily(expressions[i], requests[i])
 		if isAdded[i] {
-			c.addJob(newJob(c, expressions[i], &requests[i], &results[i], requests[i].Steps), expressions[i].widest, key)
+			c.addJob(newJob(c, expressions[i], &requests[i], &results[i], requests[i].Steps), expressions[i].Widest, key)
 		} else {
 			c.addSelectors(expressions[i], &requests[i])
 		}
@@ -229,16 +230,16 @@ func (c *call) releaseResources() {
 
 // isRebuild reports whether r is evaluated without cached shards.
 func (r *Request) isRebuild(x *expression) bool {
-	return !r.Recurring || r.Steps.Count > maxCachedStepCount || x.hasSubquery
+	return !r.Recurring || r.Steps.Count > maxCachedStepCount || x.HasSubquery
 }
 
 // newSharingKey is equal for the requests that could be one family.
 func (c *call) newSharingKey(x *expression, request *Request) familyKey {
-	key := familyKey{stateKey: stateKey{tenant: request.Summary.Tenant, bases: x.metrics.id, shardKey: x.shardKey.getID()}, steps: request.Steps, keys: request.Keys.GetID()}
+	key := familyKey{stateKey: stateKey{tenant: request.Summary.Tenant, bases: x.Metrics.ID, shardKey: x.ShardKey.GetID()}, steps: request.Steps, keys: request.Keys.GetID()}
 	if key.steps.Count == 1 {
 		key.steps.Interval = 0 // Summaries with different pane widths share the step.
 	}
-	oldestAge := emptyAges.include(x.leaves).maxAge
+	oldestAge := local.EmptyAges.Include(x.Leaves).MaxAge
 	if !request.isRebuild(x) && len(c.partitions) > 0 {
 		key.mode = recurringMode
 		// A short delay does not count, or a window near a bound would alternate between two classes.
@@ -254,26 +255,26 @@ func (c *call) newSharingKey(x *expression, request *Request) familyKey {
 // recurring, such as one that differs from a rule only in a threshold. Older steps would add
 // ended series to its shards.
 func (c *call) findCachedFamily(x *expression, request Request) (key familyKey, found bool) {
-	if request.Recurring || x.hasSubquery || request.Keys != nil || request.Steps.Count > maxCachedStepCount || len(c.partitions) == 0 ||
+	if request.Recurring || x.HasSubquery || request.Keys != nil || request.Steps.Count > maxCachedStepCount || len(c.partitions) == 0 ||
 		request.Steps.Start < c.partitions[0].Reader.Epoch().Watermark-maxLookaheadDelay {
 		return familyKey{}, false
 	}
 	request.Recurring = true
 	key = c.newSharingKey(x, &request)
-	key.bases = x.widest.id
-	return key, c.cache.canShareBindings(key.stateKey, x.root.shape)
+	key.bases = x.Widest.ID
+	return key, c.cache.canShareBindings(key.stateKey, x.Root.Shape)
 }
 
 // addSelectors adds the selectors of a request to widestSelectors, unless others include them.
 func (c *call) addSelectors(x *expression, request *Request) {
 	key := c.newSharingKey(x, request)
 	widest := c.widestSelectors[key]
-	if slices.ContainsFunc(widest, func(other baseSet) bool { return other.includes(x.widest) }) {
+	if slices.ContainsFunc(widest, func(other local.BaseSet) bool { return other.Includes(x.Widest) }) {
 		return
 	}
-	widest = append(slices.DeleteFunc(widest, x.widest.includes), x.widest)
+	widest = append(slices.DeleteFunc(widest, x.Widest.Includes), x.Widest)
 	if key.mode == recurringMode && len(widest) > maxSeparateSelections {
-		widest = []baseSet{x.metrics}
+		widest = []local.BaseSet{x.Metrics}
 	}
 	c.widestSelectors[key] = widest
 }
@@ -282,11 +283,11 @@ func (c *call) addStepJob(x *expression, request *Request, result *Result) {
 	switch {
 	case request.Steps.Count == 0:
 	case request.Groups != nil:
-		c.addJob(newJob(c, x, request, result, request.Steps), x.restrictToGroups(request.Groups, c.config.PartitionLabel), familyKey{steps: request.Steps})
+		c.addJob(newJob(c, x, request, result, request.Steps), x.RestrictToGroups(request.Groups, c.config.PartitionLabel), familyKey{steps: request.Steps})
 	default:
 		key := c.newSharingKey(x, request)
 		widest := c.widestSelectors[key]
-		bases := widest[slices.IndexFunc(widest, func(other baseSet) bool { return other.includes(x.widest) })]
+		bases := widest[slices.IndexFunc(widest, func(other local.BaseSet) bool { return other.Includes(x.Widest) })]
 		if key.mode == recurringMode {
 			bases = x.keepWiderBases(bases, time.Now())
 		}
@@ -296,15 +297,15 @@ func (c *call) addStepJob(x *expression, request *Request, result *Result) {
 
 // sharedBases is the series of a family that an expression has joined, and when.
 type sharedBases struct {
-	baseSet
+	local.BaseSet
 	joinedAt time.Time
 }
 
 // keepWiderBases returns bases, unless a recent call gave x others that they do not include. Summaries with
 // wide panes skip most calls, and x would otherwise keep bindings and lookaheads in two families.
-func (x *expression) keepWiderBases(bases baseSet, now time.Time) baseSet {
-	if last := x.lastBases.Load(); last != nil && !bases.includes(last.baseSet) && now.Sub(last.joinedAt) < idleTimeout {
-		return last.baseSet
+func (x *expression) keepWiderBases(bases local.BaseSet, now time.Time) local.BaseSet {
+	if last := x.lastBases.Load(); last != nil && !bases.Includes(last.BaseSet) && now.Sub(last.joinedAt) < idleTimeout {
+		return last.BaseSet
 	}
 	x.lastBases.Store(&sharedBases{bases, now})
 	return bases
@@ -316,42 +317,42 @@ func (c *call) addCorrectionJobs(x *expression, request *Request, result *Result
 		return
 	}
 	for i, part := range cell.SplitCorrectionSteps(request.CorrectionSteps) {
-		if steps := getStepRange(affected).selectSteps(part); steps.Count > 0 {
+		if steps := local.GetStepRange(affected).SelectSteps(part); steps.Count > 0 {
 			j := newJob(c, x, request, result, steps)
 			j.isCorrection, j.correctionIndex = true, i
 			grid := matrix.Steps{Start: steps.Start % steps.Interval, Interval: steps.Interval}
-			c.addJob(j, x.metrics, familyKey{mode: correctionMode, steps: grid, mayReportStale: request.MayReportStale})
+			c.addJob(j, x.Metrics, familyKey{mode: correctionMode, steps: grid, mayReportStale: request.MayReportStale})
 		}
 	}
 }
 
-func (c *call) addJob(j *job, bases baseSet, key familyKey) {
-	key.hasSubquery = j.hasSubquery
-	key.tenant, key.bases, key.shardKey = j.request.Summary.Tenant, bases.id, j.shardKey.getID()
+func (c *call) addJob(j *job, bases local.BaseSet, key familyKey) {
+	key.hasSubquery = j.HasSubquery
+	key.tenant, key.bases, key.shardKey = j.request.Summary.Tenant, bases.ID, j.ShardKey.GetID()
 	f := c.familiesByKey[key]
 	if f == nil {
-		f = &family{familyKey: key, program: newProgram(bases, key.mode == recurringMode), allSteps: j.steps, ages: emptyAges}
+		f = &family{familyKey: key, program: newProgram(bases, key.mode == recurringMode), allSteps: j.steps, ages: local.EmptyAges}
 		f.profileLabels = f.addProfileLabels(c.ctx)
 		c.families, c.familiesByKey[key] = append(c.families, f), f
 	}
 	if f.allSteps != j.steps {
 		f.allSteps = f.allSteps.Unite(j.steps)
 	}
-	f.ages, f.isRecurring = f.ages.include(j.leaves), f.isRecurring || j.request.Recurring
+	f.ages, f.isRecurring = f.ages.Include(j.Leaves), f.isRecurring || j.request.Recurring
 	// A sketch reads raw samples in a scan of its own, so it has no node.
-	if j.spec.Merge != cell.Sketch {
-		j.rootIndex = f.program.addNode(&f.program.stage, j.root)
+	if j.Spec.Merge != cell.Sketch {
+		j.rootIndex = f.program.addNode(&f.program.stage, j.Root)
 	}
-	if j.hasSubquery {
-		f.subqueryRoots = append(f.subqueryRoots, j.root)
+	if j.HasSubquery {
+		f.subqueryRoots = append(f.subqueryRoots, j.Root)
 	}
-	j.rowsIndex = f.program.addShape(j.root.shape)
-	j.groupsIndex = f.program.addShape(j.groups)
-	for _, leaf := range j.leaves {
-		j.selectorIndexes = appendDistinct(j.selectorIndexes, f.program.addShape(leaf.shape))
+	j.rowsIndex = f.program.addShape(j.Root.Shape)
+	j.groupsIndex = f.program.addShape(j.Groups)
+	for _, leaf := range j.Leaves {
+		j.selectorIndexes = appendDistinct(j.selectorIndexes, f.program.addShape(leaf.Shape))
 	}
 	const sampledSeriesCount = 100
-	leaves := j.predictLeaves(j.steps, sampledSeriesCount, key.mode == recurringMode, unboundedRange)
+	leaves := j.predictLeaves(j.steps, sampledSeriesCount, key.mode == recurringMode, local.UnboundedRange)
 	j.family, j.scanWeight = f, float64(leaves.toCounts().GetCost())/float64(len(j.selectorIndexes))
 	f.jobs, c.jobs = append(f.jobs, j), append(c.jobs, j)
 }
@@ -360,7 +361,7 @@ func (c *call) addJob(j *job, bases baseSet, key familyKey) {
 // the CPU cache and share its conversion to fixed point.
 func (f *family) sortJobs() {
 	slices.SortStableFunc(f.jobs, func(a, b *job) int {
-		x, y := a.leaves[0].window, b.leaves[0].window
+		x, y := a.Leaves[0].Window, b.Leaves[0].Window
 		return cmp.Or(cmp.Compare(x.Width, y.Width), cmp.Compare(x.Function, y.Function), cmp.Compare(a.rootIndex, b.rootIndex))
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"panedb/internal/matrix"
+	"panedb/internal/operator/local"
 	"panedb/internal/store"
 )
 
@@ -15,39 +16,39 @@ func (c *call) findCorrectionSteps(x *expression, request *Request) matrix.Steps
 	if request.CorrectionSteps.Count == 0 {
 		return matrix.Steps{}
 	}
-	samples := emptyRange
+	samples := local.EmptyRange
 	for i, changes := range c.changes {
-		for _, leaf := range x.leaves {
-			if metric, found := changes[leaf.shape.name]; found && request.readsPartition(c.partitions[i].ID) {
-				samples = samples.unite(metric.samples)
+		for _, leaf := range x.Leaves {
+			if metric, found := changes[leaf.Shape.Name]; found && request.readsPartition(c.partitions[i].ID) {
+				samples = samples.Unite(metric.samples)
 			}
 		}
 	}
-	if samples.isEmpty() {
+	if samples.IsEmpty() {
 		return matrix.Steps{}
 	}
-	return emptyAges.include(x.leaves).selectAffected(request.CorrectionSteps, samples)
+	return local.EmptyAges.Include(x.Leaves).SelectAffected(request.CorrectionSteps, samples)
 }
 
 // planCorrections returns units for the series, or the keys, with late samples.
 func (c *call) planCorrections(f *family, partitionIndex int) (units []unit) {
 	partition := &c.partitions[partitionIndex]
 	changes := c.changes[partitionIndex].listChanges(partition.Reader, f.program.bases)
-	if f.jobs[0].shardKey != nil {
+	if f.jobs[0].ShardKey != nil {
 		changes = c.selectChanges(f, partition.Reader, changes)
 	}
 	if len(changes) == 0 {
 		return nil
 	}
-	steps := f.ages.selectAffected(f.allSteps, getChangedRange(changes))
+	steps := f.ages.SelectAffected(f.allSteps, getChangedRange(changes))
 	if steps.Count == 0 {
 		return nil
 	}
-	if f.jobs[0].shardKey == nil { // then there is one base
+	if f.jobs[0].ShardKey == nil { // then there is one base
 		for _, class := range f.splitByStepCount(changes, steps) {
-			classSteps := f.ages.selectAffected(steps, getChangedRange(class))
-			for chunk := range slices.Chunk(class, f.newSharder(f.countPoints(classSteps, f.ages.getSampleRange(steps))).targetSize) {
-				affected := f.ages.selectAffected(steps, getChangedRange(chunk))
+			classSteps := f.ages.SelectAffected(steps, getChangedRange(class))
+			for chunk := range slices.Chunk(class, f.newSharder(f.countPoints(classSteps, f.ages.GetSampleRange(steps))).targetSize) {
+				affected := f.ages.SelectAffected(steps, getChangedRange(chunk))
 				units = append(units, unit{family: f, partition: partition, shard: &shard{ids: listChangedSeries(chunk)}, steps: affected, changes: chunk})
 			}
 		}
@@ -61,7 +62,7 @@ func (c *call) selectChanges(f *family, reader *store.Reader, changes []store.La
 	w, selected := c.workers.Get().(*worker), changes[:0]
 	var selectors []int
 	for index := range f.program.shapes {
-		if f.program.shapes[index].kind == selectShape {
+		if f.program.shapes[index].Kind == local.SelectShape {
 			selectors = append(selectors, index)
 		}
 	}
@@ -83,32 +84,32 @@ func (c *call) selectChanges(f *family, reader *store.Reader, changes []store.La
 
 // planKeyedCorrections returns units for all series that share their key with a change.
 func (f *family) planKeyedCorrections(partition *Partition, changes []store.LateChange, steps matrix.Steps) (units []unit) {
-	reader, key, changedIDs := partition.Reader, f.jobs[0].shardKey, listChangedSeries(changes)
-	changedRanges := map[keyHash]timeRange{}
-	for position, hash := range key.hashSeries(reader, changedIDs) {
+	reader, key, changedIDs := partition.Reader, f.jobs[0].ShardKey, listChangedSeries(changes)
+	changedRanges := map[local.KeyHash]local.TimeRange{}
+	for position, hash := range key.HashSeries(reader, changedIDs) {
 		samples := getChangedRange(changes[position:][:1])
 		if known, found := changedRanges[hash]; found {
-			samples = samples.unite(known)
+			samples = samples.Unite(known)
 		}
 		changedRanges[hash] = samples
 	}
-	selected := new(selection).updateSeries(reader, f.program.bases.addMatchers(key.narrowSelection(reader, changedIDs)), f.ages.getSampleRange(steps))
+	selected := new(selection).updateSeries(reader, f.program.bases.AddMatchers(key.NarrowSelection(reader, changedIDs)), f.ages.GetSampleRange(steps))
 	candidates := &shard{ids: reader.GroupByProducer(selected.Expand())}
-	candidates.keys = key.hashSeries(reader, candidates.ids)
-	f.sharedWork.addSelection(float64(len(f.program.bases.bases)), len(changedIDs)+len(candidates.ids), key.getWeight())
+	candidates.keys = key.HashSeries(reader, candidates.ids)
+	f.sharedWork.addSelection(float64(len(f.program.bases.Bases)), len(changedIDs)+len(candidates.ids), getKeyWeight(key))
 	classes := make([]shard, bits.Len(uint(steps.Count))+1)
 	for position, hash := range candidates.keys {
 		if samples, found := changedRanges[hash]; found {
-			classes[f.classifyChange(samples.minTime, steps)].appendSeries(candidates, position)
+			classes[f.classifyChange(samples.MinTime, steps)].appendSeries(candidates, position)
 		}
 	}
 	for class := 1; class < len(classes); class++ {
-		for _, packed := range f.newSharder(f.countPoints(matrix.Steps{Start: steps.Start, Interval: steps.Interval, Count: 1 << class}, f.ages.getSampleRange(steps))).packShards(&classes[class]) {
-			samples := emptyRange
+		for _, packed := range f.newSharder(f.countPoints(matrix.Steps{Start: steps.Start, Interval: steps.Interval, Count: 1 << class}, f.ages.GetSampleRange(steps))).packShards(&classes[class]) {
+			samples := local.EmptyRange
 			for _, hash := range slices.Compact(slices.Clone(packed.keys)) {
-				samples = samples.unite(changedRanges[hash])
+				samples = samples.Unite(changedRanges[hash])
 			}
-			units = append(units, unit{family: f, partition: partition, shard: packed, steps: f.ages.selectAffected(steps, samples)})
+			units = append(units, unit{family: f, partition: partition, shard: packed, steps: f.ages.SelectAffected(steps, samples)})
 		}
 	}
 	return units
@@ -116,7 +117,7 @@ func (f *family) planKeyedCorrections(partition *Partition, changes []store.Late
 
 // classifyChange returns the bit length of the number of steps from the first that a sample affects.
 func (f *family) classifyChange(timestamp int64, steps matrix.Steps) int {
-	return bits.Len(uint(steps.Count - steps.CountThrough(timestamp+f.ages.minAge-1)))
+	return bits.Len(uint(steps.Count - steps.CountThrough(timestamp+f.ages.MinAge-1)))
 }
 
 // splitByStepCount groups changes by classifyChange, so that one old sample
@@ -142,11 +143,11 @@ func (c *call) dropExpensiveCorrections(units []unit) []unit {
 	costs := map[*family]time.Duration{}
 	for _, u := range units {
 		if u.family.mayReportStale {
-			costs[u.family] += correctionWeight * u.family.predictCost(u.steps, len(u.shard.ids), false, unboundedRange)
+			costs[u.family] += correctionWeight * u.family.predictCost(u.steps, len(u.shard.ids), false, local.UnboundedRange)
 		}
 	}
 	for f, cost := range costs {
-		f.isStale = cost > minCost*time.Duration(len(c.partitions)) && cost > f.predictCost(f.allSteps, c.countFamilySeries(f), false, unboundedRange)
+		f.isStale = cost > minCost*time.Duration(len(c.partitions)) && cost > f.predictCost(f.allSteps, c.countFamilySeries(f), false, local.UnboundedRange)
 	}
 	return slices.DeleteFunc(units, func(u unit) bool { return u.family.isStale })
 }

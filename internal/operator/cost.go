@@ -6,6 +6,7 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/matrix"
+	"panedb/internal/operator/local"
 	"panedb/internal/operator/window"
 	"panedb/internal/work"
 )
@@ -62,7 +63,7 @@ const (
 // it is evaluated at two epochs, and each changed point is added to two tables.
 const correctionWeight = 3
 
-var nodeWeights = [...]float64{leafNode: 0, relabelNode: 0, functionNode: 5, scalarNode: 1, binaryNode: 2, aggregateNode: 1.5, subqueryNode: 0}
+var nodeWeights = [...]float64{local.LeafNode: 0, local.RelabelNode: 0, local.FunctionNode: 5, local.ScalarNode: 1, local.BinaryNode: 2, local.AggregateNode: 1.5, local.SubqueryNode: 0}
 
 // getMergeWeight returns the weight of adding a point to the cells of a summary.
 func getMergeWeight(merge cell.Merge, stepCount int) float64 {
@@ -125,13 +126,13 @@ func (c *sharedCounter) addSelection(searchCount float64, seriesCount int, weigh
 	c.add(&workCounter{work.IndexSearches: searchCount, work.SeriesBound: float64(seriesCount) * weight})
 }
 
-// getWeight returns the weight of assigning a series to a shard by k, which may be nil.
-func (k *shardKey) getWeight() float64 {
+// getKeyWeight returns the weight of assigning a series to a shard by k, which may be nil.
+func getKeyWeight(k *local.ShardKey) float64 {
 	switch {
 	case k == nil:
 		return selectionWeight
-	case k.isListed:
-		return selectionWeight + float64(len(k.names))*(labelTableWeight+labelColumnWeight)
+	case k.IsListed:
+		return selectionWeight + float64(len(k.Names))*(labelTableWeight+labelColumnWeight)
 	}
 	return 2 * labelSetWeight
 }
@@ -165,8 +166,8 @@ func (c *workCounter) addReplay(rowCount, runCount, windowCount int) {
 }
 
 // addKernel counts a function over a share of the series of a scan of the range samples.
-func (c *workCounter) addKernel(cost window.Cost, width int64, stepCount int, size window.ScanSize, samples timeRange, share float64) {
-	windowsPerSample := float64(stepCount) * min(float64(width)/float64(samples.getLength()), 1)
+func (c *workCounter) addKernel(cost window.Cost, width int64, stepCount int, size window.ScanSize, samples local.TimeRange, share float64) {
+	windowsPerSample := float64(stepCount) * min(float64(width)/float64(samples.GetLength()), 1)
 	c.addPoints(size.BatchCount*stepCount, boundsWeight*share)
 	c.addPoints(size.SeriesCount*stepCount, cost.PerStep*share)
 	c[work.SamplesAggregated] += float64(size.SampleCount) * (cost.PerSample + cost.PerWindowSample*windowsPerSample) * share
@@ -181,52 +182,52 @@ func (c *workCounter) addTable(table *cell.Table) {
 const assumedScrapeInterval, assumedBatchLength = 20_000, 6
 
 // predictScan returns the size of a scan of seriesCount series over a time range.
-func predictScan(seriesCount int, samples timeRange) window.ScanSize {
-	length, batchCount := int(samples.getLength()/assumedScrapeInterval)+1, (seriesCount+assumedBatchLength-1)/assumedBatchLength
+func predictScan(seriesCount int, samples local.TimeRange) window.ScanSize {
+	length, batchCount := int(samples.GetLength()/assumedScrapeInterval)+1, (seriesCount+assumedBatchLength-1)/assumedBatchLength
 	return window.ScanSize{SeriesCount: seriesCount, SampleCount: seriesCount * length, BatchCount: batchCount, TimestampCount: batchCount * length}
 }
 
 // predictLeaves returns the work of the scans and window functions of x, with
 // seriesCount series in each leaf. stored bounds the timestamps that exist.
-func (x *expression) predictLeaves(steps matrix.Steps, seriesCount int, isCached bool, stored timeRange) (c workCounter) {
-	for _, leaf := range x.leaves {
-		samples, cost := emptyAges.include([]*node{leaf}).getSampleRange(steps).intersect(stored), leaf.window.Function.GetCost()
-		if x.spec.Merge == cell.Sketch {
+func (x *expression) predictLeaves(steps matrix.Steps, seriesCount int, isCached bool, stored local.TimeRange) (c workCounter) {
+	for _, leaf := range x.Leaves {
+		samples, cost := local.EmptyAges.Include([]*local.Node{leaf}).GetSampleRange(steps).Intersect(stored), leaf.Window.Function.GetCost()
+		if x.Spec.Merge == cell.Sketch {
 			cost = sketchCost
-		} else if isCached && leaf.window.GetLookaheadKey().Kind != window.NoLookahead {
-			c.addScan(predictScan(seriesCount, getStepRange(steps)))
+		} else if isCached && leaf.Window.GetLookaheadKey().Kind != window.NoLookahead {
+			c.addScan(predictScan(seriesCount, local.GetStepRange(steps)))
 			c.addReplay(seriesCount, seriesCount/assumedBatchLength, steps.Count)
 			continue
-		} else if edgeLength, isFaster := leaf.window.PredictEdgeLength(steps, samples.getLength()); isFaster {
-			c.addScan(window.ScanSize{RollupCount: seriesCount * int((samples.getLength()-edgeLength)/window.RollupWidth)})
-			samples.minTime = samples.maxTime - edgeLength
+		} else if edgeLength, isFaster := leaf.Window.PredictEdgeLength(steps, samples.GetLength()); isFaster {
+			c.addScan(window.ScanSize{RollupCount: seriesCount * int((samples.GetLength()-edgeLength)/window.RollupWidth)})
+			samples.MinTime = samples.MaxTime - edgeLength
 		}
 		size := predictScan(seriesCount, samples)
 		c.addScan(size)
-		c.addKernel(cost, leaf.window.Width, steps.Count, size, samples, 1)
+		c.addKernel(cost, leaf.Window.Width, steps.Count, size, samples, 1)
 	}
 	return c
 }
 
 // predictWork returns the work of x over seriesCount series, counted as in
 // Result.SeriesCount. It cannot know the number of groups, and leaves them out.
-func (x *expression) predictWork(steps matrix.Steps, seriesCount int, isCached bool, stored timeRange) workCounter {
-	rowCount := (seriesCount + len(x.selectors.bases) - 1) / len(x.selectors.bases)
+func (x *expression) predictWork(steps matrix.Steps, seriesCount int, isCached bool, stored local.TimeRange) workCounter {
+	rowCount := (seriesCount + len(x.Selectors.Bases) - 1) / len(x.Selectors.Bases)
 	c := x.predictLeaves(steps, rowCount, isCached, stored)
-	x.root.visitNodes(func(n *node) {
-		c.addPoints(rowCount*steps.Count, nodeWeights[n.kind])
-		if !isCached && !n.shape.isPerSeries() && !n.shape.isOneToOne() && n.shape != n.inputs[0].shape {
-			c.addLabelWork(rowCount*len(n.inputs), labelSetWeight)
+	x.Root.VisitNodes(func(n *local.Node) {
+		c.addPoints(rowCount*steps.Count, nodeWeights[n.Kind])
+		if !isCached && !n.Shape.IsPerSeries() && !n.Shape.IsOneToOne() && n.Shape != n.Inputs[0].Shape {
+			c.addLabelWork(rowCount*len(n.Inputs), labelSetWeight)
 		}
 	})
-	if x.hasSubquery {
-		c.addPoints(rowCount*x.root.countPoints(steps, emptyAges.include(x.leaves).getSampleRange(steps)), subqueryWeight)
+	if x.HasSubquery {
+		c.addPoints(rowCount*x.Root.CountSteps(steps, local.EmptyAges.Include(x.Leaves).GetSampleRange(steps)), subqueryWeight)
 	}
-	c.addPoints(rowCount*steps.Count, getMergeWeight(x.spec.Merge, steps.Count))
+	c.addPoints(rowCount*steps.Count, getMergeWeight(x.Spec.Merge, steps.Count))
 	c[work.OperatorCalls] += jobWeight + float64(seriesCount*steps.Count/shardPointCount)*(unitWeight+storeCallWeight)
 	if !isCached {
-		c[work.IndexSearches] += float64(len(x.widest.bases))
-		c.addLabelWork(seriesCount, selectionWeight+labelTableWeight+labelColumnWeight*float64(len(x.summary.Grouping)))
+		c[work.IndexSearches] += float64(len(x.Widest.Bases))
+		c.addLabelWork(seriesCount, selectionWeight+labelTableWeight+labelColumnWeight*float64(len(x.Summary.Grouping)))
 	}
 	return c
 }
@@ -239,6 +240,6 @@ func (e *Evaluator) EstimateWork(request Request, seriesCount int, oldestTime in
 	if err != nil || request.Steps.Count == 0 {
 		return work.Counts{}, err
 	}
-	counter := x.predictWork(request.Steps, seriesCount, !request.isRebuild(x), timeRange{oldestTime, math.MaxInt64})
+	counter := x.predictWork(request.Steps, seriesCount, !request.isRebuild(x), local.TimeRange{MinTime: oldestTime, MaxTime: math.MaxInt64})
 	return counter.toCounts(), nil
 }

@@ -127,7 +127,7 @@ func (w *worker) addDifference(j *job, before, after value, steps, own matrix.St
 
 // addPoints is addRows for the changed points only.
 func (w *worker) addPoints(j *job, s *sink, points changedPoints) error {
-	if !slices.Contains([]cell.Merge{cell.Sum, cell.Count, cell.Min, cell.Max}, j.spec.Merge) || points.result.hasResiduals() {
+	if !slices.Contains([]cell.Merge{cell.Sum, cell.Count, cell.Min, cell.Max}, j.Spec.Merge) || points.result.hasResiduals() {
 		return w.addRows(j, s, w.expandPoints(points), points.steps)
 	}
 	a := s.acquireAccumulator(j, w)

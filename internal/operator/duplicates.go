@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/cell"
+	"panedb/internal/operator/local"
 	"panedb/internal/operator/vector"
 	"panedb/internal/store"
 )
@@ -21,42 +22,42 @@ import (
 
 // rejectsDuplicates is false for such an aggregation.
 func (x *expression) rejectsDuplicates() bool {
-	return x.shardKey != nil || x.hasSubquery || slices.Contains([]cell.Merge{cell.Rows, cell.TopK, cell.BottomK}, x.spec.Merge)
+	return x.ShardKey != nil || x.HasSubquery || slices.Contains([]cell.Merge{cell.Rows, cell.TopK, cell.BottomK}, x.Spec.Merge)
 }
 
 var typeAndUnitLabels = []string{model.MetricTypeLabel, model.MetricUnitLabel}
 
 // failJobsWithDuplicates reads no labels in partitions that have neither of the two.
 func (c *call) failJobsWithDuplicates() error {
-	jobs, samples := slices.DeleteFunc(slices.Clone(c.jobs), func(j *job) bool { return !j.dropsSingleName || !j.rejectsDuplicates() }), emptyRange
+	jobs, samples := slices.DeleteFunc(slices.Clone(c.jobs), func(j *job) bool { return !j.DropsSingleName || !j.rejectsDuplicates() }), local.EmptyRange
 	for _, j := range jobs {
-		samples = samples.unite(j.getDuplicateRange())
+		samples = samples.Unite(j.getDuplicateRange())
 	}
 	var typed []*Partition
 	for i := 0; len(jobs) > 0 && i < len(c.partitions); i++ {
-		if c.partitions[i].Reader.MayHaveLabels(typeAndUnitLabels, samples.minTime, samples.maxTime) {
+		if c.partitions[i].Reader.MayHaveLabels(typeAndUnitLabels, samples.MinTime, samples.MaxTime) {
 			typed = append(typed, &c.partitions[i])
 		}
 	}
 	return c.task.Run(c.ctx, len(typed), func(index int) { failJobsInPartition(jobs, typed[index]) })
 }
 
-func (j *job) getDuplicateRange() timeRange {
-	return emptyAges.include(j.leaves).getSampleRange(j.steps)
+func (j *job) getDuplicateRange() local.TimeRange {
+	return local.EmptyAges.Include(j.Leaves).GetSampleRange(j.steps)
 }
 
 func failJobsInPartition(jobs []*job, partition *Partition) {
 	type search struct {
-		selector identity
-		samples  timeRange
+		selector local.Identity
+		samples  local.TimeRange
 	}
 	outcomes := map[search]error{}
 	for _, j := range jobs {
-		for i := 0; i < len(j.leaves) && j.request.readsPartition(partition.ID); i++ {
-			key := search{j.leaves[i].shape.id, j.getDuplicateRange()}
+		for i := 0; i < len(j.Leaves) && j.request.readsPartition(partition.ID); i++ {
+			key := search{j.Leaves[i].Shape.ID, j.getDuplicateRange()}
 			err, found := outcomes[key]
 			if !found {
-				err = checkDuplicates(partition.Reader, j.leaves[i].shape, key.samples)
+				err = checkDuplicates(partition.Reader, j.Leaves[i].Shape, key.samples)
 				outcomes[key] = err
 			}
 			if err != nil {
@@ -66,14 +67,14 @@ func failJobsInPartition(jobs []*job, partition *Partition) {
 	}
 }
 
-func checkDuplicates(reader *store.Reader, selector *shape, samples timeRange) error {
-	if selector.hasMixedNames { // Its name drop has a mapping, which finds them.
+func checkDuplicates(reader *store.Reader, selector *local.Shape, samples local.TimeRange) error {
+	if selector.HasMixedNames { // Its name drop has a mapping, which finds them.
 		return nil
 	}
-	ids, isUniform := reader.Select(selector.matchers, samples.minTime, samples.maxTime), true
+	ids, isUniform := reader.Select(selector.Matchers, samples.MinTime, samples.MaxTime), true
 	for _, name := range typeAndUnitLabels {
 		var first uint64
-		visitLabelValues(reader, ids, name, xxh3.HashString, func(position int, hash uint64) {
+		local.VisitLabelValues(reader, ids, name, xxh3.HashString, func(position int, hash uint64) {
 			if position == 0 {
 				first = hash
 			}
@@ -83,14 +84,14 @@ func checkDuplicates(reader *store.Reader, selector *shape, samples timeRange) e
 	if isUniform {
 		return nil
 	}
-	ids, err := reader.SelectExact(selector.matchers, samples.minTime, samples.maxTime)
+	ids, err := reader.SelectExact(selector.Matchers, samples.MinTime, samples.MaxTime)
 	hashes := make(map[uint64]bool, len(ids))
 	var buffer []labels.Label
 	for _, id := range ids {
 		buffer = vector.DropName(reader.AppendLabels(buffer[:0], id))
 		hash := labels.New(buffer...).Hash()
 		if hashes[hash] {
-			return ErrNeedsRawSamples.Errorf("series of %s differ only in __type__ or __unit__", selector.name)
+			return ErrNeedsRawSamples.Errorf("series of %s differ only in __type__ or __unit__", selector.Name)
 		}
 		hashes[hash] = true
 	}

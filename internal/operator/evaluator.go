@@ -18,6 +18,7 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/inputs"
+	"panedb/internal/operator/local"
 	"panedb/internal/operator/pool"
 	"panedb/internal/store"
 	"panedb/internal/topology"
@@ -28,14 +29,14 @@ var (
 	// ErrNeedsGather means that the expression combines series that may be in
 	// other partitions. The query must be compiled again, with per-series local
 	// expressions only.
-	ErrNeedsGather = errid.Define("needs-gather", errid.Execution)
+	ErrNeedsGather = local.ErrNeedsGather
 	// ErrNeedsRawSamples means that the expression read native histograms that it
 	// has no operator for. The query must be compiled again, onto raw samples.
 	ErrNeedsRawSamples = errid.Define("needs-raw-samples", errid.Execution)
 	// ErrMemoryLimit reports a result that outgrew its limit or the node's.
 	ErrMemoryLimit = errid.Define("query-memory-limit", errid.Limit)
 	// ErrNotLocal reports a summary outside the grammar of local expressions.
-	ErrNotLocal = errid.Define("not-a-local-expression", errid.Internal)
+	ErrNotLocal = local.ErrNotLocal
 )
 
 // Config configures an Evaluator. The zero value of a field selects its default.

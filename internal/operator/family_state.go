@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"panedb/internal/cell"
+	"panedb/internal/operator/dictionary"
+	"panedb/internal/operator/local"
 	"panedb/internal/store"
 	"panedb/internal/tenant"
 )
@@ -14,7 +16,7 @@ import (
 // stateKey identifies the families that can share shards.
 type stateKey struct {
 	tenant          tenant.ID
-	bases, shardKey identity
+	bases, shardKey local.Identity
 	// ageClass separates the families that read old samples, and so many ended series.
 	ageClass int
 }
@@ -27,14 +29,14 @@ type shapeSlot struct {
 	usage
 	// dictionary is set only for a groupShape or a resultShape. settledGroupCount is 0, or its size
 	// when the first call that used it ended.
-	dictionary        *dictionary
+	dictionary        *dictionary.Dictionary
 	settledGroupCount int
 }
 
 // hasManyNewGroups reports whether the dictionary has grown by half. As many groups have probably ended.
 func (s *shapeSlot) hasManyNewGroups() bool {
 	const minGrowth = 64
-	return s.settledGroupCount > 0 && len(s.dictionary.listGroups().entries) > s.settledGroupCount+s.settledGroupCount/2+minGrowth
+	return s.settledGroupCount > 0 && len(s.dictionary.ListGroups().Entries) > s.settledGroupCount+s.settledGroupCount/2+minGrowth
 }
 
 // familyState is what a family keeps between calls.
@@ -44,7 +46,7 @@ type familyState struct {
 
 	mutex       sync.Mutex
 	layouts     map[store.InstanceID]*layout
-	slots       map[identity]*shapeSlot
+	slots       map[local.Identity]*shapeSlot
 	slotCount   int
 	freeIndexes []int
 }
@@ -65,14 +67,14 @@ func (s *familyState) acquireSlots(p *program) {
 	defer s.mutex.Unlock()
 	for i := range p.shapes {
 		use := &p.shapes[i]
-		slot := s.slots[use.id]
+		slot := s.slots[use.ID]
 		use.isNew = slot == nil
 		if use.isNew {
 			slot = &shapeSlot{index: s.allocateIndex()}
-			s.slots[use.id] = slot
+			s.slots[use.ID] = slot
 		}
 		if use.dictionary != nil && (use.isNew || slot.hasManyNewGroups()) {
-			use.dictionary.id = cell.NewNumberingID()
+			use.dictionary.ID = cell.NewNumberingID()
 			slot.dictionary, slot.settledGroupCount = use.dictionary, 0
 		}
 		slot.userCount++
@@ -95,17 +97,17 @@ func (s *familyState) releaseSlots(p *program) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, use := range p.shapes {
-		slot := s.slots[use.id]
+		slot := s.slots[use.ID]
 		slot.userCount--
 		slot.recordUse(now)
 		if use.dictionary != nil && use.dictionary == slot.dictionary && slot.settledGroupCount == 0 {
-			slot.settledGroupCount = len(slot.dictionary.listGroups().entries)
+			slot.settledGroupCount = len(slot.dictionary.ListGroups().Entries)
 		}
 	}
 }
 
 // removeIdleParts returns the indexes of the slots that it removes, and what remains.
-func (s *familyState) removeIdleParts(now time.Time) (removedIndexes []int, dictionaries []*dictionary, layouts []*layout) {
+func (s *familyState) removeIdleParts(now time.Time) (removedIndexes []int, dictionaries []*dictionary.Dictionary, layouts []*layout) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for id, slot := range s.slots {
@@ -125,7 +127,7 @@ func (s *familyState) removeIdleParts(now time.Time) (removedIndexes []int, dict
 func (s *familyState) sweep(now time.Time) (totalBytes, lookaheadBytes int64) {
 	removedIndexes, dictionaries, layouts := s.removeIdleParts(now)
 	for _, d := range dictionaries {
-		totalBytes += d.measureBytes()
+		totalBytes += d.MeasureBytes()
 	}
 	for _, l := range layouts {
 		l.mutex.Lock()

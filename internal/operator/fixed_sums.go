@@ -19,7 +19,7 @@ import (
 const maxFixedStepCount = 7
 
 func (j *job) usesFixedSums() bool {
-	return j.spec.Merge == cell.Sum && j.steps.Count <= maxFixedStepCount && !j.isCorrection && j.selectedGroups == nil
+	return j.Spec.Merge == cell.Sum && j.steps.Count <= maxFixedStepCount && !j.isCorrection && j.selectedGroups == nil
 }
 
 // fixedTerms is the rows of a job in fixed point.

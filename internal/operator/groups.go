@@ -7,13 +7,15 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/operator/dictionary"
+	"panedb/internal/operator/local"
 	"panedb/internal/sliceutil"
 )
 
 // getSelector returns the binding of the selector under a shape with storedNames.
 func (b *binder) getSelector(group *programShape) *binding {
 	index := group.inputIndexes[0]
-	if input := &b.program.shapes[index]; input.kind != selectShape {
+	if input := &b.program.shapes[index]; input.Kind != local.SelectShape {
 		index = input.inputIndexes[0]
 	}
 	return b.getBinding(index)
@@ -23,7 +25,7 @@ func (b *binder) getSelector(group *programShape) *binding {
 func (b *binder) readStoredLabels(buffer []labels.Label, s *programShape, inputRow int) []labels.Label {
 	buffer = buffer[:0]
 	position := b.getSelector(s).getPosition(inputRow)
-	for _, name := range s.storedNames {
+	for _, name := range s.StoredNames {
 		column := b.getLabelColumn(name)
 		if value := column.Values[column.Indexes[position]]; value != "" {
 			buffer = append(buffer, labels.Label{Name: name, Value: value})
@@ -50,7 +52,7 @@ func (r storedRows) ReadLabels(buffer []labels.Label, row int) []labels.Label {
 func (b *binder) hashStoredLabels(group *programShape) {
 	selector := b.getSelector(group)
 	clear(b.hashes)
-	for _, name := range group.storedNames {
+	for _, name := range group.StoredNames {
 		column := b.getLabelColumn(name)
 		for _, value := range column.Values[len(column.hashes):] {
 			column.hashes = append(column.hashes, b.hasher.Hash([]labels.Label{{Name: name, Value: value}}))
@@ -74,7 +76,7 @@ func (b *binder) bindGroups(shapeIndex int) *binding {
 		b.renumberGroups(old, s.dictionary)
 	} else {
 		b.hashGroups(shapeIndex)
-		b.addedGroupBytes += s.dictionary.numberGroups(b.numbers, b.hashes, &b.newGroups, func(row int) []byte { return b.encodeLabels(shapeIndex, row) })
+		b.addedGroupBytes += s.dictionary.NumberGroups(b.numbers, b.hashes, &b.newGroups, func(row int) []byte { return b.encodeLabels(shapeIndex, row) })
 	}
 	b.work.addLabelWork(bound.rowCount, labelColumnWeight)
 	if bound.rowCount == 0 || slices.Max(b.numbers) > math.MaxUint16 {
@@ -89,7 +91,7 @@ func (b *binder) bindGroups(shapeIndex int) *binding {
 }
 
 func (b *binder) hashGroups(shapeIndex int) {
-	if s := &b.program.shapes[shapeIndex]; s.storedNames != nil {
+	if s := &b.program.shapes[shapeIndex]; s.StoredNames != nil {
 		b.hashStoredLabels(s)
 		return
 	}
@@ -100,12 +102,12 @@ func (b *binder) hashGroups(shapeIndex int) {
 }
 
 // renumberGroups sets b.numbers from a binding of a replaced dictionary. It reads no series.
-func (b *binder) renumberGroups(old *binding, target *dictionary) {
-	groups, oldNumbers := old.dictionary.listGroups(), b.widenNumbers(old)
+func (b *binder) renumberGroups(old *binding, target *dictionary.Dictionary) {
+	groups, oldNumbers := old.dictionary.ListGroups(), b.widenNumbers(old)
 	for row, number := range oldNumbers {
-		b.hashes[row] = groups.entries[number].hash
+		b.hashes[row] = groups.Entries[number].Hash
 	}
-	b.addedGroupBytes += target.numberGroups(b.numbers, b.hashes, &b.newGroups, func(row int) []byte {
+	b.addedGroupBytes += target.NumberGroups(b.numbers, b.hashes, &b.newGroups, func(row int) []byte {
 		b.encodedLabels = old.dictionary.GetLabels(oldNumbers[row]).Bytes(b.encodedLabels)
 		return b.encodedLabels
 	})
@@ -154,23 +156,23 @@ func (b *binder) bindResults(s *programShape) *binding {
 // those of rows, whose labels it adds to the dictionary at their first use.
 func (b *binder) numberResults(shapeIndex int, rows []int32) []int32 {
 	bound, added := b.getBinding(shapeIndex), &b.newGroups
-	added.rows, added.encoded, added.ends = added.rows[:0], added.encoded[:0], added.ends[:0]
+	added.Rows, added.Encoded, added.Ends = added.Rows[:0], added.Encoded[:0], added.Ends[:0]
 	b.hashes = sliceutil.Resize(b.hashes, bound.rowCount)
 	for _, row := range rows {
 		if bound.indexes[row] == 0 {
-			added.rows = append(added.rows, row)
+			added.Rows = append(added.Rows, row)
 		}
 	}
-	if len(added.rows) == 0 {
+	if len(added.Rows) == 0 {
 		return bound.indexes
 	}
-	for _, row := range added.rows {
+	for _, row := range added.Rows {
 		encoded := b.encodeLabels(shapeIndex, int(row))
-		b.hashes[row], added.encoded = xxh3.Hash128(encoded), append(added.encoded, encoded...)
-		added.ends = append(added.ends, len(added.encoded))
+		b.hashes[row], added.Encoded = xxh3.Hash128(encoded), append(added.Encoded, encoded...)
+		added.Ends = append(added.Ends, len(added.Encoded))
 	}
-	b.addedGroupBytes += bound.dictionary.addGroups(bound.indexes, b.hashes, added)
-	for _, row := range added.rows {
+	b.addedGroupBytes += bound.dictionary.AddGroups(bound.indexes, b.hashes, added)
+	for _, row := range added.Rows {
 		bound.indexes[row]++
 	}
 	return bound.indexes

@@ -8,9 +8,8 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"panedb/internal/cell"
-	"panedb/internal/compiler"
 	"panedb/internal/matrix"
+	"panedb/internal/operator/local"
 	"panedb/internal/operator/nativehistogram"
 	"panedb/internal/operator/window"
 	"panedb/internal/store"
@@ -20,23 +19,10 @@ import (
 // nearly every query on them has. Any other expression, and any window that Prometheus
 // annotates, fails with ErrNeedsRawSamples.
 
-// findSummedRate returns the call at the root of a summary if addHistogramRates
-// can evaluate it, or nil.
-func (x *expression) findSummedRate(tree parser.Expr) *parser.Call {
-	if x.spec.Merge != cell.Sum || x.root.kind != relabelNode || x.root.inputs[0].kind != leafNode || !x.root.shape.isPerSeries() {
-		return nil
-	}
-	call, _ := compiler.UnwrapParentheses(tree).(*parser.Call)
-	if call == nil || !slices.Contains([]string{"rate", "increase", "delta"}, call.Func.Name) {
-		return nil
-	}
-	return call
-}
-
 // addHistogramRates adds the value of call for every series of the shard, float
 // or histogram, to a sink.
 func (w *worker) addHistogramRates(j *job, call *parser.Call, s *sink, u *unit, reader *store.Reader, steps matrix.Steps) error {
-	selector, spec := w.binder.getBinding(j.selectorIndexes[0]), j.leaves[0].window
+	selector, spec := w.binder.getBinding(j.selectorIndexes[0]), j.Leaves[0].Window
 	w.ids = w.ids[:0]
 	for row := range selector.rowCount {
 		w.ids = append(w.ids, u.shard.ids[selector.getPosition(row)])
@@ -79,7 +65,7 @@ func (w *worker) addHistogramRates(j *job, call *parser.Call, s *sink, u *unit, 
 		j.readsHistograms.Store(hasHistograms)
 	}
 	w.binder.work.addScan(size)
-	w.binder.work.addKernel(histogramRateCost, spec.Width, steps.Count, size, getStoredRange(reader, timeRange{minTime, maxTime}), 1)
+	w.binder.work.addKernel(histogramRateCost, spec.Width, steps.Count, size, local.GetStoredRange(reader, local.TimeRange{MinTime: minTime, MaxTime: maxTime}), 1)
 	if errors.Is(err, nativehistogram.ErrUnsupported) {
 		err = newHistogramError()
 	}

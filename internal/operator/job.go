@@ -92,11 +92,11 @@ type accumulator struct {
 
 // hasShortRows reports whether appending a row takes less time than merging it would.
 func (j *job) hasShortRows() bool {
-	return j.spec.Merge == cell.Rows && j.steps.Count <= maxFixedStepCount
+	return j.Spec.Merge == cell.Rows && j.steps.Count <= maxFixedStepCount
 }
 
 func (j *job) newAccumulator(w *worker) *accumulator {
-	table := cell.NewNumberedTable(j.spec, j.steps, j.getDictionary())
+	table := cell.NewNumberedTable(j.Spec, j.steps, j.getDictionary())
 	if j.hasShortRows() {
 		table.ReserveGroups(j.countGroups())
 	}
@@ -118,13 +118,13 @@ type sink struct {
 func (j *job) getAccumulatorLimit() int {
 	// Merging these tables hashes the labels of each group, which costs more than waiting for one table.
 	const maxMergedGroupCount = 8192
-	if merge := j.spec.Merge; (merge == cell.Count || merge == cell.Min || merge == cell.Max) && j.countGroups() > maxMergedGroupCount {
+	if merge := j.Spec.Merge; (merge == cell.Count || merge == cell.Min || merge == cell.Max) && j.countGroups() > maxMergedGroupCount {
 		return 1
 	}
 	if j.hasShortRows() {
 		return 1
 	}
-	if workers := j.call.config.Workers; j.memory.GetBytes() > smallTableBytes && j.spec.Merge != cell.Sketch {
+	if workers := j.call.config.Workers; j.memory.GetBytes() > smallTableBytes && j.Spec.Merge != cell.Sketch {
 		return max(2*workers/len(j.family.jobs), 2)
 	}
 	return math.MaxInt
@@ -133,7 +133,7 @@ func (j *job) getAccumulatorLimit() int {
 // prefersPrivateTables reports whether moving the cells between CPU caches for each shard would
 // cost more than one merge. With more groups than a shard has series, few cells move twice.
 func (j *job) prefersPrivateTables() bool {
-	return j.spec.Merge == cell.Sum && !j.isCorrection && j.countGroups() <= maxShardSeries && j.memory.GetBytes() <= smallTableBytes
+	return j.Spec.Merge == cell.Sum && !j.isCorrection && j.countGroups() <= maxShardSeries && j.memory.GetBytes() <= smallTableBytes
 }
 
 func (s *sink) acquireAccumulator(j *job, w *worker) *accumulator {
@@ -177,16 +177,16 @@ func (j *job) checkMemory(a *accumulator) error {
 	a.measuredBytes += growth
 	// Accumulators may hold the same groups, but never the same rows.
 	resultBytes, jobBytes := a.measuredBytes, j.memory.GetBytes()+growth
-	if j.spec.Merge == cell.Rows {
+	if j.Spec.Merge == cell.Rows {
 		resultBytes = jobBytes
 	}
 	if limit := j.request.MaxBytes; limit > 0 && resultBytes > limit {
-		return ErrMemoryLimit.Errorf("the result of %s needs more than the limit of %d bytes (--query-max-memory); select fewer series or steps, or aggregate them", j.summary, limit)
+		return ErrMemoryLimit.Errorf("the result of %s needs more than the limit of %d bytes (--query-max-memory); select fewer series or steps, or aggregate them", j.Summary, limit)
 	}
 	err := j.memory.Grow(growth)
 	// A retry cannot help a job that would not fit a mostly idle node.
 	if limit := j.call.config.Budget.GetLimit(); err != nil && jobBytes > limit/4 {
-		return ErrMemoryLimit.Errorf("the result of %s does not fit the node's memory budget of %d bytes (--memory-limit); select fewer series or steps, or aggregate them", j.summary, limit)
+		return ErrMemoryLimit.Errorf("the result of %s does not fit the node's memory budget of %d bytes (--memory-limit); select fewer series or steps, or aggregate them", j.Summary, limit)
 	}
 	return err
 }

@@ -7,13 +7,14 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/compiler"
+	"panedb/internal/operator/local"
 	"panedb/internal/store/runs"
 	"panedb/internal/topology"
 )
 
 // keyedSeriesKey identifies the series of a compiler.KeySet in one partition.
 type keyedSeriesKey struct {
-	keys      identity
+	keys      local.Identity
 	partition topology.PartitionID
 }
 
@@ -30,7 +31,7 @@ func (c *call) selectKeyedSeries(f *family, partition *Partition, ids runs.List)
 	}
 	expanded := ids.Expand()
 	f.sharedWork.addSelection(0, len(expanded), lateChangeWeight)
-	visitLabelValues(partition.Reader, expanded, keys.Name, keys.HasValue, func(position int, isSelected bool) {
+	local.VisitLabelValues(partition.Reader, expanded, keys.Name, keys.HasValue, func(position int, isSelected bool) {
 		if isSelected {
 			selected = selected.AppendID(expanded[position])
 		}
@@ -40,17 +41,17 @@ func (c *call) selectKeyedSeries(f *family, partition *Partition, ids runs.List)
 
 // searchInstances returns the series, of any metric, with one of some values of the partition label.
 func (c *call) searchInstances(keys *compiler.KeySet, partition *Partition) runs.List {
-	samples := emptyRange
+	samples := local.EmptyRange
 	for _, f := range c.families {
 		if f.keys == keys.ID {
-			samples = samples.unite(f.ages.getSampleRange(f.allSteps))
+			samples = samples.Unite(f.ages.GetSampleRange(f.allSteps))
 		}
 	}
 	var lists []runs.List
 	for _, value := range keys.Values {
 		if partition.Cluster.PartitionOfInstance([]byte(value)) == partition.ID {
 			var found runs.List
-			for _, id := range partition.Reader.Select([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, keys.Name, value)}, samples.minTime, math.MaxInt64) {
+			for _, id := range partition.Reader.Select([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, keys.Name, value)}, samples.MinTime, math.MaxInt64) {
 				found = found.AppendID(id)
 			}
 			lists = append(lists, found)

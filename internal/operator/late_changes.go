@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/compiler"
+	"panedb/internal/operator/local"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 )
@@ -75,11 +76,11 @@ type partitionChanges map[string]metricChanges
 
 type metricChanges struct {
 	changes []store.LateChange // ascending by series
-	samples timeRange
+	samples local.TimeRange
 }
 
-func (p partitionChanges) affects(bases baseSet) bool {
-	return slices.ContainsFunc(bases.bases, func(base []*labels.Matcher) bool { return p[compiler.FindMetricName(base)].changes != nil })
+func (p partitionChanges) affects(bases local.BaseSet) bool {
+	return slices.ContainsFunc(bases.Bases, func(base []*labels.Matcher) bool { return p[compiler.FindMetricName(base)].changes != nil })
 }
 
 // readLateChanges sets c.changes. expressions is parallel to requests.
@@ -87,8 +88,8 @@ func (c *call) readLateChanges(requests []Request, expressions []*expression) er
 	metricNames := map[string]bool{}
 	for i, x := range expressions {
 		if x != nil && requests[i].CorrectionSteps.Count > 0 {
-			for _, leaf := range x.leaves {
-				metricNames[leaf.shape.name] = true
+			for _, leaf := range x.Leaves {
+				metricNames[leaf.Shape.Name] = true
 			}
 		}
 	}
@@ -127,17 +128,17 @@ func listChangedSeries(changes []store.LateChange) []store.SeriesID {
 	return ids
 }
 
-func getChangedRange(changes []store.LateChange) timeRange {
-	samples := emptyRange
+func getChangedRange(changes []store.LateChange) local.TimeRange {
+	samples := local.EmptyRange
 	for _, change := range changes {
-		samples = samples.unite(timeRange{change.MinTime, change.MaxTime})
+		samples = samples.Unite(local.TimeRange{MinTime: change.MinTime, MaxTime: change.MaxTime})
 	}
 	return samples
 }
 
 // listChanges returns the changes of the series of bases. Those of one base are ascending.
-func (p partitionChanges) listChanges(reader *store.Reader, bases baseSet) (result []store.LateChange) {
-	for _, base := range bases.bases {
+func (p partitionChanges) listChanges(reader *store.Reader, bases local.BaseSet) (result []store.LateChange) {
+	for _, base := range bases.Bases {
 		changes := slices.Clone(p[compiler.FindMetricName(base)].changes)
 		// That includes the name, since the store compares only its hash.
 		for _, matcher := range base {
@@ -151,7 +152,7 @@ func (p partitionChanges) listChanges(reader *store.Reader, bases baseSet) (resu
 // filterChanges removes, in place, the changes whose series fail matcher.
 func filterChanges(reader *store.Reader, changes []store.LateChange, matcher *labels.Matcher) []store.LateChange {
 	matched := changes[:0]
-	visitLabelValues(reader, listChangedSeries(changes), matcher.Name, matcher.Matches, func(position int, isMatched bool) {
+	local.VisitLabelValues(reader, listChangedSeries(changes), matcher.Name, matcher.Matches, func(position int, isMatched bool) {
 		if isMatched {
 			matched = append(matched, changes[position])
 		}

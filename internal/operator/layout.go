@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"panedb/internal/operator/local"
 	"panedb/internal/store"
 	"panedb/internal/store/runs"
 )
@@ -42,7 +43,7 @@ type layout struct {
 	// recentAges bounds the watermark minus the timestamps that calls have read since the
 	// watermark rotatedAt, and in the period before. Selecting both keeps calls with
 	// different windows from changing the selections back and forth.
-	recentAges [2]ageRange
+	recentAges [2]local.AgeRange
 	rotatedAt  int64
 	// lastSteps holds the two latest distinct times that were evaluated, the latest first.
 	// recentCallCount counts the calls since lastSteps changed.
@@ -67,16 +68,16 @@ func (l *layout) isWarm(step int64) bool {
 }
 
 // updateSelections returns at least the series of bases with samples in the range.
-func (l *layout) updateSelections(reader *store.Reader, bases baseSet, samples timeRange) runs.List {
+func (l *layout) updateSelections(reader *store.Reader, bases local.BaseSet, samples local.TimeRange) runs.List {
 	watermark := reader.Epoch().Watermark
 	if l.selection.parts == nil {
-		l.recentAges, l.rotatedAt = [2]ageRange{emptyAges, emptyAges}, watermark
+		l.recentAges, l.rotatedAt = [2]local.AgeRange{local.EmptyAges, local.EmptyAges}, watermark
 	} else if watermark-l.rotatedAt > idleTimeout.Milliseconds() {
-		l.recentAges, l.rotatedAt = [2]ageRange{emptyAges, l.recentAges[0]}, watermark
+		l.recentAges, l.rotatedAt = [2]local.AgeRange{local.EmptyAges, l.recentAges[0]}, watermark
 	}
-	l.recentAges[0] = l.recentAges[0].unite(ageRange{watermark - samples.maxTime, watermark - samples.minTime})
-	ages := l.recentAges[0].unite(l.recentAges[1])
-	return l.selection.updateSeries(reader, bases, timeRange{watermark - ages.maxAge - selectionMargin, watermark - ages.minAge})
+	l.recentAges[0] = l.recentAges[0].Unite(local.AgeRange{MinAge: watermark - samples.MaxTime, MaxAge: watermark - samples.MinTime})
+	ages := l.recentAges[0].Unite(l.recentAges[1])
+	return l.selection.updateSeries(reader, bases, local.TimeRange{MinTime: watermark - ages.MaxAge - selectionMargin, MaxTime: watermark - ages.MinAge})
 }
 
 // updateShards makes the shards hold all of selected, a result of updateSelections for
@@ -158,7 +159,7 @@ func (e *layoutEdit) dropEndedSeries(ended runs.List) runs.List {
 func (e *layoutEdit) addSeries(reader *store.Reader, ids []store.SeriesID) {
 	added := &shard{ids: reader.GroupByProducer(ids)}
 	if e.key != nil {
-		added.keys = e.key.hashSeries(reader, added.ids)
+		added.keys = e.key.HashSeries(reader, added.ids)
 		added = e.extendShards(added)
 	}
 	e.shards = append(e.shards, e.packShards(added)...)
@@ -166,12 +167,12 @@ func (e *layoutEdit) addSeries(reader *store.Reader, ids []store.SeriesID) {
 
 // findShards maps each of keys that a shard holds to the index of that shard. A search
 // of all shards takes a nanosecond per series, where an index would take 16 bytes.
-func (e *layoutEdit) findShards(keys []keyHash) map[keyHash]int {
+func (e *layoutEdit) findShards(keys []local.KeyHash) map[local.KeyHash]int {
 	var filter [1 << 10]uint64
 	for _, key := range keys {
 		filter[key>>22] |= 1 << (key >> 16 % 64)
 	}
-	indexes := map[keyHash]int{}
+	indexes := map[local.KeyHash]int{}
 	for index, s := range e.shards {
 		for position, key := range s.keys {
 			if filter[key>>22]&(1<<(key>>16%64)) != 0 && (position == 0 || key != s.keys[position-1]) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"panedb/internal/matrix"
+	"panedb/internal/operator/local"
 	"panedb/internal/operator/vector"
 	"panedb/internal/operator/window"
 	"panedb/internal/sliceutil"
@@ -66,7 +67,7 @@ func (p *pass) detachUnit() (arenaBytes int) {
 // evaluateJob returns the rows of a job, valid until the next job is evaluated.
 func (p *pass) evaluateJob(j *job) (value, error) {
 	p.temporary.Reset()
-	return p.evaluateNode(j.rootIndex, j.combinesSeries && p.unit.shard.lacksPartitionLabel())
+	return p.evaluateNode(j.rootIndex, j.CombinesSeries && p.unit.shard.lacksPartitionLabel())
 }
 
 func newGatherError() error {
@@ -81,7 +82,7 @@ func (p *pass) evaluateNode(index int, mustBeEmpty bool) (value, error) {
 	}
 	var inputs [2]value
 	var err error
-	for i := 0; i < len(n.inputs) && n.nested == nil && err == nil; i++ {
+	for i := 0; i < len(n.Inputs) && n.nested == nil && err == nil; i++ {
 		inputs[i], err = p.evaluateNode(n.inputIndexes[i], mustBeEmpty)
 	}
 	if err != nil {
@@ -91,7 +92,7 @@ func (p *pass) evaluateNode(index int, mustBeEmpty bool) (value, error) {
 	if n.isShared {
 		arena = &p.shared
 	}
-	p.work.addPoints(len(inputs[0].Values), nodeWeights[n.kind])
+	p.work.addPoints(len(inputs[0].Values), nodeWeights[n.Kind])
 	output, err := p.applyOperator(n, inputs[0], inputs[1], mustBeEmpty, arena)
 	if err == nil && mustBeEmpty && vector.FindPoint(output.Values) < len(output.Values) {
 		return value{}, newGatherError()
@@ -104,35 +105,35 @@ func (p *pass) evaluateNode(index int, mustBeEmpty bool) (value, error) {
 }
 
 func (p *pass) applyOperator(n *programNode, left, right value, mustBeEmpty bool, arena *vector.Arena) (value, error) {
-	switch n.kind {
-	case leafNode:
+	switch n.Kind {
+	case local.LeafNode:
 		return p.scanner.readLeaf(p.binder, p.stage, n, p.steps.Count, arena)
-	case subqueryNode:
+	case local.SubqueryNode:
 		return p.applySubquery(n, mustBeEmpty, arena)
-	case functionNode:
-		return value{Points: vector.ApplyFunction(n.function, left.Points, p.steps, p.evaluateScalars(n.scalars), arena)}, nil
-	case scalarNode:
-		return value{Points: n.operation.ApplyScalar(left.Points, p.evaluateScalars(n.scalars)[0], n.scalarOnLeft, arena)}, nil
-	case aggregateNode:
-		return value{Points: p.getBinding(n.shapeIndex).mapping.Aggregate(n.operation.Op, left.Points, left.residuals, arena)}, nil
-	case binaryNode:
+	case local.FunctionNode:
+		return value{Points: vector.ApplyFunction(n.Function, left.Points, p.steps, p.evaluateScalars(n.Scalars), arena)}, nil
+	case local.ScalarNode:
+		return value{Points: n.Operation.ApplyScalar(left.Points, p.evaluateScalars(n.Scalars)[0], n.ScalarOnLeft, arena)}, nil
+	case local.AggregateNode:
+		return value{Points: p.getBinding(n.shapeIndex).mapping.Aggregate(n.Operation.Op, left.Points, left.residuals, arena)}, nil
+	case local.BinaryNode:
 		return p.applyBinary(n, left, right, arena)
 	}
-	if n.shape.isOneToOne() {
+	if n.Shape.IsOneToOne() {
 		return left, nil
 	}
 	return mergeRows(&p.getBinding(n.shapeIndex).mapping, left, arena)
 }
 
-func (p *pass) evaluateScalars(scalars []scalar) [][]float64 {
+func (p *pass) evaluateScalars(scalars []local.Scalar) [][]float64 {
 	p.scalars = p.scalars[:0]
 	for _, s := range scalars {
 		values := p.temporary.Allocate(p.steps.Count)
 		for step := range values {
-			if step > 0 && s.isConstant {
+			if step > 0 && s.IsConstant {
 				values[step] = values[0]
 			} else {
-				values[step] = s.evaluate(p.steps.Time(step))
+				values[step] = s.Evaluate(p.steps.Time(step))
 			}
 		}
 		p.scalars = append(p.scalars, values)
@@ -145,7 +146,7 @@ func (p *pass) applyBinary(n *programNode, left, right value, arena *vector.Aren
 	if bound.err != nil {
 		return value{}, bound.err
 	}
-	points, err := bound.binary.Apply(n.operation,
+	points, err := bound.binary.Apply(n.Operation,
 		vector.Operand{Rows: &p.rows[inputs[0]], Points: left.Points, IsPartial: true},
 		vector.Operand{Rows: &p.rows[inputs[1]], Points: right.Points, IsPartial: true}, arena)
 	if errors.Is(err, vector.ErrUndecided) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"panedb/internal/matrix"
+	"panedb/internal/operator/local"
 	"panedb/internal/store/runs"
 	"panedb/internal/work"
 )
@@ -80,21 +81,21 @@ func (c *call) measurePlan(plan *partitionPlan) {
 		plan.seriesCount = c.countSeries(f, partition)
 		return
 	}
-	bases, samples := f.program.bases, f.ages.getSampleRange(f.allSteps)
+	bases, samples := f.program.bases, f.ages.GetSampleRange(f.allSteps)
 	cached := f.state.getLayout(partition.Reader.GetInstanceID())
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
 	plan.ids, plan.isWarm = cached.updateSelections(partition.Reader, bases, samples), cached.isWarm(f.allSteps.End())
 	plan.seriesCount = plan.ids.Count()
 	c.cache.checkReader(partition.Reader)
-	f.sharedWork.addSelection(cachedSearchWeight*float64(len(bases.bases)), len(plan.ids), runWeight)
+	f.sharedWork.addSelection(cachedSearchWeight*float64(len(bases.Bases)), len(plan.ids), runWeight)
 }
 
 // estimateCost predicts the CPU time of plans, and of the corrections of requests.
 func (c *call) estimateCost(plans []partitionPlan, requests []Request) (total time.Duration) {
-	stored := timeRange{math.MaxInt64, math.MaxInt64}
+	stored := local.TimeRange{MinTime: math.MaxInt64, MaxTime: math.MaxInt64}
 	for _, partition := range c.partitions {
-		stored.minTime = min(stored.minTime, partition.Reader.GetOldestTime())
+		stored.MinTime = min(stored.MinTime, partition.Reader.GetOldestTime())
 	}
 	for _, plan := range plans {
 		total += plan.family.predictCost(plan.family.allSteps, plan.seriesCount, plan.isWarm, stored)
@@ -110,10 +111,10 @@ func (c *call) estimateCost(plans []partitionPlan, requests []Request) (total ti
 
 // predictCost counts the most expensive job of f in full, and the points of the
 // others, which share its scans.
-func (f *family) predictCost(steps matrix.Steps, seriesCount int, isWarm bool, stored timeRange) time.Duration {
+func (f *family) predictCost(steps matrix.Steps, seriesCount int, isWarm bool, stored local.TimeRange) time.Duration {
 	largest := slices.MaxFunc(f.jobs, func(a, b *job) int { return cmp.Compare(a.scanWeight, b.scanWeight) })
 	counter := largest.predictWork(steps, seriesCount, isWarm, stored)
-	counter.addPoints((len(f.jobs)-1)*seriesCount*steps.Count, getMergeWeight(largest.spec.Merge, steps.Count))
+	counter.addPoints((len(f.jobs)-1)*seriesCount*steps.Count, getMergeWeight(largest.Spec.Merge, steps.Count))
 	return counter.toCounts().GetCost()
 }
 
@@ -145,7 +146,7 @@ func (c *call) planCachedShards(f *family, partition *Partition, plan *partition
 	defer cached.mutex.Unlock()
 	addedCount := cached.updateShards(partition.Reader, f.newSharder(1), plan.ids)
 	c.cache.checkReader(partition.Reader)
-	f.sharedWork.addSelection(0, addedCount, f.jobs[0].shardKey.getWeight())
+	f.sharedWork.addSelection(0, addedCount, getKeyWeight(f.jobs[0].ShardKey))
 	bytes := cached.measureBytes()
 	c.cache.account.Add(bytes - cached.accountedBytes)
 	cached.accountedBytes = bytes

@@ -13,7 +13,7 @@ var familyModeNames = [...]string{rebuildMode: "rebuild", recurringMode: "recurr
 // addProfileLabels returns ctx with the pprof labels of the work of f.
 func (f *family) addProfileLabels(ctx context.Context) context.Context {
 	var metricNames []string
-	for _, base := range f.program.bases.bases {
+	for _, base := range f.program.bases.Bases {
 		metricNames = append(metricNames, compiler.FindMetricName(base))
 	}
 	return pprof.WithLabels(ctx, pprof.Labels("evaluation", familyModeNames[f.mode], "metrics", strings.Join(metricNames, ",")))

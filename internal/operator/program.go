@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/operator/dictionary"
+	"panedb/internal/operator/local"
 	"panedb/internal/operator/window"
 )
 
@@ -19,8 +21,8 @@ type program struct {
 
 	// separateLookaheads gives each lookahead a source, which has only the series that need it.
 	separateLookaheads bool
-	bases              baseSet
-	shapeIndexes       map[identity]int
+	bases              local.BaseSet
+	shapeIndexes       map[local.Identity]int
 }
 
 // stage is the nodes that are evaluated at the same steps: those of the family, or of one subquery.
@@ -28,11 +30,11 @@ type stage struct {
 	nodes       []programNode
 	sources     []source
 	columns     []column
-	nodeIndexes map[identity]int
+	nodeIndexes map[local.Identity]int
 }
 
 type programNode struct {
-	*node
+	*local.Node
 	inputIndexes [2]int
 	shapeIndex   int
 	columnIndex  int    // for a leaf
@@ -42,11 +44,11 @@ type programNode struct {
 }
 
 type programShape struct {
-	*shape
+	*local.Shape
 	inputIndexes [2]int
 	slot         int
-	filter       []*labels.Matcher // for a selector: what the family's bases leave to check
-	dictionary   *dictionary       // for a group or a result
+	filter       []*labels.Matcher      // for a selector: what the family's bases leave to check
+	dictionary   *dictionary.Dictionary // for a group or a result
 	// isNew says that no cached shard has a binding of the shape yet.
 	isNew bool
 }
@@ -54,7 +56,7 @@ type programShape struct {
 // sourceKey identifies the leaves that share a scan.
 type sourceKey struct {
 	name     string
-	selector identity // only if there is no single name
+	selector local.Identity // only if there is no single name
 	offset   int64
 	// lookahead is set only if the program has separateLookaheads.
 	lookahead window.LookaheadKey
@@ -75,45 +77,45 @@ type column struct {
 	selectors   []int
 }
 
-func newProgram(bases baseSet, separateLookaheads bool) *program {
-	return &program{bases: bases, separateLookaheads: separateLookaheads, stage: stage{nodeIndexes: map[identity]int{}}, shapeIndexes: map[identity]int{}}
+func newProgram(bases local.BaseSet, separateLookaheads bool) *program {
+	return &program{bases: bases, separateLookaheads: separateLookaheads, stage: stage{nodeIndexes: map[local.Identity]int{}}, shapeIndexes: map[local.Identity]int{}}
 }
 
-func (p *program) addShape(s *shape) int {
-	if index, found := p.shapeIndexes[s.id]; found {
+func (p *program) addShape(s *local.Shape) int {
+	if index, found := p.shapeIndexes[s.ID]; found {
 		return index
 	}
-	added := programShape{shape: s}
-	for i, input := range s.inputs {
+	added := programShape{Shape: s}
+	for i, input := range s.Inputs {
 		added.inputIndexes[i] = p.addShape(input)
 	}
-	switch s.kind {
-	case selectShape:
-		added.filter = p.bases.removeImplied(s.matchers)
-	case groupShape, resultShape:
-		added.dictionary = &dictionary{}
+	switch s.Kind {
+	case local.SelectShape:
+		added.filter = p.bases.RemoveImplied(s.Matchers)
+	case local.GroupShape, local.ResultShape:
+		added.dictionary = &dictionary.Dictionary{}
 	}
 	added.slot = len(p.shapes)
-	p.shapes, p.shapeIndexes[s.id], p.slotCount = append(p.shapes, added), added.slot, added.slot+1
+	p.shapes, p.shapeIndexes[s.ID], p.slotCount = append(p.shapes, added), added.slot, added.slot+1
 	return added.slot
 }
 
-func (p *program) addNode(target *stage, n *node) int {
-	if index, found := target.nodeIndexes[n.id]; found {
+func (p *program) addNode(target *stage, n *local.Node) int {
+	if index, found := target.nodeIndexes[n.ID]; found {
 		target.markShared(index)
 		return index
 	}
-	added := programNode{node: n, shapeIndex: p.addShape(n.shape)}
-	if n.kind == subqueryNode {
-		added.nested = &stage{nodeIndexes: map[identity]int{}}
+	added := programNode{Node: n, shapeIndex: p.addShape(n.Shape)}
+	if n.Kind == local.SubqueryNode {
+		added.nested = &stage{nodeIndexes: map[local.Identity]int{}}
 	}
-	for i, input := range n.inputs {
+	for i, input := range n.Inputs {
 		added.inputIndexes[i] = p.addNode(cmp.Or(added.nested, target), input)
 	}
-	if n.kind == leafNode {
+	if n.Kind == local.LeafNode {
 		added.columnIndex = target.addColumn(n, added.shapeIndex, p.separateLookaheads)
 	}
-	target.nodeIndexes[n.id] = len(target.nodes)
+	target.nodeIndexes[n.ID] = len(target.nodes)
 	target.nodes = append(target.nodes, added)
 	return len(target.nodes) - 1
 }
@@ -122,7 +124,7 @@ func (p *program) addNode(target *stage, n *node) int {
 func (g *stage) markShared(index int) {
 	n := &g.nodes[index]
 	n.isShared = true
-	if n.kind == relabelNode {
+	if n.Kind == local.RelabelNode {
 		g.markShared(n.inputIndexes[0])
 	}
 }
@@ -134,13 +136,13 @@ func appendDistinct(indexes []int, index int) []int {
 	return append(indexes, index)
 }
 
-func (g *stage) addColumn(leaf *node, selector int, separateLookaheads bool) int {
-	key := sourceKey{name: leaf.shape.name, offset: leaf.window.Offset}
-	if leaf.shape.hasMixedNames {
-		key.selector = leaf.shape.id
+func (g *stage) addColumn(leaf *local.Node, selector int, separateLookaheads bool) int {
+	key := sourceKey{name: leaf.Shape.Name, offset: leaf.Window.Offset}
+	if leaf.Shape.HasMixedNames {
+		key.selector = leaf.Shape.ID
 	}
 	if separateLookaheads {
-		key.lookahead = leaf.window.GetLookaheadKey()
+		key.lookahead = leaf.Window.GetLookaheadKey()
 	}
 	sourceIndex := slices.IndexFunc(g.sources, func(s source) bool { return s.key == key })
 	if sourceIndex < 0 {
@@ -148,14 +150,14 @@ func (g *stage) addColumn(leaf *node, selector int, separateLookaheads bool) int
 		g.sources = append(g.sources, source{key: key})
 	}
 	s := &g.sources[sourceIndex]
-	position := slices.IndexFunc(s.columns, func(index int) bool { return g.columns[index].spec == leaf.window })
+	position := slices.IndexFunc(s.columns, func(index int) bool { return g.columns[index].spec == leaf.Window })
 	if position < 0 {
 		position = len(s.columns)
 		s.columns = append(s.columns, len(g.columns))
-		g.columns = append(g.columns, column{spec: leaf.window, sourceIndex: sourceIndex})
+		g.columns = append(g.columns, column{spec: leaf.Window, sourceIndex: sourceIndex})
 	}
 	c := &g.columns[s.columns[position]]
-	c.isUnrounded = c.isUnrounded || leaf.isUnrounded
+	c.isUnrounded = c.isUnrounded || leaf.IsUnrounded
 	c.selectors, s.selectors = appendDistinct(c.selectors, selector), appendDistinct(s.selectors, selector)
 	return s.columns[position]
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"panedb/internal/matrix"
+	"panedb/internal/operator/local"
 	"panedb/internal/operator/vector"
 	"panedb/internal/operator/window"
 	"panedb/internal/sliceutil"
@@ -79,9 +80,9 @@ func (s *scanner) scanSources(b *binder, p *stage, reader *store.Reader, steps m
 	}
 }
 
-func (c *columnScan) getSampleRange(steps matrix.Steps) timeRange {
+func (c *columnScan) getSampleRange(steps matrix.Steps) local.TimeRange {
 	minTime, maxTime := c.kernel.GetSpec().GetSampleRange(steps)
-	return timeRange{minTime, maxTime}
+	return local.TimeRange{MinTime: minTime, MaxTime: maxTime}
 }
 
 // evaluateSource evaluates the needed columns with each key from a lookahead, and
@@ -117,9 +118,9 @@ func (s *scanner) evaluateSource(reader *store.Reader, source sourceKey, steps m
 
 // scanRows evaluates the active columns from all samples of some rows of the current source.
 func (s *scanner) scanRows(reader *store.Reader, steps matrix.Steps, rows window.RowRange) error {
-	samples := emptyRange
+	samples := local.EmptyRange
 	for _, c := range s.active {
-		samples = samples.unite(c.getSampleRange(steps))
+		samples = samples.Unite(c.getSampleRange(steps))
 		c.kernel.ForgetTokens()
 	}
 	s.nextRow = rows.From
@@ -129,12 +130,12 @@ func (s *scanner) scanRows(reader *store.Reader, steps matrix.Steps, rows window
 		return err
 	}
 	rows.From += condensedCount
-	err = reader.ScanWindowBatches(s.current.ids[rows.From:rows.To], samples.minTime, samples.maxTime, getFloatStride(samples, steps), func(first int, batch *store.Samples) {
+	err = reader.ScanWindowBatches(s.current.ids[rows.From:rows.To], samples.MinTime, samples.MaxTime, getFloatStride(samples, steps), func(first int, batch *store.Samples) {
 		size.AddBatch(batch)
 		s.visitBatch(rows.From+first, batch)
 	})
 	s.work.addScan(size)
-	samples = getStoredRange(reader, samples)
+	samples = local.GetStoredRange(reader, samples)
 	for _, c := range s.active {
 		spec := c.kernel.GetSpec()
 		s.work.addKernel(spec.Function.GetCost(), spec.Width, steps.Count, size, samples, c.neededShare)
@@ -144,15 +145,15 @@ func (s *scanner) scanRows(reader *store.Reader, steps matrix.Steps, rows window
 }
 
 // condenseRows evaluates the first count of rows from rollups, as far as that is faster.
-func (s *scanner) condenseRows(reader *store.Reader, steps matrix.Steps, rows window.RowRange, samples timeRange, size *window.ScanSize) (count int, err error) {
+func (s *scanner) condenseRows(reader *store.Reader, steps matrix.Steps, rows window.RowRange, samples local.TimeRange, size *window.ScanSize) (count int, err error) {
 	s.kernels = s.kernels[:0]
 	for _, c := range s.active {
-		if _, isFaster := c.kernel.GetSpec().PredictEdgeLength(steps, samples.getLength()); !isFaster {
+		if _, isFaster := c.kernel.GetSpec().PredictEdgeLength(steps, samples.GetLength()); !isFaster {
 			return 0, nil
 		}
 		s.kernels, c.isBatchExtrapolated = append(s.kernels, &c.kernel), false
 	}
-	count, err = s.condenser.ScanSeries(reader, s.current.ids[rows.From:rows.To], samples.minTime, samples.maxTime, s.kernels, size, func(row int, series *window.Series) {
+	count, err = s.condenser.ScanSeries(reader, s.current.ids[rows.From:rows.To], samples.MinTime, samples.MaxTime, s.kernels, size, func(row int, series *window.Series) {
 		s.skipRows(rows.From + row)
 		s.nextRow = rows.From + row + 1
 		s.evaluateRow(rows.From+row, series)
@@ -165,9 +166,9 @@ func (s *scanner) condenseRows(reader *store.Reader, steps matrix.Steps, rows wi
 
 // getFloatStride returns the windows of steps within samples, or the zero value if
 // decoding the floats between them is faster than skipping them.
-func getFloatStride(samples timeRange, steps matrix.Steps) store.Stride {
+func getFloatStride(samples local.TimeRange, steps matrix.Steps) store.Stride {
 	const minGap, minGapRatio = 15 * 60_000, 3
-	width := samples.getLength() - (steps.End() - steps.Start)
+	width := samples.GetLength() - (steps.End() - steps.Start)
 	if steps.Count == 1 || steps.Interval-width < max(minGap, minGapRatio*width) {
 		return store.Stride{}
 	}
@@ -331,7 +332,7 @@ func (s *scanner) readLeaf(b *binder, p *stage, leaf *programNode, stepCount int
 		}
 	}
 	result := value{Points: vector.GatherRows(c.points, rows, arena), isShared: rows == nil}
-	if leaf.isUnrounded {
+	if leaf.IsUnrounded {
 		low := vector.GatherRows(vector.Points{Values: c.residuals.Low, StepCount: stepCount}, rows, arena)
 		result.residuals = &window.Residuals{Low: low.Values, Terms: c.residuals.Terms}
 	}

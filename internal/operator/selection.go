@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"panedb/internal/operator/local"
 	"panedb/internal/store"
 	"panedb/internal/store/runs"
 )
@@ -16,13 +17,13 @@ type selection struct {
 }
 
 // updateSeries returns at least the series with samples in the range.
-func (s *selection) updateSeries(reader *store.Reader, bases baseSet, samples timeRange) runs.List {
-	for _, base := range bases.bases[len(s.parts):] {
+func (s *selection) updateSeries(reader *store.Reader, bases local.BaseSet, samples local.TimeRange) runs.List {
+	for _, base := range bases.Bases[len(s.parts):] {
 		s.parts = append(s.parts, store.NewSelection(base))
 	}
 	isChanged, lists := false, make([]runs.List, len(s.parts))
 	for i, part := range s.parts {
-		isChanged = reader.UpdateSelection(part, samples.minTime, samples.maxTime) || isChanged
+		isChanged = reader.UpdateSelection(part, samples.MinTime, samples.MaxTime) || isChanged
 		lists[i] = part.Runs
 	}
 	if isChanged {
@@ -45,18 +46,18 @@ type cachedSelection struct {
 // selectionSize is the number of series that were selected for a time range.
 type selectionSize struct {
 	seriesCount int
-	samples     timeRange
+	samples     local.TimeRange
 }
 
 // isValidFor reports whether both ends of samples are within two minutes of those that were counted.
-func (s *selectionSize) isValidFor(samples timeRange) bool {
+func (s *selectionSize) isValidFor(samples local.TimeRange) bool {
 	const maxDistance = 2 * 60_000
 	isNear := func(a, b int64) bool { return max(a-b, b-a) <= maxDistance }
-	return s != nil && isNear(s.samples.minTime, samples.minTime) && isNear(s.samples.maxTime, samples.maxTime)
+	return s != nil && isNear(s.samples.MinTime, samples.MinTime) && isNear(s.samples.MaxTime, samples.MaxTime)
 }
 
 type selectionKey struct {
-	bases      identity
+	bases      local.Identity
 	instanceID store.InstanceID
 	// These are logarithms, to base 4, of the length of the time range and of the age of its end.
 	lengthClass, ageClass int
@@ -64,9 +65,9 @@ type selectionKey struct {
 
 func (f *family) newSelectionKey(partition *Partition) selectionKey {
 	const ageUnit = 5 * 60_000
-	samples := f.ages.getSampleRange(f.allSteps)
-	age := max(partition.Reader.Epoch().Watermark-samples.maxTime, 0)
-	return selectionKey{f.bases, partition.Reader.GetInstanceID(), bits.Len64(uint64(samples.getLength())) / 2, bits.Len64(uint64(age/ageUnit)) / 2}
+	samples := f.ages.GetSampleRange(f.allSteps)
+	age := max(partition.Reader.Epoch().Watermark-samples.MaxTime, 0)
+	return selectionKey{f.bases, partition.Reader.GetInstanceID(), bits.Len64(uint64(samples.GetLength())) / 2, bits.Len64(uint64(age/ageUnit)) / 2}
 }
 
 // selectSeries returns the series of a family without cached shards.
@@ -81,14 +82,14 @@ func (c *call) selectSeries(f *family, partition *Partition) runs.List {
 	// A panic or a fault leaves the cached selection empty.
 	updated := cached.selection
 	cached.selection = selection{}
-	samples := f.ages.getSampleRange(f.allSteps)
+	samples := f.ages.GetSampleRange(f.allSteps)
 	ids := updated.updateSeries(partition.Reader, bases, samples)
-	f.sharedWork.addSelection(searchWeight*float64(len(bases.bases)), len(ids), runWeight)
+	f.sharedWork.addSelection(searchWeight*float64(len(bases.Bases)), len(ids), runWeight)
 	if partition.Reader.Err() == nil && c.ctx.Err() == nil {
 		const runBytes, runCopyCount = 16, 2
 		cached.selection = updated
 		cached.size.Store(&selectionSize{ids.Count(), samples})
-		c.selections.Put(key, cached, int64(bases.getBytes()+runBytes*runCopyCount*len(ids)))
+		c.selections.Put(key, cached, int64(bases.GetBytes()+runBytes*runCopyCount*len(ids)))
 	}
 	return ids
 }
@@ -96,7 +97,7 @@ func (c *call) selectSeries(f *family, partition *Partition) runs.List {
 // findSelectionSize returns the size of the last selection of a family, or nil unless that was for about the same time range.
 func (c *call) findSelectionSize(f *family, partition *Partition) *selectionSize {
 	if cached, found := c.selections.Get(f.newSelectionKey(partition)); found {
-		if size := cached.size.Load(); size.isValidFor(f.ages.getSampleRange(f.allSteps)) {
+		if size := cached.size.Load(); size.isValidFor(f.ages.GetSampleRange(f.allSteps)) {
 			return size
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/operator/local"
 	"panedb/internal/sliceutil"
 	"panedb/internal/store"
 	"panedb/internal/store/runs"
@@ -19,7 +20,7 @@ type labelColumn struct {
 	name string
 	store.LabelColumn
 	// hashes is empty, or parallel to Values.
-	hashes []identity
+	hashes []local.Identity
 }
 
 // loadLabelTable locates the labels of the shard, unless an earlier read has.
@@ -83,7 +84,7 @@ func newIndexedSelectors(p *program, reader *store.Reader, ids runs.List, boundC
 			} else if selectors == nil {
 				selectors = indexedSelectors{}
 			}
-			selectors[index] = sync.OnceValue(func() runs.List { return reader.MatchSeries(s.matchers, ids) })
+			selectors[index] = sync.OnceValue(func() runs.List { return reader.MatchSeries(s.Matchers, ids) })
 		}
 	}
 	return selectors
@@ -142,43 +143,4 @@ func (b *binder) bindSelector(filter []*labels.Matcher) *binding {
 		return getIdentityBinding(len(b.ids))
 	}
 	return &binding{rowCount: len(positions), indexes: slices.Clone(positions)}
-}
-
-// labelScratch holds the buffers for reading labels outside a unit.
-type labelScratch struct {
-	table  store.LabelTable
-	column store.LabelColumn
-	rows   []labels.Label
-	ends   []int32
-	text   []byte
-}
-
-var labelScratchPool = sync.Pool{New: func() any { return new(labelScratch) }}
-
-func acquireLabelScratch() *labelScratch { return labelScratchPool.Get().(*labelScratch) }
-
-func (s *labelScratch) release() {
-	s.table.Clear()
-	labelScratchPool.Put(s)
-}
-
-// visitLabelValues calls visit with convert of one label of each of ids.
-// It converts a value that neighboring series repeat only once.
-func visitLabelValues[T any](reader *store.Reader, ids []store.SeriesID, name string, convert func(value string) T, visit func(position int, converted T)) {
-	scratch := acquireLabelScratch()
-	defer scratch.release()
-	table, column := &scratch.table, &scratch.column
-	var converted []T
-	for start := 0; start < len(ids); start += maxShardSeries {
-		batch := ids[start:min(start+maxShardSeries, len(ids))]
-		table.Load(reader, batch)
-		table.ReadColumn(column, name)
-		converted = converted[:0]
-		for _, value := range column.Values {
-			converted = append(converted, convert(value))
-		}
-		for offset, index := range column.Indexes {
-			visit(start+offset, converted[index])
-		}
-	}
 }

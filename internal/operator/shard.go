@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/operator/local"
 	"panedb/internal/store"
 )
 
@@ -26,7 +27,7 @@ const (
 type shard struct {
 	ids []store.SeriesID // mostly in the order of Reader.GroupByProducer
 	// keys is parallel to ids if the family has a shardKey, else nil.
-	keys []keyHash
+	keys []local.KeyHash
 	// epochNumber is, for a cached shard, an epoch that knows all its series.
 	epochNumber uint64
 	// hasGrowingKeys says that a key of the shard, or of a predecessor, has gained a series.
@@ -40,7 +41,7 @@ type shard struct {
 }
 
 // lacksPartitionLabel is equal for all series of a shard. It is false without a shardKey.
-func (s *shard) lacksPartitionLabel() bool { return len(s.keys) > 0 && !s.keys[0].hasPartitionLabel() }
+func (s *shard) lacksPartitionLabel() bool { return len(s.keys) > 0 && !s.keys[0].HasPartitionLabel() }
 
 func (s *shard) appendSeries(source *shard, position int) {
 	s.ids = append(s.ids, source.ids[position])
@@ -58,7 +59,7 @@ func (s *shard) isKnownTo(reader *store.Reader) bool {
 // sharder assigns series to shards.
 type sharder struct {
 	// key is nil if the series are independent of each other.
-	key        *shardKey
+	key        *local.ShardKey
 	targetSize int
 }
 
@@ -69,7 +70,7 @@ func (f *family) newSharder(stepCount int) sharder {
 		// All columns are computed before any is read.
 		pointCount = max(2*shardPointCount/(1+max(len(f.program.columns), 1)), shardPointCount/4)
 	}
-	s := sharder{key: f.jobs[0].shardKey, targetSize: min(max(pointCount/stepCount, minShardSeries), maxShardSeries)}
+	s := sharder{key: f.jobs[0].ShardKey, targetSize: min(max(pointCount/stepCount, minShardSeries), maxShardSeries)}
 	if f.state == nil { // A pass has at least one step.
 		s.targetSize = min(s.targetSize, max(f.passPointCount, minShardSeries))
 	}
@@ -86,14 +87,14 @@ func (s sharder) splitSeries(reader *store.Reader, ids []store.SeriesID) (shards
 	if s.key == nil {
 		return s.packShards(all)
 	}
-	instanceKey := s.key.reduceToInstance()
-	all.keys = instanceKey.hashSeries(reader, all.ids)
+	instanceKey := s.key.ReduceToInstance()
+	all.keys = instanceKey.HashSeries(reader, all.ids)
 	for _, packed := range s.packShards(all) {
-		if len(packed.ids) <= max(2*s.targetSize, maxKeyedShardSeries) || s.key.id == instanceKey.id {
+		if len(packed.ids) <= max(2*s.targetSize, maxKeyedShardSeries) || s.key.ID == instanceKey.ID {
 			shards = append(shards, packed)
 			continue
 		}
-		packed.keys = s.key.hashSeries(reader, packed.ids)
+		packed.keys = s.key.HashSeries(reader, packed.ids)
 		shards = append(shards, s.packShards(packed)...)
 	}
 	return shards
@@ -117,10 +118,10 @@ func (s sharder) packShards(all *shard) (shards []*shard) {
 	}
 	for position, number := range numbers {
 		if targets[number] == nil {
-			current := &open[all.keys[position]&partitionLabelBit]
+			current := &open[all.keys[position]&local.PartitionLabelBit]
 			if current.shard == nil || current.size+sizes[number] > s.targetSize {
 				capacity := max(sizes[number], min(s.targetSize, len(numbers)-position))
-				current.shard, current.size = &shard{ids: make([]store.SeriesID, 0, capacity), keys: make([]keyHash, 0, capacity)}, 0
+				current.shard, current.size = &shard{ids: make([]store.SeriesID, 0, capacity), keys: make([]local.KeyHash, 0, capacity)}, 0
 				shards = append(shards, current.shard)
 			}
 			targets[number], current.size = current.shard, current.size+sizes[number]
@@ -131,9 +132,9 @@ func (s sharder) packShards(all *shard) (shards []*shard) {
 }
 
 // numberKeys numbers the distinct keys in order of first use, and counts the uses of each.
-func numberKeys(keys []keyHash) (numbers []int32, counts []int) {
+func numberKeys(keys []local.KeyHash) (numbers []int32, counts []int) {
 	numbers = make([]int32, len(keys))
-	numbersByKey := map[keyHash]int32{}
+	numbersByKey := map[local.KeyHash]int32{}
 	var number int32
 	for position, key := range keys {
 		if position == 0 || key != keys[position-1] {

@@ -19,7 +19,7 @@ type sharedTable struct {
 
 // usesSharedTable reports whether the rows of the current shard go to a sharedTable.
 func (w *worker) usesSharedTable(j *job, rows value) bool {
-	if j.spec.Merge != cell.Sum || j.isCorrection || rows.StepCount <= 2*maxFixedStepCount || j.selectedGroups != nil || rows.hasResiduals() {
+	if j.Spec.Merge != cell.Sum || j.isCorrection || rows.StepCount <= 2*maxFixedStepCount || j.selectedGroups != nil || rows.hasResiduals() {
 		return false
 	}
 	const cellBytes = 20

@@ -3,11 +3,8 @@ package operator
 import (
 	"context"
 
-	"github.com/prometheus/prometheus/promql/parser"
-
-	"panedb/internal/cell"
-	"panedb/internal/compiler"
 	"panedb/internal/matrix"
+	"panedb/internal/operator/local"
 	"panedb/internal/operator/vector"
 	"panedb/internal/operator/window"
 	"panedb/internal/sliceutil"
@@ -17,57 +14,11 @@ import (
 // A subquery is a nested pass over the same shard at its own steps. Its points never leave
 // the shard, and exist only for the time in which the shard's series have samples.
 
-func (c *expressionCompiler) compileSubquery(tree *parser.SubqueryExpr, spec window.Spec, isUnrounded bool) (*node, error) {
-	if tree.Timestamp != nil || tree.StartOrEnd != 0 || c.spec.Merge == cell.Sketch {
-		return nil, newNotLocalError(tree)
-	}
-	subquery, firstLeaf := compiler.NewSubquery(tree), len(c.leaves)
-	input, err := c.compileVector(tree.Expr, false)
-	if err != nil {
-		return nil, err
-	}
-	for _, leaf := range c.leaves[firstLeaf:] {
-		leaf.ages = ageRange{leaf.ages.minAge + subquery.Offset, leaf.ages.maxAge + subquery.Offset + subquery.Range - 1}
-	}
-	spec.Width, spec.Offset, c.hasSubquery = subquery.Range, subquery.Offset, true
-	id := newIdentity("subquery %v %d %t %x", spec, subquery.Step, isUnrounded, input.id)
-	return &node{id: id, kind: subqueryNode, inputs: []*node{input}, shape: input.shape, window: spec, isUnrounded: isUnrounded, subquery: subquery}, nil
-}
-
-// getAges bounds the ages of the samples that n reads, relative to its own steps.
-func (n *node) getAges() ageRange {
-	var ages ageRange
-	if len(n.inputs) > 0 {
-		ages = emptyAges
-	}
-	for _, input := range n.inputs {
-		ages = ages.unite(input.getAges())
-	}
-	return ageRange{ages.minAge + n.window.Offset, ages.maxAge + n.window.Offset + max(n.window.Width-1, 0)}
-}
-
-// getInputSteps returns the steps at which n needs its inputs, if no series has a sample outside lifetime.
-func (n *node) getInputSteps(steps matrix.Steps, lifetime timeRange) matrix.Steps {
-	if n.kind != subqueryNode || steps.Count == 0 {
-		return steps
-	}
-	return n.inputs[0].getAges().selectAffected(n.subquery.GetInputSteps(steps), lifetime)
-}
-
-// countPoints returns the most steps that n or any node below it has.
-func (n *node) countPoints(steps matrix.Steps, lifetime timeRange) int {
-	count, inputSteps := steps.Count, n.getInputSteps(steps, lifetime)
-	for _, input := range n.inputs {
-		count = max(count, input.countPoints(inputSteps, lifetime))
-	}
-	return count
-}
-
 // countPoints returns the points of one series in the largest intermediate result of f, and at least 1.
-func (f *family) countPoints(steps matrix.Steps, lifetime timeRange) int {
+func (f *family) countPoints(steps matrix.Steps, lifetime local.TimeRange) int {
 	count := max(steps.Count, 1)
 	for _, root := range f.subqueryRoots {
-		count = max(count, root.countPoints(steps, lifetime))
+		count = max(count, root.CountSteps(steps, lifetime))
 	}
 	return count
 }
@@ -104,10 +55,10 @@ func (p *pass) evaluateSubqueryInput(n *programNode, steps matrix.Steps, mustBeE
 }
 
 func (p *pass) applySubquery(n *programNode, mustBeEmpty bool, arena *vector.Arena) (value, error) {
-	rowCount, steps := p.getBinding(n.shapeIndex).rowCount, n.getInputSteps(p.steps, p.unit.getLifetime())
+	rowCount, steps := p.getBinding(n.shapeIndex).rowCount, n.GetInputSteps(p.steps, p.unit.getLifetime())
 	output := value{Points: vector.Points{Values: arena.Allocate(rowCount * p.steps.Count), StepCount: p.steps.Count}}
 	matrix.FillAbsent(output.Values)
-	if n.isUnrounded {
+	if n.IsUnrounded {
 		output.residuals = &window.Residuals{Low: arena.Allocate(len(output.Values))}
 		matrix.FillAbsent(output.residuals.Low)
 	}
@@ -122,7 +73,7 @@ func (p *pass) applySubquery(n *programNode, mustBeEmpty bool, arena *vector.Are
 	for step := range p.timestamps {
 		p.timestamps[step] = steps.Time(step)
 	}
-	p.kernel.Reset(n.window, p.steps)
+	p.kernel.Reset(n.Window, p.steps)
 	p.attachKernel(&p.kernel)
 	for row := range rowCount {
 		points := input.Row(row)
@@ -132,13 +83,13 @@ func (p *pass) applySubquery(n *programNode, mustBeEmpty bool, arena *vector.Are
 			continue
 		}
 		p.series.Reset(p.timestamps[from:to], points[from:to], uint64(from)<<30|uint64(to), true)
-		if n.isUnrounded {
+		if n.IsUnrounded {
 			p.kernel.EvaluateUnrounded(&p.series, output.Row(row), output.residuals, row*p.steps.Count)
 		} else {
 			p.kernel.Evaluate(&p.series, output.Row(row))
 		}
 	}
 	size := window.ScanSize{SeriesCount: rowCount, BatchCount: 1, SampleCount: len(input.Values)}
-	p.work.addKernel(n.window.Function.GetCost(), n.window.Width, p.steps.Count, size, getStepRange(steps), 1)
+	p.work.addKernel(n.Window.Function.GetCost(), n.Window.Width, p.steps.Count, size, local.GetStepRange(steps), 1)
 	return output, nil
 }

@@ -7,6 +7,7 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
+	"panedb/internal/operator/local"
 	"panedb/internal/operator/nativehistogram"
 	"panedb/internal/operator/window"
 	"panedb/internal/sliceutil"
@@ -149,7 +150,7 @@ func (u *unit) getPassStepCount() int {
 // getPassPointCount returns the series times steps of one pass of f. The pass holds that many points
 // for each column and shared node, and for each node of one job.
 func (c *call) getPassPointCount(f *family) int {
-	arrayCount := len(f.program.columns) + slices.MaxFunc(f.jobs, func(a, b *job) int { return a.nodeCount - b.nodeCount }).nodeCount
+	arrayCount := len(f.program.columns) + slices.MaxFunc(f.jobs, func(a, b *job) int { return a.NodeCount - b.NodeCount }).NodeCount
 	for _, n := range f.program.nodes {
 		if n.isShared {
 			arrayCount++
@@ -187,7 +188,7 @@ func (w *worker) evaluateJobs(u *unit, steps matrix.Steps) {
 	w.binder.work = &w.binder.sharedWork
 	// The error of a correction may be at a step that only other jobs asked for.
 	for _, j := range suspects {
-		own := getStepRange(j.steps).selectSteps(steps)
+		own := local.GetStepRange(j.steps).SelectSteps(steps)
 		w.startPasses(u, own)
 		if err := w.evaluateJob(j, u, own); err != nil {
 			j.fail(err)
@@ -199,12 +200,12 @@ func (w *worker) evaluateJobs(u *unit, steps matrix.Steps) {
 func (w *worker) evaluateJob(j *job, u *unit, steps matrix.Steps) error {
 	own := steps
 	if j.isCorrection {
-		own = getStepRange(j.steps).selectSteps(steps)
+		own = local.GetStepRange(j.steps).SelectSteps(steps)
 	}
 	if own.Count == 0 || j.hasFailed() {
 		return nil
 	}
-	if j.spec.Merge == cell.Sketch {
+	if j.Spec.Merge == cell.Sketch {
 		if err := w.addSketches(j, &j.added, u, u.partition.Reader, own); err != nil || !j.isCorrection {
 			return err
 		}
@@ -215,7 +216,7 @@ func (w *worker) evaluateJob(j *job, u *unit, steps matrix.Steps) error {
 	if w.hasPasses {
 		after, err = w.current.evaluateJob(j)
 	}
-	if call := j.summedRate; !w.hasPasses || call != nil && errors.Is(err, ErrNeedsRawSamples) {
+	if call := j.SummedRate; !w.hasPasses || call != nil && errors.Is(err, ErrNeedsRawSamples) {
 		if err := w.addHistogramRates(j, call, &j.added, u, u.partition.Reader, own); err != nil || !j.isCorrection {
 			return err
 		}

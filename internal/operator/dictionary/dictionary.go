@@ -1,4 +1,5 @@
-package operator
+// Package dictionary numbers label sets, and stores them compactly.
+package dictionary
 
 import (
 	"encoding/binary"
@@ -8,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 
 	"panedb/internal/sliceutil"
 	"panedb/internal/store/cpu"
@@ -20,18 +22,18 @@ const maxLabelChunkBytes = 32 << 10
 // groupList is the groups of a dictionary, by number. It is append-only, so a copy
 // needs no lock. The garbage collector sees one object per chunk, not one per group.
 type groupList struct {
-	entries []groupEntry
+	Entries []groupEntry
 	chunks  [][]byte
 }
 
 type groupEntry struct {
-	hash identity
+	Hash xxh3.Uint128
 	// The encoded labels begin at chunks[chunk][start], after their length as a uvarint.
 	chunk, start uint32
 }
 
 func (g *groupList) getEncodedLabels(number int32) []byte {
-	data := g.chunks[g.entries[number].chunk][g.entries[number].start:]
+	data := g.chunks[g.Entries[number].chunk][g.Entries[number].start:]
 	length, size := binary.Uvarint(data)
 	return data[size:][:length]
 }
@@ -51,13 +53,13 @@ func borrowLabels(encoded []byte) labels.Labels {
 	return *(*labels.Labels)(unsafe.Pointer(&text))
 }
 
-// dictionary numbers the groups of one shape, across all partitions of the node. It never
+// Dictionary numbers the groups of one shape, across all partitions of the node. It never
 // drops a group. A cached one is replaced as it grows, and only the groups of remaining
 // series are copied to its successor.
-type dictionary struct {
-	// id is 0 unless the dictionary is cached. Each label set is then read about once, and
+type Dictionary struct {
+	// ID is 0 unless the dictionary is cached. Each label set is then read about once, and
 	// is kept as a difference (label_delta.go) instead of as labels.Labels.Bytes.
-	id uint64
+	ID uint64
 
 	mutex  sync.RWMutex
 	groups groupList
@@ -71,27 +73,27 @@ type dictionary struct {
 }
 
 // GetID implements cell.Numbering.
-func (d *dictionary) GetID() uint64 { return d.id }
+func (d *Dictionary) GetID() uint64 { return d.ID }
 
 // GetLabels implements cell.Numbering.
-func (d *dictionary) GetLabels(number int32) labels.Labels {
+func (d *Dictionary) GetLabels(number int32) labels.Labels {
 	groups := d.published.Load()
-	if d.id == 0 {
+	if d.ID == 0 {
 		return borrowLabels(groups.getEncodedLabels(number))
 	}
 	return decodeLabelDelta(groups.getEncodedLabels(number), groups.getEncodedLabels(number-number%anchorInterval))
 }
 
 // findSlot returns the slot of hash, or the free one where it belongs.
-func (d *dictionary) findSlot(hash identity) *int32 {
+func (d *Dictionary) findSlot(hash xxh3.Uint128) *int32 {
 	for position := hash.Lo; ; position++ {
-		if slot := &d.slots[position&uint64(len(d.slots)-1)]; *slot == 0 || d.groups.entries[*slot-1].hash == hash {
+		if slot := &d.slots[position&uint64(len(d.slots)-1)]; *slot == 0 || d.groups.Entries[*slot-1].Hash == hash {
 			return slot
 		}
 	}
 }
 
-func (d *dictionary) getFirstSlot(hash identity) *int32 {
+func (d *Dictionary) getFirstSlot(hash xxh3.Uint128) *int32 {
 	return &d.slots[hash.Lo&uint64(len(d.slots)-1)]
 }
 
@@ -99,28 +101,28 @@ func (d *dictionary) getFirstSlot(hash identity) *int32 {
 const prefetchDistance = 8
 
 // prefetchGroups starts to load the slot of one of the next hashes, and the entry of an earlier one.
-func (d *dictionary) prefetchGroups(hashes []identity) {
+func (d *Dictionary) prefetchGroups(hashes []xxh3.Uint128) {
 	if len(hashes) > 2*prefetchDistance {
-		entry := &d.groups.entries[max(*d.getFirstSlot(hashes[prefetchDistance])-1, 0)]
+		entry := &d.groups.Entries[max(*d.getFirstSlot(hashes[prefetchDistance])-1, 0)]
 		cpu.Prefetch(unsafe.Pointer(d.getFirstSlot(hashes[2*prefetchDistance])), unsafe.Pointer(entry))
 	}
 }
 
 // reserveSlot makes room for one more group. It doubles both arrays, where append's growth
 // by a quarter would allocate five times their size.
-func (d *dictionary) reserveSlot() {
-	if 2*len(d.groups.entries) >= len(d.slots) {
+func (d *Dictionary) reserveSlot() {
+	if 2*len(d.groups.Entries) >= len(d.slots) {
 		d.slots = make([]int32, max(2*len(d.slots), 8))
-		d.groups.entries = append(make([]groupEntry, 0, len(d.slots)/2), d.groups.entries...)
-		for number, entry := range d.groups.entries {
-			*d.findSlot(entry.hash) = int32(number + 1)
+		d.groups.Entries = append(make([]groupEntry, 0, len(d.slots)/2), d.groups.Entries...)
+		for number, entry := range d.groups.Entries {
+			*d.findSlot(entry.Hash) = int32(number + 1)
 		}
 	}
 }
 
 // appendGroup takes the labels.Labels.Bytes of a group.
-func (d *dictionary) appendGroup(hash identity, encoded []byte) {
-	if number := int32(len(d.groups.entries)); d.id != 0 {
+func (d *Dictionary) appendGroup(hash xxh3.Uint128, encoded []byte) {
+	if number := int32(len(d.groups.Entries)); d.ID != 0 {
 		var anchor []byte
 		if number%anchorInterval != 0 {
 			anchor = d.groups.getEncodedLabels(number - number%anchorInterval)
@@ -135,41 +137,41 @@ func (d *dictionary) appendGroup(hash identity, encoded []byte) {
 	chunk := len(d.groups.chunks) - 1
 	start := len(d.groups.chunks[chunk]) - d.freeBytes
 	d.freeBytes -= len(append(binary.AppendUvarint(d.groups.chunks[chunk][start:start], uint64(len(encoded))), encoded...))
-	d.groups.entries = append(d.groups.entries, groupEntry{hash, uint32(chunk), uint32(start)})
+	d.groups.Entries = append(d.groups.Entries, groupEntry{hash, uint32(chunk), uint32(start)})
 }
 
-// newGroups is the groups of some rows that a dictionary lacks. It reuses its buffers.
-type newGroups struct {
-	rows []int32
+// NewGroups is the groups of some rows that a dictionary lacks. It reuses its buffers.
+type NewGroups struct {
+	Rows []int32
 	// The labels of rows[i] end at ends[i] in encoded. They may be empty if an earlier row has the same group.
-	encoded []byte
-	ends    []int
+	Encoded []byte
+	Ends    []int
 	// recentRows has, by the low bits of its hash, a row that was encoded, plus one.
 	recentRows []int32
 }
 
-// numberGroups sets numbers[row] to the group with hashes[row], and returns the growth in
+// NumberGroups sets numbers[row] to the group with hashes[row], and returns the growth in
 // bytes. It calls encodeLabels for each new group without the lock, which all workers share.
-func (d *dictionary) numberGroups(numbers []int32, hashes []identity, added *newGroups, encodeLabels func(row int) []byte) int64 {
-	added.rows = d.findGroups(numbers, hashes, added.rows[:0])
-	if len(added.rows) == 0 {
+func (d *Dictionary) NumberGroups(numbers []int32, hashes []xxh3.Uint128, added *NewGroups, encodeLabels func(row int) []byte) int64 {
+	added.Rows = d.findGroups(numbers, hashes, added.Rows[:0])
+	if len(added.Rows) == 0 {
 		return 0
 	}
-	added.recentRows = sliceutil.Resize(added.recentRows, 4<<bits.Len(uint(len(added.rows))))
+	added.recentRows = sliceutil.Resize(added.recentRows, 4<<bits.Len(uint(len(added.Rows))))
 	clear(added.recentRows)
-	added.encoded, added.ends = added.encoded[:0], added.ends[:0]
-	for _, row := range added.rows {
+	added.Encoded, added.Ends = added.Encoded[:0], added.Ends[:0]
+	for _, row := range added.Rows {
 		// A collision only encodes a group again.
 		if recent := &added.recentRows[hashes[row].Lo&uint64(len(added.recentRows)-1)]; *recent == 0 || hashes[*recent-1] != hashes[row] {
-			*recent, added.encoded = row+1, append(added.encoded, encodeLabels(int(row))...)
+			*recent, added.Encoded = row+1, append(added.Encoded, encodeLabels(int(row))...)
 		}
-		added.ends = append(added.ends, len(added.encoded))
+		added.Ends = append(added.Ends, len(added.Encoded))
 	}
-	return d.addGroups(numbers, hashes, added)
+	return d.AddGroups(numbers, hashes, added)
 }
 
 // findGroups sets the numbers of the known groups, and appends the other rows to missingRows.
-func (d *dictionary) findGroups(numbers []int32, hashes []identity, missingRows []int32) []int32 {
+func (d *Dictionary) findGroups(numbers []int32, hashes []xxh3.Uint128, missingRows []int32) []int32 {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	for row, hash := range hashes {
@@ -187,20 +189,20 @@ func (d *dictionary) findGroups(numbers []int32, hashes []identity, missingRows 
 	return missingRows
 }
 
-func (d *dictionary) addGroups(numbers []int32, hashes []identity, added *newGroups) (addedBytes int64) {
+func (d *Dictionary) AddGroups(numbers []int32, hashes []xxh3.Uint128, added *NewGroups) (addedBytes int64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	oldBytes, start := d.computeBytes(), 0
-	for i, row := range added.rows {
+	for i, row := range added.Rows {
 		d.reserveSlot()
-		next := unsafe.Pointer(d.getFirstSlot(hashes[added.rows[min(i+prefetchDistance, len(added.rows)-1)]]))
+		next := unsafe.Pointer(d.getFirstSlot(hashes[added.Rows[min(i+prefetchDistance, len(added.Rows)-1)]]))
 		cpu.Prefetch(next, next)
 		slot := d.findSlot(hashes[row])
 		if *slot == 0 {
-			d.appendGroup(hashes[row], added.encoded[start:added.ends[i]])
-			*slot = int32(len(d.groups.entries))
+			d.appendGroup(hashes[row], added.Encoded[start:added.Ends[i]])
+			*slot = int32(len(d.groups.Entries))
 		}
-		numbers[row], start = *slot-1, added.ends[i]
+		numbers[row], start = *slot-1, added.Ends[i]
 	}
 	groups := d.groups
 	d.published.Store(&groups)
@@ -208,17 +210,17 @@ func (d *dictionary) addGroups(numbers []int32, hashes []identity, added *newGro
 }
 
 // computeBytes requires the mutex.
-func (d *dictionary) computeBytes() int64 {
-	return int64(4*len(d.slots) + cap(d.groups.entries)*int(unsafe.Sizeof(groupEntry{})) + d.chunkBytes)
+func (d *Dictionary) computeBytes() int64 {
+	return int64(4*len(d.slots) + cap(d.groups.Entries)*int(unsafe.Sizeof(groupEntry{})) + d.chunkBytes)
 }
 
-func (d *dictionary) measureBytes() int64 {
+func (d *Dictionary) MeasureBytes() int64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.computeBytes()
 }
 
-func (d *dictionary) listGroups() groupList {
+func (d *Dictionary) ListGroups() groupList {
 	if groups := d.published.Load(); groups != nil {
 		return *groups
 	}

@@ -1,4 +1,4 @@
-package operator
+package local
 
 import (
 	"maps"
@@ -16,36 +16,36 @@ import (
 	"panedb/internal/literalset"
 )
 
-// baseSet is the selectors whose series, together, are the series of a family.
-type baseSet struct {
-	id    identity
-	bases [][]*labels.Matcher
-	// getBytes memoizes measureBytes.
-	getBytes func() int
+// BaseSet is the selectors whose series, together, are the series of a family.
+type BaseSet struct {
+	ID    Identity
+	Bases [][]*labels.Matcher
+	// GetBytes memoizes measureBytes.
+	GetBytes func() int
 }
 
-func newBaseSet(selectors [][]*labels.Matcher) baseSet {
+func newBaseSet(selectors [][]*labels.Matcher) BaseSet {
 	byText := make(map[string][]*labels.Matcher, len(selectors))
 	for _, matchers := range selectors {
 		byText[formatMatchers(matchers)] = matchers
 	}
 	texts := slices.Sorted(maps.Keys(byText))
-	set := baseSet{id: xxh3.HashString128(strings.Join(texts, "\n"))}
+	set := BaseSet{ID: xxh3.HashString128(strings.Join(texts, "\n"))}
 	for _, text := range texts {
-		set.bases = append(set.bases, byText[text])
+		set.Bases = append(set.Bases, byText[text])
 	}
-	set.getBytes = sync.OnceValue(set.measureBytes)
+	set.GetBytes = sync.OnceValue(set.measureBytes)
 	return set
 }
 
 // reduceMatchers keeps the metric name and the equality matchers on the partition
 // label, so that the variants of a selector share their shards and their scan.
-func reduceMatchers(selector *shape, partitionLabel string) []*labels.Matcher {
-	if selector.hasMixedNames {
-		return selector.matchers
+func reduceMatchers(selector *Shape, partitionLabel string) []*labels.Matcher {
+	if selector.HasMixedNames {
+		return selector.Matchers
 	}
-	reduced := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, selector.name)}
-	for _, matcher := range selector.matchers {
+	reduced := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, selector.Name)}
+	for _, matcher := range selector.Matchers {
 		if matcher.Type == labels.MatchEqual && matcher.Name == partitionLabel {
 			reduced = append(reduced, matcher)
 		}
@@ -53,10 +53,10 @@ func reduceMatchers(selector *shape, partitionLabel string) []*labels.Matcher {
 	return reduced
 }
 
-// removeImplied returns the matchers that a series of the set may fail.
-func (s baseSet) removeImplied(matchers []*labels.Matcher) []*labels.Matcher {
+// RemoveImplied returns the matchers that a series of the set may fail.
+func (s BaseSet) RemoveImplied(matchers []*labels.Matcher) []*labels.Matcher {
 	return slices.DeleteFunc(slices.Clone(matchers), func(matcher *labels.Matcher) bool {
-		return !slices.ContainsFunc(s.bases, func(base []*labels.Matcher) bool { return !compiler.ContainsMatcher(base, matcher) })
+		return !slices.ContainsFunc(s.Bases, func(base []*labels.Matcher) bool { return !compiler.ContainsMatcher(base, matcher) })
 	})
 }
 
@@ -65,33 +65,33 @@ func includesBase(wide, narrow []*labels.Matcher) bool {
 	return !slices.ContainsFunc(wide, func(matcher *labels.Matcher) bool { return !compiler.ContainsMatcher(narrow, matcher) })
 }
 
-// includes reports whether each base of other is included in some base of s.
-func (s baseSet) includes(other baseSet) bool {
-	return s.id == other.id || !slices.ContainsFunc(other.bases, func(narrow []*labels.Matcher) bool {
-		return !slices.ContainsFunc(s.bases, func(wide []*labels.Matcher) bool { return includesBase(wide, narrow) })
+// Includes reports whether each base of other is included in some base of s.
+func (s BaseSet) Includes(other BaseSet) bool {
+	return s.ID == other.ID || !slices.ContainsFunc(other.Bases, func(narrow []*labels.Matcher) bool {
+		return !slices.ContainsFunc(s.Bases, func(wide []*labels.Matcher) bool { return includesBase(wide, narrow) })
 	})
 }
 
 // removeIncluded returns s without the bases that have all matchers of another, and more.
-func (s baseSet) removeIncluded() baseSet {
-	return newBaseSet(slices.DeleteFunc(slices.Clone(s.bases), func(narrow []*labels.Matcher) bool {
-		return slices.ContainsFunc(s.bases, func(wide []*labels.Matcher) bool { return includesBase(wide, narrow) && !includesBase(narrow, wide) })
+func (s BaseSet) removeIncluded() BaseSet {
+	return newBaseSet(slices.DeleteFunc(slices.Clone(s.Bases), func(narrow []*labels.Matcher) bool {
+		return slices.ContainsFunc(s.Bases, func(wide []*labels.Matcher) bool { return includesBase(wide, narrow) && !includesBase(narrow, wide) })
 	}))
 }
 
-// addMatchers returns the series of s that also satisfy extra.
-func (s baseSet) addMatchers(extra []*labels.Matcher) baseSet {
+// AddMatchers returns the series of s that also satisfy extra.
+func (s BaseSet) AddMatchers(extra []*labels.Matcher) BaseSet {
 	var selectors [][]*labels.Matcher
-	for _, base := range s.bases {
+	for _, base := range s.Bases {
 		selectors = append(selectors, slices.Concat(base, extra))
 	}
 	return newBaseSet(selectors)
 }
 
 // measureBytes returns about the memory of a selection of s without series, compiled patterns included.
-func (s baseSet) measureBytes() (total int) {
+func (s BaseSet) measureBytes() (total int) {
 	const baseBytes = 512
-	for _, base := range s.bases {
+	for _, base := range s.Bases {
 		total += baseBytes
 		for _, matcher := range base {
 			if total += len(matcher.Value); matcher.GetRegexString() != "" {
@@ -118,14 +118,14 @@ func appendSetMatcher(matchers []*labels.Matcher, name string, values map[string
 	return matchers
 }
 
-// restrictToGroups returns the selectors of x with matchers that exclude most
+// RestrictToGroups returns the selectors of x with matchers that exclude most
 // series that cannot contribute to groups.
-func (x *expression) restrictToGroups(groups []labels.Labels, partitionLabel string) baseSet {
+func (x *Expression) RestrictToGroups(groups []labels.Labels, partitionLabel string) BaseSet {
 	names := map[string]bool{}
 	for _, group := range groups {
 		group.Range(func(label labels.Label) {
 			// A row has the partition label of its series, and all others if it is one series.
-			if label.Name == partitionLabel || x.shardKey == nil && !schema.IsMetadataLabel(label.Name) && label.Name != compiler.RestLabel {
+			if label.Name == partitionLabel || x.ShardKey == nil && !schema.IsMetadataLabel(label.Name) && label.Name != compiler.RestLabel {
 				names[label.Name] = true
 			}
 		})
@@ -138,5 +138,5 @@ func (x *expression) restrictToGroups(groups []labels.Labels, partitionLabel str
 		}
 		extra = appendSetMatcher(extra, name, values)
 	}
-	return x.selectors.addMatchers(extra)
+	return x.Selectors.AddMatchers(extra)
 }

@@ -1,7 +1,8 @@
-package operator
+package dictionary
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -45,9 +46,16 @@ func appendLabelDelta(encoded []byte, set labels.Labels, anchor []byte) []byte {
 	return encoded
 }
 
+type decodingBuffers struct {
+	rows []labels.Label
+	text []byte
+}
+
+var decodingPool = sync.Pool{New: func() any { return new(decodingBuffers) }}
+
 func decodeLabelDelta(encoded, anchor []byte) labels.Labels {
-	scratch := acquireLabelScratch()
-	defer scratch.release()
+	scratch := decodingPool.Get().(*decodingBuffers)
+	defer decodingPool.Put(scratch)
 	scratch.rows, scratch.text = scratch.rows[:0], scratch.text[:0]
 	decodeField := func() string {
 		var base, suffix []byte

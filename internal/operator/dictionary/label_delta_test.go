@@ -1,4 +1,4 @@
-package operator
+package dictionary
 
 import (
 	"math/rand/v2"
