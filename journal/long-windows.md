@@ -13,7 +13,7 @@ A lookahead scanned its whole window every 8 panes, and above 12 days there was 
 | Sums of increases per pane | Impossible: Prometheus adds the resets one by one, and the rounding shows |
 | A digest of the interior that slides with the window | Built |
 
-A digest has the count, first and last sample, and either the resets, the exact two-word sum or the extreme of a series between two times. A recording scans both edges anyway, so it adds the samples that enter and removes those that leave. Two substitute samples then stand for the digest, and the usual recorder and replayer do the rest. A first read is a lookahead that is used once.
+A digest has the count, first and last sample, and either the resets, the exact two-word sum or the extreme of a series between two times. A recording scans both edges anyway, so it adds the samples that enter and removes those that leave. Two substitute samples then stand for the digest, and the usual recorder and replayer do the rest. A first read was a lookahead that is used once; it now [reads rollups](long-ranges.md).
 
 - The interior ends 10 minutes before the window, so that few late samples invalidate it.
 - It starts 10 minutes after the retention cutoff. Samples that have expired can no longer be read, and so cannot be removed; `rate(x[30d])` with 15 days of retention needs this at every step.
