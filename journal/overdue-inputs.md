@@ -56,6 +56,24 @@ A *route* passes the labels of an overdue series through the relabelings and loo
 Counting the series of each group reads every label. Sizes matter only for the tolerance, in groups of over 50 series, and for whether *all* series of a stalled
 group are silent. So large groups are counted every 5 minutes, or when their metric changes by 3%, and stalled ones on demand.
 
+## The steady cost
+
+Counters that are read before and after a steady span say much less than those of a whole run. With release 67b4063 on Kubernetes, 15,000 hosts and three nodes, 120 s took
+176 CPU-seconds. Alerts counted 13.8 s and overdue inputs 5.4, and all 1,064 steps were applied within 1 s of their publication. History and warm-up had counted 30 and 18 s,
+and applied 29% within 2 s. By the profile, the scan took 1.75 s, the reports 1.05, and their grouping 0.84.
+
+Reports and lookups now keep the labels of incomplete series between panes. One run each, without panels, with 2,000 hosts and 100 rules, all three at once on 4 cores.
+The builds differ in other changes too.
+
+| Per pane | 67b4063 | With returning series and lookups | With kept labels |
+|---|---|---|---|
+| Counted seconds of overdue inputs | 0.11 | 0.12 | 0.13 |
+| MB allocated in package `inputs` | 34 | 47 | 29 |
+
+So only the allocations are shown to fall. With 4,000 hosts, 200 rules and another seed, the second build counted 0.31 s a pane against 0.18, probably for its lookups; the third was not run there.
+
+Not tried: scanning a series only in the panes in which it is due; omitting holes whose timeout has passed; and restricting the batches between panes, a third of all evaluations, to the held alerts.
+
 ## Wrong guesses
 
 - **Few series are overdue.** At the end of a history load, half of 8,000 hosts were behind. Per-series rules then had 880,000 groups, and a read took 11 s.
