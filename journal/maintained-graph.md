@@ -94,3 +94,4 @@ A script compared a three-node cluster with a node that maintains nothing, throu
 
 - **Retention.** `sum(sum_over_time(x[2h]))` can be read from tiles of 15 s sums. The read reported the oldest valid time of one such pane, so a panel kept steps whose windows had lost samples. The read now adds the reach of its derivation.
 - **Deletion of recorded points.** Only the partitions that an expansion reads confirm its prefix. A rule over one instance can store its points in another partition, whose deletions went unseen. Such a query now keeps no prefix.
+- **Late samples of an earlier rule.** With `--max-lateness 1h`, after a rule changed from `sum(x)` to `sum(y)`, a sample of `x` that was 42 minutes late never reached the panel, since only the changes of `y` confirm its prefix. A prefix is now kept only once its steps before `ExactFrom` are stored and outside the lateness window. Until then they are read at every refresh. Confirming them by the inputs of all earlier rules would spare that read, and was not built.

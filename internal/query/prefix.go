@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -45,7 +46,7 @@ func (e *Engine) executeWithPrefix(ctx context.Context, request Request, publish
 	if err != nil {
 		return nil, err
 	}
-	if last := segments[len(segments)-1]; len(segments) > 1 && !last.UsesViews && e.canConfirmPrefix(last.Text, request.Query) {
+	if last := segments[len(segments)-1]; hasFinalPrefix(segments, published) && e.canConfirmPrefix(last.Text, request.Query) {
 		expanded := request
 		expanded.Query, expanded.ignoresViews, expanded.prefix = last.Text, true, prefix{request.Query, steps.Count - last.Steps.Count, last.ExactFrom}
 		result, err := e.executeText(ctx, expanded, published, steps)
@@ -54,6 +55,14 @@ func (e *Engine) executeWithPrefix(ctx context.Context, request Request, publish
 		}
 	}
 	return e.executeSegments(ctx, request, published, steps)
+}
+
+// hasFinalPrefix reports whether segments have a prefix whose steps before Segment.ExactFrom are stored and
+// outside the lateness window. They read other metrics than the expansion, whose validity omits those late samples.
+func hasFinalPrefix(segments []Segment, published topology.Published) bool {
+	last := segments[len(segments)-1]
+	isUnstored := func(segment Segment) bool { return segment.UsesViews }
+	return len(segments) > 1 && !slices.ContainsFunc(segments, isUnstored) && last.ExactFrom-1 <= published.GetSettledTime()
 }
 
 // canConfirmPrefix reports whether expansion reads every partition that original does. The

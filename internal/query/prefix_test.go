@@ -22,11 +22,13 @@ type recordedViews struct {
 	constantViews
 	expansion           string
 	boundary, exactFrom int64
+	// isUnstored is the UsesViews of the steps through boundary.
+	isUnstored bool
 }
 
 func (v *recordedViews) Rewrite(_ context.Context, _ topology.Published, text string, steps matrix.Steps) ([]query.Segment, error) {
 	count := steps.CountThrough(v.boundary)
-	segments := []query.Segment{{Text: text, Steps: steps.Slice(0, count)}}
+	segments := []query.Segment{{Text: text, Steps: steps.Slice(0, count), UsesViews: v.isUnstored}}
 	if count < steps.Count {
 		segments = append(segments, query.Segment{Text: v.expansion, Steps: steps.Slice(count, steps.Count), ExactFrom: v.exactFrom})
 	}
@@ -99,21 +101,14 @@ func TestPrefixFollowsDeletionInAnotherPartition(t *testing.T) {
 	config.Views = &recordedViews{expansion: expansion, boundary: start + 25*minute, exactFrom: start}
 	engine := query.NewEngine(config)
 	cluster.SetMaintained(200, querytest.ListSummaries(expansion)...)
-	getFirstPoint := func() float64 {
-		cluster.Publish(start + 40*minute)
-		cluster.WaitWarm()
-		result, err := engine.Range(t.Context(), query.Request{Query: `sum(recorded)`, Start: start, End: start + 40*minute, Step: minute})
-		require.NoError(t, err)
-		return result.Matrix.Values[0]
-	}
 	for range 3 {
-		require.EqualValues(t, 2, getFirstPoint())
+		require.EqualValues(t, 2, readFirstRecordedPoint(t, cluster, engine))
 	}
 	matchers := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "recorded")}}
 	for _, partition := range cluster.Stores {
 		partition.DeleteSeries(matchers, start, start+10*minute)
 	}
-	require.True(t, matrix.IsAbsent(getFirstPoint()))
+	require.True(t, matrix.IsAbsent(readFirstRecordedPoint(t, cluster, engine)))
 }
 
 func TestStoredSegmentDoesNotReadViews(t *testing.T) {
@@ -121,4 +116,41 @@ func TestStoredSegmentDoesNotReadViews(t *testing.T) {
 	result, err := engine.Instant(t.Context(), query.Request{Query: `view[1m]`})
 	require.NoError(t, err)
 	require.Empty(t, result.Samples)
+}
+
+// The expansion does not read the metric of the first steps, as after an edit of the rule.
+func TestPrefixFollowsLateSampleOfAnotherMetric(t *testing.T) {
+	const start, minute, expansion = querytest.HistoryStart, 60_000, `sum(load) * 2`
+	for name, test := range map[string]struct {
+		lateness   int64
+		isUnstored bool
+	}{"raised lateness": {lateness: 60 * minute}, "unstored points": {isUnstored: true}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 1})
+			cluster.Lateness = test.lateness
+			for index := range int64(50) {
+				cluster.Append(newLabels("load", "a"), start+index*minute, 1)
+				cluster.Append(newLabels("recorded", "a"), start+index*minute, 2)
+			}
+			config := cluster.NewConfig(0)
+			config.Views = &recordedViews{expansion: expansion, boundary: start + 20*minute, exactFrom: start + 20*minute + 1, isUnstored: test.isUnstored}
+			engine := query.NewEngine(config)
+			cluster.SetMaintained(200, querytest.ListSummaries(expansion)...)
+			for range 3 {
+				require.EqualValues(t, 2, readFirstRecordedPoint(t, cluster, engine))
+			}
+			cluster.AppendWithFlags(newLabels("recorded", "b"), start, 5, store.BypassLateness)
+			require.EqualValues(t, 7, readFirstRecordedPoint(t, cluster, engine))
+		})
+	}
+}
+
+// readFirstRecordedPoint publishes an epoch, and returns the first point of a range of 40 minutes.
+func readFirstRecordedPoint(t *testing.T, cluster *querytest.Cluster, engine *query.Engine) float64 {
+	const start, minute = querytest.HistoryStart, 60_000
+	cluster.Publish(start + 40*minute)
+	cluster.WaitWarm()
+	result, err := engine.Range(t.Context(), query.Request{Query: `sum(recorded)`, Start: start, End: start + 40*minute, Step: minute})
+	require.NoError(t, err)
+	return result.Matrix.Values[0]
 }
