@@ -30,6 +30,7 @@ on the same cores differed between the runs, so only large differences count. `m
 | 11 | And leased nodes, at the same time | 41 | 124, 86, 347 | 0.304 | 1.15 |
 | 11 | And leased tiles | 41 | 43, 103, 50 | 0.319 | 1.15 |
 | 11 | A quarter for the graph instead of half; not kept | 41 | 80, 58, 84 | 0.322 | 1.18 |
+| 11 | All four changes, at about a quarter | 62 | 91, 72, 17 | 0.327 | 1.16 |
 | 11 | `maintain-all` | | 13, 10, 24 | 0.263 | 1.30 |
 
 The goal of 25 ms at 1.05 times the cores is not met. Leases hide work and save none. That needs smaller tails: labels were the largest

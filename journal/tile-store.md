@@ -39,6 +39,9 @@ These follow from reasoning; the alternatives were not built.
 recoveries that lose samples, kills, and damaged and old files. Its first run found a real bug: a read on another node lost the retention
 time, so a stored answer showed expired samples.
 
+An independent test found one that they missed: a window merged from shorter panes reported the changes of one pane, so an answer
+overlooked a change before its first step but within its window.
+
 Of 13 planted bugs, such as an ignored window, subquery range, retention time or loss, the histories first caught 11. A checkpoint without its pending
 changes needed more frequent restarts of stores. A short range that renews changed steps of a longer one needed a test of its own.
 

@@ -127,3 +127,16 @@ func TestRemoteReadHasTheValidityOfALocalOne(t *testing.T) {
 	require.Len(t, local.Changes, 1)
 	require.Equal(t, local, c.nodes[0].readLast(summary, 5).Validity)
 }
+
+func TestReadFromPanesHasTheValidityOfARebuild(t *testing.T) {
+	c, read := newTestCluster(t, nil), fanouttest.CompileSummary(t, `sum(sum_over_time(load[2m]))`)
+	c.closePanes(20)
+	c.AppendWithFlags(fanouttest.NewHostSeries("load", 4), c.Epoch.Watermark-50*paneWidth, 1, store.BypassLateness)
+	c.closePanes(1)
+	expected := c.nodes[0].readLast(read, 5).Validity
+	require.Len(t, expected.Changes, 1)
+	c.maintain(2, 20, fanouttest.CompileSummary(t, `sum(sum_over_time(load[15s]))`))
+	actual := c.nodes[0].readLast(read, 5)
+	require.Zero(t, actual.RebuiltSteps)
+	require.Equal(t, expected, actual.Validity)
+}

@@ -207,6 +207,7 @@ func (o *owner) acquireSet(ctx context.Context, r *activeRead, steps matrix.Step
 	if selected.tileSet != nil && err == nil {
 		r.result.Validity = selected.validity
 		r.result.MinTime += getReach(selected.derivation) // A step merges that many earlier panes.
+		r.result.Changes = r.result.Changes.ConvertToSteps(0, getReach(selected.derivation))
 		r.counts.Add(request.counts)
 	}
 	o.mutex.Unlock()
