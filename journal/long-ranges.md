@@ -27,6 +27,8 @@ The last column includes the store's rollups and histogram columns.
 | Vectorized search for stale markers | It was 22% of the fleet p99, since every pod ends in one |
 | A rollup between two window edges becomes two substitute samples | It serves any steps, and replaced the lookahead that was built for one read. The first series of a scan decides whether to go on, since the width of rollups follows the scrape interval |
 | Native rates: resets are found once, by column; a window decodes its ends | Prometheus's function compared every pair in every window. It still computes windows in which the schema changes |
+| A sum of histograms allocates its buckets once | A native p50 of all jobs over 1,440 steps: 1,225 to 1,435 CPU-ms before, 1,045 to 1,120 after (three alternating runs) |
+| Timestamps are printed eight digits at a time | A month of one host's raw samples: 174 to 215 CPU-ms before, 152 to 180 after (the same runs) |
 
 ## Wrong guesses
 
@@ -37,4 +39,4 @@ The last column includes the store's rollups and histogram columns.
 ## What remains
 
 - Rows per pod are dense above the partitions. About two thirds of a per-pod rate, `stddev`, `quantile` or join is clearing, packing and transposing absent cells in tables, tiles and the graph, and no function has over 11%.
-- The native p99 is still ten times the classic one. In its profile the kernel was 6%, and the store's conversion of columns to samples and back 46%.
+- The native p99 is still several times the classic one. In the run above the kernel was 6%, and the store's conversion of columns to samples and back, since removed, 46%. With many steps, the exact sum of each cell dominates.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"strconv"
 
@@ -16,7 +17,12 @@ func appendTime(buffer []byte, milliseconds int64) []byte {
 	if milliseconds < 0 {
 		buffer, magnitude = append(buffer, '-'), -magnitude
 	}
-	buffer = strconv.AppendUint(buffer, magnitude/1000, 10)
+	if seconds := magnitude / 1000; seconds >= 1e9 && seconds < 1e10 { // From 2001 to 2286.
+		const zeroDigits = 0x30303030_30303030
+		buffer = binary.LittleEndian.AppendUint64(append(buffer, '0'+byte(seconds/1e9), '0'+byte(seconds/1e8%10)), spreadDigits(seconds%1e8)|zeroDigits)
+	} else {
+		buffer = strconv.AppendUint(buffer, seconds, 10)
+	}
 	if fraction := magnitude % 1000; fraction != 0 {
 		buffer = append(buffer, '.', '0'+byte(fraction/100), '0'+byte(fraction/10%10), '0'+byte(fraction%10))
 	}

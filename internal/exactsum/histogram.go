@@ -62,6 +62,13 @@ func (l *layoutSum) findComponent(key componentKey, from int) int {
 	return from + offset
 }
 
+// reserveComponents allocates once what insertions would in several steps.
+func (l *layoutSum) reserveComponents(count int) {
+	if v, extra := &l.sums, count-len(l.keys); count > cap(l.keys) {
+		l.keys, v.high, v.low, v.counts = slices.Grow(l.keys, extra), slices.Grow(v.high, extra), slices.Grow(v.low, extra), slices.Grow(v.counts, extra)
+	}
+}
+
 // insert makes room for an empty element at index.
 func (v *Vector) insert(index int) {
 	v.high, v.low, v.counts = slices.Insert(v.high, index, 0), slices.Insert(v.low, index, 0), slices.Insert(v.counts, index, 0)
@@ -91,6 +98,7 @@ func (h *Histogram) findLayout(schema int32, zeroThreshold float64, customValues
 func (h *Histogram) Add(term *histogram.FloatHistogram) {
 	layout := h.findLayout(term.Schema, term.ZeroThreshold, term.CustomValues)
 	layout.sums.AddRange(0, []float64{canonicalizeNaN(term.Count), canonicalizeNaN(term.Sum), canonicalizeNaN(term.ZeroCount)})
+	layout.reserveComponents(kindPositive + len(term.PositiveBuckets) + len(term.NegativeBuckets))
 	layout.addBuckets(kindPositive, term.PositiveSpans, term.PositiveBuckets)
 	layout.addBuckets(kindNegative, term.NegativeSpans, term.NegativeBuckets)
 }
