@@ -51,6 +51,7 @@ func (m *writeMemory) isLarge(size int64) bool { return size > m.limit/smallRequ
 type upload struct {
 	startedAt  time.Time
 	controller *http.ResponseController
+	header     http.Header // of the response
 	// released is made when the upload is aborted, and closed when its memory is free.
 	released chan struct{}
 }
@@ -117,7 +118,7 @@ func (r *reservation) release() {
 }
 
 func (r *reservation) startUpload(writer http.ResponseWriter) {
-	started := &upload{startedAt: time.Now(), controller: http.NewResponseController(writer)}
+	started := &upload{startedAt: time.Now(), controller: http.NewResponseController(writer), header: writer.Header()}
 	_ = started.controller.SetReadDeadline(started.startedAt.Add(uploadTimeout)) // A closed connection fails the read too.
 	r.memory.mutex.Lock()
 	defer r.memory.mutex.Unlock()
@@ -129,6 +130,10 @@ func (r *reservation) finishUpload() {
 	defer r.memory.mutex.Unlock()
 	r.memory.uploads.Remove(r.upload)
 	r.isUploading = false
+	if r.isUploadAborted() {
+		// If the body was complete, net/http would keep the connection, and cancel all its later requests.
+		r.upload.Value.(*upload).header.Set("Connection", "close")
+	}
 }
 
 // isUploadAborted reports whether another write has taken the memory. It must follow finishUpload.

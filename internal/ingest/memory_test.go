@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -70,4 +71,28 @@ func TestStalledUploadsGiveWayToOtherWrites(t *testing.T) {
 	require.NoError(t, err)
 	defer aborted.Body.Close()
 	require.Equal(t, http.StatusServiceUnavailable, aborted.StatusCode)
+}
+
+func TestUploadThatIsAbortedAfterItsLastByteCancelsNoLaterRequest(t *testing.T) {
+	var memory writeMemory
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Context().Err() != nil {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		reserved := reservation{memory: &memory}
+		reserved.startUpload(writer)
+		reserved.upload.Value.(*upload).startedAt = time.Now().Add(-slowUploadTime)
+		_, _ = io.Copy(io.Discard, request.Body)
+		memory.interruptOldestUpload(nil)
+		<-request.Context().Done()
+		reserved.finishUpload()
+	}))
+	defer server.Close()
+	for range 2 {
+		response, err := server.Client().Post(server.URL, "text/plain", strings.NewReader("m 1"))
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+	}
 }
