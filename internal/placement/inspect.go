@@ -12,6 +12,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/placement/solver"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -65,7 +66,7 @@ func (s *Service) Explain(ctx context.Context, plan *compiler.Plan) (Explanation
 	explanation := Explanation{Graph: plan.Explain()}
 	for _, read := range plan.ListSummaries() {
 		var decisions []Decision
-		if err := s.callNode(ctx, cmp.Or(s.config.Summaries.FindOwner(read), s.config.Cluster.LocalNode()), explainMethod, read, &decisions); err != nil {
+		if err := s.callNode(ctx, cmp.Or(s.config.Summaries.FindOwner(read), s.config.Cluster.LocalNode()), explainMethod, explainRequest{read, read.Tenant.String()}, &decisions); err != nil {
 			return Explanation{}, err
 		}
 		explanation.Decisions = append(explanation.Decisions, decisions...)
@@ -107,8 +108,20 @@ func (s *Service) serveStatus(_ context.Context, request StatusRequest) Status {
 	return s.last.Load().getStatus(s.config.Cluster.LocalNode(), request)
 }
 
+// explainRequest has the name of the summary's tenant, whose ID has no JSON form. Earlier releases send none.
+type explainRequest struct {
+	compiler.Summary
+	TenantName string
+}
+
 // serveExplain prices the present plan with the demands of a summary, and assumes one if there is none.
-func (s *Service) serveExplain(ctx context.Context, read compiler.Summary) []Decision {
+func (s *Service) serveExplain(ctx context.Context, request explainRequest) []Decision {
+	tenantID, err := tenant.Parse(cmp.Or(request.TenantName, tenant.Anonymous.String()))
+	if err != nil {
+		return nil
+	}
+	read := request.Summary
+	read.Tenant = tenantID
 	demands := s.demands.listActive(time.Now())
 	if !slices.ContainsFunc(demands, func(d demand) bool { return d.last.Summary.Equal(read) }) {
 		demands = append(demands, assumeDemand(read))
