@@ -103,6 +103,8 @@ func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request, listenAddress n
 			defer n.endRequest()
 		} else if n.proxyRequest(w, r) {
 			return
+		} else if n.isStopping.Load() && !strings.HasPrefix(path, "/-/") {
+			panic(http.ErrAbortHandler) // As after a refused connection, and unlike after a 503, a load balancer tries another node.
 		}
 	}
 	switch {
