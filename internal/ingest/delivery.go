@@ -156,7 +156,7 @@ func (d *delivery) exchangeShares(shares []*share) (isInFlight bool) {
 	response, err := s.callWrite(d.ctx, d.target, d.message.Bytes)
 	d.mutex.Lock()
 	if err == nil {
-		d.header.ticket, err = decodeResponse(response, d.sent)
+		d.header.ticket, err = s.decodeResponse(d.target, response, d.sent)
 	}
 	for _, share := range d.sent {
 		if err != nil || d.header.ticket == 0 && share.reply.kind == replyInFlight {

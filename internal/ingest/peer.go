@@ -19,8 +19,9 @@ import (
 //	message      = kind:byte [delayedCount] ticket count share* [condition*]
 //	condition    = isSet:byte deletionCount                   one for each share, unless none is set
 //	share        = partition (length command followerTerm | 0 samples metadata)
-//	response     = version:byte (length ticket reply*)*       one reply for each share of the session, those
+//	response     = version:byte (length ticket reply*)* [clock]   one reply for each share of the session, those
 //	                                                          of the newest message first
+//	clock        = nanoseconds:8                              the leader's pacing.Clock, after a messageStep
 const (
 	writeMethod = "ingest.write"
 	peerVersion = 3
@@ -92,8 +93,13 @@ func encodeRequest(request *wire.Encoder, header messageHeader, shares []*share)
 }
 
 // decodeResponse sets the replies of shares from the response to one message.
-func decodeResponse(response *wire.Decoder, shares []*share) (ticket uint64, err error) {
+func (s *Service) decodeResponse(peer topology.NodeID, response *wire.Decoder, shares []*share) (ticket uint64, err error) {
 	decoder := wire.NewDecoder(response.Blob())
+	if len(response.Rest()) > 0 {
+		if reading := time.Duration(response.Uint64()); reading > 0 && peer < s.config.View.LocalNode() {
+			s.roundClock.ObserveReading(peer, reading, time.Now())
+		}
+	}
 	if err := response.Finish(); err != nil {
 		return 0, err
 	}
@@ -184,9 +190,13 @@ func (s *Service) handlePeerWrite(ctx context.Context, request []byte) ([]byte, 
 		sessions = append(sessions, received)
 	}
 	response := wire.Encoder{Bytes: []byte{peerVersion}}
+	hasClock := len(sessions) == 1 && sessions[0].header.kind == messageStep
 	for _, received := range sessions {
 		received.wait(ctx, received.header.kind)
 		s.answerMessage(&response, received, ctx.Err() != nil)
+	}
+	if hasClock {
+		response.Uint64(uint64(s.roundClock.Read(time.Now())))
 	}
 	return response.Bytes, decoder.Finish()
 }
@@ -214,7 +224,7 @@ func (s *Service) receiveMessage(ctx context.Context, message []byte) (*peerSess
 // getForwardedFlushDelay returns how long the commands of a peer's message wait for others.
 func (s *Service) getForwardedFlushDelay(header messageHeader) time.Duration {
 	if header.delayedCount > 0 || header.ticket != 0 {
-		s.pacer.CountArrivals(s.readRoundClock(), header.delayedCount)
+		s.pacer.CountArrivals(s.roundClock.Read(time.Now()), header.delayedCount)
 		return pacing.GatherTime
 	}
 	if delay := s.admitArrival(); delay > 0 {

@@ -24,9 +24,6 @@ type roundQueue struct {
 // usesRounds is false while a leader may be of a release that delays every message itself.
 func (r *request) usesRounds() bool { return r.cluster.ClusterVersion >= topology.ClusterVersion4 }
 
-// readRoundClock returns the time on the clock of package pacing.
-func (s *Service) readRoundClock() time.Duration { return time.Duration(time.Now().UnixNano()) }
-
 // submitShares makes one attempt for each of shares, and returns when all have their replies.
 func (r *request) submitShares(ctx context.Context, shares []*share) {
 	s := r.service

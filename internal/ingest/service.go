@@ -101,6 +101,7 @@ type Service struct {
 	seriesQuota    *seriesQuota
 	sessions       sessionTable
 	pacer          pacing.Pacer
+	roundClock     pacing.Clock
 	round          roundQueue
 	deletionCounts knownDeletionCounts
 	metadataCache  metadataCache
@@ -137,7 +138,7 @@ func New(config Config) *Service {
 	s := &Service{config: config, zstdDecoders: newZstdDecoders(config.Limits), documentLock: make(chan struct{}, 1)}
 	s.deltaMarkers, _ = lru.New[uint64, cachedDeltaMarker](maxCachedDeltaMarkers) // The size is valid.
 	s.registrations, _ = lru.New[registrationCacheKey, cachedRegistration](maxCachedRegistrations)
-	s.admitArrival = func() time.Duration { return s.pacer.AdmitArrival(s.readRoundClock()) }
+	s.admitArrival = func() time.Duration { return s.pacer.AdmitArrival(s.roundClock.Read(time.Now())) }
 	s.callWrite = func(ctx context.Context, peer topology.NodeID, request []byte) (*wire.Decoder, error) {
 		return s.callPeer(ctx, peer, writeMethod, request)
 	}

@@ -15,7 +15,7 @@ func (n *testNode) sendMessage(t *testing.T, leader *testNode, header messageHea
 	encodeRequest(&request, header, shares)
 	response, err := n.service.callWrite(t.Context(), leader.id, request.Bytes)
 	require.NoError(t, err)
-	ticket, err := decodeResponse(response, slices.Concat(shares, earlier))
+	ticket, err := n.service.decodeResponse(leader.id, response, slices.Concat(shares, earlier))
 	require.NoError(t, err)
 	return ticket
 }

@@ -50,7 +50,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(example.encode()[:len(example.encode())-8])
 	f.Add((&snapshotHeader{descriptor: example}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = decodeMessageFrame(data)
+		_, _ = decodeMessageFrame(data, nil)
 		_, _ = decodeSnapshotHeader(data)
 		if decoded, err := decodeDescriptor(binary.LittleEndian.AppendUint64(data[:len(data):len(data)], xxh3.Hash(data))); err == nil {
 			again, err := decodeDescriptor(decoded.encode())

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"panedb/internal/replica/consensus"
@@ -205,10 +206,14 @@ type messageFrame struct {
 	sentOffset, ackedOffset uint64
 }
 
-func decodeMessageFrame(payload []byte) (messageFrame, error) {
+// messageListPool holds the memory of messageFrame.messages.
+var messageListPool = sync.Pool{New: func() any { return new([]groupMessage) }}
+
+// decodeMessageFrame reuses the memory of messages.
+func decodeMessageFrame(payload []byte, messages []groupMessage) (messageFrame, error) {
 	d := wire.NewDecoder(payload)
 	d.Version("Raft frame", frameVersion)
-	frame := messageFrame{clusterID: d.Blob(), sender: topology.NodeID(d.Uvarint()), address: d.Blob()}
+	frame := messageFrame{clusterID: d.Blob(), sender: topology.NodeID(d.Uvarint()), address: d.Blob(), messages: messages[:0]}
 	for d.Err() == nil && len(d.Rest()) > frameTrailerBytes {
 		frame.messages = append(frame.messages, groupMessage{GroupID(d.Uvarint()), consensus.DecodeMessage(d)})
 	}
@@ -217,7 +222,11 @@ func decodeMessageFrame(payload []byte) (messageFrame, error) {
 }
 
 func (h *Host) receiveFrame(payload []byte) {
-	frame, err := decodeMessageFrame(payload)
+	messages := messageListPool.Get().(*[]groupMessage)
+	frame, err := decodeMessageFrame(payload, *messages)
+	*messages = frame.messages
+	defer messageListPool.Put(messages)
+	defer clear(frame.messages)
 	if err != nil {
 		h.config.Logger.Error("Dropping a malformed Raft frame", "sender", frame.sender, "err", err)
 		return

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"panedb/internal/topology"
 )
 
 const origin = 1_800_000_000 * time.Second
@@ -42,4 +44,20 @@ func TestSenderThatWaitsForEachReplyIsSeldomDelayed(t *testing.T) {
 		now += pacer.AdmitArrival(now) + roundTrip
 	}
 	require.Less(t, now-origin, requestCount*roundTrip*5/4)
+}
+
+func TestClockFollowsTheLowestPeerThatAnswers(t *testing.T) {
+	var clock Clock
+	now := time.Unix(0, int64(origin))
+	observePeers := func(skews map[topology.NodeID]time.Duration) (offset time.Duration) {
+		for index := range 2000 {
+			for peer, skew := range skews {
+				clock.ObserveReading(peer, origin+skew-time.Duration(index%8)*10*time.Millisecond, now)
+			}
+		}
+		return clock.Read(now) - origin
+	}
+	require.Equal(t, -17*time.Millisecond, observePeers(map[topology.NodeID]time.Duration{2: -17 * time.Millisecond, 3: time.Hour}))
+	require.Equal(t, time.Hour, observePeers(map[topology.NodeID]time.Duration{3: time.Hour, 4: 0}))
+	require.Zero(t, observePeers(map[topology.NodeID]time.Duration{1: -time.Millisecond, 3: time.Hour}))
 }
