@@ -40,3 +40,4 @@ The last column includes the store's rollups and histogram columns.
 
 - Rows per pod are dense above the partitions. About two thirds of a per-pod rate, `stddev`, `quantile` or join is clearing, packing and transposing absent cells in tables, tiles and the graph, and no function has over 11%.
 - The native p99 is still several times the classic one. In the run above the kernel was 6%, and the store's conversion of columns to samples and back, since removed, 46%. With many steps, the exact sum of each cell dominates.
+- `BenchmarkPartition/pane/alerts` is about 15% slower than at 67b4063: 50 to 77 ms a pane against 42 to 74, in four simultaneous pairs. `pane/mix` is 125 to 141 against 106 to 143. The increase is spread over the store's scan and over unchanged replay code, the comparison includes other changes to the store, and the cause is not traced.
