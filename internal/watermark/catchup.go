@@ -75,8 +75,9 @@ func (p *producer) measureLag(request Request, longOutageAt int64) {
 		delay = elapsed // The sender was in backoff.
 	}
 	hasBacklog := longOutageAt > measuredAt || c.isConfirmed()
-	if hasBacklog {
-		c.lowestLag += min(max(lag-c.lag, -delay), delay)
+	if hasBacklog && delay > 0 {
+		// A short backoff can hide in the period. Such losses must not add up to more than a sender can regain in time.
+		c.lowestLag = max(c.lowestLag+min(max(lag-c.lag, -delay), delay), lag-2*minGain)
 	}
 	isPushedOut := delay > 0 && c.lag <= request.getMaxUnprotectedLag() && lag > request.getMaxUnprotectedLag()
 	c.position, c.lag = position, lag

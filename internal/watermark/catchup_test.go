@@ -172,7 +172,11 @@ func TestSenderAtTheEndOfTheWindowCatchesUpAfterAnOutage(t *testing.T) {
 // Between faults, senders change their delay and pause within the lateness window, so faults meet every state of a catchUp.
 func TestNoFaultCountsAgainstASenderWhoseLagVaries(t *testing.T) {
 	t.Parallel()
+	seeds := map[uint64]bool{225: true} // It has shown a bug.
 	for seed := range uint64(*backlogSeedCount / 4) {
+		seeds[seed] = true
+	}
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := newLiveFleet(6)
