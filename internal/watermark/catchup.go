@@ -67,7 +67,7 @@ func (p *producer) measureLag(request Request, longOutageAt int64) {
 	elapsed, delay := request.Clock-measuredAt, c.faultTime
 	if position == c.position || (p.isAwaited && position == p.newest.timestamp) {
 		if c.isActive() && delay == 0 && position == p.newest.timestamp && elapsed >= c.timeLeft {
-			c.stop()
+			c.spendTime(elapsed)
 		}
 		return
 	}
@@ -86,18 +86,32 @@ func (p *producer) measureLag(request Request, longOutageAt int64) {
 		p.startCatchUpIfDisplaced(request, min(elapsed-c.faultTime, maxHoldTimeout))
 	case lag <= min(c.usualLag+lagTolerance/2, max(c.usualLag, request.getMaxUnprotectedLag())):
 		c.stop()
-	case lag < c.lowestLag-minGain || isPushedOut:
+	case isPushedOut || (c.hasGained() && (!hasBacklog || c.timeLeft > catchUpTimeout/2)):
 		c.start(c.usualLag, catchUpTimeout)
 		hasBacklog = true
-	case elapsed-delay >= c.timeLeft:
-		c.stop()
 	default:
-		c.timeLeft -= elapsed - delay
+		c.spendTime(elapsed - delay)
 	}
 	if hasBacklog || (c.isActive() && lag > request.getMaxUnprotectedLag()) {
 		c.end = p.newest.timestamp
 	}
 	c.faultTime = 0
+}
+
+func (c *catchUp) hasGained() bool { return c.lag < c.lowestLag-minGain }
+
+// spendTime takes a time in which the sender could write. One pause can cost a sender more than it regains within
+// the timeout, so a gain over the whole second half renews that too.
+func (c *catchUp) spendTime(elapsed int64) {
+	wasInFirstHalf := c.timeLeft > catchUpTimeout/2
+	switch c.timeLeft -= elapsed; {
+	case !c.isActive() && c.hasGained():
+		c.start(c.usualLag, catchUpTimeout)
+	case !c.isActive():
+		c.stop()
+	case wasInFirstHalf && c.timeLeft <= catchUpTimeout/2:
+		c.lowestLag = max(c.lowestLag, c.lag)
+	}
 }
 
 func (c *catchUp) start(usualLag, timeout int64) {
