@@ -253,7 +253,8 @@ func (c *testCluster) crash(nodes ...*testNode) {
 			stops.Go(func() {
 				service.cancel()
 				assert.NoError(c, node.config.Transport.Close())
-				assert.NoError(c, service.Close())
+				service.stopGoroutines()
+				assert.NoError(c, service.host.Close()) // Service.Close would compact the log.
 			})
 		}
 	}

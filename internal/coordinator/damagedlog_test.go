@@ -77,10 +77,7 @@ func TestForcedRecoveryOfAPartitionSkipsEpochNumbers(t *testing.T) {
 	node := c.nodes[0]
 	c.writeToAll()
 	// Without a Driver, the frame of the second write has no entry of the metadata group.
-	node.spawnMutex.Lock()
-	node.cancel()
-	node.spawnMutex.Unlock()
-	node.goroutines.Wait()
+	node.stopGoroutines()
 	const corruptedProducer = 987654321987654321
 	for _, producer := range []uint64{0, corruptedProducer} {
 		c.write(0, watermark.Write{Producer: producer})

@@ -29,12 +29,16 @@ func (s *Service) Close() error {
 	if err := s.host.TransferAllLeadership(ctx); err != nil {
 		s.logger.Debug("stopping without a complete leadership transfer", "err", err)
 	}
+	s.stopGoroutines()
+	s.host.CompactLog(compactionTimeout)
+	return s.host.Close()
+}
+
+func (s *Service) stopGoroutines() {
 	s.spawnMutex.Lock()
 	s.cancel()
 	s.spawnMutex.Unlock()
 	s.goroutines.Wait()
-	s.host.CompactLog(compactionTimeout)
-	return s.host.Close()
 }
 
 // demoteUnreachableVoters waits until no local group has an unreachable voter that it can demote.

@@ -244,6 +244,7 @@ func TestRestoreDoesNotFollowAFastProducer(t *testing.T) {
 	harness.Import(t, source.URLs()[0], text.String())
 	harness.Query(t, source.URLs()[0], "load", end-minute)
 	require.Contains(t, requireCommand(t, source, "backup", directory), " 42 samples (")
+	setBackupWatermark(t, directory, end) // The idle source follows the fast producer a second after its first watermark.
 	requireCommand(t, target, "restore", directory)
 	harness.Import(t, target.URLs()[0], fmt.Sprintf("load{instance=\"late\"} 1 %d\n", end-3*minute))
 	require.Contains(t, requireCommand(t, target, "backup", t.TempDir()), " 43 samples (")
