@@ -26,7 +26,7 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 	count, importedRunEnd := max(len(write.histograms), len(write.senders), len(write.deltas), len(write.instruments)), 0
 	isImport := r.pairs.IsStarted() && write.flags&FromArchive != 0
 	mayHaveRestoredDeltas := write.flags&FromArchive != 0 && r.deltas.GetSizeBytes() > 0
-	if isImport || mayHaveRestoredDeltas {
+	if isImport || mayHaveRestoredDeltas || r.instruments.mayRefuseRestore(write) {
 		count = len(a.outcomes)
 	}
 	r.pairs.PrefetchElections(write.references[:len(write.senders)])

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"maps"
 	"slices"
 	"unsafe"
 
@@ -20,12 +21,18 @@ type ownership struct {
 	minTime, maxTime int64
 }
 
+func (o ownership) collidesWith(other ownership) bool {
+	return o.fingerprint != other.fingerprint && other.maxTime > o.minTime-topology.LookbackDelta && other.minTime < o.maxTime+topology.LookbackDelta
+}
+
 // instrumentTable holds the ownerships that can still refuse a sample. Only apply uses it. Those of a
 // series are ascending, and at least topology.LookbackDelta apart.
 type instrumentTable struct {
 	// pages has each series with one ownership, by SeriesID / ownershipPageLength, and changed those with several.
 	pages   sparse.Table[ownershipPage]
 	changed map[store.SeriesID][]ownership
+	// restored is empty before topology.ClusterVersion4.
+	restored restoredOwnerships
 }
 
 const (
@@ -38,7 +45,7 @@ const (
 type ownershipPage [ownershipPageLength]ownership
 
 func (t *instrumentTable) getSizeBytes() int {
-	return t.pages.CountPages()*ownershipPageBytes + len(t.changed)*changedSeriesBytes
+	return t.pages.CountPages()*ownershipPageBytes + (len(t.changed)+len(t.restored))*changedSeriesBytes
 }
 
 // getOwnerships returns elements that can be changed in place.
@@ -74,6 +81,9 @@ func (t *instrumentTable) refuseCollisions(write *writeCommand, outcomes []store
 			outcomes[index] = collided
 		}
 	}
+	if t.mayRefuseRestore(write) {
+		t.refuseRestoredCollisions(write, outcomes)
+	}
 }
 
 // admitSample changes nothing if it returns false.
@@ -88,7 +98,7 @@ func (t *instrumentTable) admitSample(id store.SeriesID, fingerprint uint64, tim
 		switch span := &spans[index]; {
 		case span.fingerprint == fingerprint:
 			own = span
-		case timestamp > span.minTime-topology.LookbackDelta && timestamp < span.maxTime+topology.LookbackDelta:
+		case span.collidesWith(ownership{fingerprint, timestamp, timestamp}):
 			return false
 		}
 	}
@@ -132,6 +142,9 @@ func (t *instrumentTable) expireOwnerships(previousWatermark, watermark, oldestT
 	for _, series := range kept {
 		t.setOwnerships(series.id, series.spans)
 	}
+	maps.DeleteFunc(t.restored, func(id store.SeriesID, spans []ownership) bool {
+		return !slices.ContainsFunc(spans, func(span ownership) bool { return t.hasCollision(id, span) })
+	})
 }
 
 func (t *instrumentTable) isEmpty() bool { return t.pages.CountPages() == 0 }

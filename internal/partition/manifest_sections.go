@@ -39,6 +39,7 @@ const (
 	// The sections below are those of topology.ClusterVersion4.
 
 	sectionCatchUps
+	sectionRestoredOwnerships
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
@@ -52,6 +53,8 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionLongFaults:    longFaultSection{r},
 		sectionCatchUps:      catchUpSection{r},
 		sectionInstruments:   &r.instruments,
+
+		sectionRestoredOwnerships: &r.instruments.restored,
 	}
 }
 

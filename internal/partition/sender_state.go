@@ -121,13 +121,13 @@ func (r *Replica) applyStateRestore(decoder *wire.Decoder) {
 			r.restoreSenderState(id, &state, replicaDeltas)
 		}
 	}
+	r.saveDueSamples()
 }
 
 func (r *Replica) restoreSenderState(id store.SeriesID, state *senderState, replicaDeltas topology.ReplicaDeltas) {
 	oldestTime := r.GetOldestAcceptedTime()
-	for _, span := range state.ownerships {
-		r.instruments.admitSample(id, span.fingerprint, span.minTime)
-		r.instruments.admitSample(id, span.fingerprint, span.maxTime)
+	if len(state.ownerships) > 0 {
+		r.instruments.restoreOwnerships(id, state.ownerships)
 	}
 	var liveSenders []SenderID
 	for _, record := range r.deltas.ListRecords(id, oldestTime) {
@@ -136,6 +136,10 @@ func (r *Replica) restoreSenderState(id store.SeriesID, state *senderState, repl
 		}
 	}
 	for _, record := range state.records {
+		if fingerprint := r.instruments.restored.findFingerprint(id, record.GetEnd()); fingerprint != 0 &&
+			r.instruments.hasCollision(id, ownership{fingerprint, record.Timestamp, record.Timestamp}) {
+			continue
+		}
 		// Another replica's delta can measure the same interval. Without a record, deduplicateImportedRun compares the two.
 		if !slices.ContainsFunc(liveSenders, func(sender SenderID) bool { return sender != record.Sender }) {
 			r.deltas.Restore(id, record, oldestTime)
@@ -152,7 +156,7 @@ func (r *Replica) restoreSenderState(id store.SeriesID, state *senderState, repl
 // placeRestoredDelta gives the imported sample at index the timestamp of its restored record, if it has one.
 func (a *appender) placeRestoredDelta(index int) {
 	r := a.replica
-	if record := r.deltas.FindRestored(a.write.references[index], a.write.timestamps[index], r.GetOldestAcceptedTime()); record != nil {
+	if record := r.deltas.FindRestored(a.write.references[index], a.write.timestamps[index], r.GetOldestAcceptedTime()); record != nil && a.outcomes[index] != collided {
 		a.outcomes[index] = store.Saved
 		a.moveSample(index, record.Timestamp)
 	}

@@ -14,6 +14,10 @@ import (
 
 // restoreFrom restores samples of the first series of source, with the present state of that series.
 func (p *pairTest) restoreFrom(source *pairTest, list []testSample) {
+	require.Zero(p.t, p.tryRestoreFrom(source, list))
+}
+
+func (p *pairTest) tryRestoreFrom(source *pairTest, list []testSample) (result WriteResult) {
 	restoreState := func(part StatePart) {
 		if states := source.local.ExportSenderStates(part, []store.SeriesID{0}); states[0] != nil {
 			require.Nil(p.t, applyCommand(p.local, EncodeStateRestore(p.replicaDeltas, newSamples(0, testSample{instance: "0"}).Keys, states)))
@@ -26,8 +30,11 @@ func (p *pairTest) restoreFrom(source *pairTest, list []testSample) {
 		samples.Senders = slices.Repeat(sender, len(list))
 	}
 	samples.IsRestore = true
-	require.Nil(p.t, applyCommand(p.local, new(WriteEncoder).EncodeNewSeries(&samples)))
+	if applied := applyCommand(p.local, new(WriteEncoder).EncodeNewSeries(&samples)); applied != nil {
+		result = *applied.(*WriteResult)
+	}
 	restoreState(Elections)
+	return result
 }
 
 // newRestoreTarget returns a replica whose series IDs differ from those of a source.

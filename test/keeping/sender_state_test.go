@@ -45,6 +45,26 @@ func TestRestoreKeepsTheStateOfSenders(t *testing.T) {
 	}
 }
 
+func TestRestoreAfterItsSendersMergesNoStreamAndKeepsNoRefutedMarker(t *testing.T) {
+	t.Parallel()
+	source, target := harness.StartCluster(t, 1, map[string]any{"partitions": 1}), harness.StartCluster(t, 1, map[string]any{"partitions": 2})
+	sourceURL, targetURL, directory, start := source.URLs()[0], target.URLs()[0], t.TempDir(), time.Now().Add(-5*time.Minute).UnixMilli()
+	harness.Export(t, sourceURL, otlptest.Stream{Name: "a.b"}.NewPoint(start, 1))
+	sendLoad(t, sourceURL, "a", 1, start, start+15_000)
+	sendLoad(t, sourceURL, "a", math.Float64frombits(value.StaleNaN), start+30_000)
+	harness.Query(t, sourceURL, "load", start+45_000)
+	requireCommand(t, source, "backup", directory)
+	harness.Export(t, targetURL, otlptest.Stream{Name: "a_b"}.NewPoint(start+1000, 2))
+	sendLoad(t, targetURL, "b", 1, start+43_000, start+58_000)
+	for range 2 {
+		output, err := runCommand(t, target, "restore", directory)
+		require.Error(t, err)
+		require.Contains(t, output, "otlp-collision")
+		require.Equal(t, 2.0, harness.Query(t, targetURL, "sum(sum_over_time(a_b[5m]))", start+33_000)["{}"])
+		require.Equal(t, 1.0, harness.Query(t, targetURL, "count(load)", start+33_000)["{}"])
+	}
+}
+
 // sendLoad writes the series load for a replica.
 func sendLoad(t *testing.T, nodeURL, replica string, sample float64, timestamps ...int64) {
 	series := prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "load"}, {Name: "prometheus_replica", Value: replica}}}

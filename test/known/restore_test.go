@@ -11,17 +11,21 @@ import (
 	"panedb/test/harness"
 )
 
-func TestRestoreMergesAStreamWithOneThatWroteBeforeIt(t *testing.T) {
+// The watermark passes the lateness window of both streams before the backup and the restore.
+func TestRestoreMergesStreamsWhoseOwnershipsHaveExpired(t *testing.T) {
 	t.Parallel()
-	directory, start := t.TempDir(), time.Now().Add(-5*time.Minute).UnixMilli()
+	directory, end := t.TempDir(), time.Now().Add(-time.Minute).UnixMilli()
 	var nodeURL string
 	for index, command := range []string{"backup", "restore"} {
 		cluster := harness.StartCluster(t, 1, map[string]any{"partitions": 1})
 		nodeURL = cluster.URLs()[0]
-		harness.Export(t, nodeURL, otlptest.Stream{Name: []string{"a.b", "a_b"}[index]}.NewPoint(start+1000*int64(index), 1))
-		harness.Query(t, nodeURL, "a_b", start+1000)
+		harness.Export(t, nodeURL, otlptest.Stream{Name: []string{"a.b", "a_b"}[index]}.NewPoint(end-1_800_000+1000*int64(index), 1))
+		for timestamp := end - 1_740_000; timestamp <= end; timestamp += 60_000 {
+			harness.Export(t, nodeURL, otlptest.Stream{Name: "load"}.NewPoint(timestamp, 1))
+		}
+		harness.Query(t, nodeURL, "load", end)
 		output, err := exec.CommandContext(t.Context(), harness.Executable, command, "--url", nodeURL, "--token-file", harness.WriteFile(t, "token", cluster.AdminToken), directory).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	}
-	expectBug(t, 1.0, 2.0, harness.Query(t, nodeURL, "sum(count_over_time(a_b[5m]))", start+1000)["{}"])
+	expectBug(t, 1.0, 2.0, harness.Query(t, nodeURL, "sum(count_over_time(a_b[1h]))", end)["{}"])
 }

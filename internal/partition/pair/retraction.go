@@ -43,13 +43,58 @@ func (t *Tracker) refuteMarkers(page *electionPage, series *election, own *sende
 	flush()
 	for _, markerTime := range t.Store.ListTimestamps(id, minTime, timestamp-1) {
 		if !t.Store.HasValue(id, markerTime, markerTime) {
-			if t.refutedMarkers == nil {
-				t.refutedMarkers = map[int64][]runs.Run{}
-			}
-			t.refutedMarkers[markerTime] = append(t.refutedMarkers[markerTime], runs.Run{Start: id, End: id + 1})
-			series.isEnded = series.isEnded && markerTime < series.newest
+			t.addRefutedMarker(id, series, markerTime)
 		}
 	}
+}
+
+func (t *Tracker) addRefutedMarker(id store.SeriesID, series *election, markerTime int64) {
+	if t.refutedMarkers == nil {
+		t.refutedMarkers = map[int64][]runs.Run{}
+	}
+	t.refutedMarkers[markerTime] = append(t.refutedMarkers[markerTime], runs.Run{Start: id, End: id + 1})
+	series.isEnded = series.isEnded && markerTime < series.newest
+}
+
+// refuteMarkersAfterRestore is refuteMarkers for a series whose live senders wrote before its
+// samples and pauses were restored, so that no value of one side has met the markers of the other.
+func (t *Tracker) refuteMarkersAfterRestore(id store.SeriesID, pauses pauseList, restored *election) {
+	series := t.findSeries(id)
+	if series == nil { // It is evicted.
+		series = &election{senders: [maxSenders]senderState{{id: t.findLiveSender(id), lastTime: notResumed}}}
+	}
+	senders, timing := slices.Concat(series.listSenders(), restored.listSenders()), series
+	if series.interval == 0 {
+		timing = restored
+	}
+	for _, sent := range pauses {
+		// takeDueMarker saves a marker up to an interval after the one that was sent.
+		for _, markerTime := range t.Store.ListTimestamps(id, sent.markerTime, sent.markerTime+timing.getInterval()) {
+			isRefutation := func(timestamp int64) bool {
+				return t.Store.HasValue(id, timestamp, timestamp) && !pauses.mayFollowPause(markerTime, timestamp, timing.getMinSpacing()) &&
+					slices.ContainsFunc(senders, func(sender senderState) bool {
+						return sender.lastTime >= timestamp && !pauses.hasPauseBetween(sender.id, markerTime, timestamp)
+					})
+			}
+			if !t.Store.HasValue(id, markerTime, markerTime) && slices.ContainsFunc(t.Store.ListTimestamps(id, markerTime+1, timing.getPauseEnd(markerTime)), isRefutation) {
+				t.addRefutedMarker(id, series, markerTime)
+			}
+		}
+	}
+}
+
+// mayFollowPause reports whether the value at valueTime can be that of a sender that has resumed after markerTime.
+func (l pauseList) mayFollowPause(markerTime, valueTime, minSpacing int64) bool {
+	return slices.ContainsFunc(l, func(known pause) bool {
+		return known.resumeTime > markerTime && (valueTime == known.resumeTime || valueTime-minSpacing >= known.resumeTime)
+	})
+}
+
+// hasPauseBetween counts every pause as one of SeveralSenders.
+func (l pauseList) hasPauseBetween(sender SenderID, minTime, maxTime int64) bool {
+	return slices.ContainsFunc(l.selectRange(noTime, maxTime), func(known pause) bool {
+		return (known.sender == sender || sender == SeveralSenders) && known.resumeTime > minTime
+	})
 }
 
 // retraction is one tombstone. From minTime to before endTime, each of ids has no sample but a refuted marker, at most at maxTime.

@@ -30,10 +30,8 @@ func (t *Tracker) ExportStates(ids []store.SeriesID) []SeriesState {
 		if series := t.findSeries(id); series != nil {
 			state.election, state.Held = *series, t.getHeldSample(id, series)
 		}
-		for position := 0; page != nil && position < len(page.pauses); position++ {
-			if known := page.pauses[position]; known.bits.has(id % electionPageLength) {
-				state.pauses = append(state.pauses, pause{markerTime: known.markerTime, resumeTime: known.resumeTime, sender: known.sender})
-			}
+		if page != nil {
+			state.pauses = page.pauses.copySeries(id % electionPageLength)
 		}
 	}
 	for _, marker := range t.markers.deferred {
@@ -44,11 +42,22 @@ func (t *Tracker) ExportStates(ids []store.SeriesID) []SeriesState {
 	return states
 }
 
+// copySeries returns the pauses of the series at position, without their bits.
+func (l pauseList) copySeries(position uint64) (copied pauseList) {
+	for _, known := range l {
+		if known.bits.has(position) {
+			copied = append(copied, pause{markerTime: known.markerTime, resumeTime: known.resumeTime, sender: known.sender})
+		}
+	}
+	return copied
+}
+
 // RestoreState follows the restore of the samples of a series. A repeated call changes nothing.
 func (t *Tracker) RestoreState(id store.SeriesID, state *SeriesState) {
 	page, position := t.pages.GetOrCreate(id/electionPageLength), id%electionPageLength
 	for _, restored := range state.pauses {
 		if _, isKnown := page.pauses.selectRange(restored.markerTime, restored.markerTime+1).findLastPause(position, restored.sender); !isKnown {
+			t.reinstateMarker(id, restored)
 			t.setPause(page, position, restored)
 		}
 	}
@@ -57,10 +66,14 @@ func (t *Tracker) RestoreState(id store.SeriesID, state *SeriesState) {
 			t.markers.deferred = append(t.markers.deferred, marker)
 		}
 	}
+	if t.findLiveSender(id) != 0 {
+		t.refuteMarkersAfterRestore(id, page.pauses.copySeries(position), &state.election)
+		return
+	}
 	// The source has gone on during its backup. An election that is ahead of the samples
 	// would drop the resends of the others, so createElection rebuilds that from the store.
 	restored := state.election
-	if restored.senders[0].id == 0 || t.findLiveSender(id) != 0 || t.Store.HasValue(id, restored.newest+1, math.MaxInt64/2) ||
+	if restored.senders[0].id == 0 || t.Store.HasValue(id, restored.newest+1, math.MaxInt64/2) ||
 		restored.newest != noTime && !t.Store.HasValue(id, restored.newest, restored.newest) {
 		return
 	}
@@ -72,6 +85,20 @@ func (t *Tracker) RestoreState(id store.SeriesID, state *SeriesState) {
 	if held := state.Held; held.Timestamp != 0 {
 		held.Series = id
 		t.RestoreHeldValue(&held)
+	}
+}
+
+// reinstateMarker treats a pause as a late marker if its sender has resumed here, before the restore.
+// That value seemed to end no pause, so it may have cancelled the markers of the other senders.
+func (t *Tracker) reinstateMarker(id store.SeriesID, restored pause) {
+	series := t.findSeries(id)
+	if series == nil || restored.resumeTime != notResumed {
+		return
+	}
+	senders := series.listSenders()
+	index := slices.IndexFunc(senders, func(sender senderState) bool { return sender.id == restored.sender })
+	if index >= 0 && len(senders) > 1 && t.recordMarker(series, index, &Sample{Series: id, Sender: restored.sender, Timestamp: restored.markerTime}) {
+		t.addDueMarker(id, restored.markerTime)
 	}
 }
 
