@@ -78,11 +78,7 @@ func TestRestoreKeepsOnlyTheMarkersThatNoEarlierBacklogRefutes(t *testing.T) {
 			require.Empty(t, target.tryRestoreFrom(source, readSamples(t, source.local, source.local.LastBarrier())).Refused)
 			target.advanceWatermark(450_000)
 			_, markers := target.readSeries()
-			var scrapes []int64
-			for _, marker := range markers {
-				scrapes = append(scrapes, marker.offset/15_000)
-			}
-			require.Equal(t, sharedFailures, slices.Compact(scrapes), "seed %d, phase %d", seed, phase)
+			require.Equal(t, sharedFailures, listScrapeIndexes(markers), "seed %d, phase %d", seed, phase)
 		}
 	}
 }
@@ -110,4 +106,25 @@ func TestMarkerIsRefutedFromEitherSideOfARestore(t *testing.T) {
 		require.Len(t, values, 15)
 		require.Empty(t, markers)
 	}
+}
+
+// Sender 2 alone fails scrape 8, and both fail scrape 20. The restored values around scrape 8 may all be deduplicated.
+func TestRestoredValuesRefuteTheMarkersOfALiveSender(t *testing.T) {
+	for phase := int64(1_000); phase < 15_000; phase += 2_000 {
+		source, target := newPairTest(t), newRestoreTarget(t)
+		source.deliverLive(listAttempts(1, 0, 0, 25, 20), nil)
+		source.advanceWatermark(375_000)
+		target.deliverLive(listAttempts(2, phase, 0, 25, 8, 20), nil)
+		target.local.hasVersion4 = true
+		require.Empty(t, target.tryRestoreFrom(source, readSamples(t, source.local, source.local.LastBarrier())).Refused)
+		_, markers := target.finishSeries()
+		require.Equal(t, []int64{20}, listScrapeIndexes(markers), "phase %d", phase)
+	}
+}
+
+func listScrapeIndexes(list []delivery) (indexes []int64) {
+	for _, sent := range list {
+		indexes = append(indexes, sent.offset/15_000)
+	}
+	return slices.Compact(indexes)
 }

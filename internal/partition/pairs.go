@@ -52,6 +52,11 @@ func (a *appender) deduplicateImportedRun(start int) (end int) {
 	for _, offset := range a.replica.pairs.DeduplicateImportedRun(id, sender, write.isRestore, write.timestamps[start:end], flush) {
 		a.outcomes[start+offset] = deduplicated
 	}
+	for index := start + 1; index < end && write.isRestore && a.replica.hasVersion4; index++ {
+		if !write.isStaleMarker(index-1) && !write.isStaleMarker(index) {
+			a.replica.pairs.RefuteMarkersBetween(id, write.timestamps[index-1], write.timestamps[index], flush)
+		}
+	}
 	return end
 }
 

@@ -56,6 +56,14 @@ func (t *Tracker) addRefutedMarker(id store.SeriesID, series *election, markerTi
 	series.isEnded = series.isEnded && markerTime < series.newest
 }
 
+// RefuteMarkersBetween takes the timestamps of two consecutive values of a backup, whether or not they are saved here.
+func (t *Tracker) RefuteMarkersBetween(id store.SeriesID, previousTime, timestamp int64, flush func()) {
+	if series := t.findSeries(id); series != nil && series.interval != 0 && timestamp-previousTime < 2*series.getMinSpacing() {
+		archive := senderState{lastTime: previousTime, markerTime: noTime}
+		t.refuteMarkers(t.pages.Find(id/electionPageLength), series, &archive, &Sample{Series: id, Timestamp: timestamp}, flush)
+	}
+}
+
 // refuteMarkersAfterRestore is refuteMarkers for a series whose live senders wrote before its
 // samples and pauses were restored, so that no value of one side has met the markers of the other.
 func (t *Tracker) refuteMarkersAfterRestore(id store.SeriesID, pauses pauseList, restored *election) {
