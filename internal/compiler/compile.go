@@ -73,7 +73,6 @@ func (c *compilation) compile(expression parser.Expr) *Node {
 	case *parser.MatrixSelector:
 		return &Node{Kind: KindRangeSelector, Expression: node, Shift: getShift(node)}
 	case *parser.SubqueryExpr:
-		c.hasSubqueries = true
 		return &Node{Kind: KindSubquery, Expression: node, Shift: getShift(node), Inputs: []*Node{c.compile(node.Expr)}}
 	case *parser.Call:
 		if selector := getDoublyShiftedTimestamp(node); selector != nil {
@@ -88,6 +87,7 @@ func (c *compilation) compile(expression parser.Expr) *Node {
 	if node := c.pushDown(expression); node != nil {
 		return node
 	}
+	c.hasSubqueries = c.hasSubqueries || c.canPushSubquery(expression)
 	if selector, ok := expression.(*parser.VectorSelector); ok {
 		return &Node{Kind: KindSelector, Expression: selector}
 	}

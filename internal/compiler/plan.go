@@ -54,7 +54,7 @@ type Plan struct {
 	Level Level
 	// DependsOnSteps reports that the plan used Options.Step or Options.Range.
 	DependsOnSteps bool
-	// HasSubqueries reports a KindSubquery node. PushesSubqueries is that of the Options.
+	// HasSubqueries reports a KindSubquery node that could be local. PushesSubqueries is that of the Options.
 	HasSubqueries, PushesSubqueries bool
 	// ReadsSamples reports that the query has a selector.
 	ReadsSamples bool

@@ -76,3 +76,14 @@ func isSubquery(expression parser.Expr) bool {
 	_, found := UnwrapParentheses(expression).(*parser.SubqueryExpr)
 	return found
 }
+
+// canPushSubquery reports a call over a subquery that Options.PushesSubqueries would move into a summary.
+func (c *compilation) canPushSubquery(expression parser.Expr) bool {
+	call, isCall := expression.(*parser.Call)
+	if !isCall || !slices.ContainsFunc(call.Args, isSubquery) {
+		return false
+	}
+	pushing := compilation{options: c.options, relabelings: c.relabelings, locality: map[parser.Expr]bool{}}
+	pushing.options.PushesSubqueries = true
+	return pushing.isLocal(call) || call.Func.Name == "absent_over_time" && pushing.isLocal(call.Args[0])
+}

@@ -51,7 +51,7 @@ func TestPushedSubqueriesEqualRawEvaluation(t *testing.T) {
 			if end := cluster.Epoch().Watermark; random.IntN(2) == 0 {
 				request.Start, request.End, request.Step = end-600_777, end, 45_000
 			}
-			if plan, err := cluster.Engines[0].Compile(t.Context(), request.Query); err != nil || len(plan.ListSummaries()) == 0 {
+			if plan, err := cluster.Engines[0].Compile(t.Context(), request.Query); err != nil || !plan.HasSubqueries || len(plan.ListSummaries()) == 0 {
 				continue
 			}
 			config := cluster.NewConfig(0)
