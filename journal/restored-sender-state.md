@@ -20,6 +20,9 @@ restored cluster [lost an acknowledged delta](bugs/backups-lack-the-state-of-sen
 identity may find its millisecond taken, or find itself at another one. Its record therefore keeps the source's shift, and the sample
 follows the record. That took no memory, since a record had three unused bytes.
 
+**Wrong guess:** that it does not matter which command creates a series. Writes add a name to the index of deltas only for a new series,
+so `rate` misread restored deltas until a sender wrote their metric again. The restore of the state now adds those names.
+
 **Elections follow the samples.** With an election, the deduplication of imports would take restored samples for another sender's.
 
 **A backup reads the state after the samples.** There is no version of it at an epoch, and a newer state is the harmless error: an

@@ -27,6 +27,7 @@ func (s *Service) RestoreSenderStates(ctx context.Context, states []SenderState,
 	request.applyOptions(AppendOptions{Imported: true, LabelSettings: labelSettings})
 	output := &request.batch
 	keys, encoded := map[topology.PartitionID][][]byte{}, map[topology.PartitionID][][]byte{}
+	var deltaNames []string
 	for _, state := range states {
 		rowIndex := len(output.Rows)
 		if err := request.addSamples([]Sample{{Labels: state.Labels, Timestamp: output.Now}}); err != nil {
@@ -37,7 +38,12 @@ func (s *Service) RestoreSenderStates(ctx context.Context, states []SenderState,
 		row := &output.Rows[rowIndex]
 		if _, err := request.getLabelLimits().ValidateKey(output.GetKey(row)); err == nil {
 			keys[row.Partition], encoded[row.Partition] = append(keys[row.Partition], output.GetKey(row)), append(encoded[row.Partition], state.Encoded)
+			deltaNames = s.appendUnindexedName(deltaNames, output.GetKey(row))
 		}
+	}
+	// The command creates the series, so the writes of their samples index no name.
+	if err := s.indexDeltaNames(ctx, deltaNames); err != nil {
+		return err
 	}
 	var shares []share
 	for id := range keys {

@@ -65,6 +65,18 @@ func TestRestoreAfterItsSendersMergesNoStreamAndKeepsNoRefutedMarker(t *testing.
 	}
 }
 
+func TestRateOverRecentDeltasIsRefusedAfterARestore(t *testing.T) {
+	t.Parallel()
+	source, target, directory, start := startSingleNode(t), startSingleNode(t), t.TempDir(), time.Now().Add(-5*time.Minute).UnixMilli()
+	stream := otlptest.Stream{Name: "orders", Kind: otlptest.DeltaSum}
+	harness.Export(t, source.URLs()[0], stream.NewPoint(start, 30), stream.NewPoint(start+minute, 30))
+	requireCommand(t, source, "backup", directory)
+	requireCommand(t, target, "restore", directory)
+	require.Equal(t, 60.0, harness.Query(t, target.URLs()[0], "sum(sum_over_time(orders[2m]))", start+minute)["{}"])
+	reply := harness.SendUntilAvailable(t, http.MethodGet, target.URLs()[0]+"/api/v1/query?query=rate(orders[2m])&time="+harness.FormatTime(start+minute), "")
+	require.Contains(t, reply.Body, "delta-is-no-counter")
+}
+
 // sendLoad writes the series load for a replica.
 func sendLoad(t *testing.T, nodeURL, replica string, sample float64, timestamps ...int64) {
 	series := prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "load"}, {Name: "prometheus_replica", Value: replica}}}
