@@ -167,11 +167,18 @@ func (p *producer) recordHeard(timestamp, servingTime int64, followsFault, isMos
 	switch {
 	case p.getSilence(servingTime) >= maxHoldTimeout && p.isInterrupted && !isMostlyServing:
 		p.heardAt = servingTime // Repeated faults have kept it away.
+	case !followsFault && p.continuesInOrder(timestamp, servingTime):
+		p.heardAt = servingTime
 	case p.getSilence(servingTime) >= maxHoldTimeout || followsFault:
 		p.heardAt = min(p.heardAt+max(resumptionFactor*(timestamp-p.newest.timestamp), p.getPeriod()), servingTime)
 	default:
 		p.heardAt = servingTime
 	}
+}
+
+// continuesInOrder reports whether timestamp starts the scrape after the newest, which has arrived within a period.
+func (p *producer) continuesInOrder(timestamp, servingTime int64) bool {
+	return timestamp >= p.newest.timestamp+sameScrapeSpan && p.isNextInTime(p.newest, timestamp) && servingTime-p.newest.heardAt <= p.getPeriod()+overdueAfter
 }
 
 func (p *producer) startScrape(write Write, entry uint32, now, servingTime int64) {
