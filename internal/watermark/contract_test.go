@@ -90,18 +90,23 @@ func TestShortFaultsDoNotHoldTheWatermarkForSendersThatHaveDelivered(t *testing.
 func TestShortFaultsDoNotHoldTheWatermarkForProducersThatHaveLeft(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*backlogSeedCount / 10) {
-		f := newLiveFleet(16)
-		f.random = rand.New(rand.NewPCG(seed, 0))
-		leaving := f.addSenders(6, sender{interval: pickRandom(f.random, second, 5*second), next: f.clock, speed: 1000, lateShare: 0.2})
-		f.run(4 * minute)
-		for index := range 50 {
-			if f.injectShortFault(); index < len(leaving) {
-				leaving[index].next += pickRandom(f.random, 5*minute, 10*minute, hour)
-			}
-			f.run(31 * second)
-		}
-		require.LessOrEqual(t, f.maxAge, minute, "seed %d", seed)
+		require.LessOrEqual(t, measureAgeWithLeavingProducers(seed), minute, "seed %d", seed)
 	}
+}
+
+// measureAgeWithLeavingProducers returns the highest age of the watermark during 50 short faults.
+func measureAgeWithLeavingProducers(seed uint64) int64 {
+	f := newLiveFleet(16)
+	f.random = rand.New(rand.NewPCG(seed, 0))
+	leaving := f.addSenders(6, sender{interval: pickRandom(f.random, second, 5*second), next: f.clock, speed: 1000, lateShare: 0.2})
+	f.run(4 * minute)
+	for index := range 50 {
+		if f.injectShortFault(); index < len(leaving) {
+			leaving[index].next += pickRandom(f.random, 5*minute, 10*minute, hour)
+		}
+		f.run(31 * second)
+	}
+	return f.maxAge
 }
 
 // waitForRecovery is called when the last backlog has arrived. A late scrape with an interval of

@@ -145,7 +145,7 @@ func (p *producer) closeExpiredGaps(request Request, servingTime int64) {
 func (p *producer) hasExpiredGap(request Request, servingTime int64) bool {
 	idleTime := servingTime - p.getScrape(0).awaitedSince
 	if p.hasBacklog() {
-		return idleTime >= maxGapTimeout
+		return idleTime >= max(maxGapTimeout, p.getPeriod()+overdueAfter) // At the clock's rate, one scrape takes a period.
 	}
 	delay := request.Clock - idleTime - p.settled.timestamp - p.getPeriod()
 	return idleTime >= min(minGapTimeout+2*max(delay, 0), maxGapTimeout) || request.getRefusalLimit(p.settled.timestamp) < request.Watermark

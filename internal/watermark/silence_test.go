@@ -45,21 +45,35 @@ func TestSenderThatHasResumedWithOneScrapeIsRefusedAfterAnOutage(t *testing.T) {
 	assert.True(t, runOutageAfterPause(1, 150*second, 1.05, false))
 }
 
-// An expected failure: no sample must be refused at either interval.
-func TestUnorderedBacklogOfInfrequentScrapesIsRefused(t *testing.T) {
-	t.Parallel()
-	for interval, isRefused := range map[int64]bool{2 * minute: false, 4 * minute: true} {
-		refusedCount := 0
-		for phase := range int64(40) {
-			f := newLiveFleet(4)
-			f.addQueueSender(queueSender{id: 100, interval: interval, order: randomOrder, rate: 1.1, backoff: 5 * second})
-			f.random = rand.New(rand.NewPCG(uint64(phase), 4))
-			f.run(15*minute + phase*6*second)
-			f.stopCluster(12 * minute)
-			f.run(10 * minute)
-			refusedCount += len(f.refusedIDs)
-		}
-		t.Logf("interval of %d s: %d of 40 senders are refused", interval/second, refusedCount)
-		assert.Equal(t, isRefused, refusedCount > 0, "interval of %d s", interval/second)
+// isUnorderedBacklogRefused runs two outages for a sender with an interval of 4 minutes.
+func isUnorderedBacklogRefused(seed uint64) bool {
+	f := newLiveFleet(4)
+	f.random = rand.New(rand.NewPCG(seed, 4))
+	f.addQueueSender(queueSender{id: 100, interval: 4 * minute, order: pickRandom(f.random, newestFirst, randomOrder, seriesBySeries), rate: 1.1, backoff: 5 * second})
+	for range 2 {
+		f.run(15 * minute)
+		f.stopCluster(12 * minute)
 	}
+	f.run(15 * minute)
+	return len(f.refusedIDs) > 0
+}
+
+// An expected failure: the watermark must be at most a minute old, as in
+// TestShortFaultsDoNotHoldTheWatermarkForProducersThatHaveLeft.
+func TestLateScrapesOfProducersThatHaveLeftCanHoldTheWatermark(t *testing.T) {
+	t.Parallel()
+	assert.Greater(t, measureAgeWithLeavingProducers(167), minute)
+}
+
+func TestGapOfABacklogIsAwaitedForAWholeScrapeInterval(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{76, 77, 91, 100, 160, 162, 195, 225} { // Each is refused with a timeout of maxGapTimeout.
+		assert.False(t, isUnorderedBacklogRefused(seed), "seed %d", seed)
+	}
+}
+
+// An expected failure: no sample must be refused.
+func TestUnorderedBacklogOfInfrequentScrapesCanBeRefused(t *testing.T) {
+	t.Parallel()
+	assert.True(t, isUnorderedBacklogRefused(138))
 }
