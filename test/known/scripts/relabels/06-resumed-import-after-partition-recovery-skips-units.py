@@ -52,7 +52,7 @@ def run_test(environment):
     wait_until(lambda: state_file.exists() and state_file.read_text().count("\n") > 10, 60, "the import has not finished 10 units", 0.005)
     importer.kill()
     time.sleep(20)  # The node logs further epochs.
-    node.stop(signal.SIGTERM)
+    node.stop(signal.SIGKILL)  # A clean stop would leave no log.
 
     start_with_damaged_partition_log(environment, node)
     code, output = node.run_tool("node", "remove", "--force", "--confirm")
