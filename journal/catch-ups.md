@@ -33,6 +33,8 @@ The timeouts of gaps, and their [credit](watermark-holds.md), stay. They answer 
 - **Excusing lag before the confirmation.** A jump during a fault and its reversal then looked like a gain: 536 s.
 - **Measuring only the newest sample.** Of Prometheus's queues one can be current and another never catch up. The position is the slower queue's while that is outside the window. Without hysteresis, a queue at 585 s changed the position at every scrape, and each change was a new catch-up.
 - **Delaying that queue's measurement until the producer's return.** The delay was excused, and its reversal was a gain of 5 s after every fault.
+- **Counting a gain only from the lowest lag, within one running timeout.** It passed 600 seeds and then lost samples in three ways. An outage met a catch-up with seconds left; so leaving the window in a fault restarts it. Short backoffs in a crash loop added up to 36 s, more than a sender at 1.05 times the clock's rate regains in 700 s; so after a fault the reference is at most 10 s below the lag. One pause of 40 s did the same; so a gain over the second half of the timeout counts too.
+- **Excusing any loss in a step with a fault.** A sender at exactly the clock's rate then held the watermark for good.
 
 ## The stalls
 
@@ -48,3 +50,9 @@ A simulation of the fault checker's load found the slow recoveries. Its series w
 In 40 simulated hours of short faults, the watermark was current at most 141 s after a fault, and at most 215 s old, before and after this change. That is the limit for a delayed producer's silence or gap.
 
 Nine real nodes of 67b4063 took 71 faults of zones in 44 minutes. The watermark once stood for 166 s, until about 100 s after the last fault. A replay of the record did not stand, but had one producer at the awaited time: it had ended within the history, whose end coincided with the first fault. The old status could not confirm that, so the status now has `watermarkWait`, the list of lagging producers marks the awaited ones, and the fault checker logs both.
+
+The first run with that status, 53 random faults around a rolling upgrade from 7a90b46, had two stalls of 178 s. Each named the producer without `instance`, which had left a partition, and each ended about 104 s after the last fault.
+
+## Real nodes
+
+Nine nodes on four shared cores then passed an hour of zone faults with seed 7: 102 faults, 2.1 million witnessed samples, no violation. The longest interruption was 8.6 s, and the cluster was healthy at most 16.5 s after a repair. That build lacked the last three corrections of the rule above.

@@ -41,3 +41,10 @@ A has been dead for long. B and C run.
 B and C see the same in both, so they resume in history 2 too, and e is lost. Hence A and C may not acknowledge it. A system can serve in history 1 or in the first half of history 2, not in both. panedb serves in history 1, because a dead node can be away for days. `TestDemotedReplicaDoesNotStandInForAVoter`.
 
 **This proof needs the three nodes to be the whole cluster.** In a larger one, A and C could first record the change in a metadata group that still has a majority, and a restart of two voters could consult it. That is not built, and remains a known issue.
+
+## What a fix on more nodes would cost
+
+Neither case is a limit there, and both were left open after a design on paper.
+
+- **The returned node.** The catalog would record that A stands in for B at one membership version. Every restart of a group with a demoted voter must then have either A's report or a current catalog without that record, so it would depend on the metadata group. That group cannot use the rule for itself.
+- **The voter that has just died.** A write could be acknowledged without the third replica only after a commit in the metadata group. Each pause of a follower would then delay writes until it is detected.

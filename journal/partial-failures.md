@@ -20,7 +20,9 @@ The simulator gives each direction of each link of one zone a loss of 0 to 100%,
 
 A leader that does not reach a voter hands over to one that does, so that the voter stays current. The first version accepted a degraded successor. On real nodes the metadata group then went back to the faulty zone twice in 6 s, since only that zone reached its own second voter.
 
-Before cluster version 3 a peer may not read the inquiry, and the leader still decides alone.
+Release 7a90b46 cannot read the inquiry, which [limits a mixed cluster](bugs/partial-zone-failure-stops-mixed-cluster.md).
+
+That history once waited a fixed second after the death, because a learner that has just died can still be promoted. It thereby skipped every immediate restart. It now waits only while such a promotion is possible, and passes 3,000 seeds.
 
 ## Measuring links
 

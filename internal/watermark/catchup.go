@@ -65,14 +65,15 @@ func (p *producer) measureLag(request Request, longOutageAt int64) {
 	}
 	measuredAt := c.position + c.lag
 	elapsed, delay := request.Clock-measuredAt, c.faultTime
+	uncounted := max(p.getPeriod()-maxHoldTimeout, 0) // A gain needs several scrapes to show.
 	if position == c.position || (p.isAwaited && position == p.newest.timestamp) {
-		if c.isActive() && delay == 0 && position == p.newest.timestamp && elapsed >= c.timeLeft {
+		if c.isActive() && delay == 0 && position == p.newest.timestamp && elapsed-uncounted >= c.timeLeft {
 			c.spendTime(elapsed)
 		}
 		return
 	}
-	if delay > 0 && elapsed-delay > p.getPeriod()+overdueAfter {
-		delay = elapsed // The sender was in backoff.
+	if delay > 0 && (elapsed-delay > p.getPeriod()+overdueAfter || (c.lag-delay <= lag && lag < c.lag)) {
+		delay = elapsed // The sender was in backoff, or the fault explains its whole gain.
 	}
 	hasBacklog := longOutageAt > measuredAt || c.isConfirmed()
 	if hasBacklog && delay > 0 {
@@ -90,7 +91,7 @@ func (p *producer) measureLag(request Request, longOutageAt int64) {
 		c.start(c.usualLag, catchUpTimeout)
 		hasBacklog = true
 	default:
-		c.spendTime(elapsed - delay)
+		c.spendTime(max(elapsed-delay-uncounted, 0))
 	}
 	if hasBacklog || (c.isActive() && lag > request.getMaxUnprotectedLag()) {
 		c.end = p.newest.timestamp

@@ -209,3 +209,17 @@ func TestNoFaultCountsAgainstASenderWhoseLagVaries(t *testing.T) {
 		})
 	}
 }
+
+// Each scrape gains less than minGain.
+func TestSenderWithALongIntervalIsNotAbandoned(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(6)
+	s := f.addQueueSender(queueSender{id: 100, interval: 4 * minute, delay: minute, rate: 1.02, backoff: second})
+	for _, outage := range []int64{8 * minute, 8 * minute, 12 * minute, 40 * minute, 20 * second, 40 * minute} {
+		f.run(8*minute + f.random.Int64N(8*minute))
+		f.stopCluster(outage)
+	}
+	f.run(2 * hour)
+	s.rate = 100
+	f.requireRecovery(t)
+}
