@@ -112,10 +112,14 @@ func (g *Group) tickDegradation() {
 		g.handOverToLegacyPeer()
 		return
 	}
+	// If the links are the cause, a voter with a good link is on this replica's side of the fault, and may not know that yet.
+	isTarget := func(node topology.NodeID) bool {
+		return isHealthy(node) && (g.reachesQuorum() || g.isLinkImpaired(node))
+	}
 	if g.ticks != state.deadlineTick {
-		g.TransferLeadership(isHealthy)
+		g.TransferLeadership(isTarget)
 		state.nextTransferTick, state.deadlineTick = g.ticks+handoverRetryTicks, g.ticks+leaseTicks
-	} else if successor := g.findSuccessor(isHealthy, 0); successor != 0 {
+	} else if successor := g.findSuccessor(isTarget, 0); successor != 0 {
 		// The successor has not received the last entries. It campaigns without them, as after a crash.
 		// Its Match is no condition: that is 0 if no append of this term has arrived.
 		request := &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(g.id())), To: new(uint64(successor)), Term: new(g.state.term)}

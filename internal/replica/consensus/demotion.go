@@ -57,7 +57,7 @@ func (g *Group) tickFollowers() {
 // Otherwise that follower would fall behind, and could not stand in for the leader at once.
 func (g *Group) handOverToReach(id ReplicaID) {
 	state, membership := &g.degradation, g.membership()
-	if g.getObservation(id)&suspectIsSilent == 0 || g.ticks < state.nextReachTick {
+	if g.getObservation(id)&suspectIsSilent == 0 || g.ticks < state.nextReachTick || !g.reachesQuorum() {
 		return
 	}
 	isTarget := func(node topology.NodeID) bool {

@@ -155,6 +155,22 @@ func TestLeadershipFollowsReachability(t *testing.T) {
 			reportImpairedLinks(healthy, faulty)
 			s.runUntilStableLeader(healthy)
 		},
+		"the faulty leader reaches only a voter without inquiries": func(s *simulator) {
+			s.foundGroup(3)
+			faulty, upgraded, legacy := s.nodes[0], s.nodes[1], s.nodes[2]
+			for _, n := range s.nodes {
+				n.process.group.SetLegacyPeers([]topology.NodeID{legacy.id})
+			}
+			legacy.process.group.SetLegacyPeers(allSimulatedNodes)
+			s.linkLossRates = map[[2]topology.NodeID]float64{{faulty.id, upgraded.id}: 1, {upgraded.id, faulty.id}: 1}
+			reportImpairedLinks(s.nodes[:1], s.nodes[1:])
+			s.runUntilStableLeader(s.nodes[1:])
+		},
+		"only the leader measures the fault of its zone": func(s *simulator) {
+			faulty, healthy := s.foundZones()
+			reportImpairedLinks(faulty[:1], healthy)
+			s.runUntilStableLeader(healthy)
+		},
 		"only the faulty zone measures the fault": func(s *simulator) {
 			faulty, healthy := s.foundZones()
 			reportImpairedLinks(faulty, healthy)
