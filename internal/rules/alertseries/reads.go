@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/compiler"
 	"panedb/internal/rules/ruleeval"
@@ -14,9 +15,9 @@ import (
 	"panedb/internal/topology"
 )
 
-// ListSelectors returns the selectors of a query, or none if it cannot name the series of alerts. Such a query is not parsed again.
+// ListSelectors returns the selectors of a query, or none if it cannot select the series of alerts. Such a query is not parsed again.
 func ListSelectors(text string) []compiler.Input {
-	if !strings.Contains(text, "ALERT") && !strings.Contains(text, model.AlertNameLabel) && !strings.Contains(text, ruleset.AlertStateLabel) {
+	if !strings.Contains(text, "ALERT") && !hasUnnamedSelector(text) {
 		return nil
 	}
 	tree, err := compiler.Parser().ParseExpr(text)
@@ -24,6 +25,17 @@ func ListSelectors(text string) []compiler.Input {
 		return nil // The compiler reports the error.
 	}
 	return compiler.ListInputs(tree, compiler.Input{})
+}
+
+// hasUnnamedSelector reports whether text has a selector with no metric name before its braces.
+func hasUnnamedSelector(text string) bool {
+	var previous, item parser.Item
+	for lexer := parser.Lex(text[:strings.LastIndexByte(text, '{')+1]); item.Typ != parser.EOF && item.Typ != parser.ERROR; previous = item {
+		if lexer.NextItem(&item); item.Typ == parser.LEFT_BRACE && previous.Typ != parser.IDENTIFIER && previous.Typ != parser.METRIC_IDENTIFIER {
+			return true
+		}
+	}
+	return false
 }
 
 // ReadMarkers returns the series of a metric by the ID of their rule.

@@ -26,12 +26,12 @@ type Views struct {
 
 // IsView implements query.Views.
 func (v Views) IsView(matchers []*labels.Matcher) bool {
-	return ruleset.NamesAlerts(matchers) || v.Views.IsView(matchers)
+	return ruleset.CanSelectAlerts(matchers) || v.Views.IsView(matchers)
 }
 
 // ReadSamples implements query.Views.
 func (v Views) ReadSamples(ctx context.Context, published topology.Published, selection summary.Selection) ([]summary.Series, error) {
-	if !slices.ContainsFunc(selection.MatcherSets, ruleset.NamesAlerts) {
+	if !slices.ContainsFunc(selection.MatcherSets, ruleset.CanSelectAlerts) {
 		return v.Views.ReadSamples(ctx, published, selection)
 	}
 	after, through := max(selection.MinTime, ruleset.MinTime)-1, min(selection.MaxTime, published.Watermark)
@@ -46,7 +46,7 @@ func (v Views) ReadSamples(ctx context.Context, published topology.Published, se
 
 // ReadCondensed implements query.Condenser. A digest of stored samples would count the corrected ones too.
 func (v Views) ReadCondensed(ctx context.Context, published topology.Published, request query.CondensedRead) (*query.Condensed, error) {
-	if slices.ContainsFunc(request.MatcherSets, ruleset.NamesAlerts) {
+	if slices.ContainsFunc(request.MatcherSets, ruleset.CanSelectAlerts) {
 		return nil, nil
 	}
 	return v.Views.ReadCondensed(ctx, published, request)
@@ -81,7 +81,7 @@ func (v Views) Rewrite(ctx context.Context, published topology.Published, text s
 func (v Views) markCorrectedSteps(ctx context.Context, published topology.Published, selectors []compiler.Input, steps matrix.Steps) ([]bool, error) {
 	isCorrected := make([]bool, steps.Count)
 	for _, input := range selectors {
-		if !ruleset.NamesAlerts(input.Matchers) {
+		if !ruleset.CanSelectAlerts(input.Matchers) {
 			continue
 		}
 		getReadTimes := func(first, last int64) ruleset.TimeRange {

@@ -33,7 +33,7 @@ type selector struct {
 	// metricName is empty unless Matchers accept a single one. isRecorded reports that they accept a recorded name.
 	metricName string
 	isRecorded bool
-	// readsAlerts is the result of ruleset.NamesAlerts.
+	// readsAlerts is the result of ruleset.CanSelectAlerts.
 	readsAlerts bool
 }
 
@@ -64,7 +64,7 @@ func (e *expansion) addSelectors(tree parser.Expr, reader compiler.Input) {
 			}
 		}
 		recorders := e.set.FindRecordingRules(input.Matchers)
-		e.selectors = append(e.selectors, selector{input, compiler.FindMetricName(input.Matchers), len(recorders) > 0, ruleset.NamesAlerts(input.Matchers)})
+		e.selectors = append(e.selectors, selector{input, compiler.FindMetricName(input.Matchers), len(recorders) > 0, ruleset.CanSelectAlerts(input.Matchers)})
 		e.keys = e.keys.Intersect(input.Keys)
 		for _, recorder := range recorders {
 			if canRecord(recorder, input.Matchers) {

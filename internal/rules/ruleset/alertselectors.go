@@ -18,10 +18,3 @@ const (
 func CanSelectAlerts(matchers []*labels.Matcher) bool {
 	return slices.ContainsFunc(alertMetrics, func(name string) bool { return CanSelectLabel(matchers, model.MetricNameLabel, name) })
 }
-
-// NamesAlerts reports whether matchers ask for the series of alerts, by their metric or by a label that only they have.
-func NamesAlerts(matchers []*labels.Matcher) bool {
-	return CanSelectAlerts(matchers) && (selectsAlerts(matchers) || slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool {
-		return (matcher.Name == model.AlertNameLabel || matcher.Name == AlertStateLabel) && !matcher.Matches("")
-	}))
-}
