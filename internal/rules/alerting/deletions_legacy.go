@@ -7,8 +7,12 @@ import "panedb/internal/topology"
 func (a *application) keepStepsBeforeDeletion(read *segmentRead) {
 	state, isLegacy := a.state, a.Config.Cluster.Map().ClusterVersion < topology.ClusterVersion3
 	if read.rows.MayFollowDeletion && (isLegacy || read.hasLegacyEpoch) {
+		progress := state.progress
+		if read.epoch.Number == 0 { // The saved state does not say which steps were awaited.
+			progress = a.tracker.Update(read.overdue.Inputs, a.moment, progress).GetProgress()
+		}
 		state.mutex.Lock()
-		state.timeline.FinalizeConfirmedSteps(state.progress.AwaitedAfter)
+		state.timeline.FinalizeConfirmedSteps(progress.AwaitedAfter)
 		state.mutex.Unlock()
 	}
 	read.hasLegacyEpoch = isLegacy

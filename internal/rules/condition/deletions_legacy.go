@@ -9,6 +9,11 @@ import (
 
 // Before topology.ClusterVersion3 no deletion is logged, so one shows only as a change of all series of a metric.
 
+// followsLegacyState reports the first read after a saved state that has no epoch. Any earlier deletion can be newer than that state.
+func (r *Reader) followsLegacyState(request *Request) bool {
+	return request.HeldEpoch.Number == 0 && request.HeldCount == 0 && r.environment.Config.Cluster.Map().ClusterVersion < topology.ClusterVersion3
+}
+
 // mayFollowDeletion is Update.MayFollowDeletion. A node of release 7a90b46 reports the unsettled times as changed at every epoch.
 func (c *preparedCondition) mayFollowDeletion(since topology.Epoch, changes map[changeKey]metricChanges) bool {
 	return slices.ContainsFunc(c.selectors, func(member selector) bool {

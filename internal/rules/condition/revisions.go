@@ -42,16 +42,21 @@ func (r *Request) needsRevisions(published topology.Published) bool {
 // listRevisions returns the revisions of each of requests, and sets MayFollowDeletion in updates.
 func (r *Reader) listRevisions(ctx context.Context, published topology.Published, requests []Request, updates []Update) ([][]revision, error) {
 	current, conditions, revisions := r.getCatalog(), make([]*preparedCondition, len(requests)), make([][]revision, len(requests))
-	names := map[changeKey][]string{}
+	names, since := map[changeKey][]string{}, make([]topology.Epoch, len(requests))
 	for i, request := range requests {
+		since[i] = request.HeldEpoch
 		switch {
+		case r.followsLegacyState(&request):
+			conditions[i], since[i] = current.getCondition(request.Rule), topology.Epoch{Number: 1, Watermark: published.Watermark}
 		case !request.needsRevisions(published):
 		case request.HeldEpoch.Number == 0 || request.HeldEpoch.Number >= published.Number:
 			revisions[i] = []revision{{steps: request.Steps.Slice(0, request.HeldCount)}}
 		default:
 			conditions[i] = current.getCondition(request.Rule)
+		}
+		if conditions[i] != nil {
 			for _, member := range conditions[i].selectors {
-				key := changeKey{request.HeldEpoch, member.metricName}
+				key := changeKey{since[i], member.metricName}
 				names[key] = member.addMatcherNames(append(names[key], conditions[i].scopeNames...))
 			}
 		}
@@ -59,8 +64,10 @@ func (r *Reader) listRevisions(ctx context.Context, published topology.Published
 	changes, err := r.listChanges(ctx, published, current, names)
 	for i := 0; err == nil && i < len(requests); i++ {
 		if conditions[i] != nil {
-			revisions[i] = conditions[i].planRevisions(&requests[i], published, changes)
-			updates[i].MayFollowDeletion = conditions[i].mayFollowDeletion(requests[i].HeldEpoch, changes)
+			if requests[i].needsRevisions(published) {
+				revisions[i] = conditions[i].planRevisions(&requests[i], published, changes)
+			}
+			updates[i].MayFollowDeletion = conditions[i].mayFollowDeletion(since[i], changes)
 		}
 	}
 	return revisions, err
