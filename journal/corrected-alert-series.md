@@ -34,4 +34,9 @@ They also showed, in 2 of 40 seeds, a notified firing whose start one correction
 ## Limits
 
 - The correction of the step at the watermark is visible at the next pane, and holds its node's writes of `ALERTS` until then. The answer says so.
-- A selector that matches `ALERTS` only as one of all metrics, such as `{job="a"}`, gets the raw samples.
+
+## Selectors without a metric name
+
+At first `{job="a"}` got the raw samples. On three nodes, after one host's backlog of 140 s, it had 5 wrong firing points beside 432 right ones. Every selector that can match `ALERTS` now
+gets the fold, and the same run has none. The lexer finds such selectors, so other queries are still not parsed again. The price, not measured: they read the markers, gather raw samples
+at corrected steps, and use no digests of recorded names.
