@@ -63,3 +63,7 @@ A leader that could not dial reached one follower in reverse, and the other not 
 The larger burst was a wrong guess: it was meant for a cut between two zones, but it also multiplied the useless handshakes when a zone fails. The load varied too much to measure either change by itself. The handshakes when a zone returns, and those of relays that cross the same lossy uplink, are still to be reduced.
 
 With 0.25 s of round trip to the coordinator of three nodes, release 7a90b46 left it the metadata group and 5 of 12 partitions after 20 s. It now leads none.
+
+## The successor in the same zone
+
+On 72 nodes with 16 shared cores, one fault of each kind took 2.9 to 12.5 s, and two exceeded 10 s. In one of those, the coordinator handed over to the other voter of its own lossy zone, which was the most current and had not noticed the fault. That cost 6 s. A leader whose links are the cause now hands over only across them, and the same fault then took 6.3 s instead of 11.8 s. The other, a half cut, was not traced, and took 6.9 s in the second run. That run failed too: a fault between two zones interrupted one node for 10.3 s, which is not traced. The other nine took 1.7 to 8.4 s.
