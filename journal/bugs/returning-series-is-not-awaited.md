@@ -14,3 +14,11 @@
 - **The suspected second bug** was none. An earlier attempt failed the comparison with Prometheus in 9 of 30 runs. `ALERTS` series have the `job` and `instance` of a producer, and are always written late, so an ended alert counted as a series in a backlog and held its reader. The new rules fail that test in 12 of 12 runs with those series, and in none of 30 without them.
 - **Test:** `internal/rules/alerting/testdata/returning.txt`.
 - **Cost:** One index search for each producer with new markers. A target whose last scrape is late holds its small aggregates for 90 s. Only the replica that saw the marker arrive knows that it was late. Without any evidence it is [a limit](limits-of-waiting.md).
+
+## Open: only other metrics are overdue, and `up` is current
+
+- **Test:** an expected failure in `internal/rules/alerting/testdata/known.txt`.
+- **Attempt, not kept:** Call `probeProducer` for producers with `up` too, and count every due time after the marker, not only those after the producer's newest sample.
+  The scenario then gives its one firing, and `returning.txt` and the tests of `internal/operator/inputs` pass.
+- **Why not:** Each update of a source would search the index and scan up to 32 series for every producer with an ended series, which is most kubelets. That cost is not measured.
+  The 32 series can also miss the overdue ones, and one that disappears without a marker would hold the producer's ended series of all metrics.
