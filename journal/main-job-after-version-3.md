@@ -4,6 +4,16 @@
 
 **Result.** 6.6 to 6.8 cores against 7.2 to 8.7, with seed 7101; docs/performance.md has the method. In the third pair the machine's CPUs waited 400 and 3,180 s for the host, against 5 to 17 s in the others, so the fair gain is that of the first two pairs: 7 and 11%. The changes were not timed one by one at this size, and later fixes were not timed.
 
+| Measure | 7a90b46 | 614af8a |
+|---|---|---|
+| Cores | 7.24, 7.38, 8.66 | 6.77, 6.56, 6.63 |
+| Anonymous bytes per series copy | 459, 472, 487 | 433, 436, 467 |
+| Repeated panels, worst class, p99, ms | 36, 34, 137 | 29, 30, 36 |
+| First-seen fleet panels, p99, s | 2.1, 1.8, 3.6 | 2.7, 2.5, 2.1 |
+| Write p99, ms | 77, 82, 281 | 69, 85, 84 |
+| Misses in the cold start | 4, 0, 0 | 0, 0, 6 |
+| History, thousand samples per CPU-second | 558, 552, 589 | 525, 498, 395 |
+
 Counted seconds of the rules' queries, over all nodes and the whole run, history included:
 
 | Work | 7a90b46 | 614af8a |
