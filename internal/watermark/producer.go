@@ -191,13 +191,12 @@ func (p *producer) startScrape(write Write, entry uint32, now, servingTime int64
 	if entry != p.lastEntry {
 		p.lastEntry, p.arrivalCount = entry, min(p.arrivalCount+1, periodicArrivalCount)
 	}
-	arrivalGap := now - p.scrapeArrival
-	p.arrivalGap = int32(min(arrivalGap, maxInterval))
+	p.arrivalGap = int32(min(now-p.scrapeArrival, maxInterval))
 	p.series, p.scrapeArrival = write.Series, now
 	copy(p.earlierSamples[1:], p.earlierSamples[:])
 	p.earlierSamples[0] = p.expectedSamples
 	p.previous, p.expectedSamples = p.newest.timestamp, p.newest.samples-p.newest.staleMarkers
-	p.newest = scrape{timestamp: write.Timestamp, isOnSchedule: p.isOnSchedule(step, arrivalGap)}
+	p.newest = scrape{timestamp: write.Timestamp, isOnSchedule: p.isOnSchedule(step, int64(p.arrivalGap))}
 }
 
 // learnInterval takes the event time and the serving time between two scrapes.
