@@ -6,4 +6,4 @@
 - **Possible fix:** when a cluster adopts a backup, its partitions refuse, with a retry, the senders' samples that an unbegun deletion would select, and the first such refusal begins it. Skipping the deletions whose samples are not sent yet covers only some interruptions, and takes their share from the recorded points.
 - **Test:** `TestRestoredDeletionRemovesALateSampleOfASender` expects the failure.
 
-The fix in fc4ddf9f was reverted: test/lifecycle did not end on the build that had it and 4ee509f6.
+The fix in fc4ddf9f was reverted: test/lifecycle [failed](upgrade-tests-failed-once.md) on the build that had it and 4ee509f6.

@@ -19,4 +19,4 @@ Found by a model's independent test: 3,000 simulated histories with one delayed 
 
 **Open, and not traced.** With 200 seeds instead of 10, `TestShortFaultsDoNotHoldTheWatermarkForProducersThatHaveLeft` fails for 8, as with 67b4063. The watermark becomes 64 to 1,164 s old. For seed 71 that was 127 s, and is now 991 s.
 
-4ee509f6 fixed seed 71 and the unordered backlogs. It was reverted with fc4ddf9f, because test/lifecycle did not end on the build that had both.
+4ee509f6 fixed seed 71 and the unordered backlogs. It was reverted with fc4ddf9f, because test/lifecycle [failed](upgrade-tests-failed-once.md) on the build that had both.
