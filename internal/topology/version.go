@@ -24,8 +24,11 @@ const ClusterVersion3 ClusterVersion = 3
 // ClusterVersion4 adds the command kinds, disk formats and peer calls that name this constant.
 const ClusterVersion4 ClusterVersion = 4
 
+// ClusterVersion5 adds the command kinds, disk formats and peer calls that name this constant.
+const ClusterVersion5 ClusterVersion = 5
+
 // maxClusterVersion is a string so that a test of upgrades can set it, with -ldflags -X.
-var maxClusterVersion = "4"
+var maxClusterVersion = "5"
 
 // GetMaxClusterVersion returns the newest version that this build can run at.
 func GetMaxClusterVersion() ClusterVersion {
