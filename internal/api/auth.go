@@ -23,30 +23,19 @@ var (
 	errTokenReplaced = errid.Define("write-token-replaced", errid.Unavailable)
 )
 
-// Role is the permission that an endpoint requires.
-type Role string
-
-// The roles. The admin token has all of them.
-const (
-	Public Role = "public"
-	Read   Role = "read"
-	Write  Role = "write"
-	Admin  Role = "admin"
-)
-
 // Tokens holds the secret of each role. A nil Read or Write token opens that
 // role to every client. A nil Admin token matches nothing.
 type Tokens struct{ Read, Write, Admin *secretfile.Secret }
 
-func (t Tokens) authorize(role Role, r *http.Request) error {
+func (t Tokens) authorize(role role, r *http.Request) error {
 	var expected string
 	switch role {
-	case Read:
+	case readRole:
 		expected = t.Read.GetValue()
-	case Write:
+	case writeRole:
 		expected = t.Write.GetValue()
 	}
-	if expected == "" && role != Admin {
+	if expected == "" && role != adminRole {
 		return nil
 	}
 	token := getToken(r)
@@ -54,7 +43,7 @@ func (t Tokens) authorize(role Role, r *http.Request) error {
 		return nil
 	}
 	// Senders drop their samples after a 401, and cannot all change their token at the same time as the node.
-	if role == Write && token != "" {
+	if role == writeRole && token != "" {
 		if current, previous := t.Write.Reload(); matchToken(token, current) {
 			return nil
 		} else if matchToken(token, previous) {

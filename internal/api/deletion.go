@@ -16,9 +16,9 @@ func (s *Server) HandleDeletion(deleteSeries func(ctx context.Context, matcherSe
 	fallback func(*http.Request, error) error,
 ) {
 	for _, method := range []string{http.MethodPost, http.MethodPut} {
-		s.handleForm(Admin, method+" /api/v1/admin/tsdb/delete_series", func(e exchange) error {
+		s.handleForm(TenantAdmin, method+" /api/v1/admin/tsdb/delete_series", func(e exchange) error {
 			p := parameters{form: e.request.Form}
-			matcherSets, start, end := p.getSelectors(s.engine), p.getTimeOr("start", math.MinInt64), p.getTimeOr("end", math.MaxInt64)
+			matcherSets, start, end := p.getSelectors(s.getEngine(e.request.Context())), p.getTimeOr("start", math.MinInt64), p.getTimeOr("end", math.MaxInt64)
 			if len(matcherSets) == 0 {
 				p.fail("match[]", "at least one selector")
 			}
@@ -40,7 +40,7 @@ func (s *Server) HandleDeletion(deleteSeries func(ctx context.Context, matcherSe
 			e.response.WriteHeader(http.StatusNoContent)
 			return nil
 		})
-		s.handleForm(Admin, method+" /api/v1/admin/tsdb/clean_tombstones", func(e exchange) error {
+		s.handleForm(TenantAdmin, method+" /api/v1/admin/tsdb/clean_tombstones", func(e exchange) error {
 			e.response.WriteHeader(http.StatusNoContent)
 			return nil
 		})

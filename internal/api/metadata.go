@@ -55,11 +55,11 @@ var familySuffixes = []string{"", "_total", "_bucket", "_sum", "_count", "_gsum"
 
 // restrictFamilies deletes the families that have no series that the request may read.
 func (s *Server) restrictFamilies(r *http.Request, families map[string][]metadata.Metadata) error {
-	filter, err := parseRestriction(s.engine, r)
+	filter, err := parseRestriction(s.getEngine(r.Context()), r)
 	if err != nil || filter == nil {
 		return err
 	}
-	names, err := s.engine.LabelValues(r.Context(), model.MetricNameLabel, query.MetadataRequest{Selectors: filter, Start: math.MinInt64, End: math.MaxInt64})
+	names, err := s.getEngine(r.Context()).LabelValues(r.Context(), model.MetricNameLabel, query.MetadataRequest{Selectors: filter, Start: math.MinInt64, End: math.MaxInt64})
 	if err != nil {
 		return err
 	}

@@ -14,26 +14,27 @@ import (
 	"panedb/internal/work"
 )
 
-// HandleQueries adds the read endpoints of the Prometheus API. It precedes HandleRules and HandleDeletion, whose selectors engine parses.
-func (s *Server) HandleQueries(engine Engine) {
-	s.engine = engine
-	handleQuery := func(pattern string, serve func(context.Context, exchange) error) {
-		s.handleForm(Read, pattern, func(e exchange) error {
-			return s.queryLog.Run(e.request.Context(), describeRequest(e.request), e.request.RemoteAddr, func(ctx context.Context) error { return serve(ctx, e) })
+// HandleQueries adds the read endpoints of the Prometheus API. It precedes HandleRules and HandleDeletion, whose selectors
+// an engine parses. getEngine returns that of the tenants of a request's context.
+func (s *Server) HandleQueries(getEngine func(context.Context) Engine) {
+	s.getEngine = getEngine
+	handleQuery := func(pattern string, serve func(queryEndpoints, context.Context, exchange) error) {
+		s.handleForm(MultiRead, pattern, func(e exchange) error {
+			endpoints := queryEndpoints{getEngine(e.request.Context()), &s.queries}
+			return s.queryLog.Run(e.request.Context(), describeRequest(e.request), e.request.RemoteAddr, func(ctx context.Context) error { return serve(endpoints, ctx, e) })
 		})
 	}
-	endpoints := queryEndpoints{engine, &s.queries}
 	for _, method := range []string{"GET", "POST"} {
-		handleQuery(method+" /api/v1/query", endpoints.serveInstant)
-		handleQuery(method+" /api/v1/query_range", endpoints.serveRange)
-		handleQuery(method+" /api/v1/series", endpoints.serveSeries)
-		handleQuery(method+" /api/v1/labels", endpoints.serveLabelNames)
-		handleQuery(method+" /api/v1/label/{name}/values", endpoints.serveLabelValues)
-		s.HandleData(Read, method+" /api/v1/format_query", func(r *http.Request) (any, error) { return engine.FormatQuery(r.Form.Get("query")) })
+		handleQuery(method+" /api/v1/query", queryEndpoints.serveInstant)
+		handleQuery(method+" /api/v1/query_range", queryEndpoints.serveRange)
+		handleQuery(method+" /api/v1/series", queryEndpoints.serveSeries)
+		handleQuery(method+" /api/v1/labels", queryEndpoints.serveLabelNames)
+		handleQuery(method+" /api/v1/label/{name}/values", queryEndpoints.serveLabelValues)
+		s.HandleData(Static, method+" /api/v1/format_query", func(r *http.Request) (any, error) { return getEngine(r.Context()).FormatQuery(r.Form.Get("query")) })
 		// Exemplars are not stored, so every search finds none.
-		s.HandleData(Read, method+" /api/v1/query_exemplars", func(*http.Request) (any, error) { return []struct{}{}, nil })
+		s.HandleData(Static, method+" /api/v1/query_exemplars", func(*http.Request) (any, error) { return []struct{}{}, nil })
 	}
-	s.HandleData(Read, "GET /api/v1/status/buildinfo", getBuildInfo)
+	s.HandleData(Static, "GET /api/v1/status/buildinfo", getBuildInfo)
 }
 
 type queryEndpoints struct {

@@ -50,7 +50,7 @@ func (e *fakeEngine) LabelValues(_ context.Context, name string, _ query.Metadat
 
 func newTestServer(engine Engine, tokens Tokens) *Server {
 	server := NewServer(Config{Tokens: tokens, QueryLog: querylog.NewLog(0, nil), Logger: slog.New(slog.DiscardHandler)})
-	server.HandleQueries(engine)
+	server.HandleQueries(func(context.Context) Engine { return engine })
 	return server
 }
 
@@ -77,7 +77,7 @@ func TestMemoryLimitBoundsQueriesInProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := NewServer(Config{MemoryLimit: 3 * memoryPerQuery, QueryLog: querylog.NewLog(0, nil)})
 		engine, replies := blockedEngine{release: make(chan struct{})}, make(chan *httptest.ResponseRecorder, 5)
-		server.HandleQueries(engine)
+		server.HandleQueries(func(context.Context) Engine { return engine })
 		sendQuery := func() { replies <- sendRequest(server, httptest.NewRequest(http.MethodGet, "/api/v1/labels", nil)) }
 		for range 5 {
 			go sendQuery()
@@ -104,7 +104,7 @@ func TestQueriesThatWaitForTheWatermarkLeaveCapacityToOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := NewServer(Config{MemoryLimit: 8 * memoryPerQuery, QueryLog: querylog.NewLog(0, nil)})
 		engine, statuses := blockedEngine{release: make(chan struct{})}, make(chan int, 12)
-		server.HandleQueries(engine)
+		server.HandleQueries(func(context.Context) Engine { return engine })
 		sendQueries := func(count int, target string) {
 			for range count {
 				go func() { statuses <- sendRequest(server, httptest.NewRequest(http.MethodGet, target, nil)).Code }()
@@ -213,17 +213,17 @@ func TestTokensGrantOnlyTheirRole(t *testing.T) {
 		{openToken("r"), openToken("w"), openToken("a")}: {"": "public", "x": "public", "r": "public read", "w": "public write", "a": "public read write admin"},
 	} {
 		server := newTestServer(nil, tokens)
-		roles := []Role{Public, Read, Write, Admin}
-		for _, role := range roles {
-			server.HandleData(role, "/"+string(role), func(*http.Request) (any, error) { return true, nil })
+		accesses := []Access{Public, Read, Write, Admin}
+		for _, access := range accesses {
+			server.HandleData(access, "/"+string(access.role), func(*http.Request) (any, error) { return true, nil })
 		}
 		for token, expectedRoles := range expected {
 			var granted []string
-			for _, role := range roles {
-				request := httptest.NewRequest("GET", "/"+string(role), nil)
+			for _, access := range accesses {
+				request := httptest.NewRequest("GET", "/"+string(access.role), nil)
 				request.Header.Set("Authorization", "Bearer "+token)
 				if sendRequest(server, request).Code == http.StatusOK {
-					granted = append(granted, string(role))
+					granted = append(granted, string(access.role))
 				}
 			}
 			require.Equal(t, expectedRoles, strings.Join(granted, " "))

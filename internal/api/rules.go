@@ -20,10 +20,10 @@ type Rules interface {
 
 // HandleRules adds /api/v1/rules, /api/v1/alerts, /-/reload, and /graph for the links in alerts.
 func (s *Server) HandleRules(service Rules) {
-	s.Handle(Read, "GET /graph", http.HandlerFunc(redirectGraphLink))
+	s.Handle(Static, "GET /graph", http.HandlerFunc(redirectGraphLink))
 	s.HandleData(Read, "GET /api/v1/rules", func(r *http.Request) (any, error) {
 		p := parameters{form: r.Form}
-		filter := p.getRuleFilter(s.engine)
+		filter := p.getRuleFilter(s.getEngine(r.Context()))
 		if p.err != nil {
 			return nil, p.err
 		}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +22,7 @@ import (
 	"panedb/internal/query"
 	"panedb/internal/query/restrict"
 	"panedb/internal/querylog"
+	"panedb/internal/tenant"
 )
 
 // Engine answers queries. *query.Engine implements it.
@@ -35,10 +37,18 @@ type Engine interface {
 	LabelValues(context.Context, string, query.MetadataRequest) (*query.MetadataResult, error)
 }
 
+// Tenants holds the cluster's settings for tenants.
+type Tenants interface {
+	// IsEnabled reports whether tenant.Header applies.
+	IsEnabled(context.Context) (bool, error)
+}
+
 // Config configures a Server.
 type Config struct {
 	Tokens Tokens
-	// RefuseWrite answers an unauthorized request to an endpoint of the Write role,
+	// Tenants may be nil: every request is then of tenant.Anonymous.
+	Tenants Tenants
+	// RefuseWrite answers an unauthorized request to an endpoint of Write,
 	// whose protocol has its own error format. If it is nil, WriteError does.
 	RefuseWrite func(http.ResponseWriter, *http.Request, error)
 	// ReportRefusal, if not nil, is called for a write with a token that has just been replaced.
@@ -54,7 +64,10 @@ type Config struct {
 // Server routes client requests. Endpoints may be added while it serves.
 type Server struct {
 	mux           *http.ServeMux
-	engine        Engine
+	routesMutex   sync.Mutex
+	routes        []Route
+	getEngine     func(context.Context) Engine
+	tenants       Tenants
 	tokens        Tokens
 	memory        *budget.Account
 	queries       queryCounter
@@ -76,6 +89,7 @@ func NewServer(config Config) *Server {
 		refuseWrite:   config.RefuseWrite,
 		reportRefusal: config.ReportRefusal,
 		tokens:        config.Tokens,
+		tenants:       config.Tenants,
 		queryLog:      config.QueryLog,
 		memory:        config.Budget.NewAccount("responses", budget.ClassRead),
 		queries:       queryCounter{maxCount: config.MemoryLimit / memoryPerQuery},
@@ -96,21 +110,25 @@ func NewServer(config Config) *Server {
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
 
-// Handle serves an http.ServeMux pattern to the clients that have role.
-func (s *Server) Handle(role Role, pattern string, handler http.Handler) {
+// Handle serves an http.ServeMux pattern to the clients that have access.
+func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 	// A web page must not be able to change a node on the viewer's loopback. Reads
 	// are exempt, because a proxy in front of them may forward its own Origin.
-	if role == Write || role == Admin {
+	if access.role == writeRole || access.role == adminRole {
 		handler = http.NewCrossOriginProtection().Handler(handler)
 	}
+	s.routesMutex.Lock()
+	s.routes = append(s.routes, Route{pattern, access})
+	s.routesMutex.Unlock()
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		start := time.Now()
-		if err := s.tokens.authorize(role, r); err != nil {
+		tenants, err := s.authorize(access, r)
+		if err != nil {
 			w.Header().Set("WWW-Authenticate", `Basic realm="panedb"`)
 			if s.reportRefusal != nil && errors.Is(err, errTokenReplaced) && s.tokens.Write.HasChangedWithin(tokenChangePeriod) {
 				s.reportRefusal(r)
 			}
-			if role == Write && s.refuseWrite != nil {
+			if access == Write && s.refuseWrite != nil {
 				id, _ := errid.From(err)
 				s.refusals.WithLabelValues(string(id)).Inc()
 				s.refuseWrite(w, r, err)
@@ -119,6 +137,9 @@ func (s *Server) Handle(role Role, pattern string, handler http.Handler) {
 			}
 			return
 		}
+		if tenants != nil {
+			r = r.WithContext(tenant.NewContext(r.Context(), tenants...))
+		}
 		handler.ServeHTTP(w, r)
 		s.requestDuration.WithLabelValues(pattern).Observe(time.Since(start).Seconds())
 	})
@@ -126,13 +147,13 @@ func (s *Server) Handle(role Role, pattern string, handler http.Handler) {
 
 // HandleData serves the result of getData as the `data` of a Prometheus API
 // response. The request's form is parsed before the call.
-func (s *Server) HandleData(role Role, pattern string, getData func(*http.Request) (any, error)) {
-	s.handleBody(role, pattern, func(e exchange) ([]byte, error) { return e.marshalData(getData) })
+func (s *Server) HandleData(access Access, pattern string, getData func(*http.Request) (any, error)) {
+	s.handleBody(access, pattern, func(e exchange) ([]byte, error) { return e.marshalData(getData) })
 }
 
 // handleBody serves the JSON that getBody returns.
-func (s *Server) handleBody(role Role, pattern string, getBody func(exchange) ([]byte, error)) {
-	s.handleForm(role, pattern, func(e exchange) error {
+func (s *Server) handleBody(access Access, pattern string, getBody func(exchange) ([]byte, error)) {
+	s.handleForm(access, pattern, func(e exchange) error {
 		body, err := getBody(e)
 		if err == nil {
 			writeJSON(e.response, http.StatusOK, body)
@@ -155,8 +176,8 @@ func (e exchange) marshalData(getData func(*http.Request) (any, error)) ([]byte,
 }
 
 // handleForm parses the form, calls serve, and writes the error that it returns.
-func (s *Server) handleForm(role Role, pattern string, serve func(exchange) error) {
-	s.Handle(role, pattern, compressResponses(func(w http.ResponseWriter, r *http.Request) {
+func (s *Server) handleForm(access Access, pattern string, serve func(exchange) error) {
+	s.Handle(access, pattern, compressResponses(func(w http.ResponseWriter, r *http.Request) {
 		e := exchange{w, r, s.memory.NewReservation()}
 		defer e.memory.Close()
 		err := e.parseForm()

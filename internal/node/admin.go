@@ -37,7 +37,7 @@ func (n *Node) handleInit() {
 }
 
 func (n *Node) handleClusterEndpoints() {
-	n.server.HandleData(api.Read, "GET "+StatusPath, func(r *http.Request) (any, error) {
+	n.server.HandleData(api.ClusterRead, "GET "+StatusPath, func(r *http.Request) (any, error) {
 		return Status{n.coordinator.Status(r.Context()), n.rules.ListOperations()}, nil
 	})
 	n.server.HandleData(api.Read, "GET "+LaggingPath, func(r *http.Request) (any, error) {

@@ -146,9 +146,9 @@ func (n *Node) start(ctx context.Context) error {
 	n.server.HandleQueryLog(querylog.NewService(queryLog, n.coordinator, n.transport))
 	n.handleProfiles()
 	n.server.Handle(api.Public, "GET /-/ready", http.HandlerFunc(n.serveReady))
-	n.server.Handle(api.Read, "GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
+	n.server.Handle(api.ClusterRead, "GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
 	for _, pattern := range ui.Patterns {
-		n.server.Handle(api.Read, pattern, http.HandlerFunc(ui.Serve))
+		n.server.Handle(api.Static, pattern, http.HandlerFunc(ui.Serve))
 	}
 	n.started.Store(true)
 	n.config.Logger.Info("Started", "version", buildinfo.Version, "node", n.coordinator.LocalNode(), "clients", listener.Addr(), "peers", n.transport.Address())

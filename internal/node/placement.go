@@ -46,13 +46,13 @@ func (n *Node) startPlacement() {
 	})
 	for _, method := range []string{"GET ", "POST "} {
 		n.server.HandleData(api.Read, method+ExplainPath, func(r *http.Request) (any, error) {
-			plan, err := n.engine.Compile(r.Context(), r.Form.Get("query"))
+			plan, err := n.engine.ForContext(r.Context()).Compile(r.Context(), r.Form.Get("query"))
 			if err != nil {
 				return nil, err
 			}
 			explanation, err := service.Explain(r.Context(), plan)
 			if err == nil && r.Form.Has("range") && !n.mayPrecedeVersion4() {
-				explanation.Steps, err = n.countSteps(r, n.engine)
+				explanation.Steps, err = n.countSteps(r, n.engine.ForContext(r.Context()))
 			}
 			return explanation, err
 		})

@@ -23,9 +23,9 @@ var proxiedReadPath = regexp.MustCompile(`^/api/v1/(query|query_range|series|lab
 
 // proxyRequest reports whether another node has answered a write or a read.
 func (n *Node) proxyRequest(w http.ResponseWriter, r *http.Request) bool {
-	view, role := n.view.Load(), api.Read
+	view, access := n.view.Load(), api.Read
 	if isWritePath(r.URL.Path) {
-		role = api.Write
+		access = api.Write
 	} else if !proxiedReadPath.MatchString(r.URL.Path) {
 		return false
 	}
@@ -34,7 +34,7 @@ func (n *Node) proxyRequest(w http.ResponseWriter, r *http.Request) bool {
 	}
 	// The saved map of a starting node does not say which peers are up.
 	peers := slices.DeleteFunc(slices.Collect(maps.Values((*view).Map().Nodes)), func(node topology.Node) bool { return node.ID == (*view).LocalNode() })
-	return len(peers) > 0 && n.server.ProxyRequest(role, w, r, func(ctx context.Context, request []byte) (reply []byte, err error) {
+	return len(peers) > 0 && n.server.ProxyRequest(access, w, r, func(ctx context.Context, request []byte) (reply []byte, err error) {
 		ctx, cancel := context.WithTimeout(ctx, proxyTimeout)
 		defer cancel()
 		for _, index := range rand.Perm(len(peers))[:min(len(peers), maxProxyAttempts)] {

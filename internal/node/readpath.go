@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 
+	"panedb/internal/api"
 	"panedb/internal/operator"
 	"panedb/internal/query"
 	"panedb/internal/summary"
@@ -50,6 +51,7 @@ func (n *Node) startReadPath() error {
 		Summaries:         n.rules.GetCatalog(),
 		GetDeltaIndex:     func() topology.DeltaIndex { return topology.ReadDeltaIndex(n.coordinator) },
 		DescribeCoverage:  n.rules.DescribeCoverage,
+		GetTenantSources:  func(tenant.ID) query.TenantSources { return query.TenantSources{Summaries: n.summaries} },
 		Forwarder:         n.summaries,
 		Views:             n.rules.GetViews(),
 		PartitionLabel:    n.coordinator.Map().PartitionLabel,
@@ -65,7 +67,7 @@ func (n *Node) startReadPath() error {
 		return nil
 	})
 	n.summaries.HandleForwarded(n.engine.ServeForwarded)
-	n.server.HandleQueries(n.engine)
+	n.server.HandleQueries(func(ctx context.Context) api.Engine { return n.engine.ForContext(ctx) })
 	n.server.HandleWatermark(n.coordinator.AdvanceWatermark)
 	return nil
 }

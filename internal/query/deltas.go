@@ -55,6 +55,8 @@ func (e *Engine) checkDeltas(ctx context.Context, plan *compiler.Plan, published
 func (e *Engine) CheckCounterInput(ctx context.Context, epoch topology.Epoch, function string, read CopiedSelector) error {
 	if e.config.GetDeltaIndex == nil {
 		return nil
+	} else if union, isUnion := e.config.Views.(*tenantUnion); isUnion {
+		return union.checkCounterInput(ctx, epoch, function, read)
 	}
 	deltas, sources := e.config.GetDeltaIndex(), []CopiedSelector{read}
 	if deltas.IsEmpty() {

@@ -62,7 +62,7 @@ func (e *Engine) findDeltaMarker(ctx context.Context, epoch topology.Epoch, sour
 
 // listDeltaNames returns the metric names that have a marker at any time.
 func (e *Engine) listDeltaNames(ctx context.Context, epoch topology.Epoch) ([]string, error) {
-	if names, isCached := e.deltaNames.Get(epoch); isCached {
+	if names, isCached := e.deltaNames.Get(newTenantKey(e, epoch)); isCached {
 		return names, nil
 	}
 	names, err := e.config.Summaries.ListLabelValues(ctx, epoch, topology.DeltaMarkerNameLabel, e.newDeltaSelection(ctx, topology.SelectDeltaMarkers(nil), -maxTime, epoch.Watermark))
@@ -74,6 +74,6 @@ func (e *Engine) listDeltaNames(ctx context.Context, epoch topology.Epoch) ([]st
 	for _, name := range names {
 		size += nameBytes + int64(len(name))
 	}
-	e.deltaNames.Put(epoch, names, size)
+	e.deltaNames.Put(newTenantKey(e, epoch), names, size)
 	return names, nil
 }

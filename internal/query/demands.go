@@ -37,10 +37,11 @@ func (e *Engine) ImportDemand(ctx context.Context, _ compiler.Summary, demand []
 	decoder := wire.NewDecoder(demand)
 	ctx, cancel := context.WithTimeout(context.WithValue(ctx, patternKey{}, graph.DecodePattern(decoder)), e.config.Limits.Timeout)
 	defer cancel()
-	request, steps, previous, err := decodeForwarded(e.config.Tenant, decoder.Rest())
+	tenantID, request, steps, previous, err := decodeForwarded(decoder.Rest())
 	if err != nil {
 		return err
 	}
+	e = e.ForTenant(tenantID)
 	_, err = runAtEpoch(ctx, e, &request.Consistency, func(ctx context.Context, published topology.Published) (*Result, error) {
 		moved, movedSteps, grid := request, steps, cell.GetGrid(steps)
 		shift := grid.AlignDown(published.Watermark) - grid.AlignDown(previous.Watermark)

@@ -82,13 +82,15 @@ type Approximator interface {
 
 // Config holds the dependencies and settings of an Engine.
 type Config struct {
-	// Tenant owns everything that the Engine reads and caches. Engines of several tenants may share Summaries.
+	// Tenant owns everything that the Engine reads. Engine.ForTenant serves the others.
 	Tenant    tenant.ID
 	Epochs    Epochs
 	Summaries Summaries
 	// Views and Forwarder may be nil.
 	Views     Views
 	Forwarder Forwarder
+	// GetTenantSources serves Engine.ForTenant. If it is nil, other tenants have Summaries and no views.
+	GetTenantSources func(tenant.ID) TenantSources
 	// GetDeltaIndex, if set, makes counter functions refuse OTLP deltas.
 	GetDeltaIndex func() topology.DeltaIndex
 	// DescribeCoverage, if set, returns where the series that rules write are incomplete for the steps of a client's query.
@@ -112,10 +114,12 @@ type Config struct {
 // Engine answers queries. It is safe for concurrent use. Only StartPrefetching starts
 // goroutines that outlive a call.
 type Engine struct {
+	// root is the result of NewEngine, of which the engines of other tenants are copies.
+	root         *Engine
 	config       Config
-	plans        *budget.Cache[planKey, preparedPlan]
-	levels       *budget.Cache[string, rememberedLevel]
-	deltaNames   *budget.Cache[topology.Epoch, []string]
+	plans        *budget.Cache[tenantKey[planKey], preparedPlan]
+	levels       *budget.Cache[tenantKey[string], rememberedLevel]
+	deltaNames   *budget.Cache[tenantKey[topology.Epoch], []string]
 	restrictions *budget.Cache[restrictionKey, string]
 	metrics      *metrics
 	graph        *graph.Graph
@@ -142,11 +146,11 @@ func NewEngine(config Config) *Engine {
 	if config.Budget != nil {
 		compiler.SetMemoryBudget(config.Budget)
 	}
-	return &Engine{
+	e := &Engine{
 		config:       config,
-		plans:        budget.NewCache[planKey, preparedPlan](config.Budget, "query-plans", config.Budget.GetLimit()/planCacheDivisor),
-		levels:       budget.NewCache[string, rememberedLevel](config.Budget, "query-levels", config.Budget.GetLimit()/levelCacheDivisor),
-		deltaNames:   budget.NewCache[topology.Epoch, []string](config.Budget, "delta-names", config.Budget.GetLimit()/deltaCacheDivisor),
+		plans:        budget.NewCache[tenantKey[planKey], preparedPlan](config.Budget, "query-plans", config.Budget.GetLimit()/planCacheDivisor),
+		levels:       budget.NewCache[tenantKey[string], rememberedLevel](config.Budget, "query-levels", config.Budget.GetLimit()/levelCacheDivisor),
+		deltaNames:   budget.NewCache[tenantKey[topology.Epoch], []string](config.Budget, "delta-names", config.Budget.GetLimit()/deltaCacheDivisor),
 		restrictions: budget.NewCache[restrictionKey, string](config.Budget, "restricted-queries", config.Budget.GetLimit()/restrictionCacheDivisor),
 		memory:       config.Budget.NewAccount("queries", budget.ClassRead),
 		ruleMemory:   config.Budget.NewAccount("rule-queries", budget.ClassWrite),
@@ -157,6 +161,8 @@ func NewEngine(config Config) *Engine {
 		metrics:  newMetrics(config.Registerer),
 		fallback: newFallbackEngine(config),
 	}
+	e.root = e
+	return e
 }
 
 // Instant evaluates an instant query.

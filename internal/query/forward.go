@@ -108,9 +108,9 @@ func isFinalError(err error) bool {
 	return kind == errid.Execution || kind == errid.Limit || errors.Is(err, work.ErrOverloaded) || errors.Is(err, budget.ErrExhausted)
 }
 
-// ServeForwarded evaluates a query for another node, which counts the request.
+// ServeForwarded evaluates a query of any tenant for another node, which counts the request.
 func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error) {
-	request, steps, published, err := decodeForwarded(e.config.Tenant, data)
+	tenantID, request, steps, published, err := decodeForwarded(data)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +120,9 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 	defer cancel()
 	var result *Result
 	var sources summary.StepSources
-	execute := func(ctx context.Context) { result, err = e.executeText(ctx, request, published, steps) }
+	execute := func(ctx context.Context) {
+		result, err = e.ForTenant(tenantID).executeText(ctx, request, published, steps)
+	}
 	if request.countsSteps {
 		sources = summary.CountSteps(ctx, execute)
 	} else {
@@ -177,12 +179,10 @@ func encodeForwarded(tenantID tenant.ID, request Request, steps matrix.Steps, pu
 	return encoder.Bytes
 }
 
-func decodeForwarded(expectedTenant tenant.ID, data []byte) (request Request, steps matrix.Steps, published topology.Published, err error) {
+func decodeForwarded(data []byte) (tenantID tenant.ID, request Request, steps matrix.Steps, published topology.Published, err error) {
 	decoder := wire.NewDecoder(data)
 	decoder.Version("forwarded query", forwardVersion)
-	if tenantID := tenant.Decode(decoder); tenantID != expectedTenant {
-		decoder.Failf("a query of tenant %q was forwarded to the engine of tenant %q", tenantID, expectedTenant)
-	}
+	tenantID = tenant.Decode(decoder)
 	request = Request{
 		Query: decoder.Text(), Start: decoder.Varint(), End: decoder.Varint(), Step: decoder.Varint(), LookbackDelta: decoder.Varint(),
 		span: decoder.Varint(), isForwarded: true,
@@ -196,7 +196,7 @@ func decodeForwarded(expectedTenant tenant.ID, data []byte) (request Request, st
 	if request.countsSteps = len(decoder.Rest()) > 0; request.countsSteps {
 		decoder.Version("step counts", stepCountsVersion)
 	}
-	return request, steps, published, decoder.Finish()
+	return tenantID, request, steps, published, decoder.Finish()
 }
 
 func encodeTexts(encoder *wire.Encoder, texts []string) {

@@ -141,7 +141,7 @@ func (e *Engine) getPlan(request Request, level compiler.Level) (plan preparedPl
 	} else {
 		key.viewsVersion = e.getViewsVersion()
 	}
-	if cached, found := e.plans.Get(key); found {
+	if cached, found := e.plans.Get(newTenantKey(e, key)); found {
 		return cached, nil
 	}
 	options := compiler.Options{
@@ -167,7 +167,7 @@ func (e *Engine) getPlan(request Request, level compiler.Level) (plan preparedPl
 		compiled, err := compiler.Compile(request.Query, options)
 		plan = preparedPlan{compiled, size.Shape, sync.OnceValue(func() map[string]bool { return findPinnedValues(compiled, e.config.PartitionLabel) })}
 		if err == nil && !plan.DependsOnSteps && !request.isOneOff {
-			e.plans.Put(key, plan, size.EstimateBytes())
+			e.plans.Put(newTenantKey(e, key), plan, size.EstimateBytes())
 		}
 		return err
 	})
@@ -189,7 +189,7 @@ func (e *Engine) getLevel(text string) compiler.Level { return e.recallLevel(tex
 
 // recallLevel returns the zero value unless revisePlan has recently changed the plan of text.
 func (e *Engine) recallLevel(text string) rememberedLevel {
-	if remembered, found := e.levels.Get(text); found && e.config.Now().Before(remembered.expiry) {
+	if remembered, found := e.levels.Get(newTenantKey(e, text)); found && e.config.Now().Before(remembered.expiry) {
 		return remembered
 	}
 	return rememberedLevel{}

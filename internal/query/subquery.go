@@ -45,7 +45,7 @@ func (e *Engine) revisePlan(text string, plan *compiler.Plan, err error) bool {
 	}
 	e.metrics.levelChanges.Inc()
 	revised.expiry = e.config.Now().Add(levelLifetime)
-	e.levels.Put(text, revised, int64(len(text)))
+	e.levels.Put(newTenantKey(e, text), revised, int64(len(text)))
 	// A full cache may not keep the entry.
 	return revised.level > plan.Level || e.recallLevel(text).pushesSubqueries
 }

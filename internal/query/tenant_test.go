@@ -1,7 +1,6 @@
 package query_test
 
 import (
-	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"panedb/internal/serieskey"
 	"panedb/internal/store"
 	"panedb/internal/tenant"
-	"panedb/internal/wire"
 )
 
 // testTenant has the same samples in a shared cluster and in a private one.
@@ -47,21 +45,12 @@ func newTestTenants(t *testing.T, random *rand.Rand, shared *querytest.Cluster, 
 				x.writes[i].Value *= float64(1 + 2*index)
 			}
 		}
-		for node := range shared.Services {
-			config := shared.NewConfig(node)
-			config.Tenant = x.id
-			x.engines = append(x.engines, query.NewEngine(config))
+		for _, engine := range shared.Engines {
+			x.engines = append(x.engines, engine.ForTenant(x.id))
 		}
 		tenants = append(tenants, x)
 	}
 	tenants[2].writes = querytest.GenerateHistory(random, 6, duration)
-	for node, service := range shared.Services {
-		service.HandleForwarded(func(ctx context.Context, request []byte) ([]byte, error) {
-			id := tenant.Decode(wire.NewDecoder(request[1:]))
-			return tenants[slices.IndexFunc(tenants, func(x *testTenant) bool { return x.id == id })].engines[node].ServeForwarded(ctx, request)
-		})
-	}
-	shared.Engines = slices.Concat(tenants[0].engines, tenants[1].engines, tenants[2].engines)
 	return tenants
 }
 
