@@ -44,6 +44,7 @@ require (
 	github.com/go-openapi/validate v1.0.0 // indirect
 	github.com/go-viper/mapstructure/v2 v2.5.0 // indirect
 	github.com/prometheus/alertmanager v0.34.1 // indirect
+	github.com/valyala/fastjson v1.6.10 // indirect
 )
 
 require (

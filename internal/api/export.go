@@ -1,0 +1,115 @@
+package api
+
+import (
+	"context"
+	"math"
+	"net/http"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"panedb/internal/ingest/jsonlines"
+	"panedb/internal/query"
+)
+
+// exportEndpoints serve raw samples.
+type exportEndpoints struct {
+	queryEndpoints
+	externalLabels map[string]string
+}
+
+// openExport applies the restriction and the consistency of the form to request.
+func (x exportEndpoints) openExport(ctx context.Context, e exchange, request query.ExportRequest) (*query.Export, error) {
+	p := parameters{form: e.request.Form}
+	if request.Consistency = p.getConsistency(); p.err != nil {
+		return nil, p.err
+	}
+	filter, err := parseRestriction(x.engine, e.request)
+	if err == nil {
+		request.Selectors, err = filter.Intersect(request.Selectors)
+	}
+	if err != nil {
+		return nil, err
+	}
+	export, err := runCounted(ctx, x.queries, request, request.Consistency, x.engine.OpenExport)
+	if err == nil {
+		setCoverageHeaders(e.response.Header(), export.Coverage)
+	}
+	return export, err
+}
+
+func (x exportEndpoints) serveJSONLines(ctx context.Context, e exchange) error {
+	p := parameters{form: e.request.Form}
+	request := query.ExportRequest{Selectors: p.requireSelectors(x.engine), Start: p.getTimeOr("start", math.MinInt64), End: p.getTimeOr("end", math.MaxInt64)}
+	if request.End < request.Start {
+		p.fail("end", "a time that is not before start")
+	}
+	if p.getText("format") != "" {
+		p.fail("format", "none, since only JSON lines are exported")
+	}
+	if p.err != nil {
+		return p.err
+	}
+	export, err := x.openExport(ctx, e, request)
+	if err != nil {
+		return err
+	}
+	body := bodyStream{exchange: e, contentType: "application/stream+json; charset=utf-8"}
+	return body.finish(export.VisitSeries(ctx, func(series promql.Series) error {
+		body.pending = jsonlines.AppendSeries(body.pending, series)
+		return body.flushIfFull()
+	}))
+}
+
+// bodyStream sends a response whose size is unknown.
+type bodyStream struct {
+	exchange
+	contentType string
+	pending     []byte
+	// reservedBytes is the capacity of pending that is in the exchange's reservation.
+	reservedBytes int
+	hasStarted    bool
+}
+
+func (s *bodyStream) flushIfFull() error {
+	if cap(s.pending) > s.reservedBytes {
+		if err := s.memory.Grow(int64(cap(s.pending) - s.reservedBytes)); err != nil {
+			return err
+		}
+		s.reservedBytes = cap(s.pending)
+	}
+	if len(s.pending) < flushBytes {
+		return nil
+	}
+	return s.flush()
+}
+
+func (s *bodyStream) flush() error {
+	s.response.Header().Set("Content-Type", s.contentType)
+	content := s.pending
+	s.pending, s.hasStarted = s.pending[:0], true
+	return writeBody(s.response, content)
+}
+
+// finish completes the response if err is nil. Otherwise it returns err, as an interruptedError once the status has been sent.
+func (s *bodyStream) finish(err error) error {
+	if err == nil {
+		err = s.flush()
+	}
+	if err != nil && s.hasStarted {
+		return interruptedError{err}
+	}
+	return err
+}
+
+// interruptedError is the failure of a response that has begun.
+type interruptedError struct{ error }
+
+func (e interruptedError) Unwrap() error { return e.error }
+
+// abortResponse closes the connection, so that the client cannot take a part of the body for the whole.
+func (s *Server) abortResponse(r *http.Request, err interruptedError) {
+	if r.Context().Err() == nil {
+		s.logger.Warn("Aborting a response that has begun", "path", r.URL.Path, "err", err)
+	}
+	panic(http.ErrAbortHandler)
+}

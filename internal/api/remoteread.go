@@ -1,0 +1,198 @@
+package api
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+
+	"panedb/internal/query"
+)
+
+const (
+	// maxFrameBytes is below the 50 MB that Prometheus accepts. Its client takes each frame for another series, so frames are large.
+	maxFrameBytes = 32 << 20
+	// sampledPointBytes is the memory of a float in a prompb.ReadResponse, with its two encodings.
+	sampledPointBytes = 96
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// serveRemoteRead implements Prometheus's remote read. Each of its queries reads one epoch.
+func (x exportEndpoints) serveRemoteRead(ctx context.Context, e exchange) error {
+	request, err := decodeReadRequest(e)
+	if err != nil {
+		return err
+	}
+	visitQueries := func(visit func(queryIndex int, series promql.Series) error) error {
+		for index, current := range request.Queries {
+			selectors, err := x.engine.ParseSelectors("matchers", []string{formatMatchers(current.Matchers)})
+			if err != nil {
+				return err
+			}
+			export, err := x.openExport(ctx, e, query.ExportRequest{Selectors: selectors, Start: current.StartTimestampMs, End: current.EndTimestampMs})
+			if err != nil {
+				return err
+			}
+			if err := export.VisitSeries(ctx, func(series promql.Series) error { return visit(index, series) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if !slices.Contains(request.AcceptedResponseTypes, prompb.ReadRequest_STREAMED_XOR_CHUNKS) {
+		return writeSampledResponse(e, len(request.Queries), visitQueries)
+	}
+	frames := frameWriter{body: bodyStream{exchange: e, contentType: "application/x-streamed-protobuf; proto=prometheus.ChunkedReadResponse"}}
+	if err = visitQueries(frames.addSeries); err == nil {
+		err = frames.finishFrame()
+	}
+	return frames.body.finish(err)
+}
+
+func decodeReadRequest(e exchange) (request prompb.ReadRequest, err error) {
+	var body []byte
+	err = e.receiveBody(func() (err error) {
+		body, err = io.ReadAll(e.request.Body)
+		return err
+	})
+	if err != nil {
+		return request, err
+	}
+	size, err := snappy.DecodedLen(body)
+	if err == nil && size > maxFormBytes {
+		return request, ErrInvalidParameter.Errorf("the read request has %d bytes, over the limit of %d", size, maxFormBytes)
+	} else if err == nil {
+		// An empty matcher has 2 bytes, and takes about 100 when decoded.
+		const decodedBytesPerByte = 64
+		if err := e.memory.Grow(decodedBytesPerByte * int64(size)); err != nil {
+			return request, err
+		}
+		body, err = snappy.Decode(nil, body)
+	}
+	if err == nil {
+		err = request.Unmarshal(body)
+	}
+	if err != nil {
+		return request, ErrInvalidParameter.Errorf("the body is not a prometheus.ReadRequest in snappy: %w", err)
+	}
+	return request, nil
+}
+
+// formatMatchers returns a selector, so that the limits of a query apply to its patterns.
+func formatMatchers(matchers []*prompb.LabelMatcher) string {
+	operators := map[prompb.LabelMatcher_Type]string{prompb.LabelMatcher_EQ: "=", prompb.LabelMatcher_NEQ: "!=", prompb.LabelMatcher_RE: "=~", prompb.LabelMatcher_NRE: "!~"}
+	texts := make([]string, len(matchers))
+	for index, matcher := range matchers {
+		operator, isKnown := operators[matcher.Type]
+		if !isKnown {
+			operator = fmt.Sprintf(" type %d ", matcher.Type)
+		}
+		texts[index] = strconv.Quote(matcher.Name) + operator + strconv.Quote(matcher.Value)
+	}
+	return "{" + strings.Join(texts, ",") + "}"
+}
+
+// frameWriter encodes a streamed response.
+//
+//	frame = uvarint(size) crc32c:uint32be ChunkedReadResponse
+type frameWriter struct {
+	body bodyStream
+	// These describe the frame that is being filled.
+	queryIndex int
+	metric     labels.Labels
+	chunks     []prompb.Chunk
+	chunkBytes int
+}
+
+func (w *frameWriter) addSeries(queryIndex int, series promql.Series) error {
+	if queryIndex != w.queryIndex || !labels.Equal(series.Metric, w.metric) {
+		if err := w.finishFrame(); err != nil {
+			return err
+		}
+		w.queryIndex, w.metric = queryIndex, series.Metric
+	}
+	for index, point := range series.Histograms { // The encoder can change their buckets.
+		series.Histograms[index].H = point.H.Copy()
+	}
+	chunks := storage.NewSeriesToChunkEncoder(promql.NewStorageSeries(series)).Iterator(nil)
+	for chunks.Next() {
+		meta := chunks.At()
+		w.chunks = append(w.chunks, prompb.Chunk{MinTimeMs: meta.MinTime, MaxTimeMs: meta.MaxTime, Type: prompb.Chunk_Encoding(meta.Chunk.Encoding()), Data: meta.Chunk.Bytes()})
+		if w.chunkBytes += w.chunks[len(w.chunks)-1].Size(); w.chunkBytes >= maxFrameBytes {
+			if err := w.finishFrame(); err != nil {
+				return err
+			}
+		}
+	}
+	return chunks.Err()
+}
+
+func (w *frameWriter) finishFrame() error {
+	if len(w.chunks) == 0 {
+		return nil
+	}
+	response := prompb.ChunkedReadResponse{QueryIndex: int64(w.queryIndex), ChunkedSeries: []*prompb.ChunkedSeries{{Labels: prompb.FromLabels(w.metric, nil), Chunks: w.chunks}}}
+	message, err := response.Marshal()
+	if err != nil {
+		return err
+	}
+	w.chunks, w.chunkBytes = w.chunks[:0], 0
+	header := binary.BigEndian.AppendUint32(binary.AppendUvarint(w.body.pending, uint64(len(message))), crc32.Checksum(message, castagnoliTable))
+	w.body.pending = append(header, message...)
+	return w.body.flushIfFull()
+}
+
+// writeSampledResponse answers a client that cannot stream. The whole response is in memory.
+func writeSampledResponse(e exchange, queryCount int, visitQueries func(func(int, promql.Series) error) error) error {
+	response := prompb.ReadResponse{Results: make([]*prompb.QueryResult, queryCount)}
+	for index := range response.Results {
+		response.Results[index] = &prompb.QueryResult{}
+	}
+	var previous labels.Labels
+	err := visitQueries(func(queryIndex int, series promql.Series) error {
+		size := int(series.Metric.ByteSize())*formCopyCount + sampledPointBytes*len(series.Floats)
+		for _, point := range series.Histograms {
+			size += formCopyCount * point.H.Size()
+		}
+		if err := e.memory.Grow(int64(size)); err != nil {
+			return fmt.Errorf("select fewer samples, or use a client that accepts STREAMED_XOR_CHUNKS: %w", err)
+		}
+		result := response.Results[queryIndex]
+		if len(result.Timeseries) == 0 || !labels.Equal(previous, series.Metric) {
+			result.Timeseries, previous = append(result.Timeseries, &prompb.TimeSeries{Labels: prompb.FromLabels(series.Metric, nil)}), series.Metric
+		}
+		target := result.Timeseries[len(result.Timeseries)-1]
+		target.Samples = slices.Grow(target.Samples, len(series.Floats))
+		for _, point := range series.Floats {
+			target.Samples = append(target.Samples, prompb.Sample{Timestamp: point.T, Value: point.F})
+		}
+		for _, point := range series.Histograms {
+			target.Histograms = append(target.Histograms, prompb.FromFloatHistogram(point.T, point.H))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	message, err := response.Marshal()
+	if err != nil {
+		return err
+	}
+	e.response.Header().Set("Content-Type", "application/x-protobuf")
+	e.response.Header().Set("Content-Encoding", "snappy")
+	e.response.WriteHeader(http.StatusOK)
+	_ = writeBody(e.response, snappy.Encode(nil, message))
+	return nil
+}

@@ -1,0 +1,203 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"panedb/internal/literalset"
+	"panedb/internal/summary"
+	"panedb/internal/topology"
+)
+
+// maxPageBytes is the summary.Selection.MaxBytes of one page of an export, unless a limit of the node is lower.
+const maxPageBytes = 128 << 20
+
+// pageBudgetDivisor bounds a page by the node's memory.
+const pageBudgetDivisor = 32
+
+// ExportRequest selects raw samples.
+type ExportRequest struct {
+	// Timeout applies to each page, since the client decides how fast they are consumed.
+	Consistency
+	// Selectors are alternatives.
+	Selectors [][]*labels.Matcher
+	// Start and End are inclusive; use math.MinInt64 and math.MaxInt64 for no bound.
+	Start, End int64
+	// IsNewest replaces Start and End by the lookback window that ends at the watermark.
+	IsNewest bool
+}
+
+// Export reads the raw samples of one epoch in pages of bounded size. It is not safe for concurrent use.
+type Export struct {
+	Coverage Coverage
+
+	engine    *Engine
+	request   ExportRequest
+	selection summary.Selection
+	// firstPage is the whole result if listed is empty.
+	firstPage []summary.Series
+	listed    []labels.Labels
+	// labelNames are all those of listed.
+	labelNames []string
+}
+
+// OpenExport chooses the epoch, and reads the samples if they fit in one page, or else the labels of their series.
+func (e *Engine) OpenExport(ctx context.Context, request ExportRequest) (_ *Export, err error) {
+	ctx, finish := e.beginRequest(ctx, request.Consistency, "export")
+	defer finish(&err)
+	return runAtEpoch(ctx, e, &request.Consistency, func(ctx context.Context, published topology.Published) (*Export, error) {
+		x := &Export{Coverage: Coverage{Published: published}, engine: e, request: request}
+		return x, x.open(ctx)
+	})
+}
+
+func (x *Export) open(ctx context.Context) (err error) {
+	e, published, start, end := x.engine, x.Coverage.Published, x.request.Start, x.request.End
+	if x.request.IsNewest {
+		start, end = published.Watermark-topology.LookbackDelta+1, e.config.GetClusterTime().UnixMilli()
+	}
+	// These formats cannot carry a warning.
+	if text := e.describeOldWatermark(published, end); text != "" && end != math.MaxInt64 {
+		return ErrWatermarkBehind.Errorf("the answer would be incomplete: %s; read up to the watermark, or retry later", text)
+	}
+	x.selection = summary.Selection{
+		Tenant: e.config.Tenant, MatcherSets: x.request.Selectors, MinTime: max(start, -maxTime), MaxTime: min(end, published.Watermark),
+		MaxBytes: e.config.Limits.MaxMemoryBytes,
+	}
+	if published.Watermark == 0 || x.selection.MaxTime < x.selection.MinTime {
+		return nil
+	}
+	if x.firstPage, err = x.readPage(ctx, x.selection); !errors.Is(err, ErrMemoryLimit) {
+		return err
+	}
+	x.listed, err = e.config.Summaries.ListSeries(ctx, published.Epoch, x.selection)
+	names := map[string]bool{}
+	for _, set := range x.listed {
+		set.Range(func(label labels.Label) { names[label.Name] = true })
+	}
+	x.labelNames = slices.Sorted(maps.Keys(names))
+	return err
+}
+
+// VisitSeries passes on the series that have samples, in label order, stale markers included. A series that
+// exceeds a page comes in consecutive calls, oldest samples first. visit must not modify a histogram.
+func (x *Export) VisitSeries(ctx context.Context, visit func(promql.Series) error) error {
+	memory := x.engine.memory.NewReservation()
+	defer memory.Close()
+	var labelBytes int64
+	for _, set := range x.listed {
+		labelBytes += int64(set.ByteSize()) + pointBytes
+	}
+	if err := memory.Grow(labelBytes); err != nil {
+		return err
+	}
+	if err := x.visitPage(x.firstPage, visit); err != nil {
+		return err
+	}
+	// The number of series in a page doubles until one is too large, and later only once in a while.
+	const growthPeriod = 8
+	remaining, seriesCount, fittingCount, hasOverflowed := x.listed, 1, 0, false
+	for len(remaining) > 0 {
+		batch := remaining[:min(seriesCount, len(remaining))]
+		err := x.visitBatch(ctx, batch, x.selection.MinTime, x.selection.MaxTime, visit)
+		if errors.Is(err, errPageTooLarge) {
+			seriesCount, fittingCount, hasOverflowed = len(batch)/2, 0, true
+			continue
+		} else if err != nil {
+			return err
+		}
+		if remaining, fittingCount = remaining[len(batch):], fittingCount+1; !hasOverflowed || fittingCount >= growthPeriod {
+			seriesCount = 2 * len(batch)
+		}
+	}
+	return nil
+}
+
+// errPageTooLarge reports that nothing of a batch of several series was visited.
+var errPageTooLarge = errors.New("the series exceed one page")
+
+// visitBatch visits the samples of consecutive listed series. It divides the time range of a single one as needed.
+func (x *Export) visitBatch(ctx context.Context, batch []labels.Labels, minTime, maxTime int64, visit func(promql.Series) error) error {
+	page, err := x.readBatch(ctx, batch, minTime, maxTime)
+	switch {
+	case err == nil:
+		return x.visitPage(page, visit)
+	case !errors.Is(err, ErrMemoryLimit) || minTime == maxTime && len(batch) == 1:
+		return err
+	case len(batch) > 1:
+		return errPageTooLarge
+	}
+	middle := minTime + (maxTime-minTime)/2
+	if err := x.visitBatch(ctx, batch, minTime, middle, visit); err != nil {
+		return err
+	}
+	return x.visitBatch(ctx, batch, middle+1, maxTime, visit)
+}
+
+// readBatch narrows the selectors to the label values of batch. Other combinations of those values are read too, and dropped.
+func (x *Export) readBatch(ctx context.Context, batch []labels.Labels, minTime, maxTime int64) (_ []summary.Series, err error) {
+	ctx, finish := x.engine.beginRequest(ctx, x.request.Consistency, "export")
+	defer finish(&err)
+	narrowing := make([]*labels.Matcher, len(x.labelNames))
+	for index, name := range x.labelNames {
+		if narrowing[index], err = newValuesMatcher(batch, name); err != nil {
+			return nil, err
+		}
+	}
+	selection := x.selection
+	selection.MinTime, selection.MaxTime, selection.MatcherSets = minTime, maxTime, nil
+	for _, matchers := range x.selection.MatcherSets {
+		selection.MatcherSets = append(selection.MatcherSets, slices.Concat(narrowing, matchers))
+	}
+	page, err := x.readPage(ctx, selection)
+	return slices.DeleteFunc(slices.Clone(page), func(series summary.Series) bool {
+		return labels.Compare(series.Labels, batch[0]) < 0 || labels.Compare(series.Labels, batch[len(batch)-1]) > 0
+	}), err
+}
+
+// newValuesMatcher returns a matcher of exactly the values that a label has in sets.
+func newValuesMatcher(sets []labels.Labels, name string) (*labels.Matcher, error) {
+	patterns := map[string]string{}
+	for _, set := range sets {
+		if value := set.Get(name); patterns[value] == "" {
+			patterns[value] = regexp.QuoteMeta(value)
+		}
+	}
+	if len(patterns) == 1 {
+		return labels.NewMatcher(labels.MatchEqual, name, sets[0].Get(name))
+	}
+	return literalset.NewMatcher(labels.MatchRegexp, name, strings.Join(slices.Sorted(maps.Values(patterns)), "|"))
+}
+
+func (x *Export) readPage(ctx context.Context, selection summary.Selection) ([]summary.Series, error) {
+	config := &x.engine.config
+	selection.MaxBytes = min(selection.MaxBytes, maxPageBytes, config.Budget.GetLimit()/pageBudgetDivisor)
+	if config.Views != nil && slices.ContainsFunc(selection.MatcherSets, config.Views.IsView) {
+		return config.Views.ReadSamples(ctx, x.Coverage.Published, selection)
+	}
+	return config.Summaries.ReadSamples(ctx, x.Coverage.Epoch, selection)
+}
+
+func (x *Export) visitPage(page []summary.Series, visit func(promql.Series) error) error {
+	memory := x.engine.memory.NewReservation()
+	defer memory.Close()
+	if err := memory.Grow(summary.MeasureSeries(page)); err != nil {
+		return err
+	}
+	for index := range page {
+		converted := convertSamples(page[index:index+1], isAnySample)
+		normalizeHistograms(converted)
+		if err := visit(converted[0]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
