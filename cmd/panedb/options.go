@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/model"
 
+	"panedb/internal/api"
 	"panedb/internal/ingest"
 	"panedb/internal/node"
 	"panedb/internal/query"
@@ -24,10 +26,11 @@ import (
 type nodeOptions struct {
 	Placement     string    `group:"Queries" enum:"auto,maintain-all,rebuild-all" default:"auto" help:"Which summaries to maintain: ${enum}."`
 	SummaryMemory *byteSize `group:"Queries" placeholder:"SIZE" help:"Memory for maintained summaries, per node. Default: 30% of --memory-limit."`
+	CORSOrigin    string    `group:"Queries" name:"cors-origin" placeholder:"REGEX" help:"Origins of the web pages that may read. Default: none."`
 
 	Rules           []string `group:"Rules" type:"path" placeholder:"GLOB" help:"Prometheus rule files. May be repeated."`
 	AlertmanagerURL []string `group:"Rules" placeholder:"URL" help:"Alertmanager that receives the alerts. May be repeated."`
-	ExternalLabel   []string `group:"Rules" sep:"none" placeholder:"NAME=VALUE" help:"Label that is added to alerts, and that templates read as $$externalLabels. May be repeated."`
+	ExternalLabel   []string `group:"Rules" sep:"none" placeholder:"NAME=VALUE" help:"Label that is added to alerts and by /federate, and that templates read as $$externalLabels. May be repeated."`
 	ExternalURL     string   `group:"Rules" placeholder:"URL" help:"Base of the links in alerts. Default: the address of the evaluating node."`
 
 	Partitions     int                    `group:"Storage" placeholder:"N" help:"Number of partitions. Fixed when the cluster is created. Default: ${partitions}, or more with over 21 initial peers."`
@@ -105,6 +108,9 @@ func (o nodeOptions) applyTo(config *node.Config) error {
 
 	config.RulePatterns, config.AlertmanagerURLs, config.ExternalURL = o.Rules, o.AlertmanagerURL, o.ExternalURL
 	config.ExternalLabels = o.ExternalLabel
+	if config.AllowedOrigins, err = api.CompileOrigins(o.CORSOrigin); err != nil {
+		return fmt.Errorf("--cors-origin: %w", err)
+	}
 
 	config.Cluster.PartitionCount = o.Partitions
 	config.Cluster.ReplicaCount = o.Replicas

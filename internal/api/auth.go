@@ -53,6 +53,9 @@ func (t Tokens) authorize(role role, r *http.Request) error {
 	return errUnauthorized.Errorf("this endpoint requires the %s token (--%[1]s-token-file), as a bearer token or a basic authentication password", role)
 }
 
+// HasAdminToken reports whether r may use the routes of Admin.
+func (s *Server) HasAdminToken(r *http.Request) bool { return s.tokens.authorize(adminRole, r) == nil }
+
 func getToken(r *http.Request) string {
 	if token := r.Header.Get(TokenHeader); token != "" {
 		return token

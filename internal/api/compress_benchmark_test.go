@@ -75,7 +75,7 @@ func BenchmarkCompression(b *testing.B) {
 		b.Skip("-answers matches no response with points")
 	}
 	var current *query.Result
-	writeCurrent := func(w http.ResponseWriter, r *http.Request) { writeResult(r.Context(), w, current) }
+	writeCurrent := func(w http.ResponseWriter, r *http.Request) { writeResult(r.Context(), w, current, nil) }
 	for name, handler := range map[string]http.HandlerFunc{
 		"plain":    writeCurrent,
 		"pointzip": compressResponses(writeCurrent),

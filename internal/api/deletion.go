@@ -18,10 +18,7 @@ func (s *Server) HandleDeletion(deleteSeries func(ctx context.Context, matcherSe
 	for _, method := range []string{http.MethodPost, http.MethodPut} {
 		s.handleForm(TenantAdmin, method+" /api/v1/admin/tsdb/delete_series", func(e exchange) error {
 			p := parameters{form: e.request.Form}
-			matcherSets, start, end := p.getSelectors(s.getEngine(e.request.Context())), p.getTimeOr("start", math.MinInt64), p.getTimeOr("end", math.MaxInt64)
-			if len(matcherSets) == 0 {
-				p.fail("match[]", "at least one selector")
-			}
+			matcherSets, start, end := p.requireSelectors(s.getEngine(e.request.Context())), p.getTimeOr("start", math.MinInt64), p.getTimeOr("end", math.MaxInt64)
 			if end < start {
 				p.fail("end", `a time that is not before "start"`)
 			}

@@ -44,19 +44,32 @@ func (r reservingReader) Read(buffer []byte) (int, error) {
 }
 
 func (e exchange) parseForm() error {
-	r, connection := e.request, http.NewResponseController(e.response)
+	r := e.request
 	if r.ContentLength != 0 {
 		r.Body = reservingReader{http.MaxBytesReader(e.response, r.Body, maxFormBytes), e.memory}
+	}
+	return e.receiveBody(func() error {
+		err := r.ParseForm()
+		if err == nil {
+			err = r.ParseMultipartForm(maxFormBytes)
+		}
+		if errors.Is(err, http.ErrNotMultipart) {
+			return nil
+		}
+		return err
+	})
+}
+
+// receiveBody bounds the duration of read, which consumes the body of the request.
+func (e exchange) receiveBody(read func() error) error {
+	connection := http.NewResponseController(e.response)
+	if e.request.ContentLength != 0 {
 		_ = connection.SetReadDeadline(time.Now().Add(transferTimeout)) // It fails only if there is no connection.
 	}
-	err := r.ParseForm()
-	if err == nil {
-		err = r.ParseMultipartForm(maxFormBytes)
-	}
-	switch {
+	switch err := read(); {
 	case errors.Is(err, budget.ErrExhausted):
 		return err
-	case err != nil && !errors.Is(err, http.ErrNotMultipart):
+	case err != nil:
 		return ErrInvalidParameter.Errorf("cannot parse the form (the limit is %d bytes): %w", maxFormBytes, err)
 	}
 	_ = connection.SetReadDeadline(time.Time{}) // An expired deadline would cancel the query.

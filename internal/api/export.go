@@ -17,6 +17,21 @@ type exportEndpoints struct {
 	externalLabels map[string]string
 }
 
+// HandleExports adds remote read, JSON lines and federation, which adds externalLabels. It follows HandleQueries.
+func (s *Server) HandleExports(externalLabels map[string]string) {
+	handleExport := func(pattern string, serve func(exportEndpoints, context.Context, exchange) error) {
+		s.handleForm(Read, pattern, func(e exchange) error {
+			endpoints := exportEndpoints{queryEndpoints{s.getEngine(e.request.Context()), &s.queries}, externalLabels}
+			return s.queryLog.Run(e.request.Context(), describeRequest(e.request), e.request.RemoteAddr, func(ctx context.Context) error { return serve(endpoints, ctx, e) })
+		})
+	}
+	handleExport("POST /api/v1/read", exportEndpoints.serveRemoteRead)
+	for _, method := range []string{"GET", "POST"} {
+		handleExport(method+" /api/v1/export", exportEndpoints.serveJSONLines)
+		handleExport(method+" /federate", exportEndpoints.serveFederation)
+	}
+}
+
 // openExport applies the restriction and the consistency of the form to request.
 func (x exportEndpoints) openExport(ctx context.Context, e exchange, request query.ExportRequest) (*query.Export, error) {
 	p := parameters{form: e.request.Form}

@@ -158,6 +158,14 @@ func (p *parameters) getSelectors(engine Engine) [][]*labels.Matcher {
 	return selectors
 }
 
+func (p *parameters) requireSelectors(engine Engine) [][]*labels.Matcher {
+	selectors := p.getSelectors(engine)
+	if len(selectors) == 0 {
+		p.fail("match[]", "at least one selector")
+	}
+	return selectors
+}
+
 // matchesEmptyLabels is true for a selector such as {job=""}, which an unset variable gives.
 func matchesEmptyLabels(matchers []*labels.Matcher) bool {
 	return !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return !matcher.Matches("") })

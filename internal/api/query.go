@@ -3,9 +3,11 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"runtime"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/model"
 
@@ -76,6 +78,7 @@ func (q queryEndpoints) serveResult(ctx context.Context, e exchange, request que
 	if err != nil {
 		return err
 	}
+	start := time.Now()
 	result, err := runCounted(ctx, q.queries, request, request.Consistency, evaluate)
 	if err == nil {
 		err = e.reserveAnswer(measureResult(result))
@@ -83,11 +86,17 @@ func (q queryEndpoints) serveResult(ctx context.Context, e exchange, request que
 	if err != nil {
 		return err
 	}
-	if e.request.Form.Get("stats") != "" {
-		counts, _ := json.Marshal(work.GetRecorded(ctx).ToMap()) // Marshaling integers cannot fail.
-		e.response.Header().Set("X-Panedb-Work", string(counts))
+	var stats []byte
+	if level := e.request.Form.Get("stats"); level != "" {
+		counts := work.GetRecorded(ctx)
+		encoded, _ := json.Marshal(counts.ToMap()) // Marshaling integers cannot fail.
+		e.response.Header().Set("X-Panedb-Work", string(encoded))
+		if level == "all" {
+			const format = `{"timings":{"evalTotalTime":%[1]g,"execTotalTime":%[1]g},"samples":{"totalQueryableSamples":%d},"work":%s}`
+			stats = fmt.Appendf(nil, format, time.Since(start).Seconds(), counts[work.SamplesDecoded], encoded)
+		}
 	}
-	writeResult(ctx, e.response, result)
+	writeResult(ctx, e.response, result, stats)
 	return nil
 }
 

@@ -245,7 +245,7 @@ func BenchmarkWritePanel(b *testing.B) {
 		m.Values[i] = rand.ExpFloat64()
 	}
 	for b.Loop() {
-		writeResult(b.Context(), discardResponse{io.Discard, http.Header{}}, &query.Result{Type: parser.ValueTypeMatrix, Matrix: m})
+		writeResult(b.Context(), discardResponse{io.Discard, http.Header{}}, &query.Result{Type: parser.ValueTypeMatrix, Matrix: m}, nil)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(m.Values)), "ns/point")
 }

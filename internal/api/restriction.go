@@ -16,7 +16,7 @@ var restrictionParameters = []string{"extra_label", "extra_filters[]", "extra_fi
 // restrictablePaths lists the endpoints that apply restrictionParameters, or that return nothing about series.
 var restrictablePaths = []string{
 	"/api/v1/query", "/api/v1/query_range", "/api/v1/series", "/api/v1/labels", "/api/v1/label/{name}/values", "/api/v1/metadata",
-	"/api/v1/format_query", "/api/v1/query_exemplars", "/api/v1/status/buildinfo",
+	"/api/v1/export", "/api/v1/read", "/federate", "/api/v1/format_query", "/api/v1/query_exemplars", "/api/v1/status/buildinfo",
 }
 
 // checkRestrictable refuses a request whose endpoint would ignore its restriction.

@@ -52,12 +52,16 @@ const (
 
 var answerWriterPool = sync.Pool{New: func() any { return new(answerWriter) }}
 
-func startAnswer(response http.ResponseWriter, coverage query.Coverage) *answerWriter {
-	header := response.Header()
-	header.Set("Content-Type", "application/json")
+func setCoverageHeaders(header http.Header, coverage query.Coverage) {
 	header.Set("X-Panedb-Watermark", strconv.FormatInt(coverage.Watermark, 10))
 	header.Set("X-Panedb-Epoch", strconv.FormatUint(coverage.Number, 10))
 	header.Set("X-Panedb-Quantile-Error", string(appendFloat(nil, coverage.QuantileError)))
+}
+
+func startAnswer(response http.ResponseWriter, coverage query.Coverage) *answerWriter {
+	header := response.Header()
+	header.Set("Content-Type", "application/json")
+	setCoverageHeaders(header, coverage)
 	w := answerWriterPool.Get().(*answerWriter)
 	w.response, w.body, w.streaming, w.usesPointzip = response, w.body[:0], false, false
 	w.printedBytes, w.err = 0, nil
@@ -133,7 +137,8 @@ func writeMetadata(ctx context.Context, response http.ResponseWriter, result *qu
 	w.finishAnswer(ctx, result.Coverage, result.Warnings, result.Infos)
 }
 
-func writeResult(ctx context.Context, response http.ResponseWriter, result *query.Result) {
+// writeResult adds stats, which is JSON, unless it is nil.
+func writeResult(ctx context.Context, response http.ResponseWriter, result *query.Result, stats []byte) {
 	w := startAnswer(response, result.Coverage)
 	w.writeRaw(`{"resultType":"` + string(result.Type) + `","result":`)
 	m := result.Matrix
@@ -153,6 +158,9 @@ func writeResult(ctx context.Context, response http.ResponseWriter, result *quer
 			w.formatSteps(m.Steps)
 		}
 		w.writeArray(m.RowCount(), func(row int) { w.writeMatrixRow(m, row) })
+	}
+	if stats != nil {
+		w.body = append(append(w.body, `,"stats":`...), stats...)
 	}
 	w.writeRaw("}")
 	w.finishAnswer(ctx, result.Coverage, result.Warnings, result.Infos)

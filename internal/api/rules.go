@@ -48,6 +48,10 @@ func (p *parameters) getRuleFilter(engine Engine) rules.Filter {
 	if filter.Type != "" && filter.Type != "alert" && filter.Type != "record" {
 		p.fail("type", `"alert" or "record"`)
 	}
+	filter.GroupLimit, filter.GroupToken = p.getInteger("group_limit", 0), p.getText("group_next_token")
+	if filter.GroupLimit <= 0 && (p.getText("group_limit") != "" || filter.GroupToken != "") {
+		p.fail("group_limit", "a positive integer")
+	}
 	if text := p.getText("exclude_alerts"); text != "" {
 		var err error
 		if filter.ExcludeAlerts, err = strconv.ParseBool(text); err != nil {

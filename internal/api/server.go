@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"regexp"
 	"sync"
 	"time"
 
@@ -35,6 +36,7 @@ type Engine interface {
 	Series(context.Context, query.MetadataRequest) (*query.MetadataResult, error)
 	LabelNames(context.Context, query.MetadataRequest) (*query.MetadataResult, error)
 	LabelValues(context.Context, string, query.MetadataRequest) (*query.MetadataResult, error)
+	OpenExport(context.Context, query.ExportRequest) (*query.Export, error)
 }
 
 // Tenants holds the cluster's settings for tenants.
@@ -46,6 +48,8 @@ type Tenants interface {
 // Config configures a Server.
 type Config struct {
 	Tokens Tokens
+	// AllowedOrigins, if not nil, matches the web pages that may read.
+	AllowedOrigins *regexp.Regexp
 	// Tenants may be nil: every request is then of tenant.Anonymous.
 	Tenants Tenants
 	// RefuseWrite answers an unauthorized request to an endpoint of Write,
@@ -63,19 +67,20 @@ type Config struct {
 
 // Server routes client requests. Endpoints may be added while it serves.
 type Server struct {
-	mux           *http.ServeMux
-	routesMutex   sync.Mutex
-	routes        []Route
-	getEngine     func(context.Context) Engine
-	tenants       Tenants
-	tokens        Tokens
-	memory        *budget.Account
-	queries       queryCounter
-	queryLog      *querylog.Log
-	refuseWrite   func(http.ResponseWriter, *http.Request, error)
-	reportRefusal func(*http.Request)
-	logger        *slog.Logger
-	logLimiter    rate.Sometimes
+	mux            *http.ServeMux
+	routesMutex    sync.Mutex
+	routes         []Route
+	getEngine      func(context.Context) Engine
+	tenants        Tenants
+	tokens         Tokens
+	allowedOrigins *regexp.Regexp
+	memory         *budget.Account
+	queries        queryCounter
+	queryLog       *querylog.Log
+	refuseWrite    func(http.ResponseWriter, *http.Request, error)
+	reportRefusal  func(*http.Request)
+	logger         *slog.Logger
+	logLimiter     rate.Sometimes
 
 	requestDuration *prometheus.HistogramVec
 	refusals        *prometheus.CounterVec
@@ -85,16 +90,17 @@ type Server struct {
 func NewServer(config Config) *Server {
 	factory := promauto.With(config.Registerer)
 	return &Server{
-		mux:           http.NewServeMux(),
-		refuseWrite:   config.RefuseWrite,
-		reportRefusal: config.ReportRefusal,
-		tokens:        config.Tokens,
-		tenants:       config.Tenants,
-		queryLog:      config.QueryLog,
-		memory:        config.Budget.NewAccount("responses", budget.ClassRead),
-		queries:       queryCounter{maxCount: config.MemoryLimit / memoryPerQuery},
-		logger:        config.Logger,
-		logLimiter:    rate.Sometimes{Interval: time.Second},
+		mux:            http.NewServeMux(),
+		refuseWrite:    config.RefuseWrite,
+		reportRefusal:  config.ReportRefusal,
+		tokens:         config.Tokens,
+		allowedOrigins: config.AllowedOrigins,
+		tenants:        config.Tenants,
+		queryLog:       config.QueryLog,
+		memory:         config.Budget.NewAccount("responses", budget.ClassRead),
+		queries:        queryCounter{maxCount: config.MemoryLimit / memoryPerQuery},
+		logger:         config.Logger,
+		logLimiter:     rate.Sometimes{Interval: time.Second},
 		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "panedb_http_request_duration_seconds",
 			Help:    "Duration of client requests.",
@@ -108,7 +114,11 @@ func NewServer(config Config) *Server {
 }
 
 // ServeHTTP implements http.Handler.
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if !s.servePreflight(w, r) {
+		s.mux.ServeHTTP(w, r)
+	}
+}
 
 // Handle serves an http.ServeMux pattern to the clients that have access.
 func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
@@ -122,6 +132,9 @@ func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 	s.routesMutex.Unlock()
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		start := time.Now()
+		if access.role == readRole {
+			s.allowOrigin(w, r)
+		}
 		tenants, err := s.authorize(access, r)
 		if err != nil {
 			w.Header().Set("WWW-Authenticate", `Basic realm="panedb"`)
@@ -187,7 +200,9 @@ func (s *Server) handleForm(access Access, pattern string, serve func(exchange) 
 		if err == nil {
 			err = serve(e)
 		}
-		if err != nil {
+		if interrupted, hasStarted := errors.AsType[interruptedError](err); hasStarted {
+			s.abortResponse(r, interrupted)
+		} else if err != nil {
 			s.WriteError(w, err)
 		}
 	}))

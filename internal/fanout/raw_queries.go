@@ -40,7 +40,7 @@ func (s *Service) ListLabelValues(ctx context.Context, epoch topology.Epoch, nam
 }
 
 var samplesQuery = rawQuery[Series]{
-	method: "summary.samples", gather: gatherSamples, size: getSeriesSize, encode: encodeSeries, decode: decodeSeries,
+	method: "summary.samples", gather: gatherSamples, size: Series.MeasureBytes, encode: encodeSeries, decode: decodeSeries,
 	compare: func(a, b Series) int { return labels.Compare(a.Labels, b.Labels) },
 }
 
@@ -124,10 +124,11 @@ func gatherSamples(partition operator.Partition, request rawRequest, collected *
 
 func getLabelsSize(set labels.Labels) int { return 16 + int(set.ByteSize()) }
 
-func getSeriesSize(series Series) int {
+// MeasureBytes returns the memory of the series.
+func (s Series) MeasureBytes() int {
 	const headerBytes = 72
-	size := headerBytes + getLabelsSize(series.Labels) + 16*len(series.Timestamps) + 8*len(series.Histograms)
-	for _, value := range series.Histograms {
+	size := headerBytes + getLabelsSize(s.Labels) + 16*len(s.Timestamps) + 8*len(s.Histograms)
+	for _, value := range s.Histograms {
 		if value != nil {
 			size += value.Size()
 		}

@@ -13,6 +13,7 @@ import (
 
 	"panedb/internal/errid"
 	"panedb/internal/ingest/batch"
+	"panedb/internal/ingest/jsonlines"
 	"panedb/internal/ingest/otlp"
 	"panedb/internal/ingest/remotewrite"
 	"panedb/internal/ingest/textformat"
@@ -23,6 +24,7 @@ const (
 	RemoteWritePath = "/api/v1/write"
 	OTLPPath        = "/api/v1/otlp/v1/metrics"
 	TextImportPath  = "/api/v1/import/prometheus"
+	JSONImportPath  = "/api/v1/import"
 )
 
 const (
@@ -71,6 +73,12 @@ func (s *Service) ServeRemoteWrite(writer http.ResponseWriter, httpRequest *http
 // ServeTextImport handles the text exposition format and OpenMetrics.
 func (s *Service) ServeTextImport(writer http.ResponseWriter, httpRequest *http.Request) {
 	writePlainReply(writer, s.serveWrite(writer, httpRequest, selectTextFormat(httpRequest.Header)))
+}
+
+// ServeJSONImport handles JSON lines, whatever their Content-Type.
+func (s *Service) ServeJSONImport(writer http.ResponseWriter, httpRequest *http.Request) {
+	decode := func(_ context.Context, output *batch.Batch) error { return jsonlines.DecodeBatch(output) }
+	writePlainReply(writer, s.serveWrite(writer, httpRequest, format{protocol: protocolJSON, defaultEncoding: encodingIdentity, decode: decode}))
 }
 
 // RefuseWrite answers a write that is not decoded, in the error format of its endpoint.
@@ -171,7 +179,7 @@ func (s *Service) serveWrite(writer http.ResponseWriter, httpRequest *http.Reque
 
 func (r *request) decodeAndSave(writer http.ResponseWriter, httpRequest *http.Request, selected format) error {
 	ctx := httpRequest.Context()
-	extraLabels, err := parseExtraLabels(httpRequest.URL.RawQuery)
+	extraLabels, err := ParseExtraLabels(httpRequest.URL.RawQuery)
 	if err != nil {
 		return err
 	}
@@ -204,8 +212,8 @@ func (r *request) decodeAndSaveWhole(ctx context.Context, selected format, extra
 	return r.saveSamples(ctx)
 }
 
-// parseExtraLabels returns the labels of the extra_label=name=value parameters of a URL.
-func parseExtraLabels(rawQuery string) (extra map[string]string, err error) {
+// ParseExtraLabels returns the labels of the extra_label=name=value parameters of a URL.
+func ParseExtraLabels(rawQuery string) (extra map[string]string, err error) {
 	if rawQuery == "" {
 		return extra, nil
 	}

@@ -21,6 +21,7 @@ const (
 	protocolRemoteWrite2 protocol = "remote_write_2"
 	protocolOTLP         protocol = "otlp"
 	protocolText         protocol = "text"
+	protocolJSON         protocol = "json"
 )
 
 // logInterval is the shortest time between two log records of one kind.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"regexp"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type Config struct {
 	ListenAddress  string
 	WebConfigFile  string
 	AllowAnonymous bool
+	// AllowedOrigins is api.Config.AllowedOrigins.
+	AllowedOrigins *regexp.Regexp
 	// A nil Tokens.Admin or an empty ClusterKey is read from DataDirectory, or created there.
 	Tokens     api.Tokens
 	ClusterKey string

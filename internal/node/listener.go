@@ -110,6 +110,8 @@ func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request, listenAddress n
 	switch {
 	case path == "/-/healthy":
 		fmt.Fprintln(w, "panedb is healthy.")
+	case path == "/health": // VictoriaMetrics's tools call it.
+		fmt.Fprint(w, "OK")
 	case err == nil:
 		if isWrite || strings.HasPrefix(path, "/api/v1/query") {
 			n.coordinator.CountClientRequest()

@@ -119,7 +119,7 @@ func (n *Node) start(ctx context.Context) error {
 	queryLog := querylog.NewLog(n.config.SlowQueryThreshold, n.config.Logger)
 	n.server = api.NewServer(api.Config{
 		Tokens: n.config.Tokens, RefuseWrite: ingest.RefuseWrite, Budget: n.memory, MemoryLimit: n.config.MemoryLimit,
-		QueryLog: queryLog, Logger: n.config.Logger, Registerer: n.registry,
+		AllowedOrigins: n.config.AllowedOrigins, QueryLog: queryLog, Logger: n.config.Logger, Registerer: n.registry,
 		ReportRefusal: func(r *http.Request) { n.ingest.ReportRefusal(r) }, // n.ingest is set before the server gets a request.
 	})
 	n.handleInit()

@@ -68,6 +68,8 @@ func (n *Node) startReadPath() error {
 	})
 	n.summaries.HandleForwarded(n.engine.ServeForwarded)
 	n.server.HandleQueries(func(ctx context.Context) api.Engine { return n.engine.ForContext(ctx) })
+	externalLabels, _ := parseExternalLabels(n.config.ExternalLabels) // Config.Validate has checked them.
+	n.server.HandleExports(externalLabels)
 	n.server.HandleWatermark(n.coordinator.AdvanceWatermark)
 	return nil
 }

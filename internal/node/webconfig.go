@@ -21,7 +21,7 @@ import (
 var errNoCredentials = errid.Define("credentials-not-configured", errid.Unavailable)
 
 func isWritePath(path string) bool {
-	return path == ingest.RemoteWritePath || path == ingest.OTLPPath || path == ingest.TextImportPath
+	return path == ingest.RemoteWritePath || path == ingest.OTLPPath || path == ingest.TextImportPath || path == ingest.JSONImportPath
 }
 
 // allowedClients is the part of --web-config-file that authenticates clients.

@@ -189,8 +189,10 @@ func (x *Export) readPage(ctx context.Context, selection summary.Selection) ([]s
 func (x *Export) visitPage(page []summary.Series, visit func(promql.Series) error) error {
 	memory := x.engine.memory.NewReservation()
 	defer memory.Close()
-	if err := memory.Grow(summary.MeasureSeries(page)); err != nil {
-		return err
+	for _, series := range page {
+		if err := memory.Grow(int64(series.MeasureBytes())); err != nil {
+			return err
+		}
 	}
 	for index := range page {
 		converted := convertSamples(page[index:index+1], isAnySample)

@@ -65,6 +65,8 @@ type LoadError struct {
 // RuleList is the data of /api/v1/rules.
 type RuleList struct {
 	Groups []GroupStatus `json:"groups"`
+	// GroupNextToken is the Filter.GroupToken of the next page, if there is one.
+	GroupNextToken string `json:"groupNextToken,omitempty"`
 	// LoadErrors covers this node, and those that evaluate any of the rules.
 	LoadErrors []LoadError `json:"loadErrors,omitempty"`
 }
@@ -77,6 +79,9 @@ type Filter struct {
 	// Selectors are alternatives for the labels in a rule's definition.
 	Selectors     [][]*labels.Matcher
 	ExcludeAlerts bool
+	// GroupLimit, if positive, is the size of a page. GroupToken names its first group.
+	GroupLimit int
+	GroupToken string
 }
 
 func (f Filter) matches(candidate *ruleset.Rule) bool {
@@ -102,7 +107,7 @@ func (s *Service) ListRules(ctx context.Context, filter Filter) (RuleList, error
 		return RuleList{}, err
 	}
 	_ = s.confirmRuleSet(ctx) // The list must be able to report an outage.
-	return s.listInstalledRules(ctx, filter), nil
+	return s.listInstalledRules(ctx, filter).selectPage(filter)
 }
 
 func (s *Service) listInstalledRules(ctx context.Context, filter Filter) RuleList {
@@ -127,7 +132,7 @@ func (s *Service) listInstalledRules(ctx context.Context, filter Filter) RuleLis
 			groups = appendRuleStatus(groups, alerting.IncompleteRule, node, own)
 		}
 	}
-	return RuleList{groups, loadErrors}
+	return RuleList{Groups: groups, LoadErrors: loadErrors}
 }
 
 // waitForRuleSet blocks only after a start, while the node has the documents that it saved earlier.
