@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"panedb/internal/api"
+	"panedb/internal/compiler"
 	"panedb/internal/ingest"
 	"panedb/internal/node"
 	"panedb/internal/query"
@@ -26,6 +28,7 @@ import (
 type nodeOptions struct {
 	Placement     string    `group:"Queries" enum:"auto,maintain-all,rebuild-all" default:"auto" help:"Which summaries to maintain: ${enum}."`
 	SummaryMemory *byteSize `group:"Queries" placeholder:"SIZE" help:"Memory for maintained summaries, per node. Default: 30% of --memory-limit."`
+	EnableFeature []string  `group:"Queries" enum:"promql-experimental-functions" placeholder:"NAME" help:"Optional feature: ${enum}."`
 	CORSOrigin    string    `group:"Queries" name:"cors-origin" placeholder:"REGEX" help:"Origins of the web pages that may read. Default: none."`
 
 	Rules           []string `group:"Rules" type:"path" placeholder:"GLOB" help:"Prometheus rule files. May be repeated."`
@@ -124,11 +127,12 @@ func (o nodeOptions) applyTo(config *node.Config) error {
 
 	config.SlowQueryThreshold = time.Duration(o.SlowQueryThreshold)
 	config.QueryLimits = query.Limits{
-		MaxTextBytes:   int(o.QueryMaxTextBytes),
-		MaxDepth:       o.QueryMaxDepth,
-		MaxSteps:       o.QueryMaxSteps,
-		MaxMemoryBytes: o.QueryMaxMemory.getOr(cmp.Or(config.RebuildMemory/2, config.MemoryLimit/10)),
-		Timeout:        time.Duration(o.QueryTimeout),
+		MaxTextBytes:      int(o.QueryMaxTextBytes),
+		MaxDepth:          o.QueryMaxDepth,
+		AllowsExperiments: slices.Contains(o.EnableFeature, compiler.ExperimentalFeature),
+		MaxSteps:          o.QueryMaxSteps,
+		MaxMemoryBytes:    o.QueryMaxMemory.getOr(cmp.Or(config.RebuildMemory/2, config.MemoryLimit/10)),
+		Timeout:           time.Duration(o.QueryTimeout),
 	}
 	config.SeriesLimitLabel = o.SeriesLimitLabel
 	config.WriteLimits = ingest.Limits{

@@ -25,6 +25,12 @@ func Compile(text string, options Options) (*Plan, error) {
 	if err != nil {
 		return nil, ErrInvalidQuery.Errorf("%w", err)
 	}
+	experiment, err := findExperiment(root)
+	if err != nil {
+		return nil, ErrInvalidQuery.Errorf("%w", err)
+	} else if experiment != "" && !options.AllowsExperiments {
+		return nil, ErrInvalidQuery.Errorf("%s() is experimental and must be enabled with --enable-feature=%s", experiment, ExperimentalFeature)
+	}
 	durations := durationResolver{step: options.Step, queryRange: options.Range}
 	if err := durations.resolveTree(root); err != nil {
 		return nil, ErrInvalidQuery.Errorf("%w", err)
@@ -35,7 +41,9 @@ func Compile(text string, options Options) (*Plan, error) {
 	}
 	counterInputs := listCounterInputs(root)
 	keys := IntersectKeys(ListInputs(root, Input{}))
-	propagateMatchers(root)
+	if experiment == "" {
+		propagateMatchers(root)
+	}
 	options.PartitionLabel = cmp.Or(options.PartitionLabel, topology.DefaultPartitionLabel)
 	c := compilation{options: options, relabelings: calls, locality: map[parser.Expr]bool{}}
 	plan := &Plan{Text: text, Type: root.Type(), Root: c.compile(root), Level: options.Level, DependsOnSteps: durations.dependsOnSteps, Keys: keys}
@@ -46,7 +54,9 @@ func Compile(text string, options Options) (*Plan, error) {
 	if plan.ReadsRawSamples() {
 		markHistogramStatistics(root, text)
 	}
-	trimRows(plan.Root, nil)
+	if plan.IsExperimental = experiment != ""; !plan.IsExperimental {
+		trimRows(plan.Root, nil)
+	}
 	assignIDs(plan.Root, options.Tenant)
 	plan.IsApproximate, plan.ReadsSamples = c.isApproximate, len(listSelectors(root)) > 0
 	return plan, nil
@@ -136,7 +146,7 @@ func newOperatorNode(expression parser.Expr, inputs ...*Node) *Node {
 		}
 	case *parser.Call:
 		name := operator.Func.Name
-		node.IsOrdered = name == "sort" || name == "sort_desc"
+		node.IsOrdered = name == "sort" || name == "sort_desc" || name == "sort_by_label" || name == "sort_by_label_desc"
 		if !pointFunctions[name] && !isRelabeling(operator) {
 			return node
 		}

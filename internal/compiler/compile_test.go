@@ -94,7 +94,7 @@ func TestCompileRefusesInvalidText(t *testing.T) {
 	for text, expected := range map[string]string{
 		`sum(`:                                   "unclosed left parenthesis",
 		`x[1m - 1m]`:                             "duration must be greater than 0",
-		`mad_over_time(x[1m])`:                   "is not enabled",
+		`mad_over_time(x[1m])`:                   "--enable-feature=",
 		`quantile_over_time_by(time(), x[1m])`:   "must be a number",
 		`quantile_over_time_by(0.5, x[1m], "")`:  "invalid label name",
 		`quantile_over_time_by(0.5, x, "label")`: "expected type range vector",

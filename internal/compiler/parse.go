@@ -30,11 +30,11 @@ func newParser() parser.Parser {
 		Variadic:   -1,
 		ReturnType: parser.ValueTypeVector,
 	}
-	return parser.NewParser(parser.Options{Functions: functions})
+	return parser.NewParser(parser.Options{Functions: functions, EnableExperimentalFunctions: true})
 }
 
-// Parser returns the parser of panedb's dialect: stable PromQL and
-// PooledQuantileFunction.
+// Parser returns the parser of panedb's dialect: PromQL and
+// PooledQuantileFunction. Compile decides about the experimental functions.
 func Parser() parser.Parser { return sharingParser{promQLParser} }
 
 // sharingParser compiles each long pattern once, and a long list of literals as a set.

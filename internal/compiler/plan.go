@@ -41,6 +41,8 @@ type Options struct {
 	// PushesSubqueries makes a subquery of a local expression local. It then needs no memory for its
 	// points, but each read computes them all again. It requires topology.ClusterVersion4.
 	PushesSubqueries bool
+	// AllowsExperiments admits Prometheus's experimental functions.
+	AllowsExperiments bool
 	// IsView, if not nil, reports the selectors that partitions must not evaluate.
 	// They become KindSelector and KindRangeSelector nodes.
 	IsView func(matchers []*labels.Matcher) bool
@@ -58,6 +60,8 @@ type Plan struct {
 	HasSubqueries, PushesSubqueries bool
 	// ReadsSamples reports that the query has a selector.
 	ReadsSamples bool
+	// IsExperimental reports an experimental function. Such a query is neither rewritten nor forwarded.
+	IsExperimental bool
 	// IsApproximate reports that the query reads a sketch.
 	IsApproximate bool
 	CounterInputs []CounterInput

@@ -32,6 +32,8 @@ func (v *evaluation) applyAggregation(node *compiler.Node, inputs []*matrix.Matr
 	switch aggregation.Op {
 	case parser.COUNT, parser.GROUP:
 		return aggregate(replaceHistograms(input))
+	case parser.LIMITK, parser.LIMIT_RATIO:
+		return v.applyFallback(node, []*matrix.Matrix{input, inputs[1]}, nil, input.Steps)
 	case parser.COUNT_VALUES:
 		return v.countValues(aggregation, node.Inputs[1].Text, input)
 	case parser.SUM, parser.AVG:

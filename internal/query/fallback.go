@@ -111,8 +111,12 @@ func (v *evaluation) applyWindowFallback(node *compiler.Node, inputs []*matrix.M
 // replaceOperands returns a copy of an operator that Prometheus may modify.
 func replaceOperands(operator parser.Expr, operands []parser.Expr) parser.Expr {
 	switch node := operator.(type) {
-	case *parser.AggregateExpr: // Only sum and avg, which have no parameter.
-		return &parser.AggregateExpr{Op: node.Op, Expr: operands[0], Grouping: slices.Clone(node.Grouping), Without: node.Without, PosRange: node.PosRange}
+	case *parser.AggregateExpr:
+		aggregation := &parser.AggregateExpr{Op: node.Op, Expr: operands[0], Grouping: slices.Clone(node.Grouping), Without: node.Without, PosRange: node.PosRange}
+		if len(operands) > 1 {
+			aggregation.Param = operands[1]
+		}
+		return aggregation
 	case *parser.UnaryExpr:
 		return &parser.UnaryExpr{Op: node.Op, Expr: operands[0], StartPos: node.StartPos}
 	case *parser.BinaryExpr:

@@ -49,7 +49,7 @@ type Forwarder interface {
 // nor an error, the query must run on this node.
 func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Result, error) {
 	forwarder, request := v.engine.config.Forwarder, v.request
-	if forwarder == nil || request.At != nil || !plan.ReadsSamples || steps.Count == 0 ||
+	if forwarder == nil || request.At != nil || plan.IsExperimental || !plan.ReadsSamples || steps.Count == 0 ||
 		plan.Type != parser.ValueTypeVector || plan.ReadsRawSamples() {
 		return nil, nil
 	}

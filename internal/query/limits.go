@@ -11,11 +11,12 @@ import (
 // Limits bound queries. A zero field takes its default. Each refusal names the
 // flag that is given with the field.
 type Limits struct {
-	MaxTextBytes   int           // --query-max-text-bytes
-	MaxDepth       int           // --query-max-depth
-	MaxSteps       int           // --query-max-steps; also of each subquery
-	MaxMemoryBytes int64         // --query-max-memory
-	Timeout        time.Duration // --query-timeout
+	MaxTextBytes      int           // --query-max-text-bytes
+	MaxDepth          int           // --query-max-depth
+	MaxSteps          int           // --query-max-steps; also of each subquery
+	MaxMemoryBytes    int64         // --query-max-memory
+	Timeout           time.Duration // --query-timeout
+	AllowsExperiments bool          // --enable-feature
 }
 
 // DefaultLimits are well above what dashboards and rule files use.
@@ -38,11 +39,12 @@ var (
 
 func (l Limits) withDefaults() Limits {
 	return Limits{
-		MaxTextBytes:   cmp.Or(l.MaxTextBytes, DefaultLimits.MaxTextBytes),
-		MaxDepth:       cmp.Or(l.MaxDepth, DefaultLimits.MaxDepth),
-		MaxSteps:       cmp.Or(l.MaxSteps, DefaultLimits.MaxSteps),
-		MaxMemoryBytes: cmp.Or(l.MaxMemoryBytes, DefaultLimits.MaxMemoryBytes),
-		Timeout:        cmp.Or(l.Timeout, DefaultLimits.Timeout),
+		MaxTextBytes:      cmp.Or(l.MaxTextBytes, DefaultLimits.MaxTextBytes),
+		MaxDepth:          cmp.Or(l.MaxDepth, DefaultLimits.MaxDepth),
+		MaxSteps:          cmp.Or(l.MaxSteps, DefaultLimits.MaxSteps),
+		MaxMemoryBytes:    cmp.Or(l.MaxMemoryBytes, DefaultLimits.MaxMemoryBytes),
+		Timeout:           cmp.Or(l.Timeout, DefaultLimits.Timeout),
+		AllowsExperiments: l.AllowsExperiments,
 	}
 }
 

@@ -148,6 +148,7 @@ func (e *Engine) getPlan(request Request, level compiler.Level) (plan preparedPl
 		Tenant:            e.config.Tenant,
 		PartitionLabel:    e.config.PartitionLabel,
 		Level:             level,
+		AllowsExperiments: limits.AllowsExperiments,
 		HasCustomLookback: key.hasCustomLookback,
 		PushesSubqueries:  key.pushesSubqueries,
 		Step:              time.Duration(request.Step) * time.Millisecond,

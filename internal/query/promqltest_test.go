@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/compiler"
 	"panedb/internal/errid"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
@@ -124,6 +125,10 @@ func (e *suiteEngine) answer(ctx context.Context, data *suiteStorage, request qu
 	result, err := e.runOnClusters(ctx, data, request)
 	experimental := querytest.EvaluateOn(ctx, e.experimental, data, request)
 	standard := querytest.EvaluateOn(ctx, querytest.Prometheus, data, request)
+	if plan, err := compiler.Compile(request.Query, compiler.Options{AllowsExperiments: true}); err == nil && plan.IsExperimental {
+		e.compareExperiment(ctx, data, request)
+		return finishedQuery{experimental}, nil
+	}
 	switch {
 	case err == nil && isContractDifference(request, result):
 		e.differenceCount.Add(1)
@@ -143,6 +148,19 @@ func (e *suiteEngine) answer(ctx context.Context, data *suiteStorage, request qu
 		return finishedQuery{&promql.Result{Err: errors.New(strings.TrimSuffix(err.Error(), fmt.Sprintf(" (%s)", id)))}}, nil
 	}
 	return finishedQuery{&promql.Result{Value: querytest.ConvertResult(result), Warnings: convertAnnotations(result)}}, nil
+}
+
+var prometheusWithExperiments = querytest.NewPrometheus(parser.Options{EnableExperimentalFunctions: true})
+
+// compareExperiment checks a query with an experimental function, with and without --enable-feature.
+func (e *suiteEngine) compareExperiment(ctx context.Context, data *suiteStorage, request query.Request) {
+	e.experimentalCount.Add(1)
+	config := data.rebuilding.NewConfig(0)
+	_, err := querytest.Run(ctx, query.NewEngine(config), request)
+	assert.ErrorContains(data.t, err, "--enable-feature="+compiler.ExperimentalFeature, describeRequest(request))
+	config.Limits.AllowsExperiments = true
+	result, err := querytest.Run(ctx, query.NewEngine(config), request)
+	assert.NoError(data.t, querytest.CompareAnswer(querytest.EvaluateOn(ctx, prometheusWithExperiments, data, request), result, err, 1e-12), describeRequest(request))
 }
 
 // runOnClusters returns the rebuilt answer, and asserts that the maintained one is equal.

@@ -31,13 +31,22 @@ type Rewriter interface {
 // listSegments returns at least one segment.
 func (e *Engine) listSegments(ctx context.Context, published topology.Published, text string, steps matrix.Steps) (segments []Segment, err error) {
 	defer recordStage(ctx, stageRewrite, time.Now())
-	if rewriter, canRewrite := e.config.Views.(Rewriter); canRewrite {
+	if rewriter, canRewrite := e.config.Views.(Rewriter); canRewrite && !e.isExperimental(text) {
 		segments, err = rewriter.Rewrite(ctx, published, text, steps)
 	}
 	if err == nil && len(segments) == 0 {
 		segments = []Segment{{Text: text, Steps: steps, UsesViews: true}}
 	}
 	return segments, err
+}
+
+// isExperimental is true for a text that does not compile by itself, too.
+func (e *Engine) isExperimental(text string) bool {
+	if !e.config.Limits.AllowsExperiments {
+		return false
+	}
+	plan, err := e.getPlan(Request{Query: text}, e.getLevel(text))
+	return err != nil || plan.IsExperimental
 }
 
 // needsOriginal reports whether the error of a segment may be caused by its rewrite.

@@ -17,14 +17,19 @@ import (
 )
 
 // Prometheus is Prometheus's engine with the settings of a default server.
-var Prometheus = promql.NewEngine(promql.EngineOpts{
-	MaxSamples:               50_000_000,
-	Timeout:                  time.Minute,
-	EnableAtModifier:         true,
-	EnableNegativeOffset:     true,
-	NoStepSubqueryIntervalFn: func(int64) int64 { return time.Minute.Milliseconds() },
-	Parser:                   parser.NewParser(parser.Options{}),
-})
+var Prometheus = NewPrometheus(parser.Options{})
+
+// NewPrometheus is Prometheus with other options of the parser.
+func NewPrometheus(options parser.Options) *promql.Engine {
+	return promql.NewEngine(promql.EngineOpts{
+		MaxSamples:               50_000_000,
+		Timeout:                  time.Minute,
+		EnableAtModifier:         true,
+		EnableNegativeOffset:     true,
+		NoStepSubqueryIntervalFn: func(int64) int64 { return time.Minute.Milliseconds() },
+		Parser:                   parser.NewParser(options),
+	})
+}
 
 // Reference is the simplest possible store of one epoch. It shares no code with
 // the store under test.

@@ -76,7 +76,7 @@ func loadFile(path string, logger *slog.Logger) ([]Definition, error) {
 	if err != nil {
 		return nil, err
 	}
-	groups, errs := rulefmt.Parse(content, false, model.UTF8Validation, compiler.Parser(), logger.With("file", path))
+	groups, errs := rulefmt.Parse(content, false, model.UTF8Validation, compiler.RuleParser(), logger.With("file", path))
 	for i := range errs {
 		errs[i] = layout.locateError(path, errs[i])
 	}
