@@ -75,7 +75,8 @@ func (p *producer) measureLag(request Request, longOutageAt int64) {
 	if delay > 0 && (elapsed-delay > p.getPeriod()+overdueAfter || (c.lag-delay <= lag && lag < c.lag)) {
 		delay = elapsed // The sender was in backoff, or the fault explains its whole gain.
 	}
-	hasBacklog := longOutageAt > measuredAt || c.isConfirmed()
+	// A first scrape alone may be a late one, so it extends c.end to later scrapes only if a long outage has delayed it.
+	hasBacklog := longOutageAt > measuredAt || (c.isConfirmed() && max(c.end, longOutageAt) > p.firstSeen)
 	if hasBacklog && delay > 0 {
 		// A short backoff can hide in the period. Such losses must not add up to more than a sender can regain in time.
 		c.lowestLag = max(c.lowestLag+min(max(lag-c.lag, -delay), delay), lag-2*minGain)

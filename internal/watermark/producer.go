@@ -191,12 +191,13 @@ func (p *producer) startScrape(write Write, entry uint32, now, servingTime int64
 	if entry != p.lastEntry {
 		p.lastEntry, p.arrivalCount = entry, min(p.arrivalCount+1, periodicArrivalCount)
 	}
-	p.arrivalGap = int32(min(now-p.scrapeArrival, maxInterval))
+	arrivalGap := now - p.scrapeArrival
+	p.arrivalGap = int32(min(arrivalGap, maxInterval))
 	p.series, p.scrapeArrival = write.Series, now
 	copy(p.earlierSamples[1:], p.earlierSamples[:])
 	p.earlierSamples[0] = p.expectedSamples
 	p.previous, p.expectedSamples = p.newest.timestamp, p.newest.samples-p.newest.staleMarkers
-	p.newest = scrape{timestamp: write.Timestamp, isOnSchedule: p.isOnSchedule(step, int64(p.arrivalGap))}
+	p.newest = scrape{timestamp: write.Timestamp, isOnSchedule: p.isOnSchedule(step, arrivalGap)}
 }
 
 // learnInterval takes the event time and the serving time between two scrapes.

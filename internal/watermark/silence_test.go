@@ -72,8 +72,44 @@ func TestGapOfABacklogIsAwaitedForAWholeScrapeInterval(t *testing.T) {
 	}
 }
 
-// An expected failure: no sample must be refused.
-func TestUnorderedBacklogOfInfrequentScrapesCanBeRefused(t *testing.T) {
+func TestUnorderedBacklogOfInfrequentScrapesIsAccepted(t *testing.T) {
 	t.Parallel()
-	assert.True(t, isUnorderedBacklogRefused(138))
+	for _, seed := range []uint64{138, 140, 143, 201} { // Each is refused if the first scrape after an outage counts as on schedule.
+		assert.False(t, isUnorderedBacklogRefused(seed), "seed %d", seed)
+	}
+	for seed := range uint64(*backlogSeedCount / 10) {
+		assert.False(t, isUnorderedBacklogRefused(seed), "seed %d", seed)
+	}
+}
+
+// With seed 71, one late scrape at the edge of the lateness window adds an expired producer again, which then sends current scrapes.
+func TestFaultsDoNotRenewTheGapAfterOneLateScrape(t *testing.T) {
+	t.Parallel()
+	assert.LessOrEqual(t, measureAgeWithLeavingProducers(71), maxGapTimeout+minute)
+}
+
+// The writes resemble those of TestFaultsDoNotRenewTheGapAfterOneLateScrape, but an outage has delayed them.
+func TestFaultsRenewTheGapAfterAFirstScrapeFromAnOutage(t *testing.T) {
+	t.Parallel()
+	const producerID, interval = 100, 5 * second
+	f := newLiveFleet(4)
+	firstTimestamp := f.clock + minute
+	f.stopCluster(15 * minute)
+	f.run(85 * second) // The faultHold of the outage expires before the retry.
+	saveScrape := func(timestamp int64) {
+		f.save(Write{Producer: producerID, Series: producerID, Timestamp: timestamp, Samples: scrapeSize})
+	}
+	saveScrape(firstTimestamp)
+	f.run(interval)
+	gapEnd := f.clock
+	f.senders = append(f.senders, &sender{id: producerID, interval: interval, next: gapEnd, speed: 1000})
+	for range 14 {
+		f.run(31 * second)
+		f.stopCluster(3 * second)
+	}
+	f.run(minute)
+	for timestamp := firstTimestamp + interval; timestamp < gapEnd; timestamp += interval {
+		saveScrape(timestamp)
+	}
+	assert.Empty(t, f.refusedIDs)
 }
