@@ -74,16 +74,10 @@ func Create(ctx context.Context, client api.Client, directory string, progress *
 func (s *session) copySamples(ctx context.Context, epoch epochInfo, deletions []recording.Deletion) (files, stateFiles []File, pendingFiles [][]File, err error) {
 	extent, err := s.fetchExtent(ctx, epoch)
 	parameters := map[string]int64{"epoch": int64(epoch.Epoch), "watermark": epoch.Watermark, "pending_id": 0, "last_pending_id": 0}
-	// copyRange writes a file for each slice of [minTime, maxTime] that has samples. It does nothing after an error.
+	// copyRange does nothing after an error.
 	copyRange := func(stage string, minTime, maxTime int64) (files []File) {
-		minTime, maxTime = max(minTime, extent.OldestTime), min(maxTime, extent.NewestTime)
-		if minTime <= maxTime {
-			s.progress.StartStage(stage, ((maxTime-minTime)/sliceWidth+1)*int64(epoch.PartitionCount))
-		}
-		for start := minTime; err == nil && start <= maxTime; start += sliceWidth {
-			var added []File
-			added, err = s.copySlice(ctx, epoch.PartitionCount, parameters, start, min(start+sliceWidth-1, maxTime))
-			files = append(files, added...)
+		if err == nil {
+			files, err = s.copySlices(ctx, stage, epoch.PartitionCount, parameters, max(minTime, extent.OldestTime), min(maxTime, extent.NewestTime))
 		}
 		return files
 	}
@@ -104,6 +98,19 @@ func (s *session) copySamples(ctx context.Context, epoch epochInfo, deletions []
 	parameters["epoch"], parameters["pending_id"] = 0, 0
 	files = slices.Concat(copyRange("reading older samples", math.MinInt64, recentStart-1), recentFiles, openFiles)
 	return files, stateFiles, pendingFiles, err
+}
+
+// copySlices writes a file for each slice of [minTime, maxTime] that has samples.
+func (s *session) copySlices(ctx context.Context, stage string, partitionCount int, parameters map[string]int64, minTime, maxTime int64) (files []File, err error) {
+	if minTime <= maxTime {
+		s.progress.StartStage(stage, ((maxTime-minTime)/sliceWidth+1)*int64(partitionCount))
+	}
+	for start := minTime; err == nil && start <= maxTime; start += sliceWidth {
+		var added []File
+		added, err = s.copySlice(ctx, partitionCount, parameters, start, min(start+sliceWidth-1, maxTime))
+		files = append(files, added...)
+	}
+	return files, err
 }
 
 // copySlice writes the samples of [minTime, maxTime] to at most one file. epochParameters are

@@ -38,6 +38,8 @@ type beginRequest struct {
 	Sources  map[string]string   `json:"sources,omitempty"`
 	Restore  *recording.Restore  `json:"restore,omitempty"`
 	Deletion *recording.Deletion `json:"deletion,omitempty"`
+	// ConfirmedID is the ID that a restored deletion has in this cluster.
+	ConfirmedID uint64 `json:"confirmedId,omitempty"`
 }
 
 func (s *Service) serveBegin(w http.ResponseWriter, r *http.Request, _ *budget.Reservation) (_ []byte, err error) {
@@ -51,6 +53,8 @@ func (s *Service) serveBegin(w http.ResponseWriter, r *http.Request, _ *budget.R
 		isAdopted, err = s.config.Rules.BeginRestore(r.Context(), *request.Restore)
 	case request.Deletion != nil:
 		err = s.config.Rules.RestoreDeletion(r.Context(), *request.Deletion)
+	case request.ConfirmedID != 0:
+		err = s.config.Rules.ConfirmDeletion(r.Context(), request.ConfirmedID)
 	default:
 		err = s.registerSources(r.Context(), request.Sources)
 	}

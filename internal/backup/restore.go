@@ -126,11 +126,17 @@ func (r *restoreRun) sendPendingDeletions(ctx context.Context, lastID uint64) er
 	for index, files := range r.manifest.PendingFiles {
 		deletion := r.request.Source.Deletions[index]
 		deletion.NewestTime = Manifest{Files: files, Watermark: min(deletion.Watermark, deletion.MaxTime)}.GetNewestTime()
-		if deletion.ID <= lastID {
+		deletion.UnconfirmedBy = r.options.restoreID
+		if deletion.ID > lastID {
+			if err := r.sendFiles(ctx, "restoring a pending deletion", files, nil); err != nil {
+				return err
+			} else if _, err := r.sendBegin(ctx, beginRequest{Deletion: &deletion}); err != nil {
+				return err
+			}
+		}
+		if deletion.ID < lastID { // An interrupted run can have left lastID unconfirmed.
 			continue
-		} else if err := r.sendFiles(ctx, "restoring a pending deletion", files, nil); err != nil {
-			return err
-		} else if _, err := r.sendBegin(ctx, beginRequest{Deletion: &deletion}); err != nil {
+		} else if err := r.confirmDeletion(ctx, files); err != nil {
 			return err
 		}
 	}

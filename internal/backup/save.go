@@ -29,6 +29,8 @@ type restoreOptions struct {
 	skipsHistory bool
 	// isUnstored marks recorded points that late samples could still change.
 	isUnstored bool
+	// replacesSamples is that of ingest.AppendOptions.
+	replacesSamples bool
 	legacyOptions
 }
 
@@ -40,7 +42,10 @@ func formatFlag(isSet bool) int64 {
 }
 
 func (o restoreOptions) formatParameters() map[string]int64 {
-	return map[string]int64{"label_settings": o.labelSettings, "restore_id": o.restoreID, "skips_history": formatFlag(o.skipsHistory), "unstored": formatFlag(o.isUnstored)}
+	return map[string]int64{
+		"label_settings": o.labelSettings, "restore_id": o.restoreID, "skips_history": formatFlag(o.skipsHistory), "unstored": formatFlag(o.isUnstored),
+		"replaces_samples": formatFlag(o.replacesSamples),
+	}
 }
 
 func parseRestoreOptions(form url.Values) (options restoreOptions, err error) {
@@ -50,6 +55,7 @@ func parseRestoreOptions(form url.Values) (options restoreOptions, err error) {
 	var skipsHistory, isUnstored int64
 	err = parseIntegers(form, map[string]*int64{"label_settings": &options.labelSettings, "restore_id": &options.restoreID, "skips_history": &skipsHistory, "unstored": &isUnstored})
 	options.skipsHistory, options.isUnstored, options.minTime, options.maxTime = skipsHistory != 0, isUnstored != 0, math.MinInt64, math.MaxInt64
+	options.replacesSamples = form.Get("replaces_samples") == "1"
 	return options, err
 }
 
@@ -82,7 +88,7 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 		} else if err := s.config.Rules.MarkImportedSamples(ctx, pending); err != nil {
 			return err
 		}
-		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: true, LabelSettings: options.labelSettings})
+		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: true, ReplacesSamples: options.replacesSamples, LabelSettings: options.labelSettings})
 		newestTime = max(newestTime, newest.Timestamp)
 		clear(pending)
 		s.config.Memory.WaitForCollection(int64(histogramBytes))

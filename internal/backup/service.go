@@ -78,6 +78,7 @@ type Rules interface {
 	PlanImport(context.Context) (recording.ImportPlan, error)
 	BeginRestore(context.Context, recording.Restore) (isAdopted bool, err error)
 	RestoreDeletion(context.Context, recording.Deletion) error
+	ConfirmDeletion(ctx context.Context, id uint64) error
 	RenewRestore(ctx context.Context, id int64) error
 	FinishRestore(ctx context.Context, id int64) error
 	SkipHistory(ctx context.Context, historyEnd, newestTime int64) error
@@ -214,6 +215,8 @@ func (s *Service) serveRestore(_ http.ResponseWriter, r *http.Request, memory *b
 	options, err := parseRestoreOptions(r.URL.Query())
 	if err != nil {
 		return nil, err
+	} else if options.replacesSamples && s.config.Coordinator.Map().ClusterVersion < topology.ClusterVersion4 {
+		return nil, api.ErrInvalidParameter.Errorf(`parameter "replaces_samples" needs cluster version %d`, topology.ClusterVersion4)
 	}
 	release, err := acquireSlot(r.Context(), s.restoreSlots)
 	if err != nil {

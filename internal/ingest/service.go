@@ -170,6 +170,8 @@ type AppendOptions struct {
 	Recorded bool
 	// Imported marks history. It implies Recorded, and its series do not count as active.
 	Imported bool
+	// ReplacesSamples sets partition.ReplacesSamples. It needs Imported.
+	ReplacesSamples bool
 	// BypassSeriesLimits is for series that another limit bounds, such as those of alerts.
 	BypassSeriesLimits bool
 	// LabelSettings is the HashLabelSettings of the samples' source, or 0. The removal of replica labels, and the label
@@ -228,6 +230,9 @@ func (r *request) applyOptions(options AppendOptions) {
 	}
 	if options.Imported {
 		r.flags = store.BypassLateness | store.Imported
+	}
+	if options.ReplacesSamples {
+		r.flags |= partition.ReplacesSamples
 	}
 	if options.BypassSeriesLimits {
 		r.flags |= store.BypassSeriesLimits

@@ -17,6 +17,10 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 	write := &scratch.command
 	a := appender{applyScratch: scratch, replica: r, write: write}
 	scratch.recordedIndexes, scratch.redundantIndexes = scratch.recordedIndexes[:0], scratch.redundantIndexes[:0]
+	if write.flags&ReplacesSamples != 0 {
+		a.replaceSamples()
+		return
+	}
 	if !r.hasVersion3 {
 		a.prepareLegacyWrite()
 		defer a.trimLegacyDeltas()

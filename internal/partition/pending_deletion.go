@@ -1,10 +1,13 @@
 package partition
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/store"
+	"panedb/internal/store/runs"
 	"panedb/internal/wire"
 )
 
@@ -74,6 +77,26 @@ func (r *Replica) applyDeletionSweep(decoder *wire.Decoder) {
 		if id <= lastID && !slices.Contains(keptIDs, id) && r.finishDeletion(id) {
 			r.applyWriteFence(decoder)
 		}
+	}
+}
+
+// ReplacesSamples is a flag of Samples that were read from the store. In one step, each replaces the
+// stored copy, so that no pending deletion selects it any more. It needs topology.ClusterVersion4.
+const ReplacesSamples store.Flags = 1 << 7
+
+// replaceSamples applies a write with ReplacesSamples. Its samples have already passed deduplication.
+func (a *appender) replaceSamples() {
+	idsByTime := map[int64][]runs.Run{}
+	for index, id := range a.write.references {
+		if timestamp := a.write.timestamps[index]; id != store.NoSeries {
+			idsByTime[timestamp] = append(idsByTime[timestamp], runs.Run{Start: id, End: id + 1})
+		}
+	}
+	for _, timestamp := range slices.Sorted(maps.Keys(idsByTime)) {
+		a.replica.store.RetractSamples(runs.Normalize(idsByTime[timestamp]), timestamp, timestamp)
+	}
+	for index := range a.outcomes {
+		a.appendSampleAt(index, a.write.timestamps[index])
 	}
 }
 

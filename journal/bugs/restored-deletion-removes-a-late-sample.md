@@ -1,9 +1,14 @@
-# A restored pending deletion removes a sender's late sample (open)
+# A restored pending deletion removed a sender's late sample
 
 - **Found by:** interrupting the restore of a backup with two pending deletions at each of 12 requests, starting senders, running it again, and comparing the target with the source.
-- **Shows as:** at 4 of the 12, an acknowledged sample was gone once the deletion had finished. The deletion selected its series, and its time was before that of the deletion's newest sample. Later samples stayed. Senders that start during an uninterrupted restore can meet the same.
+- **Showed:** at 4 of the 12, an acknowledged sample was gone once the deletion had finished. The deletion selected its series, and its time was before that of the deletion's newest sample.
 - **Cause:** the restore sends the samples of a deletion, and then begins it. The deletion selects every sample that the store has at that moment, through `NewestTime`. The store does not know which ones the restore has written.
-- **Possible fix:** when a cluster adopts a backup, its partitions refuse, with a retry, the senders' samples that an unbegun deletion would select, and the first such refusal begins it. Skipping the deletions whose samples are not sent yet covers only some interruptions, and takes their share from the recorded points.
-- **Test:** `TestRestoredDeletionRemovesALateSampleOfASender` expects the failure.
-
-The fix in fc4ddf9f was reverted: test/lifecycle [failed](upgrade-tests-failed-once.md) on the build that had it and 4ee509f6.
+- **Fix:** from cluster version 4 on, a restored deletion cannot become due until its restore confirms it. The command exports what the deletion has selected, subtracts the backup's samples, and writes the rest again with `partition.ReplacesSamples`, which retracts and appends in one log entry. The selection is fixed by then, so no write races with it. A later run resumes an unconfirmed deletion. A restored deletion also removes nothing before `PendingFrom`.
+- **Failed:** an ordinary second write. The store finds a duplicate, and keeps only the selected copy.
+- **Not built:** refusing the senders' samples until the deletion has begun. It needs new replicated state, and an abandoned restore would block senders.
+- **Test:** `TestRestoredDeletionKeepsTheLateSamplesOfSenders`.
+- **Cost (not measured):** the command needs temporary files for the selected samples, and 8 bytes of memory for each sample of the deletion. A write adds a tombstone for each distinct timestamp that it replaces. After an interruption the deletion stays pending until the restore runs again.
+- **Still inexact (from the code; no test):**
+  - Before cluster version 4, with an older command, or with `immediate=true` before the confirmation, nothing is written again.
+  - If the label settings differ from the source's, samples are compared without labels, so one with the timestamp and value of any sample of the deletion is still removed.
+  - The beginning still drops the held values of a pair's standby in its range.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/ingest/otlp/otlptest"
 	"panedb/test/harness"
 )
 
@@ -65,4 +66,42 @@ func TestInterruptedRestoreResumesItsPendingDeletionsBesideASender(t *testing.T)
 			require.Equal(t, []float64{111, 1, 3001}, []float64{querySum(t, target, "total", end), querySum(t, target, "load", end), querySum(t, target, "load", end+minute)})
 		})
 	}
+}
+
+// The senders write after the restore has sent the samples of the first deletion, and before that begins.
+// Both deletions select their series. The first run fails between that beginning and its confirmation.
+func TestRestoredDeletionKeepsTheLateSamplesOfSenders(t *testing.T) {
+	t.Parallel()
+	source, end := startWithTwoHosts(t, 1, totalRule)
+	lastDeletion, directory := url.Values{"match[]": {"load"}}, t.TempDir()
+	commitDeletion(t, source, url.Values{"match[]": {`load{instance="b"}`}})
+	commitDeletion(t, source, lastDeletion)
+	requireCommand(t, source, "backup", directory)
+
+	target := startWithRules(t, totalRule, map[string]any{})
+	nodeURL := target.URLs()[0]
+	parsedURL, err := url.Parse(nodeURL)
+	require.NoError(t, err)
+	var hasBegun atomic.Bool
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body) // The node refuses an incomplete body.
+		if hasBegun.Load() {
+			http.Error(w, "injected failure", http.StatusBadRequest)
+			return
+		} else if bytes.HasPrefix(body, []byte(`{"deletion"`)) {
+			hasBegun.Store(true)
+			harness.Import(t, nodeURL, fmt.Sprintf(`load{instance="b"} 100 %d`, end-1000))
+			harness.Import(t, nodeURL, fmt.Sprintf(`load{instance="b",job="pair",prometheus_replica="x"} 1000 %d`, end-1000))
+			deltas := otlptest.Stream{Resource: otlptest.Attributes{"service.name": "shop", "service.instance.id": "b"}, Name: "load", Kind: otlptest.DeltaSum}
+			harness.Export(t, nodeURL, deltas.NewPoint(end-1000, 10000))
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		httputil.NewSingleHostReverseProxy(parsedURL).ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	require.Error(t, newCommand(t, proxy.URL, target.AdminToken, "restore", directory).Run())
+	requireCommand(t, target, "restore", directory)
+	require.Equal(t, 11111.0, querySum(t, target, "sum_over_time(load[1m])", end))
+	finishDeletion(t, target, lastDeletion)
+	require.Equal(t, 11100.0, querySum(t, target, "sum_over_time(load[1m])", end))
 }

@@ -96,7 +96,9 @@ func (s *Service) reportDeletion(ctx context.Context, key string) error {
 		return ErrDeletionPending.Errorf("the deletion is committed, but not applied yet; repeat the call: %v", err)
 	}
 	minWatermark, remedy := reach.getMinWatermark(*pending, published), ""
-	if published.Watermark < minWatermark && minWatermark <= s.getNow() {
+	if pending.UnconfirmedBy != 0 {
+		remedy = "; it also waits for the restore of its backup, so run that again if it was interrupted"
+	} else if published.Watermark < minWatermark && minWatermark <= s.getNow() {
 		remedy = "; the watermark is behind the clock, so if no sender will continue, POST /api/v1/admin/watermark?time=" + formatTime(minWatermark)
 	}
 	return ErrDeletionPending.Errorf("the deletion is committed; the cluster finishes it by itself, but the samples that rules can read, from %s on, stay "+
@@ -127,7 +129,7 @@ func (s *Service) continueDeletions(ctx context.Context, published topology.Publ
 			return pending.isInTransit()
 		}
 		reach, err := s.findReach(ctx, published, pending)
-		return s.becomesStorable(published, pending) || err == nil && !reach.hasAwaitedRules()
+		return s.becomesStorable(published, pending) || err == nil && pending.UnconfirmedBy == 0 && !reach.hasAwaitedRules()
 	}
 	for hasAdvanced := needsRepair || slices.ContainsFunc(s.deletions.getValue().Pending, canAdvance); hasAdvanced; {
 		var err error
@@ -168,7 +170,7 @@ func (s *Service) advanceDeletions(ctx context.Context) (hasAdvanced bool, err e
 			progress.storable = append(progress.storable, pending.ID)
 		}
 		reach, reachErr := s.findReach(ctx, published, pending)
-		if err = cmp.Or(err, reachErr); reachErr == nil && (!reach.hasAwaitedRules() || isNew && s.isUnread(ctx, published, pending, reach)) {
+		if err = cmp.Or(err, reachErr); reachErr == nil && pending.UnconfirmedBy == 0 && (!reach.hasAwaitedRules() || isNew && s.isUnread(ctx, published, pending, reach)) {
 			progress.due = append(progress.due, pending.ID)
 		}
 	}
@@ -192,6 +194,9 @@ func (s *Service) sendDeletionCommands(ctx context.Context, published topology.P
 		if err != nil {
 			return progress, err
 		} else if !pending.HasBegun {
+			if pending.IsRestored { // The source has removed the earlier samples, so any such sample is a sender's.
+				pending.MinTime = max(pending.MinTime, pending.PendingFrom)
+			}
 			if err := s.sendLoggedCommand(ctx, pending.Selectors, pending.MinTime, min(pending.MaxTime, pending.PendingFrom-1), func() error {
 				return s.Deleter.BeginDeletion(ctx, pending.ID, pending.PendingFrom, reach.matcherSets, pending.MinTime, cmp.Or(pending.NewestTime, pending.MaxTime))
 			}); err != nil {

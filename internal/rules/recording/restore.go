@@ -174,6 +174,9 @@ func (s *Service) RestoreDeletion(ctx context.Context, restored Deletion) error 
 		return cmp.Or(err, errors.New("the cluster has adopted no backup"))
 	}
 	restored.HasBegun, restored.IsRestored, restored.HeldUntil = false, true, 0
+	if s.Config.Cluster.Map().ClusterVersion < topology.ClusterVersion4 {
+		restored.UnconfirmedBy = 0
+	}
 	err = s.deletions.updateValue(ctx, func(next *deletionState) error {
 		if next.Adoption.RestoreID != 0 && restored.ID <= next.Adoption.LastDeletionID {
 			return nil
@@ -185,6 +188,21 @@ func (s *Service) RestoreDeletion(ctx context.Context, restored Deletion) error 
 		_, err = s.advanceDeletions(ctx)
 	}
 	return err
+}
+
+// ConfirmDeletion lets a restored deletion finish. The senders' samples that it has selected must have been written again.
+func (s *Service) ConfirmDeletion(ctx context.Context, id uint64) error {
+	if _, _, err := s.deletions.syncValue(ctx); err != nil {
+		return err
+	}
+	return s.deletions.updateValue(ctx, func(next *deletionState) error {
+		for index := range next.Pending {
+			if next.Pending[index].ID == id {
+				next.Pending[index].UnconfirmedBy = 0
+			}
+		}
+		return nil
+	})
 }
 
 // RefreshBoundaries makes NewComputedFilter see the boundaries of a new epoch. Cached markers can be a pane old.
