@@ -66,7 +66,9 @@ func TestRollingUpgradeFailsNoWriteAndIsReversibleUntilItsLastNode(t *testing.T)
 
 func TestRollingUpgradeFromEachSupportedRelease(t *testing.T) {
 	t.Parallel()
-	for commit, version := range map[string]topology.ClusterVersion{previousRelease: topology.ClusterVersion2, "67b4063": topology.ClusterVersion3} {
+	for commit, version := range map[string]topology.ClusterVersion{
+		previousRelease: topology.ClusterVersion2, "67b4063": topology.ClusterVersion3, "3be9870": topology.ClusterVersion4,
+	} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			previous := buildRelease(t, commit)

@@ -32,10 +32,10 @@ func verifyPairAndDeltas(t *testing.T, nodeURL string, lastScrape int) {
 
 // verifyDeletions covers a deletion before the last checkpoint, whose recorded points were stored,
 // and one in the write-ahead log, whose recorded points were not. Both keep those points. The second is pending
-// in release 67b4063, so the samples of other series take the watermark past the lateness window.
+// from release 67b4063 on, so the samples of other series take the watermark past the lateness window.
 func verifyDeletions(t *testing.T, nodeURL, release string) {
 	expectedSum := sumIntegers(0, fixtureLastScrape) - sumIntegers(100, 199) - sumIntegers(963, 966)
-	if release == "67b4063" {
+	if release != "7a90b46" {
 		requireScalar(t, expectedSum+sumIntegers(963, 966), nodeURL, `sum(sum_over_time(obsolete[1d]))`, fixtureLastScrape)
 		for scrape := fixtureLastScrape + 1; scrape < fixtureLastScrape+30; scrape++ {
 			writeRequests(t, nodeURL, scrape)
