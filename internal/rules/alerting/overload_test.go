@@ -71,6 +71,7 @@ func TestSlowRuleDelaysNoOther(t *testing.T) {
 	require.Contains(t, node.getEvaluation("R2").LastError, "is slow")
 	close(release)
 	waitForAlerts(3)
+	node.evaluator.backgroundRuns.Wait() // An alert is listed before its batch has committed it, and sent only afterwards.
 	require.ElementsMatch(t, []string{"a from 3", " from 3", " from 3"}, node.dispatchChanges())
 }
 
