@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/rules/recording"
@@ -48,9 +49,7 @@ func (r *restoreRun) rewriteSenderSamples(ctx context.Context, epoch epochInfo, 
 	if err != nil {
 		return err
 	}
-	// Other settings can have changed the labels of the restored series.
-	includesLabels := epoch.LabelSettings == r.options.labelSettings
-	restoredHashes, err := readSampleHashes(r.directory, files, includesLabels)
+	restoredHashes, err := readSampleHashes(r.directory, files, epoch.ReplicaLabels)
 	if err != nil {
 		return err
 	}
@@ -58,7 +57,7 @@ func (r *restoreRun) rewriteSenderSamples(ctx context.Context, epoch epochInfo, 
 		pages := pageSplitter{emit: func(page exportReply) error { return send(page.page) }}
 		for _, file := range selected {
 			if err := readSeries(export.directory, file, func(series Series) error {
-				return pages.addSeries(omitSamples(series, restoredHashes, includesLabels))
+				return pages.addSeries(omitSamples(series, restoredHashes, epoch.ReplicaLabels))
 			}); err != nil {
 				return err
 			}
@@ -70,9 +69,9 @@ func (r *restoreRun) rewriteSenderSamples(ctx context.Context, epoch epochInfo, 
 }
 
 // omitSamples returns the samples that are not in sortedHashes. They have no sender, since they have passed deduplication.
-func omitSamples(series Series, sortedHashes []uint64, includesLabels bool) Series {
+func omitSamples(series Series, sortedHashes []uint64, replicaLabels []string) Series {
 	kept := Series{Labels: series.Labels}
-	for index, hash := range appendSampleHashes(nil, series, includesLabels) {
+	for index, hash := range appendSampleHashes(nil, series, replicaLabels) {
 		if _, found := slices.BinarySearch(sortedHashes, hash); !found {
 			kept.appendSample(series, index)
 		}
@@ -84,10 +83,10 @@ func omitSamples(series Series, sortedHashes []uint64, includesLabels bool) Seri
 }
 
 // readSampleHashes returns the sorted hashes of the samples of files.
-func readSampleHashes(directory string, files []File, includesLabels bool) (hashes []uint64, _ error) {
+func readSampleHashes(directory string, files []File, replicaLabels []string) (hashes []uint64, _ error) {
 	for _, file := range files {
 		if err := readSeries(directory, file, func(series Series) error {
-			hashes = appendSampleHashes(hashes, series, includesLabels)
+			hashes = appendSampleHashes(hashes, series, replicaLabels)
 			return nil
 		}); err != nil {
 			return nil, err
@@ -97,12 +96,11 @@ func readSampleHashes(directory string, files []File, includesLabels bool) (hash
 	return hashes, nil
 }
 
-// appendSampleHashes hashes the timestamp and the value, or the histogram's sum, of each sample.
-func appendSampleHashes(hashes []uint64, series Series, includesLabels bool) []uint64 {
+// appendSampleHashes hashes the timestamp and the value, or the histogram's sum, of each sample, and its
+// labels without replicaLabels, which the target removes from the series of a source with other settings.
+func appendSampleHashes(hashes []uint64, series Series, replicaLabels []string) []uint64 {
 	var key [24]byte
-	if includesLabels {
-		binary.LittleEndian.PutUint64(key[:], series.Labels.Hash())
-	}
+	binary.LittleEndian.PutUint64(key[:], labels.NewBuilder(series.Labels).Del(replicaLabels...).Labels().Hash())
 	for index, timestamp := range series.Timestamps {
 		value := series.Values[index]
 		if len(series.Histograms) > 0 && series.Histograms[index] != nil {

@@ -108,7 +108,8 @@ type epochInfo struct {
 	// PlansImports is false for a node of release 7a90b46, which lacks planPath, beginPath and finishPath.
 	PlansImports bool `json:"plansImports"`
 	// Rules is a recording.BackupState.
-	Rules json.RawMessage `json:"rules,omitempty"`
+	Rules         json.RawMessage `json:"rules,omitempty"`
+	ReplicaLabels []string        `json:"replicaLabels,omitempty"`
 }
 
 // Register serves the endpoints on server and the peer method on config.Transport.
@@ -162,7 +163,7 @@ func (s *Service) openEpoch(r *http.Request) (any, error) {
 	return epochInfo{
 		published.Number, published.Watermark, len(cluster.Partitions), published.GetLateness(), s.config.Coordinator.ClusterID(),
 		cluster.ClusterVersion, s.config.Coordinator.GetClusterTime().UnixMilli(), s.config.Ingest.HashLabelSettings(), s.config.Coordinator.CountRemovedNodes(),
-		true, encodedState,
+		true, encodedState, s.config.Coordinator.GetReplicaLabels(),
 	}, nil
 }
 
@@ -215,8 +216,8 @@ func (s *Service) serveRestore(_ http.ResponseWriter, r *http.Request, memory *b
 	options, err := parseRestoreOptions(r.URL.Query())
 	if err != nil {
 		return nil, err
-	} else if options.replacesSamples && s.config.Coordinator.Map().ClusterVersion < topology.ClusterVersion4 {
-		return nil, api.ErrInvalidParameter.Errorf(`parameter "replaces_samples" needs cluster version %d`, topology.ClusterVersion4)
+	} else if options.replacesSamples && s.config.Coordinator.Map().ClusterVersion < topology.ClusterVersion5 {
+		return nil, api.ErrInvalidParameter.Errorf(`parameter "replaces_samples" needs cluster version %d`, topology.ClusterVersion5)
 	}
 	release, err := acquireSlot(r.Context(), s.restoreSlots)
 	if err != nil {

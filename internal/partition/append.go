@@ -17,7 +17,7 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 	write := &scratch.command
 	a := appender{applyScratch: scratch, replica: r, write: write}
 	scratch.recordedIndexes, scratch.redundantIndexes = scratch.recordedIndexes[:0], scratch.redundantIndexes[:0]
-	if write.flags&ReplacesSamples != 0 {
+	if write.flags&ReplacesSamples == ReplacesSamples {
 		a.replaceSamples()
 		return
 	}

@@ -14,6 +14,9 @@ import (
 	"panedb/internal/topology"
 )
 
+// observesAllSenders is set in every write of release 7a90b46 at topology.ClusterVersion2. It must have no effect.
+const observesAllSenders store.Flags = 1 << 7
+
 // generateLegacyWrite returns scrapes, stale markers and deltas of up to four senders around now.
 func generateLegacyWrite(random *rand.Rand, now int64, hasDeltas bool) Samples {
 	var list []testSample
@@ -59,6 +62,9 @@ func TestLogsOfOlderClusterVersionsGiveTheSameSamples(t *testing.T) {
 				applyCommand(p.local, EncodeEpochBarrier(topology.ClusterVersion2, epoch, math.MinInt64, newDefaultRequest(epoch.Watermark)))
 			default:
 				samples, encoder := generateLegacyWrite(random, now, !isVersion1 && choice%2 == 0), new(WriteEncoder)
+				if !isVersion1 {
+					samples.Flags |= observesAllSenders
+				}
 				command := encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))
 				if command[1] = kindSenderWrite; isVersion1 {
 					command[1] = []byte{kindLegacyPairWrite, kindLegacyDoublingPairWrite}[choice%2]

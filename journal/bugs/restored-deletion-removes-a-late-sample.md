@@ -3,12 +3,13 @@
 - **Found by:** interrupting the restore of a backup with two pending deletions at each of 12 requests, starting senders, running it again, and comparing the target with the source.
 - **Showed:** at 4 of the 12, an acknowledged sample was gone once the deletion had finished. The deletion selected its series, and its time was before that of the deletion's newest sample.
 - **Cause:** the restore sends the samples of a deletion, and then begins it. The deletion selects every sample that the store has at that moment, through `NewestTime`. The store does not know which ones the restore has written.
-- **Fix:** from cluster version 4 on, a restored deletion cannot become due until its restore confirms it. The command exports what the deletion has selected, subtracts the backup's samples, and writes the rest again with `partition.ReplacesSamples`, which retracts and appends in one log entry. The selection is fixed by then, so no write races with it. A later run resumes an unconfirmed deletion. A restored deletion also removes nothing before `PendingFrom`.
+- **Fix:** from cluster version 5 on, a restored deletion cannot become due until its restore confirms it. The command exports what the deletion has selected, subtracts the backup's samples, and writes the rest again with `partition.ReplacesSamples`, which retracts and appends in one log entry. The selection is fixed by then, so no write races with it. A later run resumes an unconfirmed deletion. A restored deletion also removes nothing before `PendingFrom`.
 - **Failed:** an ordinary second write. The store finds a duplicate, and keeps only the selected copy.
+- **Failed too:** a flag in bit 7 alone, which [release 7a90b46 sets in every write](upgrade-tests-failed-once.md). And comparing samples without their labels when the label settings differ: a sender's sample with the timestamp and value of any deleted one was lost. Both sides are now compared without the target's replica labels.
 - **Not built:** refusing the senders' samples until the deletion has begun. It needs new replicated state, and an abandoned restore would block senders.
 - **Test:** `TestRestoredDeletionKeepsTheLateSamplesOfSenders`.
 - **Cost (not measured):** the command needs temporary files for the selected samples, and 8 bytes of memory for each sample of the deletion. A write adds a tombstone for each distinct timestamp that it replaces. After an interruption the deletion stays pending until the restore runs again.
 - **Still inexact (from the code; no test):**
-  - Before cluster version 4, with an older command, or with `immediate=true` before the confirmation, nothing is written again.
-  - If the label settings differ from the source's, samples are compared without labels, so one with the timestamp and value of any sample of the deletion is still removed.
-  - The beginning still drops the held values of a pair's standby in its range.
+  - Before cluster version 5, or with an older command, nothing is written again.
+  - A call with `immediate=true` before the confirmation removes the senders' samples too. They were saved before that call, which selects them.
+  - The beginning drops the held values of a pair's standby in its range. Those were reported as deduplicated, so it costs a longer gap at a takeover.

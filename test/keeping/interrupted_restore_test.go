@@ -72,13 +72,20 @@ func TestInterruptedRestoreResumesItsPendingDeletionsBesideASender(t *testing.T)
 // Both deletions select their series. The first run fails between that beginning and its confirmation.
 func TestRestoredDeletionKeepsTheLateSamplesOfSenders(t *testing.T) {
 	t.Parallel()
+	for name, settings := range map[string]map[string]any{"equal settings": {}, "other replica labels": {"replica-label": []string{"prometheus_replica", "site"}}} {
+		t.Run(name, func(t *testing.T) { verifyLateSamplesOfSenders(t, settings) })
+	}
+}
+
+func verifyLateSamplesOfSenders(t *testing.T, targetSettings map[string]any) {
+	t.Parallel()
 	source, end := startWithTwoHosts(t, 1, totalRule)
 	lastDeletion, directory := url.Values{"match[]": {"load"}}, t.TempDir()
 	commitDeletion(t, source, url.Values{"match[]": {`load{instance="b"}`}})
 	commitDeletion(t, source, lastDeletion)
 	requireCommand(t, source, "backup", directory)
 
-	target := startWithRules(t, totalRule, map[string]any{})
+	target := startWithRules(t, totalRule, targetSettings)
 	nodeURL := target.URLs()[0]
 	parsedURL, err := url.Parse(nodeURL)
 	require.NoError(t, err)
@@ -92,6 +99,7 @@ func TestRestoredDeletionKeepsTheLateSamplesOfSenders(t *testing.T) {
 			hasBegun.Store(true)
 			harness.Import(t, nodeURL, fmt.Sprintf(`load{instance="b"} 100 %d`, end-1000))
 			harness.Import(t, nodeURL, fmt.Sprintf(`load{instance="b",job="pair",prometheus_replica="x"} 1000 %d`, end-1000))
+			harness.Import(t, nodeURL, fmt.Sprintf(`load{instance="c"} 10 %d`, end)) // Only its labels differ from those of a deleted sample.
 			deltas := otlptest.Stream{Resource: otlptest.Attributes{"service.name": "shop", "service.instance.id": "b"}, Name: "load", Kind: otlptest.DeltaSum}
 			harness.Export(t, nodeURL, deltas.NewPoint(end-1000, 10000))
 		}
@@ -101,7 +109,7 @@ func TestRestoredDeletionKeepsTheLateSamplesOfSenders(t *testing.T) {
 	defer proxy.Close()
 	require.Error(t, newCommand(t, proxy.URL, target.AdminToken, "restore", directory).Run())
 	requireCommand(t, target, "restore", directory)
-	require.Equal(t, 11111.0, querySum(t, target, "sum_over_time(load[1m])", end))
+	require.Equal(t, 11121.0, querySum(t, target, "sum_over_time(load[1m])", end))
 	finishDeletion(t, target, lastDeletion)
-	require.Equal(t, 11100.0, querySum(t, target, "sum_over_time(load[1m])", end))
+	require.Equal(t, 11110.0, querySum(t, target, "sum_over_time(load[1m])", end))
 }

@@ -45,7 +45,7 @@ type Deletion struct {
 	IsRestored bool  `json:"isRestored,omitempty"`
 	// NewestTime, unless it is 0, is the newest sample of a restored deletion. It selects no later one, which a sender has written.
 	NewestTime int64 `json:"newestTime,omitempty"`
-	// UnconfirmedBy, unless it is 0, is the Restore.ID whose ConfirmDeletion it waits for. It needs topology.ClusterVersion4.
+	// UnconfirmedBy, unless it is 0, is the Restore.ID whose ConfirmDeletion it waits for. It needs topology.ClusterVersion5.
 	UnconfirmedBy int64 `json:"unconfirmedBy,omitempty"`
 	// HeldUntil is the clock from which later steps are stored although it is pending. It is 0 until its own steps can be stored.
 	HeldUntil int64 `json:"heldUntil,omitempty"`

@@ -174,7 +174,7 @@ func (s *Service) RestoreDeletion(ctx context.Context, restored Deletion) error 
 		return cmp.Or(err, errors.New("the cluster has adopted no backup"))
 	}
 	restored.HasBegun, restored.IsRestored, restored.HeldUntil = false, true, 0
-	if s.Config.Cluster.Map().ClusterVersion < topology.ClusterVersion4 {
+	if s.Config.Cluster.Map().ClusterVersion < topology.ClusterVersion5 {
 		restored.UnconfirmedBy = 0
 	}
 	err = s.deletions.updateValue(ctx, func(next *deletionState) error {
