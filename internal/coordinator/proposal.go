@@ -8,6 +8,7 @@ import (
 
 	"panedb/internal/coordinator/membership"
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/replica"
 	"panedb/internal/retry"
 	"panedb/internal/topology"
 )
@@ -80,12 +81,16 @@ func (s *Service) handleProposal(ctx context.Context, request proposal) (proposa
 func (s *Service) checkCommand(ctx context.Context, command metadata.Command) error {
 	state := s.state.Get()
 	next, err := state.Apply(command)
-	if errors.Is(err, metadata.ErrStaleCommand) {
-		return err
+	if err != nil && !errors.Is(err, metadata.ErrStaleCommand) {
+		// This node's state may be outdated. The log must not decide instead: it could accept the command without the checks below.
+		if _, err := s.host.ReadIndex(ctx, replica.MetadataGroup); err != nil {
+			return err
+		}
+		state = s.state.Get()
+		next, err = state.Apply(command)
 	}
-	// Any other refusal is left to the log, since this node may no longer be the coordinator.
 	if err != nil || (command.SetState != nil && command.SetState.Force) {
-		return nil
+		return err
 	}
 	if command.Join != nil {
 		// A removed node that still runs forwards joins too.

@@ -92,6 +92,16 @@ func TestDrainNeedsEnoughReachableNodes(t *testing.T) {
 	require.NoError(t, membership.CheckDrain(state.Catalog, 4))
 }
 
+// The node could be marked as unreachable before the log applies its removal, which would then skip the survey of its groups.
+func TestRemovalThatTheStateRefusesIsNotProposed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.waitUntil(func(t *assert.CollectT) {
+		err := c.findCoordinator().checkCommand(c.ctx, metadata.Command{SetState: &metadata.SetState{Node: 3, State: metadata.Lost}})
+		assert.ErrorContains(t, err, "node 3 is running and holds replicas")
+	})
+}
+
 // The first node returns as a learner, so two of three replicas run, but only one of two voters.
 func TestStoppedPartitionPreventsReadinessAndRemoval(t *testing.T) {
 	t.Parallel()
