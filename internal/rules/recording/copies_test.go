@@ -154,3 +154,36 @@ func TestRateOverAStoredAggregateOfDeltasStaysRefusedWithoutThem(t *testing.T) {
 		}
 	})
 }
+
+// The job "shop" has deltas, and the job "bank" a counter. The points are first computed, and then stored without their inputs.
+func TestRateIsRefusedOnlyForTheSeriesOfAUnionThatComeFromDeltas(t *testing.T) {
+	runWithEachDeltaFormat(t, func(t *testing.T, writeDelta deltaWriter) {
+		node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: plain, expr: sum by (job) (orders) or sum by (job) (payments)},
+  {record: matched, expr: 'sum by (job, instance) (orders) or on (instance) sum by (job, instance) (payments)'},
+  {record: labeled, expr: 'label_replace(sum(orders), "job", "shop", "", "") or label_replace(sum(payments), "job", "bank", "", "")'},
+  {record: largest, expr: 'topk(2, sum by (job) (orders) or sum by (job) (payments))'}]}]`))
+		names := []string{"plain", "matched", "labeled", "largest"}
+		verifyRefusals := func(stage string) {
+			for _, name := range names {
+				request := query.Request{Query: "rate(" + name + `{job="bank"}[1m])`, Start: startTime + 9*pane, End: startTime + 9*pane, Step: pane}
+				_, err := node.Queries.Range(t.Context(), request)
+				require.NoError(t, err, "%s, %s", name, stage)
+				request.Query = "rate(" + name + `{job="shop"}[1m])`
+				_, err = node.Queries.Range(t.Context(), request)
+				require.ErrorIs(t, err, query.ErrDeltaCounter, "%s, %s", name, stage)
+			}
+		}
+		for step := range int64(100) {
+			if step < 10 {
+				node.Cluster.Append(labels.FromStrings("__name__", "payments", "instance", "a", "job", "bank"), startTime+step*pane, float64(step))
+				writeDelta(node, "orders", "b", "shop", startTime+step*pane)
+			}
+			node.Documents.Store(topology.DeltaNamesDocument, []byte(topology.DeltaNames{}.WithNames(append(names, "orders", PointMetric)...)))
+			if node.WriteSteps(step, step); step == 9 {
+				verifyRefusals("computed")
+			}
+		}
+		require.NoError(t, node.tryDeletion(`{__name__=~"orders|`+topology.DeltaMarkerMetric+`"}`, 0, math.MaxInt64, true))
+		verifyRefusals("stored")
+	})
+}

@@ -2,6 +2,7 @@ package rewrite
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -193,7 +194,11 @@ func filterCall(call *parser.Call, matcher *labels.Matcher) parser.Expr {
 func filterRelabeling(call *parser.Call, matcher *labels.Matcher) parser.Expr {
 	isCopy := len(call.Args) == 4
 	if call.Func.Name == "label_replace" {
-		isCopy = getString(call.Args[2]) == "$1" && getString(call.Args[4]) == "(.*)"
+		replacement, source, pattern := getString(call.Args[2]), getString(call.Args[3]), getString(call.Args[4])
+		if matchesEveryRow := pattern == ".*" || pattern == "(.*)" || source+pattern == ""; matchesEveryRow && !strings.Contains(replacement, "$") {
+			return filterConstant(call, matcher, replacement)
+		}
+		isCopy = replacement == "$1" && pattern == "(.*)"
 	}
 	if !isCopy || getString(call.Args[3]) == "" {
 		return filterResult(call, matcher)

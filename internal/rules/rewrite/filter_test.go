@@ -32,6 +32,7 @@ func TestFilterMovesMatchersToTheSelectors(t *testing.T) {
 		{`x * on (pod) group_left (node) y`, `container!=""`, `x{container!=""} * on (pod) group_left (node) y`},
 		{`label_replace(x, "workload", "$1", "owner", "(.*)")`, `workload="a"`, `label_replace(x{owner="a"}, "workload", "$1", "owner", "(.*)")`},
 		{`x * on (pod) group_left (node) topk by (pod) (1, y)`, `node="a"`, `(x * on (pod) group_left (node) topk by (pod) (1, y)) and on (node) label_replace(vector(1), "node", "a", "", "")`},
+		{`label_replace(x, "kind", "a", "", "") or label_replace(y, "kind", "b", "pod", ".*")`, `kind="b"`, `label_replace(y, "kind", "b", "pod", ".*")`},
 		{`sum(x) or y`, `pod="a"`, `y{pod="a"}`},
 		{`topk(1, x)`, `pod="a"`, `topk(1, x) and on (pod) label_replace(vector(1), "pod", "a", "", "")`},
 	} {

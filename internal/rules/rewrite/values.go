@@ -3,17 +3,49 @@ package rewrite
 import (
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 )
 
 // valueIgnoringFunctions have results that do not depend on the values of their argument.
 var valueIgnoringFunctions = []string{"absent", "timestamp"}
 
-// ListValueSelectors returns the instant selectors whose values reach the result of expression.
+// ListValueSelectors returns the instant selectors whose values can reach the recorded series that pass matchers.
+func (r *Rule) ListValueSelectors(matchers []*labels.Matcher) []*parser.VectorSelector {
+	widened := *r
+	widened.Tree = removeRowSelections(r.Tree)
+	if restricted := widened.Restrict(matchers); restricted != nil {
+		return listValueSelectors(restricted)
+	}
+	return nil
+}
+
+// removeRowSelections removes the operations that Filter cannot pass although they change no row. The result is not for evaluation.
+//
+//	before: topk(1, a) or on (job) b
+//	after:  a or b
+func removeRowSelections(expression parser.Expr) parser.Expr {
+	switch node := replaceOperands(expression, removeRowSelections).(type) {
+	case *parser.BinaryExpr:
+		if node.Op == parser.LOR {
+			return newSetOperation(node.LHS, parser.LOR, node.RHS)
+		}
+		return node
+	case *parser.AggregateExpr:
+		if selectsRows(node) {
+			return node.Expr
+		}
+		return node
+	default:
+		return node
+	}
+}
+
+// listValueSelectors returns the instant selectors whose values reach the result of expression.
 //
 //	expression: sum(a) * b + count(c) + rate(d[5m]) and e
 //	result:     a, b
-func ListValueSelectors(expression parser.Node) (selectors []*parser.VectorSelector) {
+func listValueSelectors(expression parser.Node) (selectors []*parser.VectorSelector) {
 	operands := parser.Children(expression)
 	switch node := expression.(type) {
 	case *parser.VectorSelector:
@@ -38,7 +70,7 @@ func ListValueSelectors(expression parser.Node) (selectors []*parser.VectorSelec
 		}
 	}
 	for _, operand := range operands {
-		selectors = append(selectors, ListValueSelectors(operand)...)
+		selectors = append(selectors, listValueSelectors(operand)...)
 	}
 	return selectors
 }

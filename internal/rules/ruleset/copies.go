@@ -37,7 +37,7 @@ func (s *Set) ListCopies(read query.CopiedSelector) (copied []CopiedSelector) {
 			if first > last || len(copied) >= maxCopiedSelectors || slices.Contains(member.Inputs, member) || slices.Contains(readers, member) {
 				continue
 			}
-			for _, selector := range rewrite.ListValueSelectors(member.Recorded.Restrict(read.Matchers)) {
+			for _, selector := range member.Recorded.ListValueSelectors(read.Matchers) {
 				minAge := selector.OriginalOffset.Milliseconds()
 				maxAge := minAge + topology.LookbackDelta
 				source := query.CopiedSelector{Matchers: selector.LabelMatchers, MinTime: first - maxAge, MaxTime: last - minAge}
