@@ -33,7 +33,9 @@ They also showed, in 2 of 40 seeds, a notified firing whose start one correction
 
 ## Limits
 
-- The correction of the step at the watermark is visible at the next pane, and holds its node's writes of `ALERTS` until then. The answer says so.
+- The correction of the step at the watermark is visible at the next pane, since no epoch shows a timestamp after its watermark. The answer says so.
+  The writer used to wait for that pane, with the outputs of all rules behind it. It now sets those points aside, and only the readers of the corrected alerts wait.
+  Their outputs stay in the saved state until then, so no format changed.
 
 ## Selectors without a metric name
 

@@ -1,4 +1,4 @@
-# A reader of `ALERTS` runs before they are corrected (open)
+# A reader of `ALERTS` notified before they were corrected
 
 - **Found by:** a model's independent test on three nodes. One of 12 hosts was silent for 140 s and then sent its backlog. Both seeds had wrong notifications for that host:
   an alert with `unless ALERTS` started at a step that the other alert suppressed, and one that reads its own `ALERTS` ended three times while its condition held. Silences of 65 to 70 s gave none.
@@ -9,7 +9,16 @@
   By reading, it also leaves a race: `updateSavedTimes` moves a reader to a later epoch than its prerequisite has read, and a backlog can arrive between the two.
 - **Insufficient, by reading:** A reply about written steps names the epoch that the rule has read, and a reader holds a recomputed alert until then. The reader's next epoch can have
   more of the backlog. And a held alert writes no points, so a rule that reads itself never gets the corrections that it waits for.
-- **Idea, not built:** `Alert.Phases` is both what is written and what is notified. Separate the two. A reader writes its corrections at once, and notifies the difference once its phases
-  are unchanged by a read that follows its prerequisites' writes for the epoch of the last change. A rule that reads itself thus reaches a fixed point first.
-  Resends must use the notified phases. Those must be saved, in a new version of the alert state, or a failover loses the deferred notification.
-- **Test:** two expected failures in `internal/rules/alerting/testdata/known.txt`.
+- **Fix:** `Alert.Phases` was both what is written and what is notified. `Alert.Notified` now holds the second where they differ, in version 3 of the alert state.
+  A reader writes its points at once, and notifies the difference once the alert has kept its phases through enough *rounds*. In a round, all rules that it
+  depends on read an epoch at or after the change and write their points, and the reader then reads those. Resends use the notified firings.
+
+| Choice | Rejected alternative |
+|---|---|
+| Every notification of a reader is verified, which takes two epochs on demand for each round | Only corrections: a first or resumed sample that arrives between the reads of the two rules gives a false start at a new step |
+| The reader asks all rules below it, for one round per level | Each rule passes on the oldest epoch of its own inputs: in a cycle, that minimum never advances |
+| Replies list the alerts that are still changing, by the labels that reach the reader | Rounds alone: a rule that reads itself gains one step a round, so its reader can be unchanged for many |
+| A rule whose node does not answer counts once it has a marker for a later pane | A timeout, which would let a fault change the notifications |
+
+- **Limits:** Before cluster version 5 nothing is deferred, since an old node would lose the notification. No notification is deferred beyond the lateness window.
+- **Test:** `internal/rules/alerting/testdata/readers.txt`.

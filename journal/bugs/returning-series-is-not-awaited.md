@@ -13,7 +13,7 @@
 
 - **The suspected second bug** was none. An earlier attempt failed the comparison with Prometheus in 9 of 30 runs. `ALERTS` series have the `job` and `instance` of a producer, and are always written late, so an ended alert counted as a series in a backlog and held its reader. The new rules fail that test in 12 of 12 runs with those series, and in none of 30 without them.
 - **Test:** `internal/rules/alerting/testdata/returning.txt`.
-- **Cost:** One index search for each producer with new markers. A target whose last scrape is late holds its small aggregates for 90 s. Only the replica that saw the marker arrive knows that it was late. Without any evidence it is [a limit](limits-of-waiting.md).
+- **Cost:** One index search for each producer with new markers. A target whose last scrape is late holds its small aggregates for 90 s. At first only the replica that had tracked the series knew that its marker was late; one that takes over now lists the late samples of the last six panes (`TestReplicaThatTakesOverAwaitsASeriesWithALateStaleMarker`). Without any evidence it is [a limit](limits-of-waiting.md).
 
 ## Open: only other metrics are overdue, and `up` is current
 

@@ -98,20 +98,32 @@ func (u *update) updateEndedSeries(endedTargets runs.List) {
 			u.ended = append(u.ended, endedSeries{ids: runs.List{part.Run}, producer: producer, endTime: part.lastTime})
 		}
 	})
-	for i := range u.ended[first:] {
-		u.inspectEnd(&u.ended[first+i], endedTargets)
+	if len(u.ended) > first {
+		u.inspectEnds(u.ended[first:], endedTargets)
 	}
 }
 
-// inspectEnd sets hasUp and awaitedThrough.
-func (u *update) inspectEnd(series *endedSeries, endedTargets runs.List) {
-	ups := u.selectProducer(series.producer, upMatcher)
-	if series.hasUp = len(ups) > 0; !hasChangeFrom(u.changes, series.ids, series.endTime) {
-		return
+// inspectEnds sets hasUp and awaitedThrough. A state without a previous epoch finds the late markers in the replica's recent ones.
+func (u *update) inspectEnds(added []endedSeries, endedTargets runs.List) {
+	epochs := []topology.Epoch{u.changedSince, u.epoch}
+	if u.changedSince.Number == 0 {
+		epochs = append(u.reader.ListPaneEpochs(u.epoch.Watermark-topology.RetryTimeout), u.epoch)
 	}
-	upChanges, _ := u.reader.ListLateChanges(upMetric, u.changedSince, u.epoch) // After an error, the series is awaited.
-	if !hasChangeFrom(upChanges, runs.Subtract(ups, endedTargets), series.endTime) {
-		series.awaitedThrough = u.epoch.Watermark + topology.RetryTimeout - 1
+	continuingUps := make([]runs.List, len(added))
+	for i := range added {
+		ups := u.selectProducer(added[i].producer, upMatcher)
+		added[i].hasUp, continuingUps[i] = len(ups) > 0, runs.Subtract(ups, endedTargets)
+	}
+	for index, to := range epochs[1:] {
+		changes, _ := u.reader.ListLateChanges(compiler.FindMetricName(u.request.Selectors[0]), epochs[index], to) // An expired epoch is too old to matter.
+		for i := range added {
+			if series := &added[i]; hasChangeFrom(changes, series.ids, series.endTime) {
+				upChanges, _ := u.reader.ListLateChanges(upMetric, epochs[index], to) // After an error, the series is awaited.
+				if !hasChangeFrom(upChanges, continuingUps[i], series.endTime) {
+					series.awaitedThrough = to.Watermark + topology.RetryTimeout - 1
+				}
+			}
+		}
 	}
 }
 

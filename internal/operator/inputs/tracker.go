@@ -185,7 +185,9 @@ func (u *update) listChanges(previous topology.Epoch) (changes []store.LateChang
 	}
 	minTime := u.request.Window.MinTime - (u.epoch.Watermark - older.Watermark)
 	changes, err := u.reader.listChangesFrom(minTime, metricName, older, newer)
-	u.changes, u.changedSince = changes, older
+	if err == nil {
+		u.changes, u.changedSince = changes, older
+	}
 	return changes, err == nil
 }
 

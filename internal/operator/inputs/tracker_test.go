@@ -228,3 +228,30 @@ func checkRoundTrip[T any](t *testing.T, data []byte, decode func(*wire.Decoder)
 		require.Len(t, second.Bytes, len(first.Bytes))
 	}
 }
+
+func TestReplicaThatTakesOverAwaitsASeriesWithALateStaleMarker(t *testing.T) {
+	partition, err := store.Open(t.TempDir(), nil, store.Options{})
+	require.NoError(t, err)
+	defer partition.Close()
+	id, tracker := partition.CreateSeries(serieskey.Append(nil, labels.FromStrings("__name__", "load"))), NewTracker(nil)
+	const markerStep, arrivalStep = 3, 6
+	for step := range int64(15) {
+		if step < markerStep {
+			partition.Append(startTime+step*topology.PaneWidth, []store.SeriesID{id}, []float64{1}, make([]store.Outcome, 1), 0)
+		} else if step == arrivalStep {
+			partition.Append(startTime+markerStep*topology.PaneWidth, []store.SeriesID{id}, []float64{matrix.Absent}, make([]store.Outcome, 1), 0)
+		}
+		epoch := topology.Epoch{Number: uint64(step + 1), Watermark: startTime + step*topology.PaneWidth}
+		partition.ApplyBarrier(epoch)
+		for name, current := range map[string]*Tracker{"continuing": tracker, "new": NewTracker(nil)} {
+			reader, err := partition.OpenReader(epoch, tenant.Anonymous)
+			require.NoError(t, err)
+			reports := make([]Report, 2)
+			_, err = current.AddPartition(reports, Reader{reader, reader.ListLateChanges}, newGapRequest(epoch.Watermark), t.Context().Err)
+			reader.Close()
+			require.NoError(t, err)
+			isAwaited := slices.ContainsFunc(reports[1].getGroup(labels.EmptyLabels()).Gaps, func(gap Gap) bool { return gap.End == 0 })
+			require.Equal(t, step >= markerStep && step < arrivalStep+topology.RetryTimeout/topology.PaneWidth, isAwaited, "the %s tracker at step %d", name, step)
+		}
+	}
+}

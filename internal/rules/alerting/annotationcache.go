@@ -9,7 +9,6 @@ import (
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
-	"panedb/internal/rules/timeline"
 	"panedb/internal/serieskey"
 )
 
@@ -36,8 +35,8 @@ func (s *Service) listAnnotations(state *alertRule) (annotations []alertstore.An
 		if !strings.Contains(template, "query") {
 			continue
 		}
-		for alert := range state.iterateAlerts(timeline.Firing) {
-			key := annotationKey{alert.Key, alert.GetStatus().FiredAt, template}
+		for alert, start := range state.iterateNotifiedAlerts {
+			key := annotationKey{alert.Key, start, template}
 			if cached, found := s.annotationCache.Get(key); found {
 				annotations = append(annotations, alertstore.Annotation{Key: alert.Key, FiredAt: key.firedAt, Time: cached.evaluationTime, Template: template, Text: cached.text})
 			}

@@ -210,5 +210,8 @@ func (s *Service) checkClaims(ctx context.Context, sources []notifier.Source) {
 // removeWrittenOutputs requires the mutex.
 func (r *alertRule) removeWrittenOutputs() {
 	written := r.writtenOutputSequence.Load()
+	if len(r.postponed) > 0 {
+		written = min(written, r.postponed[0].Sequence)
+	}
 	r.outputs = slices.DeleteFunc(r.outputs, func(output alertstore.Output) bool { return output.Sequence < written })
 }

@@ -53,23 +53,26 @@ func (r *groupRun) evaluateRule(ctx context.Context, read *ruleRead) {
 	if err = cmp.Or(err, applied.correctionErr); newCount > 0 || err != nil || state.health.Err != nil {
 		r.UpdateHealth(state.rule, &state.health, r.start, err)
 	}
+	verification := r.prepareVerification(state)
 	if state.needsFinalStep() {
 		state.addFinalStep(r.published.Watermark)
+		verification.RoundCount = 0 // These ends precede the starts of the rule's replacement.
 	}
-	r.confirmSteps(state)
+	r.confirmSteps(state, verification)
 }
 
 // confirmSteps turns the effects of the timeline into changes and outputs, which the next commit releases. It requires the rule's mutex.
-func (r *groupRun) confirmSteps(state *alertRule) {
+func (r *groupRun) confirmSteps(state *alertRule, verification timeline.Verification[*alertstore.Identity]) {
 	state.evaluatedAt, state.isUnsaved = state.timeline.GetLastStepTime(), true
 	settledTime, completeThrough, waits := r.published.GetSettledTime(), state.evaluatedAt, []timeline.Wait(nil)
-	confirmed := confirmedSteps{through: state.evaluatedAt, awaited: state.readable.awaited}
+	confirmed := confirmedSteps{through: state.evaluatedAt, epoch: r.published.Number, awaited: state.readable.awaited}
 	state.progress = waiting.Progress{AwaitedAfter: r.published.Watermark}
 	for _, next := range state.segments {
 		settledTime = min(settledTime, r.published.GetSettledTime()-next.definition.Lookahead)
 		knownThrough := next.readableThrough
 		if state.isUnread(next) {
 			settledTime, knownThrough = min(settledTime, next.readThrough), min(knownThrough, next.readThrough)
+			confirmed.epoch = 0
 		}
 		if knownThrough < state.evaluatedAt && next.listSteps(knownThrough, state.evaluatedAt).Count > 0 {
 			waits = append(waits, timeline.Wait{From: max(knownThrough, next.After) + 1, Through: next.Through, Kind: timeline.WaitAlways})
@@ -97,7 +100,9 @@ func (r *groupRun) confirmSteps(state *alertRule) {
 		}
 		waits = state.readable.awaited.AppendWaits(waits, row.Source.Value())
 		return waits
-	})
+	}, verification)
+	state.verification.observeDeferrals(effects.Deferrals, r.published.Epoch)
+	confirmed.changing = effects.Deferrals.Changing
 	state.addChanges(effects.Changes)
 	state.addOutput(state.convertPoints(effects.Points), state.takeMarkers(&effects, completeThrough, r.published.Watermark)...)
 	confirmed.outputSequence = state.nextOutputSequence

@@ -44,6 +44,54 @@ func (s *Service) writeCorrections(ctx context.Context, batch stateBatch) (state
 	return remaining, nil
 }
 
+// separatePostponed moves the corrections of the step at watermark out of b, with the markers that declare them written.
+// They lie after their steps, so no epoch shows them, or earlier ones to compare them with, before the next pane. It modifies no output of b.
+func (b stateBatch) separatePostponed(watermark int64) (current, postponed stateBatch) {
+	isCorrected := map[*alertRule]bool{}
+	for _, output := range b {
+		for _, marker := range output.Markers {
+			if marker.Timestamp >= watermark && marker.Labels.Get(model.MetricNameLabel) == ruleeval.CorrectedMetric {
+				isCorrected[output.state] = true
+			}
+		}
+	}
+	for _, output := range b {
+		output.state.mutex.Lock()
+		id := output.state.rule.RuleID
+		hasPostponed := slices.ContainsFunc(output.state.postponed, func(earlier alertstore.Output) bool { return earlier.Markers[0].Timestamp >= watermark })
+		output.state.mutex.Unlock()
+		if !isCorrected[output.state] && !hasPostponed {
+			current = append(current, output)
+			continue
+		}
+		later := ruleOutput{state: output.state, Output: alertstore.Output{Sequence: output.Sequence}, isPostponed: true}
+		output.Points, later.Points = splitElements(output.Points, func(point alertstore.Point) bool { return point.Time >= watermark })
+		output.Markers, later.Markers = splitElements(output.Markers, func(marker ingest.Sample) bool {
+			return marker.Timestamp >= watermark && marker.Labels.Get(model.MetricNameLabel) == ruleeval.EvaluatedMetric
+		})
+		if current = append(current, output); len(later.Points)+len(later.Markers) > 0 {
+			for _, time := range []int64{watermark + 1, watermark} { // The last step of a removed rule can be just after the watermark.
+				if time == watermark || slices.ContainsFunc(later.Points, func(point alertstore.Point) bool { return point.Time == time }) {
+					later.Markers = slices.Insert(later.Markers, 0, ruleeval.NewMarker(ruleeval.CorrectedMetric, id, time, 1))
+				}
+			}
+			postponed = append(postponed, later)
+		}
+	}
+	return current, postponed
+}
+
+func splitElements[T any](list []T, isSelected func(T) bool) (others, selected []T) {
+	for _, element := range list {
+		if isSelected(element) {
+			selected = append(selected, element)
+		} else {
+			others = append(others, element)
+		}
+	}
+	return others, selected
+}
+
 // separateCorrections modifies no output of b. points ascends by time, and has the last point of each alert at each corrected step.
 func (b stateBatch) separateCorrections() (remaining stateBatch, points []alertstore.Point, markers []ingest.Sample) {
 	type ruleStep struct {

@@ -68,8 +68,8 @@ func (r *alertRule) setExternalLabels(external notifier.LabelSet) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.outbox.SetExternalLabels(external, func(yield func(notifier.Alert) bool) {
-		for alert := range r.iterateAlerts(timeline.Firing) {
-			if !yield(newNotification(alert.Observation, alert.GetStatus().FiredAt, 0)) {
+		for alert, start := range r.iterateNotifiedAlerts {
+			if !yield(newNotification(alert.Observation, start, 0)) {
 				return
 			}
 		}
@@ -104,7 +104,7 @@ func (r *alertRule) GetProgress() notifier.Progress {
 func (r *alertRule) ListFiringKeys() (keys []serieskey.Hash) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for alert := range r.iterateAlerts(timeline.Firing) {
+	for alert := range r.iterateNotifiedAlerts {
 		keys = append(keys, alert.Key)
 	}
 	return keys
@@ -116,8 +116,8 @@ func (r *alertRule) FindFiringAlerts(keys []serieskey.Hash) map[serieskey.Hash]n
 	defer r.mutex.Unlock()
 	found := make(map[serieskey.Hash]notifier.Alert, len(keys))
 	for _, key := range keys {
-		if alert := r.timeline.GetAlert(key); alert != nil && alert.GetStatus().State == timeline.Firing {
-			found[key] = newNotification(alert.Observation, alert.GetStatus().FiredAt, 0)
+		if alert := r.timeline.GetAlert(key); alert != nil && alert.GetNotifiedStart() != 0 {
+			found[key] = newNotification(alert.Observation, alert.GetNotifiedStart(), 0)
 		}
 	}
 	return found

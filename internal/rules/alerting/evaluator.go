@@ -52,6 +52,8 @@ type evaluator struct {
 	mainGroup, catchUpGroup ruleGroup
 	// backgroundRuns counts the running batches of all groups but the main one.
 	backgroundRuns sync.WaitGroup
+	// readerEpochCount counts the epochs that the evaluator has requested for readers of ALERTS.
+	readerEpochCount int64
 	// restoreAt is the earliest time of the next attempt to restore rules.
 	restoreAt time.Time
 	// The backlogs are measured before each batch.
@@ -72,6 +74,7 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 		e.published = published
 	}
 	e.observeFaults()
+	e.outputQueue.observeWatermark(e.published.Watermark)
 	states := slices.Collect(maps.Values(e.assignAlertRules()))
 	e.tableMemory.Set(e.stateTable.CountLocalBytes())
 	if published.Watermark == 0 {
@@ -128,14 +131,14 @@ func (e *evaluator) listDueSteps(state *alertRule) matrix.Steps {
 }
 
 // needsRefresh reports that a rule must read its earlier steps even without a new one: at each pane,
-// and at each epoch while a notification waits.
+// when a reader asks for it, and at each epoch while a notification waits.
 func (e *evaluator) needsRefresh(state *alertRule) bool {
 	if state.needsFinalStep() || slices.ContainsFunc(state.segments, state.isUnread) {
 		return true
-	} else if state.timeline.GetSettledTime() == state.timeline.GetLastStepTime() || state.readEpoch.Number == e.published.Number {
+	} else if !state.hasUnsettledSteps() || state.readEpoch.Number == e.published.Number {
 		return false
 	}
-	return state.readEpoch.Watermark < e.published.Watermark || state.held.hasChange && !e.GetClock().Before(e.refreshAt)
+	return state.readEpoch.Watermark < e.published.Watermark || state.readEpoch.Number < state.requestedEpoch.Load() || state.held.hasChange && !e.GetClock().Before(e.refreshAt)
 }
 
 // evaluateNextSteps runs a batch of the main group, and starts one of each other group. It

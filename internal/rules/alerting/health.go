@@ -132,7 +132,7 @@ func (s *Service) updateIncompleteAlert(description string, now time.Time) {
 		set := labels.NewBuilder(labels.FromMap(described.Labels)).Set(model.AlertNameLabel, described.Name).Set("node", strconv.Itoa(int(s.Config.Cluster.LocalNode()))).Labels()
 		state.timeline.AddRow(state.evaluatedAt, alertstore.NewRowOfAlert(set), timeline.Sample{Value: 1})
 	}
-	changes := state.timeline.Confirm(state.evaluatedAt, func(*alertstore.Identity) []timeline.Wait { return nil }).Changes
+	changes := state.timeline.Confirm(state.evaluatedAt, func(*alertstore.Identity) []timeline.Wait { return nil }, timeline.Verification[*alertstore.Identity]{}).Changes
 	if state.addChanges(changes); len(changes) > 0 && description != "" {
 		s.Config.Logger.Warn("Rule evaluation is incomplete", "cause", description)
 	}

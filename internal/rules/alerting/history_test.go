@@ -92,7 +92,7 @@ func (h *randomHistory) disturb(t *testing.T, now int64) {
 			h.node, h.outdated = h.outdated, h.node
 		}
 	case 6:
-		h.Cluster.Map.ClusterVersion = topology.ClusterVersion3
+		h.Cluster.Map.ClusterVersion = max(topology.ClusterVersion3, min(h.Cluster.Map.ClusterVersion+1, topology.ClusterVersion5))
 	}
 }
 
@@ -167,20 +167,17 @@ func TestRandomHistoriesGiveTheAlertsOfPrometheus(t *testing.T) {
 	for seed := range uint64(*historySeedCount) {
 		t.Run(fmt.Sprint("within the timeout, seed ", seed), func(t *testing.T) {
 			sampleSubtest(t)
-			h := runRandomHistory(t, seed, 4, topology.ClusterVersion2+topology.ClusterVersion(seed%2))
+			h := runRandomHistory(t, seed, 4, [...]topology.ClusterVersion{topology.ClusterVersion2, topology.ClusterVersion3, topology.ClusterVersion5}[seed%3])
 			require.Equal(t, slices.Sorted(maps.Keys(h.ruler.sent)), slices.Sorted(maps.Keys(h.sent)))
 			compareQuery(t, h.node, h.ruler, query.Request{Query: `{__name__=~"ALERTS.*"}`, Start: startTime, End: h.Epoch().Watermark, Step: pane})
 		})
 		t.Run(fmt.Sprint("within the lateness window, seed ", seed), func(t *testing.T) {
 			sampleSubtest(t)
-			h := runRandomHistory(t, seed, 38, topology.ClusterVersion3)
+			h := runRandomHistory(t, seed, 38, topology.ClusterVersion5)
 			h.requireFinalState(t)
 			notified := h.sent.listFirings()
 			for alert, firings := range h.ruler.sent.listFirings() {
 				for start, end := range firings {
-					if strings.Contains(alert, "Medium") { // One correction can move its start and the next its end, which is still one page.
-						start, end = start-1, max(end, end+1)
-					}
 					overlaps := func(other int64) bool { return other < end && start < notified[alert][other] }
 					require.True(t, slices.ContainsFunc(slices.Collect(maps.Keys(notified[alert])), overlaps), "%s from %d to %d is not among %v", alert, start, end, notified[alert])
 				}

@@ -41,13 +41,13 @@ func (e *evaluator) isAdvancedBy(state *alertRule, getLimit func(*ruleset.Rule) 
 }
 
 func (e *evaluator) waitsForPrerequisites(state *alertRule) bool {
-	return len(state.readable.awaited) > 0 || e.isAdvancedBy(state, func(*ruleset.Rule) int64 { return math.MaxInt64 })
+	return len(state.readable.awaited) > 0 || state.verification.deferredCount > 0 || e.isAdvancedBy(state, func(*ruleset.Rule) int64 { return math.MaxInt64 })
 }
 
 // updateSavedTimes reports whether a newer epoch, which it makes the evaluator's, has the prerequisites
 // for which a rule waits. Unless such a rule is several steps behind, it asks for no epoch before it knows that.
 func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) bool {
-	readable := map[*alertRule]*readableSteps{}
+	readable, verified := map[*alertRule]*readableSteps{}, map[*alertRule]*verifiedAlerts{}
 	var readers []*ruleset.Rule
 	after, isCatchingUp := int64(math.MaxInt64), false
 	for _, state := range states {
@@ -56,6 +56,9 @@ func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) b
 		}
 		for _, next := range state.segments {
 			readers = append(readers, next.definition)
+		}
+		if state.verification.deferredCount > 0 {
+			verified[state], readers = &verifiedAlerts{}, append(readers, e.listDependencies(state).readers...)
 		}
 		readable[state], after, isCatchingUp = &readableSteps{}, min(after, state.markedThrough), isCatchingUp || e.listDueSteps(state).Count > 1
 	}
@@ -77,22 +80,35 @@ func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) b
 			calls.Go(func() { *asked = e.askPrerequisites(ctx, state, keys, times) })
 		}
 	}
+	for state, asked := range verified {
+		calls.Go(func() { *asked = e.askDependencies(ctx, state, times) })
+	}
 	calls.Wait()
+	needsEpoch := false // The other rules read the epoch of a new round once their nodes receive a further one.
+	maps.DeleteFunc(verified, func(state *alertRule, asked *verifiedAlerts) bool {
+		current := &state.verification
+		needsEpoch, current.askedEpoch = needsEpoch || current.askedEpoch < current.newestRound.Number, current.newestRound.Number
+		return !current.isAdvancedBy(*asked)
+	})
 	maps.DeleteFunc(readable, func(state *alertRule, asked *readableSteps) bool {
-		return !state.readable.awaited.IsAdvancedBy(asked.awaited) && !e.isAdvancedBy(state, func(definition *ruleset.Rule) int64 {
+		return verified[state] == nil && !state.readable.awaited.IsAdvancedBy(asked.awaited) && !e.isAdvancedBy(state, func(definition *ruleset.Rule) int64 {
 			limit, _ := asked.getLimit(times, definition)
 			return limit
 		})
 	})
 	// Barriers reach partitions at different moments, so only the next epoch surely has the samples that precede the markers.
-	if len(readable) == 0 || e.waitForSavedState(ctx) != nil {
+	if len(readable) == 0 && !needsEpoch || e.waitForSavedState(ctx) != nil {
 		return false
 	}
+	e.readerEpochCount++
 	maps.Copy(e.savedTimes, times)
 	for state, asked := range readable {
 		state.readable, state.readEpoch = *asked, topology.Epoch{}
 	}
-	return true
+	for state, asked := range verified {
+		state.verification.verifiedAlerts = *asked
+	}
+	return len(readable) > 0
 }
 
 // waitForSavedState moves the evaluator to an epoch that has all state that any node has saved so far.
@@ -101,6 +117,7 @@ func (e *evaluator) waitForSavedState(ctx context.Context) error {
 	published, err := e.Config.Cluster.SyncDocuments(ctx)
 	if err == nil {
 		e.published, e.hasNewState = published, false
+		e.outputQueue.observeWatermark(published.Watermark)
 		e.publications.addWatermark(published.Watermark, e.GetClock())
 		e.progress.observeWatermark(published.Watermark, e.GetClock())
 	}

@@ -35,6 +35,20 @@ const (
 type ruleOutput struct {
 	state *alertRule
 	alertstore.Output
+	// isPostponed marks an element of alertRule.postponed.
+	isPostponed bool
+}
+
+// finish follows the write of o, except for the parts that are postponed.
+func (o *ruleOutput) finish() {
+	if o.isPostponed {
+		o.state.mutex.Lock()
+		defer o.state.mutex.Unlock()
+		o.state.postponed = o.state.postponed[1:]
+		return
+	}
+	o.state.queuedPoints.Add(-o.getSize())
+	o.state.writtenOutputSequence.Store(o.Sequence + 1)
 }
 
 // getSize returns what the output counts toward the backlog. The point of an active alert shares its labels.
@@ -122,6 +136,9 @@ type outputQueue struct {
 
 	mutex   sync.Mutex
 	outputs stateBatch
+	// postponed holds the corrections that only a later watermark than postponedAt can show. count excludes them.
+	postponed              stateBatch
+	postponedAt, watermark int64
 }
 
 // releaseOutputs queues the rule's outputs before endSequence. It requires the rule's mutex.
@@ -130,7 +147,7 @@ func (s *Service) releaseOutputs(state *alertRule, endSequence uint64) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	for _, saved := range state.outputs {
-		if output := (ruleOutput{state, saved}); output.Sequence >= state.queuedOutputSequence && output.Sequence < endSequence {
+		if output := (ruleOutput{state: state, Output: saved}); output.Sequence >= state.queuedOutputSequence && output.Sequence < endSequence {
 			queue.outputs = append(queue.outputs, output)
 			queue.count.Add(1)
 			state.queuedPoints.Add(output.getSize())
@@ -147,13 +164,39 @@ func (q *outputQueue) removeRetired() {
 	previousCount := len(q.outputs)
 	q.outputs = slices.DeleteFunc(q.outputs, func(output ruleOutput) bool { return output.state.isRetired.Load() })
 	q.count.Add(int64(len(q.outputs) - previousCount))
+	q.postponed = slices.DeleteFunc(q.postponed, func(output ruleOutput) bool { return output.state.isRetired.Load() })
 }
 
-func (q *outputQueue) takeOutputs() (batch stateBatch) {
+// observeWatermark precedes the outputs of the steps at watermark.
+func (q *outputQueue) observeWatermark(watermark int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.watermark = max(q.watermark, watermark)
+	q.resumePostponed()
+}
+
+// postponeOutputs keeps outputs until the watermark exceeds a time.
+func (q *outputQueue) postponeOutputs(outputs stateBatch, time int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.postponed, q.postponedAt = append(q.postponed, outputs...), time
+	q.resumePostponed()
+}
+
+// resumePostponed requires the mutex.
+func (q *outputQueue) resumePostponed() {
+	if len(q.postponed) > 0 && q.postponedAt < q.watermark {
+		q.count.Add(int64(len(q.postponed)))
+		q.outputs, q.postponed = append(q.postponed, q.outputs...), nil
+		syncutil.Signal(q.isFilled)
+	}
+}
+
+func (q *outputQueue) takeOutputs() (batch stateBatch, watermark int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	batch, q.outputs = q.outputs, nil
-	return batch
+	return batch, q.watermark
 }
 
 // measureOutputBacklog allows a few panes of a node that is at its alert budget.
@@ -180,14 +223,20 @@ func (s *Service) runOutputWriter(ctx context.Context) {
 			return
 		case <-s.outputQueue.isFilled:
 		}
-		batch := s.outputQueue.takeOutputs()
-		if s.writeOutputs(ctx, batch) != nil {
+		batch, watermark := s.outputQueue.takeOutputs()
+		current, postponed := batch.separatePostponed(watermark)
+		if s.writeOutputs(ctx, current) != nil {
 			return // It fails only when ctx ends.
 		}
-		for _, output := range batch {
-			output.state.queuedPoints.Add(-output.getSize())
-			output.state.writtenOutputSequence.Store(output.Sequence + 1)
+		for _, output := range postponed {
+			output.state.mutex.Lock()
+			output.state.postponed = append(slices.Clip(output.state.postponed), output.Output)
+			output.state.mutex.Unlock()
 		}
+		for _, output := range batch {
+			output.finish()
+		}
+		s.outputQueue.postponeOutputs(postponed, watermark)
 		s.outputQueue.count.Add(-int64(len(batch)))
 		syncutil.Signal(s.outputQueue.hasWritten)
 	}

@@ -11,8 +11,10 @@ import (
 	"github.com/prometheus/common/model"
 
 	"panedb/internal/compiler"
+	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/rules/timeline"
 	"panedb/internal/rules/waiting"
 	"panedb/internal/topology"
 )
@@ -33,18 +35,25 @@ type writtenStepsRequest struct {
 	// IsEarlier holds ruleset.Prerequisite.IsEarlier by rule ID.
 	IsEarlier map[string]bool
 	Keys      compiler.LabelNames
+	// KeysByRule, if set, replaces Keys, and asks for Epochs and for the alerts that are still changing too. The rules then read MinEpoch.
+	KeysByRule map[string]compiler.LabelNames `json:",omitempty"`
+	MinEpoch   uint64                         `json:",omitempty"`
 }
 
 // writtenStepsReply says, by rule ID, through which time the steps are written for all alerts but those that hold the reader's Awaited.
 type writtenStepsReply struct {
 	Through map[string]int64
 	Awaited waiting.AwaitedSet
+	// Epochs holds, by rule ID, the epoch whose samples those steps reflect.
+	Epochs map[string]uint64 `json:",omitempty"`
 }
 
 // confirmedSteps is what a writtenStepsReply follows from, once the rule's outputs before outputSequence are written.
 type confirmedSteps struct {
 	outputSequence uint64
 	through        int64
+	epoch          uint64
+	changing       []timeline.ChangingAlert[*alertstore.Identity]
 	inputs         []waiting.Inputs
 	awaited        waiting.AwaitedSet
 }
@@ -72,24 +81,33 @@ func (s *Service) HandleWrittenSteps(_ context.Context, encoded []byte) ([]byte,
 }
 
 func (s *Service) describeWrittenSteps(request writtenStepsRequest) writtenStepsReply {
-	reply := writtenStepsReply{Through: map[string]int64{}}
-	for id, isEarlier := range request.IsEarlier {
+	reply := writtenStepsReply{Through: map[string]int64{}, Epochs: map[string]uint64{}}
+	for id := range request.IsEarlier {
 		if state := (*s.alertRules.Load())[id]; state != nil {
-			reply.Through[id] = state.addAwaitedAlerts(&reply.Awaited, request.Keys, isEarlier)
+			state.addWrittenSteps(&reply, request)
 		}
 	}
 	return reply
 }
 
-// addAwaitedAlerts returns the time through which the steps of the rule's other alerts are written, or 0.
-func (r *alertRule) addAwaitedAlerts(awaited *waiting.AwaitedSet, keys compiler.LabelNames, isEarlier bool) (through int64) {
+func (r *alertRule) addWrittenSteps(reply *writtenStepsReply, request writtenStepsRequest) {
 	var written confirmedSteps
 	r.mutex.Lock()
 	if r.trimConfirmedSteps(); len(r.confirmed) > 0 && r.confirmed[0].outputSequence <= r.writtenOutputSequence.Load() {
 		written = r.confirmed[0]
 	}
-	rule := r.rule
+	rule, postponed := r.rule, r.postponed
+	keys, isVerification := request.KeysByRule[rule.RuleID]
+	if isVerification {
+		r.requestedEpoch.Store(max(r.requestedEpoch.Load(), request.MinEpoch))
+		if reply.Epochs[rule.RuleID] = written.epoch; r.isRestored() && !r.hasUnsettledSteps() && len(r.confirmed) <= 1 && r.queuedPoints.Load() == 0 {
+			reply.Epochs[rule.RuleID] = max(written.epoch, request.MinEpoch)
+		}
+	} else {
+		keys = request.Keys
+	}
 	r.mutex.Unlock()
+	awaited, isEarlier := &reply.Awaited, request.IsEarlier[rule.RuleID]
 	getReaderTime := func(time int64) int64 {
 		switch stepTime, version := ruleeval.FindNextStep(rule, max(time-1, rule.Since)); {
 		case version == nil || stepTime > written.through:
@@ -105,30 +123,23 @@ func (r *alertRule) addAwaitedAlerts(awaited *waiting.AwaitedSet, keys compiler.
 	for _, inputs := range written.inputs {
 		awaited.AddSet(inputs.ListAwaitedAlerts(), keys, getReaderTime)
 	}
-	return written.through
+	var unwritten waiting.AwaitedSet
+	for _, output := range postponed {
+		for _, point := range output.Points {
+			unwritten.AddGroup(keys, waiting.AwaitedGroup{Labels: point.Source.Value(), FirstTime: point.Time})
+		}
+	}
+	for i := 0; isVerification && i < len(written.changing); i++ {
+		unwritten.AddGroup(keys, waiting.AwaitedGroup{Labels: written.changing[i].Labels.Source.Value(), FirstTime: written.changing[i].From})
+	}
+	awaited.AddSet(unwritten, keys, getReaderTime)
+	reply.Through[rule.RuleID] = written.through
 }
 
 // askPrerequisites uses markers for each prerequisite of a reader whose node gives no later answer.
 func (e *evaluator) askPrerequisites(ctx context.Context, reader *alertRule, keys compiler.LabelNames, markers ruleeval.SavedTimes) readableSteps {
-	ctx, cancel := context.WithTimeout(ctx, writtenStepsTimeout)
-	defer cancel()
-	owners, requests := e.GetAssignment(), map[topology.NodeID]writtenStepsRequest{}
-	for _, next := range reader.segments {
-		for _, input := range slices.Concat(next.definition.Prerequisites, next.definition.RemovedPrerequisites) {
-			owner, id := owners.GetOwner(input.Rule), input.Rule.RuleID
-			if _, found := requests[owner]; !found {
-				requests[owner] = writtenStepsRequest{map[string]bool{}, keys}
-			}
-			requests[owner].IsEarlier[id] = requests[owner].IsEarlier[id] || input.IsEarlier
-		}
-	}
-	replies := make(chan writtenStepsReply, len(requests))
-	for owner, request := range requests {
-		go func() { replies <- e.askWrittenSteps(ctx, owners.ClusterMap, owner, request) }()
-	}
 	readable := readableSteps{times: maps.Clone(markers)}
-	for range requests {
-		reply := <-replies
+	for _, reply := range e.askOwners(ctx, reader.listPrerequisites(), writtenStepsRequest{Keys: keys}) {
 		for id, through := range reply.Through {
 			if markers[id] == nil || through > markers[id].CompleteThrough {
 				readable.times[id] = &ruleeval.SavedState{CompleteThrough: through}
@@ -137,6 +148,37 @@ func (e *evaluator) askPrerequisites(ctx context.Context, reader *alertRule, key
 		readable.awaited.AddSet(reply.Awaited, keys, func(time int64) int64 { return time })
 	}
 	return readable
+}
+
+func (r *alertRule) listPrerequisites() (prerequisites []ruleset.Prerequisite) {
+	for _, next := range r.segments {
+		prerequisites = slices.Concat(prerequisites, next.definition.Prerequisites, next.definition.RemovedPrerequisites)
+	}
+	return prerequisites
+}
+
+// askOwners sends template to the nodes of rules, each with the IsEarlier of its own rules.
+func (s *Service) askOwners(ctx context.Context, rules []ruleset.Prerequisite, template writtenStepsRequest) (replies []writtenStepsReply) {
+	ctx, cancel := context.WithTimeout(ctx, writtenStepsTimeout)
+	defer cancel()
+	owners, isEarlier := s.GetAssignment(), map[topology.NodeID]map[string]bool{}
+	for _, input := range rules {
+		owner, id := owners.GetOwner(input.Rule), input.Rule.RuleID
+		if isEarlier[owner] == nil {
+			isEarlier[owner] = map[string]bool{}
+		}
+		isEarlier[owner][id] = isEarlier[owner][id] || input.IsEarlier
+	}
+	received := make(chan writtenStepsReply, len(isEarlier))
+	for owner := range isEarlier {
+		request := template
+		request.IsEarlier = isEarlier[owner]
+		go func() { received <- s.askWrittenSteps(ctx, owners.ClusterMap, owner, request) }()
+	}
+	for range isEarlier {
+		replies = append(replies, <-received)
+	}
+	return replies
 }
 
 // askWrittenSteps returns the zero reply after any error.

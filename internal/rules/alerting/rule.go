@@ -46,8 +46,11 @@ type alertRule struct {
 	lastAlerts []*alertstore.Alert
 
 	// readable is for the rule as a reader of ALERTS, and confirmed, in order, for its own readers.
-	readable  readableSteps
-	confirmed []confirmedSteps
+	readable     readableSteps
+	verification verification
+	confirmed    []confirmedSteps
+	// requestedEpoch is the newest epoch that one of its readers needs it to read.
+	requestedEpoch atomic.Uint64
 
 	// outputs holds, in order, those that may not be written. The writer has been given those before queuedOutputSequence.
 	outputs                                  []alertstore.Output
@@ -68,6 +71,8 @@ type alertRule struct {
 	outbox *notifier.Outbox
 	// isUnsaved reports changes since the last transaction began. isClaimed reports that one of this evaluator is committed.
 	isUnsaved, isClaimed bool
+	// postponed holds the parts of finished outputs that the writer keeps for the next pane, in order. Those outputs stay saved.
+	postponed []alertstore.Output
 	// The writer has finished the outputs before writtenOutputSequence, and has queuedPoints of the others.
 	writtenOutputSequence atomic.Uint64
 	queuedPoints          atomic.Int64
@@ -82,6 +87,19 @@ func newAlertRule(definition *ruleset.Rule) *alertRule {
 }
 
 func (r *alertRule) isRestored() bool { return r.table != nil }
+
+func (r *alertRule) hasUnsettledSteps() bool {
+	return r.timeline.GetSettledTime() < r.timeline.GetLastStepTime()
+}
+
+// iterateNotifiedAlerts yields the alerts that Alertmanager has as firing, with their starts. It requires the mutex.
+func (r *alertRule) iterateNotifiedAlerts(yield func(*alertstore.Alert, int64) bool) {
+	for _, alert := range r.timeline.ListAlerts() {
+		if start := alert.GetNotifiedStart(); start != 0 && !yield(alert, start) {
+			return
+		}
+	}
+}
 
 // iterateAlerts yields the alerts in at least a state. It requires the mutex.
 func (r *alertRule) iterateAlerts(minState timeline.State) iter.Seq[*alertstore.Alert] {

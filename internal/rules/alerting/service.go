@@ -132,9 +132,9 @@ func (s *Service) Close() {
 func (s *Service) EvaluateAndSave(ctx context.Context, published topology.Published) (hasAdvanced bool) {
 	sumEvaluationTimes := func() (sum int64) {
 		for _, state := range *s.alertRules.Load() {
-			sum += state.evaluatedAt + state.markedThrough
+			sum += state.evaluatedAt + state.markedThrough + int64(state.nextOutputSequence)
 		}
-		return sum
+		return sum + s.evaluator.readerEpochCount
 	}
 	s.outputWriter.Do(func() { s.StartLoops(s.runOutputWriter) })
 	previous := sumEvaluationTimes()

@@ -3,6 +3,7 @@ package alertstore
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 	"unique"
 
@@ -61,6 +62,8 @@ func (d *stateDecoder) decodeRecord(key recordKey) {
 		state.Outputs = append(state.Outputs, d.decodeOutput(key.id.Lo))
 	case recordTimeline:
 		state.Alerts = append(state.Alerts, d.decodeTimeline(key.id))
+	case recordNotified:
+		d.decodeNotified(key.id)
 	case recordShift:
 		state.Log.Shifts[key.id] = notifier.TimeShift{StartsAt: d.Varint(), FiringUntil: d.Varint(), HasEnded: d.Bool()}
 	case recordAnnotation:
@@ -72,7 +75,7 @@ func (d *stateDecoder) decodeRecord(key recordKey) {
 
 func (d *stateDecoder) decodeHeader() {
 	version, header, log := d.Byte(), &d.state.Header, d.state.Log
-	if version != recordsVersion && version != legacyRecordsVersion {
+	if version < legacyRecordsVersion || version > recordsVersion {
 		d.Failf("the saved state has format version %d, and this node reads up to version %d", version, recordsVersion)
 	}
 	d.decodeTimes(&header.EvaluatedAt, &header.SettledAt, &header.StartedAt)
@@ -83,7 +86,7 @@ func (d *stateDecoder) decodeHeader() {
 		name := d.Text()
 		log.Cursors[name] = d.Uvarint()
 	}
-	if version == recordsVersion {
+	if version != legacyRecordsVersion {
 		d.decodeTimes(&header.Progress.AwaitedAfter, &header.ReadThrough, &header.ReadEpoch.Watermark)
 		header.ReadEpoch.Number = d.Uvarint()
 		var time int64
@@ -136,6 +139,22 @@ func (d *stateDecoder) decodeTimeline(key serieskey.Hash) *Alert {
 		}
 	}
 	return alert
+}
+
+// decodeNotified follows the timelines, which ascend by key.
+func (d *stateDecoder) decodeNotified(key serieskey.Hash) {
+	notified := &timeline.Notified{DeferredFrom: d.Varint(), DeferredAt: d.Varint()}
+	notified.Firings = wire.DecodeList(d.Decoder, func(decoder *wire.Decoder) timeline.FiringTimes {
+		return timeline.FiringTimes{ActiveAt: decoder.Varint(), Start: decoder.Varint(), End: decoder.Varint()}
+	})
+	index, found := slices.BinarySearchFunc(d.state.Alerts, key, func(alert *Alert, key serieskey.Hash) int {
+		return cmp.Or(cmp.Compare(alert.Key.Hi, key.Hi), cmp.Compare(alert.Key.Lo, key.Lo))
+	})
+	if !found {
+		d.Failf("the notified firings of an alert have no timeline")
+		return
+	}
+	d.state.Alerts[index].Notified = notified
 }
 
 func (d *stateDecoder) decodeSnapshot() (decoded snapshot) {

@@ -33,12 +33,16 @@ import (
 //	output     = count (key:16 sourceHash:8 time activeSince:8 previous:byte state:byte)* count (labels time value:8)*
 //	annotation = key:16 firedAt time template:text text
 //	shift      = startsAt firingUntil hasEnded
+//	notified   = deferredFrom deferredAt count (activeAt start end)*   from version 3 on
 //
 // An alert's key and sourceHash give the ID of its labels, which are saved once however many records have them.
 // A timeline has 0 for a time that equals evaluatedAt, so it is not written while the alert only stays active.
 // Its sample can then be old, until the next evaluator reads the last step again.
 // The high 4 bits of the states in an output are ignored.
-const recordsVersion = 2
+const recordsVersion = 3
+
+// NotifiedClusterVersion is the first at which timeline.Alert.Notified is saved. Earlier ones write recordsVersion-1.
+const NotifiedClusterVersion = topology.ClusterVersion5
 
 // recordKind values are in the table, and never change. A load needs the records in this order.
 type recordKind byte
@@ -55,6 +59,7 @@ const (
 	recordTimeline
 	recordAnnotation
 	recordShift
+	recordNotified
 )
 
 const outputStateMask = 0x0f
@@ -89,7 +94,7 @@ func (d *Diff) PutState(state *State, version topology.ClusterVersion) {
 	if isLegacy {
 		d.putLegacyAlerts(state)
 	} else {
-		d.putAlerts(state)
+		d.putAlerts(state, version >= NotifiedClusterVersion)
 	}
 	for i := range state.Log.Changes {
 		d.putChange(newSequenceKey(recordChange, state.Log.FirstSequence+uint64(i)), 0, &state.Log.Changes[i])
@@ -105,9 +110,13 @@ func (d *Diff) PutState(state *State, version topology.ClusterVersion) {
 	}
 }
 
-func (d *Diff) putAlerts(state *State) {
+func (d *Diff) putAlerts(state *State, hasNotified bool) {
+	version := byte(recordsVersion)
+	if !hasNotified {
+		version--
+	}
 	d.putRecord(recordKey{kind: recordHeader}, func(encoder *wire.Encoder) {
-		state.encode(encoder, recordsVersion, state.Log)
+		state.encode(encoder, version, state.Log)
 		encodeTimes(encoder, state.Progress.AwaitedAfter, state.ReadThrough, state.ReadEpoch.Watermark)
 		encoder.Uvarint(state.ReadEpoch.Number)
 		encoder.Count(len(state.FailedTimes))
@@ -135,6 +144,9 @@ func (d *Diff) putAlerts(state *State) {
 			encoder.Bytes = append(encoder.Bytes, history.Bytes...)
 			encodeSample(encoder, alert.Sample)
 		})
+		if hasNotified && alert.Notified != nil {
+			d.putRecord(recordKey{recordNotified, alert.Key}, func(encoder *wire.Encoder) { encodeNotified(encoder, alert.Notified) })
+		}
 	}
 	for key, shift := range state.Log.Shifts {
 		d.putRecord(recordKey{recordShift, key}, func(encoder *wire.Encoder) {
@@ -210,6 +222,13 @@ func encodeHistory(encoder *wire.Encoder, alert *Alert, evaluatedAt int64) {
 			encodeSample(encoder, run.Sample)
 		}
 	}
+}
+
+func encodeNotified(encoder *wire.Encoder, notified *timeline.Notified) {
+	encodeTimes(encoder, notified.DeferredFrom, notified.DeferredAt)
+	wire.EncodeList(encoder, notified.Firings, func(encoder *wire.Encoder, times timeline.FiringTimes) {
+		encodeTimes(encoder, times.ActiveAt, times.Start, times.End)
+	})
 }
 
 // snapshot is an alert at one step, without its labels.

@@ -68,6 +68,11 @@ func TestStateSurvivesEncoding(t *testing.T) {
 		decoded, _, err := DecodeState(encodeState(&Diff{}, state, topology.ClusterVersion3))
 		require.NoError(t, err)
 		require.Equal(t, state, decoded, "seed %d", seed)
+		state.Alerts[0].Notified = &timeline.Notified{Firings: []timeline.FiringTimes{{ActiveAt: 1, Start: 2, End: timeline.NotEnded}}, DeferredFrom: 800, DeferredAt: 900}
+		require.Equal(t, encodeState(&Diff{}, decoded, topology.ClusterVersion4), encodeState(&Diff{}, state, topology.ClusterVersion4), "the records of release 3be9870")
+		decoded, _, err = DecodeState(encodeState(&Diff{}, state, topology.ClusterVersion5))
+		require.NoError(t, err)
+		require.Equal(t, state, decoded, "seed %d", seed)
 	}
 }
 
@@ -101,8 +106,8 @@ func TestLegacyStateRepeatsTheStepsThatMayBeIncomplete(t *testing.T) {
 
 func FuzzDecodeState(f *testing.F) {
 	state := drawState(rand.New(rand.NewPCG(0, 0)))
-	state.HasProducerLabels = true
-	tables := map[bool][]partition.AlertRecord{true: encodeState(&Diff{}, state, topology.ClusterVersion2), false: encodeState(&Diff{}, state, topology.ClusterVersion3)}
+	state.HasProducerLabels, state.Alerts[0].Notified = true, &timeline.Notified{Firings: []timeline.FiringTimes{{Start: 2, End: 3}}}
+	tables := map[bool][]partition.AlertRecord{true: encodeState(&Diff{}, state, topology.ClusterVersion2), false: encodeState(&Diff{}, state, topology.ClusterVersion5)}
 	for isLegacy, records := range tables {
 		for index, record := range records {
 			f.Add(isLegacy, uint(index), record.Value)

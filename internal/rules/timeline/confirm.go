@@ -37,11 +37,12 @@ type Effects[L any] struct {
 	HeldCount    int
 	// HasHeldChange reports that the present rows of such an alert give a start or an end.
 	HasHeldChange bool
+	Deferrals     Deferrals[L]
 }
 
 // Confirm recomputes the alerts whose confirmed steps have changed, and confirms the further steps that
 // listWaits allows. No step through settledTime waits, and those steps are dropped.
-func (t *Timeline[L]) Confirm(settledTime int64, listWaits func(L) []Wait) (effects Effects[L]) {
+func (t *Timeline[L]) Confirm(settledTime int64, listWaits func(L) []Wait, verification Verification[L]) (effects Effects[L]) {
 	changedAfter := int64(unchanged)
 	for i := range slices.Backward(t.steps) {
 		if step := &t.steps[i]; step.confirmedOutcome != step.getOutcome() {
@@ -52,10 +53,15 @@ func (t *Timeline[L]) Confirm(settledTime int64, listWaits func(L) []Wait) (effe
 		if len(effects.Points) == 1 {
 			effects.Points = slices.Grow(effects.Points, min(len(t.alerts)-index, t.CountRows(t.lastStepTime)))
 		}
-		if alert.markChanged(changedAfter); alert.changedAfter != unchanged || alert.ConfirmedThrough < t.lastStepTime {
-			pass := confirmation[L]{Timeline: t, alert: alert, effects: &effects, settledTime: settledTime, waits: listWaits(alert.Labels)}
+		if alert.markChanged(changedAfter); alert.changedAfter != unchanged || alert.ConfirmedThrough < t.lastStepTime || alert.IsDeferred() {
+			pass := confirmation[L]{Timeline: t, alert: alert, effects: &effects, settledTime: settledTime, waits: listWaits(alert.Labels), verification: &verification}
 			pass.recomputeSteps()
-			pass.confirmSteps()
+			if verification.RoundCount == 0 {
+				pass.notifyChanges() // confirmSteps notifies the later steps.
+			}
+			if pass.confirmSteps(); verification.RoundCount > 0 {
+				pass.notifyChanges()
+			}
 		}
 	}
 	slices.SortStableFunc(effects.Changes, func(a, b Change[L]) int { return cmp.Compare(a.order, b.order) })
@@ -73,6 +79,9 @@ func (t *Timeline[L]) Confirm(settledTime int64, listWaits func(L) []Wait) (effe
 
 // compact drops what only settled steps need, and the samples of confirmed steps.
 func (a *Alert[L]) compact(settledTime int64) {
+	if a.IsDeferred() {
+		settledTime = min(settledTime, a.Notified.DeferredFrom-1)
+	}
 	a.Phases = slices.Delete(a.Phases, 0, findPhase(a.Phases, settledTime))
 	count := 0
 	for _, next := range a.Runs {
@@ -95,6 +104,7 @@ type confirmation[L any] struct {
 	effects       *Effects[L]
 	settledTime   int64
 	waits         []Wait
+	verification  *Verification[L]
 	isHoldCounted bool
 }
 
@@ -123,9 +133,9 @@ func (c *confirmation[L]) confirmSteps() {
 			alert.Observation = alert.observeRun(row, time)
 		}
 		if next.State == Firing && previous.State != Firing {
-			c.addChange(alert.Observation, firing{next.ActiveAt, time, notEnded}, time)
+			c.notifyTransition(time, FiringTimes{next.ActiveAt, time, NotEnded})
 		} else if next.State != Firing && previous.State == Firing {
-			c.addChange(alert.Observation, firing{previous.ActiveAt, previous.FiredAt, time}, time)
+			c.notifyTransition(time, FiringTimes{previous.ActiveAt, previous.FiredAt, time})
 		}
 		if previous.State != Inactive || next.State != Inactive {
 			c.addPoint(time, previous, next)
@@ -177,13 +187,7 @@ func (c *confirmation[L]) recomputeSteps() {
 		phases = appendPhase(phases, time, next)
 	}
 	if !slices.Equal(phases, alert.Phases) {
-		for index, corrected := range listCorrections(listFirings(alert.Phases[first:]), listFirings(phases[first:]), alert.ConfirmedThrough) {
-			seenThrough := corrected.start
-			if corrected.end != notEnded {
-				seenThrough = corrected.end
-			}
-			c.addChange(alert.findObservation(seenThrough), corrected, int64(index))
-		}
+		c.prepareChange(steps[0].Time)
 		c.correctPoints(steps, phases)
 	}
 	alert.Observation, alert.Phases, alert.changedAfter = alert.findObservation(alert.ConfirmedThrough), phases, unchanged
@@ -215,10 +219,10 @@ func (c *confirmation[L]) addPoint(time int64, previous, next Status) {
 	c.effects.Points = append(c.effects.Points, Point[L]{c.alert.Row, time, next.ActiveAt, Transition{previous.State, next.State}})
 }
 
-func (c *confirmation[L]) addChange(observed Observation[L], notified firing, order int64) {
-	added := Change[L]{Observation: observed, ActiveAt: notified.activeAt, FiredAt: notified.start, order: order}
-	if notified.end != notEnded {
-		added.ResolvedAt = notified.end
+func (c *confirmation[L]) addChange(observed Observation[L], notified FiringTimes, order int64) {
+	added := Change[L]{Observation: observed, ActiveAt: notified.ActiveAt, FiredAt: notified.Start, order: order}
+	if notified.End != NotEnded {
+		added.ResolvedAt = notified.End
 	}
 	c.effects.Changes = append(c.effects.Changes, added)
 }

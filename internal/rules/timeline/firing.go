@@ -2,68 +2,76 @@ package timeline
 
 import "math"
 
-// notEnded is the end of a firing that continues.
-const notEnded = math.MaxInt64
+// NotEnded is the End of a firing that continues.
+const NotEnded = math.MaxInt64
 
-// firing is the times [start, end) at which an alert fires.
-type firing struct {
-	activeAt, start, end int64
+// FiringTimes is the times [Start, End) at which an alert fires.
+type FiringTimes struct {
+	ActiveAt, Start, End int64
 }
 
-func (f firing) overlaps(other firing) bool { return f.start < other.end && other.start < f.end }
+func (f FiringTimes) overlaps(other FiringTimes) bool {
+	return f.Start < other.End && other.Start < f.End
+}
 
-func (f firing) withEnd(end int64) firing {
-	f.end = end
+func (f FiringTimes) withEnd(end int64) FiringTimes {
+	f.End = end
 	return f
 }
 
-func listFirings(phases []Phase) (firings []firing) {
+func listFirings(phases []Phase) (firings []FiringTimes) {
 	wasFiring := false
 	for _, phase := range phases {
 		if phase.State == Firing && !wasFiring {
-			firings = append(firings, firing{phase.ActiveAt, phase.FiredAt, notEnded})
+			firings = append(firings, FiringTimes{phase.ActiveAt, phase.FiredAt, NotEnded})
 		} else if phase.State != Firing && wasFiring {
-			firings[len(firings)-1].end = phase.Since
+			firings[len(firings)-1].End = phase.Since
 		}
 		wasFiring = phase.State == Firing
 	}
 	return firings
 }
 
+// findOpenFiring returns the zero value unless the last of firings has no end.
+func findOpenFiring(firings []FiringTimes) FiringTimes {
+	if count := len(firings); count > 0 && firings[count-1].End == NotEnded {
+		return firings[count-1]
+	}
+	return FiringTimes{}
+}
+
 // listCorrections returns the notifications that take Alertmanager from the notified firings of an alert to the
-// recomputed ones. Both ascend, and cover the steps through a time. An element with the end notEnded is a start.
+// recomputed ones. Both ascend, and cover the steps through a time. An element with the end NotEnded is a start.
+// sent replaces notified: it has each of recomputed with the times that Alertmanager has last received for it.
 //
 // A recomputed firing that overlaps a notified one is the same firing with corrected times, and pages nobody again.
 // Any other is sent in full. Alertmanager keeps only the last notification of an alert, so the present state comes last.
-func listCorrections(notified, recomputed []firing, through int64) (corrections []firing) {
-	var open firing // The notified firing that has no end yet, or zero.
-	if count := len(notified); count > 0 && notified[count-1].end == notEnded {
-		open = notified[count-1]
-	}
+func listCorrections(notified, recomputed []FiringTimes, through int64) (corrections, sent []FiringTimes) {
+	open := findOpenFiring(notified)
 	for _, next := range recomputed {
-		for len(notified) > 0 && notified[0].end <= next.start {
+		for len(notified) > 0 && notified[0].End <= next.Start {
 			notified = notified[1:]
 		}
-		isNew := len(notified) == 0 || !notified[0].overlaps(next)
+		isNew, sentTimes := len(notified) == 0 || !notified[0].overlaps(next), next
 		if !isNew {
-			notified = notified[1:]
+			sentTimes, notified = notified[0], notified[1:]
 		}
 		switch {
-		case next.end == notEnded && (len(corrections) > 0 || open.end != notEnded):
-			return append(corrections, next)
-		case next.end == notEnded:
-			return nil
+		case next.End == NotEnded && (len(corrections) > 0 || open.End != NotEnded):
+			return append(corrections, next), append(sent, next)
+		case next.End == NotEnded: // Its resends have the corrected start.
+			return nil, append(sent, next)
 		case isNew:
-			corrections = append(corrections, next.withEnd(notEnded), next)
+			corrections = append(corrections, next.withEnd(NotEnded), next)
 		case next.overlaps(open):
-			corrections = append(corrections, next)
+			corrections, sentTimes = append(corrections, next), next
 		}
-		if next.overlaps(open) {
-			open = firing{}
+		if sent = append(sent, sentTimes); next.overlaps(open) {
+			open = FiringTimes{}
 		}
 	}
-	if open.end == notEnded { // The saved samples do not give that firing.
+	if open.End == NotEnded { // The saved samples do not give that firing.
 		corrections = append(corrections, open.withEnd(through))
 	}
-	return corrections
+	return corrections, sent
 }

@@ -8,7 +8,8 @@
 // Each alert is confirmed step by step, with Prometheus's transitions, until a step at which its own inputs
 // are overdue. When the rows of a confirmed step change, the alert is recomputed from that step, and the
 // difference is notified. So once no input is overdue, every alert has the state that Prometheus
-// computes from the final rows, and each of its firings has been notified.
+// computes from the final rows, and each of its firings has been notified. A Verification
+// defers the notifications, but not the points, of a rule whose rows depend on those of other rules.
 //
 // Times are event times in Unix milliseconds.
 package timeline
@@ -60,12 +61,14 @@ type Observation[L any] struct {
 type Alert[L any] struct {
 	// Observation is as of ConfirmedThrough.
 	Observation[L]
-	// Phases is what has been notified and written for the steps through ConfirmedThrough. It is not empty.
+	// Phases is what has been written for the steps through ConfirmedThrough. It is not empty.
 	// No step through the Since of the first is recomputed.
 	Phases           []Phase
 	ConfirmedThrough int64
 	// Runs ascends by After. Those of different sources can overlap, which fails the step.
 	Runs []Run[L]
+	// Notified is nil if exactly the firings of Phases have been notified.
+	Notified *Notified
 
 	// changedAfter is the time after which confirmed steps may have changed, or unchanged.
 	changedAfter int64
@@ -79,9 +82,9 @@ func (a *Alert[L]) GetStatus() Status { return a.Phases[len(a.Phases)-1].Status 
 // IsForgotten reports that the Timeline no longer has the alert.
 func (a *Alert[L]) IsForgotten() bool { return a.Phases == nil }
 
-// HasEnded reports that the alert is inactive, and has no row at an unconfirmed step.
+// HasEnded reports that the alert is inactive, and has no row at an unconfirmed step and no deferred notification.
 func (a *Alert[L]) HasEnded() bool {
-	return a.GetStatus().State == Inactive && !a.hasRowAfter(a.ConfirmedThrough)
+	return a.GetStatus().State == Inactive && !a.hasRowAfter(a.ConfirmedThrough) && !a.IsDeferred()
 }
 
 // Run is a row at the consecutive steps in (After, Through]. Its Sample is that of the last, and of all unconfirmed ones.
@@ -382,7 +385,10 @@ func (t *Timeline[L]) FindStepTime(through int64) int64 {
 func (t *Timeline[L]) FinalizeConfirmedSteps(completeThrough int64) {
 	t.startTime = max(t.startTime, min(completeThrough, t.lastStepTime))
 	for _, alert := range t.alerts {
-		alert.Phases = []Phase{{alert.ConfirmedThrough, alert.GetStatus()}}
+		if alert.IsDeferred() { // Its notifications follow from its earlier phases.
+			continue
+		}
+		alert.Phases, alert.Notified = []Phase{{alert.ConfirmedThrough, alert.GetStatus()}}, nil
 	}
 }
 
@@ -393,7 +399,7 @@ func (t *Timeline[L]) ForgetEndedAlerts(through int64) {
 	count := len(t.alerts)
 	t.alerts = slices.DeleteFunc(t.alerts, func(alert *Alert[L]) bool {
 		last := alert.Phases[len(alert.Phases)-1]
-		if last.State != Inactive || last.Since > t.startTime || alert.changedAfter != unchanged || alert.hasRowAfter(min(t.startTime, alert.ConfirmedThrough)) {
+		if last.State != Inactive || last.Since > t.startTime || alert.changedAfter != unchanged || alert.IsDeferred() || alert.hasRowAfter(min(t.startTime, alert.ConfirmedThrough)) {
 			return false
 		} else if len(alert.Runs) > 0 && len(t.steps) > 0 {
 			t.removeRuns(alert, t.steps, selectAll)

@@ -62,7 +62,7 @@ func drawHistory(random *rand.Rand) *history {
 
 // outputs is what a rule has sent and written, by alert.
 type outputs struct {
-	notifications [alertCount][]firing
+	notifications [alertCount][]FiringTimes
 	states        [alertCount][stepCount]State
 	final         [alertCount]Status
 }
@@ -97,9 +97,9 @@ func (h *history) runPrometheus(t *testing.T) (expected outputs) {
 		}
 		for alert, next := range statuses {
 			if last := expected.final[alert]; last.State == Firing && next.State != Firing {
-				expected.notifications[alert] = append(expected.notifications[alert], firing{last.ActiveAt, last.FiredAt, step.Time})
+				expected.notifications[alert] = append(expected.notifications[alert], FiringTimes{last.ActiveAt, last.FiredAt, step.Time})
 			} else if last.State != Firing && next.State == Firing {
-				expected.notifications[alert] = append(expected.notifications[alert], firing{next.ActiveAt, next.FiredAt, notEnded})
+				expected.notifications[alert] = append(expected.notifications[alert], FiringTimes{next.ActiveAt, next.FiredAt, NotEnded})
 			}
 			expected.states[alert][index] = next.State
 		}
@@ -140,7 +140,7 @@ func (h *history) failOver(previous *Timeline[int], now int) *Timeline[int] {
 		restored.ResetSteps(step.Time, step.Time, h.getError(index))
 	}
 	for _, alert := range previous.ListAlerts() {
-		restored.RestoreAlert(Alert[int]{Observation: alert.Observation, Phases: slices.Clone(alert.Phases), ConfirmedThrough: alert.ConfirmedThrough, Runs: slices.Clone(alert.Runs)})
+		restored.RestoreAlert(Alert[int]{Observation: alert.Observation, Phases: slices.Clone(alert.Phases), ConfirmedThrough: alert.ConfirmedThrough, Runs: slices.Clone(alert.Runs), Notified: alert.Notified})
 	}
 	return restored
 }
@@ -167,12 +167,12 @@ func (h *history) runTimeline(t *testing.T, random *rand.Rand, hasWaits bool) (a
 				}
 			}
 			return waits
-		})
+		}, Verification[int]{})
 		previous := actual
 		for _, change := range effects.Changes {
-			sent := firing{change.ActiveAt, change.FiredAt, change.ResolvedAt}
-			if sent.end == 0 {
-				sent.end = notEnded
+			sent := FiringTimes{change.ActiveAt, change.FiredAt, change.ResolvedAt}
+			if sent.End == 0 {
+				sent.End = NotEnded
 			}
 			if hasWaits {
 				require.EqualValues(t, ((change.SeenAt-startTime)/interval-1)/2, change.Value, "the value at SeenAt")
@@ -197,14 +197,14 @@ func (h *history) runTimeline(t *testing.T, random *rand.Rand, hasWaits bool) (a
 }
 
 // requireStartsOfNewFirings requires that sent starts each firing of next at none of whose steps previous was firing.
-func requireStartsOfNewFirings(t *testing.T, previous, next []State, sent []firing) {
+func requireStartsOfNewFirings(t *testing.T, previous, next []State, sent []FiringTimes) {
 	for first := 0; first < len(next); first++ {
 		end := first
 		for end < len(next) && next[end] == Firing {
 			end++
 		}
 		if end > first && !slices.Contains(previous[first:end], Firing) {
-			isStart := func(other firing) bool { return other.start == getStepTime(first) && other.end == notEnded }
+			isStart := func(other FiringTimes) bool { return other.Start == getStepTime(first) && other.End == NotEnded }
 			require.True(t, slices.ContainsFunc(sent, isStart), "no start at %d among %v", getStepTime(first), sent)
 		}
 		first = max(first, end)
@@ -230,21 +230,21 @@ func TestUnexpectedRowsGiveTheStateOfPrometheusAndNotifyEveryFiring(t *testing.T
 		require.Equal(t, expected.states, actual.states, "seed %d", seed)
 		for alert, sent := range actual.notifications {
 			require.GreaterOrEqual(t, len(sent), len(expected.notifications[alert]), "seed %d", seed)
-			isFiring := len(sent) > 0 && sent[len(sent)-1].end == notEnded
+			isFiring := len(sent) > 0 && sent[len(sent)-1].End == NotEnded
 			require.Equal(t, expected.final[alert].State == Firing, isFiring, "seed %d: the last of %v", seed, sent)
 		}
 	}
 }
 
 func TestCorrections(t *testing.T) {
-	list := func(times ...int64) (firings []firing) {
+	list := func(times ...int64) (firings []FiringTimes) {
 		for pair := range slices.Chunk(times, 2) {
-			firings = append(firings, firing{start: pair[0], end: pair[1]})
+			firings = append(firings, FiringTimes{Start: pair[0], End: pair[1]})
 		}
 		return firings
 	}
-	const open = notEnded
-	for name, test := range map[string]struct{ notified, recomputed, expected []firing }{
+	const open = NotEnded
+	for name, test := range map[string]struct{ notified, recomputed, expected []FiringTimes }{
 		"unchanged":                       {list(1, 2, 5, open), list(1, 2, 5, open), nil},
 		"revealed":                        {nil, list(1, 2), list(1, open, 1, 2)},
 		"revealed before the present one": {list(5, open), list(1, 2, 5, open), list(1, open, 1, 2, 5, open)},
@@ -258,6 +258,9 @@ func TestCorrections(t *testing.T) {
 		"joined and ended":                {list(1, 2, 4, open), list(1, 6), list(1, 6)},
 		"replaced by an earlier one":      {list(5, open), list(1, 2), list(1, open, 1, 2, 5, 9)},
 	} {
-		require.Equal(t, test.expected, listCorrections(test.notified, test.recomputed, 9), name)
+		corrections, sent := listCorrections(test.notified, test.recomputed, 9)
+		require.Equal(t, test.expected, corrections, name)
+		corrections, _ = listCorrections(sent, test.recomputed, 9)
+		require.Empty(t, corrections, "%s, after those corrections", name)
 	}
 }

@@ -104,6 +104,15 @@ func (s AwaitedSet) AppendWaits(waits []timeline.Wait, row labels.Labels) []time
 	return waits
 }
 
+// FindFirstTime returns the first step at which a row of the reader waits, or math.MaxInt64.
+func (s AwaitedSet) FindFirstTime(row labels.Labels) int64 {
+	first := int64(math.MaxInt64)
+	for _, wait := range s.AppendWaits(nil, row) {
+		first = min(first, wait.From)
+	}
+	return first
+}
+
 // ListAwaitedAlerts returns the alerts that can start once their overdue inputs arrive.
 func (in Inputs) ListAwaitedAlerts() (set AwaitedSet) {
 	for _, input := range in.inputs {

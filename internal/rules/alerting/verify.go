@@ -1,0 +1,114 @@
+package alerting
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"panedb/internal/compiler"
+	"panedb/internal/rules/alertstore"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
+	"panedb/internal/rules/timeline"
+	"panedb/internal/rules/waiting"
+	"panedb/internal/topology"
+)
+
+// verification is the progress of the timeline.Verification of a reader of ALERTS. Only the evaluator uses it.
+type verification struct {
+	deferredCount int
+	// The rounds of its alerts began from the epoch oldestRound, which is 0 if there are none, through newestRound.
+	oldestRound uint64
+	newestRound topology.Epoch
+	// askedEpoch is the last MinEpoch that it has sent.
+	askedEpoch uint64
+	verifiedAlerts
+}
+
+// verifiedAlerts is the replies of the rules that a reader depends on.
+type verifiedAlerts struct {
+	// They have written what the samples of epoch give, except for the alerts that hold incomplete.
+	epoch      uint64
+	incomplete waiting.AwaitedSet
+}
+
+func (v *verification) observeDeferrals(deferrals timeline.Deferrals[*alertstore.Identity], epoch topology.Epoch) {
+	if v.deferredCount, v.oldestRound = deferrals.Count, deferrals.OldestEpoch; deferrals.NewestEpoch == epoch.Number {
+		v.newestRound = epoch
+	}
+}
+
+// isAdvancedBy reports whether a read that follows next can complete a round, or release a notification.
+func (v *verification) isAdvancedBy(next verifiedAlerts) bool {
+	return v.oldestRound != 0 && v.oldestRound <= next.epoch || v.incomplete.IsAdvancedBy(next.incomplete)
+}
+
+// prepareVerification defers nothing while a failover would lose the deferred notifications.
+func (r *groupRun) prepareVerification(state *alertRule) timeline.Verification[*alertstore.Identity] {
+	if r.Config.Cluster.Map().ClusterVersion < alertstore.NotifiedClusterVersion || len(state.listPrerequisites()) == 0 {
+		return timeline.Verification[*alertstore.Identity]{}
+	}
+	verified := state.verification.verifiedAlerts
+	return timeline.Verification[*alertstore.Identity]{
+		RoundCount: r.listDependencies(state).depth, Epoch: r.published.Number, VerifiedEpoch: verified.epoch,
+		FindIncompleteTime: func(row *alertstore.Identity) int64 { return verified.incomplete.FindFirstTime(row.Source.Value()) },
+	}
+}
+
+// dependencies is the alert rules whose ALERTS a rule reads, directly or through other alert rules.
+type dependencies struct {
+	rules []ruleset.Prerequisite
+	// keys holds, by rule ID, the labels in which a row equals the alerts of that rule that it depends on.
+	keys map[string]compiler.LabelNames
+	// readers holds those of rules that have prerequisites.
+	readers []*ruleset.Rule
+	// depth is the number of rules that a correction passes on the longest path, with each cycle once.
+	depth int
+}
+
+func (s *Service) listDependencies(reader *alertRule) dependencies {
+	listed, depths := dependencies{keys: map[string]compiler.LabelNames{}}, map[string]int{reader.rule.RuleID: 0}
+	var visit func(prerequisites []ruleset.Prerequisite, keys compiler.LabelNames, isDirect bool) (depth int)
+	visit = func(prerequisites []ruleset.Prerequisite, keys compiler.LabelNames, isDirect bool) (depth int) {
+		for _, input := range prerequisites {
+			rule, id := input.Rule, input.Rule.RuleID
+			known, isListed := listed.keys[id]
+			if listed.keys[id] = known.Intersect(keys); !isListed || isDirect {
+				listed.rules = append(listed.rules, ruleset.Prerequisite{Rule: rule, IsEarlier: isDirect && input.IsEarlier})
+			}
+			// A further path to a rule matters only if it has fewer keys.
+			below := slices.Concat(rule.Prerequisites, rule.RemovedPrerequisites)
+			if len(below) > 0 && (!isListed || !known.Intersect(keys.Invert()).IsEmpty()) {
+				listed.readers = append(listed.readers, rule)
+				unwritten := compiler.LabelNames{Names: slices.Collect(maps.Keys(rule.Labels))}
+				if belowDepth := visit(below, listed.keys[id].Intersect(unwritten).Intersect(s.conditions.FindAlertKeys(rule)), false); id != reader.rule.RuleID {
+					depths[id] = max(depths[id], belowDepth)
+				}
+			}
+			depth = max(depth, 1+depths[id])
+		}
+		return depth
+	}
+	listed.depth = visit(reader.listPrerequisites(), s.conditions.FindAlertKeys(reader.rule), true)
+	return listed
+}
+
+// askDependencies makes the rules that reader depends on read the epoch of its newest round. A rule whose node
+// does not answer has done so if it has been removed, or if markers has a step that this epoch could not have.
+func (e *evaluator) askDependencies(ctx context.Context, reader *alertRule, markers ruleeval.SavedTimes) verifiedAlerts {
+	listed, round, epochs := e.listDependencies(reader), reader.verification.newestRound, map[string]uint64{}
+	verified := verifiedAlerts{epoch: round.Number}
+	for _, reply := range e.askOwners(ctx, listed.rules, writtenStepsRequest{KeysByRule: listed.keys, MinEpoch: round.Number}) {
+		maps.Copy(epochs, reply.Epochs)
+		verified.incomplete.AddSet(reply.Awaited, compiler.LabelNames{}, func(time int64) int64 { return time })
+	}
+	for _, input := range listed.rules {
+		rule := input.Rule
+		if epoch, hasAnswered := epochs[rule.RuleID]; hasAnswered {
+			verified.epoch = min(verified.epoch, epoch)
+		} else if saved := markers[rule.RuleID]; rule.Until == 0 && (saved == nil || saved.CompleteThrough+rule.QueryOffset.Milliseconds() <= round.Watermark) {
+			verified.epoch = 0
+		}
+	}
+	return verified
+}
