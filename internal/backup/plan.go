@@ -83,16 +83,23 @@ func (s *Service) registerSources(ctx context.Context, sources map[string]string
 func (s *Service) serveFinish(r *http.Request) (any, error) {
 	var newestTime, skipsHistory, restoreID int64
 	err := parseIntegers(r.Form, map[string]*int64{"newest_time": &newestTime, "skips_history": &skipsHistory, "restore_id": &restoreID})
-	if err == nil && skipsHistory != 0 && newestTime > 0 {
-		err = s.config.Rules.SkipHistory(r.Context(), newestTime, newestTime)
-	}
-	if err == nil && restoreID != 0 {
-		err = s.config.Rules.FinishRestore(r.Context(), restoreID)
-	}
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.raiseHistoryEnd(r.Context(), newestTime)
+	return nil, s.finishImport(r.Context(), restoreOptions{skipsHistory: skipsHistory != 0, restoreID: restoreID}, newestTime)
+}
+
+func (s *Service) finishImport(ctx context.Context, options restoreOptions, newestTime int64) (err error) {
+	if options.skipsHistory && newestTime > 0 {
+		err = s.config.Rules.SkipHistory(ctx, newestTime, newestTime)
+	}
+	if err == nil && options.restoreID != 0 {
+		err = s.config.Rules.FinishRestore(ctx, options.restoreID)
+	}
+	if err != nil {
+		return err
+	}
+	return s.raiseHistoryEnd(ctx, newestTime)
 }
 
 // fetchPlan fails at once for a wrong address or token.

@@ -121,6 +121,7 @@ func Register(server *api.Server, config Config) {
 	server.HandleData(api.Admin, "POST "+extentPath, s.readExtent)
 	server.HandleData(api.Admin, "POST "+planPath, func(r *http.Request) (any, error) { return config.Rules.PlanImport(r.Context()) })
 	server.HandleData(api.Admin, "POST "+finishPath, s.serveFinish)
+	s.handleLines(server)
 	handleBytes := func(pattern string, serve func(http.ResponseWriter, *http.Request, *budget.Reservation) ([]byte, error)) {
 		server.Handle(api.Admin, pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			memory := s.memory.NewReservation()
