@@ -21,6 +21,7 @@ import (
 	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/batch/batchtest"
 	"panedb/internal/ingest/remotewrite"
+	"panedb/internal/ingest/snappyblock"
 	"panedb/internal/ingest/textformat"
 	"panedb/internal/serieskey"
 	"panedb/internal/sliceutil"
@@ -150,7 +151,7 @@ func BenchmarkDecode(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				output.Reset(batchtest.Cluster, testNow, nil)
-				output.Buffer, _ = snappy.Decode(sliceutil.Resize(output.Buffer, len(test.body)), compressed)
+				output.Buffer, _ = snappyblock.Decode(sliceutil.Resize(output.Buffer, len(test.body)), compressed)
 				if err := test.decode(output); err != nil {
 					b.Fatal(err)
 				}

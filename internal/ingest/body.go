@@ -13,6 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"panedb/internal/ingest/batch"
+	"panedb/internal/ingest/snappyblock"
 	"panedb/internal/sliceutil"
 	"panedb/internal/watermark"
 )
@@ -112,7 +113,7 @@ func (r *request) decompressBody() error {
 	case encodingSnappy:
 		size, err = snappy.DecodedLen(r.body)
 		if err == nil && int64(size) <= limit && output.Charge(size) {
-			output.Buffer, err = snappy.Decode(sliceutil.Resize(output.Buffer, size), r.body)
+			output.Buffer, err = snappyblock.Decode(sliceutil.Resize(output.Buffer, size), r.body)
 		}
 	case encodingZstd:
 		size, err = r.decompressZstd(limit)

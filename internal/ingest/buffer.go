@@ -3,7 +3,7 @@ package ingest
 import (
 	"sync"
 
-	"github.com/klauspost/compress/snappy"
+	"panedb/internal/ingest/snappyblock"
 )
 
 // bufferPool holds the memory of batch.Buffer apart from the requests. A
@@ -56,7 +56,7 @@ func (r *request) restoreBuffer() {
 	}
 	r.acquireBuffer()
 	if r.encoding == encodingSnappy {
-		r.batch.Buffer, _ = snappy.Decode(r.batch.Buffer[:cap(r.batch.Buffer)], r.body)
+		r.batch.Buffer, _ = snappyblock.Decode(r.batch.Buffer, r.body)
 	} else {
 		r.batch.Buffer, _ = r.service.zstdDecoders.decodeSized(r.body, r.batch.Buffer, r.evictedBytes)
 	}
