@@ -17,6 +17,9 @@ func (b *Batch) SetReplicaLabels(names []string) {
 	}
 }
 
+// GetReplicaLabels returns the argument of SetReplicaLabels.
+func (b *Batch) GetReplicaLabels() []string { return b.replicaLabels }
+
 // MayBeReplicaLabel is false if no replica label has namePrefix.
 func (b *Batch) MayBeReplicaLabel(namePrefix uint64) bool {
 	return b.mayBeReplica[hashPrefix(namePrefix)]

@@ -34,8 +34,8 @@ func drawText(t *rapid.T) string {
 	return rapid.OneOf(
 		rapid.SampledFrom([]string{"", "__name__", "instance", "instanc", "instance_", "instance_id", "a", "a\x00", "le", "job", "Z", "größe"}),
 		rapid.StringN(0, 6, -1),
-		// Lengths around the limits of a name prefix, a short copy and a one-byte varint.
-		rapid.Map(rapid.OneOf(rapid.IntRange(7, 34), rapid.IntRange(105, 135)), func(length int) string { return strings.Repeat("x", length) }),
+		// Lengths around the limits of a name prefix, a short copy, and varints of one and two bytes.
+		rapid.Map(rapid.OneOf(rapid.IntRange(7, 34), rapid.IntRange(105, 135), rapid.IntRange(16_370, 16_390)), func(length int) string { return strings.Repeat("x", length) }),
 	).Draw(t, "text")
 }
 

@@ -4,4 +4,6 @@ package snappyblock
 
 const hasKernel = false
 
-func decodeShortElements(_, _ []byte, read, written int) (nextRead, nextWritten int) { return read, written }
+func decodeShortElements(_, _ []byte, read, written int) (nextRead, nextWritten int) {
+	return read, written
+}
