@@ -5,11 +5,13 @@ import (
 	"path/filepath"
 
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/tenant/runtimeconfig"
 )
 
 type checkCommand struct {
-	Config checkConfigCommand `cmd:"" help:"Check a configuration file, and the files that it names."`
-	Rules  checkRulesCommand  `cmd:"" help:"Check rule files, as one rule set."`
+	Config        checkConfigCommand        `cmd:"" help:"Check a configuration file, and the files that it names."`
+	Rules         checkRulesCommand         `cmd:"" help:"Check rule files, as one rule set."`
+	RuntimeConfig checkRuntimeConfigCommand `cmd:"" help:"Check a file of --runtime-config."`
 }
 
 type checkConfigCommand struct {
@@ -25,9 +27,23 @@ func (c *checkConfigCommand) Run() error {
 		return err
 	} else if _, err := ruleset.Load(config.RulePatterns); err != nil {
 		return err
+	} else if _, err := config.GetTenantSettings().LoadConfig(); err != nil {
+		return err
 	}
 	fmt.Printf("%s is valid\n", c.File)
 	return nil
+}
+
+type checkRuntimeConfigCommand struct {
+	File string `arg:"" help:"The file of serve --runtime-config."`
+}
+
+func (c *checkRuntimeConfigCommand) Run() error {
+	config, err := runtimeconfig.Load(c.File)
+	if err == nil {
+		fmt.Printf("The overrides of %d tenants are valid\n", len(config.Overrides))
+	}
+	return err
 }
 
 type checkRulesCommand struct {

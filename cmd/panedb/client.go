@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/config"
 
@@ -17,11 +18,15 @@ import (
 type clientOptions struct {
 	URL            string `default:"http://127.0.0.1:9090" env:"PANEDB_URL" help:"Client address of any node."`
 	TokenFile      string `type:"path" env:"PANEDB_TOKEN_FILE" help:"File with the token. Changes need the admin token."`
+	Tenant         string `env:"PANEDB_TENANT" help:"Tenant to act for. Default: anonymous."`
 	HTTPConfigFile string `name:"http-config-file" type:"path" help:"Prometheus HTTP client configuration, for a private CA or basic authentication."`
 }
 
+// tenantCheckTimeout bounds the call that precedes a command with --tenant.
+const tenantCheckTimeout = 30 * time.Second
+
 func (o clientOptions) newClient() (client api.Client, err error) {
-	client.URL = o.URL
+	client.URL, client.Tenant = o.URL, o.Tenant
 	if !strings.Contains(o.URL, "://") {
 		client.URL = "http://" + o.URL
 	}
@@ -35,6 +40,11 @@ func (o clientOptions) newClient() (client api.Client, err error) {
 		}
 	}
 	client.HTTP, err = config.NewClientFromConfig(*httpConfig, "panedb")
+	if err == nil && o.Tenant != "" {
+		ctx, cancel := context.WithTimeout(context.Background(), tenantCheckTimeout)
+		defer cancel()
+		err = client.CheckTenant(ctx)
+	}
 	return client, err
 }
 

@@ -24,7 +24,7 @@ type commandLine struct {
 	Backup  backupCommand  `cmd:"" help:"Copy all samples that are acknowledged so far to a directory."`
 	Restore restoreCommand `cmd:"" help:"Load a backup into a cluster of any size."`
 	Import  importCommand  `cmd:"" help:"Load Prometheus blocks or OpenMetrics files into a running cluster."`
-	Check   checkCommand   `cmd:"" help:"Check a configuration file or rule files."`
+	Check   checkCommand   `cmd:"" help:"Check a configuration file, rule files or a runtime configuration."`
 	Loadgen loadgenCommand `cmd:"" help:"Run a synthetic fleet and its queries against any Prometheus-compatible server."`
 	Bench   benchCommand   `cmd:"" help:"Benchmark this binary beside given Prometheus and VictoriaMetrics binaries."`
 

@@ -21,6 +21,7 @@ import (
 	"panedb/internal/query"
 	"panedb/internal/querylog"
 	"panedb/internal/store"
+	"panedb/internal/tenancy"
 	"panedb/internal/topology"
 )
 
@@ -35,6 +36,10 @@ type nodeOptions struct {
 	AlertmanagerURL []string `group:"Rules" placeholder:"URL" help:"Alertmanager that receives the alerts. May be repeated."`
 	ExternalLabel   []string `group:"Rules" sep:"none" placeholder:"NAME=VALUE" help:"Label that is added to alerts and by /federate, and that templates read as $$externalLabels. May be repeated."`
 	ExternalURL     string   `group:"Rules" placeholder:"URL" help:"Base of the links in alerts. Default: the address of the evaluating node."`
+
+	Tenants       bool   `group:"Tenants" help:"Make an upgraded cluster apply the header X-Scope-OrgID, for good. A new cluster always does."`
+	RuntimeConfig string `group:"Tenants" type:"path" placeholder:"FILE" help:"YAML file with the tokens and limits of tenants. A change applies to the whole cluster."`
+	MaxTenants    int    `group:"Tenants" default:"${maxTenants}" help:"Tenants that may write. Those in --runtime-config always may."`
 
 	Partitions     int                    `group:"Storage" placeholder:"N" help:"Number of partitions. Fixed when the cluster is created. Default: ${partitions}, or more with over 21 initial peers."`
 	Replicas       int                    `group:"Storage" default:"${replicas}" help:"Copies of each partition. Fixed when the cluster is created."`
@@ -75,6 +80,7 @@ func getOptionDefaults() kong.Vars {
 	write, read := ingest.DefaultLimits(), query.DefaultLimits
 	return kong.Vars{
 		"partitions":          strconv.Itoa(topology.DefaultPartitionCount),
+		"maxTenants":          strconv.Itoa(tenancy.DefaultMaxTenants),
 		"replicas":            strconv.Itoa(topology.DefaultReplicaCount),
 		"replicaLabels":       strings.Join(ingest.DefaultReplicaLabels, ","),
 		"partitionLabel":      topology.DefaultPartitionLabel,
@@ -111,6 +117,7 @@ func (o nodeOptions) applyTo(config *node.Config) error {
 
 	config.RulePatterns, config.AlertmanagerURLs, config.ExternalURL = o.Rules, o.AlertmanagerURL, o.ExternalURL
 	config.ExternalLabels = o.ExternalLabel
+	config.Tenants = tenancy.Settings{IsRequested: o.Tenants, MaxTenants: o.MaxTenants, ConfigFile: o.RuntimeConfig}
 	if config.AllowedOrigins, err = api.CompileOrigins(o.CORSOrigin); err != nil {
 		return fmt.Errorf("--cors-origin: %w", err)
 	}

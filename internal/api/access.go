@@ -1,17 +1,21 @@
 package api
 
 import (
+	"cmp"
+	"maps"
 	"net/http"
 	"slices"
 
 	"panedb/internal/errid"
 	"panedb/internal/tenant"
+	"panedb/internal/tenant/runtimeconfig"
 )
 
 var errInvalidTenant = errid.Define("invalid-tenant", errid.Invalid)
 
 // Access is the token that a route requires, and the tenants that it serves. The handler of a
-// tenant's route gets those from tenant.FromContext or tenant.ListFromContext. Any other gets none.
+// tenant's route gets those from tenant.FromContext or tenant.ListFromContext. Any other gets none,
+// except that one of ClusterRead gets those that a header names, and must then show nothing of others.
 type Access struct {
 	role  role
 	scope scope
@@ -54,8 +58,8 @@ func (a Access) IsTenantScoped() bool { return a.scope >= tenantScope }
 
 // Route is a registered endpoint.
 type Route struct {
-	Pattern string
-	Access  Access
+	Pattern        string `json:"pattern"`
+	IsTenantScoped bool   `json:"isTenantScoped"`
 }
 
 // ListRoutes returns the endpoints in the order of their registration.
@@ -73,10 +77,11 @@ var (
 // parseTenants returns the tenants that the header of r names, or nil if it is absent or ignored.
 func (s *Server) parseTenants(access Access, r *http.Request) ([]tenant.ID, error) {
 	values := r.Header[tenantHeaderKey]
-	if len(values) == 0 || !access.IsTenantScoped() || s.tenants == nil {
+	tenants := s.getTenants()
+	if len(values) == 0 || !access.IsTenantScoped() && access != ClusterRead || tenants == nil {
 		return nil, nil
 	}
-	if isEnabled, err := s.tenants.IsEnabled(r.Context()); !isEnabled || err != nil {
+	if isEnabled, err := tenants.IsEnabled(r.Context()); !isEnabled || err != nil {
 		return nil, err
 	}
 	// A proxy that appends its header must not lose to that of its client.
@@ -88,20 +93,48 @@ func (s *Server) parseTenants(access Access, r *http.Request) ([]tenant.ID, erro
 	ids, err := tenant.ParseList(values[0])
 	if err != nil {
 		return nil, errInvalidTenant.Errorf("the header %s: %w", tenant.Header, err)
-	} else if len(ids) > 1 && access.scope != multiTenantScope {
+	} else if len(ids) > 1 && access.scope == tenantScope {
 		return nil, errInvalidTenant.Errorf("the header %s names %d tenants, and %s takes one", tenant.Header, len(ids), r.URL.Path)
 	}
 	return ids, nil
 }
 
-// authorize returns the tenants for which r may use a route.
+// authorize returns the tenants that r names, if it may use a route for them.
 func (s *Server) authorize(access Access, r *http.Request) ([]tenant.ID, error) {
-	if err := s.tokens.authorize(access.role, r); err != nil || !access.IsTenantScoped() {
+	ids, headerErr := s.parseTenants(access, r)
+	if _, kind := errid.From(headerErr); headerErr != nil && kind != errid.Invalid {
+		return nil, headerErr
+	}
+	tenants := s.getTenants()
+	err := s.tokens.authorize(access.role, r, tenants != nil && tenants.HasTokens())
+	if err == nil || tenants == nil || getToken(r) == "" || access.scope == clusterScope || access.role == adminRole {
+		return ids, cmp.Or(err, headerErr)
+	} else if headerErr == nil && hasTenantToken(tenants.GetConfig(), access, ids, r) {
+		return ids, nil
+	} else if ids == nil {
 		return nil, err
 	}
-	ids, err := s.parseTenants(access, r)
-	if ids == nil && err == nil {
-		return anonymousOnly, nil
+	// A sender drops its samples after a 401, so old documents must not cause one.
+	if err := tenants.Synchronize(r.Context()); err != nil || hasTenantToken(tenants.GetConfig(), access, ids, r) {
+		return ids, err
 	}
-	return ids, err
+	return nil, err
+}
+
+// hasTenantToken reports whether r has a token of the one tenant of ids, or of any tenant for a route of Static.
+func hasTenantToken(config *runtimeconfig.Config, access Access, ids []tenant.ID, r *http.Request) bool {
+	hash := runtimeconfig.HashToken(getToken(r))
+	hasToken := func(overrides *runtimeconfig.Overrides) bool {
+		if access.role == writeRole {
+			return slices.Contains(overrides.WriteTokens, hash)
+		}
+		return slices.Contains(overrides.ReadTokens, hash)
+	}
+	switch {
+	case access.scope == staticScope:
+		return slices.ContainsFunc(slices.Collect(maps.Values(config.Overrides)), hasToken)
+	case ids == nil:
+		return hasToken(config.Get(tenant.Anonymous))
+	}
+	return len(ids) == 1 && hasToken(config.Get(ids[0]))
 }

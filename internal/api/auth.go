@@ -8,6 +8,7 @@ import (
 
 	"panedb/internal/errid"
 	"panedb/internal/secretfile"
+	"panedb/internal/tenant"
 )
 
 // TokenHeader carries a token where Authorization is in use for basic
@@ -27,7 +28,8 @@ var (
 // role to every client. A nil Admin token matches nothing.
 type Tokens struct{ Read, Write, Admin *secretfile.Secret }
 
-func (t Tokens) authorize(role role, r *http.Request) error {
+// authorize checks the tokens of the cluster. With hasTenantTokens, a nil token matches nothing.
+func (t Tokens) authorize(role role, r *http.Request, hasTenantTokens bool) error {
 	var expected string
 	switch role {
 	case readRole:
@@ -35,7 +37,7 @@ func (t Tokens) authorize(role role, r *http.Request) error {
 	case writeRole:
 		expected = t.Write.GetValue()
 	}
-	if expected == "" && role != adminRole {
+	if role == publicRole || expected == "" && role != adminRole && !hasTenantTokens {
 		return nil
 	}
 	token := getToken(r)
@@ -50,11 +52,16 @@ func (t Tokens) authorize(role role, r *http.Request) error {
 			return errTokenReplaced.Errorf("the token in --write-token-file has been replaced; give the sender the new one")
 		}
 	}
+	if hasTenantTokens && role != adminRole {
+		return errUnauthorized.Errorf("this endpoint requires the %s token (--%[1]s-token-file), or, if it serves one tenant, a %[1]s token of the tenant in %s", role, tenant.Header)
+	}
 	return errUnauthorized.Errorf("this endpoint requires the %s token (--%[1]s-token-file), as a bearer token or a basic authentication password", role)
 }
 
 // HasAdminToken reports whether r may use the routes of Admin.
-func (s *Server) HasAdminToken(r *http.Request) bool { return s.tokens.authorize(adminRole, r) == nil }
+func (s *Server) HasAdminToken(r *http.Request) bool {
+	return s.tokens.authorize(adminRole, r, false) == nil
+}
 
 func getToken(r *http.Request) string {
 	if token := r.Header.Get(TokenHeader); token != "" {

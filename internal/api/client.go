@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"panedb/internal/errid"
+	"panedb/internal/tenant"
 )
 
 // Client calls the endpoints of a node. The commands use it.
@@ -18,7 +19,9 @@ type Client struct {
 	// URL is the address of a node, such as http://127.0.0.1:9090.
 	URL   string
 	Token string
-	HTTP  *http.Client
+	// Tenant is the value of tenant.Header, or empty.
+	Tenant string
+	HTTP   *http.Client
 }
 
 // Call sends form as the query string and decodes the response's `data`.
@@ -29,6 +32,20 @@ func (c Client) Call(ctx context.Context, method, path string, form url.Values, 
 	}
 	if err := json.Unmarshal(body, &Response[any]{Data: data}); err != nil {
 		return fmt.Errorf("%s answered with a body that is not a panedb response: %w", path, err)
+	}
+	return nil
+}
+
+// CheckTenant returns an error if the cluster would ignore c.Tenant, and so read or change the data of tenant.Anonymous.
+func (c Client) CheckTenant(ctx context.Context) error {
+	if c.Tenant == "" || c.Tenant == tenant.Anonymous.String() {
+		return nil
+	}
+	var usage struct{ Tenant string }
+	if err := c.Call(ctx, http.MethodGet, TenantPath, nil, &usage); err != nil {
+		return fmt.Errorf("check that the cluster serves tenant %q: %w", c.Tenant, err)
+	} else if usage.Tenant != c.Tenant {
+		return fmt.Errorf("the cluster would ignore tenant %q: finish its upgrade, and start its nodes with --tenants", c.Tenant)
 	}
 	return nil
 }
@@ -52,6 +69,9 @@ func (c Client) OpenStream(ctx context.Context, method, path string, form url.Va
 	}
 	if c.Token != "" {
 		request.Header.Set(TokenHeader, c.Token)
+	}
+	if c.Tenant != "" {
+		request.Header.Set(tenant.Header, c.Tenant)
 	}
 	response, err := c.HTTP.Do(request)
 	if err != nil {

@@ -20,9 +20,10 @@ type exportEndpoints struct {
 // HandleExports adds remote read, JSON lines and federation, which adds externalLabels. It follows HandleQueries.
 func (s *Server) HandleExports(externalLabels map[string]string) {
 	handleExport := func(pattern string, serve func(exportEndpoints, context.Context, exchange) error) {
-		s.handleForm(Read, pattern, func(e exchange) error {
-			endpoints := exportEndpoints{queryEndpoints{s.getEngine(e.request.Context()), &s.queries}, externalLabels}
-			return s.queryLog.Run(e.request.Context(), describeRequest(e.request), e.request.RemoteAddr, func(ctx context.Context) error { return serve(endpoints, ctx, e) })
+		s.handleForm(MultiRead, pattern, func(e exchange) error {
+			return s.runQuery(e, func(ctx context.Context, endpoints queryEndpoints) error {
+				return serve(exportEndpoints{endpoints, externalLabels}, ctx, e)
+			})
 		})
 	}
 	handleExport("POST /api/v1/read", exportEndpoints.serveRemoteRead)

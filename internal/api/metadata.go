@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"panedb/internal/query"
+	"panedb/internal/tenant"
 )
 
 // HandleMetricMetadata adds /api/v1/metadata. read returns the descriptions of
@@ -24,7 +25,7 @@ func (s *Server) HandleMetricMetadata(read func(ctx context.Context, family stri
 		if p.err != nil {
 			return nil, p.err
 		}
-		families, err := read(r.Context(), r.Form.Get("metric"))
+		families, err := readFamilies(r.Context(), r.Form.Get("metric"), read)
 		if err == nil {
 			err = s.restrictFamilies(r, families)
 		}
@@ -39,7 +40,7 @@ func (s *Server) HandleMetricMetadata(read func(ctx context.Context, family stri
 	}
 	// The size of the whole table is unknown until several copies of it exist, so one request at a time builds them.
 	listing := semaphore.NewWeighted(1)
-	s.handleBody(Read, "GET /api/v1/metadata", func(e exchange) ([]byte, error) {
+	s.handleBody(MultiRead, "GET /api/v1/metadata", func(e exchange) ([]byte, error) {
 		if e.request.Form.Get("metric") == "" {
 			if err := listing.Acquire(e.request.Context(), 1); err != nil {
 				return nil, err
@@ -48,6 +49,23 @@ func (s *Server) HandleMetricMetadata(read func(ctx context.Context, family stri
 		}
 		return e.marshalData(getFamilies)
 	})
+}
+
+// readFamilies returns the distinct descriptions of the tenants of ctx.
+func readFamilies(ctx context.Context, family string, read func(context.Context, string) (map[string][]metadata.Metadata, error)) (merged map[string][]metadata.Metadata, _ error) {
+	for _, id := range tenant.ListFromContext(ctx) {
+		families, err := read(tenant.NewContext(ctx, id), family)
+		if err != nil {
+			return nil, err
+		} else if merged == nil {
+			merged = families
+			continue
+		}
+		for name, entries := range families {
+			merged[name] = append(merged[name], slices.DeleteFunc(entries, func(entry metadata.Metadata) bool { return slices.Contains(merged[name], entry) })...)
+		}
+	}
+	return merged, nil
 }
 
 // familySuffixes are what the name of a series can add to that of its metric family.

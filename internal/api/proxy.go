@@ -26,7 +26,7 @@ const maxProxiedBytes = 32 << 20
 // ProxyRequest answers r with the result of ServeProxied on another node, to which send passes it. If that
 // fails, or either node denies the client access, it writes nothing and reports false.
 func (s *Server) ProxyRequest(access Access, w http.ResponseWriter, r *http.Request, send func(context.Context, []byte) ([]byte, error)) bool {
-	if s.tokens.authorize(access.role, r) != nil {
+	if _, err := s.authorize(access, r); err != nil {
 		return false
 	}
 	memory, connection, encoder := s.memory.NewReservation(), http.NewResponseController(w), wire.Encoder{Bytes: []byte{proxyVersion}}

@@ -22,8 +22,7 @@ func (s *Server) HandleQueries(getEngine func(context.Context) Engine) {
 	s.getEngine = getEngine
 	handleQuery := func(pattern string, serve func(queryEndpoints, context.Context, exchange) error) {
 		s.handleForm(MultiRead, pattern, func(e exchange) error {
-			endpoints := queryEndpoints{getEngine(e.request.Context()), &s.queries}
-			return s.queryLog.Run(e.request.Context(), describeRequest(e.request), e.request.RemoteAddr, func(ctx context.Context) error { return serve(endpoints, ctx, e) })
+			return s.runQuery(e, func(ctx context.Context, endpoints queryEndpoints) error { return serve(endpoints, ctx, e) })
 		})
 	}
 	for _, method := range []string{"GET", "POST"} {

@@ -2,9 +2,11 @@ package api
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"panedb/internal/query"
+	"panedb/internal/tenant"
 	"panedb/internal/work"
 )
 
@@ -19,6 +21,22 @@ type queryCounter struct {
 	maxCount int64
 	// waiterCount is the part of count that has a min_watermark.
 	count, waiterCount atomic.Int64
+
+	hasTenants func() bool
+	mutex      sync.Mutex
+	// tenantCounts has the queries of each tenant, or of the first of several, while hasTenants.
+	tenantCounts map[tenant.ID]int64
+}
+
+// addTenantQueries returns the new count of a tenant.
+func (c *queryCounter) addTenantQueries(id tenant.ID, change int64) int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	count := c.tenantCounts[id] + change
+	if c.tenantCounts[id] = count; count == 0 {
+		delete(c.tenantCounts, id)
+	}
+	return count
 }
 
 // runCounted calls evaluate, or fails at once with work.ErrOverloaded. Queries with a min_watermark
@@ -33,6 +51,13 @@ func runCounted[Request, Result any](ctx context.Context, c *queryCounter, reque
 	defer c.count.Add(-1)
 	if count := c.count.Add(1); c.maxCount > 0 && count > c.maxCount {
 		return nil, work.ErrOverloaded.Errorf("the node has %d queries in progress, which is one per MiB of --memory-limit; retry later, or raise --memory-limit", c.maxCount)
+	}
+	if c.maxCount > 0 && c.hasTenants() {
+		id := tenant.ListFromContext(ctx)[0]
+		defer c.addTenantQueries(id, -1)
+		if count := c.addTenantQueries(id, 1); count > c.maxCount-c.count.Load()+1 {
+			return nil, work.ErrOverloaded.Errorf("tenant %q has %d queries in progress on the node, and must leave as many to other tenants; retry later, or raise --memory-limit", id, count-1)
+		}
 	}
 	return evaluate(ctx, request)
 }

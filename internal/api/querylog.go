@@ -9,7 +9,7 @@ import (
 
 // HandleQueryLog adds the endpoints that list and cancel queries.
 func (s *Server) HandleQueryLog(service *querylog.Service) {
-	s.HandleData(Read, "GET /api/v1/status/queries", func(r *http.Request) (any, error) {
+	s.HandleData(MultiRead, "GET /api/v1/status/queries", func(r *http.Request) (any, error) {
 		return service.GetReport(r.Context()), nil
 	})
 	s.HandleData(Admin, "POST /api/v1/admin/queries/cancel", func(r *http.Request) (any, error) {

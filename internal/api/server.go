@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"regexp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -39,19 +40,11 @@ type Engine interface {
 	OpenExport(context.Context, query.ExportRequest) (*query.Export, error)
 }
 
-// Tenants holds the cluster's settings for tenants.
-type Tenants interface {
-	// IsEnabled reports whether tenant.Header applies.
-	IsEnabled(context.Context) (bool, error)
-}
-
 // Config configures a Server.
 type Config struct {
 	Tokens Tokens
 	// AllowedOrigins, if not nil, matches the web pages that may read.
 	AllowedOrigins *regexp.Regexp
-	// Tenants may be nil: every request is then of tenant.Anonymous.
-	Tenants Tenants
 	// RefuseWrite answers an unauthorized request to an endpoint of Write,
 	// whose protocol has its own error format. If it is nil, WriteError does.
 	RefuseWrite func(http.ResponseWriter, *http.Request, error)
@@ -71,7 +64,7 @@ type Server struct {
 	routesMutex    sync.Mutex
 	routes         []Route
 	getEngine      func(context.Context) Engine
-	tenants        Tenants
+	tenants        atomic.Pointer[Tenants]
 	tokens         Tokens
 	allowedOrigins *regexp.Regexp
 	memory         *budget.Account
@@ -89,16 +82,15 @@ type Server struct {
 // NewServer returns a Server with no endpoints.
 func NewServer(config Config) *Server {
 	factory := promauto.With(config.Registerer)
-	return &Server{
+	s := &Server{
 		mux:            http.NewServeMux(),
 		refuseWrite:    config.RefuseWrite,
 		reportRefusal:  config.ReportRefusal,
 		tokens:         config.Tokens,
 		allowedOrigins: config.AllowedOrigins,
-		tenants:        config.Tenants,
 		queryLog:       config.QueryLog,
 		memory:         config.Budget.NewAccount("responses", budget.ClassRead),
-		queries:        queryCounter{maxCount: config.MemoryLimit / memoryPerQuery},
+		queries:        queryCounter{maxCount: config.MemoryLimit / memoryPerQuery, tenantCounts: map[tenant.ID]int64{}},
 		logger:         config.Logger,
 		logLimiter:     rate.Sometimes{Interval: time.Second},
 		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
@@ -111,6 +103,8 @@ func NewServer(config Config) *Server {
 			Help: "Refused read and admin requests, and unauthorized writes, by error ID.",
 		}, []string{"id"}),
 	}
+	s.queries.hasTenants = func() bool { return s.getTenants() != nil && s.getTenants().HasTenants() }
+	return s
 }
 
 // ServeHTTP implements http.Handler.
@@ -128,7 +122,7 @@ func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 		handler = http.NewCrossOriginProtection().Handler(handler)
 	}
 	s.routesMutex.Lock()
-	s.routes = append(s.routes, Route{pattern, access})
+	s.routes = append(s.routes, Route{pattern, access.IsTenantScoped()})
 	s.routesMutex.Unlock()
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		start := time.Now()
@@ -137,7 +131,9 @@ func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 		}
 		tenants, err := s.authorize(access, r)
 		if err != nil {
-			w.Header().Set("WWW-Authenticate", `Basic realm="panedb"`)
+			if errors.Is(err, errUnauthorized) || errors.Is(err, errTokenReplaced) {
+				w.Header().Set("WWW-Authenticate", `Basic realm="panedb"`)
+			}
 			if s.reportRefusal != nil && errors.Is(err, errTokenReplaced) && s.tokens.Write.HasChangedWithin(tokenChangePeriod) {
 				s.reportRefusal(r)
 			}
@@ -149,6 +145,11 @@ func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 				s.WriteError(w, err)
 			}
 			return
+		}
+		if tenants != nil {
+			w.Header().Set(AppliedTenantHeader, tenant.FormatList(tenants))
+		} else if access.IsTenantScoped() {
+			tenants = anonymousOnly
 		}
 		if tenants != nil {
 			r = r.WithContext(tenant.NewContext(r.Context(), tenants...))

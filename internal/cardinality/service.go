@@ -1,4 +1,4 @@
-// Package cardinality serves /api/v1/status/tsdb: the series of the whole cluster that have
+// Package cardinality serves /api/v1/status/tsdb: a tenant's series in the whole cluster that have
 // a recent sample, counted by metric, job and label at one epoch.
 package cardinality
 
@@ -26,7 +26,7 @@ import (
 
 // The messages of countMethod:
 //
-//	request = version:byte partition:u32 epoch watermark
+//	request = version:byte partition:u32 epoch watermark tenant
 //	reply   = version:byte counts
 const (
 	countMethod  = "admin.cardinality"
@@ -96,6 +96,7 @@ func (s *service) countCluster(ctx context.Context, epoch topology.Epoch) (*coun
 			request.Uint32(uint32(id))
 			request.Uvarint(epoch.Number)
 			request.Varint(epoch.Watermark)
+			tenant.FromContext(ctx).Encode(&request)
 			reply, err := anyreplica.Call(ctx, s.config.Coordinator, s.config.Transport, id, countMethod, request.Bytes)
 			if err != nil {
 				return ErrPartitionUnavailable.Errorf("cannot count the series of partition %d at epoch %d: %v", id, epoch.Number, err)
@@ -115,6 +116,7 @@ func (s *service) countPartition(ctx context.Context, request []byte) ([]byte, e
 	decoder := wire.NewDecoder(request)
 	decoder.Version(countMethod, countVersion)
 	id, epoch := topology.PartitionID(decoder.Uint32()), topology.Epoch{Number: decoder.Uvarint(), Watermark: decoder.Varint()}
+	tenantID := tenant.Decode(decoder)
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
@@ -122,7 +124,7 @@ func (s *service) countPartition(ctx context.Context, request []byte) ([]byte, e
 		return nil, err
 	}
 	defer s.countSlots.Release(1)
-	reader, err := s.config.Partitions.OpenReader(ctx, id, epoch, tenant.Anonymous)
+	reader, err := s.config.Partitions.OpenReader(ctx, id, epoch, tenantID)
 	if err != nil {
 		return nil, err
 	}

@@ -52,7 +52,7 @@ const RestLabel = "__rest__"
 // the way its rows are grouped and merged. Treat it as immutable.
 type Summary struct {
 	// Tenant owns the series that Local reads.
-	Tenant tenant.ID
+	Tenant tenant.ID `json:"-"`
 	// Local is the normal form of a PromQL expression that never combines series
 	// with different values of the partition label. See local.go for its grammar.
 	Local string

@@ -23,6 +23,7 @@ import (
 	"panedb/internal/rpc"
 	"panedb/internal/rpc/rpctest"
 	"panedb/internal/syncutil"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
@@ -140,7 +141,7 @@ func (f *fakePartitions) Progress(partition topology.PartitionID, request waterm
 
 func (f *fakePartitions) GetRefusalLog() *watermark.RefusalLog { return new(watermark.RefusalLog) }
 
-func (f *fakePartitions) ListLagging(partition topology.PartitionID, request watermark.Request, limit int) []watermark.LaggingProducer {
+func (f *fakePartitions) ListLagging(partition topology.PartitionID, _ tenant.ID, request watermark.Request, limit int) []watermark.LaggingProducer {
 	return f.get(partition).tracker.ListLagging(request, limit)
 }
 

@@ -11,6 +11,7 @@ import (
 	"panedb/internal/coordinator/bootstrap"
 	"panedb/internal/replica"
 	"panedb/internal/rpc"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
@@ -29,7 +30,7 @@ type Partitions interface {
 	// GetRefusalLog returns the node's log of the writes that it could not take.
 	GetRefusalLog() *watermark.RefusalLog
 	// ListLagging returns up to limit lagging producers of the local replica, with their labels.
-	ListLagging(partition topology.PartitionID, request watermark.Request, limit int) []watermark.LaggingProducer
+	ListLagging(partition topology.PartitionID, tenantID tenant.ID, request watermark.Request, limit int) []watermark.LaggingProducer
 	// Usage measures the local replica. It is called every few seconds for each partition led here.
 	Usage(partition topology.PartitionID) (series, diskBytes int64)
 	// CutoffForSize returns the retention cutoff that reduces all local replicas to maxBytes, or

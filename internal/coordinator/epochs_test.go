@@ -15,6 +15,7 @@ import (
 	"panedb/internal/coordinator/documents"
 	"panedb/internal/coordinator/epoch"
 	"panedb/internal/syncutil"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
@@ -39,7 +40,7 @@ func TestSingleNodePublishesHistoryAndRestartsAtANewAddress(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, Published{Epoch: topology.Epoch{Number: published.Number, Watermark: end}, Producers: 2, LaggingProducers: 1, Lateness: topology.MaxLateness}, published)
 	require.GreaterOrEqual(t, node.advanced.Load(), published.Number)
-	lagging, err := node.ListLaggingProducers(c.ctx, 10)
+	lagging, err := node.ListLaggingProducers(c.ctx, tenant.Anonymous, 10)
 	require.NoError(t, err)
 	require.Equal(t, []watermark.LaggingProducer{{Newest: end - 80_000, Interval: 10_000}}, lagging)
 	c.waitUntil(func(t *assert.CollectT) { assert.Equal(t, sizeCutoff, node.partitions.get(5).state.Get().Cutoff) })

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/replica"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 )
@@ -17,10 +19,17 @@ type laggingRequest struct {
 	Partitions []topology.PartitionID
 	Watermark  int64
 	Limit      int
+	// Tenant is the zero ID for tenant.Anonymous.
+	Tenant tenant.ID `json:",omitzero"`
 }
 
-// ListLaggingProducers returns up to limit lagging producers, the furthest behind first.
-func (s *Service) ListLaggingProducers(ctx context.Context, limit int) ([]watermark.LaggingProducer, error) {
+// ListLaggingProducers returns up to limit lagging producers of a tenant, the furthest behind first.
+func (s *Service) ListLaggingProducers(ctx context.Context, tenantID tenant.ID, limit int) ([]watermark.LaggingProducer, error) {
+	if err := tenantID.Validate(); err != nil {
+		return nil, err
+	} else if tenantID == tenant.Anonymous {
+		tenantID = tenant.ID{}
+	}
 	routing, current := s.Map(), s.published.Get().Watermark
 	partitionsByLeader := map[topology.NodeID][]topology.PartitionID{}
 	for index := range routing.Partitions {
@@ -33,7 +42,7 @@ func (s *Service) ListLaggingProducers(ctx context.Context, limit int) ([]waterm
 	calls.SetLimit(maxConcurrentCalls)
 	for leader, partitions := range partitionsByLeader {
 		calls.Go(func() error {
-			request := laggingRequest{Partitions: partitions, Watermark: current, Limit: limit}
+			request := laggingRequest{Partitions: partitions, Watermark: current, Limit: limit, Tenant: tenantID}
 			reply, err := inspectNode[[]watermark.LaggingProducer](ctx, s, leader, laggingMethod, request)
 			if err != nil {
 				return fmt.Errorf("list the lagging producers of node %d: %w", leader, err)
@@ -56,7 +65,7 @@ func (s *Service) handleLagging(_ context.Context, request laggingRequest) (lagg
 		if _, found := s.host.Status(replica.PartitionGroup(partition)); !found {
 			return nil, replica.ErrNoReplica.Errorf("node %d has no replica of partition %d", s.identity.Node, partition)
 		}
-		lagging = append(lagging, s.config.Partitions.ListLagging(partition, query, request.Limit)...)
+		lagging = append(lagging, s.config.Partitions.ListLagging(partition, cmp.Or(request.Tenant, tenant.Anonymous), query, request.Limit)...)
 	}
 	return watermark.TruncateLagging(lagging, request.Limit), nil
 }

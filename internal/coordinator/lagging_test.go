@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"panedb/internal/tenant"
 )
 
 func TestTimeoutOfLaggingProducersNamesTheLeader(t *testing.T) {
@@ -13,7 +15,7 @@ func TestTimeoutOfLaggingProducersNamesTheLeader(t *testing.T) {
 	ctx, cancel := context.WithTimeout(c.ctx, 0)
 	defer cancel()
 	c.waitUntil(func(t *assert.CollectT) {
-		if _, err := c.nodes[0].ListLaggingProducers(ctx, 10); assert.ErrorIs(t, err, context.DeadlineExceeded) {
+		if _, err := c.nodes[0].ListLaggingProducers(ctx, tenant.Anonymous, 10); assert.ErrorIs(t, err, context.DeadlineExceeded) {
 			assert.Regexp(t, `node [123]\b`, err.Error())
 		}
 	})

@@ -35,6 +35,8 @@ type claim struct {
 	counts            partition.SeriesCounts
 	indexes           []int // of the samples of those series in the share
 	needsVerification bool
+	// tenant is the limit of those series. A share that has keys is of one request, and so of one tenant.
+	tenant tenantQuota
 	// isPaused is set if the series are those of resolution.pausedIndexes.
 	isPaused bool
 }
@@ -78,7 +80,7 @@ func (q *seriesQuota) listExceededClaims(claims []*claim, groups []partition.Ser
 	return exceeded
 }
 
-// verifyClaims returns those of claims that would exceed a limit on this node, and the usage of their followers.
+// verifyClaims returns those of claims that would exceed a limit on this node or of their tenant, and the usage of their followers.
 func (s *Service) verifyClaims(ctx context.Context, cluster *topology.Map, claims []*claim) (exceeded []*claim, usage followerUsage) {
 	ctx, cancel := context.WithTimeout(ctx, countSeriesTimeout)
 	defer cancel()
@@ -86,7 +88,14 @@ func (s *Service) verifyClaims(ctx context.Context, cluster *topology.Map, claim
 	for _, pending := range claims {
 		claimed.Merge(pending.counts, 1)
 	}
-	groups := slices.Sorted(maps.Keys(claimed.ByGroup))
+	groups, hasTenantLimit := slices.Collect(maps.Keys(claimed.ByGroup)), false
+	for _, pending := range claims {
+		if pending.tenant.maxCount > 0 {
+			groups, hasTenantLimit = append(groups, pending.tenant.group), true
+		}
+	}
+	slices.Sort(groups)
+	groups = slices.Compact(groups)
 	request := wire.Encoder{Bytes: []byte{peerVersion}}
 	request.Count(len(groups))
 	for _, group := range groups {
@@ -95,7 +104,10 @@ func (s *Service) verifyClaims(ctx context.Context, cluster *topology.Map, claim
 	counts := s.seriesQuota.countClaimedSeries(groups)
 	localIDs, followers := slices.Collect(maps.Keys(counts)), listFollowers(cluster, claims, counts)
 	peers := slices.Clone(followers)
-	for _, id := range localIDs {
+	for id := range topology.PartitionID(len(cluster.Partitions)) {
+		if counts[id] == nil && !hasTenantLimit {
+			continue
+		}
 		if leader := s.config.View.Leader(id); leader != 0 && leader != s.config.View.LocalNode() && !slices.Contains(peers, leader) {
 			peers = append(peers, leader)
 		}
@@ -117,7 +129,13 @@ func (s *Service) verifyClaims(ctx context.Context, cluster *topology.Map, claim
 	for _, id := range localIDs {
 		localCounts[id] = counts[id]
 	}
-	return s.seriesQuota.listExceededClaims(claims, groups, localCounts), usage
+	exceeded = s.seriesQuota.listExceededClaims(claims, groups, localCounts)
+	for _, pending := range claims {
+		if pending.tenant.maxCount > 0 && pending.tenant.isExceeded(groups, counts) {
+			exceeded = append(exceeded, pending)
+		}
+	}
+	return exceeded, usage
 }
 
 // mergeResponse raises the counts to those of a peer.

@@ -32,6 +32,7 @@ const (
 	histogramsWrittenHeader      = "X-Prometheus-Remote-Write-Histograms-Written"
 	exemplarsWrittenHeader       = "X-Prometheus-Remote-Write-Exemplars-Written"
 	deduplicatedHeader           = "X-Panedb-Samples-Deduplicated"
+	samplesDroppedHeader         = "X-Panedb-Samples-Dropped"
 	exemplarsDroppedHeader       = "X-Panedb-Exemplars-Dropped"
 	startTimestampsDroppedHeader = "X-Panedb-Start-Timestamps-Dropped"
 
@@ -59,8 +60,10 @@ type writeOutcome struct {
 	// deduplicatedCount is part of the saved counts: Prometheus fails a remote write 2.0
 	// request of which no sample is reported as written.
 	deduplicatedCount int
-	refusals          batch.Refusals
-	dropped           batch.DroppedCounts
+	// relabelDroppedCount is reported as written too.
+	relabelDroppedCount int
+	refusals            batch.Refusals
+	dropped             batch.DroppedCounts
 	// err is set if the request failed as a whole.
 	err error
 }
@@ -161,7 +164,7 @@ func (s *Service) serveWrite(writer http.ResponseWriter, httpRequest *http.Reque
 	}
 	s.memory.waitForAdmission()
 	var request *request
-	request, outcome.err = s.startRequest()
+	request, outcome.err = s.startTenantRequest(httpRequest.Context())
 	if outcome.err != nil {
 		return outcome
 	}
@@ -169,10 +172,11 @@ func (s *Service) serveWrite(writer http.ResponseWriter, httpRequest *http.Reque
 	request.reservation.attempt = s.startAttempt(httpRequest)
 	outcome.err = request.decodeAndSave(writer, httpRequest, selected)
 	request.reportOutcome(outcome.err)
+	request.recordTenantWrite()
 	outcome.savedFloats, outcome.savedHistograms, outcome.refusals = request.savedFloats, request.savedHistograms, request.batch.Refusals
 	outcome.deduplicatedCount = request.deduplicatedCount
 	if outcome.err == nil {
-		outcome.dropped = request.batch.Dropped
+		outcome.dropped, outcome.relabelDroppedCount = request.batch.Dropped, request.droppedCount
 	}
 	return outcome
 }
@@ -208,6 +212,8 @@ func (r *request) decodeAndSaveWhole(ctx context.Context, selected format, extra
 	}
 	if r.batch.SetLabels(extraLabels); r.batch.Err() != nil {
 		return r.batch.Err()
+	} else if err := r.applyTenantLimits(); err != nil {
+		return err
 	}
 	return r.saveSamples(ctx)
 }
@@ -262,7 +268,8 @@ func setCountHeader(header http.Header, name string, count int) {
 
 func writeHeaders(writer http.ResponseWriter, outcome *writeOutcome, status int, contentType string) {
 	header := writer.Header()
-	SetWrittenHeaders(header, outcome.savedFloats, outcome.savedHistograms)
+	SetWrittenHeaders(header, outcome.savedFloats+outcome.relabelDroppedCount, outcome.savedHistograms)
+	setCountHeader(header, samplesDroppedHeader, outcome.relabelDroppedCount)
 	setCountHeader(header, deduplicatedHeader, outcome.deduplicatedCount)
 	setCountHeader(header, exemplarsDroppedHeader, outcome.dropped.Exemplars)
 	setCountHeader(header, startTimestampsDroppedHeader, outcome.dropped.StartTimestamps)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/zeebo/xxh3"
@@ -13,6 +14,7 @@ import (
 	"panedb/internal/ingest/batch"
 	"panedb/internal/partition"
 	"panedb/internal/replica"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -53,8 +55,8 @@ type metadataCache struct {
 	fetchedGenerations atomic.Pointer[partition.MetadataGenerations]
 }
 
-func hashMetadata(entry *batch.Metadata, generations *partition.MetadataGenerations, recoveryGeneration uint64) uint64 {
-	hash := recoveryGeneration
+func hashMetadata(entry *batch.Metadata, generations *partition.MetadataGenerations, seed uint64) uint64 {
+	hash := seed
 	if generations != nil {
 		hash += uint64(generations.GetGeneration(entry.Family)) << 32
 	}
@@ -65,14 +67,14 @@ func hashMetadata(entry *batch.Metadata, generations *partition.MetadataGenerati
 }
 
 // selectUnsaved returns clones of the entries that are not in the cache, and their hashes. rest does not fit the command.
-func (c *metadataCache) selectUnsaved(entries []batch.Metadata, generations *partition.MetadataGenerations, recoveryGeneration uint64,
+func (c *metadataCache) selectUnsaved(id tenant.ID, entries []batch.Metadata, generations *partition.MetadataGenerations, recoveryGeneration uint64,
 ) (unsaved []partition.MetricMetadata, hashes map[uint64]struct{}, rest []batch.Metadata) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if time.Since(c.clearedAt) > metadataCacheLifetime || len(c.saved) > metadataCacheEntries {
 		c.saved, c.clearedAt = map[uint64]struct{}{}, time.Now()
 	}
-	size := 0
+	size, seed := 0, recoveryGeneration+id.Hash()
 	copyText := func(text string) string {
 		text = strings.Clone(batch.TruncateText(text, maxMetadataTextBytes))
 		size += len(text) + 32
@@ -80,7 +82,7 @@ func (c *metadataCache) selectUnsaved(entries []batch.Metadata, generations *par
 	}
 	for ; len(entries) > 0 && size < maxMetadataCommandBytes; entries = entries[1:] {
 		entry := &entries[0]
-		hash := hashMetadata(entry, generations, recoveryGeneration)
+		hash := hashMetadata(entry, generations, seed)
 		if _, isSaved := c.saved[hash]; isSaved {
 			continue
 		}
@@ -90,7 +92,7 @@ func (c *metadataCache) selectUnsaved(entries []batch.Metadata, generations *par
 		if _, isSelected := hashes[hash]; !isSelected {
 			hashes[hash] = struct{}{}
 			unsaved = append(unsaved, partition.MetricMetadata{
-				Family:   copyText(entry.Family),
+				Family:   id.QualifyName(copyText(entry.Family)),
 				Metadata: metadata.Metadata{Type: entry.Type, Help: copyText(entry.Help), Unit: copyText(entry.Unit)},
 			})
 		}
@@ -130,7 +132,7 @@ func (r *request) saveMetadata(ctx context.Context) error {
 	generations := r.service.getMetadataGenerations(ctx, r.cluster.ClusterVersion)
 	var err error
 	for entries := r.batch.Metadata; len(entries) > 0 && err == nil; {
-		unsaved, hashes, rest := cache.selectUnsaved(entries, generations, r.cluster.RecoveryGeneration)
+		unsaved, hashes, rest := cache.selectUnsaved(r.batch.GetTenant(), entries, generations, r.cluster.RecoveryGeneration)
 		if entries = rest; len(unsaved) == 0 {
 			break
 		}
@@ -190,21 +192,25 @@ func (s *Service) handlePeerMetadataGenerations(context.Context, []byte) ([]byte
 	return encoder.Bytes, nil
 }
 
-// ReadMetadata returns the descriptions of one metric family, or of all if
-// family is empty, as /api/v1/metadata lists them. The map is never nil.
+// ReadMetadata returns the descriptions of one metric family of the tenant of ctx, or of all
+// if family is empty, as /api/v1/metadata lists them. The map is never nil.
 func (s *Service) ReadMetadata(ctx context.Context, family string) (map[string][]metadata.Metadata, error) {
 	view, cluster := s.config.View, s.config.View.Map()
 	err := ErrUnavailable.Errorf("no replica of partition %d is known", partition.MetadataPartition)
 	if cluster == nil {
 		return nil, err
+	} else if !utf8.ValidString(family) { // No family has such a name, but a qualified one does.
+		return map[string][]metadata.Metadata{}, nil
 	}
+	family = getTenant(ctx).QualifyName(family)
 	candidates := append([]topology.NodeID{view.Leader(partition.MetadataPartition)}, cluster.Partitions[partition.MetadataPartition].Replicas...)
 	for _, node := range candidates {
 		var entries []partition.MetricMetadata
 		if entries, err = s.fetchMetadata(ctx, node, family); err == nil {
 			families := map[string][]metadata.Metadata{}
 			for _, entry := range entries {
-				families[entry.Family] = append(families[entry.Family], entry.Metadata)
+				_, name := tenant.SplitName(entry.Family)
+				families[name] = append(families[name], entry.Metadata)
 			}
 			return families, nil
 		}

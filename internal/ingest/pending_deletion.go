@@ -10,12 +10,12 @@ import (
 
 // BeginDeletion returns once every partition has applied partition.EncodeDeletionBegin. It needs topology.ClusterVersion3.
 func (s *Service) BeginDeletion(ctx context.Context, id uint64, pendingFrom int64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
-	return s.broadcastCommand(ctx, partition.EncodeDeletionBegin(id, pendingFrom, matcherSets, minTime, maxTime))
+	return s.broadcastCommand(ctx, partition.EncodeDeletionBegin(id, pendingFrom, getTenant(ctx).QualifyMatchers(matcherSets), minTime, maxTime))
 }
 
 // FinishDeletion returns once every partition has applied partition.EncodeDeletionFinish. It needs topology.ClusterVersion3.
 func (s *Service) FinishDeletion(ctx context.Context, id uint64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
-	return s.broadcastCommand(ctx, partition.EncodeDeletionFinish(id, matcherSets, minTime, maxTime))
+	return s.broadcastCommand(ctx, partition.EncodeDeletionFinish(id, getTenant(ctx).QualifyMatchers(matcherSets), minTime, maxTime))
 }
 
 // SweepDeletions returns once every partition has applied partition.EncodeDeletionSweep. It needs topology.ClusterVersion3.

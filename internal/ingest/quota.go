@@ -6,6 +6,7 @@ import (
 
 	"panedb/internal/partition"
 	"panedb/internal/serieskey"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -27,6 +28,8 @@ type seriesQuota struct {
 	maxTotal, maxPerGroup int
 	partitions            *partition.Set
 	producers             producerQuota
+	// tenants may be nil.
+	tenants Tenants
 
 	mutex    sync.Mutex
 	inFlight partition.SeriesCounts // the sum of claims
@@ -68,7 +71,7 @@ func (a admission) describeRefusal() shareReply {
 }
 
 func (q *seriesQuota) getGroup(key []byte) partition.SeriesGroup {
-	return partition.GetSeriesGroup(wire.BorrowString(serieskey.FindValue(key, q.partitions.GetSeriesLimitLabel())))
+	return partition.GetTenantSeriesGroup(tenant.FindLabelValue(key), wire.BorrowString(serieskey.FindValue(key, q.partitions.GetSeriesLimitLabel())))
 }
 
 // listGroups returns the group of each of the samples at indexes.
@@ -106,10 +109,19 @@ func (q *seriesQuota) admitSeries(id topology.PartitionID, samples *partition.Sa
 			allowedCount = min(allowedCount, getInFlightLimit(q.maxTotal, freeInNode, replicaCount)-q.inFlight.Total-added.counts.Total)
 		}
 		added.needsVerification = added.needsVerification || replicaCount > 1 && freeCount < verifiedFreeCount
+		quota, freeInTenant := q.findTenantQuota(samples.Keys[indexes[position]]), 1
+		if quota.maxCount > 0 {
+			freeInTenant = q.countFreeInTenant(quota)
+			allowedCount = min(allowedCount, getInFlightLimit(quota.maxCount, freeInTenant, replicaCount)-q.inFlight.GetCount(quota.group)-added.counts.GetCount(quota.group))
+			freeCount, added.tenant = min(freeCount, freeInTenant), quota
+			added.needsVerification = added.needsVerification || freeInTenant < verifiedFreeCount
+		}
 		for ; position < len(indexes) && groups[position] == group; position++ {
 			switch index := indexes[position]; {
 			case freeCount <= 0:
-				if len(refusal.refusedIndexes) == 0 {
+				if len(refusal.refusedIndexes) == 0 && freeInTenant <= 0 {
+					refusal.explanation = quota.explainRefusal()
+				} else if len(refusal.refusedIndexes) == 0 {
 					refusal.explanation = q.explainRefusal(usage, samples.Keys[index])
 				}
 				refusal.refusedIndexes = append(refusal.refusedIndexes, index)

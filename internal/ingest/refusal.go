@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"errors"
 	"net"
 	"net/http"
 
@@ -65,7 +66,7 @@ func (r *request) reportOutcome(err error) {
 	if isClientFailure && !r.reservation.isUploadAborted() {
 		return
 	}
-	if err == nil || getErrorStatus(err) != http.StatusServiceUnavailable {
+	if err == nil || errors.Is(err, ErrRateLimited) || getErrorStatus(err) != http.StatusServiceUnavailable {
 		log.RecordCompletion(current.getKey(), receivedAt, now)
 		return
 	}

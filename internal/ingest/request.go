@@ -61,6 +61,7 @@ type request struct {
 	isOutdated     bool           // a partition has refused deletionCounts
 
 	otlpColumns
+	tenantState
 
 	order []uint32 // indexes of batch.Rows, in the order in which they are saved
 	// The current segment, ordered by partition. Each share holds a range of it.
@@ -84,7 +85,7 @@ func (s *Service) startRequest() (*request, error) {
 	}
 	r := requestPool.Get().(*request)
 	r.service, r.cluster, r.reservation = s, cluster, reservation{memory: &s.memory}
-	r.flags, r.savedCounts = 0, savedCounts{}
+	r.flags, r.savedCounts, r.tenantState = 0, savedCounts{}, tenantState{}
 	r.hasIncompleteBody, r.keepsLabels, r.isRestore = false, false, false
 	r.deletionCounts, r.isOutdated = nil, false
 	clockSpread, isClockConfirmed := s.config.GetClockSpread()
@@ -116,6 +117,7 @@ func (r *request) saveSamples(ctx context.Context) error {
 		r.flags |= partition.UsesVersion3
 	}
 	r.orderRows()
+	r.removeDroppedRows()
 	for remaining := r.order; len(remaining) > 0; {
 		length := r.getSegmentLength(remaining)
 		r.splitSegment(remaining[:length])

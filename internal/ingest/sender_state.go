@@ -18,7 +18,7 @@ type SenderState struct {
 // RestoreSenderStates gives validated states to the series that an Append with labelSettings gives the samples
 // of their labels. It skips the labels that Append refuses. It needs topology.ClusterVersion4. A retry is safe.
 func (s *Service) RestoreSenderStates(ctx context.Context, states []SenderState, labelSettings int64) error {
-	request, err := s.startRequest()
+	request, err := s.startTenantRequest(ctx)
 	if err != nil {
 		return err
 	}
@@ -37,7 +37,7 @@ func (s *Service) RestoreSenderStates(ctx context.Context, states []SenderState,
 		}
 		row := &output.Rows[rowIndex]
 		if _, err := request.getLabelLimits().ValidateKey(output.GetKey(row)); err == nil {
-			keys[row.Partition], encoded[row.Partition] = append(keys[row.Partition], output.GetKey(row)), append(encoded[row.Partition], state.Encoded)
+			keys[row.Partition], encoded[row.Partition] = append(keys[row.Partition], request.getStoredKey(output.GetKey(row))), append(encoded[row.Partition], state.Encoded)
 			deltaNames = s.appendUnindexedName(deltaNames, output.GetKey(row))
 		}
 	}

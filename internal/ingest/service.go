@@ -78,6 +78,8 @@ type Config struct {
 	// Budget, optional, is the memory of the node.
 	Budget *budget.Budget
 
+	// Tenants is optional.
+	Tenants Tenants
 	// Documents is optional if the Map has a FoundingVersion.
 	Documents Documents
 
@@ -144,6 +146,7 @@ func New(config Config) *Service {
 	}
 	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
 	s.seriesQuota = newSeriesQuota(config.Limits, config.Partitions)
+	s.seriesQuota.tenants = config.Tenants
 	s.memory.initialize(config.Limits.MaxInFlightBytes, config.Budget.NewAccount("writes", budget.ClassWrite))
 	s.telemetry = newTelemetry(config.Logger, config.Registerer, &s.memory.usedBytes)
 	config.Transport.Handle(writeMethod, s.handlePeerWrite)
@@ -193,14 +196,14 @@ func (s *Service) HashLabelSettings() int64 {
 // labelSettingBits is the size of each half of HashLabelSettings: that of the replica labels, and then that of the limits.
 const labelSettingBits = 26
 
-// Append saves samples of a rule, which keep their replica labels, or of an import or a restore.
+// Append saves, for the tenant of ctx, samples of a rule, which keep their replica labels, or of an import or a restore.
 // After an error of kind errid.Invalid the samples that it does not count are saved, and a retry is
 // useless. After any other error a retry is safe.
 func (s *Service) Append(ctx context.Context, samples []Sample, options AppendOptions) error {
 	if err := s.announceDeltaMarkers(ctx, samples); err != nil {
 		return err
 	}
-	request, err := s.startRequest()
+	request, err := s.startTenantRequest(ctx)
 	if err != nil {
 		return err
 	}
@@ -301,7 +304,7 @@ func startsSeries(samples []Sample, index int) bool {
 	return index == 0 || !labels.Equal(samples[index].Labels, samples[index-1].Labels)
 }
 
-// DeleteSeries deletes the samples from minTime to maxTime, inclusive, of the series that
+// DeleteSeries deletes the samples from minTime to maxTime, inclusive, of the series of the tenant of ctx that
 // match any of matcherSets. It returns once every partition has applied that. After an
 // error some may have, and a retry is safe.
 func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
@@ -310,7 +313,7 @@ func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matc
 		return err
 	}
 	defer request.release()
-	return request.deliverDeletion(ctx, excludeDeltaMarkers(matcherSets), minTime, maxTime)
+	return request.deliverDeletion(ctx, getTenant(ctx).QualifyMatchers(excludeDeltaMarkers(matcherSets)), minTime, maxTime)
 }
 
 func (r *request) deliverDeletion(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {

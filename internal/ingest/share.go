@@ -179,9 +179,9 @@ func (r *request) attachKeys(share *share) {
 			samples.Keys[index], isValid[index] = samples.Keys[earlier], true
 			continue
 		}
-		samples.Keys[index] = r.getKey(share, index)
-		reason, err := labelLimits.ValidateKey(samples.Keys[index])
-		isValid[index] = err == nil
+		key := r.getKey(share, index)
+		reason, err := labelLimits.ValidateKey(key)
+		samples.Keys[index], isValid[index] = r.getStoredKey(key), err == nil
 		if err != nil {
 			refused = append(refused, index)
 			if refusals.Add(reason, 1) {

@@ -9,6 +9,7 @@ import (
 
 	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/otlp"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -32,7 +33,7 @@ func getLabelSwitchDelay() time.Duration {
 }
 
 func (r *request) applyLabelSwitch(ctx context.Context, parsed *otlp.Request, extraLabels map[string]string) error {
-	if r.cluster.FoundingVersion >= topology.ClusterVersion3 {
+	if r.cluster.FoundingVersion >= topology.ClusterVersion3 || r.batch.GetTenant() != tenant.Anonymous {
 		return nil
 	}
 	s := r.service

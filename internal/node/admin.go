@@ -8,6 +8,7 @@ import (
 	"panedb/internal/api"
 	"panedb/internal/coordinator"
 	"panedb/internal/rules/recording"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -38,10 +39,10 @@ func (n *Node) handleInit() {
 
 func (n *Node) handleClusterEndpoints() {
 	n.server.HandleData(api.ClusterRead, "GET "+StatusPath, func(r *http.Request) (any, error) {
-		return Status{n.coordinator.Status(r.Context()), n.rules.ListOperations()}, nil
+		return Status{n.coordinator.Status(r.Context()), n.listOperations(r.Context())}, nil
 	})
 	n.server.HandleData(api.Read, "GET "+LaggingPath, func(r *http.Request) (any, error) {
-		return n.coordinator.ListLaggingProducers(r.Context(), maxListedProducers)
+		return n.coordinator.ListLaggingProducers(r.Context(), tenant.FromContext(r.Context()), maxListedProducers)
 	})
 	n.handleEachNode(DrainPath, func(r *http.Request, id topology.NodeID) error {
 		return n.coordinator.SetDraining(r.Context(), id, r.Form.Get("cancel") != "true")
@@ -93,6 +94,7 @@ func parseNodeIDs(r *http.Request) ([]topology.NodeID, error) {
 }
 
 func (n *Node) handleProfiles() {
+	n.server.HandleData(api.Admin, "GET /debug/routes", func(*http.Request) (any, error) { return n.server.ListRoutes(), nil })
 	n.server.Handle(api.Admin, "GET /debug/pprof/", http.HandlerFunc(pprof.Index))
 	n.server.Handle(api.Admin, "GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	n.server.Handle(api.Admin, "GET /debug/pprof/trace", http.HandlerFunc(pprof.Trace))

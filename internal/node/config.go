@@ -18,6 +18,7 @@ import (
 	"panedb/internal/ingest/batch"
 	"panedb/internal/query"
 	"panedb/internal/rpc"
+	"panedb/internal/tenancy"
 )
 
 // Config holds the settings of a node. docs/configuration.md describes the flags
@@ -51,6 +52,8 @@ type Config struct {
 	SeriesLimitLabel   string
 	WriteLimits        ingest.Limits
 
+	Tenants tenancy.Settings
+
 	RulePatterns     []string
 	AlertmanagerURLs []string
 	ExternalLabels   []string
@@ -79,7 +82,7 @@ func (c Config) Validate() error {
 	case max(c.WriteLimits.MaxLabelNameBytes, c.WriteLimits.MaxLabelValueBytes) > batch.MaxLabelBytes:
 		return fmt.Errorf("%s and %s must be at most %d bytes", batch.FlagMaxLabelNameBytes, batch.FlagMaxLabelValueBytes, batch.MaxLabelBytes)
 	}
-	return errors.Join(c.Cluster.ValidateLateness(), c.validateLimits(), c.validateListener(), c.validateRules())
+	return errors.Join(c.Cluster.ValidateLateness(), c.validateLimits(), c.validateListener(), c.validateRules(), c.validateTenants())
 }
 
 // validateLimits checks the counts. The parsers of sizes and durations refuse negative values.
@@ -91,6 +94,7 @@ func (c Config) validateLimits() error {
 		return nil
 	}
 	return errors.Join(
+		checkLimit("--max-tenants", c.Tenants.MaxTenants),
 		checkLimit("--query-max-depth", c.QueryLimits.MaxDepth),
 		checkLimit("--query-max-steps", c.QueryLimits.MaxSteps),
 		checkLimit(ingest.FlagMaxLabels, c.WriteLimits.MaxLabels),

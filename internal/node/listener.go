@@ -96,7 +96,10 @@ func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request, listenAddress n
 		panic(http.ErrAbortHandler) // Senders retry after this, as after a failed handshake. After a 401 they drop their samples.
 	}
 	defer api.LimitCompletion(w)
-	path := r.URL.Path
+	path := api.ResolvePath(r.URL.Path)
+	if path != r.URL.Path {
+		r.URL.Path, r.URL.RawPath = path, api.ResolvePath(r.URL.RawPath)
+	}
 	isWrite, err := isWritePath(path), n.config.checkCredentials(listenAddress, r.TLS != nil)
 	if err == nil && path != InitPath {
 		if err = n.beginRequest(); err == nil {
@@ -166,7 +169,7 @@ func (n *Node) checkReady() error {
 	if n.isStopping.Load() {
 		return errStopping
 	}
-	return cmp.Or(n.coordinator.Ready(), n.handover.Ready())
+	return cmp.Or(n.coordinator.Ready(), n.handover.Ready(), n.tenants.Ready())
 }
 
 func (n *Node) serveReady(w http.ResponseWriter, _ *http.Request) {

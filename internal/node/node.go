@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"panedb/internal/api"
 	"panedb/internal/backup"
@@ -34,6 +33,7 @@ import (
 	"panedb/internal/rules"
 	"panedb/internal/store"
 	"panedb/internal/summary"
+	"panedb/internal/tenancy"
 	"panedb/internal/topology"
 	"panedb/internal/ui"
 	"panedb/internal/work"
@@ -75,6 +75,7 @@ type Node struct {
 	transport   *rpc.Transport
 	partitions  *partition.Set
 	coordinator *coordinator.Service
+	tenants     *tenancy.Service
 	summaries   *summary.Service
 	engine      *query.Engine
 	ingest      *ingest.Service
@@ -108,7 +109,7 @@ func Run(ctx context.Context, config Config) error {
 func (n *Node) addCloser(closer func() error) { n.closers = append(n.closers, closer) }
 
 func (n *Node) start(ctx context.Context) error {
-	hangups := n.notifyHangups()
+	ruleHangups, tenantHangups := n.notifyHangups(), n.notifyHangups()
 	if err := n.openDataDirectory(); err != nil {
 		return err
 	}
@@ -128,6 +129,7 @@ func (n *Node) start(ctx context.Context) error {
 	if err := n.joinCluster(ctx, listener.Addr().(*net.TCPAddr)); err != nil {
 		return err
 	}
+	n.createTenants()
 	if err := n.startReadPath(); err != nil {
 		return err
 	}
@@ -135,18 +137,19 @@ func (n *Node) start(ctx context.Context) error {
 	n.startHandover()
 	n.startWritePath()
 	n.rules.Deleter = n.ingest
-	n.startRules(hangups)
+	n.startRules(ruleHangups)
+	n.startTenants(tenantHangups)
 	n.handleClusterEndpoints()
 	backup.Register(n.server, backup.Config{
 		Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions, Ingest: n.ingest, Rules: n.rules,
 		Memory: n.memory,
 	})
-	n.server.HandleDeletion(n.rules.DeleteSeries, n.forwardDeletion)
+	n.server.HandleDeletion(n.deleteSeries, n.forwardDeletion)
 	cardinality.Register(n.server, cardinality.Config{Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions})
 	n.server.HandleQueryLog(querylog.NewService(queryLog, n.coordinator, n.transport))
 	n.handleProfiles()
 	n.server.Handle(api.Public, "GET /-/ready", http.HandlerFunc(n.serveReady))
-	n.server.Handle(api.ClusterRead, "GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
+	n.handleMetrics()
 	for _, pattern := range ui.Patterns {
 		n.server.Handle(api.Static, pattern, http.HandlerFunc(ui.Serve))
 	}

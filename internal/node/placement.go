@@ -14,6 +14,7 @@ import (
 	"panedb/internal/placement"
 	"panedb/internal/query"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 )
 
 // The paths of the placement endpoints.
@@ -27,7 +28,8 @@ func (n *Node) startPlacement() {
 	service := placement.Start(placement.Config{
 		Cluster: n.coordinator, Summaries: n.summaries, Evaluator: n.summaries.GetEvaluator(), Transport: n.transport,
 		Mode: placement.Mode(n.config.Placement), Budget: n.memory,
-		Logger: n.config.Logger, Registerer: n.registry,
+		GetMemoryShare: func(id tenant.ID) float64 { return n.tenants.GetLimits(id).SummaryMemoryShare },
+		Logger:         n.config.Logger, Registerer: n.registry,
 	})
 	n.placement = service
 	n.addCloser(func() error {
@@ -39,7 +41,7 @@ func (n *Node) startPlacement() {
 		if err != nil || limit < 0 {
 			return nil, api.ErrInvalidParameter.Errorf(`invalid parameter "limit": got %.100q, expected a non-negative integer`, r.Form.Get("limit"))
 		}
-		return service.GetStatus(r.Context(), placement.StatusRequest{Limit: limit, HasCurve: r.Form.Get("curve") == "true"})
+		return service.GetStatus(r.Context(), placement.StatusRequest{Limit: limit, HasCurve: r.Form.Get("curve") == "true", Tenant: tenant.FromContext(r.Context())})
 	})
 	n.server.HandleData(api.Admin, "POST "+PlacementModePath, func(r *http.Request) (any, error) {
 		return nil, service.SetMode(r.Context(), placement.Mode(r.Form.Get("mode")))
@@ -65,6 +67,9 @@ func (n *Node) countSteps(r *http.Request, engine *query.Engine) (_ *summary.Ste
 	step, stepErr := model.ParseDuration(cmp.Or(r.Form.Get("step"), "15s"))
 	if lengthErr != nil || stepErr != nil || step == 0 {
 		return nil, api.ErrInvalidParameter.Errorf(`invalid parameters "range" and "step": got %.100q and %.100q, expected positive durations such as 1h and 15s`, r.Form.Get("range"), r.Form.Get("step"))
+	}
+	if err := n.server.CheckQuery(r); err != nil {
+		return nil, err
 	}
 	request := query.Request{Query: r.Form.Get("query"), Step: time.Duration(step).Milliseconds()}
 	request.End = cell.AlignDown(n.coordinator.GuessEpoch().Watermark, request.Step)

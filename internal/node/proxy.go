@@ -23,7 +23,7 @@ var proxiedReadPath = regexp.MustCompile(`^/api/v1/(query|query_range|series|lab
 
 // proxyRequest reports whether another node has answered a write or a read.
 func (n *Node) proxyRequest(w http.ResponseWriter, r *http.Request) bool {
-	view, access := n.view.Load(), api.Read
+	view, access := n.view.Load(), api.MultiRead
 	if isWritePath(r.URL.Path) {
 		access = api.Write
 	} else if !proxiedReadPath.MatchString(r.URL.Path) {

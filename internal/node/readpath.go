@@ -52,6 +52,7 @@ func (n *Node) startReadPath() error {
 		GetDeltaIndex:     func() topology.DeltaIndex { return topology.ReadDeltaIndex(n.coordinator) },
 		DescribeCoverage:  n.rules.DescribeCoverage,
 		GetTenantSources:  func(tenant.ID) query.TenantSources { return query.TenantSources{Summaries: n.summaries} },
+		RestrictCoverage:  n.tenants.RestrictCoverage,
 		Forwarder:         n.summaries,
 		Views:             n.rules.GetViews(),
 		PartitionLabel:    n.coordinator.Map().PartitionLabel,

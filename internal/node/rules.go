@@ -86,7 +86,7 @@ func (n *Node) startRules(hangups <-chan os.Signal) {
 	n.rules.Watch = recording.Watch{SetList: n.partitions.WatchMetrics, GetTimes: n.coordinator.GetWatchedTimes}
 	n.rules.Start(n.engine, n.ingest, hangups)
 	n.addCloser(n.rules.Close)
-	n.server.HandleRules(n.rules)
+	n.server.HandleRules(tenantRules{n})
 }
 
 // notifyHangups keeps SIGHUP from ending the process, also while the node starts.

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/exporter-toolkit/web"
 	"go.yaml.in/yaml/v3"
 
+	"panedb/internal/api"
 	"panedb/internal/errid"
 	"panedb/internal/ingest"
 )
@@ -102,13 +103,14 @@ func replaceRateLimitStatus(server *http.Server, reportRefusal, reportUnauthoriz
 	server.BaseContext = func(net.Listener) context.Context {
 		limited := server.Handler
 		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if isWritePath(r.URL.Path) {
+			isWrite := isWritePath(api.ResolvePath(r.URL.Path))
+			if isWrite {
 				ingest.SetWrittenHeaders(w.Header(), 0, 0)
 				w = retryableWriter{w, func() { reportRefusal(r) }}
 			}
 			limited.ServeHTTP(w, r)
 			// The checks of passwords and of tokens both set this header, whatever their status.
-			if isWritePath(r.URL.Path) && w.Header().Get("WWW-Authenticate") != "" {
+			if isWrite && w.Header().Get("WWW-Authenticate") != "" {
 				reportUnauthorized(r)
 			}
 		})

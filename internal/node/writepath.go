@@ -15,6 +15,7 @@ func (n *Node) startWritePath() {
 		Host:       n.coordinator.Host(),
 		Partitions: n.partitions,
 		Limits:     n.config.WriteLimits,
+		Tenants:    n.tenants,
 		Documents:  n.coordinator,
 		Budget:     n.memory,
 		Logger:     n.config.Logger,

@@ -13,6 +13,7 @@ import (
 	"panedb/internal/store"
 	"panedb/internal/store/cpu"
 	"panedb/internal/store/sparse"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -27,16 +28,18 @@ const (
 	activePageLength    = 64 * activePageWords
 )
 
-// SeriesGroup identifies the series with one value of Config.SeriesLimitLabel.
+// SeriesGroup identifies the series of one tenant with one value of Config.SeriesLimitLabel.
 type SeriesGroup uint64
 
-// GetSeriesGroup returns the group of a label value.
+// GetSeriesGroup returns the group of a label value of tenant.Anonymous.
 func GetSeriesGroup(value string) SeriesGroup { return SeriesGroup(xxh3.HashString(value)) }
 
 // SeriesCounts counts series in total and by group. The zero value is empty.
 type SeriesCounts struct {
 	Total   int
 	ByGroup map[SeriesGroup]int // with no zero counts
+	// byTenant sums ByGroup by the results of findTenant.
+	byTenant map[SeriesGroup]int
 }
 
 // Add changes the count of a group.
@@ -45,6 +48,7 @@ func (c *SeriesCounts) Add(group SeriesGroup, change int) {
 		c.ByGroup = map[SeriesGroup]int{}
 	}
 	c.Total += change
+	c.addToTenant(group, change)
 	c.ByGroup[group] += change
 	if c.ByGroup[group] == 0 {
 		delete(c.ByGroup, group)
@@ -61,7 +65,7 @@ func (c *SeriesCounts) Merge(other SeriesCounts, sign int) {
 // AddTo adds the counts of groups, and then the total, to the elements of sums.
 func (c *SeriesCounts) AddTo(sums []int, groups []SeriesGroup) {
 	for index, group := range groups {
-		sums[index] += c.ByGroup[group]
+		sums[index] += c.GetCount(group)
 	}
 	sums[len(groups)] += c.Total
 }
@@ -91,8 +95,8 @@ func (s *Set) CountActiveSeries(group SeriesGroup) SeriesUsage {
 	counts := &s.activeCounts
 	counts.mutex.Lock()
 	defer counts.mutex.Unlock()
-	inGroup := counts.active.ByGroup[group]
-	return SeriesUsage{Total: counts.active.Total, InGroup: inGroup, GroupGrowth: max(inGroup-counts.baselines.ByGroup[group], 0)}
+	inGroup := counts.active.GetCount(group)
+	return SeriesUsage{Total: counts.active.Total, InGroup: inGroup, GroupGrowth: max(inGroup-counts.baselines.GetCount(group), 0)}
 }
 
 // AddActiveSeries is SeriesCounts.AddTo for the active series of the replica.
@@ -152,7 +156,8 @@ func (a *activeSeries) findGroup(id store.SeriesID) (group SeriesGroup, isKnown 
 		return a.cachedGroup, true
 	}
 	value, isKnown := a.store.FindLabelValue(id, label)
-	group = GetSeriesGroup(value)
+	tenantValue, _ := a.store.FindLabelValue(id, tenant.Label)
+	group = GetTenantSeriesGroup(tenantValue, value)
 	if isKnown && (label == model.JobLabel || label == model.InstanceLabel) {
 		a.cachedProducer, a.cachedGroup = producer, group
 	}
@@ -179,6 +184,7 @@ func (a *activeSeries) publishChanges() {
 		a.countsMutex.Unlock()
 		a.set.activeCounts.merge(a.changes, SeriesCounts{}, 1)
 		clear(a.changes.ByGroup)
+		clear(a.changes.byTenant)
 		a.changes.Total = 0
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -17,6 +18,7 @@ const entryOverheadBytes = 128
 // MetricMetadata is one description of a metric family. Exporters of different
 // versions can give one family several.
 type MetricMetadata struct {
+	// Family is a result of tenant.ID.QualifyName.
 	Family string
 	metadata.Metadata
 }
@@ -64,7 +66,7 @@ func (r *Replica) EncodeNewMetadata(version topology.ClusterVersion, entries []M
 	return encoder.Bytes
 }
 
-// ListMetadata returns the entries of one family, or of all if family is empty,
+// ListMetadata returns the entries of one family, or all of its tenant if its name is empty,
 // oldest first.
 func (r *Replica) ListMetadata(family string) []MetricMetadata {
 	return r.metadata.listEntries(family)
@@ -74,7 +76,10 @@ func (r *Replica) ListMetadata(family string) []MetricMetadata {
 // of one is evicted. The numbers differ between replicas, and after a restart.
 type MetadataGenerations [256]uint32
 
-func getFamilyGroup(family string) byte { return byte(xxh3.HashString(family)) }
+func getFamilyGroup(family string) byte {
+	_, name := tenant.SplitName(family)
+	return byte(xxh3.HashString(name))
+}
 
 // GetGeneration returns the number of a family.
 func (g *MetadataGenerations) GetGeneration(family string) uint32 { return g[getFamilyGroup(family)] }
@@ -82,7 +87,7 @@ func (g *MetadataGenerations) GetGeneration(family string) uint32 { return g[get
 // GetMetadataGenerations returns those of the local replica, which the caller must not modify, or nil if there is none.
 func (s *Set) GetMetadataGenerations() *MetadataGenerations {
 	if local := s.findReplica(MetadataPartition); local != nil {
-		return local.metadata.generations.Load()
+		return local.metadata.anonymous.generations.Load()
 	}
 	return nil
 }

@@ -53,7 +53,8 @@ func (h *familyHeap) Pop() any {
 
 // metadataTable is a bounded set of entries.
 type metadataTable struct {
-	generations atomic.Pointer[MetadataGenerations]
+	// generations is shared by the tables of a replica.
+	generations *atomic.Pointer[MetadataGenerations]
 
 	mutex                   sync.RWMutex
 	queue                   list.List // of *MetricMetadata, oldest first
@@ -68,6 +69,7 @@ func newMetadataTable() *metadataTable {
 	for index := range generations {
 		generations[index] = rand.Uint32()
 	}
+	t.generations = new(atomic.Pointer[MetadataGenerations])
 	t.generations.Store(generations)
 	return t
 }
@@ -105,6 +107,17 @@ func (t *metadataTable) addEntries(entries []MetricMetadata, kind byte) {
 		}
 	}
 	t.generations.Store(&generations)
+}
+
+// evictOldestEntry returns the size of the entry.
+func (t *metadataTable) evictOldestEntry() (sizeBytes int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entry, generations := getEntry(t.queue.Front()), *t.generations.Load()
+	generations[getFamilyGroup(entry.Family)]++
+	t.removeOldestEntry(t.families[entry.Family])
+	t.generations.Store(&generations)
+	return entry.getSize()
 }
 
 func (t *metadataTable) appendEntry(entry *MetricMetadata) *metadataFamily {

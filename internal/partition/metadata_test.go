@@ -50,7 +50,7 @@ func TestFloodOfDescriptionsEvictsOnlyItsOwn(t *testing.T) {
 			restarted.restart()
 		}
 		require.Empty(t, p.local.metadata.selectMissing(regular))
-		require.InDelta(t, maxMetadataBytes-200, p.local.metadata.sizeBytes, 200)
+		require.InDelta(t, maxMetadataBytes-200, p.local.metadata.anonymous.sizeBytes, 200)
 		require.True(t, slices.Equal(p.local.ListMetadata(""), restarted.local.ListMetadata("")))
 	}
 }

@@ -37,7 +37,7 @@ type Replica struct {
 	logger                                    *slog.Logger
 	store                                     *store.Store
 	producers                                 watermark.Tracker
-	metadata                                  *metadataTable
+	metadata                                  *metadataTables
 	pairs                                     pair.Tracker
 	deletions                                 deletionCounts
 	active                                    activeSeries
@@ -72,7 +72,7 @@ type readState struct {
 }
 
 func openReplica(set *Set, group replica.GroupID, directory string, manifest []byte) (*Replica, error) {
-	r := &Replica{id: group.Partition(), set: set, metadata: newMetadataTable(), logger: set.config.Logger.With("partition", group.Partition())}
+	r := &Replica{id: group.Partition(), set: set, metadata: newMetadataTables(), logger: set.config.Logger.With("partition", group.Partition())}
 	var storeManifest []byte
 	lateness := topology.MaxLateness
 	if manifest != nil {
@@ -141,7 +141,7 @@ func (r *Replica) Checkpoint() func() (replica.Snapshot, error) {
 		encoder.Bytes[0] = manifestVersionOfClusterVersion3
 	}
 	r.producers.Encode(encoder)
-	EncodeMetadataList(encoder, r.metadata.listEntries(""))
+	EncodeMetadataList(encoder, r.metadata.listAllEntries())
 	encoder.Varint(r.GetLateness())
 	r.pairs.EncodeBase(encoder)
 	r.active.encode(encoder)

@@ -140,7 +140,7 @@ func TestCheckpointRestoresEverything(t *testing.T) {
 	require.Equal(t, epoch, restored.LastBarrier())
 	require.Equal(t, entries, restored.ListMetadata("m"))
 	require.Nil(t, restored.EncodeNewMetadata(topology.ClusterVersion2, entries))
-	lagging := restored.set.ListLagging(testPartition, newProgressRequest(epoch), 10)
+	lagging := restored.set.ListLagging(testPartition, tenant.Anonymous, newProgressRequest(epoch), 10)
 	require.Equal(t, []watermark.LaggingProducer{{Job: "j", Instance: "a", Newest: startTime + 15_000, Interval: 15_000}}, lagging)
 	require.Equal(t, []testSample{{"a", 0, 1}, {"a", 15_000, 2}}, readSamples(t, restored, applyBarrier(t, restored, 8, 45_000)))
 

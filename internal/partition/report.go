@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"math"
+
 	"github.com/prometheus/common/model"
 
 	"panedb/internal/store"
@@ -62,25 +64,27 @@ func (s *Set) Progress(partition topology.PartitionID, request watermark.Request
 // GetRefusalLog returns the node's log of the writes that it could not take.
 func (s *Set) GetRefusalLog() *watermark.RefusalLog { return &s.refusals }
 
-// ListLagging returns up to limit lagging producers of a partition, the furthest
+// ListLagging returns up to limit lagging producers of a tenant in a partition, the furthest
 // behind first. It returns none while the replica cannot be read.
-func (s *Set) ListLagging(partition topology.PartitionID, request watermark.Request, limit int) []watermark.LaggingProducer {
+func (s *Set) ListLagging(partition topology.PartitionID, tenantID tenant.ID, request watermark.Request, limit int) []watermark.LaggingProducer {
 	local := s.findReplica(partition)
 	if local == nil {
 		return nil
 	}
-	reader, err := local.store.OpenReader(local.LastBarrier(), tenant.Anonymous)
+	reader, err := local.store.OpenReader(local.LastBarrier(), tenantID)
 	if err != nil {
 		return nil
 	}
 	defer reader.Close()
-	lagging := local.producers.ListLagging(request, limit)
-	for index := range lagging {
-		set := reader.Labels(lagging[index].Series)
-		lagging[index].Job, lagging[index].Instance = set.Get(model.JobLabel), set.Get(model.InstanceLabel)
+	var lagging []watermark.LaggingProducer
+	for _, producer := range local.producers.ListLagging(request, math.MaxInt) {
+		if set := reader.Labels(producer.Series); !set.IsEmpty() { // Those of another tenant are empty.
+			producer.Job, producer.Instance = set.Get(model.JobLabel), set.Get(model.InstanceLabel)
+			lagging = append(lagging, producer)
+		}
 	}
 	if reader.Err() != nil {
 		return nil
 	}
-	return lagging
+	return watermark.TruncateLagging(lagging, limit)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -44,7 +45,7 @@ func runChurnLog(t *testing.T, seed uint64, skipsIDs bool) (answers []any) {
 	for step := range int64(80) {
 		epoch := topology.Epoch{Number: uint64(step + 1), Watermark: startTime + (step-1)*60_000}
 		require.Nil(t, applyCommand(local, EncodeEpochBarrier(topology.ClusterVersion3, epoch, epoch.Watermark-20*60_000, newDefaultRequest(epoch.Watermark))))
-		lagging := local.set.ListLagging(testPartition, newProgressRequest(epoch), 100)
+		lagging := local.set.ListLagging(testPartition, tenant.Anonymous, newProgressRequest(epoch), 100)
 		for index := range lagging {
 			lagging[index].Series = 0
 		}

@@ -13,6 +13,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
+	"panedb/internal/tenant"
 	"panedb/internal/work"
 )
 
@@ -33,6 +34,8 @@ const (
 
 // estimator predicts the sizes and costs of summaries. It is safe for concurrent use.
 type estimator struct {
+	// getMemoryShare is Config.GetMemoryShare.
+	getMemoryShare            func(tenant.ID) float64
 	summaries                 Summaries
 	evaluator                 Evaluator
 	partitionLabel            string
@@ -45,7 +48,7 @@ type estimator struct {
 
 func newEstimator(config Config, partitionLabel string) *estimator {
 	e := &estimator{
-		summaries: config.Summaries, evaluator: config.Evaluator, partitionLabel: partitionLabel,
+		summaries: config.Summaries, evaluator: config.Evaluator, partitionLabel: partitionLabel, getMemoryShare: config.GetMemoryShare,
 		// The budget must not evict statistics, since they bound the scans that fill it.
 		statistics: budget.NewCache[string, *statistics](nil, "placement", min(estimatorCacheBytes, config.Budget.GetLimit()/64)),
 		profiles:   budget.NewCache[compiler.Fingerprint, *profile](config.Budget, "placement", estimatorCacheBytes),

@@ -105,7 +105,7 @@ func handleInspection[Request, Reply any](s *Service, method string, serve func(
 }
 
 func (s *Service) serveStatus(_ context.Context, request StatusRequest) Status {
-	return s.last.Load().getStatus(s.config.Cluster.LocalNode(), request)
+	return s.last.Load().getTenantStatus(s.config.Cluster.LocalNode(), request, cmp.Or(request.Tenant, tenant.Anonymous))
 }
 
 // explainRequest has the name of the summary's tenant, whose ID has no JSON form. Earlier releases send none.

@@ -40,6 +40,7 @@ func (e *estimator) makePlan(mode Mode, demands []demand, statuses []summary.Sta
 	default:
 		p.solution = solver.Solve(p.prices)
 	}
+	p.applyMemoryShares(mode, budget)
 	return p
 }
 

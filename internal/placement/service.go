@@ -28,6 +28,7 @@ import (
 	"panedb/internal/rpc"
 	"panedb/internal/summary"
 	"panedb/internal/syncutil"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -73,7 +74,9 @@ type Config struct {
 	Cluster   Cluster
 	Summaries Summaries
 	Evaluator Evaluator
-	Transport *rpc.Transport
+	// GetMemoryShare, if set, returns the fraction of the budget that a tenant's planned summaries may take, or 0 for all.
+	GetMemoryShare func(tenant.ID) float64
+	Transport      *rpc.Transport
 	// Budget may be nil.
 	Budget *budget.Budget
 	// Mode defaults to ModeAuto. SetMode overrides it.

@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/placement/solver"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -16,6 +17,8 @@ type StatusRequest struct {
 	Limit int
 	// HasCurve asks for Status.Curve, which takes many solutions to compute.
 	HasCurve bool
+	// Tenant selects the reads and the summaries. The zero ID stands for tenant.Anonymous.
+	Tenant tenant.ID `json:",omitzero"`
 }
 
 // Status describes the newest plans of some nodes. CPU times are in seconds.

@@ -91,6 +91,8 @@ type Config struct {
 	Forwarder Forwarder
 	// GetTenantSources serves Engine.ForTenant. If it is nil, other tenants have Summaries and no views.
 	GetTenantSources func(tenant.ID) TenantSources
+	// RestrictCoverage, if set, replaces the producers of a client's epoch by those of its tenants.
+	RestrictCoverage func([]tenant.ID, topology.Published) topology.Published
 	// GetDeltaIndex, if set, makes counter functions refuse OTLP deltas.
 	GetDeltaIndex func() topology.DeltaIndex
 	// DescribeCoverage, if set, returns where the series that rules write are incomplete for the steps of a client's query.
@@ -261,7 +263,7 @@ func (e *Engine) beginRequest(ctx context.Context, consistency Consistency, kind
 		timeout, setting = consistency.Timeout, "the timeout parameter"
 	}
 	start := time.Now()
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errQueryTimeout)
+	ctx, cancel := context.WithTimeoutCause(e.withTenant(ctx), timeout, errQueryTimeout)
 	return ctx, func(err *error) {
 		defer cancel()
 		if *err != nil && errors.Is(context.Cause(ctx), errQueryTimeout) {

@@ -30,7 +30,12 @@ func runAtEpoch[T any](ctx context.Context, e *Engine, consistency *Consistency,
 				return nil, err
 			}
 		}
-		result, err := tryAtEpoch(ctx, e, *consistency, execute)
+		result, err := tryAtEpoch(ctx, e, *consistency, func(ctx context.Context, published topology.Published) (*T, error) {
+			if e.config.RestrictCoverage != nil && consistency.At == nil {
+				published = e.config.RestrictCoverage(e.listTenants(), published)
+			}
+			return execute(ctx, published)
+		})
 		hasNewViews := consistency.At == nil && ctx.Err() == nil && e.getViewsVersion() != version
 		if !hasNewViews && !errors.Is(err, summary.ErrEpochSkipped) {
 			return result, err

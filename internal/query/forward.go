@@ -121,7 +121,8 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 	var result *Result
 	var sources summary.StepSources
 	execute := func(ctx context.Context) {
-		result, err = e.ForTenant(tenantID).executeText(ctx, request, published, steps)
+		engine := e.ForTenant(tenantID)
+		result, err = engine.executeText(engine.withTenant(ctx), request, published, steps)
 	}
 	if request.countsSteps {
 		sources = summary.CountSteps(ctx, execute)

@@ -6,6 +6,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
+	"panedb/internal/work"
 )
 
 // TenantSources replaces the fields of Config that depend on the rules of a tenant.
@@ -34,7 +35,7 @@ func (e *Engine) ForContext(ctx context.Context) *Engine {
 	if len(ids) <= 1 {
 		return e.ForTenant(tenant.FromContext(ctx))
 	}
-	union := &tenantUnion{}
+	union := &tenantUnion{ids: ids}
 	for _, id := range ids {
 		union.members = append(union.members, e.ForTenant(id))
 	}
@@ -49,6 +50,25 @@ func (e *Engine) withSources(id tenant.ID, sources TenantSources) *Engine {
 	derived.config.Tenant, derived.config.Summaries = id, sources.Summaries
 	derived.config.Views, derived.config.DescribeCoverage = sources.Views, sources.DescribeCoverage
 	return &derived
+}
+
+// listTenants returns at least one tenant.
+func (e *Engine) listTenants() []tenant.ID {
+	if union, isUnion := e.config.Views.(*tenantUnion); isUnion {
+		return union.ids
+	}
+	return []tenant.ID{e.config.Tenant}
+}
+
+// withTenant charges the jobs of ctx to the tenant of e, or to the first of several.
+func (e *Engine) withTenant(ctx context.Context) context.Context {
+	id := e.listTenants()[0]
+	if id == tenant.Anonymous {
+		return ctx
+	}
+	origin := work.GetOrigin(ctx)
+	origin.Tenant = id
+	return work.WithOrigin(ctx, origin)
 }
 
 // tenantKey is the key of a cache whose values depend on the tenant's series.

@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -25,7 +26,10 @@ const maxConcurrentMembers = 4
 
 // tenantUnion implements Views for a read of several tenants. Every selector is a view, so
 // no summary spans tenants, and the final operators run over raw samples.
-type tenantUnion struct{ members []*Engine }
+type tenantUnion struct {
+	ids     []tenant.ID
+	members []*Engine
+}
 
 func (u *tenantUnion) IsView([]*labels.Matcher) bool { return true }
 
@@ -146,7 +150,7 @@ func (u *tenantUnion) ReadSamples(ctx context.Context, published topology.Publis
 		return int64(series.Labels.ByteSize()) + pointBytes*int64(len(series.Timestamps))
 	}
 	samples, err := readMembers(ctx, u, selection, measureBytes, func(ctx context.Context, member *Engine, part summary.Selection) (samples []summary.Series, err error) {
-		if views := member.config.Views; views != nil && views.IsView(part.MatcherSets[0]) {
+		if views := member.config.Views; views != nil && slices.ContainsFunc(part.MatcherSets, views.IsView) {
 			samples, err = views.ReadSamples(ctx, published, part)
 		} else {
 			samples, err = member.config.Summaries.ReadSamples(ctx, published.Epoch, part)

@@ -20,6 +20,7 @@ import (
 
 	"panedb/internal/errid"
 	"panedb/internal/query"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -81,7 +82,25 @@ type total struct {
 	counts                     work.Counts
 }
 
+// queryKey is a query of the tenants in a result of tenant.FormatList.
+type queryKey struct{ tenants, text string }
+
+// tracedEntry is a TracedQuery with its queryKey.tenants.
+type tracedEntry struct {
+	tenants string
+	TracedQuery
+}
+
+// formatTenants returns the queryKey.tenants of ctx, which is empty for tenant.Anonymous.
+func formatTenants(ctx context.Context) string {
+	if tenant.FromContext(ctx) == tenant.Anonymous {
+		return ""
+	}
+	return tenant.FormatList(tenant.ListFromContext(ctx))
+}
+
 type runningQuery struct {
+	tenants      string
 	text, client string
 	start        time.Time
 	meter        work.Meter
@@ -99,9 +118,9 @@ type Log struct {
 	lastID                 uint32
 	running                map[uint32]*runningQuery
 	period                 time.Time
-	totals, previousTotals map[string]total
+	totals, previousTotals map[queryKey]total
 	// traced has at most maxListLength elements, the newest last.
-	traced []TracedQuery
+	traced []tracedEntry
 }
 
 // NewLog returns a Log that writes a line for each query that takes slowThreshold
@@ -117,7 +136,7 @@ func NewLog(slowThreshold time.Duration, logger *slog.Logger) *Log {
 // Run calls execute with a context that counts the work of the query, and that ends
 // if the query is canceled.
 func (l *Log) Run(ctx context.Context, text, client string, execute func(context.Context) error) (err error) {
-	running := &runningQuery{text: text, client: client, start: time.Now()}
+	running := &runningQuery{tenants: formatTenants(ctx), text: text, client: client, start: time.Now()}
 	if len(text) > maxTextBytes {
 		running.text = strings.ToValidUTF8(text[:maxTextBytes], "") + "…"
 	}
@@ -141,7 +160,7 @@ func (l *Log) finishQuery(id uint32, running *runningQuery, err error) {
 	duration, counts := time.Since(running.start), running.meter.GetCounts()
 	if l.slowThreshold > 0 && duration >= l.slowThreshold && l.logLimiter.Allow() {
 		l.logger.Warn("Slow query", "query", running.text, "client", running.client, "duration", duration, "cost", counts.GetCost(), "work", counts.ToMap(),
-			"stages", running.trace.GetSeconds(), "err", err)
+			"stages", running.trace.GetSeconds(), "err", err, "tenant", cmp.Or(running.tenants, tenant.Anonymous.String()))
 	}
 
 	l.mutex.Lock()
@@ -149,10 +168,10 @@ func (l *Log) finishQuery(id uint32, running *runningQuery, err error) {
 	delete(l.running, id)
 	if duration >= minTracedDuration {
 		added := TracedQuery{strings.Clone(running.text), time.Now(), duration.Seconds(), running.trace.GetSeconds(), counts.ToMap()}
-		l.traced = append(l.traced[max(len(l.traced)+1-maxListLength, 0):], added)
+		l.traced = append(l.traced[max(len(l.traced)+1-maxListLength, 0):], tracedEntry{running.tenants, added})
 	}
 	l.advancePeriod()
-	sum, found := l.totals[running.text]
+	sum, found := l.totals[queryKey{running.tenants, running.text}]
 	if !found {
 		l.trimTotals()
 	}
@@ -162,7 +181,7 @@ func (l *Log) finishQuery(id uint32, running *runningQuery, err error) {
 	}
 	sum.maxDuration = max(sum.maxDuration, duration)
 	sum.counts.Add(counts)
-	l.totals[strings.Clone(running.text)] = sum // The text is a part of the whole form.
+	l.totals[queryKey{running.tenants, strings.Clone(running.text)}] = sum // The text is a part of the whole form.
 }
 
 // advancePeriod requires the mutex.
@@ -171,9 +190,9 @@ func (l *Log) advancePeriod() {
 	switch period.Sub(l.period) {
 	case 0:
 	case periodDuration:
-		l.period, l.previousTotals, l.totals = period, l.totals, map[string]total{}
+		l.period, l.previousTotals, l.totals = period, l.totals, map[queryKey]total{}
 	default:
-		l.period, l.previousTotals, l.totals = period, nil, map[string]total{}
+		l.period, l.previousTotals, l.totals = period, nil, map[queryKey]total{}
 	}
 }
 
@@ -182,11 +201,11 @@ func (l *Log) trimTotals() {
 	if len(l.totals) < maxTotalCount {
 		return
 	}
-	texts := slices.SortedFunc(maps.Keys(l.totals), func(a, b string) int {
+	keys := slices.SortedFunc(maps.Keys(l.totals), func(a, b queryKey) int {
 		return cmp.Compare(l.totals[a].counts.GetCost(), l.totals[b].counts.GetCost())
 	})
-	for _, text := range texts[:len(texts)/2] {
-		delete(l.totals, text)
+	for _, key := range keys[:len(keys)/2] {
+		delete(l.totals, key)
 	}
 }
 
@@ -201,23 +220,34 @@ func (l *Log) cancelQuery(id uint32) bool {
 	return found
 }
 
-func (l *Log) buildReport(node topology.NodeID) Report {
+// buildReport lists the queries with that queryKey.tenants.
+func (l *Log) buildReport(node topology.NodeID, tenants string) Report {
 	var report Report
 	l.mutex.Lock()
 	l.advancePeriod()
 	for id, running := range l.running {
+		if running.tenants != tenants {
+			continue
+		}
 		counts := running.meter.GetCounts()
 		report.Active = append(report.Active, ActiveQuery{
 			node, id, running.text, running.client, time.Since(running.start).Seconds(), counts.GetCost().Seconds(), counts.ToMap(),
 		})
 	}
-	report.Slow = slices.Clone(l.traced)
-	periods := []map[string]total{maps.Clone(l.totals), l.previousTotals}
+	for _, entry := range l.traced {
+		if entry.tenants == tenants {
+			report.Slow = append(report.Slow, entry.TracedQuery)
+		}
+	}
+	periods := []map[queryKey]total{maps.Clone(l.totals), l.previousTotals}
 	l.mutex.Unlock()
 	for _, totals := range periods {
-		for text, sum := range totals {
+		for key, sum := range totals {
+			if key.tenants != tenants {
+				continue
+			}
 			report.Top = append(report.Top, Total{
-				text, sum.requestCount, sum.failureCount, sum.maxDuration.Seconds(), sum.counts.GetCost().Seconds(), sum.counts.ToMap(),
+				key.text, sum.requestCount, sum.failureCount, sum.maxDuration.Seconds(), sum.counts.GetCost().Seconds(), sum.counts.ToMap(),
 			})
 		}
 	}

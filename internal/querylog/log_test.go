@@ -30,13 +30,13 @@ func TestTopQueriesOutliveManyCheapOnesAndThenExpire(t *testing.T) {
 			runQuery(strconv.Itoa(index), 1)
 		}
 		require.LessOrEqual(t, len(log.totals), maxTotalCount)
-		first := log.buildReport(1).Top[0]
+		first := log.buildReport(1, "").Top[0]
 		require.Equal(t, "expensive", first.Query)
 		require.Equal(t, 2, first.RequestCount)
 		require.EqualValues(t, 1500, first.Work["seriesBound"])
 
 		time.Sleep(2 * periodDuration)
-		require.Empty(t, log.buildReport(1).Top)
+		require.Empty(t, log.buildReport(1, "").Top)
 	})
 }
 
@@ -52,14 +52,14 @@ func TestCanceledQueryFailsAndIsLoggedAsSlow(t *testing.T) {
 			})
 		}()
 		time.Sleep(3 * time.Second)
-		active := log.buildReport(1).Active
+		active := log.buildReport(1, "").Active
 		require.Len(t, active, 1)
 		require.Equal(t, 3.0, active[0].Seconds)
 		require.True(t, log.cancelQuery(active[0].ID))
 		require.ErrorIs(t, <-result, ErrCanceled)
 		require.False(t, log.cancelQuery(active[0].ID))
 		require.Contains(t, output.String(), `msg="Slow query" query=up client=client duration=3s`)
-		require.Equal(t, 1, log.buildReport(1).Top[0].FailureCount)
-		require.Equal(t, 3.0, log.buildReport(1).Slow[0].Seconds)
+		require.Equal(t, 1, log.buildReport(1, "").Top[0].FailureCount)
+		require.Equal(t, 3.0, log.buildReport(1, "").Slow[0].Seconds)
 	})
 }

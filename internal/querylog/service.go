@@ -15,6 +15,7 @@ import (
 	"panedb/internal/wire"
 )
 
+// A request is: version:byte id:u32 [text(tenants)]. Only the tenants of topology.ClusterVersion5 have the last field.
 const (
 	peerVersion  = 1
 	reportMethod = "admin.report-queries"
@@ -83,19 +84,24 @@ type Service struct {
 
 // NewService returns a Service, and serves log to the other nodes.
 func NewService(log *Log, view topology.View, transport *rpc.Transport) *Service {
-	handle := func(method string, serve func(id uint32) ([]byte, error)) {
+	handle := func(method string, serve func(id uint32, tenants string) ([]byte, error)) {
 		transport.Handle(method, func(_ context.Context, request []byte) ([]byte, error) {
 			decoder := wire.NewDecoder(request)
 			decoder.Version(method, peerVersion)
-			id := decoder.Uint32()
+			id, tenants := decoder.Uint32(), ""
+			if len(decoder.Rest()) > 0 {
+				tenants = decoder.Text()
+			}
 			if err := decoder.Finish(); err != nil {
 				return nil, err
 			}
-			return serve(id)
+			return serve(id, tenants)
 		})
 	}
-	handle(reportMethod, func(uint32) ([]byte, error) { return json.Marshal(log.buildReport(view.LocalNode())) })
-	handle(cancelMethod, func(id uint32) ([]byte, error) {
+	handle(reportMethod, func(_ uint32, tenants string) ([]byte, error) {
+		return json.Marshal(log.buildReport(view.LocalNode(), tenants))
+	})
+	handle(cancelMethod, func(id uint32, _ string) ([]byte, error) {
 		if !log.cancelQuery(id) {
 			return nil, errUnknownQuery.Errorf("no query with id %d runs on node %d", id, view.LocalNode())
 		}
@@ -109,10 +115,13 @@ func (s *Service) callPeer(ctx context.Context, node topology.Node, method strin
 	defer cancel()
 	encoder := wire.Encoder{Bytes: []byte{peerVersion}}
 	encoder.Uint32(id)
+	if tenants := formatTenants(ctx); tenants != "" {
+		encoder.Text(tenants)
+	}
 	return s.transport.Call(ctx, node.PeerAddress, method, encoder.Bytes)
 }
 
-// GetReport asks every node for its queries.
+// GetReport asks every node for the queries of the tenants of ctx.
 func (s *Service) GetReport(ctx context.Context) Report {
 	nodes := s.view.Map().Nodes
 	reports := make([]Report, len(nodes))

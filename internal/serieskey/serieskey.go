@@ -27,9 +27,6 @@ const (
 // share a hash is below 10^-14.
 type Hash = xxh3.Uint128
 
-// Sum returns the hash of a key.
-func Sum(key []byte) Hash { return xxh3.Hash128(key) }
-
 // AppendLabel appends one label to a key. The caller keeps the names sorted.
 func AppendLabel[Text string | []byte](key []byte, name, value Text) []byte {
 	size := 2 + protowire.SizeBytes(len(name)) + protowire.SizeBytes(len(value))

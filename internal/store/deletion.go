@@ -13,7 +13,7 @@ import (
 )
 
 // DeleteSeries removes the stored samples in [minTime, maxTime] of the series that match
-// any of matcherSets, from the epoch of the next barrier on. It is a writer method.
+// any of matcherSets, which are results of tenant.ID.QualifyMatchers, from the epoch of the next barrier on. It is a writer method.
 // Compaction frees their disk space once no readable epoch shows them. It reports whether
 // any series matches, with or without samples in the range.
 func (s *Store) DeleteSeries(matcherSets [][]*labels.Matcher, minTime, maxTime int64) (hasMatches bool) {
@@ -89,7 +89,8 @@ func (s *Store) matchAllSeries(matcherSets [][]*labels.Matcher) runs.List {
 	s.verified.Reset()
 	var matched []runs.List
 	for _, matchers := range matcherSets {
-		matched = append(matched, matchParts(w.view.listParts(runs.Run{End: w.nextID}, minTimestamp), tenant.Anonymous, matchers, nil))
+		tenantID, matchers := tenant.SplitMatchers(matchers)
+		matched = append(matched, matchParts(w.view.listParts(runs.Run{End: w.nextID}, minTimestamp), tenantID, matchers, nil))
 	}
 	return runs.Subtract(runs.Unite(matched), w.view.retired.ids)
 }

@@ -70,3 +70,18 @@ func (r *Reader) keepTenantChanges(changes []LateChange) []LateChange {
 		return part.FindLabelValue(change.ID, tenant.Label) != r.tenant.GetLabelValue()
 	})
 }
+
+// CountSeriesByTenant counts ids, whatever the tenant of the Reader. It skips those that are in no index part.
+func (r *Reader) CountSeriesByTenant(ids []SeriesID) map[tenant.ID]int {
+	defer r.guardFaults().finish(nil)
+	byValue, counts := map[string]int{}, map[tenant.ID]int{}
+	for _, id := range ids {
+		if part := r.view.findIndexPart(id); part != nil {
+			byValue[part.FindLabelValue(id, tenant.Label)]++
+		}
+	}
+	for value, count := range byValue {
+		counts[tenant.FromLabelValue(value)] = count
+	}
+	return counts
+}

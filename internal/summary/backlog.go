@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"panedb/internal/tenant"
 	"panedb/internal/work"
 )
 
@@ -28,10 +29,11 @@ var (
 	unsharedLimits = delayLimits{total: 10 * time.Second, flow: 2 * time.Second, batch: time.Second}
 )
 
-// flow is the reads of one query shape and cost tier. Flows share the scans of an owner equally.
+// flow is the reads of one query shape and cost tier. Tenants share the scans of an owner equally, and then their flows.
 type flow struct {
-	shape uint64
-	tier  costTier
+	tenant tenant.ID
+	shape  uint64
+	tier   costTier
 }
 
 // sharedScan is equal for reads of similar cost that one evaluation of a window function can serve.
@@ -77,7 +79,7 @@ func (b *backlog) admit(ctx context.Context, request *fillRequest, coreCount int
 		b.throughput = work.Throughput{ServedCost: time.Duration(coreCount) * sharedLimits.batch / assumedSlowdown, BusyTime: sharedLimits.batch}
 	}
 	b.updateBusyTime()
-	own, scan, cost := flow{request.origin.Shape, request.getTier()}, sharedScan{request.family, request.getTier()}, request.cost
+	own, scan, cost := flow{request.origin.Tenant, request.origin.Shape, request.getTier()}, sharedScan{request.family, request.getTier()}, request.cost
 	limits, sharerCount := unsharedLimits, b.readCounts[scan]
 	if sharerCount > 0 || request.isRepeated || b.hasSharedScans() {
 		limits, cost = sharedLimits, cost/time.Duration(max(windowSharing*sharerCount, 1))
@@ -85,7 +87,7 @@ func (b *backlog) admit(ctx context.Context, request *fillRequest, coreCount int
 	if deadline, found := ctx.Deadline(); found {
 		limits.total = min(limits.total, max(time.Until(deadline), 0))
 	}
-	delay := b.predictDelay(b.costs[own] + cost)
+	delay := b.predictOwnDelay(own.tenant, b.costs[own]+cost)
 	if delay > limits.total || b.throughput.PredictDuration(b.costs[own]) > limits.flow {
 		return nil, work.ErrOverloaded.Errorf("the cluster is too busy to finish the query in time: scans that need %s are ahead of it; retry later", delay.Round(time.Millisecond))
 	}
@@ -142,6 +144,24 @@ func (b *backlog) predictDelay(cost time.Duration) time.Duration {
 	var total time.Duration
 	for _, waiting := range b.costs {
 		total += min(waiting, cost)
+	}
+	return b.throughput.PredictDuration(total)
+}
+
+// predictOwnDelay is predictDelay for a flow of a tenant, of which no other tenant is served more meanwhile.
+func (b *backlog) predictOwnDelay(id tenant.ID, cost time.Duration) time.Duration {
+	var total time.Duration
+	otherCosts := map[tenant.ID]time.Duration{}
+	for waiting, waitingCost := range b.costs {
+		if waiting.tenant == id {
+			total += min(waitingCost, cost)
+		} else {
+			otherCosts[waiting.tenant] += waitingCost
+		}
+	}
+	servedCost := max(total, cost)
+	for _, otherCost := range otherCosts {
+		total += min(otherCost, servedCost)
 	}
 	return b.throughput.PredictDuration(total)
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -19,7 +20,7 @@ import (
 
 // Label holds the tenant in a series key. The name is not valid UTF-8, so no client can
 // write it, and it sorts after every name that a client can write.
-const Label = "\xfftenant"
+const Label = serieskey.TenantLabel
 
 // ID is a tenant. It is comparable. The zero value is invalid, so an omitted tenant is an
 // error and never a read of another's data.
@@ -87,12 +88,46 @@ func (id ID) AppendLabel(key []byte) []byte {
 	return serieskey.AppendLabel(key, Label, id.GetLabelValue())
 }
 
+// FindLabelValue returns the value of Label in a stored key. It aliases key.
+func FindLabelValue(key []byte) string {
+	_, value := serieskey.SplitTenant(key)
+	return wire.BorrowString(value)
+}
+
 // QualifyName returns a string that is distinct for each tenant and valid UTF-8 name. For Anonymous it is name.
 func (id ID) QualifyName(name string) string {
 	if id == Anonymous {
 		return name
 	}
 	return name + Label + id.name
+}
+
+// SplitName is the inverse of QualifyName.
+func SplitName(qualified string) (id ID, name string) {
+	if name, owner, found := strings.Cut(qualified, Label); found {
+		return ID{owner}, name
+	}
+	return Anonymous, qualified
+}
+
+// FromLabelValue is the inverse of GetLabelValue, for a stored series. It copies value.
+func FromLabelValue(value string) ID {
+	if value == "" {
+		return Anonymous
+	}
+	return ID{strings.Clone(value)}
+}
+
+// Compare orders tenants by name.
+func Compare(a, b ID) int { return strings.Compare(a.name, b.name) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id ID) MarshalText() ([]byte, error) { return []byte(id.name), id.Validate() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *ID) UnmarshalText(name []byte) (err error) {
+	*id, err = Parse(string(name))
+	return err
 }
 
 // wireMarker is an overlong varint, which wire.Encoder never writes.

@@ -13,16 +13,20 @@
 package work
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
+	"panedb/internal/tenant"
 	"panedb/internal/wire"
 )
 
 // Origin says for whom a job runs.
 type Origin struct {
+	// Tenant is the zero ID for tenant.Anonymous. Tenants share the cores by weight.
+	Tenant tenant.ID
 	// Shape is equal for queries that differ only in label values and numbers.
-	// Shapes share the cores equally.
+	// The shapes of a tenant share its cores equally.
 	Shape uint64
 	// IsReserved marks pane closes, corrections and rules, which never wait in the
 	// Queue and are never refused.
@@ -31,8 +35,12 @@ type Origin struct {
 	IsAdvance bool
 }
 
+// GetTenant returns a valid ID.
+func (o Origin) GetTenant() tenant.ID { return cmp.Or(o.Tenant, tenant.Anonymous) }
+
 // Encode appends o to a message.
 func (o Origin) Encode(encoder *wire.Encoder) {
+	o.GetTenant().Encode(encoder)
 	encoder.Uvarint(o.Shape)
 	encoder.Bool(o.IsReserved)
 	encoder.Bool(o.IsAdvance)
@@ -40,7 +48,11 @@ func (o Origin) Encode(encoder *wire.Encoder) {
 
 // DecodeOrigin reads the result of Origin.Encode.
 func DecodeOrigin(decoder *wire.Decoder) Origin {
-	return Origin{Shape: decoder.Uvarint(), IsReserved: decoder.Bool(), IsAdvance: decoder.Bool()}
+	origin := Origin{Tenant: tenant.Decode(decoder), Shape: decoder.Uvarint(), IsReserved: decoder.Bool(), IsAdvance: decoder.Bool()}
+	if origin.Tenant == tenant.Anonymous {
+		origin.Tenant = tenant.ID{}
+	}
+	return origin
 }
 
 type (

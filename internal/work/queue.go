@@ -3,11 +3,11 @@ package work
 import (
 	"context"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
 	"panedb/internal/errid"
+	"panedb/internal/tenant"
 )
 
 // ErrOverloaded refuses a job that could not finish in time.
@@ -31,15 +31,18 @@ const (
 // Queue admits jobs by fair queueing. In virtual time, a job begins with the earliest
 // job in the queue, or after the last one of its shape. Its tag is that time plus its
 // cost. It starts once fewer jobs than cores have a lower tag, so shapes alternate,
-// and a cheap job starts at once beside any number of expensive ones.
+// and a cheap job starts at once beside any number of expensive ones. That holds within
+// each tenant; see shares.go for several.
 //
 // A nil *Queue admits everything. Its methods are safe for concurrent use.
 type Queue struct {
 	coreCount int
+	getWeight func(tenant.ID) float64
 
 	mutex sync.Mutex
 	// jobs holds the waiting and running jobs, by tag. The first coreCount run.
 	jobs         []*Ticket
+	shares       []*tenantShare
 	waitingCount int
 	advanceCount int
 	// throughput counts the time in which some job was waiting. emptyAt is when none last was.
@@ -57,7 +60,10 @@ func NewQueue(coreCount int) *Queue {
 type Ticket struct {
 	queue     *Queue
 	shape     uint64
+	share     *tenantShare
 	cost, tag time.Duration
+	// rank orders the jobs of several tenants. priority is the result of GetTag.
+	rank, priority time.Duration
 	// A job must start by latestStart, and finish by deadline.
 	latestStart, deadline time.Time
 	// decision gets nil when the job may run, or its refusal. It is nil afterwards.
@@ -80,7 +86,7 @@ func (q *Queue) Admit(ctx context.Context, cost time.Duration) (*Ticket, error) 
 	if deadline, found := ctx.Deadline(); found {
 		ticket.deadline = deadline
 	}
-	q.insertJob(ticket)
+	q.insertJob(ticket, origin.GetTenant(), q.findWeight(origin.GetTenant()))
 	select {
 	case err := <-decision:
 		return ticket, err
@@ -107,16 +113,21 @@ func (q *Queue) addAdvances(count int) {
 	q.startJobs()
 }
 
-func (q *Queue) insertJob(ticket *Ticket) {
+func (q *Queue) insertJob(ticket *Ticket, tenantID tenant.ID, weight float64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.updateThroughput()
 	if q.isSaturated() {
 		ticket.latestStart = q.updatedAt.Add(min(saturatedDelay+delayPerCost*ticket.cost, maxDelay))
 	}
-	ticket.tag = q.findVirtualStart(ticket.shape) + ticket.cost
-	index := sort.Search(len(q.jobs), func(index int) bool { return q.jobs[index].tag > ticket.tag })
+	ticket.share = q.joinShare(tenantID, weight)
+	ticket.tag = q.findVirtualStart(ticket) + ticket.cost
+	index := slices.IndexFunc(q.jobs, func(job *Ticket) bool { return job.share == ticket.share && job.tag > ticket.tag })
+	if index < 0 {
+		index = len(q.jobs)
+	}
 	q.jobs = slices.Insert(q.jobs, index, ticket)
+	q.mergeShares()
 	q.waitingCount++
 	q.startJobs()
 	q.refuseLateJobs(ticket)
@@ -139,6 +150,7 @@ func (q *Queue) refuseLateJobs(newJob *Ticket) {
 			return false
 		}
 		q.refusalCount++
+		q.leaveShare(job, false)
 		q.decideJob(job, ErrOverloaded.Errorf("the node is too busy to finish the query in time: %s of work is ahead of it; retry later", delay.Round(time.Millisecond)))
 		return true
 	})
@@ -152,13 +164,15 @@ func (q *Queue) decideJob(job *Ticket, err error) {
 }
 
 // findVirtualStart requires the mutex.
-func (q *Queue) findVirtualStart(shape uint64) (start time.Duration) {
-	for index, job := range slices.Backward(q.jobs) {
-		if job.shape == shape {
+func (q *Queue) findVirtualStart(added *Ticket) (start time.Duration) {
+	hasStart := false
+	for _, job := range slices.Backward(q.jobs) {
+		switch {
+		case job.share != added.share:
+		case job.shape == added.shape:
 			return job.tag
-		}
-		if index == len(q.jobs)-1 || job.tag-job.cost < start {
-			start = job.tag - job.cost
+		case !hasStart || job.tag-job.cost < start:
+			start, hasStart = job.tag-job.cost, true
 		}
 	}
 	return start
@@ -168,6 +182,9 @@ func (q *Queue) findVirtualStart(shape uint64) (start time.Duration) {
 func (q *Queue) startJobs() {
 	for index, job := range q.jobs[:min(len(q.jobs), q.coreCount)] {
 		if job.decision != nil && (q.advanceCount == 0 || index < longJobLimit || job.cost <= longJobCost) {
+			if job.priority = job.tag; len(q.shares) > 1 {
+				job.priority = job.rank
+			}
 			q.decideJob(job, nil)
 		}
 	}
@@ -205,7 +222,7 @@ func (t *Ticket) GetTag() time.Duration {
 	if t == nil {
 		return 0
 	}
-	return t.tag
+	return t.priority
 }
 
 // Release ends the job. It may be called again.
@@ -227,6 +244,7 @@ func (t *Ticket) Release() {
 	case q.waitingCount > 0:
 		q.throughput.ServedCost += t.cost
 	}
+	q.leaveShare(t, t.decision == nil)
 	q.jobs = slices.Delete(q.jobs, index, index+1)
 	q.startJobs()
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -86,6 +87,8 @@ type Batch struct {
 	HasSenders bool
 
 	cluster         *topology.Map
+	tenant          tenant.ID
+	tenantMask      serieskey.Hash
 	histograms      []*histogram.FloatHistogram
 	labels          []Label
 	reserver        Reserver
@@ -106,12 +109,21 @@ func (b *Batch) Reset(cluster *topology.Map, now int64, reserver Reserver) {
 	clear(b.Metadata)
 	*b = Batch{
 		Buffer: b.Buffer[:0], Rows: b.Rows[:0], Metadata: b.Metadata[:0], labels: b.labels[:0], lastInstance: b.lastInstance[:0],
-		Now: now, cluster: cluster, reserver: reserver,
+		Now: now, cluster: cluster, tenant: tenant.Anonymous, reserver: reserver,
 	}
 	if cluster != nil {
 		b.partitionPrefix = GetNamePrefix(cluster.PartitionLabel)
 	}
 }
+
+// SetTenant precedes the first series. It changes their hashes, but their keys stay those of the client.
+// A key with tenant.Label thus finds no stored series, and ValidateKey refuses it.
+func (b *Batch) SetTenant(id tenant.ID) {
+	b.tenant, b.tenantMask = id, serieskey.GetTenantMask([]byte(id.GetLabelValue()))
+}
+
+// GetTenant returns the argument of SetTenant, or tenant.Anonymous.
+func (b *Batch) GetTenant() tenant.ID { return b.tenant }
 
 // Err returns the error of the first failed Charge. From then on the batch is
 // incomplete and must not be written.
@@ -169,7 +181,7 @@ func (b *Batch) PartitionLabel() string { return b.cluster.PartitionLabel }
 // instance is the value of its partition label, or empty.
 func (b *Batch) BindKey(series *Series, offset, length int, instance []byte) {
 	key := b.Buffer[offset : offset+length]
-	series.Hash, series.key = serieskey.Sum(key), Span{uint32(offset), uint32(length)}
+	series.Hash, series.key = serieskey.SumClientKey(key, b.tenantMask), Span{uint32(offset), uint32(length)}
 	if len(instance) == 0 {
 		series.Partition = b.cluster.PartitionOfKey(key)
 		return

@@ -1,10 +1,13 @@
 const statusTimeout = 10_000;
 const clusterStatusPath = "status/cluster";
 
+// Returns the value of X-Scope-OrgID, which is empty for the anonymous tenant.
+export const getTenant = () => new URLSearchParams(location.search).get("tenant")?.trim() ?? "";
+
 // The cluster status needs no peer, so it tells whether the call of path has waited for this node or for another.
 async function describeTimeout(path) {
   const text = `This node does not answer within ${statusTimeout / 1000} s (${location.host}).`;
-  const status = path !== clusterStatusPath && await callApi(clusterStatusPath).catch(() => null);
+  const status = path !== clusterStatusPath && !getTenant() && await callApi(clusterStatusPath).catch(() => null);
   if (!status) return text;
   const names = status.data.nodes.filter((node) => !node.alive).map((node) => `node ${node.id} (${node.clientAddress})`);
   return names.length ? `${text} It may be waiting for an unreachable node: ${names.join(", ")}.` : `${text} All nodes are reachable now.`;
@@ -20,7 +23,8 @@ async function describeFailure(path, error, cause) {
 // otherwise. A call without a signal of its own fails after statusTimeout.
 export async function callApi(path, parameters, options = {}) {
   const form = parameters && { method: "POST", body: new URLSearchParams(parameters) };
-  const response = await fetch("api/v1/" + path, { signal: AbortSignal.timeout(statusTimeout), ...form, ...options }).catch(async (error) => {
+  const tenant = options.tenant ?? getTenant(), headers = { ...options.headers, ...(tenant && { "X-Scope-OrgID": tenant }) };
+  const response = await fetch("api/v1/" + path, { signal: AbortSignal.timeout(statusTimeout), ...form, ...options, headers }).catch(async (error) => {
     throw await describeFailure(path, error, "This node does not answer");
   });
   if (response.headers.get("Content-Type") !== "application/json") throw new Error(`${path}: ${response.status} ${await response.text()}`);
@@ -29,4 +33,10 @@ export async function callApi(path, parameters, options = {}) {
   });
   if (body.status !== "success") throw new Error(body.error);
   return { ...body, headers: response.headers };
+}
+
+// Returns the watermark, the clock and the counts of producers. A tenant's token does not work for the cluster status.
+export async function getProgress(options) {
+  const [name] = getTenant().split("|");
+  return (await callApi(name ? "status/tenant" : clusterStatusPath, undefined, { ...options, tenant: name })).data;
 }

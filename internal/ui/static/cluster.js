@@ -1,4 +1,4 @@
-import { callApi } from "./api.js";
+import { callApi, getProgress } from "./api.js";
 import { createCode, createFigures, createMessage, createSection, createText } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
 import { createTable } from "./table.js";
@@ -14,7 +14,7 @@ function describeWatermark(status) {
     "Behind the clock": status.watermark ? formatDuration(status.clock - status.watermark) : "-",
     Producers: formatCount(status.producers),
     Lagging: formatCount(status.laggingProducers),
-    Silent: formatCount(status.silentProducers),
+    ...(status.silentProducers !== undefined && { Silent: formatCount(status.silentProducers) }),
   };
 }
 
@@ -67,7 +67,7 @@ export async function renderCluster() {
 }
 
 export async function renderProducers() {
-  const [{ data: status }, { data: producers }] = await Promise.all([callApi("status/cluster"), callApi("status/lagging_producers")]);
+  const [status, { data: producers }] = await Promise.all([getProgress(), callApi("status/lagging_producers")]);
   return [
     createSection(null, createFigures(describeWatermark(status))),
     createSection("Producers behind the watermark", createTable("producers", producers, "Every producer of the last day has reached the watermark.", {

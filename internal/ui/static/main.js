@@ -1,4 +1,5 @@
 import { renderAlerts } from "./alerts.js";
+import { getTenant } from "./api.js";
 import { renderCardinality } from "./cardinality.js";
 import { renderCluster, renderProducers } from "./cluster.js";
 import { renderCosts } from "./costs.js";
@@ -6,6 +7,7 @@ import { createElement, createMessage, createSection, replaceChildren, viewState
 import { formatClock, formatDuration } from "./format.js";
 import { renderPlacement } from "./placement.js";
 import { renderQuery } from "./query.js";
+import { renderTenants } from "./tenants.js";
 
 // render takes the URL parameters of the page, and a signal that aborts when the page is left. It
 // resolves to the content.
@@ -16,6 +18,7 @@ const pages = {
   placement: { title: "Placement", render: renderPlacement, refreshInterval: 5000 },
   cardinality: { title: "Cardinality", render: renderCardinality, refreshInterval: 60_000 },
   producers: { title: "Producers", render: renderProducers, refreshInterval: 5000 },
+  tenants: { title: "Tenants", render: renderTenants, refreshInterval: 5000 },
   cluster: { title: "Cluster", render: renderCluster, refreshInterval: 5000 },
 };
 
@@ -74,6 +77,9 @@ function showPage() {
   refreshPage(visit);
 }
 
+const tenantField = document.querySelector("#tenant");
+tenantField.value = getTenant();
+tenantField.addEventListener("change", () => { location.search = tenantField.value.trim() && new URLSearchParams({ tenant: tenantField.value.trim() }); });
 addEventListener("hashchange", showPage);
 showPage();
 setInterval(showAge, 1000);

@@ -1,5 +1,5 @@
 import { renderAnswer } from "./answer.js";
-import { callApi } from "./api.js";
+import { getProgress } from "./api.js";
 import { createButton, createElement, createMessage, createSection, replaceChildren } from "./dom.js";
 import { createEditor } from "./editor.js";
 import { formatTime, parseDuration } from "./format.js";
@@ -17,7 +17,7 @@ async function createRequest({ query, range, end, step }, signal) {
   if (range === "instant") return { query, time };
   const duration = parseDuration("range", range);
   const interval = step ? parseDuration("step", step) : paneWidth * Math.ceil(duration / defaultStepCount / paneWidth);
-  const { data: { watermark, clock } } = await callApi("status/cluster", undefined, { signal });
+  const { watermark, clock } = await getProgress({ signal });
   // Steps at the ends of panes can be served by maintained summaries.
   const anchor = Math.min(Math.floor((time ?? clock) / paneWidth) * paneWidth, watermark || Infinity);
   const lastStep = anchor + interval * (end ? Math.floor((time - anchor) / interval) : Math.ceil((clock - anchor) / interval));

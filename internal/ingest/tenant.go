@@ -1,0 +1,50 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+
+	"panedb/internal/tenant"
+	"panedb/internal/tenant/runtimeconfig"
+)
+
+// Tenants is the part of tenancy.Service that a Service uses.
+type Tenants interface {
+	// RegisterTenant must succeed before anything of a tenant is saved.
+	RegisterTenant(context.Context, tenant.ID) error
+	GetLimits(tenant.ID) *runtimeconfig.Limits
+	AdmitSamples(id tenant.ID, sampleCount int, isForced bool) (isAdmitted bool)
+	GetBacklogRange() (after, through int64)
+	CountRemoteSeries(tenant.ID) int
+	RecordWrite(id tenant.ID, savedCount, refusedCount, droppedCount int)
+}
+
+// getTenant returns the tenant of ctx. Only the node's own writes have none, and are those of tenant.Anonymous.
+func getTenant(ctx context.Context) tenant.ID {
+	if tenant.ListFromContext(ctx) == nil {
+		return tenant.Anonymous
+	}
+	return tenant.FromContext(ctx)
+}
+
+// startTenantRequest is startRequest for the series and the metadata of the tenant of ctx.
+func (s *Service) startTenantRequest(ctx context.Context) (*request, error) {
+	id := getTenant(ctx)
+	err := id.Validate()
+	if err == nil && s.config.Tenants != nil {
+		err = s.config.Tenants.RegisterTenant(ctx, id)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r, err := s.startRequest()
+	if err == nil {
+		r.batch.SetTenant(id)
+	}
+	return r, err
+}
+
+// getStoredKey returns the key under which the store has the series with a client's valid key.
+func (r *request) getStoredKey(key []byte) []byte {
+	return r.batch.GetTenant().AppendLabel(slices.Clip(key))
+}

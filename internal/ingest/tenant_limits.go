@@ -1,0 +1,104 @@
+package ingest
+
+import (
+	"fmt"
+	"slices"
+
+	"panedb/internal/errid"
+	"panedb/internal/partition"
+	"panedb/internal/tenant"
+)
+
+// ErrRateLimited reports a tenant over its ingestion_rate. It is no fault of the cluster, so nothing waits for the retry.
+var ErrRateLimited = errid.Define("tenant-rate-limit", errid.Unavailable)
+
+// tenantState is the part of a request that the limits of its tenant need.
+type tenantState struct {
+	// isAdmitted is set once a part of the request has passed the rate. The others then pass too.
+	isAdmitted   bool
+	droppedCount int
+}
+
+// applyTenantLimits relabels the rows of a client's request, and charges the rest to its tenant's rate.
+func (r *request) applyTenantLimits() error {
+	tenants, id := r.service.config.Tenants, r.batch.GetTenant()
+	if tenants == nil {
+		return nil
+	}
+	limits, droppedCount := tenants.GetLimits(id), 0
+	if len(limits.RelabelConfigs) > 0 {
+		r.isEvictable = false
+		if droppedCount = r.batch.RelabelRows(limits.RelabelConfigs); r.batch.Err() != nil {
+			return r.batch.Err()
+		}
+	}
+	if limits.IngestionRate > 0 {
+		chargedCount := 0
+		after, through := tenants.GetBacklogRange()
+		for index := range r.batch.Rows {
+			if row := &r.batch.Rows[index]; !row.IsDropped() && (row.Timestamp <= after || row.Timestamp > through) {
+				chargedCount++
+			}
+		}
+		if chargedCount > 0 && !tenants.AdmitSamples(id, chargedCount, r.isAdmitted) {
+			return ErrRateLimited.Errorf("tenant %q is over its ingestion_rate of %g samples per second, with an ingestion_burst_size of %g (--runtime-config); sending the samples again is safe",
+				id, limits.IngestionRate, limits.GetBurstSize())
+		}
+		r.isAdmitted = true
+	}
+	r.droppedCount += droppedCount
+	return nil
+}
+
+// removeDroppedRows follows orderRows.
+func (r *request) removeDroppedRows() {
+	if r.droppedCount > 0 {
+		r.order = slices.DeleteFunc(r.order, func(index uint32) bool { return r.batch.Rows[index].IsDropped() })
+	}
+}
+
+// recordTenantWrite follows a client's request.
+func (r *request) recordTenantWrite() {
+	if tenants := r.service.config.Tenants; tenants != nil {
+		tenants.RecordWrite(r.batch.GetTenant(), r.savedFloats+r.savedHistograms-r.deduplicatedCount, r.batch.Refusals.GetTotal(), r.droppedCount)
+	}
+}
+
+// tenantQuota is the max_global_series_per_user of a tenant. The zero value is no limit.
+type tenantQuota struct {
+	id       tenant.ID
+	maxCount int
+	// group counts all series of the tenant.
+	group partition.SeriesGroup
+}
+
+// findTenantQuota takes a stored key.
+func (q *seriesQuota) findTenantQuota(key []byte) tenantQuota {
+	if q.tenants == nil {
+		return tenantQuota{}
+	}
+	id := tenant.FromLabelValue(tenant.FindLabelValue(key))
+	if maxCount := q.tenants.GetLimits(id).MaxSeries; maxCount > 0 {
+		return tenantQuota{id, maxCount, partition.GetTenantGroup(id)}
+	}
+	return tenantQuota{}
+}
+
+// countFreeInTenant returns how many series the tenant can add, as far as this node knows without a verification.
+func (q *seriesQuota) countFreeInTenant(quota tenantQuota) int {
+	return quota.maxCount - q.partitions.CountActiveSeries(quota.group).InGroup - q.tenants.CountRemoteSeries(quota.id)
+}
+
+func (t tenantQuota) explainRefusal() string {
+	return fmt.Sprintf("max_global_series_per_user of tenant %q is %d (--runtime-config), as counted", t.id, t.maxCount)
+}
+
+// isExceeded takes the counts of all partitions for the sorted groups.
+func (t tenantQuota) isExceeded(groups []partition.SeriesGroup, counts claimedCounts) bool {
+	index, _ := slices.BinarySearch(groups, t.group)
+	total := 0
+	for _, row := range counts {
+		total += row[index]
+	}
+	return total > t.maxCount
+}

@@ -1,0 +1,168 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/api"
+	"panedb/internal/rules"
+	"panedb/internal/rules/recording"
+	"panedb/internal/tenancy"
+	"panedb/internal/tenant"
+)
+
+// TenantsPath serves the usage of all tenants.
+const TenantsPath = "/api/v1/status/tenants"
+
+// tenantStatus is the reply of api.TenantPath. It has the times of the cluster's status, which a tenant's token cannot read.
+type tenantStatus struct {
+	tenancy.Usage
+	Watermark int64 `json:"watermark"`
+	Clock     int64 `json:"clock"`
+}
+
+// GetTenantSettings completes c.Tenants.
+func (c Config) GetTenantSettings() tenancy.Settings {
+	settings := c.Tenants
+	settings.HasClusterTokens = c.Tokens.Read != nil && c.Tokens.Write != nil
+	return settings
+}
+
+// validateTenants refuses a bad --runtime-config only if the node has no data. Any other has the cluster's last valid one.
+func (c Config) validateTenants() error {
+	if entries, _ := os.ReadDir(c.DataDirectory); len(entries) > 0 {
+		return nil
+	}
+	_, err := c.GetTenantSettings().LoadConfig()
+	return err
+}
+
+// createTenants precedes the services that apply the tenants' limits.
+func (n *Node) createTenants() {
+	n.tenants = tenancy.New(tenancy.Config{
+		Settings: n.config.GetTenantSettings(), Directory: n.config.DataDirectory, Cluster: n.coordinator, Transport: n.transport, Partitions: n.partitions,
+		MeasureSummaries: n.measureSummaries, Logger: n.config.Logger, Registerer: n.registry,
+	})
+	n.server.SetTenants(n.tenants)
+	n.queue.SetWeights(func(id tenant.ID) float64 { return n.tenants.GetLimits(id).QueryWeight })
+}
+
+// measureSummaries serves peers too, which can call during the start.
+func (n *Node) measureSummaries() map[tenant.ID]int64 {
+	sizes := map[tenant.ID]int64{}
+	if n.started.Load() {
+		for _, status := range n.summaries.ListStatuses() {
+			sizes[status.Placement.Summary.Tenant] += status.Bytes
+		}
+	}
+	return sizes
+}
+
+// startTenants reloads the runtime configuration for each signal from hangups.
+func (n *Node) startTenants(hangups <-chan os.Signal) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var tasks sync.WaitGroup
+	tasks.Go(func() { n.tenants.Run(ctx) })
+	tasks.Go(func() {
+		for {
+			select {
+			case <-hangups:
+				if err := n.tenants.Reload(ctx); err != nil {
+					n.config.Logger.Warn("The runtime configuration is not reloaded", "err", err)
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	n.addCloser(func() error {
+		cancel()
+		tasks.Wait()
+		return nil
+	})
+	n.server.HandleData(api.Read, "GET "+api.TenantPath, func(r *http.Request) (any, error) {
+		usage := n.tenants.ListUsage(r.Context(), tenant.ListFromContext(r.Context()))[0]
+		return tenantStatus{usage, n.coordinator.GuessEpoch().Watermark, n.coordinator.GetClusterTime().UnixMilli()}, nil
+	})
+	n.server.HandleData(api.ClusterRead, "GET "+TenantsPath, func(r *http.Request) (any, error) {
+		ids := tenant.ListFromContext(r.Context())
+		if ids == nil {
+			ids = n.tenants.ListTenants()
+		}
+		return n.tenants.ListUsage(r.Context(), ids), nil
+	})
+}
+
+// handleMetrics leaves out the metrics of tenants if the request names any.
+func (n *Node) handleMetrics() {
+	tenantRegistry := prometheus.NewRegistry()
+	tenantRegistry.MustRegister(n.tenants)
+	shared := promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{})
+	all := promhttp.HandlerFor(prometheus.Gatherers{n.registry, tenantRegistry}, promhttp.HandlerOpts{})
+	n.server.Handle(api.ClusterRead, "GET /metrics", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if tenant.ListFromContext(r.Context()) == nil {
+			all.ServeHTTP(w, r)
+		} else {
+			shared.ServeHTTP(w, r)
+		}
+	}))
+}
+
+// listOperations returns those of the rules, unless ctx names only tenants that have none.
+func (n *Node) listOperations(ctx context.Context) recording.Operations {
+	if ids := tenant.ListFromContext(ctx); ids != nil && !slices.Contains(ids, tenant.Anonymous) {
+		return recording.Operations{}
+	}
+	return n.rules.ListOperations()
+}
+
+// tenantRules implements api.Rules. Only tenant.Anonymous has rules.
+type tenantRules struct{ node *Node }
+
+func (t tenantRules) ListRules(ctx context.Context, filter rules.Filter) (rules.RuleList, error) {
+	if tenant.FromContext(ctx) != tenant.Anonymous {
+		return rules.RuleList{Groups: []rules.GroupStatus{}}, nil
+	}
+	return t.node.rules.ListRules(ctx, filter)
+}
+
+func (t tenantRules) ListAlerts(ctx context.Context) ([]rules.Alert, error) {
+	if tenant.FromContext(ctx) != tenant.Anonymous {
+		return []rules.Alert{}, nil
+	}
+	return t.node.rules.ListAlerts(ctx)
+}
+
+// Reload loads the rule files and the runtime configuration. An error in one does not keep the other from loading.
+func (t tenantRules) Reload(ctx context.Context) error {
+	if config := t.node.config; config.Tenants.ConfigFile != "" && len(config.RulePatterns) == 0 {
+		return t.node.tenants.Reload(ctx)
+	}
+	return errors.Join(t.node.tenants.Reload(ctx), t.node.rules.Reload(ctx))
+}
+
+// deleteSeries deletes samples of the tenant of ctx, and returns once every later query omits them.
+func (n *Node) deleteSeries(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64, isImmediate bool) error {
+	if tenant.FromContext(ctx) == tenant.Anonymous {
+		return n.rules.DeleteSeries(ctx, matcherSets, minTime, maxTime, isImmediate)
+	}
+	ctx, cancel := context.WithTimeout(ctx, deletionTimeout)
+	defer cancel()
+	err := n.ingest.DeleteSeries(ctx, matcherSets, minTime, maxTime)
+	if err == nil {
+		_, err = n.coordinator.WaitEpoch(ctx, 0)
+	}
+	return err
+}
+
+// deletionTimeout bounds a deletion that no rule can read.
+const deletionTimeout = time.Minute

@@ -1,0 +1,101 @@
+package partition
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/tenant"
+	"panedb/internal/watermark"
+)
+
+// The SeriesGroup of a tenant other than the anonymous one has three fields:
+//
+//	| tenantGroupMarker: 12 bits | hash of the tenant: 32 bits | hash of the label value, not 0: 20 bits |
+//
+// With the value 0 it stands for all series of the tenant, and anonymousGroup for all others.
+const (
+	groupValueBits, groupTenantBits             = 20, 32
+	tenantGroupMarker                           = 0xa5c
+	anonymousGroup                  SeriesGroup = tenantGroupMarker << (groupTenantBits + groupValueBits)
+)
+
+// GetTenantGroup returns the group that counts all series of a tenant.
+func GetTenantGroup(id tenant.ID) SeriesGroup { return getTenantGroup(id.GetLabelValue()) }
+
+func getTenantGroup(tenantValue string) SeriesGroup {
+	if tenantValue == "" {
+		return anonymousGroup
+	}
+	return anonymousGroup | SeriesGroup(max(uint32(xxh3.HashString(tenantValue)), 1))<<groupValueBits
+}
+
+// GetTenantSeriesGroup returns the group of a label value in the series with a value of tenant.Label.
+func GetTenantSeriesGroup(tenantValue, value string) SeriesGroup {
+	if tenantValue == "" {
+		return GetSeriesGroup(value)
+	}
+	return getTenantGroup(tenantValue) | max(GetSeriesGroup(value)%(1<<groupValueBits), 1)
+}
+
+// findTenant reports false for a group of the anonymous tenant, except for the 1 in 4096 whose hash has the marker.
+func (g SeriesGroup) findTenant() (tenantGroup SeriesGroup, found bool) {
+	return g &^ (1<<groupValueBits - 1), g>>(groupTenantBits+groupValueBits) == tenantGroupMarker
+}
+
+// GetCount returns the series of a group, which may be a result of GetTenantGroup.
+func (c *SeriesCounts) GetCount(group SeriesGroup) int {
+	if group == anonymousGroup {
+		count := c.Total
+		for _, inTenant := range c.byTenant {
+			count -= inTenant
+		}
+		return count
+	} else if tenantGroup, found := group.findTenant(); found && group == tenantGroup {
+		return c.byTenant[group]
+	}
+	return c.ByGroup[group]
+}
+
+func (c *SeriesCounts) addToTenant(group SeriesGroup, change int) {
+	if tenantGroup, found := group.findTenant(); found {
+		if c.byTenant == nil {
+			c.byTenant = map[SeriesGroup]int{}
+		}
+		if c.byTenant[tenantGroup] += change; c.byTenant[tenantGroup] == 0 {
+			delete(c.byTenant, tenantGroup)
+		}
+	}
+}
+
+// CountSeriesByTenant returns the active series of those of ids that have any in the replica.
+func (r *Replica) CountSeriesByTenant(ids []tenant.ID) map[tenant.ID]int {
+	counts := map[tenant.ID]int{}
+	r.active.countsMutex.Lock()
+	defer r.active.countsMutex.Unlock()
+	for _, id := range ids {
+		if count := r.active.counts.GetCount(GetTenantGroup(id)); count > 0 {
+			counts[id] = count
+		}
+	}
+	return counts
+}
+
+// ProducerCounts are those of topology.Published, for one tenant.
+type ProducerCounts struct{ Total, Lagging int }
+
+// CountProducersByTenant returns nil while the replica cannot be read.
+func (r *Replica) CountProducersByTenant(request watermark.Request) map[tenant.ID]ProducerCounts {
+	reader, err := r.store.OpenReader(r.LastBarrier(), tenant.Anonymous)
+	if err != nil {
+		return nil
+	}
+	defer reader.Close()
+	counts := map[tenant.ID]ProducerCounts{}
+	current, lagging := r.producers.ListProducerSeries(request)
+	for id, count := range reader.CountSeriesByTenant(current) {
+		counts[id] = ProducerCounts{Total: count}
+	}
+	for id, count := range reader.CountSeriesByTenant(lagging) {
+		counts[id] = ProducerCounts{Total: counts[id].Total + count, Lagging: count}
+	}
+	return counts
+}

@@ -1,0 +1,252 @@
+// Package runtimeconfig reads the file of --runtime-config: the tokens and the limits of
+// each tenant, under Mimir's names where it has one. docs/tenants.md describes it.
+package runtimeconfig
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/relabel"
+	"go.yaml.in/yaml/v3"
+
+	"panedb/internal/secretfile"
+	"panedb/internal/tenant"
+)
+
+// documentVersion is that of the JSON form of a Config.
+const documentVersion = 1
+
+// defaultBurstSeconds times the ingestion rate is the default burst size. It covers one scrape interval.
+const defaultBurstSeconds = 15
+
+// Config is an immutable, validated file. It holds hashes in place of tokens. The zero value limits nothing.
+type Config struct {
+	Version   int                      `json:"version"`
+	Overrides map[tenant.ID]*Overrides `json:"overrides,omitempty"`
+}
+
+// Overrides are the settings of one tenant.
+type Overrides struct {
+	Limits
+	// The tokens are results of HashToken.
+	ReadTokens  []string `json:"readTokens,omitempty"`
+	WriteTokens []string `json:"writeTokens,omitempty"`
+}
+
+// Limits apply to the whole cluster. A zero field is no limit.
+type Limits struct {
+	MaxSeries int `yaml:"max_global_series_per_user" json:"max_global_series_per_user,omitempty"`
+	// IngestionRate is in samples per second, and IngestionBurstSize in samples.
+	IngestionRate      float64           `yaml:"ingestion_rate" json:"ingestion_rate,omitempty"`
+	IngestionBurstSize int               `yaml:"ingestion_burst_size" json:"ingestion_burst_size,omitempty"`
+	RelabelConfigs     []*relabel.Config `yaml:"metric_relabel_configs" json:"metric_relabel_configs,omitempty"`
+	BlockedQueries     []BlockedQuery    `yaml:"blocked_queries" json:"blocked_queries,omitempty"`
+	// QueryWeight is the tenant's share of the cores while queries wait, relative to 1 for other tenants.
+	QueryWeight float64 `yaml:"query_weight" json:"query_weight,omitempty"`
+	// SummaryMemoryShare is the fraction of each node's --summary-memory that may be planned for the tenant.
+	SummaryMemoryShare float64 `yaml:"summary_memory_share" json:"summary_memory_share,omitempty"`
+}
+
+// GetBurstSize returns IngestionBurstSize, or its default.
+func (l *Limits) GetBurstSize() float64 {
+	return cmp.Or(float64(l.IngestionBurstSize), defaultBurstSeconds*l.IngestionRate)
+}
+
+// BlockedQuery matches the whole text of a query.
+type BlockedQuery struct {
+	Pattern string `yaml:"pattern" json:"pattern"`
+	IsRegex bool   `yaml:"regex" json:"regex,omitempty"`
+	Reason  string `yaml:"reason" json:"reason,omitempty"`
+
+	matcher *labels.FastRegexMatcher
+}
+
+// Matches ignores the whitespace around text, and all whitespace unless Pattern is a regular expression.
+func (b *BlockedQuery) Matches(text string) bool {
+	if b.IsRegex {
+		return b.matcher.MatchString(strings.TrimSpace(text))
+	}
+	return strings.Join(strings.Fields(text), "") == strings.Join(strings.Fields(b.Pattern), "")
+}
+
+// HashToken returns the form in which the cluster stores a token.
+func HashToken(token string) string {
+	hash := sha256.Sum256([]byte(token))
+	return hex.EncodeToString(hash[:])
+}
+
+var noOverrides Overrides
+
+// Get returns the settings of a tenant. The result is not nil.
+func (c *Config) Get(id tenant.ID) *Overrides { return cmp.Or(c.Overrides[id], &noOverrides) }
+
+// HasTokens reports whether any tenant has a token.
+func (c *Config) HasTokens() bool {
+	for _, overrides := range c.Overrides {
+		if len(overrides.ReadTokens)+len(overrides.WriteTokens) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// file is the YAML form of a Config.
+type file struct {
+	Overrides map[string]fileOverrides `yaml:"overrides"`
+}
+
+type fileOverrides struct {
+	Limits         `yaml:",inline"`
+	ReadTokens     []string `yaml:"read_tokens"`
+	WriteTokens    []string `yaml:"write_tokens"`
+	ReadTokenFile  string   `yaml:"read_token_file"`
+	WriteTokenFile string   `yaml:"write_token_file"`
+}
+
+// Load reads a file, and the token files that it names. An unknown key is an error, since its limit would not apply.
+func Load(path string) (*Config, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	config, err := parseFile(content, filepath.Dir(path))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return config, nil
+}
+
+func parseFile(content []byte, directory string) (*Config, error) {
+	var parsed file
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	decoder.KnownFields(true)
+	// A file that is being rewritten is empty for a moment, and must not revoke all tokens.
+	if err := decoder.Decode(&parsed); errors.Is(err, io.EOF) {
+		return nil, errors.New(`the file is empty; write "overrides: {}" for no overrides`)
+	} else if err != nil {
+		return nil, err
+	}
+	if next := new(yaml.Node); decoder.Decode(next) == nil && next.Content[0].Tag != "!!null" {
+		return nil, fmt.Errorf("line %d: a second YAML document; put all overrides in one", next.Line)
+	}
+	config := &Config{Version: documentVersion, Overrides: map[tenant.ID]*Overrides{}}
+	for _, name := range slices.Sorted(maps.Keys(parsed.Overrides)) {
+		id, err := tenant.Parse(name)
+		if err != nil {
+			return nil, err
+		}
+		entry := parsed.Overrides[name]
+		overrides := &Overrides{Limits: entry.Limits}
+		var readErr, writeErr error
+		overrides.ReadTokens, readErr = hashTokens(entry.ReadTokens, directory, entry.ReadTokenFile)
+		overrides.WriteTokens, writeErr = hashTokens(entry.WriteTokens, directory, entry.WriteTokenFile)
+		if err := cmp.Or(readErr, writeErr, overrides.validate(), overrides.prepare()); err != nil {
+			return nil, fmt.Errorf("tenant %q: %w", name, err)
+		}
+		config.Overrides[id] = overrides
+	}
+	return config, nil
+}
+
+// hashTokens adds the token of the file at path, which is empty or relative to directory.
+func hashTokens(tokens []string, directory, path string) (hashes []string, err error) {
+	if path != "" {
+		if !filepath.IsAbs(path) {
+			path = filepath.Join(directory, path)
+		}
+		token, err := secretfile.Read(path)
+		if err != nil {
+			return nil, err
+		}
+		tokens = append(slices.Clip(tokens), token)
+	}
+	for _, token := range tokens {
+		if token = strings.TrimSpace(token); token == "" {
+			return nil, errors.New("a token is empty")
+		}
+		hashes = append(hashes, HashToken(token))
+	}
+	return hashes, nil
+}
+
+func (l *Limits) validate() error {
+	const maxQueryWeight = 1000
+	checkRange := func(name string, value, maxValue float64) error {
+		if value >= 0 && value <= maxValue {
+			return nil
+		}
+		return fmt.Errorf("%s is %g; expected 0 (no setting) to %g", name, value, maxValue)
+	}
+	err := cmp.Or(
+		checkRange("max_global_series_per_user", float64(l.MaxSeries), math.MaxInt64/2), checkRange("ingestion_rate", l.IngestionRate, math.MaxInt64/2),
+		checkRange("ingestion_burst_size", float64(l.IngestionBurstSize), math.MaxInt64/2),
+		checkRange("query_weight", l.QueryWeight, maxQueryWeight), checkRange("summary_memory_share", l.SummaryMemoryShare, 1),
+	)
+	if err != nil {
+		return err
+	}
+	for index, rule := range l.RelabelConfigs {
+		if rule == nil {
+			return fmt.Errorf("metric_relabel_configs[%d] is empty", index)
+		} else if err := rule.Validate(model.UTF8Validation); err != nil {
+			return fmt.Errorf("metric_relabel_configs[%d]: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// prepare sets the fields that have no encoded form.
+func (l *Limits) prepare() (err error) {
+	for _, rule := range l.RelabelConfigs {
+		if rule != nil {
+			rule.NameValidationScheme = model.UTF8Validation
+		}
+	}
+	for index := range l.BlockedQueries {
+		blocked := &l.BlockedQueries[index]
+		if pattern := strings.TrimSpace(blocked.Pattern); pattern == "" {
+			return fmt.Errorf("blocked_queries[%d] has no pattern", index)
+		} else if !blocked.IsRegex {
+			continue
+		} else if blocked.matcher, err = labels.NewFastRegexMatcher(pattern); err != nil {
+			return fmt.Errorf("blocked_queries[%d]: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// Encode returns the form that the cluster replicates. Equal configurations give equal bytes.
+func (c *Config) Encode() []byte {
+	document, _ := json.Marshal(c) // Validated names and finite numbers always encode.
+	return document
+}
+
+// Decode reads the result of Encode.
+func Decode(document []byte) (*Config, error) {
+	config := &Config{}
+	if err := json.Unmarshal(document, config); err != nil {
+		return nil, err
+	} else if config.Version != documentVersion {
+		return nil, fmt.Errorf("the runtime configuration has version %d, expected %d", config.Version, documentVersion)
+	}
+	for _, overrides := range config.Overrides {
+		if err := overrides.prepare(); err != nil {
+			return nil, err
+		}
+	}
+	return config, nil
+}

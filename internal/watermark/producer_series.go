@@ -1,0 +1,17 @@
+package watermark
+
+// ListProducerSeries returns one series of each producer that Progress.Producers counts, apart by whether it is lagging.
+func (t *Tracker) ListProducerSeries(request Request) (current, lagging []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := range t.producers {
+		switch p := &t.producers[index]; {
+		case !p.isTracked(request) || p.isSignedOff():
+		case p.isLagging(request.Watermark):
+			lagging = append(lagging, p.series)
+		default:
+			current = append(current, p.series)
+		}
+	}
+	return current, lagging
+}
