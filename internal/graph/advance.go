@@ -8,10 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"panedb/internal/panics"
 	"panedb/internal/summary"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -45,17 +44,14 @@ func (g *Graph) Advance(ctx context.Context, epoch topology.Epoch) {
 	defer g.startCompaction(ctx, nodes, epoch.Watermark)
 	ctx, cancel := context.WithTimeout(work.WithOrigin(ctx, work.Origin{IsReserved: true, IsAdvance: true}), advanceTimeout)
 	defer cancel()
-	var group errgroup.Group
-	group.SetLimit(max(runtime.GOMAXPROCS(0)/3, 2))
-	for _, related := range groupBySource(pending) {
-		group.Go(func() error {
-			for _, next := range related {
-				g.advanceAnswer(ctx, next)
-			}
-			return nil
-		})
-	}
-	_ = group.Wait()
+	groups := groupBySource(pending)
+	syncutil.RunParallel(len(groups), max(runtime.GOMAXPROCS(0)/3, 2), func(i int) {
+		var turn syncutil.Turn
+		for _, next := range groups[i] {
+			turn.YieldIfDue()
+			g.advanceAnswer(ctx, next)
+		}
+	})
 	g.metrics.advanceDurations.Observe(time.Since(start).Seconds())
 }
 

@@ -3,13 +3,13 @@ package graph
 import (
 	"context"
 	"maps"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"panedb/internal/compiler"
 	"panedb/internal/summary"
+	"panedb/internal/syncutil"
 )
 
 // node is a source or an operator. All answers with the same subexpression share it.
@@ -109,7 +109,7 @@ func (n *node) findState(inputs []table) *operatorState {
 func (n *node) yieldMutex(state *operatorState) error {
 	state.isUpdating = false
 	n.mutex.Unlock()
-	runtime.Gosched()
+	syncutil.Yield()
 	n.mutex.Lock()
 	if state.isUpdating {
 		return ErrNeedsAllSteps

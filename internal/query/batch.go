@@ -6,13 +6,13 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
-	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/compiler"
 	"panedb/internal/graph"
 	"panedb/internal/matrix"
 	"panedb/internal/panics"
 	"panedb/internal/summary"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -127,20 +127,12 @@ func (e *Engine) readBatchSummaries(ctx context.Context, published topology.Publ
 }
 
 func evaluateBatchMembers(members []*batchMember) {
-	var group errgroup.Group
-	group.SetLimit(maxBatchConcurrency)
-	for _, member := range members {
-		if member.result.Err != nil {
-			member.memory.Close()
-			continue
+	syncutil.RunParallel(len(members), maxBatchConcurrency, func(i int) {
+		defer members[i].memory.Close()
+		if members[i].result.Err == nil {
+			members[i].result.Err = panics.Catch(members[i].evaluateResults)
 		}
-		group.Go(func() error {
-			defer member.memory.Close()
-			member.result.Err = panics.Catch(member.evaluateResults)
-			return nil
-		})
-	}
-	_ = group.Wait() // Errors are in the results.
+	})
 }
 
 // evaluateResults sets the result's Matrix from the results of the member's reads.

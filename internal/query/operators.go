@@ -140,11 +140,17 @@ func (v *evaluation) applyRelabeling(function string, texts []string, input *mat
 	if err != nil {
 		return nil, err
 	}
+	const reservationBytes = 16 << 10 // All queries contend for the budget.
 	var stopErr error
+	var unreservedBytes int64
 	result, err := vector.Relabel(input, func(set []labels.Label) []labels.Label {
-		if stopErr == nil {
-			set = transform(set)
-			stopErr = cmp.Or(v.ctx.Err(), v.reserveMemory(int64(len(vector.GetLabel(set, texts[0])))))
+		if stopErr != nil {
+			return set
+		}
+		set = transform(set)
+		unreservedBytes += int64(len(vector.GetLabel(set, texts[0])))
+		if stopErr = v.ctx.Err(); stopErr == nil && unreservedBytes >= reservationBytes {
+			stopErr, unreservedBytes = v.reserveMemory(unreservedBytes), 0
 		}
 		return set
 	})

@@ -41,11 +41,13 @@ func (g *TaskGroup) Stop() {
 }
 
 // RunParallel calls work for every index below count, on the calling goroutine
-// and at most limit-1 others.
+// and at most limit-1 others. Each of them yields between long calls.
 func RunParallel(count, limit int, work func(index int)) {
 	var next atomic.Int64
 	drain := func() {
+		var turn Turn
 		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+			turn.YieldIfDue()
 			work(index)
 		}
 	}

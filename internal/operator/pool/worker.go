@@ -1,9 +1,10 @@
 package pool
 
 import (
-	"runtime"
 	"slices"
 	"time"
+
+	"panedb/internal/syncutil"
 )
 
 const (
@@ -56,10 +57,10 @@ func (w *worker) run() {
 		w.busyTime += l.runUnits(turnDuration)
 		l.workerCount.Add(-1)
 		l.workers.Done()
-		// Without spare processors, Go would run other goroutines only after 10 ms. With them, a
-		// yield would only give 10 ms to each runnable goroutine for each turn of a worker.
+		// Without spare processors, Go would run other goroutines and poll the network only after 10 ms. With
+		// them, a yield would only give 10 ms to each runnable goroutine for each turn of a worker.
 		if !w.pool.hasSpareProcessors {
-			runtime.Gosched()
+			syncutil.Yield()
 		}
 	}
 }

@@ -35,20 +35,35 @@ func collectLabels(rowCount int, read func(buffer []labels.Label, row int) []lab
 	return result
 }
 
-func collectMappedLabels(input *matrix.Matrix, mapping Mapping, transform Transform) []labels.Labels {
-	return collectLabels(mapping.OutputCount, func(buffer []labels.Label, row int) []labels.Label {
-		return transform(StoredRows(input.Labels).ReadLabels(buffer, mapping.FirstInput(row)))
-	})
+// bindLabeledMapping is BindMapping, and also returns the labels of the output rows. It calls transform once per row.
+func bindLabeledMapping(rows StoredRows, transform Transform) (Mapping, []labels.Labels) {
+	var hasher Hasher
+	var set []labels.Label
+	var outputs []labels.Labels
+	var builder labels.ScratchBuilder
+	targets, index := make([]int32, len(rows)), newLabelIndex(len(rows))
+	for row := range targets {
+		set = transform(rows.ReadLabels(set, row))
+		if targets[row] = index.Insert(hasher.Hash(set)); int(targets[row]) < len(outputs) {
+			continue
+		}
+		builder.Reset()
+		for _, label := range set {
+			builder.Add(label.Name, label.Value)
+		}
+		outputs = append(outputs, builder.Labels())
+	}
+	return newMapping(targets, len(outputs)), outputs
 }
 
 // relabelMatrix returns points under the transformed labels of input.
 func relabelMatrix(input *matrix.Matrix, points Points, transform Transform) (*matrix.Matrix, error) {
-	mapping := BindMapping(StoredRows(input.Labels), transform)
+	mapping, rows := bindLabeledMapping(StoredRows(input.Labels), transform)
 	merged, err := mapping.Merge(points, nil)
 	if err != nil {
 		return nil, err
 	}
-	return &matrix.Matrix{Steps: input.Steps, Labels: collectMappedLabels(input, mapping, transform), Values: merged.Values}, nil
+	return &matrix.Matrix{Steps: input.Steps, Labels: rows, Values: merged.Values}, nil
 }
 
 // Binary applies an arithmetic, comparison or set operator to two vectors.
@@ -97,8 +112,7 @@ func Aggregate(op parser.ItemType, grouping []string, without bool, input *matri
 	if !IsAggregation(op) {
 		return nil, ErrInvalidArgument.Errorf("aggregation %q has no native operator", op)
 	}
-	transform := NewGrouping(grouping, without)
-	mapping := BindMapping(StoredRows(input.Labels), transform)
+	mapping, rows := bindLabeledMapping(StoredRows(input.Labels), NewGrouping(grouping, without))
 	points := mapping.Aggregate(op, getPoints(input), nil, nil)
-	return &matrix.Matrix{Steps: input.Steps, Labels: collectMappedLabels(input, mapping, transform), Values: points.Values}, nil
+	return &matrix.Matrix{Steps: input.Steps, Labels: rows, Values: points.Values}, nil
 }

@@ -51,6 +51,15 @@ func NewRelabeling(function string, texts []string) (Transform, error) {
 	return NewLabelReplace(texts[0], texts[1], texts[2], texts[3])
 }
 
+// trivialPatterns has the regular expressions that depend only on whether a value is empty.
+var trivialPatterns = map[string]func(value string) bool{
+	"":     func(value string) bool { return value == "" },
+	".*":   func(string) bool { return true },
+	"(.*)": func(string) bool { return true },
+	".+":   func(value string) bool { return value != "" },
+	"(.+)": func(value string) bool { return value != "" },
+}
+
 // NewLabelReplace returns the Transform of label_replace.
 func NewLabelReplace(destination, replacement, source, pattern string) (Transform, error) {
 	expression, err := regexp.Compile("^(?s:" + pattern + ")$")
@@ -59,6 +68,19 @@ func NewLabelReplace(destination, replacement, source, pattern string) (Transfor
 	}
 	if !model.UTF8Validation.IsValidLabelName(destination) {
 		return nil, ErrInvalidArgument.Errorf("invalid destination label name in label_replace(): %s", destination)
+	}
+	// Most calls copy a label or set a constant, which needs no regular expression.
+	isCopy, isConstant := replacement == "$1" || replacement == "${1}", !strings.Contains(replacement, "$")
+	if accepts := trivialPatterns[pattern]; accepts != nil && (isConstant || isCopy && expression.NumSubexp() == 1) {
+		return func(set []labels.Label) []labels.Label {
+			value := GetLabel(set, source)
+			if !accepts(value) {
+				return set
+			} else if isConstant {
+				value = replacement
+			}
+			return SetLabel(set, destination, value)
+		}, nil
 	}
 	return func(set []labels.Label) []labels.Label {
 		value := GetLabel(set, source)

@@ -1,0 +1,102 @@
+package syncutil
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Yield lets all runnable goroutines, and those whose sockets are ready, run before the caller continues.
+//
+// runtime.Gosched leaves the caller runnable, and a processor polls the network only if it finds no runnable
+// goroutine. While background loops occupy all processors, each network hop of a request would therefore wait
+// 10 to 20 ms for the runtime's monitor thread. Yield waits in the network poller instead, for a pipe that is
+// already readable. The monitor's poll bounds that wait (journal/background-work.md).
+func Yield() {
+	pipe := yieldPipes.take()
+	if pipe == nil || pipe.waitForPoll() != nil {
+		runtime.Gosched()
+		return
+	}
+	yieldPipes.put(pipe)
+}
+
+// turnDuration is how long a loop runs between two calls of Yield.
+const turnDuration = time.Millisecond
+
+// Turn divides a long computation on one goroutine. The zero value begins at the first call of YieldIfDue.
+type Turn struct{ start time.Time }
+
+// YieldIfDue calls Yield if the turn has lasted for turnDuration. The caller should hold no mutex.
+func (t *Turn) YieldIfDue() {
+	if !t.start.IsZero() {
+		if time.Since(t.start) < turnDuration {
+			return
+		}
+		Yield()
+	}
+	t.start = time.Now()
+}
+
+// yieldPipe is empty between two calls of waitForPoll.
+type yieldPipe struct {
+	reader, writer *os.File
+	rawReader      syscall.RawConn
+	buffer         [1]byte
+}
+
+func newYieldPipe() *yieldPipe {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil
+	}
+	rawReader, _ := reader.SyscallConn() // It fails only for a nil file.
+	return &yieldPipe{reader: reader, writer: writer, rawReader: rawReader}
+}
+
+func (p *yieldPipe) waitForPoll() error {
+	var isWritten bool
+	var writeErr error
+	// The poller discards the events that precede a read, so the first attempt writes.
+	err := p.rawReader.Read(func(uintptr) (isDone bool) {
+		if isWritten {
+			return true
+		}
+		_, writeErr = p.writer.Write(p.buffer[:])
+		isWritten = true
+		return writeErr != nil
+	})
+	if err == nil && writeErr == nil {
+		_, err = p.reader.Read(p.buffer[:])
+	}
+	return errors.Join(err, writeErr)
+}
+
+// pipeStack holds the idle pipes. There are at most as many as goroutines have yielded at once.
+type pipeStack struct {
+	mutex sync.Mutex
+	idle  []*yieldPipe
+}
+
+var yieldPipes pipeStack
+
+func (s *pipeStack) take() *yieldPipe {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	last := len(s.idle) - 1
+	if last < 0 {
+		return newYieldPipe()
+	}
+	pipe := s.idle[last]
+	s.idle = s.idle[:last]
+	return pipe
+}
+
+func (s *pipeStack) put(pipe *yieldPipe) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.idle = append(s.idle, pipe)
+}
