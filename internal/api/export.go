@@ -70,8 +70,10 @@ func (x exportEndpoints) serveJSONLines(ctx context.Context, e exchange) error {
 		return err
 	}
 	body := bodyStream{exchange: e, contentType: "application/stream+json; charset=utf-8"}
+	var metric []byte
 	return body.finish(export.VisitSeries(ctx, func(series promql.Series) error {
-		body.pending = jsonlines.AppendSeries(body.pending, series)
+		metric = appendLabels(metric[:0], series.Metric)
+		body.pending = jsonlines.AppendSeries(body.pending, metric, series)
 		return body.flushIfFull()
 	}))
 }

@@ -146,11 +146,9 @@ func (x *Export) visitBatch(ctx context.Context, batch []labels.Labels, minTime,
 func (x *Export) readBatch(ctx context.Context, batch []labels.Labels, minTime, maxTime int64) (_ []summary.Series, err error) {
 	ctx, finish := x.engine.beginRequest(ctx, x.request.Consistency, "export")
 	defer finish(&err)
-	narrowing := make([]*labels.Matcher, len(x.labelNames))
-	for index, name := range x.labelNames {
-		if narrowing[index], err = newValuesMatcher(batch, name); err != nil {
-			return nil, err
-		}
+	narrowing, err := x.listValueMatchers(batch)
+	if err != nil {
+		return nil, err
 	}
 	selection := x.selection
 	selection.MinTime, selection.MaxTime, selection.MatcherSets = minTime, maxTime, nil
@@ -163,18 +161,37 @@ func (x *Export) readBatch(ctx context.Context, batch []labels.Labels, minTime, 
 	}), err
 }
 
-// newValuesMatcher returns a matcher of exactly the values that a label has in sets.
-func newValuesMatcher(sets []labels.Labels, name string) (*labels.Matcher, error) {
-	patterns := map[string]string{}
-	for _, set := range sets {
-		if value := set.Get(name); patterns[value] == "" {
-			patterns[value] = regexp.QuoteMeta(value)
+// listValueMatchers returns, for each label of the export, a matcher of exactly the values that it has in batch.
+func (x *Export) listValueMatchers(batch []labels.Labels) (matchers []*labels.Matcher, err error) {
+	valueCounts := map[labels.Label]int{}
+	for _, set := range batch {
+		set.Range(func(label labels.Label) { valueCounts[label]++ })
+	}
+	values, seriesCounts := map[string][]string{}, map[string]int{}
+	for label, count := range valueCounts {
+		values[label.Name] = append(values[label.Name], label.Value)
+		seriesCounts[label.Name] += count
+	}
+	matchers = make([]*labels.Matcher, len(x.labelNames))
+	for index, name := range x.labelNames {
+		if seriesCounts[name] < len(batch) {
+			values[name] = append(values[name], "")
+		}
+		if matchers[index], err = newValuesMatcher(name, values[name]); err != nil {
+			return nil, err
 		}
 	}
-	if len(patterns) == 1 {
-		return labels.NewMatcher(labels.MatchEqual, name, sets[0].Get(name))
+	return matchers, nil
+}
+
+func newValuesMatcher(name string, values []string) (*labels.Matcher, error) {
+	if len(values) == 1 {
+		return labels.NewMatcher(labels.MatchEqual, name, values[0])
 	}
-	return literalset.NewMatcher(labels.MatchRegexp, name, strings.Join(slices.Sorted(maps.Values(patterns)), "|"))
+	for index, value := range values {
+		values[index] = regexp.QuoteMeta(value)
+	}
+	return literalset.NewMatcher(labels.MatchRegexp, name, strings.Join(values, "|"))
 }
 
 func (x *Export) readPage(ctx context.Context, selection summary.Selection) ([]summary.Series, error) {

@@ -38,6 +38,11 @@ func startExportCluster(t *testing.T, nodeCount int, options map[string]any) str
 	return harness.StartCluster(t, nodeCount, all).Nodes[0].URL
 }
 
+func appendLines(lines []byte, series promql.Series) []byte {
+	metric, _ := series.Metric.MarshalJSON()
+	return jsonlines.AppendSeries(lines, metric, series)
+}
+
 // formatHistory returns JSON lines, in label order, with sampleCount samples up to end in each series.
 func formatHistory(end int64, hostCount, sampleCount int) string {
 	var lines []byte
@@ -55,7 +60,7 @@ func formatHistory(end int64, hostCount, sampleCount int) string {
 			if host == 1 && name == "load" {
 				series.Floats[sampleCount-1].F = math.Float64frombits(value.StaleNaN)
 			}
-			lines = jsonlines.AppendSeries(lines, series)
+			lines = appendLines(lines, series)
 		}
 	}
 	return string(lines)
@@ -119,7 +124,7 @@ func readRemotely(t *testing.T, address string, responseType prompb.ReadRequest_
 			}
 		}
 		require.NoError(t, points.Err())
-		lines = jsonlines.AppendSeries(lines, series)
+		lines = appendLines(lines, series)
 	}
 	require.NoError(t, set.Err())
 	return string(lines)

@@ -10,7 +10,6 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -37,9 +36,8 @@ const (
 	parsedValueBytes = 128
 )
 
-// AppendSeries appends the lines of series to buffer.
-func AppendSeries(buffer []byte, series promql.Series) []byte {
-	metric, _ := json.Marshal(series.Metric) // Strings always marshal.
+// AppendSeries appends the lines of series to buffer. metric is the JSON object of its labels.
+func AppendSeries(buffer, metric []byte, series promql.Series) []byte {
 	for floats := range slices.Chunk(series.Floats, maxFloatCount) {
 		buffer = append(append(append(buffer, `{"metric":`...), metric...), `,"values":[`...)
 		for _, point := range floats {

@@ -29,6 +29,11 @@ func decodeAll(input io.Reader) (joined promql.Series, err error) {
 	return joined, err
 }
 
+func encodeSeries(series promql.Series) []byte {
+	metric, _ := series.Metric.MarshalJSON()
+	return AppendSeries(nil, metric, series)
+}
+
 func listBits(points []promql.FPoint) (bits [][2]uint64) {
 	for _, point := range points {
 		bits = append(bits, [2]uint64{uint64(point.T), math.Float64bits(point.F)})
@@ -47,7 +52,7 @@ func TestSeriesRoundTrips(t *testing.T) {
 		for index := range rapid.Int64Range(0, 3).Draw(t, "histogram count") {
 			expected.Histograms = append(expected.Histograms, promql.HPoint{T: index, H: tsdbutil.GenerateTestFloatHistogram(index)})
 		}
-		actual, err := decodeAll(bytes.NewReader(AppendSeries(nil, expected)))
+		actual, err := decodeAll(bytes.NewReader(encodeSeries(expected)))
 		require.NoError(t, err)
 		require.Equal(t, expected.Metric.Map(), actual.Metric.Map())
 		require.Equal(t, listBits(expected.Floats), listBits(actual.Floats))
@@ -61,7 +66,7 @@ func TestLongSeriesIsDividedAmongLines(t *testing.T) {
 		Floats:     slices.Repeat([]promql.FPoint{{T: 1e12, F: math.Pi}}, 400_000),
 		Histograms: slices.Repeat([]promql.HPoint{{T: 1e12, H: tsdbutil.GenerateTestFloatHistogram(1)}}, 80_000),
 	}
-	actual, err := decodeAll(bytes.NewReader(AppendSeries(nil, expected)))
+	actual, err := decodeAll(bytes.NewReader(encodeSeries(expected)))
 	require.NoError(t, err)
 	require.True(t, slices.Equal(expected.Floats, actual.Floats))
 	require.Len(t, actual.Histograms, len(expected.Histograms))
