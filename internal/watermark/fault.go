@@ -122,6 +122,7 @@ func (t *Tracker) recordOutage(request Request, length int64) {
 	lastWatermark := cmp.Or(t.watermark, request.LiveWatermark)
 	for index := range t.producers {
 		p := &t.producers[index]
+		p.assumeResumption(t.servingTime)
 		// An outage moves heardAt, so the time since the last write bounds how often that happens.
 		if !p.isExpected() || p.getSilence(t.servingTime) >= silenceTimeout || t.servingTime-p.newest.heardAt >= p.getPeriod()+silenceTimeout {
 			continue
@@ -145,7 +146,7 @@ func (t *Tracker) recordFault(request Request, served, age int64) {
 		p := &t.producers[index]
 		if request.LiveWatermark == 0 {
 			p.isInterrupted = p.isInterrupted || faultTime-p.newest.heardAt < maxHoldTimeout
-		} else if p.isExpected() && p.mayReturn(faultTime) {
+		} else if p.assumeResumption(faultTime); p.isExpected() && p.mayReturn(faultTime) {
 			p.recordFault(request, t.servingTime, served, request.Clock-t.clock-served)
 			if request.Clock-age-faultStart > catchUpAge {
 				p.longFaultEnd = request.Clock - age

@@ -27,7 +27,7 @@ func runOutageAfterPause(scrapeCount, outage int64, rate float64, hasEarlierFaul
 
 func TestSenderThatHasJustResumedCatchesUpAfterAnOutage(t *testing.T) {
 	t.Parallel()
-	for _, scrapeCount := range []int64{2, 3, 8} {
+	for _, scrapeCount := range []int64{1, 2, 3, 8} {
 		for _, outage := range []int64{20 * second, 150 * second, 12 * minute} {
 			for _, rate := range []float64{1.05, 2} {
 				for _, hasEarlierFault := range []bool{false, true} {
@@ -37,12 +37,6 @@ func TestSenderThatHasJustResumedCatchesUpAfterAnOutage(t *testing.T) {
 			}
 		}
 	}
-}
-
-// An expected failure: no sample must be refused.
-func TestSenderThatHasResumedWithOneScrapeIsRefusedAfterAnOutage(t *testing.T) {
-	t.Parallel()
-	assert.True(t, runOutageAfterPause(1, 150*second, 1.05, false))
 }
 
 // isUnorderedBacklogRefused runs two outages for a sender with an interval of 4 minutes.
