@@ -90,12 +90,17 @@ func TestShortFaultsDoNotHoldTheWatermarkForSendersThatHaveDelivered(t *testing.
 func TestShortFaultsDoNotHoldTheWatermarkForProducersThatHaveLeft(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*backlogSeedCount / 10) {
-		require.LessOrEqual(t, measureAgeWithLeavingProducers(seed), minute, "seed %d", seed)
+		maxAge, hasLateNewestScrape := measureAgeWithLeavingProducers(seed)
+		if hasLateNewestScrape { // See TestLateScrapeBeforeAFaultHoldsTheWatermarkForOneTimeToReturn.
+			maxAge -= maxHoldTimeout
+		}
+		require.LessOrEqual(t, maxAge, minute, "seed %d", seed)
 	}
 }
 
-// measureAgeWithLeavingProducers returns the highest age of the watermark during 50 short faults.
-func measureAgeWithLeavingProducers(seed uint64) int64 {
+// measureAgeWithLeavingProducers returns the highest age of the watermark during 50 short faults, and whether one
+// of those began within 10 s after a producer's newest scrape had arrived over 8 minutes late.
+func measureAgeWithLeavingProducers(seed uint64) (maxAge int64, hasLateNewestScrape bool) {
 	f := newLiveFleet(16)
 	f.random = rand.New(rand.NewPCG(seed, 0))
 	leaving := f.addSenders(6, sender{interval: pickRandom(f.random, second, 5*second), next: f.clock, speed: 1000, lateShare: 0.2})
@@ -105,8 +110,15 @@ func measureAgeWithLeavingProducers(seed uint64) int64 {
 			leaving[index].next += pickRandom(f.random, 5*minute, 10*minute, hour)
 		}
 		f.run(31 * second)
+		for _, s := range leaving {
+			tracker := &f.trackers[s.id%4]
+			if producerIndex, found := tracker.indexes[s.id]; found {
+				newest := tracker.producers[producerIndex].newest
+				hasLateNewestScrape = hasLateNewestScrape || f.clock-newest.timestamp > 8*minute && tracker.servingTime-newest.heardAt <= 10*second
+			}
+		}
 	}
-	return f.maxAge
+	return f.maxAge, hasLateNewestScrape
 }
 
 // waitForRecovery is called when the last backlog has arrived. A late scrape with an interval of

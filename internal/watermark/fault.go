@@ -88,6 +88,9 @@ func (m *Machine) isDelayedByFault(observation Observation) bool {
 // last fault, and at the latest at the serving time endsAt, maxFaultHold after its own.
 type faultHold struct{ floor, endsAt int64 }
 
+// getFaultTime returns a serving time.
+func (h faultHold) getFaultTime() int64 { return h.endsAt - maxFaultHold }
+
 // trackFaults advances the serving time to a barrier, and records any fault since the previous one.
 func (t *Tracker) trackFaults(request Request) {
 	elapsed := max(request.Clock-t.clock, 0)
@@ -122,7 +125,6 @@ func (t *Tracker) recordOutage(request Request, length int64) {
 	lastWatermark := cmp.Or(t.watermark, request.LiveWatermark)
 	for index := range t.producers {
 		p := &t.producers[index]
-		p.assumeResumption(t.servingTime)
 		// An outage moves heardAt, so the time since the last write bounds how often that happens.
 		if !p.isExpected() || p.getSilence(t.servingTime) >= silenceTimeout || t.servingTime-p.newest.heardAt >= p.getPeriod()+silenceTimeout {
 			continue
@@ -146,7 +148,7 @@ func (t *Tracker) recordFault(request Request, served, age int64) {
 		p := &t.producers[index]
 		if request.LiveWatermark == 0 {
 			p.isInterrupted = p.isInterrupted || faultTime-p.newest.heardAt < maxHoldTimeout
-		} else if p.assumeResumption(faultTime); p.isExpected() && p.mayReturn(faultTime) {
+		} else if p.isExpected() && p.mayReturn(faultTime) {
 			p.recordFault(request, t.servingTime, served, request.Clock-t.clock-served)
 			if request.Clock-age-faultStart > catchUpAge {
 				p.longFaultEnd = request.Clock - age
@@ -177,14 +179,14 @@ func (t *Tracker) getFaultStart(savedTimestamp int64) int64 {
 
 // getLastFaultTime returns a serving time. It requires a faultHold.
 func (t *Tracker) getLastFaultTime() int64 {
-	return t.faultHolds[len(t.faultHolds)-1].endsAt - maxFaultHold
+	return t.faultHolds[len(t.faultHolds)-1].getFaultTime()
 }
 
 // isMostlyServing reports whether the outages since the oldest faultHold were short, and took at most a quarter of the time.
 // It is then unlikely that all retries of a sender met one, so they count toward maxFaultHold and do not hold the watermark.
 func (t *Tracker) isMostlyServing(clock int64) bool {
 	return len(t.faultHolds) > 0 && t.longOutageAt < t.faultHolds[0].floor &&
-		4*(t.servingTime-(t.faultHolds[0].endsAt-maxFaultHold)) >= 3*(clock-t.faultHolds[0].floor)
+		4*(t.servingTime-t.faultHolds[0].getFaultTime()) >= 3*(clock-t.faultHolds[0].floor)
 }
 
 func (t *Tracker) expireFaultHolds(clock int64) {

@@ -66,6 +66,7 @@ func (p *producer) getScrape(index int) *scrape {
 
 // retireNewest is called before a newer scrape replaces p.newest.
 func (p *producer) retireNewest() {
+	p.evictCompleteScrape()
 	if count := len(p.unsettled); count == maxUnsettledScrapes {
 		p.newest.awaitedSince = p.unsettled[count-1].awaitedSince // It replaces that scrape, and ends its gap.
 	}
@@ -74,6 +75,24 @@ func (p *producer) retireNewest() {
 		p.insertUnsettled(len(p.unsettled), p.newest)
 	} else {
 		p.settled = p.newest
+	}
+}
+
+// evictCompleteScrape makes room in a full list. Of the complete scrapes, it removes the one that leaves
+// the shortest gap. A long gap would make each late scrape in it count as a backlog that is arriving.
+func (p *producer) evictCompleteScrape() {
+	if len(p.unsettled) < maxUnsettledScrapes {
+		return
+	}
+	evictedIndex, minGap := -1, int64(Unbounded)
+	for index, s := range p.unsettled {
+		gap := p.getScrape(index+1).timestamp - p.getScrape(index-1).timestamp
+		if s.samples >= p.getScrapeSize() && gap < minGap {
+			evictedIndex, minGap = index, gap
+		}
+	}
+	if evictedIndex >= 0 {
+		p.unsettled = slices.Delete(p.unsettled, evictedIndex, evictedIndex+1)
 	}
 }
 
@@ -90,6 +109,7 @@ func (p *producer) addToOlderScrape(write Write, servingTime int64) {
 		}
 		return
 	}
+	p.evictCompleteScrape()
 	index, _ := slices.BinarySearchFunc(p.unsettled, write.Timestamp-sameScrapeSpan+1,
 		func(s scrape, timestamp int64) int { return cmp.Compare(s.timestamp, timestamp) })
 	next := p.getScrape(index)

@@ -136,3 +136,27 @@ func TestRepeatedFaultsHoldTheWatermarkForADelayedProducerThatStopped(t *testing
 		f.requireRecovery(t)
 	}
 }
+
+// The two histories are equal until the sender retries. In the second, its scrape was the last, and short faults recur.
+func TestLateScrapeBeforeAFaultHoldsTheWatermarkForOneTimeToReturn(t *testing.T) {
+	t.Parallel()
+	for _, hasEnded := range []bool{false, true} {
+		f := newLiveFleet(8)
+		s := f.addSenders(1, sender{interval: 5 * second, next: f.clock, speed: 1000})[0]
+		f.run(2 * minute)
+		s.end = s.next - 1
+		f.run(560 * second)
+		s.end = s.next
+		f.run(second)
+		if s.resumeAt = f.clock + 89*second; !hasEnded {
+			s.end = 0
+		}
+		for range 20 {
+			f.stopCluster(3 * second)
+			f.run(31 * second)
+		}
+		require.Empty(t, f.refusedIDs)
+		require.Greater(t, f.maxAge, minute)
+		require.Less(t, f.maxAge, maxHoldTimeout+30*second)
+	}
+}

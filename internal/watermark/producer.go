@@ -181,14 +181,6 @@ func (p *producer) continuesInOrder(timestamp, servingTime int64) bool {
 	return timestamp >= p.newest.timestamp+sameScrapeSpan && p.isNextInTime(p.newest, timestamp) && servingTime-p.newest.heardAt <= p.getPeriod()+overdueAfter
 }
 
-// assumeResumption is called for a fault at faultTime. A scrape that follows the previous one in order, after a silence, is
-// either a late one or the start of a backlog. Only the next scrape shows which, and the fault may have refused that.
-func (p *producer) assumeResumption(faultTime int64) {
-	if p.lastGap != 0 && p.lastGap <= p.interval*3/2 && faultTime-p.newest.heardAt <= p.getPeriod()+overdueAfter {
-		p.heardAt = max(p.heardAt, p.newest.heardAt)
-	}
-}
-
 func (p *producer) startScrape(write Write, entry uint32, now, servingTime int64) {
 	step := write.Timestamp - p.newest.timestamp
 	p.retireNewest()

@@ -52,11 +52,35 @@ func isUnorderedBacklogRefused(seed uint64) bool {
 	return len(f.refusedIDs) > 0
 }
 
-// An expected failure: the watermark must be at most a minute old, as in
-// TestShortFaultsDoNotHoldTheWatermarkForProducersThatHaveLeft.
-func TestLateScrapesOfProducersThatHaveLeftCanHoldTheWatermark(t *testing.T) {
+// With seed 167, a producer returns with a gap and sends more than maxUnsettledScrapes before that times out. A fifth of them are late.
+func TestLateScrapesInAForgottenRangeDoNotRenewAGap(t *testing.T) {
 	t.Parallel()
-	assert.Greater(t, measureAgeWithLeavingProducers(167), minute)
+	maxAge, _ := measureAgeWithLeavingProducers(167)
+	assert.LessOrEqual(t, maxAge, maxGapTimeout+minute)
+}
+
+// The sender has paused, and has delivered part of a scrape, one scrape, or less than a tenth of its pause.
+func TestSenderThatHasResumedWithOneScrapeHasTheTimeToReturn(t *testing.T) {
+	t.Parallel()
+	for _, interval := range []int64{5 * second, 15 * second, minute} {
+		for _, outage := range []int64{3 * second, 150 * second, 12 * minute} {
+			for _, hasEarlierFault := range []bool{false, true} {
+				for _, resumedTime := range []int64{second, interval + second, 20 * second} {
+					f := newLiveFleet(4)
+					s := f.addQueueSender(queueSender{id: 100, interval: interval, rate: 1.05, backoff: 89 * second})
+					f.run(4 * minute)
+					s.retryAt = f.clock + 520*second
+					if f.run(500 * second); hasEarlierFault {
+						f.stopCluster(3 * second)
+					}
+					f.run(s.retryAt - f.clock + resumedTime)
+					f.stopCluster(outage)
+					f.run(20 * minute)
+					assert.Empty(t, f.refusedIDs, "interval of %d s, outage of %d s after %d s, earlier fault %t", interval/second, outage/second, resumedTime/second, hasEarlierFault)
+				}
+			}
+		}
+	}
 }
 
 func TestGapOfABacklogIsAwaitedForAWholeScrapeInterval(t *testing.T) {
@@ -79,7 +103,8 @@ func TestUnorderedBacklogOfInfrequentScrapesIsAccepted(t *testing.T) {
 // With seed 71, one late scrape at the edge of the lateness window adds an expired producer again, which then sends current scrapes.
 func TestFaultsDoNotRenewTheGapAfterOneLateScrape(t *testing.T) {
 	t.Parallel()
-	assert.LessOrEqual(t, measureAgeWithLeavingProducers(71), maxGapTimeout+minute)
+	maxAge, _ := measureAgeWithLeavingProducers(71)
+	assert.LessOrEqual(t, maxAge, maxGapTimeout+minute)
 }
 
 // The writes resemble those of TestFaultsDoNotRenewTheGapAfterOneLateScrape, but an outage has delayed them.

@@ -99,6 +99,7 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 	}
 	// An older write shows that the producer goes on only as part of a backlog that is arriving.
 	if write.Timestamp > p.newest.timestamp-sameScrapeSpan {
+		t.confirmResumption(p, write.Timestamp)
 		p.recordHeard(write.Timestamp, t.servingTime, len(t.faultHolds) > 0, t.isMostlyServing(t.clock))
 		p.recordReturn(t.servingTime)
 	}
@@ -182,6 +183,9 @@ func (t *Tracker) Progress(request Request, now int64) Progress {
 	for index := range t.producers {
 		if p := &t.producers[index]; p.isTracked(request) {
 			progress.addProducer(p, request, now, t.servingTime, request.FaultEnd > t.clock)
+			if t.mayHaveResumed(p, request.FaultEnd > t.clock) {
+				progress.includeBounds(0, Unbounded, request.getRefusalLimit(p.newest.timestamp), SlowProducers{})
+			}
 		}
 	}
 	for _, hold := range t.faultHolds {
