@@ -87,18 +87,31 @@ const ReplacesSamples = 1<<7 | UsesVersion3
 
 // replaceSamples applies a write with ReplacesSamples. Its samples have already passed deduplication.
 func (a *appender) replaceSamples() {
-	idsByTime := map[int64][]runs.Run{}
-	for index, id := range a.write.references {
-		if timestamp := a.write.timestamps[index]; id != store.NoSeries {
-			idsByTime[timestamp] = append(idsByTime[timestamp], runs.Run{Start: id, End: id + 1})
-		}
-	}
-	for _, timestamp := range slices.Sorted(maps.Keys(idsByTime)) {
-		a.replica.store.RetractSamples(runs.Normalize(idsByTime[timestamp]), timestamp, timestamp)
+	idsByRange := a.groupReplacedRanges()
+	for _, times := range slices.SortedFunc(maps.Keys(idsByRange), func(a, b [2]int64) int { return slices.Compare(a[:], b[:]) }) {
+		a.replica.store.RetractSamples(runs.Normalize(idsByRange[times]), times[0], times[1])
 	}
 	for index := range a.outcomes {
 		a.appendSampleAt(index, a.write.timestamps[index])
 	}
+}
+
+// groupReplacedRanges returns, by first and last timestamp, the series whose stored samples in that range
+// are all in the write. Each range costs a tombstone, so it is as long as possible.
+func (a *appender) groupReplacedRanges() map[[2]int64][]runs.Run {
+	ids, timestamps, idsByRange := a.write.references, a.write.timestamps, map[[2]int64][]runs.Run{}
+	for start, end := 0, 1; start < len(ids); start, end = end, end+1 {
+		id := ids[start]
+		if id == store.NoSeries {
+			continue
+		}
+		for end < len(ids) && ids[end] == id && timestamps[end] > timestamps[end-1] && !a.replica.store.HasSample(id, timestamps[end-1]+1, timestamps[end]-1) {
+			end++
+		}
+		times := [2]int64{timestamps[start], timestamps[end-1]}
+		idsByRange[times] = append(idsByRange[times], runs.Run{Start: id, End: id + 1})
+	}
+	return idsByRange
 }
 
 func (r *Replica) finishDeletion(id uint64) (wasPending bool) {

@@ -1,11 +1,15 @@
 package partition
 
 import (
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+
+	"panedb/internal/store"
 )
 
 func TestPendingDeletionAppliesOnceAndSparesLaterWrites(t *testing.T) {
@@ -42,4 +46,27 @@ func TestDeletionSweepSparesKeptAndLaterDeletions(t *testing.T) {
 	require.Nil(t, applyCommand(local, EncodeDeletionSweep(2, []uint64{1})))
 	require.Equal(t, []testSample{{"a", 1, 1}, {"a", 3, 1}}, readSamples(t, local, applyBarrier(t, local, 1, 10)))
 	require.Equal(t, []uint64{1, 3}, local.store.ListPendingDeletions())
+}
+
+func TestPendingDeletionSparesExactlyTheReplacedSamples(t *testing.T) {
+	all := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".+")}}
+	for seed := range uint64(20) {
+		random, local := rand.New(rand.NewPCG(seed, 0)), openTestReplica(t, t.TempDir(), nil)
+		var saved, replaced []testSample
+		for series := range 3 {
+			for offset := random.Int64N(3) + 1; offset < 40; offset += random.Int64N(3) + 1 {
+				if saved = append(saved, testSample{fmt.Sprint(series), offset, random.Float64()}); random.IntN(4) > 0 {
+					replaced = append(replaced, saved[len(saved)-1])
+				}
+			}
+		}
+		applyCommand(local, encodeSamples(local, 0, saved...))
+		require.Nil(t, applyCommand(local, EncodeDeletionBegin(1, 0, all, math.MinInt64, math.MaxInt64)))
+		for range 2 { // A write is retried after a lost reply.
+			require.Nil(t, applyCommand(local, encodeSamples(local, store.BypassLateness|store.Imported|ReplacesSamples, replaced...)))
+		}
+		require.Equal(t, saved, readSamples(t, local, applyBarrier(t, local, 1, 50)), "seed %d", seed)
+		require.Nil(t, applyCommand(local, EncodeDeletionFinish(1, nil, 0, 0)))
+		require.Equal(t, replaced, readSamples(t, local, applyBarrier(t, local, 2, 50)), "seed %d", seed)
+	}
 }
