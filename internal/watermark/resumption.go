@@ -26,6 +26,6 @@ func (t *Tracker) confirmResumption(p *producer, timestamp int64) {
 	if t.mayHaveResumed(p, false) && t.servingTime > p.newest.heardAt && p.isNextInTime(p.newest, timestamp) {
 		p.heardAt, p.isInterrupted = t.servingTime, true
 		p.catchUp.start(0, catchUpTimeout)
-		p.catchUp.faultTime += t.servingTime-p.newest.heardAt
+		p.catchUp.faultTime += t.servingTime - p.newest.heardAt
 	}
 }
