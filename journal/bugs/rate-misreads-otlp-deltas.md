@@ -30,6 +30,8 @@ Markers still refused a job that mixes temporalities under one name as a whole, 
 
 A query compares the markers and the series of its whole range. So it is also refused if a marked point was deleted, and the series has another sample in that range. Points that 67b4063 stored have no marker, and fall under the limit above once their deltas are gone. Tests: `TestRateOverAStoredAggregateOfDeltasStaysRefusedWithoutThem`, `TestRateOverARecordedSumOfDeltasIsRefusedWithoutTheDeltasOrTheRule`.
 
+**Unions.** The check moves the query's matchers to the selectors of the rule. They did not pass `or on (...)`, `topk` or a constant `label_replace`, so all series of such a union were refused. The first two change no row, so the check now removes them; the filter evaluates the third. `TestRateIsRefusedOnlyForTheSeriesOfAUnionThatComeFromDeltas`. Still refused: a series whose deltas the left side of `or` hides, and one that only a computed label tells apart. Both need the rule to be evaluated in the check.
+
 **Test.** `TestRateIsRefusedExactlyIfItReadsADelta`, `TestRateReadsCumulativeSeriesBesideDeltasOfManyJobs` (with the limit), `TestOpenTelemetryDeltasAddUpOverTime`, `TestRateOverARecordedCopyOfDeltasIsRefused`, `TestLabelOfAStoredPointRefusesARateOnlyForACopy`, `TestOnlyMarkersOfSelectedSeriesRefuseARate`.
 
 **Cost.** One search of the index for a counter function over a name that has had deltas. In a cluster with markers, also one read of one partition for each epoch. Neither is measured.

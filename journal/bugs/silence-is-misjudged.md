@@ -7,7 +7,20 @@ Found by a model's independent test: 3,000 simulated histories with one delayed 
 - **Cause:** A sender counted as silent until it had delivered a tenth of its pause, so that one late scrape is no backlog. An outage in that time gave it no hold, and its whole backlog was refused.
 - **Fix:** A second scrape that follows in order, within an interval, ends the silence.
 - **Failed:** Doing so just after a fault too. Late scrapes of producers that had left then made the watermark 541 s old in one more of 200 histories.
-- **Open:** An outage between its first and second scrape. Just after another fault, a sender still needs the tenth.
+
+That left an outage between the first and the second scrape. Until the second, the sender equals a producer that has left, and whose last scrape was late. So any fix ages the watermark in that history too. The cost below is the number of 600 seeds of `measureAgeWithLeavingProducers` in which it becomes over a minute old.
+
+| Option | Seeds | Oldest |
+|---|---|---|
+| No protection | 19 | 1,164 s, for the reason below |
+| The protection of any sender, which faults renew for 9 minutes (commit 2f6eb000) | 109 | 654 s |
+| One time to return, in which the producer's samples are a backlog and any write confirms it | 60 | 1,162 s: a current scrape confirmed a catch-up over the absence |
+| One time to return, which only the next write in order confirms (chosen) | 40 | 554 s, as without it |
+
+- **Second fix:** `resumption.go`. It derives its state from the fault holds, so no checkpoint changes.
+- **Checked:** 432 histories of a sender that resumes after 200 or 520 s, with each order of delivery and faults of 3 s to 12 minutes. Five lose samples, all in an order that loses them without a fault too.
+- **Wrong at first:** A long outage had ended the catch-up before the second scrape, so the confirmation restarts it. A producer that was current before the outage got a second time to return. So did one that had ended within loaded history.
+- **Open:** A sender whose every retry in those 100 s meets another fault.
 
 ## An unordered backlog of infrequent scrapes
 
@@ -18,7 +31,7 @@ Found by a model's independent test: 3,000 simulated histories with one delayed 
 
 ## Late scrapes of producers that have left
 
-**Open.** With 200 seeds instead of 10, `TestShortFaultsDoNotHoldTheWatermarkForProducersThatHaveLeft` fails for 8, as with 67b4063. The watermark becomes 64 to 1,164 s old.
+**Bounded, but open.** With 200 seeds instead of 10, `TestShortFaultsDoNotHoldTheWatermarkForProducersThatHaveLeft` fails for 8, as with 67b4063. The watermark becomes 64 to 1,164 s old.
 
 ### The regression of seed 71, from 127 s to 991 s
 
@@ -37,7 +50,16 @@ Each option also ran 1,500 histories of a sender that pauses for about the laten
 
 By reasoning, one history loses protection: a real sender with the writes of seed 71 and no long outage, which retries the gap only after its timeout.
 
+### Seed 167, which had no bound
+
+- **Cause:** A producer with an interval of 1 s returned with a gap, and filled the list of 256 unsettled scrapes before that timed out. A full list replaced its last entry, which left one artificial gap of minutes. Each ordinary late scrape in it earned the credit of a long backlog, and renewed the timeouts of all gaps.
+- **Fix:** A full list evicts the complete scrape that leaves the shortest gap. The age is now 152 s. 1,500 seeds of the tests of random faults refuse nothing, as before.
+- **Failed:** Evicting only scrapes that had arrived on schedule. The late ones then filled the list.
+
 ### What remains
 
-- **Seed 156, 552 s:** One late scrape adds an expired producer again, without its silence. A fault follows within 100 s, and recurring faults await it for 9 minutes. Until then it equals a sender that has resumed with one scrape, so this and the first open bug need opposite decisions on the same writes.
-- **Seeds 63, 148 and 167, up to 1,164 s:** No catch-up is confirmed. The producer is current again, and the gap of its absence is part of a fault's backlog. What keeps renewing that gap for seed 167 was not traced; the credit of late scrapes is the likely cause.
+In each traced case the writes equal those of a sender that is owed a wait. Nobody else has checked that yet, so it is not listed as a limit.
+
+- **Seeds 156 and 545, 9 minutes:** One late scrape adds an expired producer again, without its silence. A fault follows within 100 s, and recurring faults await it as any new sender.
+- **Seeds 63, 148 and most others, up to 170 s:** The producer is current again, and the gap of its absence is part of a fault's backlog until it times out.
+- **Seed 595, 263 s:** Late scrapes arrive at the end of that gap, as those of a backlog do that comes newest first.
