@@ -2,7 +2,7 @@
 
 ## Problem
 
-Teams are to share a cluster, and each must see exactly what a private cluster would show. One cache key without the tenant is a leak. Tiles are about to be stored on disk, where a wrong key would last, so the keys come before the feature. No request can name a tenant yet.
+Teams are to share a cluster, and each must see exactly what a private cluster would show. One cache key without the tenant is a leak. Tiles are about to be stored on disk, where a wrong key would last, so the keys come before the feature. [Tenants](tenants.md) has the decisions of the feature.
 
 ## Options
 
@@ -30,17 +30,11 @@ For `anonymous`, a selection costs one more lookup of a label name in each index
 | Graph nodes, answers and candidates | `NodeID` |
 | Statistics and calibrations of placement | The key of a population |
 | Change epochs of a metric | The hash of the metric; `QualifyName` in replies |
-| Plans, levels, delta names, restricted texts | Each tenant has its own `query.Engine` |
+| Plans, levels, delta names, restricted texts | `tenantKey`; a restricted text is a function of the text alone |
 | Syntax trees, regular expressions | Not needed: they are functions of a text |
 
 One evaluation may carry summaries of several tenants, as an advance does. The node that serves it opens readers for each in turn.
 
-## What the feature still needs
+## Shared bounds
 
-- **Writes.** `Batch.BindKey` must append the label, and **refuse a key that already has it**. Labels are validated only when a series is created, so an anonymous client could otherwise hash to another tenant's existing series. Route by the labels without it, and exempt it from validation and label limits.
-- **Commands that still mean `anonymous`:** deletion, retraction and `Store.MatchSeries` need the tenant in the log. Pairs, delta names, OTLP state, metric metadata and series limits need it in their keys.
-- **Callers that pass `anonymous`:** the engine of a node, rules, backup, cardinality and the list of lagging producers. A backup of samples would skip other tenants.
-- **Engines.** A node needs one for each tenant, with shared metrics and one memory limit for their graphs, and must dispatch forwarded queries by their tenant. An engine refuses another tenant's.
-- **A version gate.** A node of an earlier release cannot decode a tenant, and would show its series to everyone.
-- **Shared bounds.** An import or a deletion invalidates results by partition, and `GetOldestTime` covers all tenants. Both cost only time, but `explain` shows prices that depend on them.
-- The header, `a|b`, tokens, limits, fairness, the query log, placement's status, the UI and the ruler API.
+An import or a deletion invalidates results by partition, and `GetOldestTime` covers all tenants. Both cost only time, but `explain` shows prices that depend on them.

@@ -41,6 +41,7 @@ func (e *statusError) Error() string { return e.message }
 type client struct {
 	http        *http.Client
 	bearerToken string
+	hasTenants  bool
 	urls        []string
 	// isUnready is parallel to urls. A failed readiness check or a request without a reply sets it,
 	// and a successful check clears it.
@@ -49,7 +50,7 @@ type client struct {
 }
 
 func newClient(config *Config) *client {
-	c := &client{bearerToken: config.BearerToken, isUnready: make([]atomic.Bool, len(config.Targets))}
+	c := &client{bearerToken: config.BearerToken, hasTenants: config.Tenants > 0, isUnready: make([]atomic.Bool, len(config.Targets))}
 	for _, target := range config.Targets {
 		c.urls = append(c.urls, strings.TrimRight(target, "/"))
 	}
@@ -182,7 +183,7 @@ func (c *client) sendQuery(ctx context.Context, request queryRequest, keepBody b
 		}
 		response.sent = time.Now()
 		header, response.size, err = c.sendRequest(ctx, c.pickServer(), http.MethodPost, path,
-			http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}, []byte(form.Encode()), output)
+			c.newQueryHeader(request.text), []byte(form.Encode()), output)
 		response.body, response.ended = body.Bytes(), time.Now()
 		if _, refused := errors.AsType[*statusError](err); err == nil || refused || ctx.Err() != nil {
 			break

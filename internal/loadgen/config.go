@@ -47,6 +47,7 @@ type Workload struct {
 	Seed             uint64          `default:"1" help:"Seed of the fleet, its samples and the query mix."`
 	Hosts            int             `default:"600" help:"Size of the fleet, in hosts of 500 series. Full size is 60000."`
 	Fleets           int             `help:"If not 0, this many fleets of --hosts, each with its own seed, fleet label, panels and rules, plus a tenth of one fleet's panels and rules across all of them."`
+	Tenants          int             `help:"If not 0, divide --hosts among this many fleets, each of which is a tenant (X-Scope-OrgID)."`
 	NativeHistograms bool            `help:"Add a native histogram beside each classic request histogram, and its quantile panels."`
 	PodChurn         float64         `default:"0.3" help:"Fraction of the Kubernetes pods replaced per hour. High churn is 2.5."`
 	SeriesPerHost    int             `default:"500" help:"Series per Moraine host. The built-in queries need at least 60."`
@@ -239,6 +240,12 @@ func (w Workload) WriteRuleFiles(outputDirectory string) error {
 // Build returns the workload's fleet and initial query mix, whose panels name the pods that exist
 // at queryTime. The rules do not depend on queryTime.
 func (w Workload) Build(queryTime time.Time) (*fleet.Fleet, *querymix.Mix, error) {
+	if w.Tenants != 0 {
+		if w.Tenants < 0 || w.Hosts%w.Tenants != 0 || w.Fleets != 0 || w.Name == Kubernetes {
+			return nil, nil, fmt.Errorf("--tenants is %d; it must divide --hosts, and excludes --fleets and --workload kubernetes, whose panels need recording rules", w.Tenants)
+		}
+		w.Fleets, w.Hosts = w.Tenants, w.Hosts/w.Tenants
+	}
 	if w.Fleets > 0 && w.PooledQuantiles {
 		return nil, nil, errors.New("--fleets cannot restrict the panels of --pooled-quantiles to one fleet; omit one of the flags")
 	}
@@ -258,7 +265,7 @@ func (w Workload) Build(queryTime time.Time) (*fleet.Fleet, *querymix.Mix, error
 	}
 	config := querymix.Config{
 		Seed: fleet.Hash(w.Seed, w.QuerySeed), Panels: scale(w.Panels, fullPanels, 20), Alerts: scale(w.Alerts, fullAlerts, 4),
-		HasRealClients: w.Name != Moraine, Time: queryTime,
+		HasRealClients: w.Name != Moraine, Time: queryTime, OmitsGlobal: w.Tenants > 0,
 		ShufflePopularity: w.QuerySeed != 0, OtherSteps: w.OtherSteps, PooledQuantiles: w.PooledQuantiles,
 	}
 	for _, step := range w.OtherSteps {

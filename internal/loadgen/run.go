@@ -289,7 +289,7 @@ func (r *run) buildReport() *report.Report {
 		Name: c.Name, Seed: c.Seed, Hosts: c.Hosts, Series: r.fleet.SeriesCount(), Panels: len(r.mix.ListPanels()) - len(r.mix.Alerts),
 		Replicas: cmp.Or(c.Replicas, min(3, len(c.Targets))), Sender: c.Sender, Scenario: c.Scenario,
 		History: c.History.String(), Warmup: c.Warmup.String(), StartTime: int64(c.StartTime), Shards: c.Shard.Count,
-		Fleets: c.Fleets, HasPairs: c.Pairs, UsesOTLP: c.Protocol == OTLP, HasNativeHistograms: c.NativeHistograms,
+		Fleets: c.Fleets, Tenants: c.Tenants, HasPairs: c.Pairs, UsesOTLP: c.Protocol == OTLP, HasNativeHistograms: c.NativeHistograms,
 	}
 	if c.Name == Kubernetes {
 		workload.PodChurn = c.PodChurn

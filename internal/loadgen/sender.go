@@ -130,7 +130,7 @@ func newReplicaSenders(e *environment, externalLabels ...labels.Label) (senders 
 		for range queueCount {
 			s.onTimeQueues = append(s.onTimeQueues, make(chan writeRequest, max(requestQueue/queueCount, minRequestQueue)))
 		}
-		s.lateQueue, s.batches = make(chan writeRequest, requestQueue), make([]writeRequest, serverCount*batchQueues)
+		s.lateQueue, s.batches = make(chan writeRequest, requestQueue), make([]writeRequest, cmp.Or(e.config.Tenants, serverCount)*batchQueues)
 		s.bulkSlots = make(chan struct{}, max(1, e.config.WriteConcurrency/bulkWeight))
 		s.requests = e.ledger.addSender(e.schedule.historyStart)
 		senders = append(senders, s)
@@ -271,9 +271,9 @@ func (s *sender) dispatchDelivery(ctx context.Context, d delivery) {
 		s.released = append(s.released, newScrapeRequest(segment, d))
 	case d.kind == bulk:
 		segment.ScrapeCount = s.schedule.countBulkScrapes(d.target, d.number)
-		s.addToBatch(ctx, 0, segment, d.due)
+		s.addToBatch(ctx, s.findServer(d.target, true)*batchQueues, segment, d.due)
 	case !isLate && s.isBatched(d.target):
-		server := d.target.Sender / s.config.Shard.Count % (len(s.batches) / batchQueues)
+		server := s.findServer(d.target, false)
 		if s.config.Protocol == OTLP { // A collector batches whole scrapes.
 			s.addToBatch(ctx, server*batchQueues+d.target.Index%batchQueues, segment, d.due)
 			return
@@ -386,7 +386,7 @@ func (s *sender) sendRequest(ctx context.Context, request writeRequest) {
 	}
 	var body []byte
 	*buffer, body, request.sampleCount = encodeRequest(*buffer, request.segments)
-	retried, err := s.writeWithRetries(ctx, protocol, body)
+	retried, err := s.writeWithRetries(ctx, s.withTenant(protocol, request.segments[0].Target), body)
 	if ctx.Err() != nil {
 		s.recordUnfinished(request)
 		return

@@ -8,39 +8,47 @@ import (
 	"panedb/internal/topology"
 )
 
-// applyMemoryShares removes from the solution what exceeds a tenant's share of budget, least beneficial first.
-// With ModeAuto the other tenants get that memory.
+// applyMemoryShares keeps each tenant within its share of budget. With ModeAuto the other tenants get the memory that this frees.
 func (p *problem) applyMemoryShares(mode Mode, budget int64) {
 	if p.getMemoryShare == nil {
 		return
 	}
-	usedBytes, isLimited, isChosen := map[tenant.ID]int64{}, map[tenant.ID]bool{}, slices.Clone(p.solution.IsChosen)
+	isKept := p.trimToShares(budget)
+	if mode == ModeAuto && !slices.Equal(isKept, p.solution.IsChosen) {
+		// Smaller summaries may replace one that exceeds the share by itself.
+		p.solveWithout(budget, func(c *candidate, share float64) bool { return float64(c.Bytes) > share*float64(budget) })
+		if isKept = p.trimToShares(budget); !slices.Equal(isKept, p.solution.IsChosen) {
+			p.solveWithout(budget, func(c *candidate, _ float64) bool { return !isKept[c.index] })
+		}
+	} else if !slices.Equal(isKept, p.solution.IsChosen) {
+		p.solution = solver.Evaluate(p.prices, isKept)
+	}
+}
+
+// trimToShares returns solution.IsChosen without the least beneficial summaries of the tenants that exceed their shares.
+func (p *problem) trimToShares(budget int64) (isKept []bool) {
+	usedBytes, isKept := map[tenant.ID]int64{}, slices.Clone(p.solution.IsChosen)
 	for _, c := range p.listChosen() {
 		id := c.summary.Tenant
 		if share := p.getMemoryShare(id); share > 0 && float64(usedBytes[id]+c.Bytes) > share*float64(budget) {
-			isLimited[id], isChosen[c.index] = true, false
+			isKept[c.index] = false
 		} else {
 			usedBytes[id] += c.Bytes
 		}
 	}
-	if len(isLimited) == 0 {
-		return
-	}
-	bytePrice := p.solution.BytePrice
-	if mode == ModeAuto {
-		prices := p.prices
-		prices.Candidates = slices.Clone(prices.Candidates)
-		for _, c := range p.candidates {
-			// Only a tenant without a share may gain summaries, so none can exceed its own.
-			if !isChosen[c.index] && p.getMemoryShare(c.summary.Tenant) > 0 {
-				prices.Candidates[c.index].Bytes, prices.Candidates[c.index].IsCurrent = budget+1, false
-			}
+	return isKept
+}
+
+// solveWithout replaces the solution. isExcluded is called for the candidates of the tenants that have a share.
+func (p *problem) solveWithout(budget int64, isExcluded func(c *candidate, share float64) bool) {
+	prices := p.prices
+	prices.Candidates = slices.Clone(prices.Candidates)
+	for _, c := range p.candidates {
+		if share := p.getMemoryShare(c.summary.Tenant); share > 0 && isExcluded(c, share) {
+			prices.Candidates[c.index].Bytes, prices.Candidates[c.index].IsCurrent = budget+1, false
 		}
-		solved := solver.Solve(prices)
-		isChosen, bytePrice = solved.IsChosen, solved.BytePrice
 	}
-	p.solution = solver.Evaluate(p.prices, isChosen)
-	p.solution.BytePrice = bytePrice
+	p.solution = solver.Solve(prices)
 }
 
 // selectTenant returns r without the demands and the chosen summaries of other tenants.

@@ -1,6 +1,7 @@
 package tenant_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -61,4 +62,16 @@ func TestZeroIDIsNeverAnonymous(t *testing.T) {
 	decoder := wire.NewDecoder(encoder.Bytes)
 	tenant.Decode(decoder)
 	require.ErrorIs(t, decoder.Err(), wire.ErrMalformed)
+}
+
+func TestClientKeyHashesToItsOwnTenantOnly(t *testing.T) {
+	owner := tenant.MustParse("a")
+	for _, value := range []string{"up", strings.Repeat("x", 255), string(owner.AppendLabel(nil))} {
+		key := serieskey.AppendLabel(nil, "__name__", value)
+		stored := owner.AppendLabel(slices.Clip(key))
+		require.Equal(t, serieskey.Sum(key), serieskey.SumClientKey(key, serieskey.GetTenantMask(nil)))
+		require.Equal(t, serieskey.Sum(stored), serieskey.SumClientKey(key, serieskey.GetTenantMask([]byte("a"))))
+		require.NotEqual(t, serieskey.Sum(stored), serieskey.Sum(key))
+		require.NotEqual(t, serieskey.Sum(stored), serieskey.SumClientKey(stored, serieskey.GetTenantMask(nil)))
+	}
 }

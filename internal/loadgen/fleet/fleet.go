@@ -85,6 +85,8 @@ type Target struct {
 	// Sender numbers the sets of targets that stall, pause and are delayed together: a machine's
 	// targets, or one part of Moraine's exporter.
 	Sender int
+	// MemberIndex is the index of its fleet in Members.
+	MemberIndex int
 	// Interval, Phase (the offset of the scrapes within it) and SendDelay are in milliseconds.
 	Interval, Phase, SendDelay int64
 	// IsExporterPart is set for the targets of a cluster state exporter.

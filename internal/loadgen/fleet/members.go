@@ -18,7 +18,7 @@ func newUnion(config Config) (*Fleet, error) {
 	for index := range members {
 		own := config
 		own.Seed, own.MemberCount = Hash(Hash(config.Seed, 15), uint64(index)), 0
-		own.memberIndex, own.memberName = index, fmt.Sprintf("fleet-%02d", index)
+		own.memberIndex, own.memberName = index, FormatMemberName(index)
 		member, err := New(own)
 		if err != nil {
 			return nil, err
@@ -37,6 +37,7 @@ func newUnion(config Config) (*Fleet, error) {
 		for index := range member.Targets {
 			t := &member.Targets[index]
 			t.Index, t.Sender, t.layout = firstIndex+index, firstSender+t.Sender, union.layouts[t.layout.index]
+			t.MemberIndex = member.memberIndex
 			t.identity.fields[memberField[0]] = member.memberName
 			senderCount = max(senderCount, t.Sender+1)
 		}
@@ -45,6 +46,9 @@ func newUnion(config Config) (*Fleet, error) {
 	}
 	return union, nil
 }
+
+// FormatMemberName returns the value of MemberLabel in the member at index.
+func FormatMemberName(index int) string { return fmt.Sprintf("fleet-%02d", index) }
 
 // GetMemberName returns the value of MemberLabel in a member of a union, and otherwise "".
 func (f *Fleet) GetMemberName() string { return f.memberName }

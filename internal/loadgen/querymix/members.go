@@ -43,6 +43,9 @@ func newUnionMix(f *fleet.Fleet, config Config) *Mix {
 	global := config
 	global.Templates = globalTemplates
 	global.Panels, global.Alerts = (config.Panels+globalShare-1)/globalShare, (config.Alerts+globalShare-1)/globalShare
+	if config.OmitsGlobal {
+		global.Panels, global.Alerts = 0, 0
+	}
 	m := newMix(f, global)
 	for index := range m.Alerts {
 		m.Alerts[index].Class = Global

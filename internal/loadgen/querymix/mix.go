@@ -70,6 +70,8 @@ type Dashboard struct {
 type Config struct {
 	Seed           uint64
 	Panels, Alerts int
+	// OmitsGlobal leaves out the queries across the members of a fleet.
+	OmitsGlobal bool
 	// ShufflePopularity also draws from Seed which windows and templates are the most common.
 	ShufflePopularity bool
 	// HasRealClients selects Grafana's steps and ranges, an external ruler's delays and, for Moraine,

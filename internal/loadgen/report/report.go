@@ -178,6 +178,7 @@ type Workload struct {
 	Shards    int     `json:"shards"`
 	// Fleets is 0 for one fleet without a fleet label. Hosts is the size of each.
 	Fleets              int  `json:"fleets,omitempty"`
+	Tenants             int  `json:"tenants,omitempty"`
 	HasPairs            bool `json:"pairs,omitempty"`
 	UsesOTLP            bool `json:"otlp,omitempty"`
 	HasNativeHistograms bool `json:"native_histograms,omitempty"`

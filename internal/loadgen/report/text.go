@@ -80,6 +80,9 @@ func (w Workload) formatName() string {
 	if w.UsesOTLP {
 		w.Name += ", OTLP"
 	}
+	if w.Tenants > 0 {
+		w.Name += fmt.Sprintf(", %d tenants", w.Tenants)
+	}
 	if w.Fleets > 0 {
 		w.Name += fmt.Sprintf(", %d fleets", w.Fleets)
 	}
