@@ -33,7 +33,7 @@ func (x exportEndpoints) serveFederation(ctx context.Context, e exchange) error 
 	if err != nil {
 		return err
 	}
-	format := expfmt.Negotiate(e.request.Header)
+	format := expfmt.NegotiateAccept(e.request.Header, expfmt.DefaultAcceptedFormats()...)
 	body := bodyStream{exchange: e, contentType: string(format)}
 	var encoded bytes.Buffer
 	encoder := expfmt.NewEncoder(&encoded, format)

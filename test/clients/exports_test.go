@@ -210,7 +210,7 @@ func TestPrometheusReadsRemotelyAndFederates(t *testing.T) {
 	queryPrometheus := func(expression string) (vector model.Vector) {
 		harness.WaitUntil(t, func() error {
 			if reply, err := harness.Send("GET", "http://"+address+"/-/ready", ""); err != nil || reply.Status != http.StatusOK {
-				return fmt.Errorf("the server is not ready: %v", err)
+				return fmt.Errorf("the server is not ready: %w", err)
 			}
 			if runPromtool(t, &vector, "instant", "--time", harness.FormatTime(end), "http://"+address, expression); len(vector) == 0 {
 				return fmt.Errorf("%s is empty", expression)
