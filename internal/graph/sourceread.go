@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
+	"panedb/internal/syncutil"
 )
 
 // sourceRead brings some steps of a source to the epoch of one refresh.
@@ -181,19 +182,20 @@ func (p matrixPart) replaceColumns(columns []*column, previous *column) *column 
 		writers[i] = newColumnWriter(emptyColumn)
 		writers[i].reservePages(countPages(len(matrixRows)))
 	}
-	var points [pageLength]float64
-	// The rows of one page stay in the cache for all steps.
+	var turn syncutil.Turn
+	blockLength := min(len(columns), transposedStepCount)
+	points := make([][transposedRowLength]float64, blockLength)
 	for index := range countPages(len(matrixRows)) {
+		turn.YieldIfDue()
 		rows, before := getPageElements(matrixRows, index), previous.getPage(index)
-		matrix.FillAbsent(points[:])
-		for i, writer := range writers {
-			for offset, row := range rows {
-				if row != noRow {
-					points[offset] = p.Values[int(row)*p.Steps.Count+i]
-				}
+		for from := 0; from < len(columns); from += blockLength {
+			block := points[:min(blockLength, len(columns)-from)]
+			p.transposeRows(block, rows, from)
+			for i := range block {
+				writer := writers[from+i]
+				writer.setPoints(index, block[i][:len(rows)], [2]page{cmp.Or(columns[from+i], emptyColumn).getPage(index), before})
+				before = writer.getPage(index)
 			}
-			writer.setPoints(index, points[:len(rows)], [2]page{cmp.Or(columns[i], emptyColumn).getPage(index), before})
-			before = writer.getPage(index)
 		}
 	}
 	for i, writer := range writers {
@@ -201,6 +203,25 @@ func (p matrixPart) replaceColumns(columns []*column, previous *column) *column 
 		columns[i] = previous
 	}
 	return previous
+}
+
+// transposeRows handles transposedStepCount steps at a time. The padding of transposedRowLength spreads them over the sets of the CPU cache.
+const transposedStepCount, transposedRowLength = 256, pageLength + 8
+
+// transposeRows copies rows of p, which may be noRow, to one element of block for each step from firstStep on.
+// It reads one row at a time, since the CPU cannot prefetch as many streams as a page has rows.
+func (p matrixPart) transposeRows(block [][transposedRowLength]float64, rows []int32, firstStep int) {
+	for offset, row := range rows[:min(len(rows), pageLength)] {
+		if row == noRow {
+			for i := range block {
+				block[i][offset] = matrix.Absent
+			}
+			continue
+		}
+		for i, point := range p.Row(int(row))[firstStep:][:len(block)] {
+			block[i][offset] = point
+		}
+	}
 }
 
 // invertRows returns the index in rows of each row, or noRow.

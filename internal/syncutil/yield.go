@@ -24,21 +24,23 @@ func Yield() {
 	yieldPipes.put(pipe)
 }
 
-// turnDuration is how long a loop runs between two calls of Yield.
-const turnDuration = time.Millisecond
+// A turn lasts half as long as the wait before it, within these bounds. Goroutines that never yield run
+// for maxTurnDuration at a time, and would otherwise starve the loop.
+const minTurnDuration, maxTurnDuration = time.Millisecond, 10 * time.Millisecond
 
 // Turn divides a long computation on one goroutine. The zero value begins at the first call of YieldIfDue.
-type Turn struct{ start time.Time }
+type Turn struct{ end time.Time }
 
-// YieldIfDue calls Yield if the turn has lasted for turnDuration. The caller should hold no mutex.
+// YieldIfDue calls Yield if the turn has ended. The caller should hold no mutex.
 func (t *Turn) YieldIfDue() {
-	if !t.start.IsZero() {
-		if time.Since(t.start) < turnDuration {
-			return
-		}
+	switch now := time.Now(); {
+	case t.end.IsZero():
+		t.end = now.Add(minTurnDuration)
+	case !now.Before(t.end):
 		Yield()
+		waitTime := time.Since(now)
+		t.end = now.Add(waitTime + min(max(waitTime/2, minTurnDuration), maxTurnDuration))
 	}
-	t.start = time.Now()
 }
 
 // yieldPipe is empty between two calls of waitForPoll.

@@ -27,6 +27,7 @@ type worker struct {
 	pool          *Pool
 	wake          chan struct{}
 	isLowPriority bool
+	turn          syncutil.Turn
 	// busyTime is the duration of the units since the thread had waited for runQueueTime in all.
 	busyTime, runQueueTime time.Duration
 }
@@ -60,7 +61,7 @@ func (w *worker) run() {
 		// Without spare processors, Go would run other goroutines and poll the network only after 10 ms. With
 		// them, a yield would only give 10 ms to each runnable goroutine for each turn of a worker.
 		if !w.pool.hasSpareProcessors {
-			syncutil.Yield()
+			w.turn.YieldIfDue()
 		}
 	}
 }
@@ -111,6 +112,7 @@ func (w *worker) waitWake() bool {
 	p.mutex.Unlock()
 	select {
 	case <-w.wake:
+		w.turn = syncutil.Turn{}
 		p.mutex.Lock()
 		return true
 	case <-time.After(idleTimeout):
