@@ -337,7 +337,9 @@ func decodeRequest(decoder *wire.Decoder) operator.Request {
 func (o Outcome) encode(encoder *wire.Encoder) {
 	o.Bounds.encode(encoder)
 	encoder.Count(len(o.Results))
+	var turn syncutil.Turn
 	for i, result := range o.Results {
+		turn.YieldIfDue()
 		encodeResult(encoder, result, o.knownGroups[i])
 	}
 	o.encodeChanges(encoder)

@@ -28,6 +28,7 @@ const (
 func (s *Service) runSaveLoop(ctx context.Context) {
 	// The random phase keeps the nodes from saving at the same time.
 	for pause := rand.N(minSaveInterval); syncutil.Sleep(ctx, pause); {
+		s.config.Summaries.WaitForSpareCapacity(ctx, maxSaveInterval-pause)
 		start := time.Now()
 		if s.Ready() == nil {
 			s.SaveState(ctx)

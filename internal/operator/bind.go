@@ -184,8 +184,8 @@ func (b *binder) bindShape(shapeIndex int) *binding {
 	var bound *binding
 	switch s.Kind {
 	case local.SelectShape:
-		if matchSeries := b.selectors[shapeIndex]; matchSeries != nil {
-			bound = b.bindSeries(matchSeries())
+		if matched, isIndexed := b.selectors[shapeIndex]; isIndexed {
+			bound = b.bindSeries(matched)
 		} else {
 			bound = b.bindSelector(s.filter)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/operator/inputs"
 	"panedb/internal/store"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -43,7 +44,9 @@ func (e *Evaluator) newInputReader(reader *store.Reader) inputs.Reader {
 func (e *Evaluator) visitPartitions(ctx context.Context, partitions []Partition, requestCount int, visit func(index int, reader inputs.Reader) (work.Counts, error)) error {
 	errs := make([]error, requestCount)
 	err := e.newTask(true).Run(ctx, requestCount, func(index int) {
+		var turn syncutil.Turn
 		for i := 0; i < len(partitions) && errs[index] == nil; i++ {
+			turn.YieldIfDue()
 			var counts work.Counts
 			counts, errs[index] = visit(index, e.newInputReader(partitions[i].Reader))
 			work.Record(ctx, counts)

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -71,21 +70,25 @@ func (b *binder) getLabelColumn(name string) *labelColumn {
 }
 
 // indexedSelectors has, by shape, the series of one partition that a selector matches.
-type indexedSelectors map[int]func() runs.List
+type indexedSelectors map[int]runs.List
 
 // newIndexedSelectors returns the new selectors of p, if searching the index for each costs
 // less than reading the labels of boundCount series, which other selectors have been bound to.
-func newIndexedSelectors(p *program, reader *store.Reader, ids runs.List, boundCount int) (selectors indexedSelectors) {
+// It searches at once, because the units of a partition run together and would all wait for the first.
+func newIndexedSelectors(p *program, reader *store.Reader, ids runs.List, boundCount int) indexedSelectors {
 	const seriesPerSearch = 512
+	var indexes []int
 	for index := range p.shapes {
 		if s := &p.shapes[index]; s.isNew && len(s.filter) > 0 {
-			if (len(selectors)+1)*seriesPerSearch > boundCount {
-				return nil
-			} else if selectors == nil {
-				selectors = indexedSelectors{}
-			}
-			selectors[index] = sync.OnceValue(func() runs.List { return reader.MatchSeries(s.Matchers, ids) })
+			indexes = append(indexes, index)
 		}
+	}
+	if len(indexes) == 0 || len(indexes)*seriesPerSearch > boundCount {
+		return nil
+	}
+	selectors := indexedSelectors{}
+	for _, index := range indexes {
+		selectors[index] = reader.MatchSeries(p.shapes[index].Matchers, ids)
 	}
 	return selectors
 }

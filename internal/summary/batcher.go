@@ -2,6 +2,7 @@ package summary
 
 import (
 	"context"
+	"math"
 	"math/bits"
 	"slices"
 	"sort"
@@ -42,17 +43,19 @@ type batchable[Request any] interface {
 	canJoin(first Request, batchCost time.Duration) bool
 }
 
-// batcher starts one batch of each tier at a time: the first waiting request of the tier, and
-// all that can join it. A request to an idle tier runs at once, and batches grow with the load.
+// batcher starts a few batches of each tier at a time: each has the first waiting request of the tier,
+// and all that can join it. A request to an idle tier runs at once, and batches grow with the load.
 type batcher[Request batchable[Request]] struct {
 	tasks *syncutil.TaskGroup
 	// run may call allowNext once it leaves cores idle. The next batch of the tier then overlaps its end.
 	run func(ctx context.Context, requests []Request, allowNext func())
+	// getConcurrency, unless it is nil, returns how many batches of a tier may scan at once. The default is 1.
+	getConcurrency func() int
 
 	mutex   sync.Mutex
 	waiting []*batchMember[Request]
-	// isBlocked reports a running batch that has not called allowNext.
-	isBlocked    [tierCount]bool
+	// scanning has the first member of each running batch that has not called allowNext.
+	scanning     [tierCount][]*batchMember[Request]
 	runnerCounts [tierCount]int
 }
 
@@ -125,7 +128,7 @@ func (b *batcher[Request]) runBatches(ctx context.Context, tier costTier) {
 		allowNext := sync.OnceFunc(func() {
 			b.mutex.Lock()
 			defer b.mutex.Unlock()
-			b.isBlocked[tier] = false
+			b.scanning[tier] = slices.DeleteFunc(b.scanning[tier], func(first *batchMember[Request]) bool { return first == members[0] })
 			b.startRunner(tier)
 		})
 		b.run(ctx, requests, allowNext)
@@ -138,19 +141,29 @@ func (b *batcher[Request]) runBatches(ctx context.Context, tier costTier) {
 
 // startRunner calls runBatches on a new goroutine, if the tier can start a batch. It requires the mutex.
 func (b *batcher[Request]) startRunner(tier costTier) {
-	const maxRunners = 2
-	if b.runnerCounts[tier] < maxRunners && b.findFirst(tier) >= 0 {
+	if b.runnerCounts[tier] <= b.getScanLimit() && b.findFirst(tier) >= 0 {
 		b.runnerCounts[tier]++
 		b.tasks.Start(func(ctx context.Context) { b.runBatches(ctx, tier) })
 	}
 }
 
-// findFirst returns the index of the request that can start a batch of the tier now, or -1. It requires the mutex.
+func (b *batcher[Request]) getScanLimit() int {
+	if b.getConcurrency == nil {
+		return 1
+	}
+	return b.getConcurrency()
+}
+
+// findFirst returns the index of the request that can start a batch of the tier now, or -1. The requests
+// that could have joined a scan wait for its end, so that they share the next. It requires the mutex.
 func (b *batcher[Request]) findFirst(tier costTier) int {
-	if b.isBlocked[tier] {
+	if len(b.scanning[tier]) >= b.getScanLimit() {
 		return -1
 	}
-	return slices.IndexFunc(b.waiting, func(member *batchMember[Request]) bool { return member.tier == tier })
+	return slices.IndexFunc(b.waiting, func(member *batchMember[Request]) bool {
+		sharesScan := func(first *batchMember[Request]) bool { return member.request.canJoin(first.request, math.MaxInt64) }
+		return member.tier == tier && !slices.ContainsFunc(b.scanning[tier], sharesScan)
+	})
 }
 
 // takeBatch returns nothing, which ends the runner, if the tier can start no batch.
@@ -162,8 +175,8 @@ func (b *batcher[Request]) takeBatch(tier costTier) (members []*batchMember[Requ
 		b.runnerCounts[tier]--
 		return nil
 	}
-	b.isBlocked[tier] = true
 	first, all := b.waiting[index], b.waiting
+	b.scanning[tier] = append(b.scanning[tier], first)
 	members, b.waiting = append(members, first), nil
 	batchCost := first.addedCost
 	for _, member := range slices.Delete(all, index, index+1) {
@@ -173,5 +186,6 @@ func (b *batcher[Request]) takeBatch(tier costTier) (members []*batchMember[Requ
 			b.waiting = append(b.waiting, member)
 		}
 	}
+	b.startRunner(tier)
 	return members
 }

@@ -211,6 +211,24 @@ func (o *owner) isOverloaded() bool {
 	return o.backlog.wasCongested() || o.service.config.Queue.IsSaturated()
 }
 
+// WaitForSpareCapacity delays work that no read waits for while the node is overloaded, but at most for timeout.
+func (s *Service) WaitForSpareCapacity(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for s.owner.isOverloaded() && syncutil.Sleep(ctx, maxDispatchInterval) {
+	}
+}
+
+// getScanConcurrency returns the scans of one tier that this owner runs at once. Each has serial phases, and in a
+// small cluster one owner can have most of the waiting reads. With a single scan it would leave the cores idle.
+func (o *owner) getScanConcurrency() int {
+	const coresPerScan, maxScanCount = 2, 3
+	if o.service.CountNodes() >= minHedgingNodeCount {
+		return 1
+	}
+	return min(max(o.service.config.CoreCount/coresPerScan, 1), maxScanCount)
+}
+
 func (o *owner) countCores() int { return o.service.config.CoreCount * o.service.CountNodes() }
 
 func (o *owner) isShortScan(cost time.Duration) bool {

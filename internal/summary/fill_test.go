@@ -143,6 +143,26 @@ func TestAtMostOneBatchOverlapsTheEndOfAnother(t *testing.T) {
 	})
 }
 
+func TestScansOfDifferentMetricsRunConcurrently(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tasks, start := syncutil.NewTaskGroup(), time.Now()
+		defer tasks.Stop()
+		b := batcher[*fillRequest]{tasks: tasks, getConcurrency: func() int { return 2 }, run: func(context.Context, []*fillRequest, func()) { time.Sleep(time.Second) }}
+		metrics, durations := []string{"a", "a", "b", "c", "a", "d"}, make([]time.Duration, 6)
+		var submissions sync.WaitGroup
+		for i, metric := range metrics {
+			request := &fillRequest{descriptor: &descriptor{scanKey: metric}, cost: time.Minute}
+			submissions.Go(func() {
+				_ = b.submit(t.Context(), request, batchOrder{tier: request.getTier(), addedCost: request.cost, maxBatchCost: time.Hour})
+				durations[i] = time.Since(start) / time.Second
+			})
+			synctest.Wait()
+		}
+		submissions.Wait()
+		require.Equal(t, []time.Duration{1, 2, 1, 2, 2, 3}, durations)
+	})
+}
+
 func TestRebuildRunsAloneIfTheRunningBatchExceedsMaxWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tasks, blocked, second := syncutil.NewTaskGroup(), &rebuildRequest{}, &rebuildRequest{}

@@ -145,7 +145,7 @@ func newOwner(s *Service) *owner {
 	for i := range o.loadLocks {
 		o.loadLocks[i] = semaphore.NewWeighted(1)
 	}
-	o.fills.tasks, o.fills.run = s.tasks, o.runFills
+	o.fills.tasks, o.fills.run, o.fills.getConcurrency = s.tasks, o.runFills, o.getScanConcurrency
 	o.liveAccount = s.config.Budget.NewAccount("live-tiles", budget.ClassWrite)
 	o.cacheAccount = s.config.Budget.NewCacheAccount("cached-tiles", func(bytes int64) {
 		o.mutex.Lock()

@@ -29,6 +29,8 @@ type pointRequest struct {
 	failedSteps []int64
 	// maxBytes, unless it is 0, fails the request with errBatchTooLarge once bytes, the size of its points, exceeds it.
 	maxBytes, bytes int64
+	// isMaintained evaluates the steps as a client's query, from tiles, since its next refresh needs most of them again.
+	isMaintained bool
 
 	ruleeval.RulePoints
 	// err is set if the points could not be determined.
@@ -81,6 +83,8 @@ func (s *Service) runPointTasks(ctx context.Context, published topology.Publishe
 	for i, pending := range tasks {
 		if len(requests[i].rule.ListRetainedSamples(pending.Steps.Start)) > 0 {
 			s.runRetainingTask(ctx, published, requests[i], pending)
+		} else if requests[i].isMaintained {
+			ruleeval.RunTasks(ctx, clientEngine{s.Engine}, published, pending)
 		} else {
 			batched = append(batched, pending)
 		}

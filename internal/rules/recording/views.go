@@ -226,6 +226,8 @@ func (s *Service) answerReads(ctx context.Context, published topology.Published,
 		} else if current.Step != nil && read.rule.IsSequential {
 			read.RulePoints, read.err = getSequenceStep(ctx).getPoints(ctx, read.rule, read.minTime, read.through)
 		} else {
+			// The rules of a wildcard selector share their scans instead.
+			read.isMaintained = len(reads) == 1 && !current.IsBatch && !current.IsStrict && !work.GetOrigin(ctx).IsReserved
 			requests = append(requests, &read.pointRequest)
 			continue
 		}
