@@ -22,11 +22,13 @@ var Absent = math.Float64frombits(AbsentBits)
 // IsAbsent reports whether point is missing.
 func IsAbsent(point float64) bool { return math.Float64bits(point) == AbsentBits }
 
+// absentPoints is a source for copies, which store whole vectors.
+var absentPoints = slices.Repeat([]float64{Absent}, 256)
+
 // FillAbsent marks every point as missing.
 func FillAbsent(points []float64) {
-	absent := Absent
-	for i := range points {
-		points[i] = absent
+	for len(points) > 0 {
+		points = points[copy(points, absentPoints):]
 	}
 }
 

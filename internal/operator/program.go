@@ -67,6 +67,7 @@ type source struct {
 	key       sourceKey
 	selectors []int
 	columns   []int
+	rollupFit *window.RollupFit
 }
 
 // column is one window function over the series of a source.
@@ -147,7 +148,7 @@ func (g *stage) addColumn(leaf *local.Node, selector int, separateLookaheads boo
 	sourceIndex := slices.IndexFunc(g.sources, func(s source) bool { return s.key == key })
 	if sourceIndex < 0 {
 		sourceIndex = len(g.sources)
-		g.sources = append(g.sources, source{key: key})
+		g.sources = append(g.sources, source{key: key, rollupFit: new(window.RollupFit)})
 	}
 	s := &g.sources[sourceIndex]
 	position := slices.IndexFunc(s.columns, func(index int) bool { return g.columns[index].spec == leaf.Window })

@@ -23,6 +23,7 @@ type sourceScan struct {
 	// histogramIDs lists, ascending, the series that have native histograms.
 	histogramIDs []store.SeriesID
 	err          error
+	rollupFit    *window.RollupFit
 
 	idBuffer     []store.SeriesID
 	selectedBits []uint64
@@ -68,6 +69,7 @@ func (s *scanner) scanSources(b *binder, p *stage, reader *store.Reader, steps m
 	s.sources, s.columns = sliceutil.Resize(s.sources, len(p.sources)), sliceutil.Resize(s.columns, len(p.columns))
 	for i := range p.sources {
 		s.current = &s.sources[i]
+		s.current.rollupFit = p.sources[i].rollupFit
 		s.current.collectRows(b, p.sources[i].selectors)
 		s.needed = s.needed[:0]
 		for _, index := range p.sources[i].columns {
@@ -153,7 +155,7 @@ func (s *scanner) condenseRows(reader *store.Reader, steps matrix.Steps, rows wi
 		}
 		s.kernels, c.isBatchExtrapolated = append(s.kernels, &c.kernel), false
 	}
-	count, err = s.condenser.ScanSeries(reader, s.current.ids[rows.From:rows.To], samples.MinTime, samples.MaxTime, s.kernels, size, func(row int, series *window.Series) {
+	count, err = s.condenser.ScanSeries(reader, s.current.ids[rows.From:rows.To], samples.MinTime, samples.MaxTime, s.kernels, s.current.rollupFit, size, func(row int, series *window.Series) {
 		s.skipRows(rows.From + row)
 		s.nextRow = rows.From + row + 1
 		s.evaluateRow(rows.From+row, series)

@@ -37,7 +37,14 @@ func (r *Reader) MatchSeries(matchers []*labels.Matcher, ids runs.List) runs.Lis
 	for position := range parts {
 		parts[position].ids = ids
 	}
-	return matchParts(append(parts, r.view.findArchivedSeries(ids)...), r.tenant, matchers, r.interrupt)
+	// A series that is also in another part matches twice, which costs less than subtracting the active ones.
+	for _, archive := range r.view.archives {
+		if held := archive.FilterSeries(ids); len(held) > 0 {
+			archive.Map()
+			parts = append(parts, partSeries{archive.Segment, held})
+		}
+	}
+	return matchParts(parts, r.tenant, matchers, r.interrupt)
 }
 
 func (r *Reader) selectRuns(matchers []*labels.Matcher, minTime, maxTime int64) runs.List {

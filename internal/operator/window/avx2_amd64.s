@@ -32,8 +32,7 @@ TEXT ·extrapolateAVX2(SB), NOSPLIT, $24-16
 	MOVQ         extrapolationJob_sampleCount(DX), BX
 	SHLQ         $3, BX
 	MOVQ         BX, inputStride-8(SP)
-	MOVQ         extrapolationJob_endStep(DX), BX
-	SHLQ         $3, BX
+	MOVQ         extrapolationJob_rowBytes(DX), BX
 	MOVQ         BX, outputStride-16(SP)
 	XORL         CX, CX
 

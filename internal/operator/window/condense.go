@@ -2,6 +2,7 @@ package window
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"panedb/internal/matrix"
 	"panedb/internal/sliceutil"
@@ -43,11 +44,25 @@ func (s Spec) PredictEdgeLength(steps matrix.Steps, length int64) (edgeLength in
 // hasEdge reports whether a window holds only some of the times from firstTime to lastTime.
 func (k *Kernel) hasEdge(firstTime, lastTime int64) bool {
 	for _, age := range [...]int64{k.spec.Offset, k.spec.Offset + k.spec.Width} {
-		if next := k.steps.CountThrough(firstTime + age - 1); next < k.steps.Count && k.steps.Time(next)-age < lastTime {
+		if next := k.allSteps.CountThrough(firstTime + age - 1); next < k.allSteps.Count && k.allSteps.Time(next)-age < lastTime {
 			return true
 		}
 	}
 	return false
+}
+
+// RollupFit records how well the rollups of some series have fitted the windows of some kernels. Their width follows the
+// scrape interval, so the first shards of a scan decide for the others. It is safe for concurrent use.
+type RollupFit struct {
+	// These count the samples of the rollups that were offered, and of those that were decoded instead.
+	offeredCount, decodedCount atomic.Int64
+}
+
+// isPoor reports whether a scan of batches would have been faster, for enough samples that the ends of a few series do not decide.
+func (f *RollupFit) isPoor() bool {
+	const minSampleCount = 16 * blockfile.MinRollupRowLength
+	offeredCount := f.offeredCount.Load()
+	return offeredCount >= minSampleCount && condensingFactor*f.decodedCount.Load() > offeredCount
 }
 
 // Condenser reads series from rollups. It reuses its buffers and is not safe for concurrent use.
@@ -58,16 +73,15 @@ type Condenser struct {
 
 // ScanSeries calls visit, in order, for each of the first count of ids that has samples in the inclusive range. Each of
 // kernels gives the same result for that Series as for the samples. It stops where a scan of batches would be faster.
-func (c *Condenser) ScanSeries(reader *store.Reader, ids []store.SeriesID, minTime, maxTime int64, kernels []*Kernel, size *ScanSize, visit func(row int, series *Series)) (count int, err error) {
+func (c *Condenser) ScanSeries(reader *store.Reader, ids []store.SeriesID, minTime, maxTime int64, kernels []*Kernel, fit *RollupFit, size *ScanSize, visit func(row int, series *Series)) (count int, err error) {
 	kind := kernels[0].spec.Function.getCondensingKind()
 	if slices.ContainsFunc(kernels, func(k *Kernel) bool { return k.spec.Function.getCondensingKind() != kind }) {
 		return 0, nil
 	}
-	// The width of rollups follows the scrape interval, so the first series shows whether they fit the windows.
 	var token uint64
-	for length := 1; count < len(ids); {
+	for length := 1; count < len(ids) && !fit.isPoor(); {
 		chunk := ids[count:min(count+length, len(ids))]
-		keptCount, isFaster, err := c.readChunk(reader, chunk, minTime, maxTime, kernels, size)
+		keptCount, isFaster, err := c.readChunk(reader, chunk, minTime, maxTime, kernels, fit, size)
 		if err != nil || keptCount > maxCondensedCount {
 			c.rows = nil
 			return count, err
@@ -91,17 +105,19 @@ func (c *Condenser) ScanSeries(reader *store.Reader, ids []store.SeriesID, minTi
 }
 
 // readChunk sets c.rows, unless keptCount exceeds maxCondensedCount.
-func (c *Condenser) readChunk(reader *store.Reader, ids []store.SeriesID, minTime, maxTime int64, kernels []*Kernel, size *ScanSize) (keptCount int, isFaster bool, err error) {
+func (c *Condenser) readChunk(reader *store.Reader, ids []store.SeriesID, minTime, maxTime int64, kernels []*Kernel, fit *RollupFit, size *ScanSize) (keptCount int, isFaster bool, err error) {
 	c.rows = sliceutil.Resize(c.rows, len(ids))
 	for i, row := range c.rows {
 		c.rows[i] = samples{timestamps: row.timestamps[:0], values: row.values[:0], ordinals: row.ordinals[:0]}
 	}
 	kind, totalCount := kernels[0].spec.Function.getCondensingKind(), 0
+	var offeredCount, decodedCount int
 	err = reader.ScanPieces(ids, minTime, maxTime, func(index int, header *store.RowHeader) bool {
 		var d digest
-		if keptCount > maxCondensedCount {
+		if offeredCount += header.Count; keptCount > maxCondensedCount {
 			return true
 		} else if slices.ContainsFunc(kernels, func(k *Kernel) bool { return k.hasEdge(header.FirstTime, header.LastTime) }) || !d.appendHeader(kind, header) || d.isUnsupported {
+			decodedCount += header.Count
 			return false
 		}
 		d.appendSubstitutes(kind, &c.rows[index])
@@ -119,6 +135,8 @@ func (c *Condenser) readChunk(reader *store.Reader, ids []store.SeriesID, minTim
 			row.numberSamples(len(c.series.live.values))
 		}
 	})
+	fit.offeredCount.Add(int64(offeredCount))
+	fit.decodedCount.Add(int64(decodedCount))
 	// A short series has no rollups, which says nothing of the others.
 	return keptCount, condensingFactor*(keptCount-len(ids)*blockfile.MinRollupRowLength) <= totalCount, err
 }

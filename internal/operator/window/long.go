@@ -1,6 +1,8 @@
 package window
 
 import (
+	"panedb/internal/sliceutil"
+
 	"slices"
 	"unsafe"
 
@@ -126,7 +128,7 @@ func (r *Recorder) moveDigest(d *digest, row int) {
 		entering, _ := r.rightEdge.getSamples(row).splitAt(target.to)
 		d.appendSamples(kind, entering)
 		_, leaving := r.leftEdge.getSamples(row).splitAt(current.from)
-		d.isComputed = d.removeSamples(kind, leaving, searchThrough(leaving.timestamps, target.from))
+		d.isComputed = d.removeSamples(kind, leaving, sliceutil.CountThrough(leaving.timestamps, target.from))
 	}
 	if !d.isComputed || d.isUnsupported {
 		*d = digest{}

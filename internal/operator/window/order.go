@@ -39,19 +39,15 @@ func findLargestKey(values []float64, inversion int64) int64 {
 	return largest
 }
 
-// evaluateExtremes splits each window at a pivot. The part before the pivot is
-// read from an array of suffix maxima, and the part after it is a running
-// maximum, so each sample is visited at most twice whatever the width.
+// evaluateExtremes splits each window at a pivot. The part before the pivot is read from the suffix
+// maxima of the steps, and the part after it is a running maximum, so each sample is visited at most
+// twice whatever the width, and the samples between two window edges are reduced as vectors.
 func (k *Kernel) evaluateExtremes(values, output []float64) {
 	var inversion int64
 	if k.spec.Function == Minimum {
 		inversion = -1
 	}
-	if len(output) == 1 && k.from[0] < k.to[0] {
-		output[0] = decodeKey(findLargestKey(values[k.from[0]:k.to[0]], inversion), inversion)
-		return
-	}
-	k.scratch = sliceutil.Resize(k.scratch, len(values))
+	k.scratch = sliceutil.Resize(k.scratch, len(output))
 	suffixes := k.scratch
 	var pivot, end int32
 	var running int64
@@ -62,17 +58,18 @@ func (k *Kernel) evaluateExtremes(values, output []float64) {
 			continue
 		}
 		if from >= pivot {
-			largest := int64(nanKey)
-			for i := to - 1; i >= from; i-- {
-				largest = max(largest, encodeKey(values[i], inversion))
-				suffixes[i] = largest
+			last := step
+			for last+1 < len(output) && k.from[last+1] < to {
+				last++
+			}
+			for largest, suffixStart := int64(nanKey), to; last >= step; last-- {
+				largest = max(largest, findLargestKey(values[k.from[last]:suffixStart], inversion))
+				suffixes[last], suffixStart = largest, k.from[last]
 			}
 			pivot, end, running = to, to, nanKey
 		}
-		for ; end < to; end++ {
-			running = max(running, encodeKey(values[end], inversion))
-		}
-		output[step] = decodeKey(max(suffixes[from], running), inversion)
+		running, end = max(running, findLargestKey(values[end:to], inversion)), to
+		output[step] = decodeKey(max(suffixes[step], running), inversion)
 	}
 }
 

@@ -131,17 +131,22 @@ func (e *extrapolation) extrapolateCounter(step int, first, increase float64) fl
 // turn. RepairResets must follow for each.
 func (k *Kernel) ExtrapolateBatch(timestamps []int64, values []float64, token uint64, output []float64) {
 	k.locateWindows(&samples{timestamps: timestamps, token: token})
-	k.extrapolateSeries(values, len(values)/len(timestamps), output)
+	seriesCount := len(values) / len(timestamps)
+	for index := 0; index < seriesCount && k.steps.Count < k.allSteps.Count; index++ {
+		k.trimRow(output[index*k.allSteps.Count:])
+	}
+	k.extrapolateSeries(values, seriesCount, output[k.firstStep:])
 }
 
-// extrapolateSeries evaluates seriesCount series as if no counter had a reset.
+// extrapolateSeries evaluates seriesCount series as if no counter had a reset. output starts
+// at the live steps of the first, and has whole rows from there on.
 func (k *Kernel) extrapolateSeries(values []float64, seriesCount int, output []float64) {
-	output = output[:seriesCount*len(k.from)]
+	output = output[:(seriesCount-1)*k.allSteps.Count+len(k.from)]
 	if k.extrapolateVectors(values, seriesCount, nil, 0, len(k.from), output) {
 		return
 	}
 	for index := range seriesCount {
-		k.extrapolateSteps(values[index*(len(values)/seriesCount):], output[index*len(k.from):][:len(k.from)])
+		k.extrapolateSteps(values[index*(len(values)/seriesCount):], output[index*k.allSteps.Count:][:len(k.from)])
 	}
 }
 
@@ -166,6 +171,10 @@ func (k *Kernel) extrapolateSteps(values, output []float64) {
 
 // RepairResets evaluates again the steps at which a counter has a reset.
 func (k *Kernel) RepairResets(series *Series, output []float64) {
+	k.repairLiveSteps(series, output[k.firstStep:][:k.steps.Count])
+}
+
+func (k *Kernel) repairLiveSteps(series *Series, output []float64) {
 	if k.spec.Function == Delta {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
+	"panedb/internal/sliceutil"
 	"panedb/internal/store"
 )
 
@@ -135,7 +136,7 @@ func (r *Recorder) addEmptyRows(endRow int) {
 
 // addInstantRows records the series of a batch from their last samples of the past on.
 func (r *Recorder) addInstantRows(batch *store.Samples) {
-	skipCount, last := max(searchThrough(batch.Timestamps, r.open.firstEnd)-minPackedSampleCount, 0), len(batch.Timestamps)-1
+	skipCount, last := max(sliceutil.CountThrough(batch.Timestamps, r.open.firstEnd)-minPackedSampleCount, 0), len(batch.Timestamps)-1
 	for index := range batch.SeriesCount {
 		values, traits := batch.GetValues(index), rowTraits{isUnsupported: batch.Histograms != nil, markerTime: noMarker}
 		if matrix.IsAbsent(values[last]) {
@@ -274,9 +275,9 @@ func (r *Recorder) openRun(timestamps []int64) {
 		r.kept = append(r.kept, newKeptSample(l.lastEnd-timestamps[next], r.getOrdinal(next)))
 		next++
 	}
-	pastCount := searchThrough(timestamps, open.firstEnd)
+	pastCount := sliceutil.CountThrough(timestamps, open.firstEnd)
 	for _, width := range slices.Backward(l.widths) {
-		next += searchThrough(timestamps[next:], open.firstEnd-width)
+		next += sliceutil.CountThrough(timestamps[next:], open.firstEnd-width)
 		lastStart := l.lastEnd - width
 		if l.key.LongWidth > 0 {
 			lastStart = l.long.target.from

@@ -7,14 +7,31 @@ import (
 	"panedb/internal/sliceutil"
 )
 
-// evaluateTransitions computes changes and resets from a running count.
-func (k *Kernel) evaluateTransitions(values, output []float64) {
+// evaluateResets counts, in each window, the resets after its first sample.
+func (k *Kernel) evaluateResets(resets []int32, output []float64) {
+	first, end := 0, 0
+	for step := range output {
+		from, to := k.from[step], k.to[step]
+		for first < len(resets) && resets[first] <= from {
+			first++
+		}
+		for end < len(resets) && resets[end] < to {
+			end++
+		}
+		if output[step] = matrix.Absent; from < to {
+			output[step] = float64(end - first)
+		}
+	}
+}
+
+// evaluateChanges subtracts running counts.
+func (k *Kernel) evaluateChanges(values, output []float64) {
 	k.scratch = sliceutil.Resize(k.scratch, len(values))
-	counts, countsResets := k.scratch, k.spec.Function == Resets
+	counts := k.scratch
 	var count int64
 	for i := int(k.from[0]); i < int(k.to[len(k.to)-1]); i++ {
 		previous, value := values[max(i-1, 0)], values[i]
-		if value < previous || !countsResets && value != previous && (!math.IsNaN(value) || !math.IsNaN(previous)) {
+		if value != previous && (!math.IsNaN(value) || !math.IsNaN(previous)) {
 			count++
 		}
 		counts[i] = count

@@ -2,6 +2,7 @@ package window
 
 import (
 	"panedb/internal/matrix"
+	"panedb/internal/sliceutil"
 )
 
 type samples struct {
@@ -18,7 +19,7 @@ func (s samples) getSample(index int) timedValue {
 
 // splitAt returns the samples up to a time, and those after it.
 func (s samples) splitAt(time int64) (through, after samples) {
-	count := searchThrough(s.timestamps, time)
+	count := sliceutil.CountThrough(s.timestamps, time)
 	return samples{timestamps: s.timestamps[:count], values: s.values[:count]}, samples{timestamps: s.timestamps[count:], values: s.values[count:]}
 }
 

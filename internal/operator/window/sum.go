@@ -82,7 +82,7 @@ func (r *Residuals) AddExact(sum *exactsum.Sum, point float64, index int) {
 // residuals.Low from the index first on.
 func (k *Kernel) EvaluateUnrounded(series *Series, output []float64, residuals *Residuals, first int) {
 	k.locateWindows(&series.live)
-	k.evaluateSums(series, output[:len(k.from)], residuals.Low[first:][:len(k.from)], residuals)
+	k.evaluateSums(series, k.trimRow(output), k.trimRow(residuals.Low[first:]), residuals)
 }
 
 func (k *Kernel) evaluateSums(series *Series, output, lows []float64, residuals *Residuals) {

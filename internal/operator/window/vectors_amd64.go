@@ -53,6 +53,8 @@ type extrapolationJob struct {
 	values, output           *float64
 	sampleCount, seriesCount int
 	firstStep, endStep       int
+	// rowBytes is the distance between the points of two series.
+	rowBytes int
 	// resets is empty unless there is one series. It includes those of the steps.
 	resets []int32
 	// cutOffBit is the sign bit for counters, and 0 for Delta.
@@ -68,7 +70,7 @@ func (k *Kernel) extrapolateVectors(values []float64, seriesCount int, resets []
 	}
 	job := extrapolationJob{
 		values: unsafe.SliceData(values), output: &output[0], sampleCount: len(values) / seriesCount, seriesCount: seriesCount,
-		firstStep: firstStep &^ (laneCount - 1), endStep: endStep, resets: resets, absentBits: matrix.AbsentBits, margin: zeroMargin,
+		firstStep: firstStep &^ (laneCount - 1), endStep: endStep, rowBytes: 8 * k.allSteps.Count, resets: resets, absentBits: matrix.AbsentBits, margin: zeroMargin,
 	}
 	if k.spec.Function != Delta {
 		job.cutOffBit = 1 << 63

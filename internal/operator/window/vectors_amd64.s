@@ -151,10 +151,10 @@ gather:
 
 // NEXT_SERIES stores the results and jumps to loop, unless the series was the last.
 #define NEXT_SERIES(loop) \
-	VMOVUPD Z25, K4, (DI);      \
-	LEAQ    (DI)(DX*8), DI;     \
-	LEAQ    128(SI)(R14*8), SI; \
-	DECQ    R12;                \
+	VMOVUPD Z25, K4, (DI);                      \
+	ADDQ    extrapolationJob_rowBytes(R15), DI; \
+	LEAQ    128(SI)(R14*8), SI;                 \
+	DECQ    R12;                                \
 	JNZ     loop
 
 // func extrapolateAVX512(k *Kernel, job *extrapolationJob)

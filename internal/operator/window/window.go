@@ -100,15 +100,15 @@ type Kernel struct {
 	ReportProgress  func(fraction float64)
 	unreportedCount int
 
-	spec  Spec
-	steps matrix.Steps
-
-	// From the step with index shift on, a window starts where that of the step
-	// shift before it ends.
-	shift int
+	spec     Spec
+	allSteps matrix.Steps
 
 	// token identifies the timestamps that the fields below describe; 0 is none.
 	token uint64
+	// steps is the live steps: allSteps from firstStep on, without those whose windows end before the
+	// first timestamp or start after the last. It is not empty. Indexes of steps count from its start.
+	steps     matrix.Steps
+	firstStep int
 	// The window of step i is the samples with indexes in [from[i], to[i]).
 	from, to      []int32
 	extrapolation extrapolation
@@ -122,10 +122,7 @@ type Kernel struct {
 
 // Reset sets the function and the steps, and forgets every token.
 func (k *Kernel) Reset(spec Spec, steps matrix.Steps) {
-	k.spec, k.steps, k.token, k.shift = spec, steps, 0, steps.Count
-	if steps.Count > 1 && spec.Width%steps.Interval == 0 {
-		k.shift = int(min(spec.Width/steps.Interval, int64(steps.Count)))
-	}
+	k.spec, k.allSteps, k.steps, k.firstStep, k.token = spec, steps, steps, 0, 0
 	k.from, k.to = resizePadded(k.from, steps.Count), resizePadded(k.to, steps.Count)
 	if spec.Function.IsExtrapolated() {
 		k.extrapolation.reset(spec, steps.Count)
@@ -146,24 +143,26 @@ func (k *Kernel) GetSpec() Spec { return k.spec }
 // Evaluate sets output, which has one element per step, to the function of
 // series, or to matrix.Absent where it has no result.
 func (k *Kernel) Evaluate(series *Series, output []float64) {
-	output = output[:len(k.from)]
 	function := k.spec.Function
 	if function <= Timestamp {
 		k.locateWindows(&series.all)
-		k.evaluateInstant(&series.all, output)
+		k.evaluateInstant(&series.all, k.trimRow(output))
 		return
 	}
 	k.locateWindows(&series.live)
+	output = k.trimRow(output)
 	switch function {
 	case Rate, Increase, Delta:
 		k.extrapolateSeries(series.live.values, 1, output)
-		k.RepairResets(series, output)
+		k.repairLiveSteps(series, output)
 	case Sum, Average:
 		k.evaluateSums(series, output, nil, nil)
 	case Minimum, Maximum:
 		k.evaluateExtremes(series.live.values, output)
-	case Changes, Resets:
-		k.evaluateTransitions(series.live.values, output)
+	case Changes:
+		k.evaluateChanges(series.live.values, output)
+	case Resets:
+		k.evaluateResets(series.getResets(), output)
 	case Quantile:
 		k.evaluateQuantiles(series.live.values, output)
 	case Derivative, PredictLinear, StandardDeviation, StandardVariance:
@@ -171,6 +170,16 @@ func (k *Kernel) Evaluate(series *Series, output []float64) {
 	default:
 		k.evaluateEachWindow(&series.live, output)
 	}
+}
+
+// trimRow returns the points of the live steps, and marks the others of row as absent.
+func (k *Kernel) trimRow(row []float64) []float64 {
+	end := k.firstStep + k.steps.Count
+	if k.steps.Count < k.allSteps.Count {
+		matrix.FillAbsent(row[:k.firstStep])
+		matrix.FillAbsent(row[end:k.allSteps.Count])
+	}
+	return row[k.firstStep:end]
 }
 
 // VisitWindows calls visit with the values of each non-empty window.
@@ -181,7 +190,7 @@ func (k *Kernel) VisitWindows(series *Series, visit func(step int, values []floa
 			return
 		}
 		if to := k.to[step]; from < to {
-			visit(step, series.live.values[from:to])
+			visit(k.firstStep+step, series.live.values[from:to])
 		}
 	}
 }
@@ -216,12 +225,17 @@ func (k *Kernel) locateWindows(input *samples) {
 func (k *Kernel) computeBounds(input *samples) {
 	timestamps := input.timestamps
 	k.token = input.token
-	firstEnd := k.steps.Start - k.spec.Offset
-	countThrough(k.to, timestamps, firstEnd, k.steps.Interval)
-	countThrough(k.from[:k.shift], timestamps, firstEnd-k.spec.Width, k.steps.Interval)
-	if k.shift < len(k.from) {
-		copy(k.from[k.shift:], k.to)
+	if k.allSteps.Count > 2*laneCount {
+		k.selectLiveSteps(timestamps)
 	}
+	// From the step with index shift on, a window starts where that of the step shift before it ends.
+	firstEnd, shift := k.steps.Start-k.spec.Offset, k.steps.Count
+	if shift > 1 && k.spec.Width%k.steps.Interval == 0 {
+		shift = int(min(k.spec.Width/k.steps.Interval, int64(shift)))
+	}
+	countThrough(k.to, timestamps, firstEnd, k.steps.Interval)
+	countThrough(k.from[:shift], timestamps, firstEnd-k.spec.Width, k.steps.Interval)
+	copy(k.from[shift:], k.to)
 	if k.spec.Function.IsExtrapolated() && !k.computeFactorVectors(input) {
 		k.computeFactors(input)
 	}
@@ -231,29 +245,36 @@ func (k *Kernel) computeBounds(input *samples) {
 	}
 }
 
-// searchThrough returns the number of timestamps at or before limit. It has no
-// branch that depends on them.
-func searchThrough(timestamps []int64, limit int64) (count int) {
-	for span := len(timestamps) + 1; span > 1; span -= span / 2 {
-		count += span / 2 & int((timestamps[count+span/2-1]-limit-1)>>63)
+// selectLiveSteps sets k.steps, k.firstStep and the lengths of the bounds.
+func (k *Kernel) selectLiveSteps(timestamps []int64) {
+	first, end := 0, 1
+	if len(timestamps) > 0 {
+		ends := k.allSteps
+		ends.Start -= k.spec.Offset
+		first = min(ends.CountThrough(timestamps[0]-1), ends.Count-1)
+		ends.Start -= k.spec.Width
+		end = max(ends.CountThrough(timestamps[len(timestamps)-1]-1), first+1)
 	}
-	return count
+	k.steps, k.firstStep, k.from, k.to = k.allSteps.Slice(first, end), first, k.from[:end-first], k.to[:end-first]
 }
 
 // countThrough sets counts[i] to the number of timestamps at or before
 // limit+i*interval.
 func countThrough(counts []int32, timestamps []int64, limit, interval int64) {
-	count := searchThrough(timestamps, limit)
+	// With more samples for each step, a prediction costs less than a division for each.
+	const maxDividedCount = 3
+	count := sliceutil.CountThrough(timestamps, limit)
 	if span := interval * int64(len(counts)-1); len(counts) >= laneCount && interval > 1 && interval < 1<<32 && span < 1<<32 {
-		countByDivision(counts, timestamps[:count+searchThrough(timestamps[count:], limit+span)], count, limit, uint64(interval))
-		return
-	}
-	for i := range counts {
-		for count < len(timestamps) && timestamps[count] <= limit {
-			count++
+		if stepped := sliceutil.CountThrough(timestamps[count:], limit+span); stepped <= maxDividedCount*len(counts) {
+			countByDivision(counts, timestamps[:count+stepped], count, limit, uint64(interval))
+			return
 		}
+	}
+	distance := 0
+	for i := range counts {
+		distance = sliceutil.CountThroughNear(timestamps[count:], limit, distance)
+		count, limit = count+distance, limit+interval
 		counts[i] = int32(count)
-		limit += interval
 	}
 }
 

@@ -92,9 +92,10 @@ func TestZeroShortcutIsExact(t *testing.T) {
 		kernel, series := c.prepare(c.steps)
 		kernel.locateWindows(&series.live)
 		expected := make([]float64, c.steps.Count)
-		for step := range expected {
-			if expected[step] = matrix.Absent; kernel.to[step]-kernel.from[step] > 1 {
-				expected[step] = kernel.evaluateWithResets(series.live.values, series.getResets(), step)
+		matrix.FillAbsent(expected)
+		for step := range kernel.from {
+			if kernel.to[step]-kernel.from[step] > 1 {
+				expected[kernel.firstStep+step] = kernel.evaluateWithResets(series.live.values, series.getResets(), step)
 			}
 		}
 		requireEqualPoints(t, c, expected, c.evaluate())

@@ -27,6 +27,8 @@ type batchJob struct {
 
 	// The remaining fields are for the vector kernel. mask has the bits [from, to).
 	mask [2]uint64
+	// refusedFlags is flagExceptions, or 0 if the caller applies the exceptions and finds the end of the frame.
+	refusedFlags uint32
 	// patches has room for any index byte plus the order.
 	patches [256 + 8]int64 //nolint:unused // The assembly uses it.
 }
@@ -63,6 +65,7 @@ func (d *BatchDecoder) decode(from, to int, output []int64) (mayHaveNaN bool, er
 		job.from, job.to = min(max(from-start, 0), job.count), min(to-start, job.count)
 		for row := 0; ; row++ {
 			if d.version == CurrentVersion {
+				job.refusedFlags = flagExceptions
 				row = decodeCommonFrames(job, row)
 			}
 			if row >= len(job.positions) {
@@ -85,14 +88,26 @@ func (d *BatchDecoder) decodeFrame(row int) (mayHaveNaN bool, err error) {
 	if err != nil || frame.Count != job.count {
 		return false, ErrMalformed
 	}
-	job.positions[row] = uint32(len(job.data) - len(rest))
 	switch output := job.output[row*job.stride:][:job.to-job.from]; {
 	case len(output) == 0:
+	case len(frame.exceptions) > 0 && d.version == CurrentVersion && d.decodeIgnoringExceptions(row):
+		mayHaveNaN = frame.applyExceptions(output, job.from)
 	case job.from == 0:
-		return frame.decode(output, job.asFloats)
+		mayHaveNaN, err = frame.decode(output, job.asFloats)
 	default:
 		mayHaveNaN, err = frame.decode(d.scratch[:job.to], job.asFloats)
 		copy(output, d.scratch[job.from:])
 	}
+	job.positions[row] = uint32(len(job.data) - len(rest))
 	return mayHaveNaN, err
+}
+
+// decodeIgnoringExceptions reports whether the vector kernel has run the job for one sequence.
+// The last frame of most ended series has an exception: the stale marker.
+func (d *BatchDecoder) decodeIgnoringExceptions(row int) bool {
+	positions := d.job.positions
+	d.job.positions, d.job.refusedFlags = positions[:row+1], 0
+	isDecoded := decodeCommonFrames(&d.job, row) > row
+	d.job.positions = positions
+	return isDecoded
 }

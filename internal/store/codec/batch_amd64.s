@@ -371,8 +371,10 @@ readDelta:
 	JMP     findEnd
 
 readPatches:
-	TESTL $const_flagExceptions, R13
+	TESTL batchJob_refusedFlags(AX), R13
 	JNZ   done
+	TESTL $const_flagPatches, R13
+	JZ    startRow
 	CMPB  vectorLayout_isNarrow(R14), $0
 	JNE   done
 	MOVQ  batchJob_to(AX), BX

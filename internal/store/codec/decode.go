@@ -39,12 +39,18 @@ func (f *Frame) decode(output []int64, asFloats bool) (hasNaN bool, err error) {
 	} else {
 		unpackResiduals(&job)
 	}
+	return f.applyExceptions(output, 0), nil
+}
+
+// applyExceptions completes output, which has the elements of the frame with indexes from firstIndex on.
+func (f *Frame) applyExceptions(output []int64, firstIndex int) (hasNaN bool) {
 	for exceptions := f.exceptions; len(exceptions) > 0; exceptions = exceptions[exceptionSize:] {
-		if index := int(exceptions[0]); index < len(output) {
+		if index := int(exceptions[0]) - firstIndex; index >= 0 && index < len(output) {
 			output[index] = int64(binary.LittleEndian.Uint64(exceptions[1:]))
+			hasNaN = hasNaN || isNaNPattern(output[index])
 		}
 	}
-	return (f.scale == scaleBits || len(f.exceptions) > 0) && slices.ContainsFunc(output, isNaNPattern), nil
+	return hasNaN || f.scale == scaleBits && slices.ContainsFunc(output, isNaNPattern)
 }
 
 func isNaNPattern(pattern int64) bool { return math.IsNaN(math.Float64frombits(uint64(pattern))) }

@@ -1,6 +1,9 @@
 package source
 
-import "panedb/internal/store/codec"
+import (
+	"panedb/internal/sliceutil"
+	"panedb/internal/store/codec"
+)
 
 // Stride selects periodic windows of a time range: the first Width milliseconds of each
 // Interval, from the start of the range on. The zero value selects the whole range.
@@ -18,25 +21,16 @@ func (f WindowFilter) selectSamples(timestamps []int64, firstIndex int, ranges [
 	if f.Interval == 0 {
 		return timestamps, append(ranges, codec.Range{From: firstIndex, To: firstIndex + len(timestamps)})
 	}
-	keptCount, start := 0, f.Origin
+	keptCount, start, skipCount, length := 0, f.Origin, 0, 0
 	for index := 0; index < len(timestamps); start += f.Interval {
 		if distance := timestamps[index] - start; distance >= f.Interval {
 			start += distance - distance%f.Interval
 		}
-		const skipLength = 8
-		for index+skipLength < len(timestamps) && timestamps[index+skipLength] < start {
-			index += skipLength
-		}
-		for index < len(timestamps) && timestamps[index] < start {
-			index++
-		}
-		from := index
-		for ; index < len(timestamps) && timestamps[index] < start+f.Width; index++ {
-			timestamps[keptCount] = timestamps[index]
-			keptCount++
-		}
-		if from < index {
-			ranges = append(ranges, codec.Range{From: firstIndex + from, To: firstIndex + index})
+		skipCount = sliceutil.CountThroughNear(timestamps[index:], start-1, skipCount)
+		index += skipCount
+		if length = sliceutil.CountThroughNear(timestamps[index:], start+f.Width-1, length); length > 0 {
+			ranges = append(ranges, codec.Range{From: firstIndex + index, To: firstIndex + index + length})
+			keptCount, index = keptCount+copy(timestamps[keptCount:], timestamps[index:index+length]), index+length
 		}
 	}
 	return timestamps[:keptCount], ranges
