@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"panedb/internal/matrix"
 	"panedb/internal/wire"
 )
 
@@ -62,11 +63,16 @@ func (l *layoutSum) findComponent(key componentKey, from int) int {
 	return from + offset
 }
 
-// reserveComponents allocates once what insertions would in several steps.
-func (l *layoutSum) reserveComponents(count int) {
-	if v, extra := &l.sums, count-len(l.keys); count > cap(l.keys) {
-		l.keys, v.high, v.low, v.counts = slices.Grow(l.keys, extra), slices.Grow(v.high, extra), slices.Grow(v.low, extra), slices.Grow(v.counts, extra)
+// findComponents returns the index of the first of count consecutive keys, which it inserts if
+// necessary. The index is at least from.
+func (l *layoutSum) findComponents(first componentKey, count, from int) int {
+	index := l.findComponent(first, from)
+	if last := index + count - 1; last >= len(l.keys) || l.keys[last] != first+componentKey(count-1) {
+		for i := 1; i < count; i++ {
+			l.findComponent(first+componentKey(i), index+i)
+		}
 	}
+	return index
 }
 
 // insert makes room for an empty element at index.
@@ -76,55 +82,59 @@ func (v *Vector) insert(index int) {
 
 func isSameFloat(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
 
-func newLayoutSum(schema int32, zeroThreshold float64, customValues []float64) *layoutSum {
-	layout := &layoutSum{schema: schema, zeroThreshold: zeroThreshold, customValues: customValues}
-	layout.keys = []componentKey{newComponentKey(kindCount, 0), newComponentKey(kindSum, 0), newComponentKey(kindZeroCount, 0)}
-	layout.sums.Grow(len(layout.keys))
+// newLayoutSum allocates room for some more than bucketCount buckets, since those of the terms differ.
+func newLayoutSum(schema int32, zeroThreshold float64, customValues []float64, bucketCount int) *layoutSum {
+	layout, capacity := &layoutSum{schema: schema, zeroThreshold: zeroThreshold, customValues: customValues}, kindPositive+bucketCount+bucketCount/4
+	layout.keys = append(make([]componentKey, 0, capacity), newComponentKey(kindCount, 0), newComponentKey(kindSum, 0), newComponentKey(kindZeroCount, 0))
+	words := make([]float64, 2*capacity)
+	layout.sums = Vector{high: words[:kindPositive:capacity], low: words[capacity:][:kindPositive], counts: make([]int32, kindPositive, capacity)}
 	return layout
 }
 
-// findLayout returns the sum of a layout, which it creates if necessary.
-func (h *Histogram) findLayout(schema int32, zeroThreshold float64, customValues []float64) *layoutSum {
+// findLayout returns the sum of a layout, which it creates for bucketCount buckets if necessary.
+func (h *Histogram) findLayout(schema int32, zeroThreshold float64, customValues []float64, bucketCount int) *layoutSum {
 	for _, layout := range h.layouts {
 		if layout.schema == schema && isSameFloat(layout.zeroThreshold, zeroThreshold) && slices.EqualFunc(layout.customValues, customValues, isSameFloat) {
 			return layout
 		}
 	}
-	h.layouts = append(h.layouts, newLayoutSum(schema, zeroThreshold, slices.Clone(customValues)))
+	h.layouts = append(h.layouts, newLayoutSum(schema, zeroThreshold, slices.Clone(customValues), bucketCount))
 	return h.layouts[len(h.layouts)-1]
 }
 
 // Add adds one valid histogram.
 func (h *Histogram) Add(term *histogram.FloatHistogram) {
-	layout := h.findLayout(term.Schema, term.ZeroThreshold, term.CustomValues)
-	layout.sums.AddRange(0, []float64{canonicalizeNaN(term.Count), canonicalizeNaN(term.Sum), canonicalizeNaN(term.ZeroCount)})
-	layout.reserveComponents(kindPositive + len(term.PositiveBuckets) + len(term.NegativeBuckets))
+	layout := h.findLayout(term.Schema, term.ZeroThreshold, term.CustomValues, len(term.PositiveBuckets)+len(term.NegativeBuckets))
+	layout.sums.Add(kindCount, term.Count)
+	layout.sums.Add(kindSum, term.Sum)
+	layout.sums.Add(kindZeroCount, term.ZeroCount)
 	layout.addBuckets(kindPositive, term.PositiveSpans, term.PositiveBuckets)
 	layout.addBuckets(kindNegative, term.NegativeSpans, term.NegativeBuckets)
 }
 
-// canonicalizeNaN keeps a stale marker from being skipped as an absent term.
-func canonicalizeNaN(value float64) float64 {
-	if math.IsNaN(value) {
-		return math.NaN()
-	}
-	return value
-}
-
+// addBuckets adds each span as one range, without the empty buckets at its ends.
 func (l *layoutSum) addBuckets(kind int, spans []histogram.Span, buckets []float64) {
 	var bucket int32
-	index := 0
+	index := kindPositive
 	for _, span := range spans {
-		bucket += span.Offset
-		for _, count := range buckets[:span.Length] {
-			if count != 0 {
-				index = l.findComponent(newComponentKey(kind, bucket), index)
-				l.sums.Add(index, count)
-				index++
-			}
-			bucket++
+		counts, first := buckets[:span.Length], bucket+span.Offset
+		buckets, bucket = buckets[span.Length:], first+int32(span.Length)
+		for len(counts) > 0 && counts[0] == 0 {
+			counts, first = counts[1:], first+1
 		}
-		buckets = buckets[span.Length:]
+		for len(counts) > 0 && counts[len(counts)-1] == 0 {
+			counts = counts[:len(counts)-1]
+		}
+		// AddRange would skip a stale marker, and indexes that wrap around are not consecutive keys.
+		if slices.ContainsFunc(counts, matrix.IsAbsent) || int64(first)+int64(len(counts)) > math.MaxInt32 {
+			for i, count := range counts {
+				l.sums.Add(l.findComponent(newComponentKey(kind, first+int32(i)), kindPositive), count)
+			}
+		} else if len(counts) > 0 {
+			index = l.findComponents(newComponentKey(kind, first), len(counts), index)
+			l.sums.AddRange(index, counts)
+			index += len(counts)
+		}
 	}
 }
 
@@ -136,7 +146,7 @@ func (h *Histogram) Retract(other *Histogram) { h.combine(other, -1) }
 
 func (h *Histogram) combine(other *Histogram, sign int32) {
 	for _, source := range other.layouts {
-		h.findLayout(source.schema, source.zeroThreshold, source.customValues).combine(source, sign)
+		h.findLayout(source.schema, source.zeroThreshold, source.customValues, len(source.keys)-kindPositive).combine(source, sign)
 	}
 	h.layouts = slices.DeleteFunc(h.layouts, func(layout *layoutSum) bool { return layout.getTermCount() == 0 })
 }
@@ -144,8 +154,8 @@ func (h *Histogram) combine(other *Histogram, sign int32) {
 // combine adds or retracts source, whose schema is l's or a finer one.
 func (l *layoutSum) combine(source *layoutSum, sign int32) {
 	if l.schema == source.schema && l.getTermCount() == 0 {
-		l.sums = Vector{}
-		l.keys = slices.Clone(source.keys)
+		l.sums.Clear(0, len(l.keys))
+		l.sums.high, l.sums.low, l.sums.counts, l.keys = l.sums.high[:0], l.sums.low[:0], l.sums.counts[:0], append(l.keys[:0], source.keys...)
 		l.sums.Grow(len(l.keys))
 	}
 	if l.schema == source.schema && slices.Equal(l.keys, source.keys) {
@@ -192,7 +202,7 @@ func (h *Histogram) reduceLayouts() *layoutSum {
 			return nil
 		}
 		if reduced == nil || layout.schema < reduced.schema {
-			reduced = newLayoutSum(layout.schema, layout.zeroThreshold, nil)
+			reduced = newLayoutSum(layout.schema, layout.zeroThreshold, nil, 0)
 		}
 	}
 	for _, layout := range h.layouts {
@@ -232,7 +242,9 @@ func (l *layoutSum) divideBuckets(kind int, divisor int64) (spans []histogram.Sp
 		if len(spans) == 0 || bucket != nextBucket {
 			spans = append(spans, histogram.Span{Offset: bucket - nextBucket})
 		}
-		spans[len(spans)-1].Length++
+		if spans[len(spans)-1].Length++; buckets == nil {
+			buckets = make([]float64, 0, len(l.keys)-index)
+		}
 		buckets, nextBucket = append(buckets, count), bucket+1
 	}
 	return spans, buckets
@@ -261,7 +273,7 @@ func (h *Histogram) Encode(encoder *wire.Encoder) {
 // Decode adds the sum that Encode wrote.
 func (h *Histogram) Decode(decoder *wire.Decoder) {
 	for count := decoder.Count(); count > 0 && decoder.Err() == nil; count-- {
-		layout := newLayoutSum(int32(decoder.Varint()), decoder.Float64(), nil)
+		layout := newLayoutSum(int32(decoder.Varint()), decoder.Float64(), nil, 0)
 		if boundCount := decoder.Count(); boundCount > 0 {
 			layout.customValues = make([]float64, boundCount)
 			decoder.Float64s(layout.customValues)

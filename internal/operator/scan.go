@@ -132,9 +132,12 @@ func (s *scanner) scanRows(reader *store.Reader, steps matrix.Steps, rows window
 		return err
 	}
 	rows.From += condensedCount
-	err = reader.ScanWindowBatches(s.current.ids[rows.From:rows.To], samples.MinTime, samples.MaxTime, getFloatStride(samples, steps), func(first int, batch *store.Samples) {
-		size.AddBatch(batch)
-		s.visitBatch(rows.From+first, batch)
+	err = reader.ScanFloatBatches(s.current.ids[rows.From:rows.To], samples.MinTime, samples.MaxTime, getFloatStride(samples, steps), func(first int, batch *store.Samples, hasHistograms bool) {
+		if size.AddBatch(batch); hasHistograms {
+			s.current.histogramIDs = append(s.current.histogramIDs, s.current.ids[rows.From+first])
+		} else {
+			s.visitBatch(rows.From+first, batch)
+		}
 	})
 	s.work.addScan(size)
 	samples = local.GetStoredRange(reader, samples)
@@ -261,10 +264,6 @@ func (s *scanner) skipRows(row int) {
 }
 
 func (s *scanner) visitBatch(firstRow int, batch *store.Samples) {
-	if batch.Histograms != nil {
-		s.current.histogramIDs = append(s.current.histogramIDs, s.current.ids[firstRow])
-		return
-	}
 	if firstRow > s.nextRow {
 		s.skipRows(firstRow)
 	}

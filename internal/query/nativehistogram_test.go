@@ -174,9 +174,9 @@ func TestHistogramWithAnEmptySpanIsEvaluated(t *testing.T) {
 }
 
 // generateHistogramSeries returns a function that gives the next sample: mostly a counter whose buckets appear one by one.
-func generateHistogramSeries(random *rand.Rand, hints ...histogram.CounterResetHint) func() *histogram.FloatHistogram {
+func generateHistogramSeries(random *rand.Rand, zeroThreshold float64, hints ...histogram.CounterResetHint) func() *histogram.FloatHistogram {
 	current := &histogram.FloatHistogram{
-		Schema: 1, ZeroThreshold: 0.5, PositiveSpans: []histogram.Span{{Length: 12}}, PositiveBuckets: make([]float64, 12),
+		Schema: 1, ZeroThreshold: zeroThreshold, PositiveSpans: []histogram.Span{{Length: 12}}, PositiveBuckets: make([]float64, 12),
 		NegativeSpans: []histogram.Span{{Offset: 1, Length: 2}}, NegativeBuckets: make([]float64, 2),
 	}
 	return func() *histogram.FloatHistogram {
@@ -204,9 +204,11 @@ func TestRatesOfHistogramColumnsEqualRawEvaluation(t *testing.T) {
 		const scrapeCount, end = 700, querytest.HistoryStart + 700*topology.PaneWidth
 		cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: 2})
 		for host := range 6 {
+			// The threshold of 1 holds the first positive bucket.
+			zeroThreshold := []float64{0.5, 0.5, 1}[host%3]
 			for name, generateSample := range map[string]func() *histogram.FloatHistogram{
-				"native": generateHistogramSeries(random, histogram.UnknownCounterReset, histogram.NotCounterReset, histogram.CounterReset),
-				"gauge":  generateHistogramSeries(rand.New(rand.NewPCG(random.Uint64(), 1)), histogram.GaugeType),
+				"native": generateHistogramSeries(random, zeroThreshold, histogram.UnknownCounterReset, histogram.NotCounterReset, histogram.CounterReset),
+				"gauge":  generateHistogramSeries(rand.New(rand.NewPCG(random.Uint64(), 1)), zeroThreshold, histogram.GaugeType),
 			} {
 				for scrape := range int64(scrapeCount) {
 					cluster.AppendHistogram(newLabels(name, strconv.Itoa(host)), querytest.HistoryStart+scrape*topology.PaneWidth+int64(host), generateSample())

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"panedb/internal/store/source"
@@ -8,7 +10,8 @@ import (
 
 // HistogramRun is consecutive samples of one series: floats, or histograms that differ only in their counts and sums.
 type HistogramRun struct {
-	// Layout is the first histogram, or nil for floats. The visitor may keep it.
+	// Layout is a read-only histogram whose counts and sum are unspecified, or nil for floats. Consecutive
+	// runs of one layout mostly share it. The visitor may keep it.
 	Layout *histogram.FloatHistogram
 	Count  int
 	// Values has columns of Count values: the floats, or the count, the sum, the zero count, the positive and
@@ -40,9 +43,11 @@ func (s *readerScan) appendRuns(runs []HistogramRun, series *source.Batch) []His
 	}
 	split, err := s.splitter.SplitSamples(series.Values, series.EncodedHistograms)
 	s.SetError(err)
-	for _, run := range split {
-		var layout *histogram.FloatHistogram
-		if run.First != nil {
+	var layout *histogram.FloatHistogram
+	for index, run := range split {
+		if run.First == nil {
+			layout = nil
+		} else if index == 0 || !bytes.Equal(run.First, split[index-1].First) {
 			layout, err = decodeHistogram(run.First)
 			s.SetError(err)
 		}

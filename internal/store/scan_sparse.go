@@ -6,11 +6,15 @@ import (
 	"panedb/internal/store/source"
 )
 
-// ScanWindowBatches is ScanBatches, but may omit any sample outside the windows of stride.
-func (r *Reader) ScanWindowBatches(ids []SeriesID, minTime, maxTime int64, stride Stride, visit func(first int, batch *Samples)) error {
+// ScanFloatBatches is ScanBatches, but may omit any sample outside the windows of stride, and decodes no
+// histogram. Samples.Histograms is nil, and hasHistograms tells whether it would not be.
+func (r *Reader) ScanFloatBatches(ids []SeriesID, minTime, maxTime int64, stride Stride, visit func(first int, batch *Samples, hasHistograms bool)) error {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return r.scanVisible(r.selectWindows(minTime, stride), ids, minTime, maxTime, false, visit)
+	return r.scanEncoded(r.selectWindows(minTime, stride), ids, minTime, maxTime, false, false, func(_ *readerScan, first int, batch *source.Batch) {
+		batch.Histograms = nil
+		visit(first, &batch.Samples, source.SumLengths(batch.EncodedHistograms) > 0)
+	})
 }
 
 // selectWindows requires the mutex.
@@ -22,9 +26,11 @@ func (r *Reader) selectWindows(minTime int64, stride Stride) source.Set {
 	return inputs
 }
 
-// ScanWindows is ScanWindowBatches for one series at a time.
+// ScanWindows is Scan, but may omit any sample outside the windows of stride.
 func (r *Reader) ScanWindows(ids []SeriesID, minTime, maxTime int64, stride Stride, visit func(index int, samples *Samples)) error {
-	return r.ScanWindowBatches(ids, minTime, maxTime, stride, func(first int, batch *Samples) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.scanVisible(r.selectWindows(minTime, stride), ids, minTime, maxTime, false, func(first int, batch *Samples) {
 		batch.Split(func(index int) { visit(first+index, batch) })
 	})
 }

@@ -56,6 +56,9 @@ type segment struct {
 	run           *store.HistogramRun
 	layout        *histogram.FloatHistogram
 	start, offset int
+	// shapeIndex is the first of the consecutive segments whose columns mean the same, and can be subtracted one
+	// by one as Prometheus would. It is -1 if a bucket is within the zero threshold, which Prometheus skips.
+	shapeIndex int
 }
 
 // Reset sets the function, which call and spec both describe, and the steps.
@@ -106,10 +109,29 @@ func (k *RateKernel) loadSeries(timestamps []int64, runs []store.HistogramRun) e
 
 // addSegment adds to k.resets the samples that may be one.
 func (k *RateKernel) addSegment(run *store.HistogramRun, offset int, timestamps []int64) {
-	added := segment{run, matrix.NormalizeHistogram(run.Layout, nil), len(k.timestamps), offset}
-	if last := len(k.segments) - 1; last >= 0 && !areCompatible(k.segments[last].layout, added.layout) {
+	added := segment{run: run, start: len(k.timestamps), offset: offset}
+	var previous *segment
+	if len(k.segments) > 0 {
+		previous = &k.segments[len(k.segments)-1]
+	}
+	if previous != nil && previous.run.Layout == run.Layout {
+		added.layout = previous.layout
+	} else {
+		added.layout = matrix.NormalizeHistogram(run.Layout, nil)
+	}
+	isCompatible := previous != nil && areCompatible(previous.layout, added.layout)
+	isSameShape := isCompatible && haveEqualSpans(previous.layout, added.layout)
+	switch {
+	case isSameShape:
+		added.shapeIndex = previous.shapeIndex
+	case isSubtractedByColumn(added.layout):
+		added.shapeIndex = len(k.segments)
+	default:
+		added.shapeIndex = -1
+	}
+	if previous != nil && !isCompatible {
 		k.breaks = append(k.breaks, added.start)
-	} else if last >= 0 && k.spec.Function.IsCounterRate() && added.mayFollowReset(k.segments[last]) {
+	} else if previous != nil && k.spec.Function.IsCounterRate() && (!isSameShape || added.hasDecreaseSince(previous)) {
 		k.resets = append(k.resets, added.start)
 	}
 	k.segments, k.timestamps = append(k.segments, added), append(k.timestamps, timestamps...)
@@ -121,10 +143,27 @@ func (k *RateKernel) addSegment(run *store.HistogramRun, offset int, timestamps 
 	}
 }
 
-func (s segment) mayFollowReset(previous segment) bool {
-	if !slices.Equal(s.layout.PositiveSpans, previous.layout.PositiveSpans) || !slices.Equal(s.layout.NegativeSpans, previous.layout.NegativeSpans) {
-		return true
+func haveEqualSpans(a, b *histogram.FloatHistogram) bool {
+	return slices.Equal(a.PositiveSpans, b.PositiveSpans) && slices.Equal(a.NegativeSpans, b.NegativeSpans)
+}
+
+// isSubtractedByColumn reports whether Prometheus subtracts every bucket of a histogram from one with the same layout.
+func isSubtractedByColumn(layout *histogram.FloatHistogram) bool {
+	if layout.UsesCustomBuckets() {
+		return len(layout.NegativeBuckets) == 0
 	}
+	if !histogram.IsExponentialSchema(layout.Schema) {
+		return false
+	}
+	// Bucket i ends at 2^(i / 2^schema). The margin of half a bucket exceeds the error of Exp2.
+	isAboveThreshold := func(spans []histogram.Span) bool {
+		return len(spans) == 0 || math.Exp2(math.Ldexp(float64(spans[0].Offset)-0.5, -int(layout.Schema))) > max(layout.ZeroThreshold, 0x1p-1000)
+	}
+	return isAboveThreshold(layout.PositiveSpans) && isAboveThreshold(layout.NegativeSpans)
+}
+
+// hasDecreaseSince compares the first sample of s with the last of previous, which has the same columns.
+func (s *segment) hasDecreaseSince(previous *segment) bool {
 	for column := range len(s.run.Values) / s.run.Count {
 		if s.getValue(column, s.start) < previous.getValue(column, s.start-1) {
 			return true
@@ -133,7 +172,7 @@ func (s segment) mayFollowReset(previous segment) bool {
 	return false
 }
 
-func (s segment) getValue(column, index int) float64 {
+func (s *segment) getValue(column, index int) float64 {
 	return s.run.Values[column*s.run.Count+s.offset+index-s.start]
 }
 
@@ -149,15 +188,9 @@ func areCompatible(a, b *histogram.FloatHistogram) bool {
 // decodeSample overwrites target, whose arrays it reuses, and returns it.
 func (k *RateKernel) decodeSample(target *histogram.FloatHistogram, index int) *histogram.FloatHistogram {
 	next, _ := slices.BinarySearchFunc(k.segments, index+1, func(s segment, start int) int { return s.start - start })
-	s := k.segments[next-1]
-	target.Schema, target.ZeroThreshold, target.CustomValues, target.CounterResetHint = s.layout.Schema, s.layout.ZeroThreshold, s.layout.CustomValues, histogram.UnknownCounterReset
-	if isGauge(s.layout) {
-		target.CounterResetHint = histogram.GaugeType
-	}
+	s := &k.segments[next-1]
+	s.copyLayout(target)
 	target.Count, target.Sum, target.ZeroCount = s.getValue(countColumn, index), s.getValue(sumColumn, index), s.getValue(zeroCountColumn, index)
-	target.PositiveSpans, target.NegativeSpans = append(target.PositiveSpans[:0], s.layout.PositiveSpans...), append(target.NegativeSpans[:0], s.layout.NegativeSpans...)
-	target.PositiveBuckets = sliceutil.Resize(target.PositiveBuckets, len(s.layout.PositiveBuckets))
-	target.NegativeBuckets = sliceutil.Resize(target.NegativeBuckets, len(s.layout.NegativeBuckets))
 	column := firstBucketColumn
 	for _, buckets := range [...][]float64{target.PositiveBuckets, target.NegativeBuckets} {
 		for i := range buckets {
@@ -168,6 +201,17 @@ func (k *RateKernel) decodeSample(target *histogram.FloatHistogram, index int) *
 	return target
 }
 
+// copyLayout overwrites target, whose arrays it reuses, except for its counts and sum.
+func (s *segment) copyLayout(target *histogram.FloatHistogram) {
+	target.Schema, target.ZeroThreshold, target.CustomValues, target.CounterResetHint = s.layout.Schema, s.layout.ZeroThreshold, s.layout.CustomValues, histogram.UnknownCounterReset
+	if isGauge(s.layout) {
+		target.CounterResetHint = histogram.GaugeType
+	}
+	target.PositiveSpans, target.NegativeSpans = append(target.PositiveSpans[:0], s.layout.PositiveSpans...), append(target.NegativeSpans[:0], s.layout.NegativeSpans...)
+	target.PositiveBuckets = sliceutil.Resize(target.PositiveBuckets, len(s.layout.PositiveBuckets))
+	target.NegativeBuckets = sliceutil.Resize(target.NegativeBuckets, len(s.layout.NegativeBuckets))
+}
+
 // selectBetween returns those of the ascending indexes that are above from and below to.
 func selectBetween(indexes []int, from, to int) []int {
 	first, _ := slices.BinarySearch(indexes, from+1)
@@ -176,22 +220,25 @@ func selectBetween(indexes []int, from, to int) []int {
 }
 
 func (k *RateKernel) visitWindows(ctx context.Context, visit func(step int, point *histogram.FloatHistogram) error) (err error) {
-	for step, from, to := 0, 0, 0; step < k.steps.Count && err == nil; step++ {
+	var from, to, distance int
+	// These are the segments of the first and the last sample of the window.
+	firsts, lasts := k.segments, k.segments
+	for step := 0; step < k.steps.Count && from < len(k.timestamps) && err == nil; step++ {
 		end := k.steps.Time(step) - k.spec.Offset
-		for to < len(k.timestamps) && k.timestamps[to] <= end {
-			to++
-		}
-		for from < to && k.timestamps[from] <= end-k.spec.Width {
-			from++
-		}
-		if to-from < 2 {
+		distance = sliceutil.CountThroughNear(k.timestamps[to:], end, distance)
+		to += distance
+		if from += sliceutil.CountThroughNear(k.timestamps[from:to], end-k.spec.Width, distance); to-from < 2 {
 			continue
 		}
-		point := k.decodeSample(&k.result, to-1)
-		if isGauge(point) == k.spec.Function.IsCounterRate() || len(selectBetween(k.breaks, from, to)) > 0 {
+		firsts, lasts = skipToSegment(firsts, from), skipToSegment(lasts, to-1)
+		first, last, point := &firsts[0], &lasts[0], &k.result
+		switch resets := selectBetween(k.resets, from, to); {
+		case isGauge(last.layout) == k.spec.Function.IsCounterRate() || len(selectBetween(k.breaks, from, to)) > 0:
 			point, err = k.callPrometheus(from, to, end)
-		} else {
-			err = k.extrapolateWindow(from, to, end)
+		case len(resets) == 0 && first.shapeIndex == last.shapeIndex && last.shapeIndex >= 0:
+			k.extrapolateColumns(first, last, from, to, end)
+		default:
+			err = k.extrapolateWindow(resets, from, to, end)
 		}
 		if err = cmp.Or(err, ctx.Err()); err == nil {
 			err = visit(step, point)
@@ -200,9 +247,38 @@ func (k *RateKernel) visitWindows(ctx context.Context, visit func(step int, poin
 	return err
 }
 
-// extrapolateWindow turns k.result from the last sample of a window into its point.
-func (k *RateKernel) extrapolateWindow(from, to int, end int64) (err error) {
-	resets, firstCount := selectBetween(k.resets, from, to), k.decodeSample(&k.term, from).Count
+// skipToSegment drops the segments before that of the sample with index.
+func skipToSegment(segments []segment, index int) []segment {
+	for len(segments) > 1 && segments[1].start <= index {
+		segments = segments[1:]
+	}
+	return segments
+}
+
+// extrapolateColumns is extrapolateWindow for a window without resets, whose first and last segment have one shape.
+func (k *RateKernel) extrapolateColumns(first, last *segment, from, to int, end int64) {
+	subtract := func(column int) float64 { return last.getValue(column, to-1) - first.getValue(column, from) }
+	result, increase := &k.result, subtract(countColumn)
+	last.copyLayout(result)
+	if result.ZeroCount = subtract(zeroCountColumn); result.UsesCustomBuckets() {
+		result.ZeroCount = last.getValue(zeroCountColumn, to-1)
+	}
+	factor := k.spec.ComputeFactor(k.timestamps[from:to], end, first.getValue(countColumn, from), increase)
+	result.Count, result.Sum, result.ZeroCount = increase*factor, subtract(sumColumn)*factor, result.ZeroCount*factor
+	firstValues, firstStride, lastValues, lastStride := first.run.Values, first.run.Count, last.run.Values, last.run.Count
+	firstIndex, lastIndex := firstBucketColumn*firstStride+first.offset+from-first.start, firstBucketColumn*lastStride+last.offset+to-1-last.start
+	for _, buckets := range [...][]float64{result.PositiveBuckets, result.NegativeBuckets} {
+		for i := range buckets {
+			buckets[i] = (lastValues[lastIndex] - firstValues[firstIndex]) * factor
+			firstIndex, lastIndex = firstIndex+firstStride, lastIndex+lastStride
+		}
+	}
+}
+
+// extrapolateWindow sets k.result to the point of a window.
+func (k *RateKernel) extrapolateWindow(resets []int, from, to int, end int64) (err error) {
+	k.decodeSample(&k.result, to-1)
+	firstCount := k.decodeSample(&k.term, from).Count
 	if len(resets) > 0 && resets[0] == from+1 { // Prometheus then ignores the first sample.
 		resets = resets[1:]
 	} else {

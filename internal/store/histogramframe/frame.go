@@ -34,6 +34,8 @@ type frameCoder struct {
 	positions []int
 	columns   []float64
 	selected  []codec.Range
+	// offset is that of the next column in a parsed frame.
+	offset [1]uint32
 }
 
 var coderPool = sync.Pool{New: func() any { return &frameCoder{indexByKey: map[int64]int{}} }}
@@ -115,35 +117,67 @@ func Decode(frame []byte, ranges []codec.Range, values []float64, histograms [][
 	if !HasColumns(frame) {
 		return decodeCompressed(frame, ranges, values, histograms)
 	}
-	return visitSelectedRuns(frame, ranges, func(c *frameCoder, run *Run, columnIndexes []int, count int) {
+	c := coderPool.Get().(*frameCoder)
+	defer c.release()
+	if err := c.parseRuns(frame); err != nil {
+		return err
+	}
+	return c.visitSelectedRuns(frame, ranges, func(run *Run, columnIndexes []int, count int) {
 		c.copySamples(run, columnIndexes, values[:count], histograms[:count])
 		values, histograms = values[count:], histograms[count:]
 	})
 }
 
-// AddFrame is Decode for the samples from start on of the next SplitSamples. It copies their columns
+// AddFrame is Decode for the samples from start on of the next SplitSamples. It decodes their columns
 // without encoding each, and returns their bytes. Its calls must ascend.
 func (s *Splitter) AddFrame(frame []byte, ranges []codec.Range, start int) (size int, err error) {
-	err = visitSelectedRuns(frame, ranges, func(c *frameCoder, run *Run, columnIndexes []int, count int) {
-		values := s.allocateValues(count * len(columnIndexes))[:0]
+	c := coderPool.Get().(*frameCoder)
+	defer c.release()
+	addRun := func(run *Run, count int) []float64 {
+		values := s.allocateValues(count * max(run.layout.countFloats(), 1))
+		s.decoded = append(s.decoded, Run{First: s.getTemplate(run), Count: count, Values: values, start: start})
+		start, size = start+count, size+floatSize*len(values)
+		return values
+	}
+	if err := c.parseRuns(frame); err != nil {
+		return 0, err
+	}
+	if len(c.runs) == 1 { // The columns of the frame are those of the run, so they need no copy.
+		run, count := &c.runs[0], 0
+		if c.selected, ranges, count = codec.CutRanges(c.selected[:0], ranges, 0, run.Count); len(ranges) > 0 || count == 0 {
+			return 0, codec.ErrMalformed
+		}
+		for column := range slices.Chunk(addRun(run, count), count) {
+			if err := c.decodeColumn(frame, run.Count, c.selected, column); err != nil {
+				return 0, err
+			}
+		}
+		return size, nil
+	}
+	err = c.visitSelectedRuns(frame, ranges, func(run *Run, columnIndexes []int, count int) {
+		values := addRun(run, count)[:0]
 		for _, index := range columnIndexes {
 			for _, part := range c.selected {
 				values = append(values, c.columns[c.positions[index]:][part.From:part.To]...)
 			}
 		}
-		var first [1][]byte
-		c.selected = append(c.selected[:0], codec.Range{From: c.selected[0].From, To: c.selected[0].From + 1})
-		c.copySamples(run, columnIndexes, make([]float64, 1), first[:])
-		s.decoded = append(s.decoded, Run{First: first[0], Count: count, Values: values, start: start})
-		start, size = start+count, size+floatSize*len(values)
 	})
 	return size, err
 }
 
-// visitSelectedRuns calls visit for each run of a frame that has count samples in ranges. They are in c.selected.
-func visitSelectedRuns(frame []byte, ranges []codec.Range, visit func(c *frameCoder, run *Run, columnIndexes []int, count int)) error {
-	c := coderPool.Get().(*frameCoder)
-	defer c.release()
+// getTemplate returns a histogram with the layout of a parsed run, or nil for floats. Consecutive equal layouts share it.
+func (s *Splitter) getTemplate(run *Run) []byte {
+	if len(run.First) == 0 {
+		return nil
+	}
+	if !bytes.Equal(run.First, s.templateLayout) {
+		s.templateLayout, s.template = append(s.templateLayout[:0], run.First...), run.layout.buildTemplate()
+	}
+	return s.template
+}
+
+// visitSelectedRuns calls visit for each parsed run of a frame that has count samples in ranges. They are in c.selected.
+func (c *frameCoder) visitSelectedRuns(frame []byte, ranges []codec.Range, visit func(run *Run, columnIndexes []int, count int)) error {
 	if err := c.decodeColumns(frame); err != nil {
 		return err
 	}
@@ -154,7 +188,7 @@ func visitSelectedRuns(frame []byte, ranges []codec.Range, visit func(c *frameCo
 		c.selected, ranges, count = codec.CutRanges(c.selected[:0], ranges, start, start+run.Count)
 		runIndexes := indexes[:max(run.layout.countFloats(), 1)]
 		if count > 0 {
-			visit(c, run, runIndexes, count)
+			visit(run, runIndexes, count)
 		}
 		for _, index := range runIndexes {
 			c.positions[index] += run.Count
@@ -167,8 +201,8 @@ func visitSelectedRuns(frame []byte, ranges []codec.Range, visit func(c *frameCo
 	return nil
 }
 
-// decodeColumns sets c.columns, and c.runs without their values. Run.First is only the layout.
-func (c *frameCoder) decodeColumns(frame []byte) (err error) {
+// parseRuns sets c.offset, and c.runs without their values. Run.First is only the layout.
+func (c *frameCoder) parseRuns(frame []byte) (err error) {
 	decoder, remainingCount := wire.NewDecoder(frame[1:]), uint64(codec.MaxFrameLength)
 	c.runs = c.runs[:0]
 	for range decoder.Count() {
@@ -177,33 +211,48 @@ func (c *frameCoder) decodeColumns(frame []byte) (err error) {
 			return codec.ErrMalformed
 		}
 		run := Run{Count: int(count), First: decoder.Blob()}
-		if run.layout, err = c.addColumns(run.First, 0, codec.MaxFrameLength*len(frame), run.Count); err != nil {
-			return err
+		if len(run.First) > 0 {
+			if run.layout, err = parseLayout(run.First, 0, codec.MaxFrameLength*len(frame), nil); err != nil {
+				return err
+			}
 		}
 		c.runs, remainingCount = append(c.runs, run), remainingCount-count
 	}
+	c.offset[0] = uint32(len(frame) - len(decoder.Rest()))
+	return decoder.Err()
+}
+
+// decodeColumns sets c.columns to all values of a parsed frame.
+func (c *frameCoder) decodeColumns(frame []byte) error {
+	for _, run := range c.runs {
+		_, _ = c.addColumns(run.First, 0, math.MaxInt, run.Count) // parseRuns has parsed it.
+	}
 	c.startColumns()
-	offset := []uint32{0}
 	for index, start := range c.positions {
 		column := c.columns[start:]
 		if index+1 < len(c.positions) {
 			column = c.columns[start:c.positions[index+1]]
 		}
-		c.decoder.SetInput(codec.CurrentVersion, decoder.Rest(), offset, len(column))
-		if _, err := c.decoder.DecodeFloats(0, len(column), column, 0); err != nil {
+		if err := c.decodeColumn(frame, len(column), []codec.Range{{To: len(column)}}, column); err != nil {
 			return err
 		}
 	}
-	return decoder.Err()
+	return nil
+}
+
+// decodeColumn sets output to the ranges of the next column, which has length values.
+func (c *frameCoder) decodeColumn(frame []byte, length int, ranges []codec.Range, output []float64) error {
+	// The vector kernel needs room for loads past the end of a column.
+	c.decoder.SetInput(codec.CurrentVersion, frame[:cap(frame)], c.offset[:], length)
+	if _, err := c.decoder.DecodeRanges(ranges, output, 0); err != nil || int(c.offset[0]) > len(frame) {
+		return codec.ErrMalformed
+	}
+	return nil
 }
 
 // copySamples fills values and histograms with the samples c.selected of a run.
 func (c *frameCoder) copySamples(run *Run, columnIndexes []int, values []float64, histograms [][]byte) {
-	var template []byte
-	for part, count := range run.layout.floatCounts {
-		template = append(append(template, run.layout.literals[part]...), make([]byte, count*floatSize)...)
-	}
-	template = append(template, run.layout.literals[3]...)
+	template := run.layout.buildTemplate()
 	c.offsets = run.layout.appendOffsets(c.offsets[:0])
 	output, count := bytes.Repeat(template, len(values)), 0
 	for _, part := range c.selected {

@@ -95,13 +95,22 @@ func TestFramesAndRunsKeepEveryBit(t *testing.T) {
 					t.Fatalf("value %d of a run is %v, expected %v", index, actual, expected)
 				}
 			}
-			require.Equal(t, expectedFirsts[0], run.First)
+			require.Equal(t, eraseFloats(t, expectedFirsts[0]), eraseFloats(t, run.First))
 			rows, expectedFirsts = rows[run.Count:], expectedFirsts[run.Count:]
 		}
 		require.Empty(t, rows)
 	}
 	require.Len(t, countByTag, 2)
 	require.Greater(t, countByTag[columnsTag], 300)
+}
+
+func eraseFloats(t *testing.T, encoded []byte) []byte {
+	if encoded == nil {
+		return nil
+	}
+	parsed, err := parseLayout(encoded, floatSize, len(encoded), nil)
+	require.NoError(t, err)
+	return parsed.buildTemplate()
 }
 
 func FuzzDecode(f *testing.F) {
@@ -111,6 +120,8 @@ func FuzzDecode(f *testing.F) {
 		values, histograms := make([]float64, 4), make([][]byte, 4)
 		if Decode(append([]byte{columnsTag}, data...), []codec.Range{{From: 1, To: 5}}, values, histograms) == nil {
 			_, err := new(Splitter).SplitSamples(values, histograms)
+			require.NoError(t, err)
+			_, err = new(Splitter).AddFrame(append([]byte{columnsTag}, data...), []codec.Range{{From: 1, To: 5}}, 0)
 			require.NoError(t, err)
 		}
 	})

@@ -77,6 +77,14 @@ func visitBuckets(spans []byte, count int, visit func(index int64)) {
 
 func (l *layout) countFloats() int { return l.floatCounts[0] + l.floatCounts[1] + l.floatCounts[2] }
 
+// buildTemplate returns an encoded histogram with the layout, whose floats are 0.
+func (l *layout) buildTemplate() (template []byte) {
+	for part, count := range l.floatCounts {
+		template = append(append(template, l.literals[part]...), make([]byte, count*floatSize)...)
+	}
+	return append(template, l.literals[3]...)
+}
+
 // matches reports whether a histogram of the same size has the layout.
 func (l *layout) matches(encoded []byte) bool {
 	for part, count := range l.floatCounts {
@@ -103,7 +111,7 @@ func (l *layout) appendOffsets(offsets []int) []int {
 
 // Run is up to codec.MaxFrameLength consecutive floats, or histograms of one layout.
 type Run struct {
-	// First is the first encoded histogram, or nil.
+	// First is an encoded histogram with the layout of the run, or nil. In a run from AddFrame its floats are 0.
 	First []byte
 	Count int
 	// Values has columns of Count values: the floats, or the count, the sum, the zero count, the positive and the negative buckets.
@@ -120,6 +128,8 @@ type Splitter struct {
 	decoded []Run
 	values  []float64
 	offsets []int
+	// template is the last result of getTemplate, which was for templateLayout.
+	template, templateLayout []byte
 }
 
 // Reset starts another series, and invalidates the runs.
