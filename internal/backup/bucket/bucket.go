@@ -1,0 +1,62 @@
+// Package bucket stores objects by key, in a directory or in S3.
+//
+// An object appears whole or not at all, and is durable once Put has returned. Every operation
+// sees the operations that ended before it began. No error or name contains a credential.
+package bucket
+
+import (
+	"context"
+	"regexp"
+	"time"
+
+	"panedb/internal/errid"
+)
+
+var (
+	// ErrNotFound reports a key without an object.
+	ErrNotFound = errid.Define("backup-object-missing", errid.Invalid)
+	// ErrRefused reports a failure that a retry does not repair, such as a wrong credential or a full disk.
+	ErrRefused = errid.Define("backup-target-refused", errid.Invalid)
+	// ErrUnavailable reports a failure that a retry may repair.
+	ErrUnavailable = errid.Define("backup-target-unavailable", errid.Unavailable)
+)
+
+// Object is one entry of a listing.
+type Object struct {
+	Key  string
+	Size int64
+	// ModifiedAt is by the clock of the store.
+	ModifiedAt time.Time
+}
+
+// Bucket is safe for concurrent use. Its methods make one attempt. A key is a relative path with slashes.
+type Bucket interface {
+	// String names the target for messages.
+	String() string
+	Put(ctx context.Context, key string, content []byte) error
+	Get(ctx context.Context, key string) ([]byte, error)
+	// List returns the objects whose keys start with prefix, which ends with a slash, in no order.
+	List(ctx context.Context, prefix string) ([]Object, error)
+	// Delete succeeds also if there is no such object.
+	Delete(ctx context.Context, key string) error
+}
+
+// Signer is a Bucket that other processes can access without its credentials.
+type Signer interface {
+	// SignPut allows only a content with the SHA-256 checksum.
+	SignPut(ctx context.Context, key string, checksum [32]byte) (SignedRequest, error)
+	SignGet(ctx context.Context, key string) (SignedRequest, error)
+}
+
+var urlPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)
+
+// IsURL reports whether target has a scheme, and so is no path.
+func IsURL(target string) bool { return urlPattern.MatchString(target) }
+
+// Open returns the bucket of a directory, or of s3://BUCKET/PREFIX. It sends no request.
+func Open(ctx context.Context, target string) (Bucket, error) {
+	if IsURL(target) {
+		return openS3(ctx, target)
+	}
+	return directory(target), nil
+}
