@@ -86,3 +86,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Alerts do not reach {{ $labels.alertmanager }}."
+      - alert: PanedbBackupFailed
+        expr: max by (job) (panedb_backup_failure_timestamp_seconds) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Scheduled backups fail. `panedb status` shows the error."
+      - alert: PanedbBackupOld
+        expr: time() - max by (job) (panedb_backup_last_success_timestamp_seconds) > 2 * max by (job) (panedb_backup_interval_seconds > 0)
+        for: 1h
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster has no backup from the last two intervals of its schedule. Run `panedb status`."

@@ -2,67 +2,152 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"sync"
+	"text/tabwriter"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
-	"panedb/internal/api"
 	"panedb/internal/backup"
+	"panedb/internal/backup/bucket"
+	"panedb/internal/backup/repository"
 )
 
 const backupProgressInterval = 2 * time.Second
 
+// targetOptions are the flags that backup and restore share.
+type targetOptions struct {
+	Target  backupTarget `arg:"" help:"A directory, or s3://BUCKET/PREFIX with the AWS_* variables."`
+	Relay   bool         `help:"Pass the data of S3 through this command, for nodes that cannot reach it."`
+	TempDir string       `type:"path" placeholder:"DIR" help:"Directory for temporary files. A restore by samples needs about the size of the backup. Default: that of the system."`
+}
+
+// backupTarget is an absolute path, or a URL of S3.
+type backupTarget string
+
+// Decode implements kong.MapperValue.
+func (t *backupTarget) Decode(ctx *kong.DecodeContext) (err error) {
+	var text string
+	if err := ctx.Scan.PopValueInto("target", &text); err != nil {
+		return err
+	}
+	if match := urlPattern.FindStringSubmatch(text); match != nil && !bucket.IsURL(text) {
+		return fmt.Errorf(`expected a directory or s3://BUCKET/PREFIX, with two slashes after %q; a directory whose first name ends in a colon needs the prefix "./"`, match[1]+":")
+	} else if bucket.IsURL(text) {
+		_, _, err = bucket.ParseURL(text)
+	} else if text != "" {
+		text = kong.ExpandPath(text)
+	}
+	*t = backupTarget(text)
+	return err
+}
+
+func (o targetOptions) getOptions() backup.TargetOptions {
+	return backup.TargetOptions{Target: string(o.Target), IsRelayed: o.Relay, TempDirectory: o.TempDir}
+}
+
 type backupCommand struct {
-	Directory string        `arg:"" type:"path" help:"Output directory. It must be empty or absent."`
-	Client    clientOptions `embed:""`
+	Target targetOptions `embed:""`
+	Keep   uint16        `placeholder:"N" help:"Afterwards delete all but the newest N backups of this cluster, and the data that only those had. Default: delete none."`
+	Verify bool          `help:"Also read the data that the target has already, and replace what is damaged."`
+	List   bool          `help:"Print the backups of the target, and contact no cluster."`
+	Client clientOptions `embed:""`
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	return runBackupOperation(c.Client, "Saved", func(client api.Client, progress *backup.Progress) (backup.Manifest, error) {
-		return backup.Create(ctx, client, c.Directory, progress)
+	if c.List {
+		return c.printBackups(ctx)
+	}
+	client, err := c.Client.newClient()
+	if err != nil {
+		return err
+	}
+	return runBackupOperation("Saved", func(progress *backup.Progress) (backup.Result, error) {
+		return backup.Create(ctx, client, backup.CreateOptions{TargetOptions: c.Target.getOptions(), KeepCount: int(c.Keep), VerifiesChunks: c.Verify}, progress)
 	})
 }
 
+func (c *backupCommand) printBackups(ctx context.Context) error {
+	progress, stopPrinter := startProgressPrinter()
+	progress.StartStage("listing the target", 1)
+	backups, err := backup.List(ctx, c.Target.getOptions(), progress)
+	if stopPrinter(); err != nil {
+		return err
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "BACKUP\tCLUSTER\tUP TO\tSAMPLES\tSIZE")
+	for _, listed := range backups {
+		if err = errors.Join(err, listed.Err); listed.Err == nil {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", listed.ID, listed.ClusterID, formatTimestamp(listed.NewestTime), humanize.Comma(listed.SampleCount), formatBytes(listed.Size))
+		}
+	}
+	return errors.Join(table.Flush(), err)
+}
+
 type restoreCommand struct {
-	Directory  string        `arg:"" type:"path" help:"Directory that panedb backup wrote."`
-	VerifyOnly bool          `help:"Check the backup's checksums and contact no cluster."`
+	Target     targetOptions `embed:""`
+	Backup     string        `placeholder:"ID" help:"Backup to restore. Default: the newest complete one."`
+	VerifyOnly bool          `help:"Read the backup, check its checksums, and contact no cluster."`
 	Client     clientOptions `embed:""`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
+	options := backup.RestoreOptions{TargetOptions: c.Target.getOptions(), BackupID: c.Backup}
 	if c.VerifyOnly {
-		return runBackupOperation(c.Client, "Verified", func(_ api.Client, progress *backup.Progress) (backup.Manifest, error) {
-			return backup.Verify(ctx, c.Directory, progress)
-		})
+		return runBackupOperation("Verified", func(progress *backup.Progress) (backup.Result, error) { return backup.Verify(ctx, options, progress) })
 	}
-	return runBackupOperation(c.Client, "Restored", func(client api.Client, progress *backup.Progress) (backup.Manifest, error) {
-		return backup.Restore(ctx, client, c.Directory, progress)
+	client, err := c.Client.newClient()
+	if err != nil {
+		return err
+	}
+	return runBackupOperation("Restored", func(progress *backup.Progress) (backup.Result, error) {
+		return backup.Restore(ctx, client, options, progress)
 	})
 }
 
 // runBackupOperation prints progress to standard error while run runs, and then its result.
-func runBackupOperation(options clientOptions, verb string, run func(api.Client, *backup.Progress) (backup.Manifest, error)) error {
-	client, err := options.newClient()
-	if err != nil {
-		return err
-	}
+func runBackupOperation(verb string, run func(*backup.Progress) (backup.Result, error)) error {
 	start := time.Now()
 	progress, stopPrinter := startProgressPrinter()
-	manifest, err := run(client, progress)
+	result, err := run(progress)
 	stopPrinter()
 	if err != nil {
 		return err
 	}
-	if manifest.Warning != "" {
-		fmt.Fprintln(os.Stderr, "Warning:", manifest.Warning)
+	if result.Warning != "" {
+		fmt.Fprintln(os.Stderr, "Warning:", result.Warning)
 	}
-	sampleCount, size := manifest.SumFiles()
-	fmt.Printf("%s %s samples (%s) of epoch %d, up to %s, in %s.\n", verb, humanize.Comma(sampleCount), humanize.IBytes(uint64(size)),
-		manifest.Epoch, time.UnixMilli(max(manifest.Watermark, manifest.GetNewestTime())).UTC().Format(time.RFC3339), time.Since(start).Round(100*time.Millisecond))
+	fmt.Printf("%s %s samples (%s) of epoch %d, up to %s, in %s.\n", verb, humanize.Comma(result.SampleCount), formatBytes(result.Size),
+		result.Epoch, formatTimestamp(result.NewestTime), time.Since(start).Round(100*time.Millisecond))
+	if result.ID != "" {
+		fmt.Printf("Backup %s: transferred %s.\n", result.ID, formatBytes(result.TransferredBytes))
+	}
+	if result.InstalledCount > 0 {
+		fmt.Printf("Installed %d partitions as files.\n", result.InstalledCount)
+	}
+	if pruned := result.Pruned; pruned.IsDeferred {
+		fmt.Printf("Pruned %d backups. Another process uses the target, so the next pruning deletes the rest.\n", pruned.BackupCount)
+	} else if pruned != (repository.PruneResult{}) {
+		fmt.Printf("Pruned %d backups and %s.\n", pruned.BackupCount, formatBytes(pruned.ChunkBytes))
+	}
 	return nil
+}
+
+// printBackupStatus adds a row to the table of `panedb status`.
+func printBackupStatus(table io.Writer, status backup.Status, clock int64) {
+	text := "none"
+	if last := status.Last; last != nil {
+		text = fmt.Sprintf("%s old, %s in %s", (time.Duration(clock-last.StartedAt) * time.Millisecond).Round(time.Second), last.ID, last.Target)
+	}
+	if failure := status.Failure; failure != nil {
+		text += fmt.Sprintf("; the scheduled one on node %d failed at %s: %s", failure.Node, formatTimestamp(failure.FailedAt), failure.Error)
+	}
+	fmt.Fprintf(table, "Last backup\t%s\n", text)
 }
 
 // startProgressPrinter prints progress to standard error until stop is called.

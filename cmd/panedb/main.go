@@ -21,7 +21,7 @@ type commandLine struct {
 	Status  statusCommand  `cmd:"" help:"Show the health of a cluster."`
 	Init    initCommand    `cmd:"" help:"Let a waiting node found a cluster, or serve as its only member, without the peers that do not answer."`
 	Node    nodeCommand    `cmd:"" help:"Add, drain and remove nodes."`
-	Backup  backupCommand  `cmd:"" help:"Copy all samples that are acknowledged so far to a directory."`
+	Backup  backupCommand  `cmd:"" help:"Add a backup of all samples that are acknowledged so far to a directory or S3."`
 	Restore restoreCommand `cmd:"" help:"Load a backup into a cluster of any size."`
 	Import  importCommand  `cmd:"" help:"Load Prometheus blocks or OpenMetrics files into a running cluster."`
 	Check   checkCommand   `cmd:"" help:"Check a configuration file, rule files or a runtime configuration."`

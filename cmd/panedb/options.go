@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"panedb/internal/api"
+	"panedb/internal/backup"
 	"panedb/internal/compiler"
 	"panedb/internal/ingest"
 	"panedb/internal/node"
@@ -49,8 +50,12 @@ type nodeOptions struct {
 	MaxLateness    model.Duration         `group:"Storage" default:"10m" help:"Lateness window, from 10m to 24h. The longest of any node applies."`
 	Retention      model.Duration         `group:"Storage" default:"15d" help:"How long samples are kept."`
 	RetentionSize  byteSize               `group:"Storage" placeholder:"SIZE" help:"Limit on the sample files of each node. Default: none."`
-	EpochRetention model.Duration         `group:"Storage" default:"${epochRetention}" help:"How long a superseded epoch stays readable, for backups and slow queries. Expired samples are deleted this much later."`
+	EpochRetention model.Duration         `group:"Storage" default:"${epochRetention}" help:"How long a superseded epoch stays readable, for the recorded points of a backup and slow queries. Expired samples are deleted this much later."`
 	ReplaceAfter   model.Duration         `group:"Storage" default:"10m" help:"How long a node is unreachable before its replicas move to other nodes."`
+
+	BackupTarget   backupTarget   `group:"Backups" placeholder:"TARGET" help:"Directory or s3://BUCKET/PREFIX for scheduled backups, with the node's AWS_* variables. Default: no schedule."`
+	BackupInterval model.Duration `group:"Backups" default:"1h" help:"Time between the starts of scheduled backups."`
+	BackupKeep     int            `group:"Backups" default:"24" help:"Backups of this cluster that the target keeps. 0 keeps all."`
 
 	MemoryLimit              *byteSize      `group:"Limits" placeholder:"SIZE" help:"Memory that each node may use. Default: the cgroup limit or the machine's memory."`
 	RebuildMemory            *byteSize      `group:"Limits" placeholder:"SIZE" help:"Memory for all running queries. Default: what --memory-limit leaves free."`
@@ -131,6 +136,8 @@ func (o nodeOptions) applyTo(config *node.Config) error {
 	config.Cluster.RetentionBytes = int64(o.RetentionSize)
 	config.EpochRetention = time.Duration(o.EpochRetention)
 	config.Cluster.ReplaceAfter = time.Duration(o.ReplaceAfter)
+
+	config.BackupSchedule = backup.Schedule{Target: string(o.BackupTarget), Interval: time.Duration(o.BackupInterval), KeepCount: o.BackupKeep}
 
 	config.SlowQueryThreshold = time.Duration(o.SlowQueryThreshold)
 	config.QueryLimits = query.Limits{

@@ -54,6 +54,7 @@ func printStatus(status node.Status) {
 	fewest := slices.MinFunc(status.Partitions, func(a, b coordinator.GroupStatus) int { return a.Copies - b.Copies })
 	fmt.Fprintf(table, "Health\t%s; every partition has at least %d of %d copies\n", status.Health, fewest.Copies, status.ExpectedCopies)
 	fmt.Fprintf(table, "Epoch\t%d\nWatermark\t%s\n", status.Epoch, watermark)
+	printBackupStatus(table, status.Backups, status.Clock)
 	fmt.Fprintf(table, "Producers\t%d, %d lagging; %d more are silent\n\n", status.Producers, status.LaggingProducers, status.SilentProducers)
 	fmt.Fprintln(table, "NODE\tCLIENT\tPEER\tZONE\tSTATE\tREPLICAS\tLEADERS\tSERIES\tDISK\tFREE\tRELEASE\tDIRECTORY")
 	for _, member := range status.Nodes {

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -173,10 +174,10 @@ func TestPagesCoverEverySeriesOnceAtTheirEpoch(t *testing.T) {
 	require.Equal(t, []int{seriesCount, 3}, []int{nextIndex, pageCount})
 }
 
-func TestVerifyDetectsDamage(t *testing.T) {
+func TestVerifyDetectsDamageInALegacyBackup(t *testing.T) {
 	directory := t.TempDir()
 	verify := func() error {
-		_, err := Verify(t.Context(), directory, new(Progress))
+		_, err := Verify(t.Context(), RestoreOptions{TargetOptions: TargetOptions{Target: directory}}, new(Progress))
 		return err
 	}
 	writer := newFileWriter(directory, 5)
@@ -185,10 +186,15 @@ func TestVerifyDetectsDamage(t *testing.T) {
 	}
 	files, err := writer.finish()
 	require.NoError(t, err)
+	writeManifest := func(version int) {
+		content, err := json.Marshal(legacyManifest{Version: version, pageSet: pageSet{Files: files}, FilesSHA256: hashJSON(files)})
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, legacyManifestName), content, 0o600))
+	}
 	require.ErrorContains(t, verify(), "did not finish")
-	require.NoError(t, writeManifest(directory, Manifest{Version: manifestVersion + 1, Files: files}))
+	writeManifest(legacyManifestVersion + 1)
 	require.ErrorContains(t, verify(), "has version 2")
-	require.NoError(t, writeManifest(directory, Manifest{Version: manifestVersion, Files: files}))
+	writeManifest(legacyManifestVersion)
 	require.NoError(t, verify())
 
 	path := filepath.Join(directory, files[0].Name)
@@ -203,7 +209,7 @@ func TestVerifyDetectsDamage(t *testing.T) {
 	require.NoError(t, os.Remove(path))
 	require.ErrorIs(t, verify(), ErrInvalid)
 
-	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestName), []byte(`{"version": 1, "files": []}`), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, legacyManifestName), []byte(`{"version": 1, "files": []}`), 0o600))
 	require.ErrorContains(t, verify(), "fails its checksum")
 }
 

@@ -45,6 +45,15 @@ func (p *Progress) StartStage(stage string, total int64) {
 	p.Stage.Store(&stage)
 }
 
+// setRetryCause takes nil at the end of the retries.
+func (p *Progress) setRetryCause(cause error) {
+	if cause == nil {
+		p.RetryCause.Store(nil)
+	} else {
+		p.RetryCause.Store(&cause)
+	}
+}
+
 // session is one run of Create, Restore or an Uploader.
 type session struct {
 	client    api.Client
@@ -109,4 +118,13 @@ func (s *session) openEpoch(ctx context.Context, parameters map[string]int64) (i
 		return info, fmt.Errorf("the cluster has not reached version %d; upgrade all its nodes, or run the command of their release", topology.ClusterVersion2)
 	}
 	return info, err
+}
+
+// waitForEpoch is openEpoch with retries.
+func (s *session) waitForEpoch(ctx context.Context, parameters map[string]int64) (epoch epochInfo, err error) {
+	err = s.retry(ctx, func(ctx context.Context) (err error) {
+		epoch, err = s.openEpoch(ctx, parameters)
+		return err
+	})
+	return epoch, err
 }

@@ -16,12 +16,12 @@ import (
 
 // confirmDeletion follows the beginning of a restored deletion, whose samples in the backup are those of files. It has
 // also selected what senders wrote before it began. Those samples are written again, which it does not select.
-func (r *restoreRun) confirmDeletion(ctx context.Context, files []File) error {
+func (r *sampleRun) confirmDeletion(ctx context.Context, files []File) error {
 	epoch, err := r.openEpoch(ctx, map[string]int64{"min_watermark": 0, "rules": 1})
 	if err != nil {
 		return err
 	}
-	state, err := Manifest{Rules: epoch.Rules}.decodeRules()
+	state, err := decodeRules(epoch.Rules)
 	index := slices.IndexFunc(state.Deletions, func(pending recording.Deletion) bool { return pending.UnconfirmedBy == r.options.restoreID })
 	if err != nil || index < 0 {
 		return err
@@ -33,7 +33,7 @@ func (r *restoreRun) confirmDeletion(ctx context.Context, files []File) error {
 }
 
 // rewriteSenderSamples saves the samples that pending has selected, and that files lack.
-func (r *restoreRun) rewriteSenderSamples(ctx context.Context, epoch epochInfo, pending recording.Deletion, files []File) error {
+func (r *sampleRun) rewriteSenderSamples(ctx context.Context, epoch epochInfo, pending recording.Deletion, files []File) error {
 	extent, err := r.fetchExtent(ctx, epoch)
 	if err != nil {
 		return err
@@ -44,7 +44,7 @@ func (r *restoreRun) rewriteSenderSamples(ctx context.Context, epoch epochInfo, 
 	}
 	defer func() { _ = os.RemoveAll(export.directory) }() // A failure leaves only temporary files.
 	parameters := map[string]int64{"epoch": int64(epoch.Epoch), "watermark": epoch.Watermark, "pending_id": int64(pending.ID), "last_pending_id": int64(pending.ID)}
-	selected, err := export.copySlices(ctx, "checking a pending deletion", epoch.PartitionCount, parameters,
+	selected, err := export.copySlices(ctx, "checking a pending deletion", r.listUninstalledPartitions(epoch.PartitionCount), parameters,
 		max(pending.MinTime, pending.PendingFrom, extent.OldestTime), min(cmp.Or(pending.NewestTime, pending.MaxTime), extent.NewestTime))
 	if err != nil {
 		return err

@@ -1,182 +1,399 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
-	"math"
-	"net/http"
+	"io"
 	"os"
+	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/api"
-	"panedb/internal/disk"
-	"panedb/internal/partition"
+	"panedb/internal/backup/bucket"
+	"panedb/internal/backup/repository"
+	"panedb/internal/backup/transfer"
 	"panedb/internal/rules/recording"
-	"panedb/internal/store"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
 const (
-	// sliceWidth is the time range of a file.
-	sliceWidth = int64(time.Hour / time.Millisecond)
-	// recordedMargin and the lateness window are the range that later epochs can still add
-	// to. The points of recording rules are stored shortly after they leave the window.
-	recordedMargin = int64(5 * time.Minute / time.Millisecond)
+	// maxCreateAttempts bounds the epochs that one backup tries. An attempt reuses the chunks of the earlier ones.
+	maxCreateAttempts = 5
+	// uploaderTimeout is how long a backup waits for a node that has failed. Another replica has other files, which must all be uploaded.
+	uploaderTimeout = time.Minute
+	// maxConcurrentPartitions bounds those of one node that are transferred at a time.
+	maxConcurrentPartitions = 4
 )
 
-// Create writes a backup of a new epoch to directory, which must be empty or absent. It
-// holds every sample that was acknowledged before the call, those after the watermark too.
-func Create(ctx context.Context, client api.Client, directory string, progress *Progress) (Manifest, error) {
-	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
-		return Manifest{}, fmt.Errorf("output directory %s is not empty", directory)
+var errDeletionsChanged = errors.New("a pending deletion began or ended while the checkpoints were taken")
+
+// CreateOptions configure a backup.
+type CreateOptions struct {
+	TargetOptions
+	// KeepCount, unless it is 0, is the number of the cluster's backups that the target keeps.
+	KeepCount int
+	// VerifiesChunks reads the chunks that the target has already, and replaces the damaged ones.
+	VerifiesChunks bool
+}
+
+// createRun is the state of one Create.
+type createRun struct {
+	*targetSession
+	verifiesChunks bool
+	// storedChunks is what the target had at the start of the attempt, and sentChunks holds the repository.Checksum of each later or verified one.
+	storedChunks repository.ChunkSet
+	sentChunks   sync.Map
+	// knownFiles holds the files of the previous backups by their ContentID, and previousNodes the cluster's uploaders.
+	knownFiles    map[string]repository.File
+	previousNodes []topology.NodeID
+	failedNodes   map[topology.NodeID]bool
+	uploadedBytes atomic.Int64
+}
+
+// Create adds a backup to a target. It holds every sample that was acknowledged before the call. After an
+// error it can be run again, and uploads only the rest. An error with a Result.ID is that of the pruning.
+func Create(ctx context.Context, client api.Client, options CreateOptions, progress *Progress) (Result, error) {
+	if client.Tenant != "" {
+		return Result{}, errors.New("a backup holds all tenants; omit --tenant, which selects one at a restore")
 	}
-	s := &session{client, directory, progress}
-	epoch, err := s.openEpoch(ctx, map[string]int64{"min_watermark": 0, "rules": 1})
+	target, err := openTarget(ctx, client, options.TargetOptions, progress)
 	if err != nil {
-		return Manifest{}, err
+		return Result{}, err
 	}
-	if err := disk.CreateDirectory(directory); err != nil {
-		return Manifest{}, err
-	}
-	manifest := Manifest{Version: manifestVersion, Epoch: epoch.Epoch, Watermark: epoch.Watermark, LabelSettings: epoch.LabelSettings, Rules: epoch.Rules}
-	state, err := manifest.decodeRules()
+	target.nodeTimeout = uploaderTimeout
+	r := &createRun{targetSession: target, verifiesChunks: options.VerifiesChunks, failedNodes: map[topology.NodeID]bool{}}
+	epoch, err := r.openEpoch(ctx, map[string]int64{"min_watermark": 0})
 	if err != nil {
-		return manifest, err
+		return Result{}, err
+	} else if epoch.ClusterVersion < topology.ClusterVersion5 {
+		return Result{}, fmt.Errorf("the cluster has not reached version %d; upgrade all its nodes, or run the command of their release", topology.ClusterVersion5)
 	}
-	// Both need the epoch, so slow rules must not delay the samples.
-	var recordedFiles []File
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		recordedFiles, manifest.Warning, err = s.copyRecorded(ctx, epoch)
-		if errors.Is(err, errPointsUnavailable) && len(state.Definitions) > 0 {
-			manifest.Warning, err = "the newest recorded points are omitted, and only a restore into an empty cluster computes them again: "+err.Error(), nil
+	manifest, warning, err := r.createBackup(ctx, epoch)
+	if err != nil {
+		return Result{}, err
+	}
+	result := describeBackup(manifest)
+	result.TransferredBytes, result.Warning = r.uploadedBytes.Load(), warning
+	success := Success{result.ID, r.repository.Bucket.String(), manifest.CreatedAt, result.Size, result.TransferredBytes}
+	if err := r.sendUpdate(ctx, clusterUpdate{Backup: &success}); err != nil {
+		result.Warning = cmp.Or(result.Warning, "the status of the cluster does not show this backup: "+err.Error())
+	}
+	if options.KeepCount > 0 {
+		progress.StartStage("pruning", 1)
+		if result.Pruned, err = r.repository.Prune(ctx, manifest.ClusterID, options.KeepCount); err != nil {
+			err = fmt.Errorf("backup %s is complete, but the pruning failed: %w", result.ID, err)
 		}
-		return err
-	})
-	group.Go(func() (err error) {
-		manifest.Files, manifest.StateFiles, manifest.PendingFiles, err = s.copySamples(ctx, epoch, state.Deletions)
-		progress.StartStage("reading the newest points of recording rules", 1)
-		return err
-	})
-	if err := group.Wait(); err != nil {
-		return manifest, err
 	}
-	manifest.Files = append(recordedFiles, manifest.Files...)
-	return manifest, writeManifest(directory, manifest)
+	return result, err
 }
 
-// copySamples returns Manifest.Files, without the unstored points, Manifest.StateFiles and Manifest.PendingFiles.
-func (s *session) copySamples(ctx context.Context, epoch epochInfo, deletions []recording.Deletion) (files, stateFiles []File, pendingFiles [][]File, err error) {
-	extent, err := s.fetchExtent(ctx, epoch)
-	parameters := map[string]int64{"epoch": int64(epoch.Epoch), "watermark": epoch.Watermark, "pending_id": 0, "last_pending_id": 0}
-	// copyRange does nothing after an error.
-	copyRange := func(stage string, minTime, maxTime int64) (files []File) {
-		if err == nil {
-			files, err = s.copySlices(ctx, stage, epoch.PartitionCount, parameters, max(minTime, extent.OldestTime), min(maxTime, extent.NewestTime))
+func (r *createRun) createBackup(ctx context.Context, epoch epochInfo) (manifest *repository.Manifest, warning string, err error) {
+	r.progress.StartStage("listing the target", 1)
+	lock, err := r.repository.LockForBackup(ctx)
+	if err != nil {
+		return nil, "", err
+	}
+	defer lock.Release()
+	if err := r.readPreviousBackups(lock.Context, epoch.ClusterID); err != nil {
+		return nil, "", err
+	}
+	for attempt := 1; ; attempt++ {
+		if manifest, warning, err = r.uploadEpoch(lock.Context); err == nil {
+			manifest.CreatedAt = epoch.Clock
+			return manifest, warning, r.repository.CommitBackup(lock, manifest)
 		}
-		return files
+		failure, isNodeFailure := errors.AsType[*nodeError](err)
+		if isNodeFailure = isNodeFailure && errors.Is(err, transfer.ErrFilesLost); isNodeFailure {
+			r.failedNodes[failure.request.Node] = true
+		}
+		if attempt == maxCreateAttempts || !isNodeFailure && !errors.Is(err, errDeletionsChanged) {
+			return nil, "", cmp.Or(context.Cause(lock.Context), err)
+		}
 	}
-	if len(deletions) > 0 {
-		parameters["last_pending_id"] = int64(deletions[len(deletions)-1].ID)
-	}
-	recentStart := epoch.Watermark - epoch.Lateness - recordedMargin + 1
-	recentFiles := copyRange("reading the newest samples", recentStart, epoch.Watermark)
-	openFiles := copyRange("reading the samples after the watermark", epoch.Watermark+1, math.MaxInt64)
-	if err == nil && epoch.ClusterVersion >= topology.ClusterVersion4 && extent.NewestTime >= recentStart-sliceWidth {
-		stateFiles, err = s.copySenderStates(ctx, epoch, parameters, recentStart-sliceWidth, extent.NewestTime)
-	}
-	for _, pending := range deletions {
-		parameters["pending_id"] = int64(pending.ID)
-		pendingFiles = append(pendingFiles, copyRange("reading the samples of a pending deletion", max(pending.MinTime, pending.PendingFrom), pending.MaxTime))
-	}
-	// The oldest slice comes first, because retention removes it first.
-	parameters["epoch"], parameters["pending_id"] = 0, 0
-	files = slices.Concat(copyRange("reading older samples", math.MinInt64, recentStart-1), recentFiles, openFiles)
-	return files, stateFiles, pendingFiles, err
 }
 
-// copySlices writes a file for each slice of [minTime, maxTime] that has samples.
-func (s *session) copySlices(ctx context.Context, stage string, partitionCount int, parameters map[string]int64, minTime, maxTime int64) (files []File, err error) {
-	if minTime <= maxTime {
-		s.progress.StartStage(stage, ((maxTime-minTime)/sliceWidth+1)*int64(partitionCount))
-	}
-	for start := minTime; err == nil && start <= maxTime; start += sliceWidth {
-		var added []File
-		added, err = s.copySlice(ctx, partitionCount, parameters, start, min(start+sliceWidth-1, maxTime))
-		files = append(files, added...)
-	}
-	return files, err
-}
-
-// copySlice writes the samples of [minTime, maxTime] to at most one file. epochParameters are
-// those of exportPath.
-func (s *session) copySlice(ctx context.Context, partitionCount int, epochParameters map[string]int64, minTime, maxTime int64) (files []File, err error) {
-	writer := newFileWriter(s.directory, minTime)
-	if id := epochParameters["pending_id"]; id != 0 {
-		writer.info.Name = fmt.Sprintf("deletion-%d-%s", id, writer.info.Name)
-	} else if part := epochParameters["state_part"]; part != 0 {
-		writer.info.Name = stateFileNames[partition.StatePart(part)]
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(clientConcurrency)
-	for partition := range partitionCount {
-		group.Go(func() error {
-			defer s.progress.Done.Add(1)
-			parameters := maps.Clone(epochParameters)
-			parameters["partition"] = int64(partition)
-			return s.copyPages(ctx, writer, parameters, 0, minTime, maxTime)
-		})
-	}
-	copyErr := group.Wait()
-	files, err = writer.finish()
-	return files, errors.Join(copyErr, err)
-}
-
-// copyPages writes the samples in [minTime, maxTime] of a partition's series from firstID on.
-// It halves a range in which the histograms of a series are too large.
-func (s *session) copyPages(ctx context.Context, writer *fileWriter, parameters map[string]int64, firstID store.SeriesID, minTime, maxTime int64) error {
-	for firstID != store.NoSeries {
-		parameters["first_id"], parameters["min_time"], parameters["max_time"] = int64(firstID), minTime, maxTime
-		reply, err := s.fetchPage(ctx, parameters)
-		if errors.Is(err, store.ErrMemoryLimit) && minTime < maxTime {
-			middle := minTime + (maxTime-minTime)/2
-			if err := s.copyPages(ctx, writer, parameters, firstID, minTime, middle); err != nil {
-				return err
-			}
-			minTime = middle + 1
+// readPreviousBackups reads the manifests back to the cluster's last one. Those of another have the files of a restored cluster.
+func (r *createRun) readPreviousBackups(ctx context.Context, clusterID string) error {
+	const maxManifestCount = 8
+	ids, err := r.repository.ListBackups(ctx)
+	r.knownFiles = map[string]repository.File{}
+	for _, id := range slices.Backward(ids[max(len(ids)-maxManifestCount, 0):]) {
+		previous, err := r.repository.ReadManifest(ctx, id)
+		if errors.Is(err, repository.ErrInvalid) || errors.Is(err, bucket.ErrNotFound) {
 			continue
-		} else if err == nil && reply.sampleCount > 0 {
-			err = writer.addPage(reply)
-		}
-		if err != nil {
+		} else if err != nil {
 			return err
 		}
-		firstID = reply.nextID
+		for _, partition := range previous.Partitions {
+			for _, file := range partition.Files {
+				r.knownFiles[file.ContentID] = file
+			}
+			if previous.ClusterID == clusterID {
+				r.previousNodes = append(r.previousNodes, partition.Node)
+			}
+		}
+		if previous.ClusterID == clusterID {
+			break
+		}
 	}
-	return nil
+	return err
 }
 
-func (s *session) fetchPage(ctx context.Context, parameters map[string]int64) (exportReply, error) {
-	parameters["senders"] = 1
-	body, err := s.send(ctx, http.MethodGet, exportPath, parameters, nil)
+// chooseUploader prefers the node of the previous backup. Otherwise its choice is equal for a run that resumes another.
+func (r *createRun) chooseUploader(layout clusterLayout, id int) topology.NodeID {
+	replicas := layout.Replicas[id]
+	rotated := slices.Concat(replicas[id%len(replicas):], replicas[:id%len(replicas)])
+	getRank := func(node topology.NodeID) int {
+		switch {
+		case len(r.failedNodes) > 0 && !layout.IsAlive[node]: // The run has waited once for all nodes of a failed zone.
+			return 4
+		case id < len(r.previousNodes) && r.previousNodes[id] == node && !r.failedNodes[node]:
+			return 0
+		case !layout.IsAlive[node]:
+			return 3
+		case r.failedNodes[node]:
+			return 2
+		}
+		return 1
+	}
+	return slices.MinFunc(rotated, func(a, b topology.NodeID) int { return getRank(a) - getRank(b) })
+}
+
+// uploadEpoch returns the manifest of a new epoch, whose chunks it has stored.
+func (r *createRun) uploadEpoch(ctx context.Context) (manifest *repository.Manifest, warning string, err error) {
+	if r.storedChunks, err = r.repository.ListChunks(ctx); err != nil {
+		return nil, "", err
+	}
+	epoch, state, err := r.openRulesEpoch(ctx)
 	if err != nil {
-		return exportReply{}, err
+		return nil, "", err
 	}
-	return decodeVerifiedReply(body)
+	layout, err := r.fetchLayout(ctx)
+	if err != nil {
+		return nil, "", err
+	}
+	manifest = &repository.Manifest{
+		ClusterID: epoch.ClusterID, ClusterVersion: epoch.ClusterVersion, PartitionLabel: layout.PartitionLabel, LabelSettings: epoch.LabelSettings,
+		Epoch: epoch.Epoch, Watermark: epoch.Watermark, Lateness: epoch.Lateness,
+		Partitions: make([]repository.Partition, len(layout.Replicas)), Tenants: []repository.Tenant{{Name: tenant.Anonymous.String(), Rules: epoch.Rules}},
+	}
+	for id := range manifest.Partitions {
+		manifest.Partitions[id].Node = r.chooseUploader(layout, id)
+	}
+	sessionName := transfer.BackupSessionPrefix + rand.Text()
+	defer r.notifyNodes(context.WithoutCancel(ctx), layout.listNodes(), transfer.End, sessionName)
+	defer startRenewals(ctx, func(ctx context.Context) { r.notifyNodes(ctx, layout.listNodes(), transfer.Renew, sessionName) })()
+
+	// The recorded points need the epoch, so slow uploads must not delay them.
+	var recorded *repository.File
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		recorded, warning, err = r.uploadRecorded(ctx, epoch)
+		if errors.Is(err, errPointsUnavailable) && len(state.Definitions) > 0 {
+			warning, err = "the newest recorded points are omitted, and only a restore into an empty cluster computes them again: "+err.Error(), nil
+		}
+		return err
+	})
+	group.Go(func() error {
+		if err := r.pinCheckpoints(ctx, sessionName, manifest, state.Deletions); err != nil {
+			return err
+		}
+		defer r.progress.StartStage("reading the newest points of recording rules", 1)
+		return r.uploadCheckpoints(ctx, sessionName, manifest.Partitions)
+	})
+	err = group.Wait()
+	manifest.Tenants[0].Recorded = recorded
+	return manifest, warning, err
 }
 
-// decodeVerifiedReply also decodes the page, so that a backup holds only pages that can be restored.
-func decodeVerifiedReply(body []byte) (exportReply, error) {
-	reply, err := decodeExportReply(body)
-	if err == nil && isStatePage(reply.page) {
-		_, err = decodeStatePage(reply.page)
-	} else if err == nil && reply.sampleCount > 0 {
-		err = decodePage(reply.page, func(Series) error { return nil })
+func (s *session) openRulesEpoch(ctx context.Context) (epoch epochInfo, state recording.BackupState, err error) {
+	if epoch, err = s.waitForEpoch(ctx, map[string]int64{"min_watermark": 0, "rules": 1}); err == nil {
+		state, err = decodeRules(epoch.Rules)
 	}
-	return reply, err
+	return epoch, state, err
+}
+
+// visitPartitions calls visit for each partition, concurrently for those of different nodes.
+func visitPartitions(ctx context.Context, count int, getNode func(id int) topology.NodeID, visit func(ctx context.Context, id int) error) error {
+	slots := map[topology.NodeID]chan struct{}{}
+	group, ctx := errgroup.WithContext(ctx)
+	for id := range count {
+		node := getNode(id)
+		if slots[node] == nil {
+			slots[node] = make(chan struct{}, maxConcurrentPartitions)
+		}
+		nodeSlots := slots[node]
+		group.Go(func() error {
+			release, err := transfer.AcquireSlot(ctx, nodeSlots)
+			if err != nil {
+				return err
+			}
+			defer release()
+			return visit(ctx, id)
+		})
+	}
+	return group.Wait()
+}
+
+// pinCheckpoints sets the partitions, the documents and the other tenants of manifest. A checkpoint is some seconds later than the
+// epoch. That adds only samples, among them recorded points after their boundary, as after a crash of the node that stores those.
+func (r *createRun) pinCheckpoints(ctx context.Context, sessionName string, manifest *repository.Manifest, deletions []recording.Deletion) error {
+	partitions := manifest.Partitions
+	r.progress.StartStage("taking checkpoints", int64(len(partitions)))
+	err := visitPartitions(ctx, len(partitions), func(id int) topology.NodeID { return partitions[id].Node }, func(ctx context.Context, id int) error {
+		defer r.progress.Done.Add(1)
+		request := transfer.Request{Operation: transfer.Pin, Node: partitions[id].Node, Session: sessionName, Partition: topology.PartitionID(id), Epoch: manifest.Epoch}
+		reply, _, err := r.callNode(ctx, request, nil, nil)
+		partitions[id] = reply.Partition
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	_, later, err := r.openRulesEpoch(ctx)
+	if err != nil {
+		return err
+	} else if !slices.EqualFunc(deletions, later.Deletions, func(a, b recording.Deletion) bool { return a.ID == b.ID }) {
+		return errDeletionsChanged
+	}
+	layout, err := r.fetchLayout(ctx)
+	manifest.Documents = layout.Documents
+	for _, id := range layout.Tenants {
+		if id != tenant.Anonymous {
+			manifest.Tenants = append(manifest.Tenants, repository.Tenant{Name: id.String()})
+		}
+	}
+	return err
+}
+
+// uploadCheckpoints sets the checksums of the files.
+func (r *createRun) uploadCheckpoints(ctx context.Context, sessionName string, partitions []repository.Partition) error {
+	r.startByteStage("saving", repository.SumSizes((&repository.Manifest{Partitions: partitions}).ListFiles()))
+	return visitPartitions(ctx, len(partitions), func(id int) topology.NodeID { return partitions[id].Node }, func(ctx context.Context, id int) error {
+		request := transfer.Request{Operation: transfer.Release, Node: partitions[id].Node, Session: sessionName, Partition: topology.PartitionID(id)}
+		group, fileContext := errgroup.WithContext(ctx)
+		group.SetLimit(2)
+		for index := range partitions[id].Files {
+			group.Go(func() error { return r.uploadFile(fileContext, request, &partitions[id].Files[index]) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		_, _, _ = r.callNodeOnce(ctx, request, nil) // The end of the session does the same later.
+		return nil
+	})
+}
+
+// uploadFile reads no file whose chunks the target has. request selects the checkpoint.
+func (r *createRun) uploadFile(ctx context.Context, request transfer.Request, file *repository.File) error {
+	request.File = *file
+	if known, isKnown := r.knownFiles[file.ContentID]; isKnown && known.Size == file.Size {
+		file.Checksums = known.Checksums
+	} else {
+		request.Operation = transfer.Hash
+		reply, _, err := r.callNode(ctx, request, nil, nil)
+		if file.Checksums = reply.Checksums; err != nil {
+			return err
+		}
+	}
+	if err := file.Validate(); err != nil {
+		return err
+	}
+	request.Operation = transfer.Read
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(transfer.MaxConcurrentChunks)
+	for _, chunk := range file.ListChunks() {
+		request := request
+		request.Chunk = chunk
+		group.Go(func() error {
+			defer r.progress.Done.Add(chunk.Size)
+			return r.storeChunk(ctx, chunk, func() error { return r.uploadChunk(ctx, request) })
+		})
+	}
+	return group.Wait()
+}
+
+// storeChunk calls upload unless the target has the chunk.
+func (r *createRun) storeChunk(ctx context.Context, chunk repository.Chunk, upload func() error) error {
+	_, isSent := r.sentChunks.Load(chunk.Checksum)
+	if isSent || r.storedChunks.HasChunk(chunk) && !r.verifiesChunks {
+		return nil
+	}
+	err := error(repository.ErrInvalid)
+	if r.storedChunks.HasChunk(chunk) {
+		err = r.visitChunk(ctx, chunk, func([]byte) error { return nil })
+	}
+	if errors.Is(err, repository.ErrInvalid) {
+		if err = upload(); err == nil {
+			r.uploadedBytes.Add(chunk.Size)
+		}
+	}
+	if err == nil {
+		r.sentChunks.Store(chunk.Checksum, true)
+	}
+	return err
+}
+
+func (r *createRun) uploadChunk(ctx context.Context, request transfer.Request) error {
+	release, err := r.acquireChunkSlot(ctx, request.Node)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if r.signer != nil {
+		_, _, err := r.callNode(ctx, request, nil, func(ctx context.Context) (bucket.SignedRequest, error) {
+			return r.signer.SignPut(ctx, request.Chunk.GetKey(), request.Chunk.Checksum)
+		})
+		return err
+	}
+	_, content, err := r.callNode(ctx, request, nil, nil)
+	if err != nil {
+		return err
+	}
+	return r.repository.PutChunk(ctx, request.Chunk, content)
+}
+
+// uploadRecorded stores the unstored points of recording rules, for a target that does not adopt the rules. It returns nil if there are none.
+func (r *createRun) uploadRecorded(ctx context.Context, epoch epochInfo) (_ *repository.File, warning string, err error) {
+	local := r.session
+	if local.directory, err = os.MkdirTemp(r.options.TempDirectory, "panedb-backup-"); err != nil {
+		return nil, "", err
+	}
+	defer func() { _ = os.RemoveAll(local.directory) }() // A failure leaves only temporary files.
+	pages, warning, err := local.copyRecorded(ctx, epoch)
+	if err != nil || len(pages) == 0 {
+		return nil, warning, err
+	}
+	source, err := os.Open(filepath.Join(local.directory, recordedFileName))
+	if err != nil {
+		return nil, "", err
+	}
+	defer source.Close()
+	if err := os.RemoveAll(local.directory); err != nil { // A kill during the upload then leaves nothing.
+		return nil, "", err
+	}
+	file := &repository.File{Name: recordedFileName, Size: pages[0].Size}
+	for offset := int64(0); offset < file.Size; offset += repository.ChunkBytes {
+		content := make([]byte, min(repository.ChunkBytes, file.Size-offset))
+		if _, err := io.ReadFull(source, content); err != nil {
+			return nil, "", err
+		}
+		chunk := repository.Chunk{Checksum: sha256.Sum256(content), Offset: offset, Size: int64(len(content))}
+		if err := r.repository.PutChunk(ctx, chunk, content); err != nil {
+			return nil, "", err
+		}
+		file.Checksums = append(file.Checksums, chunk.Checksum)
+		r.uploadedBytes.Add(chunk.Size)
+	}
+	return file, warning, nil
 }

@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
 	"slices"
 
 	"panedb/internal/backup/anyreplica"
+	"panedb/internal/backup/transfer"
 	"panedb/internal/errid"
 	"panedb/internal/partition"
 	"panedb/internal/store"
@@ -53,7 +55,11 @@ type exportRequest struct {
 	omitsSenders bool
 	// statePart, unless it is 0, asks for a state page. It needs topology.ClusterVersion4.
 	statePart partition.StatePart
-	// findSenders, optional, is set by the exporting node.
+	// The remaining fields are set by the exporting process.
+	tenant tenant.ID
+	// refusesTenants is set for the command of an earlier release, which knows only tenant.Anonymous.
+	refusesTenants bool
+	// findSenders is optional.
 	findSenders func([]store.SeriesID) []partition.SenderID
 }
 
@@ -120,7 +126,7 @@ func (s *Service) exportFromAnyReplica(ctx context.Context, request exportReques
 	}
 
 	reply, err := anyreplica.Call(ctx, s.config.Coordinator, s.config.Transport, request.partition, exportMethod, encoder.Bytes)
-	if err != nil && !errors.Is(err, store.ErrMemoryLimit) {
+	if err != nil && !errors.Is(err, store.ErrMemoryLimit) && !errors.Is(err, ErrInvalid) {
 		return nil, ErrPartitionUnavailable.Errorf("no replica can export partition %d at epoch %d: %v", request.partition, request.epoch.Number, err)
 	}
 	return reply, err
@@ -143,19 +149,7 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
-	local, err := s.config.Partitions.Get(request.partition)
-	if err != nil {
-		return nil, err
-	}
-	reader, err := s.config.Partitions.OpenReader(ctx, request.partition, request.epoch, tenant.Anonymous)
-	if err != nil {
-		return nil, err
-	}
-	defer reader.Close()
-	if request.maxTime > request.epoch.Watermark {
-		reader.IncludeOpenPanes()
-	}
-	release, err := acquireSlot(ctx, s.exportSlots)
+	release, err := transfer.AcquireSlot(ctx, s.exportSlots)
 	if err != nil {
 		return nil, err
 	}
@@ -165,17 +159,39 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 	if err := memory.Grow(pageEncoderBytes); err != nil {
 		return nil, err
 	}
+	request.omitsSenders = request.omitsSenders || s.config.Coordinator.Map().ClusterVersion < topology.ClusterVersion3
+	request.tenant, request.refusesTenants = tenant.Anonymous, request.pendingID == 0
+	reply, err := exportFromSet(ctx, s.config.Partitions, request)
+	return reply.encode(), err
+}
+
+// exportFromSet returns a page of the replica in set.
+func exportFromSet(ctx context.Context, set *partition.Set, request exportRequest) (exportReply, error) {
+	local, err := set.Get(request.partition)
+	if err != nil {
+		return exportReply{}, err
+	}
+	reader, err := set.OpenReader(ctx, request.partition, request.epoch, request.tenant)
+	if err != nil {
+		return exportReply{}, err
+	}
+	defer reader.Close()
+	if request.maxTime > request.epoch.Watermark {
+		reader.IncludeOpenPanes()
+	}
+	if request.refusesTenants {
+		if tenants, err := reader.ListTenants(); err != nil || len(tenants) > 1 {
+			return exportReply{}, cmp.Or(err, ErrInvalid.Errorf("the cluster has tenants, which the backup of an earlier release would omit; run the command of this release"))
+		}
+	}
 	if request.statePart != 0 {
-		reply, err := exportStatePage(reader, local, request)
-		return reply.encode(), err
+		return exportStatePage(reader, local, request)
 	}
 	// A backlog can double only the samples that are near the lateness window.
-	isRecent := request.maxTime >= request.epoch.Watermark-local.GetLateness()-sliceWidth
-	if isRecent && !request.omitsSenders && s.config.Coordinator.Map().ClusterVersion >= topology.ClusterVersion3 {
+	if !request.omitsSenders && request.maxTime >= request.epoch.Watermark-local.GetLateness()-sliceWidth {
 		request.findSenders = local.FindSenders
 	}
-	reply, err := exportPage(reader, request)
-	return reply.encode(), err
+	return exportPage(reader, request)
 }
 
 // exportPage returns store.ErrMemoryLimit if the first series needs a shorter time range.

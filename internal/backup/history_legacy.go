@@ -12,9 +12,9 @@ import (
 	"panedb/internal/topology"
 )
 
-// findLegacyBoundaries returns how far a backup without Manifest.Rules has the points of some recorded names, and of all others.
+// findLegacyBoundaries returns how far a backup without pageSet.Rules has the points of some recorded names, and of all others.
 // That is its watermark, except with pages of version 1 and no recordedFileName: release 0.1.0 copied only the stored points.
-func findLegacyBoundaries(directory string, manifest Manifest) (historyEnd int64, names map[string]ruleset.RestoredName, err error) {
+func findLegacyBoundaries(directory string, manifest pageSet) (historyEnd int64, names map[string]ruleset.RestoredName, err error) {
 	names = map[string]ruleset.RestoredName{}
 	if index := slices.IndexFunc(manifest.Files, func(file File) bool { return file.Name == recordedFileName }); index >= 0 {
 		err = readSeries(directory, manifest.Files[index], func(series Series) error {

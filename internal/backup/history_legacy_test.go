@@ -16,7 +16,7 @@ func TestEachNameOfAVersion1BackupEndsAtItsOwnBoundary(t *testing.T) {
 	// The newest file of a backup of release 0.1.0 with one recording rule.
 	files := []File{{Name: "version1-boundary.pages", NewestTime: watermark, SHA256: "3e46c4aa79282f9cad7cbc247691f767d280447f3b3fb23cc598eda36a4bf582"}}
 	for backupWatermark, expected := range map[int64]int64{watermark: boundary, watermark + 6*minute: watermark - 9*minute} {
-		historyEnd, names, err := findLegacyBoundaries("testdata", Manifest{Watermark: backupWatermark, Files: files})
+		historyEnd, names, err := findLegacyBoundaries("testdata", pageSet{Watermark: backupWatermark, Files: files})
 		require.NoError(t, err)
 		require.Equal(t, backupWatermark-15*minute, historyEnd, "a name without a boundary has no stored point")
 		require.Len(t, names, 1)
@@ -38,14 +38,14 @@ func TestNamesOfABackupWithUnstoredPointsEndAtItsWatermark(t *testing.T) {
 	files, err := writer.finish()
 	require.NoError(t, err)
 	files = append(files, File{Name: "version1-boundary.pages", NewestTime: watermark, SHA256: "3e46c4aa79282f9cad7cbc247691f767d280447f3b3fb23cc598eda36a4bf582"})
-	historyEnd, names, err := findLegacyBoundaries(writer.directory, Manifest{Watermark: watermark, Files: files})
+	historyEnd, names, err := findLegacyBoundaries(writer.directory, pageSet{Watermark: watermark, Files: files})
 	require.NoError(t, err)
 	require.EqualValues(t, watermark, historyEnd)
 	require.Equal(t, map[string]ruleset.RestoredName{"total": {Boundary: watermark}}, names)
 
 	files[0].Name = "samples.pages"
 	require.NoError(t, os.Rename(filepath.Join(writer.directory, recordedFileName), filepath.Join(writer.directory, files[0].Name)))
-	historyEnd, _, err = findLegacyBoundaries(writer.directory, Manifest{Watermark: watermark, Files: files[:1]})
+	historyEnd, _, err = findLegacyBoundaries(writer.directory, pageSet{Watermark: watermark, Files: files[:1]})
 	require.NoError(t, err)
 	require.EqualValues(t, watermark, historyEnd, "a backup with current pages has all unstored points")
 }

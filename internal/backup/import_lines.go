@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"panedb/internal/api"
+	"panedb/internal/backup/transfer"
 	"panedb/internal/budget"
 	"panedb/internal/ingest"
 	"panedb/internal/ingest/batch"
@@ -119,7 +120,7 @@ func (s *Service) importSeries(ctx context.Context, read func(visit func(Series)
 	var refusal error
 	var newestTime int64
 	pages := pageSplitter{emit: func(page exportReply) error {
-		release, err := acquireSlot(ctx, s.restoreSlots)
+		release, err := transfer.AcquireSlot(ctx, s.restoreSlots)
 		if err != nil {
 			return err
 		}

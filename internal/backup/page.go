@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"panedb/internal/errid"
+	"panedb/internal/backup/repository"
 	"panedb/internal/partition"
 	"panedb/internal/store/codec"
 	"panedb/internal/wire"
@@ -37,7 +37,7 @@ const (
 )
 
 // ErrInvalid reports a backup that is incomplete, corrupt or of an unknown version.
-var ErrInvalid = errid.Define("backup-invalid", errid.Invalid)
+var ErrInvalid = repository.ErrInvalid
 
 // The constructors fail only for invalid options, and start no goroutine without a stream.
 var (

@@ -12,7 +12,9 @@ import (
 	"panedb/internal/budget"
 	"panedb/internal/coordinator/documents"
 	"panedb/internal/errid"
+	"panedb/internal/partition"
 	"panedb/internal/rules/recording"
+	"panedb/internal/tenant"
 )
 
 // An import or a restore asks for a plan, checks its samples against it, begins, sends its pages, and finishes.
@@ -40,6 +42,8 @@ type beginRequest struct {
 	Deletion *recording.Deletion `json:"deletion,omitempty"`
 	// ConfirmedID is the ID that a restored deletion has in this cluster.
 	ConfirmedID uint64 `json:"confirmedId,omitempty"`
+	// Metadata has the names of families as the request's tenant knows them. It needs topology.ClusterVersion5.
+	Metadata []partition.MetricMetadata `json:"metadata,omitempty"`
 }
 
 func (s *Service) serveBegin(w http.ResponseWriter, r *http.Request, _ *budget.Reservation) (_ []byte, err error) {
@@ -55,6 +59,8 @@ func (s *Service) serveBegin(w http.ResponseWriter, r *http.Request, _ *budget.R
 		err = s.config.Rules.RestoreDeletion(r.Context(), *request.Deletion)
 	case request.ConfirmedID != 0:
 		err = s.config.Rules.ConfirmDeletion(r.Context(), request.ConfirmedID)
+	case len(request.Metadata) > 0:
+		err = s.config.Ingest.SaveMetadata(r.Context(), request.Metadata)
 	default:
 		err = s.registerSources(r.Context(), request.Sources)
 	}
@@ -64,11 +70,15 @@ func (s *Service) serveBegin(w http.ResponseWriter, r *http.Request, _ *budget.R
 // registerSources fails if an earlier import has given the series of another source the same labels.
 func (s *Service) registerSources(ctx context.Context, sources map[string]string) error {
 	for _, added := range slices.Sorted(maps.Keys(sources)) {
-		for known, _ := s.config.Coordinator.GetDocument(sourceKeyPrefix + added); string(known) != sources[added]; known, _ = s.config.Coordinator.GetDocument(sourceKeyPrefix + added) {
+		key := sourceKeyPrefix + added
+		if !isAnonymous(ctx) {
+			key = sourceKeyPrefix + tenant.FromContext(ctx).String() + "/" + added
+		}
+		for known, _ := s.config.Coordinator.GetDocument(key); string(known) != sources[added]; known, _ = s.config.Coordinator.GetDocument(key) {
 			if len(known) > 0 {
 				return NewMergeError(string(known)+", of an earlier import,", sources[added], "the series of both get the labels "+added)
 			}
-			isReplaced, err := s.config.Coordinator.ReplaceDocument(ctx, sourceKeyPrefix+added, nil, []byte(sources[added]))
+			isReplaced, err := s.config.Coordinator.ReplaceDocument(ctx, key, nil, []byte(sources[added]))
 			if err == nil && !isReplaced {
 				_, err = s.config.Coordinator.SyncDocuments(ctx)
 			}
@@ -128,19 +138,13 @@ func (s *session) sendBegin(ctx context.Context, request beginRequest) (isAdopte
 // newestTime or, if that is earlier, the cluster's clock at the call.
 func (s *session) sendFinish(ctx context.Context, options restoreOptions, newestTime int64) (epoch epochInfo, err error) {
 	s.progress.StartStage("waiting for the watermark", 1)
-	wait := func(minWatermark int64) error {
-		return s.retry(ctx, func(ctx context.Context) (err error) {
-			epoch, err = s.openEpoch(ctx, map[string]int64{"min_watermark": minWatermark})
-			return err
-		})
-	}
-	if err := wait(0); err != nil {
+	if epoch, err = s.waitForEpoch(ctx, map[string]int64{"min_watermark": 0}); err != nil {
 		return epoch, err
 	}
 	parameters := options.formatParameters()
 	parameters["newest_time"] = min(newestTime, epoch.Clock)
 	if _, err = s.send(ctx, http.MethodPost, finishPath, parameters, nil); err == nil && epoch.Watermark < parameters["newest_time"] {
-		err = wait(parameters["newest_time"])
+		epoch, err = s.waitForEpoch(ctx, map[string]int64{"min_watermark": parameters["newest_time"]})
 	}
 	return epoch, err
 }

@@ -5,202 +5,258 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
+	"maps"
+	"os"
+	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/api"
-	"panedb/internal/ingest/batch"
-	"panedb/internal/partition"
+	"panedb/internal/backup/bucket"
+	"panedb/internal/backup/repository"
 	"panedb/internal/rules/recording"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
-// Verify checks the manifest and the checksum of every file of a backup.
-func Verify(ctx context.Context, directory string, progress *Progress) (Manifest, error) {
-	manifest, err := readManifest(directory)
-	if err != nil {
-		return manifest, err
-	}
-	_, size := manifest.SumFiles()
-	progress.StartStage("verifying", size)
-	for _, file := range manifest.listAllFiles() {
-		err := readPages(directory, file, func(page []byte) error {
-			progress.Done.Add(4 + int64(len(page)))
-			return ctx.Err()
-		})
-		if err != nil {
-			return manifest, err
-		}
-	}
-	return manifest, nil
+// RestoreOptions configure a restore or a verification.
+type RestoreOptions struct {
+	TargetOptions
+	// BackupID is empty for the newest complete backup.
+	BackupID string
 }
 
-// restoreRun is the state of one Restore.
-type restoreRun struct {
-	session
-	manifest Manifest
-	request  recording.Restore
-	options  restoreOptions
-	// stateFiles is the result of selectStateFiles.
-	stateFiles []File
-	// refusal is one ErrSamplesRefused, or nil.
-	refusal error
+// Restore saves a backup in a cluster, and waits until it can be queried. With client.Tenant it restores only that tenant.
+// If the cluster refuses some samples, it saves the others and returns ErrSamplesRefused. After any other error it can be run again, and continues.
+func Restore(ctx context.Context, client api.Client, options RestoreOptions, progress *Progress) (result Result, err error) {
+	s, err := openTarget(ctx, client, options.TargetOptions, progress)
+	if err != nil {
+		return result, err
+	}
+	epoch, err := s.openEpoch(ctx, map[string]int64{"min_watermark": 0})
+	if err != nil {
+		return result, err
+	}
+	hasBackup, err := s.visitBackup(ctx, options.BackupID, func(ctx context.Context, backup *repository.Manifest) (err error) {
+		result, err = s.restoreBackup(ctx, backup)
+		return err
+	})
+	if err == nil && !hasBackup {
+		return s.restoreLegacyBackup(ctx, epoch.ClusterID)
+	}
+	return result, err
 }
 
-// Restore verifies a backup, saves its samples in a cluster, and waits until they
-// can be queried. If the cluster refuses some, it saves the others and returns
-// ErrSamplesRefused. After any other error it can be run again.
-func Restore(ctx context.Context, client api.Client, directory string, progress *Progress) (_ Manifest, err error) {
-	r := &restoreRun{session: session{client, directory, progress}}
-	if _, err = r.openEpoch(ctx, map[string]int64{"min_watermark": 0}); err == nil {
-		r.manifest, err = Verify(ctx, directory, progress)
-	}
-	if err == nil {
-		err = r.restoreSamples(ctx)
-	}
-	if err = cmp.Or(err, r.refusal); errors.Is(err, ErrSamplesRefused) {
-		err = fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", cmp.Or(r.refusal, err))
-	}
-	return r.manifest, err
-}
-
-func (r *restoreRun) restoreSamples(ctx context.Context) error {
-	epoch, plan, err := r.fetchPlan(ctx)
+// Verify reads every chunk of a backup, and checks its checksum.
+func Verify(ctx context.Context, options RestoreOptions, progress *Progress) (result Result, err error) {
+	s, err := openTarget(ctx, api.Client{}, options.TargetOptions, progress)
 	if err != nil {
-		return err
+		return result, err
 	}
-	maxProgress, err := findMaxProgress(r.directory, r.manifest, epoch.Lateness)
-	if err != nil {
-		return err
-	}
-	oldestTime, newestTime, err := findRestorableRange(r.directory, r.manifest.listSampleFiles(), maxProgress)
-	if err != nil || oldestTime == math.MaxInt64 {
-		return err
-	}
-	// A backup of an earlier release states no settings. Its labels stay, since the cluster may store the same series.
-	r.options = restoreOptions{labelSettings: cmp.Or(r.manifest.LabelSettings, epoch.LabelSettings), restoreID: int64(xxh3.HashString(r.manifest.FilesSHA256) | 1)}
-	if r.stateFiles, err = selectStateFiles(r.manifest, epoch); err != nil {
-		return err
-	}
-	isAdopted, err := r.beginRestore(ctx, plan)
-	if err == nil && plan.Adoption.RestoreID == r.options.restoreID {
-		err = r.sendPendingDeletions(ctx, plan.Adoption.LastDeletionID)
-	} else if err == nil && isAdopted {
-		err = r.sendPendingDeletions(ctx, 0)
-	}
-	if err == nil {
-		err = r.sendSeries(ctx, isAdopted)
-	}
-	if err != nil {
-		return err
-	}
-	return r.finishRestore(ctx, oldestTime, max(newestTime, oldestTime), maxProgress)
-}
-
-func (r *restoreRun) beginRestore(ctx context.Context, plan recording.ImportPlan) (isAdopted bool, err error) {
-	refused, err := newRangeMatcher(plan.Refused)
-	for _, file := range r.manifest.Files {
-		if err == nil && refused.overlapsFile(file) {
-			err = readSeries(r.directory, file, refused.checkSeries)
-		}
-	}
-	if err != nil {
-		return false, err
-	}
-	r.request = recording.Restore{ID: r.options.restoreID, HistoryEnd: r.manifest.Watermark, NewestTime: r.manifest.GetNewestTime(), SkipsHistory: plan.SkipsHistory}
-	if len(r.manifest.Rules) > 0 {
-		r.request.Source, err = r.manifest.decodeRules()
-	} else {
-		r.request.HistoryEnd, r.request.Source.Names, err = findLegacyBoundaries(r.directory, r.manifest)
-	}
-	if err != nil {
-		return false, err
-	}
-	return r.sendBegin(ctx, beginRequest{Restore: &r.request})
-}
-
-// sendPendingDeletions makes each deletion after lastID pending when the cluster has exactly the samples that it selects.
-func (r *restoreRun) sendPendingDeletions(ctx context.Context, lastID uint64) error {
-	for index, files := range r.manifest.PendingFiles {
-		deletion := r.request.Source.Deletions[index]
-		deletion.NewestTime = Manifest{Files: files, Watermark: min(deletion.Watermark, deletion.MaxTime)}.GetNewestTime()
-		deletion.UnconfirmedBy = r.options.restoreID
-		if deletion.ID > lastID {
-			if err := r.sendFiles(ctx, "restoring a pending deletion", files, nil); err != nil {
-				return err
-			} else if _, err := r.sendBegin(ctx, beginRequest{Deletion: &deletion}); err != nil {
-				return err
-			}
-		}
-		if deletion.ID < lastID { // An interrupted run can have left lastID unconfirmed.
-			continue
-		} else if err := r.confirmDeletion(ctx, files); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// sendSeries restores the samples that no pending deletion selects, and their sender state.
-func (r *restoreRun) sendSeries(ctx context.Context, isAdopted bool) error {
-	files, omitted := r.manifest.Files, r.request.Source.DeletedPoints
-	if isAdopted {
-		files, omitted = slices.DeleteFunc(slices.Clone(files), func(file File) bool { return file.Name == recordedFileName }), nil
-	}
-	if err := r.sendSenderStates(ctx, partition.Identities); err != nil {
-		return err
-	} else if err := r.sendFiles(ctx, "restoring", files, omitted); err != nil {
-		return err
-	}
-	return r.sendSenderStates(ctx, partition.Elections)
-}
-
-// sendFiles restores the samples of files that are in none of omittedRanges.
-func (r *restoreRun) sendFiles(ctx context.Context, stage string, files []File, omittedRanges []recording.SampleRange) error {
-	omitted, err := newRangeMatcher(omittedRanges)
-	if err != nil {
-		return err
-	}
-	_, size := Manifest{Files: files}.SumFiles()
-	r.progress.StartStage(stage, size)
-	options := r.options
-	for _, options.isUnstored = range []bool{true, false} {
-		refusal, err := r.sendPages(ctx, options, func(send func([]byte) error) (err error) {
-			for _, file := range files {
-				if err != nil || (file.Name == recordedFileName) != options.isUnstored {
-					continue
-				}
-				err = readPages(r.directory, file, func(page []byte) error {
-					defer r.progress.Done.Add(4 + int64(len(page)))
-					if omitted.overlapsFile(file) {
-						return omitted.filterPage(page, send)
-					}
-					return send(page)
+	hasBackup, err := s.visitBackup(ctx, options.BackupID, func(ctx context.Context, backup *repository.Manifest) error {
+		result = describeBackup(backup)
+		result.TransferredBytes = result.Size
+		s.startByteStage("verifying", result.Size)
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(cap(s.relaySlots))
+		for _, file := range backup.ListFiles() {
+			for _, chunk := range file.ListChunks() {
+				group.Go(func() error {
+					defer progress.Done.Add(chunk.Size)
+					return s.visitChunk(ctx, chunk, func([]byte) error { return nil })
 				})
 			}
-			return err
-		})
-		if r.refusal = cmp.Or(r.refusal, refusal); err != nil {
-			return err
 		}
+		return group.Wait()
+	})
+	if err == nil && !hasBackup {
+		_, result, err = verifyLegacyBackup(ctx, options.Target, progress)
 	}
-	return nil
+	return result, err
 }
 
-// finishRestore waits for the watermark, and checks that the oldest samples have not expired.
-func (r *restoreRun) finishRestore(ctx context.Context, oldestTime, newestTime, maxProgress int64) error {
-	epoch, err := r.sendFinish(ctx, r.options, newestTime)
+// Listed is one backup of a target. Err is set if its manifest is damaged.
+type Listed struct {
+	Result
+	ClusterID string
+	Err       error
+}
+
+// List returns the backups of a target, oldest first.
+func List(ctx context.Context, options TargetOptions, progress *Progress) (backups []Listed, err error) {
+	s, err := openTarget(ctx, api.Client{}, options, progress)
 	if err != nil {
+		return nil, err
+	}
+	ids, err := s.repository.ListBackups(ctx)
+	for _, id := range ids {
+		switch backup, err := s.repository.ReadManifest(ctx, id); {
+		case err == nil:
+			backups = append(backups, Listed{Result: describeBackup(backup), ClusterID: backup.ClusterID})
+		case errors.Is(err, ErrInvalid):
+			backups = append(backups, Listed{Result: Result{ID: id}, Err: err})
+		case !errors.Is(err, bucket.ErrNotFound):
+			return nil, err
+		}
+	}
+	return backups, err
+}
+
+// visitBackup keeps a backup from being pruned during visit, unless the target is read-only. An empty id selects the newest.
+func (s *targetSession) visitBackup(ctx context.Context, id string, visit func(context.Context, *repository.Manifest) error) (hasBackup bool, err error) {
+	s.progress.StartStage("listing the target", 1)
+	if id == "" {
+		ids, err := s.repository.ListBackups(ctx)
+		if err != nil || len(ids) == 0 {
+			return false, err
+		}
+		id = ids[len(ids)-1]
+	}
+	// A restore that loses its lock continues, and fails only if it misses a chunk.
+	if lock, err := s.repository.LockForRestore(ctx, id); err == nil {
+		defer lock.Release()
+	} else if !errors.Is(err, bucket.ErrRefused) {
+		return true, err
+	}
+	backup, err := s.repository.ReadManifest(ctx, id)
+	if err == nil {
+		err = s.repository.CheckChunks(ctx, backup)
+	}
+	if err == nil {
+		err = visit(ctx, backup)
+	}
+	if errors.Is(err, ErrInvalid) {
+		err = fmt.Errorf("backup %s: %w; --backup selects another, and `panedb backup --list` prints them", id, err)
+	}
+	return true, err
+}
+
+func hashRestoreID(texts ...string) int64 {
+	return int64(xxh3.HashString(fmt.Sprintf("%q", texts)) | 1)
+}
+
+func (s *targetSession) restoreBackup(ctx context.Context, backup *repository.Manifest) (result Result, err error) {
+	// getPages returns those of a tenant, as yet without files.
+	getPages := func(name string) (pageSet, *repository.File) {
+		pages, index := pageSet{Watermark: backup.Watermark, LabelSettings: backup.LabelSettings, Rules: []byte("{}")}, slices.IndexFunc(backup.Tenants, func(t repository.Tenant) bool { return t.Name == name })
+		if index < 0 {
+			return pages, nil
+		}
+		if rules := backup.Tenants[index].Rules; len(rules) > 0 {
+			pages.Rules = rules
+		}
+		return pages, backup.Tenants[index].Recorded
+	}
+	selected, anonymous := s.client.Tenant, tenant.Anonymous.String()
+	pages, recorded := getPages(anonymous)
+	first := s.newSampleRun(anonymous, hashRestoreID(backup.ID, selected), "", pages)
+	state, err := decodeRules(pages.Rules)
+	if err != nil {
+		return result, err
+	} else if first.epoch, first.plan, err = first.fetchPlan(ctx); err != nil {
+		return result, err
+	}
+	result = describeBackup(backup)
+	if result.TransferredBytes, err = s.installBackup(ctx, backup, first); err != nil {
+		return result, err
+	}
+	result.InstalledCount, result.SampleCount = len(first.installed), 0
+	for id := range first.installed {
+		result.SampleCount += backup.Partitions[id].SampleCount
+	}
+	err = withWorkDirectory(s.options.TempDirectory, first.epoch.ClusterID, first.options.restoreID, func(directory string) error {
+		c := &converter{targetSession: s, backup: backup, workDirectory: directory, selectedTenant: selected, deletions: state.Deletions}
+		defer func() { result.TransferredBytes += c.downloadedBytes.Load() }()
+		converted, err := c.convertPartitions(ctx, first.installed)
+		if err != nil {
+			return err
+		} else if selected != "" && converted[selected] == nil {
+			return fmt.Errorf("backup %s has no tenant %q", backup.ID, selected)
+		}
+		var runs []*sampleRun
+		if first.directory = directory; selected == "" || selected == anonymous {
+			if recorded != nil && !first.isAdopted {
+				file, err := c.downloadRecorded(ctx, *recorded)
+				if first.manifest.Files = []File{file}; err != nil {
+					return err
+				}
+			}
+			first.manifest.addPages(cmp.Or(converted[anonymous], new(pageSet)))
+			runs = append(runs, first)
+		}
+		delete(converted, anonymous)
+		for _, name := range slices.Sorted(maps.Keys(converted)) {
+			pages, _ := getPages(name)
+			runs = append(runs, s.newSampleRun(name, first.options.restoreID, directory, *pages.addPages(converted[name])))
+		}
+		for _, run := range runs {
+			sampleCount, _ := sumFiles(run.manifest.listSampleFiles())
+			result.SampleCount += sampleCount
+		}
+		result.Warning, err = restoreSamples(ctx, directory, runs)
 		return err
+	})
+	return result, err
+}
+
+// installBackup installs the checkpoints if the cluster allows it, and then makes run, that of tenant.Anonymous, cover them.
+func (s *targetSession) installBackup(ctx context.Context, backup *repository.Manifest, run *sampleRun) (downloadedBytes int64, err error) {
+	// A later restore of the same backup has another ID, so it does not take the installed partitions for complete.
+	install, last := &installRun{targetSession: s, backup: backup, restoreID: hashRestoreID(backup.ID)}, findLastBarrier(backup)
+	isResumed := slices.Contains(run.plan.UnfinishedIDs, install.restoreID)
+	if epoch := run.epoch; s.client.Tenant != "" || epoch.ClusterVersion < max(backup.ClusterVersion, topology.ClusterVersion5) || epoch.Watermark != 0 && !isResumed ||
+		epoch.PartitionCount != len(backup.Partitions) || epoch.LabelSettings != backup.LabelSettings {
+		return 0, nil
+	} else if err := install.inspectPartitions(ctx); err != nil || install.layout.PartitionLabel != backup.PartitionLabel {
+		return 0, err
 	}
-	if end := min(r.request.NewestTime, epoch.Clock-maxWatermarkAge); end > max(maxProgress, epoch.Watermark) {
-		r.manifest.Warning = fmt.Sprintf("the samples after %s are saved, but queries omit them while the watermark waits for the senders that were behind in the backup; "+
-			"if those will not continue, POST /api/v1/admin/watermark?time=%s", formatTime(epoch.Watermark), formatTime(end+topology.PaneWidth))
+	for id, state := range install.states {
+		if !isResumed && !state.IsEmpty && !install.isInstalled(id) {
+			return 0, nil
+		}
 	}
-	// The restore itself takes the watermark past that of the backup, so that under an equal
-	// retention a few minutes expire, as they have in the source.
-	lead := min(max(epoch.Watermark-r.manifest.Watermark, 0), batch.MaxClockLead+epoch.Lateness)
-	return r.checkRetention(ctx, epoch, oldestTime+lead)
+	if err := install.registerTenants(ctx); err != nil {
+		return 0, err
+	}
+	run.options.restoreID = install.restoreID
+	if err := run.beginRestore(ctx, describeBackup(backup).NewestTime); err != nil {
+		return 0, err
+	}
+	// Only a cluster without a watermark begins an install, and such a cluster adopts any rules.
+	run.isAdopted = run.isAdopted || len(install.listInstalled()) > 0 && len(run.request.Source.Definitions) > 0
+	var keptDeletions []recording.Deletion
+	if run.keepsDeletionsPending() {
+		keptDeletions = run.request.Source.Deletions
+	}
+	if err := install.installPartitions(ctx, keptDeletions); err != nil {
+		return 0, err
+	}
+	run.installed, run.maxProgress = install.listInstalled(), last.Watermark+max(run.epoch.Lateness, topology.MaxLateness)/2
+	for id := range run.installed {
+		extent := backup.Partitions[id].Extent
+		run.oldestTime, run.minWatermark = min(run.oldestTime, extent.OldestTime), last.Watermark
+		// A fast producer must not take the watermark so far that the others cannot resume where the backup ends.
+		if run.newestTime = max(run.newestTime, last.Watermark); extent.NewestTime <= run.maxProgress || last.Watermark == 0 {
+			run.newestTime = max(run.newestTime, extent.NewestTime)
+		}
+	}
+	return install.downloadedBytes.Load(), nil
+}
+
+// withWorkDirectory calls run with a private directory, which stays after an error that the next run can continue from.
+func withWorkDirectory(parent, clusterID string, restoreID int64, run func(directory string) error) error {
+	directory := filepath.Join(cmp.Or(parent, os.TempDir()), fmt.Sprintf("panedb-restore-%x", uint64(hashRestoreID(clusterID, fmt.Sprint(restoreID, os.Getuid())))))
+	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+		return fmt.Errorf("--temp-dir: %w", err)
+	} else if info, err := os.Lstat(directory); err != nil || !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
+		return fmt.Errorf("%s is not a directory of this user; pass another --temp-dir", directory)
+	}
+	err := run(directory)
+	if entries, _ := os.ReadDir(directory); err == nil || len(entries) == 0 || isRefusal(err) {
+		return errors.Join(err, os.RemoveAll(directory))
+	}
+	return fmt.Errorf("%w; the next run continues with the files in %s", err, directory)
 }

@@ -82,15 +82,15 @@ const maxWatermarkAge = int64(time.Minute / time.Millisecond)
 
 // findMaxProgress returns the newest timestamp that may move the watermark. A fast producer must not
 // take it so far that the others cannot resume where the backup ends.
-func findMaxProgress(directory string, manifest Manifest, lateness int64) (int64, error) {
+func findMaxProgress(directory string, manifest pageSet, lateness int64) (int64, error) {
 	maxProgress := manifest.Watermark + max(lateness, topology.MaxLateness)/2
-	if manifest.GetNewestTime()-manifest.Watermark <= batch.MaxClockLead+maxWatermarkAge {
+	if manifest.getNewestTime()-manifest.Watermark <= batch.MaxClockLead+maxWatermarkAge {
 		return maxProgress, nil
 	}
 	// No fast clock explains this lead, so the source's watermark was behind, and does not show where its senders were.
 	resumeTime, err := findResumeTime(directory, manifest.Files, manifest.Watermark-lateness, lateness)
 	// An idle watermark stops half a lateness window after the pane of the newest progress.
-	return max(maxProgress, min(resumeTime, manifest.GetNewestTime())+max(lateness/2-topology.PaneWidth, 0)), err
+	return max(maxProgress, min(resumeTime, manifest.getNewestTime())+max(lateness/2-topology.PaneWidth, 0)), err
 }
 
 // findRestorableRange returns the oldest timestamp that a restore sends, and the newest up to maxTime. The

@@ -28,7 +28,7 @@ func TestRestoreOfALaggingBackupFollowsItsSlowestSeries(t *testing.T) {
 		"end before the lateness window":    {[][]int64{{88, 89}, {100, 110, 120, 130}}, 130},
 		"end with a stale marker":           {[][]int64{{100, 110, staleMinute}, {100, 110, 120, 130}}, 130},
 	} {
-		directory, manifest := t.TempDir(), Manifest{Watermark: watermarkMinute * minute}
+		directory, manifest := t.TempDir(), pageSet{Watermark: watermarkMinute * minute}
 		writer := newFileWriter(directory, 0)
 		pages := pageSplitter{emit: writer.addPage}
 		for index, minutes := range test.seriesMinutes {

@@ -23,7 +23,7 @@ var ErrSamplesRefused = errid.Define("restore-samples-refused", errid.Invalid)
 
 // restoreOptions are the parameters of restorePath.
 type restoreOptions struct {
-	// labelSettings is Manifest.LabelSettings, and restoreID is recording.Restore.ID. Both are 0 in an import.
+	// labelSettings is pageSet.LabelSettings, and restoreID is recording.Restore.ID. Both are 0 in an import.
 	labelSettings, restoreID int64
 	// skipsHistory is that of an import's recording.ImportPlan.
 	skipsHistory bool

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"path"
 	"slices"
 
 	"panedb/internal/ingest"
@@ -73,27 +73,9 @@ func (s *Service) restoreStatePage(ctx context.Context, page []byte, options res
 	return s.config.Ingest.RestoreSenderStates(ctx, states, options.labelSettings)
 }
 
-// copySenderStates returns Manifest.StateFiles, for the series with samples in [minTime, maxTime]. It must follow
-// the copying of those samples: the state is the present one, and may cover more samples than the backup, but no fewer.
-func (s *session) copySenderStates(ctx context.Context, epoch epochInfo, epochParameters map[string]int64, minTime, maxTime int64) (files []File, err error) {
-	s.progress.StartStage("reading the state of senders", int64(len(stateFileNames)*epoch.PartitionCount))
-	parameters := maps.Clone(epochParameters)
-	for _, part := range slices.Sorted(maps.Keys(stateFileNames)) {
-		parameters["state_part"] = int64(part)
-		added, err := s.copySlice(ctx, epoch.PartitionCount, parameters, minTime, maxTime)
-		if err != nil {
-			return nil, err
-		}
-		for _, file := range added {
-			files = append(files, File{Name: file.Name, Size: file.Size, SHA256: file.SHA256})
-		}
-	}
-	return files, nil
-}
-
 // selectStateFiles returns those that can still affect a sample that the cluster accepts.
-func selectStateFiles(manifest Manifest, epoch epochInfo) ([]File, error) {
-	if len(manifest.StateFiles) == 0 || manifest.GetNewestTime() < epoch.Watermark-epoch.Lateness-sliceWidth {
+func selectStateFiles(manifest pageSet, epoch epochInfo) ([]File, error) {
+	if len(manifest.StateFiles) == 0 || manifest.getNewestTime() < epoch.Watermark-epoch.Lateness-sliceWidth {
 		return nil, nil
 	} else if epoch.ClusterVersion < topology.ClusterVersion4 {
 		return nil, fmt.Errorf("nothing is sent: the backup has recent state of OTLP senders or pairs, which needs cluster version %d, and the cluster is at %d; upgrade all its nodes",
@@ -102,7 +84,7 @@ func selectStateFiles(manifest Manifest, epoch epochInfo) ([]File, error) {
 	return manifest.StateFiles, nil
 }
 
-func (r *restoreRun) sendSenderStates(ctx context.Context, part partition.StatePart) error {
-	files := slices.DeleteFunc(slices.Clone(r.stateFiles), func(file File) bool { return file.Name != stateFileNames[part] })
-	return r.sendFiles(ctx, "restoring the state of senders", files, nil)
+func (r *sampleRun) sendSenderStates(ctx context.Context, part partition.StatePart) error {
+	files := slices.DeleteFunc(slices.Clone(r.stateFiles), func(file File) bool { return path.Base(file.Name) != stateFileNames[part] })
+	return r.sendFiles(ctx, "restoring the state of senders", files)
 }

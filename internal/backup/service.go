@@ -1,28 +1,28 @@
-// Package backup copies the samples of one epoch to a directory, and restores them
-// into a cluster of any node and partition count.
+// Package backup takes and restores backups, and saves the samples of imports.
 //
-// The client drives both directions one page at a time, and no node keeps state
-// of its own for it. So any request can be repeated, and any replica can serve it.
+// A backup is one checkpoint of each partition, with the state of the rules at an epoch just before. Package repository
+// describes the target, and package transfer what the nodes do. A restore installs the checkpoints into the partitions
+// that are empty, if the cluster has the same partitions. It converts the others to pages, which take the ordinary
+// replicated write path, like those of an import.
 //
-// An epoch stays readable for only 10 minutes, but only samples near its watermark
-// can still be added to. Create therefore reads the newest time slice at that
-// epoch first, and then the older slices at any later epoch.
-//
-// Restore writes the samples through the ordinary replicated write path, so it is
-// idempotent. Service is the server side; Create and Restore are the client side.
+// The client drives every operation, and any of its requests can be repeated. Service is
+// the server side; Create, Restore and Uploader are the client side.
 package backup
 
 import (
 	"context"
 	"encoding/json"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"strconv"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/api"
+	"panedb/internal/backup/transfer"
 	"panedb/internal/budget"
 	"panedb/internal/coordinator"
 	"panedb/internal/ingest"
@@ -45,6 +45,8 @@ import (
 //	POST begin     the body is a beginRequest
 //	POST restore   those of restoreOptions; the body is a page
 //	POST finish    newest_time, skips_history, restore_id
+//	POST layout
+//	POST update    the body is a clusterUpdate
 const (
 	epochPath    = "/api/v1/admin/backup/epoch"
 	extentPath   = "/api/v1/admin/backup/extent"
@@ -54,6 +56,8 @@ const (
 	beginPath    = "/api/v1/admin/backup/begin"
 	restorePath  = "/api/v1/admin/backup/restore"
 	finishPath   = "/api/v1/admin/backup/finish"
+	layoutPath   = "/api/v1/admin/backup/layout"
+	updatePath   = "/api/v1/admin/backup/update"
 )
 
 // maxConcurrentPages bounds the pages that a node encodes, and those that it
@@ -66,9 +70,18 @@ type Config struct {
 	Transport   *rpc.Transport
 	Partitions  *partition.Set
 	Ingest      *ingest.Service
-	// Memory is the node's budget, or nil.
-	Memory *budget.Budget
-	Rules  Rules
+	// Memory is the node's budget, or nil, and MemoryLimit its --memory-limit.
+	Memory      *budget.Budget
+	MemoryLimit int64
+	Rules       Rules
+	Tenants     Tenants
+	// IsRestoring reports whether a restore is running or has been abandoned.
+	IsRestoring func() bool
+	// Directory is transfer.Config.Directory.
+	Directory  string
+	Schedule   Schedule
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Rules is implemented by *rules.Service.
@@ -87,11 +100,12 @@ type Rules interface {
 	NewComputedFilter(context.Context, labels.Labels) (isComputed func(time int64) bool, err error)
 }
 
-// Service exports and restores pages. No goroutine outlives a request.
+// Service serves the endpoints. No goroutine outlives a request or Run.
 type Service struct {
 	config                    Config
 	memory                    *budget.Account
 	exportSlots, restoreSlots chan struct{}
+	transfer                  *transfer.Service
 }
 
 // epochInfo is the reply of epochPath.
@@ -113,17 +127,27 @@ type epochInfo struct {
 }
 
 // Register serves the endpoints on server and the peer method on config.Transport.
-func Register(server *api.Server, config Config) {
-	s := &Service{config, config.Memory.NewAccount("backup", budget.ClassRead), make(chan struct{}, maxConcurrentPages), make(chan struct{}, maxConcurrentPages)}
+func Register(server *api.Server, config Config) *Service {
+	config.Rules = tenantRules{config.Rules}
+	s := &Service{
+		config: config, memory: config.Memory.NewAccount("backup", budget.ClassRead),
+		exportSlots: make(chan struct{}, maxConcurrentPages), restoreSlots: make(chan struct{}, maxConcurrentPages),
+	}
+	s.transfer = transfer.NewService(transfer.Config{
+		Directory: config.Directory, Coordinator: config.Coordinator, Transport: config.Transport, Partitions: config.Partitions,
+		Memory: s.memory, MemoryLimit: config.MemoryLimit, Logger: config.Logger,
+	})
+	s.registerMetrics()
 	config.Transport.Handle(exportMethod, s.handlePeerExport)
 	config.Transport.Handle(extentMethod, s.handlePeerExtent)
 	server.HandleData(api.Admin, "POST "+epochPath, s.openEpoch)
 	server.HandleData(api.Admin, "POST "+extentPath, s.readExtent)
-	server.HandleData(api.Admin, "POST "+planPath, func(r *http.Request) (any, error) { return config.Rules.PlanImport(r.Context()) })
-	server.HandleData(api.Admin, "POST "+finishPath, s.serveFinish)
+	server.HandleData(api.TenantAdmin, "POST "+planPath, func(r *http.Request) (any, error) { return config.Rules.PlanImport(r.Context()) })
+	server.HandleData(api.TenantAdmin, "POST "+finishPath, s.serveFinish)
+	server.HandleData(api.Admin, "POST "+layoutPath, s.readLayout)
 	s.handleLines(server)
-	handleBytes := func(pattern string, serve func(http.ResponseWriter, *http.Request, *budget.Reservation) ([]byte, error)) {
-		server.Handle(api.Admin, pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	handleBytes := func(access api.Access, pattern string, serve func(http.ResponseWriter, *http.Request, *budget.Reservation) ([]byte, error)) {
+		server.Handle(access, pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			memory := s.memory.NewReservation()
 			defer memory.Close()
 			w.Header().Set("Content-Type", "application/octet-stream")
@@ -135,10 +159,13 @@ func Register(server *api.Server, config Config) {
 			_, _ = w.Write(reply) // A write fails only if the client has gone.
 		}))
 	}
-	handleBytes("GET "+exportPath, s.serveExport)
-	handleBytes("GET "+recordedPath, s.serveRecorded)
-	handleBytes("POST "+beginPath, s.serveBegin)
-	handleBytes("POST "+restorePath, s.serveRestore)
+	handleBytes(api.Admin, "GET "+exportPath, s.serveExport)
+	handleBytes(api.Admin, "GET "+recordedPath, s.serveRecorded)
+	handleBytes(api.TenantAdmin, "POST "+beginPath, s.serveBegin)
+	handleBytes(api.TenantAdmin, "POST "+restorePath, s.serveRestore)
+	handleBytes(api.Admin, "POST "+updatePath, s.serveUpdate)
+	handleBytes(api.Admin, "POST "+transfer.Path, s.transfer.ServeRequest)
+	return s
 }
 
 // openEpoch returns an epoch that holds every sample acknowledged before the
@@ -220,7 +247,7 @@ func (s *Service) serveRestore(_ http.ResponseWriter, r *http.Request, memory *b
 	} else if options.replacesSamples && s.config.Coordinator.Map().ClusterVersion < topology.ClusterVersion5 {
 		return nil, api.ErrInvalidParameter.Errorf(`parameter "replaces_samples" needs cluster version %d`, topology.ClusterVersion5)
 	}
-	release, err := acquireSlot(r.Context(), s.restoreSlots)
+	release, err := transfer.AcquireSlot(r.Context(), s.restoreSlots)
 	if err != nil {
 		return nil, err
 	}
@@ -262,13 +289,4 @@ func formatIntegers(values map[string]int64) url.Values {
 		form.Set(name, strconv.FormatInt(value, 10))
 	}
 	return form
-}
-
-func acquireSlot(ctx context.Context, slots chan struct{}) (release func(), err error) {
-	select {
-	case slots <- struct{}{}:
-		return func() { <-slots }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }

@@ -20,9 +20,9 @@ import (
 // Uploader saves samples of any age in a cluster. It is not safe for concurrent use.
 type Uploader struct {
 	session
-	epoch         epochInfo
-	deletionCount uint64
-	options       restoreOptions
+	epoch     epochInfo
+	historyID string
+	options   restoreOptions
 }
 
 // NewUploader fails at once for a wrong address or token.
@@ -39,11 +39,10 @@ func (u *Uploader) Begin(ctx context.Context, sources map[string]string, readAll
 	if err != nil {
 		return err
 	}
-	extent, err := u.fetchExtent(ctx, epoch)
-	if err != nil {
+	if u.historyID, err = u.fetchHistoryID(ctx); err != nil {
 		return err
 	}
-	u.epoch, u.deletionCount, u.options.skipsHistory = epoch, extent.DeletionCount, plan.SkipsHistory
+	u.epoch, u.options.skipsHistory = epoch, plan.SkipsHistory
 	refused, err := newRangeMatcher(plan.Refused)
 	if err == nil && len(plan.Refused) > 0 {
 		err = readAll(refused.checkSeries)
@@ -54,10 +53,18 @@ func (u *Uploader) Begin(ctx context.Context, sources map[string]string, readAll
 	return err
 }
 
-// GetHistoryID identifies the cluster, its deletions and its forced recoveries. Those remove a node or,
+// GetHistoryID returns the result of fetchHistoryID at Begin.
+func (u *Uploader) GetHistoryID() string { return u.historyID }
+
+// fetchHistoryID identifies the cluster, the tenant, its deletions and its forced recoveries. Those remove a node or,
 // if a log is damaged, add metadata.SkippedVersions to the epoch number.
-func (u *Uploader) GetHistoryID() string {
-	return fmt.Sprint(u.epoch.ClusterID, "/", u.deletionCount, "/", u.epoch.RemovedNodeCount, "/", u.epoch.Epoch/metadata.SkippedVersions)
+func (s *session) fetchHistoryID(ctx context.Context) (string, error) {
+	epoch, err := s.waitForEpoch(ctx, map[string]int64{"min_watermark": 0})
+	if err != nil {
+		return "", err
+	}
+	extent, err := s.fetchExtent(ctx, epoch)
+	return fmt.Sprint(s.client.Tenant+epoch.ClusterID, "/", extent.DeletionCount, "/", epoch.RemovedNodeCount, "/", epoch.Epoch/metadata.SkippedVersions), err
 }
 
 // UploadResult describes the samples of one Upload.

@@ -120,7 +120,7 @@ func (s *Service) runDriver(term *leaderTerm, driver *epoch.Driver, openedNumber
 	for {
 		state, stateChanged := s.state.Watch()
 		if state.Opened.Number >= openedNumber+metadata.SkippedVersions {
-			term.fail(errors.New("a forced recovery has skipped epoch numbers"))
+			term.fail(errors.New("a forced recovery or a restore has skipped epoch numbers"))
 			return
 		}
 		openedNumber = state.Opened.Number

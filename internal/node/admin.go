@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"panedb/internal/api"
+	"panedb/internal/backup"
 	"panedb/internal/coordinator"
 	"panedb/internal/rules/recording"
 	"panedb/internal/tenant"
@@ -28,6 +29,7 @@ const maxListedProducers = 500
 type Status struct {
 	coordinator.Status
 	recording.Operations
+	Backups backup.Status `json:"backups,omitzero"`
 }
 
 // handleInit registers the only endpoint that a node serves before it has started.
@@ -39,7 +41,7 @@ func (n *Node) handleInit() {
 
 func (n *Node) handleClusterEndpoints() {
 	n.server.HandleData(api.ClusterRead, "GET "+StatusPath, func(r *http.Request) (any, error) {
-		return Status{n.coordinator.Status(r.Context()), n.listOperations(r.Context())}, nil
+		return Status{n.coordinator.Status(r.Context()), n.listOperations(r.Context()), n.backups.GetStatus()}, nil
 	})
 	n.server.HandleData(api.Read, "GET "+LaggingPath, func(r *http.Request) (any, error) {
 		return n.coordinator.ListLaggingProducers(r.Context(), tenant.FromContext(r.Context()), maxListedProducers)

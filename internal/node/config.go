@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"panedb/internal/api"
+	"panedb/internal/backup"
 	"panedb/internal/coordinator"
 	"panedb/internal/ingest"
 	"panedb/internal/ingest/batch"
@@ -59,11 +60,16 @@ type Config struct {
 	ExternalLabels   []string
 	ExternalURL      string
 
+	BackupSchedule backup.Schedule
+
 	Logger *slog.Logger
 }
 
 // Validate reports settings that contradict each other or expose the node.
 func (c Config) Validate() error {
+	if err := c.BackupSchedule.Validate(); err != nil {
+		return err
+	}
 	peerAddress := cmp.Or(c.PeerAdvertiseAddress, c.PeerListenAddress)
 	peerHost, _, err := net.SplitHostPort(peerAddress)
 	switch {

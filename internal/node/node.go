@@ -82,6 +82,7 @@ type Node struct {
 	rules       *rules.Service
 	placement   *placement.Service
 	handover    *handover.Service
+	backups     *backup.Service
 }
 
 // Run runs a node until ctx ends or the node fails. It then hands the node's derived
@@ -140,10 +141,7 @@ func (n *Node) start(ctx context.Context) error {
 	n.startRules(ruleHangups)
 	n.startTenants(tenantHangups)
 	n.handleClusterEndpoints()
-	backup.Register(n.server, backup.Config{
-		Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions, Ingest: n.ingest, Rules: n.rules,
-		Memory: n.memory,
-	})
+	n.startBackups()
 	n.server.HandleDeletion(n.deleteSeries, n.forwardDeletion)
 	cardinality.Register(n.server, cardinality.Config{Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions})
 	n.server.HandleQueryLog(querylog.NewService(queryLog, n.coordinator, n.transport))
@@ -179,7 +177,8 @@ func (n *Node) joinCluster(ctx context.Context, listenAddress *net.TCPAddr) (err
 	config.Directory, config.ClientAddress = n.config.DataDirectory, n.getClientAddress(listenAddress)
 	config.SetView = func(view topology.View) { n.view.Store(&view) }
 	config.ReplicaLabels = n.config.WriteLimits.ReplicaLabels
-	config.Transport, config.Partitions, config.Advance = n.transport, n.partitions, n.advanceSummaries
+	config.Transport, config.Advance = n.transport, n.advanceSummaries
+	config.Partitions = partition.Installer{Set: n.partitions, Directory: n.getBackupDirectory()}
 	config.Budget, config.Logger, config.Registerer = n.memory, n.config.Logger, n.registry
 	if n.coordinator, err = coordinator.Start(ctx, config); err != nil {
 		return err

@@ -64,6 +64,9 @@ func (r *Replica) applyBarrier(applied barrier) {
 	if applied.number <= previous.Number {
 		return
 	}
+	if !r.install.isEmpty() { // The cluster takes the watermark of a backup only after its last install.
+		applied.request.Watermark = max(applied.request.Watermark, previous.Watermark)
+	}
 	r.hasVersion4 = r.hasVersion4 || applied.clusterVersion >= topology.ClusterVersion4
 	r.pairs.PrepareBarrier(applied.request)
 	r.saveDueSamples()

@@ -31,6 +31,10 @@ const (
 	// The kinds below are proposed only from topology.ClusterVersion4 on.
 
 	kindStateRestore
+
+	// The kinds below are proposed only from topology.ClusterVersion5 on.
+
+	kindInstall
 )
 
 const firstVersion3Kind = kindWrite3

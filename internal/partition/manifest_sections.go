@@ -40,6 +40,10 @@ const (
 
 	sectionCatchUps
 	sectionRestoredOwnerships
+
+	// The sections below are those of topology.ClusterVersion5.
+
+	sectionInstall
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
@@ -55,6 +59,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionInstruments:   &r.instruments,
 
 		sectionRestoredOwnerships: &r.instruments.restored,
+		sectionInstall:            &r.install,
 	}
 }
 

@@ -49,6 +49,7 @@ type Replica struct {
 	deltaCharge, heldCharge, instrumentCharge memoryCharge
 	// instruments is empty before topology.ClusterVersion3.
 	instruments instrumentTable
+	install     installSection
 	// producerCount is the replica's part of Set.producerCount.
 	producerCount int
 	// hasVersion3 is set once the log has had a command of topology.ClusterVersion3. From then on that version's

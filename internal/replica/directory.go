@@ -163,6 +163,9 @@ func (d *groupDirectory) commitCheckpoint(next descriptor, snapshot Snapshot, ve
 	previous := d.getDescriptor()
 	statePath, hashed := d.getStatePath(previous.generation), previous.indexFiles()
 	next.generation, next.manifest = previous.generation, snapshot.Manifest
+	if snapshot.Imported != nil {
+		maps.Copy(hashed, snapshot.Imported.descriptor.indexFiles())
+	}
 	for _, name := range snapshot.Files {
 		name = filepath.Clean(name)
 		if !filepath.IsLocal(name) {

@@ -92,6 +92,8 @@ type Snapshot struct {
 	// machine's directory. A listed file is immutable: a name in two consecutive
 	// snapshots denotes the same bytes.
 	Files []string
+	// Imported, optional, is an Export whose files the state machine has linked and verified since its last Snapshot.
+	Imported *Export
 }
 
 // Factory opens the state machine of a group in an existing directory, from the

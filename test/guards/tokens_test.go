@@ -34,6 +34,7 @@ var endpointsByRole = map[string][]string{
 	"admin": {
 		"POST /-/reload", "POST /api/v1/admin/placement", "POST /api/v1/admin/nodes/drain", "POST /api/v1/admin/nodes/remove",
 		"POST /api/v1/admin/nodes/force_remove", "POST /api/v1/admin/backup/epoch?min_watermark=x", "GET /api/v1/admin/backup/export?partition=x",
+		"POST /api/v1/admin/backup/transfer", "POST /api/v1/admin/backup/update", "POST /api/v1/admin/backup/layout",
 		"POST /api/v1/admin/backup/restore", "POST /api/v1/admin/backup/extent", "POST /api/v1/admin/queries/cancel", "GET /debug/pprof/", "GET /debug/pprof/cmdline",
 	},
 }

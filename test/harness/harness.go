@@ -94,6 +94,12 @@ func StartCluster(t testing.TB, nodeCount int, options map[string]any) *localclu
 // StartClusterOf is StartCluster for another binary.
 func StartClusterOf(t testing.TB, executable string, nodeCount int, options map[string]any) *localcluster.Cluster {
 	t.Helper()
+	return StartPrefixedCluster(t, executable, nil, nodeCount, options)
+}
+
+// StartPrefixedCluster is StartClusterOf with a localcluster.Node.CommandPrefix.
+func StartPrefixedCluster(t testing.TB, executable string, commandPrefix []string, nodeCount int, options map[string]any) *localcluster.Cluster {
+	t.Helper()
 	cluster, err := localcluster.Configure(localcluster.Config{
 		Executable: executable, Directory: t.TempDir(), NodeCount: nodeCount, BasePort: ReservePorts(t), Options: options,
 	})
@@ -104,6 +110,9 @@ func StartClusterOf(t testing.TB, executable string, nodeCount int, options map[
 			printLogOnFailure(t, node.LogPath())
 		}
 	})
+	for _, node := range cluster.Nodes {
+		node.CommandPrefix = commandPrefix
+	}
 	require.NoError(t, cluster.Start())
 	WaitReady(t, cluster)
 	return cluster

@@ -1,7 +1,6 @@
 package keeping
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -20,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/backup/repository"
 	"panedb/internal/localcluster"
 	"panedb/test/harness"
 )
@@ -32,7 +32,9 @@ func runCommand(t *testing.T, cluster *localcluster.Cluster, arguments ...string
 
 func newCommand(t *testing.T, nodeURL, token string, arguments ...string) *exec.Cmd {
 	arguments = append(arguments, "--url", nodeURL, "--token-file", harness.WriteFile(t, "token", token))
-	return exec.CommandContext(t.Context(), harness.Executable, arguments...)
+	command := exec.CommandContext(t.Context(), harness.Executable, arguments...)
+	command.Env = append(os.Environ(), "TMPDIR="+filepath.Dir(t.TempDir()))
+	return command
 }
 
 func writeHistogram(t *testing.T, nodeURL string, timestamp int64) {
@@ -81,9 +83,6 @@ func TestBackupRestoresIntoAClusterOfAnotherShape(t *testing.T) {
 	output, err := runCommand(t, source, "backup", directory)
 	require.NoError(t, err, output)
 	require.Contains(t, output, "Saved 21,604 samples")
-	output, err = runCommand(t, source, "backup", directory)
-	require.Error(t, err)
-	require.Contains(t, output, "is not empty")
 
 	// The second restore finds every sample saved.
 	for range 2 {
@@ -96,7 +95,7 @@ func TestBackupRestoresIntoAClusterOfAnotherShape(t *testing.T) {
 	hosts.write(t, target.URLs()[0], hour)
 	require.Equal(t, map[string]float64{"{}": 12 * 120}, harness.Query(t, target.URLs()[0], "sum(count_over_time(uptime_seconds_total[2h]))", hosts.getSettledTime()))
 
-	files, err := filepath.Glob(filepath.Join(directory, "*.pages"))
+	files, err := filepath.Glob(filepath.Join(directory, "chunks", "*", "*"))
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(files[0], 10))
 	output, err = runCommand(t, target, "restore", directory)
@@ -176,10 +175,7 @@ func TestBackupOfAnEarlierReleaseKeepsItsReplicaLabels(t *testing.T) {
 	harness.Import(t, source.URLs()[0], fmt.Sprintf("old{prometheus_replica=\"a\"} 1 %d\n", end))
 	labeled := harness.Query(t, source.URLs()[0], "sum by (prometheus_replica) (old)", end)
 	requireCommand(t, source, "backup", directory)
-	path := filepath.Join(directory, "manifest.json")
-	manifest, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(path, bytes.Replace(manifest, []byte("labelSettings"), []byte("ignored"), 1), 0o600))
+	changeBackup(t, directory, func(manifest *repository.Manifest) { manifest.LabelSettings = 0 })
 
 	requireCommand(t, target, "restore", directory)
 	require.Equal(t, labeled, harness.Query(t, target.URLs()[0], "sum by (prometheus_replica) (old)", end))

@@ -14,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/backup/bucket"
+	"panedb/internal/backup/repository"
 	"panedb/internal/localcluster"
 	"panedb/test/harness"
 )
@@ -236,7 +238,7 @@ func TestImportOfAPairGivesANewClusterItsWatermark(t *testing.T) {
 
 func TestRestoreDoesNotFollowAFastProducer(t *testing.T) {
 	t.Parallel()
-	source, target, directory, end := startSingleNode(t), startSingleNode(t), t.TempDir(), new(fleet).startBeforeNow(day).start
+	source, target, directory, end := startSingleNode(t), startWithOtherPartitions(t), t.TempDir(), new(fleet).startBeforeNow(day).start
 	var text strings.Builder
 	for timestamp := end - 5*minute; timestamp <= end; timestamp += minute / 4 {
 		fmt.Fprintf(&text, "load{instance=\"a\"} 1 %d\nload{instance=\"fast\"} 1 %d\n", timestamp, timestamp+9*minute)
@@ -252,7 +254,7 @@ func TestRestoreDoesNotFollowAFastProducer(t *testing.T) {
 
 func TestRestoreShowsTheSamplesAfterALaggingWatermark(t *testing.T) {
 	t.Parallel()
-	source, target, directory, end := startSingleNode(t), startSingleNode(t), t.TempDir(), new(fleet).startBeforeNow(day).start
+	source, target, directory, end := startSingleNode(t), startWithOtherPartitions(t), t.TempDir(), new(fleet).startBeforeNow(day).start
 	harness.Import(t, source.URLs()[0], fmt.Sprintf("load 1 %d\nload 1 %d\n", end-hour, end))
 	harness.Query(t, source.URLs()[0], "load", end)
 	requireCommand(t, source, "backup", directory)
@@ -263,7 +265,7 @@ func TestRestoreShowsTheSamplesAfterALaggingWatermark(t *testing.T) {
 
 func TestHistoryLoadContinuesAfterARestoreWithACurrentSample(t *testing.T) {
 	t.Parallel()
-	source, target, directory, end := startSingleNode(t), startSingleNode(t), t.TempDir(), new(fleet).startBeforeNow(day).start
+	source, target, directory, end := startSingleNode(t), startWithOtherPartitions(t), t.TempDir(), new(fleet).startBeforeNow(day).start
 	var text strings.Builder
 	for timestamp := end - hour + minute; timestamp <= end; timestamp += minute {
 		fmt.Fprintf(&text, "load 1 %d\n", timestamp)
@@ -277,12 +279,30 @@ func TestHistoryLoadContinuesAfterARestoreWithACurrentSample(t *testing.T) {
 	require.Contains(t, requireCommand(t, target, "backup", t.TempDir()), " 62 samples (")
 }
 
+// startWithOtherPartitions returns a cluster that restores a backup of startSingleNode as samples.
+func startWithOtherPartitions(t *testing.T) *localcluster.Cluster {
+	return harness.StartCluster(t, 1, map[string]any{"partitions": 3})
+}
+
 func setBackupWatermark(t *testing.T, directory string, watermark int64) {
-	path := filepath.Join(directory, "manifest.json")
-	manifest, err := os.ReadFile(path)
+	changeBackup(t, directory, func(manifest *repository.Manifest) { manifest.Watermark = watermark })
+}
+
+// changeBackup adds a changed copy of the only backup in directory.
+func changeBackup(t *testing.T, directory string, change func(*repository.Manifest)) {
+	opened, err := bucket.Open(t.Context(), directory)
 	require.NoError(t, err)
-	manifest = regexp.MustCompile(`"watermark": \d+`).ReplaceAll(manifest, fmt.Appendf(nil, `"watermark": %d`, watermark))
-	require.NoError(t, os.WriteFile(path, manifest, 0o600))
+	target := &repository.Repository{Bucket: opened}
+	ids, err := target.ListBackups(t.Context())
+	require.NoError(t, err)
+	require.Len(t, ids, 1)
+	manifest, err := target.ReadManifest(t.Context(), ids[0])
+	require.NoError(t, err)
+	change(manifest)
+	lock, err := target.LockForBackup(t.Context())
+	require.NoError(t, err)
+	defer lock.Release()
+	require.NoError(t, target.CommitBackup(lock, manifest))
 }
 
 // The instance of the newest sample exceeds --max-label-value-length.
@@ -301,7 +321,7 @@ func TestImportWithARefusedNewestSampleIsVisible(t *testing.T) {
 // The backup does not show whether the sender of the series that ends will continue.
 func TestRestoreOfALaggingBackupNamesTheCallThatShowsItsLastSamples(t *testing.T) {
 	t.Parallel()
-	source, target, directory, end := startSingleNode(t), startSingleNode(t), t.TempDir(), new(fleet).startBeforeNow(day).start
+	source, target, directory, end := startSingleNode(t), startWithOtherPartitions(t), t.TempDir(), new(fleet).startBeforeNow(day).start
 	harness.Import(t, source.URLs()[0], fmt.Sprintf("ended 1 %[1]d\nload 1 %[1]d\nload 1 %d\n", end-hour, end))
 	harness.Query(t, source.URLs()[0], "load", end)
 	requireCommand(t, source, "backup", directory)

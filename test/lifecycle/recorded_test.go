@@ -52,9 +52,11 @@ func TestRecordedPointsSurviveDeletionsAndBackupsAcrossTheUpgrade(t *testing.T) 
 	upgradeNode(0)
 	require.Equal(t, http.StatusNoContent, deleteHost(0, "c").Status, "the upgraded node forwards the deletion")
 	requireSums(cluster, 11)
-	requireSums(copyCluster(harness.Executable, harness.Executable), 11)
+	output, err := exec.CommandContext(t.Context(), harness.Executable, "backup", t.TempDir(), "--url", cluster.URLs()[0], "--token-file", harness.WriteFile(t, "token", cluster.AdminToken)).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "run the command of their release")
 	requireSums(copyCluster(previous, harness.Executable), 11)
-	requireSums(copyCluster(harness.Executable, previous), 11)
+	requireSums(copyCluster(previous, previous), 11)
 
 	upgradeNode(1)
 	upgradeNode(2)
@@ -62,7 +64,7 @@ func TestRecordedPointsSurviveDeletionsAndBackupsAcrossTheUpgrade(t *testing.T) 
 	requireSums(copyCluster(harness.Executable, harness.Executable), 1)
 	requireSums(copyCluster(previous, previous), 11)
 	// After the restarts, the watermark would wait for the senders.
-	_, err := harness.Send(http.MethodPost, cluster.URLs()[0]+"/api/v1/admin/watermark?time="+harness.FormatTime(end+1800_000), "", "Authorization", "Bearer "+cluster.AdminToken)
+	_, err = harness.Send(http.MethodPost, cluster.URLs()[0]+"/api/v1/admin/watermark?time="+harness.FormatTime(end+1800_000), "", "Authorization", "Bearer "+cluster.AdminToken)
 	require.NoError(t, err)
 	harness.WaitUntil(t, func() error {
 		if reply := deleteHost(0, "b"); reply.Status != http.StatusNoContent {

@@ -80,6 +80,8 @@ type Command struct {
 	Join        *Node        `json:"join,omitempty"`
 	SetState    *SetState    `json:"setState,omitempty"`
 	PutDocument *PutDocument `json:"putDocument,omitempty"`
+	// SkipEpochs makes the later epochs exceed that number, with the gap of SkipAhead. It needs topology.ClusterVersion5.
+	SkipEpochs uint64 `json:"skipEpochs,omitempty"`
 	// SkipAhead follows a forced recovery of the metadata group, which can drop committed entries.
 	// It leaves a gap in epoch numbers, catalog versions and node IDs, so that none is used twice.
 	// Its value is the newest epoch that the proposer has heard of, whose watermark is kept.
@@ -154,6 +156,10 @@ func (s State) Apply(command Command) (State, error) {
 		if put := command.PutDocument; command.SeenVersion != 0 || !bytes.Equal(s.Catalog.Documents[put.Key].Value, put.Value) {
 			s.Catalog = s.Catalog.clone()
 			s.Catalog.Documents[put.Key] = Document{Value: put.Value, Version: s.Catalog.Version}
+		}
+	case command.SkipEpochs != 0:
+		if s.Opened.Number <= command.SkipEpochs {
+			s.Opened.Number = command.SkipEpochs + SkippedVersions
 		}
 	case command.SkipAhead != nil:
 		s.Opened.Number = max(s.Opened.Number, command.SkipAhead.Number) + SkippedVersions

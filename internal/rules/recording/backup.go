@@ -7,10 +7,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/budget"
 	"panedb/internal/errid"
+	"panedb/internal/rules/rewrite"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
@@ -85,9 +87,16 @@ func (s *Service) describeEpoch(ctx context.Context, published topology.Publishe
 	return state, nil
 }
 
+var stateMetrics = []string{BoundaryMetric, SizeMetric, failedMetric, checkedMetric, ruleset.StateMetric, ruleeval.EvaluatedMetric, ruleeval.DeliveredMetric, ruleeval.DeferredMetric, ruleeval.HeldMetric, ruleeval.CorrectedMetric}
+
 // IsStateMetric reports whether a metric holds the progress of a cluster's rules, which means nothing to another cluster, or later.
 func IsStateMetric(name string) bool {
-	return slices.Contains([]string{BoundaryMetric, SizeMetric, failedMetric, checkedMetric, ruleset.StateMetric, ruleeval.EvaluatedMetric, ruleeval.DeliveredMetric, ruleeval.DeferredMetric, ruleeval.HeldMetric, ruleeval.CorrectedMetric}, name)
+	return slices.Contains(stateMetrics, name)
+}
+
+// NewStateMatcher selects the metrics of IsStateMetric.
+func NewStateMatcher() *labels.Matcher {
+	return rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, stateMetrics)
 }
 
 // IsRuleMetric reports whether only rules write a metric. Its series end by the watermark, and no sender continues them.

@@ -47,6 +47,8 @@ type Deletion struct {
 	NewestTime int64 `json:"newestTime,omitempty"`
 	// UnconfirmedBy, unless it is 0, is the Restore.ID whose ConfirmDeletion it waits for. It needs topology.ClusterVersion5.
 	UnconfirmedBy int64 `json:"unconfirmedBy,omitempty"`
+	// KeepsID is set for a restored deletion that installed partitions have begun already. It needs topology.ClusterVersion5.
+	KeepsID bool `json:"keepsId,omitempty"`
 	// HeldUntil is the clock from which later steps are stored although it is pending. It is 0 until its own steps can be stored.
 	HeldUntil int64 `json:"heldUntil,omitempty"`
 }
@@ -97,7 +99,9 @@ func (s *deletionState) addDeletion(added Deletion, epochNumber uint64, now int6
 	} else if !s.hasResult(added.getKey(), now) {
 		// Epoch numbers also rise if a forced recovery loses LastID.
 		s.LastID, s.BoundaryEpoch = max(s.LastID+1, epochNumber), max(s.BoundaryEpoch, epochNumber)
-		added.ID = s.LastID
+		if !added.KeepsID {
+			added.ID = s.LastID
+		}
 		s.Pending = append(s.Pending, added)
 	}
 	if added.IsDue {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 
@@ -36,15 +37,17 @@ type ImportPlan struct {
 	Refused []SampleRange `json:"refused"`
 	// Adoption lets another run of an adopted restore continue with its pending deletions.
 	Adoption Adoption `json:"adoption,omitzero"`
+	// UnfinishedIDs holds the Restore.ID of each restore that has begun and not finished.
+	UnfinishedIDs []int64 `json:"unfinishedIds,omitempty"`
 }
 
 // PlanImport precedes an import or a restore.
 func (s *Service) PlanImport(ctx context.Context) (plan ImportPlan, err error) {
 	deletions, published, err := s.deletions.syncValue(ctx)
-	if err != nil || published.Watermark == 0 {
-		return ImportPlan{SkipsHistory: true, Adoption: deletions.Adoption}, err
+	plan = ImportPlan{SkipsHistory: published.Watermark == 0, Adoption: deletions.Adoption, UnfinishedIDs: slices.Sorted(maps.Keys(*s.restores.getValue()))}
+	if err != nil || plan.SkipsHistory {
+		return plan, err
 	}
-	plan.Adoption = deletions.Adoption
 	for _, pending := range deletions.Pending {
 		if !pending.IsRestored {
 			plan.Refused = append(plan.Refused, SampleRange{

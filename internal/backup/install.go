@@ -1,0 +1,282 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"golang.org/x/sync/errgroup"
+
+	"panedb/internal/backup/bucket"
+	"panedb/internal/backup/repository"
+	"panedb/internal/backup/transfer"
+	"panedb/internal/partition"
+	"panedb/internal/replica"
+	"panedb/internal/rules/recording"
+	"panedb/internal/topology"
+)
+
+// maxStagingAttempts bounds how often a restore follows replicas that have moved or lost their files.
+const maxStagingAttempts = 5
+
+// installRun gives the checkpoints of a backup to the empty partitions of a cluster. It changes no partition before every
+// replica has its files. Each partition is then installed by one command of its log, unless a sender has written to it first.
+type installRun struct {
+	*targetSession
+	backup    *repository.Manifest
+	restoreID int64
+	layout    clusterLayout
+	// states has that of each partition.
+	states          []partition.InstallState
+	downloadedBytes atomic.Int64
+}
+
+func (r *installRun) newRequest(operation transfer.Operation, node topology.NodeID, id int) transfer.Request {
+	return transfer.Request{Operation: operation, Node: node, Session: partition.FormatStagingName(r.restoreID), Partition: topology.PartitionID(id)}
+}
+
+func (r *installRun) isInstalled(id int) bool { return r.states[id].RestoreID == r.restoreID }
+
+// listInstalled returns the installed partitions, as the keys of a map.
+func (r *installRun) listInstalled() map[int]bool {
+	installed := map[int]bool{}
+	for id := range r.states {
+		if r.isInstalled(id) {
+			installed[id] = true
+		}
+	}
+	return installed
+}
+
+// visitPartitions is the function of that name, with each partition counted for the replica that downloads it.
+func (r *installRun) visitPartitions(ctx context.Context, visit func(ctx context.Context, id int) error) error {
+	return visitPartitions(ctx, len(r.states), func(id int) topology.NodeID { return r.listReplicas(id)[0] }, visit)
+}
+
+// listReplicas varies the first replica with the partition.
+func (r *installRun) listReplicas(id int) []topology.NodeID {
+	replicas := r.layout.Replicas[id]
+	return slices.Concat(replicas[id%len(replicas):], replicas[:id%len(replicas)])
+}
+
+// updateState sends an operation to each replica in turn until one has replied with a state for which isFinal holds.
+func (r *installRun) updateState(ctx context.Context, operation transfer.Operation, id int, payload []byte, isFinal func(partition.InstallState) bool) error {
+	return r.retry(ctx, func(ctx context.Context) (err error) {
+		for _, node := range r.listReplicas(id) {
+			var reply transfer.Reply
+			if reply, _, err = r.callNodeOnce(ctx, r.newRequest(operation, node, id), payload); err != nil {
+				continue
+			} else if r.states[id] = reply.InstallState; !isFinal(reply.InstallState) {
+				return partition.ErrBarrierMissing.Errorf("partition %d has not reached an epoch after those of the backup", id)
+			}
+			break
+		}
+		return err
+	})
+}
+
+func (r *installRun) inspectPartitions(ctx context.Context) (err error) {
+	if r.layout, err = r.fetchLayout(ctx); err != nil {
+		return err
+	}
+	r.states = make([]partition.InstallState, len(r.layout.Replicas))
+	return r.visitPartitions(ctx, func(ctx context.Context, id int) error {
+		return r.updateState(ctx, transfer.Inspect, id, nil, func(partition.InstallState) bool { return true })
+	})
+}
+
+// registerTenants fails if the cluster would not serve a tenant of the backup.
+func (r *installRun) registerTenants(ctx context.Context) error {
+	var names []string
+	client := r.client
+	for _, listed := range r.backup.Tenants {
+		names, client.Tenant = append(names, listed.Name), listed.Name
+	}
+	if err := client.CheckTenant(ctx); err != nil {
+		return err
+	}
+	return r.sendUpdate(ctx, clusterUpdate{Tenants: names})
+}
+
+// canContinue is false once senders have given a cluster without an installed partition its watermark.
+func (r *installRun) canContinue(ctx context.Context) (bool, error) {
+	epoch, err := r.waitForEpoch(ctx, map[string]int64{"min_watermark": 0})
+	return epoch.Watermark == 0 || len(r.listInstalled()) > 0, err
+}
+
+// installPartitions installs those that are empty. They keep the pending deletions of keptDeletions, and apply the others.
+func (r *installRun) installPartitions(ctx context.Context, keptDeletions []recording.Deletion) error {
+	if err := r.inspectPartitions(ctx); err != nil {
+		return err
+	}
+	nodes, sessionName := r.layout.listNodes(), partition.FormatStagingName(r.restoreID)
+	r.notifyNodes(ctx, nodes, transfer.Renew, sessionName)
+	defer startRenewals(ctx, func(ctx context.Context) {
+		r.notifyNodes(ctx, nodes, transfer.Renew, sessionName)
+		_ = r.sendUpdate(ctx, clusterUpdate{RestoreID: r.restoreID}) // The lease lasts for several renewals.
+	})()
+	canContinue, err := r.canContinue(ctx)
+	if err == nil && canContinue {
+		if err = r.stagePartitions(ctx); err == nil {
+			canContinue, err = r.canContinue(ctx)
+		}
+	}
+	if err == nil && canContinue {
+		err = r.proposeInstalls(ctx, keptDeletions)
+	}
+	if err != nil {
+		return err
+	}
+	r.progress.StartStage("taking checkpoints", int64(len(r.states)))
+	err = r.visitPartitions(ctx, func(ctx context.Context, id int) error {
+		defer r.progress.Done.Add(1)
+		for _, node := range r.listReplicas(id) {
+			if _, _, err := r.callNode(ctx, r.newRequest(transfer.Release, node, id), nil, nil); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		r.notifyNodes(ctx, slices.Concat(nodes, r.layout.listNodes()), transfer.End, sessionName)
+	}
+	return err
+}
+
+// stagePartitions returns once every replica of the empty partitions is prepared.
+func (r *installRun) stagePartitions(ctx context.Context) error {
+	for attempt := 1; ; attempt++ {
+		var size int64
+		for id, state := range r.states {
+			if state.IsEmpty {
+				size += repository.SumSizes(r.backup.Partitions[id].Files)
+			}
+		}
+		r.startByteStage("restoring", size)
+		err := r.visitPartitions(ctx, r.stagePartition)
+		if err != nil && !errors.Is(err, transfer.ErrFilesLost) {
+			return err
+		}
+		staged := r.layout.Replicas
+		if err := r.inspectPartitions(ctx); err != nil {
+			return err
+		}
+		if err == nil && !slices.EqualFunc(staged, r.layout.Replicas, slices.Equal) {
+			err = replica.ErrNoReplica.Errorf("replicas have moved during the restore; run it again when `panedb status` exits 0")
+		}
+		if err == nil || attempt == maxStagingAttempts {
+			return err
+		}
+	}
+}
+
+func (r *installRun) stagePartition(ctx context.Context, id int) error {
+	if !r.states[id].IsEmpty {
+		return nil
+	}
+	group, fileContext := errgroup.WithContext(ctx)
+	group.SetLimit(2)
+	for _, file := range r.backup.Partitions[id].Files {
+		group.Go(func() error { return r.stageFile(fileContext, id, file) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, node := range r.listReplicas(id) {
+		group.Go(func() error {
+			_, _, err := r.callNode(ctx, r.newRequest(transfer.Prepare, node, id), nil, nil)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// stageFile reads each chunk once, and only if a replica lacks it.
+func (r *installRun) stageFile(ctx context.Context, id int, file repository.File) error {
+	chunks := file.ListChunks()
+	receivers := make([][]topology.NodeID, len(chunks))
+	for _, node := range r.listReplicas(id) {
+		request := r.newRequest(transfer.Hash, node, id)
+		request.File = repository.File{Name: file.Name, Size: file.Size}
+		staged, _, err := r.callNode(ctx, request, nil, nil)
+		if err != nil {
+			return err
+		}
+		for index, chunk := range chunks {
+			if index >= len(staged.Checksums) || staged.Checksums[index] != chunk.Checksum {
+				receivers[index] = append(receivers[index], node)
+			}
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(transfer.MaxConcurrentChunks)
+	for index, chunk := range chunks {
+		group.Go(func() error {
+			defer r.progress.Done.Add(chunk.Size)
+			if len(receivers[index]) == 0 {
+				return nil
+			}
+			request := r.newRequest(transfer.Write, receivers[index][0], id)
+			request.File, request.Chunk, request.ForwardTo = file, chunk, receivers[index][1:]
+			if err := r.stageChunk(ctx, request); err != nil {
+				return fmt.Errorf("file %s: %w", file.Name, err)
+			}
+			r.downloadedBytes.Add(chunk.Size)
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (r *installRun) stageChunk(ctx context.Context, request transfer.Request) error {
+	if r.signer == nil {
+		return r.visitChunk(ctx, request.Chunk, func(content []byte) error {
+			_, _, err := r.callNode(ctx, request, content, nil)
+			return err
+		})
+	}
+	release, err := r.acquireChunkSlot(ctx, request.Node)
+	if err != nil {
+		return err
+	}
+	defer release()
+	_, _, err = r.callNode(ctx, request, nil, func(ctx context.Context) (bucket.SignedRequest, error) {
+		return r.signer.SignGet(ctx, request.Chunk.GetKey())
+	})
+	return err
+}
+
+// findLastBarrier returns the highest epoch number and the highest watermark of any checkpoint.
+func findLastBarrier(backup *repository.Manifest) (last topology.Epoch) {
+	for _, checkpoint := range backup.Partitions {
+		last.Number, last.Watermark = max(last.Number, checkpoint.LastBarrier.Number), max(last.Watermark, checkpoint.LastBarrier.Watermark)
+	}
+	return last
+}
+
+func (r *installRun) proposeInstalls(ctx context.Context, keptDeletions []recording.Deletion) error {
+	r.progress.StartStage("installing", int64(len(r.states)))
+	lastNumber := findLastBarrier(r.backup).Number
+	if err := r.sendUpdate(ctx, clusterUpdate{RestoreID: r.restoreID, LastEpoch: lastNumber, Documents: r.backup.Documents}); err != nil {
+		return err
+	}
+	var keptIDs []uint64
+	for _, kept := range keptDeletions {
+		keptIDs = append(keptIDs, kept.ID)
+	}
+	command := partition.EncodeInstall(r.restoreID, lastNumber, [][]byte{
+		partition.EncodeDeletionSweep(math.MaxUint64, keptIDs),
+		partition.EncodeDeletion([][]*labels.Matcher{{recording.NewStateMatcher()}}, math.MinInt64, math.MaxInt64),
+	})
+	return r.visitPartitions(ctx, func(ctx context.Context, id int) error {
+		defer r.progress.Done.Add(1)
+		if !r.states[id].IsEmpty {
+			return nil
+		}
+		return r.updateState(ctx, transfer.Install, id, command, func(state partition.InstallState) bool { return !state.IsEmpty })
+	})
+}

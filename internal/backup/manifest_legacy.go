@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/backup/bucket"
+	"panedb/internal/tenant"
+)
+
+// A backup from before topology.ClusterVersion5 is a directory with one file of pages for each time slice, and a manifest,
+// which was written last:
+//
+//	manifest.json         a legacyManifest
+//	samples-TIME.pages, deletion-ID-samples-TIME.pages, recorded.pages
+//	identities.pages, elections.pages    with state pages
+const (
+	legacyManifestName    = "manifest.json"
+	legacyManifestVersion = 1
+)
+
+type legacyManifest struct {
+	Version int    `json:"version"`
+	Epoch   uint64 `json:"epoch"`
+	pageSet
+	// These are the checksums of Files, of Rules and PendingFiles as an array, and of StateFiles, as compact JSON.
+	FilesSHA256 string `json:"filesSha256"`
+	RulesSHA256 string `json:"rulesSha256,omitempty"`
+	StateSHA256 string `json:"stateSha256,omitempty"`
+}
+
+func (m legacyManifest) hashState() string {
+	if len(m.StateFiles) == 0 {
+		return ""
+	}
+	return hashJSON(m.StateFiles)
+}
+
+func (m legacyManifest) hashRules() string {
+	if len(m.Rules)+len(m.PendingFiles) == 0 {
+		return ""
+	}
+	return hashJSON([]any{m.Rules, m.PendingFiles})
+}
+
+// readLegacyManifest is for a target without a backup of the current format.
+func readLegacyManifest(target string) (manifest legacyManifest, err error) {
+	path := filepath.Join(target, legacyManifestName)
+	content, err := []byte(nil), fs.ErrNotExist
+	if !bucket.IsURL(target) {
+		content, err = os.ReadFile(path)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return manifest, ErrInvalid.Errorf("%s holds no complete backup: it is not a target, or its first backup did not finish", target)
+	} else if err != nil {
+		return manifest, err
+	}
+	if err := json.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &manifest); err != nil {
+		return manifest, ErrInvalid.Errorf("%s: %w", path, err)
+	}
+	if manifest.Version != legacyManifestVersion {
+		return manifest, ErrInvalid.Errorf("%s has version %d, and this release reads version %d", path, manifest.Version, legacyManifestVersion)
+	}
+	if manifest.FilesSHA256 != hashJSON(manifest.Files) || manifest.StateSHA256 != manifest.hashState() {
+		return manifest, ErrInvalid.Errorf("the list of files in %s fails its checksum", path)
+	} else if manifest.RulesSHA256 != manifest.hashRules() {
+		return manifest, ErrInvalid.Errorf("the rules in %s fail their checksum", path)
+	}
+	for _, file := range manifest.listAllFiles() {
+		if !filepath.IsLocal(file.Name) {
+			return manifest, ErrInvalid.Errorf("%s lists %q, which is outside the backup", path, file.Name)
+		}
+	}
+	return manifest, nil
+}
+
+// verifyLegacyBackup checks the manifest and the checksum of every file.
+func verifyLegacyBackup(ctx context.Context, directory string, progress *Progress) (manifest legacyManifest, result Result, err error) {
+	if manifest, err = readLegacyManifest(directory); err != nil {
+		return manifest, result, err
+	}
+	result = Result{Epoch: manifest.Epoch, NewestTime: max(manifest.Watermark, manifest.getNewestTime())}
+	result.SampleCount, result.Size = sumFiles(manifest.listAllFiles())
+	result.TransferredBytes = result.Size
+	progress.StartStage("verifying", result.Size)
+	for _, file := range manifest.listAllFiles() {
+		err := readPages(directory, file, func(page []byte) error {
+			progress.Done.Add(4 + int64(len(page)))
+			return ctx.Err()
+		})
+		if err != nil {
+			return manifest, result, err
+		}
+	}
+	return manifest, result, nil
+}
+
+func (s *targetSession) restoreLegacyBackup(ctx context.Context, clusterID string) (result Result, err error) {
+	manifest, result, err := verifyLegacyBackup(ctx, s.options.Target, s.progress)
+	if err != nil {
+		return result, err
+	} else if name := s.client.Tenant; name != "" && name != tenant.Anonymous.String() {
+		return result, ErrInvalid.Errorf("the backup has no tenant %q: it is of an earlier release, and so has only %s", name, tenant.Anonymous)
+	}
+	run := s.newSampleRun(tenant.Anonymous.String(), int64(xxh3.HashString(manifest.FilesSHA256)|1), s.options.Target, manifest.pageSet)
+	err = withWorkDirectory(s.options.TempDirectory, clusterID, run.options.restoreID, func(workDirectory string) (err error) {
+		result.Warning, err = restoreSamples(ctx, workDirectory, []*sampleRun{run})
+		return err
+	})
+	return result, err
+}

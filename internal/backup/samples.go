@@ -1,0 +1,306 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"panedb/internal/disk"
+	"panedb/internal/ingest/batch"
+	"panedb/internal/partition"
+	"panedb/internal/rules/recording"
+	"panedb/internal/tenant"
+	"panedb/internal/topology"
+)
+
+// resumedBatchBytes is the size of the files after which a restore by samples notes its progress.
+const resumedBatchBytes = 16 << 20
+
+// sampleRun restores the pages of one tenant through the write path, and the state of its rules.
+type sampleRun struct {
+	session
+	manifest pageSet
+	// installed holds the partitions that have the backup's checkpoints, and so no page in manifest. minWatermark is theirs, or 0.
+	installed    map[int]bool
+	minWatermark int64
+	// The restore covers the samples from oldestTime on. It moves the watermark to newestTime, which is at most maxProgress.
+	oldestTime, newestTime, maxProgress int64
+
+	epoch   epochInfo
+	plan    recording.ImportPlan
+	request recording.Restore
+	options restoreOptions
+	// hasBegun and isAdopted are set by beginRestore.
+	hasBegun, isAdopted bool
+	// stateFiles is the result of selectStateFiles.
+	stateFiles []File
+	// refusal is one ErrSamplesRefused, or nil.
+	refusal error
+}
+
+func (s *session) newSampleRun(tenantName string, restoreID int64, directory string, pages pageSet) *sampleRun {
+	run := &sampleRun{session: session{s.client, directory, s.progress}, manifest: pages, options: restoreOptions{restoreID: restoreID}, oldestTime: math.MaxInt64, newestTime: math.MinInt64}
+	if run.client.Tenant = tenantName; tenantName == tenant.Anonymous.String() {
+		run.client.Tenant = ""
+	}
+	return run
+}
+
+// restoreSamples saves the samples of runs, and waits until they can be queried. If the cluster refuses some, it saves the others and returns ErrSamplesRefused.
+func restoreSamples(ctx context.Context, workDirectory string, runs []*sampleRun) (warning string, err error) {
+	var refusal error
+	// No run sends before all are checked, and none moves the watermark before all have sent.
+	for _, step := range []func(*sampleRun) error{
+		func(r *sampleRun) error { return r.checkSamples(ctx) },
+		func(r *sampleRun) error { return r.sendSamples(ctx, workDirectory) },
+		func(r *sampleRun) error {
+			added, err := r.finishRestore(ctx)
+			if warning = cmp.Or(warning, added); errors.Is(err, ErrSamplesRefused) {
+				r.refusal, err = cmp.Or(r.refusal, err), nil
+			}
+			refusal = cmp.Or(refusal, r.refusal)
+			return err
+		},
+	} {
+		for _, run := range runs {
+			if err := step(run); err != nil {
+				return "", err
+			}
+		}
+	}
+	if refusal != nil {
+		return warning, fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", refusal)
+	}
+	return warning, nil
+}
+
+// checkSamples changes nothing in the cluster.
+func (r *sampleRun) checkSamples(ctx context.Context) (err error) {
+	if err := r.client.CheckTenant(ctx); err != nil {
+		return err
+	} else if !r.hasBegun {
+		if r.epoch, r.plan, err = r.fetchPlan(ctx); err != nil {
+			return err
+		}
+	}
+	maxProgress, err := findMaxProgress(r.directory, r.manifest, r.epoch.Lateness)
+	if err != nil {
+		return err
+	}
+	oldestTime, newestTime, err := findRestorableRange(r.directory, r.manifest.listSampleFiles(), maxProgress)
+	if err != nil {
+		return err
+	}
+	r.oldestTime, r.newestTime, r.maxProgress = min(r.oldestTime, oldestTime), max(r.newestTime, newestTime), max(r.maxProgress, maxProgress)
+	// A backup of an earlier release states no settings. Its labels stay, since the cluster may store the same series.
+	r.options.labelSettings = cmp.Or(r.manifest.LabelSettings, r.epoch.LabelSettings)
+	if r.stateFiles, err = selectStateFiles(r.manifest, r.epoch); err != nil {
+		return err
+	}
+	refused, err := newRangeMatcher(r.plan.Refused)
+	for _, file := range r.manifest.Files {
+		if err == nil && refused.overlapsFile(file) {
+			err = readSeries(r.directory, file, refused.checkSeries)
+		}
+	}
+	return err
+}
+
+// beginRestore announces a restore whose newest sample is at newestTime.
+func (r *sampleRun) beginRestore(ctx context.Context, newestTime int64) (err error) {
+	r.request = recording.Restore{ID: r.options.restoreID, HistoryEnd: r.manifest.Watermark, NewestTime: newestTime, SkipsHistory: r.plan.SkipsHistory}
+	if len(r.manifest.Rules) > 0 {
+		r.request.Source, err = decodeRules(r.manifest.Rules)
+	} else {
+		r.request.HistoryEnd, r.request.Source.Names, err = findLegacyBoundaries(r.directory, r.manifest)
+	}
+	if err == nil {
+		r.isAdopted, err = r.sendBegin(ctx, beginRequest{Restore: &r.request})
+	}
+	r.hasBegun = err == nil
+	return err
+}
+
+// keepsDeletionsPending reports whether this run, or one that it continues, has been adopted.
+func (r *sampleRun) keepsDeletionsPending() bool {
+	return r.isAdopted || r.plan.Adoption.RestoreID == r.options.restoreID
+}
+
+func (r *sampleRun) listUninstalledPartitions(partitionCount int) (ids []int) {
+	for id := range partitionCount {
+		if !r.installed[id] {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (r *sampleRun) sendSamples(ctx context.Context, workDirectory string) (err error) {
+	if err := r.sendMetadata(ctx); err != nil || !r.hasBegun && r.oldestTime == math.MaxInt64 {
+		return err
+	} else if !r.hasBegun {
+		if err := r.beginRestore(ctx, r.manifest.getNewestTime()); err != nil {
+			return err
+		}
+	}
+	if r.plan.Adoption.RestoreID == r.options.restoreID {
+		err = r.sendPendingDeletions(ctx, r.plan.Adoption.LastDeletionID)
+	} else if r.isAdopted {
+		err = r.sendPendingDeletions(ctx, 0)
+	}
+	if err != nil {
+		return err
+	}
+	return r.sendSeries(ctx, workDirectory)
+}
+
+// sendMetadata omits it for a cluster of an earlier release, which gets it again from the senders.
+func (r *sampleRun) sendMetadata(ctx context.Context) error {
+	const entriesPerRequest = 200
+	if r.epoch.ClusterVersion < topology.ClusterVersion5 {
+		return nil
+	}
+	for entries := range slices.Chunk(r.manifest.Metadata, entriesPerRequest) {
+		if _, err := r.sendBegin(ctx, beginRequest{Metadata: entries}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendPendingDeletions makes each deletion after lastID pending when the cluster has exactly the samples that it selects.
+func (r *sampleRun) sendPendingDeletions(ctx context.Context, lastID uint64) error {
+	for index, deletion := range r.request.Source.Deletions {
+		var files []File
+		if index < len(r.manifest.PendingFiles) {
+			files = r.manifest.PendingFiles[index]
+		}
+		deletion.KeepsID = len(r.installed) > 0
+		deletion.NewestTime = pageSet{Files: files, Watermark: min(deletion.Watermark, deletion.MaxTime)}.getNewestTime()
+		deletion.UnconfirmedBy = r.options.restoreID
+		if deletion.ID > lastID {
+			if err := r.sendFiles(ctx, "restoring a pending deletion", files); err != nil {
+				return err
+			} else if _, err := r.sendBegin(ctx, beginRequest{Deletion: &deletion}); err != nil {
+				return err
+			}
+		}
+		if deletion.ID < lastID { // An interrupted run can have left lastID unconfirmed.
+			continue
+		} else if err := r.confirmDeletion(ctx, files); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendSeries restores the samples that no pending deletion selects, and their sender state.
+func (r *sampleRun) sendSeries(ctx context.Context, workDirectory string) error {
+	files, omitted := r.manifest.Files, r.request.Source.DeletedPoints
+	if r.isAdopted {
+		files, omitted = slices.DeleteFunc(slices.Clone(files), func(file File) bool { return file.Name == recordedFileName }), nil
+	}
+	if err := r.sendSenderStates(ctx, partition.Identities); err != nil {
+		return err
+	} else if err := r.sendUnsentFiles(ctx, workDirectory, files, omitted); err != nil {
+		return err
+	}
+	return r.sendSenderStates(ctx, partition.Elections)
+}
+
+// sendUnsentFiles omits the files that an interrupted run has saved, unless the cluster may have lost samples since.
+func (r *sampleRun) sendUnsentFiles(ctx context.Context, workDirectory string, files []File, omitted []recording.SampleRange) error {
+	if len(files) == 0 {
+		return nil
+	}
+	historyID, err := r.fetchHistoryID(ctx)
+	if err != nil {
+		return err
+	}
+	_, size := sumFiles(files)
+	r.progress.StartStage("restoring", size)
+	for len(files) > 0 {
+		count, batchBytes := 0, int64(0)
+		for ; count < len(files) && batchBytes < resumedBatchBytes; count++ {
+			batchBytes += files[count].Size
+		}
+		markerPath := filepath.Join(workDirectory, "sent-"+hashJSON([]any{historyID, files[:count], omitted}))
+		if _, err := os.Stat(markerPath); err == nil {
+			r.progress.Done.Add(batchBytes)
+		} else if err := r.sendFilesExcept(ctx, files[:count], omitted); err != nil {
+			return err
+		} else if r.refusal == nil { // The next run must report a refusal too.
+			_ = os.WriteFile(markerPath, nil, disk.PrivateFileMode) // Without it, that run sends the files again.
+		}
+		files = files[count:]
+	}
+	return nil
+}
+
+func (r *sampleRun) sendFiles(ctx context.Context, stage string, files []File) error {
+	_, size := sumFiles(files)
+	r.progress.StartStage(stage, size)
+	return r.sendFilesExcept(ctx, files, nil)
+}
+
+// sendFilesExcept restores the samples of files that are in none of omittedRanges.
+func (r *sampleRun) sendFilesExcept(ctx context.Context, files []File, omittedRanges []recording.SampleRange) error {
+	omitted, err := newRangeMatcher(omittedRanges)
+	if err != nil {
+		return err
+	}
+	options := r.options
+	for _, options.isUnstored = range []bool{true, false} {
+		refusal, err := r.sendPages(ctx, options, func(send func([]byte) error) (err error) {
+			for _, file := range files {
+				if err != nil || (file.Name == recordedFileName) != options.isUnstored {
+					continue
+				}
+				err = readPages(r.directory, file, func(page []byte) error {
+					defer r.progress.Done.Add(4 + int64(len(page)))
+					if omitted.overlapsFile(file) {
+						return omitted.filterPage(page, send)
+					}
+					return send(page)
+				})
+			}
+			return err
+		})
+		if r.refusal = cmp.Or(r.refusal, refusal); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// finishRestore waits for the watermark, and checks that the oldest samples have not expired.
+func (r *sampleRun) finishRestore(ctx context.Context) (warning string, err error) {
+	if !r.hasBegun {
+		return "", nil
+	} else if r.minWatermark != 0 {
+		if err := r.sendUpdate(ctx, clusterUpdate{MinWatermark: r.minWatermark}); err != nil {
+			return "", err
+		}
+	}
+	hasSamples, newestTime := r.oldestTime != math.MaxInt64, max(r.newestTime, 0)
+	if hasSamples {
+		newestTime = max(newestTime, r.oldestTime)
+	}
+	epoch, err := r.sendFinish(ctx, r.options, newestTime)
+	if err != nil || !hasSamples {
+		return "", err
+	}
+	if end := min(r.request.NewestTime, epoch.Clock-maxWatermarkAge); end > max(r.maxProgress, epoch.Watermark) {
+		warning = fmt.Sprintf("the samples after %s are saved, but queries omit them while the watermark waits for the senders that were behind in the backup; "+
+			"if those will not continue, POST /api/v1/admin/watermark?time=%s", formatTime(epoch.Watermark), formatTime(end+topology.PaneWidth))
+	}
+	// The restore itself takes the watermark past that of the backup, so that under an equal
+	// retention a few minutes expire, as they have in the source.
+	lead := min(max(epoch.Watermark-r.manifest.Watermark, 0), batch.MaxClockLead+epoch.Lateness)
+	return warning, r.checkRetention(ctx, epoch, r.oldestTime+lead)
+}

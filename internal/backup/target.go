@@ -1,0 +1,193 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"panedb/internal/api"
+	"panedb/internal/backup/bucket"
+	"panedb/internal/backup/repository"
+	"panedb/internal/backup/transfer"
+	"panedb/internal/errid"
+	"panedb/internal/syncutil"
+	"panedb/internal/topology"
+)
+
+// endTimeout bounds the deletion of a backup's files on the nodes, which otherwise expire.
+const endTimeout = 10 * time.Second
+
+// TargetOptions say how a backup or a restore reaches its target.
+type TargetOptions struct {
+	// Target is a directory, or s3://BUCKET/PREFIX.
+	Target string
+	// IsRelayed passes the chunks of S3 through this process, like those of a directory.
+	IsRelayed bool
+	// TempDirectory is empty for that of the system.
+	TempDirectory string
+	// maxRelayedChunks, unless it is 0, bounds the chunks in the memory of this process.
+	maxRelayedChunks int
+}
+
+// Result describes a finished backup, restore or verification.
+type Result struct {
+	// ID is empty for a backup of an earlier release.
+	ID    string
+	Epoch uint64
+	// NewestTime is the later of the watermark and the newest sample.
+	NewestTime        int64
+	SampleCount, Size int64
+	// TransferredBytes is the part of Size that this run has written to the target, or read from it.
+	TransferredBytes int64
+	// Pruned is set by Create, and InstalledCount, the partitions that were not restored as samples, by Restore.
+	Pruned         repository.PruneResult
+	InstalledCount int
+	Warning        string
+}
+
+func describeBackup(manifest *repository.Manifest) Result {
+	result := Result{ID: manifest.ID, Epoch: manifest.Epoch, NewestTime: manifest.Watermark, SampleCount: manifest.CountSamples(), Size: repository.SumSizes(manifest.ListFiles())}
+	for _, partition := range manifest.Partitions {
+		result.NewestTime = max(result.NewestTime, partition.Extent.NewestTime)
+	}
+	return result
+}
+
+// targetSession is a session that exchanges files between the nodes and a repository.
+type targetSession struct {
+	session
+	options    TargetOptions
+	repository *repository.Repository
+	// signer is nil if the chunks pass through this process.
+	signer     bucket.Signer
+	relaySlots chan struct{}
+	// nodeSlots holds a chan struct{} for each topology.NodeID.
+	nodeSlots sync.Map
+	// nodeTimeout, unless it is 0, ends the retries of a request that its node fails.
+	nodeTimeout time.Duration
+}
+
+func openTarget(ctx context.Context, client api.Client, options TargetOptions, progress *Progress) (*targetSession, error) {
+	opened, err := bucket.Open(ctx, options.Target)
+	if err != nil {
+		return nil, err
+	}
+	if options.maxRelayedChunks == 0 {
+		options.maxRelayedChunks = 2 * transfer.MaxConcurrentChunks
+	}
+	s := &targetSession{session: session{client: client, progress: progress}, options: options, relaySlots: make(chan struct{}, options.maxRelayedChunks)}
+	s.repository = &repository.Repository{Bucket: opened, ReportDelay: progress.setRetryCause}
+	if !options.IsRelayed {
+		s.signer, _ = opened.(bucket.Signer)
+	}
+	return s, nil
+}
+
+func (s *targetSession) startByteStage(verb string, size int64) {
+	s.progress.StartStage(verb+" "+humanize.IBytes(uint64(size)), size)
+}
+
+// acquireChunkSlot bounds the chunks in flight: for each node, or in all if they pass through this process.
+func (s *targetSession) acquireChunkSlot(ctx context.Context, node topology.NodeID) (release func(), err error) {
+	if s.signer == nil {
+		return transfer.AcquireSlot(ctx, s.relaySlots)
+	}
+	slots, _ := s.nodeSlots.LoadOrStore(node, make(chan struct{}, transfer.MaxConcurrentChunks))
+	return transfer.AcquireSlot(ctx, slots.(chan struct{}))
+}
+
+// callNodeOnce makes one attempt.
+func (s *session) callNodeOnce(ctx context.Context, request transfer.Request, payload []byte) (transfer.Reply, []byte, error) {
+	request.File.Checksums = nil
+	message, err := s.client.Send(ctx, http.MethodPost, transfer.Path, nil, transfer.EncodeMessage(request, payload))
+	if err != nil {
+		return transfer.Reply{}, nil, err
+	}
+	return transfer.DecodeMessage[transfer.Reply](message)
+}
+
+// callNode sends request with retries. sign, optional, supplies Request.Signed for each attempt, since a signature expires.
+func (s *targetSession) callNode(ctx context.Context, request transfer.Request, payload []byte, sign func(context.Context) (bucket.SignedRequest, error)) (reply transfer.Reply, content []byte, err error) {
+	var failedAt time.Time
+	err = s.retry(ctx, func(ctx context.Context) (err error) {
+		if sign != nil {
+			signed, err := sign(ctx)
+			if request.Signed = &signed; err != nil {
+				return err
+			}
+		}
+		start := time.Now()
+		reply, content, err = s.callNodeOnce(ctx, request, payload)
+		if id, isReply := errors.AsType[errid.ID](err); !isReply || id == bucket.ErrUnavailable || id.Kind() == errid.Invalid || id.Kind() == errid.Denied {
+			failedAt = time.Time{}
+		} else if failedAt.IsZero() {
+			failedAt = start
+		} else if s.nodeTimeout != 0 && time.Since(failedAt) > s.nodeTimeout {
+			return transfer.ErrFilesLost.Errorf("no success in %s: %v", s.nodeTimeout, err)
+		}
+		return err
+	})
+	if err != nil {
+		err = &nodeError{request, err}
+	}
+	return reply, content, err
+}
+
+// nodeError is the failure of a transfer.Request.
+type nodeError struct {
+	request transfer.Request
+	cause   error
+}
+
+func (e *nodeError) Error() string {
+	return fmt.Sprintf("%s for partition %d on node %d: %v", e.request.Operation, e.request.Partition, e.request.Node, e.cause)
+}
+
+func (e *nodeError) Unwrap() error { return e.cause }
+
+// notifyNodes sends an operation that has no effect but an earlier or a later expiry, and ignores failures.
+func (s *session) notifyNodes(ctx context.Context, nodes []topology.NodeID, operation transfer.Operation, sessionName string) {
+	ctx, cancel := context.WithTimeout(ctx, endTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, node := range nodes {
+		calls.Go(func() {
+			_, _, _ = s.callNodeOnce(ctx, transfer.Request{Operation: operation, Node: node, Session: sessionName}, nil)
+		})
+	}
+	calls.Wait()
+}
+
+// startRenewals calls renew every transfer.RenewalInterval until stop is called.
+func startRenewals(ctx context.Context, renew func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var renewer sync.WaitGroup
+	renewer.Go(func() {
+		for syncutil.Sleep(ctx, transfer.RenewalInterval) {
+			renew(ctx)
+		}
+	})
+	return func() {
+		cancel()
+		renewer.Wait()
+	}
+}
+
+// visitChunk reads a chunk into this process.
+func (s *targetSession) visitChunk(ctx context.Context, chunk repository.Chunk, visit func(content []byte) error) error {
+	release, err := transfer.AcquireSlot(ctx, s.relaySlots)
+	if err != nil {
+		return err
+	}
+	defer release()
+	content, err := s.repository.GetChunk(ctx, chunk)
+	if err != nil {
+		return err
+	}
+	return visit(content)
+}

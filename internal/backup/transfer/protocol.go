@@ -1,0 +1,123 @@
+// Package transfer moves the files of checkpoints between a node's disk and the process that runs a backup or a restore.
+//
+// That process sends a Request through any node to the one that has the replica. With a bucket.SignedRequest,
+// the node exchanges the chunk with the store itself; otherwise the chunk is the payload of the reply or the request.
+// Every request can be repeated. A node keeps only directories, which survive its restart:
+//
+//	backup/backup-RANDOM/PARTITION/    hard links to a checkpoint that is being uploaded
+//	backup/restore-ID/PARTITION/       a checkpoint that is being downloaded
+package transfer
+
+import (
+	"encoding/json"
+	"regexp"
+
+	"panedb/internal/backup/bucket"
+	"panedb/internal/backup/repository"
+	"panedb/internal/errid"
+	"panedb/internal/partition"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
+)
+
+// Path is the admin endpoint. It and peerMethod need topology.ClusterVersion5. Their requests and replies are:
+//
+//	message = version:byte blob(JSON of a Request or a Reply) payload
+const (
+	Path           = "/api/v1/admin/backup/transfer"
+	peerMethod     = "backup.transfer"
+	messageVersion = 1
+)
+
+// DirectoryName is that of Config.Directory within the data directory.
+const DirectoryName = "backup"
+
+var (
+	// ErrFilesLost reports that a node no longer has a file of a session, or has a damaged one.
+	ErrFilesLost = errid.Define("backup-files-lost", errid.Invalid)
+	// ErrNodeDisk reports that a node cannot write the files of a session.
+	ErrNodeDisk = errid.Define("backup-node-disk", errid.Unavailable)
+)
+
+// Operation selects what a Request does.
+type Operation string
+
+// The operations of a backup.
+const (
+	// Pin takes a checkpoint after the barrier of Request.Epoch, and sets Reply.Partition without the checksums of chunks.
+	Pin Operation = "pin"
+	// Read uploads or returns Request.Chunk of Request.File.
+	Read Operation = "read"
+)
+
+// The operations of a restore.
+const (
+	// Inspect sets Reply.InstallState, linearizably.
+	Inspect Operation = "inspect"
+	// Write durably stages Request.Chunk of Request.File, on this node and on those of Request.ForwardTo.
+	Write Operation = "write"
+	// Prepare allows the install of a checkpoint whose chunks are all staged.
+	Prepare Operation = "prepare"
+	// Install proposes the payload, a command of partition.EncodeInstall, on the leader. It sets Reply.InstallState.
+	Install Operation = "install"
+)
+
+// The operations of both.
+const (
+	// Hash sets Reply.Checksums to those of the chunks that Request.File has on the disk. A ContentID must match it.
+	Hash Operation = "hash"
+	// Release deletes the session's files of Request.Partition.
+	Release Operation = "release"
+	// Renew postpones the expiry of the session.
+	Renew Operation = "renew"
+	// End deletes all files of the session.
+	End Operation = "end"
+)
+
+// BackupSessionPrefix starts the session of a backup. That of a restore is partition.FormatStagingName.
+const BackupSessionPrefix = "backup-"
+
+var sessionPattern = regexp.MustCompile(`^(backup|restore)-[0-9A-Za-z]{1,64}$`)
+
+// Request is one operation of a session on Node.
+type Request struct {
+	Operation Operation            `json:"operation"`
+	Node      topology.NodeID      `json:"node"`
+	Session   string               `json:"session"`
+	Partition topology.PartitionID `json:"partition"`
+	Epoch     uint64               `json:"epoch,omitempty"`
+	// File has no checksums.
+	File      repository.File       `json:"file,omitzero"`
+	Chunk     repository.Chunk      `json:"chunk,omitzero"`
+	Signed    *bucket.SignedRequest `json:"signed,omitempty"`
+	ForwardTo []topology.NodeID     `json:"forwardTo,omitempty"`
+}
+
+// Reply has the fields that the Operation names.
+type Reply struct {
+	Partition    repository.Partition   `json:"partition,omitzero"`
+	Checksums    []repository.Checksum  `json:"checksums,omitempty"`
+	InstallState partition.InstallState `json:"installState,omitzero"`
+}
+
+// EncodeMessage returns the body of a request or a reply.
+func EncodeMessage[Header Request | Reply](header Header, payload []byte) []byte {
+	encoded, _ := json.Marshal(header) // Strings, integers and their containers always marshal.
+	encoder := wire.Encoder{Bytes: append(make([]byte, 0, 16+len(encoded)+len(payload)), messageVersion)}
+	encoder.Blob(encoded)
+	return append(encoder.Bytes, payload...)
+}
+
+// DecodeMessage is the inverse of EncodeMessage. payload aliases message.
+func DecodeMessage[Header Request | Reply](message []byte) (header Header, payload []byte, err error) {
+	decoder := wire.NewDecoder(message)
+	decoder.Version(peerMethod, messageVersion)
+	encoded := decoder.Blob()
+	if err = decoder.Err(); err == nil {
+		err = json.Unmarshal(encoded, &header)
+	}
+	if err != nil {
+		return header, nil, repository.ErrInvalid.Errorf("decode a message of %s: %w", Path, err)
+	}
+	return header, decoder.Rest(), nil
+}
