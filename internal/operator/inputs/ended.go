@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -20,13 +21,14 @@ import (
 //
 //   - the producer's up is overdue;
 //   - another of its series in the Source has become overdue since the marker;
-//   - it has no up, and a series of any metric has become overdue since its newest sample; or
+//   - it has no up, and a series of any metric has become overdue since its newest sample;
+//   - its up continues, the marker is at most topology.RetryTimeout old, and a series of any metric has become overdue since; or
 //   - the marker itself has arrived late, within topology.RetryTimeout, and no up that continues came with it.
 
 const (
 	upMetric = "up"
-	// maxProbedSeries bounds the series that are read for a producer without up.
-	maxProbedSeries = 32
+	// maxProbedSeries bounds the series of any metric that are read for a producer.
+	maxProbedSeries = 64
 )
 
 var (
@@ -43,6 +45,8 @@ type endedSeries struct {
 	producer labels.Labels
 	endTime  int64
 	hasUp    bool
+	// hasContinuingUp reports that the producer's up had not ended when the markers were found.
+	hasContinuingUp bool
 	// awaitedThrough is the last watermark at which a late marker makes the series overdue.
 	awaitedThrough int64
 }
@@ -51,6 +55,8 @@ type endedSeries struct {
 type targets struct {
 	dueTimes map[labels.Labels][]int64
 	ended    runs.List
+	// probes maps the producers with up that any Source has probed to their due times.
+	probes *sync.Map
 }
 
 // listDueTimes returns, by producer, the times since which its series are overdue.
@@ -103,7 +109,7 @@ func (u *update) updateEndedSeries(endedTargets runs.List) {
 	}
 }
 
-// inspectEnds sets hasUp and awaitedThrough. A state without a previous epoch finds the late markers in the replica's recent ones.
+// inspectEnds sets hasUp, hasContinuingUp and awaitedThrough. A state without a previous epoch finds the late markers in the replica's recent ones.
 func (u *update) inspectEnds(added []endedSeries, endedTargets runs.List) {
 	epochs := []topology.Epoch{u.changedSince, u.epoch}
 	if u.changedSince.Number == 0 {
@@ -113,6 +119,7 @@ func (u *update) inspectEnds(added []endedSeries, endedTargets runs.List) {
 	for i := range added {
 		ups := u.selectProducer(added[i].producer, upMatcher)
 		added[i].hasUp, continuingUps[i] = len(ups) > 0, runs.Subtract(ups, endedTargets)
+		added[i].hasContinuingUp = len(continuingUps[i]) > 0
 	}
 	for index, to := range epochs[1:] {
 		changes, _ := u.reader.ListLateChanges(compiler.FindMetricName(u.request.Selectors[0]), epochs[index], to) // An expired epoch is too old to matter.
@@ -147,22 +154,44 @@ func (u *update) selectProducer(producer labels.Labels, nameMatcher *labels.Matc
 	return u.selectSeries([]*store.Selection{store.NewSelection(matchers)}, u.request.Window.MinTime)
 }
 
-// probeProducer returns the times, after the newest sample of a producer, since which its series are overdue.
-func (u *update) probeProducer(producer labels.Labels) (dueTimes []int64, err error) {
-	ids := runs.Subtract(u.selectProducer(producer, sentMatcher), u.endedIDs).Expand()
-	probed := make([]store.SeriesID, min(len(ids), maxProbedSeries))
+// probeProducer reads a sample of a producer's series, other than excluded, from minTime on. It returns the times since which they are overdue.
+func (u *update) probeProducer(producer labels.Labels, excluded runs.List, minTime int64) (dueTimes []int64, newestTime int64, err error) {
+	ids := runs.Subtract(u.selectProducer(producer, sentMatcher), excluded)
+	count := ids.Count()
+	probed, skippedCount := make([]store.SeriesID, min(count, maxProbedSeries)), 0
 	for i := range probed {
-		probed[i] = ids[i*len(ids)/len(probed)]
+		index := i * count / len(probed)
+		for ; index-skippedCount >= int(ids[0].End-ids[0].Start); ids = ids[1:] {
+			skippedCount += int(ids[0].End - ids[0].Start)
+		}
+		probed[i] = ids[0].Start + store.SeriesID(index-skippedCount)
 	}
-	window, newestTime := u.request.Window, int64(math.MinInt64)
-	err = u.reader.Scan(probed, window.MinTime-maxSpan, math.MaxInt64, func(_ int, samples *store.Samples) {
-		u.countBatch(samples)
-		series := newTimeline(samples.Timestamps, listStaleMarkers(samples.Timestamps, samples.Values, samples.Histograms), math.MaxInt64)
-		if newestTime = max(newestTime, series.lastTime); series.isOverdue(window) {
-			dueTimes = append(dueTimes, series.getDueTime())
+	newestTime = math.MinInt64
+	err = u.reader.ScanBatches(probed, minTime, math.MaxInt64, func(_ int, batch *store.Samples) {
+		u.countBatch(batch)
+		for index := 0; index < batch.SeriesCount && (index == 0 || batch.MayHaveNaN || batch.Histograms != nil); index++ {
+			series := newTimeline(batch.Timestamps, listStaleMarkers(batch.Timestamps, batch.GetValues(index), batch.Histograms), math.MaxInt64)
+			if newestTime = max(newestTime, series.lastTime); series.isOverdue(u.request.Window) {
+				dueTimes = append(dueTimes, series.getDueTime())
+			}
 		}
 	})
-	return slices.DeleteFunc(dueTimes, func(due int64) bool { return due <= newestTime }), err
+	return dueTimes, newestTime, err
+}
+
+// probeOtherQueues returns the due times of a producer whose up may come through another queue than series. Those
+// can as well be of series that have ended without a marker, so they hold an ended series only for topology.RetryTimeout.
+func (u *update) probeOtherQueues(series endedSeries, producers targets) ([]int64, error) {
+	if age := u.epoch.Watermark - series.endTime; !series.hasContinuingUp || age <= 0 || age > topology.RetryTimeout {
+		return nil, nil
+	} else if known, found := producers.probes.Load(series.producer); found {
+		return known.([]int64), nil
+	}
+	dueTimes, _, err := u.probeProducer(series.producer, nil, u.epoch.Watermark-2*topology.RetryTimeout)
+	if err == nil && u.reader.Err() == nil {
+		producers.probes.Store(series.producer, dueTimes)
+	}
+	return dueTimes, err
 }
 
 // listReturningSeries returns the ended series that are overdue, with the timelines that their next scrapes predict.
@@ -176,10 +205,11 @@ func (u *update) listReturningSeries(producers targets) (returning []member, err
 	dueTimes, isProbed := u.listDueTimes(), map[labels.Labels]bool{}
 	for _, series := range u.ended {
 		if !series.hasUp && !isProbed[series.producer] {
-			probed, err := u.probeProducer(series.producer)
+			probed, newestTime, err := u.probeProducer(series.producer, u.endedIDs, u.request.Window.MinTime-maxSpan)
 			if err != nil {
 				return nil, err
 			}
+			probed = slices.DeleteFunc(probed, func(due int64) bool { return due <= newestTime })
 			dueTimes[series.producer], isProbed[series.producer] = append(dueTimes[series.producer], probed...), true
 		}
 		due := int64(math.MaxInt64)
@@ -189,7 +219,11 @@ func (u *update) listReturningSeries(producers targets) (returning []member, err
 		for _, time := range producers.dueTimes[series.producer] {
 			due = min(due, time)
 		}
-		for _, time := range dueTimes[series.producer] {
+		otherQueues, err := u.probeOtherQueues(series, producers)
+		if err != nil {
+			return nil, err
+		}
+		for _, time := range slices.Concat(dueTimes[series.producer], otherQueues) {
 			if time > series.endTime {
 				due = min(due, time)
 			}

@@ -1,6 +1,7 @@
 package inputs
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -106,6 +107,17 @@ func (g *Group) GetFirstTime() int64 {
 		first = min(first, end)
 	}
 	return first
+}
+
+// GetLastTime returns the end of the last gap. It is math.MaxInt64 if a gap is open, or a series has ended.
+func (g *Group) GetLastTime() (last int64) {
+	for _, gap := range g.Gaps {
+		last = max(last, cmp.Or(gap.End, math.MaxInt64))
+	}
+	if len(g.Ends) > 0 {
+		return math.MaxInt64
+	}
+	return last
 }
 
 // addGap and addEnd leave the lists unsorted until Normalize.

@@ -13,6 +13,7 @@ import (
 	"panedb/internal/budget"
 	"panedb/internal/changelist"
 	"panedb/internal/compiler"
+	"panedb/internal/operator/local"
 	"panedb/internal/store"
 	"panedb/internal/store/runs"
 	"panedb/internal/topology"
@@ -73,7 +74,7 @@ func (t *Tracker) AddPartition(reports []Report, reader Reader, request *GapRequ
 	up, series := &update{reader: reader, request: &GapRequest{Source: upSource, Window: request.Window}}, &update{reader: reader, request: request}
 	err := t.runUpdate(up, checkContext, func(hasAdvanced bool) error {
 		if hasAdvanced {
-			up.targets = targets{up.listDueTimes(), up.selectEndedSeries()}
+			up.targets = targets{up.listDueTimes(), up.selectEndedSeries(), new(sync.Map)}
 		}
 		return nil
 	})
@@ -333,8 +334,8 @@ func (u *update) selectLiveSeries(schedules []schedule, keys *compiler.KeySet) (
 	if keys == nil {
 		return ids
 	}
-	Projection{Names: []string{keys.Name}}.visitSeries(u.reader, ids, func(position int, projected labels.Labels) {
-		if keys.Contains(projected) {
+	local.VisitLabelValues(u.reader.Reader, ids, keys.Name, keys.HasValue, func(position int, isSelected bool) {
+		if isSelected {
 			selected = append(selected, ids[position])
 		}
 	})

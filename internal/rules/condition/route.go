@@ -1,6 +1,7 @@
 package condition
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/operator/inputs"
 	"panedb/internal/operator/vector"
+	"panedb/internal/rules/rewrite"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/topology"
@@ -38,8 +40,9 @@ type stage struct {
 	// id is equal for equal transforms or lookups.
 	id string
 	// lookupAge is the least age, in milliseconds, of a sample at a step of the join that reads it.
-	lookupAge int64
-	last      *atomic.Pointer[lookupResult]
+	// From windowAge on, a step reads only the newest sample.
+	lookupAge, windowAge int64
+	last                 *atomic.Pointer[lookupResult]
 }
 
 // givenLabels holds the sets of labels that a stage gives, by those that it reads.
@@ -55,8 +58,10 @@ func newRoute(input compiler.Input) route {
 	// A label is known if the stages so far give its value, and absent if no row has it.
 	var planned route
 	known, absent := compiler.LabelNames{}, compiler.LabelNames{IsFinite: true}
+	matchers := input.Matchers // Those whose labels the operators so far have left as they are.
 	for _, step := range slices.Backward(input.Path) {
-		stages := listLookups(step, known, input)
+		stages := listLookups(step, known, input, matchers)
+		matchers = slices.DeleteFunc(slices.Clone(matchers), func(matcher *labels.Matcher) bool { return !step.Kept.Contains(matcher.Name) })
 		if relabeling, isKnown := newRelabeling(step, known.Unite(absent)); isKnown {
 			relabeling.kept = known
 			stages = []stage{relabeling}
@@ -111,7 +116,8 @@ func newRelabeling(step compiler.PathStep, determined compiler.LabelNames) (_ st
 }
 
 // listLookups returns none if the labels on which a join matches reach the rows, since those then tell the rows apart.
-func listLookups(step compiler.PathStep, known compiler.LabelNames, input compiler.Input) (lookups []stage) {
+// Every row of step.Operand that depends on input passes matchers, so its partners pass those of the matched labels.
+func listLookups(step compiler.PathStep, known compiler.LabelNames, input compiler.Input, matchers []*labels.Matcher) (lookups []stage) {
 	join, isBinary := step.Operator.(*parser.BinaryExpr)
 	if !isBinary || join.VectorMatching == nil || join.VectorMatching.Card == parser.CardOneToOne || join.Op == parser.LOR {
 		return nil
@@ -127,8 +133,14 @@ func listLookups(step compiler.PathStep, known compiler.LabelNames, input compil
 	}
 	included, kept := compiler.LabelNames{Names: matching.Include, IsFinite: true}.Intersect(matched.Invert()), known.Intersect(step.Kept)
 	addLookup := func(operand parser.Expr, given compiler.LabelNames) {
+		for _, matcher := range matchers {
+			if read.Contains(matcher.Name) && !hasMatcher(operand, matcher) {
+				operand = cmp.Or(rewrite.Filter(operand, matcher), operand)
+			}
+		}
 		text := compiler.FormatExpression(operand)
-		added := stage{kept: kept, read: read, given: given, lookupText: text, id: text, lookupAge: input.MinAge - step.MinAge, last: new(atomic.Pointer[lookupResult])}
+		added := stage{kept: kept, read: read, given: given, lookupText: text, id: text, last: new(atomic.Pointer[lookupResult])}
+		added.lookupAge, added.windowAge = input.MinAge-step.MinAge, input.WindowAge-step.MinAge
 		added.last.Store(&lookupResult{})
 		lookups, kept = append(lookups, added), kept.Unite(given)
 	}
@@ -141,10 +153,15 @@ func listLookups(step compiler.PathStep, known compiler.LabelNames, input compil
 	return lookups
 }
 
+// hasMatcher reports that every selector of expression has matcher.
+func hasMatcher(expression parser.Expr, matcher *labels.Matcher) bool {
+	return !slices.ContainsFunc(parser.ExtractSelectors(expression), func(matchers []*labels.Matcher) bool { return !compiler.ContainsMatcher(matchers, matcher) })
+}
+
 func (r route) String() string {
 	text := fmt.Sprintf("%#v", r.keys)
 	for _, current := range r.stages {
-		text += fmt.Sprintf(" %q %#v %d", current.id, []compiler.LabelNames{current.kept, current.read, current.given}, current.lookupAge)
+		text += fmt.Sprintf(" %q %#v %d %d", current.id, []compiler.LabelNames{current.kept, current.read, current.given}, current.lookupAge, current.windowAge)
 	}
 	return text
 }
@@ -205,10 +222,13 @@ func (s stage) findGivenLabels(parts []seriesPart, watermark int64, evaluate eva
 			continue
 		}
 		firstTime += s.lookupAge - topology.PaneWidth
-		if known, isKnown := last.found[read]; isKnown {
+		known, isKnown := last.found[read]
+		if isKnown {
 			found[read], firstTime = maps.Clone(known), max(firstTime, last.watermark+1)
 		}
-		if next.found[read] = nil; firstTime <= watermark || last.found[read] == nil {
+		// No step after the window of a closed gap lacks a sample, so its partners are final.
+		isFinal := isKnown && part.value.GetLastTime() <= last.watermark-s.windowAge
+		if next.found[read] = nil; !isFinal && (firstTime <= watermark || known == nil) {
 			older, from = append(older, read), min(from, firstTime)
 		}
 	}

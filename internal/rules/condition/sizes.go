@@ -1,10 +1,10 @@
 package condition
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 
 	"panedb/internal/compiler"
 	"panedb/internal/topology"
@@ -15,12 +15,13 @@ import (
 const (
 	// minLargeSeries is the size of the smallest large group.
 	minLargeSeries = 32
-	// Those are counted again after maxLargeAge milliseconds, or once their source has changed by 1/recountDivisor.
+	// Those are counted again every maxLargeAge milliseconds, or once their source has changed by 1/recountDivisor.
+	// All groupings of a source do so at one pane, whether they have a gap or not, and so share its labels.
 	maxLargeAge, recountDivisor = 300_000, 32
 	// A source of minCostlySeries is counted at most at every other pane. If it has no large group, its groups
 	// are very many, and all are counted again only after it has grown by half.
 	minCostlySeries = 1 << 14
-	// A stalled group has a gap that has been open for minStalledAge milliseconds. Its size is at most that old.
+	// A stalled group has a gap that has been open for minStalledAge milliseconds, and may have no current series. Its size is at most that old.
 	minStalledAge = 3 * topology.PaneWidth
 )
 
@@ -53,7 +54,7 @@ func (g *grouping) setSizes(groups map[uint64]*Group, watermark int64, sourceSer
 	isStalledKnown := true
 	for key, group := range groups {
 		group.SeriesCount = large.byKey[key]
-		if slices.ContainsFunc(group.Gaps, func(gap Gap) bool { return gap.End == 0 && gap.Due-g.MinAge <= watermark-minStalledAge }) {
+		if g.isStalled(group, watermark) {
 			request.stalledKeys, stalledLabels = append(request.stalledKeys, key), append(stalledLabels, group.Labels)
 			group.SeriesCount = stalled.byKey[key]
 			isStalledKnown = isStalledKnown && group.SeriesCount > 0 && watermark-stalled.watermark <= minStalledAge
@@ -63,22 +64,32 @@ func (g *grouping) setSizes(groups map[uint64]*Group, watermark int64, sourceSer
 		}
 	}
 	growth := sourceSeriesCount - large.sourceSeriesCount
-	isLargeKnown := watermark-large.watermark <= maxLargeAge && max(growth, -growth) <= sourceSeriesCount/recountDivisor
+	phase := int64(xxh3.HashString(g.getSourceKey()) % maxLargeAge)
+	isLargeKnown := (watermark+phase)/maxLargeAge <= (large.watermark+phase)/maxLargeAge && max(growth, -growth) <= sourceSeriesCount/recountDivisor
 	if len(large.byKey) == 0 && large.sourceSeriesCount > minCostlySeries {
 		isLargeKnown = growth <= large.sourceSeriesCount/2
 	}
 	switch {
-	case len(groups) == 0 || g.hasSingleSeries():
+	case g.hasSingleSeries() || len(groups) == 0 && sourceSeriesCount <= minCostlySeries:
 		return nil
-	case sourceSeriesCount > minCostlySeries && watermark-stalled.watermark < minStalledAge-topology.PaneWidth:
-		return nil
-	case !isLargeKnown && !g.Keys.Contains(topology.DefaultPartitionLabel):
+	case !isLargeKnown && !g.Keys.Contains(topology.DefaultPartitionLabel) && (sourceSeriesCount <= minCostlySeries || watermark-large.watermark > topology.PaneWidth):
 		return &request
-	case !isStalledKnown:
+	case !isStalledKnown && (sourceSeriesCount <= minCostlySeries || watermark-stalled.watermark >= minStalledAge-topology.PaneWidth):
 		request.scope = chooseScope(listScopeNames(g.Keys), stalledLabels)
 		return &request
 	}
 	return nil
+}
+
+// isStalled takes a group with its size as a large one, or 0. That size is not off by half.
+func (g *grouping) isStalled(group *Group, watermark int64) bool {
+	openCount, hasOldGap := 0, false
+	for _, gap := range group.Gaps {
+		if gap.End == 0 {
+			openCount, hasOldGap = openCount+gap.Count, hasOldGap || gap.Due-g.MinAge <= watermark-minStalledAge
+		}
+	}
+	return hasOldGap && 2*openCount > group.SeriesCount
 }
 
 // storeSizes takes the answer to request.
