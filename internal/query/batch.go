@@ -67,6 +67,7 @@ func (e *Engine) executeBatch(ctx context.Context, published topology.Published,
 			members[i] = e.compileBatchMember(ctx, published, queries[index], &results[index])
 		}
 		e.readBatchSummaries(ctx, published, members)
+		shareSubtrees(members)
 		evaluateBatchMembers(members)
 		var repeated []int
 		for i, member := range members {

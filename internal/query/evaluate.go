@@ -39,6 +39,7 @@ type evaluation struct {
 	// readCost is the counted work of results. It is 0 in a batch.
 	readCost time.Duration
 	subtrees map[*compiler.Node]*subtree
+	shared   map[*compiler.Node]*sharedResult
 	// subtreeBytes is the part of memory that is reserved for the steps of subtrees.
 	subtreeBytes int64
 	// With fetchesSources, the graph reads for the refreshes in fetching.
@@ -150,7 +151,7 @@ func (v *evaluation) evaluate(node *compiler.Node, steps matrix.Steps) (*matrix.
 		if node.Kind == compiler.KindSummary {
 			return v.getSummaryResult(node, steps), nil
 		}
-		result, err = v.computeRows(node, steps)
+		result, err = v.computeSharedRows(node, steps)
 	}
 	if err != nil {
 		return nil, err
