@@ -4,16 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/budget"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/waiting"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -23,6 +21,8 @@ import (
 const (
 	slowStepDuration = 5 * time.Second
 	groupSplitCount  = 4
+	// maxParallelRules bounds the rules that apply their rows at once, which leaves cores for writes and queries.
+	maxParallelRules = 4
 	// maxIsolatedGroups bounds the sharing that is lost while every query is slow.
 	maxIsolatedGroups = 8
 	// minCatchUpAge is the age, in milliseconds, of the next step from which a rule is in the catch-up group.
@@ -69,18 +69,11 @@ func (r *groupRun) evaluateGroup(ctx context.Context) {
 	defer r.setRunningSince(time.Time{})
 	for _, batch := range splitReads(r.reads, r.alertBudget/batchesPerBudget) {
 		r.runUnlocked(func() { r.runReads(ctx, batch) })
-		var evaluations errgroup.Group
-		evaluations.SetLimit(runtime.GOMAXPROCS(0))
 		states := make([]*alertRule, len(batch))
-		for i, read := range batch {
-			states[i] = read.state
-			evaluations.Go(func() error {
-				r.evaluateRule(ctx, read)
-				read.segments = nil
-				return nil
-			})
-		}
-		_ = evaluations.Wait() // Errors are in the health of the rules.
+		syncutil.RunParallel(len(batch), maxParallelRules, func(index int) {
+			r.evaluateRule(ctx, batch[index])
+			states[index], batch[index].segments = batch[index].state, nil
+		})
 		r.saveRules(ctx, states)
 	}
 	r.alertMemory.Set(int64(r.admitted.alerts.total) * alertBytes)

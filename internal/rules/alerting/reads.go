@@ -8,7 +8,6 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/rules/condition"
-	"panedb/internal/rules/ruleset"
 )
 
 // maxReplaySteps bounds the steps of a previous evaluator that one batch reads. It covers the default lateness window.
@@ -91,18 +90,36 @@ func splitReads(reads []*ruleRead, maxRows int) (batches [][]*ruleRead) {
 func (r *groupRun) runReads(ctx context.Context, reads []*ruleRead) {
 	var targets []*segmentRead
 	var requests []condition.Request
-	var rules []*ruleset.Rule
+	var inputRequests []condition.InputRequest
 	for _, read := range reads {
+		hasNoAlerts := read.state.getSizes().alertCount == 0
 		for i, next := range read.segments {
-			targets, requests, rules = append(targets, &read.segments[i]), append(requests, next.request), append(rules, next.definition)
+			targets, requests = append(targets, &read.segments[i]), append(requests, next.request)
+			inputRequests = append(inputRequests, condition.InputRequest{Rule: next.definition, HasNoAlerts: hasNoAlerts})
 		}
 	}
-	var overdue []condition.InputResult
 	var inputs sync.WaitGroup
-	inputs.Go(func() { overdue = r.conditions.ReadInputs(ctx, r.published, rules, r.moment.GetMinEndTime()) })
+	inputs.Go(func() { r.readInputs(ctx, targets, inputRequests) })
 	updates := r.conditions.ReadRows(ctx, r.published, requests)
 	inputs.Wait()
 	for i, target := range targets {
-		target.rows, target.overdue = updates[i], overdue[i]
+		target.rows = updates[i]
+	}
+	targets, inputRequests = nil, nil
+	for _, read := range reads { // A first alert needs the exact groups of all segments.
+		hasRows := slices.ContainsFunc(read.segments, func(next segmentRead) bool { return next.rows.HasRows() })
+		for i, next := range read.segments {
+			if hasRows && next.overdue.OmitsLookups {
+				targets, inputRequests = append(targets, &read.segments[i]), append(inputRequests, condition.InputRequest{Rule: next.definition})
+			}
+		}
+	}
+	r.readInputs(ctx, targets, inputRequests)
+}
+
+// readInputs takes requests that are parallel to targets.
+func (r *groupRun) readInputs(ctx context.Context, targets []*segmentRead, requests []condition.InputRequest) {
+	for i, result := range r.conditions.ReadInputs(ctx, r.published, requests, r.moment.GetMinEndTime()) {
+		targets[i].overdue = result
 	}
 }

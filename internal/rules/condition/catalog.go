@@ -28,6 +28,9 @@ const (
 type catalog struct {
 	set *ruleset.Set
 
+	// isPrerequisite marks, by ID, the alert rules whose ALERTS any rule reads.
+	isPrerequisite map[string]bool
+
 	mutex    sync.Mutex
 	prepared map[*ruleset.Rule]*preparedCondition
 	// sources is keyed by getSourceKey, and groupings by getGroupingID.
@@ -52,6 +55,14 @@ type preparedCondition struct {
 
 func newCatalog(set *ruleset.Set) *catalog {
 	c := &catalog{set: set, prepared: map[*ruleset.Rule]*preparedCondition{}, sources: map[string]*trackedSource{}, groupings: map[string]*grouping{}}
+	c.isPrerequisite = map[string]bool{}
+	for _, rule := range set.AllRules {
+		for _, version := range append(slices.Clip(rule.CompiledRevisions), rule) {
+			for _, input := range slices.Concat(version.Prerequisites, version.RemovedPrerequisites) {
+				c.isPrerequisite[input.Rule.RuleID] = true
+			}
+		}
+	}
 	selectorsBySource := map[string][]selector{}
 	for _, rule := range set.AlertsByID {
 		for _, version := range append(slices.Clip(rule.CompiledRevisions), rule) {

@@ -28,6 +28,9 @@ type grouping struct {
 	sizes    groupSizes
 	// overflow is nil unless too many groups have a gap.
 	overflow atomic.Pointer[overflow]
+	// unjoined is nil unless route has a lookup. It groups the series by their own labels, and is not counted.
+	unjoined    *grouping
+	isUncounted bool
 }
 
 // overflow replaces a grouping by one with fewer keys. When much of a fleet lags, all series of its producers do, and
@@ -51,6 +54,11 @@ func newGrouping(member selector, source *trackedSource) *grouping {
 		created.keyNames = append(created.keyNames, model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel)
 	}
 	slices.Sort(created.keyNames)
+	if slices.ContainsFunc(created.stages, func(current stage) bool { return current.transform == nil }) {
+		member.Path = nil
+		created.unjoined = newGrouping(member, source)
+		created.unjoined.id, created.unjoined.isUncounted = created.unjoined.id+" uncounted", true
+	}
 	return created
 }
 

@@ -22,7 +22,16 @@ import (
 type InputResult struct {
 	// Inputs has each selector of the rule, and of the recording rules below it, unless it has a fixed time.
 	Inputs []Input
-	Err    error
+	// OmitsLookups reports that the groups of some of Inputs lack the labels that joins add, and so are larger.
+	OmitsLookups bool
+	Err          error
+}
+
+// InputRequest asks for the inputs of a rule.
+type InputRequest struct {
+	Rule *ruleset.Rule
+	// HasNoAlerts saves the lookups of joined labels, unless another rule reads its ALERTS. Those cost as much as the rule.
+	HasNoAlerts bool
 }
 
 // Input is the incomplete series of one selector, within the lateness window.
@@ -39,6 +48,8 @@ type Input struct {
 	// Groups holds the groups with a gap or an end. A row depends only on the group with its GetGroupKey.
 	Groups      map[uint64]*Group
 	GetGroupKey func(row labels.Labels) uint64
+	// Unjoined is nil unless Groups follows from lookups. It is the Input of a request that omits those.
+	Unjoined *Input
 }
 
 // Group is the series of a selector that agree in the labels that reach a row.
@@ -53,13 +64,21 @@ type Group struct {
 // Gap is a time in which some series lack samples.
 type Gap = inputs.Gap
 
-// ReadInputs returns the inputs of each of rules. It reports stale markers from minEndTime on.
-func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, rules []*ruleset.Rule, minEndTime int64) []InputResult {
+// ReadInputs returns the inputs of each of requests. It reports stale markers from minEndTime on.
+func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, requests []InputRequest, minEndTime int64) []InputResult {
 	ctx = work.WithMeter(ctx, &r.InputWork)
 	current, reads := r.getCatalog(), map[*grouping]*groupingRead{}
-	for _, rule := range rules {
-		for _, member := range current.getCondition(rule).iterateGroupings {
-			reads[member] = &groupingRead{requested: member, grouping: member.getCoarsest()}
+	omitsLookups := func(request InputRequest, member *grouping) bool {
+		return member.unjoined != nil && request.HasNoAlerts && !current.isPrerequisite[request.Rule.RuleID]
+	}
+	for _, request := range requests {
+		for _, member := range current.getCondition(request.Rule).iterateGroupings {
+			if member.unjoined != nil {
+				reads[member.unjoined] = &groupingRead{requested: member.unjoined, grouping: member.unjoined.getCoarsest()}
+			}
+			if !omitsLookups(request, member) {
+				reads[member] = &groupingRead{requested: member, grouping: member.getCoarsest()}
+			}
 		}
 	}
 	// Further rounds apply the first interval of a source, read coarser groups, and count those whose sizes are outdated.
@@ -71,20 +90,29 @@ func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, r
 			pending, err = batch.acceptReports(reports, r.newRowEvaluator(ctx, published))
 		}
 		if err != nil {
-			return slices.Repeat([]InputResult{{Err: err}}, len(rules))
+			return slices.Repeat([]InputResult{{Err: err}}, len(requests))
 		}
 	}
-	results := make([]InputResult, len(rules))
-	for i, rule := range rules {
-		for ages, member := range current.getCondition(rule).iterateGroupings {
-			read := reads[member]
-			results[i].Inputs = append(results[i].Inputs, Input{
-				Selector: read.text, GroupsID: read.id, IsRecorded: read.isRecorded, IsAlerts: read.isAlerts(),
-				MinAge: ages.MinAge, MaxAge: ages.MaxAge, WindowAge: ages.WindowAge, Keys: read.keys, Groups: read.groups, GetGroupKey: read.getGroupKey,
-			})
+	results := make([]InputResult, len(requests))
+	for i, request := range requests {
+		for ages, member := range current.getCondition(request.Rule).iterateGroupings {
+			var input Input
+			if omitsLookups(request, member) {
+				input, results[i].OmitsLookups = reads[member.unjoined].newInput(ages), true
+			} else if input = reads[member].newInput(ages); member.unjoined != nil {
+				input.Unjoined = new(reads[member.unjoined].newInput(ages))
+			}
+			results[i].Inputs = append(results[i].Inputs, input)
 		}
 	}
 	return results
+}
+
+func (r *groupingRead) newInput(ages selector) Input {
+	return Input{
+		Selector: r.text, GroupsID: r.id, IsRecorded: r.isRecorded, IsAlerts: r.isAlerts(),
+		MinAge: ages.MinAge, MaxAge: ages.MaxAge, WindowAge: ages.WindowAge, Keys: r.keys, Groups: r.groups, GetGroupKey: r.getGroupKey,
+	}
 }
 
 // iterateGroupings yields the selectors without a fixed time.

@@ -69,7 +69,7 @@ func TestGapsAreGroupedByTheLabelsThatReachARow(t *testing.T) {
 		n := startNode(t, `  - {record: "zone:load", expr: "sum by (zone) (load)", labels: {source: rule}}`, expressions...)
 		n.Cluster.Map.ClusterVersion = version
 		n.writeFleet(40)
-		for i, result := range n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, startTime) {
+		for i, result := range n.reader.ReadInputs(t.Context(), n.GetPublished(), n.listInputRequests(), startTime) {
 			require.Equal(t, expected[expressions[i]], describeInputs(t, result), "%s at version %d", expressions[i], version)
 		}
 	}
@@ -79,7 +79,7 @@ func TestGroupsAreCountedAgainWhenTheFleetGrows(t *testing.T) {
 	n := startNode(t, "", `sum(load{zone="1"})`)
 	for _, hostCount := range []int{40, 80} {
 		n.writeFleet(hostCount)
-		result := n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64)[0]
+		result := n.reader.ReadInputs(t.Context(), n.GetPublished(), n.listInputRequests(), math.MaxInt64)[0]
 		require.Equal(t, []string{fmt.Sprintf(`load{zone="1"} {} of %d: 2 lack 10-11`, hostCount)}, describeInputs(t, result))
 	}
 }
@@ -96,13 +96,13 @@ func TestGroupsAreCoarserWhileTooManyHaveAGap(t *testing.T) {
 	}
 	writeStep(0, 0)
 	writeStep(1, 0)
-	results := n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64)
+	results := n.reader.ReadInputs(t.Context(), n.GetPublished(), n.listInputRequests(), math.MaxInt64)
 	require.Equal(t, []string{`load {instance="0"} of 4: 4 lack 2-0`, `load {instance="1"} of 4: 4 lack 2-0`}, describeInputs(t, results[0]))
 	require.Equal(t, []string{`load {zone="a"} of 8: 8 lack 2-0`}, describeInputs(t, results[1]))
 
 	writeStep(2, 1)
-	n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64)
-	results = n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64)
+	n.reader.ReadInputs(t.Context(), n.GetPublished(), n.listInputRequests(), math.MaxInt64)
+	results = n.reader.ReadInputs(t.Context(), n.GetPublished(), n.listInputRequests(), math.MaxInt64)
 	require.Equal(t, []string{`load {instance="0", pod="0", zone="a"} of 1: 1 lack 2-0`}, describeInputs(t, results[0]))
 	require.Equal(t, []string{`load {pod="0", zone="a"} of 1: 1 lack 2-0`}, describeInputs(t, results[1]))
 }
@@ -118,7 +118,7 @@ func TestEndedSeriesAreOverdueWithTheNextScrapeOfTheirTarget(t *testing.T) {
 		}
 	}
 	n.Publish(startTime + 4*pane)
-	results := n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64)
+	results := n.reader.ReadInputs(t.Context(), n.GetPublished(), n.listInputRequests(), math.MaxInt64)
 	require.Equal(t, []string{`load {} of 2: 2 lack 3-0`}, describeInputs(t, results[0]))
 	require.Equal(t, []string{`load {instance="changed"} of 1: 1 lack 3-0`, `load {instance="lagging"} of 1: 1 lack 3-0`}, describeInputs(t, results[1]))
 }
@@ -131,7 +131,7 @@ func TestSeriesWithOneSampleHasTheIntervalOfItsMetric(t *testing.T) {
 	n.Write("load", "new", startTime+3*pane, 1)
 	n.Write("pushed", "new", startTime+3*pane, 1)
 	n.Publish(startTime + 10*pane)
-	results := n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64)
+	results := n.reader.ReadInputs(t.Context(), n.GetPublished(), n.listInputRequests(), math.MaxInt64)
 	require.Equal(t, []string{`load {} of 2: 1 lack 5-0`}, describeInputs(t, results[0]))
 	require.Empty(t, describeInputs(t, results[1]))
 }
@@ -158,7 +158,29 @@ func TestGapsAreGroupedByTheLabelsThatJoinsAdd(t *testing.T) {
 		}
 	}
 	n.writeFleet(40)
-	for i, result := range n.reader.ReadInputs(t.Context(), n.GetPublished(), n.alerts, math.MaxInt64) {
+	for i, result := range n.reader.ReadInputs(t.Context(), n.GetPublished(), n.listInputRequests(), math.MaxInt64) {
 		assert.Equal(t, expected[expressions[i]], describeInputs(t, result), expressions[i])
 	}
+}
+
+func (n *testNode) listInputRequests() (requests []InputRequest) {
+	for _, rule := range n.alerts {
+		requests = append(requests, InputRequest{Rule: rule})
+	}
+	return requests
+}
+
+func TestLookupReadsOnlyThePartnersThatTheSelectorAllows(t *testing.T) {
+	n := startNode(t, "", `sum by (node) (load{zone="1", cpu="a"} * on (zone, instance) group_left (node) label_replace(info, "node", "$1", "host", "(.+)"))`)
+	stages := n.reader.getCatalog().getCondition(n.alerts[0]).groupings[0].stages
+	require.Len(t, stages, 1)
+	require.Equal(t, `label_replace(info{zone="1"}, "node", "$1", "host", "(.+)")`, stages[0].lookupText)
+}
+
+func TestRuleWithoutAlertsNeedsNoLookup(t *testing.T) {
+	n := startNode(t, "", `sum by (node) (load{zone="1"} * on (instance) group_left (node) info)`)
+	n.writeFleet(40)
+	result := n.reader.ReadInputs(t.Context(), n.GetPublished(), []InputRequest{{Rule: n.alerts[0], HasNoAlerts: true}}, math.MaxInt64)[0]
+	require.True(t, result.OmitsLookups)
+	require.Equal(t, []string{`load{zone="1"} {} of 2: 2 lack 10-11`}, describeInputs(t, result))
 }

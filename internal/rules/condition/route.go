@@ -37,6 +37,8 @@ type stage struct {
 	kept, read, given compiler.LabelNames
 	transform         vector.Transform
 	lookupText        string
+	// scopeNames lists the labels among read by which a lookup can be restricted.
+	scopeNames []string
 	// id is equal for equal transforms or lookups.
 	id string
 	// lookupAge is the least age, in milliseconds, of a sample at a step of the join that reads it.
@@ -140,6 +142,7 @@ func listLookups(step compiler.PathStep, known compiler.LabelNames, input compil
 		}
 		text := compiler.FormatExpression(operand)
 		added := stage{kept: kept, read: read, given: given, lookupText: text, id: text, last: new(atomic.Pointer[lookupResult])}
+		added.scopeNames = listScopeNames(read.Intersect(compiler.IntersectKeys(compiler.ListInputs(operand, compiler.Input{}))))
 		added.lookupAge, added.windowAge = input.MinAge-step.MinAge, input.WindowAge-step.MinAge
 		added.last.Store(&lookupResult{})
 		lookups, kept = append(lookups, added), kept.Unite(given)
@@ -236,7 +239,7 @@ func (s stage) findGivenLabels(parts []seriesPart, watermark int64, evaluate eva
 		if len(sets) == 0 {
 			continue
 		}
-		rows, err := evaluate(s.lookupText, chooseScope(listScopeNames(s.read), sets), [...]int64{from, watermark}[index])
+		rows, err := evaluate(s.lookupText, chooseScope(s.scopeNames, sets), [...]int64{from, watermark}[index])
 		if err != nil {
 			return nil, err
 		}

@@ -80,6 +80,11 @@ func (r *Reader) ReadRows(ctx context.Context, published topology.Published, req
 	return updates
 }
 
+// HasRows reports whether any Patch has a row.
+func (u *Update) HasRows() bool {
+	return slices.ContainsFunc(u.Patches, func(patch Patch) bool { return patch.Err == nil && patch.Rows.RowCount() > 0 })
+}
+
 func (u *Update) sortPatches() {
 	if u.Err != nil {
 		u.Patches = nil

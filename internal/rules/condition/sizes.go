@@ -70,7 +70,7 @@ func (g *grouping) setSizes(groups map[uint64]*Group, watermark int64, sourceSer
 		isLargeKnown = growth <= large.sourceSeriesCount/2
 	}
 	switch {
-	case g.hasSingleSeries() || len(groups) == 0 && sourceSeriesCount <= minCostlySeries:
+	case g.hasSingleSeries() || g.isUncounted || len(groups) == 0 && sourceSeriesCount <= minCostlySeries:
 		return nil
 	case !isLargeKnown && !g.Keys.Contains(topology.DefaultPartitionLabel) && (sourceSeriesCount <= minCostlySeries || watermark-large.watermark > topology.PaneWidth):
 		return &request

@@ -38,6 +38,8 @@ type groupUpdate struct {
 	// lastWatermark is 0 in the first update.
 	lastWatermark int64
 	resumed       Progress
+	// inherited, unless it is nil, is the result of listTimers for the same series in other groups.
+	inherited map[condition.Gap]gap
 }
 
 // trackGroup continues previous, which may be nil.
@@ -94,7 +96,10 @@ func (u *groupUpdate) setTimers(gaps, previous []gap) {
 	for i := range gaps {
 		next := &gaps[i]
 		timestamp := next.Due - u.input.MinAge
+		inherited, isInherited := u.inherited[condition.Gap{Due: next.Due, End: next.End}]
 		switch index, found := slices.BinarySearchFunc(previous, *next, compareGaps); {
+		case isInherited:
+			next.progressAt, next.faultEnd = inherited.progressAt, inherited.faultEnd
 		case found && previous[index].Count == next.Count:
 			*next = previous[index]
 		case found && previous[index].faultEnd != 0:

@@ -60,37 +60,67 @@ type trackerEntry struct {
 
 // grouping is the groups of an input at one epoch. It is immutable.
 type grouping struct {
-	epoch    topology.Epoch
-	groups   map[uint64]*group
-	progress Progress
+	epoch topology.Epoch
+	// lastWatermark is that of the previous update, or 0.
+	lastWatermark int64
+	groups        map[uint64]*group
+	progress      Progress
 }
 
 // Update takes the inputs of a rule at an epoch. Timeouts that the Tracker lacks continue from resumed.
 func (t *Tracker) Update(inputs []condition.Input, moment Moment, resumed Progress) Inputs {
 	tracked := Inputs{incompleteFrom: moment.IncompleteFrom}
 	for _, input := range inputs {
-		entry, _ := t.entries.LoadOrStore(input.GroupsID, &trackerEntry{newest: &grouping{}})
-		tracked.inputs = append(tracked.inputs, trackedInput{input, entry.(*trackerEntry).update(groupUpdate{Moment: &moment, input: &input, resumed: resumed})})
+		tracked.inputs = append(tracked.inputs, trackedInput{input, t.updateInput(&input, &moment, resumed)})
 	}
 	return tracked
 }
 
+func (t *Tracker) updateInput(input *condition.Input, moment *Moment, resumed Progress) *grouping {
+	var unjoined *grouping
+	if input.Unjoined != nil {
+		unjoined = t.updateInput(input.Unjoined, moment, resumed)
+	}
+	entry, found := t.entries.Load(input.GroupsID)
+	if !found {
+		entry, _ = t.entries.LoadOrStore(input.GroupsID, &trackerEntry{newest: &grouping{}})
+	}
+	return entry.(*trackerEntry).update(groupUpdate{Moment: moment, input: input, resumed: resumed}, unjoined)
+}
+
 // update keeps no result for an older epoch, at which a slow rule can still be evaluated.
-func (e *trackerEntry) update(update groupUpdate) *grouping {
+// If e has missed an update of unjoined, which may be nil, it continues the timeouts of that.
+func (e *trackerEntry) update(update groupUpdate, unjoined *grouping) *grouping {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.newest.epoch == update.Epoch {
 		return e.newest
 	}
 	next := &grouping{epoch: update.Epoch, groups: make(map[uint64]*group, len(update.input.Groups))}
-	update.lastWatermark = e.newest.epoch.Watermark
+	update.lastWatermark, next.lastWatermark = e.newest.epoch.Watermark, e.newest.epoch.Watermark
+	previous := e.newest.groups
+	if unjoined != nil && unjoined.lastWatermark > update.lastWatermark {
+		previous, update.inherited = nil, unjoined.listTimers()
+	}
 	for key, listed := range update.input.Groups {
-		next.groups[key] = update.trackGroup(listed, e.newest.groups[key])
+		next.groups[key] = update.trackGroup(listed, previous[key])
 	}
 	if next.progress = measureProgress(next.groups, update.Now); next.epoch.Number > e.newest.epoch.Number {
 		e.newest = next
 	}
 	return next
+}
+
+// listTimers returns, by Due and End, the gaps with their latest timeouts and faults.
+func (g *grouping) listTimers() map[condition.Gap]gap {
+	timers := map[condition.Gap]gap{}
+	for _, tracked := range g.groups {
+		for _, next := range tracked.gaps {
+			key := condition.Gap{Due: next.Due, End: next.End}
+			timers[key] = gap{progressAt: max(timers[key].progressAt, next.progressAt), faultEnd: max(timers[key].faultEnd, next.faultEnd)}
+		}
+	}
+	return timers
 }
 
 // Trim forgets the inputs that have had no update since a watermark.
