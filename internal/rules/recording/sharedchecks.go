@@ -56,6 +56,10 @@ func (e clientEngine) RangeBatch(ctx context.Context, published topology.Publish
 	current, results := ruleeval.GetScope(ctx), make([]query.BatchResult, len(queries))
 	current.IsBatch = false
 	for i, batched := range queries {
+		if ruleset.RangeDependencePattern.MatchString(batched.Query) { // Only a batch evaluates each step as an instant query.
+			results[i] = e.Engine.RangeBatch(ctx, published, queries[i:i+1])[0]
+			continue
+		}
 		request := query.Request{Query: batched.Query, Start: batched.Steps.Start, End: batched.Steps.End(), Step: batched.Steps.Interval}
 		request.At = &published
 		if batched.Steps.Count > 1 && request.End+request.Step > published.Watermark {
