@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -36,7 +37,10 @@ func (c Client) Call(ctx context.Context, method, path string, form url.Values, 
 	return nil
 }
 
-// CheckTenant returns an error if the cluster would ignore c.Tenant, and so read or change the data of tenant.Anonymous.
+// ErrTenantIgnored is a result of CheckTenant.
+var ErrTenantIgnored = errors.New("the cluster would ignore it; finish its upgrade, and start a node with --tenants")
+
+// CheckTenant returns ErrTenantIgnored if the cluster would ignore c.Tenant, and so read or change the data of tenant.Anonymous.
 func (c Client) CheckTenant(ctx context.Context) error {
 	if c.Tenant == "" || c.Tenant == tenant.Anonymous.String() {
 		return nil
@@ -45,7 +49,7 @@ func (c Client) CheckTenant(ctx context.Context) error {
 	if err := c.Call(ctx, http.MethodGet, TenantPath, nil, &usage); err != nil {
 		return fmt.Errorf("check that the cluster serves tenant %q: %w", c.Tenant, err)
 	} else if usage.Tenant != c.Tenant {
-		return fmt.Errorf("the cluster would ignore tenant %q: finish its upgrade, and start its nodes with --tenants", c.Tenant)
+		return fmt.Errorf("tenant %q: %w", c.Tenant, ErrTenantIgnored)
 	}
 	return nil
 }

@@ -10,8 +10,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -51,12 +53,57 @@ type Options struct {
 
 // Import saves the samples of options.Paths in a cluster, and returns when they can be queried. If
 // the cluster refuses some, it saves the others and returns backup.ErrSamplesRefused.
+// Without client.Tenant, a block of Mimir or Cortex keeps its tenant if the cluster has tenants.
 func Import(ctx context.Context, client api.Client, options Options, progress *backup.Progress) (result Result, err error) {
-	uploader, err := backup.NewUploader(ctx, client, progress)
-	if err != nil {
+	// A wrong address or token fails before the sources are read.
+	if _, err := backup.NewUploader(ctx, client, progress); err != nil {
 		return result, err
 	}
 	units, err := listUnits(ctx, options, progress)
+	if err != nil {
+		return result, err
+	}
+	unitsByTenant, err := groupByTenant(ctx, client, units)
+	if err != nil {
+		return result, err
+	}
+	var refusals []error
+	for _, name := range slices.Sorted(maps.Keys(unitsByTenant)) {
+		own, stateFile := client, options.StateFile
+		if name != client.Tenant {
+			own.Tenant, stateFile = name, stateFile+"."+name
+		}
+		added, err := importUnits(ctx, own, unitsByTenant[name], stateFile, progress)
+		result.UnitCount, result.SkippedUnitCount = result.UnitCount+added.UnitCount, result.SkippedUnitCount+added.SkippedUnitCount
+		if result.SampleCount += added.SampleCount; err != nil && !errors.Is(err, backup.ErrSamplesRefused) {
+			return result, err
+		}
+		refusals = append(refusals, err)
+	}
+	return result, errors.Join(refusals...)
+}
+
+// groupByTenant returns units by the api.Client.Tenant that imports them.
+func groupByTenant(ctx context.Context, client api.Client, units []unit) (map[string][]unit, error) {
+	byTenant := map[string][]unit{}
+	for _, next := range units {
+		name := cmp.Or(client.Tenant, next.source.tenantName)
+		byTenant[name] = append(byTenant[name], next)
+	}
+	for name := range byTenant {
+		own := client
+		own.Tenant = name
+		if err := own.CheckTenant(ctx); errors.Is(err, api.ErrTenantIgnored) && client.Tenant == "" {
+			return map[string][]unit{"": units}, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return byTenant, nil
+}
+
+func importUnits(ctx context.Context, client api.Client, units []unit, stateFile string, progress *backup.Progress) (result Result, err error) {
+	uploader, err := backup.NewUploader(ctx, client, progress)
 	if err != nil {
 		return result, err
 	}
@@ -70,7 +117,7 @@ func Import(ctx context.Context, client api.Client, options Options, progress *b
 	if err != nil {
 		return result, err
 	}
-	state, err := readState(options.StateFile, uploader.GetHistoryID())
+	state, err := readState(stateFile, uploader.GetHistoryID())
 	if err != nil {
 		return result, err
 	}

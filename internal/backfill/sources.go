@@ -23,13 +23,15 @@ type source struct {
 	// name is the labels of meta.json or, if isLabeled is false, the directory of the blocks.
 	name      string
 	isLabeled bool
+	// tenantName is the value of tenantLabel.
+	tenantName string
 	// addedLabels is given to each series that lacks them.
 	addedLabels map[string]string
 }
 
 func newSource(directory string, blockLabels, externalLabels map[string]string) source {
 	builder := labels.NewBuilder(labels.FromMap(blockLabels)).Del(shardLabels...)
-	created := source{name: directory, isLabeled: !builder.Labels().IsEmpty()}
+	created := source{name: directory, tenantName: blockLabels[tenantLabel], isLabeled: !builder.Labels().IsEmpty()}
 	if created.isLabeled {
 		created.name = builder.Labels().String()
 	}

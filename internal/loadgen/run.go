@@ -115,7 +115,7 @@ func runWorkload(ctx context.Context, config Config, f *fleet.Fleet, mix *querym
 	if err != nil {
 		return nil, err
 	}
-	if config.AlertmanagerListen != "" {
+	if config.AlertmanagerListen != "" && config.Tenants == 0 { // The probe rules read the series of no tenant.
 		e.pages = newPageReceiver(e.recorder)
 		if err := e.pages.listenForPages(ctx, config.AlertmanagerListen, &r.goroutines); err != nil {
 			return nil, err

@@ -346,12 +346,21 @@ func TestSecondTenantIsNotImportedIntoTheSeriesOfTheFirst(t *testing.T) {
 		})
 	}
 	for range 2 {
-		requireImport(t, cluster, blocks[0])
+		requireImport(t, cluster, blocks[0], "--tenant", "anonymous")
 	}
 	expected := querySum(t, cluster, "count_over_time(load[1d])", start+hour-minute)
-	output, err := runImport(t, cluster, blocks[1])
+	output, err := runImport(t, cluster, blocks[1], "--tenant", "anonymous")
 	require.Error(t, err)
 	require.Contains(t, output, "import-sources-merge")
-	requireImport(t, cluster, blocks[1], "--external-label", "tenant=1")
+	requireImport(t, cluster, blocks[1], "--tenant", "anonymous", "--external-label", "tenant=1")
+
+	// Without --tenant, each block keeps its own.
+	requireImport(t, cluster, blocks...)
 	require.Equal(t, expected, querySum(t, cluster, `count_over_time(load{tenant=""}[1d])`, start+hour-minute))
+	second := querySum(t, cluster, `count_over_time(load{tenant="1"}[1d])`, start+hour-minute)
+	for name, count := range map[string]float64{"0": expected, "1": second} {
+		reply, err := harness.Send(http.MethodGet, cluster.URLs()[0]+"/api/v1/query?query=sum(count_over_time(load[1d]))&time="+harness.FormatTime(start+hour-minute), "", "X-Scope-OrgID", name)
+		require.NoError(t, err)
+		require.Contains(t, reply.Body, fmt.Sprintf(`,"%g"]`, count), name)
+	}
 }
