@@ -10,6 +10,7 @@
 //
 // Labels are larger than cells, so the work of a pane touches only those of new groups. A
 // Dictionary numbers the groups of a summary, and a Receiver translates other nodes' numbers to them.
+// The Dictionary of a History shares its labels with the whole process (package labelset).
 package cell
 
 import (
@@ -91,6 +92,8 @@ type Output struct {
 	Quantile float64
 	// IsUnordered allows rows in any order, which spares sorting their labels.
 	IsUnordered bool
+	// DefersLabels, which requires IsUnordered, allows a result with matrix.Matrix.GetDeferredSet in place of Labels.
+	DefersLabels bool
 }
 
 // Projection derives the cells of one summary from those of a more detailed
@@ -111,16 +114,7 @@ type Projection struct {
 	Panes int
 }
 
-// appendGroupLabels appends the encoded labels of the group that Regroup merges source into.
-func (p *Projection) appendGroupLabels(buffer []byte, source labels.Labels) []byte {
-	for data := getLabelData(source); len(data) > 0; {
-		nameStart, nameEnd := locateText(data, 0)
-		_, valueEnd := locateText(data, nameEnd)
-		name := data[nameStart:nameEnd]
-		if isListed := slices.Contains(p.Grouping, name) || p.Without && name == model.MetricNameLabel; isListed != p.Without {
-			buffer = append(buffer, data[:valueEnd]...)
-		}
-		data = data[valueEnd:]
-	}
-	return buffer
+// keepsLabel reports whether the groups that Regroup merges agree on the label with a name.
+func (p *Projection) keepsLabel(name string) bool {
+	return p.Without != (slices.Contains(p.Grouping, name) || p.Without && name == model.MetricNameLabel)
 }

@@ -2,7 +2,9 @@ package cell
 
 import (
 	"math"
+	"slices"
 
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
 	"panedb/internal/wire"
 )
@@ -24,14 +26,12 @@ func (t *Table) Encode(encoder *wire.Encoder) { t.EncodeFor(encoder, nil) }
 
 // EncodeFor is Encode for a Receiver that has the labels of the known groups.
 func (t *Table) EncodeFor(encoder *wire.Encoder, known KnownGroups) {
-	encoder.Byte(tableFormatVersion)
-	encoder.Bool(t != nil)
 	if t == nil {
+		encoder.Byte(tableFormatVersion)
+		encoder.Bool(false)
 		return
 	}
-	encoder.Byte(byte(t.spec.Merge))
-	encoder.Count(max(t.spec.K, 0))
-	EncodeSteps(encoder, t.steps)
+	encodeTableHeader(encoder, t.spec, t.steps)
 	groups, indexes := t.listOccupiedGroups()
 	headers, size := t.listRowHeaders(indexes)
 	groups.encode(encoder, known, size)
@@ -46,6 +46,71 @@ func (t *Table) EncodeFor(encoder *wire.Encoder, known KnownGroups) {
 		page.encode(encoder, first+int(header.from), first+int(header.from)+header.countCells())
 	}
 }
+
+func encodeTableHeader(encoder *wire.Encoder, spec Spec, steps matrix.Steps) {
+	encoder.Byte(tableFormatVersion)
+	encoder.Bool(true)
+	encoder.Byte(byte(spec.Merge))
+	encoder.Count(max(spec.K, 0))
+	EncodeSteps(encoder, steps)
+}
+
+// EncodePanes appends consecutive panes as Table.Encode does, at the epoch with the given number. It
+// copies one row at a time. It reports false, and encoder is invalid, unless h holds them until the end.
+func (h *History) EncodePanes(encoder *wire.Encoder, epoch uint64, panes matrix.Steps) (isComplete bool) {
+	reader, numbers, size := h.beginEncoding(epoch, panes)
+	if reader == nil {
+		return false
+	}
+	encodeTableHeader(encoder, h.spec, panes)
+	view := reader.dictionary.labels.GetView()
+	groupList{count: len(numbers), getSet: func(i int) labelset.Set { return view.GetSet(numbers[i]) }}.encode(encoder, nil, size)
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	packed := make([]packedCell, panes.Count)
+	reader.cellCount = yieldCellCount // A write may have come since beginEncoding.
+	for _, number := range numbers {
+		if reader.countRows(1) != nil {
+			return false
+		}
+		// The row is empty if its first cell came after the epoch.
+		cells, header := reader.mergeSources(reader.listGroups([]int32{number})), rowHeader{count: 1}
+		if from, to := findOccupiedRange(cells, 0, panes.Count); from < to {
+			header = rowHeader{int32(from), int32(to - from), isConstant(cells, from, packed[:to-from])}
+		}
+		if panes.Count > 1 {
+			header.encode(encoder)
+		}
+		ReserveBytes(encoder, encodedCellBytes[h.spec.Merge]*header.countCells())
+		cells.encode(encoder, int(header.from), int(header.from)+header.countCells())
+	}
+	return true
+}
+
+// beginEncoding returns the groups that may have cells in panes, and the approximate size of their rows. reader is nil unless h holds the panes.
+func (h *History) beginEncoding(epoch uint64, panes matrix.Steps) (reader *rowReader, numbers []int32, size int) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	view := h.NewView(Projection{})
+	if view.findCovered(epoch, panes) != panes {
+		return nil, nil, 0
+	}
+	reader, numbers = newRowReader(view, nil, epoch, panes), make([]int32, 0, len(h.numbers))
+	reader.mayYield = true
+	for group, number := range h.numbers {
+		if !reader.mayHaveCells(number) {
+			continue
+		}
+		cellCount := 1
+		if slices.ContainsFunc(reader.segments, func(s segment) bool { return s.getRow(group).form != constantRow }) {
+			cellCount = panes.Count
+		}
+		numbers, size = append(numbers, number), size+rowHeaderBytes+cellCount*encodedCellBytes[h.spec.Merge]
+	}
+	return reader, numbers, size
+}
+
+const rowHeaderBytes = 4
 
 // encodedCellBytes is the size that the encoding of a cell seldom exceeds.
 var encodedCellBytes = [...]int{Rows: 9, Sum: 18, Count: 2, Min: 9, Max: 9, TopK: 64, BottomK: 64, Sketch: 64}
@@ -85,7 +150,6 @@ func decodeRowHeader(decoder *wire.Decoder, stepCount int) rowHeader {
 
 // listRowHeaders returns the headers of some groups, or nil in a table of one step, and the approximate size of their rows.
 func (t *Table) listRowHeaders(groups []int32) (headers []rowHeader, size int) {
-	const headerBytes = 4
 	if t.steps.Count == 1 {
 		return nil, len(groups) * encodedCellBytes[t.spec.Merge]
 	}
@@ -95,7 +159,7 @@ func (t *Table) listRowHeaders(groups []int32) (headers []rowHeader, size int) {
 		page, first := t.cells.locate(int(group))
 		from, to := t.getOccupiedRange(int(group))
 		headers[i] = rowHeader{int32(from), int32(to - from), isConstant(page, first+from, packed[:to-from])}
-		size += headerBytes + headers[i].countCells()*encodedCellBytes[t.spec.Merge]
+		size += rowHeaderBytes + headers[i].countCells()*encodedCellBytes[t.spec.Merge]
 	}
 	return headers, size
 }
@@ -120,7 +184,7 @@ func DecodeTable(decoder *wire.Decoder) *Table {
 		return nil
 	}
 	d := NewDictionary()
-	defer d.update(func() { d.translations = nil })
+	defer d.update(func(*labelset.Writer) { d.translations = nil })
 	return (&Receiver{dictionary: d}).mergeTableBody(nil, decoder, maxDecodedCells)
 }
 

@@ -7,14 +7,14 @@ import (
 	"sync/atomic"
 	"weak"
 
-	"github.com/prometheus/prometheus/model/labels"
+	"panedb/internal/labelset"
 )
 
 // Numbering is an append-only list of label sets. It is safe for concurrent use.
 type Numbering interface {
 	// GetID returns a result of NewNumberingID, or 0 if no later table will have this Numbering.
 	GetID() uint64
-	GetLabels(number int32) labels.Labels
+	GetSet(number int32) labelset.Set
 }
 
 // NewNumberingID returns a random ID, so that no other node or process has used it.
@@ -24,10 +24,9 @@ func NewNumberingID() uint64 { return max(rand.Uint64(), 1) }
 // histories that share it exchange groups by number. It never drops a group, so its holder
 // replaces it once most are unused. It is safe for concurrent use.
 type Dictionary struct {
-	id uint64
-	// published is a copy of list, for readers without the mutex.
-	published                 atomic.Pointer[labelList]
-	labelBytes, postingsBytes atomic.Int64
+	id                              uint64
+	labels                          labelset.List
+	translationBytes, postingsBytes atomic.Int64
 	// usedCount is the most groups that one table or history has had since TakeUsage.
 	usedCount atomic.Int64
 
@@ -35,8 +34,6 @@ type Dictionary struct {
 	histories    []weak.Pointer[History]
 
 	mutex sync.Mutex
-	list  labelList
-	index labelIndex
 	// translations lists, per sender, the most recently used first.
 	translations map[uint32][]*translation
 
@@ -50,22 +47,16 @@ type Dictionary struct {
 }
 
 // NewDictionary returns a Dictionary with no groups.
-func NewDictionary() *Dictionary {
-	d := &Dictionary{id: NewNumberingID()}
-	d.published.Store(&labelList{})
-	return d
-}
+func NewDictionary() *Dictionary { return &Dictionary{id: NewNumberingID()} }
 
 // GetID implements Numbering.
 func (d *Dictionary) GetID() uint64 { return d.id }
 
-// GetLabels implements Numbering.
-func (d *Dictionary) GetLabels(number int32) labels.Labels {
-	return d.published.Load().getLabels(int(number))
-}
+// GetSet implements Numbering.
+func (d *Dictionary) GetSet(number int32) labelset.Set { return d.labels.GetView().GetSet(number) }
 
 // CountGroups returns the number of label sets.
-func (d *Dictionary) CountGroups() int { return len(d.published.Load().locations) }
+func (d *Dictionary) CountGroups() int { return d.labels.GetView().RowCount() }
 
 // GetUnsharedBytes returns the approximate heap size, or 0 if the sizes of histories include it.
 func (d *Dictionary) GetUnsharedBytes() int64 {
@@ -76,7 +67,7 @@ func (d *Dictionary) GetUnsharedBytes() int64 {
 }
 
 func (d *Dictionary) getBytes() int64 {
-	bytes := d.labelBytes.Load() + d.postingsBytes.Load()
+	bytes := d.labels.GetBytes() + d.translationBytes.Load() + d.postingsBytes.Load()
 	d.regroupings.visitValues(func(g *regrouping) {
 		bytes += g.dictionary.getBytes() + 4*int64(d.CountGroups()+g.dictionary.CountGroups())
 	})
@@ -114,38 +105,26 @@ func (d *Dictionary) recordUsage(groupCount int) {
 }
 
 // update calls modify with the mutex held, and publishes the groups that it adds.
-func (d *Dictionary) update(modify func()) {
+func (d *Dictionary) update(modify func(*labelset.Writer)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	modify()
-	if len(d.list.locations) != d.CountGroups() {
-		list := d.list
-		d.published.Store(&list)
-	}
-	bytes := d.list.chunkBytes + 12*cap(d.list.locations) + 8*len(d.index.slots)
+	d.labels.Update(modify)
+	bytes := 0
 	for _, translations := range d.translations {
 		for _, t := range translations {
 			bytes += 4 * cap(t.numbers)
 		}
 	}
-	d.labelBytes.Store(int64(bytes))
+	d.translationBytes.Store(int64(bytes))
 }
 
-// addLabels returns the number of set, which it copies if it is new. Only the argument of update calls it.
-func (d *Dictionary) addLabels(set labels.Labels) int32 {
-	number := d.index.findOrInsert(set, len(d.list.locations), d.list.getLabels)
-	if number == len(d.list.locations) {
-		d.list.appendLabels(set)
-	}
-	return int32(number)
-}
-
-// numberGroups returns the numbers of count label sets. A set need only be valid until the next call of getLabels.
-func (d *Dictionary) numberGroups(count int, getLabels func(index int) labels.Labels) []int32 {
+// numberGroups returns the numbers of count label sets. A set need only be valid until the next call of getSet.
+func (d *Dictionary) numberGroups(count int, getSet func(index int) labelset.Set) []int32 {
 	numbers := make([]int32, count)
-	d.update(func() {
+	d.update(func(writer *labelset.Writer) {
+		writer.Reserve(count - writer.CountSets())
 		for i := range numbers {
-			numbers[i] = d.addLabels(getLabels(i))
+			numbers[i] = writer.Insert(getSet(i))
 		}
 	})
 	return numbers
@@ -155,7 +134,7 @@ func (d *Dictionary) numberGroups(count int, getLabels func(index int) labels.La
 func (d *Dictionary) getRanks() labelRanks {
 	d.rankMutex.Lock()
 	defer d.rankMutex.Unlock()
-	list := d.published.Load()
-	d.ranks = d.ranks.extendTo(len(list.locations), list.getLabels)
+	view := d.labels.GetView()
+	d.ranks = d.ranks.extendTo(view.RowCount(), view.GetSet)
 	return d.ranks
 }

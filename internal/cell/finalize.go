@@ -3,8 +3,7 @@ package cell
 import (
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
 )
 
@@ -24,11 +23,11 @@ func (t *Table) Finalize(output Output) (*matrix.Matrix, error) {
 	}
 	groups, indexes := t.listOccupiedGroups()
 	groups.numberingID = numberingID
-	result, rows := groups.newMatrix(t.steps, output, t.dictionary.getRanks)
+	result, rows := groups.newMatrix(t.steps, output, t.dictionary.labels.GetView().GetSet, t.dictionary.getRanks)
 	for i, row := range rows {
 		page, first := t.cells.locate(int(indexes[i]))
 		if !page.finalize(result.Row(int(row)), first, 1, output) {
-			return nil, newDuplicateError(result.Labels[row])
+			return nil, newDuplicateError(result.GetSet(int(row)))
 		}
 		if err := finalizeHistograms(result, int(row), page, first, output); err != nil {
 			return nil, err
@@ -39,27 +38,24 @@ func (t *Table) Finalize(output Output) (*matrix.Matrix, error) {
 
 // newMatrix returns a matrix of the distinct, numbered groups, and the row of
 // each group. The caller sets every point.
-func (g groupList) newMatrix(steps matrix.Steps, output Output, getRanks func() labelRanks) (result *matrix.Matrix, rows []int32) {
+func (g groupList) newMatrix(steps matrix.Steps, output Output, getNumberedSet func(number int32) labelset.Set, getRanks func() labelRanks) (result *matrix.Matrix, rows []int32) {
 	if output.IsUnordered {
 		rows = listIntegers(0, g.count)
 	} else {
 		rows = getRanks().listRows(g.numbers)
 	}
-	result = &matrix.Matrix{Steps: steps, Labels: make([]labels.Labels, g.count), Values: make([]float64, g.count*steps.Count)}
+	result = &matrix.Matrix{Steps: steps, Values: make([]float64, g.count*steps.Count), Numbering: g.numberingID, Numbers: make([]int32, g.count), GetDeferredSet: getNumberedSet}
 	for i, row := range rows {
-		result.Labels[row] = g.getLabels(i)
+		result.Numbers[row] = g.numbers[i]
 	}
-	if g.numberingID != 0 {
-		result.Numbering, result.Numbers = g.numberingID, make([]int32, g.count)
-		for i, row := range rows {
-			result.Numbers[row] = g.numbers[i]
-		}
+	if !output.DefersLabels {
+		result = result.ExpandLabels()
 	}
 	return result, rows
 }
 
-func newDuplicateError(set labels.Labels) error {
-	return ErrDuplicateLabelSet.Errorf("vector cannot contain metrics with the same labelset: %s", set)
+func newDuplicateError(set labelset.Set) error {
+	return ErrDuplicateLabelSet.Errorf("vector cannot contain metrics with the same labelset: %s", set.GetLabels())
 }
 
 // listIntegers returns the integers in [from, to).
@@ -76,33 +72,50 @@ func Concatenate(steps matrix.Steps, parts []*matrix.Matrix, output Output) *mat
 	if len(parts) < 2 || !output.IsUnordered {
 		return matrix.Concatenate(steps, parts)
 	}
-	numbering := parts[0].Numbering
-	if numbering == 0 || slices.ContainsFunc(parts, func(part *matrix.Matrix) bool { return part.Numbering != numbering || part.Histograms != nil }) {
-		sorted := make([]*matrix.Matrix, len(parts))
-		for i, part := range parts {
-			sorted[i] = part.SortRows()
-		}
-		return matrix.Concatenate(steps, sorted)
-	}
-	// rows has the row of each number, plus one.
-	var rows []int32
-	numbers, sets := make([]int32, 0, parts[0].RowCount()), make([]labels.Labels, 0, parts[0].RowCount())
-	for _, part := range parts {
-		for row, number := range part.Numbers {
-			rows = ensureLength(rows, int(number)+1)
-			if rows[number] == 0 {
-				numbers, sets = append(numbers, number), append(sets, part.Labels[row])
-				rows[number] = int32(len(numbers))
-			}
-		}
-	}
-	result := matrix.New(steps, sets)
-	result.Numbering, result.Numbers = numbering, numbers
-	for _, part := range parts {
+	result, rows := uniteRows(parts)
+	result.Steps, result.Values = steps, make([]float64, result.RowCount()*steps.Count)
+	matrix.FillAbsent(result.Values)
+	for i, part := range parts {
 		offset := steps.CountThrough(part.Steps.Start - 1)
-		for row, number := range part.Numbers {
-			copy(result.Row(int(rows[number]) - 1)[offset:], part.Row(row))
+		for partRow, row := range rows[i] {
+			result.CopyRow(int(row), offset, part, partRow)
 		}
 	}
-	return result
+	if output.DefersLabels {
+		return result
+	}
+	return result.ExpandLabels()
+}
+
+// uniteRows returns the distinct rows of parts with deferred labels, and for each part the indexes of its rows in them.
+// It reads no label if the parts have one numbering.
+func uniteRows(parts []*matrix.Matrix) (result *matrix.Matrix, rows [][]int32) {
+	rows = make([][]int32, len(parts))
+	numbering := parts[0].Numbering
+	if numbering == 0 || slices.ContainsFunc(parts, func(part *matrix.Matrix) bool { return part.Numbering != numbering }) {
+		d := NewDictionary()
+		d.labels.Share()
+		for i, part := range parts {
+			rows[i] = d.numberGroups(part.RowCount(), part.GetSet)
+		}
+		return &matrix.Matrix{Numbers: listIntegers(0, d.CountGroups()), GetDeferredSet: d.labels.GetView().GetSet}, rows
+	}
+	// origin locates a number in the first part that has it. row is its row in the result, plus one.
+	type origin struct{ row, part, partRow int32 }
+	var origins []origin
+	result = &matrix.Matrix{Numbering: numbering, Numbers: make([]int32, 0, parts[0].RowCount())}
+	for i, part := range parts {
+		rows[i] = make([]int32, len(part.Numbers))
+		for partRow, number := range part.Numbers {
+			if origins = ensureLength(origins, int(number)+1); origins[number].row == 0 {
+				result.Numbers = append(result.Numbers, number)
+				origins[number] = origin{int32(len(result.Numbers)), int32(i), int32(partRow)}
+			}
+			rows[i][partRow] = origins[number].row - 1
+		}
+	}
+	result.GetDeferredSet = func(number int32) labelset.Set {
+		return parts[origins[number].part].GetSet(int(origins[number].partRow))
+	}
+	return result, rows
 }

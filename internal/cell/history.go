@@ -6,11 +6,12 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/prometheus/prometheus/model/labels"
-
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
 )
+
+const yieldCellCount = 1 << 15
 
 // History holds the tiles of one summary at one pane width. It may hold any set of panes.
 //
@@ -19,7 +20,8 @@ import (
 // tiles: copy-on-write at the granularity of cells.
 //
 // One goroutine at a time calls Load, Absorb, Rebase, or Prepare and then Commit. The
-// other methods are concurrent, and see each Commit entirely or not at all.
+// other methods are concurrent, and see each Commit entirely or not at all. Loads, reads and encodings
+// release the mutex after about yieldCellCount cells: a writer that waits for it blocks all later readers.
 type History struct {
 	spec             Spec
 	paneWidth, phase int64
@@ -27,7 +29,12 @@ type History struct {
 	// keptEpoch, unless it is 0, is the number of an epoch that must stay readable.
 	keptEpoch atomic.Uint64
 
+	// writeMutex is held for the whole of a write, and acquired before mutex.
+	writeMutex sync.Mutex
+
 	mutex sync.RWMutex
+	// writeCount counts the writes that have begun.
+	writeCount uint64
 	// tiles is ascending by time.
 	tiles []*tile
 	// numbers has the number of each group in dictionary, and groupsByNumber the inverse, plus one.
@@ -77,9 +84,16 @@ func (g Grid) NewHistory(spec Spec, expectedPanes int, epoch topology.Epoch) *Hi
 
 func (h *History) getEpoch() topology.Epoch { return h.versions[len(h.versions)-1].epoch }
 
-// finishWrite unlocks the mutex, and must be deferred. A panic continues, but first all panes
+func (h *History) beginWrite() {
+	h.writeMutex.Lock()
+	h.mutex.Lock()
+	h.writeCount++
+}
+
+// finishWrite follows beginWrite, and must be deferred. A panic continues, but first all panes
 // are dropped, so that no reader sees a part of an update.
 func (h *History) finishWrite() {
+	defer h.writeMutex.Unlock()
 	defer h.mutex.Unlock()
 	if cause := recover(); cause != nil {
 		h.tiles, h.versions, h.changes = nil, []version{{epoch: h.getEpoch()}}, nil
@@ -124,24 +138,26 @@ func (h *History) CountRows() (count int) {
 // Load adds the panes of table that h does not hold. The table has consecutive panes,
 // and is from the epoch with the given number, which is that of h.
 func (h *History) Load(table *Table, epoch uint64) {
-	h.mutex.Lock()
+	h.beginWrite()
 	defer h.finishWrite()
 	if len(h.numbers) == 0 {
 		h.adoptDictionary(table.dictionary)
 	}
+	h.dictionary.labels.Share()
 	table = h.dictionary.convertTable(table)
 	panes := h.getGrid().GetPanes(table.steps.Start, table.steps.End())
 	from := 0
 	for _, held := range h.listHeld(panes, math.MaxUint64) {
-		h.addPanes(table, panes.Slice(from, panes.CountThrough(held.Start-1)), epoch)
+		h.addPanes(table, panes.Slice(from, panes.CountThrough(held.Start-1)), epoch, true)
 		from = panes.CountThrough(held.End())
 	}
-	h.addPanes(table, panes.Slice(from, panes.Count), epoch)
+	h.addPanes(table, panes.Slice(from, panes.Count), epoch, true)
 	h.dictionary.recordUsage(len(h.numbers))
 }
 
-// addPanes copies panes that h does not hold from a table of its dictionary.
-func (h *History) addPanes(table *Table, panes matrix.Steps, epoch uint64) {
+// addPanes copies panes that h does not hold from a table of its dictionary. With
+// mayYield it lets reads run, which see the panes only once all their cells are set.
+func (h *History) addPanes(table *Table, panes matrix.Steps, epoch uint64, mayYield bool) {
 	if panes.Count == 0 {
 		return
 	}
@@ -155,9 +171,6 @@ func (h *History) addPanes(table *Table, panes matrix.Steps, epoch uint64) {
 		if len(table.numbers) > 0 {
 			s.reserveRows(len(h.numbers))
 		}
-		for pane := range s.count {
-			s.heldSince[s.firstPane+pane] = epoch
-		}
 	}
 	var buffer packBuffer
 	for i := range segments {
@@ -167,8 +180,18 @@ func (h *History) addPanes(table *Table, panes matrix.Steps, epoch uint64) {
 				page, first := table.cells.locate(source)
 				s.setCells(group, page, first+offset+s.firstStep, &buffer)
 			}
+			if mayYield && (group+1)%(yieldCellCount/maxTilePanes) == 0 {
+				h.mutex.Unlock()
+				h.mutex.Lock() //nolint:staticcheck // The readers that waited run first.
+				h.writeCount++
+			}
 		}
 		s.trimColumns()
+	}
+	for _, s := range segments {
+		for pane := range s.count {
+			s.heldSince[s.firstPane+pane] = epoch
+		}
 	}
 }
 
@@ -208,8 +231,8 @@ func (h *History) adoptDictionary(d *Dictionary) {
 
 // translateGroups returns the number of each group in d. A second call hashes only the labels of new groups.
 func (h *History) translateGroups(d *Dictionary) []int32 {
-	getLabels := func(group int) labels.Labels { return h.dictionary.GetLabels(h.numbers[group]) }
-	return d.NewReceiver(0).translateGroups(groupList{len(h.numbers), getLabels, h.dictionary.id, h.numbers})
+	getSet := func(group int) labelset.Set { return h.dictionary.GetSet(h.numbers[group]) }
+	return d.NewReceiver(0).translateGroups(groupList{len(h.numbers), getSet, h.dictionary.id, h.numbers})
 }
 
 func (h *History) setNumbers(d *Dictionary, numbers []int32) {
@@ -222,8 +245,8 @@ func (h *History) setNumbers(d *Dictionary, numbers []int32) {
 	}
 }
 
-// Export returns a copy of consecutive panes at the newest epoch, or nil unless h holds them all.
-func (h *History) Export(panes matrix.Steps) (topology.Epoch, *Table) {
+// export returns a copy of consecutive panes at the newest epoch, or nil unless h holds them all.
+func (h *History) export(panes matrix.Steps) (topology.Epoch, *Table) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	if !slices.Equal(h.listHeld(panes, math.MaxUint64), []matrix.Steps{panes}) {
@@ -258,10 +281,10 @@ func (h *History) ListTiles() (runs []matrix.Steps) {
 }
 
 // Absorb copies the panes that h lacks from other, which has the same summary, pane
-// width and epoch. It blocks reads for only one tile at a time.
+// width and epoch.
 func (h *History) Absorb(other *History) {
 	for _, panes := range other.ListTiles() {
-		if epoch, table := other.Export(panes); table != nil {
+		if epoch, table := other.export(panes); table != nil {
 			h.Load(table, epoch.Number)
 		}
 	}
@@ -269,15 +292,15 @@ func (h *History) Absorb(other *History) {
 
 // DropPanesBefore ends the coverage of the panes before minTime.
 func (h *History) DropPanesBefore(minTime int64) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	h.beginWrite()
+	defer h.finishWrite()
 	h.dropPanesBefore(minTime)
 }
 
 // ExpirePanesBefore is DropPanesBefore for panes that may have changed in the newest update.
 func (h *History) ExpirePanesBefore(minTime int64) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	h.beginWrite()
+	defer h.finishWrite()
 	h.dropPanesBefore(minTime)
 	if last := len(h.changes) - 1; last >= 0 {
 		h.changes[last].maxUnheldTime = max(h.changes[last].maxUnheldTime, minTime-1)
@@ -292,7 +315,7 @@ func (h *History) dropPanesBefore(minTime int64) {
 
 // Rebase moves h to target without corrections. It keeps the panes for whose time isValid is true.
 func (h *History) Rebase(target topology.Epoch, isValid func(time int64) bool) {
-	h.mutex.Lock()
+	h.beginWrite()
 	defer h.finishWrite()
 	h.versions, h.changes = []version{{epoch: target}}, nil
 	h.dropPanes(func(time int64, _ uint64) bool { return time > target.Watermark || !isValid(time) })

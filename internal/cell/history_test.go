@@ -12,6 +12,7 @@ import (
 
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
+	"panedb/internal/wire"
 )
 
 // historyModel drives a History and keeps the points of every epoch.
@@ -150,6 +151,24 @@ func (m *historyModel) checkRead() {
 	}
 }
 
+// checkEncoding compares the newest panes of a recent epoch with the reference.
+func (m *historyModel) checkEncoding() {
+	position := max(len(m.epochs)-1-m.random.IntN(minVersions), 0)
+	epoch := m.epochs[position]
+	panes := GetPanes(epoch.Watermark-m.random.Int64N(6)*testPaneWidth, epoch.Watermark, testPaneWidth)
+	var encoder wire.Encoder
+	if !m.history.EncodePanes(&encoder, epoch.Number, panes) {
+		require.False(m.t, position == len(m.epochs)-1 && panes.Count == 1, "the newest pane is always held")
+		return
+	}
+	decoder := wire.NewDecoder(encoder.Bytes)
+	table := DecodeTable(decoder)
+	require.NoError(m.t, decoder.Finish())
+	result, err := table.Finalize(getOutput(m.spec))
+	require.NoError(m.t, err)
+	require.Equal(m.t, aggregatePoints(m.spec, panes, 1, m.points[position], "service", "zone"), formatMatrix(m.t, result))
+}
+
 func TestHistoryMatchesReferenceAtRecentEpochs(t *testing.T) {
 	for _, spec := range testSpecs {
 		for _, expectedPanes := range []int{1, 30} {
@@ -166,6 +185,7 @@ func TestHistoryMatchesReferenceAtRecentEpochs(t *testing.T) {
 					for range 3 {
 						m.checkRead()
 					}
+					m.checkEncoding()
 					confirmedSteps += m.checkChanges()
 				}
 				require.Greater(t, confirmedSteps, 100, "the check of changes must not be vacuous")

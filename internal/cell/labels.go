@@ -4,85 +4,20 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
-	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
 	"panedb/internal/wire"
 )
 
-// This fails to compile unless labels.Labels has the size of one string.
-var _ = [1]bool{}[unsafe.Sizeof(labels.Labels{})-unsafe.Sizeof("")]
-
-func getLabelData(set labels.Labels) string { return *(*string)(unsafe.Pointer(&set)) }
-
-// borrowLabels returns labels that are valid while data is unchanged.
-func borrowLabels(data []byte) labels.Labels {
-	text := wire.BorrowString(data)
-	return *(*labels.Labels)(unsafe.Pointer(&text))
-}
-
-// locateText returns the bounds of the name or value whose size is at offset.
-func locateText(data string, offset int) (start, end int) {
-	if size := int(data[offset]); size < 255 || offset+4 > len(data) {
-		return offset + 1, offset + 1 + size
-	}
-	return offset + 4, offset + 4 + (int(data[offset+1]) | int(data[offset+2])<<8 | int(data[offset+3])<<16)
-}
-
-// EncodeLabels appends a label set as it is in memory.
-//
-//	labels = uvarint(bytes) ( size name size value )*
-//	size   = 1 byte below 255 | 255 and 3 bytes, little-endian
-func EncodeLabels(encoder *wire.Encoder, set labels.Labels) { encoder.Text(getLabelData(set)) }
+// EncodeLabels is labelset.Set.Encode.
+func EncodeLabels(encoder *wire.Encoder, set labels.Labels) { labelset.FromLabels(set).Encode(encoder) }
 
 // DecodeLabels reads what EncodeLabels wrote.
-func DecodeLabels(decoder *wire.Decoder) labels.Labels { return decodeBorrowedLabels(decoder).Copy() }
-
-// decodeBorrowedLabels returns labels that alias the decoder's input.
-func decodeBorrowedLabels(decoder *wire.Decoder) labels.Labels {
-	set, offset, textCount := borrowLabels(decoder.Blob()), 0, 0
-	data := getLabelData(set)
-	for ; offset < len(data); textCount++ {
-		_, offset = locateText(data, offset)
-	}
-	if offset != len(data) || textCount%2 != 0 {
-		decoder.Failf("a label set of %d bytes has %d texts that end at byte %d", len(data), textCount, offset)
-		return labels.EmptyLabels()
-	}
-	return set
-}
-
-// maxChunkBytes bounds the memory that one retained label set keeps alive.
-const maxChunkBytes = 4 << 10
-
-// labelList holds label sets in chunks, so the garbage collector sees no pointer per set.
-// It is append-only: a copy stays valid while the original grows.
-type labelList struct {
-	locations []labelLocation
-	chunks    [][]byte
-	// freeBytes is what remains of the last chunk, and chunkBytes the size of all.
-	freeBytes, chunkBytes int
-}
-
-type labelLocation struct{ chunk, start, end uint32 }
-
-func (l *labelList) getLabels(number int) labels.Labels {
-	location := l.locations[number]
-	return borrowLabels(l.chunks[location.chunk][location.start:location.end])
-}
-
-func (l *labelList) appendLabels(set labels.Labels) {
-	data := getLabelData(set)
-	if len(data) > l.freeBytes || l.chunks == nil {
-		l.freeBytes = max(len(data), min(l.chunkBytes, maxChunkBytes))
-		l.chunks, l.chunkBytes = append(l.chunks, make([]byte, l.freeBytes)), l.chunkBytes+l.freeBytes
-	}
-	chunk := len(l.chunks) - 1
-	start := len(l.chunks[chunk]) - l.freeBytes
-	l.freeBytes -= copy(l.chunks[chunk][start:], data)
-	l.locations = append(l.locations, labelLocation{uint32(chunk), uint32(start), uint32(start + len(data))})
+func DecodeLabels(decoder *wire.Decoder) labels.Labels {
+	return labelset.Decode(decoder).GetLabels().Copy()
 }
 
 var labelSeed = maphash.MakeSeed()
@@ -100,7 +35,7 @@ func (x *labelIndex) findOrInsert(set labels.Labels, newIndex int, getLabels fun
 	if 4*(x.count+1) > 3*len(x.slots) {
 		x.growSlots()
 	}
-	hash, mask := maphash.String(labelSeed, getLabelData(set))>>32, uint64(len(x.slots)-1)
+	hash, mask := maphash.Comparable(labelSeed, set)>>32, uint64(len(x.slots)-1)
 	slot := hash & mask
 	for ; x.slots[slot] != 0; slot = (slot + 1) & mask {
 		if index := int(uint32(x.slots[slot])) - 1; x.slots[slot]>>32 == hash && getLabels(index) == set {
@@ -134,7 +69,7 @@ type labelRanks []int32
 const noRank = -1
 
 // extendTo returns the ranks of the numbers below count. It sorts only the new ones.
-func (r labelRanks) extendTo(count int, getLabels func(number int) labels.Labels) labelRanks {
+func (r labelRanks) extendTo(count int, getSet func(number int32) labelset.Set) labelRanks {
 	if count == len(r) {
 		return r
 	}
@@ -146,8 +81,9 @@ func (r labelRanks) extendTo(count int, getLabels func(number int) labels.Labels
 	}
 	order = slices.DeleteFunc(order, func(number int32) bool { return number == noRank })
 	sets, added := make([]labels.Labels, count-len(r)), make([]int, count-len(r))
+	var expander labelset.Expander
 	for i := range sets {
-		sets[i], added[i] = getLabels(len(r)+i), i
+		sets[i], added[i] = expander.Expand(getSet(int32(len(r)+i))), i
 	}
 	matrix.SortByLabels(added, sets)
 	extended, rank := slices.Repeat(labelRanks{noRank}, count), int32(0)
@@ -157,7 +93,7 @@ func (r labelRanks) extendTo(count int, getLabels func(number int) labels.Labels
 		}
 	}
 	for _, i := range added {
-		lowerCount, _ := slices.BinarySearchFunc(order, sets[i], func(number int32, set labels.Labels) int { return labels.Compare(getLabels(int(number)), set) })
+		lowerCount, _ := slices.BinarySearchFunc(order, labelset.FromLabels(sets[i]), func(number int32, set labelset.Set) int { return labelset.Compare(getSet(number), set) })
 		assignRanks(order[:lowerCount]...)
 		assignRanks(int32(len(r) + i))
 		order = order[lowerCount:]

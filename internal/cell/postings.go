@@ -4,33 +4,75 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"panedb/internal/labelset"
 )
 
-// labelPostings lists, per value of one label, the ascending groups below
-// groupCount. Groups without the label are under the empty value.
+// labelPostings chains the groups with equal values of one label. Groups without the label have the empty value.
 type labelPostings struct {
-	byValue    map[string][]int32
-	groupCount int
+	// values numbers the values, each as a set of at most one label. chains is parallel to it.
+	values labelset.List
+	chains []groupChain
+	// previousGroups has, for each group, the next lower one with its value, or -1.
+	previousGroups []int32
 }
 
-func (p *labelPostings) getBytes() int64 { return int64(64*len(p.byValue) + 5*p.groupCount) }
+type groupChain struct{ lastGroup, groupCount int32 }
+
+func (p *labelPostings) getBytes() int64 {
+	return p.values.GetBytes() + int64(8*cap(p.chains)+4*cap(p.previousGroups))
+}
+
+func (p *labelPostings) appendGroups(groups []int32, chain groupChain) []int32 {
+	groups = slices.Grow(groups, int(chain.groupCount))
+	for group := chain.lastGroup; group >= 0; group = p.previousGroups[group] {
+		groups = append(groups, group)
+	}
+	return groups
+}
+
+func (p *labelPostings) findChain(name, value string) groupChain {
+	chain, set := groupChain{lastGroup: -1}, labels.EmptyLabels()
+	if value != "" {
+		set = labels.FromStrings(name, value)
+	}
+	p.values.Update(func(writer *labelset.Writer) {
+		if number, found := writer.Find(labelset.FromLabels(set)); found {
+			chain = p.chains[number]
+		}
+	})
+	return chain
+}
 
 // getPostings indexes a label name on its first use, and new groups on the next. It requires d.postingsMutex.
-func (d *Dictionary) getPostings(name string) map[string][]int32 {
+func (d *Dictionary) getPostings(name string) *labelPostings {
 	if d.postings == nil {
 		d.postings = map[string]*labelPostings{}
 	}
 	if d.postings[name] == nil {
-		d.postings[name] = &labelPostings{byValue: map[string][]int32{}}
+		d.postings[name] = &labelPostings{}
+		d.postings[name].values.Share()
 	}
-	postings, list := d.postings[name], d.published.Load()
-	oldBytes := postings.getBytes()
-	for ; postings.groupCount < len(list.locations); postings.groupCount++ {
-		value := list.getLabels(postings.groupCount).Get(name)
-		postings.byValue[value] = append(postings.byValue[value], int32(postings.groupCount))
-	}
-	d.postingsBytes.Add(postings.getBytes() - oldBytes)
-	return postings.byValue
+	p, view := d.postings[name], d.labels.GetView()
+	oldBytes := p.getBytes()
+	p.values.Update(func(writer *labelset.Writer) {
+		var buffer []byte
+		p.previousGroups = slices.Grow(p.previousGroups, view.RowCount()-len(p.previousGroups))
+		for group := int32(len(p.previousGroups)); int(group) < view.RowCount(); group++ {
+			set := view.GetSet(group).SelectLabels(&buffer, func(other string) bool { return other == name })
+			if set.GetValue(name) == "" {
+				set = labelset.Set{}
+			}
+			number := writer.Insert(set)
+			if int(number) == len(p.chains) {
+				p.chains = append(p.chains, groupChain{lastGroup: -1})
+			}
+			p.previousGroups = append(p.previousGroups, p.chains[number].lastGroup)
+			p.chains[number] = groupChain{group, p.chains[number].groupCount + 1}
+		}
+	})
+	d.postingsBytes.Add(p.getBytes() - oldBytes)
+	return p
 }
 
 // findGroups returns, ascending, the groups in [from, to) that satisfy every matcher.
@@ -40,9 +82,24 @@ func (d *Dictionary) findGroups(filter []*labels.Matcher, from, to int) (groups 
 	} else {
 		groups = listIntegers(from, to)
 	}
+	view := d.labels.GetView()
+	var buffer []labels.Label
 	return slices.DeleteFunc(groups, func(group int32) bool {
-		return int(group) >= to || slices.ContainsFunc(filter, func(matcher *labels.Matcher) bool { return !matcher.Matches(d.GetLabels(group).Get(matcher.Name)) })
+		if int(group) >= to || len(filter) == 0 {
+			return int(group) >= to
+		}
+		buffer = view.GetSet(group).ReadLabels(buffer)
+		return slices.ContainsFunc(filter, func(matcher *labels.Matcher) bool { return !matcher.Matches(findValue(buffer, matcher.Name)) })
 	})
+}
+
+func findValue(set []labels.Label, name string) string {
+	for _, label := range set {
+		if label.Name == name {
+			return label.Value
+		}
+	}
+	return ""
 }
 
 // findCandidates returns the groups of the most selective equality matcher or,
@@ -50,22 +107,27 @@ func (d *Dictionary) findGroups(filter []*labels.Matcher, from, to int) (groups 
 func (d *Dictionary) findCandidates(filter []*labels.Matcher) []int32 {
 	d.postingsMutex.Lock()
 	defer d.postingsMutex.Unlock()
-	var candidates []int32
-	hasEquality := false
+	var best *labelPostings
+	var bestChain groupChain
 	for _, matcher := range filter {
 		if matcher.Type != labels.MatchEqual {
 			continue
 		}
-		if matched := d.getPostings(matcher.Name)[matcher.Value]; !hasEquality || len(matched) < len(candidates) {
-			candidates, hasEquality = matched, true
+		postings := d.getPostings(matcher.Name)
+		if chain := postings.findChain(matcher.Name, matcher.Value); best == nil || chain.groupCount < bestChain.groupCount {
+			best, bestChain = postings, chain
 		}
 	}
-	if hasEquality {
-		return slices.Clone(candidates)
+	var candidates []int32
+	if best != nil {
+		candidates = best.appendGroups(nil, bestChain)
+		slices.Reverse(candidates)
+		return candidates
 	}
-	for value, matched := range d.getPostings(filter[0].Name) {
-		if filter[0].Matches(value) {
-			candidates = append(candidates, matched...)
+	postings := d.getPostings(filter[0].Name)
+	for number, chain := range postings.chains {
+		if filter[0].Matches(postings.values.GetView().GetSet(int32(number)).GetValue(filter[0].Name)) {
+			candidates = postings.appendGroups(candidates, chain)
 		}
 	}
 	slices.Sort(candidates)

@@ -1,10 +1,10 @@
 package cell
 
 import (
+	"errors"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
 	"panedb/internal/sketch"
 )
@@ -30,11 +30,18 @@ type rowReader struct {
 	// hasHistograms makes finalizeRow leave the cells of its row in lastRow.
 	hasHistograms bool
 	lastRow       storage
+
+	// With mayYield, the reader releases the mutex whenever it has read yieldCellCount cells.
+	// dictionary and writeCount are those of the History when it last acquired it.
+	mayYield   bool
+	cellCount  int
+	dictionary *Dictionary
+	writeCount uint64
 }
 
 func newRowReader(view *View, selected *selection, epoch uint64, steps matrix.Steps) *rowReader {
 	h := view.history
-	r := &rowReader{View: view, selection: selected, epoch: epoch, steps: steps, stepStride: 1, hasHistograms: h.hasHistograms}
+	r := &rowReader{View: view, selection: selected, epoch: epoch, steps: steps, stepStride: 1, hasHistograms: h.hasHistograms, dictionary: h.dictionary, writeCount: h.writeCount}
 	for _, version := range slices.Backward(h.versions[h.findVersion(epoch)+1:]) {
 		if version.undo != nil {
 			r.undos = append(r.undos, version.undo)
@@ -50,6 +57,28 @@ func newRowReader(view *View, selected *selection, epoch uint64, steps matrix.St
 	}
 	r.segments = h.listSegments(r.sourceSteps)
 	return r
+}
+
+// errReadInterrupted reports a write, while a reader had yielded, after which the History lacks what the read needs.
+var errReadInterrupted = errors.New("a write has removed cells of the read")
+
+// countRows precedes the reading of that many source rows, and may release the mutex.
+func (r *rowReader) countRows(rowCount int) error {
+	if r.cellCount += rowCount * r.sourceSteps.Count; !r.mayYield || r.cellCount < yieldCellCount {
+		return nil
+	}
+	h := r.history
+	h.mutex.RUnlock()
+	h.mutex.RLock()
+	if r.cellCount = 0; h.writeCount == r.writeCount {
+		return nil
+	}
+	if h.dictionary != r.dictionary || r.findCovered(r.epoch, r.steps) != r.steps {
+		return errReadInterrupted
+	}
+	*r = *newRowReader(r.View, r.selection, r.epoch, r.steps)
+	r.mayYield = true
+	return nil
 }
 
 // resetScratch makes *scratch an array of count empty cells.
@@ -69,10 +98,10 @@ func (r *rowReader) mayHaveCells(source int32) bool {
 	return group >= 0 && (hasCells(r.segments, group) || r.hasUndo(group))
 }
 
-// listGroups returns the groups of the History that an output merges. They are valid until the next call.
-func (r *rowReader) listGroups(output int32) []int32 {
+// listGroups returns the groups of the History that have the numbers sources. They are valid until the next call.
+func (r *rowReader) listGroups(sources []int32) []int32 {
 	r.groups = r.groups[:0]
-	for _, source := range r.getSources(int(output)) {
+	for _, source := range sources {
 		if group := r.history.findGroup(source); group >= 0 {
 			r.groups = append(r.groups, int32(group))
 		}
@@ -84,11 +113,16 @@ func (r *rowReader) listGroups(output int32) []int32 {
 // order, which is nearly that of their cells in memory.
 func (r *rowReader) readValues(outputs []int32, output Output) (*matrix.Matrix, error) {
 	selector := r.selector.Load()
-	groups := groupList{len(outputs), func(i int) labels.Labels { return selector.target.GetLabels(r.numbers[outputs[i]]) }, selector.numberingID, outputs}
-	result, rows := groups.newMatrix(r.steps, output, selector.getRanks)
+	view, numbers := selector.target.labels.GetView(), r.numbers
+	groups := groupList{count: len(outputs), numberingID: selector.numberingID, numbers: outputs}
+	result, rows := groups.newMatrix(r.steps, output, func(number int32) labelset.Set { return view.GetSet(numbers[number]) }, selector.getRanks)
 	for i, row := range rows {
-		if !r.finalizeRow(result.Row(int(row)), r.listGroups(outputs[i]), output) {
-			return nil, newDuplicateError(result.Labels[row])
+		sources := r.getSources(int(outputs[i]))
+		if err := r.countRows(len(sources)); err != nil {
+			return nil, err
+		}
+		if !r.finalizeRow(result.Row(int(row)), r.listGroups(sources), output) {
+			return nil, newDuplicateError(result.GetSet(int(row)))
 		}
 		if r.hasHistograms {
 			if err := finalizeHistograms(result, int(row), r.lastRow, 0, output); err != nil {
@@ -99,32 +133,10 @@ func (r *rowReader) readValues(outputs []int32, output Output) (*matrix.Matrix, 
 	return result, nil
 }
 
-// removeEmptyRows modifies a numbered matrix in place.
-func removeEmptyRows(m *matrix.Matrix) {
-	keptCount, stepCount := 0, m.Steps.Count
-	for row := range m.Labels {
-		if m.IsRowEmpty(row) {
-			continue
-		}
-		if keptCount < row {
-			m.Labels[keptCount], m.Numbers[keptCount] = m.Labels[row], m.Numbers[row]
-			copy(m.Row(keptCount), m.Row(row))
-			if m.Histograms != nil {
-				copy(m.Histograms[keptCount*stepCount:], m.Histograms[row*stepCount:][:stepCount])
-			}
-		}
-		keptCount++
-	}
-	m.Labels, m.Numbers, m.Values = m.Labels[:keptCount], m.Numbers[:keptCount], m.Values[:keptCount*stepCount]
-	if m.Histograms != nil {
-		m.Histograms = m.Histograms[:len(m.Values)]
-	}
-}
-
 func (r *rowReader) readMembers(outputs []int32) (*matrix.Matrix, error) {
 	rows := NewTable(Spec{Merge: Rows}, r.steps)
 	for _, output := range outputs {
-		r.mergeWindows(r.mergeSources(r.listGroups(output))).(*rankStorage).copyMembers(rows)
+		r.mergeWindows(r.mergeSources(r.listGroups(r.getSources(int(output))))).(*rankStorage).copyMembers(rows)
 	}
 	return rows.Finalize(Output{})
 }
@@ -132,8 +144,8 @@ func (r *rowReader) readMembers(outputs []int32) (*matrix.Matrix, error) {
 // finalizeRow computes one output row. It reports false for a duplicate row.
 func (r *rowReader) finalizeRow(row []float64, sources []int32, output Output) bool {
 	h, panes := r.history, r.projection.Panes
-	if group := int(sources[0]); len(sources) == 1 && panes == 1 && output.Function == OutputValue && !r.hasHistograms && !r.hasUndo(group) {
-		return r.finalizeInPlace(row, group, output)
+	if len(sources) == 1 && panes == 1 && output.Function == OutputValue && !r.hasHistograms && !r.hasUndo(int(sources[0])) {
+		return r.finalizeInPlace(row, int(sources[0]), output)
 	}
 	if h.spec.Merge == Sketch {
 		sketch.SlideQuantile(row, r.listSketches(sources), r.stepStride/r.sourceStride, panes, output.Quantile, matrix.Absent)

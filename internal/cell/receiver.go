@@ -3,8 +3,7 @@ package cell
 import (
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
 	"panedb/internal/wire"
 )
@@ -118,8 +117,8 @@ func (r *Receiver) getTranslation(numberingID uint64) *translation {
 
 // groupList is the groups of a table or a matrix.
 type groupList struct {
-	count     int
-	getLabels func(index int) labels.Labels
+	count  int
+	getSet func(index int) labelset.Set
 	// numbers has count elements unless numberingID is 0.
 	numberingID uint64
 	numbers     []int32
@@ -135,14 +134,14 @@ func (g groupList) usesNumbers() bool {
 //	       | uvarint(n) true uint64(numbering ID) n*( varint(2*(number - previous number) + is new) [labels] )
 func (g groupList) encode(encoder *wire.Encoder, known KnownGroups, followingBytes int) {
 	usesNumbers, knownNumbers, size := g.usesNumbers(), known[g.numberingID], 3*g.count
-	// getLabels may have to decode, so one set stands for sampleInterval, with a margin of one.
+	// A measurement may read the pool, so one set stands for sampleInterval, with a margin of one.
 	const sampleInterval = 8
 	for i, newCount := 0, 0; i < g.count; i++ {
 		if usesNumbers && knownNumbers.contains(g.numbers[i]) {
 			continue
 		}
 		if newCount%sampleInterval == 0 {
-			size += (sampleInterval + 1) * (2 + int(g.getLabels(i).ByteSize()))
+			size += (sampleInterval + 1) * (2 + g.getSet(i).MeasurePlainBytes())
 		}
 		newCount++
 	}
@@ -151,7 +150,7 @@ func (g groupList) encode(encoder *wire.Encoder, known KnownGroups, followingByt
 	encoder.Bool(usesNumbers)
 	if !usesNumbers {
 		for i := range g.count {
-			EncodeLabels(encoder, g.getLabels(i))
+			g.getSet(i).Encode(encoder)
 		}
 		return
 	}
@@ -162,7 +161,7 @@ func (g groupList) encode(encoder *wire.Encoder, known KnownGroups, followingByt
 			encoder.Varint(2 * int64(number-previous))
 		} else {
 			encoder.Varint(2*int64(number-previous) + 1)
-			EncodeLabels(encoder, g.getLabels(i))
+			g.getSet(i).Encode(encoder)
 		}
 		previous = number
 	}
@@ -172,10 +171,11 @@ func (g groupList) encode(encoder *wire.Encoder, known KnownGroups, followingByt
 func (r *Receiver) decodeGroups(decoder *wire.Decoder) []int32 {
 	d, count := r.dictionary, decoder.Count()
 	if !decoder.Bool() {
-		return d.numberGroups(count, func(int) labels.Labels { return decodeBorrowedLabels(decoder) })
+		return d.numberGroups(count, func(int) labelset.Set { return labelset.Decode(decoder) })
 	}
 	numbers := make([]int32, count)
-	d.update(func() {
+	d.update(func(writer *labelset.Writer) {
+		writer.Reserve(len(numbers) - writer.CountSets())
 		t, foreign := r.getTranslation(decoder.Uint64()), int64(0)
 		for i := range numbers {
 			header := decoder.Varint()
@@ -185,11 +185,11 @@ func (r *Receiver) decodeGroups(decoder *wire.Decoder) []int32 {
 				return
 			}
 			if header&1 != 0 {
-				set := decodeBorrowedLabels(decoder)
+				set := labelset.Decode(decoder)
 				if decoder.Err() != nil {
 					return
 				}
-				t.addNumber(int32(foreign), d.addLabels(set))
+				t.addNumber(int32(foreign), writer.Insert(set))
 			}
 			numbers[i] = t.numbers[foreign] - 1
 		}
@@ -201,14 +201,15 @@ func (r *Receiver) decodeGroups(decoder *wire.Decoder) []int32 {
 func (r *Receiver) translateGroups(groups groupList) []int32 {
 	d := r.dictionary
 	if !groups.usesNumbers() {
-		return d.numberGroups(groups.count, groups.getLabels)
+		return d.numberGroups(groups.count, groups.getSet)
 	}
 	numbers := make([]int32, groups.count)
-	d.update(func() {
+	d.update(func(writer *labelset.Writer) {
+		writer.Reserve(len(numbers) - writer.CountSets())
 		t := r.getTranslation(groups.numberingID)
 		for i, foreign := range groups.numbers {
 			if !t.known.contains(foreign) {
-				t.addNumber(foreign, d.addLabels(groups.getLabels(i)))
+				t.addNumber(foreign, writer.Insert(groups.getSet(i)))
 			}
 			numbers[i] = t.numbers[foreign] - 1
 		}
@@ -218,21 +219,17 @@ func (r *Receiver) translateGroups(groups groupList) []int32 {
 
 // EncodeRows appends the labels of m, except for those in known, and makes room for followingBytes after them.
 func EncodeRows(encoder *wire.Encoder, m *matrix.Matrix, known KnownGroups, followingBytes int) {
-	groupList{len(m.Labels), func(row int) labels.Labels { return m.Labels[row] }, m.Numbering, m.Numbers}.encode(encoder, known, followingBytes)
+	groupList{m.RowCount(), m.GetSet, m.Numbering, m.Numbers}.encode(encoder, known, followingBytes)
 }
 
-// DecodeRows sets the labels and numbers of m to what EncodeRows wrote.
+// DecodeRows sets the numbers of m to what EncodeRows wrote, and defers its labels.
 func (r *Receiver) DecodeRows(decoder *wire.Decoder, m *matrix.Matrix) {
 	numbers := r.decodeGroups(decoder)
 	if decoder.Err() != nil || len(numbers) == 0 {
 		return
 	}
 	r.dictionary.recordUsage(len(numbers))
-	m.Numbering, m.Numbers, m.Labels = r.dictionary.id, numbers, make([]labels.Labels, len(numbers))
-	list := r.dictionary.published.Load()
-	for row, number := range numbers {
-		m.Labels[row] = list.getLabels(int(number))
-	}
+	m.Numbering, m.Numbers, m.GetDeferredSet = r.dictionary.id, numbers, r.dictionary.labels.GetView().GetSet
 }
 
 // MergeTable is MergeTables with a result in the Dictionary. total is nil or such a result.

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
 	"panedb/internal/wire"
 )
@@ -14,7 +15,7 @@ import (
 // buildNumberedTable returns a Max table with the value of each series' index, as a node with that numbering would.
 func buildNumberedTable(numbering *Dictionary, seriesIndexes []int) *Table {
 	table := NewNumberedTable(Spec{Merge: Max}, matrix.Steps{Interval: testPaneWidth, Count: 1}, numbering)
-	for i, number := range numbering.numberGroups(len(seriesIndexes), func(i int) labels.Labels { return newSeries(seriesIndexes[i]) }) {
+	for i, number := range numbering.numberGroups(len(seriesIndexes), func(i int) labelset.Set { return labelset.FromLabels(newSeries(seriesIndexes[i])) }) {
 		table.Add(table.AppendNumber(number), 0, float64(seriesIndexes[i]))
 	}
 	return table
@@ -72,8 +73,8 @@ func TestReplyHasOnlyTheLabelsOfNewGroups(t *testing.T) {
 	receiver.MergeEncoded(nil, wire.NewDecoder(encodeReply(receiver, buildNumberedTable(numbering, series[1:]))))
 
 	reply := encodeReply(dictionary.NewReceiver(1), buildNumberedTable(numbering, series))
-	require.Contains(t, string(reply), getLabelData(newSeries(series[0])))
-	require.NotContains(t, string(reply), getLabelData(newSeries(series[1])))
+	require.Contains(t, string(reply), string(newSeries(series[0]).Bytes(nil)))
+	require.NotContains(t, string(reply), string(newSeries(series[1]).Bytes(nil)))
 	require.Less(t, len(reply), 11*len(series))
 
 	decoder := wire.NewDecoder(reply)
@@ -91,6 +92,7 @@ func TestMatrixRowsKeepTheirNumbers(t *testing.T) {
 		receiver, received := reader.NewReceiver(1), &matrix.Matrix{}
 		EncodeRows(&reply, sent, sendKnownGroups(receiver), 0)
 		receiver.DecodeRows(wire.NewDecoder(reply.Bytes), received)
+		received = received.ExpandLabels()
 		require.Equal(t, sent.Labels, received.Labels)
 		for row, number := range received.Numbers {
 			if previous, found := labelsByNumber[number]; found {

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"weak"
 
-	"github.com/prometheus/prometheus/model/labels"
+	"panedb/internal/labelset"
 )
 
 // weakCache shares a value among its users, for as long as it has any.
@@ -64,12 +64,11 @@ func (g *regrouping) addSources(source *Dictionary, projection *Projection, sour
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.numbers = ensureLength(g.numbers, source.CountGroups())
-	g.dictionary.update(func() {
+	g.dictionary.update(func(writer *labelset.Writer) {
 		var buffer []byte
 		for _, number := range sources {
 			if g.numbers[number] == 0 {
-				buffer = projection.appendGroupLabels(buffer[:0], source.GetLabels(number))
-				g.numbers[number] = g.dictionary.addLabels(borrowLabels(buffer)) + 1
+				g.numbers[number] = writer.Insert(source.GetSet(number).SelectLabels(&buffer, projection.keepsLabel)) + 1
 			}
 		}
 	})
@@ -127,6 +126,7 @@ func (d *Dictionary) getSelector(projection Projection) *selector {
 		if projection.Regroup {
 			s.regrouping = d.regroupings.getOrCreate(groupingKey, func() *regrouping { return &regrouping{dictionary: NewDictionary()} })
 			s.target = s.regrouping.dictionary
+			s.target.labels.Share()
 		}
 		return s
 	})
@@ -164,7 +164,7 @@ func (s *selector) getRanks() labelRanks {
 	if len(numbers)-len(s.ranks) > s.target.CountGroups()/8 {
 		s.ranks = s.target.getRanks().listRows(numbers)
 	}
-	s.ranks = s.ranks.extendTo(len(numbers), func(output int) labels.Labels { return s.target.GetLabels(numbers[output]) })
+	s.ranks = s.ranks.extendTo(len(numbers), func(output int32) labelset.Set { return s.target.GetSet(numbers[output]) })
 	return s.ranks
 }
 

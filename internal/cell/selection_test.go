@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -78,8 +79,8 @@ func appendPane(history *History, table *Table, paneCount int64) topology.Epoch 
 func BenchmarkManyGroups(b *testing.B) {
 	pods, numbering, owner, reader := rand.New(rand.NewPCG(3, 3)).Perm(300_000), NewDictionary(), NewDictionary(), NewDictionary()
 	table := NewNumberedTable(Spec{Merge: Max}, GetPanes(0, 0, testPaneWidth), numbering)
-	for _, number := range numbering.numberGroups(len(pods), func(i int) labels.Labels {
-		return labels.FromStrings("cluster", "production", "namespace", fmt.Sprint("namespace-", pods[i]%300), "pod", fmt.Sprint("pod-", pods[i]))
+	for _, number := range numbering.numberGroups(len(pods), func(i int) labelset.Set {
+		return labelset.FromLabels(labels.FromStrings("cluster", "production", "namespace", fmt.Sprint("namespace-", pods[i]%300), "pod", fmt.Sprint("pod-", pods[i])))
 	}) {
 		table.Add(table.AppendNumber(number), 0, 1)
 	}

@@ -74,8 +74,9 @@ func (s Shape) EstimateTableBytes(stepCount int) int64 {
 
 // EstimateHistory predicts the mean size of a History that slides with paneCount panes, if no row is constant.
 func (s Shape) EstimateHistory(paneCount int) Size {
-	// A group has a location, index slots, a translation, two numbers and an epoch.
-	const groupBytes = 54
+	// A group has a location, index slots, a translation, two numbers, an epoch and a part of a posting list.
+	// Its labels are references of a few bytes to the pool, whose size no single summary changes.
+	const groupBytes, bytesPerReference = 44, 8
 	// The first read of a summary, which sizes its tiles, usually has several times the panes of its live tail.
 	panes, tilePanes := float64(paneCount), float64(chooseTilePanes(paneCount*min(paneCount/4, 5)))
 	tileCount := 1 + (panes-1)/tilePanes
@@ -87,7 +88,7 @@ func (s Shape) EstimateHistory(paneCount int) Size {
 		rowBytes += 4 * panes
 	}
 	return Size{
-		Groups: int(s.GroupCount * (groupBytes + s.LabelBytes)),
+		Groups: int(s.GroupCount * (groupBytes + s.LabelBytes/bytesPerReference)),
 		Cells:  int(s.GroupCount*(rowBytes+tileCount*float64(tileRowBytes)) + tileCount*(float64(emptyTileBytes)+tilePanes*float64(tilePaneBytes))),
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/exactsum"
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
 )
 
@@ -63,11 +64,13 @@ func (t *Table) Steps() matrix.Steps { return t.steps }
 func (t *Table) GroupCount() int { return len(t.groups) + len(t.numbers) }
 
 // GroupLabels returns the labels of a group.
-func (t *Table) GroupLabels(group int) labels.Labels {
+func (t *Table) GroupLabels(group int) labels.Labels { return t.getSet(group).GetLabels() }
+
+func (t *Table) getSet(group int) labelset.Set {
 	if t.numbering != nil {
-		return t.numbering.GetLabels(t.numbers[group])
+		return t.numbering.GetSet(t.numbers[group])
 	}
-	return t.groups[group]
+	return labelset.FromLabels(t.groups[group])
 }
 
 // groupOverheadBytes approximates the labels and the index entry of a group.
@@ -98,7 +101,7 @@ func (t *Table) Group(set labels.Labels) int {
 func (t *Table) AppendGroups(sets ...labels.Labels) int {
 	if t.numbering != nil {
 		for _, number := range t.numbers {
-			t.groups = append(t.groups, t.numbering.GetLabels(number))
+			t.groups = append(t.groups, t.numbering.GetSet(number).GetLabels())
 		}
 		t.numbering, t.numberingID, t.numbers, t.numberIndex, t.dictionary = nil, 0, nil, nil, nil
 	}
@@ -276,7 +279,12 @@ func (t *Table) AddRankedRange(group, firstStep int, values []float64, getLabels
 // non-empty cells of a group. The range is empty if there are none.
 func (t *Table) getOccupiedRange(group int) (from, to int) {
 	page, first := t.cells.locate(group)
-	to = t.steps.Count
+	return findOccupiedRange(page, first, t.steps.Count)
+}
+
+// findOccupiedRange is getOccupiedRange for the count cells from the index first on.
+func findOccupiedRange(page storage, first, count int) (from, to int) {
+	to = count
 	for to > 0 && page.isEmpty(first+to-1) {
 		to--
 	}
@@ -294,7 +302,7 @@ func (t *Table) listOccupiedGroups() (groups groupList, indexes []int32) {
 			indexes = append(indexes, int32(group))
 		}
 	}
-	groups = groupList{len(indexes), func(i int) labels.Labels { return t.GroupLabels(int(indexes[i])) }, t.numberingID, t.numbers}
+	groups = groupList{len(indexes), func(i int) labelset.Set { return t.getSet(int(indexes[i])) }, t.numberingID, t.numbers}
 	if len(indexes) < len(t.numbers) {
 		groups.numbers = make([]int32, len(indexes))
 		for i, index := range indexes {

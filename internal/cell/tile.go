@@ -11,7 +11,7 @@ import (
 
 // tile holds the cells of one aligned run of panes. A pane that it does not hold is empty.
 //
-// Each group's row takes the smallest of three forms. A row moves to a larger form when a
+// Each group's row takes the smallest of four forms. A row moves to a larger form when a
 // cell needs it, so the tiles of the live tail are as compact as the settled ones.
 type tile struct {
 	// start is the time of the first pane.
@@ -23,10 +23,10 @@ type tile struct {
 	rows []tileRow
 	// rowCount is the number of groups that have had a cell.
 	rowCount int
-	// columns has one element per pane, with a slot for each of slotCount varying rows. A pane
-	// close and an incremental read therefore touch consecutive memory.
-	columns   []tileColumn
-	slotCount int
+	// columns has one element per pane, with a slot for each of narrowCount narrow rows and slotCount
+	// varying ones. A pane close and an incremental read therefore touch consecutive memory.
+	columns                []tileColumn
+	narrowCount, slotCount int
 	// generalCells holds the general rows.
 	generalCells pagedRows
 }
@@ -36,6 +36,8 @@ type rowForm uint8
 const (
 	// constantRow has equal cells with no residual.
 	constantRow rowForm = iota
+	// narrowRow is a varyingRow of values that a float32 holds, such as counts and sizes of whole pages.
+	narrowRow
 	// varyingRow has packed cells with equal counts.
 	varyingRow
 	generalRow
@@ -46,7 +48,7 @@ const (
 const maxVaryingCount = 32
 
 type tileRow struct {
-	// word is the valueBits of a constant row, the slot of a varying one, or the index of a general one.
+	// word is the valueBits of a constant row, the slot of a narrow or varying one, or the index of a general one.
 	word uint64
 	// paneMask has a bit for each pane with a cell.
 	paneMask uint32
@@ -55,8 +57,9 @@ type tileRow struct {
 	form  rowForm
 }
 
-// tileColumn holds one pane of the varying rows. Slots past the end of an array are 0.
+// tileColumn holds one pane of the narrow and varying rows. Slots past the end of an array are 0.
 type tileColumn struct {
+	narrowValues []float32
 	valueBits    []uint64
 	residualBits []uint32
 }
@@ -83,7 +86,7 @@ const tileRowBytes, tilePaneBytes = int(unsafe.Sizeof(tileRow{})), int(unsafe.Si
 func (t *tile) getBytes() int {
 	total := emptyTileBytes + t.generalCells.getBytes() + tileRowBytes*cap(t.rows) + tilePaneBytes*len(t.columns)
 	for _, column := range t.columns {
-		total += 8*cap(column.valueBits) + 4*cap(column.residualBits)
+		total += 8*cap(column.valueBits) + 4*(cap(column.narrowValues)+cap(column.residualBits))
 	}
 	return total
 }
@@ -120,10 +123,11 @@ func growTo[T any](elements []T, length int) []T {
 
 func (t *tile) reserveRows(groupCount int) { t.rows = growTo(t.rows, groupCount) }
 
-// setSlot sets one element of a column's array. An array that outgrows its capacity grows eightfold, until trimColumns.
-func setSlot[T any](t *tile, array *[]T, slot int, value T) {
+// setSlot writes one of slotCount slots of a column. Its array grows eightfold, up to a slot
+// for each row, because rows gain their slots one at a time. trimColumns frees the excess.
+func setSlot[T any](t *tile, array *[]T, slot, slotCount int, value T) {
 	if slot >= len(*array) {
-		length := t.slotCount
+		length := slotCount
 		if length > cap(*array) {
 			length = max(length, min(8*cap(*array), len(t.rows)))
 		}
@@ -132,26 +136,48 @@ func setSlot[T any](t *tile, array *[]T, slot int, value T) {
 	(*array)[slot] = value
 }
 
-func (t *tile) setVaryingCell(pane, slot int, packed packedCell) {
-	column := &t.columns[pane]
-	setSlot(t, &column.valueBits, slot, packed.valueBits)
-	if packed.residualBits != 0 || slot < len(column.residualBits) {
-		setSlot(t, &column.residualBits, slot, packed.residualBits)
+// setPackedCell writes a cell of a narrow or varying row.
+func (t *tile) setPackedCell(row tileRow, pane int, packed packedCell) {
+	column, slot := &t.columns[pane], int(row.word)
+	if row.form == narrowRow {
+		setSlot(t, &column.narrowValues, slot, t.narrowCount, float32(math.Float64frombits(packed.valueBits)))
+		return
 	}
+	setSlot(t, &column.valueBits, slot, t.slotCount, packed.valueBits)
+	if packed.residualBits != 0 || slot < len(column.residualBits) {
+		setSlot(t, &column.residualBits, slot, t.slotCount, packed.residualBits)
+	}
+}
+
+// getValueBits reads a cell that a row has, unless the row is general.
+func (t *tile) getValueBits(row tileRow, pane int) uint64 {
+	switch row.form {
+	case constantRow:
+		return row.word
+	case narrowRow:
+		return math.Float64bits(float64(t.columns[pane].narrowValues[row.word]))
+	}
+	return t.columns[pane].valueBits[row.word]
+}
+
+func isNarrow(valueBits uint64) bool {
+	return math.Float64bits(float64(float32(math.Float64frombits(valueBits)))) == valueBits
 }
 
 // trimColumns frees the room that setSlot has left.
 func (t *tile) trimColumns() {
-	maxLength := t.slotCount + t.slotCount/8
 	for i := range t.columns {
 		column := &t.columns[i]
-		if len(column.valueBits) > maxLength {
-			column.valueBits = resize(column.valueBits, t.slotCount)
-		}
-		if len(column.residualBits) > maxLength {
-			column.residualBits = resize(column.residualBits, t.slotCount)
-		}
+		column.narrowValues = trimSlots(column.narrowValues, t.narrowCount)
+		column.valueBits, column.residualBits = trimSlots(column.valueBits, t.slotCount), trimSlots(column.residualBits, t.slotCount)
 	}
+}
+
+func trimSlots[T any](array []T, slotCount int) []T {
+	if len(array) > slotCount+slotCount/8 {
+		return resize(array, slotCount)
+	}
+	return array
 }
 
 // dropPanes empties the panes in a mask, and ends their coverage.
@@ -201,6 +227,7 @@ func (s *segment) setCells(group int, source storage, from int, buffer *packBuff
 func (s *segment) setPackedCells(row *tileRow, cells []packedCell) bool {
 	keptMask := row.paneMask &^ s.paneMask
 	next := tileRow{row.word, keptMask, row.count, row.form}
+	areNarrow := row.form == narrowRow || row.form == constantRow && (keptMask == 0 || isNarrow(row.word))
 	for i, packed := range cells {
 		if packed.count == 0 {
 			continue
@@ -208,22 +235,31 @@ func (s *segment) setPackedCells(row *tileRow, cells []packedCell) bool {
 		if next.paneMask == 0 && next.form == constantRow {
 			next.word, next.count = packed.valueBits, uint16(packed.count)
 		}
-		if packed.valueBits != next.word || packed.residualBits != 0 {
+		areNarrow = areNarrow && packed.residualBits == 0 && isNarrow(packed.valueBits)
+		if next.form != constantRow || packed.valueBits != next.word || packed.residualBits != 0 {
 			next.form = varyingRow
+			if areNarrow {
+				next.form = narrowRow
+			}
 		}
-		if packed.count != int32(next.count) || next.form == varyingRow && packed.count > maxVaryingCount {
+		if packed.count != int32(next.count) || next.form != constantRow && packed.count > maxVaryingCount {
 			return false
 		}
 		next.paneMask |= 1 << (s.firstPane + i)
 	}
 	if next.form != row.form {
-		next.word, s.slotCount = uint64(s.slotCount), s.slotCount+1
+		slotCount := &s.slotCount
+		if next.form == narrowRow {
+			slotCount = &s.narrowCount
+		}
+		next.word, *slotCount = uint64(*slotCount), *slotCount+1
 		for rest := keptMask; rest != 0; rest &= rest - 1 {
-			s.setVaryingCell(bits.TrailingZeros32(rest), int(next.word), packedCell{valueBits: row.word})
+			pane := bits.TrailingZeros32(rest)
+			s.setPackedCell(next, pane, packedCell{valueBits: s.getValueBits(*row, pane)})
 		}
 	}
-	for i := 0; next.form == varyingRow && i < len(cells); i++ {
-		s.setVaryingCell(s.firstPane+i, int(next.word), cells[i])
+	for i := 0; next.form != constantRow && i < len(cells); i++ {
+		s.setPackedCell(next, s.firstPane+i, cells[i])
 	}
 	*row = next
 	return true
@@ -271,8 +307,8 @@ func (s *segment) copyCells(target storage, first, group int, buffer *packBuffer
 		switch pane := s.firstPane + i*s.stride; {
 		case row.paneMask>>pane&1 == 0:
 			cells[i] = packedCell{}
-		case row.form == constantRow:
-			cells[i] = packedCell{valueBits: row.word, count: int32(row.count)}
+		case row.form != varyingRow:
+			cells[i] = packedCell{valueBits: s.getValueBits(row, pane), count: int32(row.count)}
 		default:
 			column := &s.columns[pane]
 			cells[i] = packedCell{valueBits: column.valueBits[row.word], count: int32(row.count)}
@@ -292,13 +328,9 @@ func (s *segment) finalizeCells(points []float64, group int, output Output) bool
 		return page.finalize(points, first+s.firstPane, s.stride, output)
 	}
 	for i := range points {
-		switch pane := s.firstPane + i*s.stride; {
-		case row.paneMask>>pane&1 == 0:
-			points[i] = matrix.Absent
-		case row.form == constantRow:
-			points[i] = math.Float64frombits(row.word)
-		default:
-			points[i] = math.Float64frombits(s.columns[pane].valueBits[row.word])
+		points[i] = matrix.Absent
+		if pane := s.firstPane + i*s.stride; row.paneMask>>pane&1 != 0 {
+			points[i] = math.Float64frombits(s.getValueBits(row, pane))
 		}
 	}
 	return true

@@ -98,6 +98,7 @@ func (h *History) Prepare(target topology.Epoch, delta Delta) *Update {
 	u := &Update{epoch: target, appended: delta.Appended, dictionary: h.dictionary, change: change{h.getEpoch().Number, target.Number, delta.Watched, math.MaxInt64, math.MinInt64}}
 	if table := delta.Appended; table != nil && table.dictionary != nil && table.dictionary != h.dictionary {
 		// Commit adopts that dictionary, and would block reads while it hashes every group.
+		table.dictionary.labels.Share()
 		h.translateGroups(table.dictionary)
 	}
 	if delta.Corrections == (Corrections{}) && delta.Recomputed == nil {
@@ -161,7 +162,7 @@ func (u *Update) planCorrections(rows []correctionRow, table *Table, isRemoved b
 	if table == nil {
 		return rows
 	}
-	for group, number := range u.dictionary.numberGroups(table.GroupCount(), table.GroupLabels) {
+	for group, number := range u.dictionary.numberGroups(table.GroupCount(), table.getSet) {
 		run, steps := u.addChange(number, table.steps.Slice(table.getOccupiedRange(group)), held)
 		if from := table.getStepOffset(steps); steps.Count > 0 {
 			rows = append(rows, correctionRow{table, isRemoved, group, from, from + steps.Count, run})
@@ -278,7 +279,7 @@ func (u *Update) ListDirty() (groups []labels.Labels, steps matrix.Steps) {
 	start, end := int64(math.MaxInt64), int64(math.MinInt64)
 	for i, dirty := range u.dirty {
 		if i == 0 || u.dirty[i-1].number != dirty.number {
-			groups = append(groups, u.dictionary.GetLabels(dirty.number))
+			groups = append(groups, u.dictionary.GetSet(dirty.number).GetLabels())
 		}
 		start, end = min(start, dirty.time), max(end, dirty.time)
 	}
@@ -305,13 +306,13 @@ func (h *History) Commit(update *Update) {
 	if len(update.dirty) > 0 {
 		panic("cell: Commit called on an update with dirty cells")
 	}
-	h.mutex.Lock()
+	h.beginWrite()
 	defer h.finishWrite()
 	h.versions = append(h.versions, version{epoch: update.epoch, undo: h.writeCorrections(update)})
 	h.changes = append(h.changes[max(len(h.changes)+1-maxChanges, 0):], update.change)
 	if table := update.appended; table != nil && table.steps.Count > 0 {
 		h.adoptDictionary(table.dictionary)
-		h.addPanes(h.dictionary.convertTable(table), h.getGrid().GetPanes(table.steps.Start, table.steps.End()), update.epoch.Number)
+		h.addPanes(h.dictionary.convertTable(table), h.getGrid().GetPanes(table.steps.Start, table.steps.End()), update.epoch.Number, false)
 	}
 	h.dropPanesBefore(update.watched.Start)
 	h.dictionary.recordUsage(len(h.numbers))

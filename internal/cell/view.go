@@ -66,6 +66,15 @@ func (v *View) findCovered(epoch uint64, steps matrix.Steps) matrix.Steps {
 func (v *View) Read(epoch uint64, steps matrix.Steps, output Output, maxBytes int64) (*matrix.Matrix, error) {
 	v.history.mutex.RLock()
 	defer v.history.mutex.RUnlock()
+	result, err := v.readCovered(epoch, steps, output, maxBytes, true)
+	if errors.Is(err, errReadInterrupted) {
+		return v.readCovered(epoch, steps, output, maxBytes, false)
+	}
+	return result, err
+}
+
+// readCovered is Read, and requires a read lock.
+func (v *View) readCovered(epoch uint64, steps matrix.Steps, output Output, maxBytes int64, mayYield bool) (*matrix.Matrix, error) {
 	covered := v.findCovered(epoch, steps)
 	if covered.Count == 0 {
 		return nil, nil
@@ -78,9 +87,11 @@ func (v *View) Read(epoch uint64, steps matrix.Steps, output Output, maxBytes in
 	if v.spec.K > 0 {
 		return reader.readMembers(outputs)
 	}
+	reader.mayYield = mayYield
+	mayHaveEmptyRows := len(reader.undos) > 0 || v.projection.Panes > 1
 	result, err := reader.readValues(outputs, output)
-	if err == nil && (len(reader.undos) > 0 || v.projection.Panes > 1) {
-		removeEmptyRows(result)
+	if err == nil && mayHaveEmptyRows {
+		result.RemoveEmptyRows()
 	}
 	return result, err
 }

@@ -188,7 +188,7 @@ func DecodeMatrixWith(decoder *wire.Decoder, decodeRows func(*wire.Decoder, *mat
 	}
 	m := &matrix.Matrix{Steps: cell.DecodeSteps(decoder)}
 	decodeRows(decoder, m)
-	pointCount := len(m.Labels) * m.Steps.Count
+	pointCount := m.RowCount() * m.Steps.Count
 	if pointCount/8 > len(decoder.Rest()) {
 		decoder.Failf("matrix has %d points in %d bytes", pointCount, len(decoder.Rest()))
 		return nil

@@ -7,9 +7,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
-	"panedb/internal/matrix"
+	"panedb/internal/labelset"
 	"panedb/internal/panics"
 	"panedb/internal/topology"
 )
@@ -102,7 +100,7 @@ func (n *node) hasEndedRows(share float64) bool {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maxLiveCount := int((1-share)*float64(len(s.rows))) - minEndedRowCount/2
+	maxLiveCount := int((1-share)*float64(s.rows.GetView().RowCount())) - minEndedRowCount/2
 	return findPresentRows([]*column{s.latest}).countRows() <= maxLiveCount && s.findLiveRows().countRows() <= maxLiveCount
 }
 
@@ -118,17 +116,18 @@ func (s *source) findLiveRows() rowMask {
 func (s *source) copyLiveRows() *source {
 	compacted := newSource()
 	s.mutex.Lock()
-	oldRows, liveRows := s.rows, slices.Collect(s.findLiveRows().iterateRows)
+	oldRows, liveRows := s.rows.GetView(), slices.Collect(s.findLiveRows().iterateRows)
 	for time, step := range s.steps {
 		compacted.steps[time] = &sourceStep{[2]columnVersion{step.versions[0]}, step.expiry, step.bytes}
 	}
 	s.mutex.Unlock()
 
-	sets := make([]labels.Labels, len(liveRows))
-	for i, row := range liveRows {
-		sets[i] = oldRows[row]
-	}
-	compacted.findRows(&matrix.Matrix{Labels: sets})
+	compacted.rows.Update(func(writer *labelset.Writer) {
+		writer.Reserve(len(liveRows))
+		for _, row := range liveRows {
+			writer.Append(oldRows.GetSet(row))
+		}
+	})
 	for _, time := range slices.Sorted(maps.Keys(compacted.steps)) {
 		step := compacted.steps[time]
 		compacted.latest = gatherRows(step.versions[0].column, liveRows, compacted.latest)

@@ -148,6 +148,7 @@ func (r *sourceRead) runFetch(ctx context.Context, running *fetch, summaries Sum
 	}()
 	var reads []summary.Read
 	r.listReads(epoch.Number, func(read summary.Read) int {
+		read.Output.DefersLabels = true
 		reads = append(reads, read)
 		return len(reads) - 1
 	})

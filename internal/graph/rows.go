@@ -152,15 +152,9 @@ func sortByLabels(all vector.Rows, rows []int32) []labeledRow {
 		return nil
 	}
 	sets, indexes, buffer := make([]labels.Labels, len(rows)), make([]int, len(rows)), make([]labels.Label, 0, labelBufferLength)
-	stored, isStored := all.(vector.StoredRows)
 	for i, row := range rows {
-		indexes[i] = i
-		if isStored {
-			sets[i] = stored[row]
-		} else {
-			buffer = all.ReadLabels(buffer, int(row))
-			sets[i] = labels.New(buffer...)
-		}
+		buffer = all.ReadLabels(buffer, int(row))
+		sets[i], indexes[i] = labels.New(buffer...), i
 	}
 	matrix.SortByLabels(indexes, sets)
 	sorted := make([]labeledRow, len(rows))

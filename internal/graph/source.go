@@ -5,11 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/zeebo/xxh3"
-
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
-	"panedb/internal/operator/vector"
 	"panedb/internal/summary"
 )
 
@@ -18,11 +15,10 @@ import (
 type source struct {
 	numbering uint64
 
+	// rows is modified with the mutex held.
+	rows labelset.List
+
 	mutex sync.Mutex
-	rows  vector.StoredRows
-	// While all reads have had soleNumbering, their numbers identify the rows, and index is empty.
-	soleNumbering uint64
-	index         vector.LabelIndex
 	// translations holds the most recently used ones, the newest first.
 	translations []*translation
 	steps        map[int64]*sourceStep
@@ -52,7 +48,9 @@ type readStamp struct {
 }
 
 func newSource() *source {
-	return &source{numbering: lastNumbering.Add(1), steps: map[int64]*sourceStep{}, latest: emptyColumn}
+	s := &source{numbering: lastNumbering.Add(1), steps: map[int64]*sourceStep{}, latest: emptyColumn}
+	s.rows.Share()
+	return s
 }
 
 // findVersion returns the newest version up to epoch. It requires the mutex.
@@ -101,9 +99,6 @@ func (s *source) getTranslation(numbering uint64) *translation {
 	index := slices.IndexFunc(s.translations, func(known *translation) bool { return known.numbering == numbering })
 	if index < 0 {
 		index = min(len(s.translations), maxTranslationCount-1)
-		if index < len(s.translations) && s.translations[index].numbering == s.soleNumbering {
-			s.soleNumbering = 0
-		}
 		s.translations = append(s.translations[:index], &translation{numbering: numbering})
 	}
 	found := s.translations[index]
@@ -164,13 +159,12 @@ func sortByLastPoint(points *matrix.Matrix, rows []int32) []int32 {
 func (s *source) insertRows(points *matrix.Matrix, indexes, rows []int32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.rows) == 0 {
-		s.soleNumbering, s.rows = points.Numbering, slices.Grow(s.rows, len(rows))
-	}
-	if points.Numbering == 0 || points.Numbering != s.soleNumbering {
-		s.soleNumbering = 0
-		s.insertLabels(points.Labels, indexes, rows)
-	}
+	s.rows.Update(func(writer *labelset.Writer) {
+		writer.Reserve(len(rows) - writer.CountSets())
+		for _, index := range indexes {
+			rows[index] = writer.Insert(points.GetSet(int(index)))
+		}
+	})
 	if points.Numbering == 0 {
 		return
 	}
@@ -178,29 +172,7 @@ func (s *source) insertRows(points *matrix.Matrix, indexes, rows []int32) {
 	for _, index := range indexes {
 		number := points.Numbers[index]
 		known.rows = padTo(known.rows, int(number)+1, noRow)
-		if s.soleNumbering == 0 {
-			known.rows[number] = rows[index]
-		} else if known.rows[number] == noRow {
-			known.rows[number], s.rows = int32(len(s.rows)), append(s.rows, points.Labels[index])
-		}
-		rows[index] = known.rows[number]
-	}
-}
-
-// insertLabels is insertRows by labels. It requires the mutex.
-func (s *source) insertLabels(sets []labels.Labels, indexes, rows []int32) {
-	var buffer []byte
-	insertSet := func(set labels.Labels) int32 {
-		buffer = set.Bytes(buffer)
-		return s.index.Insert(xxh3.Hash128(buffer))
-	}
-	s.index.Reserve(max(len(s.rows), len(sets)) - s.index.GetCount())
-	for _, set := range s.rows[s.index.GetCount():] {
-		insertSet(set)
-	}
-	for _, index := range indexes {
-		rows[index] = insertSet(sets[index])
-		s.rows = padTo(s.rows, int(rows[index])+1, sets[index])
+		known.rows[number] = rows[index]
 	}
 }
 
@@ -212,18 +184,18 @@ func (s *source) dropSteps(watermark int64) {
 }
 
 // getRowView requires the mutex.
-func (s *source) getRowView() rowView { return rowView{s.rows, s.numbering, len(s.rows)} }
+func (s *source) getRowView() rowView {
+	view := s.rows.GetView()
+	return rowView{view, s.numbering, view.RowCount()}
+}
 
 func (s *source) measureBytes() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	const rowBytes = 16 + 8 // The labels' header, and a point of the oldest step.
-	bytes := s.index.MeasureBytes()
+	// Each row also has a point of the oldest step.
+	bytes := s.rows.GetBytes() + 8*int64(s.rows.GetView().RowCount())
 	for _, known := range s.translations {
 		bytes += 4 * int64(cap(known.rows))
-	}
-	if len(s.rows) > 0 {
-		bytes += int64(len(s.rows)) * (rowBytes + int64(s.rows[len(s.rows)/2].ByteSize()))
 	}
 	for _, step := range s.steps {
 		bytes += stepOverheadBytes + step.bytes

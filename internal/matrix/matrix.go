@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
+
+	"panedb/internal/labelset"
 )
 
 // AbsentBits marks a missing point. They are the bits of the stale marker,
@@ -73,7 +75,7 @@ func (s Steps) FindIndex(time int64) (index int, found bool) {
 	return index, index >= 0 && s.Time(index) == time
 }
 
-// Matrix holds len(Labels) rows of Steps.Count points.
+// Matrix holds RowCount rows of Steps.Count points.
 type Matrix struct {
 	Steps  Steps
 	Labels []labels.Labels
@@ -86,6 +88,9 @@ type Matrix struct {
 	// have equal numbers exactly if they have equal labels. Numbers are dense. Derived matrices have neither.
 	Numbering uint64
 	Numbers   []int32
+	// GetDeferredSet, unless it is nil, returns the labels of one of Numbers, whatever the Numbering, and Labels is nil. Only a
+	// caller that has asked for it gets such a matrix: most rows of a repeated read need no labels.
+	GetDeferredSet func(number int32) labelset.Set
 }
 
 // New returns a matrix with the given rows, in which every point is missing.
@@ -96,7 +101,57 @@ func New(steps Steps, rows []labels.Labels) *Matrix {
 }
 
 // RowCount returns the number of series.
-func (m *Matrix) RowCount() int { return len(m.Labels) }
+func (m *Matrix) RowCount() int { return max(len(m.Labels), len(m.Numbers)) }
+
+// GetSet returns the labels of a row, also if they are deferred.
+func (m *Matrix) GetSet(row int) labelset.Set {
+	if m.GetDeferredSet != nil {
+		return m.GetDeferredSet(m.Numbers[row])
+	}
+	return labelset.FromLabels(m.Labels[row])
+}
+
+// ExpandLabels returns a matrix with Labels that shares the points of m. It is m itself, which may be nil, unless its labels are deferred.
+func (m *Matrix) ExpandLabels() *Matrix {
+	if m == nil || m.GetDeferredSet == nil {
+		return m
+	}
+	expanded := *m
+	expanded.Labels, expanded.GetDeferredSet = make([]labels.Labels, len(m.Numbers)), nil
+	var expander labelset.Expander
+	for row, number := range m.Numbers {
+		expanded.Labels[row] = expander.Expand(m.GetDeferredSet(number))
+	}
+	if m.Numbering == 0 {
+		expanded.Numbers = nil
+	}
+	return &expanded
+}
+
+// RemoveEmptyRows modifies m in place, and keeps its numbering.
+func (m *Matrix) RemoveEmptyRows() {
+	keptCount, stepCount := 0, m.Steps.Count
+	for row := range m.RowCount() {
+		if m.IsRowEmpty(row) {
+			continue
+		}
+		if keptCount < row {
+			moveRow(m.Labels, keptCount, row, 1)
+			moveRow(m.Numbers, keptCount, row, 1)
+			moveRow(m.Values, keptCount, row, stepCount)
+			moveRow(m.Histograms, keptCount, row, stepCount)
+		}
+		keptCount++
+	}
+	m.Labels, m.Numbers = m.Labels[:min(keptCount, len(m.Labels))], m.Numbers[:min(keptCount, len(m.Numbers))]
+	m.Values, m.Histograms = m.Values[:keptCount*stepCount], m.Histograms[:min(keptCount*stepCount, len(m.Histograms))]
+}
+
+func moveRow[T any](elements []T, to, from, rowLength int) {
+	if len(elements) > 0 {
+		copy(elements[to*rowLength:], elements[from*rowLength:][:rowLength])
+	}
+}
 
 // MeasureBytes returns the size of the labels and the float points.
 func (m *Matrix) MeasureBytes() int64 {
@@ -158,6 +213,7 @@ func (m *Matrix) IsRowEmpty(row int) bool {
 
 // SelectRows returns a new matrix with a copy of the given rows, in that order.
 func (m *Matrix) SelectRows(rows []int) *Matrix {
+	m = m.ExpandLabels()
 	count := m.Steps.Count
 	result := &Matrix{Steps: m.Steps, Labels: make([]labels.Labels, len(rows)), Values: make([]float64, 0, len(rows)*count)}
 	for i, row := range rows {
@@ -173,6 +229,7 @@ func (m *Matrix) SelectRows(rows []int) *Matrix {
 // SortRows returns the non-empty rows in label order. The result is m itself
 // if m is already in that form.
 func (m *Matrix) SortRows() *Matrix {
+	m = m.ExpandLabels()
 	rows := make([]int, 0, m.RowCount())
 	for row := range m.Labels {
 		if !m.IsRowEmpty(row) {
@@ -200,7 +257,7 @@ func Concatenate(steps Steps, parts []*Matrix) *Matrix {
 			for !labels.Equal(result.Labels[row], set) {
 				row++
 			}
-			result.copyRow(row, offset, part, partRow)
+			result.CopyRow(row, offset, part, partRow)
 		}
 	}
 	return result
@@ -218,7 +275,7 @@ func ExceedsBytes(steps Steps, parts []*Matrix, maxBytes int64) bool {
 	}
 	rows := map[labels.Labels]bool{}
 	for _, part := range parts {
-		for _, row := range part.Labels {
+		for _, row := range part.ExpandLabels().Labels {
 			rows[row] = true
 			if int64(len(rows)) > maxRowCount {
 				return true
@@ -271,8 +328,8 @@ func (m *Matrix) SelectSteps(steps Steps) *Matrix {
 	return result
 }
 
-// copyRow copies a row of source to a row of m, from the step with index offset on.
-func (m *Matrix) copyRow(row, offset int, source *Matrix, sourceRow int) {
+// CopyRow copies a row of source to a row of m, from the step with index offset on.
+func (m *Matrix) CopyRow(row, offset int, source *Matrix, sourceRow int) {
 	copy(m.Row(row)[offset:], source.Row(sourceRow))
 	for step := 0; source.Histograms != nil && step < source.Steps.Count; step++ {
 		if point := source.Histogram(sourceRow, step); point != nil {

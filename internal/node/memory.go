@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"panedb/internal/budget"
+	"panedb/internal/labelset"
 	"panedb/internal/syncutil"
 )
 
@@ -121,6 +122,19 @@ func readMemoryUsage() memoryUsage {
 	return usage
 }
 
+// compactLabels drops the labels of ended groups after each collection, until ctx ends.
+func compactLabels(ctx context.Context, collected <-chan struct{}, account *budget.Account) {
+	for {
+		select {
+		case <-collected:
+			labelset.Compact()
+			account.Set(labelset.GetPoolBytes())
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 // heapGoalFactor is the runtime's headroom as a multiple of that at which controlMemory starts a
 // collection. The runtime starts its own so close to the goal that a burst of allocation makes
 // every request mark objects for over 100 ms (journal/tail-latency.md).
@@ -133,6 +147,8 @@ const heapGoalFactor = 2
 func controlMemory(ctx context.Context, memoryLimit int64, memory *budget.Budget) {
 	environmentLimit, setsGCPercent := debug.SetMemoryLimit(-1), os.Getenv("GOGC") == ""
 	unreserved := memory.NewAccount("other", budget.ClassWrite)
+	collected := make(chan struct{}, 1)
+	go compactLabels(ctx, collected, memory.NewAccount("label-pool", budget.ClassWrite))
 	var previous memoryUsage
 	var previousRefusalCount, overheadBytes int64
 	var allocationRate, collectionSeconds float64
@@ -150,6 +166,7 @@ func controlMemory(ctx context.Context, memoryLimit int64, memory *budget.Budget
 			collectionSeconds = (usage.collectionSeconds - previous.collectionSeconds) / float64(usage.collectionCount-previous.collectionCount)
 			reservedBytes := memory.TakePeakBytes() - unreserved.GetUsedBytes()
 			unreserved.Set(max(usage.liveBytes+usage.offHeapBytes-reservedBytes, 0))
+			syncutil.Signal(collected)
 		} else if isReadingStale || isHeadroomUsed {
 			runtime.GC()
 		}

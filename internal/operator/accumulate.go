@@ -49,7 +49,7 @@ func (w *worker) addRows(j *job, s *sink, rows value, steps matrix.Steps) error 
 
 // createGroup returns the new group for a number in the dictionary, or -1 if the request excludes it.
 func (a *accumulator) createGroup(j *job, number int32) (int, error) {
-	if j.selectedGroups != nil && !j.selectedGroups[j.getDictionary().GetLabels(number)] {
+	if j.selectedGroups != nil && !j.selectedGroups[j.getDictionary().GetSet(number).GetLabels()] {
 		return -1, nil
 	}
 	group := a.table.AppendNumber(number)
@@ -101,7 +101,7 @@ func (j *job) getDictionary() *dictionary.Dictionary {
 }
 
 // countGroups returns the size of the dictionary of the job's grouping, as far as shards are bound.
-func (j *job) countGroups() int { return len(j.getDictionary().ListGroups().Entries) }
+func (j *job) countGroups() int { return j.getDictionary().CountGroups() }
 
 // extendTo appends zeros up to length. The first allocation has room for the groups that churn
 // adds to a cached dictionary. Later ones double, since the dictionary is then still being filled.

@@ -28,15 +28,25 @@ type shapeSlot struct {
 	userCount int
 	usage
 	// dictionary is set only for a groupShape or a resultShape. settledGroupCount is 0, or its size
-	// when the first call that used it ended.
-	dictionary        *dictionary.Dictionary
-	settledGroupCount int
+	// after its last abrupt growth, and lastGroupCount that after the last call.
+	dictionary                        *dictionary.Dictionary
+	settledGroupCount, lastGroupCount int
+}
+
+// recordGroupCount follows a call. Churn adds groups gradually. A call that adds a quarter has
+// bound more partitions or rows than the earlier ones, so it does not show that any group has ended.
+func (s *shapeSlot) recordGroupCount() {
+	count := s.dictionary.CountGroups()
+	if s.settledGroupCount == 0 || count > s.lastGroupCount+s.lastGroupCount/4 {
+		s.settledGroupCount = count
+	}
+	s.lastGroupCount = count
 }
 
 // hasManyNewGroups reports whether the dictionary has grown by half. As many groups have probably ended.
 func (s *shapeSlot) hasManyNewGroups() bool {
 	const minGrowth = 64
-	return s.settledGroupCount > 0 && len(s.dictionary.ListGroups().Entries) > s.settledGroupCount+s.settledGroupCount/2+minGrowth
+	return s.settledGroupCount > 0 && s.dictionary.CountGroups() > s.settledGroupCount+s.settledGroupCount/2+minGrowth
 }
 
 // familyState is what a family keeps between calls.
@@ -100,8 +110,8 @@ func (s *familyState) releaseSlots(p *program) {
 		slot := s.slots[use.ID]
 		slot.userCount--
 		slot.recordUse(now)
-		if use.dictionary != nil && use.dictionary == slot.dictionary && slot.settledGroupCount == 0 {
-			slot.settledGroupCount = len(slot.dictionary.ListGroups().Entries)
+		if use.dictionary != nil && use.dictionary == slot.dictionary {
+			slot.recordGroupCount()
 		}
 	}
 }

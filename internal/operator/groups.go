@@ -103,12 +103,12 @@ func (b *binder) hashGroups(shapeIndex int) {
 
 // renumberGroups sets b.numbers from a binding of a replaced dictionary. It reads no series.
 func (b *binder) renumberGroups(old *binding, target *dictionary.Dictionary) {
-	groups, oldNumbers := old.dictionary.ListGroups(), b.widenNumbers(old)
+	hashes, oldNumbers := old.dictionary.ListHashes(), b.widenNumbers(old)
 	for row, number := range oldNumbers {
-		b.hashes[row] = groups.Entries[number].Hash
+		b.hashes[row] = hashes[number]
 	}
 	b.addedGroupBytes += target.NumberGroups(b.numbers, b.hashes, &b.newGroups, func(row int) []byte {
-		b.encodedLabels = old.dictionary.GetLabels(oldNumbers[row]).Bytes(b.encodedLabels)
+		b.encodedLabels = old.dictionary.GetSet(oldNumbers[row]).AppendPlain(b.encodedLabels[:0])
 		return b.encodedLabels
 	})
 }

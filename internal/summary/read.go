@@ -52,6 +52,8 @@ type activeRead struct {
 
 func (s *Service) newActiveRead(epoch topology.Epoch, read Read, options ReadOptions) *activeRead {
 	options.MaxBytes = cmp.Or(options.MaxBytes, fanout.DefaultMaxBytes)
+	// Rules filter and keep their rows by labels.
+	read.Output.DefersLabels = read.Output.DefersLabels && !options.Recurring && !options.IsBatch
 	d := s.getDescriptor(read.Summary)
 	return &activeRead{Read: read, descriptor: d, epoch: epoch, options: options, isRepeated: !options.isOneOff() && d.wasReadRecently() || options.Recurring}
 }
@@ -186,6 +188,9 @@ func (s *Service) readRemotely(ctx context.Context, owner topology.NodeID, r *ac
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
+	if !r.Output.DefersLabels {
+		result.Matrix, result.Changed = result.Matrix.ExpandLabels(), result.Changed.ExpandLabels()
+	}
 	counts.Add(work.Counts{work.Calls: 1, work.BytesSent: int64(len(reply))})
 	r.result, r.counts = result, counts
 	return nil
@@ -194,6 +199,7 @@ func (s *Service) readRemotely(ctx context.Context, owner topology.NodeID, r *ac
 func decodeRead(decoder *wire.Decoder) (topology.Epoch, Read, ReadOptions) {
 	summary, epoch := compiler.DecodeSummary(decoder), fanout.DecodeEpoch(decoder)
 	read := Read{Summary: summary, Steps: cell.DecodeSteps(decoder), Output: cell.Output{Function: cell.Function(decoder.Byte()), Quantile: decoder.Float64(), IsUnordered: decoder.Bool()}}
+	read.Output.DefersLabels = read.Output.IsUnordered
 	read.Held = HeldSteps{Count: int(min(decoder.Uvarint(), uint64(read.Steps.Count))), Epoch: decoder.Uvarint(), NewestEpoch: decoder.Uvarint()}
 	return epoch, read, ReadOptions{MaxBytes: decoder.Varint(), PendingTime: decoder.Varint(), MayRestart: decoder.Bool()}
 }

@@ -100,10 +100,9 @@ func (s savedSet) writeTiles(ctx context.Context, location TileLocation, settled
 		if isStored || ctx.Err() != nil || !location.Store.HasSpace() {
 			continue
 		}
-		if epoch, table := s.history.Export(panes); table != nil {
-			var encoder wire.Encoder
-			table.Encode(&encoder)
-			location.Store.Write(grid.NewTile(panes, epoch.Number, s.paneCost*time.Duration(panes.Count)), encoder.Bytes)
+		var encoder wire.Encoder
+		if epoch := s.history.Epoch().Number; s.history.EncodePanes(&encoder, epoch, panes) {
+			location.Store.Write(grid.NewTile(panes, epoch, s.paneCost*time.Duration(panes.Count)), encoder.Bytes)
 		}
 	}
 	location.Store.Replicate(grid, settled, location.Peer)

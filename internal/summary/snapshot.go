@@ -26,7 +26,8 @@ type snapshot struct {
 	table    *cell.Table
 }
 
-func (s snapshot) encode(encoder *wire.Encoder) {
+// encodeHeader appends all but the table.
+func (s snapshot) encodeHeader(encoder *wire.Encoder) {
 	s.summary.Encode(encoder)
 	fanout.EncodeEpoch(encoder, s.epoch)
 	encoder.Uvarint(s.validity.getLastEpoch())
@@ -34,7 +35,6 @@ func (s snapshot) encode(encoder *wire.Encoder) {
 	encoder.Varint(s.maxAge)
 	encoder.Varint(int64(s.fillCost))
 	encoder.Byte(byte(s.tier))
-	s.table.Encode(encoder)
 }
 
 func decodeSnapshot(decoder *wire.Decoder) snapshot {
@@ -73,22 +73,25 @@ func (o *owner) exportSet(e *entry) (longest *exportedSet) {
 	return longest
 }
 
-// takeSnapshot returns the panes of e that selectPanes chooses. It fails if no set holds them.
-func (o *owner) takeSnapshot(e *entry, selectPanes func(*exportedSet) matrix.Steps) (_ snapshot, isTaken bool) {
-	// An advance can commit during an export, and is published soon after.
+// encodeTail returns a snapshot of the unsettled panes of e and its header, or nil if no set holds them.
+func (o *owner) encodeTail(e *entry) (header snapshot, payload []byte) {
+	// An advance can drop the oldest pane during an encoding, and is published soon after.
 	const maxAttempts, retryDelay = 3, 20 * time.Millisecond
 	for range maxAttempts {
 		set := o.exportSet(e)
-		if set == nil || selectPanes(set).Count == 0 {
+		if set == nil {
 			break
 		}
-		if epoch, table := set.history.Export(selectPanes(set)); epoch == set.header.epoch {
-			set.header.table = table
-			return set.header, table != nil
+		run := set.newestRun
+		run = run.Slice(max(run.CountThrough(getSettledTime(set.header.epoch, e.descriptor))-minStoredPanes, 0), run.Count)
+		var encoder wire.Encoder
+		set.header.encodeHeader(&encoder)
+		if set.history.EncodePanes(&encoder, set.header.epoch.Number, run) {
+			return set.header, encoder.Bytes
 		}
 		time.Sleep(retryDelay)
 	}
-	return snapshot{}, false
+	return snapshot{}, nil
 }
 
 // restoreSet adds a set at the epoch of the first of snapshots, with the panes of all. It replaces the idle

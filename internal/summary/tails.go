@@ -10,7 +10,6 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/fanout"
-	"panedb/internal/matrix"
 	"panedb/internal/syncutil"
 	"panedb/internal/tilestore"
 	"panedb/internal/topology"
@@ -36,19 +35,14 @@ func (s *Service) SaveTails(ctx context.Context, isSelected func(compiler.Summar
 		if ctx.Err() != nil || !s.store.HasSpace() || !isSelected(e.summary) {
 			continue
 		}
-		tail, isTaken := o.takeSnapshot(e, func(set *exportedSet) matrix.Steps {
-			run := set.newestRun
-			return run.Slice(max(run.CountThrough(getSettledTime(set.header.epoch, e.descriptor))-minStoredPanes, 0), run.Count)
-		})
-		if !isTaken {
+		tail, payload := o.encodeTail(e)
+		if payload == nil {
 			continue
 		}
-		var encoder wire.Encoder
-		tail.encode(&encoder)
 		grid, source := s.getTailGrid(e.descriptor), e.getSource().getStoredGrid()
 		tile := grid.NewSnapshot(xxh3.HashSeed(source.Node[:], uint64(source.Interval<<32^source.Phase)), watermark, tail.epoch.Number, tail.fillCost)
 		o.noteTail(tile)
-		s.store.Write(tile, encoder.Bytes)
+		s.store.Write(tile, payload)
 		s.store.Replicate(grid, tile.Steps, s.LocateTiles(e.summary).Peer)
 		epochNumber = max(epochNumber, tile.Epoch)
 	}

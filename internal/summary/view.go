@@ -17,7 +17,7 @@ import (
 // getOutput adapts the output of a count to the cells of a sum.
 func (r *activeRead) getOutput() cell.Output {
 	if r.summary.Merge == compiler.MergeCount && r.Output.Function == cell.OutputValue {
-		return cell.Output{Function: cell.OutputCount, IsUnordered: r.Output.IsUnordered}
+		return cell.Output{Function: cell.OutputCount, IsUnordered: r.Output.IsUnordered, DefersLabels: r.Output.DefersLabels}
 	}
 	return r.Output
 }
@@ -55,7 +55,7 @@ func (o *owner) readSteps(ctx context.Context, r *activeRead, s selectedSet, ste
 	}
 	s.applyThreshold(r, part)
 	if s.derivation.Threshold != nil {
-		part = part.SortRows()
+		part.RemoveEmptyRows()
 	}
 	return part, nil
 }

@@ -1,0 +1,102 @@
+package labelset
+
+import (
+	"slices"
+	"sync"
+	"weak"
+)
+
+// minCompactedBytes is the size below which unused pairs are not worth finding.
+const minCompactedBytes = 1 << 20
+
+// registry has the current pool, and the shared Lists that have not been collected.
+type registry struct {
+	mutex sync.Mutex
+	pool  *pool
+	lists []weak.Pointer[List]
+
+	// compactionMutex guards the sizes of the pool and of the Lists at the last search for unused pairs.
+	compactionMutex                    sync.Mutex
+	checkedPoolBytes, checkedListBytes int64
+}
+
+var shared = registry{pool: newPool()}
+
+func (r *registry) getPool() *pool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.pool
+}
+
+func (r *registry) addList(l *List) {
+	pointer := weak.Make(l)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.lists) == cap(r.lists) {
+		r.lists = slices.DeleteFunc(r.lists, func(other weak.Pointer[List]) bool { return other.Value() == nil })
+		r.lists = slices.Grow(r.lists, len(r.lists))
+	}
+	r.lists = append(r.lists, pointer)
+}
+
+// listLiveLists replaces the pool first, unless next is nil. Any List that the result lacks has the resulting pool.
+func (r *registry) listLiveLists(next *pool) (lists []*List) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if next != nil {
+		r.pool = next
+	}
+	for _, pointer := range r.lists {
+		if l := pointer.Value(); l != nil {
+			lists = append(lists, l)
+		}
+	}
+	return lists
+}
+
+// GetPoolBytes returns the heap size of the pairs that all shared Lists refer to.
+func GetPoolBytes() int64 { return shared.getPool().measureBytes() }
+
+// Compact replaces the pool if a third of it is unused. A List counts until it is collected, so
+// call Compact after a garbage collection. It searches only once
+// the pool has grown by a quarter, or the Lists have shrunk by as much.
+func Compact() {
+	r := &shared
+	r.compactionMutex.Lock()
+	defer r.compactionMutex.Unlock()
+	pairs, lists, listBytes := r.getPool().table.Load(), r.listLiveLists(nil), int64(0)
+	for _, l := range lists {
+		listBytes += l.GetBytes()
+	}
+	poolBytes := int64(pairs.totalBytes)
+	if poolBytes < minCompactedBytes || 4*poolBytes < 5*r.checkedPoolBytes && 4*listBytes > 3*r.checkedListBytes {
+		return
+	}
+	r.checkedPoolBytes, r.checkedListBytes = poolBytes, listBytes
+	if 3*measureUsedBytes(pairs, lists) > 2*poolBytes {
+		return
+	}
+	for _, l := range r.listLiveLists(newPool()) {
+		l.movePairs()
+	}
+	r.checkedPoolBytes = int64(r.getPool().table.Load().totalBytes)
+}
+
+// measureUsedBytes returns the size of those of pairs that lists refer to.
+func measureUsedBytes(pairs *pairTable, lists []*List) (bytes int64) {
+	isUsed := make([]uint64, len(pairs.chunks)<<(pairChunkShift-alignmentShift)/64)
+	for _, l := range lists {
+		view := l.GetView()
+		for number := 0; view.getPool() == pairs.pool && number < view.RowCount(); number++ {
+			for record := view.GetSet(int32(number)).record; record != ""; {
+				var location uint32
+				location, record = cutUvarint(record)
+				if word := int(location / 64); word < len(isUsed) && isUsed[word]>>(location%64)&1 == 0 {
+					isUsed[word] |= 1 << (location % 64)
+					bytes += int64(alignSize(len(pairs.getPair(location))))
+				}
+			}
+		}
+	}
+	return bytes
+}
