@@ -189,9 +189,24 @@ func (a *activeSeries) publishChanges() {
 	}
 }
 
-func (a *activeSeries) observeWrite(write *writeCommand, outcomes []store.Outcome, hasStaleMarkers bool, pairs *pair.Tracker) {
+func (a *activeSeries) observeWrite(applied *applyScratch, hasStaleMarkers bool, pairs *pair.Tracker) {
+	write, outcomes := &applied.command, applied.outcomes
 	a.pagesMutex.Lock()
 	defer a.pagesMutex.Unlock()
+	if hasStaleMarkers || !areAllSaved(outcomes) {
+		a.observeSamples(write, outcomes, hasStaleMarkers, pairs)
+	} else {
+		for _, word := range applied.idWords {
+			a.markActive(word.FirstID, word.Mask)
+		}
+	}
+	a.publishChanges()
+	if a.hasListedSeries {
+		a.watcher.ObserveSamples(a.store, write.references, write.timestamps, outcomes)
+	}
+}
+
+func (a *activeSeries) observeSamples(write *writeCommand, outcomes []store.Outcome, hasStaleMarkers bool, pairs *pair.Tracker) {
 	var firstID store.SeriesID
 	var mask uint64
 	for index, id := range write.references {
@@ -211,20 +226,22 @@ func (a *activeSeries) observeWrite(write *writeCommand, outcomes []store.Outcom
 		}
 	}
 	a.markActive(firstID, mask)
-	a.publishChanges()
-	if a.hasListedSeries {
-		a.watcher.ObserveSamples(a.store, write.references, write.timestamps, outcomes)
-	}
 }
 
-// prefetchWords starts to load the words of ids. Outside apply it requires pagesMutex.
-func (a *activeSeries) prefetchWords(ids []store.SeriesID) {
+// findWord returns the word of a series, or nil. Outside apply it requires pagesMutex.
+func (a *activeSeries) findWord(id store.SeriesID) *activeWord {
+	if page := a.pages.Find(id / activePageLength); page != nil {
+		return &page[id/64%activePageWords]
+	}
+	return nil
+}
+
+// prefetchWords starts to load the results of findWord.
+func (a *activeSeries) prefetchWords(idWords []store.IDWord) {
 	var words [64]*activeWord
-	for batch := range slices.Chunk(ids, len(words)) {
-		for index, id := range batch {
-			if page := a.pages.Find(id / activePageLength); page != nil {
-				words[index] = &page[id/64%activePageWords]
-			}
+	for batch := range slices.Chunk(idWords, len(words)) {
+		for index, word := range batch {
+			words[index] = a.findWord(word.FirstID)
 		}
 		cpu.PrefetchAll(words[:len(batch)])
 	}

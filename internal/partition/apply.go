@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
@@ -29,7 +30,8 @@ type applyScratch struct {
 	command           writeCommand
 	ends              []int   // the sample count after each command
 	newestTimestamps  []int64 // of each key
-	newIDs, runStarts []store.SeriesID
+	newIDs, lowestIDs []store.SeriesID
+	idWords           []store.IDWord // of command.references
 	outcomes          []store.Outcome
 	producers         []store.ProducerID
 	progress          []watermark.Write
@@ -185,21 +187,30 @@ func (r *Replica) saveSamples(scratch *applyScratch) {
 	scratch.outcomes = sliceutil.Resize(scratch.outcomes, len(write.values))
 	clear(scratch.outcomes)
 	scratch.producers = sliceutil.Resize(scratch.producers, len(write.references))
-	scratch.runStarts = store.AppendRunStarts(scratch.runStarts[:0], write.references)
-	r.active.prefetchWords(scratch.runStarts)
-	r.store.PrefetchRuns(scratch.runStarts)
+	r.prefetchSeries(scratch)
 	r.store.FindProducers(write.references, scratch.producers)
 	r.instruments.refuseCollisions(write, scratch.outcomes, r.GetOldestAcceptedTime())
 	r.appendSamples(scratch)
 	hasStaleMarkers := write.mayHaveStaleMarkers()
 	if write.flags&store.Imported == 0 {
-		r.active.observeWrite(write, scratch.outcomes, hasStaleMarkers, &r.pairs)
+		r.active.observeWrite(scratch, hasStaleMarkers, &r.pairs)
 	}
 	r.appliedSamples.Add(uint64(len(write.values)))
 	// Recorded points say nothing about the progress of a producer.
 	if write.flags&store.BypassLateness == 0 {
 		r.observeProgress(scratch, hasStaleMarkers)
 	}
+}
+
+// prefetchSeries sets scratch.idWords, and overlaps the cache misses of the first series of each.
+func (r *Replica) prefetchSeries(scratch *applyScratch) {
+	scratch.idWords, scratch.lowestIDs = store.ListIDWords(scratch.idWords, scratch.command.references), scratch.lowestIDs[:0]
+	for _, word := range scratch.idWords {
+		scratch.lowestIDs = append(scratch.lowestIDs, word.GetLowestID())
+	}
+	r.active.prefetchWords(scratch.idWords)
+	r.store.PrefetchCells(scratch.lowestIDs)
+	r.store.FindProducers(scratch.lowestIDs, scratch.producers)
 }
 
 // decodeWrites concatenates the samples of commands in scratch, and creates their series.
@@ -302,8 +313,17 @@ func (w *writeCommand) isStaleMarker(index int) bool {
 	return value.IsStaleNaN(w.values[index])
 }
 
+func areAllSaved(outcomes []store.Outcome) bool {
+	// Comparing a slice with its shifted self uses vector instructions.
+	bytes := unsafe.Slice((*byte)(unsafe.SliceData(outcomes)), len(outcomes))
+	return len(outcomes) == 0 || outcomes[0] == store.Saved && string(bytes[1:]) == string(bytes[:len(bytes)-1])
+}
+
 // summarizeOutcomes returns the counts of the result of one write, or nil. histograms is empty, or at least as long as outcomes.
 func summarizeOutcomes(outcomes []store.Outcome, histograms []*histogram.FloatHistogram, listsRefused bool) *WriteResult {
+	if areAllSaved(outcomes) {
+		return nil
+	}
 	var result *WriteResult
 	for index, outcome := range outcomes {
 		if outcome == store.Saved || outcome == store.Duplicate {

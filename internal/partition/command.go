@@ -172,30 +172,52 @@ func appendOptionalRuns[T ~uint64 | uint32](decoder *wire.Decoder, column []T, c
 // encodeRuns appends numbers as runs in which each one is the previous plus step.
 func encodeRuns[T int64 | ~uint64 | uint32 | store.Outcome](encoder *wire.Encoder, numbers []T, step T) {
 	var previous T
+	buffer := encoder.Bytes
 	for start := 0; start < len(numbers); {
 		end := start + 1
 		for end < len(numbers) && numbers[end] == numbers[end-1]+step {
 			end++
 		}
-		encoder.Varint(int64(numbers[start]) - int64(previous))
-		encoder.Count(end - start)
+		delta := int64(numbers[start]) - int64(previous)
+		if zigzag := uint64(delta<<1 ^ delta>>63); zigzag|uint64(end-start) < 0x80 {
+			buffer = append(buffer, byte(zigzag), byte(end-start))
+		} else {
+			buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, zigzag), uint64(end-start))
+		}
 		previous, start = numbers[end-1], end
 	}
+	encoder.Bytes = buffer
+}
+
+// shortRunLength numbers are written for every short run, so that its length decides no branch.
+const shortRunLength = 4
+
+// decodeShortRuns is the inner loop of decodeRuns, and makes no calls. It decodes the leading runs of data that take two
+// bytes and have at most shortRunLength numbers. It returns the bytes and the numbers that they cover, and the last number.
+func decodeShortRuns[T int64 | ~uint64 | uint32 | store.Outcome](data []byte, numbers []T, previous, step T) (size, count int, last T) {
+	for size+2 <= len(data) && count+shortRunLength <= len(numbers) {
+		zigzag, length := uint64(data[size]), int(data[size+1])
+		if zigzag >= 0x80 || uint(length-1) >= shortRunLength {
+			break
+		}
+		first, run := previous+T(zigzag>>1^-(zigzag&1)), (*[shortRunLength]T)(numbers[count:count+shortRunLength:len(numbers)])
+		run[0], run[1], run[2], run[3] = first, first+step, first+2*step, first+3*step
+		size, count, previous = size+2, count+length, first+T(length-1)*step
+	}
+	return size, count, previous
 }
 
 // decodeRuns fills numbers.
 func decodeRuns[T int64 | ~uint64 | uint32 | store.Outcome](decoder *wire.Decoder, numbers []T, step T) {
 	var previous T
-	data, offset := decoder.Rest(), 0
-	for len(numbers) > 0 {
-		var zigzag, length uint64
-		if offset+1 < len(data) && data[offset]|data[offset+1] < 0x80 {
-			zigzag, length, offset = uint64(data[offset]), uint64(data[offset+1]), offset+2
-		} else {
-			decoder.Next(offset)
-			zigzag, length = decoder.Uvarint(), decoder.Uvarint()
-			data, offset = decoder.Rest(), 0
+	for {
+		var size, count int
+		size, count, previous = decodeShortRuns(decoder.Rest(), numbers, previous, step)
+		if decoder.Next(size); count == len(numbers) {
+			return
 		}
+		numbers = numbers[count:]
+		zigzag, length := decoder.Uvarint(), decoder.Uvarint()
 		if length == 0 || length > uint64(len(numbers)) {
 			decoder.Failf("run length %d with %d samples remaining", length, len(numbers))
 			return
@@ -207,7 +229,6 @@ func decodeRuns[T int64 | ~uint64 | uint32 | store.Outcome](decoder *wire.Decode
 		}
 		previous, numbers = next-step, numbers[length:]
 	}
-	decoder.Next(offset)
 }
 
 // appendValues appends each value in big-endian order without its trailing
@@ -215,7 +236,7 @@ func decodeRuns[T int64 | ~uint64 | uint32 | store.Outcome](decoder *wire.Decode
 // two values, the first in its low half. An odd count is padded with a 0.
 func appendValues(buffer []byte, values []float64) []byte {
 	offset := len(buffer)
-	buffer = slices.Grow(buffer, (len(values)+1)/2*17)
+	buffer = slices.Grow(buffer, (len(values)+1)/2*maxPairBytes)
 	buffer = buffer[:cap(buffer)]
 	for index := 0; index < len(values); index += 2 {
 		first, second := math.Float64bits(values[index]), uint64(0)
@@ -245,27 +266,35 @@ func decodeValueCount(decoder *wire.Decoder) int {
 // decodeValues fills values.
 func decodeValues(decoder *wire.Decoder, values []float64) {
 	data, offset := decoder.Rest(), 0
-	var padded [17]byte
+	var padded [maxPairBytes]byte
 	for index := 0; index < len(values); index += 2 {
-		pair := data[min(offset, len(data)):]
-		if len(pair) < len(padded) {
-			copy(padded[:], pair)
-			pair = padded[:]
+		pair := &padded
+		if offset+len(padded) <= len(data) {
+			pair = (*[maxPairBytes]byte)(data[offset : offset+len(padded) : len(data)])
+		} else {
+			copy(padded[:], data[min(offset, len(data)):])
 		}
 		firstLength, secondLength := int(pair[0]&15), int(pair[0]>>4)
 		if firstLength > 8 || secondLength > 8 {
 			decoder.Failf("value lengths %d and %d", firstLength, secondLength)
 			return
 		}
-		values[index] = loadValue(pair[1:], firstLength)
+		values[index] = math.Float64frombits(binary.BigEndian.Uint64(pair[1:9]) & valueMasks[firstLength])
 		if index+1 < len(values) {
-			values[index+1] = loadValue(pair[1+firstLength:], secondLength)
+			values[index+1] = math.Float64frombits(binary.BigEndian.Uint64(pair[1+firstLength:9+firstLength]) & valueMasks[secondLength])
 		}
 		offset += 1 + firstLength + secondLength
 	}
 	decoder.Next(offset)
 }
 
-func loadValue(data []byte, length int) float64 {
-	return math.Float64frombits(binary.BigEndian.Uint64(data) &^ (math.MaxUint64 >> (8 * uint(length))))
-}
+// maxPairBytes is the size of two values without trailing zeros, and of their lengths.
+const maxPairBytes = 17
+
+// valueMasks keeps the first index bytes of a big-endian number.
+var valueMasks = func() (masks [9]uint64) {
+	for length := range masks {
+		masks[length] = ^(math.MaxUint64 >> (8 * uint(length)))
+	}
+	return masks
+}()

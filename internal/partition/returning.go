@@ -37,8 +37,8 @@ func (e *WriteEncoder) FindReturningSeries(replica *Replica, samples *Samples) (
 		return found
 	}
 	oldestTime := replica.GetOldestAcceptedTime()
-	e.runStarts = store.AppendRunStarts(e.runStarts[:0], e.ids)
-	for id, seriesIndexes := range replica.active.groupInactiveSeries(e.ids, e.runStarts) {
+	e.idWords = store.ListIDWords(e.idWords, e.ids)
+	for id, seriesIndexes := range replica.active.groupInactiveSeries(e.ids, e.idWords) {
 		candidates := slices.DeleteFunc(slices.Clone(seriesIndexes), func(index int) bool {
 			return samples.Timestamps[index] < oldestTime || samples.isStaleMarker(index)
 		})
@@ -89,16 +89,21 @@ func (s *Samples) isStaleMarker(index int) bool {
 }
 
 // groupInactiveSeries returns, for each known series of ids that is not active, its indexes in ids.
-func (a *activeSeries) groupInactiveSeries(ids, runStarts []store.SeriesID) (indexesByID map[store.SeriesID][]int) {
+func (a *activeSeries) groupInactiveSeries(ids []store.SeriesID, idWords []store.IDWord) (indexesByID map[store.SeriesID][]int) {
 	a.pagesMutex.RLock()
 	defer a.pagesMutex.RUnlock()
-	a.prefetchWords(runStarts)
-	pageIndex, page := store.NoSeries, (*activePage)(nil)
+	a.prefetchWords(idWords)
+	areActive := func(firstID store.SeriesID, mask uint64) bool {
+		word := a.findWord(firstID)
+		return word != nil && mask&^word.getActiveBits() == 0
+	}
+	if !slices.ContainsFunc(idWords, func(word store.IDWord) bool {
+		return word.GetLowestID() != store.NoSeries && !areActive(word.FirstID, word.Mask)
+	}) {
+		return nil
+	}
 	for index, id := range ids {
-		if id/activePageLength != pageIndex {
-			pageIndex, page = id/activePageLength, a.pages.Find(id/activePageLength)
-		}
-		if id == store.NoSeries || (page != nil && page[id/64%activePageWords].getActiveBits()>>(id%64)&1 != 0) {
+		if id == store.NoSeries || areActive(id, 1<<(id%64)) {
 			continue
 		}
 		if indexesByID == nil {

@@ -103,9 +103,10 @@ func (s *Samples) Decode(decoder *wire.Decoder) {
 // WriteEncoder turns Samples into a write command. The zero value is ready for
 // use, and reuses its memory between calls.
 type WriteEncoder struct {
-	ids, runStarts []store.SeriesID
-	command        writeCommand
-	buffer         []byte
+	ids     []store.SeriesID
+	idWords []store.IDWord
+	command writeCommand
+	buffer  []byte
 }
 
 // FindNewSeries resolves the hashes of samples in replica, and returns the

@@ -68,23 +68,31 @@ func (s *Store) appendFloats(timestamps []int64, stride int, ids []SeriesID, val
 	searchesSealed := flags&BypassLateness == 0 || stride == 0 ||
 		s.hasSealedSamples(ids, slices.Min(timestamps[:len(ids)]), slices.Max(timestamps[:len(ids)]))
 	step := s.prepareStep(timestamps[0], flags, searchesSealed)
-	var cells [source.AppendBatchLength]*atomic.Uint64
-	for start := 0; start < len(ids); start += source.AppendBatchLength {
-		batch := ids[start:min(start+source.AppendBatchLength, len(ids))]
-		head.PrefetchForAppend(batch, &cells)
-		for offset, cell := range cells[:len(batch)] {
-			index := start + offset
-			if timestamp := timestamps[index*stride]; timestamp != step.key.Timestamp {
-				step = s.prepareStep(timestamp, flags, searchesSealed)
-			}
-			if step.isRepeatable && cell != nil {
-				if state := source.CellState(cell.Load()); state.GetNode() == step.parent {
-					head.AddValue(cell, state, step.child, step.slot, values[index])
-					outcomes[index] = Saved
-					continue
+	var cellBuffer [source.AppendBatchLength]*atomic.Uint64
+	for start := 0; start < len(ids); start += len(cellBuffer) {
+		end := min(start+len(cellBuffer), len(ids))
+		cells := cellBuffer[:end-start]
+		head.FindCells(ids[start:end], cells)
+		head.PrefetchForAppend(cells)
+		for index, stepEnd := start, start; index < end; {
+			if index == stepEnd {
+				timestamp := timestamps[index*stride]
+				if timestamp != step.key.Timestamp {
+					step = s.prepareStep(timestamp, flags, searchesSealed)
+				}
+				for stepEnd++; stepEnd < end && timestamps[stepEnd*stride] == timestamp; {
+					stepEnd++
 				}
 			}
-			outcomes[index] = s.appendSample(&step, ids[index], values[index], nil)
+			count := 0
+			if step.isRepeatable {
+				count = head.AddValues(cells[index-start:stepEnd-start], values[index:], step.parent, step.child, step.slot)
+				clear(outcomes[index : index+count]) // Saved
+			}
+			if index += count; index < stepEnd {
+				outcomes[index] = s.appendSample(&step, ids[index], values[index], nil)
+				index++
+			}
 		}
 	}
 	s.publishLoad()

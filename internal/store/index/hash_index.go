@@ -112,16 +112,41 @@ func (x *hashIndex) probe(hash serieskey.Hash, retired runs.List, verifiesMiss b
 // maxNeighborDistance is the number of rows whose search costs as much as a lookup in the table.
 const maxNeighborDistance = 32
 
+// hashesPerLine elements of hashIndex.hashes fill a cache line.
+const hashesPerLine = 4
+
+// findNearbyRow returns the nearest row within maxNeighborDistance after row, or before it if direction
+// is -1, whose hash has the low word low. It returns -1 if there is none.
+func findNearbyRow(stored []taggedHash, row, direction int, low uint64) int {
+	if row >= len(stored) { // An archive stores no hashes.
+		return -1
+	} else if direction < 0 {
+		for end := max(row-maxNeighborDistance, 0); row > end; {
+			if row--; stored[row].Lo == low {
+				return row
+			}
+		}
+		return -1
+	}
+	following := stored[row+1 : min(row+1+maxNeighborDistance, len(stored))]
+	if ahead := row + maxNeighborDistance; ahead+hashesPerLine < len(stored) {
+		cpu.Prefetch(unsafe.Pointer(&stored[ahead]), unsafe.Pointer(&stored[ahead+hashesPerLine]))
+	}
+	for offset := range following {
+		if following[offset].Lo == low {
+			return row + 1 + offset
+		}
+	}
+	return -1
+}
+
 // resolveNeighbors resolves the hashes after the one at index, which is at row, or those before it if direction is -1.
 func (x *hashIndex) resolveNeighbors(lookup *Lookup, index, row, direction int) {
 	stored, hashes, ids := x.hashes.Unverified, lookup.Hashes, lookup.IDs
 	var cursor rowCursor
 	for index += direction; uint(index) < uint(len(hashes)) && ids[index] == math.MaxUint64; index += direction {
-		hash, lastRow := hashes[index], row+direction*maxNeighborDistance
-		for row += direction; uint(row) < uint(len(stored)) && stored[row].Lo != hash.Lo && row != lastRow; {
-			row += direction
-		}
-		if uint(row) >= uint(len(stored)) {
+		hash := hashes[index]
+		if row = findNearbyRow(stored, row, direction, hash.Lo); row < 0 {
 			return
 		}
 		id := stored[row].Hi ^ hash.Hi

@@ -130,11 +130,14 @@ type valueChunk struct {
 // A constant chunk is its own previous chunk, and holds any number of equal values. A constant series
 // thus needs one chunk, and none if it shares one of these, as most series of a Kubernetes cluster do.
 const (
-	zeroChunk = 1 + iota
+	// discardChunk receives the values that repeat those of a constant chunk. Nothing reads it.
+	discardChunk = 1 + iota
+	zeroChunk
 	OneChunk
 )
 
 func (h *Head) addSharedChunks() {
+	h.Chunks.Allocate() // discardChunk
 	for value := range 2 {
 		reference := h.Chunks.Allocate()
 		h.Chunks.Get(reference).previous = reference
@@ -349,6 +352,42 @@ func (h *Head) AddValue(cell *atomic.Uint64, state CellState, node, slot uint32,
 	cpu.StoreRelease(cell, uint64(newCellState(node, reference)))
 }
 
+// AddValues is AddValue for the leading cells that are at the node parent, which is not 0. It counts them.
+func (h *Head) AddValues(cells []*atomic.Uint64, values []float64, parent, node, slot uint32) (count int) {
+	for {
+		if slot != 0 {
+			added := fillSlots(h.Chunks.GetView(), cells[count:], values[count:], newCellState(parent, 0), newCellState(node, 0), slot)
+			count, h.SampleCount = count+added, h.SampleCount+added
+		}
+		if count == len(cells) || CellState(cells[count].Load()).GetNode() != parent {
+			return count
+		}
+		h.AddValue(cells[count], CellState(cells[count].Load()), node, slot, values[count])
+		count++
+	}
+}
+
+// fillSlots is the inner loop of AddValues. It makes no calls, and has no branch on whether a series is constant.
+// It stops at a NaN, and at a value that ends a constant.
+func fillSlots(chunks arena.View[valueChunk], cells []*atomic.Uint64, values []float64, parent, node CellState, slot uint32) int {
+	values, slot = values[:len(cells)], min(slot, ChunkLength-1)
+	for index, cell := range cells {
+		state, value := CellState(cell.Load()), values[index]
+		if state.GetNode() != parent.GetNode() || math.IsNaN(value) {
+			return index
+		}
+		reference := state.getChunk()
+		chunk := chunks.Get(reference)
+		constantMask := uint64((int64(chunk.previous^reference) - 1) >> 63) // all ones for a constant chunk
+		if (math.Float64bits(value)^math.Float64bits(chunk.values[0]))&constantMask != 0 {
+			return index
+		}
+		chunks.Get(reference ^ (reference^discardChunk)&uint32(constantMask)).values[slot] = value
+		cpu.StoreRelease(cell, uint64(node|CellState(reference)))
+	}
+	return len(cells)
+}
+
 func (c *valueChunk) setValue(slot uint32, value float64) {
 	c.values[slot] = value
 	if math.IsNaN(value) {
@@ -388,39 +427,45 @@ func (h *Head) GetHistogram(value float64) []byte {
 	return h.histograms[int(value)]
 }
 
-// PrefetchForAppend finds the cells of ids and starts to load them, their nodes and their
-// chunks. It takes each step for all series in turn, so that their cache misses overlap.
-func (h *Head) PrefetchForAppend(ids []uint64, cells *[AppendBatchLength]*atomic.Uint64) {
-	var page *atomic.Uint64
+// FindCells sets cells[i] to the cell of ids[i], or to an empty one that must not be written, and starts to load them.
+func (h *Head) FindCells(ids []uint64, cells []*atomic.Uint64) {
+	page, pageNumber := &emptyCells, uint64(math.MaxUint64)
 	for index, id := range ids {
-		if index == 0 || id/cellPageLength != ids[index-1]/cellPageLength {
-			page = h.FindCell(id - id%cellPageLength)
+		if id/cellPageLength != pageNumber {
+			pageNumber = id / cellPageLength
+			page = (*[cellPageLength]atomic.Uint64)(h.findCells(pageNumber*cellPageLength, cellPageLength))
 		}
-		cells[index] = nil
-		if page != nil {
-			cells[index] = &unsafe.Slice(page, cellPageLength)[id%cellPageLength]
-		}
+		cells[index] = &page[id%cellPageLength]
 	}
 	cpu.PrefetchAll(cells[:len(ids)])
-	var chunkBuffer [AppendBatchLength]*valueChunk
-	var nodeBuffer [AppendBatchLength]*TimelineNode
-	chunks, nodes, previous := chunkBuffer[:0], nodeBuffer[:0], uint32(0)
-	for _, cell := range cells[:len(ids)] {
-		if cell == nil || cell.Load() == 0 {
-			continue
-		}
+}
+
+// PrefetchForAppend starts to load the nodes and the chunks of up to AppendBatchLength cells. It takes
+// each step for all series in turn, so that their cache misses overlap.
+func (h *Head) PrefetchForAppend(cells []*atomic.Uint64) {
+	if h.Nodes.Count() == 0 {
+		return
+	}
+	var chunkBuffer, nodeBuffer [AppendBatchLength]uint32
+	chunkCount, nodeCount, previous := uint(0), uint(0), uint32(0)
+	for _, cell := range cells { // compiled without a branch
 		state := CellState(cell.Load())
-		chunks = append(chunks, h.Chunks.Get(state.getChunk()))
-		if state.GetNode() != previous {
-			previous, nodes = state.GetNode(), append(nodes, h.Nodes.Get(state.GetNode()))
+		chunkBuffer[chunkCount%AppendBatchLength], nodeBuffer[nodeCount%AppendBatchLength] = state.getChunk(), state.GetNode()
+		if state.getChunk() > OneChunk {
+			chunkCount++
 		}
+		if state.GetNode() != previous {
+			nodeCount++
+		}
+		previous = state.GetNode()
 	}
-	cpu.PrefetchAll(nodes)
-	cpu.PrefetchAll(chunks)
-	for index, node := range nodes {
-		nodes[index] = h.Nodes.Get(node.firstChild)
+	nodes := h.Nodes.GetView()
+	nodes.Prefetch(nodeBuffer[:nodeCount])
+	h.Chunks.GetView().Prefetch(chunkBuffer[:chunkCount])
+	for index, node := range nodeBuffer[:nodeCount] {
+		nodeBuffer[index] = nodes.Get(node).firstChild
 	}
-	cpu.PrefetchAll(nodes)
+	nodes.Prefetch(nodeBuffer[:nodeCount])
 }
 
 // SelectSeriesSince returns the candidates with a sample in the head at or after MinTime.
@@ -444,4 +489,4 @@ func (h *Head) SelectSeriesSince(candidates runs.List, minTime int64) (selected 
 }
 
 // AppendBatchLength is the number of samples whose cache misses are overlapped.
-const AppendBatchLength = 64
+const AppendBatchLength = 256
