@@ -29,6 +29,10 @@ type Hash = xxh3.Uint128
 
 // AppendLabel appends one label to a key. The caller keeps the names sorted.
 func AppendLabel[Text string | []byte](key []byte, name, value Text) []byte {
+	if size := 4 + len(name) + len(value); size < 0x80 {
+		key = append(append(key, LabelTag, byte(size), NameTag, byte(len(name))), name...)
+		return append(append(key, ValueTag, byte(len(value))), value...)
+	}
 	size := 2 + protowire.SizeBytes(len(name)) + protowire.SizeBytes(len(value))
 	key = binary.AppendUvarint(append(key, LabelTag), uint64(size))
 	key = append(binary.AppendUvarint(append(key, NameTag), uint64(len(name))), name...)

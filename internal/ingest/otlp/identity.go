@@ -28,10 +28,14 @@ func hashAttribute(name string, value pcommon.Value) uint64 {
 func (r *Request) hashPointAttributes(attributes pcommon.Map) (hash uint64) {
 	for name, value := range attributes.All() {
 		if !r.translateName(name).isReplica {
-			hash += hashTexts(uint64(value.Type()), name, value.AsString())
+			hash += hashPointAttribute(name, value.Type(), value.AsString())
 		}
 	}
 	return hash
+}
+
+func hashPointAttribute(name string, valueType pcommon.ValueType, text string) uint64 {
+	return hashTexts(uint64(valueType), name, text)
 }
 
 // computeFingerprint returns PointRows.Fingerprint. It omits the values that the labels have, so
@@ -45,18 +49,24 @@ func (r *Request) computeFingerprint(p *point) uint64 {
 		return max(fingerprint, 1)
 	}
 	for name, value := range p.data.Attributes().All() {
-		// An empty label is no part of the identity of a series.
-		isEmpty := value.Type() == pcommon.ValueTypeEmpty || value.Type() == pcommon.ValueTypeStr && value.Str() == ""
-		if isEmpty || r.translateName(name).isReplica {
-			continue
+		if !r.translateName(name).isReplica {
+			fingerprint += hashAttributeSource(name, value.Type(), value.Str())
 		}
-		hash := hashTexts(uint64(value.Type()), name)
-		if text := value.Str(); strings.Contains(text, valueSeparator) {
-			hash = hashTexts(hash, text)
-		}
-		fingerprint += hash
 	}
 	return max(fingerprint, 1)
+}
+
+// hashAttributeSource returns what an attribute adds to a fingerprint. text is empty unless the value is a string.
+func hashAttributeSource(name string, valueType pcommon.ValueType, text string) uint64 {
+	// An empty label is no part of the identity of a series.
+	if valueType == pcommon.ValueTypeEmpty || valueType == pcommon.ValueTypeStr && text == "" {
+		return 0
+	}
+	hash := hashTexts(uint64(valueType), name)
+	if strings.Contains(text, valueSeparator) {
+		hash = hashTexts(hash, text)
+	}
+	return hash
 }
 
 // Delta describes a data point with delta temporality.
@@ -68,7 +78,7 @@ type Delta struct {
 }
 
 func (p *point) describeDelta(attributeHash uint64) Delta {
-	start := p.data.StartTimestamp()
+	start := p.start
 	delta := Delta{Identity: hashTexts(p.hash+attributeHash+uint64(p.end), p.scope.Version(), strconv.FormatUint(uint64(start), 16)), Duration: -1}
 	if start != 0 && start < p.end {
 		delta.Duration = p.timestamp - int64(start/nanosecondsPerMillisecond)

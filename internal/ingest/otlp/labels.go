@@ -89,23 +89,22 @@ func (t *translation) setLabelSource(source labelSource) {
 		return
 	}
 	t.labelSource = source
-	added := t.settings.ExternalLabels
+	source.collectLabels(t.settings.ExternalLabels)
+}
+
+// collectLabels replaces the contents of added by the labels of s.
+func (s labelSource) collectLabels(added map[string]string) {
 	clear(added)
-	for _, label := range source.resource.labels {
+	for _, label := range s.resource.labels {
 		added[label.Name] = label.Value
 	}
-	if source.scope != nil {
-		source.scope.addLabels(added)
+	if s.scope != nil {
+		s.scope.addLabels(added)
 	}
-	if source.isDelta {
+	if s.isDelta {
 		added[topology.TemporalityLabel] = topology.DeltaTemporality
 	}
 	maps.DeleteFunc(added, func(_, value string) bool { return value == "" })
-	t.sourceLabels = t.sourceLabels[:0]
-	for name, value := range added {
-		t.sourceLabels = append(t.sourceLabels, labels.Label{Name: name, Value: value})
-	}
-	slices.SortFunc(t.sourceLabels, func(left, right labels.Label) int { return cmp.Compare(left.Name, right.Name) })
 }
 
 // setLabels prepares the translation of p. Its labels depend on nothing but its resource, its scope and itself.

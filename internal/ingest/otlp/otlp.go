@@ -19,6 +19,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 
 	"panedb/internal/ingest/batch"
+	"panedb/internal/ingest/protofield"
 )
 
 // Encoding is one of the two encodings of OTLP/HTTP, named by its Content-Type.
@@ -52,24 +53,22 @@ type Request struct {
 	points      []point
 	memoryLimit int64
 	names       map[string]translatedName // by attribute
-	// usesOnlyTranslator is set by the test that compares plain points with the translator.
-	usesOnlyTranslator bool
+	plain       plainDecoder
 }
 
 // Parse parses the request in output.Buffer. memoryLimit is the most that output can hold.
 func (e Encoding) Parse(output *batch.Batch, memoryLimit int64) (*Request, error) {
-	parsed := pmetricotlp.NewExportRequest()
-	if err := e.unmarshalRequest(parsed, output); err != nil {
-		return nil, batch.ErrMalformedRequest.Errorf("the body is not an OTLP metrics request in %s: %s",
-			e, batch.TruncateText(err.Error(), 300))
-	}
-	pointCount := parsed.Metrics().DataPointCount()
-	if !output.Charge(pointCount*pointBytes+parsed.Metrics().ResourceMetrics().Len()*resourceBytes) || output.Err() != nil {
+	return e.parseRequest(output, memoryLimit, memoryLimit/2-bodyExpansion*int64(len(output.Buffer)))
+}
+
+// parseRequest decodes plain metrics while output holds under maxPlainBytes.
+func (e Encoding) parseRequest(output *batch.Batch, memoryLimit, maxPlainBytes int64) (*Request, error) {
+	r := &Request{output: output, memoryLimit: memoryLimit, names: map[string]translatedName{}}
+	r.plain.request, r.plain.maxBytes = r, maxPlainBytes
+	if err := r.addBody(e); output.Err() != nil {
 		return nil, output.Err()
-	}
-	r := &Request{output: output, memoryLimit: memoryLimit, points: make([]point, 0, pointCount), names: map[string]translatedName{}}
-	for _, source := range parsed.Metrics().ResourceMetrics().All() {
-		r.addResource(source)
+	} else if err != nil {
+		return nil, newMalformedError(e, err)
 	}
 	totalBytes := 0
 	for index := range r.points {
@@ -81,17 +80,66 @@ func (e Encoding) Parse(output *batch.Batch, memoryLimit int64) (*Request, error
 	return r, nil
 }
 
+func newMalformedError(encoding Encoding, err error) error {
+	return batch.ErrMalformedRequest.Errorf("the body is not an OTLP metrics request in %s: %s", encoding, batch.TruncateText(err.Error(), 300))
+}
+
 // getPartBytes precedes the first row. extra_label copies each key, and a growing buffer is copied too.
 func (r *Request) getPartBytes() int {
 	return max(int(r.memoryLimit-r.output.GetUsedBytes())/3, minPartBytes)
 }
 
-func (r *Request) addResource(source pmetric.ResourceMetrics) {
+// addBody passes pdata the request without its metrics, and then each metric that is not plain.
+func (r *Request) addBody(encoding Encoding) error {
+	body := r.output.Buffer
+	var parsed pmetric.Metrics
+	var scopes [][]byte
+	var err error
+	if encoding == JSON {
+		if parsed, err = unmarshalJSON(body, r.output); err != nil {
+			return err
+		}
+		if r.output.GetUsedBytes()+bodyExpansion*int64(len(body)) < r.plain.maxBytes && r.output.Charge(len(body)) {
+			body, _ = new(pmetric.ProtoMarshaler).MarshalMetrics(parsed) // It never fails.
+			encoding = Protobuf
+		}
+	}
+	if encoding == Protobuf {
+		if r.output.GetUsedBytes() < r.plain.maxBytes {
+			body, scopes = removeMetrics(body)
+		}
+		if parsed, err = unmarshalProtobuf(body, r.output); err != nil {
+			return err
+		}
+	}
+	if !r.output.Charge(parsed.ResourceMetrics().Len() * resourceBytes) {
+		return nil
+	}
+	r.points = make([]point, 0, parsed.DataPointCount()+r.plain.estimatePointCount(scopes))
+	for _, source := range parsed.ResourceMetrics().All() {
+		count := min(source.ScopeMetrics().Len(), len(scopes))
+		if err := r.addResource(source, scopes[:count]); err != nil {
+			return err
+		}
+		scopes = scopes[count:]
+	}
+	return nil
+}
+
+// addResource takes the ScopeMetrics messages of source if removeMetrics has emptied it.
+func (r *Request) addResource(source pmetric.ResourceMetrics, scopes [][]byte) error {
 	attributes := source.Resource().Attributes()
 	var owner *resource
-	for _, scopeMetrics := range source.ScopeMetrics().All() {
+	for index, scopeMetrics := range source.ScopeMetrics().All() {
+		var encoded []byte
+		if len(scopes) > 0 {
+			encoded = scopes[index]
+		}
 		if count := scopeMetrics.Scope().Attributes().Len(); attributes.Len() > maxAttributes || count > maxScopeAttributes {
-			removed := pmetric.NewMetrics()
+			removed, err := unmarshalProtobuf(wrapMessage(encoded, resourceMetricsTag, scopeMetricsTag), r.output)
+			if err != nil {
+				return err
+			}
 			scopeMetrics.MoveTo(removed.ResourceMetrics().AppendEmpty().ScopeMetrics().AppendEmpty())
 			r.refusePoints(batch.TooManyLabels, removed.DataPointCount(), "a resource has %d attributes and its scope %d, and the limits are %d and %d",
 				attributes.Len(), count, maxAttributes, maxScopeAttributes)
@@ -102,10 +150,26 @@ func (r *Request) addResource(source pmetric.ResourceMetrics) {
 		}
 		parent := newScope(scopeMetrics)
 		for _, metric := range scopeMetrics.Metrics().All() {
-			hash := hashTexts(parent.hash, metric.Name(), metric.Unit(), metric.Type().String())
-			r.addMetric(&instrument{resource: owner, scope: parent, metric: metric, hash: hash})
+			r.addMetric(owner, parent, metric)
+		}
+		for reader := (protofield.Reader{Rest: encoded}); reader.ReadField() && r.output.Err() == nil; {
+			if reader.Tag != metricTag || r.plain.addMetric(owner, parent, reader.Bytes) {
+				continue
+			}
+			if err := r.addEncodedMetric(owner, parent, reader.Bytes); err != nil {
+				return err
+			}
 		}
 	}
+	return nil
+}
+
+func (r *Request) addEncodedMetric(owner *resource, parent *scope, message []byte) error {
+	parsed, err := unmarshalProtobuf(wrapMessage(message, resourceMetricsTag, scopeMetricsTag, metricTag), r.output)
+	if err == nil {
+		r.addMetric(owner, parent, getInputMetric(parsed))
+	}
+	return err
 }
 
 func (r *Request) refusePoints(reason batch.Reason, count int, format string, arguments ...any) {
@@ -115,28 +179,34 @@ func (r *Request) refusePoints(reason batch.Reason, count int, format string, ar
 	}
 }
 
-// unmarshalRequest bounds the nesting and the memory first, because pdata limits neither.
-// It leaves request empty if output refuses the memory.
-func (e Encoding) unmarshalRequest(request pmetricotlp.ExportRequest, output *batch.Batch) error {
-	body := output.Buffer
-	var structBytes int
-	unmarshal := request.UnmarshalProto
-	if e == JSON {
-		if err := json.Unmarshal(body, &struct{}{}); err != nil {
-			return err
-		}
-		hideNullFields(body)
-		// pdata makes a struct of a null element too.
-		structBytes, unmarshal = jsonObjectBytes*(bytes.Count(body, []byte("{"))+bytes.Count(body, []byte("null"))), request.UnmarshalJSON
-	} else {
-		var isTooDeep bool
-		structBytes, isTooDeep = measureMessage(body, 0)
-		if isTooDeep {
-			return fmt.Errorf("messages are nested more than %d deep", maxNesting)
-		}
+// unmarshalJSON bounds the nesting and the memory first, because pdata limits neither.
+func unmarshalJSON(body []byte, output *batch.Batch) (pmetric.Metrics, error) {
+	if err := json.Unmarshal(body, &struct{}{}); err != nil {
+		return pmetric.Metrics{}, err
 	}
+	hideNullFields(body)
+	// pdata makes a struct of a null element too.
+	structBytes := jsonObjectBytes * (bytes.Count(body, []byte("{")) + bytes.Count(body, []byte("null")))
+	return unmarshalRequest(body, structBytes, pmetricotlp.ExportRequest.UnmarshalJSON, output)
+}
+
+// unmarshalProtobuf is unmarshalJSON for the other encoding.
+func unmarshalProtobuf(body []byte, output *batch.Batch) (pmetric.Metrics, error) {
+	structBytes, isTooDeep := measureMessage(body, 0)
+	if isTooDeep {
+		return pmetric.Metrics{}, fmt.Errorf("messages are nested more than %d deep", maxNesting)
+	}
+	return unmarshalRequest(body, structBytes, pmetricotlp.ExportRequest.UnmarshalProto, output)
+}
+
+func unmarshalRequest(body []byte, structBytes int, unmarshal func(pmetricotlp.ExportRequest, []byte) error, output *batch.Batch) (pmetric.Metrics, error) {
 	if !output.Charge(max(bodyExpansion*len(body), structBytes+len(body))) {
-		return nil
+		return pmetric.Metrics{}, output.Err()
 	}
-	return unmarshal(body)
+	request := pmetricotlp.NewExportRequest()
+	if err := unmarshal(request, body); err != nil {
+		return pmetric.Metrics{}, err
+	}
+	output.Charge(request.Metrics().DataPointCount() * pointBytes)
+	return request.Metrics(), output.Err()
 }

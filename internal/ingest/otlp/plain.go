@@ -1,156 +1,272 @@
 package otlp
 
 import (
-	"cmp"
-	"context"
 	"math"
-	"slices"
+	"strconv"
 	"strings"
+	"unsafe"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/otlptranslator"
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/model/value"
-	"github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
-	"panedb/internal/topology"
+	"panedb/internal/ingest/batch"
+	"panedb/internal/ingest/protofield"
 )
 
-// The translator takes microseconds for each point. A plain point bypasses it: that is a number
-// whose family the translator has named before, and whose attributes each become a label of their own.
+// pdata and the translator take microseconds for each point. A plain metric bypasses both, and gets the same
+// samples. It has a family that the translator has named before, no exponential histogram and no
+// point to refuse, and each attribute of its points becomes a label of its own.
 
-// family is what the translator makes of an instrument.
-type family struct {
-	name string
-	metadata.Metadata
+// plainMetric is what an instrument keeps of a plain metric.
+type plainMetric struct {
+	family  family
+	message []byte
 }
 
-type familyKey struct {
-	otlptranslator.Metric
-	isDelta bool
+type plainSample struct {
+	series batch.Series
+	value  float64
 }
 
-const maxCachedFamilies, maxCachedFamilyBytes = 1 << 14, 256
+// plainDecoder adds the plain metrics of a request to its points, and their keys to its batch.
+type plainDecoder struct {
+	request *Request
+	// maxBytes is the memory of the batch from which no metric is plain. The keys stay until the last part is saved.
+	maxBytes int64
+	samples  []plainSample
 
-// cachedFamilies holds results of a pure function, without their help texts.
-var cachedFamilies, _ = lru.New[familyKey, family](maxCachedFamilies) // The size is valid.
-
-func (i *instrument) getFamilyKey() familyKey {
-	return familyKey{prometheusremotewrite.TranslatorMetricFromOtelMetric(i.metric), i.isDelta}
+	metric       metricFields
+	layouts      layoutCache
+	pointLayouts []*labelLayout // parallel to metric.points
+	boundTexts   map[uint64]string
+	// instruments is the unused part of the last allocation.
+	instruments []plainInstrument
 }
 
-// setFamily also adds the metadata of source to the batch.
-func (t *translation) setFamily(source *instrument, named family) {
-	source.familyName, named.Help = named.name, source.metric.Description()
-	t.output.AddMetadata(named.name, named.Metadata)
+type plainInstrument struct {
+	instrument
+	plainMetric
 }
 
-func cacheFamily(key familyKey, named family) {
-	if len(key.Name)+len(key.Unit) <= maxCachedFamilyBytes {
-		key.Name, key.Unit = strings.Clone(key.Name), strings.Clone(key.Unit)
-		named.name, named.Unit, named.Help = strings.Clone(named.name), strings.Clone(named.Unit), ""
-		cachedFamilies.ContainsOrAdd(key, named)
+// typicalPointBytes is the encoded size of a point with several attributes.
+const typicalPointBytes = 256
+
+// estimatePointCount takes ScopeMetrics messages.
+func (d *plainDecoder) estimatePointCount(scopes [][]byte) int {
+	size := 0
+	for _, message := range scopes {
+		size += len(message)
 	}
+	d.samples = make([]plainSample, 0, size/typicalPointBytes)
+	return size / typicalPointBytes
 }
 
-// labelLayout has the sorted labels of the plain points with one source and one list of attribute names.
-type labelLayout struct {
-	source     labelSource
-	attributes []string
-	isPlain    bool
-	labels     []labels.Label
-	// positions has the index in labels of each attribute, and then of the metric name.
-	positions []int
-
-	// fingerprint is that of the points of instrument whose attributes are all texts without a valueSeparator.
-	instrument  *instrument
-	fingerprint uint64
+func (m *metricFields) getFamilyKey() familyKey {
+	key := familyKey{otlptranslator.Metric{Name: m.name, Unit: m.unit}, m.temporality == pmetric.AggregationTemporalityDelta}
+	switch {
+	case m.metricType == pmetric.MetricTypeGauge:
+		key.Type = otlptranslator.MetricTypeGauge
+	case m.metricType == pmetric.MetricTypeHistogram:
+		key.Type = otlptranslator.MetricTypeHistogram
+	case m.metricType == pmetric.MetricTypeSummary:
+		key.Type = otlptranslator.MetricTypeSummary
+	case m.isMonotonic:
+		key.Type = otlptranslator.MetricTypeMonotonicCounter
+	default:
+		key.Type = otlptranslator.MetricTypeNonMonotonicCounter
+	}
+	return key
 }
 
-// updateLayout makes t.layout that of attributes and t.labelSource.
-func (t *translation) updateLayout(attributes pcommon.Map) {
-	l, count := &t.layout, 0
-	isCurrent := l.source == t.labelSource && len(l.attributes) == attributes.Len()
-	for name := range attributes.All() {
-		isCurrent = isCurrent && l.attributes[count] == name
-		count++
+func (m *metricFields) getAttributes(pointIndex int) []attribute {
+	if pointIndex == 0 {
+		return m.attributes[:m.points[0].attributesEnd]
 	}
-	if isCurrent {
-		return
-	}
-	l.source, l.attributes, l.labels, l.positions, l.instrument, l.isPlain = t.labelSource, l.attributes[:0], l.labels[:0], l.positions[:0], nil, true
-	var buffer [32]string
-	names := buffer[:0]
-	for attribute := range attributes.All() {
-		name := t.translateName(attribute).label
-		l.attributes, names, l.isPlain = append(l.attributes, attribute), append(names, name), l.isPlain && name != "" && name != topology.TemporalityLabel
-	}
-	l.labels, names = append(l.labels, t.sourceLabels...), append(names, model.MetricNameLabel)
-	findLabel := func(name string) (int, bool) {
-		return slices.BinarySearchFunc(l.labels, name, func(label labels.Label, name string) int { return cmp.Compare(label.Name, name) })
-	}
-	for _, name := range names {
-		position, isTaken := findLabel(name)
-		l.labels, l.isPlain = slices.Insert(l.labels, position, labels.Label{Name: name}), l.isPlain && !isTaken
-		for index := range l.positions {
-			if l.positions[index] >= position {
-				l.positions[index]++
-			}
-		}
-		l.positions = append(l.positions, position)
-	}
+	return m.attributes[m.points[pointIndex-1].attributesEnd:m.points[pointIndex].attributesEnd]
 }
 
-// translatePlainPoint is translatePoint if p is plain. Otherwise it adds nothing to the batch, and returns false.
-func (t *translation) translatePlainPoint(ctx context.Context, p *point) (isPlain bool) {
-	data, isNumber := p.data.(pmetric.NumberDataPoint)
-	if !isNumber || p.legacy != nil {
+// measurePoint returns upper bounds of the samples of a point, and of point.sizeBytes.
+func (m *metricFields) measurePoint(index, keyBytes int) (sampleCount, sizeBytes int) {
+	switch sampleCount = 1; m.metricType {
+	case pmetric.MetricTypeHistogram:
+		sampleCount = len(m.points[index].bounds)/8 + 3
+	case pmetric.MetricTypeSummary:
+		sampleCount = m.points[index].quantileCount + 2
+	}
+	for _, source := range m.getAttributes(index) {
+		keyBytes += labelBytes + len(source.name) + len(source.text)
+	}
+	return sampleCount, sampleCount * (sampleBytes + keyBytes)
+}
+
+// addMetric adds a Metric message if that is plain. Otherwise it changes nothing.
+func (d *plainDecoder) addMetric(owner *resource, parent *scope, message []byte) (isPlain bool) {
+	m := &d.metric
+	if !m.readMessage(message) || m.metricType == pmetric.MetricTypeEmpty ||
+		m.temporality != pmetric.AggregationTemporalityCumulative && m.temporality != pmetric.AggregationTemporalityDelta {
 		return false
 	}
-	t.setLabelSource(labelSource{p.resource, p.scope, p.isDelta})
-	l, index, hasOnlyTexts := &t.layout, 0, true
-	if t.updateLayout(data.Attributes()); !l.isPlain {
+	key := m.getFamilyKey()
+	named, isCached := cachedFamilies.Peek(key)
+	source := instrument{resource: owner, scope: parent, isDelta: key.isDelta}
+	keyBytes := source.estimateKeyBytes(m.name, m.unit)
+	if !isCached || !d.findLayouts(labelSource{owner, parent, key.isDelta}, keyBytes) {
 		return false
 	}
-	if p.familyName == "" {
-		named, isCached := cachedFamilies.Peek(p.getFamilyKey())
-		if !isCached {
-			return false
-		}
-		t.setFamily(p.instrument, named)
+	if !d.request.output.Charge(int(unsafe.Sizeof(plainInstrument{})) + len(m.points)*pointBytes) {
+		return true
 	}
-	for _, attribute := range data.Attributes().All() {
-		text := attribute.Str()
-		if text == "" || strings.Contains(text, valueSeparator) {
-			text, hasOnlyTexts = attribute.AsString(), false
-		}
-		l.labels[l.positions[index]].Value = text
-		index++
+	if len(d.instruments) == 0 {
+		d.instruments = make([]plainInstrument, 32)
 	}
-	l.labels[l.positions[index]].Value = p.familyName
-	if l.instrument != p.instrument || !hasOnlyTexts {
-		if l.fingerprint, l.instrument = t.computeFingerprint(p), nil; hasOnlyTexts {
-			l.instrument = p.instrument
-		}
+	added := &d.instruments[0]
+	named.Help, source.hash, source.plain = m.help, hashInstrument(parent, m.name, m.unit, m.metricType), &added.plainMetric
+	*added, d.instruments = plainInstrument{source, plainMetric{named, message}}, d.instruments[1:]
+	names := seriesNames{family: named.name}
+	if m.metricType == pmetric.MetricTypeHistogram || m.metricType == pmetric.MetricTypeSummary {
+		names.sum, names.count, names.bucket = named.name+"_sum", named.name+"_count", named.name+"_bucket"
 	}
-	rows := t.describePoint(p, l.fingerprint)
-	rows.Start = len(t.output.Rows)
-	series := t.output.BindSortedLabels(l.labels)
-	t.output.AddFloat(&series, p.timestamp, getNumber(data))
-	t.finishPoint(ctx, p, rows, nil)
+	for index := range m.points {
+		d.addPoint(&added.instrument, index, keyBytes, &names)
+	}
 	return true
 }
 
-func getNumber(data pmetric.NumberDataPoint) float64 {
-	switch {
-	case data.Flags().NoRecordedValue():
-		return math.Float64frombits(value.StaleNaN)
-	case data.ValueType() == pmetric.NumberDataPointValueTypeInt:
-		return float64(data.IntValue())
+type seriesNames struct{ family, sum, count, bucket string }
+
+// findLayouts sets d.pointLayouts, and reports whether all points of d.metric are plain and fit d.maxBytes.
+func (d *plainDecoder) findLayouts(source labelSource, keyBytes int) (arePlain bool) {
+	m, usedBytes, boundLabel := &d.metric, d.request.output.GetUsedBytes(), ""
+	switch m.metricType {
+	case pmetric.MetricTypeHistogram:
+		boundLabel = model.BucketLabel
+	case pmetric.MetricTypeSummary:
+		boundLabel = model.QuantileLabel
 	}
-	return data.DoubleValue()
+	d.layouts.setSource(source)
+	d.pointLayouts = d.pointLayouts[:0]
+	for index := range m.points {
+		fields, attributes := &m.points[index], m.getAttributes(index)
+		_, sizeBytes := m.measurePoint(index, keyBytes)
+		isValid := fields.hasValue || fields.isStale
+		if boundLabel != "" {
+			isValid = fields.isStale || len(fields.bucketCounts) == 0 || len(fields.bucketCounts) == len(fields.bounds)+8
+		}
+		if usedBytes += int64(pointBytes + sizeBytes); !isValid || fields.end == 0 || len(attributes) > maxAttributes || sizeBytes > minPartBytes || usedBytes > d.maxBytes {
+			return false
+		}
+		var layout *labelLayout
+		if index > 0 && haveEqualNames(attributes, m.getAttributes(index-1)) {
+			layout = d.pointLayouts[index-1]
+		} else if layout = d.layouts.findLayout(d.request, boundLabel, attributes); layout == nil {
+			return false
+		}
+		d.pointLayouts = append(d.pointLayouts, layout)
+	}
+	return true
+}
+
+func haveEqualNames(left, right []attribute) bool {
+	for index := 0; index < len(left) && len(left) == len(right); index++ {
+		if left[index].name != right[index].name {
+			return false
+		}
+	}
+	return len(left) == len(right)
+}
+
+func (d *plainDecoder) addPoint(source *instrument, index, keyBytes int, names *seriesNames) {
+	m := &d.metric
+	fields, layout := &m.points[index], d.pointLayouts[index]
+	p := newPoint(source, fields.start, fields.end, fields.isStale)
+	p.fingerprint, p.firstSample = source.hash, len(d.samples)
+	if m.isMonotonic {
+		p.fingerprint++
+	}
+	for position, added := range m.getAttributes(index) {
+		target := &layout.attributes[position]
+		switch layout.labels[target.index].Value = added.text; {
+		case target.isReplica:
+		case source.isDelta:
+			p.attributeHash += hashPointAttribute(added.name, added.valueType, added.text)
+		case added.valueType != pcommon.ValueTypeStr:
+			p.fingerprint += hashAttributeSource(added.name, added.valueType, "")
+		case added.text == "" || strings.Contains(added.text, valueSeparator):
+			p.fingerprint += hashAttributeSource(added.name, added.valueType, added.text)
+		default:
+			p.fingerprint += target.textHash
+		}
+	}
+	switch m.metricType {
+	case pmetric.MetricTypeHistogram:
+		d.addHistogram(layout, fields, names)
+	case pmetric.MetricTypeSummary:
+		d.addSummary(layout, fields, names)
+	default:
+		d.addSample(layout, fields, names.family, fields.value)
+	}
+	_, p.sizeBytes = m.measurePoint(index, keyBytes)
+	p.fingerprint, p.sampleCount = max(p.fingerprint, 1), len(d.samples)-p.firstSample
+	d.request.output.Dropped.Exemplars += fields.exemplarCount
+	d.request.appendPoint(&p)
+}
+
+func (d *plainDecoder) addHistogram(layout *labelLayout, fields *pointFields, names *seriesNames) {
+	bound := &layout.labels[layout.boundIndex].Value
+	if *bound = ""; fields.hasValue || fields.isStale {
+		d.addSample(layout, fields, names.sum, fields.value)
+	}
+	d.addSample(layout, fields, names.count, fields.count)
+	var count uint64
+	for index := 0; index < len(fields.bounds)/8 && (len(fields.bucketCounts) > 0 || fields.isStale); index++ {
+		if !fields.isStale {
+			count += getPackedElement(fields.bucketCounts, index)
+		}
+		if limit := math.Float64frombits(getPackedElement(fields.bounds, index)); !math.IsInf(limit, 1) {
+			*bound = d.formatBound(limit)
+			d.addSample(layout, fields, names.bucket, float64(count))
+		}
+	}
+	*bound = "+Inf"
+	d.addSample(layout, fields, names.bucket, fields.count)
+}
+
+func (d *plainDecoder) addSummary(layout *labelLayout, fields *pointFields, names *seriesNames) {
+	bound := &layout.labels[layout.boundIndex].Value
+	*bound = ""
+	d.addSample(layout, fields, names.sum, fields.value)
+	d.addSample(layout, fields, names.count, fields.count)
+	for reader := (protofield.Reader{Rest: fields.message}); reader.ReadField(); {
+		if reader.Tag == summaryQuantileTag {
+			quantile, sample, _ := readQuantile(reader.Bytes)
+			*bound = d.formatBound(quantile)
+			d.addSample(layout, fields, names.family, sample)
+		}
+	}
+}
+
+// maxBoundTexts bounds plainDecoder.boundTexts, whose memory is not charged.
+const maxBoundTexts = 256
+
+func (d *plainDecoder) formatBound(bound float64) string {
+	text, isCached := d.boundTexts[math.Float64bits(bound)]
+	if !isCached {
+		if d.boundTexts == nil || len(d.boundTexts) == maxBoundTexts {
+			d.boundTexts = map[uint64]string{}
+		}
+		text = strconv.FormatFloat(bound, 'f', -1, 64)
+		d.boundTexts[math.Float64bits(bound)] = text
+	}
+	return text
+}
+
+func (d *plainDecoder) addSample(layout *labelLayout, fields *pointFields, name string, sample float64) {
+	if layout.labels[layout.nameIndex].Value = name; fields.isStale {
+		sample = math.Float64frombits(value.StaleNaN)
+	}
+	d.request.output.Charge(2 * int(unsafe.Sizeof(plainSample{}))) // Parse reports a failure.
+	d.samples = append(d.samples, plainSample{d.request.output.BindSortedLabels(layout.labels), sample})
 }

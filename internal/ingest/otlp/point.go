@@ -22,7 +22,8 @@ const nanosecondsPerMillisecond = 1_000_000
 type instrument struct {
 	resource   *resource
 	scope      *scope
-	metric     pmetric.Metric
+	metric     pmetric.Metric // not set if plain is
+	plain      *plainMetric
 	isDelta    bool
 	familyName string // set once the batch has the metadata
 	// hash covers scope.hash, and the name, unit and type.
@@ -40,20 +41,39 @@ type dataPoint interface {
 // point is a data point that is waiting for its translation.
 type point struct {
 	*instrument
-	data dataPoint
+	data dataPoint // nil if the instrument is plain
+	// firstSample is the index of the first of its sampleCount elements of plainDecoder.samples.
+	firstSample int
+	// fingerprint and attributeHash are set before the translation, the latter only for a delta.
+	fingerprint, attributeHash uint64
+	start                      pcommon.Timestamp
 	// end is the timestamp of data, and timestamp that of its samples, in milliseconds.
 	end       pcommon.Timestamp
 	timestamp int64
 	// sizeBytes estimates the memory of the samples, and keyBytes that of each one's key.
 	sizeBytes, sampleCount, keyBytes int
-	hasTargetInfo                    bool
+	isStale, hasTargetInfo           bool
 	// legacy is set only by ApplyLabelSwitch.
 	legacy *legacyPoint
 }
 
-func (r *Request) addMetric(source *instrument) {
+func hashInstrument(parent *scope, name, unit string, metricType pmetric.MetricType) uint64 {
+	return hashTexts(parent.hash, name, unit, metricType.String())
+}
+
+// estimateKeyBytes returns the size of a key of the instrument, apart from the attributes of the point.
+func (i *instrument) estimateKeyBytes(name, unit string) int {
+	return i.resource.labelBytes + i.scope.labelBytes + len(name) + len(unit)
+}
+
+func newPoint(source *instrument, start, end pcommon.Timestamp, isStale bool) point {
+	return point{instrument: source, start: start, end: end, timestamp: int64(end) / nanosecondsPerMillisecond, isStale: isStale}
+}
+
+func (r *Request) addMetric(owner *resource, parent *scope, metric pmetric.Metric) {
+	source := &instrument{resource: owner, scope: parent, metric: metric, hash: hashInstrument(parent, metric.Name(), metric.Unit(), metric.Type())}
 	const cumulative = pmetric.AggregationTemporalityCumulative
-	switch metric := source.metric; metric.Type() {
+	switch metric.Type() {
 	case pmetric.MetricTypeGauge:
 		addPoints(r, source, metric.Gauge().DataPoints().All(), cumulative)
 	case pmetric.MetricTypeSummary:
@@ -79,7 +99,9 @@ func addPoints[Point dataPoint](r *Request, source *instrument, points iter.Seq2
 		case data.Attributes().Len() > maxAttributes:
 			r.refusePoints(batch.TooManyLabels, 1, "a data point of metric %.128q has over %d attributes", name, maxAttributes)
 		default:
-			r.addPoint(point{instrument: source, data: data, end: data.Timestamp(), timestamp: int64(data.Timestamp()) / nanosecondsPerMillisecond})
+			p := newPoint(source, data.StartTimestamp(), data.Timestamp(), data.Flags().NoRecordedValue())
+			p.data = data
+			r.addPoint(p)
 		}
 	}
 }
@@ -112,17 +134,21 @@ func (r *Request) addPoint(p point) {
 	case pmetric.SummaryDataPoint:
 		sampleCount = data.QuantileValues().Len() + 2
 	}
-	keyBytes := p.resource.labelBytes + p.scope.labelBytes + len(name) + len(p.metric.Unit()) + measureAttributes(p.data.Attributes())
+	keyBytes := p.estimateKeyBytes(name, p.metric.Unit()) + measureAttributes(p.data.Attributes())
 	p.sizeBytes, p.sampleCount, p.keyBytes = sampleCount*(sampleBytes+keyBytes)+valueBytes, sampleCount, keyBytes
 	if limit := min(r.getPartBytes(), batch.MaxLabelBytes); p.sizeBytes > limit {
 		r.refusePoints(batch.LabelTooLong, 1, "a data point of metric %.128q becomes %d samples with %d bytes of labels each, over the limit of %d bytes",
 			name, sampleCount, keyBytes, limit)
 		return
 	}
-	if p.data.StartTimestamp() != 0 {
+	r.appendPoint(&p)
+}
+
+func (r *Request) appendPoint(p *point) {
+	if p.start != 0 {
 		r.output.Dropped.StartTimestamps++
 	}
-	r.points = append(r.points, p)
+	r.points = append(r.points, *p)
 }
 
 func (r *Request) removeExemplars(exemplars pmetric.ExemplarSlice) {

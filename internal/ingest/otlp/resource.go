@@ -131,7 +131,7 @@ func hashService(attributes pcommon.Map) uint64 {
 func selectTargetInfoPoints(points []point) {
 	var ordered []*point
 	for index := range points {
-		if !points[index].data.Flags().NoRecordedValue() {
+		if !points[index].isStale {
 			ordered = append(ordered, &points[index])
 		}
 		if len(ordered) == 0 || index+1 < len(points) && points[index+1].resource == points[index].resource {

@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -41,9 +42,15 @@ func (r *Request) GetNewestTimestamp() int64 {
 // 7a90b46, whenever it is sent. A point in the lookback after it adds a stale marker to the series with those
 // labels, at its own time. So no instant has both series of a stream, or neither.
 func (r *Request) ApplyLabelSwitch(ctx context.Context, switchTime int64, registry Registry) error {
+	needsLegacyLabels := func(p point) bool { return p.timestamp-topology.LookbackDelta < switchTime }
+	if slices.ContainsFunc(r.points, needsLegacyLabels) {
+		if err := r.unmarshalPlainMetrics(); err != nil {
+			return err
+		}
+	}
 	var points []*point
 	for index := range r.points {
-		if p := &r.points[index]; p.timestamp-topology.LookbackDelta < switchTime {
+		if p := &r.points[index]; needsLegacyLabels(*p) {
 			p.legacy, points = &legacyPoint{isEnded: p.timestamp >= switchTime}, append(points, p)
 			if p.legacy.isEnded {
 				p.sizeBytes, p.sampleCount = 2*p.sizeBytes, 2*p.sampleCount
@@ -56,6 +63,23 @@ func (r *Request) ApplyLabelSwitch(ctx context.Context, switchTime int64, regist
 	err := r.assignLegacyLabels(ctx, registry, points)
 	r.points = slices.DeleteFunc(r.points, func(p point) bool { return p.legacy != nil && p.legacy.isRefused })
 	return err
+}
+
+// unmarshalPlainMetrics replaces the plain points by those of pdata.
+func (r *Request) unmarshalPlainMetrics() error {
+	previous, dropped := r.points, r.output.Dropped
+	defer func() { r.output.Dropped = dropped }()
+	r.points = make([]point, 0, len(previous))
+	for index, p := range previous {
+		if p.plain == nil {
+			r.points = append(r.points, p)
+		} else if index > 0 && previous[index-1].instrument == p.instrument {
+			continue
+		} else if err := r.addEncodedMetric(p.resource, p.scope, p.plain.message); err != nil {
+			return cmp.Or(r.output.Err(), newMalformedError(Protobuf, err))
+		}
+	}
+	return nil
 }
 
 func (t *translation) translateLegacyPoint(ctx context.Context, p *point) {

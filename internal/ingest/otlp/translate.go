@@ -89,12 +89,12 @@ func (r *Request) Translate(ctx context.Context, extraLabels map[string]string, 
 			t.part, t.usedBytes = t.part[:0], p.sizeBytes
 			t.allocatePart(r.points[index:])
 		}
-		if r.usesOnlyTranslator || !t.translatePlainPoint(ctx, p) {
-			if p.moveTo(getInputMetric(t.input)); p.legacy != nil {
-				t.translateLegacyPoint(ctx, p)
-			} else {
-				t.translatePoint(ctx, p)
-			}
+		if p.plain != nil {
+			t.addPlainPoint(ctx, p)
+		} else if p.moveTo(getInputMetric(t.input)); p.legacy != nil {
+			t.translateLegacyPoint(ctx, p)
+		} else {
+			t.translatePoint(ctx, p)
 		}
 		if err := cmp.Or(r.output.Err(), ctx.Err()); err != nil {
 			return err
@@ -112,9 +112,6 @@ type translation struct {
 	settings    prometheusremotewrite.Settings
 	labelSource labelSource
 	current     *point
-	// sourceLabels has the labels of labelSource, sorted.
-	sourceLabels []labels.Label
-	layout       labelLayout
 
 	part                 []PointRows
 	usedBytes, partBytes int // the estimated memory of the part, and its limit
@@ -136,15 +133,31 @@ func (t *translation) allocatePart(points []point) {
 }
 
 func (t *translation) translatePoint(ctx context.Context, p *point) (hasRows bool) {
-	rows := t.describePoint(p, t.computeFingerprint(p))
+	if p.fingerprint = t.computeFingerprint(p); p.isDelta {
+		p.attributeHash = t.hashPointAttributes(p.data.Attributes())
+	}
+	rows := p.describeRows()
 	t.setLabels(p)
 	return t.addPointRows(ctx, p, rows)
 }
 
-func (t *translation) describePoint(p *point, fingerprint uint64) PointRows {
-	rows := PointRows{Fingerprint: fingerprint, IsDelta: p.isDelta, IsSuccessor: p.legacy != nil}
+func (t *translation) addPlainPoint(ctx context.Context, p *point) {
+	if p.familyName == "" {
+		t.setFamily(p.instrument, p.plain.family)
+	}
+	rows := p.describeRows()
+	rows.Start = len(t.output.Rows)
+	for index := range p.sampleCount {
+		sample := &t.plain.samples[p.firstSample+index]
+		t.output.AddFloat(&sample.series, p.timestamp, sample.value)
+	}
+	t.finishPoint(ctx, p, rows, nil)
+}
+
+func (p *point) describeRows() PointRows {
+	rows := PointRows{Fingerprint: p.fingerprint, IsDelta: p.isDelta, IsSuccessor: p.legacy != nil}
 	if p.isDelta {
-		rows.Delta = p.describeDelta(t.hashPointAttributes(p.data.Attributes()))
+		rows.Delta = p.describeDelta(p.attributeHash)
 	}
 	return rows
 }
@@ -182,8 +195,9 @@ func (t *translation) Append(
 ) (storage.SeriesRef, error) {
 	if t.current.familyName == "" {
 		named := family{options.MetricFamilyName, options.Metadata}
+		named.Help = t.current.metric.Description()
 		t.setFamily(t.current.instrument, named)
-		cacheFamily(t.current.getFamilyKey(), named)
+		cacheFamily(familyKey{prometheusremotewrite.TranslatorMetricFromOtelMetric(t.current.metric), t.current.isDelta}, named)
 	}
 	series := t.output.BindLabels(set)
 	if sample == nil {
@@ -208,7 +222,10 @@ func (t *translation) addTargetInfo(ctx context.Context, p *point) {
 	if !p.hasTargetInfo {
 		return
 	}
-	owner := t.labelSource.resource
+	owner := p.resource
+	if p.plain == nil {
+		owner = t.labelSource.resource
+	}
 	if owner.targetInfo == nil {
 		set, err := translateTargetInfo(ctx, owner, min(t.partBytes, batch.MaxLabelBytes))
 		if err != nil && t.output.Refusals.Add(batch.Untranslatable, 1) {
@@ -236,6 +253,9 @@ func translateTargetInfo(ctx context.Context, owner *resource, maxBytes int) (la
 	if size := measureAttributes(owner.attributes); size > maxBytes {
 		return labels.EmptyLabels(), fmt.Errorf("the resource has %d bytes of attributes, and the limit is %d", size, maxBytes)
 	}
+	if owner.hash == "" && !hasDescriptiveAttribute(owner.attributes) {
+		return labels.EmptyLabels(), nil
+	}
 	input, inputAttributes := newTranslatorInput()
 	owner.attributes.CopyTo(inputAttributes)
 	if owner.hash != "" {
@@ -247,6 +267,15 @@ func translateTargetInfo(ctx context.Context, owner *resource, maxBytes int) (la
 	settings.DisableTargetInfo = false
 	_, err := prometheusremotewrite.NewPrometheusConverter(collector).FromMetrics(ctx, input, settings)
 	return collector.set, err
+}
+
+func hasDescriptiveAttribute(attributes pcommon.Map) bool {
+	for name := range attributes.All() {
+		if !slices.Contains(serviceAttributes, name) {
+			return true
+		}
+	}
+	return false
 }
 
 type targetInfoCollector struct {

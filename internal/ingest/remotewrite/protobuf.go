@@ -15,82 +15,24 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"panedb/internal/ingest/batch"
+	"panedb/internal/ingest/protofield"
 )
 
-// A tag is a field number shifted left by three bits, plus the wire type.
 const (
-	varintType  = uint64(protowire.VarintType)
-	fixed64Type = uint64(protowire.Fixed64Type)
-	bytesType   = uint64(protowire.BytesType)
-
-	sampleValueTag     = 1<<3 | fixed64Type
-	sampleTimestampTag = 2<<3 | varintType
+	sampleValueTag     = 1<<3 | protofield.Fixed64Type
+	sampleTimestampTag = 2<<3 | protofield.VarintType
 
 	// Only version 2.0 has these.
-	sampleStartTimestampTag    = 3<<3 | varintType
-	histogramStartTimestampTag = 17<<3 | varintType
+	sampleStartTimestampTag    = 3<<3 | protofield.VarintType
+	histogramStartTimestampTag = 17<<3 | protofield.VarintType
 )
 
 // histogramExpansion bounds the decoded size of a histogram per encoded byte.
 const histogramExpansion = 32
 
-// fieldReader iterates over the fields of one message.
-type fieldReader struct {
-	rest    []byte
-	tag     uint64
-	integer uint64 // the value of a varint or fixed64 field
-	bytes   []byte // the value of a length-delimited field; it aliases the message
-	err     error
-}
-
-// readField advances to the next field. It returns false at the end and on error.
-func (r *fieldReader) readField() bool {
-	if len(r.rest) == 0 {
-		return false
-	}
-	if data := r.rest; len(data) > 2 && data[0]&0x87 == byte(bytesType) && data[0] > 7 {
-		// A one-byte tag with a length of one or two bytes.
-		start, length := 2, int(data[1])
-		if length >= 0x80 {
-			start, length = 3, length&0x7f|int(data[2])<<7
-		}
-		if length < 1<<14 && start+length <= len(data) {
-			r.tag, r.bytes, r.rest = uint64(data[0]), data[start:start+length], data[start+length:]
-			return true
-		}
-	}
-	number, wireType, size := protowire.ConsumeTag(r.rest)
-	if size > 0 {
-		r.tag, r.rest = protowire.EncodeTag(number, wireType), r.rest[size:]
-		switch wireType {
-		case protowire.BytesType:
-			r.bytes, size = protowire.ConsumeBytes(r.rest)
-		case protowire.VarintType:
-			r.integer, size = protowire.ConsumeVarint(r.rest)
-		case protowire.Fixed64Type:
-			r.integer, size = protowire.ConsumeFixed64(r.rest)
-		default:
-			size = protowire.ConsumeFieldValue(number, wireType, r.rest)
-		}
-	}
-	if size < 0 {
-		r.setError(protowire.ParseError(size))
-		return false
-	}
-	r.rest = r.rest[size:]
-	return true
-}
-
-// getSpan returns the position of r.bytes in the buffer, where the message ends at messageEnd.
-func (r *fieldReader) getSpan(messageEnd int) batch.Span {
-	return batch.Span{Offset: uint32(messageEnd - len(r.rest) - len(r.bytes)), Length: uint32(len(r.bytes))}
-}
-
-// setError ends the iteration if err is not nil.
-func (r *fieldReader) setError(err error) {
-	if err != nil {
-		r.err, r.rest = err, nil
-	}
+// getSpan returns the position of r.Bytes in the buffer, where the message ends at messageEnd.
+func getSpan(r *protofield.Reader, messageEnd int) batch.Span {
+	return batch.Span{Offset: uint32(messageEnd - len(r.Rest) - len(r.Bytes)), Length: uint32(len(r.Bytes))}
 }
 
 // addSample decodes a Sample message, which is the same in both versions.
@@ -105,19 +47,19 @@ func addSample(output *batch.Batch, series *batch.Series, message []byte) error 
 		}
 	}
 	if len(message) > 0 {
-		reader := fieldReader{rest: message}
-		for reader.readField() {
-			switch reader.tag {
+		reader := protofield.Reader{Rest: message}
+		for reader.ReadField() {
+			switch reader.Tag {
 			case sampleValueTag:
-				bits = reader.integer
+				bits = reader.Integer
 			case sampleTimestampTag:
-				timestamp = reader.integer
+				timestamp = reader.Integer
 			case sampleStartTimestampTag:
-				countStartTimestamp(output, reader.integer)
+				countStartTimestamp(output, reader.Integer)
 			}
 		}
-		if reader.err != nil {
-			return fmt.Errorf("sample: %w", reader.err)
+		if reader.Err != nil {
+			return fmt.Errorf("sample: %w", reader.Err)
 		}
 	}
 	output.AddFloat(series, int64(timestamp), math.Float64frombits(bits))
@@ -141,9 +83,9 @@ func addHistogram(output *batch.Batch, series *batch.Series, message []byte) err
 	if err := decoded.Unmarshal(message); err != nil {
 		return fmt.Errorf("histogram: %w", err)
 	}
-	for reader := (fieldReader{rest: decoded.XXX_unrecognized}); reader.readField(); {
-		if reader.tag == histogramStartTimestampTag {
-			countStartTimestamp(output, reader.integer)
+	for reader := (protofield.Reader{Rest: decoded.XXX_unrecognized}); reader.ReadField(); {
+		if reader.Tag == histogramStartTimestampTag {
+			countStartTimestamp(output, reader.Integer)
 		}
 	}
 	// Floats take 8 bytes in the message too, so most of the bound is unused.

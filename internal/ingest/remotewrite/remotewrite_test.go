@@ -21,6 +21,7 @@ import (
 
 	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/batch/batchtest"
+	"panedb/internal/ingest/protofield"
 	"panedb/internal/topology"
 )
 
@@ -129,16 +130,16 @@ func TestDecodersAgreeWithPrompb(t *testing.T) {
 // lengths. It descends depth levels into fields 1 and 2.
 func reencodeMessage(t *rapid.T, message []byte, depth int) []byte {
 	var fields [][]byte
-	for reader := (fieldReader{rest: message}); len(reader.rest) > 0; {
-		field := reader.rest
-		require.True(t, reader.readField())
-		field = field[:len(field)-len(reader.rest)]
-		if reader.tag&7 == bytesType {
-			content := reader.bytes
-			if depth > 0 && reader.tag>>3 <= 2 {
+	for reader := (protofield.Reader{Rest: message}); len(reader.Rest) > 0; {
+		field := reader.Rest
+		require.True(t, reader.ReadField())
+		field = field[:len(field)-len(reader.Rest)]
+		if reader.Tag&7 == protofield.BytesType {
+			content := reader.Bytes
+			if depth > 0 && reader.Tag>>3 <= 2 {
 				content = reencodeMessage(t, content, depth-1)
 			}
-			field = protowire.AppendVarint(protowire.AppendVarint(nil, reader.tag), uint64(len(content)))
+			field = protowire.AppendVarint(protowire.AppendVarint(nil, reader.Tag), uint64(len(content)))
 			if rapid.IntRange(0, 7).Draw(t, "pad") == 7 {
 				field[len(field)-1] |= 0x80
 				field = append(field, 0)

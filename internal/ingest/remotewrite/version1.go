@@ -6,23 +6,24 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 
 	"panedb/internal/ingest/batch"
+	"panedb/internal/ingest/protofield"
 	"panedb/internal/serieskey"
 	"panedb/internal/wire"
 )
 
 // Tags of prometheus.WriteRequest, TimeSeries and MetricMetadata.
 const (
-	v1SeriesTag   = 1<<3 | bytesType
-	v1MetadataTag = 3<<3 | bytesType
+	v1SeriesTag   = 1<<3 | protofield.BytesType
+	v1MetadataTag = 3<<3 | protofield.BytesType
 
-	v1SampleTag    = 2<<3 | bytesType
-	v1ExemplarTag  = 3<<3 | bytesType
-	v1HistogramTag = 4<<3 | bytesType
+	v1SampleTag    = 2<<3 | protofield.BytesType
+	v1ExemplarTag  = 3<<3 | protofield.BytesType
+	v1HistogramTag = 4<<3 | protofield.BytesType
 
-	v1MetadataTypeTag   = 1<<3 | varintType
-	v1MetadataFamilyTag = 2<<3 | bytesType
-	v1MetadataHelpTag   = 4<<3 | bytesType
-	v1MetadataUnitTag   = 5<<3 | bytesType
+	v1MetadataTypeTag   = 1<<3 | protofield.VarintType
+	v1MetadataFamilyTag = 2<<3 | protofield.BytesType
+	v1MetadataHelpTag   = 4<<3 | protofield.BytesType
+	v1MetadataUnitTag   = 5<<3 | protofield.BytesType
 )
 
 // The first four bytes of a label under 128 bytes, as a little-endian number,
@@ -38,20 +39,20 @@ var errUnexpectedVersion2 = errors.New(
 // DecodeV1 decodes the prometheus.WriteRequest in output.Buffer.
 func DecodeV1(output *batch.Batch) error {
 	body := output.Buffer
-	reader, scanner := fieldReader{rest: body}, newKeyScanner(output)
-	for reader.readField() {
-		switch reader.tag {
+	reader, scanner := protofield.Reader{Rest: body}, newKeyScanner(output)
+	for reader.ReadField() {
+		switch reader.Tag {
 		case v1SeriesTag:
-			reader.setError(addV1Series(output, &scanner, reader.bytes, int(reader.getSpan(len(body)).Offset)))
+			reader.SetError(addV1Series(output, &scanner, reader.Bytes, int(getSpan(&reader, len(body)).Offset)))
 		case v1MetadataTag:
-			reader.setError(addV1Metadata(output, reader.bytes))
+			reader.SetError(addV1Metadata(output, reader.Bytes))
 		case v2SeriesTag:
 			// Skipping it as an unknown field would acknowledge samples that are not saved.
-			reader.setError(errUnexpectedVersion2)
+			reader.SetError(errUnexpectedVersion2)
 		}
-		reader.setError(output.Err())
+		reader.SetError(output.Err())
 	}
-	return getDecodeError(output, "1.0", reader.err)
+	return getDecodeError(output, "1.0", reader.Err)
 }
 
 // addV1Series decodes the TimeSeries message that starts at output.Buffer[offset].
@@ -74,18 +75,18 @@ func addV1Series(output *batch.Batch, scanner *keyScanner, message []byte, offse
 	if isOneSample(rest) {
 		return addSample(output, &series, rest[2:])
 	}
-	reader := fieldReader{rest: rest}
-	for reader.readField() {
-		switch reader.tag {
+	reader := protofield.Reader{Rest: rest}
+	for reader.ReadField() {
+		switch reader.Tag {
 		case v1SampleTag:
-			reader.setError(addSample(output, &series, reader.bytes))
+			reader.SetError(addSample(output, &series, reader.Bytes))
 		case v1ExemplarTag:
 			output.Dropped.Exemplars++
 		case v1HistogramTag:
-			reader.setError(addHistogram(output, &series, reader.bytes))
+			reader.SetError(addHistogram(output, &series, reader.Bytes))
 		}
 	}
-	return reader.err
+	return reader.Err
 }
 
 // isOneSample reports whether fields is exactly one sample, as it nearly always is.
@@ -112,9 +113,9 @@ func hasLabelField(message []byte) bool {
 	if len(message) > 0 && message[0] == serieskey.LabelTag {
 		return true
 	}
-	reader := fieldReader{rest: message}
-	for reader.readField() {
-		if reader.tag == serieskey.LabelTag {
+	reader := protofield.Reader{Rest: message}
+	for reader.ReadField() {
+		if reader.Tag == serieskey.LabelTag {
 			return true
 		}
 	}
@@ -128,48 +129,48 @@ func addV1Labels(output *batch.Batch, message []byte, offset int) (rest []byte, 
 	if isOneSample(rest) {
 		return rest, nil
 	}
-	reader := fieldReader{rest: rest}
-	for reader.readField() {
-		if reader.tag == serieskey.LabelTag {
-			reader.setError(addV1Label(output, reader.bytes))
-			reader.rest = reader.rest[addShortLabels(output, reader.rest, offset+len(message)-len(reader.rest)):]
+	reader := protofield.Reader{Rest: rest}
+	for reader.ReadField() {
+		if reader.Tag == serieskey.LabelTag {
+			reader.SetError(addV1Label(output, reader.Bytes))
+			reader.Rest = reader.Rest[addShortLabels(output, reader.Rest, offset+len(message)-len(reader.Rest)):]
 		}
 	}
-	return rest, reader.err
+	return rest, reader.Err
 }
 
 // addV1Label adds a Label message of any encoding.
 func addV1Label(output *batch.Batch, message []byte) error {
 	var name, value []byte
-	reader := fieldReader{rest: message}
-	for reader.readField() {
-		switch reader.tag {
+	reader := protofield.Reader{Rest: message}
+	for reader.ReadField() {
+		switch reader.Tag {
 		case serieskey.NameTag:
-			name = reader.bytes
+			name = reader.Bytes
 		case serieskey.ValueTag:
-			value = reader.bytes
+			value = reader.Bytes
 		}
 	}
 	output.AddLabel(output.EncodeLabel(name, value))
-	return reader.err
+	return reader.Err
 }
 
 func addV1Metadata(output *batch.Batch, message []byte) error {
 	var family string
 	description := metadata.Metadata{Type: getMetricType(0)}
-	reader := fieldReader{rest: message}
-	for reader.readField() {
-		switch reader.tag {
+	reader := protofield.Reader{Rest: message}
+	for reader.ReadField() {
+		switch reader.Tag {
 		case v1MetadataTypeTag:
-			description.Type = getMetricType(reader.integer)
+			description.Type = getMetricType(reader.Integer)
 		case v1MetadataFamilyTag:
-			family = wire.BorrowString(reader.bytes)
+			family = wire.BorrowString(reader.Bytes)
 		case v1MetadataHelpTag:
-			description.Help = wire.BorrowString(reader.bytes)
+			description.Help = wire.BorrowString(reader.Bytes)
 		case v1MetadataUnitTag:
-			description.Unit = wire.BorrowString(reader.bytes)
+			description.Unit = wire.BorrowString(reader.Bytes)
 		}
 	}
 	output.AddMetadata(family, description)
-	return reader.err
+	return reader.Err
 }

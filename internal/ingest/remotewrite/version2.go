@@ -12,25 +12,26 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"panedb/internal/ingest/batch"
+	"panedb/internal/ingest/protofield"
 	"panedb/internal/wire"
 )
 
 // Tags of io.prometheus.write.v2.Request, TimeSeries and Metadata.
 const (
-	v2SymbolTag = 4<<3 | bytesType
-	v2SeriesTag = 5<<3 | bytesType
+	v2SymbolTag = 4<<3 | protofield.BytesType
+	v2SeriesTag = 5<<3 | protofield.BytesType
 
-	v2PackedLabelsTag   = 1<<3 | bytesType
-	v2UnpackedLabelsTag = 1<<3 | varintType
-	v2SampleTag         = 2<<3 | bytesType
-	v2HistogramTag      = 3<<3 | bytesType
-	v2ExemplarTag       = 4<<3 | bytesType
-	v2MetadataTag       = 5<<3 | bytesType
-	v2CreatedTag        = 6<<3 | varintType // the start timestamp in early drafts
+	v2PackedLabelsTag   = 1<<3 | protofield.BytesType
+	v2UnpackedLabelsTag = 1<<3 | protofield.VarintType
+	v2SampleTag         = 2<<3 | protofield.BytesType
+	v2HistogramTag      = 3<<3 | protofield.BytesType
+	v2ExemplarTag       = 4<<3 | protofield.BytesType
+	v2MetadataTag       = 5<<3 | protofield.BytesType
+	v2CreatedTag        = 6<<3 | protofield.VarintType // the start timestamp in early drafts
 
-	v2MetadataTypeTag = 1<<3 | varintType
-	v2MetadataHelpTag = 3<<3 | varintType
-	v2MetadataUnitTag = 4<<3 | varintType
+	v2MetadataTypeTag = 1<<3 | protofield.VarintType
+	v2MetadataHelpTag = 3<<3 | protofield.VarintType
+	v2MetadataUnitTag = 4<<3 | protofield.VarintType
 )
 
 const (
@@ -85,30 +86,30 @@ func DecodeV2(output *batch.Batch) error {
 }
 
 func (d *v2Decoder) readSymbols() error {
-	reader := fieldReader{rest: d.body}
-	for reader.readField() && d.output.Err() == nil {
-		switch reader.tag {
+	reader := protofield.Reader{Rest: d.body}
+	for reader.ReadField() && d.output.Err() == nil {
+		switch reader.Tag {
 		case v2SymbolTag:
 			d.output.Charge(symbolBytes)
 			d.symbols = append(d.symbols, symbol{
-				Span: reader.getSpan(len(d.body)), isMetricNameLabel: string(reader.bytes) == model.MetricNameLabel,
+				Span: getSpan(&reader, len(d.body)), isMetricNameLabel: string(reader.Bytes) == model.MetricNameLabel,
 			})
 		case v1SeriesTag:
 			// Skipping it as an unknown field would acknowledge samples that are not saved.
 			return errUnexpectedVersion1
 		}
 	}
-	return reader.err
+	return reader.Err
 }
 
 func (d *v2Decoder) readAllSeries() error {
-	reader := fieldReader{rest: d.body}
-	for reader.readField() && d.output.Err() == nil {
-		if reader.tag == v2SeriesTag {
-			reader.setError(d.addSeries(reader.bytes))
+	reader := protofield.Reader{Rest: d.body}
+	for reader.ReadField() && d.output.Err() == nil {
+		if reader.Tag == v2SeriesTag {
+			reader.SetError(d.addSeries(reader.Bytes))
 		}
 	}
-	return reader.err
+	return reader.Err
 }
 
 func (d *v2Decoder) addSeries(message []byte) error {
@@ -116,22 +117,22 @@ func (d *v2Decoder) addSeries(message []byte) error {
 		return err
 	}
 	series := d.output.BindAddedLabels()
-	reader := fieldReader{rest: message}
-	for reader.readField() {
-		switch reader.tag {
+	reader := protofield.Reader{Rest: message}
+	for reader.ReadField() {
+		switch reader.Tag {
 		case v2SampleTag:
-			reader.setError(addSample(d.output, &series, reader.bytes))
+			reader.SetError(addSample(d.output, &series, reader.Bytes))
 		case v2HistogramTag:
-			reader.setError(addHistogram(d.output, &series, reader.bytes))
+			reader.SetError(addHistogram(d.output, &series, reader.Bytes))
 		case v2ExemplarTag:
 			d.output.Dropped.Exemplars++
 		case v2CreatedTag:
-			countStartTimestamp(d.output, reader.integer)
+			countStartTimestamp(d.output, reader.Integer)
 		case v2MetadataTag:
-			reader.setError(d.addMetadata(reader.bytes))
+			reader.SetError(d.addMetadata(reader.Bytes))
 		}
 	}
-	return reader.err
+	return reader.Err
 }
 
 func (d *v2Decoder) addLabels(message []byte) error {
@@ -167,13 +168,13 @@ func (d *v2Decoder) readReferences(message []byte) error {
 		d.references = make([]uint32, len(message))
 	}
 	references := d.references[:0]
-	reader := fieldReader{rest: message}
-	for reader.readField() {
-		switch reader.tag {
+	reader := protofield.Reader{Rest: message}
+	for reader.ReadField() {
+		switch reader.Tag {
 		case v2UnpackedLabelsTag:
-			references = append(references, uint32(reader.integer))
+			references = append(references, uint32(reader.Integer))
 		case v2PackedLabelsTag:
-			for packed, position := reader.bytes, 0; position < len(packed); {
+			for packed, position := reader.Bytes, 0; position < len(packed); {
 				reference, size := uint64(packed[position]), 1
 				if reference >= 0x80 {
 					reference, size = protowire.ConsumeVarint(packed[position:])
@@ -186,7 +187,7 @@ func (d *v2Decoder) readReferences(message []byte) error {
 		}
 	}
 	d.references = references
-	return reader.err
+	return reader.Err
 }
 
 func (d *v2Decoder) getBytes(symbol *symbol) []byte { return d.body[symbol.Offset:][:symbol.Length] }
@@ -199,19 +200,19 @@ func (d *v2Decoder) newReferenceError(field string, reference uint32) error {
 
 func (d *v2Decoder) addMetadata(message []byte) error {
 	var references metadataReferences
-	reader := fieldReader{rest: message}
-	for reader.readField() {
-		switch reader.tag {
+	reader := protofield.Reader{Rest: message}
+	for reader.ReadField() {
+		switch reader.Tag {
 		case v2MetadataTypeTag:
-			references.metricType = uint32(reader.integer)
+			references.metricType = uint32(reader.Integer)
 		case v2MetadataHelpTag:
-			references.help = uint32(reader.integer)
+			references.help = uint32(reader.Integer)
 		case v2MetadataUnitTag:
-			references.unit = uint32(reader.integer)
+			references.unit = uint32(reader.Integer)
 		}
 	}
-	if reader.err != nil || d.metricName == nil || d.metricName.lastMetadata == references {
-		return reader.err
+	if reader.Err != nil || d.metricName == nil || d.metricName.lastMetadata == references {
+		return reader.Err
 	}
 	if highest := max(references.help, references.unit); int(highest) >= len(d.symbols) {
 		return d.newReferenceError("metadata", highest)
