@@ -8,12 +8,13 @@ was rejected by reasoning and not built.
 A remote write key is hashed in place in the request body. The plan was to append the hidden label in `BindKey`, and to scan every
 client's key for that label. That copies each key of a tenant, and makes clusters without tenants pay for the scan.
 
-Instead the tenant enters the hash as a mask: `Sum(key + label) = xxh3(key) XOR xxh3(tenant)`. The batch keeps the client's bytes, so
+Instead the hash of a stored key is a function of the tenant and of the XXH3 hash of the client's bytes. The batch keeps the client's bytes, so
 validation, error texts, `extra_label` and the eviction of buffers needed no change. The label is appended only when a leader asks for
 the key of a new series. A client that sends the label gets the plain hash of those bytes, finds no series, and fails validation.
 
-XXH3 is not cryptographic. Nothing here stops a sender that computes a second preimage of another tenant's series; see
-[the bug](bugs/series-hash-is-not-keyed.md).
+The first function, in commit 6af5ae5b, was `x XOR xxh3(tenant)`, which costs nothing. But XXH3 is not cryptographic, so a tenant that can choose `x`
+could write into any other's series. It is now `AES(x XOR mask) XOR x`, which is one-way, takes about 17 ns more per sample (`BenchmarkSumKey`), and which `anonymous` skips; see
+[what remains](bugs/series-hash-is-not-keyed.md).
 
 ## One engine
 

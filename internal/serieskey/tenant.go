@@ -2,6 +2,9 @@ package serieskey
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/sha256"
+	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
 )
@@ -9,11 +12,11 @@ import (
 // TenantLabel is the last label of a stored key whose tenant is not the anonymous one; see package tenant.
 const TenantLabel = "\xfftenant"
 
-// Sum returns the hash of a stored key. TenantLabel enters it as a mask, not as bytes, so
-// no key that a client sends has the SumClientKey of another tenant's series.
+// Sum returns the hash of a stored key. TenantLabel selects the TenantHasher and is not hashed as
+// bytes, so a client that sends it does not get the hash of another tenant's series.
 func Sum(key []byte) Hash {
 	clientKey, value := SplitTenant(key)
-	return SumClientKey(clientKey, GetTenantMask(value))
+	return NewTenantHasher(value).SumKey(clientKey)
 }
 
 // SplitTenant returns a stored key without its TenantLabel, and the value of that or nil. Both alias key.
@@ -32,16 +35,38 @@ func SplitTenant(key []byte) (clientKey, value []byte) {
 	}
 }
 
-// SumClientKey returns the Sum of key followed by the TenantLabel that has mask. key need not be valid.
-func SumClientKey(key []byte, mask Hash) Hash {
-	hash := xxh3.Hash128(key)
-	return Hash{Hi: hash.Hi ^ mask.Hi, Lo: hash.Lo ^ mask.Lo}
+// TenantHasher hashes the keys of one tenant's client. The zero value is that of the anonymous
+// tenant. It is not safe for concurrent use.
+//
+// Another tenant's hash is AES(x ^ mask) ^ x, with a fixed AES key, for the XXH3 hash x. A client may be able
+// to choose x, but the function is one-way, so it cannot reach the hash of a series of another tenant.
+type TenantHasher struct{ state *tenantState }
+
+type tenantState struct {
+	mask Hash
+	// block is here because an argument of cipher.Block escapes to the heap.
+	block [aes.BlockSize]byte
 }
 
-// GetTenantMask returns the mask of a value of TenantLabel, or 0 if that is empty.
-func GetTenantMask(value []byte) Hash {
+var fixedCipher, _ = aes.NewCipher([]byte("panedb tenant v1")) // The key has a valid size.
+
+// NewTenantHasher takes a value of TenantLabel, which is empty for the anonymous tenant.
+func NewTenantHasher(value []byte) TenantHasher {
 	if len(value) == 0 {
-		return Hash{}
+		return TenantHasher{}
 	}
-	return xxh3.Hash128(value)
+	digest := sha256.Sum256(value)
+	return TenantHasher{&tenantState{mask: Hash{Hi: binary.LittleEndian.Uint64(digest[:]), Lo: binary.LittleEndian.Uint64(digest[8:])}}}
+}
+
+// SumKey returns the Sum of key followed by the tenant's TenantLabel. key need not be valid.
+func (h TenantHasher) SumKey(key []byte) Hash {
+	hash, s := xxh3.Hash128(key), h.state
+	if s == nil {
+		return hash
+	}
+	binary.LittleEndian.PutUint64(s.block[:], hash.Hi^s.mask.Hi)
+	binary.LittleEndian.PutUint64(s.block[8:], hash.Lo^s.mask.Lo)
+	fixedCipher.Encrypt(s.block[:], s.block[:])
+	return Hash{Hi: hash.Hi ^ binary.LittleEndian.Uint64(s.block[:]), Lo: hash.Lo ^ binary.LittleEndian.Uint64(s.block[8:])}
 }

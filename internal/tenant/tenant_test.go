@@ -1,12 +1,14 @@
 package tenant_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"panedb/internal/serieskey"
 	"panedb/internal/tenant"
@@ -69,9 +71,21 @@ func TestClientKeyHashesToItsOwnTenantOnly(t *testing.T) {
 	for _, value := range []string{"up", strings.Repeat("x", 255), string(owner.AppendLabel(nil))} {
 		key := serieskey.AppendLabel(nil, "__name__", value)
 		stored := owner.AppendLabel(slices.Clip(key))
-		require.Equal(t, serieskey.Sum(key), serieskey.SumClientKey(key, serieskey.GetTenantMask(nil)))
-		require.Equal(t, serieskey.Sum(stored), serieskey.SumClientKey(key, serieskey.GetTenantMask([]byte("a"))))
+		require.Equal(t, serieskey.Sum(key), xxh3.Hash128(key))
+		require.Equal(t, serieskey.Sum(stored), serieskey.NewTenantHasher([]byte("a")).SumKey(key))
 		require.NotEqual(t, serieskey.Sum(stored), serieskey.Sum(key))
-		require.NotEqual(t, serieskey.Sum(stored), serieskey.SumClientKey(stored, serieskey.GetTenantMask(nil)))
+		require.NotEqual(t, serieskey.Sum(stored), serieskey.TenantHasher{}.SumKey(stored))
+	}
+}
+
+func BenchmarkSumKey(b *testing.B) {
+	key := serieskey.AppendLabel(nil, "__name__", strings.Repeat("x", 180))
+	for _, value := range []string{"", "a"} {
+		b.Run(fmt.Sprintf("tenant=%q", value), func(b *testing.B) {
+			hasher := serieskey.NewTenantHasher([]byte(value))
+			for b.Loop() {
+				hasher.SumKey(key)
+			}
+		})
 	}
 }

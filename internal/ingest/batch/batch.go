@@ -88,7 +88,7 @@ type Batch struct {
 
 	cluster         *topology.Map
 	tenant          tenant.ID
-	tenantMask      serieskey.Hash
+	hasher          serieskey.TenantHasher
 	histograms      []*histogram.FloatHistogram
 	labels          []Label
 	reserver        Reserver
@@ -119,7 +119,7 @@ func (b *Batch) Reset(cluster *topology.Map, now int64, reserver Reserver) {
 // SetTenant precedes the first series. It changes their hashes, but their keys stay those of the client.
 // A key with tenant.Label thus finds no stored series, and ValidateKey refuses it.
 func (b *Batch) SetTenant(id tenant.ID) {
-	b.tenant, b.tenantMask = id, serieskey.GetTenantMask([]byte(id.GetLabelValue()))
+	b.tenant, b.hasher = id, serieskey.NewTenantHasher([]byte(id.GetLabelValue()))
 }
 
 // GetTenant returns the argument of SetTenant, or tenant.Anonymous.
@@ -181,7 +181,7 @@ func (b *Batch) PartitionLabel() string { return b.cluster.PartitionLabel }
 // instance is the value of its partition label, or empty.
 func (b *Batch) BindKey(series *Series, offset, length int, instance []byte) {
 	key := b.Buffer[offset : offset+length]
-	series.Hash, series.key = serieskey.SumClientKey(key, b.tenantMask), Span{uint32(offset), uint32(length)}
+	series.Hash, series.key = b.hasher.SumKey(key), Span{uint32(offset), uint32(length)}
 	if len(instance) == 0 {
 		series.Partition = b.cluster.PartitionOfKey(key)
 		return
