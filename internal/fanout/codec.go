@@ -35,9 +35,14 @@ import (
 //	histograms = false | true, and per point blob(remote-write 1.0 Histogram), empty for a float
 const protocolVersion = 5
 
+// From topology.ClusterVersion5 on, byte(agedProtocolVersion) varint(work.GetAge, ns) may precede the header.
+const agedProtocolVersion = 6
+
 // NewRequestEncoder writes the header, with the work.Origin of ctx.
 func NewRequestEncoder(ctx context.Context) *wire.Encoder {
-	encoder := &wire.Encoder{Bytes: []byte{protocolVersion}}
+	encoder := &wire.Encoder{}
+	work.EncodeAge(ctx, encoder, agedProtocolVersion)
+	encoder.Byte(protocolVersion)
 	work.GetOrigin(ctx).Encode(encoder)
 	return encoder
 }
@@ -45,6 +50,7 @@ func NewRequestEncoder(ctx context.Context) *wire.Encoder {
 // NewRequestDecoder reads the header, and returns a context with its work.Origin.
 func NewRequestDecoder(ctx context.Context, request []byte) (context.Context, *wire.Decoder) {
 	decoder := wire.NewDecoder(request)
+	ctx = work.DecodeAge(ctx, decoder, agedProtocolVersion)
 	decoder.Version("summary request", protocolVersion)
 	return work.WithOrigin(ctx, work.DecodeOrigin(decoder)), decoder
 }

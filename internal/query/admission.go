@@ -8,6 +8,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
+	"panedb/internal/topology"
 	"panedb/internal/work"
 )
 
@@ -20,6 +21,17 @@ func withShape(ctx context.Context, shape uint64) context.Context {
 	origin := work.GetOrigin(ctx)
 	origin.Shape = shape
 	return work.WithOrigin(ctx, origin)
+}
+
+// withAge gives a request the age by which its scans are ordered, unless it is a part of another. A request
+// at a given epoch is the server's own, such as the check of a recorded name, for which many queries wait.
+func (e *Engine) withAge(ctx context.Context, consistency Consistency) context.Context {
+	if _, found := work.GetAge(ctx); found || e.config.GetClusterVersion == nil || e.config.GetClusterVersion() < topology.ClusterVersion5 {
+		return ctx
+	} else if consistency.At != nil {
+		return work.WithAge(ctx, work.MaxAge)
+	}
+	return work.WithAge(ctx, 0)
 }
 
 func (v *evaluation) admitWork(counts work.Counts) (*work.Ticket, error) {

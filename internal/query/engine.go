@@ -263,6 +263,7 @@ func (e *Engine) beginRequest(ctx context.Context, consistency Consistency, kind
 		timeout, setting = consistency.Timeout, "the timeout parameter"
 	}
 	start := time.Now()
+	ctx = e.withAge(ctx, consistency)
 	ctx, cancel := context.WithTimeoutCause(e.withTenant(ctx), timeout, errQueryTimeout)
 	return ctx, func(err *error) {
 		defer cancel()

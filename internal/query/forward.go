@@ -35,6 +35,9 @@ import (
 // A reply without a matrix stands for summary.ErrEpochSkipped.
 const forwardVersion = 4
 
+// From topology.ClusterVersion5 on, byte(agedForwardVersion) varint(work.GetAge, ns) may precede a request.
+const agedForwardVersion = 5
+
 // From topology.ClusterVersion4 on, a request may end with stepCountsVersion. Its result then ends with the summary.StepSources.
 const stepCountsVersion = 1
 
@@ -62,7 +65,9 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Res
 	var reply []byte
 	encoded := encodeForwarded(v.engine.config.Tenant, request, steps, v.published)
 	if !request.isForwarded {
-		reply = forwarder.Forward(v.ctx, reads, encoded)
+		var header wire.Encoder
+		work.EncodeAge(v.ctx, &header, agedForwardVersion)
+		reply = forwarder.Forward(v.ctx, reads, append(header.Bytes, encoded...))
 	}
 	if reply == nil {
 		if len(reads) > 0 && !request.isPrefix {
@@ -110,7 +115,9 @@ func isFinalError(err error) bool {
 
 // ServeForwarded evaluates a query of any tenant for another node, which counts the request.
 func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error) {
-	tenantID, request, steps, published, err := decodeForwarded(data)
+	header := wire.NewDecoder(data)
+	ctx = work.DecodeAge(ctx, header, agedForwardVersion)
+	tenantID, request, steps, published, err := decodeForwarded(header.Rest())
 	if err != nil {
 		return nil, err
 	}

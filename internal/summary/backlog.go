@@ -67,6 +67,7 @@ type admission struct {
 func (a *admission) getOrder(request *fillRequest) batchOrder {
 	order := a.order
 	order.tier, order.addedCost = request.getTier(), min(order.addedCost, request.cost)
+	order.sharedCost = request.cost - order.addedCost
 	return order
 }
 
@@ -92,7 +93,8 @@ func (b *backlog) admit(ctx context.Context, request *fillRequest, coreCount int
 		return nil, work.ErrOverloaded.Errorf("the cluster is too busy to finish the query in time: scans that need %s are ahead of it; retry later", delay.Round(time.Millisecond))
 	}
 	b.costs[own], b.readCounts[scan], b.readCount = b.costs[own]+cost, b.readCounts[scan]+1, b.readCount+1
-	order := batchOrder{tier: own.tier, dueAt: time.Now().Add(delay), addedCost: cost, maxBatchCost: time.Duration(float64(limits.batch) * b.throughput.GetCores())}
+	age, _ := work.GetAge(ctx)
+	order := batchOrder{tier: own.tier, dueAt: time.Now().Add(delay - age), addedCost: cost, maxBatchCost: time.Duration(float64(limits.batch) * b.throughput.GetCores())}
 	return &admission{own, scan, order}, nil
 }
 

@@ -33,13 +33,15 @@ type batchOrder struct {
 	dueAt time.Time
 	// addedCost is what the request adds to a batch. One that it starts takes up to maxBatchCost.
 	addedCost, maxBatchCost time.Duration
+	// sharedCost is the rest of its cost, which other requests are expected to share.
+	sharedCost time.Duration
 	// If maxWait is set, a request that no batch has taken by then runs alone.
 	maxWait time.Duration
 }
 
 // batchable is a request of a batcher.
 type batchable[Request any] interface {
-	// canJoin reports whether the request gains from running in the batch of first, which has that cost so far.
+	// canJoin reports whether the request gains from running in the batch of first, whose requests have that cost so far if they share nothing.
 	canJoin(first Request, batchCost time.Duration) bool
 }
 
@@ -178,10 +180,10 @@ func (b *batcher[Request]) takeBatch(tier costTier) (members []*batchMember[Requ
 	first, all := b.waiting[index], b.waiting
 	b.scanning[tier] = append(b.scanning[tier], first)
 	members, b.waiting = append(members, first), nil
-	batchCost := first.addedCost
+	batchCost, sharedCost := first.addedCost, first.sharedCost
 	for _, member := range slices.Delete(all, index, index+1) {
-		if batchCost <= first.maxBatchCost && member.request.canJoin(first.request, batchCost) {
-			members, batchCost = append(members, member), batchCost+member.addedCost
+		if batchCost <= first.maxBatchCost && member.request.canJoin(first.request, batchCost+sharedCost) {
+			members, batchCost, sharedCost = append(members, member), batchCost+member.addedCost, sharedCost+member.sharedCost
 		} else {
 			b.waiting = append(b.waiting, member)
 		}

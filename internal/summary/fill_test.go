@@ -186,6 +186,19 @@ func newCostedRequest(shape uint64, window int, cost time.Duration) *fillRequest
 	return &fillRequest{descriptor: &descriptor{family: family{fingerprint: compiler.Fingerprint(window)}}, origin: work.Origin{Shape: shape}, cost: cost}
 }
 
+func TestLaterScanOfAQueryPrecedesNewerQueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b backlog
+		started := work.WithAge(t.Context(), 0)
+		time.Sleep(10 * time.Second)
+		newer, err := b.admit(work.WithAge(t.Context(), 0), newCostedRequest(1, 1, time.Second), assumedSlowdown)
+		require.NoError(t, err)
+		older, err := b.admit(started, newCostedRequest(1, 2, time.Second), assumedSlowdown)
+		require.NoError(t, err)
+		require.Equal(t, 9*time.Second, newer.order.dueAt.Sub(older.order.dueAt).Round(time.Second))
+	})
+}
+
 func TestReadsThatShareScansMayWaitLonger(t *testing.T) {
 	for readsPerWindow, expectedWindows := range map[int]int{1: 3, 6: 17} {
 		synctest.Test(t, func(t *testing.T) {

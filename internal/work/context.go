@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"time"
 
 	"panedb/internal/tenant"
 	"panedb/internal/wire"
@@ -57,6 +58,7 @@ func DecodeOrigin(decoder *wire.Decoder) Origin {
 
 type (
 	originKey struct{}
+	startKey  struct{}
 	meterKey  struct{}
 )
 
@@ -69,6 +71,42 @@ func WithOrigin(ctx context.Context, origin Origin) context.Context {
 func GetOrigin(ctx context.Context) Origin {
 	origin, _ := ctx.Value(originKey{}).(Origin)
 	return origin
+}
+
+// MaxAge bounds the age of a query, and so how far it can overtake others. Clients seldom wait longer.
+const MaxAge = 30 * time.Second
+
+// WithAge returns a context whose query has been running for age. A query may need several scans in sequence.
+// Each is ordered by the start of the query, so that it does not wait for the whole backlog again.
+// The age is sent to other nodes, which needs topology.ClusterVersion5.
+func WithAge(ctx context.Context, age time.Duration) context.Context {
+	return context.WithValue(ctx, startKey{}, time.Now().Add(-min(max(age, 0), MaxAge)))
+}
+
+// GetAge returns the present age of the query of ctx, or false if it has none.
+func GetAge(ctx context.Context) (age time.Duration, found bool) {
+	start, found := ctx.Value(startKey{}).(time.Time)
+	if !found {
+		return 0, false
+	}
+	return min(time.Since(start), MaxAge), true
+}
+
+// EncodeAge appends version and the age of ctx, if it has one.
+func EncodeAge(ctx context.Context, encoder *wire.Encoder, version byte) {
+	if age, found := GetAge(ctx); found {
+		encoder.Byte(version)
+		encoder.Varint(int64(age))
+	}
+}
+
+// DecodeAge returns ctx with the age of EncodeAge, if the next byte is version.
+func DecodeAge(ctx context.Context, decoder *wire.Decoder, version byte) context.Context {
+	if rest := decoder.Rest(); len(rest) == 0 || rest[0] != version {
+		return ctx
+	}
+	decoder.Byte()
+	return WithAge(ctx, time.Duration(decoder.Varint()))
 }
 
 // Meter adds up the work of one request. It is safe for concurrent use.
