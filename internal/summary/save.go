@@ -22,6 +22,7 @@ const (
 
 func (s *Service) runSaveLoop(ctx context.Context) {
 	for pause := minSaveInterval; syncutil.Sleep(ctx, pause); {
+		s.WaitForSpareCapacity(ctx, maxSaveInterval-pause)
 		start := time.Now()
 		s.owner.saveSets(ctx)
 		pause = min(max(saveDutyFactor*time.Since(start), minSaveInterval), maxSaveInterval)
