@@ -84,7 +84,7 @@ func (v *evaluation) newGraphRequest(node *compiler.Node, steps matrix.Steps) gr
 func (v *evaluation) beginSubtree(node *compiler.Node, steps matrix.Steps) *subtree {
 	added := &subtree{request: v.newGraphRequest(node, steps)}
 	if !v.request.readsAllSteps {
-		added.refresh = v.engine.graph.BeginRefresh(added.request, v.addRead)
+		added.refresh = v.engine.graph.BeginRefresh(added.request, v.addSourceRead)
 	}
 	if added.refresh != nil && added.refresh.NeedsFetch() {
 		v.fetching = append(v.fetching, added.refresh)
@@ -107,7 +107,7 @@ func (v *evaluation) evaluateSubtree(node *compiler.Node, part *subtree) (*matri
 		return nil, nil
 	}
 	part.request.ReadCost = v.readCost * time.Duration(len(inputs)) / time.Duration(len(v.readIndexes))
-	refresh := v.engine.graph.BeginAnswer(part.request, inputs, v.addRead)
+	refresh := v.engine.graph.BeginAnswer(part.request, inputs, v.addSourceRead)
 	if refresh == nil {
 		return nil, nil
 	}

@@ -49,7 +49,8 @@ func (v *evaluation) collectReads(node *compiler.Node, steps matrix.Steps, enclo
 	if steps.Count == 0 {
 		return nil
 	}
-	if enclosing == nil && !v.request.isRevision && v.isSubtreeRoot(node, steps) && v.reserveSubtree(node, steps) {
+	// A revision of all rows reuses the labels that the graph has bound for the rule's new steps.
+	if enclosing == nil && v.request.keys == nil && v.isSubtreeRoot(node, steps) && v.reserveSubtree(node, steps) {
 		enclosing = v.beginSubtree(node, steps)
 		v.subtrees[node] = enclosing
 		if enclosing.refresh != nil {
@@ -72,6 +73,12 @@ func (v *evaluation) collectReads(node *compiler.Node, steps matrix.Steps, enclo
 		}
 	}
 	return err
+}
+
+// addSourceRead is addRead for a source of the graph.
+func (v *evaluation) addSourceRead(read summary.Read) int {
+	read.IsRevision = v.request.isRevision
+	return v.addRead(read)
 }
 
 // readKey identifies a summary.Read.

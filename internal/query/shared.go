@@ -10,7 +10,7 @@ import (
 )
 
 // Rules often differ only near their roots, as in a threshold. The graph shares the operators
-// of their new steps. Revisions bypass it, so a batch evaluates their equal subtrees once.
+// of their new steps. Revisions of some rows bypass it, so a batch evaluates their equal subtrees once.
 
 // sharedKey is equal for the nodes of a batch that have equal results.
 type sharedKey struct {

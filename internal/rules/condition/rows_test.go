@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -251,4 +252,56 @@ func TestLargeGroupsAreCorrectedWithoutAScanOfTheirSeries(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The joins have enough rows for the graph to maintain them. Those by zone have a scope, and share their left operand.
+func TestRevisionsOfLargeJoinsGiveTheRowsOfEachEpoch(t *testing.T) {
+	const hostCount, join = 600, `(load * on (instance) group_left (rack) label_replace(info, "instance", "$1", "host", "(.+)"))`
+	expressions := []string{`sum by (rack) ` + join, `max by (rack) ` + join + ` > 500`, `sum by (zone) ` + join + ` > 1 * count by (zone) (load)`, `sum by (zone) ` + join + ` > 300 * count by (zone) (load)`}
+	for i := range expressions[2:] {
+		expressions[2+i] = strings.Replace(expressions[2+i], "on (instance)", "on (zone, instance)", 1)
+	}
+	n, random := startNode(t, "", expressions...), rand.New(rand.NewPCG(1, 2))
+	n.SetOwners(1) // The graph has memory only beside owners.
+	var followers []*follower
+	for _, rule := range n.alerts {
+		followers = append(followers, newFollower(rule))
+	}
+	// loads holds the samples of each host by time.
+	loads := make([]map[int64]float64, hostCount)
+	writeLoad := func(host int, timestamp int64) {
+		if loads[host] == nil {
+			loads[host] = map[int64]float64{}
+		}
+		loads[host][timestamp] = float64(random.IntN(600))
+		n.Cluster.Append(labels.FromStrings("__name__", "load", "instance", fmt.Sprint(host), "zone", fmt.Sprint(host%3)), timestamp, loads[host][timestamp])
+	}
+	for step := range int64(12) {
+		for host := range hostCount {
+			writeLoad(host, startTime+step*pane-5000)
+			n.Cluster.Append(labels.FromStrings("__name__", "info", "host", fmt.Sprint(host), "zone", fmt.Sprint(host%3), "rack", fmt.Sprint(host%2)), startTime+step*pane, 1)
+		}
+		writeLoad(random.IntN(hostCount), startTime+random.Int64N(step+1)*pane-step-1)
+		n.Publish(startTime + step*pane)
+		steps, requests := matrix.Steps{Start: startTime, Interval: pane, Count: int(step + 1)}, []Request(nil)
+		for _, current := range followers {
+			requests = append(requests, current.newRequest(steps))
+		}
+		for i, update := range n.reader.ReadRows(t.Context(), n.GetPublished(), requests) {
+			require.NoError(t, update.Err)
+			for _, patch := range update.Patches {
+				followers[i].applyPatch(patch)
+			}
+			followers[i].epoch = n.Epoch()
+			require.Equal(t, n.evaluateAlone(followers[i].rule, steps).steps, followers[i].steps, "%s at step %d", expressions[i], step)
+		}
+		for time, rows := range followers[0].steps {
+			sum := 0.0
+			for host := 0; host < hostCount; host += 2 {
+				sum += loads[host][slices.Max(slices.DeleteFunc(slices.Collect(maps.Keys(loads[host])), func(other int64) bool { return other > time }))]
+			}
+			require.Equal(t, fmt.Sprint(sum, " <nil>"), rows[labels.FromStrings("rack", "0")], "at %d, after step %d", time, step)
+		}
+	}
+	require.Positive(t, n.Queries.GetGraphSize().Bytes)
 }
