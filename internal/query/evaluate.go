@@ -46,6 +46,9 @@ type evaluation struct {
 	fetchesSources bool
 	fetching       []*graph.Refresh
 
+	// With slicesSubqueries, the reads omit the inputs of subqueries, and each subquery reads its own (subquery.go).
+	maySliceSubqueries, slicesSubqueries bool
+
 	annotations annotations.Annotations
 	memory      *budget.Reservation
 }
@@ -66,6 +69,7 @@ func (v *evaluation) newResult(plan *compiler.Plan, steps matrix.Steps) *Result 
 
 func (v *evaluation) evaluatePlan(plan *compiler.Plan, steps matrix.Steps) (*Result, error) {
 	result := v.newResult(plan, steps)
+	v.maySliceSubqueries = plan.PushesSubqueries || !v.engine.canPushSubqueries(plan)
 	var err error
 	switch {
 	case plan.Type == parser.ValueTypeString:
@@ -112,13 +116,16 @@ func (v *evaluation) formatAnnotations() (warnings, infos []string) {
 	return limit(warnings, "warning"), limit(infos, "info")
 }
 
-// getInputSteps returns the steps at which node evaluates its inputs.
+// getInputSteps returns the steps at which node evaluates its inputs from the reads of v.
 func (v *evaluation) getInputSteps(node *compiler.Node, steps matrix.Steps) (matrix.Steps, error) {
 	switch node.Kind {
 	case compiler.KindShift:
 		steps = v.applyFixedTime(node.Shift, steps)
 		steps.Start += node.Shift.Advance
 	case compiler.KindSubquery:
+		if v.slicesSubqueries {
+			return steps.Slice(0, 0), nil
+		}
 		return v.getSubquerySteps(node, steps)
 	}
 	return steps, nil
@@ -144,7 +151,7 @@ func (v *evaluation) evaluate(node *compiler.Node, steps matrix.Steps) (*matrix.
 	usedBefore := v.memory.GetBytes()
 	var result *matrix.Matrix
 	var err error
-	if part := v.subtrees[node]; part != nil {
+	if part := v.subtrees[node]; part != nil && (!v.slicesSubqueries || !hasSubquery(node)) {
 		result, err = v.evaluateSubtree(node, part)
 	}
 	if result == nil && err == nil {

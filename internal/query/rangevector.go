@@ -111,6 +111,9 @@ func (v *evaluation) evaluateSubquery(node *compiler.Node, steps matrix.Steps) (
 	if err != nil {
 		return nil, err
 	}
+	if v.slicesSubqueries {
+		return v.collectSubqueryPoints(node.Inputs[0], inputSteps)
+	}
 	input, err := v.evaluate(node.Inputs[0], inputSteps)
 	if err != nil {
 		return nil, err

@@ -56,20 +56,12 @@ func (v *evaluation) evaluateSlices(root *compiler.Node, steps matrix.Steps) (*m
 		return whole, err
 	}
 	var parts []*matrix.Matrix
-	err = v.visitSlices(steps, func(remaining matrix.Steps) (int, error) {
-		slice := remaining.Slice(0, min(length, remaining.Count))
-		part, err := evaluateRoot(v, root, slice, v.evaluate)
-		switch divided := divideSlice(err, length, steps.Interval); {
-		case divided > 0:
-			length = divided
-			return 0, nil
-		case err != nil:
-			return 0, err
-		case getMatrixBytes(part.RowCount(), steps.Count) > v.engine.config.Limits.MaxMemoryBytes:
-			return 0, v.engine.config.Limits.newMemoryError()
+	err = v.evaluateEachSlice(root, steps, length, func(part *matrix.Matrix) error {
+		if getMatrixBytes(part.RowCount(), steps.Count) > v.engine.config.Limits.MaxMemoryBytes {
+			return v.engine.config.Limits.newMemoryError()
 		}
 		parts = append(parts, part)
-		return slice.Count, v.reserveMemory(part.MeasureBytes())
+		return v.reserveMemory(part.MeasureBytes())
 	})
 	if err != nil {
 		return nil, err
@@ -80,8 +72,23 @@ func (v *evaluation) evaluateSlices(root *compiler.Node, steps matrix.Steps) (*m
 	return matrix.Concatenate(steps, parts), nil
 }
 
+// evaluateEachSlice calls accept, in time order, with the value of root in slices of at most length steps.
+func (v *evaluation) evaluateEachSlice(root *compiler.Node, steps matrix.Steps, length int, accept func(part *matrix.Matrix) error) error {
+	return v.visitSlices(steps, func(remaining matrix.Steps) (int, error) {
+		slice := remaining.Slice(0, min(length, remaining.Count))
+		part, err := evaluateRoot(v, root, slice, v.evaluate)
+		if divided := divideSlice(err, length, steps.Interval); divided > 0 {
+			length = divided
+			return 0, nil
+		} else if err != nil {
+			return 0, err
+		}
+		return slice.Count, accept(part)
+	})
+}
+
 // evaluateRoot reads the summaries of root, and calls evaluate. If a maintained answer
-// cannot be refreshed, it does both again with all steps.
+// cannot be refreshed, it does both again with all steps, and if long subqueries do not fit, with those in slices.
 func evaluateRoot[T any](v *evaluation, root *compiler.Node, steps matrix.Steps, evaluate func(*compiler.Node, matrix.Steps) (T, error)) (T, error) {
 	for {
 		result, err := runIsolated(v, func() (empty T, _ error) {
@@ -93,10 +100,14 @@ func evaluateRoot[T any](v *evaluation, root *compiler.Node, steps matrix.Steps,
 			}
 			return evaluate(root, steps)
 		})
-		if !errors.Is(err, graph.ErrNeedsAllSteps) {
+		switch {
+		case errors.Is(err, graph.ErrNeedsAllSteps):
+			v.request.readsAllSteps = true
+		case isMemoryError(err) && v.shouldSliceSubqueries(root, steps):
+			v.slicesSubqueries, v.request.readsAllSteps = true, true
+		default:
 			return result, err
 		}
-		v.request.readsAllSteps = true
 	}
 }
 

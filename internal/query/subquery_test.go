@@ -61,3 +61,46 @@ func TestPushedSubqueriesEqualRawEvaluation(t *testing.T) {
 		require.Greater(t, pushedCount.Load(), int64(100))
 	})
 }
+
+// shortSummaries fails every read of over maxReadSteps steps for lack of memory.
+type shortSummaries struct {
+	query.Summaries
+	refusalCount *atomic.Int64
+}
+
+const maxReadSteps = 100
+
+func (s shortSummaries) Read(ctx context.Context, epoch topology.Epoch, reads []summary.Read, options summary.ReadOptions) []summary.Result {
+	if slices.ContainsFunc(reads, func(read summary.Read) bool { return read.Steps.Count > maxReadSteps }) {
+		s.refusalCount.Add(1)
+		return slices.Repeat([]summary.Result{{Err: query.ErrMemoryLimit.Errorf("injected")}}, len(reads))
+	}
+	return s.Summaries.Read(ctx, epoch, reads, options)
+}
+
+func TestSubqueriesThatDoNotFitEqualRawEvaluation(t *testing.T) {
+	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
+		cluster, generator := newLoadedCluster(t, random), querytest.Generator{Random: random}
+		pickText := func(choices ...string) string { return choices[random.IntN(len(choices))] }
+		var refusalCount atomic.Int64
+		for range 100 {
+			text := fmt.Sprintf("(%s)[%s]%s", generator.GenerateVector(random.IntN(3)), pickText("65m:15s", "2h:7s"), pickText("", " offset 37s", " @ start()"))
+			request := query.Request{Query: fmt.Sprintf(pickText("max_over_time(%s)", "sum(sum_over_time(%s))", "rate(%s)", "topk(2, last_over_time(%s))",
+				"count_over_time(%s) / on () group_left () vector(2)", "absent_over_time(%s)", "%s"), text)}
+			if random.IntN(3) == 0 && request.Query != text {
+				request.Query += " or (" + generator.GenerateVector(0) + ")"
+			}
+			if end := cluster.Epoch().Watermark; random.IntN(2) == 0 && request.Query != text {
+				request.Start, request.End, request.Step = end-600_777, end, 45_000
+			}
+			config := cluster.NewConfig(0)
+			config.Forwarder, config.Summaries = nil, shortSummaries{config.Summaries, &refusalCount}
+			config.GetClusterVersion = func() topology.ClusterVersion { return topology.ClusterVersion3 } // Partitions evaluate no subquery.
+			engine := query.NewEngine(config)
+			for range 2 { // The graph may maintain a repeated query.
+				requireSameAnswer(t, request, cluster.NewEngineAtLevel(compiler.LevelRaw), engine)
+			}
+		}
+		require.Greater(t, refusalCount.Load(), int64(50))
+	})
+}
