@@ -49,35 +49,43 @@ func (k componentKey) split() (kind int, bucket int32) { return int(k >> 32), in
 
 func (l *layoutSum) getTermCount() int { return int(l.sums.counts[kindCount]) }
 
-// findComponent returns the index of a key, which it inserts if necessary. The
-// index is at least from.
-func (l *layoutSum) findComponent(key componentKey, from int) int {
-	if from < len(l.keys) && l.keys[from] == key {
-		return from
-	}
-	offset, found := slices.BinarySearch(l.keys[from:], key)
-	if !found {
-		l.keys = slices.Insert(l.keys, from+offset, key)
-		l.sums.insert(from + offset)
-	}
-	return from + offset
-}
-
 // findComponents returns the index of the first of count consecutive keys, which it inserts if
 // necessary. The index is at least from.
 func (l *layoutSum) findComponents(first componentKey, count, from int) int {
-	index := l.findComponent(first, from)
-	if last := index + count - 1; last >= len(l.keys) || l.keys[last] != first+componentKey(count-1) {
-		for i := 1; i < count; i++ {
-			l.findComponent(first+componentKey(i), index+i)
+	index := from
+	// Keys are mostly consecutive from there on.
+	if from < len(l.keys) && l.keys[from] < first {
+		if index += int(min(first-l.keys[from], componentKey(len(l.keys)-1-from))); l.keys[index] != first {
+			index, _ = slices.BinarySearch(l.keys, first)
 		}
+	}
+	if last := index + count - 1; last >= len(l.keys) || l.keys[index] != first || l.keys[last] != first+componentKey(count-1) {
+		l.insertComponents(first, count, index)
 	}
 	return index
 }
 
-// insert makes room for an empty element at index.
-func (v *Vector) insert(index int) {
-	v.high, v.low, v.counts = slices.Insert(v.high, index, 0), slices.Insert(v.low, index, 0), slices.Insert(v.counts, index, 0)
+// insertComponents gives the count keys from first on the indexes from index on, and moves each element at most once.
+func (l *layoutSum) insertComponents(first componentKey, count, index int) {
+	heldCount, _ := slices.BinarySearch(l.keys[index:], first+componentKey(count))
+	v, end, missingCount := &l.sums, index+heldCount, count-heldCount
+	l.keys, v.high, v.low, v.counts = insertZeros(l.keys, end, missingCount), insertZeros(v.high, end, missingCount), insertZeros(v.low, end, missingCount), insertZeros(v.counts, end, missingCount)
+	for source := end - 1; source >= index; source-- {
+		if target := index + int(l.keys[source]-first); target != source {
+			v.high[target], v.low[target], v.counts[target] = v.high[source], v.low[source], v.counts[source]
+			v.high[source], v.low[source], v.counts[source] = 0, 0, 0
+		}
+	}
+	for i := range count {
+		l.keys[index+i] = first + componentKey(i)
+	}
+}
+
+func insertZeros[T any](elements []T, index, count int) []T {
+	elements = slices.Grow(elements, count)[:len(elements)+count]
+	copy(elements[index+count:], elements[index:])
+	clear(elements[index:][:count])
+	return elements
 }
 
 func isSameFloat(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
@@ -128,7 +136,7 @@ func (l *layoutSum) addBuckets(kind int, spans []histogram.Span, buckets []float
 		// AddRange would skip a stale marker, and indexes that wrap around are not consecutive keys.
 		if slices.ContainsFunc(counts, matrix.IsAbsent) || int64(first)+int64(len(counts)) > math.MaxInt32 {
 			for i, count := range counts {
-				l.sums.Add(l.findComponent(newComponentKey(kind, first+int32(i)), kindPositive), count)
+				l.sums.Add(l.findComponents(newComponentKey(kind, first+int32(i)), 1, kindPositive), count)
 			}
 		} else if len(counts) > 0 {
 			index = l.findComponents(newComponentKey(kind, first), len(counts), index)
@@ -158,17 +166,24 @@ func (l *layoutSum) combine(source *layoutSum, sign int32) {
 		l.sums.high, l.sums.low, l.sums.counts, l.keys = l.sums.high[:0], l.sums.low[:0], l.sums.counts[:0], append(l.keys[:0], source.keys...)
 		l.sums.Grow(len(l.keys))
 	}
-	if l.schema == source.schema && slices.Equal(l.keys, source.keys) {
-		l.sums.combine(0, &source.sums, 0, 1, len(l.keys), sign)
+	index := 0
+	if l.schema == source.schema {
+		for from, count := 0, 0; from < len(source.keys); from, index = from+count, index+count {
+			count = 1
+			for from+count < len(source.keys) && source.keys[from+count] == source.keys[from]+componentKey(count) {
+				count++
+			}
+			index = l.findComponents(source.keys[from], count, index)
+			l.sums.combine(index, &source.sums, from, 1, count, sign)
+		}
 		return
 	}
-	index := 0
 	for from, key := range source.keys {
 		if kind, bucket := key.split(); kind >= kindPositive {
 			// Bucket i ends at 2^(i / 2^schema), so the coarser index rounds up.
 			key = newComponentKey(kind, int32((int64(bucket)-1)>>(source.schema-l.schema)+1))
 		}
-		index = l.findComponent(key, index)
+		index = l.findComponents(key, 1, index)
 		l.sums.combineElement(index, &source.sums, from, sign)
 	}
 }

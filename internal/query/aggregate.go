@@ -134,17 +134,20 @@ func groupRows(aggregation *parser.AggregateExpr, input *matrix.Matrix) (groupLa
 func reduceGroups(aggregation *parser.AggregateExpr, input *matrix.Matrix, reduce func(step int, values []float64) float64) *matrix.Matrix {
 	groupLabels, members := groupRows(aggregation, input)
 	result := matrix.New(input.Steps, groupLabels)
-	var values []float64
+	// Rows are read in their memory order, and only between their first and last point.
+	columns := make([][]float64, input.Steps.Count)
 	for group, rows := range members {
-		for step := range input.Steps.Count {
-			values = values[:0]
-			for _, row := range rows {
-				if point := input.Values[row*input.Steps.Count+step]; !matrix.IsAbsent(point) {
-					values = append(values, point)
+		for _, row := range rows {
+			points := input.Row(row)
+			for step, end := vector.FindPointRange(points); step < end; step++ {
+				if !matrix.IsAbsent(points[step]) {
+					columns[step] = append(columns[step], points[step])
 				}
 			}
+		}
+		for step, values := range columns {
 			if len(values) > 0 {
-				result.Row(group)[step] = reduce(step, values)
+				result.Row(group)[step], columns[step] = reduce(step, values), values[:0]
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
@@ -50,6 +51,25 @@ func (v *evaluation) applyHistogramQuantile(node *compiler.Node, quantiles []flo
 				v.addRepair(node, input.Steps.Time(step), repair)
 			}
 		}
+	}
+	return vector.Relabel(result, vector.DropName)
+}
+
+// applyNativeQuantile is histogram_quantile over an input without floats, and so without classic buckets.
+func (v *evaluation) applyNativeQuantile(node *compiler.Node, quantiles []float64, input *matrix.Matrix) (*matrix.Matrix, error) {
+	v.checkQuantiles(quantiles, node.Inputs[0].Expression)
+	result, position := matrix.New(input.Steps, input.Labels), node.Inputs[1].Expression.PositionRange()
+	for row := 0; row < input.RowCount() && v.ctx.Err() == nil; row++ {
+		for step, quantile := range quantiles {
+			if point := input.Histogram(row, step); point != nil && isPoint(0, point) {
+				value, notes := promql.HistogramQuantile(quantile, matrix.NormalizeHistogram(point, nil), "", position)
+				result.Row(row)[step] = value
+				v.annotations.Merge(notes)
+			}
+		}
+	}
+	if err := v.ctx.Err(); err != nil {
+		return nil, err
 	}
 	return vector.Relabel(result, vector.DropName)
 }

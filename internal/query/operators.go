@@ -118,6 +118,8 @@ func (v *evaluation) applyFunction(node *compiler.Node, inputs []*matrix.Matrix,
 		return sortByValue(dropHistograms(inputs[0]), name == "sort_desc"), nil
 	case name == "timestamp":
 		return vector.Call(name, replaceHistograms(inputs[0]))
+	case name == "histogram_quantile" && hasHistograms(inputs[1]) && vector.FindPoint(inputs[1].Values) == len(inputs[1].Values):
+		return v.applyNativeQuantile(node, inputs[0].Values, inputs[1])
 	case hasHistograms(inputs...):
 	case name == "histogram_quantile":
 		return v.applyHistogramQuantile(node, inputs[0].Values, inputs[1])
