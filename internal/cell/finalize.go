@@ -26,7 +26,11 @@ func (t *Table) Finalize(output Output) (*matrix.Matrix, error) {
 	result, rows := groups.newMatrix(t.steps, output, t.dictionary.labels.GetView().GetSet, t.dictionary.getRanks)
 	for i, row := range rows {
 		page, first := t.cells.locate(int(indexes[i]))
-		if !page.finalize(result.Row(int(row)), first, 1, output) {
+		points := result.Row(int(row))
+		from, to := findLiveRange(page, first, len(points))
+		matrix.FillAbsent(points[:from])
+		matrix.FillAbsent(points[to:])
+		if !page.finalize(points[from:to], first+from, 1, output) {
 			return nil, newDuplicateError(result.GetSet(int(row)))
 		}
 		if err := finalizeHistograms(result, int(row), page, first, output); err != nil {

@@ -232,13 +232,22 @@ func (r *Receiver) DecodeRows(decoder *wire.Decoder, m *matrix.Matrix) {
 	m.Numbering, m.Numbers, m.GetDeferredSet = r.dictionary.id, numbers, r.dictionary.labels.GetView().GetSet
 }
 
-// MergeTable is MergeTables with a result in the Dictionary. total is nil or such a result.
+// MergeTable is MergeTables with a result in the Dictionary. total is nil or such a result. If it is nil, the
+// result may share the cells of part.
 func (r *Receiver) MergeTable(total, part *Table) *Table {
 	if part == nil {
 		return total
 	}
 	groups, indexes := part.listOccupiedGroups()
 	numbers := r.translateGroups(groups)
+	if total == nil && len(indexes) == part.GroupCount() && part.steps.Count > maxUnpagedLength {
+		adopted := r.dictionary.extendTable(nil, part.spec, part.steps, nil)
+		adopted.cells = part.cells
+		if adopted.addNumbers(numbers); adopted.GroupCount() == len(numbers) { // The groups are distinct, and so in the same order.
+			r.dictionary.recordUsage(len(numbers))
+			return adopted
+		}
+	}
 	total = r.dictionary.extendTable(total, part.spec, part.steps, numbers)
 	offset := total.getStepOffset(part.steps)
 	for i, index := range indexes {
@@ -259,7 +268,7 @@ func (d *Dictionary) extendTable(total *Table, spec Spec, steps matrix.Steps, nu
 	return total
 }
 
-// convertTable returns the cells of table in a table of d.
+// convertTable returns the cells of table in a read-only table of d.
 func (d *Dictionary) convertTable(table *Table) *Table {
 	if table.dictionary == d {
 		return table

@@ -54,6 +54,13 @@ func (unpackable) addPacked(int, []packedCell) {
 	panic("cell: addPacked called on a storage with no packed form")
 }
 
+// countedStorage is a storage whose cells are empty exactly if their count is 0.
+type countedStorage interface{ getCounts() []int32 }
+
+func (s *countStorage) getCounts() []int32 { return s.counts }
+func (s *wordStorage) getCounts() []int32  { return s.counts }
+func (s *sumStorage) getCounts() []int32   { return s.sums.Counts() }
+
 // retractable is a storage whose merge has an inverse.
 type retractable interface {
 	retract(first int, source storage, from, stride, count int)

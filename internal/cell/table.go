@@ -285,13 +285,31 @@ func (t *Table) getOccupiedRange(group int) (from, to int) {
 // findOccupiedRange is getOccupiedRange for the count cells from the index first on.
 func findOccupiedRange(page storage, first, count int) (from, to int) {
 	to = count
-	for to > 0 && page.isEmpty(first+to-1) {
+	if counted, hasCounts := page.(countedStorage); hasCounts && count > maxUnpagedLength {
+		// Over a long range with churn, most cells of a row are empty.
+		counts := counted.getCounts()[first:][:count]
+		for to >= 8 && [8]int32(counts[to-8:]) == [8]int32{} {
+			to -= 8
+		}
+		for from+8 <= to && [8]int32(counts[from:]) == [8]int32{} {
+			from += 8
+		}
+	}
+	for to > from && page.isEmpty(first+to-1) {
 		to--
 	}
 	for from < to && page.isEmpty(first+from) {
 		from++
 	}
 	return from, to
+}
+
+// findLiveRange is findOccupiedRange, or all cells if they are too few to repay the search.
+func findLiveRange(page storage, first, count int) (from, to int) {
+	if count <= maxUnpagedLength {
+		return 0, count
+	}
+	return findOccupiedRange(page, first, count)
 }
 
 // listOccupiedGroups returns the groups that have a cell, and their indexes in t.
@@ -341,7 +359,9 @@ func (t *Table) Merge(other *Table) {
 func (t *Table) mergeRow(group, firstStep int, source *Table, sourceGroup int) {
 	page, first := t.cells.locate(group)
 	sourcePage, sourceFirst := source.cells.locate(sourceGroup)
-	page.merge(first+firstStep, sourcePage, sourceFirst, 1, source.steps.Count)
+	if from, to := findLiveRange(sourcePage, sourceFirst, source.steps.Count); from < to {
+		page.merge(first+firstStep+from, sourcePage, sourceFirst+from, 1, to-from)
+	}
 }
 
 // MergeTables returns the merge of two tables whose steps lie on one grid.

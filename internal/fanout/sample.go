@@ -102,6 +102,9 @@ func gatherSampledSeries(partition operator.Partition, request rawRequest, colle
 			break
 		}
 	}
-	collected.compact()
+	// A compaction copies the whole sample, to let isPastLimit skip more series.
+	if len(collected.items) > request.Limit+request.Limit/2 {
+		collected.compact()
+	}
 	return nil
 }

@@ -36,13 +36,15 @@ func (r *Reader) ScanWindows(ids []SeriesID, minTime, maxTime int64, stride Stri
 }
 
 // VisitPresence calls visit with time ranges and the subsets of ids that may have samples in them.
-// Together they cover every sample from minTime to maxTime. It reads no rows.
+// Together they cover every sample from minTime to maxTime. It reads no rows. A subset is valid until visit returns.
 func (r *Reader) VisitPresence(ids runs.List, minTime, maxTime int64, visit func(present runs.List, minTime, maxTime int64)) {
 	defer r.guardFaults().finish(nil)
 	minTime, maxTime = r.clampRange(minTime, maxTime)
+	var present runs.List
 	for _, b := range r.sources.Blocks {
 		if b.Overlaps(minTime, maxTime) {
-			visit(b.FilterSeries(ids, minTime, blockfile.PresentSeries), max(b.MinTime, minTime), min(b.MaxTime, maxTime))
+			present = b.AppendSeries(present[:0], ids, minTime, blockfile.PresentSeries)
+			visit(present, max(b.MinTime, minTime), min(b.MaxTime, maxTime))
 		}
 	}
 	for _, h := range r.sources.Heads {

@@ -71,9 +71,14 @@ const (
 
 // FilterSeries returns the candidates that may have a sample at or after MinTime, or the
 // others. For math.MinInt64 it is exact.
-func (b *Block) FilterSeries(candidates runs.List, minTime int64, kept Presence) (result runs.List) {
+func (b *Block) FilterSeries(candidates runs.List, minTime int64, kept Presence) runs.List {
+	return b.AppendSeries(nil, candidates, minTime, kept)
+}
+
+// AppendSeries appends the result of FilterSeries to result, which must not share memory with candidates.
+func (b *Block) AppendSeries(result, candidates runs.List, minTime int64, kept Presence) runs.List {
 	if len(candidates) == 0 {
-		return nil
+		return result
 	}
 	b.file.Map()
 	maxEndAge := uint64(b.MaxTime-min(minTime, b.MaxTime)) / 1000

@@ -40,10 +40,16 @@ func (s Set) FindAbsentSeries(candidates runs.List, minTime, maxTime int64) runs
 	if minTime > maxTime {
 		return candidates
 	}
+	// The input and the output of a block alternate between two buffers.
+	var input, output runs.List
 	for _, block := range slices.Backward(s.Blocks) {
 		if len(candidates) > 0 && block.Overlaps(minTime, maxTime) {
-			candidates = block.FilterSeries(candidates, minTime, blockfile.AbsentSeries)
+			input, output = block.AppendSeries(output[:0], candidates, minTime, blockfile.AbsentSeries), input
+			candidates = input
 		}
+	}
+	if len(candidates) == 0 {
+		return nil
 	}
 	for _, head := range s.Heads {
 		if head.Overlaps(minTime, maxTime) {
