@@ -1,6 +1,9 @@
 package partition
 
-import "panedb/internal/store"
+import (
+	"panedb/internal/partition/pair"
+	"panedb/internal/store"
+)
 
 // appender appends the samples of one write in the order of the command, so that the first of two
 // samples with one series and timestamp stays. It passes consecutive floats to the store together.
@@ -9,7 +12,8 @@ type appender struct {
 	replica *Replica
 	write   *writeCommand
 	// nextIndex is the first sample that has been neither appended nor skipped.
-	nextIndex int
+	nextIndex  int
+	transition pair.Transition
 }
 
 // appendSamples sets the outcomes that are still store.Saved.

@@ -32,9 +32,15 @@ func (w *writeCommand) loadSample(sample *pair.Sample, index int) {
 }
 
 func (a *appender) electSample(index int) {
+	if w := a.write; !w.isHistogram(index) && w.getDeltaTag(index) == 0 {
+		if verdict, isRepeated := a.replica.pairs.RepeatTransition(&a.transition, w.references[index], w.senders[index], w.timestamps[index], w.values[index]); isRepeated {
+			a.outcomes[index] = outcomesByVerdict[verdict]
+			return
+		}
+	}
 	sample := pair.Sample{Producer: a.producers[index]}
 	a.write.loadSample(&sample, index)
-	a.outcomes[index] = outcomesByVerdict[a.replica.pairs.Elect(&sample, func() { a.appendFloatsBefore(index) })]
+	a.outcomes[index] = outcomesByVerdict[a.replica.pairs.ElectAndRecord(&a.transition, &sample, func() { a.appendFloatsBefore(index) })]
 	if sample.Delta != 0 {
 		a.write.deltas[index] = sample.Delta
 	}

@@ -245,7 +245,7 @@ func (b *Batch) BindSortedLabels(list []labels.Label) Series {
 // bindLastKey returns the series whose key is Buffer[offset:].
 func (b *Batch) bindLastKey(offset int, instance []byte, hasReplicaLabel bool) (series Series) {
 	if hasReplicaLabel {
-		b.BindReplicaKey(&series, offset, len(b.Buffer)-offset, 0, instance)
+		b.BindReplicaKey(&series, offset, len(b.Buffer)-offset, Span{Length: uint32(len(b.Buffer) - offset)}, instance)
 	} else {
 		b.BindKey(&series, offset, len(b.Buffer)-offset, instance)
 	}

@@ -30,9 +30,9 @@ func (b *Batch) IsReplicaLabel(name []byte) bool {
 	return slices.Contains(b.replicaLabels, wire.BorrowString(name))
 }
 
-// BindReplicaKey is BindKey for a key that has replica labels, the first of them
-// firstReplica bytes from its start. It removes them in place, and sets series.Sender.
-func (b *Batch) BindReplicaKey(series *Series, offset, length, firstReplica int, instance []byte) {
+// BindReplicaKey is BindKey for a key that has replica labels, all within
+// replicas, a span of the key. It removes them in place, and sets series.Sender.
+func (b *Batch) BindReplicaKey(series *Series, offset, length int, replicas Span, instance []byte) {
 	if len(instance) > 0 {
 		// The removal can overwrite instance.
 		b.selectInstance(instance)
@@ -40,11 +40,11 @@ func (b *Batch) BindReplicaKey(series *Series, offset, length, firstReplica int,
 	}
 	key := b.Buffer[offset : offset+length]
 	var hash uint64
-	for start := firstReplica; start < len(key); {
+	for start, end := int(replicas.Offset), int(replicas.Offset+replicas.Length); start < end; {
 		name, value, rest, _ := serieskey.Next(key[start:])
 		if b.IsReplicaLabel(name) {
 			hash = xxh3.HashSeed(value, hash)
-			key = append(key[:start], rest...)
+			end, key = end-(len(key)-start-len(rest)), append(key[:start], rest...)
 		} else {
 			start = len(key) - len(rest)
 		}

@@ -52,8 +52,8 @@ type keyScanner struct {
 	// replicaLengths has bit n%64 set if a replica label has a name of n bytes.
 	replicaLengths uint64
 	output         *batch.Batch
-	// firstReplica is the offset of the first replica label in the last key, or -1.
-	firstReplica int
+	// replicas spans the replica labels of the last key, from its start. It is empty if there are none.
+	replicas batch.Span
 }
 
 func newKeyScanner(output *batch.Batch) keyScanner {
@@ -69,7 +69,7 @@ func newKeyScanner(output *batch.Batch) keyScanner {
 // ignores, the capacity of message beyond its length.
 func (s *keyScanner) scanKey(message []byte) (keyLength int, instance []byte) {
 	var previousName []byte
-	s.firstReplica = -1
+	s.replicas = batch.Span{}
 	for previousPrefix := uint64(0); ; previousPrefix = batch.GetNamePrefix(previousName) {
 		end, lastStart, candidateStart := s.skipPlainLabels(message, keyLength, previousPrefix)
 		if end > len(message) {
@@ -93,8 +93,11 @@ func (s *keyScanner) scanKey(message []byte) (keyLength int, instance []byte) {
 		if string(name) == s.partitionLabel {
 			instance = value
 		}
-		if s.firstReplica < 0 && s.output.IsReplicaLabel(name) {
-			s.firstReplica = end
+		if s.output.IsReplicaLabel(name) {
+			if s.replicas.Length == 0 {
+				s.replicas.Offset = uint32(end)
+			}
+			s.replicas.Length = uint32(next) - s.replicas.Offset
 		}
 		previousName, keyLength = name, next
 	}

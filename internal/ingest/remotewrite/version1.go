@@ -61,10 +61,10 @@ func addV1Series(output *batch.Batch, scanner *keyScanner, message []byte, offse
 	rest := message[keyLength:]
 	var series batch.Series
 	switch isWholeKey := isOneSample(rest) || !hasLabelField(rest); {
-	case isWholeKey && scanner.firstReplica < 0:
+	case isWholeKey && scanner.replicas.Length == 0:
 		output.BindKey(&series, offset, keyLength, instance)
 	case isWholeKey:
-		output.BindReplicaKey(&series, offset, keyLength, scanner.firstReplica, instance)
+		output.BindReplicaKey(&series, offset, keyLength, scanner.replicas, instance)
 	default:
 		var err error
 		if rest, err = addV1Labels(output, message, offset); err != nil {

@@ -16,7 +16,11 @@ func (t *Tracker) PrefetchElections(ids []store.SeriesID) {
 	var pages [prefetchLength]*electionPage
 	for batch := range slices.Chunk(ids, prefetchLength) {
 		for index, id := range batch {
-			pages[index] = t.pages.Find(id / electionPageLength)
+			if index > 0 && id/electionPageLength == batch[index-1]/electionPageLength {
+				pages[index] = pages[index-1]
+			} else {
+				pages[index] = t.pages.Find(id / electionPageLength)
+			}
 		}
 		cpu.PrefetchAll(pages[:len(batch)])
 		for index, id := range batch {
