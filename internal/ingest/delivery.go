@@ -145,7 +145,7 @@ func (d *delivery) exchangeShares(shares []*share) (isInFlight bool) {
 	}
 	d.sent = append(slices.Clip(shares), d.sent...)
 	if d.target == s.config.View.LocalNode() {
-		d.local.addProposal(s.proposeShares(d.ctx, shares, getLocalFlushDelay(d.isDelayed)))
+		d.local.addProposal(s.proposeShares(d.ctx, shares, s.getLocalFlushDelay(d.isDelayed)))
 		d.mutex.Unlock()
 		d.local.wait(d.ctx, messageStep)
 		d.mutex.Lock()

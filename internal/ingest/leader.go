@@ -33,19 +33,15 @@ type proposal struct {
 	needsKeys bool
 }
 
-// endsRound is the flush delay of shares that have waited for the end of a round; see pacing.Gathering.
-const endsRound time.Duration = -1
-
 // proposeShares proposes each share to the local replica, after at most flushDelay. The result must be added to a session.
 func (s *Service) proposeShares(ctx context.Context, shares []*share, flushDelay time.Duration) *proposal {
 	started := &proposal{service: s, shares: shares, completions: acquireCompletionSet(len(shares)), startedAt: time.Now()}
 	if encoder := s.acquireEncoder(ctx); encoder != nil {
 		unverified := started.enqueueShares(encoder)
-		if len(unverified) > 0 {
-			started.scheduleFlush(flushDelay, false)
+		if started.scheduleFlush(flushDelay); len(unverified) > 0 {
 			started.enqueueVerified(ctx, unverified)
+			started.scheduleFlush(flushDelay)
 		}
-		started.scheduleFlush(flushDelay, !started.needsKeys)
 		failBlockedShares(shares, s.config.View.LocalNode())
 	} else {
 		for _, share := range shares {
@@ -57,12 +53,7 @@ func (s *Service) proposeShares(ctx context.Context, shares []*share, flushDelay
 }
 
 // scheduleFlush leaves time for the keys that the reply asks for, which then join the same flush.
-func (p *proposal) scheduleFlush(delay time.Duration, isComplete bool) {
-	if delay == endsRound && len(p.shares) > 0 {
-		// The commands of other gateways may be waiting for this message, even if it adds none.
-		p.service.config.Host.ScheduleFlush(p.service.gathering.AdmitMessage(time.Now(), isComplete))
-		return
-	}
+func (p *proposal) scheduleFlush(delay time.Duration) {
 	if delay -= time.Since(p.startedAt); p.needsKeys {
 		delay = max(delay, pacing.GatherTime)
 	}

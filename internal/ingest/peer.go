@@ -129,9 +129,7 @@ func (s *Service) callPeer(ctx context.Context, peer topology.NodeID, method str
 type peerSession struct {
 	session
 	header messageHeader // of the last message
-	// isDelayed is set if the first message has waited for the end of a round.
-	isDelayed bool
-	pool      sharePool
+	pool   sharePool
 	// shares has the shares of all messages, in the order of their replies.
 	shares []*share
 }
@@ -218,19 +216,15 @@ func (s *Service) receiveMessage(ctx context.Context, message []byte) (*peerSess
 		received.collectReplies(true)
 		return nil, err
 	}
-	received.isDelayed = received.isDelayed || header.delayedCount > 0
 	received.header, received.shares = header, append(shares, received.shares...)
-	received.addProposal(s.proposeShares(ctx, shares, s.getForwardedFlushDelay(received)))
+	received.addProposal(s.proposeShares(ctx, shares, s.getForwardedFlushDelay(header)))
 	return received, nil
 }
 
 // getForwardedFlushDelay returns how long the commands of a peer's message wait for others.
-func (s *Service) getForwardedFlushDelay(received *peerSession) time.Duration {
-	if received.isDelayed {
-		s.pacer.CountArrivals(s.roundClock.Read(time.Now()), received.header.delayedCount)
-		return endsRound
-	}
-	if received.header.ticket != 0 {
+func (s *Service) getForwardedFlushDelay(header messageHeader) time.Duration {
+	if header.delayedCount > 0 || header.ticket != 0 {
+		s.pacer.CountArrivals(s.roundClock.Read(time.Now()), header.delayedCount)
 		return pacing.GatherTime
 	}
 	if delay := s.admitArrival(); delay > 0 {
@@ -240,9 +234,9 @@ func (s *Service) getForwardedFlushDelay(received *peerSession) time.Duration {
 }
 
 // getLocalFlushDelay is getForwardedFlushDelay for a delivery of this node.
-func getLocalFlushDelay(isDelayed bool) time.Duration {
-	if isDelayed {
-		return endsRound
+func (s *Service) getLocalFlushDelay(isDelayed bool) time.Duration {
+	if isDelayed && len(s.config.View.Map().Nodes) > 1 {
+		return pacing.GatherTime
 	}
 	return 0
 }

@@ -103,7 +103,6 @@ type Service struct {
 	seriesQuota    *seriesQuota
 	sessions       sessionTable
 	pacer          pacing.Pacer
-	gathering      pacing.Gathering
 	roundClock     pacing.Clock
 	round          roundQueue
 	deletionCounts knownDeletionCounts

@@ -12,8 +12,6 @@ const (
 	// Other nodes schedule their flushes for the same time. Within logGatherTime of a delayed flush,
 	// the log waits for their entries, so that one fsync covers all.
 	logGatherTime = 2 * time.Millisecond
-	// maxLogDelay bounds that wait. It also applies before such a flush, which ScheduleFlush may still advance.
-	maxLogDelay = 10 * time.Millisecond
 )
 
 // flusher is the state that Enqueue shares with the flushing goroutine.
@@ -55,17 +53,14 @@ func (h *Host) addQueuedBytes(cost int64) {
 	}
 }
 
-// waitForEntries delays a write of the log while more entries are likely.
-func (f *flusher) waitForEntries() {
-	for deadline := time.Now().Add(maxLogDelay); ; {
-		f.mutex.Lock()
-		end := f.gatherEnd
-		f.mutex.Unlock()
-		if time.Until(end) <= 0 || end.After(deadline) {
-			return
-		}
-		time.Sleep(min(time.Until(end), logGatherTime))
+// getLogDelay returns how long a write of the log should wait for more entries.
+func (f *flusher) getLogDelay() time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if delay := time.Until(f.gatherEnd); delay > 0 && delay <= 2*logGatherTime {
+		return delay
 	}
+	return 0
 }
 
 func (h *Host) runFlusher() {

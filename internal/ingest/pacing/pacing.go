@@ -15,7 +15,7 @@ import (
 const (
 	// Interval is the length of a round.
 	Interval = 40 * time.Millisecond
-	// GatherTime is how long a leader waits, after the first writes of a round, for gateways that may have none.
+	// GatherTime is how long a leader waits, after the first writes of a round, for those of other gateways.
 	GatherTime = 4 * time.Millisecond
 
 	// With fewer than minArrivalsPerRound over a rateWindow, nothing is delayed: that would save under half of the commits.

@@ -61,30 +61,3 @@ func TestClockFollowsTheLowestPeerThatAnswers(t *testing.T) {
 	require.Equal(t, time.Hour, observePeers(map[topology.NodeID]time.Duration{3: time.Hour, 4: 0}))
 	require.Zero(t, observePeers(map[topology.NodeID]time.Duration{1: -time.Millisecond, 3: time.Hour}))
 }
-
-func TestLeaderWaitsForTheGatewaysOfRecentRounds(t *testing.T) {
-	var gathering Gathering
-	start := time.Unix(0, int64(origin))
-	// listDelays starts a round, with one message each millisecond.
-	listDelays := func(areComplete ...bool) (delays []time.Duration) {
-		start = start.Add(Interval)
-		for index, isComplete := range areComplete {
-			delays = append(delays, gathering.AdmitMessage(start.Add(time.Duration(index)*time.Millisecond), isComplete))
-		}
-		return delays
-	}
-	for range historyLength {
-		listDelays(true, true, true)
-	}
-	const ms = time.Millisecond
-	require.Equal(t, []time.Duration{MaxGatherTime, MaxGatherTime - ms, minGatherTime}, listDelays(true, true, true))
-	require.Equal(t, []time.Duration{MaxGatherTime, MaxGatherTime - ms, MaxGatherTime - 2*ms, minGatherTime}, listDelays(true, true, false, true))
-
-	listDelays(true)
-	require.Equal(t, []time.Duration{GatherTime, GatherTime - ms}, listDelays(true, true), "a gateway that has missed a round gets only GatherTime")
-	require.Equal(t, GatherTime, gathering.AdmitMessage(start.Add(3*GatherTime), false))
-	for range historyLength {
-		listDelays(true)
-	}
-	require.Equal(t, []time.Duration{minGatherTime}, listDelays(true), "stopped gateways are forgotten")
-}
