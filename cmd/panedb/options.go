@@ -115,7 +115,7 @@ func (o nodeOptions) applyTo(config *node.Config) error {
 	if err != nil {
 		return err
 	}
-	config.MemoryLimit = o.MemoryLimit.getOr(machineMemory)
+	config.MemoryLimit, config.MachineMemory = o.MemoryLimit.getOr(machineMemory), machineMemory
 	config.Placement = o.Placement
 	config.SummaryMemory = o.SummaryMemory.getOr(config.MemoryLimit / 10 * 3)
 	config.RebuildMemory = o.RebuildMemory.getOr(0)

@@ -100,8 +100,8 @@ func (b *Budget) GetIdleFreeBytes() int64 {
 	return b.GetFreeBytes(ClassRead) + b.queryBytes.Load()
 }
 
-// SetOverheadBytes records memory of the runtime that no collection frees and that the limit has no
-// allowance for. Only recomputable data gives way to it: it refuses no request.
+// SetOverheadBytes records memory that no consumer can free and that the limit has no allowance for: that
+// of the runtime, and the page cache of recent files. Only recomputable data gives way to it: it refuses no request.
 func (b *Budget) SetOverheadBytes(bytes int64) {
 	b.overheadBytes.Store(bytes)
 	b.checkLimit()

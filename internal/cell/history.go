@@ -77,7 +77,7 @@ func NewHistory(spec Spec, paneWidth int64, expectedPanes int, epoch topology.Ep
 // NewHistory is like the function NewHistory, for panes with a phase.
 func (g Grid) NewHistory(spec Spec, expectedPanes int, epoch topology.Epoch) *History {
 	return &History{
-		spec: spec, paneWidth: g.PaneWidth, phase: g.Phase, tilePanes: chooseTilePanes(expectedPanes),
+		spec: spec, paneWidth: g.PaneWidth, phase: g.Phase, tilePanes: chooseTilePanes(spec, expectedPanes),
 		versions: []version{{epoch: epoch}}, dictionary: NewDictionary(),
 	}
 }

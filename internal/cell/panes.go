@@ -11,8 +11,13 @@ import (
 // A tile has a power of two of panes within these bounds.
 const minTilePanes, maxTilePanes = 2, 32
 
-// chooseTilePanes keeps the unused cells of a history of paneCount panes to about a third.
-func chooseTilePanes(paneCount int) int {
+// chooseTilePanes returns the largest size for a history of at least half of that. The panes that a tile does
+// not hold take memory only in general rows, but each tile has a tileRow for every group.
+// Shorter histories, and those with only general rows, keep their unused cells to about a third.
+func chooseTilePanes(spec Spec, paneCount int) int {
+	if spec.K == 0 && spec.Merge != Sketch && paneCount >= maxTilePanes/2 {
+		return maxTilePanes
+	}
 	return min(max(1<<bits.Len(uint(paneCount/5)), minTilePanes), maxTilePanes)
 }
 

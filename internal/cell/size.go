@@ -78,7 +78,7 @@ func (s Shape) EstimateHistory(paneCount int) Size {
 	// Its labels are references of a few bytes to the pool, whose size no single summary changes.
 	const groupBytes, bytesPerReference = 44, 8
 	// The first read of a summary, which sizes its tiles, usually has several times the panes of its live tail.
-	panes, tilePanes := float64(paneCount), float64(chooseTilePanes(paneCount*min(paneCount/4, 5)))
+	panes, tilePanes := float64(paneCount), float64(chooseTilePanes(s.Spec, paneCount*min(paneCount/4, 5)))
 	tileCount := 1 + (panes-1)/tilePanes
 	rowBytes := 8 * panes
 	switch {

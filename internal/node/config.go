@@ -44,8 +44,10 @@ type Config struct {
 	// EpochRetention is how long a superseded epoch stays readable.
 	EpochRetention time.Duration
 
-	Placement          string
-	MemoryLimit        int64
+	Placement   string
+	MemoryLimit int64
+	// MachineMemory is the cgroup limit or the size of the machine, which includes the page cache.
+	MachineMemory      int64
 	SummaryMemory      int64
 	RebuildMemory      int64
 	QueryLimits        query.Limits

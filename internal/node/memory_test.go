@@ -25,3 +25,16 @@ func TestComputeGCPercent(t *testing.T) {
 		require.Equal(t, test.expected, computeGCPercent(test.liveBytes, test.allocationRate, test.collectionSeconds, 30*gibibyte), name)
 	}
 }
+
+func TestComputeFileExcess(t *testing.T) {
+	for name, test := range map[string]struct{ recentBytes, machineMemory, expected int64 }{
+		"within the allowance":        {100, 1000, 0},
+		"over the allowance":          {300, 1000, 200},
+		"partly outside the limit":    {300, 1150, 50},
+		"machine with spare memory":   {3000, 5000, 0},
+		"more than can stay resident": {3000, 1000, 250},
+		"limit above the machine":     {300, 500, 200},
+	} {
+		require.Equal(t, test.expected, computeFileExcess(test.recentBytes, 1000, test.machineMemory), name)
+	}
+}

@@ -94,7 +94,7 @@ func Run(ctx context.Context, config Config) error {
 	n.workerCount = limitWorkers(addSpareProcessors(), config.MemoryLimit)
 	n.queue = work.NewQueue(n.workerCount)
 	n.registry.MustRegister(n.memory, n.queue)
-	go controlMemory(running, config.MemoryLimit, n.memory)
+	go controlMemory(running, config.MemoryLimit, n.memory, n.measureFileExcess)
 	err := n.start(running)
 	if err == nil {
 		<-running.Done()

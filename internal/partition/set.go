@@ -93,6 +93,8 @@ func NewSet(config Config) *Set {
 		func(stats store.Stats) int64 { return stats.BlockBytes })
 	addGauge("panedb_block_samples", "Samples in the block files on this node.",
 		func(stats store.Stats) int64 { return stats.BlockSamples })
+	addGauge("panedb_store_recent_bytes", "Size of the index and the recent blocks on this node, which should stay in the page cache.",
+		func(stats store.Stats) int64 { return stats.RecentBytes })
 	addGauge("panedb_store_disk_bytes", "Size of the block and index files on this node.",
 		func(stats store.Stats) int64 { return stats.BlockBytes + stats.IndexBytes })
 	return s
@@ -173,6 +175,7 @@ func (s *Set) SumStats() store.Stats {
 		total.HeadBytes += stats.HeadBytes
 		total.BlockBytes += stats.BlockBytes
 		total.IndexBytes += stats.IndexBytes
+		total.RecentBytes += stats.RecentBytes
 		total.BlockCount += stats.BlockCount
 		total.BlockSamples += stats.BlockSamples
 	}

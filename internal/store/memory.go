@@ -63,3 +63,26 @@ func (m *Memory) chargeWriter(size int) *source.MemoryCharge {
 	charge.SetSize(size)
 	return charge
 }
+
+// measureRecentBytes returns the size of the index of active series, and of the blocks and archives
+// that end within recentWidth of the newest block. A block that reaches further back counts in proportion.
+func (v *view) measureRecentBytes() (bytes int64) {
+	minTime := int64(minTimestamp)
+	for _, b := range v.blocks {
+		minTime = max(minTime, max(b.MaxTime, minTimestamp+recentWidth)-recentWidth)
+	}
+	for _, b := range v.blocks {
+		if b.MaxTime >= minTime {
+			bytes += int64(float64(b.File.Size()) * min((float64(b.MaxTime-minTime)+1)/(float64(b.MaxTime)-float64(b.MinTime)+1), 1))
+		}
+	}
+	for _, active := range v.segments {
+		bytes += active.File.Size()
+	}
+	for _, archive := range v.archives {
+		if archive.MaxEndTime >= minTime {
+			bytes += archive.File.Size()
+		}
+	}
+	return bytes
+}

@@ -322,6 +322,7 @@ func (s *Store) Stats() Stats {
 		stats.BlockBytes += block.File.Size()
 		stats.BlockSamples += block.SampleCount
 	}
+	stats.RecentBytes = current.measureRecentBytes()
 	for _, segment := range slices.Concat(current.segments, current.archives) {
 		stats.IndexBytes += segment.File.Size()
 	}

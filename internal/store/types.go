@@ -106,6 +106,8 @@ type Stats struct {
 	HeadBytes int64
 	// BlockBytes and IndexBytes are the sizes of the files in use.
 	BlockBytes, IndexBytes int64
+	// RecentBytes is the part of both that writes and most queries read, and that should stay in the page cache.
+	RecentBytes int64
 	// BlockCount and BlockSamples count the block files and their samples.
 	BlockCount   int
 	BlockSamples int64
