@@ -22,23 +22,46 @@ const maxDecodedCells = 1 << 28
 //	steps = varint(start) varint(interval) uvarint(count)
 //	row   = cell                                                                (in a table of one step)
 //	      | uvarint(first step) uvarint(2*step count + is constant) cell*
-func (t *Table) Encode(encoder *wire.Encoder) { t.EncodeFor(encoder, nil) }
+func (t *Table) Encode(encoder *wire.Encoder) { t.PrepareEncoding(nil).Encode(encoder) }
 
-// EncodeFor is Encode for a Receiver that has the labels of the known groups.
-func (t *Table) EncodeFor(encoder *wire.Encoder, known KnownGroups) {
+// TableEncoding is a Table that has been measured, so that a message of many tables is allocated once.
+type TableEncoding struct {
+	// Bytes is the size that the encoding seldom exceeds.
+	Bytes int
+
+	table   *Table
+	known   KnownGroups
+	groups  groupList
+	indexes []int32
+	headers []rowHeader
+}
+
+// PrepareEncoding begins Encode for a Receiver that has the labels of the known groups. t must not change afterwards.
+func (t *Table) PrepareEncoding(known KnownGroups) TableEncoding {
+	e := TableEncoding{table: t, known: known}
+	if t != nil {
+		e.groups, e.indexes = t.listOccupiedGroups()
+		e.headers, e.Bytes = t.listRowHeaders(e.indexes)
+		e.Bytes += e.groups.estimateBytes(known)
+	}
+	return e
+}
+
+// Encode appends the table.
+func (e TableEncoding) Encode(encoder *wire.Encoder) {
+	t := e.table
 	if t == nil {
 		encoder.Byte(tableFormatVersion)
 		encoder.Bool(false)
 		return
 	}
 	encodeTableHeader(encoder, t.spec, t.steps)
-	groups, indexes := t.listOccupiedGroups()
-	headers, size := t.listRowHeaders(indexes)
-	groups.encode(encoder, known, size)
-	for i, group := range indexes {
+	ReserveBytes(encoder, e.Bytes)
+	e.groups.encode(encoder, e.known)
+	for i, group := range e.indexes {
 		header := rowHeader{count: 1}
-		if headers != nil {
-			header = headers[i]
+		if e.headers != nil {
+			header = e.headers[i]
 			header.encode(encoder)
 		}
 		ReserveBytes(encoder, encodedCellBytes[t.spec.Merge]*header.countCells())
@@ -64,7 +87,9 @@ func (h *History) EncodePanes(encoder *wire.Encoder, epoch uint64, panes matrix.
 	}
 	encodeTableHeader(encoder, h.spec, panes)
 	view := reader.dictionary.labels.GetView()
-	groupList{count: len(numbers), getSet: func(i int) labelset.Set { return view.GetSet(numbers[i]) }}.encode(encoder, nil, size)
+	groups := groupList{count: len(numbers), getSet: func(i int) labelset.Set { return view.GetSet(numbers[i]) }}
+	ReserveBytes(encoder, groups.estimateBytes(nil)+size)
+	groups.encode(encoder, nil)
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	packed := make([]packedCell, panes.Count)
@@ -188,7 +213,7 @@ func DecodeTable(decoder *wire.Decoder) *Table {
 	return (&Receiver{dictionary: d}).mergeTableBody(nil, decoder, maxDecodedCells)
 }
 
-// MergeEncoded is MergeTable for what EncodeFor wrote. If the decoder fails, it returns nil, and total is invalid.
+// MergeEncoded is MergeTable for what a TableEncoding wrote. If the decoder fails, it returns nil, and total is invalid.
 func (r *Receiver) MergeEncoded(total *Table, decoder *wire.Decoder) *Table {
 	if !decodeTableHeader(decoder) && decoder.Err() == nil {
 		return total

@@ -31,6 +31,18 @@ func (c *Corrections) Merge(other Corrections) {
 	}
 }
 
+// EstimateBytes approximates the size of the encoding.
+func (c Corrections) EstimateBytes() (bytes int) {
+	for _, part := range c {
+		for _, table := range [...]*Table{part.Removed, part.Added} {
+			if table != nil {
+				bytes += table.Bytes()
+			}
+		}
+	}
+	return bytes
+}
+
 // Encode appends the removed and the added table of each Correction.
 func (c Corrections) Encode(encoder *wire.Encoder) {
 	for _, part := range c {

@@ -128,11 +128,8 @@ func (g groupList) usesNumbers() bool {
 	return g.numberingID != 0 && g.count >= minNumberedGroups && int(slices.Max(g.numbers)) < maxSparsity*g.count
 }
 
-// encode appends the groups, and makes room for followingBytes after them.
-//
-//	groups = uvarint(n) false n*labels
-//	       | uvarint(n) true uint64(numbering ID) n*( varint(2*(number - previous number) + is new) [labels] )
-func (g groupList) encode(encoder *wire.Encoder, known KnownGroups, followingBytes int) {
+// estimateBytes returns the size that the encoding seldom exceeds.
+func (g groupList) estimateBytes(known KnownGroups) int {
 	usesNumbers, knownNumbers, size := g.usesNumbers(), known[g.numberingID], 3*g.count
 	// A measurement may read the pool, so one set stands for sampleInterval, with a margin of one.
 	const sampleInterval = 8
@@ -145,7 +142,15 @@ func (g groupList) encode(encoder *wire.Encoder, known KnownGroups, followingByt
 		}
 		newCount++
 	}
-	ReserveBytes(encoder, size+followingBytes)
+	return size
+}
+
+// encode appends the groups.
+//
+//	groups = uvarint(n) false n*labels
+//	       | uvarint(n) true uint64(numbering ID) n*( varint(2*(number - previous number) + is new) [labels] )
+func (g groupList) encode(encoder *wire.Encoder, known KnownGroups) {
+	usesNumbers, knownNumbers := g.usesNumbers(), known[g.numberingID]
 	encoder.Count(g.count)
 	encoder.Bool(usesNumbers)
 	if !usesNumbers {
@@ -219,7 +224,9 @@ func (r *Receiver) translateGroups(groups groupList) []int32 {
 
 // EncodeRows appends the labels of m, except for those in known, and makes room for followingBytes after them.
 func EncodeRows(encoder *wire.Encoder, m *matrix.Matrix, known KnownGroups, followingBytes int) {
-	groupList{m.RowCount(), m.GetSet, m.Numbering, m.Numbers}.encode(encoder, known, followingBytes)
+	groups := groupList{m.RowCount(), m.GetSet, m.Numbering, m.Numbers}
+	ReserveBytes(encoder, groups.estimateBytes(known)+followingBytes)
+	groups.encode(encoder, known)
 }
 
 // DecodeRows sets the numbers of m to what EncodeRows wrote, and defers its labels.

@@ -29,7 +29,7 @@ func sendKnownGroups(receiver *Receiver) KnownGroups {
 
 func encodeReply(receiver *Receiver, table *Table) []byte {
 	var reply wire.Encoder
-	table.EncodeFor(&reply, sendKnownGroups(receiver))
+	table.PrepareEncoding(sendKnownGroups(receiver)).Encode(&reply)
 	return reply.Bytes
 }
 

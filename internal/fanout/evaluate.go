@@ -338,9 +338,17 @@ func (o Outcome) encode(encoder *wire.Encoder) {
 	o.Bounds.encode(encoder)
 	encoder.Count(len(o.Results))
 	var turn syncutil.Turn
+	const resultBytes = 128 // The counts and the steps.
+	tables, size := make([]cell.TableEncoding, len(o.Results)), 0
 	for i, result := range o.Results {
 		turn.YieldIfDue()
-		encodeResult(encoder, result, o.knownGroups[i])
+		tables[i] = result.Table.PrepareEncoding(o.knownGroups[i])
+		size += tables[i].Bytes + result.Corrections.EstimateBytes() + resultBytes
+	}
+	cell.ReserveBytes(encoder, size)
+	for i, result := range o.Results {
+		turn.YieldIfDue()
+		encodeResult(encoder, result, tables[i])
 	}
 	o.encodeChanges(encoder)
 }
@@ -355,11 +363,11 @@ func decodeOutcome(decoder *wire.Decoder) Outcome {
 	return decoded
 }
 
-func encodeResult(encoder *wire.Encoder, result operator.Result, knownGroups cell.KnownGroups) {
+func encodeResult(encoder *wire.Encoder, result operator.Result, table cell.TableEncoding) {
 	EncodeError(encoder, result.Err)
 	encoder.Uint32(0)
 	tableStart := len(encoder.Bytes)
-	result.Table.EncodeFor(encoder, knownGroups)
+	table.Encode(encoder)
 	tableEnd := len(encoder.Bytes)
 	binary.LittleEndian.PutUint32(encoder.Bytes[tableStart-4:], uint32(tableEnd-tableStart))
 	result.Corrections.Encode(encoder)

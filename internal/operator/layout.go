@@ -35,9 +35,10 @@ type layout struct {
 	// accountedBytes is the last result of measureBytes that the cache has counted.
 	accountedBytes int64
 	// shards is replaced, never modified, because running calls read it.
-	shards  []*shard
-	members runs.List // the series of all shards
-	// reviewedEndedCount is the number of ended members that the last review left.
+	shards []*shard
+	// ended is the series of the shards that assigned lacks.
+	ended runs.List
+	// reviewedEndedCount is the number of ended series that the last review left.
 	reviewedEndedCount int
 	newestEpochNumber  uint64
 	// recentAges bounds the watermark minus the timestamps that calls have read since the
@@ -87,18 +88,18 @@ func (l *layout) updateShards(reader *store.Reader, s sharder, selected runs.Lis
 	if slices.Equal(selected, l.assigned) {
 		return 0
 	}
-	l.assigned = selected
-	added := runs.Subtract(selected, l.members)
-	l.members = runs.Unite([]runs.List{l.members, added})
+	added := runs.Subtract(runs.Subtract(selected, l.assigned), l.ended)
+	l.assigned, l.ended = selected, runs.Unite([]runs.List{runs.Subtract(l.ended, selected), runs.Subtract(l.assigned, selected)})
 	// An older epoch lacks the newest series, which have not ended.
-	isReviewDue := reader.Epoch().Number == l.newestEpochNumber && l.members.Count()-selected.Count()-l.reviewedEndedCount > l.members.Count()/reviewDivisor
+	endedCount := l.ended.Count()
+	isReviewDue := reader.Epoch().Number == l.newestEpochNumber && endedCount-l.reviewedEndedCount > (selected.Count()+endedCount)/reviewDivisor
 	if len(added) == 0 && !isReviewDue {
 		return 0
 	}
 	edit := layoutEdit{sharder: s, shards: slices.Clone(l.shards)}
 	if isReviewDue {
-		l.members = runs.Subtract(l.members, edit.dropEndedSeries(runs.Subtract(l.members, selected)))
-		l.reviewedEndedCount = l.members.Count() - selected.Count()
+		l.ended = runs.Subtract(l.ended, edit.dropEndedSeries(l.ended))
+		l.reviewedEndedCount = l.ended.Count()
 	}
 	if len(added) > 0 {
 		edit.addSeries(reader, added.Expand())
@@ -115,8 +116,8 @@ func (l *layout) updateShards(reader *store.Reader, s sharder, selected runs.Lis
 
 // measureBytes returns the size without bindings and lookaheads.
 func (l *layout) measureBytes() int64 {
-	const layoutBytes, shardBytes, runBytes, runCopyCount = 512, 128, 16, 3
-	total := layoutBytes + runBytes*runCopyCount*len(l.members)
+	const layoutBytes, shardBytes, runBytes, runCopyCount = 512, 128, 16, 2
+	total := layoutBytes + runBytes*runCopyCount*(len(l.assigned)+len(l.ended))
 	for _, s := range l.shards {
 		total += shardBytes + 8*len(s.ids) + 4*len(s.keys)
 	}

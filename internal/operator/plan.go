@@ -153,7 +153,7 @@ func (c *call) planCachedShards(f *family, partition *Partition, plan *partition
 	return newUnits(cached.shards, unit{
 		family: f, partition: partition, steps: f.allSteps,
 		isRepeated: cached.recordStep(min(f.allSteps.End(), partition.Reader.Epoch().Watermark)),
-		selectors:  newIndexedSelectors(f.program, partition.Reader, cached.members, plan.seriesCount-addedCount),
+		selectors:  newIndexedSelectors(f.program, partition.Reader, []runs.List{cached.assigned, cached.ended}, plan.seriesCount-addedCount),
 	})
 }
 

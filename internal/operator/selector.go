@@ -75,7 +75,7 @@ type indexedSelectors map[int]runs.List
 // newIndexedSelectors returns the new selectors of p, if searching the index for each costs
 // less than reading the labels of boundCount series, which other selectors have been bound to.
 // It searches at once, because the units of a partition run together and would all wait for the first.
-func newIndexedSelectors(p *program, reader *store.Reader, ids runs.List, boundCount int) indexedSelectors {
+func newIndexedSelectors(p *program, reader *store.Reader, parts []runs.List, boundCount int) indexedSelectors {
 	const seriesPerSearch = 512
 	var indexes []int
 	for index := range p.shapes {
@@ -86,7 +86,7 @@ func newIndexedSelectors(p *program, reader *store.Reader, ids runs.List, boundC
 	if len(indexes) == 0 || len(indexes)*seriesPerSearch > boundCount {
 		return nil
 	}
-	selectors := indexedSelectors{}
+	selectors, ids := indexedSelectors{}, runs.Unite(parts)
 	for _, index := range indexes {
 		selectors[index] = reader.MatchSeries(p.shapes[index].Matchers, ids)
 	}

@@ -168,3 +168,18 @@ func TestSizeLimitCountsTheIndexOfExpiringSeries(t *testing.T) {
 	require.NoError(t, err)
 	require.InDelta(t, 60, 100*remaining/(hourCount*seriesCount), 15)
 }
+
+func TestRecentBytesLeaveOutOldBlocks(t *testing.T) {
+	s := openTestStore(t, Options{})
+	s.compactionPhase = 3 // The first merge takes 5 blocks.
+	ids := s.createHost("host", 10)
+	s.appendScrape(1000, ids, Saved)
+	s.checkpoint()
+	first := s.Stats()
+	require.Equal(t, first.BlockBytes+first.IndexBytes, first.RecentBytes)
+	s.advance(2 * recentWidth)
+	s.appendScrape(2*recentWidth, ids, Saved)
+	s.checkpoint()
+	second := s.Stats()
+	require.Equal(t, second.BlockBytes-first.BlockBytes+second.IndexBytes, second.RecentBytes)
+}
