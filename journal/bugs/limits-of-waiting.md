@@ -12,10 +12,11 @@ In each case the state is corrected once the samples arrive, and a missed firing
 | A series ends without a stale marker | It has ended, or it is 10 minutes late. A2 forbids resolving the second's alert, and any shorter timeout resolves it at a longer lag | The late end, with its true time | "silent inputs hold a start for 90 s, and an end for the lateness window" |
 | A delayed write holds the first sample of a series | While one node is lost, every known input is current, and such a write exists or does not. A4 demands the second's page at once, and the first's aggregate may differ | The page. Only an outage of over 30 s makes all alerts wait | "a revealed firing precedes the present one" |
 | A series has a stale marker, and [nothing saved shows a delay](returning-series-is-not-awaited.md) | It has ended, or its queue has stalled just after the marker and holds its return. All known inputs are current, so A4 demands the first's end at once | The end | "a series that was silent before a stale marker does not hold the ended one" |
+| An aggregate has one overdue series whose gap began during a fault | Its request has met the failed node and is in a backoff, or it is one of the fleet's ordinary late scrapes. No node sees a refused connection. Without the fault the first would have counted, so A1 demands the wait | The wait, for up to 90 s. A large fleet always has such a series, so its fleet-wide aggregates page that late in every kill or rolling restart | "the tolerance does not apply while a node is unreachable" |
 | A producer is over 5 minutes late, and `ALERTS` is queried at the present | Its undelivered samples keep the condition, or end it. Any row, and its absence, is wrong in one of them | No row, and a warning. `/api/v1/alerts` has the last confirmed state | "ALERTS says so for a silent producer, also after a failover" |
 | An annotation of a start calls `query` on a partition that is unavailable | That partition holds one value or another. A4 demands the page at once | The error as the text, as in Prometheus, until the next resend | `TestCachedAnnotationDoesNotHideOtherErrors` |
 
-A model that did not write these proofs checked them. The third had also claimed the second sample of a series, which the first predicts.
+A model that did not write these proofs checked all but the one about aggregates during a fault. The third had also claimed the second sample of a series, which the first predicts.
 
 ## Two choices
 

@@ -15,10 +15,11 @@
 - **Test:** `internal/rules/alerting/testdata/returning.txt`.
 - **Cost:** One index search for each producer with new markers. A target whose last scrape is late holds its small aggregates for 90 s. At first only the replica that had tracked the series knew that its marker was late; one that takes over now lists the late samples of the last six panes (`TestReplicaThatTakesOverAwaitsASeriesWithALateStaleMarker`). Without any evidence it is [a limit](limits-of-waiting.md).
 
-## Open: only other metrics are overdue, and `up` is current
+## Only other metrics are overdue, and `up` is current
 
-- **Test:** an expected failure in `internal/rules/alerting/testdata/known.txt`.
-- **Attempt, not kept:** Call `probeProducer` for producers with `up` too, and count every due time after the marker, not only those after the producer's newest sample.
-  The scenario then gives its one firing, and `returning.txt` and the tests of `internal/operator/inputs` pass.
-- **Why not:** Each update of a source would search the index and scan up to 32 series for every producer with an ended series, which is most kubelets. That cost is not measured.
-  The 32 series can also miss the overdue ones, and one that disappears without a marker would hold the producer's ended series of all metrics.
+One queue can stall just after the marker while another delivers `up`. A first attempt probed every producer with an ended series, for each metric. It was not kept, because that is most
+kubelets, and a series that disappears without a marker would have held the producer's ended series for the lateness window.
+
+- **Fix:** A producer whose `up` continues is probed only for 90 s after a marker, once for all metrics. The probe reads 64 of its series, and took 0.2 CPU-seconds a minute at 6,000 hosts (one profile).
+- **Limit:** After those 90 s, two histories are equal: the other series have ended without markers, as cAdvisor's do when a pod ends, or their queue is still stalled. In the first, all inputs
+  of the alert are current or ended, so A4 demands its end. The scenarios are the last two of `returning.txt`.

@@ -101,7 +101,7 @@ func (r *groupRun) confirmSteps(state *alertRule, verification timeline.Verifica
 		waits = state.readable.awaited.AppendWaits(waits, row.Source.Value())
 		return waits
 	}, verification)
-	state.verification.observeDeferrals(effects.Deferrals, r.published.Epoch)
+	state.verification.observeDeferrals(effects.Deferrals, r.published.Epoch, r.GetClock())
 	confirmed.changing = effects.Deferrals.Changing
 	state.addChanges(effects.Changes)
 	state.addOutput(state.convertPoints(effects.Points), state.takeMarkers(&effects, completeThrough, r.published.Watermark)...)
@@ -125,7 +125,10 @@ func (s *segment) appendWaits(waits []timeline.Wait, row *alertstore.Identity) [
 }
 
 func (r *groupRun) describeHeldAlerts(state *alertRule, effects *timeline.Effects[*alertstore.Identity]) heldAlerts {
-	if effects.Held == nil {
+	if count := effects.Deferrals.Count; effects.Held == nil && count > 0 {
+		cause := fmt.Sprintf("the rule waits to notify %d of its alerts, until the ALERTS that it reads are corrected", count)
+		return heldAlerts{count: count, cause: cause, since: state.verification.since}
+	} else if effects.Held == nil {
 		return heldAlerts{}
 	}
 	cause := "ALERTS that it reads are not written yet, or its node has just taken it over"

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"panedb/internal/compiler"
 	"panedb/internal/rules/alertstore"
@@ -17,6 +18,9 @@ import (
 // verification is the progress of the timeline.Verification of a reader of ALERTS. Only the evaluator uses it.
 type verification struct {
 	deferredCount int
+	// The oldest deferral began at the step oldestAt, when the clock was since.
+	oldestAt int64
+	since    time.Time
 	// The rounds of its alerts began from the epoch oldestRound, which is 0 if there are none, through newestRound.
 	oldestRound uint64
 	newestRound topology.Epoch
@@ -32,7 +36,10 @@ type verifiedAlerts struct {
 	incomplete waiting.AwaitedSet
 }
 
-func (v *verification) observeDeferrals(deferrals timeline.Deferrals[*alertstore.Identity], epoch topology.Epoch) {
+func (v *verification) observeDeferrals(deferrals timeline.Deferrals[*alertstore.Identity], epoch topology.Epoch, now time.Time) {
+	if v.oldestAt != deferrals.OldestAt {
+		v.oldestAt, v.since = deferrals.OldestAt, now
+	}
 	if v.deferredCount, v.oldestRound = deferrals.Count, deferrals.OldestEpoch; deferrals.NewestEpoch == epoch.Number {
 		v.newestRound = epoch
 	}

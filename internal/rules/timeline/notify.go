@@ -33,6 +33,8 @@ type Verification[L any] struct {
 // Deferrals describes the alerts whose notifications are deferred.
 type Deferrals[L any] struct {
 	Count int
+	// OldestAt is their least Notified.DeferredAt.
+	OldestAt int64
 	// Changing holds those with a round to complete. Those rounds began from the epoch OldestEpoch through NewestEpoch.
 	Changing                 []ChangingAlert[L]
 	OldestEpoch, NewestEpoch uint64
@@ -121,7 +123,9 @@ func (c *confirmation[L]) continueDeferral() bool {
 	} else if !c.dependsOnIncompleteSteps() {
 		return false
 	}
-	deferrals.Count++
+	if deferrals.Count++; deferrals.Count == 1 || notified.DeferredAt < deferrals.OldestAt {
+		deferrals.OldestAt = notified.DeferredAt
+	}
 	return true
 }
 
