@@ -165,6 +165,9 @@ func isRelabeling(call *parser.Call) bool {
 func (c *compilation) pushDown(expression parser.Expr) *Node {
 	switch node := expression.(type) {
 	case *parser.AggregateExpr:
+		if swapped := c.pushDownHistogramField(node); swapped != nil {
+			return swapped
+		}
 		return c.pushDownAggregation(node)
 	case *parser.Call:
 		switch node.Func.Name {
@@ -234,6 +237,23 @@ func (c *compilation) pushDownAggregation(aggregation *parser.AggregateExpr) *No
 	}
 	// The final operator selects the same rows again, and orders them.
 	return newOperatorNode(aggregation, c.newSummaryNode(aggregation, summary), c.compile(aggregation.Param))
+}
+
+// pushDownHistogramField evaluates sum(histogram_count(rate(x[5m]))) as histogram_count(sum(rate(x[5m]))), which partitions
+// can, and likewise avg and histogram_sum. Each field of a sum of histograms is the exact sum of that field. A sum that
+// mixes floats or incompatible histograms needs LevelRaw, which evaluates the original.
+func (c *compilation) pushDownHistogramField(aggregation *parser.AggregateExpr) *Node {
+	field := getCall(aggregation.Expr, "histogram_count", "histogram_sum")
+	if field == nil || aggregation.Op != parser.SUM && aggregation.Op != parser.AVG {
+		return nil
+	}
+	rate := getCall(field.Args[0], "rate", "increase", "delta")
+	if rate == nil || isSubquery(rate.Args[0]) || !c.isLocal(rate) {
+		return nil
+	}
+	inner, outer := *aggregation, *field
+	inner.Expr, outer.Args = rate, parser.Expressions{&inner}
+	return newOperatorNode(&outer, c.pushDownAggregation(&inner))
 }
 
 // pushDownAbsent counts inside the partitions, instead of gathering the rows.

@@ -224,7 +224,12 @@ func TestRatesOfHistogramColumnsEqualRawEvaluation(t *testing.T) {
 			call := fmt.Sprintf([]string{"rate(native[%s])", "increase(native[%s] offset 7s)", "delta(gauge[%s])"}[random.IntN(3)], width)
 			request := query.Request{Query: "sum by (instance) (" + call + ")", Start: querytest.HistoryStart + random.Int64N(60_000), End: end, Step: 100_000 << random.IntN(6)}
 			requireSameAnswer(t, request, cluster.NewEngineAtLevel(compiler.LevelRaw), cluster.Engines[0])
+			request.Query = fmt.Sprintf([]string{"sum by (instance) (histogram_count(%s))", "avg without (service) (histogram_sum(%s))", "sum(histogram_sum(%s))"}[random.IntN(3)], call)
+			requireSameAnswer(t, request, cluster.NewEngineAtLevel(compiler.LevelRaw), cluster.Engines[0])
 		}
 		require.Positive(t, cluster.RebuiltSteps.Load())
+		plan, err := cluster.Engines[0].Compile(t.Context(), "sum by (service) (histogram_count(rate(native[5m])))")
+		require.NoError(t, err)
+		require.False(t, plan.ReadsRawSamples())
 	})
 }
