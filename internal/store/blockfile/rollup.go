@@ -74,9 +74,7 @@ func (b *Block) HasHistogramRow(values *mapped.Cursor[byte], run *RowRun, length
 	if !b.HasHistograms || run.RowCount > 1 {
 		return false
 	}
-	var frame codec.Frame
-	_, err := frame.Parse(b.FrameVersion, values.Slice(int(run.ValuesStart), int(run.ValuesEnd)), length)
-	return err == nil && frame.IsOpaque
+	return codec.StartsWithOpaqueFrame(b.FrameVersion, values.Slice(int(run.ValuesStart), int(run.ValuesEnd)), length)
 }
 
 // GetRollupSize returns the bytes that rollups add to the file.

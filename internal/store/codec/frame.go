@@ -242,6 +242,16 @@ func (f *Frame) readExceptions(reader *fieldReader) {
 	f.exceptions = reader.readBytes(exceptionSize * int(reader.readByte()))
 }
 
+// StartsWithOpaqueFrame reports whether the first frame of a sequence of length elements is from AppendOpaque.
+func StartsWithOpaqueFrame(version Version, data []byte, length int) bool {
+	if version == CurrentVersion {
+		return len(data) > 0 && data[0] == opaqueCode
+	}
+	var frame Frame
+	_, err := frame.Parse(version, data, length)
+	return err == nil && frame.IsOpaque
+}
+
 // AppendOpaque appends a frame that the caller has encoded.
 func AppendOpaque(output, payload []byte) []byte {
 	return append(binary.AppendUvarint(append(output, opaqueCode), uint64(len(payload))), payload...)

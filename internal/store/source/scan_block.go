@@ -253,10 +253,13 @@ func (c *blockCursor) loadWindow(s *Scanner, window *timelineWindow, timeline ui
 		record = b.SkipTimelineFrames(record, s.minTime)
 	}
 	window.buffer, s.positions[0] = sliceutil.Resize(window.buffer, record.Count), record.Frames
-	start, end := 0, 0
-	for ; end < record.Count && (end == 0 || window.buffer[end-1] < s.maxTime); end = min(end+codec.MaxFrameLength, record.Count) {
+	start, end, length := 0, 0, codec.MaxFrameLength
+	if record.MaxTime <= s.maxTime { // Every frame is needed.
+		length = record.Count
+	}
+	for ; end < record.Count && (end == 0 || window.buffer[end-1] < s.maxTime); end = min(end+length, record.Count) {
 		s.decoder.SetInput(b.FrameVersion, b.Timelines.Unverified, s.positions[:1], record.Count-end)
-		b.RequireValidTimeline(record, s.decoder.DecodeIntegers(window.buffer[end:min(end+codec.MaxFrameLength, record.Count)]))
+		b.RequireValidTimeline(record, s.decoder.DecodeIntegers(window.buffer[end:min(end+length, record.Count)]))
 	}
 	if record.MaxTime > s.maxTime {
 		end, _ = slices.BinarySearch(window.buffer[:end], s.maxTime+1)
