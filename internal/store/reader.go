@@ -177,7 +177,8 @@ var scanPool = sync.Pool{New: func() any { return new(readerScan) }}
 
 // release returns s to its pool, without the histograms of its last series.
 func (s *readerScan) release() {
-	s.histograms, s.Batch.EncodedHistograms, s.Batch.Histograms = nil, nil, nil
+	s.ClearHistograms()
+	s.histograms, s.Batch.Histograms = nil, nil
 	s.Deletions.Visible.EncodedHistograms, s.Deletions.Visible.Histograms = nil, nil
 	s.lateFilter.Visible.EncodedHistograms, s.lateFilter.Visible.Histograms = nil, nil
 	s.HistogramMemory.Release()

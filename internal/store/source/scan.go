@@ -54,6 +54,7 @@ type Scanner struct {
 	merged  mergedTimeline
 	// values holds each series of the batch in source order.
 	values, sortedValues []float64
+	histograms           [][]byte // nil beyond its length
 	decoder              codec.BatchDecoder
 	positions            [LocatedLength]uint32
 
@@ -288,9 +289,17 @@ func (s *Scanner) addWindow(window *timelineWindow) *timelineWindow {
 // getHistograms returns the histograms of a batch of one series, in source order.
 func (s *Scanner) getHistograms() [][]byte {
 	if s.Batch.EncodedHistograms == nil {
-		s.Batch.EncodedHistograms = make([][]byte, len(s.values))
+		s.ClearHistograms()
+		s.histograms = sliceutil.Resize(s.histograms, len(s.values))
+		s.Batch.EncodedHistograms = s.histograms
 	}
 	return s.Batch.EncodedHistograms
+}
+
+// ClearHistograms drops the references to the histograms of the last series that had any.
+func (s *Scanner) ClearHistograms() {
+	clear(s.histograms)
+	s.histograms, s.Batch.EncodedHistograms = s.histograms[:0], nil
 }
 
 // mergedTimeline is the union of the windows of a series.
