@@ -21,7 +21,7 @@ func (r *Reader) ScanPieces(ids []SeriesID, minTime, maxTime int64,
 	minTime, maxTime = r.clampRange(minTime, maxTime)
 	// The samples after the last block with rollups are scanned in batches.
 	bounds := source.TimeRange{MinTime: minTime, MaxTime: minTimestamp}
-	for _, b := range r.sources.Blocks {
+	for _, b := range source.ListBlocksSince(r.sources.Blocks, minTime) {
 		if b.HasRollups() && b.Overlaps(minTime, maxTime) {
 			bounds.MaxTime = min(b.MaxTime, maxTime)
 		}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -147,10 +146,7 @@ func (r *Reader) RetentionCutoff() int64 { return r.barrier.cutoff }
 func (r *Reader) GetOldestTime() int64 {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	oldest := int64(math.MaxInt64)
-	for _, block := range r.view.blocks {
-		oldest = min(oldest, block.MinTime)
-	}
+	oldest := r.view.firstBlockStart
 	for _, head := range r.view.heads {
 		oldest = min(oldest, head.MinTime.Load())
 	}

@@ -41,7 +41,7 @@ func (r *Reader) VisitPresence(ids runs.List, minTime, maxTime int64, visit func
 	defer r.guardFaults().finish(nil)
 	minTime, maxTime = r.clampRange(minTime, maxTime)
 	var present runs.List
-	for _, b := range r.sources.Blocks {
+	for _, b := range source.ListBlocksSince(r.sources.Blocks, minTime) {
 		if b.Overlaps(minTime, maxTime) {
 			present = b.AppendSeries(present[:0], ids, minTime, blockfile.PresentSeries)
 			visit(present, max(b.MinTime, minTime), min(b.MaxTime, maxTime))

@@ -63,7 +63,7 @@ func (r *Reader) listParts(minTime, maxTime int64) []partSeries {
 	minTime, maxTime = r.clampRange(minTime, maxTime)
 	// IDs ascend with time, so an old range excludes the newer parts.
 	var endID SeriesID
-	for _, block := range r.view.blocks {
+	for _, block := range source.ListBlocksSince(r.view.blocks, minTime) {
 		if block.Overlaps(minTime, maxTime) {
 			endID = max(endID, block.EndID)
 		}
@@ -132,7 +132,7 @@ func (r *Reader) keepSampled(candidates runs.List, minTime, maxTime int64) (runs
 	minTime, maxTime = r.clampRange(minTime, maxTime)
 	uncertain := candidates
 	// IDs ascend with time, so the first block that reaches a series most likely has it.
-	for _, block := range r.sources.Blocks {
+	for _, block := range source.ListBlocksSince(r.sources.Blocks, minTime) {
 		if len(uncertain) > 0 && uncertain[0].Start < block.EndID && r.showsWholeBlock(block, minTime, maxTime) {
 			uncertain = block.FilterSeries(uncertain, minTimestamp, blockfile.AbsentSeries)
 		}

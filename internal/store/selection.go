@@ -104,7 +104,7 @@ func (s *Selection) findSampledSeries(v *view, checkedRange source.TimeRange) ru
 	var sampled []runs.List
 	minTime, maxTime := s.selectedRange.MinTime, s.selectedRange.MaxTime
 	isRepeated := s.viewVersion == v.version && minTime == checkedRange.MinTime && minTime <= checkedRange.MaxTime
-	for _, b := range v.blocks {
+	for _, b := range source.ListBlocksSince(v.blocks, minTime) {
 		if len(s.absent) > 0 && b.Overlaps(minTime, maxTime) && (!isRepeated || !b.Overlaps(minTime, checkedRange.MaxTime)) {
 			sampled = append(sampled, b.FilterSeries(s.absent, minTime, blockfile.PresentSeries))
 		}

@@ -38,8 +38,8 @@ type view struct {
 	hasRetiredSeries bool
 	// sealedMaxTime is the newest timestamp outside the last head.
 	sealedMaxTime int64
-	// firstBlockEnd is the least maxTime of the blocks, or math.MaxInt64.
-	firstBlockEnd int64
+	// firstBlockStart and firstBlockEnd are the least MinTime and MaxTime of the blocks, or math.MaxInt64.
+	firstBlockStart, firstBlockEnd int64
 	// firstMemtableID and activeSegments spare each write some dependent cache misses.
 	firstMemtableID    SeriesID
 	activeSegments     []*index.Segment
@@ -77,9 +77,9 @@ func (v *view) clone() *view {
 // activate derives the lookup fields, retains the parts and takes the first reference.
 func (v *view) activate() *view {
 	slices.SortStableFunc(v.blocks, func(a, b *source.Block) int { return cmp.Compare(a.MaxTime, b.MaxTime) })
-	v.sealedMaxTime, v.firstBlockEnd = math.MinInt64, math.MaxInt64
+	v.sealedMaxTime, v.firstBlockStart, v.firstBlockEnd = math.MinInt64, math.MaxInt64, math.MaxInt64
 	for _, block := range v.blocks {
-		v.sealedMaxTime, v.firstBlockEnd = max(v.sealedMaxTime, block.MaxTime), min(v.firstBlockEnd, block.MaxTime)
+		v.sealedMaxTime, v.firstBlockStart, v.firstBlockEnd = max(v.sealedMaxTime, block.MaxTime), min(v.firstBlockStart, block.MinTime), min(v.firstBlockEnd, block.MaxTime)
 	}
 	for _, head := range v.heads[:len(v.heads)-1] {
 		v.sealedMaxTime = max(v.sealedMaxTime, head.MaxTime.Load())

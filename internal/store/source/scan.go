@@ -117,7 +117,7 @@ func (s *Scanner) Reset(inputs Set, minTime, maxTime int64, minTag uint64) {
 	s.filter, s.Splitter = inputs.Filter, nil
 	s.Deletions.reset(inputs.Deletions, minTime, maxTime)
 	s.blocks, s.heads, s.merged.keys = s.blocks[:0], s.heads[:0], s.merged.keys[:0]
-	for _, source := range inputs.Blocks {
+	for _, source := range ListBlocksSince(inputs.Blocks, minTime) {
 		if minTime <= maxTime && source.Overlaps(minTime, maxTime) {
 			s.blocks = slices.Grow(s.blocks, 1)[:len(s.blocks)+1]
 			s.blocks[len(s.blocks)-1].reset(source, uint64(len(s.blocks))<<32)

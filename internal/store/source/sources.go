@@ -17,7 +17,8 @@ import (
 
 // Set is the inputs of a scan, and the deletions to apply to them. Index resolves metrics.
 type Set struct {
-	Index     MetricFinder
+	Index MetricFinder
+	// Blocks ascend by MaxTime.
 	Blocks    []*Block
 	Heads     []*Head
 	Deletions DeletionList
@@ -28,6 +29,15 @@ type Set struct {
 // MetricFinder is the part of the index that a scan needs.
 type MetricFinder interface {
 	FindMetric(id uint64) (metric uint32, found bool)
+}
+
+// ListBlocksSince returns the blocks whose MaxTime is at least minTime. It reads no others, so old blocks cost a recent read nothing.
+func ListBlocksSince(blocks []*Block, minTime int64) []*Block {
+	start := len(blocks)
+	for start > 0 && blocks[start-1].MaxTime >= minTime {
+		start--
+	}
+	return blocks[start:]
 }
 
 // FilterByTime returns the candidates that a block or a head may hold in the range.
@@ -42,7 +52,7 @@ func (s Set) FindAbsentSeries(candidates runs.List, minTime, maxTime int64) runs
 	}
 	// The input and the output of a block alternate between two buffers.
 	var input, output runs.List
-	for _, block := range slices.Backward(s.Blocks) {
+	for _, block := range slices.Backward(ListBlocksSince(s.Blocks, minTime)) {
 		if len(candidates) > 0 && block.Overlaps(minTime, maxTime) {
 			input, output = block.AppendSeries(output[:0], candidates, minTime, blockfile.AbsentSeries), input
 			candidates = input
