@@ -39,15 +39,15 @@ func findLargestKey(values []float64, inversion int64) int64 {
 	return largest
 }
 
-// evaluateExtremes splits each window at a pivot. The part before the pivot is read from the suffix
-// maxima of the steps, and the part after it is a running maximum, so each sample is visited at most
-// twice whatever the width, and the samples between two window edges are reduced as vectors.
+// evaluateExtremes splits each window at a pivot. The part before the pivot is read from an array of suffix
+// maxima, and the part after it is a running maximum, so each sample is visited at most twice whatever the width.
+// Where window edges are a vector or more apart, the samples between them are reduced as vectors.
 func (k *Kernel) evaluateExtremes(values, output []float64) {
 	var inversion int64
 	if k.spec.Function == Minimum {
 		inversion = -1
 	}
-	k.scratch = sliceutil.Resize(k.scratch, len(output))
+	k.scratch = sliceutil.Resize(k.scratch, len(values))
 	suffixes := k.scratch
 	var pivot, end int32
 	var running int64
@@ -58,18 +58,36 @@ func (k *Kernel) evaluateExtremes(values, output []float64) {
 			continue
 		}
 		if from >= pivot {
-			last := step
-			for last+1 < len(output) && k.from[last+1] < to {
-				last++
-			}
-			for largest, suffixStart := int64(nanKey), to; last >= step; last-- {
-				largest = max(largest, findLargestKey(values[k.from[last]:suffixStart], inversion))
-				suffixes[last], suffixStart = largest, k.from[last]
-			}
+			computeSuffixMaxima(suffixes, values[:to], k.from[step:], inversion)
 			pivot, end, running = to, to, nanKey
 		}
-		running, end = max(running, findLargestKey(values[end:to], inversion)), to
-		output[step] = decodeKey(max(suffixes[step], running), inversion)
+		if to-end >= laneCount {
+			running, end = max(running, findLargestKey(values[end:to], inversion)), to
+		}
+		for ; end < to; end++ {
+			running = max(running, encodeKey(values[end], inversion))
+		}
+		output[step] = decodeKey(max(suffixes[from], running), inversion)
+	}
+}
+
+// computeSuffixMaxima sets suffixes[start] to the largest key of values[start:], for each of the ascending starts within values.
+func computeSuffixMaxima(suffixes []int64, values []float64, starts []int32, inversion int64) {
+	count := 1
+	for count < len(starts) && int(starts[count]) < len(values) {
+		count++
+	}
+	largest, end := int64(nanKey), int32(len(values))
+	if int(end-starts[0]) < laneCount*count {
+		for i := end - 1; i >= starts[0]; i-- {
+			largest = max(largest, encodeKey(values[i], inversion))
+			suffixes[i] = largest
+		}
+		return
+	}
+	for _, start := range slices.Backward(starts[:count]) {
+		largest = max(largest, findLargestKey(values[start:end], inversion))
+		suffixes[start], end = largest, start
 	}
 }
 
