@@ -88,7 +88,7 @@ func (h *Host) runWriter() {
 		case <-h.writer.wake:
 		}
 		if hasPeers {
-			time.Sleep(h.flusher.getLogDelay())
+			h.gather.waitForEntries()
 		}
 	}
 }
