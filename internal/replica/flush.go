@@ -6,8 +6,13 @@ import (
 	"time"
 )
 
-// flushBytes is how many waiting bytes end the delay of a flush.
-const flushBytes = 512 << 10
+const (
+	// flushBytes is how many waiting bytes end the delay of a flush.
+	flushBytes = 512 << 10
+	// Other nodes schedule their flushes for the same time. Within logGatherTime of a delayed flush,
+	// the log waits for their entries, so that one fsync covers all.
+	logGatherTime = 2 * time.Millisecond
+)
 
 // flusher is the state that Enqueue shares with the flushing goroutine.
 type flusher struct {
@@ -20,26 +25,22 @@ type flusher struct {
 	// timer expires at dueAt, which is zero if no flush is scheduled.
 	timer *time.Timer
 	dueAt time.Time
+	// gatherEnd is logGatherTime after the last flush that was scheduled, or zero if that had no delay.
+	gatherEnd time.Time
 }
 
 // ScheduleFlush has the enqueued commands of all groups proposed after delay, or earlier.
 func (h *Host) ScheduleFlush(delay time.Duration) {
-	if dueAt, isScheduled := h.flusher.scheduleFlush(delay); isScheduled {
-		h.gather.recordSchedule(dueAt, delay > 0)
-	}
-}
-
-// scheduleFlush reports false if an earlier flush is scheduled.
-func (f *flusher) scheduleFlush(delay time.Duration) (dueAt time.Time, isScheduled bool) {
-	dueAt = time.Now().Add(delay)
+	f, dueAt := &h.flusher, time.Now().Add(delay)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if !f.dueAt.IsZero() && f.dueAt.Before(dueAt) {
-		return dueAt, false
+		return
 	}
-	f.dueAt = dueAt
+	if f.dueAt, f.gatherEnd = dueAt, (time.Time{}); delay > 0 {
+		f.gatherEnd = dueAt.Add(logGatherTime)
+	}
 	f.timer.Reset(delay)
-	return dueAt, true
 }
 
 // addQueuedBytes schedules the flush of a command of the given cost.
@@ -48,8 +49,18 @@ func (h *Host) addQueuedBytes(cost int64) {
 	case total >= flushBytes && total-cost < flushBytes:
 		h.ScheduleFlush(0)
 	case total == cost:
-		h.flusher.scheduleFlush(h.config.FlushInterval)
+		h.ScheduleFlush(h.config.FlushInterval)
 	}
+}
+
+// getLogDelay returns how long a write of the log should wait for more entries.
+func (f *flusher) getLogDelay() time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if delay := time.Until(f.gatherEnd); delay > 0 && delay <= 2*logGatherTime {
+		return delay
+	}
+	return 0
 }
 
 func (h *Host) runFlusher() {
@@ -64,7 +75,6 @@ func (h *Host) runFlusher() {
 		f.dueAt = time.Time{}
 		f.mutex.Unlock()
 		h.flush(false)
-		h.gather.recordFlush(time.Now())
 	}
 }
 

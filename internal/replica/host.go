@@ -45,7 +45,6 @@ type Host struct {
 	storageFault atomic.Pointer[error]
 	applySlots   chan struct{}
 	flusher      flusher
-	gather       logGather
 	snapshots    snapshotService
 
 	// mutex guards the fields below and the protocol state of every group.
@@ -82,7 +81,6 @@ func Open(config Config) (*Host, error) {
 	}
 	h.metrics, h.memory = newMetrics(h), config.Budget.NewAccount("replication", budget.ClassWrite)
 	h.writer.wake = make(chan struct{}, 1)
-	h.gather.wake, h.gather.arrivals = make(chan struct{}, 1), map[topology.NodeID]time.Time{}
 	h.flusher.timer = time.NewTimer(0)
 	h.startNetwork()
 	h.startSnapshotService()

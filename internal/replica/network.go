@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"panedb/internal/replica/consensus"
 	"panedb/internal/rpc"
@@ -243,9 +242,6 @@ func (h *Host) receiveFrame(payload []byte) {
 			}
 		}
 	})
-	if frame.sentOffset != 0 && len(frame.messages) > 0 {
-		h.gather.recordArrival(frame.sender, time.Now())
-	}
 }
 
 func (n *network) updatePeer(frame *messageFrame) {

@@ -88,7 +88,7 @@ func (h *Host) runWriter() {
 		case <-h.writer.wake:
 		}
 		if hasPeers {
-			h.gather.waitForEntries()
+			time.Sleep(h.flusher.getLogDelay())
 		}
 	}
 }
