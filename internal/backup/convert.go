@@ -217,7 +217,11 @@ func (c *converter) convertTenant(ctx context.Context, set *partition.Set, reque
 	request.pendingID = 0
 	pages.Files = writeSlices(math.MinInt64, math.MaxInt64)
 	for _, request.statePart = range slices.Sorted(maps.Keys(stateFileNames)) {
-		for _, file := range writeFile(stateFileNames[request.statePart], c.backup.Watermark-c.backup.Lateness-recordedMargin-sliceWidth, max(extent.NewestTime, 0)) {
+		minTime := c.backup.Watermark - c.backup.Lateness - recordedMargin - sliceWidth
+		if request.statePart == partition.AllOwnerships {
+			minTime = min(minTime, extent.OldestTime)
+		}
+		for _, file := range writeFile(stateFileNames[request.statePart], minTime, max(extent.NewestTime, 0)) {
 			pages.StateFiles = append(pages.StateFiles, File{Name: file.Name, Size: file.Size, SHA256: file.SHA256})
 		}
 	}

@@ -207,6 +207,8 @@ func (r *sampleRun) sendSeries(ctx context.Context, workDirectory string) error 
 	}
 	if err := r.sendSenderStates(ctx, partition.Identities); err != nil {
 		return err
+	} else if err := r.sendSenderStates(ctx, partition.AllOwnerships); err != nil {
+		return err
 	} else if err := r.sendUnsentFiles(ctx, workDirectory, files, omitted); err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ const statePageVersion = 4
 // targetStatePageBytes bounds the command that restores a page.
 const targetStatePageBytes = 1 << 20
 
-var stateFileNames = map[partition.StatePart]string{partition.Identities: "identities.pages", partition.Elections: "elections.pages"}
+var stateFileNames = map[partition.StatePart]string{partition.Identities: "identities.pages", partition.Elections: "elections.pages", partition.AllOwnerships: "ownerships.pages"}
 
 func isStatePage(page []byte) bool { return len(page) > 0 && page[0] == statePageVersion }
 
@@ -65,8 +65,15 @@ func (s *Service) restoreStatePage(ctx context.Context, page []byte, options res
 	states, err := decodeStatePage(page)
 	if err != nil {
 		return err
-	} else if version := s.config.Coordinator.Map().ClusterVersion; version < topology.ClusterVersion4 {
-		return ingest.ErrUnavailable.Errorf("the sender state needs cluster version %d, and this node is at %d", topology.ClusterVersion4, version)
+	}
+	minVersion := topology.ClusterVersion4
+	if slices.ContainsFunc(states, func(state ingest.SenderState) bool {
+		return partition.StatePart(state.Encoded[0]) == partition.AllOwnerships
+	}) {
+		minVersion = topology.ClusterVersion5
+	}
+	if version := s.config.Coordinator.Map().ClusterVersion; version < minVersion {
+		return ingest.ErrUnavailable.Errorf("the sender state needs cluster version %d, and this node is at %d", minVersion, version)
 	} else if err := s.announceWrite(ctx, options, 0); err != nil {
 		return err
 	}
@@ -75,13 +82,18 @@ func (s *Service) restoreStatePage(ctx context.Context, page []byte, options res
 
 // selectStateFiles returns those that can still affect a sample that the cluster accepts.
 func selectStateFiles(manifest pageSet, epoch epochInfo) ([]File, error) {
-	if len(manifest.StateFiles) == 0 || manifest.getNewestTime() < epoch.Watermark-epoch.Lateness-sliceWidth {
-		return nil, nil
-	} else if epoch.ClusterVersion < topology.ClusterVersion4 {
+	isRecent := manifest.getNewestTime() >= epoch.Watermark-epoch.Lateness-sliceWidth
+	files := slices.DeleteFunc(slices.Clone(manifest.StateFiles), func(file File) bool {
+		if path.Base(file.Name) == stateFileNames[partition.AllOwnerships] {
+			return epoch.ClusterVersion < topology.ClusterVersion5
+		}
+		return !isRecent
+	})
+	if len(files) > 0 && epoch.ClusterVersion < topology.ClusterVersion4 {
 		return nil, fmt.Errorf("nothing is sent: the backup has recent state of OTLP senders or pairs, which needs cluster version %d, and the cluster is at %d; upgrade all its nodes",
 			topology.ClusterVersion4, epoch.ClusterVersion)
 	}
-	return manifest.StateFiles, nil
+	return files, nil
 }
 
 func (r *sampleRun) sendSenderStates(ctx context.Context, part partition.StatePart) error {

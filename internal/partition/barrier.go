@@ -74,7 +74,7 @@ func (r *Replica) applyBarrier(applied barrier) {
 	r.setLateness(applied.request.Lateness)
 	r.active.advanceClock(applied.request.Clock + int64(r.id)*generationStagger)
 	if applied.request.Watermark != previous.Watermark {
-		r.instruments.expireOwnerships(previous.Watermark, applied.request.Watermark, applied.request.Watermark-applied.request.Lateness)
+		r.expireOwnerships(previous.Watermark, applied)
 		r.expireDeltas(previous.Watermark, applied.request.Watermark, applied.request.Watermark-applied.request.Lateness)
 	}
 	if applied.kind >= kindBarrier2 {

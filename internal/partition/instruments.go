@@ -25,6 +25,11 @@ func (o ownership) collidesWith(other ownership) bool {
 	return o.fingerprint != other.fingerprint && other.maxTime > o.minTime-topology.LookbackDelta && other.minTime < o.maxTime+topology.LookbackDelta
 }
 
+// hasExpired reports that o can refuse no sample from oldestTime on.
+func (o ownership) hasExpired(oldestTime int64) bool {
+	return o.maxTime+topology.LookbackDelta <= oldestTime
+}
+
 // instrumentTable holds the ownerships that can still refuse a sample. Only apply uses it. Those of a
 // series are ascending, and at least topology.LookbackDelta apart.
 type instrumentTable struct {
@@ -33,6 +38,7 @@ type instrumentTable struct {
 	changed map[store.SeriesID][]ownership
 	// restored is empty before topology.ClusterVersion4.
 	restored restoredOwnerships
+	history  instrumentHistory
 }
 
 const (
@@ -45,7 +51,7 @@ const (
 type ownershipPage [ownershipPageLength]ownership
 
 func (t *instrumentTable) getSizeBytes() int {
-	return t.pages.CountPages()*ownershipPageBytes + (len(t.changed)+len(t.restored))*changedSeriesBytes
+	return t.pages.CountPages()*ownershipPageBytes + (len(t.changed)+len(t.restored)+t.history.count)*changedSeriesBytes
 }
 
 // getOwnerships returns elements that can be changed in place.
@@ -122,18 +128,15 @@ func (t *instrumentTable) setOwnerships(id store.SeriesID, spans []ownership) {
 	*only, t.changed[id] = ownership{}, spans
 }
 
-// expireOwnerships removes, once per lookback, those that can refuse no sample from oldestTime on.
-func (t *instrumentTable) expireOwnerships(previousWatermark, watermark, oldestTime int64) {
-	if watermark/topology.LookbackDelta == previousWatermark/topology.LookbackDelta {
-		return
-	}
+// expireOwnerships removes those that have expired at oldestTime, unless isKept holds. It calls that by ascending ID.
+func (t *instrumentTable) expireOwnerships(oldestTime int64, isKept func(store.SeriesID, ownership) bool) {
 	type ownedSeries struct {
 		id    store.SeriesID
 		spans []ownership
 	}
 	var kept []ownedSeries
 	for id, spans := range t.iterateSeries {
-		if spans = slices.DeleteFunc(spans, func(span ownership) bool { return span.maxTime+topology.LookbackDelta <= oldestTime }); len(spans) > 0 {
+		if spans = slices.DeleteFunc(spans, func(span ownership) bool { return span.hasExpired(oldestTime) && !isKept(id, span) }); len(spans) > 0 {
 			kept = append(kept, ownedSeries{id, spans})
 		}
 	}

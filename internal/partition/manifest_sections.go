@@ -44,6 +44,7 @@ const (
 	// The sections below are those of topology.ClusterVersion5.
 
 	sectionInstall
+	sectionInstrumentHistory
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
@@ -60,6 +61,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 
 		sectionRestoredOwnerships: &r.instruments.restored,
 		sectionInstall:            &r.install,
+		sectionInstrumentHistory:  &r.instruments.history,
 	}
 }
 

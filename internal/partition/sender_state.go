@@ -15,7 +15,7 @@ import (
 // no series ID, so a restore can give it to a cluster with any number of partitions.
 //
 //	restoreState = replicaDeltas:byte keys (length state)*          one state per key
-//	state        = part:byte (identities | election)
+//	state        = part:byte (identities | election | ownerships)
 //	identities   = ownerships records                              as in a checkpoint
 //	election     = pair.SeriesState write                          the write has the held value, or no sample
 
@@ -27,9 +27,13 @@ const (
 	Identities StatePart = iota + 1
 	// Elections is the state of redundant senders. It is restored after the samples.
 	Elections
+	// AllOwnerships has those of OTLP instruments at any time. It is restored between Identities and the samples. It needs
+	// topology.ClusterVersion5, and only a replica of OpenExport may export it.
+	AllOwnerships
 )
 
 type senderState struct {
+	part       StatePart
 	ownerships []ownership
 	records    []delta.Record
 	pair       pair.SeriesState
@@ -49,7 +53,13 @@ func (r *Replica) ExportSenderStates(part StatePart, ids []store.SeriesID) [][]b
 		return states
 	}
 	for index, id := range ids {
-		if spans, records := r.instruments.getOwnerships(id), r.deltas.ListRecords(id, math.MinInt64); len(spans)+len(records) > 0 {
+		if part == AllOwnerships {
+			if spans := r.listAllOwnerships(id); len(spans) > 0 {
+				encoder := wire.Encoder{Bytes: []byte{byte(AllOwnerships)}}
+				encodeOwnerships(&encoder, spans)
+				states[index] = encoder.Bytes
+			}
+		} else if spans, records := r.instruments.getOwnerships(id), r.deltas.ListRecords(id, math.MinInt64); len(spans)+len(records) > 0 {
 			encoder := wire.Encoder{Bytes: []byte{byte(Identities)}}
 			encodeOwnerships(&encoder, spans)
 			delta.EncodeRecords(&encoder, records)
@@ -74,7 +84,9 @@ func encodeElection(state *pair.SeriesState) []byte {
 
 func decodeSenderState(encoded []byte) (state senderState, err error) {
 	decoder := wire.NewDecoder(encoded)
-	switch part := StatePart(decoder.Byte()); part {
+	switch state.part = StatePart(decoder.Byte()); state.part {
+	case AllOwnerships:
+		state.ownerships = decodeOwnerships(decoder)
 	case Identities:
 		state.ownerships, state.records = decodeOwnerships(decoder), delta.DecodeRecords(decoder)
 	case Elections:
@@ -87,7 +99,7 @@ func decodeSenderState(encoded []byte) (state senderState, err error) {
 			decoder.Failf("the held value is a stale marker")
 		}
 	default:
-		decoder.Failf("unknown part %d of a sender state", part)
+		decoder.Failf("unknown part %d of a sender state", state.part)
 	}
 	return state, decoder.Finish()
 }
@@ -126,7 +138,9 @@ func (r *Replica) applyStateRestore(decoder *wire.Decoder) {
 
 func (r *Replica) restoreSenderState(id store.SeriesID, state *senderState, replicaDeltas topology.ReplicaDeltas) {
 	oldestTime := r.GetOldestAcceptedTime()
-	if len(state.ownerships) > 0 {
+	if state.part == AllOwnerships {
+		r.restoreAllOwnerships(id, state.ownerships)
+	} else if len(state.ownerships) > 0 {
 		r.instruments.restoreOwnerships(id, state.ownerships)
 	}
 	var liveSenders []SenderID

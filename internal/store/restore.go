@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"panedb/internal/store/runs"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -21,6 +23,18 @@ func (s *Store) ReplaceEmptyStore(last topology.Epoch) {
 	s.epochs.barriers, s.epochs.expiredNumber = []barrier{empty}, last.Number-1
 	s.epochs.updateLowestCutoff()
 	s.InvalidateHistory()
+}
+
+// HashLabels returns hash of the stored labels of a series, which hash must not keep. isKnown is false for an unknown or retired id. It is a writer method.
+func (s *Store) HashLabels(id SeriesID, hash func([]labels.Label) uint64) (_ uint64, isKnown bool) {
+	s.refreshWriterView()
+	w := &s.writer
+	defer s.guardFaults(w.view).finish(nil)
+	part := w.view.findIndexPart(id)
+	if part == nil || id >= w.nextID || w.view.retired.contains(id) {
+		return 0, false
+	}
+	return hash(part.AppendLabels(make([]labels.Label, 0, 32), id)), true
 }
 
 // ListTenants returns tenant.Anonymous, and then by name every other tenant that may have a series. It is for backups, not for the requests of a tenant.

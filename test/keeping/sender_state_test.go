@@ -88,3 +88,21 @@ func sendLoad(t *testing.T, nodeURL, replica string, sample float64, timestamps 
 	reply := harness.SendUntilAvailable(t, http.MethodPost, nodeURL+ingest.RemoteWritePath, string(snappy.Encode(nil, body)))
 	require.Equal(t, http.StatusNoContent, reply.Status, reply.Body)
 }
+
+// The watermark passes the lateness window of both streams before the backup and the restore.
+func TestRestoreMergesNoStreamsWhoseOwnershipsHaveExpired(t *testing.T) {
+	t.Parallel()
+	source, target, directory, end := startSingleNode(t), startSingleNode(t), t.TempDir(), time.Now().Add(-time.Minute).UnixMilli()
+	for index, cluster := range []*localcluster.Cluster{source, target} {
+		harness.Export(t, cluster.URLs()[0], otlptest.Stream{Name: []string{"a.b", "a_b"}[index]}.NewPoint(end-1_800_000+1000*int64(index), 1))
+		for timestamp := end - 1_740_000; timestamp <= end; timestamp += minute {
+			harness.Export(t, cluster.URLs()[0], otlptest.Stream{Name: "load"}.NewPoint(timestamp, 1))
+		}
+		harness.Query(t, cluster.URLs()[0], "load", end)
+	}
+	requireCommand(t, source, "backup", directory)
+	output, err := runCommand(t, target, "restore", directory)
+	require.Error(t, err)
+	require.Contains(t, output, "otlp-collision")
+	require.Equal(t, 1.0, harness.Query(t, target.URLs()[0], "sum(count_over_time(a_b[1h]))", end)["{}"])
+}
