@@ -1,5 +1,7 @@
 # Backup, restore and disk use
 
+[Backups of files](incremental-backups.md) have replaced this design. Its pages remain for imports and for restores by samples.
+
 ## Problem
 
 A backup must hold one epoch and restore into a cluster of another shape. An epoch stays readable for 10 minutes, and a large backup takes hours.

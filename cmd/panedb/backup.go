@@ -90,15 +90,23 @@ func (c *backupCommand) printBackups(ctx context.Context) error {
 }
 
 type restoreCommand struct {
-	Target     targetOptions `embed:""`
-	Backup     string        `placeholder:"ID" help:"Backup to restore. Default: the newest complete one."`
-	VerifyOnly bool          `help:"Read the backup, check its checksums, and contact no cluster."`
-	Client     clientOptions `embed:""`
+	Target      targetOptions `embed:""`
+	Backup      string        `placeholder:"ID" help:"Backup to restore. Default: the newest complete one."`
+	VerifyOnly  bool          `help:"Read the backup, check its checksums, and contact no cluster."`
+	ExportRules string        `type:"path" placeholder:"DIR" help:"Write the alert and recording rules of the backup to this empty directory, and contact no cluster."`
+	Client      clientOptions `embed:""`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
 	options := backup.RestoreOptions{TargetOptions: c.Target.getOptions(), BackupID: c.Backup}
-	if c.VerifyOnly {
+	if c.ExportRules != "" {
+		progress, stopPrinter := startProgressPrinter()
+		paths, err := backup.ExportRules(ctx, options, c.ExportRules, progress)
+		if stopPrinter(); err == nil {
+			fmt.Printf("Wrote %d rule files to %s.\n", len(paths), c.ExportRules)
+		}
+		return err
+	} else if c.VerifyOnly {
 		return runBackupOperation("Verified", func(progress *backup.Progress) (backup.Result, error) { return backup.Verify(ctx, options, progress) })
 	}
 	client, err := c.Client.newClient()

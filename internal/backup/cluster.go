@@ -25,6 +25,8 @@ type clusterLayout struct {
 	IsAlive   map[topology.NodeID]bool `json:"isAlive"`
 	Documents map[string][]byte        `json:"documents"`
 	Tenants   []tenant.ID              `json:"tenants"`
+	// Definitions is repository.Tenant.Definitions.
+	Definitions json.RawMessage `json:"definitions,omitempty"`
 }
 
 func (l clusterLayout) listNodes() []topology.NodeID { return slices.Sorted(maps.Keys(l.IsAlive)) }
@@ -35,6 +37,8 @@ func (s *Service) readLayout(r *http.Request) (any, error) {
 	}
 	cluster := s.config.Coordinator.Map()
 	layout := clusterLayout{PartitionLabel: cluster.PartitionLabel, IsAlive: map[topology.NodeID]bool{}, Documents: map[string][]byte{}}
+	set := s.config.Rules.GetRuleSet()
+	layout.Definitions, _ = json.Marshal(set.Rules[:len(set.CurrentRules)]) // Strings, integers and their containers always marshal.
 	layout.Tenants = s.config.Tenants.ListTenants()
 	for _, placement := range cluster.Partitions {
 		layout.Replicas = append(layout.Replicas, slices.Sorted(slices.Values(placement.Replicas)))

@@ -245,7 +245,7 @@ func visitPartitions(ctx context.Context, count int, getNode func(id int) topolo
 	return group.Wait()
 }
 
-// pinCheckpoints sets the partitions, the documents and the other tenants of manifest. A checkpoint is some seconds later than the
+// pinCheckpoints sets the partitions, the documents, the rule definitions and the other tenants of manifest. A checkpoint is some seconds later than the
 // epoch. That adds only samples, among them recorded points after their boundary, as after a crash of the node that stores those.
 func (r *createRun) pinCheckpoints(ctx context.Context, sessionName string, manifest *repository.Manifest, deletions []recording.Deletion) error {
 	partitions := manifest.Partitions
@@ -253,7 +253,7 @@ func (r *createRun) pinCheckpoints(ctx context.Context, sessionName string, mani
 	err := visitPartitions(ctx, len(partitions), func(id int) topology.NodeID { return partitions[id].Node }, func(ctx context.Context, id int) error {
 		defer r.progress.Done.Add(1)
 		request := transfer.Request{Operation: transfer.Pin, Node: partitions[id].Node, Session: sessionName, Partition: topology.PartitionID(id), Epoch: manifest.Epoch}
-		reply, _, err := r.callNode(ctx, request, nil, nil)
+		reply, err := r.callNode(ctx, request)
 		partitions[id] = reply.Partition
 		return err
 	})
@@ -267,7 +267,7 @@ func (r *createRun) pinCheckpoints(ctx context.Context, sessionName string, mani
 		return errDeletionsChanged
 	}
 	layout, err := r.fetchLayout(ctx)
-	manifest.Documents = layout.Documents
+	manifest.Documents, manifest.Tenants[0].Definitions = layout.Documents, layout.Definitions
 	for _, id := range layout.Tenants {
 		if id != tenant.Anonymous {
 			manifest.Tenants = append(manifest.Tenants, repository.Tenant{Name: id.String()})
@@ -289,7 +289,7 @@ func (r *createRun) uploadCheckpoints(ctx context.Context, sessionName string, p
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		_, _, _ = r.callNodeOnce(ctx, request, nil) // The end of the session does the same later.
+		_, _ = r.callNodeOnce(ctx, request, nil) // The end of the session does the same later.
 		return nil
 	})
 }
@@ -301,7 +301,7 @@ func (r *createRun) uploadFile(ctx context.Context, request transfer.Request, fi
 		file.Checksums = known.Checksums
 	} else {
 		request.Operation = transfer.Hash
-		reply, _, err := r.callNode(ctx, request, nil, nil)
+		reply, err := r.callNode(ctx, request)
 		if file.Checksums = reply.Checksums; err != nil {
 			return err
 		}
@@ -351,16 +351,24 @@ func (r *createRun) uploadChunk(ctx context.Context, request transfer.Request) e
 	}
 	defer release()
 	if r.signer != nil {
-		_, _, err := r.callNode(ctx, request, nil, func(ctx context.Context) (bucket.SignedRequest, error) {
+		return r.callNodeSigned(ctx, request, func(ctx context.Context) (bucket.SignedRequest, error) {
 			return r.signer.SignPut(ctx, request.Chunk.GetKey(), request.Chunk.Checksum)
 		})
+	}
+	var content []byte
+	buffer := transfer.AcquireBuffer()
+	if err := r.retryRequest(ctx, request, func(ctx context.Context) (err error) {
+		_, content, err = r.exchangeMessage(ctx, transfer.EncodeMessage(request, nil), buffer[:0])
+		return err
+	}); err != nil {
 		return err
 	}
-	_, content, err := r.callNode(ctx, request, nil, nil)
-	if err != nil {
-		return err
+	if err = r.repository.PutChunk(ctx, request.Chunk, content); errors.Is(err, ErrInvalid) {
+		return &nodeError{request, transfer.ErrFilesLost.Errorf("%v", err)}
+	} else if err == nil {
+		buffer.Release()
 	}
-	return r.repository.PutChunk(ctx, request.Chunk, content)
+	return err
 }
 
 // uploadRecorded stores the unstored points of recording rules, for a target that does not adopt the rules. It returns nil if there are none.

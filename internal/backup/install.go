@@ -15,7 +15,6 @@ import (
 	"panedb/internal/backup/repository"
 	"panedb/internal/backup/transfer"
 	"panedb/internal/partition"
-	"panedb/internal/replica"
 	"panedb/internal/rules/recording"
 	"panedb/internal/topology"
 )
@@ -68,7 +67,9 @@ func (r *installRun) updateState(ctx context.Context, operation transfer.Operati
 	return r.retry(ctx, func(ctx context.Context) (err error) {
 		for _, node := range r.listReplicas(id) {
 			var reply transfer.Reply
-			if reply, _, err = r.callNodeOnce(ctx, r.newRequest(operation, node, id), payload); err != nil {
+			if reply, err = r.callNodeOnce(ctx, r.newRequest(operation, node, id), payload); errors.Is(err, transfer.ErrFilesLost) {
+				break
+			} else if err != nil {
 				continue
 			} else if r.states[id] = reply.InstallState; !isFinal(reply.InstallState) {
 				return partition.ErrBarrierMissing.Errorf("partition %d has not reached an epoch after those of the backup", id)
@@ -102,6 +103,40 @@ func (r *installRun) registerTenants(ctx context.Context) error {
 	return r.sendUpdate(ctx, clusterUpdate{Tenants: names})
 }
 
+// listOtherBackups returns the IDs of the target's other backups whose install is among unfinishedIDs.
+func (r *installRun) listOtherBackups(ctx context.Context, unfinishedIDs []int64) ([]string, error) {
+	ids, err := r.repository.ListBackups(ctx)
+	return slices.DeleteFunc(ids, func(id string) bool { return id == r.backup.ID || !slices.Contains(unfinishedIDs, hashRestoreID(id)) }), err
+}
+
+// checkOtherInstalls fails if an unfinished restore of another backup has installed a partition.
+func (r *installRun) checkOtherInstalls(ctx context.Context, unfinishedIDs []int64) error {
+	ids, err := r.listOtherBackups(ctx, unfinishedIDs)
+	for _, id := range ids {
+		if slices.Contains(r.states, partition.InstallState{RestoreID: hashRestoreID(id)}) {
+			return fmt.Errorf("the cluster has installed a part of backup %s; finish that with --backup %[1]s", id)
+		}
+	}
+	return err
+}
+
+// inheritFiles takes over what other restores have staged in a cluster whose partitions are all empty.
+func (r *installRun) inheritFiles(ctx context.Context, unfinishedIDs []int64) error {
+	for _, id := range unfinishedIDs {
+		if id == r.restoreID || slices.ContainsFunc(r.states, func(state partition.InstallState) bool { return !state.IsEmpty }) {
+			continue
+		}
+		for _, node := range r.layout.listNodes() {
+			request := r.newRequest(transfer.Inherit, node, 0)
+			request.PreviousSession = partition.FormatStagingName(id)
+			if _, err := r.callNode(ctx, request); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // canContinue is false once senders have given a cluster without an installed partition its watermark.
 func (r *installRun) canContinue(ctx context.Context) (bool, error) {
 	epoch, err := r.waitForEpoch(ctx, map[string]int64{"min_watermark": 0})
@@ -119,23 +154,21 @@ func (r *installRun) installPartitions(ctx context.Context, keptDeletions []reco
 		r.notifyNodes(ctx, nodes, transfer.Renew, sessionName)
 		_ = r.sendUpdate(ctx, clusterUpdate{RestoreID: r.restoreID}) // The lease lasts for several renewals.
 	})()
-	canContinue, err := r.canContinue(ctx)
-	if err == nil && canContinue {
-		if err = r.stagePartitions(ctx); err == nil {
-			canContinue, err = r.canContinue(ctx)
+	for attempt := 1; ; attempt++ {
+		err := r.stageAndInstall(ctx, keptDeletions)
+		if err == nil {
+			break
+		} else if attempt == maxStagingAttempts || !errors.Is(err, transfer.ErrFilesLost) {
+			return err
+		} else if err := r.inspectPartitions(ctx); err != nil {
+			return err
 		}
 	}
-	if err == nil && canContinue {
-		err = r.proposeInstalls(ctx, keptDeletions)
-	}
-	if err != nil {
-		return err
-	}
 	r.progress.StartStage("taking checkpoints", int64(len(r.states)))
-	err = r.visitPartitions(ctx, func(ctx context.Context, id int) error {
+	err := r.visitPartitions(ctx, func(ctx context.Context, id int) error {
 		defer r.progress.Done.Add(1)
 		for _, node := range r.listReplicas(id) {
-			if _, _, err := r.callNode(ctx, r.newRequest(transfer.Release, node, id), nil, nil); err != nil {
+			if _, err := r.callNode(ctx, r.newRequest(transfer.Release, node, id)); err != nil {
 				return err
 			}
 		}
@@ -147,31 +180,29 @@ func (r *installRun) installPartitions(ctx context.Context, keptDeletions []reco
 	return err
 }
 
-// stagePartitions returns once every replica of the empty partitions is prepared.
-func (r *installRun) stagePartitions(ctx context.Context) error {
-	for attempt := 1; ; attempt++ {
-		var size int64
-		for id, state := range r.states {
-			if state.IsEmpty {
-				size += repository.SumSizes(r.backup.Partitions[id].Files)
-			}
-		}
-		r.startByteStage("restoring", size)
-		err := r.visitPartitions(ctx, r.stagePartition)
-		if err != nil && !errors.Is(err, transfer.ErrFilesLost) {
-			return err
-		}
-		staged := r.layout.Replicas
-		if err := r.inspectPartitions(ctx); err != nil {
-			return err
-		}
-		if err == nil && !slices.EqualFunc(staged, r.layout.Replicas, slices.Equal) {
-			err = replica.ErrNoReplica.Errorf("replicas have moved during the restore; run it again when `panedb status` exits 0")
-		}
-		if err == nil || attempt == maxStagingAttempts {
-			return err
+// stageAndInstall returns transfer.ErrFilesLost if a replica turns out to lack its files.
+func (r *installRun) stageAndInstall(ctx context.Context, keptDeletions []recording.Deletion) error {
+	if canContinue, err := r.canContinue(ctx); err != nil || !canContinue {
+		return err
+	}
+	var size int64
+	for id, state := range r.states {
+		if state.IsEmpty {
+			size += repository.SumSizes(r.backup.Partitions[id].Files)
 		}
 	}
+	r.startByteStage("restoring", size)
+	staged := r.layout.Replicas
+	if err := r.visitPartitions(ctx, r.stagePartition); err != nil {
+		return err
+	} else if err := r.inspectPartitions(ctx); err != nil {
+		return err
+	} else if !slices.EqualFunc(staged, r.layout.Replicas, slices.Equal) {
+		return transfer.ErrFilesLost.Errorf("replicas have moved during the restore")
+	} else if canContinue, err := r.canContinue(ctx); err != nil || !canContinue {
+		return err
+	}
+	return r.proposeInstalls(ctx, keptDeletions)
 }
 
 func (r *installRun) stagePartition(ctx context.Context, id int) error {
@@ -188,7 +219,7 @@ func (r *installRun) stagePartition(ctx context.Context, id int) error {
 	}
 	for _, node := range r.listReplicas(id) {
 		group.Go(func() error {
-			_, _, err := r.callNode(ctx, r.newRequest(transfer.Prepare, node, id), nil, nil)
+			_, err := r.callNode(ctx, r.newRequest(transfer.Prepare, node, id))
 			return err
 		})
 	}
@@ -202,7 +233,7 @@ func (r *installRun) stageFile(ctx context.Context, id int, file repository.File
 	for _, node := range r.listReplicas(id) {
 		request := r.newRequest(transfer.Hash, node, id)
 		request.File = repository.File{Name: file.Name, Size: file.Size}
-		staged, _, err := r.callNode(ctx, request, nil, nil)
+		staged, err := r.callNode(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -221,7 +252,7 @@ func (r *installRun) stageFile(ctx context.Context, id int, file repository.File
 				return nil
 			}
 			request := r.newRequest(transfer.Write, receivers[index][0], id)
-			request.File, request.Chunk, request.ForwardTo = file, chunk, receivers[index][1:]
+			request.File, request.Chunk, request.ForwardTo = repository.File{Name: file.Name, Size: file.Size}, chunk, receivers[index][1:]
 			if err := r.stageChunk(ctx, request); err != nil {
 				return fmt.Errorf("file %s: %w", file.Name, err)
 			}
@@ -233,20 +264,27 @@ func (r *installRun) stageFile(ctx context.Context, id int, file repository.File
 }
 
 func (r *installRun) stageChunk(ctx context.Context, request transfer.Request) error {
-	if r.signer == nil {
-		return r.visitChunk(ctx, request.Chunk, func(content []byte) error {
-			_, _, err := r.callNode(ctx, request, content, nil)
-			return err
-		})
-	}
 	release, err := r.acquireChunkSlot(ctx, request.Node)
 	if err != nil {
 		return err
 	}
 	defer release()
-	_, _, err = r.callNode(ctx, request, nil, func(ctx context.Context) (bucket.SignedRequest, error) {
-		return r.signer.SignGet(ctx, request.Chunk.GetKey())
-	})
+	if r.signer != nil {
+		return r.callNodeSigned(ctx, request, func(ctx context.Context) (bucket.SignedRequest, error) {
+			return r.signer.SignGet(ctx, request.Chunk.GetKey())
+		})
+	}
+	buffer := transfer.AcquireBuffer()
+	message, err := r.repository.AppendUnverifiedChunk(ctx, append(buffer[:0], transfer.EncodeMessage(request, nil)...), request.Chunk)
+	if err == nil {
+		err = r.retryRequest(ctx, request, func(ctx context.Context) error {
+			_, _, err := r.exchangeMessage(ctx, message, nil)
+			return err
+		})
+	}
+	if err == nil {
+		buffer.Release()
+	}
 	return err
 }
 

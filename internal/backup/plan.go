@@ -31,7 +31,7 @@ const sourceKeyPrefix = "import-source/"
 
 // NewMergeError describes two sources that an import must not merge.
 func NewMergeError(first, second, reason string) error {
-	return ErrSourcesMerge.Errorf("the sources %s and %s would merge, because %s; import each with its own --external-label", first, second, reason)
+	return ErrSourcesMerge.Errorf("the sources %s and %s would merge, because %s; import each with its own --tenant or --external-label", first, second, reason)
 }
 
 // beginRequest is the body of beginPath. It has one field. The reply is a JSON boolean: whether a Restore is adopted.

@@ -108,7 +108,8 @@ func List(ctx context.Context, options TargetOptions, progress *Progress) (backu
 // visitBackup keeps a backup from being pruned during visit, unless the target is read-only. An empty id selects the newest.
 func (s *targetSession) visitBackup(ctx context.Context, id string, visit func(context.Context, *repository.Manifest) error) (hasBackup bool, err error) {
 	s.progress.StartStage("listing the target", 1)
-	if id == "" {
+	isNewest := id == ""
+	if isNewest {
 		ids, err := s.repository.ListBackups(ctx)
 		if err != nil || len(ids) == 0 {
 			return false, err
@@ -122,6 +123,11 @@ func (s *targetSession) visitBackup(ctx context.Context, id string, visit func(c
 		return true, err
 	}
 	backup, err := s.repository.ReadManifest(ctx, id)
+	if isNewest && errors.Is(err, bucket.ErrNotFound) {
+		if ids, _ := s.repository.ListBackups(ctx); len(ids) > 0 && ids[len(ids)-1] != id { // It was pruned before the lock.
+			return s.visitBackup(ctx, "", visit)
+		}
+	}
 	if err == nil {
 		err = s.repository.CheckChunks(ctx, backup)
 	}
@@ -206,11 +212,14 @@ func (s *targetSession) restoreBackup(ctx context.Context, backup *repository.Ma
 func (s *targetSession) installBackup(ctx context.Context, backup *repository.Manifest, run *sampleRun) (downloadedBytes int64, err error) {
 	// A later restore of the same backup has another ID, so it does not take the installed partitions for complete.
 	install, last := &installRun{targetSession: s, backup: backup, restoreID: hashRestoreID(backup.ID)}, findLastBarrier(backup)
-	isResumed := slices.Contains(run.plan.UnfinishedIDs, install.restoreID)
-	if epoch := run.epoch; s.client.Tenant != "" || epoch.ClusterVersion < max(backup.ClusterVersion, topology.ClusterVersion5) || epoch.Watermark != 0 && !isResumed ||
+	unfinishedIDs := run.plan.UnfinishedIDs
+	isResumed := slices.Contains(unfinishedIDs, install.restoreID)
+	if epoch := run.epoch; s.client.Tenant != "" || epoch.ClusterVersion < max(backup.ClusterVersion, topology.ClusterVersion5) || epoch.Watermark != 0 && len(unfinishedIDs) == 0 ||
 		epoch.PartitionCount != len(backup.Partitions) || epoch.LabelSettings != backup.LabelSettings {
 		return 0, nil
 	} else if err := install.inspectPartitions(ctx); err != nil || install.layout.PartitionLabel != backup.PartitionLabel {
+		return 0, err
+	} else if err := install.checkOtherInstalls(ctx, unfinishedIDs); err != nil || run.epoch.Watermark != 0 && !isResumed {
 		return 0, err
 	}
 	for id, state := range install.states {
@@ -219,6 +228,8 @@ func (s *targetSession) installBackup(ctx context.Context, backup *repository.Ma
 		}
 	}
 	if err := install.registerTenants(ctx); err != nil {
+		return 0, err
+	} else if err := install.inheritFiles(ctx, unfinishedIDs); err != nil {
 		return 0, err
 	}
 	run.options.restoreID = install.restoreID

@@ -29,6 +29,7 @@ import (
 	"panedb/internal/partition"
 	"panedb/internal/rpc"
 	"panedb/internal/rules/recording"
+	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
@@ -86,6 +87,7 @@ type Config struct {
 
 // Rules is implemented by *rules.Service.
 type Rules interface {
+	GetRuleSet() *ruleset.Set
 	VisitUnstoredPoints(context.Context, topology.Published, func([]summary.Series) error) error
 	OpenBackup(context.Context) (topology.Published, recording.BackupState, error)
 	PlanImport(context.Context) (recording.ImportPlan, error)
@@ -211,7 +213,7 @@ func (s *Service) serveExport(_ http.ResponseWriter, r *http.Request, _ *budget.
 	if r.URL.Query().Has("state_part") {
 		var part int64
 		err := parseIntegers(r.URL.Query(), map[string]*int64{"state_part": &part})
-		if request.statePart = partition.StatePart(part); err != nil || stateFileNames[request.statePart] == "" {
+		if request.statePart = partition.StatePart(part); err != nil || request.statePart != partition.Identities && request.statePart != partition.Elections {
 			return nil, api.ErrInvalidParameter.Errorf(`invalid parameter "state_part": expected %d or %d`, partition.Identities, partition.Elections)
 		}
 	} else if request.maxTime < request.minTime || uint64(request.maxTime-request.minTime) >= uint64(sliceWidth) {

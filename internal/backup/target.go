@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -101,28 +102,52 @@ func (s *targetSession) acquireChunkSlot(ctx context.Context, node topology.Node
 	return transfer.AcquireSlot(ctx, slots.(chan struct{}))
 }
 
-// callNodeOnce makes one attempt.
-func (s *session) callNodeOnce(ctx context.Context, request transfer.Request, payload []byte) (transfer.Reply, []byte, error) {
-	request.File.Checksums = nil
-	message, err := s.client.Send(ctx, http.MethodPost, transfer.Path, nil, transfer.EncodeMessage(request, payload))
+// exchangeMessage makes one attempt. It appends the message of the reply to buffer, which content then aliases.
+func (s *session) exchangeMessage(ctx context.Context, message, buffer []byte) (_ transfer.Reply, content []byte, err error) {
+	response, err := s.client.OpenStream(ctx, http.MethodPost, transfer.Path, nil, message)
 	if err != nil {
 		return transfer.Reply{}, nil, err
 	}
-	return transfer.DecodeMessage[transfer.Reply](message)
+	defer response.Close()
+	received := bytes.NewBuffer(buffer)
+	if _, err := received.ReadFrom(response); err != nil {
+		return transfer.Reply{}, nil, err
+	}
+	return transfer.DecodeMessage[transfer.Reply](received.Bytes())
 }
 
-// callNode sends request with retries. sign, optional, supplies Request.Signed for each attempt, since a signature expires.
-func (s *targetSession) callNode(ctx context.Context, request transfer.Request, payload []byte, sign func(context.Context) (bucket.SignedRequest, error)) (reply transfer.Reply, content []byte, err error) {
-	var failedAt time.Time
-	err = s.retry(ctx, func(ctx context.Context) (err error) {
-		if sign != nil {
-			signed, err := sign(ctx)
-			if request.Signed = &signed; err != nil {
-				return err
-			}
+// callNodeOnce makes one attempt.
+func (s *session) callNodeOnce(ctx context.Context, request transfer.Request, payload []byte) (transfer.Reply, error) {
+	reply, _, err := s.exchangeMessage(ctx, transfer.EncodeMessage(request, payload), nil)
+	return reply, err
+}
+
+// callNode sends a request without a payload, with retries.
+func (s *targetSession) callNode(ctx context.Context, request transfer.Request) (reply transfer.Reply, err error) {
+	err = s.retryRequest(ctx, request, func(ctx context.Context) (err error) {
+		reply, err = s.callNodeOnce(ctx, request, nil)
+		return err
+	})
+	return reply, err
+}
+
+// callNodeSigned is callNode with a new Request.Signed for each attempt, since a signature expires.
+func (s *targetSession) callNodeSigned(ctx context.Context, request transfer.Request, sign func(context.Context) (bucket.SignedRequest, error)) error {
+	return s.retryRequest(ctx, request, func(ctx context.Context) error {
+		signed, err := sign(ctx)
+		if request.Signed = &signed; err == nil {
+			_, err = s.callNodeOnce(ctx, request, nil)
 		}
+		return err
+	})
+}
+
+// retryRequest repeats send, which sends request. Its error is a *nodeError.
+func (s *targetSession) retryRequest(ctx context.Context, request transfer.Request, send func(context.Context) error) error {
+	var failedAt time.Time
+	err := s.retry(ctx, func(ctx context.Context) error {
 		start := time.Now()
-		reply, content, err = s.callNodeOnce(ctx, request, payload)
+		err := send(ctx)
 		if id, isReply := errors.AsType[errid.ID](err); !isReply || id == bucket.ErrUnavailable || id.Kind() == errid.Invalid || id.Kind() == errid.Denied {
 			failedAt = time.Time{}
 		} else if failedAt.IsZero() {
@@ -133,9 +158,9 @@ func (s *targetSession) callNode(ctx context.Context, request transfer.Request, 
 		return err
 	})
 	if err != nil {
-		err = &nodeError{request, err}
+		return &nodeError{request, err}
 	}
-	return reply, content, err
+	return nil
 }
 
 // nodeError is the failure of a transfer.Request.
@@ -157,7 +182,7 @@ func (s *session) notifyNodes(ctx context.Context, nodes []topology.NodeID, oper
 	var calls sync.WaitGroup
 	for _, node := range nodes {
 		calls.Go(func() {
-			_, _, _ = s.callNodeOnce(ctx, transfer.Request{Operation: operation, Node: node, Session: sessionName}, nil)
+			_, _ = s.callNodeOnce(ctx, transfer.Request{Operation: operation, Node: node, Session: sessionName}, nil)
 		})
 	}
 	calls.Wait()

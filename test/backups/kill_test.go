@@ -202,6 +202,10 @@ func TestFaultAtEachStepOfAnInstallLosesNothing(t *testing.T) {
 						harness.WaitReady(t, target)
 					} else {
 						s.writeText(target, "anonymous", fmt.Sprintf("live{instance=\"h1\"} 1 %[1]d\nlive{instance=\"h2\"} 1 %[1]d\n", s.end+minute))
+						// The answers of the incomplete cluster are cached.
+						for range 3 {
+							s.readAnswers(target, "anonymous")
+						}
 					}
 					output := s.requireCommand(target, "restore", s3Target)
 					require.True(t, fault == "a sender writes" || step == "finish" || strings.Contains(output, "Installed 6 partitions"), output)
@@ -216,5 +220,70 @@ func TestFaultAtEachStepOfAnInstallLosesNothing(t *testing.T) {
 				require.Empty(t, staged)
 			})
 		}
+	}
+}
+
+func TestRestoreOfANewerBackupContinuesAnInterruptedOne(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	source, staged, installed := s.startCluster(1, map[string]any{"partitions": 8}), s.startCluster(1, map[string]any{"partitions": 8}), s.startCluster(1, map[string]any{"partitions": 8})
+	s.writeHistory(source, "anonymous", 1000, 100)
+	expected := s.readAnswers(source, "anonymous")
+	fullBytes := s.parseTransferredBytes(s.requireCommand(source, "backup", s3Target))
+	require.True(t, s.runKilled(staged, false, func(name string, _ bool) bool { return name == "lastEpoch" }, "restore", s3Target))
+	require.True(t, s.runKilled(installed, false, func(name string, isDone bool) bool { return name == "install" && isDone }, "restore", s3Target))
+	s.writeText(source, "anonymous", fmt.Sprintf("later 1 %d\n", s.end))
+	s.requireCommand(source, "backup", s3Target)
+
+	require.Less(t, s.parseTransferredBytes(s.requireCommand(staged, "restore", s3Target)), fullBytes/4)
+	require.Len(t, harness.Query(t, staged.URLs()[0], "later", s.end), 1)
+	first := s.listBackups(source, s3Target)[0]
+	output, err := s.runCommand(installed, "restore", s3Target)
+	require.Error(t, err)
+	require.Contains(t, output, "--backup "+first)
+	s.requireCommand(installed, "restore", s3Target, "--backup", first)
+	require.Equal(t, [][]string{expected, expected}, [][]string{s.readAnswers(staged, "anonymous"), s.readAnswers(installed, "anonymous")})
+}
+
+// The rules store their points between the epoch of the backup and some of its checkpoints.
+func TestCheckpointsThatAreLaterThanTheirEpochKeepTheRecordedPoints(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	options := map[string]any{"partitions": 6, "rules": []string{harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{record: total, expr: sum by (instance) (load)}]}]")}}
+	source := s.startCluster(1, options)
+	s.writeHistory(source, "anonymous", 32, 30)
+	expected := s.readAnswers(source, "anonymous")
+	advanceUntilStored := func(cluster *localcluster.Cluster, from int64) {
+		harness.WaitUntil(t, func() error {
+			from = min(from+4*minute, s.end+10*hour)
+			s.writeText(cluster, "anonymous", fmt.Sprintf("other 1 %d\n", from))
+			if boundary := harness.Query(t, cluster.URLs()[0], "max(max_over_time(timestamp(panedb_rule_stored)[12h:1m]))", from)["{}"]; 1000*boundary < float64(s.end) {
+				return fmt.Errorf("the boundary is %.0f s, expected at least %d s", boundary, s.end/1000)
+			}
+			return nil
+		})
+	}
+	var pinCount atomic.Int64
+	var earlyPins sync.WaitGroup
+	earlyPins.Add(3)
+	storePoints := sync.OnceFunc(func() {
+		earlyPins.Wait()
+		advanceUntilStored(source, s.end)
+	})
+	var donePinCount atomic.Int64
+	s.runKilled(source, false, func(name string, isDone bool) bool {
+		if name == "pin" && !isDone && pinCount.Add(1) > 3 {
+			storePoints()
+		} else if name == "pin" && isDone && donePinCount.Add(1) <= 3 {
+			earlyPins.Done()
+		}
+		return false
+	}, "backup", s3Target)
+	for _, options["partitions"] = range []int{6, 2} {
+		target := s.startCluster(1, options)
+		s.requireCommand(target, "restore", s3Target)
+		require.Equal(t, expected, s.readAnswers(target, "anonymous"))
+		advanceUntilStored(target, s.end+hour)
+		require.Equal(t, expected, s.readAnswers(target, "anonymous"))
 	}
 }

@@ -178,3 +178,55 @@ func TestRestoreOfADamagedBackupSavesNothing(t *testing.T) {
 	s.requireCommand(bySamples, "restore", directory)
 	require.Equal(t, [][]string{expected, expected}, [][]string{s.readAnswers(byFiles, "anonymous"), s.readAnswers(bySamples, "anonymous")})
 }
+
+func TestExportedRulesLoadAsTheSameRules(t *testing.T) {
+	t.Parallel()
+	s, directory, exported := newSite(t), t.TempDir(), filepath.Join(t.TempDir(), "rules")
+	files := []string{
+		harness.WriteFile(t, "rules.yaml", `groups: [{name: g, interval: 30s, query_offset: 1m, limit: 5, labels: {team: a}, rules: [{record: total, expr: sum(load)},
+  {alert: High, expr: total > 1, for: 2m, keep_firing_for: 1m, labels: {severity: page}, annotations: {summary: "is {{ $value }}\n'high'"}}]}]`),
+		harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{alert: Absent, expr: absent(load)}]}]"),
+	}
+	readRules := func(cluster *localcluster.Cluster) (groups []string) {
+		type rule struct {
+			Name, Query             string
+			Duration, KeepFiringFor float64
+			Labels, Annotations     map[string]string
+		}
+		harness.WaitUntil(t, func() error {
+			var data struct {
+				Groups []struct {
+					Name            string
+					Interval, Limit float64
+					Rules           []rule
+				}
+			}
+			harness.GetData(t, cluster.URLs()[0], "/api/v1/rules", nil, &data)
+			if len(data.Groups) != len(files) {
+				return fmt.Errorf("got %d groups, expected %d", len(data.Groups), len(files))
+			}
+			groups = []string{fmt.Sprint(data.Groups[0]), fmt.Sprint(data.Groups[1])}
+			return nil
+		})
+		return groups
+	}
+	source := s.startCluster(1, map[string]any{"partitions": 1, "rules": files, "alertmanager-url": []string{"http://user:secret@" + s.server.URL[len("http://"):]}})
+	expected := readRules(source)
+	s.requireCommand(source, "backup", directory)
+	require.Contains(t, s.requireCommand(source, "restore", directory, "--export-rules", exported), "Wrote 2 rule files")
+	require.ElementsMatch(t, expected, readRules(s.startCluster(1, map[string]any{"partitions": 1, "rules": []string{exported + "/*"}})))
+	manifests, _ := filepath.Glob(filepath.Join(directory, "backups", "*"))
+	content, err := os.ReadFile(manifests[0])
+	require.NoError(t, err)
+	require.NotContains(t, string(content), "secret")
+}
+
+func TestImportActsForItsTenant(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	cluster := s.startCluster(1, map[string]any{"partitions": 2})
+	history := harness.WriteFile(t, "history.om", fmt.Sprintf("load{n=\"1\"} 7 %d\n# EOF\n", s.end/1000))
+	s.requireCommand(cluster, "import", history, "--tenant", "blue", "--state-file", filepath.Join(t.TempDir(), "state"))
+	require.Contains(t, s.readAnswers(cluster, "blue")[0], `"7"`)
+	require.Empty(t, harness.Query(t, cluster.URLs()[0], "load", s.end))
+}

@@ -5,7 +5,9 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"regexp"
 	"time"
 
@@ -34,7 +36,8 @@ type Bucket interface {
 	// String names the target for messages.
 	String() string
 	Put(ctx context.Context, key string, content []byte) error
-	Get(ctx context.Context, key string) ([]byte, error)
+	// Get appends the object to buffer.
+	Get(ctx context.Context, key string, buffer []byte) ([]byte, error)
 	// List returns the objects whose keys start with prefix, which ends with a slash, in no order.
 	List(ctx context.Context, prefix string) ([]Object, error)
 	// Delete succeeds also if there is no such object.
@@ -50,6 +53,15 @@ type Signer interface {
 
 var urlPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)
 
+// appendContent reads source, which probably has expectedSize bytes, with at most one allocation.
+func appendContent(buffer []byte, source io.Reader, expectedSize int64) ([]byte, error) {
+	const maxExpectedSize = 64 << 20
+	content := bytes.NewBuffer(buffer)
+	content.Grow(int(min(max(expectedSize, 0), maxExpectedSize)) + bytes.MinRead)
+	_, err := content.ReadFrom(source)
+	return content.Bytes(), err
+}
+
 // IsURL reports whether target has a scheme, and so is no path.
 func IsURL(target string) bool { return urlPattern.MatchString(target) }
 
@@ -57,6 +69,8 @@ func IsURL(target string) bool { return urlPattern.MatchString(target) }
 func Open(ctx context.Context, target string) (Bucket, error) {
 	if IsURL(target) {
 		return openS3(ctx, target)
+	} else if target == "" {
+		return nil, ErrRefused.Errorf("the target is empty, expected a directory or s3://BUCKET/PREFIX")
 	}
 	return directory(target), nil
 }

@@ -28,7 +28,7 @@ func TestBucketsStoreAndListObjects(t *testing.T) {
 		listed, err := opened.List(ctx, "chunks/")
 		require.NoError(t, err)
 		require.Empty(t, listed)
-		_, err = opened.Get(ctx, "chunks/absent")
+		_, err = opened.Get(ctx, "chunks/absent", nil)
 		require.ErrorIs(t, err, ErrNotFound)
 		require.NoError(t, opened.Delete(ctx, "chunks/absent"))
 
@@ -49,7 +49,7 @@ func TestBucketsStoreAndListObjects(t *testing.T) {
 			require.False(t, object.ModifiedAt.IsZero())
 		}
 		require.Equal(t, expected, actual)
-		content, err := opened.Get(ctx, "chunks2/other")
+		content, err := opened.Get(ctx, "chunks2/other", nil)
 		require.NoError(t, err)
 		require.Equal(t, "second", string(content))
 	}
@@ -66,7 +66,7 @@ func TestSignedRequestsReachTheSameObjects(t *testing.T) {
 	_, err = get.Download(t.Context(), make([]byte, 100))
 	require.ErrorIs(t, err, ErrNotFound)
 	require.NoError(t, put.Upload(t.Context(), content))
-	stored, err := opened.Get(t.Context(), "key")
+	stored, err := opened.Get(t.Context(), "key", nil)
 	require.NoError(t, err)
 	downloaded, err := get.Download(t.Context(), make([]byte, 100))
 	require.NoError(t, err)
@@ -97,7 +97,7 @@ func TestErrorsAreClassifiedAndHoldNoCredential(t *testing.T) {
 		opened := openTestBucket(t, server.URL)
 		signed, err := opened.(Signer).SignPut(t.Context(), "key", sha256.Sum256(nil))
 		require.NoError(t, err)
-		_, getErr := opened.Get(t.Context(), "key")
+		_, getErr := opened.Get(t.Context(), "key", nil)
 		_, listErr := opened.List(t.Context(), "chunks/")
 		for _, err := range []error{getErr, listErr, opened.Put(t.Context(), "key", nil), opened.Delete(t.Context(), "key"), signed.Upload(t.Context(), nil)} {
 			require.ErrorIs(t, err, test.expected, test.code)

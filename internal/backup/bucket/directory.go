@@ -45,12 +45,19 @@ func (d directory) Put(_ context.Context, key string, content []byte) error {
 	return classifyFileError(disk.SyncDirectory(filepath.Dir(path)))
 }
 
-func (d directory) Get(_ context.Context, key string) ([]byte, error) {
-	content, err := os.ReadFile(d.getPath(key))
+func (d directory) Get(_ context.Context, key string, buffer []byte) ([]byte, error) {
+	file, err := os.Open(d.getPath(key))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrNotFound.Errorf("%s does not exist", d.getPath(key))
+	} else if err != nil {
+		return nil, classifyFileError(err)
 	}
-	return content, classifyFileError(err)
+	defer file.Close()
+	info, err := file.Stat()
+	if err == nil {
+		buffer, err = appendContent(buffer, file, info.Size())
+	}
+	return buffer, classifyFileError(err)
 }
 
 func (d directory) List(_ context.Context, prefix string) (objects []Object, err error) {

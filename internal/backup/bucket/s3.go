@@ -108,17 +108,16 @@ func (b *s3Bucket) Put(ctx context.Context, key string, content []byte) error {
 	return b.classifyError(http.MethodPut, key, err)
 }
 
-func (b *s3Bucket) Get(ctx context.Context, key string) ([]byte, error) {
+func (b *s3Bucket) Get(ctx context.Context, key string, buffer []byte) ([]byte, error) {
 	output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: new(b.prefix + key)})
 	if err != nil {
 		return nil, b.classifyError(http.MethodGet, key, err)
 	}
 	defer output.Body.Close()
-	content := bytes.NewBuffer(make([]byte, 0, min(max(aws.ToInt64(output.ContentLength), 0), 64<<20)+bytes.MinRead))
-	if _, err := content.ReadFrom(output.Body); err != nil {
+	if buffer, err = appendContent(buffer, output.Body, aws.ToInt64(output.ContentLength)); err != nil {
 		return nil, ErrUnavailable.Errorf("%s: %w", b.describeRequest(http.MethodGet, key), err)
 	}
-	return content.Bytes(), nil
+	return buffer, nil
 }
 
 // List follows the continuation tokens: a page has at most 1,000 keys, and may have fewer before the last.

@@ -29,7 +29,7 @@ const (
 	maxLockAge          = 6 * time.Minute
 	lockRenewalInterval = time.Minute
 	lockPollInterval    = 500 * time.Millisecond
-	lockReleaseTimeout  = 10 * time.Second
+	lockReleaseTimeout  = 5 * time.Second
 )
 
 // ErrLockExpired reports that the target has not accepted the renewal of a lock in time.
@@ -130,7 +130,7 @@ func (l *Lock) listOthers() (others []lockRecord, err error) {
 		if object.Key == l.key || strings.HasSuffix(object.Key, ".tmp") && !isExpired {
 			continue
 		}
-		content, err := l.repository.getObject(l.Context, object.Key)
+		content, err := l.repository.getObject(l.Context, object.Key, nil)
 		if errors.Is(err, bucket.ErrNotFound) {
 			continue
 		} else if err != nil {

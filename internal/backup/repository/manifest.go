@@ -64,6 +64,8 @@ type Tenant struct {
 	Name string `json:"name"`
 	// Rules is a recording.BackupState.
 	Rules json.RawMessage `json:"rules,omitempty"`
+	// Definitions is the current alert and recording rules, as a list of ruleset.Definition.
+	Definitions json.RawMessage `json:"definitions,omitempty"`
 	// Recorded has pages of the recorded points that were not stored.
 	Recorded *File `json:"recorded,omitempty"`
 }
@@ -163,7 +165,7 @@ func (r *Repository) ReadManifest(ctx context.Context, id string) (*Manifest, er
 	if !idPattern.MatchString(id) {
 		return nil, bucket.ErrNotFound.Errorf("%.100q is not the ID of a backup; `panedb backup --list` prints those", id)
 	}
-	content, err := r.getObject(ctx, getManifestKey(id))
+	content, err := r.getObject(ctx, getManifestKey(id), nil)
 	if err != nil {
 		return nil, err
 	}

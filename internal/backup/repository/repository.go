@@ -144,9 +144,9 @@ func (r *Repository) putObject(ctx context.Context, key string, content []byte) 
 	return r.retryRequest(ctx, func(ctx context.Context) error { return r.Bucket.Put(ctx, key, content) })
 }
 
-func (r *Repository) getObject(ctx context.Context, key string) (content []byte, err error) {
+func (r *Repository) getObject(ctx context.Context, key string, buffer []byte) (content []byte, err error) {
 	err = r.retryRequest(ctx, func(ctx context.Context) (err error) {
-		content, err = r.Bucket.Get(ctx, key)
+		content, err = r.Bucket.Get(ctx, key, buffer)
 		return err
 	})
 	return content, err
@@ -160,7 +160,7 @@ func (r *Repository) listObjects(ctx context.Context, prefix string) (objects []
 	return objects, err
 }
 
-// PutChunk requires a Lock of LockForBackup.
+// PutChunk requires a Lock of LockForBackup. It returns ErrInvalid if content is not that of chunk.
 func (r *Repository) PutChunk(ctx context.Context, chunk Chunk, content []byte) error {
 	if !chunk.HasContent(content) {
 		return ErrInvalid.Errorf("the content for %s fails its checksum", chunk.GetKey())
@@ -170,13 +170,20 @@ func (r *Repository) PutChunk(ctx context.Context, chunk Chunk, content []byte) 
 
 // GetChunk returns ErrInvalid if the chunk is missing or damaged.
 func (r *Repository) GetChunk(ctx context.Context, chunk Chunk) ([]byte, error) {
-	content, err := r.getObject(ctx, chunk.GetKey())
-	if errors.Is(err, bucket.ErrNotFound) {
-		return nil, ErrInvalid.Errorf("%s/%s is missing", r.Bucket, chunk.GetKey())
-	} else if err == nil && !chunk.HasContent(content) {
+	content, err := r.AppendUnverifiedChunk(ctx, nil, chunk)
+	if err == nil && !chunk.HasContent(content) {
 		return nil, ErrInvalid.Errorf("%s/%s fails its checksum", r.Bucket, chunk.GetKey())
 	}
 	return content, err
+}
+
+// AppendUnverifiedChunk is GetChunk for a caller whose receiver checks the content.
+func (r *Repository) AppendUnverifiedChunk(ctx context.Context, buffer []byte, chunk Chunk) ([]byte, error) {
+	extended, err := r.getObject(ctx, chunk.GetKey(), buffer)
+	if errors.Is(err, bucket.ErrNotFound) || err == nil && int64(len(extended)-len(buffer)) != chunk.Size {
+		return nil, ErrInvalid.Errorf("%s/%s is missing or does not have %d bytes", r.Bucket, chunk.GetKey(), chunk.Size)
+	}
+	return extended, err
 }
 
 // ChunkSet holds the size of each stored chunk.

@@ -56,9 +56,9 @@ func (b memoryBucket) Put(_ context.Context, key string, content []byte) error {
 	})
 }
 
-func (b memoryBucket) Get(_ context.Context, key string) (content []byte, err error) {
+func (b memoryBucket) Get(_ context.Context, key string, buffer []byte) (content []byte, err error) {
 	err = b.runRequest(key, func() error {
-		if content = slices.Clone(b.contents[key]); content == nil {
+		if content = append(buffer, b.contents[key]...); b.contents[key] == nil {
 			return bucket.ErrNotFound
 		}
 		return nil

@@ -32,6 +32,24 @@ func (s *Service) inspectPartition(ctx context.Context, id topology.PartitionID)
 	return local.GetInstallState(), local.Err()
 }
 
+// inheritSession lets the restore of a newer backup keep the files that both have. Only their descriptors have equal names and other contents.
+func (s *Service) inheritSession(request Request) error {
+	previous, own := filepath.Join(s.config.Directory, request.PreviousSession), filepath.Join(s.config.Directory, request.Session)
+	if !sessionPattern.MatchString(request.PreviousSession) || strings.HasPrefix(request.PreviousSession, BackupSessionPrefix) || previous == own {
+		return repository.ErrInvalid.Errorf("invalid previous session %.100q", request.PreviousSession)
+	}
+	entries, _ := os.ReadDir(previous) // The node may have no files of it.
+	var err error
+	for _, entry := range entries {
+		directory := filepath.Join(previous, entry.Name())
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, partition.PreparedFileName)), os.RemoveAll(filepath.Join(directory, replica.ExportDescriptorName)), disk.SyncDirectory(directory))
+	}
+	if _, statErr := os.Stat(own); err == nil && len(entries) > 0 && os.IsNotExist(statErr) {
+		err = errors.Join(os.Rename(previous, own), disk.SyncDirectory(s.config.Directory))
+	}
+	return s.newDiskError(errors.Join(err, os.RemoveAll(previous)))
+}
+
 func (s *Service) writeChunk(ctx context.Context, request Request, content []byte) error {
 	path, err := s.getFilePath(request)
 	if err != nil {
@@ -40,7 +58,7 @@ func (s *Service) writeChunk(ctx context.Context, request Request, content []byt
 		return repository.ErrInvalid.Errorf("session %s is read-only", request.Session)
 	}
 	// A forwarded request takes no slot, since its sender holds one that this node may be waiting for.
-	if request.Signed != nil || len(request.ForwardTo) > 0 {
+	if !request.IsForwarded {
 		release, err := s.reserveChunk(ctx, chunkCopyCount)
 		if err != nil {
 			return err
@@ -48,20 +66,20 @@ func (s *Service) writeChunk(ctx context.Context, request Request, content []byt
 		defer release()
 	}
 	if request.Signed != nil {
-		buffer := chunkPool.Get().(*[repository.ChunkBytes]byte)
-		defer chunkPool.Put(buffer)
+		buffer := AcquireBuffer()
+		defer buffer.Release()
 		if content, err = request.Signed.Download(ctx, buffer[:request.Chunk.Size]); errors.Is(err, bucket.ErrNotFound) {
 			return repository.ErrInvalid.Errorf("%v", err)
 		} else if err != nil {
 			return err
 		}
 	}
-	if !request.Chunk.HasContent(content) {
+	if !request.IsForwarded && !request.Chunk.HasContent(content) {
 		return repository.ErrInvalid.Errorf("%s fails its checksum", request.Chunk.GetKey())
 	}
 	var group errgroup.Group
 	if peers := request.ForwardTo; len(peers) > 0 {
-		request.Signed, request.ForwardTo = nil, nil
+		request.Signed, request.ForwardTo, request.IsForwarded = nil, nil, true
 		message := EncodeMessage(request, content)
 		for _, peer := range peers {
 			group.Go(func() error {
@@ -120,11 +138,13 @@ func syncFile(path string) error {
 	return errors.Join(disk.SyncFile(file), file.Close())
 }
 
-func (s *Service) proposeInstall(ctx context.Context, id topology.PartitionID, command []byte) (partition.InstallState, error) {
+func (s *Service) proposeInstall(ctx context.Context, request Request, command []byte) (partition.InstallState, error) {
 	if !partition.IsInstall(command) {
 		return partition.InstallState{}, repository.ErrInvalid.Errorf("the payload is not an install command")
+	} else if _, err := os.Stat(filepath.Join(s.getDirectory(request.Session, request.Partition), partition.PreparedFileName)); err != nil {
+		return partition.InstallState{}, s.newLostError(err)
 	}
-	result, err := s.config.Coordinator.Host().Propose(ctx, replica.PartitionGroup(id), command)
+	result, err := s.config.Coordinator.Host().Propose(ctx, replica.PartitionGroup(request.Partition), command)
 	if failure, isFailure := result.(error); isFailure {
 		return partition.InstallState{}, s.newDiskError(failure)
 	}

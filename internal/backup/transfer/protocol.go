@@ -11,6 +11,7 @@ package transfer
 import (
 	"encoding/json"
 	"regexp"
+	"sync"
 
 	"panedb/internal/backup/bucket"
 	"panedb/internal/backup/repository"
@@ -46,7 +47,7 @@ type Operation string
 const (
 	// Pin takes a checkpoint after the barrier of Request.Epoch, and sets Reply.Partition without the checksums of chunks.
 	Pin Operation = "pin"
-	// Read uploads or returns Request.Chunk of Request.File.
+	// Read uploads Request.Chunk of Request.File, or returns it unverified.
 	Read Operation = "read"
 )
 
@@ -54,6 +55,8 @@ const (
 const (
 	// Inspect sets Reply.InstallState, linearizably.
 	Inspect Operation = "inspect"
+	// Inherit gives a session without files those of Request.PreviousSession, of which no partition may be installed.
+	Inherit Operation = "inherit"
 	// Write durably stages Request.Chunk of Request.File, on this node and on those of Request.ForwardTo.
 	Write Operation = "write"
 	// Prepare allows the install of a checkpoint whose chunks are all staged.
@@ -81,16 +84,19 @@ var sessionPattern = regexp.MustCompile(`^(backup|restore)-[0-9A-Za-z]{1,64}$`)
 
 // Request is one operation of a session on Node.
 type Request struct {
-	Operation Operation            `json:"operation"`
-	Node      topology.NodeID      `json:"node"`
-	Session   string               `json:"session"`
-	Partition topology.PartitionID `json:"partition"`
-	Epoch     uint64               `json:"epoch,omitempty"`
+	Operation       Operation            `json:"operation"`
+	Node            topology.NodeID      `json:"node"`
+	Session         string               `json:"session"`
+	PreviousSession string               `json:"previousSession,omitempty"`
+	Partition       topology.PartitionID `json:"partition"`
+	Epoch           uint64               `json:"epoch,omitempty"`
 	// File has no checksums.
 	File      repository.File       `json:"file,omitzero"`
 	Chunk     repository.Chunk      `json:"chunk,omitzero"`
 	Signed    *bucket.SignedRequest `json:"signed,omitempty"`
 	ForwardTo []topology.NodeID     `json:"forwardTo,omitempty"`
+	// IsForwarded is set by the node that has verified the payload. The link between nodes is authenticated.
+	IsForwarded bool `json:"isForwarded,omitempty"`
 }
 
 // Reply has the fields that the Operation names.
@@ -99,6 +105,19 @@ type Reply struct {
 	Checksums    []repository.Checksum  `json:"checksums,omitempty"`
 	InstallState partition.InstallState `json:"installState,omitzero"`
 }
+
+const maxMessageBytes = repository.ChunkBytes + 64<<10
+
+// Buffer has room for any message. Its user must not release it while an HTTP or RPC call that has failed may still read it.
+type Buffer [maxMessageBytes]byte
+
+var bufferPool = sync.Pool{New: func() any { return new(Buffer) }}
+
+// AcquireBuffer returns a Buffer with undefined content.
+func AcquireBuffer() *Buffer { return bufferPool.Get().(*Buffer) }
+
+// Release lets AcquireBuffer return b.
+func (b *Buffer) Release() { bufferPool.Put(b) }
 
 // EncodeMessage returns the body of a request or a reply.
 func EncodeMessage[Header Request | Reply](header Header, payload []byte) []byte {

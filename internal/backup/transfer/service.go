@@ -24,7 +24,8 @@ const MaxConcurrentChunks = 8
 // chunkCopyCount is the number of copies of a chunk that a request can hold: in a buffer, and in the messages to two peers.
 const chunkCopyCount = 3
 
-const maxMessageBytes = repository.ChunkBytes + 1<<20
+// minPooledBytes is the size from which a request has a chunk, and takes a slot and a Buffer.
+const minPooledBytes = 256 << 10
 
 // Config holds the services of the node.
 type Config struct {
@@ -66,20 +67,30 @@ func AcquireSlot(ctx context.Context, slots chan struct{}) (release func(), err 
 }
 
 // ServeRequest returns the body of the response of Path.
-func (s *Service) ServeRequest(_ http.ResponseWriter, r *http.Request, memory *budget.Reservation) ([]byte, error) {
+func (s *Service) ServeRequest(_ http.ResponseWriter, r *http.Request, memory *budget.Reservation) (_ []byte, err error) {
 	if r.ContentLength < 0 || r.ContentLength > maxMessageBytes {
 		return nil, repository.ErrInvalid.Errorf("the request has the Content-Length %d, expected 0 to %d", r.ContentLength, maxMessageBytes)
-	} else if r.ContentLength > 64<<10 {
-		release, err := AcquireSlot(r.Context(), s.forwardSlots)
-		if err != nil {
-			return nil, err
+	}
+	var message []byte
+	if r.ContentLength < minPooledBytes {
+		message = make([]byte, r.ContentLength)
+	} else {
+		release, slotErr := AcquireSlot(r.Context(), s.forwardSlots)
+		if slotErr != nil {
+			return nil, slotErr
 		}
 		defer release()
+		if err := memory.Grow(maxMessageBytes); err != nil {
+			return nil, err
+		}
+		buffer := AcquireBuffer()
+		defer func() {
+			if err == nil {
+				buffer.Release()
+			}
+		}()
+		message = buffer[:r.ContentLength]
 	}
-	if err := memory.Grow(r.ContentLength); err != nil {
-		return nil, err
-	}
-	message := make([]byte, r.ContentLength)
 	if _, err := io.ReadFull(r.Body, message); err != nil {
 		return nil, repository.ErrInvalid.Errorf("read the request: %w", err)
 	}
@@ -124,12 +135,14 @@ func (s *Service) handleMessage(ctx context.Context, message []byte) ([]byte, er
 		return s.readChunk(ctx, request)
 	case Inspect:
 		reply.InstallState, err = s.inspectPartition(ctx, request.Partition)
+	case Inherit:
+		err = s.inheritSession(request)
 	case Write:
 		err = s.writeChunk(ctx, request, payload)
 	case Prepare:
 		err = s.prepareInstall(ctx, request)
 	case Install:
-		reply.InstallState, err = s.proposeInstall(ctx, request.Partition, payload)
+		reply.InstallState, err = s.proposeInstall(ctx, request, payload)
 	case Release:
 		err = s.releasePartition(ctx, request.Session, request.Partition)
 	case Renew:

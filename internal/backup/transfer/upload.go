@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"strings"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,8 +16,6 @@ import (
 )
 
 const hashBufferBytes = 256 << 10
-
-var chunkPool = sync.Pool{New: func() any { return new([repository.ChunkBytes]byte) }}
 
 func formatContentID(checksum xxh3.Uint128) string { return fmt.Sprintf("%x", checksum.Bytes()) }
 
@@ -124,10 +121,10 @@ func (s *Service) readChunk(ctx context.Context, request Request) ([]byte, error
 		return nil, s.newLostError(err)
 	}
 	evictOldPages(file, request.Chunk)
-	if !request.Chunk.HasContent(content) {
-		return nil, s.newLostError(fmt.Errorf("%s has changed at offset %d", path, request.Chunk.Offset))
-	} else if request.Signed == nil {
+	if request.Signed == nil {
 		return message[:cap(message)], nil
+	} else if !request.Chunk.HasContent(content) {
+		return nil, s.newLostError(fmt.Errorf("%s has changed at offset %d", path, request.Chunk.Offset))
 	}
 	return header, request.Signed.Upload(ctx, content)
 }
