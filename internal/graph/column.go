@@ -122,9 +122,9 @@ func (w *columnWriter) shareValues(index int, points []float64, mask uint64, sim
 
 // setPoints replaces a page. It allocates nothing if one of similar has its values.
 func (w *columnWriter) setPoints(index int, points []float64, similar [2]page) {
-	mask := findPresentPoints(points)
-	isShared := w.shareValues(index, points, mask, similar)
-	if !isShared {
+	if mask := findPresentPoints(points); mask == 0 {
+		w.setPage(index, page{})
+	} else if !w.shareValues(index, points, mask, similar) {
 		w.allocatePage(index, points, mask, bits.Len64(mask))
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
+	"panedb/internal/summary"
 )
 
 func TestNewPanelsShareOneRead(t *testing.T) {
@@ -72,5 +73,36 @@ func TestRefreshesShareTheReadOfNewSteps(t *testing.T) {
 			group.Wait()
 		}
 		require.EqualValues(t, len(f.metrics["usage"])*newPaneCount, f.readPointCount.Load())
+	})
+}
+
+func TestRepeatOfASlowFirstRequestReusesItsSettledSteps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const paneCount, unsettledCount = 100, 42
+		f := newFleet(rand.New(rand.NewPCG(1, 7)), 500, paneCount+3)
+		engine := f.newEngine(math.MaxInt64, 0)
+		f.publishEpoch(paneCount, 0, 1)
+		f.readsAllowed = make(chan struct{})
+		request := f.newRequest(`topk(3, +usage)`, paneCount-1, pane)
+		request.End += pane
+		var results [2]*query.Result
+		var sources [2]summary.StepSources
+		var group sync.WaitGroup
+		for i := range results {
+			f.publishEpoch(i, 0, 1)
+			group.Go(func() {
+				sources[i] = summary.CountSteps(t.Context(), func(ctx context.Context) {
+					var err error
+					results[i], err = engine.Range(ctx, request)
+					assert.NoError(t, err)
+				})
+			})
+			synctest.Wait()
+		}
+		close(f.readsAllowed)
+		group.Wait()
+		require.GreaterOrEqual(t, sources[0].Memory+sources[1].Memory, paneCount-unsettledCount)
+		expected, err := f.newEngine(0, 0).Range(t.Context(), request)
+		require.Equal(t, querytest.FormatData(expected, err), querytest.FormatData(results[1], nil))
 	})
 }

@@ -67,22 +67,30 @@ func (p page) hasValues(points []float64, mask uint64) bool {
 	if len(values) < bits.Len64(mask) {
 		return false
 	}
-	for offset := range iterateBits(mask) {
-		if !isSamePoint(values[offset], points[offset]) {
+	for mask != 0 { // Each run of present rows is compared at once.
+		from := bits.TrailingZeros64(mask)
+		to := from + bits.TrailingZeros64(^(mask >> from))
+		if !isSamePoint(values[from], points[from]) || getBytes(values[from:to]) != getBytes(points[from:to]) {
 			return false
 		}
+		mask &= math.MaxUint64 << to
 	}
 	return true
 }
 
-func findPresentPoints(points []float64) (mask uint64) {
-	for _, point := range slices.Backward(points) {
-		mask <<= 1
-		if isPresent(point) {
-			mask |= 1
+// getBytes returns the memory of points, which is not empty.
+func getBytes(points []float64) string {
+	return unsafe.String((*byte)(unsafe.Pointer(&points[0])), 8*len(points))
+}
+
+func findPresentPoints(points []float64) uint64 {
+	absentMask := uint64(math.MaxUint64) << len(points)
+	for offset, point := range points {
+		if !isPresent(point) {
+			absentMask |= 1 << (offset % pageLength)
 		}
 	}
-	return mask
+	return ^absentMask
 }
 
 func isPresent(point float64) bool { return !matrix.IsAbsent(point) }

@@ -55,6 +55,16 @@ func (v *version) coversRequest(request Request) bool {
 	return v.epoch == request.Epoch && v.points.Steps.Count > 0 && v.startsBy(request.Steps) && v.points.Steps.End() >= request.Steps.End()
 }
 
+// countSettledSteps returns how many of the first steps of request v supplies, unless the list of changes invalidates them.
+func (v *version) countSettledSteps(request Request) int {
+	if !v.isConfirmable || !v.startsBy(request.Steps) {
+		return 0
+	}
+	settledTime := topology.GetSettledTime(min(v.epoch.Watermark, request.Epoch.Watermark))
+	// The last step is always read, for the changes.
+	return min(request.Steps.CountThrough(min(settledTime, v.points.Steps.End())), request.Steps.Count-1)
+}
+
 // Refresh is one evaluation of an answer: its reads, and then Finish.
 type Refresh struct {
 	graph   *Graph
@@ -82,18 +92,16 @@ type tableKey struct {
 
 func (g *Graph) newRefresh(answer *answer, nodes []*node, request Request, readsAllSteps bool, addRead func(summary.Read) int) *Refresh {
 	r := &Refresh{graph: g, answer: answer, nodes: nodes, root: nodes[len(nodes)-1], request: request, previous: cmp.Or(request.stored, answer.findVersion(request)), tables: map[tableKey]table{}}
-	steps, held := request.Steps, r.previous.points.Steps
+	steps := request.Steps
 	r.isDelegated = g.config.Now().UnixNano() < answer.delegatedUntil.Load()
 	switch {
 	case r.isDelegated && len(r.previous.notes) > 0:
-	case readsAllSteps || !r.previous.startsBy(steps):
+	case readsAllSteps:
 	case r.previous.coversRequest(request):
 		r.settledCount, r.isDelegated = steps.Count, false
 		return r
-	case r.previous.isConfirmable:
-		settledTime := topology.GetSettledTime(min(r.previous.epoch.Watermark, request.Epoch.Watermark))
-		// The last step is always read, for the changes.
-		r.settledCount = min(steps.CountThrough(min(settledTime, held.End())), steps.Count-1)
+	default:
+		r.settledCount = r.previous.countSettledSteps(request)
 	}
 	r.listSources(r.root, r.getStepRequest(r.settledCount, steps.Count))
 	readsAllSteps = readsAllSteps || r.isDelegated
@@ -184,6 +192,8 @@ func (r *Refresh) Finish(ctx context.Context, results []summary.Result) (*matrix
 	}
 	if current := r.answer.findVersion(r.request); current.coversRequest(r.request) {
 		r.previous, r.settledCount = current, steps.Count
+	} else if count := current.countSettledSteps(r.request); count > 0 && r.IsFirst() && r.fetchesSources {
+		r.previous, r.settledCount = current, count // A slow first request has ended since this one began.
 	}
 	var parts []*matrix.Matrix
 	if r.settledCount > 0 {
