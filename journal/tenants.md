@@ -44,6 +44,31 @@ Scaling a job's tag by its tenant's number of shapes would have changed the orde
 victim arrived would have kept their low tags. So tags order the jobs within a tenant as before, and the lists are merged by each tenant's
 virtual time, only while two tenants have jobs. With 100 shapes against 4, the test's tenants get equal work within 10%.
 
+That queue was not enough. Three one-core nodes held two tenants of 1,000 hosts, and one sent 150 never-repeated fleet-wide queries a second
+(`loadgen cluster --tenants 2 --scenario overload --expensive-rate 150`). The other sent one new query a second, which takes 25 to 50 ms without the flood.
+Each row is one run on a shared machine, with the medians of its 15 s periods:
+
+| Variant | Medians | Worst |
+|---|---|---|
+| Only the queue and the owners' backlog know tenants (a flood of 60 s; the others 45 s) | 1.0 to 3.5 s | 10.7 s |
+| A tenant can start a scan beside another's, and shared scans are not reserved work | 1.1 to 2.0 s | 8.4 s |
+| No scan of a client's read is reserved work | 0.14 to 0.22 s | 0.72 s |
+
+The wrong guess was that the victim waited for a scan slot. Its own short scans were reserved work, and so were the flood's, which put both outside the fair
+queue. Whether the extra scan slots are still needed was not measured by itself. Clusters without tenants keep their reserved scans.
+
+## Cost
+
+Moraine with 2,000 hosts and 160 panels on three one-core nodes, one minute each, seeds 1 to 3, alternating, at commit 6af5ae5b and its parent:
+
+| Variant | Cores | Samples of history per CPU-second |
+|---|---|---|
+| Before | 0.349, 0.365, 0.324 | 671k, 669k, 670k |
+| After, no tenants | 0.372, 0.341, 0.389 | 698k, 729k, 711k |
+| After, `--tenants 40` | 0.339, 0.323, 0.343 | 631k, 678k, 618k |
+
+A tenant with 95% of the producers was held to half its rate for 7 minutes, and fell 196 s behind. The watermark was at most 29 s old.
+
 ## The runtime configuration
 
 It is a document of the coordinator, so that all nodes enforce the same limits. If every start published the node's file, a node with an old

@@ -28,6 +28,7 @@ func (n *Node) startReadPath() error {
 		SummaryMemory: n.config.SummaryMemory,
 		Budget:        n.memory,
 		Queue:         n.queue,
+		HasTenants:    n.tenants.HasTenants,
 		CoreCount:     n.workerCount,
 		Directory:     filepath.Join(n.config.DataDirectory, "tiles"),
 		ClusterID:     n.coordinator.ClusterID(),

@@ -94,7 +94,7 @@ func (b *backlog) admit(ctx context.Context, request *fillRequest, coreCount int
 	}
 	b.costs[own], b.readCounts[scan], b.readCount = b.costs[own]+cost, b.readCounts[scan]+1, b.readCount+1
 	age, _ := work.GetAge(ctx)
-	order := batchOrder{tier: own.tier, dueAt: time.Now().Add(delay - age), addedCost: cost, maxBatchCost: time.Duration(float64(limits.batch) * b.throughput.GetCores())}
+	order := batchOrder{tenant: own.tenant, tier: own.tier, dueAt: time.Now().Add(delay - age), addedCost: cost, maxBatchCost: time.Duration(float64(limits.batch) * b.throughput.GetCores())}
 	return &admission{own, scan, order}, nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"panedb/internal/fanout"
 	"panedb/internal/syncutil"
+	"panedb/internal/tenant"
 )
 
 // costTier groups costs within a factor of 16, so that no work waits for far slower work.
@@ -22,13 +23,18 @@ const (
 	tierCount costTier = 5
 )
 
+// extraTenantScanCount tenants can each start one scan of a tier beyond its limit, so that they do not wait for another's.
+const extraTenantScanCount = 4
+
 func getCostTier(cost time.Duration) costTier {
 	return min(costTier(bits.Len64(uint64(cost/(4*time.Millisecond)))+3)/4, tierCount-1)
 }
 
 // batchOrder places a request in a batcher.
 type batchOrder struct {
-	tier costTier
+	// tenant is that of work.Origin. A batch has one.
+	tenant tenant.ID
+	tier   costTier
 	// Requests run by ascending dueAt, and then in the order of their arrival.
 	dueAt time.Time
 	// addedCost is what the request adds to a batch. One that it starts takes up to maxBatchCost.
@@ -143,7 +149,11 @@ func (b *batcher[Request]) runBatches(ctx context.Context, tier costTier) {
 
 // startRunner calls runBatches on a new goroutine, if the tier can start a batch. It requires the mutex.
 func (b *batcher[Request]) startRunner(tier costTier) {
-	if b.runnerCounts[tier] <= b.getScanLimit() && b.findFirst(tier) >= 0 {
+	index, limit := b.findFirst(tier), b.getScanLimit()
+	if index >= 0 && b.waitsForOtherTenants(b.waiting[index]) {
+		limit += extraTenantScanCount
+	}
+	if index >= 0 && b.runnerCounts[tier] <= limit {
 		b.runnerCounts[tier]++
 		b.tasks.Start(func(ctx context.Context) { b.runBatches(ctx, tier) })
 	}
@@ -159,13 +169,20 @@ func (b *batcher[Request]) getScanLimit() int {
 // findFirst returns the index of the request that can start a batch of the tier now, or -1. The requests
 // that could have joined a scan wait for its end, so that they share the next. It requires the mutex.
 func (b *batcher[Request]) findFirst(tier costTier) int {
-	if len(b.scanning[tier]) >= b.getScanLimit() {
+	excessCount := len(b.scanning[tier]) - b.getScanLimit()
+	if excessCount >= extraTenantScanCount {
 		return -1
 	}
 	return slices.IndexFunc(b.waiting, func(member *batchMember[Request]) bool {
 		sharesScan := func(first *batchMember[Request]) bool { return member.request.canJoin(first.request, math.MaxInt64) }
-		return member.tier == tier && !slices.ContainsFunc(b.scanning[tier], sharesScan)
+		return member.tier == tier && (excessCount < 0 || b.waitsForOtherTenants(member)) && !slices.ContainsFunc(b.scanning[tier], sharesScan)
 	})
+}
+
+// waitsForOtherTenants reports that the tier of member has scans, and none of its tenant. It requires the mutex.
+func (b *batcher[Request]) waitsForOtherTenants(member *batchMember[Request]) bool {
+	scanning := b.scanning[member.tier]
+	return len(scanning) > 0 && !slices.ContainsFunc(scanning, func(first *batchMember[Request]) bool { return first.tenant == member.tenant })
 }
 
 // takeBatch returns nothing, which ends the runner, if the tier can start no batch.
@@ -182,7 +199,7 @@ func (b *batcher[Request]) takeBatch(tier costTier) (members []*batchMember[Requ
 	members, b.waiting = append(members, first), nil
 	batchCost, sharedCost := first.addedCost, first.sharedCost
 	for _, member := range slices.Delete(all, index, index+1) {
-		if batchCost <= first.maxBatchCost && member.request.canJoin(first.request, batchCost+sharedCost) {
+		if batchCost <= first.maxBatchCost && member.tenant == first.tenant && member.request.canJoin(first.request, batchCost+sharedCost) {
 			members, batchCost, sharedCost = append(members, member), batchCost+member.addedCost, sharedCost+member.sharedCost
 		} else {
 			b.waiting = append(b.waiting, member)

@@ -202,7 +202,9 @@ func (o *owner) chooseOrigin(requests []*fillRequest, fills []*fill) work.Origin
 	for _, r := range requests {
 		cost += r.cost
 	}
-	origin.IsReserved = o.isShortScan(cost) || len(fills) < len(requests) || o.backlog.isShared()
+	// Reserved work bypasses the queues, in which tenants get their shares.
+	hasTenants := o.service.config.HasTenants != nil && o.service.config.HasTenants()
+	origin.IsReserved = !hasTenants && (o.isShortScan(cost) || len(fills) < len(requests) || o.backlog.isShared())
 	return origin
 }
 

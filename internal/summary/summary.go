@@ -66,6 +66,8 @@ type Config struct {
 	UnavailableTimeout time.Duration
 	Logger             *slog.Logger
 	Registerer         prometheus.Registerer
+	// HasTenants, if set, reports whether several tenants share the cluster.
+	HasTenants func() bool
 }
 
 // Read asks for the finalized values of one summary.
