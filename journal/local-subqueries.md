@@ -11,7 +11,11 @@
 | In partitions if the inner steps span over 49 hours, or after a refusal for memory | Built. Rules take only the second path |
 
 A subquery is a nested pass over one shard, clipped to the lifetime of its [cohort](long-ranges.md). The query above took 468 CPU-ms before and 29 to 35 after, by the method of that page.
-A subquery over a sum across instances stays a final operator; its rows are groups. One over native histograms is still dense.
+A subquery over a sum across instances stays a final operator; its rows are groups.
+
+Partitions cannot compute a subquery over `histogram_quantile` or native histograms, and per pod those were still refused. Such a subquery
+is now evaluated in slices of time, and keeps only its present points. With 160 pods over 30 days, a p99 per pod takes 6 CPU-seconds from
+classic buckets and 26 from raw native histograms (one run). Over 5 days, slices within 64 MiB gave the bytes of one pass within 4 GiB.
 
 ## Lists of literals
 
