@@ -27,7 +27,7 @@ Noise exceeds most single gains, so each is given as its share of a profile, bef
 
 | Change | Share |
 |---|---|
-| A kernel evaluates only the steps between the first and last sample of its series. A cohort spans whole blocks, about four lifetimes | Extrapolation, 7.8% of fleet rates, to under 3% |
+| A kernel evaluates only the steps between the first and last sample of its series. A cohort spans whole blocks, about four lifetimes | Extrapolation, 7.8% of fleet rates, to about 4% |
 | A window's bound is predicted from the previous step. Dividing each timestamp remains for up to 3 samples a step | 13% of single-series metrics, to about 5% |
 | The shards of a scan share whether rollups fit. At 60 s a rollup is 3 hours wide, so each shard tried them in vain for hourly steps | 15 to 18%, to under 1% |
 | Frames with a stale marker take the vector decoder | 3.8%, to 0.3% |
@@ -54,7 +54,7 @@ Noise exceeds most single gains, so each is given as its share of a profile, bef
 | CPU-ms: a first-seen panel of an hour; its pods | 3.7; 1.0 | 3.6; 1.4 |
 | Anonymous MB after 200 requests | 30 | 50 |
 
-The restart and the memory follow the files, and the young node has few partitions with series. Creation is in [store-ended-series.md](store-ended-series.md).
+The restart and the memory follow the files. Creation is in [store-ended-series.md](store-ended-series.md).
 
 ## Not built
 

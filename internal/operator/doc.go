@@ -39,8 +39,9 @@
 //
 // # Long ranges
 //
-// Series with similar lifetimes share shards, which have only their live steps (cohort.go). Scans skip
-// the samples between windows, and read rollups where no window edge divides them (window/condense.go).
+// Series with similar lifetimes share shards, which have only their live steps (cohort.go), and a kernel
+// evaluates only those of one series. Scans skip the samples between windows, and read rollups
+// where no window edge divides them (window/condense.go).
 // A subquery is a nested pass over its shard (subquery.go).
 //
 // # Corrections
