@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"syscall"
 	"time"
@@ -11,17 +12,32 @@ import (
 
 // Yield lets all runnable goroutines, and those whose sockets are ready, run before the caller continues.
 //
-// runtime.Gosched leaves the caller runnable, and a processor polls the network only if it finds no runnable
-// goroutine. While background loops occupy all processors, each network hop of a request would therefore wait
-// 10 to 20 ms for the runtime's monitor thread. Yield waits in the network poller instead, for a pipe that is
-// already readable. The monitor's poll bounds that wait (journal/background-work.md).
+// runtime.Gosched leaves the caller runnable, and a processor polls the network, or steals from the queues
+// of others, only if it finds no runnable goroutine. While background loops occupy all processors, each network
+// hop of a request would therefore wait 10 to 20 ms. Yield waits in the network poller instead, for a pipe that
+// is already readable, and then sleeps if goroutines are queued (journal/background-work.md).
 func Yield() {
-	pipe := yieldPipes.take()
-	if pipe == nil || pipe.waitForPoll() != nil {
-		runtime.Gosched()
-		return
+	if queuedCount, idleCount := readSchedulerLoad(); queuedCount == 0 && idleCount > 0 {
+		return // The idle processor polls.
 	}
-	yieldPipes.put(pipe)
+	if pipe := yieldPipes.take(); pipe != nil && pipe.waitForPoll() == nil {
+		yieldPipes.put(pipe)
+	} else {
+		runtime.Gosched()
+	}
+	if queuedCount, _ := readSchedulerLoad(); queuedCount > 0 {
+		time.Sleep(stealDuration)
+	}
+}
+
+// stealDuration lets a processor take a few goroutines from others. A longer sleep leaves it idle more often.
+const stealDuration = 30 * time.Microsecond
+
+// readSchedulerLoad returns the approximate numbers of runnable goroutines and of idle processors.
+func readSchedulerLoad() (queuedCount, idleCount int) {
+	samples := [...]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/gomaxprocs:threads"}}
+	metrics.Read(samples[:])
+	return int(samples[0].Value.Uint64()), int(samples[2].Value.Uint64()) - int(samples[1].Value.Uint64())
 }
 
 // A turn lasts half as long as the wait before it, within these bounds. Goroutines that never yield run

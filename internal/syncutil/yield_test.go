@@ -2,6 +2,7 @@ package syncutil
 
 import (
 	"io"
+	"math/rand/v2"
 	"net"
 	"runtime"
 	"slices"
@@ -11,40 +12,66 @@ import (
 	"time"
 )
 
-// BenchmarkRoundTripBesideLoops times a TCP echo while every processor runs a loop that yields each millisecond.
+func spinFor(duration time.Duration) {
+	for start := time.Now(); time.Since(start) < duration; {
+	}
+}
+
+// BenchmarkRoundTripBesideLoops times two TCP echoes in sequence. All processors but one run a loop that yields
+// each millisecond, and two goroutines compute for 30 ms after each echo of their own.
 func BenchmarkRoundTripBesideLoops(b *testing.B) {
+	const clientCount, requestCount, longTaskDuration = 8, 300, 30 * time.Millisecond
 	for name, yield := range map[string]func(){"Gosched": runtime.Gosched, "Yield": Yield} {
 		b.Run(name, func(b *testing.B) {
-			client := dialEcho(b)
 			var isStopped atomic.Bool
-			var turnCount atomic.Int64
-			var loops sync.WaitGroup
-			for range runtime.GOMAXPROCS(0) {
+			var busyTime atomic.Int64
+			var loops, clients sync.WaitGroup
+			startLoop := func(duration time.Duration, pause func()) {
 				loops.Go(func() {
-					for !isStopped.Load() {
-						for start := time.Now(); time.Since(start) < time.Millisecond; {
-						}
-						turnCount.Add(1)
-						yield()
+					for ; !isStopped.Load(); pause() {
+						spinFor(duration)
+						busyTime.Add(int64(duration))
 					}
 				})
 			}
-			var durations []time.Duration
-			for message := []byte{0}; b.Loop(); {
-				start := time.Now()
-				_, _ = client.Write(message)
-				if _, err := client.Read(message); err != nil {
-					b.Error(err)
-				}
-				durations = append(durations, time.Since(start))
-				time.Sleep(time.Millisecond)
+			for range runtime.GOMAXPROCS(0) - 1 {
+				startLoop(time.Millisecond, yield)
 			}
+			for range 2 {
+				connection := dialEcho(b)
+				startLoop(longTaskDuration, func() {
+					time.Sleep(rand.N(longTaskDuration * 4 / 3))
+					exchangeByte(b, connection)
+				})
+			}
+			durations := make([]time.Duration, clientCount*requestCount*b.N)
+			for own := range slices.Chunk(durations, requestCount*b.N) {
+				connection := dialEcho(b)
+				clients.Go(func() {
+					for i := range own {
+						start := time.Now()
+						exchangeByte(b, connection)
+						exchangeByte(b, connection)
+						own[i] = time.Since(start)
+						time.Sleep(rand.N(10 * time.Millisecond))
+					}
+				})
+			}
+			clients.Wait()
 			isStopped.Store(true)
 			loops.Wait()
 			slices.Sort(durations)
 			b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, "p99-ms")
-			b.ReportMetric(float64(turnCount.Load())/1000/b.Elapsed().Seconds(), "loop-cores")
+			b.ReportMetric(float64(busyTime.Load())/float64(b.Elapsed()), "loop-cores")
 		})
+	}
+}
+
+func exchangeByte(b *testing.B, connection net.Conn) {
+	message := []byte{0}
+	_, writeErr := connection.Write(message)
+	if _, err := connection.Read(message); err != nil || writeErr != nil {
+		b.Error(writeErr, err)
 	}
 }
 
@@ -70,14 +97,9 @@ func dialEcho(b *testing.B) net.Conn {
 	return client
 }
 
-func BenchmarkYield(b *testing.B) {
-	for b.Loop() {
-		Yield()
-	}
-}
-
 func TestYieldReturnsAndReusesItsPipes(t *testing.T) {
 	const goroutineCount = 16
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // No processor is idle.
 	var running sync.WaitGroup
 	for range goroutineCount {
 		running.Go(func() {
