@@ -327,9 +327,18 @@ func (s *segment) finalizeCells(points []float64, group int, output Output) bool
 		page, first := s.locateGeneralRow(group)
 		return page.finalize(points, first+s.firstPane, s.stride, output)
 	}
-	for i := range points {
-		points[i] = matrix.Absent
-		if pane := s.firstPane + i*s.stride; row.paneMask>>pane&1 != 0 {
+	mask, stride := uint64(row.paneMask)>>s.firstPane, s.stride
+	if mask == 0 || row.form == constantRow { // Info series and ended rows read no column.
+		choices := [2]float64{matrix.Absent, math.Float64frombits(row.word)}
+		for i := range points {
+			points[i], mask = choices[mask&1], mask>>stride
+		}
+		return true
+	}
+	for i, pane := 0, s.firstPane; i < len(points); i, pane, mask = i+1, pane+stride, mask>>stride {
+		if mask&1 == 0 {
+			points[i] = matrix.Absent
+		} else {
 			points[i] = math.Float64frombits(s.getValueBits(row, pane))
 		}
 	}

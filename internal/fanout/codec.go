@@ -242,6 +242,12 @@ func decodePoints(decoder *wire.Decoder, points []float64) {
 			decoder.Failf("mask %#x has bits beyond its %d points", mask, len(chunk))
 			return
 		}
+		if mask == 0 {
+			for i := range chunk {
+				chunk[i] = changed[0]
+			}
+			continue
+		}
 		decoder.Float64s(changed[1 : 1+bits.OnesCount64(mask)])
 		index := uint64(0)
 		for i := range chunk {
