@@ -22,6 +22,30 @@ Those are single runs on one node of a shared machine, with 800 rules and no pan
 
 A rule without lookups still needs its timeouts, or its first alert would wait 90 s for a hole that had timed out. So it keeps them for the groups of its series' own labels, and the exact groups inherit them.
 
+## Together
+
+One node with 8,000 hosts, 800 rules and no panels, 120 s. Both builds ran at once on four shared cores, with three seeds. They differ only in these changes, and in the probe for [ended series](bugs/returning-series-is-not-awaited.md).
+
+| | Before | After |
+|---|---|---|
+| CPU-seconds of rules, by the profile | 29.2, 30.1, 31.1 | 23.9, 23.0, 22.2 |
+| Of those, final operators | 6.1, 7.0, 7.7 | 1.6, 2.0, 2.0 |
+| GB allocated by the node | 7.3, 8.4, 8.2 | 6.1, 6.7, 6.2 |
+
+At full size, one steady minute of each build, on a busy machine. The later build has other changes too, among them a faster `label_replace`.
+
+| | 3be9870 | After |
+|---|---|---|
+| CPU-seconds of the rules' final operators | 69.1 | 4.3 |
+| CPU-seconds of the search for gaps in the partitions | 19.6 | 14.1 |
+| Counted seconds of overdue inputs | 32.5 | 15.1 |
+| Counted seconds of alerts | 36.0 | 31.4 |
+| Steps applied within 2 s, % | 42 | 49 |
+
+The goal of 2 s is not met. Two of the four panes took over 3 s on all nodes. Writes and queries were slow in the same intervals, so the machine may explain that. The other suspect is a late scrape
+of kube-state-metrics: its revision by `cluster` binds and joins all pods of that cluster again, in one goroutine, and every rule of the batch waits. Revising all rows on the graph
+would be faster there, but nothing tells the evaluator how much of a rule a scope covers.
+
 ## Not built
 
 | Option | Why not |
