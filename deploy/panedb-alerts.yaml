@@ -69,7 +69,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses work for lack of memory. panedb_memory_used_bytes lists the consumers."
       - alert: PanedbRulesNotEvaluated
-        expr: panedb_rule_evaluation_incomplete > 0
+        expr: panedb_rule_evaluation_incomplete{tenant=""} > 0
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -81,7 +81,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} could not load its rule files. Run `panedb check rules`."
       - alert: PanedbAlertsNotDelivered
-        expr: sum by (job, alertmanager) (rate(panedb_alert_notifications_total{outcome!="sent"}[2m])) > 0
+        expr: sum by (job, alertmanager) (rate(panedb_alert_notifications_total{outcome!="sent", tenant=""}[2m])) > 0
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -17,8 +17,9 @@ var errInvalidTenant = errid.Define("invalid-tenant", errid.Invalid)
 // tenant's route gets those from tenant.FromContext or tenant.ListFromContext. Any other gets none,
 // except that one of ClusterRead gets those that a header names, and must then show nothing of others.
 type Access struct {
-	role  role
-	scope scope
+	role            role
+	scope           scope
+	isConfiguration bool
 }
 
 // role names a token of Tokens. The admin token has every role.
@@ -45,12 +46,16 @@ const (
 // The kinds of route.
 var (
 	// Public needs no token, and Static any that can read. Neither shows stored data.
-	Public, Static = Access{publicRole, staticScope}, Access{readRole, staticScope}
+	Public, Static = Access{role: publicRole, scope: staticScope}, Access{role: readRole, scope: staticScope}
 	// Read, Write and TenantAdmin serve one tenant. MultiRead also serves several, as "a|b".
-	Read, MultiRead    = Access{readRole, tenantScope}, Access{readRole, multiTenantScope}
-	Write, TenantAdmin = Access{writeRole, tenantScope}, Access{adminRole, tenantScope}
+	Read, MultiRead    = Access{role: readRole, scope: tenantScope}, Access{role: readRole, scope: multiTenantScope}
+	Write, TenantAdmin = Access{role: writeRole, scope: tenantScope}, Access{role: adminRole, scope: tenantScope}
+	// Configure changes the rules of one tenant, with the token of Write. ReadConfiguration takes
+	// that token or the one of Read, since the tools that change rules read them first.
+	Configure         = Access{role: writeRole, scope: tenantScope, isConfiguration: true}
+	ReadConfiguration = Access{role: readRole, scope: tenantScope, isConfiguration: true}
 	// ClusterRead and Admin concern the whole cluster, so no tenant's token works for them.
-	ClusterRead, Admin = Access{readRole, clusterScope}, Access{adminRole, clusterScope}
+	ClusterRead, Admin = Access{role: readRole, scope: clusterScope}, Access{role: adminRole, scope: clusterScope}
 )
 
 // IsTenantScoped reports whether the route serves the tenants of its request.

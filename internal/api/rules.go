@@ -11,7 +11,7 @@ import (
 	"panedb/internal/rules"
 )
 
-// Rules reports and reloads the cluster's rules. *rules.Service implements it.
+// Rules reports and reloads the cluster's rules. It acts on the tenant of each context.
 type Rules interface {
 	ListRules(context.Context, rules.Filter) (rules.RuleList, error)
 	ListAlerts(context.Context) ([]rules.Alert, error)
@@ -64,6 +64,10 @@ func (p *parameters) getRuleFilter(engine Engine) rules.Filter {
 // redirectGraphLink opens a link in Prometheus's format on the query page. The
 // location is relative, so that it keeps the path prefix of a proxy.
 func redirectGraphLink(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("Location", "./#query?"+url.Values{"query": {r.URL.Query().Get("g0.expr")}}.Encode())
+	page := "./"
+	if name := r.URL.Query().Get("tenant"); name != "" {
+		page += "?tenant=" + url.QueryEscape(name)
+	}
+	w.Header().Set("Location", page+"#query?"+url.Values{"query": {r.URL.Query().Get("g0.expr")}}.Encode())
 	w.WriteHeader(http.StatusFound)
 }

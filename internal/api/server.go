@@ -130,11 +130,14 @@ func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 			s.allowOrigin(w, r)
 		}
 		tenants, err := s.authorize(access, r)
+		if access == ReadConfiguration && errors.Is(err, errUnauthorized) {
+			tenants, err = s.authorize(Configure, r)
+		}
 		if err != nil {
 			if errors.Is(err, errUnauthorized) || errors.Is(err, errTokenReplaced) {
 				w.Header().Set("WWW-Authenticate", `Basic realm="panedb"`)
 			}
-			if s.reportRefusal != nil && errors.Is(err, errTokenReplaced) && s.tokens.Write.HasChangedWithin(tokenChangePeriod) {
+			if access == Write && s.reportRefusal != nil && errors.Is(err, errTokenReplaced) && s.tokens.Write.HasChangedWithin(tokenChangePeriod) {
 				s.reportRefusal(r)
 			}
 			if access == Write && s.refuseWrite != nil {
@@ -233,6 +236,7 @@ var errorFormats = map[errid.Kind]struct {
 	errid.Timeout:     {http.StatusServiceUnavailable, "timeout"},
 	errid.Canceled:    {statusClientClosedRequest, "canceled"},
 	errid.Denied:      {http.StatusUnauthorized, "unauthorized"},
+	errid.NotFound:    {http.StatusNotFound, "not_found"},
 }
 
 // WriteError sends err in the Prometheus API's error format.

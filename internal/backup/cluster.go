@@ -37,8 +37,7 @@ func (s *Service) readLayout(r *http.Request) (any, error) {
 	}
 	cluster := s.config.Coordinator.Map()
 	layout := clusterLayout{PartitionLabel: cluster.PartitionLabel, IsAlive: map[topology.NodeID]bool{}, Documents: map[string][]byte{}}
-	set := s.config.Rules.GetRuleSet()
-	layout.Definitions, _ = json.Marshal(set.Rules[:len(set.CurrentRules)]) // Strings, integers and their containers always marshal.
+	layout.Definitions, _ = json.Marshal(s.config.Rules.GetRuleSet().ListFileRules()) // Strings, integers and their containers always marshal.
 	layout.Tenants = s.config.Tenants.ListTenants()
 	for _, placement := range cluster.Partitions {
 		layout.Replicas = append(layout.Replicas, slices.Sorted(slices.Values(placement.Replicas)))

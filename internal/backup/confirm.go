@@ -21,7 +21,7 @@ func (r *sampleRun) confirmDeletion(ctx context.Context, files []File) error {
 	if err != nil {
 		return err
 	}
-	state, err := decodeRules(epoch.Rules)
+	state, err := decodeRules(epoch.listRules()[r.getTenantName()])
 	index := slices.IndexFunc(state.Deletions, func(pending recording.Deletion) bool { return pending.UnconfirmedBy == r.options.restoreID })
 	if err != nil || index < 0 {
 		return err

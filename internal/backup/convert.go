@@ -21,7 +21,6 @@ import (
 	"panedb/internal/backup/repository"
 	"panedb/internal/disk"
 	"panedb/internal/partition"
-	"panedb/internal/rules/recording"
 	"panedb/internal/store"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -32,7 +31,7 @@ import (
 //	PARTITION/checkpoint/     the downloaded files, until they are converted
 //	PARTITION/NUMBER/*.pages  those of one tenant
 //	PARTITION/pages.json      a convertedPartition, which is written last
-//	recorded.pages
+//	tenant-NAME/recorded.pages
 const convertedListName = "pages.json"
 
 // convertedPartition holds the pages of each tenant, by its name.
@@ -45,7 +44,7 @@ type converter struct {
 	workDirectory string
 	// selectedTenant is empty for all.
 	selectedTenant  string
-	deletions       []recording.Deletion
+	states          ruleStates
 	downloadedBytes atomic.Int64
 }
 
@@ -126,9 +125,12 @@ func (c *converter) downloadFile(ctx context.Context, file repository.File, dire
 }
 
 // downloadRecorded returns the pages of repository.Tenant.Recorded.
-func (c *converter) downloadRecorded(ctx context.Context, recorded repository.File) (file File, err error) {
-	file = File{Name: recorded.Name, NewestTime: math.MinInt64, Size: recorded.Size}
-	if err := c.downloadFile(ctx, recorded, c.workDirectory); err != nil {
+func (c *converter) downloadRecorded(ctx context.Context, owner tenant.ID, recorded repository.File) (file File, err error) {
+	directory := filepath.Join(c.workDirectory, "tenant-"+owner.String())
+	file = File{Name: filepath.Join(filepath.Base(directory), recorded.Name), NewestTime: math.MinInt64, Size: recorded.Size}
+	if err := disk.CreateDirectory(directory); err != nil {
+		return file, err
+	} else if err := c.downloadFile(ctx, recorded, directory); err != nil {
 		return file, err
 	} else if file.SHA256, err = hashFile(filepath.Join(c.workDirectory, file.Name)); err != nil {
 		return file, err
@@ -204,10 +206,8 @@ func (c *converter) convertTenant(ctx context.Context, set *partition.Set, reque
 		}
 		return files
 	}
-	deletions, pages := c.deletions, new(pageSet)
-	if request.tenant != tenant.Anonymous {
-		deletions = nil
-	} else if len(deletions) > 0 {
+	deletions, pages := c.states[request.tenant.String()].Deletions, new(pageSet)
+	if len(deletions) > 0 {
 		request.lastPendingID = int64(deletions[len(deletions)-1].ID)
 	}
 	for _, pending := range deletions {

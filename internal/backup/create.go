@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -174,7 +175,7 @@ func (r *createRun) uploadEpoch(ctx context.Context) (manifest *repository.Manif
 	if r.storedChunks, err = r.repository.ListChunks(ctx); err != nil {
 		return nil, "", err
 	}
-	epoch, state, err := r.openRulesEpoch(ctx)
+	epoch, states, err := r.openRulesEpoch(ctx)
 	if err != nil {
 		return nil, "", err
 	}
@@ -187,6 +188,9 @@ func (r *createRun) uploadEpoch(ctx context.Context) (manifest *repository.Manif
 		Epoch: epoch.Epoch, Watermark: epoch.Watermark, Lateness: epoch.Lateness,
 		Partitions: make([]repository.Partition, len(layout.Replicas)), Tenants: []repository.Tenant{{Name: tenant.Anonymous.String(), Rules: epoch.Rules}},
 	}
+	for _, name := range slices.Sorted(maps.Keys(epoch.TenantRules)) {
+		manifest.Tenants = append(manifest.Tenants, repository.Tenant{Name: name, Rules: epoch.TenantRules[name]})
+	}
 	for id := range manifest.Partitions {
 		manifest.Partitions[id].Node = r.chooseUploader(layout, id)
 	}
@@ -195,32 +199,48 @@ func (r *createRun) uploadEpoch(ctx context.Context) (manifest *repository.Manif
 	defer startRenewals(ctx, func(ctx context.Context) { r.notifyNodes(ctx, layout.listNodes(), transfer.Renew, sessionName) })()
 
 	// The recorded points need the epoch, so slow uploads must not delay them.
-	var recorded *repository.File
+	var recorded map[string]*repository.File
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		recorded, warning, err = r.uploadRecorded(ctx, epoch)
-		if errors.Is(err, errPointsUnavailable) && len(state.Definitions) > 0 {
-			warning, err = "the newest recorded points are omitted, and only a restore into an empty cluster computes them again: "+err.Error(), nil
-		}
+		recorded, warning, err = r.uploadAllRecorded(ctx, epoch, states)
 		return err
 	})
 	group.Go(func() error {
-		if err := r.pinCheckpoints(ctx, sessionName, manifest, state.Deletions); err != nil {
+		if err := r.pinCheckpoints(ctx, sessionName, manifest, states); err != nil {
 			return err
 		}
 		defer r.progress.StartStage("reading the newest points of recording rules", 1)
 		return r.uploadCheckpoints(ctx, sessionName, manifest.Partitions)
 	})
 	err = group.Wait()
-	manifest.Tenants[0].Recorded = recorded
+	for index := range manifest.Tenants {
+		manifest.Tenants[index].Recorded = recorded[manifest.Tenants[index].Name]
+	}
 	return manifest, warning, err
 }
 
-func (s *session) openRulesEpoch(ctx context.Context) (epoch epochInfo, state recording.BackupState, err error) {
-	if epoch, err = s.waitForEpoch(ctx, map[string]int64{"min_watermark": 0, "rules": 1}); err == nil {
-		state, err = decodeRules(epoch.Rules)
+// ruleStates holds the state of the rules of each tenant, by its name.
+type ruleStates map[string]recording.BackupState
+
+func (s ruleStates) listDeletionIDs() (ids []uint64) {
+	for _, state := range s {
+		for _, pending := range state.Deletions {
+			ids = append(ids, pending.ID)
+		}
 	}
-	return epoch, state, err
+	slices.Sort(ids)
+	return ids
+}
+
+func (s *session) openRulesEpoch(ctx context.Context) (epoch epochInfo, states ruleStates, err error) {
+	epoch, err = s.waitForEpoch(ctx, map[string]int64{"min_watermark": 0, "rules": 1})
+	states = ruleStates{}
+	for name, encoded := range epoch.listRules() {
+		if err == nil {
+			states[name], err = decodeRules(encoded)
+		}
+	}
+	return epoch, states, err
 }
 
 // visitPartitions calls visit for each partition, concurrently for those of different nodes.
@@ -247,7 +267,7 @@ func visitPartitions(ctx context.Context, count int, getNode func(id int) topolo
 
 // pinCheckpoints sets the partitions, the documents, the rule definitions and the other tenants of manifest. A checkpoint is some seconds later than the
 // epoch. That adds only samples, among them recorded points after their boundary, as after a crash of the node that stores those.
-func (r *createRun) pinCheckpoints(ctx context.Context, sessionName string, manifest *repository.Manifest, deletions []recording.Deletion) error {
+func (r *createRun) pinCheckpoints(ctx context.Context, sessionName string, manifest *repository.Manifest, states ruleStates) error {
 	partitions := manifest.Partitions
 	r.progress.StartStage("taking checkpoints", int64(len(partitions)))
 	err := visitPartitions(ctx, len(partitions), func(id int) topology.NodeID { return partitions[id].Node }, func(ctx context.Context, id int) error {
@@ -263,13 +283,13 @@ func (r *createRun) pinCheckpoints(ctx context.Context, sessionName string, mani
 	_, later, err := r.openRulesEpoch(ctx)
 	if err != nil {
 		return err
-	} else if !slices.EqualFunc(deletions, later.Deletions, func(a, b recording.Deletion) bool { return a.ID == b.ID }) {
+	} else if !slices.Equal(states.listDeletionIDs(), later.listDeletionIDs()) {
 		return errDeletionsChanged
 	}
 	layout, err := r.fetchLayout(ctx)
 	manifest.Documents, manifest.Tenants[0].Definitions = layout.Documents, layout.Definitions
 	for _, id := range layout.Tenants {
-		if id != tenant.Anonymous {
+		if _, isListed := states[id.String()]; !isListed {
 			manifest.Tenants = append(manifest.Tenants, repository.Tenant{Name: id.String()})
 		}
 	}
@@ -371,9 +391,37 @@ func (r *createRun) uploadChunk(ctx context.Context, request transfer.Request) e
 	return err
 }
 
-// uploadRecorded stores the unstored points of recording rules, for a target that does not adopt the rules. It returns nil if there are none.
-func (r *createRun) uploadRecorded(ctx context.Context, epoch epochInfo) (_ *repository.File, warning string, err error) {
-	local := r.session
+// uploadAllRecorded returns the results of uploadRecorded by the name of the tenant, and one of their warnings.
+func (r *createRun) uploadAllRecorded(ctx context.Context, epoch epochInfo, states ruleStates) (files map[string]*repository.File, warning string, err error) {
+	var mutex sync.Mutex
+	files = map[string]*repository.File{}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentPartitions)
+	for name, state := range states {
+		if name != tenant.Anonymous.String() && len(state.Definitions) == 0 {
+			continue
+		}
+		group.Go(func() error {
+			file, added, err := r.uploadRecorded(ctx, epoch, name)
+			if errors.Is(err, errPointsUnavailable) && len(state.Definitions) > 0 {
+				added, err = "the newest recorded points are omitted, and only a restore into an empty cluster computes them again: "+err.Error(), nil
+			}
+			if added != "" && name != tenant.Anonymous.String() {
+				added = fmt.Sprintf("tenant %q: %s", name, added)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			files[name], warning = file, cmp.Or(warning, added)
+			return err
+		})
+	}
+	err = group.Wait()
+	return files, warning, err
+}
+
+// uploadRecorded stores the unstored points of a tenant's recording rules, for a target that does not adopt the rules. It returns nil if there are none.
+func (r *createRun) uploadRecorded(ctx context.Context, epoch epochInfo, tenantName string) (_ *repository.File, warning string, err error) {
+	local := r.withTenant(tenantName)
 	if local.directory, err = os.MkdirTemp(r.options.TempDirectory, "panedb-backup-"); err != nil {
 		return nil, "", err
 	}

@@ -55,8 +55,9 @@ type exportRequest struct {
 	omitsSenders bool
 	// statePart, unless it is 0, asks for a state page. It needs topology.ClusterVersion4.
 	statePart partition.StatePart
-	// The remaining fields are set by the exporting process.
+	// tenant needs topology.ClusterVersion5, unless it is tenant.Anonymous.
 	tenant tenant.ID
+	// The remaining fields are set by the exporting process.
 	// refusesTenants is set for the command of an earlier release, which knows only tenant.Anonymous.
 	refusesTenants bool
 	// findSenders is optional.
@@ -109,6 +110,7 @@ func decodeExportReply(data []byte) (exportReply, error) {
 func (s *Service) exportFromAnyReplica(ctx context.Context, request exportRequest) ([]byte, error) {
 	encoder := wire.Encoder{Bytes: []byte{exportVersion}}
 	encoder.Uint32(uint32(request.partition))
+	request.tenant.Encode(&encoder)
 	encoder.Uvarint(request.epoch.Number)
 	encoder.Varint(request.epoch.Watermark)
 	store.EncodeID(&encoder, request.firstID)
@@ -136,7 +138,7 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 	decoder := wire.NewDecoder(data)
 	decoder.Version(exportMethod, exportVersion)
 	request := exportRequest{
-		partition: topology.PartitionID(decoder.Uint32()), epoch: topology.Epoch{Number: decoder.Uvarint(), Watermark: decoder.Varint()},
+		partition: topology.PartitionID(decoder.Uint32()), tenant: tenant.Decode(decoder), epoch: topology.Epoch{Number: decoder.Uvarint(), Watermark: decoder.Varint()},
 		firstID: store.DecodeID(decoder), minTime: decoder.Varint(), maxTime: decoder.Varint(),
 	}
 	if len(decoder.Rest()) > 0 {
@@ -160,7 +162,7 @@ func (s *Service) handlePeerExport(ctx context.Context, data []byte) ([]byte, er
 		return nil, err
 	}
 	request.omitsSenders = request.omitsSenders || s.config.Coordinator.Map().ClusterVersion < topology.ClusterVersion3
-	request.tenant, request.refusesTenants = tenant.Anonymous, request.pendingID == 0
+	request.refusesTenants = request.pendingID == 0
 	reply, err := exportFromSet(ctx, s.config.Partitions, request)
 	return reply.encode(), err
 }

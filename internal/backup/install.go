@@ -16,6 +16,7 @@ import (
 	"panedb/internal/backup/transfer"
 	"panedb/internal/partition"
 	"panedb/internal/rules/recording"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -306,10 +307,15 @@ func (r *installRun) proposeInstalls(ctx context.Context, keptDeletions []record
 	for _, kept := range keptDeletions {
 		keptIDs = append(keptIDs, kept.ID)
 	}
-	command := partition.EncodeInstall(r.restoreID, lastNumber, [][]byte{
-		partition.EncodeDeletionSweep(math.MaxUint64, keptIDs),
-		partition.EncodeDeletion([][]*labels.Matcher{{recording.NewStateMatcher()}}, math.MinInt64, math.MaxInt64),
-	})
+	commands := [][]byte{partition.EncodeDeletionSweep(math.MaxUint64, keptIDs)}
+	for _, listed := range r.backup.Tenants {
+		if owner, err := tenant.Parse(listed.Name); err != nil {
+			return ErrInvalid.Errorf("%w", err)
+		} else if owner == tenant.Anonymous || len(listed.Rules) > 0 {
+			commands = append(commands, partition.EncodeDeletion(owner.QualifyMatchers([][]*labels.Matcher{{recording.NewStateMatcher()}}), math.MinInt64, math.MaxInt64))
+		}
+	}
+	command := partition.EncodeInstall(r.restoreID, lastNumber, commands)
 	return r.visitPartitions(ctx, func(ctx context.Context, id int) error {
 		defer r.progress.Done.Add(1)
 		if !r.states[id].IsEmpty {

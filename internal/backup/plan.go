@@ -71,7 +71,7 @@ func (s *Service) serveBegin(w http.ResponseWriter, r *http.Request, _ *budget.R
 func (s *Service) registerSources(ctx context.Context, sources map[string]string) error {
 	for _, added := range slices.Sorted(maps.Keys(sources)) {
 		key := sourceKeyPrefix + added
-		if !isAnonymous(ctx) {
+		if tenant.FromContext(ctx) != tenant.Anonymous {
 			key = sourceKeyPrefix + tenant.FromContext(ctx).String() + "/" + added
 		}
 		for known, _ := s.config.Coordinator.GetDocument(key); string(known) != sources[added]; known, _ = s.config.Coordinator.GetDocument(key) {

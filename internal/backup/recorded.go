@@ -31,6 +31,8 @@ const (
 
 var errPointsUnavailable = errors.New("the node cannot compute the recorded points")
 
+func (f File) isRecorded() bool { return filepath.Base(f.Name) == recordedFileName }
+
 // serveRecorded streams the points of recording rules that queries show at an epoch but
 // that are not stored yet. It returns the end of the response:
 //

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -145,60 +146,59 @@ func hashRestoreID(texts ...string) int64 {
 }
 
 func (s *targetSession) restoreBackup(ctx context.Context, backup *repository.Manifest) (result Result, err error) {
-	// getPages returns those of a tenant, as yet without files.
-	getPages := func(name string) (pageSet, *repository.File) {
-		pages, index := pageSet{Watermark: backup.Watermark, LabelSettings: backup.LabelSettings, Rules: []byte("{}")}, slices.IndexFunc(backup.Tenants, func(t repository.Tenant) bool { return t.Name == name })
-		if index < 0 {
-			return pages, nil
+	selected, anonymous, states := s.client.Tenant, tenant.Anonymous.String(), ruleStates{}
+	// newRun returns that of a tenant, as yet without files.
+	newRun := func(name string, rules json.RawMessage, restoreID int64) *sampleRun {
+		if len(rules) == 0 {
+			rules = []byte("{}")
 		}
-		if rules := backup.Tenants[index].Rules; len(rules) > 0 {
-			pages.Rules = rules
-		}
-		return pages, backup.Tenants[index].Recorded
+		return s.newSampleRun(name, restoreID, "", pageSet{Watermark: backup.Watermark, LabelSettings: backup.LabelSettings, Rules: rules})
 	}
-	selected, anonymous := s.client.Tenant, tenant.Anonymous.String()
-	pages, recorded := getPages(anonymous)
-	first := s.newSampleRun(anonymous, hashRestoreID(backup.ID, selected), "", pages)
-	state, err := decodeRules(pages.Rules)
-	if err != nil {
-		return result, err
-	} else if first.epoch, first.plan, err = first.fetchPlan(ctx); err != nil {
+	// runs starts with that of tenant.Anonymous, and has those of the selected tenants with rules.
+	runs := []*sampleRun{newRun(anonymous, nil, hashRestoreID(backup.ID, selected))}
+	for _, listed := range backup.Tenants {
+		if states[listed.Name], err = decodeRules(listed.Rules); err != nil {
+			return result, err
+		} else if run := newRun(listed.Name, listed.Rules, runs[0].options.restoreID); listed.Name == anonymous {
+			runs[0] = run
+		} else if len(listed.Rules) > 0 && (selected == "" || selected == listed.Name) {
+			runs = append(runs, run)
+		}
+	}
+	first := runs[0]
+	if first.epoch, first.plan, err = first.fetchPlan(ctx); err != nil {
 		return result, err
 	}
 	result = describeBackup(backup)
-	if result.TransferredBytes, err = s.installBackup(ctx, backup, first); err != nil {
+	if result.TransferredBytes, err = s.installBackup(ctx, backup, runs); err != nil {
 		return result, err
 	}
 	result.InstalledCount, result.SampleCount = len(first.installed), 0
 	for id := range first.installed {
 		result.SampleCount += backup.Partitions[id].SampleCount
 	}
+	if selected != "" && selected != anonymous {
+		runs = runs[1:]
+	}
 	err = withWorkDirectory(s.options.TempDirectory, first.epoch.ClusterID, first.options.restoreID, func(directory string) error {
-		c := &converter{targetSession: s, backup: backup, workDirectory: directory, selectedTenant: selected, deletions: state.Deletions}
+		c := &converter{targetSession: s, backup: backup, workDirectory: directory, selectedTenant: selected, states: states}
 		defer func() { result.TransferredBytes += c.downloadedBytes.Load() }()
 		converted, err := c.convertPartitions(ctx, first.installed)
 		if err != nil {
 			return err
-		} else if selected != "" && converted[selected] == nil {
+		}
+		for _, name := range slices.Sorted(maps.Keys(converted)) {
+			if !slices.ContainsFunc(runs, func(run *sampleRun) bool { return run.getTenantName() == name }) {
+				runs = append(runs, newRun(name, nil, first.options.restoreID))
+			}
+		}
+		if selected != "" && converted[selected] == nil && len(states[selected].Namespaces) == 0 {
 			return fmt.Errorf("backup %s has no tenant %q", backup.ID, selected)
 		}
-		var runs []*sampleRun
-		if first.directory = directory; selected == "" || selected == anonymous {
-			if recorded != nil && !first.isAdopted {
-				file, err := c.downloadRecorded(ctx, *recorded)
-				if first.manifest.Files = []File{file}; err != nil {
-					return err
-				}
-			}
-			first.manifest.addPages(cmp.Or(converted[anonymous], new(pageSet)))
-			runs = append(runs, first)
-		}
-		delete(converted, anonymous)
-		for _, name := range slices.Sorted(maps.Keys(converted)) {
-			pages, _ := getPages(name)
-			runs = append(runs, s.newSampleRun(name, first.options.restoreID, directory, *pages.addPages(converted[name])))
-		}
 		for _, run := range runs {
+			if err := c.addFiles(ctx, run, converted); err != nil {
+				return err
+			}
 			sampleCount, _ := sumFiles(run.manifest.listSampleFiles())
 			result.SampleCount += sampleCount
 		}
@@ -208,10 +208,31 @@ func (s *targetSession) restoreBackup(ctx context.Context, backup *repository.Ma
 	return result, err
 }
 
-// installBackup installs the checkpoints if the cluster allows it, and then makes run, that of tenant.Anonymous, cover them.
-func (s *targetSession) installBackup(ctx context.Context, backup *repository.Manifest, run *sampleRun) (downloadedBytes int64, err error) {
+// addFiles gives run the converted pages of its tenant and, unless the cluster has adopted its rules, its unstored recorded points.
+func (c *converter) addFiles(ctx context.Context, run *sampleRun, converted convertedPartition) error {
+	run.directory = c.workDirectory
+	for _, listed := range c.backup.Tenants {
+		if listed.Name != run.getTenantName() || listed.Recorded == nil || run.isAdopted {
+			continue
+		}
+		owner, err := tenant.Parse(listed.Name)
+		if err != nil {
+			return ErrInvalid.Errorf("%w", err)
+		}
+		file, err := c.downloadRecorded(ctx, owner, *listed.Recorded)
+		if run.manifest.Files = []File{file}; err != nil {
+			return err
+		}
+	}
+	run.manifest.addPages(cmp.Or(converted[run.getTenantName()], new(pageSet)))
+	return nil
+}
+
+// installBackup installs the checkpoints if the cluster allows it, and then makes runs cover them. The first is that of tenant.Anonymous.
+func (s *targetSession) installBackup(ctx context.Context, backup *repository.Manifest, runs []*sampleRun) (downloadedBytes int64, err error) {
+	run := runs[0]
 	// A later restore of the same backup has another ID, so it does not take the installed partitions for complete.
-	install, last := &installRun{targetSession: s, backup: backup, restoreID: hashRestoreID(backup.ID)}, findLastBarrier(backup)
+	install := &installRun{targetSession: s, backup: backup, restoreID: hashRestoreID(backup.ID)}
 	unfinishedIDs := run.plan.UnfinishedIDs
 	isResumed := slices.Contains(unfinishedIDs, install.restoreID)
 	if epoch := run.epoch; s.client.Tenant != "" || epoch.ClusterVersion < max(backup.ClusterVersion, topology.ClusterVersion5) || epoch.Watermark != 0 && len(unfinishedIDs) == 0 ||
@@ -232,29 +253,42 @@ func (s *targetSession) installBackup(ctx context.Context, backup *repository.Ma
 	} else if err := install.inheritFiles(ctx, unfinishedIDs); err != nil {
 		return 0, err
 	}
-	run.options.restoreID = install.restoreID
-	if err := run.beginRestore(ctx, describeBackup(backup).NewestTime); err != nil {
-		return 0, err
-	}
-	// Only a cluster without a watermark begins an install, and such a cluster adopts any rules.
-	run.isAdopted = run.isAdopted || len(install.listInstalled()) > 0 && len(run.request.Source.Definitions) > 0
 	var keptDeletions []recording.Deletion
-	if run.keepsDeletionsPending() {
-		keptDeletions = run.request.Source.Deletions
+	for index, run := range runs {
+		if run.options.restoreID = install.restoreID; index > 0 {
+			run.epoch, run.plan, err = run.fetchPlan(ctx)
+		}
+		if err != nil {
+			return 0, err
+		} else if err := run.beginRestore(ctx, describeBackup(backup).NewestTime); err != nil {
+			return 0, err
+		}
+		// Only a cluster without a watermark begins an install, and such a cluster adopts any rules.
+		run.isAdopted = run.isAdopted || len(install.listInstalled()) > 0 && len(run.request.Source.Definitions) > 0
+		if run.keepsDeletionsPending() {
+			keptDeletions = append(keptDeletions, run.request.Source.Deletions...)
+		}
 	}
 	if err := install.installPartitions(ctx, keptDeletions); err != nil {
 		return 0, err
 	}
-	run.installed, run.maxProgress = install.listInstalled(), last.Watermark+max(run.epoch.Lateness, topology.MaxLateness)/2
-	for id := range run.installed {
-		extent := backup.Partitions[id].Extent
-		run.oldestTime, run.minWatermark = min(run.oldestTime, extent.OldestTime), last.Watermark
-		// A fast producer must not take the watermark so far that the others cannot resume where the backup ends.
-		if run.newestTime = max(run.newestTime, last.Watermark); extent.NewestTime <= run.maxProgress || last.Watermark == 0 {
-			run.newestTime = max(run.newestTime, extent.NewestTime)
-		}
+	for _, run := range runs {
+		run.coverInstalled(backup, install.listInstalled())
 	}
 	return install.downloadedBytes.Load(), nil
+}
+
+func (r *sampleRun) coverInstalled(backup *repository.Manifest, installed map[int]bool) {
+	last := findLastBarrier(backup)
+	r.installed, r.maxProgress = installed, last.Watermark+max(r.epoch.Lateness, topology.MaxLateness)/2
+	for id := range installed {
+		extent := backup.Partitions[id].Extent
+		r.oldestTime, r.minWatermark = min(r.oldestTime, extent.OldestTime), last.Watermark
+		// A fast producer must not take the watermark so far that the others cannot resume where the backup ends.
+		if r.newestTime = max(r.newestTime, last.Watermark); extent.NewestTime <= r.maxProgress || last.Watermark == 0 {
+			r.newestTime = max(r.newestTime, extent.NewestTime)
+		}
+	}
 }
 
 // withWorkDirectory calls run with a private directory, which stays after an error that the next run can continue from.

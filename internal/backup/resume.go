@@ -54,7 +54,7 @@ func findResumeTime(directory string, files []File, minTime, lateness int64) (in
 	}
 	for _, file := range files {
 		// The slice before minTime gives the intervals.
-		if file.Name == recordedFileName || file.NewestTime < minTime-sliceWidth {
+		if file.isRecorded() || file.NewestTime < minTime-sliceWidth {
 			continue
 		}
 		if err := readSeries(directory, file, scanSeries); err != nil {
@@ -66,7 +66,7 @@ func findResumeTime(directory string, files []File, minTime, lateness int64) (in
 		return nil
 	}
 	// No sender continues a recorded series.
-	if index := slices.IndexFunc(files, func(file File) bool { return file.Name == recordedFileName }); index >= 0 {
+	if index := slices.IndexFunc(files, File.isRecorded); index >= 0 {
 		if err := readSeries(directory, files[index], removeSeries); err != nil {
 			return 0, err
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -44,34 +45,50 @@ type sampleRun struct {
 }
 
 func (s *session) newSampleRun(tenantName string, restoreID int64, directory string, pages pageSet) *sampleRun {
-	run := &sampleRun{session: session{s.client, directory, s.progress}, manifest: pages, options: restoreOptions{restoreID: restoreID}, oldestTime: math.MaxInt64, newestTime: math.MinInt64}
-	if run.client.Tenant = tenantName; tenantName == tenant.Anonymous.String() {
-		run.client.Tenant = ""
-	}
+	run := &sampleRun{session: s.withTenant(tenantName), manifest: pages, options: restoreOptions{restoreID: restoreID}, oldestTime: math.MaxInt64, newestTime: math.MinInt64}
+	run.directory = directory
 	return run
 }
 
+// withTenant sends no header for tenant.Anonymous, since the cluster may ignore it.
+func (s *session) withTenant(name string) session {
+	changed := *s
+	if changed.client.Tenant = name; name == tenant.Anonymous.String() {
+		changed.client.Tenant = ""
+	}
+	return changed
+}
+
+func (s *session) getTenantName() string { return cmp.Or(s.client.Tenant, tenant.Anonymous.String()) }
+
 // restoreSamples saves the samples of runs, and waits until they can be queried. If the cluster refuses some, it saves the others and returns ErrSamplesRefused.
 func restoreSamples(ctx context.Context, workDirectory string, runs []*sampleRun) (warning string, err error) {
-	var refusal error
 	// No run sends before all are checked, and none moves the watermark before all have sent.
-	for _, step := range []func(*sampleRun) error{
-		func(r *sampleRun) error { return r.checkSamples(ctx) },
-		func(r *sampleRun) error { return r.sendSamples(ctx, workDirectory) },
-		func(r *sampleRun) error {
-			added, err := r.finishRestore(ctx)
-			if warning = cmp.Or(warning, added); errors.Is(err, ErrSamplesRefused) {
-				r.refusal, err = cmp.Or(r.refusal, err), nil
-			}
-			refusal = cmp.Or(refusal, r.refusal)
-			return err
-		},
-	} {
+	for _, step := range []func(*sampleRun, context.Context) error{(*sampleRun).checkSamples, (*sampleRun).announceSamples} {
 		for _, run := range runs {
-			if err := step(run); err != nil {
+			if err := step(run, ctx); err != nil {
 				return "", err
 			}
 		}
+	}
+	runs = slices.DeleteFunc(slices.Clone(runs), func(run *sampleRun) bool { return !run.hasBegun })
+	if err := sendPendingDeletions(ctx, runs); err != nil {
+		return "", err
+	}
+	for _, run := range runs {
+		if err := run.sendSeries(ctx, workDirectory); err != nil {
+			return "", err
+		}
+	}
+	var refusal error
+	for _, run := range slices.Backward(runs) { // The first, of tenant.Anonymous, tells the next run of an install that it is unfinished.
+		added, err := run.finishRestore(ctx)
+		if warning = cmp.Or(added, warning); errors.Is(err, ErrSamplesRefused) {
+			run.refusal = cmp.Or(run.refusal, err)
+		} else if err != nil {
+			return "", err
+		}
+		refusal = cmp.Or(run.refusal, refusal)
 	}
 	if refusal != nil {
 		return warning, fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", refusal)
@@ -140,23 +157,14 @@ func (r *sampleRun) listUninstalledPartitions(partitionCount int) (ids []int) {
 	return ids
 }
 
-func (r *sampleRun) sendSamples(ctx context.Context, workDirectory string) (err error) {
-	if err := r.sendMetadata(ctx); err != nil || !r.hasBegun && r.oldestTime == math.MaxInt64 {
+// announceSamples begins the run, unless it has neither samples nor groups of the ruler API.
+func (r *sampleRun) announceSamples(ctx context.Context) error {
+	if err := r.sendMetadata(ctx); err != nil || r.hasBegun {
 		return err
-	} else if !r.hasBegun {
-		if err := r.beginRestore(ctx, r.manifest.getNewestTime()); err != nil {
-			return err
-		}
-	}
-	if r.plan.Adoption.RestoreID == r.options.restoreID {
-		err = r.sendPendingDeletions(ctx, r.plan.Adoption.LastDeletionID)
-	} else if r.isAdopted {
-		err = r.sendPendingDeletions(ctx, 0)
-	}
-	if err != nil {
+	} else if state, err := decodeRules(r.manifest.Rules); err != nil || r.oldestTime == math.MaxInt64 && len(state.Namespaces) == 0 {
 		return err
 	}
-	return r.sendSeries(ctx, workDirectory)
+	return r.beginRestore(ctx, r.manifest.getNewestTime())
 }
 
 // sendMetadata omits it for a cluster of an earlier release, which gets it again from the senders.
@@ -173,37 +181,53 @@ func (r *sampleRun) sendMetadata(ctx context.Context) error {
 	return nil
 }
 
-// sendPendingDeletions makes each deletion after lastID pending when the cluster has exactly the samples that it selects.
-func (r *sampleRun) sendPendingDeletions(ctx context.Context, lastID uint64) error {
-	for index, deletion := range r.request.Source.Deletions {
-		var files []File
-		if index < len(r.manifest.PendingFiles) {
-			files = r.manifest.PendingFiles[index]
+// sendPendingDeletions sends those of all adopted runs by ascending ID, since a partition begins them only in that order.
+func sendPendingDeletions(ctx context.Context, runs []*sampleRun) error {
+	senders := map[uint64]func() error{}
+	for _, run := range runs {
+		for index := 0; run.keepsDeletionsPending() && index < len(run.request.Source.Deletions); index++ {
+			senders[run.request.Source.Deletions[index].ID] = func() error { return run.sendPendingDeletion(ctx, index) }
 		}
-		deletion.KeepsID = len(r.installed) > 0
-		deletion.NewestTime = pageSet{Files: files, Watermark: min(deletion.Watermark, deletion.MaxTime)}.getNewestTime()
-		deletion.UnconfirmedBy = r.options.restoreID
-		if deletion.ID > lastID {
-			if err := r.sendFiles(ctx, "restoring a pending deletion", files); err != nil {
-				return err
-			} else if _, err := r.sendBegin(ctx, beginRequest{Deletion: &deletion}); err != nil {
-				return err
-			}
-		}
-		if deletion.ID < lastID { // An interrupted run can have left lastID unconfirmed.
-			continue
-		} else if err := r.confirmDeletion(ctx, files); err != nil {
+	}
+	for _, id := range slices.Sorted(maps.Keys(senders)) {
+		if err := senders[id](); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// sendPendingDeletion makes a deletion pending when the cluster has exactly the samples that it selects, unless an earlier run has.
+func (r *sampleRun) sendPendingDeletion(ctx context.Context, index int) error {
+	var lastID uint64
+	if r.plan.Adoption.RestoreID == r.options.restoreID {
+		lastID = r.plan.Adoption.LastDeletionID
+	}
+	var files []File
+	if index < len(r.manifest.PendingFiles) {
+		files = r.manifest.PendingFiles[index]
+	}
+	deletion := r.request.Source.Deletions[index]
+	deletion.KeepsID = len(r.installed) > 0
+	deletion.NewestTime = pageSet{Files: files, Watermark: min(deletion.Watermark, deletion.MaxTime)}.getNewestTime()
+	deletion.UnconfirmedBy = r.options.restoreID
+	if deletion.ID < lastID { // An interrupted run can have left lastID unconfirmed.
+		return nil
+	} else if deletion.ID > lastID {
+		if err := r.sendFiles(ctx, "restoring a pending deletion", files); err != nil {
+			return err
+		} else if _, err := r.sendBegin(ctx, beginRequest{Deletion: &deletion}); err != nil {
+			return err
+		}
+	}
+	return r.confirmDeletion(ctx, files)
+}
+
 // sendSeries restores the samples that no pending deletion selects, and their sender state.
 func (r *sampleRun) sendSeries(ctx context.Context, workDirectory string) error {
 	files, omitted := r.manifest.Files, r.request.Source.DeletedPoints
 	if r.isAdopted {
-		files, omitted = slices.DeleteFunc(slices.Clone(files), func(file File) bool { return file.Name == recordedFileName }), nil
+		files, omitted = slices.DeleteFunc(slices.Clone(files), File.isRecorded), nil
 	}
 	if err := r.sendSenderStates(ctx, partition.Identities); err != nil {
 		return err
@@ -260,7 +284,7 @@ func (r *sampleRun) sendFilesExcept(ctx context.Context, files []File, omittedRa
 	for _, options.isUnstored = range []bool{true, false} {
 		refusal, err := r.sendPages(ctx, options, func(send func([]byte) error) (err error) {
 			for _, file := range files {
-				if err != nil || (file.Name == recordedFileName) != options.isUnstored {
+				if err != nil || file.isRecorded() != options.isUnstored {
 					continue
 				}
 				err = readPages(r.directory, file, func(page []byte) error {
@@ -282,9 +306,7 @@ func (r *sampleRun) sendFilesExcept(ctx context.Context, files []File, omittedRa
 
 // finishRestore waits for the watermark, and checks that the oldest samples have not expired.
 func (r *sampleRun) finishRestore(ctx context.Context) (warning string, err error) {
-	if !r.hasBegun {
-		return "", nil
-	} else if r.minWatermark != 0 {
+	if r.minWatermark != 0 {
 		if err := r.sendUpdate(ctx, clusterUpdate{MinWatermark: r.minWatermark}); err != nil {
 			return "", err
 		}

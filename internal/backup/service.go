@@ -14,6 +14,7 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -31,6 +32,7 @@ import (
 	"panedb/internal/rules/recording"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -85,11 +87,17 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
-// Rules is implemented by *rules.Service.
+// Tenants is implemented by *tenancy.Service.
+type Tenants interface {
+	ListTenants() []tenant.ID
+	RegisterTenant(context.Context, tenant.ID) error
+}
+
+// Rules is implemented by *ruler.Ruler. Its methods with a context act on the tenant of that, except OpenBackup.
 type Rules interface {
 	GetRuleSet() *ruleset.Set
 	VisitUnstoredPoints(context.Context, topology.Published, func([]summary.Series) error) error
-	OpenBackup(context.Context) (topology.Published, recording.BackupState, error)
+	OpenBackup(context.Context) (topology.Published, map[tenant.ID]recording.BackupState, error)
 	PlanImport(context.Context) (recording.ImportPlan, error)
 	BeginRestore(context.Context, recording.Restore) (isAdopted bool, err error)
 	RestoreDeletion(context.Context, recording.Deletion) error
@@ -126,11 +134,19 @@ type epochInfo struct {
 	// Rules is a recording.BackupState.
 	Rules         json.RawMessage `json:"rules,omitempty"`
 	ReplicaLabels []string        `json:"replicaLabels,omitempty"`
+	// TenantRules is Rules for the other tenants than tenant.Anonymous that have a rule set, by name.
+	TenantRules map[string]json.RawMessage `json:"tenantRules,omitempty"`
+}
+
+// listRules returns Rules and TenantRules, by the name of the tenant.
+func (e epochInfo) listRules() map[string]json.RawMessage {
+	all := map[string]json.RawMessage{tenant.Anonymous.String(): e.Rules}
+	maps.Copy(all, e.TenantRules)
+	return all
 }
 
 // Register serves the endpoints on server and the peer method on config.Transport.
 func Register(server *api.Server, config Config) *Service {
-	config.Rules = tenantRules{config.Rules}
 	s := &Service{
 		config: config, memory: config.Memory.NewAccount("backup", budget.ClassRead),
 		exportSlots: make(chan struct{}, maxConcurrentPages), restoreSlots: make(chan struct{}, maxConcurrentPages),
@@ -161,8 +177,8 @@ func Register(server *api.Server, config Config) *Service {
 			_, _ = w.Write(reply) // A write fails only if the client has gone.
 		}))
 	}
-	handleBytes(api.Admin, "GET "+exportPath, s.serveExport)
-	handleBytes(api.Admin, "GET "+recordedPath, s.serveRecorded)
+	handleBytes(api.TenantAdmin, "GET "+exportPath, s.serveExport)
+	handleBytes(api.TenantAdmin, "GET "+recordedPath, s.serveRecorded)
 	handleBytes(api.TenantAdmin, "POST "+beginPath, s.serveBegin)
 	handleBytes(api.TenantAdmin, "POST "+restorePath, s.serveRestore)
 	handleBytes(api.Admin, "POST "+updatePath, s.serveUpdate)
@@ -179,27 +195,30 @@ func (s *Service) openEpoch(r *http.Request) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), requestTimeout/2)
 	defer cancel()
-	var encodedState json.RawMessage
+	tenantRules := map[string]json.RawMessage{}
 	published, err := s.config.Coordinator.WaitEpoch(ctx, minWatermark)
 	if err == nil && r.Form.Has("rules") {
-		var state recording.BackupState
-		published, state, err = s.config.Rules.OpenBackup(ctx)
-		encodedState, _ = json.Marshal(state) // Strings, integers and their containers always marshal.
+		var states map[tenant.ID]recording.BackupState
+		published, states, err = s.config.Rules.OpenBackup(ctx)
+		for id, state := range states {
+			tenantRules[id.String()], _ = json.Marshal(state) // Strings, integers and their containers always marshal.
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	cluster := s.config.Coordinator.Map()
+	cluster, encodedState := s.config.Coordinator.Map(), tenantRules[tenant.Anonymous.String()]
+	delete(tenantRules, tenant.Anonymous.String())
 	return epochInfo{
 		published.Number, published.Watermark, len(cluster.Partitions), published.GetLateness(), s.config.Coordinator.ClusterID(),
 		cluster.ClusterVersion, s.config.Coordinator.GetClusterTime().UnixMilli(), s.config.Ingest.HashLabelSettings(), s.config.Coordinator.CountRemovedNodes(),
-		true, encodedState, s.config.Coordinator.GetReplicaLabels(),
+		true, encodedState, s.config.Coordinator.GetReplicaLabels(), tenantRules,
 	}, nil
 }
 
 // serveExport reads at the given epoch or, if that is 0, at the published one.
 func (s *Service) serveExport(_ http.ResponseWriter, r *http.Request, _ *budget.Reservation) ([]byte, error) {
-	var request exportRequest
+	request := exportRequest{tenant: tenant.FromContext(r.Context())}
 	var partitionID, epochNumber, firstID int64
 	err := parseIntegers(r.URL.Query(), map[string]*int64{
 		"partition": &partitionID, "epoch": &epochNumber, "first_id": &firstID, "min_time": &request.minTime, "max_time": &request.maxTime,

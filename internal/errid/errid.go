@@ -29,6 +29,7 @@ const (
 	Timeout                 // 503: the deadline passed
 	Canceled                // 499: the caller went away
 	Denied                  // 401: the token is missing or wrong
+	NotFound                // 404: the request names an object that does not exist
 )
 
 // ID is the stable name of one cause of refusal, in kebab case. It implements

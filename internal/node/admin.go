@@ -41,7 +41,7 @@ func (n *Node) handleInit() {
 
 func (n *Node) handleClusterEndpoints() {
 	n.server.HandleData(api.ClusterRead, "GET "+StatusPath, func(r *http.Request) (any, error) {
-		return Status{n.coordinator.Status(r.Context()), n.listOperations(r.Context()), n.backups.GetStatus()}, nil
+		return Status{n.coordinator.Status(r.Context()), n.rules.ListOperations(r.Context()), n.backups.GetStatus()}, nil
 	})
 	n.server.HandleData(api.Read, "GET "+LaggingPath, func(r *http.Request) (any, error) {
 		return n.coordinator.ListLaggingProducers(r.Context(), tenant.FromContext(r.Context()), maxListedProducers)

@@ -20,7 +20,7 @@ func (n *Node) getBackupDirectory() string {
 func (n *Node) startBackups() {
 	n.backups = backup.Register(n.server, backup.Config{
 		Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions, Ingest: n.ingest, Rules: n.rules, Tenants: n.tenants,
-		IsRestoring: func() bool { return len(n.rules.ListOperations().Restores) > 0 },
+		IsRestoring: func() bool { return len(n.rules.ListOperations(context.Background()).Restores) > 0 },
 		Directory:   n.getBackupDirectory(), Schedule: n.config.BackupSchedule,
 		Memory: n.memory, MemoryLimit: n.config.MemoryLimit, Logger: n.config.Logger, Registerer: n.registry,
 	})

@@ -30,7 +30,7 @@ import (
 	"panedb/internal/querylog"
 	"panedb/internal/rpc"
 	"panedb/internal/rpc/rawsocket"
-	"panedb/internal/rules"
+	"panedb/internal/rules/ruler"
 	"panedb/internal/store"
 	"panedb/internal/summary"
 	"panedb/internal/tenancy"
@@ -79,7 +79,7 @@ type Node struct {
 	summaries   *summary.Service
 	engine      *query.Engine
 	ingest      *ingest.Service
-	rules       *rules.Service
+	rules       *ruler.Ruler
 	placement   *placement.Service
 	handover    *handover.Service
 	backups     *backup.Service
@@ -137,12 +137,11 @@ func (n *Node) start(ctx context.Context) error {
 	n.startPlacement()
 	n.startHandover()
 	n.startWritePath()
-	n.rules.Deleter = n.ingest
 	n.startRules(ruleHangups)
 	n.startTenants(tenantHangups)
 	n.handleClusterEndpoints()
 	n.startBackups()
-	n.server.HandleDeletion(n.deleteSeries, n.forwardDeletion)
+	n.server.HandleDeletion(n.rules.DeleteSeries, n.forwardDeletion)
 	cardinality.Register(n.server, cardinality.Config{Coordinator: n.coordinator, Transport: n.transport, Partitions: n.partitions})
 	n.server.HandleQueryLog(querylog.NewService(queryLog, n.coordinator, n.transport))
 	n.handleProfiles()

@@ -43,19 +43,20 @@ func (n *Node) startReadPath() error {
 	if err := n.createRules(); err != nil {
 		return err
 	}
+	sources := n.rules.GetSources(tenant.Anonymous)
 	n.engine = query.NewEngine(query.Config{
 		Tenant:            tenant.Anonymous,
 		Epochs:            n.coordinator,
 		GetClusterTime:    n.coordinator.GetClusterTime,
 		GetClusterVersion: func() topology.ClusterVersion { return n.coordinator.Map().ClusterVersion },
 		IsHistoryEnding:   n.coordinator.IsHistoryEnding,
-		Summaries:         n.rules.GetCatalog(),
+		Summaries:         sources.Summaries,
 		GetDeltaIndex:     func() topology.DeltaIndex { return topology.ReadDeltaIndex(n.coordinator) },
-		DescribeCoverage:  n.rules.DescribeCoverage,
-		GetTenantSources:  func(tenant.ID) query.TenantSources { return query.TenantSources{Summaries: n.summaries} },
+		DescribeCoverage:  sources.DescribeCoverage,
+		GetTenantSources:  n.rules.GetSources,
 		RestrictCoverage:  n.tenants.RestrictCoverage,
 		Forwarder:         n.summaries,
-		Views:             n.rules.GetViews(),
+		Views:             sources.Views,
 		PartitionLabel:    n.coordinator.Map().PartitionLabel,
 		Budget:            n.memory,
 		Queue:             n.queue,
@@ -80,6 +81,7 @@ func (n *Node) startReadPath() error {
 func (n *Node) advanceSummaries(ctx context.Context, epoch topology.Epoch) {
 	if n.started.Load() {
 		n.summaries.Advance(ctx, epoch)
+		n.rules.Advance(ctx, epoch)
 		n.engine.Advance(ctx, epoch)
 	}
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -13,6 +15,7 @@ import (
 	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/recording"
+	"panedb/internal/rules/ruler"
 	"panedb/internal/rules/ruleset"
 )
 
@@ -61,7 +64,7 @@ func (n *Node) createRules() (err error) {
 		return err
 	}
 	n.transport.Handle(partition.LegacyBehindMethod, n.partitions.HandleLegacyBehindCall)
-	n.rules, err = rules.New(rules.Config{
+	config := rules.Config{
 		Patterns:         n.config.RulePatterns,
 		AlertmanagerURLs: n.config.AlertmanagerURLs,
 		ExternalURL:      externalURL,
@@ -77,16 +80,33 @@ func (n *Node) createRules() (err error) {
 		Summaries:        n.summaries,
 		Logger:           n.config.Logger,
 		Registerer:       n.registry,
-	})
+	}
+	watch := &recording.Watch{SetList: n.partitions.WatchMetrics, GetTimes: n.coordinator.GetWatchedTimes}
+	n.rules, err = ruler.New(ruler.Config{Config: config, Tenants: n.tenants, Watch: watch, CoreCount: n.workerCount})
 	return err
 }
 
 // startRules evaluates the rules, and reloads them for each signal from hangups.
 func (n *Node) startRules(hangups <-chan os.Signal) {
-	n.rules.Watch = recording.Watch{SetList: n.partitions.WatchMetrics, GetTimes: n.coordinator.GetWatchedTimes}
-	n.rules.Start(n.engine, n.ingest, hangups)
+	n.rules.Connect(n.engine, n.ingest)
+	n.rules.Start(hangups)
 	n.addCloser(n.rules.Close)
-	n.server.HandleRules(tenantRules{n})
+	n.server.HandleRules(reloadingRules{n.rules, n})
+	n.server.HandleRuler(n.rules)
+}
+
+// reloadingRules implements api.Rules.
+type reloadingRules struct {
+	*ruler.Ruler
+	node *Node
+}
+
+// Reload loads the rule files and the runtime configuration. An error in one does not keep the other from loading.
+func (r reloadingRules) Reload(ctx context.Context) error {
+	if config := r.node.config; config.Tenants.ConfigFile != "" && len(config.RulePatterns) == 0 {
+		return r.node.tenants.Reload(ctx)
+	}
+	return errors.Join(r.node.tenants.Reload(ctx), r.Ruler.Reload(ctx))
 }
 
 // notifyHangups keeps SIGHUP from ending the process, also while the node starts.

@@ -2,20 +2,14 @@ package node
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"os"
-	"slices"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/api"
-	"panedb/internal/rules"
-	"panedb/internal/rules/recording"
 	"panedb/internal/tenancy"
 	"panedb/internal/tenant"
 )
@@ -107,7 +101,7 @@ func (n *Node) handleMetrics() {
 	tenantRegistry := prometheus.NewRegistry()
 	tenantRegistry.MustRegister(n.tenants)
 	shared := promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{})
-	all := promhttp.HandlerFor(prometheus.Gatherers{n.registry, tenantRegistry}, promhttp.HandlerOpts{})
+	all := promhttp.HandlerFor(prometheus.Gatherers{n.registry, tenantRegistry, n.rules}, promhttp.HandlerOpts{})
 	n.server.Handle(api.ClusterRead, "GET /metrics", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if tenant.ListFromContext(r.Context()) == nil {
 			all.ServeHTTP(w, r)
@@ -116,53 +110,3 @@ func (n *Node) handleMetrics() {
 		}
 	}))
 }
-
-// listOperations returns those of the rules, unless ctx names only tenants that have none.
-func (n *Node) listOperations(ctx context.Context) recording.Operations {
-	if ids := tenant.ListFromContext(ctx); ids != nil && !slices.Contains(ids, tenant.Anonymous) {
-		return recording.Operations{}
-	}
-	return n.rules.ListOperations()
-}
-
-// tenantRules implements api.Rules. Only tenant.Anonymous has rules.
-type tenantRules struct{ node *Node }
-
-func (t tenantRules) ListRules(ctx context.Context, filter rules.Filter) (rules.RuleList, error) {
-	if tenant.FromContext(ctx) != tenant.Anonymous {
-		return rules.RuleList{Groups: []rules.GroupStatus{}}, nil
-	}
-	return t.node.rules.ListRules(ctx, filter)
-}
-
-func (t tenantRules) ListAlerts(ctx context.Context) ([]rules.Alert, error) {
-	if tenant.FromContext(ctx) != tenant.Anonymous {
-		return []rules.Alert{}, nil
-	}
-	return t.node.rules.ListAlerts(ctx)
-}
-
-// Reload loads the rule files and the runtime configuration. An error in one does not keep the other from loading.
-func (t tenantRules) Reload(ctx context.Context) error {
-	if config := t.node.config; config.Tenants.ConfigFile != "" && len(config.RulePatterns) == 0 {
-		return t.node.tenants.Reload(ctx)
-	}
-	return errors.Join(t.node.tenants.Reload(ctx), t.node.rules.Reload(ctx))
-}
-
-// deleteSeries deletes samples of the tenant of ctx, and returns once every later query omits them.
-func (n *Node) deleteSeries(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64, isImmediate bool) error {
-	if tenant.FromContext(ctx) == tenant.Anonymous {
-		return n.rules.DeleteSeries(ctx, matcherSets, minTime, maxTime, isImmediate)
-	}
-	ctx, cancel := context.WithTimeout(ctx, deletionTimeout)
-	defer cancel()
-	err := n.ingest.DeleteSeries(ctx, matcherSets, minTime, maxTime)
-	if err == nil {
-		_, err = n.coordinator.WaitEpoch(ctx, 0)
-	}
-	return err
-}
-
-// deletionTimeout bounds a deletion that no rule can read.
-const deletionTimeout = time.Minute

@@ -28,11 +28,18 @@ import (
 	"panedb/internal/rules/recording"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
 // Config holds the settings and dependencies of a Service.
 type Config struct {
+	// Tenant defaults to tenant.Anonymous. Any other has no rule files.
+	Tenant tenant.ID
+	// GetTenantAlertmanagers and Ledger are those of alerting.Config.
+	GetTenantAlertmanagers func() []string
+	Ledger                 *alerting.Ledger
+
 	// Patterns are the globs of this node's rule files (--rules).
 	Patterns         []string
 	AlertmanagerURLs []string
@@ -74,7 +81,7 @@ type Service struct {
 // New loads this node's rule files and returns a Service that is not started.
 func New(config Config) (s *Service, err error) {
 	env := ruleeval.NewEnvironment(ruleeval.Config{
-		MemoryLimit: config.MemoryLimit, Budget: config.Budget, GetClusterTime: config.GetClusterTime,
+		Tenant: config.Tenant, MemoryLimit: config.MemoryLimit, Budget: config.Budget, GetClusterTime: config.GetClusterTime,
 		Cluster: config.Cluster, Summaries: config.Summaries, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	s = &Service{Service: recording.New(env), transport: config.Transport, fail: config.Fail, statusMemory: config.Budget.NewAccount("alert-lists", budget.ClassRead)}
@@ -85,23 +92,31 @@ func New(config Config) (s *Service, err error) {
 	s.alerts, err = alerting.New(env, alerting.Config{
 		AlertmanagerURLs: config.AlertmanagerURLs, ExternalURL: config.ExternalURL, HadRulesAtStart: s.loader.HadRulesAtStart(),
 		Recordings: s.Service, IsRestoring: s.IsRestoring, Transport: config.Transport, StateTable: config.StateTable,
+		GetTenantAlertmanagers: config.GetTenantAlertmanagers, Ledger: config.Ledger,
 	})
 	return s, err
 }
 
-// Start begins to evaluate rules with engine, and to save their output with
-// appender. It reloads the rule files for each signal from reloads.
-func (s *Service) Start(engine ruleeval.Engine, appender ruleeval.Appender, reloads <-chan os.Signal) {
-	s.Engine, s.Appender = engine, appender
-	s.transport.Handle(statusMethod, s.handleStatus)
-	s.transport.Handle(alerting.WrittenStepsMethod, s.alerts.HandleWrittenSteps)
-	s.StartLoops(s.publishAtStart, func(ctx context.Context) { s.loader.RunReloads(ctx, reloads) })
+// Start begins to evaluate rules with Engine, and to save their output with Appender.
+func (s *Service) Start() {
+	s.transport.Handle(ruleeval.QualifyKey(s.Config.Tenant, statusMethod), s.handleStatus)
+	s.transport.Handle(ruleeval.QualifyKey(s.Config.Tenant, alerting.WrittenStepsMethod), s.alerts.HandleWrittenSteps)
 	s.alerts.Start()
 	s.StartRecording()
 }
 
+// StartLoader publishes the rule files, and reloads them for each signal from reloads.
+func (s *Service) StartLoader(reloads <-chan os.Signal) {
+	s.StartLoops(s.publishAtStart, func(ctx context.Context) { s.loader.RunReloads(ctx, reloads) })
+}
+
+// UpdateNamespaces is ruleset.Loader.UpdateNamespaces.
+func (s *Service) UpdateNamespaces(ctx context.Context, change func(ruleset.Namespaces) error, checkSize func(currentBytes, nextBytes int) error) error {
+	return s.loader.UpdateNamespaces(ctx, change, checkSize)
+}
+
 // GetViews returns the views of the recording rules and of the series of alerts.
-func (s *Service) GetViews() query.Views {
+func (s *Service) GetViews() alertviews.Views {
 	return alertviews.Views{Views: s.Service.GetViews(), Environment: s.Environment}
 }
 
@@ -120,9 +135,8 @@ func (s *Service) publishAtStart(ctx context.Context) {
 func (s *Service) Reload(ctx context.Context) error { return s.loader.Reload(ctx) }
 
 // Close stops the Service. It resolves no alert: another node takes the rules over.
-func (s *Service) Close() error {
+func (s *Service) Close() {
 	s.Stop()
 	s.Tasks.Wait()
 	s.alerts.Close()
-	return nil
 }

@@ -106,7 +106,7 @@ func (s *Service) ListRules(ctx context.Context, filter Filter) (RuleList, error
 	if err := s.waitForRuleSet(ctx); err != nil {
 		return RuleList{}, err
 	}
-	_ = s.confirmRuleSet(ctx) // The list must be able to report an outage.
+	_ = s.ConfirmRuleSet(ctx) // The list must be able to report an outage.
 	return s.listInstalledRules(ctx, filter).selectPage(filter)
 }
 
@@ -145,8 +145,8 @@ func (s *Service) waitForRuleSet(ctx context.Context) error {
 	return nil
 }
 
-// confirmRuleSet returns once this node has the rules of the newest published epoch.
-func (s *Service) confirmRuleSet(ctx context.Context) error {
+// ConfirmRuleSet returns once this node has the rules of the newest published epoch.
+func (s *Service) ConfirmRuleSet(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, ruleSetTimeout)
 	defer cancel()
 	if _, err := s.Config.Cluster.ReadEpoch(ctx); err != nil {
@@ -158,7 +158,7 @@ func (s *Service) confirmRuleSet(ctx context.Context) error {
 // ListAlerts returns the pending and firing alerts of the whole cluster, or an
 // error if a node that evaluates alert rules does not answer.
 func (s *Service) ListAlerts(ctx context.Context) ([]ruleeval.Alert, error) {
-	if err := s.confirmRuleSet(ctx); err != nil {
+	if err := s.ConfirmRuleSet(ctx); err != nil {
 		return nil, err
 	}
 	alerts := []ruleeval.Alert{}
@@ -208,7 +208,7 @@ func (s *Service) collectStatus(ctx context.Context, cluster *topology.Map, ids 
 		replies[node] = reply
 		calls.Go(func() {
 			request, _ := json.Marshal(statusRequest{nodeIDs, excludeAlerts}) // Strings always marshal.
-			encoded, err := s.transport.Call(ctx, cluster.Nodes[node].PeerAddress, statusMethod, request)
+			encoded, err := s.transport.Call(ctx, cluster.Nodes[node].PeerAddress, ruleeval.QualifyKey(s.Config.Tenant, statusMethod), request)
 			if err != nil {
 				err = fmt.Errorf("node %d does not answer: %w", node, err)
 			} else if err = memory.Grow(alerting.StatusMemoryFactor * int64(len(encoded))); err != nil {

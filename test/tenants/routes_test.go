@@ -43,6 +43,9 @@ func TestNoRouteShowsAnotherTenant(t *testing.T) {
 			c.importText(fmt.Sprintf("# HELP %[1]s_metric %[1]s help\n%[1]s_metric{job=\"%[1]s\",%[1]s_label=\"x\"} 1 %d\n", word, end-age*scrapeInterval))
 		}
 	}
+	for _, name := range []string{"", "secret-tenant"} {
+		admin.withTenant(name).putGroup("team", "{name: main, rules: [{alert: secret_alert, expr: vector(2)}, {record: secret_sum, expr: sum(secret_metric)}]}")
+	}
 	// Fill the caches, the query log and the plan, until every kind of status has something to leak.
 	for _, name := range []string{"", "secret-tenant"} {
 		c := admin.withTenant(name)
@@ -67,7 +70,7 @@ func TestNoRouteShowsAnotherTenant(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(admin.getData("/debug/routes", nil)), &routes))
 	require.Greater(t, len(routes), 50)
 	for _, route := range routes {
-		method, path, _ := strings.Cut(strings.NewReplacer("{name}", "job", "{$}", "", "{name...}", "style.css").Replace(route.Pattern), " ")
+		method, path, _ := strings.Cut(strings.NewReplacer("{name}", "job", "{$}", "", "{name...}", "style.css", "{namespace}", "team", "{group}", "main").Replace(route.Pattern), " ")
 		send := func(name, token string) harness.Reply {
 			return admin.withTenant(name).withToken(token).sendUntilAvailable(method, path+"?"+form.Encode(), "")
 		}
@@ -79,7 +82,11 @@ func TestNoRouteShowsAnotherTenant(t *testing.T) {
 				assert.Equal(t, []int{401, 401}, []int{send(name, "read-a").Status, send(name, "write-a").Status}, "%s for %q", route.Pattern, name)
 			}
 			isReadable, isWritable := send("a", "read-a").Status != http.StatusUnauthorized, send("a", "write-a").Status != http.StatusUnauthorized
-			assert.True(t, isAdminRoute && !isReadable && !isWritable || !isAdminRoute && isReadable != isWritable, "%s takes read token: %t, write token: %t", route.Pattern, isReadable, isWritable)
+			if strings.HasPrefix(path, "/config/v1/rules") {
+				assert.Equal(t, []bool{method == http.MethodGet, true}, []bool{isReadable, isWritable}, route.Pattern)
+			} else {
+				assert.True(t, isAdminRoute && !isReadable && !isWritable || !isAdminRoute && isReadable != isWritable, "%s takes read token: %t, write token: %t", route.Pattern, isReadable, isWritable)
+			}
 		case clusterRoute.MatchString(route.Pattern):
 			assert.Equal(t, []int{401, 401}, []int{send("a", "read-a").Status, send("a", "write-a").Status}, route.Pattern)
 		default:

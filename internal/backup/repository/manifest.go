@@ -64,7 +64,7 @@ type Tenant struct {
 	Name string `json:"name"`
 	// Rules is a recording.BackupState.
 	Rules json.RawMessage `json:"rules,omitempty"`
-	// Definitions is the current alert and recording rules, as a list of ruleset.Definition.
+	// Definitions is the current rules of the rule files, as a list of ruleset.Definition. Rules has those of the ruler API.
 	Definitions json.RawMessage `json:"definitions,omitempty"`
 	// Recorded has pages of the recorded points that were not stored.
 	Recorded *File `json:"recorded,omitempty"`

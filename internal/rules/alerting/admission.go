@@ -6,6 +6,7 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/tenant"
 )
 
 // errAlertLimit reports a result with more alerts than the node has memory for.
@@ -74,6 +75,9 @@ func (s *Service) trimEndedAlerts(states []*alertRule) {
 type quota struct {
 	budget, share, total int
 	sizes                map[*alertRule]int
+	// tenants, unless it is nil, bounds the total of tenantID.
+	tenants  *tenantTotals
+	tenantID tenant.ID
 }
 
 func newQuota(budget int, states map[string]*alertRule, getSize func(ruleSizes) int) *quota {
@@ -87,11 +91,14 @@ func newQuota(budget int, states map[string]*alertRule, getSize func(ruleSizes) 
 func (q *quota) growTo(state *alertRule, size int) {
 	growth := max(0, size-q.sizes[state])
 	q.total, q.sizes[state] = q.total+growth, q.sizes[state]+growth
+	q.tenants.setTotal(q.tenantID, q.total)
 }
 
 func (q *quota) allowsSize(state *alertRule, size int) bool {
 	total := q.total + size - q.sizes[state]
-	if size <= max(q.share, q.sizes[state]) || total <= q.budget {
+	if size > q.sizes[state] && !q.tenants.allowsTotal(q.tenantID, total, q.budget) {
+		return false
+	} else if size <= max(q.share, q.sizes[state]) || total <= q.budget {
 		return true
 	} else if size > q.budget || total > 2*q.budget {
 		return false

@@ -93,10 +93,13 @@ func (r *alertRule) isFinished() bool {
 	return r.rule.Until != 0 && r.hasFinalStep && r.sizes.alertCount+len(r.segments)+len(r.outputs) == 0 && r.outbox.IsEmpty()
 }
 
+// getStateKey returns the key of a rule in the table, which all tenants share.
+func (s *Service) getStateKey(ruleID string) string { return s.Config.Tenant.QualifyName(ruleID) }
+
 // beginTransaction returns nil if the table has the present state, and this evaluator has written it.
 func (s *Service) beginTransaction(r *alertRule) *transaction {
 	r.mutex.Lock()
-	changes := partition.AlertTransaction{RuleID: r.rule.RuleID, BaseVersion: r.table.version}
+	changes := partition.AlertTransaction{RuleID: s.getStateKey(r.rule.RuleID), BaseVersion: r.table.version}
 	if !r.isFinished() {
 		r.table.transactionCount++
 		changes.Version = r.table.claim<<versionCountBits | r.table.transactionCount%(1<<versionCountBits)
@@ -153,7 +156,7 @@ func (s *Service) commitRule(ctx context.Context, state *alertRule, start time.T
 	}
 	pending := table.pending
 	for ; len(pending.commands) > 0; pending.commands = pending.commands[1:] {
-		isConflict, err := s.stateTable.ApplyCommand(ctx, state.rule.RuleID, pending.commands[0])
+		isConflict, err := s.stateTable.ApplyCommand(ctx, s.getStateKey(state.rule.RuleID), pending.commands[0])
 		if err != nil {
 			s.failTransaction(state, start, err)
 			return
@@ -197,7 +200,7 @@ func (s *Service) checkClaims(ctx context.Context, sources []notifier.Source) {
 		state.mutex.Unlock()
 		if isClaimed && table != nil {
 			checks.Go(func() {
-				if page, err := s.stateTable.ReadPage(ctx, id, afterAllKeys); err == nil && page.Version>>versionCountBits != table.claim {
+				if page, err := s.stateTable.ReadPage(ctx, s.getStateKey(id), afterAllKeys); err == nil && page.Version>>versionCountBits != table.claim {
 					state.isRetired.Store(true)
 				}
 			})

@@ -14,6 +14,7 @@ import (
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/waiting"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -76,7 +77,12 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	e.observeFaults()
 	e.outputQueue.observeWatermark(e.published.Watermark)
 	states := slices.Collect(maps.Values(e.assignAlertRules()))
-	e.tableMemory.Set(e.stateTable.CountLocalBytes())
+	if e.Config.Tenant == tenant.Anonymous { // The tables hold the rules of all tenants.
+		e.tableMemory.Set(e.stateTable.CountLocalBytes())
+	}
+	if len(states) == 0 {
+		e.ledger.removeTenant(e.Config.Tenant)
+	}
 	if published.Watermark == 0 {
 		for _, state := range states {
 			state.isKnownEmpty.Store(true)
@@ -147,6 +153,7 @@ func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) 
 	e.skipToNewestEpoch(ctx)
 	e.observeFaults()
 	admitted := newAdmission(e.alertBudget, *e.alertRules.Load())
+	admitted.joinLedger(e.ledger, e.Config.Tenant)
 	e.changeBacklog, e.outputBacklog = e.notifier.MeasureChanges(), e.measureOutputBacklog()
 	var mainRun *groupRun
 	for group, members := range e.listIdleGroups(states) {

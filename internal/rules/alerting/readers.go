@@ -187,7 +187,7 @@ func (s *Service) askWrittenSteps(ctx context.Context, cluster *topology.Map, ow
 		return s.describeWrittenSteps(request)
 	}
 	encoded, _ := json.Marshal(request) // Strings always marshal.
-	if encoded, err := s.transport.Call(ctx, cluster.Nodes[owner].PeerAddress, WrittenStepsMethod, encoded); err != nil || json.Unmarshal(encoded, &reply) != nil {
+	if encoded, err := s.transport.Call(ctx, cluster.Nodes[owner].PeerAddress, ruleeval.QualifyKey(s.Config.Tenant, WrittenStepsMethod), encoded); err != nil || json.Unmarshal(encoded, &reply) != nil {
 		return writtenStepsReply{}
 	}
 	return reply

@@ -77,7 +77,7 @@ func (e *evaluator) loadRules(ctx context.Context, states []*alertRule) (missing
 func (s *Service) loadRule(ctx context.Context, state *alertRule) error {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	page, err := alertstore.ReadRecords(ctx, s.stateTable, state.rule.RuleID)
+	page, err := alertstore.ReadRecords(ctx, s.stateTable, s.getStateKey(state.rule.RuleID))
 	if err != nil || page.Version == 0 {
 		return err
 	}

@@ -26,7 +26,7 @@ const stateRefreshInterval = 120_000
 func (e *evaluator) restoreFromSeries(ctx context.Context, state *alertRule, markers *ruleeval.SavedState) error {
 	rule := state.rule
 	through := max(min(markers.DeliveredThrough, markers.CompleteThrough), rule.Since)
-	selection := ruleeval.NewSelection(e.published, through-2*stateRefreshInterval,
+	selection := e.NewSelection(e.published, through-2*stateRefreshInterval,
 		ruleset.NewNameMatcher(ruleset.StateMetric), labels.MustNewMatcher(labels.MatchEqual, ruleeval.RuleLabel, rule.RuleID))
 	selection.MaxTime = through
 	allSeries, err := e.Config.Summaries.ReadSamples(ctx, e.published.Epoch, selection)

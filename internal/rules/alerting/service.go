@@ -1,6 +1,7 @@
 package alerting
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -31,6 +32,10 @@ type RecordingRules interface {
 // Config holds the settings and dependencies that only alert rules have.
 type Config struct {
 	AlertmanagerURLs []string
+	// GetTenantAlertmanagers is that of notifier.Config.
+	GetTenantAlertmanagers func() []string
+	// Ledger is shared by the Services of a node. It may be nil if there is only one.
+	Ledger *Ledger
 	// ExternalURL is the base of the links in alerts.
 	ExternalURL string
 	// MaxStartDelay is that of notifier.Config.
@@ -57,6 +62,7 @@ type Service struct {
 	externalURL     externalURL
 	hadRulesAtStart bool
 	alertBudget     int // the active alerts that fit Config.MemoryLimit
+	ledger          *Ledger
 	httpClient      *http.Client
 	notifier        *notifier.Notifier
 	metrics         *metrics
@@ -92,6 +98,7 @@ func New(env *ruleeval.Environment, config Config) (*Service, error) {
 		Environment: env, recordings: config.Recordings, stateTable: config.StateTable, hadRulesAtStart: config.HadRulesAtStart,
 		externalURL: externalURL{config.ExternalURL, parsedURL}, conditions: condition.NewReader(env, config.Recordings), isRestoring: config.IsRestoring, transport: config.Transport,
 		alertBudget: int(env.Config.MemoryLimit / memoryPerAlert),
+		ledger:      cmp.Or(config.Ledger, &Ledger{}),
 		httpClient:  notifier.NewHTTPClient(),
 		incomplete:  newAlertRule(IncompleteRule), dispatchRequests: make(chan struct{}, 1),
 		outputQueue:     outputQueue{isFilled: make(chan struct{}, 1), hasWritten: make(chan struct{}, 1)},

@@ -53,6 +53,7 @@ type expander struct {
 	cachedRowCount int
 	// queryCallCount counts the calls of the template function query.
 	queryCallCount  int
+	usage           templateUsage
 	annotationCache *budget.Cache[annotationKey, cachedAnnotation]
 }
 
@@ -132,6 +133,9 @@ func (e *expander) executeTemplate(key templateKey, data any, output *limitedOut
 	parsed, found := e.parsed[key]
 	if !found {
 		parsed.template, parsed.err = texttemplate.New("__alert_" + key.ruleName).Funcs(e.buildFunctions()).Option("missingkey=zero").Parse(templateVariables + key.text)
+		if parsed.err == nil {
+			countSteps(parsed.template)
+		}
 		if e.parsed == nil {
 			e.parsed = map[templateKey]parsedTemplate{}
 		}
@@ -140,6 +144,7 @@ func (e *expander) executeTemplate(key templateKey, data any, output *limitedOut
 	if parsed.err != nil {
 		return fmt.Errorf("error parsing template __alert_%s: %w", key.ruleName, parsed.err)
 	}
+	e.usage = templateUsage{}
 	if err := panics.Catch(func() error { return parsed.template.Execute(output, data) }); err != nil {
 		return fmt.Errorf("error executing template __alert_%s: %w", key.ruleName, err)
 	}
@@ -152,6 +157,7 @@ func (e *expander) buildFunctions() texttemplate.FuncMap {
 	field := reflect.ValueOf(template.NewTemplateExpander(e.ctx, "", "", nil, 0, e.runQuery, e.externalURL.parsed, nil)).Elem().FieldByName("funcMap")
 	functions := *(*texttemplate.FuncMap)(field.Addr().UnsafePointer())
 	functions["now"] = func() float64 { return float64(e.time) / 1000 }
+	e.usage.limitFunctions(functions)
 	return functions
 }
 

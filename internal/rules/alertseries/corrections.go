@@ -35,7 +35,7 @@ func ListCorrections(ctx context.Context, env *ruleeval.Environment, published t
 	newMatcher := func(name string, values []string) *labels.Matcher {
 		return rewrite.NewSetMatcher(labels.MatchRegexp, name, slices.Compact(slices.Sorted(slices.Values(values))))
 	}
-	selection := ruleeval.NewSelection(published, times.MinTime, nameMatcher, newMatcher(model.AlertNameLabel, names), newMatcher(model.InstanceLabel, instances))
+	selection := env.NewSelection(published, times.MinTime, nameMatcher, newMatcher(model.AlertNameLabel, names), newMatcher(model.InstanceLabel, instances))
 	selection.MaxTime = min(selection.MaxTime, times.MaxTime)
 	stored, err := env.Config.Summaries.ReadSamples(ctx, published.Epoch, selection)
 	if err != nil {

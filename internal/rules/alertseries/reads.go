@@ -40,7 +40,7 @@ func hasUnnamedSelector(text string) bool {
 
 // ReadMarkers returns the series of a metric by the ID of their rule.
 func ReadMarkers(ctx context.Context, env *ruleeval.Environment, published topology.Published, metric string, times ruleset.TimeRange) (map[string]summary.Series, error) {
-	selection := ruleeval.NewSelection(published, times.After+1, ruleset.NewNameMatcher(metric), labels.MustNewMatcher(labels.MatchEqual, model.InstanceLabel, ""))
+	selection := env.NewSelection(published, times.After+1, ruleset.NewNameMatcher(metric), labels.MustNewMatcher(labels.MatchEqual, model.InstanceLabel, ""))
 	selection.MaxTime = min(selection.MaxTime, times.Through)
 	allSeries, err := env.Config.Summaries.ReadSamples(ctx, published.Epoch, selection)
 	byRule := map[string]summary.Series{}

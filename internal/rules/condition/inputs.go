@@ -13,7 +13,6 @@ import (
 	"panedb/internal/operator/inputs"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
-	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -85,7 +84,7 @@ func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, r
 	for pending := slices.Collect(maps.Values(reads)); len(pending) > 0 && published.Watermark != 0; {
 		batch := gapBatch{published: published, template: inputs.ReportRequest{MinEndTime: minEndTime, MaxGroups: r.maxGroups}}
 		batch.addReads(pending)
-		reports, err := r.environment.Config.Summaries.ListGaps(ctx, published.Epoch, tenant.Anonymous, batch.requests)
+		reports, err := r.environment.Config.Summaries.ListGaps(ctx, published.Epoch, r.environment.Config.Tenant, batch.requests)
 		if err == nil {
 			pending, err = batch.acceptReports(reports, r.newRowEvaluator(ctx, published))
 		}

@@ -12,7 +12,6 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/operator/inputs"
 	"panedb/internal/rules/ruleset"
-	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -83,7 +82,7 @@ func (r *Reader) listChanges(ctx context.Context, published topology.Published, 
 			requests[i].MinTime = key.since.Watermark - published.GetLateness()
 		}
 	}
-	replies, err := r.environment.Config.Summaries.ListChanges(work.WithMeter(ctx, &r.ChangeWork), published.Epoch, tenant.Anonymous, requests)
+	replies, err := r.environment.Config.Summaries.ListChanges(work.WithMeter(ctx, &r.ChangeWork), published.Epoch, r.environment.Config.Tenant, requests)
 	changes := make(map[changeKey]metricChanges, len(replies))
 	for i, reply := range replies {
 		changes[keys[i]] = metricChanges{reply.All, newLabelIndex(reply.ByLabels)}

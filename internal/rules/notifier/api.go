@@ -55,6 +55,15 @@ func getTrueTime(rule *ruleset.Rule, stepTime, watermark int64) int64 {
 	return min(rule.GetReportedTime(stepTime).UnixMilli(), max(stepTime, watermark))
 }
 
+// buildLink takes a path with an optional query or fragment.
+func (n *Notifier) buildLink(path string) string {
+	if parsed, err := url.Parse(path); err == nil && n.config.Tenant != "" {
+		parsed.RawQuery = strings.TrimPrefix(parsed.RawQuery+"&tenant="+url.QueryEscape(n.config.Tenant), "&")
+		path = parsed.String()
+	}
+	return strings.TrimSuffix(n.config.ExternalURL, "/") + path
+}
+
 // encodeRequest returns the JSON of the first count alerts of batch: as many as fit maxRequestBytes, and at least one.
 func (n *Notifier) encodeRequest(ctx context.Context, batch []notification, maxAnnotationBytes int) (body []byte, count int) {
 	annotate, builder := n.config.NewAnnotator(ctx, maxAnnotationBytes), labels.NewBuilder(labels.EmptyLabels())
@@ -63,7 +72,7 @@ func (n *Notifier) encodeRequest(ctx context.Context, batch []notification, maxA
 		sent := &batch[count]
 		config := &sent.delivery.outbox.config
 		if count == 0 || sent.rule != batch[count-1].rule {
-			link = strings.TrimSuffix(n.config.ExternalURL, "/") + cmp.Or(config.LinkPath, strutil.TableLinkForExpression(sent.rule.Query))
+			link = n.buildLink(cmp.Or(config.LinkPath, strutil.TableLinkForExpression(sent.rule.Query)))
 		}
 		trueTimes := firingTimes{startsAt: getTrueTime(sent.rule, sent.FiredAt, watermark)}
 		if sent.isEnd() {

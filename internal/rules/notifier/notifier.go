@@ -29,6 +29,10 @@ type Annotator func(*ruleset.Rule, *Alert) labels.Labels
 type Config struct {
 	// AlertmanagerURLs defaults to those of the node that has loaded the rule set.
 	AlertmanagerURLs []string
+	// GetTenantAlertmanagers may be nil. Unless its result is empty, that replaces AlertmanagerURLs.
+	GetTenantAlertmanagers func() []string
+	// Tenant, unless it is empty, is named in each request and link.
+	Tenant string
 	// ExternalURL is the base of the links in alerts.
 	ExternalURL string
 	// AlertBudget is the number of active alerts that the node has memory for.
@@ -127,7 +131,13 @@ func (n *Notifier) findOutbox(ruleID string) *Outbox {
 
 // updateSenders starts a sender for each new Alertmanager, and stops those of the removed ones.
 func (n *Notifier) updateSenders() map[string]*sender {
-	addresses := n.config.AlertmanagerURLs
+	var addresses []string
+	if n.config.GetTenantAlertmanagers != nil {
+		addresses = n.config.GetTenantAlertmanagers()
+	}
+	if len(addresses) == 0 {
+		addresses = n.config.AlertmanagerURLs
+	}
 	if len(addresses) == 0 {
 		addresses = n.config.GetRuleSet().AlertmanagerURLs
 	}

@@ -19,6 +19,7 @@ import (
 
 	"panedb/internal/retry"
 	"panedb/internal/syncutil"
+	"panedb/internal/tenant"
 )
 
 const (
@@ -154,6 +155,9 @@ func (s *sender) postBody(ctx context.Context, body []byte) (status int, err err
 		return 0, err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	if name := s.notifier.config.Tenant; name != "" {
+		request.Header.Set(tenant.Header, name)
+	}
 	response, err := s.notifier.config.HTTPClient.Do(request)
 	if err != nil {
 		return 0, err

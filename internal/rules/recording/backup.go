@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -26,7 +27,9 @@ var ErrPointsOmitted = errors.New("the newest points of some recording rules are
 // BackupState is what determines the recorded points of an epoch, besides its samples. Backups hold it as JSON.
 type BackupState struct {
 	ruleset.RecordingRules
-	Names map[string]ruleset.RestoredName `json:"names,omitempty"`
+	// Namespaces holds the groups of the ruler API, which no file has.
+	Namespaces ruleset.Namespaces              `json:"namespaces,omitempty"`
+	Names      map[string]ruleset.RestoredName `json:"names,omitempty"`
 	// Deletions holds the pending ones, by ascending ID. DeletedPoints selects the recorded points that they remove.
 	Deletions     []Deletion    `json:"deletions,omitempty"`
 	DeletedPoints []SampleRange `json:"deletedPoints,omitempty"`
@@ -34,23 +37,41 @@ type BackupState struct {
 
 // OpenBackup returns an epoch that holds every sample acknowledged before the call, and its state.
 func (s *Service) OpenBackup(ctx context.Context) (topology.Published, BackupState, error) {
+	published, states, err := s.OpenTenantBackups(ctx, func() []*Service { return []*Service{s} })
+	return published, states[s.Config.Tenant], err
+}
+
+// OpenTenantBackups is OpenBackup for the tenants of listServices, at one epoch.
+func (s *Service) OpenTenantBackups(ctx context.Context, listServices func() []*Service) (topology.Published, map[tenant.ID]BackupState, error) {
+	getSets := func() map[*Service]*ruleset.Set {
+		sets := map[*Service]*ruleset.Set{}
+		for _, service := range listServices() {
+			sets[service] = service.GetRuleSet()
+		}
+		return sets
+	}
+	states := map[tenant.ID]BackupState{}
 	for {
-		set := s.GetRuleSet()
+		sets := getSets()
 		deletions, published, err := s.deletions.syncValue(ctx)
 		if err == nil && (s.needsRepair(deletions) || slices.ContainsFunc(deletions.Pending, Deletion.isInTransit)) {
 			_, err = s.advanceDeletions(ctx)
-		} else if err == nil && s.GetRuleSet() == set {
-			state, err := s.describeEpoch(ctx, published, set, deletions.Pending)
-			return published, state, err
+		} else if err == nil && maps.Equal(getSets(), sets) {
+			for service, set := range sets {
+				if id := service.Config.Tenant; err == nil {
+					states[id], err = service.describeEpoch(ctx, published, set, deletions.listPending(id))
+				}
+			}
+			return published, states, err
 		}
 		if err != nil {
-			return published, BackupState{}, err
+			return published, nil, err
 		}
 	}
 }
 
 func (s *Service) describeEpoch(ctx context.Context, published topology.Published, set *ruleset.Set, deletions []Deletion) (BackupState, error) {
-	state := BackupState{Deletions: deletions}
+	state := BackupState{Namespaces: set.Namespaces, Deletions: deletions}
 	if published.Watermark == 0 || len(set.Recordings) == 0 {
 		return state, nil
 	}
@@ -149,7 +170,7 @@ func (s *Service) getOldestBoundary(ctx context.Context, published topology.Publ
 func (s *Service) visitPointsOfName(ctx context.Context, published topology.Published, set *ruleset.Set, recorded *ruleset.Recording, through int64, visit func([]summary.Series) error) error {
 	after, err := s.getOldestBoundary(ctx, published, recorded)
 	for length := int64(maxStoreRange); err == nil && after < through; {
-		selection := summary.Selection{Tenant: tenant.Anonymous, MatcherSets: [][]*labels.Matcher{{ruleset.NewNameMatcher(recorded.Name)}}, MinTime: after + 1, MaxTime: min(after+length, through)}
+		selection := summary.Selection{Tenant: s.Config.Tenant, MatcherSets: [][]*labels.Matcher{{ruleset.NewNameMatcher(recorded.Name)}}, MinTime: after + 1, MaxTime: min(after+length, through)}
 		var points []summary.Series
 		if points, err = s.readUnstoredPoints(ctx, published, set, selection); err == nil && len(points) > 0 {
 			var stored []summary.Series

@@ -138,7 +138,7 @@ func (s *Service) getMarkers(ctx context.Context, published topology.Published) 
 
 func (s *Service) readMarkers(ctx context.Context, published topology.Published) (*recordingMarkers, error) {
 	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, markerMetrics)
-	set, selection := s.GetRuleSet(), ruleeval.NewSelection(published, published.GetSettledTime()-ruleset.MaxBacklog, names)
+	set, selection := s.GetRuleSet(), s.NewSelection(published, published.GetSettledTime()-ruleset.MaxBacklog, names)
 	var stored []summary.Series
 	for {
 		older, err := s.Config.Summaries.ReadSamples(ruleeval.WithReservedCapacity(ctx), published.Epoch, selection)

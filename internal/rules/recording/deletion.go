@@ -12,6 +12,7 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -41,7 +42,7 @@ func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matc
 	if err != nil {
 		return err
 	}
-	added := Deletion{MinTime: max(minTime, ruleset.AllTimes.After), MaxTime: min(maxTime, ruleset.AllTimes.Through), Watermark: published.Watermark, IsDue: isImmediate}
+	added := Deletion{Tenant: s.Config.Tenant.GetLabelValue(), MinTime: max(minTime, ruleset.AllTimes.After), MaxTime: min(maxTime, ruleset.AllTimes.Through), Watermark: published.Watermark, IsDue: isImmediate}
 	for _, matchers := range matcherSets {
 		added.Selectors = append(added.Selectors, ruleset.FormatSelector(matchers))
 	}
@@ -69,7 +70,7 @@ func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matc
 }
 
 func (s *Service) deleteDirectly(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
-	if err := s.Deleter.DeleteSeries(ctx, matcherSets, minTime, maxTime); err != nil {
+	if err := s.Deleter.DeleteSeries(s.WithTenant(ctx), matcherSets, minTime, maxTime); err != nil {
 		return err
 	} else if _, err := s.Config.Cluster.WaitEpoch(ctx, 0); err != nil {
 		return newUnconfirmedError(err)
@@ -128,8 +129,9 @@ func (s *Service) continueDeletions(ctx context.Context, published topology.Publ
 		if pending.isInTransit() || published.GetSettledTime() < min(pending.Watermark, pending.MaxTime) {
 			return pending.isInTransit()
 		}
-		reach, err := s.findReach(ctx, published, pending)
-		return s.becomesStorable(published, pending) || err == nil && pending.UnconfirmedBy == 0 && !reach.hasAwaitedRules()
+		owner := s.findOwner(pending)
+		reach, err := owner.findReach(ctx, published, pending)
+		return owner.becomesStorable(published, pending) || err == nil && pending.UnconfirmedBy == 0 && !reach.hasAwaitedRules()
 	}
 	for hasAdvanced := needsRepair || slices.ContainsFunc(s.deletions.getValue().Pending, canAdvance); hasAdvanced; {
 		var err error
@@ -143,7 +145,15 @@ func (s *Service) becomesStorable(published topology.Published, pending Deletion
 	return pending.HeldUntil == 0 && pending.Watermark <= min(published.GetSettledTime(), s.getStoreLimit(published))
 }
 
-// advanceDeletions takes each pending deletion one state further, if it can.
+// findOwner returns the Service of the tenant of a deletion.
+func (s *Service) findOwner(pending Deletion) *Service {
+	if pending.Tenant == s.Config.Tenant.GetLabelValue() {
+		return s
+	}
+	return s.GetTenantService(tenant.FromLabelValue(pending.Tenant))
+}
+
+// advanceDeletions takes each pending deletion, of any tenant, one state further, if it can.
 func (s *Service) advanceDeletions(ctx context.Context) (hasAdvanced bool, err error) {
 	// No query of an epoch that shows the following commands lacks this state.
 	state, published, err := s.deletions.syncValue(ctx)
@@ -164,13 +174,14 @@ func (s *Service) advanceDeletions(ctx context.Context) (hasAdvanced bool, err e
 		if isNew && !pending.IsRestored {
 			pending.Watermark = published.Watermark
 		}
+		owner := s.findOwner(pending)
 		if pending.IsDue || !pending.HasBegun && !isNew {
 			continue
-		} else if s.becomesStorable(published, pending) {
+		} else if owner.becomesStorable(published, pending) {
 			progress.storable = append(progress.storable, pending.ID)
 		}
-		reach, reachErr := s.findReach(ctx, published, pending)
-		if err = cmp.Or(err, reachErr); reachErr == nil && pending.UnconfirmedBy == 0 && (!reach.hasAwaitedRules() || isNew && s.isUnread(ctx, published, pending, reach)) {
+		reach, reachErr := owner.findReach(ctx, published, pending)
+		if err = cmp.Or(err, reachErr); reachErr == nil && pending.UnconfirmedBy == 0 && (!reach.hasAwaitedRules() || isNew && owner.isUnread(ctx, published, pending, reach)) {
 			progress.due = append(progress.due, pending.ID)
 		}
 	}
@@ -190,27 +201,28 @@ func (s *Service) sendDeletionCommands(ctx context.Context, published topology.P
 		if !pending.isInTransit() {
 			continue
 		}
-		reach, err := s.findReach(ctx, published, pending)
+		owner := s.findOwner(pending)
+		reach, err := owner.findReach(ctx, published, pending)
 		if err != nil {
 			return progress, err
 		} else if !pending.HasBegun {
 			if pending.IsRestored { // The source has removed the earlier samples, so any such sample is a sender's.
 				pending.MinTime = max(pending.MinTime, pending.PendingFrom)
 			}
-			if err := s.sendLoggedCommand(ctx, pending.Selectors, pending.MinTime, min(pending.MaxTime, pending.PendingFrom-1), func() error {
-				return s.Deleter.BeginDeletion(ctx, pending.ID, pending.PendingFrom, reach.matcherSets, pending.MinTime, cmp.Or(pending.NewestTime, pending.MaxTime))
+			if err := owner.sendLoggedCommand(ctx, pending.Selectors, pending.MinTime, min(pending.MaxTime, pending.PendingFrom-1), func() error {
+				return s.Deleter.BeginDeletion(owner.WithTenant(ctx), pending.ID, pending.PendingFrom, reach.matcherSets, pending.MinTime, cmp.Or(pending.NewestTime, pending.MaxTime))
 			}); err != nil {
 				return progress, err
 			}
 			progress.begun = append(progress.begun, pending.ID)
 			continue
 		}
-		if err := s.markDeletedPoints(ctx, published, pending, reach); err != nil {
+		if err := owner.markDeletedPoints(ctx, published, pending, reach); err != nil {
 			return progress, err
 		}
 		// The selected points through its watermark were stored after it began. Its samples include those of the panes that were open then.
-		if err := s.sendLoggedCommand(ctx, pending.Selectors, pending.MinTime, min(pending.MaxTime, pending.Watermark+2*topology.PaneWidth), func() error {
-			return s.Deleter.FinishDeletion(ctx, pending.ID, reach.pointSelectors, max(pending.MinTime, pending.PendingFrom), min(pending.MaxTime, pending.Watermark))
+		if err := owner.sendLoggedCommand(ctx, pending.Selectors, pending.MinTime, min(pending.MaxTime, pending.Watermark+2*topology.PaneWidth), func() error {
+			return s.Deleter.FinishDeletion(owner.WithTenant(ctx), pending.ID, reach.pointSelectors, max(pending.MinTime, pending.PendingFrom), min(pending.MaxTime, pending.Watermark))
 		}); err != nil {
 			return progress, err
 		}

@@ -17,7 +17,6 @@ import (
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
-	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -64,7 +63,7 @@ func (s *Service) applyFrozenSteps(ctx context.Context, published topology.Publi
 // listFinalMarkers returns a stale marker at next for each series of member that is frozen before it, and ends with a stored point.
 func (s *Service) listFinalMarkers(ctx context.Context, published topology.Published, member *ruleset.Rule, matchers []*labels.Matcher, ranges []*ruleset.FrozenRange, next int64) (markers []summary.Series, err error) {
 	selection := summary.Selection{
-		Tenant:      tenant.Anonymous,
+		Tenant:      s.Config.Tenant,
 		MatcherSets: [][]*labels.Matcher{append(slices.Clone(matchers), ruleset.NewNameMatcher(member.Name))},
 		MinTime:     cell.AlignDown(member.ClampToLastStep(next-1), member.StepInterval), MaxTime: next - 1, IsForRules: work.GetOrigin(ctx).IsReserved,
 	}

@@ -17,7 +17,6 @@ import (
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
-	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -150,7 +149,7 @@ func (s *Service) findReach(ctx context.Context, published topology.Published, d
 func (s *Service) isUnread(ctx context.Context, published topology.Published, deletion Deletion, reach deletionReach) bool {
 	ctx, cancel := context.WithTimeout(ctx, maxSearchDuration)
 	defer cancel()
-	selection := summary.Selection{Tenant: tenant.Anonymous, MatcherSets: reach.matcherSets, MinTime: max(deletion.MinTime, deletion.PendingFrom), MaxTime: min(deletion.MaxTime, deletion.Watermark)}
+	selection := summary.Selection{Tenant: s.Config.Tenant, MatcherSets: reach.matcherSets, MinTime: max(deletion.MinTime, deletion.PendingFrom), MaxTime: min(deletion.MaxTime, deletion.Watermark)}
 	names, err := s.Config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, selection)
 	if err != nil || reach.isRestoring {
 		return false
@@ -168,7 +167,7 @@ func (s *Service) isUnread(ctx context.Context, published topology.Published, de
 	}
 	// An earlier deletion can still add points, as under absent or topk.
 	isEarlier := func(other Deletion) bool { return other.Watermark < deletion.Watermark && other.ID != deletion.ID }
-	if len(reach.recorders) > 0 && slices.ContainsFunc(s.deletions.getValue().Pending, isEarlier) {
+	if len(reach.recorders) > 0 && slices.ContainsFunc(s.deletions.getValue().listPending(s.Config.Tenant), isEarlier) {
 		return false
 	}
 	if selection.MatcherSets, err = s.narrowPointSelectors(ctx, published, reach.pointSelectors); err != nil {
@@ -186,7 +185,7 @@ func (s *Service) narrowPointSelectors(ctx context.Context, published topology.P
 			if len(candidates) == 0 || matcher.Name == model.MetricNameLabel || matcher.Matches("") {
 				continue
 			}
-			selection := summary.Selection{Tenant: tenant.Anonymous, MatcherSets: [][]*labels.Matcher{{matcher}}, MinTime: ruleset.MinTime, MaxTime: published.Watermark}
+			selection := summary.Selection{Tenant: s.Config.Tenant, MatcherSets: [][]*labels.Matcher{{matcher}}, MinTime: ruleset.MinTime, MaxTime: published.Watermark}
 			names, err := s.Config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, selection)
 			if err != nil {
 				return nil, err

@@ -30,13 +30,14 @@ func (s *Service) repairDeletions(ctx context.Context, published topology.Publis
 		if keptIDs = append(keptIDs, pending.ID); !pending.HasBegun {
 			continue
 		}
-		reach, err := s.findReach(ctx, published, pending)
+		owner := s.findOwner(pending)
+		reach, err := owner.findReach(ctx, published, pending)
 		if err != nil {
 			return err
 		}
 		// The partition may have saved samples since its recovery. Only their timestamps tell them from the selected ones.
 		maxTime := min(pending.MaxTime, cmp.Or(pending.NewestTime, pending.CommittedAt, pending.Watermark))
-		if err := s.Deleter.BeginDeletion(ctx, pending.ID, pending.PendingFrom, reach.matcherSets, pending.MinTime, maxTime); err != nil {
+		if err := s.Deleter.BeginDeletion(owner.WithTenant(ctx), pending.ID, pending.PendingFrom, reach.matcherSets, pending.MinTime, maxTime); err != nil {
 			return err
 		}
 	}

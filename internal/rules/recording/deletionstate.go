@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -30,7 +31,9 @@ const (
 
 // Deletion selects the samples from MinTime to MaxTime, inclusive, that were saved before it began. Backups hold it as JSON.
 type Deletion struct {
-	ID        uint64   `json:"id"`
+	ID uint64 `json:"id"`
+	// Tenant is empty for tenant.Anonymous, and in a backup. It needs topology.ClusterVersion5.
+	Tenant    string   `json:"tenant,omitempty"`
 	Selectors []string `json:"selectors"`
 	MinTime   int64    `json:"minTime"`
 	MaxTime   int64    `json:"maxTime"`
@@ -58,10 +61,11 @@ func (d Deletion) isInTransit() bool { return !d.HasBegun || d.IsDue }
 
 // getKey is equal for a call and its repetitions.
 func (d Deletion) getKey() string {
-	return fmt.Sprintf("%x", xxh3.HashString128(fmt.Sprintf("%q %d %d", d.Selectors, d.MinTime, d.MaxTime)).Bytes())
+	return fmt.Sprintf("%x", xxh3.HashString128(fmt.Sprintf("%s%q %d %d", d.Tenant, d.Selectors, d.MinTime, d.MaxTime)).Bytes())
 }
 
 // deletionState is the document deletionsKey. It needs topology.ClusterVersion3.
+// All tenants share it, because a partition has one sequence of IDs.
 type deletionState struct {
 	// Pending ascends by ID.
 	Pending []Deletion `json:"pending,omitempty"`
@@ -72,10 +76,42 @@ type deletionState struct {
 	BoundaryEpoch uint64 `json:"boundaryEpoch"`
 	// Epochs before AppliedEpoch may show the samples of a deletion that is no longer pending, or lack those of a finished restore.
 	AppliedEpoch uint64 `json:"appliedEpoch"`
-	// Adoption changes in one commit with Pending.
-	Adoption Adoption `json:"adoption,omitzero"`
+	// Adoption, of tenant.Anonymous, and TenantAdoptions, by Deletion.Tenant, change in one commit with Pending.
+	Adoption        Adoption            `json:"adoption,omitzero"`
+	TenantAdoptions map[string]Adoption `json:"tenantAdoptions,omitempty"`
 	// RecoveryGeneration is that of the topology.Map at the last repairDeletions.
 	RecoveryGeneration uint64 `json:"recoveryGeneration,omitempty"`
+}
+
+func (s *deletionState) getAdoption(id tenant.ID) Adoption {
+	if id == tenant.Anonymous {
+		return s.Adoption
+	}
+	return s.TenantAdoptions[id.String()]
+}
+
+func (s *deletionState) setAdoption(id tenant.ID, adoption Adoption) {
+	switch {
+	case id == tenant.Anonymous:
+		s.Adoption = adoption
+	case adoption == Adoption{}:
+		delete(s.TenantAdoptions, id.String())
+	case s.TenantAdoptions == nil:
+		s.TenantAdoptions = map[string]Adoption{id.String(): adoption}
+	default:
+		s.TenantAdoptions[id.String()] = adoption
+	}
+}
+
+// listPending returns copies of the pending deletions of one tenant, without their Tenant.
+func (s *deletionState) listPending(id tenant.ID) (listed []Deletion) {
+	for _, pending := range s.Pending {
+		if pending.Tenant == id.GetLabelValue() {
+			pending.Tenant = ""
+			listed = append(listed, pending)
+		}
+	}
+	return listed
 }
 
 func (s *deletionState) findPending(key string) *Deletion {
@@ -170,9 +206,9 @@ func (s *deletionState) addProgress(progress deletionProgress, now int64) {
 }
 
 // getStoreLimit returns the time through which points that are computed at an epoch may be stored.
-func (s *deletionState) getStoreLimit(epochNumber uint64, now int64) int64 {
+func (s *deletionState) getStoreLimit(id tenant.ID, epochNumber uint64, now int64) int64 {
 	limit := int64(math.MaxInt64)
-	for _, pending := range s.Pending {
+	for _, pending := range s.listPending(id) {
 		if pending.IsDue {
 			return 0
 		} else if pending.HeldUntil == 0 || now < pending.HeldUntil {

@@ -13,7 +13,6 @@ import (
 	"panedb/internal/rules/rewrite"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
-	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -94,7 +93,7 @@ func (s *Service) hasOtherInputs(ctx context.Context, epoch topology.Epoch, read
 			continue // Its own sources follow.
 		}
 		listed, err := s.Config.Summaries.ListSeries(ctx, epoch, summary.Selection{
-			Tenant: tenant.Anonymous, MatcherSets: [][]*labels.Matcher{append(slices.Clip(source.Matchers), isNoDelta)}, MinTime: source.MinTime, MaxTime: source.MaxTime, Limit: 1, IsForRules: work.GetOrigin(ctx).IsReserved,
+			Tenant: s.Config.Tenant, MatcherSets: [][]*labels.Matcher{append(slices.Clip(source.Matchers), isNoDelta)}, MinTime: source.MinTime, MaxTime: source.MaxTime, Limit: 1, IsForRules: work.GetOrigin(ctx).IsReserved,
 		})
 		if err != nil || len(listed) > 0 {
 			return err == nil, err

@@ -9,7 +9,6 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/summary"
-	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -63,7 +62,7 @@ func (s *Service) getHistory(ctx context.Context, published topology.Published) 
 
 // readHistory presumes that the last import or deletion, if there is any, has just happened.
 func (s *Service) readHistory(ctx context.Context, published topology.Published) (*historyState, error) {
-	plan, err := compiler.Compile(historyQuery, compiler.Options{Tenant: tenant.Anonymous, PartitionLabel: s.Config.Cluster.Map().PartitionLabel})
+	plan, err := compiler.Compile(historyQuery, compiler.Options{Tenant: s.Config.Tenant, PartitionLabel: s.Config.Cluster.Map().PartitionLabel})
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,6 @@ import (
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
-	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -44,11 +43,11 @@ type ImportPlan struct {
 // PlanImport precedes an import or a restore.
 func (s *Service) PlanImport(ctx context.Context) (plan ImportPlan, err error) {
 	deletions, published, err := s.deletions.syncValue(ctx)
-	plan = ImportPlan{SkipsHistory: published.Watermark == 0, Adoption: deletions.Adoption, UnfinishedIDs: slices.Sorted(maps.Keys(*s.restores.getValue()))}
+	plan = ImportPlan{SkipsHistory: published.Watermark == 0, Adoption: deletions.getAdoption(s.Config.Tenant), UnfinishedIDs: slices.Sorted(maps.Keys(*s.restores.getValue()))}
 	if err != nil || plan.SkipsHistory {
 		return plan, err
 	}
-	for _, pending := range deletions.Pending {
+	for _, pending := range deletions.listPending(s.Config.Tenant) {
 		if !pending.IsRestored {
 			plan.Refused = append(plan.Refused, SampleRange{
 				pending.Selectors, max(pending.MinTime, pending.PendingFrom), pending.MaxTime, "a pending deletion could remove it; repeat that deletion until it gets 204",
@@ -81,7 +80,7 @@ func (s *Service) hasSenderSamples(ctx context.Context, published topology.Publi
 	if published.Producers > 0 || historyEnd >= published.Watermark {
 		return published.Producers > 0, nil
 	}
-	names, err := s.Config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, summary.Selection{Tenant: tenant.Anonymous, MinTime: historyEnd + 1, MaxTime: published.Watermark})
+	names, err := s.Config.Summaries.ListLabelValues(ctx, published.Epoch, model.MetricNameLabel, summary.Selection{Tenant: s.Config.Tenant, MinTime: historyEnd + 1, MaxTime: published.Watermark})
 	return slices.ContainsFunc(names, func(name string) bool {
 		return set.Recordings[name] == nil && !IsRuleMetric(name)
 	}), err
@@ -92,6 +91,16 @@ func (s *Service) hasSenderSamples(ctx context.Context, published topology.Publi
 func (s *Service) SkipHistory(ctx context.Context, historyEnd, newestTime int64) error {
 	return s.updateStart(ctx, func(published topology.Published, start *ruleset.StartDocument) error {
 		return s.moveStart(ctx, published, start, historyEnd, newestTime)
+	})
+}
+
+// SkipOtherHistory follows the SkipHistory of another tenant. The watermark, which all share, will pass through that history.
+func (s *Service) SkipOtherHistory(ctx context.Context) error {
+	return s.updateStart(ctx, func(published topology.Published, start *ruleset.StartDocument) error {
+		if published.Watermark != 0 {
+			return nil
+		}
+		return s.moveStart(ctx, published, start, 0, 0)
 	})
 }
 

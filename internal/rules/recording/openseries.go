@@ -12,7 +12,6 @@ import (
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
-	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -49,7 +48,7 @@ func (s *Service) listOpenSeries(ctx context.Context, published topology.Publish
 		return nil, err
 	}
 	selection := summary.Selection{
-		Tenant:      tenant.Anonymous,
+		Tenant:      s.Config.Tenant,
 		MatcherSets: [][]*labels.Matcher{append(slices.Clip(matchers), ruleset.NewNameMatcher(member.Name))},
 		MinTime:     lastStep, MaxTime: boundary, IsForRules: work.GetOrigin(ctx).IsReserved,
 	}

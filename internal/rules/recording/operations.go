@@ -4,7 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/tenant"
 )
 
 // Operations is the unfinished deletions and restores of a cluster. Times are Unix milliseconds.
@@ -16,7 +18,9 @@ type Operations struct {
 // DeletionStatus describes a deletion that waits until the recorded points through Watermark are stored.
 type DeletionStatus struct {
 	SampleRange
-	Watermark int64 `json:"watermark"`
+	// Tenant is empty for tenant.Anonymous.
+	Tenant    string `json:"tenant,omitempty"`
+	Watermark int64  `json:"watermark"`
 }
 
 // RestoreStatus describes the restore of a backup whose newest sample is at NewestTime.
@@ -28,12 +32,16 @@ type RestoreStatus struct {
 }
 
 // ListOperations reads the local copies of the documents, and so needs no quorum.
-func (s *Service) ListOperations() (operations Operations) {
-	for _, pending := range s.deletions.getValue().Pending {
+func (s *Service) ListOperations() Operations { return s.ListTenantOperations(s.Config.Tenant) }
+
+// ListTenantOperations is the ListOperations of any tenant.
+func (s *Service) ListTenantOperations(owner tenant.ID) (operations Operations) {
+	for _, pending := range s.deletions.getValue().listPending(owner) {
 		selected := SampleRange{Selectors: pending.Selectors, MinTime: pending.MinTime, MaxTime: pending.MaxTime}
-		operations.PendingDeletions = append(operations.PendingDeletions, DeletionStatus{selected, pending.Watermark})
+		operations.PendingDeletions = append(operations.PendingDeletions, DeletionStatus{selected, owner.GetLabelValue(), pending.Watermark})
 	}
-	leases, now := *s.restores.getValue(), s.getNow()
+	restores := document[restoreLeases]{cluster: s.SharedCluster, key: ruleeval.QualifyKey(owner, restoresKey)}
+	leases, now := *restores.getValue(), s.getNow()
 	for _, id := range slices.Sorted(maps.Keys(leases)) {
 		if lease := leases[id]; now < lease.RenewedAt+ruleset.MaxBacklog {
 			operations.Restores = append(operations.Restores, RestoreStatus{lease.NewestTime, lease.RenewedAt, !lease.isRunning(now)})

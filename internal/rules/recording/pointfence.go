@@ -103,7 +103,7 @@ func (s *Service) getStoreLimit(published topology.Published) int64 {
 	if s.restores.getValue().hasLease(s.getNow(), ruleset.MinTime) {
 		return 0
 	}
-	return s.deletions.getValue().getStoreLimit(published.Number, s.getNow())
+	return s.deletions.getValue().getStoreLimit(s.Config.Tenant, published.Number, s.getNow())
 }
 
 // newLimitCheck returns the checkLimit of savePoints. Whatever lowers the limit also fences the writes that have missed it.

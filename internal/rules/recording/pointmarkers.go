@@ -11,7 +11,6 @@ import (
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
-	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -39,7 +38,7 @@ func newPointMarkers(keyLabel, key string, series summary.Series) summary.Series
 // readPointMarkers returns the hashes of the series that have a marker at a time.
 func (s *Service) readPointMarkers(ctx context.Context, published topology.Published, key string, time int64) (map[string]bool, error) {
 	markers, err := s.Config.Summaries.ReadSamples(ctx, published.Epoch, summary.Selection{
-		Tenant:      tenant.Anonymous,
+		Tenant:      s.Config.Tenant,
 		MatcherSets: [][]*labels.Matcher{{ruleset.NewNameMatcher(PointMetric), labels.MustNewMatcher(labels.MatchEqual, ruleeval.RuleLabel, key)}},
 		MinTime:     time, MaxTime: time, IsForRules: work.GetOrigin(ctx).IsReserved,
 	})
@@ -87,7 +86,7 @@ func (s *Service) markDeletedPoints(ctx context.Context, published topology.Publ
 		if len(matcherSets) == 0 {
 			continue
 		}
-		stored, err := s.Config.Summaries.ReadSamples(ctx, published.Epoch, summary.Selection{Tenant: tenant.Anonymous, MatcherSets: matcherSets, MinTime: minTime, MaxTime: deletion.Watermark, IsForRules: true})
+		stored, err := s.Config.Summaries.ReadSamples(ctx, published.Epoch, summary.Selection{Tenant: s.Config.Tenant, MatcherSets: matcherSets, MinTime: minTime, MaxTime: deletion.Watermark, IsForRules: true})
 		if err != nil {
 			return err
 		}

@@ -277,7 +277,7 @@ func (s *Service) getDueTime(r *ruleset.Recording, published topology.Published)
 	}
 	phase := cell.AlignDown(int64(xxh3.HashString(r.Rules[0].ShardKey)%storeInterval), topology.PaneWidth)
 	due := cell.AlignDown(final-phase, storeInterval) + phase
-	for _, pending := range s.deletions.getValue().Pending {
+	for _, pending := range s.deletions.getValue().listPending(s.Config.Tenant) {
 		if pending.Watermark <= final {
 			due = max(due, pending.Watermark)
 		}

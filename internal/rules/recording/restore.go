@@ -87,8 +87,8 @@ func (s *Service) BeginRestore(ctx context.Context, restore Restore) (isAdopted 
 	}
 	if err == nil && isAdopted && len(restore.Source.Deletions) > 0 {
 		err = s.deletions.updateValue(ctx, func(next *deletionState) error {
-			if next.Adoption.RestoreID != restore.ID {
-				next.Adoption = Adoption{RestoreID: restore.ID}
+			if next.getAdoption(s.Config.Tenant).RestoreID != restore.ID {
+				next.setAdoption(s.Config.Tenant, Adoption{RestoreID: restore.ID})
 			}
 			return nil
 		})
@@ -151,8 +151,8 @@ func (s *Service) FinishRestore(ctx context.Context, id int64) error {
 	// A node can learn of the end before it has an epoch with all restored samples.
 	err = s.deletions.updateValue(ctx, func(next *deletionState) error {
 		next.AppliedEpoch = max(next.AppliedEpoch, published.Number)
-		if next.Adoption.RestoreID == id {
-			next.Adoption = Adoption{}
+		if next.getAdoption(s.Config.Tenant).RestoreID == id {
+			next.setAdoption(s.Config.Tenant, Adoption{})
 		}
 		return nil
 	})
@@ -170,18 +170,19 @@ func (s *Service) RestoreDeletion(ctx context.Context, restored Deletion) error 
 	state, published, err := s.deletions.syncValue(ctx)
 	if err != nil {
 		return err
-	} else if _, err := compiler.Parser().ParseMetricSelectors(restored.Selectors); err != nil || !s.GetRuleSet().Start.IsAdopted && state.Adoption.RestoreID == 0 {
+	} else if _, err := compiler.Parser().ParseMetricSelectors(restored.Selectors); err != nil || !s.GetRuleSet().Start.IsAdopted && state.getAdoption(s.Config.Tenant).RestoreID == 0 {
 		return cmp.Or(err, errors.New("the cluster has adopted no backup"))
 	}
-	restored.HasBegun, restored.IsRestored, restored.HeldUntil = false, true, 0
+	restored.Tenant, restored.HasBegun, restored.IsRestored, restored.HeldUntil = s.Config.Tenant.GetLabelValue(), false, true, 0
 	if s.Config.Cluster.Map().ClusterVersion < topology.ClusterVersion5 {
 		restored.UnconfirmedBy = 0
 	}
 	err = s.deletions.updateValue(ctx, func(next *deletionState) error {
-		if next.Adoption.RestoreID != 0 && restored.ID <= next.Adoption.LastDeletionID {
+		adoption := next.getAdoption(s.Config.Tenant)
+		if adoption.RestoreID != 0 && restored.ID <= adoption.LastDeletionID {
 			return nil
 		}
-		next.Adoption.LastDeletionID = restored.ID
+		next.setAdoption(s.Config.Tenant, Adoption{adoption.RestoreID, restored.ID})
 		return next.addDeletion(restored, published.Number, s.getNow())
 	})
 	for err == nil && slices.ContainsFunc(s.deletions.getValue().Pending, Deletion.isInTransit) {

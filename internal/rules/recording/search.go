@@ -11,7 +11,6 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
-	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -55,7 +54,7 @@ func (s *Service) searchPartitions(ctx context.Context, published topology.Publi
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentChecks)
 	for steps, members := range runsByRange {
-		selection := summary.Selection{Tenant: tenant.Anonymous, MinTime: steps.Start - steps.Interval + 1, MaxTime: steps.Start, IsForRules: work.GetOrigin(ctx).IsReserved}
+		selection := summary.Selection{Tenant: s.Config.Tenant, MinTime: steps.Start - steps.Interval + 1, MaxTime: steps.Start, IsForRules: work.GetOrigin(ctx).IsReserved}
 		for _, member := range members {
 			selection.MatcherSets = append(selection.MatcherSets, []*labels.Matcher{ruleset.NewNameMatcher(member.name)})
 		}

@@ -26,7 +26,7 @@ func (c *searchCounter) ListLabelValues(ctx context.Context, epoch topology.Epoc
 }
 
 func TestPartitionsAreSearchedOnlyIfTheirReportsAllowASample(t *testing.T) {
-	list, metric := newWatchList([]string{"shared"}), index.HashMetricName(tenant.Anonymous, "shared")
+	list, metric := newWatchList(map[tenant.ID][]string{tenant.Anonymous: {"shared"}}), index.HashMetricName(tenant.Anonymous, "shared")
 	for name, test := range map[string]struct {
 		times               *topology.WatchedTimes
 		hasSample           bool
@@ -45,7 +45,7 @@ func TestPartitionsAreSearchedOnlyIfTheirReportsAllowASample(t *testing.T) {
 		}
 		searches := &searchCounter{Summaries: node.Config.Summaries}
 		node.Config.Summaries, node.Watch.GetTimes = searches, func(uint64) *topology.WatchedTimes { return test.times }
-		node.watchList.Store(list)
+		node.Watch.list.Store(list)
 		for range 2 {
 			node.Publish(startTime + 4*pane)
 			times, err := node.runChecks(t.Context(), node.GetPublished(), newSampleCheck("shared", node.GetPublished(), ruleset.TimeRange{After: startTime, Through: startTime + 2*pane}))

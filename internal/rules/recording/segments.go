@@ -15,7 +15,6 @@ import (
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
-	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -205,7 +204,7 @@ func (s *Service) selectsNoUnstoredPoint(ctx context.Context, published topology
 	}
 	for _, use := range uses {
 		matchers := append(slices.Clone(use.Matchers), ruleset.NewNameMatcher(use.Rule.Name))
-		selection := summary.Selection{Tenant: tenant.Anonymous, MatcherSets: [][]*labels.Matcher{matchers}, MinTime: steps.Start - use.MaxAge, MaxTime: steps.End() - use.MinAge}
+		selection := summary.Selection{Tenant: s.Config.Tenant, MatcherSets: [][]*labels.Matcher{matchers}, MinTime: steps.Start - use.MaxAge, MaxTime: steps.End() - use.MinAge}
 		if points, err := s.readUnstoredPoints(ctx, published, set, selection); err != nil || len(points) > 0 {
 			return false
 		}

@@ -14,6 +14,7 @@ import (
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -23,10 +24,11 @@ type Service struct {
 	*ruleeval.Environment
 	// Deleter is set together with Appender.
 	Deleter Deleter
-	// Watch, optional, is set before StartRecording.
-	Watch     Watch
-	watchList atomic.Pointer[topology.WatchList]
-	metrics   metrics
+	// GetTenantService returns the Service of another tenant on this node. It is set together with Deleter.
+	GetTenantService func(tenant.ID) *Service
+	// Watch is shared by the Services of a node. It may be replaced before the first read.
+	Watch   *Watch
+	metrics metrics
 	// startMutex serializes this node's changes of the StartDocument.
 	startMutex  sync.Mutex
 	start       document[ruleset.StartDocument]
@@ -67,9 +69,9 @@ type metrics struct {
 func New(env *ruleeval.Environment) *Service {
 	config := env.Config
 	s := &Service{
-		Environment: env, pointFenceRefreshes: semaphore.NewWeighted(1), markerReads: semaphore.NewWeighted(1),
+		Environment: env, Watch: &Watch{}, pointFenceRefreshes: semaphore.NewWeighted(1), markerReads: semaphore.NewWeighted(1),
 		start:          document[ruleset.StartDocument]{cluster: config.Cluster, key: ruleset.StartDocumentKey},
-		deletions:      document[deletionState]{cluster: config.Cluster, key: deletionsKey},
+		deletions:      document[deletionState]{cluster: env.SharedCluster, key: deletionsKey},
 		deletionLog:    document[deletionLog]{cluster: config.Cluster, key: deletionLogKey},
 		restores:       document[restoreLeases]{cluster: config.Cluster, key: restoresKey},
 		viewCache:      budget.NewCache[viewKey, ruleeval.RulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
@@ -95,7 +97,10 @@ func New(env *ruleeval.Environment) *Service {
 
 // StartRecording begins to probe the rules of this node and to store their points.
 func (s *Service) StartRecording() {
-	s.StartLoops(s.runRecorder, s.runProber, s.runCheckPrefetcher, s.runDeletions, s.runWatch)
+	s.StartLoops(s.runRecorder, s.runProber, s.runCheckPrefetcher, s.runWatch)
+	if s.Config.Tenant == tenant.Anonymous { // It advances the deletions of all.
+		s.StartLoops(s.runDeletions)
+	}
 }
 
 // RecordEpoch does the work of the loops of StartRecording for one epoch, for a caller that publishes the epochs itself.

@@ -16,6 +16,7 @@ import (
 	"panedb/internal/ingest"
 	"panedb/internal/query"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 	"panedb/internal/work"
 )
@@ -48,6 +49,8 @@ type Appender interface {
 
 // Config holds the parts of a node that rules of both kinds use.
 type Config struct {
+	// Tenant owns the rules, and all that they read and write. It defaults to tenant.Anonymous.
+	Tenant tenant.ID
 	// MemoryLimit is the node's --memory-limit.
 	MemoryLimit int64
 	Budget      *budget.Budget
@@ -66,6 +69,8 @@ type Environment struct {
 	*ruleset.Store
 	Config                   Config
 	GetClock, GetClusterTime func() time.Time
+	// SharedCluster has the documents of all tenants, and Config.Cluster only those of Config.Tenant.
+	SharedCluster Cluster
 	// Engine and appender are set after the services exist, because the engine reads the recorded points.
 	Engine   Engine
 	Appender Appender
@@ -85,11 +90,17 @@ func NewEnvironment(config Config) *Environment {
 	if config.GetClusterTime == nil {
 		config.GetClusterTime = time.Now
 	}
+	config.Tenant = cmp.Or(config.Tenant, tenant.Anonymous)
+	shared := config.Cluster
+	if config.Tenant != tenant.Anonymous {
+		config.Cluster, config.Logger = tenantCluster{shared, config.Tenant}, config.Logger.With("tenant", config.Tenant.String())
+	}
 	s := &Environment{
-		Store: ruleset.NewStore(config.Cluster, config.Logger), Config: config,
+		Store: ruleset.NewStore(config.Cluster, config.Logger), Config: config, SharedCluster: shared,
 		GetClock: time.Now, GetClusterTime: config.GetClusterTime, logLimiter: rate.Sometimes{Interval: 10 * time.Second},
 	}
-	s.Context, s.Stop = context.WithCancel(WithReservedCapacity(context.Background()))
+	s.AssignmentSeed = config.Tenant.Hash()
+	s.Context, s.Stop = context.WithCancel(WithReservedCapacity(s.WithTenant(context.Background())))
 	s.evaluations = s.NewCounter("panedb_rule_evaluations_total", "Evaluations of one rule, over one or more steps.")
 	s.evaluationFailures = s.NewCounter("panedb_rule_evaluation_failures_total", "Evaluations of one rule that failed.")
 	s.refusedWrites = s.NewCounter("panedb_rule_refused_writes_total", "Writes of rule output in which some samples were refused.")

@@ -8,7 +8,6 @@ import (
 
 	"panedb/internal/ingest"
 	"panedb/internal/summary"
-	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -35,10 +34,10 @@ func NewMarker(metric, key string, time int64, value float64) ingest.Sample {
 }
 
 // NewSelection selects stored samples from a time on.
-func NewSelection(published topology.Published, from int64, matchers ...*labels.Matcher) summary.Selection {
-	return summary.Selection{Tenant: tenant.Anonymous, MatcherSets: [][]*labels.Matcher{matchers}, MinTime: from, MaxTime: published.Watermark, IsForRules: true}
+func (s *Environment) NewSelection(published topology.Published, from int64, matchers ...*labels.Matcher) summary.Selection {
+	return summary.Selection{Tenant: s.Config.Tenant, MatcherSets: [][]*labels.Matcher{matchers}, MinTime: from, MaxTime: published.Watermark, IsForRules: true}
 }
 
 func (s *Environment) ReadSeries(ctx context.Context, published topology.Published, from int64, matchers ...*labels.Matcher) ([]summary.Series, error) {
-	return s.Config.Summaries.ReadSamples(ctx, published.Epoch, NewSelection(published, from, matchers...))
+	return s.Config.Summaries.ReadSamples(ctx, published.Epoch, s.NewSelection(published, from, matchers...))
 }

@@ -50,7 +50,7 @@ func (s *Environment) SaveChunk(ctx context.Context, samples []ingest.Sample) er
 // AppendWithOptions returns the refusal of some samples, or an error if ctx ends first. It halves a write that is too large.
 func (s *Environment) AppendWithOptions(ctx context.Context, samples []ingest.Sample, options ingest.AppendOptions) (refusal, err error) {
 	err = RetryPolicy.Run(ctx, func() error {
-		err := s.Appender.Append(ctx, samples, options)
+		err := s.Appender.Append(s.WithTenant(ctx), samples, options)
 		if _, kind := errid.From(err); kind == errid.Invalid {
 			refusal, err = err, nil
 		} else if errors.Is(err, ingest.ErrOutdated) {

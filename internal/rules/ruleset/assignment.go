@@ -81,7 +81,7 @@ func newAssignment(set *Set, cluster *topology.Map, partCounts map[string]int) *
 		candidates := slices.DeleteFunc(slices.Collect(maps.Values(cluster.Nodes)), func(node topology.Node) bool { return !isEligible(node) })
 		for _, part := range parts {
 			if len(candidates) > 0 && !isServing(cluster.Nodes[owners[part]]) {
-				owners[part] = selectLeastLoaded(candidates, loads, part.ShardKey)
+				owners[part] = selectLeastLoaded(candidates, loads, part.ShardKey, set.assignmentSeed)
 				loads[owners[part]] += set.shardCosts[part.ShardKey]
 			}
 		}
@@ -98,9 +98,9 @@ func newAssignment(set *Set, cluster *topology.Map, partCounts map[string]int) *
 }
 
 // selectLeastLoaded breaks ties by rendezvous hashing, which keeps a large cluster's assignment stable.
-func selectLeastLoaded(candidates []topology.Node, loads map[topology.NodeID]int, key string) topology.NodeID {
+func selectLeastLoaded(candidates []topology.Node, loads map[topology.NodeID]int, key string, seed uint64) topology.NodeID {
 	return slices.MinFunc(candidates, func(a, b topology.Node) int {
-		return cmp.Or(loads[a.ID]-loads[b.ID], cmp.Compare(xxh3.HashStringSeed(key, uint64(a.ID)), xxh3.HashStringSeed(key, uint64(b.ID))))
+		return cmp.Or(loads[a.ID]-loads[b.ID], cmp.Compare(xxh3.HashStringSeed(key, seed+uint64(a.ID)), xxh3.HashStringSeed(key, seed+uint64(b.ID))))
 	}).ID
 }
 
@@ -117,6 +117,11 @@ func (a *Assignment) GetPart(assigned *Rule) ShardPart {
 }
 
 func (a *Assignment) GetOwner(assigned *Rule) topology.NodeID { return a.owners[a.GetPart(assigned)] }
+
+// CountOwners returns the number of nodes that evaluate any rule.
+func (a *Assignment) CountOwners() int {
+	return len(slices.Compact(slices.Sorted(maps.Values(a.owners))))
+}
 
 // estimateShardCosts returns the cost of each shard key.
 func (s *Set) estimateShardCosts() map[string]int {

@@ -16,6 +16,8 @@ const (
 	DocumentKey = "rules"
 	// Version 1 had no LaterRules, no ExternalLabels, and no times in alert rules.
 	documentVersion = 2
+	// namespacesVersion is that of a document with Namespaces. It needs topology.ClusterVersion5.
+	namespacesVersion = 3
 	// MaxBacklog bounds, in milliseconds of event time, the missed steps that a rule evaluates afterwards.
 	MaxBacklog        = 24 * 3600_000
 	EndedRuleLifetime = MaxBacklog + topology.MaxLatenessLimit
@@ -31,6 +33,8 @@ type Definition struct {
 	Interval    time.Duration `json:"interval,omitempty"`
 	QueryOffset time.Duration `json:"queryOffset,omitempty"`
 	Limit       int           `json:"limit,omitempty"`
+	// IsInNamespace marks a rule of Document.Namespaces. File is then its namespace, and Line is 0.
+	IsInNamespace bool `json:"isInNamespace,omitempty"`
 
 	Name          string            `json:"name"`
 	IsRecording   bool              `json:"isRecording,omitempty"`
@@ -62,13 +66,15 @@ type Definition struct {
 // Document is the cluster's rule set, as JSON in the metadata log, which checksums it.
 type Document struct {
 	Version int `json:"version"`
-	// Digest identifies the loaded rules and the other fields, whatever the file paths.
+	// Digest identifies the rules of the loaded files and the next fields, whatever the file paths. It is empty until files are loaded.
 	Digest           string   `json:"digest"`
 	AlertmanagerURLs []string `json:"alertmanagerUrls,omitempty"`
 	// AlertmanagerSource is the node that has AlertmanagerURLs in its flags, or 0 if that is not known.
 	AlertmanagerSource topology.NodeID   `json:"alertmanagerSource,omitempty"`
 	ExternalLabels     map[string]string `json:"externalLabels,omitempty"`
 	Rules              []Definition      `json:"rules"`
+	// Namespaces holds the groups of the ruler API. Their rules follow those of the files.
+	Namespaces Namespaces `json:"namespaces,omitempty"`
 	// Loads holds the last load of each node that has changed the rule set, from topology.ClusterVersion3 on.
 	Loads map[topology.NodeID]loadRecord `json:"loads,omitempty"`
 	// OffsetsSince is the time after which recording rules follow their query offsets. While it is nil they
@@ -109,13 +115,29 @@ func decodeDocument(encoded []byte) (decoded Document, err error) {
 		return decoded, nil
 	}
 	switch err = json.Unmarshal(encoded, &decoded); {
-	case err != nil || decoded.Version == documentVersion:
+	case err != nil || decoded.Version == documentVersion || decoded.Version == namespacesVersion:
 	case decoded.Version == 1:
 		err = decoded.setLaterRules(false)
 	default:
-		err = fmt.Errorf("the rule set has format version %d, and this node reads up to version %d", decoded.Version, documentVersion)
+		err = fmt.Errorf("the rule set has format version %d, and this node reads up to version %d", decoded.Version, namespacesVersion)
 	}
 	return decoded, err
+}
+
+// encode sets the oldest version that has the fields of d.
+func (d *Document) encode() []byte {
+	if d.Version = documentVersion; len(d.Namespaces) > 0 {
+		d.Version = namespacesVersion
+	}
+	encoded, _ := json.Marshal(d) // Strings, integers and their containers always marshal.
+	return encoded
+}
+
+func (d *Definition) formatLocation() string {
+	if d.IsInNamespace {
+		return fmt.Sprintf("namespace %q, group %q", d.File, d.Group)
+	}
+	return fmt.Sprintf("%s:%d", d.File, d.Line)
 }
 
 func (d *Document) setLaterRules(includesAlerts bool) error {

@@ -72,6 +72,10 @@ func loadFile(path string, logger *slog.Logger) ([]Definition, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parseFile(path, content, logger)
+}
+
+func parseFile(path string, content []byte, logger *slog.Logger) ([]Definition, error) {
 	layout, err := readLayout(path, content)
 	if err != nil {
 		return nil, err

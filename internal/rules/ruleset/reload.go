@@ -2,7 +2,6 @@ package ruleset
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -87,7 +86,7 @@ func (l *Loader) Reload(ctx context.Context) error {
 	case err != nil:
 	case len(l.config.Patterns) == 0:
 		err = ErrInvalidRules.Errorf("this node has no --rules; reload a node that has the rule files")
-	case l.lacksFiles(l.store.GetRuleSet()) && len(l.store.GetRuleSet().CurrentRules) > 0:
+	case l.lacksFiles(l.store.GetRuleSet()) && len(l.store.GetRuleSet().ListFileRules()) > 0:
 		err = ErrInvalidRules.Errorf("no file matches --rules %q; to remove their rules, load a file there that holds \"groups: []\"", listUnmatchedPatterns(l.config.Patterns))
 	default:
 		loaded := newDocument(definitions, l.config)
@@ -125,7 +124,7 @@ func (l *Loader) lacksFiles(current *Set) bool {
 	return len(unmatched) == len(l.config.Patterns) || slices.ContainsFunc(unmatched, func(pattern string) bool {
 		return slices.ContainsFunc(current.CurrentRules, func(member *Rule) bool {
 			isMatch, _ := filepath.Match(filepath.Clean(pattern), filepath.Clean(member.File))
-			return isMatch
+			return isMatch && !member.IsInNamespace
 		})
 	})
 }
@@ -165,15 +164,11 @@ func (l *Loader) replaceRuleSet(ctx context.Context, loaded *Document, getReplac
 			}
 			continue
 		}
-		next.Rules, next.Loads = slices.Clone(next.Rules), l.listLoads(loaded, current.Set)
-		isStored := func(ended *Rule) bool { // After an error, a later reload removes the rule.
-			boundary, err := l.config.GetBoundary(ctx, published, ended)
-			return err == nil && boundary >= ended.Recorded.EndTime
-		}
-		if err := next.prepareToReplace(current.Set, published, l.config.GetClusterTime(), isStored); err != nil {
+		next.Namespaces, next.Loads = current.Set.Namespaces, l.listLoads(loaded, current.Set)
+		encoded, err := l.encodeSuccessor(ctx, next, current.Set, published)
+		if err != nil {
 			return err
 		}
-		encoded, _ := json.Marshal(next) // Strings, integers and their containers always marshal.
 		if isReplaced, err := l.store.documents.ReplaceDocument(ctx, DocumentKey, current.encoded, encoded); err != nil {
 			return fmt.Errorf("replicate the rule set: %w", err)
 		} else if isReplaced {
@@ -181,6 +176,19 @@ func (l *Loader) replaceRuleSet(ctx context.Context, loaded *Document, getReplac
 			return nil
 		}
 	}
+}
+
+// encodeSuccessor returns the document that replaces current. next.Rules holds only the rules of the files.
+func (l *Loader) encodeSuccessor(ctx context.Context, next Document, current *Set, published topology.Published) ([]byte, error) {
+	next.Rules = slices.Concat(next.Rules, next.Namespaces.listDefinitions())
+	isStored := func(ended *Rule) bool { // After an error, a later reload removes the rule.
+		boundary, err := l.config.GetBoundary(ctx, published, ended)
+		return err == nil && boundary >= ended.Recorded.EndTime
+	}
+	if err := next.prepareToReplace(current, published, l.config.GetClusterTime(), isStored); err != nil {
+		return nil, err
+	}
+	return next.encode(), nil
 }
 
 // inheritAlertmanagers keeps those of another node if this one has none, since the nodes without any use them.

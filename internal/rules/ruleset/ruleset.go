@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -89,6 +90,8 @@ type Set struct {
 	Document
 	// Generation increases with each rule set that this node installs.
 	Generation uint64
+	// InstalledAt is when this node first had the document of the rules.
+	InstalledAt time.Time
 	// HasEpoch reports that an epoch has been opened and published since then. EpochWaits lets one query ask for it.
 	HasEpoch   atomic.Bool
 	EpochWaits *semaphore.Weighted
@@ -101,6 +104,7 @@ type Set struct {
 	RecordedNames []string
 	// shardCosts holds the estimated cost of each shard key.
 	shardCosts          map[string]int
+	assignmentSeed      uint64
 	HasApproximateRules bool
 	// DeletionEpoch is the greatest DeletionRecord.Epoch. HasDeletionRecords reports a record with a rule.
 	DeletionEpoch      uint64
@@ -126,7 +130,7 @@ func NewSet(source Document) (*Set, error) {
 			err = compiled.compileRevisions()
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", definition.File, definition.Line, err)
+			return nil, fmt.Errorf("%s: %w", definition.formatLocation(), err)
 		}
 		if definition.IsRecording && source.OffsetsSince != nil {
 			compiled.PointDelay, compiled.delayedAfter = max(0, definition.QueryOffset.Milliseconds()), *source.OffsetsSince
@@ -233,4 +237,4 @@ func CanSelectLabel(matchers []*labels.Matcher, name, value string) bool {
 }
 
 // String identifies the rule in a message.
-func (r *Rule) String() string { return fmt.Sprintf("%s (%s:%d)", r.Name, r.File, r.Line) }
+func (r *Rule) String() string { return fmt.Sprintf("%s (%s)", r.Name, r.formatLocation()) }

@@ -87,12 +87,11 @@ func (s *Store) AdoptRules(ctx context.Context, adopted RecordingRules, watermar
 		}
 		current := s.GetInstalledRuleSet()
 		own := current.Set.Document
-		own.Version, own.Rules = documentVersion, slices.Clone(own.Rules[:len(current.Set.CurrentRules)])
+		own.Rules = slices.Clone(own.Rules[:len(current.Set.CurrentRules)])
 		if err := own.prepareToReplace(previous, topology.Published{Epoch: topology.Epoch{Watermark: watermark}}, now, func(*Rule) bool { return false }); err != nil {
 			return err
 		}
-		encoded, _ := json.Marshal(own) // Strings, integers and their containers always marshal.
-		isReplaced, err = s.documents.ReplaceDocument(ctx, DocumentKey, current.encoded, encoded)
+		isReplaced, err = s.documents.ReplaceDocument(ctx, DocumentKey, current.encoded, own.encode())
 	}
 	return err
 }

@@ -45,7 +45,7 @@ func (l *Loader) selectReplacement(loaded Document, current *Set) *Document {
 	case !found || last.Digest == loaded.Digest:
 		return nil
 	case last.FilesDigest == loaded.getFilesDigest(): // Only the flags have changed.
-		loaded = newDocument(current.Rules[:len(current.CurrentRules)], l.config)
+		loaded = newDocument(current.ListFileRules(), l.config)
 	}
 	if loaded.Digest == current.Digest {
 		return nil

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"panedb/internal/topology"
 )
@@ -27,6 +28,9 @@ type Cluster interface {
 
 // Store holds the compiled form of the cluster's rule documents. It is safe for concurrent use.
 type Store struct {
+	// AssignmentSeed spreads equal rule sets of several tenants over the nodes. Set it before the first call.
+	AssignmentSeed uint64
+
 	documents Cluster
 	logger    *slog.Logger
 
@@ -104,7 +108,10 @@ func (s *Store) GetInstalledRuleSet() *Installed {
 		s.logger.Error("This node cannot read the cluster's rule set, and keeps the previous one", "err", err)
 		set = previous.Set
 	} else {
-		set.Generation = previous.Set.Generation + 1
+		set.Generation, set.assignmentSeed = previous.Set.Generation+1, s.AssignmentSeed
+		if set.InstalledAt = previous.Set.InstalledAt; !bytes.Equal(previous.encoded, documents.encoded) {
+			set.InstalledAt = time.Now()
+		}
 	}
 	documents.Set = set
 	s.installed.Store(&documents)

@@ -13,6 +13,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -45,6 +46,8 @@ type Overrides struct {
 	// The tokens are results of HashToken.
 	ReadTokens  []string `json:"readTokens,omitempty"`
 	WriteTokens []string `json:"writeTokens,omitempty"`
+	// AlertmanagerURLs can have passwords, and so are no Limits, which the tenant can read.
+	AlertmanagerURLs []string `json:"alertmanagerUrls,omitempty"`
 }
 
 // Limits apply to the whole cluster. A zero field is no limit.
@@ -59,6 +62,11 @@ type Limits struct {
 	QueryWeight float64 `yaml:"query_weight" json:"query_weight,omitempty"`
 	// SummaryMemoryShare is the fraction of each node's --summary-memory that may be planned for the tenant.
 	SummaryMemoryShare float64 `yaml:"summary_memory_share" json:"summary_memory_share,omitempty"`
+	// MaxRulesPerGroup and MaxRuleGroups apply to the ruler API.
+	MaxRulesPerGroup int `yaml:"ruler_max_rules_per_rule_group" json:"ruler_max_rules_per_rule_group,omitempty"`
+	MaxRuleGroups    int `yaml:"ruler_max_rule_groups_per_tenant" json:"ruler_max_rule_groups_per_tenant,omitempty"`
+	// RuleCores is the counted work of rules, in seconds per second, that precedes all queries. Zero selects a default.
+	RuleCores float64 `yaml:"ruler_reserved_cores" json:"ruler_reserved_cores,omitempty"`
 }
 
 // GetBurstSize returns IngestionBurstSize, or its default.
@@ -111,10 +119,33 @@ type file struct {
 
 type fileOverrides struct {
 	Limits         `yaml:",inline"`
-	ReadTokens     []string `yaml:"read_tokens"`
-	WriteTokens    []string `yaml:"write_tokens"`
-	ReadTokenFile  string   `yaml:"read_token_file"`
-	WriteTokenFile string   `yaml:"write_token_file"`
+	ReadTokens     []string           `yaml:"read_tokens"`
+	WriteTokens    []string           `yaml:"write_tokens"`
+	ReadTokenFile  string             `yaml:"read_token_file"`
+	WriteTokenFile string             `yaml:"write_token_file"`
+	Alertmanager   alertmanagerClient `yaml:"ruler_alertmanager_client_config"`
+}
+
+type alertmanagerClient struct {
+	// URLs is a comma-separated list.
+	URLs     string `yaml:"alertmanager_url"`
+	Username string `yaml:"basic_auth_username"`
+	Password string `yaml:"basic_auth_password"`
+}
+
+// listURLs puts the credentials into each URL.
+func (c alertmanagerClient) listURLs() (urls []string, err error) {
+	for index, text := range strings.FieldsFunc(c.URLs, func(r rune) bool { return r == ',' }) {
+		parsed, err := url.Parse(strings.TrimSpace(text))
+		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Hostname() == "" {
+			// The text can have a password.
+			return nil, fmt.Errorf("URL %d of alertmanager_url: expected the form http://HOST:PORT or https://HOST:PORT", index+1)
+		} else if c.Username != "" {
+			parsed.User = url.UserPassword(c.Username, c.Password)
+		}
+		urls = append(urls, parsed.String())
+	}
+	return urls, nil
 }
 
 // Load reads a file, and the token files that it names. An unknown key is an error, since its limit would not apply.
@@ -151,10 +182,11 @@ func parseFile(content []byte, directory string) (*Config, error) {
 		}
 		entry := parsed.Overrides[name]
 		overrides := &Overrides{Limits: entry.Limits}
-		var readErr, writeErr error
+		var readErr, writeErr, urlErr error
+		overrides.AlertmanagerURLs, urlErr = entry.Alertmanager.listURLs()
 		overrides.ReadTokens, readErr = hashTokens(entry.ReadTokens, directory, entry.ReadTokenFile)
 		overrides.WriteTokens, writeErr = hashTokens(entry.WriteTokens, directory, entry.WriteTokenFile)
-		if err := cmp.Or(readErr, writeErr, overrides.validate(), overrides.prepare()); err != nil {
+		if err := cmp.Or(readErr, writeErr, urlErr, overrides.validate(), overrides.prepare()); err != nil {
 			return nil, fmt.Errorf("tenant %q: %w", name, err)
 		}
 		config.Overrides[id] = overrides
@@ -195,6 +227,8 @@ func (l *Limits) validate() error {
 		checkRange("max_global_series_per_user", float64(l.MaxSeries), math.MaxInt64/2), checkRange("ingestion_rate", l.IngestionRate, math.MaxInt64/2),
 		checkRange("ingestion_burst_size", float64(l.IngestionBurstSize), math.MaxInt64/2),
 		checkRange("query_weight", l.QueryWeight, maxQueryWeight), checkRange("summary_memory_share", l.SummaryMemoryShare, 1),
+		checkRange("ruler_max_rules_per_rule_group", float64(l.MaxRulesPerGroup), math.MaxInt32),
+		checkRange("ruler_max_rule_groups_per_tenant", float64(l.MaxRuleGroups), math.MaxInt32), checkRange("ruler_reserved_cores", l.RuleCores, math.MaxInt16),
 	)
 	if err != nil {
 		return err

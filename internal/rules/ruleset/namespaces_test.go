@@ -1,0 +1,74 @@
+package ruleset
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestParseGroupNamesTheCause(t *testing.T) {
+	for content, expected := range map[string]string{
+		"":                                   "no rule group",
+		"name: g":                            "has no rules",
+		"groups: [{name: g}]":                "not a rule file",
+		"rules: [{alert: A, expr: up}]":      "the group name must not be empty",
+		"name: g\nrules:\n- {alerts: A}":     "line 3: field alerts not found",
+		"name: g\nrules: [{alert: A}]":       "field 'expr' must be set",
+		"{name: g, rules: [{expr: up}]}":     "one of 'record' or 'alert' must be set",
+		"{name: g, source_tenants: [other]}": "source_tenants is not supported",
+		"name: g\n---\nname: h":              "a second YAML document",
+		"{name: g, rules: [{alert: A, expr: up, annotations: {a: '{{ end }}'}}]}":                        `annotation "a"`,
+		"{name: g, rules: [{alert: A, expr: " + strings.Repeat("-", 100_000) + "up}]}":                   "nests more than",
+		"{name: g, query_offset: 1m, evaluation_delay: 2m, rules: [{alert: A, expr: up}]}":               "differ",
+		"{name: g, rules: [&r {alert: " + strings.Repeat("A", MaxGroupBytes/2) + ", expr: up}, *r, *r]}": "divide it",
+	} {
+		_, err := ParseGroup("team", []byte(content))
+		require.ErrorIs(t, err, ErrInvalidRules, expected)
+		require.ErrorContains(t, err, expected)
+		require.NotRegexp(t, `group:\d`, err.Error())
+	}
+}
+
+func TestGroupHasTheDefinitionsOfAFile(t *testing.T) {
+	group, err := ParseGroup("team", []byte("\ufeff---\r\nname: g\r\ninterval: 1m\r\nevaluation_delay: 30s\r\nalign_evaluation_time_on_interval: true\r\n"+
+		"labels: {a: 1, b: x}\r\nrules:\r\n- {alert: A, expr: 1, for: 5m, labels: {b: y}}\r\n---\r\n"))
+	require.NoError(t, err)
+	require.Equal(t, []Definition{{
+		File: "team", IsInNamespace: true, Group: "g", Interval: time.Minute, QueryOffset: 30 * time.Second,
+		Name: "A", Expression: "1", For: 5 * time.Minute, Labels: map[string]string{"a": "1", "b": "y"},
+	}}, Namespaces{"team": {group}}.listDefinitions())
+}
+
+func TestEncodedGroupParsesToItself(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	parts := []string{" ", "\n", "\t", "\r", "a", "ü", "#", ": ", "- ", "'", `"`, "1", "null", "~", "<<", "true", "\u0085", "\u2028", "\x7f", "\ufeff", "|", "---", "😀"}
+	getText := func() (text string) {
+		for range 1 + random.IntN(4) {
+			text += parts[random.IntN(len(parts))]
+		}
+		return text
+	}
+	for range 3000 {
+		expected := Group{Name: getText(), Rules: []GroupRule{{Alert: "A", Expr: "\n  up\n", Annotations: map[string]string{getText(): getText()}}}}
+		encoded, err := expected.Encode()
+		require.NoError(t, err)
+		actual, err := ParseGroup("team", encoded)
+		require.NoError(t, err, "%#v\n%s", expected, encoded)
+		require.Equal(t, expected, actual)
+	}
+}
+
+func FuzzParseGroup(f *testing.F) {
+	f.Add([]byte("name: g\nlabels: {a: b}\nrules:\n- {record: r, expr: up}\n- {alert: A, expr: r, for: 1m}\n"))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if group, err := ParseGroup("team", content); err == nil {
+			encoded, err := group.Encode()
+			require.NoError(t, err)
+			_, err = ParseGroup("team", encoded)
+			require.NoError(t, err)
+		}
+	})
+}
