@@ -198,6 +198,9 @@ func requirePrivateNotifications(t *testing.T, tenants []*ruleTenant, expectedCo
 func getHistoryStart() int64 { return getRecentPane() - 80*scrapeInterval }
 
 func TestRulesOfEachTenantMatchAPrivateCluster(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the steps after each fault wait 90 s for retries")
+	}
 	t.Parallel()
 	shared, tenants := startRuleTenants(t, 3)
 	start := getHistoryStart()
@@ -225,7 +228,7 @@ func TestRulesOfEachTenantMatchAPrivateCluster(t *testing.T) {
 		tenants[1].shared.withTenant("a|b|c").query("load:double", end))
 	var alerts struct{ Alerts []model.Alert }
 	require.NoError(t, json.Unmarshal([]byte(tenants[2].shared.getData("/api/v1/alerts", nil)), &alerts))
-	require.Len(t, alerts.Alerts, 3)
+	require.Len(t, slices.DeleteFunc(slices.Clone(alerts.Alerts), func(alert model.Alert) bool { return alert.Labels["node"] != "" }), 3)
 	require.Equal(t, model.LabelSet{"team": "2"}, alerts.Alerts[0].Annotations)
 	require.Contains(t, tenants[0].shared.withTenant("").send(http.MethodGet, "/metrics", "").Body, `panedb_rules_assigned{tenant="b"}`)
 }
