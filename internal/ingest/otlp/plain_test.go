@@ -75,7 +75,7 @@ func drawPointValue(t *rapid.T, metric pmetric.Metric) testPoint {
 	case pmetric.MetricTypeExponentialHistogram:
 		return metric.ExponentialHistogram().DataPoints().AppendEmpty()
 	}
-	data := pmetric.NewNumberDataPoint()
+	var data pmetric.NumberDataPoint
 	if metric.Type() == pmetric.MetricTypeSum {
 		data = metric.Sum().DataPoints().AppendEmpty()
 	} else {
