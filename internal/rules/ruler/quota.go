@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"panedb/internal/operator/inputs"
 	"panedb/internal/query"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/tenant"
@@ -43,11 +44,11 @@ type quota struct {
 
 // newQuota divides ruler_reserved_cores among the nodes that evaluate the tenant's rules. Without that setting,
 // the tenants with rules have equal shares of the node, and tenant.Anonymous has no limit.
-func (r *Ruler) newQuota(m *member) *quota {
+func (r *Ruler) newQuota(id tenant.ID, m *member) *quota {
 	getRate := func() float64 {
-		if cores := r.config.Tenants.GetConfig().Get(m.Config.Tenant).RuleCores; cores > 0 {
+		if cores := r.config.Tenants.GetConfig().Get(id).RuleCores; cores > 0 {
 			return cores / float64(max(1, m.GetAssignment().CountOwners()))
-		} else if m.Config.Tenant == tenant.Anonymous {
+		} else if id == tenant.Anonymous {
 			return 0
 		}
 		return float64(r.config.CoreCount) / float64(max(1, len(r.listRunning())))
@@ -70,52 +71,78 @@ func (q *quota) addCost(cost time.Duration) (isReserved bool) {
 	return q.spentSeconds < rate*burstPeriod.Seconds() && !now.Before(trialEnd)
 }
 
-// meteredEngine charges the reserved queries of one tenant to its quota.
-type meteredEngine struct {
-	ruleeval.Engine
+// readMeter charges the reserved reads of one tenant to its quota.
+type readMeter struct {
+	tenantID   tenant.ID
 	quota      *quota
 	queuedCost prometheus.Counter
 }
 
-func newMeteredEngine(engine ruleeval.Engine, limit *quota, registerer prometheus.Registerer) meteredEngine {
-	return meteredEngine{engine, limit, promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+func newReadMeter(id tenant.ID, limit *quota, registerer prometheus.Registerer) readMeter {
+	return readMeter{id, limit, promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 		Name: "panedb_rule_queued_cost_seconds_total", Help: "Counted cost of the queries of rules that were beyond ruler_reserved_cores, and so waited like those of clients.",
 	})}
 }
 
 type meteredKey struct{}
 
-// beginQuery returns the context of one call. The queries that its views make are charged with it.
-func (e meteredEngine) beginQuery(parent context.Context) (ctx context.Context, finish func()) {
+// beginRead returns the context of one call. The queries that its views make are charged with it.
+func (m readMeter) beginRead(parent context.Context) (ctx context.Context, finish func()) {
 	origin := work.GetOrigin(parent)
 	if !origin.IsReserved || parent.Value(meteredKey{}) != nil {
 		return parent, func() {}
 	}
-	origin.IsReserved = e.quota.addCost(0)
+	origin.IsReserved = m.quota.addCost(0)
+	if m.tenantID != tenant.Anonymous {
+		origin.Tenant = m.tenantID
+	}
 	meter := &work.Meter{}
 	return context.WithValue(work.WithMeter(work.WithOrigin(parent, origin), meter), meteredKey{}, true), func() {
 		counts := meter.GetCounts()
 		work.Record(parent, counts)
-		if e.quota.addCost(counts.GetCost()); !origin.IsReserved {
-			e.queuedCost.Add(counts.GetCost().Seconds())
+		if m.quota.addCost(counts.GetCost()); !origin.IsReserved {
+			m.queuedCost.Add(counts.GetCost().Seconds())
 		}
 	}
 }
 
+type meteredEngine struct {
+	ruleeval.Engine
+	readMeter
+}
+
 func (e meteredEngine) Instant(ctx context.Context, request query.Request) (*query.Result, error) {
-	ctx, finish := e.beginQuery(ctx)
+	ctx, finish := e.beginRead(ctx)
 	defer finish()
 	return e.Engine.Instant(ctx, request)
 }
 
 func (e meteredEngine) Range(ctx context.Context, request query.Request) (*query.Result, error) {
-	ctx, finish := e.beginQuery(ctx)
+	ctx, finish := e.beginRead(ctx)
 	defer finish()
 	return e.Engine.Range(ctx, request)
 }
 
 func (e meteredEngine) RangeBatch(ctx context.Context, published topology.Published, queries []query.BatchQuery) []query.BatchResult {
-	ctx, finish := e.beginQuery(ctx)
+	ctx, finish := e.beginRead(ctx)
 	defer finish()
 	return e.Engine.RangeBatch(ctx, published, queries)
+}
+
+// meteredSummaries charges the searches of alert rules for late and for overdue samples.
+type meteredSummaries struct {
+	query.Summaries
+	readMeter
+}
+
+func (s meteredSummaries) ListChanges(ctx context.Context, epoch topology.Epoch, id tenant.ID, requests []inputs.ChangeRequest) ([]inputs.MetricChanges, error) {
+	ctx, finish := s.beginRead(ctx)
+	defer finish()
+	return s.Summaries.ListChanges(ctx, epoch, id, requests)
+}
+
+func (s meteredSummaries) ListGaps(ctx context.Context, epoch topology.Epoch, id tenant.ID, requests []inputs.GapRequest) ([][]inputs.Report, error) {
+	ctx, finish := s.beginRead(ctx)
+	defer finish()
+	return s.Summaries.ListGaps(ctx, epoch, id, requests)
 }

@@ -9,6 +9,7 @@ import (
 
 	"panedb/internal/query"
 	"panedb/internal/rules/ruleeval"
+	"panedb/internal/tenant"
 	"panedb/internal/work"
 )
 
@@ -27,9 +28,9 @@ func (e *costlyEngine) Instant(ctx context.Context, _ query.Request) (*query.Res
 func TestWorkBeyondTheQuotaIsNotReserved(t *testing.T) {
 	now, rate := time.Unix(1e9, 0), 0.05
 	changedAt, inner, meter := now, &costlyEngine{}, &work.Meter{}
-	engine := newMeteredEngine(inner, &quota{
+	engine := meteredEngine{inner, newReadMeter(tenant.MustParse("a"), &quota{
 		getRate: func() float64 { return rate }, getChangeTime: func() time.Time { return changedAt }, getClock: func() time.Time { return now },
-	}, nil)
+	}, nil)}
 	countReserved := func(ctx context.Context, queryCount int) (count int) {
 		for range queryCount {
 			if _, _ = engine.Instant(work.WithMeter(ctx, meter), query.Request{}); inner.wasReserved {

@@ -69,6 +69,7 @@ type member struct {
 	*rules.Service
 	// registry is nil for tenant.Anonymous, whose metrics are the node's.
 	registry *prometheus.Registry
+	meter    readMeter
 	// updateSlot serializes this node's changes of the namespaces.
 	updateSlot chan struct{}
 	// isStarted is guarded by Ruler.mutex.
@@ -94,6 +95,8 @@ func (r *Ruler) newMember(id tenant.ID) (m *member, err error) {
 		config.Patterns, config.AlertmanagerURLs, config.ExternalLabels = nil, nil, nil
 		config.Registerer = prometheus.WrapRegistererWith(prometheus.Labels{"tenant": id.String()}, m.registry)
 	}
+	m.meter = newReadMeter(id, r.newQuota(id, m), config.Registerer)
+	config.Summaries = meteredSummaries{config.Summaries, m.meter}
 	if m.Service, err = rules.New(config); err == nil {
 		m.Watch, m.GetTenantService = r.config.Watch, func(other tenant.ID) *recording.Service { return r.getMember(other).Service.Service }
 	}
@@ -113,7 +116,7 @@ func (r *Ruler) Connect(engine *query.Engine, writer Writer) {
 // connectMember requires the mutex.
 func (r *Ruler) connectMember(m *member) {
 	if r.engine != nil {
-		m.Engine = newMeteredEngine(r.engine.ForTenant(m.Config.Tenant), r.newQuota(m), m.Config.Registerer)
+		m.Engine = meteredEngine{r.engine.ForTenant(m.Config.Tenant), m.meter}
 		m.Appender, m.Deleter = r.writer, r.writer
 	}
 }
