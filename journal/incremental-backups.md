@@ -42,6 +42,10 @@ A restore by samples reads each checkpoint at the backup's epoch, and so agrees 
 - **Producers.** They would move the watermark after the first partition, and the rules would run over the others while those are empty.
 - **The claim to be restored.** A partition remembers its restore, but only an unfinished one skips it. Otherwise a second restore, after a deletion, would do nothing.
 
+**Wrong guess:** that the order of commits orders backups. A slow backup that ended after a later one became the newest, and `--keep 1` then
+deleted the only copy of the samples between them. The sequence number is now taken before the epoch, and the start time breaks ties
+(`TestSlowBackupDoesNotDisplaceOneThatBeganLater`).
+
 Pruning counts backups by cluster. Otherwise a new cluster with the old schedule would delete the backups that it is to restore.
 
 ## What S3 documents

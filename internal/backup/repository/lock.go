@@ -77,6 +77,8 @@ type Lock struct {
 	// renewedAt is the start of the last successful write.
 	renewedAt atomic.Pointer[time.Time]
 	renewer   sync.WaitGroup
+	// lastSequenceNumber is that of the newest backup at LockForBackup, or 0.
+	lastSequenceNumber int64
 }
 
 // acquireLock returns the locks of the running processes too. It deletes the others.
@@ -178,9 +180,20 @@ func (r *Repository) acquireSharedLock(ctx context.Context, record lockRecord) (
 	return lock, nil
 }
 
-// LockForBackup keeps every chunk from being deleted.
+// LockForBackup keeps every chunk from being deleted. It precedes the epoch of one backup.
 func (r *Repository) LockForBackup(ctx context.Context) (*Lock, error) {
-	return r.acquireSharedLock(ctx, lockRecord{Kind: backupLock})
+	lock, err := r.acquireSharedLock(ctx, lockRecord{Kind: backupLock})
+	if err != nil {
+		return nil, err
+	}
+	ids, err := r.ListBackups(lock.Context)
+	if err != nil {
+		lock.Release()
+		return nil, err
+	} else if len(ids) > 0 {
+		lock.lastSequenceNumber = getSequenceNumber(ids[len(ids)-1])
+	}
+	return lock, nil
 }
 
 // LockForRestore keeps the backup id from being deleted, if it still exists when the call returns.

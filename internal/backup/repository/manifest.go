@@ -25,7 +25,7 @@ const manifestVersion = 2
 
 // Manifest describes a complete backup. Times are Unix milliseconds.
 type Manifest struct {
-	// ID is a sequence number, the time and a random suffix.
+	// ID is a sequence number, CreatedAt in seconds, and its milliseconds with a random suffix.
 	ID        string `json:"id"`
 	CreatedAt int64  `json:"createdAt"`
 
@@ -146,7 +146,7 @@ func getSequenceNumber(id string) int64 {
 	return number
 }
 
-// ListBackups returns the IDs of the complete backups, oldest first. The order depends on no clock.
+// ListBackups returns the IDs of the complete backups, oldest first. Only the order of concurrent ones depends on a clock.
 func (r *Repository) ListBackups(ctx context.Context) (ids []string, err error) {
 	objects, err := r.listObjects(ctx, manifestPrefix)
 	for _, object := range objects {
@@ -177,20 +177,14 @@ func (r *Repository) ReadManifest(ctx context.Context, id string) (*Manifest, er
 	return manifest, nil
 }
 
-// CommitBackup sets the ID of manifest, and makes it the newest backup if all its chunks are stored.
+// CommitBackup sets the ID of manifest, and makes the backup complete if all its chunks are stored. It sorts after the backups
+// that were complete at LockForBackup, and among concurrent ones by CreatedAt. So a slow backup cannot displace one with later samples.
 func (r *Repository) CommitBackup(lock *Lock, manifest *Manifest) error {
-	ids, err := r.ListBackups(lock.Context)
-	if err == nil {
-		err = r.CheckChunks(lock.Context, manifest)
-	}
-	if err != nil {
+	if err := r.CheckChunks(lock.Context, manifest); err != nil {
 		return err
 	}
-	number := int64(1)
-	if len(ids) > 0 {
-		number += getSequenceNumber(ids[len(ids)-1])
-	}
-	manifest.ID = fmt.Sprintf("%06d-%s-%s", number, time.UnixMilli(manifest.CreatedAt).UTC().Format("20060102T150405Z"), strings.ToLower(rand.Text()[:4]))
+	createdAt := time.UnixMilli(manifest.CreatedAt).UTC()
+	manifest.ID = fmt.Sprintf("%06d-%s-%03d%s", lock.lastSequenceNumber+1, createdAt.Format("20060102T150405Z"), createdAt.Nanosecond()/1e6, strings.ToLower(rand.Text()[:4]))
 	content, err := encodeManifest(manifest)
 	if err != nil {
 		return err
