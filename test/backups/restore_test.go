@@ -25,11 +25,7 @@ func TestBackupsInS3RestoreByFilesAndBySamples(t *testing.T) {
 // The server checks signatures and checksums.
 func TestBackupsInSeaweedFS(t *testing.T) {
 	t.Parallel()
-	program, err := exec.LookPath("weed")
-	if err != nil {
-		t.Skip("weed is not installed; Debian has no package of SeaweedFS")
-	}
-	port := harness.ReservePorts(t)
+	program, port := harness.FindProgram(t, "weed"), harness.ReservePorts(t)
 	identities := harness.WriteFile(t, "s3.json", fmt.Sprintf(
 		`{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin", "Read", "Write", "List"]}]}`, buckettest.AccessKeyID, buckettest.SecretKey))
 	sockets := t.TempDir()
