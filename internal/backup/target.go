@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -148,11 +149,9 @@ func (s *targetSession) retryRequest(ctx context.Context, request transfer.Reque
 	err := s.retry(ctx, func(ctx context.Context) error {
 		start := time.Now()
 		err := send(ctx)
-		if id, isReply := errors.AsType[errid.ID](err); !isReply || id == bucket.ErrUnavailable || id.Kind() == errid.Invalid || id.Kind() == errid.Denied {
+		if !s.isNodeFailure(ctx, request, err) {
 			failedAt = time.Time{}
-		} else if failedAt.IsZero() {
-			failedAt = start
-		} else if s.nodeTimeout != 0 && time.Since(failedAt) > s.nodeTimeout {
+		} else if failedAt = cmp.Or(failedAt, start); s.nodeTimeout != 0 && time.Since(failedAt) > s.nodeTimeout {
 			return transfer.ErrFilesLost.Errorf("no success in %s: %v", s.nodeTimeout, err)
 		}
 		return err
@@ -161,6 +160,16 @@ func (s *targetSession) retryRequest(ctx context.Context, request transfer.Reque
 		return &nodeError{request, err}
 	}
 	return nil
+}
+
+// isNodeFailure reports whether another replica may avoid err, the result of the attempt with attemptContext.
+// A replica that cannot reach the epoch or write a checkpoint sends no reply. Neither does one that waits for the store.
+func (s *targetSession) isNodeFailure(attemptContext context.Context, request transfer.Request, err error) bool {
+	if id, isReply := errors.AsType[errid.ID](err); isReply {
+		return id != bucket.ErrUnavailable && id.Kind() != errid.Invalid && id.Kind() != errid.Denied
+	}
+	waitsForStore := s.signer != nil && request.Operation == transfer.Read
+	return err != nil && !waitsForStore && errors.Is(context.Cause(attemptContext), context.DeadlineExceeded)
 }
 
 // nodeError is the failure of a transfer.Request.

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/backup/bucket/buckettest"
 	"panedb/internal/localcluster"
+	"panedb/internal/tenant"
 	"panedb/test/harness"
 )
 
@@ -137,4 +139,54 @@ func TestRestoreNeedsOnlyReadAccess(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, output, "status 403 AccessDenied")
 	require.NotContains(t, output, buckettest.AccessKeyID)
+}
+
+// Two tenants have a recording rule and a pending deletion. The command is killed after a request for the first of them.
+func TestInterruptedInstallKeepsTheRulesAndDeletionsOfTenants(t *testing.T) {
+	t.Parallel()
+	s, options, names := newSite(t), map[string]any{"partitions": 6}, []string{"green", "blue"}
+	source := s.startCluster(1, options)
+	deletionPath := "/api/v1/admin/tsdb/delete_series?" + url.Values{"match[]": {`load{n=~"1.*"}`}}.Encode()
+	readAll := func(s *site, cluster *localcluster.Cluster) (answers []string) {
+		return append(s.readAnswers(cluster, names[0]), s.readAnswers(cluster, names[1])...)
+	}
+	finishDeletions := func(s *site, cluster *localcluster.Cluster) (answers []string) {
+		for _, name := range names {
+			s.send(http.MethodPost, cluster.URLs()[0]+deletionPath+"&immediate=true", "", name, "Authorization", "Bearer "+cluster.AdminToken)
+			answers = append(answers, s.readAnswers(cluster, name)[0])
+		}
+		return answers
+	}
+	for _, name := range names {
+		s.send(http.MethodPost, source.URLs()[0]+"/prometheus/config/v1/rules/team", "{name: g, rules: [{record: total, expr: sum(load)}]}", name, "Authorization", "Bearer "+source.AdminToken)
+	}
+	for _, name := range names {
+		s.writeHistory(source, name, 32, 5)
+	}
+	expected := readAll(s, source)
+	require.Contains(t, expected[2], "total")
+	for _, name := range names {
+		reply, err := harness.Send(http.MethodPost, source.URLs()[0]+deletionPath, "", "Authorization", "Bearer "+source.AdminToken, tenant.Header, name)
+		require.NoError(t, err)
+		require.Contains(t, reply.Body, "the deletion is committed;")
+	}
+	s.requireCommand(source, "backup", s3Target)
+	expectedAfterDeletion := finishDeletions(s, source)
+	for _, step := range []string{"lastEpoch", "install", "deletion", "confirmedId", "finish"} {
+		for _, hasSender := range []bool{false, true} {
+			t.Run(fmt.Sprintf("after %s, sender %t", step, hasSender), func(t *testing.T) {
+				t.Parallel()
+				s := s.forSubtest(t)
+				target := s.startCluster(1, options)
+				require.True(t, s.runKilled(target, false, func(name string, isDone bool) bool { return name == step && isDone }, "restore", s3Target))
+				if hasSender {
+					s.writeText(target, "blue", fmt.Sprintf("live{instance=\"h1\"} 1 %[1]d\nlive{instance=\"h2\"} 1 %[1]d\n", s.end+minute))
+					readAll(s, target)
+				}
+				s.requireCommand(target, "restore", s3Target)
+				require.Equal(t, expected, readAll(s, target))
+				require.Equal(t, expectedAfterDeletion, finishDeletions(s, target))
+			})
+		}
+	}
 }

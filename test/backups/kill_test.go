@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -286,4 +287,18 @@ func TestCheckpointsThatAreLaterThanTheirEpochKeepTheRecordedPoints(t *testing.T
 		advanceUntilStored(target, s.end+hour)
 		require.Equal(t, expected, s.readAnswers(target, "anonymous"))
 	}
+}
+
+// The node has taken its checkpoints, and its connections stay open.
+func TestBackupLeavesAPausedNode(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	source, target := s.startCluster(3, map[string]any{"partitions": 6}), s.startCluster(1, map[string]any{"partitions": 6})
+	s.writeHistory(source, "anonymous", 32, 10)
+	expected := s.readAnswers(source, "anonymous")
+	defer source.Nodes[1].Signal(syscall.SIGCONT)
+	output, err := s.runPaused(source, "read", func() { source.Nodes[1].Signal(syscall.SIGSTOP) }, "backup", s3Target)
+	require.NoError(t, err, output)
+	s.requireCommand(target, "restore", s3Target)
+	require.Equal(t, expected, s.readAnswers(target, "anonymous"))
 }

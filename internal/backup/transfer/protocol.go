@@ -38,6 +38,7 @@ var (
 	ErrFilesLost = errid.Define("backup-files-lost", errid.Invalid)
 	// ErrNodeDisk reports that a node cannot write the files of a session.
 	ErrNodeDisk = errid.Define("backup-node-disk", errid.Unavailable)
+	errNodeDown = errid.Define("backup-node-down", errid.Unavailable)
 )
 
 // Operation selects what a Request does.

@@ -3,11 +3,13 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"panedb/internal/backup/repository"
 	"panedb/internal/budget"
@@ -15,6 +17,7 @@ import (
 	"panedb/internal/partition"
 	"panedb/internal/replica"
 	"panedb/internal/rpc"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
 
@@ -26,6 +29,9 @@ const chunkCopyCount = 3
 
 // minPooledBytes is the size from which a request has a chunk, and takes a slot and a Buffer.
 const minPooledBytes = 256 << 10
+
+// livenessInterval is how often a forwarded request checks that its node is alive.
+const livenessInterval = 5 * time.Second
 
 // Config holds the services of the node.
 type Config struct {
@@ -115,7 +121,21 @@ func (s *Service) sendMessage(ctx context.Context, node topology.NodeID, message
 	if !isMember {
 		return nil, ErrFilesLost.Errorf("the cluster has no node %d", node)
 	}
-	return s.config.Transport.Call(ctx, member.PeerAddress, peerMethod, message)
+	// The connection to a paused or cut-off node stays open, and the caller could not tell that from a slow store.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for syncutil.Sleep(ctx, livenessInterval) {
+			if !s.config.Coordinator.Map().Nodes[node].Alive {
+				cancel(errNodeDown.Errorf("node %d is down", node))
+			}
+		}
+	}()
+	reply, err := s.config.Transport.Call(ctx, member.PeerAddress, peerMethod, message)
+	if err != nil && errors.Is(context.Cause(ctx), errNodeDown) {
+		err = context.Cause(ctx)
+	}
+	return reply, err
 }
 
 func (s *Service) handleMessage(ctx context.Context, message []byte) ([]byte, error) {

@@ -1,0 +1,32 @@
+package backup
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/backup/bucket"
+	"panedb/internal/backup/transfer"
+)
+
+type unusedSigner struct{ bucket.Signer }
+
+func TestBackupLeavesAReplicaThatDoesNotReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &targetSession{session: session{progress: new(Progress)}, signer: unusedSigner{}, nodeTimeout: uploaderTimeout}
+		waitForTimeout := func(ctx context.Context) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		start := time.Now()
+		require.ErrorIs(t, s.retryRequest(t.Context(), transfer.Request{Operation: transfer.Pin}, waitForTimeout), transfer.ErrFilesLost)
+		require.Equal(t, requestTimeout, time.Since(start))
+
+		err := s.retryRequest(t.Context(), transfer.Request{Operation: transfer.Read}, waitForTimeout)
+		require.Error(t, err)
+		require.NotErrorIs(t, err, transfer.ErrFilesLost, "a slow store is no reason to upload the files of another replica")
+	})
+}
