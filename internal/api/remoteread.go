@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"panedb/internal/query"
 )
@@ -112,8 +114,10 @@ type frameWriter struct {
 	// These describe the frame that is being filled.
 	queryIndex int
 	metric     labels.Labels
-	chunks     []prompb.Chunk
-	chunkBytes int
+	// chunks holds encoded fields of a ChunkedSeries, so that a frame needs no second copy.
+	chunks [][]byte
+	// reservedBytes is the largest chunkBytes so far, which is in the exchange's reservation.
+	chunkBytes, reservedBytes int
 }
 
 func (w *frameWriter) addSeries(queryIndex int, series promql.Series) error {
@@ -129,29 +133,52 @@ func (w *frameWriter) addSeries(queryIndex int, series promql.Series) error {
 	chunks := storage.NewSeriesToChunkEncoder(promql.NewStorageSeries(series)).Iterator(nil)
 	for chunks.Next() {
 		meta := chunks.At()
-		w.chunks = append(w.chunks, prompb.Chunk{MinTimeMs: meta.MinTime, MaxTimeMs: meta.MaxTime, Type: prompb.Chunk_Encoding(meta.Chunk.Encoding()), Data: meta.Chunk.Bytes()})
-		if w.chunkBytes += w.chunks[len(w.chunks)-1].Size(); w.chunkBytes >= maxFrameBytes {
-			if err := w.finishFrame(); err != nil {
-				return err
-			}
+		if err := w.addChunk(prompb.Chunk{MinTimeMs: meta.MinTime, MaxTimeMs: meta.MaxTime, Type: prompb.Chunk_Encoding(meta.Chunk.Encoding()), Data: meta.Chunk.Bytes()}); err != nil {
+			return err
 		}
 	}
 	return chunks.Err()
+}
+
+func (w *frameWriter) addChunk(chunk prompb.Chunk) error {
+	field, err := (&prompb.ChunkedSeries{Chunks: []prompb.Chunk{chunk}}).Marshal()
+	if w.chunks, w.chunkBytes = append(w.chunks, field), w.chunkBytes+len(field); err == nil && w.chunkBytes > w.reservedBytes {
+		err = w.body.memory.Grow(int64(w.chunkBytes - w.reservedBytes))
+		w.reservedBytes = w.chunkBytes
+	}
+	if err != nil || w.chunkBytes < maxFrameBytes {
+		return err
+	}
+	return w.finishFrame()
 }
 
 func (w *frameWriter) finishFrame() error {
 	if len(w.chunks) == 0 {
 		return nil
 	}
-	response := prompb.ChunkedReadResponse{QueryIndex: int64(w.queryIndex), ChunkedSeries: []*prompb.ChunkedSeries{{Labels: prompb.FromLabels(w.metric, nil), Chunks: w.chunks}}}
-	message, err := response.Marshal()
-	if err != nil {
+	const seriesField = 1
+	labelFields, labelErr := (&prompb.ChunkedSeries{Labels: prompb.FromLabels(w.metric, nil)}).Marshal()
+	prefix, err := (&prompb.ChunkedReadResponse{QueryIndex: int64(w.queryIndex)}).Marshal()
+	if err = cmp.Or(labelErr, err); err != nil {
 		return err
 	}
+	prefix = protowire.AppendVarint(protowire.AppendTag(prefix, seriesField, protowire.BytesType), uint64(len(labelFields)+w.chunkBytes))
+	prefix = append(prefix, labelFields...)
+	checksum := crc32.Checksum(prefix, castagnoliTable)
+	for _, field := range w.chunks {
+		checksum = crc32.Update(checksum, castagnoliTable, field)
+	}
+	header := binary.BigEndian.AppendUint32(binary.AppendUvarint(w.body.pending, uint64(len(prefix)+w.chunkBytes)), checksum)
+	w.body.pending = append(header, prefix...)
+	for _, field := range w.chunks {
+		w.body.pending = append(w.body.pending, field...)
+		if err := w.body.flushIfFull(); err != nil {
+			return err
+		}
+	}
+	clear(w.chunks)
 	w.chunks, w.chunkBytes = w.chunks[:0], 0
-	header := binary.BigEndian.AppendUint32(binary.AppendUvarint(w.body.pending, uint64(len(message))), crc32.Checksum(message, castagnoliTable))
-	w.body.pending = append(header, message...)
-	return w.body.flushIfFull()
+	return nil
 }
 
 // writeSampledResponse answers a client that cannot stream. The whole response is in memory.
