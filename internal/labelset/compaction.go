@@ -3,11 +3,16 @@ package labelset
 import (
 	"slices"
 	"sync"
+	"time"
 	"weak"
 )
 
-// minCompactedBytes is the size below which unused pairs are not worth finding.
-const minCompactedBytes = 1 << 20
+const (
+	// minCompactedBytes is the size below which unused pairs are not worth finding.
+	minCompactedBytes = 1 << 20
+	// Unless the pool grows, a search for unused pairs is followed by a pause of searchDutyFactor times its duration.
+	searchDutyFactor = 500
+)
 
 // registry has the current pool, and the shared Lists that have not been collected.
 type registry struct {
@@ -15,9 +20,10 @@ type registry struct {
 	pool  *pool
 	lists []weak.Pointer[List]
 
-	// compactionMutex guards the sizes of the pool and of the Lists at the last search for unused pairs.
-	compactionMutex                    sync.Mutex
-	checkedPoolBytes, checkedListBytes int64
+	// compactionMutex guards the size of the pool after the last search, and the time of the next.
+	compactionMutex sync.Mutex
+	searchedBytes   int64
+	nextSearchAt    time.Time
 }
 
 var shared = registry{pool: newPool()}
@@ -57,29 +63,25 @@ func (r *registry) listLiveLists(next *pool) (lists []*List) {
 // GetPoolBytes returns the heap size of the pairs that all shared Lists refer to.
 func GetPoolBytes() int64 { return shared.getPool().measureBytes() }
 
-// Compact replaces the pool if a third of it is unused. A List counts until it is collected, so
-// call Compact after a garbage collection. It searches only once
-// the pool has grown by a quarter, or the Lists have shrunk by as much.
+// Compact replaces the pool if a third of it is unused. A List counts until it is
+// collected, so call Compact after each garbage collection. It limits its own frequency.
 func Compact() {
 	r := &shared
 	r.compactionMutex.Lock()
 	defer r.compactionMutex.Unlock()
-	pairs, lists, listBytes := r.getPool().table.Load(), r.listLiveLists(nil), int64(0)
-	for _, l := range lists {
-		listBytes += l.GetBytes()
-	}
+	pairs, start := r.getPool().table.Load(), time.Now()
 	poolBytes := int64(pairs.totalBytes)
-	if poolBytes < minCompactedBytes || 4*poolBytes < 5*r.checkedPoolBytes && 4*listBytes > 3*r.checkedListBytes {
+	if poolBytes < minCompactedBytes || 4*poolBytes < 5*r.searchedBytes && start.Before(r.nextSearchAt) {
 		return
 	}
-	r.checkedPoolBytes, r.checkedListBytes = poolBytes, listBytes
-	if 3*measureUsedBytes(pairs, lists) > 2*poolBytes {
-		return
+	usedBytes := measureUsedBytes(pairs, r.listLiveLists(nil))
+	r.nextSearchAt = start.Add(searchDutyFactor * time.Since(start))
+	if 3*usedBytes <= 2*poolBytes {
+		for _, l := range r.listLiveLists(newPool()) {
+			l.movePairs()
+		}
 	}
-	for _, l := range r.listLiveLists(newPool()) {
-		l.movePairs()
-	}
-	r.checkedPoolBytes = int64(r.getPool().table.Load().totalBytes)
+	r.searchedBytes = int64(r.getPool().table.Load().totalBytes)
 }
 
 // measureUsedBytes returns the size of those of pairs that lists refer to.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
@@ -146,12 +147,13 @@ func TestCompactDropsOnlyUnusedPairs(t *testing.T) {
 
 	insertPods(ended, podCount, 4*podCount)
 	usedPool := shared.getPool()
-	shared.checkedPoolBytes = 0
+	shared.nextSearchAt = time.Time{}
 	Compact()
 	require.Same(t, usedPool, shared.getPool())
 	runtime.KeepAlive(ended)
 
 	runtime.GC()
+	shared.nextSearchAt = time.Time{}
 	Compact()
 	require.Equal(t, keptBytes, GetPoolBytes())
 	requireSet(t, newPodLabels(podCount-1), kept.GetView().GetSet(podCount-1))
