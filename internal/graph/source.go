@@ -16,7 +16,7 @@ type source struct {
 	numbering uint64
 
 	// rows is modified with the mutex held.
-	rows labelset.List
+	rows *labelset.List
 
 	mutex sync.Mutex
 	// translations holds the most recently used ones, the newest first.
@@ -48,7 +48,7 @@ type readStamp struct {
 }
 
 func newSource() *source {
-	s := &source{numbering: lastNumbering.Add(1), steps: map[int64]*sourceStep{}, latest: emptyColumn}
+	s := &source{numbering: lastNumbering.Add(1), steps: map[int64]*sourceStep{}, latest: emptyColumn, rows: new(labelset.List)}
 	s.rows.Share()
 	return s
 }
@@ -185,8 +185,8 @@ func (s *source) dropSteps(watermark int64) {
 
 // getRowView requires the mutex.
 func (s *source) getRowView() rowView {
-	view := s.rows.GetView()
-	return rowView{view, s.numbering, view.RowCount()}
+	rows := s.rows.GetPrefix()
+	return rowView{rows, s.numbering, rows.RowCount()}
 }
 
 func (s *source) measureBytes() int64 {

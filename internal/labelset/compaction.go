@@ -86,16 +86,18 @@ func Compact() {
 
 // measureUsedBytes returns the size of those of pairs that lists refer to.
 func measureUsedBytes(pairs *pairTable, lists []*List) (bytes int64) {
-	isUsed := make([]uint64, len(pairs.chunks)<<(pairChunkShift-alignmentShift)/64)
+	maxReference := len(pairs.chunks) << (pairChunkShift - alignmentShift)
+	isUsed := make([]uint64, maxReference/64+1)
 	for _, l := range lists {
 		view := l.GetView()
 		for number := 0; view.getPool() == pairs.pool && number < view.RowCount(); number++ {
-			for record := view.GetSet(int32(number)).record; record != ""; {
-				var location uint32
-				location, record = cutUvarint(record)
-				if word := int(location / 64); word < len(isUsed) && isUsed[word]>>(location%64)&1 == 0 {
-					isUsed[word] |= 1 << (location % 64)
-					bytes += int64(alignSize(len(pairs.getPair(location))))
+			for set := view.GetSet(int32(number)); set.record != ""; {
+				reference := set.takeReference()
+				if reference == noReference {
+					set.record = set.record[len(getFirstPair(set.record)):]
+				} else if int(reference) <= maxReference && isUsed[reference/64]>>(reference%64)&1 == 0 {
+					isUsed[reference/64] |= 1 << (reference % 64)
+					bytes += int64(alignSize(len(pairs.getPair(reference))))
 				}
 			}
 		}

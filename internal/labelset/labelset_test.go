@@ -58,7 +58,9 @@ func requireSet(t *testing.T, expected labels.Labels, actual Set) {
 }
 
 func TestListsMatchAModelUnderSharingAndPoolReplacement(t *testing.T) {
+	defer SetPoolLimit(0)
 	for seed := range uint64(20) {
+		SetPoolLimit([]int64{0, 200, 100_000}[seed%3])
 		random := rand.New(rand.NewPCG(seed, 1))
 		var lists [3]List
 		var models [3][]labels.Labels
@@ -109,6 +111,8 @@ func TestListsMatchAModelUnderSharingAndPoolReplacement(t *testing.T) {
 
 func TestConcurrentUpdatesSurvivePoolReplacements(t *testing.T) {
 	const podCount, batchSize = 5000, 50
+	SetPoolLimit(100_000) // Each pool becomes full during the updates.
+	defer SetPoolLimit(0)
 	var lists [2]List
 	var running sync.WaitGroup
 	for worker := range 4 {
@@ -157,6 +161,28 @@ func TestCompactDropsOnlyUnusedPairs(t *testing.T) {
 	Compact()
 	require.Equal(t, keptBytes, GetPoolBytes())
 	requireSet(t, newPodLabels(podCount-1), kept.GetView().GetSet(podCount-1))
+}
+
+func TestListCountsThePairsThatAFullPoolLacks(t *testing.T) {
+	const podCount, limit = 40_000, 2 * minCompactedBytes
+	SetPoolLimit(limit)
+	defer SetPoolLimit(0)
+	runtime.GC()
+	replacePool()
+	ended, list := new(List), new(List)
+	ended.Share()
+	list.Share()
+	insertPods(ended, podCount, 2*podCount)
+	insertPods(list, 0, podCount/4)
+	require.Less(t, GetPoolBytes(), int64(limit+limit/4))
+	require.Greater(t, list.GetBytes(), int64(80*podCount/4))
+	runtime.KeepAlive(ended)
+
+	runtime.GC()
+	shared.nextSearchAt = time.Time{}
+	Compact()
+	require.Less(t, list.GetBytes(), int64(28*podCount/4))
+	require.Equal(t, newPodLabels(7), labels.New(list.GetPrefix().ReadLabels(nil, 7)...))
 }
 
 func FuzzDecode(f *testing.F) {

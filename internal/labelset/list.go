@@ -16,7 +16,7 @@ import (
 // recordChunkShift bounds the memory that one retained label set keeps alive.
 const recordChunkShift = 12
 
-// View is the sets of a List at one time. It is immutable.
+// View is the sets of a List at one time. It is immutable. It keeps the whole pool of that time alive, so store a Prefix instead.
 type View struct {
 	// Each record is a uvarint(bytes) and a form of a Set.
 	records   chunkList
@@ -32,11 +32,6 @@ func (v *View) RowCount() int { return len(v.locations) }
 func (v *View) GetSet(number int32) Set {
 	size, record := cutUvarint(v.records.getSuffix(v.locations[number]))
 	return Set{record[:size], v.pairs}
-}
-
-// ReadLabels is Set.ReadLabels for the set with the number row.
-func (v *View) ReadLabels(buffer []labels.Label, row int) []labels.Label {
-	return v.GetSet(int32(row)).ReadLabels(buffer)
 }
 
 // List numbers label sets from 0, in the order of their addition. The zero
@@ -61,6 +56,23 @@ func (l *List) GetView() *View {
 		return view
 	}
 	return &emptyView
+}
+
+// Prefix is the first sets of a List. Unlike a View, it does not keep a replaced pool alive.
+type Prefix struct {
+	list  *List
+	count int
+}
+
+// GetPrefix returns the sets of GetView.
+func (l *List) GetPrefix() Prefix { return Prefix{l, l.GetView().RowCount()} }
+
+// RowCount returns the number of sets.
+func (p Prefix) RowCount() int { return p.count }
+
+// ReadLabels is Set.ReadLabels for the set with the number row.
+func (p Prefix) ReadLabels(buffer []labels.Label, row int) []labels.Label {
+	return p.list.GetView().GetSet(int32(row)).ReadLabels(buffer)
 }
 
 // GetBytes returns the heap size, without the pool.
@@ -129,8 +141,8 @@ type Writer struct {
 }
 
 type pooledPair struct {
-	pair     string
-	location uint32
+	pair      string
+	reference uint32
 }
 
 // CountSets returns the number of sets, with those that are not published yet.
@@ -176,10 +188,14 @@ func (w *Writer) convertSet(set Set) string {
 			w.previous = append(w.previous, pooledPair{})
 		}
 		if pair := set.takePair(); pair != w.previous[i].pair {
-			location := w.pool.internPair(pair)
-			w.previous[i] = pooledPair{w.pool.table.Load().getPair(location), location}
+			reference := w.pool.internPair(pair)
+			if reference == noReference {
+				w.buffer = append(append(w.buffer, noReference), pair...)
+				continue
+			}
+			w.previous[i] = pooledPair{w.pool.table.Load().getPair(reference), reference}
 		}
-		w.buffer = binary.AppendUvarint(w.buffer, uint64(w.previous[i].location))
+		w.buffer = binary.AppendUvarint(w.buffer, uint64(w.previous[i].reference))
 	}
 	return wire.BorrowString(w.buffer)
 }

@@ -16,14 +16,27 @@ type pairTable struct {
 	pool *pool
 }
 
-func (t *pairTable) getPair(location uint32) string { return getFirstPair(t.getSuffix(location)) }
+func (t *pairTable) getPair(reference uint32) string { return getFirstPair(t.getSuffix(reference - 1)) }
+
+// maxPoolBytes is the argument of SetPoolLimit, or 0.
+var maxPoolBytes atomic.Int64
+
+// SetPoolLimit bounds the pool, which no eviction can shrink at once and which Compact copies.
+// Beyond that limit, a List holds its new pairs itself, and its size includes them.
+func SetPoolLimit(bytes int64) { maxPoolBytes.Store(bytes) }
+
+// noReference stands for a pair that the pool lacks. Any other reference is a location plus one.
+const noReference = 0
 
 // pool holds each pair once. It only grows. Lookups take no lock.
 type pool struct {
 	// table is published before any slot that refers to its chunks.
 	table atomic.Pointer[pairTable]
-	// slots is an open-addressed table. A used slot has 32 bits of the hash, and then the location plus one.
+	// slots is an open-addressed table. A used slot has 32 bits of the hash, and then a reference.
 	slots atomic.Pointer[[]atomic.Uint64]
+
+	// isFull is never cleared, so that equal sets always have equal records.
+	isFull atomic.Bool
 
 	mutex     sync.Mutex
 	pairs     chunkList
@@ -46,26 +59,28 @@ func (p *pool) findSlot(pair string, hash uint64) (slot *atomic.Uint64, entry ui
 	slots := *p.slots.Load()
 	for position := hash; ; position++ {
 		slot = &slots[position&uint64(len(slots)-1)]
-		if entry = slot.Load(); entry == 0 || entry>>32 == hash && p.table.Load().getPair(uint32(entry)-1) == pair {
+		if entry = slot.Load(); entry == 0 || entry>>32 == hash && p.table.Load().getPair(uint32(entry)) == pair {
 			return slot, entry
 		}
 	}
 }
 
-// internPair returns the location of pair, which it copies if it is new.
-func (p *pool) internPair(pair string) uint32 {
-	hash := maphash.String(hashSeed, pair) >> 32
-	if _, entry := p.findSlot(pair, hash); entry != 0 {
-		return uint32(entry) - 1
+// internPair returns the reference of pair, which it copies if it is new and the pool is not full.
+func (p *pool) internPair(pair string) (reference uint32) {
+	hash, wasFull := maphash.String(hashSeed, pair)>>32, p.isFull.Load()
+	if _, entry := p.findSlot(pair, hash); entry != 0 || wasFull {
+		return uint32(entry)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if 4*(p.pairCount+1) > 3*len(*p.slots.Load()) {
+	if limit := maxPoolBytes.Load(); limit > 0 && p.measureBytes() > limit {
+		p.isFull.Store(true)
+	} else if 4*(p.pairCount+1) > 3*len(*p.slots.Load()) {
 		p.growSlots()
 	}
 	slot, entry := p.findSlot(pair, hash)
-	if entry != 0 {
-		return uint32(entry) - 1
+	if entry != 0 || p.isFull.Load() {
+		return uint32(entry)
 	}
 	data, location := p.pairs.allocate(len(pair))
 	copy(data, pair)
@@ -74,7 +89,7 @@ func (p *pool) internPair(pair string) uint32 {
 	}
 	slot.Store(hash<<32 | uint64(location+1))
 	p.pairCount++
-	return location
+	return location + 1
 }
 
 // growSlots requires the mutex.

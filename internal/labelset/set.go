@@ -26,7 +26,7 @@ var _ = [1]bool{}[unsafe.Sizeof(labels.Labels{})-unsafe.Sizeof("")]
 // Set is a label set in one of two forms. The zero value is the empty set.
 //
 //	plain  = pair*                                     (the memory of labels.Labels)
-//	pooled = uvarint(location of a pair in pairs)*
+//	pooled = ( uvarint(reference to pairs) | uvarint(noReference) pair )*
 //	pair   = size name size value
 //	size   = 1 byte below 255 | 255 and 3 bytes, little-endian
 type Set struct {
@@ -74,14 +74,20 @@ func cutUvarint(data string) (value uint32, rest string) {
 
 // takePair removes the first pair of a Set that is not empty.
 func (s *Set) takePair() (pair string) {
-	if s.pairs == nil {
-		pair = getFirstPair(s.record)
-		s.record = s.record[len(pair):]
-		return pair
+	if reference := s.takeReference(); reference != noReference {
+		return s.pairs.getPair(reference)
 	}
-	var location uint32
-	location, s.record = cutUvarint(s.record)
-	return s.pairs.getPair(location)
+	pair = getFirstPair(s.record)
+	s.record = s.record[len(pair):]
+	return pair
+}
+
+// takeReference returns noReference if the record continues with a pair.
+func (s *Set) takeReference() (reference uint32) {
+	if s.pairs != nil {
+		reference, s.record = cutUvarint(s.record)
+	}
+	return reference
 }
 
 // MeasurePlainBytes returns the size of the plain form.

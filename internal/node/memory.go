@@ -46,6 +46,9 @@ const (
 	// falls by at most 1/overheadSmoothing in each tuning interval.
 	overheadSmoothing = 32
 
+	// The pool of labels takes at most the memory limit over labelPoolDivisor.
+	labelPoolDivisor = 32
+
 	// Recent files may take filePercent of the memory limit, which garbage seldom needs. Caches and
 	// summaries give way to the rest, up to maxFilePercent: reading a file again is cheaper than having no tile.
 	filePercent, maxFilePercent = 10, 35
@@ -180,6 +183,7 @@ const heapGoalFactor = 2
 func controlMemory(ctx context.Context, memoryLimit int64, memory *budget.Budget, measureFileExcess func() int64) {
 	environmentLimit, setsGCPercent := debug.SetMemoryLimit(-1), os.Getenv("GOGC") == ""
 	unreserved := memory.NewAccount("other", budget.ClassWrite)
+	labelset.SetPoolLimit(memoryLimit / labelPoolDivisor)
 	collected := make(chan struct{}, 1)
 	go compactLabels(ctx, collected, memory.NewAccount("label-pool", budget.ClassWrite))
 	var previous memoryUsage

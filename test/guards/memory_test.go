@@ -212,12 +212,12 @@ func sendDistinctQueries(n limitedNode) {
 	n.sendQueries(2, 36_000, "query", func(index int) string { return fmt.Sprintf(`sum(rate(m{instance!="%d"}[5m]))`, index) })
 }
 
-// sendComputedLabels repeats each query, so that it gets tiles. All together have 600 MB of distinct label values.
+// sendComputedLabels reads each summary three times, so that it gets tiles. All together have 400 MB of distinct label values.
 func sendComputedLabels(n limitedNode) {
-	harness.Import(n, n.url, formatSeries("wide", 2000, n.now-240_000))
-	n.sendConcurrently(2, 900, "/api/v1/query_range", func(index int) string {
+	harness.Import(n, n.url, formatSeries("wide", 10_000, n.now-240_000))
+	n.sendConcurrently(2, 600, "/api/v1/query_range", func(index int) string {
 		return url.Values{
-			"query": {fmt.Sprintf(`count(-sum by (computed) (label_replace(wide, "computed", "%01000d$1", "instance", "(.*)")))`, index/3)},
+			"query": {fmt.Sprintf(`count(sum by (computed) (label_replace(wide, "computed", "%0200d$1", "instance", "(.*)")) > -%d)`, index/3, index%3)},
 			"start": {harness.FormatTime(n.now - 240_000)}, "end": {harness.FormatTime(n.now)}, "step": {"15"}, "min_watermark": {harness.FormatTime(n.now)},
 		}.Encode()
 	}, "Content-Type", "application/x-www-form-urlencoded")
