@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"panedb/internal/budget"
@@ -32,6 +33,8 @@ const (
 type dictionaryCache struct {
 	account  *budget.Account
 	maxBytes int64
+	// receivedBytes is the size of the tables since the last sweep. Their labels may have entered dictionaries.
+	receivedBytes atomic.Int64
 
 	mutex   sync.Mutex
 	entries map[compiler.Fingerprint]*cachedDictionary
@@ -103,6 +106,13 @@ func newReceivers(dictionaries []*cell.Dictionary, sender topology.NodeID) []*ce
 	return receivers
 }
 
+// recordTables sweeps early if tables of that size could soon take the cache far over its limit.
+func (c *dictionaryCache) recordTables(bytes int64) {
+	if c.receivedBytes.Add(bytes) > c.maxBytes/2 {
+		c.sweepEntries(time.Now(), c.maxBytes)
+	}
+}
+
 func (c *dictionaryCache) runSweepLoop(ctx context.Context) {
 	for syncutil.Sleep(ctx, dictionarySweepInterval) {
 		c.sweepEntries(time.Now(), c.maxBytes)
@@ -113,6 +123,7 @@ func (c *dictionaryCache) runSweepLoop(ctx context.Context) {
 func (c *dictionaryCache) sweepEntries(now time.Time, maxBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.receivedBytes.Store(0)
 	var totalBytes int64
 	for fingerprint, entry := range c.entries {
 		if now.After(entry.checkAt) {

@@ -150,6 +150,7 @@ func (s *Service) gatherOutcomes(ctx context.Context, batch Evaluation, scope as
 			return memory.Grow(max(bytes-memory.GetBytes(), 0))
 		},
 	})
+	s.dictionaries.recordTables(memory.GetBytes())
 	if errors.Is(err, errAllFailed) {
 		err = nil
 	}

@@ -114,6 +114,9 @@ func TestConcurrentUpdatesSurvivePoolReplacements(t *testing.T) {
 	SetPoolLimit(100_000) // Each pool becomes full during the updates.
 	defer SetPoolLimit(0)
 	var lists [2]List
+	replacePool()
+	lists[0].Share()
+	lists[1].Share()
 	var running sync.WaitGroup
 	for worker := range 4 {
 		running.Go(func() {
@@ -121,7 +124,6 @@ func TestConcurrentUpdatesSurvivePoolReplacements(t *testing.T) {
 			for from := 0; from < podCount; from += batchSize {
 				insertPods(list, from, from+batchSize)
 				if from%1000 == 500 {
-					list.Share()
 					replacePool()
 				}
 				assert.Equal(t, newPodLabels(from/2), list.GetView().GetSet(int32(from/2)).GetLabels())

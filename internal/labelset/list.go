@@ -101,7 +101,11 @@ func (v *View) getPool() *pool {
 }
 
 // Share moves the labels to the pool. That suits a List that lasts, and whose sets are seldom needed as labels.Labels.
+// It does nothing while the pool is full, since the copy would save little.
 func (l *List) Share() {
+	if l.GetView().pairs != nil || shared.getPool().isFull.Load() {
+		return
+	}
 	l.shareOnce.Do(func() {
 		shared.addList(l)
 		l.movePairs()
