@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"time"
 
 	"panedb/internal/errid"
 	"panedb/internal/rules/ruleset"
@@ -21,6 +22,9 @@ var (
 // maxRuleSetBytes bounds the growth of a rule set by the ruler API. Every node holds the sets of all tenants. The rest
 // of the size of a document is left for removals, and for the rule files.
 const maxRuleSetBytes = 8 << 20
+
+// Each change replicates the tenant's whole rule set, through the log that also publishes the epochs of all tenants.
+const updateBytesPerSecond, updateBurstBytes = 2 << 20, 32 << 20
 
 // GetNamespaces returns those of the newest epoch. The caller must not modify them.
 func (r *Ruler) GetNamespaces(ctx context.Context) (ruleset.Namespaces, error) {
@@ -104,7 +108,13 @@ func (r *Ruler) updateNamespaces(ctx context.Context, change func(ruleset.Namesp
 	case <-ctx.Done():
 		return errUnavailable.Errorf("earlier changes of the rules of tenant %q have not finished; repeat the call", id)
 	}
-	err := m.UpdateNamespaces(ctx, change, func(currentBytes, nextBytes int) error { return checkSize(id, currentBytes, nextBytes, maxBytes) })
+	if err := m.updateBytes.Wait(ctx); err != nil {
+		return errUnavailable.Errorf("tenant %q changes its rules too often; repeat the call", id)
+	}
+	err := m.UpdateNamespaces(ctx, change, func(currentBytes, nextBytes int) error {
+		m.updateBytes.ReserveN(time.Now(), nextBytes) // The next change waits for it.
+		return checkSize(id, currentBytes, nextBytes, maxBytes)
+	})
 	if err == nil {
 		_, err = r.config.Cluster.SyncDocuments(ctx)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
+	"golang.org/x/time/rate"
 
 	"panedb/internal/query"
 	"panedb/internal/rules"
@@ -72,6 +73,8 @@ type member struct {
 	meter    readMeter
 	// updateSlot serializes this node's changes of the namespaces.
 	updateSlot chan struct{}
+	// updateBytes paces them by the size of the rule set.
+	updateBytes *rate.Limiter
 	// isStarted is guarded by Ruler.mutex.
 	isStarted bool
 }
@@ -86,7 +89,7 @@ func New(config Config) (r *Ruler, err error) {
 }
 
 func (r *Ruler) newMember(id tenant.ID) (m *member, err error) {
-	m = &member{updateSlot: make(chan struct{}, 1)}
+	m = &member{updateSlot: make(chan struct{}, 1), updateBytes: rate.NewLimiter(updateBytesPerSecond, updateBurstBytes)}
 	config := r.config.Config
 	config.Tenant, config.Ledger = id, &r.ledger
 	config.GetTenantAlertmanagers = func() []string { return r.config.Tenants.GetConfig().Get(id).AlertmanagerURLs }

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/prometheus/common/model"
@@ -52,6 +53,8 @@ const (
 	MaxGroupBytes = 2 << 20
 	// maxNamespaceBytes bounds the name of a namespace, which each of its rules repeats.
 	maxNamespaceBytes = 1024
+	// minGroupInterval bounds the points of a recorded series, which ingestion_rate does not count.
+	minGroupInterval = model.Duration(time.Second)
 )
 
 // countBytes returns the length of the strings in the definitions of g.
@@ -116,6 +119,8 @@ func decodeGroup(content []byte) (Group, error) {
 		err = errors.New("source_tenants is not supported: a rule reads only its own tenant")
 	case posted.countBytes() > MaxGroupBytes:
 		err = fmt.Errorf("the rules of the group have over %d bytes; divide it", MaxGroupBytes)
+	case posted.Interval != 0 && posted.Interval < minGroupInterval:
+		err = fmt.Errorf("interval is %s; it must be at least %s", posted.Interval, minGroupInterval)
 	case len(posted.Rules) == 0:
 		err = fmt.Errorf("the group %q has no rules", posted.Name)
 	case posted.QueryOffset != nil && posted.EvaluationDelay != nil && *posted.QueryOffset != *posted.EvaluationDelay:

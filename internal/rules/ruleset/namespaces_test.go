@@ -12,6 +12,7 @@ import (
 func TestParseGroupNamesTheCause(t *testing.T) {
 	for content, expected := range map[string]string{
 		"":                                   "no rule group",
+		"{name: g, interval: 1ms}":           "at least 1s",
 		"name: g":                            "has no rules",
 		"groups: [{name: g}]":                "not a rule file",
 		"rules: [{alert: A, expr: up}]":      "the group name must not be empty",
