@@ -15,8 +15,6 @@ const (
 	windowSharing = 3
 	// A backlog is congested from a predicted congestedDelay until congestionTimeout after that.
 	congestedDelay, congestionTimeout = 3 * time.Second, 20 * time.Second
-	// A congestion of maxColdStartTime is no cold start: the repeated reads exceed the capacity.
-	maxColdStartTime = time.Minute
 	// Until it is measured, the throughput is 1/assumedSlowdown of the cores.
 	assumedSlowdown = 3
 )
@@ -54,8 +52,8 @@ type backlog struct {
 	readCount  int
 	// throughput includes the gain of scans that several window functions share.
 	throughput work.Throughput
-	// congestedAt is when the backlog last exceeded congestedDelay, and congestedSince when that congestion began.
-	updatedAt, congestedAt, congestedSince time.Time
+	// congestedAt is when the backlog last exceeded congestedDelay.
+	updatedAt, congestedAt time.Time
 }
 
 // admission is one read in a backlog.
@@ -86,9 +84,6 @@ func (b *backlog) admit(ctx context.Context, request *fillRequest, coreCount int
 	limits, sharerCount := unsharedLimits, b.readCounts[scan]
 	if sharerCount > 0 || request.isRepeated || b.hasSharedScans() {
 		limits, cost = sharedLimits, cost/time.Duration(max(windowSharing*sharerCount, 1))
-	}
-	if b.isCongested() && b.congestedAt.Sub(b.congestedSince) > maxColdStartTime {
-		limits.total, limits.flow = unsharedLimits.total, unsharedLimits.flow
 	}
 	if deadline, found := ctx.Deadline(); found {
 		limits.total = min(limits.total, max(time.Until(deadline), 0))
@@ -139,12 +134,10 @@ func (b *backlog) wasCongested() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.updateBusyTime()
-	return b.isCongested()
+	return time.Since(b.congestedAt) < congestionTimeout
 }
 
 // The methods below require the mutex.
-
-func (b *backlog) isCongested() bool { return time.Since(b.congestedAt) < congestionTimeout }
 
 func (b *backlog) hasSharedScans() bool { return b.readCount >= 2*max(len(b.readCounts), 1) }
 
@@ -184,9 +177,6 @@ func (b *backlog) updateBusyTime() {
 		b.throughput.AddBusyTime(now.Sub(b.updatedAt))
 	}
 	if b.predictDelay(math.MaxInt64) > congestedDelay {
-		if !b.isCongested() {
-			b.congestedSince = now
-		}
 		b.congestedAt = now
 	}
 	b.updatedAt = now

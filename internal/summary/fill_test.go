@@ -199,35 +199,6 @@ func TestLaterScanOfAQueryPrecedesNewerQueries(t *testing.T) {
 	})
 }
 
-func TestLastingCongestionRefusesTheMostExpensiveRepeatedReads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var b backlog
-		admitRead := func(shape uint64, cost time.Duration) (*admission, error) {
-			request := newCostedRequest(shape, int(shape), cost)
-			request.isRepeated = true
-			return b.admit(t.Context(), request, assumedSlowdown)
-		}
-		waiting, err := admitRead(1, 5*time.Second)
-		require.NoError(t, err)
-		for start := time.Now(); time.Since(start) <= maxColdStartTime+time.Second; time.Sleep(time.Second) {
-			served, err := admitRead(1, 3*time.Second) // It adds 1 s, which keeps the throughput at one core.
-			require.True(t, err == nil || time.Since(start) > maxColdStartTime)
-			b.release(served, true)
-		}
-		_, err = admitRead(1, 3*time.Second)
-		require.ErrorIs(t, err, work.ErrOverloaded)
-		_, err = admitRead(2, 10*time.Millisecond)
-		require.NoError(t, err)
-
-		b.release(waiting, true)
-		time.Sleep(congestionTimeout)
-		for range 2 {
-			_, err = admitRead(1, 5*time.Second)
-			require.NoError(t, err)
-		}
-	})
-}
-
 func TestReadsThatShareScansMayWaitLonger(t *testing.T) {
 	for readsPerWindow, expectedWindows := range map[int]int{1: 3, 6: 17} {
 		synctest.Test(t, func(t *testing.T) {
