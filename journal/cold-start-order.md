@@ -27,12 +27,30 @@ A tenth of the fleet with half of the panels and all rules, on three nodes and f
 
 `panedb loadgen cluster --workload kubernetes --hosts 6000 --panels 2000 --alerts 800 --seed 5531 --history 15m --bulk-history --nodes 3 --node-cores 3`:
 
-COLDTABLE
+| Build | Misses | p99 of first-seen queries in the warm-up, s |
+|---|---|---|
+| 3be9870 | 234; 0; 0 | Over 30; 26.0; 20.7 |
+| With the last four rows | 221; 95 | Over 30 |
+| With the first two rows, and the restricted lookups of alert rules | 0; 0 | 24.8; 21.5 |
+| With interned labels and the changes below | 0; 0 | 11.9; 20.1 |
+
+Each figure is one run on a machine whose load varied, and the builds have other changes too. The ranges overlap, so these runs do not prove the gain. At full size, a build between the last two rows
+missed 1,141 queries. It got 13 to 17 of its 24 cores, beside a load average of 80. One owner again had most of the waiting reads.
+
+Since then, the repeat of a slow first request reuses that one's settled steps, and constant rows are read without a branch per cell. Neither was timed by itself.
+
+## Other findings
+
+- **Long windows over a young recorded name** rebuilt 45 steps of the rule at every epoch: 3% of the counted work of the partitions. They now read tiles. The first version gave
+  `step()` in a rule the value of a range query, which a comparison with Prometheus caught.
+- **A restart of all nodes** missed 20 queries at 3,000 hosts. The five that the report lists found no listener.
+- **A rolling restart** missed none, with a worst p99 of 232 and 455 ms (two runs), in the second span after the last return. In the traced run, panels over the
+  workload rule had lost their answer, and scanned 3 or 4 panes before their live tails. Why they lost it is not known.
 
 ## Wrong guesses
 
 - **Deadlines give the order without a new field.** A client that sends a short `timeout` would then always overtake the others.
-- **Refusals by the queue cause the misses.** They were a tenth of them, at 28 s, and would have timed out.
+- **Refusals by the queue cause the misses.** In one run they were 21 of 83 logged failures, and came when 15 s of work was ahead.
 
 ## Not built
 
@@ -40,5 +58,12 @@ COLDTABLE
 |---|---|
 | Joins and top-k on the nodes that have the pods' rows | Moving per-pod cells took about 250 of the 695 CPU-seconds, so it is still the largest gain. But no label shows that a pod has one `instance`, and `kube_pod_info` has another. Nodes would have to agree on who has which group, at every epoch and under corrections |
 | Registered advances | On three nodes the requests were 45 MB a minute, against 2.2 GB of replies, and nearly every metric has late samples at every epoch. The gain on 48 nodes is unmeasured |
-| Owners balanced by load | It changes no total. The busiest node at full size was so because of the lookups of alert rules |
+| Owners balanced by load | It changes no total, and a cold start is over before any load is counted. There, the nodes took 238, 263 and 198 CPU-seconds |
 | Removing `query/prefix.go` | The stored steps would be a second answer, with its own forwarded call and its own read at every epoch. The list of changes would keep it valid, but not make it free |
+
+## A lasting overload
+
+If repeated panels exceed the capacity, the most expensive should be refused at once. "Limit the wait of repeated reads after a minute of congestion" then gave
+them the limits of unshared reads, and the next commit removed it. With 3,000 hosts, 6,000 panels and `--summary-memory 4MiB` on four shared cores, 18% still missed after 100 s,
+in every class, and at least 30 queries a second ran for 29 s. That is one run, without a control. With 3,000 panels, neither build missed any after its cold start.
+The backlog sees only the reads that wait for a scan, so the other waits of an overload are the next suspect.
