@@ -149,7 +149,7 @@ func (s *targetSession) retryRequest(ctx context.Context, request transfer.Reque
 	err := s.retry(ctx, func(ctx context.Context) error {
 		start := time.Now()
 		err := send(ctx)
-		if !s.isNodeFailure(ctx, request, err) {
+		if !isReplicaFailure(ctx, request, err) {
 			failedAt = time.Time{}
 		} else if failedAt = cmp.Or(failedAt, start); s.nodeTimeout != 0 && time.Since(failedAt) > s.nodeTimeout {
 			return transfer.ErrFilesLost.Errorf("no success in %s: %v", s.nodeTimeout, err)
@@ -162,14 +162,13 @@ func (s *targetSession) retryRequest(ctx context.Context, request transfer.Reque
 	return nil
 }
 
-// isNodeFailure reports whether another replica may avoid err, the result of the attempt with attemptContext.
-// A replica that cannot reach the epoch or write a checkpoint sends no reply. Neither does one that waits for the store.
-func (s *targetSession) isNodeFailure(attemptContext context.Context, request transfer.Request, err error) bool {
+// isReplicaFailure reports whether another replica may avoid err, the result of the attempt with attemptContext.
+// A replica that cannot reach the epoch or write a checkpoint does not reply to transfer.Pin. Other operations may be waiting for the store.
+func isReplicaFailure(attemptContext context.Context, request transfer.Request, err error) bool {
 	if id, isReply := errors.AsType[errid.ID](err); isReply {
 		return id != bucket.ErrUnavailable && id.Kind() != errid.Invalid && id.Kind() != errid.Denied
 	}
-	waitsForStore := s.signer != nil && request.Operation == transfer.Read
-	return err != nil && !waitsForStore && errors.Is(context.Cause(attemptContext), context.DeadlineExceeded)
+	return err != nil && request.Operation == transfer.Pin && errors.Is(context.Cause(attemptContext), context.DeadlineExceeded)
 }
 
 // nodeError is the failure of a transfer.Request.

@@ -8,15 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"panedb/internal/backup/bucket"
 	"panedb/internal/backup/transfer"
 )
 
-type unusedSigner struct{ bucket.Signer }
-
 func TestBackupLeavesAReplicaThatDoesNotReply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &targetSession{session: session{progress: new(Progress)}, signer: unusedSigner{}, nodeTimeout: uploaderTimeout}
+		s := &targetSession{session: session{progress: new(Progress)}, nodeTimeout: uploaderTimeout}
 		waitForTimeout := func(ctx context.Context) error {
 			<-ctx.Done()
 			return ctx.Err()
@@ -25,7 +22,7 @@ func TestBackupLeavesAReplicaThatDoesNotReply(t *testing.T) {
 		require.ErrorIs(t, s.retryRequest(t.Context(), transfer.Request{Operation: transfer.Pin}, waitForTimeout), transfer.ErrFilesLost)
 		require.Equal(t, requestTimeout, time.Since(start))
 
-		err := s.retryRequest(t.Context(), transfer.Request{Operation: transfer.Read}, waitForTimeout)
+		err := s.retryRequest(t.Context(), transfer.Request{Operation: transfer.Hash}, waitForTimeout)
 		require.Error(t, err)
 		require.NotErrorIs(t, err, transfer.ErrFilesLost, "a slow store is no reason to upload the files of another replica")
 	})

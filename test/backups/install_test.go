@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,6 +55,7 @@ func TestInstallDoesNotFollowAFastProducer(t *testing.T) {
 	s.requireCommand(source, "backup", s3Target)
 	output := s.requireCommand(target, "restore", s3Target)
 	require.Contains(t, output, "Installed 2 partitions")
+	require.Contains(t, output, "POST /api/v1/admin/watermark?time=")
 	require.Equal(t, expected, s.readAnswers(target, "anonymous"))
 	s.writeText(target, "anonymous", fmt.Sprintf("late 1 %d\n", s.end+minute))
 	require.Len(t, harness.Query(t, target.URLs()[0], "late", s.end+minute), 1)
@@ -189,4 +191,26 @@ func TestInterruptedInstallKeepsTheRulesAndDeletionsOfTenants(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The node has staged its files, and misses the install. Afterwards the cluster depends on it.
+func TestNodeThatIsDownDuringTheInstallCatchesUp(t *testing.T) {
+	t.Parallel()
+	s, options := newSite(t), map[string]any{"partitions": 4}
+	source, target := s.startCluster(1, options), s.startCluster(3, options)
+	s.writeHistory(source, "anonymous", 32, 10)
+	expected := s.readAnswers(source, "anonymous")
+	s.requireCommand(source, "backup", s3Target)
+	killNode := sync.OnceFunc(target.Nodes[2].Kill)
+	require.True(t, s.runKilled(target, false, func(name string, _ bool) bool {
+		if name == "lastEpoch" {
+			killNode()
+		}
+		return name == "release"
+	}, "restore", s3Target))
+	require.NoError(t, target.Nodes[2].Start())
+	harness.WaitReady(t, target)
+	require.Contains(t, s.requireCommand(target, "restore", s3Target), "Installed 4 partitions")
+	target.Nodes[0].Kill()
+	require.Equal(t, expected, s.readAnswers(target, "anonymous"))
 }

@@ -19,7 +19,10 @@ func TestLargeFilesRestoreIntoMoreNodesThanReplicas(t *testing.T) {
 	s, directory := newSite(t), t.TempDir()
 	source := s.startCluster(3, map[string]any{"partitions": 3, "replicas": 1})
 	s.writeHistory(source, "anonymous", 32, 5)
-	for request := range 6 {
+	// A checkpoint between the writes divides the index among files, until they are merged.
+	const requestsPerBackup, maxRequestCount = 6, 60
+	for request := 0; findMaxChunkSize(t, directory) < repository.ChunkBytes; request++ {
+		require.Less(t, request, maxRequestCount, "no file has several chunks")
 		var text strings.Builder
 		for series := range 500 {
 			text.WriteString(`load{instance="h1",n="large",path="`)
@@ -28,7 +31,9 @@ func TestLargeFilesRestoreIntoMoreNodesThanReplicas(t *testing.T) {
 			}
 			fmt.Fprintf(&text, "\"} 1 %d\n", s.end)
 		}
-		s.writeText(source, "anonymous", text.String())
+		if s.writeText(source, "anonymous", text.String()); (request+1)%requestsPerBackup == 0 {
+			s.requireCommand(source, "backup", directory)
+		}
 	}
 	expected := s.readAnswers(source, "anonymous")
 	for _, target := range []string{directory, s3Target} {
@@ -38,12 +43,14 @@ func TestLargeFilesRestoreIntoMoreNodesThanReplicas(t *testing.T) {
 		require.Equal(t, expected, s.readAnswers(restored, "anonymous"))
 		restored.Stop()
 	}
+}
+
+func findMaxChunkSize(t *testing.T, directory string) (maxSize int64) {
 	chunks, _ := filepath.Glob(filepath.Join(directory, "chunks", "*", "*"))
-	var maxSize int64
 	for _, path := range chunks {
 		info, err := os.Stat(path)
 		require.NoError(t, err)
 		maxSize = max(maxSize, info.Size())
 	}
-	require.EqualValues(t, repository.ChunkBytes, maxSize)
+	return maxSize
 }
