@@ -30,4 +30,8 @@ func (r *Reader) GetExtent() Extent {
 // IncludeOpenPanes makes the Reader also show timestamps after its watermark. It must precede
 // every other call. Those samples have no version (invariant I2), so it shows all that were
 // saved before the epoch, and some later ones. That suits a backup, but no query.
-func (r *Reader) IncludeOpenPanes() { r.epoch.Watermark = math.MaxInt64 }
+func (r *Reader) IncludeOpenPanes() {
+	r.store.mutex.Lock() // moveIdleReaders reads the epoch of every open Reader.
+	defer r.store.mutex.Unlock()
+	r.epoch.Watermark = math.MaxInt64
+}
