@@ -97,3 +97,15 @@ The changes were not measured separately. The guard is no hard bound: granted re
 **Joined steps.** With those fixed, 1 of 6 long reads still reached 2,402 MiB. A matrix gives every row every step,
 so joining small sparse parts can be far larger than the parts, and the graph joined slices, chunks and settled
 steps with no limit. The graph and the join of segments now apply `--query-max-memory`. 8 runs then peaked at 583 to 708 MiB.
+
+## The page cache, and collections on time
+
+The index and the last 70 minutes of blocks now count against caches and summaries, as far as the machine has no memory for them outside the limit. They are counted
+by size, because their resident pages shrink just when they are displaced. The charge ends at a quarter of the limit, since 70 minutes at full size are an estimated 10 GB a
+node. No run under a cgroup limit has tested this.
+
+The headroom is checked every 200 ms instead of every 2 s, the cost of a collection is capped by the process's CPU time, and a reply of many tables is allocated once.
+Together with larger tiles, at 3,500 hosts and three seeds side by side, peak anonymous memory was 2.12, 2.38 and 2.25 GiB before, and 2.10, 2.27 and 2.22 after. That is within the noise.
+
+Garbage and free spans are still over half of such a process. Halving the price of 16 GiB per core would, by the formula, save 2 GB at full size and cost 0.16 cores, so it stays. Allocating the
+graph's pages in slabs would shorten marking, but one corrected page would keep its old slab alive. Neither was built.

@@ -40,3 +40,14 @@ At full size, the CPU limits of 245,000 containers fell from 288 to 80 MiB, most
 
 The graph keeps the unsettled steps of its sources, and the tiles keep them too: 3.2 GB of varying cells at full size. Tiles that
 only the graph reads could keep a few panes, if a corrected group could be rebuilt without scanning its whole metric.
+
+## Narrow rows and short locks
+
+| Change | Reason | Gain |
+|---|---|---|
+| A varying row whose values all fit a float32 takes 4.5 bytes per cell | Counts and sizes in pages have under 24 significant bits. An XOR window per row would save an eighth on rates too, but needs repacking after corrections | At full size, 2.87 GiB of columns became 2.06 and 0.35 (one run each) |
+| Tiles have 32 panes from 16 panes of history on | The 16 bytes per group and tile were 0.9 GiB | Not visible by itself in runs of 3,500 hosts |
+| A save encodes one row at a time, at a fixed epoch | It copied all cells to a table under the read lock. A waiting commit then blocked every reader | 1.1 GB a minute less allocation, by the earlier profile |
+| Loads and reads release the lock every 32,768 cells | The same | The machine was too busy to show a change of the p99 |
+
+Saves were suspected of the full-size p99 of 43 to 80 ms. They are not its only cause: after this change it was still over 100 ms, on a machine with other load.

@@ -68,10 +68,10 @@ func TestListsMatchAModelUnderSharingAndPoolReplacement(t *testing.T) {
 		var oldLabels []labels.Labels
 		for range 200 {
 			index := random.IntN(len(lists))
-			switch action := random.IntN(40); {
-			case action == 0:
+			switch random.IntN(40) {
+			case 0:
 				lists[index].Share()
-			case action == 1:
+			case 1:
 				replacePool()
 			}
 			expected := generateLabels(random)
