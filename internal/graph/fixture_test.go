@@ -25,8 +25,6 @@ const pane = topology.PaneWidth
 // fleet is a source of epochs and summaries whose points the test sets directly. Each
 // summary must be the bare name of a metric: queries write "+name" to prevent push-down.
 type fleet struct {
-	// rebuiltSteps is that of every summary.Result.
-	rebuiltSteps    int
 	query.Summaries // Its other methods are never called.
 	random          *rand.Rand
 	epoch           topology.Epoch
@@ -140,7 +138,7 @@ func (f *fleet) Read(_ context.Context, _ topology.Epoch, reads []summary.Read, 
 		results = append(results, summary.Result{
 			Matrix:   f.readPoints(read, steps.Slice(read.Held.Count, steps.Count), func(member *series) bool { return member.hasPoint(steps.Slice(read.Held.Count, steps.Count)) }),
 			Changed:  f.readPoints(read, steps.Slice(0, read.Held.Count), func(member *series) bool { return member.changedEpoch > read.Held.Epoch }),
-			Validity: summary.Validity{IsKnown: true, Changes: f.changes}, RebuiltSteps: f.rebuiltSteps,
+			Validity: summary.Validity{IsKnown: true, Changes: f.changes},
 		})
 		f.readPointCount.Add(int64(len(f.metrics[name])*(steps.Count-read.Held.Count) + len(results[len(results)-1].Changed.Values)))
 	}

@@ -203,21 +203,6 @@ func TestNodesReturnWhenMemoryIsCheaper(t *testing.T) {
 	}
 }
 
-func TestResultIsWorthMoreIfItsReadsScan(t *testing.T) {
-	for rebuiltSteps, expectedCount := range []int{0, 1} {
-		f := newFleet(rand.New(rand.NewPCG(1, 8)), 500, 140)
-		f.rebuiltSteps = rebuiltSteps
-		engine := f.newEngine(math.MaxInt64, 1e-8)
-		f.publishEpoch(100, 0, 1)
-		for range 3 {
-			checkAnswer(t, f.newRequest(`-usage`, 20, pane), f.newEngine(0, 0), engine)
-			f.publishEpoch(1, 2, 40)
-			engine.Advance(t.Context(), f.epoch)
-		}
-		require.Equal(t, expectedCount, engine.GetGraphSize().AnswerCount)
-	}
-}
-
 func TestEndedRowsLeaveMemory(t *testing.T) {
 	f := newFleet(rand.New(rand.NewPCG(1, 4)), 1500, 140)
 	for _, members := range f.metrics {

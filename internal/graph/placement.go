@@ -32,8 +32,6 @@ const (
 	// prefetchBenefit is the work that equals a client's wait for a read. Without it, the small
 	// answers lose their nodes, and so their prefetches.
 	prefetchBenefit = 500 * time.Microsecond
-	// scanWaitCost is the work that equals a client's wait for a scan, whose fan-out queues on every node.
-	scanWaitCost = 25 * time.Millisecond
 	// An answer is dropped after idleIntervalCount intervals without a request. An
 	// interval is assumedInterval until the second request, and at most maxInterval.
 	idleIntervalCount = 3
@@ -172,10 +170,6 @@ func (a *answer) estimateResultValue(coresPerByte float64) float64 {
 	saved := a.estimateSteps(count)
 	if a.lastRequest.canPrefetch() {
 		saved += prefetchBenefit + max(a.estimateNodeCost()-slowRefreshCost, 0)
-		// Without the result there is no prefetch, so the client would wait for the scans of each refresh.
-		if a.hasSlowInputs {
-			saved += scanWaitCost
-		}
 	}
 	return (a.convertToCores(saved) + coresPerByte*float64(8*a.sourceRowCount*count)) / float64(a.countedBytes)
 }
