@@ -35,3 +35,18 @@ on the same cores differed between the runs, so only large differences count. `m
 
 The goal of 25 ms at 1.05 times the cores is not met. Leases hide work and save none. That needs smaller tails: labels were the largest
 part of the heap, and a source still copies its tiles.
+
+## With the pool of labels
+
+`maintain-all` now holds 157 to 172 MB with seed 11, so a quarter is smaller too, and the ratios have not improved. The same set-up, side by side, in two pairs of runs:
+
+| Budget, MiB | Repeated p99: fleet, service, host (ms) | Cores | Anonymous GiB |
+|---|---|---|---|
+| `maintain-all` | 8, 8, 10; then 8, 10, 5 | 0.307; 0.255 | 1.16; 1.17 |
+| 45; then 42 | 53, 56, 18; then 79, 153, 31 | 0.357; 0.317 | 1.02; 0.99 |
+
+The process now shrinks by the difference of the summaries. The extra CPU is scans, and binding the rows of leased nodes again.
+
+A slow panel that was examined had lost its result, and with it its prefetch. `dc5d6a4` valued a result more if its refreshes scan. Repeated requests with over 5 ms of
+counted work fell from 63 to 5 in one pair of runs at 45 MiB. But the run at 42 MiB above also had that change, and 88 of them, so it was removed.
+An evicted answer that keeps its period, and leases its result as it does its nodes, is untried.
