@@ -30,6 +30,10 @@ is read at an epoch, and each checkpoint follows that, so it can only have more:
 - recorded points after their boundary, which is the state after a crash between the points and their marker. The install deletes the markers;
 - the commands of a pending deletion. The backup reads the list again after the checkpoints, and starts over if it differs.
 
+That argument missed a deletion that is applied at once: the early checkpoints had its samples, and the late ones did not. The backup now also reads
+each partition's count of matching deletions before and after the checkpoints, and starts over up to three times (`TestDeletionBetweenTheCheckpointsIsRestoredWhole`).
+The store's count of tombstones would not do, since the retractions of pairs raise it too.
+
 A restore by samples reads each checkpoint at the backup's epoch, and so agrees with its unstored points.
 `TestCheckpointsThatAreLaterThanTheirEpochKeepTheRecordedPoints` lets the rules store between two halves of the checkpoints.
 
@@ -45,6 +49,10 @@ A restore by samples reads each checkpoint at the backup's epoch, and so agrees 
 **Wrong guess:** that the order of commits orders backups. A slow backup that ended after a later one became the newest, and `--keep 1` then
 deleted the only copy of the samples between them. The sequence number is now taken before the epoch, and the start time breaks ties
 (`TestSlowBackupDoesNotDisplaceOneThatBeganLater`).
+
+**Wrong guess:** that a failing replica replies with an error. A paused node, or one that could not write a checkpoint, sent nothing, and every backup
+failed after five minutes. The forwarding node now ends a request whose node is down, and the timeout of a checkpoint selects another replica.
+That of an upload does not, since the store may be the cause.
 
 Pruning counts backups by cluster. Otherwise a new cluster with the old schedule would delete the backups that it is to restore.
 

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,13 +31,17 @@ import (
 const (
 	// maxCreateAttempts bounds the epochs that one backup tries. An attempt reuses the chunks of the earlier ones.
 	maxCreateAttempts = 5
+	// maxDeletionRetries bounds the attempts that are dropped for a concurrent deletion, so that continuous ones prevent no backup.
+	maxDeletionRetries = 3
 	// uploaderTimeout is how long a backup waits for a node that has failed. Another replica has other files, which must all be uploaded.
 	uploaderTimeout = time.Minute
 	// maxConcurrentPartitions bounds those of one node that are transferred at a time.
 	maxConcurrentPartitions = 4
 )
 
-var errDeletionsChanged = errors.New("a pending deletion began or ended while the checkpoints were taken")
+var errDeletionsChanged = errors.New("a deletion began or ended while the checkpoints were taken")
+
+const partialDeletionWarning = "deletions ran during every attempt, so the backup may have a part of their samples; repeat them after a restore"
 
 // CreateOptions configure a backup.
 type CreateOptions struct {
@@ -59,6 +64,9 @@ type createRun struct {
 	previousNodes []topology.NodeID
 	failedNodes   map[topology.NodeID]bool
 	uploadedBytes atomic.Int64
+	// overlappedCount is the number of attempts whose checkpoints have overlapped a deletion, and hasOverlap tells that of the last.
+	overlappedCount int
+	hasOverlap      bool
 }
 
 // Create adds a backup to a target. It holds every sample that was acknowledged before the call. After an
@@ -110,7 +118,9 @@ func (r *createRun) createBackup(ctx context.Context, epoch epochInfo) (manifest
 	}
 	for attempt := 1; ; attempt++ {
 		if manifest, warning, err = r.uploadEpoch(lock.Context); err == nil {
-			manifest.CreatedAt = epoch.Clock
+			if manifest.CreatedAt = epoch.Clock; r.hasOverlap {
+				warning = strings.TrimSuffix(partialDeletionWarning+"; "+warning, "; ")
+			}
 			return manifest, warning, r.repository.CommitBackup(lock, manifest)
 		}
 		failure, isNodeFailure := errors.AsType[*nodeError](err)
@@ -270,7 +280,11 @@ func visitPartitions(ctx context.Context, count int, getNode func(id int) topolo
 func (r *createRun) pinCheckpoints(ctx context.Context, sessionName string, manifest *repository.Manifest, states ruleStates) error {
 	partitions := manifest.Partitions
 	r.progress.StartStage("taking checkpoints", int64(len(partitions)))
-	err := visitPartitions(ctx, len(partitions), func(id int) topology.NodeID { return partitions[id].Node }, func(ctx context.Context, id int) error {
+	firstVersion, err := r.sumDeletionVersions(ctx, sessionName, partitions)
+	if err != nil {
+		return err
+	}
+	err = visitPartitions(ctx, len(partitions), func(id int) topology.NodeID { return partitions[id].Node }, func(ctx context.Context, id int) error {
 		defer r.progress.Done.Add(1)
 		request := transfer.Request{Operation: transfer.Pin, Node: partitions[id].Node, Session: sessionName, Partition: topology.PartitionID(id), Epoch: manifest.Epoch}
 		reply, err := r.callNode(ctx, request)
@@ -279,6 +293,14 @@ func (r *createRun) pinCheckpoints(ctx context.Context, sessionName string, mani
 	})
 	if err != nil {
 		return err
+	}
+	lastVersion, err := r.sumDeletionVersions(ctx, sessionName, partitions)
+	if err != nil {
+		return err
+	} else if r.hasOverlap = lastVersion != firstVersion; r.hasOverlap {
+		if r.overlappedCount++; r.overlappedCount <= maxDeletionRetries {
+			return errDeletionsChanged
+		}
 	}
 	_, later, err := r.openRulesEpoch(ctx)
 	if err != nil {
@@ -294,6 +316,17 @@ func (r *createRun) pinCheckpoints(ctx context.Context, sessionName string, mani
 		}
 	}
 	return err
+}
+
+// sumDeletionVersions has a higher result after a deletion in any partition.
+func (r *createRun) sumDeletionVersions(ctx context.Context, sessionName string, partitions []repository.Partition) (uint64, error) {
+	var sum atomic.Uint64
+	err := visitPartitions(ctx, len(partitions), func(id int) topology.NodeID { return partitions[id].Node }, func(ctx context.Context, id int) error {
+		reply, err := r.callNode(ctx, transfer.Request{Operation: transfer.Inspect, Node: partitions[id].Node, Session: sessionName, Partition: topology.PartitionID(id)})
+		sum.Add(reply.DeletionVersion)
+		return err
+	})
+	return sum.Load(), err
 }
 
 // uploadCheckpoints sets the checksums of the files.

@@ -163,12 +163,12 @@ func (s *targetSession) retryRequest(ctx context.Context, request transfer.Reque
 }
 
 // isReplicaFailure reports whether another replica may avoid err, the result of the attempt with attemptContext.
-// A replica that cannot reach the epoch or write a checkpoint does not reply to transfer.Pin. Other operations may be waiting for the store.
+// A replica that cannot reach the epoch or write a checkpoint does not reply to transfer.Inspect or transfer.Pin. Other operations may be waiting for the store.
 func isReplicaFailure(attemptContext context.Context, request transfer.Request, err error) bool {
 	if id, isReply := errors.AsType[errid.ID](err); isReply {
 		return id != bucket.ErrUnavailable && id.Kind() != errid.Invalid && id.Kind() != errid.Denied
 	}
-	return err != nil && request.Operation == transfer.Pin && errors.Is(context.Cause(attemptContext), context.DeadlineExceeded)
+	return err != nil && (request.Operation == transfer.Pin || request.Operation == transfer.Inspect) && errors.Is(context.Cause(attemptContext), context.DeadlineExceeded)
 }
 
 // nodeError is the failure of a transfer.Request.

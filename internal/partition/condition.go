@@ -36,12 +36,19 @@ func (r *Replica) applyWriteFence(decoder *wire.Decoder) {
 // awaits the outcome sends the command again, with DeletionCount.
 type Outdated struct{ DeletionCount uint64 }
 
-// deletionCounts counts the conditional deletions and the write fences. Only apply uses it.
+// deletionCounts counts the conditional deletions and the write fences. It requires Replica.applyMutex.
 type deletionCounts struct {
 	total uint64
 	// lastMatched is the total after the last deletion that matched a series. The series of an
 	// acknowledged write exist, so later deletions that match none need not delay writes.
 	lastMatched uint64
+}
+
+// GetDeletionVersion rises with each deletion that matches a series, each command of a pending one, and each write fence.
+func (r *Replica) GetDeletionVersion() uint64 {
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
+	return r.deletions.lastMatched
 }
 
 func (c *deletionCounts) isEmpty() bool { return c.total == 0 }

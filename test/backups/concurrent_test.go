@@ -155,3 +155,47 @@ func TestBackupsUnderWritesHoldTheAcknowledgedSamples(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletionBetweenTheCheckpointsIsRestoredWhole(t *testing.T) {
+	t.Parallel()
+	s, options := newSite(t), map[string]any{"partitions": 6}
+	source, target := s.startCluster(1, options), s.startCluster(1, options)
+	s.writeHistory(source, "anonymous", 64, 10)
+	before := s.readAnswers(source, "anonymous")
+	var startedCount, doneCount atomic.Int64
+	earlyPinsDone := make(chan struct{})
+	deleteSeries := sync.OnceFunc(func() {
+		<-earlyPinsDone
+		path := "/api/v1/admin/tsdb/delete_series?" + url.Values{"match[]": {`load{n=~".."}`}}.Encode()
+		s.send(http.MethodPost, source.URLs()[0]+path, "", "anonymous", "Authorization", "Bearer "+source.AdminToken)
+	})
+	s.runKilled(source, false, func(name string, isDone bool) bool {
+		if name == "pin" && !isDone && startedCount.Add(1) > 3 {
+			deleteSeries()
+		} else if name == "pin" && isDone && doneCount.Add(1) == 3 {
+			close(earlyPinsDone)
+		}
+		return false
+	}, "backup", s3Target)
+	after := s.readAnswers(source, "anonymous")
+	require.NotEqual(t, before, after)
+	require.Contains(t, s.requireCommand(target, "restore", s3Target), "Installed 6 partitions")
+	require.Equal(t, after, s.readAnswers(target, "anonymous"))
+}
+
+func TestBackupDuringContinuousDeletionsSucceedsWithAWarning(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	source := s.startCluster(1, map[string]any{"partitions": 1})
+	s.writeHistory(source, "anonymous", 32, 10)
+	var deletedCount atomic.Int64
+	output, err := s.newCommand(s.startProxy(source.URLs()[0], func(name string, isDone bool) bool {
+		if name == "pin" && isDone {
+			path := "/api/v1/admin/tsdb/delete_series?" + url.Values{"match[]": {fmt.Sprintf(`load{n="%d"}`, deletedCount.Add(1))}}.Encode()
+			s.send(http.MethodPost, source.URLs()[0]+path, "", "anonymous", "Authorization", "Bearer "+source.AdminToken)
+		}
+		return true
+	}), source.AdminToken, "backup", s3Target).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "repeat them after a restore")
+}

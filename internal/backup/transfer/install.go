@@ -21,15 +21,15 @@ import (
 // minFreeBytes is the space that staging leaves for the node's log.
 const minFreeBytes = 256 << 20
 
-func (s *Service) inspectPartition(ctx context.Context, id topology.PartitionID) (partition.InstallState, error) {
+func (s *Service) inspectPartition(ctx context.Context, id topology.PartitionID) (Reply, error) {
 	if _, err := s.config.Coordinator.Host().ReadIndex(ctx, replica.PartitionGroup(id)); err != nil {
-		return partition.InstallState{}, err
+		return Reply{}, err
 	}
 	local, err := s.config.Partitions.Get(id)
 	if err != nil {
-		return partition.InstallState{}, err
+		return Reply{}, err
 	}
-	return local.GetInstallState(), local.Err()
+	return Reply{InstallState: local.GetInstallState(), DeletionVersion: local.GetDeletionVersion()}, local.Err()
 }
 
 // inheritSession lets the restore of a newer backup keep the files that both have. Only their descriptors have equal names and other contents.

@@ -54,8 +54,6 @@ const (
 
 // The operations of a restore.
 const (
-	// Inspect sets Reply.InstallState, linearizably.
-	Inspect Operation = "inspect"
 	// Inherit gives a session without files those of Request.PreviousSession, of which no partition may be installed.
 	Inherit Operation = "inherit"
 	// Write durably stages Request.Chunk of Request.File, on this node and on those of Request.ForwardTo.
@@ -68,6 +66,8 @@ const (
 
 // The operations of both.
 const (
+	// Inspect sets Reply.InstallState and Reply.DeletionVersion, linearizably.
+	Inspect Operation = "inspect"
 	// Hash sets Reply.Checksums to those of the chunks that Request.File has on the disk. A ContentID must match it.
 	Hash Operation = "hash"
 	// Release deletes the session's files of Request.Partition.
@@ -105,6 +105,8 @@ type Reply struct {
 	Partition    repository.Partition   `json:"partition,omitzero"`
 	Checksums    []repository.Checksum  `json:"checksums,omitempty"`
 	InstallState partition.InstallState `json:"installState,omitzero"`
+	// DeletionVersion is that of partition.Replica.GetDeletionVersion.
+	DeletionVersion uint64 `json:"deletionVersion,omitempty"`
 }
 
 const maxMessageBytes = repository.ChunkBytes + 64<<10

@@ -154,7 +154,7 @@ func (s *Service) handleMessage(ctx context.Context, message []byte) ([]byte, er
 	case Read:
 		return s.readChunk(ctx, request)
 	case Inspect:
-		reply.InstallState, err = s.inspectPartition(ctx, request.Partition)
+		reply, err = s.inspectPartition(ctx, request.Partition)
 	case Inherit:
 		err = s.inheritSession(request)
 	case Write:
