@@ -64,6 +64,7 @@ func (r *request) savePoints(ctx context.Context, points []otlp.PointRows) (refu
 	for _, point := range points {
 		if point.IsDelta {
 			r.deltaTags = fillRows(r.deltaTags, rowCount, point, partition.NewDeltaTag(point.Delta.Identity, point.Delta.Duration))
+			r.tagRelabeledDelta(point)
 		}
 		if !point.IsLegacy {
 			r.instruments = fillRows(r.instruments, rowCount, point, point.Fingerprint)

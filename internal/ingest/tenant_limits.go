@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"panedb/internal/errid"
+	"panedb/internal/ingest/otlp"
 	"panedb/internal/partition"
 	"panedb/internal/tenant"
 )
@@ -17,6 +18,8 @@ type tenantState struct {
 	// isAdmitted is set once a part of the request has passed the rate. The others then pass too.
 	isAdmitted   bool
 	droppedCount int
+	// sourceHashes holds the low word of the hash of each row before relabeling. It is empty without metric_relabel_configs.
+	sourceHashes []uint64
 }
 
 // applyTenantLimits relabels the rows of a client's request, and charges the rest to its tenant's rate.
@@ -26,8 +29,11 @@ func (r *request) applyTenantLimits() error {
 		return nil
 	}
 	limits, droppedCount := tenants.GetLimits(id), 0
-	if len(limits.RelabelConfigs) > 0 {
+	if r.sourceHashes = r.sourceHashes[:0]; len(limits.RelabelConfigs) > 0 {
 		r.isEvictable = false
+		for index := range r.batch.Rows {
+			r.sourceHashes = append(r.sourceHashes, r.batch.Rows[index].Hash.Lo)
+		}
 		if droppedCount = r.batch.RelabelRows(limits.RelabelConfigs); r.batch.Err() != nil {
 			return r.batch.Err()
 		}
@@ -48,6 +54,16 @@ func (r *request) applyTenantLimits() error {
 	}
 	r.droppedCount += droppedCount
 	return nil
+}
+
+// tagRelabeledDelta adds the former series to the identity of each row of point that relabeling has changed.
+// Otherwise the deltas of two series that it has merged could count as resends of each other.
+func (r *request) tagRelabeledDelta(point otlp.PointRows) {
+	for index := point.Start; index < min(point.End, len(r.sourceHashes)); index++ {
+		if sourceHash := r.sourceHashes[index]; sourceHash != r.batch.Rows[index].Hash.Lo {
+			r.deltaTags[index] = partition.NewDeltaTag(point.Delta.Identity+sourceHash, point.Delta.Duration)
+		}
+	}
 }
 
 // removeDroppedRows follows orderRows.

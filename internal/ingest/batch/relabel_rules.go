@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/relabel"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/topology"
 )
 
 // droppedPartition is the Partition of a row that RelabelRows has dropped.
@@ -16,7 +17,8 @@ const droppedPartition = math.MaxUint32
 func (r *Row) IsDropped() bool { return r.Partition == droppedPartition }
 
 // RelabelRows applies rules to the series of every row. Dropped rows keep their indexes. A series
-// with invalid labels stays as it is, so that it is refused.
+// with invalid labels stays as it is, so that it is refused. Deltas keep topology.TemporalityLabel,
+// without which counter functions would misread them.
 func (b *Batch) RelabelRows(rules []*relabel.Config) (droppedCount int) {
 	var sourceKey Span
 	var series Series
@@ -33,6 +35,9 @@ func (b *Batch) RelabelRows(rules []*relabel.Config) (droppedCount int) {
 				} else if result := builder.Labels(); result.IsEmpty() {
 					series.Partition = droppedPartition
 				} else if !labels.Equal(source, result) {
+					if source.Get(topology.TemporalityLabel) == topology.DeltaTemporality {
+						result = builder.Set(topology.TemporalityLabel, topology.DeltaTemporality).Labels()
+					}
 					series = b.BindLabels(result)
 				}
 			}
