@@ -57,11 +57,15 @@ func getTrueTime(rule *ruleset.Rule, stepTime, watermark int64) int64 {
 
 // buildLink takes a path with an optional query or fragment.
 func (n *Notifier) buildLink(path string) string {
+	return strings.TrimSuffix(n.config.ExternalURL, "/") + n.addTenantParameter(path)
+}
+
+func (n *Notifier) addTenantParameter(path string) string {
 	if parsed, err := url.Parse(path); err == nil && n.config.Tenant != "" {
 		parsed.RawQuery = strings.TrimPrefix(parsed.RawQuery+"&tenant="+url.QueryEscape(n.config.Tenant), "&")
 		path = parsed.String()
 	}
-	return strings.TrimSuffix(n.config.ExternalURL, "/") + path
+	return path
 }
 
 // encodeRequest returns the JSON of the first count alerts of batch: as many as fit maxRequestBytes, and at least one.

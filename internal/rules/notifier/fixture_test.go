@@ -36,13 +36,14 @@ type alertmanager struct {
 	requestCount int
 	received     []PostableAlert
 	listed       []gettableAlert
+	lastHeader   http.Header
 }
 
 func (a *alertmanager) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	var alerts []PostableAlert
-	if r.Method == http.MethodGet {
+	if a.lastHeader = r.Header; r.Method == http.MethodGet {
 		_ = json.NewEncoder(w).Encode(a.listed) // The notifier reports a short reply.
 		return
 	} else if json.NewDecoder(r.Body).Decode(&alerts) != nil {
@@ -59,6 +60,12 @@ func (a *alertmanager) setStatus(status int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.getStatus = func([]PostableAlert) int { return status }
+}
+
+func (a *alertmanager) getLastHeader() http.Header {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.lastHeader
 }
 
 // takeReceived returns the alerts by instance, and then in order of arrival.

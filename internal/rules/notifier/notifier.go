@@ -156,6 +156,7 @@ func (n *Notifier) updateSenders() map[string]*sender {
 		if senders[name] = cmp.Or(senders[name], n.senders[name]); senders[name] == nil {
 			senders[name] = n.startSender(endpoint)
 		}
+		senders[name].endpoint.Store(endpoint) // Its password may have changed.
 	}
 	for name, previous := range n.senders {
 		if senders[name] == nil {

@@ -51,7 +51,7 @@ func (n *Notifier) needsRenewals() bool {
 }
 
 // isRenewable reports whether a current rule has sent the alert. A rule without a selector is a dead man's switch, and must expire.
-func isRenewable(s *ruleset.Set, listed *gettableAlert) bool {
+func (n *Notifier) isRenewable(s *ruleset.Set, listed *gettableAlert) bool {
 	for name := range s.ExternalLabels {
 		if !listed.Labels.Has(name) {
 			return false
@@ -59,7 +59,7 @@ func isRenewable(s *ruleset.Set, listed *gettableAlert) bool {
 	}
 	name := listed.Labels.Get(model.AlertNameLabel)
 	return slices.ContainsFunc(s.CurrentRules, func(member *ruleset.Rule) bool {
-		return !member.IsRecording && member.Name == name && len(member.Selectors) > 0 && strings.HasSuffix(listed.GeneratorURL, strutil.TableLinkForExpression(member.Query))
+		return !member.IsRecording && member.Name == name && len(member.Selectors) > 0 && strings.HasSuffix(listed.GeneratorURL, n.addTenantParameter(strutil.TableLinkForExpression(member.Query)))
 	})
 }
 
@@ -70,11 +70,7 @@ func (s *sender) renewAlerts(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, renewalInterval)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.endpoint.String(), nil)
-	if err != nil {
-		return err
-	}
-	response, err := s.notifier.config.HTTPClient.Do(request)
+	response, err := s.sendRequest(ctx, http.MethodGet, nil)
 	if err != nil {
 		return err
 	}
@@ -91,7 +87,7 @@ func (s *sender) renewAlerts(ctx context.Context) error {
 			var listed gettableAlert
 			if err := decoder.Decode(&listed); err != nil {
 				return fmt.Errorf("list the alerts: %w", err)
-			} else if listed.EndsAt.After(now) && now.Sub(listed.UpdatedAt) >= minRenewalAge && isRenewable(set, &listed) {
+			} else if listed.EndsAt.After(now) && now.Sub(listed.UpdatedAt) >= minRenewalAge && s.notifier.isRenewable(set, &listed) {
 				listed.EndsAt = now.Add(AlertValidity).UTC()
 				batch = append(batch, listed.PostableAlert)
 			}

@@ -38,7 +38,7 @@ var retryPolicy = retry.Policy{MinDelay: 250 * time.Millisecond, MaxDelay: 2 * t
 // sender delivers notifications to one Alertmanager.
 type sender struct {
 	notifier *Notifier
-	endpoint *url.URL
+	endpoint atomic.Pointer[url.URL]
 	// name is endpoint without its password.
 	name       string
 	stop       context.CancelFunc
@@ -50,7 +50,8 @@ type sender struct {
 
 func (n *Notifier) startSender(endpoint *url.URL) *sender {
 	ctx, stop := context.WithCancel(n.ctx)
-	s := &sender{notifier: n, endpoint: endpoint, name: endpoint.Redacted(), stop: stop, logLimiter: rate.Sometimes{Interval: ResendInterval}}
+	s := &sender{notifier: n, name: endpoint.Redacted(), stop: stop, logLimiter: rate.Sometimes{Interval: ResendInterval}}
+	s.endpoint.Store(endpoint)
 	for i := range s.lanes {
 		s.lanes[i] = lane{sender: s, wake: make(chan struct{}, 1)}
 		n.tasks.Go(func() { s.lanes[i].run(ctx) })
@@ -147,18 +148,25 @@ func (s *sender) postAlerts(ctx context.Context, batch []notification, maxAnnota
 	return batch[:count], status, err
 }
 
-func (s *sender) postBody(ctx context.Context, body []byte) (status int, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.endpoint.String(), bytes.NewReader(body))
+// sendRequest takes a JSON body, or nil.
+func (s *sender) sendRequest(ctx context.Context, method string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, s.endpoint.Load().String(), body)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	request.Header.Set("Content-Type", "application/json")
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
 	if name := s.notifier.config.Tenant; name != "" {
 		request.Header.Set(tenant.Header, name)
 	}
-	response, err := s.notifier.config.HTTPClient.Do(request)
+	return s.notifier.config.HTTPClient.Do(request)
+}
+
+func (s *sender) postBody(ctx context.Context, body []byte) (status int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := s.sendRequest(ctx, http.MethodPost, bytes.NewReader(body))
 	if err != nil {
 		return 0, err
 	}
