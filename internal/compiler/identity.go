@@ -1,25 +1,29 @@
 package compiler
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"math"
 
 	"panedb/internal/tenant"
 
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/zeebo/xxh3"
 )
 
 // NodeID is equal for nodes, of any plans of one tenant, that apply the same operators to the same summaries.
 type NodeID [16]byte
 
-// NewNodeID returns the ID of the described operator over inputs.
+// NewNodeID returns the ID of the described operator over inputs. Caches compare only that ID, and a client
+// chooses parts of description, so the hash is cryptographic: a collision would return the answer of another tenant.
 func NewNodeID(description string, inputs ...NodeID) NodeID {
-	id := xxh3.HashString128(description).Bytes()
+	var buffer [256]byte
+	encoded := append(binary.AppendUvarint(buffer[:0], uint64(len(description))), description...)
 	for _, input := range inputs {
-		id = xxh3.Hash128(append(id[:], input[:]...)).Bytes()
+		encoded = append(encoded, input[:]...)
 	}
-	return id
+	digest := sha256.Sum256(encoded)
+	return NodeID(digest[:])
 }
 
 // assignIDs sets the ID of every node of a tree.

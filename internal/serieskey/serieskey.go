@@ -24,7 +24,7 @@ const (
 )
 
 // Hash identifies a series. Among 10^12 series, the probability that any two
-// share a hash is below 10^-14.
+// share a hash is below 10^-14. For other tenants than the anonymous one, it is below 10^-13 among the 10^8 series of a partition.
 type Hash = xxh3.Uint128
 
 // AppendLabel appends one label to a key. The caller keeps the names sorted.

@@ -5,6 +5,7 @@ import (
 	"crypto/aes"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 
 	"github.com/zeebo/xxh3"
 )
@@ -38,8 +39,9 @@ func SplitTenant(key []byte) (clientKey, value []byte) {
 // TenantHasher hashes the keys of one tenant's client. The zero value is that of the anonymous
 // tenant. It is not safe for concurrent use.
 //
-// Another tenant's hash is AES(x ^ mask) ^ x, with a fixed AES key, for the XXH3 hash x. A client may be able
-// to choose x, but the function is one-way, so it cannot reach the hash of a series of another tenant.
+// A client may be able to choose the XXH3 hash x of its key. The anonymous tenant's hash is x, except that it never has
+// tenantMarker. Another tenant's hash is AES(x ^ mask) ^ x, with a fixed AES key, and then always has tenantMarker.
+// That function is one-way, so no client can reach the hash of a series of another tenant.
 type TenantHasher struct{ state *tenantState }
 
 type tenantState struct {
@@ -47,6 +49,10 @@ type tenantState struct {
 	// block is here because an argument of cipher.Block escapes to the heap.
 	block [aes.BlockSize]byte
 }
+
+// tenantMarker is a value of the low 32 bits of Hash.Hi, which hash tables do not use. It is that of the XXH3 hash of
+// {__name__="marked"}, so that tests have such a key. The anonymous tenant has tenantMarker ^ 1 in its place.
+const tenantMarker = 0x295ce2a5
 
 var fixedCipher, _ = aes.NewCipher([]byte("panedb tenant v1")) // The key has a valid size.
 
@@ -63,10 +69,13 @@ func NewTenantHasher(value []byte) TenantHasher {
 func (h TenantHasher) SumKey(key []byte) Hash {
 	hash, s := xxh3.Hash128(key), h.state
 	if s == nil {
+		if uint32(hash.Hi) == tenantMarker {
+			hash.Hi ^= 1
+		}
 		return hash
 	}
 	binary.LittleEndian.PutUint64(s.block[:], hash.Hi^s.mask.Hi)
 	binary.LittleEndian.PutUint64(s.block[8:], hash.Lo^s.mask.Lo)
 	fixedCipher.Encrypt(s.block[:], s.block[:])
-	return Hash{Hi: hash.Hi ^ binary.LittleEndian.Uint64(s.block[:]), Lo: hash.Lo ^ binary.LittleEndian.Uint64(s.block[8:])}
+	return Hash{Hi: (hash.Hi^binary.LittleEndian.Uint64(s.block[:]))&^math.MaxUint32 | tenantMarker, Lo: hash.Lo ^ binary.LittleEndian.Uint64(s.block[8:])}
 }

@@ -152,8 +152,14 @@ func (v *view) getActiveRetiredIDs() runs.List {
 	return nil
 }
 
-// resolve searches the parts, those most likely to hold a written series first.
+// resolve completes the pending lookups of the series that v holds.
 func (v *view) resolve(lookup *index.Lookup, keys [][]byte) {
+	v.resolveLegacyHashes(lookup, keys)
+	v.searchParts(lookup, keys)
+}
+
+// searchParts starts with the parts that are most likely to hold a written series.
+func (v *view) searchParts(lookup *index.Lookup, keys [][]byte) {
 	lookup.Retired = v.getActiveRetiredIDs()
 	for position := 0; position < len(v.activeSegments) && len(lookup.Pending) > 0; position++ {
 		v.activeSegments[position].Resolve(lookup)

@@ -78,6 +78,16 @@ func TestClientKeyHashesToItsOwnTenantOnly(t *testing.T) {
 	}
 }
 
+func TestAnonymousHashesAreDisjointFromThoseOfOtherTenants(t *testing.T) {
+	markedKey := serieskey.AppendLabel(nil, "__name__", "marked")
+	marker := uint32(xxh3.Hash128(markedKey).Hi)
+	require.NotEqual(t, marker, uint32(serieskey.Sum(markedKey).Hi))
+	for index := range 100 {
+		key := tenant.MustParse(fmt.Sprint("t", index%10)).AppendLabel(serieskey.AppendLabel(nil, "__name__", fmt.Sprint("m", index)))
+		require.Equal(t, marker, uint32(serieskey.Sum(key).Hi))
+	}
+}
+
 func BenchmarkSumKey(b *testing.B) {
 	key := serieskey.AppendLabel(nil, "__name__", strings.Repeat("x", 180))
 	for _, value := range []string{"", "a"} {

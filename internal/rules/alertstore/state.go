@@ -5,6 +5,7 @@ import (
 	"unique"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 
 	"panedb/internal/ingest"
 	"panedb/internal/rules/notifier"
@@ -37,7 +38,7 @@ func (i *Identity) String() string {
 // HashLabels uses *buffer as scratch space. Its results are in saved state, and must never change.
 func HashLabels(set labels.Labels, buffer *[]byte) serieskey.Hash {
 	*buffer = serieskey.Append((*buffer)[:0], set)
-	return serieskey.Sum(*buffer)
+	return xxh3.Hash128(*buffer)
 }
 
 // NewRow returns the row with the labels source, whose alert also has those of added.

@@ -168,11 +168,21 @@ func (m *Memtable) addHash(hash serieskey.Hash) {
 	x.bounds.End++
 }
 
+// findEncodedPair returns the pair with an encoding, or else its free key in pairByHash. It compares the bytes, since a
+// client may be able to choose the hash, and must not get the label of another tenant. The caller is the writer or holds the lock.
+func (m *Memtable) findEncodedPair(encoding []byte) (pair uint32, hash xxh3.Uint128, found bool) {
+	for hash = xxh3.Hash128(encoding); ; hash.Lo++ {
+		if pair, found = m.pairByHash[hash]; !found || bytes.Equal(m.text[m.pairs[pair].start:m.pairs[pair].end], encoding) {
+			return pair, hash, found
+		}
+	}
+}
+
 // internPair returns the pair with an encoding. A new one starts its postings at rowIndex.
 func (m *Memtable) internPair(encoding []byte, rowIndex uint32) uint32 {
-	hash := xxh3.Hash128(encoding)
-	if pair, found := m.pairByHash[hash]; found {
-		return pair
+	existing, hash, found := m.findEncodedPair(encoding)
+	if found {
+		return existing
 	}
 	name, value, _, _ := serieskey.Next(encoding)
 	nameIndex, found := m.nameIndexes[string(name)]
@@ -340,10 +350,10 @@ func (m *Memtable) ListPairs(name string) (int, func(int) uint32) {
 
 func (m *Memtable) findPair(name, value string) (uint32, bool) {
 	var buffer [128]byte
-	hash := xxh3.Hash128(serieskey.AppendLabel(buffer[:0], name, value))
+	encoding := serieskey.AppendLabel(buffer[:0], name, value)
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	pair, found := m.pairByHash[hash]
+	pair, _, found := m.findEncodedPair(encoding)
 	return pair, found
 }
 
