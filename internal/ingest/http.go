@@ -172,7 +172,7 @@ func (s *Service) serveWrite(writer http.ResponseWriter, httpRequest *http.Reque
 	request.reservation.attempt = s.startAttempt(httpRequest)
 	outcome.err = request.decodeAndSave(writer, httpRequest, selected)
 	request.reportOutcome(outcome.err)
-	request.recordTenantWrite()
+	request.recordTenantWrite(httpRequest.Context(), outcome.err)
 	outcome.savedFloats, outcome.savedHistograms, outcome.refusals = request.savedFloats, request.savedHistograms, request.batch.Refusals
 	outcome.deduplicatedCount = request.deduplicatedCount
 	if outcome.err == nil {

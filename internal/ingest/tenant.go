@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"panedb/internal/tenant"
@@ -13,8 +14,8 @@ type Tenants interface {
 	// RegisterTenant must succeed before anything of a tenant is saved.
 	RegisterTenant(context.Context, tenant.ID) error
 	GetLimits(tenant.ID) *runtimeconfig.Limits
-	AdmitSamples(id tenant.ID, sampleCount int, isForced bool) (isAdmitted bool)
-	GetBacklogRange() (after, through int64)
+	AdmitSamples(id tenant.ID, timestamps iter.Seq[int64], isForced bool) (chargedCount int, isAdmitted bool)
+	SettleCharge(id tenant.ID, chargedCount int, isRefunded bool)
 	CountRemoteSeries(tenant.ID) int
 	RecordWrite(id tenant.ID, savedCount, refusedCount, droppedCount int)
 }

@@ -1,7 +1,9 @@
 package ingest
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"panedb/internal/errid"
@@ -15,8 +17,8 @@ var ErrRateLimited = errid.Define("tenant-rate-limit", errid.Unavailable)
 
 // tenantState is the part of a request that the limits of its tenant need.
 type tenantState struct {
-	// isAdmitted is set once a part of the request has passed the rate. The others then pass too.
-	isAdmitted   bool
+	// chargedCount is positive once a part of the request has passed the rate. The others then pass too.
+	chargedCount int
 	droppedCount int
 	// sourceHashes holds the low word of the hash of each row before relabeling. It is empty without metric_relabel_configs.
 	sourceHashes []uint64
@@ -39,21 +41,24 @@ func (r *request) applyTenantLimits() error {
 		}
 	}
 	if limits.IngestionRate > 0 {
-		chargedCount := 0
-		after, through := tenants.GetBacklogRange()
-		for index := range r.batch.Rows {
-			if row := &r.batch.Rows[index]; !row.IsDropped() && (row.Timestamp <= after || row.Timestamp > through) {
-				chargedCount++
-			}
-		}
-		if chargedCount > 0 && !tenants.AdmitSamples(id, chargedCount, r.isAdmitted) {
+		chargedCount, isAdmitted := tenants.AdmitSamples(id, r.iterateTimestamps, r.chargedCount > 0)
+		if !isAdmitted {
 			return ErrRateLimited.Errorf("tenant %q is over its ingestion_rate of %g samples per second, with an ingestion_burst_size of %g (--runtime-config); sending the samples again is safe",
 				id, limits.IngestionRate, limits.GetBurstSize())
 		}
-		r.isAdmitted = true
+		r.chargedCount += chargedCount
 	}
 	r.droppedCount += droppedCount
 	return nil
+}
+
+// iterateTimestamps skips the dropped rows.
+func (r *request) iterateTimestamps(yield func(int64) bool) {
+	for index := range r.batch.Rows {
+		if row := &r.batch.Rows[index]; !row.IsDropped() && !yield(row.Timestamp) {
+			return
+		}
+	}
 }
 
 // tagRelabeledDelta adds the former series to the identity of each row of point that relabeling has changed.
@@ -73,9 +78,13 @@ func (r *request) removeDroppedRows() {
 	}
 }
 
-// recordTenantWrite follows a client's request.
-func (r *request) recordTenantWrite() {
+// recordTenantWrite follows a client's request. One that the cluster has failed is not charged, or
+// the retries during a fault would use up the burst. A client cannot cause that by disconnecting.
+func (r *request) recordTenantWrite(ctx context.Context, err error) {
 	if tenants := r.service.config.Tenants; tenants != nil {
+		if r.chargedCount > 0 {
+			tenants.SettleCharge(r.batch.GetTenant(), r.chargedCount, err != nil && getErrorStatus(err) == http.StatusServiceUnavailable && ctx.Err() == nil)
+		}
 		tenants.RecordWrite(r.batch.GetTenant(), r.savedFloats+r.savedHistograms-r.deduplicatedCount, r.batch.Refusals.GetTotal(), r.droppedCount)
 	}
 }

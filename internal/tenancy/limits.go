@@ -2,6 +2,7 @@ package tenancy
 
 import (
 	"cmp"
+	"iter"
 	"sync"
 	"time"
 
@@ -48,6 +49,8 @@ type meter struct {
 	// spentSamples is what the bucket lacked at refilledAt. It exceeds the burst size while the tenant is over its rate.
 	spentSamples float64
 	refilledAt   time.Time
+	// awaitedBacklog is from when the watermark last waited for the tenant.
+	awaitedBacklog backlog
 }
 
 // refillBucket requires the mutex.
@@ -71,20 +74,30 @@ func (s *Service) updateMeter(id tenant.ID, update func(*meter)) {
 	update(m)
 }
 
-// AdmitSamples reports whether a write of sampleCount samples is within the tenant's ingestion_rate, and charges it if so. A
-// write passes while the bucket is not empty, so none is too large for good. With isForced, it passes in any case.
-func (s *Service) AdmitSamples(id tenant.ID, sampleCount int, isForced bool) (isAdmitted bool) {
-	limits, isAdmitted := s.GetLimits(id), true
+// AdmitSamples reports whether the samples at timestamps are within the tenant's ingestion_rate, and charges them if so. A write
+// passes while the bucket is not empty, so none is too large for good. With isForced, it passes in any case. Call SettleCharge next.
+func (s *Service) AdmitSamples(id tenant.ID, timestamps iter.Seq[int64], isForced bool) (chargedCount int, isAdmitted bool) {
+	limits, sampleCount, isAdmitted := s.GetLimits(id), s.countChargedSamples(id, timestamps), true
 	s.updateMeter(id, func(m *meter) {
 		m.refillBucket(limits, time.Now())
-		if isAdmitted = isForced || m.spentSamples < limits.GetBurstSize(); isAdmitted {
-			m.spentSamples += float64(sampleCount)
-			m.counters.ChargedSamples += int64(sampleCount)
+		if isAdmitted = isForced || sampleCount == 0 || m.spentSamples < limits.GetBurstSize(); isAdmitted {
+			m.spentSamples, chargedCount = m.spentSamples+float64(sampleCount), sampleCount
 		} else {
 			m.counters.RateLimitedSamples += int64(sampleCount)
 		}
 	})
-	return isAdmitted
+	return chargedCount, isAdmitted
+}
+
+// SettleCharge passes a charge of AdmitSamples on to the other nodes or, with isRefunded, takes it back.
+func (s *Service) SettleCharge(id tenant.ID, chargedCount int, isRefunded bool) {
+	s.updateMeter(id, func(m *meter) {
+		if isRefunded {
+			m.spentSamples = max(m.spentSamples-float64(chargedCount), 0)
+		} else {
+			m.counters.ChargedSamples += int64(chargedCount)
+		}
+	})
 }
 
 // chargeRemoteSamples takes from the bucket what another node has admitted.

@@ -50,6 +50,7 @@ type Cluster interface {
 	SyncDocuments(ctx context.Context) (topology.Published, error)
 	// GuessEpoch has the number 0 while the node's documents may be old.
 	GuessEpoch() topology.Published
+	GetClusterTime() time.Time
 }
 
 // Settings are the flags of a node.
@@ -91,6 +92,10 @@ type Service struct {
 
 	meters sync.Map // tenant.ID to *meter
 	usage  usageTable
+
+	backlogMutex sync.Mutex
+	// faultBacklog covers the cluster's recent faults.
+	faultBacklog backlog
 }
 
 // state is the decoded form of the documents. It is immutable.

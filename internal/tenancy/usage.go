@@ -71,8 +71,6 @@ type usageSnapshot struct {
 type usageTable struct {
 	// snapshot is nil until the first exchange.
 	snapshot atomic.Pointer[usageSnapshot]
-	// fault is the last one that an epoch has reported.
-	fault atomic.Pointer[topology.Fault]
 
 	// mutex serializes exchanges.
 	mutex       sync.Mutex
@@ -83,9 +81,7 @@ type usageTable struct {
 }
 
 func (s *Service) exchangeUsage(ctx context.Context) {
-	if fault := s.config.Cluster.GuessEpoch().Fault; fault.Watermark != 0 {
-		s.usage.fault.Store(&fault)
-	}
+	s.updateFaultBacklog(s.config.Cluster.GuessEpoch())
 	if s.HasTenants() || len(s.GetConfig().Overrides) > 0 {
 		s.refreshUsage(ctx)
 	}
@@ -272,13 +268,4 @@ func (s *Service) CountRemoteSeries(id tenant.ID) (count int) {
 		}
 	}
 	return count
-}
-
-// GetBacklogRange returns the timestamps (after, through] of the samples that the cluster's last
-// fault may have delayed. The range is empty once they would be too late.
-func (s *Service) GetBacklogRange() (after, through int64) {
-	if fault := s.usage.fault.Load(); fault != nil && s.config.Cluster.GuessEpoch().GetSettledTime() < fault.End {
-		return fault.Watermark, fault.End
-	}
-	return 0, 0
 }
