@@ -14,7 +14,7 @@ the key of a new series. A client that sends the label gets the plain hash of th
 
 The first function, in commit 6af5ae5b, was `x XOR xxh3(tenant)`, which costs nothing. But XXH3 is not cryptographic, so a tenant that can choose `x`
 could write into any other's series. It is now `AES(x XOR mask) XOR x`, which is one-way, takes about 17 ns more per sample (`BenchmarkSumKey`), and which `anonymous` skips; see
-[what remains](bugs/series-hash-is-not-keyed.md).
+[what followed](tenants-independent-test.md#hashes).
 
 ## One engine
 
