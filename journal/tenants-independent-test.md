@@ -21,6 +21,8 @@ sender that seems to catch up, or a slow majority, and cannot tell that the rate
 | Exempt all old samples while the watermark is old | No. An overload ages the watermark too, and needs the limit most |
 | Exempt a tenant's backlog once the watermark is 30 s old and the tenant sends samples at the end of the window | Chosen. The sender becomes current and loses nothing |
 
+The exemption needs an earlier fault. Without that condition it also lifted the rate of a history load, which a test caught.
+
 The exemption for a fault had three gaps: a node read the fault only once a second, a second fault replaced the first, and writes that failed were
 charged at each retry. After an outage of 60 s, a tenant at 91% of its rate got 112 refusals in 140 s before the fixes, and none in 100 s after them.
 

@@ -60,7 +60,10 @@ func (s *Service) updateAwaitedBacklog(id tenant.ID, published topology.Publishe
 // countChargedSamples counts the timestamps that are in no backlog. One that is too late is always charged.
 func (s *Service) countChargedSamples(id tenant.ID, timestamps iter.Seq[int64]) (count int) {
 	published := s.config.Cluster.GuessEpoch()
-	delayed, awaited, settledTime := s.updateFaultBacklog(published), s.updateAwaitedBacklog(id, published, timestamps), published.GetSettledTime()
+	delayed, awaited, settledTime := s.updateFaultBacklog(published), backlog{}, published.GetSettledTime()
+	if delayed != (backlog{}) { // Without any fault, an old watermark is that of a history load, to which the rate applies.
+		awaited = s.updateAwaitedBacklog(id, published, timestamps)
+	}
 	for timestamp := range timestamps {
 		if timestamp < settledTime || !delayed.contains(timestamp) && !awaited.contains(timestamp) {
 			count++

@@ -61,6 +61,9 @@ func TestRateDelaysNoSampleThatTheWatermarkWaitsFor(t *testing.T) {
 	s, cluster := newLimitedService()
 	require.True(t, isAdmitted(s, startTime, startTime))
 	const awaitedTime = startTime - 10*minute
+	cluster.publishEpoch(startTime, 31*second, topology.Fault{})
+	require.False(t, isAdmitted(s, awaitedTime), "the cluster has had no fault")
+	cluster.publishEpoch(startTime, 10*second, topology.Fault{Watermark: startTime - 2*minute, End: startTime - minute})
 	require.False(t, isAdmitted(s, awaitedTime), "the watermark is current")
 
 	cluster.publishEpoch(startTime, 31*second, topology.Fault{})
