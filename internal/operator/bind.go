@@ -86,7 +86,6 @@ type binder struct {
 	rows               []shapeRows
 	buffer             []labels.Label
 	hashes             []local.Identity
-	builder            labels.ScratchBuilder
 	newGroups          dictionary.NewGroups
 	encodedLabels      []byte
 	hasher             vector.Hasher
@@ -98,7 +97,9 @@ type binder struct {
 	labelEnds []int32
 	// singleReadCount counts the label sets that were read one by one.
 	singleReadCount int
-	isMatched       []bool
+	// expectedReadCount is the number of rows in the running loop over readLabels, if that is known.
+	expectedReadCount int
+	isMatched         []bool
 }
 
 // rowProgress is the part of a call that one pass is, and the row that a kernel is at.
@@ -164,6 +165,12 @@ func (b *binder) readLabels(buffer []labels.Label, shapeIndex, row int) []labels
 	return s.Transform(b.readLabels(buffer, s.inputIndexes[0], bound.mapping.FirstInput(row)))
 }
 
+// expectLabelReads sets b.expectedReadCount, and returns its previous value.
+func (b *binder) expectLabelReads(rowCount int) (previous int) {
+	previous, b.expectedReadCount = b.expectedReadCount, rowCount
+	return previous
+}
+
 // copyLabels returns the labels of a row in memory of their own.
 func (b *binder) copyLabels(shapeIndex, row int) labels.Labels {
 	b.buffer = b.readLabels(b.buffer, shapeIndex, row)
@@ -218,6 +225,7 @@ func (b *binder) bindRelabel(s *programShape) *binding {
 	if s.StoredNames != nil {
 		mapping = vector.BindMapping(storedRows{b, s}, vector.KeepAll)
 	} else {
+		defer b.expectLabelReads(b.expectLabelReads(input.RowCount()))
 		mapping = vector.BindMapping(input, s.Transform)
 	}
 	return &binding{rowCount: mapping.OutputCount, mapping: mapping}

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/labelset"
 	"panedb/internal/operator/dictionary"
 	"panedb/internal/operator/local"
 	"panedb/internal/sliceutil"
@@ -95,6 +96,7 @@ func (b *binder) hashGroups(shapeIndex int) {
 		b.hashStoredLabels(s)
 		return
 	}
+	defer b.expectLabelReads(b.expectLabelReads(len(b.hashes)))
 	for row := range b.hashes {
 		b.buffer = b.readLabels(b.buffer, shapeIndex, row)
 		b.hashes[row] = b.hasher.Hash(b.buffer)
@@ -115,14 +117,8 @@ func (b *binder) renumberGroups(old *binding, target *dictionary.Dictionary) {
 
 // encodeLabels returns the labels.Labels.Bytes of a row, valid until the next call.
 func (b *binder) encodeLabels(shapeIndex, row int) []byte {
-	b.builder.Reset()
 	b.buffer = b.readLabels(b.buffer, shapeIndex, row)
-	for _, label := range b.buffer {
-		b.builder.Add(label.Name, label.Value)
-	}
-	var set labels.Labels
-	b.builder.Overwrite(&set)
-	b.encodedLabels = set.Bytes(b.encodedLabels)
+	b.encodedLabels = labelset.AppendPlainLabels(b.encodedLabels[:0], b.buffer)
 	b.work.addLabelWork(1, newGroupWeight)
 	return b.encodedLabels
 }
@@ -166,6 +162,7 @@ func (b *binder) numberResults(shapeIndex int, rows []int32) []int32 {
 	if len(added.Rows) == 0 {
 		return bound.indexes
 	}
+	defer b.expectLabelReads(b.expectLabelReads(len(added.Rows)))
 	for _, row := range added.Rows {
 		encoded := b.encodeLabels(shapeIndex, int(row))
 		b.hashes[row], added.Encoded = xxh3.Hash128(encoded), append(added.Encoded, encoded...)

@@ -32,12 +32,12 @@ func (b *binder) loadLabelTable() {
 }
 
 // appendSeriesLabels appends all labels of one series of the shard. Reading those of
-// all series together is several times cheaper per series, so it does that after a few calls.
+// all series together is several times cheaper per series, so it does that unless few calls are made or expected.
 func (b *binder) appendSeriesLabels(buffer []labels.Label, position int) []labels.Label {
 	// maxRowCount bounds the memory for a shard with one very large key.
 	const singleReadDivisor, maxRowCount = 16, 8 * maxShardSeries
 	if len(b.labelEnds) == 0 {
-		if b.singleReadCount <= len(b.ids)/singleReadDivisor || len(b.ids) > maxRowCount {
+		if max(b.singleReadCount, b.expectedReadCount) <= len(b.ids)/singleReadDivisor || len(b.ids) > maxRowCount {
 			b.singleReadCount++
 			b.work.addLabelWork(1, singleLabelSetWeight)
 			return b.reader.AppendLabels(buffer, b.ids[position])
