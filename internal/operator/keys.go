@@ -19,7 +19,7 @@ type keyedSeriesKey struct {
 }
 
 // selectKeyedSeries returns those of ids that the Request.Keys of f select.
-func (c *call) selectKeyedSeries(f *family, partition *Partition, ids runs.List) (selected runs.List) {
+func (c *call) selectKeyedSeries(f *family, partition *Partition, ids runs.List) runs.List {
 	keys := f.jobs[0].request.Keys
 	if keys == nil || len(ids) == 0 {
 		return ids
@@ -29,14 +29,8 @@ func (c *call) selectKeyedSeries(f *family, partition *Partition, ids runs.List)
 		search, _ := c.keyedSeries.LoadOrStore(keyedSeriesKey{keys.ID, partition.ID}, sync.OnceValue(func() runs.List { return c.searchInstances(keys, partition) }))
 		return runs.Intersect(ids, search.(func() runs.List)())
 	}
-	expanded := ids.Expand()
-	f.sharedWork.addSelection(0, len(expanded), lateChangeWeight)
-	local.VisitLabelValues(partition.Reader, expanded, keys.Name, keys.HasValue, func(position int, isSelected bool) {
-		if isSelected {
-			selected = selected.AppendID(expanded[position])
-		}
-	})
-	return selected
+	f.sharedWork.addSelection(1, min(ids.Count(), len(keys.Values)), labelValueWeight)
+	return partition.Reader.MatchLabelValues(keys.Name, keys.Values, ids)
 }
 
 // searchInstances returns the series, of any metric, with one of some values of the partition label.

@@ -101,7 +101,7 @@ func (b *blockMerge) addSeries(ctx context.Context, ids runs.List, isIDOrder boo
 // index has dropped. No epoch shows their samples.
 func (b *blockMerge) listMetrics(current *view, ids runs.List) {
 	keys := slices.Grow(b.Sorter.Keys[:0], ids.Count())
-	b.IDs = slices.Grow(b.IDs[:0], ids.Count())
+	listed := slices.Grow(b.IDs[:0], ids.Count())
 	metrics := make([]uint32, mergeBatchLength)
 	for batch := range ids.IterateBatches(mergeBatchLength) {
 		for count := 0; len(batch) > 0; batch = batch[max(count, 1):] {
@@ -113,11 +113,11 @@ func (b *blockMerge) listMetrics(current *view, ids runs.List) {
 				b.emptyRows = append(b.emptyRows, runs.Run{Start: batch[0], End: batch[0] + 1})
 			}
 			for index, id := range batch[:count] {
-				keys, b.IDs = append(keys, radix.NewKey(metrics[index], uint32(len(b.IDs)))), append(b.IDs, id)
+				keys, listed = append(keys, radix.NewKey(metrics[index], uint32(len(listed)))), append(listed, id)
 			}
 		}
 	}
-	b.Sorter.Keys = keys
+	b.Sorter.Keys, b.IDs = keys, listed
 }
 
 // encodeRows adds the series of keys to the pending runs.

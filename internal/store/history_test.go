@@ -520,6 +520,7 @@ func (h *history) checkSelector(reader *Reader, selector int, minTime, maxTime i
 	reader.UpdateSelection(h.selections[selector], minTime, maxTime)
 	h.evictFiles()
 	h.checkMatchSeries(reader, matchers)
+	h.checkMatchLabelValues(reader, ids)
 	_, _, maxCutoff := h.model.findBarrier(reader.Epoch())
 	if slices.ContainsFunc(slices.Collect(maps.Values(expected)), func(samples []testSample) bool { return samples[0].timestamp < maxCutoff }) {
 		_, err := scanSamples(reader, ids, minTime, maxTime)

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -10,6 +12,7 @@ import (
 
 	"panedb/internal/loadgen/fleet"
 	"panedb/internal/serieskey"
+	"panedb/internal/store/runs"
 	"panedb/internal/tenant"
 )
 
@@ -86,4 +89,27 @@ func measureIndexReads(b *testing.B, s *testStore, namespace string) {
 		rows, _ = table.ReadRows(rows[:0], nil)
 		return len(ids)
 	})
+	reportMedian("metric-ns", selectSeries(1))
+	var selected runs.List
+	for _, id := range ids {
+		selected = selected.AppendID(id)
+	}
+	reportMedian("pod-column-ns/series", func(reader *Reader) int {
+		table.Load(reader, ids)
+		table.ReadColumn(&column, "pod")
+		return len(ids)
+	})
+	stored := slices.DeleteFunc(slices.Clone(column.Values), func(pod string) bool { return pod == "" })
+	for _, valueCount := range []int{10, 100, 1000} {
+		// One of 64 pods is in this partition.
+		pods := make([]string, valueCount)
+		for index := range pods {
+			pods[index] = stored[index*len(stored)/valueCount] + strings.Repeat("x", min(index%64, 1))
+		}
+		slices.Sort(pods)
+		reportMedian(fmt.Sprint(valueCount, "-pods-ns/series"), func(reader *Reader) int {
+			reader.MatchLabelValues("pod", pods, selected)
+			return len(ids)
+		})
+	}
 }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -58,6 +60,30 @@ func (h *history) checkMatchSeries(reader *Reader, matchers []*labels.Matcher) {
 	// Compaction may drop retired series between the calls.
 	retired := reader.store.current.Load().retired.ids
 	require.Equal(h.t, runs.Subtract(expected, retired).Expand(), runs.Subtract(reader.MatchSeries(matchers, ids), retired).Expand())
+}
+
+// checkMatchLabelValues compares MatchLabelValues with the labels of ids, for few and for many values.
+func (h *history) checkMatchLabelValues(reader *Reader, ids []SeriesID) {
+	random := rand.New(rand.NewPCG(uint64(len(h.sent)), uint64(len(ids))))
+	name := []string{"pod", "shard", "instance", "absent", tenant.Label}[random.IntN(5)]
+	var candidates, expected runs.List
+	values, stored := []string{"unknown"}, make([]string, len(ids))
+	for index, id := range ids {
+		candidates, stored[index] = candidates.AppendID(id), reader.Labels(id).Get(name)
+	}
+	for range random.IntN(1+len(ids)) >> random.IntN(6) {
+		values = append(values, stored[random.IntN(len(stored))])
+	}
+	for index, id := range ids {
+		if slices.Contains(values, stored[index]) {
+			expected = expected.AppendID(id)
+		}
+	}
+	h.evictFiles()
+	matched := reader.MatchLabelValues(name, slices.Compact(slices.Sorted(slices.Values(values))), candidates)
+	// Compaction may drop retired series between the calls.
+	retired := reader.store.current.Load().retired.ids
+	require.Equal(h.t, runs.Subtract(expected, retired).Expand(), runs.Subtract(matched, retired).Expand())
 }
 
 func TestInvalidatedHistoryHasTheGenerationOfTheNextBarrier(t *testing.T) {

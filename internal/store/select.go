@@ -33,18 +33,43 @@ func (r *Reader) MatchSeries(matchers []*labels.Matcher, ids runs.List) runs.Lis
 		return nil
 	}
 	defer r.guardFaults().finish(nil)
-	parts := r.view.listParts(runs.Run{Start: ids[0].Start, End: ids[len(ids)-1].End}, math.MaxInt64)
+	return matchParts(r.view.listPartsOfSeries(ids), r.tenant, matchers, r.interrupt)
+}
+
+// MatchLabelValues returns those of ids, which r has selected, whose label name has one of sortedValues.
+// A missing label has the value "".
+func (r *Reader) MatchLabelValues(name string, sortedValues []string, ids runs.List) runs.List {
+	if len(ids) == 0 {
+		return nil
+	}
+	if name == tenant.Label {
+		if slices.Contains(sortedValues, "") {
+			return ids
+		}
+		return nil
+	}
+	defer r.guardFaults().finish(nil)
+	var lists []runs.List
+	for _, candidates := range r.view.listPartsOfSeries(ids) {
+		lists = append(lists, index.MatchValues(candidates.part, name, sortedValues, candidates.ids))
+	}
+	return runs.Unite(lists)
+}
+
+// listPartsOfSeries returns index parts that hold, with repeats, every series of ids, which is not empty.
+func (v *view) listPartsOfSeries(ids runs.List) []partSeries {
+	parts := v.listParts(runs.Run{Start: ids[0].Start, End: ids[len(ids)-1].End}, math.MaxInt64)
 	for position := range parts {
 		parts[position].ids = ids
 	}
 	// A series that is also in another part matches twice, which costs less than subtracting the active ones.
-	for _, archive := range r.view.archives {
+	for _, archive := range v.archives {
 		if held := archive.FilterSeries(ids); len(held) > 0 {
 			archive.Map()
 			parts = append(parts, partSeries{archive.Segment, held})
 		}
 	}
-	return matchParts(parts, r.tenant, matchers, r.interrupt)
+	return parts
 }
 
 func (r *Reader) selectRuns(matchers []*labels.Matcher, minTime, maxTime int64) runs.List {

@@ -103,11 +103,7 @@ func applyMatcher(part Part, matcher *labels.Matcher, candidates runs.List, inte
 	size := measureCandidates(candidates)
 	switch {
 	case len(values) > 0 && !slices.Contains(values, ""):
-		for _, value := range values {
-			if pair, found := part.findPair(matcher.Name, value); found {
-				differing = append(differing, pair)
-			}
-		}
+		differing = findPairs(part, matcher.Name, values)
 	case size.rowCount < 2*pairCount:
 		return filterRows(part, candidates, matcher.Name, matchesPair)
 	default:
@@ -117,22 +113,70 @@ func applyMatcher(part Part, matcher *labels.Matcher, candidates runs.List, inte
 			}
 		}
 	}
+	if matchesMissing {
+		return runs.Subtract(candidates, selectByPairs(part, candidates, size, matcher.Name, differing))
+	}
+	return selectByPairs(part, candidates, size, matcher.Name, differing)
+}
+
+// MatchValues returns the candidates that part holds and whose label name has one of sortedValues.
+// A missing label has the value "".
+func MatchValues(part Part, name string, sortedValues []string, candidates runs.List) runs.List {
+	// A call of findPair costs as much as reading the values of this many series.
+	const rowsPerSearch = 4
+	if candidates = part.FilterSeries(candidates); len(candidates) == 0 || len(sortedValues) == 0 {
+		return nil
+	}
+	matchesMissing := sortedValues[0] == ""
+	if size := measureCandidates(candidates); rowsPerSearch*len(sortedValues) <= size.rowCount {
+		if matchesMissing { // No postings list the series without the label.
+			return filterByPairs(part, candidates, name, append(findPairs(part, name, sortedValues[1:]), NoPair))
+		}
+		return selectByPairs(part, candidates, size, name, findPairs(part, name, sortedValues))
+	}
+	return filterRows(part, candidates, name, func(pair uint32) bool {
+		if pair == NoPair {
+			return matchesMissing
+		}
+		_, found := slices.BinarySearch(sortedValues, part.GetPairValue(pair))
+		return found
+	})
+}
+
+// findPairs returns the pairs of name with those of values that part has.
+func findPairs(part Part, name string, values []string) (pairs []uint32) {
+	for _, value := range values {
+		if pair, found := part.findPair(name, value); found {
+			pairs = append(pairs, pair)
+		}
+	}
+	return pairs
+}
+
+// selectByPairs returns the candidates that have one of pairs, which belong to name. It reads no value, and may sort pairs.
+func selectByPairs(part Part, candidates runs.List, size candidateSize, name string, pairs []uint32) runs.List {
 	// Each list also costs an allocation and a share of the union.
-	cost := 8 * postingsBytesPerRow * len(differing)
-	for _, pair := range differing {
-		cost += part.estimateIntersectionCost(size, pair)
+	cost, maxCost := 8*postingsBytesPerRow*len(pairs), size.estimateFilterCost()
+	for index := 0; index < len(pairs) && cost <= maxCost; index++ {
+		cost += part.estimateIntersectionCost(size, pairs[index])
 	}
-	if cost > size.estimateFilterCost() {
-		return filterRows(part, candidates, matcher.Name, matchesPair)
+	if cost > maxCost {
+		return filterByPairs(part, candidates, name, pairs)
 	}
-	lists := make([]runs.List, len(differing))
-	for index, pair := range differing {
+	lists := make([]runs.List, len(pairs))
+	for index, pair := range pairs {
 		lists[index] = part.IntersectPostings(candidates, pair)
 	}
-	if matchesMissing {
-		return runs.Subtract(candidates, runs.Unite(lists))
-	}
 	return runs.Unite(lists)
+}
+
+// filterByPairs is filterRows for a list of pairs, which it sorts.
+func filterByPairs(part Part, candidates runs.List, name string, pairs []uint32) runs.List {
+	slices.Sort(pairs)
+	return filterRows(part, candidates, name, func(pair uint32) bool {
+		_, found := slices.BinarySearch(pairs, pair)
+		return found
+	})
 }
 
 // filterRows returns the candidates whose pair with name, or NoPair, is accepted.

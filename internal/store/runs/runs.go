@@ -212,6 +212,11 @@ func Subtract(a, b List) List {
 	}
 	var result List
 	for len(a) > 0 {
+		// Two versions of one set share most runs, which need no search.
+		if len(b) > 0 && a[0] == b[0] {
+			a, b = a[1:], b[1:]
+			continue
+		}
 		// Whole runs of a before, and within, the next run of b are copied or skipped together.
 		b = b.skipTo(a[0].Start)
 		if len(b) == 0 {
