@@ -103,32 +103,45 @@ func (p Projection) visitSeries(reader Reader, ids []store.SeriesID, visit func(
 	table := labelTables.Get().(*store.LabelTable)
 	defer labelTables.Put(table)
 	defer table.Clear()
-	builder, projected := labels.NewScratchBuilder(len(p.Names)), labels.EmptyLabels()
-	columns, values, position := make([]store.LabelColumn, len(p.Names)), make([]string, len(p.Names)), 0
+	builder, columns, position := labels.NewScratchBuilder(len(p.Names)), make([]store.LabelColumn, len(p.Names)), 0
 	for batch := range slices.Chunk(ids, batchSeriesCount) {
 		table.Load(reader.Reader, batch)
 		for i, name := range p.Names {
 			table.ReadColumn(&columns[i], name)
 		}
+		// The series of a few namespaces alternate, so this caches labels by a hash of the indexes of their values.
+		var cache [256]struct {
+			labels     labels.Labels
+			rowPlusOne int
+		}
 		for row := range batch {
-			isRepeated := true
-			for i, column := range columns {
-				value := column.Values[column.Indexes[row]]
-				isRepeated, values[i] = isRepeated && value == values[i], value
+			var hash uint32
+			for i := range columns {
+				hash = 31*hash + uint32(columns[i].Indexes[row])
 			}
-			if !isRepeated {
-				projected = p.buildLabels(&builder, values)
+			entry := &cache[hash%uint32(len(cache))]
+			if entry.rowPlusOne == 0 || !hasEqualIndexes(columns, row, entry.rowPlusOne-1) {
+				entry.labels, entry.rowPlusOne = p.buildLabels(&builder, columns, row), row+1
 			}
-			visit(position, projected)
+			visit(position, entry.labels)
 			position++
 		}
 	}
 }
 
-func (p Projection) buildLabels(builder *labels.ScratchBuilder, values []string) labels.Labels {
+func hasEqualIndexes(columns []store.LabelColumn, row, otherRow int) bool {
+	for i := range columns {
+		if columns[i].Indexes[row] != columns[i].Indexes[otherRow] {
+			return false
+		}
+	}
+	return true
+}
+
+func (p Projection) buildLabels(builder *labels.ScratchBuilder, columns []store.LabelColumn, row int) labels.Labels {
 	builder.Reset()
-	for i, value := range values {
-		if value != "" {
+	for i := range columns {
+		if value := columns[i].Values[columns[i].Indexes[row]]; value != "" {
 			builder.Add(p.Names[i], value)
 		}
 	}

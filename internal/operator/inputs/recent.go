@@ -33,17 +33,32 @@ func (u *update) scanRecentSamples(previous sourceState, changes []store.LateCha
 		}
 	}
 	changed = runs.Subtract(changed, s.visited)
-	for _, old := range previous.members {
-		for _, unchanged := range runs.Subtract(runs.Subtract(runs.List{old.Run}, s.visited), changed) {
-			u.addTimeline(unchanged, old.timeline)
-		}
-	}
-	for i := 0; previous.epoch.Watermark == u.epoch.Watermark && i < len(previous.schedules); i++ {
-		for _, unchanged := range runs.Subtract(runs.List{previous.schedules[i].Run}, scanned) {
-			u.schedules = append(u.schedules, schedule{unchanged, previous.schedules[i].interval})
-		}
+	visitRemainders(previous.members, runs.Unite([]runs.List{s.visited, changed}), func(unchanged runs.Run, old *member) { u.addTimeline(unchanged, old.timeline) })
+	if previous.epoch.Watermark == u.epoch.Watermark {
+		visitRemainders(previous.schedules, scanned, func(unchanged runs.Run, old *schedule) {
+			u.schedules = append(u.schedules, schedule{unchanged, old.interval})
+		})
 	}
 	return runs.Unite([]runs.List{s.unknown, changed}), nil
+}
+
+// visitRemainders calls visit for the series of each element of list, which ascends by ID, that are not in excluded.
+func visitRemainders[Element hasRun](list []Element, excluded runs.List, visit func(remainder runs.Run, element *Element)) {
+	for i := range list {
+		for run := list[i].getRun(); run.Start < run.End; {
+			for len(excluded) > 0 && excluded[0].End <= run.Start {
+				excluded = excluded[1:]
+			}
+			if len(excluded) == 0 || excluded[0].Start >= run.End {
+				visit(run, &list[i])
+				break
+			}
+			if run.Start < excluded[0].Start {
+				visit(runs.Run{Start: run.Start, End: excluded[0].Start}, &list[i])
+			}
+			run.Start = excluded[0].End
+		}
+	}
 }
 
 func listChangedSeries(changes []store.LateChange) (changed runs.List) {
@@ -63,12 +78,9 @@ func (s *recentScan) selectChangedSeries() runs.List {
 
 // selectScannedSeries returns the series whose timelines can have changed. Until the
 // watermark moves, only a late sample makes a regular series irregular.
-func (s *recentScan) selectScannedSeries(changed runs.List, minTime int64) (scanned runs.List) {
+func (s *recentScan) selectScannedSeries(changed runs.List, minTime int64) runs.List {
 	if s.previous.epoch.Watermark == s.epoch.Watermark {
-		for _, old := range s.previous.members {
-			scanned = scanned.AppendRun(old.Run)
-		}
-		return runs.Unite([]runs.List{scanned, changed})
+		return runs.Unite([]runs.List{listSeries(s.previous.members), changed})
 	}
 	if s.selections == nil {
 		s.selections = s.newSelections()

@@ -77,6 +77,15 @@ func findCommonInterval(schedules []schedule) int64 {
 	return intervals[len(intervals)/2]
 }
 
+// listSeries returns the series of list, which ascends by ID.
+func listSeries[Element hasRun](list []Element) runs.List {
+	ids := make(runs.List, 0, len(list))
+	for _, element := range list {
+		ids = ids.AppendRun(element.getRun())
+	}
+	return ids
+}
+
 func countSeries[Element hasRun](list []Element) (count int) {
 	for _, element := range list {
 		count += int(element.getRun().End - element.getRun().Start)

@@ -13,7 +13,6 @@ import (
 	"panedb/internal/budget"
 	"panedb/internal/changelist"
 	"panedb/internal/compiler"
-	"panedb/internal/operator/local"
 	"panedb/internal/store"
 	"panedb/internal/store/runs"
 	"panedb/internal/topology"
@@ -316,31 +315,19 @@ func (u *update) addToReport(report *Report, request ReportRequest, presumed []m
 		cache.parts, cache.labelBytes = nil, 0
 	}
 	if request.CountsSeries {
-		schedules := slices.Clone(u.schedules)
-		for _, added := range presumed {
-			schedules = append(schedules, schedule{added.Run, added.interval})
-		}
-		u.countGroups(report, request, u.selectLiveSeries(schedules, request.CountedKeys))
+		u.countGroups(report, request, u.selectLiveSeries(presumed, request.CountedKeys))
 	}
 }
 
-func (u *update) selectLiveSeries(schedules []schedule, keys *compiler.KeySet) (selected []store.SeriesID) {
-	var ids []store.SeriesID
-	for _, known := range schedules {
-		for id := known.Start; id < known.End; id++ {
-			ids = append(ids, id)
-		}
+// selectLiveSeries returns the series of u.schedules and presumed that keys, which may be nil, selects.
+func (u *update) selectLiveSeries(presumed []member, keys *compiler.KeySet) []store.SeriesID {
+	ids := runs.Unite([]runs.List{listSeries(u.schedules), listSeries(presumed)})
+	if keys != nil {
+		u.counts[work.IndexSearches]++
+		u.counts[work.SeriesBound] += int64(min(ids.Count(), len(keys.Values)))
+		ids = u.reader.MatchLabelValues(keys.Name, keys.Values, ids)
 	}
-	if keys == nil {
-		return ids
-	}
-	local.VisitLabelValues(u.reader.Reader, ids, keys.Name, keys.HasValue, func(position int, isSelected bool) {
-		if isSelected {
-			selected = append(selected, ids[position])
-		}
-	})
-	u.counts[work.SeriesBound] += int64(len(ids))
-	return selected
+	return ids.Expand()
 }
 
 func (u *update) countGroups(report *Report, request ReportRequest, ids []store.SeriesID) {
