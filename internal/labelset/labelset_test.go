@@ -114,6 +114,7 @@ func TestConcurrentUpdatesSurvivePoolReplacements(t *testing.T) {
 	SetPoolLimit(100_000) // Each pool becomes full during the updates.
 	defer SetPoolLimit(0)
 	var lists [2]List
+	runtime.GC() // The lists of earlier tests would fill the new pool, and Share would then do nothing.
 	replacePool()
 	lists[0].Share()
 	lists[1].Share()
