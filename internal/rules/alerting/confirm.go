@@ -56,7 +56,7 @@ func (r *groupRun) evaluateRule(ctx context.Context, read *ruleRead) {
 	verification := r.prepareVerification(state)
 	if state.needsFinalStep() {
 		state.addFinalStep(r.published.Watermark)
-		verification.RoundCount = 0 // These ends precede the starts of the rule's replacement.
+		verification.IsFinalStep = true
 	}
 	r.confirmSteps(state, verification)
 }

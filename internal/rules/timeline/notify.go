@@ -24,6 +24,9 @@ type Notified struct {
 // rounds. In a round, all rules that it depends on read an epoch, write their Points, and the rule reads those.
 type Verification[L any] struct {
 	RoundCount int
+	// IsFinalStep ends the deferrals of the alerts that Alertmanager has as firing, so that the ends of
+	// a removed rule precede the starts of its replacement. The other alerts stay deferred.
+	IsFinalStep bool
 	// The rows are those of Epoch, which has all Points that the other rules have derived from VerifiedEpoch.
 	Epoch, VerifiedEpoch uint64
 	// FindIncompleteTime returns the first step at which the ALERTS that a row reads can still change, or math.MaxInt64.
@@ -108,6 +111,8 @@ func (c *confirmation[L]) continueDeferral() bool {
 	notified, verification, deferrals := c.alert.Notified, c.verification, &c.effects.Deferrals
 	switch {
 	case verification.RoundCount == 0 || notified.DeferredAt <= c.settledTime:
+		return false
+	case verification.IsFinalStep && c.alert.GetNotifiedStart() != 0:
 		return false
 	case notified.epoch == 0:
 		notified.epoch, notified.roundCount = verification.Epoch, verification.RoundCount
