@@ -90,35 +90,42 @@ func TestShortFaultsDoNotHoldTheWatermarkForSendersThatHaveDelivered(t *testing.
 func TestShortFaultsDoNotHoldTheWatermarkForProducersThatHaveLeft(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*backlogSeedCount / 10) {
-		maxAge, hasLateNewestScrape := measureAgeWithLeavingProducers(seed)
-		if hasLateNewestScrape { // See TestLateScrapeBeforeAFaultHoldsTheWatermarkForOneTimeToReturn.
-			maxAge -= maxHoldTimeout
-		}
-		require.LessOrEqual(t, maxAge, minute, "seed %d", seed)
+		maxAge, maxOrdinaryAge := measureAgeWithLeavingProducers(seed)
+		require.LessOrEqual(t, maxOrdinaryAge, minute, "seed %d", seed)
+		// See TestLateScrapeBeforeAFaultHoldsTheWatermarkForOneTimeToReturn.
+		require.LessOrEqual(t, maxAge, maxHoldTimeout+30*second, "seed %d", seed)
 	}
 }
 
-// measureAgeWithLeavingProducers returns the highest age of the watermark during 50 short faults, and whether one
-// of those began within 10 s after a producer's newest scrape had arrived over 8 minutes late.
-func measureAgeWithLeavingProducers(seed uint64) (maxAge int64, hasLateNewestScrape bool) {
+// measureAgeWithLeavingProducers returns the highest age of the watermark during 50 short faults. maxOrdinaryAge excludes
+// the time to return after each fault that began within 10 s after a producer's newest scrape had arrived over 8 minutes late.
+func measureAgeWithLeavingProducers(seed uint64) (maxAge, maxOrdinaryAge int64) {
 	f := newLiveFleet(16)
 	f.random = rand.New(rand.NewPCG(seed, 0))
 	leaving := f.addSenders(6, sender{interval: pickRandom(f.random, second, 5*second), next: f.clock, speed: 1000, lateShare: 0.2})
 	f.run(4 * minute)
+	var holdEndTime int64
 	for index := range 50 {
+		isHoldExpected := f.clock < holdEndTime
 		if f.injectShortFault(); index < len(leaving) {
 			leaving[index].next += pickRandom(f.random, 5*minute, 10*minute, hour)
 		}
 		f.run(31 * second)
+		if maxAge = max(maxAge, f.maxAge); !isHoldExpected {
+			maxOrdinaryAge = max(maxOrdinaryAge, f.maxAge)
+		}
+		f.maxAge = 0
 		for _, s := range leaving {
 			tracker := &f.trackers[s.id%4]
 			if producerIndex, found := tracker.indexes[s.id]; found {
 				newest := tracker.producers[producerIndex].newest
-				hasLateNewestScrape = hasLateNewestScrape || f.clock-newest.timestamp > 8*minute && tracker.servingTime-newest.heardAt <= 10*second
+				if f.clock-newest.timestamp > 8*minute && tracker.servingTime-newest.heardAt <= 10*second {
+					holdEndTime = f.clock + maxHoldTimeout + 30*second // The further faults add to the serving time of the hold.
+				}
 			}
 		}
 	}
-	return f.maxAge, hasLateNewestScrape
+	return maxAge, maxOrdinaryAge
 }
 
 // waitForRecovery is called when the last backlog has arrived. A late scrape with an interval of
