@@ -22,3 +22,12 @@
 
 - **Limits:** Before cluster version 5 nothing is deferred, since an old node would lose the notification. No notification is deferred beyond the lateness window.
 - **Test:** `internal/rules/alerting/testdata/readers.txt`.
+
+## Two events released a deferred notification early
+
+Found by a model's independent test. Both gave a start that the rest of a backlog disproved.
+
+- **The prerequisite's node was killed.** Without its reply the reader completed no round, but it replaced the list of incomplete alerts with an empty one. That released the alerts whose rounds were complete.
+  The reader now keeps the list while any rule has no verified epoch. The test is `TestReadersOnOtherNodesPageOnlyForCorrectedAlerts/killed_prerequisite`.
+  By reading, a removed prerequisite whose node is killed still loses its entries, since no reply is required of it.
+- **The reader was removed or got new labels.** Its final step released all deferrals, so that its ends precede the starts of its replacement. It now releases only the alerts that Alertmanager has as firing. The scenarios are in `readers.txt`.

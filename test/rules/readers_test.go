@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,12 +20,23 @@ func TestReadersOnOtherNodesPageOnlyForCorrectedAlerts(t *testing.T) {
 		t.Skip("the backlog is noticed at the next pane")
 	}
 	t.Parallel()
+	for name, killedRule := range map[string]string{"no fault": "", "killed prerequisite": "High", "killed reader": "Busy"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkReaderNotifications(t, killedRule)
+		})
+	}
+}
+
+// checkReaderNotifications kills the node of killedRule, unless that is empty, while a notification of Busy is deferred.
+func checkReaderNotifications(t *testing.T, killedRule string) {
 	manager := startAlertmanager(t)
 	path := harness.WriteFile(t, "rules.yaml", `groups: [{name: g, rules: [
 		{alert: High, expr: load > 1},
 		{alert: Busy, expr: 'busy > 1 unless on (instance) ALERTS{alertname="High"}'},
 		{alert: Own, expr: 'heat > 7 or heat > 2 and on (instance) ALERTS{alertname="Own"}'}]}]`)
-	nodeURL := harness.StartCluster(t, 3, map[string]any{"rules": path, "partitions": 4, "alertmanager-url": manager.proxyURL}).Nodes[0].URL
+	cluster := harness.StartCluster(t, 3, map[string]any{"rules": path, "partitions": 4, "alertmanager-url": manager.proxyURL})
+	nodeURL := cluster.Nodes[0].URL
 	start := time.Now().UnixMilli()/pane*pane - 12*pane
 	importSteps := func(first, end int, valuesBySeries map[string]string) {
 		var lines strings.Builder
@@ -46,10 +58,33 @@ func TestReadersOnOtherNodesPageOnlyForCorrectedAlerts(t *testing.T) {
 		}
 		return nil
 	})
-	importSteps(0, 13, map[string]string{
-		`load{instance="suppressed"}`: "0000555000000", `busy{instance="suppressed"}`: "0000555000000",
-		`busy{instance="paged"}`: "0000555000000", `heat{instance="latched"}`: "0000955550000",
-	})
+	load := map[string]string{`load{instance="suppressed"}`: "0000555000000"}
+	backlog := map[string]string{`busy{instance="suppressed"}`: "0000555000000", `busy{instance="paged"}`: "0000555000000", `heat{instance="latched"}`: "0000955550000"}
+	if killedRule == "" {
+		maps.Copy(backlog, load)
+		importSteps(0, 13, backlog)
+	} else {
+		victimID := waitRule(t, nodeURL, killedRule).Node
+		victim := findNode(t, cluster, victimID)
+		nodeURL = cluster.Nodes[(slices.Index(cluster.Nodes, victim)+1)%3].URL
+		importSteps(0, 2, load)
+		importSteps(0, 13, backlog)
+		harness.WaitUntil(t, func() error { // Both alerts of Busy complete their rounds together.
+			if !slices.ContainsFunc(manager.listNotifications(t), func(sent notification) bool { return sent.Labels["instance"] == "paged" }) {
+				return errors.New("instance paged has no notification")
+			}
+			return nil
+		})
+		victim.Kill()
+		nextStepTime := time.Now().UnixMilli() + pane
+		harness.WaitUntil(t, func() error {
+			if rule := listRules(t, nodeURL)[killedRule]; rule.Node == victimID || time.Now().UnixMilli() < nextStepTime {
+				return fmt.Errorf("rule %s has not been on a live node at %d: %+v", killedRule, nextStepTime, rule)
+			}
+			return nil
+		})
+		importSteps(2, 13, load)
+	}
 
 	expected := []string{"Busy paged from 4", "Busy paged from 4 to 7", "High suppressed from 4", "High suppressed from 4 to 7", "Own latched from 4", "Own latched from 4 to 9"}
 	received := map[string]bool{}

@@ -117,5 +117,8 @@ func (e *evaluator) askDependencies(ctx context.Context, reader *alertRule, mark
 			verified.epoch = 0
 		}
 	}
+	if verified.epoch == 0 { // A rule's node is unreachable or has just taken it over, so its incomplete alerts are not listed.
+		verified.incomplete.AddSet(reader.verification.incomplete, compiler.LabelNames{}, func(time int64) int64 { return time })
+	}
 	return verified
 }
