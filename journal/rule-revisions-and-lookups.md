@@ -64,3 +64,9 @@ Three nodes with 3,000 hosts and 400 rules on four shared cores, one run each. T
 | The usual 0.1% and 2% | Over 85 | Over 74 |
 
 The second row is [a limit](bugs/limits-of-waiting.md): one overdue series of 3,000 held the probe, because its gap began during the fault.
+
+## A first alert inherits the timeouts of other groups
+
+Found by a model's independent test. The timeouts without joined labels are shared by all groups, so a lagging series of another group renews that of a silent one.
+In the last scenario of `waiting.txt`, with `load{instance="a"}` ended at step 4 and `load{instance="c"}` at 5 with a lag of 3 steps, the start of step 8 is sent at step 14.
+With the lookups, or without that lag, it is sent at step 11. The renewals end with the first row, so the start is still held for at most 90 s (A2).
