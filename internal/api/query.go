@@ -13,6 +13,7 @@ import (
 
 	"panedb/internal/buildinfo"
 	"panedb/internal/query"
+	"panedb/internal/summary"
 	"panedb/internal/work"
 )
 
@@ -39,8 +40,9 @@ func (s *Server) HandleQueries(getEngine func(context.Context) Engine) {
 }
 
 type queryEndpoints struct {
-	engine  Engine
-	queries *queryCounter
+	engine        Engine
+	queries       *queryCounter
+	canCountSteps func() bool
 }
 
 func (q queryEndpoints) serveInstant(ctx context.Context, e exchange) error {
@@ -78,7 +80,18 @@ func (q queryEndpoints) serveResult(ctx context.Context, e exchange, request que
 		return err
 	}
 	start := time.Now()
-	result, err := runCounted(ctx, q.queries, request, request.Consistency, evaluate)
+	var result *query.Result
+	var stepSources *summary.StepSources
+	runQuery := func(ctx context.Context) {
+		result, err = runCounted(ctx, q.queries, request, request.Consistency, evaluate)
+	}
+	level := e.request.Form.Get("stats")
+	if level == "all" && q.canCountSteps != nil && q.canCountSteps() {
+		sources := summary.CountSteps(ctx, runQuery)
+		stepSources = &sources
+	} else {
+		runQuery(ctx)
+	}
 	if err == nil {
 		err = e.reserveAnswer(measureResult(result))
 	}
@@ -86,13 +99,15 @@ func (q queryEndpoints) serveResult(ctx context.Context, e exchange, request que
 		return err
 	}
 	var stats []byte
-	if level := e.request.Form.Get("stats"); level != "" {
+	if level != "" {
 		counts := work.GetRecorded(ctx)
 		encoded, _ := json.Marshal(counts.ToMap()) // Marshaling integers cannot fail.
 		e.response.Header().Set("X-Panedb-Work", string(encoded))
 		if level == "all" {
-			const format = `{"timings":{"evalTotalTime":%[1]g,"execTotalTime":%[1]g},"samples":{"totalQueryableSamples":%d},"work":%s}`
-			stats = fmt.Appendf(nil, format, time.Since(start).Seconds(), counts[work.SamplesDecoded], encoded)
+			const format = `{"timings":{"evalTotalTime":%[1]g,"execTotalTime":%[1]g},"samples":{"totalQueryableSamples":%d},"work":%s,"workSeconds":%s,"steps":%s}`
+			encodedSeconds, _ := json.Marshal(counts.GetSecondsByKind())
+			encodedSteps, _ := json.Marshal(stepSources)
+			stats = fmt.Appendf(nil, format, time.Since(start).Seconds(), counts[work.SamplesDecoded], encoded, encodedSeconds, encodedSteps)
 		}
 	}
 	writeResult(ctx, e.response, result, stats)

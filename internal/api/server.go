@@ -60,6 +60,9 @@ type Config struct {
 
 // Server routes client requests. Endpoints may be added while it serves.
 type Server struct {
+	// CanCountSteps, if set, reports whether all peers support summary.CountSteps. Set it before HandleQueries.
+	CanCountSteps func() bool
+
 	mux            *http.ServeMux
 	routesMutex    sync.Mutex
 	routes         []Route
@@ -134,7 +137,8 @@ func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 			tenants, err = s.authorize(Configure, r)
 		}
 		if err != nil {
-			if errors.Is(err, errUnauthorized) || errors.Is(err, errTokenReplaced) {
+			// TokenHeader overrides basic authentication, and a browser would hide the response behind its login dialog.
+			if r.Header.Get(TokenHeader) == "" && (errors.Is(err, errUnauthorized) || errors.Is(err, errTokenReplaced)) {
 				w.Header().Set("WWW-Authenticate", `Basic realm="panedb"`)
 			}
 			if access == Write && s.reportRefusal != nil && errors.Is(err, errTokenReplaced) && s.tokens.Write.HasChangedWithin(tokenChangePeriod) {

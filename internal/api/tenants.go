@@ -43,7 +43,7 @@ func (s *Server) getTenants() Tenants {
 // runQuery calls serve for a read of samples or labels, which the query log lists and its tenants are charged for.
 func (s *Server) runQuery(e exchange, serve func(context.Context, queryEndpoints) error) error {
 	r, tenants := e.request, s.getTenants()
-	endpoints := queryEndpoints{s.getEngine(r.Context()), &s.queries}
+	endpoints := queryEndpoints{s.getEngine(r.Context()), &s.queries, s.CanCountSteps}
 	return s.queryLog.Run(r.Context(), describeRequest(r), r.RemoteAddr, func(ctx context.Context) (err error) {
 		if tenants == nil {
 			return serve(ctx, endpoints)

@@ -70,6 +70,7 @@ func (n *Node) startReadPath() error {
 		return nil
 	})
 	n.summaries.HandleForwarded(n.engine.ServeForwarded)
+	n.server.CanCountSteps = func() bool { return !n.mayPrecedeVersion4() }
 	n.server.HandleQueries(func(ctx context.Context) api.Engine { return n.engine.ForContext(ctx) })
 	externalLabels, _ := parseExternalLabels(n.config.ExternalLabels) // Config.Validate has checked them.
 	n.server.HandleExports(externalLabels)

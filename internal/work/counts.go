@@ -95,6 +95,15 @@ func (c Counts) ToMap() map[string]int64 {
 	return byName
 }
 
+// GetSecondsByKind returns the terms of GetCost, in seconds, by the names of their kinds.
+func (c Counts) GetSecondsByKind() map[string]float64 {
+	byName := make(map[string]float64, len(c))
+	for kind, count := range c {
+		byName[kinds[kind].name] = float64(count) * kinds[kind].nanoseconds / 1e9
+	}
+	return byName
+}
+
 // Encode appends c to a message.
 func (c Counts) Encode(encoder *wire.Encoder) {
 	for _, count := range c {

@@ -19,7 +19,7 @@ async function describeFailure(path, error, cause) {
   return new Error(`${cause}: ${error.message}`);
 }
 
-// Returns the body of a successful response with its headers, and throws the server's error text
+// Returns the body of a successful response, and throws the server's error text
 // otherwise. A call without a signal of its own fails after statusTimeout.
 export async function callApi(path, parameters, options = {}) {
   const form = parameters && { method: "POST", body: new URLSearchParams(parameters) };
@@ -32,7 +32,7 @@ export async function callApi(path, parameters, options = {}) {
     throw await describeFailure(path, error, "The answer was cut off, or is too large for the browser; select fewer series or steps");
   });
   if (body.status !== "success") throw new Error(body.error);
-  return { ...body, headers: response.headers };
+  return body;
 }
 
 // Returns the watermark, the clock and the counts of producers. A tenant's token does not work for the cluster status.

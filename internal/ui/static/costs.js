@@ -1,6 +1,6 @@
 import { callApi } from "./api.js";
 import { createButton, createCode, createMessage, createQueryLink, createSection, createText } from "./dom.js";
-import { formatCount, formatDuration, formatNumber } from "./format.js";
+import { formatCount, formatDuration, formatNumber, formatWorkKind } from "./format.js";
 import { createTable } from "./table.js";
 
 // The server cuts a text at 2,048 bytes, or before the character that crosses them.
@@ -13,15 +13,19 @@ let adminToken;
 async function cancelQuery({ node, id }) {
   adminToken ||= prompt("The admin token (--admin-token-file):");
   if (!adminToken) return;
-  await callApi("admin/queries/cancel", { node, id }, { headers: { "X-Panedb-Token": adminToken } }).catch((error) => {
+  try {
+    // fetch rejects such a header value with the same error type as a network failure.
+    if (/[^\x00-\xff]/.test(adminToken)) throw new Error("The admin token has a character that an HTTP header cannot contain.");
+    await callApi("admin/queries/cancel", { node, id }, { headers: { "X-Panedb-Token": adminToken } });
+  } catch (error) {
     adminToken = null;
     alert(error.message);
-  });
+  }
 }
 
 function describeWork({ work }) {
   const counts = Object.entries(work).filter(([, count]) => count > 0);
-  return createText("muted", counts.map(([kind, count]) => `${formatNumber(count)} ${kind.replace(/[A-Z]/g, " $&").toLowerCase()}`).join(", "));
+  return createText("muted", counts.map(([kind, count]) => `${formatNumber(count)} ${formatWorkKind(kind)}`).join(", "));
 }
 
 const commonColumns = {

@@ -32,6 +32,8 @@ export function parseDuration(name, text) {
   return milliseconds;
 }
 
+export const formatWorkKind = (kind) => kind.replace(/[A-Z]/g, " $&").toLowerCase();
+
 export function formatLabels({ __name__: name = "", ...labels }) {
   return `${name}{${Object.entries(labels).map(([label, value]) => `${label}=${JSON.stringify(value)}`).join(", ")}}`;
 }

@@ -36,13 +36,13 @@ function formatTicks(_, ticks) {
 // Shows the point that is nearest to the cursor.
 function updateTooltip(plot, tooltip, lines) {
   const { idx: step, left, top } = plot.cursor;
-  const points = lines.map((line, index) => ({ line, index, value: plot.data[index + 1][step] })).filter(({ value }) => value != null);
+  const points = lines.map((line, index) => ({ line, value: plot.data[index + 1][step] })).filter(({ value }) => value != null);
   tooltip.hidden = points.length === 0;
   if (tooltip.hidden) return;
   const getDistance = ({ value }) => Math.abs(value - plot.posToVal(top, "y"));
-  const { line, index, value } = points.reduce((nearest, point) => getDistance(point) < getDistance(nearest) ? point : nearest);
+  const { line, value } = points.reduce((nearest, point) => getDistance(point) < getDistance(nearest) ? point : nearest);
   replaceChildren(tooltip, createText("muted", formatTime(plot.data[0][step] * 1000)),
-    createElement("div", {}, createSwatch(index), createElement("strong", {}, formatValue(value))), createCode(formatLabels(line.metric)));
+    createElement("div", {}, createSwatch(line.colorIndex), createElement("strong", {}, formatValue(value))), createCode(formatLabels(line.metric)));
   const offset = left > plot.over.clientWidth / 2 ? -12 - tooltip.offsetWidth : 12;
   tooltip.style.translate = `${Math.max(left + offset, 0)}px ${top + 12}px`;
 }
@@ -54,8 +54,8 @@ function createPlot(container, lines, { steps, watermark, zoom }) {
   const plot = new uPlot({
     width: container.clientWidth, height, legend: { show: false }, cursor: { points: { show: false }, drag: { setScale: false, dist: 4 } },
     axes: [{ ...axis, space: 80 }, { ...axis, values: formatTicks, size: (_, texts) => 16 + 8 * Math.max(3, ...(texts ?? []).map((text) => text.length)) }],
-    series: [{}, ...lines.map((_, index) => ({
-      stroke: getColor(index), width: lines.length > 50 ? 1 : 1.6,
+    series: [{}, ...lines.map((line, index) => ({
+      stroke: getColor(line.colorIndex), width: lines.length > 50 ? 1 : 1.6,
       // A point between two gaps has no line.
       points: { show: false, size: 4, filter: ({ data }) => data[index + 1].flatMap((value, step, all) => value != null && all[step - 1] == null && all[step + 1] == null ? [step] : []) },
     }))],
@@ -72,31 +72,40 @@ function createPlot(container, lines, { steps, watermark, zoom }) {
 }
 
 // Draws a range result until signal aborts. options has steps and watermark, in milliseconds, and
-// zoom, which takes the start and the end of a dragged range.
+// zoom, which takes the start and the end of a dragged range. Returns the elements, and selectSeries, which
+// restricts the graph to the given entries of result.
 export function createGraph(result, options, signal) {
   const container = createElement("div", { class: "graph", role: "img" });
-  let plot;
-  const drawLines = (lines) => {
+  const notice = createElement("div");
+  let plot, selectedEntries = [...result.entries()], maxLineCount = initialLineCount;
+  const drawLines = () => {
+    const lines = selectedEntries.slice(0, maxLineCount).map(([colorIndex, series]) => ({ ...series, colorIndex }));
     plot?.destroy();
-    plot = createPlot(container, lines, options);
+    plot = lines.length ? createPlot(container, lines, options) : undefined;
     container.ariaLabel = `Graph of ${lines.length} series`;
+    replaceChildren(notice, lines.length < selectedEntries.length &&
+      createMessage("warning", `The graph shows ${lines.length} of ${formatCount(selectedEntries.length)} series. `, createButton("Draw all", drawAll)));
   };
-  const observer = new ResizeObserver(() => plot ? plot.setSize({ width: container.clientWidth, height }) : drawLines(result.slice(0, initialLineCount)));
+  const observer = new ResizeObserver(() => plot ? plot.setSize({ width: container.clientWidth, height }) : drawLines());
   observer.observe(container);
   signal.addEventListener("abort", () => {
     observer.disconnect();
     plot?.destroy();
   });
 
-  const drawAll = ({ target }) => {
-    target.parentElement.remove();
-    drawLines(result);
+  const drawAll = () => {
+    maxLineCount = Infinity;
+    drawLines();
+  };
+  const selectSeries = (entries) => {
+    selectedEntries = entries;
+    drawLines();
   };
   const undrawnCount = result.filter((line) => line.histograms || line.values.some(([, text]) => !Number.isFinite(Number(text)))).length;
-  return [
-    result.length > initialLineCount &&
-      createMessage("warning", `The graph shows ${initialLineCount} of ${formatCount(result.length)} series. `, createButton("Draw all", drawAll)),
+  const elements = [
+    notice,
     undrawnCount > 0 && createMessage("warning", `NaN, infinite or histogram points of ${formatCount(undrawnCount)} series are not drawn.`),
     container,
   ];
+  return { elements, selectSeries };
 }

@@ -24,14 +24,32 @@ async function createRequest({ query, range, end, step }, signal) {
   return { query, steps: { start: lastStep - Math.ceil(duration / interval) * interval, end: lastStep, step: interval } };
 }
 
-function openQuery(fields) {
-  history.pushState(null, "", "#query?" + new URLSearchParams(Object.entries(fields).filter(([, value]) => value)));
+// Each pattern matches the server's error text.
+const remedies = [
+  [/did not finish within|deadline exceeded/, "Run it again, since finished steps are kept. Otherwise shorten the range, increase the step, add label matchers, or raise --query-timeout."],
+  [/expected type range vector in call to function "(\w+)"/, ([, name]) => `Add a window to the argument, as in ${name}(x[5m]). After an expression, use a subquery: [5m:].`],
+  [/invalid expression type "range vector"/, 'A graph needs one value per step. Apply a function, as in rate(x[5m]), or select the range "instant" to list the raw samples.'],
+];
+
+function describeError({ message }) {
+  const [pattern, remedy] = remedies.find(([pattern]) => pattern.test(message)) ?? [];
+  return [
+    createMessage("bad", message.replace(/: context deadline exceeded$/, "")),
+    remedy && createElement("p", {}, typeof remedy === "string" ? remedy : remedy(message.match(pattern))),
+  ];
+}
+
+// state becomes history.state: draft is the editor's text, and unzoomed is the range and end before the first zoom.
+function openQuery(fields, state = null) {
+  history.pushState(state, "", "#query?" + new URLSearchParams(Object.entries(fields).filter(([, value]) => value)));
   dispatchEvent(new Event("hashchange"));
 }
 
 // The form shows the end in the local time zone, and the URL holds it in UTC.
-function createForm({ query, range, end, step }, signal) {
-  const editor = createEditor(query, () => form.requestSubmit(), signal);
+function createForm(fields, signal) {
+  let { range, end, step } = fields;
+  const { draft = fields.query, unzoomed } = history.state ?? {};
+  const editor = createEditor(draft, () => form.requestSubmit(), signal);
   const submit = (event) => {
     event.preventDefault();
     openQuery({ query: editor.getText(), range: form.range.value, end, step: form.step.value.trim() });
@@ -43,26 +61,29 @@ function createForm({ query, range, end, step }, signal) {
     createElement("label", {}, `End (${Intl.DateTimeFormat().resolvedOptions().timeZone}; empty for now) `,
       createElement("input", { name: "end", type: "datetime-local", step: 1, value: end && formatTime(end), change })),
     createElement("label", {}, "Step ", createElement("input", { name: "step", size: 5, placeholder: "auto", value: step })),
-    createElement("button", { type: "submit" }, "Run"));
-  return form;
+    createElement("button", { type: "submit" }, "Run"),
+    unzoomed && createButton("Reset zoom", () => openQuery({ ...fields, ...unzoomed }, { draft: editor.getText() })));
+  const zoom = (startTime, endTime) => openQuery(
+    { ...fields, range: `${Math.ceil((endTime - startTime) / 1000)}s`, end: new Date(endTime).toISOString() },
+    { draft: editor.getText(), unzoomed: unzoomed ?? { range: fields.range, end: fields.end } });
+  return { form, zoom };
 }
 
-async function showAnswer(output, fields, pageSignal) {
+async function showAnswer(output, fields, zoom, pageSignal) {
   const cancellation = new AbortController(), signal = AbortSignal.any([pageSignal, cancellation.signal]);
-  const zoom = (start, end) => openQuery({ ...fields, range: `${Math.ceil((end - start) / 1000)}s`, end: new Date(end).toISOString() });
   replaceChildren(output, createSection(null, createMessage("muted", "Running… ", createButton("Cancel", () => cancellation.abort()))));
   try {
     replaceChildren(output, await renderAnswer(await createRequest(fields, signal), zoom, signal));
   } catch (error) {
-    replaceChildren(output, createSection(null, createMessage("bad", error.message)));
+    replaceChildren(output, createSection(null, describeError(error)));
     return;
   }
-  output.append(createSection("Summary graph", await renderSummaryGraph(fields.query, signal).catch((error) => createMessage("bad", error.message))));
+  output.append(createSection("Summary graph", createMessage("muted", "The plan for future runs. It does not describe the run above."), await renderSummaryGraph(fields.query, signal).catch((error) => createMessage("bad", error.message))));
 }
 
 export async function renderQuery(parameters, signal) {
   const fields = { query: "", range: "1h", end: "", step: "", ...Object.fromEntries(parameters) };
-  const output = createElement("div");
-  if (fields.query.trim()) showAnswer(output, fields, signal);
-  return [createSection(null, createForm(fields, signal)), output];
+  const output = createElement("div"), { form, zoom } = createForm(fields, signal);
+  if (fields.query.trim()) showAnswer(output, fields, zoom, signal);
+  return [createSection(null, form), output];
 }

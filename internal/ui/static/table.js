@@ -17,7 +17,8 @@ function getCellTexts(row, columns) {
 
 // name is unique within the page. columns maps a heading to a function of a row. A search keeps the
 // rows whose getText has all of its words. limit is the most rows that the server returns.
-export function createTable(name, rows, emptyText, columns, { getText = (row) => getCellTexts(row, columns), limit = Infinity } = {}) {
+// onSearch receives the matching rows whenever the search text changes.
+export function createTable(name, rows, emptyText, columns, { getText = (row) => getCellTexts(row, columns), limit = Infinity, onSearch } = {}) {
   if (!rows?.length) return createMessage("muted", emptyText);
   const page = createElement("div", { class: "scrolling", "data-name": name }), pager = createElement("span", { class: "controls" });
   if (rows.length < minSearchedRowCount) return replaceChildren(page, createPage(rows, columns));
@@ -36,10 +37,14 @@ export function createTable(name, rows, emptyText, columns, { getText = (row) =>
         createButton("Previous", () => showRows(search, start - pageSize), start === 0),
         createButton("Next", () => showRows(search, end), end === matches.length),
       ]);
+    return matches;
   };
   const { search = "", offset = 0 } = viewStates.get(name) ?? {};
   showRows(search, offset);
-  const input = ({ target }) => showRows(target.value, 0);
+  const input = ({ target }) => {
+    const matches = showRows(target.value, 0);
+    onSearch?.(matches);
+  };
   const field = createElement("input", { type: "search", name, value: search, placeholder: "Search", "aria-label": `Search ${name}`, input });
   const notice = rows.length >= limit && createMessage("warning", `The list is cut at ${formatCount(limit)} rows, and the search sees only those.`);
   return [notice, createElement("div", { class: "controls" }, field, pager), page];
