@@ -170,7 +170,7 @@ One file for each design decision: the problem, the options with their measureme
 - [full-size-runs](full-size-runs.md): Three workloads at full size, after tiles
 - [main-job-after-version-3](main-job-after-version-3.md): The main job after the redesigns of cluster version 3
 - [main-job-after-version-4](main-job-after-version-4.md): The main job after write rounds, stored tiles and handover
-- [The main job after a profile at full size](main-job-after-version-5.md)
+- [main-job-after-version-5](main-job-after-version-5.md): The main job after a profile at full size
 
 ## Large clusters
 
