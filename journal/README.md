@@ -1,12 +1,17 @@
 # Journal
 
 One file for each design decision: the problem, the options with their measurements, and the failed attempts. An entry describes the code of its time;
-[docs/](../docs) describes the present. [bugs/](bugs) has one file for each bug, and the [known issues](../docs/known-issues.md) list the open ones.
+[docs/](../docs) describes the present.
+
+[bugs/](bugs) has one file for each bug. A bug is fixed unless its title ends in "open" or "a limit"; the [known issues](../docs/known-issues.md) list the open ones, and the
+[guarantees](../docs/guarantees.md#limits-that-no-system-can-remove) the limits that remain after a fix. A closing paragraph that starts with "Later", "Closed" or "Replaced" supersedes the open parts and
+the tests above it. Labels such as `alerting/06` and `KB5` name the reproduction that found a bug, and are not files of this repository.
 
 ## Writes
 
 - [write-path](write-path.md): The write path
 - [forwarded-writes](forwarded-writes.md): Forwarded writes, and the floor of each stage
+- [wide-clusters](wide-clusters.md): The cost of a wide cluster
 - [write-rounds](write-rounds.md): Writes in rounds
 - [write-decoding-and-apply](write-decoding-and-apply.md): Decoding and applying writes
 - [write-memory](write-memory.md): Memory of writes, and series limits
@@ -36,6 +41,7 @@ One file for each design decision: the problem, the options with their measureme
 - [demotion](demotion.md): One dead node and one restart
 - [founding](founding.md): No founding by silence
 - [cut-links](cut-links.md): A single cut link
+- [one-way-loss](one-way-loss.md): Packet loss in one direction
 - [partial-failures](partial-failures.md): A zone that fails partly
 - [zone-spread](zone-spread.md): Readiness follows the spread over zones
 - [node-roles](node-roles.md): Roles, founding and rounds in large clusters
@@ -98,6 +104,7 @@ One file for each design decision: the problem, the options with their measureme
 - [group-numbers](group-numbers.md): Groups travel as numbers
 - [fan-out](fan-out.md): Hedging, admission and catching up
 - [handover](handover.md): Derived work moves warm
+- [handover-at-full-size](handover-at-full-size.md): Handover at full size
 
 ## Placement
 
@@ -117,6 +124,7 @@ One file for each design decision: the problem, the options with their measureme
 - [warm-up-phases](warm-up-phases.md): From no summaries to the service levels
 - [cold-start-feedback](cold-start-feedback.md): Feedback loops in a cold start
 - [scan-admission](scan-admission.md): Admitting and ordering the scans for missing tiles
+- [lasting-overload](lasting-overload.md): Refusing the most expensive rescans
 - [cold-start-order](cold-start-order.md): The order of scans in a cold start
 
 ## Memory
@@ -142,6 +150,7 @@ One file for each design decision: the problem, the options with their measureme
 - [recorded-name-checks](recorded-name-checks.md): Checking a recorded name at the query's epoch
 - [rule-costs](rule-costs.md): The cost of a rule step
 - [rule-revisions-and-lookups](rule-revisions-and-lookups.md): Lookups and revisions at full size
+- [early-rule-reads](early-rule-reads.md): What a page waits for
 - [rules-under-overload](rules-under-overload.md): Rules during a cold start
 
 ## Tenants
@@ -171,6 +180,7 @@ One file for each design decision: the problem, the options with their measureme
 - [main-job-after-version-3](main-job-after-version-3.md): The main job after the redesigns of cluster version 3
 - [main-job-after-version-4](main-job-after-version-4.md): The main job after write rounds, stored tiles and handover
 - [main-job-after-version-5](main-job-after-version-5.md): The main job after a profile at full size
+- [operators-after-0.7.0](operators-after-0.7.0.md): The operators after two full-size profiles of 0.7.0
 
 ## Large clusters
 
@@ -178,12 +188,15 @@ One file for each design decision: the problem, the options with their measureme
 - [cluster-runs](cluster-runs.md): Past runs of clusters
 - [thousand-nodes](thousand-nodes.md): Many one-core nodes
 - [ten-times-moraine](ten-times-moraine.md): Ten times Moraine
+- [ten-fleets](ten-fleets.md): Ten fleets on twenty machines
+- [surveys-at-full-size](surveys-at-full-size.md): Events and variants at full size
 
-## Fault tests
+## Tests
 
 - [fault-checker](fault-checker.md): The independent fault check
 - [fault-runs](fault-runs.md): Runs of the fault checker
 - [release-f86673b-bugs](release-f86673b-bugs.md): What became of the bugs that were listed for f86673b
+- [test-tiers](test-tiers.md): The short tier, and what the first full run on two cores found
 
 ## Parameters
 

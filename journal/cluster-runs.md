@@ -103,7 +103,7 @@ An `instance` is never split over partitions, and a summary is never split over 
 
 ## Growing and shrinking
 
-`go test ./test/growth -v -hosts 1500 -series-per-host 300 -partitions 64` adds three nodes to three under 54 queries/s, and then drains them. It took 27 s to grow and 3 s to shrink, with no wrong, missed or refused request. At six nodes each held within 2% of the mean series count, and led 8 to 14 partitions. The defaults make it a small test.
+`go test ./test/membership -v -hosts 1500 -series-per-host 300 -partitions 64` adds three nodes to three under 54 queries/s, and then drains them. It took 27 s to grow and 3 s to shrink, with no wrong, missed or refused request. At six nodes each held within 2% of the mean series count, and led 8 to 14 partitions. The defaults make it a small test.
 
 ## Replica moves
 

@@ -45,7 +45,7 @@ Since then, the repeat of a slow first request reuses that one's settled steps, 
   `step()` in a rule the value of a range query, which a comparison with Prometheus caught.
 - **A restart of all nodes** missed 20 queries at 3,000 hosts. The five that the report lists found no listener.
 - **A rolling restart** missed none, with a worst p99 of 232 and 455 ms (two runs), in the second span after the last return. In the traced run, panels over the
-  workload rule had lost their answer, and scanned 3 or 4 panes before their live tails. Why they lost it is not known.
+  workload rule had lost their answer, and scanned 3 or 4 panes before their live tails. The likely cause was [the check of that name](handover-at-full-size.md).
 
 ## Wrong guesses
 

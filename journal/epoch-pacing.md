@@ -1,6 +1,6 @@
 # Slow advances and slow nodes
 
-**Problem.** At ten times Moraine, advances took about 10 s, which was the coordinator's fixed wait. It published epochs that tiles had not reached, and [34% of the queries missed](full-size-runs.md#what-is-left-at-ten-times). It also skipped the wait for a busy owner, for one silent for 0.7 s, and for all after one late barrier. So it waited least under overload.
+**Problem.** At ten times Moraine, advances took about 10 s, which was the coordinator's fixed wait. It published epochs that tiles had not reached, and [34% of the queries missed](full-size-runs.md#what-was-left-at-ten-times). It also skipped the wait for a busy owner, for one silent for 0.7 s, and for all after one late barrier. So it waited least under overload.
 
 | Option | Outcome |
 |---|---|

@@ -2,6 +2,33 @@
 
 [The checker](fault-checker.md) has the design and the findings.
 
+## Tenants, backups and an upgrade together
+
+`faultcheck run --combined` gives each tenant its own workload, record and checker, so every rule applies to it as to a private
+cluster. Four cores ran up to four clusters at a time, on a 32-core machine at load averages of 45 to 200.
+
+| Seed | Nodes, and release upgraded from | Faults | Result |
+|---|---|---|---|
+| 4001 | 6 in zones, 0.4.0 | 3 | Only mistakes of the new workload and checker, below |
+| 4002 | 6 in zones, 0.4.0 | 14 | No violation. 159,775 samples, 58,339 answers, 4 restores, 1,293 tiles read from disk on one node |
+| 4003 | The same, with placement changes | 9 | No violation. 110,436 samples, 38,869 answers, 4 restores |
+| 4004 | 3, 0.4.0 | 7 | The watermark stayed 5 minutes old, below. No violation with the corrected bursts |
+| 4005 | 6 in zones, 0.7.0 | 4 | Two violations of `backup`, below |
+| 3401, `--zones` alone | 9, for an hour | 84 | Interruptions: median 3.2 s, longest 10.2 s, [which is a violation](one-way-loss.md). No other |
+| 3402, `--zones` alone | 9, for 6 minutes | 9 | [Two interruptions over 10 s](bugs/partial-zone-fault-under-cpu-shortage.md) |
+
+Four broken builds fail the new checks: shared plans, another tenant's labels, another request's reply, and an old checkpoint.
+
+Mistakes of the checker:
+
+- Tenants first loaded 14 minutes of history, with late scrapes, just after a restart. That is a backlog, and held the watermark for over 150 s. They now load one minute.
+- The parser of refusals misread a reply to OTLP with two reasons.
+- Bursts had scrapes that were always 12 minutes old. After an outage those were accepted, as a backlog at the clock's rate, and the watermark waited until they reached the tenant's first sample. They are now measured from the watermark.
+- A backup had a pair's sample that the source later replaced by the other replica's delayed ones. A restored sample of a pair now only has to have been sent.
+
+Also tried, with no finding: 16,000 generated queries with experimental functions against Prometheus's engine; OTLP deltas under six
+relabelings, with resends; and the series whose hash changed, written on each node during upgrades from 0.4.0 and 0.6.0.
+
 ## With prefetches and slow nodes
 
 One shared 32-core virtual machine, at load averages of about 15 to 350. Every run had a new seed, except that the
@@ -165,5 +192,5 @@ Three zones with round trips of 20 ms, 9 minutes, with rules and placement flips
 power, one was paused, one was wiped, and then all three lost power. There was no violation among 3.28 million acknowledged
 samples, 24,393 answers and 862 expected alert transitions.
 
-On `818ad09`, the seven inputs of `test/guards` also passed under cgroup limits of 256 MiB and 2 GiB, equal to `--memory-limit`.
+On `818ad09`, the seven inputs of `test/limits` also passed under cgroup limits of 256 MiB and 2 GiB, equal to `--memory-limit`.
 The peaks were 211 and 1,468 MiB.

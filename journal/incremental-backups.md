@@ -76,6 +76,10 @@ docs/backups.md has the present figures.
 SHA-256 runs at 1 GB/s here, so each hash cost as much as the disk. The two changes were not measured apart. One of eight restores from S3
 took 8.4 s instead of 2.3, with the same CPU time; the cause was not traced.
 
+The restore from S3 reached only 43% of the disk's speed, but had never been compared with the store. With 627 MiB in 631 objects, alternately on
+the same 4 cores, it took 1.89, 2.23, 2.04 and 1.87 s. `rclone copy --transfers 8 --ignore-checksum` and a `sync` of its files took 1.61, 1.80, 1.72
+and 1.80 s. So it runs at 81 to 97% of a plain copy from that store, and nothing was changed.
+
 **Wrong guess:** that a second backup would be as small as the new samples. A minute after the first, with 3.2 million new samples (4 MiB), it
 uploaded 44 MiB of 261: compaction had merged recent blocks. A sample is uploaded once for each level in which some backup finds it. Listing
 the inputs of a merge instead of its output would avoid that, but needs a manifest that no replica ever had.

@@ -78,5 +78,5 @@ A small ID space would test no 64-bit code. The tests instead skip IDs, so that 
 - `TestAnswersDoNotDependOnTheWidthOfSeriesIDs`: active series, pairs, deltas, instruments and producers, through checkpoints.
 - `TestPartitionWithoutSeriesIDsContinuesAfterTheUpgrade`: real processes, from that build of 7a90b46, through a rollback, kills, lost blocks, deletions and a backup.
 - `GOFLAGS=-tags=seriesidgaps` makes every store wrap in each epoch with new series. The short tests of operator, summary, query, ingest, backup and the packages of rules that use a store
-  passed so once. One test of partition fails with it, because it assumes consecutive IDs. The short tests of test/keeping passed once on
+  passed so once. One test of partition fails with it, because it assumes consecutive IDs. The short tests of test/dataadmin passed once on
   such a binary, which also had a [limit](bugs/many-replicas-exhaust-mappings.md) of two mapped files.

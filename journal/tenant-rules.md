@@ -39,6 +39,9 @@ So each tenant with rules adds 1.5 ms per second, and 40 add 0.06 cores. At this
 The profile is flat: peer calls, timers and the wake-ups of each service's loops. Sending the fan-outs of several tenants in one call would remove some, and would
 make them wait for each other. How the difference grows with series and partitions is not measured.
 
+A later profile of a similar cluster had 5% of the CPU in lookups of unchanged documents, mostly by the fences. They now compare one version, and the fences of all tenants wake together.
+In one run of 90 s, side by side, the nodes of 40 tenants took 11.8 CPU-seconds before and 10.4 after, and those of one tenant 6.3. The builds differ in other changes too.
+
 ## The quota
 
 Rules are reserved work, which passes the fair queue. Refusing a tenant's work beyond a quota would leave cores idle and pages unsent, so that work only loses its
@@ -54,6 +57,16 @@ publication of a pane, over six panes:
 
 The guess was that the quota protects the other's pages. It did not bind in this run after the first pane: the separate goroutines do that, because the pool alternates
 between reserved tasks. The quota keeps a tenant's rules from taking the turns of others' queries. That gain is not measured.
+
+## Who may change groups
+
+Release bbeab1f took the write token for every tenant. Each sender has the one of `anonymous`, so any host could page the operator's Alertmanagers, also in a
+cluster that uses no tenants. Those groups now need the admin token. The same reading found that a node with only a read token gave every tenant's groups to clients
+without a token, because a GET accepts whatever a change accepts.
+
+The cluster's write token still works for other tenants: a trusted proxy needs it, and would otherwise have to hold the admin token.
+
+`mimirtool` is untested. conda-forge has no package of it, and `go install` refuses its module, which has `replace` directives.
 
 ## Templates
 

@@ -49,4 +49,21 @@ The process now shrinks by the difference of the summaries. The extra CPU is sca
 
 A slow panel that was examined had lost its result, and with it its prefetch. `dc5d6a4` valued a result more if its refreshes scan. Repeated requests with over 5 ms of
 counted work fell from 63 to 5 in one pair of runs at 45 MiB. But the run at 42 MiB above also had that change, and 88 of them, so it was removed.
-An evicted answer that keeps its period, and leases its result as it does its nodes, is untried.
+
+## Results before nodes
+
+Wrong guess: that a few slow panels had lost their results. With 42 MiB, the graph held 23 answers for 200 panels. Cheap results ranked below the
+nodes of large joins, so each excess removed nearly all of them, for 2 minutes, before it reached the nodes that had caused it. Results that can be
+prefetched now outrank all nodes, within half of the graph's limit.
+
+The same set-up with 40 minutes of history and 75 measured seconds, one run each at a load average of 80. `maintain-all` held 117 MiB.
+
+| Budget, MiB | Answers | Repeated p99: fleet, service, host (ms) | Cores |
+|---|---|---|---|
+| 42, before | 23 | Up to 57, 163 and 61 in its first three spans of 10 s | 0.304 |
+| 42 | 191 | 6, 10, 10 | 0.295 |
+| `maintain-all`, at the same time | 258 | 11, 11, 29 | 0.265 |
+| 29, beside the start of another cluster | 194 | 40, 15, 26 | 0.382 |
+
+With 65 minutes of history, `maintain-all` held 154 MiB. Side by side with it, 36 MiB gave a p99 of 15, 9 and 8 ms against 5, 9 and 10, with 0.91
+against 1.25 GiB of anonymous memory (one pair of runs). The cores were 0.293 against 0.244, so the goal of 1.05 times is still missed.

@@ -74,7 +74,7 @@ Writes only: 540 Moraine hosts scraped every second, in batches, to all nodes. 6
 
 Not built: the same followers for all of a leader's partitions. By calculation it halves the frames of 12 nodes, and saves little on 48, where a node leads one or two partitions. Rounds of 80 ms would halve the excess, and miss the write p99.
 
-On 48 nodes with `--memory-limit 512MiB`, creating 1.5 million series saturated the four cores for a minute with almost no write acknowledged. It was not profiled.
+On 48 nodes with `--memory-limit 512MiB`, creating 1.5 million series saturated the four cores for a minute with almost no write acknowledged. It was [profiled later](bugs/overloaded-wide-cluster-acknowledges-late.md).
 
 ## Latency and memory
 

@@ -16,6 +16,7 @@ import (
 	"panedb/internal/backup"
 	"panedb/internal/backup/bucket"
 	"panedb/internal/backup/repository"
+	"panedb/internal/topology"
 )
 
 const backupProgressInterval = 2 * time.Second
@@ -83,7 +84,7 @@ func (c *backupCommand) printBackups(ctx context.Context) error {
 	fmt.Fprintln(table, "BACKUP\tCLUSTER\tUP TO\tSAMPLES\tSIZE")
 	for _, listed := range backups {
 		if err = errors.Join(err, listed.Err); listed.Err == nil {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", listed.ID, listed.ClusterID, formatTimestamp(listed.NewestTime), humanize.Comma(listed.SampleCount), formatBytes(listed.Size))
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", listed.ID, listed.ClusterID, topology.FormatTime(listed.NewestTime), humanize.Comma(listed.SampleCount), formatBytes(listed.Size))
 		}
 	}
 	return errors.Join(table.Flush(), err)
@@ -131,7 +132,7 @@ func runBackupOperation(verb string, run func(*backup.Progress) (backup.Result, 
 		fmt.Fprintln(os.Stderr, "Warning:", result.Warning)
 	}
 	fmt.Printf("%s %s samples (%s) of epoch %d, up to %s, in %s.\n", verb, humanize.Comma(result.SampleCount), formatBytes(result.Size),
-		result.Epoch, formatTimestamp(result.NewestTime), time.Since(start).Round(100*time.Millisecond))
+		result.Epoch, topology.FormatTime(result.NewestTime), time.Since(start).Round(100*time.Millisecond))
 	if result.ID != "" {
 		fmt.Printf("Backup %s: transferred %s.\n", result.ID, formatBytes(result.TransferredBytes))
 	}
@@ -153,7 +154,7 @@ func printBackupStatus(table io.Writer, status backup.Status, clock int64) {
 		text = fmt.Sprintf("%s old, %s in %s", (time.Duration(clock-last.StartedAt) * time.Millisecond).Round(time.Second), last.ID, last.Target)
 	}
 	if failure := status.Failure; failure != nil {
-		text += fmt.Sprintf("; the scheduled one on node %d failed at %s: %s", failure.Node, formatTimestamp(failure.FailedAt), failure.Error)
+		text += fmt.Sprintf("; the scheduled one on node %d failed at %s: %s", failure.Node, topology.FormatTime(failure.FailedAt), failure.Error)
 	}
 	fmt.Fprintf(table, "Last backup\t%s\n", text)
 }

@@ -47,7 +47,7 @@ func printStatus(status node.Status) {
 	watermark := "none, no sample has arrived"
 	if status.Watermark != 0 {
 		age := time.Duration(status.Clock-status.Watermark) * time.Millisecond
-		watermark = fmt.Sprintf("%s (%s behind the clock)", formatTimestamp(status.Watermark), age.Round(time.Second))
+		watermark = fmt.Sprintf("%s (%s behind the clock)", topology.FormatTime(status.Watermark), age.Round(time.Second))
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Cluster\t%s, %d partitions, replica count %d, version %d\n", status.ClusterID, len(status.Partitions), status.ReplicaCount, status.ClusterVersion)
@@ -83,14 +83,14 @@ func printStatus(status node.Status) {
 	}
 	table.Flush()
 	for _, deletion := range status.PendingDeletions {
-		fmt.Printf("\nPending deletion: %.200s waits until the recorded points through %s are stored\n", strings.Join(deletion.Selectors, ", "), formatTimestamp(deletion.Watermark))
+		fmt.Printf("\nPending deletion: %.200s waits until the recorded points through %s are stored\n", strings.Join(deletion.Selectors, ", "), topology.FormatTime(deletion.Watermark))
 	}
 	for _, restore := range status.Restores {
 		state := "is running"
 		if restore.IsAbandoned {
 			state = "is abandoned, and its samples are incomplete; run it again"
 		}
-		fmt.Printf("\nRestore: that of the backup up to %s, last seen at %s, %s\n", formatTimestamp(restore.NewestTime), formatTimestamp(restore.RenewedAt), state)
+		fmt.Printf("\nRestore: that of the backup up to %s, last seen at %s, %s\n", topology.FormatTime(restore.NewestTime), topology.FormatTime(restore.RenewedAt), state)
 	}
 	for _, problem := range status.Problems {
 		fmt.Println("\nProblem:", problem)
@@ -102,8 +102,4 @@ func formatKnown(size *int64, format func(int64) string) string {
 		return "unknown"
 	}
 	return format(*size)
-}
-
-func formatTimestamp(milliseconds int64) string {
-	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339)
 }

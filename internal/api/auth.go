@@ -9,6 +9,7 @@ import (
 	"panedb/internal/errid"
 	"panedb/internal/secretfile"
 	"panedb/internal/tenant"
+	"panedb/internal/topology"
 )
 
 // TokenHeader carries a token where Authorization is in use for basic
@@ -17,7 +18,7 @@ const TokenHeader = "X-Panedb-Token"
 
 // tokenChangePeriod is how long after a change of the write token a write with the replaced one is a fault, for
 // whose retry alerts wait. No step waits longer, and a revoked client must not delay them for as long as it retries.
-const tokenChangePeriod = 90 * time.Second
+const tokenChangePeriod = topology.RetryTimeout * time.Millisecond
 
 var (
 	errUnauthorized  = errid.Define("unauthorized", errid.Denied)

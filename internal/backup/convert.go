@@ -218,7 +218,7 @@ func (c *converter) convertTenant(ctx context.Context, set *partition.Set, reque
 	pages.Files = writeSlices(math.MinInt64, math.MaxInt64)
 	for _, request.statePart = range slices.Sorted(maps.Keys(stateFileNames)) {
 		minTime := c.backup.Watermark - c.backup.Lateness - recordedMargin - sliceWidth
-		if request.statePart == partition.AllOwnerships {
+		if request.statePart == partition.AllOwnerships || request.statePart == partition.PastSenders {
 			minTime = min(minTime, extent.OldestTime)
 		}
 		for _, file := range writeFile(stateFileNames[request.statePart], minTime, max(extent.NewestTime, 0)) {

@@ -51,7 +51,7 @@ type exportRequest struct {
 	minTime, maxTime int64
 	// These are the arguments of store.Reader.SelectPendingSamples. They are 0 before topology.ClusterVersion3.
 	pendingID, lastPendingID int64
-	// omitsSenders is set for the command of release 7a90b46, which cannot read them.
+	// omitsSenders is set for the command of release 0.4.0, which cannot read them.
 	omitsSenders bool
 	// statePart, unless it is 0, asks for a state page. It needs topology.ClusterVersion4.
 	statePart partition.StatePart
@@ -192,6 +192,8 @@ func exportFromSet(ctx context.Context, set *partition.Set, request exportReques
 	// A backlog can double only the samples that are near the lateness window.
 	if !request.omitsSenders && request.maxTime >= request.epoch.Watermark-local.GetLateness()-sliceWidth {
 		request.findSenders = local.FindSenders
+	} else if !request.omitsSenders && local.HasPastSenders() { // A restore does not compare the samples of one sender.
+		request.findSenders = local.FindSoleSenders
 	}
 	return exportPage(reader, request)
 }

@@ -94,5 +94,5 @@ func (s *session) checkRetention(ctx context.Context, epoch epochInfo, oldestTim
 		return err
 	}
 	return ErrSamplesRefused.Errorf("the samples before %s are older than the cluster's retention, and have expired; raise --retention or --retention-size",
-		formatTime(extent.RetentionCutoff))
+		topology.FormatTime(extent.RetentionCutoff))
 }

@@ -26,7 +26,7 @@ func TestEachNameOfAVersion1BackupEndsAtItsOwnBoundary(t *testing.T) {
 	}
 }
 
-// Release b936e8a has pages of version 1, and the unstored points.
+// Release 0.2.0 has pages of version 1, and the unstored points.
 func TestNamesOfABackupWithUnstoredPointsEndAtItsWatermark(t *testing.T) {
 	const watermark = 1799477745000
 	writer := newFileWriter(t.TempDir(), 0)

@@ -20,6 +20,7 @@ import (
 	"panedb/internal/ingest"
 	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/jsonlines"
+	"panedb/internal/topology"
 )
 
 // handleLines serves the import of JSON lines. With the admin token they may have any age and number. Otherwise they are an ordinary write.
@@ -138,7 +139,7 @@ func (s *Service) importSeries(ctx context.Context, read func(visit func(Series)
 			}
 		}
 		if start, _, found := refused.findSamples(series); found != nil {
-			return ErrImportPremature.Errorf("the import has stopped at the sample of %.500s at %s: %s", series.Labels, formatTime(series.Timestamps[start]), found.Reason)
+			return ErrImportPremature.Errorf("the import has stopped at the sample of %.500s at %s: %s", series.Labels, topology.FormatTime(series.Timestamps[start]), found.Reason)
 		}
 		return pages.addSeries(series)
 	})

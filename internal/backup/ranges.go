@@ -2,13 +2,13 @@ package backup
 
 import (
 	"slices"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/compiler"
 	"panedb/internal/rules/recording"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/topology"
 )
 
 // rangeMatcher finds samples in some ranges.
@@ -49,13 +49,9 @@ func (m rangeMatcher) findSamples(series Series) (start, end int, found *recordi
 // checkSeries returns ErrImportPremature if series has a sample in the ranges.
 func (m rangeMatcher) checkSeries(series Series) error {
 	if start, _, found := m.findSamples(series); found != nil {
-		return ErrImportPremature.Errorf("nothing is sent, because of the sample of %.500s at %s: %s", series.Labels, formatTime(series.Timestamps[start]), found.Reason)
+		return ErrImportPremature.Errorf("nothing is sent, because of the sample of %.500s at %s: %s", series.Labels, topology.FormatTime(series.Timestamps[start]), found.Reason)
 	}
 	return nil
-}
-
-func formatTime(milliseconds int64) string {
-	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339)
 }
 
 // filterPage calls send with pages that have the samples of page outside the ranges.

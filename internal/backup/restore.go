@@ -231,6 +231,9 @@ func (c *converter) addFiles(ctx context.Context, run *sampleRun, converted conv
 // installBackup installs the checkpoints if the cluster allows it, and then makes runs cover them. The first is that of tenant.Anonymous.
 func (s *targetSession) installBackup(ctx context.Context, backup *repository.Manifest, runs []*sampleRun) (downloadedBytes int64, err error) {
 	run := runs[0]
+	if findLastBarrier(backup).Watermark == 0 { // Only its samples show where its slowest sender continues.
+		return 0, nil
+	}
 	// A later restore of the same backup has another ID, so it does not take the installed partitions for complete.
 	install := &installRun{targetSession: s, backup: backup, restoreID: hashRestoreID(backup.ID)}
 	unfinishedIDs := run.plan.UnfinishedIDs
@@ -285,7 +288,7 @@ func (r *sampleRun) coverInstalled(backup *repository.Manifest, installed map[in
 		extent := backup.Partitions[id].Extent
 		r.oldestTime, r.minWatermark = min(r.oldestTime, extent.OldestTime), last.Watermark
 		// A fast producer must not take the watermark so far that the others cannot resume where the backup ends.
-		if r.newestTime = max(r.newestTime, last.Watermark); extent.NewestTime <= r.maxProgress || last.Watermark == 0 {
+		if r.newestTime = max(r.newestTime, last.Watermark); extent.NewestTime <= r.maxProgress {
 			r.newestTime = max(r.newestTime, extent.NewestTime)
 		}
 	}

@@ -136,6 +136,9 @@ func (r *sampleRun) beginRestore(ctx context.Context, newestTime int64) (err err
 	} else {
 		r.request.HistoryEnd, r.request.Source.Names, err = findLegacyBoundaries(r.directory, r.manifest)
 	}
+	if err == nil { // A node of an earlier release does not check it.
+		err = checkDeletionSupport(r.epoch.ClusterVersion, r.request, r.keepsDeletionsPending())
+	}
 	if err == nil {
 		r.isAdopted, err = r.sendBegin(ctx, beginRequest{Restore: &r.request})
 	}
@@ -229,11 +232,18 @@ func (r *sampleRun) sendSeries(ctx context.Context, workDirectory string) error 
 	if r.isAdopted {
 		files, omitted = slices.DeleteFunc(slices.Clone(files), File.isRecorded), nil
 	}
-	if err := r.sendSenderStates(ctx, partition.Identities); err != nil {
+	overlapStart, err := r.findOverlapStart(ctx)
+	if err != nil {
+		return err
+	} else if err := r.sendSenderStates(ctx, partition.Identities); err != nil {
 		return err
 	} else if err := r.sendSenderStates(ctx, partition.AllOwnerships); err != nil {
 		return err
 	} else if err := r.sendUnsentFiles(ctx, workDirectory, files, omitted); err != nil {
+		return err
+	} else if err := r.sendSpans(ctx, files, overlapStart); err != nil {
+		return err
+	} else if err := r.sendSenderStates(ctx, partition.PastSenders); err != nil {
 		return err
 	}
 	return r.sendSenderStates(ctx, partition.Elections)
@@ -321,7 +331,7 @@ func (r *sampleRun) finishRestore(ctx context.Context) (warning string, err erro
 	}
 	if end := min(r.request.NewestTime, epoch.Clock-maxWatermarkAge); end > max(r.maxProgress, epoch.Watermark) {
 		warning = fmt.Sprintf("the samples after %s are saved, but queries omit them while the watermark waits for the senders that were behind in the backup; "+
-			"if those will not continue, POST /api/v1/admin/watermark?time=%s", formatTime(epoch.Watermark), formatTime(end+topology.PaneWidth))
+			"if those will not continue, POST /api/v1/admin/watermark?time=%s", topology.FormatTime(epoch.Watermark), topology.FormatTime(end+topology.PaneWidth))
 	}
 	// The restore itself takes the watermark past that of the backup, so that under an equal
 	// retention a few minutes expire, as they have in the source.

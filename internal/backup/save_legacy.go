@@ -13,7 +13,7 @@ import (
 	"panedb/internal/topology"
 )
 
-// legacyOptions are sent only by the commands of release 7a90b46 and earlier, which call neither beginPath nor finishPath.
+// legacyOptions are sent only by the commands of release 0.4.0 and earlier, which call neither beginPath nor finishPath.
 type legacyOptions struct {
 	// Only the samples in [minTime, maxTime] are saved.
 	minTime, maxTime int64
@@ -26,7 +26,7 @@ type legacyOptions struct {
 func parseLegacyOptions(form url.Values) (options restoreOptions, err error) {
 	var isProgress, isUnstored int64
 	targets := map[string]*int64{"min_time": &options.minTime, "max_time": &options.maxTime, "progress": &isProgress}
-	if form.Has("history_end") { // Releases before 7a90b46 send none of these.
+	if form.Has("history_end") { // Releases before 0.4.0 send none of these.
 		targets["history_end"], targets["unstored"], targets["label_settings"] = &options.historyEnd, &isUnstored, &options.labelSettings
 	}
 	err = parseIntegers(form, targets)
@@ -34,7 +34,7 @@ func parseLegacyOptions(form url.Values) (options restoreOptions, err error) {
 	return options, err
 }
 
-// raiseHistoryEnd also reaches a coordinator of release 7a90b46, whose watermark follows only the samples of senders.
+// raiseHistoryEnd also reaches a coordinator of release 0.4.0, whose watermark follows only the samples of senders.
 // So it writes a stale marker as a sender, of a series that no rule reads and no restore copies.
 func (s *Service) raiseHistoryEnd(ctx context.Context, newestTime int64) error {
 	if s.config.Coordinator.Map().ClusterVersion < topology.ClusterVersion3 && newestTime > s.config.Coordinator.GuessEpoch().Watermark {

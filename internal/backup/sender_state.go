@@ -22,7 +22,10 @@ const statePageVersion = 4
 // targetStatePageBytes bounds the command that restores a page.
 const targetStatePageBytes = 1 << 20
 
-var stateFileNames = map[partition.StatePart]string{partition.Identities: "identities.pages", partition.Elections: "elections.pages", partition.AllOwnerships: "ownerships.pages"}
+var stateFileNames = map[partition.StatePart]string{
+	partition.Identities: "identities.pages", partition.Elections: "elections.pages",
+	partition.AllOwnerships: "ownerships.pages", partition.PastSenders: "past-senders.pages",
+}
 
 func isStatePage(page []byte) bool { return len(page) > 0 && page[0] == statePageVersion }
 
@@ -45,8 +48,12 @@ func exportStatePage(reader *store.Reader, local *partition.Replica, request exp
 			break
 		}
 	}
-	reply.page = getCompressor().EncodeAll(body.Bytes, []byte{statePageVersion})
+	reply.page = encodeStatePage(body.Bytes)
 	return reply, reader.Err()
+}
+
+func encodeStatePage(body []byte) []byte {
+	return getCompressor().EncodeAll(body, []byte{statePageVersion})
 }
 
 func decodeStatePage(page []byte) (states []ingest.SenderState, err error) {
@@ -67,10 +74,8 @@ func (s *Service) restoreStatePage(ctx context.Context, page []byte, options res
 		return err
 	}
 	minVersion := topology.ClusterVersion4
-	if slices.ContainsFunc(states, func(state ingest.SenderState) bool {
-		return partition.StatePart(state.Encoded[0]) == partition.AllOwnerships
-	}) {
-		minVersion = topology.ClusterVersion5
+	for _, state := range states {
+		minVersion = max(minVersion, partition.StatePart(state.Encoded[0]).GetMinVersion())
 	}
 	if version := s.config.Coordinator.Map().ClusterVersion; version < minVersion {
 		return ingest.ErrUnavailable.Errorf("the sender state needs cluster version %d, and this node is at %d", minVersion, version)
@@ -84,8 +89,10 @@ func (s *Service) restoreStatePage(ctx context.Context, page []byte, options res
 func selectStateFiles(manifest pageSet, epoch epochInfo) ([]File, error) {
 	isRecent := manifest.getNewestTime() >= epoch.Watermark-epoch.Lateness-sliceWidth
 	files := slices.DeleteFunc(slices.Clone(manifest.StateFiles), func(file File) bool {
-		if path.Base(file.Name) == stateFileNames[partition.AllOwnerships] {
-			return epoch.ClusterVersion < topology.ClusterVersion5
+		for _, part := range []partition.StatePart{partition.AllOwnerships, partition.PastSenders} { // These apply at any time.
+			if path.Base(file.Name) == stateFileNames[part] {
+				return epoch.ClusterVersion < part.GetMinVersion()
+			}
 		}
 		return !isRecent
 	})

@@ -129,7 +129,7 @@ type epochInfo struct {
 	Clock            int64                   `json:"clock"`
 	LabelSettings    int64                   `json:"labelSettings"`
 	RemovedNodeCount int                     `json:"removedNodeCount"`
-	// PlansImports is false for a node of release 7a90b46, which lacks planPath, beginPath and finishPath.
+	// PlansImports is false for a node of release 0.4.0, which lacks planPath, beginPath and finishPath.
 	PlansImports bool `json:"plansImports"`
 	// Rules is a recording.BackupState.
 	Rules         json.RawMessage `json:"rules,omitempty"`

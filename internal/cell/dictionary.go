@@ -58,6 +58,9 @@ func (d *Dictionary) GetSet(number int32) labelset.Set { return d.labels.GetView
 // CountGroups returns the number of label sets.
 func (d *Dictionary) CountGroups() int { return d.labels.GetView().RowCount() }
 
+// GetLabelBytes returns the heap size of the labels, without the pool.
+func (d *Dictionary) GetLabelBytes() int64 { return d.labels.GetBytes() }
+
 // GetUnsharedBytes returns the approximate heap size, or 0 if the sizes of histories include it.
 func (d *Dictionary) GetUnsharedBytes() int64 {
 	if d.countHistories() > 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/matrix"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -170,6 +171,7 @@ func (m *historyModel) checkEncoding() {
 }
 
 func TestHistoryMatchesReferenceAtRecentEpochs(t *testing.T) {
+	longtest.Skip(t)
 	for _, spec := range testSpecs {
 		for _, expectedPanes := range []int{1, 30} {
 			t.Run(spec.Merge.String(), func(t *testing.T) {

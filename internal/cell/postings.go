@@ -89,17 +89,8 @@ func (d *Dictionary) findGroups(filter []*labels.Matcher, from, to int) (groups 
 			return int(group) >= to
 		}
 		buffer = view.GetSet(group).ReadLabels(buffer)
-		return slices.ContainsFunc(filter, func(matcher *labels.Matcher) bool { return !matcher.Matches(findValue(buffer, matcher.Name)) })
+		return slices.ContainsFunc(filter, func(matcher *labels.Matcher) bool { return !matcher.Matches(labelset.GetLabel(buffer, matcher.Name)) })
 	})
-}
-
-func findValue(set []labels.Label, name string) string {
-	for _, label := range set {
-		if label.Name == name {
-			return label.Value
-		}
-	}
-	return ""
 }
 
 // findCandidates returns the groups of the most selective equality matcher or,

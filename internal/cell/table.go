@@ -73,8 +73,11 @@ func (t *Table) getSet(group int) labelset.Set {
 	return labelset.FromLabels(t.groups[group])
 }
 
-// groupOverheadBytes approximates the labels and the index entry of a group.
-const groupOverheadBytes = 160
+// groupOverheadBytes approximates the index entry of a group, and its labels of up to countedLabelBytes.
+const groupOverheadBytes, countedLabelBytes = 160, 128
+
+// CountExcessLabelBytes returns the part of a label set of plainBytes that Table.Bytes omits.
+func CountExcessLabelBytes(plainBytes int) int { return max(plainBytes-countedLabelBytes, 0) }
 
 // Bytes returns the approximate heap size.
 func (t *Table) Bytes() int { return t.CellBytes() + groupOverheadBytes*t.GroupCount() }
@@ -127,21 +130,29 @@ func (t *Table) ReserveGroups(groupCount int) {
 	t.cells.growTo(groupCount)
 }
 
+// AddChurnMargin returns groupCount and room for the groups that churn soon adds. Without it, the first would copy an array of all.
+func AddChurnMargin(groupCount int) int { return groupCount + groupCount/32 }
+
 // addNumbers creates a group for each number that has none, in their order.
 func (t *Table) addNumbers(numbers []int32) {
 	if t.dictionary != nil && t.numberIndex == nil && t.steps.Count <= maxUnpagedLength {
 		// The replies of all nodes together probably have most groups of the dictionary.
-		t.ReserveGroups(min(t.dictionary.CountGroups(), 4*len(numbers)))
+		count := AddChurnMargin(t.dictionary.CountGroups())
+		t.ReserveGroups(min(count, 4*len(numbers)))
+		if count <= 4*len(numbers) {
+			t.numberIndex = make([]int32, 0, count)
+		}
 	}
-	for ; t.indexedNumberCount < len(t.numbers); t.indexedNumberCount++ {
-		number := t.numbers[t.indexedNumberCount]
-		t.numberIndex = ensureLength(t.numberIndex, int(number)+1)
-		t.numberIndex[number] = int32(t.indexedNumberCount + 1)
+	unindexed, indexLength := t.numbers[t.indexedNumberCount:], 0
+	for _, list := range [...][]int32{unindexed, numbers} {
+		if len(list) > 0 {
+			indexLength = max(indexLength, int(slices.Max(list))+1)
+		}
 	}
-	if len(numbers) == 0 {
-		return
+	t.numberIndex = ensureLength(t.numberIndex, indexLength)
+	for i, number := range unindexed {
+		t.numberIndex[number] = int32(t.indexedNumberCount + i + 1)
 	}
-	t.numberIndex = ensureLength(t.numberIndex, int(slices.Max(numbers))+1)
 	for _, number := range numbers {
 		if t.numberIndex[number] == 0 {
 			t.numbers = append(t.numbers, number)

@@ -108,7 +108,7 @@ func (t *tile) locateGeneralRow(group int) (page storage, first int) {
 
 // resize returns a copy of elements with the given length, and a little room for the groups that churn adds.
 func resize[T any](elements []T, length int) []T {
-	resized := make([]T, length, length+length/32)
+	resized := make([]T, length, AddChurnMargin(length))
 	copy(resized, elements)
 	return resized
 }

@@ -274,7 +274,7 @@ func (c *compilation) pushDownPooledQuantile(call *parser.Call) *Node {
 	c.isApproximate = true
 	var grouping []string
 	for _, argument := range call.Args[2:] {
-		name := getString(argument)
+		name := GetString(argument)
 		grouping = append(grouping, name)
 		if !model.UTF8Validation.IsValidLabelName(name) {
 			c.err = fmt.Errorf("invalid label name %q in %s", name, PooledQuantileFunction)

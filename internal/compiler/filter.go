@@ -33,14 +33,14 @@ func splitFilter(expression parser.Expr) (parser.Expr, *labels.Matcher) {
 	}
 	marked, mark := splitEqualityFilter(filtered)
 	call := getCall(marked, "label_replace")
-	if mark == nil || mark.Name != MatchLabel || mark.Value == "" || call == nil || getString(call.Args[1]) != MatchLabel || getString(call.Args[2]) != mark.Value {
+	if mark == nil || mark.Name != MatchLabel || mark.Value == "" || call == nil || GetString(call.Args[1]) != MatchLabel || GetString(call.Args[2]) != mark.Value {
 		return nil, nil
 	}
 	matchType := labels.MatchRegexp
 	if mark.Type == labels.MatchNotEqual {
 		matchType = labels.MatchNotRegexp
 	}
-	matcher, _ := literalset.NewMatcher(matchType, getString(call.Args[3]), getString(call.Args[4])) // label_replace reports an error.
+	matcher, _ := literalset.NewMatcher(matchType, GetString(call.Args[3]), GetString(call.Args[4])) // label_replace reports an error.
 	return call.Args[0], matcher
 }
 
@@ -65,9 +65,9 @@ func splitEqualityFilter(expression parser.Expr) (parser.Expr, *labels.Matcher) 
 // splitAssignment returns the operand and the label of a label_replace that sets a constant, or zeros.
 func splitAssignment(expression parser.Expr) (parser.Expr, labels.Label) {
 	call := getCall(expression, "label_replace")
-	if call == nil || getString(call.Args[3]) != "" || getString(call.Args[4]) != "" ||
-		strings.Contains(getString(call.Args[2]), "$") || !model.UTF8Validation.IsValidLabelName(getString(call.Args[1])) {
+	if call == nil || GetString(call.Args[3]) != "" || GetString(call.Args[4]) != "" ||
+		strings.Contains(GetString(call.Args[2]), "$") || !model.UTF8Validation.IsValidLabelName(GetString(call.Args[1])) {
 		return nil, labels.Label{}
 	}
-	return call.Args[0], labels.Label{Name: getString(call.Args[1]), Value: getString(call.Args[2])}
+	return call.Args[0], labels.Label{Name: GetString(call.Args[1]), Value: GetString(call.Args[2])}
 }

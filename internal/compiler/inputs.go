@@ -47,7 +47,7 @@ func (s PathStep) GetRelabeling() (function string, texts []string) {
 		return "", nil
 	}
 	for _, argument := range call.Args[1:] {
-		texts = append(texts, getString(argument))
+		texts = append(texts, GetString(argument))
 	}
 	return call.Func.Name, texts
 }
@@ -163,7 +163,7 @@ func findOperandKeys(operator, operand parser.Expr) LabelNames {
 	case *parser.AggregateExpr:
 		keys := LabelNames{Names: node.Grouping, IsFinite: !node.Without}
 		if node.Op == parser.COUNT_VALUES {
-			return keys.Intersect(LabelNames{Names: []string{getString(node.Param)}})
+			return keys.Intersect(LabelNames{Names: []string{GetString(node.Param)}})
 		}
 		return keys
 	case *parser.BinaryExpr:
@@ -192,13 +192,13 @@ func findCallKeys(call *parser.Call) LabelNames {
 	case "absent", "absent_over_time", "scalar":
 		return LabelNames{IsFinite: true}
 	case "label_replace", "label_join":
-		return LabelNames{Names: []string{getString(call.Args[1])}}
+		return LabelNames{Names: []string{GetString(call.Args[1])}}
 	case "histogram_quantile", "histogram_fraction":
 		return LabelNames{Names: []string{model.BucketLabel}}
 	case PooledQuantileFunction:
 		keys := LabelNames{IsFinite: true}
 		for _, argument := range call.Args[2:] {
-			keys.Names = append(keys.Names, getString(argument))
+			keys.Names = append(keys.Names, GetString(argument))
 		}
 		return keys
 	}

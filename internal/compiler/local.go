@@ -98,7 +98,7 @@ func (c *compilation) isLocalOperator(expression parser.Expr) bool {
 		case "time", "pi":
 			return true
 		case "label_replace", "label_join":
-			return combinesSeries && getString(node.Args[1]) != c.options.PartitionLabel && !c.relabelings.isCostly[node] && isValidRelabeling(node)
+			return combinesSeries && GetString(node.Args[1]) != c.options.PartitionLabel && !c.relabelings.isCostly[node] && isValidRelabeling(node)
 		default:
 			return len(node.Args) > 0 && (windowFunctions[name] && !slices.ContainsFunc(node.Args, callsTime) && hasStaticAnnotations(node) || pointFunctions[name])
 		}
@@ -128,11 +128,11 @@ func isValidRelabeling(call *parser.Call) bool {
 	names := call.Args[1:2]
 	if call.Func.Name == "label_join" {
 		names = slices.Concat(names, call.Args[3:])
-	} else if _, err := regexp.Compile("^(?s:" + getString(call.Args[4]) + ")$"); err != nil {
+	} else if _, err := regexp.Compile("^(?s:" + GetString(call.Args[4]) + ")$"); err != nil {
 		return false
 	}
 	return !slices.ContainsFunc(names, func(name parser.Expr) bool {
-		return !model.UTF8Validation.IsValidLabelName(getString(name))
+		return !model.UTF8Validation.IsValidLabelName(GetString(name))
 	})
 }
 

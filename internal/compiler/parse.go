@@ -295,8 +295,8 @@ func foldConstant(expression parser.Expr) (float64, bool) {
 	return 0, false
 }
 
-// getString returns the value of an argument of type string.
-func getString(argument parser.Expr) string {
+// GetString returns the value of an argument of type string.
+func GetString(argument parser.Expr) string {
 	return UnwrapParentheses(argument).(*parser.StringLiteral).Val
 }
 

@@ -60,7 +60,7 @@ func passesLabel(operator parser.Expr, name string) bool {
 	case *parser.AggregateExpr:
 		return node.Op != parser.COUNT_VALUES && keepsLabel(node.Grouping, node.Without, name)
 	case *parser.Call:
-		return windowFunctions[node.Func.Name] || pointFunctions[node.Func.Name] || isRelabeling(node) && getString(node.Args[1]) != name
+		return windowFunctions[node.Func.Name] || pointFunctions[node.Func.Name] || isRelabeling(node) && GetString(node.Args[1]) != name
 	case *parser.BinaryExpr:
 		return !isJoin(node)
 	}

@@ -48,14 +48,14 @@ func (r *relabelings) boundLabelLengths(node parser.Node) (lengths map[string]in
 	if !isCall || !isRelabeling(call) {
 		return lengths, nil
 	}
-	getLength := func(name parser.Expr) int { return max(lengths[getString(name)], sampleLabelLength) }
-	destination, text, length := getString(call.Args[1]), getString(call.Args[2]), 0
+	getLength := func(name parser.Expr) int { return max(lengths[GetString(name)], sampleLabelLength) }
+	destination, text, length := GetString(call.Args[1]), GetString(call.Args[2]), 0
 	if call.Func.Name == "label_join" {
 		for _, source := range call.Args[3:] {
 			length += getLength(source) + len(text)
 		}
 	} else {
-		pattern := getString(call.Args[4])
+		pattern := GetString(call.Args[4])
 		size := measurePattern(pattern)
 		if size > maxReplacePatternSize {
 			return nil, ErrQueryTooComplex.Errorf("the regular expression of label_replace has about %d instructions, over the limit of %d; simplify it", size, maxReplacePatternSize)
@@ -64,7 +64,7 @@ func (r *relabelings) boundLabelLengths(node parser.Node) (lengths map[string]in
 			return nil, ErrQueryTooComplex.Errorf("the regular expressions of label_replace have over %d instructions together; use fewer or smaller repetitions", MaxPatternSize)
 		}
 		r.isCostly[call] = isCostlyPattern(pattern)
-		length = len(text) + countCopies(text, pattern)*getLength(call.Args[3])
+		length = len(text) + countRepetitions(text, pattern)*getLength(call.Args[3])
 	}
 	if length > maxLabelLength {
 		return nil, ErrQueryTooComplex.Errorf("%s could build a value of %d bytes for the label %.100q from values of %d bytes, over the limit of %d; use fewer copies",
@@ -84,9 +84,9 @@ func (r *relabelings) boundLabelLengths(node parser.Node) (lengths map[string]in
 
 var groupReferencePattern = regexp.MustCompile(`\$\{?(\d*)`)
 
-// countCopies returns how many times replacement can repeat one byte of a value
+// countRepetitions returns how many times replacement can repeat one byte of a value
 // that matches pattern. Capture groups overlap only if they are nested.
-func countCopies(replacement, pattern string) int {
+func countRepetitions(replacement, pattern string) int {
 	references := groupReferencePattern.FindAllStringSubmatch(replacement, maxLabelLength)
 	tree, err := syntax.Parse(pattern, syntax.Perl)
 	if err != nil {

@@ -140,7 +140,7 @@ func (l lifting) getEffect(expression parser.Expr) effect {
 	case *parser.AggregateExpr:
 		keepsLiftedLabel = keepsLabel(node.Grouping, node.Without, l.matcher.Name)
 	case *parser.Call:
-		keepsLiftedLabel = !isRelabeling(node) || getString(node.Args[1]) != l.matcher.Name
+		keepsLiftedLabel = !isRelabeling(node) || GetString(node.Args[1]) != l.matcher.Name
 	}
 	result := effectNone
 	for _, operand := range listOperands(expression) { // At most one is a vector.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
+	"panedb/internal/longtest"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/tenant"
@@ -125,6 +126,7 @@ func checkRewrite(t *testing.T, generatePair func(generator querytest.Generator,
 var liftableMatcher = regexp.MustCompile(`,(service|code|instance|zone)[=!~]+"[^"]*"`)
 
 func TestLiftedMatchersChangeNoAnswer(t *testing.T) {
+	longtest.Skip(t)
 	checkRewrite(t, func(g querytest.Generator, pick func(...string) string) (string, string) {
 		common := g.GenerateMatchers()
 		generateOperand := func() string {
@@ -156,6 +158,7 @@ func TestRollUpsChangeNoAnswer(t *testing.T) {
 }
 
 func TestCountsFromSumsChangeNoAnswer(t *testing.T) {
+	longtest.Skip(t)
 	checkRewrite(t, func(g querytest.Generator, pick func(...string) string) (string, string) {
 		local := fmt.Sprintf(pick("%s", "sum_over_time(%s[1m])", "count_over_time(%s[1m])"), g.GenerateSelector())
 		return fmt.Sprintf("%s %s (%s)", pick("count", "group", "avg"), g.GenerateGrouping(), local), fmt.Sprintf("sum %s (%s)", g.GenerateGrouping(), local)

@@ -54,7 +54,7 @@ func findResultName(expression parser.Expr) (name string, isKnown bool) {
 		keepsName := node.Op.IsSetOperator() || node.Op.IsComparisonOperator() && !node.ReturnBool
 		return "", !keepsName && (!isJoin(node) || !slices.Contains(node.VectorMatching.Include, model.MetricNameLabel))
 	case *parser.Call:
-		if isRelabeling(node) && getString(node.Args[1]) == model.MetricNameLabel {
+		if isRelabeling(node) && GetString(node.Args[1]) == model.MetricNameLabel {
 			return "", false
 		} else if isRelabeling(node) || getCall(node, "first_over_time", "last_over_time") != nil {
 			return findResultName(node.Args[0])

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -145,6 +146,9 @@ func (s Summary) ParseLocal() (parser.Expr, error) {
 	return expression, nil
 }
 
+// IdleTimeout is how long caches keep the parsed or compiled form of an unused expression.
+const IdleTimeout = 10 * time.Minute
+
 // localTrees is the cache of ParseLocal, for the whole process.
 var localTrees atomic.Pointer[budget.Cache[string, parser.Expr]]
 
@@ -152,7 +156,7 @@ func init() { SetMemoryBudget(nil) }
 
 // SetMemoryBudget replaces the cache of ParseLocal by one that counts against memory.
 func SetMemoryBudget(memory *budget.Budget) {
-	localTrees.Store(budget.NewCache[string, parser.Expr](memory, "local-expressions", memory.GetLimit()/32))
+	localTrees.Store(budget.NewCache[string, parser.Expr](memory, "local-expressions", memory.GetLimit()/32).WithIdleTimeout(IdleTimeout))
 }
 
 // Selectors returns the selectors of Local, which the caller must not modify,

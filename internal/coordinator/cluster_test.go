@@ -19,6 +19,7 @@ import (
 
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/disk"
+	"panedb/internal/longtest"
 	"panedb/internal/replica"
 	"panedb/internal/rpc"
 	"panedb/internal/rpc/rpctest"
@@ -170,6 +171,7 @@ var lastTestHost atomic.Uint32
 // reserveAddress returns a free port on a loopback address that no other node of this process
 // uses, so that the port is still free when the node restarts.
 func reserveAddress(t testing.TB) string {
+	longtest.Skip(t)
 	host := net.IPv4(127, 1+byte(os.Getpid()%250), byte(os.Getpid()/250), 1+byte(lastTestHost.Add(1)%250)).String()
 	listener, err := net.Listen("tcp", host+":0")
 	if err != nil { // only Linux routes all of 127.0.0.0/8

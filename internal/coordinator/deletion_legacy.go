@@ -2,7 +2,7 @@ package coordinator
 
 import "panedb/internal/topology"
 
-// ListNodesOfVersion2 returns the live nodes that run release 7a90b46.
+// ListNodesOfVersion2 returns the live nodes that run release 0.4.0.
 func (s *Service) ListNodesOfVersion2() (nodes []topology.Node) {
 	cluster := s.Map()
 	for _, node := range s.getCatalog().ListNodes() {

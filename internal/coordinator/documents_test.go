@@ -10,9 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/longtest"
 )
 
 func TestEpochIsReturnedWithTheDocumentsOfItsOpening(t *testing.T) {
+	longtest.Exempt(t)
 	t.Parallel()
 	c := startCluster(t, 5)
 	for round := range byte(4) {

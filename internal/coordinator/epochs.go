@@ -11,6 +11,7 @@ import (
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/errid"
 	"panedb/internal/replica"
+	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
@@ -150,17 +151,13 @@ func (s *Service) WaitEpoch(ctx context.Context, minWatermark int64) (published 
 	})
 	if _, age := s.agent.getDirective(); errors.Is(err, ErrNoCoordinator) && age < epoch.MaxDirectiveAge {
 		if current := s.published.Get().Watermark; current < minWatermark {
-			err = ErrWatermarkNotReached.Errorf("the timeout passed with the watermark at %s, before min_watermark %s", formatTime(current), formatTime(minWatermark))
+			err = ErrWatermarkNotReached.Errorf("the timeout passed with the watermark at %s, before min_watermark %s", topology.FormatExactTime(current), topology.FormatExactTime(minWatermark))
 		}
 	}
 	if err == nil && !s.isFollowingCoordinator(published) {
 		err = s.waitDocuments(ctx, published.Number)
 	}
 	return published, err
-}
-
-func formatTime(milliseconds int64) string {
-	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339Nano)
 }
 
 // WaitPublished returns a published epoch whose number is above afterNumber. It is the newest that

@@ -14,6 +14,7 @@ import (
 
 	"panedb/internal/coordinator/documents"
 	"panedb/internal/coordinator/epoch"
+	"panedb/internal/longtest"
 	"panedb/internal/syncutil"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -21,6 +22,7 @@ import (
 )
 
 func TestSingleNodePublishesHistoryAndRestartsAtANewAddress(t *testing.T) {
+	longtest.Exempt(t)
 	t.Parallel()
 	end := (time.Now().Add(-24*time.Hour).UnixMilli() / topology.PaneWidth) * topology.PaneWidth
 	sizeCutoff := end - 2*time.Hour.Milliseconds()
@@ -126,6 +128,7 @@ func TestMinorityServesNoEpoch(t *testing.T) {
 }
 
 func TestDocumentsReachEveryNode(t *testing.T) {
+	longtest.Exempt(t)
 	t.Parallel()
 	c := startCluster(t, 4)
 	for _, value := range [][]byte{[]byte("first"), []byte("second"), nil} {

@@ -16,6 +16,7 @@ import (
 
 	"panedb/internal/coordinator/bootstrap"
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/longtest"
 	"panedb/internal/replica"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -65,9 +66,7 @@ type membershipHistory struct {
 }
 
 func TestEveryAcknowledgementIsInTheSurvivingCluster(t *testing.T) {
-	if testing.Short() {
-		t.Skip("each history takes a minute")
-	}
+	longtest.Skip(t)
 	t.Parallel()
 	for seed := range uint64(*foundingSeedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

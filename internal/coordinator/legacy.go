@@ -12,7 +12,7 @@ import (
 // This build reads the data of cluster version 1, but never serves at that version. Start raises
 // the version in two steps, before and after it opens the replicas.
 
-var errLegacyVersion = errors.New("the cluster stays at version 1 until a coordinator has registered the new release of every member; if the metadata group needs a forced recovery, run that with release 7a90b46")
+var errLegacyVersion = errors.New("the cluster stays at version 1 until a coordinator has registered the new release of every member; if the metadata group needs a forced recovery, run that with release 0.4.0")
 
 // waitForUpgradedMembers returns once no member runs a release that supports only version 1. Until
 // then the data directory is unchanged, and to its peers this node is down.

@@ -24,9 +24,13 @@ import (
 //	          and for the epoch: epoch.EncodePublished uvarint(n) n*uvarint(voter)
 const quorumReadMethod = "control.quorum-read"
 
-// voterTimeout is how long a quorum read waits for a voter once the coordinator has replied.
-// The coordinator may still reach voters that this node does not.
-const voterTimeout = 100 * time.Millisecond
+const (
+	// A quorum read first asks only the voters that a majority needs. It asks the others
+	// if those have not replied voterHedgeDelay after the coordinator.
+	voterHedgeDelay = 2 * time.Millisecond
+	// voterTimeout is how long it then waits for a voter. The coordinator may still reach voters that this node does not.
+	voterTimeout = 100 * time.Millisecond
+)
 
 var errNotConfirmed = errors.New("no majority of the metadata group confirmed the coordinator")
 
@@ -50,30 +54,41 @@ func (s *Service) readEpochFromQuorum(ctx context.Context) (Published, error) {
 	voters := slices.DeleteFunc(slices.Clone(catalog.Groups[0].Replicas), func(voter topology.NodeID) bool {
 		return voter == s.identity.Node || s.resolveAddress(voter) == link.address
 	})
-	if status.Leadership.Leader != 0 && slices.Contains(status.Voters, s.identity.Node) && 2*len(voters) < len(catalog.Groups[0].Replicas) {
-		voters = nil // This node and the coordinator are a majority.
+	replies, askedCount := make(chan quorumReply, len(voters)), 0
+	askVoters := func(count int) {
+		for ; askedCount < count; askedCount++ {
+			voter := voters[(askedCount+int(s.identity.Node))%len(voters)] // The rotation spreads the readers.
+			go func() { replies <- s.callQuorumMember(ctx, s.resolveAddress(voter), false) }()
+		}
 	}
-	replies := make(chan quorumReply, len(voters))
-	for _, voter := range voters {
-		go func() { replies <- s.callQuorumMember(ctx, s.resolveAddress(voter), false) }()
-	}
+	askVoters(len(voters) - (len(catalog.Groups[0].Replicas)-1)/2) // A majority can lack the others.
 	claim := s.callQuorumMember(ctx, link.address, true)
 	if claim.err != nil {
 		return Published{}, claim.err
 	}
 	views[claim.node] = claim.leadership
-	for pendingCount := len(voters); !claim.leadership.IsConfirmed(claim.voters, views); pendingCount-- {
-		if pendingCount == 0 {
+	for replyCount := 0; !claim.leadership.IsConfirmed(claim.voters, views); {
+		if replyCount == askedCount {
+			askVoters(len(voters))
+		}
+		if replyCount == len(voters) {
 			return Published{}, errNotConfirmed
+		}
+		timeout := voterTimeout
+		if askedCount < len(voters) {
+			timeout = voterHedgeDelay
 		}
 		select {
 		case reply := <-replies:
-			views[reply.node] = reply.leadership
+			views[reply.node], replyCount = reply.leadership, replyCount+1
 			if reply.err == nil && reply.leadership != claim.leadership {
 				return Published{}, errNotConfirmed
 			}
-		case <-time.After(voterTimeout):
-			return Published{}, errNotConfirmed
+		case <-time.After(timeout):
+			if askedCount == len(voters) {
+				return Published{}, errNotConfirmed
+			}
+			askVoters(len(voters))
 		}
 	}
 	return claim.published, nil

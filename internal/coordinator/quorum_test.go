@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/replica"
+	"panedb/internal/rpc"
 )
 
 func TestEveryNodeReadsTheEpochFromAQuorum(t *testing.T) {
@@ -55,4 +56,25 @@ func TestQuorumReadNeedsAVoterInTheCoordinatorsTerm(t *testing.T) {
 	published, err := coordinator.ReadEpoch(c.ctx)
 	require.NoError(t, err)
 	require.NotZero(t, published.Number)
+}
+
+func TestQuorumReadAsksAnotherVoterIfOneDoesNotConfirm(t *testing.T) {
+	t.Parallel()
+	faults := map[string]rpc.Handler{
+		"stalled": func(ctx context.Context, _ []byte) ([]byte, error) { <-ctx.Done(); return nil, ctx.Err() },
+		"failing": func(context.Context, []byte) ([]byte, error) { return nil, errNotConfirmed },
+	}
+	c := startCluster(t, 3)
+	for name, fault := range faults {
+		for _, faulty := range c.nodes {
+			faulty.config.Transport.Handle(quorumReadMethod, fault)
+			c.waitUntil(func(t *assert.CollectT) {
+				if coordinator := c.findCoordinator(); coordinator != faulty {
+					_, err := coordinator.readEpochFromQuorum(c.ctx)
+					assert.NoError(t, err, "%s voter %d", name, faulty.identity.Node)
+				}
+			})
+			faulty.config.Transport.Handle(quorumReadMethod, faulty.handleQuorumRead)
+		}
+	}
 }

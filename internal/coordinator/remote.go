@@ -12,6 +12,7 @@ import (
 	"panedb/internal/replica"
 	"panedb/internal/retry"
 	"panedb/internal/rpc"
+	"panedb/internal/topology"
 )
 
 // The rpc methods. Rounds and epoch reads use the control lane, which is the only lasting connection
@@ -79,6 +80,10 @@ type peerDirectory struct{ service *Service }
 
 func (d peerDirectory) IsMember(address string) bool {
 	return d.service.getCatalog().FindAddress(address) != 0
+}
+
+func (d peerDirectory) AllowsLossNotices() bool {
+	return d.service.Map().ClusterVersion >= topology.ClusterVersion6
 }
 
 // ChooseRelay prefers a live node. A node that the coordinator cannot reach has an old list of

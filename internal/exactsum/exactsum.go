@@ -13,7 +13,11 @@
 // accumulates native histograms.
 package exactsum
 
-import "math"
+import (
+	"math"
+
+	"panedb/internal/matrix"
+)
 
 // Sum is an exact sum. The zero value is an empty sum. A Sum must not be
 // copied after first use.
@@ -52,6 +56,26 @@ func (s *Sum) AddAll(terms []float64) {
 		high, low = nextHigh, nextLow
 	}
 	s.high, s.low = high, low
+}
+
+// AddRows adds values[row*stride] for each of rows, unless that is matrix.Absent. It returns the number of terms.
+func (s *Sum) AddRows(values []float64, stride int, rows []int32) (count int64) {
+	high, low, count := s.high, s.low, int64(len(rows))
+	for _, row := range rows {
+		term := values[int(row)*stride]
+		nextHigh, carry := twoSum(high, term)
+		nextLow, residual := twoSum(low, carry)
+		switch {
+		case residual == 0:
+			high, low = nextHigh, nextLow
+		case matrix.IsAbsent(term):
+			count--
+		default:
+			s.overflow.add(term, 1)
+		}
+	}
+	s.high, s.low = high, low
+	return count
 }
 
 // Retract removes a term that was added earlier.

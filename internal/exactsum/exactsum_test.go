@@ -95,6 +95,22 @@ func TestSumEqualsBigArithmetic(t *testing.T) {
 	}
 }
 
+func TestSumOfRowsSkipsAbsentPoints(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for range 2000 {
+		terms := generateTerms(random)
+		var values []float64
+		var rows []int32
+		for _, term := range terms {
+			rows = append(rows, int32(len(values)/2), int32(len(values)/2+1))
+			values = append(values, matrix.Absent, 1, term, 1)
+		}
+		var sum Sum
+		require.EqualValues(t, len(terms), sum.AddRows(values, 2, rows))
+		requireSameBits(t, divideWithBig(terms, 1), sum.Round(), terms)
+	}
+}
+
 func TestDivideWordsRoundsTies(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	for range 30_000 {

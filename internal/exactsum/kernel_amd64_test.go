@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/matrix"
 	"panedb/internal/wire"
 )
@@ -49,6 +50,7 @@ func runKernels(seed uint64) []byte {
 }
 
 func TestVectorKernelsEqualPortableKernels(t *testing.T) {
+	longtest.Skip(t)
 	if !useVectors {
 		t.Skip("the CPU has no AVX2")
 	}

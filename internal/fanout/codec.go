@@ -55,17 +55,6 @@ func NewRequestDecoder(ctx context.Context, request []byte) (context.Context, *w
 	return work.WithOrigin(ctx, work.DecodeOrigin(decoder)), decoder
 }
 
-// EncodeEpoch appends an epoch.
-func EncodeEpoch(encoder *wire.Encoder, epoch topology.Epoch) {
-	encoder.Uvarint(epoch.Number)
-	encoder.Varint(epoch.Watermark)
-}
-
-// DecodeEpoch reads what EncodeEpoch wrote.
-func DecodeEpoch(decoder *wire.Decoder) topology.Epoch {
-	return topology.Epoch{Number: decoder.Uvarint(), Watermark: decoder.Varint()}
-}
-
 // EncodeID appends the ID of a node or partition.
 func EncodeID[ID ~uint32](encoder *wire.Encoder, id ID) { encoder.Uvarint(uint64(id)) }
 

@@ -125,6 +125,7 @@ func (s *Service) gatherOutcomes(ctx context.Context, batch Evaluation, scope as
 	merged, memory := Outcome{Results: make([]operator.Result, len(batch.Requests)), Bounds: newEpochBounds()}, s.NewReservation(ctx)
 	defer memory.Close()
 	dictionaries := s.dictionaries.listDictionaries(batch.Requests)
+	oldLabelBytes := sumLabelBytes(dictionaries)
 	missing, err := runFanOut(ctx, s, scope, &fanOut[Outcome]{
 		replyBytes: batch.ExpectedBytes, hedgeDelay: batch.HedgeDelay,
 		isRecurring: slices.ContainsFunc(batch.Requests, func(request operator.Request) bool { return request.Recurring }),
@@ -143,7 +144,8 @@ func (s *Service) gatherOutcomes(ctx context.Context, batch Evaluation, scope as
 				batch.OnReply()
 			}
 			merged.merge(part.Bounds)
-			bytes := mergeResults(merged.Results, part, batch.Requests)
+			s.mergeResults(merged.Results, part, batch.Requests)
+			bytes := measureResults(merged.Results, sumLabelBytes(dictionaries)-oldLabelBytes)
 			if !slices.ContainsFunc(merged.Results, func(r operator.Result) bool { return r.Err == nil }) {
 				return errAllFailed
 			}
@@ -184,8 +186,8 @@ func ListPartitions(cluster *topology.Map, pinnedValues []string) (partitions []
 	return slices.Compact(partitions)
 }
 
-// mergeResults returns the size of the merged tables.
-func mergeResults(totals []operator.Result, part Outcome, requests []operator.Request) (bytes int64) {
+// mergeResults consumes part. Each of its tables becomes garbage once it is merged, so a batch is never in memory twice.
+func (s *Service) mergeResults(totals []operator.Result, part Outcome, requests []operator.Request) {
 	syncutil.RunParallel(len(totals), MaxConcurrentMerges, func(i int) {
 		total, rest := &totals[i], part.Results[i]
 		err := panics.CatchCall(func() {
@@ -198,10 +200,29 @@ func mergeResults(totals []operator.Result, part Outcome, requests []operator.Re
 		if err != nil {
 			total.Table, total.Err = nil, err
 		}
+		if part.Results[i].Table = nil; total.Table != nil {
+			s.config.Budget.WaitForCollection(int64(total.Table.Bytes()))
+		}
 	})
-	for _, total := range totals {
-		if total.Table != nil {
-			bytes += int64(total.Table.Bytes())
+}
+
+// measureResults returns the size of the tables of results, for which their dictionaries have grown by labelBytes.
+func measureResults(results []operator.Result, labelBytes int64) int64 {
+	var tableBytes, cellBytes int64
+	for _, result := range results {
+		if result.Table != nil {
+			tableBytes, cellBytes = tableBytes+int64(result.Table.Bytes()), cellBytes+int64(result.Table.CellBytes())
+		}
+	}
+	return max(tableBytes, cellBytes+labelBytes)
+}
+
+// sumLabelBytes counts a dictionary once, even if several requests share it.
+func sumLabelBytes(dictionaries []*cell.Dictionary) (bytes int64) {
+	isCounted := map[*cell.Dictionary]bool{nil: true}
+	for _, dictionary := range dictionaries {
+		if !isCounted[dictionary] {
+			isCounted[dictionary], bytes = true, bytes+dictionary.GetLabelBytes()
 		}
 	}
 	return bytes
@@ -255,14 +276,14 @@ func (s *Service) evaluateRemotely(ctx context.Context, node topology.NodeID, ba
 }
 
 func (e Evaluation) encode(encoder *wire.Encoder, receivers []*cell.Receiver) {
-	EncodeEpoch(encoder, e.Epoch)
+	topology.EncodeEpoch(encoder, e.Epoch)
 	encoder.Bool(e.IsShared)
 	encoder.Varint(int64(e.HedgeDelay))
 	encoder.Varint(e.ExpectedBytes)
 	wire.EncodeList(encoder, e.MetricNames, (*wire.Encoder).Text)
 	wire.EncodeList(encoder, e.Requests, encodeRequest)
 	for _, previous := range e.Previous {
-		EncodeEpoch(encoder, previous)
+		topology.EncodeEpoch(encoder, previous)
 	}
 	for _, receiver := range receivers {
 		receiver.EncodeKnownGroups(encoder)
@@ -303,11 +324,11 @@ func decodeKeys(decoder *wire.Decoder, requests []operator.Request) {
 
 func decodeEvaluation(decoder *wire.Decoder) Evaluation {
 	batch := Evaluation{
-		Epoch: DecodeEpoch(decoder), IsShared: decoder.Bool(), HedgeDelay: time.Duration(decoder.Varint()), ExpectedBytes: decoder.Varint(),
+		Epoch: topology.DecodeEpoch(decoder), IsShared: decoder.Bool(), HedgeDelay: time.Duration(decoder.Varint()), ExpectedBytes: decoder.Varint(),
 		MetricNames: wire.DecodeList(decoder, (*wire.Decoder).Text), Requests: wire.DecodeList(decoder, decodeRequest),
 	}
 	for range batch.Requests {
-		batch.Previous = append(batch.Previous, DecodeEpoch(decoder))
+		batch.Previous = append(batch.Previous, topology.DecodeEpoch(decoder))
 	}
 	for range batch.Requests {
 		batch.knownGroups = append(batch.knownGroups, cell.DecodeKnownGroups(decoder))

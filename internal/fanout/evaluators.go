@@ -132,7 +132,7 @@ func (s *Service) WarmEvaluators(ctx context.Context, epoch topology.Epoch) {
 	syncutil.RunParallel(len(successors), MaxConcurrentMerges, func(i int) {
 		for _, requests := range s.recurring.listByMetric() {
 			encodeRequests := func(encoder *wire.Encoder) {
-				EncodeEpoch(encoder, epoch)
+				topology.EncodeEpoch(encoder, epoch)
 				wire.EncodeList(encoder, requests, encodeRequest)
 			}
 			assigned := assignment{partitions: moving[successors[i]], barrierTimeout: firstBarrierTimeout}
@@ -145,7 +145,7 @@ func (s *Service) WarmEvaluators(ctx context.Context, epoch topology.Epoch) {
 }
 
 func decodeWarmRequest(decoder *wire.Decoder) Evaluation {
-	batch := Evaluation{Epoch: DecodeEpoch(decoder), Requests: wire.DecodeList(decoder, decodeRequest)}
+	batch := Evaluation{Epoch: topology.DecodeEpoch(decoder), Requests: wire.DecodeList(decoder, decodeRequest)}
 	batch.Previous = make([]topology.Epoch, len(batch.Requests))
 	return batch
 }

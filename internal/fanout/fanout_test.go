@@ -13,6 +13,7 @@ import (
 
 	"panedb/internal/errid"
 	"panedb/internal/fanout/fanouttest"
+	"panedb/internal/longtest"
 	"panedb/internal/rpc"
 	"panedb/internal/rpc/rpctest"
 	"panedb/internal/syncutil"
@@ -90,6 +91,7 @@ func TestFanOutPrefersReplicasInItsZone(t *testing.T) {
 }
 
 func TestFanOutAcceptsEachPartitionOnceUnderFaults(t *testing.T) {
+	longtest.Skip(t)
 	for seed := range uint64(24) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()

@@ -104,7 +104,7 @@ func (q *inputQuery[Request, Reply]) askNode(ctx context.Context, s *Service, no
 		return inputReplies[Reply]{replies: replies}, failed, err
 	}
 	encodeBatch := func(encoder *wire.Encoder) {
-		EncodeEpoch(encoder, batch.epoch)
+		topology.EncodeEpoch(encoder, batch.epoch)
 		batch.tenant.Encode(encoder)
 		wire.EncodeList(encoder, batch.requests, q.encodeRequest)
 	}
@@ -131,7 +131,7 @@ func (q *inputQuery[Request, Reply]) serveBatch(ctx context.Context, s *Service,
 
 func (q *inputQuery[Request, Reply]) register(s *Service) {
 	decodeBatch := func(decoder *wire.Decoder) inputBatch[Request] {
-		return inputBatch[Request]{DecodeEpoch(decoder), tenant.Decode(decoder), wire.DecodeList(decoder, q.decodeRequest)}
+		return inputBatch[Request]{topology.DecodeEpoch(decoder), tenant.Decode(decoder), wire.DecodeList(decoder, q.decodeRequest)}
 	}
 	serveBatch := func(ctx context.Context, batch inputBatch[Request], assigned assignment) (inputReplies[Reply], failures, error) {
 		return q.serveBatch(ctx, s, batch, assigned)

@@ -17,7 +17,10 @@ const (
 	// probeInterval is how long a call runs before, and between, probes in a small cluster.
 	probeInterval    = 100 * time.Millisecond
 	maxProbeInterval = time.Second
-	probeTimeout     = 400 * time.Millisecond
+	// A passed probe is valid for probeSpacing times the node count. In an overloaded cluster all calls
+	// are slow, and every node probes all others.
+	probeSpacing = 20 * time.Millisecond
+	probeTimeout = 400 * time.Millisecond
 	// coldProbeTimeout replaces probeTimeout in a cluster that uses relays, for a
 	// peer that has not replied within coldPeerAge. Such a network may take
 	// seconds to set up a path, and hedging would only add more cold paths.
@@ -129,7 +132,11 @@ func (p *peers) isAvailable(node topology.NodeID) bool {
 // startProbe requires p.mutex. It does nothing if a probe runs, or if a probe or another reply is recent.
 func (p *peers) startProbe(node topology.NodeID, state *peerState) {
 	interval := p.getProbeInterval()
-	if state.probeDone != nil || time.Since(state.probedAt) < interval || (!state.isSuspect && time.Since(state.repliedAt) < interval) {
+	if state.probeDone != nil || time.Since(state.probedAt) < interval {
+		return
+	}
+	validTime := min(probeSpacing*time.Duration(p.countNodes()), maxProbeInterval)
+	if !state.isSuspect && (time.Since(state.repliedAt) < interval || time.Since(state.probedAt) < validTime) {
 		return
 	}
 	done, timeout := make(chan struct{}), probeTimeout

@@ -219,7 +219,7 @@ func (q *rawQuery[Item]) register(s *Service) {
 }
 
 func (r rawRequest) encode(encoder *wire.Encoder) {
-	EncodeEpoch(encoder, r.epoch)
+	topology.EncodeEpoch(encoder, r.epoch)
 	encoder.Text(r.labelName)
 	encoder.Uvarint(r.maxRank)
 	encoder.Varint(r.MinTime)
@@ -235,7 +235,7 @@ func (r rawRequest) encode(encoder *wire.Encoder) {
 }
 
 func decodeRawRequest(decoder *wire.Decoder) rawRequest {
-	request := rawRequest{epoch: DecodeEpoch(decoder), labelName: decoder.Text(), maxRank: decoder.Uvarint(), Selection: Selection{
+	request := rawRequest{epoch: topology.DecodeEpoch(decoder), labelName: decoder.Text(), maxRank: decoder.Uvarint(), Selection: Selection{
 		MinTime: decoder.Varint(), MaxTime: decoder.Varint(), Limit: int(decoder.Uvarint()), MaxBytes: decoder.Varint(),
 		MatcherSets: wire.DecodeList(decoder, (*wire.Decoder).Matchers), Tenant: tenant.Decode(decoder),
 	}}

@@ -82,7 +82,7 @@ func (p *arrivalPredictor) predictArrival(history *arrivalHistory, added arrival
 	}
 	if previous := history.findArrival(added.time.Add(-period)); previous != nil && period > 0 {
 		if history.period == 0 {
-			p.repeatShare = min(p.repeatShare+1.0/statisticsWindow, 1)
+			p.countRepeat()
 		}
 		next, history.period = prediction{period: period, stride: added.start - previous.start}, period
 	} else if len(history.arrivals) == 0 {
@@ -95,6 +95,8 @@ func (p *arrivalPredictor) predictArrival(history *arrivalHistory, added arrival
 	history.arrivals = append(history.arrivals, added)
 	return next
 }
+
+func (p *arrivalPredictor) countRepeat() { p.repeatShare = min(p.repeatShare+1.0/statisticsWindow, 1) }
 
 func (p *arrivalPredictor) countVote(period time.Duration) {
 	switch {

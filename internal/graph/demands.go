@@ -35,16 +35,19 @@ func DecodePattern(decoder *wire.Decoder) *Pattern {
 	return &Pattern{time.Duration(decoder.Varint()), time.Duration(decoder.Varint()), wire.DecodeList(decoder, (*wire.Decoder).Varint)}
 }
 
-// ListQueries returns the queries whose next request is expected.
+// ListQueries returns the queries whose next request is expected. A new one is presumed to repeat as most others do.
 func (g *Graph) ListQueries() map[Query]Pattern {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	patterns, now := map[Query]Pattern{}, g.config.Now()
 	for _, current := range g.answers {
-		if current.lastRequest.Query == nil || !current.usage.isExpected(now) {
-			continue
-		}
 		pattern := Pattern{interval: current.usage.interval, period: current.history.period}
+		isNew := pattern.period == 0 && g.prefetcher.expectsRepeats() && now.Sub(current.usage.requestedAt) <= g.prefetcher.commonPeriod+periodTolerance
+		if current.lastRequest.Query == nil || !current.usage.isExpected(now) && !isNew {
+			continue
+		} else if isNew {
+			pattern.period = g.prefetcher.commonPeriod
+		}
 		for _, known := range current.history.arrivals {
 			if time.Since(known.time) < pattern.period+periodTolerance {
 				pattern.arrivalTimes = append(pattern.arrivalTimes, known.time.UnixNano())
@@ -76,6 +79,10 @@ func (g *Graph) restorePattern(restored *answer, pattern *Pattern) {
 		return
 	}
 	restored.history.period = pattern.period
+	if pattern.interval > 0 { // A node that has just started would otherwise expect no new request to repeat.
+		g.prefetcher.countVote(pattern.period)
+		g.prefetcher.countRepeat()
+	}
 	for _, unixTime := range pattern.arrivalTimes[:min(len(pattern.arrivalTimes), maxArrivalCount)] {
 		age := max(time.Since(time.Unix(0, unixTime)), 0) % pattern.period
 		restored.history.arrivals = append(restored.history.arrivals, arrival{time.Now().Add(-age), restored.lastRequest.Steps.Start})

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/labelset"
 	"panedb/internal/operator/vector"
 )
 
@@ -28,7 +29,7 @@ type indexEntry struct{ row, valueIndex int32 }
 func (o *indexOperator) setInputRows(inputs []vector.Rows) { o.output.Rows = inputs[0] }
 
 func (o *indexOperator) bindRow(_ int, row int32, set []labels.Label) error {
-	value := vector.GetLabel(set, o.name)
+	value := labelset.GetLabel(set, o.name)
 	valueIndex := o.index.Insert(xxh3.HashString128(value))
 	o.output.values = padTo(o.output.values, int(valueIndex)+1, value)
 	o.output.entries = append(o.output.entries, indexEntry{row, valueIndex})

@@ -167,7 +167,10 @@ func (placement) LocateTiles(compiler.Summary) summary.TileLocation { return sum
 func (p placement) ShareMemory(int64) (int64, float64) { return p.limit, p.coresPerByte }
 
 func (f *fleet) newEngine(limit int64, coresPerByte float64) *query.Engine {
-	return query.NewEngine(query.Config{Tenant: tenant.Anonymous, Epochs: f, Limits: f.limits, Summaries: placement{f, limit, coresPerByte}, Now: func() time.Time { return time.UnixMilli(f.epoch.Watermark) }})
+	return query.NewEngine(query.Config{
+		Tenant: tenant.Anonymous, Epochs: f, Limits: f.limits, Summaries: placement{f, limit, coresPerByte}, Forwarder: localForwarder{},
+		Now: func() time.Time { return time.UnixMilli(f.epoch.Watermark) },
+	})
 }
 
 // newRequest returns an instant query if step is 0.

@@ -15,6 +15,7 @@ import (
 
 	"panedb/internal/changelist"
 	"panedb/internal/graph"
+	"panedb/internal/longtest"
 	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
@@ -68,6 +69,7 @@ func checkAnswer(t *testing.T, request query.Request, reference *query.Engine, e
 // TestRandomHistory compares maintained answers with the ordinary evaluator's, through
 // churn, late samples, changes of settled steps, skipped refreshes and evictions.
 func TestRandomHistory(t *testing.T) {
+	longtest.Skip(t)
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
 
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/vector"
 )
@@ -113,7 +114,7 @@ func (o *joinOperator) bindRow(input int, row int32, set []labels.Label) error {
 	if input == oneSide {
 		return o.matching.bindRow(input, row, set)
 	}
-	metadata := schema.Metadata{Name: vector.GetLabel(set, model.MetricNameLabel), Type: model.MetricType(vector.GetLabel(set, model.MetricTypeLabel)), Unit: vector.GetLabel(set, model.MetricUnitLabel)}
+	metadata := schema.Metadata{Name: labelset.GetLabel(set, model.MetricNameLabel), Type: model.MetricType(labelset.GetLabel(set, model.MetricTypeLabel)), Unit: labelset.GetLabel(set, model.MetricUnitLabel)}
 	if len(o.pairs) == 0 {
 		o.metadata = metadata
 	}

@@ -32,6 +32,8 @@ const (
 	// prefetchBenefit is the work that equals a client's wait for a read. Without it, the small
 	// answers lose their nodes, and so their prefetches.
 	prefetchBenefit = 500 * time.Microsecond
+	// prefetchedResultDivisor gives the share of the limit in which such results outrank all nodes.
+	prefetchedResultDivisor = 2
 	// An answer is dropped after idleIntervalCount intervals without a request. An
 	// interval is assumedInterval until the second request, and at most maxInterval.
 	idleIntervalCount = 3
@@ -184,6 +186,7 @@ func (g *Graph) selectAnswers(limit int64, coresPerByte float64) {
 	if g.account.GetUsedBytes() > limit {
 		limit -= limit / 16 // The next few answers then cause no sorting.
 		slices.SortFunc(parts, func(a, b answerPart) int { return cmp.Compare(a.value, b.value) })
+		parts = omitPrefetchedResults(parts, limit/prefetchedResultDivisor)
 	} else if g.account.GetUsedBytes() < limit-limit/4 {
 		g.minValue = coresPerByte
 	}
@@ -203,6 +206,21 @@ func (g *Graph) selectAnswers(limit int64, coresPerByte float64) {
 			g.metrics.evictions.Inc()
 		}
 	}
+}
+
+// omitPrefetchedResults removes from sorted parts the most valuable results that can be prefetched, up to maxBytes. Without
+// its nodes an answer leases them, which takes only CPU. Without its result it has no prefetch, and its client waits for all that work.
+func omitPrefetchedResults(parts []answerPart, maxBytes int64) []answerPart {
+	slices.Reverse(parts)
+	parts = slices.DeleteFunc(parts, func(part answerPart) bool {
+		isKept := part.isResult && part.answer.lastRequest.canPrefetch() && part.answer.countedBytes <= maxBytes
+		if isKept {
+			maxBytes -= part.answer.countedBytes
+		}
+		return isKept
+	})
+	slices.Reverse(parts)
+	return parts
 }
 
 // answerPart is the nodes of an answer, or its result.

@@ -2,6 +2,8 @@ package graph_test
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -10,7 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/compiler"
 	"panedb/internal/query/querytest"
+	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
 
@@ -82,4 +86,56 @@ func TestAdvanceKeepsTheResultOfThePublishedEpoch(t *testing.T) {
 		require.Zero(t, f.readPointCount.Load())
 		checkAnswer(t, f.newRequest(joinQuery, 80, pane), reference, engine)
 	}
+}
+
+// localForwarder makes its engine the home of every query.
+type localForwarder struct{}
+
+func (localForwarder) Forward(context.Context, []summary.Read, []byte) []byte { return nil }
+
+func TestPanelWithOneRequestMovesIfMostOthersRepeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const repeatingCount, period = 200, 15 * time.Second
+		f := newFleet(rand.New(rand.NewPCG(1, 11)), 20, 120)
+		previous, successor := f.newEngine(math.MaxInt64, 0), f.newEngine(math.MaxInt64, 0)
+		defer previous.StartPrefetching()()
+		defer successor.StartPrefetching()()
+		waitForNextPeriod := func() {
+			f.publishEpoch(1, 0, 1)
+			previous.Advance(t.Context(), f.epoch)
+			successor.Advance(t.Context(), f.epoch)
+			time.Sleep(period)
+			synctest.Wait()
+		}
+		moveDemands := func() (count int) {
+			previous.ExportDemands(func(home compiler.Summary, demand []byte) {
+				require.NoError(t, successor.ImportDemand(t.Context(), home, demand))
+				count++
+			})
+			return count
+		}
+		f.publishEpoch(100, 0, 1)
+		for round := range 4 {
+			for panel := range repeatingCount {
+				refreshPanel(t, f, previous, fmt.Sprint(joinQuery, " * ", panel+2), 80)
+			}
+			if round == 0 {
+				require.Zero(t, moveDemands())
+			}
+			waitForNextPeriod()
+		}
+		refreshPanel(t, f, previous, joinQuery, 80)
+		require.Equal(t, repeatingCount+1, moveDemands())
+		waitForNextPeriod()
+		f.readPointCount.Store(0)
+		refreshPanel(t, f, successor, joinQuery, 80)
+		require.Zero(t, f.readPointCount.Load())
+
+		// The successor has seen no request repeat, and still prefetches the second of a new panel.
+		refreshPanel(t, f, successor, joinQuery+" + 1", 80)
+		waitForNextPeriod()
+		f.readPointCount.Store(0)
+		refreshPanel(t, f, successor, joinQuery+" + 1", 80)
+		require.Zero(t, f.readPointCount.Load())
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/order"
 	"panedb/internal/operator/vector"
@@ -113,7 +114,7 @@ func dropBucketLabel(set []labels.Label) []labels.Label {
 }
 
 func (o *bucketOperator) bindRow(input int, row int32, set []labels.Label) error {
-	upperBound, err := strconv.ParseFloat(vector.GetLabel(set, model.BucketLabel), 64)
+	upperBound, err := strconv.ParseFloat(labelset.GetLabel(set, model.BucketLabel), 64)
 	if err != nil || math.IsNaN(upperBound) {
 		return errUnsupported
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/compiler"
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
-	"panedb/internal/operator/vector"
 	"panedb/internal/operator/window"
 	"panedb/internal/sliceutil"
 )
@@ -72,7 +72,7 @@ func (o *windowOperator) findChangedRows(step *stepState, inputs []*column) (*co
 type counterCheckOperator struct{ unboundOperator }
 
 func (*counterCheckOperator) bindRow(_ int, _ int32, set []labels.Label) error {
-	if !compiler.MayBeCounter(vector.GetLabel(set, model.MetricNameLabel)) {
+	if !compiler.MayBeCounter(labelset.GetLabel(set, model.MetricNameLabel)) {
 		return errUnsupported
 	}
 	return nil

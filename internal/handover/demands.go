@@ -1,13 +1,14 @@
 package handover
 
 import (
-	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"panedb/internal/compiler"
 	"panedb/internal/panics"
+	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -44,26 +45,42 @@ func (s *Service) exportDemands(isSelected func(home compiler.Summary) bool) map
 	return byPeer
 }
 
-// adoptDemands restores the tails and the state of those demands that this node owns at the topology.Stage
-// of ctx. It imports one at a time, which leaves the other cores to the clients.
+// adoptDemands restores the tails and the state of those demands that this node owns at the topology.Stage of ctx.
 func (s *Service) adoptDemands(ctx context.Context, epoch topology.Epoch, demands []demand) {
 	defer s.countSeconds("adopt", time.Now())
 	isForeign := func(d demand) bool {
 		return int(d.holderIndex) >= len(s.config.Holders) || s.config.Summaries.FindOwnerAt(d.home, topology.GetStage(ctx)) != s.config.Cluster.LocalNode()
 	}
 	demands = slices.DeleteFunc(demands, isForeign)
-	slices.SortStableFunc(demands, func(a, b demand) int { return cmp.Compare(a.holderIndex, b.holderIndex) })
 	homes := make([]compiler.Summary, len(demands))
 	for i, d := range demands {
 		homes[i] = d.home
 	}
 	s.config.Summaries.RestoreTails(ctx, epoch, homes)
+	for index, holder := range s.config.Holders {
+		groups := groupByFamily(demands, index)
+		syncutil.RunParallel(len(groups), s.config.Summaries.CountHandoverCores(), func(i int) {
+			for _, d := range groups[i] {
+				if ctx.Err() != nil || isForeign(d) {
+					continue
+				}
+				if err := panics.Catch(func() error { return holder.ImportDemand(ctx, d.home, d.data) }); err != nil {
+					s.config.Logger.Debug("Importing a demand failed", "summary", d.home, "err", err)
+				}
+			}
+		})
+	}
+}
+
+// groupByFamily returns the demands of one holder, the largest group first. Those of one group
+// share most of their work, so concurrent imports of them would only wait for each other.
+func groupByFamily(demands []demand, holderIndex int) [][]demand {
+	groups := map[compiler.Fingerprint][]demand{}
 	for _, d := range demands {
-		if ctx.Err() != nil || isForeign(d) {
-			continue
-		}
-		if err := panics.Catch(func() error { return s.config.Holders[d.holderIndex].ImportDemand(ctx, d.home, d.data) }); err != nil {
-			s.config.Logger.Debug("Importing a demand failed", "summary", d.home, "err", err)
+		if int(d.holderIndex) == holderIndex {
+			family := d.home.Family()
+			groups[family] = append(groups[family], d)
 		}
 	}
+	return slices.SortedFunc(maps.Values(groups), func(a, b []demand) int { return len(b) - len(a) })
 }

@@ -41,7 +41,7 @@ func (s *Service) runSaveLoop(ctx context.Context) {
 func (s *Service) SaveState(ctx context.Context) {
 	defer s.countSeconds("save", time.Now())
 	s.saveDemands()
-	s.saveResults(ctx, s.isOwnedHere)
+	s.saveResults(ctx, 1, s.isOwnedHere)
 }
 
 func (s *Service) isOwnedHere(home compiler.Summary) bool {
@@ -49,10 +49,10 @@ func (s *Service) isOwnedHere(home compiler.Summary) bool {
 }
 
 // saveResults saves the answers together with the selected tails, so that no step lies between them. It returns the newest epoch of the tails.
-func (s *Service) saveResults(ctx context.Context, isSelected func(compiler.Summary) bool) (epochNumber uint64) {
+func (s *Service) saveResults(ctx context.Context, coreCount int, isSelected func(compiler.Summary) bool) (epochNumber uint64) {
 	defer s.config.Summaries.GetTileStore().Flush(ctx)
 	s.config.SaveAnswers()
-	return s.config.Summaries.SaveTails(ctx, isSelected)
+	return s.config.Summaries.SaveTails(ctx, coreCount, isSelected)
 }
 
 func (s *Service) saveDemands() {

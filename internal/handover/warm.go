@@ -26,8 +26,12 @@ const (
 	adoptMethod = "copy.adopt"
 )
 
-// dropDelay lets all nodes route by the new map before the previous owner frees its state.
-const dropDelay = 3 * time.Second
+const (
+	// dropDelay lets all nodes route by the new map before the previous owner frees its state.
+	dropDelay = 3 * time.Second
+	// After an adoption of over minResendTime, a second one adds the panels that have been opened meanwhile, and refreshes the others.
+	minResendTime = time.Second
+)
 
 func (s *Service) newVersionedRequest() *wire.Encoder {
 	request := newRequestEncoder()
@@ -83,18 +87,28 @@ func (s *Service) warmSuccessors(ctx context.Context) {
 	isLeaving := func(home compiler.Summary) bool {
 		return s.isOwnedElsewhere(home, topology.TargetStage) && !s.isOwnedElsewhere(home, topology.CurrentStage)
 	}
-	bySuccessor := s.exportDemands(isLeaving)
-	if len(bySuccessor) == 0 {
+	if len(s.exportDemands(isLeaving)) == 0 {
 		return
 	}
-	epochNumber, successors := s.saveResults(ctx, isLeaving), slices.Collect(maps.Keys(bySuccessor))
+	epochNumber := s.saveResults(ctx, summaries.CountHandoverCores(), isLeaving)
+	start := time.Now()
+	s.sendDemands(ctx, epochNumber, s.exportDemands(isLeaving))
+	if time.Since(start) > minResendTime {
+		summaries.GetTileStore().Flush(ctx)
+		s.sendDemands(ctx, epochNumber, s.exportDemands(isLeaving))
+	}
+	s.preparedAt.Store(time.Now().UnixNano())
+}
+
+// sendDemands returns once the successors maintain demands, whose tails are from epochs through epochNumber.
+func (s *Service) sendDemands(ctx context.Context, epochNumber uint64, bySuccessor map[topology.NodeID][]demand) {
+	successors := slices.Collect(maps.Keys(bySuccessor))
 	syncutil.RunParallel(len(successors), maxConcurrentCalls, func(i int) {
 		request := s.newVersionedRequest()
 		request.Uvarint(epochNumber)
 		wire.EncodeList(request, bySuccessor[successors[i]], encodeDemand)
 		_ = s.callNode(ctx, successors[i], adoptMethod, request) // Reads compute what is missing.
 	})
-	s.preparedAt.Store(time.Now().UnixNano())
 }
 
 // isMoving reports whether the slots of any live node have a target that they have not reached.

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"panedb/internal/ingest/snappyblock"
 )
@@ -32,14 +33,26 @@ func (r *request) allowEviction(bodySize int) {
 	r.isEvictable = r.isRestorable && !r.batch.HasSenders && len(r.batch.Buffer) == bodySize && bodySize <= maxSegmentBytes && len(r.batch.Metadata) == 0
 }
 
-// keyDemandRequests is for how many requests after one that needed its keys no buffer is evicted.
-// Under churn most requests need some, and would be decompressed twice.
-const keyDemandRequests = 4
+// Under churn most requests need some keys, and would be decompressed twice. So each one that does lets
+// keptPerDemand later ones keep their buffers, up to maxKeptCount. The requests of a round ask together.
+const keptPerDemand, maxKeptCount = 4, 1024
+
+// keyDemand counts the next requests that keep their buffers. The zero value is ready for use.
+type keyDemand struct{ keptCount atomic.Int64 }
+
+func (d *keyDemand) recordDemand() {
+	if d.keptCount.Load() < maxKeptCount {
+		d.keptCount.Add(keptPerDemand)
+	}
+}
+
+// admitBuffer reports whether a request keeps its buffer.
+func (d *keyDemand) admitBuffer() bool { return d.keptCount.Load() > 0 && d.keptCount.Add(-1) >= 0 }
 
 // evictBuffer releases the buffer before the request waits, unless a key refers to it or
 // is likely to. Its memory stays reserved.
 func (r *request) evictBuffer() {
-	if r.isEvictable && r.service.keyDemand.Add(-1) < 0 {
+	if r.isEvictable && !r.service.keyDemand.admitBuffer() {
 		r.evictedBytes = len(r.batch.Buffer)
 		r.releaseBuffer()
 	}
@@ -49,7 +62,7 @@ func (r *request) evictBuffer() {
 // body has been decompressed once, so that cannot fail.
 func (r *request) restoreBuffer() {
 	if r.isEvictable || r.pooledBuffer == nil {
-		r.service.keyDemand.Store(keyDemandRequests)
+		r.service.keyDemand.recordDemand()
 	}
 	if r.isEvictable = false; r.pooledBuffer != nil {
 		return

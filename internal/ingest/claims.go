@@ -81,16 +81,71 @@ func (q *seriesQuota) listExceededClaims(claims []*claim, groups []partition.Ser
 }
 
 // verifyClaims returns those of claims that would exceed a limit on this node or of their tenant, and the usage of their followers.
-func (s *Service) verifyClaims(ctx context.Context, cluster *topology.Map, claims []*claim) (exceeded []*claim, usage followerUsage) {
-	ctx, cancel := context.WithTimeout(ctx, countSeriesTimeout)
-	defer cancel()
-	var claimed partition.SeriesCounts
+func (s *Service) verifyClaims(cluster *topology.Map, claims []*claim) (exceeded []*claim, usage followerUsage) {
+	survey := s.joinSurvey(claims)
+	<-survey.done
+	groups, counts := survey.groups, survey.counts
+	usage = sumFollowerUsage(cluster, listFollowers(cluster, claims, survey.localCounts), groups, claims, counts)
+	exceeded = s.seriesQuota.listExceededClaims(claims, groups, survey.localCounts)
 	for _, pending := range claims {
-		claimed.Merge(pending.counts, 1)
+		if pending.tenant.maxCount > 0 && pending.tenant.isExceeded(groups, counts) {
+			exceeded = append(exceeded, pending)
+		}
 	}
-	groups, hasTenantLimit := slices.Collect(maps.Keys(claimed.ByGroup)), false
-	for _, pending := range claims {
-		if pending.tenant.maxCount > 0 {
+	return exceeded, usage
+}
+
+// seriesSurvey is one reading of the peers' counts, which starts after all of its claims were recorded.
+type seriesSurvey struct {
+	claims []*claim
+	// The results are set before done is closed. localCounts is the part of counts for the local replicas.
+	done                chan struct{}
+	groups              []partition.SeriesGroup
+	counts, localCounts claimedCounts
+}
+
+// surveyQueue runs one seriesSurvey at a time, so the calls of a busy node do not grow with its messages.
+type surveyQueue struct {
+	mutex     sync.Mutex
+	next      *seriesSurvey // nil if no claim waits
+	isRunning bool
+}
+
+// joinSurvey adds claims to the next survey.
+func (s *Service) joinSurvey(claims []*claim) *seriesSurvey {
+	q := &s.surveys
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.next == nil {
+		q.next = &seriesSurvey{done: make(chan struct{})}
+	}
+	q.next.claims = append(q.next.claims, claims...)
+	if !q.isRunning {
+		q.isRunning = true
+		go func() {
+			for survey := q.takeNext(); survey != nil; survey = q.takeNext() {
+				s.runSurvey(survey)
+			}
+		}()
+	}
+	return q.next
+}
+
+func (q *surveyQueue) takeNext() (survey *seriesSurvey) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	survey, q.next, q.isRunning = q.next, nil, q.next != nil
+	return survey
+}
+
+func (s *Service) runSurvey(survey *seriesSurvey) {
+	defer close(survey.done)
+	ctx, cancel := context.WithTimeout(context.Background(), countSeriesTimeout)
+	defer cancel()
+	var groups []partition.SeriesGroup
+	cluster, hasTenantLimit := s.config.View.Map(), false
+	for _, pending := range survey.claims {
+		if groups = slices.AppendSeq(groups, maps.Keys(pending.counts.ByGroup)); pending.tenant.maxCount > 0 {
 			groups, hasTenantLimit = append(groups, pending.tenant.group), true
 		}
 	}
@@ -102,8 +157,9 @@ func (s *Service) verifyClaims(ctx context.Context, cluster *topology.Map, claim
 		request.Uint64(uint64(group))
 	}
 	counts := s.seriesQuota.countClaimedSeries(groups)
-	localIDs, followers := slices.Collect(maps.Keys(counts)), listFollowers(cluster, claims, counts)
-	peers := slices.Clone(followers)
+	// The copy shares its rows with counts, and so gets the peers' counts of those partitions.
+	survey.groups, survey.counts, survey.localCounts = groups, counts, maps.Clone(counts)
+	peers := listFollowers(cluster, survey.claims, counts)
 	for id := range topology.PartitionID(len(cluster.Partitions)) {
 		if counts[id] == nil && !hasTenantLimit {
 			continue
@@ -124,18 +180,6 @@ func (s *Service) verifyClaims(ctx context.Context, cluster *topology.Map, claim
 			counts.mergeResponse(response, len(groups)+1, len(cluster.Partitions))
 		}
 	}
-	usage = sumFollowerUsage(cluster, followers, groups, claims, counts)
-	localCounts := claimedCounts{}
-	for _, id := range localIDs {
-		localCounts[id] = counts[id]
-	}
-	exceeded = s.seriesQuota.listExceededClaims(claims, groups, localCounts)
-	for _, pending := range claims {
-		if pending.tenant.maxCount > 0 && pending.tenant.isExceeded(groups, counts) {
-			exceeded = append(exceeded, pending)
-		}
-	}
-	return exceeded, usage
 }
 
 // mergeResponse raises the counts to those of a peer.

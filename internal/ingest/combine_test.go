@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
@@ -107,6 +108,7 @@ func describeReply(reply *httptest.ResponseRecorder) string {
 }
 
 func TestCombinedRequestsGetTheRepliesOfOneRequestAtATime(t *testing.T) {
+	longtest.Skip(t)
 	for seed := range uint64(4) {
 		hasFaults := seed%2 == 1
 		t.Run(fmt.Sprintf("seed_%d_faults_%t", seed, hasFaults), func(t *testing.T) {

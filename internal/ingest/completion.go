@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -73,6 +74,13 @@ func (c *completionSet) waitUntilComplete(canceled <-chan struct{}, timeout <-ch
 		}
 	}
 	return c.isComplete
+}
+
+// hasCompletions reports whether takeCompletions would pass any.
+func (c *completionSet) hasCompletions() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(c.completions, func(outcome completion) bool { return outcome.isDone })
 }
 
 // takeCompletions passes the completions since its last call to visit.

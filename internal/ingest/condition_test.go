@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/partition"
 	"panedb/internal/replica"
 	"panedb/internal/topology"
@@ -48,6 +49,7 @@ func (c *testCluster) recordPeerRequests() (listRequests func() []peerRequest) {
 
 // Any earlier peer request can arrive again at any time, also after a change of leaders.
 func TestDelayedCopiesOfPeerRequestsChangeNothing(t *testing.T) {
+	longtest.Skip(t)
 	const hostCount, partitionCount = 6, 2
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {

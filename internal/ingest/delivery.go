@@ -13,7 +13,12 @@ import (
 )
 
 // deliveryCheckInterval is how often an unanswered delivery checks for new leaders and for requests that have ended.
-const deliveryCheckInterval = 100 * time.Millisecond
+// An overloaded node has thousands, so the interval grows to 1/checkAgeDivisor of the delivery's age, up to maxDeliveryCheckInterval.
+const (
+	deliveryCheckInterval    = 100 * time.Millisecond
+	maxDeliveryCheckInterval = 500 * time.Millisecond
+	checkAgeDivisor          = 8
+)
 
 // delivery takes the shares that a round has for one node through one session with that node.
 type delivery struct {
@@ -21,6 +26,7 @@ type delivery struct {
 	target  topology.NodeID
 	// isDelayed is set if the shares have waited for the end of a round.
 	isDelayed bool
+	startedAt time.Time
 	ctx       context.Context
 	cancel    context.CancelFunc
 	header    messageHeader // of the next message
@@ -59,7 +65,7 @@ func (p *sharePool) acquireShare() *share {
 
 // runDelivery gives a reply to each of members, which have one target and the order of sortShares.
 func (s *Service) runDelivery(members []*share, isDelayed bool) {
-	d := &delivery{service: s, target: members[0].route.target, isDelayed: isDelayed, deliveryBuffers: deliveryBuffersPool.Get().(*deliveryBuffers)}
+	d := &delivery{service: s, target: members[0].route.target, isDelayed: isDelayed, startedAt: time.Now(), deliveryBuffers: deliveryBuffersPool.Get().(*deliveryBuffers)}
 	if members[0].request.usesRounds() {
 		d.header.kind = messageStep
 	}
@@ -188,7 +194,7 @@ func (d *delivery) releaseMembers() {
 		}
 	}
 	if isAwaited {
-		d.timer.Reset(deliveryCheckInterval)
+		d.timer.Reset(min(max(time.Since(d.startedAt)/checkAgeDivisor, deliveryCheckInterval), maxDeliveryCheckInterval))
 	} else {
 		d.cancel()
 	}

@@ -73,7 +73,7 @@ func TestDeltasOfOneMillisecondCountOnceInAnyBatch(t *testing.T) {
 	require.Len(t, cluster.readSamples(), len(points))
 }
 
-// The registry of release 7a90b46 held 16,384 deltas without a start for one job.
+// The registry of release 0.4.0 held 16,384 deltas without a start for one job.
 func TestResentDeltaCountsOnceAfterManyOthersHaveExpired(t *testing.T) {
 	cluster, stream := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}), otlptest.Stream{Name: "m", Kind: otlptest.DeltaSum}
 	others := make([]otlptest.Point, 1<<14)

@@ -2,14 +2,46 @@ package ingest
 
 import (
 	"slices"
+	"sync"
+	"time"
 
 	"panedb/internal/partition"
 	"panedb/internal/replica"
+	"panedb/internal/topology"
 )
 
 // Series IDs are equal on all replicas. A node that follows the partition of a share therefore
 // encodes the command itself, which is under a third of the size of the samples with their hashes.
 // If a series is new, the node sends hashes, with the keys that the leader would ask for.
+
+// roomReportLifetime is how long a leader's report of room is valid if no later response replaces it.
+const roomReportLifetime = 30 * time.Second
+
+// leaderRoomTable holds the leaders that have reported seriesQuota.isFarFromLimits. A leader does not examine the
+// series of a follower's command, and its limits and partitions can differ from the follower's. The zero value is empty.
+type leaderRoomTable struct {
+	mutex      sync.Mutex
+	reportedAt map[topology.NodeID]time.Time
+}
+
+func (t *leaderRoomTable) recordReport(leader topology.NodeID, hasRoom bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !hasRoom {
+		delete(t.reportedAt, leader)
+		return
+	}
+	if t.reportedAt == nil {
+		t.reportedAt = map[topology.NodeID]time.Time{}
+	}
+	t.reportedAt[leader] = time.Now()
+}
+
+func (t *leaderRoomTable) hasRoom(leader topology.NodeID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return time.Since(t.reportedAt[leader]) < roomReportLifetime
+}
 
 // checkFollowerTerm refuses series IDs from another Raft term: a forced recovery, which starts
 // a new term, can give the IDs of lost series to others.
@@ -35,7 +67,7 @@ func (d *delivery) resolveOnFollower(share *share) (mustBeSent bool) {
 		return true
 	}
 	defer d.service.releaseEncoder(encoder)
-	if _, isResolved := resolveSamples(encoder, local, share); !isResolved {
+	if _, isResolved := d.service.resolveSamples(encoder, local, share, !d.service.leaderRoom.hasRoom(d.target)); !isResolved {
 		return share.reply.kind != replyNewSeries // If the local replica has failed, the leader resolves the share.
 	}
 	start := len(d.commands)

@@ -39,7 +39,7 @@ func (s *Service) proposeShares(ctx context.Context, shares []*share, flushDelay
 	if encoder := s.acquireEncoder(ctx); encoder != nil {
 		unverified := started.enqueueShares(encoder)
 		if started.scheduleFlush(flushDelay); len(unverified) > 0 {
-			started.enqueueVerified(ctx, unverified)
+			started.enqueueVerified(unverified)
 			started.scheduleFlush(flushDelay)
 		}
 		failBlockedShares(shares, s.config.View.LocalNode())
@@ -118,7 +118,7 @@ func (p *proposal) enqueueShares(encoder *partition.WriteEncoder) (unverified ma
 }
 
 // enqueueVerified enqueues those of commands whose claims are within the limits, and defers or refuses the others.
-func (p *proposal) enqueueVerified(ctx context.Context, commands map[int][]byte) {
+func (p *proposal) enqueueVerified(commands map[int][]byte) {
 	if len(commands) == 0 {
 		return
 	}
@@ -127,7 +127,7 @@ func (p *proposal) enqueueVerified(ctx context.Context, commands map[int][]byte)
 		claims = append(claims, p.shares[index].claim)
 	}
 	quota, cluster := p.service.seriesQuota, p.service.config.View.Map()
-	exceeded, usage := p.service.verifyClaims(ctx, cluster, claims)
+	exceeded, usage := p.service.verifyClaims(cluster, claims)
 	for index, command := range commands {
 		share := p.shares[index]
 		if slices.Contains(exceeded, share.claim) {
@@ -189,7 +189,7 @@ func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) 
 		}
 		return command
 	}
-	resolved, isResolved := resolveSamples(encoder, local, share)
+	resolved, isResolved := s.resolveSamples(encoder, local, share, false)
 	switch {
 	case !isResolved:
 		return nil
@@ -209,18 +209,23 @@ type resolution struct {
 }
 
 // resolveSamples prepares encoder for the samples of a share, or else sets its reply.
-func resolveSamples(encoder *partition.WriteEncoder, local *partition.Replica, share *share) (resolved resolution, isResolved bool) {
+// mustFindReturning is set if the leader is another node, which may be near a limit on series.
+func (s *Service) resolveSamples(encoder *partition.WriteEncoder, local *partition.Replica, share *share, mustFindReturning bool) (resolved resolution, isResolved bool) {
 	// It only reads the replica, and may run on a goroutine that no HTTP server guards.
-	if err := panics.CatchCall(func() { resolved, isResolved = resolveSeries(encoder, local, share) }); err != nil {
+	if err := panics.CatchCall(func() { resolved, isResolved = s.resolveSeries(encoder, local, share, mustFindReturning) }); err != nil {
 		share.reply = shareReply{err: ErrUnavailable.Errorf("resolve the series of partition %d: %v", share.partition, err)}
 	}
 	return resolved, isResolved
 }
 
-func resolveSeries(encoder *partition.WriteEncoder, local *partition.Replica, share *share) (resolved resolution, isResolved bool) {
+func (s *Service) resolveSeries(encoder *partition.WriteEncoder, local *partition.Replica, share *share, mustFindReturning bool) (resolved resolution, isResolved bool) {
 	samples := &share.samples
 	resolved.newSeriesIndexes = encoder.FindNewSeries(local, samples)
-	returning := encoder.FindReturningSeries(local, samples)
+	var returning partition.ReturningSeries
+	// The search reads the last samples of each inactive series: those of the whole fleet after its outage.
+	if mustFindReturning || !s.seriesQuota.isFarFromLimits(len(samples.Values)) {
+		returning = encoder.FindReturningSeries(local, samples)
+	}
 	keyedIndexes := slices.Concat(returning.Indexes, resolved.newSeriesIndexes)
 	if slices.ContainsFunc(keyedIndexes, func(index int) bool { return len(samples.Keys) == 0 || len(samples.Keys[index]) == 0 }) {
 		slices.Sort(keyedIndexes)

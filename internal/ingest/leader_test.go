@@ -10,7 +10,7 @@ import (
 
 func TestPanicWhileResolvingSeriesFailsTheShare(t *testing.T) {
 	var failed share
-	_, isResolved := resolveSamples(new(partition.WriteEncoder), nil, &failed)
+	_, isResolved := new(Service).resolveSamples(new(partition.WriteEncoder), nil, &failed, false)
 	require.False(t, isResolved)
 	require.ErrorIs(t, failed.reply.err, ErrUnavailable)
 }

@@ -14,8 +14,6 @@ const (
 	FlagMaxDecompressedBytes = "--max-write-decompressed-size"
 	FlagMaxInFlightBytes     = "--write-memory"
 	FlagMaxLabels            = batch.FlagMaxLabels
-	FlagMaxLabelNameBytes    = batch.FlagMaxLabelNameBytes
-	FlagMaxLabelValueBytes   = batch.FlagMaxLabelValueBytes
 	FlagMaxActiveSeries      = "--max-active-series"
 	FlagMaxSeriesPerValue    = "--max-series-per-label-value"
 	FlagTimeout              = "--write-timeout"

@@ -12,6 +12,7 @@ import (
 	"panedb/internal/ingest/batch/batchtest"
 	"panedb/internal/ingest/otlp"
 	"panedb/internal/ingest/otlp/otlptest"
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 )
 
@@ -119,6 +120,7 @@ func checkSavedPoints(t *testing.T, samples []Sample, points []*trackedPoint) (i
 
 // The points are shuffled, batched at random, sent twice to random nodes, and sent again after a restore.
 func TestEachOTLPPointIsSavedOnceWithItsOwnLabelsOrRefused(t *testing.T) {
+	longtest.Skip(t)
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

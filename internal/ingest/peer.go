@@ -19,9 +19,10 @@ import (
 //	message      = kind:byte [delayedCount] ticket count share* [condition*]
 //	condition    = isSet:byte deletionCount                   one for each share, unless none is set
 //	share        = partition (length command followerTerm | 0 samples metadata)
-//	response     = version:byte (length ticket reply*)* [clock]   one reply for each share of the session, those
+//	response     = version:byte (length ticket reply*)* [state]   one reply for each share of the session, those
 //	                                                          of the newest message first
-//	clock        = nanoseconds:8                              the leader's pacing.Clock, after a messageStep
+//	state        = nanoseconds:8 [hasRoom:byte]               after a messageStep: the leader's pacing.Clock, and from
+//	                                                          topology.ClusterVersion6 on its isFarFromLimits
 const (
 	writeMethod = "ingest.write"
 	peerVersion = 3
@@ -100,9 +101,11 @@ func (s *Service) decodeResponse(peer topology.NodeID, response *wire.Decoder, s
 			s.roundClock.ObserveReading(peer, reading, time.Now())
 		}
 	}
+	hasRoom := len(response.Rest()) > 0 && response.Bool()
 	if err := response.Finish(); err != nil {
 		return 0, err
 	}
+	s.leaderRoom.recordReport(peer, hasRoom)
 	ticket = decoder.Uvarint()
 	for _, share := range shares {
 		share.reply = decodeReply(decoder, share.getIndexLimit())
@@ -197,6 +200,9 @@ func (s *Service) handlePeerWrite(ctx context.Context, request []byte) ([]byte, 
 	}
 	if hasClock {
 		response.Uint64(uint64(s.roundClock.Read(time.Now())))
+		if cluster := s.config.View.Map(); cluster != nil && cluster.ClusterVersion >= topology.ClusterVersion6 {
+			response.Bool(s.seriesQuota.isFarFromLimits(0))
+		}
 	}
 	return response.Bytes, decoder.Finish()
 }
@@ -224,7 +230,7 @@ func (s *Service) receiveMessage(ctx context.Context, message []byte) (*peerSess
 // getForwardedFlushDelay returns how long the commands of a peer's message wait for others.
 func (s *Service) getForwardedFlushDelay(header messageHeader) time.Duration {
 	if header.delayedCount > 0 || header.ticket != 0 {
-		s.pacer.CountArrivals(s.roundClock.Read(time.Now()), header.delayedCount)
+		s.pacer.CountArrivals(s.roundClock.Read(time.Now()), header.delayedCount, s.countNodes())
 		return pacing.GatherTime
 	}
 	if delay := s.admitArrival(); delay > 0 {
@@ -235,7 +241,7 @@ func (s *Service) getForwardedFlushDelay(header messageHeader) time.Duration {
 
 // getLocalFlushDelay is getForwardedFlushDelay for a delivery of this node.
 func (s *Service) getLocalFlushDelay(isDelayed bool) time.Duration {
-	if isDelayed && len(s.config.View.Map().Nodes) > 1 {
+	if isDelayed && s.countNodes() > 1 {
 		return pacing.GatherTime
 	}
 	return 0

@@ -24,13 +24,18 @@ type producerQuota struct {
 	resetAt     time.Time
 }
 
+// hasRoomForProducers reports whether count more producers fit outside the reserve.
+func (q *seriesQuota) hasRoomForProducers(count int) bool {
+	return q.producers.maxCount-q.partitions.CountProducers()-count >= q.producers.maxCount/reserveDivisor
+}
+
 // admitProducers refuses those of the samples at indexes whose producers are new, and have no room.
 func (q *seriesQuota) admitProducers(local *partition.Replica, samples *partition.Samples, indexes []int) (refusal admission) {
-	p := &q.producers
-	freeCount, reserveCount := p.maxCount-q.partitions.CountProducers(), p.maxCount/reserveDivisor
-	if samples.Flags&store.BypassLateness != 0 || freeCount-len(indexes) >= reserveCount {
+	if samples.Flags&store.BypassLateness != 0 || q.hasRoomForProducers(len(indexes)) {
 		return refusal
 	}
+	p := &q.producers
+	freeCount, reserveCount := p.maxCount-q.partitions.CountProducers(), p.maxCount/reserveDivisor
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if now := time.Now(); now.Sub(p.resetAt) > producerLifetime {

@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"panedb/internal/partition"
 	"panedb/internal/serieskey"
@@ -19,6 +20,9 @@ const (
 	minInFlightDivisor = 1000
 	// A group that grows leaves the other groups 1/reserveDivisor of the capacity that was free before.
 	reserveDivisor = 20
+	// From uncheckedFreeCount free series on, those that return are not examined. They count once they are applied,
+	// so it exceeds verifiedFreeCount by what a node can apply meanwhile.
+	uncheckedFreeCount = 2 * verifiedFreeCount
 )
 
 // seriesQuota enforces the limits on active series for the partitions that this node
@@ -29,7 +33,8 @@ type seriesQuota struct {
 	partitions            *partition.Set
 	producers             producerQuota
 	// tenants may be nil.
-	tenants Tenants
+	tenants      Tenants
+	tenantLimits atomic.Pointer[seriesLimitCache]
 
 	mutex    sync.Mutex
 	inFlight partition.SeriesCounts // the sum of claims
@@ -47,6 +52,13 @@ func newSeriesQuota(limits Limits, partitions *partition.Set) *seriesQuota {
 func (q *seriesQuota) countFreeSeries(usage partition.SeriesUsage) (inNode, inGroup int) {
 	freeCount := q.maxTotal - usage.Total
 	return freeCount - (freeCount+usage.GroupGrowth)/reserveDivisor, q.maxPerGroup - usage.InGroup
+}
+
+// isFarFromLimits reports whether no limit could refuse any of sampleCount samples, whatever their groups and tenants.
+func (q *seriesQuota) isFarFromLimits(sampleCount int) bool {
+	total := q.partitions.CountActiveSeries(0).Total
+	inNode, inGroup := q.countFreeSeries(partition.SeriesUsage{Total: total, InGroup: total, GroupGrowth: total})
+	return min(inNode, inGroup) >= uncheckedFreeCount && q.hasRoomForProducers(sampleCount) && !q.hasTenantLimit()
 }
 
 // getInFlightLimit returns how many new series one leader may have in flight.

@@ -1,12 +1,14 @@
 package ingest
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"net/http"
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -15,6 +17,8 @@ import (
 
 	"panedb/internal/partition"
 	"panedb/internal/serieskey"
+	"panedb/internal/tenant"
+	"panedb/internal/tenant/runtimeconfig"
 	"panedb/internal/topology"
 )
 
@@ -205,4 +209,107 @@ func TestClaimOfPausedSeriesIsVerifiedAgainstItsGroup(t *testing.T) {
 	groups := []partition.SeriesGroup{quota.getGroup(key)}
 	require.Empty(t, quota.listExceededClaims(claims, groups, claimedCounts{0: {10, 10}}))
 	require.Equal(t, claims, quota.listExceededClaims(claims, groups, claimedCounts{0: {11, 11}}))
+}
+
+func TestClaimsThatArriveDuringASurveyShareTheNextOne(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 2, partitionCount: 1})
+	service, peer := cluster.nodes[0].service, cluster.nodes[1]
+	cluster.transferLeadership(0, peer)
+	require.Eventually(t, func() bool { return service.config.View.Leader(0) == peer.id }, waitTimeout, time.Millisecond)
+	started, resumed := make(chan struct{}, 2), make(chan struct{})
+	peer.transport.Handle(countSeriesMethod, func(ctx context.Context, request []byte) ([]byte, error) {
+		started <- struct{}{}
+		<-resumed
+		return peer.service.handlePeerSeriesCount(ctx, request)
+	})
+	joinSurvey := func(group partition.SeriesGroup) *seriesSurvey {
+		added := &claim{}
+		added.counts.Add(group, 1)
+		return service.joinSurvey([]*claim{added})
+	}
+	first := joinSurvey(1)
+	<-started
+	second, third := joinSurvey(3), joinSurvey(2)
+	close(resumed)
+	<-first.done
+	<-second.done
+	<-third.done
+	require.Equal(t, []partition.SeriesGroup{1}, first.groups, "a survey must not cover a later claim")
+	require.Contains(t, second.groups, partition.SeriesGroup(3))
+	require.Equal(t, []partition.SeriesGroup{2, 3}, third.groups)
+}
+
+func TestSeriesThatReturnFarFromTheLimitsNeedNoKeysAndCountAgain(t *testing.T) {
+	runOnEachRoute(t, Limits{}, func(t *testing.T, cluster *testCluster, node *testNode) {
+		leader := cluster.nodes[cluster.nodes[0].service.config.View.Leader(0)-1]
+		requireReply(t, node.writeSeries(newJobScrape("ended", 8, 0, 1)...), http.StatusNoContent, 8, 0)
+		requireReply(t, node.writeSeries(newJobScrape("ended", 8, 1, math.Float64frombits(value.StaleNaN))...), http.StatusNoContent, 8, 0)
+		require.Zero(t, leader.partitions.CountActiveSeries(0).Total)
+		listRequests := cluster.recordPeerRequests()
+		requireReply(t, node.writeSeries(newJobScrape("ended", 8, 2, 1)...), http.StatusNoContent, 8, 0)
+		require.Equal(t, 8, leader.partitions.CountActiveSeries(0).Total)
+		for _, sent := range listRequests() {
+			require.NotContains(t, string(sent.request), "ended")
+		}
+	})
+}
+
+// configuredTenants implements only GetConfig.
+type configuredTenants struct {
+	Tenants
+	config *runtimeconfig.Config
+}
+
+func (c *configuredTenants) GetConfig() *runtimeconfig.Config { return c.config }
+
+func TestEachLimitEndsTheUncheckedReturnOfSeries(t *testing.T) {
+	partitions := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0].partitions
+	newQuota := func(limits Limits) *seriesQuota { return newSeriesQuota(limits.applyDefaults(), partitions) }
+	quota := newQuota(Limits{})
+	require.True(t, quota.isFarFromLimits(1))
+	require.False(t, quota.isFarFromLimits(quota.producers.maxCount))
+	require.False(t, newQuota(Limits{MaxActiveSeries: uncheckedFreeCount}).isFarFromLimits(1))
+	require.False(t, newQuota(Limits{MaxSeriesPerValue: uncheckedFreeCount - 1}).isFarFromLimits(1))
+	tenants := &configuredTenants{}
+	quota.tenants = tenants
+	for _, maxSeries := range []int{0, 100, 0} {
+		tenants.config = &runtimeconfig.Config{Overrides: map[tenant.ID]*runtimeconfig.Overrides{tenant.Anonymous: {}, tenant.MustParse("b"): {Limits: runtimeconfig.Limits{MaxSeries: maxSeries}}}}
+		require.Equal(t, maxSeries == 0, quota.isFarFromLimits(1))
+	}
+}
+
+// The default limits follow --memory-limit, so they can differ between nodes that hold the same partitions.
+func TestFollowerWithRoomAdmitsNoReturningSeriesOverTheLeadersLimit(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, clusterOptions{nodeCount: 3, partitionCount: 1})
+	leader, follower := cluster.waitForLeaderAndFollower()
+	leader.service.seriesQuota.maxTotal = 10
+	requireReply(t, follower.writeSeries(newJobScrape("ended", 8, 0, 1)...), http.StatusNoContent, 8, 0)
+	requireReply(t, follower.writeSeries(newJobScrape("ended", 8, 1, math.Float64frombits(value.StaleNaN))...), http.StatusNoContent, 8, 0)
+	requireReply(t, follower.writeSeries(newJobScrape("other", 7, 0, 1)...), http.StatusNoContent, 7, 0)
+	cluster.waitUntilApplied()
+	requireReply(t, follower.writeSeries(newJobScrape("ended", 8, 2, 1)...), http.StatusBadRequest, 3, 0, "too-many-series: 5 refused")
+	require.Equal(t, 10, leader.partitions.CountActiveSeries(0).Total)
+}
+
+func TestLeaderReportsItsRoomFromClusterVersion6On(t *testing.T) {
+	t.Parallel()
+	for _, version := range []topology.ClusterVersion{topology.ClusterVersion5, topology.ClusterVersion6} {
+		cluster := startCluster(t, clusterOptions{nodeCount: 3, partitionCount: 1})
+		leader, follower := cluster.waitForLeaderAndFollower()
+		cluster.layout.ClusterVersion = version
+		require.False(t, follower.service.leaderRoom.hasRoom(leader.id))
+		requireReply(t, follower.writeSeries(newJobScrape("job", 8, 0, 1)...), http.StatusNoContent, 8, 0)
+		require.Equal(t, version == topology.ClusterVersion6, follower.service.leaderRoom.hasRoom(leader.id))
+		leader.service.seriesQuota.maxTotal = 10
+		requireReply(t, follower.writeSeries(newJobScrape("job", 8, 1, 1)...), http.StatusNoContent, 8, 0)
+		require.False(t, follower.service.leaderRoom.hasRoom(leader.id))
+	}
+}
+
+// waitForLeaderAndFollower returns two replicas of partition 0, in a cluster of three nodes.
+func (c *testCluster) waitForLeaderAndFollower() (leader, follower *testNode) {
+	c.waitUntilApplied()
+	leaderID := c.nodes[0].service.config.View.Leader(0)
+	return c.nodes[leaderID-1], c.nodes[leaderID%3]
 }

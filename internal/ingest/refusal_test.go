@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 	"panedb/internal/watermark"
 	"panedb/internal/wire"
@@ -78,6 +79,7 @@ func TestChunkedWriteDoesNotEndTheRefusalOfAnother(t *testing.T) {
 
 // The reservation stands for overlapping small writes, which end only if no new ones are admitted.
 func TestRetryOfALargeWriteIsServedBesideContinuousSmallOnes(t *testing.T) {
+	longtest.Skip(t)
 	service := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1, limits: Limits{MaxInFlightBytes: 16 << 20}}).nodes[0].service
 	ctx, cancel := context.WithCancel(t.Context())
 	current, done := &reservation{memory: &service.memory}, make(chan struct{})

@@ -16,7 +16,7 @@ import (
 //	counts       = total histograms firstIndex                          conflict, too late, retry, collision, ambiguous
 //	refused      = count indexDelta*
 //	outcomes     = (delta:varint runLength)*                            equal outcomes
-//	newSeries    = 0 0 count indexDelta*                                release 7a90b46 sends two varints that nothing reads
+//	newSeries    = 0 0 count indexDelta*                                release 0.4.0 sends two varints that nothing reads
 //	overLimit    = length explanation count indexDelta*
 //	outdated     = deletionCount                                        only for a share with a condition
 //	registered   = count indexDelta*

@@ -24,6 +24,14 @@ type roundQueue struct {
 // usesRounds is false while a leader may be of a release that delays every message itself.
 func (r *request) usesRounds() bool { return r.cluster.ClusterVersion >= topology.ClusterVersion4 }
 
+// countNodes returns 0 until this node has the cluster map.
+func (s *Service) countNodes() int {
+	if cluster := s.config.View.Map(); cluster != nil {
+		return len(cluster.Nodes)
+	}
+	return 0
+}
+
 // submitShares makes one attempt for each of shares, and returns when all have their replies.
 func (r *request) submitShares(ctx context.Context, shares []*share) {
 	s := r.service

@@ -101,6 +101,8 @@ type Service struct {
 	// creation of series, which thousands of runnable readers would starve.
 	prepareSlots   chan struct{}
 	seriesQuota    *seriesQuota
+	surveys        surveyQueue
+	leaderRoom     leaderRoomTable
 	sessions       sessionTable
 	pacer          pacing.Pacer
 	roundClock     pacing.Clock
@@ -109,15 +111,14 @@ type Service struct {
 	metadataCache  metadataCache
 	zstdDecoders   zstdDecoders
 	telemetry      *telemetry
-	// keyDemand is the number of requests that will not evict their buffers, if positive.
-	keyDemand atomic.Int64
+	keyDemand      keyDemand
 	// Tests replace admitArrival, which returns the delay of a request, and callWrite, which calls writeMethod.
 	admitArrival func() time.Duration
 	callWrite    func(ctx context.Context, peer topology.NodeID, request []byte) (*wire.Decoder, error)
 	// documentLock serializes updateDocument, since all but one of concurrent replacements fail.
 	documentLock chan struct{}
 
-	// The fields below serve the OTLP points that keep the labels of release 7a90b46.
+	// The fields below serve the OTLP points that keep the labels of release 0.4.0.
 	minLabelSwitchTime atomic.Int64
 	deltaMarkers       *lru.Cache[uint64, cachedDeltaMarker]
 	registrations      *lru.Cache[registrationCacheKey, cachedRegistration]
@@ -140,7 +141,7 @@ func New(config Config) *Service {
 	s := &Service{config: config, zstdDecoders: newZstdDecoders(config.Limits), documentLock: make(chan struct{}, 1)}
 	s.deltaMarkers, _ = lru.New[uint64, cachedDeltaMarker](maxCachedDeltaMarkers) // The size is valid.
 	s.registrations, _ = lru.New[registrationCacheKey, cachedRegistration](maxCachedRegistrations)
-	s.admitArrival = func() time.Duration { return s.pacer.AdmitArrival(s.roundClock.Read(time.Now())) }
+	s.admitArrival = func() time.Duration { return s.pacer.AdmitArrival(s.roundClock.Read(time.Now()), s.countNodes()) }
 	s.callWrite = func(ctx context.Context, peer topology.NodeID, request []byte) (*wire.Decoder, error) {
 		return s.callPeer(ctx, peer, writeMethod, request)
 	}

@@ -22,20 +22,30 @@ func (s *session) addProposal(added *proposal) { s.proposals = slices.Insert(s.p
 
 // wait returns when the last message, of the given kind, must be answered.
 func (s *session) wait(ctx context.Context, kind messageKind) {
-	var timeout <-chan time.Time
-	if kind != messageLegacyLast {
-		if s.proposals[0].needsKeys {
-			return
-		}
-		timer := time.NewTimer(stepTimeout - time.Since(s.proposals[0].startedAt))
-		defer timer.Stop()
-		timeout = timer.C
+	last := s.proposals[0]
+	if kind == messageLegacyLast {
+		s.waitUntilComplete(ctx, nil)
+		return
+	} else if last.needsKeys {
+		return
 	}
-	for _, started := range s.proposals {
-		if !started.completions.waitUntilComplete(ctx.Done(), timeout) {
-			return
-		}
+	timer := time.NewTimer(stepTimeout - time.Since(last.startedAt))
+	defer timer.Stop()
+	// A message without shares holds no memory, and is answered only with news. Otherwise the deliveries
+	// of an overloaded cluster would spend its CPU on polls (journal/wide-clusters.md).
+	for !s.waitUntilComplete(ctx, timer.C) && len(last.shares) == 0 && ctx.Err() == nil && !s.hasCompletions() {
+		timer.Reset(stepTimeout)
 	}
+}
+
+// waitUntilComplete reports whether all commands have completed before ctx ends or timeout expires.
+func (s *session) waitUntilComplete(ctx context.Context, timeout <-chan time.Time) bool {
+	return !slices.ContainsFunc(s.proposals, func(started *proposal) bool { return !started.completions.waitUntilComplete(ctx.Done(), timeout) })
+}
+
+// hasCompletions reports whether a command has completed since the last collectReplies.
+func (s *session) hasCompletions() bool {
+	return slices.ContainsFunc(s.proposals, func(started *proposal) bool { return started.completions.hasCompletions() })
 }
 
 // collectReplies updates the replies of the shares, and reports whether any is in flight.

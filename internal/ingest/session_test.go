@@ -3,6 +3,7 @@ package ingest
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,4 +51,17 @@ func TestLegacyMessageGetsNoOutcomesOfSingleSamples(t *testing.T) {
 		require.Equal(t, 1, conflicting.reply.result.Conflict.Total)
 		require.Len(t, conflicting.reply.result.Outcomes, expectedCount)
 	}
+}
+
+func TestPollOfAStalledShareIsAnsweredOnlyWithItsOutcome(t *testing.T) {
+	cluster := startFollowedPartition(t, newSeries(0, 1, "__name__", "a"))
+	leader, follower := cluster.nodes[0], cluster.nodes[1]
+	stalled := []*share{follower.resolveSeries(t, leader, newSeries(1, 2, "__name__", "a"))}
+	leader.dropsCommands.Store(true)
+	ticket := follower.sendMessage(t, leader, messageHeader{kind: messageStep}, stalled, nil)
+	require.Equal(t, replyInFlight, stalled[0].reply.kind)
+
+	time.AfterFunc(4*stepTimeout, func() { (*leader.lastDroppedCallback.Load())(nil, nil) })
+	require.Zero(t, follower.sendMessage(t, leader, messageHeader{kind: messageStep, ticket: ticket}, nil, stalled))
+	require.Equal(t, replyApplied, stalled[0].reply.kind)
 }

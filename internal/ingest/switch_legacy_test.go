@@ -14,10 +14,11 @@ import (
 
 	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/otlp/otlptest"
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 )
 
-// startMixedCluster returns a cluster in which some node still runs release 7a90b46.
+// startMixedCluster returns a cluster in which some node still runs release 0.4.0.
 func startMixedCluster(t testing.TB, options clusterOptions) *testCluster {
 	options.isAtVersion2 = true
 	return startCluster(t, options)
@@ -47,6 +48,7 @@ func sumLiveSeries(samples []Sample, name string, timestamp int64) (sum float64)
 }
 
 func TestNoPointCountsTwiceAcrossTheLabelSwitch(t *testing.T) {
+	longtest.Skip(t)
 	const interval, switchOffset = 30_000, 100_000
 	pod := otlptest.Attributes{"service.name": "team/shop", "service.instance.id": "a", "k8s.pod.name": "a"}
 	streams := []otlptest.Stream{

@@ -10,6 +10,7 @@ import (
 	"panedb/internal/ingest/otlp"
 	"panedb/internal/partition"
 	"panedb/internal/tenant"
+	"panedb/internal/tenant/runtimeconfig"
 )
 
 // ErrRateLimited reports a tenant over its ingestion_rate. It is no fault of the cluster, so nothing waits for the retry.
@@ -107,6 +108,27 @@ func (q *seriesQuota) findTenantQuota(key []byte) tenantQuota {
 		return tenantQuota{id, maxCount, partition.GetTenantGroup(id)}
 	}
 	return tenantQuota{}
+}
+
+// seriesLimitCache holds whether any tenant of config has a max_global_series_per_user.
+type seriesLimitCache struct {
+	config   *runtimeconfig.Config
+	hasLimit bool
+}
+
+func (q *seriesQuota) hasTenantLimit() bool {
+	if q.tenants == nil {
+		return false
+	}
+	config, cached := q.tenants.GetConfig(), q.tenantLimits.Load()
+	if cached == nil || cached.config != config {
+		cached = &seriesLimitCache{config: config}
+		for _, overrides := range config.Overrides {
+			cached.hasLimit = cached.hasLimit || overrides.MaxSeries > 0
+		}
+		q.tenantLimits.Store(cached)
+	}
+	return cached.hasLimit
 }
 
 // countFreeInTenant returns how many series the tenant can add, as far as this node knows without a verification.

@@ -15,7 +15,7 @@ func AppendPlainLabels(buffer []byte, set []labels.Label) []byte {
 	return buffer
 }
 
-// appendText is the inverse of locateText.
+// appendText is the inverse of LocateText.
 func appendText(buffer []byte, text string) []byte {
 	size := len(text)
 	if size < 255 {
@@ -25,4 +25,14 @@ func appendText(buffer []byte, text string) []byte {
 		panic(fmt.Sprintf("a label name or value of %d bytes exceeds the limit of the plain form", size))
 	}
 	return append(append(buffer, 255, byte(size), byte(size>>8), byte(size>>16)), text...)
+}
+
+// GetLabel returns the value of a label, or "".
+func GetLabel(set []labels.Label, name string) string {
+	for _, label := range set {
+		if label.Name == name {
+			return label.Value
+		}
+	}
+	return ""
 }

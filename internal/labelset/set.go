@@ -43,8 +43,8 @@ func FromBytes(plain []byte) Set { return Set{record: wire.BorrowString(plain)} 
 
 func convertToLabels(plain string) labels.Labels { return *(*labels.Labels)(unsafe.Pointer(&plain)) }
 
-// locateText returns the bounds of the name or value whose size is at offset.
-func locateText(data string, offset int) (start, end int) {
+// LocateText returns the bounds of the name or value whose size is at offset.
+func LocateText(data string, offset int) (start, end int) {
 	if size := int(data[offset]); size < 255 || offset+4 > len(data) {
 		return offset + 1, offset + 1 + size
 	}
@@ -53,14 +53,14 @@ func locateText(data string, offset int) (start, end int) {
 
 // getFirstPair returns the pair that data begins with.
 func getFirstPair(data string) string {
-	_, nameEnd := locateText(data, 0)
-	_, valueEnd := locateText(data, nameEnd)
+	_, nameEnd := LocateText(data, 0)
+	_, valueEnd := LocateText(data, nameEnd)
 	return data[:valueEnd]
 }
 
 func splitPair(pair string) (name, value string) {
-	nameStart, nameEnd := locateText(pair, 0)
-	valueStart, _ := locateText(pair, nameEnd)
+	nameStart, nameEnd := LocateText(pair, 0)
+	valueStart, _ := LocateText(pair, nameEnd)
 	return pair[nameStart:nameEnd], pair[valueStart:]
 }
 
@@ -182,7 +182,7 @@ func (s Set) Encode(encoder *wire.Encoder) {
 func Decode(decoder *wire.Decoder) Set {
 	set, offset, textCount := FromBytes(decoder.Blob()), 0, 0
 	for ; offset < len(set.record); textCount++ {
-		_, offset = locateText(set.record, offset)
+		_, offset = LocateText(set.record, offset)
 	}
 	if offset != len(set.record) || textCount%2 != 0 {
 		decoder.Failf("a label set of %d bytes has %d texts that end at byte %d", len(set.record), textCount, offset)

@@ -7,6 +7,7 @@ package literalset
 
 import (
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -42,12 +43,36 @@ func NewMatcher(matchType labels.MatchType, name, pattern string) (*labels.Match
 	}
 	s := &set{values: make(map[string]struct{}, count)}
 	s.parsePattern(pattern)
-	// The library has no constructor that takes a function, and its parser and engine take only this type.
+	return assembleMatcher(matchType, name, pattern, s.containsValue, nil), nil
+}
+
+// NewValuesMatcher returns a matcher of exactly sortedValues, which it keeps. It compiles no regular expression.
+func NewValuesMatcher(name string, sortedValues []string) *labels.Matcher {
+	if len(sortedValues) == 1 {
+		return labels.MustNewMatcher(labels.MatchEqual, name, sortedValues[0])
+	}
+	texts := make([]string, len(sortedValues))
+	for i, value := range sortedValues {
+		texts[i] = regexp.QuoteMeta(value)
+	}
+	var setMatches []string
+	if len(sortedValues) < minValueCount {
+		setMatches = sortedValues
+	}
+	return assembleMatcher(labels.MatchRegexp, name, strings.Join(texts, "|"), func(value string) bool {
+		_, found := slices.BinarySearch(sortedValues, value)
+		return found
+	}, setMatches)
+}
+
+// assembleMatcher exists because the library has no constructor that takes a function, and its parser and engine take only this type.
+func assembleMatcher(matchType labels.MatchType, name, pattern string, matches func(string) bool, setMatches []string) *labels.Matcher {
 	matcher, expression := &labels.Matcher{Type: matchType, Name: name, Value: pattern}, new(labels.FastRegexMatcher)
 	setField(expression, "reString", pattern)
-	setField(expression, "matchString", s.containsValue)
+	setField(expression, "matchString", matches)
+	setField(expression, "setMatches", setMatches)
 	setField(matcher, "re", expression)
-	return matcher, nil
+	return matcher
 }
 
 func setField(target any, name string, value any) {

@@ -54,3 +54,14 @@ func FuzzSetsEqualRegularExpressions(f *testing.F) {
 		requireEqualMatches(t, start+strings.Repeat("x|", minValueCount)+end, value)
 	})
 }
+
+func TestValuesMatcherEqualsItsPattern(t *testing.T) {
+	for _, values := range [][]string{{"a.b"}, {"", "a"}, {"10.0.0.1:80", "a|b", "c\\", "é*"}} {
+		matcher := NewValuesMatcher("instance", values)
+		expected := labels.MustNewMatcher(matcher.Type, matcher.Name, matcher.Value)
+		require.ElementsMatch(t, expected.SetMatches(), matcher.SetMatches())
+		for _, value := range append([]string{"", "a", "b", "axb", "10x0.0.1:80", "éé"}, values...) {
+			require.Equal(t, expected.Matches(value), matcher.Matches(value), "%q in %q", value, values)
+		}
+	}
+}

@@ -16,6 +16,7 @@ import (
 
 	"panedb/internal/loadgen/querymix"
 	"panedb/internal/loadgen/report"
+	"panedb/internal/longtest"
 )
 
 // runWithServer calls test under a synthetic clock, with a small fleet aimed at a fake server.
@@ -247,6 +248,7 @@ func TestLostProbeIsCaughtWhileTheWatermarkStalls(t *testing.T) {
 }
 
 func TestScenarios(t *testing.T) {
+	longtest.Skip(t)
 	getSampleRatio := func(r *report.Report, phase int) float64 {
 		return float64(r.Phases[phase].Counters[report.Samples]) / float64(r.Phases[0].Counters[report.Samples])
 	}

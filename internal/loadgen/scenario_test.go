@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/loadgen/report"
+	"panedb/internal/longtest"
 )
 
 func TestPausedSendersReturnInOrder(t *testing.T) {
@@ -103,6 +104,7 @@ func TestKubernetesRequiresItsRecordingRules(t *testing.T) {
 }
 
 func TestKubernetesShardsSendEveryScrapeOnce(t *testing.T) {
+	longtest.Skip(t)
 	runWithServer(t, func(t *testing.T, config Config, server *fakeServer) {
 		config.Name, config.Hosts, config.PodChurn, config.QueriesFile = Kubernetes, 36, 10, "testdata/kubernetes-queries.txt"
 		config.StartTime, config.History, config.Warmup, config.Resent = Timestamp(time.Now().UnixMilli()), 4*time.Minute, 0, 0

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"unsafe"
 
+	"panedb/internal/labelset"
+
 	"github.com/prometheus/prometheus/model/labels"
 )
 
@@ -38,19 +40,11 @@ type sortItem struct {
 // continuedText if more follow. It is 0 after the last text.
 const keyBytes, continuedText = 7, 9
 
-// locateText returns the bounds of the text whose size is at offset.
-func locateText(set string, offset int) (start, end int) {
-	if size := int(set[offset]); size < 255 {
-		return offset + 1, offset + 1 + size
-	}
-	return offset + 4, offset + 4 + (int(set[offset+1]) | int(set[offset+2])<<8 | int(set[offset+3])<<16)
-}
-
 func readKey(set string, offset, depth int) (key uint64) {
 	if offset == len(set) {
 		return 0
 	}
-	start, end := locateText(set, offset)
+	start, end := labelset.LocateText(set, offset)
 	text := set[start+depth : end]
 	for i := range min(len(text), keyBytes) {
 		key |= uint64(text[i]) << (56 - 8*i)
@@ -67,7 +61,7 @@ func (s labelSorter) skipEqualTexts(items []sortItem, offset int) int {
 			continue
 		}
 		length := 0
-		for _, end := locateText(common, 0); end <= len(set) && set[length:end] == common[length:end]; _, end = locateText(common, length) {
+		for _, end := labelset.LocateText(common, 0); end <= len(set) && set[length:end] == common[length:end]; _, end = labelset.LocateText(common, length) {
 			length = end
 		}
 		common = common[:length]
@@ -116,6 +110,6 @@ func (s labelSorter) skipKey(item sortItem, offset, depth int) (nextOffset, next
 	if uint8(item.key) == continuedText {
 		return offset, depth + keyBytes
 	}
-	_, end := locateText(s[item.index], offset)
+	_, end := labelset.LocateText(s[item.index], offset)
 	return end, 0
 }

@@ -19,7 +19,7 @@ import (
 	"panedb/internal/rules/recording"
 )
 
-// Before topology.ClusterVersion3 no deletion can be pending. Release 7a90b46 keeps the recorded points in
+// Before topology.ClusterVersion3 no deletion can be pending. Release 0.4.0 keeps the recorded points in
 // another way, and offers that only on its client listener. So the call is repeated there, with the caller's credentials.
 
 // forwardDeletion takes the error of a deletion on this node, and returns the error for its caller.

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/cell"
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/dictionary"
 	"panedb/internal/operator/local"
@@ -29,23 +30,28 @@ func (w *worker) addRows(j *job, s *sink, rows value, steps matrix.Steps) error 
 	if first == len(rows.Values) {
 		return nil
 	}
+	if err := w.bindJobGroups(j); err != nil {
+		return err
+	}
 	firstStep := j.steps.CountThrough(steps.Start) - 1
 	if w.usesSharedTable(j, rows) {
 		return s.shared.addRows(w, j, rows, firstStep)
 	} else if j.Spec.Merge == cell.Rows {
 		return w.appendSurvivors(j, s, rows, first, firstStep)
 	}
-	w.binder.getBinding(j.groupsIndex) // Other units must not wait for this label work.
 	a := s.acquireAccumulator(j, w)
 	defer s.releaseAccumulator(a)
 	var err error
 	if j.usesFixedSums() && !rows.hasResiduals() {
 		err = w.addFixedSums(j, a, rows, firstStep)
 	} else if err = w.resolveGroups(j, a, rows); err == nil {
-		w.addToGroups(j, a.table, rows, firstStep)
+		err = w.addToGroups(j, a.table, rows, firstStep)
 	}
 	return cmp.Or(err, j.checkMemory(a))
 }
+
+// bindJobGroups must precede each use of the groups of j. Call it without an accumulator, for which other units would wait.
+func (w *worker) bindJobGroups(j *job) error { return w.binder.getBinding(j.groupsIndex).err }
 
 // createGroup returns the new group for a number in the dictionary, or -1 if the request excludes it.
 func (a *accumulator) createGroup(j *job, number int32) (int, error) {
@@ -68,7 +74,10 @@ func (w *worker) appendSurvivors(j *job, s *sink, rows value, index, firstStep i
 			w.groupRows = append(w.groupRows, int32(row))
 		}
 	}
-	numbers := w.binder.numberResults(j.groupsIndex, w.groupRows)
+	numbers, err := w.binder.numberResults(j.groupsIndex, w.groupRows)
+	if err != nil {
+		return err
+	}
 	a := s.acquireAccumulator(j, w)
 	defer s.releaseAccumulator(a)
 	for _, row := range w.groupRows {
@@ -159,12 +168,16 @@ func (w *worker) resolveGroups(j *job, a *accumulator, rows value) (err error) {
 	return err
 }
 
-func (w *worker) addToGroups(j *job, table *cell.Table, rows value, firstStep int) {
+func (w *worker) addToGroups(j *job, table *cell.Table, rows value, firstStep int) (err error) {
 	switch {
 	case j.Spec.Merge == cell.TopK || j.Spec.Merge == cell.BottomK:
 		row := 0
-		getLabels := func() labels.Labels { return w.binder.copyLabels(j.rowsIndex, row) }
-		for ; row < len(w.groups); row++ {
+		getLabels := func() labels.Labels {
+			set := w.binder.copyLabels(j.rowsIndex, row)
+			err = j.reserveLabels(labelset.FromLabels(set).MeasurePlainBytes())
+			return set
+		}
+		for ; row < len(w.groups) && err == nil; row++ {
 			if w.groups[row] >= 0 {
 				table.AddRankedRange(int(w.groups[row]), firstStep, rows.Row(row), getLabels)
 			}
@@ -179,6 +192,7 @@ func (w *worker) addToGroups(j *job, table *cell.Table, rows value, firstStep in
 	default:
 		table.AddRows(w.groups, firstStep, rows.StepCount, rows.Values)
 	}
+	return err
 }
 
 // listGroupRows iterates over the groups in w.groups, each with all its rows, so that
@@ -231,6 +245,9 @@ func (w *worker) addSketches(j *job, s *sink, u *unit, reader *store.Reader, ste
 	w.ids = w.ids[:0]
 	for row := range selector.rowCount {
 		w.ids = append(w.ids, u.shard.ids[selector.getPosition(row)])
+	}
+	if err := w.bindJobGroups(j); err != nil {
+		return err
 	}
 	a := s.acquireAccumulator(j, w)
 	defer s.releaseAccumulator(a)

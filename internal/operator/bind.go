@@ -8,6 +8,7 @@ import (
 	"panedb/internal/operator/vector"
 	"panedb/internal/operator/window"
 	"panedb/internal/store"
+	"panedb/internal/store/runs"
 	"panedb/internal/syncutil"
 	"panedb/internal/work"
 )
@@ -74,24 +75,28 @@ type binder struct {
 	ids       []store.SeriesID
 	bindings  []*binding
 	selectors indexedSelectors
+	// idRange holds ids if there are selectors.
+	idRange runs.Run
 	// interrupt is closed when the call has failed. Selectors and kernels then stop, with undefined results.
 	interrupt <-chan struct{}
 	progress  rowProgress
 	// The bindings have grown by addedBytes, and the dictionaries by addedGroupBytes.
 	addedBytes, addedGroupBytes int64
+	// job is being evaluated, and reserves the labels of new groups.
+	job *job
 	// work counts for the job that is being evaluated. Between jobs it is sharedWork.
 	work       *workCounter
 	sharedWork workCounter
 
-	rows               []shapeRows
-	buffer             []labels.Label
-	hashes             []local.Identity
-	newGroups          dictionary.NewGroups
-	encodedLabels      []byte
-	hasher             vector.Hasher
-	labelTable         store.LabelTable
-	labelColumns       []labelColumn
-	positions, numbers []int32
+	rows                        []shapeRows
+	buffer                      []labels.Label
+	hashes                      []local.Identity
+	groupBuffers                dictionary.Buffers
+	encodedLabels               []byte
+	hasher                      vector.Hasher
+	labelTable                  store.LabelTable
+	labelColumns                []labelColumn
+	positions, numbers, newRows []int32
 	// labelRows has all labels of the shard, or none. Those of a series end at labelEnds[position].
 	labelRows []labels.Label
 	labelEnds []int32
@@ -140,7 +145,7 @@ func (b *binder) attach(p *program, reader *store.Reader, ids []store.SeriesID, 
 // detach drops every reference to the reader and to its labels.
 func (b *binder) detach() {
 	b.program, b.reader, b.ids, b.bindings, b.selectors, b.interrupt = nil, nil, nil, nil, nil, nil
-	b.progress.Part = work.Part{}
+	b.progress.Part, b.job = work.Part{}, nil
 	clear(b.buffer[:cap(b.buffer)])
 	for _, column := range b.labelColumns {
 		clear(column.Values)
@@ -204,7 +209,10 @@ func (b *binder) bindShape(shapeIndex int) *binding {
 	case local.BinaryShape:
 		bound = b.bindBinary(s)
 	case local.GroupShape:
-		bound = b.bindGroups(shapeIndex)
+		if bound = b.bindGroups(shapeIndex); bound.err != nil {
+			b.bindings[s.slot] = nil // Another call may have the memory.
+			return bound
+		}
 	case local.ResultShape:
 		bound = b.bindResults(s)
 	}

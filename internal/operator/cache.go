@@ -71,11 +71,11 @@ func newBindingCache(memory *budget.Budget, limit int64) *bindingCache {
 	return c
 }
 
-// getFreeBytes lets the first half of the limit displace other caches. They fill any budget
+// getFreeBytes lets the first third of the limit displace other caches. They fill any budget
 // under overload, and pane closes without bindings would then prolong it.
 func (c *bindingCache) getFreeBytes() int64 {
 	usedBytes := c.account.GetUsedBytes()
-	guaranteedBytes := min(c.limit, c.memory.GetFreeBytes(budget.ClassRead)) / 2
+	guaranteedBytes := min(c.limit/3, c.memory.GetFreeBytes(budget.ClassRead)/2)
 	return max(min(c.limit-usedBytes, c.account.GetFreeBytes()), guaranteedBytes-usedBytes)
 }
 

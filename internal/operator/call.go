@@ -286,8 +286,11 @@ func (c *call) addStepJob(x *expression, request *Request, result *Result) {
 		c.addJob(newJob(c, x, request, result, request.Steps), x.RestrictToGroups(request.Groups, c.config.PartitionLabel), familyKey{steps: request.Steps})
 	default:
 		key := c.newSharingKey(x, request)
-		widest := c.widestSelectors[key]
-		bases := widest[slices.IndexFunc(widest, func(other local.BaseSet) bool { return other.Includes(x.Widest) })]
+		// x.Metrics has all series of x, but Includes compares only matchers, and a pattern may name the metric.
+		bases, widest := x.Metrics, c.widestSelectors[key]
+		if index := slices.IndexFunc(widest, func(other local.BaseSet) bool { return other.Includes(x.Widest) }); index >= 0 {
+			bases = widest[index]
+		}
 		if key.mode == recurringMode {
 			bases = x.keepWiderBases(bases, time.Now())
 		}

@@ -11,6 +11,7 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
+	"panedb/internal/longtest"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
 	"panedb/internal/work"
@@ -62,6 +63,7 @@ var podSummaries = []compiler.Summary{
 }
 
 func TestWorkAndCacheFollowTheLiveSeries(t *testing.T) {
+	longtest.Skip(t)
 	const podCount, paneCount = 600, 200
 	f, exporter := newFixture(t, 1, operator.Config{}), newPodExporter(rand.New(rand.NewPCG(1, 1)), podCount)
 	summaries := podSummaries[:4]

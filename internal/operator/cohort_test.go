@@ -12,6 +12,7 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
+	"panedb/internal/longtest"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
 	"panedb/internal/work"
@@ -49,6 +50,7 @@ func loadPods(t *testing.T, random *rand.Rand) *fixture {
 
 // Cohorts, rollups, sparse scans and subqueries change no bit.
 func TestLongRangesWithChurnEqualPrometheus(t *testing.T) {
+	longtest.Skip(t)
 	runSeeds(t, 2, func(t *testing.T, random *rand.Rand) {
 		f := loadPods(t, random)
 		daily := matrix.Steps{Start: (start/(24*hour) + 1) * 24 * hour, Interval: 24 * hour, Count: 3}

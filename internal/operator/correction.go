@@ -152,11 +152,19 @@ func (c *call) dropExpensiveCorrections(units []unit) []unit {
 	return slices.DeleteFunc(units, func(u unit) bool { return u.family.isStale })
 }
 
+// countFamilySeries estimates the series of f from a sample of its partitions.
 func (c *call) countFamilySeries(f *family) (total int) {
+	var plans []partitionPlan
 	for i := range c.partitions {
 		if f.readsPartition(c.partitions[i].ID) {
-			total += c.countSeries(f, &c.partitions[i])
+			plans = append(plans, partitionPlan{family: f, partitionIndex: i})
 		}
+	}
+	for chunk := range slices.Chunk(plans, samplingStride) {
+		c.measureSample(chunk)
+	}
+	for _, plan := range plans {
+		total += plan.seriesCount
 	}
 	return total
 }

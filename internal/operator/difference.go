@@ -130,6 +130,9 @@ func (w *worker) addPoints(j *job, s *sink, points changedPoints) error {
 	if !slices.Contains([]cell.Merge{cell.Sum, cell.Count, cell.Min, cell.Max}, j.Spec.Merge) || points.result.hasResiduals() {
 		return w.addRows(j, s, w.expandPoints(points), points.steps)
 	}
+	if err := w.bindJobGroups(j); err != nil {
+		return err
+	}
 	a := s.acquireAccumulator(j, w)
 	defer s.releaseAccumulator(a)
 	resolver, firstStep := w.newGroupResolver(j, a), j.steps.CountThrough(points.steps.Start)-1

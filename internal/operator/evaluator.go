@@ -48,7 +48,7 @@ type Config struct {
 	// Workers is the number of threads that run units. The default leaves one
 	// core to other work.
 	Workers int
-	// CacheBytes bounds the bindings and lookaheads kept between calls. The default is a fifth of Budget.
+	// CacheBytes bounds the bindings and lookaheads kept between calls. The default is a third of Budget.
 	CacheBytes int64
 	// Budget holds the tables of running calls, and the caches. nil has no limit.
 	Budget *budget.Budget
@@ -135,17 +135,17 @@ func New(config Config) *Evaluator {
 	config.PartitionLabel = cmp.Or(config.PartitionLabel, topology.DefaultPartitionLabel)
 	config.LookbackDelta = cmp.Or(config.LookbackDelta, topology.LookbackDelta)
 	config.Workers = cmp.Or(config.Workers, max(runtime.GOMAXPROCS(0)-1, 1))
-	config.CacheBytes = cmp.Or(config.CacheBytes, config.Budget.GetLimit()/5)
+	config.CacheBytes = cmp.Or(config.CacheBytes, config.Budget.GetLimit()/3)
 	e := &Evaluator{
 		config:         config,
 		pool:           pool.New(config.Workers),
-		expressions:    budget.NewCache[compiler.Fingerprint, *expression](config.Budget, "operator-expressions", config.Budget.GetLimit()/expressionCacheDivisor),
+		expressions:    budget.NewCache[compiler.Fingerprint, *expression](config.Budget, "operator-expressions", config.Budget.GetLimit()/expressionCacheDivisor).WithIdleTimeout(compiler.IdleTimeout),
 		queryTables:    config.Budget.NewAccount("evaluation-tables", budget.ClassRead),
 		reservedTables: config.Budget.NewAccount("evaluation-tables", budget.ClassWrite),
 		cache:          newBindingCache(config.Budget, config.CacheBytes),
-		lateChanges:    budget.NewCache[lateChangeKey, []store.LateChange](config.Budget, "late-changes", config.Budget.GetLimit()/lateChangeCacheDivisor),
+		lateChanges:    budget.NewCache[lateChangeKey, []store.LateChange](config.Budget, "late-changes", config.Budget.GetLimit()/lateChangeCacheDivisor).WithIdleTimeout(lookaheadIdleTimeout),
 		gapTracker:     inputs.NewTracker(config.Budget),
-		selections:     budget.NewCache[selectionKey, *cachedSelection](config.Budget, "selections", config.Budget.GetLimit()/selectionCacheDivisor),
+		selections:     budget.NewCache[selectionKey, *cachedSelection](config.Budget, "selections", config.Budget.GetLimit()/selectionCacheDivisor).WithIdleTimeout(minIdleTimeout),
 	}
 	e.workers.New = func() any { return new(worker) }
 	e.registerMetrics(promauto.With(config.Registerer))

@@ -215,3 +215,17 @@ func TestConcurrentCallsAtDifferentEpochs(t *testing.T) {
 	}
 	group.Wait()
 }
+
+// So many selectors share the shards of their metric, whose matcher is an equality.
+func TestManySelectorsWithANamePatternShareOneCall(t *testing.T) {
+	f := newFixture(t, 1, operator.Config{})
+	f.appendHosts(start, 0, 10)
+	var requests []operator.Request
+	for host := range 10 {
+		requests = append(requests, newRecurringRequest(fmt.Sprintf(`{__name__=~"m",instance!="%d"}`, host), start))
+	}
+	for i, result := range f.evaluateAt(requests, f.Epoch()) {
+		require.NoError(t, result.Err)
+		requireEqualResults(t, requests[i].Summary, f.rebuild(requests[i]), result)
+	}
+}

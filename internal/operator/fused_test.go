@@ -6,12 +6,15 @@ import (
 	"regexp"
 	"testing"
 
+	"panedb/internal/longtest"
+
 	"github.com/stretchr/testify/require"
 )
 
 // A fused multiply-add rounds once where amd64 rounds twice, so nodes of different
 // architectures would give different bytes. The one exception is an explicit math.FMA.
 func TestArm64BuildHasNoImplicitFusedMultiplyAdd(t *testing.T) {
+	longtest.Skip(t)
 	build := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S", "./window", "../exactsum")
 	build.Env = append(os.Environ(), "GOARCH=arm64", "CGO_ENABLED=0")
 	assembly, err := build.CombinedOutput()

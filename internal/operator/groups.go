@@ -8,7 +8,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/labelset"
-	"panedb/internal/operator/dictionary"
 	"panedb/internal/operator/local"
 	"panedb/internal/sliceutil"
 )
@@ -66,18 +65,31 @@ func (b *binder) hashStoredLabels(group *programShape) {
 	}
 }
 
-// bindGroups numbers the rows of a group shape in its current dictionary.
+// bindGroups numbers the rows of a group shape in its current dictionary. The binding has an error if the labels do not fit the memory.
 func (b *binder) bindGroups(shapeIndex int) *binding {
 	s := &b.program.shapes[shapeIndex]
 	old, bound := b.bindings[s.slot], &binding{rowCount: b.getBinding(s.inputIndexes[0]).rowCount, dictionary: s.dictionary}
 	b.bindings[s.slot] = bound // readLabels needs it
 	b.hashes, b.numbers = sliceutil.Resize(b.hashes, bound.rowCount), sliceutil.Resize(b.numbers, bound.rowCount)
+	encodeLabels := func(row int32) ([]byte, error) { return b.encodeLabels(shapeIndex, int(row)) }
 	if old != nil {
+		// A binding of a replaced dictionary spares reading the series.
 		b.addedBytes -= old.measureBytes()
-		b.renumberGroups(old, s.dictionary)
+		hashes, oldNumbers := old.dictionary.ListHashes(), b.widenNumbers(old)
+		for row, number := range oldNumbers {
+			b.hashes[row] = hashes[number]
+		}
+		encodeLabels = func(row int32) ([]byte, error) {
+			b.encodedLabels = old.dictionary.GetSet(oldNumbers[row]).AppendPlain(b.encodedLabels[:0])
+			return b.encodedLabels, b.job.reserveLabels(len(b.encodedLabels))
+		}
 	} else {
 		b.hashGroups(shapeIndex)
-		b.addedGroupBytes += s.dictionary.NumberGroups(b.numbers, b.hashes, &b.newGroups, func(row int) []byte { return b.encodeLabels(shapeIndex, row) })
+	}
+	addedBytes, err := s.dictionary.NumberGroups(b.numbers, b.hashes, &b.groupBuffers, encodeLabels)
+	b.addedGroupBytes += addedBytes
+	if err != nil {
+		return &binding{err: err}
 	}
 	b.work.addLabelWork(bound.rowCount, labelColumnWeight)
 	if bound.rowCount == 0 || slices.Max(b.numbers) > math.MaxUint16 {
@@ -103,24 +115,12 @@ func (b *binder) hashGroups(shapeIndex int) {
 	}
 }
 
-// renumberGroups sets b.numbers from a binding of a replaced dictionary. It reads no series.
-func (b *binder) renumberGroups(old *binding, target *dictionary.Dictionary) {
-	hashes, oldNumbers := old.dictionary.ListHashes(), b.widenNumbers(old)
-	for row, number := range oldNumbers {
-		b.hashes[row] = hashes[number]
-	}
-	b.addedGroupBytes += target.NumberGroups(b.numbers, b.hashes, &b.newGroups, func(row int) []byte {
-		b.encodedLabels = old.dictionary.GetSet(oldNumbers[row]).AppendPlain(b.encodedLabels[:0])
-		return b.encodedLabels
-	})
-}
-
 // encodeLabels returns the labels.Labels.Bytes of a row, valid until the next call.
-func (b *binder) encodeLabels(shapeIndex, row int) []byte {
+func (b *binder) encodeLabels(shapeIndex, row int) ([]byte, error) {
 	b.buffer = b.readLabels(b.buffer, shapeIndex, row)
 	b.encodedLabels = labelset.AppendPlainLabels(b.encodedLabels[:0], b.buffer)
 	b.work.addLabelWork(1, newGroupWeight)
-	return b.encodedLabels
+	return b.encodedLabels, b.job.reserveLabels(len(b.encodedLabels))
 }
 
 // getGroupNumbers returns each row's number in the dictionary of a group shape. The
@@ -150,27 +150,30 @@ func (b *binder) bindResults(s *programShape) *binding {
 
 // numberResults returns, by row of a resultShape, the number in its dictionary plus one. It sets
 // those of rows, whose labels it adds to the dictionary at their first use.
-func (b *binder) numberResults(shapeIndex int, rows []int32) []int32 {
-	bound, added := b.getBinding(shapeIndex), &b.newGroups
-	added.Rows, added.Encoded, added.Ends = added.Rows[:0], added.Encoded[:0], added.Ends[:0]
-	b.hashes = sliceutil.Resize(b.hashes, bound.rowCount)
+func (b *binder) numberResults(shapeIndex int, rows []int32) ([]int32, error) {
+	bound := b.getBinding(shapeIndex)
+	b.newRows = b.newRows[:0]
 	for _, row := range rows {
 		if bound.indexes[row] == 0 {
-			added.Rows = append(added.Rows, row)
+			b.newRows = append(b.newRows, row)
 		}
 	}
-	if len(added.Rows) == 0 {
-		return bound.indexes
+	if len(b.newRows) == 0 {
+		return bound.indexes, nil
 	}
-	defer b.expectLabelReads(b.expectLabelReads(len(added.Rows)))
-	for _, row := range added.Rows {
-		encoded := b.encodeLabels(shapeIndex, int(row))
-		b.hashes[row], added.Encoded = xxh3.Hash128(encoded), append(added.Encoded, encoded...)
-		added.Ends = append(added.Ends, len(added.Encoded))
+	defer b.expectLabelReads(b.expectLabelReads(len(b.newRows)))
+	b.hashes, b.numbers = sliceutil.Resize(b.hashes, bound.rowCount), sliceutil.Resize(b.numbers, bound.rowCount)
+	addedBytes, err := bound.dictionary.AddGroups(b.numbers, b.hashes, b.newRows, &b.groupBuffers, func(row int32) ([]byte, error) {
+		encoded, err := b.encodeLabels(shapeIndex, int(row))
+		b.hashes[row] = xxh3.Hash128(encoded)
+		return encoded, err
+	})
+	b.addedGroupBytes += addedBytes
+	if err != nil {
+		return nil, err
 	}
-	b.addedGroupBytes += bound.dictionary.AddGroups(bound.indexes, b.hashes, added)
-	for _, row := range added.Rows {
-		bound.indexes[row]++
+	for _, row := range b.newRows {
+		bound.indexes[row] = b.numbers[row] + 1
 	}
-	return bound.indexes
+	return bound.indexes, nil
 }

@@ -27,6 +27,9 @@ func (w *worker) addHistogramRates(j *job, call *parser.Call, s *sink, u *unit, 
 	for row := range selector.rowCount {
 		w.ids = append(w.ids, u.shard.ids[selector.getPosition(row)])
 	}
+	if err := w.bindJobGroups(j); err != nil {
+		return err
+	}
 	a := s.acquireAccumulator(j, w)
 	defer s.releaseAccumulator(a)
 	resolver, firstStep := w.newGroupResolver(j, a), j.steps.CountThrough(steps.Start)-1

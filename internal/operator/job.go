@@ -44,8 +44,9 @@ type job struct {
 	added, removed sink
 
 	err atomic.Pointer[error]
-	// memory holds the bytes of all accumulators.
-	memory *budget.Reservation
+	// memory holds the bytes of all accumulators and labels, except for unreservedLabelBytes.
+	memory               *budget.Reservation
+	unreservedLabelBytes atomic.Int64
 	// scanWeight is the cost of one of its series in a scan of its own. It sets the job's share of a common scan.
 	scanWeight float64
 	// countMutex guards work and seriesCount while units run.
@@ -97,8 +98,9 @@ func (j *job) hasShortRows() bool {
 
 func (j *job) newAccumulator(w *worker) *accumulator {
 	table := cell.NewNumberedTable(j.Spec, j.steps, j.getDictionary())
-	if j.hasShortRows() {
-		table.ReserveGroups(j.countGroups())
+	// Such a table probably gets most groups that are known.
+	if j.steps.Count <= maxFixedStepCount && j.getAccumulatorLimit() == 1 {
+		table.ReserveGroups(cell.AddChurnMargin(j.countGroups()))
 	}
 	return &accumulator{table: table, lastWorker: w}
 }
@@ -176,14 +178,31 @@ func (j *job) checkMemory(a *accumulator) error {
 	}
 	a.measuredBytes += growth
 	// Accumulators may hold the same groups, but never the same rows.
-	resultBytes, jobBytes := a.measuredBytes, j.memory.GetBytes()+growth
+	resultBytes := a.measuredBytes
 	if j.Spec.Merge == cell.Rows {
-		resultBytes = jobBytes
+		resultBytes = j.memory.GetBytes() + growth
 	}
 	if limit := j.request.MaxBytes; limit > 0 && resultBytes > limit {
 		return ErrMemoryLimit.Errorf("the result of %s needs more than the limit of %d bytes (--query-max-memory); select fewer series or steps, or aggregate them", j.Summary, limit)
 	}
-	err := j.memory.Grow(growth)
+	return j.reserveBytes(growth)
+}
+
+// reserveLabels accounts for a copy of a label set of plainBytes, as far as tables do not.
+func (j *job) reserveLabels(plainBytes int) error {
+	const batchBytes = 16 << 10
+	excessBytes := int64(cell.CountExcessLabelBytes(plainBytes))
+	if excessBytes == 0 || j.unreservedLabelBytes.Add(excessBytes) < batchBytes {
+		return nil
+	}
+	return j.reserveBytes(j.unreservedLabelBytes.Swap(0))
+}
+
+func (j *job) reserveBytes(growth int64) error {
+	if j.call.tableAccount == j.call.reservedTables {
+		j.call.config.Budget.WaitForCollection(growth) // Grow does that only for queries.
+	}
+	jobBytes, err := j.memory.GetBytes()+growth, j.memory.Grow(growth)
 	// A retry cannot help a job that would not fit a mostly idle node.
 	if limit := j.call.config.Budget.GetLimit(); err != nil && jobBytes > limit/4 {
 		return ErrMemoryLimit.Errorf("the result of %s does not fit the node's memory budget of %d bytes (--memory-limit); select fewer series or steps, or aggregate them", j.Summary, limit)

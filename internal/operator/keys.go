@@ -44,11 +44,8 @@ func (c *call) searchInstances(keys *compiler.KeySet, partition *Partition) runs
 	var lists []runs.List
 	for _, value := range keys.Values {
 		if partition.Cluster.PartitionOfInstance([]byte(value)) == partition.ID {
-			var found runs.List
-			for _, id := range partition.Reader.Select([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, keys.Name, value)}, samples.MinTime, math.MaxInt64) {
-				found = found.AppendID(id)
-			}
-			lists = append(lists, found)
+			matcher := labels.MustNewMatcher(labels.MatchEqual, keys.Name, value)
+			lists = append(lists, partition.Reader.SelectRuns([]*labels.Matcher{matcher}, samples.MinTime, math.MaxInt64))
 		}
 	}
 	c.sharedWork.addSelection(float64(len(lists)), 0, runWeight)

@@ -48,6 +48,11 @@ func (e *Evaluator) loadLateChanges(reader *store.Reader, key lateChangeKey, cou
 	return changes, err
 }
 
+// searchChanges returns the index of the first of changes, which ascend, from a series on.
+func searchChanges(changes []store.LateChange, id store.SeriesID) (index int, found bool) {
+	return slices.BinarySearchFunc(changes, id, func(change store.LateChange, id store.SeriesID) int { return cmp.Compare(change.ID, id) })
+}
+
 // visitChangedRows calls visit for each of changes, which ascend, whose series is in ids, with its index there.
 func visitChangedRows(changes []store.LateChange, ids []store.SeriesID, visit func(row int, minTime int64)) {
 	// No series in [unchangedFrom, unchangedTo) has a change. The ids mostly ascend.
@@ -57,7 +62,7 @@ func visitChangedRows(changes []store.LateChange, ids []store.SeriesID, visit fu
 		if id >= unchangedFrom && id < unchangedTo {
 			continue
 		}
-		index, found := slices.BinarySearchFunc(changes, id, func(change store.LateChange, id store.SeriesID) int { return cmp.Compare(change.ID, id) })
+		index, found := searchChanges(changes, id)
 		if found {
 			visit(row, changes[index].MinTime)
 		}

@@ -85,7 +85,7 @@ func (l *layout) updateSelections(reader *store.Reader, bases local.BaseSet, sam
 // reader. It returns the number of new series.
 func (l *layout) updateShards(reader *store.Reader, s sharder, selected runs.List) int {
 	l.newestEpochNumber = max(l.newestEpochNumber, reader.Epoch().Number)
-	if slices.Equal(selected, l.assigned) {
+	if runs.Equal(selected, l.assigned) {
 		return 0
 	}
 	added := runs.Subtract(runs.Subtract(selected, l.assigned), l.ended)

@@ -11,6 +11,7 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
+	"panedb/internal/longtest"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
 	"panedb/internal/store"
@@ -77,6 +78,7 @@ func (f *fixture) scanInFull(summaries []compiler.Summary, steps matrix.Steps, e
 // Digests that slide with the window, and those built from block headers, equal full scans through
 // late samples of any age, deletions, new series, older epochs and an advancing retention cutoff.
 func TestLongWindowsEqualFullScans(t *testing.T) {
+	longtest.Skip(t)
 	var summaries []compiler.Summary
 	for _, function := range []string{"rate", "delta", "sum_over_time", "avg_over_time", "count_over_time", "min_over_time", "max_over_time", "first_over_time", "last_over_time", "present_over_time"} {
 		for _, format := range []string{"%s(m[81m])", "%s(m[9h] offset 37s)", "sum by (instance) (%s(m[30d]))"} {

@@ -115,6 +115,8 @@ type lookaheadScanner struct {
 	columns []window.Column
 	// newerChanges are in the lookahead, but after the epoch of reader.
 	newerChanges []store.LateChange
+	// positions has the position in the shard of each requested series, unless they are the whole shard.
+	positions []int32
 	// rows has the row in the lookahead of each requested series.
 	rows     []int32
 	missing  []window.RowRange
@@ -298,6 +300,13 @@ func (l *lookaheadScanner) servesOlderEpoch(cached *cachedLookahead) bool {
 // findRows sets l.rows and marks them as used. It reports whether cached has all of ids.
 func (l *lookaheadScanner) findRows(cached *cachedLookahead, ids []store.SeriesID) bool {
 	l.rows = l.rows[:0]
+	if len(ids) < len(cached.ids) && len(cached.ids) == len(l.shard.ids) && !cached.isInherited {
+		l.rows = append(l.rows, l.positions...)
+		for _, row := range l.rows {
+			cached.idleRestarts[row] = 0
+		}
+		return true
+	}
 	if len(ids) == len(cached.ids) && (&ids[0] == &cached.ids[0] || slices.Equal(ids, cached.ids)) {
 		l.rows = appendSequence(l.rows, len(ids))
 		clear(cached.idleRestarts)
@@ -402,7 +411,11 @@ func (l *lookaheadScanner) restartLookahead(cached *cachedLookahead, ids []store
 
 // updateLookahead adds cached to the shard, unless that fails.
 func (l *lookaheadScanner) updateLookahead(cached *cachedLookahead) (*cachedLookahead, error) {
-	if err := l.recorder.Update(&cached.Lookahead, l.reader, cached.ids, l.getFirstEnd(cached), cached.newestEnd); err != nil {
+	// An extension locates every series, however few samples it adds. So it takes all that the epoch
+	// has, and requests whose windows end between two pane closes share one.
+	_, _, lastEnd := cached.GetRange()
+	through := max(cached.newestEnd, min(l.reader.Epoch().Watermark, lastEnd))
+	if err := l.recorder.Update(&cached.Lookahead, l.reader, cached.ids, l.getFirstEnd(cached), through); err != nil {
 		return nil, err
 	}
 	const fixedBytes = 512
@@ -428,5 +441,9 @@ func (l *lookaheadScanner) invalidateChangedRows(cached *cachedLookahead) {
 		}
 		return
 	}
-	visitChangedRows(changes, cached.ids, cached.Invalidate)
+	// An inherited lookahead is about to drop its series outside the shard.
+	idRange := l.shard.getIDRange()
+	if first, _ := searchChanges(changes, idRange.Start); first < len(changes) && changes[first].ID < idRange.End {
+		visitChangedRows(changes[first:], cached.ids, cached.Invalidate)
+	}
 }

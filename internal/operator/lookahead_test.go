@@ -13,6 +13,7 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
+	"panedb/internal/longtest"
 	"panedb/internal/matrix"
 	"panedb/internal/operator"
 	"panedb/internal/query/querytest"
@@ -39,6 +40,7 @@ func listLongWindowSummaries() (summaries []compiler.Summary) {
 // Pane closes that continue from recorded window starts equal full scans, through
 // late samples, resets, stale markers, gaps, older epochs and a retention cutoff.
 func TestLookaheadEqualsFullScans(t *testing.T) {
+	longtest.Skip(t)
 	runSeeds(t, 4, func(t *testing.T, random *rand.Rand) {
 		f := newFixture(t, 1, operator.Config{})
 		writes, summaries := querytest.GenerateHistory(random, 5, 30*minute), listLongWindowSummaries()
@@ -192,6 +194,7 @@ func TestLookaheadServesDelayedReadsOffTheGrid(t *testing.T) {
 
 // The series of one scrape end, with or without a stale marker, and some resume.
 func TestLookaheadKeepsEndedSeriesInTheirRun(t *testing.T) {
+	longtest.Skip(t)
 	summaries := []compiler.Summary{{Local: "m", Merge: cell.Rows}, {Local: "timestamp(m)", Merge: cell.Rows}, {Local: "sum_over_time(m[2m])", Merge: cell.Sum}}
 	for _, function := range []string{"rate", "delta", "irate", "idelta", "sum_over_time", "avg_over_time", "count_over_time", "min_over_time", "max_over_time", "first_over_time", "last_over_time", "present_over_time"} {
 		for _, width := range []string{"40s", "4m", "2h"} {
@@ -300,4 +303,26 @@ func TestReaderWithLongDelayGetsItsOwnLookahead(t *testing.T) {
 		decodedCount, rebuildDecodedCount = decodedCount+result.Work[work.SamplesDecoded], rebuildDecodedCount+expected.Work[work.SamplesDecoded]
 	}
 	require.Less(t, decodedCount, rebuildDecodedCount/4)
+}
+
+func TestReadsOffTheGridShareOneExtensionPerPane(t *testing.T) {
+	const warmUpCount, paneCount = 20, 24
+	f, scanCount := newFixture(t, 1, operator.Config{}), 0
+	for index := range int64(warmUpCount + paneCount) {
+		now := start + index*pane
+		for host := range int64(15) {
+			f.Append(newLabels("m", "instance", fmt.Sprint(host)), now-1000*host, 1)
+		}
+		f.Publish(now)
+		for _, delay := range []int64{14_000, 9000, 4000, 0} {
+			result := f.evaluate(newRecurringRequest("rate(m[5m])", now-delay))
+			require.NoError(t, result.Err)
+			if index >= warmUpCount && result.Work[work.SamplesDecoded] > 0 {
+				scanCount++
+			}
+		}
+	}
+	// A recording, which serves at least 8 panes, may add one.
+	require.LessOrEqual(t, scanCount, paneCount+paneCount/8+1)
+	require.GreaterOrEqual(t, scanCount, paneCount)
 }

@@ -86,7 +86,7 @@ func (c *call) measurePlan(plan *partitionPlan) {
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
 	plan.ids, plan.isWarm = cached.updateSelections(partition.Reader, bases, samples), cached.isWarm(f.allSteps.End())
-	plan.seriesCount = plan.ids.Count()
+	plan.seriesCount = cached.selection.seriesCount
 	c.cache.checkReader(partition.Reader)
 	f.sharedWork.addSelection(cachedSearchWeight*float64(len(bases.Bases)), len(plan.ids), runWeight)
 }

@@ -20,6 +20,8 @@ type sourceScan struct {
 	ids []store.SeriesID
 	// rowsByPosition maps the position in the shard of each of ids to its row.
 	rowsByPosition []int32
+	// positions is the inverse, unless ids is the whole shard.
+	positions []int32
 	// histogramIDs lists, ascending, the series that have native histograms.
 	histogramIDs []store.SeriesID
 	err          error
@@ -92,7 +94,7 @@ func (c *columnScan) getSampleRange(steps matrix.Steps) local.TimeRange {
 func (s *scanner) evaluateSource(reader *store.Reader, source sourceKey, steps matrix.Steps) error {
 	allRows := window.RowRange{To: len(s.current.ids)}
 	var cause scanCause
-	s.unserved = s.unserved[:0]
+	s.unserved, s.lookahead.positions = s.unserved[:0], s.current.positions
 	for len(s.needed) > 0 {
 		key := s.needed[0].kernel.GetSpec().GetLookaheadKey()
 		hasKey := func(c *columnScan) bool { return c.kernel.GetSpec().GetLookaheadKey() == key }
@@ -182,7 +184,7 @@ func getFloatStride(samples local.TimeRange, steps matrix.Steps) store.Stride {
 
 // collectRows sets ids to the series of any of the selectors.
 func (s *sourceScan) collectRows(b *binder, selectors []int) {
-	s.histogramIDs, s.err, s.idBuffer = s.histogramIDs[:0], nil, s.idBuffer[:0]
+	s.histogramIDs, s.err, s.idBuffer, s.positions = s.histogramIDs[:0], nil, s.idBuffer[:0], s.positions[:0]
 	if slices.ContainsFunc(selectors, func(selector int) bool { return b.getBinding(selector).rowCount == len(b.ids) }) {
 		s.ids, s.rowsByPosition = b.ids, appendSequence(s.rowsByPosition[:0], len(b.ids))
 		return
@@ -200,7 +202,7 @@ func (s *sourceScan) collectRows(b *binder, selectors []int) {
 		for ; word != 0; word &= word - 1 {
 			position := 64*index + bits.TrailingZeros64(word)
 			s.rowsByPosition[position] = int32(len(ids))
-			ids = append(ids, b.ids[position])
+			ids, s.positions = append(ids, b.ids[position]), append(s.positions, int32(position))
 		}
 	}
 	s.ids, s.idBuffer = ids, ids

@@ -14,6 +14,8 @@ import (
 type selection struct {
 	parts []*store.Selection
 	ids   runs.List
+	// seriesCount is the size of ids.
+	seriesCount int
 }
 
 // updateSeries returns at least the series with samples in the range.
@@ -28,6 +30,7 @@ func (s *selection) updateSeries(reader *store.Reader, bases local.BaseSet, samp
 	}
 	if isChanged {
 		s.ids = runs.Unite(lists)
+		s.seriesCount = s.ids.Count()
 	}
 	return s.ids
 }
@@ -88,7 +91,7 @@ func (c *call) selectSeries(f *family, partition *Partition) runs.List {
 	if partition.Reader.Err() == nil && c.ctx.Err() == nil {
 		const runBytes, runCopyCount = 16, 2
 		cached.selection = updated
-		cached.size.Store(&selectionSize{ids.Count(), samples})
+		cached.size.Store(&selectionSize{updated.seriesCount, samples})
 		c.selections.Put(key, cached, int64(bases.GetBytes()+runBytes*runCopyCount*len(ids)))
 	}
 	return ids

@@ -95,6 +95,9 @@ func newIndexedSelectors(p *program, reader *store.Reader, parts []runs.List, bo
 
 // bindSeries returns the binding of a selector that matches the series of matched.
 func (b *binder) bindSeries(matched runs.List) *binding {
+	if matched.FindGap(b.idRange.Start).End >= b.idRange.End {
+		return emptyBinding
+	}
 	b.positions = appendPositions(b.positions[:0], b.ids, matched)
 	b.work.addLabelWork(len(b.ids), labelColumnWeight)
 	if len(b.positions) == len(b.ids) {

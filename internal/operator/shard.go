@@ -8,6 +8,7 @@ import (
 
 	"panedb/internal/operator/local"
 	"panedb/internal/store"
+	"panedb/internal/store/runs"
 )
 
 const (
@@ -38,6 +39,16 @@ type shard struct {
 	bindings     []*binding // by shapeSlot.index
 	bindingBytes int64
 	lookaheads   []*cachedLookahead
+	// idRange is empty until getIDRange.
+	idRange runs.Run
+}
+
+// getIDRange returns an interval that holds s.ids. It spares a search of ids that are not in the CPU cache.
+func (s *shard) getIDRange() runs.Run {
+	if s.idRange.End == 0 {
+		s.idRange = runs.Run{Start: slices.Min(s.ids), End: slices.Max(s.ids) + 1}
+	}
+	return s.idRange
 }
 
 // lacksPartitionLabel is equal for all series of a shard. It is false without a shardKey.

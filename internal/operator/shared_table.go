@@ -23,7 +23,6 @@ func (w *worker) usesSharedTable(j *job, rows value) bool {
 		return false
 	}
 	const cellBytes = 20
-	w.binder.getBinding(j.groupsIndex)
 	return j.countGroups()*j.steps.Count*cellBytes > smallTableBytes
 }
 

@@ -67,8 +67,8 @@ func (c *call) runUnit(u *unit) {
 		}
 		w.binder.attach(u.family.program, u.partition.Reader, u.shard.ids, u.shard.bindings)
 		// The index of an older epoch can lack series of the shard, and a binding also serves later epochs.
-		if u.partition.Reader.Epoch().Number >= u.shard.epochNumber {
-			w.binder.selectors = u.selectors
+		if u.selectors != nil && u.partition.Reader.Epoch().Number >= u.shard.epochNumber {
+			w.binder.selectors, w.binder.idRange = u.selectors, u.shard.getIDRange()
 		}
 		lookahead := &w.current.scanner.lookahead
 		lookahead.call, lookahead.shard, lookahead.isRepeated = c, u.shard, u.isRepeated
@@ -205,6 +205,7 @@ func (w *worker) evaluateJob(j *job, u *unit, steps matrix.Steps) error {
 	if own.Count == 0 || j.hasFailed() {
 		return nil
 	}
+	w.binder.job = j
 	if j.Spec.Merge == cell.Sketch {
 		if err := w.addSketches(j, &j.added, u, u.partition.Reader, own); err != nil || !j.isCorrection {
 			return err

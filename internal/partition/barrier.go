@@ -68,6 +68,9 @@ func (r *Replica) applyBarrier(applied barrier) {
 		applied.request.Watermark = max(applied.request.Watermark, previous.Watermark)
 	}
 	r.hasVersion4 = r.hasVersion4 || applied.clusterVersion >= topology.ClusterVersion4
+	if applied.clusterVersion >= topology.ClusterVersion6 {
+		r.pairs.EnablePastSenders()
+	}
 	r.pairs.PrepareBarrier(applied.request)
 	r.saveDueSamples()
 	r.pairs.ApplyBarrier(applied.request.Watermark, applied.request.Lateness)

@@ -9,7 +9,7 @@ import (
 	"panedb/internal/topology"
 )
 
-// Logs of release f86673b can hold a lower cutoff after a forced recovery, which that release ignored.
+// Logs of release 0.3.0 can hold a lower cutoff after a forced recovery, which that release ignored.
 func TestLegacyBarriersDoNotLowerTheCutoff(t *testing.T) {
 	for kind, expected := range map[byte][]testSample{
 		kindLegacyBarrier: {{"a", 30, 1}},

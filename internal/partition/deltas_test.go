@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/budget"
+	"panedb/internal/longtest"
 	"panedb/internal/partition/delta"
 	"panedb/internal/replica"
 	"panedb/internal/store"
@@ -160,6 +161,7 @@ func runDeltaHistories(t *testing.T, run func(*deltaHistory)) {
 
 // Up to five senders, or one without a replica label, deliver deltas in any order and any number of times.
 func TestSavedDeltasAreTheAcknowledgedIdentities(t *testing.T) {
+	longtest.Skip(t)
 	runDeltaHistories(t, func(h *deltaHistory) {
 		h.replicaDeltas = []topology.ReplicaDeltas{topology.UndeclaredDeltas, topology.ForwardedDeltas}[h.random.IntN(2)]
 		senderCount, hasOverlaps := h.random.Uint32N(6), h.random.IntN(2) == 0

@@ -45,6 +45,10 @@ const (
 
 	sectionInstall
 	sectionInstrumentHistory
+
+	// The sections below are those of topology.ClusterVersion6.
+
+	sectionPastSenders
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
@@ -62,6 +66,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionRestoredOwnerships: &r.instruments.restored,
 		sectionInstall:            &r.install,
 		sectionInstrumentHistory:  &r.instruments.history,
+		sectionPastSenders:        pastSenderSection{r},
 	}
 }
 

@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"cmp"
+
 	"panedb/internal/partition/pair"
 	"panedb/internal/store"
 	"panedb/internal/wire"
@@ -55,7 +57,8 @@ func (a *appender) deduplicateImportedRun(start int) (end int) {
 		end++
 	}
 	flush := func() { a.appendFloatsBefore(start) }
-	for _, offset := range a.replica.pairs.DeduplicateImportedRun(id, sender, write.isRestore, write.timestamps[start:end], flush) {
+	isMarker := func(offset int) bool { return write.isStaleMarker(start + offset) }
+	for _, offset := range a.replica.pairs.DeduplicateImportedRun(id, sender, write.isRestore, write.timestamps[start:end], isMarker, flush) {
 		a.outcomes[start+offset] = deduplicated
 	}
 	for index := start + 1; index < end && write.isRestore && a.replica.hasVersion4; index++ {
@@ -71,17 +74,44 @@ func (a *appender) observeArchivedValues() {
 	for index, sender := range a.write.senders {
 		if sender != 0 && a.outcomes[index] == store.Saved && !a.write.isStaleMarker(index) {
 			a.replica.pairs.ObserveArchivedValue(a.write.references[index], sender, a.write.timestamps[index])
+			// A restore adds PastSenders after its samples, so that it does not compare its own pages.
+			if !a.write.isRestore && a.write.getDeltaTag(index) == 0 {
+				a.replica.pairs.AddPastSender(a.write.references[index], sender)
+			}
 		}
 	}
 }
 
-// FindSenders returns, for each of ids, the sender of its recent samples, pair.SeveralSenders, or 0.
+// FindSenders returns, for each of ids, the sender of its recent samples or pair.SeveralSenders, and otherwise the result of FindSoleSenders.
 func (r *Replica) FindSenders(ids []store.SeriesID) []SenderID {
+	return r.listSenders(ids, func(id store.SeriesID) SenderID { return cmp.Or(r.pairs.FindSender(id), r.findSoleSender(id)) })
+}
+
+// FindSoleSenders returns, for each of ids, the only sender that it has ever had, or 0.
+func (r *Replica) FindSoleSenders(ids []store.SeriesID) []SenderID {
+	return r.listSenders(ids, r.findSoleSender)
+}
+
+// HasPastSenders is false if FindSoleSenders returns only 0.
+func (r *Replica) HasPastSenders() bool {
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
+	return r.pairs.HasPastSenders()
+}
+
+func (r *Replica) findSoleSender(id store.SeriesID) SenderID {
+	if sender := r.pairs.FindPastSender(id); sender != pair.SeveralSenders {
+		return sender
+	}
+	return 0
+}
+
+func (r *Replica) listSenders(ids []store.SeriesID, findSender func(store.SeriesID) SenderID) []SenderID {
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
 	senders := make([]SenderID, len(ids))
 	for index, id := range ids {
-		senders[index] = r.pairs.FindSender(id)
+		senders[index] = findSender(id)
 	}
 	return senders
 }
@@ -107,6 +137,13 @@ type pairSection struct{ replica *Replica }
 func (s pairSection) isEmpty() bool                { return !s.replica.pairs.IsStarted() }
 func (s pairSection) encode(encoder *wire.Encoder) { s.replica.pairs.Encode(encoder) }
 func (s pairSection) decode(decoder *wire.Decoder) { s.replica.pairs.Decode(decoder) }
+
+// pastSenderSection is present in every checkpoint of a replica that has applied a barrier of topology.ClusterVersion6.
+type pastSenderSection struct{ replica *Replica }
+
+func (s pastSenderSection) isEmpty() bool                { return !s.replica.pairs.ArePastSendersEnabled() }
+func (s pastSenderSection) encode(encoder *wire.Encoder) { s.replica.pairs.EncodePastSenders(encoder) }
+func (s pastSenderSection) decode(decoder *wire.Decoder) { s.replica.pairs.DecodePastSenders(decoder) }
 
 // pairSection3 has the state that topology.ClusterVersion3 adds. It ends with the held values, as a write.
 type pairSection3 struct{ replica *Replica }

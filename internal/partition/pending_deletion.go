@@ -82,7 +82,7 @@ func (r *Replica) applyDeletionSweep(decoder *wire.Decoder) {
 
 // ReplacesSamples is a flag of Samples that were read from the store. In one step, each replaces the
 // stored copy, so that no pending deletion selects it any more. It needs topology.ClusterVersion5.
-// It includes UsesVersion3, because release 7a90b46 sets bit 7 alone in every write.
+// It includes UsesVersion3, because release 0.4.0 sets bit 7 alone in every write.
 const ReplacesSamples = 1<<7 | UsesVersion3
 
 // replaceSamples applies a write with ReplacesSamples. Its samples have already passed deduplication.

@@ -10,7 +10,7 @@ import (
 
 // A registry gives each key to the first owner that registers it, so that all nodes agree on which
 // of two colliding OTLP streams or deltas has a series or a timestamp. Only MetadataPartition uses them,
-// and only for the points that get the labels of release 7a90b46.
+// and only for the points that get the labels of release 0.4.0.
 //
 //	register = registry:byte rule:byte count (key:8 owner:8 expiry:varint timestamp:varint)*
 

@@ -14,7 +14,7 @@ import (
 	"panedb/internal/topology"
 )
 
-// observesAllSenders is set in every write of release 7a90b46 at topology.ClusterVersion2. It must have no effect.
+// observesAllSenders is set in every write of release 0.4.0 at topology.ClusterVersion2. It must have no effect.
 const observesAllSenders store.Flags = 1 << 7
 
 // generateLegacyWrite returns scrapes, stale markers and deltas of up to four senders around now.
@@ -43,7 +43,7 @@ func generateLegacyWrite(random *rand.Rand, now int64, hasDeltas bool) Samples {
 	return samples
 }
 
-// Replicas of two releases apply one log until the cluster reaches version 3. Release 7a90b46 gave the expected digest.
+// Replicas of two releases apply one log until the cluster reaches version 3. Release 0.4.0 gave the expected digest.
 func TestLogsOfOlderClusterVersionsGiveTheSameSamples(t *testing.T) {
 	digest := xxh3.New()
 	for seed := range uint64(40) {

@@ -6,7 +6,7 @@ import "panedb/internal/store"
 var malformedKey = []byte{0xff}
 
 // replaceOverflowingIDs makes the series whose reference would exceed 32 bits refer to malformedKey. Release
-// 7a90b46 truncates such a reference, and would save the sample in the series of one of the keys.
+// 0.4.0 truncates such a reference, and would save the sample in the series of one of the keys.
 func (e *WriteEncoder) replaceOverflowingIDs(references []uint64) {
 	keyCount := uint64(len(e.command.keys))
 	for index, id := range e.ids {

@@ -110,6 +110,7 @@ func TestRestoreSavesTheUnionOfDeltas(t *testing.T) {
 func FuzzValidSenderStateDoesNotFailAReplica(f *testing.F) {
 	f.Add([]byte{byte(Identities), 0, 1, 2, 1, 0, 0, 0, 2, 0, 0})
 	f.Add((&writeCommand{}).appendTo([]byte{byte(Elections), 0, 0, 1, 2, 4}))
+	f.Add([]byte{byte(Spans), 8, 1, 2, 40, 1, 40, 42, 44})
 	f.Fuzz(func(t *testing.T, state []byte) {
 		if ValidateSenderState(state) != nil {
 			return

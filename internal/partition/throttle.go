@@ -4,5 +4,5 @@ import "panedb/internal/replica"
 
 var _ replica.Throttled = (*Replica)(nil)
 
-// IsTooLargeForBacklog implements replica.Throttled.
-func (r *Replica) IsTooLargeForBacklog() bool { return r.store.IsTooLargeForBacklog() }
+// IsTooLargeToCatchUp implements replica.Throttled.
+func (r *Replica) IsTooLargeToCatchUp() bool { return r.store.IsTooLargeToCatchUp() }

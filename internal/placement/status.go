@@ -91,6 +91,8 @@ type Candidate struct {
 	// ReaderCount counts the distinct reads that it serves, and Readers names some.
 	ReaderCount int      `json:"readerCount"`
 	Readers     []string `json:"readers,omitempty"`
+	// MetricNames are those of compiler.Summary.MetricNames.
+	MetricNames []string `json:"metricNames,omitempty"`
 }
 
 // Price is what a maintained summary takes.
@@ -258,7 +260,7 @@ func (p *problem) describeCandidate(node topology.NodeID, c *candidate, readers 
 	described := Candidate{
 		Fingerprint: c.fingerprint.String(), Summary: c.summary.String(), PaneWidth: c.paneWidth, RetainedPanes: c.paneCount,
 		SeriesCount: int(c.size.seriesCount), GroupCount: int(c.size.groupCount), Predicted: p.predictPrice(c),
-		BenefitCores: p.solution.Benefits[c.index], ReaderCount: len(readers),
+		BenefitCores: p.solution.Benefits[c.index], ReaderCount: len(readers), MetricNames: c.summary.MetricNames(),
 	}
 	for _, d := range readers[:min(len(readers), maxListedReaders)] {
 		described.Readers = append(described.Readers, d.summary.String())

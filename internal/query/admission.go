@@ -26,7 +26,7 @@ func withShape(ctx context.Context, shape uint64) context.Context {
 // withAge gives a request the age by which its scans are ordered, unless it is a part of another. A request
 // at a given epoch is the server's own, such as the check of a recorded name, for which many queries wait.
 func (e *Engine) withAge(ctx context.Context, consistency Consistency) context.Context {
-	if _, found := work.GetAge(ctx); found || e.config.GetClusterVersion == nil || e.config.GetClusterVersion() < topology.ClusterVersion5 {
+	if _, found := work.GetAge(ctx); found || !e.hasClusterVersion(topology.ClusterVersion5) {
 		return ctx
 	} else if consistency.At != nil {
 		return work.WithAge(ctx, work.MaxAge)

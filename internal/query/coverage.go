@@ -24,7 +24,7 @@ func (e *Engine) describeOldWatermark(published topology.Published, requested in
 		return ""
 	}
 	age := (time.Duration(now-watermark) * time.Millisecond).Round(time.Second)
-	return fmt.Sprintf("the watermark %s is %s behind the clock", formatTime(watermark), age)
+	return fmt.Sprintf("the watermark %s is %s behind the clock", topology.FormatExactTime(watermark), age)
 }
 
 // historyEndTimeout exceeds the 20 s for which the watermark waits for producers that have ended within a history.
@@ -49,15 +49,11 @@ func (c Coverage) listInfos() []string {
 	}
 	if 100*c.LaggingProducers > c.Producers {
 		infos = append(infos, fmt.Sprintf("%d of %d producers are lagging behind the watermark %s; their late samples will correct this answer",
-			c.LaggingProducers, c.Producers, formatTime(c.Watermark)))
+			c.LaggingProducers, c.Producers, topology.FormatExactTime(c.Watermark)))
 	}
 	return infos
 }
 
 func (c Coverage) describeQuantileError() string {
 	return fmt.Sprintf("the answer is approximate: quantile_over_time_by has a relative error of up to %g%%", 100*c.QuantileError)
-}
-
-func formatTime(milliseconds int64) string {
-	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339Nano)
 }

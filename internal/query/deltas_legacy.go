@@ -10,7 +10,7 @@ import (
 	"panedb/internal/topology"
 )
 
-// The deltas that have the labels of release 7a90b46 are known only by topology.DeltaMarkerMetric.
+// The deltas that have the labels of release 0.4.0 are known only by topology.DeltaMarkerMetric.
 
 // deltaCacheDivisor is as planCacheDivisor.
 const deltaCacheDivisor = 256

@@ -48,7 +48,11 @@ func (e *Engine) ImportDemand(ctx context.Context, _ compiler.Summary, demand []
 		if shift < 0 {
 			return nil, ErrWatermarkBehind.Errorf("the query had the watermark %d, and the cluster has %d", previous.Watermark, published.Watermark)
 		}
-		moved.Start, moved.End, movedSteps.Start = moved.Start+shift, moved.End+shift, movedSteps.Start+shift
+		if request.IsShared { // Its start does not follow the watermark.
+			movedSteps.Count += int(shift / steps.Interval)
+		} else {
+			moved.Start, moved.End, movedSteps.Start = moved.Start+shift, moved.End+shift, movedSteps.Start+shift
+		}
 		return e.executeText(ctx, moved, published, movedSteps)
 	})
 	return err

@@ -11,6 +11,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
+	"panedb/internal/longtest"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 )
@@ -48,6 +49,7 @@ func describeRequest(request query.Request) string {
 }
 
 func TestGeneratedQueriesAgreeWithPrometheus(t *testing.T) {
+	longtest.Skip(t)
 	forEachSeed(t, 4, func(t *testing.T, random *rand.Rand) {
 		cluster, generator := newLoadedCluster(t, random), querytest.Generator{Random: random, IsComparable: true}
 		const queryCount = 500
@@ -72,6 +74,7 @@ func TestGeneratedQueriesAgreeWithPrometheus(t *testing.T) {
 // TestGeneratedQueriesAreIndependentOfLevelAndPlacement also covers what
 // Prometheus cannot check: ties, exact sums and sketches, at any depth.
 func TestGeneratedQueriesAreIndependentOfLevelAndPlacement(t *testing.T) {
+	longtest.Skip(t)
 	forEachSeed(t, 4, func(t *testing.T, random *rand.Rand) {
 		cluster, generator := newLoadedCluster(t, random), querytest.Generator{Random: random}
 		for range 250 {

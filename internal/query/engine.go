@@ -150,7 +150,7 @@ func NewEngine(config Config) *Engine {
 	}
 	e := &Engine{
 		config:       config,
-		plans:        budget.NewCache[tenantKey[planKey], preparedPlan](config.Budget, "query-plans", config.Budget.GetLimit()/planCacheDivisor),
+		plans:        budget.NewCache[tenantKey[planKey], preparedPlan](config.Budget, "query-plans", config.Budget.GetLimit()/planCacheDivisor).WithIdleTimeout(compiler.IdleTimeout),
 		levels:       budget.NewCache[tenantKey[string], rememberedLevel](config.Budget, "query-levels", config.Budget.GetLimit()/levelCacheDivisor),
 		deltaNames:   budget.NewCache[tenantKey[topology.Epoch], []string](config.Budget, "delta-names", config.Budget.GetLimit()/deltaCacheDivisor),
 		restrictions: budget.NewCache[restrictionKey, string](config.Budget, "restricted-queries", config.Budget.GetLimit()/restrictionCacheDivisor),
@@ -165,6 +165,11 @@ func NewEngine(config Config) *Engine {
 	}
 	e.root = e
 	return e
+}
+
+// hasClusterVersion reports whether all nodes are known to support version.
+func (e *Engine) hasClusterVersion(version topology.ClusterVersion) bool {
+	return e.config.GetClusterVersion != nil && e.config.GetClusterVersion() >= version
 }
 
 // Instant evaluates an instant query.

@@ -95,7 +95,7 @@ func (e *Engine) readEpoch(ctx context.Context, consistency Consistency) (topolo
 	}
 	published, err := e.config.Epochs.WaitEpoch(ctx, *consistency.MinWatermark)
 	if _, kind := errid.From(err); err != nil && kind == errid.Timeout {
-		err = ErrWatermarkBehind.Errorf("the watermark did not reach min_watermark %s before the timeout: %w", formatTime(*consistency.MinWatermark), err)
+		err = ErrWatermarkBehind.Errorf("the watermark did not reach min_watermark %s before the timeout: %w", topology.FormatExactTime(*consistency.MinWatermark), err)
 	}
 	return published, err
 }

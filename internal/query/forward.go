@@ -38,6 +38,9 @@ const forwardVersion = 4
 // From topology.ClusterVersion5 on, byte(agedForwardVersion) varint(work.GetAge, ns) may precede a request.
 const agedForwardVersion = 5
 
+// From topology.ClusterVersion6 on, sharedForwardVersion replaces forwardVersion for a request with Request.IsShared.
+const sharedForwardVersion = 6
+
 // From topology.ClusterVersion4 on, a request may end with stepCountsVersion. Its result then ends with the summary.StepSources.
 const stepCountsVersion = 1
 
@@ -52,7 +55,8 @@ type Forwarder interface {
 // nor an error, the query must run on this node.
 func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Result, error) {
 	forwarder, request := v.engine.config.Forwarder, v.request
-	if forwarder == nil || request.At != nil || plan.IsExperimental || !plan.ReadsSamples || steps.Count == 0 ||
+	hasHome := request.At == nil || request.IsShared && v.engine.hasClusterVersion(topology.ClusterVersion6)
+	if forwarder == nil || !hasHome || plan.IsExperimental || !plan.ReadsSamples || steps.Count == 0 ||
 		plan.Type != parser.ValueTypeVector || plan.ReadsRawSamples() {
 		return nil, nil
 	}
@@ -61,6 +65,8 @@ func (v *evaluation) forwardQuery(plan *compiler.Plan, steps matrix.Steps) (*Res
 		request.Timeout = time.Until(deadline)
 	}
 	start := time.Now()
+	// The plan reads no view, and a text that the rules have printed needs compiler.EscapePrinted on the home node too.
+	request.ignoresViews = request.ignoresViews || request.IsShared
 	request.countsSteps = summary.IsCountingSteps(v.ctx)
 	var reply []byte
 	encoded := encodeForwarded(v.engine.config.Tenant, request, steps, v.published)
@@ -165,6 +171,9 @@ func (e *Engine) ServeForwarded(ctx context.Context, data []byte) ([]byte, error
 
 func encodeForwarded(tenantID tenant.ID, request Request, steps matrix.Steps, published topology.Published) []byte {
 	encoder := wire.Encoder{Bytes: append(make([]byte, 0, len(request.Query)+64), forwardVersion)}
+	if request.IsShared {
+		encoder.Bytes[0] = sharedForwardVersion
+	}
 	tenantID.Encode(&encoder)
 	encoder.Text(request.Query)
 	for _, number := range []int64{request.Start, request.End, request.Step, request.LookbackDelta, request.span, int64(request.Timeout)} {
@@ -188,12 +197,15 @@ func encodeForwarded(tenantID tenant.ID, request Request, steps matrix.Steps, pu
 }
 
 func decodeForwarded(data []byte) (tenantID tenant.ID, request Request, steps matrix.Steps, published topology.Published, err error) {
-	decoder := wire.NewDecoder(data)
-	decoder.Version("forwarded query", forwardVersion)
+	decoder, version := wire.NewDecoder(data), byte(forwardVersion)
+	if len(data) > 0 && data[0] == sharedForwardVersion {
+		version = sharedForwardVersion
+	}
+	decoder.Version("forwarded query", version)
 	tenantID = tenant.Decode(decoder)
 	request = Request{
 		Query: decoder.Text(), Start: decoder.Varint(), End: decoder.Varint(), Step: decoder.Varint(), LookbackDelta: decoder.Varint(),
-		span: decoder.Varint(), isForwarded: true,
+		span: decoder.Varint(), isForwarded: true, IsShared: version == sharedForwardVersion,
 	}
 	request.Timeout = time.Duration(decoder.Varint())
 	steps = cell.DecodeSteps(decoder)

@@ -12,6 +12,7 @@ import (
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/summary"
+	"panedb/internal/topology"
 )
 
 func TestForwardedQuery(t *testing.T) {
@@ -78,4 +79,25 @@ func FuzzServeForwarded(f *testing.F) {
 		reply, err := engine.ServeForwarded(t.Context(), data)
 		require.NotEqual(t, reply == nil, err == nil)
 	})
+}
+
+func TestSharedRequestIsEvaluatedOnItsHomeNode(t *testing.T) {
+	const text, start, end = `count(count by (service) (load) > 1)`, querytest.HistoryStart, querytest.HistoryStart + 300_000
+	for version, expectedCount := range map[topology.ClusterVersion]int64{topology.ClusterVersion5: 0, topology.ClusterVersion6: 2} {
+		cluster := querytest.NewCluster(t, querytest.Options{})
+		cluster.Map.ClusterVersion = version
+		cluster.Append(labels.FromStrings("__name__", "load", "instance", "a", "service", "api"), end-60_000, 1)
+		cluster.SetMaintained(20, querytest.ListSummaries(text)...)
+		cluster.Publish(end)
+		// The second series is in an epoch that is not published yet.
+		cluster.Append(labels.FromStrings("__name__", "load", "instance", "b", "service", "api"), end, 1)
+		request := query.Request{Query: text, Start: start, End: end + 60_000, Step: 15_000, IsShared: true}
+		request.At = &topology.Published{Epoch: cluster.OpenEpoch(end + 15_000)}
+		for _, engine := range cluster.Engines {
+			result, err := engine.Range(t.Context(), request)
+			require.NoError(t, err)
+			require.Equal(t, fmt.Sprintf("{} =>\n1 @[%d]\n1 @[%d]", end, end+15_000), querytest.FormatData(result, nil))
+		}
+		require.Equal(t, expectedCount, cluster.ForwardedQueries.Load())
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 )
 
@@ -26,6 +27,7 @@ func (h *storedHistory) moveWork() {
 }
 
 func TestMovedWorkGivesTheBytesOfARebuild(t *testing.T) {
+	longtest.Skip(t)
 	forEachSeed(t, 3, func(t *testing.T, random *rand.Rand) {
 		h := newStoredHistory(t, random)
 		h.checkRandomHistory(func() {

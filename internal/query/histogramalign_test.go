@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
+	"panedb/internal/longtest"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 )
@@ -38,6 +39,7 @@ func generateHistogramLayout(random *rand.Rand, scale int) *histogram.FloatHisto
 }
 
 func TestHistogramArithmeticCountsEachObservationOnce(t *testing.T) {
+	longtest.Skip(t)
 	forEachSeed(t, 4, func(t *testing.T, random *rand.Rand) {
 		const sampleCount, interval = 40, 15_000
 		cluster := querytest.NewCluster(t, querytest.Options{})

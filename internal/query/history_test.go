@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/compiler"
+	"panedb/internal/longtest"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/topology"
@@ -83,6 +84,7 @@ var panedbQueries = []string{
 // TestHistory replays one random history into three clusters of different sizes
 // and placements, and compares their answers at every epoch.
 func TestHistory(t *testing.T) {
+	longtest.Skip(t)
 	forEachSeed(t, 3, func(t *testing.T, random *rand.Rand) {
 		const duration, retainedPanes = 16 * 60_000, 70
 		texts := slices.Concat(comparableQueries, panedbQueries)
@@ -221,6 +223,7 @@ func divideExactSum(terms []float64, divisor int) []float64 {
 // queries through a history, and compares them with raw samples, which bypass
 // the partitions' operators. The larger fleets span several shards.
 func TestGeneratedQueriesSurviveCorrections(t *testing.T) {
+	longtest.Skip(t)
 	forEachSeed(t, 3, func(t *testing.T, random *rand.Rand) {
 		const duration = 25 * 60_000
 		cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: 1 + random.IntN(4)})

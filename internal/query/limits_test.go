@@ -15,6 +15,7 @@ import (
 
 	"panedb/internal/budget"
 	"panedb/internal/compiler"
+	"panedb/internal/longtest"
 	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
@@ -149,8 +150,9 @@ func TestLimitsPrecedeAllocation(t *testing.T) {
 	}
 }
 
-// Without checks of the deadline, each of these queries takes from many minutes to hours.
+// Without checks of the deadline, each of these queries takes from many seconds to hours.
 func TestLongLoopsEndAtTheTimeout(t *testing.T) {
+	longtest.Skip(t)
 	const stepCount = 200_000
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 1})
 	for i := range int64(stepCount) {
@@ -162,20 +164,26 @@ func TestLongLoopsEndAtTheTimeout(t *testing.T) {
 	}
 	cluster.Publish(watermark)
 	slowMatcher := `path=~"` + strings.Repeat("[^z]?", 2000) + `[yz][ab]"`
+	requireTimeout := func(engine *query.Engine, text string) {
+		request := query.Request{Query: text, Start: watermark - stepCount, End: watermark, Step: 1, Consistency: query.Consistency{Timeout: 200 * time.Millisecond}}
+		_, err := engine.Range(t.Context(), request)
+		require.ErrorIs(t, err, query.ErrQueryTimeout, "%.80s", text)
+	}
 	for _, text := range []string{
-		`stddev_over_time(dense[200s])`, `deriv(dense[200s])`, `quantile_over_time_by(0.5, dense[200001ms])`, `sum(rate(native[200s]))`,
+		`stddev_over_time(dense[200s])`, `deriv(dense[200s])`, `quantile_over_time_by(0.5, dense[200001ms])`, `sum(avg_over_time(native[200s]))`,
 		`predict_linear(dense[200s], time())`, `predict_linear(dense[200s] @ end(), 1)`, `count(wide{` + slowMatcher + `})`,
 	} {
 		for _, level := range pushedDownAndRaw {
-			request := query.Request{Query: text, Start: watermark - stepCount, End: watermark, Step: 1, Consistency: query.Consistency{Timeout: 200 * time.Millisecond}}
-			_, err := cluster.NewEngineAtLevel(level).Range(t.Context(), request)
-			require.ErrorIs(t, err, query.ErrQueryTimeout, "%.80s", text)
+			requireTimeout(cluster.NewEngineAtLevel(level), text)
 		}
 	}
+	// Partitions compute this rate from the ends of each window, and can finish in time.
+	requireTimeout(cluster.NewEngineAtLevel(pushedDownAndRaw[1]), `sum(rate(native[200s]))`)
 }
 
 // Each query visits over 10^11 samples.
 func TestQueryThatCannotFinishIsRefusedBeforeItsTimeout(t *testing.T) {
+	longtest.Skip(t)
 	const stepCount = 200_000
 	cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 1, PartitionCount: 1})
 	for i := range int64(6 * stepCount) {

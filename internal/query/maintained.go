@@ -77,7 +77,7 @@ func (v *evaluation) newGraphRequest(node *compiler.Node, steps matrix.Steps) gr
 	return graph.Request{
 		Plan: node, Steps: steps, Epoch: v.published.Epoch, Span: v.request.span, Variant: v.request.prefix.getVariant(),
 		ExactFrom: v.request.prefix.exactFrom, IsRule: v.request.isBatched, IsOneOff: v.request.isOneOff,
-		FetchesSources: v.fetchesSources, IsInternal: v.request.At != nil || v.request.isPrefix, Query: v.homeQuery, Pattern: v.pattern,
+		FetchesSources: v.fetchesSources, IsInternal: v.request.At != nil || v.request.isPrefix || v.request.IsShared, Query: v.homeQuery, Pattern: v.pattern,
 	}
 }
 

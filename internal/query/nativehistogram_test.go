@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
+	"panedb/internal/longtest"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/summary"
@@ -41,6 +42,7 @@ func newNativeHistogram(host, scrape int) *histogram.FloatHistogram {
 }
 
 func TestNativeHistogramSumsAreMaintainedAndCorrected(t *testing.T) {
+	longtest.Skip(t)
 	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
 		cluster := querytest.NewCluster(t, querytest.Options{})
 		planned := querytest.ListSummaries(`sum by (service) (rate(native[1m]))`, nativeHistogramQueries[1], nativeHistogramQueries[4])
@@ -200,6 +202,7 @@ func generateHistogramSeries(random *rand.Rand, zeroThreshold float64, hints ...
 }
 
 func TestRatesOfHistogramColumnsEqualRawEvaluation(t *testing.T) {
+	longtest.Skip(t)
 	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
 		const scrapeCount, end = 700, querytest.HistoryStart + 700*topology.PaneWidth
 		cluster := querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: 2})

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"panedb/internal/compiler"
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
 	"panedb/internal/operator/vector"
 )
@@ -150,7 +151,7 @@ func (v *evaluation) applyRelabeling(function string, texts []string, input *mat
 			return set
 		}
 		set = transform(set)
-		unreservedBytes += int64(len(vector.GetLabel(set, texts[0])))
+		unreservedBytes += int64(len(labelset.GetLabel(set, texts[0])))
 		if stopErr = v.ctx.Err(); stopErr == nil && unreservedBytes >= reservationBytes {
 			stopErr, unreservedBytes = v.reserveMemory(unreservedBytes), 0
 		}

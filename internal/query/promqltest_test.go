@@ -24,6 +24,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
+	"panedb/internal/longtest"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/store"
@@ -38,9 +39,7 @@ import (
 // A stable query must meet the suite's expectation. Any other must agree with the
 // default Prometheus.
 func TestPrometheusSuite(t *testing.T) {
-	if testing.Short() {
-		t.Skip("runs about 47,000 queries on four engines")
-	}
+	longtest.Skip(t)
 	t.Parallel()
 	engine := &suiteEngine{experimental: promqltest.NewTestEngine(t, false, 0, promqltest.DefaultMaxSamplesPerQuery)}
 	t.Run("files", func(t *testing.T) {

@@ -121,7 +121,7 @@ func (v *evaluation) readSummaries() error {
 		return nil
 	}
 	options := summary.ReadOptions{MaxBytes: v.engine.config.Limits.MaxMemoryBytes, Recurring: work.GetOrigin(v.ctx).IsReserved, MayRestart: v.request.mayRestart}
-	if v.request.Step > 0 && v.request.At == nil {
+	if v.request.Step > 0 && v.request.At == nil && !v.request.IsShared {
 		options.PendingTime = max(min(v.request.End, v.engine.config.GetClusterTime().UnixMilli())-v.published.Watermark, 0)
 	}
 	start, fetched := time.Now(), make([][]graph.FetchResult, len(v.fetching))

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/compiler"
+	"panedb/internal/longtest"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/store"
@@ -21,6 +22,7 @@ import (
 // TestHistoryOfRefreshedPanels refreshes the same panels at every epoch, and
 // compares their answers with those of a cluster that maintains nothing.
 func TestHistoryOfRefreshedPanels(t *testing.T) {
+	longtest.Skip(t)
 	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
 		const duration, length = 26 * 60_000, 15 * 60_000
 		texts := slices.Concat(comparableQueries, panedbQueries)
@@ -67,6 +69,7 @@ var longWindowQueries = []string{
 // events that invalidate cached answers, lookaheads and seeds. It compares with
 // raw samples, which bypass all three.
 func TestRefreshedPanelsSurviveDisruptions(t *testing.T) {
+	longtest.Skip(t)
 	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
 		const duration, length = 36 * 60_000, 14 * 60_000
 		texts := slices.Clone(longWindowQueries)
@@ -138,6 +141,7 @@ func disruptCluster(random *rand.Rand, cluster *querytest.Cluster, summaries []c
 // TestConcurrentRefreshesKeepTheirEpochs refreshes panels with shared nodes and different
 // ranges while the next epoch is published, and then compares them with raw samples.
 func TestConcurrentRefreshesKeepTheirEpochs(t *testing.T) {
+	longtest.Skip(t)
 	const join = `rate(requests_total[1m]) * on (instance) group_left (zone) max by (instance, zone) (host_info)`
 	texts := []string{`quantile(0.9, ` + join + `)`, `topk(3, ` + join + `)`, `sum(load) / scalar(count(load))`, `max_over_time(sum(load)[4m:30s])`}
 	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
@@ -267,6 +271,7 @@ func TestAnswerOverNativeHistogramsIsKeptOncePerCluster(t *testing.T) {
 
 // TestRefreshedPanelsFollowRetention moves the cutoff through the windows of all steps.
 func TestRefreshedPanelsFollowRetention(t *testing.T) {
+	longtest.Skip(t)
 	texts := []string{`sum(count_over_time(load[1h]))`, `sum(sum_over_time(load[12m]))`, `topk(2, count_over_time(load[12m]))`}
 	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
 		const duration, retention, step = 36 * 60_000, 25 * 60_000, topology.PaneWidth

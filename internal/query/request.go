@@ -39,6 +39,8 @@ type Request struct {
 	Limit int
 	// LookbackDelta, if positive, replaces topology.LookbackDelta.
 	LookbackDelta int64
+	// IsShared marks a request with At that every node makes. Its home node then evaluates it for all.
+	IsShared bool
 
 	// ignoresViews marks a text that Views has rewritten: all its selectors read stored samples.
 	ignoresViews bool

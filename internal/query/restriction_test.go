@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
+	"panedb/internal/longtest"
 	"panedb/internal/query/querytest"
 	"panedb/internal/query/restrict"
 )
@@ -34,6 +35,7 @@ func newRestrictedReference(cluster *querytest.Cluster, selectors [][]*labels.Ma
 }
 
 func TestRestrictedQueriesAgreeWithPrometheusOverTheAdmittedSeries(t *testing.T) {
+	longtest.Skip(t)
 	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
 		cluster, generator := newLoadedCluster(t, random), querytest.Generator{Random: random, IsComparable: true}
 		for _, selectorTexts := range [][]string{

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/cell"
+	"panedb/internal/longtest"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/store"
@@ -183,6 +184,7 @@ func (h *storedHistory) disturbNode() {
 }
 
 func TestStoredTilesGiveTheBytesOfARebuild(t *testing.T) {
+	longtest.Skip(t)
 	forEachSeed(t, 3, func(t *testing.T, random *rand.Rand) {
 		h := newStoredHistory(t, random)
 		h.checkRandomHistory(h.disturbNode)
@@ -291,5 +293,24 @@ func TestStoredShorterRangeRenewsNoChangedStep(t *testing.T) {
 		h.scrape(1)
 		h.checkPanel(shorter)
 		h.RestartNode(0, nil)
+	}
+}
+
+func TestCellsOfSingleSeriesAreNotStored(t *testing.T) {
+	h := newStoredHistory(t, rand.New(rand.NewPCG(1, 1)))
+	start := h.Epoch().Watermark
+	for step := range int64(80) {
+		for host := range 500 {
+			h.Append(newLabels("usage", strconv.Itoa(host)), start+(step+1)*15_000, h.random.Float64())
+		}
+	}
+	h.Publish(start + 80*15_000)
+	// The second text of each pair has no stored answer, and the summary of the first.
+	for texts, isStored := range map[[2]string]bool{{`sum(usage)`, `sum(usage) > time()`}: true, {`stddev(usage)`, `stdvar(usage)`}: false} {
+		h.checkPanel(storedPanel{text: texts[0], step: 15_000, length: 20 * storedMinute})
+		h.RestartNode(0, nil)
+		h.RestartNode(1, nil)
+		sources := h.checkPanel(storedPanel{text: texts[1], step: 15_000, length: 20 * storedMinute})
+		require.Equal(t, isStored, sources.Disk > 0, "%s: %+v", texts[1], sources)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
+	"panedb/internal/longtest"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/serieskey"
@@ -55,6 +56,7 @@ func newTestTenants(t *testing.T, random *rand.Rand, shared *querytest.Cluster, 
 }
 
 func TestEachTenantMatchesAPrivateClusterUnderEveryPlacement(t *testing.T) {
+	longtest.Skip(t)
 	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
 		const duration = 12 * 60_000
 		shared := querytest.NewCluster(t, querytest.Options{NodeCount: 2, PartitionCount: 4})

@@ -73,7 +73,7 @@ func (m *listMachine) IsOverloaded() bool {
 	return limit > 0 && m.unfrozenCount >= limit
 }
 
-func (m *listMachine) IsTooLargeForBacklog() bool { return false }
+func (m *listMachine) IsTooLargeToCatchUp() bool { return false }
 
 func (m *listMachine) Checkpoint() func() (Snapshot, error) {
 	m.needsCheckpoint, m.unfrozenCount = false, 0

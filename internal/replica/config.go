@@ -56,7 +56,7 @@ type Config struct {
 	// GetMetadataTimeoutFactor, optional, returns the multiple of TickInterval at which the metadata
 	// group ticks, at least 1. It must not block or call the Host.
 	GetMetadataTimeoutFactor func() uint64
-	// FlushInterval is the longest delay of an enqueued command: 50 ms.
+	// FlushInterval is the longest delay of an enqueued command: 100 ms.
 	FlushInterval time.Duration
 	// MaxLogBytes is the size that the write-ahead log is kept under by forcing
 	// checkpoints: 4 GiB. At twice that size, writes are refused.
@@ -75,7 +75,7 @@ type Config struct {
 func (c *Config) setDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.TickInterval = cmp.Or(c.TickInterval, 100*time.Millisecond)
-	c.FlushInterval = cmp.Or(c.FlushInterval, 50*time.Millisecond)
+	c.FlushInterval = cmp.Or(c.FlushInterval, 100*time.Millisecond)
 	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, 4<<30)
 	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 256<<20)
 	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, 8<<20)

@@ -23,7 +23,7 @@ func (n *network) tickCongestion(isOverdue func(*peer) bool) (congested []*peer)
 	for _, p := range n.peers {
 		state, isRunning := &p.delivery, p.isTimed()
 		if isRunning && isOverdue(p) {
-			state.overdueTicks, state.recentTicks = state.overdueTicks+1, backlogTimeoutTicks
+			state.overdueTicks, state.recentTicks = state.overdueTicks+1, appendTimeoutTicks
 		} else {
 			state.overdueTicks, state.recentTicks = 0, max(state.recentTicks-1, 0)
 		}

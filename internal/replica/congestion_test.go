@@ -6,11 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/replica/consensus"
 	"panedb/internal/topology"
 )
 
 func TestLeaderThatReceivesOneLaneLateHandsOver(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c := newTestCluster(t, 3, nil)
 	c.createGroup(testGroup, 1, 2, 3)

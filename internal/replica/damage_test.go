@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/disk"
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 )
 
@@ -69,6 +70,7 @@ func damageFile(t *testing.T, path, kind string, random *rand.Rand) bool {
 // TestEachFileMissingOrDamaged requires all commands from a node with peers, and all commands or
 // an error from an only voter, also at its next start. Undoing the damage restores the only voter.
 func TestEachFileMissingOrDamaged(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	for _, voters := range [][]topology.NodeID{{1}, {1, 2, 3}} {
 		t.Run(fmt.Sprint(voters), func(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/disk"
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 )
 
@@ -200,6 +201,7 @@ func TestFormerVoterDoesNotHideALostLog(t *testing.T) {
 }
 
 func TestCorruptFilesAreRepairedFromPeers(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	findMiddle := func(data []byte) int { return len(data) / 2 }
 	faults := map[string]func(c *testCluster){
@@ -342,6 +344,7 @@ func TestStuckGroupDoesNotHoldTheLog(t *testing.T) {
 // TestRestartsAndMovesUnderLoad checks that every acknowledged command is applied
 // exactly once and no refused one at all, in the same order on all replicas.
 func TestRestartsAndMovesUnderLoad(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const groupCount, nodeCount = 4, 4
 	c := newTestCluster(t, nodeCount, func(config *Config) { config.MaxLogBytes = 64 << 10 })

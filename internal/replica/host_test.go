@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 )
 
@@ -187,6 +188,7 @@ func TestLeadershipTransfer(t *testing.T) {
 }
 
 func TestLogIsBoundedAndSnapshotRepairsFollower(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	c := newTestCluster(t, 3, useSmallLog)
 	c.createGroup(testGroup, 1, 2, 3)

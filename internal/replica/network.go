@@ -60,7 +60,7 @@ func (h *Host) registerHandlers() {
 
 func (n *network) getPeer(node topology.NodeID) *peer {
 	if n.peers[node] == nil {
-		n.peers[node] = &peer{node: node, backlog: map[GroupID][]consensus.Message{}}
+		n.peers[node] = &peer{node: node, appendQueues: map[GroupID][]consensus.Message{}}
 	}
 	return n.peers[node]
 }
@@ -98,8 +98,8 @@ func (n *network) send(id GroupID, message *consensus.Message) {
 	switch {
 	case !message.IsAppend() || id == MetadataGroup && !message.NeedsLoad():
 		n.appendMessage(&p.controls, id, message)
-	case message.NeedsLoad() || p.hasBacklog() || !p.isWindowOpen():
-		p.pushBacklog(id, message)
+	case message.NeedsLoad() || p.hasQueuedAppends() || !p.isWindowOpen():
+		p.pushAppend(id, message)
 	default:
 		p.sentOffset += message.CountPayloadBytes()
 		n.appendMessage(&p.appends, id, message)
@@ -133,7 +133,7 @@ func (n *network) flush() {
 		p.isDirty = false
 		if len(p.turns) > 0 && !p.isDraining && p.isWindowOpen() {
 			p.isDraining = true
-			n.host.goroutines.Go(func() { n.drainBacklog(p) })
+			n.host.goroutines.Go(func() { n.drainAppends(p) })
 		}
 	}
 	n.dirtyPeers = n.dirtyPeers[:0]
@@ -169,9 +169,9 @@ func (n *network) measureDelay() uint64 {
 	return uint64(delays[(len(delays)-1)/2])
 }
 
-// drainBacklog sends waiting appends while the window is open. It reads and
+// drainAppends sends waiting appends while the window is open. It reads and
 // encodes them outside the mutex.
-func (n *network) drainBacklog(p *peer) {
+func (n *network) drainAppends(p *peer) {
 	var frame wire.Encoder
 	for {
 		var message groupMessage
@@ -179,7 +179,7 @@ func (n *network) drainBacklog(p *peer) {
 		var sentOffset uint64
 		found := false
 		n.host.update(func() {
-			message, found = p.popBacklog()
+			message, found = p.popAppend()
 			p.isDraining, address, sentOffset = found, n.getAddress(p), p.sentOffset
 		})
 		if !found {

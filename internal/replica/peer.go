@@ -15,8 +15,8 @@ const (
 	windowBytes = 4 << 20
 	// A receiver acknowledges in its next frame, and at once after ackBytes.
 	ackBytes = windowBytes / 8
-	// backlogTimeoutTicks is how long appends wait for a peer that acknowledges nothing.
-	backlogTimeoutTicks = 50
+	// appendTimeoutTicks is how long appends wait for a peer that acknowledges nothing.
+	appendTimeoutTicks = 50
 	// silenceTicks is how long a running peer may send no frame.
 	silenceTicks = 6
 	// reminderTicks is the interval at which a missing acknowledgement is requested.
@@ -44,12 +44,12 @@ type peer struct {
 	silentTicks, idleTicks int
 	delivery               deliveryState
 
-	// backlog holds, by group, the appends that wait for the window or for a read
+	// appendQueues holds, by group, the appends that wait for the window or for a read
 	// from the log. Raft's limit on each group's bytes in flight bounds it.
-	backlog map[GroupID][]consensus.Message
-	// turns lists the groups in backlog, which take turns.
+	appendQueues map[GroupID][]consensus.Message
+	// turns lists the groups in appendQueues, which take turns.
 	turns []GroupID
-	// isDraining is set while a goroutine sends from the backlog.
+	// isDraining is set while a goroutine sends from appendQueues.
 	isDraining bool
 }
 
@@ -59,32 +59,32 @@ func (p *peer) isWindowOpen() bool { return p.sentOffset-p.ackedOffset < windowB
 // runs, and the delay has no other known cause.
 func (p *peer) isTimed() bool { return p.silentTicks <= silenceTicks && !p.isLinkImpaired }
 
-func (p *peer) hasBacklog() bool { return p.isDraining || len(p.turns) > 0 }
+func (p *peer) hasQueuedAppends() bool { return p.isDraining || len(p.turns) > 0 }
 
-// pushBacklog adds an append and drops those that it supersedes. Without that,
+// pushAppend adds an append and drops those that it supersedes. Without that,
 // a leader that probes a follower would queue its entries once per heartbeat.
-func (p *peer) pushBacklog(id GroupID, message *consensus.Message) {
-	queue, hasTurn := p.backlog[id]
+func (p *peer) pushAppend(id GroupID, message *consensus.Message) {
+	queue, hasTurn := p.appendQueues[id]
 	if !hasTurn {
 		p.turns = append(p.turns, id)
 	}
 	queue = slices.DeleteFunc(queue, func(queued consensus.Message) bool { return message.Supersedes(&queued) })
-	p.backlog[id] = append(queue, *message)
+	p.appendQueues[id] = append(queue, *message)
 }
 
-// popBacklog removes the next append, if the window allows it.
-func (p *peer) popBacklog() (message groupMessage, found bool) {
+// popAppend removes the next append, if the window allows it.
+func (p *peer) popAppend() (message groupMessage, found bool) {
 	if len(p.turns) == 0 || !p.isWindowOpen() {
 		return groupMessage{}, false
 	}
 	id := p.turns[0]
 	p.turns = p.turns[1:]
-	queue := p.backlog[id]
+	queue := p.appendQueues[id]
 	message, queue[0] = groupMessage{id, queue[0]}, consensus.Message{}
 	if len(queue) == 1 {
-		delete(p.backlog, id)
+		delete(p.appendQueues, id)
 	} else {
-		p.backlog[id], p.turns = queue[1:], append(p.turns, id)
+		p.appendQueues[id], p.turns = queue[1:], append(p.turns, id)
 	}
 	p.sentOffset += message.CountPayloadBytes()
 	return message, true
@@ -123,8 +123,8 @@ func (p *peer) tick() (isStalled bool) {
 		return false
 	}
 	p.stalledTicks++
-	if p.stalledTicks > backlogTimeoutTicks {
-		clear(p.backlog) // Raft resends what is still needed
+	if p.stalledTicks > appendTimeoutTicks {
+		clear(p.appendQueues) // Raft resends what is still needed
 		p.turns = nil
 	}
 	return p.stalledTicks > 1

@@ -10,14 +10,14 @@ import (
 	"panedb/internal/topology"
 )
 
-func TestPeerBacklog(t *testing.T) {
-	p := &peer{backlog: map[GroupID][]consensus.Message{}}
+func TestAppendQueuesOfAPeer(t *testing.T) {
+	p := &peer{appendQueues: map[GroupID][]consensus.Message{}}
 	payload := make([]byte, windowBytes/2)
 	push := func(id GroupID, term, index uint64) {
-		p.pushBacklog(id, &consensus.Message{Raft: &pb.Message{Term: &term, Index: &index, Entries: []*pb.Entry{{Data: payload}}}})
+		p.pushAppend(id, &consensus.Message{Raft: &pb.Message{Term: &term, Index: &index, Entries: []*pb.Entry{{Data: payload}}}})
 	}
 	popAll := func() (sent [][2]uint64) {
-		for message, found := p.popBacklog(); found; message, found = p.popBacklog() {
+		for message, found := p.popAppend(); found; message, found = p.popAppend() {
 			sent = append(sent, [2]uint64{uint64(message.group), message.Raft.GetIndex()})
 		}
 		return sent
@@ -38,12 +38,12 @@ func TestPeerBacklog(t *testing.T) {
 	push(1, 1, 12)
 	push(1, 1, 13)
 	require.Len(t, popAll(), 1)
-	for range backlogTimeoutTicks {
+	for range appendTimeoutTicks {
 		p.tick()
 	}
-	require.True(t, p.hasBacklog())
+	require.True(t, p.hasQueuedAppends())
 	require.True(t, p.tick())
-	require.False(t, p.hasBacklog())
+	require.False(t, p.hasQueuedAppends())
 }
 
 // The frames that fill the window are lost while the peer is down.

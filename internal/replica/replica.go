@@ -74,8 +74,8 @@ type Throttled interface {
 	// IsOverloaded reports that a checkpoint must precede further commands. The host then applies only
 	// those proposed on this node, whose proposers must check it themselves.
 	IsOverloaded() bool
-	// IsTooLargeForBacklog has the same effect while the replica is far behind its log.
-	IsTooLargeForBacklog() bool
+	// IsTooLargeToCatchUp has the same effect while the replica is far behind its log.
+	IsTooLargeToCatchUp() bool
 }
 
 // Snapshot is the complete state of a StateMachine at one log index.

@@ -6,10 +6,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 )
 
 func TestInterruptedSnapshotContinuesWithinAFile(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	// The limit leaves a second between two chunks.
 	c := newTestCluster(t, 2, func(config *Config) { config.SnapshotBytesPerSecond = chunkBytes })

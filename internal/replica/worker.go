@@ -132,20 +132,20 @@ func (g *group) closeMachine() error {
 
 func (w *worker) isUsable() bool { return w.machine != nil && !w.isBroken }
 
-func (w *worker) isOverloaded(hasBacklog bool) bool {
+func (w *worker) isOverloaded(isFarBehind bool) bool {
 	machine, isThrottled := w.machine.(Throttled)
-	return isThrottled && w.isUsable() && (machine.IsOverloaded() || hasBacklog && machine.IsTooLargeForBacklog())
+	return isThrottled && w.isUsable() && (machine.IsOverloaded() || isFarBehind && machine.IsTooLargeToCatchUp())
 }
 
 // waitWhileOverloaded holds back an apply, and runs the checkpoints that end the overload. The
 // entries wait in the log. It returns early if the host closes or an install is due.
-func (g *group) waitWhileOverloaded(installCount uint64, hasBacklog bool) {
+func (g *group) waitWhileOverloaded(installCount uint64, isFarBehind bool) {
 	h, w := g.host, &g.worker
-	if !w.isOverloaded(hasBacklog) {
+	if !w.isOverloaded(isFarBehind) {
 		return
 	}
 	defer syncutil.Signal(w.wake) // The loop may consume the signal of a new task.
-	for isCurrent := true; isCurrent && h.ctx.Err() == nil && w.isOverloaded(hasBacklog); {
+	for isCurrent := true; isCurrent && h.ctx.Err() == nil && w.isOverloaded(isFarBehind); {
 		h.update(func() {
 			if isCurrent = installCount == g.installCount; isCurrent {
 				g.isOverloaded = true
@@ -175,10 +175,10 @@ func hasRemoteCommands(entries []consensus.Entry, batches []*batch) bool {
 
 func (g *group) scheduleApply(entries []consensus.Entry) {
 	batches, installCount := g.matchProposals(entries), g.installCount
-	hasBacklog := g.protocol.CountUnappliedBytes() > g.host.getGroupBufferBytes()/2
+	isFarBehind := g.protocol.CountUnappliedBytes() > g.host.getGroupBufferBytes()/2
 	g.worker.schedule(func() {
 		if hasRemoteCommands(entries, batches) {
-			g.waitWhileOverloaded(installCount, hasBacklog)
+			g.waitWhileOverloaded(installCount, isFarBehind)
 		}
 		wasUsable := g.worker.isUsable()
 		err := g.applyEntries(entries, batches)

@@ -163,8 +163,8 @@ func (c *connection) receiveFrame(f frame) {
 		c.transport.registerAccepted(c, connectionKey{address: string(f.payload), lane: f.name})
 	case kindPing:
 		c.queue.pushControl(frame{kind: kindPong})
-		if f.name == faultNotice {
-			c.transport.recordFaultNotice(c)
+		if f.name == faultNotice || f.name == lossNotice {
+			c.transport.recordFaultNotice(c.key.address, f.name)
 		}
 	case kindPong:
 		c.recordPong()

@@ -29,7 +29,7 @@ const (
 	kindMessage
 	// kindHello opens a connection of a shared lane. Its name is the lane, and its payload the dialer's address.
 	kindHello
-	// kindPing requests a kindPong, which carries only the acknowledgement. Its name is "" or faultNotice.
+	// kindPing requests a kindPong, which carries only the acknowledgement. Its name is "", faultNotice or lossNotice.
 	kindPing
 	kindPong
 	// kindLargeReply has the size u32 of a reply, whose payload follows in frames of kindFragment,
@@ -42,8 +42,11 @@ const (
 	kindAbort
 )
 
-// faultNotice says that the sender finds the direct link faulty. Release 7a90b46 ignores the name of a ping.
+// faultNotice says that the sender finds the direct link faulty. Release 0.4.0 ignores the name of a ping.
 const faultNotice = "faulty"
+
+// lossNotice is a faultNotice whose sender has itself measured packet loss. It needs Directory.AllowsLossNotices.
+const lossNotice = "lossy"
 
 // isCounted reports whether frames of the kind are part of the acknowledged count.
 func (k frameKind) isCounted() bool {

@@ -35,18 +35,24 @@ type link struct {
 	isChecking    bool
 	nextCheckTick uint64
 	noticeEndTick uint64
+	// isLossyAtPeer is set until noticeEndTick if the last notice was a lossNotice. Loss in the peer's direction
+	// does not show in this node's counts: it takes only acknowledgements, so every retransmission is a duplicate.
+	isLossyAtPeer bool
 }
+
+// losesPackets reports whether either end has measured loss.
+func (l link) losesPackets() bool { return l.loss.isLossy || l.isLossyAtPeer }
 
 // recordCheck applies the result of a check. isStalled tells whether a connection to the peer is still stalled.
 func (l *link) recordCheck(result checkResult, isStalled bool, tick uint64) {
 	l.isChecking, l.nextCheckTick = false, tick+minCheckTicks
 	switch {
 	case result == checkPassedWithoutLoss:
-		l.isFaulty, l.loss = false, lossScore{}
+		l.isFaulty, l.loss = l.isLossyAtPeer, lossScore{}
 	case l.loss.isLossy:
 		l.nextCheckTick = tick + lossyCheckTicks
 	case result == checkPassed:
-		l.isFaulty = false
+		l.isFaulty = l.isLossyAtPeer
 	case !isStalled && !l.hasDialFailed: // Only handshakes are slow.
 	case tick < l.suspectedTick+minCheckTicks:
 		return // A peer that restarts refuses connections for a moment.
@@ -86,11 +92,21 @@ func (t *Transport) isLinkFaulty(address string) bool {
 	return t.links[address] != nil && t.links[address].isFaulty
 }
 
-// recordFaultNotice records that the peer of a connection has found the link faulty.
-func (t *Transport) recordFaultNotice(c *connection) {
+// chooseFaultNotice returns the name of the pings on a faulty link. Only this node's own counts give a lossNotice,
+// so two ends cannot keep each other from healing. It requires t.mutex.
+func (t *Transport) chooseFaultNotice(address string) string {
+	if t.links[address].loss.isLossy && t.directory != nil && t.directory.AllowsLossNotices() {
+		return lossNotice
+	}
+	return faultNotice
+}
+
+// recordFaultNotice records that the peer has found the link faulty. name is that of its ping.
+func (t *Transport) recordFaultNotice(address, name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.getLink(c.key.address).noticeEndTick = t.tickCount + noticeTicks
+	l := t.getLink(address)
+	l.noticeEndTick, l.isLossyAtPeer = t.tickCount+noticeTicks, name == lossNotice
 }
 
 // copyLink returns the present state of a link.
@@ -154,8 +170,9 @@ func (t *Transport) tickLinks(segments map[string]segmentCounts) {
 	}
 	var suspected, faulty []string
 	for address, l := range t.links {
-		l.isFaulty = l.isFaulty || l.loss.isLossy
-		if l.loss.isLossy && segments[address].lost > 0 && t.routes[address].relay == "" {
+		l.isLossyAtPeer = l.isLossyAtPeer && t.tickCount < l.noticeEndTick
+		l.isFaulty = l.isFaulty || l.losesPackets()
+		if (l.isLossyAtPeer || l.loss.isLossy && segments[address].lost > 0) && t.routes[address].relay == "" {
 			t.startRouteCheck(address)
 		}
 		switch {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/rpc/rawsocket"
 )
 
@@ -95,6 +96,7 @@ func (s delayedSocket) Write(data []byte) (int, error) {
 }
 
 func TestLinkWithALongRoundTripIsImpairedButNotFaulty(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	var isDelayed atomic.Bool
 	caller, callee := listenOnLoopback(t), listenOnLoopback(t)
@@ -108,4 +110,60 @@ func TestLinkWithALongRoundTripIsImpairedButNotFaulty(t *testing.T) {
 		}, time.Minute, 100*time.Millisecond)
 		require.Empty(t, caller.ListFaultyPeers())
 	}
+}
+
+// lossDirectory has one relay, and every address is a member.
+type lossDirectory struct {
+	relay             string
+	allowsLossNotices bool
+}
+
+func (lossDirectory) IsMember(string) bool        { return true }
+func (d lossDirectory) ChooseRelay(string) string { return d.relay }
+func (d lossDirectory) AllowsLossNotices() bool   { return d.allowsLossNotices }
+
+// Loss in one direction shows only in the counts of that direction's sender, and the other end can pass its checks.
+func TestLinkIsRelayedWhileItsPeerMeasuresLoss(t *testing.T) {
+	longtest.Skip(t)
+	t.Parallel()
+	measuring, other, relay := listenOnLoopback(t), listenOnLoopback(t), listenOnLoopback(t)
+	for _, transport := range []*Transport{measuring, other, relay} {
+		transport.ConfigureLane("shared", Lane{IsShared: true})
+		transport.SetDirectory(lossDirectory{relay.Address(), true})
+	}
+	// Each poll keeps the shared connection in use, and keeps the measuring end from checking a lossy link.
+	waitForRelay := func(isLossy bool, expected string) {
+		require.Eventually(t, func() bool {
+			measuring.Send(other.Address(), "shared.message", nil)
+			if isLossy {
+				measuring.mutex.Lock()
+				l := measuring.getLink(other.Address())
+				l.loss, l.nextCheckTick = lossScore{isLossy: true, excess: lossyExcess}, measuring.tickCount+lossyCheckTicks
+				measuring.mutex.Unlock()
+			}
+			other.mutex.RLock()
+			defer other.mutex.RUnlock()
+			return other.routes[measuring.Address()].relay == expected
+		}, time.Minute, 50*time.Millisecond)
+	}
+	waitForRelay(true, relay.Address())
+	waitForRelay(false, "")
+	require.Empty(t, append(measuring.ListFaultyPeers(), other.ListFaultyPeers()...))
+}
+
+func TestNoCheckHealsALinkThatIsLossyAtItsPeer(t *testing.T) {
+	l := link{isFaulty: true, isLossyAtPeer: true, loss: lossScore{isLossy: true}}
+	for _, result := range []checkResult{checkPassedWithoutLoss, checkPassed} {
+		l.recordCheck(result, false, 0)
+		require.True(t, l.isFaulty)
+		require.False(t, l.loss.isLossy, "this end must stop its own notices")
+	}
+}
+
+func TestLossNoticeNeedsOwnCountsAndUpgradedPeers(t *testing.T) {
+	transport := &Transport{links: map[string]*link{"own": {loss: lossScore{isLossy: true}}, "reported": {isLossyAtPeer: true}}, directory: lossDirectory{}}
+	require.Equal(t, faultNotice, transport.chooseFaultNotice("own"))
+	transport.directory = lossDirectory{allowsLossNotices: true}
+	require.Equal(t, lossNotice, transport.chooseFaultNotice("own"))
+	require.Equal(t, faultNotice, transport.chooseFaultNotice("reported"))
 }

@@ -70,7 +70,7 @@ func (t *Transport) tickConnections() {
 		case c.stalledTicks >= stallTicks, t.isDialOverdue(c):
 			t.handleStall(c)
 		case t.lanes[key.lane].IsShared && t.isLinkFaulty(key.address):
-			c.sendPing(faultNotice)
+			c.sendPing(t.chooseFaultNotice(key.address))
 		case c.stalledTicks == pingTicks, isTimed && (c.slowPongs.Load() > 0 || c.idleTicks == 0 && t.tickCount%timingTicks == 0):
 			c.sendPing("")
 		}

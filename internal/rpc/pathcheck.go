@@ -48,7 +48,7 @@ func echoRequest(_ context.Context, request []byte) ([]byte, error) { return byt
 func (t *Transport) choosePath(address string, directory Directory, current path, isCut bool, hasRecovered func() bool) (path, bool) {
 	startedAt := time.Now()
 	fallback, timeout := path{relay: t.findRelay(address, directory, current.relay)}, relayedCheckTimeout
-	switch isLossy := t.copyLink(address).loss.isLossy; {
+	switch isLossy := t.copyLink(address).losesPackets(); {
 	case fallback.relay != "" && (isCut || isLossy || current != path{}):
 		return fallback, true
 	case fallback.relay != "":

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/rpc"
 	"panedb/internal/rpc/rpctest"
 )
@@ -31,6 +32,8 @@ func (d *testDirectory) IsMember(address string) bool {
 }
 
 func (d *testDirectory) ChooseRelay(string) string { return d.relay }
+
+func (*testDirectory) AllowsLossNotices() bool { return true }
 
 // startTriangle returns the relay's directory, which has only the first memberCount of relay, caller and callee.
 func startTriangle(t *testing.T, network *rpctest.Network, memberCount int) (caller, callee *rpc.Transport, directory *testDirectory) {
@@ -67,6 +70,7 @@ func assertEchoes(t assert.TestingT, first, second *rpc.Transport) {
 }
 
 func TestCutLinkIsRelayedUntilItHeals(t *testing.T) {
+	longtest.Skip(t)
 	for name, cut := range map[string]struct{ dropsRequests, dropsReplies bool }{"requests": {true, false}, "replies": {false, true}, "both": {true, true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -94,6 +98,7 @@ func TestCutLinkIsRelayedUntilItHeals(t *testing.T) {
 }
 
 func TestCutLinkHasIdleLinksChecked(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	var isCut atomic.Bool
 	transports := startMesh(t, 4, func(from, to int, socket net.Conn) (net.Conn, error) {
@@ -126,6 +131,7 @@ func (s discardingSocket) Write(data []byte) (int, error) {
 }
 
 func TestRelayDialsOnlyMembers(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	var network rpctest.Network
 	caller, callee, directory := startTriangle(t, &network, 2)

@@ -27,6 +27,8 @@ type Directory interface {
 	IsMember(address string) bool
 	// ChooseRelay returns the peer address of a random third node, or "" if there is none.
 	ChooseRelay(target string) string
+	// AllowsLossNotices reports whether every member knows the ping named lossNotice.
+	AllowsLossNotices() bool
 }
 
 // route is the path to a peer that has recently failed. Transport.mutex guards it.

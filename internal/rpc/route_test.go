@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/rpc"
 	"panedb/internal/rpc/rpctest"
 )
@@ -24,6 +25,8 @@ type meshDirectory struct {
 }
 
 func (d meshDirectory) IsMember(address string) bool { return slices.Contains(d.members, address) }
+
+func (meshDirectory) AllowsLossNotices() bool { return true }
 
 func (d meshDirectory) ChooseRelay(target string) string {
 	others := slices.DeleteFunc(slices.Clone(d.members), func(address string) bool { return address == d.self || address == target })
@@ -93,6 +96,7 @@ func (s *smallPacketSocket) Write(data []byte) (int, error) {
 }
 
 func TestLinkThatDropsLargePacketsIsRelayed(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	transports := startMesh(t, 3, func(from, to int, socket net.Conn) (net.Conn, error) {
 		if from == 0 && to == 1 {
@@ -109,6 +113,7 @@ func TestLinkThatDropsLargePacketsIsRelayed(t *testing.T) {
 }
 
 func TestPeerThatCannotBeDialedIsReachedInReverse(t *testing.T) {
+	longtest.Skip(t)
 	for name, isBlocked := range map[string]func(from, to int) bool{
 		"inbound":  func(_, to int) bool { return to == 1 },
 		"outbound": func(from, _ int) bool { return from == 0 },

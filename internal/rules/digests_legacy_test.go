@@ -60,7 +60,7 @@ func TestReloadDoesNotOverwriteDigestFilesInPlace(t *testing.T) {
 	}
 }
 
-// Release f86673b updates only one of the two digest files.
+// Release 0.3.0 updates only one of the two digest files.
 func TestUpgradeAfterARollbackPublishesChangedFiles(t *testing.T) {
 	f := newVersion2Fixture(t, rulestest.FormatAlertRules("upgraded"))
 	node := startNode(f)

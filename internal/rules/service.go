@@ -25,6 +25,7 @@ import (
 	"panedb/internal/rules/alerting"
 	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/alertviews"
+	"panedb/internal/rules/ledger"
 	"panedb/internal/rules/recording"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
@@ -38,7 +39,7 @@ type Config struct {
 	Tenant tenant.ID
 	// GetTenantAlertmanagers and Ledger are those of alerting.Config.
 	GetTenantAlertmanagers func() []string
-	Ledger                 *alerting.Ledger
+	Ledger                 *ledger.Ledger
 
 	// Patterns are the globs of this node's rule files (--rules).
 	Patterns         []string
@@ -119,6 +120,9 @@ func (s *Service) UpdateNamespaces(ctx context.Context, change func(ruleset.Name
 func (s *Service) GetViews() alertviews.Views {
 	return alertviews.Views{Views: s.Service.GetViews(), Environment: s.Environment}
 }
+
+// PrefetchAlerts begins the reads of the alert rules at an epoch that is about to be published. It does not wait.
+func (s *Service) PrefetchAlerts(epoch topology.Epoch) { s.alerts.AnnounceEpoch(epoch) }
 
 // DescribeCoverage is query.Config.DescribeCoverage.
 func (s *Service) DescribeCoverage(ctx context.Context, published topology.Published, text string, steps matrix.Steps) (warnings, infos []string, err error) {

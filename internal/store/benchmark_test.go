@@ -230,9 +230,21 @@ func BenchmarkPartition(b *testing.B) {
 			b.ReportMetric(float64(oldest.File.Size())/float64(oldest.SampleCount), "block-B/sample")
 			b.ReportMetric(float64(stats.BlockBytes)/float64(stats.BlockSamples), "all-blocks-B/sample")
 			f.measureReads()
+			f.measureReturningSeries()
 			f.measureOpen()
 		})
 	}
+}
+
+// measureReturningSeries times the lookup that a leader makes for each series whose sender returns after an outage.
+func (f *benchmarkFleet) measureReturningSeries() {
+	const lookupCount = 20_000
+	random, store := rand.New(rand.NewPCG(1, 0)), f.stores[0]
+	f.b.ReportMetric(float64(measureCPU("returning", func() {
+		for range lookupCount {
+			store.FindEndedSeries(1+random.Uint64N(store.writer.nextID-1), f.epoch.Watermark-55*minute, f.epoch.Watermark+5*minute)
+		}
+	}))/lookupCount, "returning-ns/series")
 }
 
 func (f *benchmarkFleet) measureOpen() {

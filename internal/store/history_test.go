@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/serieskey"
 	"panedb/internal/store/mapped"
 	"panedb/internal/tenant"
@@ -107,6 +108,7 @@ var testSelectors = [][]*labels.Matcher{
 
 // PANEDB_TEST_SEEDS overrides the number of histories.
 func TestRandomHistoriesMatchTheModel(t *testing.T) {
+	longtest.Skip(t)
 	seedCount, err := strconv.ParseUint(cmp.Or(os.Getenv("PANEDB_TEST_SEEDS"), "24"), 10, 64)
 	require.NoError(t, err)
 	for seed := range seedCount {
@@ -179,6 +181,7 @@ func (h *history) run(operationCount int) {
 		case choice < 60:
 			h.appendScattered()
 			h.checkHasSample()
+			h.checkHasValue()
 		case choice < 75:
 			h.applyBarrier()
 		case choice < 85:
@@ -361,6 +364,30 @@ func (h *history) appendLongSeries() {
 		h.random.Shuffle(len(batch), reflect.Swapper(batch))
 	}
 	h.appendSamples(batch, []Flags{0, BypassLateness | Imported}[h.random.IntN(2)])
+}
+
+// checkHasValue calls HasValue often enough for the series of one write that it reads them together.
+func (h *history) checkHasValue() {
+	if len(h.sent) == 0 {
+		return
+	}
+	var ids []SeriesID
+	var timestamps []int64
+	for range 8 * minLookupCount {
+		sample := h.sent[len(h.sent)-1-h.random.IntN(min(len(h.sent), 1<<h.random.IntN(12)))]
+		ids, timestamps = append(ids, sample.id), append(timestamps, sample.timestamp+h.random.Int64N(3)-1)
+	}
+	width := h.random.Int64N(2) * h.random.Int64N(h.interval)
+	listResults := func() (results []bool) {
+		for index, id := range ids {
+			results = append(results, h.store.HasValue(id, timestamps[index]-width, timestamps[index]+width))
+		}
+		return results
+	}
+	expected := listResults()
+	h.store.PreloadSamples(ids, timestamps)
+	defer h.store.ReleasePreloadedSamples()
+	require.Equal(h.t, expected, listResults())
 }
 
 func (h *history) checkHasSample() {

@@ -9,7 +9,7 @@ import (
 	"panedb/internal/wire"
 )
 
-// LegacyEndID follows the last ID that release 7a90b46 can hold.
+// LegacyEndID follows the last ID that release 0.4.0 can hold.
 const LegacyEndID SeriesID = math.MaxUint32
 
 // EnableWideIDs ends Options.HasLegacyIDs. It is a writer method, for the first command of topology.ClusterVersion3.
@@ -54,7 +54,7 @@ func decodeRetiredIDs(file *mapped.File) runs.List {
 	return runs.FromNarrow(narrow.GetAll())
 }
 
-// EncodeID appends 4 bytes, as release 7a90b46 does, and more only for an id that it cannot hold.
+// EncodeID appends 4 bytes, as release 0.4.0 does, and more only for an id that it cannot hold.
 func EncodeID(encoder *wire.Encoder, id SeriesID) { encoder.WideUint32(id, math.MaxUint32) }
 
 // DecodeID reads what EncodeID wrote.

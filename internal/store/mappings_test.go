@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/store/mapped"
 	"panedb/internal/tenant"
 )
@@ -50,8 +51,9 @@ func countSeriesSamples(t *testing.T, reader *Reader) (count int) {
 
 // The replicas share their files, which saves disk and no mappings.
 func TestManyReplicasWithAYearOfHistoryStayWithinTheMappingLimit(t *testing.T) {
-	if runtime.GOOS != "linux" || testing.Short() {
-		t.Skip("needs /proc/self/maps, and opens 76,800 files")
+	longtest.Skip(t)
+	if runtime.GOOS != "linux" {
+		t.Skip("needs /proc/self/maps")
 	}
 	const replicaCount, blockCount, defaultMaxMapCount = 300, 256, 65_530
 	source, options := openTestStore(t, Options{}), Options{mappings: mapped.NewCache(defaultMaxMapCount / 4)}

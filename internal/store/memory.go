@@ -40,10 +40,10 @@ func (m *Memory) exceedsShare(account *budget.Account, percent int64) bool {
 	return account.GetUsedBytes() > m.budget.GetLimit()/100*percent
 }
 
-// IsTooLargeForBacklog reports that the head or the memtable should be sealed before more of a backlog
+// IsTooLargeToCatchUp reports that the head or the memtable should be sealed before more of a backlog
 // is applied. That allocates at many times the usual rate, so the shares are half of those of
 // Overloaded. It is a writer method.
-func (s *Store) IsTooLargeForBacklog() bool {
+func (s *Store) IsTooLargeToCatchUp() bool {
 	w, memory := &s.writer, s.options.Memory
 	return w.head.GetUnsharedSize() >= s.options.MinHeadBytes && memory.exceedsShare(memory.heads, headSharePercent[levelOverloaded]/2) ||
 		w.memtable.charge.Size >= s.options.MinHeadBytes && memory.exceedsShare(memory.memtables, memtableSharePercent[levelOverloaded]/2)

@@ -28,9 +28,10 @@ type storedSample struct {
 // if there are none, and the write has no timestamp twice.
 type preloadedSeries map[int64]storedSample
 
-// PreloadSamples speeds up the appends of the given samples, and changes no outcome. It is a writer
+// PreloadSamples speeds up the appends of the given samples and HasValue for their series, and changes no outcome. It is a writer
 // method. No other samples may be appended, and none deleted, until ReleasePreloadedSamples.
 func (s *Store) PreloadSamples(ids []SeriesID, timestamps []int64) {
+	s.writer.valueTimes = valueTimes{ids: ids, timestamps: timestamps}
 	frequent := groupFrequentSeries(ids, timestamps)
 	if len(frequent) == 0 {
 		return
@@ -56,7 +57,9 @@ func (s *Store) PreloadSamples(ids []SeriesID, timestamps []int64) {
 }
 
 // ReleasePreloadedSamples ends the effect of PreloadSamples. It is a writer method.
-func (s *Store) ReleasePreloadedSamples() { s.writer.preloaded = nil }
+func (s *Store) ReleasePreloadedSamples() {
+	s.writer.preloaded, s.writer.valueTimes = nil, valueTimes{}
+}
 
 // getMaxTime returns an upper bound of the stored timestamps of a series.
 func (w *writerState) getMaxTime(id SeriesID) int64 {

@@ -45,6 +45,9 @@ func isStaleMarker(s *source.Batch, index int) bool {
 
 // HasValue is HasSample for the samples that are no stale markers.
 func (s *Store) HasValue(id SeriesID, minTime, maxTime int64) (found bool) {
+	if s.hasKnownValue(id, minTime, maxTime) {
+		return true
+	}
 	s.scanStoredSamples(id, minTime, maxTime, false, func(stored *source.Batch) {
 		for index := 0; index < len(stored.Timestamps) && !found; index++ {
 			found = !isStaleMarker(stored, index)

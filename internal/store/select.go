@@ -16,8 +16,13 @@ import (
 // Select returns, ascending, the matching series that may have samples in the
 // range. It can include series that have none.
 func (r *Reader) Select(matchers []*labels.Matcher, minTime, maxTime int64) []SeriesID {
+	return r.SelectRuns(matchers, minTime, maxTime).Expand()
+}
+
+// SelectRuns is Select with a compact result.
+func (r *Reader) SelectRuns(matchers []*labels.Matcher, minTime, maxTime int64) runs.List {
 	defer r.guardFaults().finish(nil)
-	return r.selectRuns(matchers, minTime, maxTime).Expand()
+	return r.selectRuns(matchers, minTime, maxTime)
 }
 
 // SelectExact is Select without the series that have no sample in the range.

@@ -80,7 +80,7 @@ func (r *Reader) UpdateSelection(selection *Selection, minTime, maxTime int64) (
 	sampled = runs.Unite([]runs.List{sampled, runs.Subtract(unchecked, absent)})
 	s.Runs, s.absent = runs.Unite([]runs.List{s.Runs, sampled}), runs.Unite([]runs.List{runs.Subtract(s.absent, sampled), absent})
 	s.matchedEnd, s.epoch, s.viewVersion = r.barrier.seriesCount, r.epoch, v.version
-	hasChanged = !slices.Equal(s.Runs, selection.Runs)
+	hasChanged = !runs.Equal(s.Runs, selection.Runs)
 	if !hasChanged {
 		s.Runs = selection.Runs
 	}

@@ -113,7 +113,8 @@ type writerState struct {
 	// sealedScanner looks for duplicates in blocks and frozen heads.
 	sealedScanner source.Scanner
 	// preloaded is nil, or replaces the search for duplicates of some series.
-	preloaded map[SeriesID]preloadedSeries
+	preloaded  map[SeriesID]preloadedSeries
+	valueTimes valueTimes
 	// hasResetPages is true once the current append call has reset Store.verified.
 	hasResetPages bool
 	// producerQuery and producerResult spare ProducerOf two allocations.

@@ -18,6 +18,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"panedb/internal/longtest"
 	"panedb/internal/serieskey"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -373,6 +374,7 @@ func TestCorruptionOfAnOpenStoreIsReported(t *testing.T) {
 }
 
 func TestChurnKeepsSizesFlatForDays(t *testing.T) {
+	longtest.Skip(t)
 	const retention, hostCount, seriesPerHost = 6 * 60 * minute, 10, 100
 	s := openTestStore(t, Options{EpochRetention: time.Nanosecond, MinHeadBytes: 1})
 	var peakByDay [3]struct{ diskBytes, headBytes, fileCount, indexedSeries int64 }

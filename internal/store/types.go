@@ -80,7 +80,7 @@ type Options struct {
 	// MinHeadBytes is the size below which the head never asks for a checkpoint
 	// because of its size. The default is 512 KiB.
 	MinHeadBytes int
-	// HasLegacyIDs limits the IDs and the files to those of release 7a90b46, until EnableWideIDs.
+	// HasLegacyIDs limits the IDs and the files to those of release 0.4.0, until EnableWideIDs.
 	HasLegacyIDs bool
 	// NeedsLegacyManifest, if set, reports that the cluster may be before topology.ClusterVersion4.
 	NeedsLegacyManifest func() bool

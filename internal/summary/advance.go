@@ -265,6 +265,7 @@ func (o *owner) commitChanges(ctx context.Context, batch fanout.Evaluation, sets
 				return time <= settledTime && !validity.Changes.HasChange(batch.Previous[i].Number, batch.Epoch.Number, time, time)
 			})
 		default:
+			o.waitForCollection(result.Table)
 			updates[i] = t.history.Prepare(batch.Epoch, cell.Delta{Watched: watched, Appended: result.Table, Corrections: result.Corrections, Recomputed: recomputed[i]})
 		}
 	})
@@ -286,6 +287,13 @@ func (o *owner) commitChanges(ctx context.Context, batch fanout.Evaluation, sets
 			sets[i].history.ExpirePanesBefore(getValidity(changes.Bounds, sets[i].descriptor).MinTime)
 		}
 	})
+}
+
+// waitForCollection precedes the copy of table, which may be nil, to tiles. That has no reservation, and cannot be refused.
+func (o *owner) waitForCollection(table *cell.Table) {
+	if table != nil {
+		o.service.config.Budget.WaitForCollection(int64(table.Bytes()))
+	}
 }
 
 // updateResults calls update, in parallel, for each result that has not failed. A panic fails that result, whose tiles are then dropped.

@@ -13,7 +13,6 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/fanout/fanouttest"
 	"panedb/internal/matrix"
-	"panedb/internal/operator"
 	"panedb/internal/topology"
 )
 
@@ -39,19 +38,14 @@ func newTestCluster(t testing.TB, configure func(*Config)) *testCluster {
 
 func newSizedCluster(t testing.TB, nodeCount, partitionCount int, configure func(*Config)) *testCluster {
 	c := &testCluster{Cluster: fanouttest.NewCluster(t, nodeCount, partitionCount), t: t}
-	for i, replicas := range c.Nodes {
-		node := &testNode{Node: replicas, cluster: c}
-		c.nodes = append(c.nodes, node)
-		config := Config{
-			View: topology.StaticView{Node: topology.NodeID(i + 1), Cluster: c.Layout}, Transport: node.Transport,
-			Partitions: node, Evaluator: operator.New(operator.Config{}), SummaryMemory: 1 << 30,
-		}
+	for _, node := range c.Nodes {
+		config := Config{View: node.View, Transport: node.Transport, Partitions: node, Evaluator: node.Evaluator, SummaryMemory: 1 << 30}
 		if configure != nil {
 			configure(&config)
 		}
-		t.Cleanup(config.Evaluator.Close)
-		node.Service = New(config)
-		t.Cleanup(node.Close)
+		service := New(config)
+		t.Cleanup(service.Close)
+		c.nodes = append(c.nodes, &testNode{service, node, c})
 	}
 	c.closePanes(40)
 	return c

@@ -40,6 +40,8 @@ type descriptor struct {
 
 	// lastReadTime is in Unix nanoseconds, and rebuildCost is that of the last rebuild.
 	lastReadTime, rebuildCost atomic.Int64
+	// ruleRowCount is nil, or the size of the last rebuild for a rule that was no revision.
+	ruleRowCount atomic.Pointer[int]
 
 	mutex sync.Mutex
 	// routes holds the owner's entries, up to scannedSequence, that the summary derives from.

@@ -43,6 +43,7 @@ type fillRequest struct {
 	// cost and bytes are estimates, and maxBytes limits the table.
 	cost            time.Duration
 	bytes, maxBytes int64
+	admission       *admission
 
 	// o.mutex guards these. The request is among the waiters of selected, unless it was abandoned before.
 	selected    selectedSet
@@ -102,16 +103,18 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 	}
 	stepCount := usage.Steps.Count
 	o.shortenRequest(ctx, request)
+	o.shedWaitingReads()
 	if r.admission == nil {
 		// A read is admitted once, with the cost of all its scans, so that none of them is wasted by a later refusal.
 		whole := *request
 		whole.cost = time.Duration(float64(request.cost) * float64(stepCount) / float64(usage.Steps.Count))
-		admitted, err := o.backlog.admit(ctx, &whole, o.countCores())
+		admitted, err := o.readQueue.admit(ctx, &whole, o.countCores())
 		if err != nil {
 			return err
 		}
 		r.admission = admitted
 	}
+	request.admission = r.admission
 	err := work.RunWithProgress(ctx, 1, func(ctx context.Context, progress *work.Progress) error {
 		part := progress.BeginPart(1)
 		defer part.ReportProgress(float64(usage.Steps.Count) / float64(stepCount))
@@ -121,10 +124,23 @@ func (o *owner) requestFill(ctx context.Context, r *activeRead, request *fillReq
 		return err
 	}
 	if request.err == nil && usage.Steps.Count == stepCount {
-		o.backlog.release(r.admission, true)
+		o.readQueue.release(r.admission, true)
 		r.admission = nil
 	}
 	return request.err
+}
+
+// shedWaitingReads refuses the waiting rescans that the readQueue would no longer admit.
+func (o *owner) shedWaitingReads() {
+	if !o.readQueue.adjustShedding() {
+		return
+	}
+	o.fills.releaseWaiting(func(r *fillRequest) bool {
+		if r.admission.isRescan && o.readQueue.isShed(r.admission.key) {
+			r.err = errShed // No scan has the request.
+		}
+		return r.err != nil
+	})
 }
 
 // shortenRequest keeps as many of the newest steps as fit one scan.
@@ -204,13 +220,13 @@ func (o *owner) chooseOrigin(requests []*fillRequest, fills []*fill) work.Origin
 	}
 	// Reserved work bypasses the queues, in which tenants get their shares.
 	hasTenants := o.service.config.HasTenants != nil && o.service.config.HasTenants()
-	origin.IsReserved = !hasTenants && (o.isShortScan(cost) || len(fills) < len(requests) || o.backlog.isShared())
+	origin.IsReserved = !hasTenants && (o.isShortScan(cost) || len(fills) < len(requests) || o.readQueue.isShared())
 	return origin
 }
 
-// isOverloaded stops the work that is optional: planned fills, hedges and standby copies.
+// isOverloaded stops or delays the work that is optional: planned fills, hedges and standby copies.
 func (o *owner) isOverloaded() bool {
-	return o.backlog.wasCongested() || o.service.config.Queue.IsSaturated()
+	return o.readQueue.wasCongested() || o.service.config.Queue.IsSaturated()
 }
 
 // WaitForSpareCapacity delays work that no read waits for while the node is overloaded, but at most for timeout.
@@ -360,6 +376,7 @@ func (o *owner) computeFills(ctx context.Context, epoch topology.Epoch, fills []
 func (o *owner) finishFill(f *fill, epoch topology.Epoch, result operator.Result, bounds fanout.Bounds) {
 	t := f.set
 	if result.Err == nil {
+		o.waitForCollection(result.Table)
 		result.Err = panics.CatchCall(func() { t.history.Load(result.Table, epoch.Number) })
 	}
 	if result.Err == nil {

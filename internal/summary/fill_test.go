@@ -188,7 +188,7 @@ func newCostedRequest(shape uint64, window int, cost time.Duration) *fillRequest
 
 func TestLaterScanOfAQueryPrecedesNewerQueries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var b backlog
+		var b readQueue
 		started := work.WithAge(t.Context(), 0)
 		time.Sleep(10 * time.Second)
 		newer, err := b.admit(work.WithAge(t.Context(), 0), newCostedRequest(1, 1, time.Second), assumedSlowdown)
@@ -202,7 +202,7 @@ func TestLaterScanOfAQueryPrecedesNewerQueries(t *testing.T) {
 func TestReadsThatShareScansMayWaitLonger(t *testing.T) {
 	for readsPerWindow, expectedWindows := range map[int]int{1: 3, 6: 17} {
 		synctest.Test(t, func(t *testing.T) {
-			var b backlog
+			var b readQueue
 			for i := 0; ; i++ {
 				if _, err := b.admit(t.Context(), newCostedRequest(1, i/readsPerWindow, time.Second-1), assumedSlowdown); err != nil {
 					require.Equal(t, expectedWindows, i/readsPerWindow)
@@ -214,9 +214,9 @@ func TestReadsThatShareScansMayWaitLonger(t *testing.T) {
 }
 
 // Reads take three times their estimate, and arrive at ten times the capacity.
-func TestBacklogRefusesTheExcessAndAdmitsOtherShapes(t *testing.T) {
+func TestReadQueueRefusesTheExcessAndAdmitsOtherShapes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var b backlog
+		var b readQueue
 		var waiting []*admission
 		for tick := range 3000 {
 			if admitted, err := b.admit(t.Context(), newCostedRequest(1, tick, time.Second/3), 1); err == nil {
@@ -245,4 +245,22 @@ func TestReadOfManyEmptyPanesKeepsNoTiles(t *testing.T) {
 		require.NoError(t, result.Err)
 		require.Equal(t, 100_000, result.RebuiltSteps)
 	}
+}
+
+func TestOverloadDelaysPlannedScansOnlyForSomeTime(t *testing.T) {
+	c, summary := newTestCluster(t, nil), fanouttest.CompileSummary(t, `sum by (service) (load)`)
+	node := c.nodes[0]
+	c.setOwners(1)
+	c.closePanes(1)
+	node.owner.readQueue.mutex.Lock()
+	node.owner.readQueue.congestedAt = time.Now().Add(time.Hour)
+	node.owner.readQueue.mutex.Unlock()
+	node.SetPlan(newPlan(10, summary))
+	node.owner.mutex.Lock()
+	isFilling := node.owner.isFillingPlan
+	node.owner.unloadedAt = time.Now().Add(-maxPlanDelay)
+	node.owner.mutex.Unlock()
+	require.False(t, isFilling)
+	c.waitWarm()
+	requireConstant(t, node.readLast(summary, 10), 0, sumsByService...)
 }

@@ -36,9 +36,9 @@ const (
 
 // owner holds the tiles of this node.
 type owner struct {
-	service *Service
-	fills   batcher[*fillRequest]
-	backlog backlog
+	service   *Service
+	fills     batcher[*fillRequest]
+	readQueue readQueue
 	// loadLocks serialize the loads from the tile store, by the hash of a family or a Shard.
 	loadLocks [16]*semaphore.Weighted
 	// wake asks for a call of dispatch.
@@ -65,6 +65,8 @@ type owner struct {
 	mainEpoch     uint64
 	isLaneBusy    [laneCount]bool
 	isFillingPlan bool
+	// unloadedAt is the time of the last dispatch without an overload.
+	unloadedAt time.Time
 	// dispatched is closed and replaced by each dispatch.
 	dispatched chan struct{}
 }
@@ -140,7 +142,7 @@ type setEvent struct {
 func newOwner(s *Service) *owner {
 	o := &owner{
 		service: s, wake: make(chan struct{}, 1), isLoaded: make(chan struct{}), tailEpochs: map[tilestore.Grid]uint64{},
-		entries: map[Key]*entry{}, families: map[family][]*entry{}, dispatched: make(chan struct{}),
+		entries: map[Key]*entry{}, families: map[family][]*entry{}, dispatched: make(chan struct{}), unloadedAt: time.Now(),
 	}
 	for i := range o.loadLocks {
 		o.loadLocks[i] = semaphore.NewWeighted(1)

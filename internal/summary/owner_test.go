@@ -17,6 +17,7 @@ import (
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
 	"panedb/internal/fanout/fanouttest"
+	"panedb/internal/longtest"
 	"panedb/internal/matrix"
 	"panedb/internal/store"
 	"panedb/internal/topology"
@@ -193,6 +194,7 @@ func TestReplacedSummaryAdvancesForAsLongAsItIsRead(t *testing.T) {
 
 // Reads of random ranges, grids and epochs run while epochs, late samples, plans, owners and evictions change the tiles.
 func TestReadsStayRightWhileTilesChange(t *testing.T) {
+	longtest.Skip(t)
 	for seed, memory := range []int64{1 << 30, 60_000, 0} {
 		c, random := newTestCluster(t, func(config *Config) { config.SummaryMemory = memory }), rand.New(rand.NewPCG(uint64(seed), 2))
 		c.closePanes(40)

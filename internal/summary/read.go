@@ -155,7 +155,7 @@ func (s *Service) readFromOwner(ctx context.Context, r *activeRead) {
 func (s *Service) readRemotely(ctx context.Context, owner topology.NodeID, r *activeRead) error {
 	encoder := fanout.NewRequestEncoder(ctx)
 	r.summary.Encode(encoder)
-	fanout.EncodeEpoch(encoder, r.epoch)
+	topology.EncodeEpoch(encoder, r.epoch)
 	cell.EncodeSteps(encoder, r.Steps)
 	encoder.Byte(byte(r.Output.Function))
 	encoder.Float64(r.Output.Quantile)
@@ -197,7 +197,7 @@ func (s *Service) readRemotely(ctx context.Context, owner topology.NodeID, r *ac
 }
 
 func decodeRead(decoder *wire.Decoder) (topology.Epoch, Read, ReadOptions) {
-	summary, epoch := compiler.DecodeSummary(decoder), fanout.DecodeEpoch(decoder)
+	summary, epoch := compiler.DecodeSummary(decoder), topology.DecodeEpoch(decoder)
 	read := Read{Summary: summary, Steps: cell.DecodeSteps(decoder), Output: cell.Output{Function: cell.Function(decoder.Byte()), Quantile: decoder.Float64(), IsUnordered: decoder.Bool()}}
 	read.Output.DefersLabels = read.Output.IsUnordered
 	read.Held = HeldSteps{Count: int(min(decoder.Uvarint(), uint64(read.Steps.Count))), Epoch: decoder.Uvarint(), NewestEpoch: decoder.Uvarint()}

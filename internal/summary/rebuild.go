@@ -131,7 +131,7 @@ func (s *Service) finishRebuild(ctx context.Context, r *activeRead, rebuilt *reb
 	if errors.Is(err, cell.ErrIrregularHistograms) {
 		err = operator.ErrNeedsRawSamples.Errorf("%w", err)
 	}
-	if r.result.Err = err; err == nil && r.IsRevision {
-		s.priceRevision(r)
+	if r.result.Err = err; err == nil && r.options.Recurring {
+		s.priceRebuild(r)
 	}
 }

@@ -3,6 +3,7 @@ package summary
 import (
 	"context"
 	"sync"
+	"time"
 
 	"panedb/internal/cell"
 	"panedb/internal/fanout"
@@ -12,14 +13,18 @@ import (
 	"panedb/internal/work"
 )
 
-// A late sample changes a few rows of a rule, and those are rebuilt. That is cheap if a row has few series. A large
-// group has some late sample at nearly every epoch, so the node that evaluates the rule keeps its recent cells, and
-// corrects them in the rule's own fan-out. They are not an owner's tiles, so that no page waits for a dashboard.
+// A late sample changes a few rows of a rule, and those are rebuilt. That is wasteful in two cases: a large group has some late
+// sample at nearly every epoch, and a rule of few series searches the index of every partition for them. The node that evaluates
+// such a rule keeps its recent cells, and corrects them in the rule's own fan-out, from one list of late samples for each metric.
+// They are not an owner's tiles, so that no page waits for a dashboard.
 const (
 	// ruleCellsDivisor gives the share of the budget for all ruleCells.
 	ruleCellsDivisor = 64
 	// Cells are kept once a revision has scanned minRevisedSeries, and minSeriesPerGroup for each of its rows.
 	minRevisedSeries, minSeriesPerGroup = 256, 16
+	// They are also kept once its searches of the index have cost more than the rest of it, and minSearchCost,
+	// and searchCostPerRow for each row of the whole summary.
+	minSearchCost, searchCostPerRow = 500 * time.Microsecond, 10 * time.Microsecond
 )
 
 // ruleCells is the cells of one summary for the last topology.MaxLateness.
@@ -43,13 +48,26 @@ func (r *activeRead) getKeptPanes() (panes matrix.Steps, isCovered bool) {
 	return panes, r.options.Recurring && r.Steps.Interval%1000 == 0 && cell.IsAligned(r.Steps, r.Steps.Interval) && r.Steps.Start >= panes.Start && r.Steps.End() <= panes.End()
 }
 
-// priceRevision decides, from the work of its rebuild, whether the later reads of a summary use ruleCells.
-func (s *Service) priceRevision(r *activeRead) {
-	seriesCount := r.counts[work.SeriesScanned]
-	isWorthKeeping := seriesCount >= max(minRevisedSeries, minSeriesPerGroup*int64(r.result.Matrix.RowCount()))
-	// The rows of an instance are rebuilt from that instance alone.
-	isPerInstance := r.summary.Merge == cell.Rows || r.Keys != nil && r.Keys.Name == s.config.View.Map().PartitionLabel
-	if panes, isCovered := r.getKeptPanes(); isCovered && isWorthKeeping && !isPerInstance && r.result.MinTime <= panes.Start {
+// hasScannedLargeGroups is false for the rows of an instance, which are rebuilt from that instance alone.
+func (r *activeRead) hasScannedLargeGroups(partitionLabel string) bool {
+	isPerInstance := r.summary.Merge == cell.Rows || r.Keys != nil && r.Keys.Name == partitionLabel
+	return !isPerInstance && r.counts[work.SeriesScanned] >= max(minRevisedSeries, minSeriesPerGroup*int64(r.result.Matrix.RowCount()))
+}
+
+// hasMostlySearched is false until a rule has read a whole step of the summary.
+func (r *activeRead) hasMostlySearched() bool {
+	searchCost, rowCount := work.Counts{work.IndexSearches: r.counts[work.IndexSearches]}.GetCost(), r.ruleRowCount.Load()
+	return rowCount != nil && searchCost >= max(r.counts.GetCost()/2, minSearchCost, time.Duration(*rowCount)*searchCostPerRow)
+}
+
+// priceRebuild decides, from the work of a rule's rebuilds, whether the later reads of a summary use ruleCells.
+func (s *Service) priceRebuild(r *activeRead) {
+	if !r.IsRevision {
+		r.ruleRowCount.Store(new(r.result.Matrix.RowCount()))
+		return
+	}
+	isWorthKeeping := r.hasScannedLargeGroups(s.config.View.Map().PartitionLabel) || r.hasMostlySearched()
+	if panes, isCovered := r.getKeptPanes(); isCovered && isWorthKeeping && r.result.MinTime <= panes.Start {
 		if _, found := s.ruleCells.Get(r.getCellsKey()); !found {
 			s.ruleCells.Put(r.getCellsKey(), &ruleCells{}, 0)
 		}

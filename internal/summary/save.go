@@ -18,6 +18,10 @@ const (
 	saveDutyFactor, minSaveInterval, maxSaveInterval = 300, 30 * time.Second, 4 * time.Minute
 	// finalSaveTimeout bounds the delay of a shutdown.
 	finalSaveTimeout = 5 * time.Second
+	// storedByteCost is the work of saving, copying and loading one byte of a set (journal/handover-at-full-size.md).
+	storedByteCost = 16 * time.Nanosecond
+	// fanOutCost is the part of a scan's cost that its counted work omits.
+	fanOutCost = time.Millisecond
 )
 
 func (s *Service) runSaveLoop(ctx context.Context) {
@@ -32,7 +36,7 @@ func (s *Service) runSaveLoop(ctx context.Context) {
 // SaveTiles brings the tile store and its copies on other nodes up to date, unless ctx ends first.
 func (s *Service) SaveTiles(ctx context.Context) {
 	if s.store != nil {
-		s.SaveTails(ctx, func(summary compiler.Summary) bool { return s.IsLocal(s.FindOwner(summary)) })
+		s.SaveTails(ctx, s.config.CoreCount, func(summary compiler.Summary) bool { return s.IsLocal(s.FindOwner(summary)) })
 		s.owner.saveSets(ctx)
 		s.store.Flush(ctx)
 	}
@@ -63,9 +67,9 @@ func (o *owner) evictSet(t *tileSet) {
 // prepareSave returns nil, or a function that stores the settled panes of t. It requires o.mutex, which that function does not.
 func (o *owner) prepareSave(t *tileSet) func(context.Context) {
 	var runs []matrix.Steps
-	computedCount := t.costs.PaneCount
+	heldCount := 0
 	for _, run := range t.panes {
-		computedCount += run.Count
+		heldCount += run.Count
 		if settled := run.Slice(run.CountThrough(t.validity.MinTime-1), run.CountThrough(getSettledTime(t.epoch, t.descriptor))); settled.Count >= minStoredPanes {
 			runs = append(runs, settled)
 		}
@@ -73,8 +77,12 @@ func (o *owner) prepareSave(t *tileSet) func(context.Context) {
 	if o.service.store == nil || len(runs) == 0 || t.isFilling || t.isSuperseded() {
 		return nil
 	}
-	saved := savedSet{t.getSource(), t.history, t.epoch.Number, t.validity, (t.costs.Fills + t.costs.Panes) / time.Duration(computedCount)}
+	saved := savedSet{t.getSource(), t.history, t.epoch.Number, t.validity, (t.costs.Fills + t.costs.Panes) / time.Duration(t.costs.PaneCount+heldCount)}
 	return func(ctx context.Context) {
+		// Cells with few samples each, such as those of single pods, are cheaper to compute again.
+		if bytes, _ := saved.history.Bytes(); fanOutCost+saved.paneCost*time.Duration(heldCount) < storedByteCost*time.Duration(bytes) {
+			return
+		}
 		location := o.service.LocateTiles(saved.Summary)
 		for i := 0; i < len(runs) && location.Store != nil; i++ {
 			saved.writeTiles(ctx, location, runs[i])

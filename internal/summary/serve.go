@@ -41,7 +41,7 @@ func (o *owner) serveRead(ctx context.Context, r *activeRead) {
 			reader.readRun(ctx, run)
 		}
 	}
-	o.backlog.release(r.admission, r.result.Err == nil)
+	o.readQueue.release(r.admission, r.result.Err == nil)
 	for _, steps := range append(reader.uncovered, r.Steps.Slice(closedCount, r.Steps.Count)) {
 		if steps.Count > 0 && r.result.Err == nil {
 			reader.parts = append(reader.parts, o.service.rebuildSteps(ctx, r, steps))

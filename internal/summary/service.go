@@ -60,6 +60,7 @@ func New(config Config) *Service {
 		s.store = tilestore.Open(tilestore.Config{
 			Directory: config.Directory, ClusterID: config.ClusterID, Transport: config.Transport, CallPeer: s.CallOwner,
 			Budget: config.Budget, Logger: config.Logger, Registerer: config.Registerer,
+			GetClusterVersion: func() topology.ClusterVersion { return cmp.Or(config.View.Map(), &topology.Map{}).ClusterVersion },
 		})
 		tiles := s.store.SelectTiles(func(tilestore.Tile) bool { return true })
 		s.tasks.Start(func(ctx context.Context) { s.owner.removeFutureTiles(ctx, tiles) })

@@ -6,7 +6,6 @@ import (
 
 	"panedb/internal/cell"
 	"panedb/internal/compiler"
-	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -29,7 +28,7 @@ type snapshot struct {
 // encodeHeader appends all but the table.
 func (s snapshot) encodeHeader(encoder *wire.Encoder) {
 	s.summary.Encode(encoder)
-	fanout.EncodeEpoch(encoder, s.epoch)
+	topology.EncodeEpoch(encoder, s.epoch)
 	encoder.Uvarint(s.validity.getLastEpoch())
 	encoder.Varint(s.validity.MinTime)
 	encoder.Varint(s.maxAge)
@@ -39,7 +38,7 @@ func (s snapshot) encodeHeader(encoder *wire.Encoder) {
 
 func decodeSnapshot(decoder *wire.Decoder) snapshot {
 	s := snapshot{
-		summary: compiler.DecodeSummary(decoder), epoch: fanout.DecodeEpoch(decoder), validity: newCoarseValidity(decoder.Uvarint(), decoder.Varint()),
+		summary: compiler.DecodeSummary(decoder), epoch: topology.DecodeEpoch(decoder), validity: newCoarseValidity(decoder.Uvarint(), decoder.Varint()),
 		maxAge: decoder.Varint(), fillCost: time.Duration(decoder.Varint()), tier: min(costTier(decoder.Byte()), tierCount-1), table: cell.DecodeTable(decoder),
 	}
 	if s.table == nil || s.table.Steps().Count == 0 || s.epoch.Number == 0 {

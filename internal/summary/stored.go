@@ -76,7 +76,7 @@ func (o *owner) findStoredSet(ctx context.Context, request *fillRequest, routes 
 		return false
 	}
 	location := o.service.LocateTiles(request.summary)
-	if location.Store == nil {
+	if location.Store == nil || settled.Count < request.usage.Steps.Count && o.readQueue.isShed(request.getKey()) {
 		return false
 	}
 	sources := request.listSources(routes)

@@ -20,8 +20,8 @@ import (
 // takeover it catches up like any set that is behind. The tails of a Shard share a tilestore.Grid.
 
 // SaveTails stores the tails of the live summaries that isSelected accepts, the plan's first, and
-// copies them to TileLocation.Peer. It returns the number of their newest epoch.
-func (s *Service) SaveTails(ctx context.Context, isSelected func(compiler.Summary) bool) (epochNumber uint64) {
+// copies them to TileLocation.Peer. It uses at most coreCount cores, and returns the number of their newest epoch.
+func (s *Service) SaveTails(ctx context.Context, coreCount int, isSelected func(compiler.Summary) bool) (epochNumber uint64) {
 	o := s.owner
 	if s.store == nil || !syncutil.IsClosed(o.isLoaded) {
 		return 0
@@ -31,23 +31,28 @@ func (s *Service) SaveTails(ctx context.Context, isSelected func(compiler.Summar
 	entries, watermark := slices.Concat(o.planned, unplanned), o.newestEpoch.Watermark
 	o.mutex.Unlock()
 	s.store.RemoveOldSnapshots(watermark)
-	for _, e := range entries {
+	epochNumbers := make([]uint64, len(entries)+1)
+	syncutil.RunParallel(len(entries), coreCount, func(i int) {
+		e := entries[i]
 		if ctx.Err() != nil || !s.store.HasSpace() || !isSelected(e.summary) {
-			continue
+			return
 		}
 		tail, payload := o.encodeTail(e)
 		if payload == nil {
-			continue
+			return
 		}
 		grid, source := s.getTailGrid(e.descriptor), e.getSource().getStoredGrid()
 		tile := grid.NewSnapshot(xxh3.HashSeed(source.Node[:], uint64(source.Interval<<32^source.Phase)), watermark, tail.epoch.Number, tail.fillCost)
 		o.noteTail(tile)
 		s.store.Write(tile, payload)
 		s.store.Replicate(grid, tile.Steps, s.LocateTiles(e.summary).Peer)
-		epochNumber = max(epochNumber, tile.Epoch)
-	}
-	return epochNumber
+		epochNumbers[i] = tile.Epoch
+	})
+	return slices.Max(epochNumbers)
 }
+
+// CountHandoverCores returns the cores that moving work may take. The others remain for the clients.
+func (s *Service) CountHandoverCores() int { return (s.config.CoreCount + 1) / 2 }
 
 func (s *Service) getTailGrid(d *descriptor) tilestore.Grid {
 	return tilestore.NewSnapshotGrid(tilestore.TailKind, d.summary.Tenant.Hash(), uint64(s.routing.Load().getShard(d)))

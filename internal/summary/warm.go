@@ -12,6 +12,10 @@ import (
 	"panedb/internal/work"
 )
 
+// maxPlanDelay is how long an overload suspends the scans of the plan. That exceeds a usual cold start, whose
+// reads compute what they need. A longer overload may last until the plan's shared summaries are warm.
+const maxPlanDelay = 90 * time.Second
+
 // The functions from here to runPlannedFills require o.mutex.
 
 // findMissingPanes returns the newest run of retained panes that no set of an entry will cover.
@@ -41,7 +45,12 @@ func (o *owner) findMissingPanes(e *entry) matrix.Steps {
 // startPlannedFills computes the missing panes of the plan, most valuable first. Reads
 // compute what they lack themselves, so these scans give way to theirs.
 func (o *owner) startPlannedFills() {
-	if o.isFillingPlan || o.newestEpoch.Number == 0 || o.isOverloaded() {
+	if !o.isOverloaded() {
+		o.unloadedAt = time.Now()
+	} else if !o.isPlanOverdue() {
+		return
+	}
+	if o.isFillingPlan || o.newestEpoch.Number == 0 {
 		return
 	}
 	var due []*fill
@@ -64,6 +73,8 @@ func (o *owner) startPlannedFills() {
 	}
 	o.isFillingPlan = o.service.tasks.Start(func(ctx context.Context) { o.runPlannedFills(ctx, epoch, fills) })
 }
+
+func (o *owner) isPlanOverdue() bool { return time.Since(o.unloadedAt) > maxPlanDelay }
 
 // startPlannedLoads reports whether the tile store has panes of fills. It then loads those, once before each scan.
 func (o *owner) startPlannedLoads(epoch topology.Epoch, fills []*fill) bool {
@@ -93,9 +104,12 @@ func (o *owner) runPlannedFills(ctx context.Context, epoch topology.Epoch, fills
 	}
 	start := time.Now()
 	o.computeFills(work.WithOrigin(ctx, work.Origin{IsReserved: o.isShortScan(totalCost)}), epoch, fills, nil)
-	// These scans take at most half of the time.
+	// These scans take at most half of the time, until they are overdue.
 	pause := time.Since(start)
 	o.mutex.Lock()
+	if o.isPlanOverdue() {
+		pause = 0
+	}
 	if len(fills[0].set.panes) == 0 && fills[0].entry.failure == nil { // It is due again.
 		pause = max(pause, time.Second)
 	}

@@ -8,8 +8,8 @@ import (
 )
 
 // Two kinds of sample are exempt from ingestion_rate: those that a fault has delayed, and those that the watermark
-// waits for. After a fault, the watermark cannot tell a sender that its rate slows from one that panedb has set back.
-// It waits for both, so to refuse such a sender would delay every tenant.
+// waits for. The watermark cannot tell a sender that its rate slows from one that a fault has set back, or that loads
+// history. It waits for all of them, so to refuse such a sender would delay every tenant.
 
 // maxHealthyAge, in milliseconds, bounds the age of a watermark that waits for no backlog.
 const maxHealthyAge = 30_000
@@ -42,10 +42,11 @@ func (s *Service) updateFaultBacklog(published topology.Published) backlog {
 func (s *Service) updateAwaitedBacklog(id tenant.ID, published topology.Published, timestamps iter.Seq[int64]) (awaited backlog) {
 	now, isAwaited := s.config.Cluster.GetClusterTime().UnixMilli(), false
 	if published.Watermark != 0 && now-published.Watermark > maxHealthyAge {
-		// The watermark waits from shortly before a sample would leave the lateness window.
+		// The watermark waits from shortly before a sample would leave the lateness window, and for the old samples that it has not reached.
 		protected := backlog{published.GetSettledTime(), now - published.GetLateness()*9/10}
+		unreached := backlog{published.Watermark, now - maxHealthyAge}
 		for timestamp := range timestamps {
-			isAwaited = isAwaited || protected.contains(timestamp)
+			isAwaited = isAwaited || protected.contains(timestamp) || unreached.contains(timestamp)
 		}
 	}
 	s.updateMeter(id, func(m *meter) {
@@ -61,7 +62,7 @@ func (s *Service) updateAwaitedBacklog(id tenant.ID, published topology.Publishe
 func (s *Service) countChargedSamples(id tenant.ID, timestamps iter.Seq[int64]) (count int) {
 	published := s.config.Cluster.GuessEpoch()
 	delayed, awaited, settledTime := s.updateFaultBacklog(published), backlog{}, published.GetSettledTime()
-	if delayed != (backlog{}) { // Without any fault, an old watermark is that of a history load, to which the rate applies.
+	if delayed != (backlog{}) || s.hasOtherWriter(id) { // Otherwise the tenant delays only its own load of history.
 		awaited = s.updateAwaitedBacklog(id, published, timestamps)
 	}
 	for timestamp := range timestamps {
@@ -70,4 +71,10 @@ func (s *Service) countChargedSamples(id tenant.ID, timestamps iter.Seq[int64]) 
 		}
 	}
 	return count
+}
+
+// hasOtherWriter reports whether a tenant other than id has written, as of the last exchange of usage.
+func (s *Service) hasOtherWriter(id tenant.ID) bool {
+	snapshot := s.usage.snapshot.Load()
+	return snapshot != nil && (snapshot.writerCount > 1 || snapshot.writerCount == 1 && snapshot.totals[id].Samples == 0)
 }

@@ -84,3 +84,21 @@ func TestRefundedWriteUsesNoBurstOnAnyNode(t *testing.T) {
 	require.False(t, isAdmitted(s, startTime))
 	require.Equal(t, int64(2), s.listCounters()[limitedTenant].ChargedSamples)
 }
+
+func TestHistoryLoadIsExemptWhileAnotherTenantWaitsForIt(t *testing.T) {
+	for _, age := range []int64{2 * minute, 60 * minute} {
+		s, cluster := newLimitedService()
+		require.True(t, isAdmitted(s, startTime, startTime))
+		cluster.publishEpoch(startTime, age, topology.Fault{})
+		counters := map[tenant.ID]Counters{}
+		for _, writer := range []tenant.ID{limitedTenant, tenant.Anonymous} {
+			counters[writer] = Counters{Samples: 1}
+			snapshot := &usageSnapshot{nodes: map[topology.NodeID]*nodeReport{1: {Counters: counters}}}
+			snapshot.sumTotals()
+			s.usage.snapshot.Store(snapshot)
+			require.Equal(t, writer != limitedTenant, isAdmitted(s, startTime-age+second), "age of %d ms, after a write of %s", age, writer)
+		}
+		cluster.publishEpoch(startTime+minute, 10*second, topology.Fault{})
+		require.False(t, isAdmitted(s, startTime+minute))
+	}
+}

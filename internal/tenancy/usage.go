@@ -66,6 +66,8 @@ type usageSnapshot struct {
 	nodes      map[topology.NodeID]*nodeReport
 	partitions map[topology.PartitionID]partitionReport
 	totals     map[tenant.ID]Usage
+	// writerCount counts the totals with Samples.
+	writerCount int
 }
 
 type usageTable struct {
@@ -228,6 +230,11 @@ func (u *usageSnapshot) sumTotals() {
 			update(id, func(total *Usage) {
 				total.Producers, total.LaggingProducers = total.Producers+counts.Total, total.LaggingProducers+counts.Lagging
 			})
+		}
+	}
+	for _, total := range u.totals {
+		if total.Samples > 0 {
+			u.writerCount++
 		}
 	}
 }

@@ -40,10 +40,11 @@ type Config struct {
 	Transport *rpc.Transport
 	CallPeer  func(ctx context.Context, peer topology.NodeID, method string, request []byte) ([]byte, error)
 	// The remaining fields may be nil. GetFreeBytes defaults to disk.GetFreeBytes.
-	GetFreeBytes func(directory string) (int64, error)
-	Budget       *budget.Budget
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	GetFreeBytes      func(directory string) (int64, error)
+	GetClusterVersion func() topology.ClusterVersion
+	Budget            *budget.Budget
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
 // Store is the tiles of one node.
@@ -200,7 +201,7 @@ func (s *Store) readPayload(tile Tile) ([]byte, error) {
 	if err != nil || actual != tile {
 		return nil, cmp.Or(err, errors.New("the file holds another tile than its name says"))
 	}
-	return getDecompressor().DecodeAll(compressed, nil)
+	return decompressPayload(data[0], compressed)
 }
 
 // HasSpace reports whether the disk budget admits any tile.
@@ -208,7 +209,11 @@ func (s *Store) HasSpace() bool { return s.fitsBudget(0) }
 
 // Write replaces the tile of the same Key, unless the disk has no space.
 func (s *Store) Write(tile Tile, payload []byte) {
-	if len(payload) <= MaxPayloadBytes && s.writeFile(tile, encodeFile(s.config.ClusterID, tile, payload), 0) {
+	version := byte(fileVersion)
+	if tile.HasKind(TailKind) && s.config.GetClusterVersion != nil && s.config.GetClusterVersion() >= topology.ClusterVersion6 {
+		version = blockFileVersion
+	}
+	if len(payload) <= MaxPayloadBytes && s.writeFile(tile, encodeFile(version, s.config.ClusterID, tile, payload), 0) {
 		s.metrics.writes.Inc()
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"panedb/internal/rpc/rpctest"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
+	"panedb/internal/wire"
 )
 
 var (
@@ -147,9 +148,40 @@ func FuzzParseFileName(f *testing.F) {
 	f.Add(testGrid.NewTile(testSteps.Slice(0, 3), 1, 2).getFileName())
 	f.Fuzz(func(t *testing.T, name string) {
 		if tile, isValid := parseFileName(name); isValid {
-			decoded, _, err := decodeFile("", encodeFile("", tile, nil))
+			decoded, _, err := decodeFile("", encodeFile(fileVersion, "", tile, nil))
 			require.NoError(t, err)
 			require.Equal(t, tile, decoded)
 		}
+	})
+}
+
+func TestTailsOfEveryClusterVersionAreRead(t *testing.T) {
+	random, s := rand.New(rand.NewPCG(1, 2)), openTestStore(t, t.TempDir(), "")
+	for clusterVersion, expectedVersion := range map[topology.ClusterVersion]byte{topology.ClusterVersion5: fileVersion, topology.ClusterVersion6: blockFileVersion} {
+		s.config.GetClusterVersion = func() topology.ClusterVersion { return clusterVersion }
+		for index, size := range []int{1, compressedBlockBytes - 1, compressedBlockBytes, compressedBlockBytes + 1, random.IntN(4 * compressedBlockBytes)} {
+			payload, valueCount := make([]byte, size), 1<<random.IntN(9)
+			for i := range payload {
+				payload[i] = byte(random.IntN(valueCount))
+			}
+			tile := NewSnapshotGrid(TailKind, 0, uint64(clusterVersion)).NewSnapshot(uint64(index), 0, 1, time.Second)
+			s.Write(tile, payload)
+			require.Equal(t, payload, s.Read(tile))
+			data, err := os.ReadFile(s.getPath(tile))
+			require.NoError(t, err)
+			require.Equal(t, expectedVersion, data[0])
+		}
+	}
+}
+
+func FuzzDecompressBlocks(f *testing.F) {
+	f.Add([]byte("\x03\x05\x03\x08abc"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = decompressPayload(blockFileVersion, data) // It must not panic.
+		var encoder wire.Encoder
+		compressBlocks(&encoder, data)
+		payload, err := decompressPayload(blockFileVersion, encoder.Bytes)
+		require.NoError(t, err)
+		require.Equal(t, string(data), string(payload))
 	})
 }

@@ -14,7 +14,7 @@ const (
 	DeltaTemporality = "delta"
 )
 
-// DeltaNamesDocument is the key of the cluster's DeltaNames. Release 7a90b46 replicates and ignores it.
+// DeltaNamesDocument is the key of the cluster's DeltaNames. Release 0.4.0 replicates and ignores it.
 const DeltaNamesDocument = "delta-names"
 
 // deltaNameBits gives 1.5% of false positives at 1,000 names.

@@ -5,7 +5,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 )
 
-// Release 7a90b46 stores OTLP deltas without TemporalityLabel. So each metric name and job
+// Release 0.4.0 stores OTLP deltas without TemporalityLabel. So each metric name and job
 // that has such deltas also has a marker series, by which queries refuse to read it as a counter:
 //
 //	panedb_otlp_delta{instance="panedb", metric=NAME, metric_job=JOB} 1

@@ -77,6 +77,10 @@ type Outage struct{ Start, End int64 }
 // timeouts and backoffs are at most 60 s.
 const RetryTimeout = 90_000
 
+// ReturnTimeout is how long after a fault a silent sender may still hold a backlog, in milliseconds. It allows for nodes
+// that become ready after the last partition takes writes. Replicas apply their logs with it, so a change needs a cluster version.
+const ReturnTimeout = RetryTimeout + 10_000
+
 // AddOutage ignores an empty span. The list keeps the total length of the outages within the last
 // RetryTimeout of serving time, however many there are.
 func (f *Fault) AddOutage(added Outage) {

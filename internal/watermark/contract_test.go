@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"panedb/internal/longtest"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -90,42 +92,23 @@ func TestShortFaultsDoNotHoldTheWatermarkForSendersThatHaveDelivered(t *testing.
 func TestShortFaultsDoNotHoldTheWatermarkForProducersThatHaveLeft(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*backlogSeedCount / 10) {
-		maxAge, maxOrdinaryAge := measureAgeWithLeavingProducers(seed)
-		require.LessOrEqual(t, maxOrdinaryAge, minute, "seed %d", seed)
-		// See TestLateScrapeBeforeAFaultHoldsTheWatermarkForOneTimeToReturn.
-		require.LessOrEqual(t, maxAge, maxHoldTimeout+30*second, "seed %d", seed)
+		require.LessOrEqual(t, measureAgeWithLeavingProducers(seed), minute, "seed %d", seed)
 	}
 }
 
-// measureAgeWithLeavingProducers returns the highest age of the watermark during 50 short faults. maxOrdinaryAge excludes
-// the time to return after each fault that began within 10 s after a producer's newest scrape had arrived over 8 minutes late.
-func measureAgeWithLeavingProducers(seed uint64) (maxAge, maxOrdinaryAge int64) {
+// measureAgeWithLeavingProducers returns the highest age of the watermark during 50 short faults.
+func measureAgeWithLeavingProducers(seed uint64) int64 {
 	f := newLiveFleet(16)
 	f.random = rand.New(rand.NewPCG(seed, 0))
 	leaving := f.addSenders(6, sender{interval: pickRandom(f.random, second, 5*second), next: f.clock, speed: 1000, lateShare: 0.2})
 	f.run(4 * minute)
-	var holdEndTime int64
 	for index := range 50 {
-		isHoldExpected := f.clock < holdEndTime
 		if f.injectShortFault(); index < len(leaving) {
 			leaving[index].next += pickRandom(f.random, 5*minute, 10*minute, hour)
 		}
 		f.run(31 * second)
-		if maxAge = max(maxAge, f.maxAge); !isHoldExpected {
-			maxOrdinaryAge = max(maxOrdinaryAge, f.maxAge)
-		}
-		f.maxAge = 0
-		for _, s := range leaving {
-			tracker := &f.trackers[s.id%4]
-			if producerIndex, found := tracker.indexes[s.id]; found {
-				newest := tracker.producers[producerIndex].newest
-				if f.clock-newest.timestamp > 8*minute && tracker.servingTime-newest.heardAt <= 10*second {
-					holdEndTime = f.clock + maxHoldTimeout + 30*second // The further faults add to the serving time of the hold.
-				}
-			}
-		}
 	}
-	return maxAge, maxOrdinaryAge
+	return f.maxAge
 }
 
 // waitForRecovery is called when the last backlog has arrived. A late scrape with an interval of
@@ -144,6 +127,7 @@ func (f *fleet) waitForRecovery() {
 // No sample that a fault has delayed may be refused. The watermark must be current from
 // maxRecoveryTime after the last fault and the last backlog, whatever the other producers do.
 func TestRandomHistoriesMeetTheContract(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	for seed := range uint64(*backlogSeedCount / 4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -24,6 +24,8 @@ package watermark
 import (
 	"math"
 	"time"
+
+	"panedb/internal/topology"
 )
 
 // Durations in milliseconds.
@@ -46,13 +48,11 @@ const (
 	steadyMaxDrift = 8_000
 	// constantDelayAfter is the steady time after which a producer's delay is not taken for a backlog.
 	constantDelayAfter = 3 * steadyAfter
-	// silenceTimeout is the serving time after which overdue samples are no longer expected. It
-	// exceeds the longest default backoff of a sender, vmagent's 60 s.
-	silenceTimeout = 90_000
-	// minHoldTimeout and maxHoldTimeout bound how long a silent producer's backlog is protected. The
-	// maximum allows for nodes that become ready after the last partition takes writes.
+	// silenceTimeout is the serving time after which overdue samples are no longer expected.
+	silenceTimeout = topology.RetryTimeout
+	// minHoldTimeout and maxHoldTimeout bound how long a silent producer's backlog is protected.
 	minHoldTimeout = 20_000
-	maxHoldTimeout = silenceTimeout + 10_000
+	maxHoldTimeout = topology.ReturnTimeout
 	// maxFaultHold is the serving time for which repeated faults protect a missing sample. It is
 	// within the lateness window, so a dead producer delays the watermark by at most the outages,
 	// and not at all if they are short and rare; see Tracker.isMostlyServing.

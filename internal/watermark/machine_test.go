@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"panedb/internal/longtest"
+
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -109,6 +111,7 @@ func TestSlowClockDelaysANewClusterOnlyBriefly(t *testing.T) {
 }
 
 func TestBacklogOfAClusterOutageIsAccepted(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	for _, outage := range []int64{20 * second, 3 * minute, 20 * minute, 2 * hour} {
 		f := newLiveFleet(500)
@@ -272,6 +275,7 @@ func TestWatermarkFollowsTheClockWhenTheFleetIsGoneAfterAnOutage(t *testing.T) {
 }
 
 func TestHistoryFromParallelSendersIsNeverRefused(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	for _, speeds := range [][]float64{{20_000, 20_000}, {50_000, 3_000, 100}, {1_000, 2}, {1_000, 1_000, 1_000, 0.5}} {
 		f := newFleet()

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"panedb/internal/longtest"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -25,6 +27,7 @@ func (f *fleet) measureRecoveryTime() int64 {
 
 // As in test/faults, the next fault follows as soon as the watermark is current.
 func TestWatermarkRecoversFromEachOfAnHourOfFaults(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	for seed := range uint64(*backlogSeedCount / 20) {
 		f := newMovingFleet(seed)

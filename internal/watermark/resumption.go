@@ -1,31 +1,39 @@
 package watermark
 
-import "slices"
+// After a silence, a scrape that follows the newest in order is either a late one or the start of a backlog. A sender that has
+// paused delivers nothing meanwhile. So if no write has arrived during the silence, that scrape ends it, and the sender is
+// protected like any other. If older scrapes have kept arriving, it is one more of those; see recordHeard.
 
-// After a silence, a scrape that follows the previous one in order is either a late one or the start of a backlog. Only
-// the next write shows which. If a fault may have refused that write, the producer has one time to return, which later faults do not renew.
-
-// mayHaveResumed reports whether p is in that time. hasUnrecordedFault is set for a fault after the last barrier.
-func (t *Tracker) mayHaveResumed(p *producer, hasUnrecordedFault bool) bool {
-	hasStayedSilent := p.getSilence(p.newest.heardAt) > 0 && p.getSilence(t.servingTime) >= silenceTimeout
-	if !hasStayedSilent || p.lastGap == 0 || p.lastGap > p.interval*3/2 || p.isSignedOff() {
-		return false
-	}
-	if p.steppedTo == p.newest.timestamp && p.steppedAt <= p.heardAt { // The scrape is history; see settleHistory.
-		return false
-	}
-	dueAt := p.newest.heardAt + p.getPeriod() + overdueAfter
-	return hasUnrecordedFault && t.servingTime <= dueAt || slices.ContainsFunc(t.faultHolds, func(hold faultHold) bool {
-		faultTime := hold.getFaultTime()
-		return faultTime >= p.newest.heardAt && faultTime <= dueAt && t.servingTime-faultTime < maxHoldTimeout+p.getPeriod()
-	})
+// getTotalSilence is getSilence without the credit of older writes and outages.
+func (p *producer) getTotalSilence(servingTime int64) int64 {
+	return max(p.getSilence(servingTime), servingTime-p.newest.heardAt-p.getPeriod())
 }
 
-// confirmResumption precedes recordHeard for a write at timestamp. If that is the awaited one, the producer starts to catch up.
-func (t *Tracker) confirmResumption(p *producer, timestamp int64) {
-	if t.mayHaveResumed(p, false) && t.servingTime > p.newest.heardAt && p.isNextInTime(p.newest, timestamp) {
-		p.heardAt, p.isInterrupted = t.servingTime, true
-		p.catchUp.start(0, catchUpTimeout)
-		p.catchUp.faultTime += t.servingTime - p.newest.heardAt
+// hasPaused takes the clock since the producer's last write. The other queues of a sender can stop later than that of the newest scrape.
+func (p *producer) hasPaused(idleTime, servingTime int64) bool {
+	return idleTime >= max(p.getTotalSilence(servingTime)-maxHoldTimeout, silenceTimeout)
+}
+
+// resumeAfterPause precedes each saved write at timestamp. idleTime is the clock since the producer's previous write.
+func (p *producer) resumeAfterPause(timestamp, idleTime, servingTime int64) {
+	if p.getTotalSilence(servingTime) < silenceTimeout {
+		return
+	} else if p.hasPaused(idleTime, servingTime) {
+		p.resumptionEnd = servingTime + p.getPeriod() + overdueAfter
 	}
+	if servingTime < p.resumptionEnd && timestamp > p.newest.timestamp-sameScrapeSpan && p.isNextInTime(p.newest, timestamp) {
+		p.heardAt, p.steppedAt = servingTime, servingTime
+	}
+}
+
+// isRetrying reports whether the producer was sending, and has written nothing since, for less than maxFaultHold. During recurring
+// faults each of its retries may have met one. Any other producer is awaited only for maxBackoffTime.
+func (p *producer) isRetrying(clock, servingTime int64) bool {
+	idleTime := clock - p.lastHeard
+	return p.heardAt >= p.newest.heardAt && servingTime-p.newest.heardAt-p.getPeriod() <= idleTime && idleTime < maxFaultHold
+}
+
+// isAbsent reports whether recurring faults have protected the producer for maxFaultHold.
+func (p *producer) isAbsent(clock, servingTime int64) bool {
+	return p.backlogEnd-p.newest.timestamp >= maxFaultHold && p.getSilence(servingTime) >= maxBackoffTime && !p.isRetrying(clock, servingTime)
 }

@@ -77,10 +77,12 @@ func (t *Tracker) Observe(now int64, writes []Write) {
 			index = t.startProducer(write, now)
 		}
 		p := &t.producers[index]
+		idleTime := t.clock - p.lastHeard
 		p.lastHeard, p.isRefused = t.clock, write.IsRefused
 		if write.IsRefused {
 			continue
 		}
+		p.resumeAfterPause(write.Timestamp, idleTime, t.servingTime)
 		t.observeSaved(p, write, now)
 	}
 }
@@ -99,7 +101,6 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 	}
 	// An older write shows that the producer goes on only as part of a backlog that is arriving.
 	if write.Timestamp > p.newest.timestamp-sameScrapeSpan {
-		t.confirmResumption(p, write.Timestamp)
 		p.recordHeard(write.Timestamp, t.servingTime, len(t.faultHolds) > 0, t.isMostlyServing(t.clock))
 		p.recordReturn(t.servingTime)
 	}
@@ -183,9 +184,6 @@ func (t *Tracker) Progress(request Request, now int64) Progress {
 	for index := range t.producers {
 		if p := &t.producers[index]; p.isTracked(request) {
 			progress.addProducer(p, request, now, t.servingTime, request.FaultEnd > t.clock)
-			if t.mayHaveResumed(p, request.FaultEnd > t.clock) {
-				progress.includeBounds(0, Unbounded, request.getRefusalLimit(p.newest.timestamp), SlowProducers{})
-			}
 		}
 	}
 	for _, hold := range t.faultHolds {

@@ -6,3 +6,5 @@
 - **Fix:** Every producer's steps are replayed, as soon as it progresses. Every reader of `ALERTS` waits for them.
 - **Test:** `TestBacklogStartsAlertOfNewSeries`, `TestDeferredStepDoesNotWaitForTheNextInterval`, `TestAggregateOfAlertsWaitsForDeferredSteps`.
 - **Cost:** While any producer lags, each rule with producer labels runs one more query per pane, restricted to those instances; CPU was not measured. An aggregate over `ALERTS` is as late as its slowest sending producer.
+
+**Later.** [Recomputed alerts](../recomputed-alerts.md) replaced this mechanism, and the scenarios in `internal/rules/alerting/testdata` replaced the tests that depended on it.

@@ -1,6 +1,6 @@
 # A deletion changed the newest points of a rule over a recorded name
 
-- **Found by:** a tester of the fixes, alerting/04.
+- **Found by:** a model's independent test, alerting/04.
 - **Showed:** Deleting `{instance="b"}` changed the returned points of `sum(instance:load:max)` from 11 to 1, as on f86673b.
 - **Cause:** `findDeletedInputs` listed stored series only, so it missed a deleted recorded series without a stored point.
 - **Fix:** It also computes the unstored series that the deletion matches.

@@ -1,6 +1,6 @@
 # Deleting a recorded series through its last point changed its readers
 
-- **Found by:** a tester of the fixes, fences/01.
+- **Found by:** a model's independent test, fences/01.
 - **Showed:** With `end` between the last point and the stale marker, a rule that read the series counted it for 5 more minutes.
 - **Cause:** f008955 hid a stale marker that ends only deleted points. Readers retained those points, but not the marker.
 - **Fix:** Only a marker of a step that is evaluated after the deletion is hidden. No retained step reads it.

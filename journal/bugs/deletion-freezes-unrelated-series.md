@@ -1,6 +1,6 @@
 # A deletion froze recorded series that read no deleted one
 
-- **Found by:** a tester of the fixes, points/05.
+- **Found by:** a model's independent test, points/05.
 - **Showed:** After deleting `{job="web",code="500"}` and `{job="db",code="200"}` in one call, a late sample did not correct `{job="web",code="200"}`.
 - **Cause:** One set held the labels of all deleted series, so every combination matched.
 - **Fix:** Each label has a mask of the series, and one of the selectors, that have it. That is exact for 32 series. Beyond that, combinations within one selector can still match.

@@ -1,4 +1,4 @@
-# An upgraded node refused the deletion of a rule's inputs
+# An upgraded node refused the deletion of a rule's inputs (partly open)
 
 - **Showed:** during an upgrade from 7a90b46, the call got 503 from an upgraded node, and 204 from an old one.
 - **Cause:** a [pending deletion](../recorded-points.md#deletion) needs cluster version 3. The old mechanism, of 1,091 lines, is deleted.

@@ -1,6 +1,6 @@
 # Deleting panedb's own metrics revived deleted points
 
-- **Found by:** a tester of the fixes, points/04.
+- **Found by:** a model's independent test, points/04.
 - **Showed:** After a deletion of `{__name__=~"panedb_.*"}`, deleted recorded points returned, and `absent` gained some.
 - **Cause:** Without its boundary, a name's stored steps were computed again. A first fix hid only the points that the same deletion selected.
 - **Fix:** While there are recording rules, a deletion spares their four marker metrics.

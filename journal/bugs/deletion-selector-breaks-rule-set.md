@@ -1,6 +1,6 @@
 # A deletion's selector made the rule set unreadable
 
-- **Found by:** a tester of the fixes, points/01.
+- **Found by:** a model's independent test, points/01.
 - **Showed:** After a deletion by a label value with U+FFFD, restarted nodes had no rules.
 - **Cause:** The record of the deletion had the selector as Prometheus prints it, which does not parse again.
 - **Fix:** It is escaped, and parsed before it is written.

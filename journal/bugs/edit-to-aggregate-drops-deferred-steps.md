@@ -4,7 +4,7 @@
 - **Showed:** One of five producers is 60 s late, and `load > 90` becomes `max(load) > 99`. Its event before the reload pages nobody.
 - **Cause:** `deferredTasks.addSteps` returns if the present rule lacks `hasProducerLabels`, before it looks at the revisions.
 - **Fix:** None was attempted. Removing that condition is not enough: the last deferred task would evaluate the aggregate over the lagging instances only, and `putRecords` saves no lag for such a rule.
-- **Test:** `test/known/scripts/pacing/05-edit-drops-deferred-steps.py`, an expected failure.
+- **Test:** A script, since removed, was its expected failure.
 
 ## Closed by [recomputed alerts](../recomputed-alerts.md)
 

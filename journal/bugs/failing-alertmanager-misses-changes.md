@@ -1,4 +1,4 @@
-# One of several Alertmanagers misses changes while it fails
+# One of several Alertmanagers misses changes while it fails (a limit)
 
 - **Found by:** a model's independent test, connectors/11.
 - **How it showed:** One of two Alertmanagers answered 503 while 4,000 alerts changed at each step. It never got some starts and ends.

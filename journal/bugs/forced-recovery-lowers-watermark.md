@@ -1,6 +1,6 @@
 # The forced recovery of a single node lowered the watermark
 
-**Found by** a model's independent test, as a lead of the replication cases.
+**Found by** a model's independent test, as a suspicion of the replication cases.
 
 **Symptom.** After a single node lost most of its log and was recovered by force, the watermark fell by 30 to 105 s (P2). Repeated recoveries also used epoch numbers twice.
 

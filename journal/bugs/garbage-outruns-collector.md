@@ -1,6 +1,6 @@
 # Garbage outran the collector on an overloaded machine
 
-- **Found by:** a review of the journal (KB7), and `test/guards` in CI.
+- **Found by:** a review of the journal (KB7), and `test/limits` in CI.
 - **Showed as:** Nodes of 256 MiB peaked at 283 MiB under 100 unread answers, and at 261 under generated queries. Six nodes with `GOMAXPROCS=64` and two busy loops on four cores repeat the first.
 - **Cause:** One collection took 80 to 200 ms while its threads were descheduled, and the heap grew from 156 to 232 MiB meanwhile. `HeapGuard` only refused reads. A refused query tries shorter slices, and each table allocates 256 groups before it reserves, so refusals did not slow the allocation. The guard also ignored the size of the request, and the copy of a maintained answer's settled steps was not reserved. `heapGoalFactor` plays no part: the soft limit sets the goal.
 - **Fix:** A read that finds no room waits for a collection that also returns the pages, and is refused only after it. The copy is reserved. Reads that were granted together still allocate up to 30 MiB afterwards, so the soft limit and the guard moved from 80 and 85% to 75 and 80%.

@@ -1,4 +1,4 @@
-# A query that cannot finish got its 503 only at its timeout (fixed)
+# A query that cannot finish got its 503 only at its timeout (partly open)
 
 - **Found by:** a review of the journal (KB36).
 - **Showed as:** On an idle node, a query that needed minutes ran until its timeout.
@@ -8,4 +8,4 @@
   After 250 ms, or 1/32 of the remaining time, a job is refused if it needs over twice that time. The observation grows with the timeout, because the first series may be much denser than the others.
 - **What is a limit:** a query that can still finish at time t may lose its cores, or a peer, just after t. Until t the two histories are equal, and one demands an answer. So some 503s must come at the timeout.
 - **What remains:** a query that needs between one and two timeouts. A scan for tiles, which is sized to about 3 s a core and whose result is kept, is judged only when it ends.
-- **Test:** `TestQueryThatCannotFinishIsRefusedBeforeItsTimeout` in internal/query, and the same on a real node in test/guards.
+- **Test:** `TestQueryThatCannotFinishIsRefusedBeforeItsTimeout` in internal/query, and the same on a real node in test/limits.

@@ -1,6 +1,6 @@
 # An imported sample ahead of the clock suspended the recording rules
 
-- **Found by:** a tester of the fixes, alerting/07.
+- **Found by:** a model's independent test, alerting/07.
 - **Showed:** After an import into a new cluster with one sample 8 minutes ahead, recorded names were empty, with health `ok`.
 - **Cause:** Recording rules started after the newest imported sample.
 - **Fix:** They start no later than the clock.

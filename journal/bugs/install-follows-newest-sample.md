@@ -1,6 +1,8 @@
-# The install of a backup without a watermark follows its newest sample (open)
+# The install of a backup without a watermark followed its newest sample
 
-- **Found by:** a model's reading of the code. It was not reproduced.
-- **Trigger:** a backup is taken before the source's first watermark, and is restored by files. If its newest sample is over a lateness window ahead of a sender of history, that sender then gets `sample-too-late`.
-- **Cause:** if no checkpoint has a watermark, `coverInstalled` in `internal/backup/restore.go` moves the watermark to the newest sample of any partition. A restore by samples [stops at the slowest series](restore-follows-current-sample.md), but an install reads no samples.
-- **Test:** none.
+- **Found by:** a model's reading of the code.
+- **Reproduced:** with a backup during a first import, in which one series was an hour ahead of another. After a restore by files, the next sample of the slower one got `sample-too-late`.
+- **Cause:** if no checkpoint had a watermark, `coverInstalled` moved the watermark to the newest sample of any partition. A restore by samples [stops at the slowest series](restore-follows-current-sample.md), but an install reads no samples.
+- **Fix:** such a backup is restored by samples, and the special case is deleted. A cluster has no watermark only in its first 5 s of writes, or until its first import ends, so the slower path is rare.
+- **Not built:** leaving the target without a watermark. The command could then not wait until its samples can be queried.
+- **Test:** `TestSlowSenderContinuesAfterTheRestoreOfABackupWithoutAWatermark`.

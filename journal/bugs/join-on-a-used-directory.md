@@ -11,3 +11,5 @@
 **Test.** `TestDirectoryOfAnotherClusterDoesNotJoin`, `TestSingleNodeDirectoryWaitsForItsSeeds`.
 
 **Cost.** A single node whose `--join` names a node that is not running waits for it.
+
+**Later.** A node now [waits for every listed peer](../founding.md). `TestSurveyNeedsEveryListedPeer` replaces the test of the wait for seeds.

@@ -1,4 +1,4 @@
-# A label change gives a pair both the old and the new series
+# A label change gives a pair both the old and the new series (a limit)
 
 - **Found by:** a model's independent test, agents/02.
 - **Shows as:** a label changes between the scrapes of two healthy replicas. Until the second replica's next scrape, answers have both series, which can start a false alert or fail a join. If one replica never had one of the series (relabels/07), the overlap stays.

@@ -6,3 +6,5 @@
 - **Fix:** That condition is removed.
 - **Test:** `TestLaggingShardIsReportedIfItsProducerGainsSeries`.
 - **Cost:** A [recent backfill](backfill-holds-alerts.md) delays the alerts of its producer again. A missed page is worse.
+
+**Later.** [Recomputed alerts](../recomputed-alerts.md) replaced this mechanism, and the scenarios in `internal/rules/alerting/testdata` replaced the tests that depended on it.

@@ -7,3 +7,5 @@
 - **Failed attempt:** Extending the producer's backlog while its lag shrinks left 4 of 400 seeds, and made producers with several scrape paths lag.
 - **Test:** `TestLaggingShardIsReportedUntilItIsCurrent`, `TestOldTimestampsAndLateScrapesAreNoLaggingShard`, `TestProducerThatBeganDuringAFaultIsAwaitedLater`, `TestLagThatAppearsDuringTheRetriesDefersEveryHeldStep`.
 - **Cost:** 24 bytes per producer, and about 80 more while it writes older scrapes. One more listing per selector after a fault. A queue that leaves no open gap is not noticed until it has gained 20 s.
+
+**Later.** [Recomputed alerts](../recomputed-alerts.md) replaced this mechanism, and the scenarios in `internal/rules/alerting/testdata` replaced the tests that depended on it.

@@ -6,3 +6,5 @@
 - **Fix:** Its first progress while the fault is published starts the measurement again. A rule that has already passed the producer cannot wait for it; see [limits-of-waiting.md](limits-of-waiting.md).
 - **Test:** `TestAggregateWaitsForTheBacklogOfASenderThatReturnsLate`.
 - **Cost:** After a fault, the timeout of a producer's first gap can hold an aggregate for up to 30 s more. Not measured.
+
+**Later.** [Recomputed alerts](../recomputed-alerts.md) replaced this mechanism, and the scenarios in `internal/rules/alerting/testdata` replaced the tests that depended on it.

@@ -6,3 +6,5 @@
 - **Fix:** After the retries, a producer that has lost 30 s on the clock no longer counts. Ending the wait once a marker had passed the producer did not work: each timeout jumps ahead of the marker.
 - **Test:** `TestLateScrapesOfUnreadProducersDoNotDelayReadersOfAlerts`.
 - **Cost:** An aggregate can miss the first series of a producer whose backlog stalls for 30 s after the retries.
+
+**Later.** [Recomputed alerts](../recomputed-alerts.md) replaced this mechanism, and the scenarios in `internal/rules/alerting/testdata` replaced the tests that depended on it.

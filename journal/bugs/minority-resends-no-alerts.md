@@ -1,4 +1,4 @@
-# A node without a majority resends no alert for 20 minutes
+# A node without a majority resends no alert for 20 minutes (a limit)
 
 - **Found by:** a model's independent test, waits/04.
 - **Showed as:** With two of three nodes killed, the third sent only `PanedbRuleEvaluationIncomplete` in 200 s.

@@ -12,4 +12,4 @@
 
 **Cost.** The group waits for the operator, and its learners are copied again. Entries that only a learner still holds are not recovered.
 
-A lead of the test `ledger`: the forced recovery waits for every other node, also a lost one that was joining. A forced removal of that node ends the wait, and the command now says so. `TestForcedRecoveryOfALogContinuesWithoutALostJoiningNode` shows it.
+A suspicion of the test `ledger`: the forced recovery waits for every other node, also a lost one that was joining. A forced removal of that node ends the wait, and the command now says so. `TestForcedRecoveryOfALogContinuesWithoutALostJoiningNode` shows it.

@@ -12,7 +12,7 @@
 
 **Cost.** The last node of a cluster does not start while `--join` names a removed node by an address other than the advertised one; its log says to remove the flag. By reading, an old disk still forks if every seed is down and has reused the address of a node that this disk lists as removed.
 
-A lead of the same test: `--initial-peers` had no such effect. Now an initial peer that answers as a member, and that the saved catalog lacks, counts as such a seed. Silent ones delay the start by at most 2 s. `TestDiskFromBeforeTheGrowthWaitsForTheCatalogOfAnInitialPeer` shows it.
+A suspicion of the same test: `--initial-peers` had no such effect. Now an initial peer that answers as a member, and that the saved catalog lacks, counts as such a seed. Silent ones delay the start by at most 2 s. `TestDiskFromBeforeTheGrowthWaitsForTheCatalogOfAnInitialPeer` shows it.
 
 ## Reused addresses
 
@@ -21,3 +21,5 @@ A model's independent test, ledger/04: two of three nodes are removed by force, 
 That start has the same disk, flags and silence as an ordinary restart of the survivor before the replacements exist. Waiting for the former addresses would stop every cluster that has shrunk to one node, until its flags are edited, also on f86673b's documented procedure.
 
 That cost was [accepted later](../founding.md): the node waits for every listed address, and `panedb init` ends the wait. `TestSurveyNeedsEveryListedPeer` shows it.
+
+**Later.** A node now [waits for every listed peer](../founding.md). `TestSurveyNeedsEveryListedPeer` replaces the test of the wait for seeds.

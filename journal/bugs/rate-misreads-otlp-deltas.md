@@ -1,4 +1,4 @@
-# `rate` misread OTLP deltas
+# `rate` misread OTLP deltas (partly open)
 
 **Found by** a model's independent test, known-rules/07 (KB1).
 

@@ -6,3 +6,5 @@
 - **Fix:** It ignores only gaps like those that have timed out: at most half as long again, and with no smaller scrape. A downtime of over a period and 20 s is not learned.
 - **Test:** `TestRecurringGapsDoNotHideALargerGap`.
 - **Cost:** A larger gap that is never filled delays that producer's alerts by up to 95 s, as for any other. 8 bytes per producer.
+
+**Later.** [Recomputed alerts](../recomputed-alerts.md) replaced this mechanism, and the scenarios in `internal/rules/alerting/testdata` replaced the tests that depended on it.

@@ -10,6 +10,6 @@
 
 At first the document was written at cluster version 1 too. In a model's test with release f86673b, it outlived a rollback and a change of the flag, so the next upgrade saved a resent sample in two series. It now needs version 2. The same test found equal series and answers on all nodes, through a rollback, with the `otlp-deltas` document and writes over a series limit; those need no gate.
 
-**Test.** `TestReplicaLabelsChangeOnlyWhenAllMembersAgree`, `TestReplicaLabelsAreNotStoredUntilClusterVersion2`.
+**Test.** `TestSettingsChangeOnlyWhenAllMembersAgree`.
 
 **Cost.** A change waits for every member, including an unreachable one.

@@ -4,7 +4,7 @@
 - **Showed as:** a backup was taken during a load of history, and also held one current sample. After its restore the watermark was at the present, and the load's next samples got `sample-too-late`.
 - **Cause:** the fix of reserve/03 ([a fast producer](restore-follows-fast-producer.md)) counted all samples as progress if the backup's watermark was over 11 minutes behind its newest sample.
 - **Fix:** in such a backup, progress ends just under half a lateness window after the first point at which a series ends without a stale marker, or pauses for a lateness window more than its interval. It never ends earlier than in any other backup. Restoring the fixed bound was rejected, since it hides most of every such backup.
-- **Regression:** `ALERTS` series end at the source's watermark, so any firing alert hid the rest of the backup (a model's independent test, stops/02). They no longer count (`TestAlertSeriesDoNotLimitTheProgressOfARestore`). The cost below is the open rest of that find; script reserve/07 is its expected failure.
+- **Regression:** `ALERTS` series end at the source's watermark, so any firing alert hid the rest of the backup (a model's independent test, stops/02). They no longer count (`TestAlertSeriesDoNotLimitTheProgressOfARestore`). The rest of that find is the limit below.
 - **Test:** `TestHistoryLoadContinuesAfterARestoreWithACurrentSample`, `TestRestoreOfALaggingBackupFollowsItsSlowestSeries`.
 - **Cost:** the restore of such a backup reads its newest files once more, with a map entry per series. A backup does not show whether a sender will continue. So if a series has ended for good without a marker, the later samples are saved, but show only once senders move the watermark.
 

@@ -8,8 +8,8 @@
 - **Failed too:** a flag in bit 7 alone, which [release 7a90b46 sets in every write](upgrade-tests-failed-once.md). And comparing samples without their labels when the label settings differ: a sender's sample with the timestamp and value of any deleted one was lost. Both sides are now compared without the target's replica labels.
 - **Not built:** refusing the senders' samples until the deletion has begun. It needs new replicated state, and an abandoned restore would block senders.
 - **Test:** `TestRestoredDeletionKeepsTheLateSamplesOfSenders`.
+- **Older releases:** before cluster version 5 nothing can be written again, and an older command does not. Both are refused now, with the remedy. The command and the node each check the version before any change. A node recognizes an older command only by its first deletion, when the samples of that are saved; the restore ID is equal in both releases, so the current command continues from there. Tests: `TestCommandThatCannotConfirmADeletionIsRefused`, `TestPendingDeletionIsRestoredOnlyWhereItCanBeConfirmed`.
 - **Cost (not measured):** the command needs temporary files for the selected samples, and 8 bytes of memory for each sample of the deletion. A write adds a tombstone for each distinct range of a series' consecutive replaced samples, so usually one for each producer. One for each timestamp would make a large fleet's apply quadratic. After an interruption the deletion stays pending until the restore runs again.
 - **Still inexact (from the code; no test):**
-  - Before cluster version 5, or with an older command, nothing is written again.
   - A call with `immediate=true` before the confirmation removes the senders' samples too. They were saved before that call, which selects them.
   - The beginning drops the held values of a pair's standby in its range. Those were reported as deduplicated, so it costs a longer gap at a takeover.

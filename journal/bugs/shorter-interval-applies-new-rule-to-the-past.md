@@ -7,3 +7,5 @@
 - **Still open:** At cluster version 1 the rule set has no revisions, so a rule with prerequisites skips no step. Nodes of release f86673b would wait for it.
 - **Test:** `TestShorterIntervalAddsNoStepBeforeTheReload`, `TestShorterIntervalAddsNoStepToRulesThatWaitForEachOther`, `TestReaderFindsTheLastStepOfALongerInterval`. `TestShorterIntervalAddsStepsToAReaderOfAlertsDuringAnUpgrade` is an expected failure.
 - **Cost:** A longer read of markers while a rule has revisions; not measured.
+
+**Later.** Nodes no longer serve at cluster version 1, so the open part and its expected failure are gone.

@@ -7,3 +7,5 @@
 - **Failed attempt:** Letting such rows start no alert fixed steps/07, but [a dead host then did not page](silent-producer-starts-no-alert.md), so it was undone. The first fix missed tests for silence that subtract a total or compare two offsets (steps/03). `canDetectSilence` is a guess from the syntax: `1 - rate(x[5m]) > 0.9` can be either kind, and counts as none.
 - **Test:** `TestBacklogAfterSilenceGivesTrueNotifications`, `TestPendingAlertOfEndedProducerFiresWithItsTrueTime`, `TestCanDetectSilence`, `TestOneOffPushIsNotExpectedBack`; `steps/07` in test/known is the expected failure.
 - **Cost:** If a producer ends without stale markers, an alert that is pending fires up to 10 minutes late, and `ALERTS` gets its alerts' samples as late. The end of a one-off push's alert is up to 90 s late. Each rule replays a forgotten producer's steps once.
+
+**Later.** [Recomputed alerts](../recomputed-alerts.md) replaced this mechanism, and the scenarios in `internal/rules/alerting/testdata` replaced the tests that depended on it. The false alert of steps/07 is [a limit](limits-of-waiting.md).

@@ -6,3 +6,5 @@
 - **Fix:** A row that follows a step that was not applied starts `for` again.
 - **Test:** `TestSilentJobOfAnInstanceDoesNotBridgeFor`.
 - **Cost:** None.
+
+**Later.** [Recomputed alerts](../recomputed-alerts.md) replaced this mechanism, and the scenarios in `internal/rules/alerting/testdata` replaced the tests that depended on it.

@@ -6,3 +6,5 @@
 - **Fix:** That change is undone. After 90 s, a dead producer cannot be told from one whose backlog will come, and a missed page is worse than a false one.
 - **Test:** `TestRowsOfASilentProducerStartAlerts`. It replaces `TestLastSampleOfASilentProducerStartsNoAlert`, whose case is now the expected failure `steps/07`.
 - **Cost:** The false alert of steps/07 is open again. With `for`, such an alert still fires up to 10 minutes late.
+
+**Later.** [Recomputed alerts](../recomputed-alerts.md) replaced this mechanism, and the scenarios in `internal/rules/alerting/testdata` replaced the tests that depended on it. The false alert of steps/07 is [a limit](limits-of-waiting.md).

@@ -8,7 +8,7 @@
 
 **Attempts.** Opening a backlog for every gap of a periodic producer fails `TestSeveralScrapePathsAreNotLagging`: healthy producers whose scrapes vary in size then lag. Sample counts do not tell the two apart. A producer that includes external labels would, but remote write does not mark them, and stored state would change; that was not tried.
 
-**Test.** `collectors/03` in `test/known/scripts`, an expected failure.
+**Test.** A script, since removed, was its expected failure.
 
 ## Closed by [recomputed alerts](../recomputed-alerts.md)
 

@@ -13,7 +13,7 @@ A model's independent test, ledger/01, restarted a node that held replicas for a
 
 ## The hour of a surplus
 
-Leads of a model's independent tests `changes` and `ledger`, and a reading of the code, showed three faults of the one saved count. A joining node saved 0, so it had no limit for an hour. Each restart renewed the hour, so hourly restarts kept the limit raised. And a second gain had only the rest of the first one's hour, so a drain 55 minutes after a balancing move expired history after 5.
+Suspicions of a model's independent tests `changes` and `ledger`, and a reading of the code, showed three faults of the one saved count. A joining node saved 0, so it had no limit for an hour. Each restart renewed the hour, so hourly restarts kept the limit raised. And a second gain had only the rest of the first one's hour, so a drain 55 minutes after a balancing move expired history after 5.
 
 The base is now the lowest count of the node's last hour of running, and the file keeps those counts with their ages. For its first hour, an empty node counts as holding an even share. `TestEachGainOfReplicasRaisesTheSizeLimitForOneHour` and `TestSizeLimitAppliesToAJoiningNode` show it; none of the three was run on processes. Cost: one small file write every 5 s during such an hour.
 

@@ -5,8 +5,8 @@
 - **Cause:** A rule's lookahead counted only literal offsets, and subtracted a subquery's positive offset from every selector in it.
 - **Fix:** `computeLookahead` adds the lookback delta for `smoothed`, evaluates duration expressions, and ignores positive offsets of subqueries.
 - **Regression:** the lookaheads of all inputs were added, so a reader of about 290 `smoothed` rules was never stored (a model's independent test, readers/05). Only the longest path now counts (`TestLookaheadIsThatOfTheLongestPathOfInputs`). That missed paths through a cycle (a model's independent test, paths/01), so a reader of a cycle keeps the sum (`TestLookaheadCoversEveryPathThroughACycle`).
-- **Still open:** A fixed `@` time after the step. It can be any distance ahead, and points stay computed for only 24 hours, so no wait was tried. A bounded wait was rejected on paper: a distant time would keep the name and its readers at that bound, and their points would still lack the sample. In Prometheus such a step has no sample from that time either.
-- **Test:** `TestStoredPointsIncludeLateSamplesAfterTheirStep`. `TestStoredPointMissesASampleAtALaterFixedTime` is an expected failure.
+- **Left, as the limit below:** A fixed `@` time after the step. It can be any distance ahead, and points stay computed for only 24 hours, so no wait was tried. A bounded wait was rejected on paper: a distant time would keep the name and its readers at that bound, and their points would still lack the sample. In Prometheus such a step has no sample from that time either.
+- **Test:** `TestStoredPointsIncludeLateSamplesAfterTheirStep`.
 - **Cost:** Names with `smoothed` stay computed 5 minutes longer. A deletion of their inputs retains no samples for them, as for negative offsets. Not measured.
 
 **Limit.** A point whose fixed `@` time is over a lateness window after its step lacks the samples of that time. Two histories are equal until the point is stored, and differ in the sample at that time; a stored value is wrong in one of them. Never storing it fails too: the time can be further ahead than the retention, and the point's other inputs expire first. Prometheus's point lacks that sample as well. Test: `TestStoredPointIgnoresASampleAtALaterFixedTime`.

@@ -6,3 +6,5 @@
 - **Fix:** It counts from the publication of the rule's next step.
 - **Test:** `TestSteadyLagIsNoLongWait`.
 - **Cost:** None.
+
+**Later.** [Recomputed alerts](../recomputed-alerts.md) replaced this mechanism, and the scenarios in `internal/rules/alerting/testdata` replaced the tests that depended on it.

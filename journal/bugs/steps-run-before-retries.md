@@ -7,3 +7,5 @@
 - **Failed attempt:** "Make alert steps wait for samples that are on their way" let any delayed producer hold every rule that its matchers allowed. It was undone because `TestPromisesHoldUnderFaults` failed on an overloaded machine. Each fault restarts the timeouts of a producer's gaps, so under recurring faults one ordinary late scrape held all rules, for up to 9 minutes. In simulation, with a fault every 15 s for 6 minutes, rules that did not read the producer were 327 s late; now at most 120 s. One 503 every 70 s also counted as one long fault: 87 s of delay, now 33 s. The failure itself did not recur in two further runs of that attempt, one of them on two cores. Its `rule-health` failure was probably [a race in the test](fault-test-verdict-race.md).
 - **Test:** `TestFaultsChangeNoNotification`, `TestRepeatedFaultsKeepWaitsBounded`, `TestBriefFaultsHoldStepsBriefly`, `TestFaultyProducerExtendsNoWaitOfOtherAlerts`, `TestAggregateWaitsOnlyForTheLagThatAFaultExplains`, `TestAggregateWaitsForANewSeriesInALongBacklog`, `TestDefersExactly`.
 - **Cost:** A fault delays all alerts that read samples; [rule-completeness.md](../rule-completeness.md#retries-after-a-fault) has the options and the delays. At cluster version 1 no fault is published, and steps wait only for known producers.
+
+**Later.** [Recomputed alerts](../recomputed-alerts.md) replaced this mechanism, and the scenarios in `internal/rules/alerting/testdata` replaced the tests that depended on it.

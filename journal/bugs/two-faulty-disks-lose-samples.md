@@ -1,4 +1,4 @@
-# Two old disks, or the forced removal of a majority, lose samples
+# Two old disks, or the forced removal of a majority, lose samples (a limit)
 
 - **Found by:** a model's review of the fault model, which excludes both.
 - **Shows as:** a sample that two nodes of three acknowledged is missing after both return with older disks, with no error, or after both are removed by force, which warns of it.

@@ -6,7 +6,7 @@
 
 **Cause.** A count of 0 series was taken for proof, and decisions for different steps were not labelled. Cut query texts were linked. Only some state was kept across refreshes.
 
-**Fix.** The page claims a rebuild only if series were counted, labels each decision with its steps, names cut answers and timeouts, links only whole queries, keeps open lists and scroll offsets, and searches visible text. The link in the notification of `PanedbRuleEvaluationIncomplete` still opens an expression that has series only if the nodes are scraped.
+**Fix.** The page claims a rebuild only if series were counted, labels each decision with its steps, names cut answers and timeouts, links only whole queries, keeps open lists and scroll offsets, and searches visible text. The link in the notification of `PanedbRuleEvaluationIncomplete` was [fixed later](own-alert-links-to-no-series.md).
 
 **Test.** `TestQueryPageShowsTheValuesOfTheChosenTime`, `TestListsSayWhatTheyOmitAndSurviveRefreshes`.
 

@@ -1,4 +1,4 @@
-# Lists of the UI hid rows without saying so
+# Lists of the UI hid rows without saying so (partly open)
 
 **Found by** a model's independent test, ui/02 and ui/03.
 

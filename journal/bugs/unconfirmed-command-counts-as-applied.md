@@ -1,6 +1,6 @@
 # A command without samples counted as applied while its outcome was unknown
 
-**Found by** a model's independent tests, voters/02 and voters/03, and that tester's record checker. The flaw is also in f86673b.
+**Found by** a model's independent tests, voters/02 and voters/03, and the record checker of those tests. The flaw is also in f86673b.
 
 **Symptom.** `delete_series` returned 204 during a disk stall or a change of leader, and some partitions never applied it. An OTLP stream was granted the series of another, and the node cached that for 6 hours.
 

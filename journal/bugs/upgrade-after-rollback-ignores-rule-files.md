@@ -7,3 +7,5 @@
 - **Test:** `TestUpgradeAfterARollbackPublishesChangedFiles`, `TestFilesDigestIsNotWrittenBeforeTheDigest`.
 - **Still open**, as a regression: after such a crash, a start with other flags publishes the node's files (gaps/03; `TestChangedFlagAfterACrashBetweenDigestWritesUndoesAReload`). The fix stays, because the old bug needed no fault. f86673b would take one file with both digests for changed rules.
 - **Cost:** The content of that unreleased file changes.
+
+**Later.** From cluster version 3 on, the digest is [committed with the rule set](../rule-loads.md), which closes the open part. `TestRestartAfterAnInterruptedReloadUndoesNoLaterReload` replaces its expected failure.

@@ -15,5 +15,5 @@
 | Give way, with a bound of 512 | 239, 253 | Too near the limit |
 | Give way, with a bound of 256 (the fix) | 228, 232, 241, 247 | Writes kept up, with 30 retries in one run; 15 to 31% of the queries were refused in the three runs that counted them |
 
-- **Test:** `TestWaitingQueriesLeaveConnectionsToWrites` in test/guards, `TestMemoryLimitBoundsQueriesInProgress` in internal/api, `TestOverheadEvictsCachesAndRefusesNoRequest` in internal/budget, `TestSummariesGiveWayToRuntimeOverheadAtOnce` in internal/summary.
+- **Test:** `TestWaitingQueriesLeaveConnectionsToWrites` in test/limits, `TestMemoryLimitBoundsQueriesInProgress` in internal/api, `TestOverheadEvictsCachesAndRefusesNoRequest` in internal/budget, `TestSummariesGiveWayToRuntimeOverheadAtOnce` in internal/summary.
 - **Cost:** A full node keeps fewer summaries and cached tiles. Queries that wait for `min_watermark` count. At first one client could take the whole bound until their timeout (found by reading); now they leave a quarter (`TestQueriesThatWaitForTheWatermarkLeaveCapacityToOthers`). With 500 or 1,200 panels and default settings, the same node refused no query, before or after.

@@ -87,7 +87,7 @@ func TestConcurrentRestoresLoseNothing(t *testing.T) {
 					}
 				}, "restore", s3Target)
 				require.NoError(t, err, output)
-				restartNodes(t, target.Nodes...)
+				harness.RestartNodes(t, target.Nodes...)
 				harness.WaitReady(t, target)
 				require.Equal(t, expected, s.readAnswers(target, "anonymous"))
 				require.Len(t, harness.Query(t, target.URLs()[0], "later", s.end), 1)
@@ -129,7 +129,7 @@ func TestBackupsUnderWritesHoldTheAcknowledgedSamples(t *testing.T) {
 		})
 		output, err := s.runPaused(source, "pin", func() {
 			if index == 1 {
-				restartNodes(t, source.Nodes[2])
+				harness.RestartNodes(t, source.Nodes[2])
 			}
 		}, "backup", s3Target)
 		require.NoError(t, err, output)

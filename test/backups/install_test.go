@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 
 	"panedb/internal/backup/bucket/buckettest"
 	"panedb/internal/localcluster"
+	"panedb/internal/longtest"
 	"panedb/internal/tenant"
 	"panedb/test/harness"
 )
@@ -118,6 +120,7 @@ func TestInstalledPartitionsFollowTheSettingsOfTheTarget(t *testing.T) {
 }
 
 func TestRestoreNeedsOnlyReadAccess(t *testing.T) {
+	longtest.Exempt(t)
 	t.Parallel()
 	s := newSite(t)
 	source := s.startCluster(1, map[string]any{"partitions": 2})
@@ -213,4 +216,27 @@ func TestNodeThatIsDownDuringTheInstallCatchesUp(t *testing.T) {
 	require.Contains(t, s.requireCommand(target, "restore", s3Target), "Installed 4 partitions")
 	target.Nodes[0].Kill()
 	require.Equal(t, expected, s.readAnswers(target, "anonymous"))
+}
+
+// One sender of history is an hour ahead of the other when the backup is taken.
+func TestSlowSenderContinuesAfterTheRestoreOfABackupWithoutAWatermark(t *testing.T) {
+	t.Parallel()
+	s, options := newSite(t), map[string]any{"partitions": 2}
+	source, target := s.startCluster(1, options), s.startCluster(1, options)
+	var text string
+	for timestamp := s.end - 2*hour; timestamp <= s.end; timestamp += minute {
+		if text += fmt.Sprintf("fast{instance=\"a\"} 1 %d\n", timestamp/1000); timestamp <= s.end-hour {
+			text += fmt.Sprintf("slow{instance=\"b\"} 1 %d\n", timestamp/1000)
+		}
+	}
+	// An import that has not finished gives a cluster samples and no watermark.
+	require.True(t, s.runKilled(source, false, func(name string, _ bool) bool { return name == "finish" },
+		"import", harness.WriteFile(t, "history.om", text+"# EOF\n"), "--state-file", filepath.Join(t.TempDir(), "state")))
+	s.requireCommand(source, "backup", s3Target)
+	s.requireCommand(target, "restore", s3Target)
+	s.writeText(target, "anonymous", fmt.Sprintf("slow{instance=\"b\"} 1 %d\n", s.end-hour+minute))
+	s.send(http.MethodPost, target.URLs()[0]+"/api/v1/admin/watermark?time="+harness.FormatTime(s.end), "", "anonymous", "Authorization", "Bearer "+target.AdminToken)
+	for name, expectedCount := range map[string]float64{"fast": 121, "slow": 62} {
+		require.Equal(t, map[string]float64{"{}": expectedCount}, harness.Query(t, target.URLs()[0], "sum(count_over_time("+name+"[1d]))", s.end))
+	}
 }

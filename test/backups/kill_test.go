@@ -122,7 +122,7 @@ func TestBackupSurvivesTheKillOfItsNodes(t *testing.T) {
 	for index, step := range []string{"pin", "hash", "read", "release"} {
 		s.writeText(source, "anonymous", fmt.Sprintf("load{instance=\"h1\",n=%q} 1 %d\n", step, s.end))
 		restart := sync.OnceFunc(func() {
-			restartNodes(t, source.Nodes...)
+			harness.RestartNodes(t, source.Nodes...)
 			if index%2 == 0 {
 				require.NoError(t, os.RemoveAll(filepath.Join(source.Nodes[1].DataDirectory(), "backup")))
 			}
@@ -199,7 +199,7 @@ func TestFaultAtEachStepOfAnInstallLosesNothing(t *testing.T) {
 				} else {
 					require.True(t, s.runKilled(target, false, isFault, "restore", s3Target))
 					if fault == "nodes are killed" {
-						restartNodes(t, target.Nodes...)
+						harness.RestartNodes(t, target.Nodes...)
 						harness.WaitReady(t, target)
 					} else {
 						s.writeText(target, "anonymous", fmt.Sprintf("live{instance=\"h1\"} 1 %[1]d\nlive{instance=\"h2\"} 1 %[1]d\n", s.end+minute))

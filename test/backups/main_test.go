@@ -10,7 +10,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
 	"os/exec"
 	"path"
 	"regexp"
@@ -63,8 +62,8 @@ func (s *site) startCluster(nodeCount int, options map[string]any) *localcluster
 }
 
 func (s *site) newCommand(nodeURL, token string, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(s.t.Context(), harness.Executable, append(arguments, "--url", nodeURL, "--token-file", harness.WriteFile(s.t, "token", token))...)
-	command.Env = append(os.Environ(), s.variables...)
+	command := harness.NewCommand(s.t, nodeURL, token, arguments...)
+	command.Env = append(command.Env, s.variables...)
 	return command
 }
 
@@ -101,13 +100,8 @@ func (s *site) parseTransferredBytes(output string) uint64 {
 }
 
 // send repeats a request of a tenant until it is not refused as unavailable.
-func (s *site) send(method, address, body, tenantName string, header ...string) (reply harness.Reply) {
-	harness.WaitUntil(s.t, func() (err error) {
-		if reply, err = harness.Send(method, address, body, append(header, tenant.Header, tenantName)...); err == nil && reply.Status == http.StatusServiceUnavailable {
-			err = fmt.Errorf("%s: %s", address, reply.Body)
-		}
-		return err
-	})
+func (s *site) send(method, address, body, tenantName string, header ...string) harness.Reply {
+	reply := harness.SendUntilAvailable(s.t, method, address, body, append(header, tenant.Header, tenantName)...)
 	require.Less(s.t, reply.Status, 300, reply.Body)
 	return reply
 }
@@ -181,13 +175,4 @@ func (s *site) startProxy(nodeURL string, visitStep func(name string, isDone boo
 	}))
 	s.t.Cleanup(server.Close)
 	return server.URL
-}
-
-func restartNodes(t *testing.T, nodes ...*localcluster.Node) {
-	for _, node := range nodes {
-		node.Kill()
-	}
-	for _, node := range nodes {
-		require.NoError(t, node.Start())
-	}
 }

@@ -82,7 +82,7 @@ func checkRoundTrip(s *site) (source *localcluster.Cluster) {
 			require.Equal(t, answers, s.readAnswers(target, name))
 		}
 		require.Len(t, harness.Query(t, target.URLs()[0], "later", s.end), 1)
-		restartNodes(t, target.Nodes...)
+		harness.RestartNodes(t, target.Nodes...)
 		harness.WaitReady(t, target)
 	}
 	require.Less(t, s.parseTransferredBytes(s.requireCommand(target, "backup", s3Target, "--keep", "1")), firstBytes/10)

@@ -17,14 +17,8 @@ import (
 )
 
 // sendAsTenant repeats a request with exportAdminToken until it is not refused as unavailable.
-func sendAsTenant(t *testing.T, method, address, body, tenantName string) (reply harness.Reply) {
-	harness.WaitUntil(t, func() (err error) {
-		if reply, err = harness.Send(method, address, body, tenant.Header, tenantName, "X-Panedb-Token", exportAdminToken); err == nil && reply.Status == http.StatusServiceUnavailable {
-			err = fmt.Errorf("%s: %s", address, reply.Body)
-		}
-		return err
-	})
-	return reply
+func sendAsTenant(t *testing.T, method, address, body, tenantName string) harness.Reply {
+	return harness.SendUntilAvailable(t, method, address, body, tenant.Header, tenantName, "X-Panedb-Token", exportAdminToken)
 }
 
 // The first cluster exports everything in one page. The rules have stored a part of their points.
@@ -32,7 +26,7 @@ func TestExportsOfManyPagesHaveTheRecordedSeriesAndTheTenants(t *testing.T) {
 	t.Parallel()
 	rules := harness.WriteFile(t, "rules.yaml", `groups: [{name: g, rules: [{record: 'load:copy', expr: load + 1, labels: {kind: copy}},
   {record: 'load:sum', expr: sum by (team) (load)}, {record: 'load:top', expr: 'topk(3, load:copy)'}]}]`)
-	end, exports := getPaneEnd()-3_600_000, map[string][][]string{}
+	end, exports := harness.GetPaneEnd()-3_600_000, map[string][][]string{}
 	for _, limit := range []string{"2GiB", "2MiB"} {
 		nodeURL := startExportCluster(t, 1, map[string]any{"rules": []string{rules}, "query-max-memory": limit, "memory-limit": map[string]string{"2GiB": "4GiB", "2MiB": "512MiB"}[limit]})
 		var text strings.Builder
@@ -66,7 +60,7 @@ func TestExportThatLosesItsPartitionsIsIncomplete(t *testing.T) {
 	cluster := harness.StartCluster(t, 2, map[string]any{
 		"partitions": 4, "replicas": 1, "query-max-memory": "1MiB", "query-timeout": "3s", "admin-token-file": harness.WriteFile(t, "admin-token", exportAdminToken),
 	})
-	nodeURL, end := cluster.URLs()[0], getPaneEnd()
+	nodeURL, end := cluster.URLs()[0], harness.GetPaneEnd()
 	importLines(t, nodeURL, formatHistory(end, 1000, 1000))
 	harness.Query(t, nodeURL, "count(load)", end)
 	request, err := http.NewRequestWithContext(t.Context(), "GET", nodeURL+"/api/v1/export?match[]=load", nil)
@@ -86,7 +80,7 @@ func TestExportThatLosesItsPartitionsIsIncomplete(t *testing.T) {
 
 func TestImportOfLinesKeepsToItsTenantAndDeduplicatesPairs(t *testing.T) {
 	t.Parallel()
-	nodeURL, end := startExportCluster(t, 1, nil), getPaneEnd()
+	nodeURL, end := startExportCluster(t, 1, nil), harness.GetPaneEnd()
 	formatLine := func(added string, offset int64) string {
 		return fmt.Sprintf(`{"metric":{"__name__":"x",%s},"values":[3,1,2],"timestamps":[%d,%d,%d]}`+"\n", added, end+offset, end+offset-30_000, end+offset-15_000)
 	}

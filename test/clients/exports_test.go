@@ -135,7 +135,7 @@ func TestExportsOfManyPagesEqualTheImportedLines(t *testing.T) {
 	for name, size := range map[string]struct{ hostCount, sampleCount int }{"many series": {600, 400}, "long series": {3, 70_000}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			nodeURL, end := startExportCluster(t, 3, map[string]any{"query-max-memory": "1MiB"}), getPaneEnd()
+			nodeURL, end := startExportCluster(t, 3, map[string]any{"query-max-memory": "1MiB"}), harness.GetPaneEnd()
 			lines := formatHistory(end, size.hostCount, size.sampleCount)
 			importLines(t, nodeURL, lines)
 			expected, form := describeLines(t, lines), url.Values{"match[]": {`{team="a"}`, `{__name__=~"l.+"}`}, "min_watermark": {harness.FormatTime(end)}}
@@ -153,7 +153,7 @@ func TestExportsOfManyPagesEqualTheImportedLines(t *testing.T) {
 
 func TestImportOfOldLinesNeedsTheAdminToken(t *testing.T) {
 	t.Parallel()
-	nodeURL, end := startExportCluster(t, 1, nil), getPaneEnd()
+	nodeURL, end := startExportCluster(t, 1, nil), harness.GetPaneEnd()
 	format := `{"metric":{"__name__":"x"},"values":[%d],"timestamps":[%d]}`
 	require.Equal(t, http.StatusNoContent, harness.SendUntilAvailable(t, "POST", nodeURL+"/api/v1/import?extra_label=a=b", fmt.Sprintf(format, 1, end)).Status)
 	require.Equal(t, map[string]float64{`x{a="b"}`: 1}, harness.Query(t, nodeURL, "x", end))
@@ -168,7 +168,7 @@ func TestImportOfOldLinesNeedsTheAdminToken(t *testing.T) {
 
 func TestVmctlLoadsPrometheusBlocks(t *testing.T) {
 	t.Parallel()
-	nodeURL, end, text := startExportCluster(t, 3, nil), getPaneEnd()/1000-3600, ""
+	nodeURL, end, text := startExportCluster(t, 3, nil), harness.GetPaneEnd()/1000-3600, ""
 	for _, instance := range []string{"a", "b"} {
 		for index := range int64(600) {
 			text += fmt.Sprintf("temperature{instance=%q} %d.5 %d\n", instance, index, end-60*(599-index))
@@ -189,7 +189,7 @@ func TestVmctlLoadsPrometheusBlocks(t *testing.T) {
 
 func TestPrometheusReadsRemotelyAndFederates(t *testing.T) {
 	t.Parallel()
-	nodeURL, end := startExportCluster(t, 1, map[string]any{"external-label": []string{"region=eu"}}), getPaneEnd()
+	nodeURL, end := startExportCluster(t, 1, map[string]any{"external-label": []string{"region=eu"}}), harness.GetPaneEnd()
 	importLines(t, nodeURL, formatHistory(end, 3, 8))
 	expected := harness.Query(t, nodeURL, "sum(sum_over_time(load[10m]))", end)
 
@@ -229,7 +229,7 @@ func TestPagesOfRuleGroupsStatsAndOrigins(t *testing.T) {
 	for _, name := range []string{"a", "b", "c"} {
 		rules += fmt.Sprintf("- {name: %s, rules: [{record: %[1]s, expr: sum(x)}]}\n", name)
 	}
-	nodeURL, end := startExportCluster(t, 1, map[string]any{"rules": []string{harness.WriteFile(t, "rules.yaml", rules)}, "cors-origin": `https://.+\.example`}), getPaneEnd()
+	nodeURL, end := startExportCluster(t, 1, map[string]any{"rules": []string{harness.WriteFile(t, "rules.yaml", rules)}, "cors-origin": `https://.+\.example`}), harness.GetPaneEnd()
 	var pages []string
 	for form := (url.Values{"group_limit": {"2"}}); len(pages) == 0 || form.Get("group_next_token") != ""; {
 		var page struct {

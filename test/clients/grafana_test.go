@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/rules"
 	"panedb/test/harness"
 )
@@ -22,14 +23,7 @@ func callAsGrafana(t *testing.T, method, address string, form url.Values) string
 	if method == http.MethodGet {
 		address, body = address+"?"+body, ""
 	}
-	var reply harness.Reply
-	harness.WaitUntil(t, func() (err error) {
-		reply, err = harness.Send(method, address, body, "Content-Type", "application/x-www-form-urlencoded", "Origin", "http://grafana.test:3000")
-		if reply.Status == http.StatusServiceUnavailable {
-			return fmt.Errorf("503: %s", reply.Body)
-		}
-		return err
-	})
+	reply := harness.SendUntilAvailable(t, method, address, body, "Content-Type", "application/x-www-form-urlencoded", "Origin", "http://grafana.test:3000")
 	require.Equal(t, http.StatusOK, reply.Status, reply.Body)
 	require.Equal(t, "application/json", reply.Header.Get("Content-Type"))
 	var response struct {
@@ -63,10 +57,11 @@ func TestGrafanaAddsEmptyCluster(t *testing.T) {
 }
 
 func TestEveryCallOfGrafanaDataSource(t *testing.T) {
+	longtest.Exempt(t)
 	t.Parallel()
 	ruleFile := harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{alert: Never, expr: hits_total < 0, for: 5m}]}]")
 	cluster := harness.StartCluster(t, 3, map[string]any{"partitions": 4, "rules": ruleFile})
-	end := getPaneEnd() / 60_000 * 60
+	end := harness.GetPaneEnd() / 60_000 * 60
 	text := "# HELP hits_total Hits.\n# TYPE hits_total counter\n"
 	for step := range int64(13) {
 		for index, instance := range []string{"a", "b"} {

@@ -7,7 +7,6 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,9 +19,6 @@ func TestMain(m *testing.M) { harness.Main(m) }
 func startNode(t *testing.T) string {
 	return harness.StartCluster(t, 1, map[string]any{"partitions": 4}).Nodes[0].URL
 }
-
-// getPaneEnd returns the end of the last pane before the clock, in Unix milliseconds.
-func getPaneEnd() int64 { return time.Now().Truncate(15 * time.Second).UnixMilli() }
 
 // serveMetrics starts a scrape target with constant content.
 func serveMetrics(t *testing.T, text string) *url.URL {

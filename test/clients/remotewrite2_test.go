@@ -10,6 +10,7 @@ import (
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/test/harness"
 )
 
@@ -44,8 +45,9 @@ func newVersion2Request(timestamp int64, counterValue float64) *writev2.Request 
 }
 
 func TestClientLibrarySendsVersion2WithNativeHistograms(t *testing.T) {
+	longtest.Exempt(t)
 	t.Parallel()
-	nodeURL, now := startNode(t), getPaneEnd()
+	nodeURL, now := startNode(t), harness.GetPaneEnd()
 	client, err := remote.NewAPI(nodeURL)
 	require.NoError(t, err)
 	for range 2 {

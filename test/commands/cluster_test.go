@@ -11,7 +11,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,7 +56,7 @@ func TestClusterOutlivesDeadNodeAndStopsOnSigterm(t *testing.T) {
 	deadPid := readPid(t, getDirectory(1))
 	require.NoError(t, syscall.Kill(deadPid, syscall.SIGKILL))
 	waitForText(t, outputPath, "node-1 has stopped")
-	now := time.Now().Truncate(15 * time.Second).UnixMilli()
+	now := harness.GetPaneEnd()
 	harness.Import(t, getURL(0), fmt.Sprintf("m 5 %d\n", now))
 	require.Equal(t, map[string]float64{"m": 5}, harness.Query(t, getURL(2), "m", now))
 	require.False(t, isListening(basePort+1))

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 	"panedb/test/harness"
 )
@@ -46,6 +47,7 @@ func scrapeExercisedNode(t *testing.T) (nodeURL, metrics string) {
 }
 
 func TestDashboardAlertsAndDocsNameExistingMetrics(t *testing.T) {
+	longtest.Exempt(t)
 	t.Parallel()
 	nodeURL, metrics := scrapeExercisedNode(t)
 	metricName := regexp.MustCompile(`\b(panedb|process|go)_\w+`)

@@ -86,6 +86,18 @@ func (s *Service) ReadEpoch(ctx context.Context) (Published, error) {
 }
 `
 
+const firstCheckpoint = `
+var hasCheckpoint [1 << 10]bool
+
+func waitFirstCheckpoint(ctx context.Context, host *replica.Host, group replica.GroupID) (err error) {
+	if !hasCheckpoint[group] {
+		err = host.WaitCheckpoint(ctx, group)
+		hasCheckpoint[group] = err == nil
+	}
+	return err
+}
+`
+
 type brokenBuild struct {
 	edit     sourceEdit
 	run      scenario
@@ -161,6 +173,26 @@ var brokenBuilds = map[string]brokenBuild{
 	},
 }
 
+// brokenCombinedBuilds need injector.Config.IsCombined.
+var brokenCombinedBuilds = map[string]brokenBuild{
+	"tenants-share-plans": {
+		sourceEdit{"internal/query/plans.go", []string{"plans.Get(newTenantKey(e,", "plans.Get(newTenantKey(e.root,", "plans.Put(newTenantKey(e,", "plans.Put(newTenantKey(e.root,"}, ""},
+		newWitnessScenario("kill"), history.RuleCountedOnce,
+	},
+	"labels-of-another-tenant": {
+		sourceEdit{"internal/query/metadata.go", []string{"e.config.Tenant,", "e.root.config.Tenant,"}, ""},
+		newWitnessScenario("kill"), history.RuleTenantIsolation,
+	},
+	"reply-of-another-request": {
+		sourceEdit{"internal/ingest/combine.go", []string{"SelectPart(start,", "SelectPart(0,"}, ""},
+		newWitnessScenario("kill"), history.RuleWriteCounts,
+	},
+	"backup-of-an-old-checkpoint": {
+		sourceEdit{"internal/backup/transfer/upload.go", []string{"host.WaitCheckpoint(ctx, group)", "waitFirstCheckpoint(ctx, host, group)"}, firstCheckpoint},
+		newWitnessScenario("partition"), history.RuleBackup,
+	},
+}
+
 // writeOverlay returns the path of a file for `go build -overlay`.
 func writeOverlay(t *testing.T, edit sourceEdit) string {
 	t.Helper()
@@ -178,8 +210,10 @@ func writeOverlay(t *testing.T, edit sourceEdit) string {
 }
 
 func TestEditsOfBrokenBuildsMatchTheSource(t *testing.T) {
-	for name, broken := range brokenBuilds {
-		t.Run(name, func(t *testing.T) { require.FileExists(t, writeOverlay(t, broken.edit)) })
+	for _, builds := range []map[string]brokenBuild{brokenBuilds, brokenCombinedBuilds} {
+		for name, broken := range builds {
+			t.Run(name, func(t *testing.T) { require.FileExists(t, writeOverlay(t, broken.edit)) })
+		}
 	}
 }
 
@@ -199,16 +233,22 @@ func (w violationWatcher) Write(line []byte) (int, error) {
 // faultRepeatCount repeats the faults of a broken build, because one can miss the moment that shows the bug.
 const faultRepeatCount = 6
 
-func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
+func TestCheckerFailsOnBrokenBuilds(t *testing.T) { requireViolations(t, brokenBuilds, false) }
+
+func TestCombinedCheckFailsOnBrokenBuilds(t *testing.T) {
+	requireViolations(t, brokenCombinedBuilds, true)
+}
+
+func requireViolations(t *testing.T, builds map[string]brokenBuild, isCombined bool) {
 	if !*runsBrokenBuilds {
 		t.Skip("pass -broken-builds to run it")
 	}
-	runSubtests(t, brokenBuilds, func(t *testing.T, broken brokenBuild) {
+	runSubtests(t, builds, func(t *testing.T, broken brokenBuild) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		broken.run.faults = slices.Repeat(broken.run.faults, faultRepeatCount)
 		config := newConfig(t, broken.run, buildExecutable(t, "-overlay", writeOverlay(t, broken.edit)))
-		config.MaxInterruption = 15 * time.Second
+		config.MaxInterruption, config.IsCombined, config.RestoreCount = 15*time.Second, isCombined, 1
 		config.Log = io.MultiWriter(config.Log, violationWatcher{broken.expected, cancel})
 		report, err := injector.Run(ctx, config)
 		require.Positive(t, report.Violations[broken.expected], "violations of %s among %v, error: %v", broken.expected, report.Violations, err)

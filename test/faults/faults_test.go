@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 	"panedb/test/faults/history"
 	"panedb/test/faults/injector"
@@ -61,6 +62,7 @@ func runSubtests[Case any](t *testing.T, cases map[string]Case, runCase func(*te
 
 // buildExecutable builds panedb with further flags of `go build`.
 func buildExecutable(t *testing.T, flags ...string) string {
+	longtest.Skip(t)
 	t.Helper()
 	executable := filepath.Join(t.TempDir(), "panedb")
 	output, err := exec.Command("go", append(append([]string{"build"}, flags...), "-o", executable, "panedb/cmd/panedb")...).CombinedOutput()

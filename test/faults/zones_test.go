@@ -9,15 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/test/faults/history"
 	"panedb/test/harness"
 )
 
 // A run with zones needs a process with its own network namespace, so the test starts faultcheck.
 func TestHealthyZonesServeDuringPartialFaults(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes over two minutes")
-	}
+	longtest.Skip(t)
 	harness.FindProgram(t, "ip")
 	harness.FindProgram(t, "nft")
 	if output, err := exec.Command(harness.FindProgram(t, "unshare"), "--net", "--map-root-user", "true").CombinedOutput(); err != nil {

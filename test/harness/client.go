@@ -41,12 +41,21 @@ func Send(method, address, body string, header ...string) (Reply, error) {
 	return Reply{response.StatusCode, response.Header, string(content)}, err
 }
 
+// SendToEndpoint sends one request to an endpoint such as "GET /metrics", and requires a response.
+func SendToEndpoint(t testing.TB, nodeURL, endpoint, body string, header ...string) Reply {
+	t.Helper()
+	method, path, _ := strings.Cut(endpoint, " ")
+	reply, err := Send(method, nodeURL+path, body, header...)
+	require.NoError(t, err)
+	return reply
+}
+
 // SendUntilAvailable repeats a request while it gets 503, as real clients do.
-func SendUntilAvailable(t testing.TB, method, address, body string) (reply Reply) {
+func SendUntilAvailable(t testing.TB, method, address, body string, header ...string) (reply Reply) {
 	t.Helper()
 	WaitUntil(t, func() (err error) {
-		if reply, err = Send(method, address, body); err == nil && reply.Status == http.StatusServiceUnavailable {
-			return fmt.Errorf("503: %s", reply.Body)
+		if reply, err = Send(method, address, body, header...); err == nil && reply.Status == http.StatusServiceUnavailable {
+			return fmt.Errorf("%s %s got 503: %s", method, address, reply.Body)
 		}
 		return err
 	})

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/localcluster"
+	"panedb/internal/longtest"
 )
 
 // Timeout bounds every wait. It only turns a hang into a failure, so it is far
@@ -38,7 +39,8 @@ func Main(m *testing.M) {
 	}
 	Executable = filepath.Join(directory, "panedb")
 	code := 1
-	if output, err := exec.Command("go", "build", "-o", Executable, "panedb/cmd/panedb").CombinedOutput(); err != nil {
+	// Unlike `go build`, `go run` caches the executable, which saves each package 4 s of linking.
+	if output, err := exec.Command("go", "run", "-exec", "cp -t '"+directory+"'", "panedb/cmd/panedb").CombinedOutput(); err != nil {
 		fmt.Fprintf(os.Stderr, "build panedb: %v\n%s", err, output)
 	} else {
 		code = m.Run()
@@ -52,9 +54,11 @@ const PortBlockSize = 32
 
 // ReservePorts returns the first of PortBlockSize free consecutive ports, below
 // the ephemeral range. Until the test ends it listens on the port before them,
-// which keeps other test processes out of the block.
+// which keeps other test processes out of the block. Under -short it skips the
+// test, unless that has called longtest.Exempt.
 func ReservePorts(t testing.TB) int {
 	t.Helper()
+	longtest.Skip(t)
 	for guardPort := 21000; guardPort < 32000; guardPort += PortBlockSize + 1 {
 		guard, err := net.Listen("tcp", FormatAddress(guardPort))
 		if err != nil {
@@ -100,8 +104,20 @@ func StartClusterOf(t testing.TB, executable string, nodeCount int, options map[
 // StartPrefixedCluster is StartClusterOf with a localcluster.Node.CommandPrefix.
 func StartPrefixedCluster(t testing.TB, executable string, commandPrefix []string, nodeCount int, options map[string]any) *localcluster.Cluster {
 	t.Helper()
+	cluster := ConfigureCluster(t, nodeCount, options)
+	for _, node := range cluster.Nodes {
+		node.Executable, node.CommandPrefix = executable, commandPrefix
+	}
+	require.NoError(t, cluster.Start())
+	WaitReady(t, cluster)
+	return cluster
+}
+
+// ConfigureCluster writes the files of a cluster without starting it. Its nodes are stopped when the test ends.
+func ConfigureCluster(t testing.TB, nodeCount int, options map[string]any) *localcluster.Cluster {
+	t.Helper()
 	cluster, err := localcluster.Configure(localcluster.Config{
-		Executable: executable, Directory: t.TempDir(), NodeCount: nodeCount, BasePort: ReservePorts(t), Options: options,
+		Executable: Executable, Directory: t.TempDir(), NodeCount: nodeCount, BasePort: ReservePorts(t), Options: options,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -110,11 +126,6 @@ func StartPrefixedCluster(t testing.TB, executable string, commandPrefix []strin
 			printLogOnFailure(t, node.LogPath())
 		}
 	})
-	for _, node := range cluster.Nodes {
-		node.CommandPrefix = commandPrefix
-	}
-	require.NoError(t, cluster.Start())
-	WaitReady(t, cluster)
 	return cluster
 }
 

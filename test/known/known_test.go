@@ -1,7 +1,7 @@
-// Package known shows the bugs that are still open. README.md lists them under "Known issues".
+// Package known shows the bugs that are still open. docs/known-issues.md lists them.
 //
 // Each test passes while its bug exists, and fails once it is gone: then move the case beside its
-// cause as an ordinary test, and remove it from the README.
+// cause as an ordinary test, and remove it from that list.
 package known
 
 import (

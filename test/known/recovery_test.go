@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/test/harness"
 )
 
@@ -21,6 +22,7 @@ func TestDemotedReplicaDoesNotStandInBesideAWorkingCoordinator(t *testing.T) {
 }
 
 func TestRestartedReplicaWaitsForADeadOneBesideAWorkingCoordinator(t *testing.T) {
+	longtest.Exempt(t)
 	t.Parallel()
 	expectBug(t, true, false, acknowledgesAfterFailures(t, func(func()) {}))
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/rules"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -112,9 +113,7 @@ func sendClockSamples(t *testing.T, nodeURLs []string, start int64) {
 }
 
 func TestRollingUpgradeLosesAndRepeatsNoPage(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes 4 minutes")
-	}
+	longtest.Skip(t)
 	t.Parallel()
 	ruleFile, receiver := "groups:\n- name: clock\n  interval: 5s\n  rules:\n", &alertReceiver{received: map[string][]firing{}, firstSeen: map[string]time.Time{}}
 	for metric := range clockMetricCount {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -89,7 +88,7 @@ func TestInitFoundsAClusterWithoutASilentPeer(t *testing.T) {
 		waitForInitRemedy(t, member)
 	}
 	runInit := func(token string) string {
-		output, _ := exec.CommandContext(t.Context(), harness.Executable, "init", "--url", cluster.Nodes[2].URL, "--token-file", harness.WriteFile(t, "token", token)).CombinedOutput()
+		output, _ := harness.NewCommand(t, cluster.Nodes[2].URL, token, "init").CombinedOutput()
 		return string(output)
 	}
 	require.Contains(t, runInit("another token"), "admin token")

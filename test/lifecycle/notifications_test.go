@@ -18,15 +18,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 	"panedb/test/harness"
 )
 
 // Alertmanager is down while two nodes upgrade and go back, so the previous release must send what this one has saved.
 func TestUndeliveredNotificationsSurviveARollback(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the steps after a restart can wait 90 s for retries")
-	}
+	longtest.Skip(t)
 	t.Parallel()
 	const ruleCount, pane = 6, topology.PaneWidth
 	start := time.Now().Add(-20*time.Minute).UnixMilli() / pane * pane

@@ -19,6 +19,7 @@ import (
 	"panedb/internal/ingest"
 	"panedb/internal/ingest/otlp/otlptest"
 	"panedb/internal/localcluster"
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 	"panedb/test/harness"
 )
@@ -110,9 +111,7 @@ func waitForSwitchTime(t *testing.T, member *localcluster.Node) (switchTime time
 }
 
 func TestOTLPPointsCountOnceThroughARollingUpgrade(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds two binaries")
-	}
+	longtest.Skip(t)
 	t.Parallel()
 	previous, next := buildRelease(t, previousRelease), buildWithFlags(t, fmt.Sprint("-X panedb/internal/ingest.labelSwitchDelay=", *labelSwitchDelay))
 	cluster := harness.StartClusterOf(t, previous, 3, nil)

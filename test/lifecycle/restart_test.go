@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/test/harness"
 )
 
@@ -139,6 +140,7 @@ func TestRollingRestartFailsNoWrite(t *testing.T) {
 }
 
 func TestStartWaitsForLockOfExitingProcess(t *testing.T) {
+	longtest.Exempt(t)
 	t.Parallel()
 	node := harness.StartCluster(t, 1, nil).Nodes[0]
 	node.Kill()

@@ -16,6 +16,7 @@ import (
 
 	"panedb/internal/coordinator"
 	"panedb/internal/localcluster"
+	"panedb/internal/longtest"
 	"panedb/internal/node"
 	"panedb/internal/topology"
 	"panedb/test/harness"
@@ -28,6 +29,7 @@ func buildNextRelease(t *testing.T) string {
 
 // buildWithFlags returns this release, built with the flags of the linker and further arguments of go build.
 func buildWithFlags(t *testing.T, flags string, arguments ...string) string {
+	longtest.Skip(t)
 	path := filepath.Join(t.TempDir(), "panedb")
 	output, err := exec.CommandContext(t.Context(), "go", slices.Concat([]string{"build", "-ldflags", flags, "-o", path}, arguments, []string{"panedb/cmd/panedb"})...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -39,6 +41,7 @@ const previousRelease = "7a90b46"
 
 // buildRelease returns the binary of commit, after edits of its source.
 func buildRelease(t *testing.T, commit string, edits ...func(t *testing.T, sourceDirectory string)) string {
+	longtest.Skip(t)
 	directory := t.TempDir()
 	archive, path := filepath.Join(directory, "source.tar"), filepath.Join(directory, "panedb")
 	if output, err := exec.CommandContext(t.Context(), "git", "-C", "../..", "archive", "--output", archive, commit).CombinedOutput(); err != nil {
@@ -68,6 +71,7 @@ func TestRollingUpgradeFromEachSupportedRelease(t *testing.T) {
 	t.Parallel()
 	for commit, version := range map[string]topology.ClusterVersion{
 		previousRelease: topology.ClusterVersion2, "67b4063": topology.ClusterVersion3, "3be9870": topology.ClusterVersion4,
+		"bbeab1f": topology.ClusterVersion5,
 	} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
@@ -145,9 +149,7 @@ func TestClusterVersion1UpgradesOnlyWithAllNodesStopped(t *testing.T) {
 }
 
 func TestClustersOfEarlierReleasesUpgradeWithAllNodesStopped(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds two releases")
-	}
+	longtest.Skip(t)
 	t.Parallel()
 	for _, commit := range []string{"da79500", "b936e8a"} {
 		t.Run(commit, func(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,7 +16,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
 
-	"panedb/internal/localcluster"
+	"panedb/internal/longtest"
 	"panedb/test/harness"
 )
 
@@ -100,17 +99,9 @@ func (m *churnModel) verifySamples(t *testing.T, nodeURLs ...string) {
 	}
 }
 
-func runAdminCommand(t *testing.T, cluster *localcluster.Cluster, arguments ...string) {
-	arguments = append(arguments, "--url", cluster.URLs()[0], "--token-file", harness.WriteFile(t, "token", cluster.AdminToken))
-	output, err := exec.CommandContext(t.Context(), harness.Executable, arguments...).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-}
-
 // With the tag seriesidgaps, the low 32 bits of the IDs wrap in every epoch with new series.
 func TestPartitionWithoutSeriesIDsContinuesAfterTheUpgrade(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds two binaries")
-	}
+	longtest.Skip(t)
 	t.Parallel()
 	previous, next := buildRelease(t, previousRelease, useUpSeriesIDs), buildWithFlags(t, "", "-tags", "seriesidgaps")
 	cluster := harness.StartClusterOf(t, previous, 3, map[string]any{"partitions": 1, "retention": fmt.Sprint(churnRetention, "ms"), "epoch-retention": "10s"})
@@ -162,7 +153,7 @@ func TestPartitionWithoutSeriesIDsContinuesAfterTheUpgrade(t *testing.T) {
 	}
 
 	directory, target := filepath.Join(t.TempDir(), "backup"), harness.StartCluster(t, 1, nil)
-	runAdminCommand(t, cluster, "backup", directory)
-	runAdminCommand(t, target, "restore", directory)
+	harness.RequireCommand(t, cluster, "backup", directory)
+	harness.RequireCommand(t, target, "restore", directory)
 	m.verifySamples(t, target.URLs()...)
 }

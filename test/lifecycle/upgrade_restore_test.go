@@ -2,7 +2,6 @@ package lifecycle
 
 import (
 	"fmt"
-	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -29,8 +28,7 @@ func TestImportsMoveTheWatermarkOfACoordinatorOfThePreviousRelease(t *testing.T)
 	for _, age := range []time.Duration{3 * time.Hour, 2 * time.Hour} {
 		seconds := time.Now().Add(-age).Truncate(time.Hour).Unix()
 		history := harness.WriteFile(t, "history.om", fmt.Sprintf("load 1 %d\nload 1 %d\n# EOF\n", seconds-60, seconds))
-		output, err := exec.CommandContext(t.Context(), harness.Executable, "import", history, "--state-file", history+".state",
-			"--url", upgraded.URL, "--token-file", harness.WriteFile(t, "token", cluster.AdminToken)).CombinedOutput()
+		output, err := harness.NewCommand(t, upgraded.URL, cluster.AdminToken, "import", history, "--state-file", history+".state").CombinedOutput()
 		require.NoError(t, err, "%s", output)
 		require.Equal(t, map[string]float64{"{}": 1}, harness.Query(t, upgraded.URL, `count({__name__=~"load|total"})`, 1000*seconds))
 	}

@@ -31,7 +31,7 @@ func getFixtureScrapeTime(scrape int) int64 { return 1_704_067_200_000 + 30_000*
 // runForEachRelease runs test with the name of each release in the archives of testdata, from oldest on.
 func runForEachRelease(t *testing.T, oldest string, test func(t *testing.T, release string)) {
 	t.Parallel()
-	releases := []string{"0.1.0", "b936e8a", "f86673b", "7a90b46", "67b4063", "3be9870"}
+	releases := []string{"0.1.0", "b936e8a", "f86673b", "7a90b46", "67b4063", "3be9870", "bbeab1f"}
 	for _, release := range releases[slices.Index(releases, oldest):] {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
@@ -58,8 +58,7 @@ func startOnArchive(t *testing.T, release string, flags ...string) string {
 // restoreArchive restores the archived backup of a release into a new node and returns its URL.
 func restoreArchive(t *testing.T, release string) string {
 	cluster := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "retention": "100y"})
-	output, err := exec.CommandContext(t.Context(), harness.Executable, "restore", extractArchive(t, "backup-"+release),
-		"--url", cluster.URLs()[0], "--token-file", harness.WriteFile(t, "token", cluster.AdminToken)).CombinedOutput()
+	output, err := harness.NewCommand(t, cluster.URLs()[0], cluster.AdminToken, "restore", extractArchive(t, "backup-"+release)).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return cluster.URLs()[0]
 }

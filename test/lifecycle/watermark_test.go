@@ -9,14 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/test/harness"
 )
 
 // One of ten pods is replaced every 10 minutes, without stale markers.
 func TestInstantQueryIsAnsweredRightAfterAHistoryWithChurn(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the watermark waits 20 s for the pods that have ended")
-	}
+	longtest.Skip(t)
 	t.Parallel()
 	nodeURL, start := harness.StartCluster(t, 1, nil).URLs()[0], time.Now().Add(-time.Hour)
 	for scrapeIndex := range 13 {

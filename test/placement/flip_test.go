@@ -8,13 +8,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
 
-	"panedb/internal/coordinator"
 	"panedb/internal/localcluster"
+	"panedb/internal/longtest"
 	"panedb/internal/node"
 	"panedb/internal/placement"
 	"panedb/internal/summary"
@@ -113,17 +112,15 @@ func isEveryPanelWarm(status placement.Status, nodeCount int) bool {
 
 // killCoordinator ends the node that plans, which is also an owner.
 func (f *fleet) killCoordinator() {
-	var status coordinator.Status
-	harness.GetData(f, f.urls[0], node.StatusPath, nil, &status)
-	member := status.Nodes[slices.IndexFunc(status.Nodes, func(n coordinator.NodeStatus) bool { return n.ID == status.Coordinator })]
-	index := slices.IndexFunc(f.cluster.Nodes, func(n *localcluster.Node) bool { return n.PeerAddress == member.PeerAddress })
+	index := slices.Index(f.cluster.Nodes, harness.FindCoordinator(f, f.cluster))
 	f.cluster.Nodes[index].Kill()
 	f.urls = slices.Delete(f.urls, index, index+1)
 }
 
 func TestFlipsWithALateBurstAndAKilledOwner(t *testing.T) {
+	longtest.Exempt(t)
 	cluster := harness.StartCluster(t, 3, map[string]any{"placement": "rebuild-all", "partitions": 8})
-	f := &fleet{T: t, cluster: cluster, urls: cluster.URLs(), end: time.Now().UnixMilli() / topology.PaneWidth * topology.PaneWidth}
+	f := &fleet{T: t, cluster: cluster, urls: cluster.URLs(), end: harness.GetPaneEnd()}
 	f.importSamples(0, getOnTimeValue)
 	f.checkPanels()
 	require.Equal(t, http.StatusBadRequest, f.setMode("sometimes").Status)

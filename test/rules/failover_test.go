@@ -21,7 +21,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/localcluster"
-	"panedb/internal/node"
 	"panedb/internal/rules"
 	"panedb/internal/topology"
 	"panedb/test/harness"
@@ -89,7 +88,7 @@ func runFailover(t *testing.T, margin time.Duration) (isConclusive bool) {
 	probes := fmt.Sprintf(probeRules, start/1000, (killAfter+pane)/1000, *paneCount*pane/1000)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "probes.yaml"), []byte(probes), 0o600))
 	cluster.Nodes[0].Signal(syscall.SIGHUP)
-	victim := findNode(t, cluster, waitRule(t, cluster.Nodes[0].URL, "EveryHost").Node)
+	victim := harness.FindNode(t, cluster, waitRule(t, cluster.Nodes[0].URL, "EveryHost").Node)
 	if time.Now().UnixMilli() >= start { // The watermark is never ahead of the clock.
 		return false
 	}
@@ -117,23 +116,6 @@ func runFailover(t *testing.T, margin time.Duration) (isConclusive bool) {
 	}
 	compareTransitions(t, expected, manager.listNotifications(t), publications, start, end, killedAt)
 	return true
-}
-
-func findNode(t *testing.T, cluster *localcluster.Cluster, id topology.NodeID) *localcluster.Node {
-	var status struct {
-		Nodes []struct {
-			ID            topology.NodeID
-			ClientAddress string
-		}
-	}
-	harness.GetData(t, cluster.Nodes[0].URL, node.StatusPath, nil, &status)
-	for _, member := range status.Nodes {
-		if index := slices.Index(cluster.URLs(), "http://"+member.ClientAddress); member.ID == id {
-			return cluster.Nodes[index]
-		}
-	}
-	t.Fatalf("node %d is not in %+v", id, status)
-	return nil
 }
 
 // publications holds the time at which a client first saw each watermark.
@@ -255,11 +237,8 @@ func compareTransitions(t *testing.T, expected map[transition]bool, notification
 func readUsage(t *testing.T, cluster *localcluster.Cluster) map[string]float64 {
 	sums := map[string]float64{"time": float64(time.Now().UnixMilli()) / 1000}
 	for _, member := range cluster.Nodes {
-		for line := range strings.Lines(harness.SendUntilAvailable(t, http.MethodGet, member.URL+"/metrics", "").Body) {
-			name, text, _ := strings.Cut(strings.TrimSpace(line), " ")
-			if value, err := strconv.ParseFloat(text, 64); err == nil {
-				sums[name] += value
-			}
+		for name, value := range harness.ReadMetrics(t, member.URL) {
+			sums[name] += value
 		}
 	}
 	return sums

@@ -15,14 +15,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/test/harness"
 )
 
 // All steps are evaluated at once, long after every firing has ended, as after an outage.
 func TestLateFiringsPageAndInhibit(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the longest firing lasts 45 s")
-	}
+	longtest.Skip(t)
 	t.Parallel()
 	var mutex sync.Mutex
 	pages := map[string]bool{}

@@ -98,7 +98,7 @@ func TestPausedEvaluatorSendsNothingOld(t *testing.T) {
 		"alertmanager-url": manager.proxyURL, "partitions": 4,
 	})
 	harness.Import(t, cluster.Nodes[0].URL, "up 1\n")
-	victim := findNode(t, cluster, waitRule(t, cluster.Nodes[0].URL, "Flapping").Node)
+	victim := harness.FindNode(t, cluster, waitRule(t, cluster.Nodes[0].URL, "Flapping").Node)
 	waitForStartAfter := func(after int64) (start int64) {
 		harness.WaitUntil(t, func() error {
 			for _, sent := range manager.listNotifications(t) {

@@ -11,14 +11,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/test/harness"
 )
 
 // Nothing predicts the series of the backlog, so all rules have confirmed its steps without them.
 func TestReadersOnOtherNodesPageOnlyForCorrectedAlerts(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the backlog is noticed at the next pane")
-	}
+	longtest.Skip(t)
 	t.Parallel()
 	for name, killedRule := range map[string]string{"no fault": "", "killed prerequisite": "High", "killed reader": "Busy"} {
 		t.Run(name, func(t *testing.T) {
@@ -65,7 +64,7 @@ func checkReaderNotifications(t *testing.T, killedRule string) {
 		importSteps(0, 13, backlog)
 	} else {
 		victimID := waitRule(t, nodeURL, killedRule).Node
-		victim := findNode(t, cluster, victimID)
+		victim := harness.FindNode(t, cluster, victimID)
 		nodeURL = cluster.Nodes[(slices.Index(cluster.Nodes, victim)+1)%3].URL
 		importSteps(0, 2, load)
 		importSteps(0, 13, backlog)

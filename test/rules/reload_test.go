@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/rules"
 	"panedb/test/harness"
 )
@@ -27,6 +28,7 @@ const loadRules = `groups:
 `
 
 func TestBadFileKeepsTheRunningRules(t *testing.T) {
+	longtest.Exempt(t)
 	t.Parallel()
 	path := harness.WriteFile(t, "rules.yaml", loadRules)
 	cluster := harness.StartCluster(t, 3, map[string]any{"rules": path, "partitions": 4})
@@ -59,12 +61,7 @@ func TestBadFileKeepsTheRunningRules(t *testing.T) {
 	}
 
 	// The rule set is in the cluster's data, so even a restart of all nodes keeps it.
-	for _, member := range cluster.Nodes {
-		member.Kill()
-	}
-	for _, member := range cluster.Nodes {
-		require.NoError(t, member.Start())
-	}
+	harness.RestartNodes(t, cluster.Nodes...)
 	for _, member := range cluster.Nodes {
 		harness.WaitReady(t, member)
 		require.Equal(t, "firing", waitRule(t, member.URL, "FleetLoad").State)
@@ -108,7 +105,7 @@ func TestRecordingAcrossFailover(t *testing.T) {
 	// Points are stored every 20 steps of the clock, 40 steps behind the watermark. So step 20 is due by step 81.
 	importSteps(cluster.Nodes[0].URL, 0, 84)
 	waitStored(cluster.Nodes[0].URL, 20)
-	victim, survivor := findNode(t, cluster, waitRule(t, cluster.Nodes[0].URL, "fleet:load:sum").Node), cluster.Nodes[0]
+	victim, survivor := harness.FindNode(t, cluster, waitRule(t, cluster.Nodes[0].URL, "fleet:load:sum").Node), cluster.Nodes[0]
 	if victim.Kill(); victim == survivor {
 		survivor = cluster.Nodes[1]
 	}

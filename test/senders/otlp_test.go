@@ -10,10 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/ingest/otlp/otlptest"
+	"panedb/internal/longtest"
 	"panedb/test/harness"
 )
 
 func TestOTLPStreamsKeepSeriesOfTheirOwn(t *testing.T) {
+	longtest.Exempt(t)
 	t.Parallel()
 	nodeURL, end := harness.StartCluster(t, 1, map[string]any{"partitions": 2}).URLs()[0], time.Now().Add(-time.Minute).UnixMilli()
 	sendPoint := func(stream otlptest.Stream, ageSeconds int64, value float64) {

@@ -116,9 +116,7 @@ func TestHistoryOfAPair(t *testing.T) {
 			require.Equal(t, []int{1, 2, 1}, []int{h.countSeries(119), h.countSeries(135), h.countSeries(240)})
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			check(t, pairHistory{t, nodeURL, now - 300_000})
-		})
+		// A parallel subtest could start minutes later, when its oldest samples have left the lateness window.
+		t.Run(name, func(t *testing.T) { check(t, pairHistory{t, nodeURL, now - 300_000}) })
 	}
 }

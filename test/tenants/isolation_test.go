@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -16,7 +15,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
-	"panedb/internal/localcluster"
+	"panedb/internal/longtest"
 	"panedb/internal/tenant"
 	"panedb/test/harness"
 )
@@ -73,13 +72,6 @@ func readAll(c client, end int64) map[string]string {
 // coveragePattern matches the parts of an answer that depend on the time of the request.
 var coveragePattern = regexp.MustCompile(`"coverage":\{[^}]*\},?|"infos":\[[^\]]*\],?`)
 
-func runCommand(t *testing.T, cluster *localcluster.Cluster, arguments ...string) {
-	command := exec.CommandContext(t.Context(), harness.Executable, append(arguments, "--url", cluster.URLs()[0], "--token-file", harness.WriteFile(t, "token", cluster.AdminToken))...)
-	command.Dir = t.TempDir()
-	output, err := command.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-}
-
 func TestEachTenantMatchesAPrivateCluster(t *testing.T) {
 	t.Parallel()
 	shared, end := harness.StartCluster(t, 3, map[string]any{"partitions": 8}), getRecentPane()
@@ -126,10 +118,10 @@ func TestEachTenantMatchesAPrivateCluster(t *testing.T) {
 	requirePrivateAnswers(shared.URLs())
 
 	directory := filepath.Join(t.TempDir(), "backup")
-	runCommand(t, shared, "backup", directory)
+	harness.RequireCommand(t, shared, "backup", directory)
 	for _, partitionCount := range []int{8, 3} { // The first takes the backup's files, and the second its samples.
 		restored := harness.StartCluster(t, 1, map[string]any{"partitions": partitionCount})
-		runCommand(t, restored, "restore", directory)
+		harness.RequireCommand(t, restored, "restore", directory)
 		requirePrivateAnswers(restored.URLs())
 	}
 
@@ -142,6 +134,7 @@ func TestEachTenantMatchesAPrivateCluster(t *testing.T) {
 }
 
 func TestReadOfSeveralTenants(t *testing.T) {
+	longtest.Exempt(t)
 	t.Parallel()
 	cluster, end := harness.StartCluster(t, 1, map[string]any{"max-tenants": 3}), getRecentPane()
 	c := client{t: t, url: cluster.URLs()[0]}

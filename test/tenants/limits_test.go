@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -122,9 +121,7 @@ overrides:
 
 func restartWithOption(t *testing.T, node *localcluster.Node, line string) {
 	node.Stop()
-	content, err := os.ReadFile(node.ConfigPath())
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(node.ConfigPath(), append(content, line+"\n"...), 0o600))
+	harness.AppendOption(t, node, line)
 	require.NoError(t, node.Start())
 	harness.WaitReady(t, node)
 }

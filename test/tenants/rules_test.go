@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/localcluster"
+	"panedb/internal/longtest"
 	"panedb/internal/tenant"
 	"panedb/test/harness"
 )
@@ -198,9 +199,7 @@ func requirePrivateNotifications(t *testing.T, tenants []*ruleTenant, expectedCo
 func getHistoryStart() int64 { return getRecentPane() - 80*scrapeInterval }
 
 func TestRulesOfEachTenantMatchAPrivateCluster(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the steps after each fault wait 90 s for retries")
-	}
+	longtest.Skip(t)
 	t.Parallel()
 	shared, tenants := startRuleTenants(t, 3)
 	start := getHistoryStart()
@@ -323,12 +322,12 @@ func TestBackupHasTheRulesAndPendingDeletionsOfEachTenant(t *testing.T) {
 		expected = append(expected, readRuleOutput(member.shared, start, end))
 	}
 	directory := filepath.Join(t.TempDir(), "backup")
-	runCommand(t, shared, "backup", directory)
+	harness.RequireCommand(t, shared, "backup", directory)
 
 	clusters := []*localcluster.Cluster{shared}
 	for _, partitionCount := range []int{4, 3} { // The first takes the backup's files, and the second its samples.
 		clusters = append(clusters, harness.StartCluster(t, 1, map[string]any{"partitions": partitionCount}))
-		runCommand(t, clusters[len(clusters)-1], "restore", directory)
+		harness.RequireCommand(t, clusters[len(clusters)-1], "restore", directory)
 	}
 	for _, cluster := range clusters {
 		admin := client{t, cluster.URLs()[0], "", cluster.AdminToken}
@@ -357,7 +356,7 @@ func TestBackupHasTheRulesAndPendingDeletionsOfEachTenant(t *testing.T) {
 	admin := client{t, running.URLs()[0], "", running.AdminToken}
 	admin.importText(fmt.Sprintf("up 1 %d\n", getRecentPane()))
 	admin.query("up", getRecentPane())
-	runCommand(t, running, "restore", directory, "--tenant", "b")
+	harness.RequireCommand(t, running, "restore", directory, "--tenant", "b")
 	require.Equal(t, expected[2]["load:double"], readRuleOutput(admin.withTenant("b"), start, end)["load:double"])
 	require.Contains(t, admin.withTenant("b").getData("/api/v1/rules", nil), "HighLoad")
 	require.NotContains(t, admin.withTenant("a").getData("/api/v1/rules", nil), "HighLoad")
@@ -388,8 +387,8 @@ func TestFailingTenantsDelayNoOtherPage(t *testing.T) {
 	for step := range int64(6) {
 		for _, name := range names {
 			text := fmt.Sprintf("load{instance=\"a\"} %d %d\nload{instance=\"b\"} 0 %[2]d\n", step/2, start+step*scrapeInterval)
-			if name == "flooding" && step > 0 {
-				require.Equal(t, http.StatusServiceUnavailable, c.withTenant(name).send(http.MethodPost, importPath, text).Status)
+			if name == "flooding" && step > 0 { // Its samples are current, since history that the watermark waits for is exempt.
+				require.Equal(t, http.StatusServiceUnavailable, c.withTenant(name).send(http.MethodPost, importPath, "load 1\n").Status)
 			} else {
 				c.withTenant(name).importText(text)
 			}

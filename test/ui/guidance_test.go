@@ -52,7 +52,7 @@ func TestSearchFiltersGraphAndZoomKeepsDraft(t *testing.T) {
 	t.Parallel()
 	page := startBrowser(t)
 	nodeURL := harness.StartCluster(t, 1, map[string]any{"partitions": 2}).Nodes[0].URL
-	now := time.Now().Truncate(15 * time.Second).UnixMilli()
+	now := harness.GetPaneEnd()
 	var text strings.Builder
 	for index := range 12 {
 		fmt.Fprintf(&text, "load{instance=\"host-%d\"} %[1]d %d\n", index, now)

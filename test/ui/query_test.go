@@ -22,7 +22,7 @@ func TestThousandsOfSeriesAndAlertsCanBeReached(t *testing.T) {
 		rules += fmt.Sprintf("  - {alert: Quiet%d, expr: missing > %[1]d}\n", index)
 	}
 	nodeURL := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "rules": harness.WriteFile(t, "rules.yaml", rules)}).Nodes[0].URL
-	now := time.Now().Truncate(15 * time.Second).UnixMilli()
+	now := harness.GetPaneEnd()
 	var text strings.Builder
 	for index := range 3000 {
 		fmt.Fprintf(&text, "wide{instance=\"host-%d\"} %[1]d %d\n", index, now)

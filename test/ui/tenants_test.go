@@ -8,11 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/tenant"
 	"panedb/test/harness"
 )
 
 func TestPagesShowTheChosenTenant(t *testing.T) {
+	longtest.Exempt(t)
 	t.Parallel()
 	page := startBrowser(t)
 	nodeURL, timestamp := harness.StartCluster(t, 1, map[string]any{"partitions": 2}).Nodes[0].URL, time.Now().Add(-30*time.Second).UnixMilli()

@@ -51,7 +51,7 @@ func TestListsSayWhatTheyOmitAndSurviveRefreshes(t *testing.T) {
 	t.Parallel()
 	page := startBrowser(t)
 	nodeURL := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "placement": "maintain-all"}).Nodes[0].URL
-	now := time.Now().Truncate(15 * time.Second).UnixMilli()
+	now := harness.GetPaneEnd()
 	var text strings.Builder
 	for index := range 10_001 {
 		fmt.Fprintf(&text, "metric_%d{job=\"a\"} 1 %d\n", index, now)
@@ -76,7 +76,7 @@ func TestListsSayWhatTheyOmitAndSurviveRefreshes(t *testing.T) {
 	page.clickLink("placement")
 	// A summary has readers only while it is read. Each new table is checked, and then opened and scrolled.
 	harness.WaitUntil(t, func() error {
-		harness.Query(t, nodeURL, "sum(metric_2)", time.Now().Truncate(15*time.Second).UnixMilli())
+		harness.Query(t, nodeURL, "sum(metric_2)", harness.GetPaneEnd())
 		if page.evaluate(`{
 			const list = document.querySelector("details"), table = list?.closest(".scrolling"), isNew = table && table !== window.oldTable;
 			const hasSurvived = isNew && list.open && table.scrollLeft === 20;

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"panedb/test/harness"
 )
 
@@ -25,7 +27,7 @@ const ruleFile = `groups:
 
 // importFleet writes 10 minutes of three hosts. The one named by markup stops 3 minutes early.
 func importFleet(t *testing.T, nodeURL string) {
-	end := time.Now().Truncate(15 * time.Second).UnixMilli()
+	end := harness.GetPaneEnd()
 	var text strings.Builder
 	for step := range int64(41) {
 		timestamp := end - (40-step)*15_000
@@ -65,11 +67,15 @@ func TestPagesShowClusterAndKeepLabelValuesAsText(t *testing.T) {
 
 	page.clickLink("placement")
 	page.requirePage("placement", "Expected cost", "warm")
+	harness.Query(t, nodeURL, "vector(7)", harness.GetPaneEnd())
+	page.evaluate(`document.querySelector('a[href="#costs?metric=queue_length"]').click()`)
+	page.requirePage("costs-of-summary", "those that name queue_length", "max(queue_length) * 2")
+	require.NotContains(t, page.evaluate("document.body.innerText"), "vector(7)")
 	page.clickLink("alerts")
 	page.clickText("1 alert")
 	page.requirePage("alerts", "firing", "The queue of "+markup+" is long", "job:queue_length:sum")
 	page.clickLink("costs")
-	page.requirePage("costs", "max(queue_length) * 2", "bytes sent")
+	page.requirePage("costs", "max(queue_length) * 2", "vector(7)", "bytes sent")
 	page.clickLink("cardinality")
 	page.requirePage("cardinality", "Active series", "mail", "queue_length")
 	// Only a producer that has sent repeatedly to the live cluster is expected to continue.

@@ -17,8 +17,8 @@ func (b *Bootstrapper) CheckMemberVersions(ctx context.Context, catalog *metadat
 			return (reply.Node.Token == member.Token || reply.address == member.PeerAddress) && reply.Node.MaxVersion >= version
 		}
 		if !slices.ContainsFunc(replies, isUpgraded) {
-			return fmt.Errorf("the cluster is at version %d, this release needs %d, and node %d (%s) is stopped or runs f86673b or earlier; "+
-				"stop all nodes and start them with this release, or first upgrade them to 7a90b46, which can also remove a lost node",
+			return fmt.Errorf("the cluster is at version %d, this release needs %d, and node %d (%s) is stopped or runs 0.3.0 or earlier; "+
+				"stop all nodes and start them with this release, or first upgrade them to 0.4.0, which can also remove a lost node",
 				catalog.GetClusterVersion(), version, member.ID, member.PeerAddress)
 		}
 	}

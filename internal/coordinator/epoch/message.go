@@ -151,11 +151,11 @@ func (d *Directive) Encode(buffer []byte) []byte {
 	encodeUnsigned(encoder, uint64(d.To), d.Term, d.Round)
 	encoder.Varint(d.SentAt)
 	d.Request.Encode(encoder)
-	encodeEpoch(encoder, d.Opened.Epoch)
+	topology.EncodeEpoch(encoder, d.Opened.Epoch)
 	encoder.Varint(d.Opened.LiveWatermark)
 	encoder.Varint(d.Opened.Lateness)
 	encoder.Varint(d.Opened.RetentionCutoff)
-	encodeEpoch(encoder, d.Advance)
+	topology.EncodeEpoch(encoder, d.Advance)
 	EncodePublished(encoder, d.Published)
 	encoder.Uvarint(d.CatalogVersion)
 	encoder.Blob(d.Delta)
@@ -178,8 +178,8 @@ func DecodeDirective(data []byte) (Directive, error) {
 		ClusterID: decoder.Text(), CoordinatorAddress: decoder.Text(),
 		To: topology.NodeID(decoder.Uvarint()), Term: decoder.Uvarint(), Round: decoder.Uvarint(),
 		SentAt: decoder.Varint(), Request: watermark.DecodeRequest(decoder),
-		Opened:  metadata.Opened{Epoch: decodeEpoch(decoder), LiveWatermark: decoder.Varint(), Lateness: decoder.Varint(), RetentionCutoff: decoder.Varint()},
-		Advance: decodeEpoch(decoder), Published: DecodePublished(decoder), CatalogVersion: decoder.Uvarint(),
+		Opened:  metadata.Opened{Epoch: topology.DecodeEpoch(decoder), LiveWatermark: decoder.Varint(), Lateness: decoder.Varint(), RetentionCutoff: decoder.Varint()},
+		Advance: topology.DecodeEpoch(decoder), Published: DecodePublished(decoder), CatalogVersion: decoder.Uvarint(),
 	}
 	if delta := decoder.Blob(); len(delta) > 0 {
 		d.Delta = delta
@@ -268,7 +268,7 @@ func DecodeReport(data []byte) (Report, error) {
 // EncodePublished appends the number, the watermark, the two producer counts and the lateness as varints.
 // If there is a fault, the lateness is complemented, which makes it negative, and the fault follows.
 func EncodePublished(encoder *wire.Encoder, published metadata.Published) {
-	encodeEpoch(encoder, published.Epoch)
+	topology.EncodeEpoch(encoder, published.Epoch)
 	encoder.Varint(int64(published.Producers))
 	encoder.Varint(int64(published.LaggingProducers))
 	if published.Fault == (topology.Fault{}) {
@@ -287,7 +287,7 @@ func EncodePublished(encoder *wire.Encoder, published metadata.Published) {
 
 // DecodePublished reads the result of EncodePublished.
 func DecodePublished(decoder *wire.Decoder) metadata.Published {
-	published := metadata.Published{Epoch: decodeEpoch(decoder), Producers: int(decoder.Varint()), LaggingProducers: int(decoder.Varint()), Lateness: decoder.Varint()}
+	published := metadata.Published{Epoch: topology.DecodeEpoch(decoder), Producers: int(decoder.Varint()), LaggingProducers: int(decoder.Varint()), Lateness: decoder.Varint()}
 	if published.Lateness < 0 {
 		published.Lateness, published.Fault = ^published.Lateness, topology.Fault{Watermark: decoder.Varint(), End: decoder.Varint(), ServedAt: decoder.Varint()}
 		for index := range published.Fault.Outages {
@@ -295,15 +295,6 @@ func DecodePublished(decoder *wire.Decoder) metadata.Published {
 		}
 	}
 	return published
-}
-
-func encodeEpoch(encoder *wire.Encoder, epoch topology.Epoch) {
-	encoder.Uvarint(epoch.Number)
-	encoder.Varint(epoch.Watermark)
-}
-
-func decodeEpoch(decoder *wire.Decoder) topology.Epoch {
-	return topology.Epoch{Number: decoder.Uvarint(), Watermark: decoder.Varint()}
 }
 
 func encodeUnsigned(encoder *wire.Encoder, values ...uint64) {

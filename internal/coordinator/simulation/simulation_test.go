@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 )
 
@@ -20,6 +21,7 @@ var (
 )
 
 func TestRandomFaults(t *testing.T) {
+	longtest.Skip(t)
 	first, last := uint64(1), *seedCount
 	if *singleSeed != 0 {
 		first, last = *singleSeed, *singleSeed
@@ -260,7 +262,8 @@ func TestSlowNodeDoesNotHoldEpochs(t *testing.T) {
 }
 
 func TestThousandNodes(t *testing.T) {
-	if testing.Short() || hasRaceDetector {
+	longtest.Skip(t)
+	if hasRaceDetector {
 		t.Skip("simulates 1,000 nodes on one goroutine, which takes over a minute with the race detector")
 	}
 	w := newSteadyWorld(1, 1000, 3000, 60_000)

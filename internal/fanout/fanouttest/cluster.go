@@ -16,6 +16,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
+	"panedb/internal/operator"
 	"panedb/internal/rpc"
 	"panedb/internal/rpc/rpctest"
 	"panedb/internal/serieskey"
@@ -41,10 +42,12 @@ type Cluster struct {
 	Epoch  topology.Epoch
 }
 
-// Node is the transport and the replicas of one node.
+// Node is the dependencies of the Service of one node.
 type Node struct {
 	cluster   *Cluster
 	Transport *rpc.Transport
+	View      topology.StaticView
+	Evaluator *operator.Evaluator
 	// BeforeOpen, if set, can block or fail the node's OpenReader calls.
 	BeforeOpen atomic.Pointer[OpenHook]
 	openCount  atomic.Int64
@@ -64,6 +67,10 @@ func NewCluster(t testing.TB, nodeCount, partitionCount int) *Cluster {
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, partition.Close()) })
 		c.Stores = append(c.Stores, partition)
+	}
+	for index, node := range c.Nodes {
+		node.View, node.Evaluator = topology.StaticView{Node: topology.NodeID(index + 1), Cluster: c.Layout}, operator.New(operator.Config{})
+		t.Cleanup(node.Evaluator.Close)
 	}
 	return c
 }

@@ -15,7 +15,7 @@ import (
 	"panedb/internal/ingest/batch"
 )
 
-// Release 7a90b46 adds no label for a scope or a temporality. Of the streams that then collide, a Registry
+// Release 0.4.0 adds no label for a scope or a temporality. Of the streams that then collide, a Registry
 // gives the first the series, and the others scopeNameLabel and streamHashLabel. Its nodes share that
 // registry with this code, so no hash or decision here may change.
 
@@ -42,7 +42,7 @@ type legacyStream struct {
 	ownership Ownership
 }
 
-// legacyRequest is the points of a request that need the labels of release 7a90b46.
+// legacyRequest is the points of a request that need the labels of release 0.4.0.
 type legacyRequest struct {
 	*Request
 	registry Registry
@@ -140,7 +140,7 @@ func (p *point) exportLegacyAttributes(attributes pcommon.Map) {
 	})
 }
 
-// setLegacyLabels is setLabels for the labels of release 7a90b46.
+// setLegacyLabels is setLabels for the labels of release 0.4.0.
 func (t *translation) setLegacyLabels(p *point) {
 	t.setLabelSource(labelSource{resource: p.legacy.resource})
 	p.exportLegacyAttributes(p.data.Attributes())

@@ -6,7 +6,7 @@
 // stored as it is, so that a resent or late one counts once. Each data point is translated by
 // itself, so one that has no Prometheus equivalent is counted as refused and affects no other.
 //
-// The files named legacy give the labels of release 7a90b46 to the points from before an upgrade.
+// The files named legacy give the labels of release 0.4.0 to the points from before an upgrade.
 package otlp
 
 import (

@@ -41,7 +41,7 @@ func decodeWhole(t *testing.T, encoding Encoding, output *batch.Batch) (rejected
 	return decodeWithRegistry(t, encoding, output, nil)
 }
 
-// decodeWithRegistry gives the labels of release 7a90b46, unless registry is nil.
+// decodeWithRegistry gives the labels of release 0.4.0, unless registry is nil.
 func decodeWithRegistry(t *testing.T, encoding Encoding, output *batch.Batch, registry Registry) (rejectedCount int, err error) {
 	request, err := encoding.Parse(output, 1<<40)
 	if err == nil && registry != nil {
@@ -142,6 +142,22 @@ func TestDeepNestingIsRefused(t *testing.T) {
 	_, err = decodeWhole(t, JSON, batchtest.NewBatch([]byte(text)))
 	require.ErrorIs(t, err, batch.ErrMalformedRequest)
 	require.ErrorContains(t, err, "exceeded max depth")
+}
+
+func TestBothEncodingsHaveOneLimitOfNestedArrays(t *testing.T) {
+	for arrayCount, expected := range map[int]error{46: nil, 47: batch.ErrMalformedRequest} {
+		value := strings.Repeat(`{"arrayValue":{"values":[`, arrayCount) + `{"intValue":1}` + strings.Repeat(`]}}`, arrayCount)
+		text := []byte(`{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"m","gauge":{"dataPoints":[` +
+			`{"attributes":[{"key":"k","value":` + value + `}],"timeUnixNano":"1700000000000000000","asInt":1}]}}]}]}]}`)
+		request := pmetricotlp.NewExportRequest()
+		require.NoError(t, request.UnmarshalJSON(text))
+		encoded, err := request.MarshalProto()
+		require.NoError(t, err)
+		for encoding, body := range map[Encoding][]byte{JSON: text, Protobuf: encoded} {
+			_, err := decodeWhole(t, encoding, batchtest.NewBatch(body))
+			require.ErrorIs(t, err, expected, "%d arrays in %v", arrayCount, encoding)
+		}
+	}
 }
 
 func TestResponsesAreReadableByPdata(t *testing.T) {

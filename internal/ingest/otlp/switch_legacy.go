@@ -17,7 +17,7 @@ import (
 // legacyPointBytes is the memory charged for a legacyStream and its entries in tables.
 const legacyPointBytes = 256
 
-// legacyPoint is what the labels of release 7a90b46 need, apart from the point itself.
+// legacyPoint is what the labels of release 0.4.0 need, apart from the point itself.
 type legacyPoint struct {
 	resource      *resource
 	attributeHash uint64
@@ -39,7 +39,7 @@ func (r *Request) GetNewestTimestamp() int64 {
 }
 
 // ApplyLabelSwitch precedes Translate in an upgraded cluster. A point before switchTime keeps the labels of release
-// 7a90b46, whenever it is sent. A point in the lookback after it adds a stale marker to the series with those
+// 0.4.0, whenever it is sent. A point in the lookback after it adds a stale marker to the series with those
 // labels, at its own time. So no instant has both series of a stream, or neither.
 func (r *Request) ApplyLabelSwitch(ctx context.Context, switchTime int64, registry Registry) error {
 	needsLegacyLabels := func(p point) bool { return p.timestamp-topology.LookbackDelta < switchTime }

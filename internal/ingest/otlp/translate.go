@@ -49,7 +49,7 @@ type PointRows struct {
 	Start, End int
 	// Fingerprint differs between the sources that get equal labels but must not share a series. It is 0 if IsLegacy.
 	Fingerprint uint64
-	// IsLegacy is set if the rows have the labels of release 7a90b46.
+	// IsLegacy is set if the rows have the labels of release 0.4.0.
 	IsLegacy bool
 	// IsSuccessor is set if the batch also has stale markers for those labels.
 	IsSuccessor bool

@@ -13,16 +13,16 @@ import (
 const origin = 1_800_000_000 * time.Second
 
 // measureDelayedShare returns the share of random arrivals at a rate that are delayed.
-func measureDelayedShare(t *testing.T, arrivalsPerSecond float64, forwardedPerArrival int) float64 {
+func measureDelayedShare(t *testing.T, arrivalsPerSecond float64, forwardedPerArrival, nodeCount int) float64 {
 	const arrivalCount = 20_000
 	var pacer Pacer
 	random, now, delayedCount := rand.New(rand.NewPCG(1, 2)), origin, 0
 	for range arrivalCount {
 		now += time.Duration(random.ExpFloat64() / arrivalsPerSecond * float64(time.Second))
-		pacer.CountArrivals(now, forwardedPerArrival)
-		if delay := pacer.AdmitArrival(now); delay > 0 {
-			require.LessOrEqual(t, delay, Interval)
-			require.Zero(t, (now+delay)%Interval)
+		pacer.CountArrivals(now, forwardedPerArrival, nodeCount)
+		if delay := pacer.AdmitArrival(now, nodeCount); delay > 0 {
+			require.LessOrEqual(t, delay, getInterval(nodeCount))
+			require.Zero(t, (now+delay)%getInterval(nodeCount))
 			delayedCount++
 		}
 	}
@@ -30,20 +30,30 @@ func measureDelayedShare(t *testing.T, arrivalsPerSecond float64, forwardedPerAr
 }
 
 func TestOnlyDenseArrivalsWaitForTheEndOfTheRound(t *testing.T) {
-	require.Zero(t, measureDelayedShare(t, 15, 0))
-	require.Greater(t, measureDelayedShare(t, 100, 0), 0.97)
-	require.Greater(t, measureDelayedShare(t, 400, 0), 0.97)
-	require.Greater(t, measureDelayedShare(t, 15, 10), 0.97, "the requests of other gateways count")
+	require.Zero(t, measureDelayedShare(t, 15, 0, 3))
+	require.Greater(t, measureDelayedShare(t, 100, 0, 3), 0.97)
+	require.Greater(t, measureDelayedShare(t, 400, 0, 3), 0.97)
+	require.Greater(t, measureDelayedShare(t, 15, 10, 3), 0.97, "the requests of other gateways count")
+}
+
+func TestWideClusterDelaysSparserArrivals(t *testing.T) {
+	require.Less(t, measureDelayedShare(t, 30, 0, 3), 0.01)
+	require.Greater(t, measureDelayedShare(t, 30, 0, 12), 0.97)
+	require.Less(t, measureDelayedShare(t, 6, 0, 12), 0.01)
+	require.Greater(t, measureDelayedShare(t, 18, 0, 48), 0.95)
+	require.Less(t, measureDelayedShare(t, 2, 0, 48), 0.01)
 }
 
 func TestSenderThatWaitsForEachReplyIsSeldomDelayed(t *testing.T) {
 	const requestCount, roundTrip = 10_000, 3 * time.Millisecond
-	var pacer Pacer
-	now := origin
-	for range requestCount {
-		now += pacer.AdmitArrival(now) + roundTrip
+	for _, nodeCount := range []int{3, 12, 48} {
+		var pacer Pacer
+		now := origin
+		for range requestCount {
+			now += pacer.AdmitArrival(now, nodeCount) + roundTrip
+		}
+		require.Less(t, now-origin, requestCount*roundTrip*5/4, "%d nodes", nodeCount)
 	}
-	require.Less(t, now-origin, requestCount*roundTrip*5/4)
 }
 
 func TestClockFollowsTheLowestPeerThatAnswers(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 
+	"panedb/internal/longtest"
+
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -51,6 +53,7 @@ func listScrapes(f *Fleet, target *Target, first, count int64) []Scrape {
 }
 
 func TestEncodedRequestsEqualSelectedSeries(t *testing.T) {
+	longtest.Skip(t)
 	fleets := []*Fleet{newKubernetes(Config{Seed: 7, Hosts: 200, PodChurn: 2.5})}
 	for _, seriesPerHost := range []int{1, 60, 500, 1300} {
 		fleets = append(fleets, newTestFleet(t, 200, seriesPerHost))

@@ -76,34 +76,33 @@ func (d *Dictionary) reserveSlot() {
 	}
 }
 
-// NewGroups is the groups of some rows that a dictionary lacks. It reuses its buffers.
-type NewGroups struct {
-	Rows []int32
-	// The labels of rows[i] end at ends[i] in encoded. They may be empty if an earlier row has the same group.
-	Encoded []byte
-	Ends    []int
+// Buffers is the reusable memory for adding groups.
+type Buffers struct {
+	missingRows []int32
+	// The labels of the i-th row of a batch end at ends[i] in encoded. They may be empty if an earlier row has the same group.
+	encoded []byte
+	ends    []int
 	// recentRows has, by the low bits of its hash, a row that was encoded, plus one.
 	recentRows []int32
 }
 
-// NumberGroups sets numbers[row] to the group with hashes[row], and returns the growth in
-// bytes. It calls encodeLabels for each new group without the lock, which all workers share.
-func (d *Dictionary) NumberGroups(numbers []int32, hashes []xxh3.Uint128, added *NewGroups, encodeLabels func(row int) []byte) int64 {
-	added.Rows = d.findGroups(numbers, hashes, added.Rows[:0])
-	if len(added.Rows) == 0 {
-		return 0
-	}
-	added.recentRows = sliceutil.Resize(added.recentRows, 4<<bits.Len(uint(len(added.Rows))))
-	clear(added.recentRows)
-	added.Encoded, added.Ends = added.Encoded[:0], added.Ends[:0]
-	for _, row := range added.Rows {
+// LabelEncoder returns the plain form of the labels of a row, which need only be valid until the next call.
+type LabelEncoder func(row int32) ([]byte, error)
+
+// NumberGroups sets numbers[row] to the group with hashes[row]. It is otherwise like AddGroups.
+func (d *Dictionary) NumberGroups(numbers []int32, hashes []xxh3.Uint128, buffers *Buffers, encodeLabels LabelEncoder) (addedBytes int64, err error) {
+	buffers.missingRows = d.findGroups(numbers, hashes, buffers.missingRows[:0])
+	buffers.recentRows = sliceutil.Resize(buffers.recentRows, 4<<bits.Len(uint(len(buffers.missingRows))))
+	clear(buffers.recentRows)
+	return d.AddGroups(numbers, hashes, buffers.missingRows, buffers, func(row int32) ([]byte, error) {
 		// A collision only encodes a group again.
-		if recent := &added.recentRows[hashes[row].Lo&uint64(len(added.recentRows)-1)]; *recent == 0 || hashes[*recent-1] != hashes[row] {
-			*recent, added.Encoded = row+1, append(added.Encoded, encodeLabels(int(row))...)
+		recent := &buffers.recentRows[hashes[row].Lo&uint64(len(buffers.recentRows)-1)]
+		if *recent != 0 && hashes[*recent-1] == hashes[row] {
+			return nil, nil
 		}
-		added.Ends = append(added.Ends, len(added.Encoded))
-	}
-	return d.AddGroups(numbers, hashes, added)
+		*recent = row + 1
+		return encodeLabels(row)
+	})
 }
 
 // findGroups sets the numbers of the known groups, and appends the other rows to missingRows.
@@ -125,8 +124,26 @@ func (d *Dictionary) findGroups(numbers []int32, hashes []xxh3.Uint128, missingR
 	return missingRows
 }
 
-// AddGroups sets the numbers of added.Rows, and returns the growth in bytes.
-func (d *Dictionary) AddGroups(numbers []int32, hashes []xxh3.Uint128, added *NewGroups) (addedBytes int64) {
+// AddGroups sets the numbers of rows, and returns the growth in bytes, even after an error. It calls
+// encodeLabels without the lock, which all workers share, and reads the hash of a row only after that.
+func (d *Dictionary) AddGroups(numbers []int32, hashes []xxh3.Uint128, rows []int32, buffers *Buffers, encodeLabels LabelEncoder) (addedBytes int64, err error) {
+	const maxBatchBytes = 256 << 10
+	for ; len(rows) > 0; rows = rows[len(buffers.ends):] {
+		buffers.encoded, buffers.ends = buffers.encoded[:0], buffers.ends[:0]
+		for i := 0; i < len(rows) && len(buffers.encoded) < maxBatchBytes; i++ {
+			encoded, err := encodeLabels(rows[i])
+			if err != nil {
+				return addedBytes, err
+			}
+			buffers.encoded = append(buffers.encoded, encoded...)
+			buffers.ends = append(buffers.ends, len(buffers.encoded))
+		}
+		addedBytes += d.addBatch(numbers, hashes, rows[:len(buffers.ends)], buffers)
+	}
+	return addedBytes, nil
+}
+
+func (d *Dictionary) addBatch(numbers []int32, hashes []xxh3.Uint128, rows []int32, added *Buffers) (addedBytes int64) {
 	if d.ID != 0 {
 		d.labels.Share()
 	}
@@ -134,15 +151,15 @@ func (d *Dictionary) AddGroups(numbers []int32, hashes []xxh3.Uint128, added *Ne
 	defer d.mutex.Unlock()
 	oldBytes, start := d.computeBytes(), 0
 	d.labels.Update(func(writer *labelset.Writer) {
-		for i, row := range added.Rows {
+		for i, row := range rows {
 			d.reserveSlot()
-			next := unsafe.Pointer(d.getFirstSlot(hashes[added.Rows[min(i+prefetchDistance, len(added.Rows)-1)]]))
+			next := unsafe.Pointer(d.getFirstSlot(hashes[rows[min(i+prefetchDistance, len(rows)-1)]]))
 			cpu.Prefetch(next, next)
 			slot := d.findSlot(hashes[row])
 			if *slot == 0 {
-				*slot, d.hashes = writer.Append(labelset.FromBytes(added.Encoded[start:added.Ends[i]]))+1, append(d.hashes, hashes[row])
+				*slot, d.hashes = writer.Append(labelset.FromBytes(added.encoded[start:added.ends[i]]))+1, append(d.hashes, hashes[row])
 			}
-			numbers[row], start = *slot-1, added.Ends[i]
+			numbers[row], start = *slot-1, added.ends[i]
 		}
 	})
 	return d.computeBytes() - oldBytes

@@ -46,11 +46,6 @@ func (c *MetricChanges) Merge(other MetricChanges) {
 	}
 }
 
-// Overlaps reports whether any series may have changed within times.
-func (c *MetricChanges) Overlaps(times TimeRange) bool {
-	return c.All.Overlaps(times) || slices.ContainsFunc(slices.Collect(maps.Values(c.ByLabels)), times.Overlaps)
-}
-
 func (c *MetricChanges) addChange(projected labels.Labels, times TimeRange) {
 	if c.All.Unite(times) == c.All {
 		return

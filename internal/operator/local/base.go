@@ -2,7 +2,6 @@ package local
 
 import (
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -102,20 +101,9 @@ func (s BaseSet) measureBytes() (total int) {
 	return total
 }
 
-// appendSetMatcher appends a matcher of the given values. It omits one whose pattern
-// is too large, which only makes a selection wider.
+// appendSetMatcher appends a matcher of the given values, of which there is at least one.
 func appendSetMatcher(matchers []*labels.Matcher, name string, values map[string]bool) []*labels.Matcher {
-	texts := slices.Sorted(maps.Keys(values))
-	if len(texts) == 1 {
-		return append(matchers, labels.MustNewMatcher(labels.MatchEqual, name, texts[0]))
-	}
-	for i, text := range texts {
-		texts[i] = regexp.QuoteMeta(text)
-	}
-	if matcher, err := literalset.NewMatcher(labels.MatchRegexp, name, strings.Join(texts, "|")); err == nil {
-		return append(matchers, matcher)
-	}
-	return matchers
+	return append(matchers, literalset.NewValuesMatcher(name, slices.Sorted(maps.Keys(values))))
 }
 
 // RestrictToGroups returns the selectors of x with matchers that exclude most

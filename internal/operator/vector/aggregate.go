@@ -75,27 +75,16 @@ type column struct {
 func (c column) computeSum(sum *exactsum.Sum, isMean bool, residuals *window.Residuals, step int) float64 {
 	sum.Reset()
 	var count int64
-	// Adding several terms at once keeps the sum in registers.
-	var buffer [16]float64
-	terms := buffer[:0]
-	for _, row := range c.rows {
-		index := int(row) * c.stride
-		point := c.values[index]
-		if matrix.IsAbsent(point) {
-			continue
+	if residuals == nil {
+		count = sum.AddRows(c.values, c.stride, c.rows)
+	} else {
+		for _, row := range c.rows {
+			if index := int(row) * c.stride; !matrix.IsAbsent(c.values[index]) {
+				residuals.AddExact(sum, c.values[index], index+step)
+				count++
+			}
 		}
-		count++
-		if residuals != nil {
-			residuals.AddExact(sum, point, index+step)
-			continue
-		}
-		if len(terms) == len(buffer) {
-			sum.AddAll(terms)
-			terms = terms[:0]
-		}
-		terms = append(terms, point)
 	}
-	sum.AddAll(terms)
 	switch {
 	case count == 0:
 		return matrix.Absent

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"panedb/internal/labelset"
 	"panedb/internal/matrix"
 )
 
@@ -234,7 +235,7 @@ func JoinLabels(set []labels.Label, matching *parser.VectorMatching, dropsName b
 	set = slices.Grow(set, 16)
 	source, values := one.ReadLabels(set[len(set):], oneRow), make([]string, 0, 8)
 	for _, name := range matching.Include {
-		values = append(values, GetLabel(source, name))
+		values = append(values, labelset.GetLabel(source, name))
 	}
 	for i, name := range matching.Include {
 		set = SetLabel(set, name, values[i])

@@ -8,6 +8,9 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/schema"
+
+	"panedb/internal/labelset"
+	"panedb/internal/wire"
 )
 
 // Transform rewrites a sorted label set in place. It is safe for concurrent use.
@@ -73,7 +76,7 @@ func NewLabelReplace(destination, replacement, source, pattern string) (Transfor
 	isCopy, isConstant := replacement == "$1" || replacement == "${1}", !strings.Contains(replacement, "$")
 	if accepts := trivialPatterns[pattern]; accepts != nil && (isConstant || isCopy && expression.NumSubexp() == 1) {
 		return func(set []labels.Label) []labels.Label {
-			value := GetLabel(set, source)
+			value := labelset.GetLabel(set, source)
 			if !accepts(value) {
 				return set
 			} else if isConstant {
@@ -82,13 +85,16 @@ func NewLabelReplace(destination, replacement, source, pattern string) (Transfor
 			return SetLabel(set, destination, value)
 		}, nil
 	}
+	const maxReservedReferences = 8
+	referenceCount := min(strings.Count(replacement, "$"), maxReservedReferences)
 	return func(set []labels.Label) []labels.Label {
-		value := GetLabel(set, source)
+		value := labelset.GetLabel(set, source)
 		match := expression.FindStringSubmatchIndex(value)
 		if match == nil {
 			return set
 		}
-		return SetLabel(set, destination, string(expression.ExpandString(nil, replacement, value, match)))
+		buffer := make([]byte, 0, len(replacement)+referenceCount*len(value))
+		return SetLabel(set, destination, wire.BorrowString(expression.ExpandString(buffer, replacement, value, match)))
 	}, nil
 }
 
@@ -105,20 +111,10 @@ func NewLabelJoin(destination, separator string, sources []string) (Transform, e
 	return func(set []labels.Label) []labels.Label {
 		values := make([]string, len(sources))
 		for i, source := range sources {
-			values[i] = GetLabel(set, source)
+			values[i] = labelset.GetLabel(set, source)
 		}
 		return SetLabel(set, destination, strings.Join(values, separator))
 	}, nil
-}
-
-// GetLabel returns the value of a label, or "".
-func GetLabel(set []labels.Label, name string) string {
-	for _, label := range set {
-		if label.Name == name {
-			return label.Value
-		}
-	}
-	return ""
 }
 
 // SetLabel sets a label, or removes it if value is empty.

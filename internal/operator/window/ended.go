@@ -125,7 +125,7 @@ func (p *Replayer) repairEndedRows(spec *Spec, first int, points []float64) {
 }
 
 func (p *Replayer) extrapolateEndedRow(spec *Spec, from keptSample, ended endedRow) float64 {
-	divisor, first := spec.getRateDivisor(), p.firstValues[ended.row]
+	divisor, first := p.divisor, p.firstValues[ended.row]
 	x := newExtension(p.end-spec.Width, p.lookahead.lastEnd-from.getAge(), ended.lastTime, p.end, ended.sampleCount-from.getOrdinal()-1, divisor)
 	increase := p.lastValues[ended.row] - first
 	if spec.Function == Delta {

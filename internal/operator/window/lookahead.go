@@ -1,8 +1,8 @@
 package window
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 	"unsafe"
 )
 
@@ -67,6 +67,9 @@ type Lookahead struct {
 	// runs covers all rows, in order.
 	runs   []run
 	memory slab
+	// isUpdated is false if a row may have become stale since the last update, which has left bytes.
+	isUpdated bool
+	bytes     int
 }
 
 type runState uint8
@@ -126,6 +129,8 @@ func (e *rowExceptions) copyTo(memory *slab) *rowExceptions {
 
 var noExceptions rowExceptions
 
+func (r *run) hasExceptions() bool { return r.rowExceptions != nil && r.rowExceptions != &noExceptions }
+
 func (r *run) editExceptions() *rowExceptions {
 	if r.rowExceptions == &noExceptions {
 		r.rowExceptions = &rowExceptions{}
@@ -162,7 +167,7 @@ func (l *Lookahead) ReplaceRows(sourceRows []int) {
 			runs = append(runs, run{firstRow: row, rowCount: 1})
 		}
 	}
-	l.runs = slices.Clone(runs)
+	l.runs, l.isUpdated = slices.Clone(runs), false
 	if l.key.LongWidth == 0 {
 		return
 	}
@@ -195,6 +200,7 @@ func (l *Lookahead) Restart(widths []int64, firstEnd, lastEnd, cutoff int64) {
 	l.widths, l.firstEnd, l.through, l.lastEnd = widths, firstEnd, lastEnd-maxLookaheadWidth, lastEnd
 	slices.Sort(l.widths)
 	l.memory.reset()
+	l.isUpdated = false
 	for i := range l.runs {
 		l.runs[i].state = staleRun
 	}
@@ -235,29 +241,60 @@ func (l *Lookahead) HasWidth(width int64) bool { return slices.Contains(l.widths
 // Invalidate says that the samples of a row have changed, from minTime on.
 func (l *Lookahead) Invalidate(row int, minTime int64) {
 	if minTime <= l.through {
-		l.findRun(row).state = staleRun
+		l.findRun(row).state, l.isUpdated = staleRun, false
 	}
 	if l.key.LongWidth > 0 && minTime <= l.long.current.to {
 		l.long.digests[row] = digest{}
 	}
 }
 
-func (l *Lookahead) findRun(row int) *run {
-	index, _ := slices.BinarySearchFunc(l.runs, row+1, func(r run, endRow int) int { return cmp.Compare(r.getEndRow(), endRow) })
-	return &l.runs[index]
+func (l *Lookahead) findRun(row int) *run { return &l.runs[findRunIndex(l.runs, row)] }
+
+// findRunIndex searches exponentially, since the run of row is often among the first.
+func findRunIndex(runs []run, row int) int {
+	end := 1
+	for end < len(runs) && runs[end].firstRow <= row {
+		end *= 2
+	}
+	start := end / 2
+	return start + sort.Search(min(end, len(runs))-start, func(offset int) bool { return runs[start+offset].getEndRow() > row })
 }
 
-// Bytes returns the size of the arrays.
-func (l *Lookahead) Bytes() int {
-	total := l.long.measureBytes() + 8*len(l.memory.words) + cap(l.runs)*int(unsafe.Sizeof(run{}))
+// Bytes returns the size of the arrays after the last update.
+func (l *Lookahead) Bytes() int { return l.bytes }
+
+// finishUpdate sets l.bytes. It first moves the arrays to one slab if many are outside, as after the first recording.
+func (l *Lookahead) finishUpdate() {
+	var wordCount, outsideBytes, exceptionBytes int
 	for i := range l.runs {
 		r := &l.runs[i]
-		total += measureOutside(&l.memory, r.samples.words) + measureOutside(&l.memory, r.values.data)
-		if r.rowExceptions != nil && r.rowExceptions != &noExceptions {
-			total += int(unsafe.Sizeof(noExceptions)) + measureOutside(&l.memory, r.resets) + measureOutside(&l.memory, r.endedRows)
+		wordCount += countWords(r.samples.words) + countWords(r.values.data)
+		outsideBytes += measureOutside(&l.memory, r.samples.words) + measureOutside(&l.memory, r.values.data)
+		if r.hasExceptions() {
+			wordCount, exceptionBytes = wordCount+countWords(r.resets)+countWords(r.endedRows), exceptionBytes+int(unsafe.Sizeof(noExceptions))
+			outsideBytes += measureOutside(&l.memory, r.resets) + measureOutside(&l.memory, r.endedRows)
 		}
 	}
-	return total
+	const maxOutsideDivisor = 4
+	if outsideBytes > 8*wordCount/maxOutsideDivisor {
+		l.moveArrays(wordCount)
+		outsideBytes = 0
+	}
+	l.isUpdated, l.bytes = true, l.long.measureBytes()+8*len(l.memory.words)+cap(l.runs)*int(unsafe.Sizeof(run{}))+outsideBytes+exceptionBytes
+}
+
+// moveArrays replaces the slab by one with all arrays, which take wordCount words.
+func (l *Lookahead) moveArrays(wordCount int) {
+	l.memory = slab{requestedCount: wordCount}
+	l.memory.reset()
+	for i := range l.runs {
+		r := &l.runs[i]
+		r.samples.words, r.values.data = moveArray(&l.memory, r.samples.words), moveArray(&l.memory, r.values.data)
+		if r.hasExceptions() {
+			r.resets, r.endedRows = moveArray(&l.memory, r.resets), moveArray(&l.memory, r.endedRows)
+		}
+	}
+	l.memory.isSealed = true
 }
 
 // getColumnCount returns the number of columns of run.values for one row.

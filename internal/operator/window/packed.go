@@ -112,6 +112,37 @@ func unpackDeltas[T int8 | int16 | int32](r *run, sample, firstColumn int, outpu
 	}
 }
 
+// findExtremes sets output to the extreme of each column over the row first and the rows from from to last, without
+// unpacking the others. It reports false for floats. The values must have no slopes, so that they ascend with their deltas.
+func (p *packedValues) findExtremes(output []float64, first, from, last int, inversion int64) bool {
+	switch p.elementBytes {
+	case floatBytes:
+		return false
+	case constantBytes:
+		for column, value := range p.getBases() {
+			output[column] = decodeKey(encodeKey(value, inversion), inversion)
+		}
+	case 1:
+		findExtremeDeltas[int8](p, output, first, from, last, int8(inversion))
+	case 2:
+		findExtremeDeltas[int16](p, output, first, from, last, int16(inversion))
+	default:
+		findExtremeDeltas[int32](p, output, first, from, last, int32(inversion))
+	}
+	return true
+}
+
+func findExtremeDeltas[T int8 | int16 | int32](p *packedValues, output []float64, first, from, last int, inversion T) {
+	deltas, stride, divisor := viewAs[T](p.data[p.getRowOffset(0):]), int(p.columnCount), packingDivisors[p.divisorIndex]
+	for column, base := range p.getBases() {
+		largest := deltas[first*stride+column] ^ inversion
+		for row := from; row <= last; row++ {
+			largest = max(largest, deltas[row*stride+column]^inversion)
+		}
+		output[column] = (base + float64(largest^inversion)) / divisor
+	}
+}
+
 // storeDeltas sets the row-major elements from column-major deltas of rowCount rows.
 func (p *packedValues) storeDeltas(elements []byte, deltas []int32, rowCount int) {
 	switch p.elementBytes {

@@ -49,6 +49,16 @@ func TestPackingKeepsEveryBit(t *testing.T) {
 			expected, actual := values[row*columnCount:][first:columnCount], r.getValues(row, first, make([]float64, columnCount-first))
 			require.True(t, slices.EqualFunc(expected, actual, hasEqualBits), "row %d: expected %v, actual %v", row, expected, actual)
 		}
+		if rowCount > 0 && !k.isCounter {
+			first, from, inversion, extremes := random.IntN(rowCount), random.IntN(rowCount+1), -random.Int64N(2), make([]float64, columnCount)
+			for column := 0; column < columnCount && r.values.findExtremes(extremes, first, from, rowCount-1, inversion); column++ {
+				window := []float64{values[first*columnCount+column]}
+				for row := from; row < rowCount; row++ {
+					window = append(window, values[row*columnCount+column])
+				}
+				require.Equal(t, math.Float64bits(decodeKey(findLargestKey(window, inversion), inversion)), math.Float64bits(extremes[column]))
+			}
+		}
 	}
 	require.Equal(t, map[uint8]bool{0: true, 1: true, 2: true, 4: true, 8: true}, formats)
 }

@@ -58,6 +58,17 @@ func (r *Recorder) TakeScanSize() (size ScanSize) {
 // records its stale rows for the windows that end from firstEnd on. ids are the
 // series of the rows. After an error, l must not be used.
 func (r *Recorder) Update(l *Lookahead, reader *store.Reader, ids []store.SeriesID, firstEnd, through int64) error {
+	if l.isUpdated && through <= l.through {
+		return nil
+	}
+	err := r.updateRuns(l, reader, ids, firstEnd, through)
+	if err == nil {
+		l.finishUpdate()
+	}
+	return err
+}
+
+func (r *Recorder) updateRuns(l *Lookahead, reader *store.Reader, ids []store.SeriesID, firstEnd, through int64) error {
 	r.target, firstEnd = l, max(firstEnd, l.firstEnd)
 	if l.key.LongWidth > 0 {
 		firstEnd = l.firstEnd // No row may miss a window end, since it would be scanned in full.

@@ -2,10 +2,13 @@ package window
 
 import (
 	"slices"
+	"unsafe"
 
 	"panedb/internal/exactsum"
 	"panedb/internal/matrix"
+	"panedb/internal/sliceutil"
 	"panedb/internal/store"
+	"panedb/internal/store/cpu"
 )
 
 // Column is the destination of one function over the rows of a Lookahead.
@@ -22,16 +25,20 @@ type RowRange struct{ From, To int }
 // kernels over all samples, bit for bit. It reuses its buffers.
 type Replayer struct {
 	lookahead *Lookahead
-	selected  []selectedRun
-	run       *run
+	// selected is a ring of the runs in the pipeline of Evaluate.
+	selected [pipelineLength]selectedRun
+	run      *run
 	// The windows end at end, and last is the last kept sample up to then.
 	end  int64
 	last int
-	// expiredAge is the age from which retention hides a sample.
-	expiredAge int64
 
-	// bounds has, by run and step, the last kept sample and then the first of each column.
+	// ages has, by step, the age of the end of the windows and then that of the start of each column.
+	// bounds has, by element of selected and of ages, the number of kept samples with at least that age.
+	ages   []int64
 	bounds []int
+	// divisors has the getRateDivisor of each column, and divisor that of the current one.
+	divisors []float64
+	divisor  float64
 
 	buffers                 [3][2 * maxRunLength]float64
 	firstValues, lastValues []float64
@@ -50,38 +57,80 @@ type selectedRun struct {
 // with the given ends, which it covers. rows is ascending. Evaluate skips the rows of
 // columns that l cannot serve, and appends them to missing.
 func (p *Replayer) Evaluate(l *Lookahead, rows []int32, reader *store.Reader, ends matrix.Steps, columns []Column, missing []RowRange) []RowRange {
-	p.lookahead, p.selected = l, p.selected[:0]
-	p.expiredAge = l.lastEnd - max(reader.RetentionCutoff(), l.lastEnd-2*maxLookaheadWidth) + 1
-	for i, done := 0, 0; done < len(rows); i++ {
-		r := &l.runs[i]
-		count := min(r.rowCount, len(rows)-done)
-		if int(rows[done+count-1]) >= r.getEndRow() {
-			count, _ = slices.BinarySearch(rows[done:][:count], int32(r.getEndRow()))
-		}
-		if count > 0 {
-			p.selected, done = append(p.selected, selectedRun{r, rows[done:][:count], done}), done+count
-		}
-	}
-	p.bounds = p.bounds[:0]
+	p.lookahead = l
+	p.prepareWindows(reader.RetentionCutoff(), ends, columns)
+	prefetchSlice(l.runs[:min(prefetchedRunCount, len(l.runs))])
+	remaining := runSelector{runs: l.runs, rows: rows}
 	// A pipeline of three stages overlaps the cache misses with the arithmetic.
-	for i := -2 * prefetchedRunCount; i < len(p.selected); i++ {
-		if next := i + 2*prefetchedRunCount; next < len(p.selected) {
-			prefetchSlice(p.selected[next].samples.words)
+	for i, count := -2*prefetchedRunCount, 0; i < count; i++ {
+		if next := &p.selected[count%pipelineLength]; remaining.selectRun(next) {
+			prefetchSlice(next.samples.words)
+			count++
 		}
-		if next := i + prefetchedRunCount; next >= 0 && next < len(p.selected) {
-			p.locateWindows(p.selected[next].run, ends, columns)
+		if located := i + prefetchedRunCount; located >= 0 && located < count {
+			p.locateWindows(p.selected[located%pipelineLength].run, p.getBounds(located), len(columns))
 		}
-		if i >= 0 && !p.evaluateRun(&p.selected[i], p.bounds[i*ends.Count*(1+len(columns)):], ends, columns) {
-			missing = p.selected[i].appendRows(missing)
+		if i >= 0 && !p.evaluateRun(&p.selected[i%pipelineLength], p.getBounds(i), ends, columns) {
+			missing = p.selected[i%pipelineLength].appendRows(missing)
 		}
 	}
-	clear(p.selected)
+	clear(p.selected[:])
 	p.lookahead, p.run, p.firstValues, p.lastValues = nil, nil, nil, nil
 	return missing
 }
 
 // prefetchedRunCount is the number of runs whose cache misses are overlapped.
-const prefetchedRunCount = 8
+const prefetchedRunCount, pipelineLength = 8, 32
+
+func (p *Replayer) prepareWindows(cutoff int64, ends matrix.Steps, columns []Column) {
+	lastEnd := p.lookahead.lastEnd
+	// Retention hides the samples from expiredAge on.
+	expiredAge := lastEnd - max(cutoff, lastEnd-2*maxLookaheadWidth) + 1
+	p.ages, p.divisors = p.ages[:0], p.divisors[:0]
+	for step := range ends.Count {
+		age := lastEnd - ends.Time(step)
+		p.ages = append(p.ages, age)
+		for i := range columns {
+			p.ages = append(p.ages, min(age+columns[i].Spec.Width, expiredAge))
+		}
+	}
+	for i := range columns {
+		p.divisors = append(p.divisors, columns[i].Spec.getRateDivisor())
+	}
+	p.bounds = sliceutil.Resize(p.bounds, pipelineLength*len(p.ages))
+}
+
+// getBounds returns the bounds of the selected run with an index.
+func (p *Replayer) getBounds(index int) []int {
+	return p.bounds[index%pipelineLength*len(p.ages):][:len(p.ages)]
+}
+
+// runSelector iterates over the runs that have some of rows.
+type runSelector struct {
+	runs      []run
+	rows      []int32
+	outputRow int
+}
+
+// selectRun sets selected to the next run, and reports whether there is one.
+func (s *runSelector) selectRun(selected *selectedRun) bool {
+	if len(s.rows) == 0 {
+		return false
+	}
+	if s.runs[0].getEndRow() <= int(s.rows[0]) {
+		s.runs = s.runs[findRunIndex(s.runs, int(s.rows[0])):]
+	}
+	ahead := &s.runs[min(prefetchedRunCount, len(s.runs)-1)]
+	cpu.Prefetch(unsafe.Pointer(ahead), unsafe.Pointer(&ahead.rowExceptions))
+	r := &s.runs[0]
+	count := min(r.rowCount, len(s.rows))
+	if int(s.rows[count-1]) >= r.getEndRow() {
+		count, _ = slices.BinarySearch(s.rows[:count], int32(r.getEndRow()))
+	}
+	*selected = selectedRun{r, s.rows[:count], s.outputRow}
+	s.runs, s.rows, s.outputRow = s.runs[1:], s.rows[count:], s.outputRow+count
+	return true
+}
 
 // appendRows adds the rows of the columns that r fills to ranges.
 func (r *selectedRun) appendRows(ranges []RowRange) []RowRange {
@@ -92,18 +141,15 @@ func (r *selectedRun) appendRows(ranges []RowRange) []RowRange {
 	return append(ranges, RowRange{r.outputRow, r.outputRow + len(r.rows)})
 }
 
-// locateWindows appends the bounds of r to p.bounds, and prefetches the values there.
-func (p *Replayer) locateWindows(r *run, ends matrix.Steps, columns []Column) {
-	for step := range ends.Count {
-		age := p.lookahead.lastEnd - ends.Time(step)
-		last := r.samples.countOlder(age) - 1
-		p.bounds = append(p.bounds, last)
-		for i := range columns {
-			first := r.samples.countOlder(min(age+columns[i].Spec.Width, p.expiredAge))
-			p.bounds = append(p.bounds, first)
-			if i%2 == 0 || i == len(columns)-1 {
-				r.values.prefetchRows(p.bounds[len(p.bounds)-2], first)
-			}
+// locateWindows sets the bounds of r, and prefetches the values there.
+func (p *Replayer) locateWindows(r *run, bounds []int, columnCount int) {
+	for i, age := range p.ages {
+		bounds[i] = r.samples.countOlder(age)
+	}
+	for ; len(bounds) > 0; bounds = bounds[1+columnCount:] {
+		r.values.prefetchRows(bounds[0]-1, bounds[1])
+		for i := 2; i <= columnCount; i += 2 {
+			r.values.prefetchRows(bounds[i], bounds[min(i+1, columnCount)])
 		}
 	}
 }
@@ -116,7 +162,7 @@ func (p *Replayer) evaluateRun(r *selectedRun, bounds []int, ends matrix.Steps, 
 	p.run = r.run
 	isInPlace := ends.Count == 1 && len(r.rows) == r.rowCount
 	for step := range ends.Count {
-		p.end, p.last = ends.Time(step), bounds[step*(1+len(columns))]
+		p.end, p.last = ends.Time(step), bounds[step*(1+len(columns))]-1
 		firsts := bounds[step*(1+len(columns))+1:]
 		if p.last >= 0 && p.lookahead.key.Kind <= counterKind {
 			p.lastValues = p.getValues(p.last, 0)
@@ -126,6 +172,7 @@ func (p *Replayer) evaluateRun(r *selectedRun, bounds []int, ends matrix.Steps, 
 			if isInPlace {
 				points = column.Points[r.outputRow:][:r.rowCount]
 			}
+			p.divisor = p.divisors[i]
 			if !p.evaluateWindow(&column.Spec, firsts[i], points) {
 				return false
 			}
@@ -229,7 +276,7 @@ func (p *Replayer) evaluatePair(function Function, first, last, firstRow int, po
 }
 
 func (p *Replayer) extrapolateRows(spec *Spec, first int, gapCount int32, points []float64) {
-	r, lastEnd, divisor := p.run, p.lookahead.lastEnd, spec.getRateDivisor()
+	r, lastEnd, divisor := p.run, p.lookahead.lastEnd, p.divisor
 	from, to := r.samples.get(first), r.samples.get(p.last)
 	x := newExtension(p.end-spec.Width, lastEnd-from.getAge(), lastEnd-to.getAge(), p.end, gapCount, divisor)
 	p.firstValues = p.getValues(first, 1)
@@ -297,6 +344,9 @@ func (p *Replayer) evaluateSums(isAverage bool, first int, count int32, points [
 
 func (p *Replayer) evaluateExtremes(first int, points []float64) {
 	inversion := p.lookahead.key.Kind.getInversion()
+	if p.run.values.findExtremes(points, first, max(first+1, p.run.pastCount), p.last, inversion) {
+		return
+	}
 	for row, value := range p.getValues(first, 0) {
 		points[row] = decodeKey(encodeKey(value, inversion), inversion)
 	}

@@ -45,3 +45,14 @@ func measureOutside[T any](s *slab, elements []T) int {
 	}
 	return cap(elements) * int(unsafe.Sizeof(*first))
 }
+
+// countWords returns the words that moveArray takes for elements.
+func countWords[T any](elements []T) int {
+	var element T
+	return (cap(elements)*int(unsafe.Sizeof(element)) + 7) / 8
+}
+
+// moveArray returns a copy of elements, with the same capacity, in s. It requires room for them.
+func moveArray[T any](s *slab, elements []T) []T {
+	return append(allocate[T](s, cap(elements)), elements...)
+}

@@ -8,7 +8,7 @@ import (
 )
 
 // Before topology.ClusterVersion3, a Table has the newest maxLegacyRecords of each series, and a delta moves by fewer
-// milliseconds than that. Replicas of release 7a90b46 apply the same logs, so these rules must not change.
+// milliseconds than that. Replicas of release 0.4.0 apply the same logs, so these rules must not change.
 const maxLegacyRecords = 8
 
 // ListLegacyRecords returns all records of a series.

@@ -3,7 +3,7 @@ package pair
 import "panedb/internal/partition/delta"
 
 // Before topology.ClusterVersion3, an election infers from the deltas whether their senders forward
-// them. Replicas of release 7a90b46 apply the same logs, so these rules must not change.
+// them. Replicas of release 0.4.0 apply the same logs, so these rules must not change.
 
 // maxShortDuration, in milliseconds, exceeds the duration of every delta that is stored after its end, and twice that shift.
 const maxShortDuration = 20

@@ -18,14 +18,16 @@ const minDoubledCount = 2
 // two have imported the series and most of the run is close, or most of the close samples lie between two consecutive
 // stored scrapes. The pages of one sender only adjoin each other or fill each other's gaps.
 // In a restore, archivedSender is the result of FindSender in the source. flush is that of Elect.
-func (t *Tracker) DeduplicateImportedRun(id store.SeriesID, archivedSender SenderID, isRestore bool, timestamps []int64, flush func()) (indexes []int) {
+func (t *Tracker) DeduplicateImportedRun(id store.SeriesID, archivedSender SenderID, isRestore bool, timestamps []int64, isMarker func(index int) bool, flush func()) (indexes []int) {
 	sender := archivedSender
 	if isRestore {
 		sender = 0 // The source has already deduplicated the samples among each other.
 	}
 	writers := t.writers.observeSender(id, sender, true)
-	if isSole := sender != 0 && writers.sender == sender; isSole || (sender == 0 && t.findLiveSender(id) == 0) {
+	if isSole := sender != 0 && writers.sender == sender; isSole {
 		return nil
+	} else if sender == 0 && t.findLiveSender(id) == 0 {
+		return t.deduplicateEndedRun(id, archivedSender, timestamps, isMarker, flush)
 	}
 	flush()
 	first, last := timestamps[0], timestamps[len(timestamps)-1]
@@ -45,29 +47,30 @@ func (t *Tracker) DeduplicateImportedRun(id store.SeriesID, archivedSender Sende
 		interval = cmp.Or(interval, assumedInterval)
 	}
 	stored := t.Store.ListTimestamps(id, first-2*interval, last+2*interval)
-	interval = min(interval, cmp.Or(computeMedianGap(stored), interval))
+	interval = limitInterval(interval, stored)
 	spacing := interval * 3 / 4
 
 	var closeIndexes []int
 	doubledCount, adjoinsOther := 0, false
 	for index, timestamp := range timestamps {
-		next, isStored := slices.BinarySearch(stored, timestamp)
-		if isStored && isPair {
+		location := locateTimestamp(stored, timestamp, spacing)
+		if location.isStored && isPair {
 			indexes = append(indexes, index) // Replicas evaluate their rules at equal times, with different results.
 		}
-		hasPrevious, hasNext := next > 0, next < len(stored)
-		if isStored || ((!hasPrevious || timestamp-stored[next-1] > spacing) && (!hasNext || stored[next]-timestamp > spacing)) {
+		if !location.isClose {
 			continue
 		}
+		next := location.nextIndex
+		hasPrevious, hasNext := next > 0, next < len(stored)
 		closeIndexes = append(closeIndexes, index)
 		adjoinsOther = adjoinsOther || (hasNext && stored[next]-timestamp < interval) ||
 			(archivedSender != 0 && hasPrevious && stored[next-1] <= otherLastTime)
-		if hasPrevious && hasNext && stored[next]-stored[next-1] < 2*spacing {
+		if location.isDoubled {
 			doubledCount++
 		}
 	}
 	// A stored sample before a restored run may be of the same restore, unless a live sender has reached it.
-	if (hasOtherSender && (sender != 0 || adjoinsOther)) || (isImportedPair && 2*len(closeIndexes) > len(timestamps)) || (doubledCount >= minDoubledCount && 2*doubledCount > len(closeIndexes)) {
+	if (hasOtherSender && (sender != 0 || adjoinsOther)) || (isImportedPair && 2*len(closeIndexes) > len(timestamps)) || showsOtherSender(doubledCount, len(closeIndexes)) {
 		indexes = append(indexes, closeIndexes...)
 		// The other sender's next scrape may be in a later page, and would be too few to show anything there.
 		if count := len(closeIndexes); count > 0 && isImportedPair {
@@ -77,6 +80,34 @@ func (t *Tracker) DeduplicateImportedRun(id store.SeriesID, archivedSender Sende
 		}
 	}
 	return indexes
+}
+
+// timestampLocation relates a timestamp of a run to the stored ones.
+type timestampLocation struct {
+	// nextIndex is that of the first stored timestamp that is not lower.
+	nextIndex int
+	// Unless isStored, isClose is set within spacing of a stored timestamp, and isDoubled between two consecutive stored scrapes.
+	isStored, isClose, isDoubled bool
+}
+
+func locateTimestamp(stored []int64, timestamp, spacing int64) timestampLocation {
+	next, isStored := slices.BinarySearch(stored, timestamp)
+	hasPrevious, hasNext := !isStored && next > 0, !isStored && next < len(stored)
+	return timestampLocation{
+		nextIndex: next, isStored: isStored,
+		isClose:   hasPrevious && timestamp-stored[next-1] <= spacing || hasNext && stored[next]-timestamp <= spacing,
+		isDoubled: hasPrevious && hasNext && stored[next]-stored[next-1] < 2*spacing,
+	}
+}
+
+// showsOtherSender takes the counts of timestampLocation.isDoubled and isClose in a run.
+func showsOtherSender(doubledCount, closeCount int) bool {
+	return doubledCount >= minDoubledCount && 2*doubledCount > closeCount
+}
+
+// limitInterval returns interval, or the median gap of stored if that is shorter.
+func limitInterval(interval int64, stored []int64) int64 {
+	return min(interval, cmp.Or(computeMedianGap(stored), interval))
 }
 
 // ObserveArchivedValue follows the saving of an imported or restored value

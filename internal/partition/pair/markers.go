@@ -16,8 +16,6 @@ import (
 // not reached its time, may still deliver values: until that one is silent at markerQueue.overdueTime.
 
 const (
-	// senderReturnTimeout is how long after a fault a silent sender may hold a backlog, in milliseconds.
-	senderReturnTimeout = 100_000
 	// Beyond maxDeferredMarkers of a partition, a marker is saved at once.
 	maxDeferredMarkers = 1 << 14
 	// maxSenderLag is the highest value of election.lags, in milliseconds.
@@ -32,7 +30,7 @@ type deferredMarker struct {
 
 // markerQueue holds the stale markers that are saved after their commands.
 type markerQueue struct {
-	// overdueTime is the watermark, but stops after an outage, and is up to senderReturnTimeout behind after another fault.
+	// overdueTime is the watermark, but stops after an outage, and is up to topology.ReturnTimeout behind after another fault.
 	overdueTime int64
 	// firstClock is that of the first barrier, or 0. An earlier fault has delayed no known sender.
 	firstClock int64
@@ -45,12 +43,12 @@ func (q *markerQueue) observeBarrier(request watermark.Request) {
 		q.firstClock = request.Clock
 	}
 	isRecent := func(faultEnd int64) bool {
-		return faultEnd > q.firstClock && request.Clock < faultEnd+senderReturnTimeout
+		return faultEnd > q.firstClock && request.Clock < faultEnd+topology.ReturnTimeout
 	}
 	switch {
 	case isRecent(request.Clock - request.ServingFor):
 	case isRecent(request.FaultEnd):
-		q.overdueTime = max(q.overdueTime, request.Watermark-senderReturnTimeout)
+		q.overdueTime = max(q.overdueTime, request.Watermark-topology.ReturnTimeout)
 	default:
 		q.overdueTime = request.Watermark
 	}

@@ -81,6 +81,7 @@ func (t *Tracker) RestoreState(id store.SeriesID, state *SeriesState) {
 	t.archived.Find(id / electionPageLength).takeSender(position)
 	*page.getOrCreateElection(position, restored.getNewestTime()) = restored
 	t.electionCount++
+	t.addElectionToPastSenders(id, &restored)
 	page.mayHavePending = true
 	if held := state.Held; held.Timestamp != 0 {
 		held.Series = id

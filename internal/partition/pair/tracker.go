@@ -82,6 +82,7 @@ type Tracker struct {
 	generationMinute int64
 	markers          markerQueue
 	writers          writerTable
+	past             pastSenderTable
 	// maxDeletedTime bounds each election.newest whose value a deletion may have removed.
 	maxDeletedTime int64
 
@@ -153,7 +154,8 @@ func (t *Tracker) Elect(sample *Sample, flush func()) Verdict {
 	id := sample.Series
 	page := t.pages.Find(id / electionPageLength)
 	series := page.findElection(id % electionPageLength)
-	if series == nil {
+	isNew := series == nil
+	if isNew {
 		if t.Store.IsRetired(id) {
 			// The store answers store.Retry. Whether it still knows the producer depends on each replica's compactions.
 			return Saved
@@ -180,6 +182,9 @@ func (t *Tracker) Elect(sample *Sample, flush func()) Verdict {
 	} else {
 		series.observeLag(index, sample.Timestamp, t.watermark)
 		previous := series.senders[index]
+		if (isNew || previous.lastTime <= t.getOldestTime()) && (sample.Delta == 0 || sample.ReplicaDeltas == topology.IndependentDeltas) {
+			t.AddPastSender(id, sample.Sender)
+		}
 		markerTime, hasPaused := series.takeMarkerBefore(sample.Timestamp)
 		verdict = t.electValue(series, index, sample, hasValue)
 		if t.HasVersion3 && (len(page.pauses) > 0 && series.senders[1].id != 0 || previous.hasEnded()) {
@@ -304,6 +309,7 @@ func (t *Tracker) SetWindow(watermark, lateness int64) { t.watermark, t.lateness
 func (t *Tracker) ApplyBarrier(watermark, lateness int64) {
 	if watermark != t.watermark {
 		t.expireLegacyElections(watermark - lateness)
+		t.sweepPastSenders(watermark)
 		maps.DeleteFunc(t.preferred, func(_ store.ProducerID, entry preferredSender) bool {
 			return entry.timestamp < watermark-newSeriesWindow
 		})

@@ -127,6 +127,8 @@ func (c *Cluster) NewConfig(node int) query.Config {
 		Summaries: countingSummaries{c.Services[node], c},
 		Forwarder: countingForwarder{c.Services[node], c},
 		Now:       func() time.Time { return time.UnixMilli(c.Epoch().Watermark + 5000) },
+
+		GetClusterVersion: func() topology.ClusterVersion { return c.Map.ClusterVersion },
 	}
 }
 

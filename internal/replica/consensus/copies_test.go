@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 )
 
@@ -81,6 +82,7 @@ func (s *simulator) runLostMajorityHistory() {
 }
 
 func TestSimulationCommitsOnAMajorityOfReplicas(t *testing.T) {
+	longtest.Skip(t)
 	histories := map[string]func(*simulator){
 		"shrinking majority": (*simulator).runShrinkingMajorityHistory,
 		"lost majority":      (*simulator).runLostMajorityHistory,

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 )
 
@@ -31,6 +32,7 @@ func (s *simulator) findLeader() *simulatedNode {
 }
 
 func TestDegradedLeaderHandsOverOnlyToAHealthyQuorum(t *testing.T) {
+	longtest.Skip(t)
 	for degradedCount := 1; degradedCount <= 3; degradedCount++ {
 		failures, _ := simulateSeeds(func(s *simulator) {
 			leader := s.foundThreeVoters()
@@ -83,6 +85,7 @@ func TestDegradedLeaderWhoseAppendsAreLostIsReplaced(t *testing.T) {
 }
 
 func TestSimulationWithDegradedNodes(t *testing.T) {
+	longtest.Skip(t)
 	failures, _ := simulateSeeds(func(s *simulator) {
 		s.replicaCount = []int{3, 5}[s.random.IntN(2)]
 		var degradeNode func()
@@ -131,6 +134,7 @@ func TestSlowDisksElectALeader(t *testing.T) {
 
 // Each start raises the term. The times are simulated.
 func TestCrashLoopDoesNotBlockElections(t *testing.T) {
+	longtest.Skip(t)
 	failures, _ := simulateSeeds(func(s *simulator) {
 		s.foundThreeVoters()
 		faulty := s.pickNode()

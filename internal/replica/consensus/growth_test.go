@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 )
 
@@ -62,6 +63,7 @@ func TestSimulationWithADiskFromBeforeTheGrowthFailsWithoutConfirmation(t *testi
 }
 
 func TestSimulationWithKeptSources(t *testing.T) {
+	longtest.Skip(t)
 	failures, _ := simulateSeeds(func(s *simulator) { s.keepsSources = true; s.runHistory() }, func(*Group) {})
 	require.Empty(t, failures)
 }

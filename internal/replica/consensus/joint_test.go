@@ -7,10 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 )
 
 func TestSimulationWithSwaps(t *testing.T) {
+	longtest.Skip(t)
 	for _, replicaCount := range []int{3, 5} {
 		failures, totals := simulateSeeds(func(s *simulator) {
 			s.keepsSources, s.replicaCount = true, replicaCount

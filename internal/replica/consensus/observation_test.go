@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 )
 
@@ -136,6 +137,7 @@ func reportImpairedLinks(observers, peers []*simulatedNode) {
 }
 
 func TestLeadershipFollowsReachability(t *testing.T) {
+	longtest.Skip(t)
 	for name, runHistory := range map[string]func(*simulator){
 		"only the healthy zones measure the fault": func(s *simulator) {
 			faulty, healthy := s.foundZones()

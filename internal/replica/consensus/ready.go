@@ -100,7 +100,7 @@ func (g *Group) withholdCommitIndex(m *pb.Message) {
 	if m.GetType() != pb.MsgApp || len(m.Entries) == 0 || m.GetIndex() < g.state.base.Index || m.GetIndex() > g.state.lastIndex() {
 		return
 	}
-	// The append that passes a multiple of limit has the commit index, which bounds a follower's backlog.
+	// The append that passes a multiple of limit has the commit index, which bounds a follower's unapplied entries.
 	start, end := g.state.offsetAt(m.GetIndex()), g.state.offsetAt(m.GetIndex())
 	for _, entry := range m.Entries {
 		end += uint64(len(entry.Data))

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"panedb/internal/longtest"
 	"panedb/internal/topology"
 )
 
@@ -444,6 +445,7 @@ func TestSimulationIsDeterministic(t *testing.T) {
 
 // TestSimulationFailsWithoutI1 shows that the checks can fail, and that I1 is needed.
 func TestSimulationFailsWithoutI1(t *testing.T) {
+	longtest.Skip(t)
 	if *seedCount < 50 {
 		t.Skip("needs -seeds=50, since only a tenth of the histories fail without the vote floor")
 	}

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"panedb/internal/disk"
+	"panedb/internal/longtest"
 	"panedb/internal/replica/consensus"
 	"panedb/internal/wire"
 )
@@ -83,6 +84,7 @@ func listPaths(t *testing.T, directory string) []string {
 }
 
 func TestAcknowledgedWritesAreReplayed(t *testing.T) {
+	longtest.Skip(t)
 	root := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
 		directory, err := os.MkdirTemp(root, "")
@@ -122,6 +124,7 @@ func TestAcknowledgedWritesAreReplayed(t *testing.T) {
 }
 
 func TestEveryTruncationOfTheLastSegmentIsATornWrite(t *testing.T) {
+	longtest.Skip(t)
 	directory, records := writeLog(t)
 	path := slices.Max(listPaths(t, directory))
 	data, err := os.ReadFile(path)
@@ -145,6 +148,7 @@ func TestEveryTruncationOfTheLastSegmentIsATornWrite(t *testing.T) {
 }
 
 func TestEveryCorruptByteCostsOneFrameAndIsReported(t *testing.T) {
+	longtest.Skip(t)
 	directory, records := writeLog(t)
 	for i, path := range listPaths(t, directory) {
 		data, err := os.ReadFile(path)

@@ -4,9 +4,9 @@ import (
 	"sync"
 
 	"panedb/internal/errid"
+	"panedb/internal/rules/ledger"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleset"
-	"panedb/internal/tenant"
 )
 
 // errAlertLimit reports a result with more alerts than the node has memory for.
@@ -57,7 +57,7 @@ func (r *alertRule) getSizes() ruleSizes {
 // trimEndedAlerts forgets the ended alerts of the rules that exceed their share.
 func (s *Service) trimEndedAlerts(states []*alertRule) {
 	s.notifier.TrimEnds()
-	weights := notifier.MeasureBacklog(2*s.alertBudget, *s.alertRules.Load(), func(state *alertRule) int64 { return state.getSizes().endedWeight })
+	weights := ledger.MeasureUsage(s.account, ledger.EndedAlerts, 2*s.alertBudget, *s.alertRules.Load(), func(state *alertRule) int64 { return state.getSizes().endedWeight })
 	for _, state := range states {
 		state.mutex.Lock()
 		if weights.IsExceededBy(state.sizes.endedWeight) {
@@ -75,28 +75,34 @@ func (s *Service) trimEndedAlerts(states []*alertRule) {
 type quota struct {
 	budget, share, total int
 	sizes                map[*alertRule]int
-	// tenants, unless it is nil, bounds the total of tenantID.
-	tenants  *tenantTotals
-	tenantID tenant.ID
+	// account bounds total if the node has rules of other tenants.
+	account ledger.Account
+	kind    ledger.Kind
 }
 
-func newQuota(budget int, states map[string]*alertRule, getSize func(ruleSizes) int) *quota {
-	created := &quota{budget: budget, share: budget / max(1, len(states)), sizes: map[*alertRule]int{}}
+func newQuota(account ledger.Account, kind ledger.Kind, budget int, states map[string]*alertRule, getSize func(ruleSizes) int) *quota {
+	created := &quota{budget: budget, share: budget / max(1, len(states)), sizes: map[*alertRule]int{}, kind: kind}
 	for _, state := range states {
 		created.growTo(state, getSize(state.getSizes()))
 	}
+	created.account = account // Other tenants must not see the partial sums.
+	created.reportTotal()
 	return created
 }
 
 func (q *quota) growTo(state *alertRule, size int) {
 	growth := max(0, size-q.sizes[state])
 	q.total, q.sizes[state] = q.total+growth, q.sizes[state]+growth
-	q.tenants.setTotal(q.tenantID, q.total)
+	q.reportTotal()
+}
+
+func (q *quota) reportTotal() (tenantLimit int) {
+	return q.account.ReportSize(q.kind, q.total, q.budget)
 }
 
 func (q *quota) allowsSize(state *alertRule, size int) bool {
 	total := q.total + size - q.sizes[state]
-	if size > q.sizes[state] && !q.tenants.allowsTotal(q.tenantID, total, q.budget) {
+	if size > q.sizes[state] && q.account.IsShared() && total > q.reportTotal() {
 		return false
 	} else if size <= max(q.share, q.sizes[state]) || total <= q.budget {
 		return true
@@ -119,10 +125,10 @@ type admission struct {
 	alerts, labelBytes *quota
 }
 
-func newAdmission(budget int, states map[string]*alertRule) *admission {
+func newAdmission(account ledger.Account, budget int, states map[string]*alertRule) *admission {
 	return &admission{
-		alerts:     newQuota(budget, states, func(sizes ruleSizes) int { return sizes.alertCount }),
-		labelBytes: newQuota(budget*labelBytesPerAlert, states, func(sizes ruleSizes) int { return sizes.labelBytes }),
+		alerts:     newQuota(account, ledger.ActiveAlerts, budget, states, func(sizes ruleSizes) int { return sizes.alertCount }),
+		labelBytes: newQuota(account, ledger.LabelBytes, budget*labelBytesPerAlert, states, func(sizes ruleSizes) int { return sizes.labelBytes }),
 	}
 }
 

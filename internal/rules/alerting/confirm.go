@@ -15,6 +15,7 @@ import (
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/timeline"
 	"panedb/internal/rules/waiting"
+	"panedb/internal/topology"
 )
 
 // heldAlerts describes the alerts of a rule that wait for their inputs.
@@ -137,12 +138,8 @@ func (r *groupRun) describeHeldAlerts(state *alertRule, effects *timeline.Effect
 			cause = cmp.Or(next.inputs.DescribeWait(effects.Held.Labels.Source.Value(), effects.HeldStepTime), cause)
 		}
 	}
-	cause = fmt.Sprintf("the rule waits with %d of its alerts, such as %.500s at %s: %s", effects.HeldCount, effects.Held.Labels, formatTime(effects.HeldStepTime), cause)
+	cause = fmt.Sprintf("the rule waits with %d of its alerts, such as %.500s at %s: %s", effects.HeldCount, effects.Held.Labels, topology.FormatTime(effects.HeldStepTime), cause)
 	return heldAlerts{effects.HeldCount, cause, r.getWaitStart(state, effects.HeldStepTime), effects.HasHeldChange}
-}
-
-func formatTime(milliseconds int64) string {
-	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339)
 }
 
 // observeFaults sets moment for the evaluator's epoch.

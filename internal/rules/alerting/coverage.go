@@ -70,7 +70,7 @@ func (s *Service) DescribeCoverage(ctx context.Context, published topology.Publi
 		}
 	}
 	if missing.rule != nil {
-		message := fmt.Sprintf("the ALERTS series of %s lack steps from %s on, which wait for samples or are not written yet", missing.formatRules(), formatTime(missing.first))
+		message := fmt.Sprintf("the ALERTS series of %s lack steps from %s on, which wait for samples or are not written yet", missing.formatRules(), topology.FormatTime(missing.first))
 		if missing.first+missing.rule.QueryOffset.Milliseconds() > published.Watermark-topology.PaneWidth {
 			infos = append(infos, message)
 		} else {
@@ -104,7 +104,7 @@ func (s *Service) findSelectedRules(text string, steps matrix.Steps) (rules []*r
 
 // findFirstMissingStep returns math.MaxInt64 if a rule with those markers has written all its due steps for all alerts.
 func findFirstMissingStep(rule *ruleset.Rule, evaluated *ruleeval.SavedState, held summary.Series, published topology.Published) int64 {
-	first, writtenThrough := int64(math.MaxInt64), max(rule.Since, published.Watermark-ruleset.MaxBacklog)
+	first, writtenThrough := int64(math.MaxInt64), max(rule.Since, published.Watermark-ruleset.MaxCatchUpAge)
 	if evaluated != nil {
 		writtenThrough = evaluated.CompleteThrough
 	}
@@ -120,7 +120,7 @@ func findFirstMissingStep(rule *ruleset.Rule, evaluated *ruleeval.SavedState, he
 // findEvaluationMarkers reads older markers only for the rules that have no recent ones.
 func (s *Service) findEvaluationMarkers(ctx context.Context, published topology.Published, rules []*ruleset.Rule) (map[string]*ruleeval.SavedState, error) {
 	markers := map[string]*ruleeval.SavedState{}
-	for _, age := range []int64{2 * topology.PaneWidth, topology.MaxLateness, ruleset.MaxBacklog} {
+	for _, age := range []int64{2 * topology.PaneWidth, topology.MaxLateness, ruleset.MaxCatchUpAge} {
 		missing := slices.DeleteFunc(slices.Clone(rules), func(rule *ruleset.Rule) bool { return markers[rule.RuleID] != nil })
 		found, err := s.ReadEvaluationMarkers(ctx, published, missing, published.Watermark-age)
 		if err != nil {

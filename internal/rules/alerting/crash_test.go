@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/ingest"
+	"panedb/internal/longtest"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
@@ -237,6 +238,7 @@ func listLagIndependent(outcome []string) (ends []string) {
 }
 
 func TestCrashAtAnyWriteOrSendChangesNothing(t *testing.T) {
+	longtest.Skip(t)
 	for seed := range uint64(*crashSeedCount) {
 		undisturbed := &crashPoint{index: -1}
 		expected := runWithCrash(t, seed, true, undisturbed)

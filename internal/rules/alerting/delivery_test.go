@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/rulestest"
@@ -27,6 +28,7 @@ const maxRequestAlerts, maxRequestBytes, shortAnnotationBytes = 1000, 1 << 20, 1
 
 // Slow evaluations, slow dispatches and failovers may repeat a transition, but must lose none.
 func TestEveryTransitionIsDelivered(t *testing.T) {
+	longtest.Skip(t)
 	const stepCount, hostCount = 80, 5
 	listTransitions := func(t *testing.T, seed uint64, ruleFields string, isDisturbed bool) []string {
 		f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", ruleFields))

@@ -15,7 +15,7 @@ const incompleteAlertValidity = 150 * time.Second
 
 func (s *Service) newNotifier(config Config) *notifier.Notifier {
 	return notifier.New(s.Context, notifier.Config{
-		AlertmanagerURLs: config.AlertmanagerURLs, ExternalURL: config.ExternalURL, AlertBudget: s.alertBudget, MaxStartDelay: config.MaxStartDelay,
+		AlertmanagerURLs: config.AlertmanagerURLs, ExternalURL: config.ExternalURL, AlertBudget: s.alertBudget, Account: s.account, MaxStartDelay: config.MaxStartDelay,
 		Tenant: s.Config.Tenant.GetLabelValue(), GetTenantAlertmanagers: config.GetTenantAlertmanagers,
 		GetRuleSet: s.GetRuleSet, GetClock: func() time.Time { return s.GetClock() }, GetClusterTime: s.Config.GetClusterTime,
 		GetWatermark: s.progress.getWatermark, GetOutageDuration: s.getOutageDuration, NewAnnotator: s.newAnnotator, CheckClaims: s.checkClaims,

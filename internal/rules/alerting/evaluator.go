@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"panedb/internal/matrix"
+	"panedb/internal/rules/ledger"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
@@ -35,6 +36,8 @@ const (
 // evaluator applies the steps of this node's alert rules.
 type evaluator struct {
 	*Service
+	// epochMutex is held for a whole evaluateEpoch, so that a prefetch follows the last batch of the main group. It precedes stateMutex.
+	epochMutex sync.Mutex
 	// stateMutex makes the evaluator's goroutines act as one: it guards the fields, and what only the evaluator changes elsewhere.
 	stateMutex sync.Mutex
 	// published is the epoch that it reads. savedTimes holds for that epoch.
@@ -51,14 +54,16 @@ type evaluator struct {
 	// start is when the present epoch was received.
 	start                   time.Time
 	mainGroup, catchUpGroup ruleGroup
+	// prefetch is nil once a batch has taken it.
+	prefetch *prefetch
 	// backgroundRuns counts the running batches of all groups but the main one.
 	backgroundRuns sync.WaitGroup
 	// readerEpochCount counts the epochs that the evaluator has requested for readers of ALERTS.
 	readerEpochCount int64
 	// restoreAt is the earliest time of the next attempt to restore rules.
 	restoreAt time.Time
-	// The backlogs are measured before each batch.
-	changeBacklog, outputBacklog notifier.Backlog
+	// The usages are measured before each batch.
+	changeUsage, outputUsage ledger.Usage
 }
 
 func (s *Service) runAlertEvaluator(ctx context.Context) {
@@ -66,6 +71,8 @@ func (s *Service) runAlertEvaluator(ctx context.Context) {
 }
 
 func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Published) {
+	e.epochMutex.Lock()
+	defer e.epochMutex.Unlock()
 	e.stateMutex.Lock()
 	defer e.stateMutex.Unlock()
 	e.start = e.GetClock()
@@ -81,7 +88,9 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 		e.tableMemory.Set(e.stateTable.CountLocalBytes())
 	}
 	if len(states) == 0 {
-		e.ledger.removeTenant(e.Config.Tenant)
+		e.account.Close()
+	} else {
+		e.account.Open()
 	}
 	if published.Watermark == 0 {
 		for _, state := range states {
@@ -89,7 +98,7 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 		}
 		return
 	}
-	ctx = ruleeval.WithScope(work.WithMeter(ctx, &e.metrics.alertWork), ruleeval.Scope{IsStrict: true})
+	ctx = e.withEvaluationScope(ctx)
 	e.restoreAlertRules(ctx, states)
 	external := e.notifier.GetExternalLabels()
 	for _, state := range states {
@@ -101,6 +110,11 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	e.evaluateDueSteps(ctx, slices.Clone(states))
 	states = slices.DeleteFunc(states, (*alertRule).isRunning)
 	e.saveRules(ctx, states)
+	e.takePrefetch() // No batch has needed its rows.
+}
+
+func (e *evaluator) withEvaluationScope(ctx context.Context) context.Context {
+	return ruleeval.WithScope(work.WithMeter(ctx, &e.metrics.alertWork), ruleeval.Scope{IsStrict: true})
 }
 
 // evaluateDueSteps runs batches until the rules wait, or have run for maxEpochDuration.
@@ -152,16 +166,15 @@ func (e *evaluator) needsRefresh(state *alertRule) bool {
 func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) (hasSteps bool) {
 	e.skipToNewestEpoch(ctx)
 	e.observeFaults()
-	admitted := newAdmission(e.alertBudget, *e.alertRules.Load())
-	admitted.joinLedger(e.ledger, e.Config.Tenant)
-	e.changeBacklog, e.outputBacklog = e.notifier.MeasureChanges(), e.measureOutputBacklog()
+	admitted := newAdmission(e.account, e.alertBudget, *e.alertRules.Load())
+	e.changeUsage, e.outputUsage = e.notifier.MeasureChanges(), e.measureOutputUsage()
 	var mainRun *groupRun
 	for group, members := range e.listIdleGroups(states) {
 		run := e.prepareRun(group, members, admitted)
 		group.isRunning = len(run.reads) > 0
 		hasSteps = hasSteps || group.isRunning
 		if group.isRunning && group == &e.mainGroup {
-			mainRun = run
+			mainRun, run.prefetched = run, e.takePrefetch()
 		} else if group.isRunning {
 			for _, read := range run.reads {
 				read.state.isolatedGroup = group
@@ -181,23 +194,31 @@ func (e *evaluator) evaluateNextSteps(ctx context.Context, states []*alertRule) 
 	return hasSteps
 }
 
-// skipToNewestEpoch stays at the watermark. The partitions' caches serve the newest epoch best.
+// skipToNewestEpoch stays at the watermark. The partitions' caches serve the newest epoch best, unless the evaluator's is prefetched.
 func (e *evaluator) skipToNewestEpoch(ctx context.Context) {
+	if e.prefetch != nil && e.prefetch.published.Epoch == e.published.Epoch {
+		return
+	}
 	if newest, err := e.Config.Cluster.WaitPublished(ctx, 0); err == nil && newest.Number > e.published.Number && newest.Watermark == e.published.Watermark {
 		e.published = newest
 	}
 }
 
+// getMaxSteps bounds the rows of one batch by its steps.
+func (e *evaluator) getMaxSteps(admitted *admission) int {
+	return max(1, 2*e.alertBudget/(1+admitted.alerts.total))
+}
+
 func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *admission) *groupRun {
 	run := &groupRun{evaluator: e, group: group, published: e.published, moment: e.moment, start: e.start, admitted: admitted}
-	maxSteps := max(1, 2*e.alertBudget/(1+admitted.alerts.total))
+	maxSteps := e.getMaxSteps(admitted)
 	for _, state := range states {
 		due, steps := state.findDueSteps(e.published.Watermark)
 		if due != nil {
 			e.metrics.skippedSteps.Add(float64(state.skipSteps(due, steps.Start)))
 			steps = e.listAllowedSteps(state, due.definition, steps, min(group.batchSteps, maxSteps))
 		}
-		if steps.Count > 0 || e.needsRefresh(state) && (due == nil || e.describeBacklog(state) == "") {
+		if steps.Count > 0 || e.needsRefresh(state) && (due == nil || e.describeExcessUsage(state) == "") {
 			for _, next := range state.segments {
 				next.readableThrough, _ = e.getStepLimit(state, next.definition)
 			}
@@ -210,8 +231,8 @@ func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *
 // listAllowedSteps returns at most limit of the due steps, and records what holds the rule, if anything.
 func (e *evaluator) listAllowedSteps(state *alertRule, definition *ruleset.Rule, steps matrix.Steps, limit int) matrix.Steps {
 	through, cause := e.getStepLimit(state, definition)
-	if backlogCause := e.describeBacklog(state); backlogCause != "" {
-		through, cause = state.evaluatedAt, backlogCause
+	if usageCause := e.describeExcessUsage(state); usageCause != "" {
+		through, cause = state.evaluatedAt, usageCause
 	}
 	if through >= steps.End() {
 		cause = ""
@@ -234,17 +255,19 @@ func (e *evaluator) listAllowedSteps(state *alertRule, definition *ruleset.Rule,
 // getWaitStart returns since when a step has waited.
 func (e *evaluator) getWaitStart(state *alertRule, stepTime int64) time.Time {
 	since := e.getDueTime(state, stepTime)
-	if e.published.Watermark-state.rule.QueryOffset.Milliseconds() > stepTime+topology.PaneWidth && e.GetClock().Sub(since) < ruleeval.MinReportedWait {
+	// A healthy watermark is at most two panes old. A stalled one says nothing of how long its steps have been due.
+	dueThrough := max(e.published.Watermark, e.GetClusterTime().UnixMilli()-topology.PaneWidth) - state.rule.QueryOffset.Milliseconds()
+	if dueThrough > stepTime+topology.PaneWidth && e.GetClock().Sub(since) < ruleeval.MinReportedWait {
 		return since.Add(-ruleeval.MinReportedWait) // The wait began before this node took the rule over.
 	}
 	return since
 }
 
-// describeBacklog returns "" unless the rule must wait for its earlier steps to be delivered or written.
-func (e *evaluator) describeBacklog(state *alertRule) string {
-	if e.changeBacklog.IsExceededBy(state.outbox.GetChangeWeight()) {
+// describeExcessUsage returns "" unless the rule must wait for its earlier steps to be delivered or written.
+func (e *evaluator) describeExcessUsage(state *alertRule) string {
+	if e.changeUsage.IsExceededBy(state.outbox.GetChangeWeight()) {
 		return fmt.Sprintf("the rule waits, because Alertmanager has not accepted %d starts and ends of its alerts", state.outbox.CountChanges())
-	} else if e.outputBacklog.IsExceededBy(state.queuedPoints.Load()) {
+	} else if e.outputUsage.IsExceededBy(state.queuedPoints.Load()) {
 		return "the rule waits, because writes are behind with its ALERTS samples"
 	}
 	return ""

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/matrix"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
@@ -241,6 +242,7 @@ func (s *faultSimulation) runFault(kind faultKind, duration int64, random *rand.
 // TestFaultsChangeNoNotification has hosts and series that first appear during faults, and shards that are delayed alone.
 // Only a long outage makes an aggregate wait for series that it has never had, so other faults are compared without those.
 func TestFaultsChangeNoNotification(t *testing.T) {
+	longtest.Skip(t)
 	seeds := []uint64{1084, 1223, 2111, 2591} // Each has shown a bug.
 	for seed := range uint64(*faultSeedCount) {
 		seeds = append(seeds, seed)
@@ -291,6 +293,7 @@ func compareFaultHistory(t *testing.T, seed uint64, hostStarts []int64, isLongOu
 }
 
 func TestRepeatedFaultsKeepWaitsBounded(t *testing.T) {
+	longtest.Skip(t)
 	for kind := range faultKindCount {
 		t.Run(fmt.Sprint("kind ", kind), func(t *testing.T) {
 			t.Parallel()
@@ -369,6 +372,7 @@ func TestAggregateWaitsForANewSeriesInALongBacklog(t *testing.T) {
 }
 
 func TestAggregateWaitsForALargeMinorityWithoutAFault(t *testing.T) {
+	longtest.Skip(t)
 	const lagStart, end = startTime + 60_000, startTime + 420_000
 	for seed := range uint64(6) {
 		expected, actual := newFaultSimulation(t, seed, make([]int64, 5)), newFaultSimulation(t, seed, make([]int64, 5))

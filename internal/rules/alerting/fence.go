@@ -27,7 +27,7 @@ func (s *Service) runFence(ctx context.Context) {
 	s.fence.mutex.Lock()
 	s.fence.checkedAt = time.Now()
 	s.fence.mutex.Unlock()
-	for syncutil.Sleep(ctx, fenceCheckInterval) {
+	for syncutil.Sleep(ctx, getTimeToTick(fenceCheckInterval)) {
 		s.checkFence()
 	}
 }
@@ -50,4 +50,9 @@ func (s *Service) checkFence() {
 			state.isRetired.Store(true)
 		}
 	}
+}
+
+// getTimeToTick returns the time until the next multiple of interval, so that one wake-up of the process serves the loops of all tenants.
+func getTimeToTick(interval time.Duration) time.Duration {
+	return interval - time.Duration(time.Now().UnixNano())%interval
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/rules/rulestest"
 	"panedb/internal/topology"
 )
@@ -95,6 +96,7 @@ func TestRulesWaitWhileMostProducersAreBehind(t *testing.T) {
 }
 
 func TestSlowMinorityDelaysOnlyItsOwnAlerts(t *testing.T) {
+	longtest.Skip(t)
 	for seed := range uint64(5) {
 		fleet, random := newSimulatedFleet(t, hostRules, 5), rand.New(rand.NewPCG(seed, 0))
 		fleet.RunPromptly(0, 10)
@@ -185,6 +187,7 @@ func TestManySlowProducersKeepTheirAlerts(t *testing.T) {
 
 // TestBacklogAfterSilenceGivesTrueNotifications also has a takeover at the return of the producer.
 func TestBacklogAfterSilenceGivesTrueNotifications(t *testing.T) {
+	longtest.Skip(t)
 	const rules = `
   - {alert: High, expr: load > 1, for: 30s}
   - {alert: Long, expr: load > 0, for: 2m}

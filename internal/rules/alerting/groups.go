@@ -51,6 +51,8 @@ type groupRun struct {
 	start     time.Time
 	admitted  *admission
 	reads     []*ruleRead
+	// prefetched may be nil.
+	prefetched *prefetch
 }
 
 // runUnlocked lets other groups use the evaluator while run waits for queries or commits.
@@ -68,7 +70,7 @@ func (r *groupRun) evaluateGroup(ctx context.Context) {
 	r.setRunningSince(start)
 	defer r.setRunningSince(time.Time{})
 	for _, batch := range splitReads(r.reads, r.alertBudget/batchesPerBudget) {
-		r.runUnlocked(func() { r.runReads(ctx, batch) })
+		r.runUnlocked(func() { r.runReads(ctx, r.usePrefetch(ctx, batch)) })
 		states := make([]*alertRule, len(batch))
 		syncutil.RunParallel(len(batch), maxParallelRules, func(index int) {
 			r.evaluateRule(ctx, batch[index])

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/query"
 	"panedb/internal/rules/rulestest"
 	"panedb/internal/store"
@@ -164,6 +165,7 @@ func (h *randomHistory) requireFinalState(t *testing.T) {
 }
 
 func TestRandomHistoriesGiveTheAlertsOfPrometheus(t *testing.T) {
+	longtest.Skip(t)
 	for seed := range uint64(*historySeedCount) {
 		t.Run(fmt.Sprint("within the timeout, seed ", seed), func(t *testing.T) {
 			sampleSubtest(t)

@@ -1,17 +1,24 @@
 package alerting
 
 import (
+	"fmt"
+	"net/http"
 	"net/url"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
+	"panedb/internal/rules/ledger"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/rules/rulestest"
 	"panedb/internal/tenant"
 )
 
 func TestTemplateWithoutOutputIsBounded(t *testing.T) {
+	longtest.Skip(t)
 	templates := expander{ctx: t.Context(), externalURL: externalURL{parsed: &url.URL{}}, maxOutputBytes: maxTemplateBytes}
 	expand := func(text string) string {
 		return templates.expand(&ruleset.Rule{}, map[string]string{"a": text}, promql.Sample{}).Get("a")
@@ -31,11 +38,12 @@ func TestTemplateWithoutOutputIsBounded(t *testing.T) {
 }
 
 func TestTenantsShareTheAlertBudget(t *testing.T) {
-	var ledger Ledger
+	var tenants ledger.Ledger
 	newReserver := func(name string) func(count int) error {
 		state := newAlertRule(&ruleset.Rule{})
-		admitted := newAdmission(100, map[string]*alertRule{"": state})
-		admitted.joinLedger(&ledger, tenant.MustParse(name))
+		account := tenants.GetAccount(tenant.MustParse(name))
+		account.Open()
+		admitted := newAdmission(account, 100, map[string]*alertRule{"": state})
 		return func(count int) error { return admitted.reserveAlerts(state, count, 1) }
 	}
 	reserveLarge, reserveSmall := newReserver("large"), newReserver("small")
@@ -44,6 +52,44 @@ func TestTenantsShareTheAlertBudget(t *testing.T) {
 	require.ErrorIs(t, reserveSmall(51), errAlertLimit)
 	require.ErrorIs(t, reserveLarge(91), errAlertLimit)
 	require.NoError(t, reserveLarge(90))
-	ledger.removeTenant(tenant.MustParse("large"))
+	tenants.GetAccount(tenant.MustParse("large")).Close()
 	require.NoError(t, reserveSmall(100))
+}
+
+func TestTenantsShareTheLimitOfUndeliveredChanges(t *testing.T) {
+	const stepCount, nodeLimit = 10, 20
+	for _, status := range []int{http.StatusServiceUnavailable, http.StatusOK} {
+		f := rulestest.NewFixture(t, rulestest.FormatAlertRules("load > 0", "errors == 1"))
+		f.MemoryLimit = nodeLimit / 2 * memoryPerAlert
+		f.SetStatus(status)
+		node := startNode(f)
+		var others []ledger.Account
+		for index := range 3 {
+			others = append(others, node.ledger.GetAccount(tenant.MustParse(fmt.Sprint("team", index))))
+			others[index].Open()
+		}
+		require.Equal(t, nodeLimit, others[0].ReportSize(ledger.UndeliveredChanges, nodeLimit, nodeLimit))
+		node.WriteHosts("load", 4, startTime, 0)
+		for step := int64(1); step <= stepCount; step++ {
+			node.WriteHosts("load", 4, startTime+step*pane, float64(step%2))
+			node.Write("errors", "a", startTime+step*pane, float64(step))
+			node.Advance(startTime + step*pane)
+			if node.dispatchAlerts(node.GetClock()); status == http.StatusOK {
+				node.waitForEmptyQueues()
+				require.Equal(t, "ok", node.getEvaluation("R0").Health, "the backlog of another tenant must hold no rule")
+			}
+		}
+		if status != http.StatusOK {
+			require.Contains(t, node.getEvaluation("R0").LastError, "Alertmanager has not accepted 8 starts and ends")
+			require.Equal(t, nodeLimit-10, others[0].ReportSize(ledger.UndeliveredChanges, 0, nodeLimit))
+			f.SetStatus(http.StatusOK)
+		}
+		var sent []string
+		for range stepCount {
+			sent = append(sent, node.dispatchChanges()...)
+			node.Advance(startTime + stepCount*pane)
+		}
+		slices.Sort(sent)
+		require.Len(t, slices.Compact(sent), 4*stepCount+2)
+	}
 }

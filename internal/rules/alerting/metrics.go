@@ -12,6 +12,7 @@ import (
 type metrics struct {
 	evaluationDelay, heldEvaluationDelay prometheus.Observer
 	skippedSteps                         prometheus.Counter
+	usedPrefetches, discardedPrefetches  prometheus.Counter
 	incomplete                           prometheus.Gauge
 
 	alertWork work.Meter
@@ -42,7 +43,11 @@ func newMetrics(service *Service) *metrics {
 		Help:    "Time from the publication of a watermark until an alert rule has applied its step, by whether the step has waited for another rule or for a backlog.",
 		Buckets: []float64{0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, 30, 60, 120, 300, 600},
 	}, []string{"waited"})
+	prefetches := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "panedb_rule_prefetches_total", Help: "Reads of one alert rule that began before their epoch was published, by outcome: used or discarded.",
+	}, []string{"outcome"})
 	m := &metrics{
+		usedPrefetches: prefetches.WithLabelValues("used"), discardedPrefetches: prefetches.WithLabelValues("discarded"),
 		evaluationDelay: delays.WithLabelValues("false"), heldEvaluationDelay: delays.WithLabelValues("true"),
 		skippedSteps: service.NewCounter("panedb_rule_skipped_steps_total", "Steps of alert rules that were too old to catch up."),
 		incomplete: factory.NewGauge(prometheus.GaugeOpts{

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/rules/alertviews"
+	"panedb/internal/rules/ledger"
 	"panedb/internal/rules/recording"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/rulestest"
@@ -24,6 +25,7 @@ type testNode struct {
 	*ruleeval.Environment
 	*alertService
 	*recordingService
+	ledger *ledger.Ledger
 }
 
 func startNode(f *rulestest.Fixture) *testNode { return startNodeWith(f, f.T.TempDir(), f.Path) }
@@ -32,8 +34,9 @@ func startNodeWith(f *rulestest.Fixture, directory string, patterns ...string) *
 	node := f.NewNode(directory, patterns...)
 	recordings := recording.New(node.Environment)
 	recordings.Deleter = rulestest.StoreDeleter{Fixture: f}
+	tenants := &ledger.Ledger{}
 	alerts, err := New(node.Environment, Config{
-		AlertmanagerURLs: node.LoaderConfig.AlertmanagerURLs, ExternalURL: "http://panedb.test", Recordings: recordings, StateTable: f,
+		AlertmanagerURLs: node.LoaderConfig.AlertmanagerURLs, ExternalURL: "http://panedb.test", Recordings: recordings, StateTable: f, Ledger: tenants,
 		MaxStartDelay: math.MaxInt64, // The tests compare true times.
 	})
 	require.NoError(f.T, err)
@@ -41,5 +44,5 @@ func startNodeWith(f *rulestest.Fixture, directory string, patterns ...string) *
 		Catalog: recordings.GetCatalog(), Views: alertviews.Views{Views: recordings.GetViews(), Environment: node.Environment}, GetBoundary: recordings.GetBoundary,
 		EvaluateAlerts: alerts.EvaluateAndSave, RecordEpoch: recordings.RecordEpoch, CloseAlerts: alerts.Close,
 	})
-	return &testNode{node, node.Environment, alerts, recordings}
+	return &testNode{node, node.Environment, alerts, recordings, tenants}
 }

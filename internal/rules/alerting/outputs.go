@@ -14,6 +14,7 @@ import (
 	"panedb/internal/matrix"
 	"panedb/internal/rules/alertseries"
 	"panedb/internal/rules/alertstore"
+	"panedb/internal/rules/ledger"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/timeline"
@@ -51,7 +52,7 @@ func (o *ruleOutput) finish() {
 	o.state.writtenOutputSequence.Store(o.Sequence + 1)
 }
 
-// getSize returns what the output counts toward the backlog. The point of an active alert shares its labels.
+// getSize returns what the output counts toward the usage. The point of an active alert shares its labels.
 func (o *ruleOutput) getSize() int64 {
 	size := int64(len(o.Points) + 1)
 	for i := range o.Points {
@@ -128,7 +129,7 @@ func (r *alertRule) addOutput(points []alertstore.Point, markers ...ingest.Sampl
 type stateBatch []ruleOutput
 
 // outputQueue holds the outputs that wait for the writer. It drops none that a successor
-// would not write: evaluator.outputBacklog holds the rules with too many instead.
+// would not write: evaluator.outputUsage holds the rules with too many instead.
 type outputQueue struct {
 	// count includes the outputs that are being written.
 	count                atomic.Int64
@@ -199,9 +200,9 @@ func (q *outputQueue) takeOutputs() (batch stateBatch, watermark int64) {
 	return batch, q.watermark
 }
 
-// measureOutputBacklog allows a few panes of a node that is at its alert budget.
-func (s *Service) measureOutputBacklog() notifier.Backlog {
-	return notifier.MeasureBacklog(4*s.alertBudget, *s.alertRules.Load(), func(state *alertRule) int64 { return state.queuedPoints.Load() })
+// measureOutputUsage allows a few panes of a node that is at its alert budget.
+func (s *Service) measureOutputUsage() ledger.Usage {
+	return ledger.MeasureUsage(s.account, ledger.UnwrittenPoints, 4*s.alertBudget, *s.alertRules.Load(), func(state *alertRule) int64 { return state.queuedPoints.Load() })
 }
 
 // flushOutputs waits for the queued outputs to be written, at most maxFlushWait.

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
+	"panedb/internal/longtest"
 	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
@@ -213,6 +214,7 @@ func (r *prometheusRuler) evaluate(ctx context.Context, after, through int64) {
 // Through skipped publications and failovers, and on both sides of the boundary of
 // the stored points, rules give the series and the notifications that Prometheus gives.
 func TestRulesMeanTheSameAsInPrometheus(t *testing.T) {
+	longtest.Skip(t)
 	for name, file := range comparedRuleFiles {
 		for _, isDisturbed := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " disturbed ", isDisturbed), func(t *testing.T) {

@@ -18,7 +18,9 @@ type ruleRead struct {
 	state *alertRule
 	// newSteps holds the steps that the rule evaluates for the first time.
 	newSteps matrix.Steps
-	segments []segmentRead
+	// hasNoAlerts is that of condition.InputRequest.
+	hasNoAlerts bool
+	segments    []segmentRead
 }
 
 // segmentRead brings a segment to the epoch of the batch.
@@ -32,7 +34,7 @@ type segmentRead struct {
 // planRead asks for newSteps of the segment due, which may be nil, and for the changes of all steps that were read before.
 // Of the steps of a previous evaluator it reads up to replayLimit per segment.
 func (r *alertRule) planRead(due *segment, newSteps matrix.Steps, replayLimit int, admitted *admission) *ruleRead {
-	planned := &ruleRead{state: r, newSteps: newSteps}
+	planned := &ruleRead{state: r, newSteps: newSteps, hasNoAlerts: r.sizes.alertCount == 0}
 	for _, next := range r.segments {
 		through := r.evaluatedAt
 		if next == due && newSteps.Count > 0 {
@@ -86,16 +88,18 @@ func splitReads(reads []*ruleRead, maxRows int) (batches [][]*ruleRead) {
 	return batches
 }
 
-// runReads sets the results of each segmentRead.
+// runReads sets the results of each segmentRead. It reads neither their segments nor their rules, so it needs no mutex.
 func (r *groupRun) runReads(ctx context.Context, reads []*ruleRead) {
+	if len(reads) == 0 {
+		return
+	}
 	var targets []*segmentRead
 	var requests []condition.Request
 	var inputRequests []condition.InputRequest
 	for _, read := range reads {
-		hasNoAlerts := read.state.getSizes().alertCount == 0
 		for i, next := range read.segments {
 			targets, requests = append(targets, &read.segments[i]), append(requests, next.request)
-			inputRequests = append(inputRequests, condition.InputRequest{Rule: next.definition, HasNoAlerts: hasNoAlerts})
+			inputRequests = append(inputRequests, condition.InputRequest{Rule: next.request.Rule, HasNoAlerts: read.hasNoAlerts})
 		}
 	}
 	var inputs sync.WaitGroup
@@ -110,7 +114,7 @@ func (r *groupRun) runReads(ctx context.Context, reads []*ruleRead) {
 		hasRows := slices.ContainsFunc(read.segments, func(next segmentRead) bool { return next.rows.HasRows() })
 		for i, next := range read.segments {
 			if hasRows && next.overdue.OmitsLookups {
-				targets, inputRequests = append(targets, &read.segments[i]), append(inputRequests, condition.InputRequest{Rule: next.definition})
+				targets, inputRequests = append(targets, &read.segments[i]), append(inputRequests, condition.InputRequest{Rule: next.request.Rule})
 			}
 		}
 	}

@@ -184,7 +184,7 @@ func (r *alertRule) start(firstWatermark int64, previous *ruleeval.SavedState) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	firstStepTime := firstWatermark - r.rule.QueryOffset.Milliseconds()
-	after := max(cmp.Or(r.rule.Since, firstStepTime-1), firstStepTime-ruleset.MaxBacklog)
+	after := max(cmp.Or(r.rule.Since, firstStepTime-1), firstStepTime-ruleset.MaxCatchUpAge)
 	if previous != nil {
 		after = max(r.rule.Since, previous.EvaluatedAt)
 	}

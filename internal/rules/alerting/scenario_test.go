@@ -2,18 +2,21 @@ package alerting
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
+	"panedb/internal/longtest"
 	"panedb/internal/query"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/rulestest"
@@ -40,6 +43,7 @@ type scenario struct {
 }
 
 func TestScenarios(t *testing.T) {
+	longtest.Skip(t)
 	paths, err := filepath.Glob("testdata/*.txt")
 	require.NoError(t, err)
 	for _, path := range paths {
@@ -95,14 +99,19 @@ func (s *scenario) runCommand(command, argument, location string) {
 		s.Fault.AddOutage(topology.Outage{Start: s.Fault.Watermark, End: s.Fault.End})
 		s.restartNode()
 		s.runStep(s.parseNumber(first))
-	case "unreachable":
-		s.Cluster.Map.Nodes[2] = topology.Node{ID: 2}
+	case "unreachable", "killed":
+		next := *s.Cluster.Map
+		next.Nodes = maps.Clone(next.Nodes)
+		next.Nodes[2] = topology.Node{ID: 2, Alive: command == "killed"}
+		s.Cluster.Map = &next
 	case "delete":
 		matcherSets, err := compiler.Parser().ParseMetricSelectors([]string{rest})
 		require.NoError(s.T, err)
 		if err = s.node.DeleteSeries(s.T.Context(), matcherSets, 0, startTime+s.parseNumber(first)*pane, false); err != nil {
 			require.ErrorContains(s.T, err, "the deletion is committed;", location)
 		}
+	case "stall":
+		s.AdvanceClock(time.Duration(s.parseNumber(first)*pane) * time.Millisecond)
 	case "restart":
 		s.restartNode()
 	case "restoring":

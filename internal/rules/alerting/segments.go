@@ -117,7 +117,7 @@ func (r *alertRule) findDueSteps(watermark int64) (*segment, matrix.Steps) {
 	for _, next := range r.segments {
 		definition := next.definition
 		through := min(watermark-definition.QueryOffset.Milliseconds(), next.Through)
-		after := max(r.evaluatedAt, through-max(ruleset.MaxBacklog, definition.StepInterval), 0)
+		after := max(r.evaluatedAt, through-max(ruleset.MaxCatchUpAge, definition.StepInterval), 0)
 		if len(definition.Prerequisites) == 0 { // Rules that wait for each other must agree on their steps.
 			historyRange := maxHistorySteps * definition.StepInterval
 			if r.isHistorySlow {

@@ -1,7 +1,6 @@
 package alerting
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -16,6 +15,7 @@ import (
 	"panedb/internal/rpc"
 	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/condition"
+	"panedb/internal/rules/ledger"
 	"panedb/internal/rules/notifier"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
@@ -35,7 +35,7 @@ type Config struct {
 	// GetTenantAlertmanagers is that of notifier.Config.
 	GetTenantAlertmanagers func() []string
 	// Ledger is shared by the Services of a node. It may be nil if there is only one.
-	Ledger *Ledger
+	Ledger *ledger.Ledger
 	// ExternalURL is the base of the links in alerts.
 	ExternalURL string
 	// MaxStartDelay is that of notifier.Config.
@@ -62,7 +62,7 @@ type Service struct {
 	externalURL     externalURL
 	hadRulesAtStart bool
 	alertBudget     int // the active alerts that fit Config.MemoryLimit
-	ledger          *Ledger
+	account         ledger.Account
 	httpClient      *http.Client
 	notifier        *notifier.Notifier
 	metrics         *metrics
@@ -77,6 +77,9 @@ type Service struct {
 	dispatchRequests chan struct{}
 	outputQueue      outputQueue
 	outputWriter     sync.Once
+	// announcedEpochs has the first epoch of each watermark that AnnounceEpoch has got.
+	announcedEpochs    chan topology.Epoch
+	announcedWatermark atomic.Int64
 
 	annotationCache          *budget.Cache[annotationKey, cachedAnnotation]
 	alertMemory, tableMemory *budget.Account
@@ -98,9 +101,9 @@ func New(env *ruleeval.Environment, config Config) (*Service, error) {
 		Environment: env, recordings: config.Recordings, stateTable: config.StateTable, hadRulesAtStart: config.HadRulesAtStart,
 		externalURL: externalURL{config.ExternalURL, parsedURL}, conditions: condition.NewReader(env, config.Recordings), isRestoring: config.IsRestoring, transport: config.Transport,
 		alertBudget: int(env.Config.MemoryLimit / memoryPerAlert),
-		ledger:      cmp.Or(config.Ledger, &Ledger{}),
+		account:     config.Ledger.GetAccount(env.Config.Tenant),
 		httpClient:  notifier.NewHTTPClient(),
-		incomplete:  newAlertRule(IncompleteRule), dispatchRequests: make(chan struct{}, 1),
+		incomplete:  newAlertRule(IncompleteRule), dispatchRequests: make(chan struct{}, 1), announcedEpochs: make(chan topology.Epoch, 1),
 		outputQueue:     outputQueue{isFilled: make(chan struct{}, 1), hasWritten: make(chan struct{}, 1)},
 		annotationCache: budget.NewCache[annotationKey, cachedAnnotation](memory, "alert-annotations", env.Config.MemoryLimit/256),
 		alertMemory:     memory.NewAccount("alerts", budget.ClassWrite),
@@ -125,7 +128,7 @@ func New(env *ruleeval.Environment, config Config) (*Service, error) {
 
 // Start begins to evaluate the alert rules of this node.
 func (s *Service) Start() {
-	s.StartLoops(s.runAlertEvaluator, s.runPublicationLog, s.runOutputWriter, s.runDispatcher, s.runFence, s.runSplitter)
+	s.StartLoops(s.runAlertEvaluator, s.runPrefetcher, s.runPublicationLog, s.runOutputWriter, s.runDispatcher, s.runFence, s.runSplitter)
 }
 
 // Close follows the end of the loops. It resolves no alert: another node takes the rules over.
@@ -145,6 +148,7 @@ func (s *Service) EvaluateAndSave(ctx context.Context, published topology.Publis
 	}
 	s.outputWriter.Do(func() { s.StartLoops(s.runOutputWriter) })
 	previous := sumEvaluationTimes()
+	s.evaluator.prefetchReads(ctx, published.Epoch)
 	s.evaluator.evaluateEpoch(ctx, published)
 	s.evaluator.backgroundRuns.Wait()
 	for s.outputQueue.count.Load() > 0 && ctx.Err() == nil {

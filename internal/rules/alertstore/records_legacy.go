@@ -8,7 +8,7 @@ import (
 	"panedb/internal/wire"
 )
 
-// Nodes of release 7a90b46 read and write version 1 of the records, so all nodes do before topology.ClusterVersion3.
+// Nodes of release 0.4.0 read and write version 1 of the records, so all nodes do before topology.ClusterVersion3.
 // It has no rows, so the next evaluator reads them all, and recomputes no alert before its last confirmed step.
 //
 //	header   = version:byte evaluatedAt appliedAt startedAt external:labels isHistorySlow health firstSequence cursors

@@ -69,7 +69,7 @@ func TestStateSurvivesEncoding(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, state, decoded, "seed %d", seed)
 		state.Alerts[0].Notified = &timeline.Notified{Firings: []timeline.FiringTimes{{ActiveAt: 1, Start: 2, End: timeline.NotEnded}}, DeferredFrom: 800, DeferredAt: 900}
-		require.Equal(t, encodeState(&Diff{}, decoded, topology.ClusterVersion4), encodeState(&Diff{}, state, topology.ClusterVersion4), "the records of release 3be9870")
+		require.Equal(t, encodeState(&Diff{}, decoded, topology.ClusterVersion4), encodeState(&Diff{}, state, topology.ClusterVersion4), "the records of release 0.6.0")
 		decoded, _, err = DecodeState(encodeState(&Diff{}, state, topology.ClusterVersion5))
 		require.NoError(t, err)
 		require.Equal(t, state, decoded, "seed %d", seed)
@@ -93,7 +93,7 @@ func TestLegacyStateRepeatsTheStepsThatMayBeIncomplete(t *testing.T) {
 	for hasProducerLabels, expected := range map[bool][]int64{true: {state.EvaluatedAt, 100}, false: {950, 950}} {
 		state.HasProducerLabels = hasProducerLabels
 		records := encodeState(&Diff{}, state, topology.ClusterVersion2)
-		require.LessOrEqual(t, records[len(records)-1].Key[0], byte(recordOutput), "the last kind of release 7a90b46")
+		require.LessOrEqual(t, records[len(records)-1].Key[0], byte(recordOutput), "the last kind of release 0.4.0")
 		earlierEnd := partition.AlertRecord{Key: recordKey{recordLegacyLastStep, state.Alerts[0].Key}.encode(), Value: []byte{2}}
 		decoded, _, err := DecodeState(append(records, earlierEnd))
 		require.NoError(t, err)

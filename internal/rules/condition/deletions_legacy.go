@@ -14,7 +14,7 @@ func (r *Reader) followsLegacyState(request *Request) bool {
 	return request.HeldEpoch.Number == 0 && request.HeldCount == 0 && r.environment.Config.Cluster.Map().ClusterVersion < topology.ClusterVersion3
 }
 
-// mayFollowDeletion is Update.MayFollowDeletion. A node of release 7a90b46 reports the unsettled times as changed at every epoch.
+// mayFollowDeletion is Update.MayFollowDeletion. A node of release 0.4.0 reports the unsettled times as changed at every epoch.
 func (c *preparedCondition) mayFollowDeletion(since topology.Epoch, changes map[changeKey]metricChanges) bool {
 	return slices.ContainsFunc(c.selectors, func(member selector) bool {
 		all := changes[changeKey{since, member.metricName}].all

@@ -24,13 +24,17 @@ type testNode struct {
 
 // startNode loads an alert rule for each of expressions, after recordings, which is a list of rules in YAML.
 func startNode(t testing.TB, recordings string, expressions ...string) *testNode {
+	return startNodeWith(t, querytest.Options{}, recordings, expressions...)
+}
+
+func startNodeWith(t testing.TB, options querytest.Options, recordings string, expressions ...string) *testNode {
 	var file strings.Builder
 	file.WriteString("groups:\n- name: group\n  rules:\n" + recordings + "\n")
 	for i, expression := range expressions {
 		fmt.Fprintf(&file, "  - {alert: Alert%d, expr: %q}\n", i, expression)
 	}
 	f := rulestest.NewFixture(t, file.String())
-	f.Cluster = querytest.NewCluster(t, querytest.Options{})
+	f.Cluster = querytest.NewCluster(t, options)
 	node := f.NewNode(t.TempDir(), f.Path)
 	service := recording.New(node.Environment)
 	node.StartServices(rulestest.Services{

@@ -28,6 +28,12 @@ type Request struct {
 	MayBeLarge bool
 }
 
+// Equal reports whether r and other have the same Update at any epoch.
+func (r Request) Equal(other Request) bool {
+	return r.Rule == other.Rule && r.Steps == other.Steps && r.HeldCount == other.HeldCount && r.HeldEpoch == other.HeldEpoch &&
+		slices.Equal(r.FailedTimes, other.FailedTimes) && r.MaxRows == other.MaxRows && r.MayBeLarge == other.MayBeLarge
+}
+
 // Update brings the rows of a Request to a later epoch.
 type Update struct {
 	// Patches has those of held steps first, and then one without a Scope for each run of new steps, in order.

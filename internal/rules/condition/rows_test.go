@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
+	"panedb/internal/longtest"
 	"panedb/internal/matrix"
 	"panedb/internal/query/querytest"
 	"panedb/internal/rules/ruleeval"
@@ -102,13 +103,18 @@ var historyExpressions = []string{
 	`high:load`, `total:load > 10`,
 }
 
+// manyPartitions makes the searches of the index most of the cost of a small revision.
+var manyPartitions = querytest.Options{PartitionCount: 64}
+
 func TestUpdatesGiveTheRowsOfEachEpoch(t *testing.T) {
+	longtest.Skip(t)
 	for seed, version := range []topology.ClusterVersion{topology.ClusterVersion3, topology.ClusterVersion2} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { checkHistory(t, uint64(seed), version) })
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { checkHistory(t, uint64(seed), version, querytest.Options{}) })
 	}
+	t.Run("kept cells", func(t *testing.T) { checkHistory(t, 2, topology.ClusterVersion3, manyPartitions) })
 }
 
-func checkHistory(t *testing.T, seed uint64, version topology.ClusterVersion) {
+func checkHistory(t *testing.T, seed uint64, version topology.ClusterVersion, options querytest.Options) {
 	const duration, generatedCount, maxStepCount = 8 * 60_000, 30, 20
 	random, expressions := rand.New(rand.NewPCG(seed, 1)), slices.Clone(historyExpressions)
 	for len(expressions) < len(historyExpressions)+generatedCount {
@@ -117,7 +123,7 @@ func checkHistory(t *testing.T, seed uint64, version topology.ClusterVersion) {
 			expressions = append(expressions, text)
 		}
 	}
-	n := startNode(t, historyRecordings, expressions...)
+	n := startNodeWith(t, options, historyRecordings, expressions...)
 	n.Cluster.Map.ClusterVersion = version
 	var followers []*follower
 	for _, rule := range n.alerts {
@@ -251,6 +257,31 @@ func TestLargeGroupsAreCorrectedWithoutAScanOfTheirSeries(t *testing.T) {
 				require.Less(t, meter.GetCounts()[work.SeriesBound], int64(hostCount/8), "step %d", step)
 			}
 		}
+	}
+}
+
+func TestRulesOfFewSeriesAreCorrectedWithoutASearchOfEachPartition(t *testing.T) {
+	for _, expression := range []string{`avg by (zone) (avg_over_time(load{zone="0"}[1m])) > 1`, `max by (zone) (load{zone="0"}) > 1`, `load{zone="0"} > 1`} {
+		n := startNodeWith(t, manyPartitions, "", expression)
+		rule := n.alerts[0]
+		current, searchCounts := newFollower(rule), []int64(nil)
+		for step := range int64(8) {
+			for host := range 8 {
+				n.Cluster.Append(labels.FromStrings("__name__", "load", "instance", fmt.Sprint(host), "zone", "0"), startTime+step*pane-5000, 1)
+			}
+			n.Cluster.Append(labels.FromStrings("__name__", "load", "instance", "0", "zone", "0"), startTime+(step-1)*pane-1, float64(step))
+			n.Publish(startTime + step*pane)
+			var meter work.Meter
+			steps := matrix.Steps{Start: startTime, Interval: pane, Count: int(step + 1)}
+			update := n.reader.ReadRows(work.WithMeter(t.Context(), &meter), n.GetPublished(), []Request{current.newRequest(steps)})[0]
+			require.NoError(t, update.Err)
+			for _, patch := range update.Patches {
+				current.applyPatch(patch)
+			}
+			current.epoch, searchCounts = n.Epoch(), append(searchCounts, meter.GetCounts()[work.IndexSearches])
+			require.Equal(t, n.evaluateAlone(rule, steps).steps, current.steps, "%s at step %d", rule.Text, step)
+		}
+		require.Equal(t, slices.Repeat(searchCounts[:1], 4), searchCounts[4:], "%s: a correction must add no search to those of a step", expression)
 	}
 }
 

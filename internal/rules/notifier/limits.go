@@ -6,34 +6,20 @@ import (
 	"slices"
 	"time"
 
+	"panedb/internal/rules/ledger"
 	"panedb/internal/rules/ruleset"
 )
 
 const (
 	// maxDeliveryTime is how long a change is retried.
-	maxDeliveryTime = ruleset.MaxBacklog * time.Millisecond
-	// LabelBytesPerEnd is the size of labels for which an end counts toward a backlog once more.
+	maxDeliveryTime = ruleset.MaxCatchUpAge * time.Millisecond
+	// LabelBytesPerEnd is the size of labels for which an end counts toward the usage once more.
 	LabelBytesPerEnd = 512
 )
 
-// Backlog is the size of one kind of output of a node's rules that waits to be delivered or written.
-type Backlog struct{ total, limit, share int64 }
-
-// MeasureBacklog gives each of rules an even share of limit.
-func MeasureBacklog[R any](limit int, rules map[string]R, getSize func(R) int64) Backlog {
-	measured := Backlog{limit: int64(limit), share: int64(limit / max(1, len(rules)))}
-	for _, member := range rules {
-		measured.total += getSize(member)
-	}
-	return measured
-}
-
-// IsExceededBy reports whether the backlog is over its limit, and a rule with size over its even share.
-func (b Backlog) IsExceededBy(size int64) bool { return b.total > b.limit && size > b.share }
-
-// MeasureChanges returns the backlog of GetChangeWeight. It allows a start and an end of every alert of Config.AlertBudget.
-func (n *Notifier) MeasureChanges() Backlog {
-	return MeasureBacklog(2*n.config.AlertBudget, n.listOutboxes(), (*Outbox).GetChangeWeight)
+// MeasureChanges returns the usage of GetChangeWeight. It allows a start and an end of every alert of Config.AlertBudget.
+func (n *Notifier) MeasureChanges() ledger.Usage {
+	return ledger.MeasureUsage(n.config.Account, ledger.UndeliveredChanges, 2*n.config.AlertBudget, n.listOutboxes(), (*Outbox).GetChangeWeight)
 }
 
 // getWeight is 1 for a start, which shares the labels of its alert.
@@ -61,16 +47,16 @@ func (o *Outbox) GetChangeWeight() int64 {
 	return o.changeWeight
 }
 
-// trimChanges removes the acknowledged and the expired changes. If the outbox exceeds backlog, a failing
+// trimChanges removes the acknowledged and the expired changes. If the outbox exceeds usage, a failing
 // Alertmanager skips those that the working ones have, so that it does not hold the rule. It requires the mutex.
-func (o *Outbox) trimChanges(backlog Backlog, now time.Time) {
+func (o *Outbox) trimChanges(usage ledger.Usage, now time.Time) {
 	acknowledged, hasWorkingSender := o.releasedSequence, false
 	for target := range o.deliveries {
 		if !target.isFailing.Load() {
 			acknowledged, hasWorkingSender = min(acknowledged, o.getCursor(target)), true
 		}
 	}
-	if hasWorkingSender && backlog.IsExceededBy(o.changeWeight) {
+	if hasWorkingSender && usage.IsExceededBy(o.changeWeight) {
 		o.skipChanges(acknowledged, "dropped")
 	}
 	for i := len(o.log.Changes) - 1; i >= 0 && o.log.Changes[i].expiresAt.IsZero(); i-- {
@@ -99,14 +85,14 @@ func (o *Outbox) getEndBytes() int64 {
 // TrimEnds stops the resends of the oldest ends of the rules that exceed their share of memory. It should precede Outbox.Save.
 func (n *Notifier) TrimEnds() {
 	outboxes := n.listOutboxes()
-	sizes := MeasureBacklog(n.config.AlertBudget*LabelBytesPerEnd, outboxes, (*Outbox).getEndBytes)
-	if sizes.total <= sizes.limit {
+	sizes := ledger.MeasureUsage(n.config.Account, ledger.ResentEndBytes, n.config.AlertBudget*LabelBytesPerEnd, outboxes, (*Outbox).getEndBytes)
+	if sizes.Total <= sizes.Limit {
 		return
 	}
 	for _, outbox := range outboxes {
 		if size := outbox.getEndBytes(); sizes.IsExceededBy(size) {
-			outbox.removeOldestEnds(max(size-(sizes.total-sizes.limit), sizes.share))
-			sizes.total -= size - outbox.getEndBytes()
+			outbox.removeOldestEnds(max(size-(sizes.Total-sizes.Limit), sizes.Share))
+			sizes.Total -= size - outbox.getEndBytes()
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/rules/ledger"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/serieskey"
 )
@@ -35,8 +36,9 @@ type Config struct {
 	Tenant string
 	// ExternalURL is the base of the links in alerts.
 	ExternalURL string
-	// AlertBudget is the number of active alerts that the node has memory for.
+	// AlertBudget is the number of active alerts that the node has memory for. Account has the tenant's part of it.
 	AlertBudget int
+	Account     ledger.Account
 	// MaxStartDelay is the age up to which a start is sent with its true time. It defaults to 25 s.
 	MaxStartDelay time.Duration
 
@@ -170,10 +172,10 @@ func (n *Notifier) updateSenders() map[string]*sender {
 
 // Dispatch starts to send the released changes and the resends that are due. It does not wait for requests. Calls must not overlap.
 func (n *Notifier) Dispatch() {
-	senders, backlog, now := n.updateSenders(), n.MeasureChanges(), n.config.GetClock()
+	senders, usage, now := n.updateSenders(), n.MeasureChanges(), n.config.GetClock()
 	for ruleID, outbox := range n.listOutboxes() {
 		if progress := outbox.config.Source.GetProgress(); progress.canSend() {
-			for _, pending := range outbox.prepareDeliveries(senders, backlog, n.getEventTime(progress), now) {
+			for _, pending := range outbox.prepareDeliveries(senders, usage, n.getEventTime(progress), now) {
 				pending.sender.enqueue(pending)
 			}
 		} else if progress.IsRetired {
@@ -194,7 +196,7 @@ func (n *Notifier) getEventTime(progress Progress) int64 {
 	return progress.EvaluatedAt
 }
 
-func (o *Outbox) prepareDeliveries(senders map[string]*sender, backlog Backlog, eventTime int64, now time.Time) []*delivery {
+func (o *Outbox) prepareDeliveries(senders map[string]*sender, usage ledger.Usage, eventTime int64, now time.Time) []*delivery {
 	var firingKeys []serieskey.Hash
 	isResendDue := o.isResendDue(now)
 	if isResendDue && len(senders) > 0 {
@@ -203,7 +205,7 @@ func (o *Outbox) prepareDeliveries(senders map[string]*sender, backlog Backlog, 
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.setSenders(senders)
-	o.trimChanges(backlog, now)
+	o.trimChanges(usage, now)
 	if isResendDue {
 		o.startResend(firingKeys, eventTime, now)
 	}

@@ -25,7 +25,7 @@ const (
 	// It exceeds the validity of the alerts of a Prometheus with the same rules.
 	minRenewalAge = 20 * time.Minute
 	// maxRenewalAge ends the renewals of a node that has been left running outside its cluster.
-	maxRenewalAge = ruleset.MaxBacklog * time.Millisecond
+	maxRenewalAge = ruleset.MaxCatchUpAge * time.Millisecond
 	// renewalBatchSize keeps a request within the body limit of a proxy.
 	renewalBatchSize = 64
 )

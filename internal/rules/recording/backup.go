@@ -54,9 +54,13 @@ func (s *Service) OpenTenantBackups(ctx context.Context, listServices func() []*
 	for {
 		sets := getSets()
 		deletions, published, err := s.deletions.syncValue(ctx)
-		if err == nil && (s.needsRepair(deletions) || slices.ContainsFunc(deletions.Pending, Deletion.isInTransit)) {
+		if err != nil {
+			return published, nil, err
+		} else if s.needsRepair(deletions) {
 			_, err = s.advanceDeletions(ctx)
-		} else if err == nil && maps.Equal(getSets(), sets) {
+		} else if index := slices.IndexFunc(deletions.Pending, Deletion.isInTransit); index >= 0 {
+			_, err = s.findOwner(deletions.Pending[index]).advanceDeletions(ctx)
+		} else if maps.Equal(getSets(), sets) {
 			for service, set := range sets {
 				if id := service.Config.Tenant; err == nil {
 					states[id], err = service.describeEpoch(ctx, published, set, deletions.listPending(id))

@@ -67,10 +67,10 @@ func (m *recordingMarkers) getStoredTime(name string, epochNumber uint64) int64 
 	return 0
 }
 
-// getBacklogStart returns the time through which the unstored steps of a name are skipped. Only a history
+// getCatchUpStart returns the time through which the unstored steps of a name are skipped. Only a history
 // load skips any: queries have returned the other points, however long ago.
-func (m *recordingMarkers) getBacklogStart(name string, published topology.Published) int64 {
-	start := published.GetSettledTime() - ruleset.MaxBacklog
+func (m *recordingMarkers) getCatchUpStart(name string, published topology.Published) int64 {
+	start := published.GetSettledTime() - ruleset.MaxCatchUpAge
 	if storedAt := m.getStoredTime(name, published.Number); storedAt != 0 && !isHistory(m.start, m.liveTimes[name], storedAt) {
 		return min(start, storedAt)
 	}
@@ -94,7 +94,7 @@ func isHistory(start ruleset.StartDocument, liveTime, boundary int64) bool {
 
 // getCheckedTime returns the time after which every stored sample of a name is a client's, and has no marker.
 func (m *recordingMarkers) getCheckedTime(recorded *ruleset.Recording, published topology.Published) int64 {
-	checkedAt := max(m.checkedTimes[recorded.Name], recorded.Since-topology.LookbackDelta, m.getBacklogStart(recorded.Name, published))
+	checkedAt := max(m.checkedTimes[recorded.Name], recorded.Since-topology.LookbackDelta, m.getCatchUpStart(recorded.Name, published))
 	// The first boundary, at since, has no points. Rule sets of version 1 were stored without checkedMetric.
 	if storedAt := m.getStoredTime(recorded.Name, math.MaxUint64); storedAt > recorded.Since {
 		return max(checkedAt, storedAt)
@@ -138,7 +138,7 @@ func (s *Service) getMarkers(ctx context.Context, published topology.Published) 
 
 func (s *Service) readMarkers(ctx context.Context, published topology.Published) (*recordingMarkers, error) {
 	names := rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, markerMetrics)
-	set, selection := s.GetRuleSet(), s.NewSelection(published, published.GetSettledTime()-ruleset.MaxBacklog, names)
+	set, selection := s.GetRuleSet(), s.NewSelection(published, published.GetSettledTime()-ruleset.MaxCatchUpAge, names)
 	var stored []summary.Series
 	for {
 		older, err := s.Config.Summaries.ReadSamples(ruleeval.WithReservedCapacity(ctx), published.Epoch, selection)
@@ -207,7 +207,7 @@ func (s *Service) GetBoundary(ctx context.Context, published topology.Published,
 	if boundary == 0 {
 		return s.findStartTime(ctx, published, definition)
 	}
-	return max(boundary, markers.getBacklogStart(definition.Name, published)), nil
+	return max(boundary, markers.getCatchUpStart(definition.Name, published)), nil
 }
 
 type startKey struct {
@@ -218,7 +218,7 @@ type startKey struct {
 // findStartTime returns the Since of a rule that was loaded before the first watermark:
 // InitialHistory before the first sample that it reads, or before the watermark.
 func (s *Service) findStartTime(ctx context.Context, published topology.Published, definition *ruleset.Rule) (int64, error) {
-	steps := ruleeval.ListLookbackSteps(published.GetSettledTime()-ruleset.MaxBacklog, published.Watermark)
+	steps := ruleeval.ListLookbackSteps(published.GetSettledTime()-ruleset.MaxCatchUpAge, published.Watermark)
 	start := published.Watermark
 	var tasks []*ruleeval.Task
 	for _, source := range slices.Sorted(maps.Keys(definition.Sources)) {

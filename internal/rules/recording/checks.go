@@ -39,7 +39,7 @@ func getCheckedRange(s ruleeval.Scope, read ruleset.TimeRange) ruleset.TimeRange
 func newFailureCheck(member *ruleset.Rule, markers *recordingMarkers, published topology.Published, read ruleset.TimeRange) check {
 	created := check{rule: member, epochNumber: published.Number}
 	if len(member.GetRisks()) > 0 {
-		after := max(read.After, markers.getStoredTime(member.Name, published.Number), markers.getBacklogStart(member.Name, published))
+		after := max(read.After, markers.getStoredTime(member.Name, published.Number), markers.getCatchUpStart(member.Name, published))
 		created.steps = member.ListEvaluatedSteps(after, min(read.Through, published.Watermark))
 	}
 	return created

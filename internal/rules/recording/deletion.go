@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -100,40 +101,47 @@ func (s *Service) reportDeletion(ctx context.Context, key string) error {
 	if pending.UnconfirmedBy != 0 {
 		remedy = "; it also waits for the restore of its backup, so run that again if it was interrupted"
 	} else if published.Watermark < minWatermark && minWatermark <= s.getNow() {
-		remedy = "; the watermark is behind the clock, so if no sender will continue, POST /api/v1/admin/watermark?time=" + formatTime(minWatermark)
+		remedy = "; the watermark is behind the clock, so if no sender will continue, POST /api/v1/admin/watermark?time=" + topology.FormatTime(minWatermark)
 	}
 	return ErrDeletionPending.Errorf("the deletion is committed; the cluster finishes it by itself, but the samples that rules can read, from %s on, stay "+
 		"until the points of %.500s through %s are stored, for which the watermark must advance by up to %s%s; "+
 		"repeat the call until it gets 204, or pass immediate=true to recompute those points without the samples",
-		formatTime(max(pending.PendingFrom, pending.MinTime, 0)), strings.Join(reach.listAwaitedNames(), ", "), formatTime(pending.Watermark),
+		topology.FormatTime(max(pending.PendingFrom, pending.MinTime, 0)), strings.Join(reach.listAwaitedNames(), ", "), topology.FormatTime(pending.Watermark),
 		time.Duration(max(minWatermark-published.Watermark, 0))*time.Millisecond, remedy)
-}
-
-func formatTime(milliseconds int64) string {
-	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339)
 }
 
 func (s *Service) runDeletions(ctx context.Context) {
 	s.VisitQuietEpochs(ctx, func(published topology.Published) { s.continueDeletions(ctx, published) })
 }
 
-// continueDeletions advances the pending deletions on one node. The next epoch repeats it after an error.
+// continueDeletions advances the pending deletions of all tenants on one node. The next epoch repeats it after an error.
 func (s *Service) continueDeletions(ctx context.Context, published topology.Published) {
-	needsRepair := s.needsRepair(s.deletions.getValue())
-	if len(s.deletions.getValue().Pending) == 0 && !needsRepair || s.CountPrecedingNodes() > 0 {
+	state := s.deletions.getValue()
+	if len(state.Pending) == 0 && !s.needsRepair(state) || s.CountPrecedingNodes() > 0 {
 		return
 	}
+	owners := map[*Service]bool{s: true}
+	for _, pending := range state.Pending {
+		owners[s.findOwner(pending)] = true
+	}
+	var group sync.WaitGroup
+	for owner := range owners {
+		group.Go(func() { owner.continueOwnDeletions(ctx, published, owner == s && s.needsRepair(state)) })
+	}
+	group.Wait()
+}
+
+func (s *Service) continueOwnDeletions(ctx context.Context, published topology.Published, needsRepair bool) {
 	ctx, cancel := context.WithTimeout(ctx, ruleeval.EvaluationTimeout)
 	defer cancel()
 	canAdvance := func(pending Deletion) bool {
 		if pending.isInTransit() || published.GetSettledTime() < min(pending.Watermark, pending.MaxTime) {
 			return pending.isInTransit()
 		}
-		owner := s.findOwner(pending)
-		reach, err := owner.findReach(ctx, published, pending)
-		return owner.becomesStorable(published, pending) || err == nil && pending.UnconfirmedBy == 0 && !reach.hasAwaitedRules()
+		reach, err := s.findReach(ctx, published, pending)
+		return s.becomesStorable(published, pending) || err == nil && pending.UnconfirmedBy == 0 && !reach.hasAwaitedRules()
 	}
-	for hasAdvanced := needsRepair || slices.ContainsFunc(s.deletions.getValue().Pending, canAdvance); hasAdvanced; {
+	for hasAdvanced := needsRepair || slices.ContainsFunc(s.deletions.getValue().listPending(s.Config.Tenant), canAdvance); hasAdvanced; {
 		var err error
 		if hasAdvanced, err = s.advanceDeletions(ctx); err != nil && s.Context.Err() == nil {
 			s.Config.Logger.Warn("A pending deletion did not advance, and is retried", "err", err)
@@ -153,7 +161,7 @@ func (s *Service) findOwner(pending Deletion) *Service {
 	return s.GetTenantService(tenant.FromLabelValue(pending.Tenant))
 }
 
-// advanceDeletions takes each pending deletion, of any tenant, one state further, if it can.
+// advanceDeletions takes each pending deletion of the tenant one state further, if it can.
 func (s *Service) advanceDeletions(ctx context.Context) (hasAdvanced bool, err error) {
 	// No query of an epoch that shows the following commands lacks this state.
 	state, published, err := s.deletions.syncValue(ctx)
@@ -163,25 +171,29 @@ func (s *Service) advanceDeletions(ctx context.Context) (hasAdvanced bool, err e
 		err = s.repairDeletions(ctx, published)
 		return err == nil, err
 	}
-	progress, sendErr := s.sendDeletionCommands(ctx, published, state.Pending)
+	var progress deletionProgress
+	var beginErr, finishErr error
+	ownDeletions := state.listPending(s.Config.Tenant)
+	progress.begun, beginErr = s.beginDeletions(ctx, state.listUnbegun(s.Config.Tenant))
+	progress.applied, finishErr = s.finishDeletions(ctx, published, ownDeletions)
+	sendErr := cmp.Or(beginErr, finishErr)
 	if len(progress.begun)+len(progress.applied) > 0 {
 		if published, err = s.Config.Cluster.WaitEpoch(ctx, 0); err != nil {
 			return false, err
 		}
 	}
-	for _, pending := range state.Pending {
+	for _, pending := range ownDeletions {
 		isNew := slices.Contains(progress.begun, pending.ID)
 		if isNew && !pending.IsRestored {
 			pending.Watermark = published.Watermark
 		}
-		owner := s.findOwner(pending)
 		if pending.IsDue || !pending.HasBegun && !isNew {
 			continue
-		} else if owner.becomesStorable(published, pending) {
+		} else if s.becomesStorable(published, pending) {
 			progress.storable = append(progress.storable, pending.ID)
 		}
-		reach, reachErr := owner.findReach(ctx, published, pending)
-		if err = cmp.Or(err, reachErr); reachErr == nil && pending.UnconfirmedBy == 0 && (!reach.hasAwaitedRules() || isNew && owner.isUnread(ctx, published, pending, reach)) {
+		reach, reachErr := s.findReach(ctx, published, pending)
+		if err = cmp.Or(err, reachErr); reachErr == nil && pending.UnconfirmedBy == 0 && (!reach.hasAwaitedRules() || isNew && s.isUnread(ctx, published, pending, reach)) {
 			progress.due = append(progress.due, pending.ID)
 		}
 	}
@@ -195,38 +207,46 @@ func (s *Service) advanceDeletions(ctx context.Context) (hasAdvanced bool, err e
 	return updateErr == nil, cmp.Or(updateErr, sendErr, err)
 }
 
-// sendDeletionCommands stops at the first error, because partitions must begin deletions in the order of their IDs.
-func (s *Service) sendDeletionCommands(ctx context.Context, published topology.Published, deletions []Deletion) (progress deletionProgress, err error) {
+// beginDeletions stops at the first error, because partitions must begin deletions in the order of their IDs.
+// It reads no samples and no markers, so no error of one tenant's rules stops the deletions of another.
+func (s *Service) beginDeletions(ctx context.Context, deletions []Deletion) (begunIDs []uint64, _ error) {
 	for _, pending := range deletions {
-		if !pending.isInTransit() {
-			continue
-		}
 		owner := s.findOwner(pending)
-		reach, err := owner.findReach(ctx, published, pending)
+		matcherSets, err := owner.parseSelectors(pending)
 		if err != nil {
-			return progress, err
-		} else if !pending.HasBegun {
-			if pending.IsRestored { // The source has removed the earlier samples, so any such sample is a sender's.
-				pending.MinTime = max(pending.MinTime, pending.PendingFrom)
-			}
-			if err := owner.sendLoggedCommand(ctx, pending.Selectors, pending.MinTime, min(pending.MaxTime, pending.PendingFrom-1), func() error {
-				return s.Deleter.BeginDeletion(owner.WithTenant(ctx), pending.ID, pending.PendingFrom, reach.matcherSets, pending.MinTime, cmp.Or(pending.NewestTime, pending.MaxTime))
-			}); err != nil {
-				return progress, err
-			}
-			progress.begun = append(progress.begun, pending.ID)
+			return begunIDs, err
+		} else if pending.IsRestored { // The source has removed the earlier samples, so any such sample is a sender's.
+			pending.MinTime = max(pending.MinTime, pending.PendingFrom)
+		}
+		if err := owner.sendLoggedCommand(ctx, pending.Selectors, pending.MinTime, min(pending.MaxTime, pending.PendingFrom-1), func() error {
+			return s.Deleter.BeginDeletion(owner.WithTenant(ctx), pending.ID, pending.PendingFrom, matcherSets, pending.MinTime, cmp.Or(pending.NewestTime, pending.MaxTime))
+		}); err != nil {
+			return begunIDs, err
+		}
+		begunIDs = append(begunIDs, pending.ID)
+	}
+	return begunIDs, nil
+}
+
+// finishDeletions applies the due ones of the tenant's deletions, up to the first error.
+func (s *Service) finishDeletions(ctx context.Context, published topology.Published, deletions []Deletion) (appliedIDs []uint64, _ error) {
+	for _, pending := range deletions {
+		if !pending.HasBegun || !pending.IsDue {
 			continue
 		}
-		if err := owner.markDeletedPoints(ctx, published, pending, reach); err != nil {
-			return progress, err
+		reach, err := s.findReach(ctx, published, pending)
+		if err != nil {
+			return appliedIDs, err
+		} else if err := s.markDeletedPoints(ctx, published, pending, reach); err != nil {
+			return appliedIDs, err
 		}
 		// The selected points through its watermark were stored after it began. Its samples include those of the panes that were open then.
-		if err := owner.sendLoggedCommand(ctx, pending.Selectors, pending.MinTime, min(pending.MaxTime, pending.Watermark+2*topology.PaneWidth), func() error {
-			return s.Deleter.FinishDeletion(owner.WithTenant(ctx), pending.ID, reach.pointSelectors, max(pending.MinTime, pending.PendingFrom), min(pending.MaxTime, pending.Watermark))
+		if err := s.sendLoggedCommand(ctx, pending.Selectors, pending.MinTime, min(pending.MaxTime, pending.Watermark+2*topology.PaneWidth), func() error {
+			return s.Deleter.FinishDeletion(s.WithTenant(ctx), pending.ID, reach.pointSelectors, max(pending.MinTime, pending.PendingFrom), min(pending.MaxTime, pending.Watermark))
 		}); err != nil {
-			return progress, err
+			return appliedIDs, err
 		}
-		progress.applied = append(progress.applied, pending.ID)
+		appliedIDs = append(appliedIDs, pending.ID)
 	}
-	return progress, nil
+	return appliedIDs, nil
 }

@@ -21,11 +21,11 @@ import (
 	"panedb/internal/work"
 )
 
-// Release 7a90b46 deletes at once, and describes the unstored steps that this changes in ruleset.DeletionsDocumentKey. Those
+// Release 0.4.0 deletes at once, and describes the unstored steps that this changes in ruleset.DeletionsDocumentKey. Those
 // steps either read copies of the deleted samples, which the document retains, or are frozen: stored early, and no longer computed.
 // This file reads such a document until its steps are stored.
 
-// ErrUpgradeInProgress is wrapped by the refusal of a deletion that only a node of release 7a90b46 can apply now.
+// ErrUpgradeInProgress is wrapped by the refusal of a deletion that only a node of release 0.4.0 can apply now.
 var ErrUpgradeInProgress = errors.New("the cluster is being upgraded")
 
 // applyFrozenSteps takes the computed samples of member that matchers select at times, and returns them without the frozen ones.

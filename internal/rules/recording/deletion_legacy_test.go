@@ -10,7 +10,7 @@ import (
 	"panedb/internal/rules/rulestest"
 )
 
-// Release 7a90b46 wrote the documents for a deletion of the series of host b after step 2.
+// Release 0.4.0 wrote the documents for a deletion of the series of host b after step 2.
 func TestDeletionOfTheEarlierReleaseGivesTheSameAnswers(t *testing.T) {
 	const prefix = `[{"epoch":1,"selectors":["{__name__=~\"load|r\",instance=\"b\"}"],"minTime":-1152921504606846976,`
 	for name, encoded := range map[string]string{

@@ -13,6 +13,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/ingest"
 	"panedb/internal/ingest/batch"
+	"panedb/internal/longtest"
 	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/rules/ruleeval"
@@ -210,7 +211,7 @@ func TestPendingDeletionsAreBounded(t *testing.T) {
 	require.ErrorIs(t, state.addDeletion(Deletion{Selectors: []string{"other"}}, 1, 0), ErrDeletionPending)
 }
 
-// Nodes of release 7a90b46 cannot apply a pending deletion.
+// Nodes of release 0.4.0 cannot apply a pending deletion.
 func TestDeletionOfAnInputIsRefusedDuringAnUpgrade(t *testing.T) {
 	f := rulestest.NewFixture(t, sumRule)
 	node := startNode(f)
@@ -374,6 +375,7 @@ func TestDeletionChangesNoRecordedPoint(t *testing.T) {
 
 // Host b is deleted after step 69. Its absence adds points to each rule, and ends a failure or the limit of some.
 func TestDeletionAddsNoRecordedPoint(t *testing.T) {
+	longtest.Skip(t)
 	for name, rules := range map[string]string{
 		"absent":     `rules: [{record: r, expr: 'absent(load{instance="b"})'}, {record: above, expr: r * 2}]`,
 		"unless":     `rules: [{record: r, expr: 'load{instance="a"} unless on () load > 5'}]`,

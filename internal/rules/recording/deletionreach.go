@@ -100,10 +100,16 @@ func (r deletionReach) getMinWatermark(deletion Deletion, published topology.Pub
 	return cell.AlignDown(deletion.Watermark+lookahead+published.GetLateness(), topology.PaneWidth) + topology.PaneWidth
 }
 
+// parseSelectors returns deletionReach.matcherSets.
+func (s *Service) parseSelectors(deletion Deletion) ([][]*labels.Matcher, error) {
+	matcherSets, err := compiler.Parser().ParseMetricSelectors(deletion.Selectors)
+	return s.excludeMarkers(s.GetRuleSet(), matcherSets), err
+}
+
 func (s *Service) findReach(ctx context.Context, published topology.Published, deletion Deletion) (deletionReach, error) {
 	set := s.GetRuleSet()
-	matcherSets, err := compiler.Parser().ParseMetricSelectors(deletion.Selectors)
-	reach := deletionReach{matcherSets: s.excludeMarkers(set, matcherSets), minTime: math.MaxInt64, isRestoring: published.Watermark == 0}
+	matcherSets, err := s.parseSelectors(deletion)
+	reach := deletionReach{matcherSets: matcherSets, minTime: math.MaxInt64, isRestoring: published.Watermark == 0}
 	if err != nil || reach.isRestoring {
 		return reach, err
 	}

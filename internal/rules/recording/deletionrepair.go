@@ -31,13 +31,13 @@ func (s *Service) repairDeletions(ctx context.Context, published topology.Publis
 			continue
 		}
 		owner := s.findOwner(pending)
-		reach, err := owner.findReach(ctx, published, pending)
+		matcherSets, err := owner.parseSelectors(pending)
 		if err != nil {
 			return err
 		}
 		// The partition may have saved samples since its recovery. Only their timestamps tell them from the selected ones.
 		maxTime := min(pending.MaxTime, cmp.Or(pending.NewestTime, pending.CommittedAt, pending.Watermark))
-		if err := s.Deleter.BeginDeletion(owner.WithTenant(ctx), pending.ID, pending.PendingFrom, reach.matcherSets, pending.MinTime, maxTime); err != nil {
+		if err := s.Deleter.BeginDeletion(owner.WithTenant(ctx), pending.ID, pending.PendingFrom, matcherSets, pending.MinTime, maxTime); err != nil {
 			return err
 		}
 	}

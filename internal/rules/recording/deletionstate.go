@@ -114,6 +114,15 @@ func (s *deletionState) listPending(id tenant.ID) (listed []Deletion) {
 	return listed
 }
 
+// listUnbegun returns the deletions of one tenant that have not begun, and those of other tenants that must begin before them.
+func (s *deletionState) listUnbegun(id tenant.ID) []Deletion {
+	listed := slices.DeleteFunc(slices.Clone(s.Pending), func(pending Deletion) bool { return pending.HasBegun })
+	for len(listed) > 0 && listed[len(listed)-1].Tenant != id.GetLabelValue() {
+		listed = listed[:len(listed)-1]
+	}
+	return listed
+}
+
 func (s *deletionState) findPending(key string) *Deletion {
 	for i := range s.Pending {
 		if s.Pending[i].getKey() == key {

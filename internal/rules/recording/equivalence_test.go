@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
@@ -48,6 +49,7 @@ func writeRandomStep(f *rulestest.Fixture, random *rand.Rand, time int64) {
 // Through failures, histograms, clients' samples, imports, reloads, deletions and restarts,
 // a rewritten answer equals the computed one, and storing the points changes neither.
 func TestComputedRewrittenAndStoredAnswersAreEqual(t *testing.T) {
+	longtest.Skip(t)
 	const lastStep = 59
 	texts := []string{`first`, `second`, `sum(second)`, `first{instance="1"}`, `second{instance="0"}`, `count_over_time(second[3m])`, `count(count_over_time(first[5m]))`, `count({__name__=~"first|load"})`}
 	for seed := range scaleSeedCount(8) {

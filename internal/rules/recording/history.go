@@ -15,6 +15,16 @@ import (
 // historyQuery reads a metric that is never written, so only imports and deletions change its generation.
 const historyQuery = "count(panedb_rule_history)"
 
+// lastRewriteKey is the key of the lastRewrite document, which needs topology.ClusterVersion6.
+const lastRewriteKey = "last-rewrite"
+
+// lastRewrite is the first historyState that any node has read of the newest generation. Without it, a node that
+// starts would presume a recent change, and gather the raw points of every recorded name for about 10 minutes.
+type lastRewrite struct {
+	Generation     uint64 `json:"generation"`
+	ChangedThrough int64  `json:"changedThrough"`
+}
+
 // historyState describes the imports, deletions and retention that an epoch shows. It is immutable.
 type historyState struct {
 	epochNumber uint64
@@ -29,6 +39,7 @@ type historyState struct {
 type historyCache struct {
 	newest atomic.Pointer[historyState]
 	reads  *semaphore.Weighted
+	shared document[lastRewrite]
 }
 
 // getHistory reads the state about once per epoch.
@@ -51,13 +62,31 @@ func (s *Service) getHistory(ctx context.Context, published topology.Published) 
 	if err != nil {
 		return nil, err
 	}
-	if previous.generation == state.generation {
+	switch shared := s.history.shared.getValue(); state.generation {
+	case 0: // The generation is unknown.
+	case shared.Generation:
+		state.changedThrough = shared.ChangedThrough
+	case previous.generation:
 		state.changedThrough = previous.changedThrough
 	}
 	if previous.epochNumber < state.epochNumber {
 		s.history.newest.Store(state)
 	}
 	return state, nil
+}
+
+// shareHistory reads the state, and writes the lastRewrite of a new generation. After an error, the next call does.
+func (s *Service) shareHistory(ctx context.Context, published topology.Published) {
+	state, err := s.getHistory(ctx, published)
+	if err != nil || state.generation <= max(s.history.shared.getValue().Generation, 1) || s.Config.Cluster.Map().ClusterVersion < topology.ClusterVersion6 {
+		return
+	}
+	_ = s.history.shared.updateValue(ctx, func(shared *lastRewrite) error {
+		if shared.Generation < state.generation {
+			*shared = lastRewrite{state.generation, state.changedThrough}
+		}
+		return nil
+	})
 }
 
 // readHistory presumes that the last import or deletion, if there is any, has just happened.

@@ -67,7 +67,7 @@ func (s *Service) PlanImport(ctx context.Context) (plan ImportPlan, err error) {
 			plan.Refused = append(plan.Refused, SampleRange{
 				[]string{ruleset.FormatSelector([]*labels.Matcher{ruleset.NewNameMatcher(name)})}, max(boundary, set.Start.RecordingSince) + 1, set.Start.AlertSince,
 				"the cluster's rules would record those times too; run the command again once they are stored, when the watermark has reached " +
-					formatTime(set.Start.AlertSince+published.GetLateness()+storeInterval),
+					topology.FormatTime(set.Start.AlertSince+published.GetLateness()+storeInterval),
 			})
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"panedb/internal/compiler"
+	"panedb/internal/longtest"
 	"panedb/internal/matrix"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
@@ -164,6 +165,7 @@ var modelQueries = []string{`{__name__=~"load|early|r|total|running"}`, `r{insta
 // Random writes, late samples, reloads, deletions, imports, restarts and restores give the points of the model whenever no deletion
 // is pending. A restored cluster gets the same later events as its source, and also equals it while one is.
 func TestRecordedPointsFollowAStepwiseEvaluation(t *testing.T) {
+	longtest.Skip(t)
 	seedCount, err := strconv.ParseUint(cmp.Or(os.Getenv("PANEDB_TEST_SEEDS"), "10"), 10, 64)
 	require.NoError(t, err)
 	seeds := map[uint64]bool{236: true, 344: true, 515: true} // Each has found a missing stale marker.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/query"
 	"panedb/internal/rules/rulestest"
 )
@@ -89,6 +90,7 @@ func (g *offsetGroup) requirePoints(node *testNode, name, history string) {
 // Through changed offsets, labels and intervals, removals and deletions, a name and its reader have
 // the model's points when they are new, while they are computed, and once they are stored.
 func TestReloadsOfQueryOffsetsFollowAStepwiseEvaluation(t *testing.T) {
+	longtest.Skip(t)
 	for seed := range scaleSeedCount(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -43,7 +43,7 @@ func (s *Service) ListTenantOperations(owner tenant.ID) (operations Operations) 
 	restores := document[restoreLeases]{cluster: s.SharedCluster, key: ruleeval.QualifyKey(owner, restoresKey)}
 	leases, now := *restores.getValue(), s.getNow()
 	for _, id := range slices.Sorted(maps.Keys(leases)) {
-		if lease := leases[id]; now < lease.RenewedAt+ruleset.MaxBacklog {
+		if lease := leases[id]; now < lease.RenewedAt+ruleset.MaxCatchUpAge {
 			operations.Restores = append(operations.Restores, RestoreStatus{lease.NewestTime, lease.RenewedAt, !lease.isRunning(now)})
 		}
 	}

@@ -35,7 +35,7 @@ func (s *Service) probeRecordings(ctx context.Context, published topology.Publis
 	}
 	ctx, cancel := context.WithTimeout(work.WithMeter(ctx, &s.metrics.probeWork), ruleeval.EvaluationTimeout)
 	defer cancel()
-	_, _ = s.getHistory(ctx, published) // The sooner a change is seen, the fewer points it is presumed to affect.
+	s.shareHistory(ctx, published) // The sooner a change is seen, the fewer points it is presumed to affect.
 	markers, err := s.getMarkers(ctx, published)
 	var risks, counts []*ruleeval.Task
 	for _, pending := range probes {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
 )
@@ -77,6 +78,7 @@ func TestEditThatAddsAQueryOffsetInterruptsNoSeries(t *testing.T) {
 }
 
 func TestChangeOfAQueryOffsetChangesNoPointOfAReader(t *testing.T) {
+	longtest.Skip(t)
 	const rules = `groups: [{name: a, query_offset: %s, rules: [{record: r, expr: time()}]}, {name: b, query_offset: %s, rules: [{record: copy, expr: r}]}]`
 	for _, offsets := range [][4]string{{"0s", "0s", "45s", "0s"}, {"45s", "0s", "0s", "0s"}, {"1m", "15s", "30s", "15s"}, {"45s", "0s", "45s", "45s"}, {"45s", "45s", "45s", "0s"}} {
 		t.Run(fmt.Sprint(offsets), func(t *testing.T) {
@@ -97,6 +99,7 @@ func TestChangeOfAQueryOffsetChangesNoPointOfAReader(t *testing.T) {
 
 // The first rule, which has ended, has no query offset.
 func TestRemovalOfAnAddedQueryOffsetLeavesNoGap(t *testing.T) {
+	longtest.Skip(t)
 	const rules = `groups: [{name: a, query_offset: %s, rules: [{record: r, expr: time()}]}, {name: b, rules: [{record: copy, expr: r}]}]`
 	for _, lastStep := range []int64{9, 10, 13, 20} {
 		t.Run(fmt.Sprint(lastStep), func(t *testing.T) {
@@ -119,6 +122,7 @@ func TestRemovalOfAnAddedQueryOffsetLeavesNoGap(t *testing.T) {
 
 // In the second case, no label or matcher tells which rule has recorded a series.
 func TestReaderOfANameWithTwoQueryOffsetsKeepsItsPointsWhenTheNameIsStored(t *testing.T) {
+	longtest.Skip(t)
 	for _, expressions := range [][]any{{`load{instance!="b"}`, `other{instance="b"}`}, {"load", "other"}, {"load", "other unless copy < 0"}} {
 		groups := []string{`{name: a, rules: [{record: r, expr: '%[1]s'}]}`, `{name: b, query_offset: 1m, rules: [{record: r, expr: '%[2]s'}]}`}
 		for range 2 {

@@ -175,7 +175,7 @@ func TestRefusedPointsStay(t *testing.T) {
 		node.Appender = refusingAppender{node.Appender, reason}
 		node.WriteSteps(0, 90)
 		require.Contains(t, node.getRecordingStatus("r").LastError, string(reason.ID()))
-		for time := startTime + 100*pane; time < startTime+ruleset.MaxBacklog+3600_000; time += storeInterval {
+		for time := startTime + 100*pane; time < startTime+ruleset.MaxCatchUpAge+3600_000; time += storeInterval {
 			node.Advance(time)
 		}
 		require.Equal(t, []float64{80}, node.QueryAt("count_over_time(r[20m])", startTime+90*pane))
@@ -193,7 +193,7 @@ func TestUnstoredPointsOutlastALongOutage(t *testing.T) {
 	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}, {record: above, expr: sum(r) * 2}]}]`)
 	node := startNode(f)
 	node.WriteSteps(0, 79)
-	const resumeTime = startTime + 5*ruleset.MaxBacklog/2
+	const resumeTime = startTime + 5*ruleset.MaxCatchUpAge/2
 	f.Publish(resumeTime)
 	node = startNode(f)
 	for i := 0; node.getStoredTime("above") < resumeTime-3600_000; i++ {

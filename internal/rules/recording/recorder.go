@@ -34,7 +34,7 @@ const (
 	maxEstimateError = 4
 	maxWriteSeries   = 10_000
 	// maxRefusalAge is the age from which refused points are stored beyond the series limits, so that they do not pile up.
-	maxRefusalAge = ruleset.MaxBacklog / 2
+	maxRefusalAge = ruleset.MaxCatchUpAge / 2
 )
 
 // recorder is the state of the goroutine that stores points.
@@ -219,7 +219,7 @@ func (s *Service) listStoreRequests(ctx context.Context, published topology.Publ
 			owned.boundary = max(owned.boundary, markers.getStoredTime(owned.Name, math.MaxUint64))
 		}
 		if request.after = owned.boundary; isHistory(s.GetRuleSet().Start, getLiveTime(s.GetRuleSet().Start, owned.Recording, published), request.after) {
-			request.after = max(request.after, published.GetSettledTime()-ruleset.MaxBacklog)
+			request.after = max(request.after, published.GetSettledTime()-ruleset.MaxCatchUpAge)
 		}
 		request.through, request.err = s.getFinalTime(ctx, published, owned.Recording, request.after)
 		if request.err == nil && request.through <= request.after && s.getDueTime(owned.Recording, published) > request.after {

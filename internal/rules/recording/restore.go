@@ -116,7 +116,7 @@ func (s *Service) acquireLease(ctx context.Context, restore Restore) error {
 	err = s.restores.updateValue(ctx, func(leases *restoreLeases) error {
 		next := restoreLeases{restore.ID: {s.getNow(), restore.NewestTime, isSettled}}
 		for id, lease := range *leases {
-			if id != restore.ID && s.getNow() < lease.RenewedAt+ruleset.MaxBacklog {
+			if id != restore.ID && s.getNow() < lease.RenewedAt+ruleset.MaxCatchUpAge {
 				next[id] = lease
 			}
 		}
@@ -174,9 +174,6 @@ func (s *Service) RestoreDeletion(ctx context.Context, restored Deletion) error 
 		return cmp.Or(err, errors.New("the cluster has adopted no backup"))
 	}
 	restored.Tenant, restored.HasBegun, restored.IsRestored, restored.HeldUntil = s.Config.Tenant.GetLabelValue(), false, true, 0
-	if s.Config.Cluster.Map().ClusterVersion < topology.ClusterVersion5 {
-		restored.UnconfirmedBy = 0
-	}
 	err = s.deletions.updateValue(ctx, func(next *deletionState) error {
 		adoption := next.getAdoption(s.Config.Tenant)
 		if adoption.RestoreID != 0 && restored.ID <= adoption.LastDeletionID {
@@ -185,7 +182,7 @@ func (s *Service) RestoreDeletion(ctx context.Context, restored Deletion) error 
 		next.setAdoption(s.Config.Tenant, Adoption{adoption.RestoreID, restored.ID})
 		return next.addDeletion(restored, published.Number, s.getNow())
 	})
-	for err == nil && slices.ContainsFunc(s.deletions.getValue().Pending, Deletion.isInTransit) {
+	for err == nil && slices.ContainsFunc(s.deletions.getValue().listPending(s.Config.Tenant), Deletion.isInTransit) {
 		_, err = s.advanceDeletions(ctx)
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/rulestest"
 	"panedb/internal/store"
@@ -67,7 +68,7 @@ func TestRestoredSeriesThatEndsAtTheFirstStepGetsAStaleMarker(t *testing.T) {
 }
 
 func TestRestoredPointsOutliveALaterImportAndALongPause(t *testing.T) {
-	const now = startTime + 3*ruleset.MaxBacklog
+	const now = startTime + 3*ruleset.MaxCatchUpAge
 	source := startNode(rulestest.NewFixture(t, sumRule))
 	source.WriteSteps(0, 8)
 	for _, ruleFile := range []string{sumRule, "groups: []"} {
@@ -80,7 +81,7 @@ func TestRestoredPointsOutliveALaterImportAndALongPause(t *testing.T) {
 				target.Advance(now + step*pane)
 				require.Equal(t, []float64{9}, target.QueryAt("count_over_time(r[1h])", startTime+8*pane), "step %d", step)
 			}
-			require.Greater(t, target.getStoredTime("r"), now-2*ruleset.MaxBacklog, "the steps of the pause are skipped")
+			require.Greater(t, target.getStoredTime("r"), now-2*ruleset.MaxCatchUpAge, "the steps of the pause are skipped")
 		}
 	}
 }
@@ -89,7 +90,7 @@ func TestNoStepIsStoredWhileARestoreRuns(t *testing.T) {
 	for _, isAbandoned := range []bool{false, true} {
 		node := startNode(rulestest.NewFixture(t, sumRule))
 		node.WriteSteps(0, 8)
-		_, err := node.BeginRestore(t.Context(), Restore{ID: 1, NewestTime: startTime - ruleset.MaxBacklog})
+		_, err := node.BeginRestore(t.Context(), Restore{ID: 1, NewestTime: startTime - ruleset.MaxCatchUpAge})
 		require.NoError(t, err)
 		require.Positive(t, node.getStoreLimit(node.GetPublished()), "no unstored step is in the range of that backup")
 		_, err = node.BeginRestore(t.Context(), Restore{ID: 2, NewestTime: startTime + 8*pane})
@@ -171,6 +172,7 @@ func TestRestoredSeriesOfASenderIsNotEndedByARuleOfItsName(t *testing.T) {
 }
 
 func TestRestoredClusterContinuesRecordedSeriesLikeItsSource(t *testing.T) {
+	longtest.Skip(t)
 	const readers = `{record: total, expr: sum(r)}, {record: accumulated, expr: (sum(accumulated) or vector(0)) + count(r)}`
 	for name, ruleFile := range map[string]string{
 		"one rule":     `groups: [{name: g, rules: [{record: r, expr: load > 0}, ` + readers + `]}]`,

@@ -112,7 +112,7 @@ func (s *Service) expandQuery(set *ruleset.Set, text string, tree parser.Expr, s
 func getLastStoredStep(uses []rewrite.Use, markers *recordingMarkers, published topology.Published) int64 {
 	last := int64(math.MaxInt64)
 	for _, use := range uses {
-		boundary := max(markers.getStoredTime(use.Rule.Name, published.Number), use.Rule.Since, markers.getBacklogStart(use.Rule.Name, published))
+		boundary := max(markers.getStoredTime(use.Rule.Name, published.Number), use.Rule.Since, markers.getCatchUpStart(use.Rule.Name, published))
 		if next := use.Rule.GetNextSampleTime(boundary); next != math.MaxInt64 {
 			last = min(last, next-1+use.MinAge)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/rules/ruleset"
@@ -64,6 +65,7 @@ func TestWildcardAggregationStaysInThePartitions(t *testing.T) {
 type unrewrittenViews struct{ query.Views }
 
 func TestRewriteChangesNoAnswer(t *testing.T) {
+	longtest.Skip(t)
 	const duration = 900_000
 	for seed := range scaleSeedCount(60) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -91,4 +93,43 @@ func TestRewriteChangesNoAnswer(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRestartAfterADeletionKeepsTheExpansionExact(t *testing.T) {
+	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: 'sum by (instance) (load)'}]}]`)
+	node := startNode(f)
+	const watermark = startTime + 200*pane
+	for time := startTime; time <= watermark; time += 10 * pane {
+		f.Write("load", "a", time, 1)
+		f.Write("other", "a", time, 1)
+		if time == startTime+80*pane {
+			f.DeleteSeries("other")
+		}
+		node.Advance(time)
+	}
+	getExactTime := func() int64 {
+		segments, err := node.GetViews().Rewrite(t.Context(), f.GetPublished(), `max(r)`, ruleset.ListSteps(startTime, watermark, pane))
+		require.NoError(t, err)
+		require.Len(t, segments, 2)
+		return segments[1].ExactFrom
+	}
+	expected := getExactTime()
+	require.Greater(t, expected, startTime+40*pane)
+	require.Less(t, expected, startTime+80*pane)
+	node.StopNode()
+	node = startNode(f)
+	require.Equal(t, expected, getExactTime())
+}
+
+// The two names are two series in the window, and so duplicates once a function drops them.
+func TestUnionInASubqueryKeepsRecordedNamesApart(t *testing.T) {
+	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: low, expr: 'sum(load) < 5'}, {record: high, expr: 'sum(load) >= 5'}]}]`)
+	node := startNode(f)
+	for step := range int64(10) {
+		f.Write("load", "a", startTime+step*pane, float64(step))
+		node.Advance(startTime + step*pane)
+	}
+	_, err := querytest.Run(t.Context(), node.Queries, query.Request{Query: `max_over_time((low or high)[2m:15s])`})
+	require.ErrorContains(t, err, "same labelset")
+	require.Equal(t, map[string]float64{"{}": 9}, node.QueryInstant(`max_over_time((low or high)[1m:15s])`))
 }

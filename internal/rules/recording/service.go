@@ -88,6 +88,7 @@ func New(env *ruleeval.Environment) *Service {
 	s.sharedChecks.prefetches = make(chan prefetchRequest)
 	s.history.reads = semaphore.NewWeighted(1)
 	s.history.newest.Store(&historyState{})
+	s.history.shared.cluster, s.history.shared.key = config.Cluster, lastRewriteKey
 	s.metrics.inexactExpansions = promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "panedb_rule_inexact_expansions_total", Help: "Selectors of a recorded name that gathered raw points, because the name differs from its expression at some of their steps.",
 	}, []string{"name", "cause"})

@@ -22,7 +22,7 @@ import (
 	"panedb/internal/work"
 )
 
-// The checks of clients' queries run once per node and epoch, those for failures as range queries that are maintained like panels.
+// Each node asks for the checks of clients' queries once per epoch. Those for failures are range queries, which their home nodes maintain like panels.
 
 const (
 	maxConcurrentChecks = 16
@@ -61,7 +61,7 @@ func (e clientEngine) RangeBatch(ctx context.Context, published topology.Publish
 			continue
 		}
 		request := query.Request{Query: batched.Query, Start: batched.Steps.Start, End: batched.Steps.End(), Step: batched.Steps.Interval}
-		request.At = &published
+		request.At, request.IsShared = &published, true
 		if batched.Steps.Count > 1 && request.End+request.Step > published.Watermark {
 			request.End = request.Start + cell.AlignDown(request.End-request.Start, checkSpanUnit) + checkSpanUnit
 		}

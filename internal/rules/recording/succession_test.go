@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/longtest"
 	"panedb/internal/query"
 	"panedb/internal/rules/rulestest"
 	"panedb/internal/summary"
@@ -85,6 +86,7 @@ func (g *modelGroup) editRandomly(random *rand.Rand) {
 // Through edits, swaps, changed intervals and restarts, each step has the model's
 // value when it is new, while it is computed or rewritten, and once it is stored.
 func TestReloadsFollowAStepwiseEvaluation(t *testing.T) {
+	longtest.Skip(t)
 	for seed := range scaleSeedCount(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -120,7 +120,8 @@ func (e *expander) expand(expression parser.Expr, at position) parser.Expr {
 			return aggregateBelowHold(node, e.expand(node.Expr, at))
 		}
 	case *parser.BinaryExpr:
-		at.needsName = at.needsName && keepsName(node)
+		// Within one window, the sides of a union can give the same labels at different times. Only their names keep them apart.
+		at.needsName = at.needsName && keepsName(node) || node.Op == parser.LOR && at.maxAge > at.minAge
 		if matching := node.VectorMatching; matching != nil {
 			at.needsName = at.needsName || slices.Contains(slices.Concat(matching.MatchingLabels, matching.Include), model.MetricNameLabel)
 		}
@@ -133,7 +134,7 @@ func (e *expander) expand(expression parser.Expr, at position) parser.Expr {
 func (e *expander) expandCall(call *parser.Call, at position) parser.Expr {
 	switch call.Func.Name {
 	case "label_replace", "label_join":
-		at.needsName = at.needsName || slices.ContainsFunc(call.Args[1:], func(name parser.Expr) bool { return getString(name) == model.MetricNameLabel })
+		at.needsName = at.needsName || slices.ContainsFunc(call.Args[1:], func(name parser.Expr) bool { return compiler.GetString(name) == model.MetricNameLabel })
 	case "last_over_time", "first_over_time":
 	case "sort", "sort_desc":
 		at.needsName = true

@@ -106,7 +106,7 @@ func filterSelector(selector *parser.VectorSelector, matcher *labels.Matcher) pa
 
 func filterAggregation(aggregation *parser.AggregateExpr, matcher *labels.Matcher) parser.Expr {
 	switch {
-	case aggregation.Op == parser.COUNT_VALUES && getString(aggregation.Param) == matcher.Name:
+	case aggregation.Op == parser.COUNT_VALUES && compiler.GetString(aggregation.Param) == matcher.Name:
 		return filterResult(aggregation, matcher)
 	case slices.Contains(aggregation.Grouping, matcher.Name) != aggregation.Without:
 		return filterOperand(aggregation, aggregation.Expr, matcher)
@@ -174,11 +174,11 @@ func filterCall(call *parser.Call, matcher *labels.Matcher) parser.Expr {
 			return filterResult(call, matcher)
 		}
 	case compiler.PooledQuantileFunction:
-		if !slices.ContainsFunc(call.Args[2:], func(name parser.Expr) bool { return getString(name) == matcher.Name }) {
+		if !slices.ContainsFunc(call.Args[2:], func(name parser.Expr) bool { return compiler.GetString(name) == matcher.Name }) {
 			return filterConstant(call, matcher, "")
 		}
 	case "label_replace", "label_join":
-		if getString(call.Args[1]) == matcher.Name {
+		if compiler.GetString(call.Args[1]) == matcher.Name {
 			return filterRelabeling(call, matcher)
 		}
 	case "timestamp":
@@ -194,16 +194,16 @@ func filterCall(call *parser.Call, matcher *labels.Matcher) parser.Expr {
 func filterRelabeling(call *parser.Call, matcher *labels.Matcher) parser.Expr {
 	isCopy := len(call.Args) == 4
 	if call.Func.Name == "label_replace" {
-		replacement, source, pattern := getString(call.Args[2]), getString(call.Args[3]), getString(call.Args[4])
+		replacement, source, pattern := compiler.GetString(call.Args[2]), compiler.GetString(call.Args[3]), compiler.GetString(call.Args[4])
 		if matchesEveryRow := pattern == ".*" || pattern == "(.*)" || source+pattern == ""; matchesEveryRow && !strings.Contains(replacement, "$") {
 			return filterConstant(call, matcher, replacement)
 		}
 		isCopy = replacement == "$1" && pattern == "(.*)"
 	}
-	if !isCopy || getString(call.Args[3]) == "" {
+	if !isCopy || compiler.GetString(call.Args[3]) == "" {
 		return filterResult(call, matcher)
 	}
-	return filterOperand(call, call.Args[0], labels.MustNewMatcher(matcher.Type, getString(call.Args[3]), matcher.Value))
+	return filterOperand(call, call.Args[0], labels.MustNewMatcher(matcher.Type, compiler.GetString(call.Args[3]), matcher.Value))
 }
 
 // CanHaveLabel reports whether any row of a vector can have a label.

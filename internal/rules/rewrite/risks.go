@@ -62,7 +62,7 @@ func (l *riskList) addNode(node parser.Node) {
 		}
 	case *parser.Call:
 		if node.Func.Name == "label_replace" || node.Func.Name == "label_join" {
-			l.addOverwrite(node.Args[0], getString(node.Args[1]))
+			l.addOverwrite(node.Args[0], compiler.GetString(node.Args[1]))
 		}
 	case *parser.AggregateExpr:
 		if number, isNumber := node.Param.(*parser.NumberLiteral); node.Param != nil && (!isNumber || !(math.Abs(number.Val) < math.MaxInt32)) {

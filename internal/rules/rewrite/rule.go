@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/cell"
+	"panedb/internal/compiler"
 )
 
 // Rule is one definition of a recording rule. Times are Unix milliseconds.
@@ -79,12 +80,12 @@ func (r *Rule) ListWrittenLabels() (names []string) {
 		switch node := node.(type) {
 		case *parser.AggregateExpr:
 			if node.Op == parser.COUNT_VALUES {
-				names = append(names, getString(node.Param))
+				names = append(names, compiler.GetString(node.Param))
 			}
 		case *parser.Call:
 			switch node.Func.Name {
 			case "label_replace", "label_join":
-				names = append(names, getString(node.Args[1]))
+				names = append(names, compiler.GetString(node.Args[1]))
 			case "absent", "absent_over_time":
 				for _, matcher := range slices.Concat(parser.ExtractSelectors(node)...) {
 					names = append(names, matcher.Name)

@@ -121,10 +121,6 @@ func NewSetMatcher(matchType labels.MatchType, name string, values []string) *la
 	return labels.MustNewMatcher(matchType, name, strings.Join(slices.Compact(quoted), "|"))
 }
 
-func getString(argument parser.Expr) string {
-	return compiler.UnwrapParentheses(argument).(*parser.StringLiteral).Val
-}
-
 func hasSeries(expression parser.Expr) bool {
 	return expression.Type() == parser.ValueTypeVector || expression.Type() == parser.ValueTypeMatrix
 }
@@ -151,7 +147,7 @@ func dropsName(expression parser.Expr) bool {
 	case *parser.Call:
 		switch node.Func.Name {
 		case "label_replace", "label_join":
-			return getString(node.Args[1]) != model.MetricNameLabel && dropsName(node.Args[0])
+			return compiler.GetString(node.Args[1]) != model.MetricNameLabel && dropsName(node.Args[0])
 		case "last_over_time", "first_over_time", "sort", "sort_desc":
 			return dropsName(node.Args[0])
 		}

@@ -23,7 +23,7 @@ const (
 	HeldMetric = "panedb_rule_held"
 	// CorrectedMetric has a sample at each step whose samples of AlertsMetric may have corrections, as package alertseries describes.
 	CorrectedMetric = "panedb_rule_corrected"
-	// DeferredMetric accompanies a sample of EvaluatedMetric if a node of release 7a90b46 has deferred
+	// DeferredMetric accompanies a sample of EvaluatedMetric if a node of release 0.4.0 has deferred
 	// some steps of the rule. Its value is the age, in milliseconds, of the last time that is complete for all sending producers.
 	DeferredMetric = "panedb_rule_deferred"
 	RuleLabel      = "panedb_rule"

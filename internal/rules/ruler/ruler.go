@@ -17,7 +17,7 @@ import (
 
 	"panedb/internal/query"
 	"panedb/internal/rules"
-	"panedb/internal/rules/alerting"
+	"panedb/internal/rules/ledger"
 	"panedb/internal/rules/recording"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
@@ -53,7 +53,7 @@ type Writer interface {
 type Ruler struct {
 	config    Config
 	anonymous *member
-	ledger    alerting.Ledger
+	ledger    ledger.Ledger
 	members   sync.Map // tenant.ID to *member
 
 	// mutex guards the next fields, and serializes the additions to members.

@@ -21,12 +21,12 @@ func (r *Ruler) GetSources(id tenant.ID) query.TenantSources {
 	return query.TenantSources{Summaries: tenantCatalog{r.config.Summaries, views}, Views: views, DescribeCoverage: views.describeCoverage}
 }
 
-// Advance starts the query.Advancer of each tenant other than tenant.Anonymous. No epoch waits for those.
+// Advance starts the reads of all alert rules, and the query.Advancer of each tenant other than tenant.Anonymous. No epoch waits for those.
 func (r *Ruler) Advance(ctx context.Context, epoch topology.Epoch) {
 	ctx, cancel := context.WithCancel(ctx)
 	cancel()
 	for _, m := range r.listRunning() {
-		if m != r.anonymous {
+		if m.PrefetchAlerts(epoch); m != r.anonymous {
 			m.GetViews().Advance(ctx, epoch)
 		}
 	}

@@ -36,14 +36,21 @@ type Assignment struct {
 
 // GetAssignment returns the same pointer for as long as its inputs are the same.
 func (s *Store) GetAssignment() *Assignment {
-	set, cluster, partCounts := s.GetRuleSet(), s.documents.Map(), map[string]int{}
+	version := s.getDocumentsVersion()
+	set, cluster := s.GetRuleSet(), s.documents.Map()
+	s.assignmentMutex.Lock()
+	defer s.assignmentMutex.Unlock()
+	last := s.assignment
+	isSameInput := last != nil && last.Set == set && last.ClusterMap == cluster
+	if isSameInput && version.equal(s.assignedVersion) {
+		return last
+	}
+	partCounts := map[string]int{}
 	for shardKey := range set.shardCosts {
 		current, _ := s.GetSplit(shardKey)
 		partCounts[shardKey] = current.PartCount
 	}
-	s.assignmentMutex.Lock()
-	defer s.assignmentMutex.Unlock()
-	if last := s.assignment; last == nil || last.Set != set || last.ClusterMap != cluster || !maps.Equal(last.PartCounts, partCounts) {
+	if s.assignedVersion = version; !isSameInput || !maps.Equal(last.PartCounts, partCounts) {
 		s.assignment = newAssignment(set, cluster, partCounts)
 	}
 	return s.assignment

@@ -18,9 +18,9 @@ const (
 	documentVersion = 2
 	// namespacesVersion is that of a document with Namespaces. It needs topology.ClusterVersion5.
 	namespacesVersion = 3
-	// MaxBacklog bounds, in milliseconds of event time, the missed steps that a rule evaluates afterwards.
-	MaxBacklog        = 24 * 3600_000
-	EndedRuleLifetime = MaxBacklog + topology.MaxLatenessLimit
+	// MaxCatchUpAge bounds, in milliseconds of event time, the missed steps that a rule evaluates afterwards.
+	MaxCatchUpAge     = 24 * 3600_000
+	EndedRuleLifetime = MaxCatchUpAge + topology.MaxLatenessLimit
 	// InitialHistory is how far before its load, in milliseconds, a new recorded name has points.
 	InitialHistory = 600_000
 )

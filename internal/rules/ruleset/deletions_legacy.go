@@ -16,7 +16,7 @@ import (
 	"panedb/internal/wire"
 )
 
-// DeletionsDocumentKey names the document that the deletions of release 7a90b46 write.
+// DeletionsDocumentKey names the document that the deletions of release 0.4.0 write.
 const DeletionsDocumentKey = "rules-deletions"
 
 // DeletionRecord is an element of the deletions document, a JSON array.

@@ -23,6 +23,7 @@ type Cluster interface {
 	// ReplaceDocument is PutDocument, unless the document differs from previous.
 	// No earlier call takes effect after it, even if value equals previous.
 	ReplaceDocument(ctx context.Context, key string, previous, value []byte) (isReplaced bool, err error)
+	// GetDocument returns the same channel until any document changes, or else nil.
 	GetDocument(key string) (value []byte, changed <-chan struct{})
 }
 
@@ -37,9 +38,29 @@ type Store struct {
 	installed atomic.Pointer[Installed]
 	// installMutex serializes the changes of installed.
 	installMutex sync.Mutex
+	// verified saves the lookups of each document, which the loops of every tenant repeat at each epoch.
+	verified atomic.Pointer[verifiedInstall]
 
 	assignmentMutex sync.Mutex
 	assignment      *Assignment
+	assignedVersion documentsVersion
+}
+
+// documentsVersion identifies one state of all documents, unless it is nil.
+type documentsVersion <-chan struct{}
+
+func (v documentsVersion) equal(other documentsVersion) bool { return v != nil && v == other }
+
+// verifiedInstall is an Installed that is current for as long as the documents have version.
+type verifiedInstall struct {
+	*Installed
+	version documentsVersion
+}
+
+// getDocumentsVersion must precede the reads of the documents that it stands for.
+func (s *Store) getDocumentsVersion() documentsVersion {
+	_, changed := s.documents.GetDocument(topology.DeltaMarkersDocument)
+	return changed
 }
 
 // NewStore returns a Store that compiles the documents when they are first read.
@@ -79,6 +100,16 @@ func (i *Installed) hasRuleDocuments(other Installed) bool {
 func (s *Store) GetRuleSet() *Set { return s.GetInstalledRuleSet().Set }
 
 func (s *Store) GetInstalledRuleSet() *Installed {
+	version, verified := s.getDocumentsVersion(), s.verified.Load()
+	if verified == nil || !version.equal(verified.version) {
+		verified = &verifiedInstall{s.installDocuments(), version}
+		s.verified.Store(verified)
+	}
+	return verified.Installed
+}
+
+// installDocuments compiles the rule set unless its documents are those of the installed one.
+func (s *Store) installDocuments() *Installed {
 	if installed := s.installed.Load(); installed.hasDocuments(s.getDocuments()) {
 		return installed
 	}

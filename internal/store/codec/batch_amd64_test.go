@@ -1,8 +1,13 @@
 package codec
 
-import "testing"
+import (
+	"testing"
+
+	"panedb/internal/longtest"
+)
 
 func TestFewerVectorInstructionsGiveEqualResults(t *testing.T) {
+	longtest.Skip(t)
 	defer func(avx512, avx2 bool) { hasAVX512, hasAVX2 = avx512, avx2 }(hasAVX512, hasAVX2)
 	for _, feature := range []*bool{&hasAVX512, &hasAVX2} {
 		*feature = false

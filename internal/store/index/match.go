@@ -62,26 +62,55 @@ func Match(part Part, matchers []*labels.Matcher, candidates runs.List, interrup
 		}
 		equalities[index].pair, equalities[index].size = pair, part.getPostingsSize(pair)
 	}
+	slices.SortFunc(equalities, func(a, b equality) int { return cmp.Compare(a.size, b.size) })
+	var leadingSet *labels.Matcher
 	if len(equalities) == 0 {
 		candidates = part.FilterSeries(candidates)
+	} else {
+		leadingSet, candidates = applyShortSet(part, matchers, candidates, equalities[0].size)
 	}
-	slices.SortFunc(equalities, func(a, b equality) int { return cmp.Compare(a.size, b.size) })
 	for index, next := range equalities {
 		if len(candidates) == 0 {
 			return nil
 		}
-		if size := measureCandidates(candidates); index == 0 || part.estimateIntersectionCost(size, next.pair) <= size.estimateFilterCost() {
+		if size := measureCandidates(candidates); index == 0 && leadingSet == nil || part.estimateIntersectionCost(size, next.pair) <= size.estimateFilterCost() {
 			candidates = part.IntersectPostings(candidates, next.pair)
 		} else {
 			candidates = filterRows(part, candidates, next.name, func(pair uint32) bool { return pair == next.pair })
 		}
 	}
 	for _, matcher := range matchers {
-		if len(candidates) > 0 && !isEquality(matcher) && (matcher.Type != labels.MatchRegexp || matcher.Value != ".*") {
+		if len(candidates) > 0 && matcher != leadingSet && !isEquality(matcher) && (matcher.Type != labels.MatchRegexp || matcher.Value != ".*") {
 			candidates = applyMatcher(part, matcher, candidates, interrupt)
 		}
 	}
 	return candidates
+}
+
+// listBytes is the size of the postings that take as long to decode as the allocation of one list and its share of a union.
+const listBytes = 8 * postingsBytesPerRow
+
+// applyShortSet applies the first matcher that lists its values, such as a few instances, and whose postings
+// are shorter than maxBytes. It returns nil and all candidates if there is none.
+func applyShortSet(part Part, matchers []*labels.Matcher, candidates runs.List, maxBytes int) (*labels.Matcher, runs.List) {
+	for _, matcher := range matchers {
+		if matcher.Type != labels.MatchRegexp {
+			continue
+		}
+		values := matcher.SetMatches()
+		bytes := listBytes * len(values)
+		if len(values) == 0 || bytes >= maxBytes || slices.Contains(values, "") {
+			continue
+		}
+		pairs := findPairs(part, matcher.Name, values)
+		for _, pair := range pairs {
+			bytes += part.getPostingsSize(pair)
+		}
+		if bytes < maxBytes {
+			return matcher, unitePostings(part, candidates, pairs)
+		}
+	}
+	return nil, candidates
 }
 
 // applyMatcher returns the candidates that satisfy matcher. A missing label has the value "".
@@ -155,14 +184,18 @@ func findPairs(part Part, name string, values []string) (pairs []uint32) {
 
 // selectByPairs returns the candidates that have one of pairs, which belong to name. It reads no value, and may sort pairs.
 func selectByPairs(part Part, candidates runs.List, size candidateSize, name string, pairs []uint32) runs.List {
-	// Each list also costs an allocation and a share of the union.
-	cost, maxCost := 8*postingsBytesPerRow*len(pairs), size.estimateFilterCost()
+	cost, maxCost := listBytes*len(pairs), size.estimateFilterCost()
 	for index := 0; index < len(pairs) && cost <= maxCost; index++ {
 		cost += part.estimateIntersectionCost(size, pairs[index])
 	}
 	if cost > maxCost {
 		return filterByPairs(part, candidates, name, pairs)
 	}
+	return unitePostings(part, candidates, pairs)
+}
+
+// unitePostings returns the candidates that are in the postings of one of pairs.
+func unitePostings(part Part, candidates runs.List, pairs []uint32) runs.List {
 	lists := make([]runs.List, len(pairs))
 	for index, pair := range pairs {
 		lists[index] = part.IntersectPostings(candidates, pair)

@@ -46,8 +46,9 @@ func IntersectEncoded(l List, data []byte) List { return IntersectEncodedPrefix(
 
 // IntersectEncodedPrefix returns up to the first runCount runs of IntersectEncoded.
 func IntersectEncodedPrefix(l List, data []byte, runCount int) (result List) {
-	// One run that starts at 0 usually stands for all elements.
-	estimatedCount := 2 * len(l)
+	// One run that starts at 0 usually stands for all elements. Otherwise the first runs predict the rest.
+	const sampledCount = 32
+	estimatedCount := min(2*len(l), sampledCount)
 	if len(l) == 1 && l[0].Start == 0 {
 		estimatedCount = len(data)/3 + 1
 	}
@@ -70,7 +71,8 @@ func IntersectEncodedPrefix(l List, data []byte, runCount int) (result List) {
 			}
 			for ; len(l) > 0 && l[0].Start < run.End; l = l[1:] {
 				if len(result) == cap(result) {
-					result = slices.Grow(result, min(max(estimatedCount, 3*len(result)), (len(data)-offset)/2+1, runCount))
+					predictedCount := len(result) * (len(data) - offset) / offset
+					result = slices.Grow(result, min(max(estimatedCount, len(result), min(predictedCount+predictedCount/4, 16*len(result))), (len(data)-offset)/2+1, runCount))
 				}
 				result = append(result, Run{max(run.Start, l[0].Start), min(run.End, l[0].End)})
 				if len(result) == runCount {

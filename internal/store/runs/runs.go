@@ -48,6 +48,11 @@ func (l List) Count() int {
 	return count
 }
 
+// Equal reports whether a and b have the same elements. It does not read two references to one list.
+func Equal(a, b List) bool {
+	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))
+}
+
 // All iterates over the elements in ascending order.
 func (l List) All(yield func(uint64) bool) {
 	for _, run := range l {

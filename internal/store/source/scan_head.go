@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"unsafe"
@@ -16,8 +17,8 @@ type headCursor struct {
 	head *Head
 	// keyBase makes the window keys of this source distinct.
 	keyBase uint64
-	// cells holds the cells of the located series, and states their content.
-	cells  [][]atomic.Uint64
+	// spans locates the cells of the located series, and states has their content.
+	spans  []cellSpan
 	states [LocatedLength]CellState
 	cache  windowCache
 	// window is that of the current batch, or nil if it has no sample here.
@@ -32,21 +33,47 @@ func (c *headCursor) reset(source *Head, keyBase uint64) {
 	c.cache.reset(source.DeletionCount)
 }
 
-// findCells sets c.cells, and starts to load them.
+// cellSpan is consecutive cells of one page. page is 0 if the head has none of them.
+type cellSpan struct {
+	page         uint32
+	first, count uint16
+}
+
+func (c *headCursor) getCells(span cellSpan) []atomic.Uint64 {
+	if span.page == 0 {
+		return emptyCells[:span.count]
+	}
+	return c.head.CellPages.Get(span.page)[span.first:][:span.count]
+}
+
+// findCells sets c.spans, and starts to load their cells. Nothing in the first loop
+// depends on a page, so the processor overlaps the cache misses of many.
 func (c *headCursor) findCells(s *Scanner, ids []uint64) {
-	c.cells = c.cells[:0]
+	spans, group, groupNumber := c.spans[:0], &emptyGroup, noSeries
 	for offset := 0; offset < len(ids); {
-		cells := c.head.findCells(ids[offset], uint64(s.consecutiveCounts[offset]))
+		id := ids[offset]
+		if id/GroupSpan != groupNumber {
+			group, groupNumber = cmp.Or(c.head.groups.Find(id/GroupSpan), &emptyGroup), id/GroupSpan
+		}
+		first := uint16(id % cellPageLength)
+		count := min(s.consecutiveCounts[offset], cellPageLength-first)
+		spans, offset = append(spans, cellSpan{group[id/cellPageLength%pageGroupLength].Load(), first, count}), offset+int(count)
+	}
+	c.spans = spans
+	for _, span := range spans {
+		cells := c.getCells(span)
 		cpu.Prefetch(unsafe.Pointer(&cells[0]), unsafe.Pointer(&cells[len(cells)-1]))
-		c.cells, offset = append(c.cells, cells), offset+len(cells)
 	}
 }
+
+var emptyGroup pageGroup
 
 // loadCells sets c.states, and prefetches their nodes and chunks.
 func (c *headCursor) loadCells(s *Scanner) {
 	states, references := c.states[:0], c.references[:0]
 	var previous uint32
-	for _, cells := range c.cells {
+	for _, span := range c.spans {
+		cells := c.getCells(span)
 		for index := range cells {
 			state := CellState(cells[index].Load())
 			states = append(states, state)

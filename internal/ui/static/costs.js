@@ -1,5 +1,5 @@
 import { callApi } from "./api.js";
-import { createButton, createCode, createMessage, createQueryLink, createSection, createText } from "./dom.js";
+import { createButton, createCode, createElement, createMessage, createQueryLink, createSection, createText } from "./dom.js";
 import { formatCount, formatDuration, formatNumber, formatWorkKind } from "./format.js";
 import { createTable } from "./table.js";
 
@@ -35,9 +35,13 @@ const commonColumns = {
   "Counted work": describeWork,
 };
 
-export async function renderCosts() {
-  const { data: { active, top, missingNodes } } = await callApi("status/queries");
+// Each parameter metric keeps only the queries whose text has that name.
+export async function renderCosts(parameters) {
+  const { data } = await callApi("status/queries"), { missingNodes } = data, metricNames = parameters.getAll("metric");
+  const [active, top] = [data.active, data.top].map((entries) => entries?.filter(({ query }) => metricNames.every((name) => query.includes(name))));
   return [
+    metricNames.length > 0 && createMessage("muted", [`Of the ${maxRowCount} most expensive queries, those that name ${metricNames.join(" and ")}. `,
+      createElement("a", { href: "#costs" }, "Show all")]),
     missingNodes && createMessage("bad", `These nodes do not answer, so their queries are not listed: ${missingNodes.join(", ")}.`),
     createSection("Active queries", createTable("active queries", active, "No query is running.", {
       ...commonColumns,

@@ -17,8 +17,12 @@ function comparePrices(candidate, field, format) {
 
 function describeReaders(candidate) {
   if (!candidate.readerCount) return "none";
-  return createDetails(`readers ${candidate.summary} ${candidate.paneWidth}`, formatCount(candidate.readerCount), () =>
-    candidate.readers.map((reader) => createElement("div", {}, createCode(reader))));
+  const parameters = new URLSearchParams((candidate.metricNames ?? []).filter(Boolean).map((name) => ["metric", name]));
+  return [
+    createDetails(`readers ${candidate.summary} ${candidate.paneWidth}`, formatCount(candidate.readerCount), () =>
+      candidate.readers.map((reader) => createElement("div", {}, createCode(reader)))),
+    parameters.size > 0 && createElement("a", { href: "#costs?" + parameters }, "Queries"),
+  ];
 }
 
 const candidateColumns = {

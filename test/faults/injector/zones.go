@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -49,6 +50,18 @@ var zoneFaults = func() map[string]func(*injector) error {
 	} {
 		named[name] = func(i *injector) error { return i.impairZone(impair, false) }
 		named[name+"-kill"] = func(i *injector) error { return i.impairZone(impair, true) }
+	}
+	return named
+}()
+
+// combinedFaults is zoneFaults, and the faults of nodes that need neither a proxy nor a spare node.
+var combinedFaults = func() map[string]func(*injector) error {
+	named := maps.Clone(zoneFaults)
+	for _, name := range []string{
+		"none", "kill", "kill-majority", "kill-all", "kill-during-replay", "rolling-restart", "restart-all", "pause",
+		"wipe", "rollback", "torn-log", "corrupt", "tiles-missing", "tiles-old", "tiles-corrupt",
+	} {
+		named[name] = faults[name]
 	}
 	return named
 }()

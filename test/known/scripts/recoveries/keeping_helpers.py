@@ -1,1 +1,0 @@
-../relabels/keeping_helpers.py

@@ -1,1 +1,0 @@
-../scopes/common.py

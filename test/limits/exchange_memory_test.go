@@ -1,0 +1,67 @@
+package limits
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/ingest/jsonlines"
+	"panedb/test/harness"
+)
+
+// exchangeLongSeries reads one series whose chunks exceed a frame of remote read.
+func exchangeLongSeries(n limitedNode) {
+	const sampleCount, bucketCount, clientCount = 20_000, 250, 16
+	random, series := rand.New(rand.NewPCG(1, 2)), promql.Series{Metric: labels.FromStrings("__name__", "latency")}
+	for index := range int64(sampleCount) {
+		sample := &histogram.FloatHistogram{CounterResetHint: histogram.GaugeType, Schema: 8, PositiveSpans: []histogram.Span{{Length: bucketCount}}}
+		for range bucketCount {
+			sample.PositiveBuckets = append(sample.PositiveBuckets, random.Float64())
+			sample.Count += sample.PositiveBuckets[len(sample.PositiveBuckets)-1]
+		}
+		series.Histograms = append(series.Histograms, promql.HPoint{T: n.now - (sampleCount-index)*1000, H: sample})
+	}
+	lines := string(jsonlines.AppendSeries(nil, []byte(`{"__name__":"latency"}`), series))
+	requireStatus := func(status int, path, body string) (reply harness.Reply) {
+		harness.WaitUntil(n, func() (err error) {
+			if reply, err = harness.Send(http.MethodPost, n.url+path, body, "X-Panedb-Token", n.adminToken); err == nil && reply.Status != status {
+				err = fmt.Errorf("%s: status %d: %.500s", path, reply.Status, reply.Body)
+			}
+			return err
+		})
+		return reply
+	}
+	n.sendConcurrently(4, 4, "/api/v1/import", func(int) string { return lines }, "X-Panedb-Token", n.adminToken)
+	requireStatus(http.StatusNoContent, "/api/v1/import", lines)
+	harness.Query(n, n.url, "count(latency)", n.now-1000)
+
+	request, err := (&prompb.ReadRequest{
+		Queries:               []*prompb.Query{{EndTimestampMs: n.now - 1000, Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "latency"}}}},
+		AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{prompb.ReadRequest_STREAMED_XOR_CHUNKS},
+	}).Marshal()
+	require.NoError(n, err)
+	for path, body := range map[string]string{"/api/v1/read": string(snappy.Encode(nil, request)), "/api/v1/export?match[]=latency": ""} {
+		n.sendConcurrently(clientCount, clientCount, path, func(int) string { return body })
+		reply := requireStatus(http.StatusOK, path, body)
+		require.Greater(n, len(reply.Body), sampleCount*bucketCount*6)
+		require.True(n, body != "" || strings.HasSuffix(reply.Body, lines[len(lines)-1000:]))
+	}
+}
+
+func TestExchangeOfALongSeriesStaysWithinTheMemoryLimit(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, 1, map[string]any{"partitions": 4, "memory-limit": *memoryLimitMiB << 20})
+	getPeakBytes := watchMemory(t, cluster.Nodes[0])
+	exchangeLongSeries(limitedNode{t, cluster.URLs()[0], cluster.AdminToken, harness.GetPaneEnd() - 30_000})
+	t.Logf("peak anonymous memory: %d MiB", getPeakBytes()>>20)
+	require.LessOrEqual(t, getPeakBytes(), uint64(*memoryLimitMiB<<20))
+}
