@@ -27,8 +27,11 @@ const ClusterVersion4 ClusterVersion = 4
 // ClusterVersion5 adds the command kinds, disk formats and peer calls that name this constant.
 const ClusterVersion5 ClusterVersion = 5
 
+// ClusterVersion6 adds the command kinds, disk formats and peer calls that name this constant.
+const ClusterVersion6 ClusterVersion = 6
+
 // maxClusterVersion is a string so that a test of upgrades can set it, with -ldflags -X.
-var maxClusterVersion = "5"
+var maxClusterVersion = "6"
 
 // GetMaxClusterVersion returns the newest version that this build can run at.
 func GetMaxClusterVersion() ClusterVersion {
