@@ -35,6 +35,8 @@ const (
 	// The kinds below are proposed only from topology.ClusterVersion5 on.
 
 	kindInstall
+
+	// The kinds below are proposed only from topology.ClusterVersion6 on.
 )
 
 const firstVersion3Kind = kindWrite3
