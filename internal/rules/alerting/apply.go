@@ -216,6 +216,10 @@ func (a *application) expandLabels(point promql.Sample, previous notifier.LabelS
 	rule := a.state.rule
 	expanded := a.templates.expand(rule, rule.AlertLabelTemplates, point)
 	switch {
+	case errors.Is(a.templates.abortErr, errRuleOperations):
+		return previous, ruleeval.ErrRuleResult.Errorf("%w", a.templates.abortErr)
+	case a.templates.abortErr != nil:
+		return previous, a.templates.abortErr
 	case a.templates.transientErr != nil && rule.HasVolatileLabels:
 		return previous, a.templates.transientErr
 	case previous != (notifier.LabelSet{}) && labels.Equal(expanded, previous.Value()):

@@ -17,13 +17,13 @@ func TestTemplateWithoutOutputIsBounded(t *testing.T) {
 		return templates.expand(&ruleset.Rule{}, map[string]string{"a": text}, promql.Sample{}).Get("a")
 	}
 	for text, expected := range map[string]string{
-		`{{if 1}}{{range 2000}}{{range 1000000000000}}{{end}}{{end}}{{end}}`:                                                          "iterations",
+		`{{if 1}}{{range 2000}}{{range 1000000000000}}{{end}}{{end}}{{end}}`:                                                          "operations",
 		`{{define "t"}}{{if lt (len .) 60}}{{template "t" print . "x"}}{{template "t" print . "x"}}{{end}}{{end}}{{template "t" ""}}`: "over ",
-		`{{$a := "x"}}{{range 60}}{{$a = print $a $a}}{{end}}`:                                                                        "bytes of strings",
-		`{{$a := "x"}}{{range 60}}{{$a = args $a $a}}{{end}}{{$a}}`:                                                                   "bytes of strings",
-		`{{$a := "%"}}{{range 900000}}{{$a = graphLink $a}}{{end}}`:                                                                   "bytes of strings",
-		`{{$a := printf "%999999d" 1}}{{$a = reReplaceAll "" $a $a}}`:                                                                 "bytes of strings",
-		`{{$a := printf "%99999d" 1 | reReplaceAll " " "%999999[1]d"}}{{$a = printf $a 1}}`:                                           "bytes of strings",
+		`{{$a := "x"}}{{range 60}}{{$a = print $a $a}}{{end}}`:                                                                        "operations",
+		`{{$a := "x"}}{{range 60}}{{$a = args $a $a}}{{end}}{{$a}}`:                                                                   "operations",
+		`{{$a := "%"}}{{range 900000}}{{$a = graphLink $a}}{{end}}`:                                                                   "operations",
+		`{{$a := printf "%999999d" 1}}{{$a = reReplaceAll "" $a $a}}`:                                                                 "operations",
+		`{{$a := printf "%99999d" 1 | reReplaceAll " " "%999999[1]d"}}{{$a = printf $a 1}}`:                                           "operations",
 	} {
 		require.Regexp(t, "^<error expanding template.*"+expected, expand(text), text)
 	}

@@ -1,10 +1,13 @@
 package alerting
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
 	"strings"
 	texttemplate "text/template"
 	"time"
@@ -28,8 +31,12 @@ const (
 	// maxTemplateBytes bounds the output of one template for one alert. A longer one ends in truncationMark.
 	maxTemplateBytes = 1 << 20
 	truncationMark   = " [truncated]"
+	// maxAlertBytes bounds the output of all labels, or of all annotations, of one alert in the same way.
+	maxAlertBytes = 4 * maxTemplateBytes
 	// maxCachedRows bounds the results of queries that one expander keeps, besides the last.
 	maxCachedRows = 50_000
+	// maxParsedLength bounds the text of the templates that one expander keeps. The functions of each count as functionTableLength.
+	maxParsedLength, functionTableLength = 256 << 10, 256
 )
 
 var errOutputTooLong = errors.New("the output is too long")
@@ -42,10 +49,15 @@ type expander struct {
 	externalLabels map[string]string
 	maxOutputBytes int
 	// time is the evaluation time of the present expansion.
-	time   int64
-	parsed map[templateKey]parsedTemplate
+	time         int64
+	parsed       map[templateKey]parsedTemplate
+	parsedLength int
 	// transientErr is the error of a query that may succeed later.
 	transientErr error
+	// abortErr is the first templateUsage.abortErr. The text of that template was the error.
+	abortErr error
+	// operationCounts holds templateUsage.countRuleOperations by the name of the rule.
+	operationCounts map[string]int
 	// deadline is set by the first query.
 	deadline time.Time
 	// results holds cachedRowCount rows.
@@ -84,10 +96,11 @@ func (e *expander) expandTemplates(definition *ruleset.Rule, templates map[strin
 	e.time = sample.T + definition.QueryOffset.Milliseconds()
 	var data any
 	builder := labels.NewScratchBuilder(len(templates))
-	for name, text := range templates {
-		output := limitedOutput{maxBytes: e.maxOutputBytes}
+	remainingBytes := maxAlertBytes
+	for _, name := range slices.Sorted(maps.Keys(templates)) {
+		text, output := templates[name], limitedOutput{maxBytes: min(e.maxOutputBytes, remainingBytes)}
 		var err error
-		if strings.Contains(text, "{{") {
+		if remainingBytes > 0 && strings.Contains(text, "{{") {
 			if data == nil {
 				data = template.AlertTemplateData(sample.Metric.Map(), e.externalLabels, e.externalURL.text, sample)
 			}
@@ -99,11 +112,11 @@ func (e *expander) expandTemplates(definition *ruleset.Rule, templates map[strin
 			output.bytes = append(output.bytes, truncationMark...)
 		} else if err != nil {
 			message := err.Error()
-			output.bytes = fmt.Appendf(nil, "<error expanding template: %s>", message[:min(len(message), e.maxOutputBytes)])
+			output.bytes = fmt.Appendf(nil, "<error expanding template: %s>", message[:min(len(message), output.maxBytes)])
 		}
+		remainingBytes = max(0, remainingBytes-len(output.bytes))
 		builder.Add(name, strings.ToValidUTF8(string(output.bytes), "\ufffd"))
 	}
-	builder.Sort()
 	return builder.Labels()
 }
 
@@ -132,23 +145,37 @@ func (o *limitedOutput) Write(data []byte) (count int, err error) {
 func (e *expander) executeTemplate(key templateKey, data any, output *limitedOutput) error {
 	parsed, found := e.parsed[key]
 	if !found {
-		parsed.template, parsed.err = texttemplate.New("__alert_" + key.ruleName).Funcs(e.buildFunctions()).Option("missingkey=zero").Parse(templateVariables + key.text)
-		if parsed.err == nil {
-			countSteps(parsed.template)
-		}
 		if e.parsed == nil {
-			e.parsed = map[templateKey]parsedTemplate{}
+			e.parsed, e.operationCounts = map[templateKey]parsedTemplate{}, map[string]int{}
+		} else if e.parsedLength > maxParsedLength {
+			clear(e.parsed)
+			e.parsedLength = 0
 		}
+		e.parsedLength += len(key.text) + functionTableLength
+		parsed.template, parsed.err = e.parseTemplate(key)
 		e.parsed[key] = parsed
 	}
 	if parsed.err != nil {
 		return fmt.Errorf("error parsing template __alert_%s: %w", key.ruleName, parsed.err)
 	}
-	e.usage = templateUsage{}
-	if err := panics.Catch(func() error { return parsed.template.Execute(output, data) }); err != nil {
+	e.usage = templateUsage{ctx: e.ctx, ruleOperationCount: e.operationCounts[key.ruleName]}
+	err := panics.Catch(func() error { return parsed.template.Execute(output, data) })
+	e.operationCounts[key.ruleName], e.abortErr = e.usage.countRuleOperations(), cmp.Or(e.abortErr, e.usage.abortErr)
+	if err != nil {
 		return fmt.Errorf("error executing template __alert_%s: %w", key.ruleName, err)
 	}
 	return nil
+}
+
+func (e *expander) parseTemplate(key templateKey) (*texttemplate.Template, error) {
+	if err := ruleset.CheckTemplateLength(key.text); err != nil { // An earlier release may have stored it.
+		return nil, err
+	}
+	parsed, err := texttemplate.New("__alert_" + key.ruleName).Funcs(e.buildFunctions()).Option("missingkey=zero").Parse(templateVariables + key.text)
+	if err == nil {
+		insertCounters(parsed)
+	}
+	return parsed, err
 }
 
 // buildFunctions returns Prometheus's template functions, at e.time. Its Expander does not export
@@ -165,6 +192,7 @@ func (e *expander) runQuery(ctx context.Context, text string, _ time.Time) (prom
 	e.queryCallCount++
 	key := templateQuery{text, e.time}
 	if cached, found := e.results[key]; found {
+		e.usage.addOperations(len(cached.vector))
 		return cached.vector, cached.err
 	}
 	if e.results == nil {
@@ -186,5 +214,6 @@ func (e *expander) runQuery(ctx context.Context, text string, _ time.Time) (prom
 		e.transientErr = err
 	}
 	e.results[key], e.cachedRowCount = templateResult{vector, err}, e.cachedRowCount+len(vector)+1
+	e.usage.addOperations(len(vector))
 	return vector, err
 }

@@ -1,38 +1,84 @@
 package alerting
 
 import (
+	"context"
 	"fmt"
+	"reflect"
 	"regexp"
 	"strconv"
 	"strings"
 	texttemplate "text/template"
-	"text/template/parse"
+
+	"panedb/internal/compiler"
 )
 
-// A template can loop, and build strings, without any output. These limits keep one of a tenant from taking the memory or a core of its node.
+// A template can loop, recurse and build strings without any output. These limits keep one of a tenant from taking
+// the memory or a core of its node. An operation is one executed node of the syntax tree, one row of a query, or bytesPerOperation of strings.
 const (
-	// maxTemplateSteps bounds the iterations and the template calls of one expansion.
-	maxTemplateSteps = 1_000_000
-	// maxTemplateStringBytes bounds the strings that its functions take and return.
-	maxTemplateStringBytes = 64 << 20
-	stepFunction           = "panedbCountStep"
+	// maxTemplateOperations bounds one expansion.
+	maxTemplateOperations = 1 << 22
+	bytesPerOperation     = 16
+	// maxRuleOperations bounds all expansions of one rule by one expander, without the first freeOperations of each.
+	maxRuleOperations = 1 << 26
+	freeOperations    = 1 << 13
+	// maxTemplateDepth bounds the blocks and template calls around a template call, and so the stack.
+	maxTemplateDepth = 1000
 )
+
+var errRuleOperations = fmt.Errorf("the templates of the rule need over %d operations for all its alerts", maxRuleOperations)
 
 // templateUsage counts the work of one expansion.
-type templateUsage struct{ stepCount, stringBytes int }
-
-func (u *templateUsage) countStep() (string, error) {
-	if u.stepCount++; u.stepCount > maxTemplateSteps {
-		return "", fmt.Errorf("over %d iterations", maxTemplateSteps)
-	}
-	return "", nil
+type templateUsage struct {
+	ctx                   context.Context
+	operationCount, depth int
+	// ruleOperationCount is that of the earlier expansions of the rule.
+	ruleOperationCount int
+	// abortErr is set if the expansion has ended for a cause outside its template and data.
+	abortErr error
 }
 
-// addBytes panics beyond the limit. The template turns that into the error of the function.
-func (u *templateUsage) addBytes(count int) {
-	if u.stringBytes += count; u.stringBytes > maxTemplateStringBytes {
-		panic(fmt.Errorf("over %d bytes of strings", maxTemplateStringBytes))
+// countRuleOperations includes this expansion.
+func (u *templateUsage) countRuleOperations() int {
+	return u.ruleOperationCount + max(0, min(u.operationCount, maxTemplateOperations)-freeOperations)
+}
+
+// addOperations panics beyond a limit. The template turns that into the error of the function.
+func (u *templateUsage) addOperations(count int) string {
+	switch u.operationCount += count; {
+	case u.operationCount <= freeOperations:
+	case u.operationCount > maxTemplateOperations:
+		panic(fmt.Errorf("over %d operations", maxTemplateOperations))
+	case u.countRuleOperations() > maxRuleOperations:
+		u.abortErr = errRuleOperations
+	default:
+		u.abortErr = u.ctx.Err()
 	}
+	if u.abortErr != nil {
+		panic(u.abortErr)
+	}
+	return ""
+}
+
+func (u *templateUsage) addBytes(count int) { u.addOperations(1 + count/bytesPerOperation) }
+
+// addDepth panics as addOperations does. count is negative after a template call.
+func (u *templateUsage) addDepth(count int) string {
+	if u.depth += count; u.depth > maxTemplateDepth {
+		panic(fmt.Errorf("over %d nested blocks and template calls", maxTemplateDepth))
+	}
+	return ""
+}
+
+// compilePattern counts the compilation of pattern, and a search in text.
+func (u *templateUsage) compilePattern(pattern, text string) *regexp.Regexp {
+	const searchedBytesPerCompilation = 1024
+	u.addBytes(len(pattern))
+	u.addBytes(int(compiler.EstimatePatternBytes(pattern)) * (1 + len(text)/searchedBytesPerCompilation))
+	compiled, err := regexp.Compile(pattern)
+	if err != nil {
+		panic(err)
+	}
+	return compiled
 }
 
 // addArguments precedes a function whose result is at most a small multiple of its printed arguments.
@@ -66,7 +112,7 @@ func estimateFormatBytes(format string, argumentBytes int) int {
 	return count
 }
 
-// limitFunctions makes each function that returns a string count in u.
+// limitFunctions makes each function whose work grows with its arguments count in u.
 func (u *templateUsage) limitFunctions(functions texttemplate.FuncMap) {
 	for name, function := range functions {
 		if convert, isConversion := function.(func(string) string); isConversion {
@@ -89,7 +135,7 @@ func (u *templateUsage) limitFunctions(functions texttemplate.FuncMap) {
 		return fmt.Sprintf(format, arguments...)
 	}
 	functions["reReplaceAll"] = func(pattern, replacement, text string) string {
-		compiled := regexp.MustCompile(pattern)
+		compiled := u.compilePattern(pattern, text)
 		u.addBytes(len(text) * (1 + strings.Count(replacement, "$")))
 		compiled.ReplaceAllStringFunc(text, func(string) string {
 			u.addBytes(len(replacement))
@@ -103,40 +149,11 @@ func (u *templateUsage) limitFunctions(functions texttemplate.FuncMap) {
 		u.addArguments(arguments)
 		return buildMap(arguments...)
 	}
-	functions[stepFunction] = u.countStep
-}
-
-// countSteps makes each loop and each template of parsed begin with a call of stepFunction.
-func countSteps(parsed *texttemplate.Template) {
-	trees, _ := parse.Parse("step", "{{"+stepFunction+"}}", "", "", map[string]any{stepFunction: true}) // The text is constant.
-	step := trees["step"].Root.Nodes[0]
-	var visit func(list *parse.ListNode, isRepeated bool)
-	visit = func(list *parse.ListNode, isRepeated bool) {
-		if list == nil {
-			return
-		}
-		for _, node := range list.Nodes {
-			var branch *parse.BranchNode
-			switch node := node.(type) {
-			case *parse.IfNode:
-				branch = &node.BranchNode
-			case *parse.WithNode:
-				branch = &node.BranchNode
-			case *parse.RangeNode:
-				branch = &node.BranchNode
-			default:
-				continue
-			}
-			visit(branch.List, branch.NodeType == parse.NodeRange)
-			visit(branch.ElseList, false)
-		}
-		if isRepeated {
-			list.Nodes = append([]parse.Node{step}, list.Nodes...)
-		}
-	}
-	for _, defined := range parsed.Templates() {
-		if defined.Tree != nil {
-			visit(defined.Root, true)
-		}
-	}
+	functions["match"] = func(pattern, text string) bool { return u.compilePattern(pattern, text).MatchString(text) }
+	sortRows := reflect.ValueOf(functions["sortByLabel"]) // Prometheus does not export the type of the rows.
+	functions["sortByLabel"] = reflect.MakeFunc(sortRows.Type(), func(arguments []reflect.Value) []reflect.Value {
+		u.addOperations(arguments[1].Len())
+		return sortRows.Call(arguments)
+	}).Interface()
+	functions[operationsFunction], functions[depthFunction] = u.addOperations, u.addDepth
 }

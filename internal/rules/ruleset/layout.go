@@ -62,12 +62,20 @@ func (g groupLayout) check(report func(line int, cause error)) {
 	durations := []yaml.Node{g.Interval, g.QueryOffset}
 	for _, rule := range g.Rules {
 		var fields struct {
-			Expr          string
-			For           yaml.Node
-			KeepFiringFor yaml.Node `yaml:"keep_firing_for"`
+			Alert, Expr         string
+			Labels, Annotations map[string]string
+			For                 yaml.Node
+			KeepFiringFor       yaml.Node `yaml:"keep_firing_for"`
 		}
 		if rule.Decode(&fields) == nil {
 			report(rule.Line, checkExpressionSize(fields.Expr))
+		}
+		for _, templates := range []map[string]string{fields.Labels, fields.Annotations} {
+			for _, text := range templates {
+				if fields.Alert != "" {
+					report(rule.Line, CheckTemplateLength(text))
+				}
+			}
 		}
 		durations = append(durations, fields.For, fields.KeepFiringFor)
 	}

@@ -1,6 +1,7 @@
 package ruleset
 
 import (
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -14,6 +15,17 @@ var volatilePattern = regexp.MustCompile(`(?is)\{\{.*(value|query|now|externalLa
 
 func IsVolatile(templates map[string]string) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(templates)), volatilePattern.MatchString)
+}
+
+// maxTemplateLength bounds the stack and the memory that parsing a template takes.
+const maxTemplateLength = 128 << 10
+
+// CheckTemplateLength must precede the parsing of a label or annotation.
+func CheckTemplateLength(text string) error {
+	if len(text) > maxTemplateLength && strings.Contains(text, "{{") {
+		return fmt.Errorf("a template has %d bytes, over the limit of %d", len(text), maxTemplateLength)
+	}
+	return nil
 }
 
 // QuoteTemplate returns a template whose output is text.
