@@ -12,9 +12,6 @@ import (
 // RulerPath is that of Mimir's ruler API, without the prefix /prometheus.
 const RulerPath = "/config/v1/rules"
 
-// yamlMemoryFactor is about the memory that parsing a byte of YAML takes.
-const yamlMemoryFactor = 50
-
 // Ruler stores the rule groups of the tenant of each context. *ruler.Ruler implements it.
 type Ruler interface {
 	GetNamespaces(context.Context) (ruleset.Namespaces, error)
@@ -32,11 +29,11 @@ func (s *Server) HandleRuler(service Ruler) {
 		// The body is no form, whatever Content-Type says.
 		var content []byte
 		err := e.receiveBody(func() (err error) {
-			content, err = io.ReadAll(io.LimitReader(e.request.Body, ruleset.MaxGroupBytes+1))
+			content, err = io.ReadAll(io.LimitReader(reservingReader{e.request.Body, e.memory}, ruleset.MaxGroupBytes+1))
 			return err
 		})
 		if err == nil {
-			err = e.memory.Grow(yamlMemoryFactor * int64(len(content)))
+			err = e.memory.Grow(ruleset.EstimateParseBytes(content))
 		}
 		if err != nil {
 			return err
@@ -87,10 +84,7 @@ func (e exchange) writeRuleGroups(service Ruler) error {
 			}
 		}
 	}
-	body, err := encode()
-	if err == nil {
-		err = e.memory.Grow(int64(len(body)))
-	}
+	body, err := encode(e.memory)
 	if err == nil {
 		e.response.Header().Set("Content-Type", "application/yaml")
 		e.response.Header().Set("X-Content-Type-Options", "nosniff")

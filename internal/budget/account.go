@@ -75,6 +75,11 @@ type Reservation struct {
 // NewReservation returns an empty Reservation. The caller must Close it.
 func (a *Account) NewReservation() *Reservation { return &Reservation{account: a} }
 
+// NewUnlimitedReservation returns a Reservation of no node's Budget, which need not be closed.
+func NewUnlimitedReservation() *Reservation {
+	return New(unlimitedBytes).NewAccount("", ClassWrite).NewReservation()
+}
+
 // guaranteedBytes is about the memory of a connection. It is never refused, so that
 // a node without free memory still reports its status.
 const guaranteedBytes = 64 << 10

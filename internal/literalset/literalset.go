@@ -42,12 +42,17 @@ func NewMatcher(matchType labels.MatchType, name, pattern string) (*labels.Match
 	}
 	s := &set{values: make(map[string]struct{}, count)}
 	s.parsePattern(pattern)
+	return NewFunctionMatcher(matchType, name, pattern, s.containsValue), nil
+}
+
+// NewFunctionMatcher returns a matcher of a regular expression that calls matchPattern instead of compiling pattern.
+func NewFunctionMatcher(matchType labels.MatchType, name, pattern string, matchPattern func(string) bool) *labels.Matcher {
 	// The library has no constructor that takes a function, and its parser and engine take only this type.
 	matcher, expression := &labels.Matcher{Type: matchType, Name: name, Value: pattern}, new(labels.FastRegexMatcher)
 	setField(expression, "reString", pattern)
-	setField(expression, "matchString", s.containsValue)
+	setField(expression, "matchString", matchPattern)
 	setField(matcher, "re", expression)
-	return matcher, nil
+	return matcher
 }
 
 func setField(target any, name string, value any) {

@@ -48,7 +48,15 @@ func FindGroup(namespaces ruleset.Namespaces, namespace, name string) (ruleset.G
 // PutGroup adds or replaces the group whose YAML is content. After an error the running rules stay.
 func (r *Ruler) PutGroup(ctx context.Context, namespace string, content []byte) error {
 	id := getTenant(ctx)
-	group, err := ruleset.ParseGroup(namespace, content)
+	release := func() {}
+	group, err := ruleset.ParseGroup(namespace, content, func(group ruleset.Group) error {
+		reserved, err := r.reserveGrowth(id, namespace, group)
+		if err == nil {
+			release = reserved
+		}
+		return err
+	})
+	defer release()
 	if err != nil {
 		return err
 	}

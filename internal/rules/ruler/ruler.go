@@ -54,6 +54,7 @@ type Ruler struct {
 	config    Config
 	anonymous *member
 	ledger    alerting.Ledger
+	pending   pendingGrowth
 	members   sync.Map // tenant.ID to *member
 
 	// mutex guards the next fields, and serializes the additions to members.
@@ -81,7 +82,7 @@ type member struct {
 
 // New loads this node's rule files. Call Connect and Start next.
 func New(config Config) (r *Ruler, err error) {
-	r = &Ruler{config: config}
+	r = &Ruler{config: config, pending: pendingGrowth{byTenant: map[tenant.ID]int64{}}}
 	if r.anonymous, err = r.newMember(tenant.Anonymous); err == nil {
 		r.members.Store(tenant.Anonymous, r.anonymous)
 	}

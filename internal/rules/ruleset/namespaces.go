@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,13 +11,14 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 	"unicode/utf8"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/rulefmt"
 	"go.yaml.in/yaml/v3"
+
+	"panedb/internal/budget"
 )
 
 // Namespaces holds the rule groups of the ruler API by namespace, each in the order of its creation.
@@ -59,31 +59,40 @@ const (
 
 // countBytes returns the length of the strings in the definitions of g.
 func (g Group) countBytes() (count int) {
-	countPairs := func(pairs map[string]string) (count int) {
-		for name, value := range pairs {
-			count += len(name) + len(value) + 1
-		}
-		return count
-	}
 	for _, rule := range g.Rules {
-		count += len(rule.Record) + len(rule.Alert) + len(rule.Expr) + countPairs(rule.Labels) + countPairs(rule.Annotations)
+		count += rule.countBytes()
 	}
-	return count + len(g.Rules)*(len(g.Name)+countPairs(g.Labels))
+	return count + len(g.Rules)*(len(g.Name)+countPairBytes(g.Labels))
+}
+
+func (r GroupRule) countBytes() int {
+	return len(r.Record) + len(r.Alert) + len(r.Expr) + countPairBytes(r.Labels) + countPairBytes(r.Annotations)
+}
+
+func countPairBytes(pairs map[string]string) (count int) {
+	for name, value := range pairs {
+		count += len(name) + len(value) + 1
+	}
+	return count
 }
 
 // groupPositionPattern matches the position in an error of parseFile, which is not one in the text of a client.
 var groupPositionPattern = regexp.MustCompile(`(?m)^group(:\d+)?: `)
 
 // ParseGroup validates the YAML of one group for a namespace, as a group of a rule file.
-func ParseGroup(namespace string, content []byte) (Group, error) {
+// It calls admit before it compiles the rules, and returns its error.
+func ParseGroup(namespace string, content []byte, admit func(Group) error) (Group, error) {
 	group, err := decodeGroup(content)
 	if err == nil && (len(namespace) > maxNamespaceBytes || !utf8.ValidString(namespace)) {
 		err = fmt.Errorf("the name of a namespace must be UTF-8 of at most %d bytes", maxNamespaceBytes)
 	}
 	if err == nil {
+		if err := admit(group); err != nil {
+			return Group{}, err
+		}
 		plain := group
 		plain.EvaluationDelay, plain.IsAligned = nil, false
-		file, _ := marshalYAML(map[string][]Group{"groups": {plain}}) // Strings, integers and their containers always marshal.
+		file, _ := Namespaces{"groups": {plain}}.Encode(budget.NewUnlimitedReservation()) // EstimateParseBytes covers it.
 		if _, err = parseFile("group", file, slog.New(slog.DiscardHandler)); err == nil {
 			_, err = NewSet(Document{Rules: Namespaces{namespace: {group}}.listDefinitions()})
 		}
@@ -97,6 +106,8 @@ func ParseGroup(namespace string, content []byte) (Group, error) {
 func decodeGroup(content []byte) (Group, error) {
 	if len(content) > MaxGroupBytes {
 		return Group{}, fmt.Errorf("the group has over %d bytes; divide it", MaxGroupBytes)
+	} else if countIndicators(content) > maxGroupIndicators {
+		return Group{}, fmt.Errorf("the group has over %d keys, list items and brackets; divide it", maxGroupIndicators)
 	}
 	var posted struct {
 		Group         `yaml:",inline"`
@@ -130,45 +141,6 @@ func decodeGroup(content []byte) (Group, error) {
 }
 
 var unknownFieldPattern = regexp.MustCompile(`(field \S+ not found) in type .*`)
-
-// Encode returns the YAML of n.
-func (n Namespaces) Encode() ([]byte, error) { return marshalYAML(map[string][]Group(n)) }
-
-// Encode returns the YAML of g.
-func (g Group) Encode() ([]byte, error) { return marshalYAML(g) }
-
-// marshalYAML quotes the strings that begin with whitespace, whose block scalars yaml.Marshal cannot always read again.
-// It takes its nodes from JSON, since yaml.Node.Encode parses such scalars.
-func marshalYAML(value any) ([]byte, error) {
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		return nil, err
-	}
-	decoder := json.NewDecoder(bytes.NewReader(encoded))
-	decoder.UseNumber()
-	return yaml.Marshal(readNode(decoder))
-}
-
-// readNode converts the next value of valid JSON, and keeps the order of its keys.
-func readNode(decoder *json.Decoder) *yaml.Node {
-	token, _ := decoder.Token()
-	node := &yaml.Node{Kind: yaml.ScalarNode, Value: fmt.Sprint(cmp.Or[any](token, "null"))}
-	switch value := token.(type) {
-	case json.Delim:
-		if node = (&yaml.Node{Kind: yaml.MappingNode}); value == '[' {
-			node.Kind = yaml.SequenceNode
-		}
-		for decoder.More() {
-			node.Content = append(node.Content, readNode(decoder))
-		}
-		_, _ = decoder.Token() // It is the closing delimiter.
-	case string:
-		if node.Tag = "!!str"; strings.TrimSpace(value) != strings.TrimSuffix(value, "\n") || value == "\n" || value == "<<" {
-			node.Style = yaml.DoubleQuotedStyle
-		}
-	}
-	return node
-}
 
 // listDefinitions orders the namespaces by name, like the files of a pattern.
 func (n Namespaces) listDefinitions() (definitions []Definition) {

@@ -7,7 +7,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
+
+	"panedb/internal/budget"
 )
+
+func parseTeamGroup(content []byte) (Group, error) {
+	return ParseGroup("team", content, func(Group) error { return nil })
+}
 
 func TestParseGroupNamesTheCause(t *testing.T) {
 	for content, expected := range map[string]string{
@@ -20,13 +27,15 @@ func TestParseGroupNamesTheCause(t *testing.T) {
 		"name: g\nrules: [{alert: A}]":       "field 'expr' must be set",
 		"{name: g, rules: [{expr: up}]}":     "one of 'record' or 'alert' must be set",
 		"{name: g, source_tenants: [other]}": "source_tenants is not supported",
-		"name: g\n---\nname: h":              "a second YAML document",
+		"{name: g, rules: [" + strings.Repeat("{},", 690_000) + "]}":                                           "keys, list items and brackets",
+		"{name: g, rules: [{alert: A, expr: up, labels: {a: '" + strings.Repeat("{{if .}}", 100_000) + "'}}]}": "over the limit of 131072",
+		"name: g\n---\nname: h": "a second YAML document",
 		"{name: g, rules: [{alert: A, expr: up, annotations: {a: '{{ end }}'}}]}":                        `annotation "a"`,
 		"{name: g, rules: [{alert: A, expr: " + strings.Repeat("-", 100_000) + "up}]}":                   "nests more than",
 		"{name: g, query_offset: 1m, evaluation_delay: 2m, rules: [{alert: A, expr: up}]}":               "differ",
 		"{name: g, rules: [&r {alert: " + strings.Repeat("A", MaxGroupBytes/2) + ", expr: up}, *r, *r]}": "divide it",
 	} {
-		_, err := ParseGroup("team", []byte(content))
+		_, err := parseTeamGroup([]byte(content))
 		require.ErrorIs(t, err, ErrInvalidRules, expected)
 		require.ErrorContains(t, err, expected)
 		require.NotRegexp(t, `group:\d`, err.Error())
@@ -34,7 +43,7 @@ func TestParseGroupNamesTheCause(t *testing.T) {
 }
 
 func TestGroupHasTheDefinitionsOfAFile(t *testing.T) {
-	group, err := ParseGroup("team", []byte("\ufeff---\r\nname: g\r\ninterval: 1m\r\nevaluation_delay: 30s\r\nalign_evaluation_time_on_interval: true\r\n"+
+	group, err := parseTeamGroup([]byte("\ufeff---\r\nname: g\r\ninterval: 1m\r\nevaluation_delay: 30s\r\nalign_evaluation_time_on_interval: true\r\n" +
 		"labels: {a: 1, b: x}\r\nrules:\r\n- {alert: A, expr: 1, for: 5m, labels: {b: y}}\r\n---\r\n"))
 	require.NoError(t, err)
 	require.Equal(t, []Definition{{
@@ -54,21 +63,27 @@ func TestEncodedGroupParsesToItself(t *testing.T) {
 	}
 	for range 3000 {
 		expected := Group{Name: getText(), Rules: []GroupRule{{Alert: "A", Expr: "\n  up\n", Annotations: map[string]string{getText(): getText()}}}}
-		encoded, err := expected.Encode()
+		encoded, err := expected.Encode(budget.NewUnlimitedReservation())
 		require.NoError(t, err)
-		actual, err := ParseGroup("team", encoded)
+		actual, err := parseTeamGroup(encoded)
 		require.NoError(t, err, "%#v\n%s", expected, encoded)
 		require.Equal(t, expected, actual)
+
+		namespaces, decoded := Namespaces{getText(): {expected, expected}, strings.Repeat(getText(), 200): {expected}}, Namespaces{}
+		encoded, err = namespaces.Encode(budget.NewUnlimitedReservation())
+		require.NoError(t, err)
+		require.NoError(t, yaml.Unmarshal(encoded, &decoded), "%s", encoded)
+		require.Equal(t, namespaces, decoded)
 	}
 }
 
 func FuzzParseGroup(f *testing.F) {
 	f.Add([]byte("name: g\nlabels: {a: b}\nrules:\n- {record: r, expr: up}\n- {alert: A, expr: r, for: 1m}\n"))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if group, err := ParseGroup("team", content); err == nil {
-			encoded, err := group.Encode()
+		if group, err := parseTeamGroup(content); err == nil {
+			encoded, err := group.Encode(budget.NewUnlimitedReservation())
 			require.NoError(t, err)
-			_, err = ParseGroup("team", encoded)
+			_, err = parseTeamGroup(encoded)
 			require.NoError(t, err)
 		}
 	})

@@ -88,6 +88,7 @@ type Rule struct {
 // Set is one version of the cluster's rules. It is immutable, but for hasEpoch.
 type Set struct {
 	Document
+	setMemory
 	// Generation increases with each rule set that this node installs.
 	Generation uint64
 	// InstalledAt is when this node first had the document of the rules.
@@ -135,6 +136,7 @@ func NewSet(source Document) (*Set, error) {
 		if definition.IsRecording && source.OffsetsSince != nil {
 			compiled.PointDelay, compiled.delayedAfter = max(0, definition.QueryOffset.Milliseconds()), *source.OffsetsSince
 		}
+		set.limitPatterns(compiled)
 		set.addRule(compiled)
 	}
 	set.RecordedNames = slices.Sorted(maps.Keys(set.Recordings))

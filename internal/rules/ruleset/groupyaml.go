@@ -1,0 +1,140 @@
+package ruleset
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"panedb/internal/budget"
+)
+
+const (
+	// The YAML library takes about bytesPerIndicator for the nodes of each character of structure, and bytesPerCharacter for any character.
+	bytesPerIndicator, bytesPerCharacter = 512, 16
+	// maxGroupIndicators is twice what ordinary rules of MaxGroupBytes have.
+	maxGroupIndicators = MaxGroupBytes / 4
+	// otherLineBreaks end a line of YAML, besides "\n".
+	otherLineBreaks = "\r\u0085\u2028\u2029"
+	yamlIndent      = "    "
+)
+
+// countIndicators returns an upper bound on the collections and entries of YAML text.
+func countIndicators(content []byte) (count int) {
+	for index, character := range content {
+		isEntry := character == '-' && (index+1 == len(content) || content[index+1] <= ' ' || content[index+1] > '~')
+		if isEntry || strings.IndexByte(",:?[{", character) >= 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// EstimateParseBytes returns the memory that ParseGroup takes for the YAML of content.
+func EstimateParseBytes(content []byte) int64 {
+	count := countIndicators(content)
+	if count > maxGroupIndicators {
+		return 0 // It is refused first.
+	}
+	return int64(bytesPerCharacter*len(content) + bytesPerIndicator*count)
+}
+
+// Encode returns the YAML of n. memory grows by the result.
+func (n Namespaces) Encode(memory *budget.Reservation) ([]byte, error) {
+	if len(n) == 0 {
+		return marshalYAML(Namespaces{}), nil
+	}
+	encoder := groupEncoder{memory: memory}
+	for _, namespace := range slices.Sorted(maps.Keys(n)) {
+		encoder.appendListKey(Namespaces{namespace: {}}, 1, len(namespace), "", "")
+		for _, group := range n[namespace] {
+			encoder.appendGroup(group, yamlIndent+"- ", yamlIndent+"  ")
+		}
+	}
+	return encoder.output, encoder.err
+}
+
+// Encode returns the YAML of g. memory grows by the result.
+func (g Group) Encode(memory *budget.Reservation) ([]byte, error) {
+	encoder := groupEncoder{memory: memory}
+	encoder.appendGroup(g, "", "")
+	return encoder.output, encoder.err
+}
+
+// groupEncoder marshals one rule at a time, since the library holds 70 times its output until it ends.
+type groupEncoder struct {
+	memory *budget.Reservation
+	output []byte
+	err    error
+}
+
+// appendGroup begins its first line with firstPrefix, and the others with prefix.
+func (e *groupEncoder) appendGroup(group Group, firstPrefix, prefix string) {
+	rules := group.Rules
+	group.Rules = []GroupRule{}
+	e.appendListKey(group, len(group.Labels), len(group.Name)+countPairBytes(group.Labels), firstPrefix, prefix)
+	for _, rule := range rules {
+		e.appendValue(rule, len(rule.Labels)+len(rule.Annotations), rule.countBytes(), prefix+yamlIndent+"- ", prefix+yamlIndent+"  ")
+	}
+}
+
+// appendListKey is appendValue for a mapping that ends in an empty list. The caller appends the items.
+func (e *groupEncoder) appendListKey(value any, pairCount, textBytes int, firstPrefix, prefix string) {
+	e.appendValue(value, pairCount, textBytes, firstPrefix, prefix)
+	e.output = append(bytes.TrimSuffix(e.output, []byte(" []\n")), '\n')
+}
+
+// appendValue takes the number of labels and annotations in value, and the length of its strings.
+func (e *groupEncoder) appendValue(value any, pairCount, textBytes int, firstPrefix, prefix string) {
+	libraryBytes := int64(4*bytesPerIndicator*pairCount + bytesPerCharacter*textBytes)
+	if e.err != nil {
+		return
+	} else if e.err = e.memory.Grow(libraryBytes); e.err != nil {
+		return
+	}
+	previousLength := len(e.output)
+	for line := range bytes.Lines(marshalYAML(value)) {
+		if len(line) > 1 {
+			e.output = append(e.output, firstPrefix...)
+		}
+		e.output, firstPrefix = append(e.output, line...), prefix
+	}
+	e.memory.Shrink(libraryBytes)
+	e.err = e.memory.Grow(2 * int64(len(e.output)-previousLength))
+}
+
+// marshalYAML quotes the strings that begin with whitespace, whose block scalars yaml.Marshal cannot always read again.
+// It takes its nodes from JSON, since yaml.Node.Encode parses such scalars.
+func marshalYAML(value any) []byte {
+	encoded, _ := json.Marshal(value) // Strings, integers and their containers always marshal.
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	decoder.UseNumber()
+	encoded, _ = yaml.Marshal(readNode(decoder)) // So do the nodes of readNode.
+	return encoded
+}
+
+// readNode converts the next value of valid JSON, and keeps the order of its keys.
+func readNode(decoder *json.Decoder) *yaml.Node {
+	token, _ := decoder.Token()
+	node := &yaml.Node{Kind: yaml.ScalarNode, Value: fmt.Sprint(cmp.Or[any](token, "null"))}
+	switch value := token.(type) {
+	case json.Delim:
+		if node = (&yaml.Node{Kind: yaml.MappingNode}); value == '[' {
+			node.Kind = yaml.SequenceNode
+		}
+		for decoder.More() {
+			node.Content = append(node.Content, readNode(decoder))
+		}
+		_, _ = decoder.Token() // It is the closing delimiter.
+	case string:
+		if node.Tag = "!!str"; strings.TrimSpace(value) != strings.TrimSuffix(value, "\n") || value == "\n" || value == "<<" || strings.ContainsAny(value, otherLineBreaks) {
+			node.Style = yaml.DoubleQuotedStyle
+		}
+	}
+	return node
+}
