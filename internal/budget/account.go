@@ -86,7 +86,12 @@ const guaranteedBytes = 64 << 10
 
 // Grow adds bytes, or fails with ErrExhausted if the Reservation would then hold
 // more than it leaves free.
-func (r *Reservation) Grow(bytes int64) error {
+func (r *Reservation) Grow(bytes int64) error { return r.grow(bytes, r.account.budget.HeapGuard) }
+
+// GrowWithoutWaiting is Grow for a caller that must not wait for a garbage collection. It ignores the HeapGuard.
+func (r *Reservation) GrowWithoutWaiting(bytes int64) error { return r.grow(bytes, nil) }
+
+func (r *Reservation) grow(bytes int64, guard *HeapGuard) error {
 	b, totalBytes := r.account.budget, r.bytes.Load()+bytes
 	switch {
 	case bytes <= 0 || totalBytes <= min(guaranteedBytes, b.limit/1024):
@@ -95,10 +100,10 @@ func (r *Reservation) Grow(bytes int64) error {
 		r.account.refusalCount.Add(1)
 		return ErrExhausted.Errorf("%d more bytes for %s do not fit: running queries hold %d of %d; retry later, or raise --rebuild-memory",
 			bytes, r.account.name, b.queryBytes.Load(), b.MaxQueryBytes)
-	case r.account.class == ClassRead && !b.HeapGuard.allowsGrowth(bytes):
+	case r.account.class == ClassRead && !guard.allowsGrowth(bytes):
 		r.account.refusalCount.Add(1)
 		return ErrExhausted.Errorf("%d more bytes for %s do not fit: with its garbage, the node uses over %d; retry later, or raise --memory-limit",
-			bytes, r.account.name, b.HeapGuard.MaxBytes)
+			bytes, r.account.name, guard.MaxBytes)
 	default:
 		if err := r.account.reserve(bytes, totalBytes); err != nil {
 			return err

@@ -53,8 +53,11 @@ func (t Threshold) Passes(point float64) bool {
 }
 
 // Matches reports whether a group or row with these labels passes Filter.
-func (d Derivation) Matches(set labels.Labels) bool {
-	for _, matcher := range d.Filter {
+func (d Derivation) Matches(set labels.Labels) bool { return MatchesAll(d.Filter, set) }
+
+// MatchesAll reports whether set satisfies each of matchers.
+func MatchesAll(matchers []*labels.Matcher, set labels.Labels) bool {
+	for _, matcher := range matchers {
 		if !matcher.Matches(set.Get(matcher.Name)) {
 			return false
 		}

@@ -93,7 +93,11 @@ func sendAssignment[Reply any](ctx context.Context, s *Service, node topology.No
 	encoder := NewRequestEncoder(ctx)
 	assigned.encode(encoder)
 	encodeRequest(encoder)
-	data, err := s.peers.call(ctx, node, method, encoder.Bytes)
+	data, err := s.peers.call(ctx, node, method, encoder.Bytes, assigned.memory)
+	if err == nil && assigned.memory != nil {
+		// A decoded sample has under twice its encoded size.
+		err = assigned.memory.Grow(3*int64(len(data)) - assigned.memory.GetBytes())
+	}
 	if err != nil {
 		return reply, nil, err
 	}

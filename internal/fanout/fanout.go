@@ -34,6 +34,8 @@ type assignment struct {
 	barrierTimeout time.Duration
 	// relayLevel, unless it is 0, makes the node gather the partitions from others.
 	relayLevel int
+	// memory is that of reserveCall. It holds the reply until the fan-out takes it, and is not sent.
+	memory *budget.Reservation
 }
 
 // failures maps each partition that could not be read to the cause.
@@ -45,9 +47,10 @@ type failures map[topology.PartitionID]error
 // So a reply is accepted only if none of its attempt's partitions has been
 // accepted before, and accepting it cancels every attempt that overlaps it.
 type fanOut[Reply any] struct {
-	peers      *peers
-	outages    *outages
-	partitions []topology.PartitionID
+	peers       *peers
+	reserveCall func(context.Context) (*budget.Reservation, func())
+	outages     *outages
+	partitions  []topology.PartitionID
 	// preferLocal picks a local replica over the evaluator.
 	preferLocal bool
 	// preferZone picks a replica in this node's zone over the evaluator, unless its node is dedicated to another job.
@@ -275,6 +278,9 @@ func (f *fanOut[Reply]) startAttempt(ctx context.Context, cluster *topology.Map,
 		send(attemptEvent[Reply]{attempt: started, isProbe: true, isStalled: !isResponsive})
 	})
 	f.running.Go(func() {
+		var release func()
+		assigned.memory, release = f.reserveCall(ctx)
+		defer release()
 		event := attemptEvent[Reply]{attempt: started}
 		event.err = panics.Catch(func() (err error) {
 			event.reply, event.failures, err = f.call(ctx, next.node, assigned)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/budget"
 	"panedb/internal/errid"
 	"panedb/internal/fanout/fanouttest"
 	"panedb/internal/rpc"
@@ -43,6 +44,7 @@ func newTestFanOut(t *testing.T, silentNode int, accepted *partitionList) *fanOu
 	f := &fanOut[partitionList]{
 		peers:   &peers{view: view, transport: transports[0], tasks: tasks, metrics: newMetrics(nil), tree: defaultTreeShape, states: map[topology.NodeID]*peerState{}},
 		outages: &outages{}, timeout: time.Minute,
+		reserveCall: func(context.Context) (*budget.Reservation, func()) { return nil, func() {} },
 		accept: func(reply partitionList) error {
 			*accepted = append(*accepted, reply...)
 			return nil
@@ -195,7 +197,7 @@ func TestRepliesDoNotKeepADeadOwnerAvailable(t *testing.T) {
 	layout.Nodes[2] = dead
 	local := c.nodes[0].peers
 	observer := &peers{view: topology.StaticView{Node: 1, Cluster: &layout}, transport: local.transport, tasks: local.tasks, tree: local.tree, states: map[topology.NodeID]*peerState{}}
-	_, err := observer.call(t.Context(), 2, probeMethod, nil)
+	_, err := observer.call(t.Context(), 2, probeMethod, nil, nil)
 	require.NoError(t, err)
 	require.False(t, observer.isAvailable(2))
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"panedb/internal/budget"
 	"panedb/internal/rpc"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
@@ -139,7 +140,7 @@ func (p *peers) startProbe(node topology.NodeID, state *peerState) {
 	isStarted := p.tasks.Start(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		_, err := p.call(ctx, node, probeMethod, nil)
+		_, err := p.call(ctx, node, probeMethod, nil, nil)
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		state.isSuspect, state.probedAt, state.probeDone = err != nil, time.Now(), nil
@@ -186,13 +187,13 @@ func (p *peers) getAddress(node topology.NodeID) string {
 	return ""
 }
 
-// call runs a method on a node.
-func (p *peers) call(ctx context.Context, node topology.NodeID, method string, request []byte) ([]byte, error) {
+// call runs a method on a node. memory is that of rpc.Transport.CallWithin.
+func (p *peers) call(ctx context.Context, node topology.NodeID, method string, request []byte, memory *budget.Reservation) ([]byte, error) {
 	address := p.getAddress(node)
 	if address == "" {
 		return nil, rpc.ErrUnreachable.Errorf("node %d is not a member of the cluster", node)
 	}
-	reply, err := p.transport.Call(ctx, address, method, request)
+	reply, err := p.transport.CallWithin(ctx, address, method, request, memory)
 	isAlive := p.isAlive(node)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -122,7 +122,7 @@ func runFanOut[Reply any](ctx context.Context, s *Service, scope assignment, f *
 	for partition := 0; scope.partitions == nil && partition < len(cluster.Partitions); partition++ {
 		f.partitions = append(f.partitions, topology.PartitionID(partition))
 	}
-	f.peers, f.outages, f.isRecurring = s.peers, &s.outages, f.isRecurring || work.GetOrigin(ctx).IsReserved
+	f.peers, f.outages, f.reserveCall, f.isRecurring = s.peers, &s.outages, s.reserveCall, f.isRecurring || work.GetOrigin(ctx).IsReserved
 	if f.replyBytes > 0 {
 		f.maxAttempts = int(max(s.config.Budget.GetLimit()/replyMemoryDivisor/f.replyBytes, minLargeAttempts))
 	}

@@ -152,6 +152,15 @@ func (s *Service) NewReservation(ctx context.Context) *budget.Reservation {
 	return s.replyAccount.NewReservation()
 }
 
+// reserveCall returns the memory of one call to a peer. It is nil for reserved work, whose calls are never refused.
+func (s *Service) reserveCall(ctx context.Context) (memory *budget.Reservation, release func()) {
+	if work.GetOrigin(ctx).IsReserved {
+		return nil, func() {}
+	}
+	memory = s.replyAccount.NewReservation()
+	return memory, memory.Close
+}
+
 // CallOwner runs a method on another node, and fails once the node is no longer available.
 func (s *Service) CallOwner(ctx context.Context, owner topology.NodeID, method string, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -161,7 +170,9 @@ func (s *Service) CallOwner(ctx context.Context, owner topology.NodeID, method s
 			cancel()
 		}
 	})
-	reply, err := s.peers.call(ctx, owner, method, request)
+	memory, release := s.reserveCall(ctx)
+	defer release()
+	reply, err := s.peers.call(ctx, owner, method, request, memory)
 	if err != nil {
 		s.config.Logger.Debug("A call to the owner of a summary failed", "owner", owner, "method", method, "err", err)
 		return nil, err

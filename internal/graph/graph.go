@@ -196,15 +196,15 @@ func New(config Config) *Graph {
 }
 
 // BeginRefresh returns nil unless the request has an answer, or should have one at once. It may
-// call addRead, which returns the index of a read's result, for what has changed.
-func (g *Graph) BeginRefresh(request Request, addRead func(summary.Read) int) *Refresh {
+// call addRead, which returns the index of a read's result, for what has changed. storedMemory grows by the steps that it loads from tiles.
+func (g *Graph) BeginRefresh(request Request, storedMemory *budget.Reservation, addRead func(summary.Read) int) *Refresh {
 	g.mutex.Lock()
 	existing := g.answers[request.getKey()]
 	hasAnswer := existing != nil && !request.IsOneOff
 	hasLargeSource := !hasAnswer && g.hasLargeSource(request.Plan)
 	g.mutex.Unlock()
 	if !hasAnswer || existing.version.Load() == emptyVersion {
-		request.stored = g.loadVersion(request)
+		request.stored = g.loadVersion(request, storedMemory)
 	}
 	if !hasAnswer && request.stored == nil {
 		// The size of a new source is unknown, and only the graph shares its read.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"panedb/internal/budget"
 	"panedb/internal/compiler"
 	"panedb/internal/fanout"
 	"panedb/internal/matrix"
@@ -77,7 +78,8 @@ func listLeadingTiles(store *tilestore.Store, grid tilestore.Grid, request Reque
 }
 
 // loadVersion returns the stored steps that begin request, or nil. Refresh.beginVersion checks that they are valid.
-func (g *Graph) loadVersion(request Request) *version {
+// memory grows by the result. If it cannot, the request computes all its steps instead.
+func (g *Graph) loadVersion(request Request, memory *budget.Reservation) *version {
 	home := request.findHome()
 	if home == nil || request.Steps.Start > topology.GetSettledTime(request.Epoch.Watermark) {
 		return nil
@@ -94,11 +96,15 @@ func (g *Graph) loadVersion(request Request) *version {
 	}
 	loaded := &version{epoch: topology.Epoch{Watermark: math.MaxInt64}, isConfirmable: true}
 	var parts []*matrix.Matrix
+	partMemory := g.leaseAccount.NewReservation()
+	defer partMemory.Close()
 	maxBytes := min(maxStoredBytes, g.config.MaxReadBytes)
 	for i := 0; i < len(tiles) && loaded.bytes < maxBytes; i++ {
 		points, notes := readTile(location.Store, tiles[i])
 		if points == nil {
 			break
+		} else if partMemory.Grow(points.MeasureBytes()) != nil {
+			return nil
 		}
 		parts, loaded.notes, loaded.tiles, loaded.bytes = append(parts, points), append(loaded.notes, notes...), tiles[:i+1], loaded.bytes+points.MeasureBytes()
 	}
@@ -106,16 +112,24 @@ func (g *Graph) loadVersion(request Request) *version {
 		return nil
 	}
 	steps := parts[0].Steps.Unite(parts[len(parts)-1].Steps)
-	if matrix.ExceedsBytes(steps, parts, maxBytes) {
+	if matrix.ExceedsBytes(steps, parts, maxBytes) || partMemory.Grow(loaded.bytes) != nil {
 		return nil
 	}
 	loaded.points = matrix.Concatenate(steps, parts)
+	if partMemory.Close(); memory.Grow(loaded.points.MeasureBytes()) != nil {
+		return nil
+	}
 	return loaded
 }
 
 // readTile returns nil points for a missing tile.
-func readTile(store *tilestore.Store, tile tilestore.Tile) (*matrix.Matrix, []Note) {
-	decoder := wire.NewDecoder(store.Read(tile))
+func readTile(store *tilestore.Store, tile tilestore.Tile) (points *matrix.Matrix, notes []Note) {
+	store.Read(tile, func(payload []byte) { points, notes = decodeTile(tile, payload) })
+	return points, notes
+}
+
+func decodeTile(tile tilestore.Tile, payload []byte) (*matrix.Matrix, []Note) {
+	decoder := wire.NewDecoder(payload)
 	points := fanout.DecodeMatrix(decoder)
 	notes := wire.DecodeList(decoder, func(decoder *wire.Decoder) (note Note) {
 		copy(note.Node[:], decoder.Next(len(note.Node)))

@@ -82,11 +82,13 @@ func (s *Service) AdoptSavedDemands(ctx context.Context, isSelected func(previou
 	}
 	var demands []demand
 	for _, tile := range tiles {
-		decoder := wire.NewDecoder(store.Read(tile))
-		decoder.Version("saved demands", protocolVersion)
-		if saved := wire.DecodeList(decoder, decodeDemand); decoder.Finish() == nil && tile.Epoch == lastEpochs[tile.Index] {
-			demands = append(demands, saved...)
-		}
+		store.Read(tile, func(payload []byte) {
+			decoder := wire.NewDecoder(payload)
+			decoder.Version("saved demands", protocolVersion)
+			if saved := wire.DecodeList(decoder, decodeDemand); decoder.Finish() == nil && tile.Epoch == lastEpochs[tile.Index] {
+				demands = append(demands, saved...)
+			}
+		})
 	}
 	s.adoptDemands(ctx, published.Epoch, demands)
 }

@@ -129,7 +129,7 @@ func (e *Engine) readBatchSummaries(ctx context.Context, published topology.Publ
 
 func evaluateBatchMembers(members []*batchMember) {
 	syncutil.RunParallel(len(members), maxBatchConcurrency, func(i int) {
-		defer members[i].memory.Close()
+		defer members[i].releaseMemory()
 		if members[i].result.Err == nil {
 			members[i].result.Err = panics.Catch(members[i].evaluateResults)
 		}

@@ -324,7 +324,7 @@ func (e *Engine) executeText(ctx context.Context, request Request, published top
 
 func (e *Engine) evaluatePlan(ctx context.Context, request Request, plan preparedPlan, published topology.Published, steps matrix.Steps) (*Result, error) {
 	run := e.newEvaluation(ctx, request, published)
-	defer run.memory.Close()
+	defer run.releaseMemory()
 	if result, err := run.forwardQuery(plan.Plan, steps); result != nil || err != nil {
 		return result, err
 	}
@@ -342,5 +342,10 @@ func (e *Engine) newEvaluation(ctx context.Context, request Request, published t
 	if work.GetOrigin(ctx).IsReserved {
 		account = e.ruleMemory
 	}
-	return &evaluation{engine: e, ctx: ctx, request: request, published: published, memory: account.NewReservation()}
+	return &evaluation{engine: e, ctx: ctx, request: request, published: published, memory: account.NewReservation(), storedMemory: account.NewReservation()}
+}
+
+func (v *evaluation) releaseMemory() {
+	v.memory.Close()
+	v.storedMemory.Close()
 }

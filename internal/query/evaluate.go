@@ -51,6 +51,8 @@ type evaluation struct {
 
 	annotations annotations.Annotations
 	memory      *budget.Reservation
+	// storedMemory holds the steps that are loaded from tiles, which do not count toward Limits.MaxMemoryBytes.
+	storedMemory *budget.Reservation
 }
 
 func (v *evaluation) isInstant() bool { return v.request.Step == 0 }

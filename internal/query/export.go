@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"panedb/internal/literalset"
+	"panedb/internal/query/restrict"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
@@ -142,7 +143,7 @@ func (x *Export) visitBatch(ctx context.Context, batch []labels.Labels, minTime,
 	return x.visitBatch(ctx, batch, middle+1, maxTime, visit)
 }
 
-// readBatch narrows the selectors to the label values of batch. Other combinations of those values are read too, and dropped.
+// readBatch reads one selector with the label values of batch. Other combinations of those values are read too, and dropped.
 func (x *Export) readBatch(ctx context.Context, batch []labels.Labels, minTime, maxTime int64) (_ []summary.Series, err error) {
 	ctx, finish := x.engine.beginRequest(ctx, x.request.Consistency, "export")
 	defer finish(&err)
@@ -151,14 +152,28 @@ func (x *Export) readBatch(ctx context.Context, batch []labels.Labels, minTime, 
 		return nil, err
 	}
 	selection := x.selection
-	selection.MinTime, selection.MaxTime, selection.MatcherSets = minTime, maxTime, nil
-	for _, matchers := range x.selection.MatcherSets {
-		selection.MatcherSets = append(selection.MatcherSets, slices.Concat(narrowing, matchers))
-	}
+	selection.MinTime, selection.MaxTime = minTime, maxTime
+	selection.MatcherSets = [][]*labels.Matcher{slices.Concat(narrowing, listCommonMatchers(x.selection.MatcherSets))}
 	page, err := x.readPage(ctx, selection)
 	return slices.DeleteFunc(slices.Clone(page), func(series summary.Series) bool {
-		return labels.Compare(series.Labels, batch[0]) < 0 || labels.Compare(series.Labels, batch[len(batch)-1]) > 0
+		index, isListed := slices.BinarySearchFunc(batch, series.Labels, labels.Compare)
+		return !isListed && (index == 0 || index == len(batch) || !restrict.Filter(x.selection.MatcherSets).Admits(series.Labels))
 	}), err
+}
+
+// listCommonMatchers returns the matchers that all of selectors have.
+func listCommonMatchers(selectors [][]*labels.Matcher) (common []*labels.Matcher) {
+	for index, matchers := range selectors {
+		if index == 0 {
+			common = slices.Clone(matchers)
+		}
+		common = slices.DeleteFunc(common, func(kept *labels.Matcher) bool {
+			return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
+				return m.Type == kept.Type && m.Name == kept.Name && m.Value == kept.Value
+			})
+		})
+	}
+	return common
 }
 
 // listValueMatchers returns, for each label of the export, a matcher of exactly the values that it has in batch.

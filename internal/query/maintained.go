@@ -84,7 +84,7 @@ func (v *evaluation) newGraphRequest(node *compiler.Node, steps matrix.Steps) gr
 func (v *evaluation) beginSubtree(node *compiler.Node, steps matrix.Steps) *subtree {
 	added := &subtree{request: v.newGraphRequest(node, steps)}
 	if !v.request.readsAllSteps {
-		added.refresh = v.engine.graph.BeginRefresh(added.request, v.addSourceRead)
+		added.refresh = v.engine.graph.BeginRefresh(added.request, v.storedMemory, v.addSourceRead)
 	}
 	if added.refresh != nil && added.refresh.NeedsFetch() {
 		v.fetching = append(v.fetching, added.refresh)

@@ -9,16 +9,19 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/budget"
 	"panedb/internal/cell"
 	"panedb/internal/query"
 	"panedb/internal/query/querytest"
 	"panedb/internal/store"
 	"panedb/internal/summary"
+	"panedb/internal/topology"
 )
 
 const (
@@ -292,4 +295,44 @@ func TestStoredShorterRangeRenewsNoChangedStep(t *testing.T) {
 		h.checkPanel(shorter)
 		h.RestartNode(0, nil)
 	}
+}
+
+// measuringSummaries records what the queries of an engine have reserved when they begin to read.
+type measuringSummaries struct {
+	query.Summaries
+	memory        *budget.Budget
+	reservedBytes int64
+}
+
+func (s *measuringSummaries) Read(ctx context.Context, epoch topology.Epoch, reads []summary.Read, options summary.ReadOptions) []summary.Result {
+	s.reservedBytes = max(s.reservedBytes, s.memory.GetIdleFreeBytes()-s.memory.GetFreeBytes(budget.ClassRead))
+	return s.Summaries.Read(ctx, epoch, reads, options)
+}
+
+func TestStoredAnswerIsReservedWhileItsRequestWaits(t *testing.T) {
+	h, panel := newStoredHistory(t, rand.New(rand.NewPCG(1, 1))), storedPanels[3]
+	h.SetOwners(1)
+	for range 3 {
+		h.scrape(1)
+		h.checkPanel(panel)
+	}
+	h.RestartNode(0, nil)
+	h.scrape(0)
+	measureRequest := func(text string) (reservedBytes int64, diskStepCount int) {
+		config := h.NewConfig(0)
+		config.Budget = budget.New(1 << 30)
+		measured := &measuringSummaries{Summaries: config.Summaries, memory: config.Budget}
+		config.Summaries = measured
+		end := h.Epoch().Watermark / panel.step * panel.step
+		sources := summary.CountSteps(t.Context(), func(ctx context.Context) {
+			_, err := query.NewEngine(config).Range(ctx, query.Request{Query: text, Start: end - panel.length, End: end, Step: panel.step})
+			require.NoError(t, err)
+		})
+		require.Equal(t, config.Budget.GetIdleFreeBytes(), config.Budget.GetFreeBytes(budget.ClassRead), "after the request")
+		return measured.reservedBytes, sources.Disk
+	}
+	storedBytes, diskStepCount := measureRequest(panel.text)
+	require.Positive(t, diskStepCount)
+	computedBytes, _ := measureRequest(strings.Replace(panel.text, "topk(2", "topk(3", 1))
+	require.GreaterOrEqual(t, storedBytes, computedBytes+int64(8*2*diskStepCount))
 }

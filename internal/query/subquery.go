@@ -73,7 +73,7 @@ func (v *evaluation) shouldSliceSubqueries(root *compiler.Node, steps matrix.Ste
 // collectSubqueryPoints returns the points of input at steps, in label order. Its memory follows the points that are present.
 func (v *evaluation) collectSubqueryPoints(input *compiler.Node, steps matrix.Steps) ([]summary.Series, error) {
 	// Each slice has reads of its own, and the graph keeps none of them.
-	inner := &evaluation{engine: v.engine, ctx: v.ctx, request: v.request, published: v.published, memory: v.memory, maySliceSubqueries: true}
+	inner := &evaluation{engine: v.engine, ctx: v.ctx, request: v.request, published: v.published, memory: v.memory, storedMemory: v.storedMemory, maySliceSubqueries: true}
 	inner.request.isOneOff = true
 	var samples []summary.Series
 	indexes := map[labels.Labels]int{}

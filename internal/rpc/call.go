@@ -5,24 +5,32 @@ import (
 	"math"
 	"time"
 
+	"panedb/internal/budget"
 	"panedb/internal/errid"
 )
 
 const maxCallsPerConnection = 16384
 
-func (c *connection) addOutgoingCall() (uint64, chan frame) {
+// outgoingCall is a call that waits for its reply.
+type outgoingCall struct {
+	replies chan frame
+	// memory, unless it is nil, grows before a large reply is allocated.
+	memory *budget.Reservation
+}
+
+func (c *connection) addOutgoingCall(memory *budget.Reservation) (uint64, chan frame) {
 	replies := make(chan frame, 1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.lastCallID++
-	c.outgoingCalls[c.lastCallID] = replies
+	c.outgoingCalls[c.lastCallID] = outgoingCall{replies, memory}
 	return c.lastCallID, replies
 }
 
 func (c *connection) removeOutgoingCall(callID uint64) chan frame {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	replies := c.outgoingCalls[callID]
+	replies := c.outgoingCalls[callID].replies
 	delete(c.outgoingCalls, callID)
 	return replies
 }
@@ -33,11 +41,28 @@ func (c *connection) deliverReply(reply frame) {
 	}
 }
 
-func (c *connection) call(ctx context.Context, method string, payload []byte) ([]byte, error) {
+// admitReply reports whether a call still waits for a large reply, and has the memory for it. It runs on
+// the reader's goroutine, so it ends the call instead of waiting.
+func (c *connection) admitReply(callID uint64, size int) bool {
+	c.mutex.Lock()
+	waiting, isWaiting := c.outgoingCalls[callID]
+	var err error
+	if waiting.memory != nil { // The caller closes it only once it has removed the call.
+		err = waiting.memory.GrowWithoutWaiting(int64(size))
+	}
+	c.mutex.Unlock()
+	if err != nil {
+		c.deliverReply(newErrorFrame(callID, budget.ErrExhausted, err))
+		c.queue.pushControl(frame{kind: kindCancel, callID: callID})
+	}
+	return isWaiting && err == nil
+}
+
+func (c *connection) call(ctx context.Context, method string, payload []byte, memory *budget.Reservation) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	callID, replies := c.addOutgoingCall()
+	callID, replies := c.addOutgoingCall(memory)
 	request := frame{kind: kindRequest, callID: callID, name: method, payload: payload}
 	if deadline, found := ctx.Deadline(); found {
 		request.timeoutMillis = uint32(min(max(time.Until(deadline).Milliseconds(), 0)+1, math.MaxUint32))
@@ -119,5 +144,9 @@ func (c *connection) sendError(callID uint64, err error) {
 		// The handler was canceled by this node's shutdown, not by the caller.
 		id = ErrUnreachable
 	}
-	c.queue.pushControl(frame{kind: kindError, callID: callID, name: string(id), payload: []byte(err.Error())})
+	c.queue.pushControl(newErrorFrame(callID, id, err))
+}
+
+func newErrorFrame(callID uint64, id errid.ID, err error) frame {
+	return frame{kind: kindError, callID: callID, name: string(id), payload: []byte(err.Error())}
 }

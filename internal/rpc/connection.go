@@ -42,14 +42,14 @@ type connection struct {
 	// The monitor locks mutex while it holds Transport.mutex, so its holder must take no other lock.
 	mutex         sync.Mutex
 	lastCallID    uint64
-	outgoingCalls map[uint64]chan frame
+	outgoingCalls map[uint64]outgoingCall
 	incomingCalls map[uint64]context.CancelFunc
 }
 
 func (t *Transport) newConnection(binding *clusterBinding) *connection {
 	c := &connection{
 		transport: t, queue: newFrameQueue(t.memory), failed: make(chan struct{}),
-		outgoingCalls: map[uint64]chan frame{}, incomingCalls: map[uint64]context.CancelFunc{},
+		outgoingCalls: map[uint64]outgoingCall{}, incomingCalls: map[uint64]context.CancelFunc{},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(binding.ctx)
 	return c
@@ -123,7 +123,7 @@ func (c *connection) exchangeFrames(stream *tls.Conn) error {
 	}
 	var writer sync.WaitGroup
 	writer.Go(func() { c.cancel(c.queue.writeTo(c.ctx, stream)) })
-	c.cancel(readFrames(stream, c.receiveFrame))
+	c.cancel(readFrames(stream, c.admitReply, c.receiveFrame))
 	writer.Wait()
 	return context.Cause(c.ctx)
 }

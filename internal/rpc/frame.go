@@ -84,16 +84,18 @@ type frameReader struct {
 	header [frameHeaderSize]byte
 	// largeReplies holds the incomplete ones by call ID. The capacity of each is its whole size.
 	largeReplies map[uint64][]byte
+	admitReply   func(callID uint64, size int) bool
 }
 
-func newFrameReader(stream io.Reader) *frameReader {
-	return &frameReader{input: bufio.NewReaderSize(stream, 1024), largeReplies: map[uint64][]byte{}}
+func newFrameReader(stream io.Reader, admitReply func(callID uint64, size int) bool) *frameReader {
+	return &frameReader{input: bufio.NewReaderSize(stream, 1024), largeReplies: map[uint64][]byte{}, admitReply: admitReply}
 }
 
 // readFrames passes each frame to receive, which owns the payload, until the stream fails.
 // The last fragment of a large reply has the whole payload, and the others nil.
-func readFrames(stream io.Reader, receive func(frame)) error {
-	reader := newFrameReader(stream)
+// admitReply precedes the allocation of a large reply. After false, all its fragments have the payload nil.
+func readFrames(stream io.Reader, admitReply func(callID uint64, size int) bool, receive func(frame)) error {
+	reader := newFrameReader(stream, admitReply)
 	for {
 		f, err := reader.readFrame()
 		if err != nil {
@@ -134,7 +136,9 @@ func (r *frameReader) readFrame() (f frame, err error) {
 		if payloadSize != 4 || binary.LittleEndian.Uint32(f.payload) > MaxPayloadBytes {
 			return f, fmt.Errorf("the reply to call %d has an invalid size", f.callID)
 		}
-		r.largeReplies[f.callID] = make([]byte, 0, binary.LittleEndian.Uint32(f.payload))
+		if size := int(binary.LittleEndian.Uint32(f.payload)); r.admitReply(f.callID, size) {
+			r.largeReplies[f.callID] = make([]byte, 0, size)
+		}
 	}
 	return f, nil
 }
@@ -150,7 +154,10 @@ func (r *frameReader) readFragment(callID uint64, size int) ([]byte, error) {
 	if _, err := io.ReadFull(r.input, *block); err != nil {
 		return nil, err
 	}
-	reply := r.largeReplies[callID]
+	reply, isAdmitted := r.largeReplies[callID]
+	if !isAdmitted {
+		return nil, nil
+	}
 	size, err := s2.DecodedLen(*block)
 	if err != nil || size > cap(reply)-len(reply) {
 		return nil, fmt.Errorf("a fragment of %d bytes exceeds the reply to call %d", size, callID)

@@ -12,6 +12,8 @@ import (
 	"panedb/internal/budget"
 )
 
+func admitAnyReply(uint64, int) bool { return true }
+
 func FuzzFrameRoundTrip(f *testing.F) {
 	f.Add(byte(kindRequest), uint64(7), uint32(1000), "lane.name", []byte("payload"))
 	f.Add(byte(kindCancel), uint64(1)<<63, uint32(0), "", []byte{})
@@ -19,7 +21,7 @@ func FuzzFrameRoundTrip(f *testing.F) {
 		expected := frame{frameKind(kind), callID, timeoutMillis, ^timeoutMillis, name[:min(len(name), 255)], append([]byte{}, payload...)}
 		encoded := expected.appendTo(expected.appendTo(nil))
 		var decoded []frame
-		err := readFrames(bytes.NewReader(encoded[:len(encoded)-1]), func(f frame) { decoded = append(decoded, f) })
+		err := readFrames(bytes.NewReader(encoded[:len(encoded)-1]), admitAnyReply, func(f frame) { decoded = append(decoded, f) })
 		require.Contains(t, []error{io.EOF, io.ErrUnexpectedEOF}, err)
 		require.Equal(t, []frame{expected}, decoded)
 	})
@@ -59,7 +61,7 @@ func TestSmallFramesPassBetweenTheFragmentsOfLargeReplies(t *testing.T) {
 
 	var order []uint64
 	peer := newFrameQueue(memory)
-	require.ErrorIs(t, readFrames(&stream, func(f frame) {
+	require.ErrorIs(t, readFrames(&stream, admitAnyReply, func(f frame) {
 		peer.recordReceived(f)
 		if f.kind != kindLargeReply && f.payload != nil {
 			require.True(t, bytes.Equal(payloads[f.callID], f.payload))
@@ -86,7 +88,7 @@ func TestLargeRepliesGoShortestFirstAndCanceledOnesAreDropped(t *testing.T) {
 	require.Zero(t, memory.GetUsedBytes())
 
 	var fragmentCounts []int
-	require.ErrorIs(t, readFrames(&stream, func(f frame) {
+	require.ErrorIs(t, readFrames(&stream, admitAnyReply, func(f frame) {
 		if f.kind == kindFragment && f.payload != nil {
 			fragmentCounts = append(fragmentCounts, bytes.Count(f.payload, []byte{byte(f.callID)})/maxFragmentBytes)
 		}

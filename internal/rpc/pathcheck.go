@@ -121,7 +121,7 @@ func (t *Transport) checkPath(ctx context.Context, address, relay string, timeou
 	defer cancel()
 	context.AfterFunc(ctx, func() { closeSocket(stream) })
 	request := frame{kind: kindRequest, name: echoMethod, payload: make([]byte, echoBytes)}
-	reader, counter := newFrameReader(stream), newSegmentCounter(stream)
+	reader, counter := newFrameReader(stream, func(uint64, int) bool { return false }), newSegmentCounter(stream)
 	for request.callID = range uint64(losslessEchoCount) {
 		_, writeError := stream.Write(request.appendTo(nil))
 		if _, readError := reader.readFrame(); errors.Join(writeError, readError) != nil {
@@ -144,7 +144,7 @@ func (t *Transport) canReachInReverse(address string) bool {
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, minDirectCheckTimeout)
 	defer cancel()
-	_, err := c.call(ctx, echoMethod, nil)
+	_, err := c.call(ctx, echoMethod, nil, nil)
 	return err == nil
 }
 

@@ -195,6 +195,12 @@ func (t *Transport) HandleMessage(method string, handler MessageHandler) {
 // caller owns. request may be reused once Call returns. A remote error keeps
 // its text and its errid.ID. A call to Address runs on the calling goroutine.
 func (t *Transport) Call(ctx context.Context, address, method string, request []byte) ([]byte, error) {
+	return t.CallWithin(ctx, address, method, request, nil)
+}
+
+// CallWithin is Call, but grows memory, unless that is nil, by the size of a large reply before it is allocated.
+// If that fails, so does the call, with budget.ErrExhausted.
+func (t *Transport) CallWithin(ctx context.Context, address, method string, request []byte, memory *budget.Reservation) ([]byte, error) {
 	if address == t.address {
 		return t.runHandler(ctx, method, request)
 	}
@@ -202,7 +208,7 @@ func (t *Transport) Call(ctx context.Context, address, method string, request []
 	if err != nil {
 		return nil, err
 	}
-	return peer.call(ctx, method, request)
+	return peer.call(ctx, method, request, memory)
 }
 
 // Send copies and queues a one-way message. It never blocks. It returns false

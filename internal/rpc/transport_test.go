@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"panedb/internal/budget"
 	"panedb/internal/errid"
 	"panedb/internal/rpc"
 	"panedb/internal/rpc/rpctest"
@@ -41,6 +42,28 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 panedb_peer_reply_bytes_total{method="test.echo"} 2646700
 `
 	require.NoError(t, testutil.CollectAndCompare(prometheus.CollectorFunc(callee.CollectMetrics), strings.NewReader(expected), "panedb_peer_reply_bytes_total"))
+}
+
+func TestLargeReplyIsReservedBeforeItIsAllocated(t *testing.T) {
+	const replyBytes = 8 << 20
+	caller, callee := rpctest.NewTransport(t), rpctest.NewTransport(t)
+	callee.Handle("test.large", func(context.Context, []byte) ([]byte, error) { return bytes.Repeat([]byte{7}, replyBytes), nil })
+	account := budget.New(3*replyBytes).NewAccount("replies", budget.ClassRead)
+	first, second := account.NewReservation(), account.NewReservation()
+	call := func(memory *budget.Reservation) error {
+		reply, err := caller.CallWithin(t.Context(), callee.Address(), "test.large", nil, memory)
+		require.Equal(t, err == nil, bytes.Count(reply, []byte{7}) == replyBytes)
+		return err
+	}
+	require.NoError(t, call(first))
+	require.EqualValues(t, replyBytes, first.GetBytes())
+	for range 10 {
+		require.ErrorIs(t, call(second), budget.ErrExhausted)
+		require.NoError(t, call(nil), "a call without a reservation, on the same connection")
+	}
+	require.Zero(t, second.GetBytes())
+	first.Close()
+	require.NoError(t, call(second))
 }
 
 func TestErrorKeepsIDAndText(t *testing.T) {

@@ -160,9 +160,14 @@ func (o *owner) loadTiles(ctx context.Context, history *cell.History, d *descrip
 	defer memory.Close()
 	var loadedBytes int64
 	for _, tile := range slices.Backward(tiles) {
-		decoder := wire.NewDecoder(o.service.store.Read(tile))
-		table := cell.DecodeTable(decoder)
-		if decoder.Finish() != nil || table == nil || table.Steps() != tile.Steps {
+		var table *cell.Table
+		o.service.store.Read(tile, func(payload []byte) {
+			decoder := wire.NewDecoder(payload)
+			if table = cell.DecodeTable(decoder); decoder.Finish() != nil {
+				table = nil
+			}
+		})
+		if table == nil || table.Steps() != tile.Steps {
 			continue
 		}
 		if memory.Grow(int64(table.Bytes())) != nil {

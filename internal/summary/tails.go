@@ -94,10 +94,12 @@ func (o *owner) loadTails(ctx context.Context, d *descriptor, watermark int64) b
 		if o.liveAccount.GetUsedBytes() >= s.GetTileBudget() {
 			return
 		}
-		decoder := wire.NewDecoder(s.store.Read(tiles[i]))
-		if tail := decodeSnapshot(decoder); decoder.Finish() == nil {
-			o.liveAccount.Add(o.restoreSet(tail)) // The next dispatch counts them exactly.
-		}
+		s.store.Read(tiles[i], func(payload []byte) {
+			decoder := wire.NewDecoder(payload)
+			if tail := decodeSnapshot(decoder); decoder.Finish() == nil {
+				o.liveAccount.Add(o.restoreSet(tail)) // The next dispatch counts them exactly.
+			}
+		})
 	})
 	for _, tile := range tiles {
 		o.noteTail(tile)

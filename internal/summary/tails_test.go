@@ -46,9 +46,10 @@ func TestTileFilesSpareScansAndChangeNoAnswer(t *testing.T) {
 			files := tilestore.Open(tilestore.Config{Directory: config.Directory, Transport: config.Transport})
 			defer files.Close(t.Context())
 			for _, tile := range files.SelectTiles(func(tilestore.Tile) bool { return true }) {
-				payload := files.Read(tile)
-				tile.Epoch += 10
-				files.Write(tile, payload)
+				files.Read(tile, func(payload []byte) {
+					tile.Epoch += 10
+					files.Write(tile, payload)
+				})
 			}
 		}, false},
 		expiredCase: {func(c *testCluster, _ *Config) {

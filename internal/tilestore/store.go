@@ -2,7 +2,7 @@
 //
 // # Contract
 //
-// It is only a cache. Read returns the bytes that Write was given for that very Tile, or nothing.
+// It is only a cache. Read passes on the bytes that Write was given for that very Tile, or nothing.
 // Any tile may be missing at any time, and its caller then recomputes it. The store does not know
 // whether a tile is still valid: the caller compares Tile.Epoch with a changelist.List on every read.
 //
@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"panedb/internal/budget"
@@ -176,22 +177,34 @@ func (s *Store) SelectTiles(isSelected func(Tile) bool) (tiles []Tile) {
 	return tiles
 }
 
-// Read returns the payload of tile, or nil if that has been replaced, evicted or damaged.
-func (s *Store) Read(tile Tile) []byte {
-	payload, err := s.readPayload(tile)
+// decodedBytesFactor times the size of a payload is reserved for it and for its decoded form.
+const decodedBytesFactor = 4
+
+// Read passes the payload of tile to decode, within a reservation. It passes nil if the tile has been replaced,
+// evicted or damaged, or if the node has no memory for it.
+func (s *Store) Read(tile Tile, decode func(payload []byte)) {
+	memory := s.account.NewReservation()
+	defer memory.Close()
+	payload, err := s.readPayload(tile, memory)
 	if err == nil {
 		s.metrics.reads.Inc()
-		return payload
+	} else if payload = nil; !errors.Is(err, budget.ErrExhausted) {
+		if !errors.Is(err, fs.ErrNotExist) {
+			s.metrics.damagedTiles.Inc()
+			s.config.Logger.Debug("Deleting an unreadable tile file", "file", tile.getFileName(), "err", err)
+		}
+		s.Remove(tile)
 	}
-	if !errors.Is(err, fs.ErrNotExist) {
-		s.metrics.damagedTiles.Inc()
-		s.config.Logger.Debug("Deleting an unreadable tile file", "file", tile.getFileName(), "err", err)
-	}
-	s.Remove(tile)
-	return nil
+	decode(payload)
 }
 
-func (s *Store) readPayload(tile Tile) ([]byte, error) {
+func (s *Store) readPayload(tile Tile, memory *budget.Reservation) ([]byte, error) {
+	info, err := os.Stat(s.getPath(tile))
+	if err != nil {
+		return nil, err
+	} else if err := memory.Grow(info.Size()); err != nil {
+		return nil, err
+	}
 	data, err := os.ReadFile(s.getPath(tile))
 	if err != nil {
 		return nil, err
@@ -199,6 +212,11 @@ func (s *Store) readPayload(tile Tile) ([]byte, error) {
 	actual, compressed, err := decodeFile(s.config.ClusterID, data)
 	if err != nil || actual != tile {
 		return nil, cmp.Or(err, errors.New("the file holds another tile than its name says"))
+	}
+	var header zstd.Header
+	_ = header.Decode(compressed) // Only a payload of under 256 bytes has no size there. DecodeAll reports any damage.
+	if err := memory.Grow(decodedBytesFactor * int64(min(header.FrameContentSize, MaxPayloadBytes))); err != nil {
+		return nil, err
 	}
 	return getDecompressor().DecodeAll(compressed, nil)
 }

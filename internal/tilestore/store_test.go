@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/budget"
 	"panedb/internal/compiler"
 	"panedb/internal/matrix"
 	"panedb/internal/rpc/rpctest"
@@ -62,7 +63,7 @@ func (s *testStore) requireTiles(t *testing.T, expected []Tile) {
 	t.Helper()
 	require.Equal(t, expected, s.ListTiles(testGrid, testSteps))
 	for _, tile := range expected {
-		require.Equal(t, tile.getFileName(), string(s.Read(tile)))
+		require.Equal(t, tile.getFileName(), string(s.readBytes(tile)))
 	}
 	files, err := os.ReadDir(s.config.Directory)
 	require.NoError(t, err)
@@ -103,11 +104,11 @@ func TestRestartKeepsOnlyIntactTilesOfTheCluster(t *testing.T) {
 	require.NoError(t, os.Truncate(s.getPath(tiles[2]), 5))
 	require.NoError(t, os.Remove(s.getPath(tiles[3])))
 	for _, tile := range tiles[:4] {
-		require.Nil(t, s.Read(tile))
+		require.Nil(t, s.readBytes(tile))
 	}
 	s.requireTiles(t, tiles[4:])
 	s.Close(t.Context())
-	require.Nil(t, openTestStore(t, s.config.Directory, "b").Read(tiles[4]))
+	require.Nil(t, openTestStore(t, s.config.Directory, "b").readBytes(tiles[4]))
 }
 
 func TestCheapestTilesAreEvictedBeforeTheDiskIsFull(t *testing.T) {
@@ -152,4 +153,28 @@ func FuzzParseFileName(f *testing.F) {
 			require.Equal(t, tile, decoded)
 		}
 	})
+}
+
+func (s *Store) readBytes(tile Tile) (read []byte) {
+	s.Read(tile, func(payload []byte) { read = payload })
+	return read
+}
+
+func TestTileIsReservedBeforeItIsDecompressed(t *testing.T) {
+	const payloadBytes = 1 << 20
+	memory := budget.New(16 * payloadBytes)
+	s := Open(Config{Directory: t.TempDir(), Transport: rpctest.NewTransport(t), Budget: memory})
+	defer s.Close(t.Context())
+	tile := testGrid.NewTile(SplitSteps(testSteps)[0], 1, 0)
+	s.Write(tile, make([]byte, payloadBytes))
+
+	other := memory.NewAccount("other", budget.ClassWrite)
+	other.Set(14 * payloadBytes)
+	require.Nil(t, s.readBytes(tile))
+	other.Set(0)
+	s.Read(tile, func(payload []byte) {
+		require.Len(t, payload, payloadBytes, "a refusal keeps the tile")
+		require.Greater(t, s.account.GetUsedBytes(), int64(payloadBytes))
+	})
+	require.Zero(t, s.account.GetUsedBytes())
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -64,4 +65,33 @@ func TestExchangeOfALongSeriesStaysWithinTheMemoryLimit(t *testing.T) {
 	exchangeLongSeries(limitedNode{t, cluster.URLs()[0], cluster.AdminToken, getPaneEnd() - 30_000})
 	t.Logf("peak anonymous memory: %d MiB", getPeakBytes()>>20)
 	require.LessOrEqual(t, getPeakBytes(), uint64(*memoryLimitMiB<<20))
+}
+
+func TestFederationWithManySelectorsIsAnswered(t *testing.T) {
+	t.Parallel()
+	const seriesCount, metricCount = 40_000, 200
+	cluster := harness.StartCluster(t, 2, map[string]any{"partitions": 4, "replicas": 1, "memory-limit": 512 << 20})
+	nodeURL, now, form := cluster.Nodes[0].URL, getPaneEnd()-30_000, url.Values{}
+	for first := 0; first < seriesCount; first += 10_000 {
+		var text strings.Builder
+		for index := first; index < first+10_000; index++ {
+			fmt.Fprintf(&text, "container_%d{instance=\"host-%d\",id=\"%0128d\"} 1 %d\n", index%metricCount, index%97, index, now)
+		}
+		harness.Import(t, nodeURL, text.String())
+	}
+	harness.Query(t, nodeURL, "count(container_0)", now)
+	for index := range metricCount - 1 {
+		form.Add("match[]", fmt.Sprint("container_", index))
+	}
+	// This selector has the label values of series that it does not select.
+	form.Add("match[]", fmt.Sprintf(`container_%d{instance="host-0"}`, metricCount-1))
+	expectedCount := 0
+	for index := range seriesCount {
+		if index%metricCount < metricCount-1 || index%97 == 0 {
+			expectedCount++
+		}
+	}
+	reply := harness.SendUntilAvailable(t, http.MethodGet, nodeURL+"/federate?"+form.Encode(), "")
+	require.Equal(t, http.StatusOK, reply.Status, "%.500s", reply.Body)
+	require.Equal(t, expectedCount, strings.Count(reply.Body, `instance="host-`))
 }

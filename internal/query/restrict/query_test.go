@@ -2,6 +2,7 @@ package restrict
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -33,4 +34,13 @@ func FuzzEverySelectorIsRestricted(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestProductOfFiltersHasBoundedText(t *testing.T) {
+	long := Filter{{labels.MustNewMatcher(labels.MatchEqual, "instance", strings.Repeat("a", 1<<20))}}
+	selectors := slices.Repeat(Filter{{labels.MustNewMatcher(labels.MatchEqual, "job", "api")}}, 20)
+	_, err := long.Intersect(selectors[:10])
+	require.NoError(t, err)
+	_, err = long.Intersect(selectors)
+	require.ErrorIs(t, err, compiler.ErrQueryTooComplex)
 }

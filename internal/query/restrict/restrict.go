@@ -18,6 +18,9 @@ import (
 // maxMatcherCount bounds the matchers that Intersect creates.
 const maxMatcherCount = 1 << 16
 
+// maxMatcherBytes bounds the text of a product, which every peer receives and compiles.
+const maxMatcherBytes = 16 << 20
+
 // Filter admits the series that satisfy all matchers of any of its selectors. An empty Filter admits all.
 type Filter [][]*labels.Matcher
 
@@ -53,16 +56,30 @@ func (f Filter) Intersect(other Filter) (Filter, error) {
 		return slices.Concat(f, other), nil
 	}
 	var product Filter
-	matcherCount := 0
+	matcherCount, matcherBytes := 0, 0
 	for _, left := range f {
 		for _, right := range other {
 			if matcherCount += max(len(left)+len(right), 1); matcherCount > maxMatcherCount {
 				return nil, compiler.ErrQueryTooComplex.Errorf("extra_label, extra_filters[] and match[] combine to over %d matchers; send fewer", maxMatcherCount)
 			}
-			product = append(product, slices.Concat(left, right))
+			combined := slices.Concat(left, right)
+			for _, matcher := range combined {
+				matcherBytes += len(matcher.Name) + len(matcher.Value)
+			}
+			if matcherBytes > maxMatcherBytes {
+				return nil, compiler.ErrQueryTooComplex.Errorf("extra_label, extra_filters[] and match[] combine to over %d bytes of matchers; send fewer", maxMatcherBytes)
+			}
+			product = append(product, combined)
 		}
 	}
 	return product, nil
+}
+
+// Admits reports whether a series matches one of the selectors of f, or f is empty.
+func (f Filter) Admits(series labels.Labels) bool {
+	return len(f) == 0 || slices.ContainsFunc(f, func(matchers []*labels.Matcher) bool {
+		return compiler.MatchesAll(matchers, series)
+	})
 }
 
 // String returns the selectors in PromQL's syntax.
