@@ -171,6 +171,7 @@ One file for each design decision: the problem, the options with their measureme
 - [main-job-after-version-3](main-job-after-version-3.md): The main job after the redesigns of cluster version 3
 - [main-job-after-version-4](main-job-after-version-4.md): The main job after write rounds, stored tiles and handover
 - [main-job-after-version-5](main-job-after-version-5.md): The main job after a profile at full size
+- [where-the-time-goes](where-the-time-goes.md): Where the time goes in the main job
 
 ## Large clusters
 
