@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/serieskey"
 	"panedb/internal/store"
 	"panedb/internal/store/index"
 	"panedb/internal/tenant"
@@ -52,4 +53,24 @@ func TestPointsOfRulesAreNotWatched(t *testing.T) {
 	var times topology.WatchedTimes
 	require.True(t, local.set.MergeWatchedTimes(&times, testPartition, applyBarrier(t, local, 2, 0).Number))
 	require.Empty(t, times.NewestTimes)
+}
+
+func TestNewListFindsTheSavedSamplesOfEachTenant(t *testing.T) {
+	local, list := openTestReplica(t, t.TempDir(), nil), &topology.WatchList{Digest: 1, Names: map[uint32][]string{}}
+	applyBarrier(t, local, 1, 0)
+	expected := map[uint32]int64{}
+	for position, id := range []tenant.ID{tenant.Anonymous, tenant.MustParse("a"), tenant.MustParse("b")} {
+		samples, metric := newSamples(0, testSample{"a", int64(position + 1), 1}), index.HashMetricName(id, "m")
+		samples.Keys[0] = id.AppendLabel(samples.Keys[0])
+		samples.Hashes[0] = serieskey.Sum(samples.Keys[0])
+		var encoder WriteEncoder
+		require.Nil(t, applyCommand(local, encoder.Encode(&samples, encoder.FindNewSeries(local, &samples))))
+		list.Names[metric], expected[metric] = []string{id.QualifyName("m")}, samples.Timestamps[0]
+	}
+	idle := tenant.MustParse("idle")
+	list.Names[index.HashMetricName(idle, "m")] = []string{idle.QualifyName("m")}
+	local.set.WatchMetrics(list)
+	var times topology.WatchedTimes
+	require.True(t, local.set.MergeWatchedTimes(&times, testPartition, applyBarrier(t, local, 2, 0).Number))
+	require.Equal(t, expected, times.NewestTimes)
 }

@@ -4,7 +4,7 @@ package topology
 type WatchList struct {
 	// Digest is equal for equal lists, and never 0.
 	Digest uint64
-	// Names holds the metric names with each hash.
+	// Names holds the metric names with each hash, as results of tenant.ID.QualifyName.
 	Names map[uint32][]string
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/store"
+	"panedb/internal/store/index"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
@@ -77,25 +78,41 @@ func readTimes(samples *store.Store, list *topology.WatchList, settledTime int64
 	if list == nil {
 		return times, nil
 	}
-	reader, err := samples.OpenReader(samples.LastBarrier(), tenant.Anonymous)
+	namesByTenant := map[tenant.ID][]string{}
+	for _, names := range list.Names {
+		for _, qualified := range names {
+			id, name := tenant.SplitName(qualified)
+			namesByTenant[id] = append(namesByTenant[id], name)
+		}
+	}
+	times = topology.WatchedTimes{Digest: list.Digest, MinTime: settledTime - coveredSpan, NewestTimes: map[uint32]int64{}}
+	for id, names := range namesByTenant {
+		if err := addTenantTimes(&times, samples, id, names, settledTime); err != nil {
+			return times, err
+		}
+	}
+	return times, nil
+}
+
+// addTenantTimes adds the newest samples of the metric names of the tenant id to times.
+func addTenantTimes(times *topology.WatchedTimes, samples *store.Store, id tenant.ID, names []string, settledTime int64) error {
+	reader, err := samples.OpenReader(samples.LastBarrier(), id)
 	if err != nil {
-		return times, err
+		return err
 	}
 	defer reader.Close()
 	reader.IncludeOpenPanes()
-	times = topology.WatchedTimes{Digest: list.Digest, MinTime: settledTime - coveredSpan, NewestTimes: map[uint32]int64{}}
-	for metric, names := range list.Names {
-		for _, name := range names {
-			matchers, hasSample := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name)}, false
-			for after, through := settledTime, int64(math.MaxInt64/2); err == nil && !hasSample && after >= times.MinTime; after, through = after-topology.LookbackDelta, after {
-				err = reader.Scan(reader.Select(matchers, after+1, through), after+1, through, func(_ int, scanned *store.Samples) {
-					hasSample = true
-					times.AddSample(metric, scanned.Timestamps[len(scanned.Timestamps)-1])
-				})
-			}
+	for _, name := range names {
+		matchers, hasSample := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name)}, false
+		metric := index.HashMetricName(id, name)
+		for after, through := settledTime, int64(math.MaxInt64/2); err == nil && !hasSample && after >= times.MinTime; after, through = after-topology.LookbackDelta, after {
+			err = reader.Scan(reader.Select(matchers, after+1, through), after+1, through, func(_ int, scanned *store.Samples) {
+				hasSample = true
+				times.AddSample(metric, scanned.Timestamps[len(scanned.Timestamps)-1])
+			})
 		}
 	}
-	return times, cmp.Or(err, reader.Err())
+	return cmp.Or(err, reader.Err())
 }
 
 // MergeInto adds the partition to the times of an epoch. It reports false unless that is the epoch of the last barrier, and there is a list.

@@ -67,7 +67,8 @@ func newWatchList(namesByTenant map[tenant.ID][]string) *topology.WatchList {
 	if len(all) == 0 {
 		return nil
 	}
-	list.Digest = xxh3.HashString(fmt.Sprintf("%q", all)) | 1
+	// With the seed 0, releases up to topology.ClusterVersion5 report times that omit tenants' samples.
+	list.Digest = xxh3.HashStringSeed(fmt.Sprintf("%q", all), 1) | 1
 	return list
 }
 
