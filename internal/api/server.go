@@ -117,6 +117,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// All replies share these header values. They have no spare capacity, so an append copies them.
+var noStore, varyByTenant = []string{"no-store"}, []string{tenant.Header}
+
 // Handle serves an http.ServeMux pattern to the clients that have access.
 func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 	// A web page must not be able to change a node on the viewer's loopback. Reads
@@ -129,6 +132,10 @@ func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 	s.routesMutex.Unlock()
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		start := time.Now()
+		if access != Static {
+			// The reply depends on the time, the token and the tenant, none of which is in the key of a cache.
+			w.Header()["Cache-Control"], w.Header()["Vary"] = noStore, varyByTenant
+		}
 		if access.role == readRole {
 			s.allowOrigin(w, r)
 		}

@@ -12,9 +12,8 @@ import (
 	"panedb/test/harness"
 )
 
-func TestPagesShowTheChosenTenant(t *testing.T) {
-	t.Parallel()
-	page := startBrowser(t)
+// startClusterWithTenants returns the URL of a node in which the tenants red and blue each have one series.
+func startClusterWithTenants(t *testing.T) string {
 	nodeURL, timestamp := harness.StartCluster(t, 1, map[string]any{"partitions": 2}).Nodes[0].URL, time.Now().Add(-30*time.Second).UnixMilli()
 	for _, name := range []string{"red", "blue"} {
 		reply, err := harness.Send(http.MethodPost, nodeURL+"/api/v1/import/prometheus", fmt.Sprintf("up{job=\"%s-job\"} 1 %d\n", name, timestamp), tenant.Header, name)
@@ -22,6 +21,12 @@ func TestPagesShowTheChosenTenant(t *testing.T) {
 		require.Equal(t, http.StatusNoContent, reply.Status, reply.Body)
 	}
 	harness.Query(t, nodeURL, "up", timestamp)
+	return nodeURL
+}
+
+func TestPagesShowTheChosenTenant(t *testing.T) {
+	t.Parallel()
+	page, nodeURL := startBrowser(t), startClusterWithTenants(t)
 	page.navigate(nodeURL + "/#tenants")
 	page.requirePage("tenants", "red", "blue", "anonymous")
 	for name, expected := range map[string]string{"query?query=up": "red-job", "cardinality": "red-job", "producers": "Lagging", "placement": "Placement", "tenants": "Usage by tenant"} {
@@ -29,4 +34,43 @@ func TestPagesShowTheChosenTenant(t *testing.T) {
 		page.requirePage("tenant", expected)
 		require.NotContains(t, page.evaluate(`document.body.innerText`), "blue", name)
 	}
+}
+
+func TestBackShowsTheTenantOfItsAddress(t *testing.T) {
+	t.Parallel()
+	page, nodeURL := startBrowser(t), startClusterWithTenants(t)
+	for _, name := range []string{"red", "blue"} {
+		page.navigate(nodeURL + "/?tenant=" + name + "#cardinality")
+		page.waitForText(name + "-job")
+		// A page with a lock is loaded again, and not resumed, as is any page after a few minutes.
+		page.evaluate(`navigator.locks.request(location.href, () => new Promise(() => {})), addEventListener("unload", () => {})`)
+	}
+	page.evaluate(`history.back()`)
+	page.waitForValue(`location.search`, "?tenant=red")
+	page.waitForText("-job")
+	require.NotContains(t, page.evaluate(`document.body.innerText`), "blue")
+	page.requirePage("back", "red-job")
+}
+
+func TestTenantFieldNamesTheTenantOfThePageAfterBack(t *testing.T) {
+	t.Parallel()
+	page, nodeURL := startBrowser(t), startClusterWithTenants(t)
+	page.navigate(nodeURL + "/?tenant=red#query?query=up")
+	page.waitForText("red-job")
+	page.replaceText(`document.querySelector("#tenant")`, "blue")
+	page.evaluate(`document.querySelector("#tenant").blur()`)
+	page.waitForText("blue-job")
+	page.evaluate(`history.back()`)
+	page.waitForText("red-job")
+	page.waitForValue(`document.querySelector("#tenant").value`, "red")
+}
+
+func TestCompletionUsesTheChosenTenant(t *testing.T) {
+	t.Parallel()
+	page, nodeURL := startBrowser(t), startClusterWithTenants(t)
+	page.navigate(nodeURL + "/?tenant=red#query")
+	const editor = `document.querySelector(".editor")?.shadowRoot`
+	page.waitForValue(`Boolean(`+editor+`)`, "true")
+	page.replaceText(editor+`.querySelector(".cm-content")`, `up{job="r`)
+	page.waitForValue(editor+`.querySelector(".cm-completionLabel")?.innerText`, "red-job")
 }

@@ -4,6 +4,8 @@ const clusterStatusPath = "status/cluster";
 // Returns the value of X-Scope-OrgID, which is empty for the anonymous tenant.
 export const getTenant = () => new URLSearchParams(location.search).get("tenant")?.trim() ?? "";
 
+export const getTenantHeaders = (tenant = getTenant()) => (tenant ? { "X-Scope-OrgID": tenant } : {});
+
 // The cluster status needs no peer, so it tells whether the call of path has waited for this node or for another.
 async function describeTimeout(path) {
   const text = `This node does not answer within ${statusTimeout / 1000} s (${location.host}).`;
@@ -23,7 +25,7 @@ async function describeFailure(path, error, cause) {
 // otherwise. A call without a signal of its own fails after statusTimeout.
 export async function callApi(path, parameters, options = {}) {
   const form = parameters && { method: "POST", body: new URLSearchParams(parameters) };
-  const tenant = options.tenant ?? getTenant(), headers = { ...options.headers, ...(tenant && { "X-Scope-OrgID": tenant }) };
+  const headers = { ...options.headers, ...getTenantHeaders(options.tenant) };
   const response = await fetch("api/v1/" + path, { signal: AbortSignal.timeout(statusTimeout), ...form, ...options, headers }).catch(async (error) => {
     throw await describeFailure(path, error, "This node does not answer");
   });

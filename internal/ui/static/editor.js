@@ -1,3 +1,4 @@
+import { getTenantHeaders } from "./api.js";
 import { createElement } from "./dom.js";
 import {
   EditorView, PromQLExtension, acceptCompletion, autocompletion, bracketMatching, classHighlighter, closeBrackets, defaultKeymap, editHistory,
@@ -8,7 +9,7 @@ const completionRange = 3_600_000;
 
 // The linter would reject panedb's own functions, so errors come from the server.
 const language = new PromQLExtension().activateLinter(false)
-  .setComplete({ remote: { url: location.pathname.replace(/\/$/, ""), lookbackInterval: completionRange } });
+  .setComplete({ remote: { url: location.pathname.replace(/\/$/, ""), lookbackInterval: completionRange, requestHeaders: new Headers(getTenantHeaders()) } });
 
 const theme = EditorView.theme({
   "&": { border: "1px solid var(--border)", borderRadius: "4px" },

@@ -79,6 +79,11 @@ function showPage() {
 
 const tenantField = document.querySelector("#tenant");
 tenantField.value = getTenant();
+// Back can resume the page with the text that was typed to leave it, and with the content of that time.
+addEventListener("pageshow", (event) => {
+  tenantField.value = getTenant();
+  if (event.persisted) showPage();
+});
 tenantField.addEventListener("change", () => { location.search = tenantField.value.trim() && new URLSearchParams({ tenant: tenantField.value.trim() }); });
 addEventListener("hashchange", showPage);
 showPage();
