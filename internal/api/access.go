@@ -50,8 +50,8 @@ var (
 	// Read, Write and TenantAdmin serve one tenant. MultiRead also serves several, as "a|b".
 	Read, MultiRead    = Access{role: readRole, scope: tenantScope}, Access{role: readRole, scope: multiTenantScope}
 	Write, TenantAdmin = Access{role: writeRole, scope: tenantScope}, Access{role: adminRole, scope: tenantScope}
-	// Configure changes the rules of one tenant, with the token of Write. ReadConfiguration takes
-	// that token or the one of Read, since the tools that change rules read them first.
+	// Configure changes the rules of one tenant, with the token of Write, or the admin token for tenant.Anonymous.
+	// ReadConfiguration takes that token or the one of Read, since the tools that change rules read them first.
 	Configure         = Access{role: writeRole, scope: tenantScope, isConfiguration: true}
 	ReadConfiguration = Access{role: readRole, scope: tenantScope, isConfiguration: true}
 	// ClusterRead and Admin concern the whole cluster, so no tenant's token works for them.
@@ -110,8 +110,19 @@ func (s *Server) authorize(access Access, r *http.Request) ([]tenant.ID, error) 
 	if _, kind := errid.From(headerErr); headerErr != nil && kind != errid.Invalid {
 		return nil, headerErr
 	}
+	if access == Configure && headerErr == nil && (ids == nil || ids[0] == tenant.Anonymous) {
+		// Its groups join the operator's rule files and page the operator's Alertmanagers, and every sender has its write token.
+		if !s.HasAdminToken(r) {
+			return nil, errUnauthorized.Errorf("the rule groups of the tenant %s require the admin token (--admin-token-file); name another tenant in %s", tenant.Anonymous, tenant.Header)
+		}
+		return ids, nil
+	}
 	tenants := s.getTenants()
 	err := s.tokens.authorize(access.role, r, tenants != nil && tenants.HasTokens())
+	if access == Configure && err == nil && s.tokens.Write == nil && s.tokens.Read != nil && !s.HasAdminToken(r) {
+		// A rule reads series, which open writes must not allow.
+		err = errUnauthorized.Errorf("this node has --read-token-file without --write-token-file, so rule groups require the admin token")
+	}
 	if err == nil || tenants == nil || getToken(r) == "" || access.scope == clusterScope || access.role == adminRole {
 		return ids, cmp.Or(err, headerErr)
 	} else if headerErr == nil && hasTenantToken(tenants.GetConfig(), access, ids, r) {
