@@ -30,8 +30,11 @@ func (o clientOptions) newClient() (client api.Client, err error) {
 	if !strings.Contains(o.URL, "://") {
 		client.URL = "http://" + o.URL
 	}
-	if client.Token, err = secretfile.Read(o.TokenFile); err != nil {
+	tokens, err := secretfile.ReadTokens(o.TokenFile)
+	if err != nil {
 		return client, err
+	} else if len(tokens) > 0 {
+		client.Token = tokens[0]
 	}
 	httpConfig := &config.DefaultHTTPClientConfig
 	if o.HTTPConfigFile != "" {

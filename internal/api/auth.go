@@ -1,7 +1,6 @@
 package api
 
 import (
-	"crypto/subtle"
 	"net/http"
 	"strings"
 	"time"
@@ -30,26 +29,26 @@ type Tokens struct{ Read, Write, Admin *secretfile.Secret }
 
 // authorize checks the tokens of the cluster. With hasTenantTokens, a nil token matches nothing.
 func (t Tokens) authorize(role role, r *http.Request, hasTenantTokens bool) error {
-	var expected string
+	var expected *secretfile.Secret
 	switch role {
 	case readRole:
-		expected = t.Read.GetValue()
+		expected = t.Read
 	case writeRole:
-		expected = t.Write.GetValue()
+		expected = t.Write
 	}
-	if role == publicRole || expected == "" && role != adminRole && !hasTenantTokens {
+	if role == publicRole || expected == nil && role != adminRole && !hasTenantTokens {
 		return nil
 	}
 	token := getToken(r)
-	if matchToken(token, expected) || matchToken(token, t.Admin.GetValue()) {
+	if expected.Contains(token) || t.Admin.Contains(token) {
 		return nil
 	}
 	// Senders drop their samples after a 401, and cannot all change their token at the same time as the node.
-	if role == writeRole && token != "" {
-		if current, previous := t.Write.Reload(); matchToken(token, current) {
+	if role == writeRole && token != "" && expected != nil {
+		if expected.Reload(); expected.Contains(token) {
 			return nil
-		} else if matchToken(token, previous) {
-			return errTokenReplaced.Errorf("the token in --write-token-file has been replaced; give the sender the new one")
+		} else if expected.HasListed(token) {
+			return errTokenReplaced.Errorf("--write-token-file no longer lists this token; give the sender the new one")
 		}
 	}
 	if hasTenantTokens && role != adminRole {
@@ -74,8 +73,4 @@ func getToken(r *http.Request) string {
 		return strings.TrimSpace(token)
 	}
 	return ""
-}
-
-func matchToken(token, expected string) bool {
-	return expected != "" && subtle.ConstantTimeCompare([]byte(token), []byte(expected)) == 1
 }

@@ -53,5 +53,10 @@ func (n *Node) openDataDirectory() error {
 	if n.config.ClusterKey == "" {
 		n.config.ClusterKey, keyError = secretfile.ReadOrCreate(filepath.Join(directory, "cluster-key"))
 	}
+	if token := n.config.Tokens.Write; token != nil {
+		if err := token.KeepHistory(filepath.Join(directory, "write-token-hashes")); err != nil {
+			n.config.Logger.Warn("Cannot keep the hashes of replaced write tokens across restarts", "err", err)
+		}
+	}
 	return errors.Join(pidError, tokenError, keyError)
 }

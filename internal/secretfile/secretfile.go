@@ -5,13 +5,15 @@ package secretfile
 import (
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"strings"
 
 	"panedb/internal/disk"
 )
+
+// ErrEmpty reports a file without a secret.
+var ErrEmpty = errors.New("the secret file is empty")
 
 // Read returns the secret in the file at path, without surrounding white space
 // or a byte-order mark. An empty path gives an empty secret.
@@ -25,7 +27,7 @@ func Read(path string) (string, error) {
 	}
 	secret := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
 	if secret == "" {
-		return "", fmt.Errorf("the secret file %s is empty", path)
+		return "", &fs.PathError{Op: "read", Path: path, Err: ErrEmpty}
 	}
 	return secret, nil
 }

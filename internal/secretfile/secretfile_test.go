@@ -3,6 +3,7 @@ package secretfile
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,15 +36,26 @@ func TestReadTrimsEditorBytesAndRefusesEmptyFile(t *testing.T) {
 	require.ErrorContains(t, err, "is empty")
 }
 
-func TestSecretKeepsItsLastValueWhileItsFileIsUnusable(t *testing.T) {
+func TestSecretHasExactlyTheTokensOfItsFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "token")
 		secret, err := OpenOrCreate(path)
 		require.NoError(t, err)
-		for _, content := range []string{"rotated", ""} {
-			require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-			time.Sleep(reloadInterval)
-			require.Equal(t, "rotated", secret.GetValue())
+		listAccepted := func() []string {
+			return slices.DeleteFunc([]string{"", "old", "new", "# note"}, func(token string) bool { return !secret.Contains(token) })
 		}
+		for _, step := range []struct {
+			content  string
+			expected []string
+		}{{"old", []string{"old"}}, {"old\r\n\r\nnew\r\n", []string{"old", "new"}}, {"# note\nnew", []string{}}, {"new", []string{"new"}}, {"", []string{}}} {
+			require.NoError(t, os.WriteFile(path, []byte(step.content), 0o600))
+			time.Sleep(reloadInterval)
+			require.Equal(t, step.expected, listAccepted(), step.content)
+		}
+		require.NoError(t, os.WriteFile(path, []byte("new"), 0o600))
+		require.Equal(t, []string{"new"}, listAccepted(), "the moment in which a file is rewritten must not last")
+		require.NoError(t, os.Remove(path))
+		time.Sleep(reloadInterval)
+		require.Empty(t, listAccepted())
 	})
 }

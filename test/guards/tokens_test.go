@@ -141,9 +141,9 @@ func TestReplacedTokenAppliesWithoutRestart(t *testing.T) {
 func TestWriteWithTheReplacedTokenIsRetryable(t *testing.T) {
 	t.Parallel()
 	path := harness.WriteFile(t, "write", writeToken)
-	nodeURL := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "write-token-file": path}).Nodes[0].URL
+	node := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "write-token-file": path}).Nodes[0]
 	write := func(token string) harness.Reply {
-		return sendTo(t, nodeURL, "POST /api/v1/import/prometheus", "", "X-Panedb-Token", token)
+		return sendTo(t, node.URL, "POST /api/v1/import/prometheus", "", "X-Panedb-Token", token)
 	}
 	require.Equal(t, http.StatusNoContent, write(writeToken).Status)
 	require.NoError(t, os.WriteFile(path, []byte("rotated\n"), 0o600))
@@ -152,4 +152,16 @@ func TestWriteWithTheReplacedTokenIsRetryable(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, reply.Status)
 	require.Contains(t, reply.Body, "write-token-replaced")
 	require.Equal(t, http.StatusUnauthorized, write("wrong").Status)
+
+	// The file changes again, while the node runs and while it is stopped.
+	require.NoError(t, os.WriteFile(path, []byte("third\n"), 0o600))
+	require.Equal(t, http.StatusNoContent, write("third").Status)
+	require.Equal(t, http.StatusServiceUnavailable, write(writeToken).Status)
+	node.Stop()
+	require.NoError(t, os.WriteFile(path, []byte("fourth\nfifth\n"), 0o600))
+	require.NoError(t, node.Start())
+	harness.WaitReady(t, node)
+	for token, expected := range map[string]int{writeToken: 503, "rotated": 503, "third": 503, "fourth": 204, "fifth": 204, "wrong": 401} {
+		require.Equal(t, expected, write(token).Status, token)
+	}
 }

@@ -5,12 +5,11 @@ package runtimeconfig
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"math"
 	"net/url"
@@ -92,10 +91,7 @@ func (b *BlockedQuery) Matches(text string) bool {
 }
 
 // HashToken returns the form in which the cluster stores a token.
-func HashToken(token string) string {
-	hash := sha256.Sum256([]byte(token))
-	return hex.EncodeToString(hash[:])
-}
+func HashToken(token string) string { return secretfile.HashToken(token) }
 
 var noOverrides Overrides
 
@@ -169,7 +165,7 @@ func parseFile(content []byte, directory string) (*Config, error) {
 	if err := decoder.Decode(&parsed); errors.Is(err, io.EOF) {
 		return nil, errors.New(`the file is empty; write "overrides: {}" for no overrides`)
 	} else if err != nil {
-		return nil, err
+		return nil, redactYAMLError(err, content)
 	}
 	if next := new(yaml.Node); decoder.Decode(next) == nil && next.Content[0].Tag != "!!null" {
 		return nil, fmt.Errorf("line %d: a second YAML document; put all overrides in one", next.Line)
@@ -177,15 +173,17 @@ func parseFile(content []byte, directory string) (*Config, error) {
 	config := &Config{Version: documentVersion, Overrides: map[tenant.ID]*Overrides{}}
 	for _, name := range slices.Sorted(maps.Keys(parsed.Overrides)) {
 		id, err := tenant.Parse(name)
-		if err != nil {
+		if key, _, hasColon := strings.Cut(name, ":"); hasColon { // The rest can be a token.
+			return nil, fmt.Errorf("the tenant name that starts with %q is invalid: expected a space after the colon", key+":")
+		} else if err != nil {
 			return nil, err
 		}
 		entry := parsed.Overrides[name]
 		overrides := &Overrides{Limits: entry.Limits}
 		var readErr, writeErr, urlErr error
 		overrides.AlertmanagerURLs, urlErr = entry.Alertmanager.listURLs()
-		overrides.ReadTokens, readErr = hashTokens(entry.ReadTokens, directory, entry.ReadTokenFile)
-		overrides.WriteTokens, writeErr = hashTokens(entry.WriteTokens, directory, entry.WriteTokenFile)
+		overrides.ReadTokens, readErr = hashTokens("read", entry.ReadTokens, directory, entry.ReadTokenFile)
+		overrides.WriteTokens, writeErr = hashTokens("write", entry.WriteTokens, directory, entry.WriteTokenFile)
 		if err := cmp.Or(readErr, writeErr, urlErr, overrides.validate(), overrides.prepare()); err != nil {
 			return nil, fmt.Errorf("tenant %q: %w", name, err)
 		}
@@ -194,23 +192,31 @@ func parseFile(content []byte, directory string) (*Config, error) {
 	return config, nil
 }
 
-// hashTokens adds the token of the file at path, which is empty or relative to directory.
-func hashTokens(tokens []string, directory, path string) (hashes []string, err error) {
+// hashTokens adds the tokens of the file at path, which is empty or relative to directory. role starts the names of the keys.
+func hashTokens(role string, entries []string, directory, path string) (hashes []string, err error) {
 	if path != "" {
 		if !filepath.IsAbs(path) {
 			path = filepath.Join(directory, path)
 		}
-		token, err := secretfile.Read(path)
+		text, err := secretfile.Read(path)
+		if pathErr, hasPath := errors.AsType[*fs.PathError](err); hasPath {
+			err = pathErr.Err // A token may have been written in place of the path.
+		}
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%s_token_file: %w", role, err)
 		}
-		tokens = append(slices.Clip(tokens), token)
+		entries = append(slices.Clip(entries), text)
 	}
-	for _, token := range tokens {
-		if token = strings.TrimSpace(token); token == "" {
-			return nil, errors.New("a token is empty")
+	for _, entry := range entries {
+		tokens, err := secretfile.SplitTokens(entry)
+		if err != nil {
+			return nil, fmt.Errorf("%s tokens: %w", role, err)
+		} else if len(tokens) == 0 {
+			return nil, fmt.Errorf("%s_tokens: a token is empty", role)
 		}
-		hashes = append(hashes, HashToken(token))
+		for _, token := range tokens {
+			hashes = append(hashes, HashToken(token))
+		}
 	}
 	return hashes, nil
 }

@@ -2,6 +2,7 @@ package runtimeconfig
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -60,7 +61,7 @@ func TestErrorNamesItsCause(t *testing.T) {
 		"overrides: {a: {ingestion_rate: .nan}}":                                "ingestion_rate",
 		"overrides: {a: {summary_memory_share: 2}}":                             "summary_memory_share",
 		"overrides: {a: {read_tokens: ['']}}":                                   "token is empty",
-		"overrides: {a: {read_token_file: absent}}":                             "absent",
+		"overrides: {a: {read_token_file: absent}}":                             "read_token_file: no such file",
 		"overrides: {a: {blocked_queries: [{pattern: '(', regex: true}]}}":      "blocked_queries[0]",
 		"overrides: {a: {metric_relabel_configs: [{action: replace}]}}":         "metric_relabel_configs[0]",
 		"overrides: {a: {metric_relabel_configs: [{action: drop, regexp: x}]}}": "regexp",
@@ -68,6 +69,32 @@ func TestErrorNamesItsCause(t *testing.T) {
 	} {
 		_, err := parseFile([]byte(content), t.TempDir())
 		require.ErrorContains(t, err, expected, content)
+	}
+}
+
+func TestEachLineOfATokenFileIsAToken(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "token"), []byte("old\r\n\r\nnew\r\n"), 0o600))
+	config, err := parseFile([]byte(`overrides: {anonymous: {write_token_file: token, read_tokens: ["first\nsecond\n"]}}`), directory)
+	require.NoError(t, err)
+	require.Equal(t, []string{HashToken("old"), HashToken("new")}, config.Get(tenant.Anonymous).WriteTokens)
+	require.Equal(t, []string{HashToken("first"), HashToken("second")}, config.Get(tenant.Anonymous).ReadTokens)
+}
+
+func TestErrorHasNoToken(t *testing.T) {
+	for _, template := range []string{
+		"{a: {read_tokens: %s}}", "{a: {write_tokens:%s}}", "{a: {write_token_file: %s}}", "{a: {read_tokens: x, %s}}", "{a: %s}", "%s",
+		"{write_tokens:%s}", "{a: {read_tokens: [*%s]}}", "{a: {read_tokens: !%s x}}", "{a: {read_tokens: [!!int %s]}}", "{a: {{%s}}}",
+		"{a: {read_tokens: {%s, %[1]s}}}", "{a: {%s, %[1]s}}", "{a: {read_tokens: [{%s}]}}", "{a: {read_token_file: [%s]}}", "{a: {{{%s}}: x}}",
+		"{a: {read_tokens: &%s [*%[1]s]}}", "{a: {ruler_alertmanager_client_config: {basic_auth_password:%s}}}",
+		"{a: {ruler_alertmanager_client_config: 'http://%s'}}", "{a: {read_tokens: \"%s\\n into x\"}}",
+	} {
+		for _, token := range []string{"zqx", "zqxK9-2mVb7NcY2pW5tK8vE1"} {
+			content := "overrides: " + fmt.Sprintf(template, token)
+			_, err := parseFile([]byte(content), t.TempDir())
+			require.Error(t, err, content)
+			require.NotContains(t, err.Error(), "zqx", content)
+		}
 	}
 }
 
