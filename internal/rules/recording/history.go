@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -68,7 +69,8 @@ func (s *Service) readHistory(ctx context.Context, published topology.Published)
 	}
 	read := summary.Read{Summary: plan.Root.Summary, Output: plan.Root.Output, Steps: matrix.Steps{Start: published.Watermark, Interval: topology.PaneWidth, Count: 1}}
 	result := s.Config.Summaries.Read(ctx, published.Epoch, []summary.Read{read}, summary.ReadOptions{})[0]
-	state := &historyState{epochNumber: published.Number, generation: result.GetGeneration(published.Epoch), minTime: result.MinTime}
+	// An unknown generation is replaced by that of a rewrite at this epoch, which no epoch with other points can have.
+	state := &historyState{epochNumber: published.Number, generation: cmp.Or(result.GetGeneration(published.Epoch), published.Number+1), minTime: result.MinTime}
 	if state.generation != 1 {
 		state.changedThrough = published.GetSettledTime()
 	}
