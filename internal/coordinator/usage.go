@@ -64,15 +64,15 @@ func getCPUTime() time.Duration {
 // measureUsage leaves out of usage.groups the replicas that have not caught up.
 func (s *Service) measureUsage(statuses []replica.Status, space *diskspace.Manager) usage {
 	measured := usage{groups: map[replica.GroupID]groupUsage{}, freeBytes: epoch.UnknownSize, requestRate: s.requestCount.Swap(0) / int64(usageInterval/time.Second)}
+	replicaBytes := map[replica.GroupID]int64{}
 	for _, status := range statuses {
 		if status.Group == replica.MetadataGroup {
 			continue
 		}
 		series, diskBytes := s.config.Partitions.Usage(status.Group.Partition())
 		measured.diskBytes += diskBytes
-		measured.groups[status.Group] = groupUsage{series: series, diskBytes: diskBytes}
+		measured.groups[status.Group], replicaBytes[status.Group] = groupUsage{series: series, diskBytes: diskBytes}, diskBytes
 	}
-	replicaCount := len(measured.groups)
 	for _, status := range statuses {
 		if !status.CaughtUp {
 			delete(measured.groups, status.Group)
@@ -82,7 +82,7 @@ func (s *Service) measureUsage(statuses []replica.Status, space *diskspace.Manag
 	if version := s.announcedVersion.Get(); version == 0 || catalog.Version < version {
 		catalog = nil
 	}
-	measured.sizeCutoff = space.ComputeSizeCutoff(catalog, measured.diskBytes, replicaCount, len(measured.groups) == replicaCount)
+	measured.sizeCutoff = space.ComputeSizeCutoff(catalog, replicaBytes, len(measured.groups) == len(replicaBytes))
 	if freeBytes, err := disk.GetFreeBytes(s.config.Directory); err == nil {
 		measured.freeBytes = freeBytes
 	}

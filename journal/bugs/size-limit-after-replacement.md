@@ -5,7 +5,7 @@
 - **Cause:** the limit treated a temporary surplus of replicas as growth.
 - **Fix:** a node raises its limit in proportion to the replicas that it has gained in the last hour, or holds for an unreachable member. Suspending the limit was rejected, because a member that stays down would fill the disks. Refusing the repair would leave two copies.
 - **Test:** `TestReplicasOfAMissingMemberDoNotCountTowardTheSizeLimit`.
-- **Cost:** the files can exceed the limit by that proportion, a third with four nodes. The proportion counts replicas, so gaining a partition far larger than the others can still shorten retention.
+- **Cost:** the files can exceed the limit by that proportion, a third with four nodes.
 
 ## After a restart
 
@@ -18,3 +18,13 @@ Leads of a model's independent tests `changes` and `ledger`, and a reading of th
 The base is now the lowest count of the node's last hour of running, and the file keeps those counts with their ages. For its first hour, an empty node counts as holding an even share. `TestEachGainOfReplicasRaisesTheSizeLimitForOneHour` and `TestSizeLimitAppliesToAJoiningNode` show it; none of the three was run on processes. Cost: one small file write every 5 s during such an hour.
 
 Not changed: balancing tolerates a difference of 8% of the mean load, so a node near its limit can keep a replica more than before and pass it. Its files then do exceed the limit, and a lasting exemption would let nodes with many replicas fill their disks.
+
+## A large partition
+
+- **Found by:** a model's independent test. Two of 12 partitions held most samples, no node had both, and all six nodes were at 71% of the limit. One node died and was replaced.
+- **Showed as:** 288,000 of 1,152,000 samples expired for good.
+- **Cause:** the proportion counted replicas. The node that gained the other large partition doubled its bytes, and raised its limit by a sixth. A gain that replaced a smaller replica raised nothing.
+- **Fix:** `size-limit-base` also has the order in which the replicas were gained. The limit applies to the bytes of the oldest ones, as many as the base count, and never to a gain of the last hour.
+- **Rejected:** taking the largest replicas for the surplus, which needs no state. A node with one large partition would then have no limit in practice after gaining a small one.
+- **Test:** `TestSizeLimitRisesByTheBytesOfAGainedReplica`.
+- **Cost:** the files can exceed the limit by the gained bytes. The file has one more JSON field, which earlier releases ignore.

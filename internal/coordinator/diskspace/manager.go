@@ -8,6 +8,7 @@ import (
 
 	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/replica"
 	"panedb/internal/topology"
 )
 
@@ -38,21 +39,25 @@ func NewManager(config Config) *Manager {
 	return &Manager{config: config, limiter: loadSizeLimiter(config.Directory)}
 }
 
-// ComputeSizeCutoff returns the epoch.Report.SizeCutoff of a node whose heldCount replicas have diskBytes.
+// ComputeSizeCutoff returns the epoch.Report.SizeCutoff of a node whose replicas have replicaBytes.
 // isComplete is false while a replica may lack files. catalog is nil until a coordinator has confirmed it.
-func (m *Manager) ComputeSizeCutoff(catalog *metadata.Catalog, diskBytes int64, heldCount int, isComplete bool) int64 {
+func (m *Manager) ComputeSizeCutoff(catalog *metadata.Catalog, replicaBytes map[replica.GroupID]int64, isComplete bool) int64 {
 	if m.config.RetentionBytes == 0 {
 		return 0
 	}
-	if heldCount == 0 {
+	if len(replicaBytes) == 0 {
 		m.limiter.base.FillTimeout = surplusReplicaTimeout // Its first replicas are no surplus.
 	}
 	if catalog == nil {
 		return epoch.NearSizeLimit // The node starts with a catalog that may be from before any move.
 	}
-	limit := m.limiter.scaleLimit(m.config.RetentionBytes, heldCount, catalog, m.config.Node, time.Now())
+	limit := m.limiter.scaleLimit(m.config.RetentionBytes, replicaBytes, catalog, m.config.Node, time.Now())
 	if err := m.limiter.saveBase(); err != nil {
 		m.config.Logger.Warn("cannot save the replica count to which --retention-size applies", "err", err)
+	}
+	var diskBytes int64
+	for _, size := range replicaBytes {
+		diskBytes += size
 	}
 	switch {
 	case diskBytes > limit:

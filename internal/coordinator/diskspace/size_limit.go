@@ -2,6 +2,8 @@ package diskspace
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -10,6 +12,7 @@ import (
 
 	"panedb/internal/coordinator/metadata"
 	"panedb/internal/disk"
+	"panedb/internal/replica"
 	"panedb/internal/topology"
 )
 
@@ -28,13 +31,22 @@ const (
 	sizeBaseFileName = "size-limit-base"
 )
 
-// sizeBase is the history of a node's replica count. Its durations count only the time for which
+// sizeBase is the history of a node's replicas. Its durations count only the time for which
 // the node has run, so a restart does not renew them, and neither a downtime nor a wrong clock ends them.
 type sizeBase struct {
 	// Minimums holds each count of the last surplusReplicaTimeout that is lower than all later ones, oldest first.
 	Minimums []replicaCountSample
 	// FillTimeout is the remaining time for which a node that was empty counts as holding at least an even share.
 	FillTimeout time.Duration
+	// Replicas holds those on the node's disk.
+	Replicas map[replica.GroupID]heldReplica `json:",omitempty"`
+}
+
+type heldReplica struct {
+	// Sequence is greater for a replica that was gained later, and 0 for those of the node's first observation.
+	Sequence int
+	// SurplusTimeout is the remainder of surplusReplicaTimeout.
+	SurplusTimeout time.Duration
 }
 
 type replicaCountSample struct {
@@ -49,6 +61,40 @@ func (b *sizeBase) advanceTime(elapsed time.Duration) {
 		b.Minimums[index].Age += elapsed
 	}
 	b.Minimums = slices.DeleteFunc(b.Minimums, func(sample replicaCountSample) bool { return sample.Age > surplusReplicaTimeout })
+	for group, held := range b.Replicas {
+		b.Replicas[group] = heldReplica{held.Sequence, max(held.SurplusTimeout-elapsed, 0)}
+	}
+}
+
+// updateReplicas records the gains and losses of replicas, and returns the number that are no recent gain.
+func (b *sizeBase) updateReplicas(replicaBytes map[replica.GroupID]int64) (settledCount int) {
+	var gained heldReplica
+	for _, held := range b.Replicas {
+		gained = heldReplica{max(gained.Sequence, held.Sequence+1), surplusReplicaTimeout}
+	}
+	next := map[replica.GroupID]heldReplica{}
+	for group := range replicaBytes {
+		held, isKnown := b.Replicas[group]
+		if !isKnown {
+			held = gained
+		}
+		if next[group] = held; held.SurplusTimeout == 0 {
+			settledCount++
+		}
+	}
+	b.Replicas = next
+	return settledCount
+}
+
+// sumOldestBytes returns the bytes of the baseCount replicas that were gained first. Of those gained together, the smallest count.
+func (b *sizeBase) sumOldestBytes(replicaBytes map[replica.GroupID]int64, baseCount float64) (sum float64) {
+	groups := slices.SortedFunc(maps.Keys(replicaBytes), func(first, second replica.GroupID) int {
+		return cmp.Or(cmp.Compare(b.Replicas[first].Sequence, b.Replicas[second].Sequence), cmp.Compare(replicaBytes[first], replicaBytes[second]))
+	})
+	for index, group := range groups {
+		sum += float64(replicaBytes[group]) * min(max(baseCount-float64(index), 0), 1)
+	}
+	return sum
 }
 
 // addCount records the current count, and returns the lowest of the last surplusReplicaTimeout.
@@ -59,7 +105,7 @@ func (b *sizeBase) addCount(count float64) float64 {
 }
 
 // sizeLimiter derives a node's epoch.Report.SizeCutoff. Expiry cannot be undone, so the limit is
-// raised in proportion to the replicas that the node holds in place of another member.
+// raised in proportion to the bytes of the replicas that the node holds in place of another member.
 type sizeLimiter struct {
 	base sizeBase
 	// observedAt is the time of the last call of scaleLimit, or zero.
@@ -91,8 +137,8 @@ func (l *sizeLimiter) saveBase() error {
 	return err
 }
 
-// scaleLimit returns the limit for the heldCount replicas on the disk of self, which include those that are moving.
-func (l *sizeLimiter) scaleLimit(limit int64, heldCount int, catalog *metadata.Catalog, self topology.NodeID, now time.Time) int64 {
+// scaleLimit returns the limit for the replicas on the disk of self, which include those that are moving.
+func (l *sizeLimiter) scaleLimit(limit int64, replicaBytes map[replica.GroupID]int64, catalog *metadata.Catalog, self topology.NodeID, now time.Time) int64 {
 	replicaCounts, totalCount := map[topology.NodeID]int{}, 0
 	for _, group := range catalog.Groups[1:] {
 		totalCount += len(group.Desired)
@@ -119,5 +165,9 @@ func (l *sizeLimiter) scaleLimit(limit int64, heldCount int, catalog *metadata.C
 		ownCount = min(ownCount, evenShare)
 	}
 	baseCount := l.base.addCount(ownCount)
-	return int64(min(float64(limit)*max(float64(heldCount)/max(baseCount, 1), 1), math.MaxInt64/100))
+	if settledCount := l.base.updateReplicas(replicaBytes); l.base.FillTimeout == 0 {
+		baseCount = min(baseCount, float64(settledCount)) // A gain can replace a smaller replica.
+	}
+	heldBytes, baseBytes := l.base.sumOldestBytes(replicaBytes, math.Inf(1)), l.base.sumOldestBytes(replicaBytes, max(baseCount, 1))
+	return int64(min(float64(limit)*max(heldBytes/max(baseBytes, 1), 1), math.MaxInt64/100))
 }

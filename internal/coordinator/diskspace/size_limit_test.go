@@ -9,6 +9,7 @@ import (
 
 	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
+	"panedb/internal/replica"
 	"panedb/internal/topology"
 )
 
@@ -37,7 +38,7 @@ func TestReplicasOfAMissingMemberDoNotCountTowardTheSizeLimit(t *testing.T) {
 		t.Helper()
 		for end := now.Add(duration); now.Before(end); now = now.Add(time.Minute) {
 			heldCount := len(slices.DeleteFunc(slices.Clone(catalog.Groups), func(group metadata.Group) bool { return !group.HasMember(1) }))
-			require.InDelta(t, expected, limiter.scaleLimit(900, heldCount, catalog, 1, now), 1)
+			require.InDelta(t, expected, limiter.scaleLimit(900, newEqualReplicas(heldCount, 900), catalog, 1, now), 1)
 		}
 	}
 	requireLimit(900, newSizeCatalog(4, alive), 3*time.Hour)
@@ -61,7 +62,7 @@ func TestRestartWithSurplusReplicasExpiresNothing(t *testing.T) {
 	directory := t.TempDir()
 	alive, removed := metadata.Node{State: metadata.Active, Alive: true}, metadata.Node{State: metadata.Lost}
 	measureAtStart := func(limit int64, catalog *metadata.Catalog, heldCount int) int64 {
-		return newTestManager(directory, limit).ComputeSizeCutoff(catalog, int64(1000*heldCount), heldCount, true)
+		return newTestManager(directory, limit).ComputeSizeCutoff(catalog, newEqualReplicas(heldCount, int64(1000*heldCount)), true)
 	}
 	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(10_000, newSizeCatalog(4, alive), 9))
 	require.Equal(t, int64(epoch.NearSizeLimit), measureAtStart(10_000, newSizeCatalog(4, alive), 12), "the catalog is from before the moves")
@@ -99,7 +100,7 @@ func TestEachGainOfReplicasRaisesTheSizeLimitForOneHour(t *testing.T) {
 			} else if minute >= 5 {
 				ownCount = 10
 			}
-			limits[minute] = limiter.scaleLimit(1000, ownCount, newCountCatalog(ownCount), 1, now)
+			limits[minute] = limiter.scaleLimit(1000, newEqualReplicas(ownCount, 1000), newCountCatalog(ownCount), 1, now)
 		}
 		for minute, expected := range map[int]int64{4: 1000, 59: 1250, 60: 1500, 75: 1200, 119: 1200, 129: 1000} {
 			require.InDelta(t, expected, limits[minute], 1, "minute %d, with a restart every %d minutes", minute, restartMinutes)
@@ -110,10 +111,49 @@ func TestEachGainOfReplicasRaisesTheSizeLimitForOneHour(t *testing.T) {
 func TestSizeLimitAppliesToAJoiningNode(t *testing.T) {
 	directory := t.TempDir()
 	computeCutoff := func(heldCount int, diskBytes int64) int64 {
-		return newTestManager(directory, 10_000).ComputeSizeCutoff(newCountCatalog(heldCount), diskBytes, heldCount, true)
+		return newTestManager(directory, 10_000).ComputeSizeCutoff(newCountCatalog(heldCount), newEqualReplicas(heldCount, diskBytes), true)
 	}
 	require.Zero(t, computeCutoff(0, 0))
 	require.Zero(t, computeCutoff(2, 2000))
 	require.EqualValues(t, 77, computeCutoff(9, 10_100))
 	require.Equal(t, int64(epoch.NearSizeLimit), computeCutoff(12, 13_000), "3 replicas exceed the even share")
+}
+
+// newEqualReplicas divides totalBytes among the first count partitions.
+func newEqualReplicas(count int, totalBytes int64) map[replica.GroupID]int64 {
+	replicaBytes := map[replica.GroupID]int64{}
+	for index := range count {
+		replicaBytes[replica.PartitionGroup(topology.PartitionID(index))] = totalBytes / int64(count)
+	}
+	return replicaBytes
+}
+
+func TestSizeLimitRisesByTheBytesOfAGainedReplica(t *testing.T) {
+	for name, test := range map[string]struct {
+		gainedBytes, expected int64
+		losesReplica          bool
+	}{
+		"large": {gainedBytes: 800, expected: 2000}, "small": {gainedBytes: 8, expected: 1010}, "large for small": {gainedBytes: 700, expected: 2000, losesReplica: true},
+	} {
+		directory, now, replicaBytes := t.TempDir(), time.Unix(1_800_000_000, 0), newEqualReplicas(8, 800)
+		limiter := loadSizeLimiter(directory)
+		scaleLimit := func() int64 {
+			now = now.Add(time.Minute)
+			return limiter.scaleLimit(1000, replicaBytes, newCountCatalog(len(replicaBytes)), 1, now)
+		}
+		require.EqualValues(t, 1000, scaleLimit(), name)
+		if replicaBytes[replica.PartitionGroup(11)] = test.gainedBytes; test.losesReplica {
+			delete(replicaBytes, replica.PartitionGroup(0))
+		}
+		for range 55 {
+			require.InDelta(t, test.expected, scaleLimit(), 1, name)
+		}
+		require.NoError(t, limiter.saveBase())
+		limiter = loadSizeLimiter(directory)
+		require.InDelta(t, test.expected, scaleLimit(), 1, "%s, after a restart", name)
+		for range 10 {
+			scaleLimit()
+		}
+		require.EqualValues(t, 1000, scaleLimit(), "%s, after an hour", name)
+	}
 }
