@@ -37,11 +37,13 @@ func buildWithFlags(t *testing.T, flags string, arguments ...string) string {
 // previousRelease is the oldest commit from which nodes upgrade one at a time.
 const previousRelease = "7a90b46"
 
-// buildRelease returns the binary of commit, after edits of its source.
+// buildRelease returns the binary of commit, after edits of its source. Without that commit it
+// skips the test, or fails it when the CI variable is set.
 func buildRelease(t *testing.T, commit string, edits ...func(t *testing.T, sourceDirectory string)) string {
 	directory := t.TempDir()
 	archive, path := filepath.Join(directory, "source.tar"), filepath.Join(directory, "panedb")
 	if output, err := exec.CommandContext(t.Context(), "git", "-C", "../..", "archive", "--output", archive, commit).CombinedOutput(); err != nil {
+		require.Empty(t, os.Getenv("CI"), "the repository's history lacks commit %s: %v: %s", commit, err, output)
 		t.Skipf("the repository's history lacks commit %s: %v: %s", commit, err, output)
 	}
 	runCommand := func(arguments ...string) {
@@ -67,7 +69,7 @@ func TestRollingUpgradeFailsNoWriteAndIsReversibleUntilItsLastNode(t *testing.T)
 func TestRollingUpgradeFromEachSupportedRelease(t *testing.T) {
 	t.Parallel()
 	for commit, version := range map[string]topology.ClusterVersion{
-		previousRelease: topology.ClusterVersion2, "67b4063": topology.ClusterVersion3, "3be9870": topology.ClusterVersion4,
+		previousRelease: topology.ClusterVersion2, "67b4063": topology.ClusterVersion3, "3be9870": topology.ClusterVersion4, "bbeab1f": topology.ClusterVersion5,
 	} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
