@@ -63,8 +63,11 @@ func (r *groupRun) evaluateRule(ctx context.Context, read *ruleRead) {
 
 // confirmSteps turns the effects of the timeline into changes and outputs, which the next commit releases. It requires the rule's mutex.
 func (r *groupRun) confirmSteps(state *alertRule, verification timeline.Verification[*alertstore.Identity]) {
+	if state.evaluatedAt < state.timeline.GetLastStepTime() {
+		state.advancedAt = r.GetClock()
+	}
 	state.evaluatedAt, state.isUnsaved = state.timeline.GetLastStepTime(), true
-	settledTime, completeThrough, waits := r.published.GetSettledTime(), state.evaluatedAt, []timeline.Wait(nil)
+	settledTime, completeThrough, waits := min(r.published.GetSettledTime(), state.finalThrough), state.evaluatedAt, []timeline.Wait(nil)
 	confirmed := confirmedSteps{through: state.evaluatedAt, epoch: r.published.Number, awaited: state.readable.awaited}
 	state.progress = waiting.Progress{AwaitedAfter: r.published.Watermark}
 	for _, next := range state.segments {

@@ -37,17 +37,33 @@ func (l *publicationLog) addWatermark(watermark int64, now time.Time) {
 	}
 }
 
-// getReceiveTime returns when the watermark reached eventTime. The log must not be empty.
-func (l *publicationLog) getReceiveTime(eventTime int64) time.Time {
+// findReceiveTime returns when the watermark reached eventTime or, with false, when it last moved.
+func (l *publicationLog) findReceiveTime(eventTime int64) (receivedAt time.Time, found bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if len(l.publications) == 0 {
+		return time.Time{}, false
+	}
 	index, _ := slices.BinarySearchFunc(l.publications, eventTime, func(p publication, eventTime int64) int { return cmp.Compare(p.watermark, eventTime) })
-	return l.publications[min(index, len(l.publications)-1)].receivedAt
+	return l.publications[min(index, len(l.publications)-1)].receivedAt, index < len(l.publications)
+}
+
+// getWatermarkAt returns a watermark that this node had received by a time, or 0.
+func (l *publicationLog) getWatermarkAt(clock time.Time) int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, received := range slices.Backward(l.publications) {
+		if !received.receivedAt.After(clock) {
+			return received.watermark
+		}
+	}
+	return 0
 }
 
 // getDueTime returns when a step of a rule became due on this node.
 func (s *Service) getDueTime(state *alertRule, stepTime int64) time.Time {
-	return s.publications.getReceiveTime(stepTime + state.rule.QueryOffset.Milliseconds())
+	receivedAt, _ := s.publications.findReceiveTime(stepTime + state.rule.QueryOffset.Milliseconds())
+	return receivedAt
 }
 
 // observeDelay records that the rule has applied a new step, or that the step has failed permanently.

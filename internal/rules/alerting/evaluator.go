@@ -103,9 +103,10 @@ func (e *evaluator) evaluateEpoch(ctx context.Context, published topology.Publis
 	e.saveRules(ctx, states)
 }
 
-// evaluateDueSteps runs batches until the rules wait, or have run for maxEpochDuration.
+// evaluateDueSteps runs batches until the rules wait, or have run for maxEpochDuration. It asks the prerequisites
+// at most once between two batches, since the batch that a reader waits for can need stateMutex to finish.
 func (e *evaluator) evaluateDueSteps(ctx context.Context, states []*alertRule) {
-	hasEvaluated := false
+	hasEvaluated, hasAsked := false, false
 	for e.GetClock().Sub(e.start) < maxEpochDuration || !hasEvaluated {
 		states = slices.DeleteFunc(states, func(state *alertRule) bool {
 			return !state.isRestored() || state.isRunning() || state.isRetired.Load() || state.hasPendingTransaction() || !e.hasWork(state)
@@ -114,10 +115,10 @@ func (e *evaluator) evaluateDueSteps(ctx context.Context, states []*alertRule) {
 			break
 		}
 		hasSteps := e.evaluateNextSteps(ctx, states)
-		if !hasSteps && !e.updateSavedTimes(ctx, states) {
+		if !hasSteps && (hasAsked || !e.updateSavedTimes(ctx, states)) {
 			break
 		}
-		hasEvaluated = hasEvaluated || hasSteps
+		hasEvaluated, hasAsked = hasEvaluated || hasSteps, !hasSteps
 		states = slices.DeleteFunc(states, func(state *alertRule) bool {
 			return state.isRunning() || hasSteps && slices.ContainsFunc(state.segments, func(next *segment) bool { return next.err != nil })
 		})
@@ -137,14 +138,15 @@ func (e *evaluator) listDueSteps(state *alertRule) matrix.Steps {
 }
 
 // needsRefresh reports that a rule must read its earlier steps even without a new one: at each pane,
-// when a reader asks for it, and at each epoch while a notification waits.
+// when a reader asks for it, when it can complete a round of its verification, and at each epoch while a notification waits.
 func (e *evaluator) needsRefresh(state *alertRule) bool {
 	if state.needsFinalStep() || slices.ContainsFunc(state.segments, state.isUnread) {
 		return true
 	} else if !state.hasUnsettledSteps() || state.readEpoch.Number == e.published.Number {
 		return false
 	}
-	return state.readEpoch.Watermark < e.published.Watermark || state.readEpoch.Number < state.requestedEpoch.Load() || state.held.hasChange && !e.GetClock().Before(e.refreshAt)
+	return state.readEpoch.Watermark < e.published.Watermark || state.readEpoch.Number < state.requestedEpoch.Load() ||
+		state.verification.completesRound(state.verification.verifiedAlerts) || state.held.hasChange && !e.GetClock().Before(e.refreshAt)
 }
 
 // evaluateNextSteps runs a batch of the main group, and starts one of each other group. It
@@ -201,6 +203,7 @@ func (e *evaluator) prepareRun(group *ruleGroup, states []*alertRule, admitted *
 			for _, next := range state.segments {
 				next.readableThrough, _ = e.getStepLimit(state, next.definition)
 			}
+			state.finalThrough = e.getFinalAlertsTime(state)
 			run.reads, state.readEpoch = append(run.reads, state.planRead(due, steps, min(maxReplaySteps, maxSteps), admitted)), e.published.Epoch
 		}
 	}

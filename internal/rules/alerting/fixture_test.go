@@ -63,7 +63,7 @@ func (n *testNode) listAlerts() (alerts []ruleeval.Alert) {
 func (n *testNode) describeRule(state *alertRule) ruleeval.Evaluation {
 	memory := n.MemoryBudget.NewAccount("alert-lists", budget.ClassRead).NewReservation()
 	defer memory.Close()
-	return state.describe(n.newExpander(n.T.Context()), memory, false, n.GetClock(), "")
+	return n.describeAlertRule(state, n.newExpander(n.T.Context()), memory, false, n.GetClock(), "")
 }
 
 // getEvaluation returns what the API says about the rule with a name.

@@ -7,34 +7,56 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/topology"
 )
 
+// maxSettlingDelay bounds how long a reader of ALERTS keeps a step that has left the lateness window. It ends the
+// wait for a prerequisite that has a long interval or has stopped, and that of rules which read each other.
+const maxSettlingDelay = 5 * time.Minute
+
+// getFinalAlertsTime returns the time through which the evaluator's epoch has the final ALERTS that a rule reads. The last
+// late samples of a step can arrive in the epoch that settles it, and the prerequisites write their effect only afterwards.
+func (e *evaluator) getFinalAlertsTime(state *alertRule) int64 {
+	through, times := state.readable.awaited.GetFirstTime()-1, state.readable.getTimes(e.savedTimes)
+	getSettledTime := func(watermark int64) int64 { return e.published.GetSettledTime() - (e.published.Watermark - watermark) }
+	for _, input := range state.listPrerequisites() {
+		if rule := input.Rule; rule.Until == 0 || rule.Until > state.timeline.GetSettledTime() {
+			writtenThrough := rule.Since
+			if saved := times[rule.RuleID]; saved != nil {
+				writtenThrough = max(writtenThrough, saved.CompleteThrough)
+			}
+			through = min(through, getSettledTime(writtenThrough+rule.QueryOffset.Milliseconds())-rule.Lookahead)
+		}
+	}
+	return max(through, getSettledTime(e.publications.getWatermarkAt(e.GetClock().Add(-maxSettlingDelay))))
+}
+
 // getStepLimit returns the last time at which a rule may be evaluated now, and what holds the later steps.
 func (e *evaluator) getStepLimit(state *alertRule, definition *ruleset.Rule) (through int64, cause string) {
-	through, limiting := state.readable.getLimit(e.savedTimes, definition)
+	through, limiting := state.readable.getTimes(e.savedTimes).GetLimit(definition)
 	if limiting != nil {
 		cause = fmt.Sprintf("the rule waits for the ALERTS series of %s", limiting)
 	}
 	return through, cause
 }
 
-// getLimit is SavedTimes.GetLimit, by markers if the prerequisites have not been asked.
-func (r readableSteps) getLimit(markers ruleeval.SavedTimes, definition *ruleset.Rule) (through int64, limiting *ruleset.Rule) {
+// getTimes returns markers if the prerequisites have not been asked.
+func (r readableSteps) getTimes(markers ruleeval.SavedTimes) ruleeval.SavedTimes {
 	if r.times == nil {
-		return markers.GetLimit(definition)
+		return markers
 	}
-	return r.times.GetLimit(definition)
+	return r.times
 }
 
 // isAdvancedBy reports whether a rule could run or confirm a further step if its prerequisites allowed the steps
 // through the result of getLimit.
 func (e *evaluator) isAdvancedBy(state *alertRule, getLimit func(*ruleset.Rule) int64) bool {
 	return slices.ContainsFunc(state.segments, func(next *segment) bool {
-		limit, limiting := state.readable.getLimit(e.savedTimes, next.definition)
+		limit, limiting := state.readable.getTimes(e.savedTimes).GetLimit(next.definition)
 		dueThrough := e.published.Watermark - next.definition.QueryOffset.Milliseconds()
 		return limiting != nil && next.listSteps(max(limit, state.timeline.GetSettledTime()), min(dueThrough, getLimit(next.definition))).Count > 0
 	})
@@ -92,7 +114,7 @@ func (e *evaluator) updateSavedTimes(ctx context.Context, states []*alertRule) b
 	})
 	maps.DeleteFunc(readable, func(state *alertRule, asked *readableSteps) bool {
 		return verified[state] == nil && !state.readable.awaited.IsAdvancedBy(asked.awaited) && !e.isAdvancedBy(state, func(definition *ruleset.Rule) int64 {
-			limit, _ := asked.getLimit(times, definition)
+			limit, _ := asked.getTimes(times).GetLimit(definition)
 			return limit
 		})
 	})

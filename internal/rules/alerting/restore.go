@@ -90,6 +90,7 @@ func (s *Service) loadRule(ctx context.Context, state *alertRule) error {
 	defer state.mutex.Unlock()
 	state.outbox.Restore(*saved.Log)
 	state.restore(saved, newSavedTable(page.Version, diff))
+	state.advancedAt = s.GetClock()
 	if state.minEpoch = saved.ReadEpoch; saved.EvaluatedAt > saved.ReadEpoch.Watermark {
 		state.minEpoch = topology.Epoch{Watermark: saved.EvaluatedAt}
 	}

@@ -29,6 +29,10 @@ type alertRule struct {
 	// evaluatedAt is the last step as of the last confirmation. hasFinalStep reports that it ends the alerts of a removed rule.
 	evaluatedAt  int64
 	hasFinalStep bool
+	// advancedAt is when evaluatedAt last increased on this node, or was restored.
+	advancedAt time.Time
+	// finalThrough is the result of getFinalAlertsTime for the last batch. No later step is settled.
+	finalThrough int64
 	// skippedThrough is the last step that was too old to evaluate.
 	skippedThrough int64
 	// delayedThrough is the last step that has waited for another rule or for a backlog.

@@ -88,6 +88,8 @@ func (s *scenario) runCommand(command, argument, location string) {
 		for s.runStep(min(s.step+1, s.parseNumber(first))); s.step < s.parseNumber(first); {
 			s.runStep(s.step + 1)
 		}
+	case "jump":
+		s.runStep(s.parseNumber(first))
 	case "fault":
 		s.Fault = topology.Fault{Watermark: startTime + s.step*pane, End: startTime + s.step*pane + 1000}
 	case "outage":

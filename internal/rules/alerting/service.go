@@ -161,7 +161,7 @@ func (s *Service) newExpander(ctx context.Context) *expander {
 func (s *Service) visitHealth(visit func(*ruleset.Rule, ruleeval.Health)) {
 	for _, state := range *s.alertRules.Load() {
 		state.mutex.Lock()
-		definition, current := state.rule, state.health
+		definition, current := state.rule, s.getObservedHealth(state, s.GetClock())
 		state.mutex.Unlock()
 		if definition.Until == 0 {
 			visit(definition, current)

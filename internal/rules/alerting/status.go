@@ -19,9 +19,9 @@ import (
 // A list of alerts takes StatusMemoryFactor times the size of its JSON, in which an alert has alertJSONBytes besides its texts.
 const StatusMemoryFactor, alertJSONBytes = 3, 160
 
-func (r *alertRule) describe(templates *expander, memory *budget.Reservation, excludeAlerts bool, now time.Time, stall string) ruleeval.Evaluation {
+func (s *Service) describeAlertRule(r *alertRule, templates *expander, memory *budget.Reservation, excludeAlerts bool, now time.Time, stall string) ruleeval.Evaluation {
 	r.mutex.Lock()
-	health, definition, state := r.health, r.rule, timeline.Inactive
+	health, definition, state := s.getObservedHealth(r, now), r.rule, timeline.Inactive
 	if r.held.count > 0 && (health.WaitCause == "" || r.held.since.Before(health.WaitingSince)) {
 		health.WaitCause, health.WaitingSince = r.held.cause, r.held.since
 	}
@@ -70,10 +70,10 @@ func (r *alertRule) describe(templates *expander, memory *budget.Reservation, ex
 // DescribeRules returns the evaluations of those rules with ids that this node evaluates, and of its own alert. memory grows with their alerts.
 func (s *Service) DescribeRules(ctx context.Context, ids []string, excludeAlerts bool, memory *budget.Reservation) map[string]ruleeval.Evaluation {
 	templates, owned, now := s.newExpander(ctx), *s.alertRules.Load(), s.GetClock()
-	described, stall := map[string]ruleeval.Evaluation{ruleeval.IncompleteAlertName: s.incomplete.describe(templates, memory, excludeAlerts, now, "")}, s.DescribeStall(now)
+	described, stall := map[string]ruleeval.Evaluation{ruleeval.IncompleteAlertName: s.describeAlertRule(s.incomplete, templates, memory, excludeAlerts, now, "")}, s.DescribeStall(now)
 	for _, id := range ids {
 		if state := owned[id]; state != nil {
-			described[id] = state.describe(templates, memory, excludeAlerts, now, stall)
+			described[id] = s.describeAlertRule(state, templates, memory, excludeAlerts, now, stall)
 		}
 	}
 	return described

@@ -45,9 +45,14 @@ func (v *verification) observeDeferrals(deferrals timeline.Deferrals[*alertstore
 	}
 }
 
-// isAdvancedBy reports whether a read that follows next can complete a round, or release a notification.
+// completesRound reports whether a read that follows replies completes a round.
+func (v *verification) completesRound(replies verifiedAlerts) bool {
+	return v.oldestRound != 0 && v.oldestRound <= replies.epoch
+}
+
+// isAdvancedBy reports whether next allows a round or a notification that the present replies do not. It is false for those replies.
 func (v *verification) isAdvancedBy(next verifiedAlerts) bool {
-	return v.oldestRound != 0 && v.oldestRound <= next.epoch || v.incomplete.IsAdvancedBy(next.incomplete)
+	return v.completesRound(next) && !v.completesRound(v.verifiedAlerts) || v.incomplete.IsAdvancedBy(next.incomplete)
 }
 
 // prepareVerification defers nothing while a failover would lose the deferred notifications.

@@ -54,6 +54,22 @@ func (o *Outbox) CountChanges() int {
 	return len(o.log.Changes)
 }
 
+// GetUndeliveredSince returns when Dispatch saw the oldest change that no Alertmanager has acknowledged. It is zero unless all are failing.
+func (o *Outbox) GetUndeliveredSince() time.Time {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	sequence := o.log.FirstSequence
+	for target := range o.deliveries {
+		if sequence = max(sequence, o.getCursor(target)); !target.isFailing.Load() {
+			return time.Time{}
+		}
+	}
+	if sequence >= o.releasedSequence || o.log.getChange(sequence).expiresAt.IsZero() {
+		return time.Time{}
+	}
+	return o.log.getChange(sequence).expiresAt.Add(-maxDeliveryTime)
+}
+
 // GetChangeWeight is CountChanges, but counts an end with long labels several times.
 func (o *Outbox) GetChangeWeight() int64 {
 	o.mutex.Lock()

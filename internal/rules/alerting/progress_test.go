@@ -1,0 +1,115 @@
+package alerting
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/rulestest"
+	"panedb/internal/topology"
+)
+
+// epochLimitedCluster fails SyncDocuments once *remainingCount is 0, which ends a loop that keeps asking for epochs.
+type epochLimitedCluster struct {
+	ruleeval.Cluster
+	remainingCount *int
+}
+
+func (c epochLimitedCluster) SyncDocuments(ctx context.Context) (topology.Published, error) {
+	if *c.remainingCount == 0 {
+		return topology.Published{}, errors.New("the evaluator has requested too many epochs")
+	}
+	*c.remainingCount--
+	return c.Cluster.SyncDocuments(ctx)
+}
+
+func (n *testNode) findRule(name string) *alertRule {
+	for _, state := range *n.alertRules.Load() {
+		if state.rule.Name == name {
+			return state
+		}
+	}
+	return nil
+}
+
+func TestDeferredReaderOfABusyGroupStopsNoOtherRule(t *testing.T) {
+	const lagSteps, maxEpochCount = 8, 100
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("load > 0", `count(ALERTS{alertname="R0"})`, "current > 0"))
+	node := startNode(f)
+	writeStep := func(step int64) {
+		f.Write("current", "c", startTime+step*pane, float64(step/21))
+		f.Write("load", "a", startTime+(step-lagSteps)*pane, float64(step/20))
+	}
+	for step := range int64(20) {
+		writeStep(step)
+		node.Advance(startTime + step*pane)
+	}
+	writeStep(20)
+	for reader := node.findRule("R1"); reader.verification.deferredCount == 0; {
+		f.Publish(startTime + 20*pane)
+		require.True(t, node.EvaluateAndSave(t.Context(), f.GetPublished()))
+	}
+	require.Equal(t, []string{"a from 12"}, node.dispatchChanges())
+
+	remainingCount := maxEpochCount
+	node.Member.Cluster, node.evaluator.catchUpGroup.isRunning = epochLimitedCluster{f, &remainingCount}, true
+	for range 10 {
+		f.Publish(startTime + 20*pane)
+		node.EvaluateAndSave(t.Context(), f.GetPublished())
+	}
+	require.LessOrEqual(t, maxEpochCount-remainingCount, 3, "the requested epochs")
+	writeStep(21)
+	node.Advance(startTime + 21*pane)
+	require.Equal(t, []string{"c from 21"}, node.dispatchChanges())
+
+	node.evaluator.catchUpGroup.isRunning = false
+	node.Advance(startTime + 21*pane)
+	require.Equal(t, []string{" from 12"}, node.dispatchChanges())
+}
+
+func TestRuleThatDoesNotAdvanceIsReported(t *testing.T) {
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", ""))
+	node := startNode(f)
+	node.RunLoads(0, 0, 0)
+	// The watermark moves and the evaluator receives it, but no batch has the rule.
+	skipSteps := func(first, last int64) {
+		for step := first; step <= last; step++ {
+			f.Publish(startTime + step*pane)
+			node.publications.addWatermark(startTime+step*pane, node.GetClock())
+			node.progress.observeWatermark(startTime+step*pane, node.GetClock())
+		}
+	}
+	skipSteps(2, 3)
+	require.Equal(t, "ok", node.getEvaluation("High").Health)
+	skipSteps(4, 4)
+	require.Contains(t, node.getEvaluation("High").LastError, "has not run its step at 2023-11-14T22:14:30Z, which has been due for 30s")
+	require.Empty(t, node.describeIncompleteness(node.GetClock()))
+	skipSteps(5, 6)
+	require.Contains(t, node.describeIncompleteness(node.GetClock()), "High")
+
+	node.Advance(startTime + 6*pane)
+	require.Equal(t, "ok", node.getEvaluation("High").Health)
+	require.Empty(t, node.describeIncompleteness(node.GetClock()))
+}
+
+func TestRuleWhoseChangesReachNoAlertmanagerIsReported(t *testing.T) {
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", ""))
+	node := startNode(f)
+	f.SetStatus(503)
+	node.RunLoads(0, 5)
+	node.dispatchAlerts(node.GetClock())
+	require.Eventually(t, func() bool { return node.getDeliveryStatus(f.AlertmanagerURL).IsFailing }, time.Minute, time.Millisecond)
+	node.RunLoads(1, 5)
+	require.Equal(t, "ok", node.getEvaluation("High").Health)
+	node.RunLoads(2, 5, 5, 5)
+	require.Contains(t, node.getEvaluation("High").LastError, "no Alertmanager has accepted")
+	require.Contains(t, node.describeIncompleteness(node.GetClock()), "no Alertmanager has accepted")
+
+	f.SetStatus(200)
+	require.Equal(t, []string{"a from 0"}, node.dispatchChanges())
+	require.Equal(t, "ok", node.getEvaluation("High").Health)
+}
