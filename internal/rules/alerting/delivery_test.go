@@ -218,7 +218,8 @@ func TestFullQueueHoldsItsRuleAndDropsNothing(t *testing.T) {
 	node := startNode(f)
 	runFlappingRule(node, stepCount, func() {})
 	require.Contains(t, node.getEvaluation("R0").LastError, "Alertmanager has not accepted 24 starts and ends")
-	require.Equal(t, "ok", node.getEvaluation("R1").Health)
+	require.Equal(t, startTime+(stepCount-1)*pane, node.findRule("R1").evaluatedAt, "the rule with few changes does not wait")
+	require.NotContains(t, node.getEvaluation("R1").LastError, "waits")
 	f.AdvanceClock(2 * notifier.AlertValidity)
 	f.SetStatus(http.StatusOK)
 	var sent []string
