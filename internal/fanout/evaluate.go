@@ -86,8 +86,26 @@ func (o Outcome) GetCost() (cost time.Duration) {
 	return cost
 }
 
-// Evaluate returns the merged outcome of all partitions.
+// Evaluate returns the merged outcome of all partitions. The table of a request whose previous
+// epoch is below Bounds.MinListedEpoch is undefined, unless that is the epoch 0.
 func (s *Service) Evaluate(ctx context.Context, batch Evaluation) Outcome {
+	merged := s.evaluateOnce(ctx, batch)
+	// A node that cannot list the changes since its newest previous epoch computes no steps, for any request.
+	repeated, indexes := Evaluation{Epoch: batch.Epoch, HedgeDelay: batch.HedgeDelay, OnReply: batch.OnReply}, []int(nil)
+	for i := 0; merged.MinListedEpoch > 0 && i < len(batch.Requests); i++ {
+		if request := batch.Requests[i]; batch.Previous[i].Number == 0 && request.Steps.Count > 0 && merged.Results[i].Err == nil {
+			repeated.Requests, repeated.Previous, indexes = append(repeated.Requests, request), append(repeated.Previous, topology.Epoch{}), append(indexes, i)
+		}
+	}
+	if len(indexes) > 0 {
+		for position, result := range s.evaluateOnce(ctx, repeated).Results {
+			merged.Results[indexes[position]] = result
+		}
+	}
+	return merged
+}
+
+func (s *Service) evaluateOnce(ctx context.Context, batch Evaluation) Outcome {
 	merged, missing, err := s.gatherOutcomes(ctx, batch, assignment{partitions: batch.listPartitions()})
 	for i, request := range batch.Requests {
 		total := &merged.Results[i]

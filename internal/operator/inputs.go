@@ -29,9 +29,15 @@ func (e *Evaluator) ListGaps(ctx context.Context, partitions []Partition, reques
 	for i, request := range requests {
 		reports[i] = make([]inputs.Report, len(request.Reports))
 	}
-	return reports, e.visitPartitions(ctx, partitions, len(requests), func(index int, reader inputs.Reader) (work.Counts, error) {
+	err := e.visitPartitions(ctx, partitions, len(requests), func(index int, reader inputs.Reader) (work.Counts, error) {
 		return e.gapTracker.AddPartition(reports[index], reader, &requests[index], ctx.Err)
 	})
+	if len(partitions) > 0 && partitions[0].Cluster != nil && partitions[0].Cluster.ClusterVersion < topology.ClusterVersion6 {
+		for _, report := range slices.Concat(reports...) {
+			report.RemoveEndedCounts()
+		}
+	}
+	return reports, err
 }
 
 func (e *Evaluator) newInputReader(reader *store.Reader) inputs.Reader {

@@ -69,10 +69,6 @@ func (s *Service) rebuildReads(ctx context.Context, reads []*activeRead, advance
 		reads[0].result.Err = err
 		return
 	}
-	// A node that cannot list the changes of an advance computes no steps.
-	if requests[0].bounds.MinListedEpoch > 0 && len(reads) > 0 {
-		s.runRebuilds(ctx, requests[:len(reads)], nil)
-	}
 	syncutil.RunParallel(len(reads), fanout.MaxConcurrentMerges, func(i int) {
 		if err := panics.CatchCall(func() { s.finishRebuild(ctx, reads[i], requests[i]) }); err != nil {
 			reads[i].result = Result{Err: err}

@@ -87,7 +87,7 @@ func DecodeGapRequest(decoder *wire.Decoder) GapRequest {
 // EncodeReports appends the wire form of reports.
 //
 //	reports = uvarint(n) n*( uvarint(series) varint(interval) uvarint(its weight) uvarint(incomplete series) uvarint(n) n*group )
-//	group   = labels uvarint(series) uvarint(n) n*( varint(due) varint(end) uvarint(series) ) uvarint(n) n*varint(end)
+//	group   = labels uvarint(series) uvarint(n) n*( varint(due) varint(end, or minus its ended series) uvarint(series) ) uvarint(n) n*varint(end)
 func EncodeReports(encoder *wire.Encoder, reports []Report) {
 	wire.EncodeList(encoder, reports, func(encoder *wire.Encoder, report Report) {
 		encoder.Count(report.SeriesCount)
@@ -118,12 +118,13 @@ func DecodeReports(decoder *wire.Decoder) []Report {
 
 func encodeGap(encoder *wire.Encoder, gap Gap) {
 	encoder.Varint(gap.Due)
-	encoder.Varint(gap.End)
+	encoder.Varint(gap.End - int64(gap.EndedCount))
 	encoder.Count(gap.Count)
 }
 
 func decodeGap(decoder *wire.Decoder) Gap {
-	return Gap{decoder.Varint(), decoder.Varint(), int(decoder.Uvarint())}
+	due, end := decoder.Varint(), decoder.Varint()
+	return Gap{Due: due, End: max(end, 0), Count: int(decoder.Uvarint()), EndedCount: int(-min(end, 0))}
 }
 
 func (s *Source) encodeSource(encoder *wire.Encoder) {

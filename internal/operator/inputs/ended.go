@@ -229,7 +229,7 @@ func (u *update) listReturningSeries(producers targets) (returning []member, err
 			}
 		}
 		for i := 0; due <= u.epoch.Watermark && i < len(series.ids); i++ {
-			returning = append(returning, member{series.ids[i], timeline{lastTime: due - 1, interval: 1}})
+			returning = append(returning, member{series.ids[i], timeline{lastTime: due - 1, interval: 1, isReturning: true}})
 		}
 	}
 	return returning, nil

@@ -80,6 +80,9 @@ type Gap struct {
 	// Due is the predicted time of the first missing sample. End is that of the next sample, or 0 if there is none.
 	Due, End int64
 	Count    int
+	// EndedCount is the part of Count, in a gap without an End, whose last samples are stale markers. Those
+	// series join and leave a gap without a new sample. It is 0 before topology.ClusterVersion6.
+	EndedCount int
 }
 
 // Merge adds the series of other, with shift added to their times.
@@ -127,6 +130,7 @@ func (g *Group) addGap(gap Gap) {
 	for i := len(g.Gaps) - 1; i >= max(len(g.Gaps)-searchLength, 0); i-- {
 		if g.Gaps[i].Due == gap.Due && g.Gaps[i].End == gap.End {
 			g.Gaps[i].Count += gap.Count
+			g.Gaps[i].EndedCount += gap.EndedCount
 			return
 		}
 	}
@@ -148,6 +152,15 @@ func (g *Group) Normalize() {
 	g.Gaps = g.Gaps[:0]
 	for _, gap := range sorted {
 		g.addGap(gap)
+	}
+}
+
+// RemoveEndedCounts makes r a report that the nodes before topology.ClusterVersion6 can decode.
+func (r *Report) RemoveEndedCounts() {
+	for _, group := range r.Groups {
+		for i := range group.Gaps {
+			group.Gaps[i].EndedCount = 0
+		}
 	}
 }
 
@@ -202,11 +215,15 @@ func (t timeline) isReported(window TimeRange, request ReportRequest) bool {
 func (g *Group) addTimeline(series timeline, count int, window TimeRange, request ReportRequest) {
 	for _, missing := range series.holes {
 		if missing.due <= window.MaxTime {
-			g.addGap(Gap{missing.due, missing.end, count})
+			g.addGap(Gap{Due: missing.due, End: missing.end, Count: count})
 		}
 	}
 	if series.isOverdue(window) {
-		g.addGap(Gap{Due: series.getDueTime(), Count: count})
+		open := Gap{Due: series.getDueTime(), Count: count}
+		if series.isReturning {
+			open.EndedCount = count
+		}
+		g.addGap(open)
 	}
 	for _, end := range series.ends {
 		if end >= request.MinEndTime && end <= window.MaxTime {

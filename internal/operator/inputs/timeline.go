@@ -18,6 +18,8 @@ type timeline struct {
 	holes    []hole
 	// ends lists the times of stale markers.
 	ends []int64
+	// isReturning marks the result of listReturningSeries, whose other fields only give its due time.
+	isReturning bool
 }
 
 // distanceCount is the number of distances between samples from which the interval follows.

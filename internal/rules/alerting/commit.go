@@ -142,7 +142,8 @@ func (s *Service) buildState(r *alertRule, log *notifier.Log) *alertstore.State 
 		header.Error = r.health.Err.Error()
 	}
 	return &alertstore.State{
-		Header: header, Alerts: r.timeline.ListAlerts(), Log: log, Outputs: r.outputs, Annotations: s.listAnnotations(r), HasProducerLabels: r.rule.HasProducerLabels,
+		Header: header, FinalStepTimes: r.finalStepTimes, Alerts: r.timeline.ListAlerts(), Log: log, Outputs: r.outputs,
+		Annotations: s.listAnnotations(r), HasProducerLabels: r.rule.HasProducerLabels,
 	}
 }
 

@@ -70,10 +70,12 @@ func (b stateBatch) separatePostponed(watermark int64) (current, postponed state
 			return marker.Timestamp >= watermark && marker.Labels.Get(model.MetricNameLabel) == ruleeval.EvaluatedMetric
 		})
 		if current = append(current, output); len(later.Points)+len(later.Markers) > 0 {
-			for _, time := range []int64{watermark + 1, watermark} { // The last step of a removed rule can be just after the watermark.
-				if time == watermark || slices.ContainsFunc(later.Points, func(point alertstore.Point) bool { return point.Time == time }) {
-					later.Markers = slices.Insert(later.Markers, 0, ruleeval.NewMarker(ruleeval.CorrectedMetric, id, time, 1))
-				}
+			isCorrectedAt := map[int64]bool{watermark: true}
+			for _, point := range later.Points { // The last step of a removed rule can be just after the watermark.
+				isCorrectedAt[point.Time] = true
+			}
+			for index, time := range slices.Sorted(maps.Keys(isCorrectedAt)) {
+				later.Markers = slices.Insert(later.Markers, index, ruleeval.NewMarker(ruleeval.CorrectedMetric, id, time, 1))
 			}
 			postponed = append(postponed, later)
 		}

@@ -140,6 +140,9 @@ func (r *alertRule) restoreSteps(saved *alertstore.State) {
 			}
 		}
 	}
+	for _, time := range saved.FinalStepTimes {
+		steps[time] = timeline.Step{Time: time}
+	}
 	for _, time := range slices.Sorted(maps.Keys(steps)) {
 		r.timeline.AddStep(steps[time])
 	}
@@ -148,6 +151,10 @@ func (r *alertRule) restoreSteps(saved *alertstore.State) {
 	for _, time := range saved.FailedTimes {
 		r.timeline.ResetSteps(time, time, timeline.ErrNotRead)
 	}
+	for _, time := range saved.FinalStepTimes {
+		r.timeline.ResetSteps(time, time, nil)
+	}
+	r.finalStepTimes = saved.FinalStepTimes
 	if _, version := ruleeval.FindNextStep(r.rule, r.evaluatedAt-1); version == nil && r.evaluatedAt >= r.rule.Until-r.rule.QueryOffset.Milliseconds() {
 		r.timeline.ResetSteps(r.evaluatedAt, r.evaluatedAt, nil)
 		r.hasFinalStep = true

@@ -29,6 +29,8 @@ type alertRule struct {
 	// evaluatedAt is the last step as of the last confirmation. hasFinalStep reports that it ends the alerts of a removed rule.
 	evaluatedAt  int64
 	hasFinalStep bool
+	// finalStepTimes holds those of all such steps that are not settled. No definition implies them once the rule is added again.
+	finalStepTimes []int64
 	// advancedAt is when evaluatedAt last increased on this node, or was restored.
 	advancedAt time.Time
 	// finalThrough is the result of getFinalAlertsTime for the last batch. No later step is settled.

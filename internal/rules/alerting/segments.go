@@ -90,6 +90,7 @@ func (r *alertRule) appendSegments(after int64) {
 func (r *alertRule) trimSegments(watermark int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.finalStepTimes = slices.DeleteFunc(r.finalStepTimes, func(time int64) bool { return time <= r.timeline.GetSettledTime() })
 	r.segments = slices.DeleteFunc(r.segments, func(next *segment) bool {
 		if isSettled := next.Through <= r.timeline.GetSettledTime(); isSettled || next.definition == r.rule {
 			return isSettled
@@ -152,10 +153,10 @@ func (r *alertRule) needsFinalStep() bool {
 	})
 }
 
-// addFinalStep adds a step without rows or keep_firing_for. It requires the mutex.
+// addFinalStep adds a step without rows or keep_firing_for. Its stale markers must not look like corrections of the previous step. It requires the mutex.
 func (r *alertRule) addFinalStep(watermark int64) {
-	time := max(watermark-r.rule.QueryOffset.Milliseconds(), r.timeline.GetLastStepTime()+1)
+	time := max(watermark-r.rule.QueryOffset.Milliseconds(), r.timeline.GetLastStepTime()+ruleset.MaxCorrectionDelay+1)
 	r.timeline.AddStep(timeline.Step{Time: time})
 	r.timeline.ResetSteps(time, time, nil)
-	r.hasFinalStep = true
+	r.hasFinalStep, r.finalStepTimes = true, append(r.finalStepTimes, time)
 }

@@ -64,6 +64,8 @@ func (d *stateDecoder) decodeRecord(key recordKey) {
 		state.Alerts = append(state.Alerts, d.decodeTimeline(key.id))
 	case recordNotified:
 		d.decodeNotified(key.id)
+	case recordFinalSteps:
+		state.FinalStepTimes = wire.DecodeList(d.Decoder, (*wire.Decoder).Varint)
 	case recordShift:
 		state.Log.Shifts[key.id] = notifier.TimeShift{StartsAt: d.Varint(), FiringUntil: d.Varint(), HasEnded: d.Bool()}
 	case recordAnnotation:

@@ -34,6 +34,7 @@ import (
 //	annotation = key:16 firedAt time template:text text
 //	shift      = startsAt firingUntil hasEnded
 //	notified   = deferredFrom deferredAt count (activeAt start end)*   from version 3 on
+//	finalSteps = count time*                                    from topology.ClusterVersion6 on
 //
 // An alert's key and sourceHash give the ID of its labels, which are saved once however many records have them.
 // A timeline has 0 for a time that equals evaluatedAt, so it is not written while the alert only stays active.
@@ -60,6 +61,7 @@ const (
 	recordAnnotation
 	recordShift
 	recordNotified
+	recordFinalSteps
 )
 
 const outputStateMask = 0x0f
@@ -95,6 +97,9 @@ func (d *Diff) PutState(state *State, version topology.ClusterVersion) {
 		d.putLegacyAlerts(state)
 	} else {
 		d.putAlerts(state, version >= NotifiedClusterVersion)
+	}
+	if version >= topology.ClusterVersion6 && len(state.FinalStepTimes) > 0 {
+		d.putRecord(recordKey{kind: recordFinalSteps}, func(encoder *wire.Encoder) { wire.EncodeList(encoder, state.FinalStepTimes, (*wire.Encoder).Varint) })
 	}
 	for i := range state.Log.Changes {
 		d.putChange(newSequenceKey(recordChange, state.Log.FirstSequence+uint64(i)), 0, &state.Log.Changes[i])

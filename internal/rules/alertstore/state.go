@@ -99,6 +99,9 @@ type Annotation struct {
 // State is the whole saved state of one rule.
 type State struct {
 	Header
+	// FinalStepTimes holds the steps at which a removal of the rule has ended its alerts. It is saved from topology.ClusterVersion6 on.
+	FinalStepTimes []int64
+
 	Alerts      []*Alert
 	Log         *notifier.Log
 	Outputs     []Output

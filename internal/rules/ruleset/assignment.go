@@ -113,7 +113,7 @@ func (a *Assignment) GetPart(assigned *Rule) ShardPart {
 	} else if len(assigned.EquallyLabeled) > 0 && a.ClusterMap.ClusterVersion >= topology.ClusterVersion3 {
 		assigned = assigned.EquallyLabeled[0]
 	}
-	return ShardPart{assigned.ShardKey, int(xxh3.HashString(assigned.SharingKey) % uint64(max(1, a.PartCounts[assigned.ShardKey])))}
+	return ShardPart{assigned.ShardKey, int(xxh3.HashString(assigned.getPartKey(a.ClusterMap.ClusterVersion)) % uint64(max(1, a.PartCounts[assigned.ShardKey])))}
 }
 
 func (a *Assignment) GetOwner(assigned *Rule) topology.NodeID { return a.owners[a.GetPart(assigned)] }

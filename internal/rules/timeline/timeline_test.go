@@ -243,24 +243,29 @@ func TestCorrections(t *testing.T) {
 		}
 		return firings
 	}
-	const open = NotEnded
+	const open, through = NotEnded, 9 + minPagedDuration
 	for name, test := range map[string]struct{ notified, recomputed, expected []FiringTimes }{
 		"unchanged":                       {list(1, 2, 5, open), list(1, 2, 5, open), nil},
 		"revealed":                        {nil, list(1, 2), list(1, open, 1, 2)},
 		"revealed before the present one": {list(5, open), list(1, 2, 5, open), list(1, open, 1, 2, 5, open)},
 		"moved after its end":             {list(2, 4), list(1, 3), nil},
-		"moved while firing":              {list(2, open), list(1, open), nil},
+		"moved while firing":              {list(2, open), list(3, open), nil},
+		"started earlier":                 {list(through-1, open), list(1, open), list(1, open)},
+		"started earlier after a page":    {list(2, open), list(1, open), nil},
+		"lengthened after its end":        {list(2, 3), list(1, 5), list(1, open, 1, 5)},
+		"lengthened after a page":         {list(1, 1+minPagedDuration), list(1, 5+minPagedDuration), nil},
+		"shortened after its end":         {list(1, 5), list(2, 3), nil},
 		"ended":                           {list(2, open), list(2, 4), list(2, 4)},
-		"never fired":                     {list(2, open), nil, list(2, 9)},
+		"never fired":                     {list(2, open), nil, list(2, through)},
 		"never ended":                     {list(2, 4), list(2, open), list(2, open)},
 		"split":                           {list(2, open), list(2, 4, 6, open), list(2, 4, 6, open)},
 		"split and ended":                 {list(2, open), list(2, 4, 6, 7), list(2, 4, 6, open, 6, 7)},
 		"joined and ended":                {list(1, 2, 4, open), list(1, 6), list(1, 6)},
-		"replaced by an earlier one":      {list(5, open), list(1, 2), list(1, open, 1, 2, 5, 9)},
+		"replaced by an earlier one":      {list(5, open), list(1, 2), list(1, open, 1, 2, 5, through)},
 	} {
-		corrections, sent := listCorrections(test.notified, test.recomputed, 9)
+		corrections, sent := listCorrections(test.notified, test.recomputed, through)
 		require.Equal(t, test.expected, corrections, name)
-		corrections, _ = listCorrections(sent, test.recomputed, 9)
+		corrections, _ = listCorrections(sent, test.recomputed, through)
 		require.Empty(t, corrections, "%s, after those corrections", name)
 	}
 }

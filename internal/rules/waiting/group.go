@@ -19,6 +19,9 @@ type gap struct {
 	faultEnd int64
 }
 
+// countScheduled omits the ended series, so it changes only with a new sample of the group.
+func (g gap) countScheduled() int { return g.Count - g.EndedCount }
+
 func compareGaps(a, b gap) int { return cmp.Or(cmp.Compare(a.Due, b.Due), cmp.Compare(a.End, b.End)) }
 
 // group is the overdue series of one input that can reach one alert. It is immutable.
@@ -89,7 +92,7 @@ func (u *groupUpdate) setTimers(gaps, previous []gap) {
 	for _, old := range previous {
 		if old.faultEnd <= u.Watermark-topology.MaxLateness {
 			continue
-		} else if index, found := slices.BinarySearchFunc(gaps, old, compareGaps); !found || gaps[index].Count < old.Count {
+		} else if index, found := slices.BinarySearchFunc(gaps, old, compareGaps); !found || gaps[index].countScheduled() < old.countScheduled() {
 			shrunk.Due, shrunk.faultEnd = min(shrunk.Due, old.Due), max(shrunk.faultEnd, old.faultEnd)
 		}
 	}
@@ -100,8 +103,8 @@ func (u *groupUpdate) setTimers(gaps, previous []gap) {
 		switch index, found := slices.BinarySearchFunc(previous, *next, compareGaps); {
 		case isInherited:
 			next.progressAt, next.faultEnd = inherited.progressAt, inherited.faultEnd
-		case found && previous[index].Count == next.Count:
-			*next = previous[index]
+		case found && previous[index].countScheduled() == next.countScheduled():
+			next.progressAt, next.faultEnd = previous[index].progressAt, previous[index].faultEnd
 		case found && previous[index].faultEnd != 0:
 			next.progressAt, next.faultEnd = u.Now, previous[index].faultEnd
 		case u.lastWatermark == 0:

@@ -1,0 +1,9 @@
+# A short firing hid the long one that late samples revealed
+
+- **Found by:** a model's independent test, with a real Alertmanager.
+- **How it showed:** An aggregate fired for one step, which is under `group_wait`. A backlog then showed that it had fired for the 2 minutes around that step. Nothing more was sent, and nobody was paged.
+- **Cause:** A recomputed firing that overlapped a notified one counted as paged. Alertmanager pages only what is firing when it flushes a group. The same held for a firing whose start moved back just after its notification: it stayed in Alertmanager only for its remaining steps.
+- **Fix:** A firing is sent again if it is longer than each notified one that it overlaps, unless one of those lasted 330 s, the sum of the default `group_wait` and `group_interval`. It then fires for its true duration, as any late start does.
+- **Rejected:** A threshold of `group_wait` alone, or a least factor of growth. A group that exists is flushed only every `group_interval`, so both leave firings without a page. A repeated page is the lesser error.
+- **Tests:** the last three scenarios of `internal/rules/alerting/testdata/corrections.txt`, and `TestCorrections`. Two scenarios had expected no notification for a lengthened firing.
+- **Cost:** A firing of under 5.5 minutes that has paged, and that late samples lengthen, can page again.
