@@ -1,8 +1,8 @@
 # A rule of a split metric ran on no node during an upgrade
 
 - **Found by:** a model's independent test.
-- **How it showed:** During a rolling upgrade from release 0.4.0, rules such as `(x != +Inf) > 3600` were not evaluated if the rules of their metric were split over nodes.
+- **How it showed:** During a rolling upgrade from release 7a90b46, rules such as `(x != +Inf) > 3600` were not evaluated if the rules of their metric were split over nodes.
 - **Cause:** The part of a rule is a hash of its printed expression, and a later release changed the printer: `+Inf` became `Inf`. Each release assigned the rule to a node of the other.
 - **Fix:** At cluster version 2 the hash uses Prometheus's printer, as that release does. A test pins the hashed texts of each version, so that a change of a printer fails it.
 - **Test:** `TestPartOfARuleIsThatOfEarlierReleases`.
-- **Cost:** Such a rule can move once when the cluster reaches version 3. A cluster that stays at version 2 with nodes of three releases, among them one from 0.6.0 to 0.7.0, still disagrees until those are upgraded.
+- **Cost:** Such a rule can move once when the cluster reaches version 3. A cluster that stays at version 2 with nodes of three releases, among them 7a90b46 and one with the new printer but without this fix, still disagrees until those are upgraded.
