@@ -13,13 +13,14 @@ import (
 	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/serieskey"
+	"panedb/internal/topology"
 )
 
 // maxCorrectedPoints bounds the points whose stored samples one read compares.
 const maxCorrectedPoints = 5000
 
 // writeCorrections writes the points of the steps that batch marks as corrected, and returns the rest. It fails only when ctx ends.
-func (s *Service) writeCorrections(ctx context.Context, batch stateBatch) (stateBatch, error) {
+func (s *Service) writeCorrections(ctx context.Context, batch stateBatch, related namesakes) (stateBatch, error) {
 	remaining, points, markers := batch.separateCorrections()
 	if len(markers) == 0 {
 		return batch, nil
@@ -30,11 +31,9 @@ func (s *Service) writeCorrections(ctx context.Context, batch stateBatch) (state
 	}
 	for chunk := range slices.Chunk(points, maxCorrectedPoints) {
 		var samples []ingest.Sample
-		err := ruleeval.RetryPolicy.Run(ctx, func() error {
-			published, err := s.Config.Cluster.WaitEpoch(ctx, chunk[len(chunk)-1].Time+1) // Only a later watermark shows earlier corrections.
-			if err == nil {
-				samples, err = alertseries.ListCorrections(ctx, s.Environment, published, chunk)
-			}
+		// Only a later watermark shows earlier corrections.
+		err := s.readAtNewEpoch(ctx, chunk[len(chunk)-1].Time+1, func(published topology.Published) (err error) {
+			samples, err = alertseries.ListCorrections(ctx, s.Environment, published, related.addEqualPoints(chunk))
 			return err
 		})
 		if err = cmp.Or(err, s.SaveSamples(ctx, samples)); err != nil {
@@ -42,6 +41,17 @@ func (s *Service) writeCorrections(ctx context.Context, batch stateBatch) (state
 		}
 	}
 	return remaining, nil
+}
+
+// readAtNewEpoch calls read with an epoch that has all earlier writes and at least minWatermark, until it succeeds or ctx ends.
+func (s *Service) readAtNewEpoch(ctx context.Context, minWatermark int64, read func(topology.Published) error) error {
+	return ruleeval.RetryPolicy.Run(ctx, func() error {
+		published, err := s.Config.Cluster.WaitEpoch(ctx, minWatermark)
+		if err != nil {
+			return err
+		}
+		return read(published)
+	})
 }
 
 // separatePostponed moves the corrections of the step at watermark out of b, with the markers that declare them written.
@@ -95,16 +105,16 @@ func splitElements[T any](list []T, isSelected func(T) bool) (others, selected [
 }
 
 // separateCorrections modifies no output of b. points ascends by time, and has the last point of each alert at each corrected step.
-func (b stateBatch) separateCorrections() (remaining stateBatch, points []alertstore.Point, markers []ingest.Sample) {
+func (b stateBatch) separateCorrections() (remaining stateBatch, points []rulePoint, markers []ingest.Sample) {
 	type ruleStep struct {
 		state *alertRule
 		time  int64
 	}
-	byStep := map[ruleStep]map[serieskey.Hash]alertstore.Point{}
+	byStep := map[ruleStep]map[serieskey.Hash]rulePoint{}
 	for _, output := range b {
 		for _, marker := range output.Markers {
 			if marker.Labels.Get(model.MetricNameLabel) == ruleeval.CorrectedMetric {
-				byStep[ruleStep{output.state, marker.Timestamp}], markers = map[serieskey.Hash]alertstore.Point{}, append(markers, marker)
+				byStep[ruleStep{output.state, marker.Timestamp}], markers = map[serieskey.Hash]rulePoint{}, append(markers, marker)
 			}
 		}
 	}
@@ -113,7 +123,7 @@ func (b stateBatch) separateCorrections() (remaining stateBatch, points []alerts
 		output.Points = slices.DeleteFunc(slices.Clone(output.Points), func(point alertstore.Point) bool {
 			corrected, found := byStep[ruleStep{output.state, point.Time}]
 			if found {
-				corrected[point.Key] = point
+				corrected[point.Key] = rulePoint{output.state, point}
 			}
 			return found
 		})
@@ -122,6 +132,6 @@ func (b stateBatch) separateCorrections() (remaining stateBatch, points []alerts
 	for _, corrected := range byStep {
 		points = slices.AppendSeq(points, maps.Values(corrected))
 	}
-	slices.SortFunc(points, func(a, b alertstore.Point) int { return cmp.Compare(a.Time, b.Time) })
+	slices.SortFunc(points, func(a, b rulePoint) int { return cmp.Compare(a.Time, b.Time) })
 	return remaining, points, markers
 }

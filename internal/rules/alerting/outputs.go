@@ -224,8 +224,8 @@ func (s *Service) runOutputWriter(ctx context.Context) {
 		case <-s.outputQueue.isFilled:
 		}
 		batch, watermark := s.outputQueue.takeOutputs()
-		current, postponed := batch.separatePostponed(watermark)
-		if s.writeOutputs(ctx, current) != nil {
+		postponed, err := s.writeOutputs(ctx, batch, watermark)
+		if err != nil {
 			return // It fails only when ctx ends.
 		}
 		for _, output := range postponed {
@@ -242,11 +242,30 @@ func (s *Service) runOutputWriter(ctx context.Context) {
 	}
 }
 
-func (s *Service) writeOutputs(ctx context.Context, batch stateBatch) error {
-	batch, err := s.writeCorrections(ctx, batch)
-	if err != nil {
-		return err
+// writeOutputs returns the parts of batch that need a later watermark. It fails only when ctx ends.
+func (s *Service) writeOutputs(ctx context.Context, batch stateBatch, watermark int64) (postponed stateBatch, err error) {
+	current, postponed := batch.separatePostponed(watermark)
+	related := s.listNamesakes()
+	if current, err = s.writeCorrections(ctx, current, related); err != nil {
+		return nil, err
 	}
+	hasRefusal, err := s.writePoints(ctx, current)
+	if err != nil {
+		return nil, err
+	}
+	hasMarked, err := s.markHiddenSteps(ctx, batch, related.listExposedPoints(current, hasRefusal))
+	if hasMarked {
+		current, postponed = batch.separatePostponed(watermark)
+		current, err = s.writeCorrections(ctx, current, related)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return postponed, s.SaveSamples(ctx, current.buildMarkers())
+}
+
+func (s *Service) writePoints(ctx context.Context, batch stateBatch) (hasRefusal bool, _ error) {
+	var isRefused atomic.Bool
 	var writes errgroup.Group
 	writes.SetLimit(ruleeval.MaxConcurrentWrites)
 	for _, chunk := range batch.splitPoints(int(min(s.Config.MemoryLimit/writeMemoryDivisor, ruleeval.MaxWritePoints*pointBytes))) {
@@ -254,13 +273,15 @@ func (s *Service) writeOutputs(ctx context.Context, batch stateBatch) error {
 			buffer := ruleeval.SampleBuffers.Get().(*[]ingest.Sample)
 			defer ruleeval.ReleaseSampleBuffer(buffer)
 			*buffer = chunk.appendSamples(*buffer)
-			return s.SaveChunk(ctx, *buffer)
+			refusal, err := s.SaveChunk(ctx, *buffer)
+			if refusal != nil {
+				isRefused.Store(true)
+			}
+			return err
 		})
 	}
-	if err := writes.Wait(); err != nil {
-		return err
-	}
-	return s.SaveSamples(ctx, batch.buildMarkers())
+	err := writes.Wait()
+	return isRefused.Load(), err
 }
 
 // splitPoints returns the points in batches that end once they have maxBytes.

@@ -22,9 +22,8 @@ import (
 
 var nameMatcher = rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, []string{ruleset.AlertsMetric, ruleset.ForStateMetric})
 
-// ListCorrections returns the samples that make queries see points, of which no two have one alert and time.
-// published must have all earlier samples of their steps.
-func ListCorrections(ctx context.Context, env *ruleeval.Environment, published topology.Published, points []alertstore.Point) (samples []ingest.Sample, err error) {
+// readStoredSamples returns the samples of the steps of points, and possibly others, by labels.
+func readStoredSamples(ctx context.Context, env *ruleeval.Environment, published topology.Published, points []alertstore.Point) ([]summary.Series, error) {
 	builder, times := labels.NewBuilder(labels.EmptyLabels()), inputs.EmptyRange
 	var names, instances []string
 	for i := range points {
@@ -37,7 +36,29 @@ func ListCorrections(ctx context.Context, env *ruleeval.Environment, published t
 	}
 	selection := env.NewSelection(published, times.MinTime, nameMatcher, newMatcher(model.AlertNameLabel, names), newMatcher(model.InstanceLabel, instances))
 	selection.MaxTime = min(selection.MaxTime, times.MaxTime)
-	stored, err := env.Config.Summaries.ReadSamples(ctx, published.Epoch, selection)
+	return env.Config.Summaries.ReadSamples(ctx, published.Epoch, selection)
+}
+
+// ListHiddenPoints returns the indexes of the points in place of whose values queries see a stale marker.
+func ListHiddenPoints(ctx context.Context, env *ruleeval.Environment, published topology.Published, points []alertstore.Point) (indexes []int, err error) {
+	stored, err := readStoredSamples(ctx, env, published, points)
+	builder := labels.NewBuilder(labels.EmptyLabels())
+	isHidden := func(expected ingest.Sample) bool {
+		_, value, found := findVisibleSample(stored, expected)
+		return found && matrix.IsAbsent(value) && !matrix.IsAbsent(expected.Value)
+	}
+	for i := 0; err == nil && i < len(points); i++ {
+		if slices.ContainsFunc(AppendOtherSamples(AppendStateSample(nil, &points[i], builder), &points[i], builder), isHidden) {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes, err
+}
+
+// ListCorrections returns the samples that make queries see points. Of those with one alert and time, the active ones must be first.
+// published must have all earlier samples of their steps.
+func ListCorrections(ctx context.Context, env *ruleeval.Environment, published topology.Published, points []alertstore.Point) (samples []ingest.Sample, err error) {
+	stored, err := readStoredSamples(ctx, env, published, points)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +68,7 @@ func ListCorrections(ctx context.Context, env *ruleeval.Environment, published t
 		time   int64
 	}
 	isListed := map[sampleKey]bool{}
-	required, optional := listExpectedSamples(points, builder)
+	required, optional := listExpectedSamples(points, labels.NewBuilder(labels.EmptyLabels()))
 	for index, expected := range slices.Concat(required, optional) {
 		if key := (sampleKey{expected.Labels, expected.Timestamp}); !isListed[key] {
 			samples, isListed[key] = appendCorrection(samples, stored, expected, index < len(required)), true
@@ -73,18 +94,26 @@ func listExpectedSamples(points []alertstore.Point, builder *labels.Builder) (re
 
 // appendCorrection appends expected, unless stored gives it. One that is not required is a stale marker that only replaces a value.
 func appendCorrection(samples []ingest.Sample, stored []summary.Series, expected ingest.Sample, isRequired bool) []ingest.Sample {
+	if timestamp, value, found := findVisibleSample(stored, expected); found {
+		expected.Timestamp, isRequired = timestamp+1, math.Float64bits(value) != math.Float64bits(expected.Value)
+	}
+	if isRequired {
+		return append(samples, expected)
+	}
+	return samples
+}
+
+// findVisibleSample returns the last sample of stored for the series and the step of expected.
+func findVisibleSample(stored []summary.Series, expected ingest.Sample) (timestamp int64, value float64, found bool) {
 	var series summary.Series
 	if index, found := slices.BinarySearchFunc(stored, expected.Labels, func(s summary.Series, set labels.Labels) int { return labels.Compare(s.Labels, set) }); found {
 		series = stored[index]
 	}
 	if first, found := slices.BinarySearch(series.Timestamps, expected.Timestamp); found {
 		last := findLastCorrection(series.Timestamps, first)
-		expected.Timestamp, isRequired = series.Timestamps[last]+1, math.Float64bits(series.Values[last]) != math.Float64bits(expected.Value)
+		return series.Timestamps[last], series.Values[last], true
 	}
-	if isRequired {
-		return append(samples, expected)
-	}
-	return samples
+	return 0, 0, false
 }
 
 // findLastCorrection returns the index of the sample that replaces the one at index, or index.

@@ -35,6 +35,7 @@ type selector struct {
 	isRecorded bool
 	// readsAlerts is the result of ruleset.CanSelectAlerts.
 	readsAlerts bool
+	alertReads
 }
 
 // maxExpandedSelectors bounds the selectors for which each use of a recording rule is followed separately.
@@ -43,13 +44,14 @@ const maxExpandedSelectors = 1000
 // expansion lists the selectors of a condition.
 type expansion struct {
 	condition
-	set *ruleset.Set
+	set  *ruleset.Set
+	rule *ruleset.Rule
 	// isEnclosing marks the recording rules that are being expanded, and isUnbounded those that are listed for all rows and times.
 	isEnclosing, isUnbounded map[*ruleset.Rule]bool
 }
 
 func newCondition(set *ruleset.Set, rule *ruleset.Rule) *condition {
-	e := expansion{set: set, isEnclosing: map[*ruleset.Rule]bool{}, isUnbounded: map[*ruleset.Rule]bool{}}
+	e := expansion{set: set, rule: rule, isEnclosing: map[*ruleset.Rule]bool{}, isUnbounded: map[*ruleset.Rule]bool{}}
 	e.addSelectors(rule.Tree, compiler.Input{})
 	return &e.condition
 }
@@ -64,7 +66,7 @@ func (e *expansion) addSelectors(tree parser.Expr, reader compiler.Input) {
 			}
 		}
 		recorders := e.set.FindRecordingRules(input.Matchers)
-		e.selectors = append(e.selectors, selector{input, compiler.FindMetricName(input.Matchers), len(recorders) > 0, ruleset.CanSelectAlerts(input.Matchers)})
+		e.selectors = append(e.selectors, selector{input, compiler.FindMetricName(input.Matchers), len(recorders) > 0, ruleset.CanSelectAlerts(input.Matchers), describeAlertReads(e.set, e.rule, input)})
 		e.keys = e.keys.Intersect(input.Keys)
 		for _, recorder := range recorders {
 			if canRecord(recorder, input.Matchers) {

@@ -12,7 +12,6 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/operator/inputs"
-	"panedb/internal/rules/ruleset"
 	"panedb/internal/topology"
 )
 
@@ -109,10 +108,6 @@ func (g *grouping) endOverflow(incompleteCount int) {
 
 // hasSingleSeries reports that every label of a series reaches the rows.
 func (g *grouping) hasSingleSeries() bool { return !g.Keys.IsFinite && len(g.Keys.Names) == 0 }
-
-func (g *grouping) isAlerts() bool {
-	return g.metricName == ruleset.AlertsMetric || g.metricName == ruleset.ForStateMetric
-}
 
 func (g *grouping) getGroupKey(row labels.Labels) uint64 {
 	var buffer [256]byte

@@ -38,8 +38,11 @@ type Input struct {
 	Selector string
 	// GroupsID is equal for the inputs, of any rules and epochs, that have the same groups and MinAge.
 	GroupsID string
-	// IsRecorded reports that the selector accepts a recorded name, and IsAlerts that it names the series of alert rules.
+	// IsRecorded reports that the selector accepts a recorded name, and IsAlerts that it names the series of alert rules of the set.
 	IsRecorded, IsAlerts bool
+	// CanStartByAbsence is false unless IsAlerts. It reports that an open gap can add a row, from AbsenceDelay after its Due on.
+	CanStartByAbsence bool
+	AbsenceDelay      int64
 	// These are as in compiler.Input. MinAge has been added to all times of Groups, so that they compare with step times.
 	MinAge, MaxAge, WindowAge int64
 	// Keys holds the labels by which Groups differ.
@@ -109,7 +112,8 @@ func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, r
 
 func (r *groupingRead) newInput(ages selector) Input {
 	return Input{
-		Selector: r.text, GroupsID: r.id, IsRecorded: r.isRecorded, IsAlerts: r.isAlerts(),
+		Selector: r.text, GroupsID: r.id, IsRecorded: r.isRecorded, IsAlerts: r.isAlerts,
+		CanStartByAbsence: ages.isAlerts && canAbsenceAddRows(ages.Input), AbsenceDelay: ages.absenceDelay,
 		MinAge: ages.MinAge, MaxAge: ages.MaxAge, WindowAge: ages.WindowAge, Keys: r.keys, Groups: r.groups, GetGroupKey: r.getGroupKey,
 	}
 }

@@ -36,15 +36,17 @@ func (s *Environment) SaveSamples(ctx context.Context, samples []ingest.Sample) 
 	var writes errgroup.Group
 	writes.SetLimit(MaxConcurrentWrites)
 	for chunk := range slices.Chunk(samples, appendBatchSize) {
-		writes.Go(func() error { return s.SaveChunk(ctx, chunk) })
+		writes.Go(func() error {
+			_, err := s.SaveChunk(ctx, chunk)
+			return err
+		})
 	}
 	return writes.Wait()
 }
 
-// SaveChunk is for markers and the series of alerts, which the number of rules and the alert budget bound.
-func (s *Environment) SaveChunk(ctx context.Context, samples []ingest.Sample) error {
-	_, err := s.AppendWithOptions(ctx, samples, ingest.AppendOptions{Recorded: true, BypassSeriesLimits: true})
-	return err
+// SaveChunk is AppendWithOptions for markers and the series of alerts, which the number of rules and the alert budget bound.
+func (s *Environment) SaveChunk(ctx context.Context, samples []ingest.Sample) (refusal, err error) {
+	return s.AppendWithOptions(ctx, samples, ingest.AppendOptions{Recorded: true, BypassSeriesLimits: true})
 }
 
 // AppendWithOptions returns the refusal of some samples, or an error if ctx ends first. It halves a write that is too large.

@@ -22,6 +22,7 @@ import (
 
 	"panedb/internal/budget"
 	"panedb/internal/compiler"
+	"panedb/internal/errid"
 	"panedb/internal/ingest"
 	"panedb/internal/partition"
 	"panedb/internal/query"
@@ -229,6 +230,7 @@ func (f *Fixture) Append(_ context.Context, samples []ingest.Sample, options ing
 	if options.DeletionCounts != nil && options.DeletionCounts[0] != f.DeletionCount.Load() {
 		return ingest.ErrOutdated
 	}
+	var refusal error
 	for _, sample := range samples {
 		target := f.Stores[f.Cluster.Map.PartitionOfLabels(sample.Labels)]
 		id, outcome := target.CreateSeries(serieskey.Append(nil, sample.Labels)), make([]store.Outcome, 1)
@@ -237,9 +239,11 @@ func (f *Fixture) Append(_ context.Context, samples []ingest.Sample, options ing
 		} else {
 			target.Append(sample.Timestamp, []store.SeriesID{id}, []float64{sample.Value}, outcome, store.BypassLateness)
 		}
-		f.Outcomes[outcome[0]]++
+		if f.Outcomes[outcome[0]]++; outcome[0] == store.Conflict {
+			refusal = errid.ID("sample-conflict").Errorf("another value of %s is saved at %d", sample.Labels, sample.Timestamp)
+		}
 	}
-	return nil
+	return refusal
 }
 
 // Write saves a raw sample of one host.

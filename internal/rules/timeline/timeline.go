@@ -160,6 +160,20 @@ func (t *Timeline[L]) AssumeContradictions(through int64) {
 	t.contradictedThrough = max(t.contradictedThrough, through)
 }
 
+// GetContradictedTime returns a time after which no step has been in Effects.ContradictedTimes.
+func (t *Timeline[L]) GetContradictedTime() int64 { return t.contradictedThrough }
+
+// ListActivePoint returns the point of an alert, if that is confirmed as active at a step. Its Previous is its State.
+func (t *Timeline[L]) ListActivePoint(key serieskey.Hash, time int64) []Point[L] {
+	alert := t.byKey[key]
+	if alert == nil || time > alert.ConfirmedThrough || t.FindStepTime(time) < time {
+		return nil
+	} else if phase := alert.Phases[findPhase(alert.Phases, time)]; phase.Since <= time && phase.State != Inactive {
+		return []Point[L]{{alert.Row, time, phase.ActiveAt, Transition{phase.State, phase.State}}}
+	}
+	return nil
+}
+
 // GetLastStepTime returns the time of the last step, or the argument of New.
 func (t *Timeline[L]) GetLastStepTime() int64 { return t.lastStepTime }
 

@@ -16,6 +16,8 @@ const (
 	// WaitIfRepeating holds an alert that was active before Wait.From, unless it is pending and its value keeps changing.
 	// It is for inputs that are all silent, whose last samples must not complete a for. A falling rate measures the silence itself.
 	WaitIfRepeating
+	// WaitIfStarting holds an alert that is not firing and has its row. It is for the ALERTS of held alerts, whose absence can give that row.
+	WaitIfStarting
 )
 
 // Wait is the steps, from From to Through, at which inputs of one alert are overdue.
@@ -35,6 +37,8 @@ func (c *confirmation[L]) isHeld(previous Status, time int64) bool {
 			return previous.State != Inactive || row != nil || !c.precedesUnrelatedRow(time)
 		case WaitIfEnding:
 			return previous.State == Firing && row == nil
+		case WaitIfStarting:
+			return previous.State != Firing && row != nil
 		case WaitIfRepeating:
 			return previous.State != Inactive && previous.ActiveAt < wait.From && (previous.State == Firing || row == nil || !c.changesValue(row, time))
 		}

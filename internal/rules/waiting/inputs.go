@@ -41,6 +41,10 @@ func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeli
 		}
 		waits = append(waits, wait)
 	}
+	// An active alert lacks samples only while its rule holds it, for any kind of wait. It then keeps its state.
+	if index := slices.IndexFunc(found.gaps, func(g gap) bool { return g.End == 0 }); i.CanStartByAbsence && index >= 0 {
+		waits = append(waits, timeline.Wait{From: found.gaps[index].Due + i.AbsenceDelay, Through: math.MaxInt64, Kind: timeline.WaitIfStarting})
+	}
 	return waits
 }
 
