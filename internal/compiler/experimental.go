@@ -16,11 +16,16 @@ var supportedExperiments = []string{
 	"sort_by_label", "sort_by_label_desc", "ts_of_first_over_time", "ts_of_last_over_time", "ts_of_max_over_time", "ts_of_min_over_time",
 }
 
+// maxExperimentArguments bounds the labels of sort_by_label, whose sort cannot be interrupted.
+const maxExperimentArguments = 64
+
 // findExperiment returns the name of one experimental function under root, or "". It fails for one that is not supported.
 func findExperiment(root parser.Expr) (found string, err error) {
 	parser.Inspect(root, func(node parser.Node, _ []parser.Node) error {
 		if call, isCall := node.(*parser.Call); isCall && call.Func.Experimental {
-			found = call.Func.Name
+			if found = call.Func.Name; len(call.Args) > maxExperimentArguments {
+				err = fmt.Errorf("%s() has %d arguments, over the limit of %d", found, len(call.Args), maxExperimentArguments)
+			}
 		} else if aggregation, isAggregation := node.(*parser.AggregateExpr); isAggregation && aggregation.Op.IsExperimentalAggregator() {
 			found = aggregation.Op.String()
 		}

@@ -33,6 +33,10 @@ func (v *evaluation) applyAggregation(node *compiler.Node, inputs []*matrix.Matr
 	case parser.COUNT, parser.GROUP:
 		return aggregate(replaceHistograms(input))
 	case parser.LIMITK, parser.LIMIT_RATIO:
+		// Prometheus allocates k rows for each group and step of limitk, but reports an invalid k first.
+		if aggregation.Op == parser.LIMITK && !slices.ContainsFunc(inputs[1].Values, func(k float64) bool { return !(math.Abs(k) < math.MaxInt64-1024) }) {
+			return v.selectFirstRows(aggregation, inputs[1].Values, input)
+		}
 		return v.applyFallback(node, []*matrix.Matrix{input, inputs[1]}, nil, input.Steps)
 	case parser.COUNT_VALUES:
 		return v.countValues(aggregation, node.Inputs[1].Text, input)
@@ -154,6 +158,33 @@ func reduceGroups(aggregation *parser.AggregateExpr, input *matrix.Matrix, reduc
 	return result
 }
 
+// selectFirstRows is limitk, with a limit for each step.
+func (v *evaluation) selectFirstRows(aggregation *parser.AggregateExpr, limits []float64, input *matrix.Matrix) (*matrix.Matrix, error) {
+	if err := v.checkMemory(2 * getMatrixBytes(input.RowCount(), input.Steps.Count)); err != nil {
+		return nil, err
+	}
+	_, members := groupRows(aggregation, input)
+	result, counts := matrix.New(input.Steps, slices.Clone(input.Labels)), make([]int64, input.Steps.Count)
+	for _, rows := range members {
+		clear(counts)
+		for _, row := range rows {
+			for step, point := range input.Row(row) {
+				if !input.HasPoint(row, step) || counts[step] >= int64(limits[step]) {
+					continue
+				}
+				if histogram := input.Histogram(row, step); histogram != nil {
+					result.SetHistogram(row, step, histogram)
+				} else {
+					result.Row(row)[step] = point
+				}
+				counts[step]++
+			}
+		}
+	}
+	result.RemoveEmptyRows()
+	return result, nil
+}
+
 // computeVariance is Welford's algorithm for the population variance.
 func computeVariance(values []float64) float64 {
 	var mean, squares float64
@@ -175,6 +206,7 @@ func (v *evaluation) countValues(aggregation *parser.AggregateExpr, label string
 		grouping = append(slices.Clone(grouping), label)
 	}
 	getGroup, table := newGrouper(grouping, aggregation.Without), cell.NewTable(cell.Spec{Merge: cell.Count}, input.Steps)
+	var labelBytes int64
 	for row, set := range input.Labels {
 		builder, groupText, group := labels.NewBuilder(set), "", 0
 		for step, point := range input.Row(row) {
@@ -186,8 +218,12 @@ func (v *evaluation) countValues(aggregation *parser.AggregateExpr, label string
 				text = histogram.String()
 			}
 			if text != groupText {
-				groupText, group = text, table.Group(getGroup(builder.Set(label, text).Labels()))
-				if err := v.checkMemory(2 * getMatrixBytes(table.GroupCount(), input.Steps.Count)); err != nil {
+				groupLabels := getGroup(builder.Set(label, text).Labels())
+				previousCount := table.GroupCount()
+				if groupText, group = text, table.Group(groupLabels); table.GroupCount() > previousCount {
+					labelBytes += int64(groupLabels.ByteSize())
+				}
+				if err := v.checkMemory(2 * (labelBytes + getMatrixBytes(table.GroupCount(), input.Steps.Count))); err != nil {
 					return nil, err
 				}
 			}

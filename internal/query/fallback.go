@@ -3,10 +3,12 @@ package query
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strconv"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -63,6 +65,11 @@ func (v *evaluation) applyFallback(node *compiler.Node, inputs []*matrix.Matrix,
 			}
 		}
 	}
+	if node.IsCallOf("histogram_quantiles") {
+		if err := v.reserveMemory(estimateQuantileRows(node, inputs)); err != nil {
+			return nil, err
+		}
+	}
 	if node.IsCallOf("absent_over_time") {
 		// Its labels come from the matchers of the original operand.
 		call := node.Expression.(*parser.Call)
@@ -73,6 +80,31 @@ func (v *evaluation) applyFallback(node *compiler.Node, inputs []*matrix.Matrix,
 		return findAbsence(call.Args[0], present), nil
 	}
 	return v.runFallbackToMatrix(replaceOperands(node.Expression, operands), source, steps, lookback)
+}
+
+// estimateQuantileRows bounds the memory of the rows of histogram_quantiles, which has one for each histogram and
+// distinct quantile. Prometheus's engine counts only their points.
+func estimateQuantileRows(node *compiler.Node, inputs []*matrix.Matrix) (bytes int64) {
+	const rowBytes = 512
+	quantiles := map[uint64]bool{}
+	for index, operand := range node.Inputs[2:] {
+		if operand.Kind == compiler.KindNumber {
+			quantiles[math.Float64bits(operand.Value)] = true
+			continue
+		}
+		for _, quantile := range inputs[2+index].Values {
+			quantiles[math.Float64bits(quantile)] = true
+		}
+	}
+	isCounted := map[uint64]bool{}
+	var buffer []byte
+	for _, set := range inputs[0].Labels {
+		var hash uint64
+		if hash, buffer = set.HashWithoutLabels(buffer, model.BucketLabel); !isCounted[hash] {
+			isCounted[hash], bytes = true, bytes+rowBytes+2*(int64(set.ByteSize())+int64(len(node.Inputs[1].Text)))
+		}
+	}
+	return bytes * int64(len(quantiles))
 }
 
 // applyWindowFallback is applyFallback for a range-vector function. Prometheus's engine checks its context only

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/compiler"
+	"panedb/internal/fanout"
 	"panedb/internal/matrix"
 	"panedb/internal/store"
 	"panedb/internal/summary"
@@ -99,11 +100,14 @@ func (v *evaluation) isView(matchers []*labels.Matcher) bool {
 	return v.engine.config.Views != nil && !v.request.ignoresViews && v.engine.config.Views.IsView(matchers)
 }
 
-func (v *evaluation) readSelection(selection summary.Selection) ([]summary.Series, error) {
+func (v *evaluation) readSelection(selection summary.Selection) (samples []summary.Series, err error) {
 	if v.isView(selection.MatcherSets[0]) {
-		return v.engine.config.Views.ReadSamples(v.ctx, v.published, selection)
+		samples, err = v.engine.config.Views.ReadSamples(v.ctx, v.published, selection)
+	} else {
+		samples, err = v.engine.config.Summaries.ReadSamples(v.ctx, v.published.Epoch, selection)
 	}
-	return v.engine.config.Summaries.ReadSamples(v.ctx, v.published.Epoch, selection)
+	// selection.MaxBytes is only a part of the flag's value.
+	return samples, fanout.ExplainLimit(err, "the selection", v.engine.config.Limits.MaxMemoryBytes)
 }
 
 func (v *evaluation) evaluateSubquery(node *compiler.Node, steps matrix.Steps) ([]summary.Series, error) {

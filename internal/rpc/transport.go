@@ -2,8 +2,9 @@
 //
 // Peers authenticate each other with TLS 1.3 and a certificate derived from the
 // cluster key. The certificate names the node's cluster, and members of different
-// clusters refuse each other. A method is named "lane.name". Each peer and lane has one
-// multiplexed connection, so a large query reply never delays a Raft heartbeat.
+// clusters refuse each other. A method is named "lane.name", after an optional prefix
+// that ends in a slash. Each peer and lane has one multiplexed connection,
+// so a large query reply never delays a Raft heartbeat.
 // A connection is dialed on first use and closed after IdleTimeout without one.
 // Frames queued while a write is in progress are coalesced into the next write.
 //
@@ -259,7 +260,7 @@ func (t *Transport) runMessageHandler(method string, payload []byte) {
 // getConnection returns the connection for a peer and lane, and dials if there is none. It marks
 // the connection as used under the mutex, so that the monitor does not close it meanwhile.
 func (t *Transport) getConnection(address, method string) (*connection, error) {
-	lane, _, _ := strings.Cut(method, ".")
+	lane, _, _ := strings.Cut(method[strings.LastIndexByte(method, '/')+1:], ".")
 	key := connectionKey{address, lane}
 	t.mutex.RLock()
 	if c := t.connections[key]; c != nil {

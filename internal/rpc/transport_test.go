@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,6 +66,23 @@ func TestLargeReplyIsReservedBeforeItIsAllocated(t *testing.T) {
 	require.Zero(t, second.GetBytes())
 	first.Close()
 	require.NoError(t, call(second))
+}
+
+func TestMethodsOfAllTenantsShareTheirLane(t *testing.T) {
+	var dialCount atomic.Int64
+	caller, err := rpc.Listen(rpc.Config{Address: "127.0.0.1:0", ClusterKey: rpctest.ClusterKey, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		dialCount.Add(1)
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}})
+	require.NoError(t, err)
+	defer caller.Close()
+	callee := rpctest.NewTransport(t)
+	for _, method := range []string{"rules.status", "tenant/a/rules.status", "tenant/b.c/rules.status"} {
+		callee.Handle(method, echoRequest)
+		_, err := caller.Call(t.Context(), callee.Address(), method, nil)
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 1, dialCount.Load())
 }
 
 func TestErrorKeepsIDAndText(t *testing.T) {
