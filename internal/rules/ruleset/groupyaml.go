@@ -51,9 +51,9 @@ func (n Namespaces) Encode(memory *budget.Reservation) ([]byte, error) {
 	}
 	encoder := groupEncoder{memory: memory}
 	for _, namespace := range slices.Sorted(maps.Keys(n)) {
-		encoder.appendListKey(Namespaces{namespace: {}}, 1, len(namespace), "", "")
+		encoder.appendListKey(Namespaces{namespace: {}}, 1, len(namespace), "")
 		for _, group := range n[namespace] {
-			encoder.appendGroup(group, yamlIndent+"- ", yamlIndent+"  ")
+			encoder.appendGroup(group, func(head Group) any { return []Group{head} }, yamlIndent)
 		}
 	}
 	return encoder.output, encoder.err
@@ -62,7 +62,7 @@ func (n Namespaces) Encode(memory *budget.Reservation) ([]byte, error) {
 // Encode returns the YAML of g. memory grows by the result.
 func (g Group) Encode(memory *budget.Reservation) ([]byte, error) {
 	encoder := groupEncoder{memory: memory}
-	encoder.appendGroup(g, "", "")
+	encoder.appendGroup(g, func(head Group) any { return head }, "")
 	return encoder.output, encoder.err
 }
 
@@ -73,24 +73,24 @@ type groupEncoder struct {
 	err    error
 }
 
-// appendGroup begins its first line with firstPrefix, and the others with prefix.
-func (e *groupEncoder) appendGroup(group Group, firstPrefix, prefix string) {
+// appendGroup marshals the result of wrapHead, which gets the group without its rules. Each line begins with prefix.
+func (e *groupEncoder) appendGroup(group Group, wrapHead func(Group) any, prefix string) {
 	rules := group.Rules
 	group.Rules = []GroupRule{}
-	e.appendListKey(group, len(group.Labels), len(group.Name)+countPairBytes(group.Labels), firstPrefix, prefix)
+	e.appendListKey(wrapHead(group), len(group.Labels), len(group.Name)+countPairBytes(group.Labels), prefix)
 	for _, rule := range rules {
-		e.appendValue(rule, len(rule.Labels)+len(rule.Annotations), rule.countBytes(), prefix+yamlIndent+"- ", prefix+yamlIndent+"  ")
+		e.appendValue([]GroupRule{rule}, len(rule.Labels)+len(rule.Annotations), rule.countBytes(), prefix+yamlIndent)
 	}
 }
 
 // appendListKey is appendValue for a mapping that ends in an empty list. The caller appends the items.
-func (e *groupEncoder) appendListKey(value any, pairCount, textBytes int, firstPrefix, prefix string) {
-	e.appendValue(value, pairCount, textBytes, firstPrefix, prefix)
+func (e *groupEncoder) appendListKey(value any, pairCount, textBytes int, prefix string) {
+	e.appendValue(value, pairCount, textBytes, prefix)
 	e.output = append(bytes.TrimSuffix(e.output, []byte(" []\n")), '\n')
 }
 
 // appendValue takes the number of labels and annotations in value, and the length of its strings.
-func (e *groupEncoder) appendValue(value any, pairCount, textBytes int, firstPrefix, prefix string) {
+func (e *groupEncoder) appendValue(value any, pairCount, textBytes int, prefix string) {
 	libraryBytes := int64(4*bytesPerIndicator*pairCount + bytesPerCharacter*textBytes)
 	if e.err != nil {
 		return
@@ -100,9 +100,9 @@ func (e *groupEncoder) appendValue(value any, pairCount, textBytes int, firstPre
 	previousLength := len(e.output)
 	for line := range bytes.Lines(marshalYAML(value)) {
 		if len(line) > 1 {
-			e.output = append(e.output, firstPrefix...)
+			e.output = append(e.output, prefix...)
 		}
-		e.output, firstPrefix = append(e.output, line...), prefix
+		e.output = append(e.output, line...)
 	}
 	e.memory.Shrink(libraryBytes)
 	e.err = e.memory.Grow(2 * int64(len(e.output)-previousLength))

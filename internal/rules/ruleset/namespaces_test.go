@@ -74,6 +74,11 @@ func TestEncodedGroupParsesToItself(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, yaml.Unmarshal(encoded, &decoded), "%s", encoded)
 		require.Equal(t, namespaces, decoded)
+
+		namespaces = Namespaces{"a": {expected, expected}, "b": {expected}}
+		encoded, err = namespaces.Encode(budget.NewUnlimitedReservation())
+		require.NoError(t, err)
+		require.Equal(t, string(marshalYAML(namespaces)), string(encoded))
 	}
 }
 
