@@ -2,6 +2,7 @@ package faults
 
 import (
 	"encoding/json"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -21,6 +22,7 @@ func TestHealthyZonesServeDuringPartialFaults(t *testing.T) {
 	harness.FindProgram(t, "ip")
 	harness.FindProgram(t, "nft")
 	if output, err := exec.Command(harness.FindProgram(t, "unshare"), "--net", "--map-root-user", "true").CombinedOutput(); err != nil {
+		require.Empty(t, os.Getenv("CI"), "needs network namespaces: %s", output)
 		t.Skipf("needs network namespaces: %s", output)
 	}
 	t.Parallel()
