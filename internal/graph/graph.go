@@ -130,6 +130,8 @@ func (r Request) getKey() answerKey {
 type answer struct {
 	key  answerKey
 	plan *compiler.Node
+	// planBytes is the result of measurePlan.
+	planBytes int64
 	// home is the Request.findHome.
 	home *compiler.Summary
 	// version has the newest epoch so far. Until a request gets that epoch, olderVersion may have the published one.
@@ -233,7 +235,7 @@ func (g *Graph) registerRequest(request Request, previous usage, isKept bool) *a
 	defer g.mutex.Unlock()
 	requested := g.answers[request.getKey()]
 	if requested == nil || request.IsOneOff {
-		requested = &answer{key: request.getKey(), plan: request.Plan, home: request.findHome(), usage: previous, prefetchDuration: maxPrefetchLead, computing: make(chan struct{}, 1)}
+		requested = &answer{key: request.getKey(), plan: request.Plan, planBytes: measurePlan(request.Plan), home: request.findHome(), usage: previous, prefetchDuration: maxPrefetchLead, computing: make(chan struct{}, 1)}
 		requested.version.Store(emptyVersion)
 	}
 	if isKept && !request.IsOneOff {
@@ -245,6 +247,17 @@ func (g *Graph) registerRequest(request Request, previous usage, isKept bool) *a
 	}
 	g.recordRequest(requested, request)
 	return requested
+}
+
+// measurePlan returns the memory that an answer holds for the long expressions of plan: their copies, their patterns and the query's text.
+func measurePlan(plan *compiler.Node) (bytes int64) {
+	const bytesPerCharacter = 12
+	plan.Walk(func(member *compiler.Node) {
+		if length := len(member.Summary.Local); length > nodeOverheadBytes {
+			bytes += bytesPerCharacter * int64(length)
+		}
+	})
+	return bytes
 }
 
 // PrependSteps extends the result of a request that has just been evaluated by the steps before it.
@@ -357,7 +370,7 @@ func (g *Graph) countBytes(counted *answer) {
 		addedBytes += bytes - member.countedBytes
 		member.countedBytes = bytes
 	}
-	bytes := nodeOverheadBytes + counted.version.Load().bytes + cmp.Or(counted.olderVersion.Load(), emptyVersion).bytes
+	bytes := nodeOverheadBytes + counted.planBytes + counted.version.Load().bytes + cmp.Or(counted.olderVersion.Load(), emptyVersion).bytes
 	g.account.Add(addedBytes + bytes - counted.countedBytes)
 	counted.countedBytes = bytes
 }

@@ -18,12 +18,14 @@ type selection struct {
 
 // updateSeries returns at least the series with samples in the range.
 func (s *selection) updateSeries(reader *store.Reader, bases local.BaseSet, samples local.TimeRange) runs.List {
-	for _, base := range bases.Bases[len(s.parts):] {
-		s.parts = append(s.parts, store.NewSelection(base))
+	for range bases.Bases[len(s.parts):] {
+		s.parts = append(s.parts, store.NewSelection(nil))
 	}
 	isChanged, lists := false, make([]runs.List, len(s.parts))
 	for i, part := range s.parts {
+		part.SetMatchers(bases.Bases[i])
 		isChanged = reader.UpdateSelection(part, samples.MinTime, samples.MaxTime) || isChanged
+		part.SetMatchers(nil)
 		lists[i] = part.Runs
 	}
 	if isChanged {

@@ -42,6 +42,9 @@ type Selection struct {
 // NewSelection returns an empty Selection for matchers.
 func NewSelection(matchers []*labels.Matcher) *Selection { return &Selection{matchers: matchers} }
 
+// SetMatchers replaces the matchers by equal ones. A caller that keeps s for long sets nil between its updates, since a pattern can be large.
+func (s *Selection) SetMatchers(matchers []*labels.Matcher) { s.matchers = matchers }
+
 // UpdateSelection sets selection.Runs to a result that Select could give, and reports whether
 // it changed. It evaluates the matchers only on series that are new since the last call, and
 // keeps a series for a few minutes after it has left the range.

@@ -41,6 +41,9 @@ type selector struct {
 // maxExpandedSelectors bounds the selectors for which each use of a recording rule is followed separately.
 const maxExpandedSelectors = 1000
 
+// maxExpandedDepth bounds the operators above such a use. Each selector has a copy of them.
+const maxExpandedDepth = 256
+
 // expansion lists the selectors of a condition.
 type expansion struct {
 	condition
@@ -87,7 +90,7 @@ func (e *expansion) addRecorder(recorder *ruleset.Rule, reader compiler.Input) {
 	if e.isUnbounded[recorder] {
 		return
 	}
-	if e.isEnclosing[recorder] || len(e.selectors) > maxExpandedSelectors {
+	if e.isEnclosing[recorder] || len(e.selectors) > maxExpandedSelectors || len(reader.Path) > maxExpandedDepth {
 		e.isUnbounded[recorder] = true
 		unbounded := compiler.Input{MinAge: min(reader.MinAge, 0), MaxAge: compiler.UnboundedAge}
 		e.addSelectors(recorder.Tree, unbounded.AddStep(compiler.PathStep{Kept: compiler.LabelNames{IsFinite: true}}))
