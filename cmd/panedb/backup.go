@@ -91,14 +91,15 @@ func (c *backupCommand) printBackups(ctx context.Context) error {
 
 type restoreCommand struct {
 	Target      targetOptions `embed:""`
-	Backup      string        `placeholder:"ID" help:"Backup to restore. Default: the newest complete one."`
+	Backup      string        `placeholder:"ID" help:"Backup to restore. Default: the newest complete one, unless that could be of the wrong cluster."`
+	Abandon     string        `placeholder:"ID" help:"End the unfinished restore of this backup first. The cluster keeps the part that it has."`
 	VerifyOnly  bool          `help:"Read the backup, check its checksums, and contact no cluster."`
 	ExportRules string        `type:"path" placeholder:"DIR" help:"Write the alert and recording rules of the backup to this empty directory, and contact no cluster."`
 	Client      clientOptions `embed:""`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	options := backup.RestoreOptions{TargetOptions: c.Target.getOptions(), BackupID: c.Backup}
+	options := backup.RestoreOptions{TargetOptions: c.Target.getOptions(), BackupID: c.Backup, AbandonedID: c.Abandon}
 	if c.ExportRules != "" {
 		progress, stopPrinter := startProgressPrinter()
 		paths, err := backup.ExportRules(ctx, options, c.ExportRules, progress)

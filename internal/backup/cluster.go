@@ -27,6 +27,8 @@ type clusterLayout struct {
 	Tenants   []tenant.ID              `json:"tenants"`
 	// Definitions is repository.Tenant.Definitions.
 	Definitions json.RawMessage `json:"definitions,omitempty"`
+	// RestoredBackups is that of repository.Manifest.
+	RestoredBackups []string `json:"restoredBackups,omitempty"`
 }
 
 func (l clusterLayout) listNodes() []topology.NodeID { return slices.Sorted(maps.Keys(l.IsAlive)) }
@@ -38,7 +40,7 @@ func (s *Service) readLayout(r *http.Request) (any, error) {
 	cluster := s.config.Coordinator.Map()
 	layout := clusterLayout{PartitionLabel: cluster.PartitionLabel, IsAlive: map[topology.NodeID]bool{}, Documents: map[string][]byte{}}
 	layout.Definitions, _ = json.Marshal(s.config.Rules.GetRuleSet().ListFileRules()) // Strings, integers and their containers always marshal.
-	layout.Tenants = s.config.Tenants.ListTenants()
+	layout.Tenants, layout.RestoredBackups = s.config.Tenants.ListTenants(), s.getClaims().RestoredBackups
 	for _, placement := range cluster.Partitions {
 		layout.Replicas = append(layout.Replicas, slices.Sorted(slices.Values(placement.Replicas)))
 		for _, node := range placement.Replicas {

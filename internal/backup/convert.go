@@ -43,13 +43,19 @@ type converter struct {
 	backup        *repository.Manifest
 	workDirectory string
 	// selectedTenant is empty for all.
-	selectedTenant  string
-	states          ruleStates
+	selectedTenant string
+	states         ruleStates
+	// installed holds the partitions that have their checkpoints, and so the samples of the pending deletions.
+	installed       map[int]bool
 	downloadedBytes atomic.Int64
 }
 
-// convertPartitions returns the pages of all partitions but those in omitted.
-func (c *converter) convertPartitions(ctx context.Context, omitted map[int]bool) (convertedPartition, error) {
+// convertPartitions returns the pages of all partitions or, with omitsInstalled, of those that are not installed.
+func (c *converter) convertPartitions(ctx context.Context, omitsInstalled bool) (convertedPartition, error) {
+	var omitted map[int]bool
+	if omitsInstalled {
+		omitted = c.installed
+	}
 	var size int64
 	for id, checkpoint := range c.backup.Partitions {
 		if !omitted[id] {
@@ -73,8 +79,11 @@ func (c *converter) convertPartitions(ctx context.Context, omitted map[int]bool)
 		return nil, err
 	}
 	merged := convertedPartition{}
-	for _, part := range converted {
+	for id, part := range converted {
 		for name, pages := range part {
+			if c.installed[id] {
+				pages.PendingFiles, pages.StateFiles = nil, nil
+			}
 			merged[name] = cmp.Or(merged[name], new(pageSet)).addPages(pages)
 		}
 	}

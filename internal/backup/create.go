@@ -195,7 +195,7 @@ func (r *createRun) uploadEpoch(ctx context.Context) (manifest *repository.Manif
 	}
 	manifest = &repository.Manifest{
 		ClusterID: epoch.ClusterID, ClusterVersion: epoch.ClusterVersion, PartitionLabel: layout.PartitionLabel, LabelSettings: epoch.LabelSettings,
-		Epoch: epoch.Epoch, Watermark: epoch.Watermark, Lateness: epoch.Lateness,
+		Epoch: epoch.Epoch, Watermark: epoch.Watermark, Lateness: epoch.Lateness, RestoredBackups: layout.RestoredBackups,
 		Partitions: make([]repository.Partition, len(layout.Replicas)), Tenants: []repository.Tenant{{Name: tenant.Anonymous.String(), Rules: epoch.Rules}},
 	}
 	for _, name := range slices.Sorted(maps.Keys(epoch.TenantRules)) {

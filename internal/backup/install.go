@@ -28,11 +28,14 @@ const maxStagingAttempts = 5
 type installRun struct {
 	*targetSession
 	backup    *repository.Manifest
+	claim     *claimHolder
 	restoreID int64
 	layout    clusterLayout
 	// states has that of each partition.
 	states          []partition.InstallState
 	downloadedBytes atomic.Int64
+	// isIntact is false if a partition that an earlier run has installed may have lost samples since.
+	isIntact bool
 }
 
 func (r *installRun) newRequest(operation transfer.Operation, node topology.NodeID, id int) transfer.Request {
@@ -157,11 +160,19 @@ func (r *installRun) installPartitions(ctx context.Context, keptDeletions []reco
 	})()
 	for attempt := 1; ; attempt++ {
 		err := r.stageAndInstall(ctx, keptDeletions)
-		if err == nil {
+		if err == nil || errors.Is(err, transfer.ErrLinksUnsupported) { // The empty partitions then get samples.
 			break
+		} else if errors.Is(err, errClaimEnded) {
+			r.notifyNodes(ctx, nodes, transfer.End, sessionName)
+			return err
 		} else if attempt == maxStagingAttempts || !errors.Is(err, transfer.ErrFilesLost) {
 			return err
 		} else if err := r.inspectPartitions(ctx); err != nil {
+			return err
+		}
+	}
+	if r.isIntact && len(r.listInstalled()) > 0 {
+		if err := r.claim.recordInstall(ctx); err != nil {
 			return err
 		}
 	}
@@ -301,6 +312,8 @@ func (r *installRun) proposeInstalls(ctx context.Context, keptDeletions []record
 	r.progress.StartStage("installing", int64(len(r.states)))
 	lastNumber := findLastBarrier(r.backup).Number
 	if err := r.sendUpdate(ctx, clusterUpdate{RestoreID: r.restoreID, LastEpoch: lastNumber, Documents: r.backup.Documents}); err != nil {
+		return err
+	} else if err := r.claim.announceWrite(ctx); err != nil {
 		return err
 	}
 	var keptIDs []uint64

@@ -24,6 +24,8 @@ import (
 const (
 	legacyManifestName    = "manifest.json"
 	legacyManifestVersion = 1
+	// legacyIDPrefix starts the ID by which --backup selects it, in a directory that has later backups too.
+	legacyIDPrefix = "legacy-"
 )
 
 type legacyManifest struct {
@@ -34,6 +36,14 @@ type legacyManifest struct {
 	FilesSHA256 string `json:"filesSha256"`
 	RulesSHA256 string `json:"rulesSha256,omitempty"`
 	StateSHA256 string `json:"stateSha256,omitempty"`
+}
+
+func (m legacyManifest) getID() string { return legacyIDPrefix + m.FilesSHA256[:8] }
+
+func (m legacyManifest) describeBackup() Result {
+	result := Result{Epoch: m.Epoch, NewestTime: max(m.Watermark, m.getNewestTime())}
+	result.SampleCount, result.Size = sumFiles(m.listAllFiles())
+	return result
 }
 
 func (m legacyManifest) hashState() string {
@@ -86,8 +96,7 @@ func verifyLegacyBackup(ctx context.Context, directory string, progress *Progres
 	if manifest, err = readLegacyManifest(directory); err != nil {
 		return manifest, result, err
 	}
-	result = Result{Epoch: manifest.Epoch, NewestTime: max(manifest.Watermark, manifest.getNewestTime())}
-	result.SampleCount, result.Size = sumFiles(manifest.listAllFiles())
+	result = manifest.describeBackup()
 	result.TransferredBytes = result.Size
 	progress.StartStage("verifying", result.Size)
 	for _, file := range manifest.listAllFiles() {
@@ -102,17 +111,25 @@ func verifyLegacyBackup(ctx context.Context, directory string, progress *Progres
 	return manifest, result, nil
 }
 
-func (s *targetSession) restoreLegacyBackup(ctx context.Context, clusterID string) (result Result, err error) {
+func (s *targetSession) restoreLegacyBackup(ctx context.Context, epoch epochInfo, options RestoreOptions) (result Result, err error) {
 	manifest, result, err := verifyLegacyBackup(ctx, s.options.Target, s.progress)
 	if err != nil {
 		return result, err
+	} else if options.BackupID != "" && options.BackupID != manifest.getID() {
+		return result, bucket.ErrNotFound.Errorf("%s has no backup %.100q", s.options.Target, options.BackupID)
 	} else if name := s.client.Tenant; name != "" && name != tenant.Anonymous.String() {
 		return result, ErrInvalid.Errorf("the backup has no tenant %q: it is of an earlier release, and so has only %s", name, tenant.Anonymous)
 	}
 	run := s.newSampleRun(tenant.Anonymous.String(), int64(xxh3.HashString(manifest.FilesSHA256)|1), s.options.Target, manifest.pageSet)
-	err = withWorkDirectory(s.options.TempDirectory, clusterID, run.options.restoreID, func(workDirectory string) (err error) {
-		result.Warning, err = restoreSamples(ctx, workDirectory, []*sampleRun{run})
+	claim, err := s.startClaim(ctx, epoch, claimRequest{
+		Claim: restoreClaim{BackupID: manifest.getID(), Tenant: tenant.Anonymous.String(), LeaseIDs: []int64{run.options.restoreID}}, AbandonedID: options.AbandonedID, Senders: estimateSenders(manifest.Watermark),
+	})
+	if err != nil {
+		return result, err
+	}
+	err = withWorkDirectory(s.options.TempDirectory, epoch.ClusterID, run.options.restoreID, func(workDirectory string) (err error) {
+		result.Warning, err = restoreSamples(ctx, claim, workDirectory, []*sampleRun{run})
 		return err
 	})
-	return result, err
+	return result, claim.finishClaim(ctx, err, nil)
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/zeebo/xxh3"
@@ -28,6 +29,8 @@ type RestoreOptions struct {
 	TargetOptions
 	// BackupID is empty for the newest complete backup.
 	BackupID string
+	// AbandonedID, unless it is empty, is the backup whose unfinished restore ends, with what it has saved.
+	AbandonedID string
 }
 
 // Restore saves a backup in a cluster, and waits until it can be queried. With client.Tenant it restores only that tenant.
@@ -41,12 +44,15 @@ func Restore(ctx context.Context, client api.Client, options RestoreOptions, pro
 	if err != nil {
 		return result, err
 	}
-	hasBackup, err := s.visitBackup(ctx, options.BackupID, func(ctx context.Context, backup *repository.Manifest) (err error) {
-		result, err = s.restoreBackup(ctx, backup)
+	checkNewest := func(ids []string) error { return s.checkNewestBackup(ctx, ids, epoch.ClusterID) }
+	hasBackup, err := s.visitBackup(ctx, options.BackupID, checkNewest, func(ctx context.Context, backup *repository.Manifest) (err error) {
+		if result, err = s.restoreBackup(ctx, epoch, backup, options.AbandonedID); errors.Is(err, errClaimEnded) {
+			result, err = s.restoreBackup(ctx, epoch, backup, options.AbandonedID)
+		}
 		return err
 	})
 	if err == nil && !hasBackup {
-		return s.restoreLegacyBackup(ctx, epoch.ClusterID)
+		return s.restoreLegacyBackup(ctx, epoch, options)
 	}
 	return result, err
 }
@@ -57,7 +63,7 @@ func Verify(ctx context.Context, options RestoreOptions, progress *Progress) (re
 	if err != nil {
 		return result, err
 	}
-	hasBackup, err := s.visitBackup(ctx, options.BackupID, func(ctx context.Context, backup *repository.Manifest) error {
+	hasBackup, err := s.visitBackup(ctx, options.BackupID, func([]string) error { return nil }, func(ctx context.Context, backup *repository.Manifest) error {
 		result = describeBackup(backup)
 		result.TransferredBytes = result.Size
 		s.startByteStage("verifying", result.Size)
@@ -84,6 +90,9 @@ type Listed struct {
 	Result
 	ClusterID string
 	Err       error
+	// restoredBackups is that of repository.Manifest. legacyID is set for a backup of an earlier release.
+	restoredBackups []string
+	legacyID        string
 }
 
 // List returns the backups of a target, oldest first.
@@ -93,27 +102,25 @@ func List(ctx context.Context, options TargetOptions, progress *Progress) (backu
 		return nil, err
 	}
 	ids, err := s.repository.ListBackups(ctx)
-	for _, id := range ids {
-		switch backup, err := s.repository.ReadManifest(ctx, id); {
-		case err == nil:
-			backups = append(backups, Listed{Result: describeBackup(backup), ClusterID: backup.ClusterID})
-		case errors.Is(err, ErrInvalid):
-			backups = append(backups, Listed{Result: Result{ID: id}, Err: err})
-		case !errors.Is(err, bucket.ErrNotFound):
-			return nil, err
-		}
+	if err != nil {
+		return nil, err
 	}
-	return backups, err
+	return s.listBackups(ctx, ids)
 }
 
-// visitBackup keeps a backup from being pruned during visit, unless the target is read-only. An empty id selects the newest.
-func (s *targetSession) visitBackup(ctx context.Context, id string, visit func(context.Context, *repository.Manifest) error) (hasBackup bool, err error) {
+// visitBackup keeps a backup from being pruned during visit, unless the target is read-only. An empty
+// id selects the newest, unless checkNewest fails for the IDs of all backups.
+func (s *targetSession) visitBackup(ctx context.Context, id string, checkNewest func(ids []string) error, visit func(context.Context, *repository.Manifest) error) (hasBackup bool, err error) {
 	s.progress.StartStage("listing the target", 1)
 	isNewest := id == ""
-	if isNewest {
+	if strings.HasPrefix(id, legacyIDPrefix) {
+		return false, nil
+	} else if isNewest {
 		ids, err := s.repository.ListBackups(ctx)
 		if err != nil || len(ids) == 0 {
 			return false, err
+		} else if err := checkNewest(ids); err != nil {
+			return true, err
 		}
 		id = ids[len(ids)-1]
 	}
@@ -126,7 +133,7 @@ func (s *targetSession) visitBackup(ctx context.Context, id string, visit func(c
 	backup, err := s.repository.ReadManifest(ctx, id)
 	if isNewest && errors.Is(err, bucket.ErrNotFound) {
 		if ids, _ := s.repository.ListBackups(ctx); len(ids) > 0 && ids[len(ids)-1] != id { // It was pruned before the lock.
-			return s.visitBackup(ctx, "", visit)
+			return s.visitBackup(ctx, "", checkNewest, visit)
 		}
 	}
 	if err == nil {
@@ -145,7 +152,7 @@ func hashRestoreID(texts ...string) int64 {
 	return int64(xxh3.HashString(fmt.Sprintf("%q", texts)) | 1)
 }
 
-func (s *targetSession) restoreBackup(ctx context.Context, backup *repository.Manifest) (result Result, err error) {
+func (s *targetSession) restoreBackup(ctx context.Context, epoch epochInfo, backup *repository.Manifest, abandonedID string) (result Result, err error) {
 	selected, anonymous, states := s.client.Tenant, tenant.Anonymous.String(), ruleStates{}
 	// newRun returns that of a tenant, as yet without files.
 	newRun := func(name string, rules json.RawMessage, restoreID int64) *sampleRun {
@@ -166,13 +173,23 @@ func (s *targetSession) restoreBackup(ctx context.Context, backup *repository.Ma
 		}
 	}
 	first := runs[0]
-	if first.epoch, first.plan, err = first.fetchPlan(ctx); err != nil {
+	senders, isExact := describeSenders(backup)
+	request := claimRequest{Claim: restoreClaim{BackupID: backup.ID, Tenant: selected, LeaseIDs: []int64{first.options.restoreID}}, AbandonedID: abandonedID, Senders: senders}
+	if selected == "" {
+		request.Claim.LeaseIDs = append(request.Claim.LeaseIDs, hashRestoreID(backup.ID))
+	}
+	claim, err := s.startClaim(ctx, epoch, request)
+	if err != nil {
+		return result, err
+	} else if first.epoch, first.plan, err = first.fetchPlan(ctx); err != nil {
 		return result, err
 	}
 	result = describeBackup(backup)
-	if result.TransferredBytes, err = s.installBackup(ctx, backup, runs); err != nil {
+	install := &installRun{targetSession: s, backup: backup, claim: claim, restoreID: hashRestoreID(backup.ID), isIntact: true}
+	if err = install.installBackup(ctx, runs); err != nil {
 		return result, err
 	}
+	result.TransferredBytes = install.downloadedBytes.Load()
 	result.InstalledCount, result.SampleCount = len(first.installed), 0
 	for id := range first.installed {
 		result.SampleCount += backup.Partitions[id].SampleCount
@@ -181,9 +198,9 @@ func (s *targetSession) restoreBackup(ctx context.Context, backup *repository.Ma
 		runs = runs[1:]
 	}
 	err = withWorkDirectory(s.options.TempDirectory, first.epoch.ClusterID, first.options.restoreID, func(directory string) error {
-		c := &converter{targetSession: s, backup: backup, workDirectory: directory, selectedTenant: selected, states: states}
+		c := &converter{targetSession: s, backup: backup, workDirectory: directory, selectedTenant: selected, states: states, installed: first.installed}
 		defer func() { result.TransferredBytes += c.downloadedBytes.Load() }()
-		converted, err := c.convertPartitions(ctx, first.installed)
+		converted, err := c.convertPartitions(ctx, install.isIntact)
 		if err != nil {
 			return err
 		}
@@ -200,12 +217,17 @@ func (s *targetSession) restoreBackup(ctx context.Context, backup *repository.Ma
 				return err
 			}
 			sampleCount, _ := sumFiles(run.manifest.listSampleFiles())
-			result.SampleCount += sampleCount
+			if result.SampleCount += sampleCount; isExact {
+				run.progressLimit = senders.getLimit(first.epoch.Lateness, 0)
+			}
 		}
-		result.Warning, err = restoreSamples(ctx, directory, runs)
+		if !install.isIntact {
+			result.SampleCount = backup.CountSamples()
+		}
+		result.Warning, err = restoreSamples(ctx, claim, directory, runs)
 		return err
 	})
-	return result, err
+	return result, claim.finishClaim(ctx, err, append(backup.RestoredBackups, backup.ID))
 }
 
 // addFiles gives run the converted pages of its tenant and, unless the cluster has adopted its rules, its unstored recorded points.
@@ -229,53 +251,59 @@ func (c *converter) addFiles(ctx context.Context, run *sampleRun, converted conv
 }
 
 // installBackup installs the checkpoints if the cluster allows it, and then makes runs cover them. The first is that of tenant.Anonymous.
-func (s *targetSession) installBackup(ctx context.Context, backup *repository.Manifest, runs []*sampleRun) (downloadedBytes int64, err error) {
-	run := runs[0]
-	// A later restore of the same backup has another ID, so it does not take the installed partitions for complete.
-	install := &installRun{targetSession: s, backup: backup, restoreID: hashRestoreID(backup.ID)}
+// A later restore of the same backup has another ID than r, so it does not take the installed partitions for complete.
+func (r *installRun) installBackup(ctx context.Context, runs []*sampleRun) (err error) {
+	run, backup := runs[0], r.backup
 	unfinishedIDs := run.plan.UnfinishedIDs
-	isResumed := slices.Contains(unfinishedIDs, install.restoreID)
-	if epoch := run.epoch; s.client.Tenant != "" || epoch.ClusterVersion < max(backup.ClusterVersion, topology.ClusterVersion5) || epoch.Watermark != 0 && len(unfinishedIDs) == 0 ||
-		epoch.PartitionCount != len(backup.Partitions) || epoch.LabelSettings != backup.LabelSettings {
-		return 0, nil
-	} else if err := install.inspectPartitions(ctx); err != nil || install.layout.PartitionLabel != backup.PartitionLabel {
-		return 0, err
-	} else if err := install.checkOtherInstalls(ctx, unfinishedIDs); err != nil || run.epoch.Watermark != 0 && !isResumed {
-		return 0, err
+	isResumed := slices.Contains(unfinishedIDs, r.restoreID)
+	// Only the samples of an earlier release's backup without a watermark show where its slowest sender continues.
+	if epoch := run.epoch; r.client.Tenant != "" || epoch.ClusterVersion < max(backup.ClusterVersion, topology.ClusterVersion5) || epoch.Watermark != 0 && len(unfinishedIDs) == 0 ||
+		epoch.PartitionCount != len(backup.Partitions) || epoch.LabelSettings != backup.LabelSettings ||
+		!isResumed && backup.ClusterVersion < topology.ClusterVersion6 && findLastBarrier(backup).Watermark == 0 {
+		return nil
+	} else if err := r.inspectPartitions(ctx); err != nil || r.layout.PartitionLabel != backup.PartitionLabel {
+		return err
+	} else if err := r.checkOtherInstalls(ctx, unfinishedIDs); err != nil || run.epoch.Watermark != 0 && !isResumed {
+		return err
 	}
-	for id, state := range install.states {
-		if !isResumed && !state.IsEmpty && !install.isInstalled(id) {
-			return 0, nil
+	for id, state := range r.states {
+		if !isResumed && !state.IsEmpty && !r.isInstalled(id) {
+			return nil
 		}
 	}
-	if err := install.registerTenants(ctx); err != nil {
-		return 0, err
-	} else if err := install.inheritFiles(ctx, unfinishedIDs); err != nil {
-		return 0, err
+	if len(r.listInstalled()) > 0 {
+		if r.isIntact, err = r.claim.isInstallIntact(ctx, run.epoch); err != nil {
+			return err
+		}
+	}
+	if err := r.registerTenants(ctx); err != nil {
+		return err
+	} else if err := r.inheritFiles(ctx, slices.Concat(unfinishedIDs, r.claim.ReplacedIDs)); err != nil {
+		return err
 	}
 	var keptDeletions []recording.Deletion
 	for index, run := range runs {
-		if run.options.restoreID = install.restoreID; index > 0 {
+		if run.options.restoreID = r.restoreID; index > 0 {
 			run.epoch, run.plan, err = run.fetchPlan(ctx)
 		}
 		if err != nil {
-			return 0, err
+			return err
 		} else if err := run.beginRestore(ctx, describeBackup(backup).NewestTime); err != nil {
-			return 0, err
+			return err
 		}
 		// Only a cluster without a watermark begins an install, and such a cluster adopts any rules.
-		run.isAdopted = run.isAdopted || len(install.listInstalled()) > 0 && len(run.request.Source.Definitions) > 0
+		run.isAdopted = run.isAdopted || len(r.listInstalled()) > 0 && len(run.request.Source.Definitions) > 0
 		if run.keepsDeletionsPending() {
 			keptDeletions = append(keptDeletions, run.request.Source.Deletions...)
 		}
 	}
-	if err := install.installPartitions(ctx, keptDeletions); err != nil {
-		return 0, err
+	if err := r.installPartitions(ctx, keptDeletions); err != nil {
+		return err
 	}
 	for _, run := range runs {
-		run.coverInstalled(backup, install.listInstalled())
+		run.coverInstalled(backup, r.listInstalled())
 	}
-	return install.downloadedBytes.Load(), nil
+	return nil
 }
 
 func (r *sampleRun) coverInstalled(backup *repository.Manifest, installed map[int]bool) {

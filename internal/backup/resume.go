@@ -80,17 +80,27 @@ func findResumeTime(directory string, files []File, minTime, lateness int64) (in
 // maxWatermarkAge is how far the watermark of a current cluster can be behind its clock.
 const maxWatermarkAge = int64(time.Minute / time.Millisecond)
 
-// findMaxProgress returns the newest timestamp that may move the watermark. A fast producer must not
-// take it so far that the others cannot resume where the backup ends.
-func findMaxProgress(directory string, manifest pageSet, lateness int64) (int64, error) {
-	maxProgress := manifest.Watermark + max(lateness, topology.MaxLateness)/2
-	if manifest.getNewestTime()-manifest.Watermark <= batch.MaxClockLead+maxWatermarkAge {
+// findMaxProgress returns the newest timestamp that may move the watermark. A fast producer must not take it so far that
+// the others, of any tenant, cannot resume where the backup ends. manifests has one pageSet for each tenant.
+func findMaxProgress(directory string, lateness int64, manifests ...pageSet) (int64, error) {
+	backupWatermark, newestTime := manifests[0].Watermark, int64(math.MinInt64)
+	for _, manifest := range manifests {
+		newestTime = max(newestTime, manifest.getNewestTime())
+	}
+	maxProgress, resumeTime := backupWatermark+max(lateness, topology.MaxLateness)/2, newestTime
+	if newestTime-backupWatermark <= batch.MaxClockLead+maxWatermarkAge {
 		return maxProgress, nil
 	}
 	// No fast clock explains this lead, so the source's watermark was behind, and does not show where its senders were.
-	resumeTime, err := findResumeTime(directory, manifest.Files, manifest.Watermark-lateness, lateness)
+	for _, manifest := range manifests {
+		found, err := findResumeTime(directory, manifest.Files, backupWatermark-lateness, lateness)
+		if err != nil {
+			return 0, err
+		}
+		resumeTime = min(resumeTime, found)
+	}
 	// An idle watermark stops half a lateness window after the pane of the newest progress.
-	return max(maxProgress, min(resumeTime, manifest.getNewestTime())+max(lateness/2-topology.PaneWidth, 0)), err
+	return max(maxProgress, resumeTime+max(lateness/2-topology.PaneWidth, 0)), nil
 }
 
 // findRestorableRange returns the oldest timestamp that a restore sends, and the newest up to maxTime. The

@@ -44,7 +44,7 @@ func TestRestoreOfALaggingBackupFollowsItsSlowestSeries(t *testing.T) {
 		var err error
 		manifest.Files, err = writer.finish()
 		require.NoError(t, err)
-		maxProgress, err := findMaxProgress(directory, manifest, topology.MaxLateness)
+		maxProgress, err := findMaxProgress(directory, topology.MaxLateness, manifest)
 		require.NoError(t, err)
 		_, newestTime, err := findRestorableRange(directory, manifest.Files, maxProgress)
 		require.NoError(t, err)

@@ -28,7 +28,7 @@ func ExportRules(ctx context.Context, options RestoreOptions, outputDirectory st
 	if err != nil {
 		return nil, err
 	}
-	hasBackup, err := s.visitBackup(ctx, options.BackupID, func(_ context.Context, backup *repository.Manifest) (err error) {
+	hasBackup, err := s.visitBackup(ctx, options.BackupID, func(ids []string) error { return s.checkNewestBackup(ctx, ids, "") }, func(_ context.Context, backup *repository.Manifest) (err error) {
 		var definitions []ruleset.Definition
 		if len(backup.Tenants) > 0 && len(backup.Tenants[0].Definitions) > 0 {
 			err = json.Unmarshal(backup.Tenants[0].Definitions, &definitions)

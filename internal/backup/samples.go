@@ -22,6 +22,9 @@ import (
 // resumedBatchBytes is the size of the files after which a restore by samples notes its progress.
 const resumedBatchBytes = 16 << 20
 
+// errIncomplete starts the error of a restore that has sent everything.
+var errIncomplete = errors.New("the restore has ended, but the cluster lacks a part of the backup")
+
 // sampleRun restores the pages of one tenant through the write path, and the state of its rules.
 type sampleRun struct {
 	session
@@ -31,6 +34,8 @@ type sampleRun struct {
 	minWatermark int64
 	// The restore covers the samples from oldestTime on. It moves the watermark to newestTime, which is at most maxProgress.
 	oldestTime, newestTime, maxProgress int64
+	// progressLimit bounds both: it is the highest watermark that the senders of the source allowed.
+	progressLimit int64
 
 	epoch   epochInfo
 	plan    recording.ImportPlan
@@ -45,7 +50,7 @@ type sampleRun struct {
 }
 
 func (s *session) newSampleRun(tenantName string, restoreID int64, directory string, pages pageSet) *sampleRun {
-	run := &sampleRun{session: s.withTenant(tenantName), manifest: pages, options: restoreOptions{restoreID: restoreID}, oldestTime: math.MaxInt64, newestTime: math.MinInt64}
+	run := &sampleRun{session: s.withTenant(tenantName), manifest: pages, options: restoreOptions{restoreID: restoreID}, oldestTime: math.MaxInt64, newestTime: math.MinInt64, progressLimit: math.MaxInt64}
 	run.directory = directory
 	return run
 }
@@ -61,15 +66,32 @@ func (s *session) withTenant(name string) session {
 
 func (s *session) getTenantName() string { return cmp.Or(s.client.Tenant, tenant.Anonymous.String()) }
 
-// restoreSamples saves the samples of runs, and waits until they can be queried. If the cluster refuses some, it saves the others and returns ErrSamplesRefused.
-func restoreSamples(ctx context.Context, workDirectory string, runs []*sampleRun) (warning string, err error) {
+// restoreSamples saves the samples of runs, and waits until they can be queried. If the cluster then lacks a part, it returns errIncomplete with each cause.
+func restoreSamples(ctx context.Context, claim *claimHolder, workDirectory string, runs []*sampleRun) (warning string, err error) {
 	// No run sends before all are checked, and none moves the watermark before all have sent.
-	for _, step := range []func(*sampleRun, context.Context) error{(*sampleRun).checkSamples, (*sampleRun).announceSamples} {
-		for _, run := range runs {
-			if err := step(run, ctx); err != nil {
-				return "", err
-			}
+	var manifests []pageSet
+	for _, run := range runs {
+		if err := run.checkSamples(ctx); err != nil {
+			return "", err
 		}
+		manifests = append(manifests, run.manifest)
+	}
+	maxProgress, err := findMaxProgress(runs[0].directory, runs[0].epoch.Lateness, manifests...)
+	for _, run := range runs {
+		if err == nil {
+			err = run.setTimeRange(maxProgress)
+		}
+	}
+	if err == nil {
+		err = claim.announceWrite(ctx)
+	}
+	for _, run := range runs {
+		if err == nil {
+			err = run.announceSamples(ctx)
+		}
+	}
+	if err != nil {
+		return "", err
 	}
 	runs = slices.DeleteFunc(slices.Clone(runs), func(run *sampleRun) bool { return !run.hasBegun })
 	if err := sendPendingDeletions(ctx, runs); err != nil {
@@ -80,18 +102,36 @@ func restoreSamples(ctx context.Context, workDirectory string, runs []*sampleRun
 			return "", err
 		}
 	}
-	var refusal error
+	return finishRuns(ctx, runs)
+}
+
+// finishRuns moves the watermark, which all tenants share, and only then checks what each of them has.
+func finishRuns(ctx context.Context, runs []*sampleRun) (warning string, err error) {
+	var epoch epochInfo
 	for _, run := range slices.Backward(runs) { // The first, of tenant.Anonymous, tells the next run of an install that it is unfinished.
-		added, err := run.finishRestore(ctx)
-		if warning = cmp.Or(added, warning); errors.Is(err, ErrSamplesRefused) {
+		if epoch, err = run.finishRestore(ctx); err != nil {
+			return "", err
+		}
+	}
+	var omissions []error
+	for _, run := range runs {
+		warning = cmp.Or(warning, run.describeHiddenSamples(epoch))
+		if err := run.checkExpiry(ctx, epoch); errors.Is(err, ErrSamplesRefused) {
 			run.refusal = cmp.Or(run.refusal, err)
 		} else if err != nil {
 			return "", err
 		}
-		refusal = cmp.Or(run.refusal, refusal)
+		if run.refusal != nil {
+			omissions = append(omissions, fmt.Errorf("tenant %q: the cluster refused some samples and saved the others; for example: %w", run.getTenantName(), run.refusal))
+		}
+		if err := run.checkGroups(ctx); errors.Is(err, ErrRulesOmitted) {
+			omissions = append(omissions, err)
+		} else if err != nil {
+			return "", err
+		}
 	}
-	if refusal != nil {
-		return warning, fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", refusal)
+	if len(omissions) > 0 {
+		return warning, fmt.Errorf("%w:\n%w", errIncomplete, errors.Join(omissions...))
 	}
 	return warning, nil
 }
@@ -105,15 +145,6 @@ func (r *sampleRun) checkSamples(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	maxProgress, err := findMaxProgress(r.directory, r.manifest, r.epoch.Lateness)
-	if err != nil {
-		return err
-	}
-	oldestTime, newestTime, err := findRestorableRange(r.directory, r.manifest.listSampleFiles(), maxProgress)
-	if err != nil {
-		return err
-	}
-	r.oldestTime, r.newestTime, r.maxProgress = min(r.oldestTime, oldestTime), max(r.newestTime, newestTime), max(r.maxProgress, maxProgress)
 	// A backup of an earlier release states no settings. Its labels stay, since the cluster may store the same series.
 	r.options.labelSettings = cmp.Or(r.manifest.LabelSettings, r.epoch.LabelSettings)
 	if r.stateFiles, err = selectStateFiles(r.manifest, r.epoch); err != nil {
@@ -128,11 +159,20 @@ func (r *sampleRun) checkSamples(ctx context.Context) (err error) {
 	return err
 }
 
+// setTimeRange takes the result of findMaxProgress.
+func (r *sampleRun) setTimeRange(maxProgress int64) error {
+	oldestTime, newestTime, err := findRestorableRange(r.directory, r.manifest.listSampleFiles(), maxProgress)
+	r.oldestTime, r.newestTime, r.maxProgress = min(r.oldestTime, oldestTime), min(max(r.newestTime, newestTime), r.progressLimit), min(max(r.maxProgress, maxProgress), r.progressLimit)
+	return err
+}
+
 // beginRestore announces a restore whose newest sample is at newestTime.
 func (r *sampleRun) beginRestore(ctx context.Context, newestTime int64) (err error) {
 	r.request = recording.Restore{ID: r.options.restoreID, HistoryEnd: r.manifest.Watermark, NewestTime: newestTime, SkipsHistory: r.plan.SkipsHistory}
 	if len(r.manifest.Rules) > 0 {
-		r.request.Source, err = decodeRules(r.manifest.Rules)
+		if r.request.Source, err = decodeRules(r.manifest.Rules); len(r.request.Source.Namespaces) > 0 && r.epoch.ClusterVersion < topology.ClusterVersion5 {
+			err = fmt.Errorf("the backup has groups of the ruler API, which need cluster version %d, and the cluster is at %d; upgrade all its nodes", topology.ClusterVersion5, r.epoch.ClusterVersion)
+		}
 	} else {
 		r.request.HistoryEnd, r.request.Source.Names, err = findLegacyBoundaries(r.directory, r.manifest)
 	}
@@ -304,27 +344,37 @@ func (r *sampleRun) sendFilesExcept(ctx context.Context, files []File, omittedRa
 	return nil
 }
 
-// finishRestore waits for the watermark, and checks that the oldest samples have not expired.
-func (r *sampleRun) finishRestore(ctx context.Context) (warning string, err error) {
+// finishRestore returns an epoch whose watermark covers the run.
+func (r *sampleRun) finishRestore(ctx context.Context) (epochInfo, error) {
 	if r.minWatermark != 0 {
 		if err := r.sendUpdate(ctx, clusterUpdate{MinWatermark: r.minWatermark}); err != nil {
-			return "", err
+			return epochInfo{}, err
 		}
 	}
-	hasSamples, newestTime := r.oldestTime != math.MaxInt64, max(r.newestTime, 0)
-	if hasSamples {
-		newestTime = max(newestTime, r.oldestTime)
+	newestTime := max(r.newestTime, 0)
+	if r.oldestTime != math.MaxInt64 && newestTime == 0 { // All its samples are after maxProgress.
+		newestTime = min(r.oldestTime, r.maxProgress)
 	}
-	epoch, err := r.sendFinish(ctx, r.options, newestTime)
-	if err != nil || !hasSamples {
-		return "", err
+	return r.sendFinish(ctx, r.options, newestTime)
+}
+
+// describeHiddenSamples returns a warning if the watermark of epoch waits for senders before the run's last sample.
+func (r *sampleRun) describeHiddenSamples(epoch epochInfo) string {
+	end := min(r.request.NewestTime, epoch.Clock-maxWatermarkAge)
+	if r.oldestTime == math.MaxInt64 || end <= max(r.maxProgress, epoch.Watermark) {
+		return ""
 	}
-	if end := min(r.request.NewestTime, epoch.Clock-maxWatermarkAge); end > max(r.maxProgress, epoch.Watermark) {
-		warning = fmt.Sprintf("the samples after %s are saved, but queries omit them while the watermark waits for the senders that were behind in the backup; "+
-			"if those will not continue, POST /api/v1/admin/watermark?time=%s", formatTime(epoch.Watermark), formatTime(end+topology.PaneWidth))
+	return fmt.Sprintf("the samples after %s are saved, but queries omit them while the watermark waits for the senders that were behind in the backup; "+
+		"if those will not continue, POST /api/v1/admin/watermark?time=%s", formatTime(epoch.Watermark), formatTime(end+topology.PaneWidth))
+}
+
+// checkExpiry returns ErrSamplesRefused if the run's oldest samples have expired at epoch.
+func (r *sampleRun) checkExpiry(ctx context.Context, epoch epochInfo) error {
+	if r.oldestTime == math.MaxInt64 {
+		return nil
 	}
 	// The restore itself takes the watermark past that of the backup, so that under an equal
 	// retention a few minutes expire, as they have in the source.
 	lead := min(max(epoch.Watermark-r.manifest.Watermark, 0), batch.MaxClockLead+epoch.Lateness)
-	return warning, r.checkRetention(ctx, epoch, r.oldestTime+lead)
+	return r.checkRetention(ctx, epoch, r.oldestTime+lead)
 }

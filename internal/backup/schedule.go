@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -138,14 +139,19 @@ func (s *Service) registerMetrics() {
 	})
 }
 
-// Run takes the scheduled backups and deletes the files of abandoned ones, until ctx ends. getClient returns a client with the admin token.
+// Run takes the scheduled backups, deletes the files of abandoned ones and ends the wait for restored senders, until ctx ends.
+// getClient returns a client with the admin token.
 func (s *Service) Run(ctx context.Context, getClient func() api.Client) {
-	expiry := make(chan struct{})
-	go func() {
-		defer close(expiry)
-		s.transfer.RunExpiry(ctx)
-	}()
-	defer func() { <-expiry }()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.transfer.RunExpiry(ctx) })
+	tasks.Go(func() {
+		for syncutil.Sleep(ctx, scheduleCheckInterval) {
+			if err := s.checkAwaitedSenders(ctx); err != nil {
+				s.config.Logger.Debug("Cannot check the senders of a restored backup", "err", err)
+			}
+		}
+	})
 	for syncutil.Sleep(ctx, scheduleCheckInterval) {
 		if s.config.Coordinator.Map().ClusterVersion >= topology.ClusterVersion5 && s.checkSchedule(ctx) {
 			s.runScheduledBackup(ctx, getClient())

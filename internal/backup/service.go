@@ -50,6 +50,7 @@ import (
 //	POST finish    newest_time, skips_history, restore_id
 //	POST layout
 //	POST update    the body is a clusterUpdate
+//	POST claim     the body is a claimRequest
 const (
 	epochPath    = "/api/v1/admin/backup/epoch"
 	extentPath   = "/api/v1/admin/backup/extent"
@@ -61,6 +62,7 @@ const (
 	finishPath   = "/api/v1/admin/backup/finish"
 	layoutPath   = "/api/v1/admin/backup/layout"
 	updatePath   = "/api/v1/admin/backup/update"
+	claimPath    = "/api/v1/admin/backup/claim"
 )
 
 // maxConcurrentPages bounds the pages that a node encodes, and those that it
@@ -93,7 +95,7 @@ type Tenants interface {
 	RegisterTenant(context.Context, tenant.ID) error
 }
 
-// Rules is implemented by *ruler.Ruler. Its methods with a context act on the tenant of that, except OpenBackup.
+// Rules is implemented by *ruler.Ruler. Its methods with a context act on the tenant of that, except OpenBackup and EndRestores.
 type Rules interface {
 	GetRuleSet() *ruleset.Set
 	VisitUnstoredPoints(context.Context, topology.Published, func([]summary.Series) error) error
@@ -104,6 +106,7 @@ type Rules interface {
 	ConfirmDeletion(ctx context.Context, id uint64) error
 	RenewRestore(ctx context.Context, id int64) error
 	FinishRestore(ctx context.Context, id int64) error
+	EndRestores(ctx context.Context, ids []int64, revertsRules bool) error
 	SkipHistory(ctx context.Context, historyEnd, newestTime int64) error
 	MarkImportedSamples(context.Context, []ingest.Sample) error
 	RefreshBoundaries(context.Context) error
@@ -158,6 +161,7 @@ func Register(server *api.Server, config Config) *Service {
 	s.registerMetrics()
 	config.Transport.Handle(exportMethod, s.handlePeerExport)
 	config.Transport.Handle(extentMethod, s.handlePeerExtent)
+	config.Transport.Handle(resumedMethod, s.handlePeerResumed)
 	server.HandleData(api.Admin, "POST "+epochPath, s.openEpoch)
 	server.HandleData(api.Admin, "POST "+extentPath, s.readExtent)
 	server.HandleData(api.TenantAdmin, "POST "+planPath, func(r *http.Request) (any, error) { return config.Rules.PlanImport(r.Context()) })
@@ -182,6 +186,7 @@ func Register(server *api.Server, config Config) *Service {
 	handleBytes(api.TenantAdmin, "POST "+beginPath, s.serveBegin)
 	handleBytes(api.TenantAdmin, "POST "+restorePath, s.serveRestore)
 	handleBytes(api.Admin, "POST "+updatePath, s.serveUpdate)
+	handleBytes(api.Admin, "POST "+claimPath, s.serveClaim)
 	handleBytes(api.Admin, "POST "+transfer.Path, s.transfer.ServeRequest)
 	return s
 }

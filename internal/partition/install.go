@@ -92,6 +92,20 @@ func IsInstall(command []byte) bool {
 	return bytes.HasPrefix(command, []byte{commandVersion, kindInstall})
 }
 
+// IsInstallOf reports whether command is a complete one of EncodeInstall, for the checkpoints in stagingName.
+func IsInstallOf(command []byte, stagingName string) bool {
+	if !IsInstall(command) || len(command) < commandHeaderLength {
+		return false
+	}
+	decoder := wire.NewDecoder(command[commandHeaderLength:])
+	restoreID, _, _ := decodeInstall(decoder)
+	return decoder.Finish() == nil && FormatStagingName(restoreID) == stagingName
+}
+
+func decodeInstall(decoder *wire.Decoder) (restoreID int64, lastBarrier uint64, commands [][]byte) {
+	return decoder.Varint(), decoder.Uvarint(), wire.DecodeList(decoder, (*wire.Decoder).Blob)
+}
+
 func (m *installingReplica) Apply(index uint64, commands [][]byte, results []any) {
 	for position := slices.IndexFunc(commands, IsInstall); position >= 0; position = slices.IndexFunc(commands, IsInstall) {
 		m.Replica.Apply(index, commands[:position], results[:position])
@@ -105,7 +119,7 @@ func (m *installingReplica) Apply(index uint64, commands [][]byte, results []any
 }
 
 func (m *installingReplica) applyInstall(index uint64, decoder *wire.Decoder) (result any) {
-	restoreID, lastBarrier, commands := decoder.Varint(), decoder.Uvarint(), wire.DecodeList(decoder, (*wire.Decoder).Blob)
+	restoreID, lastBarrier, commands := decodeInstall(decoder)
 	if err := m.Err(); err != nil {
 		return err
 	}

@@ -100,3 +100,12 @@ func TestInstallKeepsAPartitionThatASenderHasWritten(t *testing.T) {
 	target.propose(encodeDefaultBarrier(epoch))
 	require.Equal(t, own, readSamples(t, target.getReplica(), epoch))
 }
+
+func TestMalformedInstallIsRecognizedBeforeItsProposal(t *testing.T) {
+	command := EncodeInstall(7, 3, [][]byte{EncodeDeletionSweep(5, nil)})
+	require.True(t, IsInstallOf(command, FormatStagingName(7)))
+	require.False(t, IsInstallOf(command, FormatStagingName(9)))
+	for length := range command {
+		require.False(t, IsInstallOf(command[:length], FormatStagingName(7)), "%d bytes", length)
+	}
+}

@@ -88,3 +88,13 @@ func (s *Set) ListLagging(partition topology.PartitionID, tenantID tenant.ID, re
 	}
 	return watermark.TruncateLagging(lagging, limit)
 }
+
+// GetResumption describes the producers that can continue after a backup of the replica.
+func (r *Replica) GetResumption() watermark.Resumption {
+	return r.producers.GetResumption(r.GetLateness(), watermark.MonotonicNow())
+}
+
+// HasResumed is watermark.Tracker.HasResumed.
+func (r *Replica) HasResumed(producer uint64, maxTime int64) bool {
+	return r.producers.HasResumed(producer, maxTime)
+}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -123,4 +124,20 @@ func (e *Export) LinkFiles(directory string) error {
 		}
 	}
 	return nil
+}
+
+// CheckLink fails if the state directory of a replica cannot have a hard link to the file at path.
+func (h *Host) CheckLink(id GroupID, path string) error {
+	g := h.getGroup(id)
+	if g == nil {
+		return nil // A replica that is added later gets a snapshot.
+	}
+	current := g.directory.pin()
+	defer g.directory.unpin()
+	// No descriptor lists the link, so a start deletes it.
+	link := filepath.Join(g.directory.getStatePath(current.generation), "link-"+rand.Text())
+	if err := os.Link(path, link); err != nil {
+		return err
+	}
+	return os.RemoveAll(link)
 }

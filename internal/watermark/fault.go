@@ -12,7 +12,8 @@ type faultWindow struct {
 	isOpen          bool
 	watermark       int64 // at the first fault
 	firstAt, lastAt int64 // monotonic times of the first and the last
-	fleetBlockedAt  int64 // and of the last round with a blocked sender in which most producers lagged
+	fleetBlockedAt  int64 // and of the last round in which most producers lagged behind a blocked sender, or a restore had no sender
+	outageStart     int64 // see Fault.OutageStart
 }
 
 // recordFault ignores a cluster that has no watermark yet.
@@ -34,12 +35,14 @@ type Fault struct {
 	// blocked sender counts only while most producers lag.
 	OutageAge int64
 	HasOutage bool
+	// OutageStart, if not 0, is the watermark of the restored backup at which the last outage began.
+	OutageStart int64
 }
 
 // GetFault returns false once senders have had maxHoldTimeout to return.
 func (m *Machine) GetFault(now int64) (fault Fault, isOpen bool) {
 	outageAt := max(m.partitionsServingSince, m.faults.fleetBlockedAt)
-	return Fault{Watermark: m.faults.watermark, Age: now - m.faults.lastAt, OutageAge: now - outageAt, HasOutage: outageAt >= m.faults.firstAt}, m.faults.isOpen
+	return Fault{Watermark: m.faults.watermark, Age: now - m.faults.lastAt, OutageAge: now - outageAt, HasOutage: outageAt >= m.faults.firstAt, OutageStart: m.faults.outageStart}, m.faults.isOpen
 }
 
 // maxBlockedTime is for how long a request that serving partitions keep refusing is protected, unless
@@ -52,7 +55,7 @@ func (m *Machine) trackFaults(observation *Observation) {
 	now, refusals, progress := observation.Now, &observation.Refusals, &observation.Progress
 	isServing := observation.Serving && !progress.isStalled
 	if !isServing {
-		m.partitionsServingSince = now
+		m.partitionsServingSince, m.faults.outageStart = now, 0
 	}
 	blockedTime := min(refusals.Duration, now-m.partitionsServingSince)
 	m.isBlockingSender = (m.isBlockingSender || refusals.IsRecent) && blockedTime >= maxHoldTimeout
@@ -72,7 +75,7 @@ func (m *Machine) trackFaults(observation *Observation) {
 		m.faults.isOpen = false
 	}
 	if m.isBlockingSender && !progress.isMostlyCurrent() {
-		m.faults.fleetBlockedAt = now
+		m.faults.fleetBlockedAt, m.faults.outageStart = now, 0
 	}
 	observation.Serving = isServing
 }

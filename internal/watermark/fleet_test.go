@@ -63,6 +63,7 @@ type fleet struct {
 	clockError int64
 	// See Observation.
 	historyEnd, minWatermark int64
+	restore                  Restore
 
 	progress    Progress
 	savedCount  int
@@ -212,7 +213,7 @@ func (f *fleet) runRound() {
 	}
 	f.maxAge = max(f.maxAge, f.getAge())
 	state := f.machine.Observe(Observation{
-		HistoryEnd: f.historyEnd, MinWatermark: f.minWatermark, HasLegacyReports: f.hasLegacyNodes,
+		HistoryEnd: f.historyEnd, MinWatermark: f.minWatermark, Restore: f.restore, HasLegacyReports: f.hasLegacyNodes,
 		Now: f.getNow(), Clock: request.Clock, Progress: f.progress, Refusals: f.refusals.Summarize(request, f.getNow()), Serving: f.hidesOutage || f.isDown == [4]bool{},
 	})
 	if state.Watermark < request.Watermark || state.Watermark > request.Clock || state.Watermark%paneWidth != 0 {

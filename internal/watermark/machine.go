@@ -28,6 +28,8 @@ type Observation struct {
 	HistoryEnd int64
 	// MinWatermark, if not 0, overrides every wait for senders up to that time.
 	MinWatermark int64
+	// Restore, unless it is zero, holds the watermark for the senders of a restored backup.
+	Restore Restore
 	// HasLegacyReports is set before cluster version 4. Earlier releases report a producer as slow even if faults are the cause.
 	HasLegacyReports bool
 }
@@ -49,6 +51,7 @@ type Machine struct {
 	isCatchingUp bool
 	faults       faultWindow
 	congestion   congestion
+	restore      restoreHold
 	wait         Wait
 	// isBlockingSender is set during an outage that only refusals reveal.
 	isBlockingSender bool
@@ -131,6 +134,7 @@ func (m *Machine) Observe(observation Observation) State {
 		m.servingHold = progress.hold
 	}
 	m.trackFaults(&observation)
+	restoreLimit := m.trackRestore(&observation)
 	if progress.hasSamples && progress.newest > m.newest {
 		// The time before resumptionEnd is no pause, because the sender may have waited for the watermark.
 		if idleTime := now - max(m.newestAt, m.resumptionEnd); idleTime >= discoveryTime && m.newest != 0 {
@@ -158,6 +162,7 @@ func (m *Machine) Observe(observation Observation) State {
 		lowest.lowerTo(backlogLimit, m.getBacklogWait(progress))
 	}
 	lowest.lowerTo(m.getHistoryLimit(now, clock), WaitHistory)
+	lowest.lowerTo(restoreLimit, WaitRestoredSenders)
 	lowest.lowerTo(m.getOutageLimit(observation), WaitPartitions)
 	lowest.lowerTo(m.getClockJumpLimit(now, clock), WaitClockJump)
 	if oldest := observation.Refusals.Oldest; oldest != 0 {

@@ -5,27 +5,29 @@ type Wait string
 
 // The values of Wait.
 const (
-	WaitScrapes        Wait = "scrapes"
-	WaitPartitions     Wait = "partitions"
-	WaitSenders        Wait = "senders"
-	WaitBacklog        Wait = "backlog"
-	WaitSlowProducers  Wait = "slow-producers"
-	WaitRefusedRequest Wait = "refused-request"
-	WaitHistory        Wait = "history"
-	WaitClockJump      Wait = "clock-jump"
+	WaitScrapes         Wait = "scrapes"
+	WaitPartitions      Wait = "partitions"
+	WaitSenders         Wait = "senders"
+	WaitBacklog         Wait = "backlog"
+	WaitSlowProducers   Wait = "slow-producers"
+	WaitRefusedRequest  Wait = "refused-request"
+	WaitHistory         Wait = "history"
+	WaitClockJump       Wait = "clock-jump"
+	WaitRestoredSenders Wait = "restored-senders"
 )
 
 // Describe completes the sentence "The watermark waits for".
 func (w Wait) Describe() string {
 	return map[Wait]string{
-		WaitScrapes:        "the next scrapes of the fleet",
-		WaitPartitions:     "a partition to take writes",
-		WaitSenders:        "senders to retry after a fault in the last 100 s",
-		WaitBacklog:        "the rest of a backlog",
-		WaitSlowProducers:  "producers that do not gain on the clock, because writes are slow or most producers are behind",
-		WaitRefusedRequest: "the retry of a request that got 503",
-		WaitHistory:        "more of the history that this new cluster is loading",
-		WaitClockJump:      "a sample that confirms a jump of the clock",
+		WaitScrapes:         "the next scrapes of the fleet",
+		WaitPartitions:      "a partition to take writes",
+		WaitSenders:         "senders to retry after a fault in the last 100 s",
+		WaitBacklog:         "the rest of a backlog",
+		WaitSlowProducers:   "producers that do not gain on the clock, because writes are slow or most producers are behind",
+		WaitRefusedRequest:  "the retry of a request that got 503",
+		WaitHistory:         "more of the history that this new cluster is loading",
+		WaitClockJump:       "a sample that confirms a jump of the clock",
+		WaitRestoredSenders: "the senders of a restored backup, for 100 s after the first has written",
 	}[w]
 }
 

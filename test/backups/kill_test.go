@@ -284,6 +284,7 @@ func TestCheckpointsThatAreLaterThanTheirEpochKeepTheRecordedPoints(t *testing.T
 		target := s.startCluster(1, options)
 		s.requireCommand(target, "restore", s3Target)
 		require.Equal(t, expected, s.readAnswers(target, "anonymous"))
+		harness.EndRestoredSenderWait(t, target, s.end+hour)
 		advanceUntilStored(target, s.end+hour)
 		require.Equal(t, expected, s.readAnswers(target, "anonymous"))
 	}

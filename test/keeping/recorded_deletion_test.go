@@ -45,6 +45,7 @@ func TestPendingDeletionKeepsRecordedPointsAndLaterWrites(t *testing.T) {
 	directory, restored, used := t.TempDir(), startWithRules(t, rules, map[string]any{}), startSingleNode(t)
 	requireCommand(t, source, "backup", directory)
 	requireCommand(t, restored, "restore", directory)
+	harness.EndRestoredSenderWait(t, restored, end)
 	output, err := runCommand(t, source, "restore", directory)
 	require.Error(t, err)
 	require.Contains(t, output, "import-premature")

@@ -152,6 +152,7 @@ func TestRestoreWithAPendingDeletionSurvivesEveryInterruption(t *testing.T) {
 	}
 	require.Regexp(t, `Restore: .* is running`, statusOutput)
 	require.NotContains(t, readStatus(t, target), "Restore:")
+	harness.EndRestoredSenderWait(t, target, end)
 	(&historySender{t, target, end}).advanceUntilDeleted(hostDeletion)
 	require.Equal(t, []float64{11, 1001}, []float64{querySum(t, target, "total", end), querySum(t, target, "sum_over_time(load[1h])", end)})
 }

@@ -34,6 +34,11 @@ func verifyPairAndDeltas(t *testing.T, nodeURL string, lastScrape int) {
 // and one in the write-ahead log, whose recorded points were not. Both keep those points. The second is pending
 // from release 67b4063 on, so the samples of other series take the watermark past the lateness window.
 func verifyDeletions(t *testing.T, nodeURL, release string) {
+	verifyDeletionsAfterWrites(t, nodeURL, release, func() {})
+}
+
+// verifyDeletionsAfterWrites is verifyDeletions, and calls afterWrites before it waits for the pending deletion.
+func verifyDeletionsAfterWrites(t *testing.T, nodeURL, release string, afterWrites func()) {
 	expectedSum := sumIntegers(0, fixtureLastScrape) - sumIntegers(100, 199) - sumIntegers(963, 966)
 	if release != "7a90b46" {
 		requireScalar(t, expectedSum+sumIntegers(963, 966), nodeURL, `sum(sum_over_time(obsolete[1d]))`, fixtureLastScrape)
@@ -41,6 +46,7 @@ func verifyDeletions(t *testing.T, nodeURL, release string) {
 			writeRequests(t, nodeURL, scrape)
 			harness.Import(t, nodeURL, fmt.Sprint("other 1 ", getFixtureScrapeTime(scrape))) // It has the producer of the histograms.
 		}
+		afterWrites()
 		harness.WaitUntil(t, func() error {
 			if sum := harness.Query(t, nodeURL, `sum(sum_over_time(obsolete[1d]))`, getFixtureScrapeTime(fixtureLastScrape))["{}"]; sum > expectedSum {
 				return fmt.Errorf("got the sum %g, expected %g", sum, expectedSum)
@@ -86,9 +92,9 @@ func writeRequests(t *testing.T, nodeURL string, scrape int) {
 
 func TestBackupsOfEarlierReleasesKeepPairsDeltasAndDeletions(t *testing.T) {
 	runForEachRelease(t, "7a90b46", func(t *testing.T, release string) {
-		nodeURL := restoreArchive(t, release)
-		verifyPairAndDeltas(t, nodeURL, fixtureLastScrape)
-		verifyDeletions(t, nodeURL, release)
+		cluster := restoreArchiveIntoCluster(t, release)
+		verifyPairAndDeltas(t, cluster.URLs()[0], fixtureLastScrape)
+		verifyDeletionsAfterWrites(t, cluster.URLs()[0], release, func() { harness.EndRestoredSenderWait(t, cluster, getFixtureScrapeTime(fixtureLastScrape)) })
 	})
 }
 

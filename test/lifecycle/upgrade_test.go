@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/localcluster"
 	"panedb/test/harness"
 )
 
@@ -57,11 +58,15 @@ func startOnArchive(t *testing.T, release string, flags ...string) string {
 
 // restoreArchive restores the archived backup of a release into a new node and returns its URL.
 func restoreArchive(t *testing.T, release string) string {
+	return restoreArchiveIntoCluster(t, release).URLs()[0]
+}
+
+func restoreArchiveIntoCluster(t *testing.T, release string) *localcluster.Cluster {
 	cluster := harness.StartCluster(t, 1, map[string]any{"partitions": 2, "retention": "100y"})
 	output, err := exec.CommandContext(t.Context(), harness.Executable, "restore", extractArchive(t, "backup-"+release),
 		"--url", cluster.URLs()[0], "--token-file", harness.WriteFile(t, "token", cluster.AdminToken)).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	return cluster.URLs()[0]
+	return cluster
 }
 
 // verifyFixtureFloats compares every host's series with the formulas that generated them.

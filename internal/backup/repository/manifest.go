@@ -18,6 +18,7 @@ import (
 	"panedb/internal/backup/bucket"
 	"panedb/internal/store"
 	"panedb/internal/topology"
+	"panedb/internal/watermark"
 )
 
 // manifestVersion 1 is that of a directory of pages, from before topology.ClusterVersion5.
@@ -32,6 +33,8 @@ type Manifest struct {
 	ClusterID      string                  `json:"clusterId"`
 	ClusterVersion topology.ClusterVersion `json:"clusterVersion"`
 	PartitionLabel string                  `json:"partitionLabel"`
+	// RestoredBackups holds the IDs of the backups that the cluster had restored whole, and their own RestoredBackups.
+	RestoredBackups []string `json:"restoredBackups,omitempty"`
 	// LabelSettings is the ingest.Service.HashLabelSettings of the source.
 	LabelSettings int64 `json:"labelSettings"`
 
@@ -57,6 +60,8 @@ type Partition struct {
 	Extent      store.Extent   `json:"extent"`
 	// SampleCount includes the deleted and the expired samples that are still in a file.
 	SampleCount int64 `json:"sampleCount"`
+	// Resumption is set from topology.ClusterVersion6 on.
+	Resumption watermark.Resumption `json:"resumption,omitzero"`
 }
 
 // Tenant is what a tenant has at the epoch besides the content of the partitions.

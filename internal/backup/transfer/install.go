@@ -105,7 +105,7 @@ func writeAt(path string, content []byte, offset int64) error {
 	return errors.Join(err, disk.SyncData(file), file.Close())
 }
 
-// prepareInstall opens the checkpoint once, since a replica that fails to do so at the install stops.
+// prepareInstall opens the checkpoint and links a file once, since a replica that fails to do so at the install stops.
 func (s *Service) prepareInstall(ctx context.Context, request Request) error {
 	release, err := AcquireSlot(ctx, s.slots)
 	if err != nil {
@@ -125,9 +125,12 @@ func (s *Service) prepareInstall(ctx context.Context, request Request) error {
 		err = errors.Join(err, syncFile(filepath.Join(directory, entry.Name())))
 	}
 	if err = errors.Join(err, opened.Close()); err == nil {
+		err = s.config.Coordinator.Host().CheckLink(replica.PartitionGroup(request.Partition), filepath.Join(directory, replica.ExportDescriptorName))
+	}
+	if err == nil {
 		err = disk.ReplaceFile(filepath.Join(directory, partition.PreparedFileName), nil, disk.FileMode)
 	}
-	return s.newDiskError(err)
+	return s.newLinkError(err)
 }
 
 func syncFile(path string) error {
@@ -139,8 +142,8 @@ func syncFile(path string) error {
 }
 
 func (s *Service) proposeInstall(ctx context.Context, request Request, command []byte) (partition.InstallState, error) {
-	if !partition.IsInstall(command) {
-		return partition.InstallState{}, repository.ErrInvalid.Errorf("the payload is not an install command")
+	if !partition.IsInstallOf(command, request.Session) {
+		return partition.InstallState{}, repository.ErrInvalid.Errorf("the payload is not an install command of session %s", request.Session)
 	} else if _, err := os.Stat(filepath.Join(s.getDirectory(request.Session, request.Partition), partition.PreparedFileName)); err != nil {
 		return partition.InstallState{}, s.newLostError(err)
 	}

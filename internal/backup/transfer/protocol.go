@@ -38,7 +38,9 @@ var (
 	ErrFilesLost = errid.Define("backup-files-lost", errid.Invalid)
 	// ErrNodeDisk reports that a node cannot write the files of a session.
 	ErrNodeDisk = errid.Define("backup-node-disk", errid.Unavailable)
-	errNodeDown = errid.Define("backup-node-down", errid.Unavailable)
+	// ErrLinksUnsupported reports that a node cannot link the files of a session with those of its replicas.
+	ErrLinksUnsupported = errid.Define("backup-links-unsupported", errid.Invalid)
+	errNodeDown         = errid.Define("backup-node-down", errid.Unavailable)
 )
 
 // Operation selects what a Request does.

@@ -3,16 +3,19 @@ package transfer
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/backup/repository"
 	"panedb/internal/replica"
 	"panedb/internal/tenant"
+	"panedb/internal/topology"
 )
 
 const hashBufferBytes = 256 << 10
@@ -31,7 +34,7 @@ func (s *Service) pinCheckpoint(ctx context.Context, request Request) (pinned re
 	}
 	export, err := host.ExportCheckpoint(group, directory)
 	if err != nil {
-		return pinned, s.newDiskError(err)
+		return pinned, s.newLinkError(err)
 	}
 	pinned.Node, pinned.LastBarrier, pinned.SampleCount = request.Node, local.LastBarrier(), s.config.Partitions.Load(request.Partition).BlockSamples
 	for _, file := range export.ListFiles() {
@@ -46,7 +49,9 @@ func (s *Service) pinCheckpoint(ctx context.Context, request Request) (pinned re
 		return pinned, err
 	}
 	defer reader.Close()
-	pinned.Extent = reader.GetExtent()
+	if pinned.Extent = reader.GetExtent(); s.config.Coordinator.Map().ClusterVersion >= topology.ClusterVersion6 {
+		pinned.Resumption = local.GetResumption()
+	}
 	return pinned, nil
 }
 
@@ -55,6 +60,14 @@ func (s *Service) newDiskError(err error) error {
 		return nil
 	}
 	return ErrNodeDisk.Errorf("node %d: %v", s.config.Coordinator.LocalNode(), err)
+}
+
+// newLinkError is newDiskError, unless err reports a hard link that no retry can create.
+func (s *Service) newLinkError(err error) error {
+	if _, isLink := errors.AsType[*os.LinkError](err); isLink && (errors.Is(err, syscall.EXDEV) || errors.Is(err, syscall.EPERM) || errors.Is(err, errors.ErrUnsupported)) {
+		return ErrLinksUnsupported.Errorf("node %d needs hard links between %s and the rest of its data directory: %v", s.config.Coordinator.LocalNode(), s.config.Directory, err)
+	}
+	return s.newDiskError(err)
 }
 
 func (s *Service) newLostError(err error) error {

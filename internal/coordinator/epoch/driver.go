@@ -248,6 +248,9 @@ func (d *Driver) getFault(now int64) topology.Fault {
 			servedAt = d.getClock(d.publishedOpenedAt)
 		}
 		published.AddOutage(topology.Outage{Start: servedAt, End: d.getClock(now) - fault.OutageAge})
+		if fault.OutageStart != 0 {
+			published.Outages = [topology.MaxOutages]topology.Outage{{Start: fault.OutageStart, End: d.getClock(now) - fault.OutageAge}}
+		}
 	}
 	published.Watermark, published.End = cmp.Or(published.Watermark, fault.Watermark), d.getClock(now)-fault.Age
 	published.ServedAt = d.getClock(d.openedAt)

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -55,4 +56,18 @@ func TestOutagesOfEarlierCoordinatorsStayPublished(t *testing.T) {
 	var encoder wire.Encoder
 	EncodePublished(&encoder, s.state.Published)
 	require.Equal(t, s.state.Published.Fault, DecodePublished(wire.NewDecoder(encoder.Bytes)).Fault)
+}
+
+func TestTimeSinceARestoredBackupIsPublishedAsAnOutage(t *testing.T) {
+	const backupWatermark = testClock - 1_800_000
+	s := newScenario(t)
+	s.state.Catalog.Documents = map[string]metadata.Document{
+		metadata.RestoreKey:    {Value: fmt.Appendf(nil, `{"watermark":%d,"resumeTime":%[1]d}`, backupWatermark)},
+		metadata.HistoryEndKey: {Value: fmt.Append(nil, backupWatermark)},
+	}
+	s.driver = NewDriver(Config{Term: 2, Retention: time.Hour, ReplaceAfter: time.Hour}, s.state, s.now, testClock+s.now)
+	s.wait(200_000)
+	outage := s.state.Published.Fault.Outages[0]
+	require.EqualValues(t, backupWatermark, outage.Start)
+	require.InDelta(t, testClock+s.now, outage.End, maxEpochInterval)
 }

@@ -354,6 +354,7 @@ func (d *Driver) finishRound(now int64) {
 	observation.Serving = !slices.Contains(isServing[1:], false)
 	observation.HistoryEnd = metadata.ParseTimeDocument(d.catalog.Documents[metadata.HistoryEndKey].Value)
 	observation.MinWatermark = metadata.ParseTimeDocument(d.catalog.Documents[metadata.MinWatermarkKey].Value)
+	observation.Restore = metadata.ParseRestoreDocument(d.catalog.Documents[metadata.RestoreKey].Value)
 	observation.HasLegacyReports = d.catalog.GetClusterVersion() < topology.ClusterVersion4
 	d.machine.Observe(observation)
 	d.observedAt = now

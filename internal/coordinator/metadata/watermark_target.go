@@ -1,6 +1,11 @@
 package metadata
 
-import "strconv"
+import (
+	"encoding/json"
+	"strconv"
+
+	"panedb/internal/watermark"
+)
 
 // The documents that move the watermark. Each holds decimal Unix milliseconds, and never decreases.
 // A coordinator of an earlier release ignores them.
@@ -18,4 +23,15 @@ func ParseTimeDocument(value []byte) int64 {
 	}
 	milliseconds, _ := strconv.ParseInt(string(value), 10, 64)
 	return milliseconds
+}
+
+// RestoreKey names the document with a watermark.Restore as JSON, which is empty unless senders are awaited. It needs topology.ClusterVersion6.
+const RestoreKey = "restored-senders"
+
+// ParseRestoreDocument returns the zero value for an absent document.
+func ParseRestoreDocument(value []byte) (restore watermark.Restore) {
+	if len(value) > 0 {
+		_ = json.Unmarshal(value, &restore) // Only json.Marshal writes it.
+	}
+	return restore
 }

@@ -108,7 +108,7 @@ func (s *Service) describeEpoch(ctx context.Context, published topology.Publishe
 	return state, nil
 }
 
-var stateMetrics = []string{BoundaryMetric, SizeMetric, failedMetric, checkedMetric, ruleset.StateMetric, ruleeval.EvaluatedMetric, ruleeval.DeliveredMetric, ruleeval.DeferredMetric, ruleeval.HeldMetric, ruleeval.CorrectedMetric}
+var stateMetrics = []string{BoundaryMetric, SizeMetric, failedMetric, checkedMetric, ruleset.StateMetric, ruleeval.EvaluatedMetric, ruleeval.DeliveredMetric, ruleeval.DeferredMetric, ruleeval.HeldMetric}
 
 // IsStateMetric reports whether a metric holds the progress of a cluster's rules, which means nothing to another cluster, or later.
 func IsStateMetric(name string) bool {
@@ -122,7 +122,7 @@ func NewStateMatcher() *labels.Matcher {
 
 // IsRuleMetric reports whether only rules write a metric. Its series end by the watermark, and no sender continues them.
 func IsRuleMetric(name string) bool {
-	return IsStateMetric(name) || name == PointMetric || name == ruleset.AlertsMetric || name == ruleset.ForStateMetric
+	return IsStateMetric(name) || name == PointMetric || name == ruleeval.CorrectedMetric || name == ruleset.AlertsMetric || name == ruleset.ForStateMetric
 }
 
 // VisitUnstoredPoints calls visit with the recorded samples that a query at an epoch sees and the store lacks.

@@ -40,12 +40,16 @@ func (s *Service) ListTenantOperations(owner tenant.ID) (operations Operations) 
 		selected := SampleRange{Selectors: pending.Selectors, MinTime: pending.MinTime, MaxTime: pending.MaxTime}
 		operations.PendingDeletions = append(operations.PendingDeletions, DeletionStatus{selected, owner.GetLabelValue(), pending.Watermark})
 	}
-	restores := document[restoreLeases]{cluster: s.SharedCluster, key: ruleeval.QualifyKey(owner, restoresKey)}
-	leases, now := *restores.getValue(), s.getNow()
+	leases, now := s.getTenantLeases(owner), s.getNow()
 	for _, id := range slices.Sorted(maps.Keys(leases)) {
 		if lease := leases[id]; now < lease.RenewedAt+ruleset.MaxBacklog {
 			operations.Restores = append(operations.Restores, RestoreStatus{lease.NewestTime, lease.RenewedAt, !lease.isRunning(now)})
 		}
 	}
 	return operations
+}
+
+func (s *Service) getTenantLeases(owner tenant.ID) restoreLeases {
+	restores := document[restoreLeases]{cluster: s.SharedCluster, key: ruleeval.QualifyKey(owner, restoresKey)}
+	return *restores.getValue()
 }

@@ -11,6 +11,7 @@ import (
 
 	"panedb/internal/compiler"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -29,6 +30,8 @@ type restoreLease struct {
 	NewestTime int64 `json:"newestTime"`
 	// IsSettled reports that the restore has no input of an unstored step. No step is stored while any other runs.
 	IsSettled bool `json:"isSettled,omitempty"`
+	// AddedGroups holds the ruleset.HashGroup of each group that the restore gives its tenant. It needs topology.ClusterVersion6.
+	AddedGroups []string `json:"addedGroups,omitempty"`
 }
 
 func (l restoreLease) isRunning(now int64) bool { return now < l.RenewedAt+leaseDuration }
@@ -112,9 +115,43 @@ func (s *Service) acquireLease(ctx context.Context, restore Restore) error {
 	if err != nil {
 		return err
 	}
-	isSettled := restore.NewestTime+topology.LookbackDelta <= oldestUnstored
-	err = s.restores.updateValue(ctx, func(leases *restoreLeases) error {
-		next := restoreLeases{restore.ID: {s.getNow(), restore.NewestTime, isSettled}}
+	return s.saveLease(ctx, restore, restore.NewestTime+topology.LookbackDelta <= oldestUnstored, nil)
+}
+
+// AnnounceGroups precedes the addition of groups by a restore. Their rules store no step before it has sent their inputs.
+func (s *Service) AnnounceGroups(ctx context.Context, restore Restore, groupHashes []string) error {
+	if s.Config.Cluster.Map().ClusterVersion < topology.ClusterVersion6 {
+		groupHashes = nil
+	}
+	return s.saveLease(ctx, restore, false, groupHashes)
+}
+
+// FindRestore reads the local copy of a tenant's lease, and returns the groupHashes of its calls of AnnounceGroups.
+func (s *Service) FindRestore(owner tenant.ID, id int64) (groupHashes []string, isFound bool) {
+	lease, isFound := s.getTenantLeases(owner)[id]
+	return lease.AddedGroups, isFound
+}
+
+// RevertAdoption removes the rules and the boundaries that BeginRestore has taken from a backup, unless the cluster has a watermark.
+func (s *Service) RevertAdoption(ctx context.Context) error {
+	published, err := s.Config.Cluster.SyncDocuments(ctx)
+	if err != nil || published.Watermark != 0 {
+		return err
+	} else if s.start.getValue().IsAdopted {
+		if err := s.AdoptRules(ctx, ruleset.RecordingRules{}, 0, s.GetClusterTime()); err != nil {
+			return err
+		}
+	}
+	return s.updateStart(ctx, func(_ topology.Published, start *ruleset.StartDocument) error {
+		start.Names, start.IsAdopted = nil, false
+		return nil
+	})
+}
+
+func (s *Service) saveLease(ctx context.Context, restore Restore, isSettled bool, groupHashes []string) error {
+	err := s.restores.updateValue(ctx, func(leases *restoreLeases) error {
+		addedGroups := slices.Compact(slices.Sorted(slices.Values(slices.Concat((*leases)[restore.ID].AddedGroups, groupHashes))))
+		next := restoreLeases{restore.ID: {s.getNow(), restore.NewestTime, isSettled, addedGroups}}
 		for id, lease := range *leases {
 			if id != restore.ID && s.getNow() < lease.RenewedAt+ruleset.MaxBacklog {
 				next[id] = lease
@@ -136,7 +173,8 @@ func (s *Service) RenewRestore(ctx context.Context, id int64) error {
 	}
 	return s.restores.updateValue(ctx, func(leases *restoreLeases) error {
 		if lease, found := (*leases)[id]; found && s.getNow() >= lease.RenewedAt+renewalInterval {
-			(*leases)[id] = restoreLease{s.getNow(), lease.NewestTime, lease.IsSettled}
+			lease.RenewedAt = s.getNow()
+			(*leases)[id] = lease
 		}
 		return nil
 	})

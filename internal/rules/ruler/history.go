@@ -2,7 +2,6 @@ package ruler
 
 import (
 	"context"
-	"maps"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -81,17 +80,10 @@ func (r *Ruler) skipOtherHistory(ctx context.Context) error {
 	return nil
 }
 
-// BeginRestore is recording.Service.BeginRestore. A tenant without namespaces first gets those of the backup.
+// BeginRestore is recording.Service.BeginRestore. The tenant first gets the groups of the backup that it lacks.
 func (r *Ruler) BeginRestore(ctx context.Context, restore recording.Restore) (isAdopted bool, err error) {
-	if len(restore.Source.Namespaces) > 0 {
-		err = r.updateNamespaces(ctx, func(namespaces ruleset.Namespaces) error {
-			if len(namespaces) == 0 {
-				maps.Copy(namespaces, restore.Source.Namespaces)
-			}
-			return nil
-		}, 0)
-	} else {
-		err = r.config.Tenants.RegisterTenant(ctx, getTenant(ctx))
+	if err = r.config.Tenants.RegisterTenant(ctx, getTenant(ctx)); err == nil && len(restore.Source.Namespaces) > 0 {
+		err = r.restoreGroups(ctx, restore)
 	}
 	if err == nil {
 		isAdopted, err = r.getService(ctx).BeginRestore(ctx, restore)

@@ -188,6 +188,7 @@ func (l *Loader) encodeSuccessor(ctx context.Context, next Document, current *Se
 	if err := next.prepareToReplace(current, published, l.config.GetClusterTime(), isStored); err != nil {
 		return nil, err
 	}
+	next.continueRestoredHistory(ctx, current)
 	return next.encode(), nil
 }
 

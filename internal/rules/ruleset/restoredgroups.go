@@ -1,0 +1,48 @@
+package ruleset
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"slices"
+)
+
+// ListGroups yields each group with its namespace, by the name of that.
+func (n Namespaces) ListGroups() iter.Seq2[string, Group] {
+	return func(yield func(string, Group) bool) {
+		for _, namespace := range slices.Sorted(maps.Keys(n)) {
+			for _, group := range n[namespace] {
+				if !yield(namespace, group) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// HashGroup identifies the content of a group in a namespace.
+func HashGroup(namespace string, group Group) string { return computeDigest(namespace, group) }
+
+// HasEqualGroup reports whether a namespace has a group with the content of group.
+func (n Namespaces) HasEqualGroup(namespace string, group Group) bool {
+	index := n.FindGroup(namespace, group.Name)
+	return index >= 0 && HashGroup(namespace, n[namespace][index]) == HashGroup(namespace, group)
+}
+
+type restoredHistoryKey struct{}
+
+// WithRestoredHistory marks a change of the rule set as that of a restore, whose backup has the recorded points through historyEnd.
+func WithRestoredHistory(ctx context.Context, historyEnd int64) context.Context {
+	return context.WithValue(ctx, restoredHistoryKey{}, historyEnd)
+}
+
+// continueRestoredHistory follows prepareToReplace. In a change of WithRestoredHistory, the names that are new to previous start
+// where the backup ends, if that is earlier than usual. A name that a rule of previous reads must not change that rule's points.
+func (d *Document) continueRestoredHistory(ctx context.Context, previous *Set) {
+	historyEnd, _ := ctx.Value(restoredHistoryKey{}).(int64)
+	for i := 0; historyEnd != 0 && i < len(d.Rules); i++ {
+		if definition := &d.Rules[i]; definition.IsRecording && previous.Recordings[definition.Name] == nil && !previous.isReadByRecording(definition.Name) {
+			definition.Since = min(definition.Since, historyEnd-max(0, definition.QueryOffset.Milliseconds()))
+		}
+	}
+}

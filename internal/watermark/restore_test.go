@@ -1,0 +1,76 @@
+package watermark
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newRestoredFleet returns a fleet without senders that has restored a backup of age.
+func newRestoredFleet(age int64) *fleet {
+	f := newFleet()
+	f.historyEnd = startClock - age
+	f.restore = Restore{Watermark: f.historyEnd, ResumeTime: f.historyEnd}
+	return f
+}
+
+func TestSendersOfARestoredBackupHaveTheTimeToReturn(t *testing.T) {
+	t.Parallel()
+	for _, age := range []int64{2 * minute, 9 * minute, 30 * minute, 5 * hour} {
+		for _, pause := range []int64{0, 25 * second, hour} {
+			for _, hasRestart := range []bool{false, true} {
+				f := newRestoredFleet(age)
+				f.run(pause)
+				f.addSenders(20, sender{interval: 20 * second, next: f.clock, speed: 50})
+				if f.run(30 * second); hasRestart {
+					f.stopCluster(5 * minute)
+				}
+				f.run(60 * second)
+				f.addSenders(3, sender{interval: 20 * second, next: f.historyEnd, speed: 50})
+				f.run(15 * minute)
+				require.Empty(t, f.refusedIDs, "age %d, pause %d, restart %t", age, pause, hasRestart)
+				require.LessOrEqual(t, f.getAge(), 30*second)
+			}
+		}
+	}
+}
+
+func TestRestoredSendersThatNeverReturnAreAwaitedOnce(t *testing.T) {
+	t.Parallel()
+	f := newRestoredFleet(hour)
+	f.run(minute)
+	f.addSenders(3, sender{interval: 15 * second, next: f.clock, speed: 50})
+	f.run(silenceTimeout)
+	require.Equal(t, WaitRestoredSenders, f.machine.GetWait())
+	fault, _ := f.machine.GetFault(f.getNow())
+	require.Equal(t, f.restore.Watermark, fault.OutageStart)
+	require.InDelta(t, silenceTimeout, fault.OutageAge, float64(15*second))
+	f.run(40 * second)
+	f.resetStatistics()
+	f.stopCluster(second)
+	f.run(minute)
+	require.LessOrEqual(t, f.maxAge, 30*second)
+}
+
+func TestImportAfterARestoreMovesItsLimit(t *testing.T) {
+	t.Parallel()
+	f := newRestoredFleet(hour)
+	f.run(minute)
+	f.historyEnd = startClock - 20*minute + second
+	f.run(minute)
+	require.Equal(t, startClock-20*minute+paneWidth, f.getWatermark())
+}
+
+func TestResumptionIsThatOfTheSenderThatHoldsTheWatermark(t *testing.T) {
+	t.Parallel()
+	f := newFleet()
+	slow := f.addSenders(1, sender{interval: 15 * second, next: startClock - hour, end: startClock - 40*minute, speed: 100})[0]
+	f.addSenders(1, sender{interval: 15 * second, next: startClock - hour, speed: 1000})
+	f.run(30 * second)
+	var all Resumption
+	for index := range f.trackers {
+		all.Merge(f.trackers[index].GetResumption(lateness, f.getNow()))
+	}
+	require.Equal(t, Resumption{ResumeTime: slow.next - slow.interval, Producers: []uint64{0, 1}, ProducerCount: 2}, all)
+	require.Equal(t, f.getWatermark(), Restore{ResumeTime: all.ResumeTime}.GetLimit(f.machine.config, 0))
+}

@@ -1,0 +1,242 @@
+package backups
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/disk"
+	"panedb/internal/localcluster"
+	"panedb/test/harness"
+)
+
+const rulerPath = "/prometheus/config/v1/rules"
+
+// formatScrapes returns a sample of series for each 15 s in [start, end).
+func formatScrapes(series string, start, end int64) string {
+	var text strings.Builder
+	for timestamp := start; timestamp < end; timestamp += minute / 4 {
+		fmt.Fprintf(&text, "%s 1 %d\n", series, timestamp)
+	}
+	return text.String()
+}
+
+func (s *site) sendAsAdmin(cluster *localcluster.Cluster, method, path, body, tenantName string) string {
+	return s.send(method, cluster.URLs()[0]+path, body, tenantName, "Authorization", "Bearer "+cluster.AdminToken).Body
+}
+
+// queryTenant waits until the watermark has reached queryTime.
+func (s *site) queryTenant(cluster *localcluster.Cluster, tenantName, expression string, queryTime int64) string {
+	form := url.Values{"query": {expression}, "time": {harness.FormatTime(queryTime)}, "min_watermark": {harness.FormatTime(queryTime)}}
+	return s.getData(cluster.URLs()[0], tenantName, "/api/v1/query", form)
+}
+
+func (s *site) requireFailure(cluster *localcluster.Cluster, arguments ...string) string {
+	output, err := s.runCommand(cluster, arguments...)
+	require.Error(s.t, err, output)
+	return output
+}
+
+func TestRestoreDoesNotTakeTheBackupOfTheReplacementCluster(t *testing.T) {
+	t.Parallel()
+	s, directory := newSite(t), t.TempDir()
+	lost := s.startCluster(1, map[string]any{"partitions": 2})
+	s.writeHistory(lost, "anonymous", 32, 10)
+	expected := s.readAnswers(lost, "anonymous")
+	s.requireCommand(lost, "backup", directory)
+	lostID := s.listBackups(lost, directory)[0]
+
+	replacement := s.startCluster(1, map[string]any{"partitions": 2, "backup-target": directory})
+	s.writeText(replacement, "anonymous", fmt.Sprintf("retried 1 %d\n", s.end))
+	s.waitForText(func() string { return fmt.Sprint(len(s.listBackups(lost, directory))) }, "^2$")
+	next := s.startCluster(1, map[string]any{"partitions": 2})
+	for _, cluster := range []*localcluster.Cluster{replacement, next} {
+		require.Regexp(t, "(?s)--backup "+lostID+".*backup-ambiguous", s.requireFailure(cluster, "restore", directory))
+	}
+	s.requireFailure(next, "restore", directory, "--export-rules", t.TempDir())
+	s.requireCommand(replacement, "restore", directory, "--backup", lostID)
+	s.requireCommand(replacement, "backup", directory)
+	s.requireCommand(next, "restore", directory)
+	require.Equal(t, expected, s.readAnswers(next, "anonymous"))
+	require.Len(t, harness.Query(t, next.URLs()[0], "retried", s.end), 1)
+}
+
+// The cluster was lost for half an hour. A sender without a queue is the first to reach the new one.
+func TestCurrentSampleAfterARestoreRefusesNoBacklog(t *testing.T) {
+	t.Parallel()
+	s, options, now := newSite(t), map[string]any{"partitions": 2}, time.Now().UnixMilli()/minute*minute
+	source, target, end := s.startCluster(1, options), s.startCluster(1, options), now-30*minute
+	s.writeText(source, "blue", formatScrapes(`up{instance="a"}`, end-10*minute, end))
+	s.queryTenant(source, "blue", "up", end-minute)
+	s.requireCommand(source, "backup", s3Target)
+	s.requireCommand(target, "restore", s3Target)
+	s.writeText(target, "green", "jobs 1\n")
+	s.waitForText(func() string { return s.readStatus(target, "--json") }, `"watermarkWait": ?"restored-senders"`)
+	s.writeText(target, "blue", formatScrapes(`up{instance="a"}`, end, now+1))
+	require.Contains(t, s.queryTenant(target, "blue", "count_over_time(up[1h])", now), `"161"`)
+}
+
+// The watermark of the source waits for a sender of one tenant, and those of another are ahead.
+func TestRestoredWatermarkAcceptsTheSenderThatTheSourceAwaited(t *testing.T) {
+	t.Parallel()
+	for _, lead := range []int64{13 * minute, 40 * minute} {
+		for _, partitionCount := range []int{2, 3} {
+			t.Run(fmt.Sprintf("lead %d ms, %d partitions", lead, partitionCount), func(t *testing.T) {
+				t.Parallel()
+				s := newSite(t)
+				target, source := s.startCluster(1, map[string]any{"partitions": partitionCount}), s.startCluster(1, map[string]any{"partitions": 2})
+				for start := s.end - 15*minute; start < s.end; start += 5 * minute {
+					s.writeText(source, "blue", formatScrapes(`load{instance="slow"}`, start, start+5*minute))
+				}
+				s.writeText(source, "green", formatScrapes(`load{instance="ahead"}`, s.end, s.end+lead))
+				if lead < 20*minute { // The other backup usually precedes the first watermark.
+					s.queryTenant(source, "blue", "load", s.end+9*minute)
+				}
+				s.requireCommand(source, "backup", s3Target)
+				s.requireCommand(target, "restore", s3Target)
+				s.writeText(target, "blue", formatScrapes(`load{instance="slow"}`, s.end, s.end+minute))
+			})
+		}
+	}
+}
+
+func TestRestoredRuleContinuesWhereTheBackupEnds(t *testing.T) {
+	t.Parallel()
+	s, options := newSite(t), map[string]any{"partitions": 2}
+	source, target, end := s.startCluster(1, options), s.startCluster(1, options), s.end+30*minute
+	s.sendAsAdmin(source, http.MethodPost, rulerPath+"/team", "{name: g, rules: [{record: total, expr: count(up)}]}", "blue")
+	s.writeText(source, "blue", formatScrapes("up", s.end-10*minute, s.end))
+	s.queryTenant(source, "blue", "up", s.end-minute)
+	s.requireCommand(source, "backup", s3Target)
+	s.writeText(target, "blue", formatScrapes("up", s.end, end+1))
+	s.queryTenant(target, "blue", "up", end)
+	s.requireCommand(target, "restore", s3Target)
+	require.Contains(t, s.queryTenant(target, "blue", "count_over_time(total[1h])", end), `"161"`)
+}
+
+func TestRestoreAddsMissingGroupsAndNamesDifferentOnes(t *testing.T) {
+	t.Parallel()
+	s, options := newSite(t), map[string]any{"partitions": 1}
+	source, target := s.startCluster(1, options), s.startCluster(1, options)
+	for _, namespace := range []string{"checkout", "payments"} {
+		s.sendAsAdmin(source, http.MethodPost, rulerPath+"/"+namespace, "{name: g, interval: 1m, rules: [{alert: Down, expr: up == 0, for: 90s, labels: {a: '1'}}]}", "blue")
+	}
+	s.requireCommand(source, "backup", s3Target)
+	s.sendAsAdmin(target, http.MethodPost, rulerPath+"/checkout", "{name: g, rules: [{alert: Edited, expr: up == 0}]}", "blue")
+	require.Contains(t, s.requireFailure(target, "restore", s3Target), `tenant "blue" keeps its own version of these rule groups, and not the backup's: "g" in namespace "checkout" (`)
+	require.Regexp(t, "(?s)Edited.*payments.*Down", s.sendAsAdmin(target, http.MethodGet, rulerPath, "", "blue"))
+	s.sendAsAdmin(target, http.MethodDelete, rulerPath+"/checkout", "", "blue")
+	s.requireCommand(target, "restore", s3Target)
+	require.Equal(t, s.sendAsAdmin(source, http.MethodGet, rulerPath, "", "blue"), s.sendAsAdmin(target, http.MethodGet, rulerPath, "", "blue"))
+}
+
+// Between the two runs the source deletes series, changes its groups, and prunes the first backup.
+func TestRestoreOfAnotherBackupReplacesAnInterruptedOneOrIsRefused(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	source := s.startCluster(1, map[string]any{"partitions": 2})
+	staged, byFiles, bySamples := s.startCluster(1, map[string]any{"partitions": 2}), s.startCluster(1, map[string]any{"partitions": 2}), s.startCluster(1, map[string]any{"partitions": 3})
+	s.writeHistory(source, "blue", 32, 10)
+	s.readAnswers(source, "blue")
+	s.sendAsAdmin(source, http.MethodPost, rulerPath+"/team", "{name: removed, rules: [{alert: Removed, expr: load < 0}]}", "blue")
+	s.requireCommand(source, "backup", s3Target)
+	firstID := s.listBackups(source, s3Target)[0]
+	for step, cluster := range map[string]*localcluster.Cluster{"write": staged, "install": byFiles, "restore": bySamples} {
+		require.True(t, s.runKilled(cluster, false, func(name string, isDone bool) bool { return name == step && isDone }, "restore", s3Target))
+	}
+	s.sendAsAdmin(source, http.MethodDelete, rulerPath+"/team", "", "blue")
+	s.sendAsAdmin(source, http.MethodPost, rulerPath+"/team", "{name: added, rules: [{alert: Added, expr: load < 0}]}", "blue")
+	s.sendAsAdmin(source, http.MethodPost, "/api/v1/admin/tsdb/delete_series?"+url.Values{"match[]": {`load{n=~".."}`}}.Encode(), "", "blue")
+	s.requireCommand(source, "backup", s3Target, "--keep", "1")
+
+	s.requireCommand(staged, "restore", s3Target)
+	require.Equal(t, s.readAnswers(source, "blue"), s.readAnswers(staged, "blue"))
+	require.Equal(t, s.sendAsAdmin(source, http.MethodGet, rulerPath, "", "blue"), s.sendAsAdmin(staged, http.MethodGet, rulerPath, "", "blue"))
+	require.NotContains(t, s.readStatus(staged), "Restore:")
+	for _, cluster := range []*localcluster.Cluster{byFiles, bySamples} {
+		require.Contains(t, s.requireFailure(cluster, "restore", s3Target), "the cluster has a part of backup "+firstID)
+		s.requireCommand(cluster, "restore", s3Target, "--abandon", firstID)
+		require.NotContains(t, s.readStatus(cluster), "Restore:")
+	}
+}
+
+func TestResumedInstallRestoresTheSamplesThatItHasLost(t *testing.T) {
+	t.Parallel()
+	s, options := newSite(t), map[string]any{"partitions": 2}
+	source, target := s.startCluster(1, options), s.startCluster(1, options)
+	s.writeHistory(source, "anonymous", 32, 10)
+	expected := s.readAnswers(source, "anonymous")
+	s.requireCommand(source, "backup", s3Target)
+	require.True(t, s.runKilled(target, false, func(name string, _ bool) bool { return name == "finish" }, "restore", s3Target))
+	s.readAnswers(target, "anonymous")
+	// A deletion stands for the expiry under a retention that is then raised. Both change the history ID.
+	s.sendAsAdmin(target, http.MethodPost, "/api/v1/admin/tsdb/delete_series?"+url.Values{"match[]": {`load{n=~".."}`}}.Encode(), "", "anonymous")
+	s.requireCommand(target, "restore", s3Target)
+	require.Equal(t, expected, s.readAnswers(target, "anonymous"))
+}
+
+func TestRestoreNamesATenantWhoseSamplesHaveAllExpired(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	source, target := s.startCluster(1, map[string]any{"partitions": 2, "retention": "90d"}), s.startCluster(1, map[string]any{"partitions": 3})
+	for index, name := range []string{"green", "blue"} {
+		history := harness.WriteFile(t, "history.om", fmt.Sprintf("load 1 %d\n# EOF\n", (s.end-int64(1-index)*20*24*hour)/1000))
+		s.requireCommand(source, "import", history, "--tenant", name, "--state-file", filepath.Join(t.TempDir(), "state"))
+	}
+	s.requireCommand(source, "backup", s3Target)
+	output := s.requireFailure(target, "restore", s3Target)
+	require.Regexp(t, `tenant "green": .* have expired`, output)
+	require.NotContains(t, output, `tenant "blue"`)
+}
+
+func TestRestoredAlertSeriesKeepTheirCorrections(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	options := map[string]any{"partitions": 2, "rules": []string{harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{alert: High, expr: load > 0}]}]")}}
+	source := s.startCluster(1, options)
+	// These are the samples of a step that was written as firing, and that a late sample has disproved.
+	s.writeText(source, "anonymous", fmt.Sprintf("ALERTS{alertname=\"Other\"} 1 %d\nALERTS{alertname=\"Other\"} 0 %d\npanedb_rule_corrected{panedb_rule=\"other\"} 1 %[1]d\nload 0 %[3]d\n", s.end-minute, s.end-minute+1, s.end))
+	readAlerts := func(cluster *localcluster.Cluster) map[string]float64 {
+		return harness.Query(t, cluster.URLs()[0], "sum(count_over_time(ALERTS[5m]) + 10 * sum_over_time(ALERTS[5m]))", s.end)
+	}
+	require.Equal(t, map[string]float64{"{}": 1}, readAlerts(source))
+	s.requireCommand(source, "backup", s3Target)
+	for _, options["partitions"] = range []int{2, 3} {
+		target := s.startCluster(1, options)
+		s.requireCommand(target, "restore", s3Target)
+		require.Equal(t, map[string]float64{"{}": 1}, readAlerts(target))
+	}
+}
+
+// The directory of the staged files is on another file system than the replicas.
+func TestRestoreWithoutHardLinksGoesBySamples(t *testing.T) {
+	t.Parallel()
+	s, options := newSite(t), map[string]any{"partitions": 2}
+	otherMount, err := os.MkdirTemp("/dev/shm", "panedb-test-")
+	if err != nil {
+		t.Skip("no second file system: ", err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(otherMount) })
+	if freeBytes, err := disk.GetFreeBytes(otherMount); err != nil || freeBytes < 512<<20 {
+		t.Skip("a restore needs more free space than /dev/shm has")
+	} else if err := os.Link(harness.WriteFile(t, "file", ""), filepath.Join(otherMount, "link")); !errors.Is(err, syscall.EXDEV) {
+		t.Skip("/dev/shm is on the file system of the test")
+	}
+	source, target := s.startCluster(1, options), s.startCluster(1, options)
+	s.writeHistory(source, "anonymous", 32, 10)
+	expected := s.readAnswers(source, "anonymous")
+	s.requireCommand(source, "backup", s3Target)
+	require.NoError(t, os.Symlink(otherMount, filepath.Join(target.Nodes[0].DataDirectory(), "backup")))
+	require.NotContains(t, s.requireCommand(target, "restore", s3Target), "Installed")
+	require.Equal(t, expected, s.readAnswers(target, "anonymous"))
+	require.Contains(t, s.requireFailure(target, "backup", s3Target), "backup-links-unsupported")
+}
