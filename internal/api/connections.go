@@ -74,12 +74,16 @@ func (l *ConnectionLimiter) Accept() (net.Conn, error) {
 	return accepted, nil
 }
 
-// TrackState is an http.Server.ConnState.
-func (l *ConnectionLimiter) TrackState(connection net.Conn, state http.ConnState) {
+func unwrapConnection(connection net.Conn) *limitedConnection {
 	if secure, isSecure := connection.(*tls.Conn); isSecure {
 		connection = secure.NetConn()
 	}
-	c := connection.(*limitedConnection)
+	return connection.(*limitedConnection)
+}
+
+// TrackState is an http.Server.ConnState.
+func (l *ConnectionLimiter) TrackState(connection net.Conn, state http.ConnState) {
+	c := unwrapConnection(connection)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	switch {

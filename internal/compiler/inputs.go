@@ -54,8 +54,14 @@ func (s PathStep) GetRelabeling() (function string, texts []string) {
 
 // AddStep returns i for the operand of step.
 func (i Input) AddStep(step PathStep) Input {
+	i.Path = slices.Clip(i.Path)
+	return i.appendStep(step)
+}
+
+// appendStep is AddStep for a caller that owns the capacity of Path.
+func (i Input) appendStep(step PathStep) Input {
 	step.MinAge = i.MinAge
-	i.Keys, i.Path = i.Keys.Intersect(step.Kept), append(slices.Clip(i.Path), step)
+	i.Keys, i.Path = i.Keys.Intersect(step.Kept), append(i.Path, step)
 	return i
 }
 
@@ -102,6 +108,7 @@ func (n LabelNames) SelectLabels(set labels.Labels) labels.Labels {
 // ListInputs returns an Input for each selector of expression. reader describes how the rows
 // of expression are read in turn, and is the zero value for a whole query.
 func ListInputs(expression parser.Expr, reader Input) []Input {
+	reader.Path = slices.Clip(reader.Path)
 	return appendInputs(nil, expression, reader)
 }
 
@@ -114,6 +121,7 @@ func IntersectKeys(inputs []Input) (keys LabelNames) {
 	return keys
 }
 
+// appendInputs uses reader.Path as a stack, which only a selector copies.
 func appendInputs(inputs []Input, expression parser.Expr, reader Input) []Input {
 	switch node := expression.(type) {
 	case *parser.VectorSelector:
@@ -125,7 +133,7 @@ func appendInputs(inputs []Input, expression parser.Expr, reader Input) []Input 
 		return appendInputs(inputs, node.Expr, reader.applyWindow(getShift(node), offset.Milliseconds(), width.Milliseconds()))
 	}
 	for _, operand := range listOperands(expression) {
-		inputs = appendInputs(inputs, operand, reader.AddStep(PathStep{Operator: expression, Operand: operand, Kept: findOperandKeys(expression, operand)}))
+		inputs = appendInputs(inputs, operand, reader.appendStep(PathStep{Operator: expression, Operand: operand, Kept: findOperandKeys(expression, operand)}))
 	}
 	return inputs
 }
@@ -138,7 +146,7 @@ func (i Input) applySelector(selector *parser.VectorSelector, width, lookback in
 	if selector.Smoothed {
 		i.MinAge -= lookback
 	}
-	i.Matchers, i.MaxAge = selector.LabelMatchers, i.MaxAge+lookback
+	i.Matchers, i.MaxAge, i.Path = selector.LabelMatchers, i.MaxAge+lookback, slices.Clone(i.Path)
 	return i
 }
 

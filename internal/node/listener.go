@@ -70,7 +70,8 @@ func (n *Node) startHTTP(listener net.Listener) {
 	n.httpServer = &http.Server{
 		Protocols:         &protocols,
 		ConnState:         limiter.TrackState,
-		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { n.serveHTTP(w, r, listener.Addr()) }),
+		ConnContext:       api.WithConnection,
+		Handler:           api.ResetIfInterrupted(func(w http.ResponseWriter, r *http.Request) { n.serveHTTP(w, r, listener.Addr()) }),
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       10 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),

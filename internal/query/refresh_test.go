@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -288,4 +289,14 @@ func TestRefreshedPanelsFollowRetention(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestMaintainedAnswerCountsItsLongSelector(t *testing.T) {
+	h, panel := newStoredHistory(t, rand.New(rand.NewPCG(1, 1))), storedPanels[3]
+	panel.text = strings.Replace(panel.text, "requests_total", `requests_total{instance!~"`+strings.Repeat("host-0000001|", 10_000)+`x"}`, 1)
+	for range 3 {
+		h.scrape(1)
+		h.checkPanel(panel)
+	}
+	require.Greater(t, h.Engines[0].GetGraphSize().Bytes+h.Engines[1].GetGraphSize().Bytes, int64(len(panel.text)))
 }
