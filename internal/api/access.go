@@ -2,6 +2,8 @@ package api
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -104,37 +106,80 @@ func (s *Server) parseTenants(access Access, r *http.Request) ([]tenant.ID, erro
 	return ids, nil
 }
 
-// authorize returns the tenants that r names, if it may use a route for them.
+// authorize returns the tenants that r names, if it may use a route for them. For Write, the handler must also call tenant.ConfirmAccess.
 func (s *Server) authorize(access Access, r *http.Request) ([]tenant.ID, error) {
 	ids, headerErr := s.parseTenants(access, r)
 	if _, kind := errid.From(headerErr); headerErr != nil && kind != errid.Invalid {
 		return nil, headerErr
+	} else if headerErr != nil {
+		return nil, cmp.Or(s.checkClusterTokens(access, r), headerErr)
 	}
-	if access == Configure && headerErr == nil && (ids == nil || ids[0] == tenant.Anonymous) {
-		// Its groups join the operator's rule files and page the operator's Alertmanagers, and every sender has its write token.
-		if !s.HasAdminToken(r) {
-			return nil, errUnauthorized.Errorf("the rule groups of the tenant %s require the admin token (--admin-token-file); name another tenant in %s", tenant.Anonymous, tenant.Header)
+	isTenantToken, err := s.checkTokens(access, ids, r)
+	switch tenants := s.getTenants(); {
+	case !access.IsTenantScoped():
+		return ids, err
+	case isTenantToken && access != Write:
+		err = tenants.ConfirmConfig(r.Context())
+	case errors.Is(err, errUnauthorized) && s.acceptsTenantTokens(access, ids, r):
+		// A sender drops its samples after a 401, so only the current configuration may cause one.
+		if err = nil; access == Write {
+			err = tenants.PublishChangedFile(r.Context())
 		}
-		return ids, nil
-	}
-	tenants := s.getTenants()
-	err := s.tokens.authorize(access.role, r, tenants != nil && tenants.HasTokens())
-	if access == Configure && err == nil && s.tokens.Write == nil && s.tokens.Read != nil && !s.HasAdminToken(r) {
-		// A rule reads series, which open writes must not allow.
-		err = errUnauthorized.Errorf("this node has --read-token-file without --write-token-file, so rule groups require the admin token")
-	}
-	if err == nil || tenants == nil || getToken(r) == "" || access.scope == clusterScope || access.role == adminRole {
-		return ids, cmp.Or(err, headerErr)
-	} else if headerErr == nil && hasTenantToken(tenants.GetConfig(), access, ids, r) {
-		return ids, nil
-	} else if ids == nil {
-		return nil, err
-	}
-	// A sender drops its samples after a 401, so old documents must not cause one.
-	if err := tenants.Synchronize(r.Context()); err != nil || hasTenantToken(tenants.GetConfig(), access, ids, r) {
+		if err == nil {
+			err = tenants.RefreshConfig(r.Context())
+		}
+	default:
 		return ids, err
 	}
-	return nil, err
+	if err == nil {
+		_, err = s.checkTokens(access, ids, r)
+	}
+	return ids, err
+}
+
+// addConfirmation returns the context of r for tenant.ConfirmAccess. config is the runtime configuration before authorize.
+func (s *Server) addConfirmation(access Access, ids []tenant.ID, r *http.Request, config *runtimeconfig.Config) context.Context {
+	return tenant.WithConfirmation(r.Context(), func() error {
+		tenants := s.getTenants()
+		err := tenants.ConfirmConfig(r.Context())
+		if err == nil && tenants.GetConfig() != config {
+			_, err = s.checkTokens(access, ids, r)
+		}
+		return err
+	})
+}
+
+// checkTokens decides by the node's copy of the runtime configuration, which may be old.
+func (s *Server) checkTokens(access Access, ids []tenant.ID, r *http.Request) (isTenantToken bool, err error) {
+	if changesAnonymousRules(access, ids) && !s.HasAdminToken(r) {
+		return false, errUnauthorized.Errorf("the rule groups of the tenant %s require the admin token (--admin-token-file); name another tenant in %s", tenant.Anonymous, tenant.Header)
+	}
+	err = s.checkClusterTokens(access, r)
+	if err != nil && s.acceptsTenantTokens(access, ids, r) && hasTenantToken(s.getTenants().GetConfig(), access, ids, r) {
+		return true, nil
+	}
+	return false, err
+}
+
+// changesAnonymousRules needs the admin token: those groups join the operator's rule files and page the operator's Alertmanagers.
+func changesAnonymousRules(access Access, ids []tenant.ID) bool {
+	return access == Configure && (ids == nil || ids[0] == tenant.Anonymous)
+}
+
+func (s *Server) checkClusterTokens(access Access, r *http.Request) error {
+	if r.Header.Get(tenantTokenOnlyHeader) != "" {
+		return errUnauthorized.Errorf("the node that received the request does not accept its token as the cluster's")
+	} else if access == Configure && s.tokens.Write == nil && s.tokens.Read != nil && !s.HasAdminToken(r) {
+		// A rule reads series, which open writes must not allow.
+		return errUnauthorized.Errorf("this node has --read-token-file without --write-token-file, so rule groups require the admin token")
+	}
+	tenants := s.getTenants()
+	return s.tokens.authorize(access.role, r, tenants != nil && tenants.HasTokens())
+}
+
+// acceptsTenantTokens reports whether some runtime configuration would allow r.
+func (s *Server) acceptsTenantTokens(access Access, ids []tenant.ID, r *http.Request) bool {
+	return s.getTenants() != nil && getToken(r) != "" && access.scope != clusterScope && access.role != adminRole && len(ids) <= 1 && !changesAnonymousRules(access, ids)
 }
 
 // hasTenantToken reports whether r has a token of the one tenant of ids, or of any tenant for a route of Static.
@@ -152,5 +197,5 @@ func hasTenantToken(config *runtimeconfig.Config, access Access, ids []tenant.ID
 	case ids == nil:
 		return hasToken(config.Get(tenant.Anonymous))
 	}
-	return len(ids) == 1 && hasToken(config.Get(ids[0]))
+	return hasToken(config.Get(ids[0]))
 }

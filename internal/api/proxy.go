@@ -20,14 +20,21 @@ import (
 //	header  = uvarint(n) n*( text(name) texts(values) )
 const proxyVersion = 1
 
+// tenantTokenOnlyHeader, from topology.ClusterVersion6 on, marks a request whose token is none of the cluster's on the node that passes it on.
+// That node has no current runtime configuration, so only the receiver can tell whether it is a tenant's.
+const tenantTokenOnlyHeader = "X-Panedb-Tenant-Token-Only"
+
 // maxProxiedBytes bounds each of the two bodies, which are buffered.
 const maxProxiedBytes = 32 << 20
 
 // ProxyRequest answers r with the result of ServeProxied on another node, to which send passes it. If that
 // fails, or either node denies the client access, it writes nothing and reports false.
 func (s *Server) ProxyRequest(access Access, w http.ResponseWriter, r *http.Request, send func(context.Context, []byte) ([]byte, error)) bool {
-	if _, err := s.authorize(access, r); err != nil {
-		return false
+	if s.checkClusterTokens(access, r) != nil {
+		if getToken(r) == "" || s.CanProxyTenantTokens == nil || !s.CanProxyTenantTokens() {
+			return false
+		}
+		r.Header.Set(tenantTokenOnlyHeader, "1")
 	}
 	memory, connection, encoder := s.memory.NewReservation(), http.NewResponseController(w), wire.Encoder{Bytes: []byte{proxyVersion}}
 	defer memory.Close()

@@ -7,6 +7,7 @@ import (
 
 	"panedb/internal/rules/ruler"
 	"panedb/internal/rules/ruleset"
+	"panedb/internal/tenant"
 )
 
 // RulerPath is that of Mimir's ruler API, without the prefix /prometheus.
@@ -34,6 +35,9 @@ func (s *Server) HandleRuler(service Ruler) {
 		})
 		if err == nil {
 			err = e.memory.Grow(ruleset.EstimateParseBytes(content))
+		}
+		if err == nil {
+			err = tenant.ConfirmAccess(e.request.Context())
 		}
 		if err != nil {
 			return err

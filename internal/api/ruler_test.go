@@ -31,7 +31,8 @@ type fixedTenants struct {
 }
 
 func (f *fixedTenants) IsEnabled(context.Context) (bool, error) { return f.isEnabled, nil }
-func (f *fixedTenants) Synchronize(context.Context) error       { return nil }
+func (f *fixedTenants) ConfirmConfig(context.Context) error     { return nil }
+func (f *fixedTenants) RefreshConfig(context.Context) error     { return nil }
 func (f *fixedTenants) GetConfig() *runtimeconfig.Config        { return &f.config }
 func (f *fixedTenants) HasTokens() bool                         { return len(f.config.Overrides) > 0 }
 

@@ -25,6 +25,7 @@ import (
 	"panedb/internal/query/restrict"
 	"panedb/internal/querylog"
 	"panedb/internal/tenant"
+	"panedb/internal/tenant/runtimeconfig"
 )
 
 // Engine answers queries. *query.Engine implements it.
@@ -48,7 +49,7 @@ type Config struct {
 	// RefuseWrite answers an unauthorized request to an endpoint of Write,
 	// whose protocol has its own error format. If it is nil, WriteError does.
 	RefuseWrite func(http.ResponseWriter, *http.Request, error)
-	// ReportRefusal, if not nil, is called for a write with a token that has just been replaced.
+	// ReportRefusal, if not nil, is called for a write that gets 503 before its handler, with a token that is valid or has just been replaced.
 	ReportRefusal func(*http.Request)
 	Budget        *budget.Budget
 	// MemoryLimit is --memory-limit, which bounds the number of queries in progress. 0 is no bound.
@@ -62,6 +63,8 @@ type Config struct {
 type Server struct {
 	// CanCountSteps, if set, reports whether all peers support summary.CountSteps. Set it before HandleQueries.
 	CanCountSteps func() bool
+	// CanProxyTenantTokens, if set, reports whether all peers apply tenantTokenOnlyHeader. Set it before ProxyRequest.
+	CanProxyTenantTokens func() bool
 
 	mux            *http.ServeMux
 	routesMutex    sync.Mutex
@@ -139,6 +142,10 @@ func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 		if access.role == readRole {
 			s.allowOrigin(w, r)
 		}
+		var config *runtimeconfig.Config
+		if service := s.getTenants(); service != nil && access.role == writeRole {
+			config = service.GetConfig()
+		}
 		tenants, err := s.authorize(access, r)
 		if access == ReadConfiguration && errors.Is(err, errUnauthorized) {
 			tenants, err = s.authorize(Configure, r)
@@ -148,7 +155,7 @@ func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 			if r.Header.Get(TokenHeader) == "" && (errors.Is(err, errUnauthorized) || errors.Is(err, errTokenReplaced)) {
 				w.Header().Set("WWW-Authenticate", `Basic realm="panedb"`)
 			}
-			if access == Write && s.reportRefusal != nil && errors.Is(err, errTokenReplaced) && s.tokens.Write.HasChangedWithin(tokenChangePeriod) {
+			if access == Write && s.reportRefusal != nil && s.isFault(r, err) {
 				s.reportRefusal(r)
 			}
 			if access == Write && s.refuseWrite != nil {
@@ -159,6 +166,9 @@ func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 				s.WriteError(w, err)
 			}
 			return
+		}
+		if config != nil {
+			r = r.WithContext(s.addConfirmation(access, tenants, r, config))
 		}
 		if tenants != nil {
 			w.Header().Set(AppliedTenantHeader, tenant.FormatList(tenants))
@@ -171,6 +181,15 @@ func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 		handler.ServeHTTP(w, r)
 		s.requestDuration.WithLabelValues(pattern).Observe(time.Since(start).Seconds())
 	})
+}
+
+// isFault reports whether err, from authorize, delays the write of a known sender.
+func (s *Server) isFault(r *http.Request, err error) bool {
+	if errors.Is(err, errTokenReplaced) {
+		return s.tokens.Write.HasChangedWithin(tokenChangePeriod)
+	}
+	_, kind := errid.From(err)
+	return kind == errid.Unavailable && s.checkClusterTokens(Write, r) == nil
 }
 
 // HandleData serves the result of getData as the `data` of a Prometheus API

@@ -21,8 +21,11 @@ const TenantPath = "/api/v1/status/tenant"
 type Tenants interface {
 	// IsEnabled reports whether tenant.Header applies.
 	IsEnabled(context.Context) (bool, error)
-	// Synchronize returns once GetConfig is newer than the start of the node.
-	Synchronize(context.Context) error
+	// ConfirmConfig returns once GetConfig is as new as the last reload. RefreshConfig also covers a change without one, and always asks the coordinator.
+	ConfirmConfig(context.Context) error
+	RefreshConfig(context.Context) error
+	// PublishChangedFile returns once GetConfig covers a change of this node's own file.
+	PublishChangedFile(context.Context) error
 	GetConfig() *runtimeconfig.Config
 	HasTokens() bool
 	HasTenants() bool

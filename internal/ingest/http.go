@@ -212,7 +212,7 @@ func (r *request) decodeAndSaveWhole(ctx context.Context, selected format, extra
 	}
 	if r.batch.SetLabels(extraLabels); r.batch.Err() != nil {
 		return r.batch.Err()
-	} else if err := r.applyTenantLimits(); err != nil {
+	} else if err := r.applyTenantLimits(ctx); err != nil {
 		return err
 	}
 	return r.saveSamples(ctx)

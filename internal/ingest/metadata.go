@@ -128,6 +128,8 @@ func (r *request) saveMetadata(ctx context.Context) error {
 	timeout := r.service.config.Limits.Timeout
 	if hasSamples {
 		timeout = min(timeout, metadataTimeout)
+	} else if err := tenant.ConfirmAccess(ctx); err != nil {
+		return err
 	}
 	generations := r.service.getMetadataGenerations(ctx, r.cluster.ClusterVersion)
 	var err error

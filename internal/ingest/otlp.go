@@ -53,7 +53,7 @@ type otlpColumns struct {
 
 // savePoints saves the rows of the batch. A point counts as refused if any of its rows is.
 func (r *request) savePoints(ctx context.Context, points []otlp.PointRows) (refusedCount int, err error) {
-	if err := r.applyTenantLimits(); err != nil {
+	if err := r.applyTenantLimits(ctx); err != nil {
 		return 0, err
 	} else if err := r.indexDeltaPoints(ctx, points); err != nil {
 		return 0, err

@@ -25,10 +25,12 @@ type tenantState struct {
 }
 
 // applyTenantLimits relabels the rows of a client's request, and charges the rest to its tenant's rate.
-func (r *request) applyTenantLimits() error {
+func (r *request) applyTenantLimits(ctx context.Context) error {
 	tenants, id := r.service.config.Tenants, r.batch.GetTenant()
 	if tenants == nil {
 		return nil
+	} else if err := tenant.ConfirmAccess(ctx); err != nil {
+		return err
 	}
 	limits, droppedCount := tenants.GetLimits(id), 0
 	if r.sourceHashes = r.sourceHashes[:0]; len(limits.RelabelConfigs) > 0 {

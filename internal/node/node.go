@@ -124,6 +124,7 @@ func (n *Node) start(ctx context.Context) error {
 		AllowedOrigins: n.config.AllowedOrigins, QueryLog: queryLog, Logger: n.config.Logger, Registerer: n.registry,
 		ReportRefusal: func(r *http.Request) { n.ingest.ReportRefusal(r) }, // n.ingest is set before the server gets a request.
 	})
+	n.server.CanProxyTenantTokens = func() bool { return (*n.view.Load()).Map().ClusterVersion >= topology.ClusterVersion6 }
 	n.handleInit()
 	n.startHTTP(rawsocket.WrapListener(listener))
 

@@ -1,30 +1,29 @@
 package tenancy
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"panedb/internal/disk"
 	"panedb/internal/errid"
+	"panedb/internal/syncutil"
 	"panedb/internal/tenant/runtimeconfig"
+	"panedb/internal/topology"
 )
 
 // pollInterval is the time between two reads of the file, as in Mimir.
 const pollInterval = 10 * time.Second
 
-// publishedHashFile holds the hash of what this node has last published. Without it, a node
-// that restarts with an unchanged file would undo a reload through another node.
-const publishedHashFile = "runtime-config-hash"
+// readSpacingFactor, times the duration of a read of the file, is the least time until one for PublishChangedFile.
+const readSpacingFactor = 20
 
 var errInvalidConfig = errid.Define("invalid-runtime-config", errid.Invalid)
 
@@ -45,15 +44,17 @@ func (s Settings) LoadConfig() (*runtimeconfig.Config, error) {
 
 // loader publishes the node's file whenever that changes.
 type loader struct {
-	// initial is the file at the start, or empty.
-	initial *runtimeconfig.Config
 	// isSettled is set once the cluster has had the settings of the start.
-	isSettled atomic.Bool
+	isSettled syncutil.Variable[bool]
 	isValid   prometheus.Gauge
 
-	mutex     sync.Mutex
-	loadedAt  time.Time
-	lastError string
+	// semaphore guards the fields below.
+	semaphore chan struct{}
+	record    fileRecord
+	// readAt is the start of the last read of the file that has left nothing to publish.
+	readAt       time.Time
+	readDuration time.Duration
+	lastError    string
 }
 
 func (l *loader) initialize(config Config) {
@@ -61,84 +62,191 @@ func (l *loader) initialize(config Config) {
 		Name: "panedb_runtime_config_last_reload_successful", Help: "0 if this node's --runtime-config was invalid when it was last read.",
 	})
 	l.isValid.Set(1)
-	var err error
-	if l.initial, err = config.LoadConfig(); err != nil { // publishSettings reports it.
-		l.initial = &runtimeconfig.Config{}
-	}
+	l.semaphore, l.record = make(chan struct{}, 1), readRecord(filepath.Join(config.Directory, recordFile))
 }
 
 // Ready returns nil once the node's --tenants and --runtime-config have been applied, or cannot be yet.
 func (s *Service) Ready() error {
-	if s.loader.isSettled.Load() || !s.hasVersion5() || s.config.ConfigFile == "" && !s.config.IsRequested {
+	if s.config.ConfigFile == "" && !s.config.IsRequested || s.loader.isSettled.Get() || !s.hasVersion5() {
 		return nil
 	}
 	return errors.New("the node has not applied --tenants and --runtime-config yet")
 }
 
 func (s *Service) publishSettings(ctx context.Context) {
-	if !s.hasVersion5() || s.Synchronize(ctx) != nil {
+	isSettled := s.loader.isSettled.Get()
+	if !s.hasVersion5() || !isSettled && s.renewLease(ctx) != nil {
 		return
 	}
+	if s.config.IsRequested && !s.isEnabledEverywhere.Load() && s.enableHeader(ctx) != nil {
+		return
+	}
+	err := s.runLoader(ctx, func(ctx context.Context) error {
+		if s.config.ConfigFile == "" {
+			if s.loader.record.hash == "" {
+				s.setRecord(fileRecord{hash: noFileHash, changedAt: s.config.Cluster.GetClusterTime().UnixMilli()})
+			}
+			return nil
+		} else if time.Since(s.loader.readAt) < pollInterval {
+			return nil
+		}
+		return s.publishFile(ctx, false)
+	})
+	if !isSettled && (err == nil || errors.Is(err, errInvalidConfig)) {
+		s.loader.isSettled.Set(true)
+	}
+}
+
+func (s *Service) enableHeader(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, documentTimeout)
 	defer cancel()
-	if s.config.IsRequested && !s.getState().isEnabled {
-		if s.putDocument(ctx, enabledDocument, []byte{1}) != nil {
-			return
+	if !s.getState().isEnabled {
+		if err := s.config.Cluster.PutDocument(ctx, enabledDocument, []byte{1}); err != nil {
+			return err
 		}
 		s.config.Logger.Info("The cluster applies the header X-Scope-OrgID from now on")
 	}
-	if err := s.publishFile(ctx, false); err == nil || errors.Is(err, errInvalidConfig) {
-		s.loader.isSettled.Store(true)
-	}
+	return s.confirmEnabled(ctx)
 }
 
-// putDocument also waits for an epoch, with which the other nodes get the document.
-func (s *Service) putDocument(ctx context.Context, key string, value []byte) error {
-	err := s.config.Cluster.PutDocument(ctx, key, value)
-	if err == nil {
-		_, err = s.config.Cluster.SyncDocuments(ctx)
-	}
-	return err
-}
-
-// Reload makes this node's file, if it has one, the runtime configuration of the cluster. An invalid file changes nothing.
-func (s *Service) Reload(ctx context.Context) error {
-	if s.config.ConfigFile != "" && !s.hasVersion5() {
-		return errUnavailable.Errorf("--runtime-config cannot be reloaded until every node of the cluster is upgraded")
-	}
+// runLoader calls action with the loader's semaphore, within documentTimeout.
+func (s *Service) runLoader(ctx context.Context, action func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, documentTimeout)
 	defer cancel()
-	return s.publishFile(ctx, true)
+	select {
+	case s.loader.semaphore <- struct{}{}:
+		defer func() { <-s.loader.semaphore }()
+		return action(ctx)
+	case <-ctx.Done():
+		return errUnavailable.Errorf("the cluster has not confirmed an earlier change of the runtime configuration: %v", ctx.Err())
+	}
 }
 
-// publishFile does nothing, unless isForced, if the file was read within pollInterval or has not changed.
-func (s *Service) publishFile(ctx context.Context, isForced bool) error {
-	l := &s.loader
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if s.config.ConfigFile == "" || !isForced && time.Since(l.loadedAt) < pollInterval {
-		return nil
+// checkVersion fails if the node has a file that the cluster cannot apply yet.
+func (s *Service) checkVersion() error {
+	if s.config.ConfigFile != "" && !s.hasVersion5() {
+		return errUnavailable.Errorf("--runtime-config does not apply until every node of the cluster is upgraded")
 	}
-	config, err := s.config.LoadConfig()
-	if err != nil {
-		if l.isValid.Set(0); isForced || err.Error() != l.lastError {
-			s.config.Logger.Error("The runtime configuration is invalid; the previous one stays", "err", err)
-		}
-		l.loadedAt, l.lastError = time.Now(), err.Error()
+	return nil
+}
+
+// Reload makes this node's file, if it has one, the runtime configuration of every node. An invalid file changes nothing.
+func (s *Service) Reload(ctx context.Context) error {
+	if err := s.checkVersion(); err != nil || s.config.ConfigFile == "" {
+		return err
+	} else if err := s.runLoader(ctx, func(ctx context.Context) error { return s.publishFile(ctx, true) }); err != nil {
 		return err
 	}
-	l.isValid.Set(1)
-	document, hashPath := config.Encode(), filepath.Join(s.config.Directory, publishedHashFile)
-	hash := fmt.Appendf(nil, "%x\n", sha256.Sum256(document))
-	publishedHash, _ := os.ReadFile(hashPath) // A missing file stands for a change.
-	if isForced || string(hash) != string(publishedHash) || s.getState().configDocument == nil {
-		if err := s.putDocument(ctx, configDocument, document); err != nil {
+	return s.waitForLeases(ctx)
+}
+
+// PublishChangedFile returns once a change of this node's file that precedes the call is published or outdated.
+func (s *Service) PublishChangedFile(ctx context.Context) error {
+	if err := s.checkVersion(); err != nil || s.config.ConfigFile == "" {
+		return err
+	}
+	l, calledAt := &s.loader, time.Now()
+	return s.runLoader(ctx, func(ctx context.Context) error {
+		if l.readAt.After(calledAt) {
+			return nil
+		}
+		syncutil.Sleep(ctx, min(time.Until(l.readAt.Add(readSpacingFactor*l.readDuration)), tickInterval))
+		if err := s.publishFile(ctx, false); !errors.Is(err, errInvalidConfig) {
+			return err
+		}
+		return nil
+	})
+}
+
+// publishFile requires the loader's semaphore. Unless isForced, it publishes only a change, or the cluster's first configuration.
+func (s *Service) publishFile(ctx context.Context, isForced bool) (err error) {
+	l, startedAt := &s.loader, time.Now()
+	defer func() {
+		if errors.Is(err, errInvalidConfig) {
+			if l.isValid.Set(0); isForced || err.Error() != l.lastError {
+				s.config.Logger.Error("The runtime configuration is invalid; the previous one stays", "err", err)
+			}
+			l.readAt, l.lastError = startedAt, err.Error()
+		} else if l.isValid.Set(1); err == nil {
+			l.readAt, l.lastError = startedAt, ""
+		}
+	}()
+	// A node that is removed or cut off proposes nothing. The operator can restore the file while the node waits, so each attempt reads it.
+	for isCurrent := false; ; isCurrent = true {
+		config, err := s.readFile()
+		if err != nil || !isForced && !l.record.isPending && s.getState().configDocument != nil {
+			return err
+		} else if !isCurrent {
+			err = s.renewLease(ctx)
+		} else if isDone, replaceErr := s.replaceConfig(ctx, config, isForced); isDone {
+			return nil
+		} else {
+			err = replaceErr
+		}
+		if _, kind := errid.From(err); kind == errid.Limit {
+			return errInvalidConfig.Errorf("--runtime-config: %v", err)
+		} else if err = errors.Join(err, ctx.Err()); err != nil {
 			return errUnavailable.Errorf("the cluster has not confirmed the runtime configuration: %v", err)
-		} else if err := disk.ReplaceFile(hashPath, hash, 0o600); err != nil {
-			s.config.Logger.Warn("Cannot record the published runtime configuration", "err", err)
+		}
+	}
+}
+
+// readFile records a change before it is proposed. So its reversal is a change too, even if the proposal had no known outcome.
+func (s *Service) readFile() (*runtimeconfig.Config, error) {
+	l, startedAt := &s.loader, time.Now()
+	config, err := s.config.LoadConfig()
+	if l.readDuration = time.Since(startedAt); err != nil {
+		return nil, err
+	}
+	encoded := config.Encode()
+	if hash := fmt.Sprintf("%x", sha256.Sum256(encoded)); hash != l.record.hash {
+		isNewNode := l.record.hash == ""
+		s.setRecord(fileRecord{hash, s.config.Cluster.GetClusterTime().UnixMilli(), l.record.changedAt, !isNewNode})
+		if current := s.getState(); isNewNode && current.configDocument != nil && !bytes.Equal(encoded, current.config.Encode()) {
+			s.config.Logger.Warn("The --runtime-config of this new node differs from the cluster's, which stays; a reload applies the file")
+		}
+	}
+	return config, nil
+}
+
+// replaceConfig reports false without an error if another node has changed configDocument meanwhile.
+func (s *Service) replaceConfig(ctx context.Context, config *runtimeconfig.Config, isForced bool) (isDone bool, err error) {
+	cluster, current, record := s.config.Cluster, s.getState(), s.loader.record
+	publications, now := decodePublications(current.configDocument), cluster.GetClusterTime().UnixMilli()
+	if isForced {
+		record.changedAt = now
+	}
+	if !isForced && current.configDocument != nil && (!record.isPending || record.isOutdated(publications, now)) {
+		if !bytes.Equal(config.Encode(), current.config.Encode()) {
+			s.config.Logger.Warn("The cluster has had a later change than that of this node's --runtime-config, and keeps it; a reload applies the file")
+		}
+	} else {
+		published := publishedConfig{Config: config}
+		if s.hasVersion6() {
+			published.Publications = append(publications[max(len(publications)+1-maxPublications, 0):], publication{record.hash, record.changedAt})
+		}
+		document, _ := json.Marshal(published) // It encodes as config does.
+		if isReplaced, err := cluster.ReplaceDocument(ctx, configDocument, current.configDocument, document); !isReplaced {
+			return false, err
 		}
 		s.config.Logger.Info("Loaded the runtime configuration", "tenants", len(config.Overrides))
 	}
-	l.loadedAt, l.lastError = time.Now(), ""
-	return nil
+	if _, err := cluster.SyncDocuments(ctx); err != nil {
+		return false, err
+	}
+	record.isPending = false
+	s.setRecord(record)
+	return true, nil
+}
+
+// setRecord requires the loader's semaphore.
+func (s *Service) setRecord(record fileRecord) {
+	s.loader.record = record
+	if err := record.write(filepath.Join(s.config.Directory, recordFile), s.hasVersion6()); err != nil {
+		s.config.Logger.Warn("Cannot record the hash of --runtime-config", "err", err)
+	}
+}
+
+func (s *Service) hasVersion6() bool {
+	return s.config.Cluster.Map().ClusterVersion >= topology.ClusterVersion6
 }

@@ -2,10 +2,12 @@
 // applies, which tenants exist, their tokens and limits, and what each uses.
 //
 // The first three are documents of the coordinator, written from topology.ClusterVersion5 on.
+// A node acts on them only while it knows them to be current; see lease.go.
 // Usage is exchanged between the nodes, and only while there are tenants or overrides.
 package tenancy
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"log/slog"
@@ -28,7 +30,7 @@ const (
 	enabledDocument = "tenants/enabled"
 	// registryDocument is the JSON list of the tenants that have written, without tenant.Anonymous.
 	registryDocument = "tenants/names"
-	// configDocument is a result of runtimeconfig.Config.Encode.
+	// configDocument is a publishedConfig.
 	configDocument = "tenants/runtime-config"
 
 	// documentTimeout bounds one change or confirmation of the documents.
@@ -48,6 +50,10 @@ type Cluster interface {
 	PutDocument(ctx context.Context, key string, value []byte) error
 	ReplaceDocument(ctx context.Context, key string, previous, value []byte) (isReplaced bool, err error)
 	SyncDocuments(ctx context.Context) (topology.Published, error)
+	// ReadEpoch returns once the node has every document for which a SyncDocuments had returned, on any node, before the call.
+	ReadEpoch(ctx context.Context) (topology.Published, error)
+	// CheckMember fails once the node knows that it was removed.
+	CheckMember() error
 	// GuessEpoch has the number 0 while the node's documents may be old.
 	GuessEpoch() topology.Published
 	GetClusterTime() time.Time
@@ -85,8 +91,9 @@ type Service struct {
 
 	state      atomic.Pointer[state]
 	stateMutex sync.Mutex
-	// isSynchronized is set once the documents are known to be newer than the start of the node.
-	isSynchronized atomic.Bool
+	lease      lease
+	// isEnabledEverywhere is set once no node can ignore tenant.Header any more.
+	isEnabledEverywhere atomic.Bool
 	// registration serializes changes of registryDocument, of which all but one would fail.
 	registration chan struct{}
 
@@ -108,20 +115,29 @@ type state struct {
 	configDocument []byte
 	config         *runtimeconfig.Config
 	hasTokens      bool
+	// configChangedAt is when this process first had config.
+	configChangedAt time.Time
 }
 
 // New returns a Service and registers its peer method. Call Run next.
 func New(config Config) *Service {
-	config.MaxTenants = cmp.Or(config.MaxTenants, DefaultMaxTenants)
-	s := &Service{config: config, registration: make(chan struct{}, 1)}
-	s.loader.initialize(config)
+	s := newService(config)
 	config.Transport.Handle(usageMethod, s.serveUsage)
+	return s
+}
+
+func newService(config Config) *Service {
+	config.MaxTenants = cmp.Or(config.MaxTenants, DefaultMaxTenants)
+	s := &Service{config: config, registration: make(chan struct{}, 1), lease: lease{renewal: make(chan struct{}, 1)}}
+	s.loader.initialize(config)
+	s.isEnabledEverywhere.Store(s.getState().isEnabled)
 	return s
 }
 
 // Run maintains the documents and the usage until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
+	loops.Go(func() { s.runLeaseRenewal(ctx) })
 	for _, step := range []func(context.Context){s.publishSettings, s.exchangeUsage} {
 		loops.Go(func() {
 			ticker := time.NewTicker(tickInterval)
@@ -160,8 +176,7 @@ func (s *Service) getState() *state {
 	if previous.isCurrent() {
 		return previous
 	}
-	// Until the cluster has a configuration, that of this node's file applies.
-	previous = cmp.Or(previous, &state{config: s.loader.initial})
+	previous = cmp.Or(previous, &state{config: &runtimeconfig.Config{}})
 	enabled, outdated := s.config.Cluster.GetDocument(enabledDocument)
 	next := *previous
 	next.outdated, next.isEnabled = outdated, enabled != nil
@@ -172,8 +187,8 @@ func (s *Service) getState() *state {
 		next.configDocument = document
 		if config, err := runtimeconfig.Decode(document); err != nil {
 			s.config.Logger.Error("Cannot decode the cluster's runtime configuration; the previous one stays", "err", err)
-		} else {
-			next.config = config
+		} else if !bytes.Equal(config.Encode(), previous.config.Encode()) {
+			next.config, next.configChangedAt = config, time.Now()
 		}
 	}
 	next.hasTokens = next.config.HasTokens()
@@ -185,36 +200,7 @@ func (s *Service) hasVersion5() bool {
 	return s.config.Cluster.Map().ClusterVersion >= topology.ClusterVersion5
 }
 
-// IsEnabled reports whether tenant.Header applies. A node that has restarted must not
-// ignore it because of old documents, so until it has current ones the call can fail.
-func (s *Service) IsEnabled(ctx context.Context) (bool, error) {
-	isEnabled := func() bool {
-		return s.config.Cluster.Map().FoundingVersion >= topology.ClusterVersion5 || s.getState().isEnabled
-	}
-	if isEnabled() {
-		return true, nil
-	}
-	err := s.Synchronize(ctx)
-	return isEnabled(), err
-}
-
-// Synchronize returns once the node has documents that are newer than its start.
-func (s *Service) Synchronize(ctx context.Context) error {
-	if s.isSynchronized.Load() {
-		return nil
-	}
-	if s.config.Cluster.GuessEpoch().Number == 0 {
-		ctx, cancel := context.WithTimeout(ctx, documentTimeout)
-		defer cancel()
-		if _, err := s.config.Cluster.SyncDocuments(ctx); err != nil {
-			return errUnavailable.Errorf("this node has not read the cluster's settings for tenants since its start: %v", err)
-		}
-	}
-	s.isSynchronized.Store(true)
-	return nil
-}
-
-// GetConfig returns the cluster's runtime configuration. It is not nil.
+// GetConfig returns the node's copy of the cluster's runtime configuration. It is not nil. See ConfirmConfig.
 func (s *Service) GetConfig() *runtimeconfig.Config { return s.getState().config }
 
 // HasTokens is GetConfig().HasTokens(), in constant time.

@@ -58,3 +58,19 @@ func FromContext(ctx context.Context) ID {
 	}
 	return ID{}
 }
+
+type confirmationKey struct{}
+
+// WithConfirmation returns a context whose ConfirmAccess calls confirm.
+func WithConfirmation(ctx context.Context, confirm func() error) context.Context {
+	return context.WithValue(ctx, confirmationKey{}, confirm)
+}
+
+// ConfirmAccess returns nil if the node knows that its runtime configuration is current, and that allows the request
+// of ctx. Call it after a body has arrived, and before it takes effect. The node's own requests always pass.
+func ConfirmAccess(ctx context.Context) error {
+	if confirm, isClient := ctx.Value(confirmationKey{}).(func() error); isClient {
+		return confirm()
+	}
+	return nil
+}
