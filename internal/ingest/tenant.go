@@ -13,6 +13,7 @@ import (
 type Tenants interface {
 	// RegisterTenant must succeed before anything of a tenant is saved.
 	RegisterTenant(context.Context, tenant.ID) error
+	HasTenants() bool
 	GetLimits(tenant.ID) *runtimeconfig.Limits
 	AdmitSamples(id tenant.ID, timestamps iter.Seq[int64], isForced bool) (chargedCount int, isAdmitted bool)
 	SettleCharge(id tenant.ID, chargedCount int, isRefunded bool)

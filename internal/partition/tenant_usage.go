@@ -99,3 +99,17 @@ func (r *Replica) CountProducersByTenant(request watermark.Request) map[tenant.I
 	}
 	return counts
 }
+
+// CountTrackedProducersByTenant divides CountProducers, except for the replicas that cannot be read. It visits every producer.
+func (s *Set) CountTrackedProducersByTenant() map[tenant.ID]int {
+	counts := map[tenant.ID]int{}
+	for _, local := range s.List() {
+		if reader, err := local.store.OpenReader(local.LastBarrier(), tenant.Anonymous); err == nil {
+			for id, count := range reader.CountSeriesByTenant(local.producers.ListAllSeries()) {
+				counts[id] += count
+			}
+			reader.Close()
+		}
+	}
+	return counts
+}

@@ -15,3 +15,14 @@ func (t *Tracker) ListProducerSeries(request Request) (current, lagging []uint64
 	}
 	return current, lagging
 }
+
+// ListAllSeries returns one series of each producer that CountProducers counts.
+func (t *Tracker) ListAllSeries() []uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	series := make([]uint64, len(t.producers))
+	for index := range t.producers {
+		series[index] = t.producers[index].series
+	}
+	return series
+}
