@@ -45,7 +45,7 @@ type fakeNode struct {
 }
 
 func newFakeCoordinator(t *testing.T, version topology.ClusterVersion) *fakeCoordinator {
-	return &fakeCoordinator{t: t, documents: map[string][]byte{}, routing: topology.Map{ClusterVersion: version, Nodes: map[topology.NodeID]topology.Node{1: {}, 2: {}}}}
+	return &fakeCoordinator{t: t, documents: map[string][]byte{}, routing: topology.Map{ClusterVersion: version, Nodes: map[topology.NodeID]topology.Node{1: {ID: 1}, 2: {ID: 2}}}}
 }
 
 // addNode starts a node whose file gives limitedTenant the write token. Without one, it has no file.
@@ -110,8 +110,9 @@ func (n *fakeNode) call(ctx context.Context, change func(documents map[string][]
 	return nil
 }
 
-func (n *fakeNode) Map() *topology.Map        { return &n.coordinator.routing }
-func (n *fakeNode) GetClusterTime() time.Time { return time.Now() }
+func (n *fakeNode) Map() *topology.Map         { return &n.coordinator.routing }
+func (n *fakeNode) LocalNode() topology.NodeID { return 1 }
+func (n *fakeNode) GetClusterTime() time.Time  { return time.Now() }
 
 func (n *fakeNode) CheckMember() error {
 	if n.isRemoved.Get() {

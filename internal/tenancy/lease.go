@@ -33,14 +33,23 @@ func (s *Service) renewLease(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	startedAt := time.Now()
-	if _, err := s.config.Cluster.ReadEpoch(ctx); err != nil {
-		return newUnconfirmedError(err)
+	// The only member makes every change itself. Its writes then fail with their own cause, such as a full disk.
+	if isOnlyMember := s.lease.startedAt.Load() != nil && !s.hasPeers(); !isOnlyMember {
+		if _, err := s.config.Cluster.ReadEpoch(ctx); err != nil {
+			return newUnconfirmedError(err)
+		}
 	}
 	for {
 		if last := s.lease.startedAt.Load(); last != nil && last.After(startedAt) || s.lease.startedAt.CompareAndSwap(last, &startedAt) {
 			return nil
 		}
 	}
+}
+
+// hasPeers reports whether the cluster has another member than this node, which may itself be removed.
+func (s *Service) hasPeers() bool {
+	nodes := s.config.Cluster.Map().Nodes
+	return len(nodes) != 1 || nodes[s.config.Cluster.LocalNode()].ID == 0
 }
 
 func newUnconfirmedError(cause error) error {
@@ -97,7 +106,7 @@ func (s *Service) waitUntilSettled(ctx context.Context) error {
 func (s *Service) waitForLeases(ctx context.Context) error {
 	// No epoch is read that was opened over 30 s before, so every lease includes an older change.
 	const maxEpochAge = 30 * time.Second
-	if len(s.config.Cluster.Map().Nodes) > 1 && time.Since(s.getState().configChangedAt) < maxEpochAge+leaseDuration {
+	if s.hasPeers() && time.Since(s.getState().configChangedAt) < maxEpochAge+leaseDuration {
 		syncutil.Sleep(ctx, leaseDuration)
 	}
 	return ctx.Err()

@@ -69,3 +69,14 @@ func TestNoNodeIgnoresTheHeaderOnceOneAppliesIt(t *testing.T) {
 		requireEnabled(second, true)
 	})
 }
+
+func TestOnlyMemberNeedsNoEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCoordinator(t, topology.ClusterVersion6)
+		delete(cluster.routing.Nodes, 2)
+		node := cluster.addNode("token")
+		node.isCutOff.Set(true)
+		time.Sleep(time.Hour)
+		node.requireToken("token")
+	})
+}
