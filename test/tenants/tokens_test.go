@@ -47,8 +47,10 @@ func requireNewConfig(t *testing.T, node *localcluster.Node, timestamp int64) {
 		body := fmt.Sprintf("%s{email=\"secret\"} 1 %d\n", request.token, timestamp)
 		harness.WaitUntil(t, func() error {
 			reply, err := harness.Send(request.method, node.URL+request.path, body, "X-Scope-OrgID", "a", "X-Panedb-Token", request.token)
-			if err != nil || reply.Status == http.StatusServiceUnavailable {
-				return fmt.Errorf("no answer: %v %s", err, reply.Body)
+			if err != nil {
+				return err
+			} else if reply.Status == http.StatusServiceUnavailable {
+				return fmt.Errorf("status 503: %s", reply.Body)
 			}
 			require.Equal(t, request.expected, reply.Status, "%v: %s", request, reply.Body)
 			return nil
