@@ -21,7 +21,7 @@ func ResetIfInterrupted(handle http.HandlerFunc) http.HandlerFunc {
 			handle(w, r)
 			return
 		}
-		socket := r.Context().Value(connectionKey{}).(*net.TCPConn)
+		socket := r.Context().Value(connectionKey{}).(interface{ SetLinger(seconds int) error })
 		_ = socket.SetLinger(0) // These fail only if the connection is closed.
 		handle(w, r)
 		_ = socket.SetLinger(-1)

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"panedb/internal/rpc/rawsocket"
 )
 
 func TestInterruptedResponseOfHTTP10EndsWithAnError(t *testing.T) {
@@ -20,7 +22,7 @@ func TestInterruptedResponseOfHTTP10EndsWithAnError(t *testing.T) {
 			panic(http.ErrAbortHandler)
 		}
 	}))
-	server.Listener, server.Config.ConnContext = NewConnectionLimiter(server.Listener, 1<<30), WithConnection
+	server.Listener, server.Config.ConnContext = NewConnectionLimiter(rawsocket.WrapListener(server.Listener), 1<<30), WithConnection
 	server.Start()
 	defer server.Close()
 	readResponse := func(path string) (string, error) {
