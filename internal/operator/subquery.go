@@ -62,7 +62,7 @@ func (p *pass) applySubquery(n *programNode, mustBeEmpty bool, arena *vector.Are
 		output.residuals = &window.Residuals{Low: arena.Allocate(len(output.Values))}
 		matrix.FillAbsent(output.residuals.Low)
 	}
-	if rowCount == 0 || steps.Count == 0 {
+	if steps.Count == 0 { // An input without rows can still fail, or need the series of other partitions.
 		return output, nil
 	}
 	input, err := p.evaluateSubqueryInput(n, steps, mustBeEmpty)

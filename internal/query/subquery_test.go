@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/compiler"
@@ -103,4 +105,29 @@ func TestSubqueriesThatDoNotFitEqualRawEvaluation(t *testing.T) {
 		}
 		require.Greater(t, refusalCount.Load(), int64(50))
 	})
+}
+
+// A shard in which the join has no row must still report its series without instance, and its duplicates.
+func TestPushedSubqueryEvaluatesAJoinWithoutLocalRows(t *testing.T) {
+	const sampleTime = querytest.HistoryStart
+	cluster := querytest.NewCluster(t, querytest.Options{})
+	used := labels.FromStrings("__name__", "used", "service", "api", "zone", "a")
+	cluster.Append(used, sampleTime, 3)
+	for zone := 0; ; zone++ {
+		if quota := labels.FromStrings("__name__", "quota", "service", "api", "zone", fmt.Sprint(zone)); cluster.Map.PartitionOfLabels(quota) != cluster.Map.PartitionOfLabels(used) {
+			cluster.Append(quota, sampleTime, 4)
+			break
+		}
+	}
+	cluster.Append(labels.FromStrings("__name__", "load", "instance", "a"), sampleTime, 1)
+	for _, zone := range []string{"a", "b"} {
+		cluster.Append(labels.FromStrings("__name__", "info", "instance", "b", "zone", zone), sampleTime, 1)
+	}
+	cluster.Publish(sampleTime + 600_000)
+	for _, text := range []string{`max_over_time((used / ignoring (zone) quota)[3d:1m])`, `max_over_time((load * on (instance) info)[3d:1m])`} {
+		request := query.Request{Query: text}
+		result, err := querytest.Run(t.Context(), cluster.Engines[0], request)
+		request.Time = new(cluster.Epoch().Watermark)
+		assert.NoError(t, querytest.CompareAnswer(cluster.Reference.Evaluate(t.Context(), request), result, err, 0), text)
+	}
 }

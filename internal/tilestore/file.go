@@ -15,7 +15,7 @@ import (
 // covers the payloads and their meaning: raise it when an expression gives other results than before.
 //
 //	file = version(1 byte) text(cluster ID) text(file name) zstd(payload) uint64(XXH3 of all before)
-const fileVersion = 3
+const fileVersion = 4
 
 // MaxPayloadBytes is the size of the largest payload that is stored.
 const MaxPayloadBytes = 256 << 20

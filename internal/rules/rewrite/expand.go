@@ -120,7 +120,8 @@ func (e *expander) expand(expression parser.Expr, at position) parser.Expr {
 			return aggregateBelowHold(node, e.expand(node.Expr, at))
 		}
 	case *parser.BinaryExpr:
-		at.needsName = at.needsName && keepsName(node)
+		// Within one window, the sides of a union can give the same labels at different times. Only their names keep them apart.
+		at.needsName = at.needsName && keepsName(node) || node.Op == parser.LOR && at.maxAge > at.minAge
 		if matching := node.VectorMatching; matching != nil {
 			at.needsName = at.needsName || slices.Contains(slices.Concat(matching.MatchingLabels, matching.Include), model.MetricNameLabel)
 		}
