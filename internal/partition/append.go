@@ -45,7 +45,7 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 		case outcome != store.Saved || id == store.NoSeries:
 		case isImport && index == importedRunEnd:
 			importedRunEnd = a.deduplicateImportedRun(index)
-		case !isImport && r.pairs.IsStarted() && write.getSender(index) != 0:
+		case !isImport && !write.isElected && r.pairs.IsStarted() && write.getSender(index) != 0:
 			a.electSample(index)
 		}
 		importedRunEnd = max(importedRunEnd, index+1)
@@ -64,6 +64,9 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 	a.appendFloatsBefore(len(a.outcomes))
 	if a.confirmDeltas(); r.hasVersion3 {
 		a.findMovedDeltas()
+	}
+	if r.hasVersion6 {
+		a.refuseUnknownLateDeltas()
 	}
 	if isImport && r.hasVersion3 {
 		a.observeArchivedValues()

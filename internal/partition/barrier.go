@@ -68,8 +68,13 @@ func (r *Replica) applyBarrier(applied barrier) {
 		applied.request.Watermark = max(applied.request.Watermark, previous.Watermark)
 	}
 	r.hasVersion4 = r.hasVersion4 || applied.clusterVersion >= topology.ClusterVersion4
+	r.hasVersion6 = r.hasVersion6 || applied.clusterVersion >= topology.ClusterVersion6
+	r.pairs.HasVersion6 = r.hasVersion6
 	r.pairs.PrepareBarrier(applied.request)
 	r.saveDueSamples()
+	if r.hasVersion6 && applied.request.Watermark != 0 {
+		r.expiredDeltas.AddRecords(&r.deltas, r.GetOldestAcceptedTime(), applied.request.Watermark-applied.request.Lateness)
+	}
 	r.pairs.ApplyBarrier(applied.request.Watermark, applied.request.Lateness)
 	r.setLateness(applied.request.Lateness)
 	r.active.advanceClock(applied.request.Clock + int64(r.id)*generationStagger)

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,5 +31,17 @@ func TestLegacyBarriersDoNotLowerTheCutoff(t *testing.T) {
 		applyCommand(local, encodeSamples(local, store.BypassLateness|store.Imported, testSample{"a", 5, 1}))
 		applyCutoff(0)
 		require.Equal(t, expected, readSamples(t, local, epoch), "command kind %d", kind)
+	}
+}
+
+func TestCheckpointKeepsClusterVersion6(t *testing.T) {
+	for version, expected := range map[topology.ClusterVersion]byte{topology.ClusterVersion5: manifestVersionOfClusterVersion4, topology.ClusterVersion6: manifestVersion} {
+		p := newPairTest(t)
+		require.Nil(t, applyCommand(p.local, EncodeEpochBarrier(version, topology.Epoch{Number: 1}, math.MinInt64, newDefaultRequest(0))))
+		snapshot, err := p.local.Checkpoint()()
+		require.NoError(t, err)
+		require.Equal(t, expected, snapshot.Manifest[0])
+		p.restart()
+		require.Equal(t, version == topology.ClusterVersion6, p.local.hasVersion6)
 	}
 }

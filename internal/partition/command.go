@@ -95,6 +95,8 @@ type writeCommand struct {
 	instruments   []uint64   // likewise
 	replicaDeltas topology.ReplicaDeltas
 	isRestore     bool
+	// isElected is set for the due samples of an election. No log has it.
+	isElected bool
 }
 
 func (w *writeCommand) appendTo(buffer []byte) []byte {

@@ -2,7 +2,6 @@ package partition
 
 import (
 	"panedb/internal/partition/delta"
-	"panedb/internal/replica"
 	"panedb/internal/store"
 	"panedb/internal/topology"
 	"panedb/internal/wire"
@@ -10,13 +9,6 @@ import (
 
 // holdsDeltas is the flag of an encoded write that has a column of DeltaTags.
 const holdsDeltas store.Flags = 1 << 5
-
-const (
-	// deltaSharePercent is the share of a node's memory budget above which its leaders refuse deltas.
-	deltaSharePercent = 20
-	// maxPartitionDeltaBytes keeps a manifest within one peer message.
-	maxPartitionDeltaBytes = 512 << 20
-)
 
 // DeltaTag describes a sample that is an OTLP delta.
 type DeltaTag = delta.Tag
@@ -110,6 +102,17 @@ func (a *appender) findMovedDeltas() {
 	}
 }
 
+// refuseUnknownLateDeltas follows findMovedDeltas. The store takes an equal value for a resend, but it may be that of another delta.
+func (a *appender) refuseUnknownLateDeltas() {
+	r, write := a.replica, a.write
+	for index, tag := range write.deltas {
+		if end := write.timestamps[index]; tag != 0 && a.outcomes[index] == store.Duplicate && end < r.GetOldestAcceptedTime() &&
+			!r.expiredDeltas.Contains(write.references[index], end, tag) {
+			a.outcomes[index] = store.TooLate
+		}
+	}
+}
+
 // expireDeltas does its work once per lookback.
 func (r *Replica) expireDeltas(previousWatermark, watermark, oldestTime int64) {
 	if watermark/topology.LookbackDelta != previousWatermark/topology.LookbackDelta {
@@ -117,24 +120,6 @@ func (r *Replica) expireDeltas(previousWatermark, watermark, oldestTime int64) {
 			r.deltas.ExpireRecords(oldestTime)
 		}
 	}
-}
-
-// CheckDeltaCapacity returns an error if a write has deltas, and the identities of
-// earlier ones have filled their memory. The write is command or, if that is empty, samples.
-func (r *Replica) CheckDeltaCapacity(command []byte, samples *Samples) error {
-	hasDeltas := len(samples.Deltas) > 0
-	if len(command) > 0 {
-		hasDeltas = len(command) > commandHeaderLength && command[1] == kindWrite3 && store.Flags(command[commandHeaderLength])&holdsDeltas != 0
-	}
-	if isRestore := len(command) >= commandHeaderLength && command[1] == kindStateRestore; !hasDeltas && !isRestore {
-		return nil
-	}
-	usedBytes, maxBytes := r.set.deltaMemory.GetUsedBytes(), r.set.config.Memory.GetLimit()/100*deltaSharePercent
-	if usedBytes <= maxBytes && r.deltaCharge.sizeBytes.Load() <= maxPartitionDeltaBytes {
-		return nil
-	}
-	return replica.ErrOverloaded.Errorf("the OTLP deltas of the lateness window take %d of at most %d bytes on this node, and %d of at most %d in partition %d; "+
-		"retry later, export less often, raise --memory-limit or lower --max-lateness", usedBytes, maxBytes, r.deltaCharge.sizeBytes.Load(), maxPartitionDeltaBytes, r.id)
 }
 
 // deltaSection is the manifestSection of Replica.deltas.
@@ -157,3 +142,9 @@ func (s deltaSection) decode(decoder *wire.Decoder) {
 		s.replica.deltas.DecodeLegacy(decoder)
 	}
 }
+
+type expiredDeltaSection struct{ set *delta.ExpiredSet }
+
+func (s expiredDeltaSection) isEmpty() bool                { return s.set.GetSizeBytes() == 0 }
+func (s expiredDeltaSection) encode(encoder *wire.Encoder) { s.set.Encode(encoder) }
+func (s expiredDeltaSection) decode(decoder *wire.Decoder) { s.set.Decode(decoder) }

@@ -262,3 +262,61 @@ func TestResendOfAMovedDeltaIsAcknowledgedWithoutItsRecord(t *testing.T) {
 		require.Len(t, h.checkSamples(0), len(sent))
 	}
 }
+
+func TestTooLateDeltaIsAResendOnlyIfItsIdentityIsKnown(t *testing.T) {
+	p := newVersion6PairTest(t)
+	require.Zero(t, p.sendDeltas(0, 1, 2))
+	for _, offset := range []int64{topology.MaxLateness + topology.PaneWidth, 24 * 3_600_000} {
+		p.advanceWatermark(offset)
+		p.restart()
+		samples, encoder := newSamples(UsesVersion3, testSample{"0", 0, 1}, testSample{"0", 0, 1}, testSample{"0", 0, 1}), new(WriteEncoder)
+		samples.Deltas = []DeltaTag{NewDeltaTag(2, 1000), NewDeltaTag(3, 1000), NewDeltaTag(1, 1000)}
+		result, _ := applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))).(*WriteResult)
+		require.NotNil(t, result)
+		require.Equal(t, []int{1}, result.Refused)
+		require.Equal(t, 1, result.TooLate.Total)
+	}
+}
+
+func TestIdentitiesOfExpiredDeltasHaveABound(t *testing.T) {
+	p := newVersion6PairTest(t)
+	const deltaCount = 20_000
+	for offset := range int64(deltaCount) {
+		p.sendDeltas(100*offset, 1)
+	}
+	p.advanceWatermark(24 * 3_600_000)
+	require.LessOrEqual(t, p.local.set.instrumentMemory.GetUsedBytes(), int64(256<<10))
+	for offset, expected := range map[int64]int{0: 1, 100 * (deltaCount - 1): 0} {
+		samples, encoder := newSamples(UsesVersion3, testSample{"0", offset, 1}), new(WriteEncoder)
+		samples.Deltas = []DeltaTag{NewDeltaTag(1, 1000)}
+		result, _ := applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))).(*WriteResult)
+		require.Equal(t, expected, cmp.Or(result, new(WriteResult)).TooLate.Total)
+	}
+}
+
+// Only an advance of the watermark frees identities, and it waits for the oldest deltas.
+func TestFullDeltaMemoryAdmitsTheDeltasThatTheWatermarkAwaits(t *testing.T) {
+	machine, err := NewSet(Config{Memory: budget.New(100_000)}).Open(replica.PartitionGroup(testPartition), t.TempDir(), nil)
+	require.NoError(t, err)
+	p := &pairTest{t: t, local: machine.(*Replica)}
+	p.advanceWatermark(0)
+	listAdmitted := func() (admitted []int64) {
+		for _, offset := range []int64{-590_000, 10_000, 3_600_000} {
+			samples := newSamples(UsesVersion3, testSample{"0", 3_600_000, 1}, testSample{"0", offset, 1})
+			samples.Deltas = []DeltaTag{NewDeltaTag(1, 1), NewDeltaTag(1, 1)}
+			err := p.local.CheckDeltaCapacity(nil, &samples)
+			require.Equal(t, err, p.local.CheckDeltaCapacity(new(WriteEncoder).EncodeNewSeries(&samples), &Samples{}))
+			if err == nil {
+				admitted = append(admitted, offset)
+			}
+		}
+		return admitted
+	}
+	for round, expected := range [][]int64{{-590_000, 10_000}, {-590_000}} {
+		for offset := range int64(1000) {
+			p.sendDeltas(3_000_000+int64(round)*1000+offset, 1)
+		}
+		require.Equal(t, expected, listAdmitted())
+	}
+	require.NoError(t, machine.Close())
+}

@@ -45,6 +45,11 @@ const (
 
 	sectionInstall
 	sectionInstrumentHistory
+
+	// The sections below are those of topology.ClusterVersion6.
+
+	sectionHeldDeltas
+	sectionExpiredDeltas
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
@@ -62,6 +67,8 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionRestoredOwnerships: &r.instruments.restored,
 		sectionInstall:            &r.install,
 		sectionInstrumentHistory:  &r.instruments.history,
+		sectionHeldDeltas:         heldDeltaSection{&r.pairs},
+		sectionExpiredDeltas:      expiredDeltaSection{&r.expiredDeltas},
 	}
 }
 

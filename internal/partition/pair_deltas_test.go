@@ -74,15 +74,16 @@ func TestDisjointDeltasAreSavedFromAnySenderInAnyOrder(t *testing.T) {
 }
 
 func TestOverlapIsFoundAfterARestart(t *testing.T) {
-	p := newPairTest(t)
-	p.replicaDeltas = topology.IndependentDeltas
-	p.send(0, newDelta(1, 0, 10_000, 0), newDelta(1, 10_000, 20_000, 0))
-	p.restart()
-	p.send(0, newDelta(2, 1, 9_999, 0))
-	p.restart()
-	p.send(0, newDelta(2, 20_001, 23_000, 0))
-	values, _ := p.finishSeries()
-	require.Equal(t, []int64{10_000, 20_000}, listOffsets(values))
+	runAtEachVersion(t, func(t *testing.T, p *pairTest) {
+		p.replicaDeltas = topology.IndependentDeltas
+		p.send(0, newDelta(1, 0, 10_000, 0), newDelta(1, 10_000, 20_000, 0))
+		p.restart()
+		p.send(0, newDelta(2, 1, 9_999, 0))
+		p.restart()
+		p.send(0, newDelta(2, 20_001, 23_000, 0))
+		values, _ := p.finishSeries()
+		require.Equal(t, []int64{10_000, 20_000}, listOffsets(values))
+	})
 }
 
 func TestDeltasThatReachOneForwarderAreSaved(t *testing.T) {
@@ -98,38 +99,40 @@ func TestDeltasThatReachOneForwarderAreSaved(t *testing.T) {
 }
 
 func TestDeltasOfIndependentSendersAreElected(t *testing.T) {
-	const exportCount, interval = 40, 15_000
-	p, random := newPairTest(t), rand.New(rand.NewPCG(1, 7))
-	p.replicaDeltas = topology.IndependentDeltas
-	for _, lag := range []int64{0, 2 * interval, -2 * interval} {
-		for _, phase := range []int64{0, 100, 3_000, 7_500, 14_000} {
-			for _, jitter := range []int64{1, 4} {
-				for _, sharedCount := range []int64{0, 5} { // of the first exports, which have no phase
-					var list []delivery
-					starts := [2]int64{-interval, -interval}
-					if sharedCount == 0 {
-						starts[1] += phase
-					}
-					for index := range int64(exportCount) {
-						first, second := index*interval+random.Int64N(jitter), index*interval+random.Int64N(jitter)
-						if index >= sharedCount {
-							second += phase
+	runAtEachVersion(t, func(t *testing.T, p *pairTest) {
+		const exportCount, interval = 40, 15_000
+		random := rand.New(rand.NewPCG(1, 7))
+		p.replicaDeltas = topology.IndependentDeltas
+		for _, lag := range []int64{0, 2 * interval, -2 * interval} {
+			for _, phase := range []int64{0, 100, 3_000, 7_500, 14_000} {
+				for _, jitter := range []int64{1, 4} {
+					for _, sharedCount := range []int64{0, 5} { // of the first exports, which have no phase
+						var list []delivery
+						starts := [2]int64{-interval, -interval}
+						if sharedCount == 0 {
+							starts[1] += phase
 						}
-						list = append(list, newDelta(1, starts[0], first, first), newDelta(2, starts[1], second, second+lag))
-						starts = [2]int64{first, second}
-					}
-					for _, hasIntervals := range []bool{true, false} {
-						for index := 0; !hasIntervals && index < len(list); index++ {
-							list[index].delta = NewDeltaTag(uint64(list[index].offset), -1)
+						for index := range int64(exportCount) {
+							first, second := index*interval+random.Int64N(jitter), index*interval+random.Int64N(jitter)
+							if index >= sharedCount {
+								second += phase
+							}
+							list = append(list, newDelta(1, starts[0], first, first), newDelta(2, starts[1], second, second+lag))
+							starts = [2]int64{first, second}
 						}
-						p.sendByArrival(list)
-						values, _ := p.finishSeries()
-						require.InDelta(t, exportCount, len(values), 1, "lag %d, phase %d, jitter %d, sharedCount %d, hasIntervals %t", lag, phase, jitter, sharedCount, hasIntervals)
+						for _, hasIntervals := range []bool{true, false} {
+							for index := 0; !hasIntervals && index < len(list); index++ {
+								list[index].delta = NewDeltaTag(uint64(list[index].offset), -1)
+							}
+							p.sendByArrival(list)
+							values, _ := p.finishSeries()
+							require.InDelta(t, exportCount, len(values), 1, "lag %d, phase %d, jitter %d, sharedCount %d, hasIntervals %t", lag, phase, jitter, sharedCount, hasIntervals)
+						}
 					}
 				}
 			}
 		}
-	}
+	})
 }
 
 func TestValueThatBothSendersForwardIsSaved(t *testing.T) {
@@ -142,73 +145,76 @@ func TestValueThatBothSendersForwardIsSaved(t *testing.T) {
 }
 
 func TestReorderedBacklogOfIndependentSendersIsElected(t *testing.T) {
-	const exportCount, currentCount, interval = 30, 10, 10_000
-	p := newPairTest(t)
-	p.replicaDeltas = topology.IndependentDeltas
-	for _, duration := range []int64{interval, -1} {
-		var list []delivery
-		for index := range int64(exportCount) {
-			for sender := range int64(2) {
-				sent := delivery{sender: SenderID(1 + sender), offset: index*interval + sender, arrivalOffset: index}
-				if index == exportCount-1 {
-					sent.offset -= sender
-				}
-				if index >= currentCount {
-					sent.arrivalOffset = 100*(1+sender) - index
-				}
-				sent.delta = NewDeltaTag(uint64(sent.offset), duration)
-				list = append(list, sent)
-			}
-		}
-		p.sendByArrival(list)
-		values, _ := p.finishSeries()
-		require.Len(t, values, exportCount, "duration %d", duration)
-	}
-}
-
-func TestSparseDeltasOfALaggingIndependentSenderAreElected(t *testing.T) {
-	const deltaCount = 20
-	p := newPairTest(t)
-	p.replicaDeltas = topology.IndependentDeltas
-	for _, lag := range []int64{50_000, 500_000} {
-		for _, phase := range []int64{-3_000, -1, 1, 3_000} {
+	runAtEachVersion(t, func(t *testing.T, p *pairTest) {
+		const exportCount, currentCount, interval = 30, 10, 10_000
+		p.replicaDeltas = topology.IndependentDeltas
+		for _, duration := range []int64{interval, -1} {
 			var list []delivery
-			for index := range int64(deltaCount) {
-				end := index * 30_000
-				list = append(list, newDelta(1, end-10_000, end, end), newDelta(2, end-10_000+phase, end+phase, end+lag))
+			for index := range int64(exportCount) {
+				for sender := range int64(2) {
+					sent := delivery{sender: SenderID(1 + sender), offset: index*interval + sender, arrivalOffset: index}
+					if index == exportCount-1 {
+						sent.offset -= sender
+					}
+					if index >= currentCount {
+						sent.arrivalOffset = 100*(1+sender) - index
+					}
+					sent.delta = NewDeltaTag(uint64(sent.offset), duration)
+					list = append(list, sent)
+				}
 			}
 			p.sendByArrival(list)
 			values, _ := p.finishSeries()
-			require.Len(t, values, deltaCount, "lag %d, phase %d", lag, phase)
+			require.Len(t, values, exportCount, "duration %d", duration)
 		}
-	}
+	})
+}
+
+func TestSparseDeltasOfALaggingIndependentSenderAreElected(t *testing.T) {
+	runAtEachVersion(t, func(t *testing.T, p *pairTest) {
+		const deltaCount = 20
+		p.replicaDeltas = topology.IndependentDeltas
+		for _, lag := range []int64{50_000, 500_000} {
+			for _, phase := range []int64{-3_000, -1, 1, 3_000} {
+				var list []delivery
+				for index := range int64(deltaCount) {
+					end := index * 30_000
+					list = append(list, newDelta(1, end-10_000, end, end), newDelta(2, end-10_000+phase, end+phase, end+lag))
+				}
+				p.sendByArrival(list)
+				values, _ := p.finishSeries()
+				require.Len(t, values, deltaCount, "lag %d, phase %d", lag, phase)
+			}
+		}
+	})
 }
 
 func TestShuffledDeltasOfAlignedIndependentSendersAreElected(t *testing.T) {
-	const exportCount, interval = 40, 10_000
-	p := newPairTest(t)
-	p.replicaDeltas = topology.IndependentDeltas
-	for seed := range uint64(120) {
-		random := rand.New(rand.NewPCG(seed, 9))
-		maxDelay, hasIntervals := []int64{1, 25_000, 400_000}[seed%3], seed%2 == 0
-		var list []delivery
-		for sender := range SenderID(2) {
-			for index, start := int64(0), int64(-interval); index < exportCount; index++ {
-				end := index*interval + random.Int64N(3)
-				sent := newDelta(1+sender, start, end, end+random.Int64N(maxDelay))
-				if !hasIntervals {
-					sent.delta = NewDeltaTag(uint64(end), -1)
+	runAtEachVersion(t, func(t *testing.T, p *pairTest) {
+		const exportCount, interval = 40, 10_000
+		p.replicaDeltas = topology.IndependentDeltas
+		for seed := range uint64(120) {
+			random := rand.New(rand.NewPCG(seed, 9))
+			maxDelay, hasIntervals := []int64{1, 25_000, 400_000}[seed%3], seed%2 == 0
+			var list []delivery
+			for sender := range SenderID(2) {
+				for index, start := int64(0), int64(-interval); index < exportCount; index++ {
+					end := index*interval + random.Int64N(3)
+					sent := newDelta(1+sender, start, end, end+random.Int64N(maxDelay))
+					if !hasIntervals {
+						sent.delta = NewDeltaTag(uint64(end), -1)
+					}
+					list, start = append(list, sent), end
 				}
-				list, start = append(list, sent), end
+			}
+			p.sendByArrival(list)
+			values, _ := p.finishSeries()
+			require.LessOrEqual(t, len(values), exportCount, "seed %d", seed)
+			if hasIntervals { // Without them, a shuffle hides the interval, and the gaps of a backlog apply.
+				require.Len(t, values, exportCount, "seed %d", seed)
 			}
 		}
-		p.sendByArrival(list)
-		values, _ := p.finishSeries()
-		require.LessOrEqual(t, len(values), exportCount, "seed %d", seed)
-		if hasIntervals { // Without them, a shuffle hides the interval, and the gaps of a backlog apply.
-			require.Len(t, values, exportCount, "seed %d", seed)
-		}
-	}
+	})
 }
 
 func TestEmptyIntervalAmongDisjointDeltasIsSaved(t *testing.T) {
@@ -235,23 +241,24 @@ func TestReorderedDeltaThatBothSendersForwardIsSaved(t *testing.T) {
 }
 
 func TestEmptyDeltaDoesNotDoubleIndependentSenders(t *testing.T) {
-	const exportCount, interval = 24, 10_000
-	p := newPairTest(t)
-	p.replicaDeltas = topology.IndependentDeltas
-	for _, lag := range []int64{0, exportCount * interval} {
-		var list []delivery
-		for index := range int64(exportCount) {
-			end := index * interval
-			list = append(list, newDelta(1, end-interval, end, end), newDelta(2, end-7_000, end+3_000, end+3_000+lag))
-			if index%4 == 0 {
-				list = append(list, delivery{sender: 1, offset: end, arrivalOffset: end, delta: NewDeltaTag(uint64(end), -1)})
+	runAtEachVersion(t, func(t *testing.T, p *pairTest) {
+		const exportCount, interval = 24, 10_000
+		p.replicaDeltas = topology.IndependentDeltas
+		for _, lag := range []int64{0, exportCount * interval} {
+			var list []delivery
+			for index := range int64(exportCount) {
+				end := index * interval
+				list = append(list, newDelta(1, end-interval, end, end), newDelta(2, end-7_000, end+3_000, end+3_000+lag))
+				if index%4 == 0 {
+					list = append(list, delivery{sender: 1, offset: end, arrivalOffset: end, delta: NewDeltaTag(uint64(end), -1)})
+				}
 			}
+			p.sendByArrival(list)
+			values, _ := p.finishSeries()
+			values = slices.DeleteFunc(values, func(saved delivery) bool { return saved.offset%interval == 1 })
+			require.InDelta(t, exportCount, len(values), 1, "lag %d", lag)
 		}
-		p.sendByArrival(list)
-		values, _ := p.finishSeries()
-		values = slices.DeleteFunc(values, func(saved delivery) bool { return saved.offset%interval == 1 })
-		require.InDelta(t, exportCount, len(values), 1, "lag %d", lag)
-	}
+	})
 }
 
 func TestDeltaAfterItsEmptySuccessorIsSaved(t *testing.T) {

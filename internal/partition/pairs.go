@@ -3,6 +3,7 @@ package partition
 import (
 	"panedb/internal/partition/pair"
 	"panedb/internal/store"
+	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
@@ -94,10 +95,36 @@ func newWriteCommand(samples []pair.Sample) (w writeCommand) {
 	return w
 }
 
-// saveDueSamples applies the due samples of Replica.pairs as a write without senders.
+// saveDueSamples applies the due samples of Replica.pairs, which need no further election.
 func (r *Replica) saveDueSamples() {
 	if due := r.pairs.TakeDueSamples(); len(due) > 0 {
 		r.saveSamples(&applyScratch{command: newWriteCommand(due)})
+	}
+	if due := r.pairs.TakeDueDeltas(); len(due) > 0 {
+		write := newDeltaCommand(due)
+		write.isElected = true
+		r.saveSamples(&applyScratch{command: write})
+	}
+}
+
+// newDeltaCommand is newWriteCommand for deltas with senders.
+func newDeltaCommand(samples []pair.Sample) writeCommand {
+	w := newWriteCommand(samples)
+	w.flags, w.replicaDeltas = UsesVersion3, topology.IndependentDeltas
+	for _, sample := range samples {
+		w.deltas, w.senders = append(w.deltas, sample.Delta), append(w.senders, sample.Sender)
+	}
+	return w
+}
+
+// decodeHeldSamples reads a write command, and passes each of its samples to restore.
+func decodeHeldSamples(decoder *wire.Decoder, restore func(*pair.Sample)) {
+	var held writeCommand
+	held.decode(decoder, decodeCommandHeader(decoder))
+	for index := range held.values {
+		var sample pair.Sample
+		held.loadSample(&sample, index)
+		restore(&sample)
 	}
 }
 
@@ -121,11 +148,19 @@ func (s pairSection3) encode(encoder *wire.Encoder) {
 
 func (s pairSection3) decode(decoder *wire.Decoder) {
 	s.replica.pairs.DecodeVersion3(decoder)
-	var held writeCommand
-	held.decode(decoder, decodeCommandHeader(decoder))
-	for index := range held.values {
-		var sample pair.Sample
-		held.loadSample(&sample, index)
-		s.replica.pairs.RestoreHeldValue(&sample)
-	}
+	decodeHeldSamples(decoder, s.replica.pairs.RestoreHeldValue)
+}
+
+// heldDeltaSection has the held deltas, as a write.
+type heldDeltaSection struct{ pairs *pair.Tracker }
+
+func (s heldDeltaSection) isEmpty() bool { return len(s.pairs.ListHeldDeltas()) == 0 }
+
+func (s heldDeltaSection) encode(encoder *wire.Encoder) {
+	held := newDeltaCommand(s.pairs.ListHeldDeltas())
+	encoder.Bytes = held.appendTo(encoder.Bytes)
+}
+
+func (s heldDeltaSection) decode(decoder *wire.Decoder) {
+	decodeHeldSamples(decoder, s.pairs.RestoreHeldDelta)
 }

@@ -23,8 +23,10 @@ import (
 // Version 1 lacks lateness, elections, activeSeries and sections, version 2 the last two, and
 // version 3 sections. Version 5 is version 4 with Replica.hasVersion3, so older releases refuse it.
 // Version 6 is written with Replica.hasVersion4: its delta records can have the shift of a restore.
+// Version 7 is version 6 with Replica.hasVersion6.
 const (
-	manifestVersion                  = 6
+	manifestVersion                  = 7
+	manifestVersionOfClusterVersion4 = 6
 	manifestVersionOfClusterVersion3 = 5
 	manifestVersionOfClusterVersion2 = 4
 )
@@ -46,6 +48,7 @@ type Replica struct {
 	lateness                                  atomic.Int64
 	registries                                registryTable
 	deltas                                    delta.Table
+	expiredDeltas                             delta.ExpiredSet
 	deltaCharge, heldCharge, instrumentCharge memoryCharge
 	// instruments is empty before topology.ClusterVersion3.
 	instruments instrumentTable
@@ -57,6 +60,8 @@ type Replica struct {
 	hasVersion3 bool
 	// hasVersion4 is set once the log has had a barrier of topology.ClusterVersion4. sectionCatchUps saves it.
 	hasVersion4 bool
+	// hasVersion6 is set once the log has had a barrier of topology.ClusterVersion6. From then on that version's rules apply to every command.
+	hasVersion6 bool
 
 	// applyMutex is held during Apply.
 	applyMutex     sync.Mutex
@@ -82,7 +87,7 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 		if version == 0 || version > manifestVersion {
 			decoder.Failf("format version %d, this release reads versions 1 to %d", version, manifestVersion)
 		}
-		r.hasVersion3 = version > manifestVersionOfClusterVersion2
+		r.hasVersion3, r.hasVersion6 = version > manifestVersionOfClusterVersion2, version > manifestVersionOfClusterVersion4
 		r.producers.Decode(decoder)
 		r.metadata.addEntries(DecodeMetadataList(decoder), kindMetadata2)
 		if version > 1 {
@@ -109,6 +114,7 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 	}
 	r.setLateness(lateness)
 	r.pairs.Store, r.pairs.Deltas, r.pairs.HasVersion3 = r.store, &r.deltas, r.hasVersion3
+	r.pairs.HasVersion6 = r.hasVersion6
 	r.pairs.SetWindow(r.store.LastBarrier().Watermark, lateness)
 	r.chargeMemory()
 	r.active.attach(set, r.store)
@@ -136,9 +142,12 @@ func (r *Replica) Checkpoint() func() (replica.Snapshot, error) {
 		return func() (replica.Snapshot, error) { return replica.Snapshot{}, err }
 	}
 	encoder := &wire.Encoder{Bytes: []byte{manifestVersionOfClusterVersion2}}
-	if r.hasVersion4 {
+	switch {
+	case r.hasVersion6:
 		encoder.Bytes[0] = manifestVersion
-	} else if r.hasVersion3 {
+	case r.hasVersion4:
+		encoder.Bytes[0] = manifestVersionOfClusterVersion4
+	case r.hasVersion3:
 		encoder.Bytes[0] = manifestVersionOfClusterVersion3
 	}
 	r.producers.Encode(encoder)

@@ -22,7 +22,7 @@ type Refusals struct {
 	HasNewRequest bool
 	// Oldest is the oldest timestamp in them that was not too late, or 0 if none is known.
 	Oldest int64
-	// Duration is the longest time from the first to the last refusal of one request.
+	// Duration is the longest time from the first to the last refusal of one request, apart from those of RecordPostponement.
 	Duration int64
 }
 
@@ -44,6 +44,8 @@ type RequestKey struct {
 type refusedRequest struct {
 	oldest          int64 // see Refusals.Oldest
 	firstAt, lastAt int64 // monotonic times
+	// postponedAt is the time of the last RecordPostponement, or else firstAt.
+	postponedAt int64
 }
 
 // RefusalLog records the writes that one node could not take. The zero value is ready for use, and
@@ -64,6 +66,16 @@ func (l *RefusalLog) GetMinTimestamp() int64 { return l.minTimestamp.Load() }
 // RecordRefusal records a 503 at now for an attempt that began at startedAt. oldest is 0 if the
 // request was not decoded.
 func (l *RefusalLog) RecordRefusal(key RequestKey, oldest, startedAt, now int64) {
+	l.recordRequest(key, oldest, startedAt, now, false)
+}
+
+// RecordPostponement is RecordRefusal for a request that waits for the watermark to advance. The
+// watermark protects its samples, but must not stop for it, so it is no outage however long it lasts.
+func (l *RefusalLog) RecordPostponement(key RequestKey, oldest, startedAt, now int64) {
+	l.recordRequest(key, oldest, startedAt, now, true)
+}
+
+func (l *RefusalLog) recordRequest(key RequestKey, oldest, startedAt, now int64, isPostponed bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.recentUntil = now + recentRefusalAge
@@ -75,7 +87,10 @@ func (l *RefusalLog) RecordRefusal(key RequestKey, oldest, startedAt, now int64)
 		if len(l.requests) >= maxRefusedRequests {
 			return
 		}
-		request.firstAt = startedAt
+		request.firstAt, request.postponedAt = startedAt, startedAt
+	}
+	if isPostponed {
+		request.postponedAt = now
 	}
 	if l.requests == nil {
 		l.requests = map[RequestKey]refusedRequest{}
@@ -134,7 +149,7 @@ func (l *RefusalLog) Summarize(request Request, now int64) Refusals {
 	for _, refused := range l.requests {
 		// A sender in exponential backoff retries within about twice the time that it has been refused.
 		if duration := refused.lastAt - refused.firstAt; now-refused.lastAt < 2*duration+minHoldTimeout {
-			summary.Merge(Refusals{Oldest: refused.oldest, Duration: duration})
+			summary.Merge(Refusals{Oldest: refused.oldest, Duration: refused.lastAt - refused.postponedAt})
 		}
 	}
 	return summary

@@ -123,3 +123,12 @@ func TestBlockedFleetIsProtectedWithoutATimeout(t *testing.T) {
 		require.LessOrEqual(t, f.getAge(), 30*second)
 	}
 }
+
+func TestPostponedRequestIsProtectedButIsNoOutage(t *testing.T) {
+	var log RefusalLog
+	log.RecordPostponement(RequestKey{}, startClock, 0, 0)
+	log.RecordPostponement(RequestKey{}, startClock, 10*minute, 10*minute)
+	require.Equal(t, Refusals{Oldest: startClock}, log.Summarize(Request{}, 11*minute))
+	log.RecordRefusal(RequestKey{}, startClock, 11*minute, 11*minute)
+	require.EqualValues(t, minute, log.Summarize(Request{}, 11*minute).Duration)
+}

@@ -1,8 +1,8 @@
 // Package delta gives each OTLP delta of a series a timestamp of its own, and finds it again for a resend.
 //
 // The store takes an equal value at a saved timestamp for a resend, but two deltas can end in one
-// millisecond. So a Table has the identity of every saved delta of the lateness window. Older
-// deltas are refused, and need none.
+// millisecond. So a Table has the identity of every saved delta of the lateness window. An older
+// delta is refused, unless an ExpiredSet shows that it is saved.
 package delta
 
 import (

@@ -14,6 +14,21 @@ import (
 // stopped instead, the value belongs in the gap. So an election holds the newest such value, until
 // a nearby one is saved, a later one is, or the elected sender is silent.
 
+// maxHeldBytes bounds the held histograms of a partition from topology.ClusterVersion6 on. It decides which samples
+// are saved, so it cannot depend on the memory of a node.
+const maxHeldBytes = 256 << 10
+
+func (s *Sample) getHistogramBytes() int {
+	if s.Histogram == nil {
+		return 0
+	}
+	return s.Histogram.Size()
+}
+
+func (t *Tracker) canHold(sample *Sample) bool {
+	return sample.Histogram == nil || !t.HasVersion6 || t.heldBytes+sample.Histogram.Size() <= maxHeldBytes
+}
+
 // heldValue is empty if its timestamp is 0. Otherwise that is after election.newest.
 type heldValue struct {
 	timestamp int64
@@ -30,7 +45,7 @@ func (t *Tracker) updateHeldValue(series *election, sample *Sample, isSaved bool
 	}
 	switch {
 	case !isSaved:
-		if timestamp > heldTime && series.interval != 0 && (isDistinctFrom(previousNewest) || previousTime == heldTime) {
+		if timestamp > heldTime && series.interval != 0 && t.canHold(sample) && (isDistinctFrom(previousNewest) || previousTime == heldTime) {
 			t.holdValue(series, sample)
 		}
 	case heldTime == 0:
@@ -98,10 +113,17 @@ func (t *Tracker) DeleteHeldValues(ids runs.List, minTime, maxTime int64) {
 			t.dropHeldValue(held.Series, t.findSeries(held.Series))
 		}
 	}
+	for id := range t.heldDeltas {
+		t.removeHeldDeltas(id, func(held *Sample) bool {
+			return ids.Contains(id) && held.Timestamp >= minTime && held.Timestamp <= maxTime
+		})
+	}
 }
 
-// GetHeldBytes returns the memory of the held histograms and of the pauses.
-func (t *Tracker) GetHeldBytes() int { return t.heldBytes + t.pauseCount*pauseBytes }
+// GetHeldBytes returns the memory of the held histograms and deltas, and of the pauses.
+func (t *Tracker) GetHeldBytes() int {
+	return t.heldBytes + t.heldDeltaCount*heldDeltaBytes + t.pauseCount*pauseBytes
+}
 
 // ListHeldValues returns them for a checkpoint, by series.
 func (t *Tracker) ListHeldValues() (samples []Sample) {

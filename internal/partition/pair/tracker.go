@@ -65,8 +65,8 @@ type preferredSender struct {
 type Tracker struct {
 	Store  *store.Store
 	Deltas *delta.Table
-	// HasVersion3 selects the rules of topology.ClusterVersion3.
-	HasVersion3 bool
+	// HasVersion3 and HasVersion6 select the rules of those cluster versions.
+	HasVersion3, HasVersion6 bool
 
 	isStarted           bool
 	watermark, lateness int64
@@ -89,12 +89,15 @@ type Tracker struct {
 	archived           sparse.Table[pageSenders]
 	newestArchivedTime int64
 	heldHistograms     map[store.SeriesID]*histogram.FloatHistogram
-	heldBytes          int
+	heldDeltas         map[store.SeriesID][]Sample // see independent.go
+	heldDeltaCount     int
+	heldBytes          int // of the histograms of both
 	pauseCount         int
 	refutedMarkers     map[int64][]runs.Run // series by timestamp
-	// These are empty after TakeDueSamples.
-	dueMarkers []Sample
-	released   []releasedValue
+	// These are empty after TakeDueSamples and TakeDueDeltas.
+	dueMarkers     []Sample
+	released       []releasedValue
+	releasedDeltas []Sample
 }
 
 // ObserveDeletion follows a deletion of samples up to maxTime.
@@ -181,7 +184,11 @@ func (t *Tracker) Elect(sample *Sample, flush func()) Verdict {
 		series.observeLag(index, sample.Timestamp, t.watermark)
 		previous := series.senders[index]
 		markerTime, hasPaused := series.takeMarkerBefore(sample.Timestamp)
-		verdict = t.electValue(series, index, sample, hasValue)
+		if t.HasVersion6 && sample.Delta != 0 && sample.ReplicaDeltas == topology.IndependentDeltas {
+			verdict = t.electIndependentDelta(series, index, sample, flush)
+		} else {
+			verdict = t.electValue(series, index, sample, hasValue)
+		}
 		if t.HasVersion3 && (len(page.pauses) > 0 && series.senders[1].id != 0 || previous.hasEnded()) {
 			t.refuteMarkers(page, series, &previous, sample, flush)
 		}
@@ -252,6 +259,11 @@ func (t *Tracker) electValue(series *election, index int, sample *Sample, hasVal
 		isPreferred := series.interval == 0 && t.preferred[sample.Producer].sender == sample.Sender
 		isSaved = series.electValue(index, sample.Timestamp, sample.Delta.GetDuration(), isPreferred, t.isNewestStored(series), hasValue)
 	}
+	if !isSaved && !t.canHold(sample) && series.interval != 0 && sample.Timestamp > series.newest+series.getMinSpacing() {
+		// The handover saves the value, and drops the next one of the elected sender instead.
+		series.recordSavedValue(series.electSender(index, true), sample.Timestamp)
+		isSaved = true
+	}
 	if t.HasVersion3 && sample.Delta == 0 {
 		t.updateHeldValue(series, sample, isSaved, previousTime, previousNewest)
 	}
@@ -282,6 +294,7 @@ func (t *Tracker) PrepareBarrier(request watermark.Request) {
 	t.advanceGeneration(request.Clock)
 	t.markers.observeBarrier(request)
 	t.resolveDeferredMarkers(request.Watermark - request.Lateness)
+	t.resolveHeldDeltas(request.Watermark - request.Lateness)
 	if request.Watermark == t.watermark && t.markers.overdueTime == previousOverdueTime {
 		return
 	}

@@ -1,0 +1,67 @@
+package delta
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"panedb/internal/store"
+	"panedb/internal/wire"
+)
+
+// maxExpiredCount bounds an ExpiredSet. It decides the outcomes of samples, so it cannot depend on the memory of a node.
+const maxExpiredCount = 1 << 14
+
+// ExpiredSet has the identities of the newest deltas that have left the lateness window, so that their resends are
+// acknowledged. An equal value at the same millisecond does not prove a resend. The zero value is empty.
+type ExpiredSet struct {
+	// keys are ascending.
+	keys []uint64
+}
+
+// getExpiredKey has the second of end in its high half, and a hash in its low one.
+func getExpiredKey(id store.SeriesID, end int64, tag Tag) uint64 {
+	hash := xxh3.HashSeed(nil, xxh3.HashSeed(nil, id)+uint64(end)<<32+uint64(tag.getIdentity()))
+	return uint64(end/1000)<<32 | hash>>32
+}
+
+// AddRecords adds those of table that end from minTime to before endTime. The table must not have expired any of them.
+func (s *ExpiredSet) AddRecords(table *Table, minTime, endTime int64) {
+	if minTime >= endTime {
+		return
+	}
+	var added []uint64
+	for id := range table.records {
+		for _, record := range table.ListRecords(id, minTime) {
+			if record.Timestamp >= endTime+MaxShift {
+				break
+			} else if end := record.GetEnd(); end >= minTime && end < endTime {
+				added = append(added, getExpiredKey(id, end, record.Tag))
+			}
+		}
+	}
+	if len(added) > 0 {
+		keys := slices.Concat(s.keys, added)
+		slices.Sort(keys)
+		s.keys = slices.Clone(keys[max(len(keys)-maxExpiredCount, 0):])
+	}
+}
+
+// Contains reports whether the set has the delta of a series with end and the identity of tag.
+func (s *ExpiredSet) Contains(id store.SeriesID, end int64, tag Tag) bool {
+	_, isFound := slices.BinarySearch(s.keys, getExpiredKey(id, end, tag))
+	return isFound
+}
+
+// GetSizeBytes returns the memory of the set.
+func (s *ExpiredSet) GetSizeBytes() int { return 8 * len(s.keys) }
+
+// Encode appends: count (key:8)*.
+func (s *ExpiredSet) Encode(encoder *wire.Encoder) {
+	wire.EncodeList(encoder, s.keys, (*wire.Encoder).Uint64)
+}
+
+// Decode reads what Encode wrote.
+func (s *ExpiredSet) Decode(decoder *wire.Decoder) {
+	s.keys = wire.DecodeList(decoder, (*wire.Decoder).Uint64)
+}
