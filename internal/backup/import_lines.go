@@ -20,6 +20,7 @@ import (
 	"panedb/internal/ingest"
 	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/jsonlines"
+	"panedb/internal/topology"
 )
 
 // handleLines serves the import of JSON lines. With the admin token they may have any age and number. Otherwise they are an ordinary write.
@@ -55,7 +56,9 @@ func (s *Service) importLines(w http.ResponseWriter, r *http.Request, memory *bu
 		return jsonlines.Decode(body, memory.Grow, func(series promql.Series) error {
 			builder.Reset(series.Metric)
 			for name, value := range extraLabels {
-				builder.Set(name, value)
+				if name != topology.TemporalityLabel || series.Metric.Get(name) != topology.DeltaTemporality {
+					builder.Set(name, value)
+				}
 			}
 			return visit(convertPoints(builder.Labels(), series))
 		})
@@ -71,7 +74,22 @@ type deadlineReader struct {
 func (r deadlineReader) Read(buffer []byte) (int, error) {
 	_ = r.connection.SetReadDeadline(time.Now().Add(requestTimeout)) // These fail only if there is no connection.
 	defer func() { _ = r.connection.SetReadDeadline(time.Time{}) }()
-	return r.Reader.Read(buffer)
+	size, err := r.Reader.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = ingest.ErrUnavailable.Errorf("the body has not arrived; sending it again is safe: %v", err)
+	}
+	return size, err
+}
+
+// gzipReader tells a damaged stream, which no resend repairs, from a failure of the connection.
+type gzipReader struct{ *gzip.Reader }
+
+func (r gzipReader) Read(buffer []byte) (int, error) {
+	size, err := r.Reader.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, ingest.ErrUnavailable) {
+		err = batch.ErrMalformedRequest.Errorf("the gzip stream of the body is damaged: %v", err)
+	}
+	return size, err
 }
 
 func openBody(w http.ResponseWriter, r *http.Request) (io.Reader, error) {
@@ -81,10 +99,12 @@ func openBody(w http.ResponseWriter, r *http.Request) (io.Reader, error) {
 		return body, nil
 	case "gzip":
 		decompressed, err := gzip.NewReader(body)
-		if err != nil {
+		if errors.Is(err, ingest.ErrUnavailable) {
+			return nil, err
+		} else if err != nil {
 			return nil, batch.ErrMalformedRequest.Errorf("the body is not compressed with gzip: %v", err)
 		}
-		return decompressed, nil
+		return gzipReader{decompressed}, nil
 	default:
 		return nil, ingest.ErrUnsupportedFormat.Errorf("Content-Encoding %.64q is not one of gzip, identity", encoding)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // seriesDocumentKeys name the documents that decide the labels or the meaning of stored series. A forced recovery restores them from the identity file.
-var seriesDocumentKeys = []string{replicaLabelsKey, replicaDeltasKey, topology.LabelSwitchDocument, topology.DeltaNamesDocument, topology.DeltaMarkersDocument}
+var seriesDocumentKeys = []string{replicaLabelsKey, replicaDeltasKey, topology.LabelSwitchDocument, topology.IdentitySwitchDocument, topology.DeltaNamesDocument, topology.DeltaMarkersDocument}
 
 // newMember requires s.identity.
 func (s *Service) newMember() *membership.Member {

@@ -210,9 +210,9 @@ func (r *request) decodeAndSaveWhole(ctx context.Context, selected format, extra
 	if selected.protocol == protocolRemoteWrite1 && len(extraLabels) == 0 {
 		r.allowEviction(bodySize)
 	}
-	if r.batch.SetLabels(extraLabels); r.batch.Err() != nil {
-		return r.batch.Err()
-	} else if err := r.applyTenantLimits(ctx); err != nil {
+	if err := r.changeLabels(ctx, extraLabels); err != nil {
+		return err
+	} else if err := r.applyTenantLimits(); err != nil {
 		return err
 	}
 	return r.saveSamples(ctx)

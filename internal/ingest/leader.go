@@ -326,6 +326,22 @@ func (s *Service) setCompletion(share *share, completed completion) {
 		share.reply = shareReply{kind: replyApplied}
 	}
 	if share.isPartial && share.reply.kind == replyApplied && share.reply.result.Retry.Total == 0 {
-		share.reply = shareReply{kind: replyDeferred}
+		share.reply = share.describePartialWrite()
 	}
+}
+
+// describePartialWrite returns the reply to a share whose command has held only the samples of its claim. A refused
+// sample leaves its series inactive, and would be admitted again and again, so the sender must learn of it.
+func (s *share) describePartialWrite() shareReply {
+	applied := &s.reply.result
+	if len(applied.Refused) == 0 {
+		return shareReply{kind: replyDeferred}
+	}
+	result := *applied
+	result.Refused, result.Outcomes, result.Deduplicated = selectElements(s.claim.indexes, applied.Refused), nil, 0
+	for _, count := range listSampleCounts(&result, levelIndexes) {
+		count.FirstIndex = s.claim.indexes[count.FirstIndex]
+	}
+	result.Retry = partition.SampleCount{Total: len(s.samples.Values) - len(result.Refused)}
+	return shareReply{kind: replyApplied, result: result}
 }

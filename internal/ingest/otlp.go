@@ -33,7 +33,7 @@ func (r *request) saveOTLP(ctx context.Context, encoding otlp.Encoding, extraLab
 	if err := r.applyLabelSwitch(ctx, parsed, extraLabels); err != nil {
 		return 0, err
 	}
-	err = parsed.Translate(ctx, extraLabels, func(points []otlp.PointRows) error {
+	err = parsed.Translate(ctx, func() error { return r.changeLabels(ctx, extraLabels) }, func(points []otlp.PointRows) error {
 		refusedCount, err := r.savePoints(ctx, points)
 		rejectedPointCount += refusedCount
 		return err
@@ -53,22 +53,15 @@ type otlpColumns struct {
 
 // savePoints saves the rows of the batch. A point counts as refused if any of its rows is.
 func (r *request) savePoints(ctx context.Context, points []otlp.PointRows) (refusedCount int, err error) {
-	if err := r.applyTenantLimits(ctx); err != nil {
+	if err := r.applyTenantLimits(); err != nil {
 		return 0, err
 	} else if err := r.indexDeltaPoints(ctx, points); err != nil {
 		return 0, err
 	}
-	rowCount := len(r.batch.Rows)
-	r.isRowRefused = make([]bool, rowCount)
+	r.isRowRefused = make([]bool, len(r.batch.Rows))
 	defer func() { r.otlpColumns = otlpColumns{} }()
-	for _, point := range points {
-		if point.IsDelta {
-			r.deltaTags = fillRows(r.deltaTags, rowCount, point, partition.NewDeltaTag(point.Delta.Identity, point.Delta.Duration))
-			r.tagRelabeledDelta(point)
-		}
-		if !point.IsLegacy {
-			r.instruments = fillRows(r.instruments, rowCount, point, point.Fingerprint)
-		}
+	if err := r.identifyRows(ctx, points); err != nil {
+		return 0, err
 	}
 	if err := r.saveSuccessors(ctx, points); err != nil {
 		return 0, err
@@ -82,17 +75,6 @@ func (r *request) savePoints(ctx context.Context, points []otlp.PointRows) (refu
 		}
 	}
 	return refusedCount, r.saveDeltaMarkers(ctx, r.listDeltaMarkers(points))
-}
-
-// fillRows sets the elements of point in column, which it allocates if that is nil.
-func fillRows[T any](column []T, rowCount int, point otlp.PointRows, value T) []T {
-	if column == nil {
-		column = make([]T, rowCount)
-	}
-	for index := point.Start; index < point.End; index++ {
-		column[index] = value
-	}
-	return column
 }
 
 func (r *request) attachOTLPColumns() {

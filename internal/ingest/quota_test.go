@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/ingest/otlp/otlptest"
 	"panedb/internal/partition"
 	"panedb/internal/serieskey"
 	"panedb/internal/topology"
@@ -205,4 +206,25 @@ func TestClaimOfPausedSeriesIsVerifiedAgainstItsGroup(t *testing.T) {
 	groups := []partition.SeriesGroup{quota.getGroup(key)}
 	require.Empty(t, quota.listExceededClaims(claims, groups, claimedCounts{0: {10, 10}}))
 	require.Equal(t, claims, quota.listExceededClaims(claims, groups, claimedCounts{0: {11, 11}}))
+}
+
+// The leader admits paused series first. One whose sample is refused stays paused.
+func TestRefusedSampleOfAPausedSeriesDoesNotBlockNewSeries(t *testing.T) {
+	runOnEachRoute(t, Limits{}, func(t *testing.T, cluster *testCluster, node *testNode) {
+		resource := otlptest.Attributes{"service.instance.id": "shop"}
+		newPoint := func(name string, code any, offset int64) otlptest.Point {
+			return otlptest.Stream{Resource: resource, Name: name, Attributes: otlptest.Attributes{"code": code}}.NewPoint(testNow+offset, 1)
+		}
+		node.savePoints(newPoint("requests", "200", 0), newPoint("uptime", "200", 0))
+		for minute := range int64(5) {
+			cluster.closeEpoch(testNow + minute*60_000)
+		}
+		cluster.waitUntilApplied()
+		commandCount := cluster.countCommands()
+		rejectedCount, message := node.sendPoints(newPoint("errors", 200, 240_000), newPoint("uptime", "200", 240_000), newPoint("requests", 200, 240_000))
+		require.Equal(t, 1, rejectedCount)
+		require.Regexp(t, `^otlp-collision: 1 refused.*"requests"`, message)
+		require.Less(t, cluster.countCommands()-commandCount, int64(10))
+		require.Len(t, cluster.listSamples(), 4)
+	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"panedb/internal/partition"
 	"panedb/internal/watermark"
 )
 
@@ -76,5 +77,9 @@ func (r *request) reportOutcome(err error) {
 			oldest = timestamp
 		}
 	}
-	log.RecordRefusal(current.getKey(), oldest, current.startedAt, now)
+	if errors.Is(err, partition.ErrWindowFull) {
+		log.RecordPostponement(current.getKey(), oldest, current.startedAt, now)
+	} else {
+		log.RecordRefusal(current.getKey(), oldest, current.startedAt, now)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"panedb/internal/partition"
 	"panedb/internal/retry"
 	"panedb/internal/topology"
 )
@@ -37,13 +38,20 @@ func (r *request) deliverShares(ctx context.Context, shares []share, timeout tim
 	if len(pending) == 0 {
 		return nil
 	}
+	// Its retries would hold the write memory that older writes need, and only those can free the window.
+	if err := findWindowError(pending); err != nil {
+		return err
+	}
 	return r.retryDelivery(ctx, pending, timeout)
 }
 
-// attemptDelivery returns the shares that are pending after the first failure. A reply
-// that asks for keys or refuses samples is no failure, and is answered with no delay.
+// maxImmediateAttempts bounds the attempts that follow each other with no delay.
+const maxImmediateAttempts = 32
+
+// attemptDelivery returns the shares that are pending after the first failure, or after maxImmediateAttempts. A
+// reply that asks for keys, or refuses or defers samples, is no failure.
 func (r *request) attemptDelivery(ctx context.Context, pending []*share) []*share {
-	for hasFailure := false; len(pending) > 0 && !hasFailure; {
+	for range maxImmediateAttempts {
 		for _, share := range pending {
 			r.chooseTarget(share)
 		}
@@ -51,7 +59,9 @@ func (r *request) attemptDelivery(ctx context.Context, pending []*share) []*shar
 		r.submitShares(ctx, pending)
 		r.indexNewSeries(ctx, pending)
 		pending = slices.DeleteFunc(pending, func(share *share) bool { return !r.processReply(share) })
-		hasFailure = r.recordFailures(ctx, pending)
+		if len(pending) == 0 || r.recordFailures(ctx, pending) || ctx.Err() != nil {
+			break
+		}
 	}
 	return pending
 }
@@ -72,10 +82,21 @@ func (r *request) retryDelivery(ctx context.Context, pending []*share, timeout t
 	case errors.Is(ctx.Err(), context.Canceled):
 		return ErrUnavailable.Errorf("the sender disconnected before %d partitions confirmed the write", len(pending))
 	}
+	if err := findWindowError(pending); err != nil {
+		return err
+	}
 	first := pending[0]
 	return ErrUnavailable.Errorf(
 		"%d partitions did not confirm the write within %s (%s); sending it again is safe; partition %d on node %d: %v",
 		len(pending), timeout, FlagTimeout, first.partition, first.route.target, cmp.Or(first.route.lastErr, ctx.Err()))
+}
+
+// findWindowError returns nil unless the last failure of each of pending is a partition.ErrWindowFull.
+func findWindowError(pending []*share) error {
+	if slices.ContainsFunc(pending, func(share *share) bool { return !errors.Is(share.route.lastErr, partition.ErrWindowFull) }) {
+		return nil
+	}
+	return pending[0].route.lastErr
 }
 
 // recordFailures reports whether any attempt failed.

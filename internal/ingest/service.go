@@ -115,13 +115,14 @@ type Service struct {
 	admitArrival func() time.Duration
 	callWrite    func(ctx context.Context, peer topology.NodeID, request []byte) (*wire.Decoder, error)
 	// documentLock serializes updateDocument, since all but one of concurrent replacements fail.
-	documentLock chan struct{}
+	documentLock   chan struct{}
+	identitySwitch upgradeSwitch // see identity.go
 
 	// The fields below serve the OTLP points that keep the labels of release 7a90b46.
-	minLabelSwitchTime atomic.Int64
-	deltaMarkers       *lru.Cache[uint64, cachedDeltaMarker]
-	registrations      *lru.Cache[registrationCacheKey, cachedRegistration]
-	successors         otlp.SuccessorLog
+	labelSwitch   upgradeSwitch
+	deltaMarkers  *lru.Cache[uint64, cachedDeltaMarker]
+	registrations *lru.Cache[registrationCacheKey, cachedRegistration]
+	successors    otlp.SuccessorLog
 }
 
 // New returns a Service and registers its peer methods on config.Transport.
@@ -138,6 +139,12 @@ func New(config Config) *Service {
 		config.Now = time.Now
 	}
 	s := &Service{config: config, zstdDecoders: newZstdDecoders(config.Limits), documentLock: make(chan struct{}, 1)}
+	s.labelSwitch = upgradeSwitch{
+		version: topology.ClusterVersion3, documentKey: topology.LabelSwitchDocument, logMessage: "OTLP points have the labels of their scope from this time on",
+	}
+	s.identitySwitch = upgradeSwitch{
+		version: topology.ClusterVersion6, documentKey: topology.IdentitySwitchDocument, logMessage: "Removed labels keep OTLP streams apart from this time on",
+	}
 	s.deltaMarkers, _ = lru.New[uint64, cachedDeltaMarker](maxCachedDeltaMarkers) // The size is valid.
 	s.registrations, _ = lru.New[registrationCacheKey, cachedRegistration](maxCachedRegistrations)
 	s.admitArrival = func() time.Duration { return s.pacer.AdmitArrival(s.roundClock.Read(time.Now())) }

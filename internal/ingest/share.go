@@ -86,6 +86,11 @@ func (r *request) processReply(share *share) (isPending bool) {
 			r.countOutcomes(share)
 			return false
 		}
+		if result := &share.reply.result; len(result.Refused) > 0 { // Only the other samples are sent again.
+			r.countRefusals(share)
+			share.removeSamples(result.Refused)
+			break
+		}
 		share.reply = shareReply{err: ErrUnavailable.Errorf("the store could not save %d samples", share.reply.result.Retry.Total)}
 		return true
 	case replyNewSeries:
@@ -106,7 +111,7 @@ func (r *request) processReply(share *share) (isPending bool) {
 	return len(share.rowIndexes) > 0
 }
 
-func (r *request) countOutcomes(share *share) {
+func (r *request) countRefusals(share *share) {
 	result, refusals := &share.reply.result, &r.batch.Refusals
 	if refusals.Add(batch.Conflict, result.Conflict.Total) {
 		refusals.SetExample(batch.Conflict, "%s", r.describeSample(share, result.Conflict.FirstIndex))
@@ -118,11 +123,15 @@ func (r *request) countOutcomes(share *share) {
 	if refusals.Add(batch.AmbiguousDelta, result.Ambiguous.Total) {
 		refusals.SetExample(batch.AmbiguousDelta, "%s", r.describeSample(share, result.Ambiguous.FirstIndex))
 	}
-	refusedCount, refusedHistograms := 0, 0
+	r.markRefusedRows(share, result.Refused)
+}
+
+func (r *request) countOutcomes(share *share) {
+	r.countRefusals(share)
+	result, refusedCount, refusedHistograms := &share.reply.result, 0, 0
 	for _, count := range [...]partition.SampleCount{result.Conflict, result.TooLate, result.Collision, result.Ambiguous} {
 		refusedCount, refusedHistograms = refusedCount+count.Total, refusedHistograms+count.Histograms
 	}
-	r.markRefusedRows(share, result.Refused)
 	if r.isRowRefused != nil && len(result.Refused) < refusedCount {
 		r.addProbes(share, refusedCount)
 	}

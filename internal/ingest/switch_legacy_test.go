@@ -139,15 +139,15 @@ func TestLabelSwitchFollowsEveryPointWithOldLabels(t *testing.T) {
 	outdated.isUnavailable.Store(true)
 	isolated.config.Documents, isolated.config.Now = outdated, func() time.Time { return time.UnixMilli(testNow + batch.MaxClockLead) }
 	cluster.layout.ClusterVersion = topology.ClusterVersion3
-	other.ScheduleLabelSwitch(t.Context())
-	switchTime, _ := other.getLabelSwitchTime()
+	other.scheduleSwitch(t.Context(), &other.labelSwitch)
+	switchTime, _ := other.getSwitchTime(&other.labelSwitch)
 	require.Greater(t, switchTime, testNow+batch.MaxClockLead)
 	require.Equal(t, http.StatusOK, sendPoint(batch.MaxClockLead))
 	require.Equal(t, http.StatusServiceUnavailable, sendPoint(switchTime-testNow))
 
 	isolated.config.Documents = &cluster.documents
-	require.NoError(t, isolated.updateLabelSwitch(t.Context()))
-	laterTime, _ := isolated.getLabelSwitchTime()
+	require.NoError(t, isolated.updateSwitch(t.Context(), &isolated.labelSwitch))
+	laterTime, _ := isolated.getSwitchTime(&isolated.labelSwitch)
 	require.Equal(t, switchTime, laterTime)
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"panedb/internal/errid"
-	"panedb/internal/ingest/otlp"
 	"panedb/internal/partition"
 	"panedb/internal/tenant"
 )
@@ -24,25 +23,35 @@ type tenantState struct {
 	sourceHashes []uint64
 }
 
-// applyTenantLimits relabels the rows of a client's request, and charges the rest to its tenant's rate.
-func (r *request) applyTenantLimits(ctx context.Context) error {
+// changeLabels gives the rows of a client's request their final labels.
+func (r *request) changeLabels(ctx context.Context, extraLabels map[string]string) error {
+	r.batch.SetLabels(extraLabels)
+	r.sourceHashes = r.sourceHashes[:0]
+	if tenants := r.service.config.Tenants; tenants != nil {
+		if err := tenant.ConfirmAccess(ctx); err != nil {
+			return err
+		}
+		if rules := tenants.GetLimits(r.batch.GetTenant()).RelabelConfigs; len(rules) > 0 {
+			r.isEvictable = false
+			for index := range r.batch.Rows {
+				r.sourceHashes = append(r.sourceHashes, r.batch.Rows[index].Hash.Lo)
+			}
+			r.droppedCount += r.batch.RelabelRows(rules)
+		}
+	}
+	if r.batch.RenameStateSeries() {
+		r.isEvictable = false
+	}
+	return r.batch.Err()
+}
+
+// applyTenantLimits follows changeLabels, and charges the rows that are not dropped to their tenant's rate.
+func (r *request) applyTenantLimits() error {
 	tenants, id := r.service.config.Tenants, r.batch.GetTenant()
 	if tenants == nil {
 		return nil
-	} else if err := tenant.ConfirmAccess(ctx); err != nil {
-		return err
 	}
-	limits, droppedCount := tenants.GetLimits(id), 0
-	if r.sourceHashes = r.sourceHashes[:0]; len(limits.RelabelConfigs) > 0 {
-		r.isEvictable = false
-		for index := range r.batch.Rows {
-			r.sourceHashes = append(r.sourceHashes, r.batch.Rows[index].Hash.Lo)
-		}
-		if droppedCount = r.batch.RelabelRows(limits.RelabelConfigs); r.batch.Err() != nil {
-			return r.batch.Err()
-		}
-	}
-	if limits.IngestionRate > 0 {
+	if limits := tenants.GetLimits(id); limits.IngestionRate > 0 {
 		chargedCount, isAdmitted := tenants.AdmitSamples(id, r.iterateTimestamps, r.chargedCount > 0)
 		if !isAdmitted {
 			return ErrRateLimited.Errorf("tenant %q is over its ingestion_rate of %g samples per second, with an ingestion_burst_size of %g (--runtime-config); sending the samples again is safe",
@@ -50,7 +59,6 @@ func (r *request) applyTenantLimits(ctx context.Context) error {
 		}
 		r.chargedCount += chargedCount
 	}
-	r.droppedCount += droppedCount
 	return nil
 }
 
@@ -59,16 +67,6 @@ func (r *request) iterateTimestamps(yield func(int64) bool) {
 	for index := range r.batch.Rows {
 		if row := &r.batch.Rows[index]; !row.IsDropped() && !yield(row.Timestamp) {
 			return
-		}
-	}
-}
-
-// tagRelabeledDelta adds the former series to the identity of each row of point that relabeling has changed.
-// Otherwise the deltas of two series that it has merged could count as resends of each other.
-func (r *request) tagRelabeledDelta(point otlp.PointRows) {
-	for index := point.Start; index < min(point.End, len(r.sourceHashes)); index++ {
-		if sourceHash := r.sourceHashes[index]; sourceHash != r.batch.Rows[index].Hash.Lo {
-			r.deltaTags[index] = partition.NewDeltaTag(point.Delta.Identity+sourceHash, point.Delta.Duration)
 		}
 	}
 }

@@ -26,7 +26,7 @@ func (n *Node) startWritePath() {
 		GetClockSpread:   n.coordinator.GetClockSpread,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
-	go n.ingest.ScheduleLabelSwitch(ctx)
+	go n.ingest.ScheduleSwitches(ctx)
 	n.addCloser(func() error {
 		cancel()
 		return nil

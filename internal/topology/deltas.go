@@ -85,3 +85,7 @@ func ReadDeltaIndex(documents DocumentReader) DeltaIndex {
 
 // IsEmpty is true for a cluster that has never had deltas.
 func (i DeltaIndex) IsEmpty() bool { return len(i.Names) == 0 && !i.HasMarkers }
+
+// IdentitySwitchDocument, from ClusterVersion6 on, holds the time from which the identities of the OTLP
+// points of an upgraded cluster cover the labels that a write removes, in decimal Unix milliseconds.
+const IdentitySwitchDocument = "otlp-identity-switch"

@@ -1,7 +1,10 @@
 package clients
 
 import (
+	"compress/gzip"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math"
 	"net/http"
@@ -261,5 +264,31 @@ func TestPagesOfRuleGroupsStatsAndOrigins(t *testing.T) {
 		reply, err := harness.Send(request.method, nodeURL+request.path, "", "Origin", request.origin)
 		require.NoError(t, err)
 		require.Equal(t, request.expected, reply.Header.Get("Access-Control-Allow-Origin"), request)
+	}
+}
+
+func TestAdminImportKeepsTheMarkOfDeltas(t *testing.T) {
+	t.Parallel()
+	nodeURL, end := startExportCluster(t, 1, nil), getPaneEnd()
+	line := fmt.Sprintf(`{"metric":{"__name__":"orders","otel_temporality":"delta"},"values":[1],"timestamps":[%d]}`, end)
+	reply, err := harness.Send("POST", nodeURL+"/api/v1/import?extra_label=otel_temporality=", line, "X-Panedb-Token", exportAdminToken)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusNoContent, reply.Status, reply.Body)
+	require.Equal(t, map[string]float64{`{otel_temporality="delta"}`: 1}, harness.Query(t, nodeURL, "sum_over_time(orders[1m])", end))
+}
+
+func TestAdminImportRefusesDamagedGzip(t *testing.T) {
+	t.Parallel()
+	nodeURL := startExportCluster(t, 1, nil)
+	var compressed strings.Builder
+	writer := gzip.NewWriter(&compressed)
+	_, err := io.WriteString(writer, formatHistory(getPaneEnd(), 3, 8))
+	require.NoError(t, errors.Join(err, writer.Close()))
+	whole := compressed.String()
+	for _, body := range []string{whole[:len(whole)/2], whole[:len(whole)-4] + "size"} {
+		reply, err := harness.Send("POST", nodeURL+"/api/v1/import", body, "X-Panedb-Token", exportAdminToken, "Content-Encoding", "gzip")
+		require.NoError(t, err)
+		require.Equal(t, http.StatusBadRequest, reply.Status, reply.Body)
+		require.Contains(t, reply.Body, "write-malformed")
 	}
 }

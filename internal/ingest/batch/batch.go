@@ -42,11 +42,13 @@ type Series struct {
 
 // Row is one sample.
 type Row struct {
-	Hash            serieskey.Hash
-	Timestamp       int64
-	Value           float64
-	Partition       topology.PartitionID
-	Sender          uint32
+	Hash      serieskey.Hash
+	Timestamp int64
+	Value     float64
+	Partition topology.PartitionID
+	Sender    uint32
+	// DiscardedLabels is a hash of the labels that SetLabels and RelabelRows have removed or overwritten, or 0.
+	DiscardedLabels uint32
 	key             Span
 	histogramNumber uint32 // index into Batch.histograms plus 1; 0 for a float sample
 }
@@ -97,6 +99,7 @@ type Batch struct {
 	err             error
 	partitionPrefix uint64 // of the name of the partition label
 	replicaLabels   []string
+	hasStateKeys    bool // see RenameStateSeries
 	// mayBeReplica is indexed by hashPrefix, and set for replicaLabels.
 	mayBeReplica [1 << prefixHashBits]bool
 	// Consecutive series mostly have one instance, which is then hashed once.
@@ -174,6 +177,9 @@ func (b *Batch) DiscardRows(mark Mark) {
 	b.usedBytes, b.SeriesMajor = mark.usedBytes+int64(len(b.Metadata)*metadataBytes), false
 }
 
+// GetClusterVersion returns the version of the argument of Reset.
+func (b *Batch) GetClusterVersion() topology.ClusterVersion { return b.cluster.ClusterVersion }
+
 // PartitionLabel returns the name of the label that selects the partition.
 func (b *Batch) PartitionLabel() string { return b.cluster.PartitionLabel }
 
@@ -182,6 +188,7 @@ func (b *Batch) PartitionLabel() string { return b.cluster.PartitionLabel }
 func (b *Batch) BindKey(series *Series, offset, length int, instance []byte) {
 	key := b.Buffer[offset : offset+length]
 	series.Hash, series.key = b.hasher.SumKey(key), Span{uint32(offset), uint32(length)}
+	b.hasStateKeys = b.hasStateKeys || isStateKey(key)
 	if len(instance) == 0 {
 		series.Partition = b.cluster.PartitionOfKey(key)
 		return

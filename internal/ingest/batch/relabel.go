@@ -1,11 +1,13 @@
 package batch
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
@@ -53,40 +55,89 @@ func (b *Batch) BindReplicaKey(series *Series, offset, length int, replicas Span
 	series.Sender, b.HasSenders = max(uint32(hash), 1), true
 }
 
-// SetLabels adds extra to the series of every row, replacing labels of the same name.
+// SetLabels adds extra to the series of every row, replacing labels of the same name. Deltas keep
+// topology.TemporalityLabel, without which counter functions would misread them.
 func (b *Batch) SetLabels(extra map[string]string) {
 	if len(extra) == 0 {
 		return
 	}
 	var added []Label
 	for name, value := range extra {
-		added = append(added, b.EncodeLabel([]byte(name), []byte(value)))
+		if name != topology.TemporalityLabel {
+			added = append(added, b.EncodeLabel([]byte(name), []byte(value)))
+		}
+	}
+	temporality, setsTemporality := extra[topology.TemporalityLabel]
+	isReplaced := func(name []byte) bool {
+		_, isSet := extra[string(name)]
+		return isSet
 	}
 	var series Series
 	var sourceKey Span
+	var discardedLabels uint32
 	for index := 0; index < len(b.Rows) && b.err == nil; index++ {
 		row := &b.Rows[index]
 		if index == 0 || row.key != sourceKey {
-			b.addLabelsExcept(row.key, extra)
+			hasReplaced := b.addLabelsExcept(row.key, isReplaced)
 			for _, label := range added {
 				b.AddLabel(label)
 			}
-			sourceKey, series = row.key, b.BindAddedLabels()
+			if setsTemporality {
+				value := temporality
+				if string(serieskey.FindValue(b.GetKey(row), topology.TemporalityLabel)) == topology.DeltaTemporality {
+					value = topology.DeltaTemporality
+				}
+				b.AddLabel(b.EncodeLabel([]byte(topology.TemporalityLabel), []byte(value)))
+			}
+			if sourceKey, series, discardedLabels = row.key, b.BindAddedLabels(), 0; hasReplaced {
+				discardedLabels = b.hashDiscardedLabels(sourceKey, series.key)
+			}
 		}
-		row.Hash, row.Partition, row.key = series.Hash, series.Partition, series.key
-		if series.Sender != 0 {
-			row.Sender = series.Sender
-		}
+		row.rebind(series, discardedLabels)
 	}
 }
 
-func (b *Batch) addLabelsExcept(key Span, excluded map[string]string) {
+// rebind moves the row to series. A replica label that series had adds to those of the row.
+func (r *Row) rebind(series Series, discardedLabels uint32) {
+	r.Hash, r.Partition, r.key, r.DiscardedLabels = series.Hash, series.Partition, series.key, r.DiscardedLabels+discardedLabels
+	if r.Sender == 0 || series.Sender == 0 {
+		r.Sender |= series.Sender
+	} else {
+		r.Sender = max(uint32(xxh3.HashSeed(nil, uint64(r.Sender)<<32|uint64(series.Sender))), 1)
+	}
+}
+
+// The labels of an OTLP scope that its upgrade changes. Their removal declares that the series continue.
+const (
+	ScopeVersionLabel   = "otel_scope_version"
+	ScopeSchemaURLLabel = "otel_scope_schema_url"
+)
+
+// hashDiscardedLabels covers the labels of source that result lacks, or has with another value. Replicated state depends on it.
+func (b *Batch) hashDiscardedLabels(source, result Span) (hash uint32) {
+	keptName, keptValue, keptRest, hasKept := serieskey.Next(result.getBytes(b.Buffer))
+	for name, value, rest, ok := serieskey.Next(source.getBytes(b.Buffer)); ok; name, value, rest, ok = serieskey.Next(rest) {
+		for hasKept && bytes.Compare(keptName, name) < 0 {
+			keptName, keptValue, keptRest, hasKept = serieskey.Next(keptRest)
+		}
+		isKept := hasKept && bytes.Equal(keptName, name) && bytes.Equal(keptValue, value)
+		if !isKept && string(name) != ScopeVersionLabel && string(name) != ScopeSchemaURLLabel {
+			hash += uint32(xxh3.HashSeed(value, xxh3.Hash(name)))
+		}
+	}
+	return hash
+}
+
+func (b *Batch) addLabelsExcept(key Span, isExcluded func(name []byte) bool) (hasExcluded bool) {
 	start := key.Offset
 	for name, _, rest, ok := serieskey.Next(key.getBytes(b.Buffer)); ok; name, _, rest, ok = serieskey.Next(rest) {
 		end := key.Offset + key.Length - uint32(len(rest))
-		if _, isExcluded := excluded[string(name)]; !isExcluded {
+		if isExcluded(name) {
+			hasExcluded = true
+		} else {
 			b.AddLabel(Label{Span{start, end - start}, GetNamePrefix(name)})
 		}
 		start = end
 	}
+	return hasExcluded
 }

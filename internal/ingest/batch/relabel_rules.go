@@ -22,12 +22,13 @@ func (r *Row) IsDropped() bool { return r.Partition == droppedPartition }
 func (b *Batch) RelabelRows(rules []*relabel.Config) (droppedCount int) {
 	var sourceKey Span
 	var series Series
+	var discardedLabels uint32
 	var scratch labels.ScratchBuilder
 	builder := labels.NewBuilder(labels.EmptyLabels())
 	for index := 0; index < len(b.Rows) && b.err == nil; index++ {
 		row := &b.Rows[index]
 		if index == 0 || row.key != sourceKey {
-			sourceKey, series = row.key, Series{Hash: row.Hash, Partition: row.Partition, key: row.key}
+			sourceKey, series, discardedLabels = row.key, Series{Hash: row.Hash, Partition: row.Partition, key: row.key}, 0
 			if _, err := FormatLabelLimits.ValidateKey(b.GetKey(row)); err == nil {
 				source := decodeKey(&scratch, b.GetKey(row))
 				if builder.Reset(source); !relabel.ProcessBuilder(builder, rules...) {
@@ -38,15 +39,14 @@ func (b *Batch) RelabelRows(rules []*relabel.Config) (droppedCount int) {
 					if source.Get(topology.TemporalityLabel) == topology.DeltaTemporality {
 						result = builder.Set(topology.TemporalityLabel, topology.DeltaTemporality).Labels()
 					}
-					series = b.BindLabels(result)
+					// A rule that sets a replica label declares that the labels which it discards tell replicas apart.
+					if series = b.BindLabels(result); series.Sender == 0 {
+						discardedLabels = b.hashDiscardedLabels(sourceKey, series.key)
+					}
 				}
 			}
 		}
-		row.Hash, row.Partition, row.key = series.Hash, series.Partition, series.key
-		if series.Sender != 0 {
-			row.Sender = series.Sender
-		}
-		if row.IsDropped() {
+		if row.rebind(series, discardedLabels); row.IsDropped() {
 			droppedCount++
 		}
 	}

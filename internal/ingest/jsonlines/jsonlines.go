@@ -116,7 +116,13 @@ type lineDecoder struct {
 	text    []byte
 }
 
-func (d *lineDecoder) decodeLine(line []byte) error {
+func (d *lineDecoder) decodeLine(line []byte) (err error) {
+	if bytes.IndexByte(line, '\\') >= 0 {
+		if d.text, err = appendUnescaped(d.text[:0], line); err != nil {
+			return err
+		}
+		line = d.text // The parser copies it.
+	}
 	root, err := d.parser.ParseBytes(line)
 	if err != nil {
 		return fmt.Errorf("invalid JSON: %w", err)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -112,5 +113,30 @@ func FuzzDecode(f *testing.F) {
 		if _, err := decodeAll(bytes.NewReader(input)); err != nil {
 			require.ErrorIs(t, err, batch.ErrMalformedRequest)
 		}
+	})
+}
+
+func TestEscapesOfGoAndJSONAreDecoded(t *testing.T) {
+	decodeText := func(quoted string) (labels.Labels, error) {
+		series, err := decodeAll(strings.NewReader(`{"metric":{` + quoted + `:` + quoted + `},"values":[1],"timestamps":[1]}`))
+		return series.Metric, err
+	}
+	for quoted, expected := range map[string]string{
+		`"\x1b[31m\a\v\x7f"`: "\x1b[31m\a\v\x7f", `"\U000e0067"`: "\U000e0067", `"\ud83d\ude00\/\u00e9"`: "😀/é", `"\\x41\"\x22\x5c"`: `\x41""\`, `"\xc3\xa9\x00"`: "é\x00",
+	} {
+		actual, err := decodeText(quoted)
+		require.NoError(t, err, quoted)
+		require.Equal(t, labels.FromStrings(expected, expected), actual)
+	}
+	for _, quoted := range []string{`"\d"`, `"\u12"`, `"\ud83d"`, `"\ud83dx"`, `"\ude00\ud83d"`, `"\x1"`} {
+		_, err := decodeText(quoted)
+		require.ErrorIs(t, err, batch.ErrMalformedRequest, quoted)
+		require.ErrorContains(t, err, "escape")
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		text := rapid.StringN(1, 20, -1).Draw(t, "text")
+		actual, err := decodeText(strconv.Quote(text))
+		require.NoError(t, err)
+		require.Equal(t, labels.FromStrings(text, text), actual)
 	})
 }

@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"math"
 	"strconv"
 	"strings"
 
@@ -22,6 +23,33 @@ func hashTexts(hash uint64, texts ...string) uint64 {
 
 func hashAttribute(name string, value pcommon.Value) uint64 {
 	return xxh3.HashStringSeed(value.AsString(), xxh3.HashString(name))
+}
+
+// hashAmbiguousTypes tells apart the attributes of resources or scopes whose values have equal texts. It is 0 if each value has
+// the type that its text most often has: an integer, a boolean, a fraction, a list, or else a string.
+func hashAmbiguousTypes(attributes pcommon.Map, isIgnored func(name string) bool) (hash uint64) {
+	for name, value := range attributes.All() {
+		if isAmbiguousValue(value) && !isIgnored(name) {
+			hash += hashTexts(uint64(value.Type()), name)
+		}
+	}
+	return hash
+}
+
+func isAmbiguousValue(value pcommon.Value) bool {
+	switch value.Type() {
+	case pcommon.ValueTypeStr:
+		text := value.Str()
+		if text == "" || text[0] != '-' && (text[0] < '0' || text[0] > '9') {
+			return text == "true" || text == "false" || strings.HasPrefix(text, "[")
+		}
+		integer, _ := strconv.ParseInt(text, 10, 64)
+		number, err := strconv.ParseFloat(text, 64)
+		return strconv.FormatInt(integer, 10) == text || err == nil && pcommon.NewValueDouble(number).AsString() == text
+	case pcommon.ValueTypeDouble:
+		return value.Double() == math.Trunc(value.Double()) || math.IsNaN(value.Double())
+	}
+	return value.Type() == pcommon.ValueTypeMap || value.Type() == pcommon.ValueTypeBytes
 }
 
 // hashPointAttributes ignores the order of attributes, and replica labels.

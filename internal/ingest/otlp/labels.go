@@ -11,6 +11,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"panedb/internal/ingest/batch"
 	"panedb/internal/topology"
 )
 
@@ -18,8 +19,8 @@ import (
 const (
 	scopeLabelPrefix    = "otel_scope_"
 	scopeNameLabel      = scopeLabelPrefix + "name"
-	scopeVersionLabel   = scopeLabelPrefix + "version"
-	scopeSchemaURLLabel = scopeLabelPrefix + "schema_url"
+	scopeVersionLabel   = batch.ScopeVersionLabel
+	scopeSchemaURLLabel = batch.ScopeSchemaURLLabel
 )
 
 // scope is one ScopeMetrics message.
@@ -28,13 +29,15 @@ type scope struct {
 	schemaURL string
 	// hash omits the version and the schema URL.
 	hash uint64
+	// typeHash is hashAmbiguousTypes of the attributes.
+	typeHash uint64
 	// labelBytes estimates the labels that each series gets from the scope.
 	labelBytes int
 }
 
 func newScope(source pmetric.ScopeMetrics) *scope {
 	s := &scope{InstrumentationScope: source.Scope(), schemaURL: source.SchemaUrl()}
-	s.hash = hashTexts(0, s.Name())
+	s.hash, s.typeHash = hashTexts(0, s.Name()), hashAmbiguousTypes(s.Attributes(), func(string) bool { return false })
 	for name, value := range s.Attributes().All() {
 		s.hash += hashAttribute(name, value)
 	}

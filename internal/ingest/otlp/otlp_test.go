@@ -111,7 +111,9 @@ func TestResourcesThatDifferBecomeDifferentSeries(t *testing.T) {
 	require.NoError(t, err)
 	var series []string
 	for index := range output.Rows {
-		series = append(series, batchtest.DecodeKey(output.GetKey(&output.Rows[index])).String())
+		if set := batchtest.DecodeKey(output.GetKey(&output.Rows[index])); set.Get("__name__") != targetInfoName {
+			series = append(series, set.String())
+		}
 	}
 	require.Equal(t, `{__name__="m"}`, series[0])
 	require.Contains(t, series[1], `k8s_pod_name="a"`)

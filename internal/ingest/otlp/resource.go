@@ -56,6 +56,8 @@ type resource struct {
 	// labels are those that each series gets from the resource, and labelBytes estimates their size.
 	labels     []labels.Label
 	labelBytes int
+	// typeHash is hashAmbiguousTypes of the attributes.
+	typeHash uint64
 	// targetInfo is empty if the resource has none, and nil before its translation.
 	targetInfo *labels.Labels
 }
@@ -65,6 +67,7 @@ type resource struct {
 func (r *Request) newResource(attributes pcommon.Map, hashesService bool) *resource {
 	result := &resource{attributes: attributes, job: getJob(attributes)}
 	result.instance, _ = getText(attributes, serviceInstance)
+	result.typeHash = hashAmbiguousTypes(attributes, func(attribute string) bool { return r.translateName(attribute).isReplica })
 	var sum uint64
 	if hashesService {
 		sum = hashService(attributes)

@@ -109,7 +109,7 @@ func (t *translation) appendStaleMarkers() (firstMarker int) {
 	return firstMarker
 }
 
-// finishStaleMarkers follows the extra labels, and drops the markers of series that continue. The others lose
+// finishStaleMarkers follows the last change of labels, and drops the markers of series that continue. The others lose
 // their sender: the marker of one replica would leave its series to the other for an interval.
 func (t *translation) finishStaleMarkers(firstMarker int) {
 	rows := t.output.Rows

@@ -49,6 +49,8 @@ type PointRows struct {
 	Start, End int
 	// Fingerprint differs between the sources that get equal labels but must not share a series. It is 0 if IsLegacy.
 	Fingerprint uint64
+	// TypeHash differs between the resources and scopes that differ only in the types of their attributes. It is mostly 0.
+	TypeHash uint64
 	// IsLegacy is set if the rows have the labels of release 7a90b46.
 	IsLegacy bool
 	// IsSuccessor is set if the batch also has stale markers for those labels.
@@ -57,9 +59,9 @@ type PointRows struct {
 	Delta       Delta
 }
 
-// Translate adds the samples to the batch in parts that fit its memory, sets extraLabels on them, and calls
+// Translate adds the samples to the batch in parts that fit its memory, and calls changeLabels, unless it is nil, and then
 // save for each part. Some rows, such as those of target_info, belong to no point. The rows of the last part stay in the batch.
-func (r *Request) Translate(ctx context.Context, extraLabels map[string]string, save func([]PointRows) error) error {
+func (r *Request) Translate(ctx context.Context, changeLabels func() error, save func([]PointRows) error) error {
 	selectTargetInfoPoints(r.points)
 	// As with segments, a later part must not be too late because of an earlier one.
 	slices.SortStableFunc(r.points, func(left, right point) int {
@@ -71,7 +73,12 @@ func (r *Request) Translate(ctx context.Context, extraLabels map[string]string, 
 	t.input, _ = newTranslatorInput()
 	savePart := func() error {
 		firstMarker := t.appendStaleMarkers()
-		if r.output.SetLabels(extraLabels); r.output.Err() != nil {
+		if changeLabels != nil {
+			if err := changeLabels(); err != nil {
+				return err
+			}
+		}
+		if r.output.Err() != nil {
 			return r.output.Err()
 		}
 		t.finishStaleMarkers(firstMarker)
@@ -155,7 +162,7 @@ func (t *translation) addPlainPoint(ctx context.Context, p *point) {
 }
 
 func (p *point) describeRows() PointRows {
-	rows := PointRows{Fingerprint: p.fingerprint, IsDelta: p.isDelta, IsSuccessor: p.legacy != nil}
+	rows := PointRows{Fingerprint: p.fingerprint, TypeHash: p.resource.typeHash + 3*p.scope.typeHash, IsDelta: p.isDelta, IsSuccessor: p.legacy != nil}
 	if p.isDelta {
 		rows.Delta = p.describeDelta(p.attributeHash)
 	}
@@ -247,6 +254,9 @@ func (t *translation) addTargetInfo(ctx context.Context, p *point) {
 
 const targetInfoName = "target_info"
 
+// placeholderJob is not UTF-8, so no valid label has it.
+const placeholderJob = "\xff"
+
 // translateTargetInfo returns no labels for a resource that has no target_info. The translator
 // makes that series only beside a data point, so it is given one.
 func translateTargetInfo(ctx context.Context, owner *resource, maxBytes int) (labels.Labels, error) {
@@ -258,14 +268,26 @@ func translateTargetInfo(ctx context.Context, owner *resource, maxBytes int) (la
 	}
 	input, inputAttributes := newTranslatorInput()
 	owner.attributes.CopyTo(inputAttributes)
+	exportAttributes(inputAttributes, func(attribute string, value pcommon.Value) bool {
+		name := getLabelName(attribute)
+		ownValue := map[string]string{model.MetricNameLabel: targetInfoName, model.JobLabel: owner.job, model.InstanceLabel: owner.instance, resourceHashLabel: owner.hash}[name]
+		return ownValue != "" && ownValue != value.AsString()
+	})
 	if owner.hash != "" {
 		inputAttributes.PutStr(resourceHashAttribute, owner.hash)
+	}
+	if namespace, _ := getText(inputAttributes, serviceNamespace); owner.job == "" && namespace != "" {
+		inputAttributes.PutStr(getLabelName(serviceNamespace), namespace) // The translator expects it in job.
 	}
 	getInputMetric(input).SetName("placeholder")
 	getInputMetric(input).SetEmptyGauge().DataPoints().AppendEmpty()
 	settings, collector := translatorSettings, &targetInfoCollector{}
-	settings.DisableTargetInfo = false
+	// The translator omits a target_info that has neither job nor instance.
+	settings.DisableTargetInfo, settings.ExternalLabels = false, map[string]string{model.JobLabel: placeholderJob}
 	_, err := prometheusremotewrite.NewPrometheusConverter(collector).FromMetrics(ctx, input, settings)
+	if collector.set.Get(model.JobLabel) == placeholderJob {
+		return labels.NewBuilder(collector.set).Del(model.JobLabel).Labels(), err
+	}
 	return collector.set, err
 }
 

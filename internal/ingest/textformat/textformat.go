@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/prometheus/model/textparse"
 
 	"panedb/internal/ingest/batch"
+	"panedb/internal/topology"
 )
 
 const (
@@ -89,6 +90,11 @@ func decodeText(output *batch.Batch, newParser func(text []byte) textparse.Parse
 			return d.newSyntaxError(err)
 		}
 		d.offset += bytes.IndexByte(d.text[d.offset:], '\n') + 1
+		// A parser rewrites le and quantile according to the last type that it has read. The labels of a line
+		// must not depend on other lines. During an upgrade they must be those that the old nodes give.
+		if entry == textparse.EntryType && output.GetClusterVersion() >= topology.ClusterVersion6 {
+			d.parser = newParser(d.text[d.offset:])
+		}
 	}
 	return output.Err()
 }
@@ -100,7 +106,7 @@ func (d *decoder) normalizeLines() {
 	if !d.output.Charge(len(body)) {
 		return
 	}
-	d.text = make([]byte, 0, len(body)+1)
+	d.text = make([]byte, 0, len(body)+2) // A line may lack its end, and the parser appends another.
 	d.hasLineEnd = bytes.ContainsRune(body, '\n')
 	longestLine := 0
 	for line := range bytes.Lines(body) {

@@ -1,0 +1,14 @@
+package recording
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/topology"
+)
+
+// A write renames a client's series only if topology.StateMetrics has its name.
+func TestWritesKnowEveryStateMetric(t *testing.T) {
+	require.ElementsMatch(t, stateMetrics, topology.StateMetrics)
+}
