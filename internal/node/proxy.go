@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"panedb/internal/api"
+	"panedb/internal/coordinator"
+	"panedb/internal/ingest"
 	"panedb/internal/topology"
 )
 
@@ -37,13 +40,21 @@ func (n *Node) proxyRequest(w http.ResponseWriter, r *http.Request) bool {
 	return len(peers) > 0 && n.server.ProxyRequest(access, w, r, func(ctx context.Context, request []byte) (reply []byte, err error) {
 		ctx, cancel := context.WithTimeout(ctx, proxyTimeout)
 		defer cancel()
-		for _, index := range rand.Perm(len(peers))[:min(len(peers), maxProxyAttempts)] {
-			if reply, err = n.transport.Call(ctx, peers[index].PeerAddress, proxyMethod, request); err == nil {
-				break
-			}
-		}
-		return reply, err
+		return offerRequest(r.URL.Path, len(peers), func(index int) ([]byte, error) {
+			return n.transport.Call(ctx, peers[index].PeerAddress, proxyMethod, request)
+		})
 	})
+}
+
+// offerRequest calls random peers until one answers. Each node gives a text line without a timestamp its own
+// time, so an import of text goes to a further peer only if the previous one has certainly not served it.
+func offerRequest(path string, peerCount int, call func(peerIndex int) ([]byte, error)) (reply []byte, err error) {
+	for _, index := range rand.Perm(peerCount)[:min(peerCount, maxProxyAttempts)] {
+		if reply, err = call(index); err == nil || path == ingest.TextImportPath && !errors.Is(err, coordinator.ErrNotReady) {
+			break
+		}
+	}
+	return reply, err
 }
 
 func (n *Node) serveProxied(ctx context.Context, request []byte) ([]byte, error) {
@@ -52,7 +63,7 @@ func (n *Node) serveProxied(ctx context.Context, request []byte) ([]byte, error)
 	}
 	defer n.endRequest()
 	if err := n.coordinator.Ready(); err != nil {
-		return nil, err
+		return nil, coordinator.ErrNotReady.Errorf("%w", err)
 	}
 	return n.server.ServeProxied(ctx, request)
 }
