@@ -14,15 +14,16 @@ import (
 // exportEndpoints serve raw samples.
 type exportEndpoints struct {
 	queryEndpoints
-	externalLabels map[string]string
+	externalLabels   map[string]string
+	getReplicaLabels func() []string
 }
 
 // HandleExports adds remote read, JSON lines and federation, which adds externalLabels. It follows HandleQueries.
-func (s *Server) HandleExports(externalLabels map[string]string) {
+func (s *Server) HandleExports(externalLabels map[string]string, getReplicaLabels func() []string) {
 	handleExport := func(pattern string, serve func(exportEndpoints, context.Context, exchange) error) {
 		s.handleForm(MultiRead, pattern, func(e exchange) error {
 			return s.runQuery(e, func(ctx context.Context, endpoints queryEndpoints) error {
-				return serve(exportEndpoints{endpoints, externalLabels}, ctx, e)
+				return serve(exportEndpoints{endpoints, externalLabels, getReplicaLabels}, ctx, e)
 			})
 		})
 	}
@@ -33,12 +34,17 @@ func (s *Server) HandleExports(externalLabels map[string]string) {
 	}
 }
 
-// openExport applies the restriction and the consistency of the form to request.
+// warningHeader says what an export or a federation lacks.
+const warningHeader = "X-Panedb-Warning"
+
+// openExport applies the restriction and the consistency of the form to request. If request.At is set, that is the epoch
+// of an earlier export of the response, which has set the headers.
 func (x exportEndpoints) openExport(ctx context.Context, e exchange, request query.ExportRequest) (*query.Export, error) {
-	p := parameters{form: e.request.Form}
+	p, published := parameters{form: e.request.Form}, request.At
 	if request.Consistency = p.getConsistency(); p.err != nil {
 		return nil, p.err
 	}
+	request.At = published
 	filter, err := parseRestriction(x.engine, e.request)
 	if err == nil {
 		request.Selectors, err = filter.Intersect(request.Selectors)
@@ -47,15 +53,18 @@ func (x exportEndpoints) openExport(ctx context.Context, e exchange, request que
 		return nil, err
 	}
 	export, err := runCounted(ctx, x.queries, request, request.Consistency, x.engine.OpenExport)
-	if err == nil {
+	if err == nil && published == nil {
 		setCoverageHeaders(e.response.Header(), export.Coverage)
+		for _, warning := range export.Warnings {
+			e.response.Header().Add(warningHeader, warning)
+		}
 	}
 	return export, err
 }
 
 func (x exportEndpoints) serveJSONLines(ctx context.Context, e exchange) error {
 	p := parameters{form: e.request.Form}
-	request := query.ExportRequest{Selectors: p.requireSelectors(x.engine), Start: p.getTimeOr("start", math.MinInt64), End: p.getTimeOr("end", math.MaxInt64)}
+	request := query.ExportRequest{Selectors: p.requireSelectors(x.engine), Start: p.getTimeOr("start", math.MinInt64), End: p.getTimeOr("end", math.MaxInt64), CanWarn: true}
 	if request.End < request.Start {
 		p.fail("end", "a time that is not before start")
 	}

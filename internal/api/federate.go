@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -21,7 +22,7 @@ import (
 // serveFederation sends the newest sample of each series that has one in the lookback window, as Prometheus does.
 func (x exportEndpoints) serveFederation(ctx context.Context, e exchange) error {
 	p := parameters{form: e.request.Form}
-	request := query.ExportRequest{Selectors: p.requireSelectors(x.engine), IsNewest: true}
+	request := query.ExportRequest{Selectors: p.requireSelectors(x.engine), IsNewest: true, CanWarn: true}
 	if p.err != nil {
 		return p.err
 	}
@@ -32,6 +33,18 @@ func (x exportEndpoints) serveFederation(ctx context.Context, e exchange) error 
 	samples, err := collectNewestSamples(ctx, e, export)
 	if err != nil {
 		return err
+	}
+	var invalidName string
+	samples = slices.DeleteFunc(samples, func(sample promql.Sample) bool {
+		// A rule can record negative counts, for which Prometheus discards the whole scrape.
+		if sample.H == nil || sample.H.Validate() == nil {
+			return false
+		}
+		invalidName = sample.Metric.Get(model.MetricNameLabel)
+		return true
+	})
+	if invalidName != "" {
+		e.response.Header().Add(warningHeader, fmt.Sprintf("histograms with negative counts are omitted, such as those of %+.128q", invalidName))
 	}
 	format := expfmt.NegotiateAccept(e.request.Header, expfmt.DefaultAcceptedFormats()...)
 	body := bodyStream{exchange: e, contentType: string(format)}

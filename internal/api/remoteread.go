@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,31 +23,34 @@ import (
 	"panedb/internal/query"
 )
 
-const (
-	// maxFrameBytes is below the 50 MB that Prometheus accepts. Its client takes each frame for another series, so frames are large.
-	maxFrameBytes = 32 << 20
-	// sampledPointBytes is the memory of a float in a prompb.ReadResponse, with its two encodings.
-	sampledPointBytes = 96
-)
+// sampledPointBytes is the memory of a float in a prompb.ReadResponse, with its two encodings.
+const sampledPointBytes = 96
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// serveRemoteRead implements Prometheus's remote read. Each of its queries reads one epoch.
+// serveRemoteRead implements Prometheus's remote read. All its queries read one epoch.
 func (x exportEndpoints) serveRemoteRead(ctx context.Context, e exchange) error {
 	request, err := decodeReadRequest(e)
 	if err != nil {
 		return err
 	}
+	texts := make([]string, len(request.Queries))
+	for index, current := range request.Queries {
+		texts[index] = formatMatchers(current.Matchers, x.getReplicaLabels())
+	}
+	selectors, err := x.engine.ParseSelectors("matchers", texts)
+	if err != nil {
+		return err
+	}
 	visitQueries := func(visit func(queryIndex int, series promql.Series) error) error {
+		next := query.ExportRequest{LaterSelectors: selectors[min(1, len(selectors)):]}
 		for index, current := range request.Queries {
-			selectors, err := x.engine.ParseSelectors("matchers", []string{formatMatchers(current.Matchers)})
+			next.Selectors, next.Start, next.End = selectors[index:index+1], current.StartTimestampMs, current.EndTimestampMs
+			export, err := x.openExport(ctx, e, next)
 			if err != nil {
 				return err
 			}
-			export, err := x.openExport(ctx, e, query.ExportRequest{Selectors: selectors, Start: current.StartTimestampMs, End: current.EndTimestampMs})
-			if err != nil {
-				return err
-			}
+			next.At, next.LaterSelectors = new(export.Coverage.Published), nil
 			if err := export.VisitSeries(ctx, func(series promql.Series) error { return visit(index, series) }); err != nil {
 				return err
 			}
@@ -92,8 +96,9 @@ func decodeReadRequest(e exchange) (request prompb.ReadRequest, err error) {
 	return request, nil
 }
 
-// formatMatchers returns a selector, so that the limits of a query apply to its patterns.
-func formatMatchers(matchers []*prompb.LabelMatcher) string {
+// formatMatchers returns a selector, so that the limits of a query apply to its patterns. Prometheus adds an
+// equality for each of its external labels. Its writes have lost those of replicaLabels, so they may be absent.
+func formatMatchers(matchers []*prompb.LabelMatcher, replicaLabels []string) string {
 	operators := map[prompb.LabelMatcher_Type]string{prompb.LabelMatcher_EQ: "=", prompb.LabelMatcher_NEQ: "!=", prompb.LabelMatcher_RE: "=~", prompb.LabelMatcher_NRE: "!~"}
 	texts := make([]string, len(matchers))
 	for index, matcher := range matchers {
@@ -101,12 +106,16 @@ func formatMatchers(matchers []*prompb.LabelMatcher) string {
 		if !isKnown {
 			operator = fmt.Sprintf(" type %d ", matcher.Type)
 		}
-		texts[index] = strconv.Quote(matcher.Name) + operator + strconv.Quote(matcher.Value)
+		value := matcher.Value
+		if matcher.Type == prompb.LabelMatcher_EQ && slices.Contains(replicaLabels, matcher.Name) {
+			operator, value = "=~", regexp.QuoteMeta(value)+"|"
+		}
+		texts[index] = strconv.QuoteToASCII(matcher.Name) + operator + strconv.QuoteToASCII(value)
 	}
 	return "{" + strings.Join(texts, ",") + "}"
 }
 
-// frameWriter encodes a streamed response.
+// frameWriter encodes a streamed response. A series has one frame, since Prometheus's client takes each frame for another series.
 //
 //	frame = uvarint(size) crc32c:uint32be ChunkedReadResponse
 type frameWriter struct {
@@ -146,10 +155,7 @@ func (w *frameWriter) addChunk(chunk prompb.Chunk) error {
 		err = w.body.memory.Grow(int64(w.chunkBytes - w.reservedBytes))
 		w.reservedBytes = w.chunkBytes
 	}
-	if err != nil || w.chunkBytes < maxFrameBytes {
-		return err
-	}
-	return w.finishFrame()
+	return err
 }
 
 func (w *frameWriter) finishFrame() error {

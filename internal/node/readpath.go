@@ -73,7 +73,7 @@ func (n *Node) startReadPath() error {
 	n.server.CanCountSteps = func() bool { return !n.mayPrecedeVersion4() }
 	n.server.HandleQueries(func(ctx context.Context) api.Engine { return n.engine.ForContext(ctx) })
 	externalLabels, _ := parseExternalLabels(n.config.ExternalLabels) // Config.Validate has checked them.
-	n.server.HandleExports(externalLabels)
+	n.server.HandleExports(externalLabels, n.coordinator.GetReplicaLabels)
 	n.server.HandleWatermark(n.coordinator.AdvanceWatermark)
 	return nil
 }

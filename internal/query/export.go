@@ -9,11 +9,17 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 
+	"panedb/internal/compiler"
+	"panedb/internal/errid"
 	"panedb/internal/literalset"
+	"panedb/internal/matrix"
 	"panedb/internal/query/restrict"
+	"panedb/internal/sketch"
 	"panedb/internal/summary"
 	"panedb/internal/topology"
 )
@@ -23,6 +29,9 @@ const maxPageBytes = 128 << 20
 
 // pageBudgetDivisor bounds a page by the node's memory.
 const pageBudgetDivisor = 32
+
+// ErrAlertsIncomplete refuses an export of ALERTS at times for which an alert waits, which can last a lateness window.
+var ErrAlertsIncomplete = errid.Define("alerts-incomplete", errid.Execution)
 
 // ExportRequest selects raw samples.
 type ExportRequest struct {
@@ -34,11 +43,17 @@ type ExportRequest struct {
 	Start, End int64
 	// IsNewest replaces Start and End by the lookback window that ends at the watermark.
 	IsNewest bool
+	// CanWarn is set if the response shows Export.Warnings.
+	CanWarn bool
+	// LaterSelectors are those that the same response reads afterwards. Coverage describes them too.
+	LaterSelectors [][]*labels.Matcher
 }
 
 // Export reads the raw samples of one epoch in pages of bounded size. It is not safe for concurrent use.
 type Export struct {
 	Coverage Coverage
+	// Warnings name the selected ALERTS that are incomplete; see checkAlerts.
+	Warnings []string
 
 	engine    *Engine
 	request   ExportRequest
@@ -73,8 +88,15 @@ func (x *Export) open(ctx context.Context) (err error) {
 		Tenant: e.config.Tenant, MatcherSets: x.request.Selectors, MinTime: max(start, -maxTime), MaxTime: min(end, published.Watermark),
 		MaxBytes: e.config.Limits.MaxMemoryBytes,
 	}
+	if views, canApproximate := e.config.Views.(Approximator); canApproximate && slices.ContainsFunc(slices.Concat(x.request.Selectors, x.request.LaterSelectors),
+		func(matchers []*labels.Matcher) bool { return views.IsApproximate(formatSelector(matchers)) }) {
+		x.Coverage.QuantileError = sketch.RelativeError
+	}
 	if published.Watermark == 0 || x.selection.MaxTime < x.selection.MinTime {
 		return nil
+	}
+	if err := x.checkAlerts(ctx); err != nil {
+		return err
 	}
 	if x.firstPage, err = x.readPage(ctx, x.selection); !errors.Is(err, ErrMemoryLimit) {
 		return err
@@ -86,6 +108,35 @@ func (x *Export) open(ctx context.Context) (err error) {
 	}
 	x.labelNames = slices.Sorted(maps.Keys(names))
 	return err
+}
+
+func formatSelector(matchers []*labels.Matcher) string {
+	return compiler.FormatExpression(&parser.VectorSelector{LabelMatchers: matchers})
+}
+
+// checkAlerts refuses an export of which a query would warn. Alerts wait in ordinary use, so with CanWarn
+// a selector that does not name ALERTS only adds to x.Warnings: its other series are complete.
+func (x *Export) checkAlerts(ctx context.Context) error {
+	describeCoverage := x.engine.config.DescribeCoverage
+	if describeCoverage == nil {
+		return nil
+	}
+	for _, matchers := range x.request.Selectors {
+		warnings, _, err := describeCoverage(ctx, x.Coverage.Published, formatSelector(matchers), matrix.Steps{Start: x.selection.MaxTime, Interval: 1, Count: 1})
+		if err != nil {
+			return err
+		}
+		if len(warnings) > 0 && (!x.request.CanWarn || slices.ContainsFunc(matchers, isAlertsMatcher)) {
+			return ErrAlertsIncomplete.Errorf(`%s; read up to that time, exclude them with __name__!~"ALERTS.*", or retry later`, warnings[0])
+		}
+		x.Warnings = append(x.Warnings, warnings...)
+	}
+	x.Warnings = slices.Compact(x.Warnings)
+	return nil
+}
+
+func isAlertsMatcher(matcher *labels.Matcher) bool {
+	return matcher.Name == model.MetricNameLabel && (matcher.Type == labels.MatchEqual || matcher.Type == labels.MatchRegexp) && strings.Contains(matcher.Value, "ALERTS")
 }
 
 // VisitSeries passes on the series that have samples, in label order, stale markers included. A series that
