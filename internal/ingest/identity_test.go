@@ -37,7 +37,7 @@ func listRemovals(names ...string) map[string]labelChange {
 }
 
 func (c labelChange) sendRequest(node *testNode, handler http.HandlerFunc, body []byte, headers ...string) *httptest.ResponseRecorder {
-	node.service.config.Tenants = fixedTenants{limits: runtimeconfig.Limits{RelabelConfigs: c.rules}}
+	node.service.config.Tenants = relabelingTenants{limits: runtimeconfig.Limits{RelabelConfigs: c.rules}}
 	return sendRequest(func(writer http.ResponseWriter, request *http.Request) {
 		request.URL.RawQuery = url.Values{"extra_label": c.extraLabels}.Encode()
 		handler(writer, request)
@@ -224,12 +224,12 @@ func TestClientCannotWriteTheStateOfRules(t *testing.T) {
 	}, cluster.readSamples())
 }
 
-// fixedTenants gives every tenant limits, which have no rate and no series limit.
-type fixedTenants struct {
+// relabelingTenants gives every tenant limits, which have no rate and no series limit.
+type relabelingTenants struct {
 	Tenants
 	limits runtimeconfig.Limits
 }
 
-func (fixedTenants) RegisterTenant(context.Context, tenant.ID) error { return nil }
-func (f fixedTenants) GetLimits(tenant.ID) *runtimeconfig.Limits     { return &f.limits }
-func (fixedTenants) RecordWrite(tenant.ID, int, int, int)            {}
+func (relabelingTenants) RegisterTenant(context.Context, tenant.ID) error { return nil }
+func (f relabelingTenants) GetLimits(tenant.ID) *runtimeconfig.Limits     { return &f.limits }
+func (relabelingTenants) RecordWrite(tenant.ID, int, int, int)            {}
