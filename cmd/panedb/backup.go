@@ -16,6 +16,7 @@ import (
 	"panedb/internal/backup"
 	"panedb/internal/backup/bucket"
 	"panedb/internal/backup/repository"
+	"panedb/internal/tenant"
 )
 
 const backupProgressInterval = 2 * time.Second
@@ -53,14 +54,16 @@ func (o targetOptions) getOptions() backup.TargetOptions {
 
 type backupCommand struct {
 	Target targetOptions `embed:""`
-	Keep   uint16        `placeholder:"N" help:"Afterwards delete all but the newest N backups of this cluster, and the data that only those had. Default: delete none."`
-	Verify bool          `help:"Also read the data that the target has already, and replace what is damaged."`
-	List   bool          `help:"Print the backups of the target, and contact no cluster."`
+	Keep   uint16        `xor:"keep" placeholder:"N" help:"Afterwards delete all but the newest N backups of this cluster, and the data that only those had. Default: delete none."`
+	Verify bool          `xor:"verify" help:"Also read the data that the target has already, and replace what is damaged."`
+	List   bool          `xor:"keep,verify" help:"Print the backups of the target, and contact no cluster."`
 	Client clientOptions `embed:""`
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	if c.List {
+	if c.List && c.Client.Tenant != "" {
+		return errors.New("a backup holds all tenants; omit --tenant, which selects one at a restore")
+	} else if c.List {
 		return c.printBackups(ctx)
 	}
 	client, err := c.Client.newClient()
@@ -92,15 +95,17 @@ func (c *backupCommand) printBackups(ctx context.Context) error {
 type restoreCommand struct {
 	Target      targetOptions `embed:""`
 	Backup      string        `placeholder:"ID" help:"Backup to restore. Default: the newest complete one, unless that could be of the wrong cluster."`
-	Abandon     string        `placeholder:"ID" help:"End the unfinished restore of this backup first. The cluster keeps the part that it has."`
-	VerifyOnly  bool          `help:"Read the backup, check its checksums, and contact no cluster."`
-	ExportRules string        `type:"path" placeholder:"DIR" help:"Write the alert and recording rules of the backup to this empty directory, and contact no cluster."`
+	Abandon     string        `xor:"mode" placeholder:"ID" help:"End the unfinished restore of this backup first. The cluster keeps the part that it has."`
+	VerifyOnly  bool          `xor:"mode" help:"Read the backup, check its checksums, and contact no cluster."`
+	ExportRules string        `xor:"mode" type:"path" placeholder:"DIR" help:"Write the alert and recording rules of the backup to this empty directory, and contact no cluster."`
 	Client      clientOptions `embed:""`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
 	options := backup.RestoreOptions{TargetOptions: c.Target.getOptions(), BackupID: c.Backup, AbandonedID: c.Abandon}
-	if c.ExportRules != "" {
+	if name := c.Client.Tenant; c.ExportRules != "" && name != "" && name != tenant.Anonymous.String() {
+		return fmt.Errorf("--export-rules writes the rule files, which belong to %s; a restore gives tenant %q its groups", tenant.Anonymous, name)
+	} else if c.ExportRules != "" {
 		progress, stopPrinter := startProgressPrinter()
 		paths, err := backup.ExportRules(ctx, options, c.ExportRules, progress)
 		if stopPrinter(); err == nil {
@@ -108,7 +113,9 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		}
 		return err
 	} else if c.VerifyOnly {
-		return runBackupOperation("Verified", func(progress *backup.Progress) (backup.Result, error) { return backup.Verify(ctx, options, progress) })
+		return runBackupOperation("Verified", func(progress *backup.Progress) (backup.Result, error) {
+			return backup.Verify(ctx, options, c.Client.Tenant, progress)
+		})
 	}
 	client, err := c.Client.newClient()
 	if err != nil {
@@ -125,11 +132,11 @@ func runBackupOperation(verb string, run func(*backup.Progress) (backup.Result, 
 	progress, stopPrinter := startProgressPrinter()
 	result, err := run(progress)
 	stopPrinter()
-	if err != nil {
-		return err
-	}
 	if result.Warning != "" {
 		fmt.Fprintln(os.Stderr, "Warning:", result.Warning)
+	}
+	if err != nil {
+		return err
 	}
 	fmt.Printf("%s %s samples (%s) of epoch %d, up to %s, in %s.\n", verb, humanize.Comma(result.SampleCount), formatBytes(result.Size),
 		result.Epoch, formatTimestamp(result.NewestTime), time.Since(start).Round(100*time.Millisecond))

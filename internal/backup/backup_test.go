@@ -177,7 +177,7 @@ func TestPagesCoverEverySeriesOnceAtTheirEpoch(t *testing.T) {
 func TestVerifyDetectsDamageInALegacyBackup(t *testing.T) {
 	directory := t.TempDir()
 	verify := func() error {
-		_, err := Verify(t.Context(), RestoreOptions{TargetOptions: TargetOptions{Target: directory}}, new(Progress))
+		_, err := Verify(t.Context(), RestoreOptions{TargetOptions: TargetOptions{Target: directory}}, "", new(Progress))
 		return err
 	}
 	writer := newFileWriter(directory, 5)

@@ -27,6 +27,8 @@ type clusterLayout struct {
 	Tenants   []tenant.ID              `json:"tenants"`
 	// Definitions is repository.Tenant.Definitions.
 	Definitions json.RawMessage `json:"definitions,omitempty"`
+	// ImportSources holds repository.Tenant.ImportSources by the name of the tenant.
+	ImportSources map[string]map[string]string `json:"importSources,omitempty"`
 	// RestoredBackups is that of repository.Manifest.
 	RestoredBackups []string `json:"restoredBackups,omitempty"`
 }
@@ -41,6 +43,12 @@ func (s *Service) readLayout(r *http.Request) (any, error) {
 	layout := clusterLayout{PartitionLabel: cluster.PartitionLabel, IsAlive: map[topology.NodeID]bool{}, Documents: map[string][]byte{}}
 	layout.Definitions, _ = json.Marshal(s.config.Rules.GetRuleSet().ListFileRules()) // Strings, integers and their containers always marshal.
 	layout.Tenants, layout.RestoredBackups = s.config.Tenants.ListTenants(), s.getClaims().RestoredBackups
+	layout.ImportSources = map[string]map[string]string{}
+	for _, owner := range layout.Tenants {
+		if sources := s.listSources(owner); len(sources) > 0 {
+			layout.ImportSources[owner.String()] = sources
+		}
+	}
 	for _, placement := range cluster.Partitions {
 		layout.Replicas = append(layout.Replicas, slices.Sorted(slices.Values(placement.Replicas)))
 		for _, node := range placement.Replicas {

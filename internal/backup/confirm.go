@@ -39,7 +39,7 @@ func (r *sampleRun) rewriteSenderSamples(ctx context.Context, epoch epochInfo, p
 		return err
 	}
 	export := r.session
-	if export.directory, err = os.MkdirTemp("", "panedb-restore-"); err != nil {
+	if export.directory, err = os.MkdirTemp(r.workDirectory, "selected-"); err != nil {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(export.directory) }() // A failure leaves only temporary files.

@@ -118,7 +118,7 @@ func (r *createRun) createBackup(ctx context.Context, epoch epochInfo) (manifest
 	}
 	for attempt := 1; ; attempt++ {
 		if manifest, warning, err = r.uploadEpoch(lock.Context); err == nil {
-			if manifest.CreatedAt = epoch.Clock; r.hasOverlap {
+			if manifest.CreatedAt, manifest.HasPartialDeletion = epoch.Clock, r.hasOverlap; r.hasOverlap {
 				warning = strings.TrimSuffix(partialDeletionWarning+"; "+warning, "; ")
 			}
 			return manifest, warning, r.repository.CommitBackup(lock, manifest)
@@ -195,7 +195,7 @@ func (r *createRun) uploadEpoch(ctx context.Context) (manifest *repository.Manif
 	}
 	manifest = &repository.Manifest{
 		ClusterID: epoch.ClusterID, ClusterVersion: epoch.ClusterVersion, PartitionLabel: layout.PartitionLabel, LabelSettings: epoch.LabelSettings,
-		Epoch: epoch.Epoch, Watermark: epoch.Watermark, Lateness: epoch.Lateness, RestoredBackups: layout.RestoredBackups,
+		Epoch: epoch.Epoch, Watermark: epoch.Watermark, Lateness: epoch.Lateness, ReplicaLabels: epoch.ReplicaLabels, RestoredBackups: layout.RestoredBackups,
 		Partitions: make([]repository.Partition, len(layout.Replicas)), Tenants: []repository.Tenant{{Name: tenant.Anonymous.String(), Rules: epoch.Rules}},
 	}
 	for _, name := range slices.Sorted(maps.Keys(epoch.TenantRules)) {
@@ -209,7 +209,7 @@ func (r *createRun) uploadEpoch(ctx context.Context) (manifest *repository.Manif
 	defer startRenewals(ctx, func(ctx context.Context) { r.notifyNodes(ctx, layout.listNodes(), transfer.Renew, sessionName) })()
 
 	// The recorded points need the epoch, so slow uploads must not delay them.
-	var recorded map[string]*repository.File
+	var recorded map[string]repository.Tenant
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		recorded, warning, err = r.uploadAllRecorded(ctx, epoch, states)
@@ -224,7 +224,8 @@ func (r *createRun) uploadEpoch(ctx context.Context) (manifest *repository.Manif
 	})
 	err = group.Wait()
 	for index := range manifest.Tenants {
-		manifest.Tenants[index].Recorded = recorded[manifest.Tenants[index].Name]
+		listed := &manifest.Tenants[index]
+		listed.Recorded, listed.Omission = recorded[listed.Name].Recorded, recorded[listed.Name].Omission
 	}
 	return manifest, warning, err
 }
@@ -314,6 +315,9 @@ func (r *createRun) pinCheckpoints(ctx context.Context, sessionName string, mani
 		if _, isListed := states[id.String()]; !isListed {
 			manifest.Tenants = append(manifest.Tenants, repository.Tenant{Name: id.String()})
 		}
+	}
+	for index, listed := range manifest.Tenants {
+		manifest.Tenants[index].ImportSources = layout.ImportSources[listed.Name]
 	}
 	return err
 }
@@ -425,9 +429,9 @@ func (r *createRun) uploadChunk(ctx context.Context, request transfer.Request) e
 }
 
 // uploadAllRecorded returns the results of uploadRecorded by the name of the tenant, and one of their warnings.
-func (r *createRun) uploadAllRecorded(ctx context.Context, epoch epochInfo, states ruleStates) (files map[string]*repository.File, warning string, err error) {
+func (r *createRun) uploadAllRecorded(ctx context.Context, epoch epochInfo, states ruleStates) (files map[string]repository.Tenant, warning string, err error) {
 	var mutex sync.Mutex
-	files = map[string]*repository.File{}
+	files = map[string]repository.Tenant{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentPartitions)
 	for name, state := range states {
@@ -439,12 +443,13 @@ func (r *createRun) uploadAllRecorded(ctx context.Context, epoch epochInfo, stat
 			if errors.Is(err, errPointsUnavailable) && len(state.Definitions) > 0 {
 				added, err = "the newest recorded points are omitted, and only a restore into an empty cluster computes them again: "+err.Error(), nil
 			}
+			result := repository.Tenant{Recorded: file, Omission: added}
 			if added != "" && name != tenant.Anonymous.String() {
 				added = fmt.Sprintf("tenant %q: %s", name, added)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			files[name], warning = file, cmp.Or(warning, added)
+			files[name], warning = result, cmp.Or(warning, added)
 			return err
 		})
 	}

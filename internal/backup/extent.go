@@ -3,11 +3,14 @@ package backup
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"panedb/internal/backup/anyreplica"
+	"panedb/internal/backup/transfer"
+	"panedb/internal/partition"
 	"panedb/internal/store"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -95,4 +98,32 @@ func (s *session) checkRetention(ctx context.Context, epoch epochInfo, oldestTim
 	}
 	return ErrSamplesRefused.Errorf("the samples before %s are older than the cluster's retention, and have expired; raise --retention or --retention-size",
 		formatTime(extent.RetentionCutoff))
+}
+
+// measureSizeCutoff returns the highest transfer.Reply.SizeCutoff of the live nodes, which have yet to report the size of what runs have sent.
+func measureSizeCutoff(ctx context.Context, runs []*sampleRun, epoch epochInfo) (cutoff int64, err error) {
+	if len(runs) == 0 || epoch.ClusterVersion < topology.ClusterVersion6 {
+		return 0, nil
+	}
+	s := runs[0].withTenant("")
+	err = s.retry(ctx, func(ctx context.Context) error {
+		layout, err := s.fetchLayout(ctx)
+		if err != nil {
+			return err
+		}
+		nodes := slices.DeleteFunc(layout.listNodes(), func(node topology.NodeID) bool { return !layout.IsAlive[node] })
+		cutoffs := make([]int64, len(nodes)+1)
+		var group errgroup.Group
+		for index, node := range nodes {
+			group.Go(func() error {
+				reply, err := s.callNodeOnce(ctx, transfer.Request{Operation: transfer.Measure, Node: node, Session: partition.FormatStagingName(runs[0].options.restoreID)}, nil)
+				cutoffs[index] = reply.SizeCutoff
+				return err
+			})
+		}
+		err = group.Wait()
+		cutoff = slices.Max(cutoffs)
+		return err
+	})
+	return cutoff, err
 }

@@ -92,9 +92,14 @@ func readLegacyManifest(target string) (manifest legacyManifest, err error) {
 }
 
 // verifyLegacyBackup checks the manifest and the checksum of every file.
-func verifyLegacyBackup(ctx context.Context, directory string, progress *Progress) (manifest legacyManifest, result Result, err error) {
+func verifyLegacyBackup(ctx context.Context, options RestoreOptions, tenantName string, progress *Progress) (manifest legacyManifest, result Result, err error) {
+	directory := options.Target
 	if manifest, err = readLegacyManifest(directory); err != nil {
 		return manifest, result, err
+	} else if options.BackupID != "" && options.BackupID != manifest.getID() {
+		return manifest, result, bucket.ErrNotFound.Errorf("%s has no backup %.100q", directory, options.BackupID)
+	} else if tenantName != "" && tenantName != tenant.Anonymous.String() {
+		return manifest, result, ErrInvalid.Errorf("the backup has no tenant %q: it is of an earlier release, and so has only %s", tenantName, tenant.Anonymous)
 	}
 	result = manifest.describeBackup()
 	result.TransferredBytes = result.Size
@@ -112,13 +117,9 @@ func verifyLegacyBackup(ctx context.Context, directory string, progress *Progres
 }
 
 func (s *targetSession) restoreLegacyBackup(ctx context.Context, epoch epochInfo, options RestoreOptions) (result Result, err error) {
-	manifest, result, err := verifyLegacyBackup(ctx, s.options.Target, s.progress)
+	manifest, result, err := verifyLegacyBackup(ctx, options, s.client.Tenant, s.progress)
 	if err != nil {
 		return result, err
-	} else if options.BackupID != "" && options.BackupID != manifest.getID() {
-		return result, bucket.ErrNotFound.Errorf("%s has no backup %.100q", s.options.Target, options.BackupID)
-	} else if name := s.client.Tenant; name != "" && name != tenant.Anonymous.String() {
-		return result, ErrInvalid.Errorf("the backup has no tenant %q: it is of an earlier release, and so has only %s", name, tenant.Anonymous)
 	}
 	run := s.newSampleRun(tenant.Anonymous.String(), int64(xxh3.HashString(manifest.FilesSHA256)|1), s.options.Target, manifest.pageSet)
 	claim, err := s.startClaim(ctx, epoch, claimRequest{

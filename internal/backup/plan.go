@@ -67,13 +67,26 @@ func (s *Service) serveBegin(w http.ResponseWriter, r *http.Request, _ *budget.R
 	return strconv.AppendBool(nil, isAdopted), err
 }
 
+func getSourcePrefix(owner tenant.ID) string {
+	if owner == tenant.Anonymous {
+		return sourceKeyPrefix
+	}
+	return sourceKeyPrefix + owner.String() + "/"
+}
+
+// listSources returns what registerSources has saved for a tenant.
+func (s *Service) listSources(owner tenant.ID) map[string]string {
+	sources := map[string]string{}
+	for rest, name := range s.config.Coordinator.ListDocuments(getSourcePrefix(owner) + "{") { // No name of a tenant has a brace.
+		sources["{"+rest] = string(name)
+	}
+	return sources
+}
+
 // registerSources fails if an earlier import has given the series of another source the same labels.
 func (s *Service) registerSources(ctx context.Context, sources map[string]string) error {
 	for _, added := range slices.Sorted(maps.Keys(sources)) {
-		key := sourceKeyPrefix + added
-		if tenant.FromContext(ctx) != tenant.Anonymous {
-			key = sourceKeyPrefix + tenant.FromContext(ctx).String() + "/" + added
-		}
+		key := getSourcePrefix(tenant.FromContext(ctx)) + added
 		for known, _ := s.config.Coordinator.GetDocument(key); string(known) != sources[added]; known, _ = s.config.Coordinator.GetDocument(key) {
 			if len(known) > 0 {
 				return NewMergeError(string(known)+", of an earlier import,", sources[added], "the series of both get the labels "+added)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -19,6 +20,7 @@ import (
 	"panedb/internal/api"
 	"panedb/internal/backup/bucket"
 	"panedb/internal/backup/repository"
+	"panedb/internal/coordinator/metadata"
 	"panedb/internal/rules/recording"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -57,13 +59,16 @@ func Restore(ctx context.Context, client api.Client, options RestoreOptions, pro
 	return result, err
 }
 
-// Verify reads every chunk of a backup, and checks its checksum.
-func Verify(ctx context.Context, options RestoreOptions, progress *Progress) (result Result, err error) {
+// Verify reads every chunk of a backup, and checks its checksum. It fails if the backup lacks tenantName, unless that is empty.
+func Verify(ctx context.Context, options RestoreOptions, tenantName string, progress *Progress) (result Result, err error) {
 	s, err := openTarget(ctx, api.Client{}, options.TargetOptions, progress)
 	if err != nil {
 		return result, err
 	}
 	hasBackup, err := s.visitBackup(ctx, options.BackupID, func([]string) error { return nil }, func(ctx context.Context, backup *repository.Manifest) error {
+		if tenantName != "" && !slices.ContainsFunc(backup.Tenants, func(listed repository.Tenant) bool { return listed.Name == tenantName }) {
+			return fmt.Errorf("backup %s has no tenant %q", backup.ID, tenantName)
+		}
 		result = describeBackup(backup)
 		result.TransferredBytes = result.Size
 		s.startByteStage("verifying", result.Size)
@@ -80,7 +85,7 @@ func Verify(ctx context.Context, options RestoreOptions, progress *Progress) (re
 		return group.Wait()
 	})
 	if err == nil && !hasBackup {
-		_, result, err = verifyLegacyBackup(ctx, options.Target, progress)
+		_, result, err = verifyLegacyBackup(ctx, options, tenantName, progress)
 	}
 	return result, err
 }
@@ -159,7 +164,9 @@ func (s *targetSession) restoreBackup(ctx context.Context, epoch epochInfo, back
 		if len(rules) == 0 {
 			rules = []byte("{}")
 		}
-		return s.newSampleRun(name, restoreID, "", pageSet{Watermark: backup.Watermark, LabelSettings: backup.LabelSettings, Rules: rules})
+		run := s.newSampleRun(name, restoreID, "", pageSet{Watermark: backup.Watermark, LabelSettings: backup.LabelSettings, Rules: rules})
+		run.sourceReplicaLabels = backup.ReplicaLabels
+		return run
 	}
 	// runs starts with that of tenant.Anonymous, and has those of the selected tenants with rules.
 	runs := []*sampleRun{newRun(anonymous, nil, hashRestoreID(backup.ID, selected))}
@@ -178,8 +185,11 @@ func (s *targetSession) restoreBackup(ctx context.Context, epoch epochInfo, back
 	if selected == "" {
 		request.Claim.LeaseIDs = append(request.Claim.LeaseIDs, hashRestoreID(backup.ID))
 	}
+	request.InitialDocuments = listInitialDocuments(backup, states)
 	claim, err := s.startClaim(ctx, epoch, request)
 	if err != nil {
+		return result, err
+	} else if err := s.sendImportSources(ctx, backup); err != nil {
 		return result, err
 	} else if first.epoch, first.plan, err = first.fetchPlan(ctx); err != nil {
 		return result, err
@@ -227,14 +237,46 @@ func (s *targetSession) restoreBackup(ctx context.Context, epoch epochInfo, back
 		result.Warning, err = restoreSamples(ctx, claim, directory, runs)
 		return err
 	})
+	if backup.HasPartialDeletion {
+		result.Warning = strings.TrimSuffix(partialDeletionWarning+"; "+result.Warning, "; ")
+	}
 	return result, claim.finishClaim(ctx, err, append(backup.RestoredBackups, backup.ID))
+}
+
+// listInitialDocuments returns claimRequest.InitialDocuments.
+func listInitialDocuments(backup *repository.Manifest, states ruleStates) map[string][]byte {
+	values := map[string][]byte{}
+	for _, state := range states {
+		if len(state.Definitions) > 0 {
+			values[metadata.MinSettledTimeKey] = strconv.AppendInt(nil, backup.Watermark-backup.Lateness, 10)
+		}
+	}
+	return values
+}
+
+// sendImportSources fails if an import into the cluster has given the series of another source the same labels.
+func (s *targetSession) sendImportSources(ctx context.Context, backup *repository.Manifest) error {
+	for _, listed := range backup.Tenants {
+		if len(listed.ImportSources) == 0 || s.client.Tenant != "" && s.client.Tenant != listed.Name {
+			continue
+		}
+		own := s.withTenant(listed.Name)
+		if err := own.client.CheckTenant(ctx); err != nil {
+			return err
+		} else if _, err := own.sendBegin(ctx, beginRequest{Sources: listed.ImportSources}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // addFiles gives run the converted pages of its tenant and, unless the cluster has adopted its rules, its unstored recorded points.
 func (c *converter) addFiles(ctx context.Context, run *sampleRun, converted convertedPartition) error {
 	run.directory = c.workDirectory
 	for _, listed := range c.backup.Tenants {
-		if listed.Name != run.getTenantName() || listed.Recorded == nil || run.isAdopted {
+		if listed.Name != run.getTenantName() {
+			continue
+		} else if run.omission = listed.Omission; listed.Recorded == nil || run.isAdopted {
 			continue
 		}
 		owner, err := tenant.Parse(listed.Name)

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -10,8 +9,6 @@ import (
 	"slices"
 
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/rulefmt"
-	"go.yaml.in/yaml/v3"
 
 	"panedb/internal/api"
 	"panedb/internal/backup/repository"
@@ -47,20 +44,20 @@ func ExportRules(ctx context.Context, options RestoreOptions, outputDirectory st
 // writeRuleFiles writes a file for each source file of definitions. Their names sort in the order of those.
 func writeRuleFiles(directory string, definitions []ruleset.Definition) (paths []string, err error) {
 	var sources []string
-	groupsBySource := map[string][]rulefmt.RuleGroup{}
+	groupsBySource := map[string][]ruleset.Group{}
 	for _, d := range definitions {
 		groups := groupsBySource[d.File]
 		if len(groups) == 0 {
 			sources = append(sources, d.File)
 		}
-		index := slices.IndexFunc(groups, func(group rulefmt.RuleGroup) bool { return group.Name == d.Group })
+		index := slices.IndexFunc(groups, func(group ruleset.Group) bool { return group.Name == d.Group })
 		if index < 0 {
-			index, groups = len(groups), append(groups, rulefmt.RuleGroup{Name: d.Group, Interval: model.Duration(d.Interval), Limit: d.Limit})
+			index, groups = len(groups), append(groups, ruleset.Group{Name: d.Group, Interval: model.Duration(d.Interval), Limit: d.Limit})
 			if d.QueryOffset != 0 {
 				groups[index].QueryOffset = new(model.Duration(d.QueryOffset))
 			}
 		}
-		rule := rulefmt.Rule{Alert: d.Name, Expr: d.Expression, For: model.Duration(d.For), KeepFiringFor: model.Duration(d.KeepFiringFor), Labels: d.Labels, Annotations: d.Annotations}
+		rule := ruleset.GroupRule{Alert: d.Name, Expr: d.Expression, For: model.Duration(d.For), KeepFiringFor: model.Duration(d.KeepFiringFor), Labels: d.Labels, Annotations: d.Annotations}
 		if d.IsRecording {
 			rule.Alert, rule.Record = "", d.Name
 		}
@@ -69,10 +66,9 @@ func writeRuleFiles(directory string, definitions []ruleset.Definition) (paths [
 	}
 	err = disk.CreateDirectory(directory)
 	for index, source := range sources {
-		content, marshalErr := yaml.Marshal(rulefmt.RuleGroups{Groups: groupsBySource[source]})
 		paths = append(paths, filepath.Join(directory, fmt.Sprintf("%04d-%s", index+1, filepath.Base(source))))
-		if err = cmp.Or(err, marshalErr); err == nil {
-			err = disk.ReplaceFile(paths[index], content, disk.FileMode)
+		if err == nil {
+			err = disk.ReplaceFile(paths[index], ruleset.EncodeFile(groupsBySource[source]), disk.FileMode)
 		}
 	}
 	return paths, err

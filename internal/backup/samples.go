@@ -45,6 +45,11 @@ type sampleRun struct {
 	hasBegun, isAdopted bool
 	// stateFiles is the result of selectStateFiles.
 	stateFiles []File
+	// sourceReplicaLabels and omission are those of repository.Manifest and repository.Tenant.
+	sourceReplicaLabels []string
+	omission            string
+	// workDirectory is that of withWorkDirectory.
+	workDirectory string
 	// refusal is one ErrSamplesRefused, or nil.
 	refusal error
 }
@@ -71,6 +76,7 @@ func restoreSamples(ctx context.Context, claim *claimHolder, workDirectory strin
 	// No run sends before all are checked, and none moves the watermark before all have sent.
 	var manifests []pageSet
 	for _, run := range runs {
+		run.workDirectory = workDirectory
 		if err := run.checkSamples(ctx); err != nil {
 			return "", err
 		}
@@ -98,7 +104,7 @@ func restoreSamples(ctx context.Context, claim *claimHolder, workDirectory strin
 		return "", err
 	}
 	for _, run := range runs {
-		if err := run.sendSeries(ctx, workDirectory); err != nil {
+		if err := run.sendSeries(ctx); err != nil {
 			return "", err
 		}
 	}
@@ -113,16 +119,23 @@ func finishRuns(ctx context.Context, runs []*sampleRun) (warning string, err err
 			return "", err
 		}
 	}
+	sizeCutoff, err := measureSizeCutoff(ctx, runs, epoch)
+	if err != nil {
+		return "", err
+	}
 	var omissions []error
 	for _, run := range runs {
 		warning = cmp.Or(warning, run.describeHiddenSamples(epoch))
-		if err := run.checkExpiry(ctx, epoch); errors.Is(err, ErrSamplesRefused) {
+		if err := run.checkExpiry(ctx, epoch, sizeCutoff); errors.Is(err, ErrSamplesRefused) {
 			run.refusal = cmp.Or(run.refusal, err)
 		} else if err != nil {
 			return "", err
 		}
 		if run.refusal != nil {
 			omissions = append(omissions, fmt.Errorf("tenant %q: the cluster refused some samples and saved the others; for example: %w", run.getTenantName(), run.refusal))
+		}
+		if run.omission != "" && !run.isAdopted {
+			omissions = append(omissions, ErrRulesOmitted.Errorf("tenant %q: the backup lacks recorded points, which only a restore into an empty cluster computes again: %s", run.getTenantName(), run.omission))
 		}
 		if err := run.checkGroups(ctx); errors.Is(err, ErrRulesOmitted) {
 			omissions = append(omissions, err)
@@ -264,7 +277,7 @@ func (r *sampleRun) sendPendingDeletion(ctx context.Context, index int) error {
 }
 
 // sendSeries restores the samples that no pending deletion selects, and their sender state.
-func (r *sampleRun) sendSeries(ctx context.Context, workDirectory string) error {
+func (r *sampleRun) sendSeries(ctx context.Context) error {
 	files, omitted := r.manifest.Files, r.request.Source.DeletedPoints
 	if r.isAdopted {
 		files, omitted = slices.DeleteFunc(slices.Clone(files), File.isRecorded), nil
@@ -273,14 +286,14 @@ func (r *sampleRun) sendSeries(ctx context.Context, workDirectory string) error 
 		return err
 	} else if err := r.sendSenderStates(ctx, partition.AllOwnerships); err != nil {
 		return err
-	} else if err := r.sendUnsentFiles(ctx, workDirectory, files, omitted); err != nil {
+	} else if err := r.sendUnsentFiles(ctx, files, omitted); err != nil {
 		return err
 	}
 	return r.sendSenderStates(ctx, partition.Elections)
 }
 
 // sendUnsentFiles omits the files that an interrupted run has saved, unless the cluster may have lost samples since.
-func (r *sampleRun) sendUnsentFiles(ctx context.Context, workDirectory string, files []File, omitted []recording.SampleRange) error {
+func (r *sampleRun) sendUnsentFiles(ctx context.Context, files []File, omitted []recording.SampleRange) error {
 	if len(files) == 0 {
 		return nil
 	}
@@ -295,7 +308,7 @@ func (r *sampleRun) sendUnsentFiles(ctx context.Context, workDirectory string, f
 		for ; count < len(files) && batchBytes < resumedBatchBytes; count++ {
 			batchBytes += files[count].Size
 		}
-		markerPath := filepath.Join(workDirectory, "sent-"+hashJSON([]any{historyID, files[:count], omitted}))
+		markerPath := filepath.Join(r.workDirectory, "sent-"+hashJSON([]any{historyID, files[:count], omitted}))
 		if _, err := os.Stat(markerPath); err == nil {
 			r.progress.Done.Add(batchBytes)
 		} else if err := r.sendFilesExcept(ctx, files[:count], omitted); err != nil {
@@ -320,9 +333,26 @@ func (r *sampleRun) sendFilesExcept(ctx context.Context, files []File, omittedRa
 	if err != nil {
 		return err
 	}
-	options := r.options
+	if r.options.labelSettings == r.epoch.LabelSettings {
+		return r.sendSelectedSeries(ctx, r.options, files, omitted, nil)
+	}
+	ruleOptions := r.options
+	ruleOptions.labelSettings = r.epoch.LabelSettings
+	if err := r.sendSelectedSeries(ctx, ruleOptions, files, omitted, r.isRuleOutput); err != nil {
+		return err
+	}
+	_, size := sumFiles(files)
+	r.progress.Done.Add(-size)
+	return r.sendSelectedSeries(ctx, r.options, files, omitted, func(series Series) bool { return !r.isRuleOutput(series) })
+}
+
+// sendSelectedSeries is sendFilesExcept for the series for which isSelected holds, or for all if that is nil.
+func (r *sampleRun) sendSelectedSeries(ctx context.Context, options restoreOptions, files []File, omitted rangeMatcher, isSelected func(Series) bool) error {
 	for _, options.isUnstored = range []bool{true, false} {
 		refusal, err := r.sendPages(ctx, options, func(send func([]byte) error) (err error) {
+			if isSelected != nil {
+				send = selectSeries(isSelected, send)
+			}
 			for _, file := range files {
 				if err != nil || file.isRecorded() != options.isUnstored {
 					continue
@@ -368,13 +398,16 @@ func (r *sampleRun) describeHiddenSamples(epoch epochInfo) string {
 		"if those will not continue, POST /api/v1/admin/watermark?time=%s", formatTime(epoch.Watermark), formatTime(end+topology.PaneWidth))
 }
 
-// checkExpiry returns ErrSamplesRefused if the run's oldest samples have expired at epoch.
-func (r *sampleRun) checkExpiry(ctx context.Context, epoch epochInfo) error {
+// checkExpiry returns ErrSamplesRefused if the run's oldest samples have expired at epoch, or precede sizeCutoff.
+func (r *sampleRun) checkExpiry(ctx context.Context, epoch epochInfo, sizeCutoff int64) error {
 	if r.oldestTime == math.MaxInt64 {
 		return nil
 	}
 	// The restore itself takes the watermark past that of the backup, so that under an equal
 	// retention a few minutes expire, as they have in the source.
 	lead := min(max(epoch.Watermark-r.manifest.Watermark, 0), batch.MaxClockLead+epoch.Lateness)
+	if sizeCutoff != 0 && sizeCutoff > r.oldestTime+lead {
+		return ErrSamplesRefused.Errorf("the samples before %s exceed the cluster's --retention-size, and expire; raise it", formatTime(sizeCutoff))
+	}
 	return r.checkRetention(ctx, epoch, r.oldestTime+lead)
 }

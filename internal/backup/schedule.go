@@ -18,6 +18,7 @@ import (
 	"panedb/internal/api"
 	"panedb/internal/backup/bucket"
 	"panedb/internal/disk"
+	"panedb/internal/panics"
 	"panedb/internal/syncutil"
 	"panedb/internal/topology"
 )
@@ -146,6 +147,11 @@ func (s *Service) Run(ctx context.Context, getClient func() api.Client) {
 	defer tasks.Wait()
 	tasks.Go(func() { s.transfer.RunExpiry(ctx) })
 	tasks.Go(func() {
+		if err := s.awaitLostSenders(ctx); err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("Cannot read the newest backup in --backup-target", "err", err)
+		}
+	})
+	tasks.Go(func() {
 		for syncutil.Sleep(ctx, scheduleCheckInterval) {
 			if err := s.checkAwaitedSenders(ctx); err != nil {
 				s.config.Logger.Debug("Cannot check the senders of a restored backup", "err", err)
@@ -190,7 +196,10 @@ func (s *Service) runScheduledBackup(ctx context.Context, client api.Client) {
 	var result Result
 	err := errors.Join(os.RemoveAll(target.TempDirectory), disk.CreateDirectory(target.TempDirectory))
 	if err == nil {
-		result, err = Create(ctx, client, CreateOptions{TargetOptions: target, KeepCount: schedule.KeepCount}, new(Progress))
+		err = panics.Catch(func() (err error) { // The next node would find the same backup due.
+			result, err = Create(ctx, client, CreateOptions{TargetOptions: target, KeepCount: schedule.KeepCount}, new(Progress))
+			return err
+		})
 	}
 	if ctx.Err() != nil {
 		return

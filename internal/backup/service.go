@@ -159,9 +159,9 @@ func Register(server *api.Server, config Config) *Service {
 		Memory: s.memory, MemoryLimit: config.MemoryLimit, Logger: config.Logger,
 	})
 	s.registerMetrics()
-	config.Transport.Handle(exportMethod, s.handlePeerExport)
-	config.Transport.Handle(extentMethod, s.handlePeerExtent)
-	config.Transport.Handle(resumedMethod, s.handlePeerResumed)
+	config.Transport.Handle(exportMethod, rpc.CatchPanics(s.handlePeerExport))
+	config.Transport.Handle(extentMethod, rpc.CatchPanics(s.handlePeerExtent))
+	config.Transport.Handle(resumedMethod, rpc.CatchPanics(s.handlePeerResumed))
 	server.HandleData(api.Admin, "POST "+epochPath, s.openEpoch)
 	server.HandleData(api.Admin, "POST "+extentPath, s.readExtent)
 	server.HandleData(api.TenantAdmin, "POST "+planPath, func(r *http.Request) (any, error) { return config.Rules.PlanImport(r.Context()) })

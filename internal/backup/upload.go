@@ -145,7 +145,11 @@ type pageSplitter struct {
 const maxPartSamples = 8 << 10
 
 func (p *pageSplitter) addSeries(series Series) (err error) {
+	if series.Sender != 0 && !p.encoder.hasSenders { // Only a whole page has senders.
+		err = p.flush()
+	}
 	for len(series.Timestamps) > 0 && err == nil {
+		p.encoder.hasSenders = p.encoder.hasSenders || series.Sender != 0
 		part := series.slice(0, min(maxPartSamples, len(series.Timestamps)))
 		if len(part.Histograms) > 0 {
 			part = part.slice(0, countFittingHistograms(part.Histograms, targetPageBytes))

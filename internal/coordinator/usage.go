@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"errors"
 	"runtime"
 	"time"
@@ -24,6 +25,8 @@ type usage struct {
 	requestRate, cpuPercent int64
 	// sizeCutoff is that of epoch.Report.
 	sizeCutoff int64
+	// startedAt is the start of the measurement.
+	startedAt time.Time
 }
 
 type groupUsage struct{ series, diskBytes int64 }
@@ -31,6 +34,20 @@ type groupUsage struct{ series, diskBytes int64 }
 // CountClientRequest notes a write or a query from a client. A large cluster moves partitions
 // off the nodes that receive many.
 func (s *Service) CountClientRequest() { s.requestCount.Add(1) }
+
+// MeasureSizeCutoff returns the time before which --retention-size makes samples expire, at the node's size after the call, or 0.
+func (s *Service) MeasureSizeCutoff(ctx context.Context) (int64, error) {
+	if s.config.RetentionBytes == 0 {
+		return 0, nil
+	}
+	calledAt := time.Now()
+	measured, err := s.usage.WaitUntil(ctx, func(measured usage) bool { return measured.startedAt.After(calledAt) })
+	if err != nil || measured.sizeCutoff <= epoch.NearSizeLimit {
+		return 0, err
+	}
+	published, err := s.ReadEpoch(ctx)
+	return epoch.LimitSizeCutoff(measured.sizeCutoff, published.Watermark, published.GetLateness()), err
+}
 
 func (s *Service) runUsageMeter() {
 	space := newSpaceManager(s.config, s.identity.Node)
@@ -63,7 +80,7 @@ func getCPUTime() time.Duration {
 
 // measureUsage leaves out of usage.groups the replicas that have not caught up.
 func (s *Service) measureUsage(statuses []replica.Status, space *diskspace.Manager) usage {
-	measured := usage{groups: map[replica.GroupID]groupUsage{}, freeBytes: epoch.UnknownSize, requestRate: s.requestCount.Swap(0) / int64(usageInterval/time.Second)}
+	measured := usage{startedAt: time.Now(), groups: map[replica.GroupID]groupUsage{}, freeBytes: epoch.UnknownSize, requestRate: s.requestCount.Swap(0) / int64(usageInterval/time.Second)}
 	replicaBytes := map[replica.GroupID]int64{}
 	for _, status := range statuses {
 		if status.Group == replica.MetadataGroup {

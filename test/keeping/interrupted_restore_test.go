@@ -113,3 +113,15 @@ func verifyLateSamplesOfSenders(t *testing.T, targetSettings map[string]any) {
 	finishDeletion(t, target, lastDeletion)
 	require.Equal(t, 11110.0, querySum(t, target, "sum_over_time(load[1m])", end))
 }
+
+func TestRestoreOfAPendingDeletionUsesOnlyItsTempDirectory(t *testing.T) {
+	t.Parallel()
+	source, _ := startWithTwoHosts(t, 1, totalRule)
+	commitDeletion(t, source, hostDeletion)
+	target, directory := startWithRules(t, totalRule, map[string]any{}), t.TempDir()
+	requireCommand(t, source, "backup", directory)
+	command := newCommand(t, target.URLs()[0], target.AdminToken, "restore", directory, "--temp-dir", t.TempDir())
+	command.Env = append(command.Environ(), "TMPDIR="+directory+"/missing")
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}

@@ -37,6 +37,10 @@ type Manifest struct {
 	RestoredBackups []string `json:"restoredBackups,omitempty"`
 	// LabelSettings is the ingest.Service.HashLabelSettings of the source.
 	LabelSettings int64 `json:"labelSettings"`
+	// ReplicaLabels are those of the source.
+	ReplicaLabels []string `json:"replicaLabels,omitempty"`
+	// HasPartialDeletion is set if a deletion has run between the checkpoints.
+	HasPartialDeletion bool `json:"hasPartialDeletion,omitempty"`
 
 	// Every checkpoint has the samples of this epoch, and may have later ones.
 	Epoch     uint64 `json:"epoch"`
@@ -73,6 +77,10 @@ type Tenant struct {
 	Definitions json.RawMessage `json:"definitions,omitempty"`
 	// Recorded has pages of the recorded points that were not stored.
 	Recorded *File `json:"recorded,omitempty"`
+	// Omission, unless it is empty, says which of those points Recorded lacks.
+	Omission string `json:"omission,omitempty"`
+	// ImportSources holds the names of the sources of its imports, by the labels that their series have got.
+	ImportSources map[string]string `json:"importSources,omitempty"`
 }
 
 // ListFiles returns every file of the backup.

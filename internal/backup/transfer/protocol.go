@@ -64,6 +64,8 @@ const (
 	Prepare Operation = "prepare"
 	// Install proposes the payload, a command of partition.EncodeInstall, on the leader. It sets Reply.InstallState.
 	Install Operation = "install"
+	// Measure sets Reply.SizeCutoff. It needs topology.ClusterVersion6.
+	Measure Operation = "measure"
 )
 
 // The operations of both.
@@ -109,6 +111,8 @@ type Reply struct {
 	InstallState partition.InstallState `json:"installState,omitzero"`
 	// DeletionVersion is that of partition.Replica.GetDeletionVersion.
 	DeletionVersion uint64 `json:"deletionVersion,omitempty"`
+	// SizeCutoff is that of coordinator.Service.MeasureSizeCutoff.
+	SizeCutoff int64 `json:"sizeCutoff,omitempty"`
 }
 
 const maxMessageBytes = repository.ChunkBytes + 64<<10

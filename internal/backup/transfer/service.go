@@ -58,7 +58,7 @@ func NewService(config Config) *Service {
 	// Chunks take at most a tenth of the memory limit, if that allows one.
 	slotCount := min(max(cmp.Or(config.MemoryLimit, 1<<40)/(20*chunkCopyCount*repository.ChunkBytes), 1), MaxConcurrentChunks)
 	s := &Service{config, make(chan struct{}, 2*slotCount), make(chan struct{}, slotCount)}
-	config.Transport.Handle(peerMethod, s.handleMessage)
+	config.Transport.Handle(peerMethod, rpc.CatchPanics(s.handleMessage))
 	return s
 }
 
@@ -165,6 +165,8 @@ func (s *Service) handleMessage(ctx context.Context, message []byte) ([]byte, er
 		reply.InstallState, err = s.proposeInstall(ctx, request, payload)
 	case Release:
 		err = s.releasePartition(ctx, request.Session, request.Partition)
+	case Measure:
+		reply.SizeCutoff, err = s.config.Coordinator.MeasureSizeCutoff(ctx)
 	case Renew:
 		s.renewSession(request.Session)
 	case End:

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/backup/repository"
+	"panedb/internal/rpc/rpctest"
 )
 
 func TestSessionsExpireWithoutRenewalOrSpace(t *testing.T) {
@@ -49,4 +50,12 @@ func FuzzRequestNamesOnlyFilesOfItsSession(f *testing.F) {
 			require.LessOrEqual(t, request.Chunk.Offset+request.Chunk.Size, request.File.Size)
 		}
 	})
+}
+
+// The Service has no Coordinator, so each request panics.
+func TestPanicInAPeerRequestIsAnError(t *testing.T) {
+	server := rpctest.NewTransport(t)
+	NewService(Config{Transport: server})
+	_, err := rpctest.NewTransport(t).Call(t.Context(), server.Address(), peerMethod, EncodeMessage(Request{Operation: Prepare, Session: "restore-1"}, nil))
+	require.ErrorContains(t, err, "nil pointer")
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"maps"
+	"strings"
 	"time"
 
 	"panedb/internal/coordinator/metadata"
@@ -85,6 +86,17 @@ func checkDocumentSize(key string, value []byte) error {
 func (s *Store) GetDocument(key string) (value []byte, changed <-chan struct{}) {
 	documents, changed := s.documents.Watch()
 	return documents[key].Value, changed
+}
+
+// ListDocuments returns the local copies (read-only) of the documents whose keys start with prefix, by the rest of their keys.
+func (s *Store) ListDocuments(prefix string) map[string][]byte {
+	values := map[string][]byte{}
+	for key, document := range s.documents.Get() {
+		if rest, hasPrefix := strings.CutPrefix(key, prefix); hasPrefix && len(document.Value) > 0 {
+			values[rest] = document.Value
+		}
+	}
+	return values
 }
 
 // InstallDocuments takes those of each newer catalog, before GetCatalog returns it.

@@ -312,7 +312,7 @@ func (d *Driver) openEpoch(now int64) {
 
 // getLateness returns the longest lateness window that any member has. A shorter one refuses
 // samples, so it applies only once every member has reported in this term. A longer one grows
-// with the watermark, so that no settled time becomes unsettled.
+// with the watermark, so that no settled time becomes unsettled, also none of a restored backup.
 func (d *Driver) getLateness(nextWatermark int64) int64 {
 	lateness := max(d.config.Lateness.Milliseconds(), topology.MaxLateness)
 	for _, member := range d.memberList {
@@ -323,6 +323,9 @@ func (d *Driver) getLateness(nextWatermark int64) int64 {
 	}
 	if d.opened.Watermark != 0 {
 		lateness = min(lateness, max(d.opened.Lateness, topology.MaxLateness)+nextWatermark-d.opened.Watermark)
+	}
+	if settledTime := metadata.ParseTimeDocument(d.catalog.Documents[metadata.MinSettledTimeKey].Value); settledTime != 0 && nextWatermark != 0 {
+		lateness = min(lateness, max(nextWatermark-settledTime, topology.MaxLateness))
 	}
 	return min(lateness, topology.MaxLatenessLimit)
 }

@@ -43,11 +43,16 @@ func (d *Driver) setRetention(next *metadata.Opened, now int64) {
 	}
 	timeCutoff := cutoff
 	if d.sizeCutoff > NearSizeLimit {
-		cutoff = max(cutoff, min(d.sizeCutoff, newest-max(minRetention, minSpan)))
+		cutoff = max(cutoff, LimitSizeCutoff(d.sizeCutoff, newest, next.Lateness))
 	}
 	if cutoff > next.RetentionCutoff || (cutoff < next.RetentionCutoff-minCutoffDecrease && isKnown && d.canLowerCutoff(next.IsSizeLimited, now)) {
 		next.RetentionCutoff, next.IsSizeLimited = cutoff, cutoff > timeCutoff
 	}
+}
+
+// LimitSizeCutoff returns the retention cutoff for a Report.SizeCutoff, which spares the span before newest that a size limit never deletes.
+func LimitSizeCutoff(sizeCutoff, newest, lateness int64) int64 {
+	return min(sizeCutoff, newest-max(minRetention, lateness+topology.LookbackDelta))
 }
 
 // canLowerCutoff reports whether the cluster may accept samples before the current cutoff again.

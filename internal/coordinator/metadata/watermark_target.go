@@ -35,3 +35,7 @@ func ParseRestoreDocument(value []byte) (restore watermark.Restore) {
 	}
 	return restore
 }
+
+// MinSettledTimeKey names the document with the settled time of a restored backup that has recorded points, in decimal
+// Unix milliseconds. No late sample corrects the points before it. It needs topology.ClusterVersion6.
+const MinSettledTimeKey = "min-settled-time"

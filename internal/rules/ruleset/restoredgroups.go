@@ -46,3 +46,8 @@ func (d *Document) continueRestoredHistory(ctx context.Context, previous *Set) {
 		}
 	}
 }
+
+// EncodeFile returns the YAML of a rule file with groups.
+func EncodeFile(groups []Group) []byte {
+	return marshalYAML(map[string][]Group{"groups": groups})
+}

@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"panedb/internal/api"
+	"panedb/internal/backup/bucket"
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/syncutil"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
+)
+
+// foundingCheckInterval is short, since the first sender can give a new cluster its watermark at once.
+const foundingCheckInterval = 50 * time.Millisecond
+
+// awaitLostSenders makes a new cluster await the senders of the newest backup in its Schedule.Target, which is then one of
+// the cluster that it replaces. Those senders retry by themselves, and so can arrive long before the restore starts.
+func (s *Service) awaitLostSenders(ctx context.Context) error {
+	cluster := s.config.Coordinator
+	if s.config.Schedule.Target == "" {
+		return nil
+	}
+	senders, err := s.readNewestSenders(ctx)
+	if err != nil || senders.Restore == (watermark.Restore{}) {
+		return err
+	}
+	encoded, _ := json.Marshal(senders) // Integers and their containers always marshal.
+	for syncutil.Sleep(ctx, foundingCheckInterval) {
+		published := cluster.GuessEpoch()
+		claims, _ := cluster.GetDocument(claimsKey)
+		current, _ := cluster.GetDocument(metadata.RestoreKey)
+		if published.Number == 0 {
+			continue
+		} else if published.Watermark != 0 || len(claims)+len(current) > 0 || cluster.Map().ClusterVersion < topology.ClusterVersion6 {
+			break
+		} else if isReplaced, err := cluster.ReplaceDocument(ctx, metadata.RestoreKey, nil, encoded); err == nil && isReplaced {
+			s.config.Logger.Info("The new cluster awaits the senders of the newest backup in its --backup-target", "backup_watermark", formatTime(senders.Watermark))
+			break
+		}
+	}
+	return nil
+}
+
+// readNewestSenders returns those of the newest readable backup in Schedule.Target.
+func (s *Service) readNewestSenders(ctx context.Context) (senders awaitedSenders, _ error) {
+	target, err := openTarget(ctx, api.Client{}, TargetOptions{Target: s.config.Schedule.Target}, new(Progress))
+	if err != nil {
+		return senders, err
+	}
+	ids, err := target.repository.ListBackups(ctx)
+	for _, id := range slices.Backward(ids) {
+		if backup, err := target.repository.ReadManifest(ctx, id); err == nil {
+			senders, _ = describeSenders(backup)
+			return senders, nil
+		} else if !errors.Is(err, ErrInvalid) && !errors.Is(err, bucket.ErrNotFound) {
+			return senders, err
+		}
+	}
+	return senders, err
+}

@@ -1,0 +1,139 @@
+package backups
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/test/harness"
+)
+
+// The new cluster has the old --backup-target, and its senders return before the restore starts.
+func TestNewClusterAwaitsTheSendersOfTheBackupInItsTarget(t *testing.T) {
+	t.Parallel()
+	s, directory, now := newSite(t), t.TempDir(), time.Now().UnixMilli()/minute*minute
+	source, end := s.startCluster(1, map[string]any{"partitions": 2}), now-30*minute
+	s.writeText(source, "blue", formatScrapes(`up{instance="a"}`, end-10*minute, end))
+	s.queryTenant(source, "blue", "up", end-minute)
+	s.requireCommand(source, "backup", directory)
+	id := s.listBackups(source, directory)[0]
+
+	target := s.startCluster(1, map[string]any{"partitions": 2, "backup-target": directory})
+	s.waitForText(func() string {
+		log, _ := os.ReadFile(target.Nodes[0].LogPath()) // The next call reads it again.
+		return string(log)
+	}, "awaits the senders")
+	s.writeText(target, "green", "jobs 1\n")
+	s.waitForText(func() string { return s.readStatus(target, "--json") }, `"watermarkWait": ?"restored-senders"`)
+	s.writeText(target, "blue", formatScrapes(`up{instance="a"}`, end, now+1))
+	s.requireCommand(target, "restore", directory, "--backup", id)
+	require.Contains(t, s.queryTenant(target, "blue", "count_over_time(up[1h])", now), `"161"`)
+}
+
+func TestWiderLatenessWindowAcceptsNoSampleThatRestoredPointsMiss(t *testing.T) {
+	t.Parallel()
+	s, rules := newSite(t), []string{writeTotalRule(t)}
+	source, target := s.startCluster(1, map[string]any{"partitions": 2, "rules": rules}), s.startCluster(1, map[string]any{"partitions": 2, "rules": rules, "max-lateness": "1h"})
+	s.writeHistory(source, "anonymous", 2, 50)
+	s.readAnswers(source, "anonymous")
+	s.requireCommand(source, "backup", s3Target)
+	s.requireCommand(target, "restore", s3Target)
+	reply := harness.TryImport(t, target.URLs()[0], fmt.Sprintf("load{instance=\"late\"} 1 %d\n", s.end-30*minute))
+	require.Equal(t, http.StatusBadRequest, reply.Status)
+	require.Contains(t, reply.Body, "sample-too-late")
+
+	// The window grows with the watermark.
+	s.writeText(target, "anonymous", fmt.Sprintf("load{instance=\"h0\"} 1 %[1]d\nload{instance=\"h1\"} 1 %[1]d\n", s.end+minute))
+	harness.EndRestoredSenderWait(t, target, s.end+20*minute)
+	s.queryTenant(target, "anonymous", "load", s.end+30*minute)
+	s.writeText(target, "anonymous", fmt.Sprintf("load{instance=\"late\"} 1 %d\n", s.end))
+}
+
+func TestRestoreKeepsTheSourcesOfImports(t *testing.T) {
+	t.Parallel()
+	s, options := newSite(t), map[string]any{"partitions": 1}
+	const beginPath, request = "/api/v1/admin/backup/begin", `{"sources": {"{}": %q}}`
+	source := s.startCluster(1, options)
+	for _, name := range []string{"anonymous", "blue"} {
+		s.writeHistory(source, name, 2, 2)
+		s.sendAsAdmin(source, http.MethodPost, beginPath, fmt.Sprintf(request, "europe-"+name), name)
+	}
+	s.requireCommand(source, "backup", s3Target)
+	for _, options["partitions"] = range []int{1, 2} {
+		target := s.startCluster(1, options)
+		s.requireCommand(target, "restore", s3Target)
+		for _, name := range []string{"anonymous", "blue"} {
+			reply, err := harness.Send(http.MethodPost, target.URLs()[0]+beginPath, fmt.Sprintf(request, "america"), "Authorization", "Bearer "+target.AdminToken, "X-Scope-OrgID", name)
+			require.NoError(t, err)
+			require.Contains(t, reply.Body, "the sources europe-"+name)
+		}
+	}
+}
+
+func TestRestoreOverTheSizeLimitIsReported(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	source, target := s.startCluster(1, map[string]any{"partitions": 1}), s.startCluster(1, map[string]any{"partitions": 1, "retention-size": "512KiB"})
+	s.writeHistory(source, "anonymous", 1000, 200)
+	s.readAnswers(source, "anonymous")
+	s.requireCommand(source, "backup", s3Target)
+	require.Regexp(t, "--retention-size.*restore-samples-refused", s.requireFailure(target, "restore", s3Target))
+}
+
+func TestRestoreNamesTheRecordedPointsThatItsBackupLacks(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	rules := []string{harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{record: large, expr: 'quantile_over_time(0.5, load[5m])'}]}]")}
+	source, target := s.startCluster(1, map[string]any{"partitions": 2, "rules": rules, "query-max-memory": "256KiB"}), s.startCluster(1, map[string]any{"partitions": 2})
+	s.writeHistory(source, "anonymous", 5000, 1)
+	s.writeText(target, "anonymous", fmt.Sprintf("other 1 %d\n", s.end))
+	s.queryTenant(source, "anonymous", "1", s.end)
+	s.queryTenant(target, "anonymous", "1", s.end)
+	require.Contains(t, s.requireCommand(source, "backup", s3Target), "Warning")
+	require.Regexp(t, "lacks recorded points.*large: ", s.requireFailure(target, "restore", s3Target))
+	require.Equal(t, map[string]float64{"{}": 5000}, harness.Query(t, target.URLs()[0], "count(load)", s.end))
+}
+
+// The replica label of the target is an ordinary one in the source, and its senders are two replicas of a pair.
+func TestRestoreUnderOtherReplicaLabelsMergesNoRecordedSeries(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	rules := []string{harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{record: total, expr: sum by (site) (load)}]}]")}
+	source, target := s.startCluster(1, map[string]any{"partitions": 2, "rules": rules}), s.startCluster(1, map[string]any{"partitions": 2, "replica-label": []string{"site"}})
+	s.writeText(source, "anonymous", formatScrapes(`load{site="a"}`, s.end-5*minute, s.end+1)+formatScrapes(`load{site="b"}`, s.end-5*minute, s.end+1))
+	s.writeText(target, "anonymous", fmt.Sprintf("other 1 %d\n", s.end))
+	expected := harness.Query(t, source.URLs()[0], "total", s.end)
+	require.Len(t, expected, 2)
+	s.queryTenant(target, "anonymous", "1", s.end)
+	s.requireCommand(source, "backup", s3Target)
+	s.requireCommand(target, "restore", s3Target)
+	require.Equal(t, expected, harness.Query(t, target.URLs()[0], "total", s.end))
+	require.Len(t, harness.Query(t, target.URLs()[0], "load", s.end), 1)
+}
+
+func TestBackupCommandsApplyOrRefuseEachFlag(t *testing.T) {
+	t.Parallel()
+	s, directory := newSite(t), t.TempDir()
+	source := s.startCluster(1, map[string]any{"partitions": 1})
+	s.writeHistory(source, "blue", 2, 2)
+	s.requireCommand(source, "backup", directory)
+	s.requireCommand(source, "restore", directory, "--verify-only", "--tenant=blue")
+	exportFlag := "--export-rules=" + filepath.Join(t.TempDir(), "rules")
+	for line, message := range map[string]string{
+		"restore --verify-only --tenant=green": `no tenant "green"`,
+		"restore --tenant=blue " + exportFlag:  "belong to anonymous",
+		"restore --verify-only " + exportFlag:  "together",
+		"restore --verify-only --abandon=1":    "together",
+		"backup --list --verify":               "together",
+		"backup --list --keep=1":               "together",
+		"backup --list --tenant=blue":          "omit --tenant",
+	} {
+		require.Contains(t, s.requireFailure(source, append(strings.Fields(line), directory)...), message)
+	}
+}
