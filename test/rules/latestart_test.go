@@ -61,6 +61,8 @@ receivers: [{name: pager, webhook_configs: [{url: "`+webhook.URL+`"}]}]`)
 				`slow{instance="recurring"}`: "000100110000",
 				`slow{instance="inhibited"}`: "000110000000",
 				`down{instance="inhibited"}`: "000011100000",
+				`slow{instance="later"}`:     "000000011000",
+				`down{instance="later"}`:     "000111000000",
 			} {
 				fmt.Fprintf(&lines, "%s %c %d\n", series, values[step], start+int64(step)*pane)
 			}
@@ -73,7 +75,7 @@ receivers: [{name: pager, webhook_configs: [{url: "`+webhook.URL+`"}]}]`)
 	importSteps(3, 12)
 
 	var expected []string
-	for _, alert := range []string{"Down inhibited", "Slow first", "Slow recurring", "Slow second"} {
+	for _, alert := range []string{"Down inhibited", "Down later", "Slow first", "Slow later", "Slow recurring", "Slow second"} {
 		expected = append(expected, alert+" firing", alert+" resolved")
 	}
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {

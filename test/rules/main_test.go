@@ -56,13 +56,15 @@ func startAlertmanager(t *testing.T) *alertmanager {
 		body, err := io.ReadAll(r.Body)
 		var reply harness.Reply
 		if err == nil {
-			reply, err = harness.Send(r.Method, manager.url+r.URL.Path, string(body), "Content-Type", r.Header.Get("Content-Type"))
+			reply, err = harness.Send(r.Method, manager.url+r.URL.RequestURI(), string(body), "Content-Type", r.Header.Get("Content-Type"))
 		}
 		if err != nil {
 			w.WriteHeader(http.StatusBadGateway)
 			return
 		}
-		if w.WriteHeader(reply.Status); assert.Equal(t, http.StatusOK, reply.Status, reply.Body) {
+		if w.WriteHeader(reply.Status); r.Method == http.MethodGet {
+			_, _ = io.WriteString(w, reply.Body) // The node repeats a listing that fails.
+		} else if assert.Equal(t, http.StatusOK, reply.Status, reply.Body) {
 			manager.mutex.Lock()
 			defer manager.mutex.Unlock()
 			manager.requests = append(manager.requests, acceptedRequest{body, time.Now()})

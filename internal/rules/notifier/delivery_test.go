@@ -182,7 +182,7 @@ func TestSurvivingNodeRenewsTheAlertsThatNobodyResends(t *testing.T) {
 	f.Dispatch()
 	f.waitForDelivery(0)
 	for _, sent := range target.takeReceived() {
-		target.listed = append(target.listed, gettableAlert{sent, time.UnixMilli(origin)})
+		target.listed = append(target.listed, gettableAlert{PostableAlert: sent, UpdatedAt: time.UnixMilli(origin)})
 	}
 	expected := target.listed[3].PostableAlert
 	target.listed[0].UpdatedAt = time.UnixMilli(origin).Add(25 * time.Minute)

@@ -10,5 +10,6 @@
 // behind that the outbox is full, it gets the difference between the present state and what it has acknowledged.
 //
 // Alertmanager identifies an alert by its labels alone, so no end is sent while another rule has that alert firing.
-// A late start is sent with the present time and its true time in an annotation, and fires for its true duration.
+// A late start is sent with the present time and its true time in an annotation, and fires for its true duration,
+// or for longer if that alone lets it escape an inhibition that its true times would have escaped.
 package notifier

@@ -36,6 +36,7 @@ type alertmanager struct {
 	requestCount int
 	received     []PostableAlert
 	listed       []gettableAlert
+	config       string
 	lastHeader   http.Header
 }
 
@@ -43,7 +44,10 @@ func (a *alertmanager) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	var alerts []PostableAlert
-	if a.lastHeader = r.Header; r.Method == http.MethodGet {
+	if a.lastHeader = r.Header; r.URL.Path == "/api/v2/status" {
+		_ = json.NewEncoder(w).Encode(map[string]any{"config": map[string]string{"original": a.config}}) // The notifier then uses the defaults.
+		return
+	} else if r.Method == http.MethodGet {
 		_ = json.NewEncoder(w).Encode(a.listed) // The notifier reports a short reply.
 		return
 	} else if json.NewDecoder(r.Body).Decode(&alerts) != nil {

@@ -1,10 +1,9 @@
 package notifier
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -29,12 +28,6 @@ const (
 	// renewalBatchSize keeps a request within the body limit of a proxy.
 	renewalBatchSize = 64
 )
-
-// gettableAlert is an alert as Alertmanager's API version 2 lists it.
-type gettableAlert struct {
-	PostableAlert
-	UpdatedAt time.Time `json:"updatedAt"`
-}
 
 func (s *sender) runRenewals(ctx context.Context) {
 	for syncutil.Sleep(ctx, renewalInterval) {
@@ -63,39 +56,31 @@ func (n *Notifier) isRenewable(s *ruleset.Set, listed *gettableAlert) bool {
 	})
 }
 
-// renewAlerts decodes Alertmanager's list one alert at a time, because its size has no bound.
 func (s *sender) renewAlerts(ctx context.Context) error {
 	if !s.notifier.needsRenewals() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, renewalInterval)
 	defer cancel()
-	response, err := s.sendRequest(ctx, http.MethodGet, nil)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("list the alerts: status %d", response.StatusCode)
-	}
-	decoder, set, now := json.NewDecoder(response.Body), s.notifier.config.GetRuleSet(), s.notifier.config.GetClusterTime()
-	_, err = decoder.Token() // The start of the array.
-	// Once the cluster is back, an evaluator can end an alert of the list.
-	for err == nil && decoder.More() && s.notifier.needsRenewals() {
-		var batch []PostableAlert
-		for len(batch) < renewalBatchSize && decoder.More() {
-			var listed gettableAlert
-			if err := decoder.Decode(&listed); err != nil {
-				return fmt.Errorf("list the alerts: %w", err)
-			} else if listed.EndsAt.After(now) && now.Sub(listed.UpdatedAt) >= minRenewalAge && s.notifier.isRenewable(set, &listed) {
-				listed.EndsAt = now.Add(AlertValidity).UTC()
-				batch = append(batch, listed.PostableAlert)
-			}
-		}
-		if len(batch) > 0 {
+	set, now := s.notifier.config.GetRuleSet(), s.notifier.config.GetClusterTime()
+	var batch []PostableAlert
+	postBatch := func() (err error) {
+		if len(batch) > 0 && s.notifier.needsRenewals() { // Once the cluster is back, an evaluator can end an alert of the list.
 			body, _ := json.Marshal(batch) // Label sets and decoded times always marshal.
 			_, err = s.postBody(ctx, body)
 		}
+		batch = nil
+		return err
 	}
-	return err
+	err := s.visitAlerts(ctx, "", func(listed *gettableAlert) error {
+		if listed.EndsAt.After(now) && now.Sub(listed.UpdatedAt) >= minRenewalAge && s.notifier.isRenewable(set, listed) {
+			listed.EndsAt = now.Add(AlertValidity).UTC()
+			batch = append(batch, listed.PostableAlert)
+		}
+		if len(batch) < renewalBatchSize {
+			return nil
+		}
+		return postBatch()
+	})
+	return cmp.Or(err, postBatch())
 }

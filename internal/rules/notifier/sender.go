@@ -57,6 +57,7 @@ func (n *Notifier) startSender(endpoint *url.URL) *sender {
 		n.tasks.Go(func() { s.lanes[i].run(ctx) })
 	}
 	n.tasks.Go(func() { s.runRenewals(ctx) })
+	n.tasks.Go(func() { s.runInhibitionChecks(ctx) })
 	return s
 }
 
@@ -149,8 +150,8 @@ func (s *sender) postAlerts(ctx context.Context, batch []notification, maxAnnota
 }
 
 // sendRequest takes a JSON body, or nil.
-func (s *sender) sendRequest(ctx context.Context, method string, body io.Reader) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, s.endpoint.Load().String(), body)
+func (s *sender) sendRequest(ctx context.Context, method string, target *url.URL, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, target.String(), body)
 	if err != nil {
 		return nil, err
 	}
@@ -166,7 +167,7 @@ func (s *sender) sendRequest(ctx context.Context, method string, body io.Reader)
 func (s *sender) postBody(ctx context.Context, body []byte) (status int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	response, err := s.sendRequest(ctx, http.MethodPost, bytes.NewReader(body))
+	response, err := s.sendRequest(ctx, http.MethodPost, s.endpoint.Load(), bytes.NewReader(body))
 	if err != nil {
 		return 0, err
 	}

@@ -32,7 +32,7 @@ func TestTenantRenewsOnlyItsOwnAlerts(t *testing.T) {
 	f.rules[0].toggleAlert("host", 0)
 	f.Dispatch()
 	f.waitForDelivery(0)
-	own := gettableAlert{target.takeReceived()[0], time.UnixMilli(origin)}
+	own := gettableAlert{PostableAlert: target.takeReceived()[0], UpdatedAt: time.UnixMilli(origin)}
 	f.outage = 30 * time.Minute
 	f.seconds.Store(int64(f.outage.Seconds()))
 	for parameter, expectedCount := range map[string]int{"&tenant=a": 1, "&tenant=b": 0, "": 0} {
