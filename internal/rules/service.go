@@ -45,7 +45,7 @@ type Config struct {
 	AlertmanagerURLs []string
 	// ExternalURL is the base of the links in alerts.
 	ExternalURL string
-	// ExternalLabels become part of the rule set that this node loads (--external-label).
+	// ExternalLabels (--external-label) become part of the rule set that this node loads, or else a shared flag.
 	ExternalLabels map[string]string
 	// Directory is the node's data directory.
 	Directory string
@@ -87,7 +87,7 @@ func New(config Config) (s *Service, err error) {
 	s = &Service{Service: recording.New(env), transport: config.Transport, fail: config.Fail, statusMemory: config.Budget.NewAccount("alert-lists", budget.ClassRead)}
 	s.loader = ruleset.NewLoader(env.Store, ruleset.LoaderConfig{
 		Patterns: config.Patterns, AlertmanagerURLs: config.AlertmanagerURLs, ExternalLabels: config.ExternalLabels, Directory: config.Directory,
-		GetClusterTime: env.GetClusterTime, GetBoundary: s.GetBoundary, Registerer: config.Registerer,
+		GetClusterTime: env.GetClusterTime, GetBoundary: s.GetBoundary, FindLastSampleTimes: env.FindLastSampleTimes, Registerer: config.Registerer,
 	})
 	s.alerts, err = alerting.New(env, alerting.Config{
 		AlertmanagerURLs: config.AlertmanagerURLs, ExternalURL: config.ExternalURL, HadRulesAtStart: s.loader.HadRulesAtStart(),
@@ -107,7 +107,7 @@ func (s *Service) Start() {
 
 // StartLoader publishes the rule files, and reloads them for each signal from reloads.
 func (s *Service) StartLoader(reloads <-chan os.Signal) {
-	s.StartLoops(s.publishAtStart, func(ctx context.Context) { s.loader.RunReloads(ctx, reloads) })
+	s.StartLoops(s.publishAtStart, s.loader.RunFlagPublisher, func(ctx context.Context) { s.loader.RunReloads(ctx, reloads) })
 }
 
 // UpdateNamespaces is ruleset.Loader.UpdateNamespaces.

@@ -154,7 +154,7 @@ func (s *Service) EvaluateAndSave(ctx context.Context, published topology.Publis
 }
 
 func (s *Service) newExpander(ctx context.Context) *expander {
-	return &expander{ctx: ctx, engine: s.Engine, externalURL: s.externalURL, externalLabels: s.GetRuleSet().ExternalLabels, maxOutputBytes: maxTemplateBytes, annotationCache: s.annotationCache}
+	return &expander{ctx: ctx, engine: s.Engine, externalURL: s.externalURL, externalLabels: s.GetExternalLabels(), maxOutputBytes: maxTemplateBytes, annotationCache: s.annotationCache}
 }
 
 // visitHealth calls visit for each current rule that this node evaluates.

@@ -91,7 +91,7 @@ func (n *Notifier) findOtherStates(pending *delivery, rules []*ruleset.Rule, key
 // hidesEqualAlerts reports whether findOtherStates can miss an alert of replacing that equals one of the rule of ended.
 func (n *Notifier) hidesEqualAlerts(replacing *ruleset.Rule, ended *notification) bool {
 	// Alerts with different keys are equal in Alertmanager if an external label stands in for a rule's.
-	external := n.config.GetRuleSet().ExternalLabels
+	external := n.config.GetExternalLabels()
 	for _, related := range []*ruleset.Rule{replacing, ended.rule} {
 		for name := range related.Labels {
 			if external[name] != "" || ended.External.Value().Has(name) {

@@ -104,6 +104,7 @@ func newFixture(t testing.TB, alertmanagerCount int, ruleNames ...string) *fixtu
 	getClock := func() time.Time { return time.UnixMilli(f.getTime()) }
 	config := Config{
 		AlertBudget: 100_000, GetRuleSet: func() *ruleset.Set { return f.set }, GetClock: getClock, GetClusterTime: getClock, GetWatermark: f.getTime,
+		GetSharedAlertmanagers: func() []string { return f.set.AlertmanagerURLs }, GetExternalLabels: func() map[string]string { return f.set.ExternalLabels },
 		GetOutageDuration: func() time.Duration { return f.outage }, CheckClaims: func(context.Context, []Source) {},
 		NewAnnotator: func(context.Context, int) Annotator {
 			return func(*ruleset.Rule, *Alert) labels.Labels { return labels.EmptyLabels() }

@@ -27,7 +27,7 @@ type Annotator func(*ruleset.Rule, *Alert) labels.Labels
 
 // Config holds the settings and dependencies of a Notifier.
 type Config struct {
-	// AlertmanagerURLs defaults to those of the node that has loaded the rule set.
+	// AlertmanagerURLs defaults to the result of GetSharedAlertmanagers.
 	AlertmanagerURLs []string
 	// GetTenantAlertmanagers may be nil. Unless its result is empty, that replaces AlertmanagerURLs.
 	GetTenantAlertmanagers func() []string
@@ -41,6 +41,9 @@ type Config struct {
 	MaxStartDelay time.Duration
 
 	GetRuleSet func() *ruleset.Set
+	// These are the methods GetAlertmanagerURLs and GetExternalLabels of ruleset.Store.
+	GetSharedAlertmanagers func() []string
+	GetExternalLabels      func() map[string]string
 	// GetClock schedules resends. GetClusterTime is the present time in a request.
 	GetClock, GetClusterTime func() time.Time
 	GetWatermark             func() int64
@@ -96,9 +99,9 @@ func (n *Notifier) Close() {
 	n.config.HTTPClient.CloseIdleConnections()
 }
 
-// GetExternalLabels returns those of the rule set.
+// GetExternalLabels returns those of the cluster.
 func (n *Notifier) GetExternalLabels() LabelSet {
-	return unique.Make(labels.FromMap(n.config.GetRuleSet().ExternalLabels))
+	return unique.Make(labels.FromMap(n.config.GetExternalLabels()))
 }
 
 // AddOutbox replaces any earlier outbox of the rule. The notifier uses it until its Source is retired.
@@ -139,7 +142,7 @@ func (n *Notifier) updateSenders() map[string]*sender {
 		addresses = n.config.AlertmanagerURLs
 	}
 	if len(addresses) == 0 {
-		addresses = n.config.GetRuleSet().AlertmanagerURLs
+		addresses = n.config.GetSharedAlertmanagers()
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -45,7 +45,7 @@ func (n *Notifier) needsRenewals() bool {
 
 // isRenewable reports whether a current rule has sent the alert. A rule without a selector is a dead man's switch, and must expire.
 func (n *Notifier) isRenewable(s *ruleset.Set, listed *gettableAlert) bool {
-	for name := range s.ExternalLabels {
+	for name := range n.config.GetExternalLabels() {
 		if !listed.Labels.Has(name) {
 			return false
 		}

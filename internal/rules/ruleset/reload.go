@@ -31,7 +31,9 @@ type LoaderConfig struct {
 	GetClusterTime func() time.Time
 	// GetBoundary returns the time after which the points of a recording rule are not stored in an epoch.
 	GetBoundary func(context.Context, topology.Published, *Rule) (int64, error)
-	Registerer  prometheus.Registerer
+	// FindLastSampleTimes returns the time of the last recent sample of each metric name that has one.
+	FindLastSampleTimes func(ctx context.Context, published topology.Published, names []string) map[string]int64
+	Registerer          prometheus.Registerer
 }
 
 // Loader makes one node's rule files the rule set of the cluster. It is safe for concurrent use.
@@ -188,6 +190,7 @@ func (l *Loader) encodeSuccessor(ctx context.Context, next Document, current *Se
 	if err := next.prepareToReplace(current, published, l.config.GetClusterTime(), isStored); err != nil {
 		return nil, err
 	}
+	l.trimInitialHistory(ctx, &next, current, published)
 	next.continueRestoredHistory(ctx, current)
 	return next.encode(), nil
 }

@@ -69,8 +69,8 @@ func (d *Document) prepareToReplace(previous *Set, published topology.Published,
 			for _, member := range replaced.Rules { // LoadedAt orders the loads of a name, whatever the clocks.
 				definition.LoadedAt = max(definition.LoadedAt, member.LoadedAt+1)
 			}
-		case previous.isReadByRecording(definition.Name):
-			definition.Since = watermark // Earlier points would change those of other rules.
+		case slices.ContainsFunc(previous.AllRules, func(reader *Rule) bool { return reader.canSelectName(definition.Name) }):
+			definition.Since = watermark // Earlier points would change the points or the alerts of other rules.
 		default:
 			definition.Since = max(0, watermark-InitialHistory)
 		}
@@ -248,10 +248,11 @@ func takeID(definition *Definition, isTaken map[string]bool) string {
 
 // isReadByRecording reports whether a current or ended recording rule can select a metric name.
 func (s *Set) isReadByRecording(name string) bool {
-	selectsName := func(matchers []*labels.Matcher) bool { return CanSelectLabel(matchers, model.MetricNameLabel, name) }
-	return slices.ContainsFunc(s.AllRules, func(reader *Rule) bool {
-		return reader.IsRecording && slices.ContainsFunc(reader.Selectors, selectsName)
-	})
+	return slices.ContainsFunc(s.AllRules, func(reader *Rule) bool { return reader.IsRecording && reader.canSelectName(name) })
+}
+
+func (r *Rule) canSelectName(name string) bool {
+	return slices.ContainsFunc(r.Selectors, func(matchers []*labels.Matcher) bool { return CanSelectLabel(matchers, model.MetricNameLabel, name) })
 }
 
 // linkSuccessors sets the successor and the end time of each ended rule of the name.

@@ -48,7 +48,7 @@ func (f *Fixture) NewNode(directory string, patterns ...string) *Node {
 	n.GetClusterTime = n.GetClock
 	n.LoaderConfig = ruleset.LoaderConfig{
 		Patterns: patterns, AlertmanagerURLs: append([]string{f.AlertmanagerURL}, f.OtherAlertmanagerURLs...), ExternalLabels: f.ExternalLabels,
-		Directory: directory, GetClusterTime: func() time.Time { return n.GetClusterTime() },
+		Directory: directory, FindLastSampleTimes: n.FindLastSampleTimes, GetClusterTime: func() time.Time { return n.GetClusterTime() },
 	}
 	return n
 }
