@@ -63,6 +63,8 @@ type Fault struct {
 	End       int64 // the cluster clock at the last, in Unix milliseconds
 	// ServedAt is the cluster clock at the opening of the epoch. An outage after it starts there.
 	ServedAt int64
+	// RefusedAt is the cluster clock at the last refused write, or 0. It needs ClusterVersion6.
+	RefusedAt int64 `json:",omitempty"`
 	// Outages holds the times without service, which includes a coordinator: the newest first, and then zeros.
 	Outages [MaxOutages]Outage `json:",omitzero"`
 }

@@ -13,13 +13,14 @@ type faultWindow struct {
 	watermark       int64 // at the first fault
 	firstAt, lastAt int64 // monotonic times of the first and the last
 	fleetBlockedAt  int64 // and of the last round in which most producers lagged behind a blocked sender, or a restore had no sender
+	refusedAt       int64 // and of the last round with a refused write
 	outageStart     int64 // see Fault.OutageStart
 }
 
 // recordFault ignores a cluster that has no watermark yet.
 func (m *Machine) recordFault(now int64) {
 	if !m.faults.isOpen {
-		m.faults = faultWindow{isOpen: m.state.Watermark != 0, watermark: m.state.Watermark, firstAt: now, fleetBlockedAt: neverHeard}
+		m.faults = faultWindow{isOpen: m.state.Watermark != 0, watermark: m.state.Watermark, firstAt: now, fleetBlockedAt: neverHeard, refusedAt: neverHeard}
 	}
 	m.faults.lastAt = now
 	if m.faults.isOpen {
@@ -37,12 +38,18 @@ type Fault struct {
 	HasOutage bool
 	// OutageStart, if not 0, is the watermark of the restored backup at which the last outage began.
 	OutageStart int64
+	// RefusalAge is the age of the last refused write, if HasRefusal is set.
+	RefusalAge int64
+	HasRefusal bool
 }
 
 // GetFault returns false once senders have had maxHoldTimeout to return.
 func (m *Machine) GetFault(now int64) (fault Fault, isOpen bool) {
 	outageAt := max(m.partitionsServingSince, m.faults.fleetBlockedAt)
-	return Fault{Watermark: m.faults.watermark, Age: now - m.faults.lastAt, OutageAge: now - outageAt, HasOutage: outageAt >= m.faults.firstAt, OutageStart: m.faults.outageStart}, m.faults.isOpen
+	return Fault{
+		Watermark: m.faults.watermark, Age: now - m.faults.lastAt, OutageAge: now - outageAt, HasOutage: outageAt >= m.faults.firstAt, OutageStart: m.faults.outageStart,
+		RefusalAge: now - m.faults.refusedAt, HasRefusal: m.faults.refusedAt >= m.faults.firstAt,
+	}, m.faults.isOpen
 }
 
 // maxBlockedTime is for how long a request that serving partitions keep refusing is protected, unless
@@ -73,6 +80,9 @@ func (m *Machine) trackFaults(observation *Observation) {
 		m.recordFault(now)
 	case now-m.faults.lastAt >= maxHoldTimeout:
 		m.faults.isOpen = false
+	}
+	if refusals.IsRecent || m.isBlockingSender {
+		m.faults.refusedAt = now
 	}
 	if m.isBlockingSender && !progress.isMostlyCurrent() {
 		m.faults.fleetBlockedAt, m.faults.outageStart = now, 0

@@ -45,10 +45,10 @@ func TestLateFiringsPageAndInhibit(t *testing.T) {
 	t.Cleanup(webhook.Close)
 	address := harness.FormatAddress(harness.ReservePorts(t))
 	config := harness.WriteFile(t, "alertmanager.yaml", `route: {receiver: pager, group_by: [alertname], group_wait: 5s, group_interval: 2s}
-inhibit_rules: [{source_matchers: [alertname=Down], target_matchers: [alertname=Slow], equal: [instance]}]
+inhibit_rules: [{source_matchers: [alertname=Down], target_matchers: [alertname=~Slow|Stuck], equal: [instance]}]
 receivers: [{name: pager, webhook_configs: [{url: "`+webhook.URL+`"}]}]`)
 	harness.StartProgram(t, "prometheus-alertmanager", "--config.file="+config, "--storage.path=data", "--web.listen-address="+address, "--cluster.listen-address=")
-	path := harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{alert: Slow, expr: slow == 1}, {alert: Down, expr: down == 1}]}]")
+	path := harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{alert: Slow, expr: slow == 1}, {alert: Stuck, expr: stuck == 1}, {alert: Down, expr: down == 1}]}]")
 	nodeURL := harness.StartCluster(t, 1, map[string]any{"rules": path, "partitions": 2, "alertmanager-url": "http://" + address}).Nodes[0].URL
 
 	start := (time.Now().Add(-20 * time.Minute).UnixMilli()) / pane * pane
@@ -61,7 +61,7 @@ receivers: [{name: pager, webhook_configs: [{url: "`+webhook.URL+`"}]}]`)
 				`slow{instance="recurring"}`: "000100110000",
 				`slow{instance="inhibited"}`: "000110000000",
 				`down{instance="inhibited"}`: "000011100000",
-				`slow{instance="later"}`:     "000000011000",
+				`stuck{instance="later"}`:    "000000011000",
 				`down{instance="later"}`:     "000111000000",
 			} {
 				fmt.Fprintf(&lines, "%s %c %d\n", series, values[step], start+int64(step)*pane)
@@ -71,11 +71,12 @@ receivers: [{name: pager, webhook_configs: [{url: "`+webhook.URL+`"}]}]`)
 	}
 	importSteps(0, 3)
 	waitRule(t, nodeURL, "Slow")
+	waitRule(t, nodeURL, "Stuck")
 	waitRule(t, nodeURL, "Down")
 	importSteps(3, 12)
 
 	var expected []string
-	for _, alert := range []string{"Down inhibited", "Down later", "Slow first", "Slow later", "Slow recurring", "Slow second"} {
+	for _, alert := range []string{"Down inhibited", "Down later", "Slow first", "Slow recurring", "Slow second", "Stuck later"} {
 		expected = append(expected, alert+" firing", alert+" resolved")
 	}
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {

@@ -254,6 +254,9 @@ func (d *Driver) getFault(now int64) topology.Fault {
 	}
 	published.Watermark, published.End = cmp.Or(published.Watermark, fault.Watermark), d.getClock(now)-fault.Age
 	published.ServedAt = d.getClock(d.openedAt)
+	if fault.HasRefusal && d.catalog.GetClusterVersion() >= topology.ClusterVersion6 {
+		published.RefusedAt = d.getClock(now) - fault.RefusalAge
+	}
 	return published
 }
 

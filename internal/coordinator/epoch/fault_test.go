@@ -22,9 +22,11 @@ func newLiveScenario(t *testing.T) *scenario {
 
 func TestFaultsArePublishedUntilSendersHaveReturned(t *testing.T) {
 	s := newLiveScenario(t)
+	s.state.Catalog.ClusterVersion = topology.ClusterVersion6
 	getSpan := func() []int64 { return []int64{s.state.Published.Fault.Watermark, s.state.Published.Fault.End} }
 	s.wait(90_000)
 	require.Equal(t, []int64{testClock, testClock}, getSpan(), "a new coordinator")
+	require.Zero(t, s.state.Published.Fault.RefusedAt)
 	s.wait(20_000)
 	require.Zero(t, s.state.Published.Fault)
 
@@ -34,6 +36,10 @@ func TestFaultsArePublishedUntilSendersHaveReturned(t *testing.T) {
 	s.wait(10_000)
 	require.Equal(t, []int64{testClock + 105_000, testClock + 130_000}, getSpan(), "refused writes")
 	require.Zero(t, s.state.Published.Fault.Outages)
+	require.Equal(t, s.state.Published.Fault.End, s.state.Published.Fault.RefusedAt)
+	var encoder wire.Encoder
+	EncodePublished(&encoder, s.state.Published)
+	require.Equal(t, s.state.Published.Fault, DecodePublished(wire.NewDecoder(encoder.Bytes)).Fault)
 	directive, _ := s.agents[1].Directive()
 	require.Equal(t, s.state.Published.Fault.End, directive.Request.FaultEnd)
 }

@@ -267,6 +267,7 @@ func DecodeReport(data []byte) (Report, error) {
 
 // EncodePublished appends the number, the watermark, the two producer counts and the lateness as varints.
 // If there is a fault, the lateness is complemented, which makes it negative, and the fault follows.
+// Its ServedAt is complemented if a RefusedAt follows the outages.
 func EncodePublished(encoder *wire.Encoder, published metadata.Published) {
 	encodeEpoch(encoder, published.Epoch)
 	encoder.Varint(int64(published.Producers))
@@ -278,10 +279,16 @@ func EncodePublished(encoder *wire.Encoder, published metadata.Published) {
 	encoder.Varint(^published.Lateness)
 	encoder.Varint(published.Fault.Watermark)
 	encoder.Varint(published.Fault.End)
+	if published.Fault.RefusedAt != 0 {
+		published.Fault.ServedAt = ^published.Fault.ServedAt
+	}
 	encoder.Varint(published.Fault.ServedAt)
 	for _, outage := range published.Fault.Outages {
 		encoder.Varint(outage.Start)
 		encoder.Varint(outage.End)
+	}
+	if published.Fault.RefusedAt != 0 {
+		encoder.Varint(published.Fault.RefusedAt)
 	}
 }
 
@@ -292,6 +299,9 @@ func DecodePublished(decoder *wire.Decoder) metadata.Published {
 		published.Lateness, published.Fault = ^published.Lateness, topology.Fault{Watermark: decoder.Varint(), End: decoder.Varint(), ServedAt: decoder.Varint()}
 		for index := range published.Fault.Outages {
 			published.Fault.Outages[index] = topology.Outage{Start: decoder.Varint(), End: decoder.Varint()}
+		}
+		if published.Fault.ServedAt < 0 {
+			published.Fault.ServedAt, published.Fault.RefusedAt = ^published.Fault.ServedAt, decoder.Varint()
 		}
 	}
 	return published

@@ -27,6 +27,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 		}
 		directive.Opened.RetentionLag, directive.Opened.Retention, directive.Opened.IsSizeLimited = 0, 0, false // not part of a directive
 		directive.Published.Lateness &= math.MaxInt64
+		directive.Published.Fault.ServedAt &= math.MaxInt64
 		report := Report{
 			Refusals:  rapid.Make[watermark.Refusals]().Draw(t, "refusals"),
 			ClusterID: directive.ClusterID, Node: node(), Term: unsigned(), Round: unsigned(), Sequence: unsigned(), Clock: signed(),

@@ -150,14 +150,10 @@ func formatTime(milliseconds int64) string {
 
 // observeFaults sets moment for the evaluator's epoch.
 func (e *evaluator) observeFaults() {
-	hasUnreachableNode := false
-	for _, node := range e.Config.Cluster.Map().Nodes {
-		hasUnreachableNode = hasUnreachableNode || !node.Alive
-	}
 	moment := &e.moment
 	e.tracker.Trim(e.published.GetSettledTime())
 	moment.Epoch, moment.Now = e.published.Epoch, e.GetClusterTime().UnixMilli()
-	moment.Faults.ObserveEpoch(e.published, hasUnreachableNode, moment.Now)
+	moment.Faults.ObserveEpoch(e.published, e.Config.Cluster.Map(), moment.Now)
 	if e.isRestoring != nil && e.isRestoring() {
 		e.restoredEpoch = math.MaxUint64
 	} else if e.restoredEpoch == math.MaxUint64 {

@@ -192,7 +192,9 @@ func (s *faultSimulation) publishFault() {
 	} else {
 		s.Fault.Watermark, s.Fault.End = cmp.Or(s.Fault.Watermark, fault.Watermark), s.now-fault.Age
 		s.Fault.AddOutage(topology.Outage{Start: max(s.Epoch().Watermark, s.Fault.ServedAt), End: s.now - fault.OutageAge})
-		s.Fault.ServedAt = s.now
+		if s.Fault.ServedAt = s.now; fault.HasRefusal {
+			s.Fault.RefusedAt = s.now - fault.RefusalAge
+		}
 	}
 }
 
@@ -306,6 +308,27 @@ func TestRepeatedFaultsKeepWaitsBounded(t *testing.T) {
 			s.runUntil(s.now + time.Minute.Milliseconds())
 			require.Zero(t, s.maxDelay, "the rules have caught up")
 		})
+	}
+}
+
+func TestOnlyRefusedWritesSuspendTheTimeoutOfASilentHost(t *testing.T) {
+	const silentFrom, faultEnd = startTime + 60_000, startTime + 260_000
+	for kind, timeoutStart := range map[faultKind]int64{faultPausedNode: silentFrom, faultOverload: faultEnd} {
+		s := newFaultSimulation(t, 0, []int64{0, 0, 0})
+		s.runUntil(silentFrom)
+		s.node.ReloadRules(`groups: [{name: a, rules: [{alert: Gone, expr: 'absent_over_time(load{instance="2"}[30s])'}]}]`)
+		s.hosts = s.hosts[:2]
+		listSent := func() []string {
+			return slices.DeleteFunc(slices.Collect(maps.Keys(s.sent)), func(key string) bool { return !strings.Contains(key, "Gone") })
+		}
+		for len(listSent()) == 0 && s.now < faultEnd+2*topology.RetryTimeout {
+			if s.now < faultEnd && s.now%8000 == 0 {
+				s.hasLostMember, s.refusesUntil = kind == faultPausedNode, map[faultKind]int64{faultOverload: s.now + 1000}[kind]
+			}
+			s.runUntil(s.now + simulatedRound)
+		}
+		require.Equal(t, []string{`{alertname="Gone", instance="2"} from 90000`}, listSent())
+		require.InDelta(t, timeoutStart+topology.RetryTimeout, s.now, float64(pane), "fault kind %d", kind)
 	}
 }
 

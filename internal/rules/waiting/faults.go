@@ -11,7 +11,7 @@ import (
 const (
 	// faultMargin is how far the timestamp of a sample that a fault delays can be from the fault's published times.
 	faultMargin = topology.PaneWidth
-	// Faults under maxRefusalInterval apart are one refusal of writes. Prometheus retries every 5 s.
+	// Refused writes under maxRefusalInterval apart are one refusal. Prometheus retries every 5 s.
 	maxRefusalInterval = 10_000
 	// maxFailoverDuration exceeds the outage that the loss of one node is published as.
 	maxFailoverDuration = 2 * topology.PaneWidth
@@ -61,19 +61,25 @@ type Faults struct {
 	pauses spans
 	// longOutages holds those over maxFailoverDuration.
 	longOutages spans
-	// watermark and faultEnd are those of the last epoch.
-	watermark, faultEnd int64
+	// These are as of the last epoch.
+	watermark, faultEnd, refusedAt int64
 }
 
 // ObserveEpoch takes each newest epoch, at the time now.
-func (f *Faults) ObserveEpoch(published topology.Published, hasUnreachableNode bool, now int64) {
+func (f *Faults) ObserveEpoch(published topology.Published, cluster *topology.Map, now int64) {
 	fault := published.Fault
+	if cluster.ClusterVersion < topology.ClusterVersion6 { // Any fault can be a refusal.
+		fault.RefusedAt = fault.End
+	}
+	if fault.RefusedAt > f.refusedAt {
+		if fault.RefusedAt-f.refusedAt < maxRefusalInterval {
+			f.pauses = f.pauses.withSpan(span{f.refusedAt, fault.RefusedAt})
+		}
+		f.refusedAt = fault.RefusedAt
+	}
 	if fault.End > f.faultEnd {
 		delayed := span{max(fault.Watermark, min(f.watermark, fault.End)) - faultMargin, fault.End + faultMargin}
 		f.published, f.delaying = f.published.withSpan(delayed), f.delaying.withSpan(delayed)
-		if fault.End-f.faultEnd < maxRefusalInterval {
-			f.pauses = f.pauses.withSpan(span{f.faultEnd, fault.End})
-		}
 		f.faultEnd = fault.End
 	}
 	for _, outage := range fault.Outages {
@@ -84,8 +90,11 @@ func (f *Faults) ObserveEpoch(published topology.Published, hasUnreachableNode b
 			f.longOutages = f.longOutages.withSpan(span{outage.Start - faultMargin, outage.End})
 		}
 	}
-	if hasUnreachableNode {
-		f.delaying = f.delaying.withSpan(span{published.Watermark - faultMargin, now})
+	for _, node := range cluster.Nodes {
+		if !node.Alive {
+			f.delaying = f.delaying.withSpan(span{published.Watermark - faultMargin, now})
+			break
+		}
 	}
 	f.watermark = published.Watermark
 	for _, list := range []*spans{&f.published, &f.delaying, &f.pauses, &f.longOutages} {
