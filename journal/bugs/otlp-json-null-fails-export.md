@@ -8,8 +8,8 @@
 
 **Fix.** The name of each null field is overwritten before parsing, so pdata skips it (`otlp/nulls.go`). A point with no value is then refused by itself.
 
-**Limits.** A null within a list, such as `explicitBounds`, is invalid in that mapping, and still refuses the export. A summary's null quantile is 0, like an absent one.
+**Within lists.** A later independent test showed that a null in `explicitBounds` still refused the whole export, and that a summary's null quantile was saved as 0. The mapping allows neither, but JavaScript writes both. A last bound is now Infinity and such a quantile NaN. Any other null bound or bucket count makes only its own point invalid.
 
-**Test.** `TestNullFieldIsAbsent`, `FuzzHideNullFields`.
+**Test.** `TestNullFieldIsAbsent`, `TestNullNumberOfAListIsNotFinite`, `FuzzHideNullFields`.
 
 **Cost.** One more pass over a JSON body, or two if it contains `null`. Speed is not measured.

@@ -45,7 +45,7 @@ var reasons = [ReasonCount]struct {
 	TooManyLabels:    {errid.Define("too-many-labels", errid.Invalid), "over the limit on labels per series"},
 	LabelTooLong:     {errid.Define("label-too-long", errid.Invalid), "over a limit on label length"},
 	TooManySeries:    {errid.Define("too-many-series", errid.Invalid), "new series over a limit on active series"},
-	InvalidHistogram: {errid.Define("invalid-histogram", errid.Invalid), "invalid native histogram"},
+	InvalidHistogram: {errid.Define("invalid-histogram", errid.Invalid), "invalid histogram"},
 	Untranslatable:   {errid.Define("otlp-untranslatable", errid.Invalid), "the OTLP data point has no Prometheus equivalent"},
 	Collision:        {errid.Define("otlp-collision", errid.Invalid), "another OTLP stream has the same labels, and has written that series within 5 minutes"},
 	AmbiguousDelta:   {errid.Define("replica-delta-ambiguous", errid.Invalid), "the delta may overlap one of another replica; set --replica-deltas to forwarded or independent"},

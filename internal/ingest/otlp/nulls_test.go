@@ -26,10 +26,10 @@ func TestNullFieldIsAbsent(t *testing.T) {
 
 func FuzzHideNullFields(f *testing.F) {
 	f.Add([]byte(`{"a\"\\": null, "b": ["null", null, {"": null}], "c": "\":null"}`))
+	f.Add([]byte(`{"explicitBounds": [null, null], "bucketCounts": [[null]], "quantileValues": [{"value": null}]}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if json.Valid(body) {
-			hideNullFields(body)
-			require.True(t, json.Valid(body))
+			require.True(t, json.Valid(replaceNulls(body)))
 		}
 	})
 }

@@ -184,7 +184,12 @@ func unmarshalJSON(body []byte, output *batch.Batch) (pmetric.Metrics, error) {
 	if err := json.Unmarshal(body, &struct{}{}); err != nil {
 		return pmetric.Metrics{}, err
 	}
-	hideNullFields(body)
+	if nullCount := bytes.Count(body, []byte("null")); nullCount > 0 {
+		if !output.Charge(len(body) + nullCount*maxNullGrowth) {
+			return pmetric.Metrics{}, output.Err()
+		}
+		body = replaceNulls(body)
+	}
 	// pdata makes a struct of a null element too.
 	structBytes := jsonObjectBytes * (bytes.Count(body, []byte("{")) + bytes.Count(body, []byte("null")))
 	return unmarshalRequest(body, structBytes, pmetricotlp.ExportRequest.UnmarshalJSON, output)
@@ -195,6 +200,8 @@ func unmarshalProtobuf(body []byte, output *batch.Batch) (pmetric.Metrics, error
 	structBytes, isTooDeep := measureMessage(body, 0)
 	if isTooDeep {
 		return pmetric.Metrics{}, fmt.Errorf("messages are nested more than %d deep", maxNesting)
+	} else if name := requestSchema.findSplitField(body); name != "" {
+		return pmetric.Metrics{}, fmt.Errorf("the field %s comes in several records, which is not supported; encode it as one", name)
 	}
 	return unmarshalRequest(body, structBytes, pmetricotlp.ExportRequest.UnmarshalProto, output)
 }

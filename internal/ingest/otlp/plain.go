@@ -153,7 +153,7 @@ func (d *plainDecoder) findLayouts(source labelSource, keyBytes int) (arePlain b
 		_, sizeBytes := m.measurePoint(index, keyBytes)
 		isValid := fields.hasValue || fields.isStale
 		if boundLabel != "" {
-			isValid = fields.isStale || len(fields.bucketCounts) == 0 || len(fields.bucketCounts) == len(fields.bounds)+8
+			isValid = fields.isStale || len(fields.bucketCounts) == 0 || len(fields.bucketCounts) == len(fields.bounds)+8 && fields.hasValidBuckets()
 		}
 		if usedBytes += int64(pointBytes + sizeBytes); !isValid || fields.end == 0 || len(attributes) > maxAttributes || sizeBytes > minPartBytes || usedBytes > d.maxBytes {
 			return false
@@ -167,6 +167,11 @@ func (d *plainDecoder) findLayouts(source labelSource, keyBytes int) (arePlain b
 		d.pointLayouts = append(d.pointLayouts, layout)
 	}
 	return true
+}
+
+func (p *pointFields) hasValidBuckets() bool {
+	return checkBuckets(p.count, len(p.bucketCounts)/8, func(index int) uint64 { return getPackedElement(p.bucketCounts, index) },
+		func(index int) float64 { return math.Float64frombits(getPackedElement(p.bounds, index)) }) == ""
 }
 
 func haveEqualNames(left, right []attribute) bool {
@@ -219,7 +224,7 @@ func (d *plainDecoder) addHistogram(layout *labelLayout, fields *pointFields, na
 	if *bound = ""; fields.hasValue || fields.isStale {
 		d.addSample(layout, fields, names.sum, fields.value)
 	}
-	d.addSample(layout, fields, names.count, fields.count)
+	d.addSample(layout, fields, names.count, float64(fields.count))
 	var count uint64
 	for index := 0; index < len(fields.bounds)/8 && (len(fields.bucketCounts) > 0 || fields.isStale); index++ {
 		if !fields.isStale {
@@ -231,14 +236,14 @@ func (d *plainDecoder) addHistogram(layout *labelLayout, fields *pointFields, na
 		}
 	}
 	*bound = "+Inf"
-	d.addSample(layout, fields, names.bucket, fields.count)
+	d.addSample(layout, fields, names.bucket, float64(fields.count))
 }
 
 func (d *plainDecoder) addSummary(layout *labelLayout, fields *pointFields, names *seriesNames) {
 	bound := &layout.labels[layout.boundIndex].Value
 	*bound = ""
 	d.addSample(layout, fields, names.sum, fields.value)
-	d.addSample(layout, fields, names.count, fields.count)
+	d.addSample(layout, fields, names.count, float64(fields.count))
 	for reader := (protofield.Reader{Rest: fields.message}); reader.ReadField(); {
 		if reader.Tag == summaryQuantileTag {
 			quantile, sample, _ := readQuantile(reader.Bytes)

@@ -60,6 +60,9 @@ func drawPointValue(t *rapid.T, metric pmetric.Metric) testPoint {
 		}
 		if rapid.IntRange(0, 3).Draw(t, "hasBuckets") > 0 {
 			data.BucketCounts().Append([]uint64{3, 0, 1 << 55, 7}[:len(bounds)+1]...)
+			if !isRare(t) {
+				data.SetCount([]uint64{3, 3, 1<<55 + 3, 1<<55 + 10}[len(bounds)])
+			}
 		}
 		return data
 	case pmetric.MetricTypeSummary:

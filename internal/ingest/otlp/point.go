@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"iter"
+	"math"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
@@ -125,6 +126,9 @@ func (r *Request) addPoint(p point) {
 		} else if bucketCount != 0 && bucketCount != boundCount+1 {
 			r.refusePoints(batch.InvalidHistogram, 1, "metric %.128q has %d bucket_counts for %d explicit_bounds", name, bucketCount, boundCount)
 			return
+		} else if problem := checkBuckets(data.Count(), bucketCount, data.BucketCounts().At, data.ExplicitBounds().At); problem != "" {
+			r.refusePoints(batch.InvalidHistogram, 1, "a data point of metric %.128q has %s", name, problem)
+			return
 		}
 		r.removeExemplars(data.Exemplars())
 		sampleCount = boundCount + 3
@@ -142,6 +146,22 @@ func (r *Request) addPoint(p point) {
 		return
 	}
 	r.appendPoint(&p)
+}
+
+// checkBuckets describes a contradiction within a histogram that has one bound less than bucketCount, or returns "".
+func checkBuckets(count uint64, bucketCount int, getCount func(int) uint64, getBound func(int) float64) string {
+	for index := range bucketCount - 1 {
+		if bound := getBound(index); math.IsNaN(bound) || index > 0 && bound <= getBound(index-1) {
+			return "explicit_bounds that do not ascend"
+		}
+	}
+	for index := range bucketCount {
+		if getCount(index) > count || index == bucketCount-1 && getCount(index) < count {
+			return "a count that is not the sum of its bucket_counts"
+		}
+		count -= getCount(index)
+	}
+	return ""
 }
 
 func (r *Request) appendPoint(p *point) {

@@ -1,7 +1,9 @@
 package otlp
 
 import (
+	"bytes"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -92,5 +94,50 @@ func TestHistogramWithNoRecordedValueEndsAllItsSeries(t *testing.T) {
 	require.Len(t, listSamples(output), 5)
 	for _, row := range output.Rows[:5] {
 		require.True(t, value.IsStaleNaN(row.Value))
+	}
+}
+
+func TestInconsistentHistogramPointIsRefused(t *testing.T) {
+	const valid = `{"timeUnixNano": "5000000000", "count": 3, "explicitBounds": [1, "Infinity"], "bucketCounts": [1, 2, 0]}`
+	for _, fields := range []string{
+		`"count": 2, "explicitBounds": [1], "bucketCounts": [5, 5]`, `"count": 20, "explicitBounds": [1], "bucketCounts": [5, 5]`,
+		`"count": 1, "explicitBounds": [1], "bucketCounts": ["18446744073709551615", 2]`, `"count": 1, "explicitBounds": [1], "bucketCounts": [1, null]`,
+		`"count": 1, "explicitBounds": [2, 1], "bucketCounts": [1, 0, 0]`, `"count": 1, "explicitBounds": [1, 1], "bucketCounts": [1, 0, 0]`,
+		`"count": 1, "explicitBounds": ["NaN"], "bucketCounts": [1, 0]`, `"count": 1, "explicitBounds": [null, 1], "bucketCounts": [1, 0, 0]`,
+	} {
+		for range 2 { // The second request finds the family in the cache, and so starts as a plain one.
+			output, rejectedCount := decodeMetric(t, "histogram", `{"timeUnixNano": "1", `+fields+`}`, valid)
+			require.Equal(t, 1, rejectedCount, fields)
+			require.Equal(t, 1, output.Refusals.Counts[batch.InvalidHistogram], fields)
+			require.Len(t, listSamples(output), 3, fields)
+		}
+	}
+}
+
+// JavaScript writes NaN and Infinity as null.
+func TestNullNumberOfAListIsNotFinite(t *testing.T) {
+	output, rejectedCount := decodeMetric(t, "histogram", `{"timeUnixNano": "1", "count": 3, "explicitBounds": [1, null ], "bucketCounts": [1, 2, 0]}`)
+	require.Zero(t, rejectedCount)
+	require.Equal(t, []float64{3, 1, 3}, []float64{output.Rows[0].Value, output.Rows[1].Value, output.Rows[2].Value})
+
+	output, rejectedCount = decodeMetric(t, "summary", `{"timeUnixNano": "1", "quantileValues": [{"quantile": 0.5, "value": null}], "attributes": [{"key": "a", "value": null}]}`)
+	require.Zero(t, rejectedCount)
+	require.True(t, math.IsNaN(output.Rows[2].Value))
+}
+
+func TestFieldThatIsSplitIntoRecordsIsRefused(t *testing.T) {
+	repeatField := func(number uint64, content []byte) []byte {
+		return bytes.Repeat(appendField(nil, number<<3|bytesType, content), 2)
+	}
+	array := wrapMessage(repeatField(5, nil), valueTag)
+	for name, metric := range map[string][]byte{
+		"gauge":           repeatField(5, nil),
+		"bucket_counts":   wrapMessage(repeatField(6, make([]byte, 8)), histogramTag, dataPointTag),
+		"explicit_bounds": wrapMessage(repeatField(7, make([]byte, 8)), histogramTag, dataPointTag),
+		"array_value":     wrapMessage(array, sumTag, dataPointTag, 7<<3|bytesType),
+	} {
+		_, err := decodeWhole(t, Protobuf, batchtest.NewBatch(wrapMessage(metric, resourceMetricsTag, scopeMetricsTag, metricTag)))
+		require.ErrorIs(t, err, batch.ErrMalformedRequest, name)
+		require.ErrorContains(t, err, name)
 	}
 }

@@ -102,7 +102,8 @@ type metricFields struct {
 type pointFields struct {
 	start, end pcommon.Timestamp
 	// value is the number, or the sum.
-	value, count      float64
+	value             float64
+	count             uint64
 	hasValue, isStale bool
 	// bucketCounts and bounds are packed. A summary has its quantiles in message.
 	message, bucketCounts, bounds []byte
@@ -226,7 +227,7 @@ func (m *metricFields) readPoint(message []byte, fields *pointFieldTable) (isUsu
 		case integerField:
 			p.value, p.hasValue = float64(int64(reader.Integer)), true
 		case countField:
-			p.count = float64(reader.Integer)
+			p.count = reader.Integer
 		case bucketCountsField:
 			isUsual, p.bucketCounts = p.bucketCounts == nil && len(reader.Bytes)%8 == 0, reader.Bytes
 		case boundsField:
