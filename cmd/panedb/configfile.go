@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"panedb/internal/yamlinput"
+
 	"github.com/alecthomas/kong"
 	"go.yaml.in/yaml/v3"
 )
@@ -42,8 +44,8 @@ func readConfigFile(path string, flags []*kong.Flag) (map[string]any, error) {
 	if err := decoder.Decode(&entries); err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if next := new(yaml.Node); decoder.Decode(next) == nil && next.Content[0].Tag != "!!null" {
-		return nil, fmt.Errorf("%s:%d: a second YAML document; put all options in one", path, next.Line)
+	if err := yamlinput.CheckEnd(decoder); err != nil {
+		return nil, fmt.Errorf("%s: %w; put all options in one", path, err)
 	}
 	values := map[string]any{}
 	for name, entry := range entries {
@@ -59,9 +61,12 @@ func readConfigFile(path string, flags []*kong.Flag) (map[string]any, error) {
 }
 
 // convertEntry returns the text that the flag would have on the command line,
-// after checking that it parses. An empty entry gives nil.
+// after checking that it parses. An empty entry gives nil, unless it could also mean an empty list.
 func convertEntry(entry *yaml.Node, flag *kong.Flag) (any, error) {
 	if entry.Tag == "!!null" {
+		if flag.IsSlice() && flag.Default != "" {
+			return nil, fmt.Errorf("no value; write [] for an empty list, or omit the key for the default %q", flag.Default)
+		}
 		return nil, nil
 	}
 	var text string

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 
 	"github.com/dustin/go-humanize"
@@ -11,10 +12,13 @@ import (
 // byteSize is a flag value such as 512MiB, 2GB or 1048576.
 type byteSize int64
 
+// ambiguousSizePattern matches a comma, which can separate thousands or decimals, and a point in a number of bytes.
+var ambiguousSizePattern = regexp.MustCompile(`,|\.\d*\s*[Bb]?\s*$`)
+
 func (s *byteSize) UnmarshalText(text []byte) error {
 	size, err := humanize.ParseBytes(string(text))
-	if err != nil || size > math.MaxInt64 {
-		return fmt.Errorf("expected a size such as 512MiB or 2GB, got %q", text)
+	if err != nil || size > math.MaxInt64 || ambiguousSizePattern.Match(text) {
+		return fmt.Errorf("expected a size such as 512MiB or 1.5GB, with no separator of thousands, got %q", text)
 	}
 	*s = byteSize(size)
 	return nil

@@ -19,6 +19,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"panedb/internal/budget"
+	"panedb/internal/yamlinput"
 )
 
 // Namespaces holds the rule groups of the ruler API by namespace, each in the order of its creation.
@@ -116,7 +117,11 @@ func decodeGroup(content []byte) (Group, error) {
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
-	err, next := decoder.Decode(&posted), new(yaml.Node)
+	err := decoder.Decode(&posted)
+	var endErr error
+	if err == nil {
+		endErr = yamlinput.CheckEnd(decoder)
+	}
 	switch {
 	case errors.Is(err, io.EOF):
 		err = errors.New("the request has no rule group")
@@ -124,8 +129,8 @@ func decodeGroup(content []byte) (Group, error) {
 		err = errors.New(`expected one group, with "name" and "rules", and not a rule file with "groups"; mimirtool rules load takes a file`)
 	case err != nil:
 		err = errors.New(unknownFieldPattern.ReplaceAllString(err.Error(), "$1"))
-	case decoder.Decode(next) == nil && !isNull(*next.Content[0]):
-		err = fmt.Errorf("line %d: a second YAML document; send one group in each request", next.Line)
+	case endErr != nil:
+		err = fmt.Errorf("%w; send one group in each request", endErr)
 	case len(posted.SourceTenants) > 0:
 		err = errors.New("source_tenants is not supported: a rule reads only its own tenant")
 	case posted.countBytes() > MaxGroupBytes:

@@ -25,6 +25,7 @@ import (
 
 	"panedb/internal/secretfile"
 	"panedb/internal/tenant"
+	"panedb/internal/yamlinput"
 )
 
 // documentVersion is that of the JSON form of a Config.
@@ -167,8 +168,10 @@ func parseFile(content []byte, directory string) (*Config, error) {
 	} else if err != nil {
 		return nil, redactYAMLError(err, content)
 	}
-	if next := new(yaml.Node); decoder.Decode(next) == nil && next.Content[0].Tag != "!!null" {
-		return nil, fmt.Errorf("line %d: a second YAML document; put all overrides in one", next.Line)
+	if err := yamlinput.CheckEnd(decoder); err != nil {
+		return nil, fmt.Errorf("%w; put all overrides in one", err)
+	} else if err := checkNumbers(content); err != nil {
+		return nil, err
 	}
 	config := &Config{Version: documentVersion, Overrides: map[tenant.ID]*Overrides{}}
 	for _, name := range slices.Sorted(maps.Keys(parsed.Overrides)) {
