@@ -1,0 +1,67 @@
+package known
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/ingest/jsonlines"
+	"panedb/test/harness"
+)
+
+// startNode returns the URL of a single node, and a recent pane end.
+func startNode(t *testing.T) (nodeURL string, end int64) {
+	t.Parallel()
+	return harness.StartCluster(t, 1, map[string]any{"partitions": 2}).URLs()[0], time.Now().Add(-30 * time.Second).Truncate(15 * time.Second).UnixMilli()
+}
+
+func postBody(t *testing.T, address, body string) {
+	harness.WaitUntil(t, func() error {
+		reply, err := harness.Send(http.MethodPost, address, body, "Content-Type", "application/json")
+		if err == nil && reply.Status >= http.StatusMultipleChoices {
+			err = fmt.Errorf("status %d: %s", reply.Status, reply.Body)
+		}
+		return err
+	})
+}
+
+func TestPairWithDifferentLabelsCountsTwice(t *testing.T) {
+	nodeURL, end := startNode(t)
+	harness.Import(t, nodeURL, fmt.Sprintf("up{instance=\"x\",prometheus_replica=\"a\",zone=\"1\"} 1 %d\nup{instance=\"x\",prometheus_replica=\"b\",zone=\"2\"} 1 %[1]d\n", end))
+	expectBug(t, 1, 2, harness.Query(t, nodeURL, "sum(up)", end)["{}"])
+}
+
+func TestBucketsOutliveAnOTLPHistogramThatEndsWithoutBounds(t *testing.T) {
+	nodeURL, end := startNode(t)
+	postBody(t, nodeURL+"/api/v1/otlp/v1/metrics", fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "latency", "histogram": {"aggregationTemporality": 2,
+		"dataPoints": [{"timeUnixNano": "%d", "count": 1, "explicitBounds": [1], "bucketCounts": [1, 0]}, {"timeUnixNano": "%d", "flags": 1}]}}]}]}]}`, (end-1000)*1e6, end*1e6))
+	expectBug(t, 0, 1, len(harness.Query(t, nodeURL, "latency_bucket", end)))
+}
+
+func TestSeveralExtraFiltersRoundASumTwice(t *testing.T) {
+	nodeURL, end := startNode(t)
+	harness.Import(t, nodeURL, fmt.Sprintf("cost{team=\"shop\"} 0.1 %d\ncost{team=\"shop\"} 0.2 %d\ncost{project=\"cart\"} 0.3 %[2]d\n", end-1000, end))
+	const text = "sum(sum_over_time(cost[1m]))"
+	require.Equal(t, 0.6, harness.Query(t, nodeURL, text, end)["{}"])
+	var data struct{ Result model.Vector }
+	harness.GetData(t, nodeURL, "/api/v1/query", url.Values{"query": {text}, "time": {harness.FormatTime(end)}, "extra_filters[]": {`{team="shop"}`, `{project="cart"}`}}, &data)
+	expectBug(t, 0.6, 0.6000000000000001, data.Result[0].Value)
+}
+
+func TestChangesCountsAnEmptyBucket(t *testing.T) {
+	nodeURL, end := startNode(t)
+	var series promql.Series
+	for index, buckets := range [][]float64{{3}, {3, 0}} {
+		sample := &histogram.FloatHistogram{Count: 3, PositiveSpans: []histogram.Span{{Length: uint32(len(buckets))}}, PositiveBuckets: buckets}
+		series.Histograms = append(series.Histograms, promql.HPoint{T: end - 1 + int64(index), H: sample})
+	}
+	postBody(t, nodeURL+"/api/v1/import", string(jsonlines.AppendSeries(nil, []byte(`{"__name__":"latency"}`), series)))
+	expectBug(t, 0, 1, harness.Query(t, nodeURL, "changes(latency[1m])", end)["{}"])
+}
