@@ -40,13 +40,17 @@ func Compile(text string, options Options) (*Plan, error) {
 		return nil, err
 	}
 	counterInputs := listCounterInputs(root)
-	keys := IntersectKeys(ListInputs(root, Input{}))
+	inputs := ListInputs(root, Input{})
+	keys := IntersectKeys(inputs)
+	for index := range inputs {
+		inputs[index].Path = nil
+	}
 	if experiment == "" {
 		propagateMatchers(root)
 	}
 	options.PartitionLabel = cmp.Or(options.PartitionLabel, topology.DefaultPartitionLabel)
 	c := compilation{options: options, relabelings: calls, locality: map[parser.Expr]bool{}}
-	plan := &Plan{Text: text, Type: root.Type(), Root: c.compile(root), Level: options.Level, DependsOnSteps: durations.dependsOnSteps, Keys: keys}
+	plan := &Plan{Text: text, Type: root.Type(), Root: c.compile(root), Level: options.Level, DependsOnSteps: durations.dependsOnSteps, Keys: keys, Inputs: inputs}
 	plan.CounterInputs, plan.HasSubqueries, plan.PushesSubqueries = counterInputs, c.hasSubqueries, options.PushesSubqueries
 	if c.err != nil {
 		return nil, ErrInvalidQuery.Errorf("%w", c.err)

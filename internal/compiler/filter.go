@@ -27,21 +27,29 @@ const MatchLabel = "__match__"
 
 // splitFilter returns the operand and the matcher of a filter, or a nil matcher.
 func splitFilter(expression parser.Expr) (parser.Expr, *labels.Matcher) {
+	call, matchType := findPatternFilter(expression)
+	if call == nil {
+		return splitEqualityFilter(expression)
+	}
+	matcher, _ := literalset.NewMatcher(matchType, getString(call.Args[3]), getString(call.Args[4])) // label_replace reports an error.
+	return call.Args[0], matcher
+}
+
+// findPatternFilter returns the label_replace that has the pattern of a filter, or nil.
+func findPatternFilter(expression parser.Expr) (*parser.Call, labels.MatchType) {
 	filtered, removed := splitAssignment(expression)
 	if removed != (labels.Label{Name: MatchLabel}) {
-		return splitEqualityFilter(expression)
+		return nil, 0
 	}
 	marked, mark := splitEqualityFilter(filtered)
 	call := getCall(marked, "label_replace")
 	if mark == nil || mark.Name != MatchLabel || mark.Value == "" || call == nil || getString(call.Args[1]) != MatchLabel || getString(call.Args[2]) != mark.Value {
-		return nil, nil
+		return nil, 0
 	}
-	matchType := labels.MatchRegexp
 	if mark.Type == labels.MatchNotEqual {
-		matchType = labels.MatchNotRegexp
+		return call, labels.MatchNotRegexp
 	}
-	matcher, _ := literalset.NewMatcher(matchType, getString(call.Args[3]), getString(call.Args[4])) // label_replace reports an error.
-	return call.Args[0], matcher
+	return call, labels.MatchRegexp
 }
 
 func splitEqualityFilter(expression parser.Expr) (parser.Expr, *labels.Matcher) {

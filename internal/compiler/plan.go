@@ -65,6 +65,8 @@ type Plan struct {
 	// IsApproximate reports that the query reads a sketch.
 	IsApproximate bool
 	CounterInputs []CounterInput
+	// Inputs is the result of ListInputs for the query, without paths.
+	Inputs []Input
 	// Keys is the result of IntersectKeys for the query.
 	Keys LabelNames
 }

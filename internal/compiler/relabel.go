@@ -5,6 +5,8 @@ import (
 	"regexp/syntax"
 	"strings"
 
+	"panedb/internal/literalset"
+
 	"github.com/prometheus/prometheus/promql/parser"
 )
 
@@ -32,6 +34,12 @@ type relabelings struct {
 // boundLabelLengths returns an upper bound on the length of each label that the
 // tree of node writes. It refuses an expression that could build overlong values.
 func (r *relabelings) boundLabelLengths(node parser.Node) (lengths map[string]int, err error) {
+	if filter, isCall := node.(*parser.Call); isCall {
+		// It becomes a matcher with a set, and its pattern is never compiled.
+		if call, _ := findPatternFilter(filter); call != nil && literalset.CountValues(getString(call.Args[4])) > 0 {
+			return r.boundLabelLengths(call.Args[0])
+		}
+	}
 	for child := range parser.ChildrenIter(node) {
 		childLengths, err := r.boundLabelLengths(child)
 		if err != nil {

@@ -17,15 +17,22 @@ import (
 // A metric name is in the cluster's topology.DeltaNames before it has a series of deltas, whatever writes that.
 
 // appendUnindexedName appends the names that the cluster lacks for key: that of a series of deltas,
-// or those of a marker with topology.DeltaPointLabel and of its point.
+// or those of a marker with topology.DeltaPointLabel and of its point, or those of one with topology.SketchPointLabel.
 func (s *Service) appendUnindexedName(names []string, key []byte) []string {
-	if s.config.Documents == nil || !hasDeltaLabel(key) &&
-		(!bytes.HasPrefix(key, encodedPointMarkerName) || serieskey.FindValue(key, topology.DeltaPointLabel) == nil) {
+	getValue := func(label string) string { return wire.BorrowString(serieskey.FindValue(key, label)) }
+	var required [2]string
+	switch isMarker := bytes.HasPrefix(key, encodedPointMarkerName); {
+	case s.config.Documents == nil:
+		return names
+	case hasDeltaLabel(key) || isMarker && getValue(topology.DeltaPointLabel) != "":
+		required = [...]string{getValue(model.MetricNameLabel), getValue(topology.DeltaPointLabel)}
+	case isMarker && getValue(topology.SketchPointLabel) != "":
+		required = [...]string{topology.SketchPointLabel, topology.GetSketchKey(getValue(topology.SketchPointLabel))}
+	default:
 		return names
 	}
 	indexed, _ := s.config.Documents.GetDocument(topology.DeltaNamesDocument)
-	for _, label := range [...]string{model.MetricNameLabel, topology.DeltaPointLabel} {
-		name := wire.BorrowString(serieskey.FindValue(key, label))
+	for _, name := range required {
 		if name != "" && !topology.DeltaNames(indexed).MayContain(name) && (len(names) == 0 || names[len(names)-1] != name) {
 			names = append(names, strings.Clone(name))
 		}

@@ -127,3 +127,12 @@ func (c *testCluster) hasDeltaName(name string) bool {
 	names, _ := c.documents.GetDocument(topology.DeltaNamesDocument)
 	return topology.DeltaNames(names).MayContain(name)
 }
+
+func TestMarkerOfASketchIsIndexed(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	requireReply(t, cluster.nodes[0].writeSeries(newSeries(0, 1, "__name__", topology.PointMarkerMetric, topology.SketchPointLabel, "p99")), http.StatusNoContent, 1, 0)
+	for name, isMarked := range map[string]bool{"p99": true, "load": false} {
+		matchers := topology.ReadDeltaIndex(&cluster.documents).Names.SelectSketchMarkers([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", name)})
+		require.Equal(t, isMarked, matchers != nil, name)
+	}
+}

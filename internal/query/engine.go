@@ -285,7 +285,9 @@ func (e *Engine) executeAndTruncate(ctx context.Context, request Request, publis
 	if err != nil {
 		return nil, err
 	}
-	if views, canApproximate := e.config.Views.(Approximator); canApproximate && result.Coverage.QuantileError == 0 && views.IsApproximate(request.Query) {
+	if isApproximate, err := e.readsRecordedSketch(ctx, request, published, steps); err != nil {
+		return nil, err
+	} else if isApproximate && result.Coverage.QuantileError == 0 {
 		result.Coverage.QuantileError = sketch.RelativeError
 		result.Infos = append(slices.Clone(result.Infos), result.Coverage.describeQuantileError())
 	}

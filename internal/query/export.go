@@ -88,9 +88,8 @@ func (x *Export) open(ctx context.Context) (err error) {
 		Tenant: e.config.Tenant, MatcherSets: x.request.Selectors, MinTime: max(start, -maxTime), MaxTime: min(end, published.Watermark),
 		MaxBytes: e.config.Limits.MaxMemoryBytes,
 	}
-	if views, canApproximate := e.config.Views.(Approximator); canApproximate && slices.ContainsFunc(slices.Concat(x.request.Selectors, x.request.LaterSelectors),
-		func(matchers []*labels.Matcher) bool { return views.IsApproximate(formatSelector(matchers)) }) {
-		x.Coverage.QuantileError = sketch.RelativeError
+	if err := x.setQuantileError(ctx); err != nil {
+		return err
 	}
 	if published.Watermark == 0 || x.selection.MaxTime < x.selection.MinTime {
 		return nil
@@ -112,6 +111,25 @@ func (x *Export) open(ctx context.Context) (err error) {
 
 func formatSelector(matchers []*labels.Matcher) string {
 	return compiler.FormatExpression(&parser.VectorSelector{LabelMatchers: matchers})
+}
+
+func (x *Export) setQuantileError(ctx context.Context) (err error) {
+	views, canApproximate := x.engine.config.Views.(Approximator)
+	for index, matchers := range slices.Concat(x.request.Selectors, x.request.LaterSelectors) {
+		read := CopiedSelector{matchers, x.selection.MinTime, x.selection.MaxTime}
+		if index >= len(x.request.Selectors) {
+			read.MinTime, read.MaxTime = math.MinInt64, math.MaxInt64
+		}
+		isApproximate := canApproximate && views.IsApproximate(formatSelector(matchers))
+		if !isApproximate {
+			isApproximate, err = x.engine.hasSketchMarkers(ctx, x.Coverage.Published, read)
+		}
+		if isApproximate || err != nil {
+			x.Coverage.QuantileError = sketch.RelativeError
+			return err
+		}
+	}
+	return nil
 }
 
 // checkAlerts refuses an export of which a query would warn. Alerts wait in ordinary use, so with CanWarn

@@ -21,7 +21,7 @@ const DeltaNamesDocument = "delta-names"
 const deltaNameBits = 1 << 16
 
 // DeltaNames is a Bloom filter, with one hash, of the metric names that have had a series of deltas. It spares
-// the queries of other names a search for deltas, and so decides no answer. The zero value is empty.
+// the queries of other names a search for deltas, and so decides no answer. It also has the results of GetSketchKey. The zero value is empty.
 type DeltaNames []byte
 
 func findDeltaNameBit(name string) (offset int, mask byte) {

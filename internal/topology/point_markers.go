@@ -2,6 +2,7 @@ package topology
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -15,6 +16,8 @@ const (
 	PointSeriesLabel = "panedb_series"
 	// DeltaPointLabel marks a point whose value comes from OTLP deltas, and that lacks TemporalityLabel. Its value is the point's metric name.
 	DeltaPointLabel = "panedb_deltas_of"
+	// SketchPointLabel marks the times at which a metric, its value, has points that were computed from a sketch. Such a marker has no PointSeriesLabel.
+	SketchPointLabel = "panedb_sketch_of"
 )
 
 // HashSeries returns the value of PointSeriesLabel.
@@ -24,18 +27,38 @@ func HashSeries(series labels.Labels) string {
 
 // SelectDeltaPointMarkers returns the matchers of the markers with DeltaPointLabel, for the metric names that matchers select. It returns nil if there is no such marker.
 func (n DeltaNames) SelectDeltaPointMarkers(matchers []*labels.Matcher) []*labels.Matcher {
-	if !n.MayContain(PointMarkerMetric) {
+	lacksMarkers := func(matcher *labels.Matcher) bool {
+		return matcher.Name == model.MetricNameLabel && n.SelectDeltas([]*labels.Matcher{matcher}) == nil
+	}
+	if !n.MayContain(PointMarkerMetric) || slices.ContainsFunc(matchers, lacksMarkers) {
 		return nil
 	}
-	selected := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, PointMarkerMetric), labels.MustNewMatcher(labels.MatchNotEqual, DeltaPointLabel, "")}
+	return selectPointMarkers(DeltaPointLabel, matchers)
+}
+
+// GetSketchKey returns the element of DeltaNames that stands for the markers with SketchPointLabel of a metric name.
+// SketchPointLabel itself stands for those of any name.
+func GetSketchKey(name string) string { return SketchPointLabel + "=" + name }
+
+// SelectSketchMarkers is SelectDeltaPointMarkers for SketchPointLabel.
+func (n DeltaNames) SelectSketchMarkers(matchers []*labels.Matcher) []*labels.Matcher {
+	lacksMarkers := func(matcher *labels.Matcher) bool {
+		return matcher.Name == model.MetricNameLabel && matcher.Type == labels.MatchEqual && !n.MayContain(GetSketchKey(matcher.Value))
+	}
+	if !n.MayContain(SketchPointLabel) || slices.ContainsFunc(matchers, lacksMarkers) {
+		return nil
+	}
+	return selectPointMarkers(SketchPointLabel, matchers)
+}
+
+// selectPointMarkers returns the matchers of the markers whose label has a metric name that matchers select.
+func selectPointMarkers(label string, matchers []*labels.Matcher) []*labels.Matcher {
+	selected := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, PointMarkerMetric), labels.MustNewMatcher(labels.MatchNotEqual, label, "")}
 	for _, matcher := range matchers {
-		if matcher.Name != model.MetricNameLabel {
-			continue
-		} else if n.SelectDeltas([]*labels.Matcher{matcher}) == nil {
-			return nil
+		if matcher.Name == model.MetricNameLabel {
+			renamed := *matcher
+			renamed.Name, selected = label, append(selected, &renamed)
 		}
-		renamed := *matcher
-		renamed.Name, selected = DeltaPointLabel, append(selected, &renamed)
 	}
 	return selected
 }

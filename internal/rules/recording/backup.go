@@ -179,7 +179,7 @@ func (s *Service) visitPointsOfName(ctx context.Context, published topology.Publ
 		}
 		var markers []summary.Series
 		if err == nil && len(points) > 0 {
-			markers, err = s.listDeltaMarkers(ctx, published.Epoch, recorded.Name, points, ruleset.TimeRange{After: after, Through: selection.MaxTime})
+			markers, err = s.listSourceMarkers(ctx, published.Epoch, recorded.Name, points, ruleset.TimeRange{After: after, Through: selection.MaxTime})
 		}
 		if err == nil && len(points) > 0 {
 			err = visit(append(markers, points...))

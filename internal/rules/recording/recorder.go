@@ -385,7 +385,7 @@ func (s *Service) computeRecordedSeries(ctx context.Context, published topology.
 	for _, request := range requests {
 		if request.err == nil && len(request.series) > 0 {
 			var markers []summary.Series
-			markers, request.err = s.listDeltaMarkers(ctx, published.Epoch, request.Name, request.series, ruleset.TimeRange{After: request.after, Through: request.through})
+			markers, request.err = s.listSourceMarkers(ctx, published.Epoch, request.Name, request.series, ruleset.TimeRange{After: request.after, Through: request.through})
 			request.pointMarkers = append(request.pointMarkers, markers...)
 		}
 	}
