@@ -140,3 +140,21 @@ func TestPauseThatBothSendersSawKeepsItsMarker(t *testing.T) {
 		require.Subset(t, listOffsets(markers), []int64{90_000, 180_000}, "seed %d", seed)
 	}
 }
+
+// A series tracks three senders, so each further one replaces another.
+func TestManyReplicasSaveOneScrapePerInterval(t *testing.T) {
+	const scrapeCount = 40
+	p := newVersion6PairTest(t)
+	for seed := range uint64(120) {
+		random := rand.New(rand.NewPCG(seed, 13))
+		interval, senderCount := []int64{15_000, 60_000, 300_000}[seed%3], 4+random.Int64N(5)
+		var list []delivery
+		for sender := range senderCount {
+			list = append(list, listScrapes(SenderID(1+sender), interval, random.Int64N(interval), 0, scrapeCount)...)
+		}
+		p.deliverLive(list, nil)
+		values, _ := p.finishSeries()
+		values = slices.DeleteFunc(values, func(saved delivery) bool { return saved.offset < 2*interval })
+		require.InDelta(t, scrapeCount-2, len(values), 2, "seed %d, interval %d, %d senders: %v", seed, interval, senderCount, values)
+	}
+}

@@ -76,15 +76,33 @@ func (e *election) findSender(id SenderID) int {
 	case 0:
 		e.newest, e.foreignNewest = noTime, noTime
 	case maxSenders:
-		index = 1
-		for other := 2; other < maxSenders; other++ {
-			if known[other].getNewestTime() < known[index].getNewestTime() {
-				index = other
-			}
-		}
+		index, _ = e.orderStandbys()
 	}
-	e.senders[index], e.repeatCounts[index], e.lags[index] = senderState{id: id, lastTime: noTime, markerTime: noTime}, 0, 0
+	e.resetSender(index, id)
 	return index
+}
+
+// orderStandbys returns the indexes of the two standbys of a full election, by when they were last heard.
+func (e *election) orderStandbys() (older, newer int) {
+	if e.senders[2].getNewestTime() < e.senders[1].getNewestTime() {
+		return 2, 1
+	}
+	return 1, 2
+}
+
+func (e *election) resetSender(index int, id SenderID) {
+	e.senders[index], e.repeatCounts[index], e.lags[index] = senderState{id: id, lastTime: noTime, markerTime: noTime}, 0, 0
+}
+
+// keepOlderStandby precedes findSender. The interval is learned from the second value of one sender, and with over
+// maxSenders each would be replaced before that. So until then a further sender replaces the newer standby.
+func (e *election) keepOlderStandby(id SenderID, timestamp int64) {
+	if e.interval != 0 || e.senders[maxSenders-1].id == 0 || slices.ContainsFunc(e.senders[:], func(s senderState) bool { return s.id == id }) {
+		return
+	}
+	if older, newer := e.orderStandbys(); !e.senders[older].hasEnded() && e.senders[older].lastTime >= timestamp-unknownIntervalTimeout {
+		e.resetSender(newer, id)
+	}
 }
 
 func (e *election) getInterval() int64 {

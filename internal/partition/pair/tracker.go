@@ -164,7 +164,9 @@ func (t *Tracker) Elect(sample *Sample, flush func()) Verdict {
 		page = t.pages.GetOrCreate(id / electionPageLength)
 		series = t.createElection(page, sample)
 	}
-	series.generation = t.generation
+	if series.generation = t.generation; t.HasVersion6 {
+		series.keepOlderStandby(sample.Sender, sample.Timestamp)
+	}
 	index := series.findSender(sample.Sender)
 	if series.senders[index].getNewestTime() == noTime {
 		t.writers.observeSender(id, sample.Sender, false)
