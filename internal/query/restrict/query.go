@@ -69,6 +69,9 @@ func (w *queryWriter) writeNode(node parser.Node) {
 	}
 	w.err = cmp.Or(w.err, w.checkUnion(node, selector))
 	span, separator := node.PositionRange(), "("
+	if node == selector {
+		span.End = w.findSelectorEnd(selector)
+	}
 	w.copySource(span.Start)
 	for _, added := range w.filter {
 		if w.err != nil {
@@ -83,6 +86,37 @@ func (w *queryWriter) writeNode(node parser.Node) {
 		}
 	}
 	w.output.WriteString(")")
+}
+
+// findSelectorEnd returns the end of the last modifier of selector. The parser's position can be before or after
+// that, so this is the first end of a token that no modifier follows, and at which the modifiers parse as those of selector.
+func (w *queryWriter) findSelectorEnd(selector *parser.VectorSelector) posrange.Pos {
+	start := selector.PosRange.Start + posrange.Pos(len(selector.Name))
+	start += measureBraces(w.source[start:])
+	expected := *selector
+	expected.Name, expected.LabelMatchers = "x", []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "x")}
+	expectedText, lexer := compiler.FormatExpression(&expected), parser.Lex(w.source[start:])
+	for end, depth := start, 0; ; {
+		var item parser.Item
+		if lexer.NextItem(&item); item.Typ == parser.COMMENT {
+			continue
+		}
+		if depth == 0 && !slices.Contains([]parser.ItemType{parser.OFFSET, parser.AT, parser.SMOOTHED, parser.ANCHORED}, item.Typ) {
+			if parsed, err := compiler.Parser().ParseExpr("x " + w.source[start:end]); err == nil && compiler.FormatExpression(parsed) == expectedText {
+				return end
+			}
+		}
+		switch item.Typ {
+		case parser.LEFT_PAREN:
+			depth++
+		case parser.RIGHT_PAREN:
+			depth--
+		case parser.EOF, parser.ERROR:
+			w.err = cmp.Or(w.err, compiler.ErrInvalidQuery.Errorf("several extra_filters[] with different labels cannot restrict %.100s; send one selector", selector))
+			return start
+		}
+		end = start + item.Pos + posrange.Pos(len(item.Val))
+	}
 }
 
 // checkUnion refuses a read whose result "or" cannot assemble from those of the filter's selectors.

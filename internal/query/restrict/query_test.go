@@ -1,6 +1,7 @@
 package restrict
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -43,4 +44,26 @@ func TestProductOfFiltersHasBoundedText(t *testing.T) {
 	require.NoError(t, err)
 	_, err = long.Intersect(selectors)
 	require.ErrorIs(t, err, compiler.ErrQueryTooComplex)
+}
+
+func TestUnionRepeatsAllModifiersOfASelector(t *testing.T) {
+	filter := Filter{{labels.MustNewMatcher(labels.MatchEqual, "a", "1")}, {labels.MustNewMatcher(labels.MatchEqual, "b", "2")}}
+	formatQuery := func(text string) string {
+		root, err := compiler.Parser().ParseExpr(text)
+		require.NoError(t, err, text)
+		return compiler.FormatExpression(root)
+	}
+	for _, modifiers := range []string{
+		"", "smoothed", "# )\n anchored", "offset (30s * 2)", "offset ((1m)) smoothed", "smoothed offset 1m", "offset (0s)", "offset -(1m)", "offset step()",
+		"@ end() smoothed", "offset (1m) @ 1", "@ 1 offset (1m + (2m))",
+	} {
+		for _, context := range []string{"%s", "sum(%s)", "-(%s) * 2", "%s > bool 1", "max_over_time((%s)[5m:])", "topk(1, %s # end\n)"} {
+			for _, read := range []string{"x%s " + modifiers, "timestamp(x%s " + modifiers + ")"} {
+				actual, err := filter.ApplyToQuery(fmt.Sprintf(context, fmt.Sprintf(read, "")), 1<<16)
+				require.NoError(t, err)
+				union := "(" + fmt.Sprintf(read, `{a="1"}`) + " or " + fmt.Sprintf(read, `{b="2"}`) + ")"
+				require.Equal(t, formatQuery(fmt.Sprintf(context, union)), formatQuery(actual))
+			}
+		}
+	}
 }
