@@ -39,7 +39,7 @@ function describeRun({ steps, timings, work, workSeconds = {} }) {
   const largestCosts = costs.slice(0, maxListedWorkKinds).map(([kind, seconds]) => `${formatWorkKind(kind)} (${formatNumber(work[kind])}): ${formatDuration(seconds * 1000)}`);
   return createElement("p", { id: "run" },
     sources.length > 0 && `Steps of this run: ${sources.join(", ")}. `,
-    work.seriesScanned > 0 && `It read the samples of ${formatCount(work.seriesScanned)} series. `,
+    work.seriesScanned > 0 && `It read samples ${formatCount(work.seriesScanned)} times, counting each series once per read. `,
     `Evaluation took ${formatDuration(timings.evalTotalTime * 1000)}, including waits. `,
     costs.length > 0 && `Estimated CPU time on all nodes: ${formatDuration(totalSeconds * 1000)}, mostly ${largestCosts.join("; ")}.`);
 }
@@ -62,6 +62,7 @@ export async function renderAnswer({ query, time, steps }, zoom, signal) {
       Accuracy: coverage.quantileError ? `within ${coverage.quantileError * 100}%` : "exact",
     }),
     describeRun(data.stats),
+    coverage.watermark > 0 && time > coverage.watermark && createMessage("muted", "The end is after the watermark, so these are the values at the watermark."),
     warnings.map((text) => createMessage("warning", text)),
     infos.map((text) => createMessage("muted", text)),
     graph?.elements,

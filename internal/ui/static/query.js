@@ -26,7 +26,9 @@ async function createRequest({ query, range, end, step }, signal) {
 
 // Each pattern matches the server's error text.
 const remedies = [
+  [/\((no-coordinator|stale-coordinator|partitions-unavailable|not-ready|peer-unreachable)\)$/, "A part of the cluster is unavailable. The Cluster page shows which."],
   [/did not finish within|deadline exceeded/, "Run it again, since finished steps are kept. Otherwise shorten the range, increase the step, add label matchers, or raise --query-timeout."],
+  [/expected type range vector in call to function "(quantile_over_time\w*|predict_linear|double_exponential_smoothing)"/, "Add a window to the series, as in x[5m], and keep the other arguments. After an expression, use a subquery: [5m:]."],
   [/expected type range vector in call to function "(\w+)"/, ([, name]) => `Add a window to the argument, as in ${name}(x[5m]). After an expression, use a subquery: [5m:].`],
   [/invalid expression type "range vector"/, 'A graph needs one value per step. Apply a function, as in rate(x[5m]), or select the range "instant" to list the raw samples.'],
 ];
