@@ -56,7 +56,8 @@ type CreateOptions struct {
 type createRun struct {
 	*targetSession
 	verifiesChunks bool
-	// storedChunks is what the target had at the start of the attempt, and sentChunks holds the repository.Checksum of each later or verified one.
+	lock           *repository.Lock
+	// storedChunks is what the target had at the start of the attempt, and sentChunks holds the key of each later or verified one.
 	storedChunks repository.ChunkSet
 	sentChunks   sync.Map
 	// knownFiles holds the files of the previous backups by their ContentID, and previousNodes the cluster's uploaders.
@@ -88,6 +89,9 @@ func Create(ctx context.Context, client api.Client, options CreateOptions, progr
 		return Result{}, fmt.Errorf("the cluster has not reached version %d; upgrade all its nodes, or run the command of their release", topology.ClusterVersion5)
 	}
 	manifest, warning, err := r.createBackup(ctx, epoch)
+	if errors.Is(err, bucket.ErrRefused) && options.KeepCount > 0 && r.freeSpace(ctx) {
+		manifest, warning, err = r.createBackup(ctx, epoch)
+	}
 	if err != nil {
 		return Result{}, err
 	}
@@ -99,11 +103,23 @@ func Create(ctx context.Context, client api.Client, options CreateOptions, progr
 	}
 	if options.KeepCount > 0 {
 		progress.StartStage("pruning", 1)
-		if result.Pruned, err = r.repository.Prune(ctx, manifest.ClusterID, options.KeepCount); err != nil {
+		if result.Pruned, err = r.repository.Prune(ctx, manifest, options.KeepCount); err != nil {
 			err = fmt.Errorf("backup %s is complete, but the pruning failed: %w", result.ID, err)
 		}
 	}
 	return result, err
+}
+
+// freeSpace reports whether it has deleted chunks that no backup has, which a full target needs before the pruning that follows a backup.
+func (r *createRun) freeSpace(ctx context.Context) bool {
+	r.progress.StartStage("pruning", 1)
+	var sentKeys []string
+	for key := range r.sentChunks.Range {
+		sentKeys = append(sentKeys, key.(string))
+	}
+	r.sentChunks.Clear()                               // Another pruning can delete them before the next lock.
+	result, _ := r.repository.FreeSpace(ctx, sentKeys) // The error of the backup is the one to report.
+	return result.ChunkBytes > 0
 }
 
 func (r *createRun) createBackup(ctx context.Context, epoch epochInfo) (manifest *repository.Manifest, warning string, err error) {
@@ -113,6 +129,7 @@ func (r *createRun) createBackup(ctx context.Context, epoch epochInfo) (manifest
 		return nil, "", err
 	}
 	defer lock.Release()
+	r.lock = lock
 	if err := r.readPreviousBackups(lock.Context, epoch.ClusterID); err != nil {
 		return nil, "", err
 	}
@@ -366,6 +383,7 @@ func (r *createRun) uploadFile(ctx context.Context, request transfer.Request, fi
 	if err := file.Validate(); err != nil {
 		return err
 	}
+	r.lock.AssignKeys(file)
 	request.Operation = transfer.Read
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(transfer.MaxConcurrentChunks)
@@ -382,7 +400,7 @@ func (r *createRun) uploadFile(ctx context.Context, request transfer.Request, fi
 
 // storeChunk calls upload unless the target has the chunk.
 func (r *createRun) storeChunk(ctx context.Context, chunk repository.Chunk, upload func() error) error {
-	_, isSent := r.sentChunks.Load(chunk.Checksum)
+	_, isSent := r.sentChunks.Load(chunk.GetKey())
 	if isSent || r.storedChunks.HasChunk(chunk) && !r.verifiesChunks {
 		return nil
 	}
@@ -396,7 +414,7 @@ func (r *createRun) storeChunk(ctx context.Context, chunk repository.Chunk, uplo
 		}
 	}
 	if err == nil {
-		r.sentChunks.Store(chunk.Checksum, true)
+		r.sentChunks.Store(chunk.GetKey(), true)
 	}
 	return err
 }
@@ -482,11 +500,12 @@ func (r *createRun) uploadRecorded(ctx context.Context, epoch epochInfo, tenantN
 		if _, err := io.ReadFull(source, content); err != nil {
 			return nil, "", err
 		}
-		chunk := repository.Chunk{Checksum: sha256.Sum256(content), Offset: offset, Size: int64(len(content))}
+		file.Checksums = append(file.Checksums, sha256.Sum256(content))
+		r.lock.AssignKeys(file)
+		chunk := file.ListChunks()[len(file.Checksums)-1]
 		if err := r.repository.PutChunk(ctx, chunk, content); err != nil {
 			return nil, "", err
 		}
-		file.Checksums = append(file.Checksums, chunk.Checksum)
 		r.uploadedBytes.Add(chunk.Size)
 	}
 	return file, warning, nil

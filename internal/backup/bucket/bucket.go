@@ -38,8 +38,9 @@ type Bucket interface {
 	Put(ctx context.Context, key string, content []byte) error
 	// Get appends the object to buffer.
 	Get(ctx context.Context, key string, buffer []byte) ([]byte, error)
-	// List returns the objects whose keys start with prefix, which ends with a slash, in no order.
-	List(ctx context.Context, prefix string) ([]Object, error)
+	// List returns one page of the objects whose keys start with prefix, which ends with a slash, in no order.
+	// The token of the first page is empty, and so is nextToken after the last.
+	List(ctx context.Context, prefix, token string) (objects []Object, nextToken string, err error)
 	// Delete succeeds also if there is no such object.
 	Delete(ctx context.Context, key string) error
 }

@@ -25,7 +25,7 @@ func TestBucketsStoreAndListObjects(t *testing.T) {
 	const objectCount = 1100 // more than a page of a listing
 	for _, opened := range []Bucket{directory(t.TempDir() + "/new"), openTestBucket(t, buckettest.StartServer(t).URL)} {
 		ctx := t.Context()
-		listed, err := opened.List(ctx, "chunks/")
+		listed, _, err := opened.List(ctx, "chunks/", "")
 		require.NoError(t, err)
 		require.Empty(t, listed)
 		_, err = opened.Get(ctx, "chunks/absent", nil)
@@ -42,11 +42,14 @@ func TestBucketsStoreAndListObjects(t *testing.T) {
 		require.NoError(t, opened.Put(ctx, "chunks2/other", []byte("second")))
 		require.NoError(t, opened.Delete(ctx, "chunks/3/3"))
 		delete(expected, "chunks/3/3")
-		listed, err = opened.List(ctx, "chunks/")
-		require.NoError(t, err)
-		for _, object := range listed {
-			actual[object.Key] = object.Size
-			require.False(t, object.ModifiedAt.IsZero())
+		for token := ""; len(actual) == 0 || token != ""; {
+			listed, token, err = opened.List(ctx, "chunks/", token)
+			require.NoError(t, err)
+			require.NotEmpty(t, listed)
+			for _, object := range listed {
+				actual[object.Key] = object.Size
+				require.False(t, object.ModifiedAt.IsZero())
+			}
 		}
 		require.Equal(t, expected, actual)
 		content, err := opened.Get(ctx, "chunks2/other", nil)
@@ -85,6 +88,7 @@ func TestErrorsAreClassifiedAndHoldNoCredential(t *testing.T) {
 		{http.StatusInsufficientStorage, "XMinioStorageFull", ErrRefused},
 		{http.StatusServiceUnavailable, "SlowDown", ErrUnavailable},
 		{http.StatusBadRequest, "RequestTimeout", ErrUnavailable},
+		{http.StatusBadRequest, "ExpiredToken", ErrUnavailable},
 		{0, "", ErrUnavailable},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -98,12 +102,21 @@ func TestErrorsAreClassifiedAndHoldNoCredential(t *testing.T) {
 		signed, err := opened.(Signer).SignPut(t.Context(), "key", sha256.Sum256(nil))
 		require.NoError(t, err)
 		_, getErr := opened.Get(t.Context(), "key", nil)
-		_, listErr := opened.List(t.Context(), "chunks/")
+		_, _, listErr := opened.List(t.Context(), "chunks/", "")
 		for _, err := range []error{getErr, listErr, opened.Put(t.Context(), "key", nil), opened.Delete(t.Context(), "key"), signed.Upload(t.Context(), nil)} {
 			require.ErrorIs(t, err, test.expected, test.code)
 			require.ErrorContains(t, err, test.code)
 			require.NotRegexp(t, buckettest.AccessKeyID+"|Signature=", err.Error())
 		}
+		server.Close()
+	}
+}
+
+func TestIncompleteListingIsAnError(t *testing.T) {
+	for _, body := range []string{"", `<?xml version="1.0"?>`, "<html></html>", "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, body) }))
+		_, _, err := openTestBucket(t, server.URL).List(t.Context(), "backups/", "")
+		require.ErrorIs(t, err, ErrUnavailable, body)
 		server.Close()
 	}
 }

@@ -60,7 +60,7 @@ func (d directory) Get(_ context.Context, key string, buffer []byte) ([]byte, er
 	return buffer, classifyFileError(err)
 }
 
-func (d directory) List(_ context.Context, prefix string) (objects []Object, err error) {
+func (d directory) List(_ context.Context, prefix, _ string) (objects []Object, nextToken string, err error) {
 	err = fs.WalkDir(os.DirFS(d.getPath(prefix)), ".", func(name string, entry fs.DirEntry, err error) error {
 		var info fs.FileInfo
 		if err == nil && !entry.IsDir() {
@@ -74,9 +74,9 @@ func (d directory) List(_ context.Context, prefix string) (objects []Object, err
 		return err
 	})
 	if err != nil {
-		return nil, ErrRefused.Errorf("list %s: %w", d.getPath(prefix), err)
+		return nil, "", ErrRefused.Errorf("list %s: %w", d.getPath(prefix), err)
 	}
-	return objects, nil
+	return objects, "", nil
 }
 
 func (d directory) Delete(_ context.Context, key string) error {

@@ -120,21 +120,27 @@ func (b *s3Bucket) Get(ctx context.Context, key string, buffer []byte) ([]byte, 
 	return buffer, nil
 }
 
-// List follows the continuation tokens: a page has at most 1,000 keys, and may have fewer before the last.
-func (b *s3Bucket) List(ctx context.Context, prefix string) (objects []Object, err error) {
-	pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: new(b.prefix + prefix)})
-	for pages.HasMorePages() {
-		pageContext, cancel := context.WithTimeout(ctx, RequestTimeout)
-		page, err := pages.NextPage(pageContext)
-		cancel()
-		if err != nil {
-			return nil, b.classifyError("LIST", prefix, err)
-		}
-		for _, entry := range page.Contents {
-			objects = append(objects, Object{strings.TrimPrefix(aws.ToString(entry.Key), b.prefix), aws.ToInt64(entry.Size), aws.ToTime(entry.LastModified)})
-		}
+// List returns at most 1,000 keys, and may return fewer before the last page.
+func (b *s3Bucket) List(ctx context.Context, prefix, token string) (objects []Object, nextToken string, err error) {
+	input := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: new(b.prefix + prefix)}
+	if token != "" {
+		input.ContinuationToken = &token
 	}
-	return objects, nil
+	page, err := b.client.ListObjectsV2(ctx, input)
+	if err != nil {
+		return nil, "", b.classifyError("LIST", prefix, err)
+	}
+	if aws.ToBool(page.IsTruncated) {
+		nextToken = aws.ToString(page.NextContinuationToken)
+	}
+	// The SDK takes a body of status 200 without a result for an empty page.
+	if page.IsTruncated == nil || *page.IsTruncated && (nextToken == "" || nextToken == token) {
+		return nil, "", ErrUnavailable.Errorf("%s: the reply has no IsTruncated, or no new NextContinuationToken", b.describeRequest("LIST", prefix))
+	}
+	for _, entry := range page.Contents {
+		objects = append(objects, Object{strings.TrimPrefix(aws.ToString(entry.Key), b.prefix), aws.ToInt64(entry.Size), aws.ToTime(entry.LastModified)})
+	}
+	return objects, nextToken, nil
 }
 
 func (b *s3Bucket) Delete(ctx context.Context, key string) error {

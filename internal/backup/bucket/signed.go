@@ -97,7 +97,7 @@ func removeURL(err error) error {
 // The responses after which the AWS SDK retries, and those that a new signature or another copy of the content can avoid.
 var (
 	transientStatuses = []int{http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusInternalServerError, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}
-	transientCodes    = []string{"RequestTimeout", "SlowDown", "OperationAborted", "BadDigest", "IncompleteBody"}
+	transientCodes    = []string{"RequestTimeout", "SlowDown", "OperationAborted", "BadDigest", "IncompleteBody", "ExpiredToken", "TokenRefreshRequired"}
 )
 
 func newStatusError(description string, status int, code string) error {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -30,7 +31,14 @@ const (
 	lockRenewalInterval = time.Minute
 	lockPollInterval    = 500 * time.Millisecond
 	lockReleaseTimeout  = 5 * time.Second
+	// restoreLockTimeout bounds the attempts to write the lock of a restore, which also runs without one.
+	restoreLockTimeout = bucket.RequestTimeout
 )
+
+// randomNamePattern matches the result of rand.Text.
+const randomNamePattern = `[A-Z2-7]{26,}`
+
+var lockKeyPattern = regexp.MustCompile(`^` + lockPrefix + `(backup|restore|prune)-` + randomNamePattern + temporarySuffixPattern + `$`)
 
 // ErrLockExpired reports that the target has not accepted the renewal of a lock in time.
 var ErrLockExpired = errid.Define("backup-lock-expired", errid.Unavailable)
@@ -79,6 +87,10 @@ type Lock struct {
 	renewer   sync.WaitGroup
 	// lastSequenceNumber is that of the newest backup at LockForBackup, or 0.
 	lastSequenceNumber int64
+	// retired is read by LockForBackup.
+	retired retirements
+	// listedAt is the store's time of the lock in the last listing.
+	listedAt time.Time
 }
 
 // acquireLock returns the locks of the running processes too. It deletes the others.
@@ -88,7 +100,7 @@ func (r *Repository) acquireLock(ctx context.Context, record lockRecord) (_ *Loc
 	lock := &Lock{repository: r, key: fmt.Sprintf("%s%s-%s", lockPrefix, record.Kind, rand.Text())}
 	lock.Context, lock.cancel = context.WithCancelCause(ctx)
 	lock.renewedAt.Store(new(time.Now()))
-	if err = r.putObject(ctx, lock.key, content); err == nil {
+	if err = r.putLock(ctx, record.Kind, lock.key, content); err == nil {
 		others, err = lock.listOthers()
 	}
 	if err != nil {
@@ -106,6 +118,20 @@ func (r *Repository) acquireLock(ctx context.Context, record lockRecord) (_ *Loc
 	return lock, others, nil
 }
 
+// putLock returns bucket.ErrRefused for a restore also if the store keeps failing writes, as a full or degraded one does.
+func (r *Repository) putLock(ctx context.Context, kind lockKind, key string, content []byte) error {
+	if kind != restoreLock {
+		return r.putObject(ctx, key, content)
+	}
+	putContext, cancel := context.WithTimeout(ctx, restoreLockTimeout)
+	defer cancel()
+	err := r.putObject(putContext, key, content)
+	if err != nil && ctx.Err() == nil {
+		return bucket.ErrRefused.Errorf("write the lock of the restore: %v", err)
+	}
+	return err
+}
+
 // retryWhileHeld starts no attempt after the lock has expired.
 func (l *Lock) retryWhileHeld(request func(context.Context) error) error {
 	return l.repository.retryRequest(l.Context, func(ctx context.Context) error {
@@ -120,13 +146,14 @@ func (l *Lock) retryWhileHeld(request func(context.Context) error) error {
 }
 
 func (l *Lock) listOthers() (others []lockRecord, err error) {
-	objects, err := l.repository.listObjects(l.Context, lockPrefix)
+	objects, err := l.repository.listObjects(l.Context, lockPrefix, lockKeyPattern)
 	own := slices.IndexFunc(objects, func(object bucket.Object) bool { return object.Key == l.key })
 	if err != nil {
 		return nil, err
 	} else if own < 0 {
 		return nil, bucket.ErrRefused.Errorf("%s does not list %s after its creation; a target must be strongly consistent", l.repository.Bucket, l.key)
 	}
+	l.listedAt = objects[own].ModifiedAt
 	for _, object := range objects {
 		isExpired := objects[own].ModifiedAt.Sub(object.ModifiedAt) > lockLifetime
 		if object.Key == l.key || strings.HasSuffix(object.Key, ".tmp") && !isExpired {
@@ -187,6 +214,9 @@ func (r *Repository) LockForBackup(ctx context.Context) (*Lock, error) {
 		return nil, err
 	}
 	ids, err := r.ListBackups(lock.Context)
+	if err == nil {
+		lock.retired, _, err = r.readRetirements(lock.Context)
+	}
 	if err != nil {
 		lock.Release()
 		return nil, err

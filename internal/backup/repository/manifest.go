@@ -21,8 +21,12 @@ import (
 	"panedb/internal/watermark"
 )
 
-// manifestVersion 1 is that of a directory of pages, from before topology.ClusterVersion5.
-const manifestVersion = 2
+const (
+	// manifestVersion 1 is that of a directory of pages, from before topology.ClusterVersion5.
+	manifestVersion = 2
+	// generationsVersion is that of a manifest with File.Generations. An earlier release must not prune beside it.
+	generationsVersion = 3
+)
 
 // Manifest describes a complete backup. Times are Unix milliseconds.
 type Manifest struct {
@@ -124,7 +128,11 @@ func encodeManifest(manifest *Manifest) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(envelope{manifestVersion, sha256.Sum256(body), body})
+	version := manifestVersion
+	if slices.ContainsFunc(manifest.ListFiles(), func(file File) bool { return len(file.Generations) > 0 }) {
+		version = generationsVersion
+	}
+	return json.Marshal(envelope{version, sha256.Sum256(body), body})
 }
 
 func decodeManifest(content []byte) (*Manifest, error) {
@@ -132,8 +140,8 @@ func decodeManifest(content []byte) (*Manifest, error) {
 	var body bytes.Buffer
 	if err := json.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &wrapped); err != nil {
 		return nil, err
-	} else if wrapped.Version != manifestVersion {
-		return nil, fmt.Errorf("it has version %d, and this release reads version %d", wrapped.Version, manifestVersion)
+	} else if wrapped.Version != manifestVersion && wrapped.Version != generationsVersion {
+		return nil, fmt.Errorf("it has version %d, and this release reads up to version %d", wrapped.Version, generationsVersion)
 	} else if json.Compact(&body, wrapped.Backup) != nil || sha256.Sum256(body.Bytes()) != wrapped.SHA256 {
 		return nil, errors.New("it fails its checksum")
 	}
@@ -149,33 +157,33 @@ func decodeManifest(content []byte) (*Manifest, error) {
 	return manifest, nil
 }
 
-var idPattern = regexp.MustCompile(`^[0-9]{6,18}-[0-9]{8}T[0-9]{6}Z-[a-z0-9]+$`)
+var manifestKeyPattern = regexp.MustCompile(`^` + manifestPrefix + `[0-9]{6,18}-[0-9]{8}T[0-9]{6}Z-[a-z0-9]+\.json$`)
 
 func getManifestKey(id string) string { return manifestPrefix + id + ".json" }
 
 func getSequenceNumber(id string) int64 {
 	text, _, _ := strings.Cut(id, "-")
-	number, _ := strconv.ParseInt(text, 10, 64) // id matches idPattern.
+	number, _ := strconv.ParseInt(text, 10, 64) // Its key matches manifestKeyPattern.
 	return number
 }
 
 // ListBackups returns the IDs of the complete backups, oldest first. Only the order of concurrent ones depends on a clock.
 func (r *Repository) ListBackups(ctx context.Context) (ids []string, err error) {
-	objects, err := r.listObjects(ctx, manifestPrefix)
+	objects, err := r.listObjects(ctx, manifestPrefix, manifestKeyPattern)
 	for _, object := range objects {
-		if id, isManifest := strings.CutSuffix(strings.TrimPrefix(object.Key, manifestPrefix), ".json"); isManifest && idPattern.MatchString(id) {
-			ids = append(ids, id)
-		}
+		ids = append(ids, strings.TrimSuffix(strings.TrimPrefix(object.Key, manifestPrefix), ".json"))
 	}
-	slices.SortFunc(ids, func(a, b string) int {
-		return cmp.Or(cmp.Compare(getSequenceNumber(a), getSequenceNumber(b)), cmp.Compare(a, b))
-	})
+	slices.SortFunc(ids, compareIDs)
 	return ids, err
+}
+
+func compareIDs(a, b string) int {
+	return cmp.Or(cmp.Compare(getSequenceNumber(a), getSequenceNumber(b)), cmp.Compare(a, b))
 }
 
 // ReadManifest returns ErrInvalid for a damaged manifest, and bucket.ErrNotFound if there is none.
 func (r *Repository) ReadManifest(ctx context.Context, id string) (*Manifest, error) {
-	if !idPattern.MatchString(id) {
+	if !manifestKeyPattern.MatchString(getManifestKey(id)) {
 		return nil, bucket.ErrNotFound.Errorf("%.100q is not the ID of a backup; `panedb backup --list` prints those", id)
 	}
 	content, err := r.getObject(ctx, getManifestKey(id), nil)

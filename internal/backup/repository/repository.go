@@ -1,6 +1,8 @@
 // Package repository keeps a series of backups in a bucket. They share chunks, which are named by their content:
 //
 //	chunks/AB/ABCDEF...   at most ChunkBytes of one file; the name is their SHA-256
+//	chunks/AB/ABCDEF...-N the same, once N earlier keys of that content are retired
+//	retired/RANDOM        keys whose deletion may still be applied, and which no backup may use
 //	backups/ID.json       a manifest, which is written last and makes its backup complete
 //	locks/KIND-RANDOM     a running backup, restore or pruning
 //
@@ -14,6 +16,8 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"regexp"
+	"slices"
 	"time"
 
 	"panedb/internal/backup/bucket"
@@ -28,6 +32,7 @@ const (
 	chunkPrefix    = "chunks/"
 	manifestPrefix = "backups/"
 	lockPrefix     = "locks/"
+	retiredPrefix  = "retired/"
 )
 
 // ErrInvalid reports a backup that is incomplete, corrupt or of an unknown version.
@@ -58,12 +63,23 @@ type Chunk struct {
 	Checksum Checksum `json:"checksum"`
 	Offset   int64    `json:"offset"`
 	Size     int64    `json:"size"`
+	// generation selects the key.
+	generation int
 }
 
 // GetKey returns the key of the chunk's object.
 func (c Chunk) GetKey() string {
-	return fmt.Sprintf("%s%x/%x", chunkPrefix, c.Checksum[:1], c.Checksum)
+	key := fmt.Sprintf("%s%x/%x", chunkPrefix, c.Checksum[:1], c.Checksum)
+	if c.generation > 0 {
+		return fmt.Sprint(key, "-", c.generation)
+	}
+	return key
 }
+
+// temporarySuffixPattern matches what an interrupted bucket.Bucket.Put adds to a key.
+const temporarySuffixPattern = `(\.[0-9]+\.tmp)?`
+
+var chunkKeyPattern = regexp.MustCompile(`^` + chunkPrefix + `[0-9a-f]{2}/[0-9a-f]{64}(-[0-9]+)?` + temporarySuffixPattern + `$`)
 
 // HasContent reports whether content is that of the chunk.
 func (c Chunk) HasContent(content []byte) bool { return sha256.Sum256(content) == c.Checksum }
@@ -75,6 +91,8 @@ type File struct {
 	// ContentID, optional, is a hash that the owner of the file has without reading it.
 	ContentID string     `json:"contentId,omitempty"`
 	Checksums []Checksum `json:"chunks"`
+	// Generations holds, by the index of a chunk, the number of its retired keys, unless that is 0.
+	Generations map[int]int `json:"generations,omitempty"`
 }
 
 // ListChunks returns the chunks by ascending offset.
@@ -82,7 +100,7 @@ func (f File) ListChunks() []Chunk {
 	chunks := make([]Chunk, len(f.Checksums))
 	for index, checksum := range f.Checksums {
 		offset := int64(index) * ChunkBytes
-		chunks[index] = Chunk{checksum, offset, min(ChunkBytes, f.Size-offset)}
+		chunks[index] = Chunk{checksum, offset, min(ChunkBytes, f.Size-offset), f.Generations[index]}
 	}
 	return chunks
 }
@@ -110,7 +128,7 @@ func (r *Repository) reportDelay(cause error) {
 	}
 }
 
-func (r *Repository) retryCall(ctx context.Context, call func(context.Context) error) error {
+func (r *Repository) retryRequest(ctx context.Context, request func(context.Context) error) error {
 	retryContext, cancel := context.WithTimeout(ctx, RetryTimeout)
 	defer cancel()
 	isDelayed := false
@@ -118,7 +136,9 @@ func (r *Repository) retryCall(ctx context.Context, call func(context.Context) e
 		if ctx.Err() != nil {
 			return retry.MarkPermanent(context.Cause(ctx))
 		}
-		err := call(ctx)
+		ctx, cancel := context.WithTimeout(ctx, bucket.RequestTimeout)
+		defer cancel()
+		err := request(ctx)
 		if !errors.Is(err, bucket.ErrUnavailable) {
 			return retry.MarkPermanent(err)
 		}
@@ -130,14 +150,6 @@ func (r *Repository) retryCall(ctx context.Context, call func(context.Context) e
 		r.reportDelay(nil)
 	}
 	return err
-}
-
-func (r *Repository) retryRequest(ctx context.Context, request func(context.Context) error) error {
-	return r.retryCall(ctx, func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, bucket.RequestTimeout)
-		defer cancel()
-		return request(ctx)
-	})
 }
 
 func (r *Repository) putObject(ctx context.Context, key string, content []byte) error {
@@ -152,12 +164,21 @@ func (r *Repository) getObject(ctx context.Context, key string, buffer []byte) (
 	return content, err
 }
 
-func (r *Repository) listObjects(ctx context.Context, prefix string) (objects []bucket.Object, err error) {
-	err = r.retryCall(ctx, func(ctx context.Context) (err error) {
-		objects, err = r.Bucket.List(ctx, prefix)
-		return err
-	})
-	return objects, err
+// listObjects returns the objects below prefix whose keys match pattern. Any other is not of a Repository.
+func (r *Repository) listObjects(ctx context.Context, prefix string, pattern *regexp.Regexp) (objects []bucket.Object, err error) {
+	for token, isFirst := "", true; isFirst || token != ""; isFirst = false {
+		err := r.retryRequest(ctx, func(ctx context.Context) error {
+			page, nextToken, err := r.Bucket.List(ctx, prefix, token)
+			if err == nil {
+				objects, token = append(objects, page...), nextToken
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(objects, func(object bucket.Object) bool { return !pattern.MatchString(object.Key) }), nil
 }
 
 // PutChunk requires a Lock of LockForBackup. It returns ErrInvalid if content is not that of chunk.
@@ -186,21 +207,18 @@ func (r *Repository) AppendUnverifiedChunk(ctx context.Context, buffer []byte, c
 	return extended, err
 }
 
-// ChunkSet holds the size of each stored chunk.
-type ChunkSet map[Checksum]int64
+// ChunkSet holds the size of each stored chunk, by its key.
+type ChunkSet map[string]int64
 
 // HasChunk is false also for a truncated chunk.
-func (s ChunkSet) HasChunk(chunk Chunk) bool { return s[chunk.Checksum] == chunk.Size }
+func (s ChunkSet) HasChunk(chunk Chunk) bool { return s[chunk.GetKey()] == chunk.Size }
 
 // ListChunks returns the stored chunks, without reading them.
 func (r *Repository) ListChunks(ctx context.Context) (ChunkSet, error) {
-	objects, err := r.listObjects(ctx, chunkPrefix)
+	objects, err := r.listObjects(ctx, chunkPrefix, chunkKeyPattern)
 	chunks := make(ChunkSet, len(objects))
 	for _, object := range objects {
-		var chunk Chunk
-		if chunk.Checksum.UnmarshalText([]byte(path.Base(object.Key))) == nil && chunk.GetKey() == object.Key {
-			chunks[chunk.Checksum] = object.Size
-		}
+		chunks[object.Key] = object.Size
 	}
 	return chunks, err
 }

@@ -66,7 +66,7 @@ func (b memoryBucket) Get(_ context.Context, key string, buffer []byte) (content
 	return content, err
 }
 
-func (b memoryBucket) List(_ context.Context, prefix string) (objects []bucket.Object, err error) {
+func (b memoryBucket) List(_ context.Context, prefix, _ string) (objects []bucket.Object, nextToken string, err error) {
 	err = b.runRequest(prefix, func() error {
 		for key, content := range b.contents {
 			if strings.HasPrefix(key, prefix) {
@@ -75,7 +75,7 @@ func (b memoryBucket) List(_ context.Context, prefix string) (objects []bucket.O
 		}
 		return nil
 	})
-	return objects, err
+	return objects, "", err
 }
 
 func (b memoryBucket) Delete(_ context.Context, key string) error {
@@ -90,7 +90,7 @@ func (s *memoryStore) openRepository(beforeRequest func(key string) error) *Repo
 }
 
 func (s *memoryStore) countObjects(prefix string) int {
-	objects, _ := memoryBucket{memoryStore: s}.List(context.Background(), prefix)
+	objects, _, _ := memoryBucket{memoryStore: s}.List(context.Background(), prefix, "")
 	return len(objects)
 }
 
@@ -105,6 +105,7 @@ func createBackup(ctx context.Context, r *Repository, clusterID string, contents
 	manifest := &Manifest{ClusterID: clusterID, Partitions: make([]Partition, 1)}
 	for _, content := range contents {
 		file := File{Name: content, Size: int64(len(content)), Checksums: []Checksum{sha256.Sum256([]byte(content))}}
+		lock.AssignKeys(&file)
 		if chunk := file.ListChunks()[0]; err == nil && !stored.HasChunk(chunk) {
 			err = r.PutChunk(lock.Context, chunk, []byte(content))
 		}
@@ -152,7 +153,7 @@ func TestPruneKeepsTheNewestBackupsAndThoseOfOtherClusters(t *testing.T) {
 	for _, key := range []string{leftover, "chunks/notes.txt"} {
 		require.NoError(t, r.Bucket.Put(t.Context(), key, []byte("12")))
 	}
-	result, err := r.Prune(t.Context(), "own", 2)
+	result, err := r.Prune(t.Context(), &Manifest{ClusterID: "own", ID: ids[4]}, 2)
 	require.NoError(t, err)
 	require.Equal(t, PruneResult{BackupCount: 2, ChunkBytes: 3}, result)
 	require.Equal(t, []string{ids[0], ids[3], ids[4]}, requireCompleteBackups(t, store))
@@ -167,7 +168,7 @@ func TestPruneDeletesNoChunkBesideADamagedManifest(t *testing.T) {
 	second, err := createBackup(t.Context(), r, "own", "b")
 	require.NoError(t, err)
 	store.contents[getManifestKey(second)][100] ^= 1
-	_, err = r.Prune(t.Context(), "own", 1)
+	_, err = r.Prune(t.Context(), &Manifest{ClusterID: "own", ID: second}, 1)
 	require.ErrorIs(t, err, ErrInvalid)
 	require.NoError(t, readBackup(t.Context(), r, first))
 	require.Equal(t, 2, store.countObjects(chunkPrefix))
@@ -179,9 +180,9 @@ func TestKillAtEachRequestLeavesOnlyCompleteBackups(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			store := newMemoryStore()
 			runCycle := func(r *Repository, contents ...string) error {
-				_, err := createBackup(t.Context(), r, "own", contents...)
+				id, err := createBackup(t.Context(), r, "own", contents...)
 				if err == nil {
-					_, err = r.Prune(t.Context(), "own", 1)
+					_, err = r.Prune(t.Context(), &Manifest{ClusterID: "own", ID: id}, 1)
 				}
 				return err
 			}
@@ -201,6 +202,10 @@ func TestKillAtEachRequestLeavesOnlyCompleteBackups(t *testing.T) {
 			require.NoError(t, runCycle(store.openRepository(nil), "a", "d"))
 			requireCompleteBackups(t, store)
 			time.Sleep(2 * lockLifetime)
+			require.NoError(t, runCycle(store.openRepository(nil), "a", "d"))
+			require.Len(t, requireCompleteBackups(t, store), 1)
+			require.Len(t, store.contents, 3+store.countObjects(retiredPrefix))
+			time.Sleep(2 * retirementLifetime)
 			require.NoError(t, runCycle(store.openRepository(nil), "a", "d"))
 			require.Len(t, requireCompleteBackups(t, store), 1)
 			require.Len(t, store.contents, 3, "%v", slices.Collect(maps.Keys(store.contents)))
@@ -236,7 +241,7 @@ func TestConcurrentBackupsRestoresAndPruningsLoseNoChunk(t *testing.T) {
 						case 0:
 							_, err = createBackup(t.Context(), r, "own", fmt.Sprint(drawNumber(4)), fmt.Sprint(4+drawNumber(4)))
 						case 1:
-							_, err = r.Prune(t.Context(), "own", 1)
+							err = pruneAfterOldestBackup(t.Context(), r)
 						default:
 							err = restoreOldestBackup(t.Context(), r)
 						}
@@ -250,6 +255,14 @@ func TestConcurrentBackupsRestoresAndPruningsLoseNoChunk(t *testing.T) {
 			requireCompleteBackups(t, store)
 		})
 	}
+}
+
+func pruneAfterOldestBackup(ctx context.Context, r *Repository) error {
+	ids, err := r.ListBackups(ctx)
+	if err == nil && len(ids) > 0 {
+		_, err = r.Prune(ctx, &Manifest{ClusterID: "own", ID: ids[0]}, 1)
+	}
+	return err
 }
 
 // restoreOldestBackup fails if that disappears after its manifest was read under the lock.

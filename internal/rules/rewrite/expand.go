@@ -17,8 +17,8 @@ const (
 	// MaxExpandedAge is the age, in milliseconds, up to which a point is computed again
 	// although it is stored.
 	MaxExpandedAge = 3600_000
-	// maxExpandedRules bounds the size of one expansion.
-	maxExpandedRules = 1000
+	// One expansion adds no rule beyond maxExpandedRules, beyond maxExpandedBytes of their text, or below maxExpandedDepth operators.
+	maxExpandedRules, maxExpandedBytes, maxExpandedDepth = 1000, 1 << 20, 500
 	// unboundedAge is the age of a selector whose times do not follow from the step alone.
 	unboundedAge = 1 << 56
 	// defaultSubqueryStep is the step, in milliseconds, of a subquery that states none.
@@ -73,6 +73,8 @@ func GetCommonGrid(first, second int64) int64 {
 
 type expander struct {
 	find FindFunc
+	// expandedBytes is the text of the rules so far. depth counts the running calls of expand.
+	expandedBytes, depth int
 	Expansion
 }
 
@@ -98,6 +100,8 @@ func (p position) shift(offset, window time.Duration, isUnbounded bool) position
 }
 
 func (e *expander) expand(expression parser.Expr, at position) parser.Expr {
+	e.depth++
+	defer func() { e.depth-- }()
 	switch node := expression.(type) {
 	case *parser.VectorSelector:
 		return e.expandSelector(node, nil, at)
@@ -240,7 +244,7 @@ func (e *expander) canExpand(names [][]*Rule, at position) bool {
 	}
 	// A negative age can pass the watermark, where an expression has values and a rule has no points.
 	return len(names) > 0 && !at.isOpaque && at.minAge >= 0 && at.maxAge < MaxExpandedAge && len(e.Expanded) < maxExpandedRules &&
-		(len(names) == 1 || at.maxAge == at.minAge)
+		e.expandedBytes < maxExpandedBytes && e.depth < maxExpandedDepth && (len(names) == 1 || at.maxAge == at.minAge)
 }
 
 // expandName returns the selector's series of one name: an instant vector, or a range vector of a positive length.
@@ -257,6 +261,7 @@ func (e *expander) expandName(rules []*Rule, selector *parser.VectorSelector, le
 	needsName := at.needsName || slices.ContainsFunc(rules, func(member *Rule) bool { return !dropsName(member.Tree) })
 	var operands []parser.Expr
 	for _, member := range rules {
+		e.expandedBytes += member.TextLength
 		operand := member.addLabels(roundSums(e.expand(member.Restrict(selector.LabelMatchers), inner)))
 		if needsName {
 			operand = setLabel(operand, model.MetricNameLabel, member.Name)

@@ -18,6 +18,8 @@ type Rule struct {
 	Name   string
 	Labels labels.Labels
 	Tree   parser.Expr
+	// TextLength is that of the printed Tree.
+	TextLength int
 	// The rule has points at the multiples of Interval in (Since, Until]. Until is 0 for a current rule.
 	Interval, Since, Until int64
 	// EndTime is the time after Until at which the series of an ended rule have their stale markers.

@@ -164,7 +164,7 @@ func NewRule(definition Definition, id string, index int) (*Rule, error) {
 	if definition.IsRecording {
 		compiled.PointsKey = definition.getPointsKey()
 		compiled.Recorded = &rewrite.Rule{
-			Index: index, Name: definition.Name, Labels: labels.FromMap(definition.Labels),
+			Index: index, Name: definition.Name, TextLength: len(compiled.Query), Labels: labels.FromMap(definition.Labels),
 			Interval: compiled.StepInterval, Since: definition.Since, Until: definition.Until,
 		}
 		compiled.GetRisks = sync.OnceValue(compiled.Recorded.ListRisks)
