@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -14,12 +15,34 @@ import (
 	"panedb/internal/topology"
 )
 
-// TenantIDLabel tells the series of several tenants apart in one read. A stored label of
-// that name then appears as originalTenantIDLabel, as in Mimir.
+// TenantIDLabel tells the series of several tenants apart in one read. A stored label of that name then
+// appears with originalPrefix, as in Mimir. So does one that has the prefix already, so no two names merge.
 const (
-	TenantIDLabel         = "__tenant_id__"
-	originalTenantIDLabel = "original_" + TenantIDLabel
+	TenantIDLabel  = "__tenant_id__"
+	originalPrefix = "original_"
 )
+
+// isRenamed reports whether name is TenantIDLabel after any number of originalPrefix.
+func isRenamed(name string) bool {
+	prefixes, hasSuffix := strings.CutSuffix(name, TenantIDLabel)
+	return hasSuffix && strings.Count(prefixes, originalPrefix)*len(originalPrefix) == len(prefixes)
+}
+
+// getShownName returns the name of a stored label in a read of several tenants.
+func getShownName(stored string) string {
+	if isRenamed(stored) {
+		return originalPrefix + stored
+	}
+	return stored
+}
+
+// getStoredName is the inverse of getShownName.
+func getStoredName(shown string) string {
+	if isRenamed(shown) {
+		return strings.TrimPrefix(shown, originalPrefix)
+	}
+	return shown
+}
 
 // maxConcurrentMembers bounds the tenants that one read of a union reads at a time.
 const maxConcurrentMembers = 4
@@ -76,17 +99,12 @@ func (u *tenantUnion) describeCoverage(ctx context.Context, published topology.P
 // translateMatchers returns the matchers for the stored series of member. It reports false if they exclude member.
 func translateMatchers(member *Engine, matchers []*labels.Matcher) (translated []*labels.Matcher, isSelected bool) {
 	for _, matcher := range matchers {
-		switch matcher.Name {
-		case TenantIDLabel:
-			if !matcher.Matches(member.config.Tenant.String()) {
-				return nil, false
-			}
-		case originalTenantIDLabel:
+		if matcher.Name != TenantIDLabel {
 			renamed := *matcher
-			renamed.Name = TenantIDLabel
+			renamed.Name = getStoredName(matcher.Name)
 			translated = append(translated, &renamed)
-		default:
-			translated = append(translated, matcher)
+		} else if !matcher.Matches(member.config.Tenant.String()) {
+			return nil, false
 		}
 	}
 	if translated == nil {
@@ -99,8 +117,15 @@ var hasMetricName = labels.MustNewMatcher(labels.MatchNotEqual, "__name__", "")
 
 func addTenantID(member *Engine, set labels.Labels) labels.Labels {
 	builder := labels.NewBuilder(set)
-	if original := set.Get(TenantIDLabel); original != "" {
-		builder.Set(originalTenantIDLabel, original)
+	var renamed []labels.Label
+	set.Range(func(label labels.Label) {
+		if isRenamed(label.Name) {
+			builder.Del(label.Name)
+			renamed = append(renamed, label)
+		}
+	})
+	for _, label := range renamed {
+		builder.Set(getShownName(label.Name), label.Value)
 	}
 	return builder.Set(TenantIDLabel, member.config.Tenant.String()).Labels()
 }
@@ -199,11 +224,13 @@ func (s unionSummaries) ListSeries(ctx context.Context, epoch topology.Epoch, se
 
 func (s unionSummaries) ListLabelNames(ctx context.Context, epoch topology.Epoch, selection summary.Selection) ([]string, error) {
 	return s.listTexts(ctx, selection, func(ctx context.Context, member *Engine, part summary.Selection) ([]string, error) {
-		names, err := member.config.Summaries.ListLabelNames(ctx, epoch, part)
-		if slices.Contains(names, TenantIDLabel) {
-			names = append(slices.Clip(names), originalTenantIDLabel)
-		} else if len(names) > 0 {
-			names = append(slices.Clip(names), TenantIDLabel)
+		stored, err := member.config.Summaries.ListLabelNames(ctx, epoch, part)
+		if len(stored) == 0 {
+			return nil, err
+		}
+		names := []string{TenantIDLabel}
+		for _, name := range stored {
+			names = append(names, getShownName(name))
 		}
 		return names, err
 	})
@@ -211,17 +238,14 @@ func (s unionSummaries) ListLabelNames(ctx context.Context, epoch topology.Epoch
 
 func (s unionSummaries) ListLabelValues(ctx context.Context, epoch topology.Epoch, name string, selection summary.Selection) ([]string, error) {
 	return s.listTexts(ctx, selection, func(ctx context.Context, member *Engine, part summary.Selection) ([]string, error) {
-		switch name {
-		case originalTenantIDLabel:
-			return member.config.Summaries.ListLabelValues(ctx, epoch, TenantIDLabel, part)
-		case TenantIDLabel:
+		if name == TenantIDLabel {
 			part.Limit = 1
 			if names, err := member.config.Summaries.ListLabelNames(ctx, epoch, part); len(names) == 0 {
 				return nil, err
 			}
 			return []string{member.config.Tenant.String()}, nil
 		}
-		return member.config.Summaries.ListLabelValues(ctx, epoch, name, part)
+		return member.config.Summaries.ListLabelValues(ctx, epoch, getStoredName(name), part)
 	})
 }
 
