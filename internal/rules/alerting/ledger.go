@@ -47,12 +47,24 @@ func (t *tenantTotals) setTotal(id tenant.ID, total int) {
 	t.sum, t.byTenant[id] = t.sum+total-t.byTenant[id], total
 }
 
-// allowsTotal lets one of several tenants grow while all fit budget, and to its even share in any case.
+// allowsTotal lets one of several tenants grow while all fit budget, and to its even share in any case. Up to twice the budget,
+// it also ignores what larger tenants have beyond total, as quota.allowsSize does for rules. Those cannot grow meanwhile.
 func (t *tenantTotals) allowsTotal(id tenant.ID, total, budget int) bool {
 	if t == nil {
 		return true
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return len(t.byTenant) <= 1 || total <= budget/len(t.byTenant) || t.sum+total-t.byTenant[id] <= budget
+	if sum := t.sum + total - t.byTenant[id]; len(t.byTenant) <= 1 || total <= budget/len(t.byTenant) || sum <= budget {
+		return true
+	} else if sum > 2*budget {
+		return false
+	}
+	cappedSum := total
+	for other, otherTotal := range t.byTenant {
+		if other != id {
+			cappedSum += min(otherTotal, total)
+		}
+	}
+	return cappedSum <= budget
 }
