@@ -32,7 +32,13 @@ const (
 type SeriesGroup uint64
 
 // GetSeriesGroup returns the group of a label value of tenant.Anonymous.
-func GetSeriesGroup(value string) SeriesGroup { return SeriesGroup(xxh3.HashString(value)) }
+func GetSeriesGroup(value string) SeriesGroup {
+	group := SeriesGroup(xxh3.HashString(value))
+	if _, hasMarker := group.findTenant(); hasMarker {
+		group ^= 1 << 63
+	}
+	return group
+}
 
 // SeriesCounts counts series in total and by group. The zero value is empty.
 type SeriesCounts struct {
