@@ -155,8 +155,15 @@ func (s *Server) checkTokens(access Access, ids []tenant.ID, r *http.Request) (i
 		return false, errUnauthorized.Errorf("the rule groups of the tenant %s require the admin token (--admin-token-file); name another tenant in %s", tenant.Anonymous, tenant.Header)
 	}
 	err = s.checkClusterTokens(access, r)
-	if err != nil && s.acceptsTenantTokens(access, ids, r) && hasTenantToken(s.getTenants().GetConfig(), access, ids, r) {
+	if err == nil || !s.acceptsTenantTokens(access, ids, r) {
+		return false, err
+	}
+	switch tenants, hash := s.getTenants(), runtimeconfig.HashToken(getToken(r)); {
+	case !hasTenantToken(tenants.GetConfig(), access, ids, hash):
+	case !tenants.IsUnlisted(hash):
 		return true, nil
+	case access == Write:
+		return false, errTokenReplaced.Errorf("no node's --runtime-config or token file lists this token any more; restore the file, or give the sender a new token")
 	}
 	return false, err
 }
@@ -177,14 +184,25 @@ func (s *Server) checkClusterTokens(access Access, r *http.Request) error {
 	return s.tokens.authorize(access.role, r, tenants != nil && tenants.HasTokens())
 }
 
+// CanReadCluster reports whether r may use the routes of ClusterRead.
+func (s *Server) CanReadCluster(r *http.Request) bool {
+	return s.checkClusterTokens(ClusterRead, r) == nil
+}
+
+// HasWriteToken reports whether the node has a write token, and r has that or its tenant's. It waits for nothing.
+func (s *Server) HasWriteToken(r *http.Request) bool {
+	ids, _ := tenant.ParseList(r.Header.Get(tenant.Header)) // Without a valid header, the tenant is tenant.Anonymous.
+	_, err := s.checkTokens(Write, ids, r)
+	return s.tokens.Write != nil && err == nil
+}
+
 // acceptsTenantTokens reports whether some runtime configuration would allow r.
 func (s *Server) acceptsTenantTokens(access Access, ids []tenant.ID, r *http.Request) bool {
 	return s.getTenants() != nil && getToken(r) != "" && access.scope != clusterScope && access.role != adminRole && len(ids) <= 1 && !changesAnonymousRules(access, ids)
 }
 
-// hasTenantToken reports whether r has a token of the one tenant of ids, or of any tenant for a route of Static.
-func hasTenantToken(config *runtimeconfig.Config, access Access, ids []tenant.ID, r *http.Request) bool {
-	hash := runtimeconfig.HashToken(getToken(r))
+// hasTenantToken reports whether hash is that of a token of the one tenant of ids, or of any tenant for a route of Static.
+func hasTenantToken(config *runtimeconfig.Config, access Access, ids []tenant.ID, hash string) bool {
 	hasToken := func(overrides *runtimeconfig.Overrides) bool {
 		if access.role == writeRole {
 			return slices.Contains(overrides.WriteTokens, hash)

@@ -84,3 +84,19 @@ func TestStartingNodePassesOnlyTheTokensOfTenants(t *testing.T) {
 		}
 	}
 }
+
+func TestUnlistedTokenGivesNoAccessAndLosesNoSample(t *testing.T) {
+	for path, expected := range map[string]int{"/read": http.StatusUnauthorized, "/write": http.StatusServiceUnavailable} {
+		server := newStaleServer(t, false)
+		server.SetTenants(&fixedTenants{isEnabled: true, config: *newTokenConfig("unlisted")})
+		require.Equal(t, expected, sendRequest(server, newTenantRequest(path, "team", "unlisted")).Code, path)
+	}
+}
+
+func TestHasWriteTokenNeedsNoEarlierWrite(t *testing.T) {
+	server := newStaleServer(t, true)
+	for token, expected := range map[string]bool{server.tokens.Write.GetValue(): true, "old": true, "wrong": false, "": false} {
+		require.Equal(t, expected, server.HasWriteToken(newTenantRequest("/write", "team", token)), token)
+	}
+	require.False(t, newTestServer(nil, Tokens{}).HasWriteToken(newTenantRequest("/write", "", "any")))
+}

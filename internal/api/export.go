@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
 	"panedb/internal/ingest/jsonlines"
@@ -16,14 +17,15 @@ type exportEndpoints struct {
 	queryEndpoints
 	externalLabels   map[string]string
 	getReplicaLabels func() []string
+	checkSelectors   func(context.Context, [][]*labels.Matcher) error
 }
 
-// HandleExports adds remote read, JSON lines and federation, which adds externalLabels. It follows HandleQueries.
+// HandleExports adds remote read, JSON lines and federation, which adds externalLabels for tenant.Anonymous. It follows HandleQueries.
 func (s *Server) HandleExports(externalLabels map[string]string, getReplicaLabels func() []string) {
 	handleExport := func(pattern string, serve func(exportEndpoints, context.Context, exchange) error) {
 		s.handleForm(MultiRead, pattern, func(e exchange) error {
 			return s.runQuery(e, func(ctx context.Context, endpoints queryEndpoints) error {
-				return serve(exportEndpoints{endpoints, externalLabels, getReplicaLabels}, ctx, e)
+				return serve(exportEndpoints{endpoints, externalLabels, getReplicaLabels, s.checkSelectors}, ctx, e)
 			})
 		})
 	}
@@ -43,6 +45,8 @@ func (x exportEndpoints) openExport(ctx context.Context, e exchange, request que
 	p, published := parameters{form: e.request.Form}, request.At
 	if request.Consistency = p.getConsistency(); p.err != nil {
 		return nil, p.err
+	} else if err := x.checkSelectors(ctx, request.Selectors); err != nil {
+		return nil, err
 	}
 	request.At = published
 	filter, err := parseRestriction(x.engine, e.request)

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"panedb/internal/query"
+	"panedb/internal/tenant"
 )
 
 // serveFederation sends the newest sample of each series that has one in the lookback window, as Prometheus does.
@@ -45,6 +46,9 @@ func (x exportEndpoints) serveFederation(ctx context.Context, e exchange) error 
 	})
 	if invalidName != "" {
 		e.response.Header().Add(warningHeader, fmt.Sprintf("histograms with negative counts are omitted, such as those of %+.128q", invalidName))
+	}
+	if tenant.FromContext(ctx) != tenant.Anonymous {
+		x.externalLabels = nil
 	}
 	format := expfmt.NegotiateAccept(e.request.Header, expfmt.DefaultAcceptedFormats()...)
 	body := bodyStream{exchange: e, contentType: string(format)}

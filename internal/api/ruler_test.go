@@ -34,7 +34,10 @@ func (f *fixedTenants) IsEnabled(context.Context) (bool, error) { return f.isEna
 func (f *fixedTenants) ConfirmConfig(context.Context) error     { return nil }
 func (f *fixedTenants) RefreshConfig(context.Context) error     { return nil }
 func (f *fixedTenants) GetConfig() *runtimeconfig.Config        { return &f.config }
-func (f *fixedTenants) HasTokens() bool                         { return len(f.config.Overrides) > 0 }
+func (f *fixedTenants) IsUnlisted(hash string) bool {
+	return hash == runtimeconfig.HashToken("unlisted")
+}
+func (f *fixedTenants) HasTokens() bool { return len(f.config.Overrides) > 0 }
 
 func TestTokensOfTheRulerAPI(t *testing.T) {
 	openToken := func(value string) *secretfile.Secret {

@@ -31,6 +31,7 @@ import (
 // Engine answers queries. *query.Engine implements it.
 type Engine interface {
 	FormatQuery(text string) (string, error)
+	NormalizeQuery(text string) (string, error)
 	ParseSelectors(parameter string, texts []string) ([][]*labels.Matcher, error)
 	RestrictQuery(text string, filter restrict.Filter) (string, error)
 	Instant(context.Context, query.Request) (*query.Result, error)
@@ -143,7 +144,7 @@ func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 			s.allowOrigin(w, r)
 		}
 		var config *runtimeconfig.Config
-		if service := s.getTenants(); service != nil && access.role == writeRole {
+		if service := s.getTenants(); service != nil && (access.role == writeRole || access == TenantAdmin) {
 			config = service.GetConfig()
 		}
 		tenants, err := s.authorize(access, r)
@@ -186,7 +187,7 @@ func (s *Server) Handle(access Access, pattern string, handler http.Handler) {
 // isFault reports whether err, from authorize, delays the write of a known sender.
 func (s *Server) isFault(r *http.Request, err error) bool {
 	if errors.Is(err, errTokenReplaced) {
-		return s.tokens.Write.HasChangedWithin(tokenChangePeriod)
+		return s.tokens.Write != nil && s.tokens.Write.HasChangedWithin(tokenChangePeriod)
 	}
 	_, kind := errid.From(err)
 	return kind == errid.Unavailable && s.checkClusterTokens(Write, r) == nil

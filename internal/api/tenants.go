@@ -3,8 +3,14 @@ package api
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/tenant"
 	"panedb/internal/tenant/runtimeconfig"
@@ -28,8 +34,10 @@ type Tenants interface {
 	PublishChangedFile(context.Context) error
 	GetConfig() *runtimeconfig.Config
 	HasTokens() bool
+	// IsUnlisted reports whether the hash of a token of GetConfig is in no node's files any more.
+	IsUnlisted(hash string) bool
 	HasTenants() bool
-	CheckQuery(ids []tenant.ID, text string) error
+	CheckQuery(ids []tenant.ID, text string, getCanonical func() string) error
 	RecordQuery(ids []tenant.ID, cost time.Duration, err error)
 }
 
@@ -61,22 +69,53 @@ func (s *Server) runQuery(e exchange, serve func(context.Context, queryEndpoints
 
 // CheckQuery returns an error if a tenant of r has blocked its parameter "query".
 func (s *Server) CheckQuery(r *http.Request) error {
-	if tenants := s.getTenants(); tenants != nil && r.Form.Has("query") {
-		return tenants.CheckQuery(tenant.ListFromContext(r.Context()), r.Form.Get("query"))
+	if !r.Form.Has("query") {
+		return nil
+	}
+	return s.checkText(r.Context(), r.Form.Get("query"))
+}
+
+func (s *Server) checkText(ctx context.Context, text string) error {
+	tenants := s.getTenants()
+	if tenants == nil {
+		return nil
+	}
+	return tenants.CheckQuery(tenant.ListFromContext(ctx), text, sync.OnceValue(func() string {
+		canonical, _ := s.getEngine(ctx).NormalizeQuery(text) // An invalid query fails by itself, and one that is too large to print is compared as sent.
+		return canonical
+	}))
+}
+
+// checkSelectors is CheckQuery for the selectors of an export, each with its metric name inside and outside the braces.
+func (s *Server) checkSelectors(ctx context.Context, selectors [][]*labels.Matcher) error {
+	for _, matchers := range selectors {
+		selector := parser.VectorSelector{LabelMatchers: matchers}
+		err := s.checkText(ctx, selector.String())
+		if index := slices.IndexFunc(matchers, isMetricName); index >= 0 && err == nil {
+			selector.Name = matchers[index].Value
+			err = s.checkText(ctx, selector.String())
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
+func isMetricName(matcher *labels.Matcher) bool {
+	return matcher.Name == model.MetricNameLabel && matcher.Type == labels.MatchEqual
+}
+
 // ResolvePath returns the route of a path that may be Mimir's.
 func ResolvePath(path string) string {
+	if strings.HasPrefix(path, "/prometheus/") {
+		path = path[len("/prometheus"):]
+	}
 	switch path {
 	case "/api/v1/push":
 		return "/api/v1/write"
 	case "/otlp/v1/metrics":
 		return "/api/v1/otlp/v1/metrics"
-	}
-	if strings.HasPrefix(path, "/prometheus/") {
-		return path[len("/prometheus"):]
 	}
 	return path
 }

@@ -135,7 +135,7 @@ func (s *Service) importSeries(ctx context.Context, read func(visit func(Series)
 	if err != nil {
 		return err
 	}
-	options := restoreOptions{skipsHistory: plan.SkipsHistory}
+	options := restoreOptions{isImport: true, skipsHistory: plan.SkipsHistory}
 	options.minTime, options.maxTime = math.MinInt64, math.MaxInt64
 	var refusal error
 	var newestTime int64

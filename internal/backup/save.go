@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/errid"
 	"panedb/internal/ingest"
@@ -31,6 +32,8 @@ type restoreOptions struct {
 	isUnstored bool
 	// replacesSamples is that of ingest.AppendOptions.
 	replacesSamples bool
+	// isImport applies the tenant's relabeling, which the samples of a backup have already passed.
+	isImport bool
 	legacyOptions
 }
 
@@ -55,7 +58,7 @@ func parseRestoreOptions(form url.Values) (options restoreOptions, err error) {
 	var skipsHistory, isUnstored int64
 	err = parseIntegers(form, map[string]*int64{"label_settings": &options.labelSettings, "restore_id": &options.restoreID, "skips_history": &skipsHistory, "unstored": &isUnstored})
 	options.skipsHistory, options.isUnstored, options.minTime, options.maxTime = skipsHistory != 0, isUnstored != 0, math.MinInt64, math.MaxInt64
-	options.replacesSamples = form.Get("replaces_samples") == "1"
+	options.replacesSamples, options.isImport = form.Get("replaces_samples") == "1", options.restoreID == 0
 	return options, err
 }
 
@@ -75,6 +78,13 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 	}
 	if options.isUnstored {
 		if err := s.config.Rules.RefreshBoundaries(ctx); err != nil {
+			return err
+		}
+	}
+	var relabel func(labels.Labels, int) (labels.Labels, bool)
+	if options.isImport {
+		var err error
+		if relabel, err = s.config.Ingest.NewImportRelabeler(ctx); err != nil {
 			return err
 		}
 	}
@@ -99,7 +109,11 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 		return err
 	}
 	err := decodePage(page, func(decoded Series) error {
-		if !isRestorable(decoded) {
+		isKept := true
+		if options.isImport {
+			decoded.Labels, isKept = relabel(decoded.Labels, len(decoded.Timestamps))
+		}
+		if !isKept || !isRestorable(decoded) {
 			return nil
 		}
 		isComputed := func(int64) bool { return false }

@@ -152,7 +152,10 @@ func TestForcedRecoveryKeepsTheDocumentsThatIdentifySeries(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	node := c.nodes[0]
-	for _, key := range []string{topology.LabelSwitchDocument, topology.DeltaNamesDocument, topology.DeltaMarkersDocument} {
+	for _, key := range []string{
+		topology.LabelSwitchDocument, topology.DeltaNamesDocument, topology.DeltaMarkersDocument,
+		topology.TenantsEnabledDocument, topology.TenantNamesDocument, topology.RuntimeConfigDocument,
+	} {
 		require.NoError(t, node.PutDocument(c.ctx, key, []byte{1}))
 		c.waitUntil(func(t *assert.CollectT) {
 			data, _ := os.ReadFile(filepath.Join(node.config.Directory, "identity"))

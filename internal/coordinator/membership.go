@@ -9,8 +9,11 @@ import (
 	"panedb/internal/topology"
 )
 
-// seriesDocumentKeys name the documents that decide the labels or the meaning of stored series. A forced recovery restores them from the identity file.
-var seriesDocumentKeys = []string{replicaLabelsKey, replicaDeltasKey, topology.LabelSwitchDocument, topology.IdentitySwitchDocument, topology.DeltaNamesDocument, topology.DeltaMarkersDocument}
+// seriesDocumentKeys name the documents that decide the labels, the meaning or the owners of stored series. A forced recovery restores them from the identity file.
+var seriesDocumentKeys = []string{
+	replicaLabelsKey, replicaDeltasKey, topology.LabelSwitchDocument, topology.IdentitySwitchDocument, topology.DeltaNamesDocument, topology.DeltaMarkersDocument,
+	topology.TenantsEnabledDocument, topology.TenantNamesDocument, topology.RuntimeConfigDocument, topology.UnlistedTokensDocument,
+}
 
 // newMember requires s.identity.
 func (s *Service) newMember() *membership.Member {

@@ -32,6 +32,7 @@ func (r *request) identifyRows(ctx context.Context, points []otlp.PointRows) err
 			r.identifyRow(&point, index, switchTime)
 		}
 	}
+	r.mergeDeltas(points, switchTime)
 	return nil
 }
 
@@ -44,7 +45,9 @@ func (r *request) identifyRow(point *otlp.PointRows, index int, switchTime int64
 	switch {
 	case point.IsDelta: // The deltas of several streams add up.
 		if index < len(r.sourceHashes) && r.sourceHashes[index] != row.Hash.Lo {
-			hiddenHash += r.sourceHashes[index]
+			if hiddenHash += r.sourceHashes[index]; row.DiscardedLabels != 0 && row.Timestamp >= switchTime {
+				fingerprint = 0 // The rules may merge instruments too.
+			}
 		}
 		r.deltaTags[index] = partition.NewDeltaTag(point.Delta.Identity+hiddenHash, point.Delta.Duration)
 	case hiddenHash == 0:

@@ -233,3 +233,5 @@ type relabelingTenants struct {
 func (relabelingTenants) RegisterTenant(context.Context, tenant.ID) error { return nil }
 func (f relabelingTenants) GetLimits(tenant.ID) *runtimeconfig.Limits     { return &f.limits }
 func (relabelingTenants) RecordWrite(tenant.ID, int, int, int)            {}
+
+func (relabelingTenants) IsOverRate(tenant.ID) bool { return false }

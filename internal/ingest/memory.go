@@ -67,12 +67,21 @@ type reservation struct {
 	isUploading bool
 	attempt     *attempt        // nil unless the request has an HTTP body
 	pause       *admissionPause // the one that the request has started, or nil
+	// rateError is set if the tenant was over its ingestion_rate when the request began.
+	rateError error
 }
 
 // Reserve implements batch.Reserver. The sender is the queue, so it waits for other writes only in an admissionPause.
 func (r *reservation) Reserve(size int64) error {
 	if limit := r.memory.getRequestLimit(); r.sizeBytes+size > limit {
 		return batch.ErrRequestTooLarge.Errorf("the request needs over %d bytes of memory, three quarters of %s; split it", limit, FlagMaxInFlightBytes)
+	}
+	// Only its timestamps can exempt such a request. It is decoded if that takes nothing from others, and its refusal is no fault.
+	if r.rateError != nil && r.attempt != nil {
+		if r.memory.usedBytes.Load()+size > r.memory.limit/headroomDivisor || r.grow(size) != nil {
+			return r.rateError
+		}
+		return nil
 	}
 	err := r.grow(size)
 	for err != nil && (r.memory.abortSlowUpload(r.upload) || r.waitForMemory(size)) {

@@ -48,7 +48,8 @@ type otlpColumns struct {
 	deltaTags   []partition.DeltaTag
 	instruments []uint64
 	// probes holds the samples of which some are refused, but not yet known; see locateRefusedRows.
-	probes []share
+	probes     []share
+	mergedRows []mergedRow
 }
 
 // savePoints saves the rows of the batch. A point counts as refused if any of its rows is.
@@ -68,6 +69,9 @@ func (r *request) savePoints(ctx context.Context, points []otlp.PointRows) (refu
 	}
 	if err := r.locateRefusedRows(ctx); err != nil {
 		return 0, err
+	}
+	for _, merged := range r.mergedRows {
+		r.isRowRefused[merged.index] = r.isRowRefused[merged.target]
 	}
 	for _, point := range points {
 		if slices.Contains(r.isRowRefused[point.Start:point.End], true) {

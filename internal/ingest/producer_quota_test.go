@@ -19,7 +19,8 @@ import (
 // fixedTenants has limits that never change, without a rate.
 type fixedTenants struct {
 	Tenants
-	config runtimeconfig.Config
+	config     runtimeconfig.Config
+	isOverRate bool
 }
 
 func (*fixedTenants) RegisterTenant(context.Context, tenant.ID) error { return nil }
@@ -27,6 +28,7 @@ func (*fixedTenants) HasTenants() bool                                { return t
 func (*fixedTenants) CountRemoteSeries(tenant.ID) int                 { return 0 }
 func (*fixedTenants) RecordWrite(tenant.ID, int, int, int)            {}
 
+func (f *fixedTenants) IsOverRate(tenant.ID) bool                    { return f.isOverRate }
 func (f *fixedTenants) GetLimits(id tenant.ID) *runtimeconfig.Limits { return &f.config.Get(id).Limits }
 
 func (n *testNode) setLimits(id tenant.ID, limits runtimeconfig.Limits) {

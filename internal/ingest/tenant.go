@@ -16,6 +16,7 @@ type Tenants interface {
 	HasTenants() bool
 	GetLimits(tenant.ID) *runtimeconfig.Limits
 	AdmitSamples(id tenant.ID, timestamps iter.Seq[int64], isForced bool) (chargedCount int, isAdmitted bool)
+	IsOverRate(tenant.ID) bool
 	SettleCharge(id tenant.ID, chargedCount int, isRefunded bool)
 	CountRemoteSeries(tenant.ID) int
 	RecordWrite(id tenant.ID, savedCount, refusedCount, droppedCount int)
@@ -42,8 +43,16 @@ func (s *Service) startTenantRequest(ctx context.Context) (*request, error) {
 	r, err := s.startRequest()
 	if err == nil {
 		r.batch.SetTenant(id)
+		if tenants := s.config.Tenants; tenants != nil && tenants.IsOverRate(id) {
+			r.reservation.rateError = newRateError(id, tenants.GetLimits(id))
+		}
 	}
 	return r, err
+}
+
+func newRateError(id tenant.ID, limits *runtimeconfig.Limits) error {
+	return ErrRateLimited.Errorf("tenant %q is over its ingestion_rate of %g samples per second, with an ingestion_burst_size of %g (--runtime-config); sending the samples again is safe",
+		id, limits.IngestionRate, limits.GetBurstSize())
 }
 
 // getStoredKey returns the key under which the store has the series with a client's valid key.

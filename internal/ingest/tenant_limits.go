@@ -54,8 +54,7 @@ func (r *request) applyTenantLimits() error {
 	if limits := tenants.GetLimits(id); limits.IngestionRate > 0 {
 		chargedCount, isAdmitted := tenants.AdmitSamples(id, r.iterateTimestamps, r.chargedCount > 0)
 		if !isAdmitted {
-			return ErrRateLimited.Errorf("tenant %q is over its ingestion_rate of %g samples per second, with an ingestion_burst_size of %g (--runtime-config); sending the samples again is safe",
-				id, limits.IngestionRate, limits.GetBurstSize())
+			return newRateError(id, limits)
 		}
 		r.chargedCount += chargedCount
 	}
@@ -73,7 +72,7 @@ func (r *request) iterateTimestamps(yield func(int64) bool) {
 
 // removeDroppedRows follows orderRows.
 func (r *request) removeDroppedRows() {
-	if r.droppedCount > 0 {
+	if r.droppedCount > 0 || len(r.mergedRows) > 0 {
 		r.order = slices.DeleteFunc(r.order, func(index uint32) bool { return r.batch.Rows[index].IsDropped() })
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"panedb/internal/api"
 	"panedb/internal/backup"
 	"panedb/internal/coordinator"
+	"panedb/internal/partition"
 	"panedb/internal/rules/recording"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -41,7 +42,12 @@ func (n *Node) handleInit() {
 
 func (n *Node) handleClusterEndpoints() {
 	n.server.HandleData(api.ClusterRead, "GET "+StatusPath, func(r *http.Request) (any, error) {
-		return Status{n.coordinator.Status(r.Context()), n.rules.ListOperations(r.Context()), n.backups.GetStatus()}, nil
+		status := n.coordinator.Status(r.Context())
+		if ids := tenant.ListFromContext(r.Context()); ids != nil {
+			own := n.tenants.RestrictProducers(ids, partition.ProducerCounts{Total: status.Producers, Lagging: status.LaggingProducers, Silent: status.SilentProducers})
+			status.Producers, status.LaggingProducers, status.SilentProducers = own.Total, own.Lagging, own.Silent
+		}
+		return Status{status, n.rules.ListOperations(r.Context()), n.backups.GetStatus()}, nil
 	})
 	n.server.HandleData(api.Read, "GET "+LaggingPath, func(r *http.Request) (any, error) {
 		return n.coordinator.ListLaggingProducers(r.Context(), tenant.FromContext(r.Context()), maxListedProducers)

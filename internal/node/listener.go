@@ -77,10 +77,11 @@ func (n *Node) startHTTP(listener net.Listener) {
 		ErrorLog:          slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 	}
 	replaceRateLimitStatus(n.httpServer, func(r *http.Request) {
-		if n.started.Load() && n.writers.contains(r) {
+		if n.started.Load() && (n.writers.contains(r) || n.server.HasWriteToken(r)) {
 			n.ingest.ReportRefusal(r)
 		}
 	}, n.writers.remove)
+	n.config.recordWebConfigVersion(n.httpServer)
 	go func() {
 		err := web.Serve(limiter, n.httpServer, &web.FlagConfig{WebConfigFile: &n.config.WebConfigFile}, n.config.Logger)
 		if !errors.Is(err, http.ErrServerClosed) {
@@ -101,7 +102,7 @@ func (n *Node) serveHTTP(w http.ResponseWriter, r *http.Request, listenAddress n
 	if path != r.URL.Path {
 		r.URL.Path, r.URL.RawPath = path, api.ResolvePath(r.URL.RawPath)
 	}
-	isWrite, err := isWritePath(path), n.config.checkCredentials(listenAddress, r.TLS != nil)
+	isWrite, err := isWritePath(path), n.config.checkCredentials(r.Context(), listenAddress, r.TLS != nil)
 	if err == nil && path != InitPath {
 		if err = n.beginRequest(); err == nil {
 			defer n.endRequest()

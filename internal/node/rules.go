@@ -79,7 +79,6 @@ func (n *Node) createRules() (err error) {
 		Transport:        n.transport,
 		Summaries:        n.summaries,
 		Logger:           n.config.Logger,
-		Registerer:       n.registry,
 	}
 	watch := &recording.Watch{SetList: n.partitions.WatchMetrics, GetTimes: n.coordinator.GetWatchedTimes}
 	n.rules, err = ruler.New(ruler.Config{Config: config, Tenants: n.tenants, Watch: watch, CoreCount: n.workerCount})

@@ -22,6 +22,8 @@ type tenantStatus struct {
 	tenancy.Usage
 	Watermark int64 `json:"watermark"`
 	Clock     int64 `json:"clock"`
+	// CanReadCluster spares the UI a 401, after which a browser drops the tenant's token.
+	CanReadCluster bool `json:"canReadCluster"`
 }
 
 // GetTenantSettings completes c.Tenants.
@@ -85,7 +87,7 @@ func (n *Node) startTenants(hangups <-chan os.Signal) {
 	})
 	n.server.HandleData(api.Read, "GET "+api.TenantPath, func(r *http.Request) (any, error) {
 		usage := n.tenants.ListUsage(r.Context(), tenant.ListFromContext(r.Context()))[0]
-		return tenantStatus{usage, n.coordinator.GuessEpoch().Watermark, n.coordinator.GetClusterTime().UnixMilli()}, nil
+		return tenantStatus{usage, n.coordinator.GuessEpoch().Watermark, n.coordinator.GetClusterTime().UnixMilli(), n.server.CanReadCluster(r)}, nil
 	})
 	n.server.HandleData(api.ClusterRead, "GET "+TenantsPath, func(r *http.Request) (any, error) {
 		ids := tenant.ListFromContext(r.Context())

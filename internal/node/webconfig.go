@@ -88,12 +88,47 @@ func verifyClientChain(chain []*x509.Certificate, policy web.TLSConfig) (err err
 	return err
 }
 
-// checkCredentials repeats the check of validateListener, because --web-config-file is read for each request.
-func (c Config) checkCredentials(address net.Addr, isTLS bool) error {
-	if address.(*net.TCPAddr).IP.IsLoopback() || c.AllowAnonymous || c.hasCredentials(isTLS) {
-		return nil
+type webConfigVersionKey struct{}
+
+// getWebConfigVersion returns a text that changes with every write to --web-config-file. It is empty if the tokens alone protect the node.
+func (c Config) getWebConfigVersion() string {
+	if c.WebConfigFile == "" || c.Tokens.Read != nil && c.Tokens.Write != nil {
+		return ""
 	}
-	return errNoCredentials.Errorf("--web-config-file no longer has users, or client certificates for a listener that started with TLS, and --listen is not a loopback address")
+	info, err := os.Stat(c.WebConfigFile)
+	if err != nil {
+		return err.Error()
+	}
+	return fmt.Sprint(info.Size(), info.ModTime().UnixNano())
+}
+
+// recordWebConfigVersion follows replaceRateLimitStatus. It gives each request the version of the file from before web.Serve reads that.
+func (c Config) recordWebConfigVersion(server *http.Server) {
+	wrapHandler := server.BaseContext
+	server.BaseContext = func(listener net.Listener) context.Context {
+		ctx := wrapHandler(listener)
+		inner := server.Handler
+		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if version := c.getWebConfigVersion(); version != "" {
+				r = r.WithContext(context.WithValue(r.Context(), webConfigVersionKey{}, version))
+			}
+			inner.ServeHTTP(w, r)
+		})
+		return ctx
+	}
+}
+
+// checkCredentials repeats the check of validateListener, because --web-config-file is read for each request.
+func (c Config) checkCredentials(ctx context.Context, address net.Addr, isTLS bool) error {
+	if address.(*net.TCPAddr).IP.IsLoopback() || c.AllowAnonymous {
+		return nil
+	} else if !c.hasCredentials(isTLS) {
+		return errNoCredentials.Errorf("--web-config-file no longer has users, or client certificates for a listener that started with TLS, and --listen is not a loopback address")
+	} else if version, isRecorded := ctx.Value(webConfigVersionKey{}).(string); isRecorded && version != c.getWebConfigVersion() {
+		// web.Serve may have read the file while it was empty, and checked no password.
+		return errNoCredentials.Errorf("--web-config-file has changed during the request; repeat it")
+	}
+	return nil
 }
 
 // replaceRateLimitStatus makes server answer a write with 503 where rate_limit of --web-config-file

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -9,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -47,17 +49,17 @@ func TestRateLimitAnswersWritesWith503(t *testing.T) {
 func TestEmptiedWebConfigClosesAnExposedListener(t *testing.T) {
 	config, exposed := Config{WebConfigFile: filepath.Join(t.TempDir(), "web.yaml")}, &net.TCPAddr{IP: net.IPv4zero}
 	require.NoError(t, os.WriteFile(config.WebConfigFile, []byte("basic_auth_users: {grafana: hash}\n"), 0o600))
-	require.NoError(t, config.checkCredentials(exposed, false))
+	require.NoError(t, config.checkCredentials(t.Context(), exposed, false))
 	require.NoError(t, os.Truncate(config.WebConfigFile, 0))
-	require.ErrorIs(t, config.checkCredentials(exposed, true), errNoCredentials)
-	require.NoError(t, config.checkCredentials(&net.TCPAddr{IP: net.IPv6loopback}, false))
+	require.ErrorIs(t, config.checkCredentials(t.Context(), exposed, true), errNoCredentials)
+	require.NoError(t, config.checkCredentials(t.Context(), &net.TCPAddr{IP: net.IPv6loopback}, false))
 }
 
 func TestClientCertificatesDoNotProtectAListenerWithoutTLS(t *testing.T) {
 	config, exposed := Config{WebConfigFile: filepath.Join(t.TempDir(), "web.yaml")}, &net.TCPAddr{IP: net.IPv4zero}
 	require.NoError(t, os.WriteFile(config.WebConfigFile, []byte("tls_server_config: {client_auth_type: RequireAndVerifyClientCert}\n"), 0o600))
-	require.NoError(t, config.checkCredentials(exposed, true))
-	require.ErrorIs(t, config.checkCredentials(exposed, false), errNoCredentials)
+	require.NoError(t, config.checkCredentials(t.Context(), exposed, true))
+	require.ErrorIs(t, config.checkCredentials(t.Context(), exposed, false), errNoCredentials)
 }
 
 func TestChangedClientAuthorityAppliesToOpenConnections(t *testing.T) {
@@ -80,4 +82,28 @@ func TestChangedClientAuthorityAppliesToOpenConnections(t *testing.T) {
 	require.NoError(t, config.checkClientCertificate(previous))
 	require.NoError(t, config.checkClientCertificate(replaceAuthority()))
 	require.Error(t, config.checkClientCertificate(previous))
+}
+
+func TestRequestDuringARewriteOfTheWebConfigIsRefused(t *testing.T) {
+	config := Config{WebConfigFile: filepath.Join(t.TempDir(), "web.yaml")}
+	writeUsers := func() {
+		require.NoError(t, os.WriteFile(config.WebConfigFile, []byte("basic_auth_users: {user: hash}"), 0o600))
+	}
+	var errs []error
+	server := &http.Server{BaseContext: func(net.Listener) context.Context { return t.Context() }}
+	// The file is complete again between the check of the password and that of checkCredentials.
+	server.Handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if len(errs) == 0 {
+			writeUsers()
+		}
+		errs = append(errs, config.checkCredentials(r.Context(), &net.TCPAddr{IP: net.IPv4zero}, false))
+	})
+	config.recordWebConfigVersion(server)
+	server.BaseContext(nil)
+	require.NoError(t, os.WriteFile(config.WebConfigFile, nil, 0o600))
+	for range 2 {
+		server.Handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil))
+	}
+	require.ErrorIs(t, errs[0], errNoCredentials)
+	require.NoError(t, errs[1])
 }

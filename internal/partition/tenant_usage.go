@@ -36,7 +36,7 @@ func GetTenantSeriesGroup(tenantValue, value string) SeriesGroup {
 	return getTenantGroup(tenantValue) | max(GetSeriesGroup(value)%(1<<groupValueBits), 1)
 }
 
-// findTenant reports false for a group of the anonymous tenant, except for the 1 in 4096 whose hash has the marker.
+// findTenant reports false for a group of the anonymous tenant.
 func (g SeriesGroup) findTenant() (tenantGroup SeriesGroup, found bool) {
 	return g &^ (1<<groupValueBits - 1), g>>(groupTenantBits+groupValueBits) == tenantGroupMarker
 }
@@ -80,7 +80,7 @@ func (r *Replica) CountSeriesByTenant(ids []tenant.ID) map[tenant.ID]int {
 }
 
 // ProducerCounts are those of topology.Published, for one tenant.
-type ProducerCounts struct{ Total, Lagging int }
+type ProducerCounts struct{ Total, Lagging, Silent int }
 
 // CountProducersByTenant returns nil while the replica cannot be read.
 func (r *Replica) CountProducersByTenant(request watermark.Request) map[tenant.ID]ProducerCounts {
@@ -96,6 +96,9 @@ func (r *Replica) CountProducersByTenant(request watermark.Request) map[tenant.I
 	}
 	for id, count := range reader.CountSeriesByTenant(lagging) {
 		counts[id] = ProducerCounts{Total: counts[id].Total + count, Lagging: count}
+	}
+	for id, count := range reader.CountSeriesByTenant(r.producers.ListSilentSeries()) {
+		counts[id] = ProducerCounts{counts[id].Total, counts[id].Lagging, count}
 	}
 	return counts
 }

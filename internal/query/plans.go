@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"panedb/internal/compiler"
 	"panedb/internal/errid"
@@ -79,7 +80,16 @@ func (e *Engine) Compile(ctx context.Context, text string) (_ *compiler.Plan, er
 }
 
 // FormatQuery returns text in Prometheus's canonical layout.
-func (e *Engine) FormatQuery(text string) (formatted string, err error) {
+func (e *Engine) FormatQuery(text string) (string, error) {
+	return e.printQuery(text, func(expression parser.Expr) string { return expression.Pretty(0) })
+}
+
+// NormalizeQuery is FormatQuery on one line.
+func (e *Engine) NormalizeQuery(text string) (string, error) {
+	return e.printQuery(text, parser.Expr.String)
+}
+
+func (e *Engine) printQuery(text string, format func(parser.Expr) string) (formatted string, err error) {
 	err = e.guardParser(e.config.Limits, text, func(size compiler.TextSize) error {
 		if size.Length*size.Depth*size.Depth > maxFormatWork {
 			return compiler.ErrQueryTooComplex.Errorf("a query of %d bytes and %d levels is too large to format; format its parts", size.Length, size.Depth)
@@ -88,7 +98,7 @@ func (e *Engine) FormatQuery(text string) (formatted string, err error) {
 		if err != nil {
 			return ErrInvalidRequest.Errorf(`invalid parameter "query": %w`, err)
 		}
-		formatted = expression.Pretty(0)
+		formatted = format(expression)
 		return nil
 	})
 	return formatted, err

@@ -37,6 +37,24 @@ func (s *Service) updateFaultBacklog(published topology.Published) backlog {
 	return s.faultBacklog
 }
 
+// maxContactGap, in milliseconds, is the time without an epoch from which a node has been absent.
+const maxContactGap = 10_000
+
+// recordContact is called every tickInterval. It adds the time in which this node was stopped, paused or cut off to the
+// faults' backlog: its senders could not write, although the cluster's fault has ended when it gave the node up.
+func (s *Service) recordContact(published topology.Published) {
+	if published.Number == 0 {
+		return
+	}
+	s.backlogMutex.Lock()
+	defer s.backlogMutex.Unlock()
+	now := s.config.Cluster.GetClusterTime().UnixMilli()
+	if now-s.contactAt > maxContactGap && published.Watermark != 0 {
+		s.faultBacklog = s.faultBacklog.extend(backlog{max(s.contactWatermark, published.GetSettledTime()), now}, published)
+	}
+	s.contactAt, s.contactWatermark = now, published.Watermark
+}
+
 // updateAwaitedBacklog returns the tenant's own backlog. If the watermark waits for one of
 // timestamps, that then has all samples up to the present, so that the sender becomes current.
 func (s *Service) updateAwaitedBacklog(id tenant.ID, published topology.Published, timestamps iter.Seq[int64]) (awaited backlog) {

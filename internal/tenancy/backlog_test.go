@@ -84,3 +84,20 @@ func TestRefundedWriteUsesNoBurstOnAnyNode(t *testing.T) {
 	require.False(t, isAdmitted(s, startTime))
 	require.Equal(t, int64(2), s.listCounters()[limitedTenant].ChargedSamples)
 }
+
+func TestBacklogOfTheAbsenceOfANodeIsExempt(t *testing.T) {
+	s, cluster := newLimitedService()
+	require.True(t, isAdmitted(s, startTime, startTime))
+	s.recordContact(cluster.published)
+	require.Equal(t, []bool{true, false}, []bool{isAdmitted(s, startTime-9*minute, startTime), isAdmitted(s, startTime+1)}, "the node has started")
+
+	for now := startTime; now <= startTime+20*minute; now += second {
+		cluster.publishEpoch(now, 10*second, topology.Fault{})
+		s.recordContact(cluster.published)
+	}
+	s.recordContact(topology.Published{})
+	cluster.publishEpoch(startTime+23*minute, 10*second, topology.Fault{})
+	require.False(t, isAdmitted(s, startTime+22*minute))
+	s.recordContact(cluster.published)
+	require.Equal(t, []bool{false, true}, []bool{isAdmitted(s, startTime+19*minute), isAdmitted(s, startTime+20*minute, startTime+23*minute)}, "the node was cut off")
+}

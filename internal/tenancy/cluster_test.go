@@ -24,10 +24,14 @@ import (
 type fakeCoordinator struct {
 	t       *testing.T
 	routing topology.Map
+	// lastNode alternates, so a third node replaces the first.
+	lastNode topology.NodeID
 
 	mutex     sync.Mutex
 	documents map[string][]byte
 	readCount int
+	// services holds the running ones by peer address.
+	services sync.Map
 }
 
 // fakeNode is the Cluster of a Service. It gets the documents only with a call to the coordinator.
@@ -35,6 +39,7 @@ type fakeNode struct {
 	Cluster
 	*Service
 	coordinator *fakeCoordinator
+	id          topology.NodeID
 	directory   string
 	stop        func()
 	documents   syncutil.Variable[map[string][]byte]
@@ -45,12 +50,13 @@ type fakeNode struct {
 }
 
 func newFakeCoordinator(t *testing.T, version topology.ClusterVersion) *fakeCoordinator {
-	return &fakeCoordinator{t: t, documents: map[string][]byte{}, routing: topology.Map{ClusterVersion: version, Nodes: map[topology.NodeID]topology.Node{1: {ID: 1}, 2: {ID: 2}}}}
+	return &fakeCoordinator{t: t, documents: map[string][]byte{}, routing: topology.Map{ClusterVersion: version, Nodes: map[topology.NodeID]topology.Node{1: {ID: 1, PeerAddress: "1"}, 2: {ID: 2, PeerAddress: "2"}}}}
 }
 
 // addNode starts a node whose file gives limitedTenant the write token. Without one, it has no file.
 func (c *fakeCoordinator) addNode(token string) *fakeNode {
-	n := &fakeNode{coordinator: c, directory: c.t.TempDir(), stop: func() {}}
+	c.lastNode = c.lastNode%2 + 1
+	n := &fakeNode{coordinator: c, id: c.lastNode, directory: c.t.TempDir(), stop: func() {}}
 	c.t.Cleanup(func() { n.stop() })
 	if token != "" {
 		n.writeFile(token)
@@ -76,6 +82,14 @@ func (n *fakeNode) restart(hasFile, isRequested bool) {
 		settings.ConfigFile = filepath.Join(n.directory, "runtime.yaml")
 	}
 	service := newService(Config{Settings: settings, Directory: n.directory, Cluster: n, Logger: slog.New(slog.DiscardHandler)})
+	address := n.coordinator.routing.Nodes[n.id].PeerAddress
+	service.callPeer = func(ctx context.Context, address, _ string, request []byte) ([]byte, error) {
+		if peer, isRunning := n.coordinator.services.Load(address); isRunning {
+			return peer.(*Service).serveUnlisted(ctx, request)
+		}
+		return nil, errors.New("the peer is down")
+	}
+	n.coordinator.services.Store(address, service)
 	ctx, cancel := context.WithCancel(context.Background())
 	var loops sync.WaitGroup
 	loops.Go(func() { service.runLeaseRenewal(ctx) })
@@ -85,6 +99,7 @@ func (n *fakeNode) restart(hasFile, isRequested bool) {
 		}
 	})
 	n.Service, n.stop = service, func() {
+		n.coordinator.services.Delete(address)
 		cancel()
 		loops.Wait()
 	}
@@ -111,7 +126,7 @@ func (n *fakeNode) call(ctx context.Context, change func(documents map[string][]
 }
 
 func (n *fakeNode) Map() *topology.Map         { return &n.coordinator.routing }
-func (n *fakeNode) LocalNode() topology.NodeID { return 1 }
+func (n *fakeNode) LocalNode() topology.NodeID { return n.id }
 func (n *fakeNode) GetClusterTime() time.Time  { return time.Now() }
 
 func (n *fakeNode) CheckMember() error {

@@ -89,6 +89,17 @@ func (s *Service) AdmitSamples(id tenant.ID, timestamps iter.Seq[int64], isForce
 	return chargedCount, isAdmitted
 }
 
+// IsOverRate reports whether AdmitSamples would now refuse samples that are not exempt.
+func (s *Service) IsOverRate(id tenant.ID) (isOver bool) {
+	if limits := s.GetLimits(id); limits.IngestionRate > 0 {
+		s.updateMeter(id, func(m *meter) {
+			m.refillBucket(limits, time.Now())
+			isOver = m.spentSamples >= limits.GetBurstSize()
+		})
+	}
+	return isOver
+}
+
 // SettleCharge passes a charge of AdmitSamples on to the other nodes or, with isRefunded, takes it back.
 func (s *Service) SettleCharge(id tenant.ID, chargedCount int, isRefunded bool) {
 	s.updateMeter(id, func(m *meter) {
@@ -101,11 +112,11 @@ func (s *Service) SettleCharge(id tenant.ID, chargedCount int, isRefunded bool) 
 }
 
 // chargeRemoteSamples takes from the bucket what another node has admitted.
-func (s *Service) chargeRemoteSamples(id tenant.ID, sampleCount int64) {
+func (s *Service) chargeRemoteSamples(id tenant.ID, sampleCount float64) {
 	limits := s.GetLimits(id)
 	s.updateMeter(id, func(m *meter) {
 		m.refillBucket(limits, time.Now())
-		m.spentSamples += float64(sampleCount)
+		m.spentSamples += sampleCount
 	})
 }
 
@@ -127,11 +138,11 @@ func (s *Service) RecordQuery(ids []tenant.ID, cost time.Duration, err error) {
 	}
 }
 
-// CheckQuery returns an error if the blocked_queries of any of ids match text.
-func (s *Service) CheckQuery(ids []tenant.ID, text string) error {
+// CheckQuery returns an error if the blocked_queries of any of ids match text. getCanonical returns that as the parser prints it, or "".
+func (s *Service) CheckQuery(ids []tenant.ID, text string, getCanonical func() string) error {
 	for _, id := range ids {
 		for _, blocked := range s.GetLimits(id).BlockedQueries {
-			if blocked.Matches(text) {
+			if blocked.Matches(text, getCanonical()) {
 				return errQueryBlocked.Errorf("the query matches %.200q in blocked_queries of tenant %q (--runtime-config): %s", blocked.Pattern, id, cmp.Or(blocked.Reason, "no reason is given"))
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -44,9 +45,13 @@ func (s Settings) LoadConfig() (*runtimeconfig.Config, error) {
 
 // loader publishes the node's file whenever that changes.
 type loader struct {
+	// hasSettings is set if the node has --tenants or --runtime-config, or had the latter in its previous run.
+	hasSettings bool
 	// isSettled is set once the cluster has had the settings of the start.
 	isSettled syncutil.Variable[bool]
 	isValid   prometheus.Gauge
+	// validFileHash is the SHA-256 of the file at its last valid read, or nil.
+	validFileHash atomic.Pointer[[sha256.Size]byte]
 
 	// semaphore guards the fields below.
 	semaphore chan struct{}
@@ -54,6 +59,7 @@ type loader struct {
 	// readAt is the start of the last read of the file that has left nothing to publish.
 	readAt       time.Time
 	readDuration time.Duration
+	polledAt     time.Time
 	lastError    string
 }
 
@@ -63,11 +69,12 @@ func (l *loader) initialize(config Config) {
 	})
 	l.isValid.Set(1)
 	l.semaphore, l.record = make(chan struct{}, 1), readRecord(filepath.Join(config.Directory, recordFile))
+	l.hasSettings = config.IsRequested || config.ConfigFile != "" || l.record.hash != "" && l.record.hash != noFileHash
 }
 
 // Ready returns nil once the node's --tenants and --runtime-config have been applied, or cannot be yet.
 func (s *Service) Ready() error {
-	if s.config.ConfigFile == "" && !s.config.IsRequested || s.loader.isSettled.Get() || !s.hasVersion5() {
+	if !s.loader.hasSettings || s.loader.isSettled.Get() || !s.hasVersion5() {
 		return nil
 	}
 	return errors.New("the node has not applied --tenants and --runtime-config yet")
@@ -81,20 +88,32 @@ func (s *Service) publishSettings(ctx context.Context) {
 	if s.config.IsRequested && !s.isEnabledEverywhere.Load() && s.enableHeader(ctx) != nil {
 		return
 	}
-	err := s.runLoader(ctx, func(ctx context.Context) error {
-		if s.config.ConfigFile == "" {
-			if s.loader.record.hash == "" {
-				s.setRecord(fileRecord{hash: noFileHash, changedAt: s.config.Cluster.GetClusterTime().UnixMilli()})
-			}
-			return nil
-		} else if time.Since(s.loader.readAt) < pollInterval {
-			return nil
-		}
-		return s.publishFile(ctx, false)
-	})
+	err := s.runLoader(ctx, s.pollFile)
 	if !isSettled && (err == nil || errors.Is(err, errInvalidConfig)) {
 		s.loader.isSettled.Set(true)
 	}
+}
+
+// pollFile requires the loader's semaphore.
+func (s *Service) pollFile(ctx context.Context) error {
+	l := &s.loader
+	if l.record.hash == noFileHash && s.config.ConfigFile == "" || time.Since(l.polledAt) < pollInterval {
+		return nil
+	}
+	if s.config.ConfigFile == "" {
+		if l.polledAt = time.Now(); l.record.hash == "" || s.hasVersion6() && s.markUnlisted(ctx) == nil {
+			s.setRecord(fileRecord{hash: noFileHash, changedAt: s.config.Cluster.GetClusterTime().UnixMilli()})
+		}
+		return nil
+	}
+	err := s.publishFile(ctx, false)
+	if _, isMissing := errors.AsType[*runtimeconfig.MissingTokensError](err); isMissing && s.hasVersion6() {
+		_ = s.markUnlisted(ctx) // The next poll tries again.
+	}
+	if !errors.Is(err, errUnavailable) {
+		l.polledAt = time.Now()
+	}
+	return err
 }
 
 func (s *Service) enableHeader(ctx context.Context) error {
@@ -174,12 +193,14 @@ func (s *Service) publishFile(ctx context.Context, isForced bool) (err error) {
 	// A node that is removed or cut off proposes nothing. The operator can restore the file while the node waits, so each attempt reads it.
 	for isCurrent := false; ; isCurrent = true {
 		config, err := s.readFile()
-		if err != nil || !isForced && !l.record.isPending && s.getState().configDocument != nil {
+		if err != nil {
 			return err
+		} else if !isForced && !l.record.isPending && s.getState().configDocument != nil {
+			return s.unmarkListed(ctx, config)
 		} else if !isCurrent {
 			err = s.renewLease(ctx)
 		} else if isDone, replaceErr := s.replaceConfig(ctx, config, isForced); isDone {
-			return nil
+			return s.unmarkListed(ctx, config)
 		} else {
 			err = replaceErr
 		}
@@ -198,6 +219,7 @@ func (s *Service) readFile() (*runtimeconfig.Config, error) {
 	if l.readDuration = time.Since(startedAt); err != nil {
 		return nil, err
 	}
+	s.recordValidFile()
 	encoded := config.Encode()
 	if hash := fmt.Sprintf("%x", sha256.Sum256(encoded)); hash != l.record.hash {
 		isNewNode := l.record.hash == ""

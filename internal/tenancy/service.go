@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -26,12 +27,10 @@ import (
 )
 
 const (
-	// enabledDocument exists once a node of an upgraded cluster has run with --tenants.
-	enabledDocument = "tenants/enabled"
-	// registryDocument is the JSON list of the tenants that have written, without tenant.Anonymous.
-	registryDocument = "tenants/names"
+	enabledDocument  = topology.TenantsEnabledDocument
+	registryDocument = topology.TenantNamesDocument
 	// configDocument is a publishedConfig.
-	configDocument = "tenants/runtime-config"
+	configDocument = topology.RuntimeConfigDocument
 
 	// documentTimeout bounds one change or confirmation of the documents.
 	documentTimeout = 10 * time.Second
@@ -88,6 +87,8 @@ type Config struct {
 type Service struct {
 	config Config
 	loader loader
+	// callPeer is Transport.Call.
+	callPeer func(ctx context.Context, address, method string, request []byte) ([]byte, error)
 
 	state      atomic.Pointer[state]
 	stateMutex sync.Mutex
@@ -103,6 +104,8 @@ type Service struct {
 	backlogMutex sync.Mutex
 	// faultBacklog covers the cluster's recent faults.
 	faultBacklog backlog
+	// contactAt and contactWatermark are the cluster time and the watermark at the last recordContact with an epoch.
+	contactAt, contactWatermark int64
 }
 
 // state is the decoded form of the documents. It is immutable.
@@ -117,12 +120,17 @@ type state struct {
 	hasTokens      bool
 	// configChangedAt is when this process first had config.
 	configChangedAt time.Time
+	// unlisted is the decoded unlistedDocument.
+	unlistedDocument []byte
+	unlisted         []string
 }
 
-// New returns a Service and registers its peer method. Call Run next.
+// New returns a Service and registers its peer methods. Call Run next.
 func New(config Config) *Service {
 	s := newService(config)
+	s.callPeer = config.Transport.Call
 	config.Transport.Handle(usageMethod, s.serveUsage)
+	config.Transport.Handle(unlistedMethod, s.serveUnlisted)
 	return s
 }
 
@@ -190,6 +198,10 @@ func (s *Service) getState() *state {
 		} else if !bytes.Equal(config.Encode(), previous.config.Encode()) {
 			next.config, next.configChangedAt = config, time.Now()
 		}
+	}
+	if document, _ := s.config.Cluster.GetDocument(topology.UnlistedTokensDocument); !bytes.Equal(document, previous.unlistedDocument) {
+		next.unlistedDocument, next.unlisted = document, nil
+		_ = json.Unmarshal(document, &next.unlisted) // An absent document lists none.
 	}
 	next.hasTokens = next.config.HasTokens()
 	s.state.Store(&next)

@@ -43,6 +43,7 @@ type Usage struct {
 	ActiveSeries     int       `json:"activeSeries"`
 	Producers        int       `json:"producers"`
 	LaggingProducers int       `json:"laggingProducers"`
+	SilentProducers  int       `json:"silentProducers"`
 	SummaryBytes     int64     `json:"summaryBytes"`
 	Counters
 	Limits *runtimeconfig.Limits `json:"limits"`
@@ -54,10 +55,14 @@ type nodeReport struct {
 	SummaryBytes map[tenant.ID]int64
 	// Partitions has those that the node leads.
 	Partitions map[topology.PartitionID]partitionReport
+
+	// receivedAt is set in that of a peer.
+	receivedAt time.Time
 }
 
 type partitionReport struct {
-	Series    map[tenant.ID]int
+	Series map[tenant.ID]int
+	// Producers is nil if the leader could not count them.
 	Producers map[tenant.ID]partition.ProducerCounts
 }
 
@@ -81,7 +86,9 @@ type usageTable struct {
 }
 
 func (s *Service) exchangeUsage(ctx context.Context) {
-	s.updateFaultBacklog(s.config.Cluster.GuessEpoch())
+	published := s.config.Cluster.GuessEpoch()
+	s.updateFaultBacklog(published)
+	s.recordContact(published)
 	if s.HasTenants() || len(s.GetConfig().Overrides) > 0 {
 		s.refreshUsage(ctx)
 	}
@@ -92,32 +99,49 @@ func (s *Service) refreshUsage(ctx context.Context) {
 	u, cluster := &s.usage, s.config.Cluster.Map()
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if time.Since(u.exchangedAt) < time.Duration(len(cluster.Nodes))*time.Second/maxCallsPerSecond {
+	if time.Since(u.exchangedAt) < getMinExchangeInterval(cluster) {
 		return
 	}
-	u.exchangedAt = time.Now()
 	reports := s.fetchReports(ctx, cluster)
 	reports[s.config.Cluster.LocalNode()] = s.buildReport()
+	s.addReports(cluster, reports)
+	u.exchangedAt = time.Now() // The calls that have waited for the mutex share this exchange.
+}
+
+func getMinExchangeInterval(cluster *topology.Map) time.Duration {
+	return time.Duration(len(cluster.Nodes)) * time.Second / maxCallsPerSecond
+}
+
+// addReports replaces the snapshot. It requires the mutex of the usageTable.
+func (s *Service) addReports(cluster *topology.Map, reports map[topology.NodeID]*nodeReport) {
 	next := &usageSnapshot{nodes: map[topology.NodeID]*nodeReport{}, partitions: map[topology.PartitionID]partitionReport{}}
-	if previous := u.snapshot.Load(); previous != nil {
+	if previous := s.usage.snapshot.Load(); previous != nil {
 		next.nodes, next.partitions = maps.Clone(previous.nodes), maps.Clone(previous.partitions)
 	}
 	for node, report := range reports {
 		if previous := next.nodes[node]; previous != nil && node != s.config.Cluster.LocalNode() {
-			s.chargeReport(previous, report)
+			s.chargeReport(previous, report, tickInterval+getMinExchangeInterval(cluster))
 		}
 		next.nodes[node] = report
-		maps.Copy(next.partitions, report.Partitions)
+		for id, led := range report.Partitions {
+			if led.Producers == nil {
+				led.Producers = next.partitions[id].Producers
+			}
+			next.partitions[id] = led
+		}
 	}
 	maps.DeleteFunc(next.nodes, func(node topology.NodeID, _ *nodeReport) bool { return cluster.Nodes[node].ID == 0 })
 	next.sumTotals()
-	u.snapshot.Store(next)
+	s.usage.snapshot.Store(next)
 }
 
-// chargeReport takes from the buckets what a peer has admitted between two reports.
-func (s *Service) chargeReport(previous, report *nodeReport) {
+// chargeReport takes from the buckets what a peer has admitted between two reports. If those are
+// further apart than usualInterval, the full buckets have lost the refill of that time, so it is credited.
+func (s *Service) chargeReport(previous, report *nodeReport, usualInterval time.Duration) {
+	missedTime := max(report.receivedAt.Sub(previous.receivedAt)-usualInterval, 0)
 	for id, counters := range report.Counters {
-		if added := counters.ChargedSamples - previous.Counters[id].ChargedSamples; added > 0 { // It is negative after a restart.
+		added := float64(counters.ChargedSamples - previous.Counters[id].ChargedSamples) // It is negative after a restart.
+		if added -= s.GetLimits(id).IngestionRate * missedTime.Seconds(); added > 0 {
 			s.chargeRemoteSamples(id, added)
 		}
 	}
@@ -137,11 +161,11 @@ func (s *Service) fetchReports(ctx context.Context, cluster *topology.Map) map[t
 		}
 		calls.Go(func() error {
 			var report *nodeReport
-			reply, err := s.config.Transport.Call(ctx, node.PeerAddress, usageMethod, []byte{usageVersion})
+			reply, err := s.callPeer(ctx, node.PeerAddress, usageMethod, []byte{usageVersion})
 			if err == nil && json.Unmarshal(reply, &report) == nil && report != nil {
 				mutex.Lock()
 				defer mutex.Unlock()
-				reports[id] = report
+				reports[id], report.receivedAt = report, time.Now()
 			}
 			return nil
 		})
@@ -169,9 +193,10 @@ func (s *Service) listCounters() map[tenant.ID]Counters {
 
 // buildReport returns current counters and series, with the last survey.
 func (s *Service) buildReport() *nodeReport {
-	survey, ids := s.getSurvey(), s.ListTenants()
+	leaders := s.listLeaders()
+	survey, ids := s.getSurvey(leaders), s.ListTenants()
 	report := &nodeReport{Counters: s.listCounters(), SummaryBytes: survey.summaryBytes, Partitions: map[topology.PartitionID]partitionReport{}}
-	for _, local := range s.listLeaders() {
+	for _, local := range leaders {
 		report.Partitions[local.ID()] = partitionReport{local.CountSeriesByTenant(ids), survey.producers[local.ID()]}
 	}
 	return report
@@ -190,16 +215,21 @@ type survey struct {
 	producers    map[topology.PartitionID]map[tenant.ID]partition.ProducerCounts
 }
 
-func (s *Service) getSurvey() *survey {
+// getSurvey returns one that covers leaders, except while the node has no epoch or cannot read them.
+func (s *Service) getSurvey(leaders []*partition.Replica) *survey {
 	s.usage.surveyMutex.Lock()
 	defer s.usage.surveyMutex.Unlock()
+	next := &survey{takenAt: time.Now(), producers: map[topology.PartitionID]map[tenant.ID]partition.ProducerCounts{}}
 	if last := s.usage.survey; last != nil && time.Since(last.takenAt) < surveyInterval {
-		return last
+		next = &survey{last.takenAt, last.summaryBytes, maps.Clone(last.producers)}
+	} else {
+		next.summaryBytes = s.config.MeasureSummaries()
 	}
-	next := &survey{time.Now(), s.config.MeasureSummaries(), map[topology.PartitionID]map[tenant.ID]partition.ProducerCounts{}}
 	published := s.config.Cluster.GuessEpoch()
-	for _, local := range s.listLeaders() {
-		next.producers[local.ID()] = local.CountProducersByTenant(watermark.Request{Watermark: published.Watermark, Lateness: published.GetLateness()})
+	for _, local := range leaders {
+		if next.producers[local.ID()] == nil && published.Number != 0 {
+			next.producers[local.ID()] = local.CountProducersByTenant(watermark.Request{Watermark: published.Watermark, Lateness: published.GetLateness()})
+		}
 	}
 	s.usage.survey = next
 	return next
@@ -227,6 +257,7 @@ func (u *usageSnapshot) sumTotals() {
 		for id, counts := range report.Producers {
 			update(id, func(total *Usage) {
 				total.Producers, total.LaggingProducers = total.Producers+counts.Total, total.LaggingProducers+counts.Lagging
+				total.SilentProducers += counts.Silent
 			})
 		}
 	}
@@ -245,17 +276,23 @@ func (s *Service) ListUsage(ctx context.Context, ids []tenant.ID) []Usage {
 
 // RestrictCoverage replaces the producers of published by those of the tenants ids, as of the last survey.
 func (s *Service) RestrictCoverage(ids []tenant.ID, published topology.Published) topology.Published {
+	own := s.RestrictProducers(ids, partition.ProducerCounts{Total: published.Producers, Lagging: published.LaggingProducers})
+	published.Producers, published.LaggingProducers = own.Total, own.Lagging
+	return published
+}
+
+// RestrictProducers returns the part of the cluster's counts, all, that belongs to the tenants ids.
+func (s *Service) RestrictProducers(ids []tenant.ID, all partition.ProducerCounts) (own partition.ProducerCounts) {
 	if !s.HasTenants() && len(ids) == 1 && ids[0] == tenant.Anonymous {
-		return published
+		return all
 	}
-	published.Producers, published.LaggingProducers = 0, 0
 	if snapshot := s.usage.snapshot.Load(); snapshot != nil {
 		for _, id := range ids {
-			published.Producers += snapshot.totals[id].Producers
-			published.LaggingProducers += snapshot.totals[id].LaggingProducers
+			total := snapshot.totals[id]
+			own.Total, own.Lagging, own.Silent = own.Total+total.Producers, own.Lagging+total.LaggingProducers, own.Silent+total.SilentProducers
 		}
 	}
-	return published
+	return own
 }
 
 // CountRemoteSeries returns the tenant's active series in the partitions of which this node has no replica, as of the last exchange.

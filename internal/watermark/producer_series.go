@@ -16,6 +16,16 @@ func (t *Tracker) ListProducerSeries(request Request) (current, lagging []uint64
 	return current, lagging
 }
 
+// ListSilentSeries returns one series of each producer that Progress.Silent counts.
+func (t *Tracker) ListSilentSeries() (series []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, entry := range t.silent {
+		series = append(series, entry.series)
+	}
+	return series
+}
+
 // ListAllSeries returns one series of each producer that CountProducers counts.
 func (t *Tracker) ListAllSeries() []uint64 {
 	t.mutex.Lock()

@@ -6,3 +6,5 @@
 - **Fix:** It counts only if a write with the same credentials has been authorized on that node (`node/writers.go`). That covers tokens and basic authentication, with no password check for refused requests.
 - **Test:** `TestOnlyCredentialsOfAuthorizedWritesAreKnown`.
 - **Cost:** One hash for each write. Rate-limit refusals protect no backlog until the node has taken one write with those credentials.
+
+A later review found that cost to be a loss: after a restart, a backlog that only ever meets the rate limit can become too late. A refusal now also counts if the request has a valid write token, which needs no password check (`TestHasWriteTokenNeedsNoEarlierWrite` in internal/api). The limit remains for a listener that has only users.

@@ -3,6 +3,7 @@ package ui
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,4 +74,31 @@ func TestCompletionUsesTheChosenTenant(t *testing.T) {
 	page.waitForValue(`Boolean(`+editor+`)`, "true")
 	page.replaceText(editor+`.querySelector(".cm-content")`, `up{job="r`)
 	page.waitForValue(editor+`.querySelector(".cm-completionLabel")?.innerText`, "red-job")
+}
+
+func TestProducersPageCountsOnlyItsTenant(t *testing.T) {
+	t.Parallel()
+	page, nodeURL := startBrowser(t), startClusterWithTenants(t)
+	page.navigate(nodeURL + "/?tenant=red#producers")
+	page.waitForValue(`/Producers\s+1\s+Lagging\s+\d\s+Silent\s+0/.test(document.querySelector("main")?.innerText)`, "true")
+	page.navigate(nodeURL + "/#producers")
+	page.waitForValue(`location.search`, "")
+	page.waitForText("Silent")
+	require.Regexp(t, `Producers\s+0\s+Lagging\s+0\s+Silent\s+0`, page.evaluate(`document.querySelector("main").innerText`))
+}
+
+func TestClusterPageDoesNotSignATenantOut(t *testing.T) {
+	t.Parallel()
+	page := startBrowser(t)
+	nodeURL := harness.StartCluster(t, 1, map[string]any{
+		"partitions": 2, "runtime-config": harness.WriteFile(t, "runtime.yaml", "overrides: {red: {read_tokens: [red-token]}}"),
+		"read-token-file": harness.WriteFile(t, "read", "read"), "write-token-file": harness.WriteFile(t, "write", "write"),
+	}).Nodes[0].URL
+	// The browser keeps the password of the first address, as after its dialog.
+	page.navigate(strings.Replace(nodeURL, "//", "//user:red-token@", 1) + "/?tenant=red#alerts")
+	page.waitForText("Cardinality")
+	page.navigate(nodeURL + "/?tenant=red&reopened#cluster")
+	page.waitForText("requires the read token")
+	page.clickLink("tenants")
+	page.requirePage("signed-in", "Usage by tenant")
 }

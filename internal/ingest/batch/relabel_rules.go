@@ -7,18 +7,18 @@ import (
 	"github.com/prometheus/prometheus/model/relabel"
 
 	"panedb/internal/serieskey"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
 // droppedPartition is the Partition of a row that RelabelRows has dropped.
 const droppedPartition = math.MaxUint32
 
-// IsDropped reports whether RelabelRows has dropped the row, which then must not be saved.
+// IsDropped reports whether RelabelRows or DropRow has dropped the row, which then must not be saved.
 func (r *Row) IsDropped() bool { return r.Partition == droppedPartition }
 
 // RelabelRows applies rules to the series of every row. Dropped rows keep their indexes. A series
-// with invalid labels stays as it is, so that it is refused. Deltas keep topology.TemporalityLabel,
-// without which counter functions would misread them.
+// with invalid labels stays as it is, so that it is refused.
 func (b *Batch) RelabelRows(rules []*relabel.Config) (droppedCount int) {
 	var sourceKey Span
 	var series Series
@@ -31,14 +31,9 @@ func (b *Batch) RelabelRows(rules []*relabel.Config) (droppedCount int) {
 			sourceKey, series, discardedLabels = row.key, Series{Hash: row.Hash, Partition: row.Partition, key: row.key}, 0
 			if _, err := FormatLabelLimits.ValidateKey(b.GetKey(row)); err == nil {
 				source := decodeKey(&scratch, b.GetKey(row))
-				if builder.Reset(source); !relabel.ProcessBuilder(builder, rules...) {
-					series.Partition = droppedPartition
-				} else if result := builder.Labels(); result.IsEmpty() {
+				if result := RelabelSeries(builder, source, b.tenant, rules); result.IsEmpty() {
 					series.Partition = droppedPartition
 				} else if !labels.Equal(source, result) {
-					if source.Get(topology.TemporalityLabel) == topology.DeltaTemporality {
-						result = builder.Set(topology.TemporalityLabel, topology.DeltaTemporality).Labels()
-					}
 					// A rule that sets a replica label declares that the labels which it discards tell replicas apart.
 					if series = b.BindLabels(result); series.Sender == 0 {
 						discardedLabels = b.hashDiscardedLabels(sourceKey, series.key)
@@ -53,6 +48,45 @@ func (b *Batch) RelabelRows(rules []*relabel.Config) (droppedCount int) {
 	b.SeriesMajor = true // Distinct series may have become one.
 	return droppedCount
 }
+
+// metaTenantLabel has the name of the tenant while the rules apply, as in Mimir.
+const metaTenantLabel = "__meta_tenant_id"
+
+// RelabelSeries returns no labels for a dropped series of the tenant id. It resets builder. Deltas
+// keep topology.TemporalityLabel, without which counter functions would misread them.
+func RelabelSeries(builder *labels.Builder, source labels.Labels, id tenant.ID, rules []*relabel.Config) labels.Labels {
+	builder.Reset(source)
+	if builder.Set(metaTenantLabel, id.String()); !relabel.ProcessBuilder(builder, rules...) {
+		return labels.EmptyLabels()
+	}
+	result := builder.Del(metaTenantLabel).Labels()
+	if !result.IsEmpty() && source.Get(topology.TemporalityLabel) == topology.DeltaTemporality {
+		result = builder.Set(topology.TemporalityLabel, topology.DeltaTemporality).Labels()
+	}
+	return result
+}
+
+// MergeRow adds the sample of the row at index added to that at target, and drops it. It reports false, and changes nothing, if they cannot be added.
+func (b *Batch) MergeRow(target, added int) bool {
+	targetRow, addedRow := &b.Rows[target], &b.Rows[added]
+	switch sum, other := b.GetHistogram(targetRow), b.GetHistogram(addedRow); {
+	case sum == nil && other == nil && !math.IsNaN(targetRow.Value+addedRow.Value):
+		targetRow.Value += addedRow.Value
+	case sum != nil && other != nil && !math.IsNaN(sum.Sum+other.Sum):
+		result, _, _, err := sum.Copy().Add(other)
+		if err != nil {
+			return false
+		}
+		*sum = *result.Compact(0)
+	default:
+		return false
+	}
+	b.DropRow(added)
+	return true
+}
+
+// DropRow keeps the row at index from being saved.
+func (b *Batch) DropRow(index int) { b.Rows[index].Partition = droppedPartition }
 
 func decodeKey(builder *labels.ScratchBuilder, key []byte) labels.Labels {
 	builder.Reset()

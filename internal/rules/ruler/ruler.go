@@ -69,7 +69,7 @@ type Ruler struct {
 // member is the rules of one tenant.
 type member struct {
 	*rules.Service
-	// registry is nil for tenant.Anonymous, whose metrics are the node's.
+	// registry is apart from the node's, which any tenant may see.
 	registry *prometheus.Registry
 	meter    readMeter
 	// updateSlot serializes this node's changes of the namespaces.
@@ -90,12 +90,11 @@ func New(config Config) (r *Ruler, err error) {
 }
 
 func (r *Ruler) newMember(id tenant.ID) (m *member, err error) {
-	m = &member{updateSlot: make(chan struct{}, 1), updateBytes: rate.NewLimiter(updateBytesPerSecond, updateBurstBytes)}
+	m = &member{registry: prometheus.NewRegistry(), updateSlot: make(chan struct{}, 1), updateBytes: rate.NewLimiter(updateBytesPerSecond, updateBurstBytes)}
 	config := r.config.Config
-	config.Tenant, config.Ledger = id, &r.ledger
+	config.Tenant, config.Ledger, config.Registerer = id, &r.ledger, m.registry
 	config.GetTenantAlertmanagers = func() []string { return r.config.Tenants.GetConfig().Get(id).AlertmanagerURLs }
 	if id != tenant.Anonymous {
-		m.registry = prometheus.NewRegistry()
 		config.Patterns, config.AlertmanagerURLs, config.ExternalLabels = nil, nil, nil
 		config.Registerer = prometheus.WrapRegistererWith(prometheus.Labels{"tenant": id.String()}, m.registry)
 	}
@@ -248,13 +247,11 @@ func (r *Ruler) ListAlerts(ctx context.Context) ([]rules.Alert, error) {
 	return m.ListAlerts(ctx)
 }
 
-// Gather implements prometheus.Gatherer, for the tenants other than tenant.Anonymous.
+// Gather implements prometheus.Gatherer, for all tenants.
 func (r *Ruler) Gather() ([]*dto.MetricFamily, error) {
 	var gatherers prometheus.Gatherers
 	for _, m := range r.listRunning() {
-		if m.registry != nil {
-			gatherers = append(gatherers, m.registry)
-		}
+		gatherers = append(gatherers, m.registry)
 	}
 	return gatherers.Gather()
 }

@@ -5,6 +5,7 @@ package runtimeconfig
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/relabel"
+	"github.com/prometheus/prometheus/promql/parser"
 	"go.yaml.in/yaml/v3"
 
 	"panedb/internal/secretfile"
@@ -39,6 +41,17 @@ type Config struct {
 	Version   int                      `json:"version"`
 	Overrides map[tenant.ID]*Overrides `json:"overrides,omitempty"`
 }
+
+// MissingTokensError reports a file that is valid, except that token files do not exist or are empty.
+type MissingTokensError struct {
+	// Rest is the configuration without those files.
+	Rest *Config
+	// FileHash is the SHA-256 of the file that names them.
+	FileHash [sha256.Size]byte
+	first    error
+}
+
+func (e *MissingTokensError) Error() string { return e.first.Error() }
 
 // Overrides are the settings of one tenant.
 type Overrides struct {
@@ -81,15 +94,23 @@ type BlockedQuery struct {
 	Reason  string `yaml:"reason" json:"reason,omitempty"`
 
 	matcher *labels.FastRegexMatcher
+	// canonical is Pattern as the parser prints it, or empty if that is not Prometheus's PromQL.
+	canonical string
 }
 
-// Matches ignores the whitespace around text, and all whitespace unless Pattern is a regular expression.
-func (b *BlockedQuery) Matches(text string) bool {
-	if b.IsRegex {
-		return b.matcher.MatchString(strings.TrimSpace(text))
+// Matches takes a query as it was sent, and as the parser prints it, which is empty for an invalid one. A regular expression may match either.
+func (b *BlockedQuery) Matches(text, canonical string) bool {
+	switch {
+	case b.IsRegex:
+		return b.matcher.MatchString(strings.TrimSpace(text)) || canonical != "" && b.matcher.MatchString(canonical)
+	case b.canonical != "" && canonical != "":
+		return canonical == b.canonical
 	}
-	return strings.Join(strings.Fields(text), "") == strings.Join(strings.Fields(b.Pattern), "")
+	pattern := removeWhitespace(b.Pattern)
+	return removeWhitespace(text) == pattern || removeWhitespace(canonical) == pattern
 }
+
+func removeWhitespace(text string) string { return strings.Join(strings.Fields(text), "") }
 
 // HashToken returns the form in which the cluster stores a token.
 func HashToken(token string) string { return secretfile.HashToken(token) }
@@ -107,6 +128,14 @@ func (c *Config) HasTokens() bool {
 		}
 	}
 	return false
+}
+
+// ListTokens returns the hashes of all tenants' tokens.
+func (c *Config) ListTokens() (hashes []string) {
+	for _, overrides := range c.Overrides {
+		hashes = append(append(hashes, overrides.ReadTokens...), overrides.WriteTokens...)
+	}
+	return hashes
 }
 
 // file is the YAML form of a Config.
@@ -174,6 +203,7 @@ func parseFile(content []byte, directory string) (*Config, error) {
 		return nil, err
 	}
 	config := &Config{Version: documentVersion, Overrides: map[tenant.ID]*Overrides{}}
+	var missingErr error
 	for _, name := range slices.Sorted(maps.Keys(parsed.Overrides)) {
 		id, err := tenant.Parse(name)
 		if key, _, hasColon := strings.Cut(name, ":"); hasColon { // The rest can be a token.
@@ -187,16 +217,29 @@ func parseFile(content []byte, directory string) (*Config, error) {
 		overrides.AlertmanagerURLs, urlErr = entry.Alertmanager.listURLs()
 		overrides.ReadTokens, readErr = hashTokens("read", entry.ReadTokens, directory, entry.ReadTokenFile)
 		overrides.WriteTokens, writeErr = hashTokens("write", entry.WriteTokens, directory, entry.WriteTokenFile)
+		for _, err := range []*error{&readErr, &writeErr} {
+			if isMissing(*err) {
+				missingErr, *err = cmp.Or(missingErr, fmt.Errorf("tenant %q: %w", name, *err)), nil
+			}
+		}
 		if err := cmp.Or(readErr, writeErr, urlErr, overrides.validate(), overrides.prepare()); err != nil {
 			return nil, fmt.Errorf("tenant %q: %w", name, err)
 		}
 		config.Overrides[id] = overrides
 	}
+	if missingErr != nil {
+		return nil, &MissingTokensError{config, sha256.Sum256(content), missingErr}
+	}
 	return config, nil
 }
 
-// hashTokens adds the tokens of the file at path, which is empty or relative to directory. role starts the names of the keys.
-func hashTokens(role string, entries []string, directory, path string) (hashes []string, err error) {
+func isMissing(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, secretfile.ErrEmpty)
+}
+
+// hashTokens adds the tokens of the file at path, which is empty or relative to directory. role starts the names
+// of the keys. If that file cannot be read, it returns the hashes of entries with the error.
+func hashTokens(role string, entries []string, directory, path string) (hashes []string, fileErr error) {
 	if path != "" {
 		if !filepath.IsAbs(path) {
 			path = filepath.Join(directory, path)
@@ -206,9 +249,10 @@ func hashTokens(role string, entries []string, directory, path string) (hashes [
 			err = pathErr.Err // A token may have been written in place of the path.
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s_token_file: %w", role, err)
+			fileErr = fmt.Errorf("%s_token_file: %w", role, err)
+		} else {
+			entries = append(slices.Clip(entries), text)
 		}
-		entries = append(slices.Clip(entries), text)
 	}
 	for _, entry := range entries {
 		tokens, err := secretfile.SplitTokens(entry)
@@ -221,7 +265,7 @@ func hashTokens(role string, entries []string, directory, path string) (hashes [
 			hashes = append(hashes, HashToken(token))
 		}
 	}
-	return hashes, nil
+	return hashes, fileErr
 }
 
 func (l *Limits) validate() error {
@@ -264,7 +308,9 @@ func (l *Limits) prepare() (err error) {
 		if pattern := strings.TrimSpace(blocked.Pattern); pattern == "" {
 			return fmt.Errorf("blocked_queries[%d] has no pattern", index)
 		} else if !blocked.IsRegex {
-			continue
+			if expression, err := parser.NewParser(parser.Options{EnableExperimentalFunctions: true}).ParseExpr(pattern); err == nil {
+				blocked.canonical = expression.String()
+			}
 		} else if blocked.matcher, err = labels.NewFastRegexMatcher(pattern); err != nil {
 			return fmt.Errorf("blocked_queries[%d]: %w", index, err)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -46,7 +47,8 @@ func TestClusterGetsTheFileWithoutItsTokens(t *testing.T) {
 	require.True(t, relabel.ProcessBuilder(builder, other.RelabelConfigs...))
 	require.Equal(t, `{b="2", joined="12"}`, builder.Labels().String())
 	for text, expected := range map[string][2]bool{" sum(up)": {true, false}, "sum(up) + 1": {}, " rate(\nx[1m])": {false, true}, "irate(x[1m])": {}} {
-		require.Equal(t, expected, [2]bool{other.BlockedQueries[0].Matches(text), other.BlockedQueries[1].Matches(text)}, text)
+		canonical := strings.NewReplacer(" s", "s", " r", "r", "\n", "").Replace(text)
+		require.Equal(t, expected, [2]bool{other.BlockedQueries[0].Matches(text, canonical), other.BlockedQueries[1].Matches(text, canonical)}, text)
 	}
 	require.Zero(t, *config.Get(tenant.Anonymous))
 }

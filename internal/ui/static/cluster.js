@@ -1,4 +1,4 @@
-import { callApi, getProgress } from "./api.js";
+import { callApi, getProgress, getTenant } from "./api.js";
 import { createCode, createFigures, createMessage, createSection, createText } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
 import { createTable } from "./table.js";
@@ -14,11 +14,13 @@ function describeWatermark(status) {
     "Behind the clock": status.watermark ? formatDuration(status.clock - status.watermark) : "-",
     Producers: formatCount(status.producers),
     Lagging: formatCount(status.laggingProducers),
-    ...(status.silentProducers !== undefined && { Silent: formatCount(status.silentProducers) }),
+    Silent: formatCount(status.silentProducers),
   };
 }
 
 export async function renderCluster() {
+  // A browser drops its token after a 401.
+  if (getTenant() && (await getProgress()).canReadCluster === false) throw new Error("This page requires the read token of the cluster, not that of a tenant.");
   const { data: status } = await callApi("status/cluster");
   const problems = status.problems ?? [];
   const health = createText(status.health === "healthy" ? "good" : "bad", status.health);
@@ -67,7 +69,9 @@ export async function renderCluster() {
 }
 
 export async function renderProducers() {
-  const [status, { data: producers }] = await Promise.all([getProgress(), callApi("status/lagging_producers")]);
+  // Without a header, the cluster status counts the producers of all tenants.
+  const progress = getTenant() ? getProgress() : callApi("status/cluster", undefined, { tenant: "anonymous" }).then(({ data }) => data);
+  const [status, { data: producers }] = await Promise.all([progress, callApi("status/lagging_producers")]);
   return [
     createSection(null, createFigures(describeWatermark(status))),
     createSection("Producers behind the watermark", createTable("producers", producers, "Every producer of the last day has reached the watermark.", {

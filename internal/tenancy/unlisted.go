@@ -1,0 +1,129 @@
+package tenancy
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"os"
+	"slices"
+
+	"panedb/internal/tenant/runtimeconfig"
+	"panedb/internal/topology"
+)
+
+// A token file that is deleted or emptied, and a removed --runtime-config, give no valid file to publish. One node
+// cannot tell them from a lost mount either. So that node asks all others, and marks the tokens that none lists as
+// unlisted. They give no access until a node's file lists them again. The limits stay.
+
+// The messages of unlistedMethod, from topology.ClusterVersion6 on:
+//
+//	request = JSON list of token hashes
+//	reply   = JSON list of those that the receiver's files do not list
+const unlistedMethod = "tenancy.unlisted"
+
+// IsUnlisted reports whether a token of GetConfig, given as a result of runtimeconfig.HashToken, is in no node's files.
+func (s *Service) IsUnlisted(hash string) bool {
+	_, isUnlisted := slices.BinarySearch(s.getState().unlisted, hash)
+	return isUnlisted
+}
+
+// removeListed returns those of hashes that this node's files do not list. A file that is invalid, or that
+// has changed since it was last valid, may list any.
+func (s *Service) removeListed(hashes []string) []string {
+	config, err := s.config.LoadConfig()
+	if missing, isMissing := errors.AsType[*runtimeconfig.MissingTokensError](err); isMissing {
+		if validHash := s.loader.validFileHash.Load(); validHash == nil || *validHash == missing.FileHash {
+			config = missing.Rest
+		}
+	}
+	if config == nil {
+		return nil
+	}
+	return subtractTokens(hashes, config.ListTokens())
+}
+
+func subtractTokens(hashes, removed []string) []string {
+	removed = slices.Sorted(slices.Values(removed))
+	return slices.DeleteFunc(slices.Clone(hashes), func(hash string) bool {
+		_, isRemoved := slices.BinarySearch(removed, hash)
+		return isRemoved
+	})
+}
+
+// recordValidFile follows a valid read of the file.
+func (s *Service) recordValidFile() {
+	if content, err := os.ReadFile(s.config.ConfigFile); err == nil {
+		s.loader.validFileHash.Store(new(sha256.Sum256(content)))
+	}
+}
+
+func (s *Service) serveUnlisted(_ context.Context, request []byte) ([]byte, error) {
+	var hashes []string
+	if err := json.Unmarshal(request, &hashes); err != nil {
+		return nil, err
+	}
+	return json.Marshal(s.removeListed(hashes))
+}
+
+// markUnlisted fails while a peer that could list a token does not answer.
+func (s *Service) markUnlisted(ctx context.Context) error {
+	current := s.getState()
+	hashes := s.removeListed(subtractTokens(current.config.ListTokens(), current.unlisted))
+	if len(hashes) == 0 {
+		return nil
+	} else if err := s.renewLease(ctx); err != nil {
+		return err
+	}
+	var silentErr error
+	for id, node := range s.config.Cluster.Map().Nodes {
+		if id == s.config.Cluster.LocalNode() || len(hashes) == 0 {
+			continue
+		}
+		request, _ := json.Marshal(hashes) // Strings always encode.
+		callCtx, cancel := context.WithTimeout(ctx, usageTimeout)
+		reply, err := s.callPeer(callCtx, node.PeerAddress, unlistedMethod, request)
+		if cancel(); err == nil {
+			err = json.Unmarshal(reply, &hashes)
+		}
+		silentErr = errors.Join(silentErr, err)
+	}
+	// A file that was empty while it was rewritten has its tokens again.
+	if hashes = s.removeListed(hashes); len(hashes) == 0 {
+		return nil
+	} else if silentErr != nil {
+		return silentErr
+	}
+	s.config.Logger.Warn("Refusing the tenants' tokens that no node's files list any more", "tokens", len(hashes))
+	return s.replaceUnlisted(ctx, current, slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.unlisted, hashes)))))
+}
+
+// unmarkListed takes the valid content of this node's file.
+func (s *Service) unmarkListed(ctx context.Context, config *runtimeconfig.Config) error {
+	current := s.getState()
+	if len(current.unlisted) == 0 {
+		return nil
+	}
+	obsolete := subtractTokens(current.unlisted, current.config.ListTokens())
+	remaining := subtractTokens(current.unlisted, append(obsolete, config.ListTokens()...))
+	if len(remaining) == len(current.unlisted) {
+		return nil
+	} else if err := s.renewLease(ctx); err != nil {
+		return err
+	}
+	return s.replaceUnlisted(ctx, current, remaining)
+}
+
+func (s *Service) replaceUnlisted(ctx context.Context, previous *state, hashes []string) error {
+	document, _ := json.Marshal(hashes) // Strings always encode.
+	isReplaced, err := s.config.Cluster.ReplaceDocument(ctx, topology.UnlistedTokensDocument, previous.unlistedDocument, document)
+	if isReplaced {
+		_, err = s.config.Cluster.SyncDocuments(ctx)
+	} else if err == nil {
+		err = errors.New("another node has changed it")
+	}
+	if err != nil {
+		return errUnavailable.Errorf("the cluster has not confirmed the list of unlisted tokens: %v", err)
+	}
+	return nil
+}
