@@ -175,6 +175,9 @@ func failBlockedShares(shares []*share, leader topology.NodeID) {
 func (s *Service) prepareCommand(encoder *partition.WriteEncoder, share *share) []byte {
 	share.reply, share.isPartial = shareReply{err: errNotConfirmed}, false
 	local, err := s.getLeaderReplica(share)
+	if err == nil && share.condition.isSet {
+		err = s.advanceLogClock(local)
+	}
 	if err != nil {
 		s.setFailure(share, err)
 		return nil

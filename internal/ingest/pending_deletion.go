@@ -2,11 +2,70 @@ package ingest
 
 import (
 	"context"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/partition"
+	"panedb/internal/partition/selection"
+	"panedb/internal/replica"
+	"panedb/internal/syncutil"
+	"panedb/internal/tenant"
+	"panedb/internal/topology"
 )
+
+// TenantDeletion is a deletion whose matchers are those of Tenant's own requests.
+type TenantDeletion struct {
+	selection.Deletion
+	Tenant tenant.ID
+}
+
+// QualifyMatchers returns the deletion as partitions apply it.
+func (d TenantDeletion) QualifyMatchers() selection.Deletion {
+	if d.IsDirect {
+		d.MatcherSets = excludeDeltaMarkers(d.MatcherSets)
+	}
+	d.MatcherSets, d.PointMatcherSets = d.Tenant.QualifyMatchers(d.MatcherSets), d.Tenant.QualifyMatchers(d.PointMatcherSets)
+	return d.Deletion
+}
+
+// BeginDeletions returns once every partition has applied partition.EncodeDeletionBatch. It needs topology.ClusterVersion6.
+func (s *Service) BeginDeletions(ctx context.Context, deletions []TenantDeletion) error {
+	qualified := make([]selection.Deletion, len(deletions))
+	for index, deletion := range deletions {
+		qualified[index] = deletion.QualifyMatchers()
+	}
+	return s.broadcastCommand(ctx, partition.EncodeDeletionBatch(qualified))
+}
+
+// ScheduleSavepoints is called at the start of a deletion call. Unless ctx ends first, it later asks all partitions for a savepoint.
+// If some partition may have missed the deletion, waitSavepoints must precede the reply. It needs topology.ClusterVersion6.
+func (s *Service) ScheduleSavepoints(ctx context.Context) (waitSavepoints func()) {
+	ctx, cancel := context.WithTimeout(ctx, selection.MinReplyDelay*time.Millisecond)
+	go func() {
+		// A partition that does not confirm it in time creates its own, or is cut off.
+		if syncutil.Sleep(ctx, selection.SavepointDelay*time.Millisecond) &&
+			s.broadcastCommand(ctx, partition.EncodeClock(s.config.Now().UnixMilli(), true)) == nil {
+			cancel()
+		}
+	}()
+	return func() {
+		<-ctx.Done()
+		cancel()
+	}
+}
+
+// advanceLogClock precedes the proposal of a write to the local leader.
+func (s *Service) advanceLogClock(local *partition.Replica) error {
+	now := s.config.Now().UnixMilli()
+	if !local.IsClockBehind(now) {
+		return nil
+	} else if cluster := s.config.View.Map(); cluster == nil || cluster.ClusterVersion < topology.ClusterVersion6 {
+		return nil
+	}
+	// The write follows it in the log, and its reply reports a failure.
+	return s.config.Host.Enqueue(replica.PartitionGroup(local.ID()), partition.EncodeClock(now, false), func(any, error) {})
+}
 
 // BeginDeletion returns once every partition has applied partition.EncodeDeletionBegin. It needs topology.ClusterVersion3.
 func (s *Service) BeginDeletion(ctx context.Context, id uint64, pendingFrom int64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {

@@ -120,6 +120,10 @@ func (r *Replica) applyCommands(commands [][]byte, results []any) error {
 		r.applyDeletion(decoder)
 	case kindDeletionBegin:
 		r.applyDeletionBegin(decoder)
+	case kindDeletionBatch:
+		r.applyDeletionBatch(decoder)
+	case kindClock:
+		r.applyClock(decoder)
 	case kindDeletionFinish:
 		r.applyDeletionFinish(decoder)
 	case kindDeletionSweep:
@@ -191,6 +195,7 @@ func (r *Replica) saveSamples(scratch *applyScratch) {
 	r.store.FindProducers(write.references, scratch.producers)
 	r.instruments.refuseCollisions(write, scratch.outcomes, r.GetOldestAcceptedTime())
 	r.appendSamples(scratch)
+	r.keepWrittenSamples(write, scratch.outcomes)
 	hasStaleMarkers := write.mayHaveStaleMarkers()
 	if write.flags&store.Imported == 0 {
 		r.active.observeWrite(scratch, hasStaleMarkers, &r.pairs)

@@ -70,6 +70,9 @@ func (r *Replica) applyBarrier(applied barrier) {
 	r.hasVersion4 = r.hasVersion4 || applied.clusterVersion >= topology.ClusterVersion4
 	r.hasVersion6 = r.hasVersion6 || applied.clusterVersion >= topology.ClusterVersion6
 	r.pairs.HasVersion6 = r.hasVersion6
+	if r.hasVersion6 {
+		r.selections.ApplyBarrier(applied.request.Clock)
+	}
 	r.pairs.PrepareBarrier(applied.request)
 	r.saveDueSamples()
 	if r.hasVersion6 && applied.request.Watermark != 0 {

@@ -55,7 +55,9 @@ func (r *Replica) observeDeletion(ids runs.List, maxTime int64) {
 
 // CheckDeletionCapacity returns an error if command is a deletion that must wait for earlier ones to be compacted.
 func (r *Replica) CheckDeletionCapacity(command []byte) error {
-	if len(command) < commandHeaderLength || command[1] != kindDeletion && command[1] != kindDeletionBegin || !r.store.HasTooManyDeletions() {
+	if len(command) < commandHeaderLength || command[1] != kindDeletion && command[1] != kindDeletionBegin && command[1] != kindDeletionBatch || !r.store.HasTooManyDeletions() {
+		return nil
+	} else if command[1] == kindDeletionBatch && !r.beginsDeletion(command) {
 		return nil
 	} else if command[1] == kindDeletionBegin && slices.Contains(r.store.ListPendingDeletions(), wire.NewDecoder(command[commandHeaderLength:]).Uvarint()) {
 		return nil

@@ -37,6 +37,9 @@ const (
 	kindInstall
 
 	// The kinds below are proposed only from topology.ClusterVersion6 on.
+
+	kindDeletionBatch
+	kindClock
 )
 
 const firstVersion3Kind = kindWrite3

@@ -50,6 +50,7 @@ const (
 
 	sectionHeldDeltas
 	sectionExpiredDeltas
+	sectionSelections
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
@@ -69,6 +70,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionInstrumentHistory:  &r.instruments.history,
 		sectionHeldDeltas:         heldDeltaSection{&r.pairs},
 		sectionExpiredDeltas:      expiredDeltaSection{&r.expiredDeltas},
+		sectionSelections:         selectionSection{&r.selections},
 	}
 }
 

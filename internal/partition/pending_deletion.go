@@ -28,7 +28,7 @@ func EncodeDeletionBegin(id uint64, pendingFrom int64, matcherSets [][]*labels.M
 }
 
 // EncodeDeletionFinish returns the command that removes the samples of a pending
-// deletion and, in the same step, all present samples that its other arguments select.
+// deletion and, in the same step, the present samples that its other arguments select; see selection.Tracker.FinishDeletion.
 func EncodeDeletionFinish(id uint64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) []byte {
 	encoder := appendCommandHeader(nil, kindDeletionFinish)
 	encoder.Uvarint(id)
@@ -59,8 +59,7 @@ func (r *Replica) applyDeletionBegin(decoder *wire.Decoder) {
 func (r *Replica) applyDeletionFinish(decoder *wire.Decoder) {
 	id := decoder.Uvarint()
 	matcherSets, minTime, maxTime := decodeDeletion(decoder)
-	if decoder.Finish() == nil && r.finishDeletion(id) {
-		r.deleteSamples(matcherSets, minTime, maxTime)
+	if decoder.Finish() == nil && r.finishDeletion(id, store.SampleRange{IDs: r.store.MatchSeries(matcherSets), MinTime: minTime, MaxTime: maxTime}) {
 		r.applyWriteFence(decoder)
 	}
 }
@@ -74,7 +73,7 @@ func (r *Replica) applyDeletionSweep(decoder *wire.Decoder) {
 		return
 	}
 	for _, id := range r.store.ListPendingDeletions() {
-		if id <= lastID && !slices.Contains(keptIDs, id) && r.finishDeletion(id) {
+		if id <= lastID && !slices.Contains(keptIDs, id) && r.finishDeletion(id, store.SampleRange{}) {
 			r.applyWriteFence(decoder)
 		}
 	}
@@ -114,10 +113,14 @@ func (a *appender) groupReplacedRanges() map[[2]int64][]runs.Run {
 	return idsByRange
 }
 
-func (r *Replica) finishDeletion(id uint64) (wasPending bool) {
-	ids, _, maxTime, wasPending := r.store.FinishDeletion(id)
+func (r *Replica) finishDeletion(id uint64, points store.SampleRange) (wasPending bool) {
+	ids, maxTime, wasPending := r.selections.FinishDeletion(id, points)
 	if len(ids) > 0 {
 		r.observeDeletion(ids, maxTime)
+	}
+	if wasPending && len(points.IDs) > 0 && points.MinTime <= points.MaxTime {
+		r.pairs.DeleteHeldValues(points.IDs, points.MinTime, points.MaxTime)
+		r.observeDeletion(points.IDs, points.MaxTime)
 	}
 	return wasPending
 }

@@ -9,6 +9,7 @@ import (
 	"panedb/internal/partition/delta"
 	"panedb/internal/partition/metricwatch"
 	"panedb/internal/partition/pair"
+	"panedb/internal/partition/selection"
 	"panedb/internal/replica"
 	"panedb/internal/store"
 	"panedb/internal/topology"
@@ -53,6 +54,7 @@ type Replica struct {
 	// instruments is empty before topology.ClusterVersion3.
 	instruments instrumentTable
 	install     installSection
+	selections  selection.Tracker
 	// producerCount is the replica's part of Set.producerCount.
 	producerCount int
 	// hasVersion3 is set once the log has had a command of topology.ClusterVersion3. From then on that version's
@@ -113,6 +115,7 @@ func openReplica(set *Set, group replica.GroupID, directory string, manifest []b
 		return nil, err
 	}
 	r.setLateness(lateness)
+	r.selections.Store = r.store
 	r.pairs.Store, r.pairs.Deltas, r.pairs.HasVersion3 = r.store, &r.deltas, r.hasVersion3
 	r.pairs.HasVersion6 = r.hasVersion6
 	r.pairs.SetWindow(r.store.LastBarrier().Watermark, lateness)

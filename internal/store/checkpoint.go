@@ -40,6 +40,7 @@ type checkpointState struct {
 	retired                         *retiredSet
 	deletions                       source.DeletionList
 	deletionCount, lastPendingID    uint64
+	savepointCount                  uint64
 	hasPendingLoss, isVersion4      bool
 }
 
@@ -145,12 +146,12 @@ func (s *Store) Checkpoint() func() (manifest []byte, files []string, err error)
 	s.publishLoad()
 	state := checkpointState{
 		sequence: w.checkpointSequence, nextID: w.nextID, epochs: s.epochs,
-		pendingCutoff: w.pendingCutoff, retirementCutoff: w.retirementCutoff, retired: w.view.retired,
-		deletions: w.view.deletions, deletionCount: w.deletionCount, lastPendingID: w.lastPendingID, hasPendingLoss: w.changes.hasLoss,
+		pendingCutoff: w.pendingCutoff, retirementCutoff: w.retirementCutoff, retired: w.view.retired, savepointCount: w.view.savepointCount,
+		deletions: snapshotDeletions(w.view.deletions), deletionCount: w.deletionCount, lastPendingID: s.GetLastDeletionID(), hasPendingLoss: w.changes.hasLoss,
 	}
 	state.epochs.changes = s.epochs.changes.Clone()
 	w.changes.addTo(&state.epochs.changes)
-	w.hasManifest4 = w.hasManifest4 || !s.needsLegacyManifest()
+	w.hasManifest4 = w.hasManifest4 || !s.needsLegacyManifest() || state.needsManifest5()
 	state.isVersion4 = w.hasManifest4
 	return func() ([]byte, []string, error) {
 		manifest, files, err := s.writeCheckpoint(state)

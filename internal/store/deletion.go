@@ -17,13 +17,42 @@ import (
 // Compaction frees their disk space once no readable epoch shows them. It reports whether
 // any series matches, with or without samples in the range.
 func (s *Store) DeleteSeries(matcherSets [][]*labels.Matcher, minTime, maxTime int64) (hasMatches bool) {
+	return s.DeleteRange(SampleRange{IDs: s.MatchSeries(matcherSets), MinTime: minTime, MaxTime: maxTime})
+}
+
+// SampleRange describes the samples of IDs in [MinTime, MaxTime].
+type SampleRange struct {
+	IDs              runs.List
+	MinTime, MaxTime int64
+	// Savepoint, unless it is 0, excludes the samples that were appended, or passed to KeepSamples, after it.
+	Savepoint Savepoint
+	// Kept excludes samples if Savepoint is 0.
+	Kept SampleSet
+}
+
+// newTombstone requires a current view of the writer.
+func (s *Store) newTombstone(selection SampleRange) source.Deletion {
+	created := source.Deletion{IDs: selection.IDs, MinTime: selection.MinTime, MaxTime: selection.MaxTime, Kept: selection.Kept}
+	if index := slices.IndexFunc(s.writer.view.deletions, selection.Savepoint.matches); index >= 0 {
+		saved := s.writer.view.deletions[index]
+		created.IDs, created.SelectedAt, created.Kept = runs.Intersect(created.IDs, saved.IDs), saved.SelectedAt, saved.Kept
+	}
+	return created
+}
+
+// DeleteRange is DeleteSeries for a SampleRange.
+func (s *Store) DeleteRange(selection SampleRange) (hasMatches bool) {
 	s.refreshWriterView()
-	return s.addDeletion(s.matchAllSeries(matcherSets), minTime, maxTime, true)
+	return s.addUnlessEmpty(s.newTombstone(selection), true)
 }
 
 func (s *Store) addDeletion(ids runs.List, minTime, maxTime int64, isRewrite bool) (isAdded bool) {
-	if isAdded = len(ids) > 0 && max(minTime, minDeletedTime) <= min(maxTime, maxDeletedTime); isAdded {
-		s.addTombstone(source.Deletion{IDs: ids, MinTime: minTime, MaxTime: maxTime}, isRewrite)
+	return s.addUnlessEmpty(source.Deletion{IDs: ids, MinTime: minTime, MaxTime: maxTime}, isRewrite)
+}
+
+func (s *Store) addUnlessEmpty(added source.Deletion, isRewrite bool) (isAdded bool) {
+	if isAdded = len(added.IDs) > 0 && max(added.MinTime, minDeletedTime) <= min(added.MaxTime, maxDeletedTime); isAdded {
+		s.addTombstone(added, isRewrite)
 	}
 	return isAdded
 }
@@ -35,6 +64,7 @@ const minDeletedTime, maxDeletedTime = math.MinInt64 / 2, math.MaxInt64 / 2
 func (s *Store) addTombstone(added source.Deletion, isRewrite bool) {
 	w := &s.writer
 	w.deletionCount++
+	added.SetKept(added.Kept)
 	added.Sequence, added.SelectedAt, added.Tag = w.deletionCount, cmp.Or(added.SelectedAt, w.deletionCount), s.epochs.getLast().number
 	added.MinTime, added.MaxTime = max(added.MinTime, minDeletedTime), min(added.MaxTime, maxDeletedTime)
 	if !added.IsPending { // A pending one keeps its range, because the newest timestamp on disk differs between replicas.
@@ -47,6 +77,9 @@ func (s *Store) addTombstone(added source.Deletion, isRewrite bool) {
 	w.deletedIDs = runs.Unite([]runs.List{w.deletedIDs, added.IDs})
 	s.updateView(func(next *view) {
 		next.deletions, next.deletionCount = append(slices.Clone(next.deletions), &added), w.deletionCount
+		if added.IsPending && added.PendingID == 0 {
+			next.savepointCount++
+		}
 	})
 	s.refreshWriterView()
 }
@@ -83,14 +116,14 @@ func (s *Store) HasTooManyDeletions() bool {
 	return len(classes) >= maxDeletionBlocks
 }
 
-func (s *Store) matchAllSeries(matcherSets [][]*labels.Matcher) runs.List {
+func (s *Store) matchAllSeries(matcherSets [][]*labels.Matcher, firstID SeriesID) runs.List {
 	w := &s.writer
 	defer s.guardFaults(w.view).finish(nil)
 	s.verified.Reset()
 	var matched []runs.List
 	for _, matchers := range matcherSets {
 		tenantID, matchers := tenant.SplitMatchers(matchers)
-		matched = append(matched, matchParts(w.view.listParts(runs.Run{End: w.nextID}, minTimestamp), tenantID, matchers, nil))
+		matched = append(matched, matchParts(w.view.listParts(runs.Run{Start: firstID, End: w.nextID}, minTimestamp), tenantID, matchers, nil))
 	}
 	return runs.Subtract(runs.Unite(matched), w.view.retired.ids)
 }

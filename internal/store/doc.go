@@ -4,7 +4,7 @@
 //
 // One goroutine at a time calls the writer methods: the CreateSeries and Append
 // methods, PreloadSamples, ReleasePreloadedSamples,
-// MatchSeries, RetractSamples, DeleteSeries, BeginDeletion, FinishDeletion, InvalidateHistory, HasSample, HasValue, ListTimestamps,
+// MatchSeries, RetractSamples, the methods of deletions and savepoints, InvalidateHistory, HasSample, HasValue, ListTimestamps,
 // FindLabelValue, ProducerOf,
 // FindProducers, SetLateness, SetRetentionCutoff, LowerRetentionCutoff, ApplyBarrier,
 // NeedsCheckpoint, Checkpoint and Close. Every other method is safe for concurrent use and does not

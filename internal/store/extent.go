@@ -20,7 +20,7 @@ func (r *Reader) GetExtent() Extent {
 	extent := Extent{OldestTime: r.GetOldestTime(), RetentionCutoff: r.RetentionCutoff()}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	extent.NewestTime, extent.DeletionCount = r.view.sealedMaxTime, r.view.deletionCount
+	extent.NewestTime, extent.DeletionCount = r.view.sealedMaxTime, r.view.deletionCount-r.view.savepointCount
 	for _, head := range r.view.heads {
 		extent.NewestTime = max(extent.NewestTime, head.MaxTime.Load())
 	}

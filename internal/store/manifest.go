@@ -24,11 +24,17 @@ import (
 //
 //	barrier: | number | watermark | cutoff | series count |, each minus that of the previous barrier
 //	history: | deletion count of each block | deletion count | list of deletions | changelist.Index | has pending loss |
-//	pending: | high word of the next ID | last pending ID | (selected at, pending ID, is pending) of each deletion |
+//	pending: | high word of the next ID | last pending ID | (selected at, pending ID, is pending, kept samples) of each deletion | savepoint count |
 //
 // Version 1 has no history. Version 2 has no pending part, and is written until the first BeginDeletion or ID of over 32 bits.
 // Versions 2 and 3 have the changes of changes_legacy.go, and are written before topology.ClusterVersion4.
-const manifestVersion = 4
+// Version 4 has no kept samples and no savepoint count, and is written unless needsManifest5.
+const manifestVersion = 5
+
+// needsManifest5 reports a savepoint or kept samples, which need topology.ClusterVersion6.
+func (s *checkpointState) needsManifest5() bool {
+	return s.savepointCount > 0 || slices.ContainsFunc(s.deletions, func(d *source.Deletion) bool { return len(d.Kept) > 0 })
+}
 
 // retiredFormat is that of a file with one section: the retired IDs as an encoded runs.List.
 var retiredFormat = mapped.Format{Magic: "PANERET", Version: 2, SectionCount: 1}
@@ -52,11 +58,14 @@ func (n fileNames) listAll() []string {
 func encodeManifest(state checkpointState, names fileNames) []byte {
 	var encoder wire.Encoder
 	isVersion2 := !state.isVersion4 && state.lastPendingID == 0 && state.nextID <= LegacyEndID
+	isVersion5 := state.needsManifest5()
 	switch {
 	case isVersion2:
 		encoder.Byte(2)
-	case state.isVersion4:
+	case isVersion5:
 		encoder.Byte(manifestVersion)
+	case state.isVersion4:
+		encoder.Byte(4)
 	default:
 		encoder.Byte(3)
 	}
@@ -84,8 +93,13 @@ func encodeManifest(state checkpointState, names fileNames) []byte {
 		for _, d := range state.deletions {
 			encoder.Uvarint(d.SelectedAt)
 			encoder.Uvarint(d.PendingID)
-			encoder.Bool(d.IsPending)
+			if encoder.Bool(d.IsPending); isVersion5 {
+				d.Kept.Encode(&encoder)
+			}
 		}
+	}
+	if isVersion5 {
+		encoder.Uvarint(state.savepointCount)
 	}
 	encoder.Uint64(xxh3.Hash(encoder.Bytes))
 	return encoder.Bytes
@@ -126,6 +140,12 @@ func decodeManifest(manifest []byte) (state checkpointState, names fileNames, er
 		if d.SelectedAt = d.Sequence; version > 2 {
 			d.SelectedAt, d.PendingID, d.IsPending = decoder.Uvarint(), decoder.Uvarint(), decoder.Bool()
 		}
+		if d.SetKept(nil); version > 4 {
+			d.SetKept(source.DecodeSampleSet(decoder))
+		}
+	}
+	if version > 4 {
+		state.savepointCount = decoder.Uvarint()
 	}
 	for _, name := range names.listAll() {
 		if !filepath.IsLocal(name) {

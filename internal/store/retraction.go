@@ -8,8 +8,13 @@ import (
 
 // MatchSeries returns the series that DeleteSeries would select. It is a writer method.
 func (s *Store) MatchSeries(matcherSets [][]*labels.Matcher) runs.List {
+	return s.MatchSeriesFrom(matcherSets, 0)
+}
+
+// MatchSeriesFrom is MatchSeries for the series from firstID on.
+func (s *Store) MatchSeriesFrom(matcherSets [][]*labels.Matcher, firstID SeriesID) runs.List {
 	s.refreshWriterView()
-	return s.matchAllSeries(matcherSets)
+	return s.matchAllSeries(matcherSets, firstID)
 }
 
 // RetractSamples removes the samples of ids in [minTime, maxTime], from the epoch of the next barrier on. Like

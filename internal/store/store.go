@@ -58,6 +58,7 @@ type Store struct {
 
 	// sealedActiveSeries is the number of active series as of the last checkpoint.
 	sealedActiveSeries atomic.Int64
+	lastPendingID      atomic.Uint64
 	// lateness is in milliseconds.
 	lateness     atomic.Int64
 	activeSeries atomic.Int64
@@ -101,8 +102,6 @@ type writerState struct {
 	// retirementCutoff is the cutoff at which expired series were last retired.
 	retirementCutoff int64
 	deletionCount    uint64
-	// lastPendingID is the greatest argument of BeginDeletion.
-	lastPendingID uint64
 	// deletedIDs holds the series of the deletions since head was started.
 	deletedIDs runs.List
 	// isTrimDue is the result of hasBlockToTrim at the last barrier, unless a checkpoint has followed.
@@ -171,9 +170,10 @@ func Open(directory string, manifest []byte, options Options) (*Store, error) {
 	s.current.Store(initial)
 	s.SetLateness(options.Lateness.Milliseconds())
 	s.horizon = s.horizon.advance(state)
+	s.lastPendingID.Store(state.lastPendingID)
 	s.writer = writerState{
 		nextID: state.nextID, pendingCutoff: state.pendingCutoff, retirementCutoff: state.retirementCutoff,
-		deletionCount: state.deletionCount, lastPendingID: state.lastPendingID, changes: pendingChanges{hasLoss: state.hasPendingLoss}, hasManifest4: state.isVersion4,
+		deletionCount: state.deletionCount, changes: pendingChanges{hasLoss: state.hasPendingLoss}, hasManifest4: state.isVersion4,
 		checkpointWatermark: state.epochs.getLast().watermark,
 		staggerSamples:      getStaggerSamples(rand.Float64()), headStartedAt: time.Now(),
 	}

@@ -30,6 +30,8 @@ type view struct {
 	deletions                               source.DeletionList
 	// deletionCount includes the deletions that have been dropped.
 	deletionCount uint64
+	// savepointCount is the part of deletionCount that savepoints have caused.
+	savepointCount uint64
 
 	// The remaining fields are derived by activate.
 	// archiveFilter is shared by the views with the same archives.
@@ -53,7 +55,7 @@ func (s *Store) resetView(v *view, state checkpointState) {
 	version := lastViewVersion.Add(1)
 	*v = view{
 		heads: []*source.Head{source.NewHead(s.options.Memory.heads, 0, state.deletionCount)}, memtables: []*memtable{s.newMemtable(state.nextID)},
-		retired: state.retired, deletions: state.deletions, deletionCount: state.deletionCount, version: version, tierVersion: version, activationVersion: version,
+		retired: state.retired, deletions: state.deletions, deletionCount: state.deletionCount, savepointCount: state.savepointCount, version: version, tierVersion: version, activationVersion: version,
 	}
 }
 
@@ -69,7 +71,7 @@ func (v *view) addSegment(added *segment) {
 func (v *view) clone() *view {
 	return &view{
 		blocks: slices.Clone(v.blocks), heads: slices.Clone(v.heads),
-		segments: slices.Clone(v.segments), memtables: slices.Clone(v.memtables), retired: v.retired, deletions: v.deletions, deletionCount: v.deletionCount,
+		segments: slices.Clone(v.segments), memtables: slices.Clone(v.memtables), retired: v.retired, deletions: v.deletions, deletionCount: v.deletionCount, savepointCount: v.savepointCount,
 		archives: slices.Clone(v.archives), archiveFilter: v.archiveFilter, version: lastViewVersion.Add(1), tierVersion: v.tierVersion, activationVersion: v.activationVersion,
 	}
 }

@@ -5,4 +5,12 @@
 - **Cause:** The metadata and each partition hold one half of the state, and each command was sent until it succeeded once.
 - **Fix:** After each change of `Map.RecoveryGeneration`, every pending deletion is begun again, which does nothing where it has begun, and partitions apply those that the metadata lacks. Repeating the start just before the end was rejected: it would select 10 minutes of later writes.
 - **Test:** `TestPendingDeletionIsAppliedAfterAForcedRecoveryOfItsPartition`, `TestDeletionThatAForcedRecoveryForgetsDoesNotStayPending`.
-- **Cost:** A recovered partition cannot tell which samples preceded the commit, so it selects timestamps up to the clock of the commit. That spares the samples of a fast clock, and takes a late one that arrives between the recovery and the next epochs. Recorded points that were unstored at the commit stay if the metadata has lost the deletion, until the call is repeated.
+- **Cost:** Recorded points that were unstored at the commit stay if the metadata has lost the deletion, until the call is repeated.
+
+## The repair removed later writes
+
+- **Found by:** a model's independent test, in which a sender's retries were acknowledged right after the recovery of a lost log.
+- **Showed as:** 135 of 200 acknowledged samples were left.
+- **Cause:** the repair selected the timestamps up to the clock of the commit, whenever they had arrived.
+- **Fix:** the first write after the recovery follows one of the partition's [savepoints](../deletion-savepoints.md), and the repair selects there. It needs cluster version 6.
+- **Test:** `TestDeletionsRemoveExactlyWhatPrecededTheirFirstAttempt`.

@@ -55,7 +55,7 @@ func (s *Service) OpenTenantBackups(ctx context.Context, listServices func() []*
 		sets := getSets()
 		deletions, published, err := s.deletions.syncValue(ctx)
 		if err == nil && (s.needsRepair(deletions) || slices.ContainsFunc(deletions.Pending, Deletion.isInTransit)) {
-			_, err = s.advanceDeletions(ctx)
+			_, err = s.advanceDeletions(ctx, selectAll)
 		} else if err == nil && maps.Equal(getSets(), sets) {
 			for service, set := range sets {
 				if id := service.Config.Tenant; err == nil {

@@ -1,8 +1,8 @@
 package recording
 
 import (
-	"cmp"
 	"context"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -10,9 +10,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/errid"
-	"panedb/internal/rules/ruleeval"
+	"panedb/internal/ingest"
 	"panedb/internal/rules/ruleset"
-	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -28,6 +27,8 @@ const deletionTimeout = time.Minute
 type Deleter interface {
 	DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error
 	BeginDeletion(ctx context.Context, id uint64, pendingFrom int64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error
+	BeginDeletions(ctx context.Context, deletions []ingest.TenantDeletion) error
+	ScheduleSavepoints(ctx context.Context) (waitSavepoints func())
 	FinishDeletion(ctx context.Context, id uint64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error
 	SweepDeletions(ctx context.Context, lastID uint64, keptIDs []uint64) error
 }
@@ -37,36 +38,66 @@ type Deleter interface {
 func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64, isImmediate bool) error {
 	ctx, cancel := context.WithTimeout(ctx, deletionTimeout)
 	defer cancel()
-	// A node that cannot confirm the deletion, such as a removed one, refuses it before it has any effect.
-	published, err := s.Config.Cluster.SyncDocuments(ctx)
-	if err != nil {
-		return err
-	}
-	added := Deletion{Tenant: s.Config.Tenant.GetLabelValue(), MinTime: max(minTime, ruleset.AllTimes.After), MaxTime: min(maxTime, ruleset.AllTimes.Through), Watermark: published.Watermark, IsDue: isImmediate}
+	added := Deletion{Tenant: s.Config.Tenant.GetLabelValue(), MinTime: max(minTime, ruleset.AllTimes.After), MaxTime: min(maxTime, ruleset.AllTimes.Through), IsDue: isImmediate}
 	for _, matchers := range matcherSets {
 		added.Selectors = append(added.Selectors, ruleset.FormatSelector(matchers))
 	}
 	slices.Sort(added.Selectors)
-	key, state := added.getKey(), s.deletions.getValue()
-	reach, err := s.findReach(ctx, published, added)
-	if err != nil {
+	if _, _, err := s.parseSelectors(s.GetRuleSet(), added); err != nil {
 		return err
 	}
-	added.PendingFrom, added.CommittedAt = reach.minTime, s.getNow()
-	isRepeated, canWait := state.findPending(key) != nil || state.hasResult(key, s.getNow()), s.hasVersion3()
-	switch {
-	case !isRepeated && (!reach.isNear || !canWait && (isImmediate || s.isUnread(ctx, published, added, reach))):
-		return s.sendLoggedCommand(ctx, added.Selectors, added.MinTime, added.MaxTime, func() error { return s.deleteDirectly(ctx, reach.matcherSets, minTime, maxTime) })
+	call := s.startCall(added.getKey())
+	defer call.cancel()
+	added.CommittedAt = call.startedAt
+	if isApplied, err := s.submitDeletion(ctx, added); err != nil {
+		return call.recordFailure(err)
+	} else if isApplied {
+		return nil
+	}
+	err := s.reportDeletion(ctx, call.key)
+	if pending := s.deletions.getValue().findPending(call.key); pending != nil && !pending.HasBegun {
+		call.waitSavepoints()
+	}
+	return err
+}
+
+// submitDeletion commits added, or joins an equal deletion. Before topology.ClusterVersion6 it applies a direct one instead.
+func (s *Service) submitDeletion(ctx context.Context, added Deletion) (isApplied bool, err error) {
+	// A node that cannot confirm the deletion, such as a removed one, refuses it before it has any effect.
+	published, err := s.Config.Cluster.SyncDocuments(ctx)
+	if err != nil {
+		return false, err
+	}
+	added.Watermark = published.Watermark
+	reachCtx, cancel := context.WithTimeout(ctx, deletionTimeout/2)
+	defer cancel()
+	reach, err := s.findReach(reachCtx, published, added)
+	key, hasVersion6, canWait := added.getKey(), s.hasVersion6(), s.hasVersion3()
+	if err != nil && !hasVersion6 {
+		return false, err
+	} else if err != nil { // Without the boundaries, any sample may have a reader.
+		reach = deletionReach{minTime: ruleset.MinTime, isNear: true}
+	}
+	added.PendingFrom = reach.minTime
+	switch isRepeated := s.deletions.getValue().isCommitted(key, s.getNow()); {
+	case hasVersion6:
+		if added.IsDirect = !reach.isNear; added.IsDirect {
+			added.PendingFrom = math.MaxInt64
+		}
+	case !isRepeated && (!reach.isNear || !canWait && (added.IsDue || s.isUnread(ctx, published, added, reach))):
+		return true, s.sendLoggedCommand(ctx, func() error { return s.deleteDirectly(ctx, reach.matcherSets, added.MinTime, added.MaxTime) }, newLogEntry(added, added.MaxTime))
 	case !canWait:
-		return ErrDeletionPending.Errorf("nothing is deleted: recording rules can read these samples, and %w; "+
+		return false, ErrDeletionPending.Errorf("nothing is deleted: recording rules can read these samples, and %w; "+
 			"finish the upgrade, call a node of the earlier release, or pass an earlier end or immediate=true", ErrUpgradeInProgress)
 	}
-	if err := s.deletions.updateValue(ctx, func(next *deletionState) error {
-		return next.addWithUnreadPart(added, reach.listUnreadSelectors(), published.Number, s.getNow())
-	}); err != nil {
-		return err
-	}
-	return s.reportDeletion(ctx, key)
+	return false, s.updateDeletions(ctx, func(next *deletionState) error {
+		committed := added
+		if startedAt, hasFailed := next.findFailedCall(key, s.getNow()); hasFailed {
+			committed.CommittedAt = min(committed.CommittedAt, startedAt)
+		}
+		delete(next.FailedCalls, key)
+		return next.addWithUnreadPart(committed, reach.listUnreadSelectors(), published.Number, s.getNow())
+	})
 }
 
 func (s *Service) deleteDirectly(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
@@ -82,18 +113,28 @@ func (s *Service) deleteDirectly(ctx context.Context, matcherSets [][]*labels.Ma
 func (s *Service) reportDeletion(ctx context.Context, key string) error {
 	var err error
 	for hasAdvanced := true; hasAdvanced && s.deletions.getValue().findPending(key) != nil; {
-		hasAdvanced, err = s.advanceDeletions(ctx)
+		hasAdvanced, err = s.advanceDeletions(ctx, func(pending Deletion) bool { // The second case is its unread part.
+			return pending.getKey() == key || pending.Tenant == s.Config.Tenant.GetLabelValue() && pending.PendingFrom == math.MaxInt64
+		})
 	}
 	pending := s.deletions.getValue().findPending(key)
 	if pending == nil {
 		return s.deletions.updateValue(ctx, func(next *deletionState) error {
-			delete(next.Results, key)
+			if delete(next.Results, key); s.hasVersion6() {
+				next.ReportTimes = putNewest(next.ReportTimes, key, s.getNow(), func(time int64) int64 { return time })
+			}
 			return nil
 		})
 	}
-	published, epochErr := s.Config.Cluster.ReadEpoch(ctx)
-	reach, reachErr := s.findReach(ctx, published, *pending)
-	if err = cmp.Or(err, epochErr, reachErr); err != nil {
+	var published topology.Published
+	var reach deletionReach
+	if err == nil {
+		published, err = s.Config.Cluster.ReadEpoch(ctx)
+	}
+	if err == nil {
+		reach, err = s.findReach(ctx, published, *pending)
+	}
+	if err != nil {
 		return ErrDeletionPending.Errorf("the deletion is committed, but not applied yet; repeat the call: %v", err)
 	}
 	minWatermark, remedy := reach.getMinWatermark(*pending, published), ""
@@ -111,122 +152,4 @@ func (s *Service) reportDeletion(ctx context.Context, key string) error {
 
 func formatTime(milliseconds int64) string {
 	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339)
-}
-
-func (s *Service) runDeletions(ctx context.Context) {
-	s.VisitQuietEpochs(ctx, func(published topology.Published) { s.continueDeletions(ctx, published) })
-}
-
-// continueDeletions advances the pending deletions on one node. The next epoch repeats it after an error.
-func (s *Service) continueDeletions(ctx context.Context, published topology.Published) {
-	needsRepair := s.needsRepair(s.deletions.getValue())
-	if len(s.deletions.getValue().Pending) == 0 && !needsRepair || s.CountPrecedingNodes() > 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, ruleeval.EvaluationTimeout)
-	defer cancel()
-	canAdvance := func(pending Deletion) bool {
-		if pending.isInTransit() || published.GetSettledTime() < min(pending.Watermark, pending.MaxTime) {
-			return pending.isInTransit()
-		}
-		owner := s.findOwner(pending)
-		reach, err := owner.findReach(ctx, published, pending)
-		return owner.becomesStorable(published, pending) || err == nil && pending.UnconfirmedBy == 0 && !reach.hasAwaitedRules()
-	}
-	for hasAdvanced := needsRepair || slices.ContainsFunc(s.deletions.getValue().Pending, canAdvance); hasAdvanced; {
-		var err error
-		if hasAdvanced, err = s.advanceDeletions(ctx); err != nil && s.Context.Err() == nil {
-			s.Config.Logger.Warn("A pending deletion did not advance, and is retried", "err", err)
-		}
-	}
-}
-
-func (s *Service) becomesStorable(published topology.Published, pending Deletion) bool {
-	return pending.HeldUntil == 0 && pending.Watermark <= min(published.GetSettledTime(), s.getStoreLimit(published))
-}
-
-// findOwner returns the Service of the tenant of a deletion.
-func (s *Service) findOwner(pending Deletion) *Service {
-	if pending.Tenant == s.Config.Tenant.GetLabelValue() {
-		return s
-	}
-	return s.GetTenantService(tenant.FromLabelValue(pending.Tenant))
-}
-
-// advanceDeletions takes each pending deletion, of any tenant, one state further, if it can.
-func (s *Service) advanceDeletions(ctx context.Context) (hasAdvanced bool, err error) {
-	// No query of an epoch that shows the following commands lacks this state.
-	state, published, err := s.deletions.syncValue(ctx)
-	if err != nil {
-		return false, err
-	} else if s.needsRepair(state) {
-		err = s.repairDeletions(ctx, published)
-		return err == nil, err
-	}
-	progress, sendErr := s.sendDeletionCommands(ctx, published, state.Pending)
-	if len(progress.begun)+len(progress.applied) > 0 {
-		if published, err = s.Config.Cluster.WaitEpoch(ctx, 0); err != nil {
-			return false, err
-		}
-	}
-	for _, pending := range state.Pending {
-		isNew := slices.Contains(progress.begun, pending.ID)
-		if isNew && !pending.IsRestored {
-			pending.Watermark = published.Watermark
-		}
-		owner := s.findOwner(pending)
-		if pending.IsDue || !pending.HasBegun && !isNew {
-			continue
-		} else if owner.becomesStorable(published, pending) {
-			progress.storable = append(progress.storable, pending.ID)
-		}
-		reach, reachErr := owner.findReach(ctx, published, pending)
-		if err = cmp.Or(err, reachErr); reachErr == nil && pending.UnconfirmedBy == 0 && (!reach.hasAwaitedRules() || isNew && owner.isUnread(ctx, published, pending, reach)) {
-			progress.due = append(progress.due, pending.ID)
-		}
-	}
-	if progress.epoch = published.Epoch; len(progress.begun)+len(progress.storable)+len(progress.due)+len(progress.applied) == 0 {
-		return false, cmp.Or(sendErr, err)
-	}
-	updateErr := s.deletions.updateValue(ctx, func(next *deletionState) error {
-		next.addProgress(progress, s.getNow())
-		return nil
-	})
-	return updateErr == nil, cmp.Or(updateErr, sendErr, err)
-}
-
-// sendDeletionCommands stops at the first error, because partitions must begin deletions in the order of their IDs.
-func (s *Service) sendDeletionCommands(ctx context.Context, published topology.Published, deletions []Deletion) (progress deletionProgress, err error) {
-	for _, pending := range deletions {
-		if !pending.isInTransit() {
-			continue
-		}
-		owner := s.findOwner(pending)
-		reach, err := owner.findReach(ctx, published, pending)
-		if err != nil {
-			return progress, err
-		} else if !pending.HasBegun {
-			if pending.IsRestored { // The source has removed the earlier samples, so any such sample is a sender's.
-				pending.MinTime = max(pending.MinTime, pending.PendingFrom)
-			}
-			if err := owner.sendLoggedCommand(ctx, pending.Selectors, pending.MinTime, min(pending.MaxTime, pending.PendingFrom-1), func() error {
-				return s.Deleter.BeginDeletion(owner.WithTenant(ctx), pending.ID, pending.PendingFrom, reach.matcherSets, pending.MinTime, cmp.Or(pending.NewestTime, pending.MaxTime))
-			}); err != nil {
-				return progress, err
-			}
-			progress.begun = append(progress.begun, pending.ID)
-			continue
-		}
-		if err := owner.markDeletedPoints(ctx, published, pending, reach); err != nil {
-			return progress, err
-		}
-		// The selected points through its watermark were stored after it began. Its samples include those of the panes that were open then.
-		if err := owner.sendLoggedCommand(ctx, pending.Selectors, pending.MinTime, min(pending.MaxTime, pending.Watermark+2*topology.PaneWidth), func() error {
-			return s.Deleter.FinishDeletion(owner.WithTenant(ctx), pending.ID, reach.pointSelectors, max(pending.MinTime, pending.PendingFrom), min(pending.MaxTime, pending.Watermark))
-		}); err != nil {
-			return progress, err
-		}
-		progress.applied = append(progress.applied, pending.ID)
-	}
-	return progress, nil
 }

@@ -61,8 +61,13 @@ func (l *deletionLog) putEntry(added Deletion, settledTime int64) {
 	}
 }
 
-// sendLoggedCommand calls sendCommand, which removes the samples of selectors from minTime to maxTime.
-func (s *Service) sendLoggedCommand(ctx context.Context, selectors []string, minTime, maxTime int64, sendCommand func() error) error {
+// newLogEntry describes a command that removes the samples of deletion through maxTime.
+func newLogEntry(deletion Deletion, maxTime int64) Deletion {
+	return Deletion{Selectors: deletion.Selectors, MinTime: deletion.MinTime, MaxTime: min(deletion.MaxTime, maxTime)}
+}
+
+// sendLoggedCommand calls sendCommand, which removes the samples of entries.
+func (s *Service) sendLoggedCommand(ctx context.Context, sendCommand func() error, entries ...Deletion) error {
 	if len(s.GetRuleSet().AlertsByID) == 0 || !s.hasVersion3() {
 		return sendCommand()
 	}
@@ -70,10 +75,13 @@ func (s *Service) sendLoggedCommand(ctx context.Context, selectors []string, min
 	if err != nil {
 		return err
 	}
-	// The first Watermark stays if this node fails.
-	entry := Deletion{ID: published.Number, Selectors: selectors, MinTime: minTime, MaxTime: maxTime, Watermark: published.Watermark + deletionTimeout.Milliseconds()}
+	// The first watermark stays if this node fails.
+	id, watermark := published.Number, published.Watermark+deletionTimeout.Milliseconds()
 	putEntry := func(next *deletionLog) error {
-		next.putEntry(entry, published.GetSettledTime())
+		for _, entry := range entries {
+			entry.ID, entry.Watermark = id, watermark
+			next.putEntry(entry, published.GetSettledTime())
+		}
 		return nil
 	}
 	if err := s.deletionLog.updateValue(ctx, putEntry); err != nil {
@@ -85,7 +93,7 @@ func (s *Service) sendLoggedCommand(ctx context.Context, selectors []string, min
 	} else if published, err = s.Config.Cluster.WaitEpoch(ctx, 0); err != nil {
 		return newUnconfirmedError(err)
 	}
-	entry.Watermark = published.Watermark
+	watermark = published.Watermark
 	return s.deletionLog.updateValue(ctx, putEntry)
 }
 

@@ -100,14 +100,10 @@ func (r deletionReach) getMinWatermark(deletion Deletion, published topology.Pub
 	return cell.AlignDown(deletion.Watermark+lookahead+published.GetLateness(), topology.PaneWidth) + topology.PaneWidth
 }
 
-func (s *Service) findReach(ctx context.Context, published topology.Published, deletion Deletion) (deletionReach, error) {
-	set := s.GetRuleSet()
+// parseSelectors returns a reach with only its matchers, and the rules that record them. It reads no partition.
+func (s *Service) parseSelectors(set *ruleset.Set, deletion Deletion) (reach deletionReach, isSelected map[*ruleset.Rule]bool, err error) {
 	matcherSets, err := compiler.Parser().ParseMetricSelectors(deletion.Selectors)
-	reach := deletionReach{matcherSets: s.excludeMarkers(set, matcherSets), minTime: math.MaxInt64, isRestoring: published.Watermark == 0}
-	if err != nil || reach.isRestoring {
-		return reach, err
-	}
-	isSelected := map[*ruleset.Rule]bool{}
+	reach, isSelected = deletionReach{matcherSets: s.excludeMarkers(set, matcherSets), minTime: math.MaxInt64}, map[*ruleset.Rule]bool{}
 	for _, matchers := range reach.matcherSets {
 		var names []string
 		for _, member := range set.FindRecordingRules(matchers) {
@@ -116,6 +112,16 @@ func (s *Service) findReach(ctx context.Context, published topology.Published, d
 		if len(names) > 0 {
 			reach.pointSelectors = append(reach.pointSelectors, append(slices.Clip(matchers), rewrite.NewSetMatcher(labels.MatchRegexp, model.MetricNameLabel, names)))
 		}
+	}
+	return reach, isSelected, err
+}
+
+func (s *Service) findReach(ctx context.Context, published topology.Published, deletion Deletion) (deletionReach, error) {
+	set := s.GetRuleSet()
+	reach, isSelected, err := s.parseSelectors(set, deletion)
+	if err != nil || published.Watermark == 0 {
+		reach.isRestoring, reach.pointSelectors = published.Watermark == 0, nil
+		return reach, err
 	}
 	for _, member := range set.AllRules {
 		isReader := member.IsRecording && len(ruleset.IntersectSelectors(member.Selectors, reach.matcherSets)) > 0

@@ -1,7 +1,6 @@
 package recording
 
 import (
-	"cmp"
 	"context"
 
 	"panedb/internal/topology"
@@ -27,19 +26,10 @@ func (s *Service) repairDeletions(ctx context.Context, published topology.Publis
 	}
 	var keptIDs []uint64
 	for _, pending := range state.Pending {
-		if keptIDs = append(keptIDs, pending.ID); !pending.HasBegun {
-			continue
-		}
-		owner := s.findOwner(pending)
-		reach, err := owner.findReach(ctx, published, pending)
-		if err != nil {
-			return err
-		}
-		// The partition may have saved samples since its recovery. Only their timestamps tell them from the selected ones.
-		maxTime := min(pending.MaxTime, cmp.Or(pending.NewestTime, pending.CommittedAt, pending.Watermark))
-		if err := s.Deleter.BeginDeletion(owner.WithTenant(ctx), pending.ID, pending.PendingFrom, reach.matcherSets, pending.MinTime, maxTime); err != nil {
-			return err
-		}
+		keptIDs = append(keptIDs, pending.ID)
+	}
+	if err := s.beginDeletions(ctx, state.Pending); err != nil {
+		return err
 	}
 	if err := s.Deleter.SweepDeletions(ctx, state.LastID, keptIDs); err != nil {
 		return err

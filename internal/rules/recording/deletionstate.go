@@ -17,11 +17,14 @@ import (
 // others are not stored until the samples are gone. Any node can take a deletion through its states:
 //
 //	committed -> HasBegun (every partition has selected its samples) -> IsDue -> applied
+//
+// One that IsDirect goes from committed to applied.
 
 const (
 	deletionsKey = "pending-deletions"
-	// maxPendingDeletions and maxPendingBytes, of their selectors, bound the document.
+	// maxPendingDeletions and maxPendingBytes, of their selectors, bound those of one tenant. Its direct ones count separately.
 	maxPendingDeletions = 128
+	maxDirectDeletions  = 1024
 	maxPendingBytes     = 2 << 20
 	// maxHoldDuration bounds, in milliseconds, how long a deletion keeps settled steps unstored. It can wait for a rule that never succeeds.
 	maxHoldDuration = 2 * maxStoreRange
@@ -29,7 +32,7 @@ const (
 	resultLifetime = 900_000
 )
 
-// Deletion selects the samples from MinTime to MaxTime, inclusive, that were saved before it began. Backups hold it as JSON.
+// Deletion selects the samples from MinTime to MaxTime, inclusive, that were saved before CommittedAt; see package selection. Backups hold it as JSON.
 type Deletion struct {
 	ID uint64 `json:"id"`
 	// Tenant is empty for tenant.Anonymous, and in a backup. It needs topology.ClusterVersion5.
@@ -46,6 +49,8 @@ type Deletion struct {
 	HasBegun   bool  `json:"hasBegun,omitempty"`
 	IsDue      bool  `json:"isDue,omitempty"`
 	IsRestored bool  `json:"isRestored,omitempty"`
+	// IsDirect is set if no unstored step depends on its samples, which are all removed when it begins. It needs topology.ClusterVersion6.
+	IsDirect bool `json:"isDirect,omitempty"`
 	// NewestTime, unless it is 0, is the newest sample of a restored deletion. It selects no later one, which a sender has written.
 	NewestTime int64 `json:"newestTime,omitempty"`
 	// UnconfirmedBy, unless it is 0, is the Restore.ID whose ConfirmDeletion it waits for. It needs topology.ClusterVersion5.
@@ -56,8 +61,8 @@ type Deletion struct {
 	HeldUntil int64 `json:"heldUntil,omitempty"`
 }
 
-// isInTransit reports that only some partitions may have applied its last command.
-func (d Deletion) isInTransit() bool { return !d.HasBegun || d.IsDue }
+// isInTransit reports that only some partitions may have applied the last command of a deletion that has two.
+func (d Deletion) isInTransit() bool { return !d.IsDirect && (!d.HasBegun || d.IsDue) }
 
 // getKey is equal for a call and its repetitions.
 func (d Deletion) getKey() string {
@@ -72,6 +77,9 @@ type deletionState struct {
 	LastID  uint64     `json:"lastId"`
 	// Results holds, by Deletion.getKey, the clock at which deletions were applied that no call has reported yet.
 	Results map[string]int64 `json:"results,omitempty"`
+	// FailedCalls, and ReportTimes, the clock at the newest replies with status 204, have the same keys. Both need topology.ClusterVersion6.
+	FailedCalls map[string]failedCall `json:"failedCalls,omitempty"`
+	ReportTimes map[string]int64      `json:"reportTimes,omitempty"`
 	// The steps after the boundaries of an epoch before BoundaryEpoch may have lost their inputs.
 	BoundaryEpoch uint64 `json:"boundaryEpoch"`
 	// Epochs before AppliedEpoch may show the samples of a deletion that is no longer pending, or lack those of a finished restore.
@@ -103,8 +111,13 @@ func (s *deletionState) setAdoption(id tenant.ID, adoption Adoption) {
 	}
 }
 
-// listPending returns copies of the pending deletions of one tenant, without their Tenant.
-func (s *deletionState) listPending(id tenant.ID) (listed []Deletion) {
+// listPending is listUnapplied without the direct deletions, which concern no rule.
+func (s *deletionState) listPending(id tenant.ID) []Deletion {
+	return slices.DeleteFunc(s.listUnapplied(id), func(pending Deletion) bool { return pending.IsDirect })
+}
+
+// listUnapplied returns copies of the deletions of one tenant, without their Tenant.
+func (s *deletionState) listUnapplied(id tenant.ID) (listed []Deletion) {
 	for _, pending := range s.Pending {
 		if pending.Tenant == id.GetLabelValue() {
 			pending.Tenant = ""
@@ -128,36 +141,51 @@ func (s *deletionState) hasResult(key string, now int64) bool {
 	return found && now < appliedAt+resultLifetime
 }
 
+// isCommitted reports that a call with key repeats a known deletion.
+func (s *deletionState) isCommitted(key string, now int64) bool {
+	return s.findPending(key) != nil || s.hasResult(key, now)
+}
+
 // addDeletion commits added, whose PendingFrom follows from the boundaries of an epoch, unless it repeats a known deletion.
 func (s *deletionState) addDeletion(added Deletion, epochNumber uint64, now int64) error {
-	if joined := s.findPending(added.getKey()); joined != nil {
-		joined.IsDue = joined.IsDue || added.IsDue
-	} else if !s.hasResult(added.getKey(), now) {
-		// Epoch numbers also rise if a forced recovery loses LastID.
-		s.LastID, s.BoundaryEpoch = max(s.LastID+1, epochNumber), max(s.BoundaryEpoch, epochNumber)
-		if !added.KeepsID {
-			added.ID = s.LastID
+	if !s.isCommitted(added.getKey(), now) {
+		return s.appendDeletion(added, epochNumber)
+	}
+	for index := range s.Pending {
+		if joined := &s.Pending[index]; added.IsDue && joined.getKey() == added.getKey() {
+			joined.IsDue, s.BoundaryEpoch = true, max(s.BoundaryEpoch, epochNumber)
 		}
-		s.Pending = append(s.Pending, added)
 	}
-	if added.IsDue {
-		s.BoundaryEpoch = max(s.BoundaryEpoch, epochNumber)
+	return nil
+}
+
+// appendDeletion commits added as a new deletion.
+func (s *deletionState) appendDeletion(added Deletion, epochNumber uint64) error {
+	// Epoch numbers also rise if a forced recovery loses LastID.
+	if s.LastID = max(s.LastID+1, epochNumber); !added.KeepsID {
+		added.ID = s.LastID
 	}
-	size := 0
+	s.Pending = append(s.Pending, added)
+	count, size, maxCount := 0, 0, maxDirectDeletions
+	if !added.IsDirect {
+		s.BoundaryEpoch, maxCount = max(s.BoundaryEpoch, epochNumber), maxPendingDeletions
+	}
 	for _, pending := range s.Pending {
-		size += len(strings.Join(pending.Selectors, ""))
+		if pending.Tenant == added.Tenant && pending.IsDirect == added.IsDirect {
+			count, size = count+1, size+len(strings.Join(pending.Selectors, ""))
+		}
 	}
-	if len(s.Pending) == 1 && size > maxPendingBytes {
+	if count == 1 && size > maxPendingBytes {
 		return errDeletionTooLarge.Errorf("the selectors of the deletion have %d bytes, the limit is %d; divide them among several calls", size, maxPendingBytes)
-	} else if len(s.Pending) > maxPendingDeletions || size > maxPendingBytes {
-		return ErrDeletionPending.Errorf("nothing is deleted: %d deletions are pending, and the limits are %d and %d bytes of selectors; retry later", len(s.Pending)-1, maxPendingDeletions, maxPendingBytes)
+	} else if count > maxCount || size > maxPendingBytes {
+		return ErrDeletionPending.Errorf("nothing is deleted: %d deletions are pending, and the limits are %d and %d bytes of selectors; retry later", count-1, maxCount, maxPendingBytes)
 	}
 	return nil
 }
 
 // addWithUnreadPart is addDeletion. If the limits allow it, a new deletion follows one of unreadSelectors, which waits for nothing.
 func (s *deletionState) addWithUnreadPart(added Deletion, unreadSelectors []string, epochNumber uint64, now int64) error {
-	if len(unreadSelectors) > 0 && !added.IsDue && s.findPending(added.getKey()) == nil && !s.hasResult(added.getKey(), now) {
+	if len(unreadSelectors) > 0 && !added.IsDue && !s.isCommitted(added.getKey(), now) {
 		next, unread := *s, added
 		unread.Selectors, unread.PendingFrom, unread.IsDue = unreadSelectors, math.MaxInt64, true
 		delete(s.Results, unread.getKey())
@@ -195,11 +223,16 @@ func (s *deletionState) addProgress(progress deletionProgress, now int64) {
 			pending.HeldUntil = now + maxHoldDuration
 		}
 		isApplied := slices.Contains(progress.applied, pending.ID)
-		if isApplied || slices.Contains(progress.due, pending.ID) {
+		if isApplied {
+			results[pending.getKey()] = now
+		}
+		if pending.IsDirect {
+			continue
+		} else if isApplied || slices.Contains(progress.due, pending.ID) {
 			pending.IsDue, s.BoundaryEpoch = true, max(s.BoundaryEpoch, progress.epoch.Number)
 		}
 		if isApplied {
-			results[pending.getKey()], s.AppliedEpoch = now, max(s.AppliedEpoch, progress.epoch.Number)
+			s.AppliedEpoch = max(s.AppliedEpoch, progress.epoch.Number)
 		}
 	}
 	s.Results, s.Pending = results, slices.DeleteFunc(s.Pending, func(pending Deletion) bool { return slices.Contains(progress.applied, pending.ID) })

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"sync"
 	"sync/atomic"
 
 	"panedb/internal/rules/ruleeval"
@@ -15,6 +16,8 @@ type document[T any] struct {
 	cluster ruleeval.Cluster
 	key     string
 	cached  atomic.Pointer[documentVersion[T]]
+	// updateMutex serializes updateValue, since all but one of concurrent replacements fail.
+	updateMutex sync.Mutex
 }
 
 type documentVersion[T any] struct {
@@ -46,6 +49,8 @@ func (d *document[T]) syncValue(ctx context.Context) (*T, topology.Published, er
 
 // updateValue commits the result of change, which it repeats after a concurrent update.
 func (d *document[T]) updateValue(ctx context.Context, change func(*T) error) error {
+	d.updateMutex.Lock()
+	defer d.updateMutex.Unlock()
 	for {
 		var value T
 		previous, _ := d.cluster.GetDocument(d.key)

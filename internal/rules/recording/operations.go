@@ -36,7 +36,7 @@ func (s *Service) ListOperations() Operations { return s.ListTenantOperations(s.
 
 // ListTenantOperations is the ListOperations of any tenant.
 func (s *Service) ListTenantOperations(owner tenant.ID) (operations Operations) {
-	for _, pending := range s.deletions.getValue().listPending(owner) {
+	for _, pending := range s.deletions.getValue().listUnapplied(owner) {
 		selected := SampleRange{Selectors: pending.Selectors, MinTime: pending.MinTime, MaxTime: pending.MaxTime}
 		operations.PendingDeletions = append(operations.PendingDeletions, DeletionStatus{selected, owner.GetLabelValue(), pending.Watermark})
 	}

@@ -25,7 +25,7 @@ func TestPointsThatPrecedeADeletionAreNotWrittenAfterIt(t *testing.T) {
 		"points that another node has stored": func(other *testNode) {
 			other.WriteSteps(9, 170)
 			require.True(other.T, other.deleteTimeRange(deleted, 0, startTime+8*pane))
-			require.Zero(other.T, other.deletions.getValue().LastID)
+			require.Zero(other.T, other.deletions.getValue().AppliedEpoch, "the deletion is direct, and sets no store limit")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

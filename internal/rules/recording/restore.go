@@ -212,6 +212,7 @@ func (s *Service) RestoreDeletion(ctx context.Context, restored Deletion) error 
 		return cmp.Or(err, errors.New("the cluster has adopted no backup"))
 	}
 	restored.Tenant, restored.HasBegun, restored.IsRestored, restored.HeldUntil = s.Config.Tenant.GetLabelValue(), false, true, 0
+	restored.CommittedAt = s.getNow()
 	if s.Config.Cluster.Map().ClusterVersion < topology.ClusterVersion5 {
 		restored.UnconfirmedBy = 0
 	}
@@ -224,7 +225,7 @@ func (s *Service) RestoreDeletion(ctx context.Context, restored Deletion) error 
 		return next.addDeletion(restored, published.Number, s.getNow())
 	})
 	for err == nil && slices.ContainsFunc(s.deletions.getValue().Pending, Deletion.isInTransit) {
-		_, err = s.advanceDeletions(ctx)
+		_, err = s.advanceDeletions(ctx, selectAll)
 	}
 	return err
 }

@@ -34,6 +34,8 @@ type Service struct {
 	start       document[ruleset.StartDocument]
 	deletions   document[deletionState]
 	deletionLog document[deletionLog]
+	// failedCalls is used only in the Service of tenant.Anonymous.
+	failedCalls failedCallTable
 	restores    document[restoreLeases]
 
 	recorder   recorder
@@ -126,4 +128,9 @@ func (s *Service) getNow() int64 { return s.GetClusterTime().UnixMilli() }
 
 func (s *Service) hasVersion3() bool {
 	return s.Config.Cluster.Map().ClusterVersion >= topology.ClusterVersion3
+}
+
+func (s *Service) hasVersion6() bool {
+	cluster := s.Config.Cluster.Map()
+	return cluster != nil && cluster.ClusterVersion >= topology.ClusterVersion6
 }

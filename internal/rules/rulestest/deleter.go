@@ -2,11 +2,16 @@ package rulestest
 
 import (
 	"context"
-	"errors"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/ingest"
+	"panedb/internal/partition/selection"
+	"panedb/internal/serieskey"
 	"panedb/internal/store"
+	"panedb/internal/tenant"
+	"panedb/internal/topology"
+	"panedb/internal/wire"
 )
 
 // StoreDeleter implements recording.Deleter as partitions do. Observe, unless it is nil, runs before each call and can fail it.
@@ -21,11 +26,16 @@ func (d StoreDeleter) visitStores(visit func(*store.Store)) error {
 			return err
 		}
 	}
-	for _, target := range d.Stores {
-		visit(target)
+	var err error
+	for id, target := range d.Stores {
+		if d.DownPartitions[topology.PartitionID(id)] {
+			err = ingest.ErrUnavailable.Errorf("partition %d is down", id)
+		} else {
+			visit(target)
+		}
 	}
 	d.DeletionCount.Add(1)
-	return nil
+	return err
 }
 
 func (d StoreDeleter) DeleteSeries(_ context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
@@ -40,15 +50,87 @@ func (d StoreDeleter) BeginDeletion(_ context.Context, id uint64, pendingFrom in
 	})
 }
 
-func (d StoreDeleter) FinishDeletion(_ context.Context, id uint64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
+func (d StoreDeleter) BeginDeletions(_ context.Context, deletions []ingest.TenantDeletion) error {
 	return d.visitStores(func(target *store.Store) {
-		if _, _, _, wasPending := target.FinishDeletion(id); wasPending {
-			target.DeleteSeries(matcherSets, minTime, maxTime)
+		for _, deletion := range deletions {
+			d.getTracker(target).BeginDeletion(deletion.QualifyMatchers(), d.GetPublished().GetSettledTime())
 		}
 	})
 }
 
-// SweepDeletions fails, since a Fixture has no forced recovery.
+// ScheduleSavepoints advances the clock when its result is called.
+func (d StoreDeleter) ScheduleSavepoints(context.Context) (waitSavepoints func()) {
+	return func() {
+		d.AdvanceLogClocks(selection.SavepointDelay)
+		d.visitTrackers(func(tracker *selection.Tracker) { tracker.AdvanceClock(d.Clock.Load(), true) })
+		d.AdvanceLogClocks(selection.MinReplyDelay - selection.SavepointDelay)
+	}
+}
+
+func (d StoreDeleter) FinishDeletion(ctx context.Context, id uint64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
+	return d.visitStores(func(target *store.Store) {
+		d.getTracker(target).FinishDeletion(id, store.SampleRange{IDs: target.MatchSeries(tenant.FromContext(ctx).QualifyMatchers(matcherSets)), MinTime: minTime, MaxTime: maxTime})
+	})
+}
+
+// SweepDeletions only counts the call, since a Fixture loses no document.
 func (d StoreDeleter) SweepDeletions(context.Context, uint64, []uint64) error {
-	return errors.ErrUnsupported
+	return d.visitStores(func(*store.Store) {})
+}
+
+func (f *Fixture) getTracker(target *store.Store) *selection.Tracker {
+	tracker, _ := f.trackers.LoadOrStore(target, &selection.Tracker{Store: target})
+	return tracker.(*selection.Tracker)
+}
+
+// SendSample saves a client's sample as the leader of its partition does. It returns store.Retry if that partition is down.
+func (f *Fixture) SendSample(set labels.Labels, timestamp int64, value float64) store.Outcome {
+	id := f.Cluster.Map.PartitionOfLabels(set)
+	if f.DownPartitions[id] {
+		return store.Retry
+	}
+	target, now := f.Stores[id], f.Clock.Load()
+	tracker := f.getTracker(target)
+	if tracker.IsClockBehind(now) {
+		tracker.AdvanceClock(now, false)
+	}
+	outcomes := []store.Outcome{f.AppendWithFlags(set, timestamp, value, 0)}
+	tracker.ObserveWrite(selection.Write{IDs: []store.SeriesID{target.CreateSeries(serieskey.Append(nil, set))}, Timestamps: []int64{timestamp}, Outcomes: outcomes})
+	return outcomes[0]
+}
+
+func (f *Fixture) visitTrackers(visit func(*selection.Tracker)) {
+	for id, target := range f.Stores {
+		if !f.DownPartitions[topology.PartitionID(id)] {
+			visit(f.getTracker(target))
+		}
+	}
+}
+
+// AdvanceLogClocks advances the clock by a multiple of 5 s, with a barrier's clock for each 5 s in the partitions that are up.
+func (f *Fixture) AdvanceLogClocks(milliseconds int64) {
+	for ; milliseconds > 0; milliseconds -= 5000 {
+		now := f.Clock.Add(5000)
+		f.visitTrackers(func(tracker *selection.Tracker) { tracker.ApplyBarrier(now) })
+	}
+}
+
+// CheckpointPartition reopens a partition, and returns a function that takes it back to this state by a forced recovery.
+func (f *Fixture) CheckpointPartition(index int) (recoverPartition func()) {
+	var encoder wire.Encoder
+	f.getTracker(f.Stores[index]).Encode(&encoder)
+	f.ReopenPartition(index)
+	f.getTracker(f.Stores[index]).Decode(wire.NewDecoder(encoder.Bytes))
+	return func() {
+		f.AdvanceLogClocks(selection.MinReplyDelay)
+		f.RecoverPartition(index)
+		f.getTracker(f.Stores[index]).Decode(wire.NewDecoder(encoder.Bytes))
+		f.Cluster.Map.RecoveryGeneration++
+	}
+}
+
+// HasSample reports whether a sample is stored, whatever the watermark.
+func (f *Fixture) HasSample(set labels.Labels, timestamp int64) bool {
+	target := f.Stores[f.Cluster.Map.PartitionOfLabels(set)]
+	return target.HasSample(target.CreateSeries(serieskey.Append(nil, set)), timestamp, timestamp)
 }

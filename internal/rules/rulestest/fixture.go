@@ -62,6 +62,10 @@ type Fixture struct {
 	Outcomes   map[store.Outcome]int
 	// DeletionCount counts the write fences and the deletions that match a series, in all partitions together.
 	DeletionCount atomic.Uint64
+	// DownPartitions miss the commands of StoreDeleter, and refuse SendSample.
+	DownPartitions map[topology.PartitionID]bool
+	// trackers holds the selection.Tracker of each store.
+	trackers sync.Map
 
 	*Receiver
 	// OtherAlertmanagerURLs follow that of receiver in the nodes' configuration.

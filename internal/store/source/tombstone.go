@@ -1,6 +1,7 @@
 package source
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -15,7 +16,7 @@ type Deletion struct {
 	// Sequence counts the deletions of a Store from 1. A deletion applies to the blocks and heads whose
 	// DeletionCount is below SelectedAt. That is its sequence, or that of the pending deletion that it finishes.
 	Sequence, SelectedAt uint64
-	// PendingID is the argument of BeginDeletion, or 0. While IsPending, the deletion hides nothing.
+	// PendingID is the argument of BeginDeletion, or 0. While IsPending, the deletion hides nothing. With 0, it is then a savepoint.
 	PendingID uint64
 	IsPending bool
 	// IsInverted makes a Reader's copy hide the other samples of its series instead.
@@ -24,6 +25,16 @@ type Deletion struct {
 	Tag              uint64
 	IDs              runs.List
 	MinTime, MaxTime int64
+	// Kept holds the samples that it does not hide. While IsPending, the writer adds to it under the mutex of the Store.
+	Kept SampleSet
+	// keptIDs holds the series of Kept, unless IsPending.
+	keptIDs runs.List
+}
+
+// SetKept gives d a copy of kept.
+func (d *Deletion) SetKept(kept SampleSet) {
+	d.Kept, d.keptIDs = SampleSet{}, runs.Unite(slices.Collect(maps.Values(kept)))
+	maps.Copy(d.Kept, kept)
 }
 
 // appliesTo reports whether d can hide samples of a source with DeletionCount.
@@ -75,9 +86,12 @@ func (l DeletionList) CountSettled(deletionCount, minTag uint64) uint64 {
 type deletionFilter struct {
 	// candidates overlap the scanned range. matching are those that hold the current batch.
 	candidates, matching DeletionList
-	hiddenIndexes        []int
-	isHidden             []bool
-	Visible              Batch
+	// keptID is the only series of the current batch if isKept, that is, if one of matching keeps samples of it.
+	keptID        uint64
+	isKept        bool
+	hiddenIndexes []int
+	isHidden      []bool
+	Visible       Batch
 }
 
 func (f *deletionFilter) reset(deletions DeletionList, minTime, maxTime int64) {
@@ -91,11 +105,16 @@ func (f *deletionFilter) reset(deletions DeletionList, minTime, maxTime int64) {
 
 // selectDeletions finds the deletions of ids[0], and returns how many of the leading ids have the same.
 func (f *deletionFilter) selectDeletions(ids []uint64) int {
-	f.matching = f.matching[:0]
+	f.matching, f.keptID, f.isKept = f.matching[:0], ids[0], false
 	for _, d := range f.candidates {
 		isMember := d.IDs.Contains(ids[0])
 		if isMember {
 			f.matching = append(f.matching, d)
+		}
+		if isMember && len(d.keptIDs) > 0 {
+			if end := slices.IndexFunc(ids, d.keptIDs.Contains); end >= 0 {
+				ids, f.isKept = ids[:max(end, 1)], f.isKept || end == 0
+			}
 		}
 		if end := slices.IndexFunc(ids, func(id uint64) bool { return d.IDs.Contains(id) != isMember }); end >= 0 {
 			ids = ids[:end]
@@ -111,7 +130,8 @@ func (s *Scanner) hideDeletedSamples() *Batch {
 	for _, window := range s.windows {
 		for _, timestamp := range window.timestamps {
 			f.isHidden = append(f.isHidden, slices.ContainsFunc(f.matching, func(d *Deletion) bool {
-				return d.IsInverted != (d.appliesTo(window.deletionCount) && timestamp >= d.MinTime && timestamp <= d.MaxTime)
+				return d.IsInverted != (d.appliesTo(window.deletionCount) && timestamp >= d.MinTime && timestamp <= d.MaxTime &&
+					(!f.isKept || !d.Kept[timestamp].Contains(f.keptID)))
 			}))
 		}
 	}
