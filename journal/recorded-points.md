@@ -31,7 +31,7 @@ Details that the choice forced:
   tombstone that hides nothing yet, and only keeps later samples in other blocks.
 - **Later steps must wait.** Otherwise a name is stored past D with the deleted share, and `r{instance="b"}` outlives
   the 204. All names wait, since finding the transitive readers gains nothing. A rule that can never be stored would
-  then stop all others, so they go on 30 minutes after the deletion's steps could first be stored. Counting those
+  then stop all others, so they go on 30 minutes after the deletion's steps could first be stored, [unless they can read it](bugs/held-deletion-stores-deleted-share.md). Counting those
   minutes in event time was wrong: after an outage or a restore, the watermark passes them at once.
 - **A repeated call must not be a new deletion.** For a series that is still written, it would never get 204. The
   result is kept until a call takes it, or for 15 minutes.

@@ -17,17 +17,53 @@ import (
 // confirmDeletion follows the beginning of a restored deletion, whose samples in the backup are those of files. It has
 // also selected what senders wrote before it began. Those samples are written again, which it does not select.
 func (r *sampleRun) confirmDeletion(ctx context.Context, files []File) error {
+	return r.confirmDeletions(ctx, func(pending recording.Deletion) ([]File, bool) {
+		return files, pending.UnconfirmedBy == r.options.restoreID
+	})
+}
+
+// confirmAbandonedDeletions confirms those that the restore of another backup has left. One that this backup lacks
+// keeps all its samples, since nothing tells them from the senders'. The result has the indexes of the others.
+func (r *sampleRun) confirmAbandonedDeletions(ctx context.Context) (isPending map[int]bool, err error) {
+	if !r.plan.HasUnconfirmedDeletions {
+		return nil, nil
+	}
+	isPending = map[int]bool{}
+	return isPending, r.confirmDeletions(ctx, func(pending recording.Deletion) ([]File, bool) {
+		if pending.UnconfirmedBy == r.options.restoreID {
+			return nil, false
+		}
+		index := slices.IndexFunc(r.request.Source.Deletions, func(own recording.Deletion) bool {
+			return own.Watermark == pending.Watermark && own.MinTime == pending.MinTime && own.MaxTime == pending.MaxTime && slices.Equal(own.Selectors, pending.Selectors)
+		})
+		isPending[index] = true
+		return r.getPendingFiles(index), true
+	})
+}
+
+// getPendingFiles returns the samples of a deletion of the backup, or nil for a negative index.
+func (r *sampleRun) getPendingFiles(index int) []File {
+	if index < 0 || index >= len(r.manifest.PendingFiles) {
+		return nil
+	}
+	return r.manifest.PendingFiles[index]
+}
+
+// confirmDeletions confirms the unconfirmed deletions for which findFiles returns true.
+func (r *sampleRun) confirmDeletions(ctx context.Context, findFiles func(recording.Deletion) ([]File, bool)) error {
 	epoch, err := r.openEpoch(ctx, map[string]int64{"min_watermark": 0, "rules": 1})
 	if err != nil {
 		return err
 	}
 	state, err := decodeRules(epoch.listRules()[r.getTenantName()])
-	index := slices.IndexFunc(state.Deletions, func(pending recording.Deletion) bool { return pending.UnconfirmedBy == r.options.restoreID })
-	if err != nil || index < 0 {
-		return err
-	}
-	if err = r.rewriteSenderSamples(ctx, epoch, state.Deletions[index], files); err == nil {
-		_, err = r.sendBegin(ctx, beginRequest{ConfirmedID: state.Deletions[index].ID})
+	for _, pending := range state.Deletions {
+		if err != nil || pending.UnconfirmedBy == 0 {
+			continue
+		} else if files, isIncluded := findFiles(pending); isIncluded {
+			if err = r.rewriteSenderSamples(ctx, epoch, pending, files); err == nil {
+				_, err = r.sendBegin(ctx, beginRequest{ConfirmedID: pending.ID})
+			}
+		}
 	}
 	return err
 }

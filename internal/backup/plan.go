@@ -51,12 +51,16 @@ func (s *Service) serveBegin(w http.ResponseWriter, r *http.Request, _ *budget.R
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, documents.MaxBytes)).Decode(&request); err != nil {
 		return nil, ErrInvalid.Errorf("read the request: %w", err)
 	}
-	isAdopted := false
+	isAdopted, version := false, s.config.Coordinator.Map().ClusterVersion
 	switch {
 	case request.Restore != nil:
-		isAdopted, err = s.config.Rules.BeginRestore(r.Context(), *request.Restore)
+		if err = checkDeletionSupport(version, *request.Restore, false); err == nil {
+			isAdopted, err = s.config.Rules.BeginRestore(r.Context(), *request.Restore)
+		}
 	case request.Deletion != nil:
-		err = s.config.Rules.RestoreDeletion(r.Context(), *request.Deletion)
+		if err = checkRestoredDeletion(version, *request.Deletion); err == nil {
+			err = s.config.Rules.RestoreDeletion(r.Context(), *request.Deletion)
+		}
 	case request.ConfirmedID != 0:
 		err = s.config.Rules.ConfirmDeletion(r.Context(), request.ConfirmedID)
 	case len(request.Metadata) > 0:

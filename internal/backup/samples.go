@@ -189,6 +189,9 @@ func (r *sampleRun) beginRestore(ctx context.Context, newestTime int64) (err err
 	} else {
 		r.request.HistoryEnd, r.request.Source.Names, err = findLegacyBoundaries(r.directory, r.manifest)
 	}
+	if err == nil { // A node of an earlier release does not check it.
+		err = checkDeletionSupport(r.epoch.ClusterVersion, r.request, r.keepsDeletionsPending())
+	}
 	if err == nil {
 		r.isAdopted, err = r.sendBegin(ctx, beginRequest{Restore: &r.request})
 	}
@@ -238,8 +241,14 @@ func (r *sampleRun) sendMetadata(ctx context.Context) error {
 func sendPendingDeletions(ctx context.Context, runs []*sampleRun) error {
 	senders := map[uint64]func() error{}
 	for _, run := range runs {
+		isPending, err := run.confirmAbandonedDeletions(ctx)
+		if err != nil {
+			return err
+		}
 		for index := 0; run.keepsDeletionsPending() && index < len(run.request.Source.Deletions); index++ {
-			senders[run.request.Source.Deletions[index].ID] = func() error { return run.sendPendingDeletion(ctx, index) }
+			if !isPending[index] {
+				senders[run.request.Source.Deletions[index].ID] = func() error { return run.sendPendingDeletion(ctx, index) }
+			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(senders)) {
@@ -256,11 +265,7 @@ func (r *sampleRun) sendPendingDeletion(ctx context.Context, index int) error {
 	if r.plan.Adoption.RestoreID == r.options.restoreID {
 		lastID = r.plan.Adoption.LastDeletionID
 	}
-	var files []File
-	if index < len(r.manifest.PendingFiles) {
-		files = r.manifest.PendingFiles[index]
-	}
-	deletion := r.request.Source.Deletions[index]
+	deletion, files := r.request.Source.Deletions[index], r.getPendingFiles(index)
 	deletion.KeepsID = len(r.installed) > 0
 	deletion.NewestTime = pageSet{Files: files, Watermark: min(deletion.Watermark, deletion.MaxTime)}.getNewestTime()
 	deletion.UnconfirmedBy = r.options.restoreID

@@ -94,6 +94,7 @@ func TestDemotedReplicaCanBeTheSurvivorOfAForcedRemoval(t *testing.T) {
 	recovery, err := survivor.ForceRemoveNodes(c.ctx, []topology.NodeID{1, 2}, true)
 	require.NoError(t, err)
 	require.Contains(t, recovery.Risks[1], "a majority of the replicas")
+	require.Contains(t, recovery.Risks[1], "deletions")
 	c.requireWriteCount(1)
 }
 

@@ -93,6 +93,19 @@ func TestDeletedSamplesDoNotCountTowardTheSizeLimit(t *testing.T) {
 	require.Greater(t, CutoffForSize([]*Store{s.Store}, size*4/10), testStartTime)
 }
 
+func TestIndexOfDeletedSeriesDoesNotCountTowardTheSizeLimit(t *testing.T) {
+	s, timestamps := openTestStore(t, Options{}), listTimestamps(testStartTime, minute, 5_000)
+	s.importSeriesMajor(s.createHost("kept", 16), timestamps)
+	s.advance(timestamps[len(timestamps)-1])
+	keptBytes := s.Stats().BlockBytes + s.Stats().IndexBytes
+	s.importSeriesMajor(s.createHost("deleted", 20_000), timestamps[len(timestamps)-1:])
+	s.advance(s.epoch.Watermark)
+	require.Greater(t, s.Stats().IndexBytes, keptBytes/2)
+	s.DeleteSeries([][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "instance", "deleted")}}, math.MinInt64, math.MaxInt64)
+	s.advance(s.epoch.Watermark)
+	require.Equal(t, int64(math.MinInt64), CutoffForSize([]*Store{s.Store}, keptBytes*12/10))
+}
+
 func TestSizeLimitExpiresPartsOfLongBlocks(t *testing.T) {
 	const count, seriesCount, day = 10_000, 16, 24 * 60 * minute
 	for name, timestamps := range map[string][]int64{

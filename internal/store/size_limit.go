@@ -86,7 +86,7 @@ func (s *Store) estimateDeletedBytes(current *view, b *source.Block) int64 {
 }
 
 // divideIndexBytes returns, for each block, the index bytes of the series that end in it, and those
-// of the series that no longer have samples. Retirement and compaction free both some time after the blocks.
+// of the series that no longer have samples, or only deleted ones. Retirement and compaction free both some time after the blocks.
 func (s *Store) divideIndexBytes(current *view) (byBlock []int64, expiredBytes int64) {
 	byBlock = make([]int64, len(current.blocks))
 	defer s.guardFaults(current).finish(nil)
@@ -98,10 +98,10 @@ func (s *Store) divideIndexBytes(current *view) (byBlock []int64, expiredBytes i
 	remaining := runs.Unite(lists)
 	seriesBytes := float64(size) / float64(max(remaining.Count(), 1))
 	for _, h := range current.heads {
-		remaining = runs.Subtract(remaining, h.ListSeries(minTimestamp))
+		remaining = runs.Subtract(remaining, runs.Subtract(h.ListSeries(minTimestamp), current.deletions.ListSeries(h.DeletionCount, minTimestamp, math.MaxInt64)))
 	}
 	for position, b := range slices.Backward(current.blocks) {
-		ended := b.FilterSeries(remaining, minTimestamp, blockfile.PresentSeries)
+		ended := runs.Subtract(b.FilterSeries(remaining, minTimestamp, blockfile.PresentSeries), current.deletions.ListSeries(b.DeletionCount, b.MinTime, b.MaxTime))
 		byBlock[position], remaining = int64(seriesBytes*float64(ended.Count())), runs.Subtract(remaining, ended)
 	}
 	return byBlock, int64(seriesBytes * float64(remaining.Count()))

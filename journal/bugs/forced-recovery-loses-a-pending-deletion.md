@@ -14,3 +14,7 @@
 - **Cause:** the repair selected the timestamps up to the clock of the commit, whenever they had arrived.
 - **Fix:** the first write after the recovery follows one of the partition's [savepoints](../deletion-savepoints.md), and the repair selects there. It needs cluster version 6.
 - **Test:** `TestDeletionsRemoveExactlyWhatPrecededTheirFirstAttempt`.
+
+## An applied deletion was undone without a warning
+
+A model's independent test deleted a series while one of three nodes was down, and then removed the other two by force. The samples returned, and the listed risks named no deletion. The survivor has no trace of it, so the risks now say so before the command acts. The test of a forced removal in `internal/coordinator/fault_test.go` checks the text.

@@ -10,6 +10,7 @@
 - **Test:** `TestRestoredDeletionKeepsTheLateSamplesOfSenders`.
 - **Cost (not measured):** the command needs temporary files for the selected samples, and 8 bytes of memory for each sample of the deletion. A write adds a tombstone for each distinct range of a series' consecutive replaced samples, so usually one for each producer. One for each timestamp would make a large fleet's apply quadratic. After an interruption the deletion stays pending until the restore runs again.
 - **Still inexact (from the code; no test):**
-  - Before cluster version 5, or with an older command, nothing is written again.
   - A call with `immediate=true` before the confirmation removes the senders' samples too. They were saved before that call, which selects them.
   - The beginning drops the held values of a pair's standby in its range. Those were reported as deduplicated, so it costs a longer gap at a takeover.
+
+Before cluster version 5, or with an older command, nothing was written again. Such a restore is now refused, by the command before its first write and by the node. `TestPendingDeletionIsRestoredOnlyWhereItCanBeConfirmed` shows it.

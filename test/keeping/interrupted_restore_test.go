@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"sync/atomic"
 	"testing"
 
@@ -124,4 +125,34 @@ func TestRestoreOfAPendingDeletionUsesOnlyItsTempDirectory(t *testing.T) {
 	command.Env = append(command.Environ(), "TMPDIR="+directory+"/missing")
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
+}
+
+// The first restore fails before it confirms its deletion, and that of a newer backup replaces it.
+func TestRestoreConfirmsTheDeletionOfAnAbandonedOne(t *testing.T) {
+	t.Parallel()
+	source, end := startWithTwoHosts(t, 1, totalRule)
+	deletion, directory := url.Values{"match[]": {`load{instance="b"}`}}, t.TempDir()
+	commitDeletion(t, source, deletion)
+	requireCommand(t, source, "backup", directory)
+	target := startWithRules(t, totalRule, map[string]any{"partitions": 3})
+	targetURL, err := url.Parse(target.URLs()[0])
+	require.NoError(t, err)
+	var hasBegun atomic.Bool
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body) // The node refuses an incomplete body.
+		if hasBegun.Swap(hasBegun.Load() || bytes.HasPrefix(body, []byte(`{"deletion"`))) {
+			http.Error(w, "injected failure", http.StatusBadRequest)
+			return
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		httputil.NewSingleHostReverseProxy(targetURL).ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	require.Error(t, newCommand(t, proxy.URL, target.AdminToken, "restore", directory).Run())
+	requireCommand(t, source, "backup", directory, "--keep", "1")
+	output, err := runCommand(t, target, "restore", directory)
+	require.Error(t, err)
+	requireCommand(t, target, "restore", directory, "--abandon", regexp.MustCompile(`--abandon (\S+)`).FindStringSubmatch(output)[1])
+	finishDeletion(t, target, deletion)
+	require.Equal(t, []float64{11, 1}, []float64{querySum(t, target, "total", end), querySum(t, target, "load", end)})
 }

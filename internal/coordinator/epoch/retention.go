@@ -13,6 +13,8 @@ const (
 	minRetention = 3_600_000
 	// maxRetentionStep is the longest step of the watermark that retention follows at once.
 	maxRetentionStep = 3_600_000
+	// maxRecordingDelay is the time for which the inputs of a recording rule's step stay after the lateness window has passed it.
+	maxRecordingDelay = 1_800_000
 	// minCutoffDecrease keeps a clock that is slewed from lowering the cutoff, which invalidates all tiles.
 	minCutoffDecrease = 60_000
 )
@@ -39,6 +41,7 @@ func (d *Driver) setRetention(next *metadata.Opened, now int64) {
 		newest = next.Watermark
 		if isKnown {
 			cutoff = max(min(newest-next.RetentionLag, d.getClock(now))-max(retention, minSpan), 0)
+			cutoff = d.keepRuleInputs(cutoff, max(retention, minSpan), next)
 		}
 	}
 	timeCutoff := cutoff
@@ -53,6 +56,16 @@ func (d *Driver) setRetention(next *metadata.Opened, now int64) {
 // LimitSizeCutoff returns the retention cutoff for a Report.SizeCutoff, which spares the span before newest that a size limit never deletes.
 func LimitSizeCutoff(sizeCutoff, newest, lateness int64) int64 {
 	return min(sizeCutoff, newest-max(minRetention, lateness+topology.LookbackDelta))
+}
+
+// keepRuleInputs delays the cutoff of a retention, so that a recorded point is stored with the inputs
+// that its step had at its own watermark. It never makes the cutoff decrease.
+func (d *Driver) keepRuleInputs(cutoff, retention int64, next *metadata.Opened) int64 {
+	inputAge := min(d.catalog.GetMaxRuleInputAge(), retention)
+	if inputAge == 0 {
+		return cutoff
+	}
+	return min(cutoff, max(cutoff+retention-inputAge-next.Lateness-maxRecordingDelay, next.RetentionCutoff))
 }
 
 // canLowerCutoff reports whether the cluster may accept samples before the current cutoff again.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/coordinator/metadata"
 	"panedb/internal/topology"
 )
 
@@ -119,4 +120,21 @@ func TestRetentionRaisedWithTheUpgradeWaitsForFreeSpace(t *testing.T) {
 	s.sizeCutoffs[2] = 0
 	s.wait(10_000)
 	require.EqualValues(t, 5*hour, s.getRetainedSpan())
+}
+
+func TestInputsOfRecordingRulesExpireOnlyAfterTheirStepsAreStored(t *testing.T) {
+	const heldSpan = hour + topology.MaxLateness + maxRecordingDelay
+	for inputAge, expectedSpan := range map[string]int64{"300000": hour, "3600000": heldSpan, "86400000": heldSpan} {
+		s := newRetentionScenario(t)
+		s.startTerm()
+		cutoff := s.state.Opened.RetentionCutoff
+		s.state.Catalog.Documents = map[string]metadata.Document{metadata.RuleInputAgesKey: {Value: []byte(`{"a": 1, "b": ` + inputAge + `}`)}}
+		for range 5 {
+			s.now += 600_000
+			s.state.Opened.Watermark += 600_000
+			s.startTerm()
+			require.GreaterOrEqual(t, s.state.Opened.RetentionCutoff, cutoff, inputAge)
+		}
+		require.Equal(t, expectedSpan, s.getRetainedSpan(), inputAge)
+	}
 }

@@ -101,10 +101,11 @@ func AssessRecovery(catalog *metadata.Catalog, lost []topology.NodeID, replies m
 		}
 	}
 	if len(minority) > 0 {
-		recovery.Risks = append(recovery.Risks, fmt.Sprintf("a majority of the replicas of %s is lost; acknowledged samples that the survivor had not yet received are lost with them", DescribePartitions(minority)))
+		recovery.Risks = append(recovery.Risks, fmt.Sprintf("a majority of the replicas of %s is lost; acknowledged samples that the survivor had not yet received are lost with them, "+
+			"and so are such deletions: their samples return, so repeat the recent ones", DescribePartitions(minority)))
 	}
 	if len(restarted) > 0 {
-		recovery.Risks = append(recovery.Risks, fmt.Sprintf("the surviving replicas of %s cannot prove that they are current; acknowledged samples are lost only if a survivor's disk was restored from an older copy", DescribePartitions(restarted)))
+		recovery.Risks = append(recovery.Risks, fmt.Sprintf("the surviving replicas of %s cannot prove that they are current; acknowledged samples are lost, and deletions undone, only if a survivor's disk was restored from an older copy", DescribePartitions(restarted)))
 	}
 	return recovery, nil
 }

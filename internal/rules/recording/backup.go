@@ -51,11 +51,18 @@ func (s *Service) OpenTenantBackups(ctx context.Context, listServices func() []*
 		return sets
 	}
 	states := map[tenant.ID]BackupState{}
+	// A deletion that has failed to end is saved as pending, so that it blocks no backup.
+	hasFailed := false
+	mustAdvance := func(pending Deletion) bool { return pending.isInTransit() && (!pending.HasBegun || !hasFailed) }
 	for {
 		sets := getSets()
 		deletions, published, err := s.deletions.syncValue(ctx)
-		if err == nil && (s.needsRepair(deletions) || slices.ContainsFunc(deletions.Pending, Deletion.isInTransit)) {
-			_, err = s.advanceDeletions(ctx, selectAll)
+		if err == nil && (s.needsRepair(deletions) || slices.ContainsFunc(deletions.Pending, mustAdvance)) {
+			advanceCtx, cancel := context.WithTimeout(ctx, deletionTimeout/3)
+			_, err = s.advanceDeletions(advanceCtx, mustAdvance)
+			if cancel(); err != nil && !hasFailed {
+				hasFailed, err = true, nil
+			}
 		} else if err == nil && maps.Equal(getSets(), sets) {
 			for service, set := range sets {
 				if id := service.Config.Tenant; err == nil {

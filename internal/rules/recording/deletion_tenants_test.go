@@ -57,3 +57,15 @@ func TestFailingDeletionBlocksNoOtherTenant(t *testing.T) {
 	node.WriteSteps(61, 61)
 	require.Empty(t, node.deletions.getValue().Pending)
 }
+
+func TestFailingDeletionBlocksNoBackup(t *testing.T) {
+	node, isFailing := startNode(rulestest.NewFixture(t, sumRule)), new(atomic.Bool)
+	node.Config.Tenant, node.Deleter = failingTenant, failingDeleter{node.Deleter, isFailing}
+	node.GetTenantService = func(tenant.ID) *Service { return node.Service }
+	node.Publish(startTime)
+	isFailing.Store(true)
+	require.ErrorContains(t, node.tryDeletion("load", math.MinInt64, math.MaxInt64, true), "injected failure")
+	_, state, err := node.OpenBackup(t.Context())
+	require.NoError(t, err)
+	require.Len(t, state.Deletions, 1)
+}

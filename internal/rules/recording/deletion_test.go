@@ -186,8 +186,9 @@ func TestAnotherNodeCompletesAnInterruptedDeletion(t *testing.T) {
 	}
 }
 
-func TestRuleThatIsNeverStoredHoldsOnlyTheDeletion(t *testing.T) {
-	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}, {record: broken, expr: max(load)}]}]`))
+func TestRuleThatIsNeverStoredHoldsOnlyTheDeletionAndItsReaders(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: sum(load)}, {record: above, expr: r * 2}, {record: unrelated, expr: vector(1)}, {record: broken, expr: max(load)}]}]`))
+	node.Write("load", "b", startTime+8*pane, 10)
 	node.WriteSteps(0, 8)
 	node.Appender = observedAppender{node.Fixture, func(samples []ingest.Sample) error {
 		if samples[0].Labels.Get("__name__") == "broken" {
@@ -197,8 +198,13 @@ func TestRuleThatIsNeverStoredHoldsOnlyTheDeletion(t *testing.T) {
 	}}
 	node.commitDeletion("load")
 	node.WriteSteps(9, 200)
-	require.Greater(t, node.getStoredTime("r"), startTime+120*pane)
+	require.Greater(t, node.getStoredTime("unrelated"), startTime+120*pane)
 	require.ErrorContains(t, node.tryDeletion("load", math.MinInt64, math.MaxInt64, false), "the points of broken through")
+	node.Appender = node.Fixture
+	last := node.writeUntilApplied()
+	node.WriteSteps(last+1, last+10)
+	require.Greater(t, node.getStoredTime("above"), startTime+10*pane)
+	require.Equal(t, []float64{1, 2}, append(node.QueryAt("r", startTime+10*pane), node.QueryAt("above", startTime+10*pane)...))
 }
 
 func TestPendingDeletionsAreBounded(t *testing.T) {

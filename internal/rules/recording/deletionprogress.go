@@ -184,6 +184,8 @@ func (s *Service) finishDeletion(ctx context.Context, published topology.Publish
 		return err
 	} else if err := s.markDeletedPoints(ctx, published, pending, reach); err != nil {
 		return err
+	} else if err := s.markOpenSeries(ctx, published, reach); err != nil {
+		return err
 	}
 	// The selected points through its watermark were stored after it began. Its samples include those of the panes that were open then.
 	return s.sendLoggedCommand(ctx, func() error {

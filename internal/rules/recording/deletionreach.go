@@ -242,3 +242,30 @@ func (s *Service) excludeMarkers(set *ruleset.Set, matcherSets [][]*labels.Match
 	}
 	return restricted
 }
+
+// getReaderLimit returns the least watermark of the pending deletions whose samples can reach the points of a name.
+// It holds after their HeldUntil too, since a later point would keep the deleted share for good.
+func (s *Service) getReaderLimit(recorded *ruleset.Recording) int64 {
+	limit := int64(math.MaxInt64)
+	for _, pending := range s.deletions.getValue().listPending(s.Config.Tenant) {
+		if pending.HeldUntil == 0 || s.getNow() < pending.HeldUntil-maxHoldDuration/2 {
+			continue // The limit of all names applies.
+		}
+		matcherSets, _ := compiler.Parser().ParseMetricSelectors(pending.Selectors) // They were parsed before the commit.
+		if readsSeries(recorded.Rules, matcherSets, map[*ruleset.Rule]bool{}) {
+			limit = min(limit, pending.Watermark)
+		}
+	}
+	return limit
+}
+
+// readsSeries reports whether any of rules can read a series of matcherSets, directly or through other rules.
+func readsSeries(rules []*ruleset.Rule, matcherSets [][]*labels.Matcher, isVisited map[*ruleset.Rule]bool) bool {
+	return slices.ContainsFunc(rules, func(member *ruleset.Rule) bool {
+		if isVisited[member] {
+			return false
+		}
+		isVisited[member] = true
+		return len(ruleset.IntersectSelectors(member.Selectors, matcherSets)) > 0 || readsSeries(member.Inputs, matcherSets, isVisited)
+	})
+}

@@ -26,7 +26,7 @@ const (
 	maxPendingDeletions = 128
 	maxDirectDeletions  = 1024
 	maxPendingBytes     = 2 << 20
-	// maxHoldDuration bounds, in milliseconds, how long a deletion keeps settled steps unstored. It can wait for a rule that never succeeds.
+	// maxHoldDuration bounds, in milliseconds, how long a deletion keeps unstored the settled steps that cannot read it. It can wait for a rule that never succeeds.
 	maxHoldDuration = 2 * maxStoreRange
 	// resultLifetime is how long, in milliseconds, a repeated call gets the result of an applied deletion.
 	resultLifetime = 900_000
@@ -57,7 +57,7 @@ type Deletion struct {
 	UnconfirmedBy int64 `json:"unconfirmedBy,omitempty"`
 	// KeepsID is set for a restored deletion that installed partitions have begun already. It needs topology.ClusterVersion5.
 	KeepsID bool `json:"keepsId,omitempty"`
-	// HeldUntil is the clock from which later steps are stored although it is pending. It is 0 until its own steps can be stored.
+	// HeldUntil is the clock from which later steps that cannot read it are stored. It is 0 until its own steps can be stored.
 	HeldUntil int64 `json:"heldUntil,omitempty"`
 }
 

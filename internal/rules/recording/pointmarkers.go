@@ -2,12 +2,14 @@ package recording
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"panedb/internal/budget"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/summary"
@@ -17,7 +19,7 @@ import (
 
 // PointMetric has a sample for each stored point of which later steps need a fact that the samples do not hold. If its
 // RuleLabel is a result of getDelayKey, that is the query offset of the point. If it is a recorded name, the point was
-// the newest of its series, and is deleted. See also listDeltaMarkers. Backups hold these samples.
+// the newest of its series, and is deleted. For getOpenKey see markOpenSeries. See also listDeltaMarkers. Backups hold these samples.
 const PointMetric = topology.PointMarkerMetric
 
 func getDelayKey(member *ruleset.Rule) string {
@@ -86,14 +88,85 @@ func (s *Service) markDeletedPoints(ctx context.Context, published topology.Publ
 		if len(matcherSets) == 0 {
 			continue
 		}
-		stored, err := s.Config.Summaries.ReadSamples(ctx, published.Epoch, summary.Selection{Tenant: s.Config.Tenant, MatcherSets: matcherSets, MinTime: minTime, MaxTime: deletion.Watermark, IsForRules: true})
+		selection := summary.Selection{Tenant: s.Config.Tenant, MatcherSets: matcherSets, MinTime: minTime, MaxTime: deletion.MinTime - 1, IsForRules: true}
+		older, err := s.Config.Summaries.ListSeries(ctx, published.Epoch, selection)
+		if err != nil {
+			return err
+		} else if len(older) == 0 {
+			continue
+		}
+		selection.MinTime, selection.MaxTime = deletion.MinTime, deletion.Watermark
+		newest, err := s.readNewestSamples(ctx, published, selection)
 		if err != nil {
 			return err
 		}
-		for index, series := range stored {
-			if newest := ruleeval.GetLastTime(series.Timestamps); newest >= deletion.MinTime && newest <= deletion.MaxTime && series.Timestamps[0] < deletion.MinTime {
-				markers = append(markers, newPointMarkers(ruleeval.RuleLabel, name, ruleeval.SliceSeries(stored[index:index+1], newest-1, newest)[0]))
+		for _, set := range older {
+			if last, isFound := newest[topology.HashSeries(set)]; isFound && last.Timestamps[0] <= deletion.MaxTime {
+				markers = append(markers, newPointMarkers(ruleeval.RuleLabel, name, last))
 			}
+		}
+	}
+	return s.savePointMarkers(ctx, markers, func() error { return nil })
+}
+
+// readNewestSamples returns the last selected sample of each series, by topology.HashSeries. It reads as many at a time as fit in memory.
+func (s *Service) readNewestSamples(ctx context.Context, published topology.Published, selection summary.Selection) (map[string]summary.Series, error) {
+	newest, part := map[string]summary.Series{}, selection
+	for length := selection.MaxTime - selection.MinTime + 1; part.MinTime <= selection.MaxTime; {
+		part.MaxTime = min(part.MinTime+length-1, selection.MaxTime)
+		stored, err := s.Config.Summaries.ReadSamples(ctx, published.Epoch, part)
+		if (errors.Is(err, budget.ErrExhausted) || isOverQueryLimit(err)) && length > 1 {
+			length /= 2
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		for _, series := range stored {
+			if index := len(series.Timestamps) - 1; index >= 0 {
+				last := summary.Series{Labels: series.Labels.Copy()}
+				ruleeval.AppendSample(&last, series.Timestamps[index], series.Values[index], ruleeval.GetHistogram(series, index))
+				newest[topology.HashSeries(series.Labels)] = last
+			}
+		}
+		part.MinTime = part.MaxTime + 1
+	}
+	return newest, nil
+}
+
+func getOpenKey(member *ruleset.Rule) string { return member.PointsKey + " open" }
+
+// markOpenSeries precedes the end of a deletion. For each of its readers whose name has other writers too, it marks the series
+// of the last stored step. The next step must end those, and could no longer tell them from the others'.
+func (s *Service) markOpenSeries(ctx context.Context, published topology.Published, reach deletionReach) error {
+	set := s.GetRuleSet()
+	if published.Watermark == 0 || len(set.Recordings) == 0 {
+		return nil
+	}
+	state, err := s.readMarkers(ctx, published)
+	if err != nil {
+		return err
+	}
+	var markers []summary.Series
+	for _, member := range set.AllRules {
+		if !member.IsRecording || member.IsSequential || len(ruleset.IntersectSelectors(member.Selectors, reach.matcherSets)) == 0 {
+			continue
+		}
+		boundary, err := s.GetBoundary(ctx, published, member)
+		if err != nil {
+			return err
+		}
+		lastStep := state.findLastStep(member, boundary)
+		if lastStep <= member.Since || len(set.Recordings[member.Name].Rules) == 1 && lastStep > state.irregularTimes[member.Name] {
+			continue
+		}
+		request, memory := &pointRequest{rule: member, text: member.Text, after: lastStep - 1, through: lastStep}, s.pointMemory.NewReservation()
+		s.computePoints(ctx, published, []*pointRequest{request}, memory)
+		for _, series := range ruleeval.SliceSeries(request.Series, lastStep-1, lastStep) {
+			markers = append(markers, newPointMarkers(ruleeval.RuleLabel, getOpenKey(member), series))
+		}
+		// A rule that never fits in memory must not hold the deletion. Its series then last for the lookback.
+		if memory.Close(); request.err != nil && !errors.Is(request.err, budget.ErrExhausted) && !isOverQueryLimit(request.err) {
+			return request.err
 		}
 	}
 	return s.savePointMarkers(ctx, markers, func() error { return nil })

@@ -139,6 +139,7 @@ func (s *Service) runRecorder(ctx context.Context) {
 // storeFinalPoints stores one batch of the points that late samples can no longer change.
 func (s *Service) storeFinalPoints(ctx context.Context, published topology.Published) {
 	s.StartQueryOffsets(ctx)
+	s.publishInputAge(ctx)
 	s.expireLegacyDeletions(ctx, published)
 	if published.Watermark == 0 || len(s.assignRecordings()) == 0 {
 		return
@@ -322,7 +323,7 @@ func (s *Service) getFinalTime(ctx context.Context, published topology.Published
 		return after, nil
 	}
 	due := min(s.getDueTime(recorded, published), s.recorder.expiredMarkers.checkedTimes[recorded.Name])
-	final := min(due, s.getStoreLimit(published))
+	final := min(due, s.getStoreLimit(published), s.getReaderLimit(recorded))
 	if final <= after {
 		return final, nil
 	}

@@ -212,20 +212,17 @@ func (s *Service) RestoreDeletion(ctx context.Context, restored Deletion) error 
 		return cmp.Or(err, errors.New("the cluster has adopted no backup"))
 	}
 	restored.Tenant, restored.HasBegun, restored.IsRestored, restored.HeldUntil = s.Config.Tenant.GetLabelValue(), false, true, 0
-	restored.CommittedAt = s.getNow()
-	if s.Config.Cluster.Map().ClusterVersion < topology.ClusterVersion5 {
-		restored.UnconfirmedBy = 0
-	}
+	restored.CommittedAt, restored.IsDue = s.getNow(), false
 	err = s.deletions.updateValue(ctx, func(next *deletionState) error {
 		adoption := next.getAdoption(s.Config.Tenant)
 		if adoption.RestoreID != 0 && restored.ID <= adoption.LastDeletionID {
 			return nil
 		}
 		next.setAdoption(s.Config.Tenant, Adoption{adoption.RestoreID, restored.ID})
-		return next.addDeletion(restored, published.Number, s.getNow())
+		return next.appendDeletion(restored, published.Number) // An equal one has begun before these samples arrived.
 	})
-	for err == nil && slices.ContainsFunc(s.deletions.getValue().Pending, Deletion.isInTransit) {
-		_, err = s.advanceDeletions(ctx, selectAll)
+	for err == nil && slices.ContainsFunc(s.deletions.getValue().listPending(s.Config.Tenant), func(pending Deletion) bool { return !pending.HasBegun }) {
+		_, err = s.advanceDeletions(ctx, func(Deletion) bool { return false })
 	}
 	return err
 }

@@ -229,3 +229,24 @@ func TestRulesSkipTheHistoryOfASecondImport(t *testing.T) {
 	require.Equal(t, expected, node.QueryRange("r"), "older history changes nothing")
 	require.Equal(t, map[string]float64{"{}": 80}, node.QueryInstant("sum(count_over_time(r[20m]))"))
 }
+
+func TestRestoredDeletionDoesNotJoinAnEqualOneThatPrecedesItsSamples(t *testing.T) {
+	source, target := startNode(rulestest.NewFixture(t, sumRule)), startNode(rulestest.NewFixture(t, sumRule))
+	source.Write("load", "b", startTime, 10)
+	source.WriteSteps(0, 8)
+	require.False(t, source.commitDeletion(`load{instance="b"}`))
+	published, state, err := source.OpenBackup(t.Context())
+	require.NoError(t, err)
+	target.Clock.Store(published.Watermark)
+	_, err = target.BeginRestore(t.Context(), Restore{ID: 1, HistoryEnd: published.Watermark, NewestTime: published.Watermark, SkipsHistory: true, Source: state})
+	require.NoError(t, err)
+	target.Write("load", "b", startTime+pane, 1)
+	target.Publish(published.Watermark)
+	require.False(t, target.commitDeletion(`load{instance="b"}`))
+	restored := labels.FromStrings("__name__", "load", "instance", "b")
+	target.AppendWithFlags(restored, startTime, 10, store.BypassLateness|store.Imported)
+	require.NoError(t, target.RestoreDeletion(t.Context(), state.Deletions[0]))
+	require.NoError(t, target.FinishRestore(t.Context(), 1))
+	target.writeUntilApplied()
+	require.False(t, target.HasSample(restored, startTime))
+}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"panedb/internal/budget"
+	"panedb/internal/coordinator/metadata"
 	"panedb/internal/ingest"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
@@ -37,6 +38,7 @@ type Service struct {
 	// failedCalls is used only in the Service of tenant.Anonymous.
 	failedCalls failedCallTable
 	restores    document[restoreLeases]
+	inputAges   document[metadata.RuleInputAges]
 
 	recorder   recorder
 	pointFence atomic.Pointer[pointFence]
@@ -76,6 +78,7 @@ func New(env *ruleeval.Environment) *Service {
 		deletions:      document[deletionState]{cluster: env.SharedCluster, key: deletionsKey},
 		deletionLog:    document[deletionLog]{cluster: config.Cluster, key: deletionLogKey},
 		restores:       document[restoreLeases]{cluster: config.Cluster, key: restoresKey},
+		inputAges:      document[metadata.RuleInputAges]{cluster: env.SharedCluster, key: metadata.RuleInputAgesKey},
 		viewCache:      budget.NewCache[viewKey, ruleeval.RulePoints](config.Budget, "rule-views", config.MemoryLimit/32),
 		rewriteCache:   budget.NewCache[rewriteKey, *parsedQuery](config.Budget, "rule-rewrites", config.MemoryLimit/128),
 		digestCache:    budget.NewCache[digestKey, digestSet](config.Budget, "rule-digests", config.MemoryLimit/64),
