@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -41,9 +42,10 @@ func (s *Server) HandleRules(service Rules) {
 }
 
 func (p *parameters) getRuleFilter(engine Engine) rules.Filter {
+	listValues := func(name string) []string { return slices.Concat(p.form[name+"[]"], p.form[name]) } // Mimir takes both forms.
 	filter := rules.Filter{
 		Type:  strings.ToLower(p.getText("type")),
-		Names: p.form["rule_name[]"], Groups: p.form["rule_group[]"], Files: p.form["file[]"], Selectors: p.getSelectors(engine),
+		Names: listValues("rule_name"), Groups: listValues("rule_group"), Files: listValues("file"), Selectors: p.getSelectors(engine),
 	}
 	if filter.Type != "" && filter.Type != "alert" && filter.Type != "record" {
 		p.fail("type", `"alert" or "record"`)

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"unicode/utf8"
 
+	"panedb/internal/coordinator/metadata"
 	"panedb/internal/partition"
 	"panedb/internal/rules"
 	"panedb/internal/rules/alertstore"
@@ -71,6 +72,7 @@ func (n *Node) createRules() (err error) {
 		ExternalLabels:   externalLabels,
 		Directory:        n.config.DataDirectory,
 		Fail:             n.fail,
+		IsRemoved:        func() bool { return errors.Is(n.coordinator.CheckMember(), metadata.ErrNodeRemoved) },
 		MemoryLimit:      n.config.MemoryLimit,
 		Budget:           n.memory,
 		StateTable:       alertstore.NewClusterTable(n.coordinator, n.transport, n.coordinator.Host(), n.partitions),

@@ -163,3 +163,11 @@ func TestRestartWithOtherFlagsKeepsTheRulesOfAReload(t *testing.T) {
 	require.Equal(t, "New", set.CurrentRules[0].Name)
 	require.Len(t, set.AlertmanagerURLs, 2)
 }
+
+func TestSignalToANodeWithoutRuleFilesIsNoFailedReload(t *testing.T) {
+	node, signals := startNodeWith(rulestest.NewFixture(t, ""), t.TempDir()), make(chan os.Signal)
+	node.StartLoops(func(ctx context.Context) { node.Loader.RunReloads(ctx, signals) })
+	signals <- os.Interrupt
+	signals <- os.Interrupt // The first has been handled.
+	require.NoError(t, node.Loader.GetLoadError())
+}

@@ -36,7 +36,8 @@ import (
 type Config struct {
 	// Tenant defaults to tenant.Anonymous. Any other has no rule files.
 	Tenant tenant.ID
-	// GetTenantAlertmanagers and Ledger are those of alerting.Config.
+	// IsRemoved, GetTenantAlertmanagers and Ledger are those of alerting.Config.
+	IsRemoved              func() bool
 	GetTenantAlertmanagers func() []string
 	Ledger                 *alerting.Ledger
 
@@ -92,7 +93,7 @@ func New(config Config) (s *Service, err error) {
 	s.alerts, err = alerting.New(env, alerting.Config{
 		AlertmanagerURLs: config.AlertmanagerURLs, ExternalURL: config.ExternalURL, HadRulesAtStart: s.loader.HadRulesAtStart(),
 		Recordings: s.Service, IsRestoring: s.IsRestoring, Transport: config.Transport, StateTable: config.StateTable,
-		GetTenantAlertmanagers: config.GetTenantAlertmanagers, Ledger: config.Ledger,
+		IsRemoved: config.IsRemoved, GetTenantAlertmanagers: config.GetTenantAlertmanagers, Ledger: config.Ledger,
 	})
 	return s, err
 }
@@ -103,6 +104,7 @@ func (s *Service) Start() {
 	s.transport.Handle(ruleeval.QualifyKey(s.Config.Tenant, alerting.WrittenStepsMethod), s.alerts.HandleWrittenSteps)
 	s.alerts.Start()
 	s.StartRecording()
+	s.StartLoops(s.runOwnerWatch)
 }
 
 // StartLoader publishes the rule files, and reloads them for each signal from reloads.

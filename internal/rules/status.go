@@ -239,7 +239,7 @@ func (s *Service) handleStatus(ctx context.Context, encoded []byte) ([]byte, err
 		if current, found := recordingHealth[id]; found {
 			reply[id] = current.Describe(now, stall)
 		} else if _, found := reply[id]; !found {
-			reply[id] = ruleeval.Evaluation{IsStateUnknown: true, LastError: "its node has not taken the rule over yet"}
+			reply[id] = ruleeval.Evaluation{IsStateUnknown: true, LastError: unownedError}
 		}
 	}
 	if err := s.loader.GetLoadError(); err != nil {

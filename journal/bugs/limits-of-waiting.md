@@ -22,8 +22,8 @@ A model that did not write these proofs checked all but the one about aggregates
 
 **A `for` on silent inputs.** A condition has held for 30 s of `for: 1m`, and all its inputs fall silent. If they never return, the lookback repeats the last samples, and the saved samples
 give a firing. If they return after 150 s and the condition had ended, they give none. The histories are equal at 90 s, so a page by then is false in the second, and none is late in the first.
-panedb pages late, after the lateness window: a cut of one site would otherwise page for every alert that was pending there. The scenarios are "last samples start an alert, but complete no for"
-and "a pending alert of an ended producer fires with its true time".
+panedb used to page after the lateness window, so that a cut of one site would not page for every alert that was pending there. That broke A2, and it [now pages at 90 s](for-of-a-dead-host-waits.md).
+The scenarios are "last samples start an alert, and complete a for after 90 s of silence" and "a pending alert of an ended producer fires with its true time".
 
 **The tolerance of 2%** is no such limit. A fleet of 60,000 hosts always has overdue series, so without it every aggregate would page as late as its slowest host, by up to 10 minutes.
 `query_offset` covers a known lag. It used to apply to ends too, where it broke A2 outright: `max(load) > 1` over 100 hosts resolved when the one loaded host lagged. An end now waits for every

@@ -23,11 +23,15 @@
 - **Limits:** Before cluster version 5 nothing is deferred, since an old node would lose the notification. No notification is deferred beyond the lateness window.
 - **Test:** `internal/rules/alerting/testdata/readers.txt`.
 
-## Two events released a deferred notification early
+## Events that released a deferred notification early
 
-Found by a model's independent test. Both gave a start that the rest of a backlog disproved.
+Found by a model's independent test. Each gave a start that the rest of a backlog disproved.
 
 - **The prerequisite's node was killed.** Without its reply the reader completed no round, but it replaced the list of incomplete alerts with an empty one. That released the alerts whose rounds were complete.
   The reader now keeps the list while any rule has no verified epoch. The test is `TestReadersOnOtherNodesPageOnlyForCorrectedAlerts/killed_prerequisite`.
-  By reading, a removed prerequisite whose node is killed still loses its entries, since no reply is required of it.
+- **A removed prerequisite did not answer.** It writes no later marker, so no reply was required of it, although it still corrects its steps. A kill of its node, or a move to another, released the
+  reader's alerts. It now counts as verified without a reply only once its steps are settled. So a reader whose node cannot reach that rule's live node waits for up to the lateness window after the reload.
+  The scenario is "a deferral outlasts the failure of the node of a removed prerequisite".
 - **The reader was removed or got new labels.** Its final step released all deferrals, so that its ends precede the starts of its replacement. It now releases only the alerts that Alertmanager has as firing. The scenarios are in `readers.txt`.
+- **The rule moved to a node that still had cluster version 4,** just after the cluster had reached 5. Found by a model's review. That node deferred nothing, and so released the saved deferrals. A saved deferral now counts as proof of
+  version 5. The scenario is "a node that has yet to learn of cluster version 5 continues a saved deferral".

@@ -106,7 +106,7 @@ func (s *Service) beginTransaction(r *alertRule) *transaction {
 	}
 	changeSequence := r.outbox.Save(func(log *notifier.Log) {
 		if changes.Version != 0 {
-			r.table.diff.PutState(s.buildState(r, log), s.Config.Cluster.Map().ClusterVersion)
+			r.table.diff.PutState(s.buildState(r, log), max(s.Config.Cluster.Map().ClusterVersion, r.minClusterVersion))
 		}
 	})
 	begun := &transaction{version: changes.Version, changeSequence: changeSequence, outputSequence: r.nextOutputSequence}

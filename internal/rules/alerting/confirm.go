@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -98,9 +99,7 @@ func (r *groupRun) confirmSteps(state *alertRule, verification timeline.Verifica
 	sharedCount := len(waits)
 	effects := state.timeline.Confirm(max(settledTime, state.skippedThrough), func(row *alertstore.Identity) []timeline.Wait {
 		waits = waits[:sharedCount]
-		for _, next := range state.segments {
-			waits = next.appendWaits(waits, row)
-		}
+		waits = state.appendInputWaits(waits, row)
 		waits = state.readable.awaited.AppendWaits(waits, row.Source.Value())
 		return waits
 	}, verification)
@@ -113,6 +112,24 @@ func (r *groupRun) confirmSteps(state *alertRule, verification timeline.Verifica
 	state.trimConfirmedSteps()
 	state.held = r.describeHeldAlerts(state, &effects)
 	state.measureSizes()
+}
+
+// appendInputWaits appends those of all segments. Silent inputs hold an alert only while the rule still reads any, since it ends anyway.
+func (r *alertRule) appendInputWaits(waits []timeline.Wait, row *alertstore.Identity) []timeline.Wait {
+	first, ignoresSilence := len(waits), r.hasFinalStep
+	for _, next := range r.segments {
+		count := len(waits)
+		if waits = next.appendWaits(waits, row); !r.hasFinalStep && next.readThrough > next.After {
+			ignoresSilence = len(waits) == count
+		}
+	}
+	if !ignoresSilence {
+		return waits
+	}
+	isSilent := func(wait timeline.Wait) bool {
+		return wait.Kind == timeline.WaitIfEnding || wait.Kind == timeline.WaitIfRepeating
+	}
+	return waits[:first+len(slices.DeleteFunc(waits[first:], isSilent))]
 }
 
 // appendWaits appends those of the segment's steps.

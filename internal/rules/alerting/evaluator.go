@@ -237,7 +237,9 @@ func (e *evaluator) listAllowedSteps(state *alertRule, definition *ruleset.Rule,
 // getWaitStart returns since when a step has waited.
 func (e *evaluator) getWaitStart(state *alertRule, stepTime int64) time.Time {
 	since := e.getDueTime(state, stepTime)
-	if e.published.Watermark-state.rule.QueryOffset.Milliseconds() > stepTime+topology.PaneWidth && e.GetClock().Sub(since) < ruleeval.MinReportedWait {
+	// A healthy watermark is at most two panes old. A stalled one says nothing of how long its steps have been due.
+	dueThrough := max(e.published.Watermark, e.GetClusterTime().UnixMilli()-topology.PaneWidth) - state.rule.QueryOffset.Milliseconds()
+	if dueThrough > stepTime+topology.PaneWidth && e.GetClock().Sub(since) < ruleeval.MinReportedWait {
 		return since.Add(-ruleeval.MinReportedWait) // The wait began before this node took the rule over.
 	}
 	return since

@@ -80,8 +80,16 @@ func (p *progress) describeDelay(now time.Time) string {
 	return ""
 }
 
-// describeIncompleteness returns "" while this node's rules are evaluated in time.
+// ReportUnownedRules raises the node's own alert with description, until a call with "".
+func (s *Service) ReportUnownedRules(description string) { s.unownedDescription.Store(&description) }
+
+// describeIncompleteness returns "" while this node's rules are evaluated in time. A removed node knows nothing of its former cluster.
 func (s *Service) describeIncompleteness(now time.Time) string {
+	if s.isRemoved != nil && s.isRemoved() {
+		return ""
+	} else if unowned := s.unownedDescription.Load(); unowned != nil && *unowned != "" {
+		return *unowned
+	}
 	description, ruleCount, failingCount := "", 0, 0
 	s.visitHealth(func(definition *ruleset.Rule, current ruleeval.Health) {
 		ruleCount++

@@ -50,6 +50,10 @@ func TestSurvivorWithoutRulesReportsTheOutage(t *testing.T) {
 			f.AdvanceClock(outage)
 			require.Empty(t, node.dispatch())
 			require.Equal(t, test.expected, node.getOutageDuration())
+
+			node.isRemoved = func() bool { return true }
+			require.Empty(t, node.dispatch())
+			require.Zero(t, node.getOutageDuration(), "a removed node reports nothing")
 		})
 	}
 }

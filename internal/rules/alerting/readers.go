@@ -38,6 +38,17 @@ type writtenStepsRequest struct {
 	// KeysByRule, if set, replaces Keys, and asks for Epochs and for the alerts that are still changing too. The rules then read MinEpoch.
 	KeysByRule map[string]compiler.LabelNames `json:",omitempty"`
 	MinEpoch   uint64                         `json:",omitempty"`
+	// EarlierSteps restricts IsEarlier of a rule ID to some steps. It needs topology.ClusterVersion6.
+	EarlierSteps map[string][]ruleset.TimeRange `json:",omitempty"`
+}
+
+// isEarlierAt reports whether the reader's step at stepTime reads the same step of a rule.
+func (r writtenStepsRequest) isEarlierAt(ruleID string, stepTime int64) bool {
+	ranges, isRestricted := r.EarlierSteps[ruleID]
+	if !isRestricted {
+		return r.IsEarlier[ruleID]
+	}
+	return slices.ContainsFunc(ranges, func(steps ruleset.TimeRange) bool { return steps.After < stepTime && stepTime <= steps.Through })
 }
 
 // writtenStepsReply says, by rule ID, through which time the steps are written for all alerts but those that hold the reader's Awaited.
@@ -107,12 +118,12 @@ func (r *alertRule) addWrittenSteps(reply *writtenStepsReply, request writtenSte
 		keys = request.Keys
 	}
 	r.mutex.Unlock()
-	awaited, isEarlier := &reply.Awaited, request.IsEarlier[rule.RuleID]
+	awaited := &reply.Awaited
 	getReaderTime := func(time int64) int64 {
 		switch stepTime, version := ruleeval.FindNextStep(rule, max(time-1, rule.Since)); {
 		case version == nil || stepTime > written.through:
 			return math.MaxInt64
-		case isEarlier:
+		case request.isEarlierAt(rule.RuleID, stepTime):
 			return stepTime
 		default:
 			return stepTime + 1
@@ -139,7 +150,7 @@ func (r *alertRule) addWrittenSteps(reply *writtenStepsReply, request writtenSte
 // askPrerequisites uses markers for each prerequisite of a reader whose node gives no later answer.
 func (e *evaluator) askPrerequisites(ctx context.Context, reader *alertRule, keys compiler.LabelNames, markers ruleeval.SavedTimes) readableSteps {
 	readable := readableSteps{times: maps.Clone(markers)}
-	for _, reply := range e.askOwners(ctx, reader.listPrerequisites(), writtenStepsRequest{Keys: keys}) {
+	for _, reply := range e.askOwners(ctx, reader.listPrerequisites(), writtenStepsRequest{Keys: keys, EarlierSteps: reader.listEarlierSteps()}) {
 		for id, through := range reply.Through {
 			if markers[id] == nil || through > markers[id].CompleteThrough {
 				readable.times[id] = &ruleeval.SavedState{CompleteThrough: through}
@@ -155,6 +166,23 @@ func (r *alertRule) listPrerequisites() (prerequisites []ruleset.Prerequisite) {
 		prerequisites = slices.Concat(prerequisites, next.definition.Prerequisites, next.definition.RemovedPrerequisites)
 	}
 	return prerequisites
+}
+
+// listEarlierSteps returns nil for a rule with one segment. A reload can reverse the order of two rules. If each
+// counted the other as earlier at all steps, both would await the same step of the other until it is settled.
+func (r *alertRule) listEarlierSteps() map[string][]ruleset.TimeRange {
+	if len(r.segments) < 2 {
+		return nil
+	}
+	ranges := map[string][]ruleset.TimeRange{}
+	for _, next := range r.segments {
+		for _, input := range slices.Concat(next.definition.Prerequisites, next.definition.RemovedPrerequisites) {
+			if input.IsEarlier {
+				ranges[input.Rule.RuleID] = append(ranges[input.Rule.RuleID], next.TimeRange)
+			}
+		}
+	}
+	return ranges
 }
 
 // askOwners sends template to the nodes of rules, each with the IsEarlier of its own rules.
@@ -185,6 +213,9 @@ func (s *Service) askOwners(ctx context.Context, rules []ruleset.Prerequisite, t
 func (s *Service) askWrittenSteps(ctx context.Context, cluster *topology.Map, owner topology.NodeID, request writtenStepsRequest) (reply writtenStepsReply) {
 	if owner == s.Config.Cluster.LocalNode() || s.transport == nil || cluster.ClusterVersion < topology.ClusterVersion4 {
 		return s.describeWrittenSteps(request)
+	}
+	if cluster.ClusterVersion < topology.ClusterVersion6 {
+		request.EarlierSteps = nil
 	}
 	encoded, _ := json.Marshal(request) // Strings always marshal.
 	if encoded, err := s.transport.Call(ctx, cluster.Nodes[owner].PeerAddress, ruleeval.QualifyKey(s.Config.Tenant, WrittenStepsMethod), encoded); err != nil || json.Unmarshal(encoded, &reply) != nil {

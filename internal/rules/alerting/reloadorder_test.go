@@ -98,3 +98,35 @@ func TestReaderWaitsForARemovedRule(t *testing.T) {
 	withoutSource := strings.Replace(rules, "{alert: Source, expr: load > 1},", "", 1)
 	require.Equal(t, []string{"Escalated", "Source"}, startNode(rulestest.NewFixture(t, rules)).holdSpikeAcrossReload(withoutSource, false))
 }
+
+// The reload changes which rule sees the same step of the other, while both await a host.
+func TestRulesThatReadEachOtherStopWaitingAfterAReloadChangesTheirOrder(t *testing.T) {
+	const first, second = `{alert: First, expr: 'load > 1 or ALERTS{alertname="Second"} > 1'}`, `{alert: Second, expr: 'load > 1 or ALERTS{alertname="First"} > 1'}`
+	const rules = `groups: [{name: a, rules: [%s]}]`
+	for name, versions := range map[string][2]string{
+		"swapped":           {first + ", " + second, second + ", " + first},
+		"first is removed":  {first + ", " + second, second},
+		"second is removed": {first + ", " + second, first},
+		"reader changes":    {"{alert: First, expr: load > 1}, " + second, "{alert: Second, expr: load > 1}, " + first},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := startNode(rulestest.NewFixture(t, fmt.Sprintf(rules, versions[0])))
+			node.RunLoads(0, 0, 0, 0)
+			for step := int64(3); step < 7; step++ {
+				if step == 5 {
+					node.ReloadRules(fmt.Sprintf(rules, versions[1]))
+				}
+				node.Advance(startTime + step*pane)
+			}
+			for index, load := range []float64{0, 5, 0, 0} {
+				node.Write("load", "a", startTime+int64(3+index)*pane, load)
+			}
+			node.RunLoads(7, 0, 0)
+			var alertNames []string
+			for _, sent := range node.dispatch() {
+				alertNames = append(alertNames, sent.Labels.Get("alertname"))
+			}
+			require.Equal(t, []string{"First", "Second"}, slices.Compact(alertNames))
+		})
+	}
+}

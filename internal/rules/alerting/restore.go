@@ -103,7 +103,7 @@ func (r *alertRule) restore(saved *alertstore.State, table *savedTable) {
 	if count := len(r.outputs); count > 0 {
 		r.nextOutputSequence = r.outputs[count-1].Sequence + 1
 	}
-	r.heldMarkedAt = saved.ReadEpoch.Watermark
+	r.heldMarkedAt, r.minClusterVersion = saved.ReadEpoch.Watermark, saved.MinClusterVersion
 	r.evaluatedAt, r.progress, r.isHistorySlow = saved.EvaluatedAt, saved.Progress, saved.IsHistorySlow
 	if r.health = (ruleeval.Health{FinishedAt: saved.FinishedAt, Duration: saved.Duration}); saved.Error != "" {
 		r.health.Err, r.health.FailingSince = errors.New(saved.Error), saved.FinishedAt

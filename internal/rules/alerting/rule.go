@@ -24,6 +24,8 @@ type alertRule struct {
 	// table is nil until the saved state has been read.
 	table    *savedTable
 	timeline *timeline.Timeline[*alertstore.Identity]
+	// minClusterVersion is that of the saved state. The node's map can be older.
+	minClusterVersion topology.ClusterVersion
 	// segments divides the steps that are not settled by their definitions, in order. Only the evaluator uses it.
 	segments []*segment
 	// evaluatedAt is the last step as of the last confirmation. hasFinalStep reports that it ends the alerts of a removed rule.

@@ -2,12 +2,14 @@ package alerting
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -97,8 +99,13 @@ func (s *scenario) runCommand(command, argument, location string) {
 		s.Fault.AddOutage(topology.Outage{Start: s.Fault.Watermark, End: s.Fault.End})
 		s.restartNode()
 		s.runStep(s.parseNumber(first))
-	case "unreachable":
-		s.Cluster.Map.Nodes[2] = topology.Node{ID: 2}
+	case "unreachable", "killed":
+		next := *s.Cluster.Map
+		next.Nodes = maps.Clone(next.Nodes)
+		next.Nodes[2] = topology.Node{ID: 2, Alive: command == "killed"}
+		s.Cluster.Map = &next
+	case "stall":
+		s.AdvanceClock(time.Duration(s.parseNumber(first)*pane) * time.Millisecond)
 	case "delete":
 		matcherSets, err := compiler.Parser().ParseMetricSelectors([]string{rest})
 		require.NoError(s.T, err)

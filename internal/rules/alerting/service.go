@@ -42,6 +42,8 @@ type Config struct {
 	MaxStartDelay time.Duration
 	// HadRulesAtStart reports that the node's own files have rules.
 	HadRulesAtStart bool
+	// IsRemoved, unless it is nil, reports that the cluster has told this node of its removal.
+	IsRemoved func() bool
 
 	Recordings RecordingRules
 	// IsRestoring, unless it is nil, reports that a backup is being restored.
@@ -61,6 +63,7 @@ type Service struct {
 	stateTable      alertstore.Table
 	externalURL     externalURL
 	hadRulesAtStart bool
+	isRemoved       func() bool
 	alertBudget     int // the active alerts that fit Config.MemoryLimit
 	ledger          *Ledger
 	httpClient      *http.Client
@@ -68,15 +71,17 @@ type Service struct {
 	metrics         *metrics
 
 	// alertRules holds this node's alert rules by ID. Each map is immutable.
-	alertRules       atomic.Pointer[map[string]*alertRule]
-	evaluator        evaluator
-	fence            fence
-	progress         progress
-	publications     publicationLog
-	incomplete       *alertRule
-	dispatchRequests chan struct{}
-	outputQueue      outputQueue
-	outputWriter     sync.Once
+	alertRules   atomic.Pointer[map[string]*alertRule]
+	evaluator    evaluator
+	fence        fence
+	progress     progress
+	publications publicationLog
+	incomplete   *alertRule
+	// unownedDescription holds the argument of ReportUnownedRules.
+	unownedDescription atomic.Pointer[string]
+	dispatchRequests   chan struct{}
+	outputQueue        outputQueue
+	outputWriter       sync.Once
 
 	annotationCache          *budget.Cache[annotationKey, cachedAnnotation]
 	alertMemory, tableMemory *budget.Account
@@ -95,7 +100,7 @@ func New(env *ruleeval.Environment, config Config) (*Service, error) {
 	}
 	memory := env.Config.Budget
 	s := &Service{
-		Environment: env, recordings: config.Recordings, stateTable: config.StateTable, hadRulesAtStart: config.HadRulesAtStart,
+		Environment: env, recordings: config.Recordings, stateTable: config.StateTable, hadRulesAtStart: config.HadRulesAtStart, isRemoved: config.IsRemoved,
 		externalURL: externalURL{config.ExternalURL, parsedURL}, conditions: condition.NewReader(env, config.Recordings), isRestoring: config.IsRestoring, transport: config.Transport,
 		alertBudget: int(env.Config.MemoryLimit / memoryPerAlert),
 		ledger:      cmp.Or(config.Ledger, &Ledger{}),

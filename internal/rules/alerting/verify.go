@@ -57,7 +57,7 @@ func (v *verification) isAdvancedBy(next verifiedAlerts) bool {
 
 // prepareVerification defers nothing while a failover would lose the deferred notifications.
 func (r *groupRun) prepareVerification(state *alertRule) timeline.Verification[*alertstore.Identity] {
-	if r.Config.Cluster.Map().ClusterVersion < alertstore.NotifiedClusterVersion || len(state.listPrerequisites()) == 0 {
+	if max(r.Config.Cluster.Map().ClusterVersion, state.minClusterVersion) < alertstore.NotifiedClusterVersion || len(state.listPrerequisites()) == 0 {
 		return timeline.Verification[*alertstore.Identity]{}
 	}
 	verified := state.verification.verifiedAlerts
@@ -105,8 +105,16 @@ func (s *Service) listDependencies(reader *alertRule) dependencies {
 	return listed
 }
 
-// askDependencies makes the rules that reader depends on read the epoch of its newest round. A rule whose node
-// does not answer has done so if it has been removed, or if markers has a step that this epoch could not have.
+// isVerifiedWithoutReply reports that a rule has read the epoch round and awaits no input, or that none of its steps can change.
+// marker may be nil. A removed rule corrects its steps like any other, but has no later step to prove that.
+func isVerifiedWithoutReply(rule *ruleset.Rule, marker *ruleeval.SavedState, round topology.Epoch, settledTime int64) bool {
+	if rule.Until != 0 {
+		return !slices.ContainsFunc(ruleeval.ListVersions(rule), func(version *ruleset.Rule) bool { return version.GetStepEnd()+version.Lookahead > settledTime })
+	}
+	return marker != nil && marker.CompleteThrough+rule.QueryOffset.Milliseconds() > round.Watermark
+}
+
+// askDependencies makes the rules that reader depends on read the epoch of its newest round.
 func (e *evaluator) askDependencies(ctx context.Context, reader *alertRule, markers ruleeval.SavedTimes) verifiedAlerts {
 	listed, round, epochs := e.listDependencies(reader), reader.verification.newestRound, map[string]uint64{}
 	verified := verifiedAlerts{epoch: round.Number}
@@ -118,7 +126,7 @@ func (e *evaluator) askDependencies(ctx context.Context, reader *alertRule, mark
 		rule := input.Rule
 		if epoch, hasAnswered := epochs[rule.RuleID]; hasAnswered {
 			verified.epoch = min(verified.epoch, epoch)
-		} else if saved := markers[rule.RuleID]; rule.Until == 0 && (saved == nil || saved.CompleteThrough+rule.QueryOffset.Milliseconds() <= round.Watermark) {
+		} else if !isVerifiedWithoutReply(rule, markers[rule.RuleID], round, e.published.GetSettledTime()) {
 			verified.epoch = 0
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"panedb/internal/rules/timeline"
 	"panedb/internal/rules/waiting"
 	"panedb/internal/serieskey"
+	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
@@ -64,8 +65,9 @@ func (d *stateDecoder) decodeRecord(key recordKey) {
 		state.Alerts = append(state.Alerts, d.decodeTimeline(key.id))
 	case recordNotified:
 		d.decodeNotified(key.id)
+		state.MinClusterVersion = NotifiedClusterVersion
 	case recordFinalSteps:
-		state.FinalStepTimes = wire.DecodeList(d.Decoder, (*wire.Decoder).Varint)
+		state.FinalStepTimes, state.MinClusterVersion = wire.DecodeList(d.Decoder, (*wire.Decoder).Varint), topology.ClusterVersion6
 	case recordShift:
 		state.Log.Shifts[key.id] = notifier.TimeShift{StartsAt: d.Varint(), FiringUntil: d.Varint(), HasEnded: d.Bool()}
 	case recordAnnotation:

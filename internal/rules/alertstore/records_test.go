@@ -72,6 +72,12 @@ func TestStateSurvivesEncoding(t *testing.T) {
 		require.Equal(t, encodeState(&Diff{}, decoded, topology.ClusterVersion4), encodeState(&Diff{}, state, topology.ClusterVersion4), "the records of release 3be9870")
 		decoded, _, err = DecodeState(encodeState(&Diff{}, state, topology.ClusterVersion5))
 		require.NoError(t, err)
+		state.MinClusterVersion = topology.ClusterVersion5
+		require.Equal(t, state, decoded, "seed %d", seed)
+		state.FinalStepTimes, state.MinClusterVersion = []int64{801}, topology.ClusterVersion6
+		require.Equal(t, encodeState(&Diff{}, decoded, topology.ClusterVersion5), encodeState(&Diff{}, state, topology.ClusterVersion5), "the records of release bbeab1f")
+		decoded, _, err = DecodeState(encodeState(&Diff{}, state, topology.ClusterVersion6))
+		require.NoError(t, err)
 		require.Equal(t, state, decoded, "seed %d", seed)
 	}
 }

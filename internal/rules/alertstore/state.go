@@ -101,6 +101,8 @@ type State struct {
 	Header
 	// FinalStepTimes holds the steps at which a removal of the rule has ended its alerts. It is saved from topology.ClusterVersion6 on.
 	FinalStepTimes []int64
+	// MinClusterVersion is one that the cluster has reached, as the format of the decoded records proves. It is not saved.
+	MinClusterVersion topology.ClusterVersion
 
 	Alerts      []*Alert
 	Log         *notifier.Log

@@ -2,6 +2,7 @@ package notifier
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -158,8 +159,8 @@ func (s *sender) sendRequest(ctx context.Context, method string, target *url.URL
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
-	if name := s.notifier.config.Tenant; name != "" {
-		request.Header.Set(tenant.Header, name)
+	if config := &s.notifier.config; config.Tenant != "" || config.GetTenantAlertmanagers != nil && len(config.GetTenantAlertmanagers()) > 0 {
+		request.Header.Set(tenant.Header, cmp.Or(config.Tenant, tenant.Anonymous.String()))
 	}
 	return s.notifier.config.HTTPClient.Do(request)
 }

@@ -43,3 +43,13 @@ func TestTenantRenewsOnlyItsOwnAlerts(t *testing.T) {
 		require.Equal(t, "a", target.getLastHeader().Get(tenant.Header))
 	}
 }
+
+func TestOnlyTheAlertmanagersOfTheRuntimeConfigurationGetTheNameAnonymous(t *testing.T) {
+	for expected, isConfigured := range map[string]bool{"": false, "anonymous": true} {
+		f := newFixture(t, 1, "High")
+		f.config.GetTenantAlertmanagers = func() []string { return map[bool][]string{true: f.config.AlertmanagerURLs}[isConfigured] }
+		f.rules[0].toggleAlert("host", 0)
+		require.Len(t, f.dispatchAt(0), 1)
+		require.Equal(t, expected, f.alertmanagers[0].getLastHeader().Get(tenant.Header))
+	}
+}

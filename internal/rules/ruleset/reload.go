@@ -107,7 +107,9 @@ func (l *Loader) RunReloads(ctx context.Context, reloads <-chan os.Signal) {
 		case <-ctx.Done():
 			return
 		case <-reloads:
-			_ = l.Reload(ctx) // It logs its error.
+			if len(l.config.Patterns) > 0 { // The signal also reloads the runtime configuration.
+				_ = l.Reload(ctx) // It logs its error.
+			}
 		}
 	}
 }

@@ -203,6 +203,20 @@ func matchAlertRules(previous *Set, definitions []Definition, continued []*Rule)
 			}
 		}
 	}
+	// The ruler API moves a rule in two calls. The copy that the first has added continues the older rule that the second removes.
+	originals := map[string]*Rule{}
+	getKey := func(d Definition) string { return computeDigest(d.Name, d.Labels, d.Expression, d.For, d.KeepFiringFor) }
+	for _, member := range previous.CurrentRules {
+		if !member.IsRecording && !isMatched[member] {
+			originals[getKey(member.Definition)] = member
+		}
+	}
+	for i := 0; len(originals) > 0 && i < len(definitions); i++ {
+		key := getKey(definitions[i])
+		if original := originals[key]; original != nil && continued[i] != nil && !continued[i].IsRecording && original.LoadedAt < continued[i].LoadedAt {
+			continued[i], originals[key] = original, nil
+		}
+	}
 }
 
 // assignIDs gives an alert rule the ID of the rule that it continues, or one that no current rule of previous has.

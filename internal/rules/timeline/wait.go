@@ -13,8 +13,8 @@ const (
 	WaitIfRelated
 	// WaitIfEnding holds a firing alert that lacks its row. It is for silent inputs, and for those within the tolerance.
 	WaitIfEnding
-	// WaitIfRepeating holds an alert that was active before Wait.From, unless it is pending and its value keeps changing.
-	// It is for inputs that are all silent, whose last samples must not complete a for. A falling rate measures the silence itself.
+	// WaitIfRepeating holds a firing alert that was active before Wait.From. It is for inputs that are all silent, whose last
+	// samples must not be written as further steps of the firing. They do complete a for, since silence holds no start.
 	WaitIfRepeating
 	// WaitIfStarting holds an alert that is not firing and has its row. It is for the ALERTS of held alerts, whose absence can give that row.
 	WaitIfStarting
@@ -40,7 +40,7 @@ func (c *confirmation[L]) isHeld(previous Status, time int64) bool {
 		case WaitIfStarting:
 			return previous.State != Firing && row != nil
 		case WaitIfRepeating:
-			return previous.State != Inactive && previous.ActiveAt < wait.From && (previous.State == Firing || row == nil || !c.changesValue(row, time))
+			return previous.State == Firing && previous.ActiveAt < wait.From
 		}
 		return true
 	})
@@ -57,14 +57,4 @@ func (c *confirmation[L]) precedesUnrelatedRow(time int64) bool {
 		}
 	}
 	return false
-}
-
-// changesValue reports that the step after a time has a row whose sample differs from that of row.
-func (c *confirmation[L]) changesValue(row *Run[L], time int64) bool {
-	later := c.listSteps(time, c.lastStepTime)
-	if len(later) == 0 {
-		return false
-	}
-	next := c.alert.findRun(later[0].Time)
-	return next != nil && !next.isEqual(row.Sample)
 }
