@@ -36,6 +36,7 @@ type selector struct {
 	// readsAlerts is the result of ruleset.CanSelectAlerts.
 	readsAlerts bool
 	alertReads
+	reach Reach
 }
 
 // maxExpandedSelectors bounds the selectors for which each use of a recording rule is followed separately.
@@ -55,12 +56,12 @@ type expansion struct {
 
 func newCondition(set *ruleset.Set, rule *ruleset.Rule) *condition {
 	e := expansion{set: set, rule: rule, isEnclosing: map[*ruleset.Rule]bool{}, isUnbounded: map[*ruleset.Rule]bool{}}
-	e.addSelectors(rule.Tree, compiler.Input{})
+	e.addSelectors(rule.Tree, compiler.Input{}, unboundedReach)
 	return &e.condition
 }
 
 // addSelectors adds the selectors of tree, of which reader reads the rows that pass its Matchers.
-func (e *expansion) addSelectors(tree parser.Expr, reader compiler.Input) {
+func (e *expansion) addSelectors(tree parser.Expr, reader compiler.Input, reach Reach) {
 	ownInputs := compiler.ListInputs(tree, compiler.Input{})
 	for i, input := range compiler.ListInputs(tree, reader) {
 		for _, matcher := range reader.Matchers {
@@ -69,11 +70,14 @@ func (e *expansion) addSelectors(tree parser.Expr, reader compiler.Input) {
 			}
 		}
 		recorders := e.set.FindRecordingRules(input.Matchers)
-		e.selectors = append(e.selectors, selector{input, compiler.FindMetricName(input.Matchers), len(recorders) > 0, ruleset.CanSelectAlerts(input.Matchers), describeAlertReads(e.set, e.rule, input)})
+		e.selectors = append(e.selectors, selector{
+			Input: input, metricName: compiler.FindMetricName(input.Matchers), isRecorded: len(recorders) > 0, readsAlerts: ruleset.CanSelectAlerts(input.Matchers),
+			alertReads: describeAlertReads(e.set, e.rule, input), reach: reach.addPath(input.Path),
+		})
 		e.keys = e.keys.Intersect(input.Keys)
 		for _, recorder := range recorders {
 			if canRecord(recorder, input.Matchers) {
-				e.addRecorder(recorder, input)
+				e.addRecorder(recorder, input, reach.addRecorder(recorder, input))
 			}
 		}
 	}
@@ -86,20 +90,20 @@ func canRecord(recorder *ruleset.Rule, matchers []*labels.Matcher) bool {
 	})
 }
 
-func (e *expansion) addRecorder(recorder *ruleset.Rule, reader compiler.Input) {
+func (e *expansion) addRecorder(recorder *ruleset.Rule, reader compiler.Input, reach Reach) {
 	if e.isUnbounded[recorder] {
 		return
 	}
 	if e.isEnclosing[recorder] || len(e.selectors) > maxExpandedSelectors || len(reader.Path) > maxExpandedDepth {
 		e.isUnbounded[recorder] = true
 		unbounded := compiler.Input{MinAge: min(reader.MinAge, 0), MaxAge: compiler.UnboundedAge}
-		e.addSelectors(recorder.Tree, unbounded.AddStep(compiler.PathStep{Kept: compiler.LabelNames{IsFinite: true}}))
+		e.addSelectors(recorder.Tree, unbounded.AddStep(compiler.PathStep{Kept: compiler.LabelNames{IsFinite: true}}), unboundedReach)
 		return
 	}
 	unwritten := compiler.LabelNames{Names: slices.Collect(maps.Keys(recorder.Labels))}
 	reader = reader.AddStep(compiler.PathStep{Kept: unwritten})
 	reader.Matchers = slices.DeleteFunc(slices.Clone(reader.Matchers), func(matcher *labels.Matcher) bool { return !unwritten.Contains(matcher.Name) })
 	e.isEnclosing[recorder] = true
-	e.addSelectors(recorder.Tree, reader)
+	e.addSelectors(recorder.Tree, reader, reach)
 	e.isEnclosing[recorder] = false
 }

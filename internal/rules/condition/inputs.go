@@ -43,6 +43,7 @@ type Input struct {
 	// CanStartByAbsence is false unless IsAlerts. It reports that an open gap can add a row, from AbsenceDelay after its Due on.
 	CanStartByAbsence bool
 	AbsenceDelay      int64
+	Reach
 	// These are as in compiler.Input. MinAge has been added to all times of Groups, so that they compare with step times.
 	MinAge, MaxAge, WindowAge int64
 	// Keys holds the labels by which Groups differ.
@@ -113,7 +114,7 @@ func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, r
 func (r *groupingRead) newInput(ages selector) Input {
 	return Input{
 		Selector: r.text, GroupsID: r.id, IsRecorded: r.isRecorded, IsAlerts: r.isAlerts,
-		CanStartByAbsence: ages.isAlerts && canAbsenceAddRows(ages.Input), AbsenceDelay: ages.absenceDelay,
+		CanStartByAbsence: ages.isAlerts && canAbsenceAddRows(ages.Input), AbsenceDelay: ages.absenceDelay, Reach: ages.reach,
 		MinAge: ages.MinAge, MaxAge: ages.MaxAge, WindowAge: ages.WindowAge, Keys: r.keys, Groups: r.groups, GetGroupKey: r.getGroupKey,
 	}
 }

@@ -205,7 +205,9 @@ func matchAlertRules(previous *Set, definitions []Definition, continued []*Rule)
 	}
 	// The ruler API moves a rule in two calls. The copy that the first has added continues the older rule that the second removes.
 	originals := map[string]*Rule{}
-	getKey := func(d Definition) string { return computeDigest(d.Name, d.Labels, d.Expression, d.For, d.KeepFiringFor) }
+	getKey := func(d Definition) string {
+		return computeDigest(d.Name, d.Labels, d.Expression, d.For, d.KeepFiringFor)
+	}
 	for _, member := range previous.CurrentRules {
 		if !member.IsRecording && !isMatched[member] {
 			originals[getKey(member.Definition)] = member

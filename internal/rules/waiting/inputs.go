@@ -1,7 +1,6 @@
 package waiting
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -27,8 +26,10 @@ type trackedInput struct {
 func (i *trackedInput) findGroup(row labels.Labels) *group {
 	if len(i.groups) == 0 {
 		return emptyGroup
+	} else if found := i.groups[i.GetGroupKey(row)]; found != nil && i.IncludesRow(row) {
+		return found
 	}
-	return cmp.Or(i.groups[i.GetGroupKey(row)], emptyGroup)
+	return emptyGroup
 }
 
 var emptyGroup = &group{}
@@ -36,7 +37,9 @@ var emptyGroup = &group{}
 // appendWaits extends the waits of a group to the steps whose windows contain them.
 func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeline.Wait {
 	for _, wait := range found.waits {
-		if wait.Through != math.MaxInt64 {
+		if wait.From > i.LastGapTime {
+			continue
+		} else if wait.Through != math.MaxInt64 {
 			wait.Through += i.WindowAge
 		}
 		waits = append(waits, wait)
