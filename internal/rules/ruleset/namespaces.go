@@ -137,6 +137,8 @@ func decodeGroup(content []byte) (Group, error) {
 		err = fmt.Errorf("the rules of the group have over %d bytes; divide it", MaxGroupBytes)
 	case posted.Interval != 0 && posted.Interval < minGroupInterval:
 		err = fmt.Errorf("interval is %s; it must be at least %s", posted.Interval, minGroupInterval)
+	case slices.Contains([]string{".", "..", "/"}, posted.Name): // A client that deleted "." would be redirected to its namespace.
+		err = fmt.Errorf("no path of the ruler API can name the group %q; rename it", posted.Name)
 	case len(posted.Rules) == 0:
 		err = fmt.Errorf("the group %q has no rules", posted.Name)
 	case posted.QueryOffset != nil && posted.EvaluationDelay != nil && *posted.QueryOffset != *posted.EvaluationDelay:
