@@ -23,7 +23,7 @@
 - **Limits:** Before cluster version 5 nothing is deferred, since an old node would lose the notification. No notification is deferred beyond the lateness window.
 - **Test:** `internal/rules/alerting/testdata/readers.txt`.
 
-## Events that released a deferred notification early
+## Two events released a deferred notification early
 
 Found by a model's independent test. Each gave a start that the rest of a backlog disproved.
 

@@ -96,6 +96,9 @@ func (r *groupRun) confirmSteps(state *alertRule, verification timeline.Verifica
 		waits = append(waits, timeline.Wait{From: after + 1, Through: math.MaxInt64, Kind: timeline.WaitAlways})
 		completeThrough, confirmed.through = min(completeThrough, after), min(confirmed.through, after)
 	}
+	if after := state.progress.AwaitedAfter; after < state.evaluatedAt {
+		waits = append(waits, timeline.Wait{From: after + 1, Through: math.MaxInt64, Kind: timeline.WaitIfFailed})
+	}
 	sharedCount := len(waits)
 	effects := state.timeline.Confirm(max(settledTime, state.skippedThrough), func(row *alertstore.Identity) []timeline.Wait {
 		waits = waits[:sharedCount]
@@ -151,7 +154,7 @@ func (r *groupRun) describeHeldAlerts(state *alertRule, effects *timeline.Effect
 	} else if effects.Held == nil {
 		return heldAlerts{}
 	}
-	cause := "ALERTS that it reads are not written yet, or its node has just taken it over"
+	cause := "ALERTS that it reads are not written yet, overdue series can change a failed step, or its node has just taken it over"
 	for _, next := range state.segments {
 		if next.listSteps(effects.HeldStepTime-1, effects.HeldStepTime).Count > 0 {
 			cause = cmp.Or(next.inputs.DescribeWait(effects.Held.Labels.Source.Value(), effects.HeldStepTime), cause)

@@ -113,3 +113,19 @@ func TestRuleWhoseChangesReachNoAlertmanagerIsReported(t *testing.T) {
 	require.Equal(t, []string{"a from 0"}, node.dispatchChanges())
 	require.Equal(t, "ok", node.getEvaluation("High").Health)
 }
+
+func TestRuleThatReturnsToANodeKeepsItsSavedTimeouts(t *testing.T) {
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRules("absent_over_time(load[30s])"))
+	first := startNode(f)
+	first.WriteSteps(0, 4)
+	second := startNode(f)
+	second.WriteSteps(5, 8)
+	for step := int64(9); step <= 13; step++ {
+		second.Advance(startTime + step*pane)
+	}
+	first.findRule("R0").isRetired.Store(true)
+	first.Advance(startTime + 14*pane)
+	require.Empty(t, first.dispatchChanges())
+	first.Advance(startTime + 15*pane)
+	require.Equal(t, []string{" from 10"}, first.dispatchChanges())
+}

@@ -18,6 +18,10 @@ import (
 type Reach struct {
 	// LastGapTime is the last step at which a gap can begin and still change a point of the ended recording rules above the selector.
 	LastGapTime int64
+	// Delay is how long the query offsets of the recording rules above the selector hide its samples from the rule's steps.
+	Delay int64
+	// queryOffset is that of the rule that has the selector.
+	queryOffset int64
 	// constants holds the labels that those and the current ones write, and that reach the rows.
 	constants []labels.Label
 	// alternatives holds the right operands of the operators "or" above the selector.
@@ -32,7 +36,9 @@ type alternative struct {
 	results *sync.Map
 }
 
-var unboundedReach = Reach{LastGapTime: math.MaxInt64}
+func newReach(queryOffset int64) Reach {
+	return Reach{LastGapTime: math.MaxInt64, queryOffset: queryOffset}
+}
 
 // addRecorder returns r for the selectors of a recording rule that reader selects.
 func (r Reach) addRecorder(recorder *ruleset.Rule, reader compiler.Input) Reach {
@@ -43,7 +49,10 @@ func (r Reach) addRecorder(recorder *ruleset.Rule, reader compiler.Input) Reach 
 	}
 	if recorder.Until != 0 && !reader.HasTime {
 		r.LastGapTime = min(r.LastGapTime, recorder.Until+reader.MinAge)
+	} else if recorder.Until == 0 {
+		r.Delay += max(0, recorder.PointDelay-r.queryOffset-max(0, reader.MinAge))
 	}
+	r.queryOffset = recorder.PointDelay
 	return r
 }
 

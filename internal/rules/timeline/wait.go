@@ -18,6 +18,9 @@ const (
 	WaitIfRepeating
 	// WaitIfStarting holds an alert that is not firing and has its row. It is for the ALERTS of held alerts, whose absence can give that row.
 	WaitIfStarting
+	// WaitIfFailed holds a pending alert at a failed step, which would count toward its for. It is for all
+	// awaited inputs of the rule, since the late stale marker of any series can end a duplicate match.
+	WaitIfFailed
 )
 
 // Wait is the steps, from From to Through, at which inputs of one alert are overdue.
@@ -37,6 +40,8 @@ func (c *confirmation[L]) isHeld(previous Status, time int64) bool {
 			return previous.State != Inactive || row != nil || !c.precedesUnrelatedRow(time)
 		case WaitIfEnding:
 			return previous.State == Firing && row == nil
+		case WaitIfFailed:
+			return previous.State == Pending && c.listSteps(time-1, time)[0].confirmedOutcome == outcomeFailed
 		case WaitIfStarting:
 			return previous.State != Firing && row != nil
 		case WaitIfRepeating:

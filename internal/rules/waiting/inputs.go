@@ -40,8 +40,9 @@ func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeli
 		if wait.From > i.LastGapTime {
 			continue
 		} else if wait.Through != math.MaxInt64 {
-			wait.Through += i.WindowAge
+			wait.Through += i.WindowAge + i.Delay
 		}
+		wait.From += i.Delay
 		waits = append(waits, wait)
 	}
 	// An active alert lacks samples only while its rule holds it, for any kind of wait. It then keeps its state.
@@ -49,6 +50,14 @@ func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeli
 		waits = append(waits, timeline.Wait{From: found.gaps[index].Due + i.AbsenceDelay, Through: math.MaxInt64, Kind: timeline.WaitIfStarting})
 	}
 	return waits
+}
+
+// getSilentSince returns the step from which all series of a group are silent, or 0.
+func (i *trackedInput) getSilentSince(found *group) int64 {
+	if found.allSilentSince == 0 {
+		return 0
+	}
+	return found.allSilentSince + i.Delay
 }
 
 // GetProgress returns a Progress whose AwaitedAfter is math.MaxInt64 if nothing is awaited.
@@ -68,7 +77,7 @@ func (in Inputs) AppendWaits(waits []timeline.Wait, row labels.Labels) []timelin
 	for i := range in.inputs {
 		input := &in.inputs[i]
 		found := input.findGroup(row)
-		waits, allSilentSince = input.appendWaits(waits, found), max(allSilentSince, found.allSilentSince)
+		waits, allSilentSince = input.appendWaits(waits, found), max(allSilentSince, input.getSilentSince(found))
 		// A recorded name seldom has series of its own, and its rule's inputs are listed too.
 		hasCurrentInput = hasCurrentInput || found.allSilentSince == 0 && (found != emptyGroup || !input.IsRecorded)
 		if in.incompleteFrom != math.MaxInt64 {
