@@ -62,7 +62,9 @@ func (a *application) applySegments(reads []segmentRead) (err error) {
 			}
 		}
 		read.readThrough, read.epoch = through, a.published.Epoch
-		read.inputs = a.tracker.Update(read.overdue.Inputs, a.moment, a.state.progress)
+		moment := a.moment
+		moment.RestoredAt = a.state.minEpoch.Watermark
+		read.inputs = a.tracker.Update(read.overdue.Inputs, moment, a.state.progress)
 	}
 	return err
 }

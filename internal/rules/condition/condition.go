@@ -56,7 +56,7 @@ type expansion struct {
 
 func newCondition(set *ruleset.Set, rule *ruleset.Rule) *condition {
 	e := expansion{set: set, rule: rule, isEnclosing: map[*ruleset.Rule]bool{}, isUnbounded: map[*ruleset.Rule]bool{}}
-	e.addSelectors(rule.Tree, compiler.Input{}, newReach(rule.QueryOffset.Milliseconds()))
+	e.addSelectors(rule.Tree, compiler.Input{}, newReach(rule.QueryOffset.Milliseconds(), rule.StepInterval))
 	return &e.condition
 }
 
@@ -97,7 +97,7 @@ func (e *expansion) addRecorder(recorder *ruleset.Rule, reader compiler.Input, r
 	if e.isEnclosing[recorder] || len(e.selectors) > maxExpandedSelectors || len(reader.Path) > maxExpandedDepth {
 		e.isUnbounded[recorder] = true
 		unbounded := compiler.Input{MinAge: min(reader.MinAge, 0), MaxAge: compiler.UnboundedAge}
-		e.addSelectors(recorder.Tree, unbounded.AddStep(compiler.PathStep{Kept: compiler.LabelNames{IsFinite: true}}), newReach(recorder.PointDelay))
+		e.addSelectors(recorder.Tree, unbounded.AddStep(compiler.PathStep{Kept: compiler.LabelNames{IsFinite: true}}), newReach(recorder.PointDelay, recorder.StepInterval))
 		return
 	}
 	unwritten := compiler.LabelNames{Names: slices.Collect(maps.Keys(recorder.Labels))}

@@ -2,6 +2,7 @@ package condition
 
 import (
 	"math"
+	"math/big"
 	"slices"
 	"strings"
 	"sync"
@@ -20,8 +21,10 @@ type Reach struct {
 	LastGapTime int64
 	// Delay is how long the query offsets of the recording rules above the selector hide its samples from the rule's steps.
 	Delay int64
-	// queryOffset is that of the rule that has the selector.
-	queryOffset int64
+	// PointAge is how much older than a step, beyond Delay, the newest recorded point that it reads can be.
+	PointAge int64
+	// queryOffset and interval are those of the rule that has the selector.
+	queryOffset, interval int64
 	// constants holds the labels that those and the current ones write, and that reach the rows.
 	constants []labels.Label
 	// alternatives holds the right operands of the operators "or" above the selector.
@@ -36,8 +39,8 @@ type alternative struct {
 	results *sync.Map
 }
 
-func newReach(queryOffset int64) Reach {
-	return Reach{LastGapTime: math.MaxInt64, queryOffset: queryOffset}
+func newReach(queryOffset, interval int64) Reach {
+	return Reach{LastGapTime: math.MaxInt64, queryOffset: queryOffset, interval: interval}
 }
 
 // addRecorder returns r for the selectors of a recording rule that reader selects.
@@ -52,7 +55,13 @@ func (r Reach) addRecorder(recorder *ruleset.Rule, reader compiler.Input) Reach 
 	} else if recorder.Until == 0 {
 		r.Delay += max(0, recorder.PointDelay-r.queryOffset-max(0, reader.MinAge))
 	}
-	r.queryOffset = recorder.PointDelay
+	// The steps of the reader meet the grid of recorder at multiples of this distance.
+	distance := big.NewInt(recorder.StepInterval)
+	for _, term := range []int64{r.interval, reader.MinAge, r.Delay} {
+		distance.GCD(nil, nil, distance, big.NewInt(term))
+	}
+	r.PointAge += recorder.StepInterval - distance.Int64()
+	r.queryOffset, r.interval = recorder.PointDelay, recorder.StepInterval
 	return r
 }
 

@@ -40,7 +40,7 @@ func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeli
 		if wait.From > i.LastGapTime {
 			continue
 		} else if wait.Through != math.MaxInt64 {
-			wait.Through += i.WindowAge + i.Delay
+			wait.Through += i.WindowAge + i.Delay + i.PointAge
 		}
 		wait.From += i.Delay
 		waits = append(waits, wait)

@@ -34,6 +34,8 @@ type Moment struct {
 	Now int64
 	// IncompleteFrom is the time from which any series, even an unknown one, can lack samples.
 	IncompleteFrom int64
+	// RestoredAt is the watermark of the state from which the rule continues on this node. What the Tracker has from before it is outdated.
+	RestoredAt int64
 }
 
 // GetMinEndTime returns the time before which no stale marker makes an alert wait.
@@ -95,6 +97,9 @@ func (e *trackerEntry) update(update groupUpdate, unjoined *grouping) *grouping 
 	defer e.mutex.Unlock()
 	if e.newest.epoch == update.Epoch {
 		return e.newest
+	}
+	if e.newest.epoch.Watermark < update.RestoredAt-topology.PaneWidth { // Other rules of this node can be a pane behind.
+		e.newest = &grouping{}
 	}
 	next := &grouping{epoch: update.Epoch, groups: make(map[uint64]*group, len(update.input.Groups))}
 	update.lastWatermark, next.lastWatermark = e.newest.epoch.Watermark, e.newest.epoch.Watermark
