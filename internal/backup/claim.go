@@ -9,7 +9,6 @@ import (
 
 	"panedb/internal/budget"
 	"panedb/internal/coordinator/documents"
-	"panedb/internal/coordinator/metadata"
 	"panedb/internal/errid"
 	"panedb/internal/topology"
 )
@@ -19,9 +18,6 @@ import (
 
 // claimsKey names the document with the claimRecord.
 const claimsKey = "restore-claims"
-
-// initialDocumentKeys name the documents that a cluster without a watermark takes from a backup.
-var initialDocumentKeys = []string{metadata.MinSettledTimeKey}
 
 // maxRestoredBackups bounds claimRecord.RestoredBackups.
 const maxRestoredBackups = 100
@@ -77,7 +73,7 @@ type claimRequest struct {
 	// AbandonedID is RestoreOptions.AbandonedID, and Senders those of the backup. Both are for claimStart.
 	AbandonedID string         `json:"abandonedId,omitempty"`
 	Senders     awaitedSenders `json:"senders,omitzero"`
-	// InitialDocuments holds the backup's value, or none, for each of initialDocumentKeys. It is for claimStart too.
+	// InitialDocuments is the argument of saveInitialDocuments. It is for claimStart too.
 	InitialDocuments map[string][]byte `json:"initialDocuments,omitempty"`
 	// RestoredBackups is added to that of the cluster at claimFinish.
 	RestoredBackups []string `json:"restoredBackups,omitempty"`
@@ -183,10 +179,8 @@ func (s *Service) serveClaim(w http.ResponseWriter, r *http.Request, _ *budget.R
 		if err = s.config.Rules.EndRestores(ctx, claim.ReplacedIDs, true); err == nil {
 			err = s.awaitSenders(ctx, published, request.Senders)
 		}
-		for _, key := range initialDocumentKeys {
-			if err == nil && published.Watermark == 0 {
-				err = s.updateDocument(ctx, key, func([]byte) []byte { return request.InitialDocuments[key] })
-			}
+		if err == nil && published.Watermark == 0 {
+			err = s.saveInitialDocuments(ctx, request.InitialDocuments)
 		}
 	}
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"panedb/internal/budget"
 	"panedb/internal/coordinator/documents"
+	"panedb/internal/coordinator/metadata"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
@@ -55,7 +56,7 @@ func (s *Service) readLayout(r *http.Request) (any, error) {
 			layout.IsAlive[node] = cluster.Nodes[node].Alive
 		}
 	}
-	for _, key := range dataDocumentKeys {
+	for _, key := range slices.Concat(dataDocumentKeys, switchDocumentKeys, []string{metadata.RestoreKey}) {
 		if value, _ := s.config.Coordinator.GetDocument(key); len(value) > 0 {
 			layout.Documents[key] = value
 		}

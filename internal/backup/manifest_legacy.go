@@ -8,11 +8,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/backup/bucket"
 	"panedb/internal/tenant"
+	"panedb/internal/topology"
 )
 
 // A backup from before topology.ClusterVersion5 is a directory with one file of pages for each time slice, and a manifest,
@@ -44,6 +46,16 @@ func (m legacyManifest) describeBackup() Result {
 	result := Result{Epoch: m.Epoch, NewestTime: max(m.Watermark, m.getNewestTime())}
 	result.SampleCount, result.Size = sumFiles(m.listAllFiles())
 	return result
+}
+
+// listInitialDocuments places the switches that the source had yet to make after its newest sample. Release 7a90b46 saved no rules.
+func (m legacyManifest) listInitialDocuments() map[string][]byte {
+	switchTime := strconv.AppendInt(nil, m.describeBackup().NewestTime+1, 10)
+	values := map[string][]byte{topology.IdentitySwitchDocument: switchTime}
+	if len(m.Rules) == 0 {
+		values[topology.LabelSwitchDocument] = switchTime
+	}
+	return values
 }
 
 func (m legacyManifest) hashState() string {
@@ -124,6 +136,7 @@ func (s *targetSession) restoreLegacyBackup(ctx context.Context, epoch epochInfo
 	run := s.newSampleRun(tenant.Anonymous.String(), int64(xxh3.HashString(manifest.FilesSHA256)|1), s.options.Target, manifest.pageSet)
 	claim, err := s.startClaim(ctx, epoch, claimRequest{
 		Claim: restoreClaim{BackupID: manifest.getID(), Tenant: tenant.Anonymous.String(), LeaseIDs: []int64{run.options.restoreID}}, AbandonedID: options.AbandonedID, Senders: estimateSenders(manifest.Watermark),
+		InitialDocuments: manifest.listInitialDocuments(),
 	})
 	if err != nil {
 		return result, err

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 
@@ -20,7 +19,6 @@ import (
 	"panedb/internal/api"
 	"panedb/internal/backup/bucket"
 	"panedb/internal/backup/repository"
-	"panedb/internal/coordinator/metadata"
 	"panedb/internal/rules/recording"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -241,17 +239,6 @@ func (s *targetSession) restoreBackup(ctx context.Context, epoch epochInfo, back
 		result.Warning = strings.TrimSuffix(partialDeletionWarning+"; "+result.Warning, "; ")
 	}
 	return result, claim.finishClaim(ctx, err, append(backup.RestoredBackups, backup.ID))
-}
-
-// listInitialDocuments returns claimRequest.InitialDocuments.
-func listInitialDocuments(backup *repository.Manifest, states ruleStates) map[string][]byte {
-	values := map[string][]byte{}
-	for _, state := range states {
-		if len(state.Definitions) > 0 {
-			values[metadata.MinSettledTimeKey] = strconv.AppendInt(nil, backup.Watermark-backup.Lateness, 10)
-		}
-	}
-	return values
 }
 
 // sendImportSources fails if an import into the cluster has given the series of another source the same labels.

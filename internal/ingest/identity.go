@@ -68,7 +68,7 @@ func (r *request) getHiddenHash(point *otlp.PointRows, index int) uint64 {
 
 func (r *request) findIdentitySwitchTime(ctx context.Context, points []otlp.PointRows) (int64, error) {
 	identitySwitch, newestTime := &r.service.identitySwitch, int64(math.MinInt64)
-	if r.cluster.FoundingVersion >= identitySwitch.version {
+	if !r.hasSwitch(identitySwitch) {
 		return math.MinInt64, nil
 	}
 	for _, point := range points {

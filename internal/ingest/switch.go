@@ -36,6 +36,15 @@ func getLabelSwitchDelay() time.Duration {
 	return delay
 }
 
+// hasSwitch reports whether the cluster was upgraded to target.version, or has taken the time of target from the backup of one that was.
+func (r *request) hasSwitch(target *upgradeSwitch) bool {
+	if r.cluster.FoundingVersion < target.version || r.service.config.Documents == nil {
+		return r.cluster.FoundingVersion < target.version
+	}
+	_, isChosen := r.service.getSwitchTime(target)
+	return isChosen
+}
+
 // findSwitchTime returns the time of target, or math.MaxInt64 if that follows newestTime and is not chosen yet.
 func (r *request) findSwitchTime(ctx context.Context, target *upgradeSwitch, newestTime int64) (int64, error) {
 	s := r.service

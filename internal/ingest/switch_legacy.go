@@ -12,7 +12,7 @@ import (
 // applyLabelSwitch changes the labels of OTLP points in an upgraded cluster; see otlp.Request.ApplyLabelSwitch.
 func (r *request) applyLabelSwitch(ctx context.Context, parsed *otlp.Request, extraLabels map[string]string) error {
 	labelSwitch := &r.service.labelSwitch
-	if r.cluster.FoundingVersion >= labelSwitch.version || r.batch.GetTenant() != tenant.Anonymous {
+	if !r.hasSwitch(labelSwitch) || r.batch.GetTenant() != tenant.Anonymous {
 		return nil
 	}
 	switchTime, err := r.findSwitchTime(ctx, labelSwitch, parsed.GetNewestTimestamp())

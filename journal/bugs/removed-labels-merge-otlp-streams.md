@@ -18,4 +18,4 @@ So the change happens at an event time, chosen as that of the label switch is, 1
 
 **Test.** `TestChangeOfLabelsMergesNoStreamsSilently`, `TestAttributeTypesKeepResourcesAndScopesApart`, `TestSeriesContinuesAcrossRemovedScopeVersions` and `TestUpgradeKeepsTheIdentityOfStreamsWithRemovedLabels`.
 
-**Cost.** A new document, `otlp-identity-switch`. A sender that removes a label which changes at each restart gets `otlp-collision` for 5 minutes after one. A backup from before the switch has the former fingerprints and identities. After its restore into a new cluster, an affected stream collides with its own last 5 minutes, and a resend of one of its restored deltas counts twice.
+**Cost.** A new document, `otlp-identity-switch`. A sender that removes a label which changes at each restart gets `otlp-collision` for 5 minutes after one. A backup from before the switch has the former fingerprints and identities, so [its restore takes the switch along](restore-before-label-switch-doubles-deltas.md).

@@ -116,3 +116,14 @@ func TestDataDirectoriesOfEarlierReleasesKeepPairsDeltasAndDeletions(t *testing.
 		verifyDeletions(t, nodeURL, release)
 	})
 }
+
+// The first two exports are resends of points that the backup has under the labels of its release.
+func TestResentDeltasCountOnceAfterTheRestoreOfABackupWithTheirFormerLabels(t *testing.T) {
+	t.Parallel()
+	nodeURL := restoreArchive(t, "7a90b46")
+	for _, scrape := range []int{958, 968} {
+		writePairAndDeltas(t, nodeURL, scrape)
+	}
+	harness.Import(t, nodeURL, fmt.Sprint("other 1 ", getFixtureScrapeTime(fixtureLastScrape+1)))
+	require.Equal(t, map[string]float64{"{}": 1}, harness.Query(t, nodeURL, `count(count_over_time(orders[1d]))`, getFixtureScrapeTime(fixtureLastScrape+1)))
+}
