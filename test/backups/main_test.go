@@ -118,13 +118,18 @@ func (s *site) writeText(cluster *localcluster.Cluster, tenantName, text string)
 
 // writeHistory writes scrapeCount scrapes of noisy gauges, a minute apart and through s.end.
 func (s *site) writeHistory(cluster *localcluster.Cluster, tenantName string, seriesCount, scrapeCount int64) {
+	s.writeHistoryInParts(cluster, tenantName, seriesCount, scrapeCount, 1<<20)
+}
+
+// writeHistoryInParts is writeHistory with requests of about partBytes.
+func (s *site) writeHistoryInParts(cluster *localcluster.Cluster, tenantName string, seriesCount, scrapeCount int64, partBytes int) {
 	text := fmt.Appendf(nil, "# HELP load The load of %s.\n# TYPE load gauge\n", tenantName)
 	for timestamp := s.end - (scrapeCount-1)*minute; timestamp <= s.end; timestamp += minute {
 		for series := range seriesCount {
 			noise := uint64(timestamp+series+int64(len(tenantName))) * 0x9e3779b97f4a7c15
 			text = fmt.Appendf(text, "load{instance=\"h%d\",n=\"%d\"} %d %d\n", series%16, series, (noise^noise>>29)*0xbf58476d1ce4e5b9>>24, timestamp)
 		}
-		if len(text) > 1<<20 || timestamp == s.end {
+		if len(text) > partBytes || timestamp == s.end {
 			s.writeText(cluster, tenantName, string(text))
 			text = text[:0]
 		}

@@ -203,17 +203,25 @@ func TestRestoredAlertSeriesKeepTheirCorrections(t *testing.T) {
 	s := newSite(t)
 	options := map[string]any{"partitions": 2, "rules": []string{harness.WriteFile(t, "rules.yaml", "groups: [{name: g, rules: [{alert: High, expr: load > 0}]}]")}}
 	source := s.startCluster(1, options)
-	// These are the samples of a step that was written as firing, and that a late sample has disproved.
-	s.writeText(source, "anonymous", fmt.Sprintf("ALERTS{alertname=\"Other\"} 1 %d\nALERTS{alertname=\"Other\"} 0 %d\npanedb_rule_corrected{panedb_rule=\"other\"} 1 %[1]d\nload 0 %[3]d\n", s.end-minute, s.end-minute+1, s.end))
-	readAlerts := func(cluster *localcluster.Cluster) map[string]float64 {
-		return harness.Query(t, cluster.URLs()[0], "sum(count_over_time(ALERTS[5m]) + 10 * sum_over_time(ALERTS[5m]))", s.end)
+	now := time.Now().UnixMilli() / minute * minute
+	s.writeText(source, "anonymous", fmt.Sprintf("load 1 %d\n", now-15*minute))
+	s.queryTenant(source, "anonymous", "load", now-15*minute)
+	var text []byte
+	for timestamp := now - 14*minute; timestamp <= now; timestamp += minute {
+		text = fmt.Appendf(text, "load 1 %d\n", timestamp)
 	}
-	require.Equal(t, map[string]float64{"{}": 1}, readAlerts(source))
+	s.writeText(source, "anonymous", string(text))
+	countSteps := func(cluster *localcluster.Cluster) string {
+		return fmt.Sprint(harness.Query(t, cluster.URLs()[0], "sum(count_over_time(ALERTS[5m]))", now-minute)["{}"])
+	}
+	s.waitForText(func() string { return countSteps(source) }, "^20$")
+	s.writeText(source, "anonymous", fmt.Sprintf("load 0 %d\n", now-170_000)) // It disproves three steps.
+	s.waitForText(func() string { return countSteps(source) }, "^17$")
 	s.requireCommand(source, "backup", s3Target)
 	for _, options["partitions"] = range []int{2, 3} {
 		target := s.startCluster(1, options)
 		s.requireCommand(target, "restore", s3Target)
-		require.Equal(t, map[string]float64{"{}": 1}, readAlerts(target))
+		require.Equal(t, "17", countSteps(target))
 	}
 }
 
