@@ -34,6 +34,10 @@ const (
 	maxFloatCount   = targetLineBytes / 40
 	// parsedValueBytes bounds the memory of parsing and converting one JSON value.
 	parsedValueBytes = 128
+	// maxBracketCount is far above the five brackets of a line and those in its label values.
+	maxBracketCount = 1 << 16
+	// histogramBytesPerCharacter bounds the memory of decoding one histogram, in which a bucket can have one byte and a span two.
+	histogramBytesPerCharacter = 24
 )
 
 // AppendSeries appends the lines of series to buffer. metric is the JSON object of its labels.
@@ -82,8 +86,7 @@ func appendValue(buffer []byte, number float64) []byte {
 func Decode(input io.Reader, reserve func(bytes int64) error, visit func(promql.Series) error) error {
 	lines := bufio.NewScanner(input)
 	lines.Buffer(nil, MaxLineBytes)
-	var decoder lineDecoder
-	lineNumber, reservedBytes := 1, 0
+	decoder, lineNumber := lineDecoder{reserve: reserve}, 1
 	for ; lines.Scan(); lineNumber++ {
 		line := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte("\ufeff")))
 		if lines.Err() != nil { // The line is the part that has arrived.
@@ -91,13 +94,9 @@ func Decode(input io.Reader, reserve func(bytes int64) error, visit func(promql.
 		} else if len(line) == 0 {
 			continue
 		}
-		if size := len(line) + parsedValueBytes*(bytes.Count(line, []byte{','})+bytes.Count(line, []byte{':'})); size > reservedBytes {
-			if err := reserve(2 * int64(size-reservedBytes)); err != nil {
-				return err
-			}
-			reservedBytes = size
-		}
-		if err := decoder.decodeLine(line); err != nil {
+		if err := decoder.decodeLine(line); decoder.refusal != nil {
+			return decoder.refusal
+		} else if err != nil {
 			return batch.ErrMalformedRequest.Errorf("line %d: %s", lineNumber, batch.TruncateText(err.Error(), 256))
 		} else if err := visit(decoder.series); err != nil {
 			return err
@@ -114,9 +113,30 @@ type lineDecoder struct {
 	builder labels.ScratchBuilder
 	series  promql.Series
 	text    []byte
+
+	reserve func(bytes int64) error
+	// reservedBytes covers the largest line so far. refusal is the error of reserve.
+	reservedBytes int
+	refusal       error
+}
+
+// reserveLine makes the reservation cover a line that takes size bytes.
+func (d *lineDecoder) reserveLine(size int) error {
+	if size > d.reservedBytes {
+		d.refusal, d.reservedBytes = d.reserve(int64(size-d.reservedBytes)), size
+	}
+	return d.refusal
 }
 
 func (d *lineDecoder) decodeLine(line []byte) (err error) {
+	bracketCount := bytes.Count(line, []byte{'['}) + bytes.Count(line, []byte{'{'})
+	if bracketCount > maxBracketCount {
+		return fmt.Errorf("it has over %d opening brackets, expected one object of arrays", maxBracketCount)
+	}
+	size := 2 * (len(line) + parsedValueBytes*(bracketCount+bytes.Count(line, []byte{','})+bytes.Count(line, []byte{':'})))
+	if err := d.reserveLine(size); err != nil {
+		return err
+	}
 	if bytes.IndexByte(line, '\\') >= 0 {
 		if d.text, err = appendUnescaped(d.text[:0], line); err != nil {
 			return err
@@ -145,10 +165,14 @@ func (d *lineDecoder) decodeLine(line []byte) (err error) {
 	}
 	for _, element := range histograms {
 		var message prompb.Histogram
+		if err := d.reserveLine(size + histogramBytesPerCharacter*len(element.GetStringBytes())); err != nil {
+			return err
+		}
 		if d.text, err = base64.StdEncoding.AppendDecode(d.text[:0], element.GetStringBytes()); err != nil || len(d.text) == 0 || message.Unmarshal(d.text) != nil {
 			return fmt.Errorf(`"histograms" has %.64s, expected a Histogram message in base64`, element)
 		}
 		d.series.Histograms = append(d.series.Histograms, promql.HPoint{T: message.Timestamp, H: message.ToFloatHistogram()})
+		size += d.series.Histograms[len(d.series.Histograms)-1].H.Size()
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package jsonlines
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
 	"io"
 	"math"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
@@ -139,4 +141,24 @@ func TestEscapesOfGoAndJSONAreDecoded(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, labels.FromStrings(text, text), actual)
 	})
+}
+
+func TestLineIsReservedBeforeItIsDecoded(t *testing.T) {
+	errFull := errors.New("no memory")
+	decode := func(line string) error {
+		var reservedBytes int64
+		return Decode(strings.NewReader(line), func(bytes int64) error {
+			if reservedBytes += bytes; reservedBytes > 4*int64(len(line)) {
+				return errFull
+			}
+			return nil
+		}, func(promql.Series) error { return nil })
+	}
+	nested := strings.Repeat("[", 250) + strings.Repeat("]", 250)
+	require.ErrorIs(t, decode("["+strings.Repeat(nested+",", 100)+"0]"), errFull)
+	require.ErrorContains(t, decode("["+strings.Repeat(nested+",", 1000)+"0]"), "opening brackets")
+
+	message, err := (&prompb.Histogram{PositiveSpans: make([]prompb.BucketSpan, 100_000)}).Marshal()
+	require.NoError(t, err)
+	require.ErrorIs(t, decode(`{"metric":{"__name__":"a"},"histograms":["`+base64.StdEncoding.EncodeToString(message)+`"]}`), errFull)
 }
