@@ -70,21 +70,26 @@ func (l *RefusalLog) RecordRefusal(key RequestKey, oldest, startedAt, now int64)
 }
 
 // RecordPostponement is RecordRefusal for a request that waits for the watermark to advance. The
-// watermark protects its samples, but must not stop for it, so it is no outage however long it lasts.
+// watermark protects its samples, but must not stop for it. So it counts as a slow write, and is neither a fault nor an outage.
 func (l *RefusalLog) RecordPostponement(key RequestKey, oldest, startedAt, now int64) {
+	if oldest != 0 {
+		oldest -= maxHoldTimeout // No time to return follows its acceptance, so the requests behind it need a margin.
+	}
 	l.recordRequest(key, oldest, startedAt, now, true)
 }
 
 func (l *RefusalLog) recordRequest(key RequestKey, oldest, startedAt, now int64, isPostponed bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.recentUntil = now + recentRefusalAge
 	request, isKnown := l.requests[key]
-	if !isKnown || now-request.firstAt < maxHoldTimeout {
+	if isPostponed {
+		l.slowUntil = now + recentRefusalAge
+	} else if l.recentUntil = now + recentRefusalAge; !isKnown || now-request.firstAt < maxHoldTimeout {
 		l.newUntil = l.recentUntil
 	}
 	if !isKnown {
 		if len(l.requests) >= maxRefusedRequests {
+			l.recentUntil = now + recentRefusalAge
 			return
 		}
 		request.firstAt, request.postponedAt = startedAt, startedAt

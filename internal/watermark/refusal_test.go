@@ -124,11 +124,12 @@ func TestBlockedFleetIsProtectedWithoutATimeout(t *testing.T) {
 	}
 }
 
-func TestPostponedRequestIsProtectedButIsNoOutage(t *testing.T) {
+func TestPostponedRequestIsProtectedButIsNoFault(t *testing.T) {
 	var log RefusalLog
 	log.RecordPostponement(RequestKey{}, startClock, 0, 0)
 	log.RecordPostponement(RequestKey{}, startClock, 10*minute, 10*minute)
-	require.Equal(t, Refusals{Oldest: startClock}, log.Summarize(Request{}, 11*minute))
+	require.Equal(t, Refusals{Oldest: startClock - maxHoldTimeout, HasSlowWrite: true}, log.Summarize(Request{}, 10*minute))
+	require.Equal(t, Refusals{Oldest: startClock - maxHoldTimeout}, log.Summarize(Request{}, 11*minute))
 	log.RecordRefusal(RequestKey{}, startClock, 11*minute, 11*minute)
-	require.EqualValues(t, minute, log.Summarize(Request{}, 11*minute).Duration)
+	require.Equal(t, Refusals{Oldest: startClock, Duration: minute, IsRecent: true}, log.Summarize(Request{}, 11*minute))
 }
