@@ -143,10 +143,15 @@ func finishRuns(ctx context.Context, runs []*sampleRun) (warning string, err err
 			return "", err
 		}
 	}
-	if len(omissions) > 0 {
-		return warning, fmt.Errorf("%w:\n%w", errIncomplete, errors.Join(omissions...))
+	if len(omissions) == 0 {
+		return warning, nil
 	}
-	return warning, nil
+	// The message is one line, which the command ends with the ID of the first cause.
+	err = fmt.Errorf("%w: %w", errIncomplete, omissions[0])
+	for _, omission := range omissions[1:] {
+		err = fmt.Errorf("%w; %w", err, omission)
+	}
+	return warning, err
 }
 
 // checkSamples changes nothing in the cluster.

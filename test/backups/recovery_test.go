@@ -194,7 +194,7 @@ func TestRestoreNamesATenantWhoseSamplesHaveAllExpired(t *testing.T) {
 	}
 	s.requireCommand(source, "backup", s3Target)
 	output := s.requireFailure(target, "restore", s3Target)
-	require.Regexp(t, `tenant "green": .* have expired`, output)
+	require.Regexp(t, `error: .*tenant "green": .* have expired.*restore-samples-refused`, output)
 	require.NotContains(t, output, `tenant "blue"`)
 }
 
