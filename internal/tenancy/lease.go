@@ -71,12 +71,24 @@ func (s *Service) runLeaseRenewal(ctx context.Context) {
 
 // ConfirmConfig returns once GetConfig reflects every Reload that had returned, on any node, before the call.
 // While requests keep arriving, it does not wait for the coordinator.
+//
+// A cluster that has never had a runtime configuration takes writes without a coordinator. So a member that has
+// confirmed that since its start waits only briefly, and can miss the very first configuration while it is cut off.
 func (s *Service) ConfirmConfig(ctx context.Context) error {
-	startedAt := s.lease.startedAt.Load()
-	if startedAt == nil || s.config.Cluster.CheckMember() != nil || time.Since(*startedAt) >= leaseDuration {
+	switch startedAt := s.lease.startedAt.Load(); {
+	case startedAt == nil || s.config.Cluster.CheckMember() != nil:
 		return s.RefreshConfig(ctx)
-	} else if time.Since(*startedAt) >= leaseRenewalAge {
+	case time.Since(*startedAt) < leaseRenewalAge:
+	case time.Since(*startedAt) < leaseDuration:
 		syncutil.Signal(s.lease.renewal)
+	case s.getState().configDocument != nil:
+		return s.RefreshConfig(ctx)
+	default:
+		briefCtx, cancel := context.WithTimeout(ctx, leaseRenewalAge)
+		defer cancel()
+		if s.renewLease(briefCtx) != nil && s.getState().configDocument != nil {
+			return s.RefreshConfig(ctx)
+		}
 	}
 	return s.waitUntilSettled(ctx)
 }

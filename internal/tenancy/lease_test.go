@@ -80,3 +80,18 @@ func TestOnlyMemberNeedsNoEpoch(t *testing.T) {
 		node.requireToken("token")
 	})
 }
+
+func TestClusterWithoutAConfigurationNeedsNoCoordinator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCoordinator(t, topology.ClusterVersion6)
+		node := cluster.addNode("")
+		node.isCutOff.Set(true)
+		time.Sleep(time.Hour)
+		require.NoError(t, node.ConfirmConfig(t.Context()))
+
+		first := cluster.addNode("token")
+		node.isCutOff.Set(false)
+		require.NoError(t, node.ConfirmConfig(t.Context()))
+		require.Equal(t, first.GetConfig(), node.GetConfig())
+	})
+}

@@ -11,6 +11,6 @@
   - To accept a tenant's token, or to save any write, the node needs such a read from the last 5 s. Requests renew it in the background after 1 s, so an election delays none. A reload that changes anything waits 5 s before it returns, so no node serves the previous configuration after it.
   - A 401 for a possible tenant's token, and an ignored `X-Scope-OrgID`, need a read that starts after the request. Before it refuses a write, the node also publishes a change of its own file. A node applies the header only once every such read includes it.
   - A write is confirmed after its body is decoded, and its token is checked again if the configuration has changed. So a slow upload cannot outlast a revocation, and the 503 reaches the watermark with the oldest timestamp, like any other.
-- **Rejected or failed:** The age of the last directive as the lease: a paused node finds old directives in its socket, and a deposed coordinator still sends them. A read for every write: it adds the coordinator to the path of all writes, and each election would stop them. Asking every peer to confirm a reload instead of waiting: it needs a new message, and misses a node that was just removed.
+- **Rejected or failed:** The lease for every cluster: it stopped the writes of clusters without a runtime configuration while they had no coordinator, which `TestDeletionThatAForcedRecoveryForgetsDoesNotStayPending` needs. There a node now waits at most 1 s, so one that is cut off during the cluster's very first configuration saves without its relabeling and limits until it returns. Its tokens and the header are not affected. The age of the last directive as the lease: a paused node finds old directives in its socket, and a deposed coordinator still sends them. A read for every write: it adds the coordinator to the path of all writes, and each election would stop them. Asking every peer to confirm a reload instead of waiting: it needs a new message, and misses a node that was just removed.
 - **Test:** `TestNoNodeServesThePreviousConfigurationAfterAReload`, `TestElectionDelaysNoRequest` and `TestNoNodeIgnoresTheHeaderOnceOneAppliesIt` in internal/tenancy; `TestOldConfigurationNeitherAcceptsNorDeniesAToken` in internal/api; `TestRevokedTokenStaysRevokedOnARestartedOrReplacedNode` and `TestRemovedNodeNeitherWritesNorPublishes` in test/tenants.
-- **Cost:** A node that has had no coordinator for 5 s answers writes with 503, even if their partitions have leaders. A node with traffic reads the epoch once more a second, and the first write after 5 idle seconds waits for one round trip. In an upgraded cluster without `--tenants`, so does each request that has the header. A reload of a changed file takes 5 s longer with more than one node.
+- **Cost:** In a cluster with a runtime configuration, a node that has had no coordinator for 5 s answers writes with 503, even if their partitions have leaders. A node with traffic reads the epoch once more a second, and the first write after 5 idle seconds waits for one round trip. In an upgraded cluster without `--tenants`, so does each request that has the header. A reload of a changed file takes 5 s longer with more than one node.
