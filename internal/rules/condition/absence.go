@@ -69,9 +69,13 @@ func applyOperator(step compiler.PathStep, effect absenceEffect) absenceEffect {
 	return effect
 }
 
+// isLowerBound reports a comparison that a greater value of one operand keeps true.
+func isLowerBound(comparison *parser.BinaryExpr, isLeft bool) bool {
+	return slices.Contains(map[bool][]parser.ItemType{true: {parser.GTR, parser.GTE}, false: {parser.LSS, parser.LTE}}[isLeft], comparison.Op)
+}
+
 // applyBinaryOperator takes the other operand of a product or a quotient to be positive, as a count or a total is.
 func applyBinaryOperator(node *parser.BinaryExpr, isLeft bool, effect, pointwiseEffect absenceEffect) absenceEffect {
-	isLowerBound := map[bool][]parser.ItemType{true: {parser.GTR, parser.GTE}, false: {parser.LSS, parser.LTE}}[isLeft]
 	switch op := node.Op; {
 	case op == parser.LUNLESS && !isLeft:
 		return addedRows
@@ -79,7 +83,7 @@ func applyBinaryOperator(node *parser.BinaryExpr, isLeft bool, effect, pointwise
 		return fewerRows
 	case op == parser.LOR && isLeft && effect == fewerRows: // The other operand replaces the row.
 		return lowerValues
-	case op.IsComparisonOperator() && !node.ReturnBool && pointwiseEffect == otherValues && (effect == otherValues || !slices.Contains(isLowerBound, op)):
+	case op.IsComparisonOperator() && !node.ReturnBool && pointwiseEffect == otherValues && (effect == otherValues || !isLowerBound(node, isLeft)):
 		return addedRows
 	case op.IsSetOperator(), op.IsComparisonOperator() && !node.ReturnBool, op == parser.ADD, op == parser.MUL, isLeft && (op == parser.SUB || op == parser.DIV):
 		return effect

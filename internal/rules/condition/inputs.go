@@ -44,6 +44,7 @@ type Input struct {
 	CanStartByAbsence bool
 	AbsenceDelay      int64
 	Reach
+	LowTotal
 	// These are as in compiler.Input. MinAge has been added to all times of Groups, so that they compare with step times.
 	MinAge, MaxAge, WindowAge int64
 	// Keys holds the labels by which Groups differ.
@@ -114,7 +115,7 @@ func (r *Reader) ReadInputs(ctx context.Context, published topology.Published, r
 func (r *groupingRead) newInput(ages selector) Input {
 	return Input{
 		Selector: r.text, GroupsID: r.id, IsRecorded: r.isRecorded, IsAlerts: r.isAlerts,
-		CanStartByAbsence: ages.isAlerts && canAbsenceAddRows(ages.Input), AbsenceDelay: ages.absenceDelay, Reach: ages.reach,
+		CanStartByAbsence: ages.isAlerts && canAbsenceAddRows(ages.Input), AbsenceDelay: ages.absenceDelay, Reach: ages.reach, LowTotal: ages.lowTotal,
 		MinAge: ages.MinAge, MaxAge: ages.MaxAge, WindowAge: ages.WindowAge, Keys: r.keys, Groups: r.groups, GetGroupKey: r.getGroupKey,
 	}
 }

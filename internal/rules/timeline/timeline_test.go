@@ -163,7 +163,7 @@ func (h *history) runTimeline(t *testing.T, random *rand.Rand, hasWaits bool) (a
 		effects := timeline.Confirm(getStepTime(first-1), func(source int) (waits []Wait) {
 			for index := first; hasWaits && index <= now; index++ {
 				if max(h.knownAt[index][source], h.knownAt[index][source^1]) > now {
-					waits = append(waits, Wait{getStepTime(index), getStepTime(index), WaitAlways})
+					waits = append(waits, Wait{From: getStepTime(index), Through: getStepTime(index), Kind: WaitAlways})
 				}
 			}
 			return waits

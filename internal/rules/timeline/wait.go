@@ -16,7 +16,7 @@ const (
 	// WaitIfRepeating holds a firing alert that was active before Wait.From. It is for inputs that are all silent, whose last
 	// samples must not be written as further steps of the firing. They do complete a for, since silence holds no start.
 	WaitIfRepeating
-	// WaitIfStarting holds an alert that is not firing and has its row. It is for the ALERTS of held alerts, whose absence can give that row.
+	// WaitIfStarting holds an alert that is not firing and has its row. It is for inputs whose absence can give that row.
 	WaitIfStarting
 	// WaitIfFailed holds a pending alert at a failed step, which would count toward its for. It is for all
 	// awaited inputs of the rule, since the late stale marker of any series can end a duplicate match.
@@ -27,6 +27,8 @@ const (
 type Wait struct {
 	From, Through int64
 	Kind          WaitKind
+	// MinValue is, for WaitIfStarting, the least value of a row that the inputs can disprove.
+	MinValue float64
 }
 
 // isHeld reports whether the alert must keep the status previous until the overdue inputs of a step arrive.
@@ -43,7 +45,7 @@ func (c *confirmation[L]) isHeld(previous Status, time int64) bool {
 		case WaitIfFailed:
 			return previous.State == Pending && c.listSteps(time-1, time)[0].confirmedOutcome == outcomeFailed
 		case WaitIfStarting:
-			return previous.State != Firing && row != nil
+			return previous.State != Firing && row != nil && !(row.Value < wait.MinValue)
 		case WaitIfRepeating:
 			return previous.State == Firing && previous.ActiveAt < wait.From
 		}

@@ -30,6 +30,8 @@ type group struct {
 	gaps        []gap
 	seriesCount int
 	waits       []timeline.Wait
+	// strictWaits holds the times at which any series is awaited, whatever the tolerance. Only the starts of a condition.LowTotal wait then.
+	strictWaits []timeline.Wait
 	// allSilentSince is the last Due, if every series is silent. Otherwise it is 0.
 	allSilentSince int64
 }
@@ -65,6 +67,8 @@ func (u *groupUpdate) trackGroup(listed *condition.Group, previous *group) *grou
 		u.setTimers(tracked.gaps, previous.gaps)
 	}
 	isSilent := func(g gap) bool { return g.progressAt == timedOut && g.End == 0 }
+	tracked.addWaits(timeline.WaitIfStarting, func(g gap) bool { return g.progressAt != timedOut })
+	tracked.strictWaits, tracked.waits = tracked.waits, nil
 	tracked.addWaits(timeline.WaitAlways, func(g gap) bool { return g.progressAt != timedOut && (g.End == 0 || g.faultEnd != 0) })
 	tracked.addWaits(timeline.WaitIfRelated, func(g gap) bool { return g.progressAt != timedOut })
 	tracked.addWaits(timeline.WaitIfEnding, func(g gap) bool { return g.progressAt != timedOut || g.End == 0 })
@@ -133,7 +137,7 @@ func (g *group) addWaits(kind timeline.WaitKind, isCounted func(gap) bool) {
 	edges := make([]edge, 0, 8)
 	for _, next := range g.gaps {
 		weight := toleranceDivisor * next.Count
-		if next.faultEnd != 0 || kind == timeline.WaitIfEnding {
+		if next.faultEnd != 0 || kind == timeline.WaitIfEnding || kind == timeline.WaitIfStarting {
 			weight += g.seriesCount
 		}
 		if isCounted(next) && next.End == 0 {
@@ -152,6 +156,14 @@ func (g *group) addWaits(kind timeline.WaitKind, isCounted func(gap) bool) {
 			g.waits[len(g.waits)-1].Through = next.time - 1
 		}
 	}
+}
+
+// countSeriesInGaps counts a series once for each of its gaps.
+func (g *group) countSeriesInGaps() (count int) {
+	for _, next := range g.gaps {
+		count += next.Count
+	}
+	return count
 }
 
 // countOverdue returns the number of series that lack samples for a step.

@@ -36,7 +36,14 @@ var emptyGroup = &group{}
 
 // appendWaits extends the waits of a group to the steps whose windows contain them.
 func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeline.Wait {
-	for _, wait := range found.waits {
+	listed := found.waits
+	if i.IsLowTotal {
+		listed = slices.Concat(listed, found.strictWaits)
+	}
+	for _, wait := range listed {
+		if wait.Kind == timeline.WaitIfStarting {
+			wait.MinValue = i.CountBound - float64(found.countSeriesInGaps())
+		}
 		if wait.From > i.LastGapTime {
 			continue
 		} else if wait.Through != math.MaxInt64 {
@@ -47,7 +54,7 @@ func (i *trackedInput) appendWaits(waits []timeline.Wait, found *group) []timeli
 	}
 	// An active alert lacks samples only while its rule holds it, for any kind of wait. It then keeps its state.
 	if index := slices.IndexFunc(found.gaps, func(g gap) bool { return g.End == 0 }); i.CanStartByAbsence && index >= 0 {
-		waits = append(waits, timeline.Wait{From: found.gaps[index].Due + i.AbsenceDelay, Through: math.MaxInt64, Kind: timeline.WaitIfStarting})
+		waits = append(waits, timeline.Wait{From: found.gaps[index].Due + i.AbsenceDelay, Through: math.MaxInt64, Kind: timeline.WaitIfStarting, MinValue: math.Inf(-1)})
 	}
 	return waits
 }

@@ -6,7 +6,7 @@
 // overdue, or any series that a fault has delayed, until those have made no progress for Timeout of serving
 // time. A series that has ended during a fault is awaited too, because its successor can be in a retry.
 // Series that are still overdue after that are silent, and hold only what timeline.Wait says.
-// The end of a firing waits for every overdue series.
+// The end of a firing waits for every overdue series, and so does the start of a low sum or count that they can disprove.
 package waiting
 
 import (

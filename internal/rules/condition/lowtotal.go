@@ -1,0 +1,56 @@
+package condition
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"panedb/internal/compiler"
+)
+
+// LowTotal describes a selector whose sum or count the rule compares with an upper bound, so that any one missing series can give a row.
+type LowTotal struct {
+	IsLowTotal bool
+	// CountBound is the bound, if the rule's value is a count to which each series adds at most 1. Otherwise it is negative infinity.
+	CountBound float64
+}
+
+func findLowTotal(input compiler.Input) LowTotal {
+	path := slices.DeleteFunc(slices.Clone(input.Path), func(step compiler.PathStep) bool {
+		_, isParentheses := step.Operator.(*parser.ParenExpr)
+		return isParentheses || step.Operator == nil
+	})
+	for index, step := range path {
+		comparison, isBinary := step.Operator.(*parser.BinaryExpr)
+		if !isBinary || !comparison.Op.IsComparisonOperator() || comparison.ReturnBool || isLowerBound(comparison, step.Operand == comparison.LHS) {
+			continue
+		}
+		below := path[index+1:]
+		for len(below) > 0 && isScalarOperation(below[0]) {
+			below = below[1:]
+		}
+		if len(below) == 0 {
+			break
+		}
+		if aggregation, isAggregation := below[0].Operator.(*parser.AggregateExpr); isAggregation && (aggregation.Op == parser.SUM || aggregation.Op == parser.COUNT) {
+			found := LowTotal{true, math.Inf(-1)}
+			if _, bound := compiler.SplitBound(comparison); bound != nil && len(below) == len(path)-1 && aggregation.Op == parser.COUNT && !slices.ContainsFunc(below, isJoin) {
+				found.CountBound = bound.Value
+			}
+			return found
+		}
+	}
+	return LowTotal{}
+}
+
+func isScalarOperation(step compiler.PathStep) bool {
+	operation, isBinary := step.Operator.(*parser.BinaryExpr)
+	return isBinary && !isJoin(step) && !operation.Op.IsComparisonOperator()
+}
+
+// isJoin also reports the operator that turns a series into a scalar, which then reaches many rows.
+func isJoin(step compiler.PathStep) bool {
+	operation, isBinary := step.Operator.(*parser.BinaryExpr)
+	return step.Operand.Type() == parser.ValueTypeScalar || isBinary && operation.LHS.Type() == operation.RHS.Type()
+}
