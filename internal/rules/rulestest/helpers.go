@@ -11,6 +11,7 @@ import (
 
 	"panedb/internal/query"
 	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
 	"panedb/internal/topology"
 )
 
@@ -47,7 +48,7 @@ type InterceptedEngine struct {
 	Intercept func(context.Context, []query.BatchQuery) error
 }
 
-// ObservedMember calls observe before each ReplaceDocument.
+// ObservedMember calls Observe before each replacement of the rule set.
 type ObservedMember struct {
 	*Fixture
 	Observe func()
@@ -106,6 +107,8 @@ func (e InterceptedEngine) RangeBatch(ctx context.Context, published topology.Pu
 }
 
 func (m ObservedMember) ReplaceDocument(ctx context.Context, key string, previous, value []byte) (isReplaced bool, err error) {
-	m.Observe()
+	if key == ruleset.DocumentKey { // Observe can evaluate rules, which replace other documents.
+		m.Observe()
+	}
 	return m.Fixture.ReplaceDocument(ctx, key, previous, value)
 }
