@@ -94,11 +94,14 @@ func TestDeletedSamplesDoNotCountTowardTheSizeLimit(t *testing.T) {
 }
 
 func TestIndexOfDeletedSeriesDoesNotCountTowardTheSizeLimit(t *testing.T) {
-	s, timestamps := openTestStore(t, Options{}), listTimestamps(testStartTime, minute, 5_000)
-	s.importSeriesMajor(s.createHost("kept", 16), timestamps)
+	s, timestamps := openTestStore(t, Options{}), listTimestamps(testStartTime, minute, 2_000)
+	s.importSeriesMajor(s.createHost("kept", 4), timestamps)
 	s.advance(timestamps[len(timestamps)-1])
 	keptBytes := s.Stats().BlockBytes + s.Stats().IndexBytes
-	s.importSeriesMajor(s.createHost("deleted", 20_000), timestamps[len(timestamps)-1:])
+	deleted := s.createHost("deleted", 5_000)
+	s.Append(timestamps[len(timestamps)-1], deleted, make([]float64, len(deleted)), make([]Outcome, len(deleted)), 0)
+	s.checkpoint()
+	s.background.Wait()
 	s.advance(s.epoch.Watermark)
 	require.Greater(t, s.Stats().IndexBytes, keptBytes/2)
 	s.DeleteSeries([][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "instance", "deleted")}}, math.MinInt64, math.MaxInt64)

@@ -5,4 +5,4 @@
 - **Cause:** the step after a deletion ends the stored series only if it can infer that its own rule has written them.
 - **Fix:** that fact is saved. Just before a deletion ends, each such reader evaluates its last stored step once more, with the samples still there, and marks its series in `panedb_rule_point`.
 - **Test:** `TestRecordedSeriesOfADeletedInputEndsAlthoughItsNameHasOtherWriters`.
-- **Cost:** one step of each such rule, and one marker series for each of its series. A rule that does not fit in memory then gets none, and neither does a series that a restore without a deletion ends.
+- **Cost:** one step of each such rule, and one marker series for each of its series. A rule that does not fit in memory, or in 15 s, then gets none, and neither does a series that a restore without a deletion ends.

@@ -268,19 +268,37 @@ func (s *Service) writePoints(ctx context.Context, batch stateBatch) (hasRefusal
 	var isRefused atomic.Bool
 	var writes errgroup.Group
 	writes.SetLimit(ruleeval.MaxConcurrentWrites)
-	for _, chunk := range batch.splitPoints(int(min(s.Config.MemoryLimit/writeMemoryDivisor, ruleeval.MaxWritePoints*pointBytes))) {
+	saveChunk := func(samples []ingest.Sample) error {
+		refusal, err := s.SaveChunk(ctx, samples)
+		if refusal != nil {
+			isRefused.Store(true)
+		}
+		return err
+	}
+	chunks := batch.splitPoints(int(min(s.Config.MemoryLimit/writeMemoryDivisor, ruleeval.MaxWritePoints*pointBytes)))
+	deletions, doubtfulMarkers := s.recordings.ListRecentDeletions(), make([][]ingest.Sample, len(chunks))
+	for index, chunk := range chunks {
 		writes.Go(func() error {
 			buffer := ruleeval.SampleBuffers.Get().(*[]ingest.Sample)
 			defer ruleeval.ReleaseSampleBuffer(buffer)
-			*buffer = chunk.appendSamples(*buffer)
-			refusal, err := s.SaveChunk(ctx, *buffer)
-			if refusal != nil {
-				isRefused.Store(true)
-			}
-			return err
+			*buffer = slices.DeleteFunc(chunk.appendSamples(*buffer), func(sample ingest.Sample) (isDoubtful bool) {
+				if isDoubtful = mayEndDeletedSeries(sample, deletions); isDoubtful {
+					doubtfulMarkers[index] = append(doubtfulMarkers[index], sample)
+				}
+				return isDoubtful
+			})
+			return saveChunk(*buffer)
 		})
 	}
 	err := writes.Wait()
+	for _, markers := range doubtfulMarkers { // They can end the points of this batch.
+		if err == nil {
+			markers, err = s.selectEffectiveMarkers(ctx, markers)
+		}
+		if err == nil && len(markers) > 0 {
+			err = saveChunk(markers)
+		}
+	}
 	return isRefused.Load(), err
 }
 

@@ -132,11 +132,11 @@ func IsRuleMetric(name string) bool {
 	return IsStateMetric(name) || name == PointMetric || name == ruleeval.CorrectedMetric || name == ruleset.AlertsMetric || name == ruleset.ForStateMetric
 }
 
-// VisitUnstoredPoints calls visit with the recorded samples that a query at an epoch sees and the store lacks.
+// VisitUnstoredPoints calls visit with the recorded samples that a query at an epoch sees and the store lacks, but see omitDeletedPoints.
 // The calls for one series are in time order. After ErrPointsOmitted it has visited all other names.
 // If visit refuses its samples with budget.ErrExhausted, it gets them again in shorter ranges of time.
 func (s *Service) VisitUnstoredPoints(ctx context.Context, published topology.Published, visit func([]summary.Series) error) error {
-	return s.visitPointsThrough(ctx, published, published.Watermark, visit)
+	return s.visitPointsThrough(ctx, published, published.Watermark, func(points []summary.Series) error { return visit(s.omitDeletedPoints(points)) })
 }
 
 func (s *Service) visitPointsThrough(ctx context.Context, published topology.Published, through int64, visit func([]summary.Series) error) error {

@@ -252,20 +252,50 @@ func (s *Service) getReaderLimit(recorded *ruleset.Recording) int64 {
 			continue // The limit of all names applies.
 		}
 		matcherSets, _ := compiler.Parser().ParseMetricSelectors(pending.Selectors) // They were parsed before the commit.
-		if readsSeries(recorded.Rules, matcherSets, map[*ruleset.Rule]bool{}) {
+		if _, isRead := findReadAge(recorded.Rules, matcherSets, map[*ruleset.Rule]bool{}); isRead {
 			limit = min(limit, pending.Watermark)
 		}
 	}
 	return limit
 }
 
-// readsSeries reports whether any of rules can read a series of matcherSets, directly or through other rules.
-func readsSeries(rules []*ruleset.Rule, matcherSets [][]*labels.Matcher, isVisited map[*ruleset.Rule]bool) bool {
-	return slices.ContainsFunc(rules, func(member *ruleset.Rule) bool {
+// findReadAge reports whether any of rules can read a series of matcherSets, directly or through other rules, and up to which age.
+func findReadAge(rules []*ruleset.Rule, matcherSets [][]*labels.Matcher, isVisited map[*ruleset.Rule]bool) (maxAge int64, isRead bool) {
+	for _, member := range rules {
 		if isVisited[member] {
-			return false
+			continue
 		}
 		isVisited[member] = true
-		return len(ruleset.IntersectSelectors(member.Selectors, matcherSets)) > 0 || readsSeries(member.Inputs, matcherSets, isVisited)
-	})
+		if inputAge, isIndirect := findReadAge(member.Inputs, matcherSets, isVisited); isIndirect || len(ruleset.IntersectSelectors(member.Selectors, matcherSets)) > 0 {
+			maxAge, isRead = max(maxAge, min(inputAge+member.GetMaxInputAge(), ruleset.AllTimes.Through)), true
+		}
+	}
+	return maxAge, isRead
+}
+
+// omitDeletedPoints returns points without those of the series that a pending deletion selects, at the steps after its watermark that can read it.
+// The cluster computes those again when the deletion ends, which a copy cannot.
+func (s *Service) omitDeletedPoints(points []summary.Series) []summary.Series {
+	set := s.GetRuleSet()
+	for _, pending := range s.deletions.getValue().listPending(s.Config.Tenant) {
+		matcherSets, _ := compiler.Parser().ParseMetricSelectors(pending.Selectors) // They were parsed before the commit.
+		var kept []summary.Series
+		endTimes := map[*ruleset.Recording]int64{}
+		for index, series := range points {
+			recorded := set.Recordings[series.Labels.Get(model.MetricNameLabel)]
+			if recorded == nil || !ruleset.MatchesAny(matcherSets, series.Labels.Get) {
+				kept = append(kept, series)
+				continue
+			} else if _, isKnown := endTimes[recorded]; !isKnown {
+				endTimes[recorded] = pending.Watermark
+				if age, isRead := findReadAge(recorded.Rules, matcherSets, map[*ruleset.Rule]bool{}); isRead {
+					endTimes[recorded] = max(pending.Watermark, min(pending.MaxTime, pending.Watermark+2*topology.PaneWidth)+age)
+				}
+			}
+			whole := points[index : index+1]
+			kept = append(kept, ruleeval.MergeSeries(ruleeval.SliceSeries(whole, ruleset.MinTime, pending.Watermark), ruleeval.SliceSeries(whole, endTimes[recorded], ruleset.AllTimes.Through))...)
+		}
+		points = kept
+	}
+	return points
 }

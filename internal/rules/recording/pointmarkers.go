@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -147,6 +148,8 @@ func (s *Service) markOpenSeries(ctx context.Context, published topology.Publish
 		return err
 	}
 	var markers []summary.Series
+	evaluationCtx, cancel := context.WithTimeout(ctx, deletionTimeout/4)
+	defer cancel()
 	for _, member := range set.AllRules {
 		if !member.IsRecording || member.IsSequential || len(ruleset.IntersectSelectors(member.Selectors, reach.matcherSets)) == 0 {
 			continue
@@ -156,16 +159,20 @@ func (s *Service) markOpenSeries(ctx context.Context, published topology.Publish
 			return err
 		}
 		lastStep := state.findLastStep(member, boundary)
-		if lastStep <= member.Since || len(set.Recordings[member.Name].Rules) == 1 && lastStep > state.irregularTimes[member.Name] {
+		hasOtherSteps := slices.ContainsFunc(set.Recordings[member.Name].Rules, func(other *ruleset.Rule) bool {
+			next := other.Recorded.GetNextSampleTime(boundary)
+			return other.Since <= boundary && next != math.MaxInt64 && next != member.Recorded.GetNextSampleTime(boundary)
+		})
+		if lastStep <= member.Since || member.Recorded.GetNextSampleTime(boundary) == math.MaxInt64 || !hasOtherSteps && lastStep > state.irregularTimes[member.Name] {
 			continue
 		}
 		request, memory := &pointRequest{rule: member, text: member.Text, after: lastStep - 1, through: lastStep}, s.pointMemory.NewReservation()
-		s.computePoints(ctx, published, []*pointRequest{request}, memory)
+		s.computePoints(evaluationCtx, published, []*pointRequest{request}, memory)
 		for _, series := range ruleeval.SliceSeries(request.Series, lastStep-1, lastStep) {
 			markers = append(markers, newPointMarkers(ruleeval.RuleLabel, getOpenKey(member), series))
 		}
-		// A rule that never fits in memory must not hold the deletion. Its series then last for the lookback.
-		if memory.Close(); request.err != nil && !errors.Is(request.err, budget.ErrExhausted) && !isOverQueryLimit(request.err) {
+		// A rule that never fits in memory or time must not hold the deletion. Its series then last for the lookback.
+		if memory.Close(); ruleeval.IsTransient(request.err) && !errors.Is(request.err, budget.ErrExhausted) && evaluationCtx.Err() == nil {
 			return request.err
 		}
 	}
