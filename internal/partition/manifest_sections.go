@@ -51,6 +51,7 @@ const (
 	sectionHeldDeltas
 	sectionExpiredDeltas
 	sectionSelections
+	sectionUsualDelays
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
@@ -71,6 +72,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionHeldDeltas:         heldDeltaSection{&r.pairs},
 		sectionExpiredDeltas:      expiredDeltaSection{&r.expiredDeltas},
 		sectionSelections:         selectionSection{&r.selections},
+		sectionUsualDelays:        usualDelaySection{r},
 	}
 }
 

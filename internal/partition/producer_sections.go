@@ -30,3 +30,16 @@ func (s catchUpSection) decode(decoder *wire.Decoder) {
 	s.replica.hasVersion4 = true
 	s.replica.producers.DecodeCatchUps(decoder)
 }
+
+// usualDelaySection is present in every checkpoint of a replica with hasVersion6.
+type usualDelaySection struct{ replica *Replica }
+
+func (s usualDelaySection) isEmpty() bool { return !s.replica.hasVersion6 }
+
+func (s usualDelaySection) encode(encoder *wire.Encoder) {
+	s.replica.producers.EncodeUsualDelays(encoder)
+}
+
+func (s usualDelaySection) decode(decoder *wire.Decoder) {
+	s.replica.producers.DecodeUsualDelays(decoder)
+}

@@ -40,3 +40,23 @@ func TestCheckpointKeepsLongFaultsAndCatchUps(t *testing.T) {
 		require.Equal(t, expected.Bytes, actual.Bytes)
 	}
 }
+
+func TestCheckpointKeepsUsualDelaysFromVersion6(t *testing.T) {
+	for version, expectedCount := range map[topology.ClusterVersion]int{topology.ClusterVersion5: 0, topology.ClusterVersion6: 1} {
+		directory := t.TempDir()
+		local := openTestReplica(t, directory, nil)
+		for index := range int64(20) {
+			offset := index * 10_000
+			request := newDefaultRequest(startTime + offset)
+			request.LiveWatermark = request.Watermark
+			require.Nil(t, applyCommand(local, EncodeEpochBarrier(version, topology.Epoch{Number: uint64(index + 1), Watermark: request.Watermark}, math.MinInt64, request)))
+			require.Nil(t, applySamples(local, testSample{"a", offset, 1}, testSample{"a", offset - 45_000, 1}))
+		}
+		snapshot, err := local.Checkpoint()()
+		require.NoError(t, err)
+		require.NoError(t, local.Close())
+		var restored wire.Encoder
+		openTestReplica(t, directory, snapshot.Manifest).producers.EncodeUsualDelays(&restored)
+		require.Equal(t, expectedCount, wire.NewDecoder(restored.Bytes).Count(), "version %d", version)
+	}
+}

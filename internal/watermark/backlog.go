@@ -1,5 +1,7 @@
 package watermark
 
+import "math"
+
 // A producer's backlog is its samples up to backlogEnd: those that a fault may have delayed. Only a gap in
 // the backlog holds the watermark. Its timeout counts idle time, in which the sender could have filled it
 // and did not. Two things are not idle time: a silence after a fault, and the time between the writes of
@@ -33,7 +35,8 @@ func (p *producer) recordFault(request Request, servingTime, served, outage int6
 	// The fault may have interrupted a backlog that was arriving. A long outage is a silence, whatever the producer's interval.
 	spent := min(max(int64(p.credit), 0), servingTime-p.getScrape(0).awaitedSince)
 	p.credit, p.creditedAt = p.credit-int32(spent), min(p.creditedAt+spent, servingTime)
-	p.extendGapTimeouts(spent+max(outage-overdueAfter, 0), servingTime)
+	p.extendGapTimeouts(spent, p.getOldestInTransit(servingTime), servingTime)
+	p.extendGapTimeouts(max(outage-overdueAfter, 0), math.MinInt64, servingTime)
 }
 
 // startBacklogAt is called when a producer that began during a fault sends a scrape before its first. Nothing
@@ -70,7 +73,7 @@ func (p *producer) recordReturn(servingTime int64) {
 	}
 	p.isAwaited = false
 	if silence := servingTime - p.newest.heardAt; silence > p.getPeriod()+overdueAfter {
-		p.extendGapTimeouts(silence, servingTime)
+		p.extendGapTimeouts(silence, p.getOldestUnlessPaused(p.newest.heardAt, servingTime), servingTime)
 		p.creditedAt = servingTime
 	}
 }
@@ -79,6 +82,7 @@ func (p *producer) recordReturn(servingTime int64) {
 // while the event time that it has delivered covers the pauses between its writes, which is any order at the clock's
 // rate. Ordinary late scrapes leave no long gap, so one of n scrapes may be filled n times slower.
 func (p *producer) creditBacklogWrite(write Write, index int, gapLength, servingTime int64) {
+	p.recordGapWrite(write.Timestamp, servingTime)
 	if p.hasBacklog() && write.Timestamp > p.backlogEnd+p.getPeriod() {
 		return
 	}
@@ -94,7 +98,7 @@ func (p *producer) creditBacklogWrite(write Write, index int, gapLength, serving
 	pause := servingTime - max(p.creditedAt, p.getScrape(index).awaitedSince)
 	// What a batch delivers beyond maxCredit covers the pause before it.
 	if restored := max(pause, credit-maxCredit); 0 < restored && pause <= credit {
-		p.extendGapTimeouts(restored, servingTime)
+		p.extendGapTimeouts(restored, p.getOldestInTransit(servingTime), servingTime)
 		p.heardAt = min(p.heardAt+restored, servingTime)
 	}
 	p.credit, p.creditedAt = int32(min(max(credit-pause, 0), maxCredit)), servingTime

@@ -20,6 +20,7 @@ func (t *Tracker) ApplyBarrier(number uint64, request Request) {
 
 func (t *Tracker) updateProducer(p *producer, request Request, elapsed int64) {
 	p.dropFutureScrape(request.Clock)
+	p.trackLongOutage(t.longOutageAt, t.servingTime)
 	p.recordStep(t.servingTime)
 	if request.LiveWatermark == 0 || t.isInHistory {
 		p.settleHistory(request.Watermark, t.servingTime)
@@ -29,6 +30,7 @@ func (t *Tracker) updateProducer(p *producer, request Request, elapsed int64) {
 			p.laggingEnd = request.Clock
 		}
 	}
+	p.lateWrites.applyBarrier(request.Clock, elapsed, len(t.faultHolds) > 0 || request.LiveWatermark == 0)
 	p.updateBacklog(request, elapsed, t.servingTime)
 	p.closeExpiredGaps(request, t.servingTime)
 	if !p.hasDelayedSamples() || t.servingTime >= p.recoveryEnd {

@@ -1,5 +1,7 @@
 package watermark
 
+import "math"
+
 // A producer catches up from when it has been set back until it has its usual lag again, provided that it gains on the
 // clock. Until then it keeps its hold, its samples are a backlog, and each fault gives its missing ones the time to return
 // again. Whatever a fault explains counts neither as lost lag nor as elapsed time, so faults do not shorten a catch-up,
@@ -146,8 +148,15 @@ func (p *producer) renewCatchUpGaps(servingTime int64) {
 	if servingTime-p.newest.heardAt > p.getPeriod()+2*overdueAfter {
 		return
 	}
+	minTimestamp := int64(math.MinInt64)
+	if p.catchUp.lag <= p.lateWrites.usualDelay { // Mixed delays alone make the lag vary, which looks like a catch-up.
+		minTimestamp = p.getOldestUnlessPaused(servingTime-maxFaultHold, servingTime)
+	}
 	for index := 0; index <= len(p.unsettled) && p.getScrape(index-1).timestamp < p.catchUp.end; index++ {
 		s := p.getScrape(index)
+		if s.timestamp < minTimestamp {
+			continue
+		}
 		appearedAt := max(s.heardAt, p.getScrape(index-1).heardAt)
 		s.awaitedSince = max(s.awaitedSince, min(servingTime, appearedAt+maxFaultHold-maxGapTimeout))
 	}

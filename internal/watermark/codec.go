@@ -143,6 +143,37 @@ func (t *Tracker) DecodeCatchUps(decoder *wire.Decoder) {
 	}
 }
 
+// EncodeUsualDelays appends the state of delay.go. Only checkpoints of cluster version 6 have it.
+//
+//	usualDelays = count (id usual)*      the producers that have one
+func (t *Tracker) EncodeUsualDelays(encoder *wire.Encoder) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var delayed []*producer
+	for index := range t.producers {
+		if p := &t.producers[index]; p.lateWrites.usualDelay != 0 {
+			delayed = append(delayed, p)
+		}
+	}
+	encoder.Count(len(delayed))
+	for _, p := range delayed {
+		encoder.Uint64(p.id)
+		encoder.Varint(p.lateWrites.usualDelay)
+	}
+}
+
+// DecodeUsualDelays must follow Decode. Errors are left in decoder.
+func (t *Tracker) DecodeUsualDelays(decoder *wire.Decoder) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for range decoder.Count() {
+		id, usual := decoder.Uint64(), decoder.Varint()
+		if index, found := t.indexes[id]; found {
+			t.producers[index].lateWrites.usualDelay = usual
+		}
+	}
+}
+
 func (t *Tracker) decodeProducers(decoder *wire.Decoder, decode func(*wire.Decoder) producer) {
 	for range decoder.Count() {
 		p := decode(decoder)
@@ -151,6 +182,7 @@ func (t *Tracker) decodeProducers(decoder *wire.Decoder, decode func(*wire.Decod
 			return
 		}
 		p.isAwaited, p.hasMissedReturn = p.isInterrupted, !p.mayReturn(t.servingTime)
+		p.lateWrites.interruptedAt = t.clock
 		p.assumeCatchUp()
 		t.addProducer(p)
 	}

@@ -15,8 +15,8 @@
 //
 // A fault is any time in which panedb may have been unable to take a sender's samples; see fault.go.
 // An outage is a fault in which a partition takes no writes. gaps.go finds the samples that are missing,
-// backlog.go those that a fault may have delayed, catchup.go the producers that gain on the clock, and hold.go
-// the watermark that still accepts their samples.
+// backlog.go those that a fault may have delayed, catchup.go the producers that gain on the clock, delay.go
+// the series that are always late, and hold.go the watermark that still accepts their samples.
 //
 // docs/epochs.md states the rules.
 package watermark

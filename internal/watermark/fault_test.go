@@ -35,6 +35,8 @@ type queueSender struct {
 	order    deliveryOrder
 	rate     float64 // of the backlog, as a multiple of the clock's
 	backoff  int64
+	// devices, if not empty, replace the scrapes.
+	devices []device
 
 	next    int64 // timestamp of the next scrape
 	queue   []Write
@@ -49,7 +51,8 @@ func (f *fleet) addQueueSender(added queueSender) *queueSender {
 }
 
 func (f *fleet) sendQueue(s *queueSender) {
-	for ; s.next+s.delay <= f.clock; s.next += s.interval {
+	f.sendDevices(s)
+	for ; len(s.devices) == 0 && s.next+s.delay <= f.clock; s.next += s.interval {
 		for series := range uint64(seriesPerScrape) {
 			write := Write{Producer: s.id, Series: series, Timestamp: s.next, Samples: 1}
 			if s.order == oldestFirst || s.next+s.delay < f.clock-roundTime || !f.attemptWrite(s, write) {
@@ -57,7 +60,7 @@ func (f *fleet) sendQueue(s *queueSender) {
 			}
 		}
 	}
-	s.credit = min(s.credit, seriesPerScrape) + s.rate*seriesPerScrape*roundTime/float64(s.interval)
+	s.credit = min(s.credit, seriesPerScrape) + s.rate*float64(cmp.Or(len(s.devices), seriesPerScrape))*roundTime/float64(s.interval)
 	for ; len(s.queue) > 0 && s.credit >= 1 && f.clock >= s.retryAt; s.credit-- {
 		index := 0
 		switch s.order {

@@ -149,12 +149,14 @@ func (f *fleet) stopCluster(duration int64) {
 // restoreTrackers replaces each tracker with its checkpoint.
 func (f *fleet) restoreTrackers() {
 	for i := range f.trackers {
-		var longFaults, catchUps wire.Encoder
+		var longFaults, catchUps, delays wire.Encoder
 		f.trackers[i].EncodeCatchUps(&catchUps)
 		f.trackers[i].EncodeLongFaults(&longFaults)
+		f.trackers[i].EncodeUsualDelays(&delays)
 		f.trackers[i].Decode(encodeTracker(&f.trackers[i]))
 		if !f.hasLegacyNodes {
 			f.trackers[i].DecodeCatchUps(wire.NewDecoder(catchUps.Bytes))
+			f.trackers[i].DecodeUsualDelays(wire.NewDecoder(delays.Bytes))
 		}
 		if len(longFaults.Bytes) > 0 {
 			f.trackers[i].DecodeLongFaults(wire.NewDecoder(longFaults.Bytes))

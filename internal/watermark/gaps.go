@@ -171,11 +171,12 @@ func (p *producer) hasExpiredGap(request Request, servingTime int64) bool {
 	return idleTime >= min(minGapTimeout+2*max(delay, 0), maxGapTimeout) || request.getRefusalLimit(p.settled.timestamp) < request.Watermark
 }
 
-// extendGapTimeouts restores up to duration of the timeout of every gap.
-func (p *producer) extendGapTimeouts(duration, servingTime int64) {
+// extendGapTimeouts restores up to duration of the timeout of every gap that ends at minTimestamp or later.
+func (p *producer) extendGapTimeouts(duration, minTimestamp, servingTime int64) {
 	for index := range len(p.unsettled) + 1 {
-		s := p.getScrape(index)
-		s.awaitedSince = min(s.awaitedSince+duration, servingTime)
+		if s := p.getScrape(index); s.timestamp >= minTimestamp {
+			s.awaitedSince = min(s.awaitedSince+duration, servingTime)
+		}
 	}
 }
 

@@ -3,6 +3,11 @@ package watermark
 // getHold returns the highest watermark that accepts every sample that the producer may be about
 // to send, or Unbounded if there is none.
 func (p *producer) getHold(request Request, now, servingTime int64) int64 {
+	return min(p.getScrapeHold(request, now, servingTime), p.getMixedDelayHold(request, servingTime))
+}
+
+// getScrapeHold is getHold for a producer whose series have one delay.
+func (p *producer) getScrapeHold(request Request, now, servingTime int64) int64 {
 	mayRetry := (p.hasBacklog() || p.isInterrupted) && p.mayReturn(servingTime)
 	if p.hasHoldingGap(request) && p.mayReturn(servingTime) {
 		return p.getNextScrapeLimit(request, p.settled)

@@ -31,6 +31,7 @@ type producer struct {
 	// backlogEnd is the last timestamp that a fault may have delayed. See backlog.go.
 	backlogEnd int64
 	catchUp    catchUp
+	lateWrites lateWrites
 	// recoveryEnd, if not 0, is the serving time until which the backlog is attributed to an outage.
 	recoveryEnd  int64
 	firstSeen    int64 // event time

@@ -77,10 +77,12 @@ func (t *Tracker) Observe(now int64, writes []Write) {
 			index = t.startProducer(write, now)
 		}
 		p := &t.producers[index]
+		pause := t.clock - p.lastHeard
 		p.lastHeard, p.isRefused = t.clock, write.IsRefused
 		if write.IsRefused {
 			continue
 		}
+		p.recordDelay(write.Timestamp, pause, t.clock, t.servingTime)
 		t.observeSaved(p, write, now)
 	}
 }
