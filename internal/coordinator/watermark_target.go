@@ -21,6 +21,12 @@ func (s *Service) AdvanceWatermark(ctx context.Context, target int64) error {
 	return s.raiseTimeDocument(ctx, metadata.MinWatermarkKey, target)
 }
 
+// IsLoadingHistory reports whether the cluster has a watermark and has never been current. That follows the slowest sender.
+func (s *Service) IsLoadingHistory() bool {
+	directive, _ := s.agent.getDirective()
+	return directive.Request.Watermark != 0 && directive.Request.LiveWatermark == 0
+}
+
 // IsHistoryEnding reports whether the cluster's first current watermark is about to be published, or has just been.
 // A node without partitions learns that only from the coordinator.
 func (s *Service) IsHistoryEnding() bool {

@@ -116,3 +116,20 @@ func (s *Set) CountTrackedProducersByTenant() map[tenant.ID]int {
 	}
 	return counts
 }
+
+// MarkRateLimited calls watermark.Tracker.MarkRateLimited for the producers of the limited tenants. A replica that cannot be read has none.
+func (s *Set) MarkRateLimited(limited map[tenant.ID]bool, exemptThrough int64) {
+	for _, local := range s.List() {
+		if len(limited) == 0 {
+			local.producers.MarkRateLimited(nil, 0)
+		} else if reader, err := local.store.OpenReader(local.LastBarrier(), tenant.Anonymous); err != nil {
+			local.producers.MarkRateLimited(nil, 0)
+		} else {
+			local.producers.MarkRateLimited(func(series uint64) bool {
+				id, found := reader.FindTenant(series)
+				return found && limited[id]
+			}, exemptThrough)
+			reader.Close()
+		}
+	}
+}

@@ -85,3 +85,12 @@ func (r *Reader) CountSeriesByTenant(ids []SeriesID) map[tenant.ID]int {
 	}
 	return counts
 }
+
+// FindTenant returns the tenant of a series, whatever the tenant of the Reader. found is false if it is in no index part.
+func (r *Reader) FindTenant(id SeriesID) (owner tenant.ID, found bool) {
+	defer r.guardFaults().finish(nil)
+	if part := r.view.findIndexPart(id); part != nil {
+		return tenant.FromLabelValue(part.FindLabelValue(id, tenant.Label)), true
+	}
+	return owner, false
+}

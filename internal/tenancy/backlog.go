@@ -9,7 +9,7 @@ import (
 
 // Two kinds of sample are exempt from ingestion_rate: those that a fault has delayed, and those that the watermark
 // waits for. After a fault, the watermark cannot tell a sender that its rate slows from one that panedb has set back.
-// It waits for both, so to refuse such a sender would delay every tenant.
+// It waits for both, as it does for a new cluster's history, so to refuse such a sender would delay every tenant.
 
 // maxHealthyAge, in milliseconds, bounds the age of a watermark that waits for no backlog.
 const maxHealthyAge = 30_000
@@ -79,7 +79,9 @@ func (s *Service) updateAwaitedBacklog(id tenant.ID, published topology.Publishe
 func (s *Service) countChargedSamples(id tenant.ID, timestamps iter.Seq[int64]) (count int) {
 	published := s.config.Cluster.GuessEpoch()
 	delayed, awaited, settledTime := s.updateFaultBacklog(published), backlog{}, published.GetSettledTime()
-	if delayed != (backlog{}) { // Without any fault, an old watermark is that of a history load, to which the rate applies.
+	if s.config.Cluster.IsLoadingHistory() && s.hasOtherWriter(id) { // A tenant that is alone delays only itself.
+		awaited = backlog{settledTime, s.config.Cluster.GetClusterTime().UnixMilli() - maxHealthyAge}
+	} else if delayed != (backlog{}) {
 		awaited = s.updateAwaitedBacklog(id, published, timestamps)
 	}
 	for timestamp := range timestamps {

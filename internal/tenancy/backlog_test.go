@@ -21,6 +21,8 @@ type testCluster struct {
 	Cluster
 	now       int64
 	published topology.Published
+
+	isLoadingHistory bool
 }
 
 func (c *testCluster) GuessEpoch() topology.Published { return c.published }
@@ -100,4 +102,39 @@ func TestBacklogOfTheAbsenceOfANodeIsExempt(t *testing.T) {
 	require.False(t, isAdmitted(s, startTime+22*minute))
 	s.recordContact(cluster.published)
 	require.Equal(t, []bool{false, true}, []bool{isAdmitted(s, startTime+19*minute), isAdmitted(s, startTime+20*minute, startTime+23*minute)}, "the node was cut off")
+}
+
+func (c *testCluster) IsLoadingHistory() bool { return c.isLoadingHistory }
+
+func storeCounters(s *Service, counters map[tenant.ID]Counters) {
+	snapshot := &usageSnapshot{nodes: map[topology.NodeID]*nodeReport{1: {Counters: counters}}}
+	snapshot.sumTotals()
+	s.usage.snapshot.Store(snapshot)
+}
+
+func TestHistoryLoadIsExemptWhileAnotherTenantWaitsForIt(t *testing.T) {
+	for _, age := range []int64{2 * minute, 60 * minute} {
+		s, cluster := newLimitedService()
+		require.True(t, isAdmitted(s, startTime, startTime))
+		cluster.publishEpoch(startTime, age, topology.Fault{})
+		cluster.isLoadingHistory = true
+		storeCounters(s, map[tenant.ID]Counters{limitedTenant: {Samples: 1}})
+		require.False(t, isAdmitted(s, startTime-age+second), "the tenant delays only itself")
+		storeCounters(s, map[tenant.ID]Counters{limitedTenant: {Samples: 1}, tenant.Anonymous: {Samples: 1}})
+		require.Equal(t, []bool{true, false}, []bool{isAdmitted(s, startTime-age+second), isAdmitted(s, startTime)})
+		cluster.isLoadingHistory = false
+		require.False(t, isAdmitted(s, startTime-age+second), "a cluster that has been current does not wait for it")
+	}
+}
+
+func TestTenantIsRateLimitedUntilItsSendersHaveRetried(t *testing.T) {
+	s, _ := newLimitedService()
+	for _, step := range []struct {
+		elapsed      time.Duration
+		refusedCount int64
+		isExpected   bool
+	}{{0, 5, false}, {time.Second, 6, true}, {time.Minute, 6, true}, {2 * time.Minute, 6, false}, {3 * time.Minute, 0, false}, {4 * time.Minute, 1, true}} {
+		storeCounters(s, map[tenant.ID]Counters{limitedTenant: {RateLimitedSamples: step.refusedCount}})
+		require.Equal(t, step.isExpected, s.listRateLimited(time.UnixMilli(startTime).Add(step.elapsed))[limitedTenant], "after %s", step.elapsed)
+	}
 }

@@ -56,6 +56,7 @@ type Cluster interface {
 	// GuessEpoch has the number 0 while the node's documents may be old.
 	GuessEpoch() topology.Published
 	GetClusterTime() time.Time
+	IsLoadingHistory() bool
 }
 
 // Settings are the flags of a node.
@@ -100,6 +101,8 @@ type Service struct {
 
 	meters sync.Map // tenant.ID to *meter
 	usage  usageTable
+	// rateRefusals belongs to exchangeUsage.
+	rateRefusals map[tenant.ID]rateRefusal
 
 	backlogMutex sync.Mutex
 	// faultBacklog covers the cluster's recent faults.

@@ -92,6 +92,7 @@ func (s *Service) exchangeUsage(ctx context.Context) {
 	if s.HasTenants() || len(s.GetConfig().Overrides) > 0 {
 		s.refreshUsage(ctx)
 	}
+	s.markRateLimited(published)
 }
 
 // refreshUsage does nothing if the last exchange is too recent.

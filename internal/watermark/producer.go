@@ -58,6 +58,7 @@ type producer struct {
 	steps      [8]int32
 
 	// Not in checkpoints.
+	isRateLimited   bool  // see ratelimit.go
 	hasArrivedLate  bool  // the newest scrape was not after the watermark
 	hasMissedReturn bool  // it was silent for longer than its time to return after a fault, and the gap is open
 	isAwaited       bool  // it has sent no current scrape since the last fault

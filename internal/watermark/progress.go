@@ -155,8 +155,8 @@ func (p *Progress) getFrontierAtRank(rank int) int64 {
 	return Unbounded
 }
 
-// addProducer takes hasUnrecordedFault, which is set for a fault after the last barrier.
-func (p *Progress) addProducer(added *producer, request Request, now, servingTime int64, hasUnrecordedFault bool) {
+// addFrontier counts the producer, and makes the next pane wait for it if it is active.
+func (p *Progress) addFrontier(added *producer, request Request, now int64) {
 	backlog := int64(Unbounded)
 	if !added.isSignedOff() {
 		p.Producers++
@@ -175,6 +175,11 @@ func (p *Progress) addProducer(added *producer, request Request, now, servingTim
 			}
 		}
 	}
+	p.includeBounds(added.newest.timestamp, backlog, Unbounded, SlowProducers{})
+}
+
+// addHold takes hasUnrecordedFault, which is set for a fault after the last barrier.
+func (p *Progress) addHold(added *producer, request Request, now, servingTime int64, hasUnrecordedFault bool) {
 	hold := added.getHold(request, now, servingTime)
 	var slow SlowProducers
 	if request.LiveWatermark == 0 {
@@ -184,13 +189,13 @@ func (p *Progress) addProducer(added *producer, request Request, now, servingTim
 	} else if hold != Unbounded && !hasUnrecordedFault && added.isSlow(request) {
 		slow = SlowProducers{Count: 1, OtherHold: Unbounded}
 	}
-	p.includeBounds(added.newest.timestamp, backlog, hold, slow)
+	p.includeBounds(added.newest.timestamp, Unbounded, hold, slow)
 }
 
 // isActive reports whether the next pane should wait for the producer. One that is already behind
 // the watermark sends late samples whatever the next pane does.
 func isActive(p *producer, frontier int64, request Request, now int64) bool {
-	if request.Watermark != 0 && frontier < request.Watermark {
+	if (request.Watermark != 0 && frontier < request.Watermark) || (p.isRateLimited && request.LiveWatermark != 0) {
 		return false
 	}
 	isRetrying := p.interval != 0 && request.ServingFor < overdueAfter

@@ -57,6 +57,10 @@ type trackerState struct {
 	epochs           []epochRecord
 	isListingStopped bool // see StopListingProducers; not in checkpoints
 	isInHistory      bool // the cluster had never been current; not in checkpoints
+
+	// As of the last MarkRateLimited; not in checkpoints.
+	hasRateLimited bool
+	exemptThrough  int64
 }
 
 // Observe records the writes of one log entry, which arrived at monotonic time now (see
@@ -184,7 +188,11 @@ func (t *Tracker) Progress(request Request, now int64) Progress {
 	progress := Progress{Silent: len(t.silent), isStalled: t.clock != 0 && request.Clock-t.clock > maxBarrierGap}
 	for index := range t.producers {
 		if p := &t.producers[index]; p.isTracked(request) {
-			progress.addProducer(p, request, now, t.servingTime, request.FaultEnd > t.clock)
+			progress.addFrontier(p, request, now)
+			if t.isHeldBackByRate(p, request) {
+				continue
+			}
+			progress.addHold(p, request, now, t.servingTime, request.FaultEnd > t.clock)
 			if t.mayHaveResumed(p, request.FaultEnd > t.clock) {
 				progress.includeBounds(0, Unbounded, request.getRefusalLimit(p.newest.timestamp), SlowProducers{})
 			}
@@ -219,7 +227,7 @@ func (t *Tracker) getAwaitedTime(p *producer, request Request) int64 {
 	if request.Clock = t.clock; !t.isInHistory {
 		request.LiveWatermark = request.Watermark
 	}
-	if request.IsCurrent(request.Watermark) || !p.isTracked(request) || p.getHold(request, MonotonicNow(), t.servingTime) >= request.Watermark+lagTolerance {
+	if request.IsCurrent(request.Watermark) || !p.isTracked(request) || t.isHeldBackByRate(p, request) || p.getHold(request, MonotonicNow(), t.servingTime) >= request.Watermark+lagTolerance {
 		return 0
 	}
 	if p.hasHoldingGap(request) {
