@@ -17,7 +17,7 @@ Only the last was built.
 
 Founding with four fifths of the list was authority by silence too: four emptied nodes of five would replace the fifth. `panedb init` now covers machines that fail to start. The leases stay, so that two such commands do not count one node twice.
 
-The 3 s of listening stay for nodes with peers. They only withhold authority, and they save a cluster whose listed founders have all lost their disks while unlisted members can reach them (`TestWipedFoundersJoinTheGrownCluster`). If no member can, that start has the flags, disks and messages of a first start, so a system that founds by itself cannot refuse it. A model that did not write this proof checked it.
+The 3 s of listening stay for nodes with peers. They only withhold authority, and they save a cluster whose listed founders have all lost their disks while unlisted members can reach them (`TestWipedFoundersJoinTheGrownCluster`). If no member can, that start has the flags, data directories and messages of a first start. Only a file elsewhere or an explicit step can separate the two; [both exist now](bugs/wiped-peers-found-a-second-cluster-after-a-full-stop.md).
 
 The wait of a used directory is in the sole voter's confirmation, not in the bootstrap. A disk copied during the growth names three members but one voter, which the bootstrap's count of members missed.
 

@@ -52,6 +52,9 @@ func (c *serveCommand) buildConfig() (node.Config, error) {
 		Logger:               c.newLogger(),
 	}
 	config.Cluster.InitialPeers, config.Cluster.Seeds, config.Cluster.Zone = c.InitialPeers, c.Join, c.Zone
+	if c.ClusterKeyFile != "" {
+		config.Cluster.RecordDirectory = c.ClusterKeyFile + ".members"
+	}
 	var readError, writeError, adminError, keyError error
 	config.Tokens.Read, readError = secretfile.Open(c.ReadTokenFile)
 	config.Tokens.Write, writeError = secretfile.Open(c.WriteTokenFile)

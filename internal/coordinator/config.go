@@ -48,6 +48,8 @@ type Config struct {
 	// InitialPeers lists the peer addresses of a new cluster's founders, this node included, and is
 	// the same on all of them. If it and Seeds name no other node, the node is a cluster of one, which no node can join.
 	InitialPeers []string
+	// RecordDirectory, optional, is an absolute path outside Directory, in which an initial peer records the other members.
+	RecordDirectory string
 	// Gate, optional, reports why the node waits for its peers, and ends that wait. It works before Start returns.
 	Gate *bootstrap.Gate
 	// SetView, optional, is called by Start once LocalNode and Map work, which is before the replicas are opened.

@@ -130,7 +130,7 @@ func Start(ctx context.Context, config Config) (*Service, error) {
 	}
 	configureLanes(config.Transport)
 	bootstrapper, err := bootstrap.New(bootstrap.Config{
-		Directory: config.Directory, Transport: config.Transport, InitialPeers: config.InitialPeers, Seeds: config.Seeds,
+		Directory: config.Directory, RecordDirectory: config.RecordDirectory, Transport: config.Transport, InitialPeers: config.InitialPeers, Seeds: config.Seeds,
 		Registration: metadata.Registration{
 			PeerAddress: config.Transport.Address(), ClientAddress: config.ClientAddress, Zone: config.Zone, DataDirectory: directory,
 			Release: buildinfo.Version, MinVersion: topology.MinClusterVersion, MaxVersion: topology.GetMaxClusterVersion(),

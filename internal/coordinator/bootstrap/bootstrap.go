@@ -43,6 +43,7 @@ type JoinRequest struct {
 // Config configures a Bootstrapper. Most fields are those of coordinator.Config, with defaults set.
 type Config struct {
 	Directory           string
+	RecordDirectory     string
 	Transport           *rpc.Transport
 	InitialPeers, Seeds []string
 	Registration        metadata.Registration
@@ -61,7 +62,9 @@ type probeReply struct {
 	LeaseHolder string
 	// Settings is set by a node that is not a member, except in older releases.
 	Settings *foundingSettings `json:",omitempty"`
-	address  string
+	// Record is set likewise.
+	Record  memberRecord `json:",omitzero"`
+	address string
 }
 
 // Bootstrapper establishes a node's identity and answers the probes of other nodes.
@@ -71,6 +74,7 @@ type Bootstrapper struct {
 	sortedPeers []string
 	createdAt   time.Time
 	isNewMember bool
+	record      memberRecord // at the start of a new member
 
 	mutex       sync.Mutex
 	identity    Identity
@@ -89,6 +93,9 @@ func New(config Config) (*Bootstrapper, error) {
 		return nil, err
 	}
 	b := &Bootstrapper{config: config, identity: identity, createdAt: time.Now(), isNewMember: identity.Node == 0, sortedPeers: slices.Compact(slices.Sorted(slices.Values(config.InitialPeers)))}
+	if b.isNewMember {
+		b.record = b.openRecord()
+	}
 	config.Transport.Handle(probeMethod, b.handleProbe)
 	return b, nil
 }
@@ -111,7 +118,7 @@ func (b *Bootstrapper) answerFounder(founderToken string) probeReply {
 	if founderToken != "" && len(b.listCallers()) == 0 && (founderToken == b.leaseHolder || time.Since(b.leasedAt) > leaseDuration) {
 		b.leaseHolder, b.leasedAt = founderToken, time.Now()
 	}
-	return probeReply{Node: b.describeIdentity(b.identity), LeaseHolder: b.leaseHolder, Settings: new(b.getSettings())}
+	return probeReply{Node: b.describeIdentity(b.identity), LeaseHolder: b.leaseHolder, Settings: new(b.getSettings()), Record: b.record}
 }
 
 // Describe returns the node as a join request.
@@ -158,6 +165,7 @@ func (b *Bootstrapper) Establish(ctx context.Context) (identity Identity, err er
 	if err != nil {
 		return Identity{}, err
 	}
+	b.RecordMembers(identity.Catalog)
 	return identity, b.config.Transport.SetClusterID(identity.Founding.ClusterID)
 }
 

@@ -52,7 +52,7 @@ func (b *Bootstrapper) chooseSettings(founders []probeReply) foundingSettings {
 
 // foundOrJoin surveys the initial peers, and then asks them for their leases, so that a node that
 // only waits holds none. It founds the cluster if both steps succeed, and joins if any peer is a member.
-// It needs every initial peer, unless isForced is set.
+// It needs every initial peer and every member in their records, unless isForced is set.
 func (b *Bootstrapper) foundOrJoin(ctx context.Context, isForced bool) (founding, catalog *metadata.Catalog, err error) {
 	var replies []probeReply
 	self := b.Describe()
@@ -72,6 +72,13 @@ func (b *Bootstrapper) foundOrJoin(ctx context.Context, isForced bool) (founding
 			return nil, nil, fmt.Errorf("%s is founding the cluster", replies[0].address)
 		case b.isListening():
 			return nil, nil, errListening
+		case founderToken == "":
+			recorded, err := b.surveyRecordedMembers(ctx, replies)
+			if slices.ContainsFunc(recorded, isMember) {
+				return b.joinAny(ctx, recorded)
+			} else if err != nil {
+				return nil, nil, err
+			}
 		}
 		if !slices.ContainsFunc(replies, func(reply probeReply) bool { return reply.Node.Token == self.Token }) {
 			b.mutex.Lock()

@@ -4,7 +4,7 @@
 // that is empty, or names no other voter, may be older than its cluster. It serves without that cluster only if
 //
 //   - the configuration names no other node, in which case no node can have joined it; or
-//   - every node that it knows of answers, and none has a newer membership; or
+//   - every node that it knows of, also from record.go, answers, and none has a newer membership; or
 //   - an operator runs `panedb init`, which holds for one start.
 package bootstrap
 

@@ -174,6 +174,7 @@ func (m *Member) RunIdentityWriter(ctx context.Context) {
 	}
 	saveIdentity := func() error {
 		identity.Catalog = m.config.GetCatalog()
+		m.config.Bootstrapper.RecordMembers(identity.Catalog)
 		err := bootstrap.SaveIdentity(m.config.Directory, identity)
 		if err != nil {
 			m.config.Logger.Warn("cannot save the peer addresses", "err", err)

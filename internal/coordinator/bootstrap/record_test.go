@@ -1,0 +1,75 @@
+package bootstrap
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/coordinator/metadata"
+	"panedb/internal/rpc/rpctest"
+)
+
+// newEmptyFounders starts two initial peers with empty data directories, and returns the one that is to found their cluster first.
+func newEmptyFounders(t *testing.T, configs []Config) (founders []*Bootstrapper) {
+	for _, config := range configs {
+		config.Directory, config.InitialPeers = t.TempDir(), []string{configs[0].Transport.Address(), configs[1].Transport.Address()}
+		founder, err := New(config)
+		require.NoError(t, err)
+		founder.createdAt = time.Now().Add(-listeningTimeout)
+		founders = append(founders, founder)
+	}
+	if founders[0].sortedPeers[0] != configs[0].Transport.Address() {
+		founders[0], founders[1] = founders[1], founders[0]
+	}
+	return founders
+}
+
+func newRecordingConfigs(t *testing.T) []Config {
+	configs := []Config{newConfig(t), newConfig(t)}
+	configs[0].RecordDirectory, configs[1].RecordDirectory = t.TempDir(), t.TempDir()
+	return configs
+}
+
+func TestWipedFoundersWaitForTheirUnlistedMembers(t *testing.T) {
+	for recorderIndex := range 2 { // The other was down when the cluster grew.
+		configs := newRecordingConfigs(t)
+		founders := newEmptyFounders(t, configs)
+		_, catalog, err := founders[0].findCluster(t.Context(), false)
+		require.NoError(t, err, "a first start needs no further step")
+		added := newConfig(t) // It does not answer probes yet.
+		catalog.Nodes[3] = metadata.Node{ID: 3, State: metadata.Active, Registration: added.Registration}
+		founders[recorderIndex].RecordMembers(catalog)
+
+		founders = newEmptyFounders(t, configs)
+		_, _, err = founders[0].findCluster(t.Context(), false)
+		require.ErrorContains(t, err, "have lost the data directories of a cluster with other members")
+		_, _, err = newEmptyFounders(t, configs)[0].findCluster(t.Context(), true)
+		require.NoError(t, err, "`panedb init` founds a new cluster")
+
+		_, err = New(added)
+		require.NoError(t, err)
+		_, _, err = newEmptyFounders(t, configs)[0].findCluster(t.Context(), false)
+		require.NoError(t, err, "no member has any data")
+	}
+}
+
+func TestFounderWithoutAMemberRecordNeedsInit(t *testing.T) {
+	configs, filePath := newRecordingConfigs(t), filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(filePath, nil, 0o600))
+	configs[1].RecordDirectory = filepath.Join(filePath, "records")
+	founder := newEmptyFounders(t, configs)[0]
+	_, _, err := founder.findCluster(t.Context(), false)
+	require.ErrorContains(t, err, "cannot keep a record")
+	founding, _, err := founder.findCluster(t.Context(), true)
+	require.NoError(t, err)
+	require.Len(t, founding.Nodes, 2)
+
+	config := newConfig(t)
+	config.InitialPeers, config.RecordDirectory = []string{config.Transport.Address(), rpctest.NewTransport(t).Address()}, filepath.Join(config.Directory, "cluster-key.members")
+	founder, err = New(config)
+	require.NoError(t, err)
+	require.Contains(t, founder.record.Error, "is in the data directory")
+}
