@@ -15,4 +15,4 @@
 - **Cause:** a cluster that has never been current follows its slowest sender, and the rate slowed that one.
 - **Fix:** in such a cluster, samples over 30 s old are exempt from the rate once another tenant has written. A tenant that is alone delays only itself, and keeps its rate. An earlier form of this fix applied whenever the watermark was old, which would also lift the limit in an overload.
 - **Not built:** ignoring the tenant here too. That refuses the rest of its history, whereas the exemption loses nothing.
-- **Tests:** `TestHistoryLoadIsExemptWhileAnotherTenantWaitsForIt`, `TestRateLimitedHistoryIsAccepted`.
+- **Tests:** `TestHistoryLoadIsExemptWhileAnotherTenantWaitsForIt`, `TestRateLimitedHistoryIsAccepted`, and `TestRateOfAHistoryLoadHoldsNoOtherTenantsWatermark` on a real node. `TestFailingTenantsDelayNoOtherPage` expected 503 for such history; its limited tenant now sends current samples.

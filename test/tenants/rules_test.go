@@ -388,8 +388,8 @@ func TestFailingTenantsDelayNoOtherPage(t *testing.T) {
 	for step := range int64(6) {
 		for _, name := range names {
 			text := fmt.Sprintf("load{instance=\"a\"} %d %d\nload{instance=\"b\"} 0 %[2]d\n", step/2, start+step*scrapeInterval)
-			if name == "flooding" && step > 0 {
-				require.Equal(t, http.StatusServiceUnavailable, c.withTenant(name).send(http.MethodPost, importPath, text).Status)
+			if name == "flooding" && step > 0 { // Its sample is current, since history that the watermark waits for is exempt.
+				require.Equal(t, http.StatusServiceUnavailable, c.withTenant(name).send(http.MethodPost, importPath, "load 1\n").Status)
 			} else {
 				c.withTenant(name).importText(text)
 			}
