@@ -30,8 +30,9 @@ func (o *clockOffsets) getEstimates(local time.Time) (byWall, byMonotonic int64)
 }
 
 // Clock estimates the clock of the directives, which is the median of the nodes' clocks. It takes
-// the latest of the recent samples and of both offsets: a delayed directive can only make the time
-// seem earlier, and a time that is too early refuses samples for good.
+// the latest of the recent samples, since a delayed directive can only make the time seem earlier.
+// It follows the monotonic offset, which the next directive corrects after a suspension. The wall
+// offset only reveals that a suspension or a step has happened.
 type Clock struct {
 	getDirective func() (directive epoch.Directive, age time.Duration)
 	// offsets is nil before the first sample.
@@ -87,7 +88,8 @@ func (c *Clock) GetClusterTime() time.Time {
 	if offsets == nil {
 		return local
 	}
-	estimate := time.UnixMilli(max(offsets.getEstimates(local)))
+	_, byMonotonic := offsets.getEstimates(local)
+	estimate := time.UnixMilli(byMonotonic)
 	if local.Sub(estimate).Abs() > MaxSkew {
 		return estimate
 	}
@@ -96,16 +98,16 @@ func (c *Clock) GetClusterTime() time.Time {
 
 // GetClockSpread returns how far GetClusterTime may be behind, because half of the nodes have a later
 // time. isConfirmed is false before the first directive, and after a step of the node's clock or a
-// suspension, until later directives have shown which of the two it was. Then the spread is negative,
-// and leads to the earlier of the two possible times.
+// suspension, until later directives have shown which of the two it was. Then the spread is 0 or
+// negative, and leads to the earlier of the two possible times.
 func (c *Clock) GetClockSpread() (spread time.Duration, isConfirmed bool) {
 	offsets := c.getClockOffsets()
 	if offsets == nil {
 		return 0, false
 	}
 	byWall, byMonotonic := offsets.getEstimates(time.Now())
-	if difference := (time.Duration(byWall-byMonotonic) * time.Millisecond).Abs(); difference > MaxSkew {
-		return -difference, false
+	if difference := time.Duration(byWall-byMonotonic) * time.Millisecond; difference.Abs() > MaxSkew {
+		return min(difference, 0), false
 	}
 	if spread = time.Duration(offsets.spread) * time.Millisecond; spread > MaxSkew {
 		return spread, true

@@ -38,23 +38,28 @@ func TestClusterTimeReplacesAWrongClock(t *testing.T) {
 	requireSkew(-15 * time.Minute)
 }
 
-func TestClusterTimeOutlastsASuspensionAndAStepBack(t *testing.T) {
-	const jump = 15 * 60_000
+// The clocks of the test are right, so each sample is the one from before the event.
+func TestClusterTimeOutlastsAStepAndASuspension(t *testing.T) {
+	const jump = 15 * time.Minute
 	current := time.Now().UnixMilli() - watermark.MonotonicNow()
 	for name, test := range map[string]struct {
-		sample       clockOffsets
-		expectedSkew time.Duration
+		sample                       clockOffsets
+		expectedSkew, expectedSpread time.Duration
 	}{
-		"suspension": {clockOffsets{monotonic: current - jump}, 0},
-		"step back":  {clockOffsets{monotonic: current + jump}, jump * time.Millisecond},
+		"step forward": {clockOffsets{wall: jump.Milliseconds(), monotonic: current}, 0, 0},
+		"step back":    {clockOffsets{wall: -jump.Milliseconds(), monotonic: current}, 0, -jump},
+		"suspension":   {clockOffsets{monotonic: current - jump.Milliseconds()}, -jump, 0},
 	} {
-		var directive epoch.Directive
-		c := New(func() (epoch.Directive, time.Duration) { return directive, 0 })
+		c := New(func() (epoch.Directive, time.Duration) {
+			return epoch.Directive{Term: 1, Round: 1, Request: watermark.Request{Clock: time.Now().UnixMilli()}}, 0
+		})
 		c.observe(test.sample)
 		require.WithinDuration(t, time.Now().Add(test.expectedSkew), c.GetClusterTime(), time.Minute, name)
 		spread, isConfirmed := c.GetClockSpread()
-		require.Equal(t, -jump*time.Millisecond, spread.Round(time.Minute), name)
+		require.Equal(t, test.expectedSpread, spread.Round(time.Minute), name)
 		require.False(t, isConfirmed, name)
+		c.observe(*c.sampleClock())
+		require.WithinDuration(t, time.Now(), c.GetClusterTime(), time.Minute, "%s, after one directive", name)
 	}
 }
 

@@ -224,7 +224,8 @@ func (d *Driver) stepEpoch(now int64) {
 	if d.phase == phaseBarriers && (len(d.awaitedPartitions) == 0 || now-d.committedAt >= barrierTimeout || isOverdue) {
 		d.startAdvance(now)
 	}
-	if d.phase == phaseAdvancing && (d.isAdvanceComplete() || isOverdue) {
+	// The times of a published fault are permanent, so they must not come from this node's clock alone.
+	if d.phase == phaseAdvancing && (d.isAdvanceComplete() || isOverdue) && (d.calibratedRound != 0 || d.calibrateClock(now)) {
 		d.phase = phasePublishing
 		published := metadata.Published{Epoch: d.opened.Epoch, Lateness: d.opened.Lateness, Producers: d.published.Producers, LaggingProducers: d.published.LaggingProducers}
 		if d.hasCounts {

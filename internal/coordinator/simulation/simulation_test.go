@@ -242,6 +242,18 @@ func TestSlowClockAmongTwoNodesDelaysTheWatermark(t *testing.T) {
 	require.InDelta(t, clockLag, w.maxWatermarkAge, float64(30*second))
 }
 
+func TestNewCoordinatorWithAFastClockPublishesNoFutureFault(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newSteadyWorld(seed, 3, 4, 20)
+		coordinator := w.groups[0].leader
+		fast := w.nodeList[slices.IndexFunc(w.nodeList, func(n *node) bool { return n != coordinator })]
+		fast.clockSkew = 120 * minute
+		w.crash(coordinator)
+		w.run(minute)
+		require.NoError(t, w.violation, "seed %d", seed)
+	}
+}
+
 func TestSlowNodeDoesNotHoldEpochs(t *testing.T) {
 	for name, slowDown := range map[string]func(*node){
 		"network": func(n *node) { n.extraLatency = 600 },

@@ -167,6 +167,8 @@ func (w *world) commit(command metadata.Command) error {
 		w.failf("published %+v after %+v", published, previous.Published)
 	case opened.Watermark > startClock+w.now || opened.Watermark%topology.PaneWidth != 0:
 		w.failf("watermark %d is ahead of the true clock or off the pane grid", opened.Watermark)
+	case published.Fault.End > startClock+w.now:
+		w.failf("the published fault ends at %d, ahead of the true clock", published.Fault.End)
 	case opened.RetentionCutoff < previous.Opened.RetentionCutoff || opened.RetentionCutoff > max(opened.Watermark-time.Hour.Milliseconds(), 0):
 		w.failf("retention cutoff %d with watermark %d", opened.RetentionCutoff, opened.Watermark)
 	}

@@ -68,13 +68,13 @@ func (p *progress) describeStall(now time.Time) string {
 	return ""
 }
 
-func (p *progress) describeDelay(now time.Time) string {
+func (p *progress) describeDelay(now, clusterTime time.Time) string {
 	if stall := p.describeStall(now); stall != "" {
 		return stall
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if age := now.Sub(time.UnixMilli(p.watermark)); p.watermark != 0 && age > maxWatermarkAge {
+	if age := clusterTime.Sub(time.UnixMilli(p.watermark)); p.watermark != 0 && age > maxWatermarkAge {
 		return fmt.Sprintf("the watermark is %s behind the clock", age.Round(time.Second))
 	}
 	return ""
@@ -105,7 +105,7 @@ func (s *Service) describeIncompleteness(now time.Time) string {
 	if ruleCount == 0 && !s.reportsOutages() {
 		return ""
 	}
-	return s.progress.describeDelay(now)
+	return s.progress.describeDelay(now, s.GetClusterTime())
 }
 
 // reportsOutages is true for a member of a cluster with rules. Even one that evaluates none can be the only survivor.
@@ -130,7 +130,7 @@ func (s *Service) updateIncompleteAlert(description string, now time.Time) {
 	state := s.incomplete
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	state.evaluatedAt, state.health.FinishedAt = max(now.UnixMilli(), state.evaluatedAt+1), now
+	state.evaluatedAt, state.health.FinishedAt = max(s.GetClusterTime().UnixMilli(), state.evaluatedAt+1), now
 	state.timeline.AddStep(timeline.Step{Time: state.evaluatedAt})
 	state.timeline.ResetSteps(state.evaluatedAt, state.evaluatedAt, nil)
 	if description != "" {

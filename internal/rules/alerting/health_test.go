@@ -57,3 +57,14 @@ func TestSurvivorWithoutRulesReportsTheOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestWatermarkAgeIsMeasuredOnTheClusterClock(t *testing.T) {
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", ""))
+	node := startNode(f)
+	f.AdvanceClock(time.Hour)
+	node.RunLoads(0, 0)
+	for age, expected := range map[time.Duration]string{time.Minute: "", 3 * time.Minute: "the watermark is 3m0s behind the clock"} {
+		node.GetClusterTime = func() time.Time { return time.UnixMilli(node.progress.getWatermark()).Add(age) }
+		require.Equal(t, expected, node.describeIncompleteness(f.AdvanceClock(0)))
+	}
+}
