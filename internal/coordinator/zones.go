@@ -81,10 +81,21 @@ func buildZoneStatuses(catalog *metadata.Catalog) []ZoneStatus {
 
 func describeSpreadProblem(status Status) string {
 	if status.UnspreadGroups == 0 {
-		return ""
+		return describeZoneMajorityProblem(status)
 	}
 	return fmt.Sprintf("%d of %d groups are not spread over the zones; their replicas move by themselves while all nodes are reachable and can write; stop no zone until then",
 		status.UnspreadGroups, len(status.Partitions)+1)
+}
+
+// describeZoneMajorityProblem names a zone that must not stop although there are three or more, and no move can change that.
+func describeZoneMajorityProblem(status Status) string {
+	zones := slices.DeleteFunc(slices.Clone(status.Zones), func(zone ZoneStatus) bool { return zone.Nodes == 0 })
+	index := slices.IndexFunc(zones, func(zone ZoneStatus) bool { return zone.Majorities > 0 })
+	if len(zones) < 3 || index < 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d of %d groups would stop without zone %q, which holds at least half of their replicas; add nodes to the other zones, or use one --zone for all nodes if --replicas is too low to survive a zone",
+		zones[index].Majorities, len(status.Partitions)+1, zones[index].Name)
 }
 
 // checkZoneIsFilled fails while the zone of self should receive a replica. It ignores groups with an

@@ -36,6 +36,27 @@ func TestGroupsThatAreNotSpreadAreAProblem(t *testing.T) {
 	require.NoError(t, checkZoneIsFilled(catalog, catalog.Nodes[1]), "the groups cannot move without node 3")
 }
 
+func TestZoneThatMustNotStopIsAProblem(t *testing.T) {
+	for zones, expectedCount := range map[string]int{"aaabc": 1, "aabbc": 0, "aaabb": 0} {
+		catalog, health := newHealthyCluster(5)
+		for index, zone := range zones {
+			node := catalog.Nodes[topology.NodeID(index+1)]
+			node.Zone = string(zone)
+			catalog.Nodes[node.ID] = node
+		}
+		catalog.ReplicaCount = 5
+		for index := range catalog.Groups {
+			members := []topology.NodeID{1, 2, 3, 4, 5}
+			catalog.Groups[index] = metadata.Group{Replicas: members, Desired: members}
+		}
+		problems := buildStatus(catalog, 1, Published{}, health).Problems
+		require.Len(t, problems, expectedCount, zones)
+		if expectedCount > 0 {
+			require.Contains(t, problems[0], `3 of 3 groups would stop without zone "a"`)
+		}
+	}
+}
+
 func TestAnotherZoneMayStopOnceAReturnedZoneIsReady(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4, setZones("abbc"), func(node *testNode) { node.config.ReplaceAfter = 3 * time.Second })
