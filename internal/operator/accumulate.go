@@ -18,9 +18,9 @@ import (
 	"panedb/internal/syncutil"
 )
 
-// memoryCheckInterval is the number of new groups between two checks of the
-// memory limit within one shard.
-const memoryCheckInterval = 256
+// Within one shard, the memory limit is checked after memoryCheckInterval new groups, or
+// after fewer if they have maxUncheckedCells. A group of a long subquery takes megabytes.
+const memoryCheckInterval, maxUncheckedCells = 256, 1 << 16
 
 // addRows adds the rows of a job, which have the given steps, to a sink.
 func (w *worker) addRows(j *job, s *sink, rows value, steps matrix.Steps) error {
@@ -53,7 +53,8 @@ func (a *accumulator) createGroup(j *job, number int32) (int, error) {
 		return -1, nil
 	}
 	group := a.table.AppendNumber(number)
-	if group%memoryCheckInterval == memoryCheckInterval-1 {
+	if a.uncheckedCells += j.steps.Count; group%memoryCheckInterval == memoryCheckInterval-1 || a.uncheckedCells >= maxUncheckedCells {
+		a.uncheckedCells = 0
 		return group, j.checkMemory(a)
 	}
 	return group, nil

@@ -3,6 +3,7 @@ package operator_test
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -129,6 +130,21 @@ func TestMemoryLimits(t *testing.T) {
 	require.Equal(t, 1000, results[2].SeriesCount)
 	require.Positive(t, results[2].Work.GetCost())
 	require.Zero(t, f.evaluator.GetTableBytes())
+}
+
+func TestResultOfManyStepsStopsAtItsMemoryLimit(t *testing.T) {
+	f := newFixture(t, 1, operator.Config{})
+	const seriesCount, stepCount, cellBytes = 250, 200_000, 12
+	for index := range seriesCount {
+		f.Append(newLabels("m", "instance", "a", "pod", fmt.Sprint(index)), start, 1)
+	}
+	f.Publish(start)
+	request := operator.Request{Summary: compiler.Summary{Local: "m", Merge: cell.Rows}, Steps: matrix.Steps{Start: start - (stepCount-1)*15_000, Interval: 15_000, Count: stepCount}, MaxBytes: 1 << 20}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	require.ErrorIs(t, f.evaluateAt([]operator.Request{request}, f.Epoch())[0].Err, operator.ErrMemoryLimit)
+	runtime.ReadMemStats(&after)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(seriesCount*stepCount*cellBytes/4))
 }
 
 func TestCancellation(t *testing.T) {

@@ -88,6 +88,8 @@ type accumulator struct {
 	// measuredBytes is the part of job.memory that belongs to this accumulator.
 	measuredBytes int64
 	growth        cell.GrowthCounter
+	// uncheckedCells counts the cells that createGroup has added since its last check of the memory.
+	uncheckedCells int
 }
 
 // hasShortRows reports whether appending a row takes less time than merging it would.
