@@ -68,6 +68,12 @@ func startBrowser(t *testing.T) *browser {
 
 func (b *browser) call(method string, parameters object, result any) {
 	b.t.Helper()
+	require.NoError(b.t, b.tryCall(method, parameters, result))
+}
+
+// tryCall returns the error of the browser.
+func (b *browser) tryCall(method string, parameters object, result any) error {
+	b.t.Helper()
 	b.lastID++
 	request := object{"id": b.lastID, "method": method, "params": parameters}
 	if b.sessionID != "" {
@@ -91,14 +97,29 @@ func (b *browser) call(method string, parameters object, result any) {
 			b.problems = append(b.problems, text)
 		}
 		if message.ID == b.lastID {
-			require.Empty(b.t, string(message.Error), method)
-			require.NoError(b.t, json.Unmarshal(message.Result, result))
-			return
+			if len(message.Error) > 0 {
+				return fmt.Errorf("%s: %s", method, message.Error)
+			}
+			return json.Unmarshal(message.Result, result)
 		}
 	}
 }
 
 func (b *browser) navigate(address string) { b.call("Page.navigate", object{"url": address}, new(any)) }
+
+// navigateByScript runs a script that leaves the page, and waits for the one with the query search. Calls can fail in between.
+func (b *browser) navigateByScript(script, search string) {
+	b.t.Helper()
+	_ = b.tryCall("Runtime.evaluate", object{"expression": script}, new(any))
+	harness.WaitUntil(b.t, func() error {
+		var reply struct{ Result struct{ Value any } }
+		err := b.tryCall("Runtime.evaluate", object{"expression": "location.search"}, &reply)
+		if err == nil && reply.Result.Value != search {
+			err = fmt.Errorf("the query is %v, expected %s", reply.Result.Value, search)
+		}
+		return err
+	})
+}
 
 // evaluate returns the value of a JavaScript expression, as text.
 func (b *browser) evaluate(expression string) string {

@@ -46,8 +46,7 @@ func TestBackShowsTheTenantOfItsAddress(t *testing.T) {
 		// A page with a lock is loaded again, and not resumed, as is any page after a few minutes.
 		page.evaluate(`navigator.locks.request(location.href, () => new Promise(() => {})), addEventListener("unload", () => {})`)
 	}
-	page.evaluate(`history.back()`)
-	page.waitForValue(`location.search`, "?tenant=red")
+	page.navigateByScript(`history.back()`, "?tenant=red")
 	page.waitForText("-job")
 	require.NotContains(t, page.evaluate(`document.body.innerText`), "blue")
 	page.requirePage("back", "red-job")
@@ -59,9 +58,9 @@ func TestTenantFieldNamesTheTenantOfThePageAfterBack(t *testing.T) {
 	page.navigate(nodeURL + "/?tenant=red#query?query=up")
 	page.waitForText("red-job")
 	page.replaceText(`document.querySelector("#tenant")`, "blue")
-	page.evaluate(`document.querySelector("#tenant").blur()`)
+	page.navigateByScript(`document.querySelector("#tenant").blur()`, "?tenant=blue")
 	page.waitForText("blue-job")
-	page.evaluate(`history.back()`)
+	page.navigateByScript(`history.back()`, "?tenant=red")
 	page.waitForText("red-job")
 	page.waitForValue(`document.querySelector("#tenant").value`, "red")
 }
