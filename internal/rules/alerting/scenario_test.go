@@ -126,11 +126,26 @@ func (s *scenario) runCommand(command, argument, location string) {
 	case "status":
 		evaluation := s.node.getEvaluation(first)
 		require.Contains(s.T, evaluation.Health+": "+evaluation.LastError, rest, location)
+	case "bug":
+		s.requireBug(first, rest, location)
 	case "query":
 		s.checkQuery(argument, location)
 	default:
 		require.Fail(s.T, "unknown command", location)
 	}
+}
+
+// requireBug requires that the command expect or status would fail.
+func (s *scenario) requireBug(command, argument, location string) {
+	actual := strings.Join(s.sent, "; ")
+	isFixed := actual == argument
+	if name, text, _ := strings.Cut(argument, " "); command == "status" {
+		actual = s.node.getEvaluation(name).LastError
+		isFixed = strings.Contains(actual, text)
+	}
+	require.False(s.T, isFixed, "%s holds; remove the word bug", location)
+	s.T.Logf("expected failure: got %q", actual)
+	s.sent = nil
 }
 
 func (s *scenario) loadRules(content string) {
