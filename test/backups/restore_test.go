@@ -60,8 +60,9 @@ func checkRoundTrip(s *site) (source *localcluster.Cluster) {
 	t := s.t
 	source = s.startCluster(3, map[string]any{"partitions": 4})
 	target := s.startCluster(2, map[string]any{"partitions": 4, "replicas": 2, "placement": "maintain-all"})
-	// A checkpoint between two requests would leave blocks that merge at random, and are then uploaded again.
-	s.writeHistoryInParts(source, "anonymous", 1000, 200, math.MaxInt)
+	// Each partition must get one block. Later ones merge at random, and are then uploaded again. So the history
+	// fits a head, and has one request, since the first watermark causes a checkpoint too.
+	s.writeHistoryInParts(source, "anonymous", 500, 200, math.MaxInt)
 	s.writeHistory(source, "blue", 20, 5)
 	expected := map[string][]string{"anonymous": s.readAnswers(source, "anonymous"), "blue": s.readAnswers(source, "blue")}
 	require.NotEqual(t, expected["anonymous"], expected["blue"])
