@@ -28,9 +28,10 @@ var ErrInvalidSource = errid.Define("import-source-invalid", errid.Invalid)
 // unit is the part of a source that an interrupted import repeats.
 type unit struct {
 	// key identifies the content, or is empty if that can change. It has no line break.
-	key string
-	// source is the zero value for a text file, whose labels its author has chosen.
+	key    string
 	source source
+	// minTime and maxTime bound the samples of a block or of a write-ahead log. Both are 0 for a text file.
+	minTime, maxTime int64
 	// read calls visit for each series. visit does not keep the slices.
 	read func(visit func(backup.Series) error) error
 }
@@ -67,20 +68,21 @@ func Import(ctx context.Context, client api.Client, options Options, progress *b
 	if err != nil {
 		return result, err
 	}
-	var refusals []error
-	for _, name := range slices.Sorted(maps.Keys(unitsByTenant)) {
-		own, stateFile := client, options.StateFile
-		if name != client.Tenant {
-			own.Tenant, stateFile = name, stateFile+"."+name
+	for mayHaveLostSamples := true; mayHaveLostSamples; {
+		var runs []*tenantRun
+		for _, name := range slices.Sorted(maps.Keys(unitsByTenant)) {
+			run := &tenantRun{client: client, units: unitsByTenant[name], stateFile: options.StateFile, progress: progress, oldestTime: math.MaxInt64}
+			if name != client.Tenant {
+				run.client.Tenant, run.stateFile = name, run.stateFile+"."+name
+			}
+			runs = append(runs, run)
 		}
-		added, err := importUnits(ctx, own, unitsByTenant[name], stateFile, progress)
-		result.UnitCount, result.SkippedUnitCount = result.UnitCount+added.UnitCount, result.SkippedUnitCount+added.SkippedUnitCount
-		if result.SampleCount += added.SampleCount; err != nil && !errors.Is(err, backup.ErrSamplesRefused) {
+		result = Result{UnitCount: len(units)}
+		if mayHaveLostSamples, err = importTenants(ctx, runs, &result); err != nil {
 			return result, err
 		}
-		refusals = append(refusals, err)
 	}
-	return result, errors.Join(refusals...)
+	return result, nil
 }
 
 // groupByTenant returns units by the api.Client.Tenant that imports them.
@@ -100,54 +102,6 @@ func groupByTenant(ctx context.Context, client api.Client, units []unit) (map[st
 		}
 	}
 	return byTenant, nil
-}
-
-func importUnits(ctx context.Context, client api.Client, units []unit, stateFile string, progress *backup.Progress) (result Result, err error) {
-	uploader, err := backup.NewUploader(ctx, client, progress)
-	if err != nil {
-		return result, err
-	}
-	sources, err := checkSources(ctx, units, progress)
-	if err == nil {
-		err = uploader.Begin(ctx, sources, func(visit func(backup.Series) error) error {
-			progress.StartStage("checking the samples", int64(len(units)))
-			return readUnits(ctx, units, progress, func(_ source, series backup.Series) error { return visit(series) })
-		})
-	}
-	if err != nil {
-		return result, err
-	}
-	state, err := readState(stateFile, uploader.GetHistoryID())
-	if err != nil {
-		return result, err
-	}
-	var refusal error
-	oldestTime := int64(math.MaxInt64)
-	result.UnitCount = len(units)
-	progress.StartStage("importing", int64(len(units)))
-	for _, next := range units {
-		if earlier, isFinished := state.find(next.key); isFinished {
-			result.SkippedUnitCount, oldestTime = result.SkippedUnitCount+1, min(oldestTime, earlier.oldestTime)
-		} else {
-			upload, err := uploader.Upload(ctx, next.read)
-			result.SampleCount, oldestTime = result.SampleCount+upload.SampleCount, min(oldestTime, upload.OldestTime)
-			if state.newestTime = max(state.newestTime, upload.NewestTime); err == nil {
-				err = state.add(finishedUnit{next.key, upload.OldestTime})
-			}
-			if err != nil && !errors.Is(err, backup.ErrSamplesRefused) {
-				return result, err
-			}
-			refusal = cmp.Or(refusal, err)
-		}
-		progress.Done.Add(1)
-	}
-	if err = uploader.Finish(ctx, oldestTime, state.newestTime); err != nil && !errors.Is(err, backup.ErrSamplesRefused) {
-		return result, err
-	}
-	if refusal = cmp.Or(refusal, err); refusal != nil {
-		refusal = fmt.Errorf("the cluster refused some samples and saved the others; for example: %w", refusal)
-	}
-	return result, errors.Join(refusal, state.remove())
 }
 
 // addLabels returns visit for series that get those of added that they lack.
@@ -178,7 +132,7 @@ func listUnits(ctx context.Context, options Options, progress *backup.Progress) 
 		case info.Mode().IsRegular():
 			found, err = listTextUnits(ctx, path, textUnitBytes)
 			for index, text := range found {
-				found[index] = unit{fmt.Sprint(text.key, labels.FromMap(options.ExternalLabels)), source{}, func(visit func(backup.Series) error) error {
+				found[index] = unit{key: fmt.Sprint(text.key, labels.FromMap(options.ExternalLabels)), source: source{name: path, isText: true}, read: func(visit func(backup.Series) error) error {
 					return text.read(addLabels(options.ExternalLabels, visit))
 				}}
 			}

@@ -90,7 +90,7 @@ func listTextUnits(ctx context.Context, path string, unitBytes int64) (units []u
 		err = fmt.Errorf("the file does not end with %q, so it is truncated or not OpenMetrics", endLine)
 	}
 	for number, ranges := range index.groupRuns(unitBytes) {
-		units = append(units, unit{fmt.Sprintf("%x#%d", content.Sum128().Bytes(), number), source{}, func(visit func(backup.Series) error) error {
+		units = append(units, unit{key: fmt.Sprintf("%x#%d", content.Sum128().Bytes(), number), read: func(visit func(backup.Series) error) error {
 			return readTextSeries(path, ranges, visit)
 		}})
 	}

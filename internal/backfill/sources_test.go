@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -32,6 +33,39 @@ func writeBlock(t *testing.T, start int64, blockLabels string) string {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, append([]byte(`{"thanos": {"labels": {`+blockLabels+`}},`), content[1:]...), 0o600))
 	return directory
+}
+
+// writeTextFile returns a file with the scrapes of one series that isSelected keeps, from startSeconds on.
+func writeTextFile(t *testing.T, startSeconds int, isSelected func(scrape int) bool) string {
+	path, text := filepath.Join(t.TempDir(), "samples.om"), ""
+	for scrape := range 40 {
+		if isSelected(scrape) {
+			text += fmt.Sprintf("requests_total{job=\"api\"} %d %d\n", scrape, startSeconds+15*scrape)
+		}
+	}
+	require.NoError(t, os.WriteFile(path, []byte(text+"# EOF\n"), 0o600))
+	return path
+}
+
+func TestTextFilesOfTwoServersDoNotMerge(t *testing.T) {
+	writeAll := func(startSeconds int) string { return writeTextFile(t, startSeconds, func(int) bool { return true }) }
+	for name, test := range map[string]struct {
+		paths    []string
+		expected error
+	}{
+		"two servers":        {[]string{writeAll(0), writeAll(7)}, backup.ErrSourcesMerge},
+		"a block and a file": {[]string{writeBlock(t, 0, ""), writeAll(7)}, backup.ErrSourcesMerge},
+		"a copy":             {[]string{writeAll(0), writeAll(30)}, nil},
+		"consecutive files":  {[]string{writeAll(0), writeAll(592)}, nil},
+		"a file fills gaps": {[]string{
+			writeTextFile(t, 0, func(scrape int) bool { return scrape%8 != 4 }), writeTextFile(t, 0, func(scrape int) bool { return scrape%8 == 4 }),
+		}, nil},
+	} {
+		units, err := listUnits(t.Context(), Options{Paths: test.paths}, new(backup.Progress))
+		require.NoError(t, err)
+		_, err = checkSources(t.Context(), units, new(backup.Progress))
+		require.ErrorIs(t, err, test.expected, name)
+	}
 }
 
 func TestDistinctSourcesDoNotMerge(t *testing.T) {

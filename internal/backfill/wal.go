@@ -25,10 +25,19 @@ func listWALUnits(directory string, blocks []block, externalLabels map[string]st
 	} else if err != nil {
 		return nil, err
 	}
+	minTime := getBlockEnd(blocks)
+	if hasOutOfOrderLog(directory) {
+		minTime = math.MinInt64
+	}
 	// The log changes, so the unit has no key.
-	return []unit{{source: newSource(directory, nil, externalLabels), read: func(visit func(backup.Series) error) error {
+	return []unit{{source: newSource(filepath.Clean(directory), nil, externalLabels), minTime: minTime, maxTime: math.MaxInt64, read: func(visit func(backup.Series) error) error {
 		return readWAL(directory, blocks, addLabels(externalLabels, visit))
 	}}}, nil
+}
+
+func hasOutOfOrderLog(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, wlog.WblDirName))
+	return err == nil
 }
 
 func readWAL(directory string, blocks []block, visit func(backup.Series) error) error {
@@ -54,7 +63,7 @@ func readWAL(directory string, blocks []block, visit func(backup.Series) error) 
 	minTime := getBlockEnd(blocks)
 	// Out-of-order samples have a log of their own, and can be older than the blocks. The newest block
 	// makes the library skip the other samples before its end, which only the blocks' tombstones cover.
-	if _, err := os.Stat(filepath.Join(directory, wlog.WblDirName)); err == nil {
+	if hasOutOfOrderLog(directory) {
 		minTime = math.MinInt64
 		if err := linkNewestBlock(directory, sandbox, getBlockEnd(blocks)); err != nil {
 			return describe(err)

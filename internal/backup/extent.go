@@ -35,15 +35,19 @@ func (s *Service) readExtent(r *http.Request) (any, error) {
 	if err := parseIntegers(r.Form, map[string]*int64{"epoch": &epochNumber}); err != nil {
 		return nil, err
 	}
+	return s.gatherExtent(r.Context(), uint64(epochNumber))
+}
+
+func (s *Service) gatherExtent(ctx context.Context, epochNumber uint64) (store.Extent, error) {
 	total := store.EmptyExtent
 	var mutex sync.Mutex
-	group, ctx := errgroup.WithContext(r.Context())
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentExtentCalls)
 	for id := range topology.PartitionID(len(s.config.Coordinator.Map().Partitions)) {
 		group.Go(func() error {
 			encoder := wire.Encoder{Bytes: []byte{extentVersion}}
 			encoder.Uint32(uint32(id))
-			encoder.Uvarint(uint64(epochNumber))
+			encoder.Uvarint(epochNumber)
 			reply, err := anyreplica.Call(ctx, s.config.Coordinator, s.config.Transport, id, extentMethod, encoder.Bytes)
 			if err != nil {
 				return ErrPartitionUnavailable.Errorf("no replica can read partition %d at epoch %d: %v", id, epochNumber, err)
@@ -93,8 +97,15 @@ func (s *session) fetchExtent(ctx context.Context, epoch epochInfo) (extent stor
 // cluster without a watermark accepts samples of any age, and expires them when it gets one.
 func (s *session) checkRetention(ctx context.Context, epoch epochInfo, oldestTime int64) error {
 	extent, err := s.fetchExtent(ctx, epoch)
-	if err != nil || extent.RetentionCutoff <= oldestTime {
+	if err != nil {
 		return err
+	}
+	return checkCutoff(extent, oldestTime)
+}
+
+func checkCutoff(extent store.Extent, oldestTime int64) error {
+	if extent.RetentionCutoff <= oldestTime {
+		return nil
 	}
 	return ErrSamplesRefused.Errorf("the samples before %s are older than the cluster's retention, and have expired; raise --retention or --retention-size",
 		formatTime(extent.RetentionCutoff))

@@ -20,6 +20,7 @@ import (
 	"panedb/internal/ingest"
 	"panedb/internal/ingest/batch"
 	"panedb/internal/ingest/jsonlines"
+	"panedb/internal/store"
 	"panedb/internal/topology"
 )
 
@@ -125,7 +126,7 @@ func convertPoints(set labels.Labels, points promql.Series) Series {
 	return series
 }
 
-// importSeries does on this node what an Uploader does from a command, but does not wait for the watermark.
+// importSeries does on this node what an Uploader does from a command, but waits for the watermark only if samples may expire.
 func (s *Service) importSeries(ctx context.Context, read func(visit func(Series) error) error) error {
 	plan, err := s.config.Rules.PlanImport(ctx)
 	if err != nil {
@@ -138,7 +139,7 @@ func (s *Service) importSeries(ctx context.Context, read func(visit func(Series)
 	options := restoreOptions{isImport: true, skipsHistory: plan.SkipsHistory}
 	options.minTime, options.maxTime = math.MinInt64, math.MaxInt64
 	var refusal error
-	var newestTime int64
+	oldestTime, newestTime := int64(math.MaxInt64), int64(0)
 	pages := pageSplitter{emit: func(page exportReply) error {
 		release, err := transfer.AcquireSlot(ctx, s.restoreSlots)
 		if err != nil {
@@ -153,7 +154,7 @@ func (s *Service) importSeries(ctx context.Context, read func(visit func(Series)
 	now := s.config.Coordinator.GetClusterTime().UnixMilli()
 	err = read(func(series Series) error {
 		for _, timestamp := range series.Timestamps {
-			if timestamp <= now+batch.MaxClockLead {
+			if oldestTime = min(oldestTime, timestamp); timestamp <= now+batch.MaxClockLead {
 				newestTime = max(newestTime, min(timestamp, now))
 			}
 		}
@@ -165,8 +166,42 @@ func (s *Service) importSeries(ctx context.Context, read func(visit func(Series)
 	if err == nil {
 		err = pages.flush()
 	}
-	if err == nil {
+	if err == nil && refusal != nil {
 		err = s.finishImport(ctx, options, newestTime)
+	} else if err == nil {
+		err = s.finishLines(ctx, options, oldestTime, newestTime)
 	}
 	return cmp.Or(err, refusal)
+}
+
+// finishLines moves the watermark to newestTime, and returns ErrSamplesRefused if that expires the sample at oldestTime.
+// Until the first current watermark, that also covers the samples of earlier requests: a client divides its history among many.
+func (s *Service) finishLines(ctx context.Context, options restoreOptions, oldestTime, newestTime int64) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	readExtent := func(minWatermark int64) (store.Extent, error) {
+		published, err := s.config.Coordinator.WaitEpoch(ctx, minWatermark)
+		if err != nil {
+			return store.Extent{}, err
+		}
+		return s.gatherExtent(ctx, published.Number)
+	}
+	if !s.config.Coordinator.HasLiveWatermark() && newestTime > s.config.Coordinator.GuessEpoch().Watermark {
+		extent, err := readExtent(0)
+		if err != nil {
+			return err
+		}
+		oldestTime = min(oldestTime, extent.OldestTime)
+	}
+	if err := s.finishImport(ctx, options, newestTime); err != nil {
+		return err
+	}
+	if oldestTime >= max(newestTime, s.config.Coordinator.GuessEpoch().Watermark)+topology.PaneWidth-s.config.Coordinator.GetMinRetention().Milliseconds() {
+		return nil
+	}
+	extent, err := readExtent(newestTime)
+	if err != nil {
+		return err
+	}
+	return checkCutoff(extent, oldestTime)
 }

@@ -358,6 +358,7 @@ func (r *sampleRun) sendFilesExcept(ctx context.Context, files []File, omittedRa
 
 // sendSelectedSeries is sendFilesExcept for the series for which isSelected holds, or for all if that is nil.
 func (r *sampleRun) sendSelectedSeries(ctx context.Context, options restoreOptions, files []File, omitted rangeMatcher, isSelected func(Series) bool) error {
+	options.mayInterleave = len(r.request.Source.Deletions) > 0 // The samples that those select have files of their own.
 	for _, options.isUnstored = range []bool{true, false} {
 		refusal, err := r.sendPages(ctx, options, func(send func([]byte) error) (err error) {
 			if isSelected != nil {

@@ -30,8 +30,8 @@ type restoreOptions struct {
 	skipsHistory bool
 	// isUnstored marks recorded points that late samples could still change.
 	isUnstored bool
-	// replacesSamples is that of ingest.AppendOptions.
-	replacesSamples bool
+	// replacesSamples and mayInterleave are those of ingest.AppendOptions.
+	replacesSamples, mayInterleave bool
 	// isImport applies the tenant's relabeling, which the samples of a backup have already passed.
 	isImport bool
 	legacyOptions
@@ -47,7 +47,7 @@ func formatFlag(isSet bool) int64 {
 func (o restoreOptions) formatParameters() map[string]int64 {
 	return map[string]int64{
 		"label_settings": o.labelSettings, "restore_id": o.restoreID, "skips_history": formatFlag(o.skipsHistory), "unstored": formatFlag(o.isUnstored),
-		"replaces_samples": formatFlag(o.replacesSamples),
+		"replaces_samples": formatFlag(o.replacesSamples), "may_interleave": formatFlag(o.mayInterleave),
 	}
 }
 
@@ -59,6 +59,7 @@ func parseRestoreOptions(form url.Values) (options restoreOptions, err error) {
 	err = parseIntegers(form, map[string]*int64{"label_settings": &options.labelSettings, "restore_id": &options.restoreID, "skips_history": &skipsHistory, "unstored": &isUnstored})
 	options.skipsHistory, options.isUnstored, options.minTime, options.maxTime = skipsHistory != 0, isUnstored != 0, math.MinInt64, math.MaxInt64
 	options.replacesSamples, options.isImport = form.Get("replaces_samples") == "1", options.restoreID == 0
+	options.mayInterleave = form.Get("may_interleave") == "1"
 	return options, err
 }
 
@@ -98,7 +99,7 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 		} else if err := s.config.Rules.MarkImportedSamples(ctx, pending); err != nil {
 			return err
 		}
-		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: true, ReplacesSamples: options.replacesSamples, LabelSettings: options.labelSettings})
+		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: true, ReplacesSamples: options.replacesSamples, MayInterleave: options.mayInterleave, LabelSettings: options.labelSettings})
 		newestTime = max(newestTime, newest.Timestamp)
 		clear(pending)
 		s.config.Memory.WaitForCollection(int64(histogramBytes))
@@ -120,6 +121,12 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 		if options.isUnstored { // A stored copy would override the corrections of those points.
 			var err error
 			if isComputed, err = s.config.Rules.NewComputedFilter(ctx, decoded.Labels); err != nil {
+				return err
+			}
+		}
+		// The partition compares each run with its samples, and a short remainder would show no scrape interval.
+		if len(pending) > 0 && len(pending)+len(decoded.Timestamps) > samplesPerWrite {
+			if err := flush(); err != nil {
 				return err
 			}
 		}

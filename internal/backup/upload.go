@@ -64,7 +64,12 @@ func (s *session) fetchHistoryID(ctx context.Context) (string, error) {
 		return "", err
 	}
 	extent, err := s.fetchExtent(ctx, epoch)
-	return fmt.Sprint(s.client.Tenant+epoch.ClusterID, "/", extent.DeletionCount, "/", epoch.RemovedNodeCount, "/", epoch.Epoch/metadata.SkippedVersions), err
+	return fmt.Sprint(s.client.Tenant+epoch.ClusterID, "/", extent.DeletionCount, "/", epoch.formatRecoveries()), err
+}
+
+// formatRecoveries returns a text that changes with each forced recovery.
+func (e epochInfo) formatRecoveries() string {
+	return fmt.Sprint(e.RemovedNodeCount, "/", e.Epoch/metadata.SkippedVersions)
 }
 
 // UploadResult describes the samples of one Upload.
@@ -77,9 +82,11 @@ type UploadResult struct {
 }
 
 // Upload saves the series that read visits. After ErrSamplesRefused the other samples are saved.
-func (u *Uploader) Upload(ctx context.Context, read func(visit func(Series) error) error) (UploadResult, error) {
-	result := UploadResult{OldestTime: math.MaxInt64}
-	refusal, err := u.sendPages(ctx, u.options, func(send func([]byte) error) error {
+// mayInterleave means that the same source has had other samples of their time range.
+func (u *Uploader) Upload(ctx context.Context, mayInterleave bool, read func(visit func(Series) error) error) (UploadResult, error) {
+	result, options := UploadResult{OldestTime: math.MaxInt64}, u.options
+	options.mayInterleave = mayInterleave
+	refusal, err := u.sendPages(ctx, options, func(send func([]byte) error) error {
 		pages := pageSplitter{emit: func(page exportReply) error { return send(page.page) }}
 		err := read(func(series Series) error {
 			for _, timestamp := range series.Timestamps {
@@ -99,10 +106,17 @@ func (u *Uploader) Upload(ctx context.Context, read func(visit func(Series) erro
 	return result, cmp.Or(err, refusal)
 }
 
-// Finish returns when queries show the samples up to newestTime, or up to the cluster's clock. It
-// returns ErrSamplesRefused if the sample at oldestTime has expired by then.
-func (u *Uploader) Finish(ctx context.Context, oldestTime, newestTime int64) error {
+// Finish returns when queries show the samples up to newestTime, or up to the cluster's clock.
+// mayHaveLostSamples reports a forced recovery since Begin, or another cluster at the address.
+func (u *Uploader) Finish(ctx context.Context, newestTime int64) (mayHaveLostSamples bool, err error) {
 	epoch, err := u.sendFinish(ctx, u.options, newestTime)
+	return epoch.ClusterID != u.epoch.ClusterID || epoch.formatRecoveries() != u.epoch.formatRecoveries(), err
+}
+
+// CheckRetention follows the Finish of all tenants, which share the watermark. It returns
+// ErrSamplesRefused if the sample at oldestTime has expired.
+func (u *Uploader) CheckRetention(ctx context.Context, oldestTime int64) error {
+	epoch, err := u.waitForEpoch(ctx, map[string]int64{"min_watermark": 0})
 	if err != nil {
 		return err
 	}
@@ -150,7 +164,8 @@ func (p *pageSplitter) addSeries(series Series) (err error) {
 	}
 	for len(series.Timestamps) > 0 && err == nil {
 		p.encoder.hasSenders = p.encoder.hasSenders || series.Sender != 0
-		part := series.slice(0, min(maxPartSamples, len(series.Timestamps)))
+		partCount := (len(series.Timestamps) + maxPartSamples - 1) / maxPartSamples // Equal parts leave no short remainder.
+		part := series.slice(0, len(series.Timestamps)/partCount)
 		if len(part.Histograms) > 0 {
 			part = part.slice(0, countFittingHistograms(part.Histograms, targetPageBytes))
 		}

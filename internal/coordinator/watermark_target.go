@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"time"
 
 	"panedb/internal/coordinator/epoch"
 	"panedb/internal/coordinator/metadata"
@@ -26,6 +27,15 @@ func (s *Service) IsLoadingHistory() bool {
 	directive, _ := s.agent.getDirective()
 	return directive.Request.Watermark != 0 && directive.Request.LiveWatermark == 0
 }
+
+// HasLiveWatermark reports whether this node knows that the cluster has had a current watermark.
+func (s *Service) HasLiveWatermark() bool {
+	directive, _ := s.agent.getDirective()
+	return directive.Request.LiveWatermark != 0
+}
+
+// GetMinRetention returns this node's Config.Retention. That of the cluster is no shorter, unless a size limit applies.
+func (s *Service) GetMinRetention() time.Duration { return s.config.Retention }
 
 // IsHistoryEnding reports whether the cluster's first current watermark is about to be published, or has just been.
 // A node without partitions learns that only from the coordinator.

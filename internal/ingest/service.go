@@ -182,6 +182,8 @@ type AppendOptions struct {
 	Imported bool
 	// ReplacesSamples sets partition.ReplacesSamples. It needs Imported.
 	ReplacesSamples bool
+	// MayInterleave is that of partition.Samples.
+	MayInterleave bool
 	// BypassSeriesLimits is for series that another limit bounds, such as those of alerts.
 	BypassSeriesLimits bool
 	// LabelSettings is the HashLabelSettings of the samples' source, or 0. The removal of replica labels, and the label
@@ -255,6 +257,7 @@ func (r *request) applyOptions(options AppendOptions) {
 	r.keepsLabels = differences&(1<<labelSettingBits-1) == 0 || !isFromArchive // Queries have already returned the output of rules.
 	if isFromArchive {
 		r.flags |= partition.FromArchive
+		r.mayInterleave = options.MayInterleave && r.cluster.ClusterVersion >= topology.ClusterVersion6
 		if differences>>labelSettingBits != 0 {
 			r.batch.SetReplicaLabels(r.service.config.GetReplicaLabels())
 		} else {

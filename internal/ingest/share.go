@@ -120,8 +120,12 @@ func (r *request) countRefusals(share *share) {
 	if refusals.Add(batch.Collision, result.Collision.Total) {
 		refusals.SetExample(batch.Collision, "%s", r.describeSample(share, result.Collision.FirstIndex))
 	}
-	if refusals.Add(batch.AmbiguousDelta, result.Ambiguous.Total) {
-		refusals.SetExample(batch.AmbiguousDelta, "%s", r.describeSample(share, result.Ambiguous.FirstIndex))
+	ambiguity := batch.AmbiguousDelta
+	if r.flags&partition.FromArchive != 0 {
+		ambiguity = batch.Interleaved
+	}
+	if refusals.Add(ambiguity, result.Ambiguous.Total) {
+		refusals.SetExample(ambiguity, "%s", r.describeSample(share, result.Ambiguous.FirstIndex))
 	}
 	r.markRefusedRows(share, result.Refused)
 }
@@ -239,6 +243,7 @@ func selectSamples(samples *partition.Samples, indexes []int) partition.Samples 
 		Instruments:   selectElements(samples.Instruments, indexes),
 		ReplicaDeltas: samples.ReplicaDeltas,
 		IsRestore:     samples.IsRestore,
+		MayInterleave: samples.MayInterleave,
 		Keys:          selectElements(samples.Keys, indexes),
 	}
 }

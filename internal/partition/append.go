@@ -12,8 +12,10 @@ type appender struct {
 	replica *Replica
 	write   *writeCommand
 	// nextIndex is the first sample that has been neither appended nor skipped.
-	nextIndex  int
-	transition pair.Transition
+	nextIndex int
+	// recordedEnd is the last argument of recordArchivedValuesBefore.
+	recordedEnd int
+	transition  pair.Transition
 }
 
 // appendSamples sets the outcomes that are still store.Saved.
@@ -32,7 +34,7 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 	r.store.PreloadSamples(write.references, write.timestamps)
 	defer r.store.ReleasePreloadedSamples()
 	count, importedRunEnd := max(len(write.histograms), len(write.senders), len(write.deltas), len(write.instruments)), 0
-	isImport := r.pairs.IsStarted() && write.flags&FromArchive != 0
+	isImport := (r.pairs.IsStarted() || r.hasVersion6) && write.flags&FromArchive != 0
 	mayHaveRestoredDeltas := write.flags&FromArchive != 0 && r.deltas.GetSizeBytes() > 0
 	if isImport || mayHaveRestoredDeltas || r.instruments.mayRefuseRestore(write) {
 		count = len(a.outcomes)

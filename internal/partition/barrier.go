@@ -68,8 +68,10 @@ func (r *Replica) applyBarrier(applied barrier) {
 		applied.request.Watermark = max(applied.request.Watermark, previous.Watermark)
 	}
 	r.hasVersion4 = r.hasVersion4 || applied.clusterVersion >= topology.ClusterVersion4
-	r.hasVersion6 = r.hasVersion6 || applied.clusterVersion >= topology.ClusterVersion6
-	r.pairs.HasVersion6 = r.hasVersion6
+	if !r.hasVersion6 && applied.clusterVersion >= topology.ClusterVersion6 {
+		r.hasVersion6 = true
+		r.pairs.EnableVersion6()
+	}
 	if r.hasVersion6 {
 		r.selections.ApplyBarrier(applied.request.Clock)
 	}

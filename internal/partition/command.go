@@ -58,10 +58,11 @@ const (
 	holdsSenders writeOptions = 1 << iota
 	holdsInstruments
 	holdsRestoredSenders
+	allowsInterleaving // from topology.ClusterVersion6 on
 	replicaDeltasShift = 6
 )
 
-func newWriteOptions(senders []SenderID, instruments []uint64, replicaDeltas topology.ReplicaDeltas, isRestore bool) writeOptions {
+func newWriteOptions(senders []SenderID, instruments []uint64, replicaDeltas topology.ReplicaDeltas, isRestore, mayInterleave bool) writeOptions {
 	options := writeOptions(replicaDeltas) << replicaDeltasShift
 	if len(senders) > 0 {
 		options |= holdsSenders
@@ -71,6 +72,9 @@ func newWriteOptions(senders []SenderID, instruments []uint64, replicaDeltas top
 	}
 	if isRestore {
 		options |= holdsRestoredSenders
+	}
+	if mayInterleave {
+		options |= allowsInterleaving
 	}
 	return options
 }
@@ -95,6 +99,7 @@ type writeCommand struct {
 	instruments   []uint64   // likewise
 	replicaDeltas topology.ReplicaDeltas
 	isRestore     bool
+	mayInterleave bool
 	// isElected is set for the due samples of an election. No log has it.
 	isElected bool
 }
@@ -109,7 +114,7 @@ func (w *writeCommand) appendTo(buffer []byte) []byte {
 	encoder := appendCommandHeader(buffer, kind)
 	encoder.Byte(byte(addDeltaFlag(w.flags, w.deltas)))
 	if kind == kindWrite3 {
-		encoder.Byte(byte(newWriteOptions(w.senders, w.instruments, w.replicaDeltas, w.isRestore)))
+		encoder.Byte(byte(newWriteOptions(w.senders, w.instruments, w.replicaDeltas, w.isRestore, w.mayInterleave)))
 	}
 	encodeKeys(encoder, w.keys)
 	encoder.Count(len(w.values))
@@ -144,6 +149,7 @@ func (w *writeCommand) decode(decoder *wire.Decoder, kind byte) {
 		decoder.Failf("flags %#x in a write of kind %d", w.flags, kind)
 	}
 	w.replicaDeltas, w.isRestore, w.keys = options.getReplicaDeltas(), options&holdsRestoredSenders != 0, decodeKeys(decoder)
+	w.mayInterleave = options&allowsInterleaving != 0
 	start, count := len(w.values), decodeValueCount(decoder)
 	w.values = slices.Grow(w.values, count)[:start+count]
 	w.timestamps = slices.Grow(w.timestamps, count)[:start+count]

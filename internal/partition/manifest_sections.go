@@ -52,6 +52,7 @@ const (
 	sectionExpiredDeltas
 	sectionSelections
 	sectionUsualDelays
+	sectionPastSenders
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
@@ -71,6 +72,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionInstrumentHistory:  &r.instruments.history,
 		sectionHeldDeltas:         heldDeltaSection{&r.pairs},
 		sectionExpiredDeltas:      expiredDeltaSection{&r.expiredDeltas},
+		sectionPastSenders:        pastSenderSection{r.pairs.GetPastSenders()},
 		sectionSelections:         selectionSection{&r.selections},
 		sectionUsualDelays:        usualDelaySection{r},
 	}

@@ -41,7 +41,7 @@ type pairTest struct {
 	// The series has the instance label and the time origin of its number.
 	seriesNumber, watermarkOffset int64
 	replicaDeltas                 topology.ReplicaDeltas
-	isRestore                     bool
+	isRestore, mayInterleave      bool
 }
 
 // pairSpan separates the series of a pairTest in time.
@@ -69,6 +69,7 @@ func (p *pairTest) applyWrite(flags store.Flags, list ...delivery) WriteResult {
 	}
 	samples := newSamples(flags|UsesVersion3, converted...)
 	samples.ReplicaDeltas, samples.IsRestore = p.replicaDeltas, p.isRestore && flags&FromArchive != 0
+	samples.MayInterleave = p.mayInterleave
 	if list[0].delta != 0 {
 		for _, sent := range list {
 			samples.Deltas = append(samples.Deltas, sent.delta)
@@ -381,44 +382,46 @@ func TestImportsDoNotDoubleTheScrapesOfAPair(t *testing.T) {
 }
 
 func TestImportsOfOneSenderLoseNothing(t *testing.T) {
-	const imported, pageLength = store.BypassLateness | store.Imported | FromArchive, 20
-	random, p := rand.New(rand.NewPCG(1, 4)), newPairTest(t)
-	for _, jitter := range []int64{1, 15_000} {
-		// A restore has sender 0.
-		for _, sender := range []SenderID{1, 0} {
-			history := listScrapes(sender, 30_000, 0, 0, 50*pageLength)
-			var inOrder, late []delivery
-			for index, scrape := range history {
-				scrape.offset += random.Int64N(jitter)
-				if index%25 == 10 {
-					late = append(late, scrape)
-				} else {
-					inOrder = append(inOrder, scrape)
+	runAtEachVersion(t, func(t *testing.T, p *pairTest) {
+		const imported, pageLength = store.BypassLateness | store.Imported | FromArchive, 20
+		random := rand.New(rand.NewPCG(1, 4))
+		for _, jitter := range []int64{1, 15_000} {
+			// A restore has sender 0.
+			for _, sender := range []SenderID{1, 0} {
+				history := listScrapes(sender, 30_000, 0, 0, 50*pageLength)
+				var inOrder, late []delivery
+				for index, scrape := range history {
+					scrape.offset += random.Int64N(jitter)
+					if index%25 == 10 {
+						late = append(late, scrape)
+					} else {
+						inOrder = append(inOrder, scrape)
+					}
 				}
+				live := listScrapes(1, 30_000, 0, 2_000, 2_006)
+				p.deliverLive(live, nil)
+				for page := range slices.Chunk(inOrder, pageLength) {
+					p.send(imported, page...)
+				}
+				p.send(imported, late...)
+				values, _ := p.finishSeries()
+				require.Equal(t, len(history)+len(live), len(values), "jitter %d, sender %d", jitter, sender)
 			}
-			live := listScrapes(1, 30_000, 0, 2_000, 2_006)
-			p.deliverLive(live, nil)
-			for page := range slices.Chunk(inOrder, pageLength) {
-				p.send(imported, page...)
-			}
-			p.send(imported, late...)
-			values, _ := p.finishSeries()
-			require.Equal(t, len(history)+len(live), len(values), "jitter %d, sender %d", jitter, sender)
 		}
-	}
 
-	// Without an election, only the stored samples show the interval.
-	p.send(imported, slices.DeleteFunc(listScrapes(1, 15_000, 0, 0, 240), func(scrape delivery) bool { return scrape.offset%300_000 == 150_000 })...)
-	p.send(imported, listScrapes(1, 300_000, 150_000, 0, 12)...)
-	values, _ := p.finishSeries()
-	require.Equal(t, 240, len(values))
+		// Without an election, only the stored samples show the interval.
+		p.send(imported, slices.DeleteFunc(listScrapes(1, 15_000, 0, 0, 240), func(scrape delivery) bool { return scrape.offset%300_000 == 150_000 })...)
+		p.send(imported, listScrapes(1, 300_000, 150_000, 0, 12)...)
+		values, _ := p.finishSeries()
+		require.Equal(t, 240, len(values))
 
-	// Files that alternate scrape by scrape have the timestamps of a pair.
-	p.send(imported, listScrapes(1, 30_000, 0, 0, 120)...)
-	p.restart()
-	p.send(imported, listScrapes(1, 30_000, 15_000, 0, 120)...)
-	values, _ = p.finishSeries()
-	require.Equal(t, 240, len(values))
+		// Files that alternate scrape by scrape have the timestamps of a pair.
+		p.send(imported, listScrapes(1, 30_000, 0, 0, 120)...)
+		p.restart()
+		p.send(imported, listScrapes(1, 30_000, 15_000, 0, 120)...)
+		values, _ = p.finishSeries()
+		require.Equal(t, 240, len(values))
+	})
 }
 
 func TestMarkerInABacklogIsSavedOnlyWhereTheSeriesPaused(t *testing.T) {

@@ -11,42 +11,45 @@ import (
 )
 
 func TestRestoredPageThatContinuesTheStoredSamplesLosesNothing(t *testing.T) {
-	p := newPairTest(t)
-	// The sender has an election, and the second page starts 16 s after the end of the first.
-	live := listScrapes(1, 30_000, 0, 0, 6)
-	p.deliverLive(live, nil)
-	pages := [][]delivery{listScrapes(0, 30_000, 0, 6, 10), listScrapes(0, 30_000, -14_000, 10, 12)}
-	for _, page := range pages {
-		p.send(store.BypassLateness|store.Imported|FromArchive, page...)
-	}
-	values, _ := p.finishSeries()
-	require.Len(t, values, 12)
+	runAtEachVersion(t, func(t *testing.T, p *pairTest) {
+		// The sender has an election, and the second page starts 16 s after the end of the first.
+		live := listScrapes(1, 30_000, 0, 0, 6)
+		p.deliverLive(live, nil)
+		pages := [][]delivery{listScrapes(0, 30_000, 0, 6, 10), listScrapes(0, 30_000, -14_000, 10, 12)}
+		for _, page := range pages {
+			p.send(store.BypassLateness|store.Imported|FromArchive, page...)
+		}
+		values, _ := p.finishSeries()
+		require.Len(t, values, 12)
+	})
 }
 
 func TestSoleSenderLosesNoSampleBesideRestoredOnes(t *testing.T) {
-	p := newPairTest(t)
-	for _, isElectedFirst := range []bool{false, true} {
-		current := listScrapes(1, 30_000, 0, 4, 5)
-		if isElectedFirst {
+	runAtEachVersion(t, func(t *testing.T, p *pairTest) {
+		for _, isElectedFirst := range []bool{false, true} {
+			current := listScrapes(1, 30_000, 0, 4, 5)
+			if isElectedFirst {
+				p.send(0, current...)
+			}
+			p.send(store.BypassLateness|store.Imported|FromArchive, listScrapes(0, 30_000, 0, 0, 4)...)
 			p.send(0, current...)
+			p.send(0, listScrapes(1, 30_000, 5_000, 0, 4)...)
+			values, _ := p.finishSeries()
+			require.Len(t, values, 9, "isElectedFirst %t", isElectedFirst)
 		}
-		p.send(store.BypassLateness|store.Imported|FromArchive, listScrapes(0, 30_000, 0, 0, 4)...)
-		p.send(0, current...)
-		p.send(0, listScrapes(1, 30_000, 5_000, 0, 4)...)
-		values, _ := p.finishSeries()
-		require.Len(t, values, 9, "isElectedFirst %t", isElectedFirst)
-	}
+	})
 }
 
 func TestPagesOfAPairThatTakeTurnsDoubleNoScrapeAtTheirEnds(t *testing.T) {
-	const imported = store.BypassLateness | store.Imported | FromArchive
-	p := newPairTest(t)
-	for page := range int64(3) {
-		p.send(imported, listScrapes(1, 15_000, 0, 20*page, 20*page+20)...)
-		p.send(imported, listScrapes(2, 15_000, 13_000, 20*page, 20*page+20)...)
-	}
-	values, _ := p.finishSeries()
-	require.Len(t, values, 60)
+	runAtEachVersion(t, func(t *testing.T, p *pairTest) {
+		const imported = store.BypassLateness | store.Imported | FromArchive
+		for page := range int64(3) {
+			p.send(imported, listScrapes(1, 15_000, 0, 20*page, 20*page+20)...)
+			p.send(imported, listScrapes(2, 15_000, 13_000, 20*page, 20*page+20)...)
+		}
+		values, _ := p.finishSeries()
+		require.Len(t, values, 60)
+	})
 }
 
 func TestRestoredDuplicateAheadOfTheWatermarkCountsAsProgress(t *testing.T) {
@@ -71,39 +74,41 @@ func TestRestoredDuplicateAheadOfTheWatermarkCountsAsProgress(t *testing.T) {
 
 // The live sender delivers a part of its scrapes before those of the other are restored or imported, and the rest afterwards.
 func TestBacklogDoesNotDoubleArchivedScrapesOfAnotherSender(t *testing.T) {
-	const interval = 10_000
-	p := newPairTest(t)
-	for seed := range uint64(300) {
-		random := rand.New(rand.NewPCG(seed, 15))
-		p.isRestore = seed%3 != 0
-		p.advanceWatermark(0)
-		start, earlyCount := random.Int64N(12), []int{0, 2 + random.IntN(23)}[random.IntN(2)]
-		archived := listScrapes([]SenderID{1, 1, pair.SeveralSenders}[seed%3], interval, 0, start, 20)
-		live := listScrapes(2, interval, 1+random.Int64N(interval-1), 5, 30)
-		for _, sent := range live[:earlyCount] {
-			p.send(0, sent)
+	runAtEachVersion(t, func(t *testing.T, p *pairTest) {
+		const interval = 10_000
+		for seed := range uint64(300) {
+			random := rand.New(rand.NewPCG(seed, 15))
+			p.isRestore = seed%3 != 0
+			p.advanceWatermark(0)
+			start, earlyCount := random.Int64N(12), []int{0, 2 + random.IntN(23)}[random.IntN(2)]
+			archived := listScrapes([]SenderID{1, 1, pair.SeveralSenders}[seed%3], interval, 0, start, 20)
+			live := listScrapes(2, interval, 1+random.Int64N(interval-1), 5, 30)
+			for _, sent := range live[:earlyCount] {
+				p.send(0, sent)
+			}
+			p.send(store.BypassLateness|store.Imported|FromArchive, archived[:len(archived)-6]...)
+			p.send(FromArchive, archived[len(archived)-6:]...)
+			if seed%10 == 0 {
+				p.restart()
+			}
+			p.send(0, live[earlyCount:]...)
+			values, _ := p.finishSeries()
+			requireGaps(t, values, interval*3/4, 2*interval+takeoverDelay, "seed", seed)
+			require.Equal(t, live[len(live)-1].offset, values[len(values)-1].offset, "seed %d", seed)
 		}
-		p.send(store.BypassLateness|store.Imported|FromArchive, archived[:len(archived)-6]...)
-		p.send(FromArchive, archived[len(archived)-6:]...)
-		if seed%10 == 0 {
-			p.restart()
-		}
-		p.send(0, live[earlyCount:]...)
-		values, _ := p.finishSeries()
-		requireGaps(t, values, interval*3/4, 2*interval+takeoverDelay, "seed", seed)
-		require.Equal(t, live[len(live)-1].offset, values[len(values)-1].offset, "seed %d", seed)
-	}
+	})
 }
 
 func TestIrregularSamplesWithTheSenderOfTheirBackupAllStay(t *testing.T) {
-	p := newPairTest(t)
-	p.isRestore = true
-	for _, sender := range []SenderID{1, pair.SeveralSenders} {
-		p.send(store.BypassLateness|store.Imported|FromArchive, listScrapes(sender, 60_000, 0, 0, 4)...)
-		p.send(FromArchive, delivery{sender: sender, offset: 65_000}, delivery{sender: sender, offset: 115_000})
-		require.Equal(t, []SenderID{sender}, p.local.FindSenders([]store.SeriesID{store.SeriesID(p.seriesNumber)}))
-		p.send(0, listScrapes(1, 60_000, 7_000, 0, 4)...)
-		values, _ := p.finishSeries()
-		require.Len(t, values, map[SenderID]int{1: 10, pair.SeveralSenders: 6}[sender])
-	}
+	runAtEachVersion(t, func(t *testing.T, p *pairTest) {
+		p.isRestore = true
+		for _, sender := range []SenderID{1, pair.SeveralSenders} {
+			p.send(store.BypassLateness|store.Imported|FromArchive, listScrapes(sender, 60_000, 0, 0, 4)...)
+			p.send(FromArchive, delivery{sender: sender, offset: 65_000}, delivery{sender: sender, offset: 115_000})
+			require.Equal(t, []SenderID{sender}, p.local.FindSenders([]store.SeriesID{store.SeriesID(p.seriesNumber)}))
+			p.send(0, listScrapes(1, 60_000, 7_000, 0, 4)...)
+			values, _ := p.finishSeries()
+			require.Len(t, values, map[SenderID]int{1: 10, pair.SeveralSenders: 6}[sender])
+		}
+	})
 }

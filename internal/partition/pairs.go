@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"cmp"
+
 	"panedb/internal/partition/pair"
 	"panedb/internal/store"
 	"panedb/internal/topology"
@@ -10,7 +12,7 @@ import (
 // SenderID is a hash of the replica labels of a sample, or 0 if it had none.
 type SenderID = pair.SenderID
 
-// FromArchive is a flag of the Samples of an import or a restore; see pair.Tracker.DeduplicateImportedRun.
+// FromArchive is a flag of the Samples of an import or a restore; see pair.Tracker.ClassifyImportedRun.
 const FromArchive store.Flags = 1 << 6
 
 var outcomesByVerdict = [...]store.Outcome{pair.Saved: store.Saved, pair.Deduplicated: deduplicated, pair.Ambiguous: ambiguous, pair.Contested: contested}
@@ -56,8 +58,14 @@ func (a *appender) deduplicateImportedRun(start int) (end int) {
 		end++
 	}
 	flush := func() { a.appendFloatsBefore(start) }
-	for _, offset := range a.replica.pairs.DeduplicateImportedRun(id, sender, write.isRestore, write.timestamps[start:end], flush) {
+	a.recordArchivedValuesBefore(start)
+	run := pair.ImportedRun{Series: id, Sender: sender, IsRestore: write.isRestore, MayInterleave: write.mayInterleave, Timestamps: write.timestamps[start:end]}
+	skipped, refused := a.replica.pairs.ClassifyImportedRun(&run, flush)
+	for _, offset := range skipped {
 		a.outcomes[start+offset] = deduplicated
+	}
+	for _, offset := range refused {
+		a.outcomes[start+offset] = cmp.Or(a.outcomes[start+offset], ambiguous)
 	}
 	for index := start + 1; index < end && write.isRestore && a.replica.hasVersion4; index++ {
 		if !write.isStaleMarker(index-1) && !write.isStaleMarker(index) {
@@ -69,11 +77,28 @@ func (a *appender) deduplicateImportedRun(start int) (end int) {
 
 // observeArchivedValues follows the last append of an import or a restore.
 func (a *appender) observeArchivedValues() {
+	a.recordArchivedValuesBefore(len(a.outcomes))
 	for index, sender := range a.write.senders {
-		if sender != 0 && a.outcomes[index] == store.Saved && !a.write.isStaleMarker(index) {
+		if a.isSavedSenderValue(index) {
 			a.replica.pairs.ObserveArchivedValue(a.write.references[index], sender, a.write.timestamps[index])
 		}
 	}
+}
+
+// recordArchivedValuesBefore lets a run know the senders of the earlier runs of its write.
+func (a *appender) recordArchivedValuesBefore(end int) {
+	if !a.replica.hasVersion6 || len(a.write.senders) == 0 {
+		return
+	}
+	for a.appendFloatsBefore(end); a.recordedEnd < end; a.recordedEnd++ {
+		if index := a.recordedEnd; a.isSavedSenderValue(index) {
+			a.replica.pairs.RecordArchivedValue(a.write.references[index], a.write.senders[index], a.write.timestamps[index])
+		}
+	}
+}
+
+func (a *appender) isSavedSenderValue(index int) bool {
+	return a.write.senders[index] != 0 && a.outcomes[index] == store.Saved && !a.write.isStaleMarker(index)
 }
 
 // FindSenders returns, for each of ids, the sender of its recent samples, pair.SeveralSenders, or 0.
@@ -150,6 +175,12 @@ func (s pairSection3) decode(decoder *wire.Decoder) {
 	s.replica.pairs.DecodeVersion3(decoder)
 	decodeHeldSamples(decoder, s.replica.pairs.RestoreHeldValue)
 }
+
+type pastSenderSection struct{ table *pair.PastSenders }
+
+func (s pastSenderSection) isEmpty() bool                { return s.table.IsEmpty() }
+func (s pastSenderSection) encode(encoder *wire.Encoder) { s.table.Encode(encoder) }
+func (s pastSenderSection) decode(decoder *wire.Decoder) { s.table.Decode(decoder) }
 
 // heldDeltaSection has the held deltas, as a write.
 type heldDeltaSection struct{ pairs *pair.Tracker }

@@ -31,6 +31,8 @@ type Samples struct {
 	ReplicaDeltas topology.ReplicaDeltas
 	// IsRestore means that Senders are the result of Replica.FindSenders in the source of a backup. It needs UsesVersion3.
 	IsRestore bool
+	// MayInterleave is that of pair.ImportedRun. It needs topology.ClusterVersion6.
+	MayInterleave bool
 	// Keys holds validated series keys. It is needed only for new series; the
 	// other elements are empty.
 	Keys [][]byte
@@ -64,7 +66,7 @@ func (s *Samples) Encode(encoder *wire.Encoder) {
 	encoder.Bytes = buffer
 	EncodeHistograms(encoder, s.Histograms)
 	encodeRuns(encoder, s.Deltas, 0)
-	encoder.Byte(byte(newWriteOptions(s.Senders, s.Instruments, s.ReplicaDeltas, s.IsRestore)))
+	encoder.Byte(byte(newWriteOptions(s.Senders, s.Instruments, s.ReplicaDeltas, s.IsRestore, s.MayInterleave)))
 	encodeRuns(encoder, s.Senders, 0)
 	encodeRuns(encoder, s.Instruments, 0)
 	encodeKeys(encoder, selectFirsts(s.Keys, distances))
@@ -90,7 +92,7 @@ func (s *Samples) Decode(decoder *wire.Decoder) {
 	options := writeOptions(decoder.Byte())
 	s.Senders = appendOptionalRuns(decoder, s.Senders[:0], count, options&holdsSenders != 0)
 	s.Instruments = appendOptionalRuns(decoder, s.Instruments[:0], count, options&holdsInstruments != 0)
-	s.ReplicaDeltas, s.IsRestore = options.getReplicaDeltas(), options&holdsRestoredSenders != 0
+	s.ReplicaDeltas, s.IsRestore, s.MayInterleave = options.getReplicaDeltas(), options&holdsRestoredSenders != 0, options&allowsInterleaving != 0
 	s.Keys = decodeKeys(decoder)
 	if s.Keys != nil && len(s.Keys) != seriesCount {
 		decoder.Failf("%d keys for %d series", len(s.Keys), seriesCount)
@@ -137,7 +139,7 @@ func (e *WriteEncoder) Encode(samples *Samples, newSeriesIndexes []int) []byte {
 	e.command = writeCommand{
 		flags: samples.Flags, references: e.ids,
 		timestamps: samples.Timestamps, values: samples.Values, histograms: samples.Histograms, senders: samples.Senders, deltas: samples.Deltas,
-		instruments: samples.Instruments, replicaDeltas: samples.ReplicaDeltas, isRestore: samples.IsRestore,
+		instruments: samples.Instruments, replicaDeltas: samples.ReplicaDeltas, isRestore: samples.IsRestore, mayInterleave: samples.MayInterleave,
 	}
 	if len(newSeriesIndexes) > 0 {
 		e.referToKeys(samples, newSeriesIndexes)
@@ -207,7 +209,8 @@ type WriteResult struct {
 	// Retry counts the samples that must be resolved and written again.
 	Retry SampleCount
 	// Collision counts the samples of a series that has another OTLP instrument, and Ambiguous the deltas
-	// that need a topology.ReplicaDeltas. Both are 0 before topology.ClusterVersion3.
+	// that need a topology.ReplicaDeltas or, with FromArchive, the samples that pair.Tracker.ClassifyImportedRun refuses.
+	// Both are 0 before topology.ClusterVersion3.
 	Collision, Ambiguous SampleCount
 	// Refused has, for Samples with UsesVersion3, the ascending indexes of all counted samples but those of Retry.
 	Refused []int

@@ -4,7 +4,19 @@
 - **Showed:** Blocks of two Mimir tenants with equal labels, scraped 7 s apart, were imported with exit status 0. A rate of 100 became 324,100.
 - **Cause:** The tenant is in `meta.json`, and becomes no label. The same happened if `--external-label` replaced the label that tells two Thanos sources apart, if the series had that label themselves, and for two Prometheus servers that scrape `localhost`.
 - **Fix:** Before it sends anything, an import refuses two labeled sources whose series get equal labels. That cannot cover sources without labels, nor labels that a series overrides. So an import of several sources also reads them: where one source's series starts within another's, the other must have that timestamp. A snapshot beside its data directory passes, and so does a server beside its successor.
-  The cluster also remembers each labeled source by the labels that its series got, so a second command is refused too. Sources without labels in separate commands are not compared.
-- **Rejected:** Refusing interleaved timestamps in the store. Out-of-order blocks and filled gaps look the same there.
+  The cluster also remembers each labeled source by the labels that its series got, so a second command is refused too.
 - **Test:** `TestDistinctSourcesDoNotMerge`, `TestSecondTenantIsNotImportedIntoTheSeriesOfTheFirst`.
 - **Cost:** An import of several sources reads them once more, or twice if they share a series, with a map entry per series.
+
+## OpenMetrics files, and separate commands
+
+- **Found by:** a model's independent test.
+- **Showed as:** a rate of 329,403 instead of 100, with exit status 0. Either one command had the OpenMetrics dumps of two servers, or two commands had the blocks of two servers without labels.
+- **Cause:** the comparison skipped text files, and nothing compared a source with the cluster's samples. The first fix had rejected that, because out-of-order blocks and filled gaps also lie between stored samples.
+- **Fix:** `ListInterleavedScrapes` asks for more: both sides have a regular interval, and one has samples inside at least two regular gaps of the other. Filled gaps are not regular gaps, and events have no interval. Stored samples that the run has too are its own, so a copy or a superset passes. A partition refuses such samples with a count. The command applies the same function to text files before it sends anything.
+  Overlapping blocks of one source can still look like two servers, but the command knows their source, and says so in the write. It stops saying so after a refusal; otherwise only the first of a second server's overlapping blocks would be refused. A restore says so if its backup has pending deletions, whose samples are in files of their own.
+- **Rejected:** a document for each unlabeled source. A directory's path is no identity, and it would miss a source that wrote by remote write. Comparing in the command with an export of the cluster costs the cluster's size for a file of any size. The rule for blocks, that the later source starts with a timestamp of the earlier, would refuse a text file that fills gaps.
+- **Wrong guess:** the option was first set beside `IsRestore`, which only writes with senders get. `TestOverlappingBlocksOfOneServerAreImportedWhole` showed it.
+- **Tests:** `TestTextFilesOfTwoServersDoNotMerge`, `TestSecondServerIsNotImportedIntoTheSeriesOfTheFirst`, `TestScrapesOfASecondSourceAreRefusedAtAnyInterval`, `TestInterleavedSamplesOfOneSourceAreSaved`.
+- **Cost:** one scan of timestamps for each imported run of three or more samples, from cluster version 6 on. An import of several text files reads them once more. Two files of one unlabeled sender that alternate scrape by scrape are refused, since two servers give the same bytes.
+- **Not detected:** across commands, a second source whose series has no regular interval, or under three samples in a unit. Pages and writes no longer end with such a remainder.

@@ -5,4 +5,4 @@
 - **Cause:** only the timestamps of a long run could show that stored samples were another sender's.
 - **Fix:** the partition's list of each series' senders now shows it. If a series has two, a stored timestamp counts as deduplicated. If both imported it, so does a run of which most samples are close to stored ones.
 - **Test:** `TestImportsDoNotDoubleTheScrapesOfAPair`.
-- **Cost:** such an import reports no conflict with the replica's own samples either. The list has the newest 1,024 ranges of series of a partition; for others, the timestamps decide as before.
+- **Cost:** such an import reports no conflict with the replica's own samples either. The list has the newest 1,024 ranges of series of a partition; for others, the timestamps decided as before. [Cluster version 6](imports-guess-pairs-from-timestamps.md) changes both.

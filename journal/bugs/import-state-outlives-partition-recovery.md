@@ -7,4 +7,5 @@
 - **Failed attempt:** the gap was first scheduled in the node's own epoch file, on which only a coordinator acts. After a recovery on another node, the import left 455,520 samples (recoveries/01).
 - **Test:** `TestForcedRecoveryOfAPartitionSkipsEpochNumbers`, and the scripts `relabels/06` and `recoveries/01`, which count all 480,000 samples.
 - **Cost:** epoch numbers jump by 10 million, and new node IDs by 1,000, after such a recovery too. Without a coordinator it fails, and must be repeated.
-- **Limits, from reading:** an import that keeps running through a forced recovery does not resend what was acknowledged, like any sender.
+
+An import that kept retrying through a forced recovery exited with 0, and lacked the units that the recovery had lost: 1,000 of 2,000 samples (a model's independent test). It read the counts of removed nodes and of skipped epochs only at its start. It now compares them after its finish, and starts again if they differ. Deletions do not count there: a repetition would undo them, and regular ones would keep it from ending. The test is `TestRunningImportRepeatsItsUnitsAfterAForcedRecovery`. The cost is that the ordinary removal of a node also repeats a running import.

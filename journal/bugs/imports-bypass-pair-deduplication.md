@@ -5,7 +5,7 @@
 - **Cause:** those samples had no sender, and no election saw them.
 - **Fix:** imports and restores drop replica labels. Their pages arrive in any order, so they join no election. If a series has senders, a sample is dropped when one at another timestamp is stored within three quarters of an interval.
 - **Tests:** `TestImportsDoNotDoubleTheScrapesOfAPair`, `TestImportsDropReplicaLabelsAndRulesKeepThem`, `TestSoleSenderLosesNoSampleBesideRestoredOnes`.
-- **Cost:** one scan per imported run of such a series. Not measured. Samples without a replica label are compared only while the series has an election, which ends a lateness window after its last sample. Two imported replicas can overlap by one sample where one of them ends.
+- **Cost:** one scan per imported run of such a series. Not measured. From cluster version 6, [only a recorded sender](imports-guess-pairs-from-timestamps.md) makes an import drop a sample. Two imported replicas can overlap by one sample where one of them ends.
 
 **The opposite order.** A backlog that arrived after a restore or an import was saved beside the other replica's scrapes. A restored run that started just after the other replica's last scrape doubled it, because it looked like the next page of the same restore.
 

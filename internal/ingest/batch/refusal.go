@@ -31,6 +31,7 @@ const (
 	Untranslatable
 	Collision
 	AmbiguousDelta
+	Interleaved
 	ReasonCount
 )
 
@@ -49,6 +50,8 @@ var reasons = [ReasonCount]struct {
 	Untranslatable:   {errid.Define("otlp-untranslatable", errid.Invalid), "the OTLP data point has no Prometheus equivalent"},
 	Collision:        {errid.Define("otlp-collision", errid.Invalid), "another OTLP stream has the same labels, and has written that series within 5 minutes"},
 	AmbiguousDelta:   {errid.Define("replica-delta-ambiguous", errid.Invalid), "the delta may overlap one of another replica; set --replica-deltas to forwarded or independent"},
+	Interleaved: {errid.Define("import-sources-merge", errid.Invalid), "the series has other scrapes at those times, and no replica labels show that both are of one pair; " +
+		"import another source with its own --tenant or --external-label, and a replica with its replica label"},
 }
 
 // ID returns the stable error ID of the reason.

@@ -41,11 +41,12 @@ func (t *Tracker) EvictIdleElections() {
 		return
 	}
 	t.electionCount = 0
-	for _, page := range t.pages.All {
+	for pageIndex, page := range t.pages.All {
 		page.removeElections(func(position uint64, series *election) bool {
 			isIdle := series.isIdle(t.watermark, t.generation)
 			if isIdle {
 				page.markEvicted(position, series)
+				t.recordElection(pageIndex*electionPageLength+position, series)
 			}
 			return isIdle
 		})

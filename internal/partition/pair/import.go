@@ -2,49 +2,97 @@ package pair
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"panedb/internal/store"
 )
 
-// The pages of an import or a restore arrive in any order, so they take no part in an election. Instead, where
-// a series of redundant senders already has samples, the scrapes of another sender are not saved again.
+// The pages of an import or a restore arrive in any order, so they take no part in an election. Instead, each run is
+// compared with the stored samples. Timestamps show only that a run would double the stored scrapes. It is deduplicated
+// if it has a sender and the partition has recorded another one, and is otherwise refused.
 
 // minDoubledCount samples between consecutive stored scrapes show another sender. One can be an irregular scrape.
 const minDoubledCount = 2
 
-// DeduplicateImportedRun returns the indexes of the ascending timestamps that are close to a stored one of another
-// sender. The store has no senders, so that needs evidence: the election has recently heard another sender, or
-// two have imported the series and most of the run is close, or most of the close samples lie between two consecutive
-// stored scrapes. The pages of one sender only adjoin each other or fill each other's gaps.
-// In a restore, archivedSender is the result of FindSender in the source. flush is that of Elect.
-func (t *Tracker) DeduplicateImportedRun(id store.SeriesID, archivedSender SenderID, isRestore bool, timestamps []int64, flush func()) (indexes []int) {
-	sender := archivedSender
-	if isRestore {
-		sender = 0 // The source has already deduplicated the samples among each other.
+// ImportedRun describes consecutive samples of one series in an import or a restore.
+type ImportedRun struct {
+	Series store.SeriesID
+	// In a restore, Sender is the result of FindSender in the source.
+	Sender    SenderID
+	IsRestore bool
+	// MayInterleave means that the source of the run has itself saved other samples of its time range.
+	MayInterleave bool
+	Timestamps    []int64 // ascending
+}
+
+// getWriter returns 0 in a restore, whose source has already deduplicated the samples among each other.
+func (r *ImportedRun) getWriter() SenderID {
+	if r.IsRestore {
+		return 0
 	}
-	writers := t.writers.observeSender(id, sender, true)
-	if isSole := sender != 0 && writers.sender == sender; isSole || (sender == 0 && t.findLiveSender(id) == 0) {
-		return nil
+	return r.Sender
+}
+
+// ClassifyImportedRun returns the indexes of the samples that must not be saved. flush is that of Elect.
+func (t *Tracker) ClassifyImportedRun(run *ImportedRun, flush func()) (deduplicated, refused []int) {
+	id, writer := run.Series, run.getWriter()
+	if writers := t.writers.observeSender(id, writer, true); writer != 0 && writers.sender == writer {
+		return nil, nil
+	} else if !t.HasVersion6 {
+		return t.deduplicateLegacyRun(run, flush), nil
 	}
-	flush()
+	first, last := run.Timestamps[0], run.Timestamps[len(run.Timestamps)-1]
+	interval := computeMedianGap(run.Timestamps)
+	margin := 2 * cmp.Or(interval, assumedInterval)
+	isPair := run.Sender != 0 && t.hasOtherSender(id, run.Sender, first-margin, last+margin)
+	var doubled []int
+	if writer != 0 || t.findLiveSender(id) != 0 {
+		flush()
+		var equal []int
+		equal, doubled = t.compareRun(run, writer != 0 && t.past.hasOtherSender(id, writer, first-margin, last+margin, true))
+		// Replicas evaluate their rules at equal times, with different results.
+		deduplicated = slices.DeleteFunc(equal, func(index int) bool {
+			return writer == 0 || !t.hasOtherSender(id, writer, run.Timestamps[index], run.Timestamps[index])
+		})
+	}
+	// Deltas can be distinct however close they are.
+	if len(doubled) == 0 && !run.MayInterleave && len(run.Timestamps) >= minGridLength && len(t.Deltas.ListRecords(id, math.MinInt64)) == 0 {
+		flush()
+		doubled = ListInterleavedScrapes(run.Timestamps, t.Store.ListTimestamps(id, first-margin-storedGridMargin, last+margin+storedGridMargin))
+	}
+	if isPair {
+		return append(deduplicated, doubled...), nil
+	}
+	return deduplicated, doubled
+}
+
+// hasOtherSender reports whether a sender other than own may have saved samples of a series from minTime to maxTime.
+func (t *Tracker) hasOtherSender(id store.SeriesID, own SenderID, minTime, maxTime int64) bool {
+	live := t.findLiveSender(id)
+	return live != 0 && isOtherSender(live, own) || t.past.hasOtherSender(id, own, minTime, maxTime, false)
+}
+
+// compareRun returns the indexes of the timestamps that are stored, and of those that double the stored scrapes of a
+// series with senders. The latter needs evidence: the election has recently heard another sender, or isImportedPair and
+// most of the run is close to stored samples, or most of the close samples lie between two consecutive stored scrapes.
+// The pages of one sender only adjoin each other or fill each other's gaps.
+func (t *Tracker) compareRun(run *ImportedRun, isImportedPair bool) (equal, doubled []int) {
+	timestamps := run.Timestamps
 	first, last := timestamps[0], timestamps[len(timestamps)-1]
 	interval, hasOtherSender, otherLastTime := computeMedianGap(timestamps), false, int64(noTime)
-	if election := t.findSeries(id); election != nil && election.interval != 0 {
+	if election := t.findSeries(run.Series); election != nil && election.interval != 0 {
 		interval = min(cmp.Or(interval, maxScrapeInterval), int64(election.interval))
 		for _, other := range election.listSenders() {
-			if other.id != archivedSender && first > t.watermark-t.lateness {
+			if other.id != run.Sender && first > t.watermark-t.lateness {
 				hasOtherSender, otherLastTime = true, max(otherLastTime, other.lastTime)
 			}
 		}
 	}
-	writers = t.writers.observeSender(id, sender, true) // The first call may have evicted the series.
-	isPair := sender != 0 && writers.sender == SeveralSenders
-	isImportedPair := isPair && writers.isImported
 	if isImportedPair {
 		interval = cmp.Or(interval, assumedInterval)
 	}
-	stored := t.Store.ListTimestamps(id, first-2*interval, last+2*interval)
+	stored := t.Store.ListTimestamps(run.Series, first-2*interval, last+2*interval)
 	interval = min(interval, cmp.Or(computeMedianGap(stored), interval))
 	spacing := interval * 3 / 4
 
@@ -52,31 +100,31 @@ func (t *Tracker) DeduplicateImportedRun(id store.SeriesID, archivedSender Sende
 	doubledCount, adjoinsOther := 0, false
 	for index, timestamp := range timestamps {
 		next, isStored := slices.BinarySearch(stored, timestamp)
-		if isStored && isPair {
-			indexes = append(indexes, index) // Replicas evaluate their rules at equal times, with different results.
+		if isStored {
+			equal = append(equal, index)
 		}
 		hasPrevious, hasNext := next > 0, next < len(stored)
-		if isStored || ((!hasPrevious || timestamp-stored[next-1] > spacing) && (!hasNext || stored[next]-timestamp > spacing)) {
+		if isStored || !hasTimestampWithin(stored, timestamp, spacing) {
 			continue
 		}
 		closeIndexes = append(closeIndexes, index)
 		adjoinsOther = adjoinsOther || (hasNext && stored[next]-timestamp < interval) ||
-			(archivedSender != 0 && hasPrevious && stored[next-1] <= otherLastTime)
+			(run.Sender != 0 && hasPrevious && stored[next-1] <= otherLastTime)
 		if hasPrevious && hasNext && stored[next]-stored[next-1] < 2*spacing {
 			doubledCount++
 		}
 	}
 	// A stored sample before a restored run may be of the same restore, unless a live sender has reached it.
-	if (hasOtherSender && (sender != 0 || adjoinsOther)) || (isImportedPair && 2*len(closeIndexes) > len(timestamps)) || (doubledCount >= minDoubledCount && 2*doubledCount > len(closeIndexes)) {
-		indexes = append(indexes, closeIndexes...)
+	if (hasOtherSender && (run.getWriter() != 0 || adjoinsOther)) || (isImportedPair && 2*len(closeIndexes) > len(timestamps)) || (doubledCount >= minDoubledCount && 2*doubledCount > len(closeIndexes)) {
+		doubled = closeIndexes
 		// The other sender's next scrape may be in a later page, and would be too few to show anything there.
 		if count := len(closeIndexes); count > 0 && isImportedPair {
 			if next := closeIndexes[count-1] + 1; next == len(timestamps)-1 && timestamps[next]-stored[len(stored)-1] < interval && timestamps[next] > stored[len(stored)-1] {
-				indexes = append(indexes, next)
+				doubled = append(doubled, next)
 			}
 		}
 	}
-	return indexes
+	return equal, doubled
 }
 
 // ObserveArchivedValue follows the saving of an imported or restored value
@@ -107,10 +155,15 @@ func computeMedianGap(timestamps []int64) int64 {
 	if len(timestamps) < 2 {
 		return 0
 	}
+	gaps := listSortedGaps(timestamps)
+	return min(gaps[(len(gaps)-1)/2], maxScrapeInterval)
+}
+
+func listSortedGaps(timestamps []int64) []int64 {
 	gaps := make([]int64, len(timestamps)-1)
 	for index := range gaps {
 		gaps[index] = timestamps[index+1] - timestamps[index]
 	}
 	slices.Sort(gaps)
-	return min(gaps[(len(gaps)-1)/2], maxScrapeInterval)
+	return gaps
 }

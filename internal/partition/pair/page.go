@@ -85,14 +85,19 @@ func (p *electionPage) iterateElections() iter.Seq2[uint64, *election] {
 }
 
 // expireElections removes the elections that have no sample in the lateness window of watermark, and await none.
-func (p *electionPage) expireElections(watermark, lateness int64) {
+// It first passes each to visit.
+func (p *electionPage) expireElections(watermark, lateness int64, visit func(position uint64, series *election)) {
 	p.expirePauses(watermark - lateness)
 	if p.newestEvictedTime < watermark-lateness {
 		p.evicted = nil
 	}
 	if p.oldestTime < watermark-lateness {
-		p.removeElections(func(_ uint64, series *election) bool {
-			return series.getNewestTime() < watermark-lateness && series.held.timestamp == 0 && !series.awaitsScrape(watermark)
+		p.removeElections(func(position uint64, series *election) bool {
+			isExpired := series.getNewestTime() < watermark-lateness && series.held.timestamp == 0 && !series.awaitsScrape(watermark)
+			if isExpired {
+				visit(position, series)
+			}
+			return isExpired
 		})
 	}
 }

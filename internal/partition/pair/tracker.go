@@ -82,6 +82,7 @@ type Tracker struct {
 	generationMinute int64
 	markers          markerQueue
 	writers          writerTable
+	past             PastSenders
 	// maxDeletedTime bounds each election.newest whose value a deletion may have removed.
 	maxDeletedTime int64
 
@@ -290,6 +291,7 @@ func (t *Tracker) PrepareBarrier(request watermark.Request) {
 	}
 	previousOverdueTime := t.markers.overdueTime
 	t.retractMarkers()
+	t.sweepPastSenders(request.Watermark)
 	if t.newestArchivedTime < t.getOldestTime()-maxScrapeInterval {
 		t.archived.Clear()
 	}
@@ -305,7 +307,9 @@ func (t *Tracker) PrepareBarrier(request watermark.Request) {
 		if page.mayHavePending {
 			t.resolvePending(pageIndex, request.Watermark, request.Lateness)
 		}
-		page.expireElections(request.Watermark, request.Lateness)
+		page.expireElections(request.Watermark, request.Lateness, func(position uint64, series *election) {
+			t.recordElection(pageIndex*electionPageLength+position, series)
+		})
 		t.electionCount, t.pauseCount = t.electionCount+len(page.series), t.pauseCount+len(page.pauses)
 		return len(page.series)+len(page.evicted)+len(page.pauses) == 0
 	})
