@@ -178,15 +178,19 @@ func TestVmctlLoadsPrometheusBlocks(t *testing.T) {
 		}
 	}
 	blocks := t.TempDir()
-	for _, command := range [][]string{
-		{"promtool", "tsdb", "create-blocks-from", "openmetrics", harness.WriteFile(t, "history.txt", text+"# EOF\n"), blocks},
-		// vmctl needs a terminal for its progress bar.
-		{"script", "--quiet", "--return", "/dev/null", "--command", fmt.Sprintf("%s prometheus -s --prom-snapshot %q --vm-addr %s --vm-user admin --vm-password %s --vm-extra-label source=old",
-			harness.FindProgram(t, "vmctl"), blocks, nodeURL, exportAdminToken)},
-	} {
-		output, err := exec.Command(harness.FindProgram(t, command[0]), command[1:]...).CombinedOutput()
+	output, err := exec.Command(harness.FindProgram(t, "promtool"), "tsdb", "create-blocks-from", "openmetrics", harness.WriteFile(t, "history.txt", text+"# EOF\n"), blocks).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	command := fmt.Sprintf("%s prometheus -s --prom-snapshot %q --vm-addr %s --vm-user admin --vm-password %s --vm-extra-label source=old",
+		harness.FindProgram(t, "vmctl"), blocks, nodeURL, exportAdminToken)
+	// On a loaded machine vmctl 1.79 can exit before it has sent the end of its queue. It needs a terminal for its progress bar.
+	harness.WaitUntil(t, func() error {
+		output, err := exec.Command(harness.FindProgram(t, "script"), "--quiet", "--return", "/dev/null", "--command", command).CombinedOutput()
 		require.NoError(t, err, "%s", output)
-	}
+		if !strings.Contains(string(output), "total samples: 1200;") {
+			return fmt.Errorf("vmctl has not sent 1200 samples: %s", output)
+		}
+		return nil
+	})
 	require.Equal(t, map[string]float64{`{source="old"}`: 600 * 600}, harness.Query(t, nodeURL, "sum by (source) (sum_over_time(temperature[1d]))", end*1000))
 }
 
