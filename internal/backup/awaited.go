@@ -47,6 +47,10 @@ func describeSenders(backup *repository.Manifest) (senders awaitedSenders, isExa
 	for _, checkpoint := range backup.Partitions {
 		all.Merge(checkpoint.Resumption)
 	}
+	var inherited awaitedSenders // The source may itself have been restored, and still be waiting.
+	if json.Unmarshal(backup.Documents[metadata.RestoreKey], &inherited) == nil {
+		all.Merge(watermark.Resumption{ResumeTime: inherited.ResumeTime, Producers: inherited.Producers, ProducerCount: cmp.Or(len(inherited.Producers), watermark.MaxListedProducers+1)})
+	}
 	if all.ProducerCount == 0 && backup.ClusterVersion >= topology.ClusterVersion6 {
 		return awaitedSenders{}, false
 	}

@@ -317,7 +317,7 @@ func (r *installRun) installBackup(ctx context.Context, runs []*sampleRun) (err 
 		}
 		if err != nil {
 			return err
-		} else if err := run.beginRestore(ctx, describeBackup(backup).NewestTime); err != nil {
+		} else if err := run.beginRestore(ctx, describeBackup(backup).NewestTime, nil); err != nil {
 			return err
 		}
 		// Only a cluster without a watermark begins an install, and such a cluster adopts any rules.

@@ -15,6 +15,7 @@ import (
 	"panedb/internal/ingest/batch"
 	"panedb/internal/partition"
 	"panedb/internal/rules/recording"
+	"panedb/internal/rules/ruleeval"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
@@ -185,8 +186,8 @@ func (r *sampleRun) setTimeRange(maxProgress int64) error {
 }
 
 // beginRestore announces a restore whose newest sample is at newestTime.
-func (r *sampleRun) beginRestore(ctx context.Context, newestTime int64) (err error) {
-	r.request = recording.Restore{ID: r.options.restoreID, HistoryEnd: r.manifest.Watermark, NewestTime: newestTime, SkipsHistory: r.plan.SkipsHistory}
+func (r *sampleRun) beginRestore(ctx context.Context, newestTime int64, restoredLabels ruleeval.RestoredLabels) (err error) {
+	r.request = recording.Restore{ID: r.options.restoreID, HistoryEnd: r.manifest.Watermark, NewestTime: newestTime, SkipsHistory: r.plan.SkipsHistory, Labels: restoredLabels}
 	if len(r.manifest.Rules) > 0 {
 		if r.request.Source, err = decodeRules(r.manifest.Rules); len(r.request.Source.Namespaces) > 0 && r.epoch.ClusterVersion < topology.ClusterVersion5 {
 			err = fmt.Errorf("the backup has groups of the ruler API, which need cluster version %d, and the cluster is at %d; upgrade all its nodes", topology.ClusterVersion5, r.epoch.ClusterVersion)
@@ -225,7 +226,11 @@ func (r *sampleRun) announceSamples(ctx context.Context) error {
 	} else if state, err := decodeRules(r.manifest.Rules); err != nil || r.oldestTime == math.MaxInt64 && len(state.Namespaces) == 0 {
 		return err
 	}
-	return r.beginRestore(ctx, r.manifest.getNewestTime())
+	restoredLabels, err := r.listRestoredLabels(r.manifest.getNewestTime())
+	if err != nil {
+		return err
+	}
+	return r.beginRestore(ctx, r.manifest.getNewestTime(), restoredLabels)
 }
 
 // sendMetadata omits it for a cluster of an earlier release, which gets it again from the senders.

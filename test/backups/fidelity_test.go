@@ -137,3 +137,24 @@ func TestBackupCommandsApplyOrRefuseEachFlag(t *testing.T) {
 		require.Contains(t, s.requireFailure(source, append(strings.Fields(line), directory)...), message)
 	}
 }
+
+func TestRestoreHoldsOnlyTheAlertsThatCanReadItsSeries(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	rules := harness.WriteFile(t, "rules.yaml", `groups: [{name: g, rules: [{alert: Restored, expr: 'load > 0'}, {alert: Other, expr: 'load{job="live"} > 0'}]}]`)
+	source, target := s.startCluster(1, map[string]any{"partitions": 1}), s.startCluster(1, map[string]any{"partitions": 1, "rules": []string{rules}})
+	now := time.Now().UnixMilli()
+	s.writeText(source, "anonymous", fmt.Sprintf("load{job=\"lost\"} 0 %d\n", now))
+	s.requireCommand(source, "backup", s3Target)
+	s.writeText(target, "anonymous", fmt.Sprintf("other 0 %d\n", now-minute))
+	s.queryTenant(target, "anonymous", "load", now-minute)
+	output, err := s.runPaused(target, "restore", func() {
+		readAlerts := func() string {
+			s.writeText(target, "anonymous", "load{job=\"live\"} 1\n")
+			return s.getData(target.URLs()[0], "anonymous", "/api/v1/alerts", nil)
+		}
+		s.waitForText(readAlerts, `"Other"[^}]*}[^}]*}[^}]*"firing"`)
+		require.NotRegexp(t, `"Restored"[^}]*}[^}]*}[^}]*"firing"`, readAlerts())
+	}, "restore", s3Target)
+	require.NoError(t, err, output)
+}

@@ -78,6 +78,11 @@ func TestCurrentSampleAfterARestoreRefusesNoBacklog(t *testing.T) {
 	s.writeText(source, "blue", formatScrapes(`up{instance="a"}`, end-10*minute, end))
 	s.queryTenant(source, "blue", "up", end-minute)
 	s.requireCommand(source, "backup", s3Target)
+	// The first copy is lost too, before any sender has reached it.
+	firstCopy := s.startCluster(1, options)
+	for _, command := range []string{"restore", "backup"} {
+		s.requireCommand(firstCopy, command, s3Target)
+	}
 	s.requireCommand(target, "restore", s3Target)
 	s.writeText(target, "green", "jobs 1\n")
 	s.waitForText(func() string { return s.readStatus(target, "--json") }, `"watermarkWait": ?"restored-senders"`)

@@ -13,7 +13,6 @@ import (
 
 	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/ruleeval"
-	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/timeline"
 	"panedb/internal/rules/waiting"
 )
@@ -174,12 +173,21 @@ func (e *evaluator) observeFaults() {
 	e.tracker.Trim(e.published.GetSettledTime())
 	moment.Epoch, moment.Now = e.published.Epoch, e.GetClusterTime().UnixMilli()
 	moment.Faults.ObserveEpoch(e.published, e.Config.Cluster.Map(), moment.Now)
-	if e.isRestoring != nil && e.isRestoring() {
-		e.restoredEpoch = math.MaxUint64
+	var running map[int64]ruleeval.RestoredLabels
+	if e.listRestores != nil {
+		running = e.listRestores()
+	}
+	if len(running) > 0 {
+		for id, restored := range moment.Restores {
+			if _, isRunning := running[id]; !isRunning {
+				running[id] = restored
+			}
+		}
+		e.restoredEpoch, moment.Restores = math.MaxUint64, running
 	} else if e.restoredEpoch == math.MaxUint64 {
 		e.restoredEpoch = e.published.Number + 2 // The next epoch may have been opened before the restore's last write.
+	} else if e.published.Number >= e.restoredEpoch {
+		moment.Restores = nil
 	}
-	if moment.IncompleteFrom = moment.Faults.GetRetryStart(moment.Now); e.published.Number < e.restoredEpoch {
-		moment.IncompleteFrom = ruleset.MinTime
-	}
+	moment.IncompleteFrom = moment.Faults.GetRetryStart(moment.Now)
 }

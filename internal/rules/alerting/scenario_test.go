@@ -18,6 +18,7 @@ import (
 	"panedb/internal/compiler"
 	"panedb/internal/query"
 	"panedb/internal/rules/notifier"
+	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/rulestest"
 	"panedb/internal/store"
 	"panedb/internal/topology"
@@ -34,11 +35,11 @@ type scenarioSeries struct {
 // scenario runs the commands of testdata/README.md on one node, with the fixture's clock.
 type scenario struct {
 	*rulestest.Fixture
-	node        *testNode
-	series      []*scenarioSeries
-	step        int64
-	isRestoring bool
-	sent        []string
+	node     *testNode
+	series   []*scenarioSeries
+	step     int64
+	restores map[int64]ruleeval.RestoredLabels
+	sent     []string
 }
 
 func TestScenarios(t *testing.T) {
@@ -115,7 +116,7 @@ func (s *scenario) runCommand(command, argument, location string) {
 	case "restart":
 		s.restartNode()
 	case "restoring":
-		s.isRestoring = first == "true"
+		s.restores = map[string]map[int64]ruleeval.RestoredLabels{"true": {1: nil}, "load": {1: {"__name__": {"load"}}}}[first]
 	case "version":
 		s.Cluster.Map.ClusterVersion = topology.ClusterVersion(s.parseNumber(first))
 	case "lateness":
@@ -163,7 +164,7 @@ func (s *scenario) restartNode() {
 		s.node.StopNode()
 	}
 	s.node = startNode(s.Fixture)
-	s.node.isRestoring = func() bool { return s.isRestoring }
+	s.node.listRestores = func() map[int64]ruleeval.RestoredLabels { return maps.Clone(s.restores) }
 }
 
 func (s *scenario) addSeries(description string) {

@@ -46,8 +46,8 @@ type Config struct {
 	IsRemoved func() bool
 
 	Recordings RecordingRules
-	// IsRestoring, unless it is nil, reports that a backup is being restored.
-	IsRestoring func() bool
+	// ListRestoredLabels, unless it is nil, describes the backups that are being restored.
+	ListRestoredLabels func() map[int64]ruleeval.RestoredLabels
 	// Transport may be nil on a single node.
 	Transport  *rpc.Transport
 	StateTable alertstore.Table
@@ -58,7 +58,7 @@ type Service struct {
 	*ruleeval.Environment
 	recordings      RecordingRules
 	conditions      *condition.Reader
-	isRestoring     func() bool
+	listRestores    func() map[int64]ruleeval.RestoredLabels
 	transport       *rpc.Transport
 	stateTable      alertstore.Table
 	externalURL     externalURL
@@ -101,7 +101,7 @@ func New(env *ruleeval.Environment, config Config) (*Service, error) {
 	memory := env.Config.Budget
 	s := &Service{
 		Environment: env, recordings: config.Recordings, stateTable: config.StateTable, hadRulesAtStart: config.HadRulesAtStart, isRemoved: config.IsRemoved,
-		externalURL: externalURL{config.ExternalURL, parsedURL}, conditions: condition.NewReader(env, config.Recordings), isRestoring: config.IsRestoring, transport: config.Transport,
+		externalURL: externalURL{config.ExternalURL, parsedURL}, conditions: condition.NewReader(env, config.Recordings), listRestores: config.ListRestoredLabels, transport: config.Transport,
 		alertBudget: int(env.Config.MemoryLimit / memoryPerAlert),
 		ledger:      cmp.Or(config.Ledger, &Ledger{}),
 		httpClient:  notifier.NewHTTPClient(),

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"panedb/internal/compiler"
+	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -32,23 +33,35 @@ type restoreLease struct {
 	IsSettled bool `json:"isSettled,omitempty"`
 	// AddedGroups holds the ruleset.HashGroup of each group that the restore gives its tenant. It needs topology.ClusterVersion6.
 	AddedGroups []string `json:"addedGroups,omitempty"`
+	// Labels is that of Restore.
+	Labels ruleeval.RestoredLabels `json:"labels,omitempty"`
 }
 
 func (l restoreLease) isRunning(now int64) bool { return now < l.RenewedAt+leaseDuration }
 
+func (l restoreLease) hasUnsettledSamples(now, minTime int64) bool {
+	return l.isRunning(now) && !l.IsSettled && l.NewestTime > minTime
+}
+
 // hasLease reports whether an unsettled restore with a sample after minTime is running.
 func (l restoreLeases) hasLease(now, minTime int64) bool {
 	for _, lease := range l {
-		if lease.isRunning(now) && !lease.IsSettled && lease.NewestTime > minTime {
+		if lease.hasUnsettledSamples(now, minTime) {
 			return true
 		}
 	}
 	return false
 }
 
-// IsRestoring reports whether the steps of the lateness window may lack samples that a running restore has yet to send.
-func (s *Service) IsRestoring() bool {
-	return s.restores.getValue().hasLease(s.getNow(), s.Config.Cluster.GuessEpoch().GetSettledTime()-topology.LookbackDelta)
+// ListRestoredLabels returns, by Restore.ID, those of each running restore that may have yet to send samples for the steps of the lateness window.
+func (s *Service) ListRestoredLabels() map[int64]ruleeval.RestoredLabels {
+	restores := map[int64]ruleeval.RestoredLabels{}
+	for id, lease := range *s.restores.getValue() {
+		if lease.hasUnsettledSamples(s.getNow(), s.Config.Cluster.GuessEpoch().GetSettledTime()-topology.LookbackDelta) {
+			restores[id] = lease.Labels
+		}
+	}
+	return restores
 }
 
 // Restore describes one run of a restore.
@@ -61,6 +74,8 @@ type Restore struct {
 	// SkipsHistory is that of the run's ImportPlan.
 	SkipsHistory bool        `json:"skipsHistory"`
 	Source       BackupState `json:"source"`
+	// Labels describes the series that the run sends. It needs topology.ClusterVersion6.
+	Labels ruleeval.RestoredLabels `json:"labels,omitempty"`
 }
 
 // Adoption describes the unfinished restore that a cluster has adopted. That may have sent samples of
@@ -151,7 +166,7 @@ func (s *Service) RevertAdoption(ctx context.Context) error {
 func (s *Service) saveLease(ctx context.Context, restore Restore, isSettled bool, groupHashes []string) error {
 	err := s.restores.updateValue(ctx, func(leases *restoreLeases) error {
 		addedGroups := slices.Compact(slices.Sorted(slices.Values(slices.Concat((*leases)[restore.ID].AddedGroups, groupHashes))))
-		next := restoreLeases{restore.ID: {s.getNow(), restore.NewestTime, isSettled, addedGroups}}
+		next := restoreLeases{restore.ID: {s.getNow(), restore.NewestTime, isSettled, addedGroups, restore.Labels}}
 		for id, lease := range *leases {
 			if id != restore.ID && s.getNow() < lease.RenewedAt+ruleset.MaxBacklog {
 				next[id] = lease

@@ -41,9 +41,9 @@ func (n *testNode) restoreBackup(ruleFile string, clock int64) *testNode {
 		require.NoError(n.T, target.RestoreDeletion(ctx, pending))
 	}
 	copySamples(0)
-	require.True(n.T, target.IsRestoring())
+	require.NotEmpty(n.T, target.ListRestoredLabels())
 	require.NoError(n.T, target.FinishRestore(ctx, 1))
-	require.False(n.T, target.IsRestoring())
+	require.Empty(n.T, target.ListRestoredLabels())
 	target.Publish(published.Watermark)
 	return target
 }

@@ -13,7 +13,10 @@ import (
 	"math"
 	"sync"
 
+	"panedb/internal/compiler"
 	"panedb/internal/rules/condition"
+	"panedb/internal/rules/ruleeval"
+	"panedb/internal/rules/ruleset"
 	"panedb/internal/topology"
 )
 
@@ -36,6 +39,18 @@ type Moment struct {
 	IncompleteFrom int64
 	// RestoredAt is the watermark of the state from which the rule continues on this node. What the Tracker has from before it is outdated.
 	RestoredAt int64
+	// Restores describes the backups whose samples the epoch can lack, at any time. It is immutable.
+	Restores map[int64]ruleeval.RestoredLabels
+}
+
+// isRestoring reports whether selector can read a series of Restores.
+func (m *Moment) isRestoring(selector string) bool {
+	for _, restored := range m.Restores {
+		if matchers, err := compiler.Parser().ParseMetricSelector(selector); err != nil || restored.CanMatch(matchers) {
+			return true
+		}
+	}
+	return false
 }
 
 // GetMinEndTime returns the time before which no stale marker makes an alert wait.
@@ -73,6 +88,9 @@ type grouping struct {
 func (t *Tracker) Update(inputs []condition.Input, moment Moment, resumed Progress) Inputs {
 	tracked := Inputs{incompleteFrom: moment.IncompleteFrom}
 	for _, input := range inputs {
+		if moment.isRestoring(input.Selector) {
+			tracked.incompleteFrom = ruleset.MinTime
+		}
 		tracked.inputs = append(tracked.inputs, trackedInput{input, t.updateInput(&input, &moment, resumed)})
 	}
 	return tracked
