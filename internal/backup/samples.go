@@ -297,11 +297,16 @@ func (r *sampleRun) sendSeries(ctx context.Context) error {
 	if r.isAdopted {
 		files, omitted = slices.DeleteFunc(slices.Clone(files), File.isRecorded), nil
 	}
-	if err := r.sendSenderStates(ctx, partition.Identities); err != nil {
+	overlapStart, err := r.findOverlapStart(ctx)
+	if err != nil {
+		return err
+	} else if err := r.sendSenderStates(ctx, partition.Identities); err != nil {
 		return err
 	} else if err := r.sendSenderStates(ctx, partition.AllOwnerships); err != nil {
 		return err
 	} else if err := r.sendUnsentFiles(ctx, files, omitted); err != nil {
+		return err
+	} else if err := r.sendSpans(ctx, files, overlapStart); err != nil {
 		return err
 	}
 	return r.sendSenderStates(ctx, partition.Elections)

@@ -45,8 +45,12 @@ func exportStatePage(reader *store.Reader, local *partition.Replica, request exp
 			break
 		}
 	}
-	reply.page = getCompressor().EncodeAll(body.Bytes, []byte{statePageVersion})
+	reply.page = encodeStatePage(body.Bytes)
 	return reply, reader.Err()
+}
+
+func encodeStatePage(body []byte) []byte {
+	return getCompressor().EncodeAll(body, []byte{statePageVersion})
 }
 
 func decodeStatePage(page []byte) (states []ingest.SenderState, err error) {
@@ -67,10 +71,8 @@ func (s *Service) restoreStatePage(ctx context.Context, page []byte, options res
 		return err
 	}
 	minVersion := topology.ClusterVersion4
-	if slices.ContainsFunc(states, func(state ingest.SenderState) bool {
-		return partition.StatePart(state.Encoded[0]) == partition.AllOwnerships
-	}) {
-		minVersion = topology.ClusterVersion5
+	for _, state := range states {
+		minVersion = max(minVersion, partition.StatePart(state.Encoded[0]).GetMinVersion())
 	}
 	if version := s.config.Coordinator.Map().ClusterVersion; version < minVersion {
 		return ingest.ErrUnavailable.Errorf("the sender state needs cluster version %d, and this node is at %d", minVersion, version)

@@ -15,7 +15,7 @@ import (
 // no series ID, so a restore can give it to a cluster with any number of partitions.
 //
 //	restoreState = replicaDeltas:byte keys (length state)*          one state per key
-//	state        = part:byte (identities | election | ownerships)
+//	state        = part:byte (identities | election | ownerships | pair.Spans)
 //	identities   = ownerships records                              as in a checkpoint
 //	election     = pair.SeriesState write                          the write has the held value, or no sample
 
@@ -30,13 +30,28 @@ const (
 	// AllOwnerships has those of OTLP instruments at any time. It is restored between Identities and the samples. It needs
 	// topology.ClusterVersion5, and only a replica of OpenExport may export it.
 	AllOwnerships
+	// Spans describes restored samples, and follows them. No replica exports it; see EncodeSpans.
+	Spans
 )
+
+// GetMinVersion returns the first cluster version that can restore the part.
+func (p StatePart) GetMinVersion() topology.ClusterVersion {
+	switch p {
+	case AllOwnerships:
+		return topology.ClusterVersion5
+	case Spans:
+		return topology.ClusterVersion6
+	default:
+		return topology.ClusterVersion4
+	}
+}
 
 type senderState struct {
 	part       StatePart
 	ownerships []ownership
 	records    []delta.Record
 	pair       pair.SeriesState
+	spans      pair.Spans
 }
 
 // ExportSenderStates returns one part of the state of each of the ascending ids, or nil if that is empty.
@@ -82,11 +97,20 @@ func encodeElection(state *pair.SeriesState) []byte {
 	return held.appendTo(encoder.Bytes)
 }
 
+// EncodeSpans returns a state with the part Spans.
+func EncodeSpans(spans pair.Spans) []byte {
+	encoder := wire.Encoder{Bytes: []byte{byte(Spans)}}
+	spans.Encode(&encoder)
+	return encoder.Bytes
+}
+
 func decodeSenderState(encoded []byte) (state senderState, err error) {
 	decoder := wire.NewDecoder(encoded)
 	switch state.part = StatePart(decoder.Byte()); state.part {
 	case AllOwnerships:
 		state.ownerships = decodeOwnerships(decoder)
+	case Spans:
+		state.spans.Decode(decoder)
 	case Identities:
 		state.ownerships, state.records = decodeOwnerships(decoder), delta.DecodeRecords(decoder)
 	case Elections:
@@ -126,12 +150,19 @@ func (r *Replica) applyStateRestore(decoder *wire.Decoder) {
 	replicaDeltas, keys := topology.ReplicaDeltas(decoder.Byte()), decodeKeys(decoder)
 	ids := make([]store.SeriesID, len(keys))
 	r.store.CreateSeriesBatch(keys, ids)
+	hasSpans := false
 	for _, id := range ids {
 		if state, err := decodeSenderState(decoder.Blob()); err != nil {
 			decoder.Failf("sender state: %v", err)
-		} else if id != store.NoSeries {
+		} else if id != store.NoSeries && state.part != Spans {
 			r.restoreSenderState(id, &state, replicaDeltas)
+		} else if id != store.NoSeries && r.pairs.IsStarted() {
+			r.pairs.RefuteMarkersBySpans(id, &state.spans)
+			hasSpans = true
 		}
+	}
+	if hasSpans {
+		r.pairs.DeleteRefutedMarkers()
 	}
 	r.saveDueSamples()
 }

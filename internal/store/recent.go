@@ -53,6 +53,18 @@ func (s *Store) HasValue(id SeriesID, minTime, maxTime int64) (found bool) {
 	return found
 }
 
+// ListStaleMarkers is ListTimestamps for the samples that HasValue does not count.
+func (s *Store) ListStaleMarkers(id SeriesID, minTime, maxTime int64) (timestamps []int64) {
+	s.scanStoredSamples(id, minTime, maxTime, false, func(stored *source.Batch) {
+		for index, timestamp := range stored.Timestamps {
+			if isStaleMarker(stored, index) {
+				timestamps = append(timestamps, timestamp)
+			}
+		}
+	})
+	return timestamps
+}
+
 // ListTimestamps returns those of the samples that HasSample counts. It is a writer method.
 func (s *Store) ListTimestamps(id SeriesID, minTime, maxTime int64) (timestamps []int64) {
 	s.scanStoredSamples(id, minTime, maxTime, true, func(stored *source.Batch) { timestamps = slices.Clone(stored.Timestamps) })

@@ -17,6 +17,12 @@ func (s *Store) MatchSeriesFrom(matcherSets [][]*labels.Matcher, firstID SeriesI
 	return s.matchAllSeries(matcherSets, firstID)
 }
 
+// DeleteSamples is DeleteSeries for known series. Unlike RetractSamples, it may reach before the lateness window.
+func (s *Store) DeleteSamples(ids runs.List, minTime, maxTime int64) {
+	s.refreshWriterView()
+	s.addDeletion(ids, minTime, maxTime, true)
+}
+
 // RetractSamples removes the samples of ids in [minTime, maxTime], from the epoch of the next barrier on. Like
 // a late sample, and unlike a deletion, that is no change of history: ListLateChanges has it. It is a writer method.
 func (s *Store) RetractSamples(ids runs.List, minTime, maxTime int64) {

@@ -3,6 +3,7 @@ package keeping
 import (
 	"math"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -105,4 +106,36 @@ func TestRestoreMergesNoStreamsWhoseOwnershipsHaveExpired(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, output, "otlp-collision")
 	require.Equal(t, 1.0, harness.Query(t, target.URLs()[0], "sum(count_over_time(a_b[1h]))", end)["{}"])
+}
+
+func TestRestoreAfterTheLatenessWindowKeepsOnlyTheMarkersOfBothReplicas(t *testing.T) {
+	t.Parallel()
+	source, target := startSingleNode(t), harness.StartCluster(t, 1, map[string]any{"partitions": 3, "placement": "maintain-all"})
+	directory, start := t.TempDir(), time.Now().Add(-3*time.Hour).UnixMilli()
+	const interval = 30_000
+	sendScrapes := func(nodeURL, replica string, offset, firstScrape, endScrape int64, failedScrapes ...int64) {
+		for scrape := firstScrape; scrape < endScrape; scrape++ {
+			sample := 1.0
+			if slices.Contains(failedScrapes, scrape) {
+				sample = math.Float64frombits(value.StaleNaN)
+			}
+			sendLoad(t, nodeURL, replica, sample, start+offset+scrape*interval)
+		}
+	}
+	sendScrapes(source.URLs()[0], "a", 0, 0, 140, 40, 130)
+	harness.Query(t, source.URLs()[0], "load", start+139*interval)
+	requireCommand(t, source, "backup", directory)
+	sendScrapes(target.URLs()[0], "b", 5000, 30, 200, 119, 130)
+	harness.Query(t, target.URLs()[0], "load", start+199*interval)
+	countMissingSteps := func() float64 {
+		return harness.Query(t, target.URLs()[0], "sum(sum_over_time((absent(load) or vector(0))[50m:15s]))", start+135*interval)["{}"]
+	}
+	for range 3 {
+		require.Equal(t, 4.0, countMissingSteps())
+	}
+	requireCommand(t, target, "restore", directory)
+	require.Equal(t, 2.0, countMissingSteps())
+	for scrape, expectedCount := range map[int64]int{40: 1, 119: 1, 130: 0} {
+		require.Len(t, harness.Query(t, target.URLs()[0], "load", start+scrape*interval+20_000), expectedCount, "scrape %d", scrape)
+	}
 }

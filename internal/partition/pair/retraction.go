@@ -111,15 +111,15 @@ type retraction struct {
 	minTime, maxTime, endTime int64
 }
 
-// listRetractions covers the refuted markers of the lateness window with few tombstones: each
+// listRetractions covers the refuted markers from oldestTime on with few tombstones: each
 // target has a timestamp of its own, and every scan reads the list of tombstones.
-func (t *Tracker) listRetractions() (list []retraction) {
+func (t *Tracker) listRetractions(oldestTime int64) (list []retraction) {
 	for _, timestamp := range slices.Sorted(maps.Keys(t.refutedMarkers)) {
 		for id := range runs.Normalize(t.refutedMarkers[timestamp]).All {
 			stored := t.Store.ListTimestamps(id, timestamp-store.MaxRetractionSpan, timestamp+store.MaxRetractionSpan)
 			index, isStored := slices.BinarySearch(stored, timestamp)
 			// A deletion and a write may have replaced the marker.
-			if !isStored || timestamp < t.getOldestTime() || t.Store.HasValue(id, timestamp, timestamp) {
+			if !isStored || timestamp < oldestTime || t.Store.HasValue(id, timestamp, timestamp) {
 				continue
 			}
 			if len(list) == 0 || timestamp >= list[len(list)-1].endTime || index > 0 && stored[index-1] >= list[len(list)-1].minTime {
@@ -135,10 +135,12 @@ func (t *Tracker) listRetractions() (list []retraction) {
 	return list
 }
 
-// retractMarkers removes the refuted markers from the store.
-func (t *Tracker) retractMarkers() {
-	for _, tombstone := range t.listRetractions() {
-		t.Store.RetractSamples(runs.Normalize(tombstone.ids), tombstone.minTime, tombstone.maxTime)
+// retractMarkers removes the refuted markers of the lateness window from the store.
+func (t *Tracker) retractMarkers() { t.removeMarkers(t.getOldestTime(), t.Store.RetractSamples) }
+
+func (t *Tracker) removeMarkers(oldestTime int64, removeSamples func(ids runs.List, minTime, maxTime int64)) {
+	for _, tombstone := range t.listRetractions(oldestTime) {
+		removeSamples(runs.Normalize(tombstone.ids), tombstone.minTime, tombstone.maxTime)
 	}
 	t.refutedMarkers = nil
 }
