@@ -20,3 +20,4 @@
 - **Tests:** `TestTextFilesOfTwoServersDoNotMerge`, `TestSecondServerIsNotImportedIntoTheSeriesOfTheFirst`, `TestScrapesOfASecondSourceAreRefusedAtAnyInterval`, `TestInterleavedSamplesOfOneSourceAreSaved`.
 - **Cost:** one scan of timestamps for each imported run of three or more samples, from cluster version 6 on. An import of several text files reads them once more. Two files of one unlabeled sender that alternate scrape by scrape are refused, since two servers give the same bytes.
 - **Not detected:** across commands, a second source whose series has no regular interval, or under three samples in a unit. Pages and writes no longer end with such a remainder.
+  The expected failure is `TestShortSeriesOfTwoUnlabeledServersMerge`.
