@@ -215,8 +215,7 @@ func (t *Tracker) expireFaultHolds(clock int64) {
 	t.faultHolds = slices.DeleteFunc(t.faultHolds, func(hold faultHold) bool { return hold.endsAt <= t.servingTime || hold.floor <= expiredThrough })
 	for index := 0; expiredThrough != 0 && index < len(t.producers); index++ {
 		p := &t.producers[index]
-		isAbsent := p.backlogEnd-p.newest.timestamp >= maxFaultHold && p.getSilence(t.servingTime) >= maxBackoffTime
-		p.isInterrupted = p.isInterrupted && expiredThrough != Unbounded && !isAbsent
+		p.isInterrupted = p.isInterrupted && expiredThrough != Unbounded && !p.isAbsent(clock, t.servingTime)
 		p.isAwaited = p.isAwaited && p.isInterrupted
 	}
 }

@@ -152,7 +152,7 @@ func (p *producer) settleContiguousScrapes() (hasMoved bool) {
 
 // closeExpiredGaps is called at each barrier.
 func (p *producer) closeExpiredGaps(request Request, servingTime int64) {
-	if p.isAwaited && max(p.getSilence(servingTime), servingTime-p.newest.heardAt-p.getPeriod()) < maxBackoffTime {
+	if p.isAwaited && (p.getTotalSilence(servingTime) < maxBackoffTime || p.isRetrying(request.Clock, servingTime) || servingTime < p.resumptionEnd) {
 		servingTime = p.newest.heardAt
 	}
 	for p.settleContiguousScrapes(); p.settled.timestamp != p.newest.timestamp && p.hasExpiredGap(request, servingTime); p.settleContiguousScrapes() {
@@ -168,7 +168,11 @@ func (p *producer) hasExpiredGap(request Request, servingTime int64) bool {
 		return idleTime >= max(maxGapTimeout, p.getPeriod()+overdueAfter) // At the clock's rate, one scrape takes a period.
 	}
 	delay := request.Clock - idleTime - p.settled.timestamp - p.getPeriod()
-	return idleTime >= min(minGapTimeout+2*max(delay, 0), maxGapTimeout) || request.getRefusalLimit(p.settled.timestamp) < request.Watermark
+	oldestMissingTime := p.settled.timestamp
+	if p.newest.timestamp > request.Clock-request.Lateness/2 { // The gap is a long pause. With a long interval, the window can end before its first scrape.
+		oldestMissingTime += int64(p.interval)
+	}
+	return idleTime >= min(minGapTimeout+2*max(delay, 0), maxGapTimeout) || request.getRefusalLimit(oldestMissingTime) < request.Watermark
 }
 
 // extendGapTimeouts restores up to duration of the timeout of every gap that ends at minTimestamp or later.

@@ -137,24 +137,47 @@ func TestRepeatedFaultsHoldTheWatermarkForADelayedProducerThatStopped(t *testing
 	}
 }
 
-// The two histories are equal until the sender retries. In the second, its scrape was the last, and short faults recur.
-func TestLateScrapeBeforeAFaultHoldsTheWatermarkForOneTimeToReturn(t *testing.T) {
+// runLateScrapeBeforeFaults delivers one scrape after a silence of 560 s. Short faults then recur, and the sender's
+// retries meet them for retryTime. With hasStragglers, an older scrape arrives in each minute of the silence.
+func runLateScrapeBeforeFaults(retryTime int64, hasEnded, hasStragglers bool) *fleet {
+	f := newLiveFleet(8)
+	s := f.addSenders(1, sender{interval: 5 * second, next: f.clock, speed: 1000})[0]
+	f.run(2 * minute)
+	s.end = s.next - 1
+	for index := range int64(8) {
+		if f.run(70 * second); hasStragglers {
+			f.save(Write{Producer: s.id, Timestamp: s.next - 20*second + index*second, Samples: 1})
+		}
+	}
+	s.end = s.next
+	f.run(second)
+	if s.resumeAt = f.clock + retryTime; !hasEnded {
+		s.end = 0
+	}
+	for range 30 {
+		f.stopCluster(3 * second)
+		f.run(31 * second)
+	}
+	return f
+}
+
+// The two histories are equal until the sender's retry succeeds. In the second, its scrape was the last.
+func TestLateScrapeAfterAPauseHoldsTheWatermarkThroughRecurringFaults(t *testing.T) {
 	t.Parallel()
 	for _, hasEnded := range []bool{false, true} {
-		f := newLiveFleet(8)
-		s := f.addSenders(1, sender{interval: 5 * second, next: f.clock, speed: 1000})[0]
-		f.run(2 * minute)
-		s.end = s.next - 1
-		f.run(560 * second)
-		s.end = s.next
-		f.run(second)
-		if s.resumeAt = f.clock + 89*second; !hasEnded {
-			s.end = 0
-		}
-		for range 20 {
-			f.stopCluster(3 * second)
-			f.run(31 * second)
-		}
+		f := runLateScrapeBeforeFaults(8*minute, hasEnded, false)
+		require.Empty(t, f.refusedIDs)
+		require.Greater(t, f.maxAge, 7*minute)
+		require.Less(t, f.maxAge, lateness)
+		f.requireRecovery(t)
+	}
+}
+
+// Among older scrapes that keep arriving, the next one in order may be one more late scrape.
+func TestLateScrapeAmongOlderOnesHoldsTheWatermarkForOneTimeToReturn(t *testing.T) {
+	t.Parallel()
+	for _, hasEnded := range []bool{false, true} {
+		f := runLateScrapeBeforeFaults(89*second, hasEnded, true)
 		require.Empty(t, f.refusedIDs)
 		require.Greater(t, f.maxAge, minute)
 		require.Less(t, f.maxAge, maxHoldTimeout+30*second)

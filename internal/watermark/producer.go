@@ -65,6 +65,7 @@ type producer struct {
 	credit          int32 // see creditBacklogWrite
 	creditedAt      int64 // serving time of the last write of a backlog
 	laggingEnd      int64 // cluster clock at which it was last lagging
+	resumptionEnd   int64 // serving time until which a write belongs to those that have ended a pause
 
 	// Event times.
 	// droppedFuture is the last timestamp that dropFutureScrape dropped, and droppedAfter the scrape before it.

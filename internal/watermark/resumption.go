@@ -2,7 +2,7 @@ package watermark
 
 import "slices"
 
-// After a silence, a scrape that follows the previous one in order is either a late one or the start of a backlog. Only
+// After a silence that was no pause (see pause.go), a scrape that follows the previous one in order is either a late one or the start of a backlog. Only
 // the next write shows which. If a fault may have refused that write, the producer has one time to return, which later faults do not renew.
 
 // mayHaveResumed reports whether p is in that time. hasUnrecordedFault is set for a fault after the last barrier.

@@ -87,6 +87,7 @@ func (t *Tracker) Observe(now int64, writes []Write) {
 			continue
 		}
 		p.recordDelay(write.Timestamp, pause, t.clock, t.servingTime)
+		p.resumeAfterPause(write.Timestamp, pause, t.servingTime)
 		t.observeSaved(p, write, now)
 	}
 }

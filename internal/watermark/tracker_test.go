@@ -250,11 +250,14 @@ func TestGapsAndEndedProducersOfLoadedHistoryAreNoBacklog(t *testing.T) {
 	require.Equal(t, request.getRefusalLimit(startClock), tracker.Progress(request, minute).hold)
 }
 
+// The producer has not paused, since its older scrapes have kept arriving.
 func TestOneLateScrapeOfASilentProducerIsNoBacklog(t *testing.T) {
 	for scrapeCount, expectedHold := range map[int64]int64{1: Unbounded, 5: startClock + 110*second + lateness - lateness/20} {
 		l := newPartitionLog()
 		l.run(minute, l.sendEvery10Seconds)
-		l.run(8*minute, nil)
+		l.run(7*minute, nil)
+		l.write(5*second, 4)
+		l.run(minute, nil)
 		for scrape := range scrapeCount {
 			l.write(70*second+scrape*10*second, 4)
 		}
