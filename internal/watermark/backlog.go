@@ -72,7 +72,7 @@ func (p *producer) recordReturn(servingTime int64) {
 		return
 	}
 	p.isAwaited = false
-	if silence := servingTime - p.newest.heardAt; silence > p.getPeriod()+overdueAfter {
+	if silence := servingTime - p.newest.heardAt; silence > p.getPeriod()+p.getTimestampSpread()+overdueAfter {
 		p.extendGapTimeouts(silence, p.getOldestUnlessPaused(p.newest.heardAt, servingTime), servingTime)
 		p.creditedAt = servingTime
 	}
@@ -82,6 +82,9 @@ func (p *producer) recordReturn(servingTime int64) {
 // while the event time that it has delivered covers the pauses between its writes, which is any order at the clock's
 // rate. Ordinary late scrapes leave no long gap, so one of n scrapes may be filled n times slower.
 func (p *producer) creditBacklogWrite(write Write, index int, gapLength, servingTime int64) {
+	if spread := p.getTimestampSpread(); spread > 0 && p.lastHeard-p.catchUp.usualLag-write.Timestamp <= spread+batchDeadline {
+		return // It is part of the current scrape.
+	}
 	p.recordGapWrite(write.Timestamp, servingTime)
 	if p.hasBacklog() && write.Timestamp > p.backlogEnd+p.getPeriod() {
 		return
@@ -118,6 +121,15 @@ func (p *producer) followSlowestQueue(servingTime int64) {
 	if next := p.getScrape(0); p.isNextInTime(p.settled, next.timestamp) {
 		next.awaitedSince = servingTime
 	}
+}
+
+// getTimestampSpread returns how far the timestamps of one scrape may be apart. Those of an exporter that sets its own come in
+// clusters, so its period is only the gap between two of those, which is shorter than its scrape interval. delay.go covers longer delays.
+func (p *producer) getTimestampSpread() int64 {
+	if p.interval < batchDeadline && 2*int64(p.interval) < p.getPeriod() && p.lateWrites.usualDelay <= lagTolerance {
+		return maxExporterTimestampAge
+	}
+	return 0
 }
 
 // isPartOfNewestScrape reports whether write may come from an exporter that sets its own timestamps.

@@ -92,7 +92,7 @@ func TestShortFaultsDoNotHoldTheWatermarkForProducersThatHaveLeft(t *testing.T) 
 	for seed := range uint64(*backlogSeedCount / 10) {
 		maxAge, maxOrdinaryAge := measureAgeWithLeavingProducers(seed)
 		require.LessOrEqual(t, maxOrdinaryAge, minute, "seed %d", seed)
-		// See TestLateScrapeAmongOlderOnesHoldsTheWatermarkForOneTimeToReturn.
+		// See TestLateScrapeBeforeAFaultHoldsTheWatermarkForOneTimeToReturn.
 		require.LessOrEqual(t, maxAge, maxHoldTimeout+30*second, "seed %d", seed)
 	}
 }

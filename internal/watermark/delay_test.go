@@ -94,3 +94,31 @@ func TestMostDelayedSeriesIsAcceptedAfterALongOutage(t *testing.T) {
 		t.Run(fmt.Sprint(order), f.requireRecovery)
 	}
 }
+
+// addExporter adds a producer of which 20 of 23 series have their own timestamps, up to 15 s before the scrape, as cAdvisor's do.
+func (f *fleet) addExporter(template queueSender, interval int64) {
+	s, phase := f.addGateway(template, 1, false), f.random.Int64N(interval/second)*second
+	s.interval, s.devices = interval, s.devices[:23]
+	for index := range s.devices {
+		if s.devices[index] = (device{phase: phase}); index < 20 {
+			s.devices[index].jitter = 15 * second
+		}
+	}
+}
+
+func TestRecurringFaultsDoNotHoldTheWatermarkForExporterTimestamps(t *testing.T) {
+	t.Parallel()
+	for _, interval := range []int64{15 * second, 30 * second} {
+		for seed := range uint64(*backlogSeedCount / 20) {
+			f := newLiveFleet(8)
+			f.random = rand.New(rand.NewPCG(seed, 4))
+			f.addExporter(queueSender{id: 100, rate: 1000, backoff: second, order: newestFirst}, interval)
+			for range 30 {
+				f.run(52 * second)
+				f.injectShortFault()
+			}
+			require.Empty(t, f.refusedIDs, "seed %d", seed)
+			require.LessOrEqual(t, f.maxAge, 30*second, "interval of %d s, seed %d", interval/second, seed)
+		}
+	}
+}

@@ -34,13 +34,14 @@ func (p *producer) hasHoldingGap(request Request) bool {
 // getSharedHold keeps the watermark below the oldest recent write, since several senders can share one producer.
 // A write that is already late, or that no watermark can refuse, is not part of a backlog.
 func (p *producer) getSharedHold(request Request, now int64) int64 {
-	switch low := min(p.low, p.priorLow); {
-	case !p.isSteady(now) && now-p.lastArrival < lowWindow && low > request.Watermark && low < request.Clock-request.Lateness:
-		return low - 1
-	case p.trailing != 0 && now-p.trailingArrival < maxHoldTimeout && request.LiveWatermark == 0:
-		return request.getRefusalLimit(p.trailing)
+	hold := int64(Unbounded)
+	if low := min(p.low, p.priorLow); !p.isSteady(now) && now-p.lastArrival < lowWindow && low > request.Watermark && low < request.Clock-request.Lateness {
+		hold = low - 1
 	}
-	return Unbounded
+	if p.hasTrailingSender(now) && request.LiveWatermark == 0 {
+		hold = min(hold, request.getRefusalLimit(p.trailing))
+	}
+	return hold
 }
 
 func (p *producer) isSending(request Request, now, servingTime int64) bool {

@@ -174,7 +174,7 @@ func TestLateScrapeAfterAPauseHoldsTheWatermarkThroughRecurringFaults(t *testing
 }
 
 // Among older scrapes that keep arriving, the next one in order may be one more late scrape.
-func TestLateScrapeAmongOlderOnesHoldsTheWatermarkForOneTimeToReturn(t *testing.T) {
+func TestLateScrapeBeforeAFaultHoldsTheWatermarkForOneTimeToReturn(t *testing.T) {
 	t.Parallel()
 	for _, hasEnded := range []bool{false, true} {
 		f := runLateScrapeBeforeFaults(89*second, hasEnded, true)

@@ -104,3 +104,29 @@ func TestFaultsAfterAPauseRefuseNoFurtherBacklog(t *testing.T) {
 		assert.False(t, isRefusedAfterPause(seed, true) && !isRefusedAfterPause(seed, false), "seed %d", seed)
 	}
 }
+
+// Two senders have different series of one producer, and send a minute in each request.
+func TestSenderOfHistoryThatTrailsAnotherMayPause(t *testing.T) {
+	t.Parallel()
+	for _, distance := range []int64{7 * minute, 15 * minute} {
+		f := newFleet()
+		sendMinute := func(start int64) {
+			var writes []Write
+			for index := range int64(8) { // Two series, one after the other.
+				writes = append(writes, Write{Timestamp: start + index%4*15*second, Samples: 1})
+			}
+			assert.GreaterOrEqual(t, start, f.getWatermark()-lateness, "distance of %d s", distance/second)
+			f.trackers[0].Observe(f.getNow(), writes)
+			f.run(roundTime)
+		}
+		slow, fast := startClock-10*hour, startClock-10*hour+distance
+		for index := range 90 {
+			if isPaused := 30 <= index && index < 70; !isPaused {
+				sendMinute(slow)
+				slow += minute
+			}
+			sendMinute(fast)
+			fast += minute
+		}
+	}
+}

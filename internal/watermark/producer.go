@@ -58,19 +58,21 @@ type producer struct {
 	steps      [8]int32
 
 	// Not in checkpoints.
-	isRateLimited   bool  // see ratelimit.go
-	hasArrivedLate  bool  // the newest scrape was not after the watermark
-	hasMissedReturn bool  // it was silent for longer than its time to return after a fault, and the gap is open
-	isAwaited       bool  // it has sent no current scrape since the last fault
-	credit          int32 // see creditBacklogWrite
-	creditedAt      int64 // serving time of the last write of a backlog
-	laggingEnd      int64 // cluster clock at which it was last lagging
-	resumptionEnd   int64 // serving time until which a write belongs to those that have ended a pause
+	isRateLimited   bool   // see ratelimit.go
+	hasArrivedLate  bool   // the newest scrape was not after the watermark
+	hasMissedReturn bool   // it was silent for longer than its time to return after a fault, and the gap is open
+	isAwaited       bool   // it has sent no current scrape since the last fault
+	credit          int32  // see creditBacklogWrite
+	creditedAt      int64  // serving time of the last write of a backlog
+	laggingEnd      int64  // cluster clock at which it was last lagging
+	trailingCount   uint8  // log entries that have continued trailing in order, up to periodicArrivalCount
+	trailingEntry   uint32 // the last of them
+	resumptionEnd   int64  // serving time until which a write belongs to those that have ended a pause
 
 	// Event times.
 	// droppedFuture is the last timestamp that dropFutureScrape dropped, and droppedAfter the scrape before it.
 	droppedFuture, droppedAfter int64
-	// trailing, if not 0, is the position of a sender far behind another one with the same producer.
+	// trailing, if not 0, is the position of a possible sender behind another one with the same producer.
 	trailing      int64
 	previous      int64 // timestamp of the scrape before newest
 	anchor        int64 // the scrape from which drift is measured
@@ -134,16 +136,35 @@ func (p *producer) observe(write Write, entry uint32, now, servingTime int64) {
 }
 
 // trackTrailingSender follows the slowest of several senders of history, until it reaches the newest scrape.
-func (p *producer) trackTrailingSender(timestamp, watermark, now int64) {
+// A write may also be a late scrape, unless it is too far behind for that, or several log entries have continued it in order.
+func (p *producer) trackTrailingSender(timestamp, watermark, now int64, entry uint32) {
 	isTracked := p.trailing != 0 && now-p.trailingArrival < maxHoldTimeout
-	isFarBehind := timestamp > watermark && timestamp < p.newest.timestamp-2*laggingWindow
-	switch {
-	case isTracked && timestamp > p.trailing+maxInterval: // from another sender
+	if !isTracked {
+		p.trailingCount = 0
+	}
+	isBehind := timestamp > watermark && timestamp < p.newest.timestamp-maxInterval
+	switch step := timestamp - p.trailing; {
+	case isTracked && step > maxInterval: // from another sender
+		return
 	case isTracked && timestamp >= p.newest.timestamp:
 		p.trailing = 0
-	case isFarBehind || isTracked && timestamp > p.trailing:
-		p.trailing, p.trailingArrival = timestamp, now
+		return
+	case isBehind && timestamp < p.newest.timestamp-2*laggingWindow:
+		p.trailingCount = periodicArrivalCount
+	case isTracked && step > 0 && (p.hasTrailingSender(now) || step <= p.getPeriod()*3/2):
+		if entry != p.trailingEntry {
+			p.trailingCount = min(p.trailingCount+1, periodicArrivalCount)
+		}
+	case !isBehind || p.hasTrailingSender(now) || isTracked && step <= 0 && entry == p.trailingEntry: // The latter is another series.
+		return
+	default:
+		p.trailingCount = 0
 	}
+	p.trailing, p.trailingArrival, p.trailingEntry = timestamp, now, entry
+}
+
+func (p *producer) hasTrailingSender(now int64) bool {
+	return p.trailing != 0 && p.trailingCount >= periodicArrivalCount && now-p.trailingArrival < maxHoldTimeout
 }
 
 func isFuture(timestamp, clock int64) bool { return timestamp > clock+maxBarrierGap }

@@ -111,7 +111,7 @@ func (t *Tracker) observeSaved(p *producer, write Write, now int64) {
 		p.recordReturn(t.servingTime)
 	}
 	p.observe(write, t.entryCount, now, t.servingTime)
-	p.trackTrailingSender(write.Timestamp, t.watermark, now)
+	p.trackTrailingSender(write.Timestamp, t.watermark, now, t.entryCount)
 	if hasRestarted {
 		p.settled = scrape{timestamp: write.Timestamp} // No scrape is missing since it signed off.
 	}

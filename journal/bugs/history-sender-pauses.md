@@ -11,3 +11,11 @@
 - **Cost:** A producer that ends within the history without stale markers delays the watermark by 100 s instead of 20 s, unless most producers are current.
 
 **Later.** The holds [were replaced](../watermark-holds.md). What was open here is fixed there, or is [a limit](../watermark-limits.md), and its tests are in `internal/watermark`.
+
+## Two senders of one producer, 5 to 20 minutes apart
+
+- **Found by:** a model's independent test. Two senders load different metrics of one job and instance. One is 15 minutes behind, and pauses for 10 s. 9 of its 40 requests were too late.
+- **Causes:** only a write over 20 minutes behind showed a second sender, since a closer one may be a late scrape. And while the faster sender kept writing, its own hold replaced the slower one's, at any distance.
+- **Fix:** a write over 5 minutes behind shows one too, once three further log entries have continued it in order. The lower of the two holds applies.
+- **Test:** `TestSenderOfHistoryThatTrailsAnotherMayPause`.
+- **Left:** senders under 5 minutes apart. When one of them pauses, its series equal some that have ended without stale markers, and a wait for those would stop every history with churn.

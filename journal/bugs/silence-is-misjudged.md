@@ -20,7 +20,17 @@ That left an outage between the first and the second scrape. Until the second, t
 - **Second fix:** `resumption.go`. It derives its state from the fault holds, so no checkpoint changes.
 - **Checked:** 432 histories of a sender that resumes after 200 or 520 s, with each order of delivery and faults of 3 s to 12 minutes. Five lose samples, all in an order that loses them without a fault too.
 - **Wrong at first:** A long outage had ended the catch-up before the second scrape, so the confirmation restarts it. A producer that was current before the outage got a second time to return. So did one that had ended within loaded history.
-- **Open:** A sender whose every retry in those 100 s meets another fault.
+
+### Faults that outlast the one time to return
+
+- **Found by:** a model's reading, and reproduced by a model's independent test. A sender pauses for 520 s and delivers one scrape. Its retries then meet six crashes of a few seconds, and three scrapes got `sample-too-late`.
+- **Wrong guess:** that it equals a producer that has left. A sender that has paused delivers nothing, whereas the older scrapes of one that has left keep arriving. `lastHeard` shows which, and was in checkpoints already.
+- **Third fix:** `pause.go`. If nothing has arrived since the first 100 s of a silence, the next scrape in order ends it, and the sender has the protection of any other. Its 9 minutes start at its last write, not at the faults during its pause. A producer that has written nothing since its newest scrape keeps its gaps for that time, and the gap of a long pause starts an interval after its last scrape.
+- **Failed:** replacing the second fix by the third. A sender whose older scrapes had kept arriving then lost its one time to return, and its backlog. Both stay.
+- **Failed:** keeping the gaps of every silent producer for 9 minutes. 346 of 600 histories of leaving producers then had an old watermark.
+- **Measured:** of 1,000 random senders that pause and then meet faults (`isRefusedAfterPause`), 60 lost samples before, and 3 do now. Seed 518 does so only because of the faults: it fills only later gaps for 188 s, in random order, and the oldest times out.
+- **Cost:** of 1,000 seeds of `measureAgeWithLeavingProducers`, 72 instead of 62 have a watermark over a minute old; the oldest stays at 554 s. A producer that ends with one scrape after a pause holds the watermark for up to 9 minutes while faults recur.
+- **Tests:** `pause_test.go`, and `TestLateScrapeAfterAPauseHoldsTheWatermarkThroughRecurringFaults`. Two tests required that such a scrape holds for at most 100 s. They keep their limits for a producer whose older scrapes keep arriving.
 
 ## An unordered backlog of infrequent scrapes
 
