@@ -52,12 +52,13 @@ func (m *Machine) GetFault(now int64) (fault Fault, isOpen bool) {
 	}, m.faults.isOpen
 }
 
-// maxBlockedTime is for how long a request that serving partitions keep refusing is protected, unless
-// most producers lag. Its sender may be the cause, and must not stop the watermark for good.
+// maxBlockedTime is for how long a request is protected that a node refuses which takes no other write either, unless
+// most producers lag. Such a node equals a dead one, which must not stop the watermark for good.
 const maxBlockedTime = 1_200_000
 
 // trackFaults records the faults of a round, and clears observation.Serving for an outage. A write that
 // serving partitions have refused for maxHoldTimeout is an outage too, because its sender can deliver nothing.
+// An operator ends it by moving the watermark past the first refusal.
 func (m *Machine) trackFaults(observation *Observation) {
 	now, refusals, progress := observation.Now, &observation.Refusals, &observation.Progress
 	isServing := observation.Serving && !progress.isStalled
@@ -66,7 +67,8 @@ func (m *Machine) trackFaults(observation *Observation) {
 	}
 	blockedTime := min(refusals.Duration, now-m.partitionsServingSince)
 	m.isBlockingSender = (m.isBlockingSender || refusals.IsRecent) && blockedTime >= maxHoldTimeout
-	if blockedTime >= maxBlockedTime && progress.isMostlyCurrent() {
+	m.isBlockOverridden = blockedTime >= maxHoldTimeout && (m.isBlockOverridden || observation.MinWatermark > observation.Clock-blockedTime)
+	if m.isBlockOverridden || (blockedTime >= maxBlockedTime && progress.isMostlyCurrent()) {
 		m.isBlockingSender, refusals.IsRecent, refusals.Oldest = false, refusals.HasNewRequest, 0
 	}
 	if isServing = isServing && !m.isBlockingSender; !isServing {

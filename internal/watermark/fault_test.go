@@ -142,7 +142,7 @@ func (f *fleet) injectRandomFault(t *testing.T) {
 
 func TestNoFaultCountsAgainstASender(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{499, 930, 1199, 1979, 3448, 5392, 5552, 5844, 6078, 6803, 8263, 8648, 9253, 9512, 15431, 18033, 18595} // Each has shown a bug.
+	seeds := []uint64{499, 930, 1199, 1979, 3448, 5392, 5552, 5844, 6078, 6803, 8263, 8648, 9253, 9512, 12031, 15431, 16717, 18033, 18595} // Each has shown a bug.
 	for seed := range uint64(*backlogSeedCount) {
 		seeds = append(seeds, seed)
 	}

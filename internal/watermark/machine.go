@@ -55,6 +55,8 @@ type Machine struct {
 	wait         Wait
 	// isBlockingSender is set during an outage that only refusals reveal.
 	isBlockingSender bool
+	// isBlockOverridden is set once an operator has ended that outage, for as long as the refusals go on.
+	isBlockOverridden bool
 	// servingHold is the lowest hold when every partition last reported.
 	servingHold int64
 	newest      int64 // newest sample timestamp observed

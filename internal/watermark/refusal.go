@@ -23,6 +23,7 @@ type Refusals struct {
 	// Oldest is the oldest timestamp in them that was not too late, or 0 if none is known.
 	Oldest int64
 	// Duration is the longest time from the first to the last refusal of one request, apart from those of RecordPostponement.
+	// It stays below maxBlockedTime on a node that takes other writes.
 	Duration int64
 }
 
@@ -58,6 +59,8 @@ type RefusalLog struct {
 	mutex                            sync.Mutex
 	requests                         map[RequestKey]refusedRequest
 	recentUntil, newUntil, slowUntil int64
+	// servingUntil is laggingWindow after the last final reply, while there are requests.
+	servingUntil int64
 }
 
 // GetMinTimestamp returns the oldest timestamp that was not too late at the last Summarize.
@@ -134,7 +137,7 @@ func (l *RefusalLog) RecordCompletion(key RequestKey, receivedAt, now int64) {
 	delete(l.requests, key)
 	key.PrefixHash = 0 // A chunked request that was refused before any of it was read.
 	delete(l.requests, key)
-	if isSlow {
+	if l.servingUntil = now + laggingWindow; isSlow {
 		l.slowUntil = now + recentRefusalAge
 	}
 }
@@ -156,6 +159,9 @@ func (l *RefusalLog) Summarize(request Request, now int64) Refusals {
 		if duration := refused.lastAt - refused.firstAt; now-refused.lastAt < 2*duration+minHoldTimeout {
 			summary.Merge(Refusals{Oldest: refused.oldest, Duration: refused.lastAt - refused.postponedAt})
 		}
+	}
+	if now < l.servingUntil {
+		summary.Duration = min(summary.Duration, maxBlockedTime-1)
 	}
 	return summary
 }

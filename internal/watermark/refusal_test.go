@@ -133,3 +133,19 @@ func TestPostponedRequestIsProtectedButIsNoFault(t *testing.T) {
 	log.RecordRefusal(RequestKey{}, startClock, 11*minute, 11*minute)
 	require.Equal(t, Refusals{Oldest: startClock, Duration: minute, IsRecent: true}, log.Summarize(Request{}, 11*minute))
 }
+
+func TestRequestThatAServingNodeRefusesIsProtectedUntilAnOperatorMovesTheWatermark(t *testing.T) {
+	t.Parallel()
+	f := newLiveFleet(8)
+	f.addQueueSender(queueSender{id: 101, interval: 5 * second, rate: 100})
+	timestamp := f.clock
+	f.blockSender(2*hour, 0)
+	require.LessOrEqual(t, f.getWatermark()-lateness, timestamp)
+	require.Equal(t, WaitRefusedRequest, f.machine.GetWait())
+
+	f.minWatermark = f.clock
+	f.blockSender(maxHoldTimeout+15*second, 0)
+	f.maxAge = 0
+	f.blockSender(hour, 0)
+	require.LessOrEqual(t, f.maxAge, 30*second)
+}
