@@ -18,7 +18,7 @@ import (
 // foundingCheckInterval is short, since the first sender can give a new cluster its watermark at once.
 const foundingCheckInterval = 50 * time.Millisecond
 
-// awaitLostSenders makes a new cluster await the senders of the newest backup in its Schedule.Target, which is then one of
+// awaitLostSenders makes a new cluster await the senders of the newest backup in its Schedule.Target, which can be one of
 // the cluster that it replaces. Those senders retry by themselves, and so can arrive long before the restore starts.
 func (s *Service) awaitLostSenders(ctx context.Context) error {
 	cluster := s.config.Coordinator
@@ -29,6 +29,7 @@ func (s *Service) awaitLostSenders(ctx context.Context) error {
 	if err != nil || senders.Restore == (watermark.Restore{}) {
 		return err
 	}
+	senders.IsPresumed = true
 	encoded, _ := json.Marshal(senders) // Integers and their containers always marshal.
 	for syncutil.Sleep(ctx, foundingCheckInterval) {
 		published := cluster.GuessEpoch()

@@ -170,7 +170,10 @@ func (m *Machine) Observe(observation Observation) State {
 	if oldest := observation.Refusals.Oldest; oldest != 0 {
 		lowest.lowerTo(oldest+m.config.Lateness, WaitRefusedRequest)
 	}
-	m.state.Watermark, m.wait = max(m.state.Watermark, floorTo(lowest.watermark, m.config.PaneWidth)), lowest.wait
+	if m.wait = lowest.wait; m.wait == WaitRestoredSenders && m.defersFirstWatermark() {
+		return m.state
+	}
+	m.state.Watermark = max(m.state.Watermark, floorTo(lowest.watermark, m.config.PaneWidth))
 	m.offset = max(m.offset, m.state.Watermark-now)
 
 	// Holds apply during faults and catch-ups, so a catch-up lasts while a backlog is about to need one.

@@ -9,6 +9,8 @@ type Restore struct {
 	Watermark int64 `json:"watermark"`
 	// ResumeTime is the oldest timestamp after which one of its producers may continue.
 	ResumeTime int64 `json:"resumeTime"`
+	// IsPresumed is set if no restore has begun: the backup is only in the target of a new cluster, which may be unrelated to it.
+	IsPresumed bool `json:"isPresumed,omitempty"`
 }
 
 // GetLimit returns the highest watermark at which those producers can continue, or that of the backup if that is higher.
@@ -42,7 +44,7 @@ func (m *Machine) trackRestore(observation *Observation) int64 {
 		return Unbounded
 	}
 	if !hold.hasSender {
-		hold.hasSender, hold.servingSince = m.state.Watermark != 0 && observation.Progress.Producers > 0, now
+		hold.hasSender, hold.servingSince = (m.state.Watermark != 0 || hold.IsPresumed) && observation.Progress.Producers > 0, now
 	}
 	// The outage ends with the first write of a sender, or a current watermark. It is recorded once there is a watermark.
 	if hold.isOutage || m.state.Watermark == 0 || !hold.hasSender && !m.isCurrent(observation.Clock) {
@@ -56,6 +58,12 @@ func (m *Machine) trackRestore(observation *Observation) int64 {
 		return Unbounded
 	}
 	return limit
+}
+
+// defersFirstWatermark reports whether a cluster that the limit of trackRestore holds stays without a watermark, and so refuses no
+// backlog either. Rules start at the first watermark, which therefore must follow from the samples or from a restore.
+func (m *Machine) defersFirstWatermark() bool {
+	return m.state.Watermark == 0 && m.restore.IsPresumed && m.restore.hasSender
 }
 
 // Resumption describes the producers that can continue after a backup of their partition.

@@ -74,3 +74,52 @@ func TestResumptionIsThatOfTheSenderThatHoldsTheWatermark(t *testing.T) {
 	require.Equal(t, Resumption{ResumeTime: slow.next - slow.interval, Producers: []uint64{0, 1}, ProducerCount: 2}, all)
 	require.Equal(t, f.getWatermark(), Restore{ResumeTime: all.ResumeTime}.GetLimit(f.machine.config, 0))
 }
+
+// newSuccessorFleet returns a fleet without samples whose backup target has a backup of age.
+func newSuccessorFleet(age int64) *fleet {
+	f := newFleet()
+	f.restore = Restore{Watermark: startClock - age, ResumeTime: startClock - age, IsPresumed: true}
+	return f
+}
+
+func TestUnrestoredBackupGivesANewClusterNoWatermark(t *testing.T) {
+	t.Parallel()
+	for _, age := range []int64{2 * minute, hour, 120 * hour} {
+		f := newSuccessorFleet(age)
+		f.run(minute)
+		firstSampleTime := f.clock
+		f.addSenders(3, sender{interval: 15 * second, next: f.clock, speed: 50})
+		for f.getWatermark() == 0 && f.clock < firstSampleTime+3*minute {
+			f.run(second)
+		}
+		require.GreaterOrEqual(t, f.getWatermark(), firstSampleTime-paneWidth, "age %d", age)
+		f.run(30 * second)
+		require.LessOrEqual(t, f.getAge(), 30*second)
+	}
+}
+
+func TestSendersOfAnUnrestoredBackupHaveTheTimeToReturn(t *testing.T) {
+	t.Parallel()
+	for _, age := range []int64{2 * minute, 9 * minute, 30 * minute, 5 * hour} {
+		for _, hasRestart := range []bool{false, true} {
+			f := newSuccessorFleet(age)
+			f.addSenders(20, sender{interval: 20 * second, next: f.clock, speed: 50})
+			if f.run(30 * second); hasRestart {
+				f.stopCluster(5 * minute)
+			}
+			f.run(60 * second)
+			f.addSenders(3, sender{interval: 20 * second, next: f.restore.ResumeTime, speed: 50})
+			f.run(15 * minute)
+			require.Empty(t, f.refusedIDs, "age %d, restart %t", age, hasRestart)
+			require.LessOrEqual(t, f.getAge(), 30*second)
+		}
+	}
+}
+
+func TestImportGivesAWatermarkBesideAnUnrestoredBackup(t *testing.T) {
+	t.Parallel()
+	f := newSuccessorFleet(5 * hour)
+	f.historyEnd = startClock - hour
+	f.run(minute)
+	require.Equal(t, f.historyEnd, f.getWatermark())
+}
