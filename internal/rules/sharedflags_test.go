@@ -38,6 +38,17 @@ func TestNodesShareTheirAlertmanagersAndExternalLabelsWithoutRuleFiles(t *testin
 	startMember(1, "c")
 	requireSite("c", "the source has changed its flags")
 
+	source := cluster.Nodes[1]
+	source.Alive = false
+	cluster.Nodes[1] = source
+	second.loader.PublishFlags(t.Context())
+	require.Equal(t, "c", joined.GetExternalLabels()["site"], "the labels stay while their source restarts")
+	require.Equal(t, []string{"http://b"}, joined.GetAlertmanagerURLs())
+	startMember(2, "")
+	source.Alive = true
+	cluster.Nodes[1] = source
+	startMember(1, "c")
+
 	delete(cluster.Nodes, 1)
 	joined.loader.PublishFlags(t.Context())
 	requireSite("c", "the loss of a node silences no alert")

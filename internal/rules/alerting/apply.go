@@ -193,6 +193,7 @@ func (a *application) findAlerts(patch condition.Patch) []identifiedRow {
 func (a *application) identifyRows(patch condition.Patch, step int, rows []identifiedRow) (err error) {
 	var added notifier.LabelSet
 	remainingBytes := a.Config.MemoryLimit / labelMemoryDivisor
+	a.templates.startStep()
 	for index, source := range patch.Rows.Labels {
 		if !patch.Rows.HasPoint(index, step) {
 			continue

@@ -266,7 +266,7 @@ func (e *evaluator) assignAlertRules() map[string]*alertRule {
 			state.outbox = notifier.NewOutbox(notifier.OutboxConfig{RuleID: id, AlertName: definition.Name, Source: state}, e.notifier.GetExternalLabels())
 			e.notifier.AddOutbox(state.outbox)
 		} else if !state.isRunning() && state.rule != definition {
-			state.setDefinition(definition)
+			state.setDefinition(definition, e.GetClock())
 		}
 		owned[id] = state
 	}

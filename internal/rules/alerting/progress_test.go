@@ -3,6 +3,7 @@ package alerting
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -94,6 +95,17 @@ func TestRuleThatDoesNotAdvanceIsReported(t *testing.T) {
 	node.Advance(startTime + 6*pane)
 	require.Equal(t, "ok", node.getEvaluation("High").Health)
 	require.Empty(t, node.describeIncompleteness(node.GetClock()))
+}
+
+func TestStepsThatAReloadMakesDueAreNotReportedAsOverdue(t *testing.T) {
+	const rules = "groups: [{name: a, %s, rules: [{alert: High, expr: load > 1}]}]"
+	f := rulestest.NewFixture(t, fmt.Sprintf(rules, "interval: 1h, query_offset: 3m"))
+	node := startNode(f)
+	node.RunLoads(0, make([]float64, 20)...)
+	node.ReloadRules(fmt.Sprintf(rules, "interval: 15s"))
+	node.evaluator.assignAlertRules()
+	require.Empty(t, node.describeIncompleteness(node.GetClock()))
+	require.Empty(t, node.getEvaluation("High").LastError)
 }
 
 func TestRuleWhoseChangesReachNoAlertmanagerIsReported(t *testing.T) {

@@ -177,7 +177,7 @@ func (e *evaluator) startRules(ctx context.Context, states []*alertRule) error {
 	}
 	for _, state := range states {
 		if found := markers[state.rule.RuleID]; found == nil || found.IsConverted {
-			state.start(firstWatermark, found)
+			state.start(firstWatermark, found, e.GetClock())
 		} else if err := e.restoreFromSeries(ctx, state, found); err != nil {
 			return err
 		}
@@ -188,9 +188,10 @@ func (e *evaluator) startRules(ctx context.Context, states []*alertRule) error {
 // start begins a rule that has no saved state: at its load or, if the cluster had no watermark then,
 // at firstWatermark. If previous is not nil, the rule has lost its table, as in a restored backup,
 // and repeats none of its steps.
-func (r *alertRule) start(firstWatermark int64, previous *ruleeval.SavedState) {
+func (r *alertRule) start(firstWatermark int64, previous *ruleeval.SavedState, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.advancedAt = now
 	firstStepTime := firstWatermark - r.rule.QueryOffset.Milliseconds()
 	after := max(cmp.Or(r.rule.Since, firstStepTime-1), firstStepTime-ruleset.MaxBacklog)
 	if previous != nil {

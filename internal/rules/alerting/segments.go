@@ -3,6 +3,7 @@ package alerting
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"panedb/internal/budget"
 	"panedb/internal/errid"
@@ -45,7 +46,7 @@ func haveEqualSteps(a, b *ruleset.Rule) bool {
 }
 
 // setDefinition follows a reload. A step that this node has read meanwhile keeps its definition.
-func (r *alertRule) setDefinition(rule *ruleset.Rule) {
+func (r *alertRule) setDefinition(rule *ruleset.Rule, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if rule.SharingKey != r.rule.SharingKey {
@@ -53,6 +54,9 @@ func (r *alertRule) setDefinition(rule *ruleset.Rule) {
 	}
 	if rule.Query != r.rule.Query {
 		r.rowCount = -1
+	}
+	if !haveEqualSteps(rule, r.rule) || rule.QueryOffset != r.rule.QueryOffset || rule.Until != r.rule.Until {
+		r.advancedAt = now // Its steps were not due under the previous definition.
 	}
 	r.readable = readableSteps{}
 	r.rule, r.hasFinalStep = rule, r.hasFinalStep && rule.Until == r.rule.Until

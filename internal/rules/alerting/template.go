@@ -86,6 +86,13 @@ type templateResult struct {
 	err    error
 }
 
+// startStep renews maxRuleOperations, so that a step has the same result in a catch-up as by itself.
+func (e *expander) startStep() {
+	if clear(e.operationCounts); errors.Is(e.abortErr, errRuleOperations) {
+		e.abortErr = nil
+	}
+}
+
 // expand returns the templates of a rule as a label set, for a sample at the time of a step.
 func (e *expander) expand(definition *ruleset.Rule, templates map[string]string, sample promql.Sample) labels.Labels {
 	return e.expandTemplates(definition, templates, sample, e.executeTemplate)

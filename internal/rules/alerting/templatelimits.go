@@ -18,7 +18,7 @@ const (
 	// maxTemplateOperations bounds one expansion.
 	maxTemplateOperations = 1 << 22
 	bytesPerOperation     = 16
-	// maxRuleOperations bounds all expansions of one rule by one expander, without the first freeOperations of each.
+	// maxRuleOperations bounds all expansions of one rule by one expander, in one step, without the first freeOperations of each.
 	maxRuleOperations = 1 << 26
 	freeOperations    = 1 << 13
 	// maxTemplateDepth bounds the blocks and template calls around a template call, and so the stack.

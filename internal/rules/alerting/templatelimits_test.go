@@ -71,6 +71,20 @@ func TestCostlyLabelsFailTheirRule(t *testing.T) {
 	require.Empty(t, node.listAlerts())
 }
 
+func TestEachStepOfACatchUpHasItsOwnOperations(t *testing.T) {
+	// Each step needs a third of maxRuleOperations.
+	text := "{{range 400}}{{if false}}" + strings.Repeat("{{1}}", 2500) + "{{end}}{{end}}"
+	f := rulestest.NewFixture(t, rulestest.FormatAlertRule("", "labels: {text: '"+text+"{{if $value}}a{{end}}'}"))
+	node := startNode(f)
+	node.RunLoads(0, 0)
+	for step := int64(1); step <= 16; step++ {
+		f.WriteHosts("load", 10, startTime+step*pane, 2)
+	}
+	node.Advance(startTime + 16*pane)
+	require.Empty(t, node.getEvaluation("High").LastError)
+	require.Len(t, node.listAlerts(), 10)
+}
+
 func TestTemplateEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

@@ -87,7 +87,7 @@ func (n *Notifier) encodeRequest(ctx context.Context, batch []notification, maxA
 		}
 		times := sent.shift.getPostedTimes(trueTimes, sent.isChange())
 		posted := PostableAlert{
-			Labels: sent.buildWithExternal(builder, sent.External), Annotations: addTrueTimes(annotate(sent.rule, &sent.Alert), trueTimes, times),
+			Labels: sent.buildWithExternal(builder, sent.External), Annotations: sent.shift.addTrueTimes(annotate(sent.rule, &sent.Alert), trueTimes, times),
 			StartsAt: time.UnixMilli(times.startsAt).UTC(), EndsAt: time.UnixMilli(cmp.Or(times.endsAt, now+config.Validity.Milliseconds())).UTC(), GeneratorURL: link,
 		}
 		encoded, _ := json.Marshal(posted) // Label sets and valid times always marshal.

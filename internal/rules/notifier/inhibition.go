@@ -85,10 +85,12 @@ func (s *sender) extendInhibitedFirings(ctx context.Context) error {
 	return s.visitAlerts(ctx, "", func(inhibitor *gettableAlert) error {
 		for _, firing := range byInhibitor[inhibitor.Fingerprint] {
 			inhibitorTimes, inhibitedUntil := inhibitor.getTrueTimes(), inhibitor.EndsAt.UnixMilli()
+			inhibitorTimes.startsAt = inhibitor.parseTime(FirstStartsAtAnnotation, inhibitorTimes.startsAt)
 			if inhibitorTimes.endsAt == math.MaxInt64 { // The next check follows it further.
 				inhibitedUntil = now + DispatchInterval.Milliseconds()
 			}
-			if duration := timing.getUninhibitedDuration(firing.trueTimes, inhibitorTimes); duration > 0 {
+			hasPaged := inhibitor.StartsAt.UnixMilli() >= timing.getLastInhibitingStart(firing.startsAt)
+			if duration := timing.getUninhibitedDuration(firing.trueTimes, inhibitorTimes); duration > 0 && !hasPaged {
 				firing.extend(inhibitedUntil + duration)
 			}
 		}
@@ -98,20 +100,26 @@ func (s *sender) extendInhibitedFirings(ctx context.Context) error {
 
 // getTrueTimes returns the end math.MaxInt64 for an alert that is not only outlasting its end.
 func (a *gettableAlert) getTrueTimes() firingTimes {
-	parseAnnotation := func(name string, fallback int64) int64 {
-		if parsed, err := time.Parse(time.RFC3339, a.Annotations.Get(name)); err == nil {
-			return parsed.UnixMilli()
-		}
-		return fallback
+	return firingTimes{a.parseTime(StartsAtAnnotation, a.StartsAt.UnixMilli()), a.parseTime(EndsAtAnnotation, math.MaxInt64)}
+}
+
+func (a *gettableAlert) parseTime(annotation string, fallback int64) int64 {
+	if parsed, err := time.Parse(time.RFC3339, a.Annotations.Get(annotation)); err == nil {
+		return parsed.UnixMilli()
 	}
-	return firingTimes{parseAnnotation(StartsAtAnnotation, a.StartsAt.UnixMilli()), parseAnnotation(EndsAtAnnotation, math.MaxInt64)}
+	return fallback
+}
+
+// getLastInhibitingStart returns the time before which an inhibitor can precede the first flush of a firing, on any route.
+// The start of an inhibitor that is within the delay of a prompt start can do so too.
+func (t groupTiming) getLastInhibitingStart(startsAt int64) int64 {
+	return startsAt + max(t.maxWait, defaultMaxStartDelay.Milliseconds())
 }
 
 // getUninhibitedDuration returns how long a late firing must outlast its inhibitor to page as it would have with the true times, or 0.
 func (t groupTiming) getUninhibitedDuration(firing, inhibitor firingTimes) int64 {
 	firstFlush := firing.startsAt + t.wait
-	// An inhibitor that starts within the delay of a prompt start can precede the flush.
-	isInhibitedFirst := inhibitor.startsAt < min(firing.endsAt, max(firstFlush, firing.startsAt+defaultMaxStartDelay.Milliseconds())) && inhibitor.endsAt > firstFlush
+	isInhibitedFirst := inhibitor.startsAt < min(firing.endsAt, t.getLastInhibitingStart(firing.startsAt)) && inhibitor.endsAt > firstFlush
 	// Its group has had the first flush, so it needs to last until the next.
 	flushDelay, hasEnded := t.interval+DispatchInterval.Milliseconds(), firing.endsAt != math.MaxInt64
 	switch {

@@ -6,6 +6,36 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// listWarningAsInhibited lists the last received state of the instances warning and critical.
+func (a *alertmanager) listWarningAsInhibited(config string) {
+	latest := map[string]gettableAlert{}
+	for _, posted := range a.takeReceived() {
+		latest[posted.Labels.Get("instance")] = gettableAlert{PostableAlert: posted, Fingerprint: posted.Labels.Get("instance")}
+	}
+	warning := latest["warning"]
+	warning.Status.InhibitedBy = []string{"critical"}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.listed, a.config = []gettableAlert{warning, latest["critical"]}, config
+}
+
+func TestLateFiringThatHasPagedIsNotExtended(t *testing.T) {
+	f := newFixture(t, 1, "Critical", "Warning")
+	for _, change := range []struct {
+		rule            int
+		instance        string
+		seconds, sentAt int64
+	}{{1, "warning", 0, 60}, {0, "critical", 45, 105}, {1, "warning", 75, 120}} {
+		f.rules[change.rule].toggleAlert(change.instance, change.seconds)
+		f.seconds.Store(change.sentAt)
+		f.Dispatch()
+		f.waitForDelivery(0)
+	}
+	f.alertmanagers[0].listWarningAsInhibited("")
+	require.NoError(t, f.getSender(0).extendInhibitedFirings(t.Context()))
+	require.Empty(t, f.takeDelivered(0))
+}
+
 func TestLateFiringOutlastsAnInhibitorThatItsTrueTimesEscape(t *testing.T) {
 	const config = "route: {group_wait: 20s, routes: [{group_interval: 1m}, {group_interval: 6m, group_wait: 40s}]}"
 	for name, test := range map[string]struct {
@@ -13,16 +43,18 @@ func TestLateFiringOutlastsAnInhibitorThatItsTrueTimesEscape(t *testing.T) {
 		config            string
 		expected          []string
 	}{
-		"after the inhibitor":               {[]int64{0, 45}, []int64{60, 90}, "", []string{"warning 500(60)..850(90)"}},
-		"with the configured timing":        {[]int64{0, 45}, []int64{60, 80}, config, []string{"warning 500(60)..910(80)"}},
-		"before the inhibitor":              {[]int64{60, 180}, []int64{0, 45}, "", []string{"warning 500(0)..925(45)"}},
-		"paged before the inhibitor":        {[]int64{60, 180}, []int64{0, 90}, "", []string{"warning 500(0)..925(90)"}},
-		"before an inhibitor that goes on":  {[]int64{60}, []int64{0, 45}, "", []string{"warning 500(0)..810(45)"}},
-		"past the end of the inhibitor":     {[]int64{0, 300}, []int64{255, 360}, "", []string{"warning 500(255)..860(360)"}},
-		"within the inhibitor":              {[]int64{0, 120}, []int64{30, 90}, "", nil},
-		"inhibited within group_wait":       {[]int64{15, 120}, []int64{0, 90}, "", nil},
-		"within an inhibitor that goes on":  {[]int64{0}, []int64{30, 90}, "", nil},
-		"too short to page without a delay": {[]int64{0, 45}, []int64{60, 75}, "", nil},
+		"after the inhibitor":                        {[]int64{0, 45}, []int64{60, 90}, "", []string{"warning 500(60)..850(90)"}},
+		"with the configured timing":                 {[]int64{0, 45}, []int64{60, 80}, config, []string{"warning 500(60)..910(80)"}},
+		"before the inhibitor":                       {[]int64{60, 180}, []int64{0, 45}, "", []string{"warning 500(0)..925(45)"}},
+		"paged before the inhibitor":                 {[]int64{60, 180}, []int64{0, 90}, "", []string{"warning 500(0)..925(90)"}},
+		"before an inhibitor that goes on":           {[]int64{60}, []int64{0, 45}, "", []string{"warning 500(0)..810(45)"}},
+		"past the end of the inhibitor":              {[]int64{0, 300}, []int64{255, 360}, "", []string{"warning 500(255)..860(360)"}},
+		"within the inhibitor":                       {[]int64{0, 120}, []int64{30, 90}, "", nil},
+		"inhibited within group_wait":                {[]int64{15, 120}, []int64{0, 90}, "", nil},
+		"within an inhibitor that goes on":           {[]int64{0}, []int64{30, 90}, "", nil},
+		"within the first of two inhibitors":         {[]int64{0, 60, 75, 120}, []int64{15, 45}, "", nil},
+		"inhibited within the group_wait of a route": {[]int64{30, 120}, []int64{0, 75}, config, nil},
+		"too short to page without a delay":          {[]int64{0, 45}, []int64{60, 75}, "", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 1, "Critical", "Warning")
@@ -31,15 +63,7 @@ func TestLateFiringOutlastsAnInhibitorThatItsTrueTimesEscape(t *testing.T) {
 			f.seconds.Store(500)
 			f.Dispatch()
 			f.waitForDelivery(0)
-			receiver, latest := f.alertmanagers[0], map[string]gettableAlert{}
-			for _, posted := range receiver.takeReceived() {
-				latest[posted.Labels.Get("instance")] = gettableAlert{PostableAlert: posted, Fingerprint: posted.Labels.Get("instance")}
-			}
-			warning := latest["warning"]
-			warning.Status.InhibitedBy = []string{"critical"}
-			receiver.mutex.Lock()
-			receiver.listed, receiver.config = []gettableAlert{warning, latest["critical"]}, test.config
-			receiver.mutex.Unlock()
+			f.alertmanagers[0].listWarningAsInhibited(test.config)
 			for _, expected := range [][]string{test.expected, nil} {
 				require.NoError(t, f.getSender(0).extendInhibitedFirings(t.Context()))
 				require.Equal(t, expected, f.takeDelivered(0))

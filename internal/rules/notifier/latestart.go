@@ -18,6 +18,8 @@ const (
 	// StartsAtAnnotation and EndsAtAnnotation hold the true time, in RFC 3339, of a notification that has another startsAt or endsAt.
 	StartsAtAnnotation = "panedb_starts_at"
 	EndsAtAnnotation   = "panedb_ends_at"
+	// FirstStartsAtAnnotation holds the true start of the first of several late firings that Alertmanager has as one.
+	FirstStartsAtAnnotation = "panedb_first_starts_at"
 
 	// defaultMaxStartDelay leaves 5 s of Alertmanager's default group_wait for the starts of other nodes.
 	defaultMaxStartDelay = 25 * time.Second
@@ -34,6 +36,8 @@ type TimeShift struct {
 	FiringUntil int64
 	// HasEnded reports that the last firing has ended.
 	HasEnded bool
+	// firstTrueStart is that of the first late firing that the last one continues in Alertmanager. It is not saved, and then 0.
+	firstTrueStart int64
 }
 
 // firingTimes is the times of a notification in Unix milliseconds. endsAt is 0 while the alert fires.
@@ -49,7 +53,9 @@ func (s TimeShift) addChange(trueTimes firingTimes, now, maxStartDelay int64) Ti
 	case s.HasEnded && s.StartsAt != 0:
 		s.FiringUntil = max(s.FiringUntil, s.StartsAt+min(trueTimes.endsAt-trueTimes.startsAt, maxLateDuration))
 	case !s.HasEnded && s.StartsAt == 0 && now-trueTimes.startsAt > maxStartDelay:
-		s.StartsAt = now
+		if s.StartsAt = now; s.FiringUntil <= now {
+			s.firstTrueStart = trueTimes.startsAt
+		}
 	case s.StartsAt == 0 && s.FiringUntil <= now:
 		return TimeShift{}
 	}
@@ -68,13 +74,16 @@ func (s TimeShift) getPostedTimes(trueTimes firingTimes, isChange bool) firingTi
 }
 
 // addTrueTimes returns annotations with those of trueTimes that differ from posted.
-func addTrueTimes(annotations labels.Labels, trueTimes, posted firingTimes) labels.Labels {
+func (s TimeShift) addTrueTimes(annotations labels.Labels, trueTimes, posted firingTimes) labels.Labels {
 	if posted == trueTimes {
 		return annotations
 	}
 	texts := annotations.Map() // A labels.Builder would drop the empty ones.
 	if posted.startsAt != trueTimes.startsAt {
 		texts[StartsAtAnnotation] = time.UnixMilli(trueTimes.startsAt).UTC().Format(time.RFC3339Nano)
+	}
+	if s.firstTrueStart != 0 && s.firstTrueStart < trueTimes.startsAt {
+		texts[FirstStartsAtAnnotation] = time.UnixMilli(s.firstTrueStart).UTC().Format(time.RFC3339Nano)
 	}
 	if posted.endsAt != trueTimes.endsAt {
 		texts[EndsAtAnnotation] = time.UnixMilli(trueTimes.endsAt).UTC().Format(time.RFC3339Nano)

@@ -59,8 +59,8 @@ type route struct {
 	Routes        []route         `yaml:"routes"`
 }
 
-// groupTiming is the shortest group_wait and the longest group_interval of an Alertmanager, in milliseconds.
-type groupTiming struct{ wait, interval int64 }
+// groupTiming is the shortest and the longest group_wait, and the longest group_interval, of an Alertmanager, in milliseconds.
+type groupTiming struct{ wait, maxWait, interval int64 }
 
 const defaultGroupWait, defaultGroupInterval = model.Duration(30 * time.Second), model.Duration(5 * time.Minute)
 
@@ -81,10 +81,10 @@ func (s *sender) readGroupTiming(ctx context.Context) groupTiming {
 // measureTiming takes the values that r inherits.
 func (r route) measureTiming(wait, interval model.Duration) groupTiming {
 	wait, interval = *cmp.Or(r.GroupWait, &wait), cmp.Or(r.GroupInterval, interval)
-	timing := groupTiming{time.Duration(wait).Milliseconds(), time.Duration(interval).Milliseconds()}
+	timing := groupTiming{time.Duration(wait).Milliseconds(), time.Duration(wait).Milliseconds(), time.Duration(interval).Milliseconds()}
 	for _, child := range r.Routes {
 		below := child.measureTiming(wait, interval)
-		timing = groupTiming{min(timing.wait, below.wait), max(timing.interval, below.interval)}
+		timing = groupTiming{min(timing.wait, below.wait), max(timing.maxWait, below.maxWait), max(timing.interval, below.interval)}
 	}
 	return timing
 }

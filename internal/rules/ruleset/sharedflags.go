@@ -83,12 +83,13 @@ func (l *Loader) listFlagChanges() []flagChange {
 	if cluster := documents.Map(); cluster.ClusterVersion < topology.ClusterVersion6 || !cluster.Nodes[documents.LocalNode()].Alive {
 		return nil
 	}
-	changes := appendFlagChange(nil, documents, alertmanagersKey, l.config.AlertmanagerURLs, len(l.config.AlertmanagerURLs) > 0)
-	return appendFlagChange(changes, documents, externalLabelsKey, l.config.ExternalLabels, len(l.config.ExternalLabels) > 0)
+	changes := appendFlagChange(nil, documents, alertmanagersKey, l.config.AlertmanagerURLs, len(l.config.AlertmanagerURLs) > 0, true)
+	// A change of the labels restarts every firing alert, and the nodes can differ in one such as replica.
+	return appendFlagChange(changes, documents, externalLabelsKey, l.config.ExternalLabels, len(l.config.ExternalLabels) > 0, false)
 }
 
 // appendFlagChange keeps the value of a source that has left until a node replaces it, so that the loss of a node silences no alert.
-func appendFlagChange[T any](changes []flagChange, documents Cluster, key string, own T, isSet bool) []flagChange {
+func appendFlagChange[T any](changes []flagChange, documents Cluster, key string, own T, isSet, replacesDeadSource bool) []flagChange {
 	current, previous := readSharedFlag[json.RawMessage](documents, key)
 	source, isMember := documents.Map().Nodes[current.Source]
 	isSource, next := current.Source == documents.LocalNode(), sharedFlag[json.RawMessage]{}
@@ -96,7 +97,7 @@ func appendFlagChange[T any](changes []flagChange, documents Cluster, key string
 		next.Source = documents.LocalNode()
 		next.Value, _ = json.Marshal(own) // Strings always marshal.
 	}
-	if isEqual := bytes.Equal(next.Value, current.Value); isSource && !isEqual || isSet && (!isMember || !source.Alive && !isEqual) {
+	if isEqual := bytes.Equal(next.Value, current.Value); isSource && !isEqual || isSet && (!isMember || replacesDeadSource && !source.Alive && !isEqual) {
 		encoded, _ := json.Marshal(next)
 		changes = append(changes, flagChange{key, previous, encoded})
 	}

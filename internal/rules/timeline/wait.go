@@ -14,7 +14,7 @@ const (
 	// WaitIfEnding holds a firing alert that lacks its row. It is for silent inputs, and for those within the tolerance.
 	WaitIfEnding
 	// WaitIfRepeating holds a firing alert that was active before Wait.From. It is for inputs that are all silent, whose last
-	// samples must not be written as further steps of the firing. They do complete a for, since silence holds no start.
+	// samples must not be written as further steps of the firing. They complete a for, unless Wait.HoldsPending is set.
 	WaitIfRepeating
 	// WaitIfStarting holds an alert that is not firing and has its row. It is for inputs whose absence can give that row.
 	WaitIfStarting
@@ -29,6 +29,8 @@ type Wait struct {
 	Kind          WaitKind
 	// MinValue is, for WaitIfStarting, the least value of a row that the inputs can disprove.
 	MinValue float64
+	// HoldsPending reports, for WaitIfRepeating, that a fault of the cluster can be what keeps the inputs silent.
+	HoldsPending bool
 }
 
 // isHeld reports whether the alert must keep the status previous until the overdue inputs of a step arrive.
@@ -47,7 +49,7 @@ func (c *confirmation[L]) isHeld(previous Status, time int64) bool {
 		case WaitIfStarting:
 			return previous.State != Firing && row != nil && !(row.Value < wait.MinValue)
 		case WaitIfRepeating:
-			return previous.State == Firing && previous.ActiveAt < wait.From
+			return (previous.State == Firing || previous.State == Pending && wait.HoldsPending) && previous.ActiveAt < wait.From
 		}
 		return true
 	})

@@ -34,6 +34,8 @@ type group struct {
 	strictWaits []timeline.Wait
 	// allSilentSince is the last Due, if every series is silent. Otherwise it is 0.
 	allSilentSince int64
+	// isSilencedByFault reports that a silent series has stopped during a fault that ended less than Timeout ago, or goes on.
+	isSilencedByFault bool
 }
 
 // groupUpdate is what the groups of one input share in one Update.
@@ -81,6 +83,7 @@ func (u *groupUpdate) trackGroup(listed *condition.Group, previous *group) *grou
 	silentCount := 0
 	for _, next := range tracked.gaps {
 		if isSilent(next) {
+			tracked.isSilencedByFault = tracked.isSilencedByFault || u.Now-u.Faults.delaying.findSpan(next.Due-u.input.MinAge).end < Timeout
 			if silentCount += next.Count; silentCount >= tracked.seriesCount {
 				tracked.allSilentSince = next.Due
 			}

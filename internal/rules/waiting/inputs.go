@@ -80,11 +80,12 @@ func (in Inputs) GetProgress() Progress {
 
 // AppendWaits appends the waits of the alert of a row.
 func (in Inputs) AppendWaits(waits []timeline.Wait, row labels.Labels) []timeline.Wait {
-	allSilentSince, hasCurrentInput := int64(0), false
+	allSilentSince, hasCurrentInput, isSilencedByFault := int64(0), false, false
 	for i := range in.inputs {
 		input := &in.inputs[i]
 		found := input.findGroup(row)
 		waits, allSilentSince = input.appendWaits(waits, found), max(allSilentSince, input.getSilentSince(found))
+		isSilencedByFault = isSilencedByFault || found.isSilencedByFault
 		// A recorded name seldom has series of its own, and its rule's inputs are listed too.
 		hasCurrentInput = hasCurrentInput || found.allSilentSince == 0 && (found != emptyGroup || !input.IsRecorded)
 		if in.incompleteFrom != math.MaxInt64 {
@@ -92,7 +93,7 @@ func (in Inputs) AppendWaits(waits []timeline.Wait, row labels.Labels) []timelin
 		}
 	}
 	if allSilentSince != 0 && !hasCurrentInput {
-		waits = append(waits, timeline.Wait{From: allSilentSince, Through: math.MaxInt64, Kind: timeline.WaitIfRepeating})
+		waits = append(waits, timeline.Wait{From: allSilentSince, Through: math.MaxInt64, Kind: timeline.WaitIfRepeating, HoldsPending: isSilencedByFault})
 	}
 	return waits
 }

@@ -1,0 +1,7 @@
+# A catch-up exceeded the template limit of one step
+
+- **Found by:** a model's independent test of [that limit](template-loop-outlives-its-rule.md), before its release.
+- **How it showed:** A label template needed a tenth of a rule's operations at each step. After an outage of 150 s the rule failed, and a firing within the outage was never notified.
+- **Cause:** The sum covered one batch, and a batch of a catch-up has many steps.
+- **Fix:** Each step has its own sum, so its result does not depend on its batch.
+- **Test:** `TestEachStepOfACatchUpHasItsOwnOperations`.

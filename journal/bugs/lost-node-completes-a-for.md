@@ -1,0 +1,8 @@
+# The loss of a node completed the `for` of a sender that used only that node
+
+- **Found by:** a model's independent test of [the fix for dead hosts](for-of-a-dead-host-waits.md), before its release.
+- **How it showed:** A host had a spike of 30 s under `for: 1m`. The one node that its sender used was killed during the spike, and returned after 130 s. The alert paged, although every sample was saved in the end (A1).
+- **Cause:** The fix let 90 s of any silence complete a `for`. A2 asks for that, but A1 forbids it where panedb has caused the silence.
+- **Fix:** If a series stopped during a fault, or while a node was unreachable, its last samples hold a pending alert until 90 s after that time.
+- **Tests:** "the last samples of a producer complete no for while a node is unreachable" and "they complete it 90 s after the node has returned" in `internal/rules/alerting/testdata/faults.txt`.
+- **Cost:** While a node stays dead and is not removed, the `for` of a host that dies waits for the lateness window. The cluster cannot tell that host from a sender of the dead node.
