@@ -156,6 +156,7 @@ One file for each design decision: the problem, the options with their measureme
 - [incremental-backups](incremental-backups.md): Incremental backups, and restores by files
 - [backup](backup.md): Backup, restore and disk use (superseded by incremental backups)
 - [restored-sender-state](restored-sender-state.md): The state of senders in a backup
+- [deletion-savepoints](deletion-savepoints.md): A deletion selects its samples at its first attempt
 - [import-and-deletion](import-and-deletion.md): Import, deletion and the retention edge
 
 ## Workloads and measurements
@@ -185,6 +186,8 @@ One file for each design decision: the problem, the options with their measureme
 - [fault-checker](fault-checker.md): The independent fault check
 - [fault-runs](fault-runs.md): Runs of the fault checker
 - [release-f86673b-bugs](release-f86673b-bugs.md): What became of the bugs that were listed for f86673b
+- [unreleased-branch](unreleased-branch.md): The work after bbeab1f that CI refused
+- [open-after-version-6](open-after-version-6.md): What the fixes of cluster version 6 left open, replaced and cost
 
 ## Parameters
 

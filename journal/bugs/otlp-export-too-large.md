@@ -11,3 +11,7 @@
 **Test.** `TestOTLPRequestLargerThanWriteMemoryIsSavedInParts`, `TestFloatHistogramsAreChargedByTheirSize`.
 
 **Cost.** None for requests that fitted before.
+
+## Open: a default Collector and a large target
+
+A model's independent test let the Collector scrape one target of 100,000 series. Its `batch` processor has no maximum by default, so each scrape is one request. An idle node with `--memory-limit 2GiB` refused every export with 400 `write-too-large`, which the Collector drops. `parseRequest` and `unmarshalRequest` charge eight times the body before the translation in parts begins. `send_batch_max_size: 8192` avoids it. No fix was tried; `TestLargeScrapeOfTheCollectorIsRefused` is the expected failure.
