@@ -117,7 +117,8 @@ func (r *groupRun) adaptGroup(duration time.Duration) {
 		if duration <= slowStepDuration || r.group == &r.catchUpGroup {
 			state.isolatedGroup = nil
 		}
-		state.isHistorySlow = state.isHistorySlow || isHistory && duration > slowStepDuration
+		canBeSlow := len(state.rule.Selectors) > 0 // A rule that reads no sample has only shared the batch, or a busy node.
+		state.isHistorySlow = state.isHistorySlow || canBeSlow && isHistory && duration > slowStepDuration
 	}
 }
 

@@ -91,6 +91,20 @@ func TestSlowHistoryIsFollowedOnlyAsFarAsTheStateNeeds(t *testing.T) {
 	require.Equal(t, []string{"a from 99"}, node.dispatchChanges())
 }
 
+func TestSlowHistoryKeepsTheTimerOfARuleThatReadsNoSample(t *testing.T) {
+	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{alert: Always, expr: vector(1), for: 1m}]}]`)
+	f.AdvanceClock(time.Hour)
+	node := startNode(f)
+	node.Engine = rulestest.InterceptedEngine{Engine: node.Queries, Intercept: func(context.Context, []query.BatchQuery) error {
+		f.AdvanceClock(2 * slowStepDuration)
+		return nil
+	}}
+	node.Advance(startTime)
+	node.Advance(startTime + 20*pane)
+	node.Advance(startTime + 20*pane)
+	require.Equal(t, []string{" from 4"}, node.dispatchChanges())
+}
+
 func TestNextEvaluatorReadsNoStepThatAHistoryLoadHasSkipped(t *testing.T) {
 	for _, hasFailover := range []bool{false, true} {
 		f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{alert: High, expr: 'max(load) > 0', for: 1m}]}]`)
