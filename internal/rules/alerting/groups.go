@@ -117,8 +117,7 @@ func (r *groupRun) adaptGroup(duration time.Duration) {
 		if duration <= slowStepDuration || r.group == &r.catchUpGroup {
 			state.isolatedGroup = nil
 		}
-		canBeSlow := len(state.rule.Selectors) > 0 // A rule that reads no sample has only shared the batch, or a busy node.
-		state.isHistorySlow = state.isHistorySlow || canBeSlow && isHistory && duration > slowStepDuration
+		state.isHistorySlow = state.isHistorySlow || isHistory && duration > slowStepDuration
 	}
 }
 

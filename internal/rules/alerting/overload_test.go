@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -91,20 +92,6 @@ func TestSlowHistoryIsFollowedOnlyAsFarAsTheStateNeeds(t *testing.T) {
 	require.Equal(t, []string{"a from 99"}, node.dispatchChanges())
 }
 
-func TestSlowHistoryKeepsTheTimerOfARuleThatReadsNoSample(t *testing.T) {
-	f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{alert: Always, expr: vector(1), for: 1m}]}]`)
-	f.AdvanceClock(time.Hour)
-	node := startNode(f)
-	node.Engine = rulestest.InterceptedEngine{Engine: node.Queries, Intercept: func(context.Context, []query.BatchQuery) error {
-		f.AdvanceClock(2 * slowStepDuration)
-		return nil
-	}}
-	node.Advance(startTime)
-	node.Advance(startTime + 20*pane)
-	node.Advance(startTime + 20*pane)
-	require.Equal(t, []string{" from 4"}, node.dispatchChanges())
-}
-
 func TestNextEvaluatorReadsNoStepThatAHistoryLoadHasSkipped(t *testing.T) {
 	for _, hasFailover := range []bool{false, true} {
 		f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{alert: High, expr: 'max(load) > 0', for: 1m}]}]`)
@@ -125,6 +112,27 @@ func TestNextEvaluatorReadsNoStepThatAHistoryLoadHasSkipped(t *testing.T) {
 		f.Write("load", "a", startTime+65*pane+1, 0)
 		node.Advance(startTime + 102*pane)
 		require.Empty(t, node.dispatchChanges(), "hasFailover %t", hasFailover)
+	}
+}
+
+func TestSlowHistoryLoadKeepsTheStartOfALastingAlert(t *testing.T) {
+	for _, lastStep := range []int64{14, 100} {
+		f := rulestest.NewFixture(t, `groups: [{name: a, rules: [{alert: High, expr: 'max(load) > 0', for: 1m}]}]`)
+		f.AdvanceClock(time.Hour)
+		node := startNode(f)
+		for step := range lastStep + 1 {
+			f.Write("load", "a", startTime+step*pane, 1)
+		}
+		node.Engine = rulestest.InterceptedEngine{Engine: node.Queries, Intercept: func(context.Context, []query.BatchQuery) error {
+			f.AdvanceClock(slowStepDuration + time.Second)
+			return nil
+		}}
+		node.Advance(startTime)
+		node.Engine = node.Queries
+		node.Advance(startTime + lastStep*pane)
+		require.Positive(t, testutil.ToFloat64(node.metrics.skippedSteps))
+		require.Equal(t, []float64{0}, node.QueryAt("changes(ALERTS_FOR_STATE[1h])", startTime+lastStep*pane))
+		require.Equal(t, []string{" from 4"}, node.dispatchChanges())
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"panedb/internal/budget"
 	"panedb/internal/errid"
 	"panedb/internal/matrix"
+	"panedb/internal/rules/alertstore"
 	"panedb/internal/rules/ruleeval"
 	"panedb/internal/rules/ruleset"
 	"panedb/internal/rules/timeline"
@@ -128,13 +129,23 @@ func (r *alertRule) findDueSteps(watermark int64) (*segment, matrix.Steps) {
 			if r.isHistorySlow {
 				historyRange = min(historyRange, (definition.For+definition.KeepFiringFor).Milliseconds()+2*definition.StepInterval)
 			}
-			after = max(after, min(through-historyRange, definition.GetHistoryEnd()))
+			skippedThrough := min(through-historyRange, definition.GetHistoryEnd())
+			// A slow history's skip ends the pending alerts. So it waits until the steps since the segment's start cover historyRange.
+			remaining := next.listSteps(after, next.After+historyRange)
+			if r.isHistorySlow && remaining.Count > 0 && remaining.Start <= skippedThrough && r.hasPendingAlert() {
+				return next, next.listSteps(after, min(through, remaining.End()))
+			}
+			after = max(after, skippedThrough)
 		}
 		if steps := next.listSteps(after, through); steps.Count > 0 {
 			return next, steps
 		}
 	}
 	return nil, matrix.Steps{}
+}
+
+func (r *alertRule) hasPendingAlert() bool {
+	return slices.ContainsFunc(r.timeline.ListAlerts(), func(alert *alertstore.Alert) bool { return alert.GetStatus().State == timeline.Pending })
 }
 
 // skipSteps starts a segment again just before the step at a time, unless that is its next. It returns the number of skipped steps.
