@@ -25,8 +25,10 @@ const (
 
 // Secret follows the tokens of a file. It has none while the file is missing, empty or invalid. A nil *Secret has none.
 type Secret struct {
-	path    string
-	current atomic.Pointer[reading]
+	path string
+	// isStream is set for a pipe or a device, which gives its content once.
+	isStream bool
+	current  atomic.Pointer[reading]
 
 	// reloadMutex also guards the fields below.
 	reloadMutex sync.Mutex
@@ -49,7 +51,8 @@ func Open(path string) (*Secret, error) {
 	if len(tokens) == 0 {
 		return nil, err
 	}
-	secret := &Secret{path: path}
+	info, err := os.Stat(path)
+	secret := &Secret{path: path, isStream: err == nil && !info.Mode().IsRegular()}
 	secret.current.Store(&reading{tokens: tokens, time: time.Now()})
 	secret.addToHistory(tokens)
 	return secret, nil
@@ -99,7 +102,10 @@ func (s *Secret) Reload() {
 	s.reloadMutex.Lock()
 	defer s.reloadMutex.Unlock()
 	next := *s.current.Load()
-	tokens, err := ReadTokens(s.path)
+	tokens, err := next.tokens, error(nil)
+	if !s.isStream {
+		tokens, err = ReadTokens(s.path)
+	}
 	_, isFileError := errors.AsType[*fs.PathError](err)
 	isKnown := !isFileError || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, ErrEmpty)
 	if next.time = time.Now(); isKnown && !slices.Equal(tokens, next.tokens) {

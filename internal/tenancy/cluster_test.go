@@ -83,8 +83,10 @@ func (n *fakeNode) restart(hasFile, isRequested bool) {
 	}
 	service := newService(Config{Settings: settings, Directory: n.directory, Cluster: n, Logger: slog.New(slog.DiscardHandler)})
 	address := n.coordinator.routing.Nodes[n.id].PeerAddress
-	service.callPeer = func(ctx context.Context, address, _ string, request []byte) ([]byte, error) {
-		if peer, isRunning := n.coordinator.services.Load(address); isRunning {
+	service.callPeer = func(ctx context.Context, address, method string, request []byte) ([]byte, error) {
+		if peer, isRunning := n.coordinator.services.Load(address); isRunning && method == hasConfigMethod {
+			return peer.(*Service).serveHasConfig(ctx, request)
+		} else if isRunning {
 			return peer.(*Service).serveUnlisted(ctx, request)
 		}
 		return nil, errors.New("the peer is down")

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,9 @@ import (
 
 // pollInterval is the time between two reads of the file, as in Mimir.
 const pollInterval = 10 * time.Second
+
+// settleDelay is the time between the two equal reads of a changed file.
+const settleDelay = time.Second
 
 // readSpacingFactor, times the duration of a read of the file, is the least time until one for PublishChangedFile.
 const readSpacingFactor = 20
@@ -50,12 +54,15 @@ type loader struct {
 	// isSettled is set once the cluster has had the settings of the start.
 	isSettled syncutil.Variable[bool]
 	isValid   prometheus.Gauge
-	// validFileHash is the SHA-256 of the file at its last valid read, or nil.
+	// validFileHash is the SHA-256 of the file at its last valid read, also in an earlier process, or nil.
 	validFileHash atomic.Pointer[[sha256.Size]byte]
 
 	// semaphore guards the fields below.
 	semaphore chan struct{}
 	record    fileRecord
+	// config is the content of the last valid read, and configReadAt its cluster time. That is 0 before the first read of the process.
+	config       *runtimeconfig.Config
+	configReadAt int64
 	// readAt is the start of the last read of the file that has left nothing to publish.
 	readAt       time.Time
 	readDuration time.Duration
@@ -69,6 +76,9 @@ func (l *loader) initialize(config Config) {
 	})
 	l.isValid.Set(1)
 	l.semaphore, l.record = make(chan struct{}, 1), readRecord(filepath.Join(config.Directory, recordFile))
+	if content, _ := os.ReadFile(filepath.Join(config.Directory, validHashFile)); len(content) == sha256.Size {
+		l.validFileHash.Store((*[sha256.Size]byte)(content))
+	}
 	l.hasSettings = config.IsRequested || config.ConfigFile != "" || l.record.hash != "" && l.record.hash != noFileHash
 }
 
@@ -107,8 +117,11 @@ func (s *Service) pollFile(ctx context.Context) error {
 		return nil
 	}
 	err := s.publishFile(ctx, false)
-	if _, isMissing := errors.AsType[*runtimeconfig.MissingTokensError](err); isMissing && s.hasVersion6() {
-		_ = s.markUnlisted(ctx) // The next poll tries again.
+	if missing, isMissing := errors.AsType[*runtimeconfig.MissingTokensError](err); isMissing && s.hasVersion6() {
+		_ = errors.Join(s.unmarkListed(ctx, missing.Rest), s.markUnlisted(ctx)) // The next poll tries again.
+	} else if err == nil && s.succeedsConfig(ctx, l.config) {
+		l.record.isPending = true
+		err = s.publishFile(ctx, false)
 	}
 	if !errors.Is(err, errUnavailable) {
 		l.polledAt = time.Now()
@@ -192,7 +205,7 @@ func (s *Service) publishFile(ctx context.Context, isForced bool) (err error) {
 	}()
 	// A node that is removed or cut off proposes nothing. The operator can restore the file while the node waits, so each attempt reads it.
 	for isCurrent := false; ; isCurrent = true {
-		config, err := s.readFile()
+		config, err := s.readFile(ctx, isForced)
 		if err != nil {
 			return err
 		} else if !isForced && !l.record.isPending && s.getState().configDocument != nil {
@@ -213,21 +226,30 @@ func (s *Service) publishFile(ctx context.Context, isForced bool) (err error) {
 }
 
 // readFile records a change before it is proposed. So its reversal is a change too, even if the proposal had no known outcome.
-func (s *Service) readFile() (*runtimeconfig.Config, error) {
+func (s *Service) readFile(ctx context.Context, isForced bool) (*runtimeconfig.Config, error) {
 	l, startedAt := &s.loader, time.Now()
 	config, err := s.config.LoadConfig()
-	if l.readDuration = time.Since(startedAt); err != nil {
+	l.readDuration = time.Since(startedAt)
+	// A file that is rewritten in place can be valid when it is half written.
+	for previous := l.record.hash; err == nil && !isForced && l.config != nil && hashConfig(config) != previous; {
+		if previous = hashConfig(config); !syncutil.Sleep(ctx, settleDelay) {
+			return nil, errUnavailable.Errorf("--runtime-config keeps changing: %v", ctx.Err())
+		}
+		config, err = s.config.LoadConfig()
+	}
+	if err != nil {
 		return nil, err
 	}
 	s.recordValidFile()
-	encoded := config.Encode()
-	if hash := fmt.Sprintf("%x", sha256.Sum256(encoded)); hash != l.record.hash {
+	now := s.config.Cluster.GetClusterTime().UnixMilli()
+	if hash := hashConfig(config); hash != l.record.hash {
 		isNewNode := l.record.hash == ""
-		s.setRecord(fileRecord{hash, s.config.Cluster.GetClusterTime().UnixMilli(), l.record.changedAt, !isNewNode})
-		if current := s.getState(); isNewNode && current.configDocument != nil && !bytes.Equal(encoded, current.config.Encode()) {
-			s.config.Logger.Warn("The --runtime-config of this new node differs from the cluster's, which stays; a reload applies the file")
+		s.setRecord(fileRecord{hash, now, max(l.record.changedAt, l.configReadAt), !isNewNode})
+		if current := s.getState(); isNewNode && current.configDocument != nil && hash != hashConfig(current.config) {
+			s.config.Logger.Warn("The --runtime-config of this new node differs from the cluster's, which stays while a node has it; a reload applies the file")
 		}
 	}
+	l.config, l.configReadAt = config, now
 	return config, nil
 }
 
@@ -245,6 +267,9 @@ func (s *Service) replaceConfig(ctx context.Context, config *runtimeconfig.Confi
 	} else {
 		published := publishedConfig{Config: config}
 		if s.hasVersion6() {
+			if last := len(publications) - 1; last >= 0 && publications[last].Hash == record.hash { // Each node can publish one change.
+				publications = publications[:last]
+			}
 			published.Publications = append(publications[max(len(publications)+1-maxPublications, 0):], publication{record.hash, record.changedAt})
 		}
 		document, _ := json.Marshal(published) // It encodes as config does.

@@ -31,6 +31,27 @@ func TestOnlyAChangeReplacesTheConfiguration(t *testing.T) {
 			a.coordinator.addNode("first").restart(true, false)
 			return "second"
 		},
+		"new file on one new node": func(_ *testing.T, a, _ *fakeNode) string {
+			a.coordinator.addNode("second")
+			return "first"
+		},
+		"new file on all new nodes": func(_ *testing.T, a, _ *fakeNode) string {
+			a.coordinator.addNode("second")
+			a.coordinator.addNode("second")
+			return "second"
+		},
+		"old file on all new nodes": func(_ *testing.T, a, _ *fakeNode) string {
+			a.editFile("second")
+			a.coordinator.addNode("first")
+			a.coordinator.addNode("first")
+			return "second"
+		},
+		"rollback through another node": func(_ *testing.T, a, b *fakeNode) string {
+			a.editFile("second")
+			a.editFile("third")
+			b.editFile("second")
+			return "second"
+		},
 		"change on a new node": func(_ *testing.T, a, _ *fakeNode) string {
 			a.editFile("second")
 			a.coordinator.addNode("second").editFile("first")
@@ -125,6 +146,16 @@ func TestChangedFileIsPublishedOnDemand(t *testing.T) {
 		node.writeFile("new")
 		require.NoError(t, node.PublishChangedFile(t.Context()))
 		node.requireToken("new")
+	})
+}
+
+func TestHalfWrittenFileIsNotPublished(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newFakeCoordinator(t, topology.ClusterVersion6).addNode("whole")
+		node.writeFile("half")
+		time.AfterFunc(settleDelay/2, func() { node.writeFile("whole") })
+		require.NoError(t, node.PublishChangedFile(t.Context()))
+		node.requireToken("whole")
 	})
 }
 

@@ -35,7 +35,7 @@ func decodePublications(document []byte) []publication {
 	return decoded.Publications
 }
 
-// recordFile holds a fileRecord, as "hash" or "hash changedAt previousChangedAt isPending" and a newline. A
+// recordFile holds a fileRecord, as "hash" or "hash changedAt previousReadAt isPending" and a newline. A
 // release before topology.ClusterVersion6 reads the first form, and takes the second for a change.
 const recordFile = "runtime-config-hash"
 
@@ -46,30 +46,31 @@ const noFileHash = "none"
 type fileRecord struct {
 	// hash is the SHA-256 of runtimeconfig.Config.Encode.
 	hash string
-	// changedAt is the cluster time, in milliseconds, at which the node first read the file. previousChangedAt is that of the file before.
-	changedAt, previousChangedAt int64
+	// changedAt is the cluster time, in milliseconds, at which the node first read the file. previousReadAt is the last
+	// time at which it is known to have read the file before.
+	changedAt, previousReadAt int64
 	// isPending is set for a change that is neither published nor outdated.
 	isPending bool
 }
 
 func readRecord(path string) (record fileRecord) {
 	content, _ := os.ReadFile(path) // A node without a record is new.
-	_, _ = fmt.Sscan(string(content), &record.hash, &record.changedAt, &record.previousChangedAt, &record.isPending)
+	_, _ = fmt.Sscan(string(content), &record.hash, &record.changedAt, &record.previousReadAt, &record.isPending)
 	return record
 }
 
 func (r fileRecord) write(path string, hasTimes bool) error {
 	content := fmt.Appendln(nil, r.hash)
 	if hasTimes || r.isPending {
-		content = fmt.Appendln(nil, r.hash, r.changedAt, r.previousChangedAt, r.isPending)
+		content = fmt.Appendln(nil, r.hash, r.changedAt, r.previousReadAt, r.isPending)
 	}
 	return disk.ReplaceFile(path, content, disk.PrivateFileMode)
 }
 
-// isOutdated reports whether the cluster has had a later change, or this very change through another node.
+// isOutdated reports whether the cluster has had a later change, or this very change since the node last read its previous file.
 // A publication after now is that of a wrong clock, and outdates nothing.
 func (r fileRecord) isOutdated(publications []publication, now int64) bool {
 	return slices.ContainsFunc(publications, func(p publication) bool {
-		return p.ChangedAt <= now && (p.ChangedAt > r.changedAt || p.Hash == r.hash && p.ChangedAt > r.previousChangedAt)
+		return p.ChangedAt <= now && (p.ChangedAt > r.changedAt || p.Hash == r.hash && p.ChangedAt > r.previousReadAt)
 	})
 }

@@ -134,6 +134,7 @@ func New(config Config) *Service {
 	s.callPeer = config.Transport.Call
 	config.Transport.Handle(usageMethod, s.serveUsage)
 	config.Transport.Handle(unlistedMethod, s.serveUnlisted)
+	config.Transport.Handle(hasConfigMethod, s.serveHasConfig)
 	return s
 }
 

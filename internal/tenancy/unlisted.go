@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 
+	"panedb/internal/disk"
 	"panedb/internal/tenant/runtimeconfig"
 	"panedb/internal/topology"
 )
@@ -33,7 +35,7 @@ func (s *Service) IsUnlisted(hash string) bool {
 func (s *Service) removeListed(hashes []string) []string {
 	config, err := s.config.LoadConfig()
 	if missing, isMissing := errors.AsType[*runtimeconfig.MissingTokensError](err); isMissing {
-		if validHash := s.loader.validFileHash.Load(); validHash == nil || *validHash == missing.FileHash {
+		if validHash := s.loader.validFileHash.Load(); validHash != nil && *validHash == missing.FileHash {
 			config = missing.Rest
 		}
 	}
@@ -51,10 +53,20 @@ func subtractTokens(hashes, removed []string) []string {
 	})
 }
 
+// validHashFile holds the bytes of loader.validFileHash.
+const validHashFile = "runtime-config-valid-hash"
+
 // recordValidFile follows a valid read of the file.
 func (s *Service) recordValidFile() {
-	if content, err := os.ReadFile(s.config.ConfigFile); err == nil {
-		s.loader.validFileHash.Store(new(sha256.Sum256(content)))
+	content, err := os.ReadFile(s.config.ConfigFile)
+	if err != nil {
+		return
+	}
+	hash := sha256.Sum256(content)
+	if previous := s.loader.validFileHash.Swap(&hash); previous == nil || *previous != hash {
+		if err := disk.ReplaceFile(filepath.Join(s.config.Directory, validHashFile), hash[:], disk.PrivateFileMode); err != nil {
+			s.config.Logger.Warn("Cannot record the hash of --runtime-config", "err", err)
+		}
 	}
 }
 
