@@ -4,18 +4,21 @@ import (
 	"context"
 	"math"
 
+	"github.com/zeebo/xxh3"
+
 	"panedb/internal/ingest/otlp"
 	"panedb/internal/partition"
 	"panedb/internal/topology"
 )
 
 // A partition tells the OTLP streams of one series apart by their fingerprints, and their deltas by identities. Both cover
-// what the final labels of a row no longer show: the discarded labels, and the types of attributes.
+// what the final labels of a row no longer show: the discarded labels, and the types of attributes. The replicas of a pair
+// can differ in the discarded labels, so their rows also have a partition.Samples.MergeHashes.
 //
 // An upgraded cluster covers those only from its identity switch on, so that a resent delta keeps its identity. For one
 // lookback after that, an affected row has no fingerprint, since it would collide with the former one of its own stream.
 
-// identifyRows follows changeLabels. It sets r.deltaTags and r.instruments.
+// identifyRows follows changeLabels. It sets r.deltaTags, r.instruments and r.mergeHashes.
 func (r *request) identifyRows(ctx context.Context, points []otlp.PointRows) error {
 	switchTime, err := r.findIdentitySwitchTime(ctx, points)
 	if err != nil {
@@ -42,6 +45,11 @@ func (r *request) identifyRow(point *otlp.PointRows, index int, switchTime int64
 	if row.Timestamp >= switchTime {
 		hiddenHash = r.getHiddenHash(point, index)
 	}
+	isOfPair := row.Sender != 0 && row.Timestamp >= switchTime && !point.IsLegacy
+	if isOfPair && !point.IsDelta && row.DiscardedLabels != 0 {
+		hiddenHash = point.TypeHash
+		r.setMergeHash(index, row.DiscardedLabels)
+	}
 	switch {
 	case point.IsDelta: // The deltas of several streams add up.
 		if index < len(r.sourceHashes) && r.sourceHashes[index] != row.Hash.Lo {
@@ -50,6 +58,9 @@ func (r *request) identifyRow(point *otlp.PointRows, index int, switchTime int64
 			}
 		}
 		r.deltaTags[index] = partition.NewDeltaTag(point.Delta.Identity+hiddenHash, point.Delta.Duration)
+		if isOfPair && hiddenHash != point.TypeHash {
+			r.setMergeHash(index, uint32(xxh3.HashSeed(nil, point.Delta.Identity+point.TypeHash+xxh3.HashSeed(nil, math.Float64bits(row.Value)))))
+		}
 	case hiddenHash == 0:
 	case row.Timestamp < switchTime+topology.LookbackDelta:
 		fingerprint = 0
@@ -59,6 +70,13 @@ func (r *request) identifyRow(point *otlp.PointRows, index int, switchTime int64
 	if !point.IsLegacy {
 		r.instruments[index] = fingerprint
 	}
+}
+
+func (r *request) setMergeHash(index int, hash uint32) {
+	if r.mergeHashes == nil {
+		r.mergeHashes = make([]uint32, len(r.batch.Rows))
+	}
+	r.mergeHashes[index] = max(hash, 1)
 }
 
 // getHiddenHash returns 0 for a row whose labels and fingerprint identify its stream.

@@ -33,7 +33,7 @@ func addDeltaFlag(flags store.Flags, deltas []DeltaTag) store.Flags {
 // placeDelta sets the timestamp at which the delta at index is appended, or else its outcome.
 func (a *appender) placeDelta(index int) {
 	write, oldestTime := a.write, a.replica.GetOldestAcceptedTime()
-	added := delta.Record{Timestamp: write.timestamps[index], Tag: write.deltas[index], Sender: write.getSender(index)}
+	added := write.newDeltaRecord(index)
 	if added.Timestamp < oldestTime {
 		return
 	}

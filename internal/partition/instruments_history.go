@@ -95,6 +95,7 @@ func (r *Replica) expireOwnerships(previousWatermark int64, applied barrier) {
 	if watermark/topology.LookbackDelta == previousWatermark/topology.LookbackDelta {
 		return
 	}
+	r.senderStreams.expireOwnerships(watermark - applied.request.Lateness)
 	keptCount := 0
 	t.history.removeBefore(applied.retentionCutoff)
 	t.expireOwnerships(watermark-applied.request.Lateness, func(id store.SeriesID, span ownership) (isKept bool) {

@@ -53,6 +53,7 @@ const (
 	sectionSelections
 	sectionUsualDelays
 	sectionPastSenders
+	sectionSenderStreams
 )
 
 func (r *Replica) listSections() map[sectionID]manifestSection {
@@ -73,6 +74,7 @@ func (r *Replica) listSections() map[sectionID]manifestSection {
 		sectionHeldDeltas:         heldDeltaSection{&r.pairs},
 		sectionExpiredDeltas:      expiredDeltaSection{&r.expiredDeltas},
 		sectionPastSenders:        pastSenderSection{r.pairs.GetPastSenders()},
+		sectionSenderStreams:      &r.senderStreams,
 		sectionSelections:         selectionSection{&r.selections},
 		sectionUsualDelays:        usualDelaySection{r},
 	}

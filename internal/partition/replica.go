@@ -52,9 +52,10 @@ type Replica struct {
 	expiredDeltas                             delta.ExpiredSet
 	deltaCharge, heldCharge, instrumentCharge memoryCharge
 	// instruments is empty before topology.ClusterVersion3.
-	instruments instrumentTable
-	install     installSection
-	selections  selection.Tracker
+	instruments   instrumentTable
+	senderStreams senderStreams
+	install       installSection
+	selections    selection.Tracker
 	// producerCount is the replica's part of Set.producerCount.
 	producerCount int
 	// hasVersion3 is set once the log has had a command of topology.ClusterVersion3. From then on that version's

@@ -6,7 +6,7 @@
 
 **Cause.** A fingerprint and a delta's identity omit whatever the labels show, and were computed before the last change of labels. The hashes of resources and scopes omit types.
 
-**Fix.** Both are now completed after the last change of labels, in `identifyRows`, with a hash of the labels that were removed or overwritten and of ambiguous types. Deltas then add up, and a second cumulative stream gets `otlp-collision`. The scope's version and schema URL are exempt, since their removal is the documented way to continue a series. So are the labels that a rule discards while it sets a replica label.
+**Fix.** Both are now completed after the last change of labels, in `identifyRows`, with a hash of the labels that were removed or overwritten and of ambiguous types. Deltas then add up, and a second cumulative stream gets `otlp-collision`. The scope's version and schema URL are exempt, since their removal is the documented way to continue a series. So are the labels that a rule discards while it sets a replica label. In a pair, removed labels [distinguish only the streams of one replica](removed-labels-split-a-pair.md).
 
 **The upgrade.** A changed fingerprint makes a stream collide with itself, and a changed identity doubles a resend. Options that were rejected on paper:
 

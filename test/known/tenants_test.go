@@ -2,11 +2,8 @@ package known
 
 import (
 	"fmt"
-	"net/http"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"panedb/internal/ingest/otlp/otlptest"
 	"panedb/test/harness"
@@ -24,13 +21,6 @@ func TestRelabelingRefusesMostMergedDeltasOfAPair(t *testing.T) {
 		stream := otlptest.Stream{Resource: otlptest.Attributes{"service.name": "shop", "service.instance.id": fmt.Sprint(host)}, Name: "orders", Kind: otlptest.DeltaSum}
 		points = append(points, stream.NewPoint(end-1000, 1))
 	}
-	harness.WaitUntil(t, func() error {
-		reply, err := harness.Send(http.MethodPost, nodeURL+"/otlp/v1/metrics?extra_label=__replica__=a", string(otlptest.MarshalRequest(points...)), "Content-Type", "application/x-protobuf")
-		require.NoError(t, err)
-		if reply.Status != http.StatusOK {
-			return fmt.Errorf("status %d: %s", reply.Status, reply.Body)
-		}
-		return nil
-	})
+	exportPoints(t, nodeURL+"/otlp/v1/metrics?extra_label=__replica__=a", points...)
 	expectBug(t, 30, 17, harness.Query(t, nodeURL, "sum(sum_over_time(orders[1m]))", end)["{}"])
 }

@@ -38,10 +38,15 @@ type Record struct {
 	Timestamp int64
 	Tag       Tag
 	Sender    uint32 // the pair.SenderID that delivered it first
-	shift     uint8
+	// Origin is equal for the copies of a delta whose identities differ between senders, and 0 for any other delta.
+	Origin uint16
+	shift  uint8
 	// sourceShift is 1 plus the shift in the source of a backup, or 0 if the delta is not restored.
 	sourceShift uint8
 }
+
+// NewOrigin returns a Record.Origin, which is 0 only if hash is.
+func NewOrigin(hash uint32) uint16 { return uint16(min(hash, 1+hash%math.MaxUint16)) }
 
 // GetEnd returns the timestamp that the sender gave the delta.
 func (r *Record) GetEnd() int64 { return r.Timestamp - int64(r.shift) }
@@ -61,6 +66,22 @@ func Find(records []Record, end int64, tag Tag) *Record {
 	for index, _ := Search(records, end); index < len(records) && records[index].Timestamp <= end+MaxShift; index++ {
 		if records[index].Tag.getIdentity() == tag.getIdentity() {
 			return &records[index]
+		}
+	}
+	return nil
+}
+
+// FindCopy returns the one of the ascending records that another sender has delivered for added, whose Timestamp is its end.
+// It returns nil if there is none, or if added has a record with its own identity.
+func FindCopy(records []Record, added Record) *Record {
+	end := added.Timestamp
+	if added.Origin == 0 || Find(records, end, added.Tag) != nil {
+		return nil
+	}
+	for index, _ := Search(records, end); index < len(records) && records[index].Timestamp <= end+MaxShift; index++ {
+		record := &records[index]
+		if record.Origin == added.Origin && record.Sender != added.Sender && record.GetEnd() == end && record.Tag.GetDuration() == added.Tag.GetDuration() {
+			return record
 		}
 	}
 	return nil

@@ -15,7 +15,7 @@ func (t *Table) Restore(id store.SeriesID, source Record, oldestTime int64) {
 	}
 	if records := t.records[id]; Find(records, end, source.Tag) == nil {
 		if index, isTaken := Search(records, source.Timestamp); isTaken {
-			t.Place(id, Record{Timestamp: end, Tag: source.Tag, Sender: source.Sender}, oldestTime)
+			t.Place(id, Record{Timestamp: end, Tag: source.Tag, Sender: source.Sender, Origin: source.Origin}, oldestTime)
 		} else {
 			t.setRecords(id, slices.Insert(records, index, source))
 		}

@@ -141,21 +141,25 @@ func EncodeRecords(encoder *wire.Encoder, records []Record) {
 // DecodeRecords reads what EncodeRecords wrote.
 func DecodeRecords(decoder *wire.Decoder) []Record { return decodeList(decoder, decodeRecord) }
 
-// shiftBits of shifts are Record.shift. The others are Record.sourceShift, which is 0 before topology.ClusterVersion4.
-const shiftBits = 5
+// The lowest shiftBits of shifts are Record.shift. The next 8 are Record.sourceShift, which is 0 before topology.ClusterVersion4.
+// Those from originOffset on are Record.Origin, which is 0 before topology.ClusterVersion6.
+const (
+	shiftBits    = 5
+	originOffset = shiftBits + 8
+)
 
 func encodeRecord(encoder *wire.Encoder, record, previous Record) {
 	encoder.Varint(record.Timestamp - previous.Timestamp)
 	encoder.Uint32(record.Tag.getIdentity())
 	encoder.Varint(record.Tag.GetDuration())
 	encoder.Uvarint(uint64(record.Sender))
-	encoder.Uvarint(uint64(record.sourceShift)<<shiftBits | uint64(record.shift))
+	encoder.Uvarint(uint64(record.Origin)<<originOffset | uint64(record.sourceShift)<<shiftBits | uint64(record.shift))
 }
 
 func decodeRecord(decoder *wire.Decoder, previous Record) Record {
 	record := Record{Timestamp: previous.Timestamp + decoder.Varint(), Tag: Tag(decoder.Uint32()).WithDuration(decoder.Varint()), Sender: uint32(decoder.Uvarint())}
 	shifts := decoder.Uvarint()
-	record.shift, record.sourceShift = uint8(shifts%(1<<shiftBits)), uint8(shifts>>shiftBits)
+	record.shift, record.sourceShift, record.Origin = uint8(shifts%(1<<shiftBits)), uint8(shifts>>shiftBits), uint16(shifts>>originOffset)
 	if record.shift > MaxShift {
 		decoder.Failf("a delta is shifted by %d ms, over the limit of %d", record.shift, MaxShift)
 	}
