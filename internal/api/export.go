@@ -36,7 +36,7 @@ func (s *Server) HandleExports(externalLabels map[string]string, getReplicaLabel
 	}
 }
 
-// warningHeader says what an export or a federation lacks.
+// warningHeader says what an export, a federation or a remote read lacks.
 const warningHeader = "X-Panedb-Warning"
 
 // openExport applies the restriction and the consistency of the form to request. If request.At is set, that is the epoch
@@ -57,18 +57,20 @@ func (x exportEndpoints) openExport(ctx context.Context, e exchange, request que
 		return nil, err
 	}
 	export, err := runCounted(ctx, x.queries, request, request.Consistency, x.engine.OpenExport)
-	if err == nil && published == nil {
+	if err != nil {
+		return nil, err
+	} else if published == nil {
 		setCoverageHeaders(e.response.Header(), export.Coverage)
-		for _, warning := range export.Warnings {
-			e.response.Header().Add(warningHeader, warning)
-		}
 	}
-	return export, err
+	for _, warning := range export.Warnings {
+		e.response.Header().Add(warningHeader, warning)
+	}
+	return export, nil
 }
 
 func (x exportEndpoints) serveJSONLines(ctx context.Context, e exchange) error {
 	p := parameters{form: e.request.Form}
-	request := query.ExportRequest{Selectors: p.requireSelectors(x.engine), Start: p.getTimeOr("start", math.MinInt64), End: p.getTimeOr("end", math.MaxInt64), CanWarn: true}
+	request := query.ExportRequest{Selectors: p.requireSelectors(x.engine), Start: p.getTimeOr("start", math.MinInt64), End: p.getTimeOr("end", math.MaxInt64)}
 	if request.End < request.Start {
 		p.fail("end", "a time that is not before start")
 	}

@@ -119,7 +119,7 @@ func TestRawReadsStateWhatAQueryStates(t *testing.T) {
 		return warnings, nil, nil
 	}
 	server := newExportServer(query.NewEngine(config))
-	for name, expected := range map[string]string{"load": "200 0", "p99": "200 0.01", "ALERTS": "422 "} {
+	for name, expected := range map[string]string{"load": "200 0", "p99": "200 0.01"} {
 		for _, reply := range []*httptest.ResponseRecorder{
 			sendSelector(server, "/api/v1/export", name), sendSelector(server, "/federate", name),
 			sendRead(t, server, prompb.ReadRequest_STREAMED_XOR_CHUNKS, newReadQuery("__name__", name), newReadQuery("__name__", "load")),
@@ -130,9 +130,14 @@ func TestRawReadsStateWhatAQueryStates(t *testing.T) {
 	earlier := newReadQuery("__name__", "ALERTS")
 	earlier.EndTimestampMs = exportTime - 1
 	require.Equal(t, "0.01", sendRead(t, server, prompb.ReadRequest_SAMPLES, earlier, newReadQuery("__name__", "p99")).Header().Get("X-Panedb-Quantile-Error"))
-	require.Equal(t, http.StatusUnprocessableEntity, sendRead(t, server, prompb.ReadRequest_SAMPLES, newReadQuery("job", "node")).Code)
-	for _, path := range []string{"/api/v1/export", "/federate"} {
-		reply := sendSelector(server, path, `{job="node"}`)
+	require.Equal(t, http.StatusUnprocessableEntity, sendSelector(server, "/api/v1/export", "ALERTS").Code)
+	require.Equal(t, http.StatusUnprocessableEntity, sendRead(t, server, prompb.ReadRequest_STREAMED_XOR_CHUNKS, newReadQuery("__name__", "ALERTS")).Code)
+	for _, reply := range []*httptest.ResponseRecorder{
+		sendSelector(server, "/api/v1/export", `{job="node"}`), sendSelector(server, "/federate", `{job="node"}`),
+		sendSelector(server, "/federate", `{__name__=~"ALERTS|l.+"}`),
+		sendRead(t, server, prompb.ReadRequest_STREAMED_XOR_CHUNKS, newReadQuery("job", "node")),
+	} {
+		require.Equal(t, http.StatusOK, reply.Code)
 		require.Contains(t, reply.Body.String(), "load")
 		require.Equal(t, "an alert waits", reply.Header().Get("X-Panedb-Warning"))
 	}

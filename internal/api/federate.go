@@ -23,7 +23,7 @@ import (
 // serveFederation sends the newest sample of each series that has one in the lookback window, as Prometheus does.
 func (x exportEndpoints) serveFederation(ctx context.Context, e exchange) error {
 	p := parameters{form: e.request.Form}
-	request := query.ExportRequest{Selectors: p.requireSelectors(x.engine), IsNewest: true, CanWarn: true}
+	request := query.ExportRequest{Selectors: p.requireSelectors(x.engine), IsNewest: true}
 	if p.err != nil {
 		return p.err
 	}

@@ -43,8 +43,6 @@ type ExportRequest struct {
 	Start, End int64
 	// IsNewest replaces Start and End by the lookback window that ends at the watermark.
 	IsNewest bool
-	// CanWarn is set if the response shows Export.Warnings.
-	CanWarn bool
 	// LaterSelectors are those that the same response reads afterwards. Coverage describes them too.
 	LaterSelectors [][]*labels.Matcher
 }
@@ -132,8 +130,8 @@ func (x *Export) setQuantileError(ctx context.Context) (err error) {
 	return nil
 }
 
-// checkAlerts refuses an export of which a query would warn. Alerts wait in ordinary use, so with CanWarn
-// a selector that does not name ALERTS only adds to x.Warnings: its other series are complete.
+// checkAlerts refuses a range of ALERTS of which a query would warn. Alerts wait in ordinary use, so a selector that does not
+// name them only adds to x.Warnings: its other series are complete. So does one with IsNewest, which has no End to lower.
 func (x *Export) checkAlerts(ctx context.Context) error {
 	describeCoverage := x.engine.config.DescribeCoverage
 	if describeCoverage == nil {
@@ -144,7 +142,7 @@ func (x *Export) checkAlerts(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if len(warnings) > 0 && (!x.request.CanWarn || slices.ContainsFunc(matchers, isAlertsMatcher)) {
+		if len(warnings) > 0 && !x.request.IsNewest && slices.ContainsFunc(matchers, isAlertsMatcher) {
 			return ErrAlertsIncomplete.Errorf(`%s; read up to that time, exclude them with __name__!~"ALERTS.*", or retry later`, warnings[0])
 		}
 		x.Warnings = append(x.Warnings, warnings...)

@@ -10,4 +10,4 @@
 
 **Test.** `TestQueriesOfARemoteReadShareOneEpoch` and `TestRawReadsStateWhatAQueryStates`.
 
-**Cost.** A remote read whose selector matches waiting alerts fails until they have their samples. A scraper does not read the header.
+**Cost.** A remote read that names `ALERTS` fails while one that it can select waits. [Other remote reads and federations](waiting-alert-fails-raw-reads.md) failed too at first. A scraper does not read the header.
