@@ -51,7 +51,7 @@ The old table copied each series' records at every delta, which the new one does
 
 ## What remains
 
-Backups [have the identities](restored-sender-state.md). Before the lateness window, [only a known identity makes a resend](bugs/late-delta-is-taken-for-a-resend.md). Independent senders are [elected by their intervals](bugs/healthy-pair-loses-sparse-deltas.md).
+Backups [have the identities](restored-sender-state.md). Before the lateness window, [the newest identities still tell a resend](bugs/late-delta-is-taken-for-a-resend.md). Independent senders are [elected by their intervals](bugs/healthy-pair-loses-sparse-deltas.md).
 
 The inference and the table of 8 stay in files named `legacy`, because replicas of 7a90b46 apply the same log until the cluster reaches version 3. `TestLogsOfOlderClusterVersionsGiveTheSameSamples` compares 40 random logs with a digest that the code of 7a90b46 gave.
 

@@ -107,7 +107,7 @@ func (a *appender) refuseUnknownLateDeltas() {
 	r, write := a.replica, a.write
 	for index, tag := range write.deltas {
 		if end := write.timestamps[index]; tag != 0 && a.outcomes[index] == store.Duplicate && end < r.GetOldestAcceptedTime() &&
-			!r.expiredDeltas.Contains(write.references[index], end, tag) {
+			r.expiredDeltas.IsUnsaved(write.references[index], end, tag) {
 			a.outcomes[index] = store.TooLate
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -286,12 +287,32 @@ func TestIdentitiesOfExpiredDeltasHaveABound(t *testing.T) {
 	}
 	p.advanceWatermark(24 * 3_600_000)
 	require.LessOrEqual(t, p.local.set.instrumentMemory.GetUsedBytes(), int64(256<<10))
-	for offset, expected := range map[int64]int{0: 1, 100 * (deltaCount - 1): 0} {
-		samples, encoder := newSamples(UsesVersion3, testSample{"0", offset, 1}), new(WriteEncoder)
-		samples.Deltas = []DeltaTag{NewDeltaTag(1, 1000)}
-		result, _ := applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))).(*WriteResult)
-		require.Equal(t, expected, cmp.Or(result, new(WriteResult)).TooLate.Total)
+	for offset := range int64(deltaCount) {
+		require.Empty(t, p.sendLateDelta(100*offset, 1).Refused, "the resend at %d ms", 100*offset)
 	}
+	require.Equal(t, 1, p.sendLateDelta(100*(deltaCount-16_000), 2).TooLate.Total)
+	require.Equal(t, 1, p.sendLateDelta(50, 1).TooLate.Total)
+}
+
+func (p *pairTest) sendLateDelta(offset int64, identity uint64) *WriteResult {
+	samples, encoder := newSamples(UsesVersion3, testSample{"0", offset, 1}), new(WriteEncoder)
+	samples.Deltas = []DeltaTag{NewDeltaTag(identity, 1000)}
+	result, _ := applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))).(*WriteResult)
+	return cmp.Or(result, new(WriteResult))
+}
+
+func TestResendOfADeltaThatExpiredBeforeTheUpgradeIsAcknowledged(t *testing.T) {
+	p := newPairTest(t)
+	require.Zero(t, p.sendDeltas(0, 1))
+	require.Zero(t, p.sendDeltas(3_600_000, 1))
+	p.advanceWatermark(3_600_000)
+	epoch := p.local.LastBarrier()
+	epoch.Number++
+	require.Nil(t, applyCommand(p.local, EncodeEpochBarrier(topology.ClusterVersion6, epoch, math.MinInt64, newDefaultRequest(epoch.Watermark))))
+	require.Empty(t, p.sendLateDelta(0, 1).Refused)
+	p.advanceWatermark(2 * 3_600_000)
+	require.Empty(t, p.sendLateDelta(0, 1).Refused)
+	require.Equal(t, 1, p.sendLateDelta(3_600_000, 2).TooLate.Total)
 }
 
 // Only an advance of the watermark frees identities, and it waits for the oldest deltas.

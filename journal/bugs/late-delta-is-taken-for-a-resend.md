@@ -12,4 +12,4 @@
 
 **Test.** `TestTooLateDeltaIsAResendOnlyIfItsIdentityIsKnown` and `TestIdentitiesOfExpiredDeltasHaveABound`.
 
-**Cost.** A new section of the partition manifest, of up to 128 KiB, and one pass over the series with deltas at each pane. The resend of a saved delta that is older than those, or that left the window before the upgrade, is reported as too late although it is saved. It still counts once.
+**Cost.** A new section of the partition manifest, of up to 128 KiB, and one pass over the series with deltas at each pane. At first the resend of an older delta was refused too; [the store decides those again](old-resent-delta-is-reported-as-lost.md), so the bug remains for their times.

@@ -3,6 +3,7 @@ package known
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,4 +35,21 @@ func TestEqualDeltasThroughDifferentReplicasCountOnce(t *testing.T) {
 		exportPoints(t, nodeURL+"/otlp/v1/metrics?extra_label=instance=&extra_label=__replica__="+name, stream.NewPoint(end-1000, 1))
 	}
 	expectBug(t, 2, 1, harness.Query(t, nodeURL, "sum(sum_over_time(orders[1m]))", end)["{}"])
+}
+
+func TestUnknownDeltaBeforeTheKeptIdentitiesIsTakenForAResend(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, 1, map[string]any{"partitions": 1})
+	exportURL, start := cluster.Nodes[0].URL+"/otlp/v1/metrics", time.Now().Truncate(time.Minute).Add(-time.Hour).UnixMilli()
+	stream := otlptest.Stream{Resource: otlptest.Attributes{"service.name": "shop"}, Name: "orders", Kind: otlptest.DeltaSum}
+	var points []otlptest.Point
+	for index := range int64(17_000) { // A partition keeps 16,384 identities.
+		points = append(points, stream.NewPoint(start+10*index, 1))
+	}
+	require.NotContains(t, exportPoints(t, exportURL, points...), "refused")
+	harness.EndRestoredSenderWait(t, cluster, start+20*60_000)
+	require.EqualValues(t, len(points), harness.Query(t, cluster.Nodes[0].URL, "sum(sum_over_time(orders[1h]))", start+20*60_000)["{}"])
+	unknown := stream.NewPoint(start, 1)
+	unknown.Start--
+	expectBug(t, true, false, strings.Contains(exportPoints(t, exportURL, unknown), "sample-too-late"))
 }

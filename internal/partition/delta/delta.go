@@ -2,7 +2,7 @@
 //
 // The store takes an equal value at a saved timestamp for a resend, but two deltas can end in one
 // millisecond. So a Table has the identity of every saved delta of the lateness window. An older
-// delta is refused, unless an ExpiredSet shows that it is saved.
+// delta is a resend if the store has its value, unless an ExpiredSet shows that it is another.
 package delta
 
 import (

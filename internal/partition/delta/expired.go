@@ -12,8 +12,8 @@ import (
 // maxExpiredCount bounds an ExpiredSet. It decides the outcomes of samples, so it cannot depend on the memory of a node.
 const maxExpiredCount = 1 << 14
 
-// ExpiredSet has the identities of the newest deltas that have left the lateness window, so that their resends are
-// acknowledged. An equal value at the same millisecond does not prove a resend. The zero value is empty.
+// ExpiredSet has the identities of the newest deltas that have left the lateness window, to tell their resends from
+// other deltas. An equal value at the same millisecond does not prove a resend. The zero value is empty.
 type ExpiredSet struct {
 	// keys are ascending.
 	keys []uint64
@@ -47,10 +47,18 @@ func (s *ExpiredSet) AddRecords(table *Table, minTime, endTime int64) {
 	}
 }
 
-// Contains reports whether the set has the delta of a series with end and the identity of tag.
-func (s *ExpiredSet) Contains(id store.SeriesID, end int64, tag Tag) bool {
-	_, isFound := slices.BinarySearch(s.keys, getExpiredKey(id, end, tag))
-	return isFound
+// IsUnsaved reports whether the set shows that the delta of a series with end and the identity of tag is not saved.
+// It shows nothing about the time before its oldest key, nor, once it is full, about the second of that key.
+func (s *ExpiredSet) IsUnsaved(id store.SeriesID, end int64, tag Tag) bool {
+	if len(s.keys) == 0 {
+		return false
+	}
+	key, firstSecond := getExpiredKey(id, end, tag), s.keys[0]>>32
+	if len(s.keys) == maxExpiredCount {
+		firstSecond++
+	}
+	_, isFound := slices.BinarySearch(s.keys, key)
+	return !isFound && key>>32 >= firstSecond
 }
 
 // GetSizeBytes returns the memory of the set.
