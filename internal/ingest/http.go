@@ -204,6 +204,8 @@ func (r *request) decodeAndSave(writer http.ResponseWriter, httpRequest *http.Re
 
 func (r *request) decodeAndSaveWhole(ctx context.Context, selected format, extraLabels map[string]string) error {
 	bodySize := len(r.batch.Buffer)
+	// A cluster with that switch can have series from before topology.ClusterVersion6, which the text must continue.
+	r.batch.RewritesTypedBounds = selected.protocol == protocolText && r.hasSwitch(&r.service.identitySwitch)
 	if err := selected.decode(ctx, &r.batch); err != nil {
 		return err
 	}

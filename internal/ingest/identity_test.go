@@ -171,8 +171,6 @@ func TestRelabelingEndsNoSeriesAtTheLabelSwitch(t *testing.T) {
 
 func TestTargetInfoHasEveryResourceAttribute(t *testing.T) {
 	for expected, resource := range map[string]otlptest.Attributes{
-		`{k8s_deployment_name="cart"}`:       {"k8s.deployment.name": "cart"},
-		`{service_namespace="shop"}`:         {"service.namespace": "shop"},
 		`{job="batch"}`:                      {"job": "batch"},
 		`{instance="host"}`:                  {"instance": "host"},
 		`{exported_job="batch", job="shop"}`: {"service.name": "shop", "job": "batch"},
@@ -182,10 +180,42 @@ func TestTargetInfoHasEveryResourceAttribute(t *testing.T) {
 	} {
 		cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
 		cluster.nodes[0].savePoints(otlptest.Stream{Name: "m", Resource: resource}.NewPoint(testNow, 1))
-		infos := cluster.listSamplesOf("target_info")
-		require.Len(t, infos, 1, expected)
-		require.Equal(t, cluster.listSamplesOf("m")[0].Labels.Get("otel_resource_hash"), infos[0].Labels.Get("otel_resource_hash"))
-		require.Equal(t, expected, labels.NewBuilder(infos[0].Labels).Del("__name__", "otel_resource_hash").Labels().String())
+		requireResourceInfo(t, cluster, "target_info", expected)
+	}
+}
+
+// Two series of target_info without job and instance would fail every join on those labels.
+func TestResourceWithoutAServiceHasItsAttributesOutsideTargetInfo(t *testing.T) {
+	for expected, resource := range map[string]otlptest.Attributes{
+		`{k8s_deployment_name="cart"}`: {"k8s.deployment.name": "cart"},
+		`{service_namespace="shop"}`:   {"service.namespace": "shop"},
+	} {
+		cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+		cluster.nodes[0].savePoints(otlptest.Stream{Name: "m", Resource: resource}.NewPoint(testNow, 1))
+		require.Empty(t, cluster.listSamplesOf("target_info"))
+		requireResourceInfo(t, cluster, "otel_resource_info", expected)
+	}
+}
+
+// requireResourceInfo checks the only series of name, which describes the resource of the metric m.
+func requireResourceInfo(t *testing.T, cluster *testCluster, name, expected string) {
+	infos := cluster.listSamplesOf(name)
+	require.Len(t, infos, 1, expected)
+	require.Equal(t, cluster.listSamplesOf("m")[0].Labels.Get("otel_resource_hash"), infos[0].Labels.Get("otel_resource_hash"))
+	require.Equal(t, expected, labels.NewBuilder(infos[0].Labels).Del("__name__", "otel_resource_hash").Labels().String())
+}
+
+func TestUpgradeAndRestoreKeepTheSeriesOfTypedText(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+		if isRestored {
+			cluster.documents.values[topology.IdentitySwitchDocument] = fmt.Append(nil, testNow-60_000)
+		} else {
+			cluster.layout.FoundingVersion = topology.ClusterVersion5
+		}
+		body := "a_bucket{le=\"2\"} 1\n# TYPE b histogram\nb_bucket{le=\"1\"} 2\n# TYPE c summary\nc{quantile=\"0.50\"} 3\n"
+		requireReply(t, sendRequest(cluster.nodes[0].service.ServeTextImport, []byte(body)), http.StatusNoContent, 3, 0)
+		require.Equal(t, []string{`{__name__="a_bucket", le="2"} @0 1`, `{__name__="b_bucket", le="1.0"} @0 2`, `{__name__="c", quantile="0.5"} @0 3`}, cluster.readSamples())
 	}
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** Prometheus's translator omits a `target_info` that has no `job` and no `instance`, and the empty result was taken for "none needed". The translator also overwrites attributes named `job` or `instance`, and drops `service.namespace` if there is no `service.name`.
 
-**Fix.** The translator gets a placeholder `job`, which is removed from its result. An attribute that it would overwrite gets the prefix `exported_`, and a lone namespace becomes `service_namespace`.
+**Fix.** The translator gets a placeholder `job`, which is removed from its result. Such a series [has a name of its own](serviceless-target-info-fails-joins.md). An attribute that it would overwrite gets the prefix `exported_`, and a lone namespace becomes `service_namespace`.
 
 **Test.** `TestTargetInfoHasEveryResourceAttribute`. `TestResourcesThatDifferBecomeDifferentSeries` now skips the new `target_info` rows.
 

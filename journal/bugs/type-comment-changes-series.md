@@ -6,8 +6,8 @@
 
 **Cause.** Prometheus's parsers rewrite `le` and `quantile` according to the last type that they have read.
 
-**Fix.** Labels stay as written: after a type, a new parser reads the rest. Always rewriting was rejected, because it changes labels of that name that are no bounds, and the buckets of OTLP histograms that arrive by federation. The change applies from cluster version 6, so that old and new nodes do not alternate between two series.
+**Fix.** Labels stay as written: after a type, a new parser reads the rest. Always rewriting was rejected, because it changes labels of that name that are no bounds, and the buckets of OTLP histograms that arrive by federation. The change applies only to a cluster that begins at version 6.
 
 **Test.** `TestTypeCommentChangesNoSeries`.
 
-**Cost.** Buckets that were sent with the comment and an integer bound continue as new series. For 5 minutes after the upgrade a query sees both.
+**Cost.** An upgraded cluster keeps the bug, since the change [would rename its buckets](upgrade-renames-text-buckets.md).

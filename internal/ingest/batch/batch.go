@@ -81,6 +81,8 @@ type Batch struct {
 	Now int64
 	// ClockSpread, in milliseconds, is added to Now to decide whether a sample is too far ahead.
 	ClockSpread int64
+	// RewritesTypedBounds makes le="1" and quantile="1" become "1.0" in the lines of text that follow the type histogram or summary.
+	RewritesTypedBounds bool
 	// HasDefaultTimestamps is set if a sample took Now as its timestamp.
 	HasDefaultTimestamps bool
 	// SeriesMajor is set if consecutive rows belong to the same series.
@@ -176,9 +178,6 @@ func (b *Batch) DiscardRows(mark Mark) {
 	b.Buffer, b.Rows, b.histograms = b.Buffer[:mark.bufferLength], b.Rows[:0], b.histograms[:0]
 	b.usedBytes, b.SeriesMajor = mark.usedBytes+int64(len(b.Metadata)*metadataBytes), false
 }
-
-// GetClusterVersion returns the version of the argument of Reset.
-func (b *Batch) GetClusterVersion() topology.ClusterVersion { return b.cluster.ClusterVersion }
 
 // PartitionLabel returns the name of the label that selects the partition.
 func (b *Batch) PartitionLabel() string { return b.cluster.PartitionLabel }

@@ -111,7 +111,7 @@ func TestResourcesThatDifferBecomeDifferentSeries(t *testing.T) {
 	require.NoError(t, err)
 	var series []string
 	for index := range output.Rows {
-		if set := batchtest.DecodeKey(output.GetKey(&output.Rows[index])); set.Get("__name__") != targetInfoName {
+		if set := batchtest.DecodeKey(output.GetKey(&output.Rows[index])); set.Get("__name__") == "m" {
 			series = append(series, set.String())
 		}
 	}

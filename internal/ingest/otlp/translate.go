@@ -121,8 +121,8 @@ type translation struct {
 	current     *point
 
 	part                 []PointRows
-	usedBytes, partBytes int // the estimated memory of the part, and its limit
-	hasTargetInfo        bool
+	usedBytes, partBytes int         // the estimated memory of the part, and its limit
+	describedInfoNames   []string    // those of addTargetInfo whose metadata the batch has
 	staleMarkers         []batch.Row // see translateLegacyPoint
 }
 
@@ -243,9 +243,9 @@ func (t *translation) addTargetInfo(ctx context.Context, p *point) {
 	if owner.targetInfo.IsEmpty() {
 		return
 	}
-	if !t.hasTargetInfo {
-		t.hasTargetInfo = true
-		t.output.AddMetadata(targetInfoName, metadata.Metadata{Type: model.MetricTypeGauge, Help: "Target metadata"})
+	if name := owner.targetInfo.Get(model.MetricNameLabel); !slices.Contains(t.describedInfoNames, name) {
+		t.describedInfoNames = append(t.describedInfoNames, name)
+		t.output.AddMetadata(name, metadata.Metadata{Type: model.MetricTypeGauge, Help: "Target metadata"})
 	}
 	series := t.output.BindLabels(*owner.targetInfo)
 	t.output.AddFloat(&series, p.timestamp, 1)
@@ -253,6 +253,9 @@ func (t *translation) addTargetInfo(ctx context.Context, p *point) {
 }
 
 const targetInfoName = "target_info"
+
+// resourceInfoName replaces targetInfoName in a series without job and instance. Two of those would fail every join on these labels.
+const resourceInfoName = "otel_resource_info"
 
 // placeholderJob is not UTF-8, so no valid label has it.
 const placeholderJob = "\xff"
@@ -285,10 +288,14 @@ func translateTargetInfo(ctx context.Context, owner *resource, maxBytes int) (la
 	// The translator omits a target_info that has neither job nor instance.
 	settings.DisableTargetInfo, settings.ExternalLabels = false, map[string]string{model.JobLabel: placeholderJob}
 	_, err := prometheusremotewrite.NewPrometheusConverter(collector).FromMetrics(ctx, input, settings)
-	if collector.set.Get(model.JobLabel) == placeholderJob {
-		return labels.NewBuilder(collector.set).Del(model.JobLabel).Labels(), err
+	if collector.set.Get(model.JobLabel) != placeholderJob {
+		return collector.set, err
 	}
-	return collector.set, err
+	builder := labels.NewBuilder(collector.set).Del(model.JobLabel)
+	if !collector.set.Has(model.InstanceLabel) {
+		builder.Set(model.MetricNameLabel, resourceInfoName)
+	}
+	return builder.Labels(), err
 }
 
 func hasDescriptiveAttribute(attributes pcommon.Map) bool {

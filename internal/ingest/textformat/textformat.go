@@ -21,7 +21,6 @@ import (
 	"github.com/prometheus/prometheus/model/textparse"
 
 	"panedb/internal/ingest/batch"
-	"panedb/internal/topology"
 )
 
 const (
@@ -90,9 +89,8 @@ func decodeText(output *batch.Batch, newParser func(text []byte) textparse.Parse
 			return d.newSyntaxError(err)
 		}
 		d.offset += bytes.IndexByte(d.text[d.offset:], '\n') + 1
-		// A parser rewrites le and quantile according to the last type that it has read. The labels of a line
-		// must not depend on other lines. During an upgrade they must be those that the old nodes give.
-		if entry == textparse.EntryType && output.GetClusterVersion() >= topology.ClusterVersion6 {
+		// A parser rewrites le and quantile according to the last type that it has read. A new one keeps them as written.
+		if entry == textparse.EntryType && !output.RewritesTypedBounds {
 			d.parser = newParser(d.text[d.offset:])
 		}
 	}
