@@ -132,6 +132,7 @@ func TestRawReadsStateWhatAQueryStates(t *testing.T) {
 	require.Equal(t, "0.01", sendRead(t, server, prompb.ReadRequest_SAMPLES, earlier, newReadQuery("__name__", "p99")).Header().Get("X-Panedb-Quantile-Error"))
 	require.Equal(t, http.StatusUnprocessableEntity, sendSelector(server, "/api/v1/export", "ALERTS").Code)
 	require.Equal(t, http.StatusUnprocessableEntity, sendRead(t, server, prompb.ReadRequest_STREAMED_XOR_CHUNKS, newReadQuery("__name__", "ALERTS")).Code)
+	require.Equal(t, http.StatusUnprocessableEntity, sendRead(t, server, prompb.ReadRequest_SAMPLES, newReadQuery("alertname", "Down")).Code)
 	for _, reply := range []*httptest.ResponseRecorder{
 		sendSelector(server, "/api/v1/export", `{job="node"}`), sendSelector(server, "/federate", `{job="node"}`),
 		sendSelector(server, "/federate", `{__name__=~"ALERTS|l.+"}`),

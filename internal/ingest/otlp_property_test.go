@@ -95,7 +95,7 @@ func checkSavedPoints(t *testing.T, samples []Sample, points []*trackedPoint) (i
 	pointsBySeries, sampleCounts := map[string][]*trackedPoint{}, map[*trackedPoint]int{}
 	isSaved = map[*trackedPoint]bool{}
 	for _, sample := range samples {
-		if sample.Labels.Get("__name__") == "target_info" {
+		if name := sample.Labels.Get("__name__"); name == "target_info" || name == "otel_resource_info" {
 			continue
 		}
 		point, series := points[int(sample.Value)-2], sample.Labels.String()

@@ -152,6 +152,9 @@ func (x *Export) checkAlerts(ctx context.Context) error {
 }
 
 func isAlertsMatcher(matcher *labels.Matcher) bool {
+	if matcher.Name == model.AlertNameLabel {
+		return !matcher.Matches("")
+	}
 	return matcher.Name == model.MetricNameLabel && (matcher.Type == labels.MatchEqual || matcher.Type == labels.MatchRegexp) && strings.Contains(matcher.Value, "ALERTS")
 }
 
