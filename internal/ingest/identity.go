@@ -12,13 +12,13 @@ import (
 )
 
 // A partition tells the OTLP streams of one series apart by their fingerprints, and their deltas by identities. Both cover
-// what the final labels of a row no longer show: the discarded labels, and the types of attributes. The replicas of a pair
-// can differ in the discarded labels, so their rows also have a partition.Samples.MergeHashes.
+// what the final labels of a row no longer show: the discarded labels, and the types of attributes. The replicas of a pair and the
+// runs of a process can differ in the discarded labels, so a partition.MergeTag has those of a stream, and marks a delta of a pair.
 //
 // An upgraded cluster covers those only from its identity switch on, so that a resent delta keeps its identity. For one
 // lookback after that, an affected row has no fingerprint, since it would collide with the former one of its own stream.
 
-// identifyRows follows changeLabels. It sets r.deltaTags, r.instruments and r.mergeHashes.
+// identifyRows follows changeLabels. It sets r.deltaTags, r.instruments and r.mergeTags.
 func (r *request) identifyRows(ctx context.Context, points []otlp.PointRows) error {
 	switchTime, err := r.findIdentitySwitchTime(ctx, points)
 	if err != nil {
@@ -45,10 +45,12 @@ func (r *request) identifyRow(point *otlp.PointRows, index int, switchTime int64
 	if row.Timestamp >= switchTime {
 		hiddenHash = r.getHiddenHash(point, index)
 	}
-	isOfPair := row.Sender != 0 && row.Timestamp >= switchTime && !point.IsLegacy
-	if isOfPair && !point.IsDelta && row.DiscardedLabels != 0 {
-		hiddenHash = point.TypeHash
-		r.setMergeHash(index, row.DiscardedLabels)
+	canHaveMergeTag := row.Timestamp >= switchTime && !point.IsLegacy
+	if canHaveMergeTag && !point.IsDelta && row.DiscardedLabels != 0 {
+		r.setMergeTag(index, partition.NewMergeTag(row.DiscardedLabels, row.Timestamp-point.StartTime))
+		if hiddenHash = point.TypeHash; row.Sender == 0 {
+			hiddenHash++ // A stream that has lost no label has no tag, and must collide too.
+		}
 	}
 	switch {
 	case point.IsDelta: // The deltas of several streams add up.
@@ -58,8 +60,9 @@ func (r *request) identifyRow(point *otlp.PointRows, index int, switchTime int64
 			}
 		}
 		r.deltaTags[index] = partition.NewDeltaTag(point.Delta.Identity+hiddenHash, point.Delta.Duration)
-		if isOfPair && hiddenHash != point.TypeHash {
-			r.setMergeHash(index, uint32(xxh3.HashSeed(nil, point.Delta.Identity+point.TypeHash+xxh3.HashSeed(nil, math.Float64bits(row.Value)))))
+		if canHaveMergeTag && row.Sender != 0 && hiddenHash != point.TypeHash {
+			origin := xxh3.HashSeed(nil, point.Delta.Identity+point.TypeHash+xxh3.HashSeed(nil, math.Float64bits(row.Value)))
+			r.setMergeTag(index, partition.NewMergeTag(uint32(origin), 0))
 		}
 	case hiddenHash == 0:
 	case row.Timestamp < switchTime+topology.LookbackDelta:
@@ -72,11 +75,11 @@ func (r *request) identifyRow(point *otlp.PointRows, index int, switchTime int64
 	}
 }
 
-func (r *request) setMergeHash(index int, hash uint32) {
-	if r.mergeHashes == nil {
-		r.mergeHashes = make([]uint32, len(r.batch.Rows))
+func (r *request) setMergeTag(index int, tag partition.MergeTag) {
+	if r.mergeTags == nil {
+		r.mergeTags = make([]partition.MergeTag, len(r.batch.Rows))
 	}
-	r.mergeHashes[index] = max(hash, 1)
+	r.mergeTags[index] = tag
 }
 
 // getHiddenHash returns 0 for a row whose labels and fingerprint identify its stream.

@@ -38,13 +38,6 @@ func (p mergingPair) sendPoint(replica string, stream otlptest.Stream, offset in
 	return change.sendPoints(p.nodes[0], stream.NewPoint(testNow+offset, value))
 }
 
-func (p mergingPair) listValues(name string) (values []float64) {
-	for _, sample := range p.listSamplesOf(name) {
-		values = append(values, sample.Value)
-	}
-	return values
-}
-
 func TestPairWithRemovedLabelsCountsEachDeltaOnce(t *testing.T) {
 	runWithMergingPair(t, func(t *testing.T, pair mergingPair) {
 		values := map[rune]float64{'x': 1, 'y': 1, 'z': 5}

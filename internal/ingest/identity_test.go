@@ -265,3 +265,30 @@ func (f relabelingTenants) GetLimits(tenant.ID) *runtimeconfig.Limits     { retu
 func (relabelingTenants) RecordWrite(tenant.ID, int, int, int)            {}
 
 func (relabelingTenants) IsOverRate(tenant.ID) bool { return false }
+
+func TestRestartedProcessContinuesASeriesWithRemovedLabels(t *testing.T) {
+	for name, change := range listRemovals("otel_resource_hash", "k8s_pod_name") {
+		cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+		sendPoint := func(pod string, startOffset, offset int64, value float64) string {
+			point := newPodStream("requests", otlptest.CumulativeSum, pod).NewPoint(testNow+offset, value)
+			point.Start = (testNow + startOffset) * 1e6
+			return change.sendPoints(cluster.nodes[0], point)
+		}
+		require.Empty(t, sendPoint("old", -60_000, 0, 100), name)
+		require.Contains(t, sendPoint("concurrent", -1, 15_000, 5000), "otlp-collision", name)
+		require.Empty(t, sendPoint("new", 5000, 20_000, 1), name)
+		require.Empty(t, sendPoint("old", -60_000, 0, 100), "%s: a resend", name)
+		require.Empty(t, sendPoint("old", -60_000, 3000, 101), "%s: a late last export", name)
+		require.Contains(t, sendPoint("old", -60_000, 30_000, 102), "otlp-collision", name)
+		require.Contains(t, sendPoint("old", 29_000, 30_000, 102), "otlp-collision", "%s: a replaced stream does not return", name)
+		require.Empty(t, sendPoint("new", 5000, 35_000, 2), name)
+		require.Equal(t, []float64{100, 101, 1, 2}, cluster.listValues("requests"), name)
+	}
+}
+
+func (c *testCluster) listValues(name string) (values []float64) {
+	for _, sample := range c.listSamplesOf(name) {
+		values = append(values, sample.Value)
+	}
+	return values
+}

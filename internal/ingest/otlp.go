@@ -44,10 +44,10 @@ func (r *request) saveOTLP(ctx context.Context, encoding otlp.Encoding, extraLab
 // otlpColumns are parallel to batch.Rows during savePoints, and nil otherwise.
 type otlpColumns struct {
 	isRowRefused []bool
-	// deltaTags, instruments and mergeHashes stay nil if no row has one.
+	// deltaTags, instruments and mergeTags stay nil if no row has one.
 	deltaTags   []partition.DeltaTag
 	instruments []uint64
-	mergeHashes []uint32
+	mergeTags   []partition.MergeTag
 	// probes holds the samples of which some are refused, but not yet known; see locateRefusedRows.
 	probes     []share
 	mergedRows []mergedRow
@@ -86,7 +86,7 @@ func (r *request) attachOTLPColumns() {
 	for index := range r.shares {
 		share := &r.shares[index]
 		share.samples.Deltas, share.samples.Instruments = selectElements(r.deltaTags, share.rowIndexes), selectElements(r.instruments, share.rowIndexes)
-		share.samples.MergeHashes = selectElements(r.mergeHashes, share.rowIndexes)
+		share.samples.MergeTags = selectElements(r.mergeTags, share.rowIndexes)
 		if getMode := r.service.config.GetReplicaDeltas; getMode != nil && r.flags&partition.UsesVersion3 != 0 {
 			share.samples.ReplicaDeltas = getMode()
 		}

@@ -241,7 +241,7 @@ func selectSamples(samples *partition.Samples, indexes []int) partition.Samples 
 		Senders:       selectElements(samples.Senders, indexes),
 		Deltas:        selectElements(samples.Deltas, indexes),
 		Instruments:   selectElements(samples.Instruments, indexes),
-		MergeHashes:   selectElements(samples.MergeHashes, indexes),
+		MergeTags:     selectElements(samples.MergeTags, indexes),
 		ReplicaDeltas: samples.ReplicaDeltas,
 		IsRestore:     samples.IsRestore,
 		MayInterleave: samples.MayInterleave,

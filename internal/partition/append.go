@@ -41,7 +41,7 @@ func (r *Replica) appendSamples(scratch *applyScratch) {
 	}
 	r.pairs.PrefetchElections(write.references[:len(write.senders)])
 	for index, id := range write.references[:count] {
-		if len(write.mergeHashes) > 0 && write.getDeltaTag(index) != 0 {
+		if len(write.mergeTags) > 0 && write.getDeltaTag(index) != 0 {
 			a.identifyCopiedDelta(index)
 		}
 		switch outcome := a.outcomes[index]; {

@@ -21,12 +21,12 @@ import (
 //	write      = flags:byte keys sampleCount values timestamps references histograms [deltas]
 //	senderWrite = write senders
 //	write3     = flags:byte options:byte keys sampleCount values timestamps references histograms
-//	             [deltas] [instruments] [senders] [mergeHashes]     see writeOptions
+//	             [deltas] [instruments] [senders] [mergeTags]     see writeOptions
 //	deletion   = count matchers* minTime:varint maxTime:varint
 //	senders    = (delta:varint runLength)*                 equal sender IDs
 //	deltas     = (delta:varint runLength)*                 equal DeltaTags, if flags has holdsDeltas
 //	instruments = (delta:varint runLength)*                equal fingerprints
-//	mergeHashes = (delta:varint runLength)*                equal Samples.MergeHashes
+//	mergeTags  = (delta:varint runLength)*                 equal MergeTags
 //	keys       = length s2(keyCount (length key)*)         length 0 if there are none
 //	values     = (lengths:byte bytes bytes)*               two values, see appendValues
 //	timestamps = (delta:varint runLength)*                 equal timestamps
@@ -60,11 +60,11 @@ const (
 	holdsInstruments
 	holdsRestoredSenders
 	allowsInterleaving // from topology.ClusterVersion6 on
-	holdsMergeHashes   // likewise
+	holdsMergeTags     // likewise
 	replicaDeltasShift = 6
 )
 
-func newWriteOptions(senders []SenderID, instruments []uint64, mergeHashes []uint32, replicaDeltas topology.ReplicaDeltas, isRestore, mayInterleave bool) writeOptions {
+func newWriteOptions(senders []SenderID, instruments []uint64, mergeTags []MergeTag, replicaDeltas topology.ReplicaDeltas, isRestore, mayInterleave bool) writeOptions {
 	options := writeOptions(replicaDeltas) << replicaDeltasShift
 	if len(senders) > 0 {
 		options |= holdsSenders
@@ -72,8 +72,8 @@ func newWriteOptions(senders []SenderID, instruments []uint64, mergeHashes []uin
 	if len(instruments) > 0 {
 		options |= holdsInstruments
 	}
-	if len(mergeHashes) > 0 {
-		options |= holdsMergeHashes
+	if len(mergeTags) > 0 {
+		options |= holdsMergeTags
 	}
 	if isRestore {
 		options |= holdsRestoredSenders
@@ -102,7 +102,7 @@ type writeCommand struct {
 	senders       []SenderID // empty or parallel too
 	deltas        []DeltaTag // likewise
 	instruments   []uint64   // likewise
-	mergeHashes   []uint32   // likewise
+	mergeTags     []MergeTag // likewise
 	replicaDeltas topology.ReplicaDeltas
 	isRestore     bool
 	mayInterleave bool
@@ -120,7 +120,7 @@ func (w *writeCommand) appendTo(buffer []byte) []byte {
 	encoder := appendCommandHeader(buffer, kind)
 	encoder.Byte(byte(addDeltaFlag(w.flags, w.deltas)))
 	if kind == kindWrite3 {
-		encoder.Byte(byte(newWriteOptions(w.senders, w.instruments, w.mergeHashes, w.replicaDeltas, w.isRestore, w.mayInterleave)))
+		encoder.Byte(byte(newWriteOptions(w.senders, w.instruments, w.mergeTags, w.replicaDeltas, w.isRestore, w.mayInterleave)))
 	}
 	encodeKeys(encoder, w.keys)
 	encoder.Count(len(w.values))
@@ -131,7 +131,7 @@ func (w *writeCommand) appendTo(buffer []byte) []byte {
 	encodeRuns(encoder, w.deltas, 0)
 	encodeRuns(encoder, w.instruments, 0)
 	encodeRuns(encoder, w.senders, 0)
-	encodeRuns(encoder, w.mergeHashes, 0)
+	encodeRuns(encoder, w.mergeTags, 0)
 	return encoder.Bytes
 }
 
@@ -139,7 +139,7 @@ func (w *writeCommand) appendTo(buffer []byte) []byte {
 func (w *writeCommand) reset() {
 	*w = writeCommand{
 		references: w.references[:0], timestamps: w.timestamps[:0], values: w.values[:0],
-		senders: w.senders[:0], deltas: w.deltas[:0], instruments: w.instruments[:0], mergeHashes: w.mergeHashes[:0],
+		senders: w.senders[:0], deltas: w.deltas[:0], instruments: w.instruments[:0], mergeTags: w.mergeTags[:0],
 	}
 }
 
@@ -171,7 +171,7 @@ func (w *writeCommand) decode(decoder *wire.Decoder, kind byte) {
 	w.deltas = appendOptionalRuns(decoder, w.deltas, count, w.flags&holdsDeltas != 0)
 	w.instruments = appendOptionalRuns(decoder, w.instruments, count, options&holdsInstruments != 0)
 	w.senders = appendOptionalRuns(decoder, w.senders, count, options&holdsSenders != 0)
-	w.mergeHashes = appendOptionalRuns(decoder, w.mergeHashes, count, options&holdsMergeHashes != 0)
+	w.mergeTags = appendOptionalRuns(decoder, w.mergeTags, count, options&holdsMergeTags != 0)
 }
 
 // appendOptionalRuns appends to column the count numbers that follow, if isPresent.

@@ -44,8 +44,8 @@ func drawWriteCommand(t *rapid.T) *writeCommand {
 		write.replicaDeltas = topology.ReplicaDeltas(rapid.IntRange(0, 2).Draw(t, "replicaDeltas"))
 		count := len(write.values) * rapid.IntRange(0, 1).Draw(t, "hasInstruments")
 		write.instruments = rapid.SliceOfN(rapid.Uint64(), count, count).Draw(t, "instruments")
-		count = len(write.values) * rapid.IntRange(0, 1).Draw(t, "hasMergeHashes")
-		write.mergeHashes = rapid.SliceOfN(rapid.Uint32(), count, count).Draw(t, "mergeHashes")
+		count = len(write.values) * rapid.IntRange(0, 1).Draw(t, "hasMergeTags")
+		write.mergeTags = rapid.SliceOfN(rapid.Make[MergeTag](), count, count).Draw(t, "mergeTags")
 	}
 	return write
 }
@@ -64,7 +64,7 @@ func formatColumns(timestamps []int64, values []float64, histograms []*histogram
 }
 
 func formatCommand(write *writeCommand) string {
-	return fmt.Sprint(write.flags, write.keys, write.references, write.senders, write.instruments, write.mergeHashes, byte(write.replicaDeltas), formatColumns(write.timestamps, write.values, write.histograms))
+	return fmt.Sprint(write.flags, write.keys, write.references, write.senders, write.instruments, write.mergeTags, byte(write.replicaDeltas), formatColumns(write.timestamps, write.values, write.histograms))
 }
 
 func decodeCommand(command []byte) (*writeCommand, error) {
@@ -91,7 +91,7 @@ func TestSamplesRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		write := drawWriteCommand(t)
 		samples := Samples{Flags: write.flags, Timestamps: write.timestamps, Values: write.values, Histograms: write.histograms, Senders: write.senders}
-		samples.Instruments, samples.MergeHashes, samples.ReplicaDeltas = write.instruments, write.mergeHashes, write.replicaDeltas
+		samples.Instruments, samples.MergeTags, samples.ReplicaDeltas = write.instruments, write.mergeTags, write.replicaDeltas
 		samples.HasRepeats = rapid.Bool().Draw(t, "hasRepeats")
 		seriesCount := rapid.Uint64Min(1).Draw(t, "seriesCount")
 		for _, reference := range write.references {
@@ -108,7 +108,7 @@ func TestSamplesRoundTrip(t *testing.T) {
 		decoded.Decode(decoder)
 		require.NoError(t, decoder.Finish())
 		formatSamples := func(s *Samples) string {
-			return fmt.Sprint(s.Flags, s.Hashes, s.Keys, s.Senders, s.Instruments, s.MergeHashes, s.ReplicaDeltas, formatColumns(s.Timestamps, s.Values, s.Histograms))
+			return fmt.Sprint(s.Flags, s.Hashes, s.Keys, s.Senders, s.Instruments, s.MergeTags, s.ReplicaDeltas, formatColumns(s.Timestamps, s.Values, s.Histograms))
 		}
 		require.Equal(t, formatSamples(&samples), formatSamples(&decoded))
 	})

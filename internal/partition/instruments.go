@@ -95,10 +95,7 @@ func (t *instrumentTable) refuseCollisions(write *writeCommand, outcomes []store
 // admitSample changes nothing if it returns false.
 func (t *instrumentTable) admitSample(id store.SeriesID, fingerprint uint64, timestamp int64) bool {
 	spans := t.getOwnerships(id)
-	next := len(spans)
-	for next > 0 && spans[next-1].minTime > timestamp {
-		next--
-	}
+	next := countOwnershipsThrough(spans, timestamp)
 	var own *ownership
 	for index := max(next-1, 0); index < min(next+1, len(spans)); index++ {
 		switch span := &spans[index]; {
@@ -114,6 +111,15 @@ func (t *instrumentTable) admitSample(id store.SeriesID, fingerprint uint64, tim
 		t.setOwnerships(id, slices.Insert(spans, next, ownership{fingerprint, timestamp, timestamp}))
 	}
 	return true
+}
+
+// countOwnershipsThrough counts the ascending spans that begin at or before timestamp.
+func countOwnershipsThrough(spans []ownership, timestamp int64) int {
+	count := len(spans)
+	for count > 0 && spans[count-1].minTime > timestamp {
+		count--
+	}
+	return count
 }
 
 func (t *instrumentTable) setOwnerships(id store.SeriesID, spans []ownership) {

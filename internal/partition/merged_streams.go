@@ -2,28 +2,64 @@ package partition
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"panedb/internal/partition/delta"
 	"panedb/internal/store"
+	"panedb/internal/topology"
 	"panedb/internal/wire"
 )
 
-// The labels that a write removes from the OTLP points of a pair can tell streams apart, as the name of a pod does, or the replicas,
-// as the host of a collector does. So they distinguish only the samples of one sender. Such a sample has a Samples.MergeHashes.
+// The labels that a write removes from OTLP points can tell apart concurrent streams, as the name of a pod does, the replicas
+// of a pair, as the host of a collector does, or the runs of one process. So they distinguish only the samples of one sender,
+// and a stream that starts after the last sample of another takes over its series.
 
-// senderStreams holds the ownerships within each sender. Their fingerprints are Samples.MergeHashes.
+// MergeTag describes an OTLP sample of which a label was removed or overwritten, and is 0 for any other.
+type MergeTag uint64
+
+// NewMergeTag takes a hash of those labels or, for a delta, of the rest, and the milliseconds from the start of the stream to the sample.
+func NewMergeTag(hash uint32, age int64) MergeTag {
+	return MergeTag(min(uint64(age), math.MaxUint32))<<32 | MergeTag(max(hash, 1))
+}
+
+func (t MergeTag) getHash() uint32 { return uint32(t) }
+func (t MergeTag) getAge() int64   { return int64(t >> 32) }
+
+// senderStreams holds the ownerships within each sender, which is 0 outside a pair. Their fingerprints are the hashes of MergeTags.
 type senderStreams map[SenderID]*instrumentTable
 
 // refuseCollisions follows instrumentTable.refuseCollisions.
 func (s *senderStreams) refuseCollisions(write *writeCommand, outcomes []store.Outcome, oldestTime int64) {
-	for index, hash := range write.mergeHashes {
+	for index, tag := range write.mergeTags {
 		id, timestamp := write.references[index], write.timestamps[index]
-		isChecked := hash != 0 && write.getDeltaTag(index) == 0 && outcomes[index] == store.Saved && id != store.NoSeries && timestamp >= oldestTime
-		if isChecked && !s.getOrCreateTable(write.getSender(index)).admitSample(id, uint64(hash), timestamp) {
+		isChecked := tag != 0 && write.getDeltaTag(index) == 0 && outcomes[index] == store.Saved && id != store.NoSeries && timestamp >= oldestTime
+		if isChecked && !s.getOrCreateTable(write.getSender(index)).admitMergedSample(id, tag, timestamp) {
 			outcomes[index] = collided
 		}
 	}
+}
+
+// admitMergedSample is admitSample for senderStreams, whose ownerships are disjoint but can be under a lookback apart.
+func (t *instrumentTable) admitMergedSample(id store.SeriesID, tag MergeTag, timestamp int64) bool {
+	spans, added := t.getOwnerships(id), ownership{uint64(tag.getHash()), timestamp, timestamp}
+	isOwn := func(span ownership) bool { return span.fingerprint == added.fingerprint }
+	next := countOwnershipsThrough(spans, timestamp)
+	switch hasPrevious, hasNext := next > 0, next < len(spans); {
+	case hasPrevious && isOwn(spans[next-1]):
+		spans[next-1].maxTime = max(spans[next-1].maxTime, timestamp)
+	case hasPrevious && timestamp <= spans[next-1].maxTime:
+		return false
+	case hasNext && isOwn(spans[next]):
+		spans[next].minTime = timestamp
+	case hasNext && spans[next].collidesWith(added):
+		return false
+	case hasPrevious && timestamp < spans[next-1].maxTime+topology.LookbackDelta && (timestamp-tag.getAge() <= spans[next-1].maxTime || slices.ContainsFunc(spans, isOwn)):
+		return false // Streams whose start moves with each point must not alternate.
+	default:
+		t.setOwnerships(id, slices.Insert(spans, next, added))
+	}
+	return true
 }
 
 func (s *senderStreams) getOrCreateTable(sender SenderID) *instrumentTable {
@@ -69,8 +105,8 @@ func (s *senderStreams) decode(decoder *wire.Decoder) {
 // newDeltaRecord describes the delta at index, with its end as the Timestamp.
 func (w *writeCommand) newDeltaRecord(index int) delta.Record {
 	record := delta.Record{Timestamp: w.timestamps[index], Tag: w.deltas[index], Sender: w.getSender(index)}
-	if len(w.mergeHashes) > 0 {
-		record.Origin = delta.NewOrigin(w.mergeHashes[index])
+	if len(w.mergeTags) > 0 {
+		record.Origin = delta.NewOrigin(w.mergeTags[index].getHash())
 	}
 	return record
 }

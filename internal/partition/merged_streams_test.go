@@ -12,7 +12,7 @@ import (
 // sendMergedSample takes the tag 0 for a sample that is no delta.
 func (p *pairTest) sendMergedSample(sender SenderID, offset int64, tag DeltaTag, mergeHash uint32) *WriteResult {
 	samples, encoder := newSamples(UsesVersion3, testSample{"0", offset, 1}), new(WriteEncoder)
-	samples.Senders, samples.Deltas, samples.MergeHashes = []SenderID{sender}, []DeltaTag{tag}, []uint32{mergeHash}
+	samples.Senders, samples.Deltas, samples.MergeTags = []SenderID{sender}, []DeltaTag{tag}, []MergeTag{NewMergeTag(mergeHash, 60_000)}
 	samples.ReplicaDeltas = topology.ForwardedDeltas
 	result, _ := applyCommand(p.local, encoder.Encode(&samples, encoder.FindNewSeries(p.local, &samples))).(*WriteResult)
 	return cmp.Or(result, new(WriteResult))

@@ -16,7 +16,7 @@ func (s *Samples) GetClass() uint64 {
 	if s.HasRepeats || s.Flags&(FromArchive|store.Imported) != 0 {
 		return 0
 	}
-	options := newWriteOptions(s.Senders, s.Instruments, s.MergeHashes, s.ReplicaDeltas, s.IsRestore, s.MayInterleave)
+	options := newWriteOptions(s.Senders, s.Instruments, s.MergeTags, s.ReplicaDeltas, s.IsRestore, s.MayInterleave)
 	class := 1 | uint64(min(len(s.Histograms), 1))<<1 | uint64(addDeltaFlag(s.Flags, s.Deltas))<<8 | uint64(options)<<16
 	if len(s.Deltas) > 0 { // CheckDeltaCapacity admits a whole write for its oldest sample.
 		class |= uint64(uint8(s.Timestamps[0]/awaitedSpan)) << 24
@@ -38,7 +38,7 @@ func (s *Samples) AppendParts(count int, getPart func(index int) *Samples) Sampl
 	joined.Senders = appendColumns(&s.Senders, count, func(index int) []SenderID { return getPart(index).Senders })
 	joined.Deltas = appendColumns(&s.Deltas, count, func(index int) []DeltaTag { return getPart(index).Deltas })
 	joined.Instruments = appendColumns(&s.Instruments, count, func(index int) []uint64 { return getPart(index).Instruments })
-	joined.MergeHashes = appendColumns(&s.MergeHashes, count, func(index int) []uint32 { return getPart(index).MergeHashes })
+	joined.MergeTags = appendColumns(&s.MergeTags, count, func(index int) []MergeTag { return getPart(index).MergeTags })
 	return joined
 }
 
@@ -57,7 +57,7 @@ func appendColumns[T any](memory *[]T, count int, getColumn func(index int) []T)
 func (s *Samples) Reset() {
 	*s = Samples{
 		Hashes: s.Hashes[:0], Timestamps: s.Timestamps[:0], Values: s.Values[:0],
-		Senders: s.Senders[:0], Deltas: s.Deltas[:0], Instruments: s.Instruments[:0], MergeHashes: s.MergeHashes[:0],
+		Senders: s.Senders[:0], Deltas: s.Deltas[:0], Instruments: s.Instruments[:0], MergeTags: s.MergeTags[:0],
 	}
 }
 

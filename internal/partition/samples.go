@@ -16,7 +16,7 @@ import (
 const hashBytes = 16
 
 // Samples are the samples of one request for one partition, before their series
-// are resolved. The slices are parallel; Histograms, Senders, Deltas, Instruments, MergeHashes and Keys may be empty.
+// are resolved. The slices are parallel; Histograms, Senders, Deltas, Instruments, MergeTags and Keys may be empty.
 type Samples struct {
 	Flags      store.Flags
 	Hashes     []serieskey.Hash
@@ -29,9 +29,8 @@ type Samples struct {
 	// Instruments holds the fingerprint of each sample's OTLP instrument, or 0. It needs UsesVersion3, and so does ReplicaDeltas.
 	Instruments   []uint64
 	ReplicaDeltas topology.ReplicaDeltas
-	// MergeHashes is not 0 for an OTLP sample with a sender whose labels were removed or overwritten. For a delta it is a hash
-	// of the rest, and otherwise one of those labels; see senderStreams. It needs topology.ClusterVersion6.
-	MergeHashes []uint32
+	// MergeTags needs topology.ClusterVersion6.
+	MergeTags []MergeTag
 	// IsRestore means that Senders are the result of Replica.FindSenders in the source of a backup. It needs UsesVersion3.
 	IsRestore bool
 	// MayInterleave is that of pair.ImportedRun. It needs topology.ClusterVersion6.
@@ -49,7 +48,7 @@ type Samples struct {
 // Encode appends the samples, with the columns encoded as in a write command:
 //
 //	samples = flags:byte count values timestamps hasRepeats:byte [distances] (low:8 high:8)*
-//	          histograms [deltas] options:byte [senders] [instruments] [mergeHashes] keys
+//	          histograms [deltas] options:byte [senders] [instruments] [mergeTags] keys
 //
 // Without UsesVersion3, the only option is holdsSenders.
 // With distances, the hashes and keys are those of each series' first sample.
@@ -69,10 +68,10 @@ func (s *Samples) Encode(encoder *wire.Encoder) {
 	encoder.Bytes = buffer
 	EncodeHistograms(encoder, s.Histograms)
 	encodeRuns(encoder, s.Deltas, 0)
-	encoder.Byte(byte(newWriteOptions(s.Senders, s.Instruments, s.MergeHashes, s.ReplicaDeltas, s.IsRestore, s.MayInterleave)))
+	encoder.Byte(byte(newWriteOptions(s.Senders, s.Instruments, s.MergeTags, s.ReplicaDeltas, s.IsRestore, s.MayInterleave)))
 	encodeRuns(encoder, s.Senders, 0)
 	encodeRuns(encoder, s.Instruments, 0)
-	encodeRuns(encoder, s.MergeHashes, 0)
+	encodeRuns(encoder, s.MergeTags, 0)
 	encodeKeys(encoder, selectFirsts(s.Keys, distances))
 }
 
@@ -96,7 +95,7 @@ func (s *Samples) Decode(decoder *wire.Decoder) {
 	options := writeOptions(decoder.Byte())
 	s.Senders = appendOptionalRuns(decoder, s.Senders[:0], count, options&holdsSenders != 0)
 	s.Instruments = appendOptionalRuns(decoder, s.Instruments[:0], count, options&holdsInstruments != 0)
-	s.MergeHashes = appendOptionalRuns(decoder, s.MergeHashes[:0], count, options&holdsMergeHashes != 0)
+	s.MergeTags = appendOptionalRuns(decoder, s.MergeTags[:0], count, options&holdsMergeTags != 0)
 	s.ReplicaDeltas, s.IsRestore, s.MayInterleave = options.getReplicaDeltas(), options&holdsRestoredSenders != 0, options&allowsInterleaving != 0
 	s.Keys = decodeKeys(decoder)
 	if s.Keys != nil && len(s.Keys) != seriesCount {
@@ -144,7 +143,7 @@ func (e *WriteEncoder) Encode(samples *Samples, newSeriesIndexes []int) []byte {
 	e.command = writeCommand{
 		flags: samples.Flags, references: e.ids,
 		timestamps: samples.Timestamps, values: samples.Values, histograms: samples.Histograms, senders: samples.Senders, deltas: samples.Deltas,
-		instruments: samples.Instruments, mergeHashes: samples.MergeHashes, replicaDeltas: samples.ReplicaDeltas,
+		instruments: samples.Instruments, mergeTags: samples.MergeTags, replicaDeltas: samples.ReplicaDeltas,
 		isRestore: samples.IsRestore, mayInterleave: samples.MayInterleave,
 	}
 	if len(newSeriesIndexes) > 0 {

@@ -18,4 +18,4 @@ So the change happens at an event time, chosen as that of the label switch is, 1
 
 **Test.** `TestChangeOfLabelsMergesNoStreamsSilently`, `TestAttributeTypesKeepResourcesAndScopesApart`, `TestSeriesContinuesAcrossRemovedScopeVersions` and `TestUpgradeKeepsTheIdentityOfStreamsWithRemovedLabels`.
 
-**Cost.** A new document, `otlp-identity-switch`. A sender that removes a label which changes at each restart gets `otlp-collision` for 5 minutes after one. A backup from before the switch has the former fingerprints and identities, so [its restore takes the switch along](restore-before-label-switch-doubles-deltas.md).
+**Cost.** A new document, `otlp-identity-switch`. A sender that removes a label which changes at each restart got `otlp-collision` for 5 minutes after one; [now only its points without a new start time do](restart-collides-after-removed-labels.md). A backup from before the switch has the former fingerprints and identities, so [its restore takes the switch along](restore-before-label-switch-doubles-deltas.md).

@@ -51,6 +51,8 @@ type PointRows struct {
 	Fingerprint uint64
 	// TypeHash differs between the resources and scopes that differ only in the types of their attributes. It is mostly 0.
 	TypeHash uint64
+	// StartTime is that of the point in Unix milliseconds, or 0 if it has none.
+	StartTime int64
 	// IsLegacy is set if the rows have the labels of release 7a90b46.
 	IsLegacy bool
 	// IsSuccessor is set if the batch also has stale markers for those labels.
@@ -163,7 +165,7 @@ func (t *translation) addPlainPoint(ctx context.Context, p *point) {
 
 func (p *point) describeRows() PointRows {
 	rows := PointRows{Fingerprint: p.fingerprint, TypeHash: p.resource.typeHash + 3*p.scope.typeHash, IsDelta: p.isDelta, IsSuccessor: p.legacy != nil}
-	if p.isDelta {
+	if rows.StartTime = int64(p.start / nanosecondsPerMillisecond); p.isDelta {
 		rows.Delta = p.describeDelta(p.attributeHash)
 	}
 	return rows
