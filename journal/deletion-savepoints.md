@@ -50,7 +50,7 @@ from its clock, and applies that bound itself. The same holds for a partition th
 ## Costs
 
 None of these was measured. A direct deletion takes three commits of the metadata and two more epochs. A call that misses a partition replies after 15 s instead of 8.
-A savepoint adds one block to each partition, and delays the compaction of later deletions for 20 minutes. A partition has at most 16;
+A savepoint adds one block to each partition, and keeps later deletions out of the earlier blocks for 20 minutes. A partition has at most 80, of which calls may ask for 64, one in 3 s;
 beyond that, and for a call that is repeated over 20 minutes after the outage, the bound on timestamps applies. A deletion keeps resent samples of 16,384 distinct
 timestamps in each partition, and further ones get 503 until it ends. A savepoint stops recording them at that size.
 

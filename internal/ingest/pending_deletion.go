@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -36,6 +38,32 @@ func (s *Service) BeginDeletions(ctx context.Context, deletions []TenantDeletion
 		qualified[index] = deletion.QualifyMatchers()
 	}
 	return s.broadcastCommand(ctx, partition.EncodeDeletionBatch(qualified))
+}
+
+// capacityCheckTimeout bounds the wait for a partition that does not answer AdmitDeletion.
+const capacityCheckTimeout = 2 * time.Second
+
+// AdmitDeletion precedes the commit of a deletion, which no partition refuses afterwards. It fails if one stays overloaded, as
+// by earlier deletions, for the write timeout. A partition that is down does not count. It needs topology.ClusterVersion6.
+func (s *Service) AdmitDeletion(ctx context.Context) error {
+	request, err := s.startRequest()
+	if err != nil {
+		return err
+	}
+	defer request.release()
+	overloaded := make([]*share, len(request.cluster.Partitions))
+	for id := range overloaded {
+		overloaded[id] = &share{partition: topology.PartitionID(id), command: partition.EncodeDeletionBatch(nil)}
+	}
+	for deadline := time.Now().Add(s.config.Limits.Timeout); ; {
+		attemptCtx, cancel := context.WithTimeout(ctx, capacityCheckTimeout)
+		overloaded = slices.DeleteFunc(request.attemptDelivery(attemptCtx, overloaded), func(failed *share) bool { return !errors.Is(failed.reply.err, replica.ErrOverloaded) })
+		if cancel(); len(overloaded) == 0 {
+			return ctx.Err()
+		} else if time.Now().After(deadline) || !syncutil.Sleep(ctx, deliveryPolicy.MaxDelay) {
+			return ErrUnavailable.Errorf("%d partitions did not admit the deletion within %s (%s): %v", len(overloaded), s.config.Limits.Timeout, FlagTimeout, overloaded[0].reply.err)
+		}
+	}
 }
 
 // ScheduleSavepoints is called at the start of a deletion call. Unless ctx ends first, it later asks all partitions for a savepoint.

@@ -10,8 +10,13 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"panedb/internal/partition"
 	"panedb/internal/partition/selection"
+	"panedb/internal/replica"
+	"panedb/internal/serieskey"
 	"panedb/internal/tenant"
+	"panedb/internal/topology"
+	"panedb/internal/watermark"
 )
 
 func TestLeadersCreateASavepointBeforeTheFirstWriteAfterAGap(t *testing.T) {
@@ -30,4 +35,29 @@ func TestLeadersCreateASavepointBeforeTheFirstWriteAfterAGap(t *testing.T) {
 		MatcherSets: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, "instance", "")}},
 	}}}))
 	require.ElementsMatch(t, expected, cluster.readSamples())
+}
+
+func TestDeletionIsNotAdmittedByAPartitionWithTooMany(t *testing.T) {
+	cluster := startCluster(t, clusterOptions{nodeCount: 2, partitionCount: 1, limits: Limits{Timeout: waitTimeout}})
+	cluster.transferLeadership(0, cluster.nodes[0])
+	require.NoError(t, cluster.nodes[1].service.AdmitDeletion(t.Context()))
+	full := partition.NewSet(partition.Config{})
+	machine, err := full.Open(replica.PartitionGroup(0), t.TempDir(), nil)
+	require.NoError(t, err)
+	defer machine.Close()
+	local, key := machine.(*partition.Replica), serieskey.Append(nil, labels.FromStrings("__name__", "m"))
+	machine.Apply(1, [][]byte{partition.EncodeEpochBarrier(topology.ClusterVersion6, topology.Epoch{Number: 1}, math.MinInt64, watermark.Request{Lateness: topology.MaxLateness})}, make([]any, 1))
+	for range 130 {
+		var encoder partition.WriteEncoder
+		samples := partition.Samples{Keys: [][]byte{key}, Hashes: []serieskey.Hash{serieskey.Sum(key)}, Timestamps: []int64{testNow}, Values: []float64{1}}
+		deletion := partition.EncodeDeletion([][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}}, 0, testNow)
+		machine.Apply(1, [][]byte{encoder.Encode(&samples, encoder.FindNewSeries(local, &samples)), deletion}, make([]any, 2))
+		_, err := machine.Checkpoint()()
+		require.NoError(t, err)
+	}
+	cluster.nodes[0].service.config.Partitions = full
+	for _, node := range cluster.nodes {
+		node.service.config.Limits.Timeout = 0
+		require.ErrorContains(t, node.service.AdmitDeletion(t.Context()), "too many deletions")
+	}
 }

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -54,10 +55,11 @@ func (r *Replica) observeDeletion(ids runs.List, maxTime int64) {
 }
 
 // CheckDeletionCapacity returns an error if command is a deletion that must wait for earlier ones to be compacted.
+// An empty batch of deletions stands for the one that its sender is about to commit.
 func (r *Replica) CheckDeletionCapacity(command []byte) error {
 	if len(command) < commandHeaderLength || command[1] != kindDeletion && command[1] != kindDeletionBegin && command[1] != kindDeletionBatch || !r.store.HasTooManyDeletions() {
 		return nil
-	} else if command[1] == kindDeletionBatch && !r.beginsDeletion(command) {
+	} else if command[1] == kindDeletionBatch && !bytes.Equal(command, EncodeDeletionBatch(nil)) { // A committed deletion must select without delay.
 		return nil
 	} else if command[1] == kindDeletionBegin && slices.Contains(r.store.ListPendingDeletions(), wire.NewDecoder(command[commandHeaderLength:]).Uvarint()) {
 		return nil

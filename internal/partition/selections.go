@@ -1,8 +1,6 @@
 package partition
 
 import (
-	"slices"
-
 	"panedb/internal/partition/selection"
 	"panedb/internal/store"
 	"panedb/internal/wire"
@@ -55,12 +53,6 @@ func (r *Replica) applyDeletionBatch(decoder *wire.Decoder) {
 			r.applyWriteFence(decoder)
 		}
 	}
-}
-
-// beginsDeletion reports whether a command of EncodeDeletionBatch would have an effect.
-func (r *Replica) beginsDeletion(command []byte) bool {
-	deletions := wire.DecodeList(wire.NewDecoder(command[commandHeaderLength:]), selection.DecodeDeletion)
-	return slices.ContainsFunc(deletions, func(deletion selection.Deletion) bool { return deletion.ID > r.store.GetLastDeletionID() })
 }
 
 // keepWrittenSamples follows the appending of write.

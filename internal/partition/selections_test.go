@@ -2,12 +2,14 @@ package partition
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/partition/selection"
+	"panedb/internal/replica"
 	"panedb/internal/store"
 	"panedb/internal/tenant"
 	"panedb/internal/topology"
@@ -149,4 +151,28 @@ func TestSavepointIsNoDeletionOfTheExtent(t *testing.T) {
 	require.NoError(t, err)
 	defer reader.Close()
 	require.Zero(t, reader.GetExtent().DeletionCount)
+}
+
+func TestConcurrentCallsShareASavepoint(t *testing.T) {
+	s := newSelectionTest(t)
+	s.writeSamples(0, testSample{"a", 1, 1})
+	for _, now := range append(slices.Repeat([]int64{10_000}, 100), 20_000) {
+		require.Nil(t, applyCommand(s.Replica, EncodeClock(startTime+now, true)))
+	}
+	s.writeSamples(28_000, testSample{"a", 2, 1})
+	s.beginDeletion(selection.Deletion{CalledAt: 10_000, IsDirect: true})
+	require.Equal(t, []testSample{{"a", 2, 1}}, s.listSamples(29_000))
+}
+
+func TestLimitOfDeletionsRefusesOnlyUncommittedOnes(t *testing.T) {
+	s := newSelectionTest(t)
+	s.listSamples(0)
+	for range 130 {
+		s.writeSamples(0, testSample{"a", 1, 1})
+		applyCommand(s.Replica, EncodeDeletion(allSeries, math.MinInt64, math.MaxInt64))
+		_, err := s.Checkpoint()()
+		require.NoError(t, err)
+	}
+	require.ErrorIs(t, s.CheckDeletionCapacity(EncodeDeletionBatch(nil)), replica.ErrOverloaded)
+	require.NoError(t, s.CheckDeletionCapacity(EncodeDeletionBatch([]selection.Deletion{{ID: 1, MatcherSets: allSeries}})))
 }

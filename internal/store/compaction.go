@@ -142,7 +142,7 @@ func planBlockMerge(blocks []*source.Block, limit horizon, phase uint64, waterma
 			}
 			return usual
 		}
-		key := class{member.Level, max(member.DeletionCount, limit.deletionCount)}
+		key := class{member.Level, max(member.DeletionCount, limit.getDeletionCount(member))}
 		group := append(groups[key], member)
 		for len(group) > 1 && !limits.allowMerge(group) {
 			if len(group) > minFinalFanIn && limits.isDue(group[:len(group)-1]) {
@@ -160,7 +160,7 @@ func planBlockMerge(blocks []*source.Block, limit horizon, phase uint64, waterma
 		groups[key] = group
 	}
 	needsRewrite := func(b *source.Block) bool {
-		return limit.deletions.AffectsBlock(b) || needsTrimming(b, watermark, limit.cutoff) || (b.Legacy != nil && watermark-b.MaxTime < recentWidth)
+		return limit.listDeletions(b).AffectsBlock(b) || needsTrimming(b, watermark, limit.cutoff) || (b.Legacy != nil && watermark-b.MaxTime < recentWidth)
 	}
 	if index := slices.IndexFunc(blocks, needsRewrite); index >= 0 {
 		return blocks[index : index+1]
@@ -197,8 +197,8 @@ func (l mergeLimits) isDue(group []*source.Block) bool {
 func (s *Store) mergeBlocks(current *view, inputs []*source.Block, limit horizon) error {
 	var output newFiles
 	defer output.discard()
-	err := s.writeBlock(&output, source.Set{Index: current, Blocks: inputs, Deletions: limit.deletions}, source.TimeRange{MinTime: limit.cutoff, MaxTime: math.MaxInt64},
-		limit.minTag, max(inputs[0].DeletionCount, limit.deletionCount))
+	err := s.writeBlock(&output, source.Set{Index: current, Blocks: inputs, Deletions: limit.listDeletions(inputs[0])}, source.TimeRange{MinTime: limit.cutoff, MaxTime: math.MaxInt64},
+		limit.minTag, max(inputs[0].DeletionCount, limit.getDeletionCount(inputs[0])))
 	if err == nil {
 		for _, input := range inputs {
 			input.File.Pin()

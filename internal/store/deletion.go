@@ -77,7 +77,7 @@ func (s *Store) addTombstone(added source.Deletion, isRewrite bool) {
 	w.deletedIDs = runs.Unite([]runs.List{w.deletedIDs, added.IDs})
 	s.updateView(func(next *view) {
 		next.deletions, next.deletionCount = append(slices.Clone(next.deletions), &added), w.deletionCount
-		if added.IsPending && added.PendingID == 0 {
+		if added.IsSavepoint() {
 			next.savepointCount++
 		}
 	})

@@ -39,6 +39,25 @@ func (h horizon) advance(state checkpointState) horizon {
 	return h
 }
 
+// getDeletionCount returns the deletionCount for b, which must stay before each savepoint that follows it.
+func (h horizon) getDeletionCount(b *source.Block) uint64 {
+	for _, d := range h.deletions {
+		if d.IsSavepoint() && len(d.IDs) > 0 && d.SelectedAt > b.DeletionCount {
+			return d.SelectedAt - 1
+		}
+	}
+	return h.deletionCount
+}
+
+// listDeletions returns the deletions that a merge of b applies.
+func (h horizon) listDeletions(b *source.Block) source.DeletionList {
+	count := h.getDeletionCount(b)
+	if count == h.deletionCount {
+		return h.deletions
+	}
+	return slices.DeleteFunc(slices.Clone(h.deletions), func(d *source.Deletion) bool { return d.SelectedAt > count })
+}
+
 // SetRetentionCutoff hides the samples before cutoff from the epoch of the next
 // accepted barrier on, and deletes them later. It ignores a cutoff below the current one.
 func (s *Store) SetRetentionCutoff(cutoff int64) {

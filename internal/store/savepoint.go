@@ -6,7 +6,7 @@ import (
 )
 
 // Savepoint names a point of the log, so that a later deletion can select the samples that were stored then. Like
-// a pending deletion of all series, it keeps later samples in other heads and blocks, and delays the compaction of later deletions.
+// a pending deletion of all series, it keeps later samples in other heads and blocks, and later deletions out of the earlier blocks.
 type Savepoint uint64
 
 func (p Savepoint) matches(d *source.Deletion) bool { return d.Sequence == uint64(p) }

@@ -24,8 +24,8 @@ const (
 	savepointLifetime = 20 * 60_000
 )
 
-// Each savepoint keeps blocks from merging. Calls may use only half of the limit, so that an outage still gets one.
-const maxSavepoints = 16
+// Each savepoint keeps blocks from merging. Calls may use only a part of the limit, so that an outage still gets one.
+const maxSavepoints, maxRequestedSavepoints = 80, 64
 
 // Tracker is replicated state. Its methods are writer methods of Store, except for IsClockBehind.
 type Tracker struct {
@@ -50,7 +50,11 @@ func (t *Tracker) IsClockBehind(now int64) bool { return now-t.clock.Load() > ma
 // AdvanceClock creates a savepoint after a gap, or if a call has asked for one.
 func (t *Tracker) AdvanceClock(now int64, isRequested bool) {
 	previous := t.clock.Load()
-	if now-previous > maxClockGap && len(t.savepoints) < maxSavepoints || isRequested && len(t.savepoints) < maxSavepoints/2 {
+	// A recent savepoint is late enough for the call too.
+	isRequested = isRequested && !slices.ContainsFunc(t.savepoints, func(saved savepoint) bool {
+		return saved.createdAt > now-maxClockAge && saved.createdAt <= now+maxClockAge
+	})
+	if now-previous > maxClockGap && len(t.savepoints) < maxSavepoints || isRequested && len(t.savepoints) < maxRequestedSavepoints {
 		t.savepoints = append(t.savepoints, savepoint{id: t.Store.CreateSavepoint(), createdAt: now, previousClock: previous})
 	}
 	t.clock.Store(max(previous, now))

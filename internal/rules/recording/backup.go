@@ -136,7 +136,11 @@ func IsRuleMetric(name string) bool {
 // The calls for one series are in time order. After ErrPointsOmitted it has visited all other names.
 // If visit refuses its samples with budget.ErrExhausted, it gets them again in shorter ranges of time.
 func (s *Service) VisitUnstoredPoints(ctx context.Context, published topology.Published, visit func([]summary.Series) error) error {
-	return s.visitPointsThrough(ctx, published, published.Watermark, func(points []summary.Series) error { return visit(s.omitDeletedPoints(points)) })
+	ending, err := s.listEndingDeletions(ctx, published)
+	if err != nil {
+		return err
+	}
+	return s.visitPointsThrough(ctx, published, published.Watermark, func(points []summary.Series) error { return visit(s.omitDeletedPoints(points, ending)) })
 }
 
 func (s *Service) visitPointsThrough(ctx context.Context, published topology.Published, through int64, visit func([]summary.Series) error) error {

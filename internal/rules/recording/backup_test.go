@@ -62,23 +62,27 @@ func TestUnstoredPointsOmitThoseThatAStoredSampleHides(t *testing.T) {
 	require.Equal(t, []int64{startTime, startTime + 2*pane}, times)
 }
 
-func TestBackupOmitsTheSelectedPointsThatReadAPendingDeletion(t *testing.T) {
-	node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`))
-	node.Write("load", "b", startTime, 10)
-	node.WriteSteps(0, 4)
-	require.False(t, node.commitDeletion(`{instance="b"}`))
-	node.Write("load", "b", startTime+30*pane, 20)
-	node.WriteSteps(5, 31)
-	var times []int64
-	require.NoError(t, node.VisitUnstoredPoints(t.Context(), node.GetPublished(), func(points []summary.Series) error {
-		for _, series := range ruleeval.SliceSeries(points, startTime+4*pane, startTime+31*pane) {
-			if series.Labels.Get("instance") == "b" {
-				times = append(times, series.Timestamps...)
-			}
+func TestBackupOmitsTheSelectedPointsOnlyIfAllTheirInputsAreDeleted(t *testing.T) {
+	for isStillWritten, expectedCount := range map[bool]int{false: 0, true: 6} {
+		node := startNode(rulestest.NewFixture(t, `groups: [{name: a, rules: [{record: r, expr: load}]}]`))
+		node.Write("load", "b", startTime, 10)
+		node.WriteSteps(0, 4)
+		require.False(t, node.commitDeletion(`{instance="b"}`))
+		if isStillWritten {
+			node.Write("load", "b", startTime+5*pane, 20)
 		}
-		return nil
-	}))
-	require.Equal(t, []int64{startTime + 30*pane, startTime + 31*pane}, times)
+		node.WriteSteps(5, 10)
+		count := 0
+		require.NoError(t, node.VisitUnstoredPoints(t.Context(), node.GetPublished(), func(points []summary.Series) error {
+			for _, series := range ruleeval.SliceSeries(points, startTime+4*pane, startTime+10*pane) {
+				if series.Labels.Get("instance") == "b" {
+					count += len(series.Timestamps)
+				}
+			}
+			return nil
+		}))
+		require.Equal(t, expectedCount, count)
+	}
 }
 
 // This is an expected failure: the source computes 1 once the deletion has ended, and a target with samples keeps the point of the backup.

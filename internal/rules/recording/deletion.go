@@ -27,6 +27,7 @@ const deletionTimeout = time.Minute
 type Deleter interface {
 	DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error
 	BeginDeletion(ctx context.Context, id uint64, pendingFrom int64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error
+	AdmitDeletion(ctx context.Context) error
 	BeginDeletions(ctx context.Context, deletions []ingest.TenantDeletion) error
 	ScheduleSavepoints(ctx context.Context) (waitSavepoints func())
 	FinishDeletion(ctx context.Context, id uint64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error
@@ -81,6 +82,11 @@ func (s *Service) submitDeletion(ctx context.Context, added Deletion) (isApplied
 	added.PendingFrom = reach.minTime
 	switch isRepeated := s.deletions.getValue().isCommitted(key, s.getNow()); {
 	case hasVersion6:
+		if !isRepeated {
+			if err := s.Deleter.AdmitDeletion(ctx); err != nil {
+				return false, err
+			}
+		}
 		if added.IsDirect = !reach.isNear; added.IsDirect {
 			added.PendingFrom = math.MaxInt64
 		}

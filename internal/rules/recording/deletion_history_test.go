@@ -216,3 +216,18 @@ func TestLimitsOfPendingDeletionsApplyToEachTenant(t *testing.T) {
 	require.NoError(t, state.addDeletion(Deletion{Selectors: []string{"load"}}, 1, 0))
 	require.ErrorIs(t, state.addDeletion(Deletion{Tenant: "full", Selectors: []string{"other"}}, 1, 0), ErrDeletionPending)
 }
+
+type overloadedDeleter struct{ Deleter }
+
+func (overloadedDeleter) AdmitDeletion(context.Context) error {
+	return ingest.ErrUnavailable.Errorf("too many deletions")
+}
+
+func TestDeletionThatIsNotAdmittedHasNoEffect(t *testing.T) {
+	node, set := startNode(rulestest.NewFixture(t, sumRule)), labels.FromStrings("__name__", "other", "instance", "a")
+	node.SendSample(set, startTime, 1)
+	node.Deleter = overloadedDeleter{node.Deleter}
+	require.ErrorContains(t, node.tryDeletion("other", 0, math.MaxInt64, false), "too many deletions")
+	node.WriteSteps(0, 2)
+	require.True(t, node.HasSample(set, startTime))
+}

@@ -273,11 +273,36 @@ func findReadAge(rules []*ruleset.Rule, matcherSets [][]*labels.Matcher, isVisit
 	return maxAge, isRead
 }
 
-// omitDeletedPoints returns points without those of the series that a pending deletion selects, at the steps after its watermark that can read it.
-// The cluster computes those again when the deletion ends, which a copy cannot.
-func (s *Service) omitDeletedPoints(points []summary.Series) []summary.Series {
-	set := s.GetRuleSet()
+// listEndingDeletions returns the pending deletions that leave their series no sample through the watermark of an epoch.
+func (s *Service) listEndingDeletions(ctx context.Context, published topology.Published) (ending []Deletion, _ error) {
 	for _, pending := range s.deletions.getValue().listPending(s.Config.Tenant) {
+		if pending.MaxTime < pending.Watermark || published.Watermark <= pending.Watermark {
+			continue
+		}
+		matcherSets, _ := compiler.Parser().ParseMetricSelectors(pending.Selectors) // They were parsed before the commit.
+		hasSamples := false
+		for _, times := range [][2]int64{{pending.PendingFrom, pending.MinTime - 1}, {pending.Watermark + 1, published.Watermark}} {
+			if hasSamples || times[0] > times[1] {
+				continue
+			}
+			listed, err := s.Config.Summaries.ListSeries(ctx, published.Epoch, summary.Selection{Tenant: s.Config.Tenant, MatcherSets: matcherSets, MinTime: times[0], MaxTime: times[1], Limit: 1})
+			if err != nil {
+				return nil, err
+			}
+			hasSamples = len(listed) > 0
+		}
+		if !hasSamples {
+			ending = append(ending, pending)
+		}
+	}
+	return ending, nil
+}
+
+// omitDeletedPoints returns points without those of the series that one of deletions selects, at the steps after its watermark that can read it.
+// The cluster computes those again when the deletion ends, which a copy cannot.
+func (s *Service) omitDeletedPoints(points []summary.Series, deletions []Deletion) []summary.Series {
+	set := s.GetRuleSet()
+	for _, pending := range deletions {
 		matcherSets, _ := compiler.Parser().ParseMetricSelectors(pending.Selectors) // They were parsed before the commit.
 		var kept []summary.Series
 		endTimes := map[*ruleset.Recording]int64{}

@@ -50,6 +50,9 @@ func (d StoreDeleter) BeginDeletion(_ context.Context, id uint64, pendingFrom in
 	})
 }
 
+// AdmitDeletion admits all, since the stores of a Fixture take no regular checkpoints.
+func (d StoreDeleter) AdmitDeletion(context.Context) error { return nil }
+
 func (d StoreDeleter) BeginDeletions(_ context.Context, deletions []ingest.TenantDeletion) error {
 	return d.visitStores(func(target *store.Store) {
 		for _, deletion := range deletions {

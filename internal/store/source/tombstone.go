@@ -31,6 +31,9 @@ type Deletion struct {
 	keptIDs runs.List
 }
 
+// IsSavepoint reports a pending tombstone that belongs to no deletion.
+func (d *Deletion) IsSavepoint() bool { return d.IsPending && d.PendingID == 0 }
+
 // SetKept gives d a copy of kept.
 func (d *Deletion) SetKept(kept SampleSet) {
 	d.Kept, d.keptIDs = SampleSet{}, runs.Unite(slices.Collect(maps.Values(kept)))
@@ -72,10 +75,10 @@ func (l DeletionList) AffectsBlock(b *Block) bool {
 }
 
 // CountSettled returns the greatest DeletionCount that a merged block may have, of a Store with DeletionCount,
-// if every readable epoch has at least MinTag. No other tombstone may have selected its samples by then.
+// if every readable epoch has at least MinTag. No other tombstone, except for savepoints, may have selected its samples by then.
 func (l DeletionList) CountSettled(deletionCount, minTag uint64) uint64 {
 	for _, d := range l {
-		if d.Tag >= minTag || d.IsPending && len(d.IDs) > 0 {
+		if !d.IsSavepoint() && (d.Tag >= minTag || d.IsPending && len(d.IDs) > 0) {
 			deletionCount = min(deletionCount, d.SelectedAt-1)
 		}
 	}
