@@ -133,7 +133,10 @@ func (r *Replica) publishState(lastBarrier topology.Epoch, err error) {
 }
 
 // ObserveLoss implements replica.LossObserver.
-func (r *Replica) ObserveLoss() { r.store.InvalidateHistory() }
+func (r *Replica) ObserveLoss() {
+	r.store.InvalidateHistory()
+	r.selections.ObserveLoss()
+}
 
 // NeedsCheckpoint implements replica.StateMachine.
 func (r *Replica) NeedsCheckpoint() bool {

@@ -176,3 +176,15 @@ func TestLimitOfDeletionsRefusesOnlyUncommittedOnes(t *testing.T) {
 	require.ErrorIs(t, s.CheckDeletionCapacity(EncodeDeletionBatch(nil)), replica.ErrOverloaded)
 	require.NoError(t, s.CheckDeletionCapacity(EncodeDeletionBatch([]selection.Deletion{{ID: 1, MatcherSets: allSeries}})))
 }
+
+// The log that remains is only 9 s older than the recovery.
+func TestForcedRecoveryCreatesASavepointHoweverShortItsGap(t *testing.T) {
+	s := newSelectionTest(t)
+	s.writeSamples(0, testSample{"a", 1, 1})
+	s.ObserveLoss()
+	s.listSamples(9_000)
+	s.reopenReplica()
+	s.writeSamples(9_000, testSample{"a", 2, 1})
+	s.beginDeletion(selection.Deletion{CalledAt: 1_000, IsDirect: true})
+	require.Equal(t, []testSample{{"a", 2, 1}}, s.listSamples(10_000))
+}

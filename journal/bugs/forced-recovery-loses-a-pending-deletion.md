@@ -13,7 +13,8 @@
 - **Showed as:** 135 of 200 acknowledged samples were left.
 - **Cause:** the repair selected the timestamps up to the clock of the commit, whenever they had arrived.
 - **Fix:** the first write after the recovery follows one of the partition's [savepoints](../deletion-savepoints.md), and the repair selects there. It needs cluster version 6.
-- **Test:** `TestDeletionsRemoveExactlyWhatPrecededTheirFirstAttempt`.
+- **Failed:** relying on the gap in the log's clock alone. Two of four reruns of that test each lost one sample. Its recovery comes about 10 s after the last entry that survives, which is just the least gap. A recovery now always counts as one.
+- **Test:** `TestForcedRecoveryCreatesASavepointHoweverShortItsGap`, `TestDeletionsRemoveExactlyWhatPrecededTheirFirstAttempt`.
 
 ## An applied deletion was undone without a warning
 

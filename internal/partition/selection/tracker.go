@@ -31,7 +31,9 @@ const maxSavepoints, maxRequestedSavepoints = 80, 64
 type Tracker struct {
 	Store *store.Store
 	// clock is 0 until the log has had a command of topology.ClusterVersion6.
-	clock      atomic.Int64
+	clock atomic.Int64
+	// hasLoss is set from a forced recovery to the next command of AdvanceClock. It counts as a gap.
+	hasLoss    atomic.Bool
 	savepoints []savepoint
 	guards     []*pointGuard
 }
@@ -45,7 +47,12 @@ type savepoint struct {
 }
 
 // IsClockBehind reports that a command for AdvanceClock must precede a write that is proposed at now.
-func (t *Tracker) IsClockBehind(now int64) bool { return now-t.clock.Load() > maxClockAge }
+func (t *Tracker) IsClockBehind(now int64) bool {
+	return now-t.clock.Load() > maxClockAge || t.hasLoss.Load()
+}
+
+// ObserveLoss follows a forced recovery, after which deletions begin again.
+func (t *Tracker) ObserveLoss() { t.hasLoss.Store(!t.IsEmpty()) }
 
 // AdvanceClock creates a savepoint after a gap, or if a call has asked for one.
 func (t *Tracker) AdvanceClock(now int64, isRequested bool) {
@@ -54,7 +61,8 @@ func (t *Tracker) AdvanceClock(now int64, isRequested bool) {
 	isRequested = isRequested && !slices.ContainsFunc(t.savepoints, func(saved savepoint) bool {
 		return saved.createdAt > now-maxClockAge && saved.createdAt <= now+maxClockAge
 	})
-	if now-previous > maxClockGap && len(t.savepoints) < maxSavepoints || isRequested && len(t.savepoints) < maxRequestedSavepoints {
+	hasGap := t.hasLoss.Swap(false) || now-previous > maxClockGap
+	if hasGap && len(t.savepoints) < maxSavepoints || isRequested && len(t.savepoints) < maxRequestedSavepoints {
 		t.savepoints = append(t.savepoints, savepoint{id: t.Store.CreateSavepoint(), createdAt: now, previousClock: previous})
 	}
 	t.clock.Store(max(previous, now))
@@ -64,7 +72,7 @@ func (t *Tracker) AdvanceClock(now int64, isRequested bool) {
 func (t *Tracker) ApplyBarrier(now int64) {
 	previous := t.clock.Load()
 	isUpgraded, wasWrong := previous == 0 && t.Store.GetNextSeriesID() > 0, previous-now > maxClockGap
-	if isUpgraded || wasWrong || now > previous && now-previous <= maxClockGap {
+	if isUpgraded || wasWrong || now > previous && now-previous <= maxClockGap && !t.hasLoss.Load() {
 		t.clock.Store(max(now, 1))
 	}
 	remaining := t.savepoints[:0]
@@ -99,10 +107,11 @@ func (t *Tracker) IsEmpty() bool { return t.clock.Load() == 0 }
 
 // Encode appends:
 //
-//	clock:varint count (id createdAt:varint previousClock:varint expiresAt:varint)* count guard*
+//	clock:varint hasLoss:byte count (id createdAt:varint previousClock:varint expiresAt:varint)* count guard*
 //	guard = deletionID matcherSets minTime:varint maxTime:varint isRestored:byte samples
 func (t *Tracker) Encode(encoder *wire.Encoder) {
 	encoder.Varint(t.clock.Load())
+	encoder.Bool(t.hasLoss.Load())
 	wire.EncodeList(encoder, t.savepoints, func(encoder *wire.Encoder, saved savepoint) {
 		encoder.Uvarint(uint64(saved.id))
 		encoder.Varint(saved.createdAt)
@@ -122,6 +131,7 @@ func (t *Tracker) Encode(encoder *wire.Encoder) {
 // Decode is the inverse of Encode. It does not use Store.
 func (t *Tracker) Decode(decoder *wire.Decoder) {
 	t.clock.Store(decoder.Varint())
+	t.hasLoss.Store(decoder.Bool())
 	t.savepoints = wire.DecodeList(decoder, func(decoder *wire.Decoder) savepoint {
 		return savepoint{store.Savepoint(decoder.Uvarint()), decoder.Varint(), decoder.Varint(), decoder.Varint()}
 	})
