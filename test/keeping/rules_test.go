@@ -92,12 +92,22 @@ func TestBackupWarnsOfARuleOverTheMemoryLimit(t *testing.T) {
 
 func TestRestoreOfAnIdleClusterWithRules(t *testing.T) {
 	t.Parallel()
-	source, target := startWithRules(t, "{alert: High, expr: load > 0}", map[string]any{}), startSingleNode(t)
+	source := startWithRules(t, "{alert: Never, expr: vector(0) > 0}", map[string]any{})
 	directory, end := t.TempDir(), time.Now().UnixMilli()/minute*minute-minute
-	// The state of the rule is then the only data of the last minutes.
-	harness.Import(t, source.URLs()[0], fmt.Sprintf("load 0 %d\npanedb_rule_evaluated 1 %d\n", end-3*minute, end))
-	harness.Query(t, source.URLs()[0], "load", end)
+	harness.Import(t, source.URLs()[0], fmt.Sprintf("load 0 %d\n", end-3*minute))
+	harness.Query(t, source.URLs()[0], "load", end-3*minute)
+	harness.AdvanceWatermark(t, source, end)
+	// The rule's markers are then the only data of the last minutes.
+	harness.WaitUntil(t, func() error {
+		if markers := harness.Query(t, source.URLs()[0], "count_over_time(panedb_rule_evaluated[1m])", end); len(markers) == 0 {
+			return fmt.Errorf("the rule has no marker in the minute before %d", end)
+		}
+		return nil
+	})
 	requireCommand(t, source, "backup", directory)
-	requireCommand(t, target, "restore", directory)
-	require.Equal(t, map[string]float64{"{}": 1}, harness.Query(t, target.URLs()[0], "count(load)", end-3*minute))
+	for _, partitionCount := range []int{2, 3} { // The source's count restores files, and another restores samples.
+		target := harness.StartCluster(t, 1, map[string]any{"partitions": partitionCount})
+		requireCommand(t, target, "restore", directory)
+		require.Equal(t, map[string]float64{"{}": 1}, harness.Query(t, target.URLs()[0], "count(load)", end-3*minute))
+	}
 }
