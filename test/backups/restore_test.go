@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"testing"
 
@@ -56,6 +57,15 @@ func readEpoch(s *site, cluster *localcluster.Cluster) uint64 {
 	return epoch
 }
 
+// parseBackupEpoch takes the output of a backup or restore.
+func parseBackupEpoch(t *testing.T, output string) uint64 {
+	match := regexp.MustCompile(`of epoch (\d+),`).FindStringSubmatch(output)
+	require.NotNil(t, match, output)
+	epoch, err := strconv.ParseUint(match[1], 10, 64)
+	require.NoError(t, err)
+	return epoch
+}
+
 func checkRoundTrip(s *site) (source *localcluster.Cluster) {
 	t := s.t
 	source = s.startCluster(3, map[string]any{"partitions": 4})
@@ -77,8 +87,9 @@ func checkRoundTrip(s *site) (source *localcluster.Cluster) {
 	for range 3 {
 		require.NotContains(t, s.getData(target.URLs()[1], "anonymous", "/api/v1/query_range", s.newRangeQuery(`sum(load) or sum(total)`)), "values")
 	}
-	require.Contains(t, s.requireCommand(target, "restore", s3Target), "Installed 4 partitions")
-	require.Greater(t, readEpoch(s, target), readEpoch(s, source))
+	output := s.requireCommand(target, "restore", s3Target)
+	require.Contains(t, output, "Installed 4 partitions")
+	require.Greater(t, readEpoch(s, target), parseBackupEpoch(t, output))
 	require.Contains(t, harness.SendUntilAvailable(t, http.MethodGet, target.URLs()[0]+"/api/v1/status/tenants", "").Body, "blue")
 	for range 2 {
 		for name, answers := range expected {
