@@ -135,9 +135,10 @@ func TestRateOfAHistoryLoadHoldsNoOtherTenantsWatermark(t *testing.T) {
 	cluster, end := harness.StartCluster(t, 1, map[string]any{"runtime-config": path, "partitions": 2}), getRecentPane()
 	limited := client{t, cluster.URLs()[0], "a", cluster.AdminToken}
 	other := limited.withTenant("b")
-	for start := end - time.Hour.Milliseconds(); start < end; start += 5 * 60_000 {
+	// The history ends once its sender is within the lateness window, and the rate then applies. So the last request starts before that.
+	for start := end - time.Hour.Milliseconds(); start < end; start += 15 * 60_000 {
 		var text strings.Builder
-		for minute := range int64(5) {
+		for minute := range int64(15) {
 			text.WriteString(formatSeries("history", 4, start+(minute+1)*60_000))
 		}
 		limited.importText(text.String())
