@@ -136,7 +136,7 @@ var brokenBuilds = map[string]brokenBuild{
 		newWitnessScenario("none", "none"), history.RuleRecomputation,
 	},
 	"wrong-tile-cells": {
-		sourceEdit{"internal/summary/tails.go", []string{"o.liveAccount.Add(", "tail.table.Merge(decodeSnapshot(wire.NewDecoder(o.service.store.Read(tiles[i]))).table); o.liveAccount.Add("}, ""},
+		sourceEdit{"internal/summary/tails.go", []string{"o.liveAccount.Add(", "tail.table.Merge(decodeSnapshot(wire.NewDecoder(payload)).table); o.liveAccount.Add("}, ""},
 		newWitnessScenario("none", "tiles-missing"), history.RuleCountedOnce,
 	},
 	"no-relay": {
