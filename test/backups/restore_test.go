@@ -76,6 +76,10 @@ func checkRoundTrip(s *site) (source *localcluster.Cluster) {
 	s.writeHistory(source, "blue", 20, 5)
 	expected := map[string][]string{"anonymous": s.readAnswers(source, "anonymous"), "blue": s.readAnswers(source, "blue")}
 	require.NotEqual(t, expected["anonymous"], expected["blue"])
+	// The backup gets an epoch that the target does not reach by itself. Each of these queries opens one.
+	for minEpoch := readEpoch(s, target) + 30; readEpoch(s, source) < minEpoch; {
+		harness.Query(t, source.URLs()[0], "vector(1)", s.end)
+	}
 	firstBytes := s.parseTransferredBytes(s.requireCommand(source, "backup", s3Target))
 	s.writeText(source, "anonymous", fmt.Sprintf("later{instance=\"h1\"} 1 %d\n", s.end))
 	require.Less(t, s.parseTransferredBytes(s.requireCommand(source, "backup", s3Target, "--relay")), firstBytes/10)

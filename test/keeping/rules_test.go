@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"panedb/internal/localcluster"
+	"panedb/internal/topology"
 	"panedb/test/harness"
 )
 
@@ -96,11 +97,12 @@ func TestRestoreOfAnIdleClusterWithRules(t *testing.T) {
 	directory, end := t.TempDir(), time.Now().UnixMilli()/minute*minute-minute
 	harness.Import(t, source.URLs()[0], fmt.Sprintf("load 0 %d\n", end-3*minute))
 	harness.Query(t, source.URLs()[0], "load", end-3*minute)
-	harness.AdvanceWatermark(t, source, end)
-	// The rule's markers are then the only data of the last minutes.
+	// A marker of the rule is then the only data of the last minutes. A batch of steps has one only at its last.
 	harness.WaitUntil(t, func() error {
-		if markers := harness.Query(t, source.URLs()[0], "count_over_time(panedb_rule_evaluated[1m])", end); len(markers) == 0 {
-			return fmt.Errorf("the rule has no marker in the minute before %d", end)
+		paneEnd := time.Now().UnixMilli() / topology.PaneWidth * topology.PaneWidth
+		harness.AdvanceWatermark(t, source, paneEnd)
+		if markers := harness.Query(t, source.URLs()[0], "count_over_time(panedb_rule_evaluated[1m])", paneEnd); len(markers) == 0 {
+			return fmt.Errorf("the rule has no marker in the minute before %d", paneEnd)
 		}
 		return nil
 	})
