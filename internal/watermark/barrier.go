@@ -30,7 +30,7 @@ func (t *Tracker) updateProducer(p *producer, request Request, elapsed int64) {
 			p.laggingEnd = request.Clock
 		}
 	}
-	p.lateWrites.applyBarrier(request.Clock, elapsed, len(t.faultHolds) > 0 || request.LiveWatermark == 0)
+	p.lateWrites.applyBarrier(request.Clock, elapsed, t.longOutageAt == request.Clock || request.LiveWatermark == 0)
 	p.updateBacklog(request, elapsed, t.servingTime)
 	p.closeExpiredGaps(request, t.servingTime)
 	if !p.hasDelayedSamples() || t.servingTime >= p.recoveryEnd {

@@ -145,7 +145,7 @@ func (t *Tracker) DecodeCatchUps(decoder *wire.Decoder) {
 
 // EncodeUsualDelays appends the state of delay.go. Only checkpoints of cluster version 6 have it.
 //
-//	usualDelays = count (id usual)*      the producers that have one
+//	usualDelays = count (id usualDelay interruptedAt)*      the producers that have one
 func (t *Tracker) EncodeUsualDelays(encoder *wire.Encoder) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -158,7 +158,7 @@ func (t *Tracker) EncodeUsualDelays(encoder *wire.Encoder) {
 	encoder.Count(len(delayed))
 	for _, p := range delayed {
 		encoder.Uint64(p.id)
-		encoder.Varint(p.lateWrites.usualDelay)
+		encodeVarints(encoder, p.lateWrites.usualDelay, p.lateWrites.interruptedAt)
 	}
 }
 
@@ -167,9 +167,9 @@ func (t *Tracker) DecodeUsualDelays(decoder *wire.Decoder) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for range decoder.Count() {
-		id, usual := decoder.Uint64(), decoder.Varint()
+		id, decoded := decoder.Uint64(), lateWrites{usualDelay: decoder.Varint(), interruptedAt: decoder.Varint()}
 		if index, found := t.indexes[id]; found {
-			t.producers[index].lateWrites.usualDelay = usual
+			t.producers[index].lateWrites = decoded
 		}
 	}
 }

@@ -14,11 +14,11 @@ const (
 	delayDecayDivisor = 16
 )
 
-// lateWrites follows the writes that precede a producer's newest scrape. Only usualDelay is in checkpoints.
+// lateWrites follows the writes that precede a producer's newest scrape. Only the first two fields are in checkpoints.
 type lateWrites struct {
-	// usualDelay is the highest recent delay that neither a fault nor a pause of the producer explains.
+	// usualDelay is the highest recent delay that neither a long outage nor a pause of the producer explains.
 	usualDelay int64
-	// interruptedAt is the cluster clock at the end of the last such pause, or of the last fault's time to return.
+	// interruptedAt is the cluster clock at the end of the last of those.
 	interruptedAt int64
 	// pauseEnd is the serving time at the end of the last pause.
 	pauseEnd int64
@@ -29,9 +29,12 @@ type lateWrites struct {
 }
 
 // recordDelay precedes every other use of a saved write. pause is the cluster clock's time since the producer's previous write.
-func (p *producer) recordDelay(timestamp, pause, clock, servingTime int64) {
-	l := &p.lateWrites
-	if pause > max(p.getPeriod()+overdueAfter, lagTolerance) {
+func (p *producer) recordDelay(timestamp, pause, clock, servingTime int64, followsFault bool) {
+	l, maxPause := &p.lateWrites, max(p.getPeriod()+overdueAfter, lagTolerance)
+	if followsFault { // A backoff is likely then, and can have lengthened the period.
+		maxPause = max(int64(p.interval)+overdueAfter, minHoldTimeout)
+	}
+	if pause > maxPause {
 		l.interruptedAt, l.pauseEnd = clock, servingTime
 	}
 	// Writes can precede the first barrier after an outage, which a newest scrape in the future then reveals.
@@ -85,9 +88,9 @@ func (p *producer) getMixedDelayHold(request Request, servingTime int64) int64 {
 	}
 }
 
-// applyBarrier takes the time since the previous barrier. hasFault is set until senders have had the time to return.
-func (l *lateWrites) applyBarrier(clock, elapsed int64, hasFault bool) {
-	if hasFault {
+// applyBarrier takes the time since the previous barrier. isInterrupted is set for a long outage, and during a history load.
+func (l *lateWrites) applyBarrier(clock, elapsed int64, isInterrupted bool) {
+	if isInterrupted {
 		l.interruptedAt = clock
 	} else if clock-l.interruptedAt > l.usualDelay {
 		l.usualDelay = max(l.usualDelay-elapsed/delayDecayDivisor, 0)

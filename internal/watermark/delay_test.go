@@ -122,3 +122,24 @@ func TestRecurringFaultsDoNotHoldTheWatermarkForExporterTimestamps(t *testing.T)
 		}
 	}
 }
+
+// The faults start with the producers, so no time without one shows the usual delay.
+func TestWatermarkIsCurrentSoonAfterTwentyShortFaults(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*backlogSeedCount / 10) {
+		f := newLiveFleet(8)
+		f.random = rand.New(rand.NewPCG(seed, 6))
+		f.addSenders(4, sender{interval: 5 * second, next: f.clock, speed: 1000, lateShare: 0.15})
+		f.addGateway(queueSender{id: 100, rate: 100, backoff: second}, 5*minute, seed%2 == 1)
+		f.addQueueSender(queueSender{id: 101, interval: 15 * second, delay: 7 * minute, rate: 100, backoff: second})
+		for range 20 {
+			f.run(26 * second)
+			f.injectShortFault()
+		}
+		f.run(3 * minute)
+		f.maxAge = 0
+		f.run(10 * minute)
+		require.LessOrEqual(t, f.maxAge, 30*second, "seed %d", seed)
+		require.False(t, f.refusedIDs[100] || f.refusedIDs[101], "seed %d", seed)
+	}
+}

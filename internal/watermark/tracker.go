@@ -86,7 +86,7 @@ func (t *Tracker) Observe(now int64, writes []Write) {
 		if write.IsRefused {
 			continue
 		}
-		p.recordDelay(write.Timestamp, pause, t.clock, t.servingTime)
+		p.recordDelay(write.Timestamp, pause, t.clock, t.servingTime, len(t.faultHolds) > 0)
 		p.resumeAfterPause(write.Timestamp, pause, t.servingTime)
 		t.observeSaved(p, write, now)
 	}
