@@ -72,7 +72,7 @@ func (p *producer) recordReturn(servingTime int64) {
 		return
 	}
 	p.isAwaited = false
-	if silence := servingTime - p.newest.heardAt; silence > p.getPeriod()+p.getTimestampSpread()+overdueAfter {
+	if silence := servingTime - p.newest.heardAt; silence > p.getPeriod()+overdueAfter {
 		p.extendGapTimeouts(silence, p.getOldestUnlessPaused(p.newest.heardAt, servingTime), servingTime)
 		p.creditedAt = servingTime
 	}
@@ -124,7 +124,7 @@ func (p *producer) followSlowestQueue(servingTime int64) {
 }
 
 // getTimestampSpread returns how far the timestamps of one scrape may be apart. Those of an exporter that sets its own come in
-// clusters, so its period is only the gap between two of those, which is shorter than its scrape interval. delay.go covers longer delays.
+// clusters, whose parts each look like a scrape of a backlog. delay.go covers longer delays.
 func (p *producer) getTimestampSpread() int64 {
 	if p.interval < batchDeadline && 2*int64(p.interval) < p.getPeriod() && p.lateWrites.usualDelay <= lagTolerance {
 		return maxExporterTimestampAge

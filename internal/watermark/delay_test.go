@@ -143,3 +143,22 @@ func TestWatermarkIsCurrentSoonAfterTwentyShortFaults(t *testing.T) {
 		require.False(t, f.refusedIDs[100] || f.refusedIDs[101], "seed %d", seed)
 	}
 }
+
+// The sender's backoff is hardly longer than its scrape interval.
+func TestBacklogOfAnExporterWithItsOwnTimestampsIsAcceptedDuringRecurringFaults(t *testing.T) {
+	t.Parallel()
+	for order := range deliveryOrderCount {
+		for seed := range uint64(4) {
+			f := newLiveFleet(2)
+			f.random = rand.New(rand.NewPCG(seed, 4))
+			f.addExporter(queueSender{id: 100, order: order, rate: 1.3, backoff: 30 * second}, pickRandom(f.random, 15*second, 30*second))
+			f.run(2 * minute)
+			for range 13 {
+				f.stopCluster(2 * second)
+				f.run(38 * second)
+			}
+			require.Less(t, f.runUntil(hour, f.hasDrained), hour)
+			require.Empty(t, f.refusedIDs, "order %d, seed %d", order, seed)
+		}
+	}
+}
