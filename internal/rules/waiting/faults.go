@@ -1,6 +1,7 @@
 package waiting
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -63,10 +64,13 @@ type Faults struct {
 	longOutages spans
 	// These are as of the last epoch.
 	watermark, faultEnd, refusedAt int64
+	// startedAt is the time of the first epoch. The node itself was unreachable before it.
+	startedAt int64
 }
 
 // ObserveEpoch takes each newest epoch, at the time now.
 func (f *Faults) ObserveEpoch(published topology.Published, cluster *topology.Map, now int64) {
+	f.startedAt = cmp.Or(f.startedAt, now)
 	fault := published.Fault
 	if cluster.ClusterVersion < topology.ClusterVersion6 { // Any fault can be a refusal.
 		fault.RefusedAt = fault.End
@@ -100,6 +104,11 @@ func (f *Faults) ObserveEpoch(published topology.Published, cluster *topology.Ma
 	for _, list := range []*spans{&f.published, &f.delaying, &f.pauses, &f.longOutages} {
 		*list = list.withoutSpansBefore(published.GetSettledTime())
 	}
+}
+
+// canSilence reports whether a fault that goes on, or ended under Timeout before now, can have stopped a sender at timestamp.
+func (f *Faults) canSilence(timestamp, now int64) bool {
+	return now-f.delaying.findSpan(timestamp).end < Timeout || timestamp < f.startedAt && now-f.startedAt < Timeout
 }
 
 // measureServingTime returns the part of the time from since to now in which senders could write.

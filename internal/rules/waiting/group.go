@@ -83,7 +83,7 @@ func (u *groupUpdate) trackGroup(listed *condition.Group, previous *group) *grou
 	silentCount := 0
 	for _, next := range tracked.gaps {
 		if isSilent(next) {
-			tracked.isSilencedByFault = tracked.isSilencedByFault || u.Now-u.Faults.delaying.findSpan(next.Due-u.input.MinAge).end < Timeout
+			tracked.isSilencedByFault = tracked.isSilencedByFault || u.Faults.canSilence(next.Due-u.input.MinAge, u.Now)
 			if silentCount += next.Count; silentCount >= tracked.seriesCount {
 				tracked.allSilentSince = next.Due
 			}
