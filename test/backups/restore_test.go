@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strconv"
 	"testing"
 
@@ -57,29 +56,18 @@ func readEpoch(s *site, cluster *localcluster.Cluster) uint64 {
 	return epoch
 }
 
-// parseBackupEpoch takes the output of a backup or restore.
-func parseBackupEpoch(t *testing.T, output string) uint64 {
-	match := regexp.MustCompile(`of epoch (\d+),`).FindStringSubmatch(output)
-	require.NotNil(t, match, output)
-	epoch, err := strconv.ParseUint(match[1], 10, 64)
-	require.NoError(t, err)
-	return epoch
-}
-
 func checkRoundTrip(s *site) (source *localcluster.Cluster) {
 	t := s.t
 	source = s.startCluster(3, map[string]any{"partitions": 4})
 	target := s.startCluster(2, map[string]any{"partitions": 4, "replicas": 2, "placement": "maintain-all"})
+	// The target skips epochs only if the backup's is ahead of its own, so the source gets one that no running time reaches.
+	s.send(http.MethodPost, source.URLs()[0]+"/api/v1/admin/backup/update", `{"lastEpoch": 1000000}`, "anonymous", "Authorization", "Bearer "+source.AdminToken)
 	// Each partition must get one block. Later ones merge at random, and are then uploaded again. So the history
 	// fits a head, and has one request, since the first watermark causes a checkpoint too.
 	s.writeHistoryInParts(source, "anonymous", 500, 200, math.MaxInt)
 	s.writeHistory(source, "blue", 20, 5)
 	expected := map[string][]string{"anonymous": s.readAnswers(source, "anonymous"), "blue": s.readAnswers(source, "blue")}
 	require.NotEqual(t, expected["anonymous"], expected["blue"])
-	// The backup gets an epoch that the target does not reach by itself. Each of these queries opens one.
-	for minEpoch := readEpoch(s, target) + 30; readEpoch(s, source) < minEpoch; {
-		harness.Query(t, source.URLs()[0], "vector(1)", s.end)
-	}
 	firstBytes := s.parseTransferredBytes(s.requireCommand(source, "backup", s3Target))
 	s.writeText(source, "anonymous", fmt.Sprintf("later{instance=\"h1\"} 1 %d\n", s.end))
 	require.Less(t, s.parseTransferredBytes(s.requireCommand(source, "backup", s3Target, "--relay")), firstBytes/10)
@@ -91,9 +79,8 @@ func checkRoundTrip(s *site) (source *localcluster.Cluster) {
 	for range 3 {
 		require.NotContains(t, s.getData(target.URLs()[1], "anonymous", "/api/v1/query_range", s.newRangeQuery(`sum(load) or sum(total)`)), "values")
 	}
-	output := s.requireCommand(target, "restore", s3Target)
-	require.Contains(t, output, "Installed 4 partitions")
-	require.Greater(t, readEpoch(s, target), parseBackupEpoch(t, output))
+	require.Contains(t, s.requireCommand(target, "restore", s3Target), "Installed 4 partitions")
+	require.Greater(t, readEpoch(s, target), readEpoch(s, source))
 	require.Contains(t, harness.SendUntilAvailable(t, http.MethodGet, target.URLs()[0]+"/api/v1/status/tenants", "").Body, "blue")
 	for range 2 {
 		for name, answers := range expected {
