@@ -12,6 +12,9 @@ In each row the contract demands a current watermark in the second history, and 
 | A sender is cut off for 575 s, and one queue retries a minute after the others | That queue's series have ended. panedb had no fault | `TestQueueThatRetriesOutsideTheWindowIsRefused` |
 | A series began during an outage, and none of it arrives within the time to return | It does not exist | `TestUnseenSeriesHasOnlyTheTimeToReturn` |
 | A second sender of history starts, or continues, after the others are current | It does not exist, or its producers have ended | `TestSecondSenderOfHistoryMustStartInTime` |
+| A producer is 9 minutes behind. After a fault of 20 s, it retries a scrape that is 50 s earlier than its schedule, 645 s after that timestamp | It keeps its schedule | `TestScrapeOfADelayedProducerIsProtectedOnlyNearItsSchedule` |
+
+The last producer was not current, so it is not owed the time to return. Giving it that anyway would age the watermark by up to its interval after every fault of seconds.
 
 A producer that began during an outage is followed if its backlog comes oldest or newest first. In other orders the size of its scrapes is unknown, so its missing series are those of the third row.
 
@@ -23,7 +26,6 @@ In each row the first history has a delayed sample that a current watermark woul
 |---|---|---|
 | A request gets 503 for 12 minutes, and is then accepted | It is never accepted | `TestBlockedRequestHoldsTheWatermarkOnlyWhileItIsProtected` in `refusal_test.go` |
 | In a crash loop, every retry of a sender meets an outage | All senders have delivered | `TestCrashLoopHoldsTheWatermarkForAnUnknownSender` |
-| A producer is 9 minutes behind, and after a fault retries a scrape that is [early for its schedule](bugs/early-scrape-of-a-delayed-producer.md) | It keeps its schedule | `TestDelayedProducerWithALongIntervalHoldsTheWatermarkOnlyForItsTimeToReturn` in `freshness_test.go` |
 | A delayed producer is silent, or has a gap, after a fault, because its sender is in backoff | It has stopped, or missed those scrapes | `TestRepeatedFaultsHoldTheWatermarkForADelayedProducerThatStopped`; `TestShortFaultsDoNotHoldTheWatermarkForSendersThatHaveDelivered` in `contract_test.go` |
 | The rest of a backlog arrives in random order | A third of all scrapes are late | `TestManyLateScrapesProlongARecovery` |
 | A sender of history pauses | Its producers have ended without stale markers | `TestProducersThatEndedWithinHistoryYieldToACurrentMajority` in `target_test.go` |

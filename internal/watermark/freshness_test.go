@@ -181,7 +181,7 @@ func TestProducerThatEndedLateInHistoryIsNotAwaitedAfterAFault(t *testing.T) {
 }
 
 // The producer sends on schedule, and its delay plus its interval exceeds the lateness window.
-func TestDelayedProducerWithALongIntervalHoldsTheWatermarkOnlyForItsTimeToReturn(t *testing.T) {
+func TestDelayedProducerWithALongIntervalDoesNotHoldTheWatermarkAfterAFault(t *testing.T) {
 	t.Parallel()
 	for interval, delay := range map[int64]int64{minute: 550 * second, 3 * minute: 9 * minute, 5 * minute: 7 * minute} {
 		for faultOffset := int64(0); faultOffset < interval; faultOffset += 25 * second {
@@ -189,9 +189,6 @@ func TestDelayedProducerWithALongIntervalHoldsTheWatermarkOnlyForItsTimeToReturn
 			f.addSenders(1, sender{interval: interval, skew: -delay, speed: 10_000})[0].next = f.clock - delay
 			f.run(3*interval + faultOffset)
 			f.stopCluster(2 * second)
-			f.run(maxHoldTimeout + 5*second)
-			require.LessOrEqual(t, f.maxAge, 2*minute, "no instant query is refused")
-			f.maxAge = 0
 			f.run(20 * minute)
 			require.Empty(t, f.refusedIDs)
 			require.LessOrEqual(t, f.maxAge, 30*second, "interval of %d s, fault after %d s", interval/second, faultOffset/second)

@@ -59,9 +59,9 @@ func (p *producer) getHistoryTimeout() int64 {
 }
 
 // getNextScrapeLimit returns the highest watermark that accepts the scrape after last.
-// That scrape need not be on schedule if its sender may be retrying, or if last is before longFaultEnd.
+// If last is before longFaultEnd, that scrape may be in a backlog, and need not be on schedule.
 func (p *producer) getNextScrapeLimit(request Request, last scrape) int64 {
-	if p.isInterrupted || last.timestamp < p.longFaultEnd {
+	if last.timestamp < p.longFaultEnd {
 		return request.getRefusalLimit(last.timestamp)
 	}
 	return request.getRefusalLimit(p.getScheduledTime(last))

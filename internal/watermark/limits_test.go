@@ -49,9 +49,9 @@ func TestQueueThatRetriesOutsideTheWindowIsRefused(t *testing.T) {
 }
 
 // The producer has an interval of 60 s and a delay of 540 s. Its sender retries 90 s after an outage of 20 s.
-func TestEarlyScrapeOfADelayedProducerIsAcceptedAfterAShortFault(t *testing.T) {
+func TestScrapeOfADelayedProducerIsProtectedOnlyNearItsSchedule(t *testing.T) {
 	t.Parallel()
-	for _, step := range []int64{minute, 10 * second} {
+	for step, refusedCount := range map[int64]int{minute: 0, 10 * second: 1} {
 		f := newLiveFleet(8)
 		for range 6 {
 			f.run(minute)
@@ -62,7 +62,7 @@ func TestEarlyScrapeOfADelayedProducerIsAcceptedAfterAShortFault(t *testing.T) {
 		f.stopCluster(20 * second)
 		f.run(90 * second)
 		f.save(Write{Producer: 100, Timestamp: next, Samples: 1})
-		require.Empty(t, f.refusedIDs)
+		require.Len(t, f.refusedIDs, refusedCount)
 	}
 }
 
