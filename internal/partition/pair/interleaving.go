@@ -51,7 +51,7 @@ func (g scrapeGrid) countSplitGaps(others []int64) (count int) {
 // A copy, a superset, irregular samples and samples that fill gaps give none.
 func ListInterleavedScrapes(added, stored []int64) (indexes []int) {
 	foreign := slices.DeleteFunc(slices.Clone(stored), func(timestamp int64) bool { return hasTimestampWithin(added, timestamp, 0) })
-	if len(foreign) == 0 || foreign[len(foreign)-1] < added[0] {
+	if len(added) == 0 || !slices.ContainsFunc(foreign, func(timestamp int64) bool { return added[0] < timestamp && timestamp < added[len(added)-1] }) {
 		return nil
 	}
 	addedGrid, isAddedRegular := newScrapeGrid(added)
