@@ -30,3 +30,38 @@ The [known issues](../docs/known-issues.md) list the open bugs that a run has sh
 - After a pause of two of three nodes for 35 s, the watermark stood for about 100 s more. Most producers had ended without stale markers.
 - `sum(histogram_count(rate(R[1m] offset 30)))` over a recorded `rate` of native histograms gave 0.0181, and Prometheus 0.0133.
 - `absent(h{svc!="db",svc="api"})` had other labels than in Prometheus.
+- With one node still on bbeab1f, a revoked token was accepted for 5 s after that node's partition ended.
+- After one write had got the 503 of its rate, a quarter of that tenant's next answers lacked the newest scrape of hosts that were never refused.
+- A remote read with only `{__replica__="a"}` returns every series without that label.
+
+## Replaced tests
+
+A model that had not written them read the changes of all existing tests through commit 388f5a8. None was deleted without a replacement. These are not as strict, or expect something else:
+
+| Test | Change | Verdict of the review |
+|---|---|---|
+| `TestDelayedProducerWithALongIntervalDoesNotHoldTheWatermarkAfterAFault` | 2 minutes instead of 30 s | Against the promise. [Restored](bugs/early-scrape-of-a-delayed-producer.md) |
+| `TestLateScrapeBeforeAFaultHoldsTheWatermarkForOneTimeToReturn`, `TestOneLateScrapeOfASilentProducerIsNoBacklog` | Older scrapes now arrive during the silence. A pure pause holds the watermark for 7 to 10 minutes under recurring faults | One review accepts that for the resumed sender's backlog, the other only in part |
+| `TestSecretHasExactlyTheTokensOfItsFile` | A missing file accepts no token | It reverses a documented behavior, and fails closed. The changelog has the step |
+| `TestClusterTimeOutlastsAStepAndASuspension` | Weaker after a suspension, stricter after a step | Supported |
+| `TestLongLoopsEndAtTheTimeout` | One of 16 cases may finish in time | Supported |
+| `checkRoundTrip` in `test/backups` | Half the series, in one block for each partition | Narrower: it no longer covers several blocks |
+| `TestVmctlLoadsPrometheusBlocks` | Repeats `vmctl` until it reports all samples | Justified |
+| Four tests of restores | They end the wait for restored senders by the admin call | Supported, and slightly weaker |
+| `TestFullQueueHoldsItsRuleAndDropsNothing`, `TestFailingTenantsDelayNoOtherPage` | Any other error of the rule passes; no refused sender of history | Supported, and slightly weaker |
+| Scenarios of silent hosts and of lengthened firings | A `for` completes after 90 s; a lengthened firing is sent again | Supported once [faults are excepted](bugs/lost-node-completes-a-for.md) |
+
+Not reviewed, since they changed later: `TestRawReadsStateWhatAQueryStates`, `TestIdentitiesOfExpiredDeltasHaveABound`, `TestTargetInfoHasEveryResourceAttribute`, `TestRateOfAHistoryLoadHoldsNoOtherTenantsWatermark`, `TestRestoreOfAnIdleClusterWithRules`, and the comparison of epochs in `checkRoundTrip`.
+
+## Cost
+
+The main job ran on Kubernetes with 15,000 hosts, three local nodes of 8 cores each, 50 s of warm-up and 45 measured seconds. Release bbeab1f and commit 76ce783 alternated three times, on a machine whose other tenants took much of its CPU. No answer was wrong, and no query missed.
+
+| Median (range) | bbeab1f | 76ce783 |
+|---|---|---|
+| Cores | 2.13 (2.05 to 2.25) | 1.94 (1.72 to 2.04) |
+| Anonymous bytes per series copy | 406 (405 to 449) | 406 (384 to 409) |
+| Write p99, ms | 82 (69 to 97) | 68 (59 to 69) |
+| History, thousands of samples per server CPU-second | 547 (450 to 616) | 540 (505 to 555) |
+
+So the fixes have no cost that this run can show. It has no tenants, deletions or OTLP, and is too short for a claim of a gain.

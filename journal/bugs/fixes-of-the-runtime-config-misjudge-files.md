@@ -14,3 +14,4 @@
 - **Tests:** four scenarios of `TestOnlyAChangeReplacesTheConfiguration`, `TestTokenGivesAccessOnlyWhileSomeFileListsIt`, `TestHalfWrittenFileIsNotPublished` and `TestSecretKeepsTheTokenOfAPipe`.
 - **Cost:** An edit applies a second later. If a running node receives two changes late, the first returns until it has the second.
 - **Open:** While one tenant's token file is absent, the file is invalid, so another tenant's rotation adds no token, and its new one gets 401. Its old one is still revoked. A 503 for every unknown token in that state was not tried.
+- **Open too, as in bbeab1f:** A token that no file lists stays valid if the only node with the flag is removed, since no change of membership calls `markUnlisted`. It also stays if one token file is deleted, the configuration is edited, and then its own is deleted: the hash of the last valid text never follows that edit.

@@ -6,3 +6,4 @@
 - **Fix:** If a series stopped during a fault, or while a node was unreachable, its last samples hold a pending alert until 90 s after that time.
 - **Tests:** "the last samples of a producer complete no for while a node is unreachable" and "they complete it 90 s after the node has returned" in `internal/rules/alerting/testdata/faults.txt`.
 - **Cost:** While a node stays dead and is not removed, the `for` of a host that dies waits for the lateness window. The cluster cannot tell that host from a sender of the dead node.
+- **A first fix was incomplete:** The rules that returned to the restarted node paged at once, since that node had seen no fault. It now takes the time before its start for one; see the scenario "nor do they when the rule returns to that node".

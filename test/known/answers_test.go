@@ -40,7 +40,7 @@ func TestPairWithDifferentLabelsCountsTwice(t *testing.T) {
 
 func TestBucketsOutliveAnOTLPHistogramThatEndsWithoutBounds(t *testing.T) {
 	nodeURL, end := startNode(t)
-	postBody(t, nodeURL+"/api/v1/otlp/v1/metrics", fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "latency", "histogram": {"aggregationTemporality": 2,
+	postBody(t, nodeURL+otlpPath, fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "latency", "histogram": {"aggregationTemporality": 2,
 		"dataPoints": [{"timeUnixNano": "%d", "count": 1, "explicitBounds": [1], "bucketCounts": [1, 0]}, {"timeUnixNano": "%d", "flags": 1}]}}]}]}]}`, (end-1000)*1e6, end*1e6))
 	expectBug(t, 0, 1, len(harness.Query(t, nodeURL, "latency_bucket", end)))
 }
