@@ -33,6 +33,15 @@ The [known issues](../docs/known-issues.md) list the open bugs that a run has sh
 - With one node still on bbeab1f, a revoked token was accepted for 5 s after that node's partition ended.
 - After one write had got the 503 of its rate, a quarter of that tenant's next answers lacked the newest scrape of hosts that were never refused.
 - A remote read with only `{__replica__="a"}` returns every series without that label.
+- In a simulation of 2,911 gateways on commit 388f5a8, 18 lost samples that bbeab1f accepts. Commit a2cee67 may have fixed them.
+
+## Tests that have not landed
+
+Commit bc1689d2bed8addc6353368c8d3f4ef466790290 is in the history of main without its files. Its last five commits can be cherry-picked:
+
+- `TestTenantsBackupsAndCombinedWritesUnderFaults` and `faultcheck run --combined`. They passed seven of seven runs on earlier commits; the other fault tests were not run with their shared code. The failure that [refused the unreleased work](unreleased-branch.md) was the checker's: it took a standby's held sample for saved at its reply. Their journal entry has the evidence.
+- A check of the order and count of replayed notifications in the upgrade test, which passed three runs.
+- Resends of deltas at any age in `TestOTLPPointsCountOnceThroughARollingUpgrade`. With `-label-switch-delay 11m` on commit 76ce783, an old resend got `sample-too-late` and `sample-conflict`. Commit c0540e4 may have fixed the first.
 
 ## Replaced tests
 

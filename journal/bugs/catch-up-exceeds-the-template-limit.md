@@ -5,3 +5,4 @@
 - **Cause:** The sum covered one batch, and a batch of a catch-up has many steps.
 - **Fix:** Each step has its own sum, so its result does not depend on its batch.
 - **Test:** `TestEachStepOfACatchUpHasItsOwnOperations`.
+- **Open:** The test's case has 300 alerts whose label ranges over a query of 2,000 rows. It no longer fails, but its page had not come 180 s after the restart, where bbeab1f sent it after 95 s. Not traced. The counter's call in each iteration probably slows the catch-up.
