@@ -7,3 +7,4 @@
 - **Rejected:** Extending only a firing that starts after its inhibitor's end. That is provable, but loses the warning that precedes a critical alert. Matching each alert to its route, which would repeat Alertmanager's matcher syntax.
 - **What remains:** A late warning between two late firings of its inhibitor does not page, and neither does one that precedes its inhibitor by less than the `group_wait` of an unrelated route; an independent test showed both, and bbeab1f loses them too. The first true start is not saved, so a failover between the two firings restores the false page.
 - **Tests:** `TestLateFiringThatHasPagedIsNotExtended`, and two cases of `TestLateFiringOutlastsAnInhibitorThatItsTrueTimesEscape`.
+- **A failure of CI:** `TestRulesOfEachTenantMatchAPrivateCluster` compared the new annotation between two clusters that had sent at different times. `harness.RestoreTrueTimes` now checks and removes it, as it does the two other annotations of late firings.

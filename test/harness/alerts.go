@@ -9,6 +9,7 @@ import (
 
 const (
 	startsAtAnnotation, endsAtAnnotation = "panedb_starts_at", "panedb_ends_at"
+	firstStartsAtAnnotation              = "panedb_first_starts_at"
 	// maxLateDuration is how long a late firing may outlast the delivery of its end.
 	maxLateDuration = 10 * time.Minute
 )
@@ -32,6 +33,13 @@ func RestoreTrueTimes(posted model.Alert, sentBy time.Time) (model.Alert, error)
 		}
 		*field.value, restored.Annotations = trueTime, restored.Annotations.Clone()
 		delete(restored.Annotations, field.annotation)
+	}
+	if text, found := posted.Annotations[firstStartsAtAnnotation]; found { // Like the others, it depends on when the firings were sent.
+		if firstStart, err := time.Parse(time.RFC3339, string(text)); err != nil || !firstStart.Before(restored.StartsAt) {
+			return posted, fmt.Errorf("%v has %s=%q, expected a time before its start %v", posted.Labels, firstStartsAtAnnotation, text, restored.StartsAt)
+		}
+		restored.Annotations = restored.Annotations.Clone()
+		delete(restored.Annotations, firstStartsAtAnnotation)
 	}
 	return restored, nil
 }
