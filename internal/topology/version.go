@@ -30,8 +30,11 @@ const ClusterVersion5 ClusterVersion = 5
 // ClusterVersion6 adds the command kinds, disk formats and peer calls that name this constant.
 const ClusterVersion6 ClusterVersion = 6
 
+// ClusterVersion7 adds the command kinds, disk formats and peer calls that name this constant.
+const ClusterVersion7 ClusterVersion = 7
+
 // maxClusterVersion is a string so that a test of upgrades can set it, with -ldflags -X.
-var maxClusterVersion = "6"
+var maxClusterVersion = "7"
 
 // GetMaxClusterVersion returns the newest version that this build can run at.
 func GetMaxClusterVersion() ClusterVersion {
