@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -159,6 +160,25 @@ func TestAddedReplicaLabelKeepsTheSendersOfTheBody(t *testing.T) {
 		}
 		require.Len(t, cluster.listSamples(), 6)
 	}
+}
+
+// A node of release bbeab1f ignores the replica label of the body, so its writes equal those without that label.
+func TestUpgradeLosesNoSampleOfASenderWithTwoReplicaLabels(t *testing.T) {
+	const scrapeCount = 48
+	cluster := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1})
+	cluster.layout.ClusterVersion, cluster.layout.FoundingVersion = topology.ClusterVersion5, topology.ClusterVersion5
+	change, random := labelChange{extraLabels: []string{"__replica__=site"}}, rand.New(rand.NewPCG(1, 1))
+	for index := range int64(scrapeCount) {
+		series := `up{prometheus_replica="a"}`
+		if index >= scrapeCount-8 {
+			cluster.layout.ClusterVersion = topology.GetMaxClusterVersion()
+		} else if random.IntN(3) == 0 {
+			series = "up"
+		}
+		line := fmt.Appendf(nil, "%s 1 %d", series, testNow+(index-scrapeCount)*10_000)
+		requireReply(t, change.sendRequest(cluster.nodes[0], cluster.nodes[0].service.ServeTextImport, line), http.StatusNoContent, 1, 0)
+	}
+	require.Len(t, cluster.listSamples(), scrapeCount)
 }
 
 func TestRelabelingEndsNoSeriesAtTheLabelSwitch(t *testing.T) {

@@ -2,6 +2,7 @@ package batch
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -93,15 +94,16 @@ func (b *Batch) SetLabels(extra map[string]string) {
 				discardedLabels = b.hashDiscardedLabels(sourceKey, series.key)
 			}
 		}
-		row.rebind(series, discardedLabels)
+		b.rebindRow(row, series, discardedLabels)
 	}
 }
 
-// rebind moves the row to series. A replica label that series had adds to those of the row.
-func (r *Row) rebind(series Series, discardedLabels uint32) {
+// rebindRow moves a row to series. A replica label that series had adds to those of the row. Before
+// topology.ClusterVersion6 it replaces them, because all nodes must give one sender the same ID.
+func (b *Batch) rebindRow(r *Row, series Series, discardedLabels uint32) {
 	r.Hash, r.Partition, r.key, r.DiscardedLabels = series.Hash, series.Partition, series.key, r.DiscardedLabels+discardedLabels
-	if r.Sender == 0 || series.Sender == 0 {
-		r.Sender |= series.Sender
+	if r.Sender == 0 || series.Sender == 0 || b.cluster.ClusterVersion < topology.ClusterVersion6 {
+		r.Sender = cmp.Or(series.Sender, r.Sender)
 	} else {
 		r.Sender = max(uint32(xxh3.HashSeed(nil, uint64(r.Sender)<<32|uint64(series.Sender))), 1)
 	}

@@ -41,7 +41,7 @@ func (b *Batch) RelabelRows(rules []*relabel.Config) (droppedCount int) {
 				}
 			}
 		}
-		if row.rebind(series, discardedLabels); row.IsDropped() {
+		if b.rebindRow(row, series, discardedLabels); row.IsDropped() {
 			droppedCount++
 		}
 	}

@@ -31,7 +31,7 @@ func (b *Batch) RenameStateSeries() (mayHaveChanged bool) {
 			name := append([]byte(model.ExportedLabelPrefix), serieskey.FindValue(key, model.MetricNameLabel)...)
 			b.addLabelsExcept(row.key, func(name []byte) bool { return string(name) == model.MetricNameLabel })
 			b.AddLabel(b.EncodeLabel([]byte(model.MetricNameLabel), name))
-			row.rebind(b.BindAddedLabels(), 0)
+			b.rebindRow(row, b.BindAddedLabels(), 0)
 		}
 	}
 	return b.hasStateKeys
