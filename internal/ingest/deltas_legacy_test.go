@@ -8,12 +8,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"panedb/internal/partition/selection"
+	"panedb/internal/tenant"
 	"panedb/internal/topology"
 )
 
@@ -104,4 +107,17 @@ func TestOnlyADeletionThatNamesMarkersDeletesThem(t *testing.T) {
 	}
 	require.NoError(t, node.service.DeleteSeries(t.Context(), selectMetric(topology.DeltaMarkerMetric), math.MinInt64, math.MaxInt64))
 	require.Empty(t, cluster.readSamples())
+}
+
+func TestPendingDeletionKeepsTheMarkersThatItDoesNotName(t *testing.T) {
+	cluster := startMixedCluster(t, clusterOptions{nodeCount: 1, partitionCount: 2})
+	node, delta := cluster.nodes[0], testDelta{name: "m", job: "a"}
+	node.writeDeltas(1, delta)
+	selected := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".+")}}
+	require.NoError(t, node.service.BeginDeletion(t.Context(), 1, math.MaxInt64, selected, math.MinInt64, math.MaxInt64))
+	requireDeltaMarkers(t, cluster, delta)
+	require.NoError(t, node.service.BeginDeletions(t.Context(), []TenantDeletion{{Tenant: tenant.Anonymous, Deletion: selection.Deletion{
+		ID: 2, CalledAt: time.Now().UnixMilli(), MatcherSets: selected, MinTime: math.MinInt64, MaxTime: math.MaxInt64, PendingFrom: math.MaxInt64,
+	}}}))
+	requireDeltaMarkers(t, cluster, delta)
 }

@@ -24,11 +24,13 @@ type TenantDeletion struct {
 
 // QualifyMatchers returns the deletion as partitions apply it.
 func (d TenantDeletion) QualifyMatchers() selection.Deletion {
-	if d.IsDirect {
-		d.MatcherSets = excludeDeltaMarkers(d.MatcherSets)
-	}
-	d.MatcherSets, d.PointMatcherSets = d.Tenant.QualifyMatchers(d.MatcherSets), d.Tenant.QualifyMatchers(d.PointMatcherSets)
+	d.MatcherSets, d.PointMatcherSets = qualifySelection(d.Tenant, d.MatcherSets), d.Tenant.QualifyMatchers(d.PointMatcherSets)
 	return d.Deletion
+}
+
+// qualifySelection takes the selectors of a deletion of the tenant id, and returns those for the partitions.
+func qualifySelection(id tenant.ID, matcherSets [][]*labels.Matcher) [][]*labels.Matcher {
+	return id.QualifyMatchers(excludeDeltaMarkers(matcherSets))
 }
 
 // BeginDeletions returns once every partition has applied partition.EncodeDeletionBatch. It needs topology.ClusterVersion6.
@@ -97,7 +99,7 @@ func (s *Service) advanceLogClock(local *partition.Replica) error {
 
 // BeginDeletion returns once every partition has applied partition.EncodeDeletionBegin. It needs topology.ClusterVersion3.
 func (s *Service) BeginDeletion(ctx context.Context, id uint64, pendingFrom int64, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
-	return s.broadcastCommand(ctx, partition.EncodeDeletionBegin(id, pendingFrom, getTenant(ctx).QualifyMatchers(matcherSets), minTime, maxTime))
+	return s.broadcastCommand(ctx, partition.EncodeDeletionBegin(id, pendingFrom, qualifySelection(getTenant(ctx), matcherSets), minTime, maxTime))
 }
 
 // FinishDeletion returns once every partition has applied partition.EncodeDeletionFinish. It needs topology.ClusterVersion3.

@@ -323,7 +323,7 @@ func (s *Service) DeleteSeries(ctx context.Context, matcherSets [][]*labels.Matc
 		return err
 	}
 	defer request.release()
-	return request.deliverDeletion(ctx, getTenant(ctx).QualifyMatchers(excludeDeltaMarkers(matcherSets)), minTime, maxTime)
+	return request.deliverDeletion(ctx, qualifySelection(getTenant(ctx), matcherSets), minTime, maxTime)
 }
 
 func (r *request) deliverDeletion(ctx context.Context, matcherSets [][]*labels.Matcher, minTime, maxTime int64) error {
