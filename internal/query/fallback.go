@@ -70,6 +70,11 @@ func (v *evaluation) applyFallback(node *compiler.Node, inputs []*matrix.Matrix,
 			return nil, err
 		}
 	}
+	if comparesHistograms(node) {
+		if err := v.removeEmptyBuckets(source.inputs); err != nil {
+			return nil, err
+		}
+	}
 	if node.IsCallOf("absent_over_time") {
 		// Its labels come from the matchers of the original operand.
 		call := node.Expression.(*parser.Call)

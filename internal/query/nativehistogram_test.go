@@ -153,6 +153,23 @@ func TestEmptySpanDoesNotChangeAHistogram(t *testing.T) {
 	require.Equal(t, []float64{0}, result.Matrix.Values)
 }
 
+func TestEmptyBucketDoesNotChangeAHistogram(t *testing.T) {
+	cluster := querytest.NewCluster(t, querytest.Options{})
+	for index, buckets := range [][]float64{{4, 3}, {3, 4, 0}, {3, 4}, {3, 4, 0, 0}} {
+		sample := &histogram.FloatHistogram{Count: 7, Sum: 2, PositiveSpans: []histogram.Span{{Length: uint32(len(buckets))}}, PositiveBuckets: buckets}
+		cluster.AppendHistogram(labels.FromStrings("__name__", "latency"), querytest.HistoryStart+int64(index-3)*1000, sample)
+	}
+	cluster.Publish(querytest.HistoryStart)
+	for text, expected := range map[string]float64{
+		"changes(latency[1m])": 1, "changes(latency[3s:1s])": 0, "latency == bool latency offset 1s": 1, "latency != bool latency offset 2s": 0,
+		"latency == bool latency offset 3s": 0, "latency == bool latency + 0 * latency": 1,
+	} {
+		result, err := querytest.Run(t.Context(), cluster.Engines[0], query.Request{Query: text})
+		require.NoError(t, err, text)
+		require.Equal(t, []float64{expected}, result.Matrix.Values, text)
+	}
+}
+
 func TestHistogramWithAnEmptySpanIsEvaluated(t *testing.T) {
 	cluster := querytest.NewCluster(t, querytest.Options{})
 	populated := &histogram.FloatHistogram{Schema: 3, Count: 2, Sum: 2, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{2}}

@@ -8,11 +8,8 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
-	"panedb/internal/ingest/jsonlines"
 	"panedb/test/harness"
 )
 
@@ -53,15 +50,4 @@ func TestSeveralExtraFiltersRoundASumTwice(t *testing.T) {
 	var data struct{ Result model.Vector }
 	harness.GetData(t, nodeURL, "/api/v1/query", url.Values{"query": {text}, "time": {harness.FormatTime(end)}, "extra_filters[]": {`{team="shop"}`, `{project="cart"}`}}, &data)
 	expectBug(t, 0.6, 0.6000000000000001, data.Result[0].Value)
-}
-
-func TestChangesCountsAnEmptyBucket(t *testing.T) {
-	nodeURL, end := startNode(t)
-	var series promql.Series
-	for index, buckets := range [][]float64{{3}, {3, 0}} {
-		sample := &histogram.FloatHistogram{Count: 3, PositiveSpans: []histogram.Span{{Length: uint32(len(buckets))}}, PositiveBuckets: buckets}
-		series.Histograms = append(series.Histograms, promql.HPoint{T: end - 1 + int64(index), H: sample})
-	}
-	postBody(t, nodeURL+"/api/v1/import", string(jsonlines.AppendSeries(nil, []byte(`{"__name__":"latency"}`), series)))
-	expectBug(t, 0, 1, harness.Query(t, nodeURL, "changes(latency[1m])", end)["{}"])
 }
