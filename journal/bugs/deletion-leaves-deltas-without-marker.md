@@ -14,6 +14,6 @@
 
 **Cost.** None: a deletion needs no command for markers.
 
-## Open: beside a recording rule
+## Beside a recording rule
 
-A model's independent test deleted `{__name__=~".+",job!="shop"}` in a cluster with deltas of 7a90b46 and a recording rule. That removed the markers of the kept deltas, so `increase` answered 0 instead of refusing. `TenantDeletion.QualifyMatchers` applies `excludeDeltaMarkers` only to a direct deletion. No fix was tried.
+A model's independent test deleted `{__name__=~".+",job!="shop"}` in a cluster with deltas of 7a90b46 and a recording rule. That removed the markers of the kept deltas, so `increase` answered 0 instead of refusing. `TenantDeletion.QualifyMatchers` applied `excludeDeltaMarkers` only to a direct deletion, and `BeginDeletion` never did. All three ways to the partitions now go through `qualifySelection`. The matchers are part of the command, so no format changes. Test: `TestPendingDeletionKeepsTheMarkersThatItDoesNotName`.
