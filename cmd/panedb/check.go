@@ -27,7 +27,7 @@ func (c *checkConfigCommand) Run() error {
 		return err
 	} else if _, err := ruleset.Load(config.RulePatterns); err != nil {
 		return err
-	} else if _, err := config.GetTenantSettings().LoadConfig(); err != nil {
+	} else if err := config.GetTenantSettings().CheckFile(); err != nil {
 		return err
 	}
 	fmt.Printf("%s is valid\n", c.File)

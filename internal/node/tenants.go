@@ -38,8 +38,7 @@ func (c Config) validateTenants() error {
 	if entries, _ := os.ReadDir(c.DataDirectory); len(entries) > 0 {
 		return nil
 	}
-	_, err := c.GetTenantSettings().LoadConfig()
-	return err
+	return c.GetTenantSettings().CheckFile()
 }
 
 // createTenants precedes the services that apply the tenants' limits.

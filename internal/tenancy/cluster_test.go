@@ -2,6 +2,7 @@ package tenancy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,6 +49,8 @@ type fakeNode struct {
 	isRemoved   syncutil.Variable[bool]
 	// losesReplies makes ReplaceDocument fail after it has taken effect.
 	losesReplies syncutil.Variable[bool]
+	// routing replaces that of the coordinator.
+	routing atomic.Pointer[topology.Map]
 }
 
 func newFakeCoordinator(t *testing.T, version topology.ClusterVersion) *fakeCoordinator {
@@ -67,6 +71,12 @@ func (c *fakeCoordinator) addNode(token string) *fakeNode {
 
 func (n *fakeNode) writeFile(token string) {
 	require.NoError(n.coordinator.t, os.WriteFile(filepath.Join(n.directory, "runtime.yaml"), fmt.Appendf(nil, "overrides: {a: {write_tokens: [%s]}}", token), 0o600))
+}
+
+func (n *fakeNode) writeFiles(contents map[string]string) {
+	for name, content := range contents {
+		require.NoError(n.coordinator.t, os.WriteFile(filepath.Join(n.directory, name), []byte(content), 0o600))
+	}
 }
 
 // editFile returns once the node has polled the file.
@@ -127,7 +137,7 @@ func (n *fakeNode) call(ctx context.Context, change func(documents map[string][]
 	return nil
 }
 
-func (n *fakeNode) Map() *topology.Map         { return &n.coordinator.routing }
+func (n *fakeNode) Map() *topology.Map         { return cmp.Or(n.routing.Load(), &n.coordinator.routing) }
 func (n *fakeNode) LocalNode() topology.NodeID { return n.id }
 func (n *fakeNode) GetClusterTime() time.Time  { return time.Now() }
 

@@ -2,13 +2,14 @@ package tenancy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
+	"maps"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,19 +33,29 @@ const readSpacingFactor = 20
 
 var errInvalidConfig = errid.Define("invalid-runtime-config", errid.Invalid)
 
-// LoadConfig returns the content of s.ConfigFile, which is empty if there is none.
-func (s Settings) LoadConfig() (*runtimeconfig.Config, error) {
+// CheckFile returns an error if s.ConfigFile is invalid, or lacks a token file.
+func (s Settings) CheckFile() error {
+	_, err := s.readContent(nil)
+	return err
+}
+
+// readContent returns the content of s.ConfigFile, which is empty if there is none.
+func (s Settings) readContent(known runtimeconfig.TokenFiles) (*runtimeconfig.Content, error) {
 	if s.ConfigFile == "" {
-		return &runtimeconfig.Config{}, nil
+		return &runtimeconfig.Content{Config: &runtimeconfig.Config{}}, nil
 	}
-	config, err := runtimeconfig.Load(s.ConfigFile)
-	if err == nil && config.HasTokens() && !s.HasClusterTokens {
+	content, err := runtimeconfig.Read(s.ConfigFile, known)
+	if err == nil && content.Config.HasTokens() && !s.HasClusterTokens {
 		err = fmt.Errorf("%s has tenants' tokens, which require --read-token-file and --write-token-file; otherwise a client with no token could name any tenant", s.ConfigFile)
 	}
 	if err != nil {
 		return nil, errInvalidConfig.Errorf("--runtime-config: %w", err)
 	}
-	return config, nil
+	return content, nil
+}
+
+func (s *Service) loadContent() (*runtimeconfig.Content, error) {
+	return s.config.readContent(*s.loader.tokenFiles.Load())
 }
 
 // loader publishes the node's file whenever that changes.
@@ -54,20 +65,22 @@ type loader struct {
 	// isSettled is set once the cluster has had the settings of the start.
 	isSettled syncutil.Variable[bool]
 	isValid   prometheus.Gauge
-	// validFileHash is the SHA-256 of the file at its last valid read, also in an earlier process, or nil.
-	validFileHash atomic.Pointer[[sha256.Size]byte]
+	// tokenFiles are those of the last valid read, also in an earlier process.
+	tokenFiles atomic.Pointer[runtimeconfig.TokenFiles]
 
 	// semaphore guards the fields below.
 	semaphore chan struct{}
 	record    fileRecord
-	// config is the content of the last valid read, and configReadAt its cluster time. That is 0 before the first read of the process.
-	config       *runtimeconfig.Config
+	// content is that of the last valid read, and configReadAt its cluster time. That is 0 before the first read of the process.
+	content      *runtimeconfig.Content
 	configReadAt int64
 	// readAt is the start of the last read of the file that has left nothing to publish.
 	readAt       time.Time
 	readDuration time.Duration
 	polledAt     time.Time
 	lastError    string
+	// checkedMembers are the members at the last markUnlisted of a node without a file.
+	checkedMembers []topology.NodeID
 }
 
 func (l *loader) initialize(config Config) {
@@ -76,9 +89,7 @@ func (l *loader) initialize(config Config) {
 	})
 	l.isValid.Set(1)
 	l.semaphore, l.record = make(chan struct{}, 1), readRecord(filepath.Join(config.Directory, recordFile))
-	if content, _ := os.ReadFile(filepath.Join(config.Directory, validHashFile)); len(content) == sha256.Size {
-		l.validFileHash.Store((*[sha256.Size]byte)(content))
-	}
+	l.tokenFiles.Store(readTokenFiles(filepath.Join(config.Directory, tokenFilesRecord)))
 	l.hasSettings = config.IsRequested || config.ConfigFile != "" || l.record.hash != "" && l.record.hash != noFileHash
 }
 
@@ -107,19 +118,18 @@ func (s *Service) publishSettings(ctx context.Context) {
 // pollFile requires the loader's semaphore.
 func (s *Service) pollFile(ctx context.Context) error {
 	l := &s.loader
-	if l.record.hash == noFileHash && s.config.ConfigFile == "" || time.Since(l.polledAt) < pollInterval {
+	// A read after each publication tells a later edit with that content from a late copy of it; see fileRecord.isOutdated.
+	if time.Since(l.polledAt) < pollInterval && !l.polledAt.Before(s.getState().configChangedAt) {
 		return nil
-	}
-	if s.config.ConfigFile == "" {
-		if l.polledAt = time.Now(); l.record.hash == "" || s.hasVersion6() && s.markUnlisted(ctx) == nil {
-			s.setRecord(fileRecord{hash: noFileHash, changedAt: s.config.Cluster.GetClusterTime().UnixMilli()})
-		}
+	} else if s.config.ConfigFile == "" {
+		l.polledAt = time.Now()
+		s.pollWithoutFile(ctx)
 		return nil
 	}
 	err := s.publishFile(ctx, false)
-	if missing, isMissing := errors.AsType[*runtimeconfig.MissingTokensError](err); isMissing && s.hasVersion6() {
-		_ = errors.Join(s.unmarkListed(ctx, missing.Rest), s.markUnlisted(ctx)) // The next poll tries again.
-	} else if err == nil && s.succeedsConfig(ctx, l.config) {
+	if err == nil && l.content.DeletionError != nil {
+		_ = s.markUnlisted(ctx) // The next poll tries again.
+	} else if err == nil && s.succeedsConfig(ctx, l.content.Config) {
 		l.record.isPending = true
 		err = s.publishFile(ctx, false)
 	}
@@ -127,6 +137,17 @@ func (s *Service) pollFile(ctx context.Context) error {
 		l.polledAt = time.Now()
 	}
 	return err
+}
+
+// pollWithoutFile requires the loader's semaphore. The last file that lists a token may have left with this node's flag, or with another member.
+func (s *Service) pollWithoutFile(ctx context.Context) {
+	l, members := &s.loader, slices.Sorted(maps.Keys(s.config.Cluster.Map().Nodes))
+	if !slices.Equal(members, l.checkedMembers) && s.hasVersion6() && s.markUnlisted(ctx) == nil {
+		l.checkedMembers = members
+	}
+	if l.record.hash == "" || l.record.hash != noFileHash && l.checkedMembers != nil {
+		s.setRecord(fileRecord{hash: noFileHash, changedAt: s.config.Cluster.GetClusterTime().UnixMilli()})
+	}
 }
 
 func (s *Service) enableHeader(ctx context.Context) error {
@@ -163,13 +184,31 @@ func (s *Service) checkVersion() error {
 }
 
 // Reload makes this node's file, if it has one, the runtime configuration of every node. An invalid file changes nothing.
+// A deleted token file gives an error once the rest applies.
 func (s *Service) Reload(ctx context.Context) error {
 	if err := s.checkVersion(); err != nil || s.config.ConfigFile == "" {
 		return err
-	} else if err := s.runLoader(ctx, func(ctx context.Context) error { return s.publishFile(ctx, true) }); err != nil {
+	}
+	var deletionErr error
+	err := s.runLoader(ctx, func(ctx context.Context) error {
+		err := s.publishFile(ctx, true)
+		if err == nil {
+			deletionErr = s.describeDeletion()
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	return s.waitForLeases(ctx)
+	return cmp.Or(s.waitForLeases(ctx), deletionErr)
+}
+
+// describeDeletion requires the loader's semaphore, and a valid read.
+func (s *Service) describeDeletion() error {
+	if err := s.loader.content.DeletionError; err != nil {
+		return errInvalidConfig.Errorf("--runtime-config: %s applies, except for a token file; restore that, or remove its key: %w", s.config.ConfigFile, err)
+	}
+	return nil
 }
 
 // PublishChangedFile returns once a change of this node's file that precedes the call is published or outdated.
@@ -194,26 +233,30 @@ func (s *Service) PublishChangedFile(ctx context.Context) error {
 func (s *Service) publishFile(ctx context.Context, isForced bool) (err error) {
 	l, startedAt := &s.loader, time.Now()
 	defer func() {
-		if errors.Is(err, errInvalidConfig) {
-			if l.isValid.Set(0); isForced || err.Error() != l.lastError {
-				s.config.Logger.Error("The runtime configuration is invalid; the previous one stays", "err", err)
+		message, problem := "The runtime configuration is invalid; the previous one stays", err
+		if err == nil {
+			message, problem = "A token file of the runtime configuration is absent or empty", s.describeDeletion()
+		}
+		if errors.Is(problem, errInvalidConfig) {
+			if l.isValid.Set(0); isForced || problem.Error() != l.lastError {
+				s.config.Logger.Error(message, "err", problem)
 			}
-			l.readAt, l.lastError = startedAt, err.Error()
+			l.readAt, l.lastError = startedAt, problem.Error()
 		} else if l.isValid.Set(1); err == nil {
 			l.readAt, l.lastError = startedAt, ""
 		}
 	}()
 	// A node that is removed or cut off proposes nothing. The operator can restore the file while the node waits, so each attempt reads it.
 	for isCurrent := false; ; isCurrent = true {
-		config, err := s.readFile(ctx, isForced)
+		content, err := s.readFile(ctx, isForced)
 		if err != nil {
 			return err
 		} else if !isForced && !l.record.isPending && s.getState().configDocument != nil {
-			return s.unmarkListed(ctx, config)
+			return s.unmarkListed(ctx, content.ListedTokens)
 		} else if !isCurrent {
 			err = s.renewLease(ctx)
-		} else if isDone, replaceErr := s.replaceConfig(ctx, config, isForced); isDone {
-			return s.unmarkListed(ctx, config)
+		} else if isDone, replaceErr := s.replaceConfig(ctx, content, isForced); isDone {
+			return s.unmarkListed(ctx, content.ListedTokens)
 		} else {
 			err = replaceErr
 		}
@@ -226,37 +269,37 @@ func (s *Service) publishFile(ctx context.Context, isForced bool) (err error) {
 }
 
 // readFile records a change before it is proposed. So its reversal is a change too, even if the proposal had no known outcome.
-func (s *Service) readFile(ctx context.Context, isForced bool) (*runtimeconfig.Config, error) {
+func (s *Service) readFile(ctx context.Context, isForced bool) (*runtimeconfig.Content, error) {
 	l, startedAt := &s.loader, time.Now()
-	config, err := s.config.LoadConfig()
+	content, err := s.loadContent()
 	l.readDuration = time.Since(startedAt)
 	// A file that is rewritten in place can be valid when it is half written.
-	for previous := l.record.hash; err == nil && !isForced && l.config != nil && hashConfig(config) != previous; {
-		if previous = hashConfig(config); !syncutil.Sleep(ctx, settleDelay) {
+	for previous := l.record.hash; err == nil && !isForced && l.content != nil && hashConfig(content.Config) != previous; {
+		if previous = hashConfig(content.Config); !syncutil.Sleep(ctx, settleDelay) {
 			return nil, errUnavailable.Errorf("--runtime-config keeps changing: %v", ctx.Err())
 		}
-		config, err = s.config.LoadConfig()
+		content, err = s.loadContent()
 	}
 	if err != nil {
 		return nil, err
 	}
-	s.recordValidFile()
+	s.recordTokenFiles(content.TokenFiles)
 	now := s.config.Cluster.GetClusterTime().UnixMilli()
-	if hash := hashConfig(config); hash != l.record.hash {
+	if hash := hashConfig(content.Config); hash != l.record.hash {
 		isNewNode := l.record.hash == ""
 		s.setRecord(fileRecord{hash, now, max(l.record.changedAt, l.configReadAt), !isNewNode})
 		if current := s.getState(); isNewNode && current.configDocument != nil && hash != hashConfig(current.config) {
 			s.config.Logger.Warn("The --runtime-config of this new node differs from the cluster's, which stays while a node has it; a reload applies the file")
 		}
 	}
-	l.config, l.configReadAt = config, now
-	return config, nil
+	l.content, l.configReadAt = content, now
+	return content, nil
 }
 
 // replaceConfig reports false without an error if another node has changed configDocument meanwhile.
-func (s *Service) replaceConfig(ctx context.Context, config *runtimeconfig.Config, isForced bool) (isDone bool, err error) {
+func (s *Service) replaceConfig(ctx context.Context, content *runtimeconfig.Content, isForced bool) (isDone bool, err error) {
 	cluster, current, record := s.config.Cluster, s.getState(), s.loader.record
-	publications, now := decodePublications(current.configDocument), cluster.GetClusterTime().UnixMilli()
+	config, publications, now := content.MergeTokens(current.config), decodePublications(current.configDocument), cluster.GetClusterTime().UnixMilli()
 	if isForced {
 		record.changedAt = now
 	}

@@ -52,6 +52,16 @@ func TestOnlyAChangeReplacesTheConfiguration(t *testing.T) {
 			b.editFile("second")
 			return "second"
 		},
+		"rollback within one poll": func(t *testing.T, a, b *fakeNode) string {
+			for _, token := range []string{"second", "third"} {
+				a.writeFile(token)
+				require.NoError(t, a.PublishChangedFile(t.Context()))
+				b.requireToken(token)
+				time.Sleep(2 * tickInterval)
+			}
+			b.writeFile("second")
+			return "second"
+		},
 		"change on a new node": func(_ *testing.T, a, _ *fakeNode) string {
 			a.editFile("second")
 			a.coordinator.addNode("second").editFile("first")

@@ -15,7 +15,7 @@ import (
 // The messages of hasConfigMethod, from topology.ClusterVersion6 on:
 //
 //	request = the result of hashConfig
-//	reply   = one byte if the receiver's file has that configuration, or is invalid; otherwise empty
+//	reply   = one byte if the receiver's file has that configuration, is invalid or lacks a token file; otherwise empty
 const hasConfigMethod = "tenancy.has-config"
 
 func hashConfig(config *runtimeconfig.Config) string {
@@ -23,7 +23,7 @@ func hashConfig(config *runtimeconfig.Config) string {
 }
 
 func (s *Service) serveHasConfig(_ context.Context, request []byte) ([]byte, error) {
-	if config, err := s.config.LoadConfig(); s.config.ConfigFile != "" && (err != nil || hashConfig(config) == string(request)) {
+	if content, err := s.loadContent(); s.config.ConfigFile != "" && (err != nil || content.DeletionError != nil || hashConfig(content.Config) == string(request)) {
 		return []byte{1}, nil
 	}
 	return nil, nil

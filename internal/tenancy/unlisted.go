@@ -2,9 +2,9 @@ package tenancy
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,7 +14,7 @@ import (
 	"panedb/internal/topology"
 )
 
-// A token file that is deleted or emptied, and a removed --runtime-config, give no valid file to publish. One node
+// A token file that is deleted or emptied, and a removed --runtime-config, are no change to publish. One node
 // cannot tell them from a lost mount either. So that node asks all others, and marks the tokens that none lists as
 // unlisted. They give no access until a node's file lists them again. The limits stay.
 
@@ -30,19 +30,13 @@ func (s *Service) IsUnlisted(hash string) bool {
 	return isUnlisted
 }
 
-// removeListed returns those of hashes that this node's files do not list. A file that is invalid, or that
-// has changed since it was last valid, may list any.
+// removeListed returns those of hashes that this node's files do not list. An invalid file may list any.
 func (s *Service) removeListed(hashes []string) []string {
-	config, err := s.config.LoadConfig()
-	if missing, isMissing := errors.AsType[*runtimeconfig.MissingTokensError](err); isMissing {
-		if validHash := s.loader.validFileHash.Load(); validHash != nil && *validHash == missing.FileHash {
-			config = missing.Rest
-		}
-	}
-	if config == nil {
+	content, err := s.loadContent()
+	if err != nil {
 		return nil
 	}
-	return subtractTokens(hashes, config.ListTokens())
+	return subtractTokens(hashes, content.ListedTokens)
 }
 
 func subtractTokens(hashes, removed []string) []string {
@@ -53,19 +47,22 @@ func subtractTokens(hashes, removed []string) []string {
 	})
 }
 
-// validHashFile holds the bytes of loader.validFileHash.
-const validHashFile = "runtime-config-valid-hash"
+// tokenFilesRecord holds loader.tokenFiles as JSON. It tells a deleted token file from a wrong path.
+const tokenFilesRecord = "runtime-config-token-files"
 
-// recordValidFile follows a valid read of the file.
-func (s *Service) recordValidFile() {
-	content, err := os.ReadFile(s.config.ConfigFile)
-	if err != nil {
-		return
-	}
-	hash := sha256.Sum256(content)
-	if previous := s.loader.validFileHash.Swap(&hash); previous == nil || *previous != hash {
-		if err := disk.ReplaceFile(filepath.Join(s.config.Directory, validHashFile), hash[:], disk.PrivateFileMode); err != nil {
-			s.config.Logger.Warn("Cannot record the hash of --runtime-config", "err", err)
+func readTokenFiles(path string) *runtimeconfig.TokenFiles {
+	var files runtimeconfig.TokenFiles
+	content, _ := os.ReadFile(path)
+	_ = json.Unmarshal(content, &files) // A node without a record knows none.
+	return &files
+}
+
+// recordTokenFiles follows a valid read of the file.
+func (s *Service) recordTokenFiles(files runtimeconfig.TokenFiles) {
+	if previous := s.loader.tokenFiles.Swap(&files); !maps.EqualFunc(*previous, files, slices.Equal) {
+		content, _ := json.Marshal(files) // Strings always encode.
+		if err := disk.ReplaceFile(filepath.Join(s.config.Directory, tokenFilesRecord), content, disk.PrivateFileMode); err != nil {
+			s.config.Logger.Warn("Cannot record the token files of --runtime-config", "err", err)
 		}
 	}
 }
@@ -110,14 +107,14 @@ func (s *Service) markUnlisted(ctx context.Context) error {
 	return s.replaceUnlisted(ctx, current, slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.unlisted, hashes)))))
 }
 
-// unmarkListed takes the valid content of this node's file.
-func (s *Service) unmarkListed(ctx context.Context, config *runtimeconfig.Config) error {
+// unmarkListed takes the hashes of the tokens that this node's files list.
+func (s *Service) unmarkListed(ctx context.Context, listed []string) error {
 	current := s.getState()
 	if len(current.unlisted) == 0 {
 		return nil
 	}
 	obsolete := subtractTokens(current.unlisted, current.config.ListTokens())
-	remaining := subtractTokens(current.unlisted, append(obsolete, config.ListTokens()...))
+	remaining := subtractTokens(current.unlisted, append(obsolete, listed...))
 	if len(remaining) == len(current.unlisted) {
 		return nil
 	} else if err := s.renewLease(ctx); err != nil {

@@ -3,6 +3,7 @@ package tenancy
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,9 +18,7 @@ func TestTokenGivesAccessOnlyWhileSomeFileListsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newFakeCoordinator(t, topology.ClusterVersion6)
 		a, b := cluster.addNode("token"), cluster.addNode("token")
-		write := func(node *fakeNode, name, content string) {
-			require.NoError(t, os.WriteFile(filepath.Join(node.directory, name), []byte(content), 0o600))
-		}
+		write := func(node *fakeNode, name, content string) { node.writeFiles(map[string]string{name: content}) }
 		requireListed := func(expected bool, reason string) {
 			t.Helper()
 			time.Sleep(3 * pollInterval)
@@ -61,5 +60,83 @@ func TestTokenGivesAccessOnlyWhileSomeFileListsIt(t *testing.T) {
 		a.restart(true, false)
 		a.editFile("token")
 		requireListed(true, "one node has it again")
+	})
+}
+
+// listWorkingTokens returns those of tokens that give access once the nodes have polled their files.
+func (n *fakeNode) listWorkingTokens(tokens ...string) []string {
+	time.Sleep(3 * pollInterval)
+	require.NoError(n.coordinator.t, n.RefreshConfig(n.coordinator.t.Context()))
+	return slices.DeleteFunc(tokens, func(token string) bool {
+		hash := runtimeconfig.HashToken(token)
+		return !slices.Contains(n.GetConfig().ListTokens(), hash) || n.IsUnlisted(hash)
+	})
+}
+
+func TestDeletedTokenFileAffectsOnlyItsOwnTokens(t *testing.T) {
+	const twoTenants = "overrides: {a: {write_token_file: a}, b: {write_token_file: b}}"
+	// Each scenario starts from two nodes with the tokens a1 and b1, and returns the tokens that must work.
+	for name, scenario := range map[string]func(t *testing.T, first, second *fakeNode) []string{
+		"rotation of another tenant": func(t *testing.T, first, second *fakeNode) []string {
+			first.writeFiles(map[string]string{"a": ""})
+			second.writeFiles(map[string]string{"a": ""})
+			require.Equal(t, []string{"b1"}, first.listWorkingTokens("a1", "b1"))
+			second.restart(true, false)
+			second.writeFiles(map[string]string{"b": "b2"})
+			require.NoError(t, second.PublishChangedFile(t.Context()))
+			require.Contains(t, second.GetConfig().ListTokens(), runtimeconfig.HashToken("b2"))
+			return []string{"b2"}
+		},
+		"reload": func(t *testing.T, first, _ *fakeNode) []string {
+			first.writeFiles(map[string]string{"a": "", "b": "b2"})
+			require.ErrorContains(t, first.Reload(t.Context()), `tenant "a": write_token_file`)
+			require.Contains(t, first.GetConfig().ListTokens(), runtimeconfig.HashToken("b2"))
+			return []string{"a1", "b2"}
+		},
+		"rotation that a node with a lost file has missed": func(_ *testing.T, first, second *fakeNode) []string {
+			first.writeFiles(map[string]string{"a": ""})
+			second.writeFiles(map[string]string{"a": "a2"})
+			time.Sleep(2 * pollInterval)
+			first.writeFiles(map[string]string{"b": "b2"})
+			return []string{"a2", "b2"}
+		},
+		"deletion on a node with an old file": func(_ *testing.T, first, second *fakeNode) []string {
+			second.writeFiles(map[string]string{"b": "b2"})
+			time.Sleep(2 * pollInterval)
+			first.writeFiles(map[string]string{"a": ""})
+			return []string{"a1", "b2"}
+		},
+		"second deletion after an edit": func(_ *testing.T, first, second *fakeNode) []string {
+			for _, change := range []map[string]string{{"a": ""}, {"runtime.yaml": twoTenants + " # comment"}, {"b": ""}} {
+				first.writeFiles(change)
+				second.writeFiles(change)
+				time.Sleep(2 * pollInterval)
+			}
+			return []string{}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newFakeCoordinator(t, topology.ClusterVersion6)
+				first, second := cluster.addNode("a1"), cluster.addNode("a1")
+				for _, node := range []*fakeNode{first, second} {
+					node.writeFiles(map[string]string{"runtime.yaml": twoTenants, "a": "a1", "b": "b1"})
+				}
+				time.Sleep(2 * pollInterval)
+				expected := scenario(t, first, second)
+				require.Equal(t, expected, first.listWorkingTokens("a1", "a2", "b1", "b2"))
+			})
+		})
+	}
+}
+
+func TestTokenEndsWithTheRemovalOfTheLastNodeThatListsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCoordinator(t, topology.ClusterVersion6)
+		listing, other := cluster.addNode("token"), cluster.addNode("")
+		listing.stop()
+		require.Equal(t, []string{"token"}, other.listWorkingTokens("token"), "that node is only down")
+		other.routing.Store(&topology.Map{ClusterVersion: topology.ClusterVersion6, Nodes: map[topology.NodeID]topology.Node{other.id: {ID: other.id}}})
+		require.Empty(t, other.listWorkingTokens("token"))
 	})
 }

@@ -13,5 +13,25 @@
 
 - **Tests:** four scenarios of `TestOnlyAChangeReplacesTheConfiguration`, `TestTokenGivesAccessOnlyWhileSomeFileListsIt`, `TestHalfWrittenFileIsNotPublished` and `TestSecretKeepsTheTokenOfAPipe`.
 - **Cost:** An edit applies a second later. If a running node receives two changes late, the first returns until it has the second.
-- **Open:** While one tenant's token file is absent, the file is invalid, so another tenant's rotation adds no token, and its new one gets 401. Its old one is still revoked. A 503 for every unknown token in that state was not tried.
-- **Open too, as in bbeab1f:** A token that no file lists stays valid if the only node with the flag is removed, since no change of membership calls `markUnlisted`. It also stays if one token file is deleted, the configuration is edited, and then its own is deleted: the hash of the last valid text never follows that edit.
+
+## Four more, which release 4df59eb still has
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| While one tenant's token file was absent, another's rotation revoked its old token and gave the new one 401 | One absent token file made the whole file invalid. Its rest was used only to remove tokens | See below |
+| One token file was deleted, the configuration was edited, and a second was deleted. The second token stayed valid | A deletion was told from a wrong path by the hash of the last valid text, which no edit could update any more | See below |
+| The only node with the flag was removed, and its tokens stayed valid | Nothing called `markUnlisted` after a change of membership | A node without a file calls it at its start, and whenever the members change |
+| A rollback on another node was still dropped if it came within 10 s of the content's first publication | That node had not read its file since, so the edit looked like a late copy | A node reads its file after each publication |
+
+The first two had one cause: the node guessed from the whole text what had happened to one token file. It now saves the fact, which is the
+hashes of the tokens that each token file last had. A file that it has read before and that is now absent or empty is *deleted*, and leaves the
+rest valid. Any other absent file is a wrong path, and still changes nothing.
+
+- The saved hashes stand in for a deleted file when the node looks for a change. Otherwise a lost mount would count as an edit, and publish that node's older file.
+- They are not published. A node that has lost a mount may have missed that tenant's rotation, so it publishes the cluster's own tokens for that list.
+- A reload in that state applies the rest, and its error says so. Failing without effect was not possible, since the poll applies the rest a second later.
+- Rejected: a 503 for every unknown token while a token file is absent. The rotated tenant would still have had no working token.
+- Not done: nodes that *have* a file do not call `markUnlisted` after a removal. If a node with the only current file is replaced by one with an old file, that would end the tenant's only working token.
+
+**Tests:** `TestDeletedTokenFileAffectsOnlyItsOwnTokens`, `TestTokenEndsWithTheRemovalOfTheLastNodeThatListsIt`, and the scenario "rollback within one poll".
+**Cost:** The local file `runtime-config-token-files` replaces `runtime-config-valid-hash`. A token file that is already absent when a node upgrades counts as a wrong path.

@@ -15,10 +15,10 @@ func TestFileThatWouldBeMisreadIsRefused(t *testing.T) {
 		"overrides: {a: {ingestion_burst_size: 1.5}}":                  "ingestion_burst_size",
 		"overrides: {a: {<<: {ruler_max_rules_per_rule_group: 0100}}}": "ruler_max_rules_per_rule_group",
 	} {
-		_, err := parseFile([]byte(content), "")
+		_, err := parseConfig([]byte(content), "")
 		require.ErrorContains(t, err, expected, content)
 	}
-	config, err := parseFile([]byte("overrides: {a: {max_global_series_per_user: 1.5e6, ingestion_burst_size: 100_000, ingestion_rate: 0.125, ruler_max_rules_per_rule_group: 0}}\n---\n---\n"), "")
+	config, err := parseConfig([]byte("overrides: {a: {max_global_series_per_user: 1.5e6, ingestion_burst_size: 100_000, ingestion_rate: 0.125, ruler_max_rules_per_rule_group: 0}}\n---\n---\n"), "")
 	require.NoError(t, err)
 	for _, overrides := range config.Overrides {
 		require.Equal(t, Limits{MaxSeries: 1_500_000, IngestionBurstSize: 100_000, IngestionRate: 0.125}, overrides.Limits)

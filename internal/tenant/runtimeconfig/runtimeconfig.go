@@ -5,12 +5,10 @@ package runtimeconfig
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"math"
 	"net/url"
@@ -41,17 +39,6 @@ type Config struct {
 	Version   int                      `json:"version"`
 	Overrides map[tenant.ID]*Overrides `json:"overrides,omitempty"`
 }
-
-// MissingTokensError reports a file that is valid, except that token files do not exist or are empty.
-type MissingTokensError struct {
-	// Rest is the configuration without those files.
-	Rest *Config
-	// FileHash is the SHA-256 of the file that names them.
-	FileHash [sha256.Size]byte
-	first    error
-}
-
-func (e *MissingTokensError) Error() string { return e.first.Error() }
 
 // Overrides are the settings of one tenant.
 type Overrides struct {
@@ -174,20 +161,30 @@ func (c alertmanagerClient) listURLs() (urls []string, err error) {
 	return urls, nil
 }
 
-// Load reads a file, and the token files that it names. An unknown key is an error, since its limit would not apply.
+// Load is Read without known token files.
 func Load(path string) (*Config, error) {
-	content, err := os.ReadFile(path)
+	content, err := Read(path, nil)
 	if err != nil {
 		return nil, err
 	}
-	config, err := parseFile(content, filepath.Dir(path))
+	return content.Config, nil
+}
+
+// Read reads a file, and the token files that it names. An unknown key is an error, since its limit would not apply.
+// So is a token file that is absent or empty, unless it is in known, which is the TokenFiles of an earlier result.
+func Read(path string, known TokenFiles) (*Content, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := parseFile(text, filepath.Dir(path), known)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return config, nil
+	return content, nil
 }
 
-func parseFile(content []byte, directory string) (*Config, error) {
+func parseFile(content []byte, directory string, known TokenFiles) (*Content, error) {
 	var parsed file
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
@@ -203,7 +200,7 @@ func parseFile(content []byte, directory string) (*Config, error) {
 		return nil, err
 	}
 	config := &Config{Version: documentVersion, Overrides: map[tenant.ID]*Overrides{}}
-	var missingErr error
+	result := &Content{Config: config, TokenFiles: TokenFiles{}}
 	for _, name := range slices.Sorted(maps.Keys(parsed.Overrides)) {
 		id, err := tenant.Parse(name)
 		if key, _, hasColon := strings.Cut(name, ":"); hasColon { // The rest can be a token.
@@ -215,57 +212,14 @@ func parseFile(content []byte, directory string) (*Config, error) {
 		overrides := &Overrides{Limits: entry.Limits}
 		var readErr, writeErr, urlErr error
 		overrides.AlertmanagerURLs, urlErr = entry.Alertmanager.listURLs()
-		overrides.ReadTokens, readErr = hashTokens("read", entry.ReadTokens, directory, entry.ReadTokenFile)
-		overrides.WriteTokens, writeErr = hashTokens("write", entry.WriteTokens, directory, entry.WriteTokenFile)
-		for _, err := range []*error{&readErr, &writeErr} {
-			if isMissing(*err) {
-				missingErr, *err = cmp.Or(missingErr, fmt.Errorf("tenant %q: %w", name, *err)), nil
-			}
-		}
+		overrides.ReadTokens, readErr = result.addTokens(tokenList{id, readRole}, entry.ReadTokens, directory, entry.ReadTokenFile, known)
+		overrides.WriteTokens, writeErr = result.addTokens(tokenList{id, writeRole}, entry.WriteTokens, directory, entry.WriteTokenFile, known)
 		if err := cmp.Or(readErr, writeErr, urlErr, overrides.validate(), overrides.prepare()); err != nil {
 			return nil, fmt.Errorf("tenant %q: %w", name, err)
 		}
 		config.Overrides[id] = overrides
 	}
-	if missingErr != nil {
-		return nil, &MissingTokensError{config, sha256.Sum256(content), missingErr}
-	}
-	return config, nil
-}
-
-func isMissing(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, secretfile.ErrEmpty)
-}
-
-// hashTokens adds the tokens of the file at path, which is empty or relative to directory. role starts the names
-// of the keys. If that file cannot be read, it returns the hashes of entries with the error.
-func hashTokens(role string, entries []string, directory, path string) (hashes []string, fileErr error) {
-	if path != "" {
-		if !filepath.IsAbs(path) {
-			path = filepath.Join(directory, path)
-		}
-		text, err := secretfile.Read(path)
-		if pathErr, hasPath := errors.AsType[*fs.PathError](err); hasPath {
-			err = pathErr.Err // A token may have been written in place of the path.
-		}
-		if err != nil {
-			fileErr = fmt.Errorf("%s_token_file: %w", role, err)
-		} else {
-			entries = append(slices.Clip(entries), text)
-		}
-	}
-	for _, entry := range entries {
-		tokens, err := secretfile.SplitTokens(entry)
-		if err != nil {
-			return nil, fmt.Errorf("%s tokens: %w", role, err)
-		} else if len(tokens) == 0 {
-			return nil, fmt.Errorf("%s_tokens: a token is empty", role)
-		}
-		for _, token := range tokens {
-			hashes = append(hashes, HashToken(token))
-		}
-	}
-	return hashes, fileErr
+	return result, nil
 }
 
 func (l *Limits) validate() error {

@@ -30,10 +30,18 @@ const validFile = "\ufeff" + `overrides:
   empty:
 `
 
+func parseConfig(text []byte, directory string) (*Config, error) {
+	content, err := parseFile(text, directory, nil)
+	if err != nil {
+		return nil, err
+	}
+	return content.Config, nil
+}
+
 func TestClusterGetsTheFileWithoutItsTokens(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "token"), []byte("file-secret\r\n"), 0o600))
-	parsed, err := parseFile([]byte(validFile), directory)
+	parsed, err := parseConfig([]byte(validFile), directory)
 	require.NoError(t, err)
 	require.NotContains(t, string(parsed.Encode()), "secret")
 	config, err := Decode(parsed.Encode())
@@ -69,7 +77,7 @@ func TestErrorNamesItsCause(t *testing.T) {
 		"overrides: {a: {metric_relabel_configs: [{action: drop, regexp: x}]}}": "regexp",
 		"overrides: {a: {metric_relabel_configs: [null]}}":                      "metric_relabel_configs[0]",
 	} {
-		_, err := parseFile([]byte(content), t.TempDir())
+		_, err := parseConfig([]byte(content), t.TempDir())
 		require.ErrorContains(t, err, expected, content)
 	}
 }
@@ -77,7 +85,7 @@ func TestErrorNamesItsCause(t *testing.T) {
 func TestEachLineOfATokenFileIsAToken(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "token"), []byte("old\r\n\r\nnew\r\n"), 0o600))
-	config, err := parseFile([]byte(`overrides: {anonymous: {write_token_file: token, read_tokens: ["first\nsecond\n"]}}`), directory)
+	config, err := parseConfig([]byte(`overrides: {anonymous: {write_token_file: token, read_tokens: ["first\nsecond\n"]}}`), directory)
 	require.NoError(t, err)
 	require.Equal(t, []string{HashToken("old"), HashToken("new")}, config.Get(tenant.Anonymous).WriteTokens)
 	require.Equal(t, []string{HashToken("first"), HashToken("second")}, config.Get(tenant.Anonymous).ReadTokens)
@@ -93,7 +101,7 @@ func TestErrorHasNoToken(t *testing.T) {
 	} {
 		for _, token := range []string{"zqx", "zqxK9-2mVb7NcY2pW5tK8vE1"} {
 			content := "overrides: " + fmt.Sprintf(template, token)
-			_, err := parseFile([]byte(content), t.TempDir())
+			_, err := parseConfig([]byte(content), t.TempDir())
 			require.Error(t, err, content)
 			require.NotContains(t, err.Error(), "zqx", content)
 		}
@@ -106,7 +114,7 @@ func FuzzValidFileSurvivesItsEncoding(f *testing.F) {
 		if bytes.Contains(content, []byte("token_file")) {
 			t.Skip("the input could name any file")
 		}
-		if parsed, err := parseFile(content, ""); err == nil {
+		if parsed, err := parseConfig(content, ""); err == nil {
 			decoded, err := Decode(parsed.Encode())
 			require.NoError(t, err)
 			require.JSONEq(t, string(parsed.Encode()), string(decoded.Encode()))
