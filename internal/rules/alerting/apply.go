@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 	"unique"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -23,6 +24,9 @@ type application struct {
 	templates *expander
 	// correctionErr is why rows that late samples have revealed were left out.
 	correctionErr error
+	// yieldAt is the time after which a rule that expands its labels at every step leaves its other unread steps to the next batch.
+	yieldAt    time.Time
+	hasYielded bool
 
 	// These are scratch space.
 	observations []observation
@@ -55,6 +59,10 @@ func (a *application) applySegments(reads []segmentRead) (err error) {
 		for _, patch := range read.rows.Patches {
 			count, err := a.applyPatch(read.segment, patch)
 			if read.err = err; err != nil {
+				if a.state.rule.HasVolatileLabels && a.templates.ctx.Err() != nil {
+					// A correction is applied at once, and this one outlasts a batch. Unread steps are applied in parts.
+					read.readThrough = min(read.readThrough, patch.Steps.Start-1)
+				}
 				return err
 			}
 			if through = max(through, patch.Steps.Time(count-1)); count < patch.Steps.Count {
@@ -81,6 +89,9 @@ func (a *application) applyPatch(target *segment, patch condition.Patch) (count 
 		time, stepErr := patch.Steps.Time(count), patch.Err
 		if last := state.timeline.GetLastStepTime(); time > last && last > state.evaluatedAt && !a.admitted.hasLabelMemory() {
 			break // The ends of the earlier steps come first. The next batch has the rest.
+		} else if state.rule.HasVolatileLabels && time-patch.Steps.Interval > target.readThrough && a.GetClock().After(a.yieldAt) {
+			a.hasYielded = true
+			break
 		}
 		if a.observations = a.observations[:0]; stepErr == nil {
 			stepErr = a.identifyRows(patch, count, rows)

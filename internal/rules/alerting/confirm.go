@@ -30,6 +30,7 @@ type heldAlerts struct {
 func (r *groupRun) evaluateRule(ctx context.Context, read *ruleRead) {
 	state := read.state
 	applied := application{groupRun: r, state: state, templates: r.newExpander(ctx), builder: labels.NewBuilder(labels.EmptyLabels())}
+	applied.yieldAt = r.GetClock().Add(slowStepDuration)
 	err := applied.applySegments(read.segments)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -38,6 +39,9 @@ func (r *groupRun) evaluateRule(ctx context.Context, read *ruleRead) {
 		return
 	}
 	newCount := read.newSteps.CountThrough(state.timeline.GetLastStepTime())
+	if applied.hasYielded {
+		read.newSteps.Count = newCount // adaptGroup judges the speed by it.
+	}
 	for step := range newCount {
 		r.observeDelay(state, read.newSteps.Time(step))
 	}

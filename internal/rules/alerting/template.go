@@ -26,7 +26,7 @@ import (
 
 const (
 	templateVariables = "{{$labels := .Labels}}{{$externalLabels := .ExternalLabels}}{{$externalURL := .ExternalURL}}{{$value := .Value}}"
-	// templateTimeout bounds the queries of the templates that one expander runs.
+	// templateTimeout bounds the queries of the templates that one expander runs for one step.
 	templateTimeout = 20 * time.Second
 	// maxTemplateBytes bounds the output of one template for one alert. A longer one ends in truncationMark.
 	maxTemplateBytes = 1 << 20
@@ -58,7 +58,7 @@ type expander struct {
 	abortErr error
 	// operationCounts holds templateUsage.countRuleOperations by the name of the rule.
 	operationCounts map[string]int
-	// deadline is set by the first query.
+	// deadline is set by the first query of a step.
 	deadline time.Time
 	// results holds cachedRowCount rows.
 	results        map[templateQuery]templateResult
@@ -86,8 +86,9 @@ type templateResult struct {
 	err    error
 }
 
-// startStep renews maxRuleOperations, so that a step has the same result in a catch-up as by itself.
+// startStep renews maxRuleOperations and templateTimeout, so that a step has the same result in a catch-up as by itself.
 func (e *expander) startStep() {
+	e.deadline = time.Time{}
 	if clear(e.operationCounts); errors.Is(e.abortErr, errRuleOperations) {
 		e.abortErr = nil
 	}
@@ -202,10 +203,11 @@ func (e *expander) runQuery(ctx context.Context, text string, _ time.Time) (prom
 		e.usage.addOperations(len(cached.vector))
 		return cached.vector, cached.err
 	}
-	if e.results == nil {
-		e.results, e.deadline = map[templateQuery]templateResult{}, time.Now().Add(templateTimeout)
-	} else if e.cachedRowCount > maxCachedRows {
+	if e.results == nil || e.cachedRowCount > maxCachedRows {
 		e.results, e.cachedRowCount = map[templateQuery]templateResult{}, 0
+	}
+	if e.deadline.IsZero() {
+		e.deadline = time.Now().Add(templateTimeout)
 	}
 	ctx, cancel := context.WithDeadline(ctx, e.deadline)
 	defer cancel()
