@@ -57,7 +57,8 @@ func (r *alertRule) getSizes() ruleSizes {
 // trimEndedAlerts forgets the ended alerts of the rules that exceed their share.
 func (s *Service) trimEndedAlerts(states []*alertRule) {
 	s.notifier.TrimEnds()
-	weights := notifier.MeasureBacklog(2*s.alertBudget, *s.alertRules.Load(), func(state *alertRule) int64 { return state.getSizes().endedWeight })
+	weights := notifier.MeasureBacklog(2*s.alertBudget, s.ledger.endedAlerts.bindTenant(s.Config.Tenant), *s.alertRules.Load(),
+		func(state *alertRule) int64 { return state.getSizes().endedWeight })
 	for _, state := range states {
 		state.mutex.Lock()
 		if weights.IsExceededBy(state.sizes.endedWeight) {

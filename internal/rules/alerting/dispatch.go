@@ -17,6 +17,7 @@ func (s *Service) newNotifier(config Config) *notifier.Notifier {
 	return notifier.New(s.Context, notifier.Config{
 		AlertmanagerURLs: config.AlertmanagerURLs, ExternalURL: config.ExternalURL, AlertBudget: s.alertBudget, MaxStartDelay: config.MaxStartDelay,
 		Tenant: s.Config.Tenant.GetLabelValue(), GetTenantAlertmanagers: config.GetTenantAlertmanagers,
+		LimitChanges: s.ledger.changes.bindTenant(s.Config.Tenant), LimitEnds: s.ledger.endBytes.bindTenant(s.Config.Tenant),
 		GetSharedAlertmanagers: s.GetAlertmanagerURLs, GetExternalLabels: s.GetExternalLabels,
 		GetRuleSet: s.GetRuleSet, GetClock: func() time.Time { return s.GetClock() }, GetClusterTime: s.Config.GetClusterTime,
 		GetWatermark: s.progress.getWatermark, GetOutageDuration: s.getOutageDuration, NewAnnotator: s.newAnnotator, CheckClaims: s.checkClaims,

@@ -3,15 +3,20 @@ package alerting
 import (
 	"sync"
 
+	"panedb/internal/rules/notifier"
 	"panedb/internal/tenant"
 )
 
 // Ledger divides the alert budget of a node among the tenants whose rules it evaluates.
 // The zero value is empty. It is safe for concurrent use.
-type Ledger struct{ alerts, labelBytes tenantTotals }
+type Ledger struct {
+	alerts, labelBytes tenantTotals
+	// These are the totals of each notifier.Backlog.
+	changes, endBytes, endedAlerts, queuedPoints tenantTotals
+}
 
 func (l *Ledger) removeTenant(id tenant.ID) {
-	for _, totals := range []*tenantTotals{&l.alerts, &l.labelBytes} {
+	for _, totals := range []*tenantTotals{&l.alerts, &l.labelBytes, &l.changes, &l.endBytes, &l.endedAlerts, &l.queuedPoints} {
 		totals.mutex.Lock()
 		totals.sum -= totals.byTenant[id]
 		delete(totals.byTenant, id)
@@ -67,4 +72,16 @@ func (t *tenantTotals) allowsTotal(id tenant.ID, total, budget int) bool {
 		}
 	}
 	return cappedSum <= budget
+}
+
+// bindTenant restricts a tenant to its even share of a backlog while allowsTotal refuses its total.
+func (t *tenantTotals) bindTenant(id tenant.ID) notifier.LimitTenant {
+	return func(total, nodeLimit int) int {
+		if t.setTotal(id, total); t.allowsTotal(id, total, nodeLimit) {
+			return nodeLimit
+		}
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		return nodeLimit / max(1, len(t.byTenant))
+	}
 }

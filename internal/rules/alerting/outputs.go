@@ -201,7 +201,8 @@ func (q *outputQueue) takeOutputs() (batch stateBatch, watermark int64) {
 
 // measureOutputBacklog allows a few panes of a node that is at its alert budget.
 func (s *Service) measureOutputBacklog() notifier.Backlog {
-	return notifier.MeasureBacklog(4*s.alertBudget, *s.alertRules.Load(), func(state *alertRule) int64 { return state.queuedPoints.Load() })
+	return notifier.MeasureBacklog(4*s.alertBudget, s.ledger.queuedPoints.bindTenant(s.Config.Tenant), *s.alertRules.Load(),
+		func(state *alertRule) int64 { return state.queuedPoints.Load() })
 }
 
 // flushOutputs waits for the queued outputs to be written, at most maxFlushWait.

@@ -137,6 +137,7 @@ func (s *Service) Start() {
 func (s *Service) Close() {
 	s.evaluator.backgroundRuns.Wait()
 	s.notifier.Close()
+	s.ledger.removeTenant(s.Config.Tenant)
 }
 
 // EvaluateAndSave does the work of the loops of Start for one epoch, except for notifications, for a

@@ -19,13 +19,19 @@ const (
 // Backlog is the size of one kind of output of a node's rules that waits to be delivered or written.
 type Backlog struct{ total, limit, share int64 }
 
-// MeasureBacklog gives each of rules an even share of limit.
-func MeasureBacklog[R any](limit int, rules map[string]R, getSize func(R) int64) Backlog {
-	measured := Backlog{limit: int64(limit), share: int64(limit / max(1, len(rules)))}
+// LimitTenant records the total of one tenant's backlog, and returns its part of nodeLimit. A nil one leaves it all.
+type LimitTenant func(total, nodeLimit int) int
+
+// MeasureBacklog gives each of rules, which belong to one tenant, an even share of that tenant's part of limit.
+func MeasureBacklog[R any](limit int, limitTenant LimitTenant, rules map[string]R, getSize func(R) int64) Backlog {
+	var total int64
 	for _, member := range rules {
-		measured.total += getSize(member)
+		total += getSize(member)
 	}
-	return measured
+	if limitTenant != nil {
+		limit = limitTenant(int(total), limit)
+	}
+	return Backlog{total: total, limit: int64(limit), share: int64(limit / max(1, len(rules)))}
 }
 
 // IsExceededBy reports whether the backlog is over its limit, and a rule with size over its even share.
@@ -33,7 +39,7 @@ func (b Backlog) IsExceededBy(size int64) bool { return b.total > b.limit && siz
 
 // MeasureChanges returns the backlog of GetChangeWeight. It allows a start and an end of every alert of Config.AlertBudget.
 func (n *Notifier) MeasureChanges() Backlog {
-	return MeasureBacklog(2*n.config.AlertBudget, n.listOutboxes(), (*Outbox).GetChangeWeight)
+	return MeasureBacklog(2*n.config.AlertBudget, n.config.LimitChanges, n.listOutboxes(), (*Outbox).GetChangeWeight)
 }
 
 // getWeight is 1 for a start, which shares the labels of its alert.
@@ -115,7 +121,7 @@ func (o *Outbox) getEndBytes() int64 {
 // TrimEnds stops the resends of the oldest ends of the rules that exceed their share of memory. It should precede Outbox.Save.
 func (n *Notifier) TrimEnds() {
 	outboxes := n.listOutboxes()
-	sizes := MeasureBacklog(n.config.AlertBudget*LabelBytesPerEnd, outboxes, (*Outbox).getEndBytes)
+	sizes := MeasureBacklog(n.config.AlertBudget*LabelBytesPerEnd, n.config.LimitEnds, outboxes, (*Outbox).getEndBytes)
 	if sizes.total <= sizes.limit {
 		return
 	}

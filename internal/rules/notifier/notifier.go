@@ -37,6 +37,8 @@ type Config struct {
 	ExternalURL string
 	// AlertBudget is the number of active alerts that the node has memory for.
 	AlertBudget int
+	// LimitChanges and LimitEnds divide the limits of MeasureChanges and TrimEnds among the Notifiers of the node.
+	LimitChanges, LimitEnds LimitTenant
 	// MaxStartDelay is the age up to which a start is sent with its true time. It defaults to 25 s.
 	MaxStartDelay time.Duration
 
