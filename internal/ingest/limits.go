@@ -27,6 +27,10 @@ const seriesBytes = 640
 // seriesPerProducer times seriesBytes is the node memory that the limit on producers allows for each.
 const seriesPerProducer = 4
 
+// memoryPerBucket is the node memory that allows one bucket in a native histogram. Writing a block holds
+// source.MaxMergedHistograms of a series at once, in several copies, and the block format has no shorter frames.
+const memoryPerBucket = 32 << 10
+
 // Limits bound the write path of one node. A zero field selects its default.
 type Limits struct {
 	// NodeMemoryBytes is --memory-limit, from which the default series limits derive.

@@ -81,6 +81,8 @@ type Batch struct {
 	Now int64
 	// ClockSpread, in milliseconds, is added to Now to decide whether a sample is too far ahead.
 	ClockSpread int64
+	// MaxHistogramBuckets, unless it is 0, bounds the buckets, the spans and the custom bounds of a native histogram.
+	MaxHistogramBuckets int
 	// RewritesTypedBounds makes le="1" and quantile="1" become "1.0" in the lines of text that follow the type histogram or summary.
 	RewritesTypedBounds bool
 	// HasDefaultTimestamps is set if a sample took Now as its timestamp.

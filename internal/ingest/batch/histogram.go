@@ -49,6 +49,11 @@ func (b *Batch) addHistogram(series *Series, timestamp int64, sample *histogram.
 		b.refuseHistogram(series, timestamp, err)
 		return
 	}
+	count := max(len(sample.PositiveBuckets)+len(sample.NegativeBuckets), len(sample.PositiveSpans)+len(sample.NegativeSpans), len(sample.CustomValues))
+	if b.MaxHistogramBuckets > 0 && count > b.MaxHistogramBuckets {
+		b.refuseHistogram(series, timestamp, fmt.Errorf("it has %d buckets, and --memory-limit allows %d", count, b.MaxHistogramBuckets))
+		return
+	}
 	b.histograms = append(b.histograms, sample)
 	b.addRow(series, timestamp, 0, uint32(len(b.histograms)))
 }
