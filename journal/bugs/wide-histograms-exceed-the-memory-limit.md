@@ -1,7 +1,10 @@
-# One series of very wide histograms exceeds the memory limit
-
-Open; no fix was tried.
+# One series of very wide histograms exceeded the memory limit
 
 - **Found by:** a model's independent test.
-- **How it shows:** One client sends 140 native histograms of 300,000 buckets to one series, one request of 300 KB at a time. A node with `--memory-limit 256MiB` peaks at 979 MiB. With 300 buckets it stays within the limit.
-- **Cause:** Not traced. No limit bounds the buckets of one histogram.
+- **How it showed:** One client sent 140 native histograms of 300,000 buckets to one series, one request of 300 KB at a time. A node with `--memory-limit 256MiB` peaked at 687 and 979 MiB.
+- **Cause:** A frame of a block has 128 samples, whatever their size, and a merge holds four frames of a series in several copies. No limit bounded the buckets of one histogram.
+- **Fix:** A write may have one bucket per histogram for each 32 KiB of `--memory-limit`. That is 8,192 on such a node, or 32 powers of two at the highest resolution; the usual client limit is 160. With six series of 1,500 histograms at that limit, the node peaked at 168 MiB.
+- **Rejected:** Shorter frames for wide histograms. Every reader finds a sample's frame by a division, so that is a new block format. A lower resolution, as Prometheus's scrape limit gives, would change saved values silently.
+- **Not limited:** Restores and imports with the admin token, since what was stored must come back, and the sums that recording rules compute.
+- **Test:** `TestHistogramBucketsAreBoundedByTheMemoryLimit`.
+- **Cost:** A wider histogram gets 400.
