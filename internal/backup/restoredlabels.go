@@ -14,9 +14,9 @@ import (
 // maxRestoredLabelBytes bounds the values of one label in a lease, which every node holds.
 const maxRestoredLabelBytes = 128 << 10
 
-// listRestoredLabels returns recording.Restore.Labels. It reads the pages only if alerts would wait for the run.
-func (r *sampleRun) listRestoredLabels(newestTime int64) (ruleeval.RestoredLabels, error) {
-	if r.epoch.ClusterVersion < topology.ClusterVersion6 || r.epoch.Watermark == 0 || newestTime < r.epoch.Watermark-r.epoch.Lateness-topology.LookbackDelta {
+// listRestoredLabels returns recording.Restore.Labels. A backup of any age needs them, since a rule's window can reach it.
+func (r *sampleRun) listRestoredLabels() (ruleeval.RestoredLabels, error) {
+	if r.epoch.ClusterVersion < topology.ClusterVersion6 {
 		return nil, nil
 	}
 	values, sizes := map[string]map[string]bool{model.MetricNameLabel: {}, model.JobLabel: {}, model.InstanceLabel: {}}, map[string]int{}

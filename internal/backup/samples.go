@@ -226,7 +226,7 @@ func (r *sampleRun) announceSamples(ctx context.Context) error {
 	} else if state, err := decodeRules(r.manifest.Rules); err != nil || r.oldestTime == math.MaxInt64 && len(state.Namespaces) == 0 {
 		return err
 	}
-	restoredLabels, err := r.listRestoredLabels(r.manifest.getNewestTime())
+	restoredLabels, err := r.listRestoredLabels()
 	if err != nil {
 		return err
 	}

@@ -92,7 +92,7 @@ func New(config Config) (s *Service, err error) {
 	})
 	s.alerts, err = alerting.New(env, alerting.Config{
 		AlertmanagerURLs: config.AlertmanagerURLs, ExternalURL: config.ExternalURL, HadRulesAtStart: s.loader.HadRulesAtStart(),
-		Recordings: s.Service, ListRestoredLabels: s.ListRestoredLabels, Transport: config.Transport, StateTable: config.StateTable,
+		Recordings: s.Service, ListRunningRestores: s.ListRunningRestores, Transport: config.Transport, StateTable: config.StateTable,
 		IsRemoved: config.IsRemoved, GetTenantAlertmanagers: config.GetTenantAlertmanagers, Ledger: config.Ledger,
 	})
 	return s, err

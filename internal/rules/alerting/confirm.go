@@ -102,6 +102,7 @@ func (r *groupRun) confirmSteps(state *alertRule, verification timeline.Verifica
 	if after := state.progress.AwaitedAfter; after < state.evaluatedAt {
 		waits = append(waits, timeline.Wait{From: after + 1, Through: math.MaxInt64, Kind: timeline.WaitIfFailed})
 	}
+	state.failRestoredSteps(max(settledTime, state.skippedThrough), r.moment.RestoresSince)
 	sharedCount := len(waits)
 	effects := state.timeline.Confirm(max(settledTime, state.skippedThrough), func(row *alertstore.Identity) []timeline.Wait {
 		waits = waits[:sharedCount]
@@ -177,21 +178,6 @@ func (e *evaluator) observeFaults() {
 	e.tracker.Trim(e.published.GetSettledTime())
 	moment.Epoch, moment.Now = e.published.Epoch, e.GetClusterTime().UnixMilli()
 	moment.Faults.ObserveEpoch(e.published, e.Config.Cluster.Map(), moment.Now)
-	var running map[int64]ruleeval.RestoredLabels
-	if e.listRestores != nil {
-		running = e.listRestores()
-	}
-	if len(running) > 0 {
-		for id, restored := range moment.Restores {
-			if _, isRunning := running[id]; !isRunning {
-				running[id] = restored
-			}
-		}
-		e.restoredEpoch, moment.Restores = math.MaxUint64, running
-	} else if e.restoredEpoch == math.MaxUint64 {
-		e.restoredEpoch = e.published.Number + 2 // The next epoch may have been opened before the restore's last write.
-	} else if e.published.Number >= e.restoredEpoch {
-		moment.Restores = nil
-	}
+	e.observeRestores()
 	moment.IncompleteFrom = moment.Faults.GetRetryStart(moment.Now)
 }

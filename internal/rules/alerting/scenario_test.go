@@ -1,6 +1,7 @@
 package alerting
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -38,7 +39,7 @@ type scenario struct {
 	node     *testNode
 	series   []*scenarioSeries
 	step     int64
-	restores map[int64]ruleeval.RestoredLabels
+	restores map[int64]ruleeval.RunningRestore
 	sent     []string
 }
 
@@ -116,7 +117,10 @@ func (s *scenario) runCommand(command, argument, location string) {
 	case "restart":
 		s.restartNode()
 	case "restoring":
-		s.restores = map[string]map[int64]ruleeval.RestoredLabels{"true": {1: nil}, "load": {1: {"__name__": {"load"}}}}[first]
+		newestTime := startTime + s.parseNumber(cmp.Or(rest, "1000"))*pane
+		s.restores = map[string]map[int64]ruleeval.RunningRestore{
+			"true": {1: {NewestTime: newestTime}}, "load": {1: {Labels: ruleeval.RestoredLabels{"__name__": {"load"}}, NewestTime: newestTime}},
+		}[first]
 	case "version":
 		s.Cluster.Map.ClusterVersion = topology.ClusterVersion(s.parseNumber(first))
 	case "lateness":
@@ -164,7 +168,7 @@ func (s *scenario) restartNode() {
 		s.node.StopNode()
 	}
 	s.node = startNode(s.Fixture)
-	s.node.listRestores = func() map[int64]ruleeval.RestoredLabels { return maps.Clone(s.restores) }
+	s.node.listRestores = func() map[int64]ruleeval.RunningRestore { return maps.Clone(s.restores) }
 }
 
 func (s *scenario) addSeries(description string) {

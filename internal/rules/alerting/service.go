@@ -46,8 +46,8 @@ type Config struct {
 	IsRemoved func() bool
 
 	Recordings RecordingRules
-	// ListRestoredLabels, unless it is nil, describes the backups that are being restored.
-	ListRestoredLabels func() map[int64]ruleeval.RestoredLabels
+	// ListRunningRestores, unless it is nil, describes the backups that are being restored.
+	ListRunningRestores func() map[int64]ruleeval.RunningRestore
 	// Transport may be nil on a single node.
 	Transport  *rpc.Transport
 	StateTable alertstore.Table
@@ -58,7 +58,7 @@ type Service struct {
 	*ruleeval.Environment
 	recordings      RecordingRules
 	conditions      *condition.Reader
-	listRestores    func() map[int64]ruleeval.RestoredLabels
+	listRestores    func() map[int64]ruleeval.RunningRestore
 	transport       *rpc.Transport
 	stateTable      alertstore.Table
 	externalURL     externalURL
@@ -101,7 +101,7 @@ func New(env *ruleeval.Environment, config Config) (*Service, error) {
 	memory := env.Config.Budget
 	s := &Service{
 		Environment: env, recordings: config.Recordings, stateTable: config.StateTable, hadRulesAtStart: config.HadRulesAtStart, isRemoved: config.IsRemoved,
-		externalURL: externalURL{config.ExternalURL, parsedURL}, conditions: condition.NewReader(env, config.Recordings), listRestores: config.ListRestoredLabels, transport: config.Transport,
+		externalURL: externalURL{config.ExternalURL, parsedURL}, conditions: condition.NewReader(env, config.Recordings), listRestores: config.ListRunningRestores, transport: config.Transport,
 		alertBudget: int(env.Config.MemoryLimit / memoryPerAlert),
 		ledger:      cmp.Or(config.Ledger, &Ledger{}),
 		httpClient:  notifier.NewHTTPClient(),

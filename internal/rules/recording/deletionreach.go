@@ -252,7 +252,7 @@ func (s *Service) getReaderLimit(recorded *ruleset.Recording) int64 {
 			continue // The limit of all names applies.
 		}
 		matcherSets, _ := compiler.Parser().ParseMetricSelectors(pending.Selectors) // They were parsed before the commit.
-		if _, isRead := findReadAge(recorded.Rules, matcherSets, map[*ruleset.Rule]bool{}); isRead {
+		if _, isRead := findReadAge(recorded.Rules, matcherSets); isRead {
 			limit = min(limit, pending.Watermark)
 		}
 	}
@@ -260,17 +260,25 @@ func (s *Service) getReaderLimit(recorded *ruleset.Recording) int64 {
 }
 
 // findReadAge reports whether any of rules can read a series of matcherSets, directly or through other rules, and up to which age.
-func findReadAge(rules []*ruleset.Rule, matcherSets [][]*labels.Matcher, isVisited map[*ruleset.Rule]bool) (maxAge int64, isRead bool) {
-	for _, member := range rules {
-		if isVisited[member] {
-			continue
-		}
-		isVisited[member] = true
-		if inputAge, isIndirect := findReadAge(member.Inputs, matcherSets, isVisited); isIndirect || len(ruleset.IntersectSelectors(member.Selectors, matcherSets)) > 0 {
-			maxAge, isRead = max(maxAge, min(inputAge+member.GetMaxInputAge(), ruleset.AllTimes.Through)), true
-		}
+func findReadAge(rules []*ruleset.Rule, matcherSets [][]*labels.Matcher) (maxAge int64, isRead bool) {
+	isReader := func(member *ruleset.Rule) bool {
+		return len(ruleset.IntersectSelectors(member.Selectors, matcherSets)) > 0
 	}
-	return maxAge, isRead
+	return findInputAge(rules, isReader, map[*ruleset.Rule]int64{})
+}
+
+// findInputAge is findReadAge for the series that the rules of isReader select. ages has the result for each visited rule, or 0.
+func findInputAge(rules []*ruleset.Rule, isReader func(*ruleset.Rule) bool, ages map[*ruleset.Rule]int64) (maxAge int64, isRead bool) {
+	for _, member := range rules {
+		if _, isVisited := ages[member]; !isVisited {
+			ages[member] = 0
+			if inputAge, isIndirect := findInputAge(member.Inputs, isReader, ages); isIndirect || isReader(member) {
+				ages[member] = min(inputAge+member.GetMaxInputAge(), ruleset.AllTimes.Through)
+			}
+		}
+		maxAge = max(maxAge, ages[member])
+	}
+	return maxAge, maxAge > 0
 }
 
 // listEndingDeletions returns the pending deletions that leave their series no sample through the watermark of an epoch.
@@ -313,7 +321,7 @@ func (s *Service) omitDeletedPoints(points []summary.Series, deletions []Deletio
 				continue
 			} else if _, isKnown := endTimes[recorded]; !isKnown {
 				endTimes[recorded] = pending.Watermark
-				if age, isRead := findReadAge(recorded.Rules, matcherSets, map[*ruleset.Rule]bool{}); isRead {
+				if age, isRead := findReadAge(recorded.Rules, matcherSets); isRead {
 					endTimes[recorded] = max(pending.Watermark, min(pending.MaxTime, pending.Watermark+2*topology.PaneWidth)+age)
 				}
 			}

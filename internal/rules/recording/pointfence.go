@@ -100,16 +100,19 @@ var errStoringPaused = errors.New("a deletion or a restore has paused the storin
 
 // getStoreLimit returns the time through which points that are computed at an epoch may be stored.
 func (s *Service) getStoreLimit(published topology.Published) int64 {
-	if s.restores.getValue().hasLease(s.getNow(), ruleset.MinTime) {
+	if s.restores.getValue().hasUnsettledLease(s.getNow()) {
 		return 0
 	}
 	return s.deletions.getValue().getStoreLimit(s.Config.Tenant, published.Number, s.getNow())
 }
 
 // newLimitCheck returns the checkLimit of savePoints. Whatever lowers the limit also fences the writes that have missed it.
-func (s *Service) newLimitCheck(computedAt topology.Published, through int64) func() error {
+func (s *Service) newLimitCheck(computedAt topology.Published, through int64, requests ...*storeRequest) func() error {
+	readsRestore := func(request *storeRequest) bool {
+		return request.through > request.after && s.readsRunningRestore(request.Recording, request.after)
+	}
 	return func() error {
-		if through > s.getStoreLimit(computedAt) {
+		if through > s.getStoreLimit(computedAt) || slices.ContainsFunc(requests, readsRestore) {
 			return errStoringPaused
 		}
 		return nil

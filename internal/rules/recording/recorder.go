@@ -167,10 +167,10 @@ func (s *Service) storeFinalPoints(ctx context.Context, published topology.Publi
 			request.retryAt = published.Watermark + 1
 			continue
 		} else if request.err == nil {
-			request.err = s.savePointMarkers(ctx, request.pointMarkers, s.newLimitCheck(published, request.through))
+			request.err = s.savePointMarkers(ctx, request.pointMarkers, s.newLimitCheck(published, request.through, request))
 		}
 		if request.err == nil {
-			request.err = s.savePoints(ctx, request.series, request.after <= published.GetSettledTime()-maxRefusalAge, s.newLimitCheck(published, request.through))
+			request.err = s.savePoints(ctx, request.series, request.after <= published.GetSettledTime()-maxRefusalAge, s.newLimitCheck(published, request.through, request))
 		}
 		if errors.Is(request.err, errStoringPaused) {
 			continue
@@ -326,6 +326,8 @@ func (s *Service) getFinalTime(ctx context.Context, published topology.Published
 	final := min(due, s.getStoreLimit(published), s.getReaderLimit(recorded))
 	if final <= after {
 		return final, nil
+	} else if s.readsRunningRestore(recorded, after) {
+		return after, nil
 	}
 	saved, err := s.ReadSavedTimes(ctx, published, recorded.Rules, after)
 	if err != nil {
@@ -403,7 +405,7 @@ func (s *Service) saveBoundaries(ctx context.Context, computedAt topology.Publis
 		marker := ruleeval.NewMarker(BoundaryMetric, request.Name, request.through, float64(published.Number))
 		markers, through = append(markers, summary.Series{Labels: marker.Labels, Timestamps: []int64{marker.Timestamp}, Values: []float64{marker.Value}}), max(through, request.through)
 	}
-	if err == nil && s.savePoints(ctx, markers, true, s.newLimitCheck(computedAt, through)) == nil {
+	if err == nil && s.savePoints(ctx, markers, true, s.newLimitCheck(computedAt, through, requests...)) == nil {
 		for _, request := range requests {
 			request.boundary = request.through
 		}

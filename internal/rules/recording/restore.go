@@ -29,7 +29,8 @@ type restoreLeases map[int64]restoreLease
 type restoreLease struct {
 	RenewedAt  int64 `json:"renewedAt"`
 	NewestTime int64 `json:"newestTime"`
-	// IsSettled reports that the restore has no input of an unstored step. No step is stored while any other runs.
+	// IsSettled reports that the backup ends before the lookback of every unstored step, so that it holds only
+	// the names of readsRunningRestore. No step is stored while any other restore runs.
 	IsSettled bool `json:"isSettled,omitempty"`
 	// AddedGroups holds the ruleset.HashGroup of each group that the restore gives its tenant. It needs topology.ClusterVersion6.
 	AddedGroups []string `json:"addedGroups,omitempty"`
@@ -39,29 +40,36 @@ type restoreLease struct {
 
 func (l restoreLease) isRunning(now int64) bool { return now < l.RenewedAt+leaseDuration }
 
-func (l restoreLease) hasUnsettledSamples(now, minTime int64) bool {
-	return l.isRunning(now) && !l.IsSettled && l.NewestTime > minTime
-}
-
-// hasLease reports whether an unsettled restore with a sample after minTime is running.
-func (l restoreLeases) hasLease(now, minTime int64) bool {
+// hasUnsettledLease reports whether a restore without IsSettled is running.
+func (l restoreLeases) hasUnsettledLease(now int64) bool {
 	for _, lease := range l {
-		if lease.hasUnsettledSamples(now, minTime) {
+		if lease.isRunning(now) && !lease.IsSettled {
 			return true
 		}
 	}
 	return false
 }
 
-// ListRestoredLabels returns, by Restore.ID, those of each running restore that may have yet to send samples for the steps of the lateness window.
-func (s *Service) ListRestoredLabels() map[int64]ruleeval.RestoredLabels {
-	restores := map[int64]ruleeval.RestoredLabels{}
+// ListRunningRestores returns them by Restore.ID.
+func (s *Service) ListRunningRestores() map[int64]ruleeval.RunningRestore {
+	restores := map[int64]ruleeval.RunningRestore{}
 	for id, lease := range *s.restores.getValue() {
-		if lease.hasUnsettledSamples(s.getNow(), s.Config.Cluster.GuessEpoch().GetSettledTime()-topology.LookbackDelta) {
-			restores[id] = lease.Labels
+		if lease.isRunning(s.getNow()) {
+			restores[id] = ruleeval.RunningRestore{Labels: lease.Labels, NewestTime: lease.NewestTime}
 		}
 	}
 	return restores
+}
+
+// readsRunningRestore reports whether a step of a name after a time can read a sample that a restore may have yet to send.
+func (s *Service) readsRunningRestore(recorded *ruleset.Recording, after int64) bool {
+	for _, restore := range s.ListRunningRestores() {
+		readsBackup := func(member *ruleset.Rule) bool { return slices.ContainsFunc(member.Selectors, restore.Labels.CanMatch) }
+		if age, isRead := findInputAge(recorded.Rules, readsBackup, map[*ruleset.Rule]int64{}); isRead && restore.NewestTime+age > after {
+			return true
+		}
+	}
+	return false
 }
 
 // Restore describes one run of a restore.
@@ -175,7 +183,7 @@ func (s *Service) saveLease(ctx context.Context, restore Restore, isSettled bool
 		*leases = next
 		return nil
 	})
-	if err != nil || isSettled {
+	if err != nil {
 		return err
 	}
 	return s.Appender.FenceWrites(ctx)

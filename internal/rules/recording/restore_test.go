@@ -41,9 +41,9 @@ func (n *testNode) restoreBackup(ruleFile string, clock int64) *testNode {
 		require.NoError(n.T, target.RestoreDeletion(ctx, pending))
 	}
 	copySamples(0)
-	require.NotEmpty(n.T, target.ListRestoredLabels())
+	require.NotEmpty(n.T, target.ListRunningRestores())
 	require.NoError(n.T, target.FinishRestore(ctx, 1))
-	require.Empty(n.T, target.ListRestoredLabels())
+	require.Empty(n.T, target.ListRunningRestores())
 	target.Publish(published.Watermark)
 	return target
 }

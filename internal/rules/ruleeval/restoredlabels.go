@@ -6,6 +6,12 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 )
 
+// RunningRestore describes the samples that a restore may have yet to send.
+type RunningRestore struct {
+	Labels     RestoredLabels
+	NewestTime int64
+}
+
 // RestoredLabels holds, for some label names, the sorted values that the series of a backup have. Those include ""
 // for a series without the label. A missing name can have any value, so nil stands for any series.
 type RestoredLabels map[string][]string

@@ -69,7 +69,7 @@ type Rule struct {
 	WrittenLabels []string
 	// GetRisks returns the result of recorded.ListRisks and, in a cluster with OTLP deltas, of ListDeltaRisks.
 	GetRisks func() []rewrite.Risk
-	// GetMaxInputAge returns how long before a step, in milliseconds, the selectors of a recording rule read samples.
+	// GetMaxInputAge returns how long before a step, in milliseconds, the selectors of the rule read samples.
 	GetMaxInputAge func() int64
 
 	// Alert rules with equal sharingKey differ at most in bound, their final comparison, which may be nil.
@@ -161,6 +161,9 @@ func NewRule(definition Definition, id string, index int) (*Rule, error) {
 	for _, matchers := range compiled.Selectors {
 		compiled.ShardKey = cmp.Or(compiled.ShardKey, compiler.FindMetricName(matchers))
 	}
+	compiled.GetMaxInputAge = sync.OnceValue(func() int64 {
+		return rewrite.Expand(compiled.Tree, 1, func([]*labels.Matcher) []*rewrite.Rule { return nil }).MaxAge + topology.LookbackDelta
+	})
 	if definition.IsRecording {
 		compiled.PointsKey = definition.getPointsKey()
 		compiled.Recorded = &rewrite.Rule{
@@ -168,9 +171,6 @@ func NewRule(definition Definition, id string, index int) (*Rule, error) {
 			Interval: compiled.StepInterval, Since: definition.Since, Until: definition.Until,
 		}
 		compiled.GetRisks = sync.OnceValue(compiled.Recorded.ListRisks)
-		compiled.GetMaxInputAge = sync.OnceValue(func() int64 {
-			return rewrite.Expand(compiled.Tree, 1, func([]*labels.Matcher) []*rewrite.Rule { return nil }).MaxAge + topology.LookbackDelta
-		})
 	} else {
 		compiled.HasVolatileLabels, compiled.AlertLabelTemplates = IsVolatile(definition.Labels), map[string]string{}
 		maps.Copy(compiled.AlertLabelTemplates, definition.Labels)

@@ -15,7 +15,12 @@ import (
 type Inputs struct {
 	inputs         []trackedInput
 	incompleteFrom int64
+	// lastRestoredStep is the result of GetLastRestoredStep.
+	lastRestoredStep int64
 }
+
+// GetLastRestoredStep returns the time through which steps can read a part of a backup that is being restored.
+func (in Inputs) GetLastRestoredStep() int64 { return in.lastRestoredStep }
 
 type trackedInput struct {
 	condition.Input

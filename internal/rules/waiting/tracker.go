@@ -39,18 +39,23 @@ type Moment struct {
 	IncompleteFrom int64
 	// RestoredAt is the watermark of the state from which the rule continues on this node. What the Tracker has from before it is outdated.
 	RestoredAt int64
-	// Restores describes the backups whose samples the epoch can lack, at any time. It is immutable.
-	Restores map[int64]ruleeval.RestoredLabels
+	// Restores describes the backups whose samples the epoch can lack. It is immutable.
+	Restores map[int64]ruleeval.RunningRestore
+	// RestoresSince is the watermark at which the node has learned of the newest of them. SettledTime is that of the epoch.
+	RestoresSince, SettledTime int64
 }
 
-// isRestoring reports whether selector can read a series of Restores.
-func (m *Moment) isRestoring(selector string) bool {
-	for _, restored := range m.Restores {
-		if matchers, err := compiler.Parser().ParseMetricSelector(selector); err != nil || restored.CanMatch(matchers) {
-			return true
+// findLastRestoredStep returns the time through which steps can read a sample of Restores by input, or ruleset.MinTime.
+func (m *Moment) findLastRestoredStep(input *condition.Input) int64 {
+	last := int64(ruleset.MinTime)
+	for _, restore := range m.Restores {
+		if through := restore.NewestTime + input.MaxAge; through > last {
+			if matchers, err := compiler.Parser().ParseMetricSelector(input.Selector); err != nil || restore.Labels.CanMatch(matchers) {
+				last = through
+			}
 		}
 	}
-	return false
+	return last
 }
 
 // GetMinEndTime returns the time before which no stale marker makes an alert wait.
@@ -86,9 +91,9 @@ type grouping struct {
 
 // Update takes the inputs of a rule at an epoch. Timeouts that the Tracker lacks continue from resumed.
 func (t *Tracker) Update(inputs []condition.Input, moment Moment, resumed Progress) Inputs {
-	tracked := Inputs{incompleteFrom: moment.IncompleteFrom}
+	tracked := Inputs{incompleteFrom: moment.IncompleteFrom, lastRestoredStep: ruleset.MinTime}
 	for _, input := range inputs {
-		if moment.isRestoring(input.Selector) {
+		if tracked.lastRestoredStep = max(tracked.lastRestoredStep, moment.findLastRestoredStep(&input)); tracked.lastRestoredStep > moment.SettledTime {
 			tracked.incompleteFrom = ruleset.MinTime
 		}
 		tracked.inputs = append(tracked.inputs, trackedInput{input, t.updateInput(&input, &moment, resumed)})
