@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"net/url"
 	"slices"
@@ -94,18 +95,13 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 	pending, histogramBytes := make([]ingest.Sample, 0, samplesPerWrite), 0
 	flush := func() error {
 		newest := slices.MaxFunc(pending, func(a, b ingest.Sample) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
-		if err := s.announceWrite(ctx, options, newest.Timestamp); err != nil {
-			return err
-		} else if err := s.config.Rules.MarkImportedSamples(ctx, pending); err != nil {
-			return err
-		}
-		err := s.config.Ingest.Append(ctx, pending, ingest.AppendOptions{Imported: true, ReplacesSamples: options.replacesSamples, MayInterleave: options.mayInterleave, LabelSettings: options.labelSettings})
+		err := s.saveSamples(ctx, pending, options, newest.Timestamp)
 		newestTime = max(newestTime, newest.Timestamp)
 		clear(pending)
 		s.config.Memory.WaitForCollection(int64(histogramBytes))
 		pending, histogramBytes = pending[:0], 0
-		if isRefusal(err) {
-			refusal, err = ErrSamplesRefused.Errorf("%v", err), nil
+		if errors.Is(err, ErrSamplesRefused) {
+			refusal, err = err, nil
 		}
 		return err
 	}
@@ -158,6 +154,26 @@ func (s *Service) restorePage(ctx context.Context, page []byte, options restoreO
 		return err
 	}
 	return refusal
+}
+
+// saveSamples may overwrite samples, the newest of which is at newestTime.
+func (s *Service) saveSamples(ctx context.Context, samples []ingest.Sample, options restoreOptions, newestTime int64) error {
+	err := s.announceWrite(ctx, options, newestTime)
+	if err == nil && options.isImport {
+		comparison := recording.ImportComparison{ReplicaLabels: s.config.Coordinator.GetReplicaLabels(), SkipsHistory: options.skipsHistory}
+		samples, err = s.config.Rules.OmitRecordedSamples(ctx, samples, comparison)
+	}
+	if err == nil {
+		err = s.config.Rules.MarkImportedSamples(ctx, samples)
+	}
+	if err != nil || len(samples) == 0 {
+		return err
+	}
+	err = s.config.Ingest.Append(ctx, samples, ingest.AppendOptions{Imported: true, ReplacesSamples: options.replacesSamples, MayInterleave: options.mayInterleave, LabelSettings: options.labelSettings})
+	if isRefusal(err) {
+		return ErrSamplesRefused.Errorf("%v", err)
+	}
+	return err
 }
 
 func isRestorable(series Series) bool {

@@ -125,6 +125,11 @@ func (r *Ruler) MarkImportedSamples(ctx context.Context, samples []ingest.Sample
 	return r.getService(ctx).MarkImportedSamples(ctx, samples)
 }
 
+// OmitRecordedSamples is recording.Service.OmitRecordedSamples.
+func (r *Ruler) OmitRecordedSamples(ctx context.Context, samples []ingest.Sample, comparison recording.ImportComparison) ([]ingest.Sample, error) {
+	return r.getService(ctx).OmitRecordedSamples(ctx, samples, comparison)
+}
+
 // RefreshBoundaries is recording.Service.RefreshBoundaries.
 func (r *Ruler) RefreshBoundaries(ctx context.Context) error {
 	return r.getService(ctx).RefreshBoundaries(ctx)

@@ -1,0 +1,42 @@
+package recording
+
+import (
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"panedb/internal/ingest"
+	"panedb/internal/rules/rulestest"
+	"panedb/internal/store"
+)
+
+func TestImportOmitsOnlyThePointsOfStepsThatTheRulesHaveRecorded(t *testing.T) {
+	node := startNode(rulestest.NewFixture(t, `groups: [{name: g, interval: 30s, rules: [{record: r, expr: sum by (instance) (load)}]}]`))
+	own := labels.FromStrings("__name__", "r", "instance", "a")
+	node.WriteSteps(0, 120)
+	require.Greater(t, node.getStoredTime("r"), startTime+40*pane)
+	node.AppendWithFlags(own, startTime-400*pane, 1, store.BypassLateness|store.Imported)
+	node.WriteSteps(121, 121)
+	listKeptSteps := func(series labels.Labels, comparison ImportComparison, steps ...int64) (kept []int64) {
+		var samples []ingest.Sample
+		for _, step := range steps {
+			samples = append(samples, ingest.Sample{Labels: series, Timestamp: startTime + step*pane + 7000})
+		}
+		samples, err := node.OmitRecordedSamples(t.Context(), samples, comparison)
+		require.NoError(t, err)
+		for _, sample := range samples {
+			kept = append(kept, (sample.Timestamp-7000-startTime)/pane)
+		}
+		return kept
+	}
+	steps := []int64{-400, -1, 0, 1, 39, 110, 121, 123}
+	require.Equal(t, []int64{-400, -1}, listKeptSteps(own, ImportComparison{}, steps...), "the first follows an imported point")
+	require.Empty(t, listKeptSteps(own, ImportComparison{}, 123))
+	require.Equal(t, []int64{-400, -1, 110, 121, 123}, listKeptSteps(own, ImportComparison{SkipsHistory: true}, steps...))
+	replica := labels.NewBuilder(own).Set("replica", "0").Labels()
+	require.Equal(t, steps, listKeptSteps(replica, ImportComparison{}, steps...))
+	require.Equal(t, []int64{-400, -1}, listKeptSteps(replica, ImportComparison{ReplicaLabels: []string{"replica"}}, steps...))
+	require.Equal(t, steps, listKeptSteps(labels.FromStrings("__name__", "r", "instance", "b"), ImportComparison{}, steps...))
+	require.Equal(t, steps, listKeptSteps(labels.FromStrings("__name__", "load", "instance", "a"), ImportComparison{}, steps...))
+}
