@@ -30,7 +30,7 @@ In each row the first history has a delayed sample that a current watermark woul
 | The rest of a backlog arrives in random order | A third of all scrapes are late | `TestManyLateScrapesProlongARecovery` |
 | A sender of history pauses | Its producers have ended without stale markers | `TestProducersThatEndedWithinHistoryYieldToACurrentMajority` in `target_test.go` |
 
-The proofs show that some wait is needed, and that any bound on it loses a sample in some history. The bounds themselves are choices: 20 minutes for a minority whose node takes no write, 9 minutes for repeated faults, and 700 s for a minority to [start gaining](catch-ups.md). Without them, one bad request or dead host would stop all alerts for good. A request that a serving node refuses [has no bound](bugs/long-refusal-loses-a-minority.md).
+The proofs show that some wait is needed, and that any bound on it loses a sample in some history. The bounds themselves are choices: 20 minutes for a minority whose node takes no write, 9 minutes for repeated faults, and 700 s for a minority to [start gaining](catch-ups.md). Without them, one bad request or dead host would stop all alerts for good. A request that an overload of a serving node refuses [has no bound](bugs/long-refusal-loses-a-minority.md); one that [fails by itself](bugs/own-failure-holds-the-watermark.md) holds nothing.
 
 ## Clocks
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"panedb/internal/errid"
 	"panedb/internal/ingest/pacing"
 	"panedb/internal/panics"
 	"panedb/internal/partition"
@@ -21,6 +22,9 @@ var writeEncoderPool = sync.Pool{New: func() any { return new(partition.WriteEnc
 
 // errNotConfirmed is the reply of a share whose command is still in flight.
 var errNotConfirmed = errors.New("the leader has not reached a majority of the replicas in time")
+
+// errSeriesInFlight is the reply of a share whose new series must wait for those of other writes.
+var errSeriesInFlight = errid.Define("series-in-flight", errid.Unavailable)
 
 // proposal is the shares of one message, some of whose commands may be in flight.
 type proposal struct {
@@ -166,7 +170,7 @@ func failBlockedShares(shares []*share, leader topology.NodeID) {
 	}
 	for _, share := range shares {
 		if share.reply.kind == replyDeferred {
-			share.reply = shareReply{err: ErrOverloaded.Errorf("other new series are in flight near a limit on active series"), leaderHint: leader}
+			share.reply = shareReply{err: errSeriesInFlight.Errorf("other new series are in flight near a limit on active series"), leaderHint: leader}
 		}
 	}
 }

@@ -19,6 +19,8 @@ const (
 	smallUploadBytes    = 512 << 10
 	smallRequestDivisor = 32
 	headroomDivisor     = 4
+	// Only a raised --write-memory admits a request of over 1/oversizedRequestDivisor of the node's budget.
+	oversizedRequestDivisor = 5
 	// uploadTimeout bounds the time to receive a request body.
 	uploadTimeout = 5 * time.Minute
 	// An upload that has taken slowUploadTime is aborted if another write needs its memory.
@@ -30,6 +32,7 @@ const (
 // writeMemory is the part of the node's budget that the writes in progress hold.
 type writeMemory struct {
 	limit     int64
+	budget    *budget.Budget
 	account   *budget.Account
 	usedBytes atomic.Int64
 	lastPause atomic.Pointer[admissionPause]
@@ -40,12 +43,18 @@ type writeMemory struct {
 	uploads list.List // of *upload, oldest first
 }
 
-func (m *writeMemory) initialize(limit int64, account *budget.Account) {
-	m.limit, m.account = limit, account
+func (m *writeMemory) initialize(limit int64, nodeBudget *budget.Budget) {
+	m.limit, m.budget, m.account = limit, nodeBudget, nodeBudget.NewAccount("writes", budget.ClassWrite)
 	m.overflow = semaphore.NewWeighted(m.getRequestLimit())
 }
 
 func (m *writeMemory) isLarge(size int64) bool { return size > m.limit/smallRequestDivisor }
+
+// isOversized reports whether a request of size, which usedBytes includes, is too large for the node's budget even without other requests.
+func (m *writeMemory) isOversized(size int64) bool {
+	queryBytes := m.budget.GetIdleFreeBytes() - m.budget.GetFreeBytes(budget.ClassRead)
+	return size > m.budget.GetLimit()/oversizedRequestDivisor && size > m.usedBytes.Load()-size+queryBytes
+}
 
 // upload is a request body that is being received.
 type upload struct {
@@ -69,6 +78,8 @@ type reservation struct {
 	pause       *admissionPause // the one that the request has started, or nil
 	// rateError is set if the tenant was over its ingestion_rate when the request began.
 	rateError error
+	// isOversized is set if the node's budget has refused it for its own size.
+	isOversized bool
 }
 
 // Reserve implements batch.Reserver. The sender is the queue, so it waits for other writes only in an admissionPause.
@@ -106,10 +117,11 @@ func (r *reservation) grow(size int64) error {
 		}
 	}
 	if err := memory.account.Reserve(size); err != nil {
+		r.isOversized = memory.isOversized(r.sizeBytes + size)
 		memory.usedBytes.Add(-size)
 		return err
 	}
-	r.sizeBytes += size
+	r.sizeBytes, r.isOversized = r.sizeBytes+size, false
 	return nil
 }
 

@@ -19,8 +19,9 @@ import (
 // fixedTenants has limits that never change, without a rate.
 type fixedTenants struct {
 	Tenants
-	config     runtimeconfig.Config
-	isOverRate bool
+	config           runtimeconfig.Config
+	isOverRate       bool
+	rateRefusalCount int
 }
 
 func (*fixedTenants) RegisterTenant(context.Context, tenant.ID) error { return nil }
@@ -28,6 +29,7 @@ func (*fixedTenants) HasTenants() bool                                { return t
 func (*fixedTenants) CountRemoteSeries(tenant.ID) int                 { return 0 }
 func (*fixedTenants) RecordWrite(tenant.ID, int, int, int)            {}
 
+func (f *fixedTenants) RecordRateRefusal(tenant.ID)                  { f.rateRefusalCount++ }
 func (f *fixedTenants) IsOverRate(tenant.ID) bool                    { return f.isOverRate }
 func (f *fixedTenants) GetLimits(id tenant.ID) *runtimeconfig.Limits { return &f.config.Get(id).Limits }
 

@@ -4,15 +4,17 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"panedb/internal/partition"
+	"panedb/internal/replica"
 	"panedb/internal/watermark"
 )
 
 const (
-	// minClientTimeout is how long, in milliseconds, a client must wait for its timeout to be a fault of the node.
+	// minClientTimeout is how long, in milliseconds, a client must wait for one step of its request for a timeout to be a fault of the node.
 	minClientTimeout = 1_000
 	// keyPrefixBytes is the part of a chunked body that tells it from others of its host.
 	keyPrefixBytes = 512
@@ -58,28 +60,65 @@ func (s *Service) ReportRefusal(httpRequest *http.Request) {
 	refused.log.RecordRefusal(refused.getKey(), 0, refused.startedAt, refused.startedAt)
 }
 
+// deliveryRecord sums up the calls of deliverShares for one request.
+type deliveryRecord struct {
+	totalTime time.Duration
+	// isImpaired is set if a leader has failed an attempt for a reason of its own, or has been slow to answer one.
+	isImpaired bool
+	// unconfirmed has the shares that a failed call has left.
+	unconfirmed []*share
+}
+
+// isClusterFailure takes the error of a replyFailed. A series limit and the size of a command depend on the request.
+func isClusterFailure(err error) bool {
+	return !errors.Is(err, errSeriesInFlight) && !errors.Is(err, replica.ErrCommandTooLarge)
+}
+
+// hasOwnFailure reports whether a request that has failed after elapsed milliseconds would also fail on an idle and healthy
+// cluster. Its retries may go on for good, so the watermark must not wait for them.
+func (r *request) hasOwnFailure(elapsed int64) bool {
+	isDisconnected := r.reservation.attempt.httpRequest.Context().Err() != nil
+	switch {
+	case r.reservation.isUploadAborted():
+		return false
+	case r.hasIncompleteBody || r.reservation.isOversized || isDisconnected && elapsed < minClientTimeout:
+		return true
+	case r.batch.Err() != nil || !isDisconnected && len(r.deliveries.unconfirmed) == 0:
+		return false
+	}
+	// It has timed out. If every step took a normal time, it has too many for the timeout.
+	decodingTime := elapsed - r.deliveries.totalTime.Milliseconds()
+	return !r.deliveries.isImpaired && decodingTime < minClientTimeout*(1+r.reservation.sizeBytes/maxSegmentBytes)
+}
+
 // reportOutcome tells the watermark about a write that got 503 or was slow, so that its samples do
 // not become too late meanwhile.
 func (r *request) reportOutcome(err error) {
 	current := r.reservation.attempt
 	log, now, receivedAt := current.log, watermark.MonotonicNow(), max(r.receivedAt, current.startedAt)
-	isClientFailure := r.hasIncompleteBody || (now-receivedAt < minClientTimeout && current.httpRequest.Context().Err() != nil)
-	if isClientFailure && !r.reservation.isUploadAborted() {
-		return
-	}
-	if err == nil || errors.Is(err, ErrRateLimited) || getErrorStatus(err) != http.StatusServiceUnavailable {
-		log.RecordCompletion(current.getKey(), receivedAt, now)
-		return
-	}
 	oldest, minTimestamp := int64(0), max(log.GetMinTimestamp(), 1)
-	for index := range r.batch.Rows {
-		if timestamp := r.batch.Rows[index].Timestamp; timestamp >= minTimestamp && (oldest == 0 || timestamp < oldest) {
+	includeTimestamp := func(timestamp int64) {
+		if timestamp >= minTimestamp && (oldest == 0 || timestamp < oldest) {
 			oldest = timestamp
 		}
 	}
-	if errors.Is(err, partition.ErrWindowFull) {
+	switch {
+	case err == nil || errors.Is(err, ErrRateLimited) || getErrorStatus(err) != http.StatusServiceUnavailable:
+		log.RecordCompletion(current.getKey(), receivedAt, now)
+	case errors.Is(err, partition.ErrWindowFull):
+		// A hold for its saved samples could keep the watermark from the advance that the others wait for.
+		for _, share := range r.deliveries.unconfirmed {
+			for _, timestamp := range share.samples.Timestamps {
+				includeTimestamp(timestamp)
+			}
+		}
 		log.RecordPostponement(current.getKey(), oldest, current.startedAt, now)
-	} else {
+	case r.hasOwnFailure(now - receivedAt):
+		log.RemoveRequest(current.getKey())
+	default:
+		for index := range r.batch.Rows {
+			includeTimestamp(r.batch.Rows[index].Timestamp)
+		}
 		log.RecordRefusal(current.getKey(), oldest, current.startedAt, now)
 	}
 }

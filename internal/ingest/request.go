@@ -46,6 +46,7 @@ type request struct {
 
 	receivedAt        int64 // monotonic time at which the body had arrived
 	hasIncompleteBody bool
+	deliveries        deliveryRecord
 
 	// ctx is that of the current attempt, and unanswered counts its shares that have no reply.
 	ctx        context.Context
@@ -87,7 +88,7 @@ func (s *Service) startRequest() (*request, error) {
 	r.service, r.cluster, r.reservation = s, cluster, reservation{memory: &s.memory}
 	r.flags, r.savedCounts, r.tenantState = 0, savedCounts{}, tenantState{}
 	r.hasIncompleteBody, r.keepsLabels, r.isRestore, r.mayInterleave = false, false, false, false
-	r.deletionCounts, r.isOutdated = nil, false
+	r.deletionCounts, r.isOutdated, r.deliveries = nil, false, deliveryRecord{}
 	clockSpread, isClockConfirmed := s.config.GetClockSpread()
 	r.batch.Reset(cluster, s.config.Now().UnixMilli(), &r.reservation)
 	r.batch.ClockSpread, r.isClockConfirmed = clockSpread.Milliseconds(), isClockConfirmed
@@ -100,7 +101,7 @@ func (r *request) release() {
 	r.reservation.release()
 	if isReusable {
 		clear(r.shares)
-		r.service, r.cluster, r.ctx, r.reservation = nil, nil, nil, reservation{}
+		r.service, r.cluster, r.ctx, r.reservation, r.deliveries = nil, nil, nil, reservation{}, deliveryRecord{}
 		r.batch.Reset(nil, 0, nil)
 		requestPool.Put(r)
 	}

@@ -29,6 +29,7 @@ type route struct {
 func (r *request) deliverShares(ctx context.Context, shares []share, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	defer func(start time.Time) { r.deliveries.totalTime += time.Since(start) }(time.Now())
 	pending := make([]*share, len(shares))
 	for index := range shares {
 		pending[index] = &shares[index]
@@ -40,6 +41,7 @@ func (r *request) deliverShares(ctx context.Context, shares []share, timeout tim
 	}
 	// Its retries would hold the write memory that older writes need, and only those can free the window.
 	if err := findWindowError(pending); err != nil {
+		r.deliveries.unconfirmed = pending
 		return err
 	}
 	return r.retryDelivery(ctx, pending, timeout)
@@ -51,13 +53,16 @@ const maxImmediateAttempts = 32
 // attemptDelivery returns the shares that are pending after the first failure, or after maxImmediateAttempts. A
 // reply that asks for keys, or refuses or defers samples, is no failure.
 func (r *request) attemptDelivery(ctx context.Context, pending []*share) []*share {
+	stallTime := min(minClientTimeout*time.Millisecond, r.service.config.Limits.Timeout/2)
 	for range maxImmediateAttempts {
+		start := time.Now()
 		for _, share := range pending {
 			r.chooseTarget(share)
 		}
 		r.evictBuffer()
 		r.submitShares(ctx, pending)
 		r.indexNewSeries(ctx, pending)
+		r.deliveries.isImpaired = r.deliveries.isImpaired || time.Since(start) >= stallTime
 		pending = slices.DeleteFunc(pending, func(share *share) bool { return !r.processReply(share) })
 		if len(pending) == 0 || r.recordFailures(ctx, pending) || ctx.Err() != nil {
 			break
@@ -76,7 +81,7 @@ func (r *request) retryDelivery(ctx context.Context, pending []*share, timeout t
 		}
 		return nil
 	})
-	switch {
+	switch r.deliveries.unconfirmed = pending; {
 	case err == nil:
 		return nil
 	case errors.Is(ctx.Err(), context.Canceled):
@@ -107,6 +112,7 @@ func (r *request) recordFailures(ctx context.Context, shares []*share) (hasFailu
 			r.service.telemetry.retries.Inc()
 			if ctx.Err() == nil {
 				share.route.lastErr = share.reply.err
+				r.deliveries.isImpaired = r.deliveries.isImpaired || isClusterFailure(share.reply.err)
 			}
 		}
 	}

@@ -154,7 +154,7 @@ func New(config Config) *Service {
 	s.prepareSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)))
 	s.seriesQuota = newSeriesQuota(config.Limits, config.Partitions)
 	s.seriesQuota.tenants = config.Tenants
-	s.memory.initialize(config.Limits.MaxInFlightBytes, config.Budget.NewAccount("writes", budget.ClassWrite))
+	s.memory.initialize(config.Limits.MaxInFlightBytes, config.Budget)
 	s.telemetry = newTelemetry(config.Logger, config.Registerer, &s.memory.usedBytes)
 	config.Transport.Handle(writeMethod, s.handlePeerWrite)
 	config.Transport.Handle(readMetadataMethod, s.handlePeerMetadataRead)

@@ -17,6 +17,7 @@ type Tenants interface {
 	GetLimits(tenant.ID) *runtimeconfig.Limits
 	AdmitSamples(id tenant.ID, timestamps iter.Seq[int64], isForced bool) (chargedCount int, isAdmitted bool)
 	IsOverRate(tenant.ID) bool
+	RecordRateRefusal(tenant.ID)
 	SettleCharge(id tenant.ID, chargedCount int, isRefunded bool)
 	CountRemoteSeries(tenant.ID) int
 	RecordWrite(id tenant.ID, savedCount, refusedCount, droppedCount int)

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -81,6 +82,9 @@ func (r *request) removeDroppedRows() {
 // the retries during a fault would use up the burst. A client cannot cause that by disconnecting.
 func (r *request) recordTenantWrite(ctx context.Context, err error) {
 	if tenants := r.service.config.Tenants; tenants != nil {
+		if errors.Is(err, ErrRateLimited) {
+			tenants.RecordRateRefusal(r.batch.GetTenant())
+		}
 		if r.chargedCount > 0 {
 			tenants.SettleCharge(r.batch.GetTenant(), r.chargedCount, err != nil && getErrorStatus(err) == http.StatusServiceUnavailable && ctx.Err() == nil)
 		}

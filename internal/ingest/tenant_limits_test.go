@@ -21,3 +21,11 @@ func TestWriteOverTheRateTakesNoMemoryFromOthersAndIsNoFault(t *testing.T) {
 		require.Zero(t, node.partitions.GetRefusalLog().Summarize(watermark.Request{}, watermark.MonotonicNow()))
 	}
 }
+
+func TestWriteThatIsRefusedForTheRateBeforeDecodingIsCounted(t *testing.T) {
+	node, tenants := startCluster(t, clusterOptions{nodeCount: 1, partitionCount: 1}).nodes[0], &fixedTenants{isOverRate: true}
+	node.service.config.Tenants = tenants
+	node.service.memory.usedBytes.Store(node.service.memory.limit / 2)
+	require.Equal(t, http.StatusServiceUnavailable, node.writeSeries(newSeries(0, 1, "__name__", "m")).Code)
+	require.Equal(t, 1, tenants.rateRefusalCount)
+}

@@ -138,3 +138,12 @@ func TestTenantIsRateLimitedUntilItsSendersHaveRetried(t *testing.T) {
 		require.Equal(t, step.isExpected, s.listRateLimited(time.UnixMilli(startTime).Add(step.elapsed))[limitedTenant], "after %s", step.elapsed)
 	}
 }
+
+func TestTenantIsRateLimitedByWritesThatWereNotDecoded(t *testing.T) {
+	s, _ := newLimitedService()
+	for _, isExpected := range []bool{false, true} {
+		s.RecordRateRefusal(limitedTenant)
+		storeCounters(s, s.listCounters())
+		require.Equal(t, isExpected, s.listRateLimited(time.UnixMilli(startTime))[limitedTenant])
+	}
+}

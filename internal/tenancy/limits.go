@@ -22,8 +22,10 @@ type Counters struct {
 	// RateLimitedSamples got 503 for ingestion_rate, and ChargedSamples counted toward it.
 	RateLimitedSamples int64 `json:"rateLimitedSamples"`
 	ChargedSamples     int64 `json:"chargedSamples"`
-	Queries            int64 `json:"queries"`
-	FailedQueries      int64 `json:"failedQueries"`
+	// RateLimitedWrites includes those that were not decoded, whose samples are unknown.
+	RateLimitedWrites int64 `json:"rateLimitedWrites"`
+	Queries           int64 `json:"queries"`
+	FailedQueries     int64 `json:"failedQueries"`
 	// QueryCostSeconds is the counted work of the queries, on all nodes.
 	QueryCostSeconds float64 `json:"queryCostSeconds"`
 }
@@ -34,6 +36,7 @@ func (c *Counters) add(other Counters) {
 	c.DroppedSamples += other.DroppedSamples
 	c.RateLimitedSamples += other.RateLimitedSamples
 	c.ChargedSamples += other.ChargedSamples
+	c.RateLimitedWrites += other.RateLimitedWrites
 	c.Queries += other.Queries
 	c.FailedQueries += other.FailedQueries
 	c.QueryCostSeconds += other.QueryCostSeconds
@@ -98,6 +101,11 @@ func (s *Service) IsOverRate(id tenant.ID) (isOver bool) {
 		})
 	}
 	return isOver
+}
+
+// RecordRateRefusal counts a write that got 503 for the tenant's ingestion_rate.
+func (s *Service) RecordRateRefusal(id tenant.ID) {
+	s.updateMeter(id, func(m *meter) { m.counters.RateLimitedWrites++ })
 }
 
 // SettleCharge passes a charge of AdmitSamples on to the other nodes or, with isRefunded, takes it back.

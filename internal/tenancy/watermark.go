@@ -8,9 +8,9 @@ import (
 	"panedb/internal/topology"
 )
 
-// rateRefusal is a tenant's count of RateLimitedSamples in the whole cluster, and when that last increased.
+// rateRefusal is a tenant's sum of RateLimitedSamples and RateLimitedWrites in the whole cluster, and when that last increased.
 type rateRefusal struct {
-	sampleCount int64
+	count       int64
 	increasedAt time.Time
 }
 
@@ -26,10 +26,11 @@ func (s *Service) listRateLimited(now time.Time) map[tenant.ID]bool {
 	maps.DeleteFunc(s.rateRefusals, func(id tenant.ID, _ rateRefusal) bool { _, isListed := snapshot.totals[id]; return !isListed })
 	for id, total := range snapshot.totals {
 		last, isKnown := s.rateRefusals[id]
-		if isKnown && total.RateLimitedSamples > last.sampleCount { // The count decreases when a node restarts.
+		count := total.RateLimitedSamples + total.RateLimitedWrites // Earlier releases report only the samples.
+		if isKnown && count > last.count {                          // The count decreases when a node restarts.
 			last.increasedAt = now
 		}
-		s.rateRefusals[id] = rateRefusal{total.RateLimitedSamples, last.increasedAt}
+		s.rateRefusals[id] = rateRefusal{count, last.increasedAt}
 		if now.Sub(last.increasedAt) < topology.RetryTimeout*time.Millisecond && s.GetLimits(id).IngestionRate > 0 {
 			limited[id] = true
 		}

@@ -134,12 +134,23 @@ func (l *RefusalLog) RecordCompletion(key RequestKey, receivedAt, now int64) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	delete(l.requests, key)
-	key.PrefixHash = 0 // A chunked request that was refused before any of it was read.
-	delete(l.requests, key)
+	l.deleteRequest(key)
 	if l.servingUntil = now + laggingWindow; isSlow {
 		l.slowUntil = now + recentRefusalAge
 	}
+}
+
+// RemoveRequest ends the protection of a request that has failed for no fault of the cluster.
+func (l *RefusalLog) RemoveRequest(key RequestKey) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.deleteRequest(key)
+}
+
+func (l *RefusalLog) deleteRequest(key RequestKey) {
+	delete(l.requests, key)
+	key.PrefixHash = 0 // A chunked request that was refused before any of it was read.
+	delete(l.requests, key)
 }
 
 // Summarize returns the node's answer to request. A retry can succeed on another node, so a refused
